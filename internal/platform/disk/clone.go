@@ -1,0 +1,52 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Clone copies the closed store in from to the new or empty directory to. Tables
+// never change once written, so the two share them by hard links where the file
+// system allows. A nil fs means the real disk.
+func Clone(fs vfs.FS, from, to string) error {
+	if fs == nil {
+		fs = vfs.Default
+	}
+	if err := clone(fs, from, to); err != nil {
+		return fmt.Errorf("clone the store in %s to %s: %w", from, to, err)
+	}
+	return nil
+}
+
+func clone(fs vfs.FS, from, to string) error {
+	names, err := fs.List(from)
+	if err != nil {
+		return err
+	}
+	if err := fs.MkdirAll(to, 0o700); err != nil {
+		return err
+	}
+	if present, err := fs.List(to); err != nil || len(present) > 0 {
+		return errors.Join(errors.New("the destination must be empty"), err)
+	}
+	for _, name := range names {
+		if name == stagingDir || name == "LOCK" {
+			continue
+		}
+		duplicate := vfs.Copy
+		if strings.HasSuffix(name, ".sst") {
+			duplicate = vfs.LinkOrCopy
+		}
+		if err := duplicate(fs, fs.PathJoin(from, name), fs.PathJoin(to, name)); err != nil {
+			return err
+		}
+	}
+	dir, err := fs.OpenDir(to)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

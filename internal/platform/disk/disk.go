@@ -1,0 +1,168 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	defaultCacheBytes    = 16 << 20
+	defaultMemtableBytes = 8 << 20
+
+	// stagingDir holds tables that are being written for ingestion.
+	stagingDir = "staging"
+	formatKey  = "\x00format"
+)
+
+// Config says where a store is and what it may cost.
+type Config struct {
+	// Dir is the store's directory. It is made if it is missing.
+	Dir string
+	// FS is the file system. Nil means the real disk.
+	FS vfs.FS
+	// Format names the layout of the keys and its version, such as "engine/1".
+	Format string
+	// Logger may be nil.
+	Logger *slog.Logger
+	// CacheBytes bounds the block cache. Zero means 16 MiB.
+	CacheBytes int64
+	// MemtableBytes is the size of a write buffer, of which there are two or
+	// three, on top of the cache. Zero means 8 MiB.
+	MemtableBytes int64
+	// Fatal is called, on any goroutine, when the store can no longer be
+	// trusted. Nil logs the error and ends the process. If it returns, the
+	// goroutine that met the error panics.
+	Fatal func(error)
+}
+
+// DB is an open store.
+type DB struct {
+	*pebble.DB
+	config  Config
+	options *pebble.Options
+}
+
+// Open opens the store in config.Dir, or makes an empty one.
+func Open(config Config) (*DB, error) {
+	db := &DB{config: config.withDefaults()}
+	db.options = db.pebbleOptions()
+	var err error
+	if db.DB, err = pebble.Open(config.Dir, db.options); err != nil {
+		return nil, db.Explain(err)
+	}
+	if err := errors.Join(db.checkFormat(), db.clearStaging()); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return db, nil
+}
+
+func (c Config) withDefaults() Config {
+	if c.FS == nil {
+		c.FS = vfs.Default
+	}
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	if c.CacheBytes == 0 {
+		c.CacheBytes = defaultCacheBytes
+	}
+	if c.MemtableBytes == 0 {
+		c.MemtableBytes = defaultMemtableBytes
+	}
+	if c.Fatal == nil {
+		c.Fatal = func(err error) {
+			c.Logger.Error("stopping: the store cannot be trusted", "error", err)
+			os.Exit(1)
+		}
+	}
+	return c
+}
+
+func (db *DB) pebbleOptions() *pebble.Options {
+	options := &pebble.Options{
+		FS:                 db.config.FS,
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		Logger:             pebbleLogger{db},
+		EventListener:      db.eventListener(),
+		// Pebble charges its memtables to the cache: the live one, and the one
+		// that it keeps for reuse.
+		CacheSize:    db.config.CacheBytes + 2*db.config.MemtableBytes,
+		MemTableSize: uint64(db.config.MemtableBytes), //nolint:gosec // A size is positive.
+		// A slow disk should delay flushes for a while before it delays votes.
+		MemTableStopWritesThreshold: 3,
+		L0StopWritesThreshold:       24,
+		MaxOpenFiles:                4096,
+	}
+	// Compactions set off by reads would rewrite tables that clones share.
+	options.Experimental.ReadSamplingMultiplier = -1
+	options.Experimental.FileCacheShards = 2
+	// Hashes, keys and signatures do not compress.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	for level := range options.Levels {
+		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
+		options.Levels[level].IndexBlockSize = 32 << 10
+	}
+	options.EnsureDefaults()
+	return options
+}
+
+func (db *DB) checkFormat() error {
+	found, err := db.Read([]byte(formatKey))
+	switch {
+	case err != nil:
+		return err
+	case found == nil:
+		return db.Explain(db.Set([]byte(formatKey), []byte(db.config.Format), pebble.Sync))
+	case string(found) != db.config.Format:
+		return fmt.Errorf("%w: %s holds %q and this program reads %q; run the release that wrote it, "+
+			"or delete the directory and let the node catch up", ErrFormat, db.config.Dir, found, db.config.Format)
+	}
+	return nil
+}
+
+func (db *DB) clearStaging() error {
+	dir := db.config.FS.PathJoin(db.config.Dir, stagingDir)
+	if err := db.config.FS.RemoveAll(dir); err != nil {
+		return db.Explain(err)
+	}
+	return db.Explain(db.config.FS.MkdirAll(dir, 0o700))
+}
+
+// Read returns a copy of the value at key, or nil if there is none.
+func (db *DB) Read(key []byte) ([]byte, error) {
+	value, closer, err := db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, db.Explain(err)
+	}
+	return append([]byte{}, value...), closer.Close()
+}
+
+// Sync returns once everything that was committed before it is on disk.
+func (db *DB) Sync() error {
+	return db.Explain(db.LogData(nil, pebble.Sync))
+}
+
+// NewTable starts a sorted table for Ingest, and returns it with its path. The
+// table has no Bloom filter, so it suits rows that are read by range. Tables
+// that were never ingested are removed by the next Open.
+func (db *DB) NewTable(name string) (*sstable.Writer, string, error) {
+	path := db.config.FS.PathJoin(db.config.Dir, stagingDir, name)
+	file, err := db.config.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, "", db.Explain(err)
+	}
+	options := db.options.MakeWriterOptions(len(db.options.Levels)-1, db.TableFormat())
+	options.FilterPolicy = nil
+	return sstable.NewWriter(objstorageprovider.NewFileWritable(file), options), path, nil
+}

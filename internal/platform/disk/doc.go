@@ -1,0 +1,14 @@
+// Package disk opens the Pebble stores that both layers keep their chain data
+// in.
+//
+// It promises that:
+//   - every byte goes through the given file system, so tests can cut the power;
+//   - a store written in another format, or by the other layer, is refused
+//     before anything reads it;
+//   - a full disk, a failed write or fsync, or a corrupt file stops the process
+//     with a message that gives the remedy. After a failed fsync nobody knows
+//     what the disk holds, so the only safe way on is to restart and read it;
+//   - a closed store can be cloned without copying its tables.
+//
+// The first byte of a key names its table. Table 0x00 belongs to this package.
+package disk
