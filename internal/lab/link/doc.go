@@ -1,0 +1,10 @@
+// Package link stands between the nodes of a rehearsal and behaves like a wide,
+// unreliable network. Each process dials through its own SOCKS5 proxy, so ordinary
+// nodes run unchanged and nothing needs root. The dialer's proxy shapes both
+// directions of a connection.
+//
+// It does to a byte stream what a network does to TCP. Bytes are never dropped,
+// duplicated or reordered: a lost segment delays itself and all behind it, and a
+// partition holds bytes until it heals or an end gives up. Congestion control is
+// not imitated, so loss costs delay but no bandwidth.
+package link

@@ -1,0 +1,212 @@
+package link
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"strconv"
+	"sync"
+	"time"
+)
+
+const (
+	// dialTimeout ends a dial across a partition, as giving up on SYNs would.
+	dialTimeout = 20 * time.Second
+	chunkBytes  = 32 << 10
+	// chunksInFlightMax plays the part of TCP's window: a full queue stops the sender.
+	chunksInFlightMax = 512
+	// tick is the grain of delivery. Rounding to it lets many writes share one wake-up.
+	tick = 4 * time.Millisecond
+
+	socksVersion   = 5
+	socksConnect   = 1
+	socksSucceeded = 0
+	socksRefused   = 5
+	socksIPv4      = 1
+	socksName      = 3
+	socksIPv6      = 4
+)
+
+// Serve is the SOCKS5 proxy of one node's process. It closes the listener and
+// returns when ctx ends.
+func (n *Network) Serve(ctx context.Context, listener net.Listener, node int, layer Layer) error {
+	var connections sync.WaitGroup
+	defer connections.Wait()
+	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	for {
+		near, err := listener.Accept()
+		if ctx.Err() != nil {
+			return nil
+		}
+		if err != nil {
+			return fmt.Errorf("proxy of node %d: %w", node, err)
+		}
+		connections.Go(func() { n.connect(ctx, near, node, layer) })
+	}
+}
+
+func (n *Network) connect(ctx context.Context, near net.Conn, node int, layer Layer) {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	context.AfterFunc(ctx, func() { _ = near.Close() })
+
+	address, err := readRequest(near)
+	if err != nil {
+		return
+	}
+	out, far, err := n.dial(ctx, node, layer, address)
+	if err != nil {
+		_ = reply(near, socksRefused)
+		return
+	}
+	context.AfterFunc(ctx, func() { _ = far.Close() })
+	if reply(near, socksSucceeded) != nil {
+		return
+	}
+	// Peers never half-close, so the connection ends when either end's close has crossed it.
+	var directions sync.WaitGroup
+	directions.Go(func() { n.carry(ctx, hangUp, out, near, far) })
+	directions.Go(func() { n.carry(ctx, hangUp, out.reversed(), far, near) })
+	directions.Wait()
+}
+
+func (n *Network) dial(ctx context.Context, node int, layer Layer, address string) (path, net.Conn, error) {
+	to, known := n.nodeAt(address)
+	if !known {
+		return path{}, nil, errors.New("no node listens there")
+	}
+	out := path{node, to, layer}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	delay := n.delay(out)
+	handshake := time.Now().Add(2*delay + n.retransmission(out, delay, 1))
+	if !n.awaitOpen(out, ctx.Done()) || !n.awaitOpen(out.reversed(), ctx.Done()) || !sleepUntil(handshake, ctx.Done()) {
+		return path{}, nil, ctx.Err()
+	}
+	far, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	return out, far, err
+}
+
+// chunk is bytes in flight. Nil data is the end of the stream.
+type chunk struct {
+	due  time.Time
+	data []byte
+}
+
+// carry moves bytes one way until the stream or ctx ends, and then hangs up.
+func (n *Network) carry(ctx context.Context, hangUp func(), p path, from io.Reader, to io.Writer) {
+	inFlight := make(chan chunk, chunksInFlightMax)
+	var reader sync.WaitGroup
+	reader.Go(func() { n.launch(ctx, p, from, inFlight) })
+	n.deliver(ctx, p, inFlight, to)
+	hangUp()
+	reader.Wait()
+}
+
+func (n *Network) launch(ctx context.Context, p path, from io.Reader, inFlight chan<- chunk) {
+	defer close(inFlight)
+	delay := n.delay(p)
+	buffer := make([]byte, chunkBytes)
+	for {
+		size, _ := from.Read(buffer) // A connection returns bytes or an error, never both.
+		c := chunk{due: time.Now()}
+		if wait := delay + n.retransmission(p, delay, size); wait > 0 {
+			c.due = c.due.Add(wait).Round(tick)
+		}
+		if size > 0 {
+			c.data = bytes.Clone(buffer[:size])
+		}
+		select {
+		case inFlight <- c:
+		case <-ctx.Done():
+			return
+		}
+		if size == 0 {
+			return
+		}
+	}
+}
+
+func (n *Network) deliver(ctx context.Context, p path, inFlight <-chan chunk, to io.Writer) {
+	var broken bool
+	next := <-inFlight
+	for sleepUntil(next.due, ctx.Done()) && n.awaitOpen(p, ctx.Done()) && next.data != nil {
+		batch := net.Buffers{next.data}
+		now, waiting := time.Now(), false
+		for len(inFlight) > 0 && !waiting {
+			next = <-inFlight
+			if waiting = next.data == nil || next.due.After(now); !waiting {
+				batch = append(batch, next.data)
+			}
+		}
+		// If the receiver has gone, its last bytes may still be on their way back, so
+		// hanging up is left to that direction.
+		if !broken {
+			_, err := batch.WriteTo(to)
+			broken = err != nil
+		}
+		if !waiting {
+			next = <-inFlight
+		}
+	}
+}
+
+func sleepUntil(t time.Time, done <-chan struct{}) bool {
+	wait := time.Until(t)
+	if wait <= 0 {
+		return true
+	}
+	timer := time.NewTimer(wait)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-done:
+		return false
+	}
+}
+
+// readRequest plays the server's part in RFC 1928 up to a CONNECT, and returns its host:port.
+func readRequest(conn io.ReadWriter) (string, error) {
+	var err error
+	take := func(size int) []byte {
+		field := make([]byte, size)
+		if err == nil {
+			_, err = io.ReadFull(conn, field)
+		}
+		return field
+	}
+	greeting := take(2)
+	take(int(greeting[1])) // The methods offered: every client can do without authentication.
+	if err == nil {
+		_, err = conn.Write([]byte{socksVersion, 0})
+	}
+	request := take(4)
+	var host string
+	switch request[3] {
+	case socksIPv4:
+		host = netip.AddrFrom4([4]byte(take(4))).String()
+	case socksIPv6:
+		host = netip.AddrFrom16([16]byte(take(16))).Unmap().String()
+	case socksName:
+		host = string(take(int(take(1)[0])))
+	}
+	port := binary.BigEndian.Uint16(take(2))
+	if err != nil {
+		return "", err
+	}
+	if greeting[0] != socksVersion || request[1] != socksConnect || host == "" {
+		return "", errors.New("not a SOCKS5 CONNECT")
+	}
+	return net.JoinHostPort(host, strconv.Itoa(int(port))), nil
+}
+
+func reply(conn io.Writer, code byte) error {
+	_, err := conn.Write([]byte{socksVersion, code, 0, socksIPv4, 0, 0, 0, 0, 0, 0})
+	return err
+}

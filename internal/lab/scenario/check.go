@@ -1,0 +1,157 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// ProposersMax is how many slots ahead a node will say who proposes.
+const ProposersMax = 32
+
+// rules gathers everything that is wrong with one section, so that a file is mended in one go.
+type rules struct {
+	section string
+	broken  []error
+}
+
+func (r *rules) require(held bool, format string, args ...any) {
+	if !held {
+		r.broken = append(r.broken, fmt.Errorf("%s%s", r.section, fmt.Sprintf(format, args...)))
+	}
+}
+
+func (r *rules) share(key string, value float64) {
+	r.require(value >= 0 && value <= 1, "%s must be from 0 to 1, not %v", key, value)
+}
+
+func (r *rules) exponent(key string, value float64) {
+	r.require(value >= 0 && value <= 10, "%s must be from 0 to 10, not %v", key, value)
+}
+
+func (r *rules) span(key string, span []Duration) {
+	r.require(span == nil || len(span) == 2 && span[0].Duration >= 0 && span[0].Duration <= span[1].Duration,
+		"%s must be two durations, the least and the greatest", key)
+}
+
+// order refuses an end that cannot follow its beginning. Between the terminal block
+// and the other anchors no order is known in advance.
+func (r *rules) order(from, until Time, handoffAfter time.Duration, what string) {
+	comparable := (from.Anchor == Terminal) == (until.Anchor == Terminal)
+	r.require(!comparable || from.Expected(handoffAfter) < until.Expected(handoffAfter), "%s", what)
+}
+
+func (s *Scenario) check() error {
+	var r rules
+	r.require(s.Name != "", "name is missing")
+	r.require(s.RunUntil.Anchor != Unset, "run_until is missing")
+	r.section = "network: "
+	s.Network.check(&r)
+	for i := range s.Loads {
+		r.section = fmt.Sprintf("load %d: ", i+1)
+		s.checkLoad(&r, &s.Loads[i])
+	}
+	for i := range s.Faults {
+		r.section = fmt.Sprintf("fault %d (%s): ", i+1, s.Faults[i].Action)
+		s.checkFault(&r, &s.Faults[i])
+	}
+	r.section = "expect: "
+	e := s.Expect
+	r.require(min(e.WaitP99.Duration, e.WaitMax.Duration, e.HandoffGap.Duration) >= 0 &&
+		min(e.TerminalCandidates, e.ShadowBlocks, e.CatchUpBlocks) >= 0, "nothing can be negative")
+	return errors.Join(r.broken...)
+}
+
+func (n *Network) check(r *rules) {
+	r.share("legacy_share", n.LegacyShare)
+	r.share("legacy_work_share", n.LegacyWorkShare)
+	r.exponent("stake_skew", n.StakeSkew)
+	r.span("gossip_delay", n.GossipDelay)
+	r.span("link_delay", n.LinkDelay)
+	upgraded := n.Nodes - n.LegacyNodes()
+	r.require(n.Nodes >= 2, "nodes must be at least 2: an engine without peers says syncing")
+	r.require(n.ValidatorNodes >= 1 && n.ValidatorNodes <= upgraded, "validator_nodes must be from 1 to %d, the upgraded nodes", upgraded)
+	r.require(n.Validators >= n.ValidatorNodes, "validators must be at least validator_nodes")
+	r.require(n.Miners >= 0 && n.Miners <= upgraded, "miners must be from 0 to %d, the upgraded nodes", upgraded)
+	r.require(n.Miners > 0 || n.LegacyNodes() > 0 && n.LegacyWorkShare > 0, "nobody mines: set miners")
+	r.require((n.Accounts > 0) != (n.State.Bytes > 0), "give either accounts or state")
+	r.require(n.Merchants >= 1, "merchants must be at least 1")
+	r.require(n.Accounts == 0 || n.Merchants <= n.Accounts, "merchants are among the accounts, so cannot be more")
+	r.require(n.GossipDelay == nil || n.LinkDelay == nil, "give gossip_delay or link_delay, not both")
+	r.require(n.WorkBlockTime.Duration >= 10*time.Millisecond, "work_block_time must be at least 10ms")
+	r.require(n.HandoffAfter.Duration > 0, "handoff_after is missing")
+	r.require(n.Slot.Duration >= 100*time.Millisecond, "slot must be at least 100ms")
+}
+
+func (s *Scenario) checkLoad(r *rules, l *Load) {
+	r.require(l.Rate > 0 && l.Rate <= 1e6, "rate must be above 0 and at most a million")
+	r.exponent("payer_skew", l.PayerSkew)
+	r.exponent("payee_skew", l.PayeeSkew)
+	r.share("retry_share", l.RetryShare)
+	r.share("conflict_share", l.ConflictShare)
+	r.share("invalid_share", l.InvalidShare)
+	r.share("via_legacy_share", l.ViaLegacyShare)
+	r.require(l.ConflictShare+l.InvalidShare <= 1, "conflict_share and invalid_share together pass 1")
+	r.require(l.ViaLegacyShare == 0 || s.Network.LegacyNodes() > 0, "via_legacy_share needs a legacy node")
+	r.require(l.Lifetime.Duration > 0 && l.Lifetime.Duration <= time.Hour, "lifetime must be above 0 and at most 1h")
+	r.require(*l.ReadsPerTransfer >= 0 && *l.ReadsPerTransfer <= 1000, "reads_per_transfer must be from 0 to 1000")
+	r.order(l.From, l.Until, s.Network.HandoffAfter.Duration, "until must be after from")
+	r.order(l.From, s.RunUntil, s.Network.HandoffAfter.Duration, "from must be before run_until")
+}
+
+func (s *Scenario) checkFault(r *rules, f *Fault) {
+	parts, known := partsOf(f.Action)
+	r.require(known, "unknown action; docs/rehearsals.md lists the actions")
+	r.require(!known || slices.Contains(parts, f.Part), "part must be one of %v, not %q", parts, f.Part)
+	r.require(f.At.Anchor != Unset, "at is missing")
+	r.require(f.For.Duration >= 0, "for cannot be negative")
+	r.require(f.For.Duration == 0 || f.Until.Anchor == Unset, "give for or until, not both")
+	r.order(f.At, s.RunUntil, s.Network.HandoffAfter.Duration, "at must be before run_until")
+	if f.Until.Anchor != Unset {
+		r.order(f.At, f.Until, s.Network.HandoffAfter.Duration, "until must be after at")
+	}
+
+	setting := func(key string, owner Action, given, valid bool, wanted string) {
+		r.require(f.Action == owner || !given, "%s belongs to %s", key, owner)
+		r.require(f.Action != owner || valid, "%s must be %s", key, wanted)
+	}
+	setting("age", Restore, f.Age.Duration != 0, f.Age.Duration > 0, "a duration above 0")
+	setting("one_way", Partition, f.OneWay, true, "")
+	setting("share", Loss, f.Share != 0, f.Share > 0 && f.Share <= 1, "above 0 and at most 1")
+	setting("by", ClockSkew, f.By.Duration != 0, f.By.Duration != 0, "a duration other than 0")
+	setting("factor", SlowEngine, f.Factor != 0, f.Factor > 1 && f.Factor <= 1e4, "above 1 and at most 10000")
+	setting("count", RivalTerminals, f.Count != 0, f.Count >= 1 && f.Count <= 256, "from 1 to 256")
+	f.Target.check(r)
+	r.require(f.Target.Legacy == 0 || s.Network.LegacyNodes() > 0, "the network has no legacy node to target")
+	r.require(f.Target.Miners == 0 || s.Network.Miners > 0, "the network has no upgraded miner to target")
+	r.require(f.Action != Upgrade || f.Target.Legacy > 0 || f.Target.Nodes > 0, "only legacy nodes can upgrade: target legacy")
+}
+
+// partsOf lists the values of `part` that mean something for an action.
+func partsOf(a Action) (parts []Part, known bool) {
+	switch a {
+	case Kill, Pause, PowerLoss, Wipe, Restore, Partition, Loss, ClockSkew, DiskFull, Flood:
+		return []Part{Both, Engine, Consensus}, true
+	case SlowEngine, StopMining, RivalTerminals, Upgrade, WithholdTerminal:
+		return []Part{Both, Engine}, true
+	case Equivocate, InvalidPayload:
+		return []Part{Both, Consensus}, true
+	}
+	return nil, false
+}
+
+func (t Target) check(r *rules) {
+	given := 0
+	for _, value := range []float64{t.Stake, t.Nodes, t.Miners, t.Legacy, t.Aggregators} {
+		r.share("a target's share", value)
+		if value != 0 {
+			given++
+		}
+	}
+	if t.Proposers != 0 {
+		given++
+	}
+	r.require(t.Proposers >= 0 && t.Proposers <= ProposersMax, "proposers must be from 1 to %d", ProposersMax)
+	r.require(given == 1, "target needs exactly one of stake, nodes, miners, legacy, proposers and aggregators, above 0")
+}

@@ -1,0 +1,212 @@
+package scenario
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// Scenario is a checked scenario file, with its defaults filled in.
+type Scenario struct {
+	Name     string  `toml:"name"`
+	Seed     uint64  `toml:"seed"`
+	RunUntil Time    `toml:"run_until"`
+	Network  Network `toml:"network"`
+	Loads    []Load  `toml:"load"`
+	Faults   []Fault `toml:"fault"`
+	Expect   Expect  `toml:"expect"`
+
+	// Text is the file as it was written.
+	Text string `toml:"-"`
+}
+
+// Network is the [network] section.
+type Network struct {
+	Nodes           int        `toml:"nodes"`
+	Validators      int        `toml:"validators"`
+	ValidatorNodes  int        `toml:"validator_nodes"`
+	StakeSkew       float64    `toml:"stake_skew"`
+	Miners          int        `toml:"miners"`
+	LegacyShare     float64    `toml:"legacy_share"`
+	LegacyWorkShare float64    `toml:"legacy_work_share"`
+	Accounts        uint64     `toml:"accounts"`
+	State           Size       `toml:"state"`
+	Merchants       uint64     `toml:"merchants"`
+	GossipDelay     []Duration `toml:"gossip_delay"`
+	LinkDelay       []Duration `toml:"link_delay"`
+	WorkBlockTime   Duration   `toml:"work_block_time"`
+	HandoffAfter    Duration   `toml:"handoff_after"`
+	Slot            Duration   `toml:"slot"`
+}
+
+// LegacyNodes is how many nodes start on the old rules.
+func (n *Network) LegacyNodes() int {
+	return int(math.Round(n.LegacyShare * float64(n.Nodes)))
+}
+
+// Load is a [[load]] block.
+type Load struct {
+	From           Time     `toml:"from"`
+	Until          Time     `toml:"until"`
+	Rate           float64  `toml:"rate"`
+	PayerSkew      float64  `toml:"payer_skew"`
+	PayeeSkew      float64  `toml:"payee_skew"`
+	Lifetime       Duration `toml:"lifetime"`
+	RetryShare     float64  `toml:"retry_share"`
+	ConflictShare  float64  `toml:"conflict_share"`
+	InvalidShare   float64  `toml:"invalid_share"`
+	ViaLegacyShare float64  `toml:"via_legacy_share"`
+	// ReadsPerTransfer is never nil after Parse.
+	ReadsPerTransfer *float64 `toml:"reads_per_transfer"`
+}
+
+// Action names what a fault does.
+type Action string
+
+// The actions.
+const (
+	Kill             Action = "kill"
+	Pause            Action = "pause"
+	PowerLoss        Action = "power_loss"
+	Wipe             Action = "wipe"
+	Restore          Action = "restore"
+	Partition        Action = "partition"
+	Loss             Action = "loss"
+	ClockSkew        Action = "clock_skew"
+	DiskFull         Action = "disk_full"
+	SlowEngine       Action = "slow_engine"
+	StopMining       Action = "stop_mining"
+	Upgrade          Action = "upgrade"
+	RivalTerminals   Action = "rival_terminals"
+	WithholdTerminal Action = "withhold_terminal"
+	Equivocate       Action = "equivocate"
+	InvalidPayload   Action = "invalid_payload"
+	Flood            Action = "flood"
+)
+
+// Part names one of a node's processes, or both.
+type Part string
+
+// The parts.
+const (
+	Engine    Part = "engine"
+	Consensus Part = "consensus"
+	Both      Part = "both"
+)
+
+// Includes reports whether a fault on p strikes the process named one.
+func (p Part) Includes(one Part) bool { return p == Both || p == one }
+
+// Fault is a [[fault]] block. With neither For nor Until it lasts until run_until.
+type Fault struct {
+	At     Time     `toml:"at"`
+	For    Duration `toml:"for"`
+	Until  Time     `toml:"until"`
+	Action Action   `toml:"action"`
+	Target Target   `toml:"target"`
+	Part   Part     `toml:"part"`
+
+	Age    Duration `toml:"age"`
+	OneWay bool     `toml:"one_way"`
+	Share  float64  `toml:"share"`
+	By     Duration `toml:"by"`
+	Factor float64  `toml:"factor"`
+	Count  int      `toml:"count"`
+}
+
+// Target says which nodes a fault strikes. Exactly one field is set.
+type Target struct {
+	Stake       float64 `toml:"stake"`
+	Nodes       float64 `toml:"nodes"`
+	Miners      float64 `toml:"miners"`
+	Legacy      float64 `toml:"legacy"`
+	Proposers   int     `toml:"proposers"`
+	Aggregators float64 `toml:"aggregators"`
+}
+
+// Live reports whether the target depends on duties at the moment of the fault.
+func (t Target) Live() bool { return t.Proposers > 0 || t.Aggregators > 0 }
+
+// Expect is the [expect] section. Zero means not asked for.
+type Expect struct {
+	WaitP99            Duration `toml:"wait_p99"`
+	WaitMax            Duration `toml:"wait_max"`
+	HandoffGap         Duration `toml:"handoff_gap"`
+	TerminalCandidates int      `toml:"terminal_candidates"`
+	ShadowBlocks       int      `toml:"shadow_blocks"`
+	CatchUpBlocks      int      `toml:"catch_up_blocks"`
+}
+
+// Read parses the scenario file at path.
+func Read(path string) (*Scenario, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	s, err := Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return s, nil
+}
+
+// Parse reads and checks a scenario.
+func Parse(text []byte) (*Scenario, error) {
+	s := &Scenario{Text: string(text)}
+	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(s); err != nil {
+		return nil, explain(err)
+	}
+	s.fillDefaults()
+	if err := s.check(); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+func explain(err error) error {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		first := unknown.Errors[0]
+		line, _ := first.Position()
+		return fmt.Errorf("line %d: unknown key %q; docs/rehearsals.md lists the keys", line, strings.Join(first.Key(), "."))
+	}
+	if located, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := located.Position()
+		return fmt.Errorf("line %d: %w", line, err)
+	}
+	return err
+}
+
+// readsPerTransferDefault is light, but gives the checker balances to check in every run.
+const readsPerTransferDefault = 0.2
+
+func (s *Scenario) fillDefaults() {
+	if s.Network.Slot.Duration == 0 {
+		s.Network.Slot.Duration = 2 * time.Second
+	}
+	for i := range s.Loads {
+		l := &s.Loads[i]
+		if l.From.Anchor == Unset {
+			l.From.Anchor = Start
+		}
+		if l.Until.Anchor == Unset {
+			l.Until = s.RunUntil
+		}
+		if l.Lifetime.Duration == 0 {
+			l.Lifetime.Duration = 2 * time.Minute
+		}
+		if l.ReadsPerTransfer == nil {
+			l.ReadsPerTransfer = new(readsPerTransferDefault)
+		}
+	}
+	for i := range s.Faults {
+		if s.Faults[i].Part == "" {
+			s.Faults[i].Part = Both
+		}
+	}
+}

@@ -1,0 +1,87 @@
+package scenario
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Duration is a span written as in "700ms" or "2m".
+type Duration struct{ time.Duration }
+
+// UnmarshalText reads a span with its unit.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	d.Duration, err = time.ParseDuration(string(text))
+	return err
+}
+
+// Anchor is the event from which a Time counts.
+type Anchor int
+
+// The anchors. Forecast is when the terminal block is expected, which is all that
+// a time before that block can count from.
+const (
+	Unset Anchor = iota
+	Start
+	Forecast
+	Terminal
+)
+
+// Time is a moment of the run, written as in "start+5s" or "terminal-10s".
+type Time struct {
+	Anchor Anchor
+	Offset time.Duration
+}
+
+// UnmarshalText reads an anchor and an optional offset.
+func (t *Time) UnmarshalText(text []byte) error {
+	bad := fmt.Errorf("%q is not a time: write start, start+D, terminal, terminal+D or terminal-D", text)
+	s := strings.ReplaceAll(string(text), " ", "")
+	offset, isStart := strings.CutPrefix(s, "start")
+	*t = Time{Anchor: Start}
+	if !isStart {
+		var isTerminal bool
+		if offset, isTerminal = strings.CutPrefix(s, "terminal"); !isTerminal {
+			return bad
+		}
+		t.Anchor = Terminal
+	}
+	switch {
+	case offset == "":
+		return nil
+	case offset[0] == '-' && !isStart:
+		t.Anchor = Forecast
+	case offset[0] != '+':
+		return bad
+	}
+	var err error
+	if t.Offset, err = time.ParseDuration(offset); err != nil {
+		return bad
+	}
+	return nil
+}
+
+// Expected is how long after start t falls if the terminal block comes when forecast.
+func (t Time) Expected(handoffAfter time.Duration) time.Duration {
+	if t.Anchor == Start {
+		return t.Offset
+	}
+	return max(0, handoffAfter+t.Offset)
+}
+
+// Size is a number of bytes, written as in "500MB" or "2GB".
+type Size struct{ Bytes uint64 }
+
+// UnmarshalText reads a size with its decimal unit.
+func (s *Size) UnmarshalText(text []byte) error {
+	for i, unit := range []string{"KB", "MB", "GB"} {
+		number, found := strings.CutSuffix(string(text), unit)
+		if n, err := strconv.ParseFloat(strings.TrimSpace(number), 64); found && err == nil && n > 0 && n < 1e6 {
+			s.Bytes = uint64(n * math.Pow(1000, float64(i+1)))
+			return nil
+		}
+	}
+	return fmt.Errorf("%q is not a size: write a number and KB, MB or GB", text)
+}
