@@ -1,0 +1,141 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/larchmont-pay/larchmont/protocol/merkle"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// Limits on a block. The `ssz-max` tags of [Body] repeat them.
+const (
+	// TransfersMax lets 2 s blocks clear a backlog at seven times the 1,000/s peak.
+	TransfersMax   = 16384
+	RequestsMax    = 64
+	WithdrawalsMax = 256
+	// BlockBytesMax is above the encoding of any block.
+	BlockBytesMax = 6 << 20
+)
+
+// Kind says under which rules a block was made.
+type Kind uint8
+
+const (
+	// KindWork is a mined block, or genesis.
+	KindWork Kind = iota
+	// KindStaked is the payload of a beacon block.
+	KindStaked
+)
+
+func (k Kind) String() string {
+	if k == KindWork {
+		return "work"
+	}
+	return "staked"
+}
+
+// Header identifies a block and commits to everything that a receipt or a snapshot must prove.
+type Header struct {
+	Parent     wire.Hash
+	Height     uint64
+	TimeMs     uint64 // Rises strictly along a chain.
+	Kind       Kind
+	FeeAccount Address
+
+	BodyHash      wire.Hash // Covers the signatures, which ids do not.
+	TransferCount uint32    // The number of leaves under OutcomesRoot.
+	OutcomesRoot  wire.Hash // Over each transfer's [OutcomeLeaf].
+	StateRoot     wire.Hash // The balances after this block.
+	AncestorsRoot wire.Hash // Over the [AncestorLeaf] of heights 0 to Height-1.
+
+	Difficulty  Work        // Zero in a staked block.
+	TotalWork   Work        // The parent's plus Difficulty.
+	StakeCursor StakeCursor // Zero in a work block.
+	// Signal is the maker's to choose. Upgraded nodes put the digest of their handoff settings
+	// here, so operators can count the blocks still made on old rules.
+	Signal wire.Hash
+	Nonce  uint64 // Last, so that a miner changes only the tail of the encoding.
+}
+
+// HeaderDomain prefixes an encoded header when it is hashed.
+const HeaderDomain = "larchmont/header/v1"
+
+// Hash names the block. For a work block it is also the proof of work.
+func (h *Header) Hash() wire.Hash { return wire.Sum(HeaderDomain, wire.MustMarshal(h)) }
+
+// Ref returns the block's height and hash.
+func (h *Header) Ref() Ref { return Ref{Height: h.Height, Hash: h.Hash()} }
+
+// Ref points at a block. The zero Ref points at none.
+type Ref struct {
+	Height uint64    `json:"height"`
+	Hash   wire.Hash `json:"hash"`
+}
+
+func (r Ref) String() string { return fmt.Sprintf("%d:%s", r.Height, r.Hash.Short()) }
+
+// Body is what a block does: its transfers in order, and then its withdrawals.
+type Body struct {
+	Transfers   []Transfer     `ssz-max:"16384"`
+	Outcomes    []Outcome      `ssz-max:"16384"` // One for each transfer.
+	Requests    []StakeRequest `ssz-max:"64"`    // Staked blocks only.
+	Withdrawals []Withdrawal   `ssz-max:"256"`   // Staked blocks only.
+}
+
+// Hash is the header's BodyHash.
+func (b *Body) Hash() wire.Hash { return wire.Sum("larchmont/body/v1", wire.MustMarshal(b)) }
+
+// IDs returns the ids of the transfers.
+func (b *Body) IDs(chainID wire.Hash) []wire.Hash {
+	ids := make([]wire.Hash, len(b.Transfers))
+	for i := range b.Transfers {
+		ids[i] = b.Transfers[i].ID(chainID)
+	}
+	return ids
+}
+
+// Block is a header and the body that it commits to.
+type Block struct {
+	Header Header
+	Body   Body
+}
+
+// ErrWrongBody means that a body is not the one its header names. It says nothing about the real
+// block, so the header's hash must not be remembered as invalid.
+var ErrWrongBody = errors.New("the body is not the one that the header commits to")
+
+// CheckBody must pass before anything is cached under the block's hash.
+func (b *Block) CheckBody() error {
+	if b.Body.Hash() != b.Header.BodyHash {
+		return ErrWrongBody
+	}
+	return nil
+}
+
+// CommitBody fills in the header's commitments to the body, whose transfers have these ids.
+func (b *Block) CommitBody(ids []wire.Hash) {
+	b.Header.BodyHash = b.Body.Hash()
+	b.Header.TransferCount = uint32(len(ids))
+	b.Header.OutcomesRoot = merkle.Root(OutcomeLeaves(ids, b.Body.Outcomes))
+}
+
+// OutcomeLeaf is what a receipt proves to be under a header's OutcomesRoot.
+func OutcomeLeaf(id wire.Hash, outcome Outcome) wire.Hash {
+	var item [len(id) + 1]byte
+	copy(item[:], id[:])
+	item[len(id)] = byte(outcome)
+	return merkle.Leaf(item[:])
+}
+
+// OutcomeLeaves pairs ids with as many outcomes.
+func OutcomeLeaves(ids []wire.Hash, outcomes []Outcome) []wire.Hash {
+	leaves := make([]wire.Hash, len(ids))
+	for i, id := range ids {
+		leaves[i] = OutcomeLeaf(id, outcomes[i])
+	}
+	return leaves
+}
+
+// AncestorLeaf is what a receipt proves to be under a later header's AncestorsRoot.
+func AncestorLeaf(block wire.Hash) wire.Hash { return merkle.Leaf(block[:]) }

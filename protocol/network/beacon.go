@@ -1,0 +1,76 @@
+package network
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// Beacon is the beacon chain's genesis.
+//
+// Validators and Refunds follow from the deposits up to DepositBlock, and each node that has that
+// history derives them again. They are listed because a light client has no history.
+type Beacon struct {
+	// TimeMs is when slot 0 begins.
+	TimeMs uint64 `json:"time_ms"`
+	Rules
+	// DepositBlock is a deeply buried work block, which upgraded engines never reorganise past.
+	// The zero value names the genesis block.
+	DepositBlock ledger.Ref          `json:"deposit_block,omitzero"`
+	Validators   []Validator         `json:"validators" ssz-max:"65536"`
+	Refunds      []ledger.Withdrawal `json:"refunds,omitempty" ssz-max:"4194304"`
+}
+
+// Rules are the beacon chain's constants.
+type Rules struct {
+	SlotMs     uint64 `json:"slot_ms"`
+	EpochSlots uint64 `json:"epoch_slots"`
+	// MinStake is the smallest deposit that makes a validator.
+	MinStake ledger.Amount `json:"min_stake"`
+	// WithdrawalDelaySlots keeps a leaver's stake slashable. A trusted checkpoint must be newer than this.
+	WithdrawalDelaySlots uint64 `json:"withdrawal_delay_slots"`
+}
+
+// DefaultRules are those of the real network: 2 s slots, and a week before stake leaves.
+func DefaultRules() Rules {
+	return Rules{SlotMs: 2000, EpochSlots: 16, MinStake: 1_000_000, WithdrawalDelaySlots: 7 * 24 * 1800}
+}
+
+// Validator is a member of the first set.
+type Validator struct {
+	Key   bls.PublicKey  `json:"key"`
+	Owner ledger.Address `json:"owner"` // Paid the deposit, and receives the withdrawal.
+	Stake ledger.Amount  `json:"stake"`
+}
+
+// Hash identifies the beacon genesis.
+func (b *Beacon) Hash() wire.Hash {
+	return wire.Sum("larchmont/beacon-genesis/v1", wire.MustMarshal(b))
+}
+
+func (b *Beacon) check() error {
+	const validatorsMax = 65536
+	switch {
+	case b.SlotMs == 0 || b.EpochSlots == 0 || b.MinStake == 0:
+		return errors.New("slot_ms, epoch_slots and min_stake must be at least 1")
+	case len(b.Validators) == 0 || len(b.Validators) > validatorsMax:
+		return fmt.Errorf("it needs 1 to %d validators; run `larchmont network beacon-genesis` once the deposits are buried", validatorsMax)
+	case len(b.Refunds) > listedMax:
+		return fmt.Errorf("at most %d refunds can be listed", listedMax)
+	case b.DepositBlock.Height > 0 && b.DepositBlock.Hash.IsZero():
+		return errors.New("deposit_block needs a hash")
+	}
+	var total ledger.Amount
+	seen := make(map[bls.PublicKey]bool, len(b.Validators))
+	for _, v := range b.Validators {
+		var fits bool
+		if total, fits = total.Add(v.Stake); !fits || v.Stake < b.MinStake || seen[v.Key] {
+			return fmt.Errorf("validator %s must be listed once, with at least min_stake", v.Key)
+		}
+		seen[v.Key] = true
+	}
+	return nil
+}

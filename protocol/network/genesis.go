@@ -1,0 +1,121 @@
+package network
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"math/bits"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const listedMax = 1 << 22
+
+// Genesis is the chain's first block and the constants of its old rules.
+type Genesis struct {
+	// TimeMs is block 0's time. Mining cannot begin before it.
+	TimeMs uint64 `json:"time_ms"`
+	// Difficulty is block 0's difficulty and total work, and where adjustment starts.
+	Difficulty ledger.Work `json:"difficulty"`
+	// BlockTimeMs is the mean time between blocks on the heaviest chain that adjustment aims at.
+	BlockTimeMs uint64        `json:"block_time_ms"`
+	MinFee      ledger.Amount `json:"min_fee"`
+
+	Accounts []Account `json:"accounts" ssz-max:"4194304"`
+	// Deposits count as made in block 0: their amounts start in the staking account.
+	Deposits []ledger.StakeRequest `json:"deposits,omitempty" ssz-max:"4194304"`
+	Filler   Filler                `json:"filler,omitzero"`
+}
+
+// Account is an opening balance.
+type Account struct {
+	Address ledger.Address `json:"address"`
+	Balance ledger.Amount  `json:"balance"`
+}
+
+// Filler stands for accounts too many to list, so that a test network can have state of real size.
+// They can be paid, but nobody knows their keys.
+type Filler struct {
+	Count   uint64        `json:"count"`
+	Balance ledger.Amount `json:"balance"`
+}
+
+// Address returns account number i. Addresses rise with i, so a store can ingest them without
+// sorting, and are otherwise as scattered and incompressible as real keys.
+func (f Filler) Address(i uint64) ledger.Address {
+	var index [8]byte
+	binary.BigEndian.PutUint64(index[:], i)
+	address := ledger.Address(wire.Sum("larchmont/filler/v1", index[:]))
+	stride := math.MaxUint64 / f.Count
+	binary.BigEndian.PutUint64(address[:], i*stride+binary.BigEndian.Uint64(address[:])%stride)
+	return address
+}
+
+// Holds reports whether address is one of the filler accounts.
+func (f Filler) Holds(address ledger.Address) bool {
+	if f.Count == 0 {
+		return false
+	}
+	i := binary.BigEndian.Uint64(address[:]) / (math.MaxUint64 / f.Count)
+	return i < f.Count && f.Address(i) == address
+}
+
+// Staked is the staking account's opening balance.
+func (g *Genesis) Staked() ledger.Amount {
+	var staked ledger.Amount
+	for _, d := range g.Deposits {
+		staked += d.Amount
+	}
+	return staked
+}
+
+// Supply is what all balances sum to, for ever. A checked file cannot overflow it.
+func (g *Genesis) Supply() ledger.Amount {
+	supply, _ := g.supply()
+	return supply
+}
+
+func (g *Genesis) supply() (supply ledger.Amount, fits bool) {
+	overflow, sum := bits.Mul64(g.Filler.Count, uint64(g.Filler.Balance))
+	add := func(amount ledger.Amount) {
+		var carry uint64
+		sum, carry = bits.Add64(sum, uint64(amount), 0)
+		overflow |= carry
+	}
+	for _, a := range g.Accounts {
+		add(a.Balance)
+	}
+	for _, d := range g.Deposits {
+		add(d.Amount)
+	}
+	return ledger.Amount(sum), overflow == 0
+}
+
+func (g *Genesis) check() error {
+	switch {
+	case g.Difficulty == 0 || g.BlockTimeMs == 0:
+		return errors.New("difficulty and block_time_ms must be at least 1")
+	case len(g.Accounts) > listedMax || len(g.Deposits) > listedMax:
+		return fmt.Errorf("at most %d accounts and deposits can be listed", listedMax)
+	case g.Filler.Count > 0 && g.Filler.Balance == 0:
+		return errors.New("filler accounts need a balance")
+	}
+	if _, fits := g.supply(); !fits {
+		return errors.New("the balances must sum to less than 2^64")
+	}
+	seen := make(map[ledger.Address]bool, len(g.Accounts))
+	for _, a := range g.Accounts {
+		if seen[a.Address] || a.Address.Reserved() || g.Filler.Holds(a.Address) || a.Balance == 0 {
+			return fmt.Errorf("account %s must be listed once, with a balance, and not be a reserved or filler account", a.Address)
+		}
+		seen[a.Address] = true
+	}
+	for i, d := range g.Deposits {
+		if len(d.Memo) > ledger.MemoBytesMax {
+			return fmt.Errorf("the memo of deposit %d is over %d bytes", i, ledger.MemoBytesMax)
+		}
+	}
+	return nil
+}

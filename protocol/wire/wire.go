@@ -1,0 +1,41 @@
+// Package wire turns values into the bytes that are hashed, signed, stored and sent.
+//
+// The encoding is SSZ: little-endian integers, fields in order, and a declared maximum on every
+// list. Each value has one encoding, so equal hashes mean equal values. A structure without lists
+// is just its fields end to end, which lets a client in any language hash a header.
+package wire
+
+import (
+	"fmt"
+
+	dynssz "github.com/pk910/dynamic-ssz"
+)
+
+// codec holds only a cache of type layouts, no settings.
+var codec = dynssz.NewDynSsz(nil)
+
+// Marshal encodes v. It fails if a list is longer than its `ssz-max` tag allows.
+func Marshal(v any) ([]byte, error) {
+	data, err := codec.MarshalSSZ(v)
+	if err != nil {
+		return nil, fmt.Errorf("encode %T: %w", v, err)
+	}
+	return data, nil
+}
+
+// MustMarshal encodes a value that was decoded, or built within its limits, so that failure is a bug.
+func MustMarshal(v any) []byte {
+	data, err := Marshal(v)
+	if err != nil {
+		panic(err)
+	}
+	return data
+}
+
+// Unmarshal decodes data, which may be hostile, into the pointer v. v keeps no reference to data.
+func Unmarshal(data []byte, v any) error {
+	if err := codec.UnmarshalSSZ(v, data); err != nil {
+		return fmt.Errorf("decode %T: %w", v, err)
+	}
+	return nil
+}
