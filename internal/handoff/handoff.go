@@ -1,0 +1,134 @@
+// Package handoff decides where mining ends. Both layers ask it, each for itself, and neither
+// takes the other's word.
+//
+// The rules are pure functions of a header and the network file's handoff settings:
+//
+//   - A work block is terminal if its total work reaches the threshold while its parent's does not.
+//     Work is used, not height, because a cheap minority fork can reach any height.
+//   - Rival terminal blocks are equals. None is preferred for being first or heavier.
+//   - Whatever is mined on a terminal block is a shadow block, however heavy its chain grows.
+//   - The first payload of a chain, its transition block, extends a terminal block.
+//   - Finalizing a transition block settles the handoff, and the settings can change no more.
+package handoff
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// Phase is how far one node has come.
+type Phase string
+
+const (
+	// PhaseWork lasts while the node knows no terminal block. Miners move the head.
+	PhaseWork Phase = "work"
+	// PhaseHandoff lasts from the first terminal block until a payload is final.
+	PhaseHandoff Phase = "handoff"
+	// PhaseStaked follows, for ever.
+	PhaseStaked Phase = "staked"
+)
+
+// PhaseOf names the phase of a node.
+func PhaseOf(holdsTerminal, settled bool) Phase {
+	switch {
+	case settled:
+		return PhaseStaked
+	case holdsTerminal:
+		return PhaseHandoff
+	}
+	return PhaseWork
+}
+
+// Rule tells terminal blocks from the rest. Under the zero Rule mining never ends.
+type Rule struct {
+	Threshold ledger.Work
+	// Pinned, if set, is the only terminal block, and the threshold is ignored.
+	Pinned wire.Hash
+}
+
+// RuleOf reads the rule from a network file's handoff section, which may be nil.
+func RuleOf(settings *network.Handoff) Rule {
+	if settings == nil {
+		return Rule{}
+	}
+	return Rule{Threshold: settings.Threshold, Pinned: settings.TerminalHash}
+}
+
+// Armed reports whether any block can be terminal.
+func (r Rule) Armed() bool { return r != Rule{} }
+
+// Terminal reports whether h, whose seal and total work the caller has checked, ends mining.
+func (r Rule) Terminal(h *ledger.Header) bool {
+	if h.Kind != ledger.KindWork || h.Difficulty > h.TotalWork {
+		return false
+	}
+	if !r.Pinned.IsZero() {
+		return h.Hash() == r.Pinned
+	}
+	return r.Threshold != 0 && h.TotalWork >= r.Threshold && h.TotalWork-h.Difficulty < r.Threshold
+}
+
+// Shadow reports whether the header alone shows h to be mined past a terminal block. Under a pin
+// only the pinned block's children show it; their descendants have no accepted parent.
+func (r Rule) Shadow(h *ledger.Header) bool {
+	if h.Kind != ledger.KindWork || h.Difficulty > h.TotalWork {
+		return false
+	}
+	if !r.Pinned.IsZero() {
+		return h.Parent == r.Pinned
+	}
+	return r.Threshold != 0 && h.TotalWork-h.Difficulty >= r.Threshold
+}
+
+// Counted is the part of a chain's total work that fork choice may weigh. Stopping at the threshold
+// makes rival terminal blocks tie, and a shadow chain no better than its terminal ancestor.
+func (r Rule) Counted(total ledger.Work) ledger.Work {
+	if r.Threshold != 0 && r.Pinned.IsZero() {
+		return min(total, r.Threshold)
+	}
+	return total
+}
+
+// ErrNotTerminal means that a payload extends a work block which does not end mining.
+var ErrNotTerminal = errors.New("a first payload must extend a terminal block")
+
+// CheckTransition reports whether a payload made at timeMs may extend the work block parent.
+func (r Rule) CheckTransition(parent *ledger.Header, timeMs uint64) error {
+	if !r.Terminal(parent) {
+		return fmt.Errorf("%w: block %s took total work from %d to %d, and the rule here is %s",
+			ErrNotTerminal, parent.Ref(), parent.TotalWork-parent.Difficulty, parent.TotalWork, r)
+	}
+	if timeMs <= parent.TimeMs {
+		return fmt.Errorf("payload time %d is not after its terminal block's, %d", timeMs, parent.TimeMs)
+	}
+	return nil
+}
+
+func (r Rule) String() string {
+	switch {
+	case !r.Pinned.IsZero():
+		return "terminal block " + r.Pinned.String()
+	case r.Threshold != 0:
+		return "threshold " + r.Threshold.String()
+	}
+	return "not armed"
+}
+
+// CheckChange reports whether a running node may go from one handoff section to another.
+func CheckChange(from, to *network.Handoff, phase Phase) error {
+	switch {
+	case from.Digest() == to.Digest():
+		return nil
+	case phase == PhaseStaked:
+		return errors.New("the handoff is settled, so its settings can no longer change; restore the previous network file")
+	case to == nil:
+		return errors.New("the new network file has no handoff section; a running node does not go back to the old rules")
+	case from != nil && from.Beacon != nil && (to.Beacon == nil || to.Beacon.Hash() != from.Beacon.Hash()):
+		return errors.New("the new network file changes the beacon genesis, which validators have already signed on")
+	}
+	return nil
+}
