@@ -1,0 +1,196 @@
+// Package engineapi is the only thing that the two layers share: the calls that the consensus layer
+// makes on its execution engine. docs/engine-api.md describes it for the writer of another engine.
+//
+// Every call is idempotent, so a caller that is unsure calls again. Four answers must never be
+// confused: [Valid], [Invalid], [Syncing], and an error. An error says nothing about any block.
+package engineapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// Engine is implemented by the execution engine, and by the [Client] that reaches one.
+type Engine interface {
+	// NewPayloads executes up to [PayloadsMax] payloads, parents first, and judges each. It never
+	// moves the head. A transition block is Valid only once its ancestors are synced to disk.
+	NewPayloads(ctx context.Context, payloads []*ledger.Block) ([]PayloadStatus, error)
+	// ForkChoiceUpdated moves the head and finality, and renews the lease.
+	ForkChoiceUpdated(ctx context.Context, choice ForkChoice) (ForkChoiceStatus, error)
+	// GetPayload builds a payload from the pool. It is [ErrRefused] on a parent that is unknown,
+	// or is a work block but not a terminal one.
+	GetPayload(ctx context.Context, request PayloadRequest) (*ledger.Block, error)
+	// ExchangeConfiguration returns the engine's settings, and hands it the consensus layer's with a
+	// report for operators. The caller compares them.
+	ExchangeConfiguration(ctx context.Context, ours Configuration, report Report) (Configuration, error)
+
+	// WorkBlock returns the header of a validated work block. For any other hash it is
+	// [ErrUnknownBlock], and the engine asks its peers for the block.
+	WorkBlock(ctx context.Context, hash wire.Hash) (ledger.Header, error)
+	// TerminalBlocks lists the validated terminal blocks, the engine's own choice first.
+	TerminalBlocks(ctx context.Context) ([]ledger.Header, error)
+	// StakeRequests lists all requests from genesis up to and including a work block, for beacon
+	// genesis. It is [ErrUnknownBlock] if the engine lacks that history. A zero hash names genesis.
+	StakeRequests(ctx context.Context, upTo wire.Hash) ([]ledger.StakeRequest, error)
+	// AddEra stores an encoded beacon.EraProof, which closes that era, for light clients.
+	AddEra(ctx context.Context, era uint64, proof []byte) error
+}
+
+// PayloadsMax bounds one call of NewPayloads.
+const PayloadsMax = 64
+
+// Errors that cross the connection and keep their identity.
+var (
+	ErrUnknownBlock = errors.New("unknown block")
+	ErrRefused      = errors.New("refused")
+	ErrUnauthorized = errors.New("the engine refused our token; both processes must read the same keys/jwt.hex, and share a clock")
+)
+
+// NewPayload is NewPayloads for one block.
+func NewPayload(ctx context.Context, engine Engine, payload *ledger.Block) (PayloadStatus, error) {
+	statuses, err := engine.NewPayloads(ctx, []*ledger.Block{payload})
+	if err != nil {
+		return PayloadStatus{}, err
+	}
+	return statuses[0], nil
+}
+
+// Verdict is an engine's judgement of a block. The zero value is none of them, so that a
+// forgotten error cannot pass for one.
+type Verdict string
+
+const (
+	// Valid means that the block and all its ancestors have been executed.
+	Valid Verdict = "VALID"
+	// Invalid means that the block or an ancestor breaks a rule.
+	Invalid Verdict = "INVALID"
+	// Syncing means that an ancestor is missing. Send it, or ask again later.
+	Syncing Verdict = "SYNCING"
+)
+
+// UnmarshalText refuses anything but the three verdicts.
+func (v *Verdict) UnmarshalText(text []byte) error {
+	*v = Verdict(text)
+	if *v != Valid && *v != Invalid && *v != Syncing {
+		return fmt.Errorf("unknown verdict %.24q", text)
+	}
+	return nil
+}
+
+// PayloadStatus is the judgement of one block.
+type PayloadStatus struct {
+	Verdict Verdict `json:"verdict"`
+	// LatestValid goes with Invalid: the nearest valid ancestor. It is zero when there is none that
+	// a payload could extend, as under a bad terminal block.
+	LatestValid wire.Hash `json:"latest_valid,omitzero"`
+	Reason      string    `json:"reason,omitempty"`
+}
+
+// ForkChoice is the consensus layer's view of the ledger.
+type ForkChoice struct {
+	// Head is the payload of the beacon head. It is zero while that chain has none, and then the
+	// engine keeps to, or returns to, its own best work block.
+	Head wire.Hash `json:"head,omitzero"`
+	// Finality is nil until a payload is final. An engine ignores one that is older than its own,
+	// and fetches from its peers one that it cannot connect.
+	Finality *Finality `json:"finality,omitempty"`
+	// LeaseUntilMs is when the engine must stop calling Head the head. It replaces the last lease,
+	// so zero ends it at once, and it counts only if Head is Valid.
+	LeaseUntilMs uint64 `json:"lease_until_ms"`
+	// Halt, if set, stops the engine serving, and says why.
+	Halt string `json:"halt,omitempty"`
+}
+
+// Finality names the newest finalized payload.
+type Finality struct {
+	Header ledger.Header
+	// Proof is an encoded beacon.FinalityProof, which the engine puts in receipts unread.
+	Proof []byte `ssz-max:"65536"`
+}
+
+// MarshalText writes the SSZ encoding as hex, so that the header's bytes have one form everywhere.
+func (f *Finality) MarshalText() ([]byte, error) {
+	data, err := wire.Marshal(f)
+	if err != nil {
+		return nil, err
+	}
+	return wire.EncodeHex(data)
+}
+
+// UnmarshalText is the inverse of MarshalText.
+func (f *Finality) UnmarshalText(text []byte) error {
+	var data wire.Bytes
+	if err := data.UnmarshalText(text); err != nil {
+		return err
+	}
+	return wire.Unmarshal(data, f)
+}
+
+// ForkChoiceStatus judges the head, and says where the engine stands so that the caller knows what to send.
+type ForkChoiceStatus struct {
+	PayloadStatus
+	Head      ledger.Ref `json:"head"`
+	Finalized ledger.Ref `json:"finalized,omitzero"`
+	// Eras is the lowest era for which the engine has no proof.
+	Eras uint64 `json:"eras"`
+}
+
+// PayloadRequest is all that the consensus layer decides about a payload.
+type PayloadRequest struct {
+	Parent      wire.Hash           `json:"parent"`
+	TimeMs      uint64              `json:"time_ms"`
+	FeeAccount  ledger.Address      `json:"fee_account"`
+	Withdrawals []ledger.Withdrawal `json:"withdrawals,omitempty"`
+}
+
+// Configuration is what the two layers must agree on.
+type Configuration struct {
+	ChainID       wire.Hash   `json:"chain_id"`
+	Threshold     ledger.Work `json:"threshold"`
+	TerminalHash  wire.Hash   `json:"terminal_hash"`
+	HandoffDigest wire.Hash   `json:"handoff_digest"` // Zero on the old rules.
+}
+
+// Compare explains how the engine's configuration differs from the consensus layer's, if it does.
+func Compare(consensus, engine Configuration) error {
+	const remedy = "give both processes the current network file"
+	switch {
+	case consensus.ChainID != engine.ChainID:
+		return fmt.Errorf("chain mismatch: consensus has %s, engine has %s; %s", consensus.ChainID.Short(), engine.ChainID.Short(), remedy)
+	case consensus.Threshold != engine.Threshold:
+		return fmt.Errorf("threshold mismatch: consensus has %d, engine has %d; %s", consensus.Threshold, engine.Threshold, remedy)
+	case consensus.TerminalHash != engine.TerminalHash:
+		return fmt.Errorf("pinned terminal block mismatch: consensus has %s, engine has %s; %s", consensus.TerminalHash.Short(), engine.TerminalHash.Short(), remedy)
+	case consensus.HandoffDigest != engine.HandoffDigest:
+		return fmt.Errorf("beacon genesis mismatch between consensus and engine; %s", remedy)
+	}
+	return nil
+}
+
+// Report is the consensus layer's state, for the engine to show operators. No rule depends on it.
+type Report struct {
+	Slot          uint64 `json:"slot"` // By the clock.
+	HeadSlot      uint64 `json:"head_slot"`
+	FinalizedSlot uint64 `json:"finalized_slot"`
+	Era           uint64 `json:"era"`
+	Round         uint64 `json:"round"`
+	// Syncing says why the layer is not at the head. It is empty when it is.
+	Syncing string `json:"syncing,omitempty"`
+
+	Validators int           `json:"validators"`
+	TotalStake ledger.Amount `json:"total_stake"`
+	// OnlineStake has voted lately, and SignalledStake has announced this node's handoff settings.
+	OnlineStake    ledger.Amount `json:"online_stake"`
+	SignalledStake ledger.Amount `json:"signalled_stake"`
+
+	// Keys is how many validator keys the node holds, and ActiveKeys how many of them are in the set.
+	Keys       int `json:"keys"`
+	ActiveKeys int `json:"active_keys"`
+	Peers      int `json:"peers"`
+	// ClockOffsetMs estimates how far the clock is ahead of the peers'.
+	ClockOffsetMs int64 `json:"clock_offset_ms"`
+}

@@ -1,0 +1,121 @@
+// Package home lays out a node's folder.
+//
+//	network.json    what the whole network agrees on; a running node takes changes to it
+//	node.toml       this operator's settings
+//	keys/           readable by the owner alone
+//	signatures.log  what the validators have signed, for audit
+//	engine/         chain data, which may be deleted
+//	consensus/      chain data, which may be deleted
+package home
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	publicMode  = 0o644
+	privateMode = 0o600
+)
+
+// Home is the path of a node's folder.
+type Home string
+
+// Part is one of a node's two processes.
+type Part string
+
+// The parts, by the names of their commands and folders.
+const (
+	EnginePart    Part = "engine"
+	ConsensusPart Part = "consensus"
+)
+
+func (h Home) path(elements ...string) string {
+	return filepath.Join(string(h), filepath.Join(elements...))
+}
+
+// NetworkFile is the path of network.json.
+func (h Home) NetworkFile() string { return h.path("network.json") }
+
+// SettingsFile is the path of node.toml.
+func (h Home) SettingsFile() string { return h.path("node.toml") }
+
+// DataDir holds a part's chain data.
+func (h Home) DataDir(part Part) string { return h.path(string(part)) }
+
+// SignatureLog lies outside the chain data, so that it outlives a wipe.
+func (h Home) SignatureLog() string { return h.path("signatures.log") }
+
+// PeerKeyFile holds a part's identity among its peers.
+func (h Home) PeerKeyFile(part Part) string { return h.path("keys", string(part)+"-peer.hex") }
+
+// ValidatorDir holds the validators' keystores.
+func (h Home) ValidatorDir() string { return h.path("keys", "validators") }
+
+// PasswordFile holds the password of the keystores.
+func (h Home) PasswordFile() string { return h.path("keys", "password") }
+
+// PeerSeed returns the seed of a part's identity, and makes it on first use.
+func (h Home) PeerSeed(part Part) ([32]byte, error) { return readOrMakeSecret(h.PeerKeyFile(part)) }
+
+// JWTSecret returns the secret of the engine API. Whichever part starts first makes it, because a
+// secret that operators must copy by hand is the one they get wrong.
+func (h Home) JWTSecret() ([32]byte, error) { return readOrMakeSecret(h.path("keys", "jwt.hex")) }
+
+// Lock keeps a second copy of the part out of this home until release is called or the process ends.
+// Two copies of a validator would sign both ways and be slashed.
+func (h Home) Lock(part Part) (release func(), err error) {
+	lock := flock.New(h.path(string(part) + ".lock"))
+	held, err := lock.TryLock()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("there is no home at %s; make one with `larchmont node init`", h)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("lock %s: %w", h, err)
+	}
+	if !held {
+		return nil, fmt.Errorf("home %s is in use by another %s process; stop that one, or use another --home", h, part)
+	}
+	return func() { _ = lock.Unlock() }, nil
+}
+
+func readOrMakeSecret(path string) ([32]byte, error) {
+	secret, err := ReadSecret(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return secret, err
+	}
+	_, _ = rand.Read(secret[:]) // It cannot fail.
+	// The other part may win the race to make it, so both read back what is there.
+	if err := WriteSecret(path, secret); err != nil && !errors.Is(err, fs.ErrExist) {
+		return secret, err
+	}
+	return ReadSecret(path)
+}
+
+// ReadSecret reads 32 bytes kept as hex, and refuses a file that others can read.
+func ReadSecret(path string) (secret [32]byte, err error) {
+	text, err := ReadPrivate(path)
+	if err != nil {
+		return secret, err
+	}
+	if err := wire.DecodeHex(secret[:], text); err != nil {
+		return secret, fmt.Errorf("%s does not hold a 32-byte secret in hex", path)
+	}
+	return secret, nil
+}
+
+// WriteSecret makes a file that only its owner can read. It never replaces one.
+func WriteSecret(path string, secret [32]byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return publish(path, fmt.Appendf(nil, "%x\n", secret), privateMode, os.Link)
+}

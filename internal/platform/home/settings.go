@@ -1,0 +1,119 @@
+package home
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// Settings are one operator's choices, kept in node.toml. Nothing here affects which blocks are valid.
+type Settings struct {
+	FeeAccount ledger.Address `toml:"fee_account,omitempty" comment:"Receives the fees of blocks that this node mines or proposes."`
+	History    Duration       `toml:"history" comment:"How much finalized history to keep; 0s keeps all of it."`
+	LogLevel   string         `toml:"log_level" comment:"debug, info, warn or error."`
+	LogJSON    bool           `toml:"log_json" comment:"Log JSON lines, not text."`
+
+	API       API       `toml:"api"`
+	Engine    Engine    `toml:"engine"`
+	Consensus Consensus `toml:"consensus"`
+}
+
+// API is the public HTTP interface.
+type API struct {
+	Listen            string `toml:"listen" comment:"Address of the public HTTP API."`
+	RequestsPerSecond int    `toml:"requests_per_second" comment:"Requests a second from each client address; 0 is no limit."`
+	WaitsMax          int    `toml:"waits_max" comment:"Open ?wait= calls from each client address."`
+	StreamsMax        int    `toml:"streams_max" comment:"Open event streams from each client address."`
+}
+
+// Engine is the execution process.
+type Engine struct {
+	Listen          string    `toml:"listen" comment:"Address of the engine API. Keep it on loopback."`
+	AdminListen     string    `toml:"admin_listen" comment:"Address for profiling; empty is off. Keep it on loopback."`
+	HashesPerSecond uint64    `toml:"hashes_per_second" comment:"Cap on mining; 0 does not mine."`
+	PoolTransfers   int       `toml:"pool_transfers" comment:"Most transfers that may wait for a block."`
+	CacheMB         int       `toml:"cache_mb" comment:"Memory for caching the store."`
+	TrustedBlock    wire.Hash `toml:"trusted_block,omitempty" comment:"A buried work block from whose snapshot an empty disk may start."`
+	P2P             P2P       `toml:"p2p"`
+}
+
+// Consensus is the beacon chain process.
+type Consensus struct {
+	AdminListen string `toml:"admin_listen" comment:"Address for metrics, validator look-ups and profiling; empty is off."`
+	Checkpoint  string `toml:"checkpoint" comment:"File with a trusted era proof, for an empty disk; empty starts from genesis."`
+	P2P         P2P    `toml:"p2p"`
+}
+
+// P2P is one process's place among its peers. Addresses are multiaddrs.
+type P2P struct {
+	Listen      string   `toml:"listen" comment:"Multiaddr to accept peers on."`
+	Advertise   string   `toml:"advertise" comment:"Multiaddr that peers should dial, if not the one listened on."`
+	Boot        []string `toml:"boot" comment:"Multiaddrs of boot nodes, each ending /p2p/ID."`
+	Peers       int      `toml:"peers" comment:"How many peers to keep."`
+	Proxy       string   `toml:"proxy" comment:"host:port of a SOCKS5 proxy for all outgoing connections."`
+	TestNetwork bool     `toml:"test_network" comment:"Lift the limits on peers that share an address. Unsafe on the internet."`
+}
+
+// DefaultSettings listen on loopback only, except for peers.
+func DefaultSettings() Settings {
+	return Settings{
+		LogLevel: "info",
+		API:      API{Listen: "127.0.0.1:8420", RequestsPerSecond: 2000, WaitsMax: 10_000, StreamsMax: 64},
+		Engine: Engine{
+			Listen: "127.0.0.1:8421", PoolTransfers: 200_000, CacheMB: 64,
+			P2P: P2P{Listen: "/ip4/0.0.0.0/tcp/8430", Peers: 16},
+		},
+		Consensus: Consensus{
+			AdminListen: "127.0.0.1:8422",
+			P2P:         P2P{Listen: "/ip4/0.0.0.0/tcp/8431", Peers: 16},
+		},
+	}
+}
+
+// ReadSettings lays node.toml, if there is one, over the defaults. An unknown key is an error.
+func (h Home) ReadSettings() (Settings, error) {
+	settings := DefaultSettings()
+	data, err := os.ReadFile(h.SettingsFile())
+	if errors.Is(err, fs.ErrNotExist) {
+		return settings, nil
+	}
+	if err != nil {
+		return Settings{}, err
+	}
+	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(&settings); err != nil {
+		if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+			return Settings{}, fmt.Errorf("%s has an unknown setting:\n%s", h.SettingsFile(), unknown.String())
+		}
+		return Settings{}, fmt.Errorf("%s: %w", h.SettingsFile(), err)
+	}
+	return settings, nil
+}
+
+// WriteSettings writes node.toml, with a comment on each setting.
+func (h Home) WriteSettings(settings Settings) error {
+	data, err := toml.Marshal(settings)
+	if err != nil {
+		return err
+	}
+	return WriteFile(h.SettingsFile(), data, publicMode)
+}
+
+// Duration reads and writes as "90s" or "24h".
+type Duration struct{ time.Duration }
+
+// MarshalText writes the duration with its units.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText reads a duration with units.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	d.Duration, err = time.ParseDuration(string(text))
+	return err
+}
