@@ -1,0 +1,167 @@
+package p2p
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	pubsub "github.com/libp2p/go-libp2p-pubsub"
+	pubsubpb "github.com/libp2p/go-libp2p-pubsub/pb"
+)
+
+// GossipBytesMax is the largest message that any topic can carry.
+const GossipBytesMax = 16 << 20
+
+// gossipRemembers is how long a message id marks later copies as duplicates.
+const gossipRemembers = time.Minute
+
+// A Verdict is a topic's judgement of a message.
+type Verdict uint8
+
+const (
+	// Ignore drops the message and blames nobody.
+	Ignore Verdict = iota
+	// Accept passes the message on.
+	Accept
+	// Reject drops the message and bans the peer that delivered it.
+	Reject
+)
+
+// TopicConfig describes a gossip topic.
+type TopicConfig struct {
+	Name            string
+	MessageBytesMax int
+	// ID tells duplicates from news; the default is SHA-256 of the message.
+	// Only the first message with an id is judged, whatever the verdict, so a
+	// forgery must not be able to take the id of a genuine one.
+	ID func(message []byte) [32]byte
+	// PerSecond and Burst limit the new messages taken from each peer.
+	// Defaults: 200, 1000.
+	PerSecond float64
+	Burst     int
+	// Handle receives each new message from a peer, and may keep it. The
+	// message travels on only when Handle returns Accept. Calls are concurrent.
+	Handle func(ctx context.Context, from PeerID, message []byte) Verdict
+}
+
+// A Topic spreads messages to every host that has joined it.
+type Topic struct {
+	host       *Host
+	config     TopicConfig
+	topic      *pubsub.Topic
+	stopRelay  pubsub.RelayCancelFunc
+	allowances *allowances
+	count      messageCounters
+}
+
+func (h *Host) openGossip() error {
+	params := pubsub.DefaultGossipSubParams()
+	params.D, params.Dlo, params.Dhi = 8, 6, 12
+	params.HeartbeatInterval = 500 * time.Millisecond
+	// A message is advertised for 1.5 s, and can be asked for over slow links.
+	params.HistoryGossip, params.HistoryLength = 3, 10
+	params.Dlazy = 4
+	// A peer that restarts must not be kept out of the mesh for a minute.
+	params.PruneBackoff, params.UnsubscribeBackoff = 5*time.Second, time.Second
+	params.GraftFloodThreshold = time.Second
+
+	var err error
+	h.gossip, err = pubsub.NewGossipSub(h.life, h.libp2p,
+		pubsub.WithGossipSubParams(params),
+		// Messages carry their own proof; a second signature would only cost.
+		pubsub.WithMessageSignaturePolicy(pubsub.StrictNoSign),
+		pubsub.WithNoAuthor(),
+		// The author sends to all its peers. That saves part of a hop, and
+		// crosses a healed partition before any mesh has been rebuilt.
+		pubsub.WithFloodPublish(true),
+		pubsub.WithPeerFilter(func(id PeerID, _ string) bool { return h.isPeer(id) }),
+		pubsub.WithMaxMessageSize(GossipBytesMax+1024),
+		pubsub.WithPeerOutboundQueueSize(256),
+		pubsub.WithValidateQueueSize(256),
+		pubsub.WithValidateWorkers(2),
+		pubsub.WithSeenMessagesTTL(gossipRemembers),
+	)
+	if err != nil {
+		return fmt.Errorf("start gossip: %w", err)
+	}
+	return nil
+}
+
+// Join subscribes to a topic.
+func (h *Host) Join(config TopicConfig) (*Topic, error) {
+	config.MessageBytesMax = min(cmp.Or(config.MessageBytesMax, GossipBytesMax), GossipBytesMax)
+	if config.ID == nil {
+		config.ID = sha256.Sum256
+	}
+	t := &Topic{
+		host:       h,
+		config:     config,
+		allowances: newAllowances(cmp.Or(config.PerSecond, 200), cmp.Or(config.Burst, 1000)),
+		count:      h.metrics.countersFor(config.Name),
+	}
+	err := h.gossip.RegisterTopicValidator(config.Name, t.judge, pubsub.WithValidatorConcurrency(256))
+	if err == nil {
+		t.topic, err = h.gossip.Join(config.Name, pubsub.WithTopicMessageIdFn(func(m *pubsubpb.Message) string {
+			id := config.ID(m.GetData())
+			return string(id[:])
+		}))
+	}
+	if err == nil {
+		t.stopRelay, err = t.topic.Relay()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("join topic %s: %w", config.Name, err)
+	}
+	return t, nil
+}
+
+// Publish sends a message to every peer, without calling Handle. It does
+// nothing if the message's id has been seen in the last minute.
+func (t *Topic) Publish(ctx context.Context, message []byte) error {
+	if len(message) > t.config.MessageBytesMax {
+		return fmt.Errorf("%s: a message of %d bytes, where the limit is %d", t.config.Name, len(message), t.config.MessageBytesMax)
+	}
+	t.count.sent.Inc()
+	return t.topic.Publish(ctx, message)
+}
+
+// Peers returns the peers known to have joined the topic.
+func (t *Topic) Peers() []PeerID {
+	var peers []PeerID
+	for _, id := range t.topic.ListPeers() {
+		if t.host.isPeer(id) {
+			peers = append(peers, id)
+		}
+	}
+	return peers
+}
+
+// Leave ends the subscription for good.
+func (t *Topic) Leave() { t.stopRelay() }
+
+func (t *Topic) judge(ctx context.Context, from PeerID, message *pubsub.Message) pubsub.ValidationResult {
+	if from == t.host.ID() {
+		return pubsub.ValidationAccept
+	}
+	if !t.allowances.of(from).Allow() || !t.host.awaitStart(ctx) {
+		t.count.dropped.Inc()
+		return pubsub.ValidationIgnore
+	}
+	t.count.received.Inc()
+	verdict := Reject
+	if len(message.GetData()) <= t.config.MessageBytesMax {
+		verdict = t.config.Handle(ctx, from, message.GetData())
+	}
+	switch verdict {
+	case Accept:
+		return pubsub.ValidationAccept
+	case Reject:
+		t.host.Ban(from, errors.New("it gossiped an invalid message on "+t.config.Name))
+		return pubsub.ValidationReject
+	default:
+		return pubsub.ValidationIgnore
+	}
+}

@@ -1,0 +1,200 @@
+package p2p
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	dht "github.com/libp2p/go-libp2p-kad-dht"
+	pubsub "github.com/libp2p/go-libp2p-pubsub"
+	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/protocol"
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// PeersTargetDefault is the number of peers that a host aims at.
+const PeersTargetDefault = 16
+
+// Config describes a host. Only the first four fields are required.
+type Config struct {
+	ChainID  [32]byte
+	Layer    string // "engine" or "consensus"; hosts of different layers never connect.
+	Identity Identity
+	Listen   string // host:port; port 0 takes a free one.
+
+	// Advertise is the host:port that others are told to dial. The default is
+	// Listen, or an address of this machine if Listen names every interface.
+	Advertise string
+	// Proxy is the host:port of a SOCKS5 proxy for all outbound connections.
+	Proxy string
+	// BootNodes are addresses, as Identity.Address makes them. The host's own
+	// is ignored.
+	BootNodes []string
+	// PeersTarget is how many peers to aim at. The host dials half of them,
+	// and accepts up to twice the target in all.
+	PeersTarget int
+	// PeersFile is where peers are remembered across restarts.
+	PeersFile string
+	// TestNetwork lifts the limits on connections from one address or subnet,
+	// which a real network needs and one on a few machines cannot live with.
+	TestNetwork bool
+
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// A Host is one process's place in its layer's network. Its methods are safe
+// for concurrent use.
+type Host struct {
+	config  Config
+	log     *slog.Logger
+	metrics *metrics
+	self    contact
+	bans    *bans
+
+	libp2p   host.Host
+	gossip   *pubsub.PubSub
+	kademlia *dht.IpfsDHT
+	greeter  *Service
+
+	// life ends when the host closes.
+	life      context.Context
+	end       context.CancelFunc
+	closeOnce sync.Once
+	// started holds back inbound handshakes until everything is registered.
+	started chan struct{}
+	// wake asks the manager to look at the table before its next tick.
+	wake chan struct{}
+
+	mu        sync.Mutex // Guards the fields below.
+	table     *table
+	protected map[PeerID]int       // How many holders each has.
+	usedAt    map[PeerID]time.Time // Last use of each connection.
+	watchers  []func(id PeerID, joined bool)
+}
+
+// New binds the listening port. The host finds no peers until Run is called.
+func New(config Config) (*Host, error) {
+	config.PeersTarget = max(2, cmp.Or(config.PeersTarget, PeersTargetDefault))
+	h := &Host{
+		config:    config,
+		log:       cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		bans:      newBans(),
+		started:   make(chan struct{}),
+		wake:      make(chan struct{}, 1),
+		table:     newTable(config.Identity.PeerID(), config.PeersTarget),
+		protected: map[PeerID]int{},
+		usedAt:    map[PeerID]time.Time{},
+	}
+	h.metrics = newMetrics(config.Metrics, h)
+	for _, address := range config.BootNodes {
+		boot, err := parseContact(address)
+		if err != nil {
+			return nil, fmt.Errorf("boot node: %w", err)
+		}
+		h.table.addBootNode(boot)
+	}
+	h.recallPeers()
+
+	h.life, h.end = context.WithCancel(context.Background())
+	for _, open := range []func() error{h.openTransport, h.openGossip, h.openKademlia} {
+		if err := open(); err != nil {
+			h.Close()
+			return nil, err
+		}
+	}
+	h.libp2p.Network().Notify(&network.NotifyBundle{DisconnectedF: h.onDisconnected})
+	h.greeter = h.Serve(ServiceConfig{
+		Name: "hello/1", RequestBytesMax: helloBytesMax, ResponseBytesMax: helloBytesMax,
+		PerSecond: 2, Burst: 8, ConcurrentMax: 1024, Handle: h.answerHello,
+	})
+	return h, nil
+}
+
+// Run finds and keeps peers until ctx ends, then closes the host.
+func (h *Host) Run(ctx context.Context) error {
+	defer h.Close()
+	stop := context.AfterFunc(ctx, h.end)
+	defer stop()
+	close(h.started)
+	h.log.Info("listening for peers", "address", h.Address())
+
+	var tasks sync.WaitGroup
+	tasks.Go(h.discover)
+	h.manage(&tasks)
+	tasks.Wait()
+	return nil
+}
+
+// Close releases the port and every connection. Run calls it on returning.
+func (h *Host) Close() {
+	h.closeOnce.Do(func() {
+		h.end()
+		var err error
+		if h.kademlia != nil {
+			err = h.kademlia.Close()
+		}
+		if h.libp2p != nil {
+			err = errors.Join(err, h.libp2p.Close())
+		}
+		if err != nil {
+			h.log.Debug("closing the network", "error", err)
+		}
+	})
+}
+
+// ID returns the host's own name.
+func (h *Host) ID() PeerID { return h.self.id }
+
+// Address returns the address by which others reach this host.
+func (h *Host) Address() string { return h.self.String() }
+
+// Peers returns the host's neighbours, in no particular order.
+func (h *Host) Peers() []PeerID {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.table.peerIDs()
+}
+
+// Connected reports whether there is a connection to id, as peer or as guest.
+func (h *Host) Connected(id PeerID) bool {
+	return h.libp2p.Network().Connectedness(id) == network.Connected
+}
+
+// WatchPeers has watch called when a peer joins or leaves. Calls come one at a
+// time, alternate for each peer, and must not block. Register before Run.
+func (h *Host) WatchPeers(watch func(id PeerID, joined bool)) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.watchers = append(h.watchers, watch)
+}
+
+// SetCamp says which camp this host is in. Camps are for hosts that share a
+// network but may stop agreeing on its chain. A host keeps room for peers of
+// its own camp however few they are, and for some of the others.
+func (h *Host) SetCamp(camp uint8) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.table.camp = camp
+}
+
+// NoteCamp records that a peer has changed camp since it joined.
+func (h *Host) NoteCamp(id PeerID, camp uint8) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.table.noteCamp(id, camp)
+}
+
+func (h *Host) protocol(name string) protocol.ID { return protocol.ID("/larchmont/" + name) }
+
+func (h *Host) nudge() {
+	select {
+	case h.wake <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,72 @@
+package p2p
+
+import (
+	libp2pmetrics "github.com/libp2p/go-libp2p/core/metrics"
+	"github.com/libp2p/go-libp2p/core/protocol"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// What became of a message.
+const (
+	sent     = "sent"
+	received = "received"
+	dropped  = "dropped"
+)
+
+type metrics struct {
+	bytes    *prometheus.CounterVec
+	messages *prometheus.CounterVec
+	dials    *prometheus.CounterVec
+	bans     prometheus.Counter
+}
+
+func newMetrics(registry prometheus.Registerer, h *Host) *metrics {
+	factory := promauto.With(registry)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "larchmont_p2p_peers", Help: "Neighbours at present.",
+	}, func() float64 { return float64(len(h.Peers())) })
+	return &metrics{
+		bytes: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "larchmont_p2p_bytes_total", Help: "Bytes on streams, duplicates included.",
+		}, []string{"protocol", "direction"}),
+		messages: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "larchmont_p2p_messages_total", Help: "Messages sent, received, or dropped at a limit.",
+		}, []string{"name", "fate"}),
+		dials: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "larchmont_p2p_dials_total", Help: "Attempts to gain a peer.",
+		}, []string{"result"}),
+		bans: factory.NewCounter(prometheus.CounterOpts{
+			Name: "larchmont_p2p_bans_total", Help: "Hosts banned for invalid data.",
+		}),
+	}
+}
+
+// messageCounters are one protocol's, looked up once.
+type messageCounters struct{ sent, received, dropped prometheus.Counter }
+
+func (m *metrics) countersFor(name string) messageCounters {
+	return messageCounters{
+		sent:     m.messages.WithLabelValues(name, sent),
+		received: m.messages.WithLabelValues(name, received),
+		dropped:  m.messages.WithLabelValues(name, dropped),
+	}
+}
+
+// byteCounter is the half of a bandwidth reporter that libp2p calls. The other
+// half is for reading totals back, which Prometheus does here.
+type byteCounter struct {
+	libp2pmetrics.Reporter
+	bytes *prometheus.CounterVec
+}
+
+func (byteCounter) LogSentMessage(int64) {}
+func (byteCounter) LogRecvMessage(int64) {}
+
+func (c byteCounter) LogSentMessageStream(size int64, name protocol.ID, _ PeerID) {
+	c.bytes.WithLabelValues(string(name), sent).Add(float64(size))
+}
+
+func (c byteCounter) LogRecvMessageStream(size int64, name protocol.ID, _ PeerID) {
+	c.bytes.WithLabelValues(string(name), received).Add(float64(size))
+}

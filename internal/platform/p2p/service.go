@@ -1,0 +1,176 @@
+package p2p
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/network"
+)
+
+var (
+	// ErrBusy is a host's answer to a request over its limits. Ask another, or
+	// ask later. A handler may return it too.
+	ErrBusy = errors.New("peer is busy")
+	// ErrRefused is the answer to a request whose handler failed otherwise.
+	ErrRefused = errors.New("peer refused the request")
+)
+
+const (
+	// requestTimeout bounds a whole exchange, at both ends.
+	requestTimeout = 30 * time.Second
+	// requestArrivesWithin keeps a slow sender from sitting on a stream.
+	requestArrivesWithin = 10 * time.Second
+)
+
+// The first byte of a response.
+const (
+	statusOK byte = iota
+	statusBusy
+	statusRefused
+)
+
+// ServiceConfig describes a request-and-response protocol.
+type ServiceConfig struct {
+	Name             string // With a version, such as "blocks/1".
+	RequestBytesMax  int
+	ResponseBytesMax int
+	// PerSecond and Burst limit the requests of each caller. Defaults: 20, 40.
+	PerSecond float64
+	Burst     int
+	// ConcurrentMax limits the requests being answered, from all callers
+	// together. Default: 64.
+	ConcurrentMax int
+	// Handle answers one request. Calls are concurrent.
+	Handle func(ctx context.Context, from PeerID, request []byte) ([]byte, error)
+}
+
+// A Service answers requests, and makes them of the same service elsewhere.
+type Service struct {
+	host       *Host
+	config     ServiceConfig
+	allowances *allowances
+	answering  chan struct{}
+	count      messageCounters
+}
+
+// Serve registers a service. Call it before Run.
+func (h *Host) Serve(config ServiceConfig) *Service {
+	s := &Service{
+		host:       h,
+		config:     config,
+		allowances: newAllowances(cmp.Or(config.PerSecond, 20), cmp.Or(config.Burst, 40)),
+		answering:  make(chan struct{}, cmp.Or(config.ConcurrentMax, 64)),
+		count:      h.metrics.countersFor(config.Name),
+	}
+	h.libp2p.SetStreamHandler(h.protocol(config.Name), s.answer)
+	return s
+}
+
+// Request asks one host, dialling it if need be. On an open connection it takes
+// one round trip.
+func (s *Service) Request(ctx context.Context, to PeerID, request []byte) ([]byte, error) {
+	if len(request) > s.config.RequestBytesMax {
+		return nil, fmt.Errorf("%s: a request of %d bytes, where the limit is %d", s.config.Name, len(request), s.config.RequestBytesMax)
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	response, err := s.exchange(ctx, to, request)
+	if err != nil {
+		s.host.banIfMisbehaved(to, err)
+		return nil, fmt.Errorf("%s from %s: %w", s.config.Name, to, cmp.Or(ctx.Err(), err))
+	}
+	return response, nil
+}
+
+func (s *Service) exchange(ctx context.Context, to PeerID, request []byte) ([]byte, error) {
+	stream, err := s.host.open(ctx, to, s.host.protocol(s.config.Name))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = stream.Close() }()
+	stop := context.AfterFunc(ctx, func() { _ = stream.Reset() })
+	defer stop()
+
+	s.count.sent.Inc()
+	if _, err := stream.Write(appendFrame(nil, request)); err != nil {
+		return nil, err
+	}
+	reader := bufio.NewReader(stream)
+	status, err := reader.ReadByte()
+	switch {
+	case err != nil:
+		return nil, err
+	case status == statusOK:
+		return readFrame(reader, s.config.ResponseBytesMax)
+	case status == statusBusy:
+		return nil, ErrBusy
+	default:
+		return nil, ErrRefused
+	}
+}
+
+func (s *Service) answer(stream network.Stream) {
+	defer func() { _ = stream.Close() }()
+	from := stream.Conn().RemotePeer()
+	ctx, cancel := context.WithTimeout(s.host.life, requestTimeout)
+	defer cancel()
+	stop := context.AfterFunc(ctx, func() { _ = stream.Reset() })
+	defer stop()
+
+	_ = stream.SetReadDeadline(time.Now().Add(requestArrivesWithin))
+	request, err := readFrame(stream, s.config.RequestBytesMax)
+	if err != nil || !s.host.awaitStart(ctx) {
+		s.host.banIfMisbehaved(from, err)
+		return
+	}
+	if !s.admit(from) {
+		s.count.dropped.Inc()
+		_, _ = stream.Write([]byte{statusBusy})
+		return
+	}
+	// The place is held until the response is written, to bound its memory too.
+	defer func() { <-s.answering }()
+	s.count.received.Inc()
+	s.host.touch(from)
+
+	response, err := s.config.Handle(ctx, from, request)
+	if err == nil && len(response) > s.config.ResponseBytesMax {
+		err = fmt.Errorf("a response of %d bytes, where the limit is %d", len(response), s.config.ResponseBytesMax)
+		s.host.log.Error("withheld an oversized response", "service", s.config.Name, "error", err)
+	}
+	switch {
+	case err == nil:
+		_, _ = stream.Write(appendFrame([]byte{statusOK}, response))
+	case errors.Is(err, ErrBusy):
+		_, _ = stream.Write([]byte{statusBusy})
+	default:
+		_, _ = stream.Write([]byte{statusRefused})
+		s.host.banIfMisbehaved(from, err)
+	}
+}
+
+func (s *Service) admit(from PeerID) bool {
+	if !s.allowances.of(from).Allow() {
+		return false
+	}
+	select {
+	case s.answering <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+// awaitStart keeps handlers from running before their owner is ready.
+func (h *Host) awaitStart(ctx context.Context) bool {
+	select {
+	case <-h.started:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,222 @@
+package p2p
+
+import (
+	"bufio"
+	"cmp"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/network"
+)
+
+const (
+	// laneIdleAfter is how long a stream stays open with nothing to send.
+	laneIdleAfter = 2 * time.Minute
+	// laneGivesUpAfter is how long messages wait for a host that is out of reach.
+	laneGivesUpAfter = 10 * time.Second
+	laneRetryEvery   = 500 * time.Millisecond
+)
+
+// StreamConfig describes a one-way message protocol.
+type StreamConfig struct {
+	Name            string // With a version, such as "votes/1".
+	MessageBytesMax int
+	// QueueBytesMax bounds what waits for each destination; beyond it the
+	// oldest messages are dropped. Default: four of the largest, or 256 KiB.
+	QueueBytesMax int
+	// PerSecond and Burst limit the messages of each sender, who is slowed to
+	// that pace. Defaults: 200, 400.
+	PerSecond float64
+	Burst     int
+	// Handle receives one message, which it may keep. Calls are in order for
+	// one sender, and concurrent between senders. Blocking slows the sender.
+	Handle func(from PeerID, message []byte) error
+}
+
+// A Stream carries messages to chosen hosts, over one long-lived stream to
+// each, which is opened again when it fails. Delivery is in order and at most
+// once: what was in flight on a failed stream is lost.
+type Stream struct {
+	host       *Host
+	config     StreamConfig
+	allowances *allowances
+	count      messageCounters
+
+	mu    sync.Mutex // Guards lanes and their queues.
+	lanes map[PeerID]*lane
+}
+
+// A lane is the queue for one destination. It has a goroutine while it exists.
+type lane struct {
+	queue [][]byte
+	bytes int
+	ready chan struct{}
+}
+
+// Stream registers a one-way message protocol. Call it before Run.
+func (h *Host) Stream(config StreamConfig) *Stream {
+	config.QueueBytesMax = max(config.MessageBytesMax, cmp.Or(config.QueueBytesMax, max(4*config.MessageBytesMax, 256<<10)))
+	s := &Stream{
+		host:       h,
+		config:     config,
+		allowances: newAllowances(cmp.Or(config.PerSecond, 200), cmp.Or(config.Burst, 400)),
+		count:      h.metrics.countersFor(config.Name),
+		lanes:      map[PeerID]*lane{},
+	}
+	h.libp2p.SetStreamHandler(h.protocol(config.Name), s.receive)
+	return s
+}
+
+// Send queues a message, which must not be changed afterwards, and dials the
+// host if need be (see Learn). It reports whether nothing had to be dropped.
+func (s *Stream) Send(to PeerID, message []byte) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	l := s.lanes[to]
+	if to == s.host.ID() || len(message) > s.config.MessageBytesMax || (l == nil && len(s.lanes) >= connectionsMax) {
+		s.count.dropped.Inc()
+		return false
+	}
+	if l == nil {
+		l = &lane{ready: make(chan struct{}, 1)}
+		s.lanes[to] = l
+		go s.runLane(to, l)
+	}
+	kept := true
+	for len(l.queue) > 0 && l.bytes+len(message) > s.config.QueueBytesMax {
+		l.bytes -= frameHeaderBytes + len(l.queue[0])
+		l.queue[0], l.queue = nil, l.queue[1:]
+		s.count.dropped.Inc()
+		kept = false
+	}
+	l.queue = append(l.queue, message)
+	l.bytes += frameHeaderBytes + len(message)
+	select {
+	case l.ready <- struct{}{}:
+	default:
+	}
+	return kept
+}
+
+func (s *Stream) runLane(to PeerID, l *lane) {
+	var stream *outbound
+	defer func() {
+		if stream != nil {
+			_ = stream.Close()
+		}
+	}()
+	var broken <-chan struct{}
+	idle := time.NewTimer(laneIdleAfter)
+	defer idle.Stop()
+	for {
+		select {
+		case <-s.host.life.Done():
+			return
+		case <-idle.C:
+			if s.retire(to, l) {
+				return
+			}
+		case <-l.ready:
+		}
+		idle.Reset(laneIdleAfter)
+		if stream != nil && (isClosed(broken) || stream.Conn().IsClosed()) {
+			_ = stream.Reset()
+			stream = nil
+		}
+		if stream == nil {
+			stream, broken = s.reopen(to)
+		}
+		messages, frames := s.take(l)
+		if stream != nil && messages > 0 {
+			s.host.touch(to)
+			_ = stream.SetWriteDeadline(time.Now().Add(deadAfter))
+			if _, err := stream.Write(frames); err == nil {
+				s.count.sent.Add(float64(messages))
+				continue
+			}
+			_ = stream.Reset()
+			stream = nil
+		}
+		s.count.dropped.Add(float64(messages))
+	}
+}
+
+// reopen returns a stream and a channel that closes when the far end drops it,
+// or nil if the host stays out of reach.
+func (s *Stream) reopen(to PeerID) (*outbound, <-chan struct{}) {
+	for deadline := time.Now().Add(laneGivesUpAfter); time.Now().Before(deadline); {
+		stream, err := s.host.open(s.host.life, to, s.host.protocol(s.config.Name))
+		if err == nil {
+			broken := make(chan struct{})
+			go func() {
+				_, _ = io.CopyN(io.Discard, stream, 1) // The receiver never writes.
+				close(broken)
+			}()
+			return stream, broken
+		}
+		select {
+		case <-s.host.life.Done():
+			return nil, nil
+		case <-time.After(laneRetryEvery):
+		}
+	}
+	return nil, nil
+}
+
+// take empties a lane into one buffer, so that a backlog costs one write.
+func (s *Stream) take(l *lane) (messages int, frames []byte) {
+	s.mu.Lock()
+	queue, bytes := l.queue, l.bytes
+	l.queue, l.bytes = nil, 0
+	s.mu.Unlock()
+	frames = make([]byte, 0, bytes)
+	for _, message := range queue {
+		frames = appendFrame(frames, message)
+	}
+	return len(queue), frames
+}
+
+func (s *Stream) retire(to PeerID, l *lane) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(l.queue) > 0 {
+		return false
+	}
+	delete(s.lanes, to)
+	return true
+}
+
+func (s *Stream) receive(stream network.Stream) {
+	defer func() { _ = stream.Reset() }()
+	if !s.host.awaitStart(s.host.life) {
+		return
+	}
+	from := stream.Conn().RemotePeer()
+	allowance := s.allowances.of(from)
+	reader := bufio.NewReader(stream)
+	for allowance.Wait(s.host.life) == nil {
+		message, err := readFrame(reader, s.config.MessageBytesMax)
+		if err != nil {
+			s.host.banIfMisbehaved(from, err)
+			return
+		}
+		s.count.received.Inc()
+		s.host.touch(from)
+		if err := s.config.Handle(from, message); err != nil {
+			s.host.banIfMisbehaved(from, err)
+			if s.host.Banned(from) {
+				return
+			}
+		}
+	}
+}
+
+func isClosed(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,204 @@
+package p2p
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net"
+	"time"
+
+	"github.com/libp2p/go-libp2p"
+	"github.com/libp2p/go-libp2p/core/connmgr"
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/protocol"
+	rcmgr "github.com/libp2p/go-libp2p/p2p/host/resource-manager"
+	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
+	"github.com/libp2p/go-libp2p/p2p/net/swarm"
+	"github.com/libp2p/go-libp2p/p2p/security/noise"
+	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
+	libp2prate "github.com/libp2p/go-libp2p/x/rate"
+	ma "github.com/multiformats/go-multiaddr"
+	manet "github.com/multiformats/go-multiaddr/net"
+	"github.com/multiformats/go-multistream"
+	"golang.org/x/net/proxy"
+)
+
+const (
+	// connectTimeout is short because the kernel resends a lost SYN at growing
+	// intervals: after a cut, a fresh attempt gets through sooner.
+	connectTimeout = 3 * time.Second
+	dialTimeout    = 15 * time.Second
+
+	// An idle connection is pinged, and closed if the answer is late.
+	pingAfter = 4 * time.Second
+	deadAfter = 12 * time.Second
+
+	// windowBytes may be in flight on a stream from its start. At the default
+	// of 256 KiB a large block waits a round trip for each doubling.
+	windowBytes = 4 << 20
+
+	connectionsMax    = 4096
+	streamsPerPeerMax = 128
+)
+
+func (h *Host) openTransport() error {
+	listen, err := parseHostPort(h.config.Listen)
+	if err != nil {
+		return fmt.Errorf("listening address: %w", err)
+	}
+	var advertise ma.Multiaddr
+	if h.config.Advertise != "" {
+		if advertise, err = parseHostPort(h.config.Advertise); err != nil {
+			return fmt.Errorf("advertised address: %w", err)
+		}
+	}
+	tcpOptions, err := tcpOptions(h.config.Proxy)
+	if err != nil {
+		return err
+	}
+	resources, err := newResourceManager(h.config.TestNetwork)
+	if err != nil {
+		return fmt.Errorf("set connection limits: %w", err)
+	}
+	muxer := *yamux.DefaultTransport
+	muxer.InitialStreamWindowSize = windowBytes
+	muxer.KeepAliveInterval = pingAfter
+	muxer.ConnectionWriteTimeout = deadAfter - pingAfter
+
+	h.libp2p, err = libp2p.New(
+		libp2p.Identity(h.config.Identity.key()),
+		libp2p.ListenAddrs(listen),
+		libp2p.AddrsFactory(func(bound []ma.Multiaddr) []ma.Multiaddr { return oneLocation(advertise, bound) }),
+		libp2p.Transport(tcp.NewTCPTransport, tcpOptions...),
+		libp2p.Security(fmt.Sprintf("/larchmont/%x/%s/noise", h.config.ChainID, h.config.Layer), noise.New),
+		libp2p.Muxer(yamux.ID, &muxer),
+		libp2p.ResourceManager(resources),
+		libp2p.ConnectionManager(connmgr.NullConnMgr{}),
+		libp2p.ConnectionGater(h.bans),
+		libp2p.BandwidthReporter(byteCounter{bytes: h.metrics.bytes}),
+		libp2p.SwarmOpts(swarm.WithDialTimeout(dialTimeout), swarm.WithDialTimeoutLocal(dialTimeout)),
+		libp2p.DialRanker(swarm.NoDelayDialRanker),
+		libp2p.DisableIdentifyAddressDiscovery(),
+		libp2p.DisableRelay(),
+		libp2p.DisableMetrics(),
+		libp2p.Ping(false),
+		libp2p.UserAgent("larchmont"),
+	)
+	if err != nil {
+		return fmt.Errorf("listen for peers on %s (if the port is taken, choose another): %w", h.config.Listen, err)
+	}
+	locations := h.libp2p.Addrs()
+	if len(locations) == 0 {
+		return fmt.Errorf("found no address of this machine for %s; set one to advertise", h.config.Listen)
+	}
+	h.self = contact{id: h.libp2p.ID(), location: locations[0]}
+	return nil
+}
+
+// oneLocation picks the single address to publish. A loopback address beside a
+// real one would send other machines to dial themselves.
+func oneLocation(advertise ma.Multiaddr, bound []ma.Multiaddr) []ma.Multiaddr {
+	if advertise != nil {
+		return []ma.Multiaddr{advertise}
+	}
+	for _, location := range bound {
+		if !manet.IsIPLoopback(location) {
+			return []ma.Multiaddr{location}
+		}
+	}
+	return bound[:min(1, len(bound))]
+}
+
+func tcpOptions(proxyAddress string) ([]any, error) {
+	// Reusing the port would let two nodes bind the same one unnoticed.
+	options := []any{tcp.DisableReuseport(), tcp.WithConnectionTimeout(connectTimeout)}
+	if proxyAddress == "" {
+		return options, nil
+	}
+	if _, _, err := net.SplitHostPort(proxyAddress); err != nil {
+		return nil, fmt.Errorf("proxy %q is not host:port: %w", proxyAddress, err)
+	}
+	socks, err := proxy.SOCKS5("tcp", proxyAddress, nil, &net.Dialer{})
+	if err != nil {
+		return nil, fmt.Errorf("proxy %s: %w", proxyAddress, err)
+	}
+	dialer := proxyDialer{socks: socks.(proxy.ContextDialer)}
+	return append(options, tcp.WithDialerForAddr(func(ma.Multiaddr) (tcp.ContextDialer, error) { return dialer, nil })), nil
+}
+
+// proxyDialer makes connections that report the far end, not the proxy, as
+// their remote address: libp2p stores that address and dials it again.
+type proxyDialer struct{ socks proxy.ContextDialer }
+
+func (d proxyDialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	remote, err := net.ResolveTCPAddr(network, address)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := d.socks.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return proxiedConn{Conn: conn, remote: remote}, nil
+}
+
+type proxiedConn struct {
+	net.Conn
+	remote net.Addr
+}
+
+func (c proxiedConn) RemoteAddr() net.Addr { return c.remote }
+
+// newResourceManager sets fixed limits. libp2p's own scale with the machine's
+// memory, and on a small one refuse a boot node's or an aggregator's callers.
+func newResourceManager(testNetwork bool) (network.ResourceManager, error) {
+	limits := rcmgr.PartialLimitConfig{
+		System:      rcmgr.ResourceLimits{Conns: connectionsMax},
+		Transient:   rcmgr.ResourceLimits{ConnsInbound: 256},
+		PeerDefault: rcmgr.ResourceLimits{Conns: 8, StreamsInbound: streamsPerPeerMax},
+	}.Build(rcmgr.InfiniteLimits)
+	options := []rcmgr.Option{rcmgr.WithMetricsDisabled()}
+	if testNetwork {
+		unlimited := []rcmgr.ConnLimitPerSubnet{{PrefixLength: 32, ConnCount: math.MaxInt}}
+		options = append(options,
+			rcmgr.WithLimitPerSubnet(unlimited, unlimited),
+			rcmgr.WithConnRateLimiters(&libp2prate.Limiter{}))
+	}
+	return rcmgr.NewResourceManager(rcmgr.NewFixedLimiter(limits), options...)
+}
+
+// dial returns a connection to id, new only if there is none. Forcing the dial
+// sets aside libp2p's back-off, which grows to minutes during a long cut;
+// callers pace themselves.
+func (h *Host) dial(ctx context.Context, id PeerID) (network.Conn, error) {
+	ctx, cancel := context.WithTimeout(network.WithForceDirectDial(ctx, "paced by the caller"), dialTimeout)
+	defer cancel()
+	return h.libp2p.Network().DialPeer(ctx, id)
+}
+
+// An outbound stream can be written at once. libp2p's own would first wait a
+// round trip to learn which protocols the other side speaks.
+type outbound struct {
+	network.Stream
+	negotiated multistream.LazyConn
+}
+
+func (h *Host) open(ctx context.Context, id PeerID, name protocol.ID) (*outbound, error) {
+	h.touch(id)
+	conn, err := h.dial(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	stream, err := conn.NewStream(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := stream.SetProtocol(name); err != nil {
+		_ = stream.Reset()
+		return nil, err
+	}
+	return &outbound{Stream: stream, negotiated: multistream.NewMSSelect(stream, name)}, nil
+}
+
+func (o *outbound) Read(p []byte) (int, error)  { return o.negotiated.Read(p) }
+func (o *outbound) Write(p []byte) (int, error) { return o.negotiated.Write(p) }
