@@ -1,0 +1,138 @@
+package engineapi
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// Client is an [Engine] in another process. Calls may overlap, and end when their context does.
+type Client struct {
+	address string
+	secret  [32]byte
+	clock   clock.Clock
+	http    *http.Client
+}
+
+var _ Engine = (*Client)(nil)
+
+// NewClient returns a client of the engine at host:port. It connects on first use.
+func NewClient(address string, secret [32]byte, now clock.Clock) *Client {
+	transport := &http.Transport{MaxIdleConnsPerHost: 16, DisableCompression: true}
+	return &Client{address: address, secret: secret, clock: now, http: &http.Client{Transport: transport}}
+}
+
+// Close drops idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// NewPayloads implements [Engine].
+func (c *Client) NewPayloads(ctx context.Context, payloads []*ledger.Block) ([]PayloadStatus, error) {
+	statuses, err := call[[]PayloadStatus](ctx, c, pathNewPayloads, &payloadList{Payloads: payloads})
+	if err != nil {
+		return nil, err
+	}
+	if len(statuses) != len(payloads) {
+		return nil, fmt.Errorf("engine: judged %d of %d payloads", len(statuses), len(payloads))
+	}
+	for _, status := range statuses {
+		if status.Verdict == "" {
+			return nil, errNoVerdict
+		}
+	}
+	return statuses, nil
+}
+
+var errNoVerdict = errors.New("engine: answered with no verdict")
+
+// ForkChoiceUpdated implements [Engine].
+func (c *Client) ForkChoiceUpdated(ctx context.Context, choice ForkChoice) (ForkChoiceStatus, error) {
+	status, err := call[ForkChoiceStatus](ctx, c, pathForkChoiceUpdated, &choice)
+	if err == nil && status.Verdict == "" {
+		err = errNoVerdict
+	}
+	return status, err
+}
+
+// GetPayload implements [Engine].
+func (c *Client) GetPayload(ctx context.Context, request PayloadRequest) (*ledger.Block, error) {
+	payload, err := call[ledger.Block](ctx, c, pathGetPayload, &request)
+	if err != nil {
+		return nil, err
+	}
+	return &payload, nil
+}
+
+// ExchangeConfiguration implements [Engine].
+func (c *Client) ExchangeConfiguration(ctx context.Context, ours Configuration, report Report) (Configuration, error) {
+	return call[Configuration](ctx, c, pathExchangeConfiguration, &configurationExchange{Configuration: ours, Report: report})
+}
+
+// WorkBlock implements [Engine].
+func (c *Client) WorkBlock(ctx context.Context, hash wire.Hash) (ledger.Header, error) {
+	return call[ledger.Header](ctx, c, pathWorkBlock, &blockQuery{Hash: hash})
+}
+
+// TerminalBlocks implements [Engine].
+func (c *Client) TerminalBlocks(ctx context.Context) ([]ledger.Header, error) {
+	list, err := call[headerList](ctx, c, pathTerminalBlocks, &nothing{})
+	return list.Headers, err
+}
+
+// StakeRequests implements [Engine].
+func (c *Client) StakeRequests(ctx context.Context, upTo wire.Hash) ([]ledger.StakeRequest, error) {
+	return call[[]ledger.StakeRequest](ctx, c, pathStakeRequests, &blockQuery{Hash: upTo})
+}
+
+// AddEra implements [Engine].
+func (c *Client) AddEra(ctx context.Context, era uint64, proof []byte) error {
+	_, err := call[nothing](ctx, c, pathAddEra, &eraRecord{Era: era, Proof: proof})
+	return err
+}
+
+func call[Out any](ctx context.Context, c *Client, path string, in any) (out Out, err error) {
+	request, err := c.newRequest(ctx, path, in)
+	if err != nil {
+		return out, err
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return out, fmt.Errorf("cannot reach the engine: %w", err)
+	}
+	defer func() { _ = response.Body.Close() }()
+	data, err := io.ReadAll(io.LimitReader(response.Body, messageBytesMax))
+	if err != nil {
+		return out, fmt.Errorf("read the engine's answer: %w", err)
+	}
+	if response.StatusCode != http.StatusOK {
+		return out, &remoteError{text: string(bytes.TrimSpace(data)), identity: statusErrors[response.StatusCode]}
+	}
+	err = decode(data, &out)
+	return out, err
+}
+
+func (c *Client) newRequest(ctx context.Context, path string, in any) (*http.Request, error) {
+	body, contentType, err := encode(in)
+	if err != nil {
+		return nil, err
+	}
+	token, err := issueToken(c.secret, c.clock.Now())
+	if err != nil {
+		return nil, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+c.address+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+token)
+	request.Header.Set("Content-Type", contentType)
+	// This lets net/http send again on a connection that a restarted engine has dropped. No header is sent.
+	request.Header["Idempotency-Key"] = nil
+	return request, nil
+}

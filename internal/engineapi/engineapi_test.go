@@ -1,0 +1,135 @@
+package engineapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// mirror answers with what it was asked, or with err.
+type mirror struct {
+	Engine
+	err    error
+	choice ForkChoice
+}
+
+func (m *mirror) NewPayloads(_ context.Context, payloads []*ledger.Block) (statuses []PayloadStatus, _ error) {
+	for _, p := range payloads {
+		statuses = append(statuses, PayloadStatus{Verdict: Invalid, LatestValid: p.Body.Hash()})
+	}
+	return statuses, m.err
+}
+
+func (m *mirror) ForkChoiceUpdated(_ context.Context, choice ForkChoice) (ForkChoiceStatus, error) {
+	m.choice = choice
+	return ForkChoiceStatus{PayloadStatus: PayloadStatus{Verdict: Syncing}, Eras: 3}, m.err
+}
+
+func (m *mirror) TerminalBlocks(context.Context) ([]ledger.Header, error) {
+	return []ledger.Header{{Height: 7}}, m.err
+}
+
+func serve(t *testing.T, handler http.Handler) *Client {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	return NewClient(strings.TrimPrefix(server.URL, "http://"), [32]byte{1}, nil)
+}
+
+func TestCallsArriveWhole(t *testing.T) {
+	engine := &mirror{}
+	client := serve(t, NewHandler(engine, [32]byte{1}, nil))
+
+	payload := &ledger.Block{Body: ledger.Body{Transfers: []ledger.Transfer{{Amount: 5, Memo: []byte("x")}}, Outcomes: []ledger.Outcome{ledger.Declined}}}
+	status, err := NewPayload(t.Context(), client, payload)
+	if err != nil || status.Verdict != Invalid || status.LatestValid != payload.Body.Hash() {
+		t.Errorf("new payload: %+v, %v", status, err)
+	}
+	choice := ForkChoice{Head: wire.Hash{2}, LeaseUntilMs: 9, Finality: &Finality{Header: ledger.Header{Height: 4}, Proof: []byte{1, 2}}}
+	answer, err := client.ForkChoiceUpdated(t.Context(), choice)
+	if err != nil || answer.Verdict != Syncing || answer.Eras != 3 || !reflect.DeepEqual(engine.choice, choice) {
+		t.Errorf("fork choice: engine saw %+v, answered %+v, %v", engine.choice, answer, err)
+	}
+	if headers, err := client.TerminalBlocks(t.Context()); err != nil || len(headers) != 1 || headers[0].Height != 7 {
+		t.Errorf("terminal blocks: %+v, %v", headers, err)
+	}
+}
+
+func TestAnErrorIsNeverAVerdict(t *testing.T) {
+	for _, failure := range []error{ErrUnknownBlock, ErrRefused, errors.New("disk on fire")} {
+		client := serve(t, NewHandler(&mirror{err: fmt.Errorf("wrapped: %w", failure)}, [32]byte{1}, nil))
+		status, err := NewPayload(t.Context(), client, &ledger.Block{})
+		if err == nil || status.Verdict != "" || !strings.Contains(err.Error(), failure.Error()) {
+			t.Errorf("%v came back as %+v, %v", failure, status, err)
+		}
+		for _, known := range []error{ErrUnknownBlock, ErrRefused} {
+			if errors.Is(err, known) != errors.Is(failure, known) {
+				t.Errorf("%v changed its identity as to %v", failure, known)
+			}
+		}
+	}
+	for _, answer := range []string{`[]`, `[{}]`, `[{"verdict":"ACCEPTED"}]`, `<html>`} {
+		client := serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte(answer)) }))
+		if status, err := NewPayload(t.Context(), client, &ledger.Block{}); err == nil {
+			t.Errorf("%s passed for %+v", answer, status)
+		}
+	}
+}
+
+func TestCase12TokenWithWrongSecretNoAlgorithmOrDriftIsRefused(t *testing.T) {
+	secret, now := [32]byte{1}, time.Unix(1_800_000_000, 0)
+	must := func(token string, err error) string {
+		if err != nil {
+			t.Fatal(err)
+		}
+		return token
+	}
+	unsigned := jwt.NewWithClaims(jwt.SigningMethodNone, jwt.RegisteredClaims{IssuedAt: jwt.NewNumericDate(now)})
+	handler := NewHandler(&mirror{}, secret, func() time.Time { return now })
+	for name, c := range map[string]struct {
+		token string
+		want  int
+	}{
+		"60 s old":     {must(issueToken(secret, now.Add(-60*time.Second))), http.StatusOK},
+		"60 s early":   {must(issueToken(secret, now.Add(60*time.Second))), http.StatusOK},
+		"61 s old":     {must(issueToken(secret, now.Add(-61*time.Second))), http.StatusUnauthorized},
+		"61 s early":   {must(issueToken(secret, now.Add(61*time.Second))), http.StatusUnauthorized},
+		"wrong secret": {must(issueToken([32]byte{2}, now)), http.StatusUnauthorized},
+		"no algorithm": {must(unsigned.SignedString(jwt.UnsafeAllowNoneSignatureType)), http.StatusUnauthorized},
+		"no iat":       {must(jwt.New(jwt.SigningMethodHS256).SignedString(secret[:])), http.StatusUnauthorized},
+		"no token":     {"", http.StatusUnauthorized},
+	} {
+		request := httptest.NewRequest(http.MethodPost, pathTerminalBlocks, strings.NewReader("{}"))
+		request.Header.Set("Authorization", "Bearer "+c.token)
+		response := httptest.NewRecorder()
+		handler.ServeHTTP(response, request)
+		if response.Code != c.want {
+			t.Errorf("%s: status %d, want %d", name, response.Code, c.want)
+		}
+	}
+}
+
+func FuzzDecodeMessage(f *testing.F) {
+	f.Add(wire.MustMarshal(&payloadList{Payloads: []*ledger.Block{{}}}))
+	f.Add([]byte(`{"finality":"00","lease_until_ms":1}`))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for _, message := range []any{&payloadList{}, &headerList{}, &ForkChoice{}, &PayloadRequest{}, &eraRecord{}} {
+			if decode(data, message) != nil {
+				continue
+			}
+			if _, _, err := encode(message); err != nil {
+				t.Errorf("%T decoded but does not encode: %v", message, err)
+			}
+		}
+	})
+}

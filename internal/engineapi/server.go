@@ -1,0 +1,80 @@
+package engineapi
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+// NewHandler serves engine to callers who hold the secret.
+func NewHandler(engine Engine, secret [32]byte, now clock.Clock) http.Handler {
+	mux := http.NewServeMux()
+	route(mux, pathNewPayloads, func(ctx context.Context, in *payloadList) (*[]PayloadStatus, error) {
+		return pointer(engine.NewPayloads(ctx, in.Payloads))
+	})
+	route(mux, pathForkChoiceUpdated, func(ctx context.Context, in *ForkChoice) (*ForkChoiceStatus, error) {
+		return pointer(engine.ForkChoiceUpdated(ctx, *in))
+	})
+	route(mux, pathGetPayload, func(ctx context.Context, in *PayloadRequest) (*ledger.Block, error) {
+		return engine.GetPayload(ctx, *in)
+	})
+	route(mux, pathExchangeConfiguration, func(ctx context.Context, in *configurationExchange) (*Configuration, error) {
+		return pointer(engine.ExchangeConfiguration(ctx, in.Configuration, in.Report))
+	})
+	route(mux, pathWorkBlock, func(ctx context.Context, in *blockQuery) (*ledger.Header, error) {
+		return pointer(engine.WorkBlock(ctx, in.Hash))
+	})
+	route(mux, pathTerminalBlocks, func(ctx context.Context, _ *nothing) (*headerList, error) {
+		headers, err := engine.TerminalBlocks(ctx)
+		return &headerList{Headers: headers}, err
+	})
+	route(mux, pathStakeRequests, func(ctx context.Context, in *blockQuery) (*[]ledger.StakeRequest, error) {
+		return pointer(engine.StakeRequests(ctx, in.Hash))
+	})
+	route(mux, pathAddEra, func(ctx context.Context, in *eraRecord) (*nothing, error) {
+		return &nothing{}, engine.AddEra(ctx, in.Era, in.Proof)
+	})
+
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		token := strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+		if err := checkToken(token, secret, now.Now()); err != nil {
+			http.Error(w, fmt.Sprintf("%v (%v)", ErrUnauthorized, err), http.StatusUnauthorized)
+			return
+		}
+		mux.ServeHTTP(w, r)
+	})
+}
+
+func route[In, Out any](mux *http.ServeMux, path string, call func(context.Context, *In) (*Out, error)) {
+	mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
+		var in In
+		data, err := io.ReadAll(http.MaxBytesReader(w, r.Body, messageBytesMax))
+		if err == nil {
+			err = decode(data, &in)
+		}
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusBadRequest)
+			return
+		}
+		var contentType string
+		out, err := call(r.Context(), &in)
+		if err == nil {
+			data, contentType, err = encode(out)
+		}
+		if err != nil {
+			http.Error(w, err.Error(), statusOf(err))
+			return
+		}
+		w.Header().Set("Content-Type", contentType)
+		w.Header().Set("Content-Length", strconv.Itoa(len(data)))
+		_, _ = w.Write(data) // A caller that has gone will call again.
+	})
+}
+
+func pointer[T any](value T, err error) (*T, error) { return &value, err }

@@ -1,0 +1,98 @@
+package home
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestASecondProcessCannotUseTheHome(t *testing.T) {
+	home := Home(t.TempDir())
+	release, err := home.Lock(ConsensusPart)
+	must(t, err)
+	if _, err := home.Lock(ConsensusPart); err == nil || !strings.Contains(err.Error(), "in use") {
+		t.Errorf("second lock: %v", err)
+	}
+	release()
+	release, err = home.Lock(ConsensusPart)
+	must(t, err)
+	release()
+}
+
+func TestPartsStartingTogetherShareOnePrivateSecret(t *testing.T) {
+	home := Home(t.TempDir())
+	secrets, errs := make([][32]byte, 8), make([]error, 8)
+	var parts sync.WaitGroup
+	for i := range secrets {
+		parts.Go(func() { secrets[i], errs[i] = home.JWTSecret() })
+	}
+	parts.Wait()
+	must(t, errors.Join(errs...))
+	if distinct := slices.Compact(secrets); len(distinct) != 1 || distinct[0] == [32]byte{} {
+		t.Fatalf("%d different secrets", len(distinct))
+	}
+	must(t, os.Chmod(home.path("keys", "jwt.hex"), 0o640))
+	if _, err := home.JWTSecret(); err == nil {
+		t.Error("a secret that the group can read was used")
+	}
+}
+
+func TestSettingsSurviveTheFileAndMisspeltOnesAreNamed(t *testing.T) {
+	home, settings := Home(t.TempDir()), DefaultSettings()
+	settings.FeeAccount, settings.History.Duration = ledger.Address{7}, time.Hour
+	settings.Engine.P2P.Boot, settings.Consensus.P2P.Boot = []string{"a"}, []string{"b"}
+	must(t, home.WriteSettings(settings))
+	if read, err := home.ReadSettings(); err != nil || !reflect.DeepEqual(read, settings) {
+		t.Errorf("read back %+v, %v", read, err)
+	}
+	must(t, os.WriteFile(home.SettingsFile(), []byte("[api]\nlisen = ''"), 0o600))
+	if _, err := home.ReadSettings(); err == nil || !strings.Contains(err.Error(), "lisen") {
+		t.Errorf("misspelt setting: %v", err)
+	}
+}
+
+func TestOnlyASoundFileForTheSameChainIsOffered(t *testing.T) {
+	home := Home(t.TempDir())
+	file := func(difficulty, threshold ledger.Work) *network.File {
+		return &network.File{Genesis: network.Genesis{Difficulty: difficulty, BlockTimeMs: 1}, Handoff: &network.Handoff{Threshold: threshold}}
+	}
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		offered := make(chan ledger.Work, 10)
+		go home.WatchNetwork(ctx, slog.New(slog.DiscardHandler), file(1, 0), func(next *network.File) error {
+			offered <- next.Handoff.Threshold
+			return nil
+		})
+		for _, write := range []func() error{
+			func() error { return WriteNetwork(home.NetworkFile(), file(1, 0)) },
+			func() error { return WriteFile(home.NetworkFile(), []byte("{"), publicMode) },
+			func() error { return WriteNetwork(home.NetworkFile(), file(2, 50)) },
+			func() error { return WriteNetwork(home.NetworkFile(), file(1, 900)) },
+		} {
+			must(t, write())
+			time.Sleep(3 * networkPollInterval)
+		}
+		if len(offered) != 1 || <-offered != 900 {
+			t.Error("want one offer, of threshold 900")
+		}
+	})
+}
