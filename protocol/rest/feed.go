@@ -1,0 +1,50 @@
+package rest
+
+import (
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// The kinds of entry in an account's feed. Together they explain every change of its balance.
+const (
+	EntryTransfer   = "transfer"
+	EntryWithdrawal = "withdrawal" // a move out of the staking account
+	EntryFees       = "fees"       // the fees of a block that names the account as its fee account
+)
+
+// The names of the server-sent events of a feed. An entry's event has its kind as its name and its
+// cursor as its id.
+const (
+	EventHistoryMissing = "history_missing" // data: a HistoryGap
+	EventProblem        = "problem"         // data: a Problem; the stream ends after it
+)
+
+// Feed answers GET /v1/accounts/{address}/transfers.
+type Feed struct {
+	Address        ledger.Address `json:"address"`
+	Transfers      []FeedEntry    `json:"transfers" nullable:"false"`
+	NextCursor     string         `json:"next_cursor" doc:"Pass as cursor, to any node, to go on from here."`
+	HasMore        bool           `json:"has_more" doc:"False once the page reaches the finalized block."`
+	Block          BlockRef       `json:"block" doc:"The finalized block that the page was read at."`
+	HistoryMissing *HistoryGap    `json:"history_missing,omitempty" doc:"Present if the cursor lies before this node's history."`
+}
+
+// HistoryGap says that a node cannot list what happened below a height. Another node may.
+type HistoryGap struct {
+	BelowHeight uint64 `json:"below_height"`
+}
+
+// FeedEntry is one finalized movement of an account's money.
+type FeedEntry struct {
+	Cursor    string          `json:"cursor" doc:"The entry's place in the finalized chain; the same on every node."`
+	Kind      string          `json:"kind" enum:"transfer,withdrawal,fees"`
+	ID        *wire.Hash      `json:"id,omitempty" doc:"Transfers only."`
+	Payer     *ledger.Address `json:"payer,omitempty" doc:"Absent for fees."`
+	Payee     ledger.Address  `json:"payee"`
+	Amount    ledger.Amount   `json:"amount"`
+	Fee       ledger.Amount   `json:"fee"`
+	Outcome   ledger.Outcome  `json:"outcome"`
+	Reference wire.Bytes      `json:"reference,omitempty"`
+	Memo      wire.Bytes      `json:"memo,omitempty"`
+	Block     BlockRef        `json:"block"`
+}

@@ -1,0 +1,99 @@
+package rest
+
+import (
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// Handoff answers GET /v1/handoff: one node's account of itself, for its operator. It is given even
+// while the node is syncing, so nothing in it is a labelled read, and no payment may rest on it.
+type Handoff struct {
+	ChainID wire.Hash `json:"chain_id"`
+	Rules   string    `json:"rules" enum:"upgraded,legacy"`
+	Phase   string    `json:"phase" enum:"work,handoff,staked"`
+	TimeMs  uint64    `json:"time_ms" doc:"The node's clock."`
+
+	Digest       wire.Hash    `json:"digest" doc:"Of the node's handoff settings; zero on the old rules."`
+	Threshold    *ledger.Work `json:"threshold"`
+	TerminalHash *wire.Hash   `json:"terminal_hash" doc:"The override that pins the terminal block."`
+	Terminal     *Terminal    `json:"terminal"`
+
+	FeeAccount    *ledger.Address `json:"fee_account"`
+	Mining        bool            `json:"mining"`
+	PoolTransfers int             `json:"pool_transfers"`
+
+	Work      WorkProgress `json:"work"`
+	Sync      SyncProgress `json:"sync"`
+	Peers     PeerCensus   `json:"peers"`
+	Disk      *Disk        `json:"disk" doc:"Null if the file system does not say."`
+	Consensus *Consensus   `json:"consensus" doc:"Null until the consensus process has reported."`
+}
+
+// WorkProgress describes the latest mined blocks of the node's best chain.
+type WorkProgress struct {
+	TotalWork  ledger.Work `json:"total_work"`
+	Difficulty ledger.Work `json:"difficulty" doc:"Of the last mined block."`
+	PerSecond  float64     `json:"per_second" doc:"Work added a second over the sample, counted up to now while mining goes on."`
+
+	SampleBlocks   int    `json:"sample_blocks"`
+	SampleMs       uint64 `json:"sample_ms"`
+	OldRulesBlocks int    `json:"old_rules_blocks" doc:"Sampled blocks whose miner had no handoff settings."`
+	AgreeingBlocks int    `json:"agreeing_blocks" doc:"Sampled blocks whose miner had this node's settings."`
+
+	ExpectedAtMs *uint64 `json:"expected_at_ms" doc:"When this rate reaches the threshold; null unless one is armed and ahead."`
+}
+
+// SyncProgress says how far the engine has come.
+type SyncProgress struct {
+	Syncing         bool    `json:"syncing"`
+	Reason          string  `json:"reason,omitempty"`
+	Height          uint64  `json:"height" doc:"Of the best block executed, which may be stale."`
+	FinalizedHeight uint64  `json:"finalized_height"`
+	OldestHeight    uint64  `json:"oldest_height" doc:"Where the node's history begins."`
+	TargetHeight    uint64  `json:"target_height" doc:"Of the block being caught up to; 0 if there is none."`
+	SnapshotShare   float64 `json:"snapshot_share" doc:"How much of a state snapshot has arrived, from 0 to 1."`
+}
+
+// PeerCensus sorts the engine's peers by their handoff settings.
+type PeerCensus struct {
+	Total     int             `json:"total"`
+	OldRules  int             `json:"old_rules"`
+	Agreeing  int             `json:"agreeing"`
+	Differing []DifferingPeer `json:"differing" nullable:"false" doc:"Upgraded peers with other settings than this node's."`
+}
+
+// DifferingPeer is an upgraded peer that will not hand off where this node will.
+type DifferingPeer struct {
+	ID     string    `json:"id"`
+	Digest wire.Hash `json:"digest"`
+}
+
+// Disk is the file system that holds the engine's store.
+type Disk struct {
+	FreeBytes  uint64 `json:"free_bytes"`
+	TotalBytes uint64 `json:"total_bytes"`
+}
+
+// Consensus is what the node's consensus process last told its engine.
+type Consensus struct {
+	Up           bool   `json:"up" doc:"It has reported lately."`
+	ReportedAtMs uint64 `json:"reported_at_ms"`
+	Mismatch     string `json:"mismatch,omitempty" doc:"How its settings differ from the engine's."`
+	Syncing      string `json:"syncing,omitempty" doc:"Why it is not at the beacon chain's head."`
+
+	Slot          uint64 `json:"slot" doc:"By the clock."`
+	HeadSlot      uint64 `json:"head_slot"`
+	FinalizedSlot uint64 `json:"finalized_slot"`
+	Era           uint64 `json:"era"`
+	Round         uint64 `json:"round"`
+
+	Validators     int           `json:"validators"`
+	TotalStake     ledger.Amount `json:"total_stake"`
+	OnlineStake    ledger.Amount `json:"online_stake"`
+	SignalledStake ledger.Amount `json:"signalled_stake" doc:"Stake that has announced this node's handoff settings."`
+
+	Keys          int   `json:"keys" doc:"Validator keys that the node holds."`
+	ActiveKeys    int   `json:"active_keys"`
+	Peers         int   `json:"peers"`
+	ClockOffsetMs int64 `json:"clock_offset_ms" doc:"How far the node's clock seems to be ahead of its peers'."`
+}

@@ -1,0 +1,48 @@
+package rest
+
+import (
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// The rules that a node runs.
+const (
+	RulesUpgraded = "upgraded"
+	RulesLegacy   = "legacy"
+)
+
+// The phases that clients are told of.
+const (
+	PhaseWork    = "work"    // the node holds no terminal block
+	PhaseHandoff = "handoff" // it holds one, and none is settled
+	PhaseStaked  = "staked"  // a payload is final
+)
+
+// Status answers GET /v1/status. A field is null where there is no such thing, or where reading it
+// would be refused.
+type Status struct {
+	ChainID    wire.Hash     `json:"chain_id"`
+	Rules      string        `json:"rules" enum:"upgraded,legacy"`
+	Phase      string        `json:"phase" enum:"work,handoff,staked"`
+	Syncing    bool          `json:"syncing" doc:"Head reads and new transfers are refused."`
+	Head       *BlockRef     `json:"head"`
+	Finalized  *BlockRef     `json:"finalized"`
+	Terminal   *Terminal     `json:"terminal"`
+	TotalWork  *ledger.Work  `json:"total_work" doc:"The head's."`
+	Threshold  *ledger.Work  `json:"threshold"`
+	MinFee     ledger.Amount `json:"min_fee"`
+	SlotMs     *uint64       `json:"slot_ms"`
+	EpochSlots *uint64       `json:"epoch_slots"`
+}
+
+// Terminal is the last mined block of the node's chain. Until it is settled a rival may replace it.
+type Terminal struct {
+	Height  uint64    `json:"height"`
+	Hash    wire.Hash `json:"hash"`
+	Settled bool      `json:"settled"`
+}
+
+// Ready answers GET /readyz.
+type Ready struct {
+	Ready bool `json:"ready"`
+}

@@ -1,0 +1,90 @@
+package rest
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// Stage is how far a transfer has come.
+type Stage string
+
+// The stages. The last two are final, and then never change on any node.
+const (
+	Pending   Stage = "pending"
+	Included  Stage = "included"
+	Finalized Stage = "finalized" // the money moved
+	Rejected  Stage = "rejected"  // it never will
+)
+
+// The reasons for which a well-formed transfer is rejected.
+const (
+	ReasonInsufficientFunds = "insufficient_funds"
+	ReasonExpired           = "expired"
+)
+
+// TransferStatus answers POST /v1/transfers and GET /v1/transfers/{id}.
+type TransferStatus struct {
+	ID     wire.Hash `json:"id"`
+	Status Stage     `json:"status" enum:"pending,included,finalized,rejected"`
+	Final  bool      `json:"final" doc:"True for finalized and rejected, which never change on any node."`
+	Reason string    `json:"reason,omitempty" enum:"insufficient_funds,expired" doc:"Goes with rejected."`
+	Block  *BlockRef `json:"block,omitempty" doc:"Goes with included, finalized and insufficient_funds."`
+}
+
+// DecodeTransfer reads the body of POST /v1/transfers. Unlike json.Unmarshal into a
+// [ledger.Transfer], it refuses missing and unknown fields, which would otherwise surface as a
+// puzzling bad signature. It applies [ledger.Transfer.Check], but does not verify the signature.
+func DecodeTransfer(body []byte) (ledger.Transfer, *Problem) {
+	var fields struct {
+		Payer       *ledger.Address   `json:"payer"`
+		Payee       *ledger.Address   `json:"payee"`
+		Amount      *ledger.Amount    `json:"amount"`
+		Fee         *ledger.Amount    `json:"fee"`
+		ExpiresAtMs *uint64           `json:"expires_at_ms"`
+		Reference   *ledger.Reference `json:"reference"`
+		Signature   *ledger.Signature `json:"signature"`
+		Memo        wire.Bytes        `json:"memo"`
+	}
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&fields); err != nil {
+		return ledger.Transfer{}, InvalidTransfer(err)
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return ledger.Transfer{}, NewProblem(CodeMalformed, "the body goes on after the transfer; send one JSON object")
+	}
+	if fields.Payer == nil || fields.Payee == nil || fields.Amount == nil || fields.Fee == nil ||
+		fields.ExpiresAtMs == nil || fields.Reference == nil || fields.Signature == nil {
+		return ledger.Transfer{}, NewProblem(CodeMalformed,
+			"a field is missing; give payer, payee, amount, fee, expires_at_ms, reference and signature")
+	}
+	transfer := ledger.Transfer{
+		Payer: *fields.Payer, Payee: *fields.Payee, Amount: *fields.Amount, Fee: *fields.Fee,
+		ExpiresAtMs: *fields.ExpiresAtMs, Reference: *fields.Reference, Signature: *fields.Signature,
+		Memo: fields.Memo,
+	}
+	if err := transfer.Check(); err != nil {
+		return ledger.Transfer{}, InvalidTransfer(err)
+	}
+	return transfer, nil
+}
+
+// InvalidTransfer is the answer to bytes that can never apply, for the reason err.
+func InvalidTransfer(err error) *Problem {
+	switch {
+	case errors.Is(err, ledger.ErrBadAddress):
+		return NewProblem(CodeBadAddress, "%v; correct the address and sign again", err)
+	case errors.Is(err, ledger.ErrBadAmount):
+		return NewProblem(CodeBadAmount, "%v; correct it and sign again", err)
+	case errors.Is(err, ledger.ErrBadSignature):
+		return NewProblem(CodeBadSignature,
+			"the payer did not sign this transfer for this chain; sign its id, made with the chain_id of /v1/status")
+	default:
+		return NewProblem(CodeMalformed, "%.200s; /docs describes a transfer", err.Error())
+	}
+}
