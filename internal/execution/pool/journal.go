@@ -1,0 +1,226 @@
+package pool
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	wal "github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	recordItemsMax = 1024
+	segmentSuffix  = ".log"
+	// deadTransfersMin is how many departed transfers are worth a rewrite: about 4 MB.
+	deadTransfersMin = 20_000
+)
+
+// record is the unit of the journal, which is written whole or not at all.
+type record struct {
+	Transfers []savedTransfer `ssz-max:"1024"`
+	Expired   []savedExpiry   `ssz-max:"1024"`
+}
+
+type savedTransfer struct {
+	Local    bool
+	Transfer ledger.Transfer
+}
+
+type savedExpiry struct {
+	ID          wire.Hash
+	ExpiresAtMs uint64
+}
+
+// journal records what enters the pool, in numbered segments. Departures are not recorded, since
+// the chain knows them; when they are most of the journal, the pool is written to a new segment
+// and the old ones are deleted.
+//
+// Any goroutine may append. Only one may sync, rewrite or close, which it does without the lock,
+// so a slow fsync holds up no client.
+type journal struct {
+	fs       vfs.FS
+	dir      string
+	segments []uint64 // Rising; the last is open.
+
+	mu        sync.Mutex // Guards all below.
+	file      vfs.File
+	writer    *wal.Writer
+	transfers int // In all segments.
+	dirty     bool
+	err       error // The first failure. Nothing is written after it.
+}
+
+// openJournal passes every whole record in dir to restore, oldest first.
+func openJournal(fs vfs.FS, dir string, restore func(*record) error) (*journal, error) {
+	j := &journal{fs: fs, dir: dir}
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return nil, j.fail(err)
+	}
+	names, err := fs.List(dir)
+	if err != nil {
+		return nil, j.fail(err)
+	}
+	for _, name := range names {
+		if number, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 10, 64); err == nil {
+			j.segments = append(j.segments, number)
+		}
+	}
+	slices.Sort(j.segments)
+	for _, number := range j.segments {
+		if err := j.replay(number, restore); err != nil {
+			return nil, j.fail(err)
+		}
+	}
+	if err := j.startSegment(); err != nil {
+		return nil, j.fail(err)
+	}
+	return j, nil
+}
+
+func (j *journal) path(segment uint64) string {
+	return j.fs.PathJoin(j.dir, strconv.FormatUint(segment, 10)+segmentSuffix)
+}
+
+func (j *journal) replay(segment uint64, restore func(*record) error) (err error) {
+	file, err := j.fs.Open(j.path(segment))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	reader := wal.NewReader(file, 0)
+	for {
+		r, whole := nextRecord(reader)
+		if !whole {
+			return nil
+		}
+		j.transfers += len(r.Transfers)
+		if err := restore(r); err != nil {
+			return err
+		}
+	}
+}
+
+// nextRecord treats any damage as the end. A crash tears the tail, and what else is lost was only
+// pending: its senders, or the other pools, still have it.
+func nextRecord(reader *wal.Reader) (r *record, whole bool) {
+	next, err := reader.Next()
+	if err != nil {
+		return nil, false
+	}
+	data, err := io.ReadAll(next)
+	r = new(record)
+	return r, err == nil && wire.Unmarshal(data, r) == nil
+}
+
+// startSegment directs appends to a new file, and closes the one before.
+func (j *journal) startSegment() error {
+	number := uint64(1)
+	if len(j.segments) > 0 {
+		number += j.segments[len(j.segments)-1]
+	}
+	file, err := j.fs.Create(j.path(number), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	j.segments = append(j.segments, number)
+	j.mu.Lock()
+	previous := j.file
+	j.file, j.writer = file, wal.NewWriter(file)
+	j.mu.Unlock()
+	if previous != nil {
+		if err := previous.Close(); err != nil {
+			return err
+		}
+	}
+	dir, err := j.fs.OpenDir(j.dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// append hands transfers to the operating system. [journal.failure] tells whether that worked.
+func (j *journal) append(transfers []savedTransfer) {
+	for chunk := range slices.Chunk(transfers, recordItemsMax) {
+		j.write(&record{Transfers: chunk})
+	}
+}
+
+func (j *journal) write(r *record) {
+	data := wire.MustMarshal(r)
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.err != nil {
+		return
+	}
+	j.transfers += len(r.Transfers)
+	j.dirty = true
+	if _, err := j.writer.WriteRecord(data); err != nil {
+		j.err = j.fail(err)
+	}
+}
+
+func (j *journal) failure() error {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.err
+}
+
+func (j *journal) sync() error {
+	j.mu.Lock()
+	file, dirty, err := j.file, j.dirty, j.err
+	j.dirty = false
+	j.mu.Unlock()
+	if err != nil || !dirty {
+		return err
+	}
+	return j.fail(file.Sync())
+}
+
+// outgrew reports whether a rewrite is due. Earlier runs' segments count, however small, so that
+// restarts cannot pile them up.
+func (j *journal) outgrew(live int) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return len(j.segments) > 1 || j.transfers > 2*live+deadTransfersMin
+}
+
+// rewrite replaces the journal by what snapshot writes. Whatever enters the pool meanwhile is
+// appended to the same new segment, and the old ones go only once that is synced.
+func (j *journal) rewrite(snapshot func(write func(*record))) error {
+	old := j.segments
+	if err := j.startSegment(); err != nil {
+		return j.fail(err)
+	}
+	j.mu.Lock()
+	j.transfers = 0
+	j.mu.Unlock()
+	snapshot(j.write)
+	if err := j.sync(); err != nil {
+		return err
+	}
+	for _, number := range old {
+		if err := j.fs.Remove(j.path(number)); err != nil {
+			return j.fail(err)
+		}
+	}
+	j.segments = slices.Clone(j.segments[len(old):])
+	return nil
+}
+
+func (j *journal) close() error { return errors.Join(j.sync(), j.fail(j.file.Close())) }
+
+func (j *journal) fail(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("the journal of waiting transfers in %s failed: %w; check the disk and its free space, then restart", j.dir, err)
+}
