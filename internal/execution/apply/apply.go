@@ -1,0 +1,168 @@
+package apply
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/state"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+// ErrInvalid marks something that the rules refuse. The errors after it wrap it.
+var (
+	ErrInvalid   = errors.New("against the ledger's rules")
+	ErrNotLive   = fmt.Errorf("%w: expired, or expiring more than an hour after the block", ErrInvalid)
+	ErrFeeTooLow = fmt.Errorf("%w: the fee is below the minimum", ErrInvalid)
+	ErrUnfunded  = fmt.Errorf("%w: the payer cannot cover the fee", ErrInvalid)
+)
+
+// Terms are what the rules need to know of a block and its chain.
+type Terms struct {
+	TimeMs     uint64
+	FeeAccount ledger.Address
+	MinFee     ledger.Amount
+}
+
+// Executor runs a block one item at a time, for a builder that skips what is
+// refused. It is for one goroutine.
+type Executor struct {
+	terms Terms
+	draft *state.Draft
+}
+
+// New starts a block on the parent's state.
+func New(parent *state.View, terms Terms) *Executor {
+	return &Executor{terms: terms, draft: parent.Draft()}
+}
+
+// Prefetch reads the accounts of transfers that are likely to come. It changes no
+// result, but makes them several times faster.
+func (e *Executor) Prefetch(transfers []ledger.Transfer) error {
+	if len(transfers) == 0 {
+		return nil
+	}
+	addresses := append(make([]ledger.Address, 0, 2*len(transfers)+1), e.terms.FeeAccount)
+	for i := range transfers {
+		addresses = append(addresses, transfers[i].Payer, transfers[i].Payee)
+	}
+	return e.draft.Prefetch(addresses)
+}
+
+// Transfer includes t. After an error that wraps [ErrInvalid] nothing has changed,
+// and the block can go on without it. After any other, the executor must be dropped.
+func (e *Executor) Transfer(t *ledger.Transfer) (ledger.Outcome, error) {
+	if err := t.Check(); err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if !t.LiveAt(e.terms.TimeMs) {
+		return 0, ErrNotLive
+	}
+	if t.Fee < e.terms.MinFee {
+		return 0, ErrFeeTooLow
+	}
+	balance, err := e.draft.Balance(t.Payer)
+	if err != nil {
+		return 0, err
+	}
+	// The outcome is decided before the fee moves, so a block's maker gains nothing
+	// from paying the fee to itself.
+	afterFee, funded := balance.Sub(t.Fee)
+	if !funded {
+		return 0, ErrUnfunded
+	}
+	if err := e.draft.Move(t.Payer, e.terms.FeeAccount, t.Fee); err != nil {
+		return 0, err
+	}
+	if afterFee < t.Amount {
+		return ledger.Declined, nil
+	}
+	return ledger.Applied, e.draft.Move(t.Payer, t.Payee, t.Amount)
+}
+
+// Withdraw pays w out of the staking account. Withdrawals follow all transfers.
+func (e *Executor) Withdraw(w ledger.Withdrawal) error {
+	err := e.draft.Move(ledger.StakingAccount, w.Payee, w.Amount)
+	if errors.Is(err, state.ErrOverdrawn) {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return err
+}
+
+// Seal returns the state after everything so far.
+func (e *Executor) Seal() (*state.View, error) { return e.draft.Seal() }
+
+// Block executes a block on its parent's state, and checks the outcomes and the
+// state root that it claims.
+func Block(parent *state.View, block *ledger.Block, minFee ledger.Amount) (*state.View, error) {
+	header, body := &block.Header, &block.Body
+	if err := checkShape(block); err != nil {
+		return nil, err
+	}
+	e := New(parent, Terms{TimeMs: header.TimeMs, FeeAccount: header.FeeAccount, MinFee: minFee})
+	if err := e.Prefetch(body.Transfers); err != nil {
+		return nil, err
+	}
+	for i := range body.Transfers {
+		outcome, err := e.Transfer(&body.Transfers[i])
+		if err != nil {
+			return nil, fmt.Errorf("transfer %d: %w", i, err)
+		}
+		if outcome != body.Outcomes[i] {
+			return nil, fmt.Errorf("%w: transfer %d is %s, and the block says otherwise", ErrInvalid, i, outcome)
+		}
+	}
+	for i, withdrawal := range body.Withdrawals {
+		if err := e.Withdraw(withdrawal); err != nil {
+			return nil, fmt.Errorf("withdrawal %d: %w", i, err)
+		}
+	}
+	view, err := e.Seal()
+	if err != nil {
+		return nil, err
+	}
+	if view.Root() != header.StateRoot {
+		return nil, fmt.Errorf("%w: the state root is %s, and the block says %s", ErrInvalid, view.Root(), header.StateRoot)
+	}
+	return view, nil
+}
+
+func checkShape(block *ledger.Block) error {
+	body := &block.Body
+	if len(body.Outcomes) != len(body.Transfers) {
+		return fmt.Errorf("%w: %d transfers have %d outcomes", ErrInvalid, len(body.Transfers), len(body.Outcomes))
+	}
+	if block.Header.Kind != ledger.KindStaked && len(body.Withdrawals) > 0 {
+		return fmt.Errorf("%w: a work block has withdrawals", ErrInvalid)
+	}
+	return nil
+}
+
+// Revert takes the state after a valid block, and returns that of its parent. The
+// caller compares the root with the parent's header.
+func Revert(after *state.View, block *ledger.Block) (*state.View, error) {
+	header, body := &block.Header, &block.Body
+	if after.Root() != header.StateRoot || len(body.Outcomes) != len(body.Transfers) {
+		return nil, fmt.Errorf("block %s did not lead to the state %s", header.Ref(), after.Root().Short())
+	}
+	e := New(after, Terms{FeeAccount: header.FeeAccount})
+	if err := e.Prefetch(body.Transfers); err != nil {
+		return nil, err
+	}
+	for _, w := range slices.Backward(body.Withdrawals) {
+		if err := e.draft.Move(w.Payee, ledger.StakingAccount, w.Amount); err != nil {
+			return nil, err
+		}
+	}
+	for i, t := range slices.Backward(body.Transfers) {
+		if body.Outcomes[i] == ledger.Applied {
+			if err := e.draft.Move(t.Payee, t.Payer, t.Amount); err != nil {
+				return nil, err
+			}
+		}
+		if err := e.draft.Move(header.FeeAccount, t.Payer, t.Fee); err != nil {
+			return nil, err
+		}
+	}
+	return e.Seal()
+}

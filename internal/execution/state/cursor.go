@@ -1,0 +1,173 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/disk"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+// shardItemsMin is the least work that is worth a cursor and a goroutine.
+const shardItemsMin = 128
+
+// cursor reads one state: the disk as it was when the cursor was opened, and the
+// steps from there. Commits neither wait for it nor disturb it. It is fastest in
+// rising key order, and is for one goroutine.
+//
+// After a failure its reads return nothing, and close returns the error. So no
+// result may be used before close has returned nil.
+type cursor struct {
+	db    *disk.DB
+	slot  slot
+	steps []step
+	// Accounts and summaries are far apart, and an iterator is quick only when it
+	// moves a short way.
+	accounts, summaries *pebble.Iterator
+	key                 []byte
+	err                 error
+}
+
+func openCursor(db *disk.DB, from pebble.Reader, s slot, steps []step) (*cursor, error) {
+	accounts, err := from.NewIter(kindBounds(s, kindAccount))
+	if err != nil {
+		return nil, db.Explain(err)
+	}
+	return &cursor{db: db, slot: s, steps: steps, accounts: accounts}, nil
+}
+
+func kindBounds(s slot, kind byte) *pebble.IterOptions {
+	return &pebble.IterOptions{LowerBound: s.key(kind), UpperBound: s.key(kind + 1)}
+}
+
+func (c *cursor) close() error {
+	c.fail(c.accounts.Close())
+	if c.summaries != nil {
+		c.fail(c.summaries.Close())
+	}
+	return c.err
+}
+
+func (c *cursor) fail(err error) {
+	if c.err == nil {
+		c.err = c.db.Explain(err)
+	}
+}
+
+func (c *cursor) corrupt(format string, args ...any) {
+	c.fail(c.db.Corrupt(fmt.Errorf(format, args...)))
+}
+
+// scan returns the rows from first to last, in memory made for about that many.
+func (c *cursor) scan(first, last ledger.Address, accounts uint64) rows {
+	if c.err != nil {
+		return nil
+	}
+	found := make(rows, 0, accounts*uint64(rowBytes))
+	c.key = c.slot.accountKey(c.key, first[:])
+	for more := c.accounts.SeekGE(c.key); more; more = c.accounts.Next() {
+		address := c.accounts.Key()[kindBytes:]
+		if bytes.Compare(address, last[:]) > 0 {
+			break
+		}
+		balance := c.accounts.Value()
+		if len(address) != addressBytes || len(balance) != balanceBytes {
+			c.corrupt("account %x has a balance of %d bytes", address, len(balance))
+			return nil
+		}
+		found = append(append(found, address...), balance...)
+	}
+	c.fail(c.accounts.Error())
+	for _, s := range c.steps {
+		if changes := between(s.accounts, &first, &last); len(changes) > 0 {
+			found = found.patch(make(rows, 0, len(found)+len(changes)*rowBytes), changes, s.undo)
+		}
+	}
+	return found
+}
+
+// rows returns all the accounts of a subtree whose summary counts that many.
+func (c *cursor) rows(at Subtree, accounts uint64) rows {
+	found := c.scan(at.Prefix, at.last(), accounts)
+	if uint64(found.count()) != accounts {
+		c.corrupt("subtree %s has %d accounts, and its summary says %d", at, found.count(), accounts)
+		return nil
+	}
+	return found
+}
+
+func (c *cursor) balance(address ledger.Address) ledger.Amount {
+	return c.scan(address, address, 1).balanceOf(address)
+}
+
+// summary returns that of a subtree which is not inside a leaf. top is the state's tree.
+func (c *cursor) summary(top *tree, at Subtree) Summary {
+	if at.Depth <= bucketDepth {
+		return top.lookup(at)
+	}
+	for _, s := range slices.Backward(c.steps) {
+		if i, found := sort.Find(len(s.summaries), func(i int) int { return at.compare(s.summaries[i].at) }); found {
+			return s.summaries[i].result(s.undo)
+		}
+	}
+	if c.summaries == nil && c.err == nil {
+		var err error
+		c.summaries, err = c.accounts.Clone(pebble.CloneOptions{IterOptions: kindBounds(c.slot, kindSummary)})
+		c.fail(err)
+	}
+	if c.err != nil {
+		return Summary{}
+	}
+	c.key = c.slot.subtreeKey(c.key, kindSummary, at)
+	if !c.summaries.SeekGE(c.key) || !bytes.Equal(c.summaries.Key(), c.key) {
+		c.fail(c.summaries.Error())
+		return Summary{}
+	}
+	summary, err := decodeSummary(c.summaries.Value())
+	if err != nil {
+		c.corrupt("subtree %s: %w", at, err)
+	}
+	return summary
+}
+
+// leafOf returns the leaf in which an address belongs, and its number of accounts.
+func (c *cursor) leafOf(top *tree, address ledger.Address) (Subtree, uint64) {
+	for at := subtreeOf(address, bucketDepth); ; at = at.child(sideOf(address[:], at.Depth)) {
+		if accounts := c.summary(top, at).Accounts; isLeaf(at, accounts) {
+			return at, accounts
+		}
+	}
+}
+
+// withCursor runs read on a new cursor.
+func withCursor(open func() (*cursor, error), read func(*cursor)) error {
+	c, err := open()
+	if err != nil {
+		return err
+	}
+	read(c)
+	return c.close()
+}
+
+// inShards divides items 0 to count-1 among the processors, in runs, and gives
+// each run a cursor. It returns the results in order.
+func inShards[T any](open func() (*cursor, error), count int, read func(c *cursor, from, to int) T) ([]T, error) {
+	results := make([]T, max(1, min(runtime.GOMAXPROCS(0), count/shardItemsMin)))
+	run := func(shard int) error {
+		return withCursor(open, func(c *cursor) {
+			results[shard] = read(c, count*shard/len(results), count*(shard+1)/len(results))
+		})
+	}
+	var group errgroup.Group
+	for shard := 1; shard < len(results); shard++ {
+		group.Go(func() error { return run(shard) })
+	}
+	return results, errors.Join(run(0), group.Wait())
+}

@@ -1,0 +1,95 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/bits"
+	"sort"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+// ErrNotConserved means that changes would make or destroy money. Only a bug or a
+// damaged store can cause it, never a block.
+var ErrNotConserved = errors.New("balances are not conserved")
+
+// Change is what a block did to one account.
+type Change struct {
+	Address       ledger.Address
+	Before, After ledger.Amount
+}
+
+func (c *Change) result(undo bool) ledger.Amount {
+	if undo {
+		return c.Before
+	}
+	return c.After
+}
+
+type summaryChange struct {
+	at            Subtree
+	before, after Summary
+}
+
+func (c *summaryChange) result(undo bool) Summary {
+	if undo {
+		return c.before
+	}
+	return c.after
+}
+
+func compareSummaryChanges(a, b summaryChange) int { return a.at.compare(b.at) }
+
+// delta is the difference between two states, as rows on disk. It is immutable.
+type delta struct {
+	accounts  []Change        // By address.
+	summaries []summaryChange // By depth, then prefix, so the buckets come first.
+}
+
+// step is a delta and the direction in which to cross it.
+type step struct {
+	*delta
+	undo bool
+}
+
+func (s step) reversed() step { return step{s.delta, !s.undo} }
+
+func (s step) writeTo(w *rowWriter) {
+	for i := range s.accounts {
+		w.account(s.accounts[i].Address[:], s.accounts[i].result(s.undo))
+	}
+	for i := range s.summaries {
+		w.subtree(kindSummary, s.summaries[i].at, s.summaries[i].result(s.undo))
+	}
+}
+
+func (d *delta) buckets() []summaryChange {
+	return d.summaries[:sort.Search(len(d.summaries), func(i int) bool { return d.summaries[i].at.Depth > bucketDepth })]
+}
+
+// between returns the sorted changes whose addresses are from first to last.
+func between(changes []Change, first, last *ledger.Address) []Change {
+	changes = changes[sort.Search(len(changes), func(i int) bool {
+		return bytes.Compare(changes[i].Address[:], first[:]) >= 0
+	}):]
+	end := 0
+	for end < len(changes) && bytes.Compare(changes[end].Address[:], last[:]) <= 0 {
+		end++
+	}
+	return changes[:end]
+}
+
+func checkConserved(changes []Change) error {
+	var before, after, overflow, carry uint64
+	for i := range changes {
+		before, carry = bits.Add64(before, uint64(changes[i].Before), 0)
+		overflow |= carry
+		after, carry = bits.Add64(after, uint64(changes[i].After), 0)
+		overflow |= carry
+	}
+	if before != after || overflow != 0 {
+		return fmt.Errorf("%w: %d accounts held %d and would hold %d", ErrNotConserved, len(changes), before, after)
+	}
+	return nil
+}

@@ -1,0 +1,32 @@
+// Package state keeps every account's balance on disk, under one Merkle root.
+//
+// # The commitment
+//
+// Accounts sit in a binary tree by the bits of their address. An account with
+// nothing in it does not exist. Each subtree has a [Summary]: a hash, and the
+// number of accounts below. The first 20 bits pick a bucket. A bucket of at most
+// 64 accounts is a leaf, hashed as its rows end to end; a larger one splits on the
+// next bit, as often as it takes. The shape follows from the accounts alone, never
+// from their history. Anyone can pay addresses of their choosing into one bucket,
+// but an update still hashes at most 64 rows and 256 branches.
+//
+// # What is where
+//
+// The disk holds one state, the committed one: a row for each account, and a row
+// for the summary of each bucket and of each part of a split bucket. Memory holds
+// the tree above the buckets, which is 50 MB at most however many accounts there
+// are. Every other state is a [View]: a chain of differences that ends at the disk.
+// A commit moves the disk along that chain and turns the differences that it
+// crossed around, so all views keep their meaning.
+//
+// # Promises
+//
+//   - A view never changes, and forks execute side by side.
+//   - The cost of a block follows the accounts that it touches, not all of them.
+//   - A commit is atomic, together with the caller's own writes.
+//   - No view can be made, or committed, whose balances sum to another total.
+//   - A [Chunk] verifies alone against a root. An [Import] survives a crash, and
+//     leaves the committed state alone until it is complete.
+//
+// The package owns the tables whose first byte is 0xF0 or more.
+package state

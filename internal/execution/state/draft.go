@@ -1,0 +1,238 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+// draftLeavesMax keeps the leaves of the fullest block, which take about 50 MB.
+const draftLeavesMax = 2*ledger.TransfersMax + 1
+
+// ErrOverdrawn means that an account holds less than was to leave it.
+var ErrOverdrawn = errors.New("account is overdrawn")
+
+// Draft is a state being made from a view. Dropping it leaves no trace. It is for
+// one goroutine.
+type Draft struct {
+	parent   *View
+	tree     *tree // The parent's, once something has been read.
+	accounts map[ledger.Address]*Change
+	// leaves holds the parent's leaves that have been read. Sealing needs an
+	// account's neighbours, and they are in the disk block that holds its balance, so
+	// reading them together halves the seeks.
+	leaves map[Subtree]rows
+}
+
+// Draft starts a state that follows v.
+func (v *View) Draft() *Draft { return &Draft{parent: v} }
+
+// leaf is what reading one account found.
+type leaf struct {
+	at   Subtree
+	rows rows
+}
+
+// Prefetch reads many accounts at once, in key order and in parallel, which is
+// several times faster than meeting them one by one. It reorders addresses.
+func (d *Draft) Prefetch(addresses []ledger.Address) (err error) {
+	if d.accounts == nil {
+		if d.tree, err = d.parent.tree(); err != nil {
+			return err
+		}
+		d.accounts = make(map[ledger.Address]*Change, len(addresses))
+		d.leaves = make(map[Subtree]rows, min(len(addresses), draftLeavesMax))
+	}
+	slices.SortFunc(addresses, compareAddresses)
+	var fetched []Change
+	for i, address := range addresses {
+		if (i == 0 || address != addresses[i-1]) && d.accounts[address] == nil {
+			fetched = append(fetched, Change{Address: address})
+		}
+	}
+	for part := range slices.Chunk(fetched, draftLeavesMax) {
+		if err := d.fetch(part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Draft) fetch(accounts []Change) error {
+	leaves, err := inShards(d.parent.cursor, len(accounts), func(c *cursor, from, to int) []leaf {
+		found := make([]leaf, 0, to-from)
+		for i := from; i < to; i++ {
+			account := &accounts[i]
+			if len(found) == 0 || !found[len(found)-1].holds(account.Address) {
+				at, count := c.leafOf(d.tree, account.Address)
+				found = append(found, leaf{at, d.leafRows(c, at, count)})
+			}
+			account.Before = found[len(found)-1].rows.balanceOf(account.Address)
+			account.After = account.Before
+		}
+		return found
+	})
+	if err != nil {
+		return err
+	}
+	for i := range accounts {
+		d.accounts[accounts[i].Address] = &accounts[i]
+	}
+	for _, shard := range leaves {
+		for _, leaf := range shard[:min(len(shard), draftLeavesMax-len(d.leaves))] {
+			d.leaves[leaf.at] = leaf.rows
+		}
+	}
+	return nil
+}
+
+func (l *leaf) holds(address ledger.Address) bool { return subtreeOf(address, l.at.Depth) == l.at }
+
+func (d *Draft) leafRows(c *cursor, at Subtree, accounts uint64) rows {
+	if found, cached := d.leaves[at]; cached || accounts == 0 {
+		return found
+	}
+	return c.rows(at, accounts)
+}
+
+func (d *Draft) account(address ledger.Address) (*Change, error) {
+	if account := d.accounts[address]; account != nil {
+		return account, nil
+	}
+	err := d.Prefetch([]ledger.Address{address})
+	return d.accounts[address], err
+}
+
+// Balance includes the moves made so far.
+func (d *Draft) Balance(address ledger.Address) (ledger.Amount, error) {
+	account, err := d.account(address)
+	if err != nil {
+		return 0, err
+	}
+	return account.After, nil
+}
+
+// Move moves money between accounts, or fails and changes nothing.
+func (d *Draft) Move(from, to ledger.Address, amount ledger.Amount) error {
+	payer, err := d.account(from)
+	if err != nil {
+		return err
+	}
+	payee, err := d.account(to)
+	if err != nil {
+		return err
+	}
+	left, covered := payer.After.Sub(amount)
+	if !covered {
+		return fmt.Errorf("%w: %s holds %s, and %s was to leave it", ErrOverdrawn, from, payer.After, amount)
+	}
+	if payer == payee {
+		return nil
+	}
+	received, fits := payee.After.Add(amount)
+	if !fits {
+		return fmt.Errorf("%w: %s would hold more than any supply", ErrNotConserved, to)
+	}
+	payer.After, payee.After = left, received
+	return nil
+}
+
+// Seal hashes the draft as it stands. The draft can go on, and be sealed again.
+func (d *Draft) Seal() (*View, error) {
+	changes := make([]Change, 0, len(d.accounts))
+	for _, account := range d.accounts {
+		if account.Before != account.After {
+			changes = append(changes, *account)
+		}
+	}
+	slices.SortFunc(changes, func(a, b Change) int { return compareAddresses(a.Address, b.Address) })
+	if err := checkConserved(changes); err != nil {
+		return nil, err
+	}
+	view := *d.parent
+	view.changes = changes
+	if len(changes) == 0 {
+		return &view, nil
+	}
+	summaries, err := d.rehash(changes)
+	if err != nil {
+		return nil, err
+	}
+	difference := &delta{accounts: changes, summaries: summaries}
+	top := d.tree.with(0, difference.buckets(), false)
+	view.summary, view.link = top.root(), &link{from: d.parent.link, step: step{delta: difference}}
+	view.store.recentTrees.Add(view.Root(), top)
+	return &view, nil
+}
+
+// rehash returns the stored summaries that the changes alter, in key order.
+func (d *Draft) rehash(changes []Change) ([]summaryChange, error) {
+	var buckets [][]Change
+	for start, end := 0, 0; start < len(changes); start = end {
+		bucket := subtreeOf(changes[start].Address, bucketDepth)
+		for end < len(changes) && subtreeOf(changes[end].Address, bucketDepth) == bucket {
+			end++
+		}
+		buckets = append(buckets, changes[start:end])
+	}
+	summaries := make([]summaryChange, len(buckets))
+	deeper, err := inShards(d.parent.cursor, len(buckets), func(c *cursor, from, to int) []summaryChange {
+		h := hasher{draft: d, cursor: c}
+		for i := from; i < to; i++ {
+			at := subtreeOf(buckets[i][0].Address, bucketDepth)
+			before := d.tree.lookup(at)
+			summaries[i] = summaryChange{at, before, h.update(at, before, buckets[i])}
+		}
+		return h.deeper
+	})
+	summaries = append(summaries, slices.Concat(deeper...)...)
+	slices.SortFunc(summaries[len(buckets):], compareSummaryChanges)
+	return summaries, err
+}
+
+// hasher works out the summaries of buckets after changes.
+type hasher struct {
+	draft   *Draft
+	cursor  *cursor
+	scratch rows
+	deeper  []summaryChange // Of the parts of split buckets.
+}
+
+func (h *hasher) update(at Subtree, before Summary, changes []Change) Summary {
+	if len(changes) == 0 {
+		return before
+	}
+	if isLeaf(at, before.Accounts) {
+		return h.rebuild(at, before, changes)
+	}
+	cut := sort.Search(len(changes), func(i int) bool { return sideOf(changes[i].Address[:], at.Depth) == 1 })
+	var halves [2]summaryChange
+	for side, part := range [2][]Change{changes[:cut], changes[cut:]} {
+		child := at.child(byte(side))
+		old := h.cursor.summary(h.draft.tree, child)
+		halves[side] = summaryChange{child, old, h.update(child, old, part)}
+	}
+	after := join(halves[0].after, halves[1].after)
+	if isLeaf(at, after.Accounts) {
+		// The halves merge. Each was small enough to be a leaf, so nothing is stored below them.
+		halves[0].after, halves[1].after = Summary{}, Summary{}
+		after = h.rebuild(at, before, changes)
+	}
+	for _, half := range halves {
+		if half.before != half.after {
+			h.deeper = append(h.deeper, half)
+		}
+	}
+	return after
+}
+
+// rebuild hashes a subtree that was a leaf, or is becoming one, from its rows.
+func (h *hasher) rebuild(at Subtree, before Summary, changes []Change) Summary {
+	h.scratch = h.draft.leafRows(h.cursor, at, before.Accounts).patch(h.scratch[:0], changes, false)
+	return summarize(at, h.scratch, func(part Subtree, after Summary) {
+		h.deeper = append(h.deeper, summaryChange{at: part, after: after})
+	})
+}

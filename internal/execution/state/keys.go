@@ -1,0 +1,101 @@
+package state
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// committedKey holds the slot of the committed state, then its root.
+const committedKey = "\xF0"
+
+// A slot is the first byte of the keys of one whole state. There are two, so that
+// an import can fill one while the other still answers.
+type slot byte
+
+const (
+	slotA slot = 0xF1
+	slotB slot = 0xF2
+)
+
+// The second byte of a key in a slot.
+const (
+	kindAccount = 'a' // address → balance
+	kindImport  = 'i' // → the root being imported
+	kindSummary = 's' // depth, prefix → summary
+	kindWanted  = 'w' // depth, prefix → summary of a subtree that the import lacks
+
+	kindBytes = 2
+)
+
+func (s slot) other() slot { return s ^ slotA ^ slotB }
+
+func (s slot) span() pebble.KeyRange {
+	return pebble.KeyRange{Start: []byte{byte(s)}, End: []byte{byte(s) + 1}}
+}
+
+func (s slot) key(kind byte) []byte { return []byte{byte(s), kind} }
+
+// accountKey and subtreeKey reuse the memory of buffer.
+func (s slot) accountKey(buffer, address []byte) []byte {
+	return append(append(buffer[:0], byte(s), kindAccount), address...)
+}
+
+func (s slot) subtreeKey(buffer []byte, kind byte, at Subtree) []byte {
+	key := binary.BigEndian.AppendUint16(append(buffer[:0], byte(s), kind), at.Depth)
+	return append(key, at.Prefix[:at.prefixBytes()]...)
+}
+
+func (s slot) committedValue(root wire.Hash) []byte { return append([]byte{byte(s)}, root[:]...) }
+
+func decodeSubtreeKey(key []byte) (at Subtree, err error) {
+	if len(key) >= kindBytes+2 {
+		at.Depth = binary.BigEndian.Uint16(key[kindBytes:])
+		copy(at.Prefix[:], key[kindBytes+2:])
+		if at.valid() {
+			return at, nil
+		}
+	}
+	return at, fmt.Errorf("key %x names no subtree", key)
+}
+
+func decodeSummary(value []byte) (Summary, error) {
+	if len(value) != summaryBytes {
+		return Summary{}, fmt.Errorf("a summary has %d bytes", len(value))
+	}
+	return Summary{Hash: wire.Hash(value), Accounts: binary.LittleEndian.Uint64(value[len(wire.Hash{}):])}, nil
+}
+
+// rowWriter adds a slot's rows to a batch. A row that is zero is deleted.
+type rowWriter struct {
+	batch      *pebble.Batch
+	slot       slot
+	key, value []byte
+	err        error // The first.
+}
+
+func (w *rowWriter) account(address []byte, balance ledger.Amount) {
+	w.key = w.slot.accountKey(w.key, address)
+	w.value = binary.LittleEndian.AppendUint64(w.value[:0], uint64(balance))
+	w.write(balance != 0)
+}
+
+func (w *rowWriter) subtree(kind byte, at Subtree, summary Summary) {
+	w.key = w.slot.subtreeKey(w.key, kind, at)
+	w.value = summary.appendTo(w.value[:0])
+	w.write(summary.Accounts != 0)
+}
+
+func (w *rowWriter) write(exists bool) {
+	switch {
+	case w.err != nil:
+	case exists:
+		w.err = w.batch.Set(w.key, w.value, nil)
+	default:
+		w.err = w.batch.Delete(w.key, nil)
+	}
+}

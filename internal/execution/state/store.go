@@ -1,0 +1,186 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/disk"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	// recentTreesMax covers the blocks that are executed but not yet committed, and
+	// a rival or two. A tree costs 1 KB for each account in which it differs.
+	recentTreesMax = 4
+	// loadBucketsMax bounds the memory that reading the tree takes beyond the tree's own.
+	loadBucketsMax = 16384
+)
+
+// ErrReplaced is returned for a view, snapshot or import that a later import has superseded.
+var ErrReplaced = errors.New("this state has been replaced by an imported one")
+
+// Store is the accounts of one engine. It and its views are safe for concurrent use.
+type Store struct {
+	db *disk.DB
+	// recentTrees spares a view the work of deriving its tree from the committed
+	// one. Views do not hold their trees, or each old block would pin megabytes.
+	recentTrees *lru.Cache[wire.Hash, *tree]
+
+	// mu guards the following fields, every link, and which state the disk holds.
+	mu         sync.RWMutex
+	slot       slot
+	generation uint64 // Counts finished imports.
+	committed  *View
+	tree       *tree // Of committed.
+
+	// spareMu guards the other slot and the fields of every Import. It is taken before mu.
+	spareMu sync.Mutex
+	filling *Import
+}
+
+// Open reads the state in db, which is empty in a new store.
+func Open(db *disk.DB) (*Store, error) {
+	recentTrees, err := lru.New[wire.Hash, *tree](recentTreesMax)
+	if err != nil {
+		return nil, err
+	}
+	record, err := db.Read([]byte(committedKey))
+	if err != nil {
+		return nil, err
+	}
+	if record == nil {
+		record = slotA.committedValue(wire.Hash{})
+	}
+	if len(record) != 1+len(wire.Hash{}) || (slot(record[0]) != slotA && slot(record[0]) != slotB) {
+		return nil, db.Corrupt(fmt.Errorf("the record of the committed state reads %x", record))
+	}
+	s := &Store{db: db, recentTrees: recentTrees}
+	top, err := s.loadTree(slot(record[0]))
+	if err != nil {
+		return nil, err
+	}
+	if found, want := top.root().Hash, wire.Hash(record[1:]); found != want {
+		return nil, db.Corrupt(fmt.Errorf("the state has root %s, and was committed with %s", found, want))
+	}
+	s.adopt(slot(record[0]), top)
+	return s, s.resumeImport()
+}
+
+// adopt starts a generation of views at the state in a slot.
+func (s *Store) adopt(in slot, top *tree) {
+	s.generation++
+	s.slot, s.tree = in, top
+	s.committed = &View{store: s, generation: s.generation, summary: top.root(), link: new(link)}
+	s.recentTrees.Purge()
+}
+
+func (s *Store) loadTree(in slot) (*tree, error) {
+	var top *tree
+	var buckets []summaryChange
+	bounds := &pebble.IterOptions{
+		LowerBound: in.subtreeKey(nil, kindSummary, Subtree{Depth: bucketDepth}),
+		UpperBound: in.subtreeKey(nil, kindSummary, Subtree{Depth: bucketDepth + 1}),
+	}
+	err := s.scanSubtrees(bounds, func(at Subtree, summary Summary) {
+		if buckets = append(buckets, summaryChange{at: at, after: summary}); len(buckets) == loadBucketsMax {
+			top, buckets = top.with(0, buckets, false), buckets[:0]
+		}
+	})
+	return top.with(0, buckets, false), err
+}
+
+func (s *Store) scanSubtrees(bounds *pebble.IterOptions, visit func(Subtree, Summary)) error {
+	iterator, err := s.db.NewIter(bounds)
+	if err != nil {
+		return s.db.Explain(err)
+	}
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		at, keyErr := decodeSubtreeKey(iterator.Key())
+		summary, valueErr := decodeSummary(iterator.Value())
+		if keyErr != nil || valueErr != nil {
+			return s.db.Corrupt(errors.Join(keyErr, valueErr, iterator.Close()))
+		}
+		visit(at, summary)
+	}
+	return s.db.Explain(iterator.Close())
+}
+
+// Committed returns the state that the disk holds.
+func (s *Store) Committed() *View {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.committed
+}
+
+// Commit makes the disk hold view, which may be ahead of the committed state,
+// behind it or on another fork. It adds its writes to batch and commits that, so
+// after a crash either both are there or neither. With sync it waits for the disk,
+// but readers do not. The caller still closes the batch.
+func (s *Store) Commit(batch *pebble.Batch, view *View, sync bool) error {
+	top, err := view.tree()
+	if err != nil {
+		return err
+	}
+	if err := s.commit(batch, view, top); err != nil || !sync {
+		return err
+	}
+	return s.db.Sync()
+}
+
+func (s *Store) commit(batch *pebble.Batch, view *View, top *tree) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	steps, err := view.steps()
+	if err != nil {
+		return err
+	}
+	writer := rowWriter{batch: batch, slot: s.slot}
+	for _, step := range steps {
+		if err := checkConserved(step.accounts); err != nil {
+			return err
+		}
+		step.writeTo(&writer)
+	}
+	if err := errors.Join(writer.err, batch.Set([]byte(committedKey), s.slot.committedValue(view.Root()), nil)); err != nil {
+		return err
+	}
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return s.db.Explain(err)
+	}
+	view.link.becomeCommitted()
+	s.committed, s.tree = view, top
+	return nil
+}
+
+// link says how to reach a state: take the step from the state at from. The links
+// form a tree whose root, with no from, is the committed state. Nothing points away
+// from the root, so a state that nobody holds is garbage.
+type link struct {
+	from *link
+	step step
+}
+
+// path returns the steps from the committed state to l.
+func (l *link) path() (steps []step) {
+	for ; l.from != nil; l = l.from {
+		steps = append(steps, l.step)
+	}
+	slices.Reverse(steps)
+	return steps
+}
+
+// becomeCommitted makes l the root, by turning around each link on its path.
+func (l *link) becomeCommitted() {
+	var turned link
+	for l != nil {
+		old := *l
+		*l = turned
+		turned = link{from: l, step: old.step.reversed()}
+		l = old.from
+	}
+}

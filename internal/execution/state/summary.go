@@ -1,0 +1,121 @@
+package state
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"sort"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// These are rules of the chain: changing one changes every root.
+const (
+	bucketDepth     = 20
+	leafAccountsMax = 64
+	leafDomain      = "larchmont/state/leaf/v1"
+	branchDomain    = "larchmont/state/branch/v1"
+)
+
+const (
+	balanceBytes = 8
+	rowBytes     = addressBytes + balanceBytes
+	summaryBytes = sha256.Size + 8
+)
+
+// Summary commits to a subtree. That of an empty subtree is zero.
+type Summary struct {
+	Hash wire.Hash
+	// Accounts is hashed into the parent, so a proof also shows a subtree's size.
+	Accounts uint64
+}
+
+func (s Summary) appendTo(b []byte) []byte {
+	return binary.LittleEndian.AppendUint64(append(b, s.Hash[:]...), s.Accounts)
+}
+
+func join(left, right Summary) Summary {
+	accounts := left.Accounts + right.Accounts
+	if accounts == 0 {
+		return Summary{}
+	}
+	var scratch [len(branchDomain) + 2*summaryBytes]byte
+	input := right.appendTo(left.appendTo(append(scratch[:0], branchDomain...)))
+	return Summary{Hash: sha256.Sum256(input), Accounts: accounts}
+}
+
+func isLeaf(at Subtree, accounts uint64) bool {
+	return at.Depth >= bucketDepth && accounts <= leafAccountsMax
+}
+
+// summarize hashes a subtree from all of its rows. It reports to stored each
+// subtree below at whose summary belongs on disk.
+func summarize(at Subtree, all rows, stored func(Subtree, Summary)) Summary {
+	if len(all) == 0 {
+		return Summary{}
+	}
+	if accounts := uint64(all.count()); isLeaf(at, accounts) {
+		var scratch [len(leafDomain) + leafAccountsMax*rowBytes]byte
+		input := append(append(scratch[:0], leafDomain...), all...)
+		return Summary{Hash: sha256.Sum256(input), Accounts: accounts}
+	}
+	cut := rowBytes * sort.Search(all.count(), func(i int) bool { return sideOf(all.address(i), at.Depth) == 1 })
+	var halves [2]Summary
+	for side, half := range [2]rows{all[:cut], all[cut:]} {
+		child := at.child(byte(side))
+		halves[side] = summarize(child, half, stored)
+		if child.Depth >= bucketDepth && len(half) > 0 {
+			stored(child, halves[side])
+		}
+	}
+	return join(halves[0], halves[1])
+}
+
+// rows are accounts in address order, each as its address and its little-endian
+// balance. They are hashed and sent in this form, so they are never decoded.
+type rows []byte
+
+func (r rows) count() int { return len(r) / rowBytes }
+
+func (r rows) address(i int) []byte { return r[i*rowBytes:][:addressBytes] }
+
+func (r rows) value(i int) []byte { return r[i*rowBytes+addressBytes:][:balanceBytes] }
+
+func (r rows) balance(i int) ledger.Amount {
+	return ledger.Amount(binary.LittleEndian.Uint64(r.value(i)))
+}
+
+func (r rows) append(address ledger.Address, balance ledger.Amount) rows {
+	return binary.LittleEndian.AppendUint64(append(r, address[:]...), uint64(balance))
+}
+
+// find returns where address is, or would go.
+func (r rows) find(address ledger.Address) (index int, found bool) {
+	return sort.Find(r.count(), func(i int) int { return bytes.Compare(address[:], r.address(i)) })
+}
+
+func (r rows) balanceOf(address ledger.Address) ledger.Amount {
+	if i, found := r.find(address); found {
+		return r.balance(i)
+	}
+	return 0
+}
+
+// patch appends to out the rows as they are after the sorted changes, or before
+// them if undo is set.
+func (r rows) patch(out rows, changes []Change, undo bool) rows {
+	for i := range changes {
+		change := &changes[i]
+		index, found := r.find(change.Address)
+		out = append(out, r[:index*rowBytes]...)
+		if found {
+			index++
+		}
+		r = r[index*rowBytes:]
+		if balance := change.result(undo); balance != 0 {
+			out = out.append(change.Address, balance)
+		}
+	}
+	return append(out, r...)
+}

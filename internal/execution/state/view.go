@@ -1,0 +1,96 @@
+package state
+
+import (
+	"fmt"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// View is an immutable state. It needs no closing, and stays valid whatever is
+// committed later, until an import replaces the whole state.
+//
+// Holding it keeps the differences between it and the committed state in memory,
+// about 170 bytes for each change, and each read searches them all. To keep a state
+// for longer than some dozens of blocks, [View.Pin] it and drop the view.
+type View struct {
+	store      *Store
+	generation uint64
+	summary    Summary
+	changes    []Change
+	link       *link
+}
+
+// Root is the StateRoot of a header.
+func (v *View) Root() wire.Hash { return v.summary.Hash }
+
+// Accounts counts the accounts that hold money.
+func (v *View) Accounts() uint64 { return v.summary.Accounts }
+
+// Changes lists, by address, how v differs from the view that it was made from.
+// The caller must not modify it.
+func (v *View) Changes() []Change { return v.changes }
+
+// Balance is zero for an unused address.
+func (v *View) Balance(address ledger.Address) (balance ledger.Amount, err error) {
+	err = withCursor(v.cursor, func(c *cursor) { balance = c.balance(address) })
+	return balance, err
+}
+
+// With returns the state in which each of those accounts holds its After, the last
+// if it is listed twice. Before is ignored. The total must stay the same.
+func (v *View) With(changes []Change) (*View, error) {
+	addresses := make([]ledger.Address, len(changes))
+	for i := range changes {
+		addresses[i] = changes[i].Address
+	}
+	draft := v.Draft()
+	if err := draft.Prefetch(addresses); err != nil {
+		return nil, err
+	}
+	for _, change := range changes {
+		draft.accounts[change.Address].After = change.After
+	}
+	return draft.Seal()
+}
+
+// steps leads from the disk to v. The caller holds the store's lock.
+func (v *View) steps() ([]step, error) {
+	if v.generation != v.store.generation {
+		return nil, ErrReplaced
+	}
+	return v.link.path(), nil
+}
+
+func (v *View) cursor() (*cursor, error) {
+	s := v.store
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	steps, err := v.steps()
+	if err != nil {
+		return nil, err
+	}
+	return openCursor(s.db, s.db.DB, s.slot, steps)
+}
+
+func (v *View) tree() (*tree, error) {
+	s := v.store
+	s.mu.RLock()
+	top := s.tree
+	steps, err := v.steps()
+	s.mu.RUnlock()
+	if err != nil || len(steps) == 0 {
+		return top, err
+	}
+	if recent, found := s.recentTrees.Get(v.Root()); found {
+		return recent, nil
+	}
+	for _, step := range steps {
+		top = top.with(0, step.buckets(), step.undo)
+	}
+	if top.root() != v.summary {
+		return nil, s.db.Corrupt(fmt.Errorf("the state with root %s now hashes to %s", v.Root(), top.root().Hash))
+	}
+	s.recentTrees.Add(v.Root(), top)
+	return top, nil
+}
