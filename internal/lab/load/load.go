@@ -1,0 +1,131 @@
+package load
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/observe"
+	"github.com/larchmont-pay/larchmont/internal/lab/plan"
+	"github.com/larchmont-pay/larchmont/internal/lab/record"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	// openMax bounds the transfers without an outcome; further arrivals are dropped, and counted.
+	openMax = 500_000
+	// heldCallsMax keeps within a common limit on open files. Merchants beyond it poll.
+	heldCallsMax = 10_000
+	lateAfter    = time.Second
+)
+
+// Config is what one host's merchants need.
+type Config struct {
+	Plan     *plan.Plan
+	Accounts *plan.Accounts
+	// Host must be one of the plan's client hosts.
+	Host      int
+	ChainID   wire.Hash
+	GenesisMs uint64
+	Client    *observe.Client
+	// Archive is told of each block that an answer names.
+	Archive *observe.Archive
+	// Terminal and Finality close when the first terminal block, and the first finalized block, is seen.
+	Terminal, Finality <-chan struct{}
+}
+
+// Merchants are one host's share of the load.
+type Merchants struct {
+	Config
+	upgraded, legacy []int
+	heldCalls        chan struct{}
+	// calls counts goroutines that may still write to the record.
+	calls sync.WaitGroup
+	// closing ends the waits of reads and repeats that are not yet due.
+	closing    context.Context
+	close      context.CancelFunc
+	sent, open atomic.Int64
+	parked     atomic.Int64
+	lastWaitMs atomic.Int64
+
+	mu        sync.Mutex // Guards what follows, and each transfer's Answers.
+	transfers []*record.Transfer
+	reads     []record.BalanceRead
+	traffic   []record.Traffic
+}
+
+// New returns merchants who have sent nothing yet.
+func New(config Config) *Merchants {
+	m := &Merchants{
+		Config: config, upgraded: config.Plan.Upgraded(), legacy: config.Plan.Legacy(),
+		heldCalls: make(chan struct{}, heldCallsMax),
+		traffic:   make([]record.Traffic, len(config.Plan.Loads)),
+	}
+	m.closing, m.close = context.WithCancel(context.Background())
+	return m
+}
+
+// Send plays this host's share of a load block, from now until arrivals ends. The
+// transfers are pursued for as long as ctx lasts.
+func (m *Merchants) Send(ctx, arrivals context.Context, block int) {
+	source := newSource(m, block)
+	traffic := record.Traffic{FromMs: time.Now().UnixMilli()}
+	for at := time.Now(); ; {
+		at = at.Add(source.gap())
+		if !observe.Sleep(arrivals, time.Until(at)) {
+			break
+		}
+		traffic.Arrivals++
+		if m.open.Load() >= openMax {
+			traffic.Dropped++
+			continue
+		}
+		for _, p := range source.arrive(at) {
+			m.sent.Add(1)
+			m.open.Add(1)
+			m.calls.Go(func() { m.pay(ctx, p) })
+		}
+	}
+	traffic.UntilMs = time.Now().UnixMilli()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	traffic.Late = m.traffic[block].Late
+	m.traffic[block] = traffic
+}
+
+// Progress returns how many transfers have been sent and are still without an
+// outcome, and how long the latest one to be finalized waited.
+func (m *Merchants) Progress() (sent, open int64, lastWait time.Duration) {
+	return m.sent.Load(), m.open.Load(), time.Duration(m.lastWaitMs.Load()) * time.Millisecond
+}
+
+// Audit reads finalized balances at the upgraded nodes in turn.
+func (m *Merchants) Audit(ctx context.Context, addresses []string) {
+	for i, address := range addresses {
+		m.readBalance(ctx, m.upgraded[i%len(m.upgraded)], address, "finalized")
+	}
+}
+
+// Finish waits for the calls under way, and adds all that happened to the record.
+// Every Send must have returned, and the transfers' ctx have ended unless none is open.
+func (m *Merchants) Finish(r *record.Record) {
+	m.close()
+	m.calls.Wait()
+	for _, t := range m.transfers {
+		r.Transfers = append(r.Transfers, *t)
+	}
+	r.Reads = m.reads
+	for i, traffic := range m.traffic {
+		traffic.Rate = m.Plan.Loads[i].Rate
+		r.Loads[i] = traffic
+	}
+}
+
+func (m *Merchants) readBalance(ctx context.Context, node int, address, at string) {
+	read := m.Client.Balance(ctx, node, address, at)
+	m.Archive.Want(ctx, node, read.Block.Hash)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.reads = append(m.reads, read)
+}

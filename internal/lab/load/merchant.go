@@ -1,0 +1,189 @@
+package load
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/observe"
+	"github.com/larchmont-pay/larchmont/internal/lab/record"
+)
+
+const (
+	// holdFor is how long a merchant trusts one node to bring the outcome.
+	holdFor = 8 * time.Second
+	// A merchant whom nodes keep refusing waits longer each time, within these bounds.
+	backOffMin = 20 * time.Millisecond
+	backOffMax = 4 * time.Second
+	// legacyPatience is how long a transfer may take to cross from a legacy node unaided.
+	legacyPatience = 10 * time.Second
+	parkFirst      = 15 * time.Second
+	// wakeSpacing spreads the questions of parked merchants when finality comes.
+	wakeSpacing = 300 * time.Microsecond
+	// laterWithin is the span over which reads and the later repeat fall.
+	laterWithin  = 12 * time.Second
+	invalidTries = 8
+)
+
+// pay sees one transfer through, from its signing to its outcome.
+func (m *Merchants) pay(ctx context.Context, p *payment) {
+	defer m.open.Add(-1)
+	p.sign(m.ChainID, m.GenesisMs)
+	m.mu.Lock()
+	m.transfers = append(m.transfers, p.Transfer)
+	if time.Since(time.UnixMilli(p.ArrivalMs)) > lateAfter {
+		m.traffic[p.Load].Late++
+	}
+	m.mu.Unlock()
+
+	for range p.reads {
+		m.later(ctx, rand.N(laterWithin), func() { m.read(ctx, p) })
+	}
+	if p.repeat {
+		afterExpiry := time.Until(time.UnixMilli(p.ExpiresAtMs)) + rand.N(laterWithin)
+		for _, delay := range []time.Duration{0, rand.N(laterWithin), afterExpiry} {
+			m.later(ctx, delay, func() {
+				m.note(ctx, p, record.Resubmit, m.Client.Submit(ctx, m.another(rand.IntN, p.entry), p.body, 0))
+			})
+		}
+	}
+	switch {
+	case p.Kind == record.Invalid:
+		m.offerInvalid(ctx, p)
+	case p.ViaLegacy && m.payViaLegacy(ctx, p):
+	default:
+		m.pursue(ctx, p)
+	}
+}
+
+// later runs a call after a delay, unless the run has drained by then.
+func (m *Merchants) later(ctx context.Context, delay time.Duration, call func()) {
+	m.calls.Go(func() {
+		if observe.Sleep(m.closing, delay) && ctx.Err() == nil {
+			call()
+		}
+	})
+}
+
+func (m *Merchants) note(ctx context.Context, p *payment, call string, a record.Answer) record.Answer {
+	a.Call = call
+	m.Archive.Want(ctx, a.Node, a.Block.Hash)
+	if a.Status == "finalized" && (call == record.Submit || call == record.Await) {
+		m.lastWaitMs.Store(a.AtMs - p.ArrivalMs)
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	p.Answers = append(p.Answers, a)
+	return a
+}
+
+// pursue sends a transfer to one node after another until an answer is final.
+func (m *Merchants) pursue(ctx context.Context, p *payment) {
+	backOff, parkFor := backOffMin, parkFirst
+	for node := p.entry; ctx.Err() == nil; node = m.another(rand.IntN, node) {
+		wait, release := m.hold()
+		a := m.note(ctx, p, record.Submit, m.Client.Submit(ctx, node, p.body, wait))
+		release()
+		switch early := !closed(m.Terminal); {
+		case a.Final:
+			return
+		case early && (observe.Succeeded(a.Reply) || a.Code == "past_expiry"):
+			m.park(ctx, parkFor)
+			parkFor *= 2
+		case a.Code == "past_expiry":
+			observe.Sleep(ctx, backOffMax/2+rand.N(backOffMax/2)) // Only finality can bring its verdict.
+		case observe.Succeeded(a.Reply) && wait == 0:
+			m.park(ctx, backOff+time.Second)
+			backOff = min(2*backOff, backOffMax)
+		case a.AtMs-a.AskedMs < holdFor.Milliseconds():
+			observe.Sleep(ctx, backOff/2+rand.N(backOff/2))
+			backOff = min(2*backOff, backOffMax)
+		}
+	}
+}
+
+// hold returns how long a call may be held. Before the terminal block nothing can
+// be final, and minutes of transfers would each keep a connection open for nothing.
+func (m *Merchants) hold() (wait time.Duration, release func()) {
+	if closed(m.Terminal) {
+		select {
+		case m.heldCalls <- struct{}{}:
+			return holdFor, func() { <-m.heldCalls }
+		default:
+		}
+	}
+	return 0, func() {}
+}
+
+// park waits for a span, or less if finality begins meanwhile.
+func (m *Merchants) park(ctx context.Context, span time.Duration) {
+	parked := m.parked.Add(1)
+	defer m.parked.Add(-1)
+	finality := m.Finality
+	if closed(finality) {
+		finality = nil
+	}
+	timer := time.NewTimer(span)
+	defer timer.Stop()
+	select {
+	case <-finality:
+		observe.Sleep(ctx, rand.N(wakeSpacing*time.Duration(max(parked, m.parked.Load()))))
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+}
+
+// payViaLegacy hands a transfer to a legacy node, and watches for it on the real
+// chain. It reports whether that alone brought the outcome.
+func (m *Merchants) payViaLegacy(ctx context.Context, p *payment) bool {
+	a := m.note(ctx, p, record.Submit, m.Client.Submit(ctx, m.legacy[rand.IntN(len(m.legacy))], p.body, 0))
+	if a.Final || !observe.Succeeded(a.Reply) {
+		return a.Final
+	}
+	deadline := time.Now().Add(legacyPatience)
+	for node := p.entry; time.Now().Before(deadline) && observe.Sleep(ctx, time.Second); {
+		wait, release := m.hold()
+		a = m.note(ctx, p, record.Await, m.Client.Lookup(ctx, node, p.ID, wait))
+		release()
+		if observe.Succeeded(a.Reply) {
+			return a.Final
+		}
+		if a.HTTP != http.StatusNotFound {
+			node = m.another(rand.IntN, node)
+		}
+	}
+	return false
+}
+
+// offerInvalid tries nodes until one is well enough to judge the bytes.
+func (m *Merchants) offerInvalid(ctx context.Context, p *payment) {
+	node := p.entry
+	for range invalidTries {
+		a := m.note(ctx, p, record.Submit, m.Client.Submit(ctx, node, p.body, 0))
+		judged := a.HTTP != 0 && a.HTTP != http.StatusServiceUnavailable && a.HTTP != http.StatusTooManyRequests
+		if judged || !observe.Sleep(ctx, time.Second) {
+			return
+		}
+		node = m.another(rand.IntN, node)
+	}
+}
+
+// read asks any node, legacy or not, about the transfer or one of its accounts.
+func (m *Merchants) read(ctx context.Context, p *payment) {
+	node := rand.IntN(len(m.Plan.Nodes))
+	if rand.IntN(2) == 0 {
+		m.note(ctx, p, record.Lookup, m.Client.Lookup(ctx, node, p.ID, 0))
+		return
+	}
+	m.readBalance(ctx, node, []string{p.Payer, p.Payee}[rand.IntN(2)], []string{"head", "finalized"}[rand.IntN(2)])
+}
+
+func closed(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,152 @@
+package observe
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/record"
+)
+
+const (
+	fetchesAtOnce  = 8
+	fetchTries     = 20
+	fetchRetryWait = 500 * time.Millisecond
+)
+
+// Archive collects each block that an answer names, with its ancestors. It fetches
+// them at once, because nodes soon forget orphans.
+type Archive struct {
+	client   *Client
+	full     bool
+	fetchers sync.WaitGroup
+	turns    chan struct{}
+
+	mu     sync.Mutex
+	blocks map[string]*record.Block
+	// sources lists the nodes that have named each block that is being fetched.
+	sources map[string][]int
+}
+
+// NewArchive returns an archive that keeps blocks whole if full, and otherwise
+// only their headers, without their ancestors.
+func NewArchive(client *Client, full bool) *Archive {
+	return &Archive{
+		client: client, full: full, turns: make(chan struct{}, fetchesAtOnce),
+		blocks: map[string]*record.Block{}, sources: map[string][]int{},
+	}
+}
+
+// Want fetches a block in the background from a node that named it.
+func (a *Archive) Want(ctx context.Context, node int, hash string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	sources, fetching := a.sources[hash]
+	if hash == "" || a.blocks[hash] != nil || slices.Contains(sources, node) {
+		return
+	}
+	a.sources[hash] = append(sources, node)
+	if !fetching {
+		a.fetchers.Go(func() { a.fetch(ctx, hash) })
+	}
+}
+
+func (a *Archive) fetch(ctx context.Context, hash string) {
+	defer func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		delete(a.sources, hash)
+	}()
+	for try := 0; try < fetchTries && ctx.Err() == nil; try++ {
+		a.mu.Lock()
+		node := a.sources[hash][try%len(a.sources[hash])]
+		a.mu.Unlock()
+
+		a.turns <- struct{}{}
+		block, _, err := a.client.Block(ctx, node, hash)
+		<-a.turns
+		if err == nil {
+			a.keep(block)
+			if a.full && block.Height > 0 {
+				a.Want(ctx, node, block.ParentHash)
+			}
+			return
+		}
+		Sleep(ctx, fetchRetryWait)
+	}
+}
+
+func (a *Archive) keep(block *record.Block) {
+	if !a.full {
+		block.Partial, block.Transfers, block.Withdrawals = true, nil, nil
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.blocks[block.Hash] == nil {
+		a.blocks[block.Hash] = block
+	}
+}
+
+// ReadChain reads a node's chain into its record, from genesis to the head that it
+// has now. It reads downwards, so that a reorganisation cannot splice two chains.
+func (a *Archive) ReadChain(ctx context.Context, n *record.Node) error {
+	name, height := "head", uint64(0)
+	var chain []record.Link
+	finalized := 0
+	for {
+		block, view, err := a.client.Block(ctx, n.Index, name)
+		if err != nil && name == "head" {
+			name = "finalized" // A node that is behind still serves what is final.
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		if view == "finalized" && finalized == 0 {
+			finalized = int(block.Height) + 1
+		}
+		chain = append(chain, record.Link{Hash: block.Hash, Digest: block.ContentDigest()})
+		name, height = block.ParentHash, block.Height
+		a.keep(block)
+		if height == 0 {
+			break
+		}
+		if finalized > 0 {
+			name = strconv.FormatUint(height-1, 10)
+		}
+	}
+	slices.Reverse(chain)
+	n.Chain, n.FinalizedCount = chain, finalized
+	return nil
+}
+
+// Blocks waits for the fetches under way, and returns the blocks by height.
+func (a *Archive) Blocks() []record.Block {
+	a.fetchers.Wait()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	var blocks []record.Block
+	for block := range maps.Values(a.blocks) {
+		blocks = append(blocks, *block)
+	}
+	slices.SortFunc(blocks, func(x, y record.Block) int {
+		return cmp.Or(cmp.Compare(x.Height, y.Height), cmp.Compare(x.Hash, y.Hash))
+	})
+	return blocks
+}
+
+// Sleep waits, and reports false if ctx ended first.
+func Sleep(ctx context.Context, span time.Duration) bool {
+	timer := time.NewTimer(span)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,180 @@
+package observe
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/record"
+)
+
+const (
+	// patience is how long a node may take beyond any wait that it was asked for.
+	patience = 2 * time.Second
+	// blockPatience is longer, because a full block is megabytes of JSON.
+	blockPatience      = 15 * time.Second
+	answerBytesMax     = 64 << 20
+	idleConnectionsMax = 4000
+)
+
+// Client calls the nodes of one network by their index.
+type Client struct {
+	urls []string
+	http *http.Client
+}
+
+// NewClient takes each node's base URL.
+func NewClient(urls []string) *Client {
+	return &Client{urls: urls, http: &http.Client{Transport: &http.Transport{
+		MaxIdleConns:        idleConnectionsMax,
+		MaxIdleConnsPerHost: max(4, idleConnectionsMax/len(urls)),
+		IdleConnTimeout:     20 * time.Second,
+		DisableCompression:  true,
+	}}}
+}
+
+// Close drops idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// call makes one request, a POST if there is a body, and decodes a success into answer.
+func (c *Client) call(ctx context.Context, node int, path string, body []byte, limit time.Duration, answer any) record.Reply {
+	reply := record.Reply{Node: node, AskedMs: time.Now().UnixMilli()}
+	status, text := c.exchange(ctx, c.urls[node]+path, body, limit)
+	reply.AtMs, reply.HTTP = time.Now().UnixMilli(), status
+	if status == 0 {
+		return reply
+	}
+	var problem struct{ Code string }
+	if status >= http.StatusBadRequest {
+		answer = &problem
+	}
+	err := json.Unmarshal(text, answer)
+	if reply.Code = problem.Code; err != nil {
+		reply.Code = "unreadable"
+	}
+	return reply
+}
+
+// exchange returns status 0 unless a whole answer came.
+func (c *Client) exchange(ctx context.Context, url string, body []byte, limit time.Duration) (status int, text []byte) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	method := http.MethodGet
+	if body != nil {
+		method = http.MethodPost
+	}
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	if err != nil {
+		return 0, nil
+	}
+	if body != nil {
+		request.Header.Set("Content-Type", "application/json")
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return 0, nil
+	}
+	defer func() { _ = response.Body.Close() }()
+	if text, err = io.ReadAll(io.LimitReader(response.Body, answerBytesMax)); err != nil {
+		return 0, nil
+	}
+	return response.StatusCode, text
+}
+
+// Succeeded reports whether a reply is a readable answer, not an error.
+func Succeeded(r record.Reply) bool { return r.HTTP/100 == 2 && r.Code == "" }
+
+func failure(r record.Reply, what string) error {
+	switch {
+	case Succeeded(r):
+		return nil
+	case r.HTTP == 0:
+		return fmt.Errorf("node %d gave no answer for %s", r.Node, what)
+	default:
+		return fmt.Errorf("node %d answered %d %s for %s", r.Node, r.HTTP, r.Code, what)
+	}
+}
+
+// Status is one answer to GET /v1/status.
+type Status struct {
+	record.View
+	AskedMs, AtMs int64
+	// TotalWork is the head's, or 0 if the node would not say.
+	TotalWork uint64
+}
+
+// Status asks a node how it is.
+func (c *Client) Status(ctx context.Context, node int) Status {
+	var body struct {
+		record.View
+		Rules     string `json:"rules"`
+		TotalWork uint64 `json:"total_work,string"`
+	}
+	reply := c.call(ctx, node, "/v1/status", nil, patience, &body)
+	if !Succeeded(reply) {
+		return Status{View: record.View{Down: true}, AskedMs: reply.AskedMs, AtMs: reply.AtMs}
+	}
+	body.Legacy = body.Rules == "legacy"
+	return Status{View: body.View, AskedMs: reply.AskedMs, AtMs: reply.AtMs, TotalWork: body.TotalWork}
+}
+
+// Block fetches a block by height or hash, with the view that the node gave it.
+func (c *Client) Block(ctx context.Context, node int, name string) (block *record.Block, view string, err error) {
+	var body struct {
+		record.Block
+		View string `json:"view"`
+	}
+	reply := c.call(ctx, node, "/v1/blocks/"+name, nil, blockPatience, &body)
+	body.SeenMs = reply.AtMs
+	return &body.Block, body.View, failure(reply, "block "+name)
+}
+
+// Balance reads an account at "head" or "finalized".
+func (c *Client) Balance(ctx context.Context, node int, address, at string) record.BalanceRead {
+	var body struct {
+		Balance uint64          `json:"balance,string"`
+		Block   record.BlockRef `json:"block"`
+	}
+	reply := c.call(ctx, node, "/v1/accounts/"+address+"?at="+at, nil, patience, &body)
+	reply.Block = body.Block
+	return record.BalanceRead{Reply: reply, Address: address, At: at, Balance: body.Balance}
+}
+
+// Submit posts a transfer's JSON, and lets the node hold the call for up to wait.
+func (c *Client) Submit(ctx context.Context, node int, transfer []byte, wait time.Duration) record.Answer {
+	return c.transferCall(ctx, node, "/v1/transfers", transfer, wait)
+}
+
+// Lookup asks for a transfer's status, and lets the node hold the call for up to wait.
+func (c *Client) Lookup(ctx context.Context, node int, id string, wait time.Duration) record.Answer {
+	return c.transferCall(ctx, node, "/v1/transfers/"+id, nil, wait)
+}
+
+func (c *Client) transferCall(ctx context.Context, node int, path string, transfer []byte, wait time.Duration) record.Answer {
+	if wait > 0 {
+		path += "?wait=" + wait.String()
+	}
+	var body struct {
+		Status, Reason string
+		Final          bool
+		Block          record.BlockRef
+	}
+	reply := c.call(ctx, node, path, transfer, wait+patience, &body)
+	reply.Block = body.Block
+	return record.Answer{Reply: reply, Status: body.Status, Final: body.Final, Reason: body.Reason}
+}
+
+// Get decodes the JSON at any other path into answer.
+func (c *Client) Get(ctx context.Context, node int, path string, answer any) error {
+	return failure(c.call(ctx, node, path, nil, patience, answer), path)
+}
+
+// Text returns the body at a path that does not serve JSON.
+func (c *Client) Text(ctx context.Context, node int, path string) ([]byte, error) {
+	status, text := c.exchange(ctx, c.urls[node]+path, nil, patience)
+	return text, failure(record.Reply{Node: node, HTTP: status}, path)
+}
