@@ -1,0 +1,160 @@
+package p2p
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+var dawn = time.Unix(1_800_000_000, 0)
+
+func numbered(n int) contact { return contact{id: PeerID(fmt.Sprint("host ", n))} }
+
+func nobody(PeerID) bool { return false }
+
+// welcomeAll plays hosts that all have room, and returns who was dialled.
+func welcomeAll(t *table, now time.Time) []PeerID {
+	var ids []PeerID
+	for _, c := range t.nextDials(now) {
+		t.joined(c.id, now)
+		ids = append(ids, c.id)
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+func TestLostPeersAreRedialledAfterBeingReplacedAndDisplaceTheirStandIns(t *testing.T) {
+	table := newTable("self", 8)
+	for n := range 40 {
+		table.learn(numbered(n), 0, false)
+	}
+	original := welcomeAll(table, dawn)
+	if len(original) != 4 {
+		t.Fatalf("dialled %d hosts, want 4", len(original))
+	}
+	now, lost := dawn.Add(time.Minute), original[:2]
+	for _, id := range lost {
+		table.disconnected(id, now)
+	}
+	for range 600 {
+		redialled := 0
+		for _, c := range table.nextDials(now) {
+			if slices.Contains(lost, c.id) {
+				redialled++
+				table.unreachable(c.id, now)
+			} else {
+				table.joined(c.id, now)
+			}
+		}
+		if redialled != 2 || len(table.peerIDs()) != 4 {
+			t.Fatalf("redialled %d and has %d peers, want 2 and 4", redialled, len(table.peerIDs()))
+		}
+		now = now.Add(time.Second)
+	}
+	welcomeAll(table, now)
+	if _, drop := table.nextDrop(now, nobody); drop {
+		t.Fatal("dropped a stand-in before the returning peers had settled")
+	}
+	for range 5 {
+		table.nextDrop(now.Add(surplusGrace), nobody)
+	}
+	if got := slices.Sorted(slices.Values(table.peerIDs())); !slices.Equal(got, original) {
+		t.Fatalf("kept %q, want %q", got, original)
+	}
+}
+
+func TestCallersCannotTakeThePlacesOfChosenPeersNorOtherCampsAllPlaces(t *testing.T) {
+	table := newTable("self", 8)
+	admitted := map[uint8]int{}
+	for n := range 200 {
+		camp := uint8(1 - n/100)
+		if table.admit(numbered(n), camp, dawn) {
+			admitted[camp]++
+		}
+	}
+	if admitted[1] != 6 || admitted[0] != 6 {
+		t.Fatalf("admitted %v by camp, want 6 of each", admitted)
+	}
+	if dials := table.nextDials(dawn); len(dials) < 4 {
+		t.Fatalf("dials %d hosts of its own choice, want 4 or more", len(dials))
+	}
+}
+
+func TestASmallCampFindsItself(t *testing.T) {
+	boot, small := newTable("boot", 8), newTable("self", 8)
+	small.camp = 1
+	for n := range 500 {
+		boot.learn(numbered(n), uint8(n/495), true)
+	}
+	for _, e := range boot.referrals("self", 1) {
+		small.learn(e.contact, e.camp, false)
+	}
+	welcomeAll(small, dawn)
+	for range 5 {
+		small.nextDrop(dawn.Add(time.Hour), nobody)
+	}
+	if all, kin := small.tally((*entry).isPeer); all != 4 || kin < 2 {
+		t.Fatalf("has %d peers, %d of its camp; want 4, and 2 or more", all, kin)
+	}
+}
+
+func TestHearsayIsBoundedAndNeverMovesAKnownHost(t *testing.T) {
+	table := newTable("self", 8)
+	known := numbered(-1)
+	known.location, _ = parseHostPort("10.0.0.1:1")
+	table.admit(known, 0, dawn)
+	table.learn(numbered(-1), 1, false)
+	for n := range 3 * contactsMax {
+		table.learn(numbered(n), 0, false)
+	}
+	if e := table.entries[known.id]; len(table.entries) > contactsMax || e == nil || !e.location.Equal(known.location) {
+		t.Fatalf("holds %d hosts, and the peer as %+v", len(table.entries), e)
+	}
+}
+
+// The whole network starts in one instant, and every host knows only one boot
+// node. Each round is one exchange of hellos.
+func TestAFullNetworkFormsFromOneHelloEachToTheBootNode(t *testing.T) {
+	const size = 3200
+	tables := map[PeerID]*table{}
+	for n := range size {
+		table := newTable(numbered(n).id, PeersTargetDefault)
+		table.addBootNode(numbered(0))
+		tables[table.self] = table
+	}
+	hellos := map[PeerID]int{}
+	rounds := 0
+	for busy := true; busy; rounds++ {
+		busy = false
+		for _, caller := range tables {
+			for _, c := range caller.nextDials(dawn) {
+				busy = true
+				hellos[c.id]++
+				for _, e := range tables[c.id].referrals(caller.self, 0) {
+					caller.learn(e.contact, 0, false)
+				}
+				caller.learn(c, 0, true)
+				if tables[c.id].admit(contact{id: caller.self}, 0, dawn) {
+					caller.joined(c.id, dawn)
+				} else {
+					caller.turnedAway(c.id, dawn)
+				}
+			}
+		}
+	}
+	hops := map[PeerID]int{numbered(size - 1).id: 0}
+	farthest := 0
+	for queue := []PeerID{numbered(size - 1).id}; len(queue) > 0; queue = queue[1:] {
+		for _, id := range tables[queue[0]].peerIDs() {
+			if _, seen := hops[id]; !seen {
+				farthest = hops[queue[0]] + 1
+				hops[id], queue = farthest, append(queue, id)
+			}
+		}
+	}
+	t.Logf("%d rounds, %d hops across, %d hellos to the boot node", rounds, farthest, hellos[numbered(0).id])
+	if len(hops) != size || farthest > 6 || hellos[numbered(0).id] >= size {
+		t.Fatalf("reached %d of %d hosts", len(hops), size)
+	}
+}
