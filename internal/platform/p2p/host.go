@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
 )
 
 // PeersTargetDefault is the number of peers that a host aims at.
@@ -25,7 +28,7 @@ type Config struct {
 	ChainID  [32]byte
 	Layer    string // "engine" or "consensus"; hosts of different layers never connect.
 	Identity Identity
-	Listen   string // host:port; port 0 takes a free one.
+	Listen   string // host:port or a multiaddress; port 0 takes a free one.
 
 	// Advertise is the host:port that others are told to dial. The default is
 	// Listen, or an address of this machine if Listen names every interface.
@@ -46,6 +49,16 @@ type Config struct {
 
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
+}
+
+// ConfigFor returns the configuration that a node's home gives one of its parts.
+func ConfigFor(dir home.Home, part home.Part, settings home.P2P, chainID [32]byte) (Config, error) {
+	seed, err := dir.PeerSeed(part)
+	return Config{
+		ChainID: chainID, Layer: string(part), Identity: seed, Listen: settings.Listen,
+		Advertise: settings.Advertise, Proxy: settings.Proxy, BootNodes: settings.Boot, PeersTarget: settings.Peers,
+		PeersFile: filepath.Join(string(dir), string(part)+"-peers.txt"), TestNetwork: settings.TestNetwork,
+	}, err
 }
 
 // A Host is one process's place in its layer's network. Its methods are safe

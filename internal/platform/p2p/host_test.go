@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -230,19 +229,5 @@ func TestATakenPortIsAClearError(t *testing.T) {
 	config.Listen = hostPort(p2ptest.New(t, p2ptest.Config()))
 	if _, err := p2p.New(config); err == nil || !strings.Contains(err.Error(), "choose another") {
 		t.Fatalf("got %v", err)
-	}
-}
-
-func TestAnIdentityIsMadeOnceAndKeptPrivate(t *testing.T) {
-	t.Parallel()
-	path := filepath.Join(t.TempDir(), "peer.key")
-	first, firstErr := p2p.LoadIdentity(path)
-	second, secondErr := p2p.LoadIdentity(path)
-	info, err := os.Stat(path)
-	if err := errors.Join(firstErr, secondErr, err); err != nil {
-		t.Fatal(err)
-	}
-	if first != second || first == (p2p.Identity{}) || info.Mode().Perm() != 0o600 {
-		t.Fatalf("same identity: %t; mode %v", first == second, info.Mode())
 	}
 }

@@ -3,13 +3,9 @@ package p2p
 import (
 	"crypto/ed25519"
 	"crypto/rand"
-	"encoding/hex"
-	"errors"
 	"fmt"
-	"io/fs"
 	"net"
 	"net/netip"
-	"os"
 	"strings"
 
 	"github.com/libp2p/go-libp2p/core/crypto"
@@ -32,31 +28,6 @@ func NewIdentity() Identity {
 	return identity
 }
 
-// LoadIdentity reads the identity kept at path, and makes one if there is none.
-func LoadIdentity(path string) (Identity, error) {
-	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		identity := NewIdentity()
-		return identity, identity.Save(path)
-	}
-	if err != nil {
-		return Identity{}, fmt.Errorf("read the peer identity: %w", err)
-	}
-	seed, err := hex.DecodeString(strings.TrimSpace(string(text)))
-	if err != nil || len(seed) != len(Identity{}) {
-		return Identity{}, fmt.Errorf("%s does not hold 64 hex digits; restore it, or delete it to get a new peer id", path)
-	}
-	return Identity(seed), nil
-}
-
-// Save writes the identity to a file that only its owner can read.
-func (i Identity) Save(path string) error {
-	if err := replaceFile(path, []byte(hex.EncodeToString(i[:])+"\n")); err != nil {
-		return fmt.Errorf("save the peer identity: %w", err)
-	}
-	return nil
-}
-
 // PeerID returns the name of a host that has this identity.
 func (i Identity) PeerID() PeerID {
 	id, err := peer.IDFromPrivateKey(i.key())
@@ -77,7 +48,7 @@ func (i Identity) key() crypto.PrivKey {
 // Address returns the multiaddress by which others reach the host that has this
 // identity and listens at hostPort, such as /ip4/10.0.0.1/tcp/7100/p2p/12D3Koo….
 func (i Identity) Address(hostPort string) (string, error) {
-	location, err := parseHostPort(hostPort)
+	location, err := parseLocation(hostPort)
 	if err != nil {
 		return "", err
 	}
@@ -106,7 +77,11 @@ func parseContact(address string) (contact, error) {
 	return contact{id: info.ID, location: info.Addrs[0]}, nil
 }
 
-func parseHostPort(hostPort string) (ma.Multiaddr, error) {
+// parseLocation reads host:port, or the same as a multiaddress.
+func parseLocation(hostPort string) (ma.Multiaddr, error) {
+	if strings.HasPrefix(hostPort, "/") {
+		return ma.NewMultiaddr(hostPort)
+	}
 	name, port, err := net.SplitHostPort(hostPort)
 	if err != nil {
 		return nil, fmt.Errorf("%q is not host:port: %w", hostPort, err)
@@ -126,17 +101,4 @@ func parseHostPort(hostPort string) (ma.Multiaddr, error) {
 		return nil, fmt.Errorf("%q is not host:port: %w", hostPort, err)
 	}
 	return location, nil
-}
-
-// replaceFile leaves either the old content or the new, whenever it is cut off.
-func replaceFile(path string, content []byte) error {
-	draft, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = draft.Write(content)
-	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
-		return err
-	}
-	return os.Rename(draft.Name(), path)
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
 )
 
 const (
@@ -254,7 +256,7 @@ func (m *manager) savePeers() {
 		return
 	}
 	m.saved = content
-	if err := replaceFile(m.config.PeersFile, []byte(content)); err != nil {
+	if err := home.WriteFile(m.config.PeersFile, []byte(content), 0o644); err != nil {
 		m.log.Warn("could not save the list of peers", "error", err)
 	}
 }

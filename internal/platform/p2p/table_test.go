@@ -102,7 +102,7 @@ func TestASmallCampFindsItself(t *testing.T) {
 func TestHearsayIsBoundedAndNeverMovesAKnownHost(t *testing.T) {
 	table := newTable("self", 8)
 	known := numbered(-1)
-	known.location, _ = parseHostPort("10.0.0.1:1")
+	known.location, _ = parseLocation("10.0.0.1:1")
 	table.admit(known, 0, dawn)
 	table.learn(numbered(-1), 1, false)
 	for n := range 3 * contactsMax {

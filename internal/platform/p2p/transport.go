@@ -42,13 +42,13 @@ const (
 )
 
 func (h *Host) openTransport() error {
-	listen, err := parseHostPort(h.config.Listen)
+	listen, err := parseLocation(h.config.Listen)
 	if err != nil {
 		return fmt.Errorf("listening address: %w", err)
 	}
 	var advertise ma.Multiaddr
 	if h.config.Advertise != "" {
-		if advertise, err = parseHostPort(h.config.Advertise); err != nil {
+		if advertise, err = parseLocation(h.config.Advertise); err != nil {
 			return fmt.Errorf("advertised address: %w", err)
 		}
 	}
@@ -122,32 +122,32 @@ func tcpOptions(proxyAddress string) ([]any, error) {
 	if err != nil {
 		return nil, fmt.Errorf("proxy %s: %w", proxyAddress, err)
 	}
-	dialer := proxyDialer{socks: socks.(proxy.ContextDialer)}
+	dialer := proxyDialer{address: proxyAddress, socks: socks.(socksHandshaker)}
 	return append(options, tcp.WithDialerForAddr(func(ma.Multiaddr) (tcp.ContextDialer, error) { return dialer, nil })), nil
 }
 
-// proxyDialer makes connections that report the far end, not the proxy, as
-// their remote address: libp2p stores that address and dials it again.
-type proxyDialer struct{ socks proxy.ContextDialer }
+type socksHandshaker interface {
+	DialWithConn(ctx context.Context, conn net.Conn, network, address string) (net.Addr, error)
+}
 
-func (d proxyDialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
-	remote, err := net.ResolveTCPAddr(network, address)
+// proxyDialer returns the bare TCP connection to the proxy, since libp2p logs
+// an error for each wrapped one on which it cannot set keep-alives.
+type proxyDialer struct {
+	address string
+	socks   socksHandshaker
+}
+
+func (d proxyDialer) DialContext(ctx context.Context, _, target string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", d.address)
 	if err != nil {
 		return nil, err
 	}
-	conn, err := d.socks.DialContext(ctx, "tcp", address)
-	if err != nil {
+	if _, err := d.socks.DialWithConn(ctx, conn, "tcp", target); err != nil {
+		_ = conn.Close()
 		return nil, err
 	}
-	return proxiedConn{Conn: conn, remote: remote}, nil
+	return conn, nil
 }
-
-type proxiedConn struct {
-	net.Conn
-	remote net.Addr
-}
-
-func (c proxiedConn) RemoteAddr() net.Addr { return c.remote }
 
 // newResourceManager sets fixed limits. libp2p's own scale with the machine's
 // memory, and on a small one refuse a boot node's or an aggregator's callers.
