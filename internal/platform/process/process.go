@@ -1,0 +1,68 @@
+// Package process runs child processes that do not outlive their parent.
+package process
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"os"
+	"os/exec"
+	"syscall"
+	"time"
+)
+
+const (
+	// stopGrace is how long a child has to close its store after SIGTERM.
+	stopGrace = 10 * time.Second
+
+	restartPauseMin = 250 * time.Millisecond
+	restartPauseMax = 8 * time.Second
+	// healthyRun is how long a child must last for its next restart to be prompt again.
+	healthyRun = 30 * time.Second
+)
+
+// Spec says what to run.
+type Spec struct {
+	Program string
+	Args    []string
+	Env     []string // Added to the parent's.
+	Output  io.Writer
+}
+
+// Start runs the child until it exits or ctx ends, which stops it gently. The caller must Wait.
+func Start(ctx context.Context, spec Spec) (*exec.Cmd, error) {
+	child := exec.CommandContext(ctx, spec.Program, spec.Args...)
+	child.Env = append(os.Environ(), spec.Env...)
+	child.Stdout, child.Stderr = spec.Output, spec.Output
+	child.SysProcAttr = childAttributes()
+	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
+	child.WaitDelay = stopGrace
+	return child, child.Start()
+}
+
+// Supervise keeps a child running until ctx ends. It backs off but never gives up, because causes
+// such as a full disk pass by themselves.
+func Supervise(ctx context.Context, spec Spec, log *slog.Logger) {
+	pause := restartPauseMin
+	for {
+		started := time.Now()
+		child, err := Start(ctx, spec)
+		if err == nil {
+			log.Info("started", "pid", child.Process.Pid)
+			err = child.Wait()
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		if time.Since(started) > healthyRun {
+			pause = restartPauseMin
+		}
+		log.Error("the process ended, and will be started again", "how", err, "in", pause)
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pause):
+		}
+		pause = min(2*pause, restartPauseMax)
+	}
+}
