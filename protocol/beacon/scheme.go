@@ -1,0 +1,49 @@
+package beacon
+
+import (
+	"errors"
+
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// ErrBadSignature marks a vote, block or reveal that its signers did not sign.
+var ErrBadSignature = errors.New("bad signature")
+
+// Scheme checks signatures. Nodes and clients use [BLS]; a simulation brings something cheaper.
+type Scheme interface {
+	// SignedBy reports whether key signed root.
+	SignedBy(key bls.PublicKey, root wire.Hash, signature bls.Signature) bool
+	// SignedByAll reports whether exactly these members signed root. The bitmap fits the committee.
+	SignedByAll(committee *Committee, signers Bitmap, root wire.Hash, signature bls.Signature) bool
+}
+
+// BLS is the real [Scheme].
+type BLS struct{}
+
+// SignedBy implements [Scheme].
+func (BLS) SignedBy(key bls.PublicKey, root wire.Hash, signature bls.Signature) bool {
+	return key.Verify(root[:], signature)
+}
+
+// SignedByAll implements [Scheme].
+func (BLS) SignedByAll(committee *Committee, signers Bitmap, root wire.Hash, signature bls.Signature) bool {
+	keys, err := committee.Keys()
+	if err != nil {
+		return false
+	}
+	picked := make([]*bls.ParsedKey, 0, signers.Count())
+	for i := range signers.All() {
+		picked = append(picked, keys[i])
+	}
+	return bls.AggregateKeys(picked).Verify(root[:], signature)
+}
+
+// Checker verifies what was signed for one chain.
+type Checker struct {
+	ChainID wire.Hash
+	Scheme  Scheme
+}
+
+// NewChecker returns the checker of real signatures.
+func NewChecker(chainID wire.Hash) Checker { return Checker{ChainID: chainID, Scheme: BLS{}} }
