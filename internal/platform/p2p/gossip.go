@@ -47,7 +47,8 @@ type TopicConfig struct {
 	Handle func(ctx context.Context, from PeerID, message []byte) Verdict
 }
 
-// A Topic spreads messages to every host that has joined it.
+// A Topic spreads messages to every host that has joined it. A host can miss one
+// that passes while it is gaining its peers, so users need a way to fetch too.
 type Topic struct {
 	host       *Host
 	config     TopicConfig

@@ -3,6 +3,7 @@ package p2p_test
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
@@ -51,6 +53,10 @@ func TestHostsFindEachOtherFromABootNodeAndGossipALargeMessage(t *testing.T) {
 	t.Parallel()
 	var hosts []*p2p.Host
 	var topics []*p2p.Topic
+	type receipt struct {
+		host    int
+		message [32]byte
+	}
 	var heard sync.Map
 	message := bytes.Repeat([]byte("block"), 400_000)
 	for n := range 12 {
@@ -58,7 +64,7 @@ func TestHostsFindEachOtherFromABootNodeAndGossipALargeMessage(t *testing.T) {
 		config.PeersTarget = 4
 		host := p2ptest.New(t, config)
 		topic, err := host.Join(p2p.TopicConfig{Name: "blocks", Handle: func(_ context.Context, _ p2p.PeerID, got []byte) p2p.Verdict {
-			heard.Store(n, bytes.Equal(got, message))
+			heard.Store(receipt{n, sha256.Sum256(got)}, true)
 			return p2p.Accept
 		}})
 		if err != nil {
@@ -72,15 +78,27 @@ func TestHostsFindEachOtherFromABootNodeAndGossipALargeMessage(t *testing.T) {
 			return len(host.Peers()) >= 2 && len(topics[n].Peers()) == len(host.Peers())
 		})
 	}
-	if err := topics[11].Publish(t.Context(), message); err != nil {
-		t.Fatal(err)
+	publish := func(message []byte) (heardByAll func() bool) {
+		if err := topics[11].Publish(t.Context(), message); err != nil {
+			t.Fatal(err)
+		}
+		sum := sha256.Sum256(message)
+		return func() bool {
+			for n := range 11 {
+				if _, ok := heard.Load(receipt{n, sum}); !ok {
+					return false
+				}
+			}
+			return true
+		}
 	}
-	for n := range 11 {
-		p2ptest.Await(t, fmt.Sprint("host ", n, " has the message"), func() bool {
-			intact, _ := heard.Load(n)
-			return intact == true
-		})
-	}
+	// A host relays nothing until its next heartbeat has built a mesh.
+	p2ptest.Await(t, "the meshes have formed", func() bool {
+		heardByAll := publish(fmt.Append(nil, time.Now().UnixNano()))
+		time.Sleep(100 * time.Millisecond)
+		return heardByAll()
+	})
+	p2ptest.Await(t, "every host has the message", publish(message))
 }
 
 func TestHostsOfAnotherChainOrLayerCannotConnect(t *testing.T) {

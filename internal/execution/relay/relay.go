@@ -1,0 +1,323 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"iter"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/pool"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	flushEvery = 50 * time.Millisecond
+	feedersMax = 8
+	// inboxMax new transfers may wait for the pool before senders are slowed.
+	inboxMax = 4096
+	// welcomeMax bounds what a new peer is sent, from the pool and again from a
+	// legacy node's memory.
+	welcomeMax    = 8192
+	queueBytesMax = 4 << 20
+)
+
+// Pool is what the relay needs of [pool.Pool].
+type Pool interface {
+	AddRemote([]ledger.Transfer) []error
+	Outbox() <-chan struct{}
+	TakeOutbox() []ledger.Transfer
+	Candidates(timeMs uint64) iter.Seq2[wire.Hash, *ledger.Transfer]
+}
+
+// Config is what a relay needs.
+type Config struct {
+	Host *p2p.Host
+	Pool Pool
+	// Legacy reports whether the node is on the old rules.
+	Legacy  func() bool
+	Clock   clock.Clock
+	Metrics prometheus.Registerer
+}
+
+// Relay connects one pool to its peers' pools.
+type Relay struct {
+	config Config
+	stream *p2p.Stream
+	wake   chan struct{}
+	done   chan struct{}
+	// own holds a legacy node's recent transfers, oldest first. Only Run uses it.
+	own []ownTransfer
+
+	taken, refused, duplicates prometheus.Counter
+
+	mu      sync.Mutex // Guards the fields below.
+	links   map[p2p.PeerID]*link
+	seen    *seen
+	inbox   []*arrival
+	drained chan struct{} // Closed, and replaced, when the inbox is emptied.
+}
+
+type link struct {
+	// rank decides who feeds us. It is fixed for each peer, so that one which
+	// returns after a cut has its place back.
+	rank     uint64
+	welcomed bool
+	asksUs   bool // It has asked us to be quiet.
+	weAsked  bool // We have asked it.
+}
+
+// An arrival is a transfer that is new to this node.
+type arrival struct {
+	key     uint64
+	encoded []byte
+	holders []p2p.PeerID // Who has sent it, the first of them first.
+}
+
+type ownTransfer struct {
+	encoded     []byte
+	expiresAtMs uint64
+}
+
+// New registers the relay with a host that is not yet running.
+func New(config Config) *Relay {
+	count := promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
+		Name: "larchmont_relay_transfers_total", Help: "Transfers received from peers.",
+	}, []string{"fate"})
+	r := &Relay{
+		config: config, wake: make(chan struct{}, 1), done: make(chan struct{}),
+		links: map[p2p.PeerID]*link{}, seen: newSeen(), drained: make(chan struct{}),
+		taken: count.WithLabelValues("taken"), refused: count.WithLabelValues("refused"),
+		duplicates: count.WithLabelValues("duplicate"),
+	}
+	r.stream = config.Host.Stream(p2p.StreamConfig{
+		Name: "transfers/1", MessageBytesMax: batchBytesMax, QueueBytesMax: queueBytesMax,
+		PerSecond: 2 * float64(time.Second/flushEvery), Burst: 400, Handle: r.receive,
+	})
+	config.Host.WatchPeers(r.onPeer)
+	return r
+}
+
+// Run relays until ctx ends.
+func (r *Relay) Run(ctx context.Context) error {
+	defer close(r.done)
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-r.wake:
+		case <-r.config.Pool.Outbox():
+		}
+		next := time.Now().Add(flushEvery)
+		r.beat()
+		time.Sleep(time.Until(next))
+	}
+}
+
+func (r *Relay) nudge() {
+	select {
+	case r.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (r *Relay) onPeer(id p2p.PeerID, joined bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if joined {
+		r.links[id] = &link{rank: maphash.String(r.seen.seed, string(id))}
+	} else {
+		delete(r.links, id)
+	}
+	r.nudge()
+}
+
+func (r *Relay) receive(from p2p.PeerID, message []byte) error {
+	b, err := decodeBatch(message)
+	if err != nil {
+		return err
+	}
+	r.mu.Lock()
+	for len(r.inbox) >= inboxMax {
+		drained := r.drained
+		r.mu.Unlock()
+		select {
+		case <-drained:
+		case <-r.done:
+			return nil
+		}
+		r.mu.Lock()
+	}
+	defer r.mu.Unlock()
+	if l := r.links[from]; l != nil {
+		l.asksUs = b.Quiet
+	}
+	r.seen.age(time.Now())
+	before := len(r.inbox)
+	for _, encoded := range b.Transfers {
+		key := r.seen.key(encoded)
+		waiting, found := r.seen.find(key)
+		if !found {
+			waiting = &arrival{key: key, encoded: encoded}
+			r.seen.put(key, waiting)
+			r.inbox = append(r.inbox, waiting)
+		}
+		if waiting != nil && !slices.Contains(waiting.holders, from) {
+			waiting.holders = append(waiting.holders, from)
+		}
+	}
+	r.duplicates.Add(float64(len(b.Transfers) - (len(r.inbox) - before)))
+	if len(r.inbox) > before {
+		r.nudge()
+	}
+	return nil
+}
+
+func (r *Relay) beat() {
+	news := r.verify(r.takeInbox())
+	own := r.takeOwn()
+	var welcome [][]byte
+	for _, d := range r.destinations() {
+		out := slices.Clone(own)
+		if !d.welcomed {
+			if welcome == nil {
+				welcome = r.welcome()
+			}
+			out = append(out, welcome...)
+		} else if !d.asksUs {
+			for _, a := range news {
+				if !slices.Contains(a.holders, d.id) {
+					out = append(out, a.encoded)
+				}
+			}
+		}
+		if len(out) == 0 && (!d.welcomed || d.quiet != d.weAsked) {
+			r.stream.Send(d.id, wire.MustMarshal(&batch{Quiet: d.quiet}))
+		}
+		for chunk := range slices.Chunk(out, batchTransfersMax) {
+			r.stream.Send(d.id, wire.MustMarshal(&batch{Quiet: d.quiet, Transfers: chunk}))
+		}
+	}
+}
+
+// takeInbox gives the caller sole use of the waiting arrivals.
+func (r *Relay) takeInbox() []*arrival {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	arrivals := r.inbox
+	for _, a := range arrivals {
+		r.seen.put(a.key, nil)
+	}
+	r.inbox = nil
+	close(r.drained)
+	r.drained = make(chan struct{})
+	return arrivals
+}
+
+// verify offers arrivals to the pool, and returns those that it took.
+func (r *Relay) verify(arrivals []*arrival) (news []*arrival) {
+	transfers := make([]ledger.Transfer, 0, len(arrivals))
+	arrivals = slices.DeleteFunc(arrivals, func(a *arrival) bool {
+		var t ledger.Transfer
+		if err := wire.Unmarshal(a.encoded, &t); err != nil {
+			r.blame(a, err)
+			return true
+		}
+		transfers = append(transfers, t)
+		return false
+	})
+	if len(transfers) == 0 {
+		return nil
+	}
+	for i, err := range r.config.Pool.AddRemote(transfers) {
+		switch {
+		case err == nil:
+			r.taken.Inc()
+			news = append(news, arrivals[i])
+		case errors.Is(err, pool.ErrKnown):
+			r.duplicates.Inc()
+		case errors.Is(err, pool.ErrInvalid):
+			r.blame(arrivals[i], err)
+		default:
+			r.refused.Inc()
+		}
+	}
+	return news
+}
+
+func (r *Relay) blame(a *arrival, err error) {
+	r.refused.Inc()
+	for _, id := range a.holders {
+		r.config.Host.Ban(id, fmt.Errorf("it relayed a bad transfer: %w", err))
+	}
+}
+
+// takeOwn returns what the pool wants every peer to have.
+func (r *Relay) takeOwn() [][]byte {
+	transfers := r.config.Pool.TakeOutbox()
+	encoded := make([][]byte, len(transfers))
+	legacy := len(transfers) > 0 && r.config.Legacy()
+	for i := range transfers {
+		encoded[i] = wire.MustMarshal(&transfers[i])
+		if legacy {
+			r.own = append(r.own, ownTransfer{encoded[i], transfers[i].ExpiresAtMs})
+		}
+	}
+	r.own = r.own[max(0, len(r.own)-welcomeMax):]
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.seen.age(time.Now())
+	for _, e := range encoded {
+		r.seen.put(r.seen.key(e), nil)
+	}
+	return encoded
+}
+
+func (r *Relay) welcome() [][]byte {
+	nowMs := r.config.Clock.NowMs()
+	encoded := [][]byte{}
+	for _, t := range r.config.Pool.Candidates(nowMs) {
+		if encoded = append(encoded, wire.MustMarshal(t)); len(encoded) == welcomeMax {
+			break
+		}
+	}
+	for _, t := range r.own {
+		if t.expiresAtMs >= nowMs {
+			encoded = append(encoded, t.encoded)
+		}
+	}
+	return encoded
+}
+
+// A destination is a link as it stood before this beat, and what to ask of it now.
+type destination struct {
+	link
+	id    p2p.PeerID
+	quiet bool
+}
+
+func (r *Relay) destinations() []destination {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	ids := slices.SortedFunc(maps.Keys(r.links), func(a, b p2p.PeerID) int {
+		return cmp.Compare(r.links[a].rank, r.links[b].rank)
+	})
+	all := make([]destination, len(ids))
+	for place, id := range ids {
+		l := r.links[id]
+		all[place] = destination{link: *l, id: id, quiet: place >= feedersMax}
+		l.welcomed, l.weAsked = true, all[place].quiet
+	}
+	return all
+}
