@@ -1,0 +1,161 @@
+package relay
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/pool"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+type richLedger struct{}
+
+func (richLedger) HeadBalance(ledger.Address) (ledger.Amount, error) { return 1 << 40, nil }
+func (richLedger) Includes(wire.Hash) (bool, error)                  { return false, nil }
+
+type node struct {
+	*Relay
+	host *p2p.Host
+	pool *pool.Pool
+}
+
+// newNode returns a node that relays, but whose host has not started.
+func newNode(t *testing.T, config p2p.Config, legacy bool) *node {
+	t.Helper()
+	p, err := pool.Open(pool.Config{TransfersMax: 10_000, FS: vfs.NewMem(), Dir: "pool"}, richLedger{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	host := p2ptest.New(t, config)
+	n := &node{Relay: New(Config{Host: host, Pool: p, Legacy: func() bool { return legacy }}), host: host, pool: p}
+	p2ptest.Start(t, n.Run)
+	return n
+}
+
+func startNode(t *testing.T, config p2p.Config) *node {
+	t.Helper()
+	n := newNode(t, config, false)
+	p2ptest.Start(t, n.host.Run)
+	return n
+}
+
+func signed(amount int) (ledger.Transfer, wire.Hash) {
+	transfer := ledger.Transfer{Amount: ledger.Amount(amount), Fee: 1, ExpiresAtMs: uint64(time.Now().Add(time.Minute).UnixMilli())}
+	id := transfer.Sign(wire.Hash{}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	return transfer, id
+}
+
+func (n *node) submit(t *testing.T, transfer ledger.Transfer) {
+	t.Helper()
+	checked, err := n.pool.Check(&transfer)
+	if err == nil {
+		err = n.pool.Submit(checked)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestTransfersTakenAnywhereReachEveryPool(t *testing.T) {
+	t.Parallel()
+	var nodes []*node
+	for i := range 10 {
+		config := p2ptest.Config()
+		if config.PeersTarget = 4; i > 0 {
+			config.BootNodes = []string{nodes[i-1].host.Address()}
+		}
+		n := startNode(t, config)
+		p2ptest.Await(t, "the node has joined", func() bool { return i == 0 || len(n.host.Peers()) > 0 })
+		nodes = append(nodes, n)
+	}
+	for i := range 300 {
+		transfer, _ := signed(i + 1)
+		nodes[i%len(nodes)].submit(t, transfer)
+	}
+	for _, n := range nodes {
+		p2ptest.Await(t, "every pool has every transfer", func() bool { return n.pool.Len() == 300 })
+	}
+}
+
+func TestAWellConnectedNodeIsFedByOnlySomeOfItsPeers(t *testing.T) {
+	t.Parallel()
+	hub := startNode(t, p2ptest.Config())
+	var spokes []*node
+	for range feedersMax + 3 {
+		spokes = append(spokes, startNode(t, p2ptest.Config(hub.host)))
+	}
+	p2ptest.Await(t, "all but the feeders are quiet", func() bool {
+		quiet := slices.DeleteFunc(slices.Clone(spokes), func(n *node) bool {
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			l := n.links[hub.host.ID()]
+			return l == nil || !l.asksUs
+		})
+		return len(quiet) == 3
+	})
+}
+
+func TestAForgedCopyBansItsSenderAndDoesNotShutOutTheRealOne(t *testing.T) {
+	t.Parallel()
+	victim := startNode(t, p2ptest.Config())
+	forger, honest := startNode(t, p2ptest.Config(victim.host)), startNode(t, p2ptest.Config(victim.host))
+	p2ptest.Await(t, "both have joined", func() bool { return len(victim.host.Peers()) == 2 })
+	transfer, id := signed(1)
+	forged := transfer
+	forged.Signature[0] ^= 1
+	forger.stream.Send(victim.host.ID(), wire.MustMarshal(&batch{Transfers: [][]byte{wire.MustMarshal(&forged)}}))
+	p2ptest.Await(t, "the forger is banned", func() bool { return victim.host.Banned(forger.host.ID()) })
+	if victim.pool.Has(id) {
+		t.Fatal("the pool took a forgery")
+	}
+	honest.submit(t, transfer)
+	p2ptest.Await(t, "the real transfer arrives", func() bool { return victim.pool.Has(id) })
+	if victim.host.Banned(honest.host.ID()) {
+		t.Fatal("an honest peer was banned")
+	}
+}
+
+func TestWhatWasTakenWhileCutOffIsSentOnReconnecting(t *testing.T) {
+	t.Parallel()
+	for name, legacy := range map[string]bool{"waiting in the pool": false, "buried in a shadow block": true} {
+		upgraded := startNode(t, p2ptest.Config())
+		alone := newNode(t, p2ptest.Config(upgraded.host), legacy)
+		transfer, id := signed(1)
+		alone.submit(t, transfer)
+		p2ptest.Await(t, "it has been sent to nobody", func() bool {
+			alone.mu.Lock()
+			defer alone.mu.Unlock()
+			return len(alone.seen.current)+len(alone.seen.previous) > 0
+		})
+		if legacy {
+			alone.pool.HeadMoved(nil, []*ledger.Block{{Body: ledger.Body{Transfers: []ledger.Transfer{transfer}}}})
+		}
+		p2ptest.Start(t, alone.host.Run)
+		p2ptest.Await(t, "a transfer "+name+" arrives", func() bool { return upgraded.pool.Has(id) })
+	}
+}
+
+func TestTheLargestBatchFitsAMessage(t *testing.T) {
+	largest := wire.MustMarshal(&ledger.Transfer{Memo: make([]byte, ledger.MemoBytesMax)})
+	if size := len(wire.MustMarshal(&batch{Transfers: slices.Repeat([][]byte{largest}, batchTransfersMax)})); size > batchBytesMax {
+		t.Fatalf("it takes %d bytes", size)
+	}
+}
+
+func FuzzDecodeBatch(f *testing.F) {
+	transfer, _ := signed(1)
+	f.Add(wire.MustMarshal(&batch{Quiet: true, Transfers: [][]byte{wire.MustMarshal(&transfer), nil}}))
+	f.Fuzz(func(t *testing.T, message []byte) {
+		if b, err := decodeBatch(message); err == nil && !bytes.Equal(wire.MustMarshal(&b), message) {
+			t.Fatalf("%x decodes to %+v, which encodes otherwise", message, b)
+		}
+	})
+}
