@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -28,6 +29,15 @@ type Set struct {
 	AnchorSlot Slot      `json:"anchor_slot"` // Of the last era's boundary, which fixed this set.
 	Seed       wire.Hash `json:"seed"`        // Draws the proposers.
 	Members    []Member  `json:"members" ssz-max:"8192"`
+}
+
+// GenesisSet returns the set of era 0.
+func GenesisSet(genesis *network.Beacon) Set {
+	set := Set{Seed: genesis.Hash(), Members: make([]Member, len(genesis.Validators))}
+	for i, v := range genesis.Validators {
+		set.Members[i] = Member{Key: v.Key, Stake: v.Stake}
+	}
+	return set
 }
 
 // Committee is a checked [Set] with the sums and curve points that voting needs. It is immutable

@@ -1,0 +1,122 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// tipsMax bounds the forks in memory. One that was dropped is fetched again if it ever matters.
+const tipsMax = 64
+
+// attach puts a block under its parent, if it keeps the rules that need no engine.
+func (c *Core) attach(parent *node, hash wire.Hash, block *beacon.Block) error {
+	header, state, err := c.derive(parent, block)
+	if err == nil && header != block.Header {
+		err = errors.New("its height, position, boundary or state root does not follow from its parent")
+	}
+	if err != nil {
+		err = fmt.Errorf("block %s is invalid: %w", beacon.Ref{Slot: block.Header.Slot, Hash: hash}, err)
+		if slices.ContainsFunc(c.certificates.finalizations, func(v *beacon.Vote) bool { return v.Statement.Block == hash }) {
+			c.halt = fmt.Sprintf("the network finalized what this node refuses (%v); check the network file and the program's version", err)
+		}
+		return err
+	}
+	n := &node{hash: hash, header: header, state: state, parent: parent, arrivedMs: c.awaitedSinceMs()}
+	if payload := block.Payload(); payload != nil && parent.header.Payload.IsZero() {
+		n.extends = payload.Header.Parent
+	}
+	c.tree.insert(n)
+	if len(c.tree.tips) > tipsMax {
+		// A tip that is needed goes to the back of the line, so the next block tries another.
+		c.out.Save.Abandoned = append(c.out.Save.Abandoned, c.tree.trim(c.tree.tips[0], c.needed)...)
+	}
+	return nil
+}
+
+// needed reports whether a block must stay however many forks there are: others may depend on this
+// node to serve what it voted for (rule 8).
+func (c *Core) needed(n *node) bool {
+	return n == c.head || n == c.wanted || n == c.certificates.closed ||
+		slices.Contains(c.voter.notarized, n.ref()) || c.certificates.notarization(n.header.Statement(beacon.Notarize)) != nil
+}
+
+// derive returns the header that a block with these contents must have, and the state after it.
+// Proposing and checking both come through here, so they cannot disagree.
+func (c *Core) derive(parent *node, block *beacon.Block) (beacon.Header, *registry.State, error) {
+	header := block.Header
+	if header.Slot <= parent.header.Slot {
+		return header, nil, fmt.Errorf("its slot is not after its parent's, %d", parent.header.Slot)
+	}
+	if header.Proposer != parent.state.Proposer(c.config.Rules, header.Slot) {
+		return header, nil, errors.New("the slot is another validator's")
+	}
+	position, err := c.opened(parent, block.Body.Certificate())
+	if err != nil {
+		return header, nil, err
+	}
+	if err := c.checkPayload(parent, block); err != nil {
+		return header, nil, err
+	}
+	state, err := c.config.Rules.Apply(parent.state, parent.ref(), block)
+	if err != nil {
+		return header, nil, err
+	}
+	header.Height, header.Position, header.StateRoot = parent.header.Height+1, position, state.Root()
+	header.Boundary = beacon.Boundary{}
+	if next := state.Next(); next != nil {
+		header.Boundary = beacon.Boundary{Slot: next.AnchorSlot, NextSet: next.Hash()}
+		if next.AnchorSlot != header.Slot {
+			header.Boundary.Block = parent.boundary()
+		}
+	}
+	return header, state, nil
+}
+
+// boundary returns the hash of the era's boundary, which n has reached.
+func (n *node) boundary() wire.Hash {
+	if n.header.Boundary.Block.IsZero() {
+		return n.hash
+	}
+	return n.header.Boundary.Block
+}
+
+// opened returns the position of a block that carries a certificate, or none (rule 2).
+func (c *Core) opened(parent *node, certificate *beacon.Vote) (beacon.Position, error) {
+	position := parent.header.Position
+	if certificate == nil {
+		return position, nil
+	}
+	statement := certificate.Statement
+	if statement == parent.opening() {
+		return position.NextRound(), nil
+	}
+	if closed := c.tree.nodes[statement.Block]; closed != nil && statement == closed.header.Statement(beacon.Finalize) &&
+		closed.header.Boundary.Reached() && statement.Position.Era == position.Era && parent.descends(closed) {
+		return position.NextEra(), nil
+	}
+	return position, fmt.Errorf("%s opens nothing on its chain", statement)
+}
+
+// checkPayload is the part of rule 14 that needs no engine.
+func (c *Core) checkPayload(parent *node, block *beacon.Block) error {
+	payload, handedOff := block.Payload(), !parent.header.Payload.IsZero()
+	switch {
+	case payload == nil && handedOff:
+		return errors.New("it has no payload, though its parent has")
+	case payload == nil:
+		return nil
+	case payload.Header.Kind != ledger.KindStaked || payload.Header.Parent.IsZero():
+		return errors.New("its payload is not a staked block")
+	case handedOff && payload.Header.Parent != parent.header.Payload:
+		return errors.New("its payload does not extend its parent's")
+	case payload.Header.TimeMs != c.config.Clock.StartMs(block.Header.Slot):
+		return errors.New("its payload is not timed at its slot")
+	}
+	return nil
+}

@@ -1,0 +1,184 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+)
+
+// certificatesMax bounds each list of certificates. The lowest go first: they matter only to the
+// reach of a head that is hopelessly behind.
+const certificatesMax = 64
+
+// certificates is what the node knows that quorums have signed.
+type certificates struct {
+	position beacon.Position // Rule 3.
+	highest  *beacon.Vote    // Gave the position.
+
+	notarizations []*beacon.Vote // By position.
+	finalizations []*beacon.Vote // By position; only those whose blocks are missing or invalid.
+
+	// closed is the oldest block with a closing finalization, and closing is that finalization.
+	// An era's finalized blocks lie on one chain, so any chain that holds a later one holds this too.
+	closed  *node
+	closing *beacon.Vote
+
+	// finalizedNext is the position after the highest finalized one, for patience (rule 6).
+	finalizedNext beacon.Position
+	// notarizedSlot is that of the newest block known to be notarized (rule 11).
+	notarizedSlot beacon.Slot
+}
+
+func newCertificates(root beacon.Header) certificates {
+	return certificates{position: root.Position, notarizedSlot: root.Slot}
+}
+
+func (cs *certificates) notarization(statement beacon.Statement) *beacon.Vote {
+	for _, held := range slices.Backward(cs.notarizations) {
+		if held.Statement == statement {
+			return held
+		}
+	}
+	return nil
+}
+
+// file adds a certificate to a list, unless the list has its statement.
+func file(list *[]*beacon.Vote, certificate *beacon.Vote) (added bool) {
+	if slices.ContainsFunc(*list, func(held *beacon.Vote) bool { return held.Statement == certificate.Statement }) {
+		return false
+	}
+	// A copy, since a pointer into a block would keep the block's transfers alive.
+	own := *certificate
+	*list = append(*list, &own)
+	slices.SortStableFunc(*list, func(a, b *beacon.Vote) int { return a.Statement.Position.Compare(b.Statement.Position) })
+	*list = slices.Delete(*list, 0, max(len(*list)-certificatesMax, 0))
+	return true
+}
+
+// manner says whether peers should hear of a certificate from us.
+type manner bool
+
+const (
+	quietly manner = false
+	aloud   manner = true
+)
+
+func (e VerifiedVote) applyTo(c *Core) error {
+	if e.committee.IsQuorum(e.vote.Signers) {
+		c.holdCertificate(e.vote, aloud)
+	}
+	if e.vote.Statement.Kind == beacon.Here {
+		c.noteHere(e.vote, e.committee)
+	} else {
+		c.noteVote(e.vote, e.committee)
+	}
+	return nil
+}
+
+func (c *Core) holdCertificate(certificate *beacon.Vote, how manner) {
+	cs, statement := &c.certificates, certificate.Statement
+	c.maybeResume(statement)
+	if statement.Kind == beacon.Here {
+		return
+	}
+	// A finalization shows as well as a notarization that its block was notarized.
+	cs.notarizedSlot = max(cs.notarizedSlot, statement.Slot)
+	c.lease.hear(statement.Slot)
+
+	root, news := &c.tree.root.header, false
+	switch {
+	case statement.Kind == beacon.Finalize:
+		if news = cs.finalizedNext.Compare(statement.Position) <= 0; news {
+			cs.finalizedNext = statement.Position.NextRound()
+		}
+		if statement.Position.Era >= root.Position.Era && statement.Slot >= root.Slot {
+			file(&cs.finalizations, certificate)
+		}
+	case !statement.Position.Less(root.Position):
+		file(&cs.notarizations, certificate)
+		if news = cs.position.Compare(statement.Position) <= 0; news {
+			c.leaveRound(cs.notarization(statement))
+		}
+	}
+	if news && how == aloud {
+		c.emit(Forward{Certificate: certificate})
+	}
+}
+
+// raise moves the node's position up to one that a certificate opens, if that is higher (rule 3).
+func (c *Core) raise(position beacon.Position, certificate *beacon.Vote) {
+	if !c.certificates.position.Less(position) {
+		return
+	}
+	c.certificates.position, c.certificates.highest = position, certificate
+	c.voter.notarized = nil
+	c.lease.noteRaise(position, c.awaitedSinceMs())
+	c.watch.moveTo(position)
+}
+
+// maybeFinalize acts on the finalizations whose blocks have come. It does not wait for the engine,
+// or a slow one would hold back the next era's set; but it never passes a block known to be invalid.
+func (c *Core) maybeFinalize() {
+	cs := &c.certificates
+	kept := cs.finalizations[:0]
+	for _, finalization := range cs.finalizations {
+		statement, root := finalization.Statement, &c.tree.root.header
+		switch n := c.tree.nodes[statement.Block]; {
+		case statement.Position.Era < root.Position.Era || statement.Slot < root.Slot:
+		case n == nil || n.invalid:
+			kept = append(kept, finalization)
+		case n.header.Boundary.Reached():
+			c.closeEra(n, finalization)
+		default:
+			c.finalize(n, &beacon.FinalityProof{Finalization: *finalization, Certified: n.header})
+		}
+	}
+	clear(cs.finalizations[len(kept):])
+	cs.finalizations = kept
+}
+
+// closeEra makes only the boundary final (rule 9): past it, the next set decides.
+func (c *Core) closeEra(n *node, finalization *beacon.Vote) {
+	cs, boundary := &c.certificates, c.tree.nodes[n.boundary()]
+	if boundary != c.tree.root {
+		proof := &beacon.FinalityProof{Finalization: *finalization, Certified: n.header}
+		if boundary != n {
+			proof.Boundaries = []beacon.Header{boundary.header}
+		}
+		c.finalize(boundary, proof)
+		finality := c.out.Save.Finality
+		finality.Eras = append(finality.Eras, beacon.EraProof{Closing: *proof, Next: boundary.state.Next().Set})
+	}
+	if cs.closed == nil || n.header.Height < cs.closed.header.Height {
+		cs.closed, cs.closing = n, finalization
+	}
+	c.raise(n.header.Position.NextEra(), finalization)
+}
+
+func (c *Core) finalize(n *node, proof *beacon.FinalityProof) {
+	if n == c.tree.root {
+		return
+	}
+	tablesRoot := c.tree.root.state.TablesRoot()
+	final, abandoned := c.tree.reroot(n)
+	c.proof = proof
+	// What a quorum finalized is no longer a matter of pending: the engine has to catch up with it.
+	if n.judgement == pending {
+		n.judgement = postponed
+	}
+	n.judge(n.judgement)
+	c.certificates.closed, c.certificates.closing = nil, nil
+	c.learnSets()
+	if n.state.TablesRoot() != tablesRoot {
+		c.dropSpentEvidence()
+	}
+
+	save := &c.out.Save
+	if save.Finality == nil {
+		save.Finality = new(Finality)
+	}
+	save.Finality.Checkpoint = c.checkpoint()
+	save.Finality.Blocks = append(save.Finality.Blocks, final...)
+	save.Abandoned = append(save.Abandoned, abandoned...)
+	save.Sync = true
+}

@@ -1,0 +1,171 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+)
+
+// Config is what a core is told once.
+type Config struct {
+	Checker beacon.Checker
+	Clock   beacon.Clock
+	Rules   registry.Rules
+	Handoff handoff.Rule    // Until a [RuleChanged].
+	Keys    []bls.PublicKey // The validators that this node hosts, whether or not they are in a set.
+}
+
+// Core decides for one node. It is not safe for concurrent use.
+type Core struct {
+	config   Config
+	verifier *Verifier
+
+	nowMs uint64
+	slot  beacon.Slot
+	out   Output
+
+	tree   tree
+	proof  *beacon.FinalityProof // Of the tree's root.
+	head   *node                 // Rule 4's choice.
+	wanted *node                 // The head, if the engine were to find all that it is yet to judge valid.
+	inbox  inbox
+
+	certificates certificates
+	voter        voter
+	lease        lease
+	watch        watch
+
+	// halt outlasts any change of settings: a block that breaks the beacon chain's own rules was finalized.
+	halt      string
+	announced ForkChoice
+}
+
+// New starts a core on a finalized block, which the caller has verified or trusts. The safety
+// record is the last one saved, or zero; since it may be old or lost, rule 12 applies either way.
+func New(config Config, nowMs uint64, from Checkpoint, safety Safety) (*Core, error) {
+	if from.State.Root() != from.Header.StateRoot {
+		return nil, fmt.Errorf("the validator registry is not that of block %s", from.Header.Ref())
+	}
+	if from.Proof == nil && from.Header.Height > 0 || from.Proof != nil && *from.Proof.Final() != from.Header {
+		return nil, fmt.Errorf("block %s comes without the proof of its finality", from.Header.Ref())
+	}
+	c := &Core{
+		config:       config,
+		nowMs:        nowMs,
+		slot:         config.Clock.SlotAt(nowMs),
+		tree:         newTree(from),
+		proof:        from.Proof,
+		inbox:        newInbox(),
+		certificates: newCertificates(from.Header),
+		voter:        newVoter(config, nowMs),
+		watch:        newWatch(),
+	}
+	c.head, c.wanted = c.tree.root, c.tree.root
+	c.learnSets()
+	if from.Proof != nil {
+		c.holdCertificate(&from.Proof.Finalization, quietly)
+		if from.Proof.Closing() {
+			c.raise(from.Header.Position.NextEra(), &from.Proof.Finalization)
+		}
+	}
+	if safety.Position.Era > c.verifier.Newest().Era {
+		return nil, errors.New("the signing record is of a later era than the finalized block; the store is damaged")
+	}
+	c.restore(safety)
+	return c, nil
+}
+
+// Genesis returns the checkpoint from which a node with an empty disk can start.
+func Genesis(state *registry.State) Checkpoint {
+	return Checkpoint{Header: beacon.Header{StateRoot: state.Root()}, State: state}
+}
+
+// Step takes one event, and returns what must be done about it.
+func (c *Core) Step(nowMs uint64, event Event) Output {
+	c.nowMs, c.out = nowMs, Output{WakeMs: c.config.Clock.NextStartMs(nowMs)}
+	slotBegan := c.config.Clock.SlotAt(nowMs) != c.slot
+	if slotBegan {
+		c.slot = c.config.Clock.SlotAt(nowMs)
+		c.expireInbox()
+		c.retryExecution()
+	}
+
+	c.out.Refused = event.applyTo(c)
+
+	// Whatever the event was, the rules are applied afresh to the state that it left.
+	c.admitHeld()
+	c.maybeFinalize()
+	c.chooseHead()
+	c.requestExecution()
+	c.requestMissing()
+	c.announce()
+	c.maybeNotarize()
+	if slotBegan {
+		c.maybeSayHere()
+	}
+	c.maybePropose()
+
+	out := c.out
+	c.out = Output{}
+	return out
+}
+
+func (Tick) applyTo(*Core) error { return nil }
+
+func (c *Core) emit(action Action) { c.out.Then = append(c.out.Then, action) }
+
+// Verifier returns the door for signed messages. It changes only when [Finality] is saved.
+func (c *Core) Verifier() *Verifier { return c.verifier }
+
+// learnSets makes the verifier follow the finalized block. Only a finalized boundary fixes a set.
+func (c *Core) learnSets() {
+	committees := c.tree.root.state.Committees()
+	if old := c.verifier; old != nil && old.committees[0] == committees[0] && len(old.committees) == len(committees) {
+		return
+	}
+	c.verifier = &Verifier{checker: c.config.Checker, rules: c.config.Rules, committees: committees}
+	c.voter.signers = c.verifier.Newest().Pick(c.config.Keys)
+}
+
+// Status is a view of the core for peers and operators. What it points to is immutable.
+type Status struct {
+	Position  beacon.Position
+	Highest   *beacon.Vote // The certificate that gave Position; nil at first.
+	Head      beacon.Header
+	HeadState *registry.State
+	Finalized Checkpoint
+	// Voting is false while rule 12 holds back this node's notarize votes.
+	Voting bool
+	Blocks int // In memory, from the finalized one on.
+}
+
+// Status reports the state that the last step left.
+func (c *Core) Status() Status {
+	return Status{
+		Position:  c.certificates.position,
+		Highest:   c.certificates.highest,
+		Head:      c.head.header,
+		HeadState: c.head.state,
+		Finalized: c.checkpoint(),
+		Voting:    c.mayVote(beacon.Notarize, c.certificates.position),
+		Blocks:    len(c.tree.nodes),
+	}
+}
+
+func (c *Core) checkpoint() Checkpoint {
+	return Checkpoint{Header: c.tree.root.header, State: c.tree.root.state, Proof: c.proof}
+}
+
+// Chain returns up to limit blocks of the head chain, parents first, beginning with the first
+// unfinalized one that is at least at a height. It lets the driver serve ranges.
+func (c *Core) Chain(fromHeight uint64, limit int) []beacon.Ref {
+	var refs []beacon.Ref
+	for _, n := range c.head.span(max(fromHeight, c.tree.root.header.Height+1), limit) {
+		refs = append(refs, n.ref())
+	}
+	return refs
+}

@@ -1,0 +1,170 @@
+package core
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+)
+
+// executingMax is how many blocks the engine is asked for ahead of its answers.
+const executingMax = 64
+
+// reach returns the highest position that a child of n could have, and the certificate that the
+// child would need, if any (rule 4).
+func (c *Core) reach(n *node) (beacon.Position, *beacon.Vote) {
+	cs, position := &c.certificates, n.header.Position
+	if cs.closed != nil && cs.closed.header.Position.Era == position.Era && n.descends(cs.closed) {
+		return position.NextEra(), cs.closing
+	}
+	if notarization := cs.notarization(n.opening()); notarization != nil {
+		return position.NextRound(), notarization
+	}
+	return position, nil
+}
+
+// better reports whether a beats b as a head. A block always beats its ancestors.
+func (c *Core) better(a, b *node) bool {
+	if a == b {
+		return false
+	}
+	reachA, _ := c.reach(a)
+	reachB, _ := c.reach(b)
+	return cmp.Or(reachA.Compare(reachB), cmp.Compare(a.header.Height, b.header.Height)) > 0
+}
+
+// best returns the best block that passes a test, keeping the incumbent on a tie. If none passes,
+// it is the finalized block. Every ancestor of a block that passes must pass.
+func (c *Core) best(incumbent *node, passes func(*node) bool) *node {
+	if incumbent.cut || !passes(incumbent) {
+		incumbent = c.tree.root
+	}
+	for _, tip := range c.tree.tips {
+		if n := tip.last(passes); n != nil && c.better(n, incumbent) {
+			incumbent = n
+		}
+	}
+	return incumbent
+}
+
+// chooseHead applies rule 4 twice: to what is validated, and to what might still be. A pending
+// branch is left out of both, so that a made-up terminal block cannot hide a real one (rule 14).
+func (c *Core) chooseHead() {
+	c.head = c.best(c.head, func(n *node) bool { return n.validated })
+	c.wanted = c.best(c.wanted, func(n *node) bool { return !n.waiting && !n.invalid })
+	if !c.better(c.wanted, c.head) {
+		c.wanted = c.head
+	}
+}
+
+// unvalidated returns the next blocks of the wanted chain that the engine has to judge. No other
+// fork is executed, since none would win (rule 15).
+func (c *Core) unvalidated() []*node {
+	first := c.wanted.first(func(n *node) bool { return !n.validated })
+	if first == nil {
+		return nil
+	}
+	return c.wanted.span(first.header.Height, executingMax)
+}
+
+func (c *Core) requestExecution() {
+	for _, n := range c.unvalidated() {
+		if n.judgement == unasked {
+			n.judgement = asked
+			c.execute(n)
+		}
+	}
+}
+
+func (c *Core) execute(n *node) {
+	c.emit(Execute{Block: n.ref(), Payload: n.header.Payload, Transition: !n.extends.IsZero()})
+}
+
+// retryExecution runs once a slot. Asking about a pending block is what makes the engine look for
+// its terminal block.
+func (c *Core) retryExecution() {
+	for _, n := range c.unvalidated() {
+		if n.judgement == postponed {
+			n.judgement = unasked
+		}
+	}
+	var again []*node
+	for _, tip := range c.tree.tips {
+		if n := tip.first(func(n *node) bool { return n.waiting }); n != nil && !slices.Contains(again, n) && c.better(tip, c.head) {
+			again = append(again, n)
+			c.execute(n)
+		}
+	}
+}
+
+func (e Executed) applyTo(c *Core) error {
+	n := c.tree.nodes[e.Block]
+	if n == nil || n.judgement == accepted || n.judgement == rejected {
+		return nil
+	}
+	switch {
+	case e.Verdict == Valid:
+		return c.accept(n, e)
+	case e.Verdict == Invalid:
+		n.judge(rejected)
+	case e.Verdict == Syncing && !n.extends.IsZero() && n != c.tree.root:
+		n.judge(pending)
+	case n.judgement != pending:
+		n.judge(postponed)
+	}
+	return nil
+}
+
+// accept takes the engine's word for a payload and its ancestors, but checks a terminal block itself.
+func (c *Core) accept(n *node, e Executed) error {
+	if !n.extends.IsZero() {
+		if e.Terminal == nil || e.Terminal.Hash() != n.extends {
+			n.judge(postponed)
+			return fmt.Errorf("the engine did not show the work block %s that block %s extends", n.extends.Short(), n.ref())
+		}
+		if err := c.config.Handoff.CheckTransition(e.Terminal, c.config.Clock.StartMs(n.header.Slot)); err != nil {
+			n.judge(rejected)
+			return fmt.Errorf("block %s: %w", n.ref(), err)
+		}
+	}
+	for n.parent != nil && n.parent.extends.IsZero() && n.parent.judgement < accepted {
+		n.judge(accepted)
+		n = n.parent
+	}
+	n.judge(accepted)
+	return nil
+}
+
+func (e RuleChanged) applyTo(c *Core) error {
+	if e.Rule == c.config.Handoff {
+		return nil
+	}
+	c.config.Handoff = e.Rule
+	root := c.tree.root
+	for todo := []*node{root}; len(todo) > 0; todo = todo[1:] {
+		n := todo[0]
+		if !n.header.Payload.IsZero() && (n != root || n.invalid) {
+			n.judgement = unasked
+		}
+		n.inherit()
+		todo = append(todo, n.children...)
+	}
+	return nil
+}
+
+// halted says why the node must neither serve nor sign, if it must not. A change of the handoff
+// settings can end that.
+func (c *Core) halted() string {
+	const reason = "the network finalized block %s, whose chain this node holds invalid under the handoff rule %q; " +
+		"compare the network file with other operators'"
+	if root := c.tree.root; root.invalid {
+		return fmt.Sprintf(reason, root.ref(), c.config.Handoff)
+	}
+	for _, finalization := range c.certificates.finalizations {
+		if n := c.tree.nodes[finalization.Statement.Block]; n != nil && n.invalid {
+			return fmt.Sprintf(reason, n.first(func(n *node) bool { return n.invalid }).ref(), c.config.Handoff)
+		}
+	}
+	return c.halt
+}

@@ -1,0 +1,170 @@
+package core
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	// heldMax bounds the whole blocks in memory.
+	heldMax = 24
+	// heldSlots is how long a block waits for its parent, and how far ahead of its slot one is taken.
+	heldSlots = 8
+	// gossipSlots is how long a block is news. Older ones are fetched if they are needed.
+	gossipSlots = 32
+	// blocksPerTurnMax is a proposer's block, and one more as evidence (rule 15).
+	blocksPerTurnMax = 2
+)
+
+// inbox holds blocks that cannot enter the tree yet, and remembers recent proposals.
+type inbox struct {
+	held     []heldBlock // By slot, so parents come first.
+	seen     map[beacon.Slot][]beacon.SignedHeader
+	fetching map[wire.Hash]bool // Asked for in this slot.
+}
+
+type heldBlock struct {
+	hash      wire.Hash
+	block     *beacon.Block
+	untilSlot beacon.Slot
+}
+
+func newInbox() inbox {
+	return inbox{seen: make(map[beacon.Slot][]beacon.SignedHeader), fetching: make(map[wire.Hash]bool)}
+}
+
+func (b *inbox) holds(hash wire.Hash) bool {
+	return slices.ContainsFunc(b.held, func(h heldBlock) bool { return h.hash == hash })
+}
+
+func (e BlockReceived) applyTo(c *Core) error {
+	block := e.Block.block
+	hash := block.Header.Hash()
+	if c.tree.nodes[hash] != nil {
+		return nil
+	}
+	news := c.noteProposal(block)
+	if certificate := block.Body.Certificate(); certificate != nil {
+		c.holdCertificate(certificate, quietly) // The block takes it to peers.
+	}
+	if c.inbox.holds(hash) || block.Header.Slot > c.slot+heldSlots || e.Source == Gossiped && !news && !c.inbox.fetching[hash] {
+		return nil
+	}
+	if parent := c.tree.nodes[block.Header.Parent]; parent == nil || block.Header.Slot > c.slot {
+		c.hold(hash, block)
+	} else if err := c.admit(parent, hash, block); err != nil {
+		return err
+	} else if e.Source == Proposed {
+		c.saveSafety()
+		c.emit(Publish{Block: block})
+	}
+	c.out.Relay = news && e.Source == Gossiped
+	return nil
+}
+
+func (e BlockRecalled) applyTo(c *Core) error {
+	hash, parent := e.Block.Header.Hash(), c.tree.nodes[e.Block.Header.Parent]
+	if parent == nil || c.tree.nodes[hash] != nil {
+		return nil
+	}
+	if certificate := e.Block.Body.Certificate(); certificate != nil {
+		c.holdCertificate(certificate, quietly)
+	}
+	return c.attach(parent, hash, e.Block)
+}
+
+func (c *Core) admit(parent *node, hash wire.Hash, block *beacon.Block) error {
+	if err := c.attach(parent, hash, block); err != nil {
+		return err
+	}
+	c.out.Save.Blocks = append(c.out.Save.Blocks, block)
+	return nil
+}
+
+// noteProposal reports whether a block is recent, and among the first two of its slot and proposer.
+// The second convicts the proposer.
+func (c *Core) noteProposal(block *beacon.Block) (news bool) {
+	slot := block.Header.Slot
+	if slot+gossipSlots < c.slot || slot > c.slot+heldSlots {
+		return false
+	}
+	var earlier []beacon.SignedHeader
+	for _, seen := range c.inbox.seen[slot] {
+		if seen.Header == block.Header {
+			return false
+		}
+		if seen.Header.Proposer == block.Header.Proposer {
+			earlier = append(earlier, seen)
+		}
+	}
+	if len(earlier) >= blocksPerTurnMax {
+		return false
+	}
+	c.inbox.seen[slot] = append(c.inbox.seen[slot], block.SignedHeader())
+	if len(earlier) > 0 {
+		c.accuse(&beacon.Evidence{Headers: append(earlier, block.SignedHeader())}, nil)
+	}
+	return true
+}
+
+// hold keeps a block until its slot and its parent have come. When there are too many the newest
+// goes, so that a walk back through missing ancestors always makes progress.
+func (c *Core) hold(hash wire.Hash, block *beacon.Block) {
+	held := append(c.inbox.held, heldBlock{hash: hash, block: block, untilSlot: max(c.slot, block.Header.Slot) + heldSlots})
+	slices.SortStableFunc(held, func(a, b heldBlock) int { return cmp.Compare(a.block.Header.Slot, b.block.Header.Slot) })
+	c.inbox.held = slices.Delete(held, min(len(held), heldMax), len(held))
+}
+
+// admitHeld moves into the tree what can now enter it, and drops what never can.
+func (c *Core) admitHeld() {
+	var hopeless []wire.Hash
+	root := &c.tree.root.header
+	kept := c.inbox.held[:0]
+	for _, h := range c.inbox.held {
+		header := &h.block.Header
+		switch parent := c.tree.nodes[header.Parent]; {
+		case c.tree.nodes[h.hash] != nil:
+		case parent != nil && header.Slot <= c.slot:
+			if c.admit(parent, h.hash, h.block) != nil {
+				hopeless = append(hopeless, h.hash)
+			}
+		case parent == nil && (header.Height <= root.Height+1 || header.Slot <= root.Slot || slices.Contains(hopeless, header.Parent)):
+			hopeless = append(hopeless, h.hash)
+		default:
+			kept = append(kept, h)
+		}
+	}
+	clear(c.inbox.held[len(kept):])
+	c.inbox.held = kept
+}
+
+func (c *Core) expireInbox() {
+	c.inbox.held = slices.DeleteFunc(c.inbox.held, func(h heldBlock) bool { return h.untilSlot < c.slot })
+	maps.DeleteFunc(c.inbox.seen, func(slot beacon.Slot, _ []beacon.SignedHeader) bool { return slot+gossipSlots < c.slot })
+	clear(c.inbox.fetching)
+}
+
+// requestMissing fetches only ancestors and certified blocks (rule 15).
+func (c *Core) requestMissing() {
+	for _, h := range c.inbox.held {
+		c.fetch(h.block.Header.Parent, h.block.Header.Slot)
+	}
+	if highest := c.certificates.highest; highest != nil {
+		c.fetch(highest.Statement.Block, highest.Statement.Slot)
+	}
+	// The newest will do, since the others are its ancestors.
+	if waiting := c.certificates.finalizations; len(waiting) > 0 {
+		c.fetch(waiting[len(waiting)-1].Statement.Block, waiting[len(waiting)-1].Statement.Slot)
+	}
+}
+
+func (c *Core) fetch(hash wire.Hash, slot beacon.Slot) {
+	if slot > c.tree.root.header.Slot && c.tree.nodes[hash] == nil && !c.inbox.fetching[hash] && !c.inbox.holds(hash) {
+		c.inbox.fetching[hash] = true
+		c.emit(Fetch{Block: hash, Slot: slot})
+	}
+}

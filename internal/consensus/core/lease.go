@@ -1,0 +1,146 @@
+package core
+
+import (
+	"math"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+)
+
+// Rule 13's spans.
+const (
+	leaseSlots   = 2 // At most this far ahead, so that the lease lapses soon after the process dies.
+	overdueSlots = 2
+	silenceSlots = 8
+	raisesMax    = 16
+)
+
+// lease is the evidence that the node's head is the network's.
+type lease struct {
+	surveyed bool
+	// quietSlot is when the node will have heard nothing recent enough. It never falls: what showed
+	// that the network had not moved on by some slot is still true after our position rises.
+	quietSlot beacon.Slot
+	// here holds recent here votes for the node's position, newest first.
+	here []hereVotes
+	// raises are positions that the head does not reach yet, lowest first.
+	raises []raise
+}
+
+type hereVotes struct {
+	slot    beacon.Slot
+	signers beacon.Bitmap
+}
+
+type raise struct {
+	position beacon.Position
+	sinceMs  uint64
+}
+
+func (Surveyed) applyTo(c *Core) error {
+	c.lease.surveyed = true
+	return nil
+}
+
+func (Disconnected) applyTo(c *Core) error {
+	c.lease.surveyed = false
+	return nil
+}
+
+func (l *lease) hear(slot beacon.Slot) { l.quietSlot = max(l.quietSlot, slot+silenceSlots) }
+
+func (l *lease) noteRaise(position beacon.Position, sinceMs uint64) {
+	l.here = nil
+	if len(l.raises) == raisesMax {
+		l.raises[raisesMax-1].position = position // Keeping the earlier time errs towards syncing.
+		return
+	}
+	l.raises = append(l.raises, raise{position: position, sinceMs: sinceMs})
+}
+
+// awaitedSinceMs dates something that the head has yet to take in. What a survey turns up was there
+// before the node knew, so it gets no grace.
+func (c *Core) awaitedSinceMs() uint64 {
+	if !c.lease.surveyed {
+		return 0
+	}
+	return c.nowMs
+}
+
+// noteHere finds the newest slot since which more than 1/3 of stake has been at the node's position.
+func (c *Core) noteHere(vote *beacon.Vote, committee *beacon.Committee) {
+	l, slot := &c.lease, vote.Statement.Slot
+	if vote.Statement.Position != c.certificates.position || slot > c.slot+1 || slot+silenceSlots <= l.quietSlot {
+		return
+	}
+	l.here = slices.DeleteFunc(l.here, func(h hereVotes) bool { return h.slot+silenceSlots <= c.slot })
+	i := 0
+	for i < len(l.here) && l.here[i].slot > slot {
+		i++
+	}
+	if i == len(l.here) || l.here[i].slot != slot {
+		l.here = slices.Insert(l.here, i, hereVotes{slot: slot})
+	}
+	l.here[i].signers = l.here[i].signers.Union(vote.Signers)
+
+	var since beacon.Bitmap
+	for _, h := range l.here {
+		if since = since.Union(h.signers); committee.Blocks(since) {
+			l.hear(h.slot)
+			return
+		}
+	}
+}
+
+// overdueMs returns when something better than the head will have awaited validation for too long.
+func (c *Core) overdueMs() uint64 {
+	l := &c.lease
+	reach, _ := c.reach(c.head)
+	l.raises = slices.DeleteFunc(l.raises, func(r raise) bool { return !reach.Less(r.position) })
+
+	sinceMs := uint64(math.MaxUint64)
+	if len(l.raises) > 0 {
+		sinceMs = l.raises[0].sinceMs
+	} else if reach.Less(c.certificates.position) {
+		sinceMs = 0 // The head has fallen back.
+	}
+	if !c.head.validated {
+		sinceMs = min(sinceMs, c.head.arrivedMs)
+	} else if n := c.wanted.first(func(n *node) bool { return c.better(n, c.head) }); n != nil {
+		sinceMs = min(sinceMs, n.arrivedMs)
+	}
+	if sinceMs == 0 || sinceMs == math.MaxUint64 {
+		return sinceMs
+	}
+	return sinceMs + overdueSlots*c.config.Clock.SlotMs
+}
+
+// announce applies rule 13, and tells the engine of any change.
+func (c *Core) announce() {
+	root, clock := c.tree.root, c.config.Clock
+	choice := ForkChoice{
+		Head: c.head.ref(), HeadPayload: c.head.header.Payload,
+		Finalized: root.ref(), FinalizedPayload: root.header.Payload, Proof: c.proof,
+		Halt: c.halted(),
+	}
+	overdueMs, quietMs := c.overdueMs(), clock.StartMs(c.lease.quietSlot)
+	if c.lease.surveyed && c.nowMs < overdueMs {
+		c.voter.caughtUp = true
+	}
+	switch {
+	case choice.Halt != "":
+		choice.Syncing = "halted"
+	case !c.lease.surveyed:
+		choice.Syncing = "asking peers for their heads"
+	case c.nowMs >= overdueMs:
+		choice.Syncing = "newer blocks are yet to be fetched or executed"
+	case c.nowMs >= quietMs || c.lease.quietSlot == 0:
+		choice.Syncing = "no recent word from more than a third of the stake"
+	default:
+		choice.LeaseUntilMs = min(clock.StartMs(c.slot+leaseSlots), overdueMs, quietMs)
+	}
+	if choice != c.announced {
+		c.announced = choice
+		c.emit(choice)
+	}
+}

@@ -1,0 +1,137 @@
+package core
+
+import (
+	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// Output is the work that one [Core.Step] leaves for the driver, in two stages (rule 8): Save,
+// and only once that is done, Then. Outputs are carried out in the order of their steps; several
+// may be saved together, under one sync, before the actions of any.
+type Output struct {
+	Save Save
+	Then []Action
+
+	// Relay says that the block or evidence in the event is new, and should go on to peers.
+	Relay bool
+	// Refused says which rule the block in the event breaks. An honest peer may have relayed it
+	// before it could tell, so this is for the log and not for scoring.
+	Refused error
+	// WakeMs is when the next [Tick] is owed.
+	WakeMs uint64
+}
+
+// Save is written atomically, in the order of its fields.
+type Save struct {
+	Blocks    []*beacon.Block // Newly accepted, parents first, to be kept whole.
+	Abandoned []beacon.Ref    // Blocks of dead forks, which may be deleted.
+	Safety    *Safety
+	Finality  *Finality
+	// Sync demands that this and every earlier Save be durable before any action follows.
+	Sync bool
+}
+
+// Safety is what a node must remember so as not to contradict itself. It encodes with package wire.
+type Safety struct {
+	Position     beacon.Position
+	ProposedSlot beacon.Slot   // The newest slot in which a block may have been signed.
+	Highest      []beacon.Vote `ssz-max:"1"` // The certificate that gave Position.
+	Notarized    []beacon.Ref  `ssz-max:"8"` // At Position; the newest, if there were more.
+}
+
+// Checkpoint is a finalized block with all that is needed to go on from it.
+type Checkpoint struct {
+	Header beacon.Header
+	State  *registry.State
+	Proof  *beacon.FinalityProof // Nil only for genesis.
+}
+
+// Finality is an advance of the finalized block.
+type Finality struct {
+	Checkpoint Checkpoint
+	Blocks     []beacon.Ref      // Newly final, oldest first, ending with the checkpoint's.
+	Eras       []beacon.EraProof // Newly closed. After any, take a new [Core.Verifier].
+}
+
+// Action is one of the types below.
+type Action interface{ action() }
+
+// Sign asks for a statement to be signed by those of the node's validators that Signers picks, and
+// sent to be collected. The vote counts here only when it comes back as a [VerifiedVote].
+type Sign struct {
+	Statement beacon.Statement
+	Signers   beacon.Bitmap
+	Again     bool // It was sent before: get it past any deduplication (rule 11).
+}
+
+// Forward asks for a certificate to be gossiped.
+type Forward struct {
+	Certificate *beacon.Vote
+	Again       bool // As in [Sign].
+}
+
+// Accuse asks for evidence that this node found to be gossiped.
+type Accuse struct{ Evidence *beacon.Evidence }
+
+// Propose asks for a block: get a payload, sign the reveal, call [Core.Assemble], sign the header,
+// and offer the result as [Proposed]. It is asked at most once for a slot, and sign at most one.
+type Propose struct {
+	Slot     beacon.Slot
+	Proposer bls.PublicKey
+	Parent   wire.Hash
+
+	// ParentPayload is what the payload must extend. It is zero while the chain has no payload:
+	// then see [Propose.Terminal].
+	ParentPayload wire.Hash
+	TimeMs        uint64
+	Withdrawals   []ledger.Withdrawal
+
+	rule handoff.Rule
+}
+
+// Publish asks for this node's own block to be gossiped.
+type Publish struct{ Block *beacon.Block }
+
+// Execute asks the engine to judge a saved block's payload; see [Executed]. Parents are asked for
+// first, but finality may pass over blocks unasked: an engine that lacks ancestors is the driver's to feed.
+type Execute struct {
+	Block      beacon.Ref
+	Payload    wire.Hash
+	Transition bool // A Valid verdict needs [Executed.Terminal].
+}
+
+// Fetch asks peers for a block, to be offered as [Fetched]. It is repeated each slot while needed.
+// Only a few blocks can wait for their parents, so if Slot is far past the head, fetch a range.
+type Fetch struct {
+	Block wire.Hash
+	Slot  beacon.Slot // The block's slot or a later one.
+}
+
+// ForkChoice is the node's view, for the engine. It is emitted whenever a field changes.
+type ForkChoice struct {
+	Head             beacon.Ref
+	HeadPayload      wire.Hash // Zero before the handoff.
+	Finalized        beacon.Ref
+	FinalizedPayload wire.Hash
+	Proof            *beacon.FinalityProof // Of Finalized; nil for genesis.
+
+	// LeaseUntilMs is when Head must stop being served as the head (rule 13); zero if it already has.
+	LeaseUntilMs uint64
+	// Syncing says why there is no lease.
+	Syncing string
+	// Halt says why the node must not serve at all: the network finalized what it holds invalid.
+	Halt string
+}
+
+func (Sign) action()       {}
+func (Forward) action()    {}
+func (Accuse) action()     {}
+func (Propose) action()    {}
+func (Publish) action()    {}
+func (Execute) action()    {}
+func (Fetch) action()      {}
+func (ForkChoice) action() {}

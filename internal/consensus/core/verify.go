@@ -1,0 +1,155 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+)
+
+// Two errors of a [Verifier] are no fault of the sender's. Any other is.
+var (
+	// ErrUnknownEra means that the node is behind, or the message is made up. Blocks fetched in
+	// order teach the core each set before it is needed.
+	ErrUnknownEra = errors.New("the era's validator set is not known yet")
+	// ErrPastEra means that the message is too old to matter.
+	ErrPastEra = errors.New("the era is over")
+)
+
+// VerifiedVote is the event of a vote, of any weight, whose signature is good.
+type VerifiedVote struct {
+	vote      *beacon.Vote
+	committee *beacon.Committee
+}
+
+// Vote returns the vote, which must not be changed.
+func (v VerifiedVote) Vote() *beacon.Vote { return v.vote }
+
+// VerifiedEvidence is the event of evidence that convicts someone.
+type VerifiedEvidence struct {
+	evidence  *beacon.Evidence
+	committee *beacon.Committee
+}
+
+// VerifiedBlock is a whole block from its slot's proposer, all of whose signatures are good.
+type VerifiedBlock struct{ block *beacon.Block }
+
+// Block returns the block, which must not be changed.
+func (v VerifiedBlock) Block() *beacon.Block { return v.block }
+
+// Verifier is the only door into the core for what is signed. It does the costly checks, which
+// need no chain, so that they can run on other goroutines: it is immutable.
+type Verifier struct {
+	checker beacon.Checker
+	rules   registry.Rules
+	// committees are of consecutive eras, at most three, ending with the newest known.
+	committees []*beacon.Committee
+}
+
+// WithScheme returns a verifier that checks signatures another way, as through a cache of those
+// that have been checked already.
+func (v *Verifier) WithScheme(scheme beacon.Scheme) *Verifier {
+	changed := *v
+	changed.checker.Scheme = scheme
+	return &changed
+}
+
+// Newest returns the set of the newest era known, which is that of the node's position.
+func (v *Verifier) Newest() *beacon.Committee { return v.committees[len(v.committees)-1] }
+
+// Committee returns an era's set, [ErrUnknownEra] or [ErrPastEra].
+func (v *Verifier) Committee(era beacon.Era) (*beacon.Committee, error) {
+	switch oldest := v.committees[0].Era; {
+	case era < oldest:
+		return nil, fmt.Errorf("era %d: %w", era, ErrPastEra)
+	case era > v.Newest().Era:
+		return nil, fmt.Errorf("era %d: %w", era, ErrUnknownEra)
+	default:
+		return v.committees[era-oldest], nil
+	}
+}
+
+// Vote checks a vote of any weight.
+func (v *Verifier) Vote(vote *beacon.Vote) (VerifiedVote, error) {
+	committee, err := v.Committee(vote.Statement.Position.Era)
+	if err == nil {
+		err = v.checker.Vote(committee, vote)
+	}
+	if err != nil {
+		return VerifiedVote{}, err
+	}
+	return VerifiedVote{vote: vote, committee: committee}, nil
+}
+
+// Evidence checks that evidence convicts someone.
+func (v *Verifier) Evidence(evidence *beacon.Evidence) (verified VerifiedEvidence, err error) {
+	var committee *beacon.Committee
+	if len(evidence.Votes) > 0 {
+		if committee, err = v.Committee(evidence.Era()); err != nil {
+			return VerifiedEvidence{}, err
+		}
+	}
+	if err := v.checker.Evidence(committee, evidence); err != nil {
+		return VerifiedEvidence{}, err
+	}
+	return VerifiedEvidence{evidence: evidence, committee: committee}, nil
+}
+
+// Block checks all that can be checked of a block without its parent, the cheapest first.
+func (v *Verifier) Block(block *beacon.Block) (VerifiedBlock, error) {
+	// A block's certificate is always of its parent's era, even when it opens the next.
+	parentEra := block.Header.Position.Era
+	if certificate := block.Body.Certificate(); certificate != nil {
+		parentEra = certificate.Statement.Position.Era
+	}
+	current, err := v.Committee(parentEra)
+	if err != nil {
+		return VerifiedBlock{}, err
+	}
+	previous, err := v.Committee(max(parentEra, 1) - 1)
+	if err != nil {
+		return VerifiedBlock{}, err
+	}
+	if due := v.rules.Proposer(previous, current, block.Header.Slot); block.Header.Proposer != due {
+		return VerifiedBlock{}, fmt.Errorf("slot %d belongs to validator %s, not %s", block.Header.Slot, due, block.Header.Proposer)
+	}
+	signed := block.SignedHeader()
+	if err := v.checker.Header(&signed); err != nil {
+		return VerifiedBlock{}, err
+	}
+	if err := v.checkContents(block, current); err != nil {
+		return VerifiedBlock{}, fmt.Errorf("block %s: %w", block.Header.Ref(), err)
+	}
+	return VerifiedBlock{block: block}, nil
+}
+
+func (v *Verifier) checkContents(block *beacon.Block, current *beacon.Committee) error {
+	if err := block.CheckBody(); err != nil {
+		return err
+	}
+	if err := v.checker.Reveal(block); err != nil {
+		return err
+	}
+	if certificate := block.Body.Certificate(); certificate != nil {
+		if err := v.checker.Certificate(current, certificate); err != nil {
+			return err
+		}
+	}
+	for i := range block.Body.Evidence {
+		evidence := &block.Body.Evidence[i]
+		if !admissible(evidence, current.Era) {
+			return fmt.Errorf("votes of era %d are no evidence in era %d", evidence.Era(), current.Era)
+		}
+		if _, err := v.Evidence(evidence); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// admissible reports whether a block whose parent is in an era may carry evidence. The registry
+// keeps two sets, so it cannot name the signers of older votes.
+func admissible(evidence *beacon.Evidence, era beacon.Era) bool {
+	return len(evidence.Votes) == 0 || evidence.Era() == era || evidence.Era()+1 == era
+}

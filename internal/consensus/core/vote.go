@@ -1,0 +1,156 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+)
+
+const (
+	// freshAfterSlots covers a clock that is up to a slot behind others' (rule 12).
+	freshAfterSlots = 2
+	// forgottenRounds is how far past a fresh certificate a forgotten notarize can lie, plus one.
+	forgottenRounds = 2
+	// patienceSlotsMax and patienceAfterRounds are rule 6's.
+	patienceSlotsMax    = 8
+	patienceAfterRounds = 2
+	// hereAfterSlots is how old the newest notarized block must be for rule 11.
+	hereAfterSlots = 4
+	// notarizedMax bounds the record. Any two entries forbid a finalize, so older ones can go.
+	notarizedMax = 8
+)
+
+// voter is what the node's validators have signed, and may sign. They all sign alike.
+type voter struct {
+	signers      beacon.Bitmap // In the era of the node's position.
+	notarized    []beacon.Ref  // At the node's position.
+	proposedSlot beacon.Slot
+
+	// Rule 12.
+	freshSlot beacon.Slot
+	caughtUp  bool
+	resumed   *resumption
+}
+
+// resumption is the proof that no quorum had passed a round when the node started.
+type resumption struct {
+	era                        beacon.Era
+	notarizeFrom, finalizeFrom beacon.Round
+}
+
+func newVoter(config Config, nowMs uint64) voter {
+	// Counting in time lets a node that starts well before genesis find even slot 0 fresh.
+	return voter{freshSlot: config.Clock.SlotAt(nowMs + freshAfterSlots*config.Clock.SlotMs)}
+}
+
+// restore takes up a saved record, as far as the checkpoint has not overtaken it.
+func (c *Core) restore(safety Safety) {
+	c.voter.proposedSlot = safety.ProposedSlot
+	for i := range safety.Highest {
+		c.holdCertificate(&safety.Highest[i], quietly)
+		c.raise(safety.Position, &safety.Highest[i])
+	}
+	if safety.Position == c.certificates.position {
+		c.voter.notarized = slices.Clone(safety.Notarized)
+	}
+}
+
+// saveSafety makes the record durable, and with it every block saved so far, before any action of this step (rule 8).
+func (c *Core) saveSafety() {
+	safety := &Safety{Position: c.certificates.position, ProposedSlot: c.voter.proposedSlot, Notarized: slices.Clone(c.voter.notarized)}
+	if highest := c.certificates.highest; highest != nil {
+		safety.Highest = []beacon.Vote{*highest}
+	}
+	c.out.Save.Safety, c.out.Save.Sync = safety, true
+}
+
+// maybeResume looks at a certificate for rule 12.
+func (c *Core) maybeResume(statement beacon.Statement) {
+	v, position := &c.voter, statement.Position
+	if statement.Kind == beacon.Finalize || statement.Slot < v.freshSlot || v.resumed != nil && v.resumed.era >= position.Era {
+		return
+	}
+	v.resumed = &resumption{era: position.Era, notarizeFrom: position.Round, finalizeFrom: position.Round + forgottenRounds}
+}
+
+// maySign is the part of rule 12 that covers blocks and here votes too.
+func (c *Core) maySign() bool {
+	return c.voter.caughtUp && c.nowMs >= c.config.Clock.GenesisMs && c.announced.Halt == ""
+}
+
+// mayVote reports whether rule 12 lets the node cast a vote at a position of its own era.
+func (c *Core) mayVote(kind beacon.Kind, position beacon.Position) bool {
+	v := &c.voter
+	switch {
+	case !c.maySign() || v.signers.Count() == 0:
+		return false
+	case kind == beacon.Here || c.verifier.Newest().AnchorSlot >= v.freshSlot:
+		return true
+	case v.resumed == nil || v.resumed.era != position.Era:
+		return false
+	case kind == beacon.Notarize:
+		return position.Round >= v.resumed.notarizeFrom
+	}
+	return position.Round >= v.resumed.finalizeFrom
+}
+
+// maybeNotarize is rule 6.
+func (c *Core) maybeNotarize() {
+	v, statement := &c.voter, c.head.opening()
+	opener := beacon.Ref{Slot: statement.Slot, Hash: statement.Block}
+	if statement.Position != c.certificates.position || !c.head.validated || slices.Contains(v.notarized, opener) ||
+		c.slot < opener.Slot+c.patience() || !c.mayVote(beacon.Notarize, statement.Position) {
+		return
+	}
+	v.notarized = append(v.notarized[max(len(v.notarized)+1-notarizedMax, 0):], opener)
+	c.saveSafety()
+	c.emit(Sign{Statement: statement, Signers: v.signers})
+}
+
+// patience grows with each round that ends unfinalized, so that forks settle before the votes are cast.
+func (c *Core) patience() beacon.Slot {
+	position, finalizedNext := c.certificates.position, c.certificates.finalizedNext
+	unfinalized := int64(position.Round) + 1 // r - f, where f is -1 until this era finalizes.
+	if finalizedNext.Era == position.Era {
+		unfinalized -= int64(finalizedNext.Round)
+	}
+	return beacon.Slot(min(max(unfinalized-patienceAfterRounds, 0), patienceSlotsMax))
+}
+
+// leaveRound raises the position past a notarization, and finalizes its block if it may (rule 7).
+func (c *Core) leaveRound(notarization *beacon.Vote) {
+	statement := notarization.Statement
+	mixed := statement.Position == c.certificates.position &&
+		slices.ContainsFunc(c.voter.notarized, func(own beacon.Ref) bool { return own.Hash != statement.Block })
+	c.raise(statement.Position.NextRound(), notarization)
+
+	overtaken := statement.Position.Less(c.certificates.finalizedNext) // The vote would add nothing.
+	if mixed || overtaken || !c.mayVote(beacon.Finalize, statement.Position) {
+		return
+	}
+	statement.Kind = beacon.Finalize
+	c.saveSafety()
+	c.emit(Sign{Statement: statement, Signers: c.voter.signers})
+}
+
+// maybeSayHere is rule 11.
+func (c *Core) maybeSayHere() {
+	cs := &c.certificates
+	if c.slot%2 != 0 || c.slot < cs.notarizedSlot+hereAfterSlots {
+		return
+	}
+	// A validator that may not sign yet can still be the only one to hold the highest certificate.
+	if cs.highest != nil && len(c.config.Keys) > 0 {
+		c.emit(Forward{Certificate: cs.highest, Again: true})
+	}
+	if !c.mayVote(beacon.Here, cs.position) {
+		return
+	}
+	// The head may have left an opener and come back, so the vote to repeat is not always the latest.
+	opening := c.head.opening()
+	if opening.Position == cs.position && c.mayVote(beacon.Notarize, cs.position) &&
+		slices.Contains(c.voter.notarized, beacon.Ref{Slot: opening.Slot, Hash: opening.Block}) {
+		c.emit(Sign{Statement: opening, Signers: c.voter.signers, Again: true})
+	}
+	c.emit(Sign{Statement: beacon.Statement{Kind: beacon.Here, Position: cs.position, Slot: c.slot}, Signers: c.voter.signers})
+}

@@ -1,0 +1,134 @@
+package core
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+)
+
+// chargesMax bounds the evidence that waits for a block.
+const chargesMax = 64
+
+// watch looks for slashable votes, and keeps evidence until it has been finalized.
+type watch struct {
+	position beacon.Position
+	// ballots holds, for the positions within a round of the node's (rule 15), each member's votes.
+	ballots map[beacon.Position][]ballot
+	charges []charge
+	charged map[bls.PublicKey]bool // The offenders of all charges.
+}
+
+// ballot is enough of one validator's votes at one position to catch any conflict among them all:
+// of notarizes for two different blocks, at least one differs from whatever it finalizes.
+type ballot struct {
+	finalize  *beacon.Vote
+	notarizes [2]*beacon.Vote
+}
+
+type charge struct {
+	evidence  *beacon.Evidence
+	offenders []bls.PublicKey
+}
+
+func newWatch() watch {
+	return watch{ballots: make(map[beacon.Position][]ballot), charged: make(map[bls.PublicKey]bool)}
+}
+
+func (w *watch) covers(p beacon.Position) bool {
+	return p == w.position || p == w.position.NextRound() || p.NextRound() == w.position
+}
+
+func (w *watch) moveTo(position beacon.Position) {
+	w.position = position
+	maps.DeleteFunc(w.ballots, func(p beacon.Position, _ []ballot) bool { return !w.covers(p) })
+}
+
+// cast records a vote, and returns an earlier one that conflicts with it, if any.
+func (b *ballot) cast(vote *beacon.Vote) *beacon.Vote {
+	for _, earlier := range [...]*beacon.Vote{b.finalize, b.notarizes[0], b.notarizes[1]} {
+		if earlier != nil && earlier.Statement.Conflicts(vote.Statement) {
+			return earlier
+		}
+	}
+	switch {
+	case vote.Statement.Kind == beacon.Finalize:
+		b.finalize = vote
+	case b.notarizes[0] == nil || b.notarizes[0].Statement.Block == vote.Statement.Block:
+		b.notarizes[0] = vote
+	default:
+		b.notarizes[1] = vote
+	}
+	return nil
+}
+
+func (c *Core) noteVote(vote *beacon.Vote, committee *beacon.Committee) {
+	w, position := &c.watch, vote.Statement.Position
+	if !w.covers(position) {
+		return
+	}
+	ballots := w.ballots[position]
+	if ballots == nil {
+		ballots = make([]ballot, committee.Size())
+		w.ballots[position] = ballots
+	}
+	var tried []*beacon.Vote
+	for i := range vote.Signers.All() {
+		if earlier := ballots[i].cast(vote); earlier != nil && !w.charged[committee.Members[i].Key] && !slices.Contains(tried, earlier) {
+			tried = append(tried, earlier)
+			c.accuse(&beacon.Evidence{Votes: []beacon.Vote{*earlier, *vote}}, committee)
+		}
+	}
+}
+
+func (c *Core) accuse(evidence *beacon.Evidence, committee *beacon.Committee) {
+	if c.charge(evidence, committee) {
+		c.emit(Accuse{Evidence: evidence})
+	}
+}
+
+func (e VerifiedEvidence) applyTo(c *Core) error {
+	c.out.Relay = c.charge(e.evidence, e.committee)
+	return nil
+}
+
+// charge keeps evidence if it would cost stake that no other evidence does. That also bounds how
+// much of it any offender can make the network relay.
+func (c *Core) charge(evidence *beacon.Evidence, committee *beacon.Committee) (kept bool) {
+	w := &c.watch
+	offenders := slices.DeleteFunc(evidence.Offenders(committee), func(key bls.PublicKey) bool { return w.charged[key] })
+	if len(w.charges) == chargesMax || len(offenders) == 0 || !c.tree.root.state.Slashable(offenders) {
+		return false
+	}
+	for _, key := range offenders {
+		w.charged[key] = true
+	}
+	w.charges = append(w.charges, charge{evidence: evidence, offenders: offenders})
+	return true
+}
+
+// dropSpentEvidence forgets charges that the finalized chain has acted on, or no longer can.
+func (c *Core) dropSpentEvidence() {
+	w, root := &c.watch, c.tree.root
+	w.charges = slices.DeleteFunc(w.charges, func(ch charge) bool {
+		lapsed := len(ch.evidence.Votes) > 0 && ch.evidence.Era()+1 < root.header.Position.Era
+		return lapsed || !root.state.Slashable(ch.offenders)
+	})
+	clear(w.charged)
+	for _, ch := range w.charges {
+		for _, key := range ch.offenders {
+			w.charged[key] = true
+		}
+	}
+}
+
+// pick returns the evidence for a child of parent.
+func (w *watch) pick(parent *node) (picked []beacon.Evidence) {
+	for _, ch := range w.charges {
+		if len(picked) < beacon.EvidenceMax && admissible(ch.evidence, parent.header.Position.Era) && parent.state.Slashable(ch.offenders) {
+			picked = append(picked, *ch.evidence)
+		}
+	}
+	return picked
+}

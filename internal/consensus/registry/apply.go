@@ -1,0 +1,201 @@
+package registry
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// Apply returns the state after a block, given its parent's. It reads the block's slot, body and
+// payload only, so a proposer can call it to fill in the header. The caller has verified the
+// signatures and that the certificate opens a position on this chain.
+func (r Rules) Apply(state *State, parent beacon.Ref, block *beacon.Block) (*State, error) {
+	t := transition{Rules: r, State: *state, slot: block.Header.Slot}
+	t.mix = wire.Sum("larchmont/mix/v1", state.mix[:], block.Body.Reveal[:])
+	t.opener = state.Opener(parent)
+
+	payload := block.Payload()
+	if payload != nil {
+		due := state.Withdrawals()
+		if !slices.Equal(payload.Body.Withdrawals, due) {
+			return nil, fmt.Errorf("its %d withdrawals are not the %d that are due", len(payload.Body.Withdrawals), len(due))
+		}
+		t.paid = len(due)
+	}
+	for i := range block.Body.Evidence {
+		t.slash(&block.Body.Evidence[i])
+	}
+	if certificate := block.Body.Certificate(); certificate != nil {
+		t.opener = beacon.Ref{}
+		if certificate.Statement.Kind == beacon.Finalize {
+			t.openEra()
+		}
+	}
+	if payload != nil {
+		for _, request := range payload.Body.Requests {
+			t.take(request)
+		}
+	}
+	if t.slot >= t.tables.oldestLeftSlot+beacon.Slot(r.WithdrawalDelaySlots) {
+		t.release()
+	}
+	if t.atBoundary() {
+		t.fixNextSet()
+	}
+	return t.finish(), nil
+}
+
+// transition is a state in the making. It shares the parent's tables until edit is called.
+type transition struct {
+	Rules
+	State
+
+	slot   beacon.Slot
+	edited bool
+	paid   int                 // By this block's payload.
+	due    []ledger.Withdrawal // From the next payload on.
+}
+
+// edit returns the validators for changing.
+func (t *transition) edit() []Validator {
+	if !t.edited {
+		own := *t.tables
+		own.validators = slices.Clone(own.validators)
+		t.tables, t.edited = &own, true
+	}
+	return t.tables.validators
+}
+
+func (t *transition) owe(payee ledger.Address, amount ledger.Amount) {
+	if amount > 0 {
+		t.due = append(t.due, ledger.Withdrawal{Payee: payee, Amount: amount})
+	}
+}
+
+func (t *transition) finish() *State {
+	if t.edited {
+		t.tables.seal()
+	}
+	if t.paid > 0 || len(t.due) > 0 {
+		t.owed = newPayouts(slices.Concat(t.owed.queue[t.paid:], t.due))
+	}
+	state := t.State
+	return &state
+}
+
+// slash burns the whole stake of each offender. Evidence against those already slashed does nothing.
+func (t *transition) slash(evidence *beacon.Evidence) {
+	committee := t.tables.current
+	if evidence.Era() != committee.Era {
+		committee = t.tables.previous
+	}
+	var burned ledger.Amount
+	for _, i := range t.tables.slashable(evidence.Offenders(committee)) {
+		v := &t.edit()[i]
+		burned += v.Stake
+		v.Stake, v.Slashed = 0, true
+		v.retire(t.slot)
+	}
+	t.owe(ledger.BurnAccount, burned)
+}
+
+// take handles one transfer to the staking account. Only a deposit keeps its money.
+func (t *transition) take(request ledger.StakeRequest) {
+	if key, isExit := parseExitMemo(request.Memo); isExit {
+		if i := t.tables.find(key); i >= 0 {
+			if v := t.tables.validators[i]; v.Owner == request.Payer && v.Stage < Exiting {
+				t.edit()[i].retire(t.slot)
+			}
+		}
+	} else if key, taken := t.newcomer(request, t.tables); taken {
+		validators := append(t.edit(), Validator{Key: key, Owner: request.Payer, Stake: request.Amount, SinceSlot: t.slot})
+		t.tables.validators = validators
+		return
+	}
+	t.owe(request.Payer, request.Amount)
+}
+
+// release pays out and forgets those who have waited out the withdrawal delay.
+func (t *transition) release() {
+	validators := t.edit()
+	kept := validators[:0]
+	for _, v := range validators {
+		if v.Stage == Left && t.slot >= v.SinceSlot+beacon.Slot(t.WithdrawalDelaySlots) {
+			t.owe(v.Owner, v.Stake)
+		} else {
+			kept = append(kept, v)
+		}
+	}
+	t.tables.validators = kept
+}
+
+// openEra seats the set that the boundary fixed. The withdrawal delay starts only now, since a
+// leaver votes until its era is closed, however long that takes.
+func (t *transition) openEra() {
+	validators := t.edit()
+	t.tables.previous, t.tables.current, t.tables.next = t.tables.current, t.tables.next, nil
+	for i := range validators {
+		switch v := &validators[i]; v.Stage {
+		case Joining:
+			v.become(Active, t.slot)
+		case Leaving:
+			v.become(Left, t.slot)
+		case Queued, Active, Exiting, Left:
+		}
+	}
+}
+
+// atBoundary is rule 9's test. A change that this very block made is too young to matter.
+func (t *transition) atBoundary() bool {
+	anchor := t.tables.current.AnchorSlot
+	if t.tables.next != nil || t.slot < anchor+t.epochs(eraEpochsMin) {
+		return false
+	}
+	return t.slot >= t.tables.oldestChangeSlot+t.epochs(changeAgeEpochs) || t.slot >= anchor+t.epochs(eraEpochsMax)
+}
+
+// fixNextSet lets in and out, in order of deposit and within the churn limit, the changes that are old enough.
+func (t *transition) fixNextSet() {
+	before, current := t.edit(), t.tables.current
+	validators := slices.Clone(before)
+	joins := churn{limit: current.Total() / churnDivisor}
+	exits := joins
+	set := beacon.Set{Era: current.Era + 1, AnchorSlot: t.slot, Seed: t.mix}
+	for i := range validators {
+		v := &validators[i]
+		ripe := t.slot >= v.SinceSlot+t.epochs(changeAgeEpochs)
+		switch {
+		case v.Stage == Queued && ripe && joins.admit(v.Stake):
+			v.become(Joining, t.slot)
+		case v.Stage == Exiting && (v.Slashed || ripe && exits.admit(v.Stake)): // The slashed have no stake to vote with.
+			v.become(Leaving, t.slot)
+		}
+		if v.Stage == Joining || v.Stage == Active || v.Stage == Exiting {
+			set.Members = append(set.Members, beacon.Member{Key: v.Key, Stake: v.Stake})
+		}
+	}
+	if len(set.Members) == 0 { // The last validators stay until others come, or nobody could let those in.
+		set.Members, validators = current.Members, before
+	}
+	next, err := beacon.NewCommittee(set)
+	if err != nil {
+		panic(fmt.Errorf("the registry made a set that is not one: %w", err))
+	}
+	t.tables.next, t.tables.validators = next, validators
+}
+
+// churn is one boundary's allowance of stake. It closes at the first validator who does not fit,
+// so that small ones cannot keep passing a large one.
+type churn struct {
+	limit, used ledger.Amount
+	closed      bool
+}
+
+func (c *churn) admit(stake ledger.Amount) bool {
+	c.closed = c.closed || c.used > 0 && c.used+stake > c.limit
+	c.used += stake
+	return !c.closed
+}

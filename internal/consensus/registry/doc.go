@@ -1,0 +1,14 @@
+// Package registry is the beacon chain's state: who the validators are, which of them vote in each
+// era, who proposes in each slot, and what the staking account owes.
+//
+// A [State] is immutable. [Rules.Apply] returns the next, which shares all that did not change, so
+// an ordinary block costs one small allocation and two hashes however many validators there are.
+//
+// The package promises that:
+//   - every unit paid into the staking account is a validator's stake, or is withdrawn once: to its
+//     payer, or to the burn account;
+//   - a set changes only at a boundary, only by changes an epoch old, and is never empty;
+//   - a validator's stake leaves no sooner than the withdrawal delay after the last era it voted in.
+//
+// It checks no signature but a deposit's: blocks reach it verified.
+package registry

@@ -1,0 +1,113 @@
+package registry
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// Rule 9's spans, in epochs, so that they are 16, 32 and 4,096 slots on the real network.
+const (
+	changeAgeEpochs = 1
+	eraEpochsMin    = 2
+	eraEpochsMax    = 256
+)
+
+// churnDivisor limits the stake that joins, and the stake that exits, at one boundary to this
+// fraction of the set's. The first validator of each always passes, however large.
+const churnDivisor = 32
+
+// Rules are one network's constants.
+type Rules struct {
+	network.Rules
+
+	ChainID wire.Hash
+	// ParseDeposit returns the key that a memo proves, as [bls.ParseDepositMemo] does.
+	ParseDeposit func(memo []byte, chainID, payer [32]byte) (bls.PublicKey, error)
+}
+
+// NewRules returns rules that check real proofs of possession.
+func NewRules(chainID wire.Hash, rules network.Rules) Rules {
+	return Rules{Rules: rules, ChainID: chainID, ParseDeposit: bls.ParseDepositMemo}
+}
+
+func (r Rules) epochs(count uint64) beacon.Slot { return beacon.Slot(count * r.EpochSlots) }
+
+// Proposer returns who may propose in a slot on a parent of the current era (rule 10). The previous
+// era's schedule runs on for a while, so forks on both sides of the change share one, known well ahead.
+// In era 0 the two sets are the same.
+func (r Rules) Proposer(previous, current *beacon.Committee, slot beacon.Slot) bls.PublicKey {
+	if slot < current.AnchorSlot+r.epochs(eraEpochsMin) {
+		return previous.Draw(slot).Key
+	}
+	return current.Draw(slot).Key
+}
+
+// newcomer returns the key that a request registers, if it is a deposit that can be taken.
+func (r Rules) newcomer(request ledger.StakeRequest, t *tables) (key bls.PublicKey, taken bool) {
+	if request.Amount < r.MinStake || len(t.validators) >= beacon.MembersMax {
+		return key, false
+	}
+	key, err := r.ParseDeposit(request.Memo, r.ChainID, request.Payer)
+	return key, err == nil && t.find(key) < 0
+}
+
+// Derive returns the first validators and the refunds that follow from all requests up to the
+// deposit block, which begin with those listed in the file's genesis. There is nothing yet to exit
+// from, so whatever is not a deposit is refunded.
+func Derive(file *network.File, rules network.Rules, requests []ledger.StakeRequest) (validators []network.Validator, refunds []ledger.Withdrawal) {
+	// The listed deposits are hashed into the chain id, so their proofs sign the zero id instead.
+	r := NewRules(wire.Hash{}, rules)
+	var registered tables
+	refundOf := make(map[ledger.Address]int)
+	for n, request := range requests {
+		if n == len(file.Genesis.Deposits) {
+			r.ChainID = file.ChainID()
+		}
+		if key, taken := r.newcomer(request, &registered); taken {
+			registered.validators = append(registered.validators, Validator{Key: key})
+			validators = append(validators, network.Validator{Key: key, Owner: request.Payer, Stake: request.Amount})
+		} else if i, listed := refundOf[request.Payer]; listed {
+			refunds[i].Amount += request.Amount // One line a payer, or dust could swell the network file.
+		} else if request.Amount > 0 {
+			refundOf[request.Payer] = len(refunds)
+			refunds = append(refunds, ledger.Withdrawal{Payee: request.Payer, Amount: request.Amount})
+		}
+	}
+	return validators, refunds
+}
+
+// ErrWrongGenesis means that a network file's validators are not those who deposited.
+var ErrWrongGenesis = errors.New("the network file's beacon genesis does not follow from the deposits; get the file from a source that you trust")
+
+// CheckGenesis compares a file's beacon genesis with the requests up to its deposit block.
+func CheckGenesis(file *network.File, requests []ledger.StakeRequest) error {
+	genesis := file.Beacon()
+	validators, refunds := Derive(file, genesis.Rules, requests)
+	if !slices.Equal(validators, genesis.Validators) || !slices.Equal(refunds, genesis.Refunds) {
+		return fmt.Errorf("%w (it lists %d validators and %d refunds; the chain gives %d and %d)",
+			ErrWrongGenesis, len(genesis.Validators), len(genesis.Refunds), len(validators), len(refunds))
+	}
+	return nil
+}
+
+// Genesis returns the state of the beacon chain's first block.
+func Genesis(genesis *network.Beacon) (*State, error) {
+	set := beacon.GenesisSet(genesis)
+	t := new(tables)
+	for _, v := range genesis.Validators {
+		t.validators = append(t.validators, Validator{Key: v.Key, Owner: v.Owner, Stake: v.Stake, Stage: Active})
+	}
+	committee, err := beacon.NewCommittee(set)
+	if err != nil {
+		return nil, fmt.Errorf("beacon genesis: %w", err)
+	}
+	t.previous, t.current = committee, committee
+	return &State{mix: set.Seed, owed: newPayouts(slices.Clone(genesis.Refunds)), tables: t.seal()}, nil
+}

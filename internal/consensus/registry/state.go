@@ -1,0 +1,224 @@
+package registry
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// State is the registry after one block.
+type State struct {
+	mix wire.Hash // Of every reveal so far.
+	// opener opened the block's position. Its hash is zero if it is the block itself, which a state
+	// that is hashed into the block cannot name.
+	opener beacon.Ref
+	owed   payouts
+	tables *tables
+}
+
+// payouts are the withdrawals that are due, oldest first. Payloads drain them faster than they can fill.
+type payouts struct {
+	queue []ledger.Withdrawal
+	root  wire.Hash
+}
+
+func newPayouts(queue []ledger.Withdrawal) payouts {
+	encoded := wire.MustMarshal(&encodedSummary{Owed: queue})
+	return payouts{queue: queue, root: wire.Sum("larchmont/payouts/v1", encoded)}
+}
+
+// tables are the large part of the state, which most blocks leave alone.
+type tables struct {
+	previous, current *beacon.Committee // The same in era 0.
+	next              *beacon.Committee // Nil before the boundary.
+	validators        []Validator       // In order of deposit.
+
+	// These follow from the above; seal computes them.
+	root             wire.Hash
+	oldestChangeSlot beacon.Slot
+	oldestLeftSlot   beacon.Slot
+}
+
+// never is far enough below the largest slot for delays to be added to it.
+const never = beacon.Slot(math.MaxUint64 / 2)
+
+func (t *tables) seal() *tables {
+	t.oldestChangeSlot, t.oldestLeftSlot = never, never
+	for _, v := range t.validators {
+		switch v.Stage {
+		case Queued, Exiting:
+			t.oldestChangeSlot = min(t.oldestChangeSlot, v.SinceSlot)
+		case Left:
+			t.oldestLeftSlot = min(t.oldestLeftSlot, v.SinceSlot)
+		case Joining, Active, Leaving:
+		}
+	}
+	parts := [][]byte{wire.MustMarshal(&encodedTables{Validators: t.validators, Closed: t.next != nil})}
+	for _, committee := range t.committees() {
+		hash := committee.Hash()
+		parts = append(parts, hash[:])
+	}
+	t.root = wire.Sum("larchmont/tables/v1", parts...)
+	return t
+}
+
+func (t *tables) committees() []*beacon.Committee {
+	committees := []*beacon.Committee{t.current}
+	if t.current.Era > 0 {
+		committees = []*beacon.Committee{t.previous, t.current}
+	}
+	if t.next != nil {
+		committees = append(committees, t.next)
+	}
+	return committees
+}
+
+// Root is the header's StateRoot.
+func (s *State) Root() wire.Hash {
+	return wire.Sum("larchmont/registry/v1", s.mix[:], wire.MustMarshal(&s.opener), s.owed.root[:], s.tables.root[:])
+}
+
+// Opener returns the block that opened the position of self, the block whose state this is.
+func (s *State) Opener(self beacon.Ref) beacon.Ref {
+	if s.opener.Hash.IsZero() {
+		return self
+	}
+	return s.opener
+}
+
+// Current returns the set of the block's era.
+func (s *State) Current() *beacon.Committee { return s.tables.current }
+
+// Next returns the next era's set, or nil before the boundary.
+func (s *State) Next() *beacon.Committee { return s.tables.next }
+
+// Committees returns the sets of the previous, the current and the next era, as far as they exist.
+func (s *State) Committees() []*beacon.Committee { return s.tables.committees() }
+
+// Proposer returns who may propose a child of the block in a slot.
+func (s *State) Proposer(rules Rules, slot beacon.Slot) bls.PublicKey {
+	return rules.Proposer(s.tables.previous, s.tables.current, slot)
+}
+
+// Withdrawals returns those that the next payload must make. The caller must not change them.
+func (s *State) Withdrawals() []ledger.Withdrawal {
+	return slices.Clip(s.owed.queue[:min(len(s.owed.queue), ledger.WithdrawalsMax)])
+}
+
+// Staked returns what the staking account holds for the requests handed over so far.
+func (s *State) Staked() (total ledger.Amount) {
+	for _, v := range s.tables.validators {
+		total += v.Stake
+	}
+	for _, w := range s.owed.queue {
+		total += w.Amount
+	}
+	return total
+}
+
+// Validator returns a validator's record, which lasts from its deposit until its payout falls due.
+func (s *State) Validator(key bls.PublicKey) (v Validator, registered bool) {
+	if i := s.tables.find(key); i >= 0 {
+		return s.tables.validators[i], true
+	}
+	return Validator{}, false
+}
+
+func (t *tables) find(key bls.PublicKey) int {
+	for i := range t.validators {
+		if t.validators[i].Key == key {
+			return i
+		}
+	}
+	return -1
+}
+
+// Slashable reports whether evidence against these keys would cost any of them its stake.
+func (s *State) Slashable(keys []bls.PublicKey) bool { return len(s.tables.slashable(keys)) > 0 }
+
+func (t *tables) slashable(keys []bls.PublicKey) (indexes []int) {
+	named := make(map[bls.PublicKey]bool, len(keys))
+	for _, key := range keys {
+		named[key] = true
+	}
+	for i := range t.validators {
+		if v := &t.validators[i]; named[v.Key] && !v.Slashed {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes
+}
+
+type encodedSummary struct {
+	Mix    wire.Hash
+	Opener beacon.Ref
+	Owed   []ledger.Withdrawal `ssz-max:"8388608"`
+}
+
+type encodedTables struct {
+	Sets       []beacon.Set `ssz-max:"3"`
+	Validators []Validator  `ssz-max:"8192"`
+	// Closed says that the last of Sets is the next era's.
+	Closed bool
+}
+
+// Summary encodes the small part of the state, which every block changes.
+func (s *State) Summary() []byte {
+	return wire.MustMarshal(&encodedSummary{Mix: s.mix, Opener: s.opener, Owed: s.owed.queue})
+}
+
+// Tables encodes the rest, some 200 to 300 bytes for each validator.
+func (s *State) Tables() []byte {
+	encoded := encodedTables{Validators: s.tables.validators, Closed: s.tables.next != nil}
+	for _, committee := range s.Committees() {
+		encoded.Sets = append(encoded.Sets, committee.Set)
+	}
+	return wire.MustMarshal(&encoded)
+}
+
+// TablesRoot changes exactly when [State.Tables] does, so a store need not write them again.
+func (s *State) TablesRoot() wire.Hash { return s.tables.root }
+
+// Decode is the inverse of [State.Summary] and [State.Tables]. The bytes may be hostile: the state
+// is to be trusted only if its root is that of a trusted header.
+func Decode(summary, encoded []byte) (*State, error) {
+	var small encodedSummary
+	var large encodedTables
+	if err := errors.Join(wire.Unmarshal(summary, &small), wire.Unmarshal(encoded, &large)); err != nil {
+		return nil, err
+	}
+	t, err := decodeTables(large)
+	if err != nil {
+		return nil, fmt.Errorf("decode the validator registry: %w", err)
+	}
+	return &State{mix: small.Mix, opener: small.Opener, owed: newPayouts(small.Owed), tables: t}, nil
+}
+
+func decodeTables(encoded encodedTables) (*tables, error) {
+	committees := make([]*beacon.Committee, len(encoded.Sets))
+	for i, set := range encoded.Sets {
+		var err error
+		if committees[i], err = beacon.NewCommittee(set); err != nil {
+			return nil, err
+		}
+	}
+	t := &tables{validators: encoded.Validators}
+	if last := len(committees) - 1; encoded.Closed && last >= 0 {
+		t.next, committees = committees[last], committees[:last]
+	}
+	switch {
+	case len(committees) == 1 && committees[0].Era == 0:
+		t.previous, t.current = committees[0], committees[0]
+	case len(committees) == 2 && committees[1].Era > 0:
+		t.previous, t.current = committees[0], committees[1]
+	default:
+		return nil, errors.New("it does not hold the sets of its era and the one before")
+	}
+	return t.seal(), nil
+}
