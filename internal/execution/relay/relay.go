@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -25,6 +26,7 @@ import (
 const (
 	flushEvery = 50 * time.Millisecond
 	feedersMax = 8
+	hushedMax  = 1024
 	// inboxMax new transfers may wait for the pool before senders are slowed.
 	inboxMax = 4096
 	// welcomeMax bounds what a new peer is sent, from the pool and again from a
@@ -62,8 +64,11 @@ type Relay struct {
 
 	taken, refused, duplicates prometheus.Counter
 
-	mu      sync.Mutex // Guards the fields below.
-	links   map[p2p.PeerID]*link
+	mu    sync.Mutex // Guards the fields below.
+	links map[p2p.PeerID]*link
+	// hushed holds who has asked us to be quiet. It is apart from links because
+	// the request can arrive before word that its sender has joined.
+	hushed  *simplelru.LRU[p2p.PeerID, struct{}]
 	seen    *seen
 	inbox   []*arrival
 	drained chan struct{} // Closed, and replaced, when the inbox is emptied.
@@ -74,8 +79,7 @@ type link struct {
 	// returns after a cut has its place back.
 	rank     uint64
 	welcomed bool
-	asksUs   bool // It has asked us to be quiet.
-	weAsked  bool // We have asked it.
+	weAsked  bool // We have asked it to be quiet.
 }
 
 // An arrival is a transfer that is new to this node.
@@ -101,6 +105,7 @@ func New(config Config) *Relay {
 		taken: count.WithLabelValues("taken"), refused: count.WithLabelValues("refused"),
 		duplicates: count.WithLabelValues("duplicate"),
 	}
+	r.hushed, _ = simplelru.NewLRU[p2p.PeerID, struct{}](hushedMax, nil) // Fails only on a size below 1.
 	r.stream = config.Host.Stream(p2p.StreamConfig{
 		Name: "transfers/1", MessageBytesMax: batchBytesMax, QueueBytesMax: queueBytesMax,
 		PerSecond: 2 * float64(time.Second/flushEvery), Burst: 400, Handle: r.receive,
@@ -160,8 +165,10 @@ func (r *Relay) receive(from p2p.PeerID, message []byte) error {
 		r.mu.Lock()
 	}
 	defer r.mu.Unlock()
-	if l := r.links[from]; l != nil {
-		l.asksUs = b.Quiet
+	if b.Quiet {
+		r.hushed.Add(from, struct{}{})
+	} else {
+		r.hushed.Remove(from)
 	}
 	r.seen.age(time.Now())
 	before := len(r.inbox)
@@ -303,8 +310,9 @@ func (r *Relay) welcome() [][]byte {
 // A destination is a link as it stood before this beat, and what to ask of it now.
 type destination struct {
 	link
-	id    p2p.PeerID
-	quiet bool
+	id     p2p.PeerID
+	quiet  bool
+	asksUs bool
 }
 
 func (r *Relay) destinations() []destination {
@@ -316,7 +324,7 @@ func (r *Relay) destinations() []destination {
 	all := make([]destination, len(ids))
 	for place, id := range ids {
 		l := r.links[id]
-		all[place] = destination{link: *l, id: id, quiet: place >= feedersMax}
+		all[place] = destination{link: *l, id: id, quiet: place >= feedersMax, asksUs: r.hushed.Contains(id)}
 		l.welcomed, l.weAsked = true, all[place].quiet
 	}
 	return all

@@ -96,8 +96,7 @@ func TestAWellConnectedNodeIsFedByOnlySomeOfItsPeers(t *testing.T) {
 		quiet := slices.DeleteFunc(slices.Clone(spokes), func(n *node) bool {
 			n.mu.Lock()
 			defer n.mu.Unlock()
-			l := n.links[hub.host.ID()]
-			return l == nil || !l.asksUs
+			return !n.hushed.Contains(hub.host.ID())
 		})
 		return len(quiet) == 3
 	})
