@@ -61,7 +61,7 @@ type journal struct {
 // openJournal passes every whole record in dir to restore, oldest first.
 func openJournal(fs vfs.FS, dir string, restore func(*record) error) (*journal, error) {
 	j := &journal{fs: fs, dir: dir}
-	if err := fs.MkdirAll(dir, 0o700); err != nil {
+	if err := errors.Join(fs.MkdirAll(dir, 0o700), j.syncDir(fs.PathDir(dir))); err != nil {
 		return nil, j.fail(err)
 	}
 	names, err := fs.List(dir)
@@ -140,7 +140,11 @@ func (j *journal) startSegment() error {
 			return err
 		}
 	}
-	dir, err := j.fs.OpenDir(j.dir)
+	return j.syncDir(j.dir)
+}
+
+func (j *journal) syncDir(path string) error {
+	dir, err := j.fs.OpenDir(path)
 	if err != nil {
 		return err
 	}
