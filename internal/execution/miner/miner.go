@@ -87,7 +87,7 @@ func (m *miner) mineOn(ctx context.Context, tip Tip) error {
 	}
 	staleAt := time.Now().Add(min(max(templateLifeFactor*time.Since(began), templateLifeMin), templateLifeMax))
 	// Miners with one fee account and one pool would otherwise repeat each other's hashes.
-	block.Header.Nonce = rand.Uint64() //nolint:gosec // It only needs to differ.
+	block.Header.Nonce = rand.Uint64()
 
 	ticker := time.NewTicker(batchInterval)
 	defer ticker.Stop()
