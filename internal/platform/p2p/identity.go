@@ -37,6 +37,12 @@ func (i Identity) PeerID() PeerID {
 	return id
 }
 
+// Sign signs a message with the key that the host's PeerID contains. The message
+// must be hashed under a domain of its own, since handshakes use the same key.
+func (h *Host) Sign(message []byte) []byte {
+	return ed25519.Sign(ed25519.NewKeyFromSeed(h.config.Identity[:]), message)
+}
+
 func (i Identity) key() crypto.PrivKey {
 	key, err := crypto.UnmarshalEd25519PrivateKey(ed25519.NewKeyFromSeed(i[:]))
 	if err != nil {

@@ -1,0 +1,56 @@
+package directory
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// Claim is what a host says of itself. It names keys and not places in a set, so it outlives eras.
+type Claim struct {
+	// Sequence orders the claims on one key. Hosts use the time, so it needs no disk.
+	Sequence uint64
+	Signal   wire.Hash       // The digest of the host's handoff settings.
+	Peer     []byte          `ssz-max:"64"`
+	Address  []byte          `ssz-max:"512"`
+	Keys     []bls.PublicKey `ssz-max:"8192"` // In rising order.
+}
+
+// Root returns the bytes that are signed.
+func (c *Claim) Root(chainID wire.Hash) wire.Hash {
+	return wire.Sum("larchmont/host-record/v1", chainID[:], wire.MustMarshal(c))
+}
+
+// Record is a claim, signed by the sum of its keys and by its node.
+type Record struct {
+	Claim         Claim
+	Signature     bls.Signature
+	NodeSignature []byte `ssz-max:"128"`
+}
+
+// Sign makes a record. The secret is the sum of those of the claim's keys.
+func Sign(chainID wire.Hash, claim Claim, secret *bls.SecretKey, signAsNode func([]byte) []byte) Record {
+	root := claim.Root(chainID)
+	return Record{Claim: claim, Signature: secret.Sign(root[:]), NodeSignature: signAsNode(root[:])}
+}
+
+// verify needs every key to be a member: only those have proved possession, and
+// an unproved key in the sum could cancel the others.
+func (r *Record) verify(checker beacon.Checker, committee *beacon.Committee, root wire.Hash) error {
+	node, err := peer.ID(r.Claim.Peer).ExtractPublicKey()
+	if err != nil {
+		return fmt.Errorf("a host record's peer id: %w", err)
+	}
+	if valid, err := node.Verify(root[:], r.NodeSignature); err != nil || !valid {
+		return errors.New("a host record is not signed by its node")
+	}
+	if !checker.Scheme.SignedByAll(committee, committee.Pick(r.Claim.Keys), root, r.Signature) {
+		return errors.New("a host record is not signed by its validators")
+	}
+	return nil
+}

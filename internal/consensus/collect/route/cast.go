@@ -1,0 +1,227 @@
+package route
+
+import (
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+)
+
+const (
+	// termSlots is how long aggregators serve. A handshake takes seconds on a slow
+	// link, so duty changes seldom, and the next term's links are made ahead.
+	termSlots = 512
+	// dialAheadSlots is how long before a term its aggregators are dialled.
+	dialAheadSlots = 64
+	// overlapSlots is how long both terms' aggregators are used either side of the change, for clocks differ.
+	overlapSlots = 2
+
+	// Width counts a sender's steps away from the cheapest routing:
+	// 1 doubles its aggregators, 2 goes round the relays, 3 doubles them again.
+	widthDirect = 2
+	widthMax    = 3
+	// calmSlots is how long all must go well before the width falls by one.
+	calmSlots = 32
+
+	pendingMax = 16
+)
+
+// casting is the router's state as a sender.
+type casting struct {
+	pending  []*ownVote         // Oldest first.
+	rankings map[uint64]ranking // By term, for the present roster.
+
+	width     int
+	widenedMs uint64 // When the width last changed.
+	retriedMs uint64 // When votes were last found unanswered.
+}
+
+// ownVote is a share of ours that no certificate has answered yet.
+type ownVote struct {
+	vote   beacon.Vote
+	castMs uint64
+	sentTo map[Peer]bool
+}
+
+// Cast sends our validators' share, and sends it again until a certificate makes it needless.
+func (r *Router) Cast(vote beacon.Vote) {
+	if vote.Check(r.committee()) != nil {
+		return // Signed for an era that has since closed.
+	}
+	for _, own := range r.pending {
+		if own.vote.Statement == vote.Statement {
+			clear(own.sentTo)
+			r.sendOwn(own)
+			return
+		}
+	}
+	own := &ownVote{vote: vote, castMs: r.nowMs, sentTo: make(map[Peer]bool)}
+	// A slow voter's share is still sent, since it counts in the census, but nothing more is awaited.
+	if !r.certified(vote.Statement) {
+		r.pending = append(r.pending[max(len(r.pending)-pendingMax+1, 0):], own)
+	}
+	r.sendOwn(own)
+}
+
+// Wanted returns the peers to stay connected to: present, spare and coming aggregators.
+func (r *Router) Wanted() []Peer {
+	var wanted []Peer
+	switch {
+	case r.roster.byPeer[r.Self] == nil:
+		return nil
+	case r.everyoneAggregates():
+		wanted = r.allHosts()
+	default:
+		for _, rank := range r.terms(dialAheadSlots) {
+			relays := head(rank.relays, r.widened(r.Policy.Relays)+r.Policy.Relays)
+			if r.twoLevels() {
+				wanted = append(wanted, relays...)
+			}
+			if !r.twoLevels() || r.relaying() || slices.Contains(relays, r.Self) {
+				wanted = append(wanted, head(rank.roots, r.widened(r.Policy.Roots)+r.Policy.Roots)...)
+			}
+		}
+	}
+	return slices.DeleteFunc(distinct(wanted), func(p Peer) bool { return p == r.Self })
+}
+
+// Width returns how many steps this node has widened its delivery; 0 while all is well.
+func (r *Router) Width() int { return r.width }
+
+func (r *Router) everyoneAggregates() bool {
+	return r.roster.expectedHosts() <= r.Policy.EveryoneHostsMax
+}
+
+func (r *Router) twoLevels() bool {
+	return r.width < widthDirect && r.roster.expectedHosts() > r.Policy.OneLevelHostsMax
+}
+
+func (r *Router) widened(aggregators int) int { return aggregators << ((r.width + 1) / 2) }
+
+func (r *Router) allHosts() []Peer {
+	peers := make([]Peer, len(r.roster.hosts))
+	for i, h := range r.roster.hosts {
+		peers[i] = h.peer
+	}
+	return peers
+}
+
+// terms returns the rankings in force from a moment ago until some slots ahead: one or two.
+func (r *Router) terms(aheadSlots beacon.Slot) []ranking {
+	first := uint64(max(r.slot(), overlapSlots)-overlapSlots) / termSlots
+	last := uint64(r.slot()+aheadSlots) / termSlots
+	if r.rankings == nil || len(r.rankings) > 4 {
+		r.rankings = make(map[uint64]ranking)
+	}
+	group := 0
+	if self := r.roster.byPeer[r.Self]; self != nil {
+		group = self.group
+	}
+	var terms []ranking
+	for term := first; term <= last; term++ {
+		if _, ranked := r.rankings[term]; !ranked {
+			r.rankings[term] = r.roster.rank(r.Checker.ChainID, term, group)
+		}
+		terms = append(terms, r.rankings[term])
+	}
+	return terms
+}
+
+// aggregators returns the best relays or roots that we can reach now. Passing
+// over the dead costs no agreement: every sender passes over the same ones.
+func (r *Router) aggregators(purpose Purpose) (chosen []Peer) {
+	for _, rank := range r.terms(overlapSlots) {
+		candidates, usual := rank.roots, r.Policy.Roots
+		if purpose == ForRelay {
+			candidates, usual = rank.relays, r.Policy.Relays
+		}
+		count := r.widened(usual)
+		chosen = append(chosen, head(r.reachable(head(candidates, count+usual)), count)...)
+	}
+	return distinct(chosen)
+}
+
+func (r *Router) reachable(peers []Peer) []Peer {
+	return slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return !r.connected[p] })
+}
+
+// destination returns where our shares go at present.
+func (r *Router) destination() ([]Peer, Purpose) {
+	switch {
+	case r.everyoneAggregates():
+		// Neighbours without validators can count too, and so learn of finality a hop sooner.
+		return distinct(slices.Concat(r.reachable(r.allHosts()), r.neighbours, []Peer{r.Self})), ForRoot
+	case r.twoLevels():
+		return r.aggregators(ForRelay), ForRelay
+	}
+	return r.aggregators(ForRoot), ForRoot
+}
+
+func (r *Router) sendPending() {
+	// Counting our own share can answer a vote, and so change the list.
+	for _, own := range slices.Clone(r.pending) {
+		if r.timely(own.vote.Statement) {
+			r.sendOwn(own)
+		}
+	}
+}
+
+func (r *Router) sendOwn(own *ownVote) {
+	to, purpose := r.destination()
+	to = slices.DeleteFunc(to, func(p Peer) bool { return own.sentTo[p] })
+	for _, peer := range to {
+		own.sentTo[peer] = true
+	}
+	r.send(to, single(purpose, own.vote))
+}
+
+// settle forgets the votes that a certificate has made needless.
+func (r *Router) settle(certified beacon.Statement) {
+	r.pending = slices.DeleteFunc(r.pending, func(own *ownVote) bool {
+		cast := own.vote.Statement
+		if cast.Kind == beacon.Here {
+			return certified.Kind == beacon.Here && certified.Slot >= cast.Slot || cast.Position.Round < r.round
+		}
+		return certified.Kind == cast.Kind && !certified.Position.Less(cast.Position)
+	})
+}
+
+// maybeWiden sends unanswered votes again, and to more aggregators the longer
+// that lasts. A finalize too old to send still counts as unanswered, or
+// aggregators that passed on only notarizations would never be gone round.
+func (r *Router) maybeWiden() {
+	r.pending = slices.DeleteFunc(r.pending, func(own *ownVote) bool {
+		cast := own.vote.Statement
+		return cast.Kind != beacon.Finalize && !r.timely(cast) || cast.Kind == beacon.Notarize && cast.Position.Round < r.round
+	})
+	patienceMs := r.Clock.SlotMs * 3 / 2
+	if len(r.pending) == 0 || r.since(r.pending[0].castMs) < patienceMs {
+		if r.width > 0 && r.since(max(r.retriedMs, r.widenedMs)) >= calmSlots*r.Clock.SlotMs {
+			r.width, r.widenedMs = r.width-1, r.nowMs
+		}
+		return
+	}
+	if r.since(r.retriedMs) < patienceMs {
+		return
+	}
+	r.retriedMs = r.nowMs
+	// Each step waits longer than the last: it costs more, and its links take time to make.
+	if r.width < widthMax && r.since(r.widenedMs) >= patienceMs<<r.width {
+		r.width, r.widenedMs = r.width+1, r.nowMs
+	}
+	for _, own := range r.pending {
+		if own.vote.Statement.Kind != beacon.Here || own == r.pending[len(r.pending)-1] {
+			clear(own.sentTo)
+		}
+	}
+	r.sendPending()
+}
+
+// since measures either way, so that a clock set back does not stop the timers.
+func (r *Router) since(timeMs uint64) uint64 { return max(r.nowMs, timeMs) - min(r.nowMs, timeMs) }
+
+func head(peers []Peer, count int) []Peer { return peers[:min(count, len(peers))] }
+
+func distinct(peers []Peer) []Peer {
+	slices.Sort(peers)
+	return slices.Compact(peers)
+}

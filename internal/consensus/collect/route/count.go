@@ -1,0 +1,270 @@
+package route
+
+import (
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+const (
+	// openedMax is rule 15: the statements of one kind that a host may be first to name in one slot.
+	openedMax = 2
+	// heldMax is the tallies that hold pieces of one host. An honest one needs about ten.
+	heldMax = 32
+	// strangersMax is the votes checked in a slot, and the tallies held, for all peers without a record together.
+	strangersMax = 128
+	// barSlots is how long the validators of a host that forged go unheard, under whatever name.
+	barSlots = 256
+	// freshSlots is rule 13's window, outside which a here vote means nothing.
+	freshSlots = 8
+	// dutySlots is how long after its last piece a node still counts as aggregating.
+	dutySlots = 4
+)
+
+// strangers is the account that peers without a record share, since they can be made up at will.
+const strangers Peer = ""
+
+// counting is the router's state as an aggregator, for one era.
+type counting struct {
+	tallies     []*tally // Oldest first.
+	byKey       map[tallyKey]*tally
+	accounts    map[Peer]*account
+	barredUntil []beacon.Slot // By member.
+
+	aggregatingUntil, relayingUntil beacon.Slot
+}
+
+// account bounds what one sender can make us hold and check.
+type account struct {
+	held    []*tally // Oldest first.
+	slot    beacon.Slot
+	opened  [beacon.Here + 1]int // In that slot, by kind.
+	checked int                  // In that slot.
+}
+
+func newCounting(committee *beacon.Committee) counting {
+	return counting{
+		byKey:       make(map[tallyKey]*tally),
+		accounts:    make(map[Peer]*account),
+		barredUntil: make([]beacon.Slot, committee.Size()),
+	}
+}
+
+// Aggregating reports whether others have lately sent this node votes to add up.
+func (r *Router) Aggregating() bool { return r.slot() < r.aggregatingUntil }
+
+func (r *Router) relaying() bool { return r.slot() < r.relayingUntil }
+
+// timely is rule 15: votes are kept only within a round of our position.
+func (r *Router) timely(s beacon.Statement) bool {
+	round := s.Position.Round
+	return max(round, r.round)-min(round, r.round) <= 1 && (s.Kind != beacon.Here || r.fresh(s.Slot))
+}
+
+func (r *Router) fresh(slot beacon.Slot) bool {
+	return slot <= r.slot()+1 && r.slot() <= slot+freshSlots
+}
+
+// receivePiece takes a host's word for its signature until the sum matters. A
+// stranger has nothing to lose by lying, so its signature is checked at once.
+func (r *Router) receivePiece(from Peer, purpose Purpose, vote *beacon.Vote) error {
+	sender := r.roster.byPeer[from]
+	if !r.timely(vote.Statement) || r.barred(sender) {
+		return nil
+	}
+	p := &piece{
+		source: source{peer: from, ownShare: sender != nil && sender.members.Covers(vote.Signers)},
+		vote:   *vote,
+		stake:  r.committee().Stake(vote.Signers),
+	}
+	key := tallyKey{statement: vote.Statement, purpose: purpose}
+	t := r.byKey[key]
+	if t != nil && t.bySource[p.source] != nil && t.bySource[p.source].stake >= p.stake {
+		r.advance(t) // A repeat means that its sender saw no result, so a relay tries again.
+		return nil
+	}
+	if admitted, err := r.admit(p, t); !admitted {
+		return err
+	}
+	if t == nil {
+		t = &tally{tallyKey: key, openedMs: r.nowMs, bySource: make(map[source]*piece), claimed: beacon.NewBitmap(r.committee().Size())}
+		r.tallies, r.byKey[key] = append(r.tallies, t), t
+	}
+	t.put(r.committee(), p)
+	r.charge(from, t)
+	r.aggregatingUntil = r.slot() + dutySlots
+	r.advance(t)
+	r.lookForOffence(t, p)
+	return nil
+}
+
+// admit applies the sender's limits. The tally is nil if the piece would open one.
+func (r *Router) admit(p *piece, t *tally) (bool, error) {
+	switch name, account := r.accountOf(p.peer); {
+	case p.peer == r.Self:
+		return true, nil
+	case name == strangers:
+		repeats := func(held *piece) bool { return held.verified && held.vote.Signers.Covers(p.vote.Signers) }
+		if account.checked >= strangersMax || t != nil && (len(t.pieces) >= r.committee().Size()+strangersMax || slices.ContainsFunc(t.pieces, repeats)) {
+			return false, nil
+		}
+		account.checked++
+		err := r.Checker.Vote(r.committee(), &p.vote)
+		p.verified = err == nil
+		return p.verified, err
+	case t == nil:
+		account.opened[p.vote.Statement.Kind]++
+		return account.opened[p.vote.Statement.Kind] <= openedMax, nil
+	}
+	return true, nil
+}
+
+func (r *Router) accountOf(peer Peer) (Peer, *account) {
+	if peer != r.Self && r.roster.byPeer[peer] == nil {
+		peer = strangers
+	}
+	a := r.accounts[peer]
+	if a == nil {
+		a = new(account)
+		r.accounts[peer] = a
+	}
+	if a.slot != r.slot() {
+		*a = account{held: a.held, slot: r.slot()}
+	}
+	return peer, a
+}
+
+// charge notes that a tally holds a peer's piece. A peer over its limit loses its own oldest.
+func (r *Router) charge(peer Peer, t *tally) {
+	name, a := r.accountOf(peer)
+	a.held = append(slices.DeleteFunc(a.held, func(held *tally) bool { return held == t || held.pieces == nil }), t)
+	if len(a.held) <= heldMax || name == strangers && len(a.held) <= strangersMax {
+		return
+	}
+	oldest := a.held[0]
+	a.held = slices.Delete(a.held, 0, 1)
+	for _, p := range slices.Clone(oldest.pieces) {
+		if owner, _ := r.accountOf(p.peer); owner == name {
+			oldest.remove(r.committee(), p)
+		}
+	}
+}
+
+// prune drops the tallies that are empty or no longer timely, and idle accounts.
+func (r *Router) prune() {
+	before := len(r.tallies)
+	r.tallies = slices.DeleteFunc(r.tallies, func(t *tally) bool {
+		if len(t.pieces) > 0 && r.timely(t.statement) {
+			return false
+		}
+		delete(r.byKey, t.tallyKey)
+		*t = tally{}
+		return true
+	})
+	if len(r.tallies) < before {
+		for peer, a := range r.accounts {
+			if a.slot < r.slot() && !slices.ContainsFunc(a.held, func(t *tally) bool { return t.pieces != nil }) {
+				delete(r.accounts, peer)
+			}
+		}
+	}
+	r.pruneResults()
+}
+
+// advance acts on a tally that has just been sent something.
+func (r *Router) advance(t *tally) {
+	if t.purpose == ForRelay {
+		r.scheduleRelay(t)
+		return
+	}
+	known := r.results[t.statement].weight
+	needed := r.committee().Quorum()
+	if t.statement.Kind == beacon.Here && known == light {
+		needed = r.blockingStake()
+	}
+	if known < quorum {
+		if sum := r.sum(t, needed); sum != nil {
+			r.acceptResult(r.Self, sum.vote)
+		}
+	}
+}
+
+// blockingStake is the least stake that leaves the rest no quorum.
+func (r *Router) blockingStake() ledger.Amount {
+	return r.committee().Total() - r.committee().Quorum() + 1
+}
+
+// sum returns the largest verified aggregate of a tally, or nil if that is short
+// of the needed stake. It costs one check unless some piece is bad.
+func (r *Router) sum(t *tally, needed ledger.Amount) *piece {
+	for t.claimedStake >= needed {
+		picked, stake := t.pack()
+		if stake < needed {
+			break
+		}
+		if vote, valid := r.addAndVerify(picked); valid {
+			return &piece{vote: vote, stake: stake, verified: true}
+		}
+		r.expel(t, picked)
+	}
+	return nil
+}
+
+func (r *Router) addAndVerify(pieces []*piece) (vote beacon.Vote, valid bool) {
+	if len(pieces) == 1 && pieces[0].verified {
+		return pieces[0].vote, true
+	}
+	vote = beacon.Vote{Statement: pieces[0].vote.Statement, Signers: beacon.NewBitmap(r.committee().Size())}
+	signatures := make([]bls.Signature, len(pieces))
+	for i, p := range pieces {
+		signatures[i] = p.vote.Signature
+		merge(vote.Signers, p.vote.Signers)
+	}
+	var err error
+	vote.Signature, err = r.Add(signatures)
+	valid = err == nil && r.Checker.Vote(r.committee(), &vote) == nil
+	if len(pieces) == 1 {
+		pieces[0].verified = valid
+	}
+	return vote, valid
+}
+
+// expel bisects pieces whose sum is bad. It removes at least one, and only ones that are bad alone.
+func (r *Router) expel(t *tally, pieces []*piece) {
+	if len(pieces) == 1 {
+		t.remove(r.committee(), pieces[0])
+		r.ban(pieces[0].peer, beacon.ErrBadSignature)
+		return
+	}
+	for half := range slices.Chunk(pieces, (len(pieces)+1)/2) {
+		if _, valid := r.addAndVerify(half); !valid {
+			r.expel(t, half)
+		}
+	}
+}
+
+func (r *Router) ban(peer Peer, reason error) {
+	if peer == r.Self {
+		panic("route: our own vote is invalid: " + reason.Error())
+	}
+	r.out.Bans = append(r.out.Bans, Ban{Peer: peer, Reason: reason})
+	if forger := r.roster.byPeer[peer]; forger != nil {
+		for i := range forger.members.All() {
+			r.barredUntil[i] = r.slot() + barSlots
+		}
+	}
+}
+
+func (r *Router) barred(sender *host) bool {
+	if sender == nil || sender.peer == r.Self {
+		return false
+	}
+	for i := range sender.members.All() {
+		if r.slot() < r.barredUntil[i] {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,25 @@
+// Package route decides where votes go and turns them into certificates. It is
+// pure: events go in, an [Output] comes out, and time is an argument. The node
+// and the simulator drive the same [Router].
+//
+// A host signs once for all its validators, and sends that share to a few
+// aggregators. Their number and depth follow from the number of hosts:
+//
+//	few hosts:   host ─▶ every host and neighbour
+//	hundreds:    host ─▶ roots ─▶ gossip
+//	thousands:   host ─▶ relays of its group ─▶ roots ─▶ gossip
+//
+// Nodes need not agree on who aggregates. Senders pick by a public ranking, and
+// any node adds up whatever it is sent. When its votes go unanswered a sender
+// doubles its aggregators, and then goes round the relays.
+//
+// The package promises that:
+//   - everything in [Output.Aggregates] and [Output.Evidence] has been verified;
+//   - an aggregator that is sent the shares of a quorum makes the certificate,
+//     whatever else it is sent, and bans whoever sent a bad signature;
+//   - a node that aggregates nothing checks one signature a certificate;
+//   - memory is bounded by the number of hosts and peers;
+//   - the same events give the same output.
+//
+// docs/votes.md gives the reasons and the measurements.
+package route

@@ -1,0 +1,285 @@
+package route
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+const (
+	// resultRounds is how far behind the newest of its kind a certificate is still news.
+	resultRounds = 4
+	// answersMax is the senders that an aggregator tells of a result itself. Gossip tells the rest.
+	answersMax = 256
+	// censusSlots is the period of the census. A certificate leaves at 2/3, so it cannot show who is online.
+	censusSlots = 8
+	// onlineSlots is how lately a validator must have been counted to be called online.
+	onlineSlots = 2*censusSlots + 4
+)
+
+// weight is how much of the stake is known to have signed a statement.
+type weight uint8
+
+const (
+	light    weight = iota
+	blocking        // More than 1/3, which matters only for here votes.
+	quorum
+)
+
+type result struct {
+	weight weight
+	sentMs uint64
+}
+
+// gossiping is the router's state as an ordinary node, for one era.
+type gossiping struct {
+	// results is keyed by statement and not by bytes, since each root makes a different certificate.
+	results        map[beacon.Statement]result
+	finalizedRound beacon.Round
+	nextCensus     beacon.Slot
+	onlineUntil    []beacon.Slot // By member.
+	convicted      beacon.Bitmap
+}
+
+// carryOver begins an era, remembering only who was online.
+func (g *gossiping) carryOver(previous *Roster, committee *beacon.Committee) gossiping {
+	next := gossiping{
+		results:     make(map[beacon.Statement]result),
+		onlineUntil: make([]beacon.Slot, committee.Size()),
+		convicted:   beacon.NewBitmap(committee.Size()),
+	}
+	for i, until := range g.onlineUntil {
+		if index, stays := committee.Index(previous.committee.Members[i].Key); stays {
+			next.onlineUntil[index] = until
+		}
+	}
+	return next
+}
+
+// Announce gossips a certificate that the caller has verified, unless it went out
+// within the last slot. One from the era before is sent too, for those still in it.
+func (r *Router) Announce(certificate beacon.Vote) {
+	s := certificate.Statement
+	if known := r.results[s]; known.weight == quorum && r.since(known.sentMs) < r.Clock.SlotMs {
+		return
+	}
+	if s.Position.Era == r.committee().Era {
+		r.noteResult(certificate)
+	}
+	r.gossip(r.Self, r.Policy.Fanout, single(Result, certificate))
+}
+
+// Online returns the members whose votes have been seen lately, and their stake.
+func (r *Router) Online() (beacon.Bitmap, ledger.Amount) {
+	online := beacon.NewBitmap(r.committee().Size())
+	for i, until := range r.onlineUntil {
+		if r.slot() < until {
+			online.Add(i)
+		}
+	}
+	return online, r.committee().Stake(online)
+}
+
+func (r *Router) certified(s beacon.Statement) bool { return r.results[s].weight == quorum }
+
+func (r *Router) weigh(vote *beacon.Vote) weight {
+	switch stake := r.committee().Stake(vote.Signers); {
+	case stake >= r.committee().Quorum():
+		return quorum
+	case stake >= r.blockingStake():
+		return blocking
+	}
+	return light
+}
+
+// stale bounds both the results that we remember and the old ones that a peer can make us verify.
+func (r *Router) stale(s beacon.Statement) bool {
+	switch s.Kind {
+	case beacon.Notarize:
+		return s.Position.Round < max(r.round, resultRounds)-resultRounds
+	case beacon.Finalize:
+		return s.Position.Round < max(r.finalizedRound, resultRounds)-resultRounds
+	default:
+		return !r.fresh(s.Slot)
+	}
+}
+
+func (r *Router) pruneResults() {
+	maps.DeleteFunc(r.results, func(s beacon.Statement, _ result) bool { return r.stale(s) })
+}
+
+func (r *Router) receiveResult(from Peer, vote *beacon.Vote) error {
+	if r.certified(vote.Statement) || r.stale(vote.Statement) {
+		return nil
+	}
+	weight := r.weigh(vote)
+	if weight == light || weight == blocking && vote.Statement.Kind != beacon.Here {
+		return errTooFewSigners
+	}
+	if weight <= r.results[vote.Statement].weight {
+		return nil
+	}
+	if err := r.Checker.Vote(r.committee(), vote); err != nil {
+		return err
+	}
+	r.acceptResult(from, *vote)
+	return nil
+}
+
+func (r *Router) acceptResult(from Peer, vote beacon.Vote) {
+	r.noteResult(vote)
+	r.out.Aggregates = append(r.out.Aggregates, vote)
+	r.gossip(from, r.Policy.Fanout, single(Result, vote))
+	if !r.everyoneAggregates() {
+		r.answerSenders(from, vote)
+	}
+}
+
+// answerSenders returns a result down the links that its pieces came up, which
+// reaches the voters in fewer hops than gossip and starts that in many places.
+func (r *Router) answerSenders(from Peer, vote beacon.Vote) {
+	var senders []Peer
+	for _, purpose := range []Purpose{ForRoot, ForRelay} {
+		if t := r.byKey[tallyKey{statement: vote.Statement, purpose: purpose}]; t != nil {
+			for _, p := range t.pieces {
+				if p.peer != from && p.peer != r.Self && len(senders) < answersMax {
+					senders = append(senders, p.peer)
+				}
+			}
+		}
+	}
+	r.send(distinct(senders), single(Result, vote))
+}
+
+func (r *Router) noteResult(vote beacon.Vote) {
+	s, weight := vote.Statement, r.weigh(&vote)
+	r.results[s] = result{weight: max(weight, r.results[s].weight), sentMs: r.nowMs}
+	r.noteOnline(&vote)
+	switch s.Kind {
+	case beacon.Notarize:
+		r.SetRound(s.Position.Round + 1)
+	case beacon.Finalize:
+		r.finalizedRound = max(r.finalizedRound, s.Position.Round)
+	default:
+	}
+	if weight == quorum {
+		r.settle(s)
+	}
+}
+
+// noteOnline goes by the statement's slot, so that replaying old votes brings nobody back to life.
+func (r *Router) noteOnline(vote *beacon.Vote) {
+	until := min(vote.Statement.Slot, r.slot()) + onlineSlots
+	for i := range vote.Signers.All() {
+		r.onlineUntil[i] = max(r.onlineUntil[i], until)
+	}
+}
+
+// gossip sends a message to some neighbours drawn at random, passing over the one it came from.
+func (r *Router) gossip(from Peer, fanout int, message Message) {
+	var to []Peer
+	for i := 0; i < len(r.neighbours) && len(to) < fanout; i++ {
+		drawn := i + r.random.IntN(len(r.neighbours)-i)
+		r.neighbours[i], r.neighbours[drawn] = r.neighbours[drawn], r.neighbours[i]
+		if r.neighbours[i] != from {
+			to = append(to, r.neighbours[i])
+		}
+	}
+	r.send(to, message)
+}
+
+func (r *Router) censusWanted(s beacon.Statement) bool {
+	return s.Kind != beacon.Finalize && s.Slot >= r.nextCensus && r.fresh(s.Slot)
+}
+
+// takeCensus publishes all that a root has gathered for one statement, a slot after it began to.
+func (r *Router) takeCensus() {
+	if r.roster.byPeer[r.Self] == nil {
+		return // A listener may hear only some of the hosts.
+	}
+	for _, t := range r.tallies {
+		if t.purpose == ForRoot && r.censusWanted(t.statement) && r.since(t.openedMs) >= r.Clock.SlotMs {
+			if sum := r.sum(t, r.blockingStake()); sum != nil {
+				r.acceptCensus(r.Self, sum.vote)
+			}
+		}
+	}
+}
+
+func (r *Router) receiveCensus(from Peer, vote *beacon.Vote) error {
+	if !r.censusWanted(vote.Statement) {
+		return nil
+	}
+	if r.weigh(vote) == light {
+		return errTooFewSigners
+	}
+	if err := r.Checker.Vote(r.committee(), vote); err != nil {
+		return err
+	}
+	r.acceptCensus(from, *vote)
+	return nil
+}
+
+func (r *Router) acceptCensus(from Peer, vote beacon.Vote) {
+	r.nextCensus = (vote.Statement.Slot/censusSlots + 1) * censusSlots
+	r.noteOnline(&vote)
+	r.gossip(from, r.Policy.Fanout/2, single(Census, vote))
+}
+
+// lookForOffence compares a new piece with the votes that would conflict with it.
+func (r *Router) lookForOffence(t *tally, p *piece) {
+	for _, rival := range r.tallies {
+		if !rival.statement.Conflicts(t.statement) || !rival.claimed.Overlaps(p.vote.Signers) {
+			continue
+		}
+		for _, other := range slices.Clone(rival.pieces) {
+			if r.convictsAnew(&p.vote, &other.vote) && r.genuine(t, p) && r.genuine(rival, other) {
+				r.acceptOffence(r.Self, beacon.Evidence{Votes: []beacon.Vote{other.vote, p.vote}})
+			}
+		}
+	}
+}
+
+// genuine checks one piece alone, and expels it if it is bad.
+func (r *Router) genuine(t *tally, p *piece) bool {
+	if t.bySource[p.source] != p {
+		return false // Expelled already.
+	}
+	_, valid := r.addAndVerify([]*piece{p})
+	if !valid {
+		r.expel(t, []*piece{p})
+	}
+	return valid
+}
+
+func (r *Router) convictsAnew(a, b *beacon.Vote) bool {
+	for i := range a.Signers.All() {
+		if b.Signers.Has(i) && !r.convicted.Has(i) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Router) receiveOffence(from Peer, evidence beacon.Evidence) error {
+	if !r.convictsAnew(&evidence.Votes[0], &evidence.Votes[1]) {
+		return nil
+	}
+	if err := r.Checker.Evidence(r.committee(), &evidence); err != nil {
+		return err
+	}
+	r.acceptOffence(from, evidence)
+	return nil
+}
+
+func (r *Router) acceptOffence(from Peer, evidence beacon.Evidence) {
+	for i := range evidence.Votes[0].Signers.All() {
+		if evidence.Votes[1].Signers.Has(i) {
+			r.convicted.Add(i)
+		}
+	}
+	r.out.Evidence = append(r.out.Evidence, evidence)
+	r.gossip(from, r.Policy.Fanout, Message{Purpose: Offence, Votes: evidence.Votes})
+}

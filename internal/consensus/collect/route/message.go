@@ -1,0 +1,72 @@
+package route
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+)
+
+// Peer names a node on the network.
+type Peer string
+
+// Purpose tells the receiver what to do with a message's votes.
+type Purpose uint8
+
+const (
+	// ForRoot is a share or a group's aggregate, to be counted toward a certificate.
+	ForRoot Purpose = iota + 1
+	// ForRelay is a share, to be added to its group's and passed to the roots.
+	ForRelay
+	// Result is a certificate, or here votes by more than 1/3. It is gossiped.
+	Result
+	// Census is a late, full aggregate that shows who is online. It is gossiped.
+	Census
+	// Offence is two conflicting votes. It is gossiped.
+	Offence
+)
+
+// Message is what routers send each other. An [Offence] has two votes, and any other has one.
+type Message struct {
+	Purpose Purpose
+	Votes   []beacon.Vote `ssz-max:"2"`
+}
+
+func single(purpose Purpose, vote beacon.Vote) Message {
+	return Message{Purpose: purpose, Votes: []beacon.Vote{vote}}
+}
+
+func (m *Message) checkShape() error {
+	votes := 1
+	if m.Purpose == Offence {
+		votes = 2
+	}
+	if m.Purpose < ForRoot || m.Purpose > Offence || len(m.Votes) != votes {
+		return fmt.Errorf("no vote message has purpose %d and %d votes", m.Purpose, len(m.Votes))
+	}
+	return nil
+}
+
+var errTooFewSigners = errors.New("gossiped votes that are too few to mean anything")
+
+// Send is one message for some connected peers.
+type Send struct {
+	To      []Peer
+	Message Message
+}
+
+// Ban names a peer that sent what no honest node would.
+type Ban struct {
+	Peer   Peer
+	Reason error
+}
+
+// Output is the work that a router leaves to its caller, who must not change the votes in it.
+type Output struct {
+	Sends []Send
+	// Aggregates are certificates, and here votes by more than 1/3, each the first of its statement.
+	Aggregates []beacon.Vote
+	// Evidence convicts someone whom this router has not reported in this era.
+	Evidence []beacon.Evidence
+	Bans     []Ban
+}

@@ -1,0 +1,101 @@
+package route
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// groupCount is fixed, and a group follows from a key, so that neither a change
+// of set nor a half-learnt directory moves a host to other relays.
+const groupCount = 16
+
+// Host is a node that has proved which validators it signs for.
+type Host struct {
+	Peer Peer
+	Keys []bls.PublicKey
+}
+
+// Roster says which peer hosts which members of one era's set. It is immutable.
+type Roster struct {
+	committee  *beacon.Committee
+	hosts      []*host
+	byPeer     map[Peer]*host
+	groupStake [groupCount]ledger.Amount
+	located    int // Members whose host is known.
+}
+
+type host struct {
+	peer    Peer
+	members beacon.Bitmap
+	group   int
+}
+
+// NewRoster passes over keys that are not in the set. No peer or key may be given twice.
+func NewRoster(committee *beacon.Committee, hosts []Host) *Roster {
+	r := &Roster{committee: committee, byPeer: make(map[Peer]*host, len(hosts))}
+	for _, given := range hosts {
+		members := committee.Pick(given.Keys)
+		if members.Count() == 0 {
+			continue
+		}
+		h := &host{peer: given.Peer, members: members, group: int(given.Keys[0][bls.PublicKeySize-1]) % groupCount}
+		r.hosts, r.byPeer[h.peer] = append(r.hosts, h), h
+		r.groupStake[h.group] += committee.Stake(members)
+		r.located += members.Count()
+	}
+	return r
+}
+
+// expectedHosts scales up the known hosts to the whole set, so that a node that
+// has just joined a large network does not take it for a small one.
+func (r *Roster) expectedHosts() int {
+	return len(r.hosts) * r.committee.Size() / max(r.located, 1)
+}
+
+// ranking orders the candidates for aggregator in one term, best first.
+type ranking struct {
+	roots  []Peer
+	relays []Peer // Of one group.
+}
+
+func (r *Roster) rank(chainID wire.Hash, term uint64, group int) ranking {
+	inGroup := slices.DeleteFunc(slices.Clone(r.hosts), func(h *host) bool { return h.group != group })
+	return ranking{
+		roots:  r.race("larchmont/roots/v1", chainID, term, r.hosts),
+		relays: r.race("larchmont/relays/v1", chainID, term, inGroup),
+	}
+}
+
+// race is weighted rendezvous hashing. Each validator draws a finishing time from
+// its key and the term alone, so a host leads with chances in proportion to its
+// stake, and the coming or going of one host leaves the others' order as it was.
+func (r *Roster) race(domain string, chainID wire.Hash, term uint64, hosts []*host) []Peer {
+	type runner struct {
+		peer Peer
+		time float64
+	}
+	termBytes := binary.LittleEndian.AppendUint64(nil, term)
+	runners := make([]runner, len(hosts))
+	for i, h := range hosts {
+		runners[i] = runner{peer: h.peer, time: math.Inf(1)}
+		for index := range h.members.All() {
+			member := &r.committee.Members[index]
+			lot := wire.Sum(domain, chainID[:], termBytes, member.Key[:])
+			uniform := float64(binary.LittleEndian.Uint64(lot[:])>>11+1) / (1 << 53)
+			runners[i].time = min(runners[i].time, -math.Log(uniform)/float64(member.Stake))
+		}
+	}
+	slices.SortStableFunc(runners, func(a, b runner) int { return cmp.Compare(a.time, b.time) })
+	peers := make([]Peer, len(runners))
+	for i, runner := range runners {
+		peers[i] = runner.peer
+	}
+	return peers
+}

@@ -1,0 +1,164 @@
+package route
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+)
+
+// Policy holds the sizes that trade latency against cost. Nodes need not agree on it.
+type Policy struct {
+	// EveryoneHostsMax is the most hosts at which shares go to all of them, which saves a hop.
+	EveryoneHostsMax int
+	// OneLevelHostsMax is the most hosts that send straight to the roots while all is well.
+	OneLevelHostsMax int
+	// Roots and Relays are the aggregators that a sender uses at each level. As many again stand by.
+	Roots, Relays int
+	// RelayGapMs is how long a relay gathers shares before it passes on a group that is not complete.
+	RelayGapMs uint64
+	// Fanout is the neighbours to which a node passes gossip.
+	Fanout int
+}
+
+// DefaultPolicy returns the sizes chosen in journal/vote-routing.md.
+func DefaultPolicy() Policy {
+	return Policy{EveryoneHostsMax: 32, OneLevelHostsMax: 256, Roots: 4, Relays: 3, RelayGapMs: 80, Fanout: 16}
+}
+
+// Config is what a router needs from outside.
+type Config struct {
+	Self    Peer
+	Clock   beacon.Clock
+	Policy  Policy
+	Checker beacon.Checker
+	// Add sums signatures, and fails if one is malformed. Nodes use [bls.Aggregate].
+	Add func([]bls.Signature) (bls.Signature, error)
+	// Seed chooses the peers for gossip.
+	Seed uint64
+}
+
+// Router is one node's part in collecting votes. It is not safe for concurrent use.
+type Router struct {
+	Config
+	random *rand.Rand
+	nowMs  uint64
+	out    Output
+
+	roster *Roster
+	round  beacon.Round // Our position in the roster's era.
+
+	neighbours []Peer        // In no meaningful order.
+	connected  map[Peer]bool // Neighbours, aggregators and ourselves.
+
+	casting
+	counting
+	gossiping
+}
+
+// New returns a router at round 0 of the roster's era, with no peers.
+func New(config Config, roster *Roster, nowMs uint64) *Router {
+	r := &Router{
+		Config:    config,
+		random:    rand.New(rand.NewPCG(config.Seed, 0)),
+		nowMs:     nowMs,
+		connected: map[Peer]bool{config.Self: true},
+	}
+	r.SetRoster(roster)
+	return r
+}
+
+// SetTime tells the router when the next events happen.
+func (r *Router) SetTime(nowMs uint64) { r.nowMs = nowMs }
+
+// Tick does what has fallen due. Call it every tenth of a slot or so, and at [Router.DueMs].
+func (r *Router) Tick() {
+	r.prune()
+	r.relayDue()
+	r.takeCensus()
+	r.maybeWiden()
+}
+
+// Take returns the output of the events since the last call.
+func (r *Router) Take() Output {
+	out := r.out
+	r.out = Output{}
+	return out
+}
+
+// SetRoster takes in newly found hosts, or a new era, which ends all business of the last.
+func (r *Router) SetRoster(roster *Roster) {
+	previous := r.roster
+	r.roster, r.rankings = roster, nil
+	if previous == nil || previous.committee.Hash() != roster.committee.Hash() {
+		r.round, r.pending = 0, nil
+		r.counting = newCounting(roster.committee)
+		r.gossiping = r.carryOver(previous, roster.committee)
+	}
+	r.sendPending()
+}
+
+// SetRound raises our position within the era. Notarizations raise it too.
+func (r *Router) SetRound(round beacon.Round) { r.round = max(r.round, round) }
+
+// SetPeers says whom we can reach: our neighbours, who carry gossip, and those of
+// [Router.Wanted] that are connected. What was last sent to a peer that has gone may be lost.
+func (r *Router) SetPeers(neighbours, aggregators []Peer) {
+	r.neighbours = slices.Clone(neighbours)
+	clear(r.connected)
+	for _, peer := range slices.Concat(neighbours, aggregators, []Peer{r.Self}) {
+		r.connected[peer] = true
+	}
+	for _, own := range r.pending {
+		maps.DeleteFunc(own.sentTo, func(peer Peer, _ bool) bool { return !r.connected[peer] })
+	}
+	r.sendPending()
+}
+
+// Receive handles a message, which may be hostile. The router keeps references into it.
+func (r *Router) Receive(from Peer, message Message) {
+	if err := r.receive(from, message); err != nil {
+		r.ban(from, err)
+	}
+}
+
+func (r *Router) receive(from Peer, message Message) error {
+	if err := message.checkShape(); err != nil {
+		return err
+	}
+	vote := &message.Votes[0]
+	// Another era's votes cannot be judged: one of us is behind, and catching up will mend that.
+	if vote.Statement.Position.Era != r.committee().Era {
+		return nil
+	}
+	if err := vote.Check(r.committee()); err != nil {
+		return err
+	}
+	switch message.Purpose {
+	case Result:
+		return r.receiveResult(from, vote)
+	case Census:
+		return r.receiveCensus(from, vote)
+	case Offence:
+		return r.receiveOffence(from, beacon.Evidence{Votes: message.Votes})
+	default:
+		return r.receivePiece(from, message.Purpose, vote)
+	}
+}
+
+func (r *Router) committee() *beacon.Committee { return r.roster.committee }
+
+func (r *Router) slot() beacon.Slot { return r.Clock.SlotAt(r.nowMs) }
+
+// send hands a message to the network, or to ourselves if we are among its receivers.
+func (r *Router) send(to []Peer, message Message) {
+	others := slices.DeleteFunc(slices.Clone(to), func(p Peer) bool { return p == r.Self })
+	if len(others) > 0 {
+		r.out.Sends = append(r.out.Sends, Send{To: others, Message: message})
+	}
+	if len(others) < len(to) {
+		r.Receive(r.Self, message)
+	}
+}

@@ -1,0 +1,96 @@
+package route
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+// piece is a share or an aggregate as one peer sent it.
+type piece struct {
+	source
+	vote  beacon.Vote
+	stake ledger.Amount
+	// verified is set only by a check of this piece alone: two bad signatures can cancel in a sum.
+	verified bool
+}
+
+// source tells a peer's own share from its group's aggregate, since it may send both.
+type source struct {
+	peer     Peer
+	ownShare bool
+}
+
+type tallyKey struct {
+	statement beacon.Statement
+	purpose   Purpose // ForRoot or ForRelay.
+}
+
+// tally holds what an aggregator has been sent for one statement. No piece
+// displaces another peer's, so a forgery cannot keep out the real thing.
+type tally struct {
+	tallyKey
+	openedMs uint64
+	pieces   []*piece
+	bySource map[source]*piece
+
+	// claimed is the union of the pieces' signers. Nothing is verified until its stake could matter.
+	claimed      beacon.Bitmap
+	claimedStake ledger.Amount
+
+	// relayed is the aggregate that a relay last passed on, and dueMs when it next will, or zero.
+	relayed *piece
+	dueMs   uint64
+}
+
+// put adds a piece, in place of any earlier one from its source.
+func (t *tally) put(committee *beacon.Committee, p *piece) {
+	if earlier := t.bySource[p.source]; earlier != nil {
+		t.remove(committee, earlier)
+	}
+	t.pieces, t.bySource[p.source] = append(t.pieces, p), p
+	for i := range p.vote.Signers.All() {
+		if !t.claimed.Has(i) {
+			t.claimed.Add(i)
+			t.claimedStake += committee.Members[i].Stake
+		}
+	}
+}
+
+func (t *tally) remove(committee *beacon.Committee, p *piece) {
+	t.pieces = slices.DeleteFunc(t.pieces, func(other *piece) bool { return other == p })
+	delete(t.bySource, p.source)
+	clear(t.claimed)
+	for _, kept := range t.pieces {
+		merge(t.claimed, kept.vote.Signers)
+	}
+	t.claimedStake = committee.Stake(t.claimed)
+}
+
+// pack picks pieces that can be added, largest first. An honest host signs only
+// its whole share, so a valid aggregate holds all of that share or none of it:
+// whatever is picked first, every honest share that is here ends up counted.
+func (t *tally) pack() (picked []*piece, stake ledger.Amount) {
+	candidates := slices.Clone(t.pieces)
+	slices.SortStableFunc(candidates, func(a, b *piece) int { return cmp.Compare(b.stake, a.stake) })
+	if t.relayed != nil {
+		candidates = slices.Insert(candidates, 0, t.relayed) // Saves adding its shares again.
+	}
+	signers := make(beacon.Bitmap, len(t.claimed))
+	for _, p := range candidates {
+		if !signers.Overlaps(p.vote.Signers) {
+			merge(signers, p.vote.Signers)
+			picked, stake = append(picked, p), stake+p.stake
+		}
+	}
+	return picked, stake
+}
+
+// merge is [beacon.Bitmap.Union] in place, for bitmaps of one set.
+func merge(into, from beacon.Bitmap) {
+	for i, eight := range from {
+		into[i] |= eight
+	}
+}
