@@ -70,6 +70,7 @@ func (r *Router) fresh(slot beacon.Slot) bool {
 // receivePiece takes a host's word for its signature until the sum matters. A
 // stranger has nothing to lose by lying, so its signature is checked at once.
 func (r *Router) receivePiece(from Peer, purpose Purpose, vote *beacon.Vote) error {
+	r.answerLateSender(from, vote.Statement)
 	sender := r.roster.byPeer[from]
 	if !r.timely(vote.Statement) || r.barred(sender) {
 		return nil

@@ -29,18 +29,20 @@ const (
 )
 
 type result struct {
+	vote   beacon.Vote
 	weight weight
-	sentMs uint64
+	sentMs uint64 // When it was last gossiped.
 }
 
 // gossiping is the router's state as an ordinary node, for one era.
 type gossiping struct {
 	// results is keyed by statement and not by bytes, since each root makes a different certificate.
-	results        map[beacon.Statement]result
-	finalizedRound beacon.Round
-	nextCensus     beacon.Slot
-	onlineUntil    []beacon.Slot // By member.
-	convicted      beacon.Bitmap
+	results map[beacon.Statement]result
+	// newest holds the highest certificate of each kind.
+	newest      [beacon.Here + 1]beacon.Vote
+	nextCensus  beacon.Slot
+	onlineUntil []beacon.Slot // By member.
+	convicted   beacon.Bitmap
 }
 
 // carryOver begins an era, remembering only who was online.
@@ -100,7 +102,7 @@ func (r *Router) stale(s beacon.Statement) bool {
 	case beacon.Notarize:
 		return s.Position.Round < max(r.round, resultRounds)-resultRounds
 	case beacon.Finalize:
-		return s.Position.Round < max(r.finalizedRound, resultRounds)-resultRounds
+		return s.Position.Round < max(r.newest[beacon.Finalize].Statement.Position.Round, resultRounds)-resultRounds
 	default:
 		return !r.fresh(s.Slot)
 	}
@@ -153,20 +155,38 @@ func (r *Router) answerSenders(from Peer, vote beacon.Vote) {
 	r.send(distinct(senders), single(Result, vote))
 }
 
+// answerLateSender gives a certificate to one who is still voting for it, and so must have missed it.
+func (r *Router) answerLateSender(from Peer, s beacon.Statement) {
+	if known := r.results[s]; known.weight == quorum && from != r.Self && r.since(known.sentMs) >= r.Clock.SlotMs/2 {
+		r.send([]Peer{from}, single(Result, known.vote))
+	}
+}
+
+// greet tells new neighbours what was gossiped before they came.
+func (r *Router) greet(newcomers []Peer) {
+	for _, certificate := range r.newest {
+		if certificate.Signers != nil && !r.stale(certificate.Statement) {
+			r.send(newcomers, single(Result, certificate))
+		}
+	}
+}
+
 func (r *Router) noteResult(vote beacon.Vote) {
 	s, weight := vote.Statement, r.weigh(&vote)
-	r.results[s] = result{weight: max(weight, r.results[s].weight), sentMs: r.nowMs}
+	if weight >= r.results[s].weight {
+		r.results[s] = result{vote: vote, weight: weight, sentMs: r.nowMs}
+	}
 	r.noteOnline(&vote)
-	switch s.Kind {
-	case beacon.Notarize:
+	if weight < quorum {
+		return
+	}
+	if !s.Position.Less(r.newest[s.Kind].Statement.Position) {
+		r.newest[s.Kind] = vote
+	}
+	if s.Kind == beacon.Notarize {
 		r.SetRound(s.Position.Round + 1)
-	case beacon.Finalize:
-		r.finalizedRound = max(r.finalizedRound, s.Position.Round)
-	default:
 	}
-	if weight == quorum {
-		r.settle(s)
-	}
+	r.settle(s)
 }
 
 // noteOnline goes by the statement's slot, so that replaying old votes brings nobody back to life.

@@ -106,6 +106,7 @@ func (r *Router) SetRound(round beacon.Round) { r.round = max(r.round, round) }
 // SetPeers says whom we can reach: our neighbours, who carry gossip, and those of
 // [Router.Wanted] that are connected. What was last sent to a peer that has gone may be lost.
 func (r *Router) SetPeers(neighbours, aggregators []Peer) {
+	r.greet(slices.DeleteFunc(slices.Clone(neighbours), func(p Peer) bool { return slices.Contains(r.neighbours, p) }))
 	r.neighbours = slices.Clone(neighbours)
 	clear(r.connected)
 	for _, peer := range slices.Concat(neighbours, aggregators, []Peer{r.Self}) {
