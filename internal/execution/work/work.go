@@ -1,0 +1,103 @@
+// Package work holds the old chain's rules for who may make a block: a SHA-256 puzzle, and the
+// adjustment that keeps its solutions a block time apart. It reads no clock and keeps no state.
+//
+// A header is sealed if its hash, read as a fraction of one, is below 1/Difficulty. Difficulty is
+// therefore the expected number of hashes, and total work grows at the network's hash rate whatever
+// the adjustment does, which is what lets operators predict when a threshold will be crossed.
+package work
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"math/big"
+	"math/bits"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	// smoothingBlocks is roughly how many blocks the adjustment remembers. journal/difficulty.md
+	// weighs its noise against its speed.
+	smoothingBlocks = 16
+	// intervalMaxBlocks caps the delay that one block can claim, so that neither an outage nor a
+	// false timestamp makes the next blocks cheap.
+	intervalMaxBlocks = 8
+)
+
+// ErrBadSeal means that a header's hash does not meet the difficulty that it claims.
+var ErrBadSeal = errors.New("the seal does not meet the header's difficulty")
+
+// Sealed reports whether hash solves the puzzle at that difficulty.
+func Sealed(hash wire.Hash, difficulty ledger.Work) bool {
+	overflow, _ := bits.Mul64(binary.BigEndian.Uint64(hash[:]), uint64(difficulty))
+	return difficulty > 0 && overflow == 0
+}
+
+// Search tries that many nonces, starting at the header's own. It leaves in the header the one that
+// seals it, or else the next one to try.
+func Search(h *ledger.Header, tries uint64) (sealed bool) {
+	input := append([]byte(ledger.HeaderDomain), wire.MustMarshal(h)...)
+	nonce := input[len(input)-8:]
+	for range tries {
+		binary.LittleEndian.PutUint64(nonce, h.Nonce)
+		if Sealed(sha256.Sum256(input), h.Difficulty) {
+			return true
+		}
+		h.Nonce++
+	}
+	return false
+}
+
+// Difficulty is what a child of parent made at timeMs, which is after the parent's time, must meet.
+//
+// With T the block time, t the child's interval and N the smoothing, it is the parent's difficulty
+// times NT/(NT+t-T). That is a moving average of the target, which settles where intervals average
+// T. Using the child's own interval means that one parent header is enough to check it.
+func Difficulty(parent *ledger.Header, timeMs, blockTimeMs uint64) ledger.Work {
+	if parent.Height == 0 {
+		// The wait for the first block measures when the miners were started, not how fast they are.
+		return parent.Difficulty
+	}
+	number := func(n uint64) *big.Int { return new(big.Int).SetUint64(n) }
+	times := func(a, b uint64) *big.Int { return new(big.Int).Mul(number(a), number(b)) }
+
+	interval := number(timeMs - parent.TimeMs)
+	if longest := times(intervalMaxBlocks, blockTimeMs); interval.Cmp(longest) > 0 {
+		interval = longest
+	}
+	divisor := interval.Add(interval, times(smoothingBlocks-1, blockTimeMs))
+	next := times(smoothingBlocks, blockTimeMs)
+	next.Mul(next, number(uint64(parent.Difficulty)))
+	next.Add(next, new(big.Int).Rsh(divisor, 1)).Div(next, divisor)
+
+	switch {
+	case !next.IsUint64():
+		return math.MaxUint64
+	case next.Uint64() == uint64(parent.Difficulty) && timeMs-parent.TimeMs < blockTimeMs/8:
+		// Rounding would hold a very small difficulty down for ever.
+		return parent.Difficulty + 1
+	}
+	return ledger.Work(max(next.Uint64(), 1))
+}
+
+// Check reports whether h claims the difficulty and total work that follow from its parent.
+// The caller has checked that its time is after the parent's.
+func Check(parent, h *ledger.Header, blockTimeMs uint64) error {
+	if want := Difficulty(parent, h.TimeMs, blockTimeMs); h.Difficulty != want {
+		return fmt.Errorf("its difficulty is %d, and the rule gives %d", h.Difficulty, want)
+	}
+	if total := parent.TotalWork + h.Difficulty; total < parent.TotalWork || h.TotalWork != total {
+		return fmt.Errorf("its total work is %d, not its parent's %d plus %d", h.TotalWork, parent.TotalWork, h.Difficulty)
+	}
+	return nil
+}
+
+// Within reports whether total work will reach goal in spanMs or less, at the rate that head shows.
+func Within(head *ledger.Header, goal ledger.Work, spanMs, blockTimeMs uint64) bool {
+	overflow, expected := bits.Mul64(uint64(head.Difficulty), max(spanMs/blockTimeMs, 1))
+	return goal <= head.TotalWork || overflow != 0 || uint64(goal-head.TotalWork) <= expected
+}
