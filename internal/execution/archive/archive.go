@@ -1,0 +1,206 @@
+package archive
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/bits"
+
+	"github.com/cockroachdb/pebble/v2"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/disk"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/merkle"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	cachedRecordsMax = 1024
+	// cachedBlocksMax covers the blocks that peers and receipts are asking for at any moment.
+	cachedBlocksMax = 8
+)
+
+// Archive is safe for many readers and one writer. A reader that needs several answers to agree
+// must keep the writer out itself.
+type Archive struct {
+	db      *disk.DB
+	records *lru.Cache[wire.Hash, *Record]
+	blocks  *lru.Cache[wire.Hash, *ledger.Block]
+}
+
+// Record is a stored header. It is shared, so nobody may change it.
+type Record struct {
+	Hash   wire.Hash
+	Header ledger.Header
+	// Terminal is the last work block under a staked one, and zero for a work block.
+	Terminal wire.Hash
+	// Validated is false for a block of a losing fork that has not been worth executing.
+	Validated bool
+}
+
+// Ref returns the block's height and hash.
+func (r *Record) Ref() ledger.Ref { return ledger.Ref{Height: r.Header.Height, Hash: r.Hash} }
+
+// Meta says where the store stands.
+type Meta struct {
+	ChainID wire.Hash
+	// Tip is the last linked block, whose state the accounts on disk are. Head is the block that
+	// fork choice wants; they differ only during a long move.
+	Tip, Head wire.Hash
+
+	// From is the lowest linked height, and FromMs the time of the first block after genesis from there.
+	From, FromMs uint64
+	// RequestsFrom is the lowest height whose stake requests are held. Pruning spares them.
+	RequestsFrom uint64
+	// SnapshotAt is the height at which the state was installed rather than executed, and
+	// BackfillTo how low From must then come before the next block can be judged.
+	SnapshotAt, BackfillTo uint64
+
+	// Finalized is zero until the handoff settles, and so are Terminal and Settings, the digest of
+	// the handoff settings that it settled under. Proof is empty just after a snapshot.
+	Finalized wire.Hash
+	Terminal  ledger.Header
+	Settings  wire.Hash
+	Proof     []byte `ssz-max:"65536"`
+}
+
+// New reads and writes the keys 'A' to 'Z' of db.
+func New(db *disk.DB) *Archive {
+	// Only a size below one is refused.
+	records, _ := lru.New[wire.Hash, *Record](cachedRecordsMax)
+	blocks, _ := lru.New[wire.Hash, *ledger.Block](cachedBlocksMax)
+	return &Archive{db: db, records: records, blocks: blocks}
+}
+
+// Meta returns false for a new store.
+func (a *Archive) Meta() (meta Meta, found bool) {
+	found = a.load([]byte{tableMeta}, &meta)
+	return meta, found
+}
+
+// Record returns nil for a block that is not stored.
+func (a *Archive) Record(hash wire.Hash) *Record {
+	if record, ok := a.records.Get(hash); ok {
+		return record
+	}
+	// Only the writer fills the cache, or a slow reader could put back what it has replaced.
+	record := new(Record)
+	if !a.load(headerKey(hash), record) {
+		return nil
+	}
+	return record
+}
+
+// Block returns the whole block, which nobody may change, or nil if it has been pruned.
+func (a *Archive) Block(record *Record) *ledger.Block {
+	if block, ok := a.blocks.Get(record.Hash); ok {
+		return block
+	}
+	block := &ledger.Block{Header: record.Header}
+	if !a.load(bodyKey(record.Ref()), &block.Body) {
+		return nil
+	}
+	a.blocks.Add(record.Hash, block)
+	return block
+}
+
+// HashAt returns the linked block at a height, or zero.
+func (a *Archive) HashAt(height uint64) (hash wire.Hash) {
+	copy(hash[:], a.read(numberKey(tableChain, height)))
+	return hash
+}
+
+// RecordAt returns the linked block at a height, or nil.
+func (a *Archive) RecordAt(height uint64) *Record {
+	if hash := a.HashAt(height); !hash.IsZero() {
+		return a.Record(hash)
+	}
+	return nil
+}
+
+// Linked reports whether a block is on the linked chain.
+func (a *Archive) Linked(record *Record) bool { return a.HashAt(record.Header.Height) == record.Hash }
+
+// ProveAncestor proves the linked block at height to the one at under. It fails only below a snapshot.
+func (a *Archive) ProveAncestor(height, under uint64) ([]wire.Hash, error) {
+	return merkle.ProveFrom(a.subtree, height, under)
+}
+
+// Ancestors returns the accumulator of the first size linked blocks. It fails only below a snapshot.
+func (a *Archive) Ancestors(size uint64) (merkle.Accumulator, error) {
+	ancestors := merkle.Accumulator{Size: size}
+	for _, at := range peaksOf(size) {
+		peak, err := a.subtree(at)
+		if err != nil {
+			return merkle.Accumulator{}, err
+		}
+		ancestors.Peaks = append(ancestors.Peaks, peak)
+	}
+	return ancestors, nil
+}
+
+func peaksOf(size uint64) []merkle.Subtree {
+	var peaks []merkle.Subtree
+	for level := bits.Len64(size) - 1; level >= 0; level-- {
+		if size>>level&1 == 1 {
+			peaks = append(peaks, merkle.Subtree{Level: uint8(level), Index: size>>level - 1})
+		}
+	}
+	return peaks
+}
+
+func (a *Archive) subtree(at merkle.Subtree) (root wire.Hash, err error) {
+	if copy(root[:], a.read(subtreeKey(at))) == 0 {
+		return root, fmt.Errorf("the ancestors around height %d are not held", at.Index<<at.Level)
+	}
+	return root, nil
+}
+
+// Era returns the proof that closes an era, or nil.
+func (a *Archive) Era(era uint64) []byte { return a.read(numberKey(tableEras, era)) }
+
+// PutEra stores the proof that closes an era. It is not synced: the consensus layer sends again what is lost.
+func (a *Archive) PutEra(era uint64, proof []byte) {
+	a.must(a.db.Set(numberKey(tableEras, era), proof, pebble.NoSync))
+}
+
+// Sync returns once everything committed so far is on disk.
+func (a *Archive) Sync() { a.must(a.db.Sync()) }
+
+func (a *Archive) read(key []byte) []byte {
+	value, err := a.db.Read(key)
+	a.must(err)
+	return value
+}
+
+func (a *Archive) load(key []byte, into any) bool {
+	value := a.read(key)
+	if value != nil {
+		a.decode(value, into)
+	}
+	return value != nil
+}
+
+func (a *Archive) decode(value []byte, into any) {
+	if err := wire.Unmarshal(value, into); err != nil {
+		a.db.Fatal(a.db.Corrupt(err))
+	}
+}
+
+// scan visits the keys in [from, to) until visit returns false.
+func (a *Archive) scan(from, to []byte, visit func(key, value []byte) bool) {
+	iter, err := a.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+	a.must(err)
+	for more := iter.First(); more; {
+		more = visit(iter.Key(), iter.Value()) && iter.Next()
+	}
+	a.must(iter.Close())
+}
+
+func (a *Archive) must(err error) {
+	if err != nil {
+		a.db.Fatal(err)
+	}
+}
+
+func numberAt(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }

@@ -1,0 +1,14 @@
+// Package archive is the ledger's history on disk. It knows the layout and none of the rules.
+//
+// It stores the blocks of every fork, and indexes one chain of them, the linked chain: by height,
+// by transfer id, by account, and by stake request. A [Batch] links and unlinks whole blocks, and
+// is committed together with the change of state, so after any crash the indexes, the accounts and
+// [Meta] describe the same block.
+//
+// Ids and addresses are random, and random keys are what make a log-structured store rewrite
+// itself. Both indexes are therefore cut into segments by age. Only the newest segment takes
+// writes, a replay check reads at most two, and pruning drops a segment with one range deletion.
+//
+// No method returns a disk error. A node that cannot read or write its history cannot give a right
+// answer, so it stops through [disk.DB.Fatal].
+package archive

@@ -1,0 +1,109 @@
+package archive
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// Place is where the linked chain included a transfer, and to what effect.
+type Place struct {
+	Height  uint64
+	Index   uint32
+	Outcome ledger.Outcome
+}
+
+// Thousands are written for each block, so they skip the reflection of package wire.
+func (p Place) appendTo(b []byte) []byte {
+	b = binary.LittleEndian.AppendUint64(b, p.Height)
+	return append(binary.LittleEndian.AppendUint32(b, p.Index), byte(p.Outcome))
+}
+
+// Find looks for a transfer in the linked blocks from time fromMs to toMs. It may look a little wider.
+func (a *Archive) Find(id wire.Hash, fromMs, toMs uint64) (place Place, found bool) {
+	for segment := toMs>>idSegmentBits + 1; segment > fromMs>>idSegmentBits && !found; segment-- {
+		found = a.load(idKey(segment-1, id), &place)
+	}
+	return place, found
+}
+
+// Touch is a linked block that names an account.
+type Touch struct {
+	Height uint64
+	// Changed says that the block is known to have moved the balance away from Before.
+	Changed bool
+	Before  ledger.Amount
+}
+
+// Touches visits the blocks from height first to last that name an account, until visit returns false.
+func (a *Archive) Touches(address ledger.Address, first, last uint64, visit func(Touch) bool) {
+	for more := true; more && first <= last; {
+		segment := first >> accountSegmentBits
+		end := min(last, first|(1<<accountSegmentBits-1))
+		a.scan(accountKey(address, first), append(accountKey(address, end), 0), func(key, value []byte) bool {
+			touch := Touch{Height: segment<<accountSegmentBits | uint64(binary.BigEndian.Uint16(key[len(key)-2:]))}
+			if touch.Changed = len(value) > 0; touch.Changed {
+				touch.Before = ledger.Amount(binary.LittleEndian.Uint64(value))
+			}
+			more = visit(touch)
+			return more
+		})
+		first = end + 1
+	}
+}
+
+// named returns, in order, each account that a block's feed mentions. A balance can end where it
+// began, so the changed accounts would be too few.
+func named(block *ledger.Block) []ledger.Address {
+	body := &block.Body
+	addresses := make([]ledger.Address, 0, 2*len(body.Transfers)+len(body.Withdrawals)+2)
+	for i := range body.Transfers {
+		addresses = append(addresses, body.Transfers[i].Payer, body.Transfers[i].Payee)
+	}
+	if len(body.Transfers) > 0 {
+		addresses = append(addresses, block.Header.FeeAccount)
+	}
+	for _, w := range body.Withdrawals {
+		addresses = append(addresses, ledger.StakingAccount, w.Payee)
+	}
+	slices.SortFunc(addresses, func(a, b ledger.Address) int { return bytes.Compare(a[:], b[:]) })
+	return slices.Compact(addresses)
+}
+
+// Request is a stake request and its place in the queue.
+type Request struct {
+	At ledger.StakeCursor
+	ledger.StakeRequest
+}
+
+// RequestsIn returns the stake requests that a block's transfers make.
+func RequestsIn(block *ledger.Block) []Request {
+	var requests []Request
+	for i := range block.Body.Transfers {
+		if t := &block.Body.Transfers[i]; t.Payee == ledger.StakingAccount && block.Body.Outcomes[i] == ledger.Applied {
+			requests = append(requests, Request{
+				At:           ledger.StakeCursor{Height: block.Header.Height, Index: uint32(i)},
+				StakeRequest: ledger.StakeRequest{Payer: t.Payer, Amount: t.Amount, Memo: t.Memo},
+			})
+		}
+	}
+	return requests
+}
+
+// Requests returns up to countMax requests of the linked chain, from a cursor to the end of height last.
+func (a *Archive) Requests(from ledger.StakeCursor, last uint64, countMax int) []Request {
+	if from.Height > last {
+		return nil
+	}
+	var requests []Request
+	a.scan(requestKey(from), numberKey(tableRequests, last+1), func(key, value []byte) bool {
+		request := Request{At: ledger.StakeCursor{Height: numberAt(key), Index: binary.BigEndian.Uint32(key[9:])}}
+		a.decode(value, &request.StakeRequest)
+		requests = append(requests, request)
+		return len(requests) < countMax
+	})
+	return requests
+}
