@@ -1,0 +1,149 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/apply"
+	"github.com/larchmont-pay/larchmont/internal/execution/work"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// builtMax covers a miner's last few templates, or a proposer's retries.
+const builtMax = 3
+
+// BuildRequest is what a miner or a proposer decides about a block.
+type BuildRequest struct {
+	Kind   ledger.Kind
+	Parent wire.Hash
+	// TimeMs is raised, for a work block, to just after the parent's.
+	TimeMs      uint64
+	FeeAccount  ledger.Address
+	Withdrawals []ledger.Withdrawal
+	// Candidates have good signatures, and come best first. Those that cannot be included are passed over.
+	Candidates []ledger.Transfer
+}
+
+// Build makes a block on any stored parent. A work block still needs its Nonce, from [work.Search];
+// the caller may set that and nothing else. Importing the block then skips its execution.
+// Work on a terminal block, and a payload on any other work block, are [ErrShadow].
+func (c *Chain) Build(request BuildRequest) (block *ledger.Block, err error) {
+	err = c.inTurn(func() error {
+		block, err = c.build(request)
+		return err
+	})
+	return block, err
+}
+
+func (c *Chain) build(request BuildRequest) (*ledger.Block, error) {
+	parent, err := c.lookUp(request.Parent)
+	if err != nil {
+		return nil, err
+	}
+	block := &ledger.Block{Header: c.draftHeader(&parent.Header, request)}
+	record := childRecord(parent, &block.Header, wire.Hash{})
+	if kind, cause := c.settingsFault(record); errors.Is(kind, ErrShadow) && cause != nil {
+		return nil, &Refusal{Block: parent.Ref(), kind: kind, cause: fmt.Errorf("a %s block cannot extend it: %w", request.Kind, cause)}
+	}
+	if err := c.checkSuccession(&parent.Header, &block.Header); err != nil {
+		return nil, &Refusal{Block: parent.Ref(), kind: ErrShadow, cause: fmt.Errorf("the block asked for cannot extend it: %w", err)}
+	}
+	on, err := c.reach(parent)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.checkHistoryHeld(on); err != nil {
+		return nil, err
+	}
+	block.Header.AncestorsRoot = on.last.ancestors.Root()
+	if request.Kind == ledger.KindStaked {
+		block.Body.Requests, block.Header.StakeCursor = c.nextRequests(on)
+		block.Body.Withdrawals = request.Withdrawals
+	}
+
+	executor := apply.New(on.last.view, apply.Terms{TimeMs: block.Header.TimeMs, FeeAccount: request.FeeAccount, MinFee: c.genesis.MinFee})
+	ids, err := c.fill(block, executor, on, request.Candidates)
+	if err != nil {
+		return nil, &Refusal{Block: parent.Ref(), kind: ErrInvalid, cause: err}
+	}
+	view, err := executor.Seal()
+	c.must(err)
+	block.Header.StateRoot = view.Root()
+	block.CommitBody(ids)
+
+	record.Header = block.Header
+	c.built = append(c.built, on.last.child(record, Contents{}, view, balancesBefore(view)))
+	c.built = slices.Delete(c.built, 0, max(len(c.built)-builtMax, 0))
+	return block, nil
+}
+
+func (c *Chain) draftHeader(parent *ledger.Header, request BuildRequest) ledger.Header {
+	header := ledger.Header{
+		Parent: request.Parent, Height: parent.Height + 1, TimeMs: request.TimeMs, Kind: request.Kind,
+		FeeAccount: request.FeeAccount, TotalWork: parent.TotalWork, Signal: c.Settings().Digest(),
+	}
+	if header.Kind == ledger.KindWork {
+		header.TimeMs = max(header.TimeMs, parent.TimeMs+1)
+		header.Difficulty = work.Difficulty(parent, header.TimeMs, c.genesis.BlockTimeMs)
+		header.TotalWork += header.Difficulty
+	}
+	return header
+}
+
+// fill executes the candidates that fit, and then the withdrawals, which must.
+func (c *Chain) fill(block *ledger.Block, executor *apply.Executor, on branch, candidates []ledger.Transfer) ([]wire.Hash, error) {
+	body := &block.Body
+	included := c.replayGuard(on)
+	candidateIDs, usable := make([]wire.Hash, len(candidates)), make([]bool, len(candidates))
+	_ = inShares(len(candidates), func(from, to int) error {
+		for i := from; i < to; i++ {
+			t := &candidates[i]
+			candidateIDs[i] = t.ID(c.chainID)
+			usable[i] = t.LiveAt(block.Header.TimeMs) && !included(candidateIDs[i], t.ExpiresAtMs)
+		}
+		return nil
+	})
+	c.must(executor.Prefetch(candidates[:min(len(candidates), ledger.TransfersMax)]))
+
+	var ids []wire.Hash
+	taken := make(map[wire.Hash]bool, len(candidates))
+	for i, id := range candidateIDs {
+		if !usable[i] || taken[id] || len(ids) == ledger.TransfersMax {
+			continue
+		}
+		outcome, err := executor.Transfer(&candidates[i])
+		if errors.Is(err, apply.ErrInvalid) {
+			continue
+		}
+		c.must(err)
+		taken[id], ids = true, append(ids, id)
+		body.Transfers, body.Outcomes = append(body.Transfers, candidates[i]), append(body.Outcomes, outcome)
+	}
+	if len(body.Withdrawals) > ledger.WithdrawalsMax {
+		return nil, fmt.Errorf("%d withdrawals were asked for, and %d fit", len(body.Withdrawals), ledger.WithdrawalsMax)
+	}
+	for _, w := range body.Withdrawals {
+		err := executor.Withdraw(w)
+		if errors.Is(err, apply.ErrInvalid) {
+			return nil, err
+		}
+		c.must(err)
+	}
+	return ids, nil
+}
+
+// takeBuilt returns the execution of a block that was built here, or nil. The header commits to
+// everything that went into it, and the caller has checked the body against the header.
+func (c *Chain) takeBuilt(header *ledger.Header) *node {
+	unsealed := *header
+	unsealed.Nonce = 0
+	for i, n := range c.built {
+		if n.Header == unsealed {
+			c.built = slices.Delete(c.built, i, i+1)
+			return n
+		}
+	}
+	return nil
+}

@@ -1,0 +1,131 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/archive"
+	"github.com/larchmont-pay/larchmont/internal/execution/work"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/merkle"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// shareMin is the fewest transfers worth a goroutine, and a batch of signatures, of their own.
+const shareMin = 128
+
+// Checked is a block whose body matches its header, and whose checks that need no parent are done.
+type Checked struct {
+	Contents
+	Hash wire.Hash
+	// fault is a rule that the block breaks. It waits for the block's turn, when the parent is known
+	// and the verdict can name the latest valid ancestor.
+	fault error
+}
+
+// Check does the part of an import that needs no parent: hashes, the seal and the signatures.
+// Calls may run side by side and ahead of [Chain.ImportChecked], which is how a range is pipelined.
+// It fails only with [ledger.ErrWrongBody]; any other fault is for ImportChecked to report.
+func (c *Chain) Check(block *ledger.Block) (*Checked, error) {
+	if err := block.CheckBody(); err != nil {
+		return nil, err
+	}
+	checked := &Checked{Contents: Contents{Block: block, IDs: block.Body.IDs(c.chainID)}, Hash: block.Header.Hash()}
+	if c.archive.Record(checked.Hash) != nil {
+		return checked, nil // Only blocks that pass are stored.
+	}
+	if checked.fault = checkShape(checked); checked.fault == nil {
+		checked.fault = c.checkSignatures(checked.Contents)
+	}
+	return checked, nil
+}
+
+func checkShape(checked *Checked) error {
+	header, body := &checked.Block.Header, &checked.Block.Body
+	switch header.Kind {
+	case ledger.KindWork:
+		if !work.Sealed(checked.Hash, header.Difficulty) {
+			return work.ErrBadSeal
+		}
+		if len(body.Requests) > 0 || len(body.Withdrawals) > 0 || header.StakeCursor != (ledger.StakeCursor{}) {
+			return errors.New("a work block has no stake requests, withdrawals or stake cursor")
+		}
+	case ledger.KindStaked:
+		if header.Difficulty != 0 || header.Nonce != 0 {
+			return errors.New("a staked block has no difficulty or nonce")
+		}
+	default:
+		return fmt.Errorf("unknown kind of block %d", header.Kind)
+	}
+	if len(body.Outcomes) != len(body.Transfers) || int(header.TransferCount) != len(body.Transfers) {
+		return fmt.Errorf("it has %d transfers and %d outcomes, and its header counts %d", len(body.Transfers), len(body.Outcomes), header.TransferCount)
+	}
+	if merkle.Root(ledger.OutcomeLeaves(checked.IDs, body.Outcomes)) != header.OutcomesRoot {
+		return errors.New("its outcomes root is not that of its transfers")
+	}
+	seen := make(map[wire.Hash]struct{}, len(checked.IDs))
+	for _, id := range checked.IDs {
+		if _, twice := seen[id]; twice {
+			return fmt.Errorf("it includes transfer %s twice", id)
+		}
+		seen[id] = struct{}{}
+	}
+	return nil
+}
+
+func (c *Chain) checkSignatures(contents Contents) error {
+	return inShares(len(contents.IDs), func(from, to int) error {
+		var batch ledger.SignatureBatch
+		for i := from; i < to; i++ {
+			if t := &contents.Block.Body.Transfers[i]; !c.config.Verified(contents.IDs[i], &t.Signature) {
+				batch.Add(t, contents.IDs[i])
+			}
+		}
+		if all, _ := batch.Verify(); !all {
+			return fmt.Errorf("one of transfers %d to %d has a %w", from, to-1, ledger.ErrBadSignature)
+		}
+		return nil
+	})
+}
+
+// inShares divides count items among the processors.
+func inShares(count int, do func(from, to int) error) error {
+	shares := min(runtime.GOMAXPROCS(0), count/shareMin)
+	if shares <= 1 {
+		return do(0, count)
+	}
+	var group errgroup.Group
+	for share := range shares {
+		group.Go(func() error { return do(share*count/shares, (share+1)*count/shares) })
+	}
+	return group.Wait()
+}
+
+// checkSuccession applies the rules between two headers that hold whatever the handoff settings.
+func (c *Chain) checkSuccession(parent, header *ledger.Header) error {
+	switch {
+	case header.Height != parent.Height+1:
+		return fmt.Errorf("its parent's height is %d", parent.Height)
+	case header.TimeMs <= parent.TimeMs:
+		return fmt.Errorf("its time, %d, is not after its parent's, %d", header.TimeMs, parent.TimeMs)
+	case header.Kind == ledger.KindWork && parent.Kind == ledger.KindStaked:
+		return errors.New("a work block cannot follow a staked one")
+	case header.Kind == ledger.KindWork:
+		return work.Check(parent, header, c.genesis.BlockTimeMs)
+	case header.TotalWork != parent.TotalWork:
+		return fmt.Errorf("its total work is %d, and its parent's is %d", header.TotalWork, parent.TotalWork)
+	}
+	return nil
+}
+
+// childRecord describes a block that has passed checkSuccession.
+func childRecord(parent *archive.Record, header *ledger.Header, hash wire.Hash) *archive.Record {
+	record := &archive.Record{Hash: hash, Header: *header, Terminal: parent.Terminal}
+	if header.Kind == ledger.KindStaked && parent.Header.Kind == ledger.KindWork {
+		record.Terminal = parent.Hash
+	}
+	return record
+}

@@ -1,0 +1,213 @@
+package chain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/archive"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// Choice is the consensus layer's word on the ledger.
+type Choice struct {
+	// Head is a payload or a terminal block. Zero leaves the choice to work.
+	Head wire.Hash
+	// Finality may be nil, or older than what the chain holds.
+	Finality *Finality
+	// LeaseUntilMs replaces the lease if Head is adopted. Otherwise the lease ends.
+	LeaseUntilMs uint64
+	// Halt, while it is set, stops all answers.
+	Halt string
+}
+
+// Finality is a finalized payload, with a proof that the chain keeps unread.
+type Finality struct {
+	Header ledger.Header
+	Proof  []byte
+}
+
+// Choose moves finality and the head, and renews the lease. It returns a [Refusal] for a head that
+// is ruled out, and [ErrUnknownParent] or [ErrNoHistory] if blocks must be fetched first. A head below
+// the finalized block, from a consensus layer that is catching up, is no error and moves nothing.
+func (c *Chain) Choose(ctx context.Context, choice Choice) error {
+	return c.inTurn(func() error {
+		if err := ctx.Err(); err != nil {
+			return err // The caller gave up while this waited, and may have sent a newer choice.
+		}
+		adopted, err := c.choose(choice)
+		if !adopted {
+			choice.LeaseUntilMs = 0
+		}
+		c.publish(func() { c.signals.leaseUntilMs, c.signals.halt = choice.LeaseUntilMs, choice.Halt })
+		return err
+	})
+}
+
+func (c *Chain) choose(choice Choice) (adopted bool, err error) {
+	// Finality goes first, so that no head can be adopted against it.
+	if choice.Finality != nil {
+		if err := c.adoptFinality(choice.Finality); err != nil {
+			return false, err
+		}
+	}
+	head, err := c.chosenHead(choice)
+	if head == nil {
+		return false, err
+	}
+	if err := c.moveTip(head, true); err != nil {
+		if isRefusal(err) {
+			return false, errors.Join(err, c.moveTip(c.head, true))
+		}
+		return false, err
+	}
+	return true, nil
+}
+
+// chosenHead returns nil if the head should stay where it is.
+func (c *Chain) chosenHead(choice Choice) (*archive.Record, error) {
+	if choice.Head.IsZero() {
+		switch {
+		case c.final != nil:
+			return nil, nil
+		case c.head.Header.Kind == ledger.KindStaked:
+			return c.archive.Record(c.head.Terminal), nil
+		}
+		return c.head, nil
+	}
+	record, err := c.lookUp(choice.Head)
+	switch {
+	case err != nil:
+		return nil, err
+	case record.Header.Kind == ledger.KindWork && !c.Rule().Terminal(&record.Header):
+		return nil, &Refusal{Block: record.Ref(), kind: ErrShadow, cause: handoff.ErrNotTerminal}
+	case record.Header.Height < c.floor() && c.archive.Linked(record):
+		return nil, nil
+	}
+	return record, c.checkSettings(record)
+}
+
+// lookUp returns a stored block that consensus has named, or why there is none.
+func (c *Chain) lookUp(hash wire.Hash) (*archive.Record, error) {
+	if refusal, found := c.refused.Get(hash); found {
+		return nil, refusal
+	}
+	record := c.archive.Record(hash)
+	if record == nil {
+		c.want(hash)
+		return nil, fmt.Errorf("%w: block %s has not arrived", ErrUnknownParent, hash.Short())
+	}
+	return record, nil
+}
+
+// adoptFinality makes a payload final, or else the target of catching up. If the payload is one
+// that this node refuses, the node and the network disagree on the rules, and it stops serving.
+func (c *Chain) adoptFinality(finality *Finality) error {
+	err := c.finalize(finality)
+	switch {
+	case isRefusal(err):
+		c.Halt(fmt.Sprintf("the network finalized block %s, which this node refuses (%v); check the network file and the software's version",
+			finality.Header.Ref(), err))
+	case err != nil && (c.target == nil || c.target.Header.Height < finality.Header.Height):
+		c.publish(func() { c.target = finality })
+	}
+	return err
+}
+
+func (c *Chain) finalize(finality *Finality) error {
+	ref := finality.Header.Ref()
+	if c.final != nil && ref.Height <= c.final.Header.Height {
+		if ours := c.archive.HashAt(ref.Height); !ours.IsZero() && ours != ref.Hash {
+			return &Refusal{Block: ref, kind: ErrStale, cause: fmt.Errorf("%s is final at that height", ours.Short())}
+		}
+		if ref.Hash != c.final.Hash || len(c.meta.Proof) > 0 {
+			return nil
+		}
+	}
+	if finality.Header.Kind != ledger.KindStaked {
+		return errors.New("only a payload can be finalized")
+	}
+	if err := c.checkAlone(&finality.Header); err != nil {
+		return err
+	}
+	record, err := c.lookUp(ref.Hash)
+	if err != nil {
+		return err
+	}
+	if err := c.checkSettings(record); err != nil {
+		return err
+	}
+	if !c.archive.Linked(record) || c.head.Header.Height < ref.Height || !c.archive.Linked(c.head) {
+		if err := c.moveHeadOver(record); err != nil {
+			return err
+		}
+	}
+	c.settle(record, finality.Proof)
+	return nil
+}
+
+// moveHeadOver puts the head on a chain through record, keeping a tip that is already beyond it.
+func (c *Chain) moveHeadOver(record *archive.Record) error {
+	if !c.archive.Linked(record) {
+		return c.moveTip(record, true)
+	}
+	meta := c.meta
+	meta.Head = record.Hash
+	c.saveMeta(&meta)
+	c.publish(func() { c.meta, c.head = meta, record })
+	return nil
+}
+
+// settle records a linked block as final. Readers hear of it only after the disk has.
+func (c *Chain) settle(record *archive.Record, proof []byte) {
+	meta, first := c.meta, c.final == nil
+	meta.Finalized, meta.Proof = record.Hash, proof
+	if first {
+		meta.Terminal, meta.Settings = c.archive.Record(record.Terminal).Header, c.Settings().Digest()
+	}
+	c.saveMeta(&meta)
+	c.archive.Sync()
+	c.publish(func() {
+		c.meta, c.final, c.finalView, c.terminals = meta, record, nil, nil
+		if n := c.nodes.get(record.Hash); n != nil {
+			c.finalView = n.view
+		}
+		if c.target != nil && c.target.Header.Height <= record.Header.Height {
+			c.target = nil
+		}
+	})
+	c.repin(nil)
+	c.trim()
+	if first {
+		c.log.Info("the handoff is settled", "terminal", meta.Terminal.Ref(), "finalized", record.Ref())
+	}
+	c.log.Debug("finalized", "block", record.Ref(), "transfers", record.Header.TransferCount)
+}
+
+func (c *Chain) saveMeta(meta *archive.Meta) {
+	batch := c.archive.NewBatch()
+	batch.SetMeta(meta)
+	batch.Commit()
+}
+
+// AddEra keeps the proof that closes an era, for light clients.
+func (c *Chain) AddEra(era uint64, proof []byte) {
+	c.archive.PutEra(era, proof)
+	c.publish(c.countEras)
+}
+
+func (c *Chain) countEras() {
+	for c.archive.Era(c.eras) != nil {
+		c.eras++
+	}
+}
+
+// Era returns the encoded proof that closes an era, or [ErrNotFound].
+func (c *Chain) Era(era uint64) ([]byte, error) {
+	if proof := c.archive.Era(era); proof != nil {
+		return proof, nil
+	}
+	return nil, fmt.Errorf("the proof that closes era %d: %w", era, ErrNotFound)
+}

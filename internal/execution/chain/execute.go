@@ -1,0 +1,141 @@
+package chain
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/apply"
+	"github.com/larchmont-pay/larchmont/internal/execution/archive"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// execute applies the rules that need a block's ancestors or their state. It stores nothing.
+func (c *Chain) execute(on branch, record *archive.Record, contents Contents) (*node, error) {
+	validated := *record
+	validated.Validated = true
+	if built := c.takeBuilt(&record.Header); built != nil {
+		return on.last.child(&validated, contents, built.view, built.effects.before), nil
+	}
+	if err := c.checkHistoryHeld(on); err != nil {
+		return nil, err
+	}
+	if err := c.checkAgainstHistory(on, contents); err != nil {
+		return nil, c.refuse(ErrInvalid, &record.Header, err)
+	}
+	view, err := apply.Block(on.last.view, contents.Block, c.genesis.MinFee)
+	if errors.Is(err, apply.ErrInvalid) {
+		return nil, c.refuse(ErrInvalid, &record.Header, err)
+	}
+	c.must(err)
+	return on.last.child(&validated, contents, view, balancesBefore(view)), nil
+}
+
+// checkHistoryHeld keeps a node that lacks the last hour from judging, or making, a child of on.
+func (c *Chain) checkHistoryHeld(on branch) error {
+	parent := &on.last.Header
+	if !c.holdsSince(parent.TimeMs - min(parent.TimeMs, ledger.LifetimeMaxMs)) {
+		return fmt.Errorf("%w: the replay guard needs the hour before block %s", ErrNoHistory, on.last.Ref())
+	}
+	staking := parent.Kind == ledger.KindStaked || c.Rule().Terminal(parent)
+	if cursor := c.cursorAfter(parent); staking && cursor.Height < c.meta.RequestsFrom {
+		return fmt.Errorf("%w: the queue of stake requests begins at height %d", ErrNoHistory, cursor.Height)
+	}
+	return nil
+}
+
+// holdsSince reports whether every linked block from that time on is indexed.
+func (c *Chain) holdsSince(timeMs uint64) bool { return c.meta.From <= 1 || c.meta.FromMs <= timeMs }
+
+func (c *Chain) checkAgainstHistory(on branch, contents Contents) error {
+	header, body := &contents.Block.Header, &contents.Block.Body
+	if header.AncestorsRoot != on.last.ancestors.Root() {
+		return errors.New("its ancestors root is not that of its chain")
+	}
+	if header.Kind == ledger.KindStaked {
+		requests, cursor := c.nextRequests(on)
+		if header.StakeCursor != cursor || !slices.EqualFunc(body.Requests, requests, sameRequest) {
+			return fmt.Errorf("it must hand over the next %d stake requests, and leave the cursor at %v", len(requests), cursor)
+		}
+	}
+	included := c.replayGuard(on)
+	return inShares(len(contents.IDs), func(from, to int) error {
+		for i := from; i < to; i++ {
+			if included(contents.IDs[i], body.Transfers[i].ExpiresAtMs) {
+				return fmt.Errorf("transfer %s is already in its chain", contents.IDs[i])
+			}
+		}
+		return nil
+	})
+}
+
+// replayGuard returns a test, safe for concurrent use, of whether a branch has included a transfer.
+func (c *Chain) replayGuard(on branch) func(id wire.Hash, expiresAtMs uint64) bool {
+	sets := make([]map[wire.Hash]struct{}, len(on.side))
+	for i, n := range on.side {
+		sets[i] = n.effects.ids()
+	}
+	return func(id wire.Hash, expiresAtMs uint64) bool {
+		for _, set := range sets {
+			if _, found := set[id]; found {
+				return true
+			}
+		}
+		// What the linked chain included above the fork is no part of this branch.
+		place, found := c.find(id, expiresAtMs, on.fork.Header.TimeMs)
+		return found && place.Height <= on.fork.Header.Height
+	}
+}
+
+// find looks for a transfer among the linked blocks up to time untilMs. Its expiry, unless that is
+// unknown and so zero, narrows the search to an hour.
+func (c *Chain) find(id wire.Hash, expiresAtMs, untilMs uint64) (archive.Place, bool) {
+	fromMs := c.meta.FromMs
+	if expiresAtMs != 0 {
+		fromMs = max(fromMs, expiresAtMs-min(expiresAtMs, ledger.LifetimeMaxMs))
+		untilMs = min(untilMs, expiresAtMs)
+	}
+	place, found := c.archive.Find(id, fromMs, untilMs)
+	// A segment outlives the first of its blocks to be pruned.
+	return place, found && place.Height >= c.meta.From
+}
+
+// cursorAfter is where a payload on parent takes up the queue of stake requests.
+func (c *Chain) cursorAfter(parent *ledger.Header) ledger.StakeCursor {
+	if parent.Kind == ledger.KindStaked {
+		return parent.StakeCursor
+	}
+	return ledger.StakeCursor{Height: c.depositBlock().Height + 1}
+}
+
+// nextRequests returns what a payload on the branch must hand over, and its cursor.
+func (c *Chain) nextRequests(on branch) ([]ledger.StakeRequest, ledger.StakeCursor) {
+	from := c.cursorAfter(&on.last.Header)
+	queue := c.archive.Requests(from, on.fork.Header.Height, ledger.RequestsMax+1)
+	for _, n := range on.side {
+		for _, request := range archive.RequestsIn(n.effects.Block) {
+			if at := request.At; at.Height > from.Height || at.Height == from.Height && at.Index >= from.Index {
+				queue = append(queue, request)
+			}
+		}
+	}
+	cursor := ledger.StakeCursor{Height: max(from.Height, on.last.Header.Height+1)}
+	if len(queue) > ledger.RequestsMax {
+		queue, cursor = queue[:ledger.RequestsMax], queue[ledger.RequestsMax].At
+	}
+	return withoutPlaces(queue), cursor
+}
+
+func withoutPlaces(queue []archive.Request) []ledger.StakeRequest {
+	var requests []ledger.StakeRequest
+	for _, request := range queue {
+		requests = append(requests, request.StakeRequest)
+	}
+	return requests
+}
+
+func sameRequest(a, b ledger.StakeRequest) bool {
+	return a.Payer == b.Payer && a.Amount == b.Amount && bytes.Equal(a.Memo, b.Memo)
+}

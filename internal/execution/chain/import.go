@@ -1,0 +1,227 @@
+package chain
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/archive"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const heldMax = 8
+
+// Import takes a block of either era, from anyone. Doing so again is harmless.
+//
+// A work block becomes the head if its chain is the best. One that is deep in a losing fork is
+// stored unexecuted until it is; a terminal block is always executed. A staked block is always
+// executed and never becomes the head by itself. errors.go lists the reasons for not taking one.
+func (c *Chain) Import(block *ledger.Block) error {
+	checked, err := c.Check(block)
+	if err != nil {
+		return err
+	}
+	return c.ImportChecked(checked)
+}
+
+// ImportChecked is the rest of [Chain.Import] after [Chain.Check].
+func (c *Chain) ImportChecked(checked *Checked) error {
+	return c.inTurn(func() error { return c.importChecked(checked) })
+}
+
+func (c *Chain) importChecked(checked *Checked) error {
+	wasAtHead := c.tip.Hash == c.head.Hash
+	record, err := c.admit(checked)
+	if err == nil && record.Header.Kind == ledger.KindWork && c.prefers(&record.Header) {
+		err = c.moveTip(record, true)
+	}
+	// Judging a deep fork takes the tip there. After a valid payload fork choice is about to say
+	// where it belongs, and going back first could mean making the journey three times.
+	if wasAtHead && (err != nil || record.Header.Kind == ledger.KindWork) {
+		err = cmp.Or(c.moveTip(c.head, true), err)
+	}
+	if c.target != nil && c.target.Header.Hash() == checked.Hash {
+		return cmp.Or(err, c.adoptFinality(c.target))
+	}
+	return err
+}
+
+// admit judges and stores a block.
+func (c *Chain) admit(checked *Checked) (*archive.Record, error) {
+	header := &checked.Block.Header
+	record := c.archive.Record(checked.Hash)
+	if record != nil && record.Validated {
+		return record, c.readmit(record)
+	}
+	parent, err := c.checkHeader(checked)
+	if err != nil {
+		return nil, err
+	}
+	record = childRecord(parent, header, checked.Hash)
+	if err := c.checkSettings(record); err != nil {
+		return nil, err
+	}
+	if header.Kind == ledger.KindWork && header.TimeMs > c.config.Clock.NowMs()+c.slotMs() {
+		return nil, c.hold(checked)
+	}
+	if _, live := c.liveBranch(parent.Hash); !live && header.Kind == ledger.KindWork && !c.Rule().Terminal(header) && !c.prefers(header) {
+		c.store(record, checked.Block)
+		return record, nil
+	}
+	return c.validate(parent, record, checked.Contents)
+}
+
+// readmit answers for a block that was validated before, perhaps under other settings.
+func (c *Chain) readmit(record *archive.Record) error {
+	if c.final != nil && c.archive.Linked(record) {
+		return nil
+	}
+	if err := c.checkSettings(record); err != nil {
+		return err
+	}
+	c.noteTerminal(record)
+	return nil
+}
+
+// checkHeader returns the parent of a block that is fit to store.
+func (c *Chain) checkHeader(checked *Checked) (*archive.Record, error) {
+	header := &checked.Block.Header
+	if refusal, found := c.refused.Get(checked.Hash); found {
+		return nil, refusal
+	}
+	if refusal, found := c.refused.Get(header.Parent); found {
+		c.refused.Add(checked.Hash, refusal)
+		return nil, refusal
+	}
+	if checked.fault != nil {
+		return nil, c.refuse(ErrInvalid, header, checked.fault)
+	}
+	if err := c.checkAlone(header); err != nil {
+		return nil, err
+	}
+	parent := c.archive.Record(header.Parent)
+	if parent == nil {
+		if header.Height > 0 && header.Height <= c.meta.From {
+			return nil, fmt.Errorf("%w: block %s is older than all that it keeps", ErrNoHistory, header.Ref())
+		}
+		if header.Kind == ledger.KindStaked {
+			c.want(header.Parent)
+		}
+		return nil, fmt.Errorf("%w: block %s extends %s", ErrUnknownParent, header.Ref(), header.Parent.Short())
+	}
+	if err := c.checkSuccession(&parent.Header, header); err != nil {
+		return nil, c.refuse(ErrInvalid, header, err)
+	}
+	if floor := c.floor(); header.Height <= floor {
+		return nil, c.refuse(ErrStale, header, fmt.Errorf("the chain is fixed up to height %d", floor))
+	}
+	return parent, nil
+}
+
+// validate executes a block, and stores it if it is valid.
+func (c *Chain) validate(parent, record *archive.Record, contents Contents) (*archive.Record, error) {
+	on, err := c.reach(parent)
+	if err != nil {
+		return nil, c.inherit(record.Hash, err)
+	}
+	n, err := c.execute(on, record, contents)
+	if err != nil {
+		c.discard(record, err)
+		return nil, err
+	}
+	c.store(n.Record, contents.Block)
+	c.nodes.add(n)
+	c.noteTerminal(n.Record)
+	if n.Terminal == parent.Hash {
+		// A vote for a transition block vouches for work blocks that no beacon block carries.
+		c.archive.Sync()
+		c.log.Info("validated a transition block", "block", n.Ref(), "terminal", parent.Ref())
+	}
+	if side := append(on.side, n); len(side) > branchBlocksMax || len(side) > 2 && side.transfers() > branchTransfersMax {
+		err = c.moveTip(n.Record, false)
+	}
+	c.trim()
+	return n.Record, err
+}
+
+// inherit passes an ancestor's refusal, if err is one, down to a block.
+func (c *Chain) inherit(hash wire.Hash, err error) error {
+	if refusal := (*Refusal)(nil); errors.As(err, &refusal) {
+		c.refused.Add(hash, refusal)
+	}
+	return err
+}
+
+// discard deletes a block that was stored unexecuted and has turned out invalid.
+func (c *Chain) discard(record *archive.Record, err error) {
+	if !errors.Is(err, ErrInvalid) {
+		return
+	}
+	c.log.Warn("refused a block", "error", err)
+	batch := c.archive.NewBatch()
+	batch.DeleteBlock(record.Ref())
+	batch.Commit()
+}
+
+func (c *Chain) store(record *archive.Record, block *ledger.Block) {
+	batch := c.archive.NewBatch()
+	batch.PutBlock(record, block)
+	batch.Commit()
+	c.wanted.Remove(record.Hash)
+	if record.Validated {
+		c.publish(func() { c.recent = appendBounded(c.recent, record, recentMax) })
+	}
+}
+
+func appendBounded(records []*archive.Record, record *archive.Record, countMax int) []*archive.Record {
+	if len(records) == countMax {
+		records = slices.Delete(records, 0, 1)
+	}
+	return append(records, record)
+}
+
+// prefers is fork choice in the work era. Rival terminal blocks tie, and a tie keeps the head.
+func (c *Chain) prefers(header *ledger.Header) bool {
+	if c.pastWork() {
+		return false
+	}
+	return c.Rule().Terminal(header) || header.TotalWork > c.head.Header.TotalWork
+}
+
+// pastWork reports whether the head is a terminal block or follows one.
+func (c *Chain) pastWork() bool {
+	return c.head.Header.Kind == ledger.KindStaked || c.Rule().Terminal(&c.head.Header)
+}
+
+func (c *Chain) slotMs() uint64 {
+	if settings := c.Settings(); settings != nil && settings.Beacon != nil {
+		return settings.Beacon.SlotMs
+	}
+	return network.DefaultRules().SlotMs
+}
+
+// hold keeps the future blocks that are due soonest. One that is dropped comes again as an ancestor.
+func (c *Chain) hold(checked *Checked) error {
+	if !slices.ContainsFunc(c.held, func(held *Checked) bool { return held.Hash == checked.Hash }) {
+		c.held = append(c.held, checked)
+		slices.SortFunc(c.held, func(a, b *Checked) int { return cmp.Compare(a.Block.Header.TimeMs, b.Block.Header.TimeMs) })
+		c.held = slices.Delete(c.held, min(len(c.held), heldMax), len(c.held))
+	}
+	return fmt.Errorf("%w: %s is %v ahead of this node's clock", ErrHeld, checked.Block.Header.Ref(), c.config.Clock.Until(checked.Block.Header.TimeMs))
+}
+
+func (c *Chain) releaseHeld() {
+	dueMs := c.config.Clock.NowMs() + c.slotMs()
+	for len(c.held) > 0 && c.held[0].Block.Header.TimeMs <= dueMs {
+		checked := c.held[0]
+		c.held = slices.Delete(c.held, 0, 1)
+		if err := c.importChecked(checked); errors.Is(err, ErrHeld) {
+			return // The clock has gone back.
+		} else if err != nil {
+			c.log.Debug("dropped a held block", "error", err)
+		}
+	}
+}

@@ -1,0 +1,230 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/archive"
+	"github.com/larchmont-pay/larchmont/internal/execution/state"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/merkle"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const anchorHashesMax = 1 << 17
+
+// Anchor is what a node needs, besides the accounts, to go on from a snapshot. All of it can be
+// checked against the block's hash, so any peer may supply it.
+type Anchor struct {
+	Block ledger.Block
+	// Oldest is the first block that the replay guard or the queue of stake requests reaches back to.
+	Oldest ledger.Header
+	// Ancestors sums up the blocks before Oldest, and Hashes lists those from it to Block's parent.
+	Ancestors merkle.Accumulator
+	Hashes    []wire.Hash `ssz-max:"131072"`
+	// Terminal, with its proof to Block's AncestorsRoot, is set if Block is staked.
+	Terminal     ledger.Header
+	TerminalPath []wire.Hash `ssz-max:"64"`
+}
+
+// Anchor describes a block of the tip's chain for a peer that is fetching its snapshot.
+func (c *Chain) Anchor(hash wire.Hash) (*Anchor, error) {
+	c.mu.RLock()
+	record, meta := c.archive.Record(hash), c.meta
+	found := record != nil && record.Header.Height > 0 && c.archive.Linked(record) && !c.backfilling() &&
+		(record.Header.Kind == ledger.KindWork || c.viewOf(record) == ViewFinalized)
+	c.mu.RUnlock()
+	if !found {
+		return nil, fmt.Errorf("an anchor at block %s: %w", hash.Short(), ErrNotFound)
+	}
+	// Thousands of reads are too many to hold up a commit for, so the result is checked instead.
+	anchor, err := c.gatherAnchor(record, &meta)
+	if err == nil {
+		err = c.CheckAnchor(anchor, hash)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNoHistory, err)
+	}
+	return anchor, nil
+}
+
+func (c *Chain) gatherAnchor(record *archive.Record, meta *archive.Meta) (*Anchor, error) {
+	header := &record.Header
+	tooNew := sort.Search(int(header.Height-min(header.Height, meta.From)), func(i int) bool {
+		at := c.archive.RecordAt(meta.From + uint64(i))
+		return at == nil || !c.reachesBack(header, &at.Header)
+	})
+	oldest := c.archive.RecordAt(meta.From + uint64(max(tooNew-1, 0)))
+	block, err := c.body(record)
+	if err != nil || oldest == nil || header.Height-oldest.Header.Height > anchorHashesMax {
+		return nil, errors.New("the blocks before the snapshot are gone, or too many")
+	}
+	anchor := &Anchor{Block: *block, Oldest: oldest.Header}
+	for height := oldest.Header.Height; height < header.Height; height++ {
+		anchor.Hashes = append(anchor.Hashes, c.archive.HashAt(height))
+	}
+	if header.Kind == ledger.KindStaked {
+		anchor.Terminal = meta.Terminal
+		if anchor.TerminalPath, err = c.archive.ProveAncestor(meta.Terminal.Height, header.Height); err != nil {
+			return nil, err
+		}
+	}
+	anchor.Ancestors, err = c.archive.Ancestors(oldest.Header.Height)
+	return anchor, err
+}
+
+// reachesBack reports whether history from oldest on is enough to judge a child of header.
+func (c *Chain) reachesBack(header, oldest *ledger.Header) bool {
+	queued := header.Kind == ledger.KindStaked || c.Settings() != nil && c.Settings().Beacon != nil
+	return oldest.Height == 0 ||
+		oldest.TimeMs+ledger.LifetimeMaxMs <= header.TimeMs && (!queued || oldest.Height <= c.cursorAfter(header).Height)
+}
+
+// CheckAnchor checks an anchor from a peer against the hash of a block that the caller trusts.
+// [ErrShadow] means that the anchor is genuine and this node's settings rule its chain out.
+func (c *Chain) CheckAnchor(anchor *Anchor, trusted wire.Hash) error {
+	header, oldest := &anchor.Block.Header, &anchor.Oldest
+	if header.Hash() != trusted || anchor.Block.CheckBody() != nil {
+		return errors.New("the anchor is for another block")
+	}
+	if len(anchor.Hashes) == 0 || anchor.Hashes[0] != oldest.Hash() || !anchor.Ancestors.Matches(oldest.AncestorsRoot, oldest.Height) {
+		return errors.New("the anchor's ancestors are not those of its oldest block")
+	}
+	ancestors := anchor.Ancestors
+	for _, hash := range anchor.Hashes {
+		ancestors, _ = ancestors.Append(ledger.AncestorLeaf(hash))
+	}
+	if !ancestors.Matches(header.AncestorsRoot, header.Height) {
+		return errors.New("the anchor's hashes are not its block's ancestors")
+	}
+	if !c.reachesBack(header, oldest) {
+		return errors.New("the anchor does not reach back far enough")
+	}
+	if header.Kind == ledger.KindWork {
+		if cause := c.faultAlone(header); cause != nil {
+			return &Refusal{Block: header.Ref(), kind: ErrShadow, cause: cause}
+		}
+		return nil
+	}
+	// Total work rises with each work block and with nothing else, so only the last has the payload's.
+	terminal := &anchor.Terminal
+	if terminal.Kind != ledger.KindWork || terminal.TotalWork != header.TotalWork ||
+		!merkle.Verify(header.AncestorsRoot, ledger.AncestorLeaf(terminal.Hash()), terminal.Height, header.Height, anchor.TerminalPath) {
+		return errors.New("the anchor's terminal block is not its chain's")
+	}
+	if !c.Rule().Terminal(terminal) {
+		return &Refusal{Block: header.Ref(), kind: ErrShadow, cause: handoff.ErrNotTerminal}
+	}
+	return nil
+}
+
+// State is the store in which a snapshot's accounts are gathered for [Chain.Install].
+func (c *Chain) State() *state.Store { return c.state }
+
+// Install replaces the whole chain, atomically, with a snapshot whose accounts are all fetched.
+// The caller vouches that the block is final or, if it is a work block, trusted. The node then
+// wants [Chain.Backfill], and judges no block until that is done.
+func (c *Chain) Install(anchor *Anchor, accounts *state.Import) error {
+	header := &anchor.Block.Header
+	if err := c.CheckAnchor(anchor, header.Hash()); err != nil {
+		return err
+	}
+	return c.inTurn(func() error {
+		switch {
+		case accounts.Root() != header.StateRoot:
+			return fmt.Errorf("the accounts have root %s, and block %s needs %s", accounts.Root().Short(), header.Ref(), header.StateRoot.Short())
+		case len(accounts.Wanted()) > 0:
+			return errors.New("the snapshot's accounts are not all fetched")
+		case header.Height <= c.floor() || c.final != nil && header.Kind == ledger.KindWork:
+			return &Refusal{Block: header.Ref(), kind: ErrStale, cause: errors.New("the chain is already fixed beyond it")}
+		}
+		c.pins.keep(func(*pin) bool { return false })
+		c.refused.Purge()
+		batch, meta := c.installation(anchor)
+		c.publish(func() {
+			finish(batch, accounts)
+			if err := c.load(meta); err != nil {
+				c.broken("after installing a snapshot: %w", err)
+			}
+			c.signals.leaseUntilMs = 0
+		})
+		c.log.Info("installed a snapshot", "block", header.Ref(), "blocks_to_backfill", meta.From-meta.BackfillTo)
+		if c.target != nil && c.target.Header.Height <= header.Height {
+			target := c.target
+			c.publish(func() { c.target = nil })
+			return c.adoptFinality(target)
+		}
+		return nil
+	})
+}
+
+// finish commits a batch together with a whole new state, and syncs.
+func finish(batch *archive.Batch, accounts *state.Import) {
+	batch.CommitWith(func(writes *pebble.Batch) error {
+		_, err := accounts.Finish(writes)
+		return err
+	})
+}
+
+func (c *Chain) installation(anchor *Anchor) (*archive.Batch, archive.Meta) {
+	block := &anchor.Block
+	record := &archive.Record{Hash: block.Header.Hash(), Header: block.Header, Validated: true}
+	height := block.Header.Height
+	meta := archive.Meta{
+		ChainID: c.chainID, Tip: record.Hash, Head: record.Hash, From: height, FromMs: block.Header.TimeMs,
+		RequestsFrom: height, SnapshotAt: height, BackfillTo: anchor.Oldest.Height,
+	}
+	batch := c.archive.NewBatch()
+	batch.Restart(anchor.Ancestors)
+	if block.Header.Kind == ledger.KindStaked {
+		record.Terminal = anchor.Terminal.Hash()
+		meta.Finalized, meta.Terminal, meta.Settings = record.Hash, anchor.Terminal, c.Settings().Digest()
+		batch.KeepProof(anchor.Terminal.Height, height, anchor.TerminalPath)
+	}
+	ancestors := anchor.Ancestors
+	for _, hash := range anchor.Hashes {
+		ancestors = batch.Link(ancestors, hash)
+	}
+	batch.Link(ancestors, record.Hash)
+	batch.PutBlock(record, block)
+	batch.Index(block, block.Body.IDs(c.chainID), nil)
+	batch.SetMeta(&meta)
+	return batch, meta
+}
+
+func (c *Chain) backfilling() bool { return c.meta.From > c.meta.BackfillTo }
+
+// Backfill indexes the block that [Wanted] names. Its hash is its proof, so it is not executed.
+func (c *Chain) Backfill(block *ledger.Block) error {
+	if err := block.CheckBody(); err != nil {
+		return err
+	}
+	record := &archive.Record{Hash: block.Header.Hash(), Header: block.Header, Validated: true}
+	ids := block.Body.IDs(c.chainID)
+	return c.inTurn(func() error {
+		if !c.backfilling() || record.Header.Height != c.meta.From-1 || !c.archive.Linked(record) {
+			return fmt.Errorf("block %s is not the next to backfill", record.Ref())
+		}
+		meta := c.meta
+		meta.From, meta.RequestsFrom = record.Header.Height, record.Header.Height
+		if record.Header.Height > 0 {
+			meta.FromMs = record.Header.TimeMs
+		}
+		if record.Header.Kind == ledger.KindStaked {
+			record.Terminal = c.final.Terminal
+		}
+		batch := c.archive.NewBatch()
+		batch.PutBlock(record, block)
+		batch.Index(block, ids, nil)
+		batch.SetMeta(&meta)
+		c.publish(func() {
+			batch.Commit()
+			c.meta = meta
+		})
+		return nil
+	})
+}

@@ -1,0 +1,197 @@
+package chain
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/apply"
+	"github.com/larchmont-pay/larchmont/internal/execution/archive"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// moveTip makes a stored block the tip, and the head too if asked.
+//
+// A short move is one commit, so readers see the old head and then the new. A long one goes block
+// by block, and can fail at a block that was stored unexecuted; the head is then unchanged.
+func (c *Chain) moveTip(to *archive.Record, asHead bool) error {
+	if to.Hash == c.tip.Hash && (!asHead || to.Hash == c.head.Hash) {
+		return nil
+	}
+	if b, live := c.liveBranch(to.Hash); live && c.tip.Header.Height-b.fork.Header.Height <= branchBlocksMax {
+		if err := c.checkFork(to, b.fork); err != nil {
+			return err
+		}
+		c.commit(c.linkedAbove(b.fork.Header.Height), b.side, b.last, asHead)
+		return nil
+	}
+	fork, route, err := c.route(to)
+	if err != nil {
+		return err
+	}
+	if depth := c.tip.Header.Height - fork.Header.Height; depth > branchBlocksMax {
+		c.log.Info("rolling back", "blocks", depth, "from", c.tip.Ref(), "to", fork.Ref())
+	}
+	for c.tip.Hash != fork.Hash {
+		if err := c.stepBack(); err != nil {
+			return err
+		}
+	}
+	for _, hash := range route {
+		if err := c.stepForward(c.archive.Record(hash)); err != nil {
+			return c.inherit(to.Hash, err)
+		}
+	}
+	return c.moveTip(c.tip.Record, asHead)
+}
+
+// route returns the last linked ancestor of a block, and the blocks from there to it.
+func (c *Chain) route(to *archive.Record) (fork *archive.Record, route []wire.Hash, err error) {
+	for fork = to; !c.archive.Linked(fork); {
+		if err := c.checkSettings(fork); err != nil {
+			return nil, nil, err
+		}
+		route = append(route, fork.Hash)
+		parent := fork.Header.Parent
+		if refusal, found := c.refused.Get(parent); found {
+			return nil, nil, refusal
+		}
+		if fork = c.archive.Record(parent); fork == nil {
+			c.want(parent)
+			return nil, nil, fmt.Errorf("%w: block %s descends from %s", ErrUnknownParent, to.Ref(), parent.Short())
+		}
+	}
+	slices.Reverse(route)
+	return fork, route, c.checkFork(to, fork)
+}
+
+// floor is the height at and below which nothing is unlinked.
+func (c *Chain) floor() uint64 {
+	floor := c.meta.SnapshotAt
+	if c.final != nil {
+		return max(floor, c.final.Header.Height)
+	}
+	if deposit := c.depositBlock(); deposit.Height > floor && c.archive.HashAt(deposit.Height) == deposit.Hash {
+		return deposit.Height
+	}
+	return floor
+}
+
+// checkFork refuses a block whose chain leaves the linked one too low. The verdict is not
+// remembered, since the block may be a linked one whose descendants are fine.
+func (c *Chain) checkFork(record, fork *archive.Record) error {
+	if floor := c.floor(); fork.Header.Height < floor {
+		cause := fmt.Errorf("it leaves the chain at height %d, and the chain is fixed up to %d", fork.Header.Height, floor)
+		return &Refusal{Block: record.Ref(), kind: ErrStale, cause: cause}
+	}
+	return nil
+}
+
+func (c *Chain) stepBack() error {
+	if c.closed.Load() {
+		return ErrClosed
+	}
+	dropped := c.contents(c.tip.Record)
+	parent := c.nodes.get(c.tip.Header.Parent)
+	if parent == nil {
+		record := c.archive.Record(c.tip.Header.Parent)
+		view, err := apply.Revert(c.tip.view, dropped.Block)
+		if err != nil || record == nil || view.Root() != record.Header.StateRoot {
+			c.broken("undoing block %s does not give its parent's state (%v)", c.tip.Ref(), err)
+		}
+		parent = c.linkedNode(record, view)
+	}
+	c.commit([]Contents{dropped}, nil, parent, false)
+	return nil
+}
+
+func (c *Chain) stepForward(record *archive.Record) (err error) {
+	if c.closed.Load() {
+		return ErrClosed
+	}
+	n := c.nodes.get(record.Hash)
+	if n == nil || n.effects == nil {
+		// Its signatures were checked before it was stored.
+		if n, err = c.execute(c.tipBranch(), record, c.contents(record)); err != nil {
+			if record.Validated && isRefusal(err) {
+				c.broken("block %s was valid, and now: %w", record.Ref(), err)
+			}
+			c.discard(record, err)
+			return err
+		}
+		if !record.Validated {
+			c.store(n.Record, n.effects.Block)
+			c.noteTerminal(n.Record)
+		}
+	}
+	c.commit(nil, nodes{n}, n, false)
+	return nil
+}
+
+// contents loads a block that is above the floor, and so cannot have been pruned.
+func (c *Chain) contents(record *archive.Record) Contents {
+	if n := c.nodes.get(record.Hash); n != nil && n.effects != nil {
+		return n.effects.Contents
+	}
+	block := c.archive.Block(record)
+	if block == nil {
+		c.broken("the body of block %s is missing", record.Ref())
+	}
+	return Contents{Block: block, IDs: block.Body.IDs(c.chainID)}
+}
+
+// linkedAbove returns the linked blocks above a height, highest first.
+func (c *Chain) linkedAbove(height uint64) []Contents {
+	var above []Contents
+	for at := c.tip.Header.Height; at > height; at-- {
+		above = append(above, c.contents(c.archive.RecordAt(at)))
+	}
+	return above
+}
+
+// commit is the only way in which the tip moves: indexes, accounts and Meta change together.
+func (c *Chain) commit(dropped []Contents, added nodes, tip *node, asHead bool) {
+	meta, head, move := c.meta, c.head, Move{Dropped: dropped}
+	if asHead {
+		head = tip.Record
+	}
+	meta.Tip, meta.Head = tip.Hash, head.Hash
+	batch := c.archive.NewBatch()
+	for _, contents := range dropped {
+		batch.Unlink(contents.Block, contents.IDs)
+	}
+	for _, n := range added {
+		batch.Link(n.effects.parentAncestors, n.Hash)
+		batch.Index(n.effects.Block, n.effects.IDs, n.effects.before)
+		move.Added = append(move.Added, n.effects.Contents)
+		n.effects.idSet = nil
+		if n.Header.Height == 1 {
+			meta.FromMs = n.Header.TimeMs
+		}
+	}
+	batch.SetMeta(&meta)
+	c.publish(func() {
+		batch.CommitWith(func(writes *pebble.Batch) error { return c.state.Commit(writes, tip.view, false) })
+		c.meta, c.tip, c.head = meta, tip, head
+	})
+	c.nodes.add(tip)
+	c.repin(added)
+	c.trim()
+	if asHead {
+		c.logHead(len(dropped))
+	}
+	if len(move.Dropped)+len(move.Added) > 0 {
+		c.config.OnMove(move)
+	}
+}
+
+func (c *Chain) logHead(dropped int) {
+	header := &c.head.Header
+	if dropped > 0 {
+		c.log.Info("changed to another fork", "head", c.head.Ref(), "kind", header.Kind, "blocks_dropped", dropped)
+	} else if header.Kind == ledger.KindWork {
+		c.log.Debug("new head", "block", c.head.Ref(), "transfers", header.TransferCount, "total_work", header.TotalWork)
+	}
+}

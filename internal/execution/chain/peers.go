@@ -1,0 +1,46 @@
+package chain
+
+import (
+	"fmt"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// These reads serve peers, who check what they get. They carry no label, and work while syncing.
+
+// Has reports whether a block is stored, so that a child of it could be imported.
+func (c *Chain) Has(hash wire.Hash) bool { return c.archive.Record(hash) != nil }
+
+// Header returns the header of a stored block of any fork, which may not have been executed.
+func (c *Chain) Header(hash wire.Hash) (ledger.Header, bool) {
+	if record := c.archive.Record(hash); record != nil {
+		return record.Header, true
+	}
+	return ledger.Header{}, false
+}
+
+// HashAt returns the block at a height of the tip's chain, or zero.
+func (c *Chain) HashAt(height uint64) wire.Hash { return c.archive.HashAt(height) }
+
+// Block returns a validated block of any fork, or nil.
+func (c *Chain) Block(hash wire.Hash) *ledger.Block {
+	if record := c.archive.Record(hash); record != nil && record.Validated {
+		return c.archive.Block(record)
+	}
+	return nil
+}
+
+// ProveAncestor proves the block at height of the tip's chain to the AncestorsRoot of the one at under.
+func (c *Chain) ProveAncestor(height, under uint64) ([]wire.Hash, error) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if height >= under || under > c.tip.Header.Height+1 {
+		return nil, fmt.Errorf("height %d under height %d: %w", height, under, ErrNotFound)
+	}
+	path, err := c.archive.ProveAncestor(height, under)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNoHistory, err)
+	}
+	return path, nil
+}

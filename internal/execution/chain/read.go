@@ -1,0 +1,291 @@
+package chain
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/archive"
+	"github.com/larchmont-pay/larchmont/internal/execution/state"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/merkle"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const recentMax = 128
+
+// View says how far an answer can be relied on.
+type View string
+
+const (
+	// ViewHead is on the best chain now, and may be undone.
+	ViewHead View = "head"
+	// ViewFinalized never reverts.
+	ViewFinalized View = "finalized"
+	// ViewOrphaned is valid, but not on the best chain.
+	ViewOrphaned View = "orphaned"
+)
+
+// Label names the block that an answer comes from.
+type Label struct {
+	View   View
+	Hash   wire.Hash
+	Header ledger.Header
+}
+
+func label(view View, record *archive.Record) Label {
+	return Label{View: view, Hash: record.Hash, Header: record.Header}
+}
+
+func (c *Chain) viewOf(record *archive.Record) View {
+	switch {
+	case record.Header.Height > c.head.Header.Height || !c.archive.Linked(record):
+		return ViewOrphaned
+	case c.final != nil && record.Header.Height <= c.final.Header.Height:
+		return ViewFinalized
+	}
+	return ViewHead
+}
+
+// servable labels a block, unless the node is in no state to stand by that label.
+func (c *Chain) servable(record *archive.Record) (Label, error) {
+	view := c.viewOf(record)
+	if view == ViewFinalized {
+		return label(view, record), c.checkServing()
+	}
+	return label(view, record), c.checkAtHead()
+}
+
+// Latest returns the head or the finalized block. Like every labelled read it fails with
+// [ErrSyncing] or [ErrNoFinality] when that view may not be served.
+func (c *Chain) Latest(view View) (Label, error) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.latest(view)
+}
+
+func (c *Chain) latest(view View) (Label, error) {
+	if view == ViewHead {
+		return label(view, c.head), c.checkAtHead()
+	}
+	if err := c.checkFinal(); err != nil {
+		return Label{}, err
+	}
+	return label(ViewFinalized, c.final), nil
+}
+
+// Balance reads an account at the head or at the finalized block.
+func (c *Chain) Balance(view View, address ledger.Address) (ledger.Amount, Label, error) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	at, err := c.latest(view)
+	if err != nil {
+		return 0, Label{}, err
+	}
+	if view != ViewHead && c.finalView != nil {
+		return c.balanceIn(c.finalView, address), at, nil
+	}
+	return c.balanceAt(at.Header.Height, address), at, nil
+}
+
+// BalanceAt reads an account as it was after a finalized block, for the ends of a statement.
+func (c *Chain) BalanceAt(height uint64, address ledger.Address) (ledger.Amount, Label, error) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if err := c.checkFinal(); err != nil {
+		return 0, Label{}, err
+	}
+	if height > c.final.Header.Height {
+		return 0, Label{}, fmt.Errorf("a finalized block at height %d: %w", height, ErrNotFound)
+	}
+	if oldest := max(c.meta.From, c.meta.SnapshotAt); height < oldest {
+		return 0, Label{}, fmt.Errorf("%w: its balances begin at height %d", ErrNoHistory, oldest)
+	}
+	return c.balanceAt(height, address), label(ViewFinalized, c.archive.RecordAt(height)), nil
+}
+
+// balanceAt is what the next block to change the account found there, or else what is there now.
+// So the finalized state needs no memory, however far it lags.
+func (c *Chain) balanceAt(height uint64, address ledger.Address) ledger.Amount {
+	var next archive.Touch
+	c.archive.Touches(address, height+1, c.tip.Header.Height, func(touch archive.Touch) bool {
+		next = touch
+		return !touch.Changed
+	})
+	if next.Changed {
+		return next.Before
+	}
+	return c.balanceIn(c.tip.view, address)
+}
+
+func (c *Chain) balanceIn(view *state.View, address ledger.Address) ledger.Amount {
+	balance, err := view.Balance(address)
+	c.must(err)
+	return balance
+}
+
+// TipBalance is the newest balance here, even while syncing. It is for the pool, never for clients.
+func (c *Chain) TipBalance(address ledger.Address) ledger.Amount {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.balanceIn(c.tip.view, address)
+}
+
+// Includes reports whether the newest chain here has a transfer, even while syncing. It is for the
+// pool, never for clients.
+func (c *Chain) Includes(id wire.Hash, expiresAtMs uint64) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	_, found := c.find(id, expiresAtMs, c.tip.Header.TimeMs)
+	return found
+}
+
+// Fate is what has become of a transfer. The zero Fate is no verdict: no block of the head's chain has it.
+type Fate struct {
+	// Block, if not nil, has included the transfer with that Outcome. Its View says whether that is final.
+	Block   *Label
+	Index   uint32
+	Outcome ledger.Outcome
+	// Expired means that no chain will ever include it.
+	Expired bool
+}
+
+// Final reports whether the fate can never change, on any node.
+func (f Fate) Final() bool { return f.Expired || f.Block != nil && f.Block.View == ViewFinalized }
+
+// Fate looks a transfer up. Pass its expiry, or zero if only the id is known; then it is never Expired.
+//
+// It is Expired only if finalized time is past its expiry and this node holds every block that
+// could have included it. Without those blocks the error is [ErrNoHistory]. A fate that is not
+// final is [ErrSyncing] unless the node is at the head.
+func (c *Chain) Fate(id wire.Hash, expiresAtMs uint64) (Fate, error) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.fate(id, expiresAtMs)
+}
+
+func (c *Chain) fate(id wire.Hash, expiresAtMs uint64) (Fate, error) {
+	if err := c.checkServing(); err != nil {
+		return Fate{}, err
+	}
+	if place, found := c.find(id, expiresAtMs, c.tip.Header.TimeMs); found {
+		block, err := c.servable(c.archive.RecordAt(place.Height))
+		if err != nil {
+			return Fate{}, err
+		}
+		return Fate{Block: &block, Index: place.Index, Outcome: place.Outcome}, nil
+	}
+	if expiresAtMs == 0 || c.final == nil || c.final.Header.TimeMs <= expiresAtMs {
+		return Fate{}, c.checkAtHead()
+	}
+	if !c.holdsSince(expiresAtMs - min(expiresAtMs, ledger.LifetimeMaxMs)) {
+		return Fate{}, fmt.Errorf("%w: the transfer may be in a block before height %d; ask a node that keeps more", ErrNoHistory, c.meta.From)
+	}
+	return Fate{Expired: true}, nil
+}
+
+// BlockAt returns a block of the head's chain.
+func (c *Chain) BlockAt(height uint64) (*ledger.Block, Label, error) {
+	return c.labelled(func() (*archive.Record, error) {
+		if height < c.meta.From {
+			return nil, fmt.Errorf("%w: its blocks begin at height %d", ErrNoHistory, c.meta.From)
+		}
+		return c.archive.RecordAt(height), nil
+	})
+}
+
+// BlockByHash returns a validated block of any fork.
+func (c *Chain) BlockByHash(hash wire.Hash) (*ledger.Block, Label, error) {
+	return c.labelled(func() (*archive.Record, error) { return c.archive.Record(hash), nil })
+}
+
+func (c *Chain) labelled(pick func() (*archive.Record, error)) (*ledger.Block, Label, error) {
+	record, at, err := func() (*archive.Record, Label, error) {
+		c.mu.RLock()
+		defer c.mu.RUnlock()
+		record, err := pick()
+		if record == nil || !record.Validated {
+			return nil, Label{}, cmp.Or(c.checkServing(), err, c.checkAtHead(), fmt.Errorf("block %w", ErrNotFound))
+		}
+		at, err := c.servable(record)
+		return record, at, err
+	}()
+	if err != nil {
+		return nil, Label{}, err
+	}
+	block, err := c.body(record)
+	return block, at, err
+}
+
+// body loads a block outside the lock, when pruning may just have taken it.
+func (c *Chain) body(record *archive.Record) (*ledger.Block, error) {
+	if record != nil {
+		if block := c.archive.Block(record); block != nil {
+			return block, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: the block has been pruned", ErrNoHistory)
+}
+
+// Recent returns the last validated blocks of every fork, lowest first. It is a picture for
+// operators, so it is given even while syncing.
+func (c *Chain) Recent() []Label {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	labels := make([]Label, len(c.recent))
+	for i, record := range c.recent {
+		labels[i] = label(c.viewOf(record), record)
+	}
+	slices.SortStableFunc(labels, func(a, b Label) int { return cmp.Compare(a.Header.Height, b.Header.Height) })
+	return labels
+}
+
+// Proof is all that a receipt is made of.
+type Proof struct {
+	Transfer ledger.Transfer
+	Outcome  ledger.Outcome
+	// OutcomePath proves transfer number Index to the OutcomesRoot of Block.
+	Index       uint32
+	OutcomePath []wire.Hash
+	Block       Label
+	// AncestorPath proves Block to the AncestorsRoot of Finality.Header, unless they are the same block.
+	AncestorPath []wire.Hash
+	Finality     Finality
+}
+
+// Prove proves a transfer's outcome. It is [ErrNotFound] unless a finalized block has the transfer.
+func (c *Chain) Prove(id wire.Hash) (*Proof, error) {
+	proof, err := c.startProof(id)
+	if err != nil {
+		return nil, err
+	}
+	block, err := c.body(c.archive.Record(proof.Block.Hash))
+	if err != nil {
+		return nil, err
+	}
+	proof.Transfer = block.Body.Transfers[proof.Index]
+	proof.OutcomePath = merkle.Prove(ledger.OutcomeLeaves(block.Body.IDs(c.chainID), block.Body.Outcomes), int(proof.Index))
+	return proof, nil
+}
+
+func (c *Chain) startProof(id wire.Hash) (*Proof, error) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if err := c.checkFinal(); err != nil {
+		return nil, err
+	}
+	fate, err := c.fate(id, 0)
+	switch {
+	case err != nil:
+		return nil, err
+	case !fate.Final():
+		return nil, fmt.Errorf("a finalized transfer %s: %w", id.Short(), ErrNotFound)
+	case len(c.meta.Proof) == 0:
+		return nil, fmt.Errorf("%w: no proof of finality has come since its snapshot", ErrSyncing)
+	}
+	proof := &Proof{Outcome: fate.Outcome, Index: fate.Index, Block: *fate.Block, Finality: Finality{Header: c.final.Header, Proof: c.meta.Proof}}
+	if proof.Block.Hash != c.final.Hash {
+		proof.AncestorPath, err = c.archive.ProveAncestor(proof.Block.Header.Height, c.final.Header.Height)
+	}
+	return proof, err
+}

@@ -1,0 +1,129 @@
+package chain
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/archive"
+	"github.com/larchmont-pay/larchmont/internal/execution/state"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	// retentionMin leaves the replay guard's hour behind the oldest snapshot on offer.
+	retentionMin = 2 * time.Hour
+	// pruneBlocks is how many heights go at once. Each round leaves range deletions for reads to step over.
+	pruneBlocks = 256
+
+	defaultSnapshotEveryBlocks = 128
+	// offeredMax lets a peer that started on the newest snapshot finish after the next has come.
+	// Each costs up to one copy of the state's tree in memory.
+	offeredMax = 2
+	// buriedBlocks is how deep a work block must be before its snapshot is worth offering. That is
+	// no finality: whoever fetches it must have their own reason to trust the block.
+	buriedBlocks = 32
+)
+
+// prune drops finalized history that is older than the retention. What is not final may have to be
+// undone, so it stays, and a node in the work era keeps everything.
+func (c *Chain) prune() {
+	if c.config.Retention == 0 || c.final == nil || c.backfilling() {
+		return
+	}
+	keep := c.archive.RecordAt(c.meta.From + pruneBlocks)
+	if keep == nil || keep.Header.TimeMs+uint64(c.config.Retention.Milliseconds()) > c.final.Header.TimeMs {
+		return
+	}
+	meta := c.meta
+	meta.From, meta.FromMs, meta.BackfillTo = keep.Header.Height, keep.Header.TimeMs, keep.Header.Height
+	batch := c.archive.NewBatch()
+	batch.Prune(c.meta.From, &keep.Header)
+	batch.SetMeta(&meta)
+	c.publish(func() {
+		batch.Commit()
+		c.meta = meta
+	})
+	c.log.Debug("pruned history", "below", meta.From)
+}
+
+// pin holds the accounts as they were after a linked block. Pins do not survive a restart.
+type pin struct {
+	*archive.Record
+	accounts *state.Snapshot
+	offered  bool
+}
+
+type pins struct {
+	mu  sync.Mutex
+	all []*pin // Lowest first.
+}
+
+func (p *pins) keep(wanted func(*pin) bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.all = slices.DeleteFunc(p.all, func(pin *pin) bool {
+		if wanted(pin) {
+			return false
+		}
+		_ = pin.accounts.Close() // Nothing was written through it.
+		return true
+	})
+}
+
+// repin follows a commit that linked these nodes, or a finalization.
+func (c *Chain) repin(linked nodes) {
+	due := slices.IndexFunc(linked, func(n *node) bool { return n.Header.Height%c.config.SnapshotEveryBlocks == 0 })
+	offered := 0
+	c.pins.keep(func(p *pin) bool {
+		if !c.archive.Linked(p.Record) {
+			return false
+		}
+		buried := p.Header.Kind == ledger.KindWork && p.Header.Height+buriedBlocks <= c.tip.Header.Height
+		if p.offered = p.offered || buried || c.final != nil && p.Header.Height <= c.final.Header.Height; p.offered {
+			offered++
+		}
+		// Without finality, a new pin replaces the one that is waiting for it.
+		return p.offered || due < 0
+	})
+	c.pins.keep(func(p *pin) bool {
+		offered--
+		return offered < offeredMax
+	})
+	if due >= 0 {
+		accounts, err := linked[due].view.Pin()
+		c.must(err)
+		c.pins.mu.Lock()
+		defer c.pins.mu.Unlock()
+		c.pins.all = append(c.pins.all, &pin{Record: linked[due].Record, accounts: accounts})
+	}
+}
+
+// Snapshots lists the finalized or buried blocks whose accounts a peer can fetch, newest first.
+// All nodes pin the same heights, so one snapshot can be fetched from many.
+func (c *Chain) Snapshots() []ledger.Header {
+	c.pins.mu.Lock()
+	defer c.pins.mu.Unlock()
+	var headers []ledger.Header
+	for _, p := range slices.Backward(c.pins.all) {
+		if p.offered {
+			headers = append(headers, p.Header)
+		}
+	}
+	return headers
+}
+
+// Snapshot returns the accounts after one of those blocks. They stay the chain's to close, and
+// reading them fails once it has.
+func (c *Chain) Snapshot(block wire.Hash) (*state.Snapshot, error) {
+	c.pins.mu.Lock()
+	defer c.pins.mu.Unlock()
+	for _, p := range c.pins.all {
+		if p.offered && p.Hash == block {
+			return p.accounts, nil
+		}
+	}
+	return nil, fmt.Errorf("a snapshot at block %s: %w", block.Short(), ErrNotFound)
+}

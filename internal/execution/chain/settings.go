@@ -1,0 +1,272 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/archive"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// terminalsMax bounds only the list. A terminal block that falls off it is still found by hash.
+const terminalsMax = 64
+
+// Settings returns the handoff section in force, which nobody may change. It is nil on the old rules.
+func (c *Chain) Settings() *network.Handoff { return c.settings.Load() }
+
+// Rule returns the rule for terminal blocks that is in force.
+func (c *Chain) Rule() handoff.Rule { return handoff.RuleOf(c.Settings()) }
+
+// depositBlock is the checkpoint. Its height is zero if there is none.
+func (c *Chain) depositBlock() ledger.Ref {
+	if settings := c.Settings(); settings != nil && settings.Beacon != nil {
+		return settings.Beacon.DepositBlock
+	}
+	return ledger.Ref{}
+}
+
+// SetSettings arms or overrides the handoff on a running node, and drops whatever blocks the new
+// settings rule out. Once the handoff is settled it refuses any change.
+func (c *Chain) SetSettings(settings *network.Handoff) error {
+	return c.inTurn(func() error {
+		old := c.Settings()
+		if err := handoff.CheckChange(old, settings, c.phase()); err != nil || old.Digest() == settings.Digest() {
+			return err
+		}
+		c.publish(func() {
+			c.settings.Store(settings)
+			c.lawful, c.terminals, c.signals.fault = false, nil, ""
+		})
+		// Verdicts, and the promise that a branch in memory is lawful, date from the old settings.
+		c.refused.Purge()
+		c.built = nil
+		c.nodes.drop(func(n *node) bool { return !c.archive.Linked(n.Record) })
+		c.log.Info("the handoff settings changed", "rule", c.Rule().String(), "digest", settings.Digest().Short())
+		return c.obeySettings()
+	})
+}
+
+// obeySettings takes the head back to the last block that the settings allow, or on to a pinned
+// one. It also finishes a move that a crash interrupted.
+func (c *Chain) obeySettings() error {
+	head := c.head
+	if c.final == nil {
+		head = c.lastLawful(head)
+	}
+	if head.Hash != c.head.Hash {
+		c.log.Warn("dropping blocks that the handoff settings rule out; their transfers go back to the pool",
+			"blocks", c.head.Header.Height-head.Header.Height, "head", head.Ref())
+	}
+	if err := c.moveTip(head, true); errors.Is(err, ErrClosed) {
+		return err
+	} else if err != nil {
+		return fmt.Errorf("the handoff settings do not fit this node's history; delete the engine's data and let it catch up: %w", err)
+	}
+	c.nodes.drop(func(n *node) bool { return !c.archive.Linked(n.Record) })
+	c.followPin()
+	if c.final == nil {
+		c.noteTerminal(c.head)
+		if terminal := c.archive.Record(c.head.Terminal); terminal != nil {
+			c.noteTerminal(terminal)
+		}
+	}
+	c.publish(func() { c.lawful = true })
+	return nil
+}
+
+func (c *Chain) lastLawful(head *archive.Record) *archive.Record {
+	if deposit := c.depositBlock(); deposit.Height > 0 {
+		if rival := c.ancestorAt(head, deposit.Height); rival != nil && rival.Hash != deposit.Hash {
+			head = rival
+		}
+	}
+	for {
+		if _, cause := c.settingsFault(head); cause == nil {
+			return head
+		}
+		parent := c.archive.Record(head.Header.Parent)
+		if parent == nil {
+			return head
+		}
+		head = parent
+	}
+}
+
+// followPin adopts a pinned terminal block on another fork, or asks for it.
+func (c *Chain) followPin() {
+	pinned := c.archive.Record(c.Rule().Pinned)
+	if pinned == nil || c.pastWork() {
+		return
+	}
+	if err := c.moveTip(pinned, true); err != nil {
+		c.log.Error("cannot follow the pinned terminal block", "error", errors.Join(err, c.moveTip(c.head, true)))
+	}
+}
+
+// ancestorAt returns nil if the block's chain does not reach that height, or it is not held.
+func (c *Chain) ancestorAt(record *archive.Record, height uint64) *archive.Record {
+	for record != nil && record.Header.Height > height {
+		if c.archive.Linked(record) {
+			return c.archive.RecordAt(height)
+		}
+		record = c.archive.Record(record.Header.Parent)
+	}
+	if record == nil || record.Header.Height != height {
+		return nil
+	}
+	return record
+}
+
+// checkAlone refuses what the settings rule out from a header alone, so that nobody fetches the
+// ancestors of a shadow block.
+func (c *Chain) checkAlone(header *ledger.Header) error {
+	if cause := c.faultAlone(header); cause != nil {
+		return c.refuse(ErrShadow, header, cause)
+	}
+	return nil
+}
+
+func (c *Chain) faultAlone(header *ledger.Header) error {
+	rule := c.Rule()
+	switch {
+	case header.Kind == ledger.KindWork && rule.Shadow(header):
+		return fmt.Errorf("it is mined past a terminal block (%s)", rule)
+	case header.Kind == ledger.KindWork && !rule.Pinned.IsZero():
+		if pinned := c.archive.Record(rule.Pinned); pinned != nil && header.Height > pinned.Header.Height {
+			return fmt.Errorf("it is mined above the pinned terminal block, %s", pinned.Ref())
+		}
+	case header.Kind == ledger.KindStaked && !rule.Armed():
+		return errors.New("it is staked, and this node's network file arms no handoff")
+	case header.Kind == ledger.KindStaked && rule.Pinned.IsZero() && header.TotalWork < rule.Threshold:
+		return fmt.Errorf("%w: its chain stopped mining at total work %d, and the rule here is %s", handoff.ErrNotTerminal, header.TotalWork, rule)
+	}
+	return nil
+}
+
+// checkSettings refuses a block, whose parent is stored, that this node's settings rule out.
+func (c *Chain) checkSettings(record *archive.Record) error {
+	if kind, cause := c.settingsFault(record); cause != nil {
+		return c.refuse(kind, &record.Header, cause)
+	}
+	return nil
+}
+
+func (c *Chain) settingsFault(record *archive.Record) (kind, cause error) {
+	header := &record.Header
+	if cause := c.faultAlone(header); cause != nil {
+		return ErrShadow, cause
+	}
+	if deposit := c.depositBlock(); deposit.Height > 0 && header.Height == deposit.Height && record.Hash != deposit.Hash {
+		return ErrStale, fmt.Errorf("the deposit block at that height is %s", deposit.Hash.Short())
+	}
+	if header.Kind == ledger.KindWork {
+		return nil, nil
+	}
+	if c.final != nil {
+		if record.Terminal != c.final.Terminal {
+			return ErrStale, fmt.Errorf("the handoff settled on terminal block %s", c.meta.Terminal.Ref())
+		}
+		return nil, nil
+	}
+	terminal := c.archive.Record(record.Terminal)
+	if terminal == nil {
+		return ErrShadow, handoff.ErrNotTerminal
+	}
+	return ErrShadow, c.Rule().CheckTransition(&terminal.Header, header.TimeMs)
+}
+
+// noteTerminal lists a validated block, if it is terminal.
+func (c *Chain) noteTerminal(record *archive.Record) {
+	listed := func(r *archive.Record) bool { return r.Hash == record.Hash }
+	if c.final != nil || !c.Rule().Terminal(&record.Header) || slices.ContainsFunc(c.terminals, listed) {
+		return
+	}
+	c.publish(func() { c.terminals = appendBounded(c.terminals, record, terminalsMax) })
+	c.log.Info("validated a terminal block; mining is over", "block", record.Ref(),
+		"total_work", record.Header.TotalWork, "rivals", len(c.terminals)-1)
+}
+
+// Terminals lists the validated terminal blocks, that of the head's chain first. Once the handoff
+// is settled there is one.
+func (c *Chain) Terminals() []ledger.Header {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	own := c.terminal()
+	if own == nil {
+		return nil
+	}
+	headers := []ledger.Header{*own}
+	for _, rival := range c.terminals {
+		if rival.Header != *own {
+			headers = append(headers, rival.Header)
+		}
+	}
+	return headers
+}
+
+// terminal returns the terminal block of the head's chain, or nil.
+func (c *Chain) terminal() *ledger.Header {
+	switch {
+	case c.final != nil:
+		header := c.meta.Terminal
+		return &header
+	case c.Rule().Terminal(&c.head.Header):
+		return &c.head.Header
+	}
+	if record := c.archive.Record(c.head.Terminal); record != nil {
+		return &record.Header
+	}
+	return nil
+}
+
+func (c *Chain) phase() handoff.Phase { return handoff.PhaseOf(c.pastWork(), c.final != nil) }
+
+// WorkBlock returns the header of a valid work block, executing it if it was only stored.
+// A block that is not stored is [ErrNotFound], and becomes [Wanted].
+func (c *Chain) WorkBlock(hash wire.Hash) (ledger.Header, error) {
+	for _, terminal := range c.Terminals() {
+		if terminal.Hash() == hash {
+			return terminal, nil
+		}
+	}
+	record := c.archive.Record(hash)
+	if record == nil && !c.refused.Contains(hash) {
+		c.want(hash)
+	}
+	if record == nil || record.Header.Kind != ledger.KindWork {
+		return ledger.Header{}, fmt.Errorf("work block %s: %w", hash.Short(), ErrNotFound)
+	}
+	if block := c.archive.Block(record); block != nil && !record.Validated {
+		if err := c.Import(block); err != nil {
+			return ledger.Header{}, err
+		}
+		record = c.archive.Record(hash)
+	}
+	if record == nil || !record.Validated {
+		return ledger.Header{}, fmt.Errorf("work block %s is on a losing fork: %w", hash.Short(), ErrNotFound)
+	}
+	return record.Header, nil
+}
+
+// StakeRequests lists every request from genesis up to a block of the head's chain. Zero names genesis.
+func (c *Chain) StakeRequests(upTo wire.Hash) ([]ledger.StakeRequest, error) {
+	requests := slices.Clone(c.genesis.Deposits)
+	if upTo.IsZero() {
+		return requests, nil
+	}
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	record := c.archive.Record(upTo)
+	if record == nil || !c.archive.Linked(record) {
+		return nil, fmt.Errorf("block %s on the head's chain: %w", upTo.Short(), ErrNotFound)
+	}
+	if c.meta.RequestsFrom > 1 {
+		return nil, fmt.Errorf("%w: it began from a snapshot", ErrNoHistory)
+	}
+	const requestsMax = 1 << 22 // As many as a network file can list.
+	return append(requests, withoutPlaces(c.archive.Requests(ledger.StakeCursor{}, record.Header.Height, requestsMax))...), nil
+}

@@ -1,0 +1,204 @@
+// Package engine answers the consensus layer's calls from a chain and a pool.
+//
+// It only translates. A [chain.Refusal] is INVALID, missing ancestors or history are SYNCING, and
+// anything else is an error, which says nothing about the block. A caller that gives up and calls
+// again joins the work that is still going on, so no payload is executed or built twice at once.
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// Candidates returns transfers with good signatures, best first, for a block at timeMs.
+type Candidates func(timeMs uint64) []ledger.Transfer
+
+// Engine implements [engineapi.Engine].
+type Engine struct {
+	chain      *chain.Chain
+	candidates Candidates
+	inFlight   singleflight.Group
+	contact    atomic.Pointer[Contact]
+}
+
+var _ engineapi.Engine = (*Engine)(nil)
+
+// Contact is what the consensus layer last said about itself.
+type Contact struct {
+	At     time.Time
+	Report engineapi.Report
+	// Mismatch says how its settings differed from the engine's, if they did.
+	Mismatch error
+}
+
+// New returns the engine of a chain.
+func New(c *chain.Chain, candidates Candidates) *Engine {
+	return &Engine{chain: c, candidates: candidates}
+}
+
+// Contact returns nil until the consensus layer has exchanged configurations.
+func (e *Engine) Contact() *Contact { return e.contact.Load() }
+
+// join runs do once for all the callers that overlap with the same key. It runs on even if they all leave.
+func join[T any](ctx context.Context, e *Engine, key string, do func() (T, error)) (T, error) {
+	select {
+	case result := <-e.inFlight.DoChan(key, func() (any, error) { return do() }):
+		value, _ := result.Val.(T)
+		return value, result.Err
+	case <-ctx.Done():
+		var none T
+		return none, ctx.Err()
+	}
+}
+
+// NewPayloads checks each payload's signatures while the one before it executes.
+func (e *Engine) NewPayloads(ctx context.Context, payloads []*ledger.Block) ([]engineapi.PayloadStatus, error) {
+	if len(payloads) > engineapi.PayloadsMax {
+		return nil, fmt.Errorf("%w: %d payloads in one call; send at most %d", engineapi.ErrRefused, len(payloads), engineapi.PayloadsMax)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	statuses := make([]engineapi.PayloadStatus, 0, len(payloads))
+	for next := range e.checkAhead(ctx, payloads) {
+		err := next.err
+		if err == nil {
+			_, err = join(ctx, e, "import "+next.checked.Hash.String(), func() (struct{}, error) {
+				return struct{}{}, e.chain.ImportChecked(next.checked)
+			})
+		}
+		status, err := judge(err)
+		if err != nil {
+			return nil, err
+		}
+		statuses = append(statuses, status)
+	}
+	if len(statuses) < len(payloads) {
+		return nil, ctx.Err()
+	}
+	return statuses, nil
+}
+
+type checkResult struct {
+	checked *chain.Checked
+	err     error
+}
+
+var errNotStaked = errors.New("a payload must be a staked block")
+
+func (e *Engine) checkAhead(ctx context.Context, payloads []*ledger.Block) <-chan checkResult {
+	results := make(chan checkResult, 1)
+	go func() {
+		defer close(results)
+		for _, payload := range payloads {
+			result := checkResult{err: errNotStaked}
+			if payload.Header.Kind == ledger.KindStaked {
+				// Not joined: until the body is checked, two payloads with one hash may differ.
+				result.checked, result.err = e.chain.Check(payload)
+			}
+			select {
+			case results <- result:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return results
+}
+
+func judge(err error) (engineapi.PayloadStatus, error) {
+	var refusal *chain.Refusal
+	switch {
+	case err == nil:
+		return engineapi.PayloadStatus{Verdict: engineapi.Valid}, nil
+	case errors.As(err, &refusal):
+		return engineapi.PayloadStatus{Verdict: engineapi.Invalid, LatestValid: refusal.LatestValid, Reason: err.Error()}, nil
+	case errors.Is(err, errNotStaked) || errors.Is(err, ledger.ErrWrongBody):
+		// This judges the bytes that were sent. Nothing is remembered against the hash.
+		return engineapi.PayloadStatus{Verdict: engineapi.Invalid, Reason: err.Error()}, nil
+	case errors.Is(err, chain.ErrUnknownParent) || errors.Is(err, chain.ErrNoHistory):
+		return engineapi.PayloadStatus{Verdict: engineapi.Syncing, Reason: err.Error()}, nil
+	}
+	return engineapi.PayloadStatus{}, err
+}
+
+// ForkChoiceUpdated is not joined, because the order of choices matters, and a repeat costs nothing.
+func (e *Engine) ForkChoiceUpdated(ctx context.Context, choice engineapi.ForkChoice) (engineapi.ForkChoiceStatus, error) {
+	verdict, err := judge(e.chain.Choose(ctx, chain.Choice{
+		Head: choice.Head, Finality: (*chain.Finality)(choice.Finality), LeaseUntilMs: choice.LeaseUntilMs, Halt: choice.Halt,
+	}))
+	if err != nil {
+		return engineapi.ForkChoiceStatus{}, err
+	}
+	now := e.chain.Status()
+	status := engineapi.ForkChoiceStatus{PayloadStatus: verdict, Head: now.Head.Ref(), Eras: now.Eras}
+	if now.Finalized != nil {
+		status.Finalized = now.Finalized.Ref()
+	}
+	return status, nil
+}
+
+// GetPayload builds on the parent with what the pool holds now.
+func (e *Engine) GetPayload(ctx context.Context, request engineapi.PayloadRequest) (*ledger.Block, error) {
+	return join(ctx, e, fmt.Sprintf("build %v", request), func() (*ledger.Block, error) {
+		payload, err := e.chain.Build(chain.BuildRequest{
+			Kind: ledger.KindStaked, Parent: request.Parent, TimeMs: request.TimeMs, FeeAccount: request.FeeAccount,
+			Withdrawals: request.Withdrawals, Candidates: e.candidates(request.TimeMs),
+		})
+		if err != nil && !errors.Is(err, chain.ErrClosed) {
+			return nil, fmt.Errorf("%w: %w", engineapi.ErrRefused, err)
+		}
+		return payload, err
+	})
+}
+
+// ExchangeConfiguration keeps the report for [Engine.Contact].
+func (e *Engine) ExchangeConfiguration(_ context.Context, theirs engineapi.Configuration, report engineapi.Report) (engineapi.Configuration, error) {
+	rule := e.chain.Rule()
+	ours := engineapi.Configuration{
+		ChainID: e.chain.ChainID(), Threshold: rule.Threshold, TerminalHash: rule.Pinned, HandoffDigest: e.chain.Settings().Digest(),
+	}
+	e.contact.Store(&Contact{At: time.Now(), Report: report, Mismatch: engineapi.Compare(theirs, ours)})
+	return ours, nil
+}
+
+// WorkBlock also has the chain ask its peers for a block that it lacks.
+func (e *Engine) WorkBlock(ctx context.Context, hash wire.Hash) (ledger.Header, error) {
+	header, err := join(ctx, e, "work "+hash.String(), func() (ledger.Header, error) { return e.chain.WorkBlock(hash) })
+	if err != nil && ctx.Err() == nil && !errors.Is(err, chain.ErrClosed) {
+		return header, fmt.Errorf("%w: %w", engineapi.ErrUnknownBlock, err)
+	}
+	return header, err
+}
+
+// TerminalBlocks lists the terminal block of the head's chain first.
+func (e *Engine) TerminalBlocks(context.Context) ([]ledger.Header, error) {
+	return e.chain.Terminals(), nil
+}
+
+// StakeRequests answers only for a block of the head's chain.
+func (e *Engine) StakeRequests(_ context.Context, upTo wire.Hash) ([]ledger.StakeRequest, error) {
+	requests, err := e.chain.StakeRequests(upTo)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", engineapi.ErrUnknownBlock, err)
+	}
+	return requests, nil
+}
+
+// AddEra stores the proof unread.
+func (e *Engine) AddEra(_ context.Context, era uint64, proof []byte) error {
+	if len(proof) == 0 {
+		return fmt.Errorf("%w: the proof of era %d is empty", engineapi.ErrRefused, era)
+	}
+	e.chain.AddEra(era, proof)
+	return nil
+}
