@@ -38,6 +38,9 @@ const (
 	ConsensusPart Part = "consensus"
 )
 
+// Parts lists both.
+func Parts() []Part { return []Part{EnginePart, ConsensusPart} }
+
 func (h Home) path(elements ...string) string {
 	return filepath.Join(string(h), filepath.Join(elements...))
 }
@@ -62,6 +65,17 @@ func (h Home) ValidatorDir() string { return h.path("keys", "validators") }
 
 // PasswordFile holds the password of the keystores.
 func (h Home) PasswordFile() string { return h.path("keys", "password") }
+
+// Password returns the password of the keystores. If the operator has put none there, it makes one.
+func (h Home) Password() (string, error) {
+	if _, err := os.Stat(h.PasswordFile()); errors.Is(err, fs.ErrNotExist) {
+		if _, err := readOrMakeSecret(h.PasswordFile()); err != nil {
+			return "", err
+		}
+	}
+	password, err := ReadPrivate(h.PasswordFile())
+	return string(password), err
+}
 
 // PeerSeed returns the seed of a part's identity, and makes it on first use.
 func (h Home) PeerSeed(part Part) ([32]byte, error) { return readOrMakeSecret(h.PeerKeyFile(part)) }

@@ -1,0 +1,146 @@
+// Package cli is the command line of the larchmont program: flags in, text or JSON out.
+// Each command's work is done by the package that it names.
+package cli
+
+import (
+	"context"
+	"encoding"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+// Exit codes, for scripts.
+const (
+	exitFailed   = 1 // The command could not do its work.
+	exitNo       = 2 // It did, and the answer is no: rejected, not ready, not verified.
+	exitNotKnown = 3 // There is no answer yet. Ask again.
+)
+
+// exitError is an error with an exit code other than exitFailed.
+type exitError struct {
+	code int
+	error
+}
+
+// Run runs one command, and returns the exit code.
+func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
+	root := rootCommand()
+	root.SetArgs(args)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	err := root.ExecuteContext(ctx)
+	if err == nil {
+		return 0
+	}
+	fmt.Fprintln(stderr, "larchmont:", err)
+	if exit, ok := errors.AsType[exitError](err); ok {
+		return exit.code
+	}
+	return exitFailed
+}
+
+func rootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "larchmont",
+		Short: "A payments chain that hands off from mining to stake while it runs",
+		Long: "A payments chain that hands off from mining to stake while it runs.\n\n" +
+			"Any flag can be given in the environment instead: --api.listen is LARCHMONT_API_LISTEN.\n" +
+			"Exit codes: 1 the command failed; 2 the answer is no; 3 there is no answer yet.",
+		SilenceUsage:      true,
+		SilenceErrors:     true,
+		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return readEnvironment(cmd.Flags()) },
+	}
+	root.PersistentFlags().Bool("json", false, "print JSON")
+	addGroup(root, "Run a node:",
+		devnetCommand(),
+		nodeCommand(),
+		engineCommand(),
+		consensusCommand(),
+		statusCommand(),
+	)
+	addGroup(root, "Pay and be paid:",
+		keysCommand(),
+		payCommand(),
+		balanceCommand(),
+	)
+	addGroup(root, "Prepare the handoff:",
+		networkCommand(),
+	)
+	root.AddCommand(versionCommand())
+	return root
+}
+
+func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
+}
+
+func environmentName(flag string) string {
+	return "LARCHMONT_" + strings.ToUpper(strings.NewReplacer("-", "_", ".", "_").Replace(flag))
+}
+
+// readEnvironment sets each flag that was not given from its variable, if that is set.
+func readEnvironment(flags *pflag.FlagSet) error {
+	var errs []error
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if value, ok := os.LookupEnv(environmentName(flag.Name)); ok && !flag.Changed {
+			if err := flags.Set(flag.Name, value); err != nil {
+				errs = append(errs, fmt.Errorf("%s: %w", environmentName(flag.Name), err))
+			}
+		}
+	})
+	return errors.Join(errs...)
+}
+
+// show prints value under --json, and otherwise the text.
+func show(cmd *cobra.Command, value any, format string, args ...any) error {
+	if asJSON, _ := cmd.Flags().GetBool("json"); asJSON {
+		return json.NewEncoder(cmd.OutOrStdout()).Encode(value)
+	}
+	_, err := fmt.Fprintf(cmd.OutOrStdout(), format+"\n", args...)
+	return err
+}
+
+// textFlag makes a flag of an address, an amount, a hash or the like. It shows no default.
+type textFlag struct {
+	into encoding.TextUnmarshaler
+	kind string
+}
+
+func (f textFlag) Set(text string) error { return f.into.UnmarshalText([]byte(text)) }
+func (f textFlag) Type() string          { return f.kind }
+func (f textFlag) String() string        { return "" }
+
+func require(cmd *cobra.Command, flags ...string) {
+	for _, flag := range flags {
+		cobra.CheckErr(cmd.MarkFlagRequired(flag))
+	}
+}
+
+func versionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "version",
+		Short: "Print the version of this program",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			version := "(unknown)"
+			if info, ok := debug.ReadBuildInfo(); ok {
+				version = info.Main.Version
+			}
+			return show(cmd, map[string]string{"version": version, "go": runtime.Version()},
+				"larchmont %s, built with %s for %s/%s", version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+		},
+	}
+}

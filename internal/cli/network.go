@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/larchmont-pay/larchmont/internal/operator"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+)
+
+func networkCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "network", Short: "Make the network file, and take it toward the handoff"}
+	cmd.AddCommand(networkInitCommand(), networkUpgradeCommand(), beaconGenesisCommand())
+	return cmd
+}
+
+func networkInitCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "init --account ADDRESS=BALANCE…", Short: "Write the network file of a new chain, on the old rules", Args: cobra.NoArgs}
+	genesis := network.Genesis{MinFee: 1}
+	flags := cmd.Flags()
+	out := flags.String("out", "network.json", "the file to write")
+	accounts := flags.StringArray("account", nil, "an opening balance, as ADDRESS=BALANCE")
+	blockTime := flags.Duration("block-time", 2*time.Second, "the mean time between work blocks")
+	flags.Uint64Var((*uint64)(&genesis.Difficulty), "difficulty", 10_000, "the first difficulty: all miners' hashes in one block time")
+	flags.Var(textFlag{&genesis.MinFee, "amount"}, "min-fee", "the least fee (default 1)")
+	flags.Uint64Var(&genesis.Filler.Count, "filler", 0, "add this many ownerless accounts, to test with state of real size")
+	require(cmd, "account")
+
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if _, err := os.Stat(*out); !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%s exists, and may be a running chain's; choose another --out", *out)
+		}
+		genesis.TimeMs, genesis.BlockTimeMs = uint64(time.Now().UnixMilli()), uint64(max(blockTime.Milliseconds(), 0))
+		if genesis.Filler.Count > 0 {
+			genesis.Filler.Balance = 1
+		}
+		for _, text := range *accounts {
+			var account network.Account
+			address, balance, _ := strings.Cut(text, "=")
+			if err := cmp.Or(account.Address.UnmarshalText([]byte(address)), account.Balance.UnmarshalText([]byte(balance))); err != nil {
+				return fmt.Errorf("--account %s: %w", text, err)
+			}
+			genesis.Accounts = append(genesis.Accounts, account)
+		}
+		return writeNetwork(cmd, *out, &network.File{Genesis: genesis}, "the old rules")
+	}
+	return cmd
+}
+
+func networkUpgradeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "upgrade FILE",
+		Short: "Put a network file on the new rules, with nothing scheduled yet",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			file, err := home.ReadNetwork(args[0])
+			if err != nil {
+				return err
+			}
+			file.Handoff = cmp.Or(file.Handoff, &network.Handoff{})
+			return writeNetwork(cmd, args[0], file, "the new rules")
+		},
+	}
+}
+
+func beaconGenesisCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "beacon-genesis --home DIR", Short: "Derive the beacon chain's genesis from the deposits on a running node's chain", Args: cobra.NoArgs}
+	dir := homeFlag(cmd)
+	plan := operator.BeaconPlan{Rules: network.DefaultRules()}
+	flags := cmd.Flags()
+	out := flags.String("out", "", "the file to write (default: the home's, which the node then takes)")
+	flags.Uint64Var(&plan.Depth, "depth", 1000, "count deposits up to the block this far below the head")
+	flags.DurationVar(&plan.StartIn, "start-in", 24*time.Hour, "when slot 0 begins; leave time for every operator to take the file")
+	slot := flags.Duration("slot", time.Duration(plan.Rules.SlotMs)*time.Millisecond, "the length of a slot")
+	flags.Uint64Var(&plan.Rules.EpochSlots, "epoch-slots", plan.Rules.EpochSlots, "slots in an epoch")
+	flags.Uint64Var((*uint64)(&plan.Rules.MinStake), "min-stake", uint64(plan.Rules.MinStake), "the smallest deposit that makes a validator")
+	flags.Uint64Var(&plan.Rules.WithdrawalDelaySlots, "withdrawal-delay-slots", plan.Rules.WithdrawalDelaySlots, "slots from leaving to being paid out")
+
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		plan.Rules.SlotMs = uint64(max(slot.Milliseconds(), 0))
+		file, err := operator.WithBeaconGenesis(cmd.Context(), *dir, plan)
+		if err != nil {
+			return err
+		}
+		beacon := file.Beacon()
+		return writeNetwork(cmd, cmp.Or(*out, dir.NetworkFile()), file, fmt.Sprintf("a beacon chain of %d validators from block %s, starting %s",
+			len(beacon.Validators), beacon.DepositBlock, time.UnixMilli(int64(beacon.TimeMs)).Format(time.RFC3339)))
+	}
+	return cmd
+}
+
+func writeNetwork(cmd *cobra.Command, path string, file *network.File, what string) error {
+	if err := home.WriteNetwork(path, file); err != nil {
+		return err
+	}
+	chainID := file.ChainID()
+	return show(cmd, map[string]any{"file": path, "chain_id": chainID, "handoff_digest": file.Handoff.Digest()},
+		"wrote %s: chain %s, with %s", path, chainID.Short(), what)
+}

@@ -1,0 +1,134 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"sync"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/larchmont-pay/larchmont/internal/execution"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/internal/platform/process"
+)
+
+// homeCommand is a command that takes a home, and any of its settings as flags.
+func homeCommand(name, short string, run func(*cobra.Command, home.Home, home.Settings, *slog.Logger) error) *cobra.Command {
+	cmd := &cobra.Command{Use: name + " --home DIR", Short: short, Args: cobra.NoArgs}
+	dir := homeFlag(cmd)
+	settingFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		settings, err := readSettings(cmd, *dir)
+		if err != nil {
+			return err
+		}
+		log, err := settings.NewLogger(cmd.ErrOrStderr(), home.Part(name))
+		if err != nil {
+			return err
+		}
+		return run(cmd, *dir, settings, log)
+	}
+	return cmd
+}
+
+func engineCommand() *cobra.Command {
+	return homeCommand(string(home.EnginePart), "Run the execution engine alone",
+		func(cmd *cobra.Command, dir home.Home, settings home.Settings, log *slog.Logger) error {
+			return execution.Run(cmd.Context(), execution.Config{Home: dir, Settings: settings, Logger: log})
+		})
+}
+
+func consensusCommand() *cobra.Command {
+	return homeCommand(string(home.ConsensusPart), "Run the consensus layer alone",
+		func(cmd *cobra.Command, dir home.Home, settings home.Settings, log *slog.Logger) error {
+			return errors.New("the consensus layer is not assembled yet")
+		})
+}
+
+func nodeCommand() *cobra.Command {
+	node := homeCommand("node", "Run both parts as processes, and restart one that dies", superviseParts)
+	node.AddCommand(nodeInitCommand(), nodeAddressCommand())
+	return node
+}
+
+func superviseParts(cmd *cobra.Command, dir home.Home, _ home.Settings, log *slog.Logger) error {
+	// A mistake that no restart can mend should end the command, not loop in its log.
+	if _, err := home.ReadNetwork(dir.NetworkFile()); err != nil {
+		return err
+	}
+	for _, part := range home.Parts() {
+		release, err := dir.Lock(part)
+		if err != nil {
+			return err
+		}
+		release()
+	}
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	var flags []string
+	cmd.Flags().Visit(func(flag *pflag.Flag) { flags = append(flags, "--"+flag.Name+"="+flag.Value.String()) })
+
+	var parts sync.WaitGroup
+	for _, part := range home.Parts() {
+		spec := process.Spec{Program: program, Args: append([]string{string(part)}, flags...), Output: cmd.ErrOrStderr()}
+		parts.Go(func() { process.Supervise(cmd.Context(), spec, log.With("child", part)) })
+	}
+	parts.Wait()
+	return nil
+}
+
+func nodeInitCommand() *cobra.Command {
+	var networkFile string
+	cmd := homeCommand("init", "Make a home from a network file, with the settings given as flags",
+		func(cmd *cobra.Command, dir home.Home, settings home.Settings, _ *slog.Logger) error {
+			if _, err := os.Stat(dir.SettingsFile()); !errors.Is(err, fs.ErrNotExist) {
+				return fmt.Errorf("%s is a home already; edit its node.toml to change a setting", dir)
+			}
+			file, err := home.ReadNetwork(networkFile)
+			if err != nil {
+				return err
+			}
+			if err := errors.Join(home.WriteNetwork(dir.NetworkFile(), file), dir.WriteSettings(settings)); err != nil {
+				return err
+			}
+			return showAddresses(cmd, dir, settings)
+		})
+	cmd.Flags().StringVar(&networkFile, "network", "", "the network file to copy in")
+	require(cmd, "network")
+	return cmd
+}
+
+func nodeAddressCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "address --home DIR", Short: "Print the addresses that make this node others' boot node", Args: cobra.NoArgs}
+	dir := homeFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		settings, err := dir.ReadSettings()
+		if err != nil {
+			return err
+		}
+		return showAddresses(cmd, *dir, settings)
+	}
+	return cmd
+}
+
+func showAddresses(cmd *cobra.Command, dir home.Home, settings home.Settings) error {
+	addresses := map[home.Part]string{}
+	for part, peers := range map[home.Part]home.P2P{home.EnginePart: settings.Engine.P2P, home.ConsensusPart: settings.Consensus.P2P} {
+		seed, err := dir.PeerSeed(part)
+		if err != nil {
+			return err
+		}
+		if addresses[part], err = p2p.Identity(seed).Address(cmp.Or(peers.Advertise, peers.Listen)); err != nil {
+			return err
+		}
+	}
+	return show(cmd, addresses, "--engine.p2p.boot=%s --consensus.p2p.boot=%s", addresses[home.EnginePart], addresses[home.ConsensusPart])
+}

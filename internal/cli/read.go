@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+)
+
+func balanceCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "balance ADDRESS", Short: "Read an account's balance", Args: cobra.ExactArgs(1)}
+	connect := nodeFlag(cmd)
+	at := cmd.Flags().String("at", "", "finalized or head (default: finalized, or head until anything is)")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		address, err := ledger.ParseAddress(args[0])
+		if err != nil {
+			return err
+		}
+		nodes, err := connect()
+		if err != nil {
+			return err
+		}
+		view := rest.View(*at)
+		if view == "" {
+			view = rest.ViewFinalized
+		}
+		account, err := nodes.Account(cmd.Context(), address, view)
+		if problem, ok := errors.AsType[*rest.Problem](err); ok && *at == "" && problem.Code == rest.CodeNoFinalityYet {
+			account, err = nodes.Account(cmd.Context(), address, rest.ViewHead)
+		}
+		if err != nil {
+			return err
+		}
+		return show(cmd, account, "%s at %s %s", account.Balance, account.Block.View, describe(&account.Block))
+	}
+	return cmd
+}
+
+func statusCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "status", Short: "Show where a node stands; exit code 2 while it is syncing", Args: cobra.NoArgs}
+	node := operatorNodeFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		node, err := node()
+		if err != nil {
+			return err
+		}
+		status, err := node.Status(cmd.Context())
+		if err != nil {
+			return fmt.Errorf("the engine is not running, or not at that URL: %w", err)
+		}
+		detail, err := node.Handoff(cmd.Context())
+		if err != nil {
+			return err
+		}
+		answer := struct {
+			rest.Status
+			Sync      rest.SyncProgress `json:"sync"`
+			Consensus *rest.Consensus   `json:"consensus"`
+		}{status, detail.Sync, detail.Consensus}
+		if err := show(cmd, answer, "%s", describeStatus(status, detail)); err != nil || !status.Syncing {
+			return err
+		}
+		return exitError{exitNo, errors.New("the node is syncing")}
+	}
+	return cmd
+}
+
+func describeStatus(status rest.Status, detail rest.Handoff) string {
+	var lines []string
+	line := func(name, format string, args ...any) {
+		lines = append(lines, fmt.Sprintf("%-10s %s", name, fmt.Sprintf(format, args...)))
+	}
+	line("chain", "%s, on the %s rules", status.ChainID.Short(), status.Rules)
+	line("phase", "%s", status.Phase)
+	if sync := detail.Sync; status.Syncing {
+		line("syncing", "%s; at height %d", sync.Reason, sync.Height)
+	} else {
+		line("head", "%s", describe(status.Head))
+	}
+	line("finalized", "%s", describe(status.Finalized))
+	if t := status.Terminal; t != nil {
+		line("terminal", "block %d (%s), settled: %t", t.Height, t.Hash.Short(), t.Settled)
+	} else if status.Threshold != nil {
+		line("work", "%s of %s", detail.Work.TotalWork, status.Threshold)
+	}
+	line("peers", "%d, of which %d on the old rules", detail.Peers.Total, detail.Peers.OldRules)
+
+	switch c := detail.Consensus; {
+	case status.Rules == rest.RulesLegacy:
+	case c == nil || !c.Up:
+		line("consensus", "NOT RUNNING; `larchmont node` runs both parts")
+	case c.Mismatch != "":
+		line("consensus", "%s", c.Mismatch)
+	case c.Syncing != "":
+		line("consensus", "%s", c.Syncing)
+	default:
+		line("consensus", "slot %d, finalized slot %d; %d of this node's %d keys are voting", c.HeadSlot, c.FinalizedSlot, c.ActiveKeys, c.Keys)
+	}
+	return strings.Join(lines, "\n")
+}

@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"encoding"
+	"fmt"
+	"reflect"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/operator"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+)
+
+// homeFlag adds the --home that a command must be given.
+func homeFlag(cmd *cobra.Command) *home.Home {
+	var dir string
+	cmd.Flags().StringVar(&dir, "home", "", "the node's folder")
+	require(cmd, "home")
+	return (*home.Home)(&dir)
+}
+
+// settingFlags adds a flag for each key of node.toml, so that the two cannot drift apart.
+func settingFlags(cmd *cobra.Command) {
+	eachSetting(&home.Settings{}, func(name, usage string, field reflect.Value) {
+		cmd.Flags().String(name, "", usage)
+		if field.Kind() == reflect.Bool {
+			cmd.Flags().Lookup(name).NoOptDefVal = "true"
+		}
+	})
+}
+
+// readSettings lays the flags and the environment over the home's node.toml.
+func readSettings(cmd *cobra.Command, dir home.Home) (home.Settings, error) {
+	settings, err := dir.ReadSettings()
+	eachSetting(&settings, func(name, _ string, field reflect.Value) {
+		if flag := cmd.Flags().Lookup(name); err == nil && flag != nil && flag.Changed {
+			if err = setField(field, flag.Value.String()); err != nil {
+				err = fmt.Errorf("--%s: %w", name, err)
+			}
+		}
+	})
+	return settings, err
+}
+
+func eachSetting(settings *home.Settings, visit func(name, usage string, field reflect.Value)) {
+	var walk func(prefix string, table reflect.Value)
+	walk = func(prefix string, table reflect.Value) {
+		for description, field := range table.Fields() {
+			key, _, _ := strings.Cut(description.Tag.Get("toml"), ",")
+			name := prefix + strings.ReplaceAll(key, "_", "-")
+			if _, isText := field.Addr().Interface().(encoding.TextUnmarshaler); field.Kind() == reflect.Struct && !isText {
+				walk(name+".", field)
+			} else {
+				visit(name, description.Tag.Get("comment"), field)
+			}
+		}
+	}
+	walk("", reflect.ValueOf(settings).Elem())
+}
+
+func setField(field reflect.Value, text string) (err error) {
+	switch into := field.Addr().Interface().(type) {
+	case encoding.TextUnmarshaler:
+		err = into.UnmarshalText([]byte(text))
+	case *string:
+		*into = text
+	case *[]string:
+		*into = strings.FieldsFunc(text, func(r rune) bool { return r == ',' })
+	case *bool:
+		*into, err = strconv.ParseBool(text)
+	case *int:
+		*into, err = strconv.Atoi(text)
+	case *uint64:
+		*into, err = strconv.ParseUint(text, 10, 64)
+	default:
+		err = fmt.Errorf("a %s can be set only in node.toml", field.Type())
+	}
+	return err
+}
+
+// operatorNodeFlags lets an operator name one node by its home or by its URL.
+func operatorNodeFlags(cmd *cobra.Command) func() (client.Node, error) {
+	dir := cmd.Flags().String("home", "", "the node's folder")
+	url := cmd.Flags().String("node", "http://"+home.DefaultSettings().API.Listen, "the node's URL, if --home is not given")
+	return func() (client.Node, error) {
+		if *dir == "" {
+			return client.Node{URL: *url}, nil
+		}
+		return operator.PublicAPI(home.Home(*dir))
+	}
+}
