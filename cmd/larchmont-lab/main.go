@@ -32,6 +32,7 @@ func rootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		benchCommand(),
+		checkCommand(),
 	)
 	return root
 }

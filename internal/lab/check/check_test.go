@@ -1,0 +1,204 @@
+package check
+
+import (
+	"crypto/ed25519"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/btcsuite/btcd/btcutil/bech32"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/record"
+)
+
+const (
+	start      = 1_000_000
+	slotMs     = 2000
+	terminalAt = 3   // The height of the terminal block.
+	lastHeight = 150 // Five minutes in.
+	finalLagMs = 3000
+)
+
+func timeOf(height uint64) int64 { return start + int64(height)*slotMs }
+
+func ref(view string, height uint64) record.BlockRef {
+	return record.BlockRef{View: view, Height: height, Hash: fmt.Sprint("block-", height), TimeMs: timeOf(height)}
+}
+
+// honest writes the record of a small, flawless run: three upgraded nodes with equal stakes, a legacy
+// node with a shadow block, and one transfer in each block.
+func honest() *record.Record {
+	key := ed25519.NewKeyFromSeed(make([]byte, 32))
+	address := func(key []byte) string {
+		groups, _ := bech32.ConvertBits(key, 8, 5, true)
+		text, _ := bech32.EncodeM("larch", groups)
+		return text
+	}
+	payer, payee := address(key[32:]), address(make([]byte, 32))
+	rec := &record.Record{
+		Setup: &record.Setup{
+			HostCount: 1, ChainID: strings.Repeat("11", 32), Threshold: 35, SlotMs: slotMs, EpochSlots: 16, StartMs: start,
+			Genesis: record.Genesis{Supply: 10_000, Untouched: 1000, Balances: map[string]uint64{payer: 9000}},
+			Nodes:   []record.NodeSetup{{Stake: 1, Validators: 1, FeeAccount: "maker"}, {Stake: 1, Validators: 1}, {Stake: 1, Validators: 1}, {Legacy: true, FeeAccount: "legacy"}},
+		},
+		Hosts: []record.Host{{TerminalMs: timeOf(terminalAt), HealedMs: timeOf(lastHeight), EndMs: timeOf(lastHeight + 5)}},
+		Loads: []record.Traffic{{Rate: 0.5, FromMs: start, UntilMs: timeOf(lastHeight), Arrivals: lastHeight}},
+	}
+	var node record.Node
+	for height := range uint64(lastHeight + 1) {
+		block := record.Block{Height: height, Hash: ref("", height).Hash, ParentHash: ref("", height-1).Hash, TimeMs: timeOf(height), Kind: "work", TotalWork: 10 * (1 + min(height, terminalAt)), FeeAccount: "maker"}
+		finalMs := timeOf(max(height, terminalAt+1)) + finalLagMs
+		if height > 0 {
+			t := record.Transfer{Kind: record.Ordinary, ArrivalMs: timeOf(height) - 1000, Payer: payer, Payee: payee, Amount: 10, Fee: 1, ExpiresAtMs: timeOf(height) + 119_000, Reference: fmt.Sprintf("%032x", height)}
+			id := transferID(rec.Setup.ChainID, &t)
+			t.ID, t.Signature = hex.EncodeToString(id), hex.EncodeToString(ed25519.Sign(key, id))
+			reply := record.Reply{AskedMs: t.ArrivalMs, AtMs: finalMs, HTTP: 200, Block: ref("finalized", height)}
+			t.Answers = []record.Answer{{Reply: reply, Call: record.Submit, Status: "finalized", Final: true}}
+			rec.Transfers = append(rec.Transfers, t)
+			rec.Reads = append(rec.Reads, record.BalanceRead{Reply: reply, Address: payee, At: "finalized", Balance: 10 * height})
+			block.Transfers = []record.Included{{ID: t.ID, Payer: payer, Payee: payee, Amount: 10, Fee: 1, Outcome: "applied"}}
+		}
+		view := record.View{Head: ref("head", height)}
+		if height > terminalAt {
+			block.Kind = "staked"
+			node.Signatures = append(node.Signatures, record.Signature{Kind: "notarize", Round: height, Block: block.Hash}, record.Signature{Kind: "finalize", Round: height, Block: block.Hash})
+		}
+		if height > terminalAt+2 {
+			view.Finalized, view.Terminal = ref("finalized", height-2), record.Terminal{Height: terminalAt, Hash: ref("", terminalAt).Hash, Settled: true}
+		}
+		rec.Blocks = append(rec.Blocks, block)
+		node.Statuses = append(node.Statuses, record.Status{FromMs: timeOf(height), LastAskedMs: timeOf(height + 1), View: view})
+		node.Chain = append(node.Chain, record.Link{Hash: block.Hash, Digest: block.ContentDigest()})
+	}
+	for i := range 3 {
+		rec.Nodes = append(rec.Nodes, record.Node{Index: i, Statuses: slices.Clone(node.Statuses), Chain: slices.Clone(node.Chain), FinalizedCount: len(node.Chain), Signatures: slices.Clone(node.Signatures)})
+	}
+	rec.Blocks = append(rec.Blocks, record.Block{Height: terminalAt + 1, Hash: "shadow", ParentHash: ref("", terminalAt).Hash, Kind: "work", TotalWork: 50, FeeAccount: "legacy", TimeMs: timeOf(terminalAt + 1)})
+	rec.Nodes = append(rec.Nodes, record.Node{Index: 3, Statuses: []record.Status{{FromMs: timeOf(5), LastAskedMs: timeOf(lastHeight), View: record.View{Legacy: true, Head: shadowHead}}}})
+	return rec
+}
+
+var shadowHead = record.BlockRef{View: "head", Height: terminalAt + 1, Hash: "shadow"}
+
+func TestAnHonestRecordPassesAndIsMeasured(t *testing.T) {
+	report := Run(honest(), false)
+	for name, promise := range report.Promises {
+		if !promise.Held {
+			t.Errorf("%s: %v", name, promise.Violations)
+		}
+	}
+	if !report.Passed() || report.Wait != (Waits{4000, 4000, 4000}) || report.HandoffGapMs != slotMs+finalLagMs ||
+		report.TerminalCandidates != 1 || report.ShadowBlocks != 1 || report.InFlight.Count != terminalAt {
+		t.Errorf("%+v", report)
+	}
+}
+
+func fault(action string, from, until uint64, targets ...int) record.Fault {
+	return record.Fault{Action: action, Targets: targets, FromMs: timeOf(from), UntilMs: timeOf(until), Evidence: []record.Evidence{{Count: 1}}}
+}
+
+// expire makes the network drop transfer i, and call it expired at that time.
+func expire(r *record.Record, i int, atMs int64) {
+	r.Blocks[i+1].Transfers, r.Reads = nil, r.Reads[:i]
+	r.Transfers[i].Answers = []record.Answer{{Reply: record.Reply{AtMs: atMs}, Call: record.Submit, Status: "rejected", Reason: "expired", Final: true}}
+}
+
+func TestEachDoctoredRecordBreaksItsPromise(t *testing.T) {
+	for name, doctor := range map[string]func(r *record.Record){
+		"final: not on the finalized chain": func(r *record.Record) { r.Nodes[1].Statuses[20].Finalized.Hash = "rival" },
+		"final: differs from another":       func(r *record.Record) { r.Nodes[2].Chain[9].Digest = "other" },
+		"final: does not hold it":           func(r *record.Record) { r.Transfers[9].Answers[0].Block = ref("finalized", 5) },
+		"final: fell":                       func(r *record.Record) { r.Nodes[0].Statuses[30].Finalized = ref("finalized", 8) },
+
+		"one_terminal: does not cross": func(r *record.Record) { r.Setup.Threshold = 25 },
+		"one_terminal: settled on":     func(r *record.Record) { r.Nodes[1].Statuses[9].Terminal.Hash = "rival" },
+		"one_terminal: served shadow":  func(r *record.Record) { r.Nodes[0].Statuses[4].Head = shadowHead },
+		"one_terminal: mined shadow":   func(r *record.Record) { r.Blocks[len(r.Blocks)-1].FeeAccount = "maker" },
+		"one_terminal: never settled":  func(r *record.Record) { r.Nodes[2].Statuses = r.Nodes[2].Statuses[:4] },
+
+		"once: is in blocks": func(r *record.Record) {
+			r.Blocks[9].Transfers = append(r.Blocks[9].Transfers, r.Blocks[2].Transfers...)
+		},
+		"once: no client signed":     func(r *record.Record) { r.Transfers[7].Signature = r.Transfers[8].Signature },
+		"once: which no client":      func(r *record.Record) { r.Blocks[9].Transfers[0].Amount++ },
+		"once: outside its lifetime": func(r *record.Record) { r.Blocks[lastHeight].TimeMs += 200_000 },
+		"once: and rejected expired": func(r *record.Record) {
+			r.Transfers[7].Answers = append(r.Transfers[7].Answers, record.Answer{Status: "rejected", Reason: "expired", Final: true})
+		},
+
+		"conserved: the replay has":   func(r *record.Record) { r.Reads[40].Balance++ },
+		"conserved: replay disagrees": func(r *record.Record) { r.Blocks[lastHeight].Transfers[0].Outcome = "declined" },
+		"conserved: the supply is":    func(r *record.Record) { r.Setup.Genesis.Supply++ },
+		"conserved: overdraws":        func(r *record.Record) { r.Blocks[9].Withdrawals = []record.Withdrawal{{Payee: "thief", Amount: 1}} },
+
+		"outcome: never had an outcome": func(r *record.Record) { r.Transfers[7].Answers = nil },
+		"outcome: had not passed it":    func(r *record.Record) { expire(r, 7, timeOf(20)) },
+		"outcome: despite its flaw":     func(r *record.Record) { r.Transfers[7].Kind, r.Transfers[7].Flaw = record.Invalid, record.WrongChain },
+
+		"live: had no outcome by":   func(r *record.Record) { r.Transfers[20].Answers[0].AtMs += 130_000 },
+		"live: two minutes to live": func(r *record.Record) { expire(r, 20, timeOf(80)) },
+		"live: without a quorum":    func(r *record.Record) { r.Faults = []record.Fault{fault("kill", 20, 40, 0, 1)} },
+		"live: without a quorum si": func(r *record.Record) {
+			r.Faults = []record.Fault{fault("partition", 20, 40, 0), fault("pause", 10, 30, 1)}
+		},
+		"live: within 3 epochs": func(r *record.Record) {
+			for i := range 60 {
+				r.Blocks[i].Kind = "work"
+			}
+		},
+
+		"labelled: read \"head\"":  func(r *record.Record) { r.Reads[9].Block.View = "head" },
+		"labelled: as head at":     func(r *record.Record) { r.Nodes[1].Statuses[40].Head = ref("head", 29) },
+		"labelled: not caught up":  func(r *record.Record) { r.Nodes[1].FinalizedCount = 50 },
+		"labelled: with final tru": func(r *record.Record) { r.Transfers[7].Answers[0].Status = "included" },
+
+		"no_double_vote: conflicts": func(r *record.Record) {
+			r.Nodes[1].Signatures = append(r.Nodes[1].Signatures, record.Signature{Kind: "notarize", Round: 9, Block: "rival"})
+		},
+		"no_double_vote: two blocks": func(r *record.Record) {
+			r.Nodes[1].Signatures = []record.Signature{{Kind: "block", Slot: 9, Block: "a"}, {Kind: "block", Slot: 9, Block: "b"}}
+		},
+		"no_double_vote: nothing to check": func(r *record.Record) { r.Nodes = nil },
+	} {
+		rec := honest()
+		doctor(rec)
+		report := Run(rec, true)
+		promise, want, _ := strings.Cut(name, ": ")
+		if got := report.Promises[promise]; report.Passed() || got.Held || !strings.Contains(strings.Join(got.Violations, "\n"), want) {
+			t.Errorf("%s: got %v", name, got.Violations)
+		}
+	}
+}
+
+func TestWhatThePromisesAllowIsNotHeldAgainstARun(t *testing.T) {
+	rec := honest()
+	rec.Faults = []record.Fault{fault("kill", 20, 40, 0)} // Exactly 2/3 remains.
+	rec.Nodes[1].Statuses[40].Head = ref("head", 30)      // At the very edge of the lease.
+	rec.Nodes[1].Signatures = []record.Signature{{Kind: "notarize", Round: 9, Block: "a"}, {Kind: "notarize", Round: 9, Block: "b"}}
+	rec.Setup.Expect.WaitP99Ms = 1
+	if report := Run(rec, true); !report.Passed() {
+		t.Errorf("%+v", report)
+	}
+	if Run(rec, false).Passed() {
+		t.Error("a missed expectation passed")
+	}
+}
+
+func TestARunThatWasNotTheScenarioIsVoid(t *testing.T) {
+	for want, doctor := range map[string]func(r *record.Record){
+		"fell short":   func(r *record.Record) { r.Loads[0].Arrivals /= 2 },
+		"never bit":    func(r *record.Record) { r.Faults = []record.Fault{{Action: "flood"}} },
+		"1 of 2 hosts": func(r *record.Record) { r.Setup.HostCount = 2 },
+		"far under": func(r *record.Record) {
+			r.Setup.GossipDelayMs, r.Nodes[0].BlockDelays = [2]int64{300, 800}, []uint64{5, 5}
+		},
+	} {
+		rec := honest()
+		doctor(rec)
+		if report := Run(rec, true); report.Passed() || !strings.Contains(strings.Join(report.Problems, "\n"), want) {
+			t.Errorf("%s: got %v", want, report.Problems)
+		}
+	}
+}

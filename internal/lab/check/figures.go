@@ -1,0 +1,220 @@
+package check
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/record"
+)
+
+// windowMs is how long after the first terminal block transfers count toward the headline wait.
+const windowMs = 120_000
+
+// Figures are what a run measured.
+type Figures struct {
+	// Wait is over the valid, funded transfers sent in the 120 s after the first terminal block.
+	Wait         Waits `json:"wait_ms"`
+	HandoffGapMs int64 `json:"handoff_gap_ms"`
+	// LongestSilenceMs is the longest time under load, from the terminal block on, in which no client got a receipt.
+	LongestSilenceMs int64 `json:"longest_silence_ms"`
+	// InFlight is the transfers sent before the terminal block, all of which await the first finality.
+	InFlight struct {
+		Count         int   `json:"count"`
+		LastOutcomeMs int64 `json:"last_outcome_ms"`
+	} `json:"in_flight_at_terminal"`
+	Transfers struct {
+		Sent       int `json:"sent"`
+		Finalized  int `json:"finalized"`
+		Rejected   int `json:"rejected"`
+		Invalid    int `json:"invalid"`
+		Unresolved int `json:"unresolved"`
+	} `json:"transfers"`
+	Loads []LoadFigures `json:"loads"`
+
+	TerminalCandidates int `json:"terminal_candidates"`
+	ShadowBlocks       int `json:"shadow_blocks"`
+	// CatchUp is the node that was furthest behind, and how long it took from answering to being at the head.
+	CatchUp struct {
+		Blocks int   `json:"blocks"`
+		Ms     int64 `json:"ms"`
+	} `json:"catch_up"`
+	Gossip struct {
+		P5  int64 `json:"p5"`
+		P50 int64 `json:"p50"`
+		P95 int64 `json:"p95"`
+	} `json:"gossip_ms"`
+	NodeCost NodeCost `json:"node_cost"`
+}
+
+// Waits are milliseconds from scheduled arrival to finalized receipt.
+type Waits struct {
+	P50 int64 `json:"p50"`
+	P99 int64 `json:"p99"`
+	Max int64 `json:"max"`
+}
+
+// LoadFigures are one load block's, over all its transfers sent after the terminal block.
+type LoadFigures struct {
+	Wait Waits `json:"wait_ms"`
+}
+
+// NodeCost is over the upgraded nodes, both processes together, while the load ran.
+type NodeCost struct {
+	CoresP50   float64 `json:"cores_p50"`
+	CoresMax   float64 `json:"cores_max"`
+	RSSMBP50   int64   `json:"rss_mb_p50"`
+	RSSMBMax   int64   `json:"rss_mb_max"`
+	StateBytes int64   `json:"state_bytes"`
+}
+
+// Quantile returns the nearest-rank quantile q of values, which it sorts.
+func Quantile[T cmp.Ordered](values []T, q float64) (value T) {
+	if len(values) == 0 {
+		return value
+	}
+	slices.Sort(values)
+	return values[max(int(math.Ceil(q*float64(len(values))))-1, 0)]
+}
+
+func waitsOf(waits []int64) Waits {
+	return Waits{P50: Quantile(waits, 0.5), P99: Quantile(waits, 0.99), Max: Quantile(waits, 1)}
+}
+
+func (r *run) measure() (f Figures) {
+	r.measureWaits(&f)
+	r.countTransfers(&f)
+	for i := range r.Blocks {
+		if terminal, shadow := r.crossing(&r.Blocks[i]); terminal {
+			f.TerminalCandidates++
+		} else if shadow {
+			f.ShadowBlocks++
+		}
+	}
+	r.measureCatchUp(&f)
+	f.Gossip.P5, f.Gossip.P50, f.Gossip.P95 = r.gossipQuantile(0.05), r.gossipQuantile(0.5), r.gossipQuantile(0.95)
+	f.NodeCost = r.measureCost()
+	return f
+}
+
+func (r *run) measureWaits(f *Figures) {
+	var headline []int64
+	byLoad := make([][]int64, len(r.Loads))
+	runMs := r.endMs - r.Setup.StartMs
+	receipts := []int64{r.terminalMs}
+	for i := range r.Transfers {
+		t := &r.Transfers[i]
+		waitMs := runMs
+		if outcome := t.Outcome(); outcome != nil && outcome.Status == "finalized" {
+			waitMs = outcome.AtMs - t.ArrivalMs
+			receipts = append(receipts, outcome.AtMs)
+		}
+		if t.Kind != record.Ordinary || t.ArrivalMs < r.terminalMs {
+			continue
+		}
+		byLoad[t.Load] = append(byLoad[t.Load], waitMs)
+		if t.ArrivalMs <= r.terminalMs+windowMs {
+			headline = append(headline, waitMs)
+		}
+	}
+	f.Wait = waitsOf(headline)
+	for _, waits := range byLoad {
+		f.Loads = append(f.Loads, LoadFigures{waitsOf(waits)})
+	}
+
+	slices.Sort(receipts)
+	f.HandoffGapMs, f.LongestSilenceMs = runMs, runMs
+	if len(receipts) > 1 {
+		f.HandoffGapMs, f.LongestSilenceMs = receipts[1]-receipts[0], 0
+	}
+	for i := 1; i < len(receipts) && receipts[i-1] < r.healedMs; i++ {
+		f.LongestSilenceMs = max(f.LongestSilenceMs, receipts[i]-receipts[i-1])
+	}
+}
+
+func (r *run) countTransfers(f *Figures) {
+	f.Transfers.Sent = len(r.Transfers)
+	for i := range r.Transfers {
+		t := &r.Transfers[i]
+		outcome := t.Outcome()
+		switch {
+		case t.Kind == record.Invalid:
+			f.Transfers.Invalid++
+			continue
+		case outcome == nil:
+			f.Transfers.Unresolved++
+		case outcome.Status == "finalized":
+			f.Transfers.Finalized++
+		default:
+			f.Transfers.Rejected++
+		}
+		if t.ArrivalMs < r.terminalMs {
+			f.InFlight.Count++
+			if outcome != nil {
+				f.InFlight.LastOutcomeMs = max(f.InFlight.LastOutcomeMs, outcome.AtMs-r.terminalMs)
+			}
+		}
+	}
+}
+
+func (r *run) measureCatchUp(f *Figures) {
+	for _, node := range r.Nodes {
+		var last record.BlockRef // The head that it served before it fell away.
+		var away bool
+		var backMs int64
+		for _, s := range node.Statuses {
+			if s.Down || s.Legacy {
+				backMs = 0
+			} else if backMs == 0 {
+				backMs = s.FromMs
+			}
+			if s.Head.Hash == "" {
+				away = true
+				continue
+			}
+			if away && last.Hash != "" && !s.Legacy {
+				if behind := int(s.Head.Height) - int(r.sharedHeight(last)); behind > f.CatchUp.Blocks {
+					f.CatchUp.Blocks, f.CatchUp.Ms = behind, s.FromMs-backMs
+				}
+			}
+			last, away, backMs = s.Head, false, 0
+		}
+	}
+}
+
+// gossipQuantile gives the middle of the bucket that holds the quantile.
+func (r *run) gossipQuantile(q float64) int64 {
+	var buckets []uint64
+	var total, seen uint64
+	for _, node := range r.Nodes {
+		for i, count := range node.BlockDelays {
+			if i == len(buckets) {
+				buckets = append(buckets, 0)
+			}
+			buckets[i] += count
+			total += count
+		}
+	}
+	for i, count := range buckets {
+		if seen += count; count > 0 && float64(seen) >= q*float64(total) {
+			return int64(i)*record.DelayBucketMs + record.DelayBucketMs/2
+		}
+	}
+	return 0
+}
+
+func (r *run) measureCost() NodeCost {
+	var cores []float64
+	var peaks, sizes []int64
+	for _, node := range r.Nodes {
+		samples := slices.DeleteFunc(slices.Clone(node.Costs), func(c record.Cost) bool { return c.AtMs < r.Setup.StartMs || c.AtMs > r.healedMs })
+		if r.Setup.Nodes[node.Index].Legacy || len(samples) < 2 {
+			continue
+		}
+		first, last := samples[0], samples[len(samples)-1]
+		cores = append(cores, math.Round(1000*float64(last.CPUMs-first.CPUMs)/float64(last.AtMs-first.AtMs))/1000)
+		peaks = append(peaks, slices.MaxFunc(samples, func(a, b record.Cost) int { return cmp.Compare(a.RSSMB, b.RSSMB) }).RSSMB)
+		sizes = append(sizes, node.StateBytes)
+	}
+	return NodeCost{Quantile(cores, 0.5), Quantile(cores, 1), Quantile(peaks, 0.5), Quantile(peaks, 1), Quantile(sizes, 0.5)}
+}

@@ -1,0 +1,147 @@
+package check
+
+import (
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/record"
+)
+
+const (
+	waitMaxMs = 120_000
+	// signingSlackMs allows for a transfer being signed a moment before its scheduled arrival.
+	signingSlackMs = 1000
+	// staleSlots is how long the consensus rules let a cut-off node go on: 8 slots, and the rest of the one it was cut off in.
+	staleSlots = 9
+)
+
+// checkLive: with a quorum, a payload is final within 3 epochs, and every transfer within 120 s from
+// then on. Without one, nothing newly proposed is final.
+func (r *run) checkLive(p *Promise) {
+	if !p.require(r.terminalMs != 0, "no terminal block ever appeared") {
+		return
+	}
+	with, without := r.quorumSpans()
+	for _, span := range with {
+		fromMs := max(span.fromMs, r.terminalMs)
+		dueMs := fromMs + 3*r.Setup.EpochSlots*r.Setup.SlotMs
+		resumedMs := r.firstFinalPayloadAfter(fromMs)
+		if resumedMs > dueMs && dueMs > span.untilMs {
+			continue // The quorum did not last long enough to owe anything.
+		}
+		if p.require(resumedMs <= dueMs, "there was a quorum from %s, and no new payload was final within 3 epochs", r.at(fromMs)) {
+			r.checkWaits(p, interval{resumedMs, span.untilMs})
+		}
+	}
+	for _, span := range without {
+		// A fault takes a moment to reach all its targets, and to leave them.
+		seenMs := r.firstFinalPayloadAfter(span.fromMs + r.Setup.SlotMs)
+		p.require(seenMs > span.untilMs-r.Setup.SlotMs/4, "a new payload was final at %s, without a quorum since %s", r.at(seenMs), r.at(span.fromMs))
+	}
+}
+
+// firstFinalPayloadAfter is when a payload proposed at or after that time was first seen to be final.
+func (r *run) firstFinalPayloadAfter(timeMs int64) int64 {
+	height := slices.IndexFunc(r.chain, func(b *record.Block) bool { return b.Kind == "staked" && b.TimeMs >= timeMs })
+	if height < 0 {
+		return never
+	}
+	return r.finalSeenMs[height]
+}
+
+func (r *run) checkWaits(p *Promise, finalizing interval) {
+	for i := range r.Transfers {
+		t := &r.Transfers[i]
+		dueMs := max(t.ArrivalMs, finalizing.fromMs) + waitMaxMs
+		outcome := t.Outcome()
+		switch {
+		case t.Kind == record.Invalid:
+		case outcome == nil || outcome.AtMs > dueMs:
+			p.require(dueMs > finalizing.untilMs, "transfer %.8s, sent at %s, had no outcome by %s", t.ID, r.at(t.ArrivalMs), r.at(dueMs))
+		case t.Kind == record.Ordinary && outcome.Reason == "expired":
+			p.require(t.ExpiresAtMs+signingSlackMs < dueMs || t.ExpiresAtMs > finalizing.untilMs, "funded transfer %.8s, sent at %s with two minutes to live, expired", t.ID, r.at(t.ArrivalMs))
+		default:
+			p.Checked++
+		}
+	}
+}
+
+// checkLabelled: every read has its label, no upgraded node's head is staler than the rules allow,
+// and every node catches up in the end.
+func (r *run) checkLabelled(p *Promise) {
+	for _, read := range r.Reads {
+		p.require(read.Code != "unreadable" && (read.HTTP != 200 || read.Block.View == read.At && read.Block.Hash != ""),
+			"node %d labelled a %s read %q", read.Node, read.At, read.Block.View)
+	}
+	for i := range r.Transfers {
+		for _, a := range r.Transfers[i].Answers {
+			if a.Status != "" {
+				p.require(wellLabelled(a), "node %d answered %s %s with final %t and the label %q", a.Node, a.Status, a.Reason, a.Final, a.Block.View)
+			}
+		}
+	}
+	for s := range r.sightings() {
+		if s.isHead && !s.legacy {
+			r.checkFresh(p, s)
+		}
+	}
+
+	finalWhenHealed, _ := slices.BinarySearch(r.finalSeenMs, r.healedMs)
+	for _, node := range r.Nodes {
+		for _, s := range node.Statuses {
+			if !s.Down {
+				p.require(s.Syncing == (s.Head.Hash == "") && (s.Syncing || s.Head.View == "head"), "node %d had syncing %t and a head labelled %q at %s", node.Index, s.Syncing, s.Head.View, r.at(s.FromMs))
+			}
+		}
+		last := lastView(node)
+		p.require(!last.Down && !last.Syncing && (last.Legacy || node.FinalizedCount >= finalWhenHealed),
+			"node %d had not caught up at the end: down %t, syncing %t, %d of %d blocks final %s", node.Index, last.Down, last.Syncing, node.FinalizedCount, finalWhenHealed, node.ChainError)
+	}
+}
+
+func wellLabelled(a record.Answer) bool {
+	switch a.Status + "/" + a.Reason {
+	case "pending/":
+		return !a.Final && a.Block.Hash == ""
+	case "included/":
+		return !a.Final && a.Block.View == "head"
+	case "finalized/", "rejected/insufficient_funds":
+		return a.Final && a.Block.View == "finalized"
+	case "rejected/expired":
+		return a.Final
+	}
+	return false
+}
+
+// checkFresh requires a head to extend whatever the network had finalized a while before.
+func (r *run) checkFresh(p *Promise, s sighting) {
+	allowedMs := staleSlots * r.Setup.SlotMs
+	var cutOff, attacked bool
+	for _, f := range r.Faults {
+		if f.FromMs == 0 || f.FromMs > s.lastMs || f.UntilMs != 0 && f.UntilMs+allowedMs < s.lastMs {
+			continue
+		}
+		cutOff, attacked = cutOff || f.Action == "partition", attacked || f.Action == "equivocate"
+		if f.Action == "clock_skew" && f.ByMs < 0 && slices.Contains(f.Targets, s.node) {
+			allowedMs -= f.ByMs // The bound is kept by the node's own clock.
+		}
+	}
+	if cutOff && attacked {
+		return // A published limit: attackers' votes can keep a cut-off minority believing.
+	}
+	finalCount, _ := slices.BinarySearch(r.finalSeenMs, s.lastMs-allowedMs)
+	if shared := r.sharedHeight(s.BlockRef); shared+1 < uint64(finalCount) {
+		p.require(false, "node %d served block %d (%.8s) as head at %s, though block %d had been final since %s",
+			s.node, s.Height, s.Hash, r.at(s.lastMs), shared+1, r.at(r.finalSeenMs[shared+1]))
+	} else {
+		p.Checked++
+	}
+}
+
+// sharedHeight is the height at which a block's chain leaves the finalized one, as far as the record shows.
+func (r *run) sharedHeight(ref record.BlockRef) uint64 {
+	height, hash := ref.Height, ref.Hash
+	for height > 0 && !r.onChain(height, hash) && r.blocks[hash] != nil {
+		height, hash = height-1, r.blocks[hash].ParentHash
+	}
+	return height
+}

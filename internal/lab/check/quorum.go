@@ -1,0 +1,106 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/record"
+)
+
+type interval struct{ fromMs, untilMs int64 }
+
+// conduct is what a fault leaves of a validator.
+type conduct int
+
+const (
+	sound    conduct = iota // Honest, up and in time. Liveness may count on it.
+	doubtful                // It may vote or not. Neither liveness nor its absence may count on it.
+	silent                  // It cannot vote for a new payload.
+)
+
+func (r *run) conductUnder(f record.Fault) conduct {
+	switch f.Action {
+	case "kill", "pause", "power_loss", "wipe", "restore":
+		return silent
+	case "disk_full", "equivocate", "invalid_payload", "flood":
+		return doubtful
+	case "clock_skew":
+		if max(f.ByMs, -f.ByMs) >= r.Setup.SlotMs {
+			return doubtful
+		}
+	case "loss":
+		if f.Share >= 0.5 { // At which TCP all but stops.
+			return doubtful
+		}
+	}
+	return sound
+}
+
+func (r *run) active(f record.Fault, atMs int64) bool {
+	return f.FromMs != 0 && f.FromMs <= atMs && (f.UntilMs == 0 || atMs < f.UntilMs)
+}
+
+// quorumAt reports whether 2/3 of stake was surely honest, up and connected, and whether it possibly was voting.
+func (r *run) quorumAt(atMs int64) (surely, possibly bool) {
+	conducts := make([]conduct, len(r.Setup.Nodes))
+	// Nodes are connected if they are on the same side of every cut. A one-way cut still lets some votes meet.
+	sureSides, possibleSides := make([]string, len(conducts)), make([]string, len(conducts))
+	for i, f := range r.Faults {
+		if !r.active(f, atMs) {
+			continue
+		}
+		for _, node := range f.Targets {
+			conducts[node] = max(conducts[node], r.conductUnder(f))
+			if f.Action == "partition" {
+				sureSides[node] += fmt.Sprint(i, " ")
+			}
+			if f.Action == "partition" && !f.OneWay {
+				possibleSides[node] += fmt.Sprint(i, " ")
+			}
+		}
+	}
+	var total uint64
+	sure, possible := map[string]uint64{}, map[string]uint64{}
+	for i, node := range r.Setup.Nodes {
+		total += node.Stake
+		if conducts[i] == sound {
+			sure[sureSides[i]] += node.Stake
+		}
+		if conducts[i] != silent {
+			possible[possibleSides[i]] += node.Stake
+		}
+	}
+	anyQuorum := func(sides map[string]uint64) (found bool) {
+		for _, stake := range sides {
+			found = found || 3*stake >= 2*total
+		}
+		return found
+	}
+	return anyQuorum(sure), anyQuorum(possible)
+}
+
+// quorumSpans returns the longest spans of the run in which there surely was a quorum, and surely was none.
+func (r *run) quorumSpans() (with, without []interval) {
+	edges := []int64{r.Setup.StartMs, r.endMs}
+	for _, f := range r.Faults {
+		edges = append(edges, min(max(f.FromMs, r.Setup.StartMs), r.endMs), min(max(f.UntilMs, r.Setup.StartMs), r.endMs))
+	}
+	slices.Sort(edges)
+	edges = slices.Compact(edges)
+	extend := func(spans []interval, next interval) []interval {
+		if last := len(spans) - 1; last >= 0 && spans[last].untilMs == next.fromMs {
+			spans[last].untilMs = next.untilMs
+			return spans
+		}
+		return append(spans, next)
+	}
+	for i := range edges[1:] {
+		span := interval{edges[i], edges[i+1]}
+		if surely, possibly := r.quorumAt(span.fromMs); surely {
+			with = extend(with, span)
+		} else if !possibly {
+			without = extend(without, span)
+		}
+	}
+	return with, without
+}

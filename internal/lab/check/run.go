@@ -1,0 +1,145 @@
+package check
+
+import (
+	"fmt"
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/record"
+)
+
+const never = math.MaxInt64
+
+// run is a record, indexed.
+type run struct {
+	*record.Record
+	terminalMs, healedMs, endMs int64
+
+	blocks map[string]*record.Block
+	// chain is the longest finalized chain that any node served. Everything is compared with it, so
+	// it does not matter which node was right: any disagreement is a violation.
+	chain []*record.Block
+	// places finds each transfer of chain.
+	places map[string]place
+	// finalSeenMs[h] is when any node first called height h, or a higher one, finalized.
+	finalSeenMs []int64
+}
+
+type place struct {
+	block *record.Block
+	*record.Included
+}
+
+func index(rec *record.Record) *run {
+	r := &run{Record: rec, terminalMs: rec.TerminalMs(), blocks: map[string]*record.Block{}, places: map[string]place{}}
+	for _, host := range rec.Hosts {
+		r.healedMs, r.endMs = max(r.healedMs, host.HealedMs), max(r.endMs, host.EndMs)
+	}
+	for i := range rec.Blocks {
+		r.blocks[rec.Blocks[i].Hash] = &rec.Blocks[i]
+	}
+
+	var longest []record.Link
+	for _, node := range rec.Nodes {
+		if node.FinalizedCount > len(longest) {
+			longest = node.Chain[:node.FinalizedCount]
+		}
+	}
+	for _, link := range longest {
+		block := r.blocks[link.Hash]
+		if block == nil || block.Partial {
+			break // The clients' hosts stopped reading before this block, so no answer rests on it.
+		}
+		r.chain = append(r.chain, block)
+		for i := range block.Transfers {
+			r.places[block.Transfers[i].ID] = place{block, &block.Transfers[i]}
+		}
+	}
+
+	r.finalSeenMs = slices.Repeat([]int64{never}, len(r.chain))
+	for s := range r.sightings() {
+		if s.View == "finalized" && len(r.chain) > 0 {
+			height := min(s.Height, uint64(len(r.chain)-1))
+			r.finalSeenMs[height] = min(r.finalSeenMs[height], s.firstMs)
+		}
+	}
+	for height := len(r.chain) - 2; height >= 0; height-- {
+		r.finalSeenMs[height] = min(r.finalSeenMs[height], r.finalSeenMs[height+1])
+	}
+	return r
+}
+
+// sighting is a node naming a block in an answer.
+type sighting struct {
+	record.BlockRef
+	node int
+	// The node had given this answer by firstMs, and still gave it at or after lastMs.
+	firstMs, lastMs int64
+	legacy          bool
+	// isHead is true if it named the block as its head, not just as a block on the way to it.
+	isHead bool
+}
+
+func (r *run) sightings() iter.Seq[sighting] {
+	return func(yield func(sighting) bool) {
+		more := true
+		emit := func(s sighting) { more = more && (s.Hash == "" || yield(s)) }
+		reply := func(a record.Reply, isHead bool) {
+			emit(sighting{a.Block, a.Node, a.AtMs, a.AskedMs, r.legacyAt(a.Node, a.AskedMs), isHead})
+		}
+		for _, node := range r.Nodes {
+			for _, s := range node.Statuses {
+				emit(sighting{s.Head, node.Index, s.FromMs, s.LastAskedMs, s.Legacy, true})
+				emit(sighting{s.Finalized, node.Index, s.FromMs, s.LastAskedMs, s.Legacy, false})
+			}
+		}
+		for i := range r.Transfers {
+			for _, answer := range r.Transfers[i].Answers {
+				reply(answer.Reply, false)
+			}
+		}
+		for _, read := range r.Reads {
+			reply(read.Reply, read.At == "head")
+		}
+	}
+}
+
+// legacyAt reports whether the node may still have been on the old rules at that time.
+func (r *run) legacyAt(node int, atMs int64) bool {
+	if !r.Setup.Nodes[node].Legacy {
+		return false
+	}
+	return !slices.ContainsFunc(r.Faults, func(f record.Fault) bool {
+		return f.Action == "upgrade" && f.UntilMs != 0 && f.UntilMs <= atMs && slices.Contains(f.Targets, node)
+	})
+}
+
+func (r *run) onChain(height uint64, hash string) bool {
+	return height < uint64(len(r.chain)) && r.chain[height].Hash == hash
+}
+
+// crossing places a work block against the threshold.
+func (r *run) crossing(b *record.Block) (terminal, shadow bool) {
+	parent := r.blocks[b.ParentHash]
+	if b.Kind != "work" || parent == nil {
+		return false, false
+	}
+	shadow = parent.TotalWork >= r.Setup.Threshold
+	return b.TotalWork >= r.Setup.Threshold && !shadow, shadow
+}
+
+// at writes a time as scenarios do.
+func (r *run) at(timeMs int64) string {
+	if r.terminalMs == 0 {
+		return fmt.Sprintf("start%+.1fs", float64(timeMs-r.Setup.StartMs)/1000)
+	}
+	return fmt.Sprintf("terminal%+.1fs", float64(timeMs-r.terminalMs)/1000)
+}
+
+func lastView(node record.Node) record.View {
+	if len(node.Statuses) == 0 {
+		return record.View{Down: true}
+	}
+	return node.Statuses[len(node.Statuses)-1].View
+}

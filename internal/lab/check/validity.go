@@ -1,0 +1,60 @@
+package check
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/record"
+)
+
+// problems lists the ways in which the run was not the one that its scenario asked for.
+func (r *run) problems(f Figures) (problems []string) {
+	add := func(format string, args ...any) { problems = append(problems, fmt.Sprintf(format, args...)) }
+	if len(r.Hosts) != r.Setup.HostCount || len(r.Nodes) != len(r.Setup.Nodes) {
+		add("there are records of %d of %d hosts, and %d of %d nodes", len(r.Hosts), r.Setup.HostCount, len(r.Nodes), len(r.Setup.Nodes))
+	}
+	for _, host := range r.Hosts {
+		for _, problem := range host.Problems {
+			if len(problems) < violationsShown {
+				add("host %d: %s", host.Index, problem)
+			}
+		}
+	}
+	for i, load := range r.Loads {
+		// Four standard deviations of a Poisson count, and a hundredth for the edges of the span.
+		expected := load.Rate * float64(load.UntilMs-load.FromMs) / 1000
+		if load.Arrivals == 0 || float64(load.Arrivals) < 0.99*expected-4*math.Sqrt(expected) || load.Dropped > 0 || load.Late*100 > load.Arrivals {
+			add("load %d fell short: %d of %.0f arrivals, %d late, %d dropped", i, load.Arrivals, expected, load.Late, load.Dropped)
+		}
+	}
+	for i, fault := range r.Faults {
+		if len(fault.Evidence) == 0 {
+			add("fault %d, %s, never bit", i, fault.Action)
+		}
+	}
+	low, high := max(r.Setup.GossipDelayMs[0], r.Setup.LinkDelayMs[0]), r.Setup.GossipDelayMs[1]
+	if f.Gossip.P50 < low*9/10-record.DelayBucketMs || f.Gossip.P95 < high*7/10-record.DelayBucketMs {
+		add("blocks spread in %d to %d ms, far under the delay asked for", f.Gossip.P5, f.Gossip.P95)
+	}
+	return problems
+}
+
+func missed(want record.Expect, f Figures, promisesOnly bool) (misses []string) {
+	atMost := func(name string, gotMs, wantMs int64) {
+		if !promisesOnly && wantMs != 0 && gotMs > wantMs {
+			misses = append(misses, fmt.Sprintf("%s was %d ms; expected at most %d", name, gotMs, wantMs))
+		}
+	}
+	atLeast := func(name string, got, want int) {
+		if got < want {
+			misses = append(misses, fmt.Sprintf("%s was %d; expected at least %d", name, got, want))
+		}
+	}
+	atMost("wait_p99", f.Wait.P99, want.WaitP99Ms)
+	atMost("wait_max", f.Wait.Max, want.WaitMaxMs)
+	atMost("handoff_gap", f.HandoffGapMs, want.HandoffGapMs)
+	atLeast("terminal_candidates", f.TerminalCandidates, want.TerminalCandidates)
+	atLeast("shadow_blocks", f.ShadowBlocks, want.ShadowBlocks)
+	atLeast("catch_up_blocks", f.CatchUp.Blocks, want.CatchUpBlocks)
+	return misses
+}

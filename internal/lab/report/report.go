@@ -1,0 +1,75 @@
+// Package report writes a checked rehearsal as report.json, and as a report.html that stands alone.
+package report
+
+import (
+	"bytes"
+	_ "embed"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"html/template"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/check"
+	"github.com/larchmont-pay/larchmont/internal/lab/record"
+)
+
+//go:embed report.html
+var pageTemplate string
+
+// Write puts both files in dir.
+func Write(dir string, rec *record.Record, report *check.Report) error {
+	data, err := json.MarshalIndent(report, "", "  ")
+	if err != nil {
+		return err
+	}
+	layout, err := template.New("report").Funcs(template.FuncMap{"seconds": seconds}).Parse(pageTemplate)
+	if err != nil {
+		return err
+	}
+	var page bytes.Buffer
+	run := newTimeline(rec)
+	if err := layout.Execute(&page, map[string]any{
+		"Report": report, "Scenario": rec.Setup.Scenario, "Faults": run.faults(), "Tree": run.tree(),
+		"Charts": []chart{run.waits(), run.heights(), run.catchUp(), run.cores(), run.memory()},
+	}); err != nil {
+		return err
+	}
+	return errors.Join(
+		os.WriteFile(filepath.Join(dir, "report.json"), append(data, '\n'), 0o644),
+		os.WriteFile(filepath.Join(dir, "report.html"), page.Bytes(), 0o644))
+}
+
+func seconds(ms int64) string { return fmt.Sprintf("%.2f s", float64(ms)/1000) }
+
+// Summarize prints the report for a terminal.
+func Summarize(out io.Writer, r *check.Report) {
+	for _, name := range slices.Sorted(maps.Keys(r.Promises)) {
+		promise, verdict := r.Promises[name], "held"
+		if !promise.Held {
+			verdict = fmt.Sprintf("BROKEN %d times", promise.Broken)
+		}
+		fmt.Fprintf(out, "%-15s %s (%d checked)\n", name, verdict, promise.Checked)
+		for _, violation := range promise.Violations {
+			fmt.Fprintln(out, "    "+violation)
+		}
+	}
+	for _, problem := range r.Problems {
+		fmt.Fprintln(out, "VOID:", problem)
+	}
+	for _, miss := range r.Missed {
+		fmt.Fprintln(out, "MISSED:", miss)
+	}
+	fmt.Fprintf(out, "wait p50 %s, p99 %s, max %s; handoff gap %s; longest silence %s\n",
+		seconds(r.Wait.P50), seconds(r.Wait.P99), seconds(r.Wait.Max), seconds(r.HandoffGapMs), seconds(r.LongestSilenceMs))
+	fmt.Fprintf(out, "%d transfers: %d finalized, %d rejected, %d invalid, %d unresolved\n",
+		r.Transfers.Sent, r.Transfers.Finalized, r.Transfers.Rejected, r.Transfers.Invalid, r.Transfers.Unresolved)
+	fmt.Fprintf(out, "%d terminal candidates, %d shadow blocks, caught up %d blocks in %s; gossip %d/%d/%d ms\n",
+		r.TerminalCandidates, r.ShadowBlocks, r.CatchUp.Blocks, seconds(r.CatchUp.Ms), r.Gossip.P5, r.Gossip.P50, r.Gossip.P95)
+	fmt.Fprintf(out, "a node: %.3f cores (max %.3f), %d MB (max %d)\n%s on %d nodes: %s\n",
+		r.NodeCost.CoresP50, r.NodeCost.CoresMax, r.NodeCost.RSSMBP50, r.NodeCost.RSSMBMax, r.Name, r.Nodes, r.Verdict)
+}
