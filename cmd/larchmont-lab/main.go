@@ -42,5 +42,6 @@ func benchCommand() *cobra.Command {
 		Use:   "bench",
 		Short: "Run a fixed benchmark; with --json it ends with one line of figures",
 	}
+	bench.AddCommand(benchImportCommand())
 	return bench
 }

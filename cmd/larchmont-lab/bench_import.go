@@ -1,0 +1,65 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/bench"
+)
+
+func benchImportCommand() *cobra.Command {
+	var (
+		options     bench.ImportOptions
+		stateMB     uint64
+		profilePath string
+		asJSON      bool
+	)
+	cmd := &cobra.Command{
+		Use:   "import",
+		Short: "Time the import of new, signed blocks on a large state, and check every answer",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			options.StateBytes, options.Logger = stateMB*1e6, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			if options.Seed == 0 {
+				options.Seed = uint64(rand.Uint32()) //nolint:gosec // It only varies the traffic.
+			}
+			var profile bytes.Buffer
+			if profilePath != "" {
+				options.Profile = &profile
+			}
+			result, err := bench.Import(cmd.Context(), options)
+			if err == nil && profilePath != "" {
+				err = os.WriteFile(profilePath, profile.Bytes(), 0o600)
+			}
+			if err != nil {
+				return err
+			}
+			if asJSON {
+				return json.NewEncoder(cmd.OutOrStdout()).Encode(result)
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(),
+				"%.0f transfers/s on %d cores, %.1f µs of CPU each\n%d transfers touched %d of %d accounts (%.2f GB); all answers are right\n"+
+					"restart %.2f s, resident %d MB, seed %d\n",
+				result.TransfersPerS, result.Cores, result.CPUUsPerTransfer, result.Transfers, result.AccountsTouched,
+				result.Accounts, float64(result.StateBytes)/1e9, result.RestartS, result.ResidentBytes/1e6, result.Seed)
+			return err
+		},
+	}
+	flags := cmd.Flags()
+	flags.Uint64Var(&stateMB, "state-mb", 2000, "size of the state")
+	flags.IntVar(&options.Blocks, "blocks", 250, "blocks to import")
+	flags.IntVar(&options.BlockTransfers, "block-transfers", 2000, "transfers in each block")
+	flags.IntVar(&options.Cores, "cores", min(4, runtime.NumCPU()), "cores for the timed part")
+	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the traffic (default: a new one)")
+	flags.StringVar(&options.Dir, "dir", "", "keep the state and the blocks here, for later runs with the same seed")
+	flags.StringVar(&profilePath, "cpu-profile", "", "write a profile of the timed part to this file")
+	flags.BoolVar(&asJSON, "json", false, "end with one line of JSON")
+	return cmd
+}

@@ -1,0 +1,187 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/pprof"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/state"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+// blocksAheadMax is how far checking signatures may run ahead of executing, as in a range sync.
+const blocksAheadMax = 4
+
+// ImportOptions describe a run of [Import].
+type ImportOptions struct {
+	// Dir keeps the state and the blocks, for later runs to use again. If it is empty,
+	// they are made in a temporary directory and deleted.
+	Dir            string
+	StateBytes     uint64
+	Blocks         int
+	BlockTransfers int
+	Seed           uint64
+	// Cores limits the timed part. Preparing and checking use the whole machine.
+	Cores int
+	// Profile, unless it is nil, receives a CPU profile of the timed part.
+	Profile io.Writer
+	Logger  *slog.Logger
+}
+
+// ImportResult is what [Import] measured.
+type ImportResult struct {
+	TransfersPerS    float64 `json:"transfers_per_s"`
+	CPUUsPerTransfer float64 `json:"cpu_us_per_transfer"`
+	// StateBytes is the size of the store before the first block.
+	StateBytes      uint64 `json:"state_bytes"`
+	Accounts        uint64 `json:"accounts"`
+	AccountsTouched int    `json:"accounts_touched"`
+	Transfers       int    `json:"transfers"`
+	Declined        int    `json:"declined"`
+	Cores           int    `json:"cores"`
+	Seed            uint64 `json:"seed"`
+	// RestartS is the time to open the store and the chain again after the last block.
+	RestartS float64 `json:"restart_s"`
+	// ResidentBytes is the process's highest resident memory after any block, or zero where
+	// that is unknown. It includes leftovers of preparing, unless the workload was kept.
+	ResidentBytes uint64 `json:"resident_bytes"`
+}
+
+// Import times an engine that imports blocks which it has never seen, from their
+// encoding to the last fsync: hashes, signatures, replay guard, execution, state
+// root, history and indexes.
+func Import(ctx context.Context, options ImportOptions) (result ImportResult, err error) {
+	if options.Blocks < 1 || options.Cores < 1 || options.BlockTransfers < 1 || options.BlockTransfers > ledger.TransfersMax {
+		return result, fmt.Errorf("ask for at least one block and one core, and 1 to %d transfers a block", ledger.TransfersMax)
+	}
+	if options.Dir == "" {
+		if options.Dir, err = os.MkdirTemp("", "larchmont-bench-"); err != nil {
+			return result, err
+		}
+		defer func() { err = errors.Join(err, os.RemoveAll(options.Dir)) }()
+	}
+	w, err := prepare(ctx, options)
+	if err != nil {
+		return result, fmt.Errorf("prepare the workload: %w", err)
+	}
+	result = ImportResult{Transfers: options.Blocks * options.BlockTransfers, Cores: options.Cores, Seed: options.Seed}
+	err = w.withClone(func(dir string) error {
+		options.Logger.Info("importing", "transfers", result.Transfers, "cores", options.Cores)
+		if err := w.measure(ctx, dir, options, &result); err != nil {
+			return err
+		}
+		options.Logger.Info("checking the answers")
+		return w.withEngine(ctx, dir, func(e *engine) error { return w.verify(ctx, e, &result) })
+	})
+	return result, err
+}
+
+func (w *workload) measure(ctx context.Context, dir string, options ImportOptions, result *ImportResult) error {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(options.Cores))
+	debug.FreeOSMemory()
+	err := w.withEngine(ctx, dir, func(e *engine) error {
+		result.StateBytes = e.db.Metrics().DiskSpaceUsage()
+		if options.Profile != nil {
+			if err := pprof.StartCPUProfile(options.Profile); err != nil {
+				return err
+			}
+			defer pprof.StopCPUProfile()
+		}
+		start, startCPU := time.Now(), processCPU()
+		err := w.feed(ctx, e, func() { result.ResidentBytes = max(result.ResidentBytes, residentBytes()) })
+		result.TransfersPerS = float64(result.Transfers) / time.Since(start).Seconds()
+		result.CPUUsPerTransfer = float64((processCPU() - startCPU).Microseconds()) / float64(result.Transfers)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	start := time.Now()
+	return w.withEngine(ctx, dir, func(*engine) error {
+		result.RestartS = time.Since(start).Seconds()
+		return nil
+	})
+}
+
+func (w *workload) feed(ctx context.Context, e *engine, afterBlock func()) error {
+	group, ctx := errgroup.WithContext(ctx)
+	queue := make(chan *chain.Checked, blocksAheadMax)
+	group.Go(func() error {
+		defer close(queue)
+		for height := 1; height <= w.blocks; height++ {
+			block, err := w.block(height)
+			if err != nil {
+				return err
+			}
+			checked, err := e.chain.Check(block)
+			if err != nil {
+				return err
+			}
+			select {
+			case queue <- checked:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		return nil
+	})
+	group.Go(func() error {
+		for checked := range queue {
+			if err := e.chain.ImportChecked(checked); err != nil {
+				return err
+			}
+			afterBlock()
+		}
+		return e.db.Sync()
+	})
+	return group.Wait()
+}
+
+// verify checks what a reopened store holds.
+func (w *workload) verify(ctx context.Context, e *engine, result *ImportResult) error {
+	want := newReplay(&w.file.Genesis)
+	var last *ledger.Block
+	for height := 1; height <= w.blocks; height++ {
+		var err error
+		if last, err = w.block(height); err != nil {
+			return err
+		}
+		if err := want.block(last); err != nil {
+			return err
+		}
+	}
+	if head := e.chain.Head(); head != last.Header {
+		return fmt.Errorf("the head is %s, not %s", head.Ref(), last.Header.Ref())
+	}
+	result.AccountsTouched, result.Declined = len(want.touched), want.declined
+
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	group.Go(func() error {
+		audit, err := e.chain.Audit(ctx)
+		result.Accounts = audit.Accounts
+		if expected := (state.Audit{Root: last.Header.StateRoot, Accounts: audit.Accounts, Supply: w.file.Genesis.Supply()}); err == nil && audit != expected {
+			err = fmt.Errorf("a full recomputation gives %+v, not %+v", audit, expected)
+		}
+		return err
+	})
+	for address, balance := range want.touched {
+		group.Go(func() error {
+			if found := e.chain.TipBalance(address); found != balance {
+				return fmt.Errorf("%s holds %s, not %s", address, found, balance)
+			}
+			return ctx.Err()
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,49 @@
+package bench
+
+import (
+	"log/slog"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+func smallImport(t *testing.T) ImportOptions {
+	return ImportOptions{
+		Dir: t.TempDir(), StateBytes: 2000 * accountBytes, Blocks: 4, BlockTransfers: 150, Seed: 1, Cores: 2,
+		Logger: slog.New(slog.DiscardHandler),
+	}
+}
+
+func TestImportRunsSpreadTrafficWithDeclinesAndNewAccounts(t *testing.T) {
+	result, err := Import(t.Context(), smallImport(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if result.Transfers != 600 || result.Declined == 0 || result.Accounts <= 2001 || result.AccountsTouched < 500 {
+		t.Fatalf("got %+v", result)
+	}
+}
+
+func TestImportGivesNoFigureForAForgedSignature(t *testing.T) {
+	options := smallImport(t)
+	w, err := prepare(t.Context(), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	block, err := w.block(options.Blocks)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// At difficulty 1 any hash is a seal, so only the signature is wrong.
+	block.Body.Transfers[7].Signature[0]++
+	block.Header.BodyHash = block.Body.Hash()
+	if err := os.WriteFile(w.blockPath(options.Blocks), wire.MustMarshal(block), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Import(t.Context(), options); err == nil || !strings.Contains(err.Error(), ledger.ErrBadSignature.Error()) {
+		t.Fatalf("got %v", err)
+	}
+}

@@ -1,0 +1,140 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/work"
+	"github.com/larchmont-pay/larchmont/internal/platform/disk"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// workload is a directory with a network file, a store at genesis, and a file for each block.
+type workload struct {
+	dir    string
+	blocks int
+	file   *network.File
+}
+
+func (w *workload) genesisDir() string { return filepath.Join(w.dir, "genesis") }
+
+func (w *workload) networkPath() string { return filepath.Join(w.dir, "network.json") }
+
+func (w *workload) blockPath(height int) string {
+	return filepath.Join(w.dir, fmt.Sprintf("block-%d.ssz", height))
+}
+
+// prepare finds the workload that options describe, or makes it.
+func prepare(ctx context.Context, options ImportOptions) (*workload, error) {
+	name := fmt.Sprintf("import-%d-%dx%d-seed%d", options.StateBytes, options.Blocks, options.BlockTransfers, options.Seed)
+	w := &workload{dir: filepath.Join(options.Dir, name), blocks: options.Blocks}
+	encoded, err := os.ReadFile(w.networkPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return w, w.make(ctx, options)
+	}
+	if err != nil {
+		return nil, err
+	}
+	w.file, err = network.Parse(encoded)
+	return w, err
+}
+
+// make writes the network file last, so that its presence says the rest is whole.
+func (w *workload) make(ctx context.Context, options ImportOptions) error {
+	if err := os.RemoveAll(w.dir); err != nil {
+		return err
+	}
+	traffic := newTraffic(options.StateBytes)
+	w.file = traffic.file
+	options.Logger.Info("building the state", "accounts", w.file.Genesis.Filler.Count+uint64(len(traffic.payers)))
+	if err := w.withEngine(ctx, w.genesisDir(), func(*engine) error { return nil }); err != nil {
+		return err
+	}
+	options.Logger.Info("signing transfers and mining blocks", "blocks", options.Blocks)
+	random := rand.New(rand.NewPCG(options.Seed, 0)) //nolint:gosec // The seed must replay the traffic.
+	err := w.withClone(func(dir string) error {
+		return w.withEngine(ctx, dir, func(e *engine) error {
+			for height := 1; height <= w.blocks; height++ {
+				timeMs := genesisTimeMs + uint64(height)*blockTimeMs
+				if err := errors.Join(w.mine(e.chain, timeMs, traffic.transfers(random, options.BlockTransfers, timeMs)), ctx.Err()); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	})
+	if err != nil {
+		return err
+	}
+	encoded, err := w.file.Encode()
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(w.networkPath(), encoded, 0o600)
+}
+
+func (w *workload) mine(c *chain.Chain, timeMs uint64, transfers []ledger.Transfer) error {
+	head := c.Head()
+	block, err := c.Build(chain.BuildRequest{Parent: head.Hash(), TimeMs: timeMs, FeeAccount: ledger.Address{1}, Candidates: transfers})
+	if err != nil {
+		return err
+	}
+	if len(block.Body.Transfers) != len(transfers) {
+		return fmt.Errorf("block %d took %d of %d transfers", block.Header.Height, len(block.Body.Transfers), len(transfers))
+	}
+	if !work.Search(&block.Header, 1<<20) {
+		return fmt.Errorf("found no seal at difficulty %s", block.Header.Difficulty)
+	}
+	if err := c.Import(block); err != nil {
+		return err
+	}
+	return os.WriteFile(w.blockPath(int(block.Header.Height)), wire.MustMarshal(block), 0o600)
+}
+
+func (w *workload) block(height int) (*ledger.Block, error) {
+	encoded, err := os.ReadFile(w.blockPath(height))
+	if err != nil {
+		return nil, err
+	}
+	block := new(ledger.Block)
+	return block, wire.Unmarshal(encoded, block)
+}
+
+// withClone gives use a store at genesis, and deletes it afterwards.
+func (w *workload) withClone(use func(dir string) error) error {
+	dir, err := os.MkdirTemp(w.dir, "clone-")
+	if err != nil {
+		return err
+	}
+	if err = disk.Clone(nil, w.genesisDir(), dir); err == nil {
+		err = use(dir)
+	}
+	return errors.Join(err, os.RemoveAll(dir))
+}
+
+// engine is a node's ledger without its network.
+type engine struct {
+	db    *disk.DB
+	chain *chain.Chain
+}
+
+func (w *workload) withEngine(ctx context.Context, dir string, use func(*engine) error) error {
+	db, err := disk.Open(chain.StoreConfig(dir))
+	if err != nil {
+		return err
+	}
+	c, err := chain.Open(ctx, chain.Config{DB: db, Network: w.file})
+	if err == nil {
+		err = use(&engine{db, c})
+		c.Close()
+	}
+	return errors.Join(err, db.Close())
+}
