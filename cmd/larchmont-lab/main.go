@@ -32,6 +32,7 @@ func rootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		benchCommand(),
+		simulateCommand(),
 		checkCommand(),
 	)
 	return root

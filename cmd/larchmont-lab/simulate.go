@@ -1,0 +1,78 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/simulate"
+)
+
+func simulateCommand() *cobra.Command {
+	var (
+		seed                 uint64
+		runs                 int
+		trace, attackersStay bool
+	)
+	cmd := &cobra.Command{
+		Use:   "simulate",
+		Short: "Run the consensus core through seeded faults and attacks; exit 1 on a broken promise",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			out := cmd.OutOrStdout()
+			if trace {
+				if broken := simulate.Run(simulate.Options{Seed: seed, AttackersStay: attackersStay, Trace: out}).Broken; broken != nil {
+					return broken
+				}
+				return nil
+			}
+			if runs < 1 {
+				return fmt.Errorf("--runs must be at least 1, not %d", runs)
+			}
+			summary, err := simulate.RunMany(cmd.Context(), seed, runs)
+			if err != nil {
+				return err
+			}
+			printSimulation(out, summary)
+			if len(summary.Broken) > 0 {
+				return fmt.Errorf("%d runs broke a promise; the first replays with --seed %d --runs 1", len(summary.Broken), summary.Broken[0].Seed)
+			}
+			fmt.Fprintf(out, "Every promise held for seeds %d to %d.\n", seed, seed+uint64(runs)-1)
+			return nil
+		},
+	}
+	cmd.Flags().Uint64Var(&seed, "seed", 1, "the first seed; run i uses seed+i")
+	cmd.Flags().IntVar(&runs, "runs", 200, "how many seeds to play")
+	cmd.Flags().BoolVar(&trace, "trace", false, "play only the first seed, and print all that happens")
+	cmd.Flags().BoolVar(&attackersStay, "attackers-stay", false, "with --trace: play the variant in which the attackers are left on")
+	return cmd
+}
+
+func printSimulation(out io.Writer, summary simulate.Summary) {
+	for _, what := range slices.Sorted(maps.Keys(summary.Counts)) {
+		fmt.Fprintf(out, "%12d %s\n", summary.Counts[what], what)
+	}
+	fmt.Fprintln(out, "Seconds to finality once 2/3 of stake is healed:")
+	printWaits(out, "the rest silent", summary.HealedMs)
+	printWaits(out, "attackers left on", summary.AttackedMs)
+	for _, run := range summary.Broken {
+		variant := ""
+		if run.AttackersStay {
+			variant = " --attackers-stay"
+		}
+		fmt.Fprintf(out, "BROKEN %v\n  replay: larchmont-lab simulate --trace --seed %d%s\n", run.Broken, run.Seed, variant)
+	}
+}
+
+func printWaits(out io.Writer, label string, sortedMs []uint64) {
+	if len(sortedMs) == 0 {
+		return
+	}
+	seconds := func(percent int) float64 { return float64(sortedMs[(len(sortedMs)-1)*percent/100]) / 1000 }
+	inTime, _ := slices.BinarySearch(sortedMs, simulate.LivenessMs+1)
+	fmt.Fprintf(out, "  %-18s %6d runs  p50 %5.1f  p90 %5.1f  p99 %5.1f  max %5.1f  past 3 epochs: %d\n",
+		label, len(sortedMs), seconds(50), seconds(90), seconds(99), seconds(100), len(sortedMs)-inTime)
+}
