@@ -38,39 +38,12 @@ type Proof struct {
 	Finality     beacon.FinalityProof
 }
 
-// Evidence is what a node holds about a finalized transfer.
-type Evidence struct {
-	Block        *ledger.Block
-	Index        int
-	Final        ledger.Header
-	AncestorPath []wire.Hash
-	Finality     []byte // An encoded beacon.FinalityProof.
-}
-
-// New assembles a receipt.
-func New(chainID wire.Hash, e Evidence) (*rest.Receipt, error) {
-	body := &e.Block.Body
-	ids := body.IDs(chainID)
-	proof := Proof{
-		Index:        uint32(e.Index),
-		Block:        e.Block.Header,
-		Final:        e.Final,
-		OutcomePath:  merkle.Prove(ledger.OutcomeLeaves(ids, body.Outcomes), e.Index),
-		AncestorPath: e.AncestorPath,
-	}
-	if err := wire.Unmarshal(e.Finality, &proof.Finality); err != nil {
-		return nil, err
-	}
-	encoded, err := wire.Marshal(&proof)
+// New assembles the receipt of a transfer.
+func New(chainID wire.Hash, transfer *ledger.Transfer, outcome ledger.Outcome, proof *Proof) *rest.Receipt {
 	return &rest.Receipt{
-		ChainID:  chainID,
-		ID:       ids[e.Index],
-		Transfer: body.Transfers[e.Index],
-		Outcome:  body.Outcomes[e.Index],
-		Block:    finalizedRef(&proof.Block),
-		Era:      uint64(proof.Finality.Era()),
-		Proof:    encoded,
-	}, err
+		ChainID: chainID, ID: transfer.ID(chainID), Transfer: *transfer, Outcome: outcome,
+		Block: finalizedRef(&proof.Block), Era: uint64(proof.Finality.Era()), Proof: wire.MustMarshal(proof),
+	}
 }
 
 func finalizedRef(h *ledger.Header) rest.BlockRef {

@@ -124,11 +124,15 @@ func (h *history) beaconHeader(era beacon.Era) beacon.Header {
 }
 
 func (h *history) receiptUnder(block *ledger.Block, index int, finality beacon.FinalityProof) *rest.Receipt {
-	e := Evidence{Block: block, Index: index, Final: *h.tip(), Finality: wire.MustMarshal(&finality)}
-	if height := block.Header.Height; height < e.Final.Height {
-		e.AncestorPath = merkle.Prove(h.ancestors(len(h.blocks)-1), int(height))
+	body := &block.Body
+	proof := Proof{
+		Index: uint32(index), Block: block.Header, Final: *h.tip(), Finality: finality,
+		OutcomePath: merkle.Prove(ledger.OutcomeLeaves(body.IDs(h.chainID), body.Outcomes), index),
 	}
-	return must[*rest.Receipt](h.t)(New(h.chainID, e))
+	if height := block.Header.Height; height < proof.Final.Height {
+		proof.AncestorPath = merkle.Prove(h.ancestors(len(h.blocks)-1), int(height))
+	}
+	return New(h.chainID, &body.Transfers[index], body.Outcomes[index], &proof)
 }
 
 func (h *history) receipt(height, index int, era beacon.Era) *rest.Receipt {

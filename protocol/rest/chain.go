@@ -82,6 +82,7 @@ type TreeBlock struct {
 	TimeMs     uint64      `json:"time_ms"`
 	Kind       string      `json:"kind" enum:"work,staked"`
 	TotalWork  ledger.Work `json:"total_work"`
+	Transfers  int         `json:"transfers" doc:"How many it holds."`
 	Terminal   bool        `json:"terminal" doc:"The block is a valid terminal block, settled or not."`
 	OldRules   bool        `json:"old_rules" doc:"Its miner had no handoff in its network file."`
 }

@@ -12,8 +12,8 @@ const (
 	EntryFees       = "fees"       // the fees of a block that names the account as its fee account
 )
 
-// The names of the server-sent events of a feed. An entry's event has its kind as its name and its
-// cursor as its id.
+// The names of the server-sent events of a feed. An entry's event has no name, which makes it
+// a "message", and has its cursor as its id.
 const (
 	EventHistoryMissing = "history_missing" // data: a HistoryGap
 	EventProblem        = "problem"         // data: a Problem; the stream ends after it
@@ -36,7 +36,7 @@ type HistoryGap struct {
 
 // FeedEntry is one finalized movement of an account's money.
 type FeedEntry struct {
-	Cursor    string          `json:"cursor" doc:"The entry's place in the finalized chain; the same on every node."`
+	Cursor    string          `json:"cursor" doc:"Pass as cursor, to any node, to go on after this entry."`
 	Kind      string          `json:"kind" enum:"transfer,withdrawal,fees"`
 	ID        *wire.Hash      `json:"id,omitempty" doc:"Transfers only."`
 	Payer     *ledger.Address `json:"payer,omitempty" doc:"Absent for fees."`

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/work"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -100,7 +101,7 @@ func (m *miner) mineOn(ctx context.Context, tip Tip) error {
 		if now := m.chain.Tip(); !now.Minable || now.Header != tip.Header {
 			return nil
 		}
-		if Search(&block.Header, m.budget.draw(time.Now())) {
+		if work.Search(&block.Header, m.budget.draw(time.Now())) {
 			m.log.Info("mined a block", "block", block.Header.Ref(), "transfers", len(block.Body.Transfers))
 			return m.chain.Publish(ctx, block)
 		}

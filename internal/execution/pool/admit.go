@@ -40,7 +40,7 @@ func (p *Pool) Check(t *ledger.Transfer) (*Checked, error) {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	id := t.ID(p.config.ChainID)
-	if !p.Verified(id, t.Signature) && !t.Verify(id) {
+	if !p.Verified(id, &t.Signature) && !t.Verify(id) {
 		return nil, errBadSignature
 	}
 	return &Checked{id: id, transfer: *t}, nil
@@ -160,17 +160,10 @@ func (p *Pool) screen(t *ledger.Transfer, nowMs, slackMs uint64) error {
 // admit applies the rules that need the ledger, and inserts e. The head may move between the reads
 // and the lock; p.included then stops a transfer that it took from entering behind it.
 func (p *Pool) admit(e *entry, nowMs uint64) error {
-	included, err := p.ledger.Includes(e.id)
-	if err != nil {
-		return fmt.Errorf("look for transfer %s in the chain: %w", e.id.Short(), err)
-	}
-	if included {
+	if p.ledger.Includes(e.id, e.transfer.ExpiresAtMs) {
 		return ErrKnown
 	}
-	balance, err := p.ledger.HeadBalance(e.transfer.Payer)
-	if err != nil {
-		return fmt.Errorf("read the balance of %s: %w", e.transfer.Payer, err)
-	}
+	balance := p.ledger.TipBalance(e.transfer.Payer)
 
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -59,7 +59,7 @@ type journal struct {
 }
 
 // openJournal passes every whole record in dir to restore, oldest first.
-func openJournal(fs vfs.FS, dir string, restore func(*record) error) (*journal, error) {
+func openJournal(fs vfs.FS, dir string, restore func(*record)) (*journal, error) {
 	j := &journal{fs: fs, dir: dir}
 	if err := errors.Join(fs.MkdirAll(dir, 0o700), j.syncDir(fs.PathDir(dir))); err != nil {
 		return nil, j.fail(err)
@@ -89,7 +89,7 @@ func (j *journal) path(segment uint64) string {
 	return j.fs.PathJoin(j.dir, strconv.FormatUint(segment, 10)+segmentSuffix)
 }
 
-func (j *journal) replay(segment uint64, restore func(*record) error) (err error) {
+func (j *journal) replay(segment uint64, restore func(*record)) (err error) {
 	file, err := j.fs.Open(j.path(segment))
 	if err != nil {
 		return err
@@ -102,9 +102,7 @@ func (j *journal) replay(segment uint64, restore func(*record) error) (err error
 			return nil
 		}
 		j.transfers += len(r.Transfers)
-		if err := restore(r); err != nil {
-			return err
-		}
+		restore(r)
 	}
 }
 

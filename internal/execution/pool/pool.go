@@ -3,10 +3,12 @@ package pool
 import (
 	"hash/maphash"
 	"iter"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -23,9 +25,8 @@ const (
 
 // Ledger is what the pool asks of the head chain. It never asks while holding its own lock.
 type Ledger interface {
-	HeadBalance(ledger.Address) (ledger.Amount, error)
-	// Includes reports whether a block of the head chain holds the transfer.
-	Includes(id wire.Hash) (bool, error)
+	TipBalance(ledger.Address) ledger.Amount
+	Includes(id wire.Hash, expiresAtMs uint64) bool
 }
 
 // Config is what a pool needs.
@@ -56,10 +57,10 @@ type Pool struct {
 }
 
 // Open loads what an earlier run left in the journal. Call [Pool.Run] next.
-func Open(config Config, chain Ledger) (*Pool, error) {
+func Open(config Config, head Ledger) (*Pool, error) {
 	p := &Pool{
 		config:   config,
-		ledger:   chain,
+		ledger:   head,
 		seed:     maphash.MakeSeed(),
 		wake:     make(chan struct{}, 1),
 		waiting:  newQueues(),
@@ -132,14 +133,14 @@ func (p *Pool) NoteExpired(id wire.Hash, expiresAtMs uint64) {
 }
 
 // Verified reports whether this very signature is known to be good for id.
-func (p *Pool) Verified(id wire.Hash, signature ledger.Signature) bool {
+func (p *Pool) Verified(id wire.Hash, signature *ledger.Signature) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if e := p.waiting.byID[id]; e != nil {
-		return e.transfer.Signature == signature
+		return e.transfer.Signature == *signature
 	}
 	fingerprint, ok := p.included.get(id)
-	return ok && fingerprint == p.fingerprint(&signature)
+	return ok && fingerprint == p.fingerprint(signature)
 }
 
 // Candidates yields the transfers that a block of that time may include, fairest first, so a
@@ -187,25 +188,21 @@ func (p *Pool) TakeOutbox() []ledger.Transfer {
 }
 
 // HeadMoved follows the head chain: its transfers leave, and those of the blocks that left it
-// return. A long reorganisation may come in pieces, as long as all removals come first.
-func (p *Pool) HeadMoved(removed, added []*ledger.Block) {
+// return. Removed blocks come highest first. A long reorganisation may come in pieces, as long as all removals come first.
+func (p *Pool) HeadMoved(removed, added []chain.Contents) {
 	var orphans []*entry
-	for _, block := range removed {
-		for i, id := range block.Body.IDs(p.config.ChainID) {
-			orphans = append(orphans, &entry{id: id, transfer: block.Body.Transfers[i]})
+	for _, contents := range slices.Backward(removed) {
+		for i, id := range contents.IDs {
+			orphans = append(orphans, &entry{id: id, transfer: contents.Block.Body.Transfers[i]})
 		}
-	}
-	addedIDs := make([][]wire.Hash, len(added))
-	for i, block := range added {
-		addedIDs[i] = block.Body.IDs(p.config.ChainID)
 	}
 
 	p.mu.Lock()
 	for _, e := range orphans {
 		p.included.delete(e.id)
 	}
-	for i, block := range added {
-		p.include(block, addedIDs[i])
+	for _, contents := range added {
+		p.include(contents.Block, contents.IDs)
 	}
 	returned := p.takeBack(orphans)
 	p.mu.Unlock()
@@ -245,7 +242,7 @@ func (p *Pool) insert(e *entry) error {
 }
 
 // restore takes one record of the journal. Its signatures were checked before it was written.
-func (p *Pool) restore(r *record) error {
+func (p *Pool) restore(r *record) {
 	for _, gone := range r.Expired {
 		p.expired.put(gone.ID, gone.ExpiresAtMs)
 	}
@@ -256,14 +253,9 @@ func (p *Pool) restore(r *record) error {
 			held.local = held.local || e.local
 			continue
 		}
-		included, err := p.ledger.Includes(e.id)
-		if err != nil {
-			return err
-		}
-		if !included {
+		if !p.ledger.Includes(e.id, e.transfer.ExpiresAtMs) {
 			e.scheduleOffer(nowMs)
 			_ = p.insert(e) // Full only if the limit was lowered, and then the excess must go.
 		}
 	}
-	return nil
 }

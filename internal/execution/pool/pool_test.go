@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"pgregory.net/rapid"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -46,14 +47,14 @@ func (b *bench) open(config Config, fs vfs.FS) {
 	}
 }
 
-func (b *bench) HeadBalance(address ledger.Address) (ledger.Amount, error) {
+func (b *bench) TipBalance(address ledger.Address) ledger.Amount {
 	if balance, set := b.balances[address]; set {
-		return balance, nil
+		return balance
 	}
-	return 1_000_000, nil
+	return 1_000_000
 }
 
-func (b *bench) Includes(id wire.Hash) (bool, error) { return b.chain[id], nil }
+func (b *bench) Includes(id wire.Hash, _ uint64) bool { return b.chain[id] }
 
 func (b *bench) unsigned(payer byte) ledger.Transfer {
 	b.serial++
@@ -85,8 +86,9 @@ func (b *bench) fill(payer byte, count int) (taken []ledger.Transfer) {
 	return taken
 }
 
-func (b *bench) block(transfers ...ledger.Transfer) []*ledger.Block {
-	return []*ledger.Block{{Header: ledger.Header{TimeMs: b.nowMs}, Body: ledger.Body{Transfers: transfers}}}
+func (b *bench) block(transfers ...ledger.Transfer) []chain.Contents {
+	block := &ledger.Block{Header: ledger.Header{TimeMs: b.nowMs}, Body: ledger.Body{Transfers: transfers}}
+	return []chain.Contents{{Block: block, IDs: block.Body.IDs(b.config.ChainID)}}
 }
 
 func (b *bench) candidates() (transfers []ledger.Transfer) {
@@ -161,7 +163,7 @@ func TestAForgedCopyNeitherShutsOutNorPassesForTheRealOne(t *testing.T) {
 		t.Fatal(errs)
 	}
 	for _, when := range []string{"waiting", "included"} {
-		if !b.Verified(b.id(genuine), genuine.Signature) || b.Verified(b.id(genuine), forged.Signature) {
+		if !b.Verified(b.id(genuine), &genuine.Signature) || b.Verified(b.id(genuine), &forged.Signature) {
 			t.Errorf("when %s, only the genuine signature may count as verified", when)
 		}
 		b.HeadMoved(nil, b.block(genuine))
@@ -321,7 +323,7 @@ func TestAFailureAtAnyStepOfARewriteIsReportedAndLosesNothing(t *testing.T) {
 func TestTheIndexesAgreeAfterAnyHistory(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		b := newBench(t, 12, vfs.NewMem())
-		var mined [][]*ledger.Block
+		var mined [][]chain.Contents
 		r.Repeat(map[string]func(*rapid.T){
 			"submit": func(r *rapid.T) { b.fill(rapid.ByteMax(5).Draw(r, "payer"), rapid.IntRange(1, 6).Draw(r, "count")) },
 			"mine": func(r *rapid.T) {

@@ -41,36 +41,48 @@ func (p *Pool) Run(ctx context.Context) error {
 }
 
 func (p *Pool) upkeep() error {
-	p.sweep(p.config.Clock.NowMs())
-	if err := p.shedUnfunded(); err != nil {
-		return err
+	for _, e := range p.sweep(p.config.Clock.NowMs()) {
+		// A snapshot brings transfers into the chain without moving the head through their blocks.
+		p.reoffer(e, p.ledger.Includes(e.id, e.transfer.ExpiresAtMs))
 	}
+	p.shedUnfunded()
 	if p.journal.outgrew(p.Len()) {
 		return p.journal.rewrite(p.snapshot)
 	}
 	return p.journal.sync()
 }
 
-// sweep retires what chain time has passed, and offers again what is overdue. The local clock
+// sweep retires what chain time has passed, and returns what is due to be offered again. The local clock
 // retires nothing: it may be wrong.
-func (p *Pool) sweep(nowMs uint64) {
+func (p *Pool) sweep(nowMs uint64) (overdue []*entry) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	var passed []*entry
-	reoffers := 0
 	for e := range p.waiting.inTurn() {
 		if e.transfer.ExpiresAtMs < p.headTimeMs {
 			passed = append(passed, e)
-		} else if e.offerMs <= nowMs && reoffers < reoffersMax && e.transfer.LiveAt(nowMs) {
-			reoffers++
+		} else if e.offerMs <= nowMs && len(overdue) < reoffersMax && e.transfer.LiveAt(nowMs) {
 			e.offers = min(e.offers+1, offerDoublingsMax)
 			e.scheduleOffer(nowMs)
-			p.offer(e)
+			overdue = append(overdue, e)
 		}
 	}
 	for _, e := range passed {
 		p.waiting.remove(e)
 		p.expired.put(e.id, e.transfer.ExpiresAtMs)
+	}
+	return overdue
+}
+
+func (p *Pool) reoffer(e *entry, included bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case p.waiting.byID[e.id] != e:
+	case included:
+		p.waiting.remove(e)
+	default:
+		p.offer(e)
 	}
 }
 
@@ -96,15 +108,10 @@ func (p *Pool) offer(e *entry) {
 // shedUnfunded drops the transfers whose payers have since spent their fees, which would otherwise
 // hold their places for an hour at no cost. It waits until they could crowd out others, since after
 // a reorganisation the money is often on its way back.
-func (p *Pool) shedUnfunded() error {
+func (p *Pool) shedUnfunded() {
 	for _, address := range p.payersToAudit() {
-		balance, err := p.ledger.HeadBalance(address)
-		if err != nil {
-			return err
-		}
-		p.shed(address, balance)
+		p.shed(address, p.ledger.TipBalance(address))
 	}
-	return nil
 }
 
 // payersToAudit returns a sample, different each time since a map is walked from a random place.

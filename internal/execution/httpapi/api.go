@@ -1,0 +1,110 @@
+package httpapi
+
+import (
+	"errors"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/time/rate"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/engine"
+	"github.com/larchmont-pay/larchmont/internal/execution/pool"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const failureLogInterval = time.Second
+
+// Config is what the API serves. Only Clock and Dashboard may be nil.
+type Config struct {
+	Chain *chain.Chain
+	Pool  *pool.Pool
+	// Contact returns what the consensus process last said, or nil.
+	Contact func() *engine.Contact
+	// Describe fills in what the chain does not know: peers, fetching, disk and mining.
+	Describe func(*rest.Handoff)
+	// Dashboard is given the requests for / and for all under /dashboard/. Without one, / shows /docs.
+	Dashboard http.Handler
+
+	Limits  home.API
+	Clock   clock.Clock
+	Logger  *slog.Logger
+	Metrics *prometheus.Registry
+}
+
+// Server is the HTTP API of one node.
+type Server struct {
+	Config
+
+	waiters  waiters
+	failures rate.Sometimes
+	scrape   http.Handler
+	answers  *prometheus.CounterVec
+	waited   prometheus.Histogram
+}
+
+// New returns a server, which answers once [Server.Serve] is called.
+func New(config Config) *Server {
+	metrics := promauto.With(config.Metrics)
+	s := &Server{
+		Config:   config,
+		waiters:  waiters{byID: map[wire.Hash]*wakeup{}},
+		failures: rate.Sometimes{Interval: failureLogInterval},
+		// A compressor would hold most of a megabyte to shrink a few kilobytes.
+		scrape: promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError, DisableCompression: true}),
+		answers: metrics.NewCounterVec(prometheus.CounterOpts{
+			Name: "larchmont_api_answers_total", Help: "Answers to clients, by call and by error code.",
+		}, []string{"call", "code"}),
+		waited: metrics.NewHistogram(prometheus.HistogramOpts{
+			Name: "larchmont_api_wait_seconds", Help: "From a transfer's submission here with ?wait= to its final status.",
+			Buckets: []float64{1, 2, 3, 4, 5, 6, 8, 10, 15, 20, 30, 60, 120},
+		}),
+	}
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "larchmont_api_awaited_transfers", Help: "Transfers that open calls are waiting on."},
+		func() float64 { return float64(s.waiters.len()) })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "larchmont_ready", Help: "1 while /readyz answers 200."}, func() float64 {
+		if s.whyNotReady() != "" {
+			return 0
+		}
+		return 1
+	})
+	return s
+}
+
+// refusal turns the chain's reasons for not answering into problems. Other errors pass unchanged.
+func refusal(err error) error {
+	switch {
+	case errors.Is(err, chain.ErrSyncing):
+		return rest.NewProblem(rest.CodeSyncing, "this node is %v; try again shortly, or use another node", err)
+	case errors.Is(err, chain.ErrNoFinality):
+		return rest.NewProblem(rest.CodeNoFinalityYet,
+			"nothing is final before the handoff is, or on a node with the old rules; read the head, which may be undone, or see /v1/status")
+	case errors.Is(err, chain.ErrNoHistory):
+		return rest.NewProblem(rest.CodeHistoryUnavailable, "%v; use a node that keeps more history", err)
+	}
+	return err
+}
+
+// serving guards a call that a node answers only after it has caught up once. Until then even a
+// malformed request is told syncing, as the interface has it.
+func (s *Server) serving() error {
+	if status := s.Chain.Status(); !status.ServesFinal {
+		return syncing(status.Syncing)
+	}
+	return nil
+}
+
+func syncing(reason string) error {
+	return rest.NewProblem(rest.CodeSyncing, "this node is syncing: %s; try again shortly, or use another node", reason)
+}
+
+func refOf(label *chain.Label) rest.BlockRef {
+	return rest.BlockRef{View: rest.View(label.View), Height: label.Header.Height, Hash: label.Hash, TimeMs: label.Header.TimeMs}
+}

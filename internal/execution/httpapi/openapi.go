@@ -1,0 +1,140 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"net/http"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const introduction = "Send a transfer to any node, and wait until its status is final. Money and work are decimal strings, " +
+	"bytes are lower-case hex with no prefix, and times are Unix milliseconds. Errors are RFC 9457 problem documents with a stable code."
+
+// textShapes describes the types that are strings in JSON, which reflection cannot see into.
+var textShapes = map[reflect.Type]struct{ pattern, details string }{
+	reflect.TypeFor[wire.Hash]():        {hashPattern, ""},
+	reflect.TypeFor[wire.Bytes]():       {"^([0-9a-f]{2})*$", ""},
+	reflect.TypeFor[ledger.Address]():   {addressPattern, "An Ed25519 public key in bech32m."},
+	reflect.TypeFor[ledger.Amount]():    {numberPattern, ""},
+	reflect.TypeFor[ledger.Work]():      {numberPattern, ""},
+	reflect.TypeFor[ledger.Reference](): {"^[0-9a-f]{32}$", "16 bytes chosen by the payer, which tell equal payments apart."},
+	reflect.TypeFor[ledger.Signature](): {"^[0-9a-f]{128}$", "Ed25519 over the transfer's id."},
+}
+
+// describe builds the OpenAPI description of the routes.
+func describe(routes []route) *huma.OpenAPI {
+	registry := huma.NewMapRegistry("#/components/schemas/", huma.DefaultSchemaNamer)
+	description := &huma.OpenAPI{
+		OpenAPI:    "3.1.0",
+		Info:       &huma.Info{Title: "Larchmont", Version: "1", Description: introduction},
+		Components: &huma.Components{Schemas: registry},
+	}
+	for i := range routes {
+		description.AddOperation(routes[i].operation(registry))
+	}
+	for name, schema := range registry.Map() {
+		refine(schema, registry.TypeFromRef("#/components/schemas/"+name))
+	}
+	return description
+}
+
+func (r *route) operation(registry huma.Registry) *huma.Operation {
+	content := func(media string, shape any) map[string]*huma.MediaType {
+		return map[string]*huma.MediaType{media: {Schema: registry.Schema(reflect.TypeOf(shape), true, "")}}
+	}
+	op := &huma.Operation{
+		OperationID: r.id, Method: r.method, Path: r.publicPath(), Summary: r.summary, Description: r.details,
+		Responses: map[string]*huma.Response{},
+	}
+	for _, p := range r.parameters {
+		param := &huma.Param{
+			Name: p.name, In: p.in, Description: p.details, Required: p.in == "path",
+			Schema: &huma.Schema{Type: huma.TypeString, Pattern: p.pattern},
+		}
+		if p.example != "" {
+			param.Example = p.example
+		}
+		op.Parameters = append(op.Parameters, param)
+	}
+	if r.body != nil {
+		op.RequestBody = &huma.RequestBody{Required: true, Content: content("application/json", r.body)}
+	}
+	for _, a := range r.answers {
+		response := &huma.Response{Description: a.details, Content: map[string]*huma.MediaType{}}
+		if a.shape != nil {
+			response.Content = content("application/json", a.shape)
+		}
+		if a.media != "" {
+			response.Content[a.media] = &huma.MediaType{}
+		}
+		op.Responses[strconv.Itoa(a.status)] = response
+	}
+	for status, codes := range r.problemsByStatus() {
+		response := &huma.Response{Description: strings.Join(codes, ", "), Content: content(rest.ProblemContentType, rest.Problem{})}
+		if status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
+			response.Headers = map[string]*huma.Param{"Retry-After": {Description: "Seconds.", Schema: &huma.Schema{Type: huma.TypeInteger}}}
+		}
+		op.Responses[strconv.Itoa(status)] = response
+	}
+	return op
+}
+
+func (r *route) publicPath() string { return strings.TrimSuffix(r.path, "{$}") }
+
+func (r *route) problemsByStatus() map[int][]string {
+	byStatus := map[int][]string{}
+	add := func(status int, code rest.Code) { byStatus[status] = append(byStatus[status], string(code)) }
+	for _, code := range r.problems {
+		add(rest.NewProblem(code, "").Status, code)
+	}
+	if r.body != nil {
+		add(http.StatusRequestEntityTooLarge, rest.CodeMalformed)
+	}
+	if r.cost != free {
+		add(http.StatusTooManyRequests, rest.CodeBusy)
+		add(http.StatusServiceUnavailable, rest.CodeBusy)
+	}
+	if strings.Contains(r.publicPath(), "{") {
+		add(http.StatusNotFound, rest.CodeNotFound)
+	}
+	return byStatus
+}
+
+// refine adds to a structure's schema what huma cannot work out: the patterns of our own string
+// types, which objects may be null, and that answers may gain fields.
+func refine(schema *huma.Schema, of reflect.Type) {
+	schema.AdditionalProperties = of != reflect.TypeFor[ledger.Transfer]()
+	for field := range of.Fields() {
+		name, options, _ := strings.Cut(field.Tag.Get("json"), ",")
+		property, fieldType := schema.Properties[name], field.Type
+		nullable := fieldType.Kind() == reflect.Pointer && options == ""
+		if fieldType.Kind() == reflect.Pointer {
+			fieldType = fieldType.Elem()
+		}
+		if shape, isText := textShapes[fieldType]; isText {
+			property.Pattern = shape.pattern
+			property.Description = strings.TrimSpace(shape.details + " " + property.Description)
+		}
+		switch {
+		case fieldType == reflect.TypeFor[ledger.Outcome]():
+			property.Enum = []any{ledger.Applied.String(), ledger.Declined.String()}
+		case name == "memo":
+			property.MaxLength = new(2 * ledger.MemoBytesMax)
+		case nullable && property.Ref != "":
+			*property = huma.Schema{Description: property.Description, AnyOf: []*huma.Schema{{Ref: property.Ref}, {Type: "null"}}}
+		}
+	}
+	slices.Sort(schema.Required)
+	schema.PrecomputeMessages()
+}
+
+// OpenAPI returns the description that every node serves at /openapi.json.
+func OpenAPI() ([]byte, error) { return json.MarshalIndent(describe(new(Server).routes()), "", " ") }

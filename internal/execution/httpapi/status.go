@@ -1,0 +1,174 @@
+package httpapi
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/engine"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	// contactAgeMax is a few of the consensus process's reporting intervals.
+	contactAgeMax = 5 * time.Second
+	// workSampleMax blocks measure the work rate to about 6%.
+	workSampleMax = 256
+)
+
+func rulesOf(settings *network.Handoff) string {
+	if settings == nil {
+		return rest.RulesLegacy
+	}
+	return rest.RulesUpgraded
+}
+
+func thresholdOf(settings *network.Handoff) *ledger.Work {
+	if settings == nil || settings.Threshold == 0 {
+		return nil
+	}
+	return &settings.Threshold
+}
+
+func terminalOf(now *chain.Status) *rest.Terminal {
+	if now.Terminal == nil {
+		return nil
+	}
+	return &rest.Terminal{Height: now.Terminal.Height, Hash: now.Terminal.Hash(), Settled: now.Phase == handoff.PhaseStaked}
+}
+
+func headerRef(view chain.View, header *ledger.Header) *rest.BlockRef {
+	return new(refOf(&chain.Label{View: view, Hash: header.Hash(), Header: *header}))
+}
+
+func (s *Server) getStatus(w http.ResponseWriter, _ *http.Request) error {
+	now, settings := s.Chain.Status(), s.Chain.Settings()
+	status := rest.Status{
+		ChainID: s.Chain.ChainID(), Rules: rulesOf(settings), Phase: string(now.Phase), Syncing: now.Syncing != "",
+		Threshold: thresholdOf(settings), MinFee: s.Chain.Genesis().MinFee,
+	}
+	if settings != nil && settings.Beacon != nil {
+		status.SlotMs, status.EpochSlots = &settings.Beacon.SlotMs, &settings.Beacon.EpochSlots
+	}
+	if !status.Syncing {
+		status.Head, status.TotalWork, status.Terminal = headerRef(chain.ViewHead, &now.Head), &now.Head.TotalWork, terminalOf(&now)
+	}
+	if now.ServesFinal && now.Finalized != nil {
+		// Work ends at the terminal block, so its total is as final as that is.
+		status.Finalized, status.TotalWork, status.Terminal = headerRef(chain.ViewFinalized, now.Finalized), &now.Finalized.TotalWork, terminalOf(&now)
+	}
+	return writeJSON(w, http.StatusOK, &status)
+}
+
+func (s *Server) getReady(w http.ResponseWriter, _ *http.Request) error {
+	if reason := s.whyNotReady(); reason != "" {
+		return rest.NewProblem(rest.CodeSyncing, "this node is not ready: %s; `larchmont handoff status` gives the remedy", reason)
+	}
+	return writeJSON(w, http.StatusOK, &rest.Ready{Ready: true})
+}
+
+// whyNotReady asks for a consensus process only once there is a beacon chain for it to follow.
+func (s *Server) whyNotReady() string {
+	if reason := s.Chain.Status().Syncing; reason != "" {
+		return reason
+	}
+	if settings := s.Chain.Settings(); settings == nil || settings.Beacon == nil {
+		return ""
+	}
+	switch consensus := s.consensus(s.Contact()); {
+	case consensus == nil || !consensus.Up:
+		return "its consensus process is not running"
+	case consensus.Mismatch != "":
+		return consensus.Mismatch
+	case consensus.Syncing != "":
+		return "its consensus process is syncing: " + consensus.Syncing
+	}
+	return ""
+}
+
+func (s *Server) getMetrics(w http.ResponseWriter, r *http.Request) error {
+	s.scrape.ServeHTTP(w, r)
+	return nil
+}
+
+func (s *Server) getHandoff(w http.ResponseWriter, _ *http.Request) error {
+	return writeJSON(w, http.StatusOK, s.Handoff())
+}
+
+// Handoff is the answer to GET /v1/handoff.
+func (s *Server) Handoff() *rest.Handoff {
+	now, settings := s.Chain.Status(), s.Chain.Settings()
+	report := &rest.Handoff{
+		ChainID: s.Chain.ChainID(), Rules: rulesOf(settings), Phase: string(now.Phase), TimeMs: s.Clock.NowMs(),
+		Digest: settings.Digest(), Threshold: thresholdOf(settings), Terminal: terminalOf(&now),
+		PoolTransfers: s.Pool.Len(), Consensus: s.consensus(s.Contact()),
+		Sync:  rest.SyncProgress{Syncing: now.Syncing != "", Reason: now.Syncing, Height: now.Tip.Height, OldestHeight: now.HistoryFrom},
+		Peers: rest.PeerCensus{Differing: []rest.DifferingPeer{}},
+	}
+	if settings != nil && !settings.TerminalHash.IsZero() {
+		report.TerminalHash = &settings.TerminalHash
+	}
+	if now.Finalized != nil {
+		report.Sync.FinalizedHeight = now.Finalized.Height
+	}
+	if target := s.Chain.Wanted().Finalized; target != nil {
+		report.Sync.TargetHeight = target.Height
+	}
+	if now.Terminal != nil {
+		report.Work = s.sampleWork(now.Terminal, now.Terminal.TimeMs, report.Digest)
+	} else {
+		report.Work = s.sampleWork(&now.Head, report.TimeMs, report.Digest)
+	}
+	if work := &report.Work; report.Threshold != nil && report.TerminalHash == nil && *report.Threshold > work.TotalWork && work.PerSecond > 0 {
+		work.ExpectedAtMs = new(report.TimeMs + uint64(1000*float64(*report.Threshold-work.TotalWork)/work.PerSecond))
+	}
+	s.Describe(report)
+	return report
+}
+
+// sampleWork measures up to untilMs and not just to the last block, so that the rate falls when
+// miners quit. It leaves out the wait for block 1, which only says when they were started.
+func (s *Server) sampleWork(last *ledger.Header, untilMs uint64, digest wire.Hash) rest.WorkProgress {
+	work := rest.WorkProgress{TotalWork: last.TotalWork, Difficulty: last.Difficulty}
+	first := *last
+	for work.SampleBlocks < workSampleMax && first.Height > 1 {
+		parent, held := s.Chain.Header(first.Parent)
+		if !held {
+			break
+		}
+		work.SampleBlocks++
+		if first.Signal.IsZero() {
+			work.OldRulesBlocks++
+		}
+		if first.Signal == digest {
+			work.AgreeingBlocks++
+		}
+		first = parent
+	}
+	if work.SampleBlocks > 0 {
+		work.SampleMs = max(untilMs, last.TimeMs) - first.TimeMs
+		work.PerSecond = 1000 * float64(last.TotalWork-first.TotalWork) / float64(work.SampleMs)
+	}
+	return work
+}
+
+func (s *Server) consensus(contact *engine.Contact) *rest.Consensus {
+	if contact == nil {
+		return nil
+	}
+	age, r := time.Since(contact.At), &contact.Report
+	consensus := &rest.Consensus{
+		Up: age < contactAgeMax, ReportedAtMs: s.Clock.NowMs() - uint64(age.Milliseconds()), Syncing: r.Syncing,
+		Slot: r.Slot, HeadSlot: r.HeadSlot, FinalizedSlot: r.FinalizedSlot, Era: r.Era, Round: r.Round,
+		Validators: r.Validators, TotalStake: r.TotalStake, OnlineStake: r.OnlineStake, SignalledStake: r.SignalledStake,
+		Keys: r.Keys, ActiveKeys: r.ActiveKeys, Peers: r.Peers, ClockOffsetMs: r.ClockOffsetMs,
+	}
+	if contact.Mismatch != nil {
+		consensus.Mismatch = contact.Mismatch.Error()
+	}
+	return consensus
+}
