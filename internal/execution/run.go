@@ -1,16 +1,267 @@
-// Package execution assembles the execution engine: the process that keeps the ledger and serves clients.
 package execution
 
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/engine"
+	"github.com/larchmont-pay/larchmont/internal/execution/httpapi"
+	"github.com/larchmont-pay/larchmont/internal/execution/miner"
+	"github.com/larchmont-pay/larchmont/internal/execution/pool"
+	"github.com/larchmont-pay/larchmont/internal/execution/relay"
+	"github.com/larchmont-pay/larchmont/internal/platform/disk"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
+const (
+	localHeaderTimeout = 10 * time.Second
+	localDrainTimeout  = 5 * time.Second
+)
+
+// node is the parts of one engine.
+type node struct {
+	Config
+	network *network.File
+	secret  [32]byte
+	metrics *prometheus.Registry
+	closers []func() error // Run last first.
+
+	public, local, admin net.Listener // admin may be nil.
+
+	host   *p2p.Host
+	chain  *chain.Chain
+	pool   *pool.Pool
+	engine *engine.Engine
+	relay  *relay.Relay
+	api    *httpapi.Server
+}
+
 // Run is the engine process. It returns nil once ctx has ended and all is closed.
-func Run(context.Context, Config) error { return errors.New("the engine is not assembled yet") }
+func Run(ctx context.Context, config Config) (err error) {
+	n := newNode(config)
+	defer func() { err = errors.Join(err, n.close()) }()
+	for _, step := range []func(context.Context) error{n.enterHome, n.listen, n.openChain, n.assemble, n.run} {
+		if err := step(ctx); err != nil {
+			if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
+				return nil
+			}
+			return err
+		}
+	}
+	return nil
+}
 
 // BuildGenesis makes the store of a home's network file, and closes it. [disk.Clone] can then copy
 // Home.DataDir(home.EnginePart) to other homes far faster than each could build its own.
-func BuildGenesis(context.Context, Config) error {
-	return errors.New("the engine is not assembled yet")
+func BuildGenesis(ctx context.Context, config Config) (err error) {
+	n := newNode(config)
+	defer func() { err = errors.Join(err, n.close()) }()
+	if err := n.enterHome(ctx); err != nil {
+		return err
+	}
+	return n.openChain(ctx)
+}
+
+func newNode(config Config) *node {
+	if config.FS == nil {
+		config.FS = vfs.Default
+	}
+	return &node{Config: config, metrics: prometheus.NewRegistry()}
+}
+
+func (n *node) onClose(closer func()) {
+	n.closers = append(n.closers, func() error { closer(); return nil })
+}
+
+func (n *node) close() (err error) {
+	for i := len(n.closers) - 1; i >= 0; i-- {
+		err = errors.Join(err, n.closers[i]())
+	}
+	return err
+}
+
+func (n *node) enterHome(context.Context) error {
+	release, err := n.Home.Lock(home.EnginePart)
+	if err != nil {
+		return err
+	}
+	n.onClose(release)
+	n.network, err = home.ReadNetwork(n.Home.NetworkFile())
+	return err
+}
+
+// listen takes every port before the store is opened, which can take a while.
+func (n *node) listen(ctx context.Context) (err error) {
+	if n.Settings.Engine.PoolTransfers < 1 {
+		return errors.New("engine.pool_transfers must be at least 1")
+	}
+	if n.secret, err = n.Home.JWTSecret(); err != nil {
+		return err
+	}
+	if n.public, err = n.listenOn(ctx, "api.listen", n.Settings.API.Listen); err != nil {
+		return err
+	}
+	if n.local, err = n.listenOn(ctx, "engine.listen", n.Settings.Engine.Listen); err != nil {
+		return err
+	}
+	if address := n.Settings.Engine.AdminListen; address != "" {
+		if n.admin, err = n.listenOn(ctx, "engine.admin_listen", address); err != nil {
+			return err
+		}
+	}
+	hostConfig, err := p2p.ConfigFor(n.Home, home.EnginePart, n.Settings.Engine.P2P, n.network.ChainID())
+	if err != nil {
+		return err
+	}
+	hostConfig.Logger, hostConfig.Metrics = n.Logger, n.metrics
+	if n.host, err = p2p.New(hostConfig); err != nil {
+		return err
+	}
+	n.onClose(n.host.Close)
+	return nil
+}
+
+func (n *node) listenOn(ctx context.Context, setting, address string) (net.Listener, error) {
+	if address == "" {
+		return nil, fmt.Errorf("%s is empty; give it a host and port in %s", setting, n.Home.SettingsFile())
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	if errors.Is(err, syscall.EADDRINUSE) {
+		return nil, fmt.Errorf("%s: the port of %s is in use; stop what holds it, or choose another in %s", setting, address, n.Home.SettingsFile())
+	} else if err != nil {
+		return nil, fmt.Errorf("%s: %w; correct it in %s", setting, err, n.Home.SettingsFile())
+	}
+	n.onClose(func() { _ = listener.Close() }) // Its server has closed it, if that got to run.
+	return listener, nil
+}
+
+func (n *node) openChain(ctx context.Context) error {
+	db, err := disk.Open(disk.Config{
+		Dir: n.Home.DataDir(home.EnginePart), FS: n.FS, Format: chain.Format, Logger: n.Logger,
+		CacheBytes: int64(n.Settings.Engine.CacheMB) << 20,
+	})
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, db.Close)
+	n.chain, err = chain.Open(ctx, chain.Config{
+		DB: db, Network: n.network, Clock: n.Clock, Logger: n.Logger, Retention: n.Settings.History.Duration,
+		Verified: func(id wire.Hash, signature *ledger.Signature) bool { return n.pool.Verified(id, signature) },
+		OnMove:   func(move chain.Move) { n.pool.HeadMoved(move.Dropped, move.Added) },
+	})
+	if err != nil {
+		return err
+	}
+	n.onClose(n.chain.Close)
+	return nil
+}
+
+func (n *node) assemble(context.Context) (err error) {
+	n.pool, err = pool.Open(pool.Config{
+		ChainID: n.chain.ChainID(), MinFee: n.network.Genesis.MinFee, TransfersMax: n.Settings.Engine.PoolTransfers,
+		Clock: n.Clock, FS: n.FS, Dir: n.FS.PathJoin(n.Home.DataDir(home.EnginePart), "pool"),
+	}, n.chain)
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, func() error {
+		n.chain.Close() // A move that is still going on writes to the pool.
+		return n.pool.Close()
+	})
+	n.engine = engine.New(n.chain, func(timeMs uint64) []ledger.Transfer { return n.candidates(timeMs, nil) })
+	n.relay = relay.New(relay.Config{
+		Host: n.host, Pool: n.pool, Legacy: func() bool { return n.chain.Settings() == nil }, Clock: n.Clock, Metrics: n.metrics,
+	})
+	n.api = httpapi.New(httpapi.Config{
+		Chain: n.chain, Pool: n.pool, Contact: n.engine.Contact, Describe: n.describe,
+		Limits: n.Settings.API, Clock: n.Clock, Logger: n.Logger, Metrics: n.metrics,
+	})
+	n.registerMetrics()
+	return nil
+}
+
+func (n *node) run(ctx context.Context) error {
+	head := n.chain.Head()
+	n.Logger.Info("engine started", "url", "http://"+n.public.Addr().String(), "chain", n.chain.ChainID().Short(),
+		"head", head.Ref(), "waiting_transfers", n.pool.Len(), "peer_address", n.host.Address())
+	var served engineapi.Engine = n.engine
+	if n.WrapEngine != nil {
+		served = n.WrapEngine(served)
+	}
+	if n.OnNetwork != nil {
+		n.OnNetwork(n.host)
+	}
+
+	parts, ctx := errgroup.WithContext(ctx)
+	for _, run := range []func(context.Context) error{n.chain.Run, n.pool.Run, n.host.Run, n.relay.Run} {
+		parts.Go(func() error { return run(ctx) })
+	}
+	for _, run := range []func(context.Context){n.mine, n.watchNetwork, n.narrate} {
+		parts.Go(func() error { run(ctx); return nil })
+	}
+	parts.Go(func() error { return n.api.Serve(ctx, n.public) })
+	parts.Go(func() error { return serveLocal(ctx, n.local, engineapi.NewHandler(served, n.secret, n.Clock)) })
+	if n.admin != nil {
+		parts.Go(func() error { return serveLocal(ctx, n.admin, n.adminHandler()) })
+	}
+	err := parts.Wait()
+	n.Logger.Info("engine stopped")
+	return err
+}
+
+func (n *node) mine(ctx context.Context) {
+	if n.Mine != nil {
+		n.Mine(ctx, mining{n})
+		return
+	}
+	miner.Run(ctx, mining{n}, float64(n.Settings.Engine.HashesPerSecond), n.Logger)
+}
+
+func (n *node) watchNetwork(ctx context.Context) {
+	n.Home.WatchNetwork(ctx, n.Logger, n.network, func(next *network.File) error { return n.chain.SetSettings(next.Handoff) })
+}
+
+func (n *node) adminHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/metrics", promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}))
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return mux
+}
+
+// serveLocal serves a trusted caller until ctx ends, and lets the calls in progress finish, since
+// they read a store that is about to close.
+func serveLocal(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	server := &http.Server{Handler: handler, ReadHeaderTimeout: localHeaderTimeout, BaseContext: func(net.Listener) context.Context { return ctx }}
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(listener) }()
+	select {
+	case err := <-failed:
+		return fmt.Errorf("serve on %s: %w", listener.Addr(), err)
+	case <-ctx.Done():
+	}
+	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), localDrainTimeout)
+	defer cancel()
+	if server.Shutdown(drain) != nil {
+		return server.Close()
+	}
+	return nil
 }

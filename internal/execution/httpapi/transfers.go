@@ -37,9 +37,10 @@ func (s *Server) sendTransfer(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return rest.InvalidTransfer(err)
 	}
-	status, err := s.submit(checked, transfer.ExpiresAtMs)
+	expiresAtMs := max(transfer.ExpiresAtMs, 1) // Zero would mean not known.
+	status, err := s.submit(checked, expiresAtMs)
 	if err == nil && !status.Final && wait > 0 {
-		if status, err = s.await(r.Context(), checked.ID(), transfer.ExpiresAtMs, wait); status.Final {
+		if status, err = s.await(r.Context(), checked.ID(), expiresAtMs, wait); status.Final {
 			s.waited.Observe(time.Since(arrived).Seconds())
 		}
 	}

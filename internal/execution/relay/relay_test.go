@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/pool"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
@@ -18,8 +19,8 @@ import (
 
 type richLedger struct{}
 
-func (richLedger) HeadBalance(ledger.Address) (ledger.Amount, error) { return 1 << 40, nil }
-func (richLedger) Includes(wire.Hash) (bool, error)                  { return false, nil }
+func (richLedger) TipBalance(ledger.Address) ledger.Amount { return 1 << 40 }
+func (richLedger) Includes(wire.Hash, uint64) bool         { return false }
 
 type node struct {
 	*Relay
@@ -135,7 +136,8 @@ func TestWhatWasTakenWhileCutOffIsSentOnReconnecting(t *testing.T) {
 			return len(alone.seen.current)+len(alone.seen.previous) > 0
 		})
 		if legacy {
-			alone.pool.HeadMoved(nil, []*ledger.Block{{Body: ledger.Body{Transfers: []ledger.Transfer{transfer}}}})
+			mined := &ledger.Block{Body: ledger.Body{Transfers: []ledger.Transfer{transfer}}}
+	alone.pool.HeadMoved(nil, []chain.Contents{{Block: mined, IDs: mined.Body.IDs(wire.Hash{})}})
 		}
 		p2ptest.Start(t, alone.host.Run)
 		p2ptest.Await(t, "a transfer "+name+" arrives", func() bool { return upgraded.pool.Has(id) })

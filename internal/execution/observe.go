@@ -1,0 +1,136 @@
+package execution
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+)
+
+const (
+	narrateInterval = time.Second
+	// The countdown is logged each time that a quarter of what was left has gone, within these bounds.
+	progressIntervalMin = 10 * time.Second
+	progressIntervalMax = 10 * time.Minute
+	progressInterval    = time.Minute
+)
+
+// describe adds to an operator's report what only the assembled node knows.
+func (n *node) describe(report *rest.Handoff) {
+	if n.Settings.FeeAccount != (ledger.Address{}) {
+		report.FeeAccount = &n.Settings.FeeAccount
+	}
+	report.Mining = n.Settings.Engine.HashesPerSecond > 0 && mining{n}.Tip().Minable
+	if usage, err := n.FS.GetDiskUsage(n.Home.DataDir(home.EnginePart)); err == nil {
+		report.Disk = &rest.Disk{FreeBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes}
+	}
+	report.Peers.Total = len(n.host.Peers())
+}
+
+// narrate logs each change between syncing and serving, and now and then where the node stands.
+func (n *node) narrate(ctx context.Context) {
+	ticker := time.NewTicker(narrateInterval)
+	defer ticker.Stop()
+	serving, progressAt := false, time.Now().Add(progressIntervalMin)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		now := n.chain.Status()
+		if was := serving; was != (now.Syncing == "") {
+			if serving = !was; serving {
+				n.Logger.Info("at the head, and serving", "head", now.Head.Ref(), "phase", now.Phase)
+			} else {
+				n.Logger.Warn("syncing: head reads and new transfers are refused", "reason", now.Syncing)
+			}
+		}
+		if time.Now().After(progressAt) {
+			progressAt = time.Now().Add(n.logProgress(n.api.Handoff()))
+		}
+	}
+}
+
+func (n *node) logProgress(now *rest.Handoff) (next time.Duration) {
+	log := n.Logger.With("height", now.Sync.Height, "peers", now.Peers.Total, "waiting_transfers", now.PoolTransfers)
+	switch {
+	case now.Sync.Syncing:
+		log.Info("still syncing", "reason", now.Sync.Reason)
+		return progressIntervalMin
+	case now.Work.ExpectedAtMs != nil:
+		left := n.Clock.Until(*now.Work.ExpectedAtMs)
+		log.Info("counting down to the handoff", "expected_in", left.Round(time.Second), "total_work", now.Work.TotalWork, "threshold", *now.Threshold)
+		return min(max(left/4, progressIntervalMin), progressIntervalMax)
+	case now.Phase == rest.PhaseStaked:
+		log.Info("following the chain", "finalized", now.Sync.FinalizedHeight)
+	default:
+		log.Info("following the chain", "phase", now.Phase, "total_work", now.Work.TotalWork)
+	}
+	return progressInterval
+}
+
+func (n *node) registerMetrics() {
+	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), standing{n})
+}
+
+// standing collects where the node stands from one report, so that its gauges agree with each other.
+type standing struct{ *node }
+
+func (standing) Describe(chan<- *prometheus.Desc) {} // Which gauges exist depends on the phase.
+
+func (s standing) Collect(out chan<- prometheus.Metric) {
+	gauge := func(name, help string, value float64) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("larchmont_"+name, help, nil, nil), prometheus.GaugeValue, value)
+	}
+	now, status := s.api.Handoff(), s.chain.Status()
+	gauge("syncing", "1 while head reads and transfers are refused.", flag(now.Sync.Syncing))
+	gauge("halted", "1 if the node has stopped serving and needs its operator.", flag(status.Halted != ""))
+	gauge("upgraded", "0 on the old rules.", flag(now.Rules == rest.RulesUpgraded))
+	gauge("phase", "0 for work, 1 for handoff, 2 for staked.", flag(status.Phase != handoff.PhaseWork)+flag(status.Phase == handoff.PhaseStaked))
+	gauge("head_height", "The height of the best block.", float64(status.Head.Height))
+	gauge("head_time_seconds", "The time of the best block.", seconds(status.Head.TimeMs))
+	gauge("total_work", "The cumulative work of the best chain.", float64(now.Work.TotalWork))
+	gauge("work_per_second", "The rate at which recent mined blocks added work.", now.Work.PerSecond)
+	gauge("pool_transfers", "Transfers waiting for a block.", float64(now.PoolTransfers))
+	gauge("pool_transfers_max", "The most transfers that may wait.", float64(s.Settings.Engine.PoolTransfers))
+	gauge("engine_peers", "The engine's peers.", float64(now.Peers.Total))
+	gauge("engine_peers_old_rules", "The engine's peers on the old rules.", float64(now.Peers.OldRules))
+	gauge("engine_peers_differing", "Upgraded peers with other handoff settings.", float64(len(now.Peers.Differing)))
+	if status.Finalized != nil {
+		gauge("finalized_height", "The height of the finalized block.", float64(status.Finalized.Height))
+		gauge("finalized_time_seconds", "The time of the finalized block.", seconds(status.Finalized.TimeMs))
+	}
+	if now.Threshold != nil {
+		gauge("threshold", "The cumulative work that ends mining.", float64(*now.Threshold))
+	}
+	if now.Work.ExpectedAtMs != nil {
+		gauge("handoff_expected_time_seconds", "When the present work rate reaches the threshold.", seconds(*now.Work.ExpectedAtMs))
+	}
+	if now.Disk != nil {
+		gauge("disk_free_bytes", "Free space where the engine's store is.", float64(now.Disk.FreeBytes))
+	}
+	gauge("consensus_up", "1 if the consensus process has reported lately.", flag(now.Consensus != nil && now.Consensus.Up))
+	if c := now.Consensus; c != nil && c.TotalStake > 0 {
+		gauge("consensus_mismatch", "1 if the two processes have different settings.", flag(c.Mismatch != ""))
+		gauge("stake_online_ratio", "The share of stake that has voted lately.", float64(c.OnlineStake)/float64(c.TotalStake))
+		gauge("stake_signalled_ratio", "The share of stake with this node's handoff settings.", float64(c.SignalledStake)/float64(c.TotalStake))
+		gauge("finality_lag_slots", "Slots since the finalized beacon block.", float64(c.Slot)-float64(c.FinalizedSlot))
+		gauge("clock_offset_seconds", "How far the clock seems to be ahead of the peers'.", float64(c.ClockOffsetMs)/1000)
+	}
+}
+
+func seconds(timeMs uint64) float64 { return float64(timeMs) / 1000 }
+
+func flag(set bool) float64 {
+	if set {
+		return 1
+	}
+	return 0
+}
