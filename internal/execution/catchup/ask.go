@@ -1,0 +1,202 @@
+package catchup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/peers"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	// hedgeAfter is when a second peer is asked beside one that has not answered.
+	hedgeAfter = 3 * time.Second
+	hedgesMax  = 3
+	// A peer that has stalled is asked last, for a while.
+	benchLasts  = 30 * time.Second
+	busyRetry   = 200 * time.Millisecond
+	busyRetries = 50
+	sourcesMax  = 1024
+)
+
+var (
+	// errLacking is one peer's honest failure to supply something.
+	errLacking = errors.New("the peer does not hold it")
+	// errUnavailable means that every peer has been asked in vain.
+	errUnavailable = errors.New("no peer could supply it")
+)
+
+// A hint says whom to ask first.
+type hint struct {
+	peer   p2p.PeerID
+	likely func(*peers.Peer) bool
+}
+
+// sources spreads requests over peers.
+type sources struct {
+	host  *p2p.Host
+	peers *peers.Set
+
+	mu      sync.Mutex
+	asked   map[p2p.PeerID]int // Requests in flight.
+	benched *simplelru.LRU[p2p.PeerID, time.Time]
+}
+
+func newSources(host *p2p.Host, set *peers.Set) *sources {
+	benched, _ := simplelru.NewLRU[p2p.PeerID, time.Time](sourcesMax, nil) // Fails only on a size below 1.
+	return &sources{host: host, peers: set, asked: map[p2p.PeerID]int{}, benched: benched}
+}
+
+// take picks the best peer that has not been tried. Pass it to release afterwards.
+func (s *sources) take(h hint, tried map[p2p.PeerID]bool) (p2p.PeerID, bool) {
+	all := slices.DeleteFunc(s.peers.All(), func(p peers.Peer) bool { return tried[p.ID] })
+	if len(all) == 0 {
+		return "", false
+	}
+	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	tier := func(p *peers.Peer) int {
+		until, _ := s.benched.Peek(p.ID)
+		switch {
+		case p.ID == h.peer:
+			return 0
+		case h.likely != nil && !h.likely(p):
+			return 3
+		case time.Now().Before(until):
+			return 2
+		}
+		return 1
+	}
+	best := slices.MinFunc(all, func(a, b peers.Peer) int {
+		return cmp.Or(cmp.Compare(tier(&a), tier(&b)), cmp.Compare(s.asked[a.ID], s.asked[b.ID]))
+	})
+	s.asked[best.ID]++
+	return best.ID, true
+}
+
+func (s *sources) release(id p2p.PeerID, stalled bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.asked[id]--; s.asked[id] == 0 {
+		delete(s.asked, id)
+	}
+	if stalled {
+		s.benched.Add(id, time.Now().Add(benchLasts))
+	}
+}
+
+// ask returns the first response that passes check, from whichever peer gives it.
+// A peer is banned if check's error wraps [p2p.ErrMisbehaved]. Checks may overlap.
+func ask[Response any](ctx context.Context, s *sources, service *p2p.Service, h hint, request any, check func(*Response) error) (*Response, error) {
+	type outcome struct {
+		peer     p2p.PeerID
+		response *Response
+		err      error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var attempts sync.WaitGroup
+	defer attempts.Wait()
+	defer cancel()
+	encoded := wire.MustMarshal(request)
+	outcomes := make(chan outcome, hedgesMax)
+	tried := map[p2p.PeerID]bool{}
+	var busy []p2p.PeerID
+	failure := errors.New("there are no peers")
+	for waiting, retries := 0, 0; ; {
+		if waiting < hedgesMax {
+			if id, found := s.take(h, tried); found {
+				tried[id] = true
+				waiting++
+				attempts.Go(func() {
+					response, err := askOne(ctx, s, service, id, encoded, check)
+					outcomes <- outcome{id, response, err}
+				})
+			}
+		}
+		pause := hedgeAfter
+		if waiting == 0 {
+			if retries++; len(busy) == 0 || retries > busyRetries {
+				return nil, fmt.Errorf("%w (%s)", errUnavailable, failure.Error())
+			}
+			for _, id := range busy {
+				delete(tried, id)
+			}
+			busy, pause = nil, busyRetry
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(pause):
+		case o := <-outcomes:
+			if o.err == nil {
+				return o.response, nil
+			}
+			if errors.Is(o.err, p2p.ErrBusy) {
+				busy = append(busy, o.peer)
+			}
+			waiting, failure = waiting-1, o.err
+		}
+	}
+}
+
+func askOne[Response any](ctx context.Context, s *sources, service *p2p.Service, id p2p.PeerID, request []byte, check func(*Response) error) (*Response, error) {
+	began := time.Now()
+	encoded, err := service.Request(ctx, id, request)
+	s.release(id, time.Since(began) >= hedgeAfter)
+	if err != nil {
+		return nil, err
+	}
+	response, err := decode[Response](encoded)
+	if err == nil {
+		err = check(response)
+	}
+	if errors.Is(err, p2p.ErrMisbehaved) {
+		s.host.Ban(id, err)
+	}
+	return response, err
+}
+
+// pipelineDepth results may be on their way, or waiting, while one is used.
+const pipelineDepth = 8
+
+// pipeline fetches count items side by side, and uses them in order.
+func pipeline[T any](ctx context.Context, count int, fetch func(context.Context, int) (T, error), use func(T) error) error {
+	type outcome struct {
+		item T
+		err  error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var fetchers sync.WaitGroup
+	defer fetchers.Wait()
+	defer cancel()
+	var queue []chan outcome
+	for used := range count {
+		for len(queue) < min(pipelineDepth, count-used) {
+			i, result := used+len(queue), make(chan outcome, 1)
+			queue = append(queue, result)
+			fetchers.Go(func() {
+				item, err := fetch(ctx, i)
+				result <- outcome{item, err}
+			})
+		}
+		next := <-queue[0]
+		queue = queue[1:]
+		if err := cmp.Or(next.err, ctx.Err()); err != nil {
+			return err
+		}
+		if err := use(next.item); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,23 @@
+// Package catchup fetches what an engine lacks, and serves the same to its peers.
+//
+// Everything is asked for backwards from a hash, so every answer proves itself
+// and any peer may give it. The hash comes from one of three places: a peer that
+// claims more work, the consensus layer (a terminal block, or a finalized
+// payload), or the operator (a trusted block).
+//
+// A short gap is filled in one round trip. For a longer one the headers are
+// walked back to a known block, and then ranges of blocks are fetched from
+// several peers and checked side by side while earlier ones are executed; that
+// runs through the terminal block like any other. Further behind than that, the
+// engine takes a snapshot of the accounts, and the hour of blocks before it.
+//
+// It promises that:
+//   - A claim of more work makes the node say syncing only once its headers have
+//     been verified, and counts only up to the threshold.
+//   - A node that has just started, or lost all its peers, says syncing until it
+//     has looked into what they claim.
+//   - A peer that lies is banned, and one that stalls or leaves is worked around.
+//   - Blocks and chunks in memory are bounded however far behind the node is, and
+//     what has been stored is not fetched again after a crash.
+//   - Serving snapshots takes half of one core at most.
+package catchup

@@ -1,0 +1,104 @@
+package catchup
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/peers"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+// statusLagBlocks is how far a peer may have moved since it last said where it stands.
+const statusLagBlocks = 8
+
+// holders guesses which peers have a block.
+func holders(header *ledger.Header) hint {
+	kind, height, total := header.Kind, header.Height, header.TotalWork
+	return hint{likely: func(p *peers.Peer) bool {
+		if kind == ledger.KindStaked {
+			return p.HistoryFrom <= height && p.Head != p.LastWork && p.Head.Height+statusLagBlocks >= height
+		}
+		return p.HistoryFrom <= height && p.Work >= total
+	}}
+}
+
+// checkLinks checks that the got headers are the start of the wanted span.
+func checkLinks(wanted span, got int, header func(int) *ledger.Header) error {
+	if got == 0 {
+		return errLacking
+	}
+	if got > int(wanted.Count) {
+		return fmt.Errorf("%w: it sent %d blocks when asked for %d", p2p.ErrMisbehaved, got, wanted.Count)
+	}
+	hash := wanted.Newest
+	for i := range got {
+		if header(i).Hash() != hash {
+			return fmt.Errorf("%w: it sent another block in place of %s", p2p.ErrMisbehaved, hash.Short())
+		}
+		hash = header(i).Parent
+	}
+	return nil
+}
+
+// fetchHeaders returns a span's headers, newest first. It returns fewer only if they
+// reach a block that is known here, so that no peer can draw a walk out by dripping them.
+func (s *Syncer) fetchHeaders(ctx context.Context, h hint, wanted span) ([]ledger.Header, error) {
+	list, err := ask(ctx, s.sources, s.services.headers, h, &wanted, func(list *headerList) error {
+		got := len(list.Headers)
+		if err := checkLinks(wanted, got, func(i int) *ledger.Header { return &list.Headers[i] }); err != nil {
+			return err
+		}
+		if oldest := &list.Headers[got-1]; got < int(wanted.Count) && oldest.Height > 0 && !s.chain.Has(oldest.Parent) {
+			return errLacking
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("headers up to %s: %w", wanted.Newest.Short(), err)
+	}
+	return list.Headers, nil
+}
+
+// fetchBlocks returns a span's newest blocks, newest first, with bodies that match
+// their headers. They are at least countMin, or as many as fit one answer.
+func (s *Syncer) fetchBlocks(ctx context.Context, h hint, wanted span, countMin int) ([]*ledger.Block, error) {
+	list, err := ask(ctx, s.sources, s.services.blocks, h, &wanted, func(list *blockList) error {
+		return checkBlocks(wanted, countMin, list.Blocks)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("blocks up to %s: %w", wanted.Newest.Short(), err)
+	}
+	return list.Blocks, nil
+}
+
+func checkBlocks(wanted span, countMin int, blocks []*ledger.Block) error {
+	if err := checkLinks(wanted, len(blocks), func(i int) *ledger.Header { return &blocks[i].Header }); err != nil {
+		return err
+	}
+	transfers := 0
+	for _, block := range blocks {
+		if err := block.CheckBody(); err != nil {
+			return fmt.Errorf("%w: block %s: %w", p2p.ErrMisbehaved, block.Header.Ref(), err)
+		}
+		transfers += len(block.Body.Transfers)
+	}
+	if len(blocks) < countMin && transfers < answerTransfers {
+		return errLacking
+	}
+	return nil
+}
+
+// fetchSpan returns all of a span's blocks, newest first.
+func (s *Syncer) fetchSpan(ctx context.Context, h hint, wanted span) ([]*ledger.Block, error) {
+	var all []*ledger.Block
+	for wanted.Count > 0 {
+		blocks, err := s.fetchBlocks(ctx, h, wanted, int(wanted.Count))
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, blocks...)
+		wanted = span{Newest: blocks[len(blocks)-1].Header.Parent, Count: wanted.Count - uint32(len(blocks))}
+	}
+	return all, nil
+}

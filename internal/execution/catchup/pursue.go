@@ -1,0 +1,221 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/work"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	// shortGapMax blocks are asked for outright, without walking their headers first.
+	shortGapMax = 16
+	// A walk starts with few headers, since most forks are shallow.
+	firstWalkStep = 64
+	walksMax      = 3
+	// legsMax bounds a walk's memory at some 80 MB, or 64 million empty blocks.
+	legsMax = 1 << 20
+)
+
+var (
+	errBadChain = errors.New("the headers are not a valid chain")
+	errTooFar   = errors.New("the block is too far from any that this node holds")
+	errCrowded  = errors.New("other chains are being fetched")
+)
+
+// A lead is a block worth having, with its ancestors.
+type lead struct {
+	// The height is a claim, or zero. It only sizes the first request.
+	ledger.Ref
+	// claimant is the peer that named it, if one did. Then it must be a work block.
+	claimant p2p.PeerID
+	// final is the header, if the consensus layer has finalized it.
+	final *ledger.Header
+}
+
+// pursue imports a lead's block and all its missing ancestors.
+func (s *Syncer) pursue(ctx context.Context, l lead) error {
+	h := hint{peer: l.claimant}
+	if l.final != nil {
+		h = holders(l.final)
+	}
+	first := span{Newest: l.Hash, Count: 1}
+	if tip := s.chain.Status().Tip.Height; l.Height > tip && l.Height-tip <= shortGapMax {
+		first.Count = uint32(l.Height - tip)
+	}
+	blocks, err := s.fetchBlocks(ctx, h, first, 1)
+	if err != nil {
+		return err
+	}
+	newest := &blocks[0].Header
+	if l.claimant != "" && newest.Kind != ledger.KindWork {
+		return fmt.Errorf("%w: %s is no work block", errBadChain, newest.Ref())
+	}
+	if oldest := &blocks[len(blocks)-1].Header; oldest.Height > 0 && !s.chain.Has(oldest.Parent) {
+		if err := s.bridge(ctx, l, newest); err != nil {
+			return err
+		}
+		return s.importBlocks(blocks[:1]) // The bridge ends at its parent.
+	}
+	return s.importBlocks(blocks)
+}
+
+// importBlocks takes blocks that come newest first, up to any that is mined past the threshold.
+func (s *Syncer) importBlocks(blocks []*ledger.Block) error {
+	for _, block := range slices.Backward(blocks) {
+		if s.chain.Rule().Shadow(&block.Header) {
+			return fmt.Errorf("block %s: %w", block.Header.Ref(), chain.ErrShadow)
+		}
+		if err := s.chain.Import(block); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A leg is a span that one answer can carry.
+type leg struct {
+	span
+	holders hint
+}
+
+// A route is the missing ancestors of a block, as legs, newest first.
+type route struct {
+	legs      []leg
+	blocks    uint64
+	transfers int // In the last leg.
+}
+
+func (r *route) extend(header *ledger.Header, hash wire.Hash) {
+	if n := len(r.legs); n == 0 || r.legs[n-1].Count == blocksMax || r.transfers >= answerTransfers {
+		r.legs = append(r.legs, leg{span: span{Newest: hash}, holders: holders(header)})
+		r.transfers = 0
+	}
+	r.legs[len(r.legs)-1].Count++
+	r.transfers += int(header.TransferCount)
+	r.blocks++
+}
+
+// bridge imports the missing ancestors of newest.
+func (s *Syncer) bridge(ctx context.Context, l lead, newest *ledger.Header) error {
+	if l.final == nil {
+		select {
+		case s.walking <- struct{}{}:
+			defer func() { <-s.walking }()
+		default:
+			return errCrowded
+		}
+	}
+	r, err := s.walk(ctx, l, newest)
+	if err != nil {
+		return err
+	}
+	select {
+	case s.importing <- struct{}{}:
+		defer func() { <-s.importing }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	// A lighter fork, or a payload that is not final, is no reason to stop serving.
+	rule, head := s.chain.Rule(), s.chain.Head()
+	var report *stage
+	if l.final != nil || rule.Counted(newest.TotalWork) > rule.Counted(head.TotalWork) {
+		report = s.progress.begin(fmt.Sprintf("fetching the chain up to height %d", newest.Height), "blocks", r.blocks)
+		defer report.end()
+	}
+	slices.Reverse(r.legs)
+	return pipeline(ctx, len(r.legs), func(ctx context.Context, i int) (checkedLeg, error) {
+		return s.fetchLeg(ctx, r.legs[i])
+	}, func(fetched checkedLeg) error {
+		for _, checked := range fetched.blocks {
+			if err := s.chain.ImportChecked(checked); err != nil {
+				return err
+			}
+		}
+		report.advance(uint64(fetched.count))
+		return nil
+	})
+}
+
+type checkedLeg struct {
+	count  uint32
+	blocks []*chain.Checked // Oldest first; none if they came some other way meanwhile.
+}
+
+func (s *Syncer) fetchLeg(ctx context.Context, l leg) (checkedLeg, error) {
+	fetched := checkedLeg{count: l.Count}
+	if s.chain.Has(l.Newest) {
+		return fetched, nil
+	}
+	blocks, err := s.fetchSpan(ctx, l.holders, l.span)
+	if err != nil {
+		return fetched, err
+	}
+	for _, block := range slices.Backward(blocks) {
+		checked, err := s.chain.Check(block)
+		if err != nil {
+			return fetched, err
+		}
+		fetched.blocks = append(fetched.blocks, checked)
+	}
+	return fetched, nil
+}
+
+// walk follows headers back from newest to a known block, and verifies their work.
+// It passes over shadow blocks, since a legacy peer's chain may hold a terminal block.
+func (s *Syncer) walk(ctx context.Context, l lead, newest *ledger.Header) (*route, error) {
+	r, child, rule := new(route), *newest, s.chain.Rule()
+	at := s.chain.Status()
+	step := min(max(newest.Height-min(newest.Height, at.Tip.Height), firstWalkStep), headersMax)
+	var headers []ledger.Header
+	for {
+		if parent, known := s.chain.Header(child.Parent); known {
+			return r, s.checkStep(&parent, &child)
+		}
+		unproved := l.final == nil && child.Kind == ledger.KindStaked && r.blocks > s.config.SnapshotBeyondBlocks
+		if child.Height <= at.Floor+1 || len(r.legs) == legsMax || unproved {
+			return nil, fmt.Errorf("%w: its chain is still unknown at height %d", errTooFar, child.Height)
+		}
+		if len(headers) == 0 {
+			h := holders(&child)
+			h.peer = l.claimant
+			var err error
+			if headers, err = s.fetchHeaders(ctx, h, span{Newest: child.Parent, Count: uint32(step)}); err != nil {
+				return nil, err
+			}
+			step = headersMax
+		}
+		parent := &headers[0]
+		if err := s.checkStep(parent, &child); err != nil {
+			return nil, err
+		}
+		if !rule.Shadow(parent) {
+			r.extend(parent, child.Parent)
+		}
+		child, headers = *parent, headers[1:]
+	}
+}
+
+// checkStep is what the headers alone can show of a child: above all, that its work was done.
+func (s *Syncer) checkStep(parent, child *ledger.Header) error {
+	var fault error
+	switch {
+	case child.Height != parent.Height+1 || child.TimeMs <= parent.TimeMs:
+		fault = errors.New("its height or time does not follow its parent's")
+	case child.Kind == ledger.KindStaked:
+	case !work.Sealed(child.Hash(), child.Difficulty):
+		fault = work.ErrBadSeal
+	default:
+		fault = work.Check(parent, child, s.chain.Genesis().BlockTimeMs)
+	}
+	if fault != nil {
+		return fmt.Errorf("%w: block %s: %w", errBadChain, child.Ref(), fault)
+	}
+	return nil
+}

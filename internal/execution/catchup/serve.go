@@ -1,0 +1,160 @@
+package catchup
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/state"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	headersMax = 1024
+	blocksMax  = 64
+	// An answer ends with the block that brings it to answerTransfers.
+	answerTransfers = 8192
+
+	requestBytesMax = 128
+	headersBytesMax = 512 * headersMax
+	// Both leave room for the largest block, and for what may come with it.
+	blocksBytesMax = 2 * ledger.BlockBytesMax
+	anchorBytesMax = 2 * ledger.BlockBytesMax
+)
+
+// A span is a block and its ancestors, Count in all. They are sent newest first.
+type span struct {
+	Newest wire.Hash
+	Count  uint32
+}
+
+type headerList struct {
+	Headers []ledger.Header `ssz-max:"1024"`
+}
+
+type blockList struct {
+	Blocks []*ledger.Block `ssz-max:"64"`
+}
+
+type anchorRequest struct{ Block wire.Hash }
+
+type chunkRequest struct {
+	Block   wire.Hash
+	Subtree state.Subtree
+}
+
+type services struct{ headers, blocks, anchors, chunks *p2p.Service }
+
+type server struct {
+	chain *chain.Chain
+	// turn holds a token while no snapshot is being read.
+	turn chan struct{}
+}
+
+func serve(host *p2p.Host, c *chain.Chain) services {
+	s := &server{chain: c, turn: make(chan struct{}, 1)}
+	s.turn <- struct{}{}
+	register := func(config p2p.ServiceConfig) *p2p.Service {
+		config.RequestBytesMax = requestBytesMax
+		return host.Serve(config)
+	}
+	return services{
+		headers: register(p2p.ServiceConfig{
+			Name: "headers/1", ResponseBytesMax: headersBytesMax, ConcurrentMax: 16, Handle: handler(s.headers),
+		}),
+		blocks: register(p2p.ServiceConfig{
+			Name: "blocks/1", ResponseBytesMax: blocksBytesMax, ConcurrentMax: 16, PerSecond: 30, Burst: 60, Handle: handler(s.blocks),
+		}),
+		anchors: register(p2p.ServiceConfig{
+			Name: "anchor/1", ResponseBytesMax: anchorBytesMax, ConcurrentMax: 2, PerSecond: 0.5, Burst: 4, Handle: handler(s.anchor),
+		}),
+		chunks: register(p2p.ServiceConfig{
+			Name: "chunk/1", ResponseBytesMax: state.ChunkBytesMax, ConcurrentMax: 16, PerSecond: 64, Burst: 64, Handle: handler(s.chunk),
+		}),
+	}
+}
+
+func handler[Request, Response any](answer func(context.Context, *Request) (*Response, error)) func(context.Context, p2p.PeerID, []byte) ([]byte, error) {
+	return func(ctx context.Context, _ p2p.PeerID, encoded []byte) ([]byte, error) {
+		request, err := decode[Request](encoded)
+		if err != nil {
+			return nil, err
+		}
+		response, err := answer(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		return wire.Marshal(response)
+	}
+}
+
+func decode[T any](encoded []byte) (*T, error) {
+	value := new(T)
+	if err := wire.Unmarshal(encoded, value); err != nil {
+		return nil, fmt.Errorf("%w: %w", p2p.ErrMisbehaved, err)
+	}
+	return value, nil
+}
+
+func (s *server) headers(_ context.Context, wanted *span) (*headerList, error) {
+	list := new(headerList)
+	for hash := wanted.Newest; len(list.Headers) < int(min(wanted.Count, headersMax)); {
+		header, found := s.chain.Header(hash)
+		if !found {
+			break
+		}
+		list.Headers, hash = append(list.Headers, header), header.Parent
+	}
+	return list, nil
+}
+
+func (s *server) blocks(_ context.Context, wanted *span) (*blockList, error) {
+	list := new(blockList)
+	transfers := 0
+	for hash := wanted.Newest; len(list.Blocks) < int(min(wanted.Count, blocksMax)) && transfers < answerTransfers; {
+		block := s.chain.Block(hash)
+		if block == nil {
+			break
+		}
+		list.Blocks, hash = append(list.Blocks, block), block.Header.Parent
+		transfers += len(block.Body.Transfers)
+	}
+	return list, nil
+}
+
+func (s *server) anchor(ctx context.Context, wanted *anchorRequest) (*chain.Anchor, error) {
+	done, err := s.takeTurn(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	return s.chain.Anchor(wanted.Block)
+}
+
+func (s *server) chunk(ctx context.Context, wanted *chunkRequest) (*state.Chunk, error) {
+	snapshot, err := s.chain.Snapshot(wanted.Block)
+	if err != nil {
+		return nil, err
+	}
+	done, err := s.takeTurn(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	return snapshot.Chunk(wanted.Subtree)
+}
+
+// takeTurn lets one read of a snapshot run at a time, and rests after each for as
+// long as it took. A node that is short of CPU or disk thus serves less by itself.
+func (s *server) takeTurn(ctx context.Context) (done func(), err error) {
+	select {
+	case <-s.turn:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	began := time.Now()
+	return func() { time.AfterFunc(time.Since(began), func() { s.turn <- struct{}{} }) }, nil
+}

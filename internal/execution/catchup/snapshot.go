@@ -1,0 +1,161 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/peers"
+	"github.com/larchmont-pay/larchmont/internal/execution/state"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	chunksInFlight = 16
+	// chunkFailuresMax chunks in a row that nobody supplies end an attempt.
+	chunkFailuresMax = 2 * chunksInFlight
+	// backfillLegBlocks is small because the sizes of those blocks are not known.
+	backfillLegBlocks = 16
+)
+
+var errNoSnapshot = errors.New("no peer offers a snapshot on that chain, at or shortly before that block")
+
+// takeSnapshot installs a snapshot of the trusted block, or of a near ancestor.
+func (s *Syncer) takeSnapshot(ctx context.Context, trusted *ledger.Header) error {
+	header, err := s.chooseSnapshot(ctx, trusted)
+	if err != nil {
+		return err
+	}
+	ref := header.Ref()
+	h := hint{likely: func(p *peers.Peer) bool { return slices.Contains(p.Snapshots, ref) }}
+	anchor, err := ask(ctx, s.sources, s.services.anchors, h, &anchorRequest{Block: ref.Hash}, func(anchor *chain.Anchor) error {
+		// How far back an anchor must reach depends on the settings, so a peer may
+		// fail this honestly. A refusal means that it is genuine.
+		if err := s.chain.CheckAnchor(anchor, ref.Hash); !isRefusal(err) {
+			return err
+		}
+		return nil
+	})
+	if err == nil {
+		err = s.chain.CheckAnchor(anchor, ref.Hash)
+	}
+	if err != nil {
+		return fmt.Errorf("the anchor of snapshot %s: %w", ref, err)
+	}
+	accounts, err := s.chain.State().Import(header.StateRoot)
+	if err != nil {
+		return err
+	}
+	if err := s.fetchAccounts(ctx, h, ref, accounts); err != nil {
+		return fmt.Errorf("the accounts of snapshot %s: %w", ref, err)
+	}
+	return s.chain.Install(anchor, accounts)
+}
+
+// chooseSnapshot picks, of the offers that are the trusted block or its ancestors, the
+// one already begun, or else the newest, which peers will keep longest.
+func (s *Syncer) chooseSnapshot(ctx context.Context, trusted *ledger.Header) (*ledger.Header, error) {
+	offered, depth := map[wire.Hash]bool{}, uint64(0)
+	tip := s.chain.Status().Tip.Height
+	for _, p := range s.peers.All() {
+		for _, offer := range p.Snapshots {
+			if tip < offer.Height && offer.Height <= trusted.Height && trusted.Height-offer.Height < headersMax {
+				offered[offer.Hash], depth = true, max(depth, trusted.Height-offer.Height+1)
+			}
+		}
+	}
+	if depth == 0 {
+		return nil, errNoSnapshot
+	}
+	headers, err := s.fetchHeaders(ctx, holders(trusted), span{Newest: trusted.Hash(), Count: uint32(depth)})
+	if err != nil {
+		return nil, err
+	}
+	headers = slices.DeleteFunc(headers, func(h ledger.Header) bool { return !offered[h.Hash()] })
+	if len(headers) == 0 {
+		return nil, errNoSnapshot
+	}
+	if begun := s.chain.State().Importing(); begun != nil {
+		if i := slices.IndexFunc(headers, func(h ledger.Header) bool { return h.StateRoot == begun.Root() }); i >= 0 {
+			return &headers[i], nil
+		}
+	}
+	return &headers[0], nil
+}
+
+func (s *Syncer) fetchAccounts(ctx context.Context, h hint, block ledger.Ref, accounts *state.Import) error {
+	type outcome struct {
+		subtree state.Subtree
+		err     error
+	}
+	report := s.progress.begin(fmt.Sprintf("fetching the snapshot at height %d", block.Height), "accounts", 0)
+	defer report.end()
+	ctx, cancel := context.WithCancel(ctx)
+	var fetchers sync.WaitGroup
+	defer fetchers.Wait()
+	defer cancel()
+	outcomes := make(chan outcome, chunksInFlight)
+	asked := map[state.Subtree]bool{}
+	for failures := 0; ; {
+		report.set(accounts.Progress())
+		for _, subtree := range accounts.Wanted() {
+			if !asked[subtree] && len(asked) < chunksInFlight {
+				asked[subtree] = true
+				fetchers.Go(func() { outcomes <- outcome{subtree, s.fetchChunk(ctx, h, block.Hash, subtree, accounts)} })
+			}
+		}
+		if len(asked) == 0 {
+			return nil
+		}
+		o := <-outcomes
+		delete(asked, o.subtree)
+		if o.err == nil {
+			failures = 0
+		} else if failures++; failures == chunkFailuresMax || !errors.Is(o.err, errUnavailable) {
+			return o.err
+		}
+	}
+}
+
+func (s *Syncer) fetchChunk(ctx context.Context, h hint, block wire.Hash, subtree state.Subtree, accounts *state.Import) error {
+	_, err := ask(ctx, s.sources, s.services.chunks, h, &chunkRequest{Block: block, Subtree: subtree}, func(chunk *state.Chunk) error {
+		if !subtree.Contains(chunk.Subtree) {
+			return fmt.Errorf("%w: it sent a chunk from outside %s", p2p.ErrMisbehaved, subtree)
+		}
+		err := accounts.Add(chunk)
+		if errors.Is(err, state.ErrBadChunk) {
+			return fmt.Errorf("%w: %w", p2p.ErrMisbehaved, err)
+		}
+		return err
+	})
+	return err
+}
+
+// backfill fetches the blocks before a snapshot, newest first, for the replay guard.
+func (s *Syncer) backfill(ctx context.Context, newest, oldest uint64) error {
+	count := newest - oldest + 1
+	report := s.progress.begin("fetching the blocks before the snapshot", "blocks", count)
+	defer report.end()
+	legs := int((count + backfillLegBlocks - 1) / backfillLegBlocks)
+	return pipeline(ctx, legs, func(ctx context.Context, i int) ([]*ledger.Block, error) {
+		top := newest - uint64(i)*backfillLegBlocks
+		wanted := span{Newest: s.chain.HashAt(top), Count: uint32(min(backfillLegBlocks, top-oldest+1))}
+		digest := s.peers.Digest()
+		return s.fetchSpan(ctx, hint{likely: func(p *peers.Peer) bool {
+			return p.Digest == digest && p.HistoryFrom+uint64(wanted.Count) <= top+1 && top <= p.Head.Height
+		}}, wanted)
+	}, func(blocks []*ledger.Block) error {
+		for _, block := range blocks {
+			if err := s.chain.Backfill(block); err != nil {
+				return err
+			}
+		}
+		report.advance(uint64(len(blocks)))
+		return nil
+	})
+}

@@ -1,0 +1,132 @@
+package catchup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/peers"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	// snapshotBeyondBlocksDefault is over two hours of slots. A snapshot needs the
+	// hour of blocks before it anyway, so for a shorter gap it saves little.
+	snapshotBeyondBlocksDefault = 4096
+
+	lookEvery = 500 * time.Millisecond
+	// lookGap lets a burst of imports share one look at what is missing.
+	lookGap       = 20 * time.Millisecond
+	retryAfter    = 500 * time.Millisecond
+	stuckLogEvery = 15 * time.Second
+)
+
+// Config is what a Syncer needs. The first three fields are required.
+type Config struct {
+	Host  *p2p.Host
+	Chain *chain.Chain
+	Peers *peers.Set
+	// TrustedBlock is a buried work block. An empty disk starts from a snapshot
+	// at or shortly before it, if a peer has one, and otherwise from genesis.
+	TrustedBlock wire.Hash
+	// SnapshotBeyondBlocks is how far behind finality a node takes a snapshot.
+	SnapshotBeyondBlocks uint64
+	Logger               *slog.Logger
+}
+
+// Syncer keeps one chain supplied.
+type Syncer struct {
+	config   Config
+	chain    *chain.Chain
+	peers    *peers.Set
+	log      *slog.Logger
+	services services
+	sources  *sources
+	progress *tracker
+	// walking has a place for each chain being examined, and importing one for
+	// the chain being executed.
+	walking, importing chan struct{}
+
+	mu       sync.Mutex // Orders what the chain is told.
+	hasPeers bool
+}
+
+// New registers the services with a host that is not yet running.
+func New(config Config) *Syncer {
+	config.SnapshotBeyondBlocks = cmp.Or(config.SnapshotBeyondBlocks, snapshotBeyondBlocksDefault)
+	s := &Syncer{
+		config: config, chain: config.Chain, peers: config.Peers,
+		log:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		services: serve(config.Host, config.Chain), sources: newSources(config.Host, config.Peers),
+		walking: make(chan struct{}, walksMax), importing: make(chan struct{}, 1),
+	}
+	s.progress = &tracker{log: s.log, onChange: func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.chain.SetPeering(s.hasPeers, s.Progress().String())
+	}}
+	return s
+}
+
+// Progress describes the long fetch that is under way, if there is one.
+func (s *Syncer) Progress() Progress { return s.progress.read() }
+
+func (s *Syncer) setHasPeers(hasPeers bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.hasPeers = hasPeers
+	s.chain.SetPeering(hasPeers, s.Progress().String())
+}
+
+// Run fetches until ctx ends. Duties come one at a time and come first: they are
+// what is known to be needed. Leads are what may be, and are followed side by side.
+func (s *Syncer) Run(ctx context.Context) error {
+	follower := newFollower(s)
+	defer follower.stop()
+	duties := newDuties(s)
+	var dutyDone chan struct{} // Nil unless a duty is running.
+	ticker := time.NewTicker(lookEvery)
+	defer ticker.Stop()
+	for {
+		changed := s.chain.Changed()
+		all, wanted := s.peers.All(), s.chain.Wanted()
+		if duty := duties.next(&wanted); duty != nil && dutyDone == nil && len(all) > 0 {
+			follower.stop()
+			done := make(chan struct{})
+			dutyDone = done
+			go func() {
+				defer close(done)
+				duties.perform(ctx, duty)
+			}()
+		}
+		if dutyDone == nil {
+			follower.follow(ctx, all, wanted.Blocks)
+		}
+		s.setHasPeers(follower.inTouch(all) && !duties.awaitsTrusted.Load())
+		select {
+		case <-ctx.Done():
+			if dutyDone != nil {
+				<-dutyDone
+			}
+			return nil
+		case <-dutyDone:
+			dutyDone = nil
+		case end := <-follower.ended:
+			follower.conclude(end)
+		case <-s.peers.Changed():
+		case <-ticker.C:
+		case <-changed:
+			time.Sleep(lookGap)
+		}
+	}
+}
+
+func isRefusal(err error) bool {
+	var refusal *chain.Refusal
+	return errors.As(err, &refusal)
+}

@@ -1,0 +1,16 @@
+// Package peers keeps an engine in touch with its neighbours: each tells the
+// others where it stands, and work blocks spread by gossip.
+//
+// Gossip is the fast way and may miss. A status is the sure way: it is sent on
+// joining and on every change, and package catchup fetches what it names.
+//
+// It promises that:
+//   - A work block is passed on only after this node has taken it. So every
+//     valid terminal block is relayed, and nothing mined past one is.
+//   - A peer is banned only for a block that is invalid under every rule. One
+//     that mines on past the threshold is out of date, not dishonest.
+//   - A peer whose handoff settings differ is logged and counted, and kept.
+//   - Work-block gossip ends when the handoff is settled.
+//   - Legacy and upgraded nodes are separate camps, so that neither crowds out
+//     the other and each stays connected.
+package peers

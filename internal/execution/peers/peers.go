@@ -1,0 +1,242 @@
+package peers
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	// announceAfter gives gossip a head start, so that peers seldom fetch a
+	// block that is already on its way.
+	announceAfter = 250 * time.Millisecond
+	// After the handoff a status only guides those who are catching up.
+	announceSettledEvery = 4 * time.Second
+	// repeatEvery makes up for a status lost with its stream.
+	repeatEvery = 10 * time.Second
+	// mismatchLogEvery keeps the day of an override from flooding the log.
+	mismatchLogEvery = time.Minute
+)
+
+// Config is what a Set needs.
+type Config struct {
+	Host    *p2p.Host
+	Chain   *chain.Chain
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Peer is a neighbour that has said where it stands.
+type Peer struct {
+	ID p2p.PeerID
+	Status
+	// Orphan is the last block that it gossiped which mattered, and whose parent was unknown.
+	Orphan ledger.Ref
+}
+
+// Census counts peers by their handoff settings.
+type Census struct {
+	Peers int
+	// Legacy peers are on the old rules. Mismatched ones are upgraded, with other settings than ours.
+	Legacy, Mismatched int
+}
+
+// Set is an engine's neighbours. It is safe for concurrent use.
+type Set struct {
+	host     *p2p.Host
+	chain    *chain.Chain
+	log      *slog.Logger
+	statuses *p2p.Stream
+	blocks   *p2p.Topic
+	changed  chan struct{}
+
+	mu    sync.Mutex // Guards the fields below.
+	peers map[p2p.PeerID]Peer
+	own   []byte // Our status as last announced.
+	// digest is that of settings. Working it out hashes every validator.
+	digest           wire.Hash
+	settings         *network.Handoff
+	mismatchLoggedAt time.Time
+}
+
+// New registers the protocols with a host that is not yet running.
+func New(config Config) (*Set, error) {
+	s := &Set{
+		host: config.Host, chain: config.Chain, log: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		changed: make(chan struct{}, 1), peers: map[p2p.PeerID]Peer{},
+	}
+	s.statuses = s.host.Stream(p2p.StreamConfig{
+		Name: "status/1", MessageBytesMax: statusBytesMax, QueueBytesMax: statusBytesMax,
+		PerSecond: 10, Burst: 50, Handle: s.receiveStatus,
+	})
+	var err error
+	s.blocks, err = s.host.Join(p2p.TopicConfig{
+		Name: "work-blocks/1", MessageBytesMax: ledger.BlockBytesMax, PerSecond: 20, Burst: 100, Handle: s.receiveBlock,
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.host.WatchPeers(s.onPeer)
+	status := statusOf(s.chain, s.Digest())
+	s.own = wire.MustMarshal(&status)
+
+	for rules, count := range map[string]func(Census) int{
+		"legacy":     func(c Census) int { return c.Legacy },
+		"mismatched": func(c Census) int { return c.Mismatched },
+		"matching":   func(c Census) int { return c.Peers - c.Legacy - c.Mismatched },
+	} {
+		promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "larchmont_engine_peers", Help: "Peers, by their handoff settings.", ConstLabels: prometheus.Labels{"rules": rules},
+		}, func() float64 { return float64(count(s.Census())) })
+	}
+	return s, nil
+}
+
+// Run tells peers of each change to the chain, until ctx ends.
+func (s *Set) Run(ctx context.Context) error {
+	leaveGossip := sync.OnceFunc(s.blocks.Leave)
+	var announcedAt time.Time
+	for {
+		changed := s.chain.Changed()
+		status := statusOf(s.chain, s.Digest())
+		if s.announce(&status, time.Since(announcedAt) >= repeatEvery) {
+			announcedAt = time.Now()
+		}
+		pause := announceAfter
+		if !status.Finalized.Hash.IsZero() {
+			leaveGossip()
+			pause = announceSettledEvery
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		case <-time.After(repeatEvery):
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(pause):
+		}
+	}
+}
+
+func (s *Set) announce(status *Status, evenIfSame bool) bool {
+	encoded := wire.MustMarshal(status)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if bytes.Equal(encoded, s.own) && !evenIfSame {
+		return false
+	}
+	s.own = encoded
+	for _, id := range s.host.Peers() {
+		s.statuses.Send(id, encoded)
+	}
+	return true
+}
+
+// Digest sums up this node's own handoff settings.
+func (s *Set) Digest() wire.Hash {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if settings := s.chain.Settings(); settings != s.settings || s.own == nil {
+		s.settings, s.digest = settings, settings.Digest()
+		s.host.SetCamp(campOf(s.digest))
+	}
+	return s.digest
+}
+
+// All returns the peers that have said where they stand, in no particular order.
+func (s *Set) All() []Peer {
+	ids := s.host.Peers()
+	all := make([]Peer, 0, len(ids))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, id := range ids {
+		if peer, found := s.peers[id]; found {
+			all = append(all, peer)
+		}
+	}
+	return all
+}
+
+// Changed signals one reader that [Set.All] may have changed.
+func (s *Set) Changed() <-chan struct{} { return s.changed }
+
+// Census counts the peers.
+func (s *Set) Census() Census {
+	var census Census
+	digest := s.Digest()
+	for _, peer := range s.All() {
+		census.Peers++
+		if peer.Legacy() {
+			census.Legacy++
+		} else if peer.Digest != digest {
+			census.Mismatched++
+		}
+	}
+	return census
+}
+
+func (s *Set) signal() {
+	select {
+	case s.changed <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Set) onPeer(id p2p.PeerID, joined bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if joined {
+		s.statuses.Send(id, s.own)
+	}
+	s.forgetDisconnected()
+	s.signal()
+}
+
+// forgetDisconnected goes by the connection, not by who is a peer: a status can
+// arrive just before its sender counts as one.
+func (s *Set) forgetDisconnected() {
+	for id := range s.peers {
+		if !s.host.Connected(id) {
+			delete(s.peers, id)
+		}
+	}
+}
+
+func (s *Set) receiveStatus(from p2p.PeerID, message []byte) error {
+	status, err := decodeStatus(message)
+	if err != nil {
+		return err
+	}
+	s.host.NoteCamp(from, campOf(status.Digest))
+	ours := s.Digest()
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	peer, known := s.peers[from]
+	if !known {
+		s.forgetDisconnected()
+	}
+	if status.Digest != ours && !status.Legacy() && time.Since(s.mismatchLoggedAt) >= mismatchLogEvery {
+		s.mismatchLoggedAt = time.Now()
+		s.log.Warn("a peer has other handoff settings; if most do, fetch the current network file",
+			"peer", from, "theirs", status.Digest.Short(), "ours", ours.Short(), "we_are_legacy", ours.IsZero())
+	}
+	peer.ID, peer.Status = from, status
+	s.peers[from] = peer
+	s.signal()
+	return nil
+}
