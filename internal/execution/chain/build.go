@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,7 +32,11 @@ type BuildRequest struct {
 // Work on a terminal block, and a payload on any other work block, are [ErrShadow].
 func (c *Chain) Build(request BuildRequest) (block *ledger.Block, err error) {
 	err = c.inTurn(func() error {
+		wasAtHead := c.tip.Hash == c.head.Hash
 		block, err = c.build(request)
+		if wasAtHead {
+			return cmp.Or(c.moveTip(c.head, true), err)
+		}
 		return err
 	})
 	return block, err
@@ -82,7 +87,7 @@ func (c *Chain) build(request BuildRequest) (*ledger.Block, error) {
 func (c *Chain) draftHeader(parent *ledger.Header, request BuildRequest) ledger.Header {
 	header := ledger.Header{
 		Parent: request.Parent, Height: parent.Height + 1, TimeMs: request.TimeMs, Kind: request.Kind,
-		FeeAccount: request.FeeAccount, TotalWork: parent.TotalWork, Signal: c.Settings().Digest(),
+		FeeAccount: request.FeeAccount, TotalWork: parent.TotalWork, Signal: c.Digest(),
 	}
 	if header.Kind == ledger.KindWork {
 		header.TimeMs = max(header.TimeMs, parent.TimeMs+1)

@@ -75,7 +75,7 @@ type Chain struct {
 	archive *archive.Archive
 	state   *state.Store
 
-	settings atomic.Pointer[network.Handoff] // Nil on the old rules. Changed under turn.
+	settings atomic.Pointer[settings] // Changed under turn.
 	refused  *lru.Cache[wire.Hash, *Refusal]
 	wanted   *lru.Cache[wire.Hash, time.Time]
 	caughtUp atomic.Bool // The node has been at the head since it started.
@@ -117,7 +117,7 @@ func Open(ctx context.Context, config Config) (*Chain, error) {
 		config: config, genesis: &config.Network.Genesis, chainID: config.Network.ChainID(), log: config.Logger,
 		archive: archive.New(config.DB), state: store, changed: make(chan struct{}),
 	}
-	c.settings.Store(config.Network.Handoff)
+	c.settings.Store(settingsOf(config.Network.Handoff))
 	// Only a size below one is refused.
 	c.refused, _ = lru.New[wire.Hash, *Refusal](refusedMax)
 	c.wanted, _ = lru.New[wire.Hash, time.Time](wantedMax)
@@ -132,7 +132,7 @@ func Open(ctx context.Context, config Config) (*Chain, error) {
 	case meta.ChainID != c.chainID:
 		return nil, fmt.Errorf("the store holds chain %s and the network file is for %s; use the right file, or a new home",
 			meta.ChainID.Short(), c.chainID.Short())
-	case !meta.Finalized.IsZero() && meta.Settings != config.Network.Handoff.Digest():
+	case !meta.Finalized.IsZero() && meta.Settings != c.Digest():
 		return nil, errors.New("the handoff settled under other settings than the network file has; restore the file that it settled under")
 	}
 	if err := c.load(meta); err != nil {

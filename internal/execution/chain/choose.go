@@ -110,7 +110,7 @@ func (c *Chain) adoptFinality(finality *Finality) error {
 	case isRefusal(err):
 		c.Halt(fmt.Sprintf("the network finalized block %s, which this node refuses (%v); check the network file and the software's version",
 			finality.Header.Ref(), err))
-	case err != nil && (c.target == nil || c.target.Header.Height < finality.Header.Height):
+	case (errors.Is(err, ErrUnknownParent) || errors.Is(err, ErrNoHistory)) && (c.target == nil || c.target.Header.Height < finality.Header.Height):
 		c.publish(func() { c.target = finality })
 	}
 	return err
@@ -165,7 +165,7 @@ func (c *Chain) settle(record *archive.Record, proof []byte) {
 	meta, first := c.meta, c.final == nil
 	meta.Finalized, meta.Proof = record.Hash, proof
 	if first {
-		meta.Terminal, meta.Settings = c.archive.Record(record.Terminal).Header, c.Settings().Digest()
+		meta.Terminal, meta.Settings = c.archive.Record(record.Terminal).Header, c.Digest()
 	}
 	c.saveMeta(&meta)
 	c.archive.Sync()

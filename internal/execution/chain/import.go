@@ -67,11 +67,20 @@ func (c *Chain) admit(checked *Checked) (*archive.Record, error) {
 	if header.Kind == ledger.KindWork && header.TimeMs > c.config.Clock.NowMs()+c.slotMs() {
 		return nil, c.hold(checked)
 	}
-	if _, live := c.liveBranch(parent.Hash); !live && header.Kind == ledger.KindWork && !c.Rule().Terminal(header) && !c.prefers(header) {
+	if !c.worthExecuting(header) {
 		c.store(record, checked.Block)
 		return record, nil
 	}
 	return c.validate(parent, record, checked.Contents)
+}
+
+// worthExecuting is false for a work block that would not win and cannot be judged cheaply.
+func (c *Chain) worthExecuting(header *ledger.Header) bool {
+	if header.Kind == ledger.KindStaked || c.Rule().Terminal(header) || c.prefers(header) {
+		return true
+	}
+	on, live := c.liveBranch(header.Parent)
+	return live && !on.side.outgrown()
 }
 
 // readmit answers for a block that was validated before, perhaps under other settings.
@@ -140,7 +149,7 @@ func (c *Chain) validate(parent, record *archive.Record, contents Contents) (*ar
 		c.archive.Sync()
 		c.log.Info("validated a transition block", "block", n.Ref(), "terminal", parent.Ref())
 	}
-	if side := append(on.side, n); len(side) > branchBlocksMax || len(side) > 2 && side.transfers() > branchTransfersMax {
+	if n.Header.Kind == ledger.KindStaked && append(on.side, n).outgrown() {
 		err = c.moveTip(n.Record, false)
 	}
 	c.trim()

@@ -182,7 +182,7 @@ func (c *Chain) installation(anchor *Anchor) (*archive.Batch, archive.Meta) {
 	batch.Restart(anchor.Ancestors)
 	if block.Header.Kind == ledger.KindStaked {
 		record.Terminal = anchor.Terminal.Hash()
-		meta.Finalized, meta.Terminal, meta.Settings = record.Hash, anchor.Terminal, c.Settings().Digest()
+		meta.Finalized, meta.Terminal, meta.Settings = record.Hash, anchor.Terminal, c.Digest()
 		batch.KeepProof(anchor.Terminal.Height, height, anchor.TerminalPath)
 	}
 	ancestors := anchor.Ancestors

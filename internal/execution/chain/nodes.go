@@ -15,7 +15,7 @@ import (
 const (
 	nodesMax         = 48
 	nodeTransfersMax = 3 * ledger.TransfersMax
-	// A branch that outgrows these takes the tip with it, well before its first nodes are dropped.
+	// A branch of payloads that outgrows these takes the tip with it, well before its first nodes are dropped.
 	branchBlocksMax    = nodesMax / 3
 	branchTransfersMax = ledger.TransfersMax
 )
@@ -100,6 +100,11 @@ func (ns nodes) transfers() (count int) {
 		count += int(n.Header.TransferCount)
 	}
 	return count
+}
+
+// outgrown reports whether a branch is too much to go on keeping beside the linked chain.
+func (ns nodes) outgrown() bool {
+	return len(ns) > branchBlocksMax || len(ns) > 2 && ns.transfers() > branchTransfersMax
 }
 
 // trim enforces the bounds on what is kept in memory.

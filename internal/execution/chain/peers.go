@@ -23,9 +23,9 @@ func (c *Chain) Header(hash wire.Hash) (ledger.Header, bool) {
 // HashAt returns the block at a height of the tip's chain, or zero.
 func (c *Chain) HashAt(height uint64) wire.Hash { return c.archive.HashAt(height) }
 
-// Block returns a validated block of any fork, or nil.
+// Block returns a validated block of any fork, or nil. It holds back shadow blocks from before an upgrade.
 func (c *Chain) Block(hash wire.Hash) *ledger.Block {
-	if record := c.archive.Record(hash); record != nil && record.Validated {
+	if record := c.archive.Record(hash); record != nil && record.Validated && c.faultAlone(&record.Header) == nil {
 		return c.archive.Block(record)
 	}
 	return nil

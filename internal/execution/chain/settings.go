@@ -15,8 +15,21 @@ import (
 // terminalsMax bounds only the list. A terminal block that falls off it is still found by hash.
 const terminalsMax = 64
 
+// settings keeps the digest, which is costly because it covers every validator.
+type settings struct {
+	section *network.Handoff
+	digest  wire.Hash
+}
+
+func settingsOf(section *network.Handoff) *settings {
+	return &settings{section: section, digest: section.Digest()}
+}
+
 // Settings returns the handoff section in force, which nobody may change. It is nil on the old rules.
-func (c *Chain) Settings() *network.Handoff { return c.settings.Load() }
+func (c *Chain) Settings() *network.Handoff { return c.settings.Load().section }
+
+// Digest is that of the settings in force.
+func (c *Chain) Digest() wire.Hash { return c.settings.Load().digest }
 
 // Rule returns the rule for terminal blocks that is in force.
 func (c *Chain) Rule() handoff.Rule { return handoff.RuleOf(c.Settings()) }
@@ -31,23 +44,38 @@ func (c *Chain) depositBlock() ledger.Ref {
 
 // SetSettings arms or overrides the handoff on a running node, and drops whatever blocks the new
 // settings rule out. Once the handoff is settled it refuses any change.
-func (c *Chain) SetSettings(settings *network.Handoff) error {
+func (c *Chain) SetSettings(section *network.Handoff) error {
 	return c.inTurn(func() error {
-		old := c.Settings()
-		if err := handoff.CheckChange(old, settings, c.phase()); err != nil || old.Digest() == settings.Digest() {
+		old, next := c.settings.Load(), settingsOf(section)
+		if err := handoff.CheckChange(old.section, section, c.phase()); err != nil || old.digest == next.digest {
 			return err
 		}
-		c.publish(func() {
-			c.settings.Store(settings)
-			c.lawful, c.terminals, c.signals.fault = false, nil, ""
-		})
+		if err := c.swapSettings(old, next); err != nil {
+			return err
+		}
 		// Verdicts, and the promise that a branch in memory is lawful, date from the old settings.
 		c.refused.Purge()
 		c.built = nil
 		c.nodes.drop(func(n *node) bool { return !c.archive.Linked(n.Record) })
-		c.log.Info("the handoff settings changed", "rule", c.Rule().String(), "digest", settings.Digest().Short())
+		c.log.Info("the handoff settings changed", "rule", c.Rule().String(), "digest", next.digest.Short())
 		return c.obeySettings()
 	})
+}
+
+// swapSettings keeps the old settings if the next would undo a block that cannot be undone.
+func (c *Chain) swapSettings(old, next *settings) (err error) {
+	c.publish(func() {
+		c.settings.Store(next)
+		if floor := c.archive.RecordAt(c.floor()); floor != nil {
+			if _, cause := c.settingsFault(floor); cause != nil {
+				c.settings.Store(old)
+				err = fmt.Errorf("the new settings rule out block %s, which cannot be undone (%w); choose a later end to mining", floor.Ref(), cause)
+				return
+			}
+		}
+		c.lawful, c.terminals, c.signals.fault = false, nil, ""
+	})
+	return err
 }
 
 // obeySettings takes the head back to the last block that the settings allow, or on to a pinned

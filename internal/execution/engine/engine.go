@@ -149,7 +149,7 @@ func (e *Engine) ForkChoiceUpdated(ctx context.Context, choice engineapi.ForkCho
 
 // GetPayload builds on the parent with what the pool holds now.
 func (e *Engine) GetPayload(ctx context.Context, request engineapi.PayloadRequest) (*ledger.Block, error) {
-	return join(ctx, e, fmt.Sprintf("build %v", request), func() (*ledger.Block, error) {
+	return join(ctx, e, buildKey(request), func() (*ledger.Block, error) {
 		payload, err := e.chain.Build(chain.BuildRequest{
 			Kind: ledger.KindStaked, Parent: request.Parent, TimeMs: request.TimeMs, FeeAccount: request.FeeAccount,
 			Withdrawals: request.Withdrawals, Candidates: e.candidates(request.TimeMs),
@@ -161,11 +161,13 @@ func (e *Engine) GetPayload(ctx context.Context, request engineapi.PayloadReques
 	})
 }
 
+func buildKey(request engineapi.PayloadRequest) string { return fmt.Sprintf("build %v", request) }
+
 // ExchangeConfiguration keeps the report for [Engine.Contact].
 func (e *Engine) ExchangeConfiguration(_ context.Context, theirs engineapi.Configuration, report engineapi.Report) (engineapi.Configuration, error) {
 	rule := e.chain.Rule()
 	ours := engineapi.Configuration{
-		ChainID: e.chain.ChainID(), Threshold: rule.Threshold, TerminalHash: rule.Pinned, HandoffDigest: e.chain.Settings().Digest(),
+		ChainID: e.chain.ChainID(), Threshold: rule.Threshold, TerminalHash: rule.Pinned, HandoffDigest: e.chain.Digest(),
 	}
 	e.contact.Store(&Contact{At: time.Now(), Report: report, Mismatch: engineapi.Compare(theirs, ours)})
 	return ours, nil

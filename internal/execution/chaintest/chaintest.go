@@ -1,0 +1,267 @@
+// Package chaintest makes real chains on disks in memory, for tests of the chain and of what is built on it.
+package chaintest
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/binary"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/work"
+	"github.com/larchmont-pay/larchmont/internal/platform/disk"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// The constants of every test network. Blocks that are BlockTimeMs apart keep the difficulty.
+const (
+	GenesisMs   = 1_800_000_000_000
+	BlockTimeMs = 1000
+	Difficulty  = 64
+	Funds       = 1_000_000
+	Payers      = 4
+)
+
+// T is the part of testing.T, or of rapid.T, that is needed.
+type T interface {
+	Helper()
+	Fatalf(format string, args ...any)
+	Cleanup(func())
+}
+
+// Network is a genesis, its keys and a clock. The clock starts a day after genesis, and stands still.
+type Network struct {
+	Genesis network.Genesis
+	ChainID wire.Hash
+	NowMs   atomic.Uint64
+
+	t      T
+	keys   []ed25519.PrivateKey
+	serial uint64
+}
+
+// NewNetwork gives each of the payers its funds.
+func NewNetwork(t T) *Network {
+	n := &Network{t: t, Genesis: network.Genesis{TimeMs: GenesisMs, Difficulty: Difficulty, BlockTimeMs: BlockTimeMs, MinFee: 1}}
+	for i := range Payers {
+		seed := wire.Sum("chaintest", []byte{byte(i)})
+		n.keys = append(n.keys, ed25519.NewKeyFromSeed(seed[:]))
+		n.Genesis.Accounts = append(n.Genesis.Accounts, network.Account{Address: n.Address(i), Balance: Funds})
+	}
+	n.ChainID = (&network.File{Genesis: n.Genesis}).ChainID()
+	n.NowMs.Store(GenesisMs + 24*ledger.LifetimeMaxMs)
+	return n
+}
+
+// Address is a payer's.
+func (n *Network) Address(payer int) ledger.Address { return ledger.AddressOf(n.keys[payer]) }
+
+// Pay signs a new transfer with a fee of 1, which blocks in the first hour may include.
+func (n *Network) Pay(payer int, payee ledger.Address, amount ledger.Amount) ledger.Transfer {
+	return n.Sign(payer, ledger.Transfer{Payee: payee, Amount: amount, Fee: 1, ExpiresAtMs: GenesisMs + ledger.LifetimeMaxMs})
+}
+
+// Sign gives a transfer a new reference, and signs it.
+func (n *Network) Sign(payer int, t ledger.Transfer) ledger.Transfer {
+	n.serial++
+	binary.BigEndian.PutUint64(t.Reference[:], n.serial)
+	t.Sign(n.ChainID, n.keys[payer])
+	return t
+}
+
+// ThresholdAt makes the block at that height terminal, on a chain that keeps the difficulty.
+func ThresholdAt(height uint64) *network.Handoff {
+	return &network.Handoff{Threshold: ledger.Work(height*Difficulty + Difficulty/2)}
+}
+
+// Node is a chain with peers, on its own disk.
+type Node struct {
+	*chain.Chain
+	Network *Network
+	FS      vfs.FS
+	DB      *disk.DB
+	// Dropped lists the blocks whose transfers were offered back to the pool.
+	Dropped []*ledger.Block
+}
+
+// Node opens a chain on a new disk. Nil settings are the old rules.
+func (n *Network) Node(settings *network.Handoff, options ...func(*chain.Config)) *Node {
+	n.t.Helper()
+	node, err := n.Open(vfs.NewMem(), settings, options...)
+	node.must(err)
+	return node
+}
+
+// Open opens the chain on a disk. The node is closed when the test ends, if not before.
+func (n *Network) Open(fs vfs.FS, settings *network.Handoff, options ...func(*chain.Config)) (*Node, error) {
+	node := &Node{Network: n, FS: fs}
+	n.t.Cleanup(node.Close)
+	var err error
+	node.DB, err = disk.Open(disk.Config{
+		Dir: "engine", FS: fs, Format: chain.Format, CacheBytes: 1 << 20, MemtableBytes: 1 << 20, Fatal: func(err error) { panic(err) },
+	})
+	if err != nil {
+		return node, err
+	}
+	config := chain.Config{
+		DB: node.DB, Network: &network.File{Genesis: n.Genesis, Handoff: settings},
+		Clock: func() time.Time { return time.UnixMilli(int64(n.NowMs.Load())) },
+		OnMove: func(move chain.Move) {
+			for _, dropped := range move.Dropped {
+				node.Dropped = append(node.Dropped, dropped.Block)
+			}
+		},
+	}
+	for _, option := range options {
+		option(&config)
+	}
+	if node.Chain, err = chain.Open(context.Background(), config); err != nil {
+		node.Close()
+		return node, err
+	}
+	node.SetPeering(true, "")
+	return node, node.Upkeep()
+}
+
+// Upkeep is one round of [chain.Chain.Run].
+func (node *Node) Upkeep() error {
+	ended, cancel := context.WithCancel(context.Background())
+	cancel()
+	return node.Run(ended)
+}
+
+// Close closes the chain and its disk.
+func (node *Node) Close() {
+	if node.Chain != nil {
+		node.Chain.Close()
+	}
+	if db := node.DB; db != nil {
+		node.DB = nil
+		node.must(db.Close())
+	}
+}
+
+// Restart closes the node, and opens its disk under those settings.
+func (node *Node) Restart(settings *network.Handoff, options ...func(*chain.Config)) *Node {
+	node.Network.t.Helper()
+	node.Close()
+	restarted, err := node.Network.Open(node.FS, settings, options...)
+	node.must(err)
+	return restarted
+}
+
+// GenesisBlock is the genesis block, unless it has been pruned.
+func (node *Node) GenesisBlock() *ledger.Block { return node.Block(node.HashAt(0)) }
+
+// Make builds, seals and imports a new block, intervalMs after its parent, with a new fee account.
+func (node *Node) Make(kind ledger.Kind, parent *ledger.Block, intervalMs uint64, transfers ...ledger.Transfer) *ledger.Block {
+	node.Network.t.Helper()
+	node.Network.serial++
+	block, err := node.Build(chain.BuildRequest{
+		Kind: kind, Parent: parent.Header.Hash(), TimeMs: parent.Header.TimeMs + intervalMs, Candidates: transfers,
+		FeeAccount: ledger.Address(wire.Sum("maker", binary.BigEndian.AppendUint64(nil, node.Network.serial))),
+	})
+	node.must(err)
+	node.Take(Seal(block))
+	return block
+}
+
+// Mine makes a work block.
+func (node *Node) Mine(parent *ledger.Block, transfers ...ledger.Transfer) *ledger.Block {
+	node.Network.t.Helper()
+	return node.Make(ledger.KindWork, parent, BlockTimeMs, transfers...)
+}
+
+// Propose makes a payload.
+func (node *Node) Propose(parent *ledger.Block, transfers ...ledger.Transfer) *ledger.Block {
+	node.Network.t.Helper()
+	return node.Make(ledger.KindStaked, parent, BlockTimeMs, transfers...)
+}
+
+// Extend makes count blocks in a line, each with one transfer.
+func (node *Node) Extend(kind ledger.Kind, parent *ledger.Block, count int) []*ledger.Block {
+	node.Network.t.Helper()
+	blocks := make([]*ledger.Block, count)
+	for i := range blocks {
+		payment := ledger.Transfer{Payee: node.Network.Address((i + 1) % Payers), Amount: 10, Fee: 1, ExpiresAtMs: parent.Header.TimeMs + ledger.LifetimeMaxMs}
+		parent = node.Make(kind, parent, BlockTimeMs, node.Network.Sign(i%Payers, payment))
+		blocks[i] = parent
+	}
+	return blocks
+}
+
+// Take imports blocks that must be accepted.
+func (node *Node) Take(blocks ...*ledger.Block) {
+	node.Network.t.Helper()
+	for _, block := range blocks {
+		node.must(node.Import(block))
+	}
+}
+
+// Follow plays the consensus layer: it names the head, and finalizes a block unless that is nil.
+// The lease is two slots, and the proof is the finalized block's hash.
+func (node *Node) Follow(head, finalized *ledger.Block) error {
+	choice := chain.Choice{LeaseUntilMs: node.Network.NowMs.Load() + 4000}
+	if head != nil {
+		choice.Head = head.Header.Hash()
+	}
+	if finalized != nil {
+		hash := finalized.Header.Hash()
+		choice.Finality = &chain.Finality{Header: finalized.Header, Proof: hash[:]}
+	}
+	return node.Choose(context.Background(), choice)
+}
+
+// MustFollow is Follow for a choice that must be adopted.
+func (node *Node) MustFollow(head, finalized *ledger.Block) {
+	node.Network.t.Helper()
+	node.must(node.Follow(head, finalized))
+}
+
+// WantHead checks the head, and that the accounts on disk hash to its root and sum to the supply.
+func (node *Node) WantHead(want *ledger.Block) {
+	t := node.Network.t
+	t.Helper()
+	if status := node.Status(); status.Head != want.Header || status.Tip != want.Header {
+		t.Fatalf("head is %s and tip is %s, want %s", status.Head.Ref(), status.Tip.Ref(), want.Header.Ref())
+	}
+	accounts := node.State().Committed()
+	audit, err := accounts.Audit(context.Background())
+	node.must(err)
+	if accounts.Root() != want.Header.StateRoot || audit.Supply != node.Network.Genesis.Supply() {
+		t.Fatalf("the accounts have root %s and sum to %d, want %s and the supply", accounts.Root(), audit.Supply, want.Header.StateRoot)
+	}
+}
+
+func (node *Node) must(err error) {
+	if err != nil {
+		node.Network.t.Helper()
+		node.Network.t.Fatalf("%v", err)
+	}
+}
+
+// Seal solves the puzzle of a work block, and leaves a payload as it is.
+func Seal(block *ledger.Block) *ledger.Block {
+	if block.Header.Kind == ledger.KindWork {
+		work.Search(&block.Header, 1<<32)
+	}
+	return block
+}
+
+// Altered returns a changed copy of a block, sealed again.
+func Altered(block *ledger.Block, change func(*ledger.Block)) *ledger.Block {
+	altered := new(ledger.Block)
+	if err := wire.Unmarshal(wire.MustMarshal(block), altered); err != nil {
+		panic(err)
+	}
+	change(altered)
+	return Seal(altered)
+}
+
+// Last returns the last of some blocks.
+func Last(blocks []*ledger.Block) *ledger.Block { return blocks[len(blocks)-1] }
