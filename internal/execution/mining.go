@@ -36,7 +36,10 @@ func (m mining) Template(_ context.Context, parent wire.Hash, keep func(wire.Has
 func (m mining) Import(_ context.Context, block *ledger.Block) error { return m.chain.Import(block) }
 
 func (m mining) Publish(ctx context.Context, block *ledger.Block) error {
-	return m.Import(ctx, block)
+	if err := m.Import(ctx, block); err != nil {
+		return err
+	}
+	return m.peers.Publish(ctx, block)
 }
 
 func (n *node) candidates(timeMs uint64, keep func(wire.Hash) bool) []ledger.Transfer {

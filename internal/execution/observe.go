@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/catchup"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -30,7 +31,15 @@ func (n *node) describe(report *rest.Handoff) {
 	if usage, err := n.FS.GetDiskUsage(n.Home.DataDir(home.EnginePart)); err == nil {
 		report.Disk = &rest.Disk{FreeBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes}
 	}
-	report.Peers.Total = len(n.host.Peers())
+	census := n.peers.Census()
+	report.Peers.Total = census.Agreeing + census.Legacy + len(census.Differing)
+	report.Peers.Agreeing, report.Peers.OldRules = census.Agreeing, census.Legacy
+	for _, peer := range census.Differing {
+		report.Peers.Differing = append(report.Peers.Differing, rest.DifferingPeer{ID: peer.ID.String(), Digest: peer.Digest})
+	}
+	if progress := n.syncer.Progress(); progress.Unit == catchup.Accounts && progress.Total > 0 {
+		report.Sync.SnapshotShare = float64(progress.Done) / float64(progress.Total)
+	}
 }
 
 // narrate logs each change between syncing and serving, and now and then where the node stands.

@@ -16,10 +16,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/execution/catchup"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/engine"
 	"github.com/larchmont-pay/larchmont/internal/execution/httpapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/miner"
+	"github.com/larchmont-pay/larchmont/internal/execution/peers"
 	"github.com/larchmont-pay/larchmont/internal/execution/pool"
 	"github.com/larchmont-pay/larchmont/internal/execution/relay"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
@@ -50,6 +52,8 @@ type node struct {
 	pool   *pool.Pool
 	engine *engine.Engine
 	relay  *relay.Relay
+	peers  *peers.Set
+	syncer *catchup.Syncer
 	api    *httpapi.Server
 }
 
@@ -189,6 +193,12 @@ func (n *node) assemble(context.Context) (err error) {
 	n.relay = relay.New(relay.Config{
 		Host: n.host, Pool: n.pool, Legacy: func() bool { return n.chain.Settings() == nil }, Clock: n.Clock, Metrics: n.metrics,
 	})
+	if n.peers, err = peers.New(peers.Config{Host: n.host, Chain: n.chain, Logger: n.Logger}); err != nil {
+		return err
+	}
+	n.syncer = catchup.New(catchup.Config{
+		Host: n.host, Chain: n.chain, Peers: n.peers, TrustedBlock: n.Settings.Engine.TrustedBlock, Logger: n.Logger,
+	})
 	n.api = httpapi.New(httpapi.Config{
 		Chain: n.chain, Pool: n.pool, Contact: n.engine.Contact, Describe: n.describe,
 		Limits: n.Settings.API, Clock: n.Clock, Logger: n.Logger, Metrics: n.metrics,
@@ -210,7 +220,7 @@ func (n *node) run(ctx context.Context) error {
 	}
 
 	parts, ctx := errgroup.WithContext(ctx)
-	for _, run := range []func(context.Context) error{n.chain.Run, n.pool.Run, n.host.Run, n.relay.Run} {
+	for _, run := range []func(context.Context) error{n.chain.Run, n.pool.Run, n.host.Run, n.relay.Run, n.peers.Run, n.syncer.Run} {
 		parts.Go(func() error { return run(ctx) })
 	}
 	for _, run := range []func(context.Context){n.mine, n.watchNetwork, n.narrate} {

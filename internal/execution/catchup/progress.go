@@ -9,11 +9,20 @@ import (
 
 const progressLogEvery = 5 * time.Second
 
+// Unit is what a fetch counts.
+type Unit string
+
+// A snapshot is counted in accounts, and all else in blocks.
+const (
+	Accounts Unit = "accounts"
+	Blocks   Unit = "blocks"
+)
+
 // Progress describes a long fetch.
 type Progress struct {
 	// Doing is empty when there is none.
 	Doing       string
-	Unit        string
+	Unit        Unit
 	Done, Total uint64
 	// Left is an estimate from the pace so far, and zero until there is one.
 	Left time.Duration
@@ -49,7 +58,7 @@ type stage struct {
 	started   bool
 }
 
-func (t *tracker) begin(doing, unit string, total uint64) *stage {
+func (t *tracker) begin(doing string, unit Unit, total uint64) *stage {
 	now := time.Now()
 	s := &stage{tracker: t, progress: Progress{Doing: doing, Unit: unit, Total: total}, began: now, loggedAt: now}
 	t.mu.Lock()
@@ -102,7 +111,7 @@ func (s *stage) end() {
 	}
 	s.tracker.mu.Unlock()
 	if p := s.progress; p.Done == p.Total && p.Total > shortGapMax {
-		s.tracker.log.Info("finished "+p.Doing, p.Unit, p.Total, "took", time.Since(s.began).Round(time.Millisecond))
+		s.tracker.log.Info("finished "+p.Doing, string(p.Unit), p.Total, "took", time.Since(s.began).Round(time.Millisecond))
 	}
 	s.tracker.onChange()
 }

@@ -126,7 +126,7 @@ func (s *Syncer) bridge(ctx context.Context, l lead, newest *ledger.Header) erro
 	rule, head := s.chain.Rule(), s.chain.Head()
 	var report *stage
 	if l.final != nil || rule.Counted(newest.TotalWork) > rule.Counted(head.TotalWork) {
-		report = s.progress.begin(fmt.Sprintf("fetching the chain up to height %d", newest.Height), "blocks", r.blocks)
+		report = s.progress.begin(fmt.Sprintf("fetching the chain up to height %d", newest.Height), Blocks, r.blocks)
 		defer report.end()
 	}
 	slices.Reverse(r.legs)

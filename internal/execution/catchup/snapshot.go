@@ -93,7 +93,7 @@ func (s *Syncer) fetchAccounts(ctx context.Context, h hint, block ledger.Ref, ac
 		subtree state.Subtree
 		err     error
 	}
-	report := s.progress.begin(fmt.Sprintf("fetching the snapshot at height %d", block.Height), "accounts", 0)
+	report := s.progress.begin(fmt.Sprintf("fetching the snapshot at height %d", block.Height), Accounts, 0)
 	defer report.end()
 	ctx, cancel := context.WithCancel(ctx)
 	var fetchers sync.WaitGroup
@@ -139,7 +139,7 @@ func (s *Syncer) fetchChunk(ctx context.Context, h hint, block wire.Hash, subtre
 // backfill fetches the blocks before a snapshot, newest first, for the replay guard.
 func (s *Syncer) backfill(ctx context.Context, newest, oldest uint64) error {
 	count := newest - oldest + 1
-	report := s.progress.begin("fetching the blocks before the snapshot", "blocks", count)
+	report := s.progress.begin("fetching the blocks before the snapshot", Blocks, count)
 	defer report.end()
 	legs := int((count + backfillLegBlocks - 1) / backfillLegBlocks)
 	return pipeline(ctx, legs, func(ctx context.Context, i int) ([]*ledger.Block, error) {

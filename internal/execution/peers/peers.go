@@ -8,9 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -32,10 +29,9 @@ const (
 
 // Config is what a Set needs.
 type Config struct {
-	Host    *p2p.Host
-	Chain   *chain.Chain
-	Logger  *slog.Logger
-	Metrics prometheus.Registerer
+	Host   *p2p.Host
+	Chain  *chain.Chain
+	Logger *slog.Logger
 }
 
 // Peer is a neighbour that has said where it stands.
@@ -48,9 +44,9 @@ type Peer struct {
 
 // Census counts peers by their handoff settings.
 type Census struct {
-	Peers int
-	// Legacy peers are on the old rules. Mismatched ones are upgraded, with other settings than ours.
-	Legacy, Mismatched int
+	Agreeing, Legacy int
+	// Differing peers are upgraded, with other settings than ours.
+	Differing []Peer
 }
 
 // Set is an engine's neighbours. It is safe for concurrent use.
@@ -91,16 +87,6 @@ func New(config Config) (*Set, error) {
 	s.host.WatchPeers(s.onPeer)
 	status := statusOf(s.chain, s.Digest())
 	s.own = wire.MustMarshal(&status)
-
-	for rules, count := range map[string]func(Census) int{
-		"legacy":     func(c Census) int { return c.Legacy },
-		"mismatched": func(c Census) int { return c.Mismatched },
-		"matching":   func(c Census) int { return c.Peers - c.Legacy - c.Mismatched },
-	} {
-		promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "larchmont_engine_peers", Help: "Peers, by their handoff settings.", ConstLabels: prometheus.Labels{"rules": rules},
-		}, func() float64 { return float64(count(s.Census())) })
-	}
 	return s, nil
 }
 
@@ -179,11 +165,13 @@ func (s *Set) Census() Census {
 	var census Census
 	digest := s.Digest()
 	for _, peer := range s.All() {
-		census.Peers++
-		if peer.Legacy() {
+		switch {
+		case peer.Legacy():
 			census.Legacy++
-		} else if peer.Digest != digest {
-			census.Mismatched++
+		case peer.Digest == digest:
+			census.Agreeing++
+		default:
+			census.Differing = append(census.Differing, peer)
 		}
 	}
 	return census

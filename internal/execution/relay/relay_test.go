@@ -137,7 +137,7 @@ func TestWhatWasTakenWhileCutOffIsSentOnReconnecting(t *testing.T) {
 		})
 		if legacy {
 			mined := &ledger.Block{Body: ledger.Body{Transfers: []ledger.Transfer{transfer}}}
-	alone.pool.HeadMoved(nil, []chain.Contents{{Block: mined, IDs: mined.Body.IDs(wire.Hash{})}})
+			alone.pool.HeadMoved(nil, []chain.Contents{{Block: mined, IDs: mined.Body.IDs(wire.Hash{})}})
 		}
 		p2ptest.Start(t, alone.host.Run)
 		p2ptest.Await(t, "a transfer "+name+" arrives", func() bool { return upgraded.pool.Has(id) })

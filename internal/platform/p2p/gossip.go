@@ -147,10 +147,11 @@ func (t *Topic) judge(ctx context.Context, from PeerID, message *pubsub.Message)
 	if from == t.host.ID() {
 		return pubsub.ValidationAccept
 	}
-	if !t.allowances.of(from).Allow() || !t.host.awaitStart(ctx) {
+	if !t.allowances.of(from).Allow() || !t.host.handlers.enter(ctx) {
 		t.count.dropped.Inc()
 		return pubsub.ValidationIgnore
 	}
+	defer t.host.handlers.leave()
 	t.count.received.Inc()
 	verdict := Reject
 	if len(message.GetData()) <= t.config.MessageBytesMax {

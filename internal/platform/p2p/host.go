@@ -79,8 +79,7 @@ type Host struct {
 	life      context.Context
 	end       context.CancelFunc
 	closeOnce sync.Once
-	// started holds back inbound handshakes until everything is registered.
-	started chan struct{}
+	handlers  *gate
 	// wake asks the manager to look at the table before its next tick.
 	wake chan struct{}
 
@@ -98,7 +97,7 @@ func New(config Config) (*Host, error) {
 		config:    config,
 		log:       cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		bans:      newBans(),
-		started:   make(chan struct{}),
+		handlers:  &gate{opened: make(chan struct{})},
 		wake:      make(chan struct{}, 1),
 		table:     newTable(config.Identity.PeerID(), config.PeersTarget),
 		protected: map[PeerID]int{},
@@ -134,7 +133,7 @@ func (h *Host) Run(ctx context.Context) error {
 	defer h.Close()
 	stop := context.AfterFunc(ctx, h.end)
 	defer stop()
-	close(h.started)
+	close(h.handlers.opened)
 	h.log.Info("listening for peers", "address", h.Address())
 
 	var tasks sync.WaitGroup
@@ -144,7 +143,8 @@ func (h *Host) Run(ctx context.Context) error {
 	return nil
 }
 
-// Close releases the port and every connection. Run calls it on returning.
+// Close releases the port and every connection, and waits for the handlers that
+// are running. Run calls it on returning.
 func (h *Host) Close() {
 	h.closeOnce.Do(func() {
 		h.end()
@@ -155,7 +155,7 @@ func (h *Host) Close() {
 		if h.libp2p != nil {
 			err = errors.Join(err, h.libp2p.Close())
 		}
-		if err != nil {
+		if err := errors.Join(err, h.handlers.shut()); err != nil {
 			h.log.Debug("closing the network", "error", err)
 		}
 	})

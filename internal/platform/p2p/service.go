@@ -123,10 +123,11 @@ func (s *Service) answer(stream network.Stream) {
 
 	_ = stream.SetReadDeadline(time.Now().Add(requestArrivesWithin))
 	request, err := readFrame(stream, s.config.RequestBytesMax)
-	if err != nil || !s.host.awaitStart(ctx) {
+	if err != nil || !s.host.handlers.enter(ctx) {
 		s.host.banIfMisbehaved(from, err)
 		return
 	}
+	defer s.host.handlers.leave()
 	if !s.admit(from) {
 		s.count.dropped.Inc()
 		_, _ = stream.Write([]byte{statusBusy})
@@ -161,16 +162,6 @@ func (s *Service) admit(from PeerID) bool {
 	case s.answering <- struct{}{}:
 		return true
 	default:
-		return false
-	}
-}
-
-// awaitStart keeps handlers from running before their owner is ready.
-func (h *Host) awaitStart(ctx context.Context) bool {
-	select {
-	case <-h.started:
-		return true
-	case <-ctx.Done():
 		return false
 	}
 }

@@ -189,9 +189,10 @@ func (s *Stream) retire(to PeerID, l *lane) bool {
 
 func (s *Stream) receive(stream network.Stream) {
 	defer func() { _ = stream.Reset() }()
-	if !s.host.awaitStart(s.host.life) {
+	if !s.host.handlers.enter(s.host.life) {
 		return
 	}
+	defer s.host.handlers.leave()
 	from := stream.Conn().RemotePeer()
 	allowance := s.allowances.of(from)
 	reader := bufio.NewReader(stream)
