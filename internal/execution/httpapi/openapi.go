@@ -120,7 +120,7 @@ func refine(schema *huma.Schema, of reflect.Type) {
 			fieldType = fieldType.Elem()
 		}
 		if shape, isText := textShapes[fieldType]; isText {
-			property.Pattern = shape.pattern
+			property.Pattern, property.Nullable = shape.pattern, nullable
 			property.Description = strings.TrimSpace(shape.details + " " + property.Description)
 		}
 		switch {

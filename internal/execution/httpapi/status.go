@@ -15,7 +15,7 @@ import (
 
 const (
 	// contactAgeMax is a few of the consensus process's reporting intervals.
-	contactAgeMax = 5 * time.Second
+	contactAgeMax = 3 * time.Second
 	// workSampleMax blocks measure the work rate to about 6%.
 	workSampleMax = 256
 )

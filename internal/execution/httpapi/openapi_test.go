@@ -1,0 +1,134 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"maps"
+	"net/http"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/danielgtaylor/huma/v2"
+	"pgregory.net/rapid"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+)
+
+var awkward = []string{
+	"", ".", "..", "-1", "0", "1e9", "18446744073709551615", "18446744073709551616", "18446744073709551615-4294967295",
+	"%", "\x00", "null", "HEAD", strings.Repeat("9", 64), strings.Repeat("f", 2000),
+}
+
+// generator makes requests from nothing but the description, and from values that the node has
+// given out, without which no id or address would ever be found.
+type generator struct {
+	spec *huma.OpenAPI
+	seen []string
+}
+
+func (g *generator) text(t *rapid.T, pattern string) string {
+	matching := slices.DeleteFunc(slices.Clone(g.seen), func(s string) bool { return !regexp.MustCompile(pattern).MatchString(s) })
+	sources := []*rapid.Generator[string]{rapid.StringMatching(pattern), rapid.SampledFrom(awkward), rapid.String()}
+	if len(matching) > 0 {
+		sources = append(sources, rapid.SampledFrom(matching), rapid.SampledFrom(matching), rapid.SampledFrom(matching))
+	}
+	return rapid.OneOf(sources...).Draw(t, pattern)
+}
+
+// body starts from a good transfer, since a body with every field drawn fails at its first.
+func (g *generator) body(t *rapid.T, schema *huma.Schema, good ledger.Transfer) []byte {
+	var fields map[string]any
+	text, _ := json.Marshal(good)
+	_ = json.Unmarshal(text, &fields)
+	properties := g.spec.Components.Schemas.SchemaFromRef(schema.Ref).Properties
+	names := append(slices.Sorted(maps.Keys(properties)), "unknown")
+	for _, name := range rapid.SliceOfN(rapid.SampledFrom(names), 0, 2).Draw(t, "changed") {
+		switch property, how := properties[name], rapid.IntRange(0, 3).Draw(t, "how"); {
+		case how == 0:
+			delete(fields, name)
+		case how == 1 || property == nil:
+			fields[name] = rapid.SampledFrom([]any{nil, true, -1, 1.5, 1e30, "", []any{}, map[string]any{}}).Draw(t, "wrong type")
+		case property.Type == huma.TypeInteger:
+			fields[name] = rapid.Uint64().Draw(t, name)
+		default:
+			fields[name] = g.text(t, property.Pattern)
+		}
+	}
+	text, _ = json.Marshal(fields)
+	return rapid.OneOf(rapid.Just(text), rapid.Just(text), rapid.Just(text[:len(text)/2]), rapid.SliceOf(rapid.Byte())).Draw(t, "body")
+}
+
+func (g *generator) request(t *rapid.T, n *node, op *huma.Operation) reply {
+	path, query, header := op.Path, url.Values{}, http.Header{}
+	for _, p := range op.Parameters {
+		if !p.Required && rapid.Bool().Draw(t, "omitted") {
+			continue
+		}
+		switch value := g.text(t, p.Schema.Pattern); {
+		case p.In == "path":
+			path = strings.Replace(path, "{"+p.Name+"}", url.PathEscape(value), 1)
+		case p.In == "header":
+			header.Set(p.Name, url.PathEscape(value))
+		case p.Name == "wait" && regexp.MustCompile(`^\+?[0-9.].*[smh]$`).MatchString(value):
+			query.Set(p.Name, "1ms") // Any longer would be kept.
+		default:
+			query.Set(p.Name, value)
+		}
+	}
+	var body []byte
+	if op.RequestBody != nil {
+		good, _ := n.sign(nil)
+		body = g.body(t, op.RequestBody.Content["application/json"].Schema, good)
+	}
+	return n.do(op.Method, path+"?"+query.Encode(), body, header)
+}
+
+// The harness holds every answer against the description, and fails on anything that the node logs as its own failure.
+func TestGeneratedRequestsGetOnlyDocumentedAnswers(t *testing.T) {
+	staked := stakedNode(t, nil)
+	g := &generator{spec: staked.spec, seen: []string{shop.String(), payer.String(), "head", "finalized", "now", "0", "5", "5-1"}}
+	g.seen = append(g.seen, staked.payShop(2)[0].String(), staked.head().String())
+	staked.Chain.AddEra(0, []byte{1})
+	behind := stakedNode(t, nil)
+	behind.payShop(2)
+	behind.lapseLease()
+	nodes := []*node{staked, staked, staked, behind, startNode(t, nil), workNode(t, func(o *options) { o.legacy = true })}
+
+	for _, path := range slices.Sorted(maps.Keys(g.spec.Paths)) {
+		op := g.spec.Paths[path].Get
+		if op == nil {
+			op = g.spec.Paths[path].Post
+		}
+		statuses := map[int]bool{}
+		if len(op.Parameters) == 0 {
+			for _, n := range nodes {
+				statuses[n.do(op.Method, path, nil, nil).status/100] = true
+			}
+		} else {
+			rapid.Check(t, func(r *rapid.T) {
+				for _, n := range nodes {
+					statuses[g.request(r, n, op).status/100] = true
+				}
+			})
+		}
+		if !statuses[2] || len(op.Parameters) > 0 && !statuses[4] {
+			t.Errorf("%s: the requests were not both good and bad: %v", path, statuses)
+		}
+	}
+}
+
+func TestTheDocsExplainEveryCodeAndLoadNothing(t *testing.T) {
+	n := startNode(t, nil)
+	page := string(n.get("/docs").body)
+	for _, code := range n.spec.Components.Schemas.Map()["Problem"].Properties["code"].Enum {
+		if anchor := rest.NewProblem(rest.Code(code.(string)), "").Type; !strings.Contains(page, `id="`+strings.TrimPrefix(anchor, "/docs#")+`"`) {
+			t.Errorf("%s leads nowhere", anchor)
+		}
+	}
+	if outside := regexp.MustCompile(`<script|src=|https?://`).FindString(page); outside != "" {
+		t.Errorf("the page has %q", outside)
+	}
+}
