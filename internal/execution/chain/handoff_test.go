@@ -1,0 +1,276 @@
+package chain_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+)
+
+// mined returns a node's new blocks by height, genesis included.
+func mined(node *chaintest.Node, height int) []*ledger.Block {
+	return append([]*ledger.Block{node.GenesisBlock()}, node.Extend(ledger.KindWork, node.GenesisBlock(), height)...)
+}
+
+func withDeposit(settings *network.Handoff, block *ledger.Block) *network.Handoff {
+	settings.Beacon = &network.Beacon{Rules: network.DefaultRules(), DepositBlock: block.Header.Ref()}
+	return settings
+}
+
+func TestNoWorkChildOfATerminalBlockIsBuiltOrTaken(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	node, blocks := net.Node(chaintest.ThresholdAt(5)), mined(net.Node(nil), 30)
+	node.Take(blocks[:6]...)
+	for _, shadow := range blocks[6:] {
+		wantError(t, node.Import(shadow), chain.ErrShadow)
+	}
+	_, err := node.Build(chain.BuildRequest{Kind: ledger.KindWork, Parent: blocks[5].Header.Hash()})
+	wantError(t, err, chain.ErrShadow)
+	node.WantHead(blocks[5])
+	if status := node.Status(); status.Phase != handoff.PhaseHandoff || node.Has(blocks[6].Header.Hash()) {
+		t.Fatalf("phase %s, or the shadow block was stored", status.Phase)
+	}
+}
+
+func TestALateUpgraderDropsItsShadowChainOffersItsTransfersAndJoins(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	node, upgraded := net.Node(nil), net.Node(chaintest.ThresholdAt(5))
+	blocks := mined(node, 600)
+	upgraded.Take(blocks[:5]...)
+	terminal := upgraded.Mine(blocks[4])
+	transition := upgraded.Propose(terminal, blocks[300].Body.Transfers...)
+	node.Take(terminal)
+	wantError(t, node.Import(transition), chain.ErrShadow)
+
+	node = node.Restart(chaintest.ThresholdAt(5))
+	node.WantHead(blocks[5])
+	if len(node.Dropped) != 595 || node.Block(blocks[6].Header.Hash()) != nil {
+		t.Fatalf("%d blocks were offered back, want 595; or a shadow block is still served", len(node.Dropped))
+	}
+	wantError(t, node.Import(blocks[6]), chain.ErrShadow)
+	node.Take(transition)
+	node.MustFollow(transition, transition)
+	node.WantHead(transition)
+}
+
+func TestArmingAndBothOverridesWorkLiveUntilTheHandoffSettles(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	node, legacy := net.Node(&network.Handoff{}), net.Node(nil)
+	blocks := mined(legacy, 12)
+	rival := legacy.Mine(blocks[6])
+	node.Take(blocks[:11]...)
+
+	// Armed when already crossed.
+	check(t, node.SetSettings(chaintest.ThresholdAt(8)))
+	node.WantHead(blocks[8])
+	abandoned := node.Propose(blocks[8])
+	node.MustFollow(abandoned, nil)
+
+	// A higher threshold undoes the transition, and mining goes on through blocks that were shadows.
+	check(t, node.SetSettings(chaintest.ThresholdAt(11)))
+	node.WantHead(blocks[8])
+	wantError(t, node.Import(abandoned), chain.ErrShadow)
+	node.Take(blocks[9:12]...)
+	node.WantHead(blocks[11])
+
+	// A pin beats any weight of work, once its block has come.
+	pinned := &network.Handoff{Threshold: chaintest.ThresholdAt(11).Threshold, TerminalHash: rival.Header.Hash()}
+	check(t, node.SetSettings(pinned))
+	if !slices.Contains(node.Wanted().Blocks, pinned.TerminalHash) {
+		t.Fatal("the pinned block is not wanted")
+	}
+	node.Take(rival)
+	node.WantHead(rival)
+	wantError(t, node.Import(blocks[12]), chain.ErrShadow)
+	wantError(t, node.Follow(blocks[11], nil), chain.ErrShadow)
+
+	transition := node.Propose(rival)
+	node.MustFollow(transition, transition)
+	if node.SetSettings(chaintest.ThresholdAt(11)) == nil || node.Digest() != pinned.Digest() {
+		t.Fatal("settled settings were changed")
+	}
+	node.Close()
+	for _, other := range []*network.Handoff{nil, chaintest.ThresholdAt(11)} {
+		if _, err := net.Open(node.FS, other); err == nil {
+			t.Fatalf("a settled store opened under %+v", other)
+		}
+	}
+	if status := node.Restart(pinned).Status(); status.Phase != handoff.PhaseStaked || *status.Terminal != rival.Header || *status.Finalized != transition.Header {
+		t.Fatalf("after a restart: %+v", status)
+	}
+}
+
+func TestAPinOnTheOwnChainRollsItBack(t *testing.T) {
+	node := chaintest.NewNetwork(t).Node(&network.Handoff{})
+	blocks := mined(node, 9)
+	check(t, node.SetSettings(&network.Handoff{TerminalHash: blocks[4].Header.Hash()}))
+	node.WantHead(blocks[4])
+}
+
+func TestTheDepositBlockIsNeverReorganisedPast(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	ours, heavier := mined(net.Node(nil), 5), mined(net.Node(nil), 40)
+	node := net.Node(withDeposit(&network.Handoff{}, ours[3]))
+	node.Take(ours...)
+	for _, block := range heavier[1:] {
+		wantError(t, node.Import(block), chain.ErrStale)
+	}
+	if node.SetSettings(withDeposit(chaintest.ThresholdAt(2), ours[3])) == nil {
+		t.Fatal("a threshold below the deposit block was taken")
+	}
+	node.WantHead(ours[5])
+
+	misled := net.Node(&network.Handoff{})
+	misled.Take(heavier...)
+	check(t, misled.SetSettings(withDeposit(&network.Handoff{}, ours[3])))
+	misled.Take(ours...)
+	misled.WantHead(ours[5])
+}
+
+func TestPayloadsDrainLaterStakeRequestsInOrder(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	maker := net.Node(&network.Handoff{})
+	var deposits []ledger.Transfer
+	for amount := range ledger.Amount(150) {
+		deposits = append(deposits, net.Pay(0, ledger.StakingAccount, amount+1))
+	}
+	declined := net.Pay(1, ledger.StakingAccount, chaintest.Funds)
+	depositBlock := maker.Mine(maker.GenesisBlock(), deposits[:10]...)
+	check(t, maker.SetSettings(withDeposit(chaintest.ThresholdAt(2), depositBlock)))
+	terminal := maker.Mine(depositBlock, append([]ledger.Transfer{declined}, deposits[10:140]...)...)
+	blocks := []*ledger.Block{depositBlock, terminal, maker.Propose(terminal, deposits[140:]...)}
+	blocks = append(blocks, maker.Extend(ledger.KindStaked, blocks[2], 3)...)
+
+	handed, err := maker.StakeRequests(depositBlock.Header.Hash())
+	check(t, err)
+	var counts []int
+	for _, block := range blocks[2:] {
+		handed, counts = append(handed, block.Body.Requests...), append(counts, len(block.Body.Requests))
+	}
+	if !slices.Equal(counts, []int{64, 64, 12, 0}) ||
+		!slices.EqualFunc(handed, deposits, func(r ledger.StakeRequest, t ledger.Transfer) bool { return r.Amount == t.Amount }) {
+		t.Fatalf("payloads handed over %v, and in all %v", counts, handed)
+	}
+	// This node reads the queue from its disk, where the maker read it from blocks in memory.
+	node := net.Node(maker.Settings())
+	node.Take(blocks[:2]...)
+	for _, payload := range blocks[2:] {
+		node.Take(payload)
+		node.MustFollow(payload, payload)
+	}
+}
+
+func TestFinalityIsNeverLoweredOrForkedFrom(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	node := net.Node(chaintest.ThresholdAt(2))
+	blocks := mined(node, 2)
+	rival := node.Extend(ledger.KindStaked, node.Mine(blocks[1]), 5)
+	payloads := node.Extend(ledger.KindStaked, blocks[2], 4)
+	sibling := node.Extend(ledger.KindStaked, payloads[0], 4)
+	node.MustFollow(payloads[3], payloads[2])
+
+	wantError(t, node.Follow(rival[4], nil), chain.ErrStale)
+	wantError(t, node.Follow(sibling[3], nil), chain.ErrStale)
+	for _, behind := range []*ledger.Block{nil, blocks[2], payloads[0]} {
+		node.MustFollow(behind, payloads[0])
+		if status := node.Status(); *status.Finalized != payloads[2].Header || status.Syncing == "" {
+			t.Fatalf("a consensus layer that is behind left %+v", status)
+		}
+		node.WantHead(payloads[3])
+	}
+}
+
+func TestFinalityOnARefusedBlockStopsAllAnswers(t *testing.T) {
+	for _, name := range []string{"known invalid", "invalid once fetched", "conflicting"} {
+		t.Run(name, func(t *testing.T) {
+			net := chaintest.NewNetwork(t)
+			node := net.Node(chaintest.ThresholdAt(1))
+			terminal := mined(node, 1)[1]
+			final, rival := node.Propose(terminal), node.Propose(terminal)
+			bad := chaintest.Altered(node.Propose(final), func(b *ledger.Block) { b.Header.StateRoot[0]++ })
+			node.MustFollow(final, final)
+			switch name {
+			case "known invalid":
+				wantError(t, node.Import(bad), chain.ErrInvalid)
+				wantError(t, node.Follow(bad, bad), chain.ErrInvalid)
+			case "invalid once fetched":
+				wantError(t, node.Follow(bad, bad), chain.ErrUnknownParent)
+				wantError(t, node.Import(bad), chain.ErrInvalid)
+			default:
+				wantError(t, node.Follow(rival, rival), chain.ErrStale)
+			}
+			node.MustFollow(final, final)
+			if _, _, err := node.Balance(chain.ViewFinalized, net.Address(0)); !errors.Is(err, chain.ErrSyncing) || !strings.Contains(err.Error(), "refuses") {
+				t.Fatalf("a finalized read gave %v", err)
+			}
+		})
+	}
+}
+
+func TestFinalityThatCannotBeConnectedIsWantedAndTakesEffectOnArrival(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	node, peer := net.Node(chaintest.ThresholdAt(3)), net.Node(chaintest.ThresholdAt(3))
+	blocks := mined(peer, 3)
+	blocks = append(blocks, peer.Extend(ledger.KindStaked, blocks[3], 200)...)
+	final := chaintest.Last(blocks)
+	wantError(t, node.Follow(final, final), chain.ErrUnknownParent)
+	if wanted := node.Wanted().Finalized; wanted == nil || *wanted != final.Header || node.Status().Syncing == "" {
+		t.Fatalf("wanted %v", wanted)
+	}
+	node.Take(blocks...)
+	node.WantHead(final)
+	if status := node.Status(); *status.Finalized != final.Header || node.Wanted().Finalized != nil || len(node.Dropped) > 0 {
+		t.Fatalf("%+v, after dropping %d blocks", status, len(node.Dropped))
+	}
+}
+
+func TestReadinessFollowsPeersThenTheLease(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	const hourOfBlocks = ledger.LifetimeMaxMs / chaintest.BlockTimeMs
+	node := net.Node(chaintest.ThresholdAt(hourOfBlocks + 2))
+	want := func(story string, head, final error) {
+		t.Helper()
+		_, _, headErr := node.Balance(chain.ViewHead, net.Address(0))
+		_, _, finalErr := node.Balance(chain.ViewFinalized, net.Address(0))
+		if !errors.Is(headErr, head) || !errors.Is(finalErr, final) || (node.Status().Syncing == "") != (head == nil) {
+			t.Fatalf("%s: head gave %v and finalized gave %v", story, headErr, finalErr)
+		}
+	}
+	node.SetPeering(false, "")
+	want("no peers since the start", chain.ErrSyncing, chain.ErrSyncing)
+	node.SetPeering(true, "fetching")
+	want("fetching more work", chain.ErrSyncing, chain.ErrSyncing)
+	node.SetPeering(true, "")
+	blocks := mined(node, 1)
+	want("silence, over an hour from the threshold", nil, chain.ErrNoFinality)
+
+	last := node.Mine(blocks[1])
+	want("within the hour, without a lease", chain.ErrSyncing, chain.ErrNoFinality)
+	node.MustFollow(nil, nil)
+	want("with one", nil, chain.ErrNoFinality)
+	node.SetPeering(false, "")
+	want("with one, but no peers", chain.ErrSyncing, chain.ErrNoFinality)
+
+	check(t, node.SetSettings(chaintest.ThresholdAt(2)))
+	want("with a terminal block, only the lease decides", nil, chain.ErrNoFinality)
+	transition := node.Propose(last)
+	node.MustFollow(transition, transition)
+	want("settled", nil, nil)
+	net.NowMs.Add(4000)
+	want("the lease has lapsed", chain.ErrSyncing, nil)
+	next := node.Propose(transition) // Building needs no lease.
+	node.MustFollow(transition, transition)
+	wantError(t, node.Follow(chaintest.Altered(next, func(b *ledger.Block) { b.Header.Signal[0]++ }), nil), chain.ErrUnknownParent)
+	want("consensus has a head that the engine lacks", chain.ErrSyncing, nil)
+
+	node = node.Restart(node.Settings())
+	want("after a start, until it has caught up", chain.ErrSyncing, chain.ErrSyncing)
+	node.MustFollow(next, transition)
+	want("caught up", nil, nil)
+}
