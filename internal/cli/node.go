@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus"
 	"github.com/larchmont-pay/larchmont/internal/execution"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
@@ -47,7 +48,7 @@ func engineCommand() *cobra.Command {
 func consensusCommand() *cobra.Command {
 	return homeCommand(string(home.ConsensusPart), "Run the consensus layer alone",
 		func(cmd *cobra.Command, dir home.Home, settings home.Settings, log *slog.Logger) error {
-			return errors.New("the consensus layer is not assembled yet")
+			return consensus.Run(cmd.Context(), consensus.Config{Home: dir, Settings: settings, Logger: log})
 		})
 }
 

@@ -61,6 +61,8 @@ type Status struct {
 	Hosts          int  // Nodes known to hold validators.
 	Aggregating    bool // Whether this node is being sent votes to add up.
 	Width          int  // How far delivery has been widened; 0 while votes are being answered.
+	// Aggregators holds one validator's key for each host that this node's votes go to.
+	Aggregators []bls.PublicKey
 }
 
 // Collector is a node's part in collecting votes. Its methods are safe for concurrent use.

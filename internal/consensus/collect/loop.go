@@ -75,7 +75,7 @@ func (l *loop) tick() {
 
 	status := Status{
 		SignalledStake: l.listing.signalled, Hosts: len(l.listing.hosts),
-		Aggregating: l.router.Aggregating(), Width: l.router.Width(),
+		Aggregating: l.router.Aggregating(), Width: l.router.Width(), Aggregators: l.router.OnDuty(),
 	}
 	status.Online, status.OnlineStake = l.router.Online()
 	if last := l.status.Swap(&status); status.Width > last.Width {

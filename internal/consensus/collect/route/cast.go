@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
 )
 
 const (
@@ -82,6 +83,26 @@ func (r *Router) Wanted() []Peer {
 		}
 	}
 	return slices.DeleteFunc(distinct(wanted), func(p Peer) bool { return p == r.Self })
+}
+
+// OnDuty names one validator of each host that this node would now send votes to, if all were up.
+func (r *Router) OnDuty() (keys []bls.PublicKey) {
+	onDuty := r.allHosts()
+	if !r.everyoneAggregates() {
+		onDuty = nil
+		for _, rank := range r.terms(0) {
+			if onDuty = append(onDuty, head(rank.roots, r.Policy.Roots)...); r.twoLevels() {
+				onDuty = append(onDuty, head(rank.relays, r.Policy.Relays)...)
+			}
+		}
+	}
+	for _, peer := range distinct(onDuty) {
+		for index := range r.roster.byPeer[peer].members.All() {
+			keys = append(keys, r.committee().Members[index].Key)
+			break
+		}
+	}
+	return keys
 }
 
 // Width returns how many steps this node has widened its delivery; 0 while all is well.

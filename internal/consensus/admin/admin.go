@@ -1,0 +1,116 @@
+// Package admin is the consensus process's own HTTP listener, for its operator. It serves metrics,
+// profiles, and what only this layer knows of validators. It changes nothing, and has no
+// authentication, so it belongs on loopback.
+package admin
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/pprof"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/collect"
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+// dutySlots is how far ahead proposers are listed. Rule 10 fixes them about that far.
+const dutySlots = 32
+
+// Snapshot is the node at one moment.
+type Snapshot struct {
+	Slot  beacon.Slot
+	Rules registry.Rules
+	Chain core.Status
+	Votes collect.Status
+	Keys  []bls.PublicKey // Those held here.
+}
+
+// Validator answers GET /v1/validators/{key}, as of the finalized block.
+type Validator struct {
+	Key       bls.PublicKey  `json:"key"`
+	Owner     ledger.Address `json:"owner"`
+	Stake     ledger.Amount  `json:"stake"`
+	Stage     string         `json:"stage"`
+	SinceSlot beacon.Slot    `json:"since_slot"`
+	Slashed   bool           `json:"slashed"`
+	// WithdrawalSlot is when a validator that has left is paid out.
+	WithdrawalSlot beacon.Slot `json:"withdrawal_slot,omitempty"`
+	Online         bool        `json:"online"` // Its vote has been seen lately.
+	Hosted         bool        `json:"hosted"` // Its key is on this node.
+	FinalizedSlot  beacon.Slot `json:"finalized_slot"`
+}
+
+// Duties answers GET /v1/duties.
+type Duties struct {
+	Slot          beacon.Slot     `json:"slot"`
+	FinalizedSlot beacon.Slot     `json:"finalized_slot"`
+	Proposers     []bls.PublicKey `json:"proposers"`   // Of the slots after Slot, in order.
+	Aggregators   []bls.PublicKey `json:"aggregators"` // One validator of each node that adds up votes now.
+}
+
+// NewHandler serves the metrics, and what look returns. That is nil while there is no beacon chain.
+func NewHandler(metrics prometheus.Gatherer, look func() *Snapshot) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	for pattern, serve := range map[string]func(http.ResponseWriter, *http.Request, *Snapshot){
+		"GET /v1/validators/{key}": serveValidator,
+		"GET /v1/duties":           serveDuties,
+	} {
+		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+			if now := look(); now != nil {
+				serve(w, r, now)
+			} else {
+				http.Error(w, "the beacon chain has not started: the network file needs a beacon genesis", http.StatusServiceUnavailable)
+			}
+		})
+	}
+	return mux
+}
+
+func serveValidator(w http.ResponseWriter, r *http.Request, now *Snapshot) {
+	var key bls.PublicKey
+	if err := key.UnmarshalText([]byte(r.PathValue("key"))); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	finalized := now.Chain.Finalized
+	record, registered := finalized.State.Validator(key)
+	if !registered {
+		http.Error(w, "no validator has this key: its deposit is not final yet, or it has been paid out", http.StatusNotFound)
+		return
+	}
+	sets := finalized.State.Committees()
+	index, member := sets[len(sets)-1].Index(key)
+	answer := Validator{
+		Key: key, Owner: record.Owner, Stake: record.Stake, Stage: record.Stage.String(), SinceSlot: record.SinceSlot,
+		Slashed: record.Slashed, Online: member && now.Votes.Online.Has(index), Hosted: slices.Contains(now.Keys, key),
+		FinalizedSlot: finalized.Header.Slot,
+	}
+	if record.Stage == registry.Left {
+		answer.WithdrawalSlot = record.SinceSlot + beacon.Slot(now.Rules.WithdrawalDelaySlots)
+	}
+	writeJSON(w, answer)
+}
+
+func serveDuties(w http.ResponseWriter, _ *http.Request, now *Snapshot) {
+	answer := Duties{Slot: now.Slot, FinalizedSlot: now.Chain.Finalized.Header.Slot, Aggregators: now.Votes.Aggregators}
+	for ahead := range beacon.Slot(dutySlots) {
+		answer.Proposers = append(answer.Proposers, now.Chain.HeadState.Proposer(now.Rules, now.Slot+1+ahead))
+	}
+	writeJSON(w, answer)
+}
+
+func writeJSON(w http.ResponseWriter, value any) {
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(value) // It fails only if the client has gone.
+}

@@ -1,0 +1,77 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	// missingMax bounds the hashes that wait. One that is dropped is asked for again in the next slot.
+	missingMax = 16
+	fetchers   = 4
+)
+
+var errLacks = errors.New("the peer lacks the blocks")
+
+// Fetch has a block fetched by its hash. It does not block.
+func (s *Syncer) Fetch(block wire.Hash) {
+	select {
+	case s.missing <- block:
+	default:
+	}
+}
+
+func (s *Syncer) fetchMissing(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	for range fetchers {
+		tasks.Go(func() {
+			for {
+				select {
+				case <-ctx.Done():
+					return
+				case block := <-s.missing:
+					s.fetch(ctx, block)
+				}
+			}
+		})
+	}
+}
+
+func (s *Syncer) fetch(ctx context.Context, block wire.Hash) {
+	if s.config.Store.Link(block) != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, max(2*s.slot, requestTimeout/3))
+	defer cancel()
+	others := s.claims.pick(func(*claim) bool { return true })
+	if len(others) == 0 {
+		return
+	}
+	first := others[0].peer
+	if relayer := s.relayer.Load(); relayer != nil && s.config.Host.Connected(*relayer) {
+		first = *relayer
+	}
+	// While ranges are on their way, the block's ancestors would only come twice.
+	aboveHeight := max(s.config.Driver.View().TopHeight, s.progress.goal())
+	got := hedge(ctx, leading(first, others), s.slot/2, func(ctx context.Context, peer p2p.PeerID) (peers.Run, error) {
+		run, err := s.exchange.Block(ctx, peer, block, aboveHeight)
+		if err == nil && len(run.Blocks) == 0 {
+			err = errLacks
+		}
+		return run, err
+	})
+	if got.err != nil {
+		s.log.Debug("could not fetch a block", "block", block.Short(), "why", got.err)
+		return
+	}
+	s.blame(got.from, s.config.Driver.Import(ctx, got.value.Blocks))
+	if s.config.Store.Link(block) == nil { // The gap is deeper than one answer.
+		s.suspectAhead(got.from)
+	}
+}

@@ -1,0 +1,150 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+)
+
+const (
+	// rangesInFlight hides the round trips of a slow link behind the checking of earlier ranges.
+	rangesInFlight = 8
+	// rangeBytes is the size aimed at for one answer, and rangeFirst the count before any size is known.
+	rangeBytes = 1 << 20
+	rangeFirst = 24
+	// shallowFork is how far back a peer's chain is looked for before going back to the finalized block.
+	shallowFork = 16
+)
+
+var errUnconnected = errors.New("the peer's chain leaves ours further back")
+
+// follow fetches a peer's head chain, from wherever it leaves ours.
+func (s *Syncer) follow(ctx context.Context, lead claim) (err error) {
+	view := s.config.Driver.View()
+	lowest := view.Finalized.Header.Height + 1
+	highest := max(min(view.TopHeight+1, lead.status.HeadHeight), lowest)
+	for _, from := range slices.Compact([]uint64{highest, max(highest, lowest+shallowFork) - shallowFork, lowest}) {
+		s.progress.begin(s.log, "beacon blocks", from-1, lead.status.HeadHeight)
+		pull := rangePull{Syncer: s, lead: lead, next: from, size: rangeFirst}
+		if err = pull.run(ctx); !errors.Is(err, errUnconnected) {
+			break
+		}
+	}
+	return err
+}
+
+// rangePull is one pass up a peer's chain.
+type rangePull struct {
+	*Syncer
+
+	lead claim
+	next uint64 // The first height not yet imported.
+	size int    // Blocks to ask for at once.
+	// shunned have let this pass down, and are not asked again.
+	shunned []p2p.PeerID
+}
+
+// An order is a range on its way.
+type order struct {
+	count   int
+	first   p2p.PeerID
+	answers chan answer[peers.Run]
+}
+
+func (p *rangePull) run(ctx context.Context) error {
+	for p.next <= p.lead.status.HeadHeight {
+		if err := p.pipeline(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// pipeline imports ranges in order while later ones are on their way. It returns early after a
+// short answer, since the ranges behind that one leave a gap.
+func (p *rangePull) pipeline(ctx context.Context) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	var queue []order
+	for unordered, last := p.next, p.lead.status.HeadHeight; p.next <= last; queue = queue[1:] {
+		for len(queue) < rangesInFlight && unordered <= last {
+			count := min(uint64(p.size), last-unordered+1)
+			queue = append(queue, p.order(ctx, &tasks, unordered, int(count)))
+			unordered += count
+		}
+		got := <-queue[0].answers
+		if got.err != nil {
+			return got.err
+		}
+		if got.from != queue[0].first {
+			p.shunned = append(p.shunned, queue[0].first)
+		}
+		if err := p.take(ctx, got.from, got.value); err != nil {
+			return err
+		}
+		if len(got.value.Blocks) < queue[0].count {
+			if !got.value.Full() && got.from == p.lead.peer {
+				return errLacks
+			} else if !got.value.Full() {
+				p.shunned = append(p.shunned, got.from)
+			}
+			return nil
+		}
+	}
+	return nil
+}
+
+// order asks for a range from one of the peers that must have the lead's blocks at those heights.
+func (p *rangePull) order(ctx context.Context, tasks *sync.WaitGroup, from uint64, count int) order {
+	sources := p.claims.list(func(c claim) bool {
+		agrees := c.status.FinalizedHeight >= from+uint64(count)-1 || c.status.Head == p.lead.status.Head
+		return agrees && c.status.OldestHeight <= from && !slices.Contains(p.shunned, c.peer)
+	})
+	o := order{count: count, first: p.lead.peer, answers: make(chan answer[peers.Run], 1)}
+	if len(sources) > 0 {
+		o.first = sources[0].peer
+	}
+	sources = slices.DeleteFunc(sources, func(c claim) bool { return c.peer == p.lead.peer })
+	sources = append(sources[:min(len(sources), askedMax-1)], p.lead)
+	tasks.Go(func() {
+		o.answers <- hedge(ctx, leading(o.first, sources), p.slot, func(ctx context.Context, peer p2p.PeerID) (peers.Run, error) {
+			run, err := p.exchange.Range(ctx, peer, from, count)
+			if err == nil && len(run.Blocks) == 0 {
+				err = errLacks
+			}
+			return run, err
+		})
+	})
+	return o
+}
+
+// take imports one answer.
+func (p *rangePull) take(ctx context.Context, from p2p.PeerID, run peers.Run) error {
+	first, last := &run.Blocks[0].Header, &run.Blocks[len(run.Blocks)-1].Header
+	if first.Height > p.config.Store.FinalizedHeight()+1 && p.config.Store.Link(first.Parent) == nil {
+		return errUnconnected
+	}
+	err := p.config.Driver.Import(ctx, run.Blocks)
+	if err == nil && run.Finalization != nil && isNews(p.config.Driver.View(), run.Finalization.Statement) {
+		err = p.config.Driver.Certified(ctx, run.Finalization)
+	}
+	if err != nil {
+		p.blame(from, err)
+		return err
+	}
+	if last.Height > p.config.Store.FinalizedHeight() && p.config.Store.Link(last.Hash()) == nil {
+		return fmt.Errorf("block %s was not accepted", last.Ref())
+	}
+	p.next = last.Height + 1
+	p.size = min(max(len(run.Blocks)*rangeBytes/run.Bytes, 1), peers.RangeMax)
+	p.progress.advance(p.log, last.Height)
+	return nil
+}

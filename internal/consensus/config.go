@@ -1,0 +1,35 @@
+package consensus
+
+import (
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/driver"
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+)
+
+// Config is what a consensus process is started with. The first three fields are required; the
+// rest are seams for tests and rehearsals, and nil leaves each as it is on a real node.
+type Config struct {
+	Home     home.Home
+	Settings home.Settings
+	Logger   *slog.Logger
+
+	Clock clock.Clock
+	// FS carries all the I/O of chain data.
+	FS vfs.FS
+	// WrapEngine stands between this process and its client of the engine API.
+	WrapEngine func(engineapi.Engine) engineapi.Engine
+	// WrapOutbox stands between the driver and the network. The outbox that it is given sends
+	// whatever it is handed, unchecked.
+	WrapOutbox func(Outbox) Outbox
+	// OnNetwork is given the peer-to-peer host once that has started. It must not block.
+	OnNetwork func(*p2p.Host)
+}
+
+// Outbox is the way out for what the node's validators sign.
+type Outbox = driver.Outbox

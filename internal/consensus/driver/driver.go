@@ -1,0 +1,362 @@
+package driver
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/consensus/feeder"
+	"github.com/larchmont-pay/larchmont/internal/consensus/store"
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	// jobsMax bounds the queue. Each job holds at most one block or one run of them.
+	jobsMax = 64
+	// jobsPerSyncMax bounds how long a vote can wait behind other work for its sync.
+	jobsPerSyncMax = 16
+)
+
+// Outbox is the way out for what this node's validators sign. Its methods do not block.
+type Outbox interface {
+	PublishBlock(block *beacon.Block)
+	// Cast signs a statement for all the node's validators, and sends it to be collected.
+	Cast(statement beacon.Statement)
+}
+
+// Collector is told what the network's votes are about. Its methods do not block.
+type Collector interface {
+	SetPosition(position beacon.Position, committee *beacon.Committee)
+	Announce(certificate beacon.Vote)
+}
+
+// Engine is the part of [feeder.Feeder] that the driver uses. Only methods with a context block.
+type Engine interface {
+	Execute(block wire.Hash)
+	Choose(choice feeder.Choice)
+	TerminalBlocks(ctx context.Context) ([]ledger.Header, error)
+	Build(ctx context.Context, request engineapi.PayloadRequest) (*ledger.Block, error)
+}
+
+// World is where a driver's actions go.
+type World struct {
+	Outbox    Outbox
+	Collector Collector
+	Engine    Engine
+	// Fetch asks peers for a block, to be brought to [Driver.Import]. It must not block.
+	Fetch func(block wire.Hash)
+}
+
+// Config is what a driver is made from.
+type Config struct {
+	Core    core.Config // Its Keys are filled in from Keys.
+	Genesis core.Checkpoint
+	// TrustedEra is that of the operator's checkpoint, if any. Until the chain has been restarted
+	// there, nothing is taken from peers: older keys may have been sold.
+	TrustedEra beacon.Era
+
+	Store      *store.Store
+	Signatures *SignatureLog
+	Keys       []*bls.SecretKey
+	FeeAccount ledger.Address
+	Signal     wire.Hash // The digest of the handoff settings.
+
+	Clock   clock.Clock
+	Logger  *slog.Logger
+	Metrics *Metrics
+}
+
+// View is the driver's state after its last sync. What it points to is immutable.
+type View struct {
+	core.Status
+
+	Verifier *core.Verifier
+	// Syncing says why the head is not served, and Halt why nothing is. Both are usually empty.
+	Syncing, Halt string
+	// TopHeight is that of the highest block saved, which the engine may have yet to judge.
+	TopHeight uint64
+}
+
+// A Driver's methods are safe for concurrent use.
+type Driver struct {
+	config Config
+	log    *slog.Logger
+	keys   map[bls.PublicKey]*bls.SecretKey
+	jobs   chan job
+	view   atomic.Pointer[View]
+	tasks  sync.WaitGroup
+
+	// The rest belongs to the goroutine of Run.
+	world     World
+	core      *core.Core
+	actions   []core.Action // Those that wait for the sync.
+	needSync  bool
+	wakeMs    uint64
+	choice    core.ForkChoice
+	topHeight uint64
+}
+
+// A job runs on the driver's goroutine. done is closed once its actions have been carried out.
+type job struct {
+	run  func()
+	done chan struct{}
+}
+
+// New takes up the chain where the store left it.
+func New(config Config) (*Driver, error) {
+	d := &Driver{config: config, log: config.Logger, keys: map[bls.PublicKey]*bls.SecretKey{}, jobs: make(chan job, jobsMax)}
+	d.config.Core.Keys = nil
+	for _, secret := range config.Keys {
+		key := secret.PublicKey()
+		d.keys[key], d.config.Core.Keys = secret, append(d.config.Core.Keys, key)
+	}
+	from, found := config.Store.Checkpoint()
+	if !found {
+		from = config.Genesis
+	}
+	if err := d.startCore(from); err != nil {
+		return nil, fmt.Errorf("%w; delete the consensus directory, and the node will catch up from its peers", err)
+	}
+	for _, hash := range config.Store.From(from.Header.Height + 1) {
+		// A step before this one may have finalized past the block's fork, and deleted it.
+		if block := config.Store.Block(hash); block != nil {
+			d.step(core.BlockRecalled{Block: block})
+			d.topHeight = max(d.topHeight, block.Header.Height)
+		}
+	}
+	d.step(core.Tick{})
+	// What was read back may have been written but never synced, and votes will now rest on it.
+	config.Store.Sync()
+	d.publishView()
+	d.log.Info("opened the beacon chain", "finalized", from.Header.Ref(), "height", d.topHeight, "keys", len(d.keys))
+	return d, nil
+}
+
+func (d *Driver) startCore(from core.Checkpoint) error {
+	started, err := core.New(d.config.Core, d.config.Clock.NowMs(), from, d.config.Store.Safety())
+	if err == nil {
+		d.core, d.topHeight = started, from.Header.Height
+	}
+	return err
+}
+
+// Run drives the core until ctx ends. It returns an error only if a signature could not be logged.
+func (d *Driver) Run(ctx context.Context, world World) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer d.tasks.Wait()
+	defer cancel()
+	d.world = world
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var finished []job
+	for {
+		if err := d.flush(ctx); err != nil {
+			return err
+		}
+		for _, j := range finished {
+			close(j.done)
+		}
+		finished = finished[:0]
+
+		// The time of day can jump, so no sleep is longer than a slot.
+		timer.Reset(min(d.config.Clock.Until(d.wakeMs), d.slotLength()))
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-timer.C:
+			d.step(core.Tick{})
+		case j := <-d.jobs:
+			j.run()
+			finished = append(finished, j)
+		}
+		for len(d.jobs) > 0 && len(finished) < jobsPerSyncMax {
+			j := <-d.jobs
+			j.run()
+			finished = append(finished, j)
+		}
+	}
+}
+
+// submit queues work for the driver's goroutine, and returns a channel that closes when its actions
+// have been carried out. It returns nil if ctx ends first.
+func (d *Driver) submit(ctx context.Context, run func()) <-chan struct{} {
+	j := job{run: run, done: make(chan struct{})}
+	select {
+	case d.jobs <- j:
+		return j.done
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// do runs work on the driver's goroutine, and waits for its actions to be carried out.
+func (d *Driver) do(ctx context.Context, run func()) error {
+	select {
+	case <-d.submit(ctx, run):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// query runs work on the driver's goroutine, and returns its result without waiting for a sync.
+func query[T any](ctx context.Context, d *Driver, run func() T) (result T, err error) {
+	results := make(chan T, 1)
+	d.submit(ctx, func() { results <- run() })
+	select {
+	case result = <-results:
+		return result, nil
+	case <-ctx.Done():
+		return result, ctx.Err()
+	}
+}
+
+// step gives the core one event, writes what it asks, and keeps its actions for [Driver.flush].
+func (d *Driver) step(event core.Event) core.Output {
+	out := d.core.Step(d.config.Clock.NowMs(), event)
+	d.config.Store.Save(out.Save)
+	for _, block := range out.Save.Blocks {
+		d.topHeight = max(d.topHeight, block.Header.Height)
+	}
+	if out.Save.Finality != nil {
+		for _, era := range out.Save.Finality.Eras {
+			d.log.Info("an era has ended", "next", era.Next.Era, "validators", len(era.Next.Members))
+		}
+	}
+	if out.Refused != nil {
+		d.log.Warn("refused a block", "why", out.Refused)
+	}
+	d.actions, d.needSync, d.wakeMs = append(d.actions, out.Then...), d.needSync || out.Save.Sync, out.WakeMs
+	return out
+}
+
+// flush is the second half of rule 8: sync, and only then act.
+func (d *Driver) flush(ctx context.Context) error {
+	if d.needSync {
+		began := time.Now()
+		d.config.Store.Sync()
+		d.config.Metrics.syncSeconds.Observe(time.Since(began).Seconds())
+	}
+	before := d.View()
+	for _, action := range d.actions {
+		if choice, ok := action.(core.ForkChoice); ok {
+			d.choice = choice
+		}
+	}
+	view := d.publishView()
+	d.world.Collector.SetPosition(view.Position, view.Verifier.Newest())
+	for _, action := range d.actions {
+		if err := d.act(ctx, action); err != nil {
+			return err
+		}
+	}
+	d.world.Engine.Choose(feeder.Choice{
+		Head: d.choice.Head.Hash, FinalizedHeight: view.Finalized.Header.Height,
+		LeaseUntilMs: d.choice.LeaseUntilMs, Halt: d.choice.Halt,
+	})
+	d.narrate(before, view)
+	clear(d.actions)
+	d.actions, d.needSync = d.actions[:0], false
+	return nil
+}
+
+func (d *Driver) act(ctx context.Context, action core.Action) error {
+	switch action := action.(type) {
+	case core.Sign:
+		if !action.Again {
+			if err := d.config.Signatures.vote(d.config.Clock.NowMs(), action.Statement); err != nil {
+				return err
+			}
+		}
+		d.world.Outbox.Cast(action.Statement)
+	case core.Publish:
+		if err := d.config.Signatures.block(d.config.Clock.NowMs(), &action.Block.Header); err != nil {
+			return err
+		}
+		d.world.Outbox.PublishBlock(action.Block)
+	case core.Forward:
+		d.world.Collector.Announce(*action.Certificate)
+	case core.Propose:
+		d.tasks.Go(func() { d.propose(ctx, action) })
+	case core.Execute:
+		d.world.Engine.Execute(action.Block.Hash)
+	case core.Fetch:
+		d.world.Fetch(action.Block)
+	case core.Accuse:
+		// Nothing is sent: the collector gossips conflicting votes, and rule 15 relays the second
+		// block of a slot, so every proposer comes to hold the same evidence.
+		d.log.Warn("a validator signed both ways; the evidence will go into a block", "era", action.Evidence.Era())
+	case core.ForkChoice: // Only the last one counts, and flush has it.
+	default:
+		panic(fmt.Sprintf("the core asked for %T, which the driver does not know", action))
+	}
+	return nil
+}
+
+func (d *Driver) publishView() *View {
+	view := &View{
+		Status: d.core.Status(), Verifier: d.core.Verifier(),
+		Syncing: d.choice.Syncing, Halt: d.choice.Halt, TopHeight: d.topHeight,
+	}
+	if d.choice == (core.ForkChoice{}) {
+		view.Syncing = "starting"
+	}
+	d.view.Store(view)
+	return view
+}
+
+// narrate logs the changes that an operator would want to read about.
+func (d *Driver) narrate(before, after *View) {
+	switch {
+	case after.Halt != "" && before.Halt != after.Halt:
+		d.log.Error("halted", "why", after.Halt)
+	case after.Syncing == "" && before.Syncing != "":
+		d.log.Info("at the head", "head", after.Head.Ref(), "finalized", after.Finalized.Header.Ref())
+	case after.Syncing != before.Syncing:
+		d.log.Info("syncing", "why", after.Syncing)
+	}
+	was, is := &before.Finalized.Header, &after.Finalized.Header
+	switch {
+	case was.Payload.IsZero() && !is.Payload.IsZero():
+		d.log.Info("a payload is final, so the handoff is settled", "block", is.Ref())
+	case was.Height == 0 && is.Height > 0:
+		d.log.Info("the beacon chain is finalizing", "block", is.Ref())
+	case was.Height != is.Height:
+		d.log.Debug("finalized", "block", is.Ref(), "after", d.sinceSlot(is.Slot))
+	}
+	if before.Head.Payload.IsZero() && !after.Head.Payload.IsZero() && is.Payload.IsZero() {
+		d.log.Info("the head has a payload, so the handoff is under way", "block", after.Head.Ref())
+	}
+}
+
+func (d *Driver) slotLength() time.Duration {
+	return time.Duration(d.config.Core.Clock.SlotMs) * time.Millisecond
+}
+
+func (d *Driver) sinceSlot(slot beacon.Slot) time.Duration {
+	return -d.config.Clock.Until(d.config.Core.Clock.StartMs(slot)).Round(time.Millisecond)
+}
+
+// View returns the driver's state.
+func (d *Driver) View() *View { return d.view.Load() }
+
+// Status returns the core's part of [Driver.View].
+func (d *Driver) Status() core.Status { return d.View().Status }
+
+// Keys returns the public keys of the node's validators, which must not be changed.
+func (d *Driver) Keys() []bls.PublicKey { return d.config.Core.Keys }
+
+// Unfinalized lists blocks of the head chain as [core.Core.Chain] does, and none if ctx ends.
+func (d *Driver) Unfinalized(ctx context.Context, fromHeight uint64, limit int) []beacon.Ref {
+	refs, _ := query(ctx, d, func() []beacon.Ref { return d.core.Chain(fromHeight, limit) })
+	return refs
+}

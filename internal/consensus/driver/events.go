@@ -1,0 +1,214 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/consensus/feeder"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// checkersMax is the most cores that one run of blocks is verified on.
+const checkersMax = 4
+
+// ErrAwaitingCheckpoint refuses whatever peers send while the chain is older than the trusted checkpoint.
+var ErrAwaitingCheckpoint = errors.New("the chain has yet to restart from the trusted checkpoint")
+
+// verifier returns the door for signed messages, unless it is shut.
+func (d *Driver) verifier() (*core.Verifier, error) {
+	verifier := d.View().Verifier
+	if verifier.Newest().Era < d.config.TrustedEra {
+		return nil, ErrAwaitingCheckpoint
+	}
+	return verifier, nil
+}
+
+// blame marks a verifier's error as the sender's fault, if it is.
+func blame(err error) error {
+	if err == nil || errors.Is(err, core.ErrUnknownEra) || errors.Is(err, core.ErrPastEra) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", p2p.ErrMisbehaved, err)
+}
+
+// Gossiped takes a block that came unasked, and reports whether to relay it. That is known once its
+// signatures are checked, without waiting for the disk or the engine (rule 15). An error that is
+// the sender's fault wraps [p2p.ErrMisbehaved].
+func (d *Driver) Gossiped(ctx context.Context, block *beacon.Block) (relay bool, err error) {
+	delay := d.sinceSlot(block.Header.Slot)
+	verifier, err := d.verifier()
+	if err != nil {
+		return false, err
+	}
+	if d.config.Store.Link(block.Header.Hash()) != nil {
+		return false, nil
+	}
+	verified, err := verifier.Block(block)
+	if err != nil {
+		return false, blame(err)
+	}
+	relay, err = query(ctx, d, func() bool { return d.step(core.BlockReceived{Block: verified, Source: core.Gossiped}).Relay })
+	if relay {
+		d.config.Metrics.blockDelay.Observe(max(delay, 0).Seconds())
+	}
+	return relay, err
+}
+
+// Import takes a chain of blocks that were asked for, parents first. Those that keep the rules and
+// connect are in the store when it returns. Errors are as for [Driver.Gossiped].
+func (d *Driver) Import(ctx context.Context, blocks []*beacon.Block) error {
+	for len(blocks) > 0 {
+		verifier, err := d.verifier()
+		if err != nil {
+			return err
+		}
+		// A run may cross eras, and each one's set is learned from the blocks before it.
+		verified, rest, err := d.verifyRun(verifier, blocks)
+		if err := d.do(ctx, func() {
+			for _, block := range verified {
+				d.step(core.BlockReceived{Block: block, Source: core.Fetched})
+			}
+		}); err != nil {
+			return err
+		}
+		if err != nil && (!errors.Is(err, core.ErrUnknownEra) || d.View().Verifier == verifier) {
+			return blame(err)
+		}
+		blocks = rest
+	}
+	return nil
+}
+
+// verifyRun checks the blocks that are new, in parallel, and stops at the first that fails.
+func (d *Driver) verifyRun(verifier *core.Verifier, blocks []*beacon.Block) (verified []core.VerifiedBlock, rest []*beacon.Block, err error) {
+	finalized := d.config.Store.FinalizedHeight()
+	results, errs := make([]core.VerifiedBlock, len(blocks)), make([]error, len(blocks))
+	var checkers errgroup.Group
+	checkers.SetLimit(min(runtime.GOMAXPROCS(0), checkersMax))
+	for i, block := range blocks {
+		if block.Header.Height > finalized && d.config.Store.Link(block.Header.Hash()) == nil {
+			checkers.Go(func() error {
+				results[i], errs[i] = verifier.Block(block)
+				return nil
+			})
+		}
+	}
+	_ = checkers.Wait() // Their errors are in errs.
+	for i := range blocks {
+		if errs[i] != nil {
+			return verified, blocks[i:], errs[i]
+		}
+		if results[i].Block() != nil {
+			verified = append(verified, results[i])
+		}
+	}
+	return verified, nil, nil
+}
+
+// Certified takes a certificate that a peer passed on. Errors are as for [Driver.Gossiped].
+func (d *Driver) Certified(ctx context.Context, certificate *beacon.Vote) error {
+	verifier, err := d.verifier()
+	if err != nil {
+		return err
+	}
+	verified, err := verifier.Vote(certificate)
+	if err != nil {
+		return blame(err)
+	}
+	return d.do(ctx, func() { d.step(verified) })
+}
+
+// collected is the scheme for what the collector hands over. It has checked those signatures
+// against the set that we gave it, and a second pairing would only delay the next vote.
+type collected struct{ beacon.BLS }
+
+func (collected) SignedByAll(*beacon.Committee, beacon.Bitmap, wire.Hash, bls.Signature) bool {
+	return true
+}
+
+// Collected takes an aggregate that the collector has verified.
+func (d *Driver) Collected(ctx context.Context, vote beacon.Vote) {
+	verifier, err := d.verifier()
+	if err != nil {
+		return
+	}
+	if verified, err := verifier.WithScheme(collected{}).Vote(&vote); err == nil {
+		d.submit(ctx, func() { d.step(verified) })
+	}
+}
+
+// Accused takes evidence of conflicting votes. It is rare, so it is verified in full.
+func (d *Driver) Accused(ctx context.Context, evidence beacon.Evidence) {
+	if verified, err := d.View().Verifier.Evidence(&evidence); err == nil {
+		d.submit(ctx, func() { d.step(verified) })
+	}
+}
+
+// Executed takes the engine's verdicts.
+func (d *Driver) Executed(ctx context.Context, results []feeder.Result) {
+	_ = d.do(ctx, func() { // If ctx has ended, the process is stopping or the core asks again.
+		for i, result := range results {
+			event := core.Executed{Block: result.Block, Verdict: core.Syncing, Terminal: result.Terminal}
+			switch result.Outcome {
+			case feeder.Valid:
+				event.Verdict = core.Valid
+			case feeder.Invalid:
+				event.Verdict = core.Invalid
+				if i == 0 || results[i-1].Outcome != feeder.Invalid {
+					d.log.Warn("a payload is invalid", "block", result.Block.Short(), "height", result.Height, "why", result.Reason)
+				}
+			case feeder.Pending:
+			}
+			d.step(event)
+		}
+	})
+}
+
+// Surveyed says that peers have been asked for their heads, and those fetched or given up on (rule 13).
+func (d *Driver) Surveyed(ctx context.Context) {
+	if _, err := d.verifier(); err == nil {
+		d.submit(ctx, func() { d.step(core.Surveyed{}) })
+	}
+}
+
+// Disconnected ends the lease until the next survey.
+func (d *Driver) Disconnected(ctx context.Context) {
+	d.submit(ctx, func() { d.step(core.Disconnected{}) })
+}
+
+// Configure takes new handoff settings, and their digest.
+func (d *Driver) Configure(ctx context.Context, rule handoff.Rule, signal wire.Hash) {
+	d.submit(ctx, func() {
+		d.config.Core.Handoff, d.config.Signal = rule, signal
+		d.step(core.RuleChanged{Rule: rule})
+	})
+}
+
+// Restart drops the chain for a verified checkpoint and its block, unless the chain has come as
+// far meanwhile. It counts as a start for rule 12, so a new survey must follow.
+func (d *Driver) Restart(ctx context.Context, checkpoint core.Checkpoint, block *beacon.Block) error {
+	var refusal error
+	err := d.do(ctx, func() {
+		if checkpoint.Header.Height <= d.config.Store.FinalizedHeight() {
+			return
+		}
+		if refusal = d.startCore(checkpoint); refusal == nil {
+			d.config.Store.Restart(checkpoint, block)
+			d.needSync = true
+			d.step(core.Tick{})
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return refusal
+}

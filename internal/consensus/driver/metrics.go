@@ -1,0 +1,34 @@
+package driver
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// Metrics are the figures that only the driver can see.
+type Metrics struct {
+	blockDelay  prometheus.Histogram
+	syncSeconds prometheus.Histogram
+	proposed    prometheus.Counter
+}
+
+// NewMetrics registers the metrics, unless registerer is nil.
+func NewMetrics(registerer prometheus.Registerer) *Metrics {
+	with := promauto.With(registerer)
+	return &Metrics{
+		blockDelay: with.NewHistogram(prometheus.HistogramOpts{
+			Name:    "larchmont_beacon_block_delay_seconds",
+			Help:    "From the start of a slot to the first receipt of its block by gossip.",
+			Buckets: prometheus.LinearBuckets(0.05, 0.05, 60),
+		}),
+		syncSeconds: with.NewHistogram(prometheus.HistogramOpts{
+			Name:    "larchmont_beacon_disk_sync_seconds",
+			Help:    "Time that votes, blocks and finality waited for the disk.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 2, 12),
+		}),
+		proposed: with.NewCounter(prometheus.CounterOpts{
+			Name: "larchmont_beacon_blocks_proposed_total",
+			Help: "Blocks made by this node's validators.",
+		}),
+	}
+}

@@ -1,0 +1,213 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/catchup"
+	"github.com/larchmont-pay/larchmont/internal/consensus/collect"
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/consensus/driver"
+	"github.com/larchmont-pay/larchmont/internal/consensus/feeder"
+	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
+	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
+	"github.com/larchmont-pay/larchmont/internal/consensus/store"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/internal/platform/disk"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+)
+
+// storeCacheBytes is small because blocks are read back only to serve a peer or to replay.
+const storeCacheBytes = 4 << 20
+
+// node is the parts that run the beacon chain.
+type node struct {
+	*process
+
+	slots   beacon.Clock
+	rules   registry.Rules
+	keys    []*bls.SecretKey
+	trusted *beacon.Committee
+
+	store     *store.Store
+	driver    *driver.Driver
+	feeder    *feeder.Feeder
+	host      *p2p.Host
+	collector *collect.Collector
+	syncer    *catchup.Syncer
+	gossip    *peers.Gossip
+}
+
+func (p *process) runNode(ctx context.Context, file *network.File) (err error) {
+	genesis := file.Beacon()
+	n := &node{process: p, slots: beacon.Clock{GenesisMs: genesis.TimeMs, SlotMs: genesis.SlotMs}, rules: registry.NewRules(p.chainID, genesis.Rules)}
+	n.store, err = store.Open(disk.Config{Dir: p.Home.DataDir(home.ConsensusPart), FS: p.FS, Logger: p.Logger, CacheBytes: storeCacheBytes}, genesis.Hash())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, n.store.Close()) }()
+	signatures, err := driver.OpenSignatureLog(p.Home.SignatureLog())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, signatures.Close()) }()
+
+	tasks, ctx := errgroup.WithContext(ctx)
+	if err := n.openChain(file, signatures); err != nil {
+		return err
+	}
+	if err := n.openNetwork(ctx); err != nil {
+		return err
+	}
+	n.collector.SetSignal(file.Handoff.Digest())
+	n.registerMetrics()
+	p.node.Store(n)
+
+	var outbox Outbox = networkOutbox{ctx: ctx, gossip: n.gossip, Collector: n.collector}
+	if p.WrapOutbox != nil {
+		outbox = p.WrapOutbox(outbox)
+	}
+	tasks.Go(func() error {
+		return n.driver.Run(ctx, driver.World{Outbox: outbox, Collector: n.collector, Engine: n.feeder, Fetch: n.syncer.Fetch})
+	})
+	tasks.Go(func() error { return n.host.Run(ctx) })
+	tasks.Go(func() error { return n.collector.Run(ctx) })
+	tasks.Go(func() error { return n.checkGenesis(ctx, file) })
+	tasks.Go(func() error { n.feeder.Run(ctx); return nil })
+	tasks.Go(func() error { n.syncer.Run(ctx); return nil })
+	tasks.Go(func() error { n.followNetworkFile(ctx, file); return nil })
+	if p.OnNetwork != nil {
+		p.OnNetwork(n.host)
+	}
+	return tasks.Wait()
+}
+
+// openChain makes the parts that need no peers.
+func (n *node) openChain(file *network.File, signatures *driver.SignatureLog) (err error) {
+	if n.keys, err = loadKeys(n.Home); err != nil {
+		return err
+	}
+	if len(n.keys) > 0 && n.Settings.FeeAccount == (ledger.Address{}) {
+		n.Logger.Warn("no fee_account is set, so the fees of this node's blocks will be lost")
+	}
+	state, err := registry.Genesis(file.Beacon())
+	if err != nil {
+		return err
+	}
+	config := driver.Config{
+		Core:    core.Config{Checker: beacon.NewChecker(n.chainID), Clock: n.slots, Rules: n.rules, Handoff: handoff.RuleOf(file.Handoff)},
+		Genesis: core.Genesis(state), Store: n.store, Signatures: signatures,
+		Keys: n.keys, FeeAccount: n.Settings.FeeAccount, Signal: file.Handoff.Digest(),
+		Clock: n.Clock, Logger: n.Logger, Metrics: driver.NewMetrics(n.metrics),
+	}
+	if path := n.Settings.Consensus.Checkpoint; path != "" {
+		if n.trusted, err = catchup.ReadTrusted(path, n.store); err != nil {
+			return err
+		}
+		config.TrustedEra = n.trusted.Era
+	}
+	if n.driver, err = driver.New(config); err != nil {
+		return err
+	}
+	n.feeder = feeder.New(feeder.Config{
+		Engine: n.engine, Store: n.store, Logger: n.Logger, OnResults: n.driver.Executed, Report: n.report,
+	}, n.configuration(file))
+	return nil
+}
+
+func loadKeys(dir home.Home) ([]*bls.SecretKey, error) {
+	password, err := dir.Password()
+	if err != nil {
+		return nil, err
+	}
+	return keystore.Load(dir.ValidatorDir(), password)
+}
+
+// openNetwork makes the host, and the parts that register with it.
+func (n *node) openNetwork(ctx context.Context) error {
+	config, err := p2p.ConfigFor(n.Home, home.ConsensusPart, n.Settings.Consensus.P2P, n.chainID)
+	if err != nil {
+		return err
+	}
+	config.Logger, config.Metrics = n.Logger, n.metrics
+	if n.host, err = p2p.New(config); err != nil {
+		return err
+	}
+	n.syncer = catchup.New(catchup.Config{
+		Host: n.host, Store: n.store, Driver: n.driver, Checker: beacon.NewChecker(n.chainID),
+		Slots: n.slots, Trusted: n.trusted, Clock: n.Clock, Logger: n.Logger,
+	})
+	n.gossip, err = peers.JoinGossip(peers.GossipConfig{Host: n.host, Slots: n.slots, Logger: n.Logger, OnBlock: n.syncer.Gossiped})
+	if err == nil {
+		n.collector, err = collect.New(collect.Config{
+			Host: n.host, ChainID: n.chainID, Slots: n.slots, Keys: n.keys,
+			FS: n.FS, Dir: n.Home.DataDir(home.ConsensusPart), Clock: n.Clock, Logger: n.Logger,
+			OnAggregate: func(vote beacon.Vote) { n.driver.Collected(ctx, vote) },
+			OnEvidence:  func(evidence beacon.Evidence) { n.driver.Accused(ctx, evidence) },
+		})
+	}
+	if err != nil {
+		n.host.Close()
+	}
+	return err
+}
+
+// networkOutbox sends blocks by gossip, and votes to be collected.
+type networkOutbox struct {
+	*collect.Collector
+
+	ctx    context.Context
+	gossip *peers.Gossip
+}
+
+func (o networkOutbox) PublishBlock(block *beacon.Block) { o.gossip.Publish(o.ctx, block) }
+
+// followNetworkFile takes new thresholds and pins until ctx ends.
+func (n *node) followNetworkFile(ctx context.Context, file *network.File) {
+	current := file.Handoff
+	n.Home.WatchNetwork(ctx, n.Logger, file, func(next *network.File) error {
+		// A halted node has settled nothing, and new settings are its remedy.
+		view := n.driver.View()
+		phase := handoff.PhaseOf(!view.Head.Payload.IsZero(), !view.Finalized.Header.Payload.IsZero() && view.Halt == "")
+		if err := handoff.CheckChange(current, next.Handoff, phase); err != nil {
+			return err
+		}
+		current = next.Handoff
+		n.feeder.Configure(n.configuration(next))
+		n.driver.Configure(ctx, handoff.RuleOf(current), current.Digest())
+		n.collector.SetSignal(current.Digest())
+		return nil
+	})
+}
+
+// checkGenesis derives the first validators from the engine's deposits, once for each store. An
+// engine that started from a snapshot never has them, and then the network file is taken on trust.
+func (n *node) checkGenesis(ctx context.Context, file *network.File) error {
+	const pauseMax = 5 * time.Minute
+	for pause := time.Second; !n.store.GenesisChecked() && sleep(ctx, pause); pause = min(2*pause, pauseMax) {
+		if n.feeder.Trouble() != nil {
+			continue
+		}
+		requests, err := n.engine.StakeRequests(ctx, file.Beacon().DepositBlock.Hash)
+		if err != nil {
+			n.Logger.Debug("cannot check the beacon genesis yet", "why", err)
+			continue
+		}
+		if err := registry.CheckGenesis(file, requests); err != nil {
+			return fmt.Errorf("%s: %w", n.Home.NetworkFile(), err)
+		}
+		n.store.MarkGenesisChecked()
+		n.Logger.Info("the beacon genesis follows from the deposits", "validators", len(file.Beacon().Validators))
+	}
+	return nil
+}

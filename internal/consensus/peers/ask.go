@@ -1,0 +1,70 @@
+package peers
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// Status tells a peer where this node stands, and learns the same of it.
+func (e *Exchange) Status(ctx context.Context, peer p2p.PeerID) (*Status, error) {
+	return ask(ctx, e, e.status, peer, e.ownStatus(), decodeAs[Status])
+}
+
+// Block asks for a block, and for some of its ancestors above a height. The run is empty if the peer lacks it.
+func (e *Exchange) Block(ctx context.Context, peer p2p.PeerID, block wire.Hash, aboveHeight uint64) (Run, error) {
+	return ask(ctx, e, e.byHash, peer, &hashRequest{Block: block, AboveHeight: aboveHeight}, func(encoded []byte) (Run, error) {
+		run, err := decodeRun(encoded)
+		if count := len(run.Blocks); count > ancestorsMax || count > 0 && run.Blocks[count-1].Header.Hash() != block {
+			return Run{}, errNotAsked
+		}
+		return run, err
+	})
+}
+
+// Range asks for blocks of a peer's head chain. The run begins at that height, but may be short or empty.
+func (e *Exchange) Range(ctx context.Context, peer p2p.PeerID, fromHeight uint64, count int) (Run, error) {
+	return ask(ctx, e, e.byRange, peer, &rangeRequest{FromHeight: fromHeight, Count: uint32(count)}, func(encoded []byte) (Run, error) {
+		run, err := decodeRun(encoded)
+		if len(run.Blocks) > count || len(run.Blocks) > 0 && run.Blocks[0].Header.Height != fromHeight {
+			return Run{}, errNotAsked
+		}
+		return run, err
+	})
+}
+
+// Eras asks for the proofs that close an era and some of those after it.
+func (e *Exchange) Eras(ctx context.Context, peer p2p.PeerID, from beacon.Era) ([]beacon.EraProof, error) {
+	answer, err := ask(ctx, e, e.eras, peer, &erasRequest{From: from}, decodeAs[erasAnswer])
+	if err != nil {
+		return nil, err
+	}
+	return answer.Proofs, nil
+}
+
+// Checkpoint asks for a peer's finalized block and registry, if that block is above a height.
+func (e *Exchange) Checkpoint(ctx context.Context, peer p2p.PeerID, aboveHeight uint64) (*Checkpoint, error) {
+	return ask(ctx, e, e.checkpoint, peer, &checkpointRequest{AboveHeight: aboveHeight}, decodeAs[Checkpoint])
+}
+
+func ask[Answer any](
+	ctx context.Context, e *Exchange, service *p2p.Service, peer p2p.PeerID, request any, decode func([]byte) (Answer, error),
+) (answer Answer, err error) {
+	encoded, err := service.Request(ctx, peer, wire.MustMarshal(request))
+	if err != nil {
+		return answer, err
+	}
+	if answer, err = decode(encoded); err != nil {
+		err = fmt.Errorf("%w: %w", p2p.ErrMisbehaved, err)
+		e.config.Host.Ban(peer, err)
+	}
+	return answer, err
+}
+
+func decodeAs[T any](encoded []byte) (*T, error) {
+	value := new(T)
+	return value, wire.Unmarshal(encoded, value)
+}

@@ -1,0 +1,108 @@
+package peers
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	// RangeMax is the most blocks in one answer. The `ssz-max` tag of blocksAnswer repeats it.
+	RangeMax = 64
+	// ancestorsMax is the most blocks in an answer to a request by hash.
+	ancestorsMax = 16
+	// erasMax is the most era proofs in one answer. The tag of erasAnswer repeats it.
+	erasMax = 8
+	// answerBytesEnough ends an answer, so that it crosses a slow link well inside its timeout.
+	answerBytesEnough = 2 << 20
+
+	smallBytesMax      = 8 << 10
+	blocksBytesMax     = answerBytesEnough + beacon.BlockBytesMax + smallBytesMax
+	erasBytesMax       = erasMax * (beacon.MembersMax*64 + smallBytesMax)
+	checkpointBytesMax = 16 << 20
+)
+
+// Status is what a node says of itself, and both the question and the answer. Only its
+// certificates can be checked.
+type Status struct {
+	TimeMs          uint64
+	Head            wire.Hash
+	HeadHeight      uint64
+	HeadPosition    beacon.Position
+	FinalizedHeight uint64
+	OldestHeight    uint64 // The lowest block that it can serve.
+	// Certificates are its highest finalization, and the certificate that gave its position.
+	Certificates []beacon.Vote `ssz-max:"2"`
+}
+
+// hashRequest asks for a block, with those of its ancestors that are above a height.
+type hashRequest struct {
+	Block       wire.Hash
+	AboveHeight uint64
+}
+
+// rangeRequest asks for consecutive blocks of the head chain.
+type rangeRequest struct {
+	FromHeight uint64
+	Count      uint32
+}
+
+// blocksAnswer holds blocks as they are stored, so that serving them takes no decoding.
+type blocksAnswer struct {
+	Blocks        [][]byte      `ssz-max:"64,6307840"`
+	Finalizations []beacon.Vote `ssz-max:"1"`
+}
+
+// Run is a chain of blocks, parents first, whose signatures have not been checked.
+type Run struct {
+	Blocks []*beacon.Block
+	// Finalization, if not nil, makes some of them final.
+	Finalization *beacon.Vote
+	// Bytes is the size of the answer.
+	Bytes int
+}
+
+// Full reports whether the run is so large that an honest peer may have cut it short.
+func (r Run) Full() bool { return r.Bytes >= answerBytesEnough }
+
+func decodeRun(encoded []byte) (Run, error) {
+	var answer blocksAnswer
+	if err := wire.Unmarshal(encoded, &answer); err != nil {
+		return Run{}, err
+	}
+	run := Run{Bytes: len(encoded)}
+	for i, encoded := range answer.Blocks {
+		block := new(beacon.Block)
+		if err := wire.Unmarshal(encoded, block); err != nil {
+			return Run{}, err
+		}
+		if i > 0 {
+			if parent := &run.Blocks[i-1].Header; block.Header.Parent != parent.Hash() || block.Header.Height != parent.Height+1 {
+				return Run{}, fmt.Errorf("block %s does not follow the one before it", block.Header.Ref())
+			}
+		}
+		run.Blocks = append(run.Blocks, block)
+	}
+	if len(answer.Finalizations) > 0 {
+		run.Finalization = &answer.Finalizations[0]
+	}
+	return run, nil
+}
+
+var errNotAsked = errors.New("its answer is not to the question asked")
+
+type erasRequest struct{ From beacon.Era }
+
+type erasAnswer struct {
+	Proofs []beacon.EraProof `ssz-max:"8"`
+}
+
+// Checkpoint is a node's newest finalized block, with the registry after it. Nothing in it has been checked.
+type Checkpoint struct {
+	Proof   beacon.FinalityProof
+	Block   beacon.Block
+	Summary []byte `ssz-max:"16777216"`
+	Tables  []byte `ssz-max:"16777216"`
+}

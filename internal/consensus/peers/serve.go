@@ -1,0 +1,178 @@
+package peers
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/consensus/store"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// Chain is the part of a node's view that is not in its store.
+type Chain interface {
+	Status() core.Status
+	// Unfinalized lists blocks of the head chain as [core.Core.Chain] does.
+	Unfinalized(ctx context.Context, fromHeight uint64, limit int) []beacon.Ref
+}
+
+// Config is what an exchange answers from.
+type Config struct {
+	Host  *p2p.Host // Not yet running.
+	Store *store.Store
+	Chain Chain
+	Clock clock.Clock
+	// OnStatus receives the status that comes with a peer's question. It must not block.
+	OnStatus func(from p2p.PeerID, status *Status)
+}
+
+// An Exchange asks and answers. Its methods are safe for concurrent use.
+type Exchange struct {
+	config Config
+
+	status, byHash, byRange, eras, checkpoint *p2p.Service
+}
+
+// New registers the services with the host.
+func New(config Config) *Exchange {
+	e := &Exchange{config: config}
+	serve := func(service p2p.ServiceConfig) *p2p.Service {
+		service.RequestBytesMax = smallBytesMax
+		return config.Host.Serve(service)
+	}
+	e.status = serve(p2p.ServiceConfig{Name: "beacon-status/1", ResponseBytesMax: smallBytesMax,
+		PerSecond: 4, Burst: 16, Handle: answering(e.answerStatus)})
+	e.byHash = serve(p2p.ServiceConfig{Name: "beacon-block/1", ResponseBytesMax: blocksBytesMax,
+		ConcurrentMax: 16, Handle: answering(e.answerHash)})
+	e.byRange = serve(p2p.ServiceConfig{Name: "beacon-range/1", ResponseBytesMax: blocksBytesMax,
+		ConcurrentMax: 8, Handle: answering(e.answerRange)})
+	e.eras = serve(p2p.ServiceConfig{Name: "beacon-eras/1", ResponseBytesMax: erasBytesMax,
+		PerSecond: 4, Burst: 16, ConcurrentMax: 4, Handle: answering(e.answerEras)})
+	e.checkpoint = serve(p2p.ServiceConfig{Name: "beacon-checkpoint/1", ResponseBytesMax: checkpointBytesMax,
+		PerSecond: 0.5, Burst: 2, ConcurrentMax: 2, Handle: answering(e.answerCheckpoint)})
+	return e
+}
+
+// answering puts the codec around a handler.
+func answering[Request, Answer any](
+	answer func(context.Context, p2p.PeerID, *Request) (*Answer, error),
+) func(context.Context, p2p.PeerID, []byte) ([]byte, error) {
+	return func(ctx context.Context, from p2p.PeerID, encoded []byte) ([]byte, error) {
+		request := new(Request)
+		if err := wire.Unmarshal(encoded, request); err != nil {
+			return nil, fmt.Errorf("%w: %w", p2p.ErrMisbehaved, err)
+		}
+		response, err := answer(ctx, from, request)
+		if err != nil {
+			return nil, err
+		}
+		return wire.Marshal(response)
+	}
+}
+
+func (e *Exchange) ownStatus() *Status {
+	view := e.config.Chain.Status()
+	status := &Status{
+		TimeMs: e.config.Clock.NowMs(),
+		Head:   view.Head.Hash(), HeadHeight: view.Head.Height, HeadPosition: view.Head.Position,
+		FinalizedHeight: view.Finalized.Header.Height, OldestHeight: e.config.Store.Oldest(),
+	}
+	// The finalization goes first: one who has it does not sign for the rounds that it has ended.
+	if proof := view.Finalized.Proof; proof != nil {
+		status.Certificates = append(status.Certificates, proof.Finalization)
+	}
+	if view.Highest != nil {
+		status.Certificates = append(status.Certificates, *view.Highest)
+	}
+	return status
+}
+
+func (e *Exchange) answerStatus(_ context.Context, from p2p.PeerID, theirs *Status) (*Status, error) {
+	e.config.OnStatus(from, theirs)
+	return e.ownStatus(), nil
+}
+
+func (e *Exchange) answerHash(_ context.Context, _ p2p.PeerID, request *hashRequest) (*blocksAnswer, error) {
+	answer, bytes := new(blocksAnswer), 0
+	for hash := request.Block; len(answer.Blocks) < ancestorsMax && bytes < answerBytesEnough; {
+		link := e.config.Store.Link(hash)
+		if link == nil || hash != request.Block && link.Header.Height <= request.AboveHeight {
+			break
+		}
+		encoded := e.config.Store.Encoded(hash)
+		if encoded == nil {
+			break
+		}
+		answer.Blocks, bytes, hash = append(answer.Blocks, encoded), bytes+len(encoded), link.Header.Parent
+	}
+	slices.Reverse(answer.Blocks)
+	return answer, nil
+}
+
+func (e *Exchange) answerRange(ctx context.Context, _ p2p.PeerID, request *rangeRequest) (*blocksAnswer, error) {
+	answer, bytes := new(blocksAnswer), 0
+	var last wire.Hash
+	for i, hash := range e.span(ctx, request.FromHeight, min(int(request.Count), RangeMax)) {
+		// The chain can move while we read, and the answer has to be one chain.
+		link, encoded := e.config.Store.Link(hash), e.config.Store.Encoded(hash)
+		if link == nil || encoded == nil || bytes >= answerBytesEnough ||
+			link.Header.Height != request.FromHeight+uint64(i) || i > 0 && link.Header.Parent != last {
+			break
+		}
+		answer.Blocks, bytes, last = append(answer.Blocks, encoded), bytes+len(encoded), hash
+	}
+	if count := uint64(len(answer.Blocks)); count > 0 {
+		if proof := e.config.Store.FinalityUpTo(request.FromHeight + count - 1); proof != nil && proof.Final().Height >= request.FromHeight {
+			answer.Finalizations = []beacon.Vote{proof.Finalization}
+		}
+	}
+	return answer, nil
+}
+
+// span lists up to count blocks of the head chain from a height on.
+func (e *Exchange) span(ctx context.Context, fromHeight uint64, count int) (hashes []wire.Hash) {
+	if count == 0 || fromHeight > e.config.Chain.Status().Head.Height {
+		return nil
+	}
+	finalized := e.config.Store.FinalizedHeight()
+	for height, hash := range e.config.Store.From(fromHeight) {
+		if height > finalized || len(hashes) == count {
+			break
+		}
+		hashes = append(hashes, hash)
+	}
+	if len(hashes) < count {
+		for _, ref := range e.config.Chain.Unfinalized(ctx, fromHeight+uint64(len(hashes)), count-len(hashes)) {
+			hashes = append(hashes, ref.Hash)
+		}
+	}
+	return hashes
+}
+
+func (e *Exchange) answerEras(_ context.Context, _ p2p.PeerID, request *erasRequest) (*erasAnswer, error) {
+	answer := new(erasAnswer)
+	for i, proof := range e.config.Store.Eras(request.From, erasMax) {
+		if proof.Closing.Era() != request.From+beacon.Era(i) {
+			break
+		}
+		answer.Proofs = append(answer.Proofs, *proof)
+	}
+	return answer, nil
+}
+
+// checkpointRequest keeps a node from sending a checkpoint that is of no use.
+type checkpointRequest struct{ AboveHeight uint64 }
+
+func (e *Exchange) answerCheckpoint(_ context.Context, _ p2p.PeerID, request *checkpointRequest) (*Checkpoint, error) {
+	finalized := e.config.Chain.Status().Finalized
+	block := e.config.Store.Block(finalized.Header.Hash())
+	if block == nil || finalized.Header.Height <= request.AboveHeight {
+		return nil, errors.New("no block that high is final here")
+	}
+	return &Checkpoint{Proof: *finalized.Proof, Block: *block, Summary: finalized.State.Summary(), Tables: finalized.State.Tables()}, nil
+}

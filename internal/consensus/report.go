@@ -1,0 +1,64 @@
+package consensus
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
+)
+
+// report is what the engine shows operators of this process.
+func (n *node) report() engineapi.Report {
+	view, votes := n.driver.View(), n.collector.Status()
+	committee := view.Verifier.Newest()
+	report := engineapi.Report{
+		Slot: uint64(n.slots.SlotAt(n.Clock.NowMs())), HeadSlot: uint64(view.Head.Slot), FinalizedSlot: uint64(view.Finalized.Header.Slot),
+		Era: uint64(view.Position.Era), Round: uint64(view.Position.Round), Syncing: view.Syncing,
+		Validators: committee.Size(), TotalStake: committee.Total(), OnlineStake: votes.OnlineStake, SignalledStake: votes.SignalledStake,
+		Keys: len(n.keys), ActiveKeys: committee.Pick(n.driver.Keys()).Count(),
+		Peers: len(n.host.Peers()), ClockOffsetMs: n.syncer.ClockOffsetMs(),
+	}
+	switch trouble, progress := n.feeder.Trouble(), n.syncer.Progress(); {
+	case view.Halt != "":
+		report.Syncing = view.Halt
+	case trouble != nil:
+		report.Syncing = trouble.Error()
+	case view.Syncing != "" && progress != "":
+		report.Syncing = progress
+	}
+	return report
+}
+
+func (n *node) snapshot() *admin.Snapshot {
+	return &admin.Snapshot{
+		Slot: n.slots.SlotAt(n.Clock.NowMs()), Rules: n.rules,
+		Chain: n.driver.Status(), Votes: n.collector.Status(), Keys: n.driver.Keys(),
+	}
+}
+
+func (n *node) registerMetrics() {
+	gauge := func(name, help string, value func() float64) {
+		n.metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "larchmont_beacon_" + name, Help: help}, value))
+	}
+	flag := func(name, help string, set func() bool) {
+		gauge(name, help, func() float64 {
+			if set() {
+				return 1
+			}
+			return 0
+		})
+	}
+	view := n.driver.View
+	gauge("slot", "The slot, by this node's clock.", func() float64 { return float64(n.slots.SlotAt(n.Clock.NowMs())) })
+	gauge("head_slot", "The slot of the head block.", func() float64 { return float64(view().Head.Slot) })
+	gauge("finalized_slot", "The slot of the finalized block.", func() float64 { return float64(view().Finalized.Header.Slot) })
+	gauge("era", "The era of this node's position.", func() float64 { return float64(view().Position.Era) })
+	gauge("unfinalized_blocks", "Blocks of all forks above the finalized one.", func() float64 { return float64(view().Blocks - 1) })
+	gauge("online_stake_ratio", "The share of stake that has voted lately.", func() float64 {
+		return float64(n.collector.Status().OnlineStake) / float64(view().Verifier.Newest().Total())
+	})
+	flag("syncing", "1 while the head is not served.", func() bool { return view().Syncing != "" })
+	flag("halted", "1 if the network finalized what this node holds invalid.", func() bool { return view().Halt != "" })
+	flag("voting", "1 while this node's validators may vote.", func() bool { return view().Voting })
+	flag("engine_up", "1 while the engine answers and has the same settings.", func() bool { return n.feeder.Trouble() == nil })
+}

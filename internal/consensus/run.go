@@ -1,0 +1,142 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// process is what exists before there is a beacon chain to run.
+type process struct {
+	Config
+
+	chainID wire.Hash
+	engine  engineapi.Engine
+	metrics *prometheus.Registry
+	node    atomic.Pointer[node] // Nil until the beacon chain runs.
+}
+
+// Run is the consensus process. It returns nil once ctx has ended and all is closed.
+func Run(ctx context.Context, config Config) error {
+	release, err := config.Home.Lock(home.ConsensusPart)
+	if err != nil {
+		return err
+	}
+	defer release()
+	file, err := home.ReadNetwork(config.Home.NetworkFile())
+	if err != nil {
+		return err
+	}
+	secret, err := config.Home.JWTSecret()
+	if err != nil {
+		return err
+	}
+	p := &process{Config: config, chainID: file.ChainID(), metrics: prometheus.NewRegistry()}
+	p.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	if p.engine = engineapi.NewClient(config.Settings.Engine.Listen, secret, config.Clock); config.WrapEngine != nil {
+		p.engine = config.WrapEngine(p.engine)
+	}
+	if p.FS == nil {
+		p.FS = vfs.Default
+	}
+
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return p.serveAdmin(ctx) })
+	tasks.Go(func() error {
+		if file = p.awaitBeacon(ctx, file); file == nil {
+			return nil
+		}
+		return p.runNode(ctx, file)
+	})
+	return tasks.Wait()
+}
+
+// awaitBeacon returns the network file once it has a beacon genesis, or nil if ctx ends first.
+// Meanwhile it tells the engine that this process is up.
+func (p *process) awaitBeacon(ctx context.Context, file *network.File) *network.File {
+	if file.Beacon() != nil {
+		return file
+	}
+	p.Logger.Info("waiting for the network file to gain a beacon genesis")
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var latest atomic.Pointer[network.File]
+	latest.Store(file)
+	var tasks errgroup.Group
+	tasks.Go(func() error {
+		p.Home.WatchNetwork(ctx, p.Logger, file, func(next *network.File) error {
+			err := handoff.CheckChange(latest.Load().Handoff, next.Handoff, handoff.PhaseWork)
+			if err == nil {
+				if latest.Store(next); next.Beacon() != nil {
+					cancel()
+				}
+			}
+			return err
+		})
+		return nil
+	})
+	for ok := true; ok; ok = sleep(ctx, time.Second) {
+		keys, _ := keystore.List(p.Home.ValidatorDir()) // A fault there is reported when they are loaded.
+		_, _ = p.engine.ExchangeConfiguration(ctx, p.configuration(latest.Load()), engineapi.Report{Keys: len(keys)})
+	}
+	_ = tasks.Wait()
+	if latest.Load().Beacon() == nil {
+		return nil
+	}
+	return latest.Load()
+}
+
+func (p *process) configuration(file *network.File) engineapi.Configuration {
+	rule := handoff.RuleOf(file.Handoff)
+	return engineapi.Configuration{ChainID: p.chainID, Threshold: rule.Threshold, TerminalHash: rule.Pinned, HandoffDigest: file.Handoff.Digest()}
+}
+
+func (p *process) serveAdmin(ctx context.Context) error {
+	address := p.Settings.Consensus.AdminListen
+	if address == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return fmt.Errorf("choose a free address for consensus.admin_listen: %w", err)
+	}
+	server := &http.Server{ReadHeaderTimeout: 10 * time.Second, Handler: admin.NewHandler(p.metrics, func() *admin.Snapshot {
+		if n := p.node.Load(); n != nil {
+			return n.snapshot()
+		}
+		return nil
+	})}
+	stop := context.AfterFunc(ctx, func() { _ = server.Close() })
+	defer stop()
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// sleep reports whether ctx outlived a pause.
+func sleep(ctx context.Context, pause time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(pause):
+		return true
+	}
+}

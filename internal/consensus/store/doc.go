@@ -1,0 +1,14 @@
+// Package store keeps the beacon chain on disk: whole blocks with their payloads, the proofs of
+// finality and of each era's end, the registry at a finalized block, and what the validators have signed.
+//
+// It promises that:
+//   - writes reach the disk in the order made, and [Store.Sync] returns only once all earlier ones
+//     have. So a crash leaves some prefix of them, and never a finalization without its blocks;
+//   - at or below the finalized height it holds only the finalized chain, without gaps from
+//     [Store.Oldest] up;
+//   - a disk error or an impossible record stops the process. No method returns one, because no
+//     caller could go on safely.
+//
+// Blocks are keyed by height, so they are written in nearly sorted order, read back as ranges, and
+// pruned as ranges.
+package store

@@ -1,0 +1,169 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	// BlocksKept is how many finalized blocks stay. They serve only peers and an engine that are a
+	// little behind: anyone further back takes a checkpoint, and the ledger's history is the engine's.
+	BlocksKept = 2048
+	// pruneEvery keeps range deletions, which every later read has to step over, few.
+	pruneEvery = 256
+)
+
+// Save writes what one step of the core asked for, all or nothing. It does not sync.
+func (s *Store) Save(save core.Save) {
+	if len(save.Blocks)+len(save.Abandoned) == 0 && save.Safety == nil && save.Finality == nil {
+		return
+	}
+	abandoned := make(map[wire.Hash]bool, len(save.Abandoned))
+	for _, ref := range save.Abandoned {
+		abandoned[ref.Hash] = true
+	}
+	s.write(func(batch *pebble.Batch) (err error) {
+		for _, block := range save.Blocks {
+			if hash := block.Header.Hash(); !abandoned[hash] {
+				err = errors.Join(err, putBlock(batch, block))
+				s.recent.Add(hash, block)
+			}
+		}
+		for _, ref := range save.Abandoned {
+			err = errors.Join(err, s.deleteBlock(batch, ref.Hash))
+		}
+		if save.Safety != nil {
+			err = errors.Join(err, batch.Set(safetyKey, wire.MustMarshal(save.Safety), nil))
+		}
+		if save.Finality != nil {
+			err = errors.Join(err, s.putCheckpoint(batch, save.Finality.Checkpoint), putEras(batch, save.Finality.Eras))
+		}
+		return err
+	})
+	for hash := range abandoned {
+		s.forget(hash)
+	}
+	if save.Finality != nil {
+		height := save.Finality.Checkpoint.Header.Height
+		s.finalized.Store(height)
+		if height > s.oldest+BlocksKept+pruneEvery {
+			s.prune(height - BlocksKept)
+		}
+	}
+}
+
+// Restart replaces the chain with one finalized block, whose checkpoint the caller has verified.
+// The signing record and the era proofs stay.
+func (s *Store) Restart(checkpoint core.Checkpoint, block *beacon.Block) {
+	s.write(func(batch *pebble.Batch) (err error) {
+		for _, t := range []table{blocksTable, heightsTable, finalityTable, linksTable} {
+			err = errors.Join(err, batch.DeleteRange([]byte{byte(t)}, []byte{byte(t) + 1}, nil))
+		}
+		return errors.Join(err, putBlock(batch, block), s.putCheckpoint(batch, checkpoint))
+	})
+	s.caching.Lock()
+	s.links.Purge()
+	s.recent.Purge()
+	s.caching.Unlock()
+	s.oldest = checkpoint.Header.Height
+	s.finalized.Store(checkpoint.Header.Height)
+}
+
+func (s *Store) putCheckpoint(batch *pebble.Batch, checkpoint core.Checkpoint) error {
+	height := checkpoint.Header.Height
+	err := errors.Join(
+		batch.Set(finalizedKey, binary.BigEndian.AppendUint64(nil, height), nil),
+		batch.Set(finalityTable.key(height), wire.MustMarshal(checkpoint.Proof), nil),
+		batch.Set(summaryKey, checkpoint.State.Summary(), nil),
+	)
+	if root := checkpoint.State.TablesRoot(); root != s.tablesRoot {
+		s.tablesRoot = root
+		err = errors.Join(err, batch.Set(tablesKey, checkpoint.State.Tables(), nil))
+	}
+	return err
+}
+
+// prune drops the blocks and proofs below a finalized height.
+func (s *Store) prune(below uint64) {
+	var hashes []wire.Hash
+	s.write(func(batch *pebble.Batch) (err error) {
+		for key := range s.rows(heightsTable, s.oldest, below, rising) {
+			hash := hashOf(key)
+			hashes, err = append(hashes, hash), errors.Join(err, batch.Delete(linksTable.named(hash[:]), nil))
+		}
+		for _, t := range []table{blocksTable, heightsTable, finalityTable} {
+			err = errors.Join(err, batch.DeleteRange(t.key(s.oldest), t.key(below), nil))
+		}
+		return err
+	})
+	s.forget(hashes...)
+	s.oldest = below
+}
+
+// FinalizedHeight returns the height of the newest finalized block, which may not be synced yet.
+func (s *Store) FinalizedHeight() uint64 { return s.finalized.Load() }
+
+// Checkpoint returns the newest finalized block, if there is one past genesis. It counts as a write.
+func (s *Store) Checkpoint() (checkpoint core.Checkpoint, found bool) {
+	height := s.FinalizedHeight()
+	if height == 0 {
+		return core.Checkpoint{}, false
+	}
+	state, err := registry.Decode(s.read(summaryKey), s.read(tablesKey))
+	if err != nil {
+		s.Corrupt(err)
+	}
+	proof := s.FinalityUpTo(height)
+	if proof == nil || proof.Final().Height != height || proof.Final().StateRoot != state.Root() {
+		s.Corrupt(fmt.Errorf("the proof and the registry of finalized height %d do not belong together", height))
+	}
+	s.tablesRoot = state.TablesRoot()
+	return core.Checkpoint{Header: *proof.Final(), State: state, Proof: proof}, true
+}
+
+// Safety returns the last signing record, which is zero on an empty disk.
+func (s *Store) Safety() core.Safety {
+	if safety := decode[core.Safety](s, s.read(safetyKey)); safety != nil {
+		return *safety
+	}
+	return core.Safety{}
+}
+
+// FinalityUpTo returns the proof that makes final the highest block not above a height, or nil.
+func (s *Store) FinalityUpTo(height uint64) *beacon.FinalityProof {
+	for _, value := range s.rows(finalityTable, 0, min(height, s.FinalizedHeight())+1, falling) {
+		return decode[beacon.FinalityProof](s, value)
+	}
+	return nil
+}
+
+// AddEras keeps verified era proofs, which may run ahead of the finalized block.
+func (s *Store) AddEras(proofs []beacon.EraProof) {
+	s.write(func(batch *pebble.Batch) error { return putEras(batch, proofs) })
+}
+
+func putEras(batch *pebble.Batch, proofs []beacon.EraProof) (err error) {
+	for i := range proofs {
+		err = errors.Join(err, batch.Set(erasTable.key(uint64(proofs[i].Closing.Era())), wire.MustMarshal(&proofs[i]), nil))
+	}
+	return err
+}
+
+// Eras returns, in order, up to limit of the proofs held that close an era or a later one.
+func (s *Store) Eras(from beacon.Era, limit int) (proofs []*beacon.EraProof) {
+	for _, value := range s.rows(erasTable, uint64(from), math.MaxUint64, rising) {
+		if proofs = append(proofs, decode[beacon.EraProof](s, value)); len(proofs) == limit {
+			break
+		}
+	}
+	return proofs
+}

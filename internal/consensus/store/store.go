@@ -1,0 +1,176 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/disk"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const format = "consensus/1"
+
+// A table is the first byte of a key. Numbers in keys are big-endian, so that they sort.
+type table byte
+
+const (
+	blocksTable   table = 'b' // height, hash: beacon.Block
+	heightsTable  table = 'c' // height, hash: nothing; lists blocks without reading them
+	erasTable     table = 'e' // era: beacon.EraProof
+	finalityTable table = 'f' // height made final: beacon.FinalityProof
+	linksTable    table = 'l' // hash: Link
+	recordsTable  table = 'r' // name: one record each
+)
+
+func (t table) key(number uint64, suffix ...byte) []byte {
+	return append(binary.BigEndian.AppendUint64([]byte{byte(t)}, number), suffix...)
+}
+
+func (t table) named(name []byte) []byte { return append([]byte{byte(t)}, name...) }
+
+var (
+	genesisKey   = recordsTable.named([]byte("genesis"))
+	checkedKey   = recordsTable.named([]byte("genesis-checked"))
+	finalizedKey = recordsTable.named([]byte("finalized"))
+	summaryKey   = recordsTable.named([]byte("registry-summary"))
+	tablesKey    = recordsTable.named([]byte("registry-tables"))
+	safetyKey    = recordsTable.named([]byte("safety"))
+)
+
+const (
+	// linksCached covers the walks that the feeder makes while an engine catches up.
+	linksCached = 2048
+	// blocksCached spares the newest blocks a second decoding on their way to the engine.
+	blocksCached = 4
+)
+
+// Store is safe for concurrent use, except that the methods which change the chain must be called
+// from one goroutine at a time.
+type Store struct {
+	db     *disk.DB
+	links  *lru.Cache[wire.Hash, *Link]
+	recent *lru.Cache[wire.Hash, *beacon.Block]
+	// caching keeps a reader from caching a link that was deleted while it read.
+	caching sync.RWMutex
+	// finalized is the height of the newest finalized block.
+	finalized atomic.Uint64
+
+	// The writer alone uses these.
+	tablesRoot wire.Hash // Of the registry's tables, as last written.
+	oldest     uint64    // Nothing below this height is left to prune.
+}
+
+// Open opens the store of the beacon chain whose genesis settings have this hash.
+func Open(config disk.Config, genesis wire.Hash) (*Store, error) {
+	config.Format = format
+	db, err := disk.Open(config)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{db: db}
+	s.links, _ = lru.New[wire.Hash, *Link](linksCached) // It fails only for a size below 1.
+	s.recent, _ = lru.New[wire.Hash, *beacon.Block](blocksCached)
+
+	switch found := s.read(genesisKey); {
+	case found == nil:
+		s.set(genesisKey, genesis[:])
+	case string(found) != string(genesis[:]):
+		return nil, errors.Join(fmt.Errorf("%s holds the chain of another beacon genesis; "+
+			"restore the network file that it was made with, or delete the directory", config.Dir), db.Close())
+	}
+	if height := s.read(finalizedKey); len(height) == 8 {
+		s.finalized.Store(binary.BigEndian.Uint64(height))
+	}
+	s.oldest = s.Oldest()
+	return s, nil
+}
+
+// Close releases the store. What was not synced may be lost.
+func (s *Store) Close() error { return s.db.Close() }
+
+// Sync returns once every earlier write is on disk.
+func (s *Store) Sync() { s.must(s.db.Sync()) }
+
+// Corrupt stops the process because the store holds something impossible.
+func (s *Store) Corrupt(cause error) { s.db.Fatal(s.db.Corrupt(cause)) }
+
+// GenesisChecked reports whether the beacon genesis has been derived again from the deposits.
+func (s *Store) GenesisChecked() bool { return s.read(checkedKey) != nil }
+
+// MarkGenesisChecked saves later starts that work. It may be called from any goroutine.
+func (s *Store) MarkGenesisChecked() { s.set(checkedKey, []byte{1}) }
+
+func (s *Store) must(err error) {
+	if err != nil {
+		s.db.Fatal(err)
+	}
+}
+
+func (s *Store) read(key []byte) []byte {
+	value, err := s.db.Read(key)
+	s.must(err)
+	return value
+}
+
+func (s *Store) set(key, value []byte) { s.must(s.db.Set(key, value, pebble.NoSync)) }
+
+// write applies all that fill adds to a batch, or after a crash none of it.
+func (s *Store) write(fill func(batch *pebble.Batch) error) {
+	batch := s.db.NewBatch()
+	s.must(errors.Join(fill(batch), batch.Commit(pebble.NoSync), batch.Close()))
+}
+
+// decode returns nil for a nil value, which stands for a missing row.
+func decode[T any](s *Store, value []byte) *T {
+	if value == nil {
+		return nil
+	}
+	decoded := new(T)
+	if err := wire.Unmarshal(value, decoded); err != nil {
+		s.Corrupt(err)
+	}
+	return decoded
+}
+
+// direction is the order in which rows are visited.
+type direction bool
+
+const (
+	rising  direction = false
+	falling direction = true
+)
+
+// rows yields a table's rows numbered from up to but not including to. They are valid until the next.
+func (s *Store) rows(t table, from, to uint64, order direction) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		if from >= to {
+			return
+		}
+		cursor, err := s.db.NewIter(&pebble.IterOptions{LowerBound: t.key(from), UpperBound: t.key(to)})
+		s.must(err)
+		defer func() { s.must(cursor.Close()) }()
+		start, advance := cursor.First, cursor.Next
+		if order == falling {
+			start, advance = cursor.Last, cursor.Prev
+		}
+		for ok := start(); ok; ok = advance() {
+			value, err := cursor.ValueAndErr()
+			s.must(err)
+			if !yield(cursor.Key(), value) {
+				return
+			}
+		}
+	}
+}
+
+func numberOf(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }
+
+func hashOf(key []byte) wire.Hash { return wire.Hash(key[1+8:]) }
