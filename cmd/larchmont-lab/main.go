@@ -32,6 +32,9 @@ func rootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		benchCommand(),
+		rehearseCommand(),
+		generateCommand(),
+		faultyCommand(),
 		simulateCommand(),
 		checkCommand(),
 	)
@@ -44,5 +47,6 @@ func benchCommand() *cobra.Command {
 		Short: "Run a fixed benchmark; with --json it ends with one line of figures",
 	}
 	bench.AddCommand(benchImportCommand())
+	bench.AddCommand(settleCommand())
 	return bench
 }

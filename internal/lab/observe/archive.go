@@ -3,6 +3,7 @@ package observe
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strconv"
@@ -102,6 +103,10 @@ func (a *Archive) ReadChain(ctx context.Context, n *record.Node) error {
 		if err != nil && name == "head" {
 			name = "finalized" // A node that is behind still serves what is final.
 			continue
+		}
+		if errors.Is(err, errNoHistory) && finalized > 0 {
+			chain = append(chain, make([]record.Link, height)...)
+			break
 		}
 		if err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -20,6 +21,8 @@ const (
 	answerBytesMax     = 64 << 20
 	idleConnectionsMax = 4000
 )
+
+var errNoHistory = errors.New("it began from a snapshot, or has pruned its history")
 
 // Client calls the nodes of one network by their index.
 type Client struct {
@@ -92,6 +95,8 @@ func failure(r record.Reply, what string) error {
 	switch {
 	case Succeeded(r):
 		return nil
+	case r.Code == "history_unavailable":
+		return fmt.Errorf("node %d, asked for %s: %w", r.Node, what, errNoHistory)
 	case r.HTTP == 0:
 		return fmt.Errorf("node %d gave no answer for %s", r.Node, what)
 	default:

@@ -63,7 +63,7 @@ func (p *Plan) placeMiners() {
 // chainInterval plays a long race between the miners, each extending the highest
 // block that has reached it, and returns the mean time for each block of the winner.
 func chainInterval(rates []float64, total float64, n *scenario.Network) time.Duration {
-	const blocks, lookBack = 20_000, 64
+	const blocks, forkWidthMax = 20_000, 8
 	var least, greatest float64
 	if n.GossipDelay != nil {
 		least, greatest = n.GossipDelay[0].Seconds(), n.GossipDelay[1].Seconds()
@@ -81,10 +81,12 @@ func chainInterval(rates []float64, total float64, n *scenario.Network) time.Dur
 		for draw := random.Float64() * total; draw > rates[next.miner] && next.miner < len(rates)-1; next.miner++ {
 			draw -= rates[next.miner]
 		}
-		for i, b := range found[max(0, len(found)-lookBack):] {
-			travel := least + random.Float64()*(greatest-least) + switchTime.Seconds()
-			if i == 0 || b.miner == next.miner || b.at+travel <= next.at {
+		// Back through the blocks that may be on their way, to a few that have surely come.
+		for i, arrived := len(found)-1, 0; i >= 0 && arrived < forkWidthMax; i-- {
+			b := found[i]
+			if travel := least + random.Float64()*(greatest-least) + switchTime.Seconds(); i == 0 || b.miner == next.miner || b.at+travel <= next.at {
 				next.height = max(next.height, b.height+1)
+				arrived++
 			}
 		}
 		found, highest = append(found, next), max(highest, next.height)

@@ -65,7 +65,7 @@ func (p *Plan) TotalStake() (total ledger.Amount) {
 // nearestStake is a subset sum. It fills the allowance in many random orders, which
 // finds the best subset of a few nodes, and comes very near among many.
 func (p *Plan) nearestStake(random *rand.Rand, share float64) (best []int) {
-	const steps = 1 << 20
+	const steps = 1 << 16
 	staked := p.Select(func(n *Node) bool { return n.Stake > 0 })
 	allowance := ledger.Amount((share + slack) * float64(p.TotalStake()))
 	equal := slices.IndexFunc(staked, func(i int) bool { return p.Nodes[i].Stake != p.Nodes[staked[0]].Stake }) < 0

@@ -14,7 +14,8 @@ type Node struct {
 	Statuses []Status `json:"statuses"`
 	// Chain is its answer to GET /v1/blocks/HEIGHT for each height from 0 to its
 	// head, read at the end; the index is the height. The first FinalizedCount were
-	// labelled finalized. ChainError says why the reading stopped short, if it did.
+	// labelled finalized. Links are zero below the history that the node keeps.
+	// ChainError says why the reading stopped short, if it did.
 	Chain          []Link `json:"chain"`
 	FinalizedCount int    `json:"finalized_count"`
 	ChainError     string `json:"chain_error,omitempty"`

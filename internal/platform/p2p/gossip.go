@@ -125,6 +125,9 @@ func (t *Topic) Publish(ctx context.Context, message []byte) error {
 	if len(message) > t.config.MessageBytesMax {
 		return fmt.Errorf("%s: a message of %d bytes, where the limit is %d", t.config.Name, len(message), t.config.MessageBytesMax)
 	}
+	if tap := t.host.tap.Load(); tap != nil {
+		(*tap)(message, func(other []byte) { _ = t.topic.Publish(t.host.life, other) })
+	}
 	t.count.sent.Inc()
 	return t.topic.Publish(ctx, message)
 }

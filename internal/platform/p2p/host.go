@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	dht "github.com/libp2p/go-libp2p-kad-dht"
@@ -74,6 +75,7 @@ type Host struct {
 	gossip   *pubsub.PubSub
 	kademlia *dht.IpfsDHT
 	greeter  *Service
+	tap      atomic.Pointer[Tap]
 
 	// life ends when the host closes.
 	life      context.Context
@@ -211,3 +213,9 @@ func (h *Host) nudge() {
 	default:
 	}
 }
+
+// A Tap is shown each message that a host sends, with the means to send others the same way.
+type Tap func(message []byte, send func(other []byte))
+
+// Tap is a seam for rehearsals. A real node sets none.
+func (h *Host) Tap(tap Tap) { h.tap.Store(&tap) }

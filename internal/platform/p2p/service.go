@@ -76,6 +76,15 @@ func (s *Service) Request(ctx context.Context, to PeerID, request []byte) ([]byt
 	if len(request) > s.config.RequestBytesMax {
 		return nil, fmt.Errorf("%s: a request of %d bytes, where the limit is %d", s.config.Name, len(request), s.config.RequestBytesMax)
 	}
+	if tap := s.host.tap.Load(); tap != nil {
+		(*tap)(request, func(other []byte) {
+			go func() {
+				ctx, cancel := context.WithTimeout(s.host.life, requestArrivesWithin)
+				defer cancel()
+				_, _ = s.exchange(ctx, to, other)
+			}()
+		})
+	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	response, err := s.exchange(ctx, to, request)

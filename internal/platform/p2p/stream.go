@@ -71,6 +71,13 @@ func (h *Host) Stream(config StreamConfig) *Stream {
 // Send queues a message, which must not be changed afterwards, and dials the
 // host if need be (see Learn). It reports whether nothing had to be dropped.
 func (s *Stream) Send(to PeerID, message []byte) bool {
+	if tap := s.host.tap.Load(); tap != nil {
+		(*tap)(message, func(other []byte) { s.send(to, other) })
+	}
+	return s.send(to, message)
+}
+
+func (s *Stream) send(to PeerID, message []byte) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	l := s.lanes[to]

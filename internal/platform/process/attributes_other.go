@@ -4,5 +4,5 @@ package process
 
 import "syscall"
 
-// Only Linux can tie a child's life to its parent's. Elsewhere the child shares the terminal's signals.
-func childAttributes() *syscall.SysProcAttr { return nil }
+// ChildAttributes is nil, since only Linux can tie a child to its parent. Here the child shares the terminal's signals.
+func ChildAttributes() *syscall.SysProcAttr { return nil }

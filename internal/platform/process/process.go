@@ -34,7 +34,7 @@ func Start(ctx context.Context, spec Spec) (*exec.Cmd, error) {
 	child := exec.CommandContext(ctx, spec.Program, spec.Args...)
 	child.Env = append(os.Environ(), spec.Env...)
 	child.Stdout, child.Stderr = spec.Output, spec.Output
-	child.SysProcAttr = childAttributes()
+	child.SysProcAttr = ChildAttributes()
 	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
 	child.WaitDelay = stopGrace
 	return child, child.Start()

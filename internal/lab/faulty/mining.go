@@ -1,0 +1,165 @@
+package faulty
+
+import (
+	"context"
+	"encoding/binary"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/miner"
+	"github.com/larchmont-pay/larchmont/internal/execution/work"
+	"github.com/larchmont-pay/larchmont/internal/lab/observe"
+	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	watchInterval = 20 * time.Millisecond
+	hashesPerLook = 4096
+)
+
+// withheldFile is how an engine shows its hidden terminal block's header to its own proposers.
+func withheldFile(h home.Home) string { return filepath.Join(string(h), "withheld-terminal.ssz") }
+
+// crookedMiner is the honest miner, held back where orders say, beside the makers
+// of rival and withheld terminal blocks.
+type crookedMiner struct {
+	miner.Chain
+	orders *orders
+	home   home.Home
+	log    *slog.Logger
+}
+
+func (m *crookedMiner) run(ctx context.Context, hashesPerSecond float64) {
+	var plots sync.WaitGroup
+	defer plots.Wait()
+	plots.Go(func() { miner.Run(ctx, m, hashesPerSecond, m.log) })
+	begun := map[int]bool{}
+	for observe.Sleep(ctx, watchInterval) {
+		for _, order := range *m.orders.inForce.Load() {
+			if begun[order.Fault] {
+				continue
+			}
+			begun[order.Fault] = true
+			switch order.Action {
+			case scenario.RivalTerminals:
+				for _, number := range order.Rivals {
+					plots.Go(func() { m.makeRival(ctx, order, number) })
+				}
+			case scenario.WithholdTerminal:
+				plots.Go(func() { m.withhold(ctx, order) })
+			case scenario.StopMining:
+				if hashesPerSecond > 0 {
+					m.orders.creditOnce(order, "miners stopped")
+				}
+			default:
+			}
+		}
+	}
+}
+
+// Tip is the honest miner's view.
+func (m *crookedMiner) Tip() miner.Tip {
+	tip := m.Chain.Tip()
+	tip.Minable = tip.Minable && !m.orders.has(scenario.StopMining)
+	return tip
+}
+
+// Publish swallows a terminal block that the honest miner finds while there are plans for that height.
+func (m *crookedMiner) Publish(ctx context.Context, block *ledger.Block) error {
+	for _, order := range append(m.orders.all(scenario.RivalTerminals), m.orders.all(scenario.WithholdTerminal)...) {
+		if crosses(&block.Header, order.Threshold) {
+			return nil
+		}
+	}
+	return m.Chain.Publish(ctx, block)
+}
+
+func crosses(h *ledger.Header, threshold ledger.Work) bool {
+	return h.Kind == ledger.KindWork && h.TotalWork >= threshold && h.TotalWork-h.Difficulty < threshold
+}
+
+func (m *crookedMiner) inForce(order Order) bool {
+	for _, other := range m.orders.all(order.Action) {
+		if other.Fault == order.Fault {
+			return true
+		}
+	}
+	return false
+}
+
+// mineTerminal waits for a block whose child would be terminal, and mines that child
+// uncapped. If another terminal block came first it mines a sibling, and parentTime
+// is zero. It returns nil if the order is lifted first.
+func (m *crookedMiner) mineTerminal(ctx context.Context, order Order, keep func(wire.Hash) bool) (block *ledger.Block, parentTime time.Time) {
+	var tried ledger.Header
+	for m.inForce(order) && observe.Sleep(ctx, watchInterval) {
+		tip := m.Chain.Tip().Header
+		if tip == tried || tip.Kind != ledger.KindWork || tip.TotalWork+2*tip.Difficulty < order.Threshold {
+			continue
+		}
+		parent, parentTime := tip.Hash(), time.UnixMilli(int64(tip.TimeMs))
+		if crosses(&tip, order.Threshold) {
+			parent, parentTime = tip.Parent, time.Time{}
+		}
+		block, err := m.Template(ctx, parent, keep)
+		if err != nil {
+			m.log.Warn("could not build a terminal block", "error", err)
+			observe.Sleep(ctx, 10*watchInterval)
+			continue
+		}
+		if tried = tip; !crosses(&block.Header, order.Threshold) {
+			continue
+		}
+		block.Header.Nonce = rand.Uint64()
+		for ctx.Err() == nil {
+			if work.Search(&block.Header, hashesPerLook) {
+				return block, parentTime
+			}
+		}
+	}
+	return nil, time.Time{}
+}
+
+// makeRival needs no word with the other makers: the parent's time tells all of them when to release.
+func (m *crookedMiner) makeRival(ctx context.Context, order Order, number int) {
+	block, parentTime := m.mineTerminal(ctx, order, func(id wire.Hash) bool {
+		return int(binary.BigEndian.Uint16(id[:]))%order.RivalCount == number
+	})
+	if block != nil && observe.Sleep(ctx, time.Until(parentTime.Add(order.ReleaseAfter))) {
+		m.release(ctx, order, block, "rival terminal blocks published")
+	}
+}
+
+func (m *crookedMiner) withhold(ctx context.Context, order Order) {
+	block, _ := m.mineTerminal(ctx, order, nil)
+	if block == nil {
+		return
+	}
+	// Its own engine never sees the block either, which keeps this node's votes honest.
+	if err := home.WriteFile(withheldFile(m.home), wire.MustMarshal(&block.Header), 0o644); err != nil {
+		m.log.Error("could not tell the proposers of the withheld block", "error", err)
+	}
+	m.orders.report(Evidence{Fault: order.Fault, What: "terminal blocks withheld", Count: 1})
+	for m.inForce(order) {
+		if !observe.Sleep(ctx, watchInterval) {
+			return
+		}
+	}
+	_ = os.Remove(withheldFile(m.home))
+	m.release(ctx, order, block, "withheld blocks released")
+}
+
+func (m *crookedMiner) release(ctx context.Context, order Order, block *ledger.Block, what string) {
+	if err := m.Chain.Publish(ctx, block); err != nil {
+		m.log.Warn("the engine would not take its own terminal block", "block", block.Header.Ref(), "error", err)
+		return
+	}
+	m.orders.report(Evidence{Fault: order.Fault, What: what, Count: 1, Block: block.Header.Hash().String()})
+}

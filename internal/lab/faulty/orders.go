@@ -1,0 +1,112 @@
+package faulty
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+// Order is one fault, as it applies to one process.
+type Order struct {
+	// Fault indexes the scenario's faults.
+	Fault  int
+	Action scenario.Action
+	// By is a clock's skew.
+	By time.Duration
+	// Threshold is told even to legacy nodes, so that they too can aim at it.
+	Threshold ledger.Work
+	// Rivals are the numbers, below RivalCount, of the terminal blocks that this node
+	// makes. All are released ReleaseAfter their parent's time.
+	Rivals       []int
+	RivalCount   int
+	ReleaseAfter time.Duration
+}
+
+// Evidence is an effect that an order had.
+type Evidence struct {
+	Fault int
+	What  string
+	Count int64
+	// Block is the hash of a ledger block that the effect published, if any.
+	Block string `json:",omitempty"`
+}
+
+// orders are those in force in this process.
+type orders struct {
+	inForce atomic.Pointer[[]Order]
+	input   *json.Decoder
+
+	mu       sync.Mutex
+	output   *json.Encoder
+	reported map[int]bool
+}
+
+// readOrders waits for the first line, so that a process restarted under a fault never runs without it.
+func readOrders(input io.Reader, output io.Writer) (*orders, error) {
+	o := &orders{input: json.NewDecoder(input), output: json.NewEncoder(output), reported: map[int]bool{}}
+	return o, o.readLine()
+}
+
+func (o *orders) readLine() error {
+	var next []Order
+	if err := o.input.Decode(&next); err != nil {
+		return fmt.Errorf("read orders: %w", err)
+	}
+	o.inForce.Store(&next)
+	return nil
+}
+
+func (o *orders) all(action scenario.Action) []Order {
+	var matching []Order
+	for _, order := range *o.inForce.Load() {
+		if order.Action == action {
+			matching = append(matching, order)
+		}
+	}
+	return matching
+}
+
+func (o *orders) has(action scenario.Action) bool {
+	return slices.ContainsFunc(*o.inForce.Load(), func(order Order) bool { return order.Action == action })
+}
+
+func (o *orders) report(e Evidence) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	_ = o.output.Encode(e) // If the lab has gone, this process is about to follow.
+}
+
+// credit reports an effect to every order for the action.
+func (o *orders) credit(action scenario.Action, what string, count int64) {
+	for _, order := range o.all(action) {
+		o.report(Evidence{Fault: order.Fault, What: what, Count: count})
+	}
+}
+
+// creditOnce is for effects that recur too often to report.
+func (o *orders) creditOnce(order Order, what string) {
+	o.mu.Lock()
+	first := !o.reported[order.Fault]
+	o.reported[order.Fault] = true
+	o.mu.Unlock()
+	if first {
+		o.report(Evidence{Fault: order.Fault, What: what, Count: 1})
+	}
+}
+
+// now is the process's clock.
+func (o *orders) now() time.Time {
+	var skew time.Duration
+	for _, order := range o.all(scenario.ClockSkew) {
+		skew += order.By
+		o.creditOnce(order, "processes that read the wrong time")
+	}
+	return time.Now().Add(skew)
+}

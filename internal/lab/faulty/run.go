@@ -1,0 +1,72 @@
+package faulty
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"os"
+	"syscall"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus"
+	"github.com/larchmont-pay/larchmont/internal/execution"
+	"github.com/larchmont-pay/larchmont/internal/execution/miner"
+	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+)
+
+// Run is one part of a faulty node, until ctx ends.
+func Run(ctx context.Context, h home.Home, part home.Part, input io.Reader, evidence, logs io.Writer) error {
+	settings, err := h.ReadSettings()
+	if err != nil {
+		return err
+	}
+	log, err := settings.NewLogger(logs, part)
+	if err != nil {
+		return err
+	}
+	orders, err := readOrders(input, evidence)
+	if err != nil {
+		return err
+	}
+	disk := newBadDisk(func() bool {
+		orders.credit(scenario.DiskFull, "writes refused", 1)
+		return orders.has(scenario.DiskFull)
+	})
+	go follow(orders, disk, log)
+	onNetwork := func(host *p2p.Host) { go (&flooder{orders: orders}).run(ctx, host) }
+
+	if part == home.EnginePart {
+		return execution.Run(ctx, execution.Config{
+			Home: h, Settings: settings, Logger: log, Clock: orders.now, FS: disk, OnNetwork: onNetwork,
+			Mine: func(ctx context.Context, chain miner.Chain) {
+				m := &crookedMiner{Chain: chain, orders: orders, home: h, log: log}
+				m.run(ctx, float64(settings.Engine.HashesPerSecond))
+			},
+		})
+	}
+	validator, err := newCrookedValidator(h, orders)
+	if err != nil {
+		return err
+	}
+	return consensus.Run(ctx, consensus.Config{
+		Home: h, Settings: settings, Logger: log, Clock: orders.now, FS: disk, OnNetwork: onNetwork, WrapOutbox: validator.wrap,
+	})
+}
+
+// follow takes orders until there are no more. The power is cut from within,
+// because only this process knows what it has not synced.
+func follow(orders *orders, disk *badDisk, log *slog.Logger) {
+	for orders.readLine() == nil {
+		if !orders.has(scenario.PowerLoss) {
+			continue
+		}
+		lostBytes, err := disk.cutPower()
+		if err != nil {
+			log.Error("could not drop everything that was not synced", "error", err)
+		}
+		orders.credit(scenario.PowerLoss, "power cuts", 1)
+		orders.credit(scenario.PowerLoss, "unsynced bytes lost", lostBytes)
+		_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
+	}
+}

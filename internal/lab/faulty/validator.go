@@ -1,0 +1,140 @@
+package faulty
+
+import (
+	"math/rand/v2"
+	"os"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/driver"
+	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// crookedValidator rewrites what an honest consensus process has signed, on its way out.
+type crookedValidator struct {
+	orders  *orders
+	home    home.Home
+	chainID wire.Hash
+	keys    map[bls.PublicKey]*bls.SecretKey
+	next    driver.Outbox
+}
+
+func newCrookedValidator(h home.Home, orders *orders) (*crookedValidator, error) {
+	file, err := home.ReadNetwork(h.NetworkFile())
+	if err != nil {
+		return nil, err
+	}
+	v := &crookedValidator{orders: orders, home: h, chainID: file.ChainID(), keys: map[bls.PublicKey]*bls.SecretKey{}}
+	password, err := h.Password()
+	if err != nil {
+		return nil, err
+	}
+	keys, err := keystore.Load(h.ValidatorDir(), password)
+	for _, key := range keys {
+		v.keys[key.PublicKey()] = key
+	}
+	return v, err
+}
+
+func (v *crookedValidator) wrap(next driver.Outbox) driver.Outbox {
+	v.next = next
+	return v
+}
+
+// PublishBlock publishes what orders say in place of an honest proposal.
+func (v *crookedValidator) PublishBlock(honest *beacon.Block) {
+	block := honest
+	if payload := v.onWithheldBlock(honest); payload != nil {
+		block = v.withPayload(block, payload)
+		v.orders.credit(scenario.WithholdTerminal, "proposals on the withheld block", 1)
+	} else if honest.Payload() != nil && v.orders.has(scenario.InvalidPayload) {
+		block = v.withPayload(block, spoiled(*honest.Payload()))
+		v.orders.credit(scenario.InvalidPayload, "invalid payloads proposed", 1)
+	}
+	v.next.PublishBlock(block)
+	if !v.orders.has(scenario.Equivocate) {
+		return
+	}
+	// No rule reads the signal, so the twin is just as valid.
+	twin := *block
+	twin.Header.Signal[0]++
+	v.sign(&twin)
+	v.orders.credit(scenario.Equivocate, "second blocks for a slot", 1)
+	v.next.PublishBlock(&twin)
+}
+
+// Cast votes both ways if so ordered.
+func (v *crookedValidator) Cast(honest beacon.Statement) {
+	statements := []beacon.Statement{honest}
+	if v.orders.has(scenario.Equivocate) && honest.Kind != beacon.Here {
+		// All cheats alter the hash alike, so their stake adds up behind one rival.
+		twin := honest
+		twin.Block[0]++
+		statements = slices.Insert(statements, rand.IntN(2), twin)
+		v.orders.credit(scenario.Equivocate, "votes for a second block", 1)
+	}
+	for _, statement := range statements {
+		v.next.Cast(statement)
+	}
+}
+
+func (v *crookedValidator) sign(block *beacon.Block) {
+	root := block.Header.Root(v.chainID)
+	block.Signature = v.keys[block.Header.Proposer].Sign(root[:])
+}
+
+func (v *crookedValidator) withPayload(block *beacon.Block, payload *ledger.Block) *beacon.Block {
+	changed := *block
+	changed.Payloads, changed.Header.Payload = []ledger.Block{*payload}, payload.Header.Hash()
+	v.sign(&changed)
+	return &changed
+}
+
+// onWithheldBlock returns a first payload that names this node's hidden terminal
+// block, or nil if there is none or the chain is past its first payload.
+func (v *crookedValidator) onWithheldBlock(honest *beacon.Block) *ledger.Block {
+	var hidden ledger.Header
+	encoded, err := os.ReadFile(withheldFile(v.home))
+	if err != nil || wire.Unmarshal(encoded, &hidden) != nil {
+		return nil
+	}
+	if payload := honest.Payload(); payload != nil && payload.Header.Height > hidden.Height+1 {
+		return nil
+	}
+	file, err := home.ReadNetwork(v.home.NetworkFile())
+	if err != nil {
+		return nil
+	}
+	// Its ancestors' root is wrong, but nobody can tell without the parent.
+	payload := &ledger.Block{Header: ledger.Header{
+		Parent: hidden.Hash(), Height: hidden.Height + 1, Kind: ledger.KindStaked, FeeAccount: hidden.FeeAccount,
+		TimeMs:    file.Beacon().TimeMs + uint64(honest.Header.Slot)*file.Beacon().SlotMs,
+		StateRoot: hidden.StateRoot, TotalWork: hidden.TotalWork,
+	}}
+	payload.CommitBody(nil)
+	return payload
+}
+
+// spoiled returns the payload with one flaw that only executing it can find.
+func spoiled(payload ledger.Block) *ledger.Block {
+	body := &payload.Body
+	switch flaw := rand.IntN(5); {
+	case flaw == 0 && len(body.Transfers) > 0:
+		body.Transfers = slices.Clone(body.Transfers)
+		body.Transfers[0].Signature[0]++
+	case flaw == 1 && len(body.Transfers) > 0:
+		body.Transfers = append(slices.Clone(body.Transfers[:len(body.Transfers)-1]), body.Transfers[0])
+		payload.Header.OutcomesRoot[0]++
+	case flaw == 2:
+		payload.Header.AncestorsRoot[0]++
+	default:
+		payload.Header.StateRoot[0]++
+	}
+	payload.Header.BodyHash = body.Hash()
+	return &payload
+}

@@ -1,0 +1,189 @@
+// Package generate draws scenarios from seeds, to find the mixes of faults that
+// nobody thought to write down.
+//
+// Every scenario stays within the promises' assumption: the stake that cheats, has a
+// wrong clock or loses its disk is together below a third. Any amount may be down or
+// cut off. So a generated scenario that fails has found a bug.
+package generate
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/plan"
+	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+const (
+	faultsMin, faultsMax = 3, 6
+	drawsMax             = 200
+)
+
+// Scenario returns the text of the scenario for a seed.
+func Scenario(seed uint64) []byte {
+	d := dice{rand.New(rand.NewPCG(seed, 0))}
+	text := d.preamble(seed)
+	wanted := d.between(faultsMin, faultsMax)
+	for try := 0; try < drawsMax && wanted > 0; try++ {
+		if longer := text + "\n[[fault]]\n" + d.fault(); fair([]byte(longer)) {
+			text = longer
+			wanted--
+		}
+	}
+	return []byte(text)
+}
+
+type dice struct{ *rand.Rand }
+
+func (d dice) between(least, most int) int { return least + d.IntN(most-least+1) }
+
+func pick[T any](d dice, choices ...T) T { return choices[d.IntN(len(choices))] }
+
+func (d dice) preamble(seed uint64) string {
+	nodes := d.between(12, 18)
+	return fmt.Sprintf(`# Drawn by "larchmont-lab generate --seed %[1]d".
+name = "generated-%[1]d"
+seed = %[1]d
+run_until = "terminal+80s"
+
+[network]
+nodes = %d
+validators = %d
+validator_nodes = %d
+stake_skew = %.1f
+miners = %d
+legacy_share = 0.12
+legacy_work_share = %.2f
+accounts = 50000
+merchants = 10000
+gossip_delay = ["300ms", "800ms"]
+work_block_time = %q
+handoff_after = "30s"
+
+[[load]]
+rate = %d
+payer_skew = 0.8
+payee_skew = 1.1
+lifetime = "2m"
+retry_share = 0.05
+conflict_share = 0.02
+invalid_share = 0.01
+via_legacy_share = %.2f
+reads_per_transfer = 1
+
+[[load]]
+rate = 5
+lifetime = "15s"
+retry_share = 0.5
+`, seed%(1<<63), nodes, pick(d, 60, 300, 1500), nodes-d.between(2, 4), pick(d, 0, 0, 0.5), d.between(4, 8),
+		pick(d, 0.08, 0.3, 0.55), pick(d, "700ms", "1s", "2s"), pick(d, 30, 104), pick(d, 0, 0.05))
+}
+
+// span draws when a fault begins, mostly within seconds of the terminal block, and how long it lasts.
+func (d dice) span() string {
+	offset := min(max(int(2+8*d.NormFloat64()), -20), 40)
+	return fmt.Sprintf("at = \"terminal%+ds\"\nfor = \"%ds\"\n", offset, d.between(3, 30))
+}
+
+func (d dice) anyTarget() string {
+	return pick(d, "stake = 0.15", "stake = 0.33", "stake = 0.5", "nodes = 0.2", "nodes = 0.5", "miners = 0.5", "proposers = 2", "aggregators = 0.3")
+}
+
+func (d dice) fault() string {
+	block := func(when string, action scenario.Action, target string, settings ...string) string {
+		text := fmt.Sprintf("%saction = %q\ntarget = { %s }\n", when, action, target)
+		for _, setting := range settings {
+			text += setting + "\n"
+		}
+		return text
+	}
+	const early = "at = \"start+0s\"\n"
+	part := fmt.Sprintf("part = %q", pick(d, scenario.Both, scenario.Both, scenario.Engine, scenario.Consensus))
+	minority := pick(d, "stake = 0.13", "stake = 0.2")
+	return pick(d,
+		block(d.span(), scenario.Kill, d.anyTarget(), part),
+		block(d.span(), scenario.Pause, d.anyTarget(), part),
+		block(d.span(), scenario.PowerLoss, pick(d, d.anyTarget(), "nodes = 1.0"), part),
+		block(d.span(), scenario.Wipe, minority, part),
+		block(d.span(), scenario.Restore, minority, part, fmt.Sprintf("age = \"%ds\"", d.between(5, 30))),
+		block(d.span(), scenario.Partition, d.anyTarget(), fmt.Sprintf("one_way = %v", d.IntN(3) == 0)),
+		block(d.span(), scenario.Loss, d.anyTarget(), fmt.Sprintf("share = %v", pick(d, 0.02, 0.05, 0.1))),
+		block(d.span(), scenario.ClockSkew, minority, fmt.Sprintf("by = %q", pick(d, "-30s", "-3s", "1s", "5s", "30s"))),
+		block(d.span(), scenario.DiskFull, pick(d, minority, "nodes = 0.3")),
+		block(d.span(), scenario.SlowEngine, d.anyTarget(), fmt.Sprintf("factor = %d", pick(d, 5, 20, 50))),
+		block(d.span(), scenario.StopMining, pick(d, "miners = 0.5", "miners = 1.0")),
+		block(d.span(), scenario.Upgrade, "legacy = 0.5"),
+		block(d.span(), scenario.Flood, pick(d, "legacy = 0.5", minority)),
+		block(early, scenario.RivalTerminals, "miners = 1.0", fmt.Sprintf("count = %d", d.between(2, 6))),
+		block(early+"until = \"terminal+20s\"\n", scenario.WithholdTerminal, "miners = 0.3"),
+		block(early, scenario.Equivocate, minority),
+		block(early, scenario.InvalidPayload, "stake = 0.26"),
+	)
+}
+
+// fair reports whether a scenario is within the assumptions, and each of its faults is sure to bite.
+func fair(text []byte) bool {
+	s, err := scenario.Parse(text)
+	if err != nil {
+		return false
+	}
+	p, err := plan.New(s, 1)
+	if err != nil {
+		return false
+	}
+	var unsound ledger.Amount
+	for _, node := range p.Nodes {
+		for i, f := range p.Faults {
+			if makesUnsound(f.Action) && p.MayStrike(i, node.Index) {
+				unsound += node.Stake
+				break
+			}
+		}
+	}
+	for i := range p.Faults {
+		if masked(p, i) {
+			return false
+		}
+	}
+	return 3*unsound < p.TotalStake()
+}
+
+func makesUnsound(a scenario.Action) bool {
+	return slices.Contains([]scenario.Action{
+		scenario.Wipe, scenario.Restore, scenario.ClockSkew,
+		scenario.Equivocate, scenario.InvalidPayload, scenario.WithholdTerminal, scenario.Flood,
+	}, a)
+}
+
+// masked reports whether other faults might keep all of one's targets from running when it comes.
+func masked(p *plan.Plan, fault int) bool {
+	stops := []scenario.Action{scenario.Kill, scenario.Pause, scenario.PowerLoss, scenario.Wipe, scenario.Restore, scenario.DiskFull, scenario.Upgrade}
+	for i, other := range p.Faults {
+		if i != fault && other.Action == p.Faults[fault].Action && !slices.Contains(stops, other.Action) {
+			return true // Only crashes are worth having twice.
+		}
+	}
+	stopped := func(node int) bool {
+		for i, other := range p.Faults {
+			if i != fault && slices.Contains(stops, other.Action) && p.MayStrike(i, node) && mayOverlap(other, p.Faults[fault]) {
+				return true
+			}
+		}
+		return false
+	}
+	targets := p.Select(func(n *plan.Node) bool { return p.MayStrike(fault, n.Index) })
+	if p.Faults[fault].Target.Live() {
+		return slices.ContainsFunc(targets, stopped)
+	}
+	return !slices.ContainsFunc(targets, func(node int) bool { return !stopped(node) })
+}
+
+// mayOverlap is true of any two faults that count from different events, since the terminal block keeps no appointment.
+func mayOverlap(a, b scenario.Fault) bool {
+	const restartTakes = 8 * time.Second
+	return a.At.Anchor != b.At.Anchor ||
+		a.At.Offset < b.At.Offset+b.For.Duration && b.At.Offset < a.At.Offset+a.For.Duration+restartTakes
+}

@@ -1,0 +1,111 @@
+package load
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/observe"
+	"github.com/larchmont-pay/larchmont/internal/lab/plan"
+	"github.com/larchmont-pay/larchmont/internal/lab/record"
+	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+func merchants(t *testing.T, urls []string) *Merchants {
+	t.Helper()
+	s, err := scenario.Parse([]byte(`name = "x"
+run_until = "start+10s"
+network = { nodes = 3, validators = 1, validator_nodes = 1, miners = 1, accounts = 1000, merchants = 100, work_block_time = "1s", handoff_after = "1s" }
+load = [{ rate = 500, conflict_share = 0.1, invalid_share = 0.2, reads_per_transfer = 0 }]`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	p, err := plan.New(s, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	past := make(chan struct{})
+	close(past)
+	client := observe.NewClient(urls)
+	t.Cleanup(client.Close)
+	return New(Config{
+		Plan: p, Accounts: p.Accounts(), GenesisMs: 1e12,
+		Client: client, Archive: observe.NewArchive(client, true), Terminal: past, Finality: past,
+	})
+}
+
+func TestArrivalsHaveTheRateAndMixAskedFor(t *testing.T) {
+	const arrivals = 2000
+	source := newSource(merchants(t, []string{""}), 0)
+	kinds, conflicts := map[string]int{}, map[string]int{}
+	var span time.Duration
+	for range arrivals {
+		span += source.gap()
+		for _, p := range source.arrive(time.Now()) {
+			p.sign(wire.Hash{}, 1e12)
+			var sent ledger.Transfer
+			valid := json.Unmarshal(p.body, &sent) == nil && sent.Check() == nil &&
+				sent.Verify(sent.ID(wire.Hash{})) && sent.LiveAt(uint64(p.ArrivalMs))
+			if valid == (p.Kind == record.Invalid) {
+				t.Fatalf("a transfer of kind %s, flaw %q, has validity %v", p.Kind, p.Flaw, valid)
+			}
+			if kinds[p.Kind]++; p.Kind == record.Conflict {
+				conflicts[p.Payer]++
+			}
+		}
+	}
+	near := func(got, want float64) bool { return math.Abs(got/want-1) < 0.15 }
+	if !near(span.Seconds(), arrivals/500) || !near(float64(kinds[record.Invalid]), 0.2*arrivals) || !near(float64(len(conflicts)), 0.1*arrivals) {
+		t.Errorf("%d arrivals took %v, and were %v", arrivals, span, kinds)
+	}
+	if kinds[record.Conflict] != 2*len(conflicts) {
+		t.Errorf("%d conflicting transfers had %d payers", kinds[record.Conflict], len(conflicts))
+	}
+}
+
+func TestZipfFavoursTheFirstRanksByItsExponent(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, exponent := range []float64{0, 0.8, 2.5} {
+		z, counts := newZipf(4, exponent), make([]float64, 4)
+		for range 100_000 {
+			counts[z.draw(random)]++
+		}
+		if got := math.Log2(counts[0] / counts[1]); math.Abs(got-exponent) > 0.05 {
+			t.Errorf("exponent %v came out as %v", exponent, got)
+		}
+	}
+}
+
+func TestAMerchantFailsOverUntilAnAnswerIsFinal(t *testing.T) {
+	answering := func(status int, body string) *httptest.Server {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(status)
+			fmt.Fprint(w, body)
+		}))
+		t.Cleanup(server.Close)
+		return server
+	}
+	syncing := answering(http.StatusServiceUnavailable, `{"code": "syncing"}`)
+	sound := answering(http.StatusOK, `{"status": "finalized", "final": true}`)
+	m := merchants(t, []string{"http://127.0.0.1:1", syncing.URL, sound.URL})
+	for entry := range 2 {
+		p := newSource(m, 0).draw(time.Now().Add(-time.Hour))
+		p.entry = entry
+		m.pay(context.Background(), p)
+		first, outcome := p.Answers[0], p.Outcome()
+		if first.Node != entry || first.Final || first.Code != []string{"", "syncing"}[entry] || outcome == nil || outcome.Node != 2 {
+			t.Errorf("entering at %d, the answers were %+v", entry, p.Answers)
+		}
+	}
+	if m.traffic[0].Late != 2 {
+		t.Errorf("%d of 2 transfers sent an hour after their time were counted late", m.traffic[0].Late)
+	}
+}

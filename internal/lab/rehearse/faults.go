@@ -1,0 +1,300 @@
+package rehearse
+
+import (
+	"context"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
+	"github.com/larchmont-pay/larchmont/internal/lab/faulty"
+	"github.com/larchmont-pay/larchmont/internal/lab/link"
+	"github.com/larchmont-pay/larchmont/internal/lab/observe"
+	"github.com/larchmont-pay/larchmont/internal/lab/plan"
+	"github.com/larchmont-pay/larchmont/internal/lab/record"
+	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+const (
+	// slowSlice is how long a slowed engine runs between stalls.
+	slowSlice = 5 * time.Millisecond
+	// rivalMargin lets every maker of a rival get the parent and mine, beyond the gossip delay.
+	rivalMargin = 1500 * time.Millisecond
+)
+
+// orderedParts says which processes carry out an action on orders, and so must be faulty ones.
+func orderedParts(f *scenario.Fault) (parts scenario.Part, ordered bool) {
+	switch f.Action {
+	case scenario.PowerLoss, scenario.ClockSkew, scenario.DiskFull, scenario.Flood:
+		return f.Part, true
+	case scenario.StopMining, scenario.RivalTerminals:
+		return scenario.Engine, true
+	case scenario.Equivocate, scenario.InvalidPayload:
+		return scenario.Consensus, true
+	case scenario.WithholdTerminal:
+		return scenario.Both, true
+	default:
+		return f.Part, false
+	}
+}
+
+func (n *node) processes(parts scenario.Part) (chosen []*process) {
+	if parts.Includes(scenario.Engine) {
+		chosen = append(chosen, n.engine)
+	}
+	if parts.Includes(scenario.Consensus) {
+		chosen = append(chosen, n.consensus)
+	}
+	return chosen
+}
+
+func homeParts(parts scenario.Part) []home.Part {
+	return slices.DeleteFunc([]home.Part{home.EnginePart, home.ConsensusPart}, func(part home.Part) bool {
+		return !parts.Includes(scenario.Part(part))
+	})
+}
+
+// fault is one [[fault]] block being played on this host.
+type fault struct {
+	*run
+	*scenario.Fault
+	index   int
+	targets []int
+	backups *backups
+}
+
+// playFault returns once the fault has been undone, which is at the latest when ctx ends.
+func (r *run) playFault(ctx context.Context, index int) {
+	f := &fault{run: r, Fault: &r.plan.Faults[index], index: index, targets: r.plan.Targets[index]}
+	if f.Action == scenario.Restore {
+		f.backups = f.keepBackups(ctx)
+	}
+	began := r.timeline.awaitSpan(ctx, f.At, f.Until)
+	f.backups.stop()
+	defer f.backups.remove()
+	if !began {
+		return
+	}
+	if f.Target.Live() {
+		f.targets = f.dutyTargets(ctx)
+	}
+	from := time.Now()
+	r.say("%s strikes %d nodes", f.Action, len(f.targets))
+	lasting, undo := context.WithCancel(ctx)
+	var strikes sync.WaitGroup
+	if f.Action == scenario.Partition || f.Action == scenario.Loss {
+		strikes.Go(func() { f.harmLinks(lasting) })
+	}
+	for _, n := range r.nodes {
+		if slices.Contains(f.targets, n.Index) {
+			strikes.Go(func() { f.strike(lasting, n) })
+		}
+	}
+	switch {
+	case f.For.Duration > 0:
+		// Counted from the scheduled time, so that a host which comes late ends it with the rest.
+		due, _ := r.timeline.resolve(f.At)
+		observe.Sleep(ctx, min(f.For.Duration, time.Until(due.Add(f.For.Duration))))
+	case f.Until.Anchor != scenario.Unset:
+		r.timeline.await(ctx, f.Until)
+	case f.Action != scenario.Upgrade:
+		<-ctx.Done()
+	}
+	undo()
+	strikes.Wait()
+	r.say("%s is over", f.Action)
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	played := &r.record.Faults[index]
+	played.FromMs, played.UntilMs = from.UnixMilli(), time.Now().UnixMilli()
+	if f.Target.Live() || r.HostIndex == 0 {
+		played.Targets = slices.Sorted(slices.Values(f.targets))
+	}
+}
+
+func (r *run) noteEvidence(node int, e faulty.Evidence) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	all := &r.record.Faults[e.Fault].Evidence
+	i := slices.IndexFunc(*all, func(old record.Evidence) bool { return old.Node == node && old.What == e.What })
+	switch {
+	case i >= 0:
+		(*all)[i].Count += e.Count
+	case e.Count > 0:
+		*all = append(*all, record.Evidence{Node: node, What: e.What, Count: e.Count})
+	}
+}
+
+func (f *fault) bit(node int, what string, count int64) {
+	f.noteEvidence(node, faulty.Evidence{Fault: f.index, What: what, Count: count})
+}
+
+// strike harms one node for as long as ctx lasts.
+func (f *fault) strike(ctx context.Context, n *node) {
+	switch f.Action {
+	case scenario.Kill:
+		f.keepDown(ctx, n, f.Part, func() error { return nil })
+	case scenario.Wipe:
+		f.keepDown(ctx, n, f.Part, func() error { return f.wipe(n) })
+	case scenario.Restore:
+		f.keepDown(ctx, n, f.Part, func() error { return f.backups.restore(n) })
+	case scenario.Upgrade:
+		f.upgrade(ctx, n)
+	case scenario.Pause:
+		for _, p := range n.processes(f.Part) {
+			if p.pause() {
+				f.bit(n.Index, "processes paused", 1)
+			}
+			defer p.resume()
+		}
+		<-ctx.Done()
+	case scenario.PowerLoss:
+		var cuts sync.WaitGroup
+		for _, p := range n.processes(f.Part) {
+			cuts.Go(func() { p.cutPower(f.order(n)) })
+			defer p.bringUp()
+		}
+		cuts.Wait()
+		<-ctx.Done()
+	case scenario.SlowEngine:
+		f.slow(ctx, n)
+	case scenario.Partition, scenario.Loss:
+	case scenario.Flood:
+		f.keepOrdered(ctx, n)
+		f.rename(n)
+	default:
+		f.keepOrdered(ctx, n)
+	}
+}
+
+func (f *fault) keepOrdered(ctx context.Context, n *node) {
+	parts, _ := orderedParts(f.Fault)
+	for _, p := range n.processes(parts) {
+		defer p.give(f.order(n))()
+	}
+	<-ctx.Done()
+}
+
+// rename restarts a node under new peer identities. Its old ones have earned bans
+// that outlast the run, and it too must catch up in the end.
+func (f *fault) rename(n *node) {
+	for _, p := range n.processes(f.Part) {
+		p.takeDown()
+		defer p.bringUp()
+	}
+	for _, part := range homeParts(f.Part) {
+		if err := os.RemoveAll(n.home.PeerKeyFile(part)); err != nil {
+			f.problem("node %d could not take a new identity: %v", n.Index, err)
+		}
+	}
+}
+
+// keepDown kills processes, does something to their disk, and starts them again when ctx ends.
+func (f *fault) keepDown(ctx context.Context, n *node, parts scenario.Part, meanwhile func() error) {
+	for _, p := range n.processes(parts) {
+		if p.takeDown() {
+			f.bit(n.Index, "processes killed", 1)
+		}
+		defer p.bringUp()
+	}
+	n.disk.Lock()
+	err := meanwhile()
+	n.disk.Unlock()
+	if err != nil {
+		f.problem("%s failed on node %d: %v", f.Action, n.Index, err)
+	}
+	<-ctx.Done()
+}
+
+func (f *fault) wipe(n *node) error {
+	for _, part := range homeParts(f.Part) {
+		f.bit(n.Index, "bytes of chain data removed", treeBytes(n.home.DataDir(part)))
+		if err := os.RemoveAll(n.home.DataDir(part)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *fault) upgrade(ctx context.Context, n *node) {
+	f.mu.Lock()
+	first := n.Legacy && !f.upgraded[n.Index]
+	f.upgraded[n.Index] = true
+	f.mu.Unlock()
+	if !first {
+		return
+	}
+	f.keepDown(ctx, n, scenario.Engine, func() error { return home.WriteFile(n.home.NetworkFile(), f.fileText, 0o644) })
+	n.consensus.bringUp()
+	f.bit(n.Index, "nodes restarted on the new rules", 1)
+}
+
+// slow lets the real engine run for only a share of the time, which slows all that it does.
+func (f *fault) slow(ctx context.Context, n *node) {
+	var stalls int64
+	for observe.Sleep(ctx, slowSlice) {
+		if n.engine.pause() {
+			stalls++
+		}
+		observe.Sleep(ctx, time.Duration((f.Factor-1)*float64(slowSlice)))
+		n.engine.resume()
+	}
+	f.bit(n.Index, "stalls", stalls)
+}
+
+func (f *fault) order(n *node) faulty.Order {
+	order := faulty.Order{
+		Fault: f.index, Action: f.Action, By: f.By.Duration, Threshold: ledger.Work(f.threshold()),
+		RivalCount: f.Count, ReleaseAfter: f.gossipRange().Max + rivalMargin,
+	}
+	for number := range f.Count {
+		if f.targets[number%len(f.targets)] == n.Index {
+			order.Rivals = append(order.Rivals, number)
+		}
+	}
+	return order
+}
+
+// harmLinks runs on every host, since a connection is shaped where it was dialled.
+func (f *fault) harmLinks(ctx context.Context) {
+	rule := &link.Rule{Targets: map[int]bool{}, Loss: f.Share, OneWay: f.OneWay}
+	for _, target := range f.targets {
+		rule.Targets[target] = true
+	}
+	if f.Part.Includes(scenario.Engine) {
+		rule.Layers |= link.Engine
+	}
+	if f.Part.Includes(scenario.Consensus) {
+		rule.Layers |= link.Consensus
+	}
+	lift := f.links.Impose(rule)
+	<-ctx.Done()
+	lift()
+	f.bit(f.nodes[0].Index, "writes and dials held up on this node's host", rule.Bites())
+}
+
+// dutyTargets asks whichever of this host's nodes answers first who has the duties now.
+func (f *fault) dutyTargets(ctx context.Context) []int {
+	var d admin.Duties
+	answers := func(n *node) bool { return f.admin.Get(ctx, n.Index, "/v1/duties", &d) == nil }
+	atHeadAndAnswers := func(n *node) bool { return n.status().Head.Hash != "" && answers(n) }
+	if !slices.ContainsFunc(f.nodes, atHeadAndAnswers) && !slices.ContainsFunc(f.nodes, answers) {
+		return nil
+	}
+	keys := d.Aggregators
+	if f.Target.Proposers > 0 {
+		keys = d.Proposers[:min(f.Target.Proposers, len(d.Proposers))]
+	}
+	validators := f.file.Beacon().Validators
+	onDuty := f.plan.Select(func(n *plan.Node) bool {
+		return slices.ContainsFunc(n.Validators, func(v int) bool { return slices.Contains(keys, validators[v].Key) })
+	})
+	if f.Target.Proposers > 0 {
+		return onDuty
+	}
+	return plan.Share(f.plan.Random("target", f.index), onDuty, f.Target.Aggregators)
+}

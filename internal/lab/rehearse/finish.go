@@ -1,0 +1,216 @@
+package rehearse
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"os/exec"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/observe"
+	"github.com/larchmont-pay/larchmont/internal/lab/record"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+const (
+	// drainWithin is past the 3 epochs in which finality must return and the 120 s in which outcomes must follow.
+	drainWithin   = 220 * time.Second
+	catchUpWithin = 2 * time.Minute
+	chainsAtOnce  = 8
+	chainTries    = 3
+	auditsOfEach  = 200
+	// lingerFor keeps a host's nodes up while other hosts take their last readings.
+	lingerFor = 20 * time.Second
+)
+
+// drain waits until every transfer has its outcome and every node has caught up.
+// It only stops waiting if they do not: the checker says what that means.
+func (r *run) drain(ctx context.Context) {
+	if r.manyHosts() {
+		observe.Sleep(ctx, r.Drain)
+		return
+	}
+	waitFor(ctx, drainWithin, func() bool {
+		_, open, _ := r.merchants.Progress()
+		return open == 0
+	})
+	var finalized uint64
+	for _, n := range r.nodes {
+		finalized = max(finalized, n.status().Finalized.Height)
+	}
+	since := time.Now().UnixMilli()
+	waitFor(ctx, catchUpWithin, func() bool {
+		return !slices.ContainsFunc(r.nodes, func(n *node) bool {
+			s := n.status()
+			return s.AskedMs < since || s.Down || s.Syncing || !s.Legacy && s.Finalized.Height < finalized
+		})
+	})
+}
+
+func waitFor(ctx context.Context, limit time.Duration, done func() bool) {
+	for deadline := time.Now().Add(limit); !done() && time.Now().Before(deadline) && observe.Sleep(ctx, statusInterval); {
+	}
+}
+
+// audit reads the busiest accounts, and those that only fees and stake touch.
+func (r *run) audit(ctx context.Context) {
+	addresses := []string{ledger.StakingAccount.String(), ledger.BurnAccount.String()}
+	for i := range auditsOfEach {
+		if i < len(r.plan.Nodes) {
+			addresses = append(addresses, r.plan.FeeAccount(i).String())
+		}
+		if i < len(r.accounts.Payers) {
+			addresses = append(addresses, ledger.AddressOf(r.accounts.Payers[i]).String())
+		}
+		if i < len(r.accounts.Merchants) {
+			addresses = append(addresses, r.accounts.Merchants[i].String())
+		}
+	}
+	r.merchants.Audit(ctx, addresses)
+}
+
+// finish reads what the nodes hold, and writes the record.
+func (r *run) finish(ctx context.Context, healed time.Time) error {
+	ended := time.Now()
+	r.say("reading each node's chain")
+	var readers errgroup.Group
+	readers.SetLimit(chainsAtOnce)
+	for _, n := range r.nodes {
+		readers.Go(func() error { r.readNode(ctx, n); return nil })
+	}
+	_ = readers.Wait()
+	blocks := r.archive.Blocks()
+	if !r.hasClients() {
+		blocks = slices.DeleteFunc(blocks, func(b record.Block) bool { return r.keptElsewhere(&b, ended) })
+	}
+	if ctx.Err() != nil {
+		r.problem("the run was interrupted")
+	}
+
+	r.mu.Lock()
+	host := &r.record.Hosts[0]
+	host.HealedMs, host.EndMs = healed.UnixMilli(), ended.UnixMilli()
+	if terminal, seen := r.timeline.terminal.time(); seen {
+		host.TerminalMs = terminal.UnixMilli()
+	}
+	for _, n := range r.nodes {
+		r.record.Nodes = append(r.record.Nodes, n.seen)
+	}
+	if r.record.Blocks = blocks; r.HostIndex == 0 {
+		r.record.Setup = r.setup(ctx)
+	}
+	err := record.Write(r.OutDir, &r.record)
+	r.mu.Unlock()
+	if err == nil && r.manyHosts() {
+		r.say("wrote the record; staying up while the other hosts finish")
+		observe.Sleep(ctx, lingerFor)
+	}
+	return err
+}
+
+// keptElsewhere is true of the blocks that a host without clients can leave to the
+// others: all but the forks around the threshold, and the very newest.
+func (r *run) keptElsewhere(b *record.Block, ended time.Time) bool {
+	const forkDepthMax = 8
+	if b.Kind == "work" {
+		return b.TotalWork+forkDepthMax*uint64(r.plan.Mining.Difficulty) < r.threshold()
+	}
+	return b.TimeMs < ended.Add(-lingerFor).UnixMilli()
+}
+
+func (r *run) readNode(ctx context.Context, n *node) {
+	err := r.archive.ReadChain(ctx, &n.seen)
+	for try := 1; err != nil && try < chainTries && observe.Sleep(ctx, time.Second); try++ {
+		err = r.archive.ReadChain(ctx, &n.seen)
+	}
+	if err != nil {
+		n.seen.ChainError = err.Error()
+	}
+	n.seen.StateBytes = treeBytes(n.home.DataDir(home.EnginePart))
+	if n.seen.Signatures, err = readSignatures(n.home.SignatureLog()); err != nil {
+		r.problem("the signature log of node %d is unreadable: %v", n.Index, err)
+	}
+}
+
+func readSignatures(path string) (signatures []record.Signature, err error) {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for line := range bytes.Lines(text) {
+		var s record.Signature
+		if line[len(line)-1] != '\n' {
+			break // It is being written.
+		}
+		if err := json.Unmarshal(line, &s); err != nil {
+			return signatures, err
+		}
+		signatures = append(signatures, s)
+	}
+	return signatures, err
+}
+
+func (r *run) setup(ctx context.Context) *record.Setup {
+	expect, gossip, hop := r.plan.Expect, span(r.plan.Network.GossipDelay), span(r.plan.Network.LinkDelay)
+	s := &record.Setup{
+		Name: r.plan.Name, Seed: r.plan.Seed, Scenario: r.plan.Text, Network: r.fileText, Commit: commit(ctx),
+		HostCount: r.plan.Hosts, ChainID: r.chainID.String(), Threshold: r.threshold(),
+		SlotMs: int64(r.file.Beacon().SlotMs), EpochSlots: int64(r.file.Beacon().EpochSlots),
+		StartMs: r.timeline.start.UnixMilli(), ForecastMs: r.timeline.forecast.UnixMilli(),
+		GossipDelayMs: [2]int64{gossip.Min.Milliseconds(), gossip.Max.Milliseconds()},
+		LinkDelayMs:   [2]int64{hop.Min.Milliseconds(), hop.Max.Milliseconds()},
+		Expect: record.Expect{
+			WaitP99Ms: expect.WaitP99.Milliseconds(), WaitMaxMs: expect.WaitMax.Milliseconds(), HandoffGapMs: expect.HandoffGap.Milliseconds(),
+			TerminalCandidates: expect.TerminalCandidates, ShadowBlocks: expect.ShadowBlocks, CatchUpBlocks: expect.CatchUpBlocks,
+		},
+		Genesis: r.genesis(),
+	}
+	for _, n := range r.plan.Nodes {
+		s.Nodes = append(s.Nodes, record.NodeSetup{
+			Host: n.Host, Legacy: n.Legacy, Miner: n.HashesPerSecond > 0, Validators: len(n.Validators), Stake: uint64(n.Stake),
+			FeeAccount: r.plan.FeeAccount(n.Index).String(),
+		})
+	}
+	return s
+}
+
+func (r *run) genesis() record.Genesis {
+	g := &r.file.Genesis
+	balances := map[string]uint64{ledger.StakingAccount.String(): uint64(g.Staked())}
+	for _, account := range g.Accounts {
+		balances[account.Address.String()] = uint64(account.Balance)
+	}
+	for _, merchant := range r.accounts.Merchants {
+		balances[merchant.String()] = uint64(g.Filler.Balance)
+	}
+	return record.Genesis{
+		Supply: uint64(g.Supply()), Balances: balances,
+		Untouched:      (g.Filler.Count - uint64(len(r.accounts.Merchants))) * uint64(g.Filler.Balance),
+		StakingAccount: ledger.StakingAccount.String(), BurnAccount: ledger.BurnAccount.String(),
+	}
+}
+
+// commit names the source of this program. `go run` stamps none, so it asks git.
+func commit(ctx context.Context) string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				return setting.Value
+			}
+		}
+	}
+	head, err := exec.CommandContext(ctx, "git", "rev-parse", "HEAD").Output()
+	if err != nil {
+		return "unknown"
+	}
+	return strings.TrimSpace(string(head))
+}

@@ -1,0 +1,166 @@
+package rehearse
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchmont-pay/larchmont/internal/execution"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+)
+
+const (
+	keystorePassword = "rehearsal"
+	homesAtOnce      = 8
+)
+
+// makeHomes builds the genesis state once, and clones it into each node's home. A
+// host that lost its power and runs again finds its homes made, and keeps them.
+func (r *run) makeHomes(ctx context.Context) error {
+	done := filepath.Join(r.DataDir, "made-for-run")
+	if madeFor, err := os.ReadFile(done); err == nil && string(madeFor) == r.record.RunID {
+		return nil
+	} else if err == nil {
+		return fmt.Errorf("%s holds the homes of another run; empty it, or use another --data", r.DataDir)
+	}
+	pattern := home.Home(filepath.Join(r.DataDir, "genesis"))
+	if err := home.WriteNetwork(pattern.NetworkFile(), r.file); err != nil {
+		return err
+	}
+	config := execution.Config{Home: pattern, Settings: home.DefaultSettings(), Logger: slog.New(slog.DiscardHandler)}
+	if err := execution.BuildGenesis(ctx, config); err != nil {
+		return fmt.Errorf("build the genesis state: %w", err)
+	}
+	var makers errgroup.Group
+	makers.SetLimit(homesAtOnce)
+	for _, n := range r.nodes {
+		makers.Go(func() error { return r.makeHome(n, pattern) })
+	}
+	if err := errors.Join(makers.Wait(), os.RemoveAll(string(pattern))); err != nil {
+		return err
+	}
+	return home.WriteFile(done, []byte(r.record.RunID), 0o644)
+}
+
+func (r *run) makeHome(n *node, pattern home.Home) error {
+	err := errors.Join(
+		os.RemoveAll(string(n.home)),
+		n.home.WriteSettings(r.settings(n)),
+		cloneTree(pattern.DataDir(home.EnginePart), n.home.DataDir(home.EnginePart)),
+		home.WriteSecret(n.home.PeerKeyFile(home.EnginePart), r.identity(n.Index, home.EnginePart)),
+		home.WriteSecret(n.home.PeerKeyFile(home.ConsensusPart), r.identity(n.Index, home.ConsensusPart)))
+	if err != nil || len(n.Validators) == 0 {
+		return err
+	}
+	var keys []*bls.SecretKey
+	for _, v := range n.Validators {
+		keys = append(keys, r.plan.ValidatorKey(v))
+	}
+	return errors.Join(
+		keystore.Save(n.home.ValidatorDir(), keys, keystorePassword, keystore.Cheap),
+		home.WriteFile(n.home.PasswordFile(), []byte(keystorePassword+"\n"), 0o600))
+}
+
+func (r *run) identity(node int, part home.Part) p2p.Identity {
+	return r.plan.Secret("peer "+string(part), node)
+}
+
+func (r *run) settings(n *node) home.Settings {
+	s := home.DefaultSettings()
+	s.FeeAccount = r.plan.FeeAccount(n.Index)
+	s.API.Listen = r.layout.at(r.layout.listenIP, n.Index, apiPort)
+	s.API.RequestsPerSecond = 0 // All merchants share one address here.
+	s.Engine.Listen = r.layout.private(n.Index, engineAPIPort)
+	s.Engine.AdminListen = r.layout.private(n.Index, engineAdminPort)
+	s.Engine.HashesPerSecond = n.HashesPerSecond
+	s.Consensus.AdminListen = r.layout.private(n.Index, consensusAdminPort)
+	for _, p := range []struct {
+		settings    *home.P2P
+		part        home.Part
+		peer, proxy port
+	}{
+		{&s.Engine.P2P, home.EnginePart, enginePeerPort, engineProxyPort},
+		{&s.Consensus.P2P, home.ConsensusPart, consensusPeerPort, consensusProxyPort},
+	} {
+		p.settings.Listen = r.layout.multiaddr(r.layout.listenIP, n.Index, p.peer)
+		p.settings.Advertise = r.layout.multiaddr(r.layout.ips[n.Index], n.Index, p.peer)
+		p.settings.TestNetwork = true
+		if r.proxied() {
+			p.settings.Proxy = r.layout.private(n.Index, p.proxy)
+		}
+		for _, boot := range r.plan.BootNodes(n.Index) {
+			address := r.layout.multiaddr(r.layout.ips[boot], boot, p.peer)
+			p.settings.Boot = append(p.settings.Boot, address+"/p2p/"+r.identity(boot, p.part).PeerID().String())
+		}
+	}
+	return s
+}
+
+// publishNetwork gives the network file to the nodes, without its handoff section to legacy ones.
+func (r *run) publishNetwork() (err error) {
+	if r.fileText, err = r.file.Encode(); err != nil {
+		return err
+	}
+	legacyText, err := (&network.File{Genesis: r.file.Genesis}).Encode()
+	if err != nil {
+		return err
+	}
+	for _, n := range r.nodes {
+		text := r.fileText
+		if n.Legacy {
+			text = legacyText
+		}
+		if err := home.WriteFile(n.home.NetworkFile(), text, 0o644); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// cloneTree copies a directory that nothing is writing to. Tables never change, so
+// they are linked. A directory that does not exist has a copy that does not exist.
+func cloneTree(from, to string) error {
+	return filepath.WalkDir(from, func(path string, entry fs.DirEntry, err error) error {
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		copyPath := to + strings.TrimPrefix(path, from)
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir():
+			return os.MkdirAll(copyPath, 0o700)
+		case strings.HasSuffix(path, ".sst") && os.Link(path, copyPath) == nil:
+			return nil
+		}
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		return home.WriteFile(copyPath, data, 0o600)
+	})
+}
+
+func treeBytes(dir string) (total int64) {
+	_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+		// Files come and go under a running store.
+		if err == nil && !entry.IsDir() {
+			if info, err := entry.Info(); err == nil {
+				total += info.Size()
+			}
+		}
+		return nil
+	})
+	return total
+}

@@ -1,0 +1,163 @@
+package rehearse
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"strconv"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/plan"
+)
+
+// port is an offset within a node's block of ports.
+type port int
+
+const (
+	apiPort port = iota
+	enginePeerPort
+	consensusPeerPort
+	engineAPIPort
+	engineAdminPort
+	consensusAdminPort
+	engineProxyPort
+	consensusProxyPort
+	portsPerNode = 8
+)
+
+const (
+	loopback = "127.0.0.1"
+	// On many hosts ports are fixed, and low enough for a strict firewall.
+	fixedPortsFrom, fixedPortsBelow = 10000, 16384
+	// On one host a run claims whole bands of ports, below those that the kernel hands out.
+	bandsFrom, bandsBelow, bandPorts = 16384, 32768, 128
+)
+
+// layout says where every node listens.
+type layout struct {
+	// listenIP is where the ports that other hosts use are bound.
+	listenIP  string
+	ips       []string
+	firstPort []int
+	peerNodes map[string]int
+	claims    []net.Listener
+}
+
+func (l *layout) at(ip string, node int, p port) string {
+	return net.JoinHostPort(ip, strconv.Itoa(l.firstPort[node]+int(p)))
+}
+
+// public is how any host reaches a node's port, and private how its own host does.
+func (l *layout) public(node int, p port) string  { return l.at(l.ips[node], node, p) }
+func (l *layout) private(node int, p port) string { return l.at(loopback, node, p) }
+
+func (l *layout) multiaddr(ip string, node int, p port) string {
+	return fmt.Sprintf("/ip4/%s/tcp/%d", ip, l.firstPort[node]+int(p))
+}
+
+func (l *layout) add(ip string, firstPort int) {
+	node := len(l.ips)
+	l.ips, l.firstPort = append(l.ips, ip), append(l.firstPort, firstPort)
+	l.peerNodes[l.public(node, enginePeerPort)] = node
+	l.peerNodes[l.public(node, consensusPeerPort)] = node
+}
+
+func (l *layout) nodeAt(address string) (node int, known bool) {
+	node, known = l.peerNodes[address]
+	return node, known
+}
+
+func (l *layout) urls(address func(int, port) string, p port) []string {
+	urls := make([]string, len(l.ips))
+	for node := range urls {
+		urls[node] = "http://" + address(node, p)
+	}
+	return urls
+}
+
+func (l *layout) release() {
+	for _, claim := range l.claims {
+		_ = claim.Close()
+	}
+}
+
+// oneHostLayout claims each band by listening on its first port for the whole run.
+// Merely finding free ports would not do: another run could take those of a killed node.
+func oneHostLayout(nodes int) (*layout, error) {
+	const bands = (bandsBelow - bandsFrom) / bandPorts
+	l := &layout{listenIP: loopback, peerNodes: map[string]int{}}
+	for _, band := range rand.Perm(bands) {
+		first := bandsFrom + band*bandPorts
+		claim := claimBand(first)
+		if claim == nil {
+			continue
+		}
+		l.claims = append(l.claims, claim)
+		for next := first + portsPerNode; next < first+bandPorts; next += portsPerNode {
+			if l.add(loopback, next); len(l.ips) == nodes {
+				return l, nil
+			}
+		}
+	}
+	l.release()
+	return nil, fmt.Errorf("too few free ports for %d nodes; spread them with --hosts", nodes)
+}
+
+func claimBand(first int) (claim net.Listener) {
+	for p := first; p < first+bandPorts; p++ {
+		listener, err := net.Listen("tcp", net.JoinHostPort(loopback, strconv.Itoa(p)))
+		switch {
+		case err != nil && claim != nil:
+			_ = claim.Close()
+			return nil
+		case err != nil:
+			return nil
+		case claim == nil:
+			claim = listener
+		default:
+			_ = listener.Close()
+		}
+	}
+	return claim
+}
+
+// manyHostsLayout follows from the plan alone. Hosts that are really one machine get different ports.
+func manyHostsLayout(ctx context.Context, p *plan.Plan, names []string) (*layout, error) {
+	ips := make([]netip.Addr, len(names))
+	everywhere := false
+	for i, name := range names {
+		found, err := net.DefaultResolver.LookupNetIP(ctx, "ip4", name)
+		if err != nil {
+			return nil, fmt.Errorf("host %q needs an IPv4 address: %w", name, err)
+		}
+		// A machine's own name is often listed on loopback too, and first.
+		for _, ip := range found {
+			if !ips[i].IsValid() || ips[i].IsLoopback() {
+				ips[i] = ip.Unmap()
+			}
+		}
+		everywhere = everywhere || !ips[i].IsLoopback()
+	}
+	l := &layout{listenIP: loopback, peerNodes: map[string]int{}}
+	if everywhere {
+		l.listenIP = "0.0.0.0"
+	}
+	placed := map[string]int{}
+	for _, node := range p.Nodes {
+		ip := ips[node.Host].String()
+		if ips[node.Host].IsLoopback() {
+			if everywhere {
+				return nil, fmt.Errorf("host %q is on loopback, where the others cannot reach it; give its address", names[node.Host])
+			}
+			ip = loopback
+		}
+		first := fixedPortsFrom + placed[ip]*portsPerNode
+		if placed[ip]++; first+portsPerNode > fixedPortsBelow {
+			return nil, errors.New("too many nodes for each machine; use more hosts")
+		}
+		l.add(ip, first)
+	}
+	return l, nil
+}

@@ -1,0 +1,235 @@
+package rehearse
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
+	"github.com/larchmont-pay/larchmont/internal/lab/faulty"
+	"github.com/larchmont-pay/larchmont/internal/lab/link"
+	"github.com/larchmont-pay/larchmont/internal/lab/observe"
+	"github.com/larchmont-pay/larchmont/internal/lab/record"
+	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	// meshForms is how long nodes get to find each other before the chains begin.
+	meshForms = 10 * time.Second
+	// startWithin bounds the wait for every node to be up and the beacon chain to finalize.
+	startWithin = 3 * time.Minute
+	meshDegree  = 8
+	nodePackage = "github.com/larchmont-pay/larchmont/cmd/larchmont"
+)
+
+// prepare makes everything up to the moment when processes start.
+func (r *run) prepare(ctx context.Context) (err error) {
+	genesisAt := time.Now().Add(meshForms)
+	if r.manyHosts() {
+		genesisAt = r.StartAt
+		r.layout, err = manyHostsLayout(ctx, r.plan, r.Hosts)
+	} else {
+		r.layout, err = oneHostLayout(len(r.plan.Nodes))
+	}
+	if err != nil {
+		return err
+	}
+	r.client = observe.NewClient(r.layout.urls(r.layout.public, apiPort))
+	r.admin = observe.NewClient(r.layout.urls(r.layout.private, consensusAdminPort))
+	r.archive = observe.NewArchive(r.client, r.hasClients())
+	r.accounts = r.plan.Accounts()
+	r.file = r.plan.NetworkFile(r.accounts, genesisAt)
+	r.chainID = r.file.ChainID()
+	r.record.RunID = wire.Sum("larchmont/lab/run/v1", r.chainID[:], []byte(r.plan.Text)).Short()
+	if err := r.makeNodes(ctx); err != nil {
+		return err
+	}
+	r.say("building %d accounts for %d nodes in %s", r.accounts.Filler.Count+uint64(len(r.file.Genesis.Accounts)), len(r.nodes), r.DataDir)
+	if err := r.makeHomes(ctx); err != nil {
+		return err
+	}
+	if r.manyHosts() {
+		r.file.Handoff.Threshold = r.plan.Mining.Threshold(r.file.Genesis.Difficulty, r.plan.Network.HandoffAfter.Duration)
+	} else {
+		r.file.Beacon().TimeMs = uint64(time.Now().Add(meshForms).UnixMilli())
+	}
+	return r.publishNetwork()
+}
+
+func (r *run) makeNodes(ctx context.Context) error {
+	lab, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	program, err := r.findProgram(ctx, lab)
+	if err != nil {
+		return err
+	}
+	// The logs of hundreds of hosts would dwarf their records.
+	logDir := filepath.Join(r.OutDir, "logs")
+	if r.manyHosts() {
+		logDir = filepath.Join(r.DataDir, "logs")
+	} else if err := os.RemoveAll(logDir); err != nil {
+		return err
+	}
+	for i := range r.plan.Nodes {
+		n := &node{Node: &r.plan.Nodes[i], home: home.Home(filepath.Join(r.DataDir, fmt.Sprint("node", i))), seen: record.Node{Index: i}}
+		if n.Host != r.HostIndex {
+			continue
+		}
+		newProcess := func(part scenario.Part) *process {
+			p := &process{
+				name: describe(i, part), command: []string{program}, logPath: filepath.Join(logDir, describe(i, part)+".log"),
+				isFaulty: r.needsOrders(i, part), downs: 1, onProblem: r.problem,
+				onEvidence: func(e faulty.Evidence) {
+					r.noteEvidence(i, e)
+					r.archive.Want(ctx, i, e.Block)
+				},
+			}
+			if p.isFaulty {
+				p.command = []string{lab, "faulty"}
+			}
+			p.command = append(p.command, string(part), "--home", string(n.home))
+			return p
+		}
+		n.engine, n.consensus = newProcess(scenario.Engine), newProcess(scenario.Consensus)
+		r.nodes = append(r.nodes, n)
+	}
+	return os.MkdirAll(logDir, 0o755)
+}
+
+func (r *run) needsOrders(node int, part scenario.Part) bool {
+	for i := range r.plan.Faults {
+		if parts, ordered := orderedParts(&r.plan.Faults[i]); ordered && parts.Includes(part) && r.plan.MayStrike(i, node) {
+			return true
+		}
+	}
+	return false
+}
+
+// findProgram returns the larchmont beside the lab, or builds one.
+func (r *run) findProgram(ctx context.Context, lab string) (string, error) {
+	if beside, err := exec.LookPath(filepath.Join(filepath.Dir(lab), "larchmont")); err == nil {
+		return beside, nil
+	}
+	r.say("building larchmont")
+	built := filepath.Join(r.DataDir, "larchmont")
+	if output, err := exec.CommandContext(ctx, "go", "build", "-o", built, nodePackage).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("put larchmont beside %s, or run from a checkout with Go installed: %w\n%s", lab, err, output)
+	}
+	return built, nil
+}
+
+func (r *run) mesh() link.Mesh {
+	return link.Mesh{Nodes: len(r.plan.Nodes), Degree: meshDegree, Fanout: home.DefaultSettings().Consensus.P2P.Peers}
+}
+
+func span(ends []scenario.Duration) link.Range {
+	if ends == nil {
+		return link.Range{}
+	}
+	return link.Range{Min: ends[0].Duration, Max: ends[1].Duration}
+}
+
+// gossipRange is how long a block is meant to take from its origin.
+func (r *run) gossipRange() link.Range {
+	if r.plan.Network.LinkDelay != nil {
+		return r.mesh().Spread(span(r.plan.Network.LinkDelay))
+	}
+	return span(r.plan.Network.GossipDelay)
+}
+
+// proxied is false if there is nothing for the proxies to do.
+func (r *run) proxied() bool {
+	return !r.RealDelay && r.gossipRange().Max > 0 || slices.ContainsFunc(r.plan.Faults, func(f scenario.Fault) bool {
+		return f.Action == scenario.Partition || f.Action == scenario.Loss
+	})
+}
+
+func (r *run) serveLinks(ctx context.Context) error {
+	delays := span(r.plan.Network.LinkDelay)
+	if r.plan.Network.GossipDelay != nil {
+		delays = link.Calibrate(r.mesh(), r.gossipRange())
+	}
+	who := "the lab adds"
+	if r.RealDelay {
+		who = "the real network should add"
+	}
+	r.say("%s %v to %v each way on each link", who, delays.Min.Round(time.Millisecond), delays.Max.Round(time.Millisecond))
+	if r.RealDelay {
+		delays = link.Range{}
+	}
+	r.links = link.NewNetwork(r.plan.Seed, delays, r.layout.nodeAt)
+	for _, n := range r.nodes {
+		for layer, p := range map[link.Layer]port{link.Engine: engineProxyPort, link.Consensus: consensusProxyPort} {
+			listener, err := net.Listen("tcp", r.layout.private(n.Index, p))
+			if err != nil {
+				return err
+			}
+			r.background.Go(func() {
+				if err := r.links.Serve(ctx, listener, n.Index, layer); err != nil {
+					r.problem("%v", err)
+				}
+			})
+		}
+	}
+	return nil
+}
+
+// awaitStart returns at the scenario's `start`, with the threshold armed.
+func (r *run) awaitStart(ctx context.Context) (time.Time, error) {
+	if r.manyHosts() {
+		if late := time.Since(r.StartAt); late > 0 {
+			r.say("this host is %v late for --start-at", late.Round(time.Second))
+		}
+		observe.Sleep(ctx, time.Until(r.StartAt))
+		return r.StartAt, ctx.Err()
+	}
+	r.say("waiting for every node to be up, and the beacon chain to finalize")
+	deadline := time.Now().Add(startWithin)
+	for observe.Sleep(ctx, statusInterval) {
+		totalWork, err := r.allReady(ctx)
+		if err == nil {
+			r.file.Handoff.Threshold = r.plan.Mining.Threshold(totalWork, r.plan.Network.HandoffAfter.Duration)
+			start := time.Now()
+			return start, r.publishNetwork()
+		}
+		if problems := r.problems(); len(problems) > 0 {
+			return time.Time{}, errors.New(problems[0])
+		}
+		if time.Now().After(deadline) {
+			return time.Time{}, fmt.Errorf("the network did not start in %v: %w; see %s", startWithin, err, filepath.Dir(r.nodes[0].engine.logPath))
+		}
+	}
+	return time.Time{}, ctx.Err()
+}
+
+func (r *run) allReady(ctx context.Context) (totalWork ledger.Work, err error) {
+	for _, n := range r.nodes {
+		s := r.client.Status(ctx, n.Index)
+		if s.Down || s.Syncing {
+			return 0, fmt.Errorf("node %d is down or syncing", n.Index)
+		}
+		totalWork = max(totalWork, ledger.Work(s.TotalWork))
+		if n.Legacy {
+			continue
+		}
+		var d admin.Duties
+		if err := r.admin.Get(ctx, n.Index, "/v1/duties", &d); err != nil {
+			return 0, err
+		}
+		if d.FinalizedSlot == 0 {
+			return 0, fmt.Errorf("node %d has finalized no beacon block", n.Index)
+		}
+	}
+	return totalWork, nil
+}

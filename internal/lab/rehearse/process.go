@@ -1,0 +1,232 @@
+package rehearse
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/faulty"
+	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	child "github.com/larchmont-pay/larchmont/internal/platform/process"
+)
+
+const (
+	restartAfter = 2 * time.Second
+	// powerCutWithin is how long a process has to drop its unsynced writes and die.
+	powerCutWithin = 5 * time.Second
+	// fullDiskLingers covers a process that met a full disk just before it was emptied.
+	fullDiskLingers = 10 * time.Second
+	// childProcs is what a small machine has. More would make dozens of runtimes fight over one.
+	childProcs = "GOMAXPROCS=2"
+)
+
+// process is one part of a node, across its restarts. Faults overlap, so it counts
+// the reasons to be down and to be paused, and runs when there are none.
+type process struct {
+	name    string
+	command []string
+	logPath string
+	// isFaulty is true if the command takes orders and gives evidence.
+	isFaulty   bool
+	onEvidence func(faulty.Evidence)
+	onProblem  func(format string, args ...any)
+
+	mu            sync.Mutex
+	downs, pauses int
+	orders        []faulty.Order
+	fullDiskAt    time.Time
+	life          *life // Nil while it is not running.
+	lives         int
+	pastCPU       time.Duration
+}
+
+// life is one run of a process.
+type life struct {
+	cmd    *exec.Cmd
+	orders io.Writer
+	// ended closes once the process has gone and all its evidence has been read.
+	ended chan struct{}
+}
+
+// bringUp takes away one reason to be down.
+func (p *process) bringUp() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.downs--
+	p.startIfDue()
+}
+
+// startIfDue needs p.mu.
+func (p *process) startIfDue() {
+	if p.downs > 0 || p.life != nil {
+		return
+	}
+	l := &life{cmd: exec.Command(p.command[0], p.command[1:]...), ended: make(chan struct{})}
+	started := make(chan error)
+	go p.live(l, started)
+	if err := <-started; err != nil {
+		p.onProblem("%s could not start: %v", p.name, err)
+		return
+	}
+	p.life = l
+	p.lives++
+	p.sendOrders()
+	if p.pauses > 0 {
+		p.signal(syscall.SIGSTOP)
+	}
+}
+
+func (p *process) live(l *life, started chan<- error) {
+	// The kernel kills the child when the thread that started it ends, not the process.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	evidence, err := p.launch(l)
+	if started <- err; err != nil {
+		return
+	}
+	for lines := json.NewDecoder(evidence); p.isFaulty; {
+		var e faulty.Evidence
+		if lines.Decode(&e) != nil {
+			break
+		}
+		p.onEvidence(e)
+	}
+	_, _ = io.Copy(io.Discard, evidence)
+	_ = l.cmd.Wait() // Its state says more than its error.
+
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	defer close(l.ended)
+	state := l.cmd.ProcessState
+	p.life, p.pastCPU = nil, p.pastCPU+state.UserTime()+state.SystemTime()
+	if p.downs > 0 {
+		return
+	}
+	// Stopping is the right answer to a full disk. Either way a supervisor would start it again.
+	if !p.hasOrder(scenario.DiskFull) && time.Since(p.fullDiskAt) > fullDiskLingers {
+		p.onProblem("%s died unasked (%s); see %s", p.name, state, p.logPath)
+	}
+	p.downs++
+	time.AfterFunc(restartAfter, p.bringUp)
+}
+
+func (p *process) launch(l *life) (evidence io.Reader, err error) {
+	log, err := os.OpenFile(p.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = log.Close() }()
+	l.cmd.Stderr, l.cmd.Env, l.cmd.SysProcAttr = log, append(os.Environ(), childProcs), child.ChildAttributes()
+	if l.orders, err = l.cmd.StdinPipe(); err != nil {
+		return nil, err
+	}
+	if evidence, err = l.cmd.StdoutPipe(); err != nil {
+		return nil, err
+	}
+	return evidence, l.cmd.Start()
+}
+
+// signal needs p.mu.
+func (p *process) signal(s syscall.Signal) (running bool) {
+	return p.life != nil && p.life.cmd.Process.Signal(s) == nil
+}
+
+// takeDown adds a reason to be down, and returns once the process is dead.
+func (p *process) takeDown() (wasRunning bool) {
+	p.mu.Lock()
+	p.downs++
+	l, wasRunning := p.life, p.signal(syscall.SIGKILL)
+	p.mu.Unlock()
+	if l != nil {
+		<-l.ended
+	}
+	return wasRunning
+}
+
+// cutPower is takeDown for a process that first drops what it has not synced.
+func (p *process) cutPower(order faulty.Order) {
+	p.mu.Lock()
+	p.downs++
+	l := p.life
+	p.mu.Unlock()
+	withdraw := p.give(order)
+	if l != nil {
+		_ = l.cmd.Process.Signal(syscall.SIGCONT)
+		select {
+		case <-l.ended:
+		case <-time.After(powerCutWithin):
+		}
+	}
+	p.takeDown()
+	withdraw()
+	p.bringUp()
+}
+
+func (p *process) pause() (wasRunning bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.pauses++
+	return p.signal(syscall.SIGSTOP)
+}
+
+func (p *process) resume() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.pauses--; p.pauses == 0 {
+		p.signal(syscall.SIGCONT)
+	}
+}
+
+// give puts an order in force, through restarts too, until withdraw is called.
+func (p *process) give(order faulty.Order) (withdraw func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.orders = append(p.orders, order)
+	p.sendOrders()
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.orders = slices.DeleteFunc(p.orders, func(o faulty.Order) bool { return o.Fault == order.Fault })
+		if order.Action == scenario.DiskFull {
+			p.fullDiskAt = time.Now()
+		}
+		p.sendOrders()
+	}
+}
+
+// hasOrder and sendOrders need p.mu.
+func (p *process) hasOrder(action scenario.Action) bool {
+	return slices.ContainsFunc(p.orders, func(o faulty.Order) bool { return o.Action == action })
+}
+
+func (p *process) sendOrders() {
+	if p.isFaulty && p.life != nil {
+		_ = json.NewEncoder(p.life.orders).Encode(p.orders) // If it has just died, its next life is told.
+	}
+}
+
+// lifeNumber changes whenever the process starts, and so whenever its counters are reset.
+func (p *process) lifeNumber() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.lives
+}
+
+// usage returns the CPU time of all its lives, and its resident bytes now.
+func (p *process) usage() (cpu time.Duration, rssBytes int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.life != nil {
+		cpu, rssBytes = liveUsage(p.life.cmd.Process.Pid)
+	}
+	return p.pastCPU + cpu, rssBytes
+}
+
+func describe(node int, part any) string { return fmt.Sprintf("node%d-%s", node, part) }

@@ -1,0 +1,56 @@
+package rehearse
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+)
+
+func TestRunsOnOneMachineNeverSharePorts(t *testing.T) {
+	taken := map[int]bool{}
+	for range 8 {
+		l, err := oneHostLayout(24)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer l.release()
+		for _, first := range l.firstPort {
+			if taken[first] {
+				t.Fatalf("port %d was given out twice", first)
+			}
+			taken[first] = true
+		}
+	}
+}
+
+func TestDelaysAddUpAcrossRestartsAndLeaveOutWhatCameBeforeStart(t *testing.T) {
+	reading := func(first, second, all string) []uint64 {
+		return parseDelays([]byte("other 3\n" + delayMetric + `0.05"} ` + first + "\n" + delayMetric + `0.1"} ` + second + "\n" + delayMetric + `+Inf"} ` + all + "\n"))
+	}
+	reader := delayReader{life: 1, last: reading("9", "9", "9")}
+	total := reader.add(nil, 1, reading("10", "12", "12"))
+	total = reader.add(total, 1, nil)
+	total = reader.add(total, 2, reading("0", "1", "5"))
+	if want := []uint64{1, 3, 4}; !slices.Equal(total, want) {
+		t.Errorf("got %v, want %v", total, want)
+	}
+}
+
+func TestAnEarlyTerminalBlockMovesOnlyTheSpansThatItWouldCancel(t *testing.T) {
+	before := scenario.Time{Anchor: scenario.Forecast, Offset: -5 * time.Second}
+	for after, want := range map[time.Duration]time.Duration{2 * time.Second: 20 * time.Second, time.Minute: 35 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			start := time.Now()
+			line := timeline{start: start, forecast: start.Add(40 * time.Second), terminal: newEvent()}
+			time.AfterFunc(20*time.Second, func() { line.terminal.mark(time.Now()) })
+			line.awaitSpan(context.Background(), before, scenario.Time{Anchor: scenario.Terminal, Offset: after})
+			if got := time.Since(start); got != want {
+				t.Errorf("a span until terminal+%v began at start+%v, not %v", after, got, want)
+			}
+		})
+	}
+}

@@ -1,0 +1,25 @@
+package rehearse
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"strconv"
+	"time"
+)
+
+// liveUsage is zero on systems without /proc.
+func liveUsage(pid int) (cpu time.Duration, rssBytes int64) {
+	// Positions in proc_pid_stat(5), counted from the field after the command's name.
+	const userTicks, systemTicks, residentPages, tick = 11, 12, 21, 10 * time.Millisecond
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+	if len(fields) <= residentPages {
+		return 0, 0
+	}
+	number := func(i int) int64 {
+		n, _ := strconv.ParseInt(string(fields[i]), 10, 64)
+		return n
+	}
+	return time.Duration(number(userTicks)+number(systemTicks)) * tick, number(residentPages) * int64(os.Getpagesize())
+}
