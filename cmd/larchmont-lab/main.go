@@ -37,6 +37,7 @@ func rootCommand() *cobra.Command {
 		faultyCommand(),
 		simulateCommand(),
 		checkCommand(),
+		modelcheckCommand(),
 	)
 	return root
 }
