@@ -157,10 +157,9 @@ func (n *node) listenOn(ctx context.Context, setting, address string) (net.Liste
 }
 
 func (n *node) openChain(ctx context.Context) error {
-	db, err := disk.Open(disk.Config{
-		Dir: n.Home.DataDir(home.EnginePart), FS: n.FS, Format: chain.Format, Logger: n.Logger,
-		CacheBytes: int64(n.Settings.Engine.CacheMB) << 20,
-	})
+	store := chain.StoreConfig(n.Home.DataDir(home.EnginePart))
+	store.FS, store.Logger, store.CacheBytes = n.FS, n.Logger, int64(n.Settings.Engine.CacheMB)<<20
+	db, err := disk.Open(store)
 	if err != nil {
 		return err
 	}

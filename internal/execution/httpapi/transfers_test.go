@@ -132,10 +132,11 @@ func TestANodeWithoutTheWindowGivesNoVerdictAndSaysWhatIsMissing(t *testing.T) {
 	paid, _ := n.sign(nil)
 	n.post(paid, "")
 	included := n.propose()
-	for range 12 {
-		n.nowMs.Add(ledger.LifetimeMaxMs)
-		n.finalize(n.propose())
+	for range 256 { // History is pruned that many blocks at a time.
+		n.propose()
 	}
+	n.nowMs.Add(3 * ledger.LifetimeMaxMs)
+	n.finalize(n.propose())
 	n.eventually("pruning", func() bool { return n.Chain.Status().HistoryFrom > included.Header.Height })
 
 	// "Expired" would be false, and the payer would pay again.

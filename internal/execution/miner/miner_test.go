@@ -1,0 +1,120 @@
+package miner
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/work"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// fakeChain takes every block at a fixed difficulty. The tests run on synctest's clock, so an hour
+// of mining takes only as long as its hashes.
+type fakeChain struct {
+	t         *testing.T
+	buildTime time.Duration
+
+	mu        sync.Mutex
+	head      ledger.Header
+	stopped   bool
+	foundAt   []time.Time
+	oldestAge time.Duration // Of a template, when it was sealed.
+}
+
+const (
+	difficulty      = 60
+	hashesPerSecond = 30 // Under one hash a batch, so fractions must be carried.
+	blockTime       = 2 * time.Second
+)
+
+func (c *fakeChain) Tip() Tip {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return Tip{Header: c.head, Minable: !c.stopped}
+}
+
+func (c *fakeChain) Template(_ context.Context, parent wire.Hash, _ func(wire.Hash) bool) (*ledger.Block, error) {
+	header := ledger.Header{Parent: parent, TimeMs: uint64(time.Now().UnixMilli()), Difficulty: difficulty}
+	time.Sleep(c.buildTime)
+	return &ledger.Block{Header: header}, nil
+}
+
+func (c *fakeChain) Import(context.Context, *ledger.Block) error { return nil }
+
+func (c *fakeChain) Publish(_ context.Context, block *ledger.Block) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.stopped || block.Header.Parent != c.head.Hash() || !work.Sealed(block.Header.Hash(), difficulty) {
+		c.t.Errorf("published %+v while stopped was %v", block.Header, c.stopped)
+	}
+	c.head, c.foundAt = block.Header, append(c.foundAt, time.Now())
+	c.oldestAge = max(c.oldestAge, time.Since(time.UnixMilli(int64(block.Header.TimeMs))))
+	return nil
+}
+
+func (c *fakeChain) mineFor(span time.Duration) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), span)
+	defer cancel()
+	Run(ctx, c, hashesPerSecond, slog.New(slog.DiscardHandler))
+}
+
+func TestBlockTimesAreExponentialAtTheCappedRateHoweverSlowTemplatesAre(t *testing.T) {
+	const expected = 2500
+	for _, buildTime := range []time.Duration{0, 100 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			c := &fakeChain{t: t, buildTime: buildTime}
+			c.mineFor(expected * blockTime)
+			long := 0
+			for i := 1; i < len(c.foundAt); i++ {
+				if c.foundAt[i].Sub(c.foundAt[i-1]) > blockTime {
+					long++
+				}
+			}
+			// Both bounds are five standard deviations.
+			found := float64(len(c.foundAt))
+			if math.Abs(found-expected) > 250 || math.Abs(float64(long)/found-1/math.E) > 0.05 {
+				t.Errorf("%v blocks, of which %d took longer than the mean", found, long)
+			}
+			if c.oldestAge > buildTime+templateLifeMax+batchInterval {
+				t.Errorf("sealed a template that was %v old", c.oldestAge)
+			}
+		})
+	}
+}
+
+func TestMiningStopsWhenTheChainSaysSoAndResumes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &fakeChain{t: t}
+		var miner sync.WaitGroup
+		miner.Go(func() { c.mineFor(400 * blockTime) })
+		found := 0
+		for _, stopped := range []bool{true, false, true} {
+			synctest.Wait()
+			c.mu.Lock()
+			c.stopped = stopped
+			c.mu.Unlock()
+			time.Sleep(100 * blockTime)
+			c.mu.Lock()
+			if (len(c.foundAt) == found) != stopped {
+				t.Errorf("found %d blocks while stopped was %v", len(c.foundAt)-found, stopped)
+			}
+			found = len(c.foundAt)
+			c.mu.Unlock()
+		}
+		miner.Wait()
+	})
+}
+
+func TestAPauseIsNotMadeUpFor(t *testing.T) {
+	b, start := budget{perSecond: 1000}, time.Now()
+	b.reset(start)
+	if hashes := b.draw(start.Add(time.Hour)); hashes != 500 {
+		t.Errorf("%d hashes at once after an hour's pause", hashes)
+	}
+}

@@ -1,0 +1,179 @@
+package execution
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+)
+
+var payerKey = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize))
+
+func testNetwork() *network.File {
+	return &network.File{Genesis: network.Genesis{
+		TimeMs: uint64(time.Now().UnixMilli()), Difficulty: 100, BlockTimeMs: 100, MinFee: 1,
+		Accounts: []network.Account{{Address: ledger.AddressOf(payerKey), Balance: 1000}},
+	}}
+}
+
+func testConfig(t *testing.T, file *network.File) Config {
+	config := Config{Home: home.Home(t.TempDir()), Settings: home.DefaultSettings(), Logger: slog.New(slog.DiscardHandler)}
+	config.Settings.API.Listen, config.Settings.Engine.Listen = "127.0.0.1:0", "127.0.0.1:0"
+	config.Settings.Engine.P2P = home.P2P{Listen: "/ip4/127.0.0.1/tcp/0", Peers: 4, TestNetwork: true}
+	if err := home.WriteNetwork(config.Home.NetworkFile(), file); err != nil {
+		t.Fatal(err)
+	}
+	return config
+}
+
+// running is an engine in this process, found as an operator would find it: by its log.
+type running struct {
+	t                *testing.T
+	url, peerAddress string
+	stop             func()
+
+	mu  sync.Mutex
+	log bytes.Buffer
+}
+
+func (r *running) Write(line []byte) (int, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.log.Write(line)
+}
+
+func start(t *testing.T, config Config) *running {
+	r := &running{t: t}
+	config.Logger = slog.New(slog.NewTextHandler(r, nil))
+	ctx, cancel := context.WithCancel(t.Context())
+	var process sync.WaitGroup
+	process.Go(func() {
+		if err := Run(ctx, config); err != nil {
+			t.Errorf("the engine ended with: %v", err)
+		}
+	})
+	r.stop = func() { cancel(); process.Wait() }
+	t.Cleanup(r.stop)
+	started := r.awaitLog(`url=(\S+) .* peer_address=(\S+)`)
+	r.url, r.peerAddress = started[1], started[2]
+	return r
+}
+
+func (r *running) await(what string, holds func() bool) {
+	r.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			r.stop()
+			r.t.Fatalf("never happened: %s\n%s", what, &r.log)
+		}
+	}
+}
+
+func (r *running) awaitLog(pattern string) (groups []string) {
+	r.t.Helper()
+	r.await(pattern, func() bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		groups = regexp.MustCompile(pattern).FindStringSubmatch(r.log.String())
+		return groups != nil
+	})
+	return groups
+}
+
+func call[T any](r *running, method, path string, body any) (answer T) {
+	encoded, _ := json.Marshal(body)
+	request, _ := http.NewRequestWithContext(r.t.Context(), method, r.url+path, bytes.NewReader(encoded))
+	request.Close = true
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	defer response.Body.Close()
+	_ = json.NewDecoder(response.Body).Decode(&answer) // A refusal leaves the zero value.
+	return answer
+}
+
+func (r *running) report() rest.Handoff {
+	return call[rest.Handoff](r, http.MethodGet, "/v1/handoff", nil)
+}
+
+func TestAMistakeInTheSetupIsNamedWithItsRemedy(t *testing.T) {
+	taken, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer taken.Close()
+	for want, spoil := range map[string]func(*Config){
+		"api.listen: the port":    func(c *Config) { c.Settings.API.Listen = taken.Addr().String() },
+		"engine.listen: the port": func(c *Config) { c.Settings.Engine.Listen = taken.Addr().String() },
+		"in use by another":       func(c *Config) { release, _ := c.Home.Lock(home.EnginePart); t.Cleanup(release) },
+		"no network file":         func(c *Config) { _ = os.Remove(c.Home.NetworkFile()) },
+		"not a network file":      func(c *Config) { _ = os.WriteFile(c.Home.NetworkFile(), []byte("{"), 0o600) },
+	} {
+		config := testConfig(t, testNetwork())
+		spoil(&config)
+		if err := Run(t.Context(), config); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("want %q, got %v", want, err)
+		}
+		if _, err := os.Stat(config.Home.DataDir(home.EnginePart)); err == nil {
+			t.Errorf("%s: chain data was written", want)
+		}
+	}
+}
+
+func TestAStoreRefusesAnotherChainsFile(t *testing.T) {
+	file := testNetwork()
+	config := testConfig(t, file)
+	if err := BuildGenesis(t.Context(), config); err != nil {
+		t.Fatal(err)
+	}
+	file.Genesis.MinFee++
+	if err := home.WriteNetwork(config.Home.NetworkFile(), file); err != nil {
+		t.Fatal(err)
+	}
+	if err := Run(t.Context(), config); err == nil || !strings.Contains(err.Error(), "use the right file") {
+		t.Error(err)
+	}
+}
+
+func TestATransferOutlivesARestartAndIsMinedElsewhereUntilTheThresholdIsArmed(t *testing.T) {
+	file := testNetwork()
+	tillConfig, minerConfig := testConfig(t, file), testConfig(t, file)
+	idle := start(t, testConfig(t, file))
+	tillConfig.Settings.Engine.P2P.Boot = []string{idle.peerAddress}
+	till := start(t, tillConfig)
+	transfer := ledger.Transfer{Payee: ledger.Address{1}, Amount: 5, Fee: 1, ExpiresAtMs: file.Genesis.TimeMs + 600_000}
+	id := transfer.Sign(file.ChainID(), payerKey)
+	till.await("the transfer is taken", func() bool {
+		return call[rest.TransferStatus](till, http.MethodPost, "/v1/transfers", transfer).Status == rest.Pending
+	})
+	idle.stop()
+	till.stop()
+
+	till = start(t, tillConfig)
+	minerConfig.Settings.Engine.HashesPerSecond, minerConfig.Settings.Engine.P2P.Boot = 1000, []string{till.peerAddress}
+	miner := start(t, minerConfig)
+	till.await("the transfer is included", func() bool {
+		return call[rest.TransferStatus](till, http.MethodGet, "/v1/transfers/"+id.String(), nil).Status == rest.Included
+	})
+
+	file.Handoff = &network.Handoff{Threshold: miner.report().Work.TotalWork + 1000}
+	if err := home.WriteNetwork(minerConfig.Home.NetworkFile(), file); err != nil {
+		t.Fatal(err)
+	}
+	miner.await("mining ends", func() bool { now := miner.report(); return now.Terminal != nil && !now.Mining })
+}
