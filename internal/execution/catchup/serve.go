@@ -54,24 +54,28 @@ type server struct {
 	turn chan struct{}
 }
 
-func serve(host *p2p.Host, c *chain.Chain) services {
+func newServer(c *chain.Chain) *server {
 	s := &server{chain: c, turn: make(chan struct{}, 1)}
 	s.turn <- struct{}{}
-	register := func(config p2p.ServiceConfig) *p2p.Service {
+	return s
+}
+
+func (s *server) register(host *p2p.Host) services {
+	serve := func(config p2p.ServiceConfig) *p2p.Service {
 		config.RequestBytesMax = requestBytesMax
 		return host.Serve(config)
 	}
 	return services{
-		headers: register(p2p.ServiceConfig{
+		headers: serve(p2p.ServiceConfig{
 			Name: "headers/1", ResponseBytesMax: headersBytesMax, ConcurrentMax: 16, Handle: handler(s.headers),
 		}),
-		blocks: register(p2p.ServiceConfig{
+		blocks: serve(p2p.ServiceConfig{
 			Name: "blocks/1", ResponseBytesMax: blocksBytesMax, ConcurrentMax: 16, PerSecond: 30, Burst: 60, Handle: handler(s.blocks),
 		}),
-		anchors: register(p2p.ServiceConfig{
+		anchors: serve(p2p.ServiceConfig{
 			Name: "anchor/1", ResponseBytesMax: anchorBytesMax, ConcurrentMax: 2, PerSecond: 0.5, Burst: 4, Handle: handler(s.anchor),
 		}),
-		chunks: register(p2p.ServiceConfig{
+		chunks: serve(p2p.ServiceConfig{
 			Name: "chunk/1", ResponseBytesMax: state.ChunkBytesMax, ConcurrentMax: 16, PerSecond: 64, Burst: 64, Handle: handler(s.chunk),
 		}),
 	}

@@ -57,15 +57,18 @@ func (s *Syncer) takeSnapshot(ctx context.Context, trusted *ledger.Header) error
 	return s.chain.Install(anchor, accounts)
 }
 
-// chooseSnapshot picks, of the offers that are the trusted block or its ancestors, the
-// one already begun, or else the newest, which peers will keep longest.
+// chooseSnapshot picks among the offers that are the trusted block or its ancestors:
+// the one already begun, or else the newest, which peers will keep longest. It passes
+// over those that few peers offer, since a liar can name any genuine block.
 func (s *Syncer) chooseSnapshot(ctx context.Context, trusted *ledger.Header) (*ledger.Header, error) {
-	offered, depth := map[wire.Hash]bool{}, uint64(0)
+	offers, depth := map[wire.Hash]int{}, uint64(0)
 	tip := s.chain.Status().Tip.Height
 	for _, p := range s.peers.All() {
-		for _, offer := range p.Snapshots {
-			if tip < offer.Height && offer.Height <= trusted.Height && trusted.Height-offer.Height < headersMax {
-				offered[offer.Hash], depth = true, max(depth, trusted.Height-offer.Height+1)
+		for i, offer := range p.Snapshots {
+			near := tip < offer.Height && offer.Height <= trusted.Height && trusted.Height-offer.Height < headersMax
+			if near && !slices.ContainsFunc(p.Snapshots[:i], func(r ledger.Ref) bool { return r.Hash == offer.Hash }) {
+				offers[offer.Hash]++
+				depth = max(depth, trusted.Height-offer.Height+1)
 			}
 		}
 	}
@@ -76,7 +79,11 @@ func (s *Syncer) chooseSnapshot(ctx context.Context, trusted *ledger.Header) (*l
 	if err != nil {
 		return nil, err
 	}
-	headers = slices.DeleteFunc(headers, func(h ledger.Header) bool { return !offered[h.Hash()] })
+	most := 0
+	for _, header := range headers {
+		most = max(most, offers[header.Hash()])
+	}
+	headers = slices.DeleteFunc(headers, func(h ledger.Header) bool { return 2*offers[h.Hash()] <= most })
 	if len(headers) == 0 {
 		return nil, errNoSnapshot
 	}

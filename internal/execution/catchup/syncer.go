@@ -62,7 +62,7 @@ func New(config Config) *Syncer {
 	s := &Syncer{
 		config: config, chain: config.Chain, peers: config.Peers,
 		log:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		services: serve(config.Host, config.Chain), sources: newSources(config.Host, config.Peers),
+		services: newServer(config.Chain).register(config.Host), sources: newSources(config.Host, config.Peers),
 		walking: make(chan struct{}, walksMax), importing: make(chan struct{}, 1),
 	}
 	s.progress = &tracker{log: s.log, onChange: func() {

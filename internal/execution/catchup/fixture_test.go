@@ -1,0 +1,119 @@
+package catchup
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/execution/peers"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+// engine is a real chain on a real loopback network.
+type engine struct {
+	*chaintest.Node
+	t      *testing.T
+	host   *p2p.Host
+	peers  *peers.Set
+	syncer *Syncer
+	stop   func()
+}
+
+// prepare puts a chain behind a host that has not started, so that a test can
+// replace its services.
+func prepare(t *testing.T, node *chaintest.Node, config Config, boot ...*engine) *engine {
+	t.Helper()
+	hostConfig := p2ptest.Config()
+	for _, b := range boot {
+		hostConfig.BootNodes = append(hostConfig.BootNodes, b.host.Address())
+	}
+	e := &engine{Node: node, t: t, host: p2ptest.New(t, hostConfig)}
+	var err error
+	if e.peers, err = peers.New(peers.Config{Host: e.host, Chain: node.Chain}); err != nil {
+		t.Fatal(err)
+	}
+	node.SetPeering(false, "")
+	config.Host, config.Chain, config.Peers = e.host, node.Chain, e.peers
+	e.syncer = New(config)
+	return e
+}
+
+func (e *engine) run(parts ...func(context.Context) error) *engine {
+	e.stop = p2ptest.Start(e.t, func(ctx context.Context) error {
+		var group errgroup.Group
+		for _, run := range parts {
+			group.Go(func() error { return run(ctx) })
+		}
+		return group.Wait()
+	})
+	return e
+}
+
+func (e *engine) start() *engine { return e.run(e.host.Run, e.peers.Run, e.syncer.Run) }
+
+// startServing starts an engine that answers, but fetches nothing.
+func (e *engine) startServing() *engine { return e.run(e.host.Run, e.peers.Run) }
+
+func start(t *testing.T, node *chaintest.Node, boot ...*engine) *engine {
+	t.Helper()
+	return prepare(t, node, Config{}, boot...).start()
+}
+
+// tamper replaces one of an engine's services.
+func tamper[Request, Response any](e *engine, name string, answer func(context.Context, *Request) (*Response, error)) {
+	e.host.Serve(p2p.ServiceConfig{Name: name, RequestBytesMax: requestBytesMax, ResponseBytesMax: blocksBytesMax, Handle: handler(answer)})
+}
+
+func (e *engine) honest() *server { return newServer(e.Chain) }
+
+func (e *engine) awaitHead(block *ledger.Block) {
+	e.t.Helper()
+	p2ptest.Await(e.t, "the head is "+block.Header.Ref().String(), func() bool { return e.Head() == block.Header })
+	e.WantHead(block)
+}
+
+func (e *engine) awaitPeers(count int) {
+	e.t.Helper()
+	p2ptest.Await(e.t, "its peers have spoken", func() bool { return len(e.peers.All()) == count })
+}
+
+// awaitFinal plays a consensus layer that knows only the finalized header.
+func (e *engine) awaitFinal(block *ledger.Block) {
+	e.t.Helper()
+	p2ptest.Await(e.t, "it has reached "+block.Header.Ref().String(), func() bool {
+		return e.Follow(block, block) == nil && e.Status().Syncing == ""
+	})
+	e.WantHead(block)
+}
+
+func snapshotsEvery(blocks uint64) func(*chain.Config) {
+	return func(c *chain.Config) { c.SnapshotEveryBlocks = blocks }
+}
+
+// history takes a node through the handoff, which its settings put after mined blocks.
+func history(node *chaintest.Node, mined, payloads int) []*ledger.Block {
+	work := node.Extend(ledger.KindWork, node.GenesisBlock(), mined)
+	staked := make([]*ledger.Block, payloads)
+	parent := chaintest.Last(work)
+	for i := range staked {
+		parent = node.Extend(ledger.KindStaked, parent, 1)[0]
+		node.MustFollow(parent, parent)
+		staked[i] = parent
+	}
+	return slices.Concat(work, staked)
+}
+
+func replay(node *chaintest.Node, blocks []*ledger.Block) *chaintest.Node {
+	for _, block := range blocks {
+		if node.Take(block); block.Header.Kind == ledger.KindStaked {
+			node.MustFollow(block, block)
+		}
+	}
+	return node
+}

@@ -1,0 +1,111 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/execution/state"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+)
+
+// crowdedNetwork has a state of four chunks.
+func crowdedNetwork(t *testing.T) *chaintest.Network {
+	n := chaintest.NewNetwork(t)
+	n.Genesis.Filler = network.Filler{Count: 2*state.ChunkAccountsMax + 1000, Balance: 5}
+	n.ChainID = (&network.File{Genesis: n.Genesis}).ChainID()
+	return n
+}
+
+func TestASnapshotOutlastsPeersThatLieStallOrLeaveAndBringsTheReplayGuard(t *testing.T) {
+	t.Parallel()
+	network, settings := crowdedNetwork(t), chaintest.ThresholdAt(10)
+	source := network.Node(settings, snapshotsEvery(32))
+	blocks := history(source, 10, 60)
+	liar, staller, leaver := prepare(t, source, Config{}), prepare(t, source, Config{}), prepare(t, source, Config{})
+	var faults atomic.Int32
+	tamper(liar, "chunk/1", func(ctx context.Context, wanted *chunkRequest) (*state.Chunk, error) {
+		faults.Or(1)
+		chunk, err := liar.honest().chunk(ctx, wanted)
+		chunk.Rows[len(chunk.Rows)-1]++
+		return chunk, err
+	})
+	tamper(staller, "chunk/1", func(ctx context.Context, _ *chunkRequest) (*state.Chunk, error) {
+		faults.Or(2)
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
+	tamper(leaver, "chunk/1", func(ctx context.Context, _ *chunkRequest) (*state.Chunk, error) {
+		faults.Or(4)
+		go leaver.host.Close()
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
+	fresh := prepare(t, network.Node(settings), Config{SnapshotBeyondBlocks: 32}, liar.startServing(), staller.startServing(), leaver.startServing()).start()
+	fresh.awaitPeers(3)
+	final := chaintest.Last(blocks)
+	_ = fresh.Follow(final, final)
+	p2ptest.Await(t, "every faulty peer has had its turn", func() bool { return faults.Load() == 7 && fresh.host.Banned(liar.host.ID()) })
+	prepare(t, source, Config{}, fresh).startServing()
+	staller.stop()
+
+	fresh.awaitFinal(final)
+	if _, _, err := fresh.BalanceAt(63, network.Address(0)); err == nil {
+		t.Error("it executed the blocks before the snapshot")
+	}
+	for _, block := range blocks {
+		if paid := &block.Body.Transfers[0]; !fresh.Includes(paid.ID(network.ChainID), paid.ExpiresAtMs) {
+			t.Fatalf("the replay guard lacks the transfer in block %d", block.Header.Height)
+		}
+	}
+}
+
+func TestASnapshotResumesAfterARestartThoughANewerOneIsOffered(t *testing.T) {
+	t.Parallel()
+	network, settings := crowdedNetwork(t), chaintest.ThresholdAt(10)
+	source := prepare(t, network.Node(settings, snapshotsEvery(32)), Config{})
+	final := chaintest.Last(history(source.Node, 10, 30))
+	var served, allowed atomic.Int32
+	allowed.Store(1)
+	tamper(source, "chunk/1", func(ctx context.Context, wanted *chunkRequest) (*state.Chunk, error) {
+		if served.Load() >= allowed.Load() {
+			return nil, errors.New("not now")
+		}
+		served.Add(1)
+		return source.honest().chunk(ctx, wanted)
+	})
+	config := Config{SnapshotBeyondBlocks: 39} // Once it has the snapshot at 32, it is near enough to 70.
+	first := prepare(t, network.Node(settings), config, source.startServing()).start()
+	_ = first.Follow(final, final)
+	p2ptest.Await(t, "it reports progress", func() bool { p := first.syncer.Progress(); return p.Unit == Accounts && p.Done > 0 })
+	first.stop()
+
+	for range 30 {
+		final = source.Extend(ledger.KindStaked, final, 1)[0]
+		source.MustFollow(final, final)
+	}
+	allowed.Store(1000)
+	second := prepare(t, first.Restart(settings), config, source)
+	_ = second.Follow(final, final)
+	second.start().awaitFinal(final)
+	if served.Load() != 4 {
+		t.Fatalf("fetched %d chunks of 4", served.Load())
+	}
+}
+
+func TestAnEmptyDiskStartsFromATrustedWorkBlock(t *testing.T) {
+	t.Parallel()
+	network := chaintest.NewNetwork(t)
+	source := network.Node(nil, snapshotsEvery(32))
+	blocks := source.Extend(ledger.KindWork, source.GenesisBlock(), 110)
+	fresh := prepare(t, network.Node(nil), Config{TrustedBlock: blocks[69].Header.Hash()}, start(t, source)).start()
+	p2ptest.Await(t, "it serves", func() bool { return fresh.Status().Syncing == "" })
+	fresh.WantHead(chaintest.Last(blocks))
+	if len(fresh.Recent()) > 110-64+1 {
+		t.Fatalf("it executed %d blocks, though the snapshot was at height 64", len(fresh.Recent()))
+	}
+}

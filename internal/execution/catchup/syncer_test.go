@@ -1,0 +1,188 @@
+package catchup
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+func TestTheLighterOfTwoDeepForksGivesWayAndOffersItsTransfers(t *testing.T) {
+	t.Parallel()
+	network := chaintest.NewNetwork(t)
+	light, heavy := network.Node(nil), network.Node(nil)
+	lost := light.Extend(ledger.KindWork, light.GenesisBlock(), 90)
+	won := heavy.Extend(ledger.KindWork, heavy.GenesisBlock(), 100)
+	loser := start(t, light, start(t, heavy))
+	loser.awaitHead(chaintest.Last(won))
+	p2ptest.Await(t, "it serves", func() bool { return loser.Status().Syncing == "" })
+	loser.stop()
+	if len(light.Dropped) != len(lost) {
+		t.Fatalf("offered the transfers of %d blocks, want %d", len(light.Dropped), len(lost))
+	}
+}
+
+func TestANodeSaysSyncingFromItsStartUntilItHasTheHeavierChain(t *testing.T) {
+	t.Parallel()
+	network := chaintest.NewNetwork(t)
+	ahead := prepare(t, network.Node(nil), Config{})
+	blocks := ahead.Extend(ledger.KindWork, ahead.GenesisBlock(), 100)
+	release := make(chan struct{})
+	tamper(ahead, "blocks/1", func(ctx context.Context, wanted *span) (*blockList, error) {
+		if wanted.Count > 1 {
+			<-release
+		}
+		return ahead.honest().blocks(ctx, wanted)
+	})
+	behind := start(t, network.Node(nil), ahead.start())
+	p2ptest.Await(t, "it is fetching", func() bool {
+		if behind.Status().Syncing == "" {
+			t.Error("served a stale head")
+		}
+		return strings.Contains(behind.syncer.Progress().String(), "0 of 99 blocks")
+	})
+	close(release)
+	p2ptest.Await(t, "it serves", func() bool { return behind.Status().Syncing == "" })
+	behind.WantHead(chaintest.Last(blocks))
+}
+
+func TestAnUnprovedClaimOfMoreWorkDoesNotStopANodeServing(t *testing.T) {
+	t.Parallel()
+	network := chaintest.NewNetwork(t)
+	victim := start(t, network.Node(nil), prepare(t, network.Node(nil), Config{}).startServing())
+	p2ptest.Await(t, "it serves", func() bool { return victim.Status().Syncing == "" })
+
+	boaster := prepare(t, network.Node(nil), Config{}, victim)
+	boaster.Extend(ledger.KindWork, boaster.GenesisBlock(), 40)
+	var asked atomic.Int32
+	tamper(boaster, "headers/1", func(context.Context, *span) (*headerList, error) {
+		asked.Add(1)
+		return new(headerList), nil
+	})
+	boaster.startServing()
+	p2ptest.Await(t, "the claim has been looked into twice", func() bool {
+		if reason := victim.Status().Syncing; reason != "" {
+			t.Fatalf("stopped serving: %s", reason)
+		}
+		return asked.Load() >= 2
+	})
+}
+
+func TestARangeOutlastsPeersThatLieOrStall(t *testing.T) {
+	t.Parallel()
+	network, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(10)
+	source := network.Node(settings)
+	blocks := history(source, 10, 300)
+	liar, staller := prepare(t, source, Config{}), prepare(t, source, Config{})
+	tamper(liar, "blocks/1", func(ctx context.Context, wanted *span) (*blockList, error) {
+		list, err := liar.honest().blocks(ctx, wanted)
+		list.Blocks[0] = chaintest.Altered(list.Blocks[0], func(b *ledger.Block) { b.Body.Transfers[0].Amount++ })
+		return list, err
+	})
+	var stalled atomic.Bool
+	tamper(staller, "blocks/1", func(ctx context.Context, _ *span) (*blockList, error) {
+		stalled.Store(true)
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
+	honest := prepare(t, source, Config{})
+	behind := start(t, replay(network.Node(settings), blocks[:10]), liar.startServing(), staller.startServing(), honest.startServing())
+	behind.awaitPeers(3)
+	behind.awaitFinal(chaintest.Last(blocks))
+	if !behind.host.Banned(liar.host.ID()) || !stalled.Load() || behind.host.Banned(staller.host.ID()) {
+		t.Fatalf("liar banned: %t; staller asked: %t, and banned: %t",
+			behind.host.Banned(liar.host.ID()), stalled.Load(), behind.host.Banned(staller.host.ID()))
+	}
+}
+
+func TestAPeerThatGossipsAnInvalidBlockIsBanned(t *testing.T) {
+	t.Parallel()
+	network := chaintest.NewNetwork(t)
+	victim, maker := start(t, network.Node(nil)), network.Node(nil)
+	forger := start(t, network.Node(nil), victim)
+	p2ptest.Await(t, "the forger is banned", func() bool {
+		inflated := chaintest.Altered(maker.Mine(maker.GenesisBlock()), func(b *ledger.Block) { b.Header.StateRoot[0]++ })
+		return forger.peers.Publish(t.Context(), inflated) == nil && victim.host.Banned(forger.host.ID())
+	})
+	victim.WantHead(victim.GenesisBlock())
+}
+
+func TestATerminalBlockThatOnlyALegacyPeerHoldsIsFetchedByHash(t *testing.T) {
+	t.Parallel()
+	network, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(30)
+	legacy, node := network.Node(nil), network.Node(settings)
+	node.Extend(ledger.KindWork, node.GenesisBlock(), 30)
+	rival := legacy.Extend(ledger.KindWork, legacy.GenesisBlock(), 35)[29]
+	start(t, node, start(t, legacy))
+	p2ptest.Await(t, "the rival is validated", func() bool {
+		_, err := node.WorkBlock(rival.Header.Hash())
+		return err == nil
+	})
+}
+
+func TestFinalityOnAChainWithAnInvalidBlockStopsTheNode(t *testing.T) {
+	t.Parallel()
+	network, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(2)
+	source := prepare(t, network.Node(settings), Config{})
+	blocks := history(source.Node, 2, 2)
+	bad := chaintest.Altered(blocks[2], func(b *ledger.Block) { b.Header.StateRoot[0]++ })
+	final := chaintest.Altered(blocks[3], func(b *ledger.Block) { b.Header.Parent = bad.Header.Hash() })
+	tamper(source, "blocks/1", func(context.Context, *span) (*blockList, error) {
+		return &blockList{Blocks: []*ledger.Block{final, bad}}, nil
+	})
+	node := replay(network.Node(settings), blocks[:2])
+	_ = node.Follow(final, final)
+	start(t, node, source.startServing())
+	p2ptest.Await(t, "it has stopped serving", func() bool { return node.Status().Halted != "" })
+}
+
+func FuzzServe(f *testing.F) {
+	network := chaintest.NewNetwork(f)
+	node := network.Node(chaintest.ThresholdAt(2), snapshotsEvery(4))
+	hash := history(node, 2, 4)[3].Header.Hash()
+	f.Add(wire.MustMarshal(&span{Newest: hash, Count: 1 << 31}))
+	f.Add(wire.MustMarshal(&anchorRequest{Block: hash}))
+	f.Add(wire.MustMarshal(&chunkRequest{Block: hash}))
+	s := newServer(node.Chain)
+	f.Fuzz(func(t *testing.T, request []byte) {
+		_, _ = handler(s.headers)(t.Context(), "", request)
+		_, _ = handler(s.anchor)(t.Context(), "", request)
+		_, _ = handler(s.chunk)(t.Context(), "", request)
+		if response, _ := handler(s.blocks)(t.Context(), "", request); len(response) > blocksBytesMax {
+			t.Fatalf("answered with %d bytes", len(response))
+		}
+	})
+}
+
+func FuzzResponses(f *testing.F) {
+	network := chaintest.NewNetwork(f)
+	node := network.Node(chaintest.ThresholdAt(2), snapshotsEvery(4))
+	blocks := history(node, 2, 4)
+	wanted := span{Newest: blocks[3].Header.Hash(), Count: 2}
+	anchor, err := node.Anchor(wanted.Newest)
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(wire.MustMarshal(anchor))
+	f.Add(wire.MustMarshal(&blockList{Blocks: []*ledger.Block{blocks[3], blocks[2]}}))
+	f.Add(wire.MustMarshal(&headerList{Headers: []ledger.Header{blocks[3].Header}}))
+	f.Fuzz(func(t *testing.T, response []byte) {
+		if list, err := decode[blockList](response); err == nil && checkBlocks(wanted, 2, list.Blocks) == nil {
+			if list.Blocks[1].Header != blocks[2].Header || list.Blocks[1].Body.Hash() != blocks[2].Body.Hash() {
+				t.Fatal("accepted another block")
+			}
+		}
+		if list, err := decode[headerList](response); err == nil {
+			_ = checkLinks(wanted, len(list.Headers), func(i int) *ledger.Header { return &list.Headers[i] })
+		}
+		if got, err := decode[chain.Anchor](response); err == nil && node.CheckAnchor(got, wanted.Newest) == nil && got.Terminal != anchor.Terminal {
+			t.Fatal("accepted another terminal block")
+		}
+	})
+}
