@@ -72,6 +72,7 @@ func measureRoot(hosts int) {
 	collector := must(collect.New(collect.Config{
 		Host: host, Slots: slots, FS: vfs.NewMem(), OnAggregate: func(beacon.Vote) { certificates.Add(1) },
 	}))
+	collector.SetPosition(beacon.Position{}, committee)
 	go host.Run(context.Background())      //nolint:errcheck // It ends with the process.
 	go collector.Run(context.Background()) //nolint:errcheck // Likewise.
 
@@ -80,7 +81,6 @@ func measureRoot(hosts int) {
 	must(0, senders.Start())
 	defer senders.Process.Kill() //nolint:errcheck // It may have ended.
 
-	collector.SetPosition(beacon.Position{}, committee)
 	for collector.Status().Hosts < hosts {
 		time.Sleep(slot)
 	}
@@ -111,9 +111,7 @@ func runSenders(hosts int, rootAddress string) {
 		host, key := newHost(), secret(i)
 		votes := host.Stream(p2p.StreamConfig{Name: "votes/1", MessageBytesMax: 4096, Handle: ignore})
 		news := host.Stream(p2p.StreamConfig{Name: "host-news/1", MessageBytesMax: 4096, Handle: ignore})
-		go host.Run(context.Background()) //nolint:errcheck // It ends with the process.
-		root := must(host.Learn(rootAddress))
-		host.Protect(root)
+		root := must(host.Learn(rootAddress)) // The host is never run, so it looks for no other peers.
 		claim := directory.Claim{Peer: []byte(host.ID()), Keys: []bls.PublicKey{key.PublicKey()}}
 		news.Send(root, wire.MustMarshal(&struct {
 			Records []directory.Record `ssz-max:"1"`

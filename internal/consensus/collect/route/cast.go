@@ -17,9 +17,13 @@ const (
 	overlapSlots = 2
 
 	// Width counts a sender's steps away from the cheapest routing:
-	// 1 doubles its aggregators, 2 goes round the relays, 3 doubles them again.
+	// 1 doubles its aggregators, 2 goes round the relays, 3 adds the reserves.
 	widthDirect = 2
 	widthMax    = 3
+	// The reserves are the hosts ranked next after the roots. They serve in shifts, so that
+	// silencing any fixed few cannot stop finality, and yet a sender holds few connections.
+	reserveShifts = 8
+	shiftSlots    = 16
 	// calmSlots is how long all must go well before the width falls by one.
 	calmSlots = 32
 
@@ -31,9 +35,10 @@ type casting struct {
 	pending  []*ownVote         // Oldest first.
 	rankings map[uint64]ranking // By term, for the present roster.
 
-	width     int
-	widenedMs uint64 // When the width last changed.
-	retriedMs uint64 // When votes were last found unanswered.
+	width      int
+	widenedMs  uint64 // When the width last rose.
+	retriedMs  uint64 // When votes were last found unanswered.
+	narrowedMs uint64
 }
 
 // ownVote is a share of ours that no certificate has answered yet.
@@ -48,12 +53,10 @@ func (r *Router) Cast(vote beacon.Vote) {
 	if vote.Check(r.committee()) != nil {
 		return // Signed for an era that has since closed.
 	}
-	for _, own := range r.pending {
-		if own.vote.Statement == vote.Statement {
-			clear(own.sentTo)
-			r.sendOwn(own)
-			return
-		}
+	if own := r.awaited(vote.Statement); own != nil {
+		clear(own.sentTo)
+		r.sendOwn(own)
+		return
 	}
 	own := &ownVote{vote: vote, castMs: r.nowMs, sentTo: make(map[Peer]bool)}
 	// A slow voter's share is still sent, since it counts in the census, but nothing more is awaited.
@@ -61,6 +64,15 @@ func (r *Router) Cast(vote beacon.Vote) {
 		r.pending = append(r.pending[max(len(r.pending)-pendingMax+1, 0):], own)
 	}
 	r.sendOwn(own)
+}
+
+func (r *Router) awaited(statement beacon.Statement) *ownVote {
+	for _, own := range r.pending {
+		if own.vote.Statement == statement {
+			return own
+		}
+	}
+	return nil
 }
 
 // Wanted returns the peers to stay connected to: present, spare and coming aggregators.
@@ -80,6 +92,7 @@ func (r *Router) Wanted() []Peer {
 			if !r.twoLevels() || r.relaying() || slices.Contains(relays, r.Self) {
 				wanted = append(wanted, head(rank.roots, r.widened(r.Policy.Roots)+r.Policy.Roots)...)
 			}
+			wanted = slices.Concat(wanted, r.reserves(rank, r.slot()), r.reserves(rank, r.slot()+shiftSlots/4))
 		}
 	}
 	return slices.DeleteFunc(distinct(wanted), func(p Peer) bool { return p == r.Self })
@@ -116,7 +129,17 @@ func (r *Router) twoLevels() bool {
 	return r.width < widthDirect && r.roster.expectedHosts() > r.Policy.OneLevelHostsMax
 }
 
-func (r *Router) widened(aggregators int) int { return aggregators << ((r.width + 1) / 2) }
+func (r *Router) widened(aggregators int) int { return aggregators << min(r.width, 1) }
+
+// reserves returns the shift that serves in a slot, if we have widened that far.
+func (r *Router) reserves(rank ranking, slot beacon.Slot) []Peer {
+	size := 2 * r.Policy.Roots
+	if r.width < widthMax || len(rank.roots) <= size {
+		return nil
+	}
+	shifts := min(reserveShifts, (len(rank.roots)-1)/size)
+	return head(rank.roots[size*(1+int(slot/shiftSlots%beacon.Slot(shifts))):], size)
+}
 
 func (r *Router) allHosts() []Peer {
 	peers := make([]Peer, len(r.roster.hosts))
@@ -157,6 +180,7 @@ func (r *Router) aggregators(purpose Purpose) (chosen []Peer) {
 		}
 		count := r.widened(usual)
 		chosen = append(chosen, head(r.reachable(head(candidates, count+usual)), count)...)
+		chosen = append(chosen, r.reachable(r.reserves(rank, r.slot()))...)
 	}
 	return distinct(chosen)
 }
@@ -216,8 +240,8 @@ func (r *Router) maybeWiden() {
 	})
 	patienceMs := r.Clock.SlotMs * 3 / 2
 	if len(r.pending) == 0 || r.since(r.pending[0].castMs) < patienceMs {
-		if r.width > 0 && r.since(max(r.retriedMs, r.widenedMs)) >= calmSlots*r.Clock.SlotMs {
-			r.width, r.widenedMs = r.width-1, r.nowMs
+		if r.width > 0 && r.since(max(r.retriedMs, r.narrowedMs)) >= calmSlots*r.Clock.SlotMs {
+			r.width, r.narrowedMs = r.width-1, r.nowMs
 		}
 		return
 	}
@@ -225,8 +249,11 @@ func (r *Router) maybeWiden() {
 		return
 	}
 	r.retriedMs = r.nowMs
-	// Each step waits longer than the last: it costs more, and its links take time to make.
-	if r.width < widthMax && r.since(r.widenedMs) >= patienceMs<<r.width {
+	// A step is given time to make its links before it is judged.
+	if r.width < widthMax && r.since(r.widenedMs) >= 2*patienceMs {
+		if r.width == widthDirect-1 && !r.twoLevels() {
+			r.width++ // There are no relays to go round.
+		}
 		r.width, r.widenedMs = r.width+1, r.nowMs
 	}
 	for _, own := range r.pending {

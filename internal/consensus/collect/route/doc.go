@@ -11,7 +11,7 @@
 //
 // Nodes need not agree on who aggregates. Senders pick by a public ranking, and
 // any node adds up whatever it is sent. When its votes go unanswered a sender
-// doubles its aggregators, and then goes round the relays.
+// doubles its aggregators, then goes round the relays, then tries reserves in turn.
 //
 // The package promises that:
 //   - everything in [Output.Aggregates] and [Output.Evidence] has been verified;

@@ -18,13 +18,22 @@ func (r *Router) scheduleRelay(t *tally) {
 	r.relayingUntil = r.slot() + dutySlots
 	switch whole := r.groupStake(); {
 	case t.claimedStake <= whole/3:
-		// Too few to be worth the roots' time. If they are needed, their senders will widen.
+		// The rest are probably on their way. If not, these few go late, and only if we signed the same.
+		if r.awaited(t.statement) != nil {
+			t.schedule(r.nowMs + r.Clock.SlotMs/4)
+		}
 	case t.claimedStake >= whole && (t.relayed == nil || t.relayed.stake < whole):
-		t.dueMs = max(r.nowMs, 1)
-	case t.dueMs == 0 && r.certified(t.statement):
-		t.dueMs = r.nowMs + r.Clock.SlotMs/4 // Only the census is waiting.
-	case t.dueMs == 0:
-		t.dueMs = r.nowMs + r.Policy.RelayGapMs
+		t.schedule(r.nowMs)
+	case r.certified(t.statement):
+		t.schedule(r.nowMs + r.Clock.SlotMs/4) // Only the census is waiting.
+	default:
+		t.schedule(r.nowMs + r.Policy.RelayGapMs)
+	}
+}
+
+func (t *tally) schedule(byMs uint64) {
+	if t.dueMs == 0 || byMs < t.dueMs {
+		t.dueMs = max(byMs, 1)
 	}
 }
 

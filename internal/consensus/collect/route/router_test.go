@@ -231,7 +231,7 @@ func TestAnUnansweredFinalizeIsResentEverWiderUntilCertified(t *testing.T) {
 	b.SetPeers(nil, b.allHosts())
 	b.Cast(b.sign(finalize, 0))
 	var counts []int
-	for range 8 {
+	for range 5 {
 		to := receivers(b.Take(), ForRoot)
 		counts = append(counts, len(distinct(append(to, b.aggregators(ForRoot)...))))
 		if len(to) < counts[len(counts)-1]-1 { // We may be a root ourselves.
@@ -239,7 +239,7 @@ func TestAnUnansweredFinalizeIsResentEverWiderUntilCertified(t *testing.T) {
 		}
 		b.pass(testSlotMs * 3 / 2)
 	}
-	if want := []int{4, 8, 8, 8, 8, 8, 8, 16}; !slices.Equal(counts, want) {
+	if want := []int{4, 8, 8, 16, 16}; !slices.Equal(counts, want) {
 		t.Errorf("sent to %v roots, want %v", counts, want)
 	}
 	b.Receive("other", single(Result, b.sign(finalize, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20)))
@@ -249,6 +249,21 @@ func TestAnUnansweredFinalizeIsResentEverWiderUntilCertified(t *testing.T) {
 	}
 	if to := receivers(b.Take(), ForRoot); len(to) > 0 || b.Width() != 0 {
 		t.Errorf("still at width %d, and sending to %v", b.Width(), to)
+	}
+}
+
+func TestSilencingTheLeadingHostsDoesNotSilenceASender(t *testing.T) {
+	policy := DefaultPolicy()
+	policy.EveryoneHostsMax = 0
+	b := newBench(t, 60, policy)
+	silenced := append(slices.Clone(head(b.terms(0)[0].roots, 40)), b.Self)
+	b.Cast(b.sign(finalize, 0))
+	for range reserveShifts * shiftSlots {
+		b.pass(testSlotMs)
+		b.SetPeers(nil, slices.DeleteFunc(b.Wanted(), func(p Peer) bool { return slices.Contains(silenced, p) }))
+	}
+	if to := receivers(b.Take(), ForRoot); len(to) < 19 {
+		t.Errorf("the vote reached only %v", to)
 	}
 }
 
