@@ -121,6 +121,16 @@ func (a *Archive) RecordAt(height uint64) *Record {
 // Linked reports whether a block is on the linked chain.
 func (a *Archive) Linked(record *Record) bool { return a.HashAt(record.Header.Height) == record.Hash }
 
+// Stored lists the blocks of every fork from height from to just below height to.
+func (a *Archive) Stored(from, to uint64) []ledger.Ref {
+	var refs []ledger.Ref
+	a.scan(numberKey(tableBodies, from), numberKey(tableBodies, to), func(key, _ []byte) bool {
+		refs = append(refs, ledger.Ref{Height: numberAt(key), Hash: wire.Hash(key[9:])})
+		return true
+	})
+	return refs
+}
+
 // ProveAncestor proves the linked block at height to the one at under. It fails only below a snapshot.
 func (a *Archive) ProveAncestor(height, under uint64) ([]wire.Hash, error) {
 	return merkle.ProveFrom(a.subtree, height, under)

@@ -117,10 +117,9 @@ func (b *Batch) Unlink(block *ledger.Block, ids []wire.Hash) {
 // Prune drops the blocks of every fork from height from to just below keep, and the index segments
 // that hold nothing newer. Stake requests and subtrees of ancestors are small, and stay.
 func (b *Batch) Prune(from uint64, keep *ledger.Header) {
-	b.archive.scan(numberKey(tableBodies, from), numberKey(tableBodies, keep.Height), func(key, _ []byte) bool {
-		b.DeleteBlock(ledger.Ref{Height: numberAt(key), Hash: wire.Hash(key[9:])})
-		return true
-	})
+	for _, ref := range b.archive.Stored(from, keep.Height) {
+		b.DeleteBlock(ref)
+	}
 	b.deleteBelow(tableChain, keep.Height)
 	b.deleteBelow(tableIDs, keep.TimeMs>>idSegmentBits)
 	b.deleteBelow(tableAccounts, keep.Height>>accountSegmentBits)

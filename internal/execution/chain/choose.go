@@ -53,6 +53,12 @@ func (c *Chain) choose(choice Choice) (adopted bool, err error) {
 			return false, err
 		}
 	}
+	// A consensus layer that has restarted may have forgotten the finality that is being fetched.
+	if c.target != nil {
+		if err := c.adoptFinality(c.target); err != nil {
+			return false, err
+		}
+	}
 	head, err := c.chosenHead(choice)
 	if head == nil {
 		return false, err
@@ -108,6 +114,7 @@ func (c *Chain) adoptFinality(finality *Finality) error {
 	err := c.finalize(finality)
 	switch {
 	case isRefusal(err):
+		c.publish(func() { c.target = nil })
 		c.Halt(fmt.Sprintf("the network finalized block %s, which this node refuses (%v); check the network file and the software's version",
 			finality.Header.Ref(), err))
 	case (errors.Is(err, ErrUnknownParent) || errors.Is(err, ErrNoHistory)) && (c.target == nil || c.target.Header.Height < finality.Header.Height):

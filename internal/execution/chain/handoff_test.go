@@ -50,8 +50,10 @@ func TestALateUpgraderDropsItsShadowChainOffersItsTransfersAndJoins(t *testing.T
 
 	node = node.Restart(chaintest.ThresholdAt(5))
 	node.WantHead(blocks[5])
-	if len(node.Dropped) != 595 || node.Block(blocks[6].Header.Hash()) != nil {
-		t.Fatalf("%d blocks were offered back, want 595; or a shadow block is still served", len(node.Dropped))
+	for i, shadow := range blocks[6:] {
+		if node.Dropped[594-i].Header != shadow.Header || node.Block(shadow.Header.Hash()) != nil {
+			t.Fatalf("shadow block %s was not offered back in its turn, or is still served", shadow.Header.Ref())
+		}
 	}
 	wantError(t, node.Import(blocks[6]), chain.ErrShadow)
 	node.Take(transition)
@@ -72,11 +74,11 @@ func TestArmingAndBothOverridesWorkLiveUntilTheHandoffSettles(t *testing.T) {
 	abandoned := node.Propose(blocks[8])
 	node.MustFollow(abandoned, nil)
 
-	// A higher threshold undoes the transition, and mining goes on through blocks that were shadows.
+	// A higher threshold undoes the transition, and the blocks that were shadows count again.
 	check(t, node.SetSettings(chaintest.ThresholdAt(11)))
-	node.WantHead(blocks[8])
+	node.WantHead(blocks[10])
 	wantError(t, node.Import(abandoned), chain.ErrShadow)
-	node.Take(blocks[9:12]...)
+	node.Take(blocks[11])
 	node.WantHead(blocks[11])
 
 	// A pin beats any weight of work, once its block has come.
@@ -103,6 +105,16 @@ func TestArmingAndBothOverridesWorkLiveUntilTheHandoffSettles(t *testing.T) {
 	}
 	if status := node.Restart(pinned).Status(); status.Phase != handoff.PhaseStaked || *status.Terminal != rival.Header || *status.Finalized != transition.Header {
 		t.Fatalf("after a restart: %+v", status)
+	}
+}
+
+func TestRivalTerminalBlocksAreStillListedAfterARestart(t *testing.T) {
+	node := chaintest.NewNetwork(t).Node(chaintest.ThresholdAt(3))
+	blocks := mined(node, 2)
+	first, rival := node.Mine(blocks[2]), node.Mine(blocks[2])
+	node.MustFollow(node.Propose(rival), nil)
+	if listed := node.Restart(node.Settings()).Terminals(); !slices.Equal(listed, []ledger.Header{rival.Header, first.Header}) {
+		t.Fatalf("listed %+v", listed)
 	}
 }
 
@@ -223,7 +235,14 @@ func TestFinalityThatCannotBeConnectedIsWantedAndTakesEffectOnArrival(t *testing
 	if wanted := node.Wanted().Finalized; wanted == nil || *wanted != final.Header || node.Status().Syncing == "" {
 		t.Fatalf("wanted %v", wanted)
 	}
-	node.Take(blocks...)
+	// Neither a restart nor a consensus layer that has forgotten its finality undoes the progress.
+	node.Take(blocks[:100]...)
+	wantError(t, node.Follow(nil, nil), chain.ErrUnknownParent)
+	if node = node.Restart(node.Settings()); node.Status().Tip.Height < 80 {
+		t.Fatalf("the tip fell back to %d", node.Status().Tip.Height)
+	}
+	wantError(t, node.Follow(final, final), chain.ErrUnknownParent)
+	node.Take(blocks[80:]...)
 	node.WantHead(final)
 	if status := node.Status(); *status.Finalized != final.Header || node.Wanted().Finalized != nil || len(node.Dropped) > 0 {
 		t.Fatalf("%+v, after dropping %d blocks", status, len(node.Dropped))

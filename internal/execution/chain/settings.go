@@ -78,35 +78,55 @@ func (c *Chain) swapSettings(old, next *settings) (err error) {
 	return err
 }
 
-// obeySettings takes the head back to the last block that the settings allow, or on to a pinned
-// one. It also finishes a move that a crash interrupted.
+// obeySettings takes the head back to the last block that the settings allow, and then on to the
+// best one that is stored. It also finishes a move that a crash interrupted.
 func (c *Chain) obeySettings() error {
-	head := c.head
-	if c.final == nil {
-		head = c.lastLawful(head)
-	}
+	head := c.lastLawful(c.head)
 	if head.Hash != c.head.Hash {
 		c.log.Warn("dropping blocks that the handoff settings rule out; their transfers go back to the pool",
 			"blocks", c.head.Header.Height-head.Header.Height, "head", head.Ref())
 	}
-	if err := c.moveTip(head, true); errors.Is(err, ErrClosed) {
-		return err
-	} else if err != nil {
-		return fmt.Errorf("the handoff settings do not fit this node's history; delete the engine's data and let it catch up: %w", err)
+	// Payloads that ran ahead of fork choice are progress in catching up, and are kept.
+	runningAhead := head == c.head && c.tip.Header.Kind == ledger.KindStaked && c.archive.Linked(head) && c.lastLawful(c.tip.Record) == c.tip.Record
+	if !runningAhead {
+		if err := c.moveTip(head, true); errors.Is(err, ErrClosed) {
+			return err
+		} else if err != nil {
+			return fmt.Errorf("the handoff settings do not fit this node's history; delete the engine's data and let it catch up: %w", err)
+		}
 	}
 	c.nodes.drop(func(n *node) bool { return !c.archive.Linked(n.Record) })
-	c.followPin()
 	if c.final == nil {
-		c.noteTerminal(c.head)
-		if terminal := c.archive.Record(c.head.Terminal); terminal != nil {
-			c.noteTerminal(terminal)
-		}
+		c.reconsider()
 	}
 	c.publish(func() { c.lawful = true })
 	return nil
 }
 
+// reconsider puts stored work blocks through fork choice again. Nobody will send them twice, yet a
+// crash may have come between storing one and adopting it, or new settings may have changed its worth.
+func (c *Chain) reconsider() {
+	const below, above = 16, 256
+	last := &c.head.Header
+	if terminal := c.archive.Record(c.head.Terminal); terminal != nil {
+		last = &terminal.Header
+	}
+	refs := c.archive.Stored(last.Height-min(last.Height, below), last.Height+above)
+	for _, ref := range append(refs, ledger.Ref{Hash: c.Rule().Pinned}) {
+		record := c.archive.Record(ref.Hash)
+		if record == nil || record.Header.Kind != ledger.KindWork || !c.Rule().Terminal(&record.Header) && !c.prefers(&record.Header) {
+			continue
+		}
+		if err := c.importChecked(&Checked{Contents: c.contents(record), Hash: record.Hash}); err != nil {
+			c.log.Debug("passed over a stored block", "error", err)
+		}
+	}
+}
+
 func (c *Chain) lastLawful(head *archive.Record) *archive.Record {
+	if c.final != nil {
+		return head
+	}
 	if deposit := c.depositBlock(); deposit.Height > 0 {
 		if rival := c.ancestorAt(head, deposit.Height); rival != nil && rival.Hash != deposit.Hash {
 			head = rival
@@ -121,17 +141,6 @@ func (c *Chain) lastLawful(head *archive.Record) *archive.Record {
 			return head
 		}
 		head = parent
-	}
-}
-
-// followPin adopts a pinned terminal block on another fork, or asks for it.
-func (c *Chain) followPin() {
-	pinned := c.archive.Record(c.Rule().Pinned)
-	if pinned == nil || c.pastWork() {
-		return
-	}
-	if err := c.moveTip(pinned, true); err != nil {
-		c.log.Error("cannot follow the pinned terminal block", "error", errors.Join(err, c.moveTip(c.head, true)))
 	}
 }
 
