@@ -74,6 +74,8 @@ func rootCommand() *cobra.Command {
 	)
 	addGroup(root, "Prepare the handoff:",
 		networkCommand(),
+		validatorCommand(),
+		handoffCommand(),
 	)
 	root.AddCommand(versionCommand())
 	return root

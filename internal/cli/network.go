@@ -92,7 +92,7 @@ func beaconGenesisCommand() *cobra.Command {
 		}
 		beacon := file.Beacon()
 		return writeNetwork(cmd, cmp.Or(*out, dir.NetworkFile()), file, fmt.Sprintf("a beacon chain of %d validators from block %s, starting %s",
-			len(beacon.Validators), beacon.DepositBlock, time.UnixMilli(int64(beacon.TimeMs)).Format(time.RFC3339)))
+			len(beacon.Validators), beacon.DepositBlock, formatTime(beacon.TimeMs)))
 	}
 	return cmd
 }

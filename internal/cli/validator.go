@@ -1,0 +1,214 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
+	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
+	"github.com/larchmont-pay/larchmont/internal/operator"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+)
+
+const stakeRequestTimeout = 2 * time.Minute
+
+func validatorCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "validator", Short: "Create, stake, watch and retire a node's validators"}
+	cmd.AddCommand(validatorCreateCommand(), depositCommand(), validatorStatusCommand(), exitCommand())
+	return cmd
+}
+
+func validatorCreateCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "create --home DIR", Short: "Make validator keys, in EIP-2335 keystores under the home's keys/", Args: cobra.NoArgs}
+	dir := homeFlag(cmd)
+	count := cmd.Flags().Uint16("count", 1, "how many")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if _, err := home.ReadNetwork(dir.NetworkFile()); err != nil {
+			return err
+		}
+		secrets, keys := make([]*bls.SecretKey, *count), make([]string, *count)
+		for i := range secrets {
+			secrets[i] = bls.GenerateKey()
+			keys[i] = secrets[i].PublicKey().String()
+		}
+		password, err := dir.Password()
+		if err == nil {
+			err = keystore.Save(dir.ValidatorDir(), secrets, password, keystore.Standard)
+		}
+		if err != nil {
+			return err
+		}
+		return show(cmd, map[string]any{"validators": keys}, "%s\nBack up the home's keys/, and never run them on two nodes at once.\n"+
+			"If the beacon chain has started, restart the node so that it loads them. Then run `larchmont validator deposit`.", strings.Join(keys, "\n"))
+	}
+	return cmd
+}
+
+func validatorStatusCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "status --home DIR", Short: "Show where validators stand on the finalized beacon chain", Args: cobra.NoArgs}
+	dir := homeFlag(cmd)
+	chosen := cmd.Flags().StringSlice("validator", nil, "a validator's key, of any node (default: all in the home)")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		validators, err := lookUpValidators(cmd.Context(), *dir, *chosen)
+		if err != nil {
+			return err
+		}
+		var lines []string
+		for _, v := range validators {
+			line := fmt.Sprintf("%s  %s", v.Key, v.Stage)
+			if v.Stage != operator.StageUnregistered {
+				line += fmt.Sprintf(" since slot %d, stake %s, online %t, slashed %t", v.SinceSlot, v.Stake, v.Online, v.Slashed)
+			}
+			if v.WithdrawalSlot != 0 {
+				line += fmt.Sprintf(", paid out at slot %d", v.WithdrawalSlot)
+			}
+			lines = append(lines, line)
+		}
+		return show(cmd, map[string]any{"validators": validators}, "%s", strings.Join(lines, "\n"))
+	}
+	return cmd
+}
+
+func lookUpValidators(ctx context.Context, dir home.Home, chosen []string) (validators []admin.Validator, err error) {
+	keys := make([]bls.PublicKey, len(chosen))
+	for i, text := range chosen {
+		if err := keys[i].UnmarshalText([]byte(text)); err != nil {
+			return nil, err
+		}
+	}
+	if len(chosen) == 0 {
+		if keys, err = keystore.List(dir.ValidatorDir()); err == nil && len(keys) == 0 {
+			err = fmt.Errorf("%s has no validator keys; run `larchmont validator create`", dir)
+		}
+	}
+	for i := 0; i < len(keys) && err == nil; i++ {
+		var validator admin.Validator
+		validator, err = operator.LookUpValidator(ctx, dir, keys[i])
+		validators = append(validators, validator)
+	}
+	return validators, err
+}
+
+// staking is what a deposit and an exit share: both are transfers from the owner to the staking account.
+type staking struct {
+	dir        home.Home
+	file       *network.File
+	owner      client.Key
+	validators []admin.Validator
+}
+
+func stakingCommand(use, short string, orders func(staking) ([]client.Order, error)) *cobra.Command {
+	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs}
+	dir := homeFlag(cmd)
+	keyFile := cmd.Flags().String("key", "", "the key file of the owner, who pays the stake and gets it back")
+	chosen := cmd.Flags().StringSlice("validator", nil, "a validator's key")
+	require(cmd, "key")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		s := staking{dir: *dir}
+		if s.file, err = home.ReadNetwork(dir.NetworkFile()); err != nil {
+			return err
+		}
+		if s.owner, err = readKey(*keyFile); err != nil {
+			return err
+		}
+		if s.validators, err = lookUpValidators(cmd.Context(), *dir, *chosen); err != nil {
+			return err
+		}
+		toSend, err := orders(s)
+		if err != nil {
+			return err
+		}
+		return s.send(cmd, toSend)
+	}
+	return cmd
+}
+
+func (s staking) send(cmd *cobra.Command, orders []client.Order) error {
+	node, err := operator.PublicAPI(s.dir)
+	if err != nil {
+		return err
+	}
+	nodes, err := client.New(client.Config{URLs: []string{node.URL}, ChainID: s.file.ChainID()})
+	if err != nil {
+		return err
+	}
+	// All are sent before any is awaited, so that they share a block.
+	transfers := make([]ledger.Transfer, len(orders))
+	for i, order := range orders {
+		order.Payee = ledger.StakingAccount
+		if transfers[i], err = nodes.Sign(cmd.Context(), s.owner, order); err != nil {
+			return err
+		}
+		_, _ = node.Submit(cmd.Context(), transfers[i], 0) // Settling sends it again, and says what is wrong.
+	}
+	for _, transfer := range transfers {
+		if err := settle(cmd, nodes, transfer, stakeRequestTimeout); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func depositCommand() *cobra.Command {
+	var amount ledger.Amount
+	cmd := stakingCommand("deposit --home DIR --key FILE", "Stake each of the home's validators that is not registered; a second deposit for a key is refunded",
+		func(s staking) (orders []client.Order, err error) {
+			least := network.DefaultRules().MinStake
+			if beacon := s.file.Beacon(); beacon != nil {
+				if least = beacon.MinStake; amount != 0 && amount < least {
+					return nil, fmt.Errorf("the least stake is %s", least)
+				}
+			}
+			password, err := s.dir.Password()
+			if err != nil {
+				return nil, err
+			}
+			secrets, err := keystore.Load(s.dir.ValidatorDir(), password)
+			if err != nil {
+				return nil, err
+			}
+			chainID := s.file.ChainID()
+			for _, secret := range secrets {
+				key := secret.PublicKey()
+				if slices.ContainsFunc(s.validators, func(v admin.Validator) bool { return v.Key == key && v.Stage == operator.StageUnregistered }) {
+					orders = append(orders, client.Order{Amount: cmp.Or(amount, least), Memo: bls.DepositMemo(secret, chainID, s.owner.Address())})
+				}
+			}
+			if len(orders) == 0 {
+				return nil, errors.New("the home holds no such key that still needs a deposit; see `larchmont validator status`")
+			}
+			return orders, nil
+		})
+	cmd.Flags().Var(textFlag{&amount, "amount"}, "amount", "the stake of each (default: the least allowed)")
+	return cmd
+}
+
+func exitCommand() *cobra.Command {
+	cmd := stakingCommand("exit --home DIR --key FILE --validator KEY", "Retire a validator; keep it running until its status says that it has left",
+		func(s staking) (orders []client.Order, _ error) {
+			for _, v := range s.validators {
+				if v.Stage == operator.StageUnregistered {
+					return nil, fmt.Errorf("validator %s is not registered, so it cannot exit", v.Key)
+				}
+				if v.Owner != s.owner.Address() {
+					return nil, fmt.Errorf("only %s, which paid its deposit, can retire validator %s", v.Owner, v.Key)
+				}
+				orders = append(orders, client.Order{Amount: 1, Memo: registry.ExitMemo(v.Key)})
+			}
+			return orders, nil
+		})
+	require(cmd, "validator")
+	return cmd
+}
