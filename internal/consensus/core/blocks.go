@@ -32,8 +32,8 @@ func (c *Core) attach(parent *node, hash wire.Hash, block *beacon.Block) error {
 		n.extends = payload.Header.Parent
 	}
 	c.tree.insert(n)
-	if len(c.tree.tips) > tipsMax {
-		// A tip that is needed goes to the back of the line, so the next block tries another.
+	// A tip that is needed goes to the back of the line; none of those ahead of n is tried twice.
+	for untried := len(c.tree.tips) - 1; len(c.tree.tips) > tipsMax && untried > 0; untried-- {
 		c.out.Save.Abandoned = append(c.out.Save.Abandoned, c.tree.trim(c.tree.tips[0], c.needed)...)
 	}
 	return nil

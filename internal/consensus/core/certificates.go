@@ -43,16 +43,15 @@ func (cs *certificates) notarization(statement beacon.Statement) *beacon.Vote {
 }
 
 // file adds a certificate to a list, unless the list has its statement.
-func file(list *[]*beacon.Vote, certificate *beacon.Vote) (added bool) {
+func file(list *[]*beacon.Vote, certificate *beacon.Vote) {
 	if slices.ContainsFunc(*list, func(held *beacon.Vote) bool { return held.Statement == certificate.Statement }) {
-		return false
+		return
 	}
 	// A copy, since a pointer into a block would keep the block's transfers alive.
 	own := *certificate
 	*list = append(*list, &own)
 	slices.SortStableFunc(*list, func(a, b *beacon.Vote) int { return a.Statement.Position.Compare(b.Statement.Position) })
 	*list = slices.Delete(*list, 0, max(len(*list)-certificatesMax, 0))
-	return true
 }
 
 // manner says whether peers should hear of a certificate from us.
@@ -160,6 +159,10 @@ func (c *Core) finalize(n *node, proof *beacon.FinalityProof) {
 		return
 	}
 	tablesRoot := c.tree.root.state.TablesRoot()
+	// The new root stands for the unexecuted blocks before it, or steady finality would hide a stuck engine.
+	if oldest := n.first(func(m *node) bool { return !m.validated }); oldest != nil {
+		n.arrivedMs = oldest.arrivedMs
+	}
 	final, abandoned := c.tree.reroot(n)
 	c.proof = proof
 	// What a quorum finalized is no longer a matter of pending: the engine has to catch up with it.

@@ -110,6 +110,9 @@ func (c *Core) maybeNotarize() {
 // patience grows with each round that ends unfinalized, so that forks settle before the votes are cast.
 func (c *Core) patience() beacon.Slot {
 	position, finalizedNext := c.certificates.position, c.certificates.finalizedNext
+	if !c.mayVote(beacon.Finalize, position) {
+		return 0 // Waiting only keeps a finalize possible, and rule 12 forbids one in this round anyway.
+	}
 	unfinalized := int64(position.Round) + 1 // r - f, where f is -1 until this era finalizes.
 	if finalizedNext.Era == position.Era {
 		unfinalized -= int64(finalizedNext.Round)

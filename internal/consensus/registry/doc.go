@@ -7,7 +7,7 @@
 // The package promises that:
 //   - every unit paid into the staking account is a validator's stake, or is withdrawn once: to its
 //     payer, or to the burn account;
-//   - a set changes only at a boundary, only by changes an epoch old, and is never empty;
+//   - a set changes only at a boundary, by slashings and by requests an epoch old, and is never empty;
 //   - a validator's stake leaves no sooner than the withdrawal delay after the last era it voted in.
 //
 // It checks no signature but a deposit's: blocks reach it verified.

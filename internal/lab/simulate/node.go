@@ -44,6 +44,7 @@ type process struct {
 	heardMs uint64
 	// tallies collect votes. A certified statement stays, as nil, to stop duplicates.
 	tallies   map[beacon.Statement]beacon.Bitmap
+	gossiped  map[*beacon.Block]bool
 	surveying bool
 	// hereCertified holds the positions with a here certificate, for the audit of rule 12.
 	hereCertified map[beacon.Position]bool
@@ -84,7 +85,13 @@ func (n *node) start() {
 	}
 	w.note("%s starts on %s at %s", n.name, n.disk.checkpoint.Header.Ref(), c.Status().Position)
 	n.lives++
-	n.process = process{core: c, heardMs: w.nowMs, tallies: make(map[beacon.Statement]beacon.Bitmap), hereCertified: make(map[beacon.Position]bool)}
+	n.process = process{
+		core:          c,
+		heardMs:       w.nowMs,
+		tallies:       make(map[beacon.Statement]beacon.Bitmap),
+		gossiped:      make(map[*beacon.Block]bool),
+		hereCertified: make(map[beacon.Position]bool),
+	}
 	for _, block := range n.disk.unfinalized() {
 		n.step(core.BlockRecalled{Block: block})
 	}

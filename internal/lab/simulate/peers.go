@@ -58,7 +58,13 @@ func (n *node) receiveVote(from *node, vote *beacon.Vote) {
 }
 
 func (n *node) spreadBlock(block *beacon.Block) {
-	n.w.broadcast(n, 1, func(to *node) { to.receiveBlock(n, block, core.Gossiped) })
+	n.w.broadcast(n, 1, func(to *node) {
+		// Gossip hides the copies of a message that it has delivered.
+		if !to.gossiped[block] || n.w.chance(n.w.weather.duplication) {
+			to.gossiped[block] = true
+			to.receiveBlock(n, block, core.Gossiped)
+		}
+	})
 }
 
 func (n *node) receiveBlock(from *node, block *beacon.Block, source core.Source) {

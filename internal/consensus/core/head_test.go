@@ -1,0 +1,183 @@
+package core
+
+import (
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+)
+
+func (b *bench) wantExecuted(out Output, want ...*beacon.Block) {
+	b.Helper()
+	got := actions[Execute](out)
+	if len(got) != len(want) {
+		b.Fatalf("executes %v, want %d blocks", got, len(want))
+	}
+	for i := range got {
+		if got[i].Block != want[i].Header.Ref() {
+			b.Fatalf("executes %s, want %s", got[i].Block, want[i].Header.Ref())
+		}
+	}
+}
+
+func TestReachBeatsHeight(t *testing.T) {
+	b := newBench(t)
+	short, long := b.opener(b.genesis, 1), b.opener(b.genesis, 2)
+	for _, block := range []*beacon.Block{short, long, b.block(long, 3)} {
+		b.receive(block)
+	}
+	b.wantHead(b.block(long, 3))
+	b.vote(certificate(notarize(short)))
+	b.wantHead(short)
+}
+
+func TestAForkIsExecutedOnlyOnceItWouldWin(t *testing.T) {
+	b := newBench(t)
+	x, y := b.opener(b.genesis, 1, transition), b.opener(b.genesis, 2, transition)
+	b.wantExecuted(b.receive(x), x)
+	b.judge(x, Valid)
+	b.wantExecuted(b.receive(y))
+	z := b.block(y, 3)
+	b.wantExecuted(b.receive(z), y, z)
+	b.judge(z, Valid)
+	b.wantHead(x) // The word on z does not stand in for the check of y's terminal block.
+	b.judge(y, Valid)
+	b.wantHead(z)
+}
+
+func TestAnEngineErrorIsNoVerdict(t *testing.T) {
+	b := newBench(t)
+	x := b.opener(b.genesis, 1, transition)
+	b.receive(x)
+	b.wantExecuted(b.judge(x, Failed))
+	b.wantHead(b.genesis)
+	b.wantExecuted(b.at(2), x)
+	b.judge(x, Valid)
+	b.wantHead(x)
+}
+
+func TestAPendingBranchNeitherHidesAnotherNorEndsTheLeaseUntilItIsNotarized(t *testing.T) {
+	b := newBench(t)
+	withheld, known := b.opener(b.genesis, 1, transition), b.opener(b.genesis, 3, transition)
+	b.receive(withheld)
+	b.judge(withheld, Syncing)
+	b.wantExecuted(b.receive(b.block(withheld, 2)), withheld)
+	b.at(3)
+	b.wantExecuted(b.receive(known), known)
+	b.wantSigned(b.judge(known, Valid), notarize(known))
+	b.at(4)
+	b.wantLeaseUntil(6)
+
+	b.vote(certificate(notarize(withheld)))
+	b.wantExecuted(b.at(6), withheld)
+	b.wantSyncing()
+	b.judge(withheld, Valid)
+	b.judge(b.block(withheld, 2), Valid)
+	b.wantHead(b.block(withheld, 2))
+	b.wantLeaseUntil(8)
+}
+
+func TestMergeCase16ANodeWithAnotherThresholdSaysSoAndDoesNotFollow(t *testing.T) {
+	b := newBench(t)
+	b.step(RuleChanged{Rule: handoff.Rule{Threshold: 200}})
+	x := b.opener(b.genesis, 1, transition)
+	b.receive(x)
+	if out := b.judge(x, Valid); out.Refused == nil {
+		t.Fatal("the core took its engine's word for the terminal block")
+	}
+	b.vote(certificate(finalize(x)))
+	if b.choice.Halt == "" || b.choice.Finalized != b.genesis.Header.Ref() {
+		t.Fatalf("finalized %s, halt %q", b.choice.Finalized, b.choice.Halt)
+	}
+	b.wantSyncing()
+
+	b.wantExecuted(b.step(RuleChanged{Rule: b.config.Handoff}), x)
+	b.judge(x, Valid)
+	if b.choice.Halt != "" || b.choice.Finalized != x.Header.Ref() {
+		t.Fatalf("with the right threshold: finalized %s, halt %q", b.choice.Finalized, b.choice.Halt)
+	}
+}
+
+func TestFinalityThatOutrunsTheEngineHaltsIfThePayloadProvesInvalid(t *testing.T) {
+	b := newBench(t)
+	x := b.opener(b.genesis, 1, transition)
+	b.receive(x)
+	b.vote(certificate(finalize(x)))
+	b.judge(x, Syncing)
+	b.wantExecuted(b.at(2), x)
+	if b.judge(x, Invalid); b.choice.Halt == "" {
+		t.Fatal("the node goes on serving")
+	}
+}
+
+func TestMergeCase17EveryBranchInvalidThenAValidOneArrives(t *testing.T) {
+	b := newBench(t)
+	for _, slot := range []beacon.Slot{1, 3} {
+		x := b.opener(b.genesis, slot, transition)
+		b.receive(x)
+		b.receive(b.block(x, slot+1))
+		b.wantSigned(b.judge(x, Invalid))
+		b.wantHead(b.genesis)
+	}
+	valid := b.opener(b.genesis, 5, transition)
+	b.wantExecuted(b.receive(valid), valid)
+	b.wantSigned(b.judge(valid, Valid), notarize(valid))
+	b.wantHead(valid)
+}
+
+func TestTheLeaseEndsTwoSlotsAfterABetterBlockCameUnexecuted(t *testing.T) {
+	b := newBench(t)
+	x := b.opener(b.genesis, 1, transition)
+	b.receive(x)
+	b.at(2)
+	b.wantLeaseUntil(3)
+	b.at(3)
+	b.wantSyncing()
+	b.judge(x, Valid)
+	b.wantLeaseUntil(5)
+	b.step(Disconnected{})
+	b.wantSyncing()
+}
+
+func TestTheLeaseOutlastsEightQuietSlotsOnlyOnHereVotesOfOverAThird(t *testing.T) {
+	b := newBench(t)
+	x := b.opener(b.genesis, 1)
+	b.receive(x)
+	b.vote(certificate(notarize(x)))
+	b.at(8)
+	b.wantLeaseUntil(9)
+	b.at(10)
+	b.wantSyncing()
+
+	position := x.Header.Position.NextRound()
+	b.vote(signed(here(x.Header.Position, 10), 1, 2, 3))
+	b.vote(signed(here(position, 8), 1, 2))
+	b.wantSyncing()
+	b.vote(signed(here(position, 10), 3))
+	b.at(15)
+	b.wantLeaseUntil(16)
+}
+
+func TestAfterAStartWhatTheSurveyFoundGetsNoGrace(t *testing.T) {
+	b := newBench(t)
+	x := b.opener(b.genesis, 1, transition)
+	b.at(1)
+	b.restart()
+	b.step(BlockRecalled{Block: x})
+	b.step(Surveyed{})
+	b.wantSyncing()
+	b.judge(x, Valid)
+	b.wantLeaseUntil(3)
+}
+
+func TestSteadyFinalityDoesNotHideAStuckEngine(t *testing.T) {
+	b := newBench(t)
+	x := b.opener(b.genesis, 1, transition)
+	for slot := beacon.Slot(2); slot <= 4; slot++ {
+		b.receive(x)
+		b.vote(certificate(notarize(x)))
+		b.vote(certificate(finalize(x)))
+		x = b.opener(x, slot)
+	}
+	b.wantSyncing()
+}

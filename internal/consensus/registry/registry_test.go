@@ -1,0 +1,300 @@
+package registry
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	stake      = 100
+	delaySlots = 50
+)
+
+func key(n int) bls.PublicKey { return bls.PublicKey{byte(n), byte(n >> 8)} }
+
+func owner(n int) ledger.Address { return ledger.Address{byte(n), byte(n >> 8)} }
+
+func deposit(n int, amount ledger.Amount) ledger.StakeRequest {
+	k := key(n)
+	return ledger.StakeRequest{Payer: owner(n), Amount: amount, Memo: k[:]}
+}
+
+func exit(n, payer int) ledger.StakeRequest {
+	return ledger.StakeRequest{Payer: owner(payer), Amount: 1, Memo: ExitMemo(key(n))}
+}
+
+func doubleProposal(n int) beacon.Evidence {
+	return beacon.Evidence{Headers: []beacon.SignedHeader{{Header: beacon.Header{Proposer: key(n)}}, {Header: beacon.Header{Proposer: key(n), Height: 1}}}}
+}
+
+// history is one chain, on which a deposit's memo is just its key.
+type history struct {
+	rules Rules
+	state *State
+	slot  beacon.Slot
+	paid  map[ledger.Address]ledger.Amount
+}
+
+func newHistory(validators int) *history {
+	genesis := &network.Beacon{Rules: network.Rules{EpochSlots: 16, MinStake: stake, WithdrawalDelaySlots: delaySlots}}
+	for n := range validators {
+		genesis.Validators = append(genesis.Validators, network.Validator{Key: key(n), Owner: owner(n), Stake: stake})
+	}
+	state, err := Genesis(genesis)
+	if err != nil {
+		panic(err)
+	}
+	parse := func(memo []byte, _, _ [32]byte) (bls.PublicKey, error) {
+		if len(memo) != bls.PublicKeySize {
+			return bls.PublicKey{}, bls.ErrBadDeposit
+		}
+		return bls.PublicKey(memo), nil
+	}
+	return &history{rules: Rules{Rules: genesis.Rules, ParseDeposit: parse}, state: state, paid: make(map[ledger.Address]ledger.Amount)}
+}
+
+func (h *history) add(slot beacon.Slot, body beacon.Body, requests ...ledger.StakeRequest) {
+	payload := ledger.Block{Body: ledger.Body{Requests: requests, Withdrawals: h.state.Withdrawals()}}
+	for _, w := range payload.Body.Withdrawals {
+		h.paid[w.Payee] += w.Amount
+	}
+	block := &beacon.Block{Header: beacon.Header{Slot: slot}, Body: body, Payloads: []ledger.Block{payload}}
+	state, err := h.rules.Apply(h.state, beacon.Ref{Slot: h.slot, Hash: wire.Hash{1}}, block)
+	if err != nil {
+		panic(err)
+	}
+	h.state, h.slot = state, slot
+}
+
+func (h *history) at(slot beacon.Slot, requests ...ledger.StakeRequest) {
+	h.add(slot, beacon.Body{}, requests...)
+}
+
+func (h *history) openEra(slot beacon.Slot) {
+	h.add(slot, beacon.Body{Certificates: []beacon.Vote{{Statement: beacon.Statement{Kind: beacon.Finalize}}}})
+}
+
+func (h *history) wantStage(t *testing.T, n int, want Stage) {
+	t.Helper()
+	if v, registered := h.state.Validator(key(n)); !registered || v.Stage != want {
+		t.Fatalf("in slot %d validator %d is %s (registered: %t), want %s", h.slot, n, v.Stage, registered, want)
+	}
+}
+
+func TestAValidatorJoinsExitsAndIsPaidAfterTheDelay(t *testing.T) {
+	h := newHistory(3)
+	h.at(20, deposit(7, 150))
+	h.at(35)
+	h.wantStage(t, 7, Queued)
+	h.at(36)
+	h.wantStage(t, 7, Joining)
+	h.openEra(37)
+	h.wantStage(t, 7, Active)
+	if set := h.state.Current(); set.Era != 1 || set.AnchorSlot != 36 || set.Total() != 450 {
+		t.Fatalf("the new set is %+v", set.Set)
+	}
+
+	h.at(38, exit(7, 1))
+	h.wantStage(t, 7, Active)
+	h.at(39, exit(7, 7))
+	h.at(67) // The change is old enough, but the era is not.
+	h.wantStage(t, 7, Exiting)
+	h.at(68)
+	h.at(500) // It votes until the era is closed, so its delay has not begun.
+	h.wantStage(t, 7, Leaving)
+	h.openEra(501)
+	h.at(500 + delaySlots)
+	h.wantStage(t, 7, Left)
+	h.at(501 + delaySlots)
+	h.at(502 + delaySlots)
+	if _, registered := h.state.Validator(key(7)); registered || h.paid[owner(7)] != 151 || h.paid[owner(1)] != 1 {
+		t.Fatalf("registered: %t, paid: %v", registered, h.paid)
+	}
+}
+
+func TestWhatIsNotAGoodDepositIsRefunded(t *testing.T) {
+	h := newHistory(3)
+	duplicate := deposit(0, 300)
+	duplicate.Payer = owner(9)
+	h.at(1, deposit(7, stake-1), ledger.StakeRequest{Payer: owner(8), Amount: 200, Memo: []byte("oops")}, duplicate, exit(55, 10))
+	want := []ledger.Withdrawal{{Payee: owner(7), Amount: stake - 1}, {Payee: owner(8), Amount: 200}, {Payee: owner(9), Amount: 300}, {Payee: owner(10), Amount: 1}}
+	if !slices.Equal(h.state.Withdrawals(), want) {
+		t.Errorf("got %v, want %v", h.state.Withdrawals(), want)
+	}
+	if _, err := h.rules.Apply(h.state, beacon.Ref{}, &beacon.Block{Payloads: make([]ledger.Block, 1)}); err == nil {
+		t.Error("a payload that leaves out the refunds was taken")
+	}
+}
+
+func TestChurnIsLimitedButSlashingIsNot(t *testing.T) {
+	h := newHistory(64)
+	for n := range 5 {
+		h.add(beacon.Slot(1+n), beacon.Body{Evidence: []beacon.Evidence{doubleProposal(n), doubleProposal(n)}}, deposit(100+n, stake), exit(10+n, 10+n))
+	}
+	h.at(32)
+	for n := range 5 {
+		h.wantStage(t, n, Leaving)
+		if n < 2 {
+			h.wantStage(t, 10+n, Leaving)
+			h.wantStage(t, 100+n, Joining)
+		} else {
+			h.wantStage(t, 10+n, Exiting)
+			h.wantStage(t, 100+n, Queued)
+		}
+	}
+	h.openEra(33)
+	h.at(33 + delaySlots)
+	h.at(34 + delaySlots)
+	if h.paid[ledger.BurnAccount] != 5*stake || h.paid[owner(0)] != 0 {
+		t.Errorf("burned %d, and paid an offender %d", h.paid[ledger.BurnAccount], h.paid[owner(0)])
+	}
+}
+
+func TestALeaverIsSlashableUntilItIsPaid(t *testing.T) {
+	h := newHistory(3)
+	h.at(1, exit(0, 0))
+	h.at(32)
+	h.openEra(33)
+	conflicting := func(kind beacon.Kind, block byte) beacon.Vote {
+		return beacon.Vote{Statement: beacon.Statement{Kind: kind, Block: wire.Hash{block}}, Signers: beacon.NewBitmap(3, 0)}
+	}
+	h.add(32+delaySlots, beacon.Body{Evidence: []beacon.Evidence{{Votes: []beacon.Vote{conflicting(beacon.Notarize, 1), conflicting(beacon.Finalize, 2)}}}})
+	h.at(33 + delaySlots)
+	h.at(34 + delaySlots)
+	if h.paid[ledger.BurnAccount] != stake || h.paid[owner(0)] != 1 {
+		t.Errorf("paid %v", h.paid)
+	}
+	h.wantStage(t, 1, Active) // It has the offender's place in the new set.
+}
+
+func TestAQuietEraEndsAt4096SlotsAndItsScheduleRunsOn32More(t *testing.T) {
+	h := newHistory(50)
+	first := h.state
+	if h.at(4095); h.state.Next() != nil || h.state.tables != first.tables {
+		t.Fatal("a block without changes must share its parent's tables")
+	}
+	h.at(4096)
+	h.openEra(4097)
+	differ := 0
+	for slot := beacon.Slot(4098); slot < 4096+64; slot++ {
+		if h.state.Proposer(h.rules, slot) != first.Proposer(h.rules, slot) {
+			if differ++; slot < 4096+32 {
+				t.Fatalf("the schedules part already in slot %d", slot)
+			}
+		}
+	}
+	if differ < 16 {
+		t.Errorf("the new seed changed only %d of 32 turns", differ)
+	}
+}
+
+func TestStakeIsConservedAndNoSetIsEmptyWhateverIsAsked(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		h, someone := newHistory(3), rapid.IntRange(0, 5)
+		held := h.state.Staked()
+		for range 60 {
+			before, root, slot := h.state, h.state.Root(), h.slot+beacon.Slot(rapid.IntRange(1, 20).Draw(t, "gap"))
+			switch n := someone.Draw(t, "validator"); rapid.IntRange(0, 3).Draw(t, "step") {
+			case 0:
+				amount := ledger.Amount(rapid.IntRange(stake-1, stake+1).Draw(t, "amount"))
+				h.at(slot, deposit(n, amount))
+				held += amount
+			case 1:
+				h.at(slot, exit(n, n))
+				held++
+			case 2:
+				h.add(slot, beacon.Body{Evidence: []beacon.Evidence{doubleProposal(n)}})
+			default:
+				if h.state.Next() != nil {
+					h.openEra(slot)
+				}
+			}
+			left := held
+			for _, amount := range h.paid {
+				left -= amount
+			}
+			decoded, err := Decode(h.state.Summary(), h.state.Tables())
+			if err != nil || decoded.Root() != h.state.Root() || decoded.Staked() != left {
+				t.Fatalf("%d is left, the registry accounts for %d (decoding: %v)", left, h.state.Staked(), err)
+			}
+			if again, _ := Decode(before.Summary(), before.Tables()); again.Root() != root {
+				t.Fatal("a block changed its parent's state")
+			}
+			for _, member := range h.state.Current().Members {
+				if v, registered := h.state.Validator(member.Key); !registered || v.Stage == Queued || v.Stage == Left {
+					t.Fatalf("a member of the set is %s (registered: %t)", v.Stage, registered)
+				}
+			}
+		}
+	})
+}
+
+func TestGenesisFollowsFromRealDeposits(t *testing.T) {
+	listed, mined := bls.KeyFromSeed([32]byte{1}), bls.KeyFromSeed([32]byte{2})
+	request := func(secret *bls.SecretKey, chainID wire.Hash, provedFor, payer int) ledger.StakeRequest {
+		return ledger.StakeRequest{Payer: owner(payer), Amount: stake, Memo: bls.DepositMemo(secret, chainID, owner(provedFor))}
+	}
+	file := &network.File{Genesis: network.Genesis{Deposits: []ledger.StakeRequest{request(listed, wire.Hash{}, 1, 1)}}}
+	requests := append(slices.Clone(file.Genesis.Deposits),
+		request(mined, file.ChainID(), 2, 3), // A copied memo.
+		request(mined, wire.Hash{}, 3, 3),    // Only listed deposits may sign the zero chain id.
+		request(mined, file.ChainID(), 2, 2),
+		request(mined, file.ChainID(), 3, 3), // The key is taken.
+	)
+	genesis := &network.Beacon{Rules: network.Rules{MinStake: stake}}
+	genesis.Validators, genesis.Refunds = Derive(file, genesis.Rules, requests)
+	want := []network.Validator{{Key: listed.PublicKey(), Owner: owner(1), Stake: stake}, {Key: mined.PublicKey(), Owner: owner(2), Stake: stake}}
+	if !slices.Equal(genesis.Validators, want) || !slices.Equal(genesis.Refunds, []ledger.Withdrawal{{Payee: owner(3), Amount: 3 * stake}}) {
+		t.Fatalf("got %v and refunds %v", genesis.Validators, genesis.Refunds)
+	}
+
+	file.Handoff = &network.Handoff{Beacon: genesis}
+	if err := CheckGenesis(file, requests); err != nil {
+		t.Error(err)
+	}
+	genesis.Validators[1].Stake++
+	if err := CheckGenesis(file, requests); !errors.Is(err, ErrWrongGenesis) {
+		t.Errorf("an inflated stake: got %v", err)
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	h := newHistory(2)
+	f.Add(h.state.Summary(), h.state.Tables())
+	h.at(4096, exit(0, 0))
+	f.Add(h.state.Summary(), h.state.Tables())
+	f.Fuzz(func(t *testing.T, summary, tables []byte) {
+		state, err := Decode(summary, tables)
+		if err != nil {
+			return
+		}
+		state.Proposer(h.rules, 1)
+		if again, err := Decode(state.Summary(), state.Tables()); err != nil || again.Root() != state.Root() {
+			t.Fatalf("it does not survive encoding again: %v", err)
+		}
+	})
+}
+
+func BenchmarkApply(b *testing.B) {
+	for name, requests := range map[string][]ledger.StakeRequest{"no change": nil, "a deposit": {deposit(2000, stake)}} {
+		b.Run(name, func(b *testing.B) {
+			h := newHistory(1500)
+			start := h.state
+			b.ReportAllocs()
+			for b.Loop() {
+				h.state = start
+				h.at(1, requests...)
+				h.state.Root()
+			}
+		})
+	}
+}
