@@ -31,7 +31,7 @@ const (
 // Tip is where the chain stands.
 type Tip struct {
 	Header ledger.Header
-	// Minable is false before genesis time, while a heavier chain is being fetched, and from a
+	// Minable is false before genesis time, while the chain is changing forks, and from a
 	// terminal block on.
 	Minable bool
 	// Changed is closed once this Tip may be out of date.

@@ -163,19 +163,19 @@ func (p *Pool) admit(e *entry, nowMs uint64) error {
 	if p.ledger.Includes(e.id, e.transfer.ExpiresAtMs) {
 		return ErrKnown
 	}
-	balance := p.ledger.TipBalance(e.transfer.Payer)
-
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	balance := p.funds.floor(e.transfer.Payer)
+	if !p.covers(balance, &e.transfer) {
+		balance = p.readBalance(e.transfer.Payer)
+	}
 	if p.has(e.id) {
 		return ErrKnown
 	}
 	if e.transfer.ExpiresAtMs < p.headTimeMs {
 		return ErrPastExpiry
 	}
-	// Counting the fees already promised makes each place in the pool cost its holder a fee.
-	_, promised := p.waiting.held(e.transfer.Payer)
-	if fees, fits := promised.Add(e.transfer.Fee); !fits || fees > balance {
+	if !p.covers(balance, &e.transfer) {
 		return ErrUnfunded
 	}
 	if err := p.insert(e); err != nil {
@@ -186,4 +186,21 @@ func (p *Pool) admit(e *entry, nowMs uint64) error {
 	}
 	e.scheduleOffer(nowMs)
 	return nil
+}
+
+// covers counts the fees already promised, so that each place in the pool costs its holder a fee.
+func (p *Pool) covers(balance ledger.Amount, t *ledger.Transfer) bool {
+	_, promised := p.waiting.held(t.Payer)
+	fees, fits := promised.Add(t.Fee)
+	return fits && fees <= balance
+}
+
+// readBalance lets go of the lock while it reads.
+func (p *Pool) readBalance(address ledger.Address) ledger.Amount {
+	move := p.funds.moves
+	p.mu.Unlock()
+	balance := p.ledger.TipBalance(address)
+	p.mu.Lock()
+	p.funds.learn(address, balance, move)
+	return balance
 }

@@ -52,6 +52,7 @@ type Pool struct {
 	checking   map[wire.Hash]uint64 // Fingerprints of the signatures that some caller is verifying now.
 	included   *recent              // Fingerprints of the signatures lately included in the head chain.
 	expired    *recent              // The expiries of transfers that left unincluded.
+	funds      funds
 	outbox     []*entry
 	headTimeMs uint64
 }
@@ -66,6 +67,7 @@ func Open(config Config, head Ledger) (*Pool, error) {
 		waiting:  newQueues(),
 		checking: map[wire.Hash]uint64{},
 		included: newRecent(includedGenerationMax),
+		funds:    funds{floors: newRecent(fundsGenerationMax)},
 		expired:  newRecent(expiredGenerationMax),
 	}
 	var err error
@@ -198,6 +200,7 @@ func (p *Pool) HeadMoved(removed, added []chain.Contents) {
 	}
 
 	p.mu.Lock()
+	p.funds.moved(len(removed) > 0)
 	for _, e := range orphans {
 		p.included.delete(e.id)
 	}
@@ -213,6 +216,7 @@ func (p *Pool) include(block *ledger.Block, ids []wire.Hash) {
 	p.headTimeMs = block.Header.TimeMs
 	for i, id := range ids {
 		p.included.put(id, p.fingerprint(&block.Body.Transfers[i].Signature))
+		p.funds.spend(&block.Body.Transfers[i])
 		if e := p.waiting.byID[id]; e != nil {
 			p.waiting.serve(e)
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,6 +29,7 @@ type bench struct {
 	balances map[ledger.Address]ledger.Amount
 	chain    map[wire.Hash]bool
 	serial   uint64
+	reads    atomic.Int64
 }
 
 func newBench(t testing.TB, transfersMax int, fs vfs.FS) *bench {
@@ -48,6 +50,7 @@ func (b *bench) open(config Config, fs vfs.FS) {
 }
 
 func (b *bench) TipBalance(address ledger.Address) ledger.Amount {
+	b.reads.Add(1)
 	if balance, set := b.balances[address]; set {
 		return balance
 	}
@@ -151,6 +154,27 @@ func TestAnOverdraftIsTakenButEveryFeeMustBeCovered(t *testing.T) {
 	if taken := b.fill(1, 3); len(taken) != 2 {
 		t.Errorf("a balance of 2 bought %d places at a fee of 1", len(taken))
 	}
+}
+
+func TestARichPayerIsReadOnceAndAPoorerOneIsNeverTakenOnOldNews(t *testing.T) {
+	b := newBench(t, 10, vfs.NewMem())
+	address := ledger.Address{1}
+	b.balances[address] = 18
+	spent := b.fill(1, 3)
+	if b.reads.Load() != 1 {
+		t.Errorf("%d reads for one payer", b.reads.Load())
+	}
+	wantTaken := func(when string, balance ledger.Amount, want int) {
+		b.balances[address] = balance
+		if taken := b.fill(1, 1); len(taken) != want {
+			t.Errorf("%s, %d were taken", when, len(taken))
+		}
+	}
+	b.HeadMoved(nil, b.block(spent...))
+	wantTaken("after spending all", 0, 0)
+	wantTaken("after being paid", 100, 1)
+	b.HeadMoved(b.block(), nil)
+	wantTaken("after that payment was undone", 0, 0)
 }
 
 func TestAForgedCopyNeitherShutsOutNorPassesForTheRealOne(t *testing.T) {
