@@ -24,8 +24,8 @@ const (
 	checkPrice   = 1400 * time.Microsecond
 	keyPrice     = 400 * time.Nanosecond
 	addPrice     = 30 * time.Microsecond
-	receivePrice = 80 * time.Microsecond
-	sendPrice    = 60 * time.Microsecond
+	receivePrice = 150 * time.Microsecond
+	sendPrice    = 100 * time.Microsecond
 )
 
 const (

@@ -20,6 +20,9 @@ const (
 	// 1 doubles its aggregators, 2 goes round the relays, 3 adds the reserves.
 	widthDirect = 2
 	widthMax    = 3
+	// directAfterSlots makes going round the relays a last resort. It costs each root some 300 MB
+	// and a third of a core, and is of no use in the usual stall, in which no quorum is online.
+	directAfterSlots = 12
 	// The reserves are the hosts ranked next after the roots. They serve in shifts, so that
 	// silencing any fixed few cannot stop finality, and yet a sender holds few connections.
 	reserveShifts = 8
@@ -249,8 +252,11 @@ func (r *Router) maybeWiden() {
 		return
 	}
 	r.retriedMs = r.nowMs
-	// A step is given time to make its links before it is judged.
-	if r.width < widthMax && r.since(r.widenedMs) >= 2*patienceMs {
+	trialMs := 2 * patienceMs // A step is given time to make its links before it is judged.
+	if r.width == widthDirect-1 && r.twoLevels() {
+		trialMs = directAfterSlots * r.Clock.SlotMs
+	}
+	if r.width < widthMax && r.since(r.widenedMs) >= trialMs {
 		if r.width == widthDirect-1 && !r.twoLevels() {
 			r.width++ // There are no relays to go round.
 		}
