@@ -187,7 +187,7 @@ func TestSendersOfForgeriesAndGarbageAreBanned(t *testing.T) {
 	}{
 		{"votes/1", []byte("garbage")},
 		{"votes/1", wire.MustMarshal(&route.Message{Purpose: route.Result, Votes: []beacon.Vote{forged}})},
-		{"host-news/1", encodeSome([]directory.Record{unsigned})},
+		{"host-news/1", encodeSome([]directory.Record{unsigned}, newsBytesMax)},
 	} {
 		attacker := p2ptest.New(t, p2ptest.Config())
 		stream := attacker.Stream(p2p.StreamConfig{
@@ -205,7 +205,7 @@ func TestSendersOfForgeriesAndGarbageAreBanned(t *testing.T) {
 
 func TestABatchNeverOutgrowsItsMessage(t *testing.T) {
 	record := directory.Record{Claim: directory.Claim{Keys: make([]bls.PublicKey, 1), Address: make([]byte, 99)}}
-	encoded := encodeSome(slices.Repeat([]directory.Record{record}, beacon.MembersMax))
+	encoded := encodeSome(slices.Repeat([]directory.Record{record}, beacon.MembersMax), batchBytesMax)
 	if len(encoded) > batchBytesMax || len(encoded) < batchBytesMax-1024 {
 		t.Errorf("a full batch has %d bytes, and the limit is %d", len(encoded), batchBytesMax)
 	}

@@ -21,6 +21,8 @@ import (
 const (
 	// batchBytesMax holds the records of 3,000 hosts, or the largest single one.
 	batchBytesMax = 1 << 20
+	// newsBytesMax is less, because news comes unasked. What does not fit is fetched.
+	newsBytesMax = 128 << 10
 	// newsFanout reaches all but about one node in 400. Those fetch what they missed.
 	newsFanout = 6
 	// fetchSlotsMax is the longest wait between two comparisons with a neighbour.
@@ -67,7 +69,7 @@ func newRecords(c *Collector) *records {
 	r := &records{Collector: c}
 	r.signal.Store(new(wire.Hash))
 	r.push = c.config.Host.Stream(p2p.StreamConfig{
-		Name: "host-news/1", MessageBytesMax: batchBytesMax, QueueBytesMax: batchBytesMax, PerSecond: 10, Burst: 20,
+		Name: "host-news/1", MessageBytesMax: newsBytesMax, PerSecond: 4, Burst: 16,
 		Handle: func(_ p2p.PeerID, encoded []byte) error {
 			_, err := r.take(encoded, true)
 			return err
@@ -121,7 +123,7 @@ func (r *records) refresh() {
 	signal := *r.signal.Load()
 	r.claimKeys(signal)
 	if neighbours := r.config.Host.Peers(); len(r.news) > 0 && len(neighbours) > 0 {
-		encoded := encodeSome(r.news)
+		encoded := encodeSome(r.news, newsBytesMax)
 		r.news = nil
 		for _, i := range rand.Perm(len(neighbours))[:min(newsFanout, len(neighbours))] {
 			r.push.Send(neighbours[i], encoded)
@@ -248,13 +250,13 @@ func (r *records) answer(_ context.Context, _ p2p.PeerID, request []byte) ([]byt
 	if r.directory == nil {
 		return nil, p2p.ErrBusy
 	}
-	return encodeSome(r.directory.Differing(summary)), nil
+	return encodeSome(r.directory.Differing(summary), batchBytesMax), nil
 }
 
 // encodeSome shuffles the records and encodes as many as fit one message, so that asking again gets the rest.
-func encodeSome(records []directory.Record) []byte {
+func encodeSome(records []directory.Record, bytesMax int) []byte {
 	rand.Shuffle(len(records), func(i, j int) { records[i], records[j] = records[j], records[i] })
-	room := batchBytesMax - 4 // The list's offset.
+	room := bytesMax - 4 // The list's offset.
 	for i, record := range records {
 		claim := &record.Claim
 		const fixedBytes = 160 // Sequence, signal, signature and six offsets.

@@ -83,7 +83,9 @@ func (r *Router) receivePiece(from Peer, purpose Purpose, vote *beacon.Vote) err
 	key := tallyKey{statement: vote.Statement, purpose: purpose}
 	t := r.byKey[key]
 	if t != nil && t.bySource[p.source] != nil && t.bySource[p.source].stake >= p.stake {
-		r.advance(t) // A repeat means that its sender saw no result, so a relay tries again.
+		if t.relayed != nil {
+			t.schedule(r.nowMs + r.Clock.SlotMs/4) // Its sender saw no result, so the roots may have changed.
+		}
 		return nil
 	}
 	if admitted, err := r.admit(p, t); !admitted {
@@ -208,7 +210,10 @@ func (r *Router) sum(t *tally, needed ledger.Amount) *piece {
 		if vote, valid := r.addAndVerify(picked); valid {
 			return &piece{vote: vote, stake: stake, verified: true}
 		}
-		r.expel(t, picked)
+		before := len(t.pieces)
+		if r.expel(t, picked); len(t.pieces) == before {
+			break // Each is good, but their keys cancel. Any honest share will mend that.
+		}
 	}
 	return nil
 }
@@ -232,7 +237,7 @@ func (r *Router) addAndVerify(pieces []*piece) (vote beacon.Vote, valid bool) {
 	return vote, valid
 }
 
-// expel bisects pieces whose sum is bad. It removes at least one, and only ones that are bad alone.
+// expel bisects pieces whose sum is bad. It removes only those that are bad alone.
 func (r *Router) expel(t *tally, pieces []*piece) {
 	if len(pieces) == 1 {
 		t.remove(r.committee(), pieces[0])

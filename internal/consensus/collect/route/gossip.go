@@ -13,6 +13,8 @@ const (
 	resultRounds = 4
 	// answersMax is the senders that an aggregator tells of a result itself. Gossip tells the rest.
 	answersMax = 256
+	// announcedMax a slot keeps a node that is catching up from gossiping all of history.
+	announcedMax = 4
 	// censusSlots is the period of the census. A certificate leaves at 2/3, so it cannot show who is online.
 	censusSlots = 8
 	// onlineSlots is how lately a validator must have been counted to be called online.
@@ -40,6 +42,8 @@ type gossiping struct {
 	results map[beacon.Statement]result
 	// newest holds the highest certificate of each kind.
 	newest      [beacon.Here + 1]beacon.Vote
+	announced   int
+	announcedIn beacon.Slot
 	nextCensus  beacon.Slot
 	onlineUntil []beacon.Slot // By member.
 	convicted   beacon.Bitmap
@@ -70,7 +74,12 @@ func (r *Router) Announce(certificate beacon.Vote) {
 	if s.Position.Era == r.committee().Era {
 		r.noteResult(certificate)
 	}
-	r.gossip(r.Self, r.Policy.Fanout, single(Result, certificate))
+	if r.announcedIn != r.slot() {
+		r.announcedIn, r.announced = r.slot(), 0
+	}
+	if r.announced++; r.announced <= announcedMax {
+		r.gossip(r.Self, r.Policy.Fanout, single(Result, certificate))
+	}
 }
 
 // Online returns the members whose votes have been seen lately, and their stake.

@@ -47,7 +47,10 @@ func (m *Message) checkShape() error {
 	return nil
 }
 
-var errTooFewSigners = errors.New("gossiped votes that are too few to mean anything")
+var (
+	errTooFewSigners = errors.New("gossiped votes that are too few to mean anything")
+	errFlooding      = errors.New("sent far more votes than an honest node does")
+)
 
 // Send is one message for some connected peers.
 type Send struct {

@@ -9,6 +9,12 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 )
 
+// An honest peer sends about ten messages a slot at most. One that keeps up forty is dropped.
+const (
+	floodSlots    = 32
+	floodMessages = 40 * floodSlots
+)
+
 // Policy holds the sizes that trade latency against cost. Nodes need not agree on it.
 type Policy struct {
 	// EveryoneHostsMax is the most hosts at which shares go to all of them, which saves a hop.
@@ -52,6 +58,9 @@ type Router struct {
 
 	neighbours []Peer        // In no meaningful order.
 	connected  map[Peer]bool // Neighbours, aggregators and ourselves.
+	// heard counts each peer's messages in the present window of floodSlots.
+	heard       map[Peer]int
+	heardWindow beacon.Slot
 
 	casting
 	counting
@@ -129,6 +138,9 @@ func (r *Router) receive(from Peer, message Message) error {
 	if err := message.checkShape(); err != nil {
 		return err
 	}
+	if r.floods(from, message.Purpose) {
+		return errFlooding
+	}
 	vote := &message.Votes[0]
 	// Another era's votes cannot be judged: one of us is behind, and catching up will mend that.
 	if vote.Statement.Position.Era != r.committee().Era {
@@ -147,6 +159,19 @@ func (r *Router) receive(from Peer, message Message) error {
 	default:
 		return r.receivePiece(from, message.Purpose, vote)
 	}
+}
+
+// floods counts a message against its sender. Evidence and a host's pieces are
+// exempt, since attackers can make an honest node pass on many of those.
+func (r *Router) floods(from Peer, purpose Purpose) bool {
+	if window := r.slot() / floodSlots; r.heard == nil || window != r.heardWindow {
+		r.heard, r.heardWindow = make(map[Peer]int), window
+	}
+	if from == r.Self || purpose == Offence || purpose == ForRoot && r.roster.byPeer[from] != nil {
+		return false
+	}
+	r.heard[from]++
+	return r.heard[from] > floodMessages
 }
 
 func (r *Router) committee() *beacon.Committee { return r.roster.committee }

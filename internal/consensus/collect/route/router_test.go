@@ -1,6 +1,7 @@
 package route
 
 import (
+	"math/big"
 	"slices"
 	"strconv"
 	"testing"
@@ -222,6 +223,55 @@ func TestFloodsCostBoundedMemoryAndSpareOthersVotes(t *testing.T) {
 	if b.pass(testSlotMs); len(b.tallies)+len(b.accounts) > 0 {
 		t.Errorf("%d tallies and %d accounts outlived their round", len(b.tallies), len(b.accounts))
 	}
+}
+
+func TestAPeerThatKeepsRepeatingItselfIsBanned(t *testing.T) {
+	b := newBench(t, 3, DefaultPolicy())
+	certificate := single(Result, b.sign(notarize, 1, 2))
+	for range floodMessages {
+		b.Receive("parrot", certificate)
+	}
+	if out := b.Take(); len(out.Bans) > 0 || b.checks != 1 {
+		t.Fatalf("%d checks, and bans %v", b.checks, out.Bans)
+	}
+	if b.Receive("parrot", certificate); len(b.Take().Bans) != 1 {
+		t.Error("it was not banned")
+	}
+}
+
+func TestCatchingUpDoesNotGossipHistory(t *testing.T) {
+	b := newBench(t, 3, DefaultPolicy())
+	for round := range beacon.Round(20) {
+		b.Announce(b.sign(statement(beacon.Notarize, round, 1), 1, 2))
+	}
+	if sends := b.Take().Sends; len(sends) != announcedMax || b.round != 20 {
+		t.Errorf("%d sends, at round %d", len(sends), b.round)
+	}
+}
+
+// Both of a key and its negation can prove possession, and their sum verifies nothing.
+func TestKeysThatCancelNeitherHangARelayNorSpoilItsGroup(t *testing.T) {
+	b := newBench(t, 3, DefaultPolicy())
+	order, _ := new(big.Int).SetString("73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001", 16)
+	secret := b.secrets[1].Bytes()
+	negated, err := bls.ParseSecretKey(order.Sub(order, new(big.Int).SetBytes(secret[:])).FillBytes(secret[:]))
+	if err != nil {
+		t.Fatal(err)
+	}
+	set := beacon.Set{Members: slices.Clone(b.committee().Members)}
+	b.secrets[2], set.Members[2].Key = negated, negated.PublicKey()
+	committee, err := beacon.NewCommittee(set)
+	if err != nil {
+		t.Fatal(err)
+	}
+	b.SetRoster(NewRoster(committee, []Host{{Peer: b.Self, Keys: []bls.PublicKey{set.Members[0].Key}}}))
+	for _, i := range []int{1, 2, 0} {
+		b.Receive(peer(i), single(ForRelay, b.sign(notarize, i)))
+		if i != 1 {
+			b.pass(testSlotMs / 2)
+		}
+	}
+	b.wantAggregates(t, b.Take(), 3)
 }
 
 func TestAnUnansweredFinalizeIsResentEverWiderUntilCertified(t *testing.T) {
