@@ -11,6 +11,10 @@ import (
 // before most of a run had happened.
 func (n *node) attacking() bool { return n.w.attacking && n.conduct.attacks() }
 
+// abstains reports whether a node keeps back the votes that an honest one would cast. After the
+// healing every attacker does, since the honest stake is then just a quorum and any vote would help it.
+func (n *node) abstains() bool { return n.attacking() && (n.conduct == spoiler || n.w.healed()) }
+
 // withhold decides, for one message and one receiver, whether it is sent and how late.
 func (n *node) withhold() (heldMs uint64, shown bool) {
 	if !n.attacking() || n.conduct != withholder {
@@ -23,12 +27,10 @@ func (n *node) withhold() (heldMs uint64, shown bool) {
 // misPropose makes an attacker's block, and reports whether that replaces the honest one.
 func (n *node) misPropose(p core.Propose) (replaced bool) {
 	w := n.w
-	fork := n.stale
-	n.stale = p
-	fork.Slot, fork.TimeMs, fork.Proposer = p.Slot, p.TimeMs, p.Proposer
-
 	switch n.conduct {
 	case equivocator:
+		fork := n.stale
+		fork.Slot, fork.TimeMs, fork.Proposer, n.stale = p.Slot, p.TimeMs, p.Proposer, p
 		w.counts["double proposals"]++
 		blocks := []*beacon.Block{n.assemble(p, n.engine.build(p), wire.Hash{1}), n.assemble(p, n.engine.build(p), wire.Hash{2})}
 		if rival := n.assemble(fork, n.engine.build(fork), wire.Hash{}); rival != nil && w.chance(0.5) {
@@ -39,6 +41,14 @@ func (n *node) misPropose(p core.Propose) (replaced bool) {
 	case forger:
 		w.counts["forged payloads"]++
 		n.deal([]*beacon.Block{n.assemble(p, n.forge(p), wire.Hash{})})
+		return true
+	case spoiler:
+		// It keeps the block until the next proposer has built a rival, and then beats that to half the nodes.
+		if block := n.assemble(p, n.engine.build(p), wire.Hash{}); block != nil {
+			w.counts["spoiling blocks"]++
+			n.receiveBlock(n, block, core.Fetched)
+			n.after(p.TimeMs+slotMs+w.between(100, 700)-min(n.nowMs(), p.TimeMs+slotMs), func() { n.deal([]*beacon.Block{block, nil}) })
+		}
 		return true
 	case honest, forgetful, twin, withholder:
 	}
@@ -82,7 +92,11 @@ func (n *node) misVote(block *beacon.Block) {
 		return
 	}
 	here := beacon.Statement{Kind: beacon.Here, Position: header.Position, Slot: (header.Slot + 1) &^ 1}
-	for _, statement := range []beacon.Statement{header.Statement(beacon.Notarize), header.Statement(beacon.Finalize), here} {
+	statements := []beacon.Statement{header.Statement(beacon.Notarize), here}
+	if !n.abstains() {
+		statements = append(statements, header.Statement(beacon.Finalize))
+	}
+	for _, statement := range statements {
 		vote := w.vote(statement, committee.Pick(n.keys))
 		for _, to := range w.nodes {
 			if w.chance(0.6) {

@@ -20,6 +20,7 @@ const (
 	forgetful           // Honest, but may come back with an old or empty disk.
 	twin                // Runs two ordinary nodes on the same keys.
 	withholder          // Shows its blocks and votes late, or to some.
+	spoiler             // Never votes, and times its blocks to split the others' votes. Nothing that it does is slashable.
 	equivocator         // Proposes two blocks, and signs every vote there is.
 	forger              // Proposes invalid payloads, and transitions from anything.
 )
@@ -77,7 +78,7 @@ func drawCast(r *rand.Rand, changesUntilMs uint64) cast {
 		c.add(r.IntN(len(c.hosts)), stake()).joinsMs = someTime()
 	}
 
-	kinds := [][]conduct{{forgetful}, {twin}, {withholder}, {equivocator}, {forger}, {forgetful, twin, withholder, equivocator, forger}}
+	kinds := [][]conduct{{forgetful}, {forgetful}, {twin}, {withholder}, {equivocator}, {forger}, {spoiler}, {forgetful, twin, withholder, spoiler, equivocator, forger}}
 	faults := kinds[r.IntN(len(kinds))]
 	for _, host := range r.Perm(len(c.hosts)) {
 		c.hosts[host] = faults[r.IntN(len(faults))]

@@ -183,7 +183,7 @@ func (n *node) act(action core.Action) {
 
 // cast sends a vote to every node by two hops, as through an aggregator.
 func (n *node) cast(statement beacon.Statement, signers beacon.Bitmap) {
-	if signers = n.w.audible(n, statement.Position.Era, signers); signers.Count() == 0 {
+	if signers = n.w.audible(n, statement.Position.Era, signers); signers.Count() == 0 || n.abstains() {
 		return
 	}
 	n.w.note("%s signs %s", n.name, statement)
