@@ -1,50 +1,54 @@
 package state
 
-import (
-	"sort"
-	"sync"
-)
+import "sync"
 
 const (
-	// A page keeps 16 buckets without the 15 branches above them. Hashing those
-	// again on each update costs about 2 µs, and saves two thirds of the memory.
+	// A page keeps 16 neighbours, and not the 15 branches above them. Hashing those again
+	// costs less than missing the processor's cache at every level, and saves memory too.
 	pageBits  = 4
-	pageDepth = bucketDepth - pageBits
+	pageWidth = 1 << pageBits
 
 	// forkBucketsMin is the least work that is worth a goroutine.
-	forkBucketsMin = 256
+	forkBucketsMin = 64
 )
+
+// page holds the summaries of the subtrees that are four levels below some subtree.
+type page [pageWidth]Summary
 
 // tree is the part of the Merkle tree that stays in memory, from the root to the
 // buckets. It is immutable, and states share what they have in common. Nil is empty.
 type tree struct {
-	children [2]*tree // Above pageDepth.
-	page     *page    // At pageDepth.
-	summary  Summary
+	// Only one of these is used: buckets at the last level, which leaves most of the
+	// memory free of pointers, and children above it.
+	children [pageWidth]*tree
+	buckets  [pageWidth]*page
+	page     page
 }
 
-type page [1 << pageBits]Summary
-
-func (t *tree) root() Summary {
-	if t == nil {
-		return Summary{}
-	}
-	return t.summary
-}
+func (t *tree) root() Summary { return t.lookup(Subtree{}) }
 
 // lookup returns the summary of a bucket, or of a subtree above the buckets.
 func (t *tree) lookup(at Subtree) Summary {
-	for depth := uint16(0); t != nil && depth < min(at.Depth, pageDepth); depth++ {
-		t = t.children[sideOf(at.Prefix[:], depth)]
+	for depth := uint16(0); t != nil; depth += pageBits {
+		if at.Depth <= depth+pageBits {
+			return t.page.lookup(at, depth)
+		}
+		place := placeOf(&at, depth)
+		if buckets := t.buckets[place]; buckets != nil {
+			return buckets.lookup(at, depth+pageBits)
+		}
+		t = t.children[place]
 	}
-	if t == nil || at.Depth <= pageDepth {
-		return t.root()
-	}
-	return fold(t.page[placeInPage(at):][:1<<(bucketDepth-at.Depth)])
+	return Summary{}
+}
+
+// lookup finds a subtree in the page that hangs from that depth.
+func (p *page) lookup(at Subtree, depth uint16) Summary {
+	return fold(p[placeOf(&at, depth):][:1<<(depth+pageBits-at.Depth)])
 }
 
 // with returns the tree after changes to buckets, in order, or before them if
-// undo is set. t is at that depth, and the buckets are all below it.
+// undo is set. t hangs from that depth, and the buckets are all below it.
 func (t *tree) with(depth uint16, buckets []summaryChange, undo bool) *tree {
 	if len(buckets) == 0 {
 		return t
@@ -53,47 +57,48 @@ func (t *tree) with(depth uint16, buckets []summaryChange, undo bool) *tree {
 	if t != nil {
 		*next = *t
 	}
-	if depth == pageDepth {
-		next.updatePage(buckets, undo)
-	} else {
-		next.updateChildren(depth, buckets, undo)
+	var forks *sync.WaitGroup
+	for len(buckets) > 0 {
+		place, end := placeOf(&buckets[0].at, depth), 1
+		for end < len(buckets) && placeOf(&buckets[end].at, depth) == place {
+			end++
+		}
+		part := buckets[:end]
+		if buckets = buckets[end:]; len(part) < forkBucketsMin {
+			next.update(depth, place, part, undo)
+			continue
+		}
+		if forks == nil {
+			forks = new(sync.WaitGroup)
+		}
+		forks.Go(func() { next.update(depth, place, part, undo) })
 	}
-	if next.summary.Accounts == 0 {
-		return nil
+	if forks != nil {
+		forks.Wait()
 	}
 	return next
 }
 
-func (t *tree) updatePage(buckets []summaryChange, undo bool) {
+// update replaces what is at one place of a tree that nobody else holds yet.
+func (t *tree) update(depth uint16, place byte, buckets []summaryChange, undo bool) {
+	if depth += pageBits; depth < bucketDepth-pageBits {
+		child := t.children[place].with(depth, buckets, undo)
+		t.children[place], t.page[place] = child, fold(child.page[:])
+		return
+	}
 	updated := new(page)
-	if t.page != nil {
-		*updated = *t.page
+	if old := t.buckets[place]; old != nil {
+		*updated = *old
 	}
 	for i := range buckets {
-		updated[placeInPage(buckets[i].at)] = buckets[i].result(undo)
+		updated[placeOf(&buckets[i].at, depth)] = buckets[i].result(undo)
 	}
-	t.page, t.summary = updated, fold(updated[:])
+	t.buckets[place], t.page[place] = updated, fold(updated[:])
 }
 
-func (t *tree) updateChildren(depth uint16, buckets []summaryChange, undo bool) {
-	cut := sort.Search(len(buckets), func(i int) bool { return sideOf(buckets[i].at.Prefix[:], depth) == 1 })
-	left, right := buckets[:cut], buckets[cut:]
-	if min(len(left), len(right)) < forkBucketsMin {
-		t.children = [2]*tree{t.children[0].with(depth+1, left, undo), t.children[1].with(depth+1, right, undo)}
-	} else {
-		var group sync.WaitGroup
-		group.Go(func() { t.children[0] = t.children[0].with(depth+1, left, undo) })
-		t.children[1] = t.children[1].with(depth+1, right, undo)
-		group.Wait()
-	}
-	t.summary = join(t.children[0].root(), t.children[1].root())
-}
-
-func placeInPage(at Subtree) (place int) {
-	for depth := uint16(pageDepth); depth < bucketDepth; depth++ {
-		place = place<<1 | int(sideOf(at.Prefix[:], depth))
-	}
-	return place
+// placeOf returns the four bits of a prefix from that depth on.
+func placeOf(at *Subtree, depth uint16) byte {
+	return at.Prefix[depth/8] >> (pageBits - depth%8) & (pageWidth - 1)
 }
 
 // fold joins a whole level of neighbours, a power of two of them, up to their root.
