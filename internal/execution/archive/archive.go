@@ -26,6 +26,7 @@ type Archive struct {
 	db      *disk.DB
 	records *lru.Cache[wire.Hash, *Record]
 	blocks  *lru.Cache[wire.Hash, *ledger.Block]
+	filters idFilters
 }
 
 // Record is a stored header. It is shared, so nobody may change it.

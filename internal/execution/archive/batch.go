@@ -90,7 +90,9 @@ func (b *Batch) Index(block *ledger.Block, ids []wire.Hash, before map[ledger.Ad
 		order[i] = uint32(i)
 	}
 	slices.SortFunc(order, func(i, j uint32) int { return bytes.Compare(ids[i][:], ids[j][:]) })
+	filter := b.archive.filterFor(block.Header.TimeMs >> idSegmentBits)
 	for _, i := range order {
+		filter.add(&ids[i])
 		place := Place{Height: height, Index: i, Outcome: block.Body.Outcomes[i]}
 		b.set(idKey(block.Header.TimeMs>>idSegmentBits, ids[i]), place.appendTo(value[:0]))
 	}

@@ -25,7 +25,7 @@ func (p Place) appendTo(b []byte) []byte {
 // Find looks for a transfer in the linked blocks from time fromMs to toMs. It may look a little wider.
 func (a *Archive) Find(id wire.Hash, fromMs, toMs uint64) (place Place, found bool) {
 	for segment := toMs>>idSegmentBits + 1; segment > fromMs>>idSegmentBits && !found; segment-- {
-		found = a.load(idKey(segment-1, id), &place)
+		found = a.filters.mayHold(segment-1, &id) && a.load(idKey(segment-1, id), &place)
 	}
 	return place, found
 }
