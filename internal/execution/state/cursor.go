@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"sort"
 
@@ -15,8 +14,13 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
-// shardItemsMin is the least work that is worth a cursor and a goroutine.
-const shardItemsMin = 128
+const (
+	// shardItemsMin is the least work that is worth a cursor and a goroutine.
+	shardItemsMin = 256
+	// shardsMax does not follow the number of processors. A cold disk wants several reads
+	// in flight even from one, and more readers than this fight over the block cache.
+	shardsMax = 8
+)
 
 // cursor reads one state: the disk as it was when the cursor was opened, and the
 // steps from there. Commits neither wait for it nor disturb it. It is fastest in
@@ -65,12 +69,12 @@ func (c *cursor) corrupt(format string, args ...any) {
 	c.fail(c.db.Corrupt(fmt.Errorf(format, args...)))
 }
 
-// scan returns the rows from first to last, in memory made for about that many.
-func (c *cursor) scan(first, last ledger.Address, accounts uint64) rows {
+// scan returns the rows from first to last. It uses the memory of buffer, if they fit.
+func (c *cursor) scan(buffer rows, first, last ledger.Address) rows {
 	if c.err != nil {
 		return nil
 	}
-	found := make(rows, 0, accounts*uint64(rowBytes))
+	found := buffer[:0]
 	c.key = c.slot.accountKey(c.key, first[:])
 	for more := c.accounts.SeekGE(c.key); more; more = c.accounts.Next() {
 		address := c.accounts.Key()[kindBytes:]
@@ -94,8 +98,8 @@ func (c *cursor) scan(first, last ledger.Address, accounts uint64) rows {
 }
 
 // rows returns all the accounts of a subtree whose summary counts that many.
-func (c *cursor) rows(at Subtree, accounts uint64) rows {
-	found := c.scan(at.Prefix, at.last(), accounts)
+func (c *cursor) rows(buffer rows, at Subtree, accounts uint64) rows {
+	found := c.scan(slices.Grow(buffer[:0], int(accounts)*rowBytes), at.Prefix, at.last())
 	if uint64(found.count()) != accounts {
 		c.corrupt("subtree %s has %d accounts, and its summary says %d", at, found.count(), accounts)
 		return nil
@@ -104,7 +108,7 @@ func (c *cursor) rows(at Subtree, accounts uint64) rows {
 }
 
 func (c *cursor) balance(address ledger.Address) ledger.Amount {
-	return c.scan(address, address, 1).balanceOf(address)
+	return c.scan(nil, address, address).balanceOf(address)
 }
 
 // summary returns that of a subtree which is not inside a leaf. top is the state's tree.
@@ -137,11 +141,11 @@ func (c *cursor) summary(top *tree, at Subtree) Summary {
 	return summary
 }
 
-// leafOf returns the leaf in which an address belongs, and its number of accounts.
-func (c *cursor) leafOf(top *tree, address ledger.Address) (Subtree, uint64) {
+// leafOf returns the leaf in which an address belongs.
+func (c *cursor) leafOf(top *tree, address ledger.Address) (Subtree, Summary) {
 	for at := subtreeOf(address, bucketDepth); ; at = at.child(sideOf(address[:], at.Depth)) {
-		if accounts := c.summary(top, at).Accounts; isLeaf(at, accounts) {
-			return at, accounts
+		if summary := c.summary(top, at); isLeaf(at, summary.Accounts) {
+			return at, summary
 		}
 	}
 }
@@ -156,13 +160,15 @@ func withCursor(open func() (*cursor, error), read func(*cursor)) error {
 	return c.close()
 }
 
-// inShards divides items 0 to count-1 among the processors, in runs, and gives
-// each run a cursor. It returns the results in order.
-func inShards[T any](open func() (*cursor, error), count int, read func(c *cursor, from, to int) T) ([]T, error) {
-	results := make([]T, max(1, min(runtime.GOMAXPROCS(0), count/shardItemsMin)))
+func shardsFor(count int) int { return max(1, min(shardsMax, count/shardItemsMin)) }
+
+// inShards divides items 0 to count-1 into runs, and gives each run a goroutine
+// and a cursor. It returns the results in order.
+func inShards[T any](open func() (*cursor, error), count int, read func(c *cursor, shard, from, to int) T) ([]T, error) {
+	results := make([]T, shardsFor(count))
 	run := func(shard int) error {
 		return withCursor(open, func(c *cursor) {
-			results[shard] = read(c, count*shard/len(results), count*(shard+1)/len(results))
+			results[shard] = read(c, shard, count*shard/len(results), count*(shard+1)/len(results))
 		})
 	}
 	var group errgroup.Group

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math/bits"
 	"sort"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -80,16 +79,25 @@ func between(changes []Change, first, last *ledger.Address) []Change {
 	return changes[:end]
 }
 
+// sum adds up balances, and remembers an overflow.
+type sum struct {
+	amount   ledger.Amount
+	overflow bool
+}
+
+func (s *sum) add(amount ledger.Amount) {
+	total, fits := s.amount.Add(amount)
+	s.amount, s.overflow = total, s.overflow || !fits
+}
+
 func checkConserved(changes []Change) error {
-	var before, after, overflow, carry uint64
+	var before, after sum
 	for i := range changes {
-		before, carry = bits.Add64(before, uint64(changes[i].Before), 0)
-		overflow |= carry
-		after, carry = bits.Add64(after, uint64(changes[i].After), 0)
-		overflow |= carry
+		before.add(changes[i].Before)
+		after.add(changes[i].After)
 	}
-	if before != after || overflow != 0 {
-		return fmt.Errorf("%w: %d accounts held %d and would hold %d", ErrNotConserved, len(changes), before, after)
+	if before != after || before.overflow {
+		return fmt.Errorf("%w: %d accounts held %+v and would hold %+v", ErrNotConserved, len(changes), before, after)
 	}
 	return nil
 }

@@ -25,6 +25,7 @@ type Draft struct {
 	// account's neighbours, and they are in the disk block that holds its balance, so
 	// reading them together halves the seeks.
 	leaves map[Subtree]rows
+	memory []*arena // Of the leaves, one for each shard that has read any.
 }
 
 // Draft starts a state that follows v.
@@ -47,55 +48,69 @@ func (d *Draft) Prefetch(addresses []ledger.Address) (err error) {
 		d.leaves = make(map[Subtree]rows, min(len(addresses), draftLeavesMax))
 	}
 	slices.SortFunc(addresses, compareAddresses)
-	var fetched []Change
+	fetched := make([]Change, 0, len(addresses))
 	for i, address := range addresses {
 		if (i == 0 || address != addresses[i-1]) && d.accounts[address] == nil {
 			fetched = append(fetched, Change{Address: address})
 		}
 	}
-	for part := range slices.Chunk(fetched, draftLeavesMax) {
-		if err := d.fetch(part); err != nil {
-			return err
-		}
+	for len(d.memory) < shardsFor(len(fetched)) {
+		d.memory = append(d.memory, new(arena))
 	}
-	return nil
-}
-
-func (d *Draft) fetch(accounts []Change) error {
-	leaves, err := inShards(d.parent.cursor, len(accounts), func(c *cursor, from, to int) []leaf {
-		found := make([]leaf, 0, to-from)
-		for i := from; i < to; i++ {
-			account := &accounts[i]
-			if len(found) == 0 || !found[len(found)-1].holds(account.Address) {
-				at, count := c.leafOf(d.tree, account.Address)
-				found = append(found, leaf{at, d.leafRows(c, at, count)})
-			}
-			account.Before = found[len(found)-1].rows.balanceOf(account.Address)
-			account.After = account.Before
-		}
-		return found
+	keep := len(d.leaves)+len(fetched) <= draftLeavesMax
+	leaves, err := inShards(d.parent.cursor, len(fetched), func(c *cursor, shard, from, to int) []leaf {
+		return d.fetch(c, d.memory[shard], fetched[from:to], keep)
 	})
 	if err != nil {
 		return err
 	}
-	for i := range accounts {
-		d.accounts[accounts[i].Address] = &accounts[i]
+	for i := range fetched {
+		d.accounts[fetched[i].Address] = &fetched[i]
 	}
 	for _, shard := range leaves {
-		for _, leaf := range shard[:min(len(shard), draftLeavesMax-len(d.leaves))] {
+		for _, leaf := range shard {
 			d.leaves[leaf.at] = leaf.rows
 		}
 	}
 	return nil
 }
 
-func (l *leaf) holds(address ledger.Address) bool { return subtreeOf(address, l.at.Depth) == l.at }
+// fetch fills in the balances of sorted accounts, and returns their leaves if asked to keep them.
+func (d *Draft) fetch(c *cursor, memory *arena, accounts []Change, keep bool) []leaf {
+	kept := make([]leaf, 0, len(accounts))
+	var current leaf
+	for i := range accounts {
+		account := &accounts[i]
+		if i == 0 || subtreeOf(account.Address, current.at.Depth) != current.at {
+			at, summary := c.leafOf(d.tree, account.Address)
+			var buffer rows
+			if keep {
+				buffer = memory.take(int(summary.Accounts) * rowBytes)
+			}
+			if current = (leaf{at, d.leafRows(c, buffer, at, summary)}); keep {
+				kept = append(kept, current)
+			}
+		}
+		account.Before = current.rows.balanceOf(account.Address)
+		account.After = account.Before
+	}
+	return kept
+}
 
-func (d *Draft) leafRows(c *cursor, at Subtree, accounts uint64) rows {
-	if found, cached := d.leaves[at]; cached || accounts == 0 {
+// leafRows may use the memory of buffer.
+func (d *Draft) leafRows(c *cursor, buffer rows, at Subtree, summary Summary) rows {
+	if found, read := d.leaves[at]; read || summary.Accounts == 0 {
 		return found
 	}
-	return c.rows(at, accounts)
+	return c.rows(buffer, at, summary.Accounts)
+}
+
+// forgetLeaves gives their memory to the next draft.
+func (d *Draft) forgetLeaves() {
+	clear(d.leaves)
+	for _, memory := range d.memory {
+		memory.release()
+	}
 }
 
 func (d *Draft) account(address ledger.Address) (*Change, error) {
@@ -140,7 +155,7 @@ func (d *Draft) Move(from, to ledger.Address, amount ledger.Amount) error {
 	return nil
 }
 
-// Seal hashes the draft as it stands. The draft can go on, and be sealed again.
+// Seal hashes the draft as it stands.
 func (d *Draft) Seal() (*View, error) {
 	changes := make([]Change, 0, len(d.accounts))
 	for _, account := range d.accounts {
@@ -158,6 +173,7 @@ func (d *Draft) Seal() (*View, error) {
 		return &view, nil
 	}
 	summaries, err := d.rehash(changes)
+	d.forgetLeaves()
 	if err != nil {
 		return nil, err
 	}
@@ -179,7 +195,7 @@ func (d *Draft) rehash(changes []Change) ([]summaryChange, error) {
 		buckets = append(buckets, changes[start:end])
 	}
 	summaries := make([]summaryChange, len(buckets))
-	deeper, err := inShards(d.parent.cursor, len(buckets), func(c *cursor, from, to int) []summaryChange {
+	deeper, err := inShards(d.parent.cursor, len(buckets), func(c *cursor, _, from, to int) []summaryChange {
 		h := hasher{draft: d, cursor: c}
 		for i := from; i < to; i++ {
 			at := subtreeOf(buckets[i][0].Address, bucketDepth)
@@ -231,7 +247,7 @@ func (h *hasher) update(at Subtree, before Summary, changes []Change) Summary {
 
 // rebuild hashes a subtree that was a leaf, or is becoming one, from its rows.
 func (h *hasher) rebuild(at Subtree, before Summary, changes []Change) Summary {
-	h.scratch = h.draft.leafRows(h.cursor, at, before.Accounts).patch(h.scratch[:0], changes, false)
+	h.scratch = h.draft.leafRows(h.cursor, nil, at, before).patch(h.scratch[:0], changes, false)
 	return summarize(at, h.scratch, func(part Subtree, after Summary) {
 		h.deeper = append(h.deeper, summaryChange{at: part, after: after})
 	})

@@ -15,8 +15,13 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
-// genesisPartAccounts bounds what one goroutine holds, and makes tables of 3 to 5 MB.
-const genesisPartAccounts = 1 << 17
+// Genesis is built in parts, and each becomes a table.
+const (
+	// genesisPartAccounts makes tables of 3 to 6 MB, so a compaction unshares little at a time.
+	genesisPartAccounts = 1 << 17
+	// genesisDepthMax makes larger ones from 12 GB on, so that all can be open at once.
+	genesisDepthMax = 11
+)
 
 // BuildGenesis writes the opening balances of a checked network file as an import
 // that is complete: the caller reads its root, and finishes it together with block 0.
@@ -30,10 +35,10 @@ func (s *Store) BuildGenesis(ctx context.Context, genesis *network.Genesis) (*Im
 	}
 	im := &Import{store: s, slot: s.slot.other()}
 	listed := listedAccounts(genesis)
-	depth := uint16(min(bucketDepth-1, bits.Len64((genesis.Filler.Count+uint64(len(listed)))/genesisPartAccounts)))
+	depth := uint16(min(genesisDepthMax, bits.Len64((genesis.Filler.Count+uint64(len(listed)))/genesisPartAccounts)))
 
 	group, building := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.GOMAXPROCS(0))
+	group.SetLimit(min(runtime.GOMAXPROCS(0), shardsMax))
 	for part := uint32(0); part < 1<<depth && building.Err() == nil; part++ {
 		group.Go(func() error { return im.buildPart(nthSubtree(part, depth), genesis.Filler, listed) })
 	}

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"context"
 	"errors"
 	"sync"
 
@@ -18,13 +17,13 @@ var (
 )
 
 // Snapshot is a state that is pinned on disk. Unlike a view, it costs no more as
-// the chain moves on: it keeps its own tree in memory, 50 MB at most, and stops the
-// store from dropping the rows that it reads. It is safe for concurrent use, and
+// the chain moves on: it keeps in memory only the tree above its chunks, and stops
+// the store from dropping the rows that it reads. It is safe for concurrent use, and
 // must be closed before the store.
 type Snapshot struct {
 	store      *Store
 	generation uint64
-	tree       *tree
+	crown      *tree
 	steps      []step
 
 	mu   sync.Mutex
@@ -37,14 +36,14 @@ func (v *View) Pin() (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := v.store
+	s, crown := v.store, top.crown(ChunkAccountsMax)
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	steps, err := v.steps()
 	if err != nil {
 		return nil, err
 	}
-	return &Snapshot{store: s, generation: v.generation, tree: top, steps: steps, disk: s.db.NewSnapshot()}, nil
+	return &Snapshot{store: s, generation: v.generation, crown: crown, steps: steps, disk: s.db.NewSnapshot()}, nil
 }
 
 // Close lets reads under way finish, and fails later ones. A second call does nothing.
@@ -75,7 +74,7 @@ func (p *Snapshot) cursor() (*cursor, error) {
 }
 
 // Root is the StateRoot of a header.
-func (p *Snapshot) Root() wire.Hash { return p.tree.root().Hash }
+func (p *Snapshot) Root() wire.Hash { return p.crown.root().Hash }
 
 // Balance is zero for an unused address.
 func (p *Snapshot) Balance(address ledger.Address) (balance ledger.Amount, err error) {
@@ -101,10 +100,10 @@ func (p *Snapshot) Chunk(wanted Subtree) (*Chunk, error) {
 
 func (p *Snapshot) firstChunk(c *cursor, wanted Subtree) *Chunk {
 	chunk := new(Chunk)
-	summary := p.tree.root()
+	summary := p.crown.root()
 	for summary.Accounts > ChunkAccountsMax {
 		at := chunk.Subtree
-		halves := [2]Summary{c.summary(p.tree, at.child(0)), c.summary(p.tree, at.child(1))}
+		halves := [2]Summary{c.summary(p.crown, at.child(0)), c.summary(p.crown, at.child(1))}
 		var side byte
 		if at.Depth < wanted.Depth {
 			side = sideOf(wanted.Prefix[:], at.Depth)
@@ -117,64 +116,6 @@ func (p *Snapshot) firstChunk(c *cursor, wanted Subtree) *Chunk {
 	if summary.Accounts == 0 || chunk.Subtree.Depth < wanted.Depth {
 		return nil
 	}
-	chunk.Rows = c.rows(chunk.Subtree, summary.Accounts)
+	chunk.Rows = c.rows(nil, chunk.Subtree, summary.Accounts)
 	return chunk
-}
-
-// Audit is what a full recomputation found.
-type Audit struct {
-	Root     wire.Hash
-	Accounts uint64
-	Supply   ledger.Amount
-}
-
-// Audit reads every account and hashes the whole tree again. It fails if the root,
-// or any stored summary, is not what the accounts give. The caller checks the supply.
-func (v *View) Audit(ctx context.Context) (Audit, error) {
-	top, err := v.tree()
-	if err != nil {
-		return Audit{}, err
-	}
-	var report Audit
-	err = withCursor(v.cursor, func(c *cursor) {
-		a := auditor{cursor: c, tree: top}
-		root := a.recompute(ctx, Subtree{})
-		report = Audit{Root: root.Hash, Accounts: root.Accounts, Supply: a.supply}
-	})
-	return report, errors.Join(err, ctx.Err())
-}
-
-type auditor struct {
-	cursor *cursor
-	tree   *tree
-	supply ledger.Amount
-}
-
-// recompute trusts the stored counts only to cut the work into pieces that fit in memory.
-func (a *auditor) recompute(ctx context.Context, at Subtree) (found Summary) {
-	if ctx.Err() != nil {
-		return found
-	}
-	if accounts := a.cursor.summary(a.tree, at).Accounts; accounts > ChunkAccountsMax {
-		found = join(a.recompute(ctx, at.child(0)), a.recompute(ctx, at.child(1)))
-	} else {
-		all := a.cursor.rows(at, accounts)
-		for i := range all.count() {
-			var fits bool
-			if a.supply, fits = a.supply.Add(all.balance(i)); !fits {
-				a.cursor.corrupt("%w: their sum overflows", ErrNotConserved)
-			}
-		}
-		found = summarize(at, all, a.compare)
-	}
-	if ctx.Err() == nil {
-		a.compare(at, found)
-	}
-	return found
-}
-
-func (a *auditor) compare(at Subtree, found Summary) {
-	if stored := a.cursor.summary(a.tree, at); stored != found {
-		a.cursor.corrupt("subtree %s hashes to %v, and is stored as %v", at, found, stored)
-	}
 }

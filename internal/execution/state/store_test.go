@@ -97,12 +97,12 @@ func TestAStuffedBucketCostsABoundedUpdate(t *testing.T) {
 
 	draft := view.Draft()
 	must(t, draft.Move(bank, adjacent(12345), 1))
-	child, err := draft.Seal()
-	must(t, err)
 	read := 0
 	for _, leaf := range draft.leaves {
 		read += leaf.count()
 	}
+	child, err := draft.Seal()
+	must(t, err)
 	if written := len(child.link.step.summaries); read > leafAccountsMax+1 || written > addressBits {
 		t.Fatalf("one transfer read %d accounts and wrote %d summaries", read, written)
 	}

@@ -96,6 +96,21 @@ func (t *tree) update(depth uint16, place byte, buckets []summaryChange, undo bo
 	t.buckets[place], t.page[place] = updated, fold(updated[:])
 }
 
+// crown returns the top of the tree: enough to look up both halves of any subtree with
+// more than that many accounts.
+func (t *tree) crown(accounts uint64) *tree {
+	if t == nil {
+		return nil
+	}
+	top := &tree{page: t.page}
+	for place, summary := range t.page {
+		if summary.Accounts > accounts {
+			top.children[place], top.buckets[place] = t.children[place].crown(accounts), t.buckets[place]
+		}
+	}
+	return top
+}
+
 // placeOf returns the four bits of a prefix from that depth on.
 func placeOf(at *Subtree, depth uint16) byte {
 	return at.Prefix[depth/8] >> (pageBits - depth%8) & (pageWidth - 1)
