@@ -108,7 +108,10 @@ func (db *DB) pebbleOptions() *pebble.Options {
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	for level := range options.Levels {
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
-		options.Levels[level].IndexBlockSize = 32 << 10
+		// Missing the cache costs much the same for 8 KB as for 4, and half as many ranges
+		// then straddle two blocks.
+		options.Levels[level].BlockSize = 8 << 10
+		options.Levels[level].IndexBlockSize = 16 << 10
 	}
 	options.EnsureDefaults()
 	return options
