@@ -35,14 +35,8 @@ func Root(leaves []wire.Hash) wire.Hash {
 	return Node(Root(leaves[:left]), Root(leaves[left:]))
 }
 
-// Prove returns the siblings of leaves[index], from the bottom up.
-func Prove(leaves []wire.Hash, index int) []wire.Hash {
-	// Subtrees that are in memory cannot fail to load.
-	path, _ := ProveFrom(func(at Subtree) (wire.Hash, error) {
-		return Root(leaves[at.Index<<at.Level : (at.Index+1)<<at.Level]), nil
-	}, uint64(index), uint64(len(leaves)))
-	return path
-}
+// Prove is [Tree.Prove] for a list of which one item is wanted.
+func Prove(leaves []wire.Hash, index int) []wire.Hash { return NewTree(leaves).Prove(index) }
 
 // Subtree names the complete subtree over leaves [Index<<Level, (Index+1)<<Level).
 type Subtree struct {

@@ -25,8 +25,9 @@ import (
 const Format = "engine/1"
 
 const (
-	refusedMax     = 4096
-	upkeepInterval = 250 * time.Millisecond
+	refusedMax      = 4096
+	outcomeTreesMax = 8
+	upkeepInterval  = 250 * time.Millisecond
 )
 
 // Config is what a Chain is made from. Only DB and Network are required.
@@ -75,12 +76,13 @@ type Chain struct {
 	archive *archive.Archive
 	state   *state.Store
 
-	settings atomic.Pointer[settings] // Changed under turn.
-	refused  *lru.Cache[wire.Hash, *Refusal]
-	wanted   *lru.Cache[wire.Hash, time.Time]
-	caughtUp atomic.Bool // The node has been at the head since it started.
-	closed   atomic.Bool
-	pins     pins
+	settings     atomic.Pointer[settings] // Changed under turn.
+	refused      *lru.Cache[wire.Hash, *Refusal]
+	wanted       *lru.Cache[wire.Hash, time.Time]
+	outcomeTrees *lru.Cache[wire.Hash, func() *merkle.Tree]
+	caughtUp     atomic.Bool // The node has been at the head since it started.
+	closed       atomic.Bool
+	pins         pins
 
 	// turn is held through each change, and guards the fields of this group.
 	turn  sync.Mutex
@@ -120,6 +122,7 @@ func Open(ctx context.Context, config Config) (*Chain, error) {
 	c.settings.Store(settingsOf(config.Network.Handoff))
 	// Only a size below one is refused.
 	c.refused, _ = lru.New[wire.Hash, *Refusal](refusedMax)
+	c.outcomeTrees, _ = lru.New[wire.Hash, func() *merkle.Tree](outcomeTreesMax)
 	c.wanted, _ = lru.New[wire.Hash, time.Time](wantedMax)
 
 	meta, found := c.archive.Meta()

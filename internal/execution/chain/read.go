@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/archive"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
@@ -264,8 +265,19 @@ func (c *Chain) Prove(id wire.Hash) (*Proof, error) {
 		return nil, err
 	}
 	proof.Transfer = block.Body.Transfers[proof.Index]
-	proof.OutcomePath = merkle.Prove(ledger.OutcomeLeaves(block.Body.IDs(c.chainID), block.Body.Outcomes), int(proof.Index))
+	proof.OutcomePath = c.outcomeTree(proof.Block.Hash, &block.Body).Prove(int(proof.Index))
 	return proof, nil
+}
+
+// outcomeTree is built once for all the merchants who ask for their receipts as a block becomes final.
+func (c *Chain) outcomeTree(hash wire.Hash, body *ledger.Body) *merkle.Tree {
+	tree := sync.OnceValue(func() *merkle.Tree {
+		return merkle.NewTree(ledger.OutcomeLeaves(body.IDs(c.chainID), body.Outcomes))
+	})
+	if earlier, found, _ := c.outcomeTrees.PeekOrAdd(hash, tree); found {
+		return earlier()
+	}
+	return tree()
 }
 
 func (c *Chain) startProof(id wire.Hash) (*Proof, error) {

@@ -71,13 +71,12 @@ func (s *Server) getReady(w http.ResponseWriter, _ *http.Request) error {
 	return writeJSON(w, http.StatusOK, &rest.Ready{Ready: true})
 }
 
-// whyNotReady asks for a consensus process only once there is a beacon chain for it to follow.
 func (s *Server) whyNotReady() string {
 	if reason := s.Chain.Status().Syncing; reason != "" {
 		return reason
 	}
-	if settings := s.Chain.Settings(); settings == nil || settings.Beacon == nil {
-		return ""
+	if s.Chain.Settings() == nil {
+		return "" // A legacy node is only an engine.
 	}
 	switch consensus := s.consensus(s.Contact()); {
 	case consensus == nil || !consensus.Up:
