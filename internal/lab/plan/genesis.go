@@ -21,8 +21,8 @@ const (
 	payersMax     = 4000
 	payerBalance  = 1e14 // Two billion of the largest transfers.
 	fillerBalance = 1000
-	// bytesPerAccount is what an account takes in the engine's store.
-	bytesPerAccount = 40
+	// bytesPerAccount is a little under what an account takes in the engine's store.
+	bytesPerAccount = 43
 )
 
 // Accounts are those that the load uses.
