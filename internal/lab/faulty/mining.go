@@ -3,6 +3,7 @@ package faulty
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -127,14 +128,28 @@ func (m *crookedMiner) mineTerminal(ctx context.Context, order Order, keep func(
 	return nil, time.Time{}
 }
 
-// makeRival needs no word with the other makers: the parent's time tells all of them when to release.
+// makeRival needs no word with the other makers: the parent's time tells all of them
+// when to release. If any terminal block appears sooner they release then, since the
+// handoff could be settled by the appointed time.
 func (m *crookedMiner) makeRival(ctx context.Context, order Order, number int) {
+	// Without this mark a maker that is killed and restarted would make one too many.
+	made := filepath.Join(string(m.home), fmt.Sprintf("rival-%d-%d.made", order.Fault, number))
+	if _, err := os.Stat(made); err == nil {
+		return
+	}
 	block, parentTime := m.mineTerminal(ctx, order, func(id wire.Hash) bool {
 		return int(binary.BigEndian.Uint16(id[:]))%order.RivalCount == number
 	})
-	if block != nil && observe.Sleep(ctx, time.Until(parentTime.Add(order.ReleaseAfter))) {
-		m.release(ctx, order, block, "rival terminal blocks published")
+	if block == nil {
+		return
 	}
+	for time.Since(parentTime) < order.ReleaseAfter && m.Chain.Tip().Header.TotalWork < order.Threshold {
+		if !observe.Sleep(ctx, watchInterval) {
+			return
+		}
+	}
+	m.release(ctx, order, block, "rival terminal blocks published")
+	_ = os.WriteFile(made, nil, 0o644)
 }
 
 func (m *crookedMiner) withhold(ctx context.Context, order Order) {
