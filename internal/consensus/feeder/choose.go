@@ -56,7 +56,7 @@ func (f *Feeder) choose(ctx context.Context, insist bool) error {
 	_ = f.agree(ctx) // A mismatch shapes the choice, and a failure will be met again below.
 
 	next, head, ready := f.compose(insist)
-	if !ready || !insist && next == f.sent.ForkChoice && time.Since(f.sent.at) < heartbeat {
+	if !ready || !insist && next == f.sent.ForkChoice && !f.heartbeatDue() {
 		return nil
 	}
 	status, err := f.config.Engine.ForkChoiceUpdated(ctx, next)
@@ -66,6 +66,14 @@ func (f *Feeder) choose(ctx context.Context, insist bool) error {
 	f.sent.ForkChoice, f.sent.at = next, time.Now()
 	f.note(status, head)
 	return f.sendEras(ctx, status.Eras)
+}
+
+// heartbeatDue is false while payloads are on their way. They may be on a deep fork, and naming
+// the old head between two of them would make the engine undo the whole fork and do it again.
+func (f *Feeder) heartbeatDue() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return time.Since(f.sent.at) >= heartbeat && !f.busy()
 }
 
 // compose turns the driver's choice into the engine's terms, and names the beacon block whose
