@@ -43,6 +43,11 @@ func (n Node) Account(ctx context.Context, address ledger.Address, at rest.View)
 	return get[rest.Account](ctx, n, fmt.Sprintf("/v1/accounts/%s?at=%s", address, at))
 }
 
+// AccountAt reads a balance as it was after the finalized block at that height.
+func (n Node) AccountAt(ctx context.Context, address ledger.Address, height uint64) (rest.Account, error) {
+	return get[rest.Account](ctx, n, fmt.Sprintf("/v1/accounts/%s?at=%d", address, height))
+}
+
 // Block reads the block named by "head", "finalized", a height or a hash.
 func (n Node) Block(ctx context.Context, name any) (rest.Block, error) {
 	return get[rest.Block](ctx, n, fmt.Sprint("/v1/blocks/", name))

@@ -71,6 +71,9 @@ func rootCommand() *cobra.Command {
 		keysCommand(),
 		payCommand(),
 		balanceCommand(),
+		receiptCommand(),
+		statementCommand(),
+		webhooksCommand(),
 	)
 	addGroup(root, "Prepare the handoff:",
 		networkCommand(),
@@ -106,9 +109,14 @@ func readEnvironment(flags *pflag.FlagSet) error {
 	return errors.Join(errs...)
 }
 
+func wantsJSON(cmd *cobra.Command) bool {
+	wanted, _ := cmd.Flags().GetBool("json")
+	return wanted
+}
+
 // show prints value under --json, and otherwise the text.
 func show(cmd *cobra.Command, value any, format string, args ...any) error {
-	if asJSON, _ := cmd.Flags().GetBool("json"); asJSON {
+	if wantsJSON(cmd) {
 		return json.NewEncoder(cmd.OutOrStdout()).Encode(value)
 	}
 	_, err := fmt.Fprintf(cmd.OutOrStdout(), format+"\n", args...)
