@@ -2,7 +2,6 @@ package catchup
 
 import (
 	"context"
-	"slices"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -97,16 +96,24 @@ func snapshotsEvery(blocks uint64) func(*chain.Config) {
 }
 
 // history takes a node through the handoff, which its settings put after mined blocks.
+// Only some blocks have a transfer, since signatures would be most of a test's time.
 func history(node *chaintest.Node, mined, payloads int) []*ledger.Block {
-	work := node.Extend(ledger.KindWork, node.GenesisBlock(), mined)
-	staked := make([]*ledger.Block, payloads)
-	parent := chaintest.Last(work)
-	for i := range staked {
-		parent = node.Extend(ledger.KindStaked, parent, 1)[0]
-		node.MustFollow(parent, parent)
-		staked[i] = parent
+	blocks := make([]*ledger.Block, mined+payloads)
+	parent := node.GenesisBlock()
+	for i := range blocks {
+		var transfers []ledger.Transfer
+		if i%8 == 0 {
+			transfers = append(transfers, node.Network.Pay(0, node.Network.Address(1), 10))
+		}
+		if i < mined {
+			parent = node.Mine(parent, transfers...)
+		} else {
+			parent = node.Propose(parent, transfers...)
+			node.MustFollow(parent, parent)
+		}
+		blocks[i] = parent
 	}
-	return slices.Concat(work, staked)
+	return blocks
 }
 
 func replay(node *chaintest.Node, blocks []*ledger.Block) *chaintest.Node {

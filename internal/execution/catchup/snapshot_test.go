@@ -58,8 +58,10 @@ func TestASnapshotOutlastsPeersThatLieStallOrLeaveAndBringsTheReplayGuard(t *tes
 		t.Error("it executed the blocks before the snapshot")
 	}
 	for _, block := range blocks {
-		if paid := &block.Body.Transfers[0]; !fresh.Includes(paid.ID(network.ChainID), paid.ExpiresAtMs) {
-			t.Fatalf("the replay guard lacks the transfer in block %d", block.Header.Height)
+		for _, paid := range block.Body.Transfers {
+			if !fresh.Includes(paid.ID(network.ChainID), paid.ExpiresAtMs) {
+				t.Fatalf("the replay guard lacks the transfer in block %d", block.Header.Height)
+			}
 		}
 	}
 }

@@ -82,7 +82,7 @@ func TestARangeOutlastsPeersThatLieOrStall(t *testing.T) {
 	liar, staller := prepare(t, source, Config{}), prepare(t, source, Config{})
 	tamper(liar, "blocks/1", func(ctx context.Context, wanted *span) (*blockList, error) {
 		list, err := liar.honest().blocks(ctx, wanted)
-		list.Blocks[0] = chaintest.Altered(list.Blocks[0], func(b *ledger.Block) { b.Body.Transfers[0].Amount++ })
+		list.Blocks[0] = chaintest.Altered(list.Blocks[0], func(b *ledger.Block) { b.Body.Outcomes = append(b.Body.Outcomes, ledger.Applied) })
 		return list, err
 	})
 	var stalled atomic.Bool

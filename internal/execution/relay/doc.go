@@ -2,7 +2,7 @@
 //
 // Messages cost far more than transfers do, so the relay works in beats: at
 // most once every flushEvery it verifies all that has arrived as one batch, and
-// sends each peer one message.
+// sends each peer one message at most.
 //
 // The node that took a transfer sends it to all its peers. After that a node
 // hears from only feedersMax of its peers, and asks the rest to be quiet. The
@@ -12,7 +12,8 @@
 // It promises that:
 //   - Only a transfer that the pool has verified and taken is passed on, and
 //     a peer that sends one with a bad signature is banned.
-//   - A duplicate costs one hash and one look-up.
+//   - A duplicate costs one hash and one look-up, and a peer that sends many
+//     transfers which the pool refuses goes unheard for a while.
 //   - A peer that joins is sent what the pool holds, so that what was taken
 //     during a partition crosses it when it heals.
 //   - A legacy node also sends a new peer its clients' recent transfers. Its

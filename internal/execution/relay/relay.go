@@ -15,6 +15,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/pool"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
@@ -25,14 +26,24 @@ import (
 
 const (
 	flushEvery = 50 * time.Millisecond
-	feedersMax = 8
-	hushedMax  = 1024
+	// forwardEveryBeats is how often one link carries the transfers of other
+	// nodes. Links take turns, so some link does at every beat.
+	forwardEveryBeats = 2
+	feedersMax        = 8
+	sendersMax        = 1024
 	// inboxMax new transfers may wait for the pool before senders are slowed.
 	inboxMax = 4096
 	// welcomeMax bounds what a new peer is sent, from the pool and again from a
 	// legacy node's memory.
 	welcomeMax    = 8192
 	queueBytesMax = 4 << 20
+
+	// A transfer that the pool does not take has cost a signature check and paid
+	// no fee. A sender is not heard while it has used up its allowance for those.
+	wastePerSecond = 2000
+	wasteBurst     = 4 * welcomeMax
+	// One that is already included is less suspect than one that is refused.
+	wasteOfKnown, wasteOfRefused = 1, 8
 )
 
 // Pool is what the relay needs of [pool.Pool].
@@ -59,27 +70,36 @@ type Relay struct {
 	stream *p2p.Stream
 	wake   chan struct{}
 	done   chan struct{}
-	// own holds a legacy node's recent transfers, oldest first. Only Run uses it.
-	own []ownTransfer
+	// Only Run uses these. own holds a legacy node's recent transfers, oldest first.
+	own   []ownTransfer
+	beats int
 
 	taken, refused, duplicates prometheus.Counter
 
 	mu    sync.Mutex // Guards the fields below.
 	links map[p2p.PeerID]*link
-	// hushed holds who has asked us to be quiet. It is apart from links because
-	// the request can arrive before word that its sender has joined.
-	hushed  *simplelru.LRU[p2p.PeerID, struct{}]
+	// senders are apart from links because a message can arrive before word that
+	// its sender has joined, and because reconnecting must earn no new allowance.
+	senders *simplelru.LRU[p2p.PeerID, *sender]
 	seen    *seen
 	inbox   []*arrival
 	drained chan struct{} // Closed, and replaced, when the inbox is emptied.
 }
 
+// A link is a peer that we send to. Only Run uses its fields.
 type link struct {
+	id p2p.PeerID
 	// rank decides who feeds us. It is fixed for each peer, so that one which
 	// returns after a cut has its place back.
 	rank     uint64
 	welcomed bool
-	weAsked  bool // We have asked it to be quiet.
+	weAsked  bool     // We have asked it to be quiet.
+	forwards [][]byte // Waiting for its turn.
+}
+
+type sender struct {
+	asksQuiet bool
+	waste     *rate.Limiter
 }
 
 // An arrival is a transfer that is new to this node.
@@ -105,7 +125,7 @@ func New(config Config) *Relay {
 		taken: count.WithLabelValues("taken"), refused: count.WithLabelValues("refused"),
 		duplicates: count.WithLabelValues("duplicate"),
 	}
-	r.hushed, _ = simplelru.NewLRU[p2p.PeerID, struct{}](hushedMax, nil) // Fails only on a size below 1.
+	r.senders, _ = simplelru.NewLRU[p2p.PeerID, *sender](sendersMax, nil) // Fails only on a size below 1.
 	r.stream = config.Host.Stream(p2p.StreamConfig{
 		Name: "transfers/1", MessageBytesMax: batchBytesMax, QueueBytesMax: queueBytesMax,
 		PerSecond: 2 * float64(time.Second/flushEvery), Burst: 400, Handle: r.receive,
@@ -141,7 +161,7 @@ func (r *Relay) onPeer(id p2p.PeerID, joined bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if joined {
-		r.links[id] = &link{rank: maphash.String(r.seen.seed, string(id))}
+		r.links[id] = &link{id: id, rank: maphash.String(r.seen.seed, string(id))}
 	} else {
 		delete(r.links, id)
 	}
@@ -165,10 +185,10 @@ func (r *Relay) receive(from p2p.PeerID, message []byte) error {
 		r.mu.Lock()
 	}
 	defer r.mu.Unlock()
-	if b.Quiet {
-		r.hushed.Add(from, struct{}{})
-	} else {
-		r.hushed.Remove(from)
+	s := r.sender(from)
+	if s.asksQuiet = b.Quiet; s.waste.Tokens() < 0 {
+		r.refused.Add(float64(len(b.Transfers)))
+		return nil
 	}
 	r.seen.age(time.Now())
 	before := len(r.inbox)
@@ -191,31 +211,48 @@ func (r *Relay) receive(from p2p.PeerID, message []byte) error {
 	return nil
 }
 
+// sender requires mu.
+func (r *Relay) sender(id p2p.PeerID) *sender {
+	s, found := r.senders.Get(id)
+	if !found {
+		s = &sender{waste: rate.NewLimiter(wastePerSecond, wasteBurst)}
+		r.senders.Add(id, s)
+	}
+	return s
+}
+
 func (r *Relay) beat() {
+	r.beats++
 	news := r.verify(r.takeInbox())
 	own := r.takeOwn()
-	var welcome [][]byte
-	for _, d := range r.destinations() {
-		out := slices.Clone(own)
-		if !d.welcomed {
-			if welcome == nil {
-				welcome = r.welcome()
-			}
-			out = append(out, welcome...)
-		} else if !d.asksUs {
-			for _, a := range news {
-				if !slices.Contains(a.holders, d.id) {
-					out = append(out, a.encoded)
-				}
+	welcome := sync.OnceValue(r.welcome)
+	links, asksQuiet := r.rankedLinks()
+	for place, l := range links {
+		for _, a := range news {
+			if l.welcomed && !asksQuiet[place] && !slices.Contains(a.holders, l.id) {
+				l.forwards = append(l.forwards, a.encoded)
 			}
 		}
-		if len(out) == 0 && (!d.welcomed || d.quiet != d.weAsked) {
-			r.stream.Send(d.id, wire.MustMarshal(&batch{Quiet: d.quiet}))
-		}
-		for chunk := range slices.Chunk(out, batchTransfersMax) {
-			r.stream.Send(d.id, wire.MustMarshal(&batch{Quiet: d.quiet, Transfers: chunk}))
+		quiet := place >= feedersMax
+		switch {
+		case !l.welcomed:
+			r.send(l, quiet, slices.Concat(own, welcome()))
+		case len(own) > 0, quiet != l.weAsked, len(l.forwards) > 0 && (r.beats+place)%forwardEveryBeats == 0:
+			r.send(l, quiet, slices.Concat(own, l.forwards))
+		case len(l.forwards) > 0:
+			r.nudge()
 		}
 	}
+}
+
+// send sends at least one message, so that the peer hears what is asked of it.
+func (r *Relay) send(l *link, quiet bool, transfers [][]byte) {
+	for more := true; more; more = len(transfers) > 0 {
+		count := min(len(transfers), batchTransfersMax)
+		r.stream.Send(l.id, wire.MustMarshal(&batch{Quiet: quiet, Transfers: transfers[:count]}))
+		transfers = transfers[count:]
+	}
+	l.welcomed, l.weAsked, l.forwards = true, quiet, nil
 }
 
 // takeInbox gives the caller sole use of the waiting arrivals.
@@ -254,13 +291,21 @@ func (r *Relay) verify(arrivals []*arrival) (news []*arrival) {
 			news = append(news, arrivals[i])
 		case errors.Is(err, pool.ErrKnown):
 			r.duplicates.Inc()
+			r.charge(arrivals[i], wasteOfKnown)
 		case errors.Is(err, pool.ErrInvalid):
 			r.blame(arrivals[i], err)
 		default:
 			r.refused.Inc()
+			r.charge(arrivals[i], wasteOfRefused)
 		}
 	}
 	return news
+}
+
+func (r *Relay) charge(a *arrival, waste int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.sender(a.holders[0]).waste.ReserveN(time.Now(), waste)
 }
 
 func (r *Relay) blame(a *arrival, err error) {
@@ -293,7 +338,7 @@ func (r *Relay) takeOwn() [][]byte {
 
 func (r *Relay) welcome() [][]byte {
 	nowMs := r.config.Clock.NowMs()
-	encoded := [][]byte{}
+	var encoded [][]byte
 	for _, t := range r.config.Pool.Candidates(nowMs) {
 		if encoded = append(encoded, wire.MustMarshal(t)); len(encoded) == welcomeMax {
 			break
@@ -307,25 +352,13 @@ func (r *Relay) welcome() [][]byte {
 	return encoded
 }
 
-// A destination is a link as it stood before this beat, and what to ask of it now.
-type destination struct {
-	link
-	id     p2p.PeerID
-	quiet  bool
-	asksUs bool
-}
-
-func (r *Relay) destinations() []destination {
+// rankedLinks returns the links, feeders first, and whether each has asked us to be quiet.
+func (r *Relay) rankedLinks() (links []*link, asksQuiet []bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	ids := slices.SortedFunc(maps.Keys(r.links), func(a, b p2p.PeerID) int {
-		return cmp.Compare(r.links[a].rank, r.links[b].rank)
-	})
-	all := make([]destination, len(ids))
-	for place, id := range ids {
-		l := r.links[id]
-		all[place] = destination{link: *l, id: id, quiet: place >= feedersMax, asksUs: r.hushed.Contains(id)}
-		l.welcomed, l.weAsked = true, all[place].quiet
+	links = slices.SortedFunc(maps.Values(r.links), func(a, b *link) int { return cmp.Compare(a.rank, b.rank) })
+	for _, l := range links {
+		asksQuiet = append(asksQuiet, r.sender(l.id).asksQuiet)
 	}
-	return all
+	return links, asksQuiet
 }

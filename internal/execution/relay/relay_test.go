@@ -97,7 +97,7 @@ func TestAWellConnectedNodeIsFedByOnlySomeOfItsPeers(t *testing.T) {
 		quiet := slices.DeleteFunc(slices.Clone(spokes), func(n *node) bool {
 			n.mu.Lock()
 			defer n.mu.Unlock()
-			return !n.hushed.Contains(hub.host.ID())
+			return !n.sender(hub.host.ID()).asksQuiet
 		})
 		return len(quiet) == 3
 	})
@@ -141,6 +141,32 @@ func TestWhatWasTakenWhileCutOffIsSentOnReconnecting(t *testing.T) {
 		}
 		p2ptest.Start(t, alone.host.Run)
 		p2ptest.Await(t, "a transfer "+name+" arrives", func() bool { return upgraded.pool.Has(id) })
+	}
+}
+
+func TestASenderOfUselessTransfersIsNotHeardWhileOthersAre(t *testing.T) {
+	t.Parallel()
+	n := newNode(t, p2ptest.Config(), false)
+	deliver := func(from p2p.PeerID, transfers ...[]byte) {
+		if err := n.receive(from, wire.MustMarshal(&batch{Transfers: transfers})); err != nil {
+			t.Fatal(err)
+		}
+	}
+	n.mu.Lock()
+	waste := n.sender("spammer").waste
+	waste.SetLimit(0.001)
+	n.mu.Unlock()
+	for amount := range wasteBurst/wasteOfRefused + 1 {
+		deliver("spammer", wire.MustMarshal(&ledger.Transfer{Amount: ledger.Amount(amount + 1), ExpiresAtMs: 1}))
+	}
+	p2ptest.Await(t, "its allowance is spent", func() bool { return waste.Tokens() < 0 })
+	unheard, unheardID := signed(1)
+	heard, heardID := signed(2)
+	deliver("spammer", wire.MustMarshal(&unheard))
+	deliver("honest", wire.MustMarshal(&heard))
+	p2ptest.Await(t, "the honest one is taken", func() bool { return n.pool.Has(heardID) })
+	if n.pool.Has(unheardID) {
+		t.Fatal("the spammer was heard")
 	}
 }
 

@@ -68,8 +68,16 @@ func (h *Host) answerHello(_ context.Context, from PeerID, request []byte) ([]by
 // greet dials a host and asks to be its peer.
 func (h *Host) greet(c contact) {
 	defer h.nudge()
+	inUse := h.Connected(c.id)
 	answer, err := h.sayHello(c)
+	h.noteAnswer(c, &answer, err)
+	// A boot node turns thousands away, and should not have to hold their connections.
+	if err == nil && !answer.Welcome && !inUse && !h.isPeer(c.id) {
+		h.hangUp(c.id)
+	}
+}
 
+func (h *Host) noteAnswer(c contact, answer *hello, err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	now := time.Now()
