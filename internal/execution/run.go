@@ -196,7 +196,8 @@ func (n *node) assemble(context.Context) (err error) {
 		return err
 	}
 	n.syncer = catchup.New(catchup.Config{
-		Host: n.host, Chain: n.chain, Peers: n.peers, TrustedBlock: n.Settings.Engine.TrustedBlock, Logger: n.Logger,
+		Host: n.host, Chain: n.chain, Peers: n.peers, Logger: n.Logger,
+		TrustedBlock: n.Settings.Engine.TrustedBlock, SnapshotBeyondBlocks: n.Settings.Engine.SnapshotBeyond,
 	})
 	n.api = httpapi.New(httpapi.Config{
 		Chain: n.chain, Pool: n.pool, Contact: n.engine.Contact, Describe: n.describe,

@@ -42,6 +42,7 @@ type Engine struct {
 	PoolTransfers   int       `toml:"pool_transfers" comment:"Most transfers that may wait for a block."`
 	CacheMB         int       `toml:"cache_mb" comment:"Memory for caching the store."`
 	TrustedBlock    wire.Hash `toml:"trusted_block,omitempty" comment:"A buried work block from whose snapshot an empty disk may start."`
+	SnapshotBeyond  uint64    `toml:"snapshot_beyond" comment:"Blocks behind finality beyond which to fetch a snapshot, not replay; 0 is 4096."`
 	P2P             P2P       `toml:"p2p"`
 }
 
