@@ -20,9 +20,11 @@ type answer[T any] struct {
 	err   error
 }
 
+func timeoutFor(slot time.Duration) time.Duration { return max(timeoutSlots*slot, timeoutMin) }
+
 // hedge asks peers in turn until one answers. It turns to the next as soon as one fails, or has
-// kept silent for a pause, but still listens to the silent: a slow link is no fault.
-func hedge[T any](ctx context.Context, order []p2p.PeerID, pause time.Duration, ask func(context.Context, p2p.PeerID) (T, error)) answer[T] {
+// kept silent for a slot, but still listens to the silent: a slow link is no fault.
+func hedge[T any](ctx context.Context, order []p2p.PeerID, slot time.Duration, ask func(context.Context, p2p.PeerID) (T, error)) answer[T] {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	order = order[:min(len(order), askedMax)]
@@ -32,12 +34,12 @@ func hedge[T any](ctx context.Context, order []p2p.PeerID, pause time.Duration, 
 		var impatience <-chan time.Time
 		if asked < len(order) {
 			go func(peer p2p.PeerID) {
-				ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+				ctx, cancel := context.WithTimeout(ctx, timeoutFor(slot))
 				defer cancel()
 				value, err := ask(ctx, peer)
 				answers <- answer[T]{value: value, from: peer, err: err}
 			}(order[asked])
-			asked, impatience = asked+1, time.After(pause)
+			asked, impatience = asked+1, time.After(slot)
 		}
 		select {
 		case <-impatience:

@@ -47,8 +47,6 @@ func (s *Syncer) fetch(ctx context.Context, block wire.Hash) {
 	if s.config.Store.Link(block) != nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, max(2*s.slot, requestTimeout/3))
-	defer cancel()
 	others := s.claims.pick(func(*claim) bool { return true })
 	if len(others) == 0 {
 		return
@@ -59,7 +57,7 @@ func (s *Syncer) fetch(ctx context.Context, block wire.Hash) {
 	}
 	// While ranges are on their way, the block's ancestors would only come twice.
 	aboveHeight := max(s.config.Driver.View().TopHeight, s.progress.goal())
-	got := hedge(ctx, leading(first, others), s.slot/2, func(ctx context.Context, peer p2p.PeerID) (peers.Run, error) {
+	got := hedge(ctx, leading(first, others), s.slot, func(ctx context.Context, peer p2p.PeerID) (peers.Run, error) {
 		run, err := s.exchange.Block(ctx, peer, block, aboveHeight)
 		if err == nil && len(run.Blocks) == 0 {
 			err = errLacks

@@ -102,20 +102,34 @@ func (p *rangePull) pipeline(ctx context.Context) error {
 	return nil
 }
 
-// order asks for a range from one of the peers that must have the lead's blocks at those heights.
-func (p *rangePull) order(ctx context.Context, tasks *sync.WaitGroup, from uint64, count int) order {
-	sources := p.claims.list(func(c claim) bool {
-		agrees := c.status.FinalizedHeight >= from+uint64(count)-1 || c.status.Head == p.lead.status.Head
-		return agrees && c.status.OldestHeight <= from && !slices.Contains(p.shunned, c.peer)
+// sources lists whom to ask for a range: two of those that must have the lead's blocks at those
+// heights, then the lead, then anyone with blocks that high, in case the lead is only stalling.
+func (p *rangePull) sources(from uint64, count int) (order []p2p.PeerID) {
+	able := p.claims.list(func(c claim) bool {
+		return c.status.OldestHeight <= from && from <= c.status.HeadHeight && !slices.Contains(p.shunned, c.peer)
 	})
-	o := order{count: count, first: p.lead.peer, answers: make(chan answer[peers.Run], 1)}
-	if len(sources) > 0 {
-		o.first = sources[0].peer
+	add := func(peer p2p.PeerID) {
+		if !slices.Contains(order, peer) {
+			order = append(order, peer)
+		}
 	}
-	sources = slices.DeleteFunc(sources, func(c claim) bool { return c.peer == p.lead.peer })
-	sources = append(sources[:min(len(sources), askedMax-1)], p.lead)
+	for _, c := range able {
+		if len(order) < 2 && (c.status.FinalizedHeight >= from+uint64(count)-1 || c.status.Head == p.lead.status.Head) {
+			add(c.peer)
+		}
+	}
+	add(p.lead.peer)
+	for _, c := range able {
+		add(c.peer)
+	}
+	return order
+}
+
+func (p *rangePull) order(ctx context.Context, tasks *sync.WaitGroup, from uint64, count int) order {
+	sources := p.sources(from, count)
+	o := order{count: count, first: sources[0], answers: make(chan answer[peers.Run], 1)}
 	tasks.Go(func() {
-		o.answers <- hedge(ctx, leading(o.first, sources), p.slot, func(ctx context.Context, peer p2p.PeerID) (peers.Run, error) {
+		o.answers <- hedge(ctx, sources, p.slot, func(ctx context.Context, peer p2p.PeerID) (peers.Run, error) {
 			run, err := p.exchange.Range(ctx, peer, from, count)
 			if err == nil && len(run.Blocks) == 0 {
 				err = errLacks

@@ -26,8 +26,10 @@ const (
 	surveyPatienceSlots = 8
 	// pollEverySlots is how often a node at the head asks one peer whether it has missed anything.
 	pollEverySlots = 4
-	// requestTimeout is enough for the largest answer over a slow link.
-	requestTimeout = 15 * time.Second
+	// timeoutSlots is enough for the largest answer: a link that cannot bring it in that time could
+	// not keep up with full blocks either. timeoutMin serves networks with very short slots.
+	timeoutSlots = 5
+	timeoutMin   = 3 * time.Second
 )
 
 // Config is what a syncer works with.
@@ -150,7 +152,7 @@ func (s *Syncer) suspectAhead(peer p2p.PeerID) {
 
 func (s *Syncer) ask(ctx context.Context, peer p2p.PeerID) {
 	defer s.nudge()
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeoutFor(s.slot))
 	defer cancel()
 	sentMs := s.config.Clock.NowMs()
 	status, err := s.exchange.Status(ctx, peer)

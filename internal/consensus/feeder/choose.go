@@ -17,9 +17,8 @@ type sentChoice struct {
 	// finality is the newest that was due at finalizedHeight. It is repeated in every choice.
 	finality        *engineapi.Finality
 	finalizedHeight uint64
-	// erasSeen is the engine's lowest missing era, and erasSent the next that we would send.
-	// They differ for good when a trusted checkpoint left this store without the early eras.
-	erasSeen, erasSent uint64
+	// erasSent is the era after the last whose proof was sent.
+	erasSent beacon.Era
 }
 
 // Choose replaces the fork choice that the engine is to be brought to.
@@ -65,7 +64,7 @@ func (f *Feeder) choose(ctx context.Context, insist bool) error {
 	}
 	f.sent.ForkChoice, f.sent.at = next, time.Now()
 	f.note(status, head)
-	return f.sendEras(ctx, status.Eras)
+	return f.sendEras(ctx, status)
 }
 
 // heartbeatDue is false while payloads are on their way. They may be on a deep fork, and naming
@@ -139,16 +138,18 @@ func (f *Feeder) note(status engineapi.ForkChoiceStatus, head wire.Hash) {
 }
 
 // sendEras hands over a few of the era proofs that the engine lacks. The rest follow with later choices.
-func (f *Feeder) sendEras(ctx context.Context, missing uint64) error {
+func (f *Feeder) sendEras(ctx context.Context, status engineapi.ForkChoiceStatus) error {
 	const erasAtOnce = 16
-	if missing != f.sent.erasSeen {
-		f.sent.erasSeen, f.sent.erasSent = missing, missing
+	from := beacon.Era(status.Eras)
+	// After a trusted checkpoint this store lacks the early eras, so the engine's gap never closes.
+	if first := f.config.Store.Eras(from, 1); len(first) > 0 && first[0].Closing.Era() != from && status.Finalized.Height > 0 {
+		from = max(from, f.sent.erasSent)
 	}
-	for _, era := range f.config.Store.Eras(beacon.Era(f.sent.erasSent), erasAtOnce) {
+	for _, era := range f.config.Store.Eras(from, erasAtOnce) {
 		if err := f.config.Engine.AddEra(ctx, uint64(era.Closing.Era()), wire.MustMarshal(era)); err != nil {
 			return f.failed(err)
 		}
-		f.sent.erasSent = uint64(era.Next.Era)
+		f.sent.erasSent = era.Next.Era
 	}
 	return nil
 }

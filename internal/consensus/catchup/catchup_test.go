@@ -1,0 +1,261 @@
+package catchup_test
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/catchup"
+	"github.com/larchmont-pay/larchmont/internal/consensus/consensustest"
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/consensus/driver"
+	"github.com/larchmont-pay/larchmont/internal/consensus/feeder"
+	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
+	"github.com/larchmont-pay/larchmont/internal/consensus/store"
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+type world struct {
+	*testing.T
+	*consensustest.Network
+
+	boot []*p2p.Host
+}
+
+func newWorld(t *testing.T) *world {
+	t.Parallel()
+	return &world{T: t, Network: consensustest.NewNetwork(t, 5000)}
+}
+
+func (w *world) chain() *consensustest.Chain { return w.NewChain(w, consensustest.NewStore(w)) }
+
+// server answers from a chain, honestly unless its hooks say otherwise.
+type server struct {
+	*consensustest.Chain
+
+	host   *p2p.Host
+	claim  func(*core.Status)
+	stalls bool
+	ranges atomic.Int32
+}
+
+func (s *server) Status() core.Status {
+	status := s.Chain.Status()
+	if s.claim != nil {
+		s.claim(&status)
+	}
+	return status
+}
+
+func (s *server) Unfinalized(ctx context.Context, fromHeight uint64, limit int) (refs []beacon.Ref) {
+	if s.ranges.Add(1); s.stalls {
+		<-ctx.Done()
+	}
+	for _, block := range s.Blocks {
+		if block.Header.Height >= fromHeight && len(refs) < limit {
+			refs = append(refs, block.Header.Ref())
+		}
+	}
+	return refs
+}
+
+func (w *world) serve(s *server) *server {
+	s.host = p2ptest.New(w, p2ptest.Config())
+	peers.New(peers.Config{Host: s.host, Store: s.Store, Chain: s, OnStatus: func(p2p.PeerID, *peers.Status) {}})
+	p2ptest.Start(w, s.host.Run)
+	w.boot = append(w.boot, s.host)
+	return s
+}
+
+type client struct {
+	*driver.Driver
+
+	store  *store.Store
+	host   *p2p.Host
+	engine *consensustest.Engine
+}
+
+type nowhere struct{}
+
+func (nowhere) SetPosition(beacon.Position, *beacon.Committee) {}
+func (nowhere) Announce(beacon.Vote)                           {}
+
+// join starts a node without validators on a store. Its peers are the servers so far.
+func (w *world) join(on *store.Store, trusted *beacon.Committee) *client {
+	log := slog.New(slog.DiscardHandler)
+	config := driver.Config{Core: w.Core, Genesis: w.Genesis, Store: on, Logger: log, Metrics: driver.NewMetrics(nil)}
+	if trusted != nil {
+		config.TrustedEra = trusted.Era
+	}
+	d, err := driver.New(config)
+	if err != nil {
+		w.Fatal(err)
+	}
+	c := &client{Driver: d, store: on, host: p2ptest.New(w, p2ptest.Config(w.boot...)), engine: consensustest.NewEngine(w.Settings, w.Terminal)}
+	feed := feeder.New(feeder.Config{Engine: c.engine, Store: on, Logger: log, OnResults: d.Executed,
+		Report: func() engineapi.Report { return engineapi.Report{} }}, w.Settings)
+	syncer := catchup.New(catchup.Config{Host: c.host, Store: on, Driver: d, Checker: w.Core.Checker, Slots: w.Core.Clock, Trusted: trusted, Logger: log})
+	p2ptest.Start(w, func(ctx context.Context) error {
+		return d.Run(ctx, driver.World{Collector: nowhere{}, Engine: feed, Fetch: syncer.Fetch})
+	})
+	p2ptest.Start(w, func(ctx context.Context) error { feed.Run(ctx); return nil })
+	p2ptest.Start(w, func(ctx context.Context) error { syncer.Run(ctx); return nil })
+	p2ptest.Start(w, c.host.Run)
+	return c
+}
+
+func (w *world) awaitLevel(c *client, with *consensustest.Chain) {
+	w.Helper()
+	want := with.Status()
+	p2ptest.Await(w, "the node has the chain, and has ended its survey", func() bool {
+		view := c.View()
+		return view.Head == want.Head && view.Finalized.Header == want.Finalized.Header && view.Syncing != "asking peers for their heads"
+	})
+}
+
+func TestRangesBringAChainThroughTheTransitionAndAcrossEras(t *testing.T) {
+	w := newWorld(t)
+	chain := w.chain()
+	chain.Parent = nil
+	chain.GrowFinal(20).Parent = &w.Terminal
+	chain.GrowFinal(300).Grow(100).GrowFinal(200).Grow(70)
+	for range 3 {
+		w.serve(&server{Chain: chain})
+	}
+	c := w.join(consensustest.NewStore(t), nil)
+	w.awaitLevel(c, chain)
+	p2ptest.Await(t, "the engine is there too", func() bool {
+		s := c.engine.State()
+		return s.Head.Hash == chain.Tip().Header.Payload && s.Finalized.Hash == chain.Status().Finalized.Header.Payload && s.Eras == 2
+	})
+	if c.store.Oldest() != 1 {
+		t.Errorf("the node skipped to height %d", c.store.Oldest())
+	}
+}
+
+func TestBlocksTooLargeForOneAnswerStillCome(t *testing.T) {
+	w := newWorld(t)
+	chain := w.chain()
+	chain.Alter = func(payload *ledger.Block) {
+		payload.Body.Transfers = make([]ledger.Transfer, 1500)
+		payload.Header.BodyHash = payload.Body.Hash()
+	}
+	w.serve(&server{Chain: chain.GrowFinal(20)})
+	w.awaitLevel(w.join(consensustest.NewStore(t), nil), chain)
+}
+
+func TestANodeOnADeepDeadForkFindsTheLiveChain(t *testing.T) {
+	w := newWorld(t)
+	stale := w.chain().GrowFinal(10).Grow(150)
+	live := w.chain().GrowFinal(10)
+	live.Slot++
+	w.serve(&server{Chain: live.GrowFinal(90)})
+	c := w.join(stale.Store, nil)
+	w.awaitLevel(c, live)
+	if c.store.Link(stale.Tip().Header.Hash()) != nil {
+		t.Error("the dead fork is still on disk")
+	}
+}
+
+func TestAnEmptyDiskRestartsFromACheckpointAndKeepsEveryEraProof(t *testing.T) {
+	w := newWorld(t)
+	chain := w.chain()
+	chain.Parent = nil
+	w.serve(&server{Chain: chain.GrowFinal(2600).Grow(5)})
+	c := w.join(consensustest.NewStore(t), nil)
+	w.awaitLevel(c, chain)
+	if oldest, eras := c.store.Oldest(), len(c.store.Eras(0, 100)); oldest != 2600 || eras != 10 {
+		t.Errorf("the node holds blocks from height %d, and %d era proofs", oldest, eras)
+	}
+}
+
+func TestATrustedCheckpointOutranksALongerChainFromOldKeys(t *testing.T) {
+	w := newWorld(t)
+	honest, forged := w.chain(), w.chain()
+	honest.Parent, forged.Parent, forged.Slot = nil, nil, 1
+	honest.GrowFinal(600)
+	forger := w.serve(&server{Chain: forged.GrowFinal(900)})
+
+	path := filepath.Join(t.TempDir(), "checkpoint.json")
+	data, _ := json.Marshal(rest.Era{Era: 1, Proof: wire.MustMarshal(honest.Store.Eras(1, 1)[0])})
+	if err := os.WriteFile(path, data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := catchup.ReadTrusted(path, forged.Store); err == nil {
+		t.Error("a store on the other chain took the checkpoint")
+	}
+	empty := consensustest.NewStore(t)
+	trusted, err := catchup.ReadTrusted(path, empty)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// Stamps do not depend on the set, so here only the hashes can tell the chains apart.
+	forger.claim = func(status *core.Status) { status.Head.Position.Era = 1 }
+	w.serve(&server{Chain: honest})
+	c := w.join(empty, trusted)
+	w.awaitLevel(c, honest)
+	if c.store.Oldest() != 600 {
+		t.Errorf("the node took blocks from height %d, before the checkpoint", c.store.Oldest())
+	}
+}
+
+func TestAFalseCheckpointIsRefusedAndItsSenderBanned(t *testing.T) {
+	w := newWorld(t)
+	chain := w.chain()
+	chain.Parent = nil
+	chain.GrowFinal(1100)
+	otherState := w.chain().GrowFinal(1).Status().Finalized.State
+	liars := []*server{
+		w.serve(&server{Chain: chain, claim: func(s *core.Status) { s.Finalized.State = otherState }}),
+		w.serve(&server{Chain: chain, claim: func(s *core.Status) {
+			proof := *s.Finalized.Proof
+			proof.Finalization.Signature[0]++
+			s.Finalized.Proof = &proof
+		}}),
+	}
+	c := w.join(consensustest.NewStore(t), nil)
+	for _, liar := range liars {
+		p2ptest.Await(t, "the liar is banned", func() bool { return c.host.Banned(liar.host.ID()) })
+	}
+	if height := c.View().Finalized.Header.Height; height != 0 {
+		t.Errorf("the node restarted at height %d", height)
+	}
+}
+
+func TestOneHonestPeerOutlastsStallersBoastersAndForgers(t *testing.T) {
+	w := newWorld(t)
+	chain := w.chain().Grow(300)
+	forged := w.chain().Grow(301)
+	forged.Tip().Signature[0]++
+	forged.Store.Save(core.Save{Blocks: forged.Blocks[300:]})
+
+	staller := w.serve(&server{Chain: chain, stalls: true})
+	w.serve(&server{Chain: w.chain().Grow(1), claim: func(s *core.Status) { s.Head.Height = 900 }})
+	w.serve(&server{Chain: w.chain().GrowFinal(0), claim: func(s *core.Status) { s.Head.Height, s.Finalized.Header.Height = 1e9, 1e9 }})
+	forger, honest := w.serve(&server{Chain: forged}), w.serve(&server{Chain: chain})
+	c := w.join(consensustest.NewStore(t), nil)
+	w.awaitLevel(c, chain)
+	p2ptest.Await(t, "the forger is banned", func() bool { return c.host.Banned(forger.host.ID()) })
+	if c.host.Banned(honest.host.ID()) || c.host.Banned(staller.host.ID()) {
+		t.Error("a peer was banned without proof")
+	}
+}
+
+func TestAStallerAloneCannotKeepTheSurveyOpen(t *testing.T) {
+	w := newWorld(t)
+	staller := w.serve(&server{Chain: w.chain().Grow(50), stalls: true})
+	c := w.join(consensustest.NewStore(t), nil)
+	p2ptest.Await(t, "the survey ends", func() bool {
+		return staller.ranges.Load() > 0 && c.View().Syncing == "no recent word from more than a third of the stake"
+	})
+}

@@ -1,0 +1,184 @@
+package consensustest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
+	"github.com/larchmont-pay/larchmont/internal/consensus/store"
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/internal/platform/disk"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// Network is a beacon genesis some slots ago. Its epoch is one slot, so an era lasts 256.
+type Network struct {
+	Core     core.Config
+	Genesis  core.Checkpoint
+	Settings engineapi.Configuration
+	Secrets  []*bls.SecretKey
+	Terminal ledger.Header
+}
+
+// NewNetwork returns a network of three validators whose signatures are checked by [Stamps].
+func NewNetwork(t testing.TB, slotsAgo uint64) *Network {
+	t.Helper()
+	const slotMs = 200
+	genesis := &network.Beacon{
+		TimeMs: uint64(time.Now().UnixMilli()) - slotsAgo*slotMs,
+		Rules:  network.Rules{SlotMs: slotMs, EpochSlots: 1, MinStake: 1, WithdrawalDelaySlots: 1},
+	}
+	n := &Network{Settings: engineapi.Configuration{ChainID: wire.Hash{1}, Threshold: Threshold}, Terminal: WorkBlock(1, Threshold, 0)}
+	for i := range byte(3) {
+		n.Secrets = append(n.Secrets, bls.KeyFromSeed([32]byte{i}))
+		genesis.Validators = append(genesis.Validators, network.Validator{Key: n.Secrets[i].PublicKey(), Stake: 1})
+	}
+	state, err := registry.Genesis(genesis)
+	if err != nil {
+		t.Fatal(err)
+	}
+	n.Genesis = core.Genesis(state)
+	n.Core = core.Config{
+		Checker: beacon.Checker{ChainID: n.Settings.ChainID, Scheme: Stamps{}},
+		Clock:   beacon.Clock{GenesisMs: genesis.TimeMs, SlotMs: slotMs},
+		Rules:   registry.NewRules(n.Settings.ChainID, genesis.Rules), Handoff: handoff.Rule{Threshold: Threshold},
+	}
+	return n
+}
+
+// Stamps is a scheme in which the signature of a root is the root, so that long chains cost little.
+type Stamps struct{}
+
+// Stamp signs for [Stamps].
+func Stamp(root wire.Hash) (signature bls.Signature) {
+	copy(signature[:], root[:])
+	return signature
+}
+
+// SignedBy implements [beacon.Scheme].
+func (Stamps) SignedBy(_ bls.PublicKey, root wire.Hash, signature bls.Signature) bool {
+	return signature == Stamp(root)
+}
+
+// SignedByAll implements [beacon.Scheme].
+func (Stamps) SignedByAll(_ *beacon.Committee, _ beacon.Bitmap, root wire.Hash, signature bls.Signature) bool {
+	return signature == Stamp(root)
+}
+
+// OpenStore opens a store on a file system. The caller closes it.
+func OpenStore(t testing.TB, fs vfs.FS) *store.Store {
+	t.Helper()
+	opened, err := store.Open(disk.Config{Dir: "consensus", FS: fs, MemtableBytes: 1 << 20, Fatal: func(error) {}}, wire.Hash{1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return opened
+}
+
+// NewStore returns an empty store in memory, which is closed when the test ends.
+func NewStore(t testing.TB) *store.Store {
+	t.Helper()
+	opened := OpenStore(t, vfs.NewMem())
+	t.Cleanup(func() { _ = opened.Close() })
+	return opened
+}
+
+// Chain makes blocks by the real rules, and saves them as a node would.
+type Chain struct {
+	*Network
+
+	Store  *store.Store
+	Blocks []*beacon.Block // Blocks[i] has height i+1.
+	// Slot is the last that has been used. Raise it to leave slots empty, and so to make a fork.
+	Slot beacon.Slot
+	// Parent is what the next payload extends. While it is nil, blocks have no payload.
+	Parent *ledger.Header
+	// Alter, if set, may change each payload before it is proposed.
+	Alter func(*ledger.Block)
+
+	t    testing.TB
+	core *core.Core
+}
+
+// NewChain starts a chain whose first block is a transition block.
+func (n *Network) NewChain(t testing.TB, into *store.Store) *Chain {
+	t.Helper()
+	started, err := core.New(n.Core, n.Core.Clock.GenesisMs, n.Genesis, core.Safety{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &Chain{Network: n, Store: into, Parent: &n.Terminal, t: t, core: started}
+}
+
+// Status is that of a node which has followed the chain.
+func (c *Chain) Status() core.Status { return c.core.Status() }
+
+// Tip returns the newest block.
+func (c *Chain) Tip() *beacon.Block { return c.Blocks[len(c.Blocks)-1] }
+
+// Grow adds blocks that nobody votes for.
+func (c *Chain) Grow(count int) *Chain {
+	for range count {
+		c.add()
+	}
+	return c
+}
+
+// GrowFinal adds blocks, each notarized and finalized in its slot. At genesis, or after [Chain.Grow],
+// the first only ends the round that was left open.
+func (c *Chain) GrowFinal(count int) *Chain {
+	for range count {
+		c.add()
+		status := c.Status()
+		opener := status.HeadState.Opener(status.Head.Ref())
+		for _, kind := range []beacon.Kind{beacon.Notarize, beacon.Finalize} {
+			vote, err := c.core.Verifier().Vote(c.Certificate(beacon.Statement{Kind: kind, Position: status.Head.Position, Slot: opener.Slot, Block: opener.Hash}))
+			c.step(vote, err)
+		}
+	}
+	return c
+}
+
+// Certificate returns a statement as signed by every validator.
+func (n *Network) Certificate(statement beacon.Statement) *beacon.Vote {
+	return &beacon.Vote{Statement: statement, Signers: beacon.NewBitmap(3, 0, 1, 2), Signature: Stamp(statement.Root(n.Settings.ChainID))}
+}
+
+func (c *Chain) add() {
+	c.t.Helper()
+	c.Slot++
+	proposal, _ := c.core.Proposal(c.Slot)
+	parent := c.Parent
+	var payload *ledger.Block
+	if parent != nil {
+		if payload = Payload(parent, proposal.TimeMs, proposal.Withdrawals); c.Alter != nil {
+			c.Alter(payload)
+		}
+		c.Parent = &payload.Header
+	}
+	block, err := c.core.Assemble(proposal, Stamp(beacon.RevealRoot(c.Settings.ChainID, c.Slot)), payload, wire.Hash{})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	block.Signature = Stamp(block.Header.Root(c.Settings.ChainID))
+	verified, err := c.core.Verifier().Block(block)
+	c.step(core.BlockReceived{Block: verified, Source: core.Fetched}, err)
+	c.step(core.Executed{Block: block.Header.Hash(), Verdict: core.Valid, Terminal: parent}, nil)
+	c.Blocks = append(c.Blocks, block)
+}
+
+func (c *Chain) step(event core.Event, err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.Store.Save(c.core.Step(c.Core.Clock.StartMs(c.Slot), event).Save)
+}

@@ -1,0 +1,234 @@
+// Package consensustest has what tests of the consensus process need: an engine that keeps only
+// headers, and a maker of beacon chains.
+package consensustest
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// Threshold is the work that the blocks of [WorkBlock] are measured against.
+const Threshold ledger.Work = 1000
+
+// WorkBlock returns a work block that adds 100 to reach a total. Its name tells rivals apart.
+func WorkBlock(name byte, total ledger.Work, timeMs uint64) ledger.Header {
+	return ledger.Header{Parent: wire.Hash{name}, Height: 10, TimeMs: timeMs, Difficulty: 100, TotalWork: total}
+}
+
+// BadNonce marks a payload that every [Engine] finds invalid.
+const BadNonce = 666
+
+// Payload returns an empty payload on a parent.
+func Payload(parent *ledger.Header, timeMs uint64, withdrawals []ledger.Withdrawal) *ledger.Block {
+	payload := &ledger.Block{
+		Header: ledger.Header{Parent: parent.Hash(), Height: parent.Height + 1, TimeMs: timeMs, Kind: ledger.KindStaked},
+		Body:   ledger.Body{Withdrawals: withdrawals},
+	}
+	payload.CommitBody(nil)
+	return payload
+}
+
+// EngineState is all that an [Engine] holds.
+type EngineState struct {
+	Settings engineapi.Configuration
+	Requests []ledger.StakeRequest
+	Work     []ledger.Header
+	Payloads map[wire.Hash]ledger.Header
+
+	Down      bool // Every call fails.
+	Credulous bool // Any work block may be extended.
+	BuildsBad bool // Its payloads have [BadNonce].
+
+	Head, Finalized ledger.Ref
+	Choice          engineapi.ForkChoice // The last that it was given.
+	Report          engineapi.Report
+	Eras            uint64
+	Offered         int // Payloads, counting repeats.
+	Calls           int // Of NewPayloads.
+	Failed          int // Calls made while it was down.
+	// Reverted says that it was told to finalize something that conflicts with its finalized block.
+	Reverted bool
+}
+
+// Engine is an [engineapi.Engine] with no ledger and no peers.
+type Engine struct {
+	mu    sync.Mutex
+	state EngineState
+}
+
+// NewEngine returns an engine that has validated these work blocks.
+func NewEngine(settings engineapi.Configuration, work ...ledger.Header) *Engine {
+	return &Engine{state: EngineState{Settings: settings, Work: work, Payloads: map[wire.Hash]ledger.Header{}}}
+}
+
+// Change alters the engine between two calls.
+func (e *Engine) Change(change func(*EngineState)) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	change(&e.state)
+}
+
+// State returns a copy, without the payloads.
+func (e *Engine) State() (state EngineState) {
+	e.Change(func(s *EngineState) { state = *s })
+	state.Payloads = nil
+	return state
+}
+
+// Wipe forgets every payload, as a lost disk would.
+func (e *Engine) Wipe() {
+	e.Change(func(s *EngineState) {
+		clear(s.Payloads)
+		s.Head, s.Finalized, s.Eras = ledger.Ref{}, ledger.Ref{}, 0
+	})
+}
+
+func call[T any](e *Engine, answer func(*EngineState) (T, error)) (result T, err error) {
+	e.Change(func(s *EngineState) {
+		if s.Down {
+			s.Failed, err = s.Failed+1, errors.New("connection refused")
+			return
+		}
+		result, err = answer(s)
+	})
+	return result, err
+}
+
+func (s *EngineState) header(hash wire.Hash) (ledger.Header, bool) {
+	for _, work := range s.Work {
+		if work.Hash() == hash {
+			return work, true
+		}
+	}
+	header, found := s.Payloads[hash]
+	return header, found
+}
+
+func (s *EngineState) rule() handoff.Rule {
+	return handoff.Rule{Threshold: s.Settings.Threshold, Pinned: s.Settings.TerminalHash}
+}
+
+func (s *EngineState) judge(payload *ledger.Header) engineapi.PayloadStatus {
+	switch parent, found := s.header(payload.Parent); {
+	case payload.Nonce == BadNonce:
+		return engineapi.PayloadStatus{Verdict: engineapi.Invalid, Reason: "bad nonce"}
+	case !found:
+		return engineapi.PayloadStatus{Verdict: engineapi.Syncing}
+	case parent.Kind == ledger.KindWork && !s.Credulous && s.rule().CheckTransition(&parent, payload.TimeMs) != nil:
+		return engineapi.PayloadStatus{Verdict: engineapi.Invalid, Reason: "not on a terminal block"}
+	}
+	s.Payloads[payload.Hash()] = *payload
+	return engineapi.PayloadStatus{Verdict: engineapi.Valid}
+}
+
+// NewPayloads implements [engineapi.Engine].
+func (e *Engine) NewPayloads(_ context.Context, payloads []*ledger.Block) ([]engineapi.PayloadStatus, error) {
+	return call(e, func(s *EngineState) (statuses []engineapi.PayloadStatus, _ error) {
+		s.Calls, s.Offered = s.Calls+1, s.Offered+len(payloads)
+		for _, payload := range payloads {
+			statuses = append(statuses, s.judge(&payload.Header))
+		}
+		return statuses, nil
+	})
+}
+
+// ForkChoiceUpdated implements [engineapi.Engine].
+func (e *Engine) ForkChoiceUpdated(_ context.Context, choice engineapi.ForkChoice) (engineapi.ForkChoiceStatus, error) {
+	return call(e, func(s *EngineState) (status engineapi.ForkChoiceStatus, _ error) {
+		s.Choice, status.Verdict = choice, engineapi.Valid
+		if head, found := s.Payloads[choice.Head]; found {
+			s.Head = head.Ref()
+		} else if !choice.Head.IsZero() {
+			status.Verdict = engineapi.Syncing
+		}
+		if choice.Finality != nil {
+			s.finalize(choice.Finality.Header)
+		}
+		status.Head, status.Finalized, status.Eras = s.Head, s.Finalized, s.Eras
+		return status, nil
+	})
+}
+
+func (s *EngineState) finalize(header ledger.Header) {
+	if _, found := s.Payloads[header.Hash()]; !found || header.Height < s.Finalized.Height {
+		return
+	}
+	ancestor := header
+	for ancestor.Height > s.Finalized.Height {
+		ancestor = s.Payloads[ancestor.Parent]
+	}
+	s.Reverted = s.Reverted || s.Finalized.Height > 0 && ancestor.Ref() != s.Finalized
+	s.Finalized = header.Ref()
+}
+
+// GetPayload implements [engineapi.Engine].
+func (e *Engine) GetPayload(_ context.Context, request engineapi.PayloadRequest) (*ledger.Block, error) {
+	return call(e, func(s *EngineState) (*ledger.Block, error) {
+		parent, found := s.header(request.Parent)
+		if !found {
+			return nil, engineapi.ErrRefused
+		}
+		payload := Payload(&parent, request.TimeMs, request.Withdrawals)
+		if s.BuildsBad {
+			payload.Header.Nonce = BadNonce
+		}
+		return payload, nil
+	})
+}
+
+// ExchangeConfiguration implements [engineapi.Engine].
+func (e *Engine) ExchangeConfiguration(_ context.Context, _ engineapi.Configuration, report engineapi.Report) (engineapi.Configuration, error) {
+	return call(e, func(s *EngineState) (engineapi.Configuration, error) {
+		s.Report = report
+		return s.Settings, nil
+	})
+}
+
+// WorkBlock implements [engineapi.Engine].
+func (e *Engine) WorkBlock(_ context.Context, hash wire.Hash) (ledger.Header, error) {
+	return call(e, func(s *EngineState) (ledger.Header, error) {
+		if header, found := s.header(hash); found && header.Kind == ledger.KindWork {
+			return header, nil
+		}
+		return ledger.Header{}, engineapi.ErrUnknownBlock
+	})
+}
+
+// TerminalBlocks implements [engineapi.Engine].
+func (e *Engine) TerminalBlocks(context.Context) ([]ledger.Header, error) {
+	return call(e, func(s *EngineState) (terminals []ledger.Header, _ error) {
+		for _, work := range s.Work {
+			if s.rule().Terminal(&work) {
+				terminals = append(terminals, work)
+			}
+		}
+		return terminals, nil
+	})
+}
+
+// StakeRequests implements [engineapi.Engine].
+func (e *Engine) StakeRequests(context.Context, wire.Hash) ([]ledger.StakeRequest, error) {
+	return call(e, func(s *EngineState) ([]ledger.StakeRequest, error) {
+		if s.Requests == nil {
+			return nil, engineapi.ErrUnknownBlock
+		}
+		return s.Requests, nil
+	})
+}
+
+// AddEra implements [engineapi.Engine].
+func (e *Engine) AddEra(_ context.Context, era uint64, _ []byte) error {
+	_, err := call(e, func(s *EngineState) (uint64, error) {
+		if era == s.Eras {
+			s.Eras++
+		}
+		return s.Eras, nil
+	})
+	return err
+}
