@@ -184,7 +184,7 @@ func TestATrustedCheckpointOutranksALongerChainFromOldKeys(t *testing.T) {
 	honest, forged := w.chain(), w.chain()
 	honest.Parent, forged.Parent, forged.Slot = nil, nil, 1
 	honest.GrowFinal(600)
-	forger := w.serve(&server{Chain: forged.GrowFinal(900)})
+	w.serve(&server{Chain: forged.GrowFinal(900)})
 
 	path := filepath.Join(t.TempDir(), "checkpoint.json")
 	data, _ := json.Marshal(rest.Era{Era: 1, Proof: wire.MustMarshal(honest.Store.Eras(1, 1)[0])})
@@ -199,8 +199,6 @@ func TestATrustedCheckpointOutranksALongerChainFromOldKeys(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	// Stamps do not depend on the set, so here only the hashes can tell the chains apart.
-	forger.claim = func(status *core.Status) { status.Head.Position.Era = 1 }
 	w.serve(&server{Chain: honest})
 	c := w.join(empty, trusted)
 	w.awaitLevel(c, honest)
@@ -241,7 +239,7 @@ func TestOneHonestPeerOutlastsStallersBoastersAndForgers(t *testing.T) {
 
 	staller := w.serve(&server{Chain: chain, stalls: true})
 	w.serve(&server{Chain: w.chain().Grow(1), claim: func(s *core.Status) { s.Head.Height = 900 }})
-	w.serve(&server{Chain: w.chain().GrowFinal(0), claim: func(s *core.Status) { s.Head.Height, s.Finalized.Header.Height = 1e9, 1e9 }})
+	w.serve(&server{Chain: w.chain(), claim: func(s *core.Status) { s.Head.Height, s.Finalized.Header.Height = 1e9, 1e9 }})
 	forger, honest := w.serve(&server{Chain: forged}), w.serve(&server{Chain: chain})
 	c := w.join(consensustest.NewStore(t), nil)
 	w.awaitLevel(c, chain)

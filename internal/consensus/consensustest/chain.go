@@ -55,6 +55,7 @@ func NewNetwork(t testing.TB, slotsAgo uint64) *Network {
 }
 
 // Stamps is a scheme in which the signature of a root is the root, so that long chains cost little.
+// A set mixes in its seed, so that sets on different chains do not sign alike.
 type Stamps struct{}
 
 // Stamp signs for [Stamps].
@@ -69,8 +70,8 @@ func (Stamps) SignedBy(_ bls.PublicKey, root wire.Hash, signature bls.Signature)
 }
 
 // SignedByAll implements [beacon.Scheme].
-func (Stamps) SignedByAll(_ *beacon.Committee, _ beacon.Bitmap, root wire.Hash, signature bls.Signature) bool {
-	return signature == Stamp(root)
+func (Stamps) SignedByAll(committee *beacon.Committee, _ beacon.Bitmap, root wire.Hash, signature bls.Signature) bool {
+	return signature == Stamp(wire.Sum("", committee.Seed[:], root[:]))
 }
 
 // OpenStore opens a store on a file system. The caller closes it.
@@ -140,16 +141,17 @@ func (c *Chain) GrowFinal(count int) *Chain {
 		status := c.Status()
 		opener := status.HeadState.Opener(status.Head.Ref())
 		for _, kind := range []beacon.Kind{beacon.Notarize, beacon.Finalize} {
-			vote, err := c.core.Verifier().Vote(c.Certificate(beacon.Statement{Kind: kind, Position: status.Head.Position, Slot: opener.Slot, Block: opener.Hash}))
-			c.step(vote, err)
+			statement := beacon.Statement{Kind: kind, Position: status.Head.Position, Slot: opener.Slot, Block: opener.Hash}
+			c.step(c.core.Verifier().Vote(c.Certificate(status.HeadState.Current(), statement)))
 		}
 	}
 	return c
 }
 
-// Certificate returns a statement as signed by every validator.
-func (n *Network) Certificate(statement beacon.Statement) *beacon.Vote {
-	return &beacon.Vote{Statement: statement, Signers: beacon.NewBitmap(3, 0, 1, 2), Signature: Stamp(statement.Root(n.Settings.ChainID))}
+// Certificate returns a statement as signed by all of a set.
+func (n *Network) Certificate(committee *beacon.Committee, statement beacon.Statement) *beacon.Vote {
+	root := statement.Root(n.Settings.ChainID)
+	return &beacon.Vote{Statement: statement, Signers: beacon.NewBitmap(3, 0, 1, 2), Signature: Stamp(wire.Sum("", committee.Seed[:], root[:]))}
 }
 
 func (c *Chain) add() {

@@ -105,7 +105,7 @@ func (p *powerCut) Cast(statement beacon.Statement) {
 		})
 		p.votes.Add(1)
 	}
-	go p.driver.Collected(p.Context(), *p.Certificate(statement))
+	go p.driver.Collected(p.Context(), *p.Certificate(p.driver.View().Verifier.Newest(), statement))
 }
 
 func (p *powerCut) ForkChoiceUpdated(ctx context.Context, choice engineapi.ForkChoice) (engineapi.ForkChoiceStatus, error) {
