@@ -28,7 +28,7 @@ func benchImportCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			options.StateBytes, options.Logger = stateMB*1e6, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 			if options.Seed == 0 {
-				options.Seed = uint64(rand.Uint32()) //nolint:gosec // It only varies the traffic.
+				options.Seed = uint64(rand.Uint32())
 			}
 			var profile bytes.Buffer
 			if profilePath != "" {

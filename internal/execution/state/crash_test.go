@@ -43,11 +43,11 @@ func (c *crashes) fs() vfs.FS {
 	}))
 }
 
-// cut loses all unsynced data, as a power cut may, or none, as SIGKILL does.
+// cut loses all or some unsynced data, as a power cut may, or none, as SIGKILL does.
 func (c *crashes) cut() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, keptPercent := range []int{0, 100} {
+	for _, keptPercent := range []int{0, 50, 100} {
 		c.disks = append(c.disks, c.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: c.random}))
 		c.durable = append(c.durable, c.synced)
 	}
@@ -86,9 +86,10 @@ func TestACrashAtAnyWriteLeavesACommittedState(t *testing.T) {
 		// Buckets split and merge, and commit 9 is a reorganisation four blocks deep.
 		view, m = extend(t, view, m, span(families[i%3], 10*i, 10*i+90, []ledger.Amount{5, 0, 7, 8}[i%4]))
 		next := view
-		if i == 4 {
+		switch i {
+		case 4:
 			fork, _ = extend(t, view, m, span(crowded, 0, 300, 1))
-		} else if i == 9 {
+		case 9:
 			next = fork
 		}
 		roots = append(roots, next.Root())

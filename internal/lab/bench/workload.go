@@ -59,7 +59,7 @@ func (w *workload) make(ctx context.Context, options ImportOptions) error {
 		return err
 	}
 	options.Logger.Info("signing transfers and mining blocks", "blocks", options.Blocks)
-	random := rand.New(rand.NewPCG(options.Seed, 0)) //nolint:gosec // The seed must replay the traffic.
+	random := rand.New(rand.NewPCG(options.Seed, 0))
 	err := w.withClone(func(dir string) error {
 		return w.withEngine(ctx, dir, func(e *engine) error {
 			for height := 1; height <= w.blocks; height++ {

@@ -95,7 +95,7 @@ func (db *DB) pebbleOptions() *pebble.Options {
 		// Pebble charges its memtables to the cache: the live one, and the one
 		// that it keeps for reuse.
 		CacheSize:    db.config.CacheBytes + 2*db.config.MemtableBytes,
-		MemTableSize: uint64(db.config.MemtableBytes), //nolint:gosec // A size is positive.
+		MemTableSize: uint64(db.config.MemtableBytes),
 		// A slow disk should delay flushes for a while before it delays votes.
 		MemTableStopWritesThreshold: 3,
 		L0StopWritesThreshold:       24,

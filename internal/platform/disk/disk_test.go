@@ -96,6 +96,26 @@ func TestFailedSyncIsFatalAndTheStoreRecovers(t *testing.T) {
 	}
 }
 
+func TestAFullDiskDuringAFlushIsFatal(t *testing.T) {
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWrite && filepath.Ext(op.Path) == ".sst" {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	stopped := make(chan error, 1)
+	db := open(t, disk.Config{Dir: "d", FS: fs, Fatal: func(err error) {
+		stopped <- err
+		select {} // Where a node would exit.
+	}})
+	must(t, db.Set([]byte("key"), nil, pebble.Sync))
+	_, err := db.AsyncFlush()
+	must(t, err)
+	if err := <-stopped; !errors.Is(err, disk.ErrFull) {
+		t.Fatalf("got %v", err)
+	}
+}
+
 func TestCorruptTableIsFatal(t *testing.T) {
 	dir, table := storeWithTable(t)
 	content, err := os.ReadFile(table)
