@@ -67,9 +67,14 @@ func (e *Engine) NewPayloads(ctx context.Context, payloads []*ledger.Block) ([]e
 		return nil, fmt.Errorf("%w: %d payloads in one call; send at most %d", engineapi.ErrRefused, len(payloads), engineapi.PayloadsMax)
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	checks := e.checkAhead(ctx, payloads)
+	defer func() {
+		cancel()
+		for range checks { //nolint:revive // A check reads the store, so none may outlive the call.
+		}
+	}()
 	statuses := make([]engineapi.PayloadStatus, 0, len(payloads))
-	for next := range e.checkAhead(ctx, payloads) {
+	for next := range checks {
 		err := next.err
 		if err == nil {
 			_, err = join(ctx, e, "import "+next.checked.Hash.String(), func() (struct{}, error) {
@@ -174,9 +179,9 @@ func (e *Engine) ExchangeConfiguration(_ context.Context, theirs engineapi.Confi
 }
 
 // WorkBlock also has the chain ask its peers for a block that it lacks.
-func (e *Engine) WorkBlock(ctx context.Context, hash wire.Hash) (ledger.Header, error) {
-	header, err := join(ctx, e, "work "+hash.String(), func() (ledger.Header, error) { return e.chain.WorkBlock(hash) })
-	if err != nil && ctx.Err() == nil && !errors.Is(err, chain.ErrClosed) {
+func (e *Engine) WorkBlock(_ context.Context, hash wire.Hash) (ledger.Header, error) {
+	header, err := e.chain.WorkBlock(hash)
+	if err != nil && !errors.Is(err, chain.ErrClosed) {
 		return header, fmt.Errorf("%w: %w", engineapi.ErrUnknownBlock, err)
 	}
 	return header, err
