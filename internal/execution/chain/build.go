@@ -55,7 +55,7 @@ func (c *Chain) build(request BuildRequest) (*ledger.Block, error) {
 	if err := c.checkSuccession(&parent.Header, &block.Header); err != nil {
 		return nil, &Refusal{Block: parent.Ref(), kind: ErrShadow, cause: fmt.Errorf("the block asked for cannot extend it: %w", err)}
 	}
-	on, err := c.reach(parent)
+	on, err := c.reach(parent, request.Kind)
 	if err != nil {
 		return nil, err
 	}

@@ -89,6 +89,9 @@ type Chain struct {
 	nodes nodes
 	built []*node
 	held  []*Checked
+	// pursued is the last payload that was executed with the tip away from the head.
+	pursued     ledger.Ref
+	pursuedAtMs uint64
 
 	// mu guards the rest, and is held across each commit so that the disk always agrees with them.
 	mu sync.RWMutex

@@ -63,6 +63,15 @@ func (c *Chain) choose(choice Choice) (adopted bool, err error) {
 	if head == nil {
 		return false, err
 	}
+	if head.Validated && c.interrupts(head) {
+		if head.Hash != c.head.Hash {
+			if _, _, err := c.route(head); err != nil {
+				return false, err
+			}
+			c.setHead(head)
+		}
+		return true, nil
+	}
 	if err := c.moveTip(head, true); err != nil {
 		if isRefusal(err) {
 			return false, errors.Join(err, c.moveTip(c.head, true))
@@ -160,10 +169,7 @@ func (c *Chain) moveHeadOver(record *archive.Record) error {
 	if !c.archive.Linked(record) {
 		return c.moveTip(record, true)
 	}
-	meta := c.meta
-	meta.Head = record.Hash
-	c.saveMeta(&meta)
-	c.publish(func() { c.meta, c.head = meta, record })
+	c.setHead(record)
 	return nil
 }
 

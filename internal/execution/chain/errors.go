@@ -23,7 +23,7 @@ var (
 	ErrHeld = errors.New("block is from the future, and held until its time")
 )
 
-// Why a question has no answer here and now.
+// Why a question has no answer here and now. A payload that cannot be judged yet gets one of these too.
 var (
 	ErrSyncing    = errors.New("syncing")
 	ErrNoFinality = errors.New("nothing is final yet")

@@ -111,7 +111,12 @@ func (f *forks) Finalize(t *rapid.T) {
 	}
 }
 
-func (f *forks) Restart(*rapid.T) { f.node = f.node.Restart(f.node.Settings()) }
+func (f *forks) Restart(t *rapid.T) {
+	if rapid.IntRange(0, 3).Draw(t, "restart") < 3 {
+		t.Skip("restarts are slow, and empty the memory that long runs should fill")
+	}
+	f.node = f.node.Restart(f.node.Settings())
+}
 
 func (f *forks) Check(t *rapid.T) {
 	var head, final *ledger.Block

@@ -178,6 +178,45 @@ func TestPayloadsDrainLaterStakeRequestsInOrder(t *testing.T) {
 	}
 }
 
+// After a long split, the minority's consensus layer goes on choosing, extending and building on its
+// own chain until the other has been executed.
+func TestADeepRivalIsExecutedOnceWhileConsensusKeepsToItsOwnFork(t *testing.T) {
+	net, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(1)
+	node, minority, majority := net.Node(settings), net.Node(settings), net.Node(settings)
+	terminal := mined(node, 1)[1]
+	minority.Take(terminal)
+	majority.Take(terminal)
+	ours, theirs := minority.Extend(ledger.KindStaked, terminal, 61), majority.Extend(ledger.KindStaked, terminal, 100)
+	node.Take(ours[:60]...)
+	node.MustFollow(ours[59], nil)
+	choose := func(head *ledger.Block) {
+		t.Helper()
+		check(t, node.Choose(t.Context(), chain.Choice{Head: head.Header.Hash(), LeaseUntilMs: net.NowMs.Load() + 4000}))
+	}
+
+	for i, payload := range theirs {
+		net.NowMs.Add(100)
+		check(t, node.Import(payload))
+		choose(ours[58+i%2])
+		wantError(t, node.Import(ours[60]), chain.ErrSyncing)
+		_, err := node.Build(chain.BuildRequest{Kind: ledger.KindStaked, Parent: ours[59].Header.Hash(), TimeMs: ours[60].Header.TimeMs})
+		wantError(t, err, chain.ErrSyncing)
+		_, _, err = node.Balance(chain.ViewHead, net.Address(0))
+		wantError(t, err, chain.ErrSyncing)
+	}
+	if len(node.Dropped) != 60 {
+		t.Fatalf("%d blocks were undone, want each of its own once", len(node.Dropped))
+	}
+
+	// If the rival is not chosen after all, the head is served again as soon as its payloads stop.
+	net.NowMs.Add(2000)
+	choose(ours[59])
+	node.WantHead(ours[59])
+	check(t, node.Import(ours[60]))
+	choose(theirs[99])
+	node.WantHead(theirs[99])
+}
+
 func TestFinalityIsNeverLoweredOrForkedFrom(t *testing.T) {
 	net := chaintest.NewNetwork(t)
 	node := net.Node(chaintest.ThresholdAt(2))

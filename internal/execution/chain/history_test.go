@@ -275,6 +275,7 @@ func TestAReadMatchesItsLabelWhileForksChange(t *testing.T) {
 		rival := node.Propose(first, net.Pay(2, payee, amount+1))
 		paid[rival.Header.Hash()], rivals = amount+1, append(rivals, rival)
 	}
+	node.MustFollow(first, nil) // The lease ran out while the rivals were made.
 	var readers sync.WaitGroup
 	for _, view := range []chain.View{chain.ViewHead, chain.ViewFinalized} {
 		readers.Go(func() {

@@ -132,7 +132,7 @@ func (c *Chain) checkHeader(checked *Checked) (*archive.Record, error) {
 
 // validate executes a block, and stores it if it is valid.
 func (c *Chain) validate(parent, record *archive.Record, contents Contents) (*archive.Record, error) {
-	on, err := c.reach(parent)
+	on, err := c.reach(parent, record.Header.Kind)
 	if err != nil {
 		return nil, c.inherit(record.Hash, err)
 	}
@@ -149,11 +149,26 @@ func (c *Chain) validate(parent, record *archive.Record, contents Contents) (*ar
 		c.archive.Sync()
 		c.log.Info("validated a transition block", "block", n.Ref(), "terminal", parent.Ref())
 	}
-	if n.Header.Kind == ledger.KindStaked && append(on.side, n).outgrown() {
-		err = c.moveTip(n.Record, false)
+	if n.Header.Kind == ledger.KindStaked {
+		err = c.follow(append(on.side, n))
 	}
 	c.trim()
 	return n.Record, err
+}
+
+// follow takes the tip along a branch of payloads that has outgrown memory.
+func (c *Chain) follow(side nodes) (err error) {
+	last := side[len(side)-1].Record
+	if c.interrupts(last) {
+		return nil
+	}
+	if side.outgrown() {
+		err = c.moveTip(last, false)
+	}
+	if c.tip.Hash != c.head.Hash {
+		c.pursued, c.pursuedAtMs = last.Ref(), c.config.Clock.NowMs()
+	}
+	return err
 }
 
 // inherit passes an ancestor's refusal, if err is one, down to a block.

@@ -47,6 +47,29 @@ func (c *Chain) moveTip(to *archive.Record, asHead bool) error {
 	return c.moveTip(c.tip.Record, asHead)
 }
 
+// pursuitMs outlasts the pause between two batches of payloads.
+const pursuitMs = 2000
+
+// interrupts reports whether moving the tip to a block would leave a run of payloads that is still arriving.
+//
+// Consensus keeps to its old head until a better chain has been executed. If the disk went back each
+// time that it said so, a deep rival would cost two journeys a block, and never be caught up with.
+func (c *Chain) interrupts(to *archive.Record) bool {
+	if c.tip.Hash == c.head.Hash || c.config.Clock.NowMs()-c.pursuedAtMs >= pursuitMs {
+		return false
+	}
+	ancestor := c.ancestorAt(to, c.pursued.Height)
+	return ancestor == nil || ancestor.Hash != c.pursued.Hash
+}
+
+// setHead names a head without moving the tip, so the node is syncing until the tip follows.
+func (c *Chain) setHead(head *archive.Record) {
+	meta := c.meta
+	meta.Head = head.Hash
+	c.saveMeta(&meta)
+	c.publish(func() { c.meta, c.head = meta, head })
+}
+
 // route returns the last linked ancestor of a block, and the blocks from there to it.
 func (c *Chain) route(to *archive.Record) (fork *archive.Record, route []wire.Hash, err error) {
 	for fork = to; !c.archive.Linked(fork); {

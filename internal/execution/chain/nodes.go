@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/archive"
@@ -156,10 +157,13 @@ func (c *Chain) liveBranch(hash wire.Hash) (branch, bool) {
 	return b, true
 }
 
-// reach returns a block's branch, moving the tip to the block if nothing less will do.
-func (c *Chain) reach(record *archive.Record) (branch, error) {
+// reach returns a block's branch, for a child of that kind. It moves the tip there if nothing less will do.
+func (c *Chain) reach(record *archive.Record, child ledger.Kind) (branch, error) {
 	if b, live := c.liveBranch(record.Hash); live {
 		return b, c.checkFork(record, b.fork)
+	}
+	if child == ledger.KindStaked && c.interrupts(record) {
+		return branch{}, fmt.Errorf("%w: it is executing a fork far from block %s", ErrSyncing, record.Ref())
 	}
 	if err := c.moveTip(record, false); err != nil {
 		return branch{}, err

@@ -22,6 +22,7 @@ import (
 const (
 	GenesisMs   = 1_800_000_000_000
 	BlockTimeMs = 1000
+	SlotMs      = 2000
 	Difficulty  = 64
 	Funds       = 1_000_000
 	Payers      = 4
@@ -34,7 +35,8 @@ type T interface {
 	Cleanup(func())
 }
 
-// Network is a genesis, its keys and a clock. The clock starts a day after genesis, and stands still.
+// Network is a genesis, its keys and a clock. The clock starts a day after genesis, and moves
+// only by a slot for each block made, Take or Follow.
 type Network struct {
 	Genesis network.Genesis
 	ChainID wire.Hash
@@ -162,6 +164,7 @@ func (node *Node) GenesisBlock() *ledger.Block { return node.Block(node.HashAt(0
 func (node *Node) Make(kind ledger.Kind, parent *ledger.Block, intervalMs uint64, transfers ...ledger.Transfer) *ledger.Block {
 	node.Network.t.Helper()
 	node.Network.serial++
+	node.Network.NowMs.Add(SlotMs)
 	block, err := node.Build(chain.BuildRequest{
 		Kind: kind, Parent: parent.Header.Hash(), TimeMs: parent.Header.TimeMs + intervalMs, Candidates: transfers,
 		FeeAccount: ledger.Address(wire.Sum("maker", binary.BigEndian.AppendUint64(nil, node.Network.serial))),
@@ -198,6 +201,7 @@ func (node *Node) Extend(kind ledger.Kind, parent *ledger.Block, count int) []*l
 // Take imports blocks that must be accepted.
 func (node *Node) Take(blocks ...*ledger.Block) {
 	node.Network.t.Helper()
+	node.Network.NowMs.Add(SlotMs)
 	for _, block := range blocks {
 		node.must(node.Import(block))
 	}
@@ -206,7 +210,7 @@ func (node *Node) Take(blocks ...*ledger.Block) {
 // Follow plays the consensus layer: it names the head, and finalizes a block unless that is nil.
 // The lease is two slots, and the proof is the finalized block's hash.
 func (node *Node) Follow(head, finalized *ledger.Block) error {
-	choice := chain.Choice{LeaseUntilMs: node.Network.NowMs.Load() + 4000}
+	choice := chain.Choice{LeaseUntilMs: node.Network.NowMs.Add(SlotMs) + 2*SlotMs}
 	if head != nil {
 		choice.Head = head.Header.Hash()
 	}

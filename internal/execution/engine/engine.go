@@ -130,7 +130,7 @@ func judge(err error) (engineapi.PayloadStatus, error) {
 	case errors.Is(err, errNotStaked) || errors.Is(err, ledger.ErrWrongBody):
 		// This judges the bytes that were sent. Nothing is remembered against the hash.
 		return engineapi.PayloadStatus{Verdict: engineapi.Invalid, Reason: err.Error()}, nil
-	case errors.Is(err, chain.ErrUnknownParent) || errors.Is(err, chain.ErrNoHistory):
+	case errors.Is(err, chain.ErrUnknownParent) || errors.Is(err, chain.ErrNoHistory) || errors.Is(err, chain.ErrSyncing):
 		return engineapi.PayloadStatus{Verdict: engineapi.Syncing, Reason: err.Error()}, nil
 	}
 	return engineapi.PayloadStatus{}, err

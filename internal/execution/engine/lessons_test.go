@@ -66,7 +66,7 @@ func (s *scene) newPayload(payload *ledger.Block, want engineapi.Verdict) engine
 
 func (s *scene) forkChoice(head *ledger.Block, want engineapi.Verdict) engineapi.ForkChoiceStatus {
 	s.Helper()
-	status, err := s.engine.ForkChoiceUpdated(s.Context(), engineapi.ForkChoice{Head: head.Header.Hash(), LeaseUntilMs: s.net.NowMs.Load() + 1})
+	status, err := s.engine.ForkChoiceUpdated(s.Context(), engineapi.ForkChoice{Head: head.Header.Hash(), LeaseUntilMs: s.net.NowMs.Add(chaintest.SlotMs) + 2*chaintest.SlotMs})
 	if err != nil || status.Verdict != want {
 		s.Fatalf("fork choice to %s: %+v, %v; want %s", head.Header.Ref(), status, err, want)
 	}
