@@ -18,6 +18,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/catchup"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/dashboard"
 	"github.com/larchmont-pay/larchmont/internal/execution/engine"
 	"github.com/larchmont-pay/larchmont/internal/execution/httpapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/miner"
@@ -200,7 +201,8 @@ func (n *node) assemble(context.Context) (err error) {
 		TrustedBlock: n.Settings.Engine.TrustedBlock, SnapshotBeyondBlocks: n.Settings.Engine.SnapshotBeyond,
 	})
 	n.api = httpapi.New(httpapi.Config{
-		Chain: n.chain, Pool: n.pool, Contact: n.engine.Contact, Describe: n.describe,
+		Dashboard: dashboard.Handler(),
+		Chain:     n.chain, Pool: n.pool, Contact: n.engine.Contact, Describe: n.describe,
 		Limits: n.Settings.API, Clock: n.Clock, Logger: n.Logger, Metrics: n.metrics,
 	})
 	n.registerMetrics()

@@ -1,0 +1,78 @@
+groups:
+  - name: larchmont
+    rules:
+      - alert: LarchmontDown
+        expr: up{job="larchmont"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The engine does not answer."
+          remedy: "Read its log. `larchmont node` restarts it, so this is a cause that lasts."
+      - alert: LarchmontHalted
+        expr: larchmont_halted == 1
+        labels: { severity: page }
+        annotations:
+          summary: "The node has stopped serving: the network finalized what it holds invalid."
+          remedy: "Compare the network file with other operators. See the runbook."
+      - alert: LarchmontConsensusDown
+        expr: larchmont_upgraded == 1 and larchmont_consensus_up == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The consensus process is not reporting to its engine."
+          remedy: "Run both parts with `larchmont node`."
+      - alert: LarchmontSyncing
+        expr: larchmont_syncing == 1
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "The node has been refusing transfers for five minutes."
+          remedy: "`larchmont status` says why."
+      - alert: LarchmontFinalityLate
+        expr: larchmont_finality_lag_slots > 48
+        labels: { severity: page }
+        annotations:
+          summary: "Nothing has been finalized for three epochs."
+          remedy: "Two thirds of stake must be online and connected. See the runbook."
+      - alert: LarchmontStakeThin
+        expr: larchmont_stake_online_ratio < 0.8
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Less than 80% of stake is voting."
+          remedy: "Find the missing validators before another eighth goes."
+      - alert: LarchmontSettingsDiffer
+        expr: larchmont_consensus_mismatch == 1 or larchmont_stake_signalled_ratio < 0.5
+        for: 15m
+        labels: { severity: page }
+        annotations:
+          summary: "This node's handoff settings differ from most of the stake's, or between its two parts."
+          remedy: "Install the current network file."
+      - alert: LarchmontOldRules
+        expr: larchmont_upgraded == 0
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: "The node is on the old rules, and will follow a shadow chain."
+          remedy: "Install the current network file, and restart."
+      - alert: LarchmontClockOff
+        expr: abs(larchmont_clock_offset_seconds) > 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The clock is over a second from the peers'."
+          remedy: "Turn on time synchronisation."
+      - alert: LarchmontDiskLow
+        expr: larchmont_disk_free_bytes < 10e9
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Less than 10 GB of disk is free."
+          remedy: "Free some space, or keep less history."
+      - alert: LarchmontPoolFilling
+        expr: larchmont_pool_transfers / larchmont_pool_transfers_max > 0.8
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The pool is nearly full, and clients will soon hear busy."
+          remedy: "Check that blocks are being made."

@@ -1,0 +1,54 @@
+# promtool test rules alerts_test.yml
+# Every alert fires for the node that deserves it, and none for the healthy one.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="larchmont",instance="healthy"}', values: "1+0x70" }
+      - { series: 'larchmont_halted{job="larchmont",instance="healthy"}', values: "0+0x70" }
+      - { series: 'larchmont_upgraded{job="larchmont",instance="healthy"}', values: "1+0x70" }
+      - { series: 'larchmont_consensus_up{job="larchmont",instance="healthy"}', values: "1+0x70" }
+      - { series: 'larchmont_syncing{job="larchmont",instance="healthy"}', values: "0+0x70" }
+      - { series: 'larchmont_finality_lag_slots{job="larchmont",instance="healthy"}', values: "2+0x70" }
+      - { series: 'larchmont_stake_online_ratio{job="larchmont",instance="healthy"}', values: "0.95+0x70" }
+      - { series: 'larchmont_consensus_mismatch{job="larchmont",instance="healthy"}', values: "0+0x70" }
+      - { series: 'larchmont_stake_signalled_ratio{job="larchmont",instance="healthy"}', values: "0.9+0x70" }
+      - { series: 'larchmont_clock_offset_seconds{job="larchmont",instance="healthy"}', values: "0.05+0x70" }
+      - { series: 'larchmont_disk_free_bytes{job="larchmont",instance="healthy"}', values: "50000000000+0x70" }
+      - { series: 'larchmont_pool_transfers{job="larchmont",instance="healthy"}', values: "100+0x70" }
+      - { series: 'larchmont_pool_transfers_max{job="larchmont",instance="healthy"}', values: "1000+0x70" }
+      - { series: 'up{job="larchmont",instance="sick"}', values: "0+0x70" }
+      - { series: 'larchmont_halted{job="larchmont",instance="sick"}', values: "1+0x70" }
+      - { series: 'larchmont_upgraded{job="larchmont",instance="sick"}', values: "1+0x70" }
+      - { series: 'larchmont_consensus_up{job="larchmont",instance="sick"}', values: "0+0x70" }
+      - { series: 'larchmont_syncing{job="larchmont",instance="sick"}', values: "1+0x70" }
+      - { series: 'larchmont_finality_lag_slots{job="larchmont",instance="sick"}', values: "49+0x70" }
+      - { series: 'larchmont_stake_online_ratio{job="larchmont",instance="sick"}', values: "0.7+0x70" }
+      - { series: 'larchmont_stake_signalled_ratio{job="larchmont",instance="sick"}', values: "0.1+0x70" }
+      - { series: 'larchmont_clock_offset_seconds{job="larchmont",instance="sick"}', values: "-2+0x70" }
+      - { series: 'larchmont_disk_free_bytes{job="larchmont",instance="sick"}', values: "1000000000+0x70" }
+      - { series: 'larchmont_pool_transfers{job="larchmont",instance="sick"}', values: "900+0x70" }
+      - { series: 'larchmont_pool_transfers_max{job="larchmont",instance="sick"}', values: "1000+0x70" }
+      - { series: 'larchmont_upgraded{job="larchmont",instance="legacy"}', values: "0+0x70" }
+      - { series: 'larchmont_consensus_up{job="larchmont",instance="legacy"}', values: "0+0x70" }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 65m
+        exp_samples:
+          - { labels: '{alertname="LarchmontDown",instance="sick"}', value: 1 }
+          - { labels: '{alertname="LarchmontHalted",instance="sick"}', value: 1 }
+          - { labels: '{alertname="LarchmontConsensusDown",instance="sick"}', value: 1 }
+          - { labels: '{alertname="LarchmontSyncing",instance="sick"}', value: 1 }
+          - { labels: '{alertname="LarchmontFinalityLate",instance="sick"}', value: 1 }
+          - { labels: '{alertname="LarchmontStakeThin",instance="sick"}', value: 1 }
+          - { labels: '{alertname="LarchmontSettingsDiffer",instance="sick"}', value: 1 }
+          - { labels: '{alertname="LarchmontOldRules",instance="legacy"}', value: 1 }
+          - { labels: '{alertname="LarchmontClockOff",instance="sick"}', value: 1 }
+          - { labels: '{alertname="LarchmontDiskLow",instance="sick"}', value: 1 }
+          - { labels: '{alertname="LarchmontPoolFilling",instance="sick"}', value: 1 }
+      # A restart passes before anyone is woken.
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30s
+        exp_samples:
+          - { labels: '{alertname="LarchmontHalted"}', value: 1 }
+          - { labels: '{alertname="LarchmontFinalityLate"}', value: 1 }
