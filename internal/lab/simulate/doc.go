@@ -8,8 +8,9 @@
 // partitions, crashes that lose unsynced writes, old and empty disks, clock skew, slow and failing
 // engines, deposits and exits, rival, withheld and shadow work blocks, and attackers who, together
 // with the hosts that may lose their disks, hold less than 1/3 of every set. In the second, exactly
-// 2/3 of the stake is healed and the rest silenced, and a new payload must become final everywhere
-// within 3 epochs. The audit checks safety at every step of both.
+// 2/3 of the stake (or, where no validators add up to that, the least above it) is healed and the
+// rest silenced, and a new payload must become final everywhere within 3 epochs. The audit checks
+// safety at every step of both.
 //
 // One goroutine and one random source drive a run, and no map's order reaches an output, so a seed
 // replays exactly.
