@@ -94,8 +94,8 @@ func (m *Merchants) pursue(ctx context.Context, p *payment) {
 		case a.Code == "past_expiry":
 			observe.Sleep(ctx, backOffMax/2+rand.N(backOffMax/2)) // Only finality can bring its verdict.
 		case observe.Succeeded(a.Reply) && wait == 0:
-			m.park(ctx, backOff+time.Second)
-			backOff = min(2*backOff, backOffMax)
+			// Polling in proportion to the wait keeps a long stall from becoming a storm of calls.
+			m.park(ctx, max(time.Second, time.Since(time.UnixMilli(p.ArrivalMs))/4))
 		case a.AtMs-a.AskedMs < holdFor.Milliseconds():
 			observe.Sleep(ctx, backOff/2+rand.N(backOff/2))
 			backOff = min(2*backOff, backOffMax)

@@ -25,7 +25,11 @@ func Write(dir string, r *Record) error {
 		return err
 	}
 	// Nodes repeat each other's hashes far apart, beyond the reach of gzip's window.
-	z, err := zstd.NewWriter(f, zstd.WithEncoderLevel(zstd.SpeedBetterCompression))
+	level := zstd.SpeedBestCompression
+	if len(r.Transfers) > 0 {
+		level = zstd.SpeedDefault // Few hosts have clients, and theirs are large records.
+	}
+	z, err := zstd.NewWriter(f, zstd.WithEncoderLevel(level))
 	if err != nil {
 		return errors.Join(err, f.Close())
 	}
