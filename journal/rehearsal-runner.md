@@ -29,8 +29,8 @@ model to fit inside the range at any size. At 64 nodes it cannot: journeys take 
 
 `work_block_time` counts orphans, so work gathers more slowly than blocks are found. The plan plays a
 race of 20,000 blocks to get the heaviest chain's interval, and gives that to difficulty adjustment as
-its aim too, so that difficulty starts where it will stay. Asked for 40 s, the first six runs crossed
-after 41, 26, 51, 41, 45 and 27 s, the last with a third of the validators' nodes dead. Mining is luck,
+its aim too, so that difficulty starts where it will stay. Asked for 40 s, the first seven runs crossed
+after 41, 25, 50, 41, 45, 55 and 31 s. Mining is luck,
 which is why a span that an early terminal block would cancel begins at that block.
 
 ## Faults
@@ -49,7 +49,9 @@ which is why a span that an early terminal block would cancel begins at that blo
 
 Holding a call for every transfer sent before the handoff would take 31,000 connections in a
 five-minute run (arithmetic: 104 a second), against a limit of 20,000 open files here. So they hold
-none until the terminal block, and at most 10,000 after it.
+none until the terminal block, and at most 10,000 after it. In the first run of `peak`, 71,000 of
+those earlier transfers competed for the 10,000 when finality began, and for ten seconds even status
+calls timed out. The backlog now asks 256 at a time, and holds no call.
 
 ## Records
 
@@ -60,5 +62,5 @@ record is JSON under zstd. Hosts of four nodes without clients wrote 15 and 19 K
 
 `split` never finalized after healing. The minority's engines had to undo 19 blocks to judge the other
 side's, and consensus repeated its old head every second meanwhile, so each engine went there and back
-40 times and gained about one block a trip. The feeder now sends no heartbeat while payloads are on
-their way; finality then came 24 s after healing. No unit test had both a deep fork and a heartbeat.
+40 times and gained about one block a trip. With no heartbeat while payloads are on their
+way, finality came 24 s after healing; the engine has since learnt to stay put as well. No unit test had both a deep fork and a heartbeat.

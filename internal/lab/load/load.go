@@ -17,7 +17,9 @@ const (
 	openMax = 500_000
 	// heldCallsMax keeps within a common limit on open files. Merchants beyond it poll.
 	heldCallsMax = 10_000
-	lateAfter    = time.Second
+	// backlogCallsMax is enough that a few dead nodes do not hold up the rest.
+	backlogCallsMax = 256
+	lateAfter       = time.Second
 )
 
 // Config is what one host's merchants need.
@@ -38,8 +40,8 @@ type Config struct {
 // Merchants are one host's share of the load.
 type Merchants struct {
 	Config
-	upgraded, legacy []int
-	heldCalls        chan struct{}
+	upgraded, legacy        []int
+	heldCalls, backlogCalls chan struct{}
 	// calls counts goroutines that may still write to the record.
 	calls sync.WaitGroup
 	// closing ends the waits of reads and repeats that are not yet due.
@@ -59,8 +61,8 @@ type Merchants struct {
 func New(config Config) *Merchants {
 	m := &Merchants{
 		Config: config, upgraded: config.Plan.Upgraded(), legacy: config.Plan.Legacy(),
-		heldCalls: make(chan struct{}, heldCallsMax),
-		traffic:   make([]record.Traffic, len(config.Plan.Loads)),
+		heldCalls: make(chan struct{}, heldCallsMax), backlogCalls: make(chan struct{}, backlogCallsMax),
+		traffic: make([]record.Traffic, len(config.Plan.Loads)),
 	}
 	m.closing, m.close = context.WithCancel(context.Background())
 	return m

@@ -80,27 +80,56 @@ func (m *Merchants) note(ctx context.Context, p *payment, call string, a record.
 
 // pursue sends a transfer to one node after another until an answer is final.
 func (m *Merchants) pursue(ctx context.Context, p *payment) {
-	backOff, parkFor := backOffMin, parkFirst
-	for node := p.entry; ctx.Err() == nil; node = m.another(rand.IntN, node) {
+	node := p.entry
+	if !closed(m.Terminal) {
+		var final bool
+		if node, final = m.awaitFinality(ctx, p); final {
+			return
+		}
+	}
+	for backOff := backOffMin; ctx.Err() == nil; node = m.another(rand.IntN, node) {
 		wait, release := m.hold()
 		a := m.note(ctx, p, record.Submit, m.Client.Submit(ctx, node, p.body, wait))
 		release()
-		switch early := !closed(m.Terminal); {
+		switch {
 		case a.Final:
 			return
-		case early && (observe.Succeeded(a.Reply) || a.Code == "past_expiry"):
-			m.park(ctx, parkFor)
-			parkFor *= 2
-		case a.Code == "past_expiry":
-			observe.Sleep(ctx, backOffMax/2+rand.N(backOffMax/2)) // Only finality can bring its verdict.
-		case observe.Succeeded(a.Reply) && wait == 0:
+		case a.Code == "past_expiry" || observe.Succeeded(a.Reply) && wait == 0:
 			// Polling in proportion to the wait keeps a long stall from becoming a storm of calls.
 			m.park(ctx, max(time.Second, time.Since(time.UnixMilli(p.ArrivalMs))/4))
 		case a.AtMs-a.AskedMs < holdFor.Milliseconds():
-			observe.Sleep(ctx, backOff/2+rand.N(backOff/2))
-			backOff = min(2*backOff, backOffMax)
+			backOff = pause(ctx, backOff)
 		}
 	}
+}
+
+func pause(ctx context.Context, backOff time.Duration) (next time.Duration) {
+	observe.Sleep(ctx, backOff/2+rand.N(backOff/2))
+	return min(2*backOff, backOffMax)
+}
+
+// awaitFinality looks after a transfer that was sent before the terminal block. There
+// may be minutes' worth of them, so when finality begins they ask a few at a time,
+// and leave room for the transfers that are being timed.
+func (m *Merchants) awaitFinality(ctx context.Context, p *payment) (node int, final bool) {
+	backOff, parkFor := backOffMin, parkFirst
+	for node = p.entry; ctx.Err() == nil && !closed(m.Finality); node = m.another(rand.IntN, node) {
+		a := m.note(ctx, p, record.Submit, m.Client.Submit(ctx, node, p.body, 0))
+		if a.Final {
+			return node, true
+		}
+		if !observe.Succeeded(a.Reply) && a.Code != "past_expiry" {
+			backOff = pause(ctx, backOff)
+			continue
+		}
+		m.park(ctx, parkFor)
+		if parkFor *= 2; closed(m.Finality) {
+			m.backlogCalls <- struct{}{}
+			defer func() { <-m.backlogCalls }()
+			return node, m.note(ctx, p, record.Await, m.Client.Lookup(ctx, node, p.ID, 0)).Final
+		}
+	}
+	return node, false
 }
 
 // hold returns how long a call may be held. Before the terminal block nothing can
