@@ -21,5 +21,9 @@ having peers only once it has drawn level with one, and has looked into the othe
 **Which snapshot.** The first version took the newest on offer. A liar can offer any genuine block, so it would always have
 had the newest, and never served it. Now an offer needs more than half as many peers as the most offered one.
 
+**Two sources.** The consensus layer replays payloads into the engine while the engine fetches for itself. Watching a wiped
+engine on a devnet do both showed that a snapshot could run on after the replay had made it needless. A fetch now ends as
+soon as the chain stops wanting it, and its half-built state is deleted.
+
 **Serving.** A fixed rate would be too slow for a fast machine and too fast for a quarter of a core. Resting as long as
 each chunk took scales by itself, and holds serving to half a core. Votes are in another process.

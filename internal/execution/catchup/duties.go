@@ -23,6 +23,11 @@ type duties struct {
 	// awaitsTrusted is set while an empty disk is to start from the trusted block.
 	awaitsTrusted atomic.Bool
 
+	// Only Run uses these. done is nil unless a duty is running, and closes when it ends.
+	done    chan struct{}
+	cancel  context.CancelFunc
+	started bool // Some duty has, since there was last none to do.
+
 	// Only the duty that is running uses these.
 	snapshotFailingSince time.Time
 	stuckLoggedAt        time.Time
@@ -46,6 +51,39 @@ func (d *duties) next(wanted *chain.Wanted) func(context.Context) error {
 		return d.startFromTrusted
 	}
 	return nil
+}
+
+func (d *duties) start(ctx context.Context, duty func(context.Context) error) {
+	done := make(chan struct{})
+	ctx, d.cancel = context.WithCancel(ctx)
+	d.done, d.started = done, true
+	go func() {
+		defer close(done)
+		d.perform(ctx, duty)
+	}()
+}
+
+// stop ends the duty that is running, if one is, and waits for it.
+func (d *duties) stop() {
+	if d.done != nil {
+		d.cancel()
+		<-d.done
+		d.done = nil
+	}
+}
+
+// finish frees the disk of a snapshot that turned out not to be needed. One left by
+// an earlier run is kept until a duty has had the chance to resume it.
+func (d *duties) finish() error {
+	if !d.started {
+		return nil
+	}
+	d.stop()
+	d.started, d.snapshotFailingSince = false, time.Time{}
+	if d.chain.State().Importing() == nil {
+		return nil
+	}
+	return d.chain.State().AbandonImport()
 }
 
 func (d *duties) perform(ctx context.Context, duty func(context.Context) error) {
@@ -73,19 +111,15 @@ func (d *duties) reachFinalized(ctx context.Context, final *ledger.Header) error
 	pruned := !slices.ContainsFunc(d.peers.All(), func(p peers.Peer) bool {
 		return p.HistoryFrom <= at.Tip.Height+1 && p.Head != p.LastWork
 	})
-	var err error
 	if far || pruned {
-		var giveUp bool
-		if giveUp, err = d.trySnapshot(ctx, final); !giveUp && (far || !errors.Is(err, errNoSnapshot)) {
+		// Failing that, it replays: at once if it is near, since what peers say of
+		// their history may be out of date.
+		err := d.takeSnapshot(ctx, final)
+		if err == nil || (!d.outOfPatience() && (far || !errors.Is(err, errNoSnapshot))) {
 			return d.haltIfRefused(final, err)
 		}
 	}
-	err = d.pursue(ctx, lead{Ref: final.Ref(), final: final})
-	if err == nil {
-		d.snapshotFailingSince = time.Time{}
-		err = d.chain.State().AbandonImport()
-	}
-	return d.haltIfRefused(final, err)
+	return d.haltIfRefused(final, d.pursue(ctx, lead{Ref: final.Ref(), final: final}))
 }
 
 func (d *duties) haltIfRefused(final *ledger.Header, err error) error {
@@ -94,14 +128,6 @@ func (d *duties) haltIfRefused(final *ledger.Header, err error) error {
 			final.Ref(), err))
 	}
 	return err
-}
-
-func (d *duties) trySnapshot(ctx context.Context, trusted *ledger.Header) (giveUp bool, err error) {
-	if err = d.takeSnapshot(ctx, trusted); err == nil {
-		d.snapshotFailingSince = time.Time{}
-		return false, nil
-	}
-	return d.outOfPatience(), err
 }
 
 func (d *duties) outOfPatience() bool {
@@ -122,10 +148,9 @@ func (d *duties) startFromTrusted(ctx context.Context) error {
 	if err != nil && ctx.Err() == nil && d.outOfPatience() {
 		d.log.Warn("cannot start from the trusted block, so starting from genesis; a newer one would be quicker",
 			"block", d.config.TrustedBlock, "error", err)
-		err = d.chain.State().AbandonImport()
+		err = nil
 	}
 	if err == nil {
-		d.snapshotFailingSince = time.Time{}
 		d.awaitsTrusted.Store(false)
 	}
 	return err

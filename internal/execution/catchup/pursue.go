@@ -89,7 +89,8 @@ type leg struct {
 type route struct {
 	legs      []leg
 	blocks    uint64
-	transfers int // In the last leg.
+	height    uint64 // Of the newest block.
+	transfers int    // In the last leg.
 }
 
 func (r *route) extend(header *ledger.Header, hash wire.Hash) {
@@ -100,6 +101,7 @@ func (r *route) extend(header *ledger.Header, hash wire.Hash) {
 	r.legs[len(r.legs)-1].Count++
 	r.transfers += int(header.TransferCount)
 	r.blocks++
+	r.height = max(r.height, header.Height)
 }
 
 // bridge imports the missing ancestors of newest.
@@ -125,8 +127,8 @@ func (s *Syncer) bridge(ctx context.Context, l lead, newest *ledger.Header) erro
 	// A lighter fork, or a payload that is not final, is no reason to stop serving.
 	rule, head := s.chain.Rule(), s.chain.Head()
 	var report *stage
-	if l.final != nil || rule.Counted(newest.TotalWork) > rule.Counted(head.TotalWork) {
-		report = s.progress.begin(fmt.Sprintf("fetching the chain up to height %d", newest.Height), Blocks, r.blocks)
+	if r.blocks > 0 && (l.final != nil || rule.Counted(newest.TotalWork) > rule.Counted(head.TotalWork)) {
+		report = s.progress.begin(fmt.Sprintf("fetching the chain up to height %d", r.height), Blocks, r.blocks)
 		defer report.end()
 	}
 	slices.Reverse(r.legs)

@@ -89,33 +89,29 @@ func (s *Syncer) Run(ctx context.Context) error {
 	follower := newFollower(s)
 	defer follower.stop()
 	duties := newDuties(s)
-	var dutyDone chan struct{} // Nil unless a duty is running.
+	defer duties.stop()
 	ticker := time.NewTicker(lookEvery)
 	defer ticker.Stop()
 	for {
 		changed := s.chain.Changed()
 		all, wanted := s.peers.All(), s.chain.Wanted()
-		if duty := duties.next(&wanted); duty != nil && dutyDone == nil && len(all) > 0 {
-			follower.stop()
-			done := make(chan struct{})
-			dutyDone = done
-			go func() {
-				defer close(done)
-				duties.perform(ctx, duty)
-			}()
-		}
-		if dutyDone == nil {
+		switch duty := duties.next(&wanted); {
+		case duty == nil:
+			// The consensus layer may have supplied what a duty was fetching.
+			if err := duties.finish(); err != nil {
+				return err
+			}
 			follower.follow(ctx, all, wanted.Blocks)
+		case duties.done == nil && len(all) > 0:
+			follower.stop()
+			duties.start(ctx, duty)
 		}
 		s.setHasPeers(follower.inTouch(all) && !duties.awaitsTrusted.Load())
 		select {
 		case <-ctx.Done():
-			if dutyDone != nil {
-				<-dutyDone
-			}
 			return nil
-		case <-dutyDone:
-			dutyDone = nil
+		case <-duties.done:
+			duties.stop()
 		case end := <-follower.ended:
 			follower.conclude(end)
 		case <-s.peers.Changed():
