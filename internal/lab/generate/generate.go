@@ -162,7 +162,7 @@ func makesUnsound(a scenario.Action) bool {
 func masked(p *plan.Plan, fault int) bool {
 	stops := []scenario.Action{scenario.Kill, scenario.Pause, scenario.PowerLoss, scenario.Wipe, scenario.Restore, scenario.DiskFull, scenario.Upgrade}
 	for i, other := range p.Faults {
-		if i != fault && other.Action == p.Faults[fault].Action && !slices.Contains(stops, other.Action) {
+		if i != fault && other.Action == p.Faults[fault].Action && other.Action != scenario.Kill && other.Action != scenario.PowerLoss {
 			return true // Only crashes are worth having twice.
 		}
 	}

@@ -96,7 +96,7 @@ func (m *Merchants) pursue(ctx context.Context, p *payment) {
 			return
 		case a.Code == "past_expiry" || observe.Succeeded(a.Reply) && wait == 0:
 			// Polling in proportion to the wait keeps a long stall from becoming a storm of calls.
-			m.park(ctx, max(time.Second, time.Since(time.UnixMilli(p.ArrivalMs))/4))
+			observe.Sleep(ctx, max(time.Second, time.Since(time.UnixMilli(p.ArrivalMs))/4))
 		case a.AtMs-a.AskedMs < holdFor.Milliseconds():
 			backOff = pause(ctx, backOff)
 		}
@@ -145,18 +145,14 @@ func (m *Merchants) hold() (wait time.Duration, release func()) {
 	return 0, func() {}
 }
 
-// park waits for a span, or less if finality begins meanwhile.
+// park waits for a span, or until finality has begun.
 func (m *Merchants) park(ctx context.Context, span time.Duration) {
 	parked := m.parked.Add(1)
 	defer m.parked.Add(-1)
-	finality := m.Finality
-	if closed(finality) {
-		finality = nil
-	}
 	timer := time.NewTimer(span)
 	defer timer.Stop()
 	select {
-	case <-finality:
+	case <-m.Finality:
 		observe.Sleep(ctx, rand.N(wakeSpacing*time.Duration(max(parked, m.parked.Load()))))
 	case <-timer.C:
 	case <-ctx.Done():
