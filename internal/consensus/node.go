@@ -119,10 +119,24 @@ func (n *node) openChain(file *network.File, signatures *driver.SignatureLog) (e
 	if n.driver, err = driver.New(config); err != nil {
 		return err
 	}
+	n.warnIfTrustIsStale()
 	n.feeder = feeder.New(feeder.Config{
 		Engine: n.engine, Store: n.store, Logger: n.Logger, OnResults: n.driver.Executed, Report: n.report,
 	}, n.configuration(file))
 	return nil
+}
+
+// warnIfTrustIsStale speaks up when the newest set that the node trusts may have been paid out,
+// and so could sign a false chain at no cost.
+func (n *node) warnIfTrustIsStale() {
+	trustedSlot := n.driver.View().Finalized.Header.Slot
+	if n.trusted != nil {
+		trustedSlot = max(trustedSlot, n.trusted.AnchorSlot)
+	}
+	if slot := n.slots.SlotAt(n.Clock.NowMs()); slot > trustedSlot+beacon.Slot(n.rules.WithdrawalDelaySlots) {
+		n.Logger.Warn("what this node knows is older than the withdrawal delay, so former validators could mislead it; "+
+			"set consensus.checkpoint to a recent era proof from a node that you trust", "known_slot", trustedSlot, "slot", slot)
+	}
 }
 
 func loadKeys(dir home.Home) ([]*bls.SecretKey, error) {

@@ -18,7 +18,8 @@ const (
 	rangeBytes = 1 << 20
 	rangeFirst = 24
 	// shallowFork is how far back a peer's chain is looked for before going back to the finalized block.
-	shallowFork = 16
+	// Each look costs a round trip, which is worth more than one range of blocks fetched twice.
+	shallowFork = peers.RangeMax
 )
 
 var errUnconnected = errors.New("the peer's chain leaves ours further back")

@@ -63,6 +63,12 @@ type Store struct {
 	// finalized is the height of the newest finalized block.
 	finalized atomic.Uint64
 
+	// gate guards closed. A peer's request can outlive the network by a moment, and must then find
+	// nothing, where a closed Pebble would panic.
+	gate    sync.Mutex
+	closed  bool
+	readers sync.WaitGroup
+
 	// The writer alone uses these.
 	tablesRoot wire.Hash // Of the registry's tables, as last written.
 	oldest     uint64    // Nothing below this height is left to prune.
@@ -93,8 +99,24 @@ func Open(config disk.Config, genesis wire.Hash) (*Store, error) {
 	return s, nil
 }
 
-// Close releases the store. What was not synced may be lost.
-func (s *Store) Close() error { return s.db.Close() }
+// Close releases the store. Later reads find nothing, and there must be no later write.
+func (s *Store) Close() error {
+	s.gate.Lock()
+	s.closed = true
+	s.gate.Unlock()
+	s.readers.Wait()
+	return s.db.Close()
+}
+
+// enter admits a reader, who must then call s.readers.Done, unless the store is closed.
+func (s *Store) enter() bool {
+	s.gate.Lock()
+	defer s.gate.Unlock()
+	if !s.closed {
+		s.readers.Add(1)
+	}
+	return !s.closed
+}
 
 // Sync returns once every earlier write is on disk.
 func (s *Store) Sync() { s.must(s.db.Sync()) }
@@ -115,6 +137,10 @@ func (s *Store) must(err error) {
 }
 
 func (s *Store) read(key []byte) []byte {
+	if !s.enter() {
+		return nil
+	}
+	defer s.readers.Done()
 	value, err := s.db.Read(key)
 	s.must(err)
 	return value
@@ -151,9 +177,10 @@ const (
 // rows yields a table's rows numbered from up to but not including to. They are valid until the next.
 func (s *Store) rows(t table, from, to uint64, order direction) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		if from >= to {
+		if from >= to || !s.enter() {
 			return
 		}
+		defer s.readers.Done()
 		cursor, err := s.db.NewIter(&pebble.IterOptions{LowerBound: t.key(from), UpperBound: t.key(to)})
 		s.must(err)
 		defer func() { s.must(cursor.Close()) }()

@@ -115,6 +115,17 @@ func TestARestartAtACheckpointKeepsTheSigningRecord(t *testing.T) {
 	}
 }
 
+func TestAReadAfterCloseFindsNothing(t *testing.T) {
+	s := consensustest.OpenStore(t, vfs.NewMem())
+	chain := consensustest.NewNetwork(t, 0).NewChain(t, s).GrowFinal(10)
+	if err := s.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if s.Encoded(chain.Blocks[0].Header.Hash()) != nil || s.FinalityUpTo(10) != nil {
+		t.Error("a closed store was read")
+	}
+}
+
 func TestAStoreOfAnotherGenesisIsRefused(t *testing.T) {
 	fs := vfs.NewMem()
 	if err := consensustest.OpenStore(t, fs).Close(); err != nil {

@@ -1,0 +1,137 @@
+//go:build e2e
+
+package consensus
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+var payee = ledger.Address{3}
+
+// Each step of the handoff is held open, by keeping back the proposers or the quorum, while a
+// process is killed in it.
+func TestKillingEitherProcessAtEachStepOfTheHandoffChangesNoOutcome(t *testing.T) {
+	for _, part := range home.Parts() {
+		t.Run(string(part), func(t *testing.T) {
+			t.Parallel()
+			rules := network.DefaultRules()
+			rules.SlotMs = 500
+			c := newCluster(t, rules, 2, 1, 3)
+			victim, half, otherHalf := c.nodes[0], c.nodes[:2], c.nodes[2]
+			crash := func(nodes ...*node) {
+				c.kill(part, nodes...)
+				c.start(part, nodes...)
+			}
+			c.startAll()
+			c.awaitFinality(c.nodes...)
+
+			sent := []wire.Hash{c.pay(victim)}
+			crash(victim) // Before the terminal block.
+
+			sent = append(sent, c.pay(victim))
+			c.kill(home.ConsensusPart, otherHalf)
+			c.signal(home.ConsensusPart, syscall.SIGSTOP, half...)
+			c.arm()
+			crash(victim) // After the terminal block, before any transition block.
+
+			c.signal(home.ConsensusPart, syscall.SIGCONT, half...)
+			terminal := c.awaitUnfinalizedPayload(victim)
+			sent = append(sent, c.pay(victim))
+			crash(victim) // After the transition block, before its finalization.
+
+			c.awaitUnfinalizedPayload(victim)
+			sent = append(sent, c.pay(victim))
+			c.start(home.ConsensusPart, otherHalf)
+			var final rest.Block
+			c.await("a payload is final", func(n *node) bool {
+				var err error
+				final, err = n.Block(t.Context(), "finalized")
+				return err == nil
+			}, victim)
+			crash(c.nodes...) // After it.
+
+			sent = append(sent, c.pay(victim))
+			c.requirePaidOnce(sent, c.nodes...)
+			for _, n := range c.nodes {
+				again, err := n.Block(t.Context(), final.Height)
+				settled, terminalErr := n.Block(t.Context(), terminal.Height)
+				if err != nil || again.Hash != final.Hash || terminalErr != nil || settled.Hash != terminal.Hash {
+					t.Errorf("%s has block %s for %s, and terminal block %s for %s (%v, %v)", n.home, again.Hash, final.Hash, settled.Hash, terminal.Hash, err, terminalErr)
+				}
+			}
+		})
+	}
+}
+
+func (c *cluster) startAll() {
+	for _, part := range home.Parts() {
+		c.start(part, c.nodes...)
+	}
+}
+
+// arm sets a threshold a few blocks ahead, and waits for every engine to hold a terminal block.
+func (c *cluster) arm() {
+	c.await("the miner has a head", func(n *node) bool {
+		head, err := n.Block(c.Context(), "head")
+		c.file.Handoff.Threshold = head.TotalWork + 8*c.file.Genesis.Difficulty
+		return err == nil
+	}, c.nodes[0])
+	c.publish()
+	c.await("there is a terminal block", func(n *node) bool {
+		status, err := n.Status(c.Context())
+		return err == nil && status.Phase != "work"
+	}, c.nodes...)
+}
+
+func (c *cluster) awaitUnfinalizedPayload(n *node) (terminal rest.Terminal) {
+	c.await("the head is a payload", func(n *node) bool {
+		status, err := n.Status(c.Context())
+		if err != nil || status.Head == nil || status.Terminal == nil {
+			return false
+		}
+		if terminal = *status.Terminal; status.Finalized != nil {
+			c.Fatal("half of the stake finalized a payload")
+		}
+		return status.Head.Height > terminal.Height
+	}, n)
+	return terminal
+}
+
+// pay has one node take a transfer of 1. It is never sent again once taken, so a crash could lose it.
+func (c *cluster) pay(n *node) wire.Hash {
+	payments, err := client.New(client.Config{URLs: []string{n.URL}})
+	c.must(err)
+	var transfer ledger.Transfer
+	c.await("the node answers", func(*node) bool {
+		transfer, err = payments.Sign(c.Context(), c.payer, client.Order{Payee: payee, Amount: 1, Lifetime: 30 * time.Minute})
+		return err == nil
+	}, n)
+	c.await("the node takes the transfer", func(n *node) bool {
+		_, err := n.Submit(c.Context(), transfer, 0)
+		return err == nil
+	}, n)
+	return transfer.ID(c.file.ChainID())
+}
+
+func (c *cluster) requirePaidOnce(sent []wire.Hash, nodes ...*node) {
+	for _, id := range sent {
+		c.await("transfer "+id.Short()+" is final", func(n *node) bool {
+			status, err := n.Transfer(c.Context(), id, 0)
+			return err == nil && status.Status == rest.Finalized
+		}, nodes...)
+	}
+	for _, n := range nodes {
+		if account, err := n.Account(c.Context(), payee, rest.ViewFinalized); err != nil || account.Balance != ledger.Amount(len(sent)) {
+			c.Errorf("%s: %d transfers of 1 gave a balance of %d (%v)", n.home, len(sent), account.Balance, err)
+		}
+	}
+}
