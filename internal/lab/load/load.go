@@ -104,9 +104,12 @@ func (m *Merchants) Progress() (sent, open int64, lastWait time.Duration) {
 
 // Audit reads finalized balances at the upgraded nodes in turn.
 func (m *Merchants) Audit(ctx context.Context, addresses []string) {
+	// All at once: across real delay, one after another takes longer than other hosts stay up.
+	var reads sync.WaitGroup
 	for i, address := range addresses {
-		m.readBalance(ctx, m.upgraded[i%len(m.upgraded)], address, "finalized")
+		reads.Go(func() { m.readBalance(ctx, m.upgraded[i%len(m.upgraded)], address, "finalized") })
 	}
+	reads.Wait()
 }
 
 // Finish waits for the calls under way, and adds all that happened to the record.

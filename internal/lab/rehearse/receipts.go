@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
+	"github.com/larchmont-pay/larchmont/internal/lab/record"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
@@ -24,26 +26,19 @@ func (r *run) verifyReceipts(ctx context.Context) {
 		r.problem("receipts cannot be checked: %v", err)
 		return
 	}
-	var tried, passed int
+	samples := r.fetchReceipts(ctx)
+	tried, passed := len(samples), 0
 	var failure error
-	transfers := r.record.Transfers
-	for i := 0; i < len(transfers); i += 1 + len(transfers)/receiptsChecked {
-		outcome := transfers[i].Outcome()
-		if outcome == nil || outcome.Status != "finalized" {
-			continue
-		}
-		tried++
-		asked = outcome.Node
-		var got rest.Receipt
+	for _, s := range samples {
 		// A node that has since lost its disk may no longer have the history.
-		if failure = r.client.Get(ctx, asked, "/v1/transfers/"+transfers[i].ID+"/receipt", &got); failure != nil {
+		if asked, failure = s.outcome.Node, s.err; failure != nil {
 			continue
 		}
-		switch failure = verifier.Verify(ctx, &got); {
+		switch failure = verifier.Verify(ctx, &s.receipt); {
 		case errors.Is(failure, receipt.ErrInvalid):
-			r.problem("node %d gave a false receipt for %s: %v", asked, transfers[i].ID, failure)
-		case got.ID.String() != transfers[i].ID || got.Block.Hash.String() != outcome.Block.Hash:
-			r.problem("node %d gave a receipt for %s that differs from its final answer", asked, transfers[i].ID)
+			r.problem("node %d gave a false receipt for %s: %v", asked, s.id, failure)
+		case s.receipt.ID.String() != s.id || s.receipt.Block.Hash.String() != s.outcome.Block.Hash:
+			r.problem("node %d gave a receipt for %s that differs from its final answer", asked, s.id)
 		case failure == nil:
 			passed++
 		}
@@ -52,4 +47,26 @@ func (r *run) verifyReceipts(ctx context.Context) {
 		r.problem("none of %d receipts could be checked: %v", tried, failure)
 	}
 	r.say("%d of %d receipts were fetched and verified", passed, tried)
+}
+
+type sampledReceipt struct {
+	id      string
+	outcome *record.Answer
+	receipt rest.Receipt
+	err     error
+}
+
+// fetchReceipts asks for all at once, since each may be a long round trip away.
+func (r *run) fetchReceipts(ctx context.Context) (samples []*sampledReceipt) {
+	var fetches sync.WaitGroup
+	transfers := r.record.Transfers
+	for i := 0; i < len(transfers); i += 1 + len(transfers)/receiptsChecked {
+		s := &sampledReceipt{id: transfers[i].ID, outcome: transfers[i].Outcome()}
+		if s.outcome != nil && s.outcome.Status == "finalized" {
+			samples = append(samples, s)
+			fetches.Go(func() { s.err = r.client.Get(ctx, s.outcome.Node, "/v1/transfers/"+s.id+"/receipt", &s.receipt) })
+		}
+	}
+	fetches.Wait()
+	return samples
 }
