@@ -84,8 +84,10 @@ func (n *node) act(out route.Output) bool {
 
 func (n *node) send(peer route.Peer, message route.Message, receive func(to *node)) {
 	to := n.world.byPeer[peer]
-	// Three offsets, the purpose, the statement and the signature come before the bitmap.
-	size := packetBytes + 3*4 + 1 + 57 + 96 + len(message.Votes[0].Signers)
+	size := packetBytes + messageBytes
+	for _, vote := range message.Votes {
+		size += voteBytes + len(vote.Signers)
+	}
 	n.spend(sendPrice)
 	n.cost.messages++
 	n.cost.bytes += size

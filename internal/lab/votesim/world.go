@@ -40,6 +40,8 @@ const (
 	dialsPerNode                 = 8 // As in package p2p, which gives 16 neighbours on average.
 	// packetBytes is what TCP, Noise, yamux and our framing add to a message.
 	packetBytes = 90
+	// messageBytes and voteBytes are the fixed parts of their encodings.
+	messageBytes, voteBytes = 5, 161
 )
 
 type world struct {

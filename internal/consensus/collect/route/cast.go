@@ -82,7 +82,7 @@ func (r *Router) awaited(statement beacon.Statement) *ownVote {
 func (r *Router) Wanted() []Peer {
 	var wanted []Peer
 	switch {
-	case r.roster.byPeer[r.Self] == nil:
+	case r.roster.byPeer[r.Self] == nil && !r.listens():
 		return nil
 	case r.everyoneAggregates():
 		wanted = r.allHosts()
@@ -196,8 +196,7 @@ func (r *Router) reachable(peers []Peer) []Peer {
 func (r *Router) destination() ([]Peer, Purpose) {
 	switch {
 	case r.everyoneAggregates():
-		// Neighbours without validators can count too, and so learn of finality a hop sooner.
-		return distinct(slices.Concat(r.reachable(r.allHosts()), r.neighbours, []Peer{r.Self})), ForRoot
+		return r.everyone(), ForRoot
 	case r.twoLevels():
 		return r.aggregators(ForRelay), ForRelay
 	}

@@ -5,7 +5,7 @@
 // A host signs once for all its validators, and sends that share to a few
 // aggregators. Their number and depth follow from the number of hosts:
 //
-//	few hosts:   host ─▶ every host and neighbour
+//	few hosts:   host ─▶ every host, neighbour and listener
 //	hundreds:    host ─▶ roots ─▶ gossip
 //	thousands:   host ─▶ relays of its group ─▶ roots ─▶ gossip
 //

@@ -24,9 +24,11 @@ const (
 	Census
 	// Offence is two conflicting votes. It is gossiped.
 	Offence
+	// Listen asks a host for its shares.
+	Listen
 )
 
-// Message is what routers send each other. An [Offence] has two votes, and any other has one.
+// Message is what routers send each other. An [Offence] has two votes, a [Listen] none, and any other has one.
 type Message struct {
 	Purpose Purpose
 	Votes   []beacon.Vote `ssz-max:"2"`
@@ -38,10 +40,13 @@ func single(purpose Purpose, vote beacon.Vote) Message {
 
 func (m *Message) checkShape() error {
 	votes := 1
-	if m.Purpose == Offence {
+	switch m.Purpose {
+	case Offence:
 		votes = 2
+	case Listen:
+		votes = 0
 	}
-	if m.Purpose < ForRoot || m.Purpose > Offence || len(m.Votes) != votes {
+	if m.Purpose < ForRoot || m.Purpose > Listen || len(m.Votes) != votes {
 		return fmt.Errorf("no vote message has purpose %d and %d votes", m.Purpose, len(m.Votes))
 	}
 	return nil

@@ -65,6 +65,7 @@ type Router struct {
 	casting
 	counting
 	gossiping
+	listening
 }
 
 // New returns a router at round 0 of the roster's era, with no peers.
@@ -74,6 +75,7 @@ func New(config Config, roster *Roster, nowMs uint64) *Router {
 		random:    rand.New(rand.NewPCG(config.Seed, 0)),
 		nowMs:     nowMs,
 		connected: map[Peer]bool{config.Self: true},
+		listening: listening{listeners: make(map[Peer]beacon.Slot)},
 	}
 	r.SetRoster(roster)
 	return r
@@ -88,6 +90,7 @@ func (r *Router) Tick() {
 	r.relayDue()
 	r.takeCensus()
 	r.maybeWiden()
+	r.keepListening()
 }
 
 // Take returns the output of the events since the last call.
@@ -140,6 +143,10 @@ func (r *Router) receive(from Peer, message Message) error {
 	}
 	if r.floods(from, message.Purpose) {
 		return errFlooding
+	}
+	if message.Purpose == Listen {
+		r.receiveListen(from)
+		return nil
 	}
 	vote := &message.Votes[0]
 	// Another era's votes cannot be judged: one of us is behind, and catching up will mend that.

@@ -344,6 +344,31 @@ func TestWhoeverMissedACertificateIsGivenIt(t *testing.T) {
 	}
 }
 
+func TestAListenerIsSentSharesUntilItStopsAsking(t *testing.T) {
+	host, listener := newBench(t, 3, DefaultPolicy()), newBench(t, 3, DefaultPolicy())
+	listener.Self = "listener"
+	listener.SetPeers([]Peer{peer(1), "a", "b", "c"}, nil)
+	if wanted := listener.Wanted(); wanted != nil {
+		t.Fatalf("in what looks like a large network, it dials %v", wanted)
+	}
+	listener.SetPeers([]Peer{peer(1), "a"}, nil)
+	listener.SetPeers([]Peer{peer(1), "a"}, listener.Wanted())
+	listener.Tick()
+	request := listener.Take().Sends[0]
+	if len(request.To) != 3 {
+		t.Fatalf("it asked %v", request.To)
+	}
+	host.Receive(listener.Self, request.Message)
+	for _, want := range []bool{true, false} {
+		host.Cast(host.sign(notarize, 0))
+		if got := slices.Contains(receivers(host.Take(), ForRoot), listener.Self); got != want {
+			t.Errorf("sent is %v, want %v", got, want)
+		}
+		host.pass(3 * listenSlots * testSlotMs)
+		host.Take()
+	}
+}
+
 func TestTheCensusCountsVotesThatCameAfterTheQuorum(t *testing.T) {
 	root, other := newBench(t, 9, DefaultPolicy()), newBench(t, 9, DefaultPolicy())
 	root.shares(notarize, 1, 2, 3, 4, 5, 6, 7, 8)
