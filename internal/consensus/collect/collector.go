@@ -39,6 +39,7 @@ type Config struct {
 	ChainID wire.Hash
 	Slots   beacon.Clock
 	Keys    []*bls.SecretKey // This node's validators, in the set or not.
+	Policy  route.Policy     // Zero means [route.DefaultPolicy].
 	// FS and Dir, which must exist, are where host records are kept across restarts.
 	FS     vfs.FS
 	Dir    string
@@ -166,7 +167,7 @@ func (c *Collector) Run(ctx context.Context) error {
 
 	l := &loop{Collector: c, signer: c.standing.Load().signer, held: make(map[route.Peer]func())}
 	l.router = route.New(route.Config{
-		Self: route.Peer(c.config.Host.ID()), Clock: c.config.Slots, Policy: route.DefaultPolicy(),
+		Self: route.Peer(c.config.Host.ID()), Clock: c.config.Slots, Policy: cmp.Or(c.config.Policy, route.DefaultPolicy()),
 		Checker: beacon.NewChecker(c.config.ChainID), Add: bls.Aggregate, Seed: rand.Uint64(),
 	}, route.NewRoster(l.signer.committee, nil), c.config.Clock.NowMs())
 	l.run(ctx)

@@ -28,6 +28,8 @@ type testNetwork struct {
 	secrets   []*bls.SecretKey
 	committee *beacon.Committee
 	slots     beacon.Clock
+	policy    route.Policy
+	peers     int
 	boot      []*p2p.Host
 }
 
@@ -62,10 +64,12 @@ func (n *testNetwork) era(era beacon.Era, secrets []*bls.SecretKey) *beacon.Comm
 }
 
 func (n *testNetwork) start(keys []*bls.SecretKey, disk vfs.FS) *testNode {
-	host, node := p2ptest.New(n, p2ptest.Config(n.boot...)), new(testNode)
+	config := p2ptest.Config(n.boot[max(len(n.boot)-2, 0):]...)
+	config.PeersTarget = n.peers
+	host, node := p2ptest.New(n, config), new(testNode)
 	var err error
 	node.Collector, err = New(Config{
-		Host: host, ChainID: testChain, Slots: n.slots, Keys: keys, FS: disk,
+		Host: host, ChainID: testChain, Slots: n.slots, Keys: keys, FS: disk, Policy: n.policy,
 		OnAggregate: func(v beacon.Vote) { node.locked(func() { node.aggregates = append(node.aggregates, v) }) },
 		OnEvidence:  func(e beacon.Evidence) { node.locked(func() { node.evidence = append(node.evidence, e) }) },
 	})
@@ -127,6 +131,29 @@ func TestExactlyTwoThirdsReachEveryNodeAcrossAChangeOfSet(t *testing.T) {
 		status := listener.Status()
 		return status.Hosts == 2 && status.SignalledStake == 4
 	})
+}
+
+func TestRelaysAndRootsThatAreNotNeighboursCarryExactlyTwoThirds(t *testing.T) {
+	n := newTestNetwork(t, 36)
+	n.slots.SlotMs, n.peers = 2000, 4
+	n.policy = route.Policy{Roots: 2, Relays: 1, RelayGapMs: 20, Fanout: 16}
+	var nodes []*testNode
+	for i := range 24 {
+		nodes = append(nodes, n.start(n.secrets[i:i+1], vfs.NewMem()))
+	}
+	p2ptest.Await(t, "each host has every record", func() bool {
+		return !slices.ContainsFunc(nodes, func(node *testNode) bool { return node.Status().Hosts < len(nodes) })
+	})
+	statement := beacon.Statement{Kind: beacon.Finalize, Slot: 1, Block: wire.Hash{1}}
+	for _, node := range nodes {
+		node.Cast(statement)
+	}
+	n.awaitCertificate(n.committee, statement, nodes...)
+	for _, node := range nodes {
+		if node.Status().Width > 1 {
+			t.Error("a host had to go round its relays")
+		}
+	}
 }
 
 func TestALoneHostCertifiesItself(t *testing.T) {

@@ -26,7 +26,10 @@ const (
 	// newsFanout reaches all but about one node in 400. Those fetch what they missed.
 	newsFanout = 6
 	// fetchSlotsMax is the longest wait between two comparisons with a neighbour.
-	fetchSlotsMax = 16
+	fetchSlotsMax = 4
+	// newsMs is how long after its signing a fetched record is passed on as if it had been
+	// pushed. When a whole network starts at once, the first push finds few links to follow.
+	newsMs = 60_000
 	// reclaimAfter keeps two nodes that were given the same keys from outbidding each other flat out.
 	reclaimAfter = 30 * time.Second
 	saveEvery    = 15 * time.Second
@@ -177,13 +180,13 @@ func sameNode(a, b *directory.Claim) bool {
 }
 
 // take adds a peer's records, and reports whether any was news to us.
-func (r *records) take(encoded []byte, passOn bool) (learnt bool, err error) {
+func (r *records) take(encoded []byte, pushed bool) (learnt bool, err error) {
 	var received batch
 	if err := wire.Unmarshal(encoded, &received); err != nil {
 		return false, fmt.Errorf("%w: %w", p2p.ErrMisbehaved, err)
 	}
 	for _, record := range received.Records {
-		added, err := r.add(record, passOn)
+		added, err := r.add(record, pushed || record.Claim.Sequence > r.config.Clock.NowMs()-newsMs)
 		if err != nil {
 			return learnt, fmt.Errorf("%w: %w", p2p.ErrMisbehaved, err)
 		}
