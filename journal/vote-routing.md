@@ -33,7 +33,7 @@ With faults, at 3,200 nodes: p99 ms to finality, and in brackets the slots in wh
 |---|---|---|---|
 | 70% | 2,393 (15 of 15) | 2,906 (15) | 3,295 (14) |
 | Exactly 2/3, the rest dead | 2,616 (15) | 3,236 (14) | 3,806 (8) |
-| Exactly 2/3, the rest swallowing and forging | 5,791 (13) | 3,480 (13) | 4,168 (8) |
+| Exactly 2/3, the rest swallowing and forging | 5,791 (13) | 3,480 (13) | 4,167 (8) |
 | The same, with every first-choice and spare aggregator among them (40 slots) | 11,811 (34 of 40) | 38,125 (22) | not run: it falls back as two levels do |
 
 Every round was finalized at every honest node in every run.
@@ -48,10 +48,10 @@ and every node verifies every improvement. Relaying every 250 ms and not 80 brou
 | Hosts | Cores | A vote | Memory |
 |---|---|---|---|
 | 250 | 0.098 and 0.124 (two runs) | 393 and 496 µs | 54 and 66 MB |
-| 1,500 | 0.307 | 204 µs | 333 MB |
+| 1,500 | 0.307 and 0.352 | 204 and 234 µs | 333 and 319 MB |
 
-The machine's load average was above 150, so these are high, and at 1,500 the root made only 13 of 20 certificates
-in the window (we did not find whether it or the starved senders fell behind). Even so our first guess of 80 µs a message
+The machine's load average was 50 to 270, so these are probably high. In the first run at 1,500, the busier one, the root made
+only 13 of 20 certificates in the window; in the second, all 20. Even so our first guess of 80 µs a message
 was clearly low, and the model now charges 150 to receive and 100 to send. Memory, at about 200 KB a connection, settles it.
 So: everyone up to 32 hosts, one level up to 256, two above. A root at 256 hosts is itself near the whole CPU budget.
 
