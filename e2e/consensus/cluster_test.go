@@ -43,6 +43,7 @@ type cluster struct {
 	slots   beacon.Clock
 	payer   client.Key
 	nodes   []*node
+	held    []net.Listener
 }
 
 type node struct {
@@ -82,6 +83,9 @@ func newCluster(t *testing.T, rules network.Rules, validators ...int) *cluster {
 	c.slots = beacon.Clock{GenesisMs: genesis.TimeMs, SlotMs: rules.SlotMs}
 	c.file.Handoff = &network.Handoff{Beacon: genesis}
 	c.publish()
+	for _, listener := range c.held {
+		c.must(listener.Close())
+	}
 	t.Cleanup(c.finish)
 	return c
 }
@@ -110,11 +114,12 @@ func (c *cluster) newNode(dir string) *node {
 	return n
 }
 
-// freePort stays under the ports of outgoing connections, one of which could take a dead part's.
+// freePort stays under the ports of outgoing connections and of rehearsals, either of which could
+// take a dead part's. It is held until the homes are made, so that none is given twice.
 func (c *cluster) freePort() string {
 	for {
-		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 10_000+rand.IntN(10_000))); err == nil {
-			defer listener.Close()
+		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 2000+rand.IntN(6000))); err == nil {
+			c.held = append(c.held, listener)
 			return listener.Addr().String()
 		}
 	}
