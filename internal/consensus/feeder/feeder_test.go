@@ -226,10 +226,14 @@ func TestASlowEngineKeepsItsHeadButItsLeaseIsNotExtended(t *testing.T) {
 	before := r.engine.State()
 
 	r.GrowFinal(1)
+	r.chooseTip(50)
+	r.awaitEngine("a shorter lease passes the execution", func(s engineState) bool { return s.Choice.LeaseUntilMs == 50 })
 	r.chooseTip(200)
-	r.engine.Change(func(s *engineState) { s.Choice = engineapi.ForkChoice{} })
-	r.awaitEngine("a fork choice passes the execution", func(s engineState) bool { return !s.Choice.Head.IsZero() })
-	if got := r.engine.State().Choice; got.Head != before.Head.Hash || got.LeaseUntilMs != 100 || got.Finality.Header.Ref() != before.Finalized {
+	for range 2 { // So that a whole heartbeat passes.
+		r.engine.Change(func(s *engineState) { s.Report.Slot = 1 })
+		r.awaitEngine("settings are exchanged", func(s engineState) bool { return s.Report.Slot == 0 })
+	}
+	if got := r.engine.State().Choice; got.Head != before.Head.Hash || got.LeaseUntilMs != 50 || got.Finality.Header.Ref() != before.Finalized {
 		t.Fatalf("while it executes, it was told %+v", got)
 	}
 	close(slow.gate)
