@@ -2,6 +2,7 @@ package core
 
 import (
 	"errors"
+	"math"
 	"runtime"
 	"strings"
 	"testing"
@@ -224,4 +225,40 @@ func TestAFloodOfForksAndOrphansIsBoundedAndSparesWhatWasVotedFor(t *testing.T) 
 		t.Error("a block that the node notarized was dropped")
 	}
 	b.wantHead(head)
+}
+
+// The registry reads a payload's requests before any engine has found that nobody paid them.
+func TestAMadeUpDepositThatOverflowsTheSetIsRefusedAtTheBoundary(t *testing.T) {
+	b := newBench(t)
+	memo := bls.DepositMemo(bls.KeyFromSeed([32]byte{1}), wire.Hash{}, ledger.Address{})
+	x := b.opener(b.genesis, 1, transition, func(x *beacon.Block) {
+		x.Payload().Body.Requests = []ledger.StakeRequest{{Amount: math.MaxUint64, Memo: memo}}
+	})
+	b.receive(x)
+	b.judge(x, Invalid)
+
+	boundary := b.block(x, 2)
+	boundary.Header.Slot, boundary.Header.Proposer = 32, b.checkpoint.State.Proposer(b.config.Rules, 32)
+	extending(x.Header.Payload)(boundary)
+	commit(boundary)
+	if out := b.receive(boundary); out.Refused == nil || !strings.Contains(out.Refused.Error(), "2^64") {
+		t.Errorf("got %v, want a refusal of the set", out.Refused)
+	}
+}
+
+func TestOneProposersOrphansCrowdOutNeitherOthersBlocksNorCertifiedFetches(t *testing.T) {
+	b := newBench(t)
+	parent := b.opener(b.genesis, 3)
+	b.at(4)
+	for i := range heldMax {
+		b.offer(b.block(b.opener(b.genesis, 1, variant(i)), 2), Fetched)
+	}
+	b.vote(certificate(notarize(parent)))
+	if fetches := actions[Fetch](b.at(5)); fetches[0].Block != parent.Header.Hash() {
+		t.Error("the notarized block is fetched after the orphans' parents")
+	}
+	child := b.opener(parent, 5)
+	b.receive(child)
+	b.offer(parent, Fetched)
+	b.wantHead(child)
 }

@@ -89,6 +89,7 @@ func (c *Core) holdCertificate(certificate *beacon.Vote, how manner) {
 	case statement.Kind == beacon.Finalize:
 		if news = cs.finalizedNext.Compare(statement.Position) <= 0; news {
 			cs.finalizedNext = statement.Position.NextRound()
+			c.lease.finalized.add(statement.Position, c.awaitedSinceMs())
 		}
 		if statement.Position.Era >= root.Position.Era && statement.Slot >= root.Slot {
 			file(&cs.finalizations, certificate)

@@ -181,3 +181,23 @@ func TestSteadyFinalityDoesNotHideAStuckEngine(t *testing.T) {
 	}
 	b.wantSyncing()
 }
+
+func TestFinalizationsOfBlocksThatNeverComeDoNotKeepAStaleHeadLeased(t *testing.T) {
+	b := newBench(t)
+	var withheld []*beacon.Block
+	for x, slot := b.genesis, beacon.Slot(1); slot <= 20; slot++ {
+		x = b.opener(x, slot)
+		withheld = append(withheld, x)
+		b.at(slot)
+		b.vote(certificate(finalize(x)))
+		if slot <= overdueSlots {
+			b.wantLeaseUntil(1 + overdueSlots)
+		} else {
+			b.wantSyncing()
+		}
+	}
+	for _, x := range withheld {
+		b.offer(x, Fetched)
+	}
+	b.wantLeaseUntil(22)
+}

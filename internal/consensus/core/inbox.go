@@ -111,11 +111,17 @@ func (c *Core) noteProposal(block *beacon.Block) (news bool) {
 	return true
 }
 
-// hold keeps a block until its slot and its parent have come. When there are too many the newest
-// goes, so that a walk back through missing ancestors always makes progress.
+// hold keeps a block until its slot and its parent have come. When there are too many, one that
+// shares its slot goes, or a single proposer could fill the room. Failing that the newest goes, so
+// that a walk back through missing ancestors always makes progress.
 func (c *Core) hold(hash wire.Hash, block *beacon.Block) {
 	held := append(c.inbox.held, heldBlock{hash: hash, block: block, untilSlot: max(c.slot, block.Header.Slot) + heldSlots})
 	slices.SortStableFunc(held, func(a, b heldBlock) int { return cmp.Compare(a.block.Header.Slot, b.block.Header.Slot) })
+	for i := len(held) - 1; i > 0 && len(held) > heldMax; i-- {
+		if held[i].block.Header.Slot == held[i-1].block.Header.Slot {
+			held = slices.Delete(held, i, i+1)
+		}
+	}
 	c.inbox.held = slices.Delete(held, min(len(held), heldMax), len(held))
 }
 
@@ -148,17 +154,18 @@ func (c *Core) expireInbox() {
 	clear(c.inbox.fetching)
 }
 
-// requestMissing fetches only ancestors and certified blocks (rule 15).
+// requestMissing fetches only ancestors and certified blocks (rule 15). The certified come first:
+// the driver drops what it has no room for, and an orphan's parent may not exist.
 func (c *Core) requestMissing() {
-	for _, h := range c.inbox.held {
-		c.fetch(h.block.Header.Parent, h.block.Header.Slot)
-	}
 	if highest := c.certificates.highest; highest != nil {
 		c.fetch(highest.Statement.Block, highest.Statement.Slot)
 	}
 	// The newest will do, since the others are its ancestors.
 	if waiting := c.certificates.finalizations; len(waiting) > 0 {
 		c.fetch(waiting[len(waiting)-1].Statement.Block, waiting[len(waiting)-1].Statement.Slot)
+	}
+	for _, h := range c.inbox.held {
+		c.fetch(h.block.Header.Parent, h.block.Header.Slot)
 	}
 }
 

@@ -24,7 +24,10 @@ type lease struct {
 	// here holds recent here votes for the node's position, newest first.
 	here []hereVotes
 	// raises are positions that the head does not reach yet, lowest first.
-	raises []raise
+	raises raises
+	// finalized are positions of finalizations whose blocks may be yet to come. A finalization
+	// raises no position, but it ends the silence, so it must also count as news of a block.
+	finalized raises
 }
 
 type hereVotes struct {
@@ -35,6 +38,16 @@ type hereVotes struct {
 type raise struct {
 	position beacon.Position
 	sinceMs  uint64
+}
+
+type raises []raise
+
+func (rs *raises) add(position beacon.Position, sinceMs uint64) {
+	if len(*rs) == raisesMax {
+		(*rs)[raisesMax-1].position = position // Keeping the earlier time errs towards syncing.
+		return
+	}
+	*rs = append(*rs, raise{position: position, sinceMs: sinceMs})
 }
 
 func (Surveyed) applyTo(c *Core) error {
@@ -51,11 +64,7 @@ func (l *lease) hear(slot beacon.Slot) { l.quietSlot = max(l.quietSlot, slot+sil
 
 func (l *lease) noteRaise(position beacon.Position, sinceMs uint64) {
 	l.here = nil
-	if len(l.raises) == raisesMax {
-		l.raises[raisesMax-1].position = position // Keeping the earlier time errs towards syncing.
-		return
-	}
-	l.raises = append(l.raises, raise{position: position, sinceMs: sinceMs})
+	l.raises.add(position, sinceMs)
 }
 
 // awaitedSinceMs dates something that the head has yet to take in. What a survey turns up was there
@@ -103,6 +112,12 @@ func (c *Core) overdueMs() uint64 {
 		sinceMs = l.raises[0].sinceMs
 	} else if reach.Less(c.certificates.position) {
 		sinceMs = 0 // The head has fallen back.
+	}
+	l.finalized = slices.DeleteFunc(l.finalized, func(r raise) bool {
+		return r.position.Less(reach) || !c.tree.root.header.Position.Less(r.position)
+	})
+	if len(l.finalized) > 0 {
+		sinceMs = min(sinceMs, l.finalized[0].sinceMs)
 	}
 	if !c.head.validated {
 		sinceMs = min(sinceMs, c.head.arrivedMs)

@@ -43,7 +43,9 @@ func (r Rules) Apply(state *State, parent beacon.Ref, block *beacon.Block) (*Sta
 		t.release()
 	}
 	if t.atBoundary() {
-		t.fixNextSet()
+		if err := t.fixNextSet(); err != nil {
+			return nil, err
+		}
 	}
 	return t.finish(), nil
 }
@@ -158,7 +160,8 @@ func (t *transition) atBoundary() bool {
 }
 
 // fixNextSet lets in and out, in order of deposit and within the churn limit, the changes that are old enough.
-func (t *transition) fixNextSet() {
+// It can fail only on a chain whose requests are made up, which no engine need have judged yet.
+func (t *transition) fixNextSet() error {
 	before, current := t.edit(), t.tables.current
 	validators := slices.Clone(before)
 	joins := churn{limit: current.Total() / churnDivisor}
@@ -182,9 +185,10 @@ func (t *transition) fixNextSet() {
 	}
 	next, err := beacon.NewCommittee(set)
 	if err != nil {
-		panic(fmt.Errorf("the registry made a set that is not one: %w", err))
+		return fmt.Errorf("its chain's deposits make no validator set: %w", err)
 	}
 	t.tables.next, t.tables.validators = next, validators
+	return nil
 }
 
 // churn is one boundary's allowance of stake. It closes at the first validator who does not fit,
