@@ -72,13 +72,14 @@ func (r *Router) fresh(slot beacon.Slot) bool {
 func (r *Router) receivePiece(from Peer, purpose Purpose, vote *beacon.Vote) error {
 	r.answerLateSender(from, vote.Statement)
 	sender := r.roster.byPeer[from]
-	if !r.timely(vote.Statement) || r.barred(sender) {
+	if !r.timely(vote.Statement) || r.barred(sender) || purpose == ForRelay && !r.ofOurGroup(vote.Signers) {
 		return nil
 	}
 	p := &piece{
-		source: source{peer: from, ownShare: sender != nil && sender.members.Covers(vote.Signers)},
-		vote:   *vote,
-		stake:  r.committee().Stake(vote.Signers),
+		source:    source{peer: from, ownShare: sender != nil && sender.members.Covers(vote.Signers)},
+		vote:      *vote,
+		stake:     r.committee().Stake(vote.Signers),
+		straddles: r.roster.straddles(vote.Signers),
 	}
 	key := tallyKey{statement: vote.Statement, purpose: purpose}
 	t := r.byKey[key]

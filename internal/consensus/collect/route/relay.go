@@ -1,6 +1,9 @@
 package route
 
-import "github.com/larchmont-pay/larchmont/protocol/ledger"
+import (
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
 
 // DueMs returns when a relay next has an aggregate to pass on, if it has one.
 func (r *Router) DueMs() (dueMs uint64, due bool) {
@@ -35,6 +38,13 @@ func (t *tally) schedule(byMs uint64) {
 	if t.dueMs == 0 || byMs < t.dueMs {
 		t.dueMs = max(byMs, 1)
 	}
+}
+
+// ofOurGroup reports whether a relay may add these signers to its sum. One share in the sums
+// of two groups would keep the roots from adding those together.
+func (r *Router) ofOurGroup(signers beacon.Bitmap) bool {
+	self := r.roster.byPeer[r.Self]
+	return self != nil && r.roster.groups[self.group].Covers(signers)
 }
 
 func (r *Router) groupStake() ledger.Amount {

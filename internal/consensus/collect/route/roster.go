@@ -27,6 +27,7 @@ type Roster struct {
 	committee  *beacon.Committee
 	hosts      []*host
 	byPeer     map[Peer]*host
+	groups     [groupCount]beacon.Bitmap // The members of each group's hosts.
 	groupStake [groupCount]ledger.Amount
 	located    int // Members whose host is known.
 }
@@ -47,10 +48,17 @@ func NewRoster(committee *beacon.Committee, hosts []Host) *Roster {
 		}
 		h := &host{peer: given.Peer, members: members, group: int(given.Keys[0][bls.PublicKeySize-1]) % groupCount}
 		r.hosts, r.byPeer[h.peer] = append(r.hosts, h), h
+		r.groups[h.group] = r.groups[h.group].Union(members)
 		r.groupStake[h.group] += committee.Stake(members)
 		r.located += members.Count()
 	}
 	return r
+}
+
+// straddles reports whether signers are of more than one group, as no honest share or relay's sum is.
+func (r *Roster) straddles(signers beacon.Bitmap) bool {
+	first := slices.IndexFunc(r.groups[:], signers.Overlaps)
+	return first >= 0 && slices.ContainsFunc(r.groups[first+1:], signers.Overlaps)
 }
 
 // expectedHosts scales up the known hosts to the whole set, so that a node that

@@ -264,7 +264,7 @@ func TestKeysThatCancelNeitherHangARelayNorSpoilItsGroup(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	b.SetRoster(NewRoster(committee, []Host{{Peer: b.Self, Keys: []bls.PublicKey{set.Members[0].Key}}}))
+	b.SetRoster(NewRoster(committee, []Host{{Peer: b.Self, Keys: []bls.PublicKey{set.Members[0].Key, set.Members[1].Key, set.Members[2].Key}}}))
 	for _, i := range []int{1, 2, 0} {
 		b.Receive(peer(i), single(ForRelay, b.sign(notarize, i)))
 		if i != 1 {

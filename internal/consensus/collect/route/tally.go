@@ -15,6 +15,8 @@ type piece struct {
 	stake ledger.Amount
 	// verified is set only by a check of this piece alone: two bad signatures can cancel in a sum.
 	verified bool
+	// straddles says that its signers are of more than one group.
+	straddles bool
 }
 
 // source tells a peer's own share from its group's aggregate, since it may send both.
@@ -72,8 +74,20 @@ func (t *tally) remove(committee *beacon.Committee, p *piece) {
 // pack picks pieces that can be added, largest first. An honest host signs only
 // its whole share, so a valid aggregate holds all of that share or none of it:
 // whatever is picked first, every honest share that is here ends up counted.
+//
+// Relays' sums have no such luck: one piece that straddles the groups overlaps them all. So the
+// pieces are also packed without those, and then each displaces at most one sum, and a smaller one.
 func (t *tally) pack() (picked []*piece, stake ledger.Amount) {
-	candidates := slices.Clone(t.pieces)
+	picked, stake = t.packFrom(slices.Clone(t.pieces))
+	if straddles := func(p *piece) bool { return p.straddles }; slices.ContainsFunc(picked, straddles) {
+		if others, more := t.packFrom(slices.DeleteFunc(slices.Clone(t.pieces), straddles)); more > stake {
+			return others, more
+		}
+	}
+	return picked, stake
+}
+
+func (t *tally) packFrom(candidates []*piece) (picked []*piece, stake ledger.Amount) {
 	slices.SortStableFunc(candidates, func(a, b *piece) int { return cmp.Compare(b.stake, a.stake) })
 	if t.relayed != nil {
 		candidates = slices.Insert(candidates, 0, t.relayed) // Saves adding its shares again.

@@ -1,0 +1,55 @@
+package route
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+)
+
+// groups lists the bench's validators by their hosts' group.
+func (b *bench) groups() (groups [groupCount][]int) {
+	for i := range b.secrets {
+		group := b.roster.byPeer[peer(i)].group
+		groups[group] = append(groups[group], i)
+	}
+	return groups
+}
+
+// If every relay took it, all the groups' sums would overlap, and a root could add no two of them.
+func TestARelayLeavesOutAShareFromOutsideItsGroup(t *testing.T) {
+	b := newBench(t, 64, DefaultPolicy())
+	b.SetPeers(nil, b.allHosts())
+	own := b.groups()[b.roster.byPeer[b.Self].group]
+	outsider := 0
+	for slices.Contains(own, outsider) {
+		outsider++
+	}
+	for _, i := range append(own, outsider) {
+		b.Receive(peer(i), single(ForRelay, b.sign(notarize, i)))
+	}
+	b.Receive("stranger", single(ForRelay, b.sign(notarize, outsider)))
+	b.pass(testSlotMs / 2)
+	sends := b.Take().Sends
+	if len(sends) != 1 || !slices.Equal(sends[0].Message.Votes[0].Signers, beacon.NewBitmap(64, own...)) {
+		t.Errorf("the relay of %v sent %+v", own, sends)
+	}
+}
+
+func TestAnAggregateAcrossGroupsCannotHideTheirSumsFromARoot(t *testing.T) {
+	b := newBench(t, 64, DefaultPolicy())
+	groups := b.groups()
+	var attackers []int
+	for _, members := range groups {
+		attackers = append(attackers, members[:min(len(members), 1)]...)
+	}
+	b.Receive(peer(attackers[1]), single(ForRoot, b.sign(notarize, attackers...)))
+	for _, members := range groups {
+		if len(members) > 0 {
+			b.Receive(peer(members[len(members)-1]), single(ForRoot, b.sign(notarize, members...)))
+		}
+	}
+	if got := b.Take().Aggregates; len(got) != 1 || !b.committee().IsQuorum(got[0].Signers) {
+		t.Errorf("every validator voted, and the root made %v", got)
+	}
+}
