@@ -56,7 +56,7 @@ type Syncer struct {
 
 	wake    chan struct{}
 	missing chan wire.Hash
-	// relayer brought the last gossiped block, so it is the likeliest to have that block's parent.
+	// relayer brought the last new block, so it is the likeliest to have that block's parent.
 	relayer atomic.Pointer[p2p.PeerID]
 
 	survey survey // It belongs to the goroutine of Run.
@@ -124,8 +124,10 @@ func (s *Syncer) Run(ctx context.Context) {
 
 // Gossiped passes a block to the driver, and notes what it shows about the peer that brought it.
 func (s *Syncer) Gossiped(ctx context.Context, from p2p.PeerID, block *beacon.Block) (relay bool, err error) {
-	s.relayer.Store(&from)
 	relay, err = s.config.Driver.Gossiped(ctx, block)
+	if relay { // Or anyone could be asked first for every block, and stall, by repeating an old one.
+		s.relayer.Store(&from)
+	}
 	if errors.Is(err, core.ErrUnknownEra) {
 		s.suspectAhead(from)
 	}
