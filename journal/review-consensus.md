@@ -1,0 +1,52 @@
+# A hostile review of consensus and the handoff
+
+One reading, by someone who wrote none of it, of `protocol/{beacon,bls,receipt}`, `internal/consensus`, `internal/handoff`
+and `internal/engineapi`: as just under a third of the stake, as a stranger with a socket, and as a crash.
+It found no way to conflicting finality, a slashable honest vote, a false receipt or minted stake. That is a reading, not a proof.
+
+## Fixed, worst first
+The tests of the first four were seen to fail before their fixes.
+
+| | Attack | Cause | Fix |
+|---|---|---|---|
+| 1 | **Any validator could crash every node.** It proposes a payload with a made-up deposit of 2⁶⁴−1, and later a boundary on that block. The fork must survive an epoch, so it needs a stall in finality, or a victim that is catching up | The registry reads requests before an engine judges them, and blocks attach under invalid parents. A set whose stake overflowed was "impossible", so it panicked | The block is refused. `TestAMadeUpDepositThatOverflowsTheSet…` |
+| 2 | **One validator could stop certificates above 256 hosts**, until senders went round the relays (27 s by docs/votes.md), and again each time they came back. It sends its genuine share to every group's relays; or a larger attacker sends the roots one aggregate across the groups | Sums that overlap cannot be added. The argument that overlap is harmless holds for shares, not for relays' sums | Relays add only their own group; roots also pack without pieces that span groups. `route/groups_test.go` |
+| 3 | **Whoever surrounds a node could keep its stale head leased for ever**, by passing on finalizations and nothing else | A finalization ended rule 13's silence, but raises no position, so nothing was seen to be missing | It now starts the two-slot clock. `TestFinalizationsOfBlocksThatNeverCome…` |
+| 4 | One proposer's orphans, all of one slot, filled the inbox and put out later honest blocks. Their made-up parents were fetched ahead of certified blocks | The newest went first, and only gossip was limited by slot | Blocks that share a slot go first, and certified blocks are fetched first. `TestOneProposersOrphans…` |
+| 5 | A stranger who repeated old blocks was asked first for every missing one, and could add a slot to each fetch | The relayer was noted before its block was checked | Only one who brings a new block is noted. No test: the only symptom is a delay |
+
+`larchmont-lab simulate --runs 100` kept every promise afterwards. It had also kept them before: its attackers make up no
+deposits, it does not starve a node of all but finalizations, and the vote simulator's liars only forge or drop.
+
+Fix 2 changed the set-up of `TestKeysThatCancel…`, whose three keys are now in the relay's group. Its assertion is the same.
+
+## Left, worst first
+These come from reading; none was run. Figures are arithmetic.
+
+- **Votes are slashable only in their era and the next**, and small deposits can keep eras to about a minute. So a third that
+  causes conflicting finality can be named but probably not burned. The cure is evidence that carries its era's set, proved against
+  a list of set hashes in the registry. That changes the state and the block format.
+- **Forks can cost far more than a kilobyte a block.** A block with a made-up deposit copies the validator table (150 KB for 1,500),
+  and a losing fork is never executed. An hour without finality gives a third of the stake 600 slots on each of 64 forks: over 5 GB,
+  served to one victim at a time, since gossip carries only two blocks a slot. It needs a table that shares its unchanged parts.
+- **Deposit proofs are checked on the driver's goroutine**: up to 64 pairings, some 0.1 s, for a block. Anyone who holds a few
+  minimum stakes can keep that up for the fees. They belong in the verifier.
+- **The queue of stake requests drains at 64 a payload.** Dust to the staking account at 1,000 a second delays deposits and exits
+  by about 30 s for each second that it is paid for. Nothing is lost.
+- A validator's orphans can still hold all four by-hash fetchers for their timeouts. Catch-up by ranges does not use them.
+- A certificate inside a fetched or refused block raises the position without being forwarded (rule 3). Rule 11 repeats it after 4 slots.
+- Records that differ between relays can still overlap two groups' sums (docs/votes.md).
+- A peer can be served this node's own block from the store just before its sync. Rule 12 keeps a restarted node from signing that slot again.
+- Signatures cover the chain id but not the beacon genesis. If a beacon chain is ever abandoned and begun again, **its keys must not be used again**.
+
+## Looked at, and sound as far as reading shows
+Proofs of possession, and keys that cancel; bitmaps' padding; list limits in nested SSZ (tried); boundary headers in finality and era
+proofs; checkpoints; receipts; what is cached under a hash before its body is checked; the order of save, sync and send; conservation
+through exits, slashing and a set that would be empty; the terminal-block rules; the engine's token.
+
+The rules as built differ from the modelled ones only by signing less or later (rule 7's skipped finalize, rule 12's floor on notarizing), by
+not waiting (rule 6), or by repeating a vote (rule 11). The model lets any act happen at any time or never, so it covers them. It does not model
+a restart in one era that resumes in the next.
+
+`TestANodeWithoutTheWindow…` in `httpapi` is as strict as before its set-up changed. Every assertion is untouched, it still waits until the
+transfer's block is pruned, and finalized time is still hours past the expiry, so "expired" remains the wrong answer that it would catch.
