@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
@@ -79,6 +80,7 @@ func (h *Host) openGossip() error {
 		// crosses a healed partition before any mesh has been rebuilt.
 		pubsub.WithFloodPublish(true),
 		pubsub.WithPeerFilter(func(id PeerID, _ string) bool { return h.isPeer(id) }),
+		pubsub.WithAppSpecificRpcInspector(h.sieve),
 		pubsub.WithMaxMessageSize(GossipBytesMax+1024),
 		pubsub.WithPeerOutboundQueueSize(256),
 		pubsub.WithValidateQueueSize(256),
@@ -103,6 +105,9 @@ func (h *Host) Join(config TopicConfig) (*Topic, error) {
 		allowances: newAllowances(cmp.Or(config.PerSecond, 200), cmp.Or(config.Burst, 1000)),
 		count:      h.metrics.countersFor(config.Name),
 	}
+	h.mu.Lock()
+	h.topics[config.Name] = t
+	h.mu.Unlock()
 	err := h.gossip.RegisterTopicValidator(config.Name, t.judge, pubsub.WithValidatorConcurrency(256))
 	if err == nil {
 		t.topic, err = h.gossip.Join(config.Name, pubsub.WithTopicMessageIdFn(func(m *pubsubpb.Message) string {
@@ -146,11 +151,37 @@ func (t *Topic) Peers() []PeerID {
 // Leave ends the subscription for good.
 func (t *Topic) Leave() { t.stopRelay() }
 
+// sieve drops the messages of guests, and of peers that are over their allowance. It runs before
+// a message is marked as seen. Dropped any later, a message would count as a duplicate when honest
+// peers brought it, so that whoever was first with it could censor it.
+func (h *Host) sieve(from PeerID, rpc *pubsub.RPC) error {
+	if len(rpc.Publish) == 0 {
+		return nil
+	}
+	isPeer, passed := h.isPeer(from), map[*Topic]float64{}
+	rpc.Publish = slices.DeleteFunc(rpc.Publish, func(message *pubsubpb.Message) bool {
+		h.mu.Lock()
+		t := h.topics[message.GetTopic()]
+		h.mu.Unlock()
+		if t == nil {
+			return true
+		}
+		passed[t]++
+		if isPeer && passed[t] <= t.allowances.of(from).Tokens() {
+			return false
+		}
+		t.count.dropped.Inc()
+		return true
+	})
+	return nil
+}
+
 func (t *Topic) judge(ctx context.Context, from PeerID, message *pubsub.Message) pubsub.ValidationResult {
 	if from == t.host.ID() {
 		return pubsub.ValidationAccept
 	}
-	if !t.allowances.of(from).Allow() || !t.host.handlers.enter(ctx) {
+	t.allowances.of(from).Reserve() // Only news is charged. What got past the sieve meanwhile becomes a debt.
+	if !t.host.handlers.enter(ctx) {
 		t.count.dropped.Inc()
 		return pubsub.ValidationIgnore
 	}

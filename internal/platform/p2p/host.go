@@ -87,6 +87,7 @@ type Host struct {
 
 	mu        sync.Mutex // Guards the fields below.
 	table     *table
+	topics    map[string]*Topic
 	protected map[PeerID]int       // How many holders each has.
 	usedAt    map[PeerID]time.Time // Last use of each connection.
 	watchers  []func(id PeerID, joined bool)
@@ -102,6 +103,7 @@ func New(config Config) (*Host, error) {
 		handlers:  &gate{opened: make(chan struct{})},
 		wake:      make(chan struct{}, 1),
 		table:     newTable(config.Identity.PeerID(), config.PeersTarget),
+		topics:    map[string]*Topic{},
 		protected: map[PeerID]int{},
 		usedAt:    map[PeerID]time.Time{},
 	}

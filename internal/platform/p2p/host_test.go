@@ -101,6 +101,46 @@ func TestHostsFindEachOtherFromABootNodeAndGossipALargeMessage(t *testing.T) {
 	p2ptest.Await(t, "every host has the message", publish(message))
 }
 
+func TestAPeerOverItsAllowanceCannotCensorAMessageBySendingItFirst(t *testing.T) {
+	t.Parallel()
+	var heard sync.Map
+	join := func(boot ...*p2p.Host) (host *p2p.Host, publish func(topic, message string), stop func()) {
+		host = p2ptest.New(t, p2ptest.Config(boot...))
+		topics := map[string]*p2p.Topic{}
+		for _, name := range []string{"blocks", "marker"} {
+			topic, err := host.Join(p2p.TopicConfig{Name: name, PerSecond: 0.001, Burst: 1, Handle: func(_ context.Context, from p2p.PeerID, got []byte) p2p.Verdict {
+				heard.LoadOrStore(string(got), from)
+				return p2p.Ignore
+			}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			topics[name] = topic
+		}
+		return host, func(topic, message string) {
+			p2ptest.Await(t, "the victim has joined", func() bool { return len(topics[topic].Peers()) > 0 && arePeers(host, boot[0])() })
+			if err := topics[topic].Publish(t.Context(), []byte(message)); err != nil {
+				t.Fatal(err)
+			}
+		}, p2ptest.Start(t, host.Run)
+	}
+	await := func(message string, from *p2p.Host) {
+		p2ptest.Await(t, "the victim hears "+message, func() bool { id, _ := heard.Load(message); return id == from.ID() })
+	}
+	victim, _, _ := join()
+	censor, publish, stop := join(victim)
+	publish("blocks", "junk")
+	await("junk", censor)
+	publish("blocks", "the block")
+	publish("marker", "the marker behind it")
+	await("the marker behind it", censor)
+	stop()
+
+	honest, publish, _ := join(victim)
+	publish("blocks", "the block")
+	await("the block", honest)
+}
+
 func TestHostsOfAnotherChainOrLayerCannotConnect(t *testing.T) {
 	t.Parallel()
 	for name, change := range map[string]func(*p2p.Config){
