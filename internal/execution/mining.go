@@ -18,7 +18,7 @@ func (m mining) Tip() miner.Tip {
 	changed := m.chain.Changed()
 	now := m.chain.Status()
 	minable := now.Phase == handoff.PhaseWork && now.Halted == "" && now.Tip == now.Head &&
-		m.Clock.NowMs() >= m.network.Genesis.TimeMs && m.chain.Wanted().Finalized == nil
+		m.Clock.NowMs() >= m.network.Genesis.TimeMs && m.chain.Wanted().Finalized == nil && !m.syncer.Gaining()
 	return miner.Tip{Header: now.Head, Minable: minable, Changed: changed}
 }
 

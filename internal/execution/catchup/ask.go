@@ -22,10 +22,11 @@ const (
 	hedgeAfter = 3 * time.Second
 	hedgesMax  = 3
 	// A peer that has stalled is asked last, for a while.
-	benchLasts  = 30 * time.Second
-	busyRetry   = 200 * time.Millisecond
-	busyRetries = 50
-	sourcesMax  = 1024
+	benchLasts = 30 * time.Second
+	busyRetry  = 200 * time.Millisecond
+	// busyFor is a time and not a count, since a peer can be slow to say that it is busy.
+	busyFor    = 15 * time.Second
+	sourcesMax = 1024
 )
 
 var (
@@ -112,7 +113,7 @@ func ask[Response any](ctx context.Context, s *sources, service *p2p.Service, h 
 	tried := map[p2p.PeerID]bool{}
 	var busy []p2p.PeerID
 	failure := errors.New("there are no peers")
-	for waiting, retries := 0, 0; ; {
+	for waiting, began := 0, time.Now(); ; {
 		if waiting < hedgesMax {
 			if id, found := s.take(h, tried); found {
 				tried[id] = true
@@ -125,7 +126,7 @@ func ask[Response any](ctx context.Context, s *sources, service *p2p.Service, h 
 		}
 		pause := hedgeAfter
 		if waiting == 0 {
-			if retries++; len(busy) == 0 || retries > busyRetries {
+			if len(busy) == 0 || time.Since(began) > busyFor {
 				return nil, fmt.Errorf("%w (%s)", errUnavailable, failure.Error())
 			}
 			for _, id := range busy {

@@ -14,6 +14,8 @@
 // It promises that:
 //   - A claim of more work makes the node say syncing only once its headers have
 //     been verified, and counts only up to the threshold.
+//     It stops counting once the head has overtaken it.
+//   - Nothing is stored for the sake of a block that is far behind the head in work.
 //   - A node that has just started, or lost all its peers, says syncing until it
 //     has looked into what they claim.
 //   - A peer that lies is banned, and one that stalls or leaves is worked around.

@@ -17,6 +17,9 @@ import (
 // trying for a snapshot. Its first peers may have none.
 const snapshotPatience = 20 * time.Second
 
+// replayTriesMax take a minute at least.
+const replayTriesMax = 120
+
 // duties are the fetches without which the node cannot serve.
 type duties struct {
 	*Syncer
@@ -31,6 +34,9 @@ type duties struct {
 	// Only the duty that is running uses these.
 	snapshotFailingSince time.Time
 	stuckLoggedAt        time.Time
+	// replayTries is how often replaying may still get nowhere before being far behind calls for
+	// another snapshot. A large one is hours old when it has arrived, and so would the next be.
+	replayTries int
 }
 
 func newDuties(s *Syncer) *duties {
@@ -79,7 +85,7 @@ func (d *duties) finish() error {
 		return nil
 	}
 	d.stop()
-	d.started, d.snapshotFailingSince = false, time.Time{}
+	d.started, d.replayTries, d.snapshotFailingSince = false, 0, time.Time{}
 	if d.chain.State().Importing() == nil {
 		return nil
 	}
@@ -107,19 +113,26 @@ func (d *duties) reachFinalized(ctx context.Context, final *ledger.Header) error
 	if at.Halted != "" {
 		return errors.New(at.Halted)
 	}
-	far := final.Height > at.Tip.Height+d.config.SnapshotBeyondBlocks
+	far := d.replayTries == 0 && final.Height > at.Tip.Height+d.config.SnapshotBeyondBlocks
 	pruned := !slices.ContainsFunc(d.peers.All(), func(p peers.Peer) bool {
 		return p.HistoryFrom <= at.Tip.Height+1 && p.Head != p.LastWork
 	})
 	if far || pruned {
 		// Failing that, it replays: at once if it is near, since what peers say of
 		// their history may be out of date.
-		err := d.takeSnapshot(ctx, final)
+		err := d.trySnapshot(ctx, final)
+		if err == nil {
+			d.replayTries = replayTriesMax
+		}
 		if err == nil || (!d.outOfPatience() && (far || !errors.Is(err, errNoSnapshot))) {
 			return d.haltIfRefused(final, err)
 		}
 	}
-	return d.haltIfRefused(final, d.pursue(ctx, lead{Ref: final.Ref(), final: final}))
+	err := d.pursue(ctx, lead{Ref: final.Ref(), final: final})
+	if d.chain.Status().Tip == at.Tip {
+		d.replayTries = max(d.replayTries-1, 0)
+	}
+	return d.haltIfRefused(final, err)
 }
 
 func (d *duties) haltIfRefused(final *ledger.Header, err error) error {
@@ -128,6 +141,23 @@ func (d *duties) haltIfRefused(final *ledger.Header, err error) error {
 			final.Ref(), err))
 	}
 	return err
+}
+
+// trySnapshot renews the patience if accounts came, so that one hitch does not waste hours of them.
+func (d *duties) trySnapshot(ctx context.Context, trusted *ledger.Header) error {
+	before := d.accountsFetched()
+	err := d.takeSnapshot(ctx, trusted)
+	if d.accountsFetched() > before {
+		d.snapshotFailingSince = time.Time{}
+	}
+	return err
+}
+
+func (d *duties) accountsFetched() (done uint64) {
+	if begun := d.chain.State().Importing(); begun != nil {
+		done, _ = begun.Progress()
+	}
+	return done
 }
 
 func (d *duties) outOfPatience() bool {
@@ -143,7 +173,7 @@ func (d *duties) startFromTrusted(ctx context.Context) error {
 		err = errors.New("it is not a work block")
 	}
 	if err == nil {
-		err = d.takeSnapshot(ctx, &headers[0])
+		err = d.trySnapshot(ctx, &headers[0])
 	}
 	if err != nil && ctx.Err() == nil && d.outOfPatience() {
 		d.log.Warn("cannot start from the trusted block, so starting from genesis; a newer one would be quicker",

@@ -24,6 +24,8 @@ const (
 	refusedRetryAfter = 10 * time.Second
 	// examineWithin is the longest that a claim, unverified, delays a node's start.
 	examineWithin = 10 * time.Second
+	// examineAllWithin is the same for all claims together, since new claimants cost nothing.
+	examineAllWithin = 2 * examineWithin
 )
 
 // A follower decides which leads to pursue. Only [Syncer.Run] uses it.
@@ -34,6 +36,8 @@ type follower struct {
 	retryAt  map[wire.Hash]time.Time
 	// aheadSince holds when each peer was first seen, or zero once we have drawn level with it.
 	aheadSince map[p2p.PeerID]time.Time
+	// levelSince is zero unless we are level with some peer.
+	levelSince time.Time
 	wasInTouch bool
 }
 
@@ -131,8 +135,8 @@ func (f *follower) stop() {
 // inTouch reports whether the node has peers, in the sense that lets it serve: it has
 // drawn level with one. Coming out of isolation it also waits for the claims of the
 // rest to be looked into, or two stale nodes could vouch for each other.
-func (f *follower) inTouch(all []peers.Peer) bool {
-	rule, head, now := f.chain.Rule(), f.chain.Head(), time.Now()
+func (f *follower) inTouch(all []peers.Peer, now time.Time) bool {
+	rule, head := f.chain.Rule(), f.chain.Head()
 	maps.DeleteFunc(f.aheadSince, func(id p2p.PeerID, _ time.Time) bool {
 		return !slices.ContainsFunc(all, func(p peers.Peer) bool { return p.ID == id })
 	})
@@ -149,6 +153,11 @@ func (f *follower) inTouch(all []peers.Peer) bool {
 		level = level || since.IsZero()
 		unexamined = unexamined || now.Sub(since) < examineWithin
 	}
-	f.wasInTouch = level && (f.wasInTouch || !unexamined)
+	if !level {
+		f.levelSince = time.Time{}
+	} else if f.levelSince.IsZero() {
+		f.levelSince = now
+	}
+	f.wasInTouch = level && (f.wasInTouch || !unexamined || now.Sub(f.levelSince) >= examineAllWithin)
 	return f.wasInTouch
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/work"
@@ -18,15 +19,15 @@ const (
 	shortGapMax = 16
 	// A walk starts with few headers, since most forks are shallow.
 	firstWalkStep = 64
-	walksMax      = 3
 	// legsMax bounds a walk's memory at some 80 MB, or 64 million empty blocks.
 	legsMax = 1 << 20
 )
 
 var (
-	errBadChain = errors.New("the headers are not a valid chain")
-	errTooFar   = errors.New("the block is too far from any that this node holds")
-	errCrowded  = errors.New("other chains are being fetched")
+	errBadChain  = errors.New("the headers are not a valid chain")
+	errTooFar    = errors.New("the block is too far from any that this node holds")
+	errOvertaken = errors.New("the head has more work")
+	errCrowded   = errors.New("other chains are being fetched")
 )
 
 // A lead is a block worth having, with its ancestors.
@@ -53,15 +54,24 @@ func (s *Syncer) pursue(ctx context.Context, l lead) error {
 	if err != nil {
 		return err
 	}
-	newest := &blocks[0].Header
-	if l.claimant != "" && newest.Kind != ledger.KindWork {
-		return fmt.Errorf("%w: %s is no work block", errBadChain, newest.Ref())
+	newest, oldest := blocks[0], &blocks[len(blocks)-1].Header
+	if l.claimant != "" && newest.Header.Kind != ledger.KindWork {
+		return fmt.Errorf("%w: %s is no work block", errBadChain, newest.Header.Ref())
 	}
-	if oldest := &blocks[len(blocks)-1].Header; oldest.Height > 0 && !s.chain.Has(oldest.Parent) {
-		if err := s.bridge(ctx, l, newest); err != nil {
+	if l.final == nil && !s.chain.Contends(&newest.Header) {
+		return errOvertaken
+	}
+	if oldest.Height > 0 && !s.chain.Has(oldest.Parent) {
+		if err := s.bridge(ctx, l, &newest.Header); err != nil {
 			return err
 		}
-		return s.importBlocks(blocks[:1]) // The bridge ends at its parent.
+		return s.importBlocks([]*ledger.Block{newest}) // The bridge ends at its parent.
+	}
+	// The newest block's work is why the rest are taken, so it is verified before any is stored.
+	for i := range blocks[1:] {
+		if err := s.checkStep(&blocks[i+1].Header, &blocks[i].Header); err != nil {
+			return err
+		}
 	}
 	return s.importBlocks(blocks)
 }
@@ -106,28 +116,68 @@ func (r *route) extend(header *ledger.Header, hash wire.Hash) {
 
 // bridge imports the missing ancestors of newest.
 func (s *Syncer) bridge(ctx context.Context, l lead, newest *ledger.Header) error {
-	if l.final == nil {
-		select {
-		case s.walking <- struct{}{}:
-			defer func() { <-s.walking }()
-		default:
-			return errCrowded
-		}
+	place, free := s.walks.enter(l)
+	if !free {
+		return errCrowded
 	}
-	r, err := s.walk(ctx, l, newest)
+	defer place.leave()
+	r, err := s.walk(ctx, l, newest, place)
 	if err != nil {
 		return err
 	}
+	// A lighter fork, or a payload that is not final, is no reason to stop serving.
+	behind := l.final != nil || s.outweighsHead(newest)
+	if l.final == nil {
+		// Whoever withholds a chain holds up this node only until it has a better one.
+		worth := s.chain.Contends
+		if behind {
+			worth = s.outweighsHead
+		}
+		var stop func()
+		ctx, stop = s.until(ctx, func() bool { return !worth(newest) })
+		defer stop()
+	}
+	if err = s.importRoute(ctx, r, behind); errors.Is(err, context.Canceled) {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+func (s *Syncer) outweighsHead(header *ledger.Header) bool {
+	rule := s.chain.Rule()
+	return rule.Counted(header.TotalWork) > rule.Counted(s.chain.Head().TotalWork)
+}
+
+// until returns a context that ends with errOvertaken once a change to the chain makes that true.
+func (s *Syncer) until(ctx context.Context, overtaken func() bool) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		for changed := s.chain.Changed(); !overtaken(); changed = s.chain.Changed() {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+				return
+			}
+		}
+		cancel(errOvertaken)
+	})
+	return ctx, func() {
+		cancel(nil)
+		watcher.Wait()
+	}
+}
+
+// importRoute has the node say syncing meanwhile if it is behind.
+func (s *Syncer) importRoute(ctx context.Context, r *route, behind bool) error {
 	select {
 	case s.importing <- struct{}{}:
 		defer func() { <-s.importing }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	// A lighter fork, or a payload that is not final, is no reason to stop serving.
-	rule, head := s.chain.Rule(), s.chain.Head()
 	var report *stage
-	if r.blocks > 0 && (l.final != nil || rule.Counted(newest.TotalWork) > rule.Counted(head.TotalWork)) {
+	if r.blocks > 0 && behind {
 		report = s.progress.begin(fmt.Sprintf("fetching the chain up to height %d", r.height), Blocks, r.blocks)
 		defer report.end()
 	}
@@ -171,7 +221,7 @@ func (s *Syncer) fetchLeg(ctx context.Context, l leg) (checkedLeg, error) {
 
 // walk follows headers back from newest to a known block, and verifies their work.
 // It passes over shadow blocks, since a legacy peer's chain may hold a terminal block.
-func (s *Syncer) walk(ctx context.Context, l lead, newest *ledger.Header) (*route, error) {
+func (s *Syncer) walk(ctx context.Context, l lead, newest *ledger.Header, place *walkPlace) (*route, error) {
 	r, child, rule := new(route), *newest, s.chain.Rule()
 	at := s.chain.Status()
 	step := min(max(newest.Height-min(newest.Height, at.Tip.Height), firstWalkStep), headersMax)
@@ -183,6 +233,9 @@ func (s *Syncer) walk(ctx context.Context, l lead, newest *ledger.Header) (*rout
 		unproved := l.final == nil && child.Kind == ledger.KindStaked && r.blocks > s.config.SnapshotBeyondBlocks
 		if child.Height <= at.Floor+1 || len(r.legs) == legsMax || unproved {
 			return nil, fmt.Errorf("%w: its chain is still unknown at height %d", errTooFar, child.Height)
+		}
+		if long := len(r.legs) > shortWalkLegs || newest.Height > at.Tip.Height+shortWalkBlocks; long && !place.lengthen() {
+			return nil, errCrowded
 		}
 		if len(headers) == 0 {
 			h := holders(&child)
@@ -211,6 +264,9 @@ func (s *Syncer) checkStep(parent, child *ledger.Header) error {
 	case child.Height != parent.Height+1 || child.TimeMs <= parent.TimeMs:
 		fault = errors.New("its height or time does not follow its parent's")
 	case child.Kind == ledger.KindStaked:
+		if child.TotalWork != parent.TotalWork {
+			fault = errors.New("its total work is not its parent's")
+		}
 	case !work.Sealed(child.Hash(), child.Difficulty):
 		fault = work.ErrBadSeal
 	default:

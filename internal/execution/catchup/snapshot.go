@@ -21,6 +21,8 @@ const (
 	chunkFailuresMax = 2 * chunksInFlight
 	// backfillLegBlocks is small because the sizes of those blocks are not known.
 	backfillLegBlocks = 16
+	// resumeDepthMax is a day and a half of slots, longer than peers keep a snapshot for its readers.
+	resumeDepthMax = 64 * headersMax
 )
 
 var errNoSnapshot = errors.New("no peer offers a snapshot on that chain, at or shortly before that block")
@@ -61,21 +63,22 @@ func (s *Syncer) takeSnapshot(ctx context.Context, trusted *ledger.Header) error
 // the one already begun, or else the newest, which peers will keep longest. It passes
 // over those that few peers offer, since a liar can name any genuine block.
 func (s *Syncer) chooseSnapshot(ctx context.Context, trusted *ledger.Header) (*ledger.Header, error) {
+	begun, depthMax := s.chain.State().Importing(), uint64(headersMax)
+	if begun != nil {
+		depthMax = resumeDepthMax
+	}
 	offers, depth := map[wire.Hash]int{}, uint64(0)
 	tip := s.chain.Status().Tip.Height
 	for _, p := range s.peers.All() {
 		for i, offer := range p.Snapshots {
-			near := tip < offer.Height && offer.Height <= trusted.Height && trusted.Height-offer.Height < headersMax
+			near := tip < offer.Height && offer.Height <= trusted.Height && trusted.Height-offer.Height < depthMax
 			if near && !slices.ContainsFunc(p.Snapshots[:i], func(r ledger.Ref) bool { return r.Hash == offer.Hash }) {
 				offers[offer.Hash]++
 				depth = max(depth, trusted.Height-offer.Height+1)
 			}
 		}
 	}
-	if depth == 0 {
-		return nil, errNoSnapshot
-	}
-	headers, err := s.fetchHeaders(ctx, holders(trusted), span{Newest: trusted.Hash(), Count: uint32(depth)})
+	headers, err := s.offeredAncestors(ctx, trusted, depth, offers)
 	if err != nil {
 		return nil, err
 	}
@@ -87,12 +90,33 @@ func (s *Syncer) chooseSnapshot(ctx context.Context, trusted *ledger.Header) (*l
 	if len(headers) == 0 {
 		return nil, errNoSnapshot
 	}
-	if begun := s.chain.State().Importing(); begun != nil {
+	if begun != nil {
 		if i := slices.IndexFunc(headers, func(h ledger.Header) bool { return h.StateRoot == begun.Root() }); i >= 0 {
 			return &headers[i], nil
 		}
 	}
 	return &headers[0], nil
+}
+
+// offeredAncestors returns those of the depth blocks up to trusted that are on offer, newest first.
+func (s *Syncer) offeredAncestors(ctx context.Context, trusted *ledger.Header, depth uint64, offers map[wire.Hash]int) ([]ledger.Header, error) {
+	var offered []ledger.Header
+	for next := trusted.Hash(); depth > 0; {
+		headers, err := s.fetchHeaders(ctx, holders(trusted), span{Newest: next, Count: uint32(min(depth, headersMax))})
+		if err != nil && len(offered) == 0 {
+			return nil, err
+		} else if err != nil {
+			break // The deepest offer may be a lie, about a block that nobody keeps.
+		}
+		for _, header := range headers {
+			if offers[next] > 0 {
+				offered = append(offered, header)
+			}
+			next = header.Parent
+		}
+		depth -= uint64(len(headers))
+	}
+	return offered, nil
 }
 
 func (s *Syncer) fetchAccounts(ctx context.Context, h hint, block ledger.Ref, accounts *state.Import) error {

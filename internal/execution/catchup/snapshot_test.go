@@ -80,7 +80,7 @@ func TestASnapshotResumesAfterARestartThoughANewerOneIsOffered(t *testing.T) {
 		served.Add(1)
 		return source.honest().chunk(ctx, wanted)
 	})
-	config := Config{SnapshotBeyondBlocks: 39} // Once it has the snapshot at 32, it is near enough to 70.
+	config := Config{SnapshotBeyondBlocks: 32} // The snapshot at 32 leaves it far from 70, and is not taken again.
 	first := prepare(t, network.Node(settings), config, source.startServing()).start()
 	_ = first.Follow(final, final)
 	p2ptest.Await(t, "it reports progress", func() bool { p := first.syncer.Progress(); return p.Unit == Accounts && p.Done > 0 })
@@ -96,6 +96,23 @@ func TestASnapshotResumesAfterARestartThoughANewerOneIsOffered(t *testing.T) {
 	second.start().awaitFinal(final)
 	if served.Load() != 4 {
 		t.Fatalf("fetched %d chunks of 4", served.Load())
+	}
+}
+
+func TestASnapshotThatWasBegunIsChosenAgainLongAfter(t *testing.T) {
+	t.Parallel()
+	network, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(10)
+	source := network.Node(settings, snapshotsEvery(600))
+	blocks := history(source, 10, 600+headersMax)
+	begun := blocks[599].Header
+	fresh := prepare(t, network.Node(settings), Config{}, prepare(t, source, Config{}).startServing()).startServing()
+	fresh.awaitPeers(1)
+	if _, err := fresh.State().Import(begun.StateRoot); err != nil {
+		t.Fatal(err)
+	}
+	chosen, err := fresh.syncer.chooseSnapshot(t.Context(), &chaintest.Last(blocks).Header)
+	if err != nil || *chosen != begun {
+		t.Fatalf("chose %v, %v; want block %s", chosen, err, begun.Ref())
 	}
 }
 

@@ -48,9 +48,9 @@ type Syncer struct {
 	services services
 	sources  *sources
 	progress *tracker
-	// walking has a place for each chain being examined, and importing one for
-	// the chain being executed.
-	walking, importing chan struct{}
+	walks    *walks
+	// importing has one place, for the chain being executed.
+	importing chan struct{}
 
 	mu       sync.Mutex // Orders what the chain is told.
 	hasPeers bool
@@ -63,7 +63,7 @@ func New(config Config) *Syncer {
 		config: config, chain: config.Chain, peers: config.Peers,
 		log:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		services: newServer(config.Chain).register(config.Host), sources: newSources(config.Host, config.Peers),
-		walking: make(chan struct{}, walksMax), importing: make(chan struct{}, 1),
+		walks: &walks{claimants: map[p2p.PeerID]bool{}}, importing: make(chan struct{}, 1),
 	}
 	s.progress = &tracker{log: s.log, onChange: func() {
 		s.mu.Lock()
@@ -75,6 +75,10 @@ func New(config Config) *Syncer {
 
 // Progress describes the long fetch that is under way, if there is one.
 func (s *Syncer) Progress() Progress { return s.progress.read() }
+
+// Gaining reports whether a better chain is arriving, so that mining on the head is a waste. Its
+// headers are not enough: whoever showed them and kept the blocks would stop every miner for ever.
+func (s *Syncer) Gaining() bool { return s.progress.gaining(time.Now()) }
 
 func (s *Syncer) setHasPeers(hasPeers bool) {
 	s.mu.Lock()
@@ -106,7 +110,7 @@ func (s *Syncer) Run(ctx context.Context) error {
 			follower.stop()
 			duties.start(ctx, duty)
 		}
-		s.setHasPeers(follower.inTouch(all) && !duties.awaitsTrusted.Load())
+		s.setHasPeers(follower.inTouch(all, time.Now()) && !duties.awaitsTrusted.Load())
 		select {
 		case <-ctx.Done():
 			return nil

@@ -148,11 +148,14 @@ func afterEntry(balance ledger.Amount, address ledger.Address, entry *chain.Entr
 }
 
 // install gives node the newest snapshot of server, without its backfill.
-func install(t *testing.T, node, server *chaintest.Node) ledger.Header {
+func install(t *testing.T, node, server *chaintest.Node, changes ...func(*chain.Anchor)) ledger.Header {
 	t.Helper()
 	pivot := server.Snapshots()[0]
 	anchor, err := server.Anchor(pivot.Hash())
 	check(t, err)
+	for _, change := range changes {
+		change(anchor)
+	}
 	snapshot, err := server.Snapshot(pivot.Hash())
 	check(t, err)
 	accounts, err := node.State().Import(pivot.StateRoot)
@@ -209,6 +212,76 @@ func TestASnapshotAndItsBackfilledHourMakeAWholeNode(t *testing.T) {
 	third.Take(blocks[pivot.Height+1:]...)
 	third.MustFollow(chaintest.Last(blocks), chaintest.Last(blocks))
 	wantProof(t, third, blocks[pivot.Height-1])
+}
+
+// Such an anchor is true, and would have the node wait for blocks that every honest peer has pruned.
+func TestAnAnchorThatReachesTooFarBackMakesTheBackfillNoLonger(t *testing.T) {
+	net, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(5)
+	server, node := net.Node(settings, snapshotsEvery(50)), net.Node(settings)
+	blocks := finalize(server, mined(server, 5), 100)
+	pivot := install(t, node, server, func(anchor *chain.Anchor) {
+		anchor.Oldest, anchor.Ancestors, anchor.Hashes = blocks[0].Header, merkle.Accumulator{}, nil
+		for _, block := range blocks[:anchor.Block.Header.Height] {
+			anchor.Hashes = append(anchor.Hashes, block.Header.Hash())
+		}
+	})
+	backfill(t, node, server)
+	if from := node.Status().HistoryFrom; from != pivot.Height-60 {
+		t.Fatalf("it wanted blocks down to height %d, and the hour begins at %d", from, pivot.Height-60)
+	}
+	node.Take(blocks[pivot.Height+1:]...)
+	node.MustFollow(chaintest.Last(blocks), chaintest.Last(blocks))
+	wantProof(t, node, blocks[pivot.Height-60])
+}
+
+func TestASnapshotAndItsHourAreKeptWhileAPeerReadsIt(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	server := net.Node(chaintest.ThresholdAt(5), snapshotsEvery(50), func(c *chain.Config) { c.Retention = 1 })
+	blocks := finalize(server, mined(server, 5), 100)
+	pivot := server.Snapshots()[0].Hash()
+	for range 30 {
+		_, err := server.Snapshot(pivot)
+		check(t, err)
+		blocks = finalize(server, blocks, 10)
+		check(t, server.Upkeep())
+	}
+	_, err := server.Anchor(pivot)
+	check(t, err)
+
+	net.NowMs.Add(ledger.LifetimeMaxMs)
+	finalize(server, blocks, 1)
+	check(t, server.Upkeep())
+	_, err = server.Snapshot(pivot)
+	wantError(t, err, chain.ErrNotFound)
+	if server.Status().HistoryFrom == 0 {
+		t.Error("pruning did not go on once the reader had left")
+	}
+}
+
+func TestReadersCannotHoldSnapshotsWithoutBound(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	server := net.Node(chaintest.ThresholdAt(1), snapshotsEvery(2))
+	blocks := finalize(server, mined(server, 1), 1)
+	first := server.Snapshots()[0].Hash()
+	readAll := func() {
+		for _, header := range server.Snapshots() {
+			_, err := server.Snapshot(header.Hash())
+			check(t, err)
+		}
+	}
+	for range 20 {
+		readAll()
+		blocks = finalize(server, blocks, 1)
+	}
+	if held := server.Snapshots(); len(held) != 6 || held[5].Hash() != first {
+		t.Fatalf("it holds %d snapshots, want the two newest and the first four that were read", len(held))
+	}
+	readAll()
+	dayLater := server.Make(ledger.KindStaked, chaintest.Last(blocks), 24*ledger.LifetimeMaxMs)
+	server.MustFollow(dayLater, dayLater)
+	if held := server.Snapshots(); len(held) != 2 {
+		t.Fatalf("a day later it holds %d snapshots", len(held))
+	}
 }
 
 func TestASnapshotAtABuriedWorkBlockLeadsThroughTheHandoff(t *testing.T) {

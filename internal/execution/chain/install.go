@@ -214,6 +214,10 @@ func (c *Chain) Backfill(block *ledger.Block) error {
 		if record.Header.Height > 0 {
 			meta.FromMs = record.Header.TimeMs
 		}
+		// An anchor may reach back further than it must, even to blocks that no peer keeps.
+		if c.reachesBack(&c.archive.RecordAt(meta.SnapshotAt).Header, &record.Header) {
+			meta.BackfillTo = meta.From
+		}
 		if record.Header.Kind == ledger.KindStaked {
 			record.Terminal = c.final.Terminal
 		}

@@ -12,6 +12,19 @@ import (
 // Has reports whether a block is stored, so that a child of it could be imported.
 func (c *Chain) Has(hash wire.Hash) bool { return c.archive.Record(hash) != nil }
 
+// contendingBlocks is how many blocks' work a rival may lag the head by.
+const contendingBlocks = 16
+
+// Contends reports whether a block's claim of work is enough for it to be taken from a peer, with
+// its ancestors. On an old fork false timestamps bring the difficulty down to nothing, and the
+// disk could be filled for free; this near the head they have no room. A fork that is passed over
+// is fetched if it ever comes near.
+func (c *Chain) Contends(header *ledger.Header) bool {
+	rule, head := c.Rule(), c.Head()
+	ours, theirs := rule.Counted(head.TotalWork), rule.Counted(header.TotalWork)
+	return theirs >= ours || (ours-theirs)/contendingBlocks < head.Difficulty || rule.Terminal(header)
+}
+
 // Header returns the header of a stored block of any fork, which may not have been executed.
 func (c *Chain) Header(hash wire.Hash) (ledger.Header, bool) {
 	if record := c.archive.Record(hash); record != nil {

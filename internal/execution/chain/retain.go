@@ -19,9 +19,13 @@ const (
 	pruneBlocks = 256
 
 	defaultSnapshotEveryBlocks = 128
-	// offeredMax lets a peer that started on the newest snapshot finish after the next has come.
-	// Each costs up to one copy of the state's tree in memory.
+	// offeredMax of the newest snapshots are kept whether or not anyone reads them.
 	offeredMax = 2
+	// An older one is kept while peers read it, since a large state takes hours. It costs the disk
+	// the old balances of the accounts changed since, so readers get only so many, for so long.
+	lentMax      = 4
+	lentIdleMs   = 10 * 60 * 1000
+	lentAgeMaxMs = 24 * 60 * 60 * 1000
 	// buriedBlocks is how deep a work block must be before its snapshot is worth offering. That is
 	// no finality: whoever fetches it must have their own reason to trust the block.
 	buriedBlocks = 32
@@ -36,6 +40,9 @@ func (c *Chain) prune() {
 	keep := c.archive.RecordAt(c.meta.From + pruneBlocks)
 	if keep == nil || keep.Header.TimeMs+uint64(c.config.Retention.Milliseconds()) > c.final.Header.TimeMs {
 		return
+	}
+	if c.pins.any(func(p *pin) bool { return c.inUse(p) && !c.reachesBack(&p.Header, &keep.Header) }) {
+		return // Its reader will want the hour before it, and all since.
 	}
 	meta := c.meta
 	meta.From, meta.FromMs, meta.BackfillTo = keep.Header.Height, keep.Header.TimeMs, keep.Header.Height
@@ -54,11 +61,23 @@ type pin struct {
 	*archive.Record
 	accounts *state.Snapshot
 	offered  bool
+	readAtMs uint64
+}
+
+// inUse is for the holder of the turn and of the pins' lock.
+func (c *Chain) inUse(p *pin) bool {
+	return c.config.Clock.NowMs() < p.readAtMs+lentIdleMs && c.tip.Header.TimeMs < p.Header.TimeMs+lentAgeMaxMs
 }
 
 type pins struct {
 	mu  sync.Mutex
 	all []*pin // Lowest first.
+}
+
+func (p *pins) any(matches func(*pin) bool) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.ContainsFunc(p.all, matches)
 }
 
 func (p *pins) keep(wanted func(*pin) bool) {
@@ -88,9 +107,16 @@ func (c *Chain) repin(linked nodes) {
 		// Without finality, a new pin replaces the one that is waiting for it.
 		return p.offered || due < 0
 	})
+	lent := 0
 	c.pins.keep(func(p *pin) bool {
-		offered--
-		return offered < offeredMax
+		if offered--; offered < offeredMax {
+			return true
+		}
+		if !c.inUse(p) {
+			return false
+		}
+		lent++
+		return lent <= lentMax
 	})
 	if due >= 0 {
 		accounts, err := linked[due].view.Pin()
@@ -116,12 +142,13 @@ func (c *Chain) Snapshots() []ledger.Header {
 }
 
 // Snapshot returns the accounts after one of those blocks. They stay the chain's to close, and
-// reading them fails once it has.
+// reading them fails once it has. Asking puts that off, so ask again for each read.
 func (c *Chain) Snapshot(block wire.Hash) (*state.Snapshot, error) {
 	c.pins.mu.Lock()
 	defer c.pins.mu.Unlock()
 	for _, p := range c.pins.all {
 		if p.offered && p.Hash == block {
+			p.readAtMs = c.config.Clock.NowMs()
 			return p.accounts, nil
 		}
 	}

@@ -29,8 +29,8 @@ func (s *Set) receiveBlock(_ context.Context, from p2p.PeerID, message []byte) p
 	}
 	rule := s.chain.Rule()
 	switch {
-	case rule.Shadow(header):
-		return p2p.Ignore // Before its signatures are checked: a shadow chain must cost us nothing.
+	case rule.Shadow(header) || !s.chain.Contends(header):
+		return p2p.Ignore // Before its signatures are checked: a chain that cannot win must cost us nothing.
 	case !s.chain.Has(header.Parent):
 		if rule.Terminal(header) || header.TotalWork > at.Head.TotalWork {
 			s.noteOrphan(from, header.Ref())

@@ -46,6 +46,22 @@ func TestWhichGossipedBlocksAreRelayedAndWhichAreBlamed(t *testing.T) {
 	want("a rival after the handoff is settled", legacy.Mine(mined[0]), p2p.Ignore)
 }
 
+// Far enough back, false timestamps take the difficulty down to 1, and then blocks are free.
+func TestAGossipedBlockFarBehindTheHeadIsNotStored(t *testing.T) {
+	network := chaintest.NewNetwork(t)
+	node, maker := network.Node(nil), network.Node(nil)
+	mined := node.Extend(ledger.KindWork, node.GenesisBlock(), 60)
+	maker.Take(mined...)
+	set := newSet(t, node)
+	cheap, rival := maker.Make(ledger.KindWork, mined[0], 8*chaintest.BlockTimeMs), maker.Mine(mined[55])
+	if verdict := set.receiveBlock(t.Context(), "peer", wire.MustMarshal(cheap)); verdict != p2p.Ignore || node.Has(cheap.Header.Hash()) {
+		t.Errorf("a block 59 behind: verdict %d, stored: %t", verdict, node.Has(cheap.Header.Hash()))
+	}
+	if verdict := set.receiveBlock(t.Context(), "peer", wire.MustMarshal(rival)); verdict != p2p.Accept {
+		t.Errorf("a block 3 behind: verdict %d", verdict)
+	}
+}
+
 func FuzzReceiveBlock(f *testing.F) {
 	network := chaintest.NewNetwork(f)
 	maker, node := network.Node(nil), network.Node(nil)
