@@ -103,10 +103,10 @@ func (s *Syncer) offeredAncestors(ctx context.Context, trusted *ledger.Header, d
 	var offered []ledger.Header
 	for next := trusted.Hash(); depth > 0; {
 		headers, err := s.fetchHeaders(ctx, holders(trusted), span{Newest: next, Count: uint32(min(depth, headersMax))})
-		if err != nil && len(offered) == 0 {
-			return nil, err
-		} else if err != nil {
+		if errors.Is(err, errUnavailable) && len(offered) > 0 {
 			break // The deepest offer may be a lie, about a block that nobody keeps.
+		} else if err != nil {
+			return nil, err
 		}
 		for _, header := range headers {
 			if offers[next] > 0 {

@@ -1,0 +1,58 @@
+# A hostile review of the engine
+
+The execution layer, the handoff rules, the store and the network were read by someone who had written none of them,
+as a miner, a proposer, a stranger with a socket, an HTTP client and a crash. It was a reading, with a test for each
+suspicion that survived; nothing was fuzzed or rehearsed for it.
+
+It found no way to apply a transfer twice, to get `rejected` on wrong grounds, to hear of finality before the fsync,
+to poison the cache of refusals or of signatures, or to forge a chunk or an anchor. All that it found costs liveness
+or disk, and most of it cost the attacker nothing.
+
+## Found and fixed
+Each test was seen to fail on the code as it was.
+
+| Attack | Fix | Test |
+|---|---|---|
+| **Free blocks fill the disk.** On an old fork, timestamps eight block times apart cut the difficulty by 16/23 a block, so reaching 1 costs about 2.3 blocks' work (arithmetic). Any sealed block with a known parent was stored, by gossip or as a lead, and the work era prunes nothing | `Chain.Contends`: a peer's block must be within 16 blocks' work of the head, and a short gap's work is verified before any of it is stored | `TestAGossipedBlockFarBehindTheHeadIsNotStored`, `TestALiarCannotHaveACheapForkStored` |
+| **One peer stops all catching up.** It could have four leads, there were three places for walking headers, and a lead can be stalled. The node then served a stale head, or never got a rival terminal block's ancestors | A place for each claimant; only walks of over 32,768 blocks share | `TestOnePeersStalledLeadsDoNotKeepANodeFromAnothersChain` |
+| **Censoring gossip, in both layers.** gossipsub marks a message as seen before it is judged. A peer that had used up its allowance, and was first with a real block, had it dropped, and every honest copy was then a duplicate. Guests could publish too | Both are sieved out before the message is marked | `TestAPeerOverItsAllowanceCannotCensorAMessageBySendingItFirst` |
+| **An anchor that is true but too long.** It could reach back 131,072 blocks, past what peers keep. The backfill's end is on disk, so the node would be syncing even after a restart | The backfill ends as soon as it has enough | `TestAnAnchorThatReachesTooFarBackMakesTheBackfillNoLonger` |
+| **A large snapshot never finished**, three ways: peers dropped it within ten minutes; a retry looked only 1,024 blocks back; and once installed it was far behind, so the next was fetched | Peers keep one that is being read (four at most, for a day at most) with its history; a retry looks back a day and a half; an installed one is followed by a replay | `TestASnapshotAndItsHourAreKeptWhileAPeerReadsIt`, `TestReadersCannotHoldSnapshotsWithoutBound`, `TestASnapshotThatWasBegunIsChosenAgainLongAfter`, `TestASnapshotResumesAfterARestartThoughANewerOneIsOffered` |
+| **Headers without bodies.** A miner one block ahead could keep its peers syncing long after it was overtaken: 30 s by silence, 25 minutes by slowly answering busy (arithmetic) | A fetch ends when the head overtakes it | `TestAWithheldChainStopsNoMinerAndCountsOnlyUntilItIsOvertaken` |
+| **Boasts keep a starting node syncing.** Each new claimant got its own 10 s | 20 s for all of them together | `TestAStreamOfBoastersDelaysANodesStartOnlyForAWhile` |
+
+Three smaller changes have no test of their own: busy peers are retried for 15 s and not 50 times, a snapshot that
+made progress renews the patience for it, and the sieve's refusal of guests.
+
+**The miner** mined on while a heavier chain was being fetched. The obvious fix, resting whenever the node is fetching,
+would be worse than the waste: one miner who showed headers and kept the bodies would stop all the others, and so
+could never be overtaken. It rests only while blocks have arrived in the last 5 s (`Syncer.Gaining`).
+
+Of the fixes for snapshots, moving an import on to a newer root was passed over: at 104 transfers a second every
+chunk changes within minutes (arithmetic). None of this has been tried with a state of 60 GB.
+
+## Tests that their authors changed
+- **Gossip, which now probes first: as strict.** The large message is still sent once, and all eleven hosts must get
+  those very bytes. It no longer claims that a host relays before its mesh has formed, which was never true; `Topic` says so.
+- **Resuming a snapshot, with its distance raised from 32 to 39: hid a bug.** At 32 the node installed the snapshot,
+  found itself still far behind, and fetched another: 8 chunks for 4. It is 32 again.
+- The model test of forks now skips three restarts in four. It still restarts, and the crash test covers every write.
+
+## The two fixes for the livelock after a split
+The chain's (a run of payloads keeps the disk for 2 s) is sound and needed. It never moves finality, the node says
+syncing throughout, and it alone covers a changed choice, a build, or a payload on the old fork. Its price: while a deep
+rival's payloads keep coming less than 2 s apart, the node neither builds nor votes on its own fork. The feeder's (no
+heartbeat while payloads are in flight) is sound, since it withholds only a repeat of the same choice and lease, but
+adds nearly nothing to the chain's.
+
+## Left
+1. **A look-up by id alone reads every segment of the index**, under the lock that commits wait for, and all history
+   is kept by default. An unknown id costs 10 ms after a month and 120 ms after a year (arithmetic, at 16 µs a segment),
+   and one address may ask 2,000 times a second. Public nodes should set `history`. The remedy is a coarser index for old segments.
+2. A caller that never reads can hold all of a service's places at one node for 30 s at a time; two addresses can take all
+   HTTP connections; a stranger can hold a node's four lent snapshots; three can hold the places for long walks. Identities
+   are free, so these need limits by subnet, or scoring.
+3. If the handoff stays unsettled for some 240 block times (arithmetic), a fork just under the threshold has had time to
+   lower its difficulty, and rival terminal blocks become cheap. Each is executed and stored until the handoff settles.
+4. A snapshot's pin does not survive its server's restart, and the rule against a second snapshot does not survive the client's.
+5. Gossip waiting to be judged is bounded by count (256 queued, 256 a topic), which at 16 MiB a message is too much.
