@@ -117,19 +117,19 @@ func (c *cursor) summary(top *tree, at Subtree) Summary {
 		return top.lookup(at)
 	}
 	for _, s := range slices.Backward(c.steps) {
-		if i, found := sort.Find(len(s.summaries), func(i int) int { return at.compare(s.summaries[i].at) }); found {
+		if i, found := sort.Find(len(s.summaries), func(i int) int { return compareStored(at, s.summaries[i].at) }); found {
 			return s.summaries[i].result(s.undo)
 		}
 	}
 	if c.summaries == nil && c.err == nil {
 		var err error
-		c.summaries, err = c.accounts.Clone(pebble.CloneOptions{IterOptions: kindBounds(c.slot, kindSummary)})
+		c.summaries, err = c.accounts.Clone(pebble.CloneOptions{IterOptions: kindBounds(c.slot, kindPart)})
 		c.fail(err)
 	}
 	if c.err != nil {
 		return Summary{}
 	}
-	c.key = c.slot.subtreeKey(c.key, kindSummary, at)
+	c.key = c.slot.summaryKey(c.key, at)
 	if !c.summaries.SeekGE(c.key) || !bytes.Equal(c.summaries.Key(), c.key) {
 		c.fail(c.summaries.Error())
 		return Summary{}

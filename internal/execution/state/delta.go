@@ -2,6 +2,8 @@ package state
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"sort"
@@ -38,12 +40,23 @@ func (c *summaryChange) result(undo bool) Summary {
 	return c.after
 }
 
-func compareSummaryChanges(a, b summaryChange) int { return a.at.compare(b.at) }
+func compareSummaryChanges(a, b summaryChange) int { return compareStored(a.at, b.at) }
+
+// compareStored orders subtrees as their summaries are ordered on disk.
+func compareStored(a, b Subtree) int {
+	if a.Depth > bucketDepth && b.Depth > bucketDepth {
+		bucket := func(s Subtree) uint32 { return binary.BigEndian.Uint32(s.Prefix[:]) >> (32 - bucketDepth) }
+		if order := cmp.Compare(bucket(a), bucket(b)); order != 0 {
+			return order
+		}
+	}
+	return a.compare(b)
+}
 
 // delta is the difference between two states, as rows on disk. It is immutable.
 type delta struct {
 	accounts  []Change        // By address.
-	summaries []summaryChange // By depth, then prefix, so the buckets come first.
+	summaries []summaryChange // As on disk, so the buckets come first.
 }
 
 // step is a delta and the direction in which to cross it.
@@ -59,7 +72,7 @@ func (s step) writeTo(w *rowWriter) {
 		w.account(s.accounts[i].Address[:], s.accounts[i].result(s.undo))
 	}
 	for i := range s.summaries {
-		w.subtree(kindSummary, s.summaries[i].at, s.summaries[i].result(s.undo))
+		w.summary(s.summaries[i].at, s.summaries[i].result(s.undo))
 	}
 }
 

@@ -225,11 +225,13 @@ func (h *hasher) update(at Subtree, before Summary, changes []Change) Summary {
 		return h.rebuild(at, before, changes)
 	}
 	cut := sort.Search(len(changes), func(i int) bool { return sideOf(changes[i].Address[:], at.Depth) == 1 })
-	var halves [2]summaryChange
+	// Reading both halves before going down either keeps the cursor moving forward.
+	halves := [2]summaryChange{{at: at.child(0)}, {at: at.child(1)}}
+	for side := range halves {
+		halves[side].before = h.cursor.summary(h.draft.tree, halves[side].at)
+	}
 	for side, part := range [2][]Change{changes[:cut], changes[cut:]} {
-		child := at.child(byte(side))
-		old := h.cursor.summary(h.draft.tree, child)
-		halves[side] = summaryChange{child, old, h.update(child, old, part)}
+		halves[side].after = h.update(halves[side].at, halves[side].before, part)
 	}
 	after := join(halves[0].after, halves[1].after)
 	if isLeaf(at, after.Accounts) {

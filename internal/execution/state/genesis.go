@@ -47,7 +47,7 @@ func (s *Store) BuildGenesis(ctx context.Context, genesis *network.Genesis) (*Im
 	}
 	if depth > 0 {
 		// Otherwise each clone would do this for itself, and keep its own copy.
-		if err := s.db.Compact(ctx, im.slot.key(kindSummary), im.slot.key(kindSummary+1), true); err != nil {
+		if err := s.db.Compact(ctx, im.slot.key(kindBucket), im.slot.key(kindPart+1), true); err != nil {
 			return nil, s.db.Explain(err)
 		}
 	}

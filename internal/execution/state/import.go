@@ -156,12 +156,12 @@ func (im *Import) fill(wanted Subtree, chunk *verifiedChunk) error {
 	if err := im.write(writer, chunk.Subtree, chunk.Rows, chunk.summaries); err != nil {
 		return err
 	}
-	writer.subtree(kindWanted, wanted, Summary{})
+	writer.wanted(wanted, Summary{})
 	rest := make(map[Subtree]Summary)
 	for depth := wanted.Depth + 1; depth <= chunk.Subtree.Depth; depth++ {
 		if sibling := chunk.Siblings[depth-1]; sibling.Accounts > 0 {
 			rest[chunk.sibling(depth)] = sibling
-			writer.subtree(kindWanted, chunk.sibling(depth), sibling)
+			writer.wanted(chunk.sibling(depth), sibling)
 		}
 	}
 	whole := Summary{Hash: im.root, Accounts: chunk.accountsTotal}
@@ -181,7 +181,7 @@ func (im *Import) fill(wanted Subtree, chunk *verifiedChunk) error {
 func (im *Import) write(writer *rowWriter, at Subtree, all rows, summaries []summaryChange) error {
 	slices.SortFunc(summaries, compareSummaryChanges)
 	for _, summary := range summaries {
-		writer.subtree(kindSummary, summary.at, summary.after)
+		writer.summary(summary.at, summary.after)
 	}
 	if all.count() >= ingestAccountsMin {
 		return im.store.db.Explain(im.ingest(at, all))

@@ -25,8 +25,9 @@ const (
 // The second byte of a key in a slot.
 const (
 	kindAccount = 'a' // address → balance
+	kindBucket  = 'b' // depth, prefix → summary
+	kindPart    = 'c' // bucket, depth, prefix → summary of a part of a split bucket
 	kindImport  = 'i' // → the root being imported
-	kindSummary = 's' // depth, prefix → summary
 	kindWanted  = 'w' // depth, prefix → summary of a subtree that the import lacks
 
 	kindBytes = 2
@@ -40,14 +41,26 @@ func (s slot) span() pebble.KeyRange {
 
 func (s slot) key(kind byte) []byte { return []byte{byte(s), kind} }
 
-// accountKey and subtreeKey reuse the memory of buffer.
+// These reuse the memory of buffer.
 func (s slot) accountKey(buffer, address []byte) []byte {
 	return append(append(buffer[:0], byte(s), kindAccount), address...)
 }
 
 func (s slot) subtreeKey(buffer []byte, kind byte, at Subtree) []byte {
-	key := binary.BigEndian.AppendUint16(append(buffer[:0], byte(s), kind), at.Depth)
-	return append(key, at.Prefix[:at.prefixBytes()]...)
+	return appendSubtree(append(buffer[:0], byte(s), kind), at)
+}
+
+// summaryKey keeps the buckets together, for a quick start, and the parts of each bucket
+// together, so that a walk down to a leaf stays in one disk block.
+func (s slot) summaryKey(buffer []byte, at Subtree) []byte {
+	if at.Depth == bucketDepth {
+		return s.subtreeKey(buffer, kindBucket, at)
+	}
+	return appendSubtree(s.subtreeKey(buffer, kindPart, subtreeOf(at.Prefix, bucketDepth)), at)
+}
+
+func appendSubtree(key []byte, at Subtree) []byte {
+	return append(binary.BigEndian.AppendUint16(key, at.Depth), at.Prefix[:at.prefixBytes()]...)
 }
 
 func (s slot) committedValue(root wire.Hash) []byte { return append([]byte{byte(s)}, root[:]...) }
@@ -84,8 +97,17 @@ func (w *rowWriter) account(address []byte, balance ledger.Amount) {
 	w.write(balance != 0)
 }
 
-func (w *rowWriter) subtree(kind byte, at Subtree, summary Summary) {
-	w.key = w.slot.subtreeKey(w.key, kind, at)
+func (w *rowWriter) summary(at Subtree, summary Summary) {
+	w.key = w.slot.summaryKey(w.key, at)
+	w.writeSummary(summary)
+}
+
+func (w *rowWriter) wanted(at Subtree, summary Summary) {
+	w.key = w.slot.subtreeKey(w.key, kindWanted, at)
+	w.writeSummary(summary)
+}
+
+func (w *rowWriter) writeSummary(summary Summary) {
 	w.value = summary.appendTo(w.value[:0])
 	w.write(summary.Accounts != 0)
 }

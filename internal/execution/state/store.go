@@ -82,11 +82,7 @@ func (s *Store) adopt(in slot, top *tree) {
 func (s *Store) loadTree(in slot) (*tree, error) {
 	var top *tree
 	var buckets []summaryChange
-	bounds := &pebble.IterOptions{
-		LowerBound: in.subtreeKey(nil, kindSummary, Subtree{Depth: bucketDepth}),
-		UpperBound: in.subtreeKey(nil, kindSummary, Subtree{Depth: bucketDepth + 1}),
-	}
-	err := s.scanSubtrees(bounds, func(at Subtree, summary Summary) {
+	err := s.scanSubtrees(kindBounds(in, kindBucket), func(at Subtree, summary Summary) {
 		if buckets = append(buckets, summaryChange{at: at, after: summary}); len(buckets) == loadBucketsMax {
 			top, buckets = top.with(0, buckets, false), buckets[:0]
 		}

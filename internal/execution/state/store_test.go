@@ -80,7 +80,8 @@ func TestViewsMatchAModelThroughForksAndCommitsInAnyOrder(t *testing.T) {
 		delete(emptied, bank)
 		view, _ := extend(t, reopened.Committed(), f.committed, emptied)
 		commit(t, view, false)
-		must(t, reopened.scanSubtrees(kindBounds(reopened.slot, kindSummary), func(at Subtree, _ Summary) {
+		summaries := &pebble.IterOptions{LowerBound: reopened.slot.key(kindBucket), UpperBound: reopened.slot.key(kindPart + 1)}
+		must(t, reopened.scanSubtrees(summaries, func(at Subtree, _ Summary) {
 			if at != subtreeOf(bank, bucketDepth) {
 				t.Fatalf("the summary of %s was left behind", at)
 			}
@@ -165,7 +166,7 @@ func TestDamagedRowsAreFound(t *testing.T) {
 	if err := store.Committed().Draft().Move(bank, stray, 1); !errors.Is(err, disk.ErrCorrupt) {
 		t.Errorf("a missing row was read as an empty account: %v", err)
 	}
-	must(t, store.db.Delete(store.slot.subtreeKey(nil, kindSummary, subtreeOf(bank, bucketDepth)), pebble.NoSync))
+	must(t, store.db.Delete(store.slot.summaryKey(nil, subtreeOf(bank, bucketDepth)), pebble.NoSync))
 	if _, err := Open(store.db); !errors.Is(err, disk.ErrCorrupt) {
 		t.Errorf("opened without a bucket: %v", err)
 	}

@@ -68,7 +68,7 @@ func (s Subtree) last() ledger.Address {
 	return last
 }
 
-// compare orders subtrees as their keys are ordered on disk.
+// compare puts larger subtrees first.
 func (s Subtree) compare(other Subtree) int {
 	if s.Depth != other.Depth {
 		return cmp.Compare(s.Depth, other.Depth)
