@@ -43,8 +43,15 @@ func prepare(ctx context.Context, options ImportOptions) (*workload, error) {
 	if err != nil {
 		return nil, err
 	}
-	w.file, err = network.Parse(encoded)
-	return w, err
+	if w.file, err = network.Parse(encoded); err != nil {
+		return nil, err
+	}
+	return w, w.buildGenesis(ctx)
+}
+
+// buildGenesis does nothing if the store is there. Deleting it times another layout on the same blocks.
+func (w *workload) buildGenesis(ctx context.Context) error {
+	return w.withEngine(ctx, w.genesisDir(), func(*engine) error { return nil })
 }
 
 // make writes the network file last, so that its presence says the rest is whole.
@@ -55,7 +62,7 @@ func (w *workload) make(ctx context.Context, options ImportOptions) error {
 	traffic := newTraffic(options.StateBytes)
 	w.file = traffic.file
 	options.Logger.Info("building the state", "accounts", w.file.Genesis.Filler.Count+uint64(len(traffic.payers)))
-	if err := w.withEngine(ctx, w.genesisDir(), func(*engine) error { return nil }); err != nil {
+	if err := w.buildGenesis(ctx); err != nil {
 		return err
 	}
 	options.Logger.Info("signing transfers and mining blocks", "blocks", options.Blocks)
