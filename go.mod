@@ -2,6 +2,8 @@ module github.com/larchmont-pay/larchmont
 
 go 1.26.8
 
+ignore node_modules
+
 require (
 	github.com/btcsuite/btcd/btcutil v1.2.0
 	github.com/cockroachdb/pebble/v2 v2.1.7

@@ -1,10 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
+	"net/url"
 	"sync"
 	"time"
 
@@ -21,17 +24,20 @@ type Config struct {
 	ChainID wire.Hash
 	// HTTP is optional.
 	HTTP *http.Client
+	// Logger is optional. It is told why a feed is held up, which no return value can say.
+	Logger *slog.Logger
 }
 
 // Client spreads calls over several nodes, and passes over those that are down, syncing, on another
 // chain or on the old rules. It is safe for concurrent use.
 type Client struct {
 	nodes []Node
+	log   *slog.Logger
 
 	mu      sync.Mutex
 	chainID wire.Hash
 	surveys []survey // One for each node.
-	first   int      // The node that answered last, and so is asked first.
+	first   int      // The node to ask first: the last to succeed, or the one after the last to fail.
 }
 
 // survey is a node's last status, kept briefly so that a payment costs one call, not two.
@@ -49,23 +55,35 @@ func New(config Config) (*Client, error) {
 		return nil, errors.New("a client needs the URL of at least one node")
 	}
 	c := &Client{chainID: config.ChainID, surveys: make([]survey, len(config.URLs))}
-	for _, url := range config.URLs {
-		c.nodes = append(c.nodes, Node{URL: url, HTTP: config.HTTP})
+	c.log = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	for _, text := range config.URLs {
+		if parsed, err := url.Parse(text); err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" {
+			return nil, fmt.Errorf("%q is not a node's URL, which begins http:// or https://", text)
+		}
+		c.nodes = append(c.nodes, Node{URL: text, HTTP: config.HTTP})
 	}
 	return c, nil
 }
 
-// Status returns the status of the first node that answers for the right chain.
+// Status returns the status of the first upgraded node that is not syncing, or else of the first
+// that answers. A legacy node would say for ever that the handoff is still to come.
 func (c *Client) Status(ctx context.Context) (rest.Status, error) {
 	var errs []error
+	var best *rest.Status
 	for _, i := range c.order() {
-		status, err := c.survey(ctx, i)
-		if err == nil {
+		switch status, err := c.survey(ctx, i); {
+		case err != nil:
+			errs = append(errs, err)
+		case status.Rules != rest.RulesLegacy && !status.Syncing:
 			return status, nil
+		case best == nil || best.Rules == rest.RulesLegacy:
+			best = &status
 		}
-		errs = append(errs, err)
 	}
-	return rest.Status{}, errors.Join(errs...)
+	if best == nil {
+		return rest.Status{}, errors.Join(errs...)
+	}
+	return *best, nil
 }
 
 // Account reads a balance from the first node that can give it.
@@ -84,14 +102,14 @@ func (c *Client) AnyNode(ctx context.Context, try func(Node) error) error {
 	var errs []error
 	succeeds := func(i int) bool {
 		err := try(c.nodes[i])
-		if err != nil {
-			errs = append(errs, fmt.Errorf("%s: %w", c.nodes[i].URL, err))
-			return false
-		}
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.first = i
-		return true
+		if c.first = i; err != nil {
+			// Calls made within the next try move on too, or one node's false era proof would spoil every receipt.
+			c.first = (i + 1) % len(c.nodes)
+			errs = append(errs, fmt.Errorf("%s: %w", c.nodes[i].URL, err))
+		}
+		return err == nil
 	}
 
 	var legacy []int
@@ -113,6 +131,18 @@ func (c *Client) AnyNode(ctx context.Context, try func(Node) error) error {
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// upgradedCount counts the nodes that are not known to be on the old rules.
+func (c *Client) upgradedCount() (count int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i := range c.surveys {
+		if c.surveys[i].status.Rules != rest.RulesLegacy {
+			count++
+		}
+	}
+	return count
 }
 
 func (c *Client) order() []int {

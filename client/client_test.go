@@ -34,6 +34,11 @@ func (s *scripted) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		s.mu.Lock()
 		s.sent, answer = append(s.sent, string(body)), s.answer
 		s.mu.Unlock()
+		if status, ok := answer.(rest.TransferStatus); ok && status.ID.IsZero() {
+			transfer, _ := rest.DecodeTransfer(body)
+			status.ID = transfer.ID(s.chainID)
+			answer = status
+		}
 	}
 	if problem, ok := answer.(*rest.Problem); ok {
 		w.WriteHeader(problem.Status)
@@ -65,7 +70,9 @@ func TestSettleSendsTheSameBytesPastNodesThatCannotFinish(t *testing.T) {
 	syncing := &scripted{rules: rest.RulesUpgraded, chainID: wire.Hash{1}, answer: rest.NewProblem(rest.CodeSyncing, "")}
 	cutOff := &scripted{rules: rest.RulesUpgraded, chainID: wire.Hash{1}, answer: rest.TransferStatus{Status: rest.Pending}}
 	good := &scripted{rules: rest.RulesUpgraded, chainID: wire.Hash{1}, answer: final}
-	c, transfer := signed(t, []string{"http://127.0.0.1:1"}, legacy, foreign, syncing, cutOff, good)
+	muddled := &scripted{rules: rest.RulesUpgraded, chainID: wire.Hash{1}, answer: rest.TransferStatus{ID: wire.Hash{9}, Status: rest.Rejected, Final: true}}
+	c, transfer := signed(t, []string{"http://127.0.0.1:1"}, legacy, foreign, syncing, cutOff, muddled, good)
+	final.ID = transfer.ID(wire.Hash{1})
 
 	if status, err := c.Settle(t.Context(), transfer); err != nil || status != final {
 		t.Fatalf("%+v, %v", status, err)
@@ -83,6 +90,22 @@ func TestATimeoutIsUnknownEvenAfterRefusals(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
 	if status, err := c.Settle(ctx, transfer); !errors.Is(err, ErrUnknown) || status.Final {
+		t.Fatalf("%+v, %v", status, err)
+	}
+}
+
+func TestAnAlteredTransferIsAnErrorAndIsNotSent(t *testing.T) {
+	node := &scripted{rules: rest.RulesUpgraded, chainID: wire.Hash{1}}
+	c, transfer := signed(t, nil, node)
+	transfer.Amount++
+	if _, err := c.Settle(t.Context(), transfer); !errors.Is(err, ledger.ErrBadSignature) || len(node.sent) > 0 {
+		t.Fatalf("%v, after sending %d", err, len(node.sent))
+	}
+}
+
+func TestStatusIsNotALegacyNodesWhileAnotherAnswers(t *testing.T) {
+	c, _ := signed(t, nil, &scripted{rules: rest.RulesLegacy, chainID: wire.Hash{1}}, &scripted{rules: rest.RulesUpgraded, chainID: wire.Hash{1}})
+	if status, err := c.Status(t.Context()); err != nil || status.Rules != rest.RulesUpgraded {
 		t.Fatalf("%+v, %v", status, err)
 	}
 }

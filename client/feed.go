@@ -15,8 +15,14 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
-// streamSilenceMax is two of a node's heartbeats, and a little more.
-const streamSilenceMax = 35 * time.Second
+// CursorNow starts a feed after all that is final already.
+const CursorNow = "now"
+
+const (
+	// streamSilenceMax is two of a node's heartbeats, and a little more.
+	streamSilenceMax  = 35 * time.Second
+	complaintInterval = 30 * time.Second
+)
 
 // ErrHistoryMissing means that a node has pruned, or never held, the part of a feed after the cursor.
 var ErrHistoryMissing = errors.New("the node lacks the history after that cursor; use one that keeps all of it")
@@ -39,28 +45,33 @@ func (n Node) Feed(ctx context.Context, address ledger.Address, cursor string) (
 	return feed, err
 }
 
+// FeedEnd returns the cursor after all that is final now. Before the handoff nothing is, so that is "".
+func (c *Client) FeedEnd(ctx context.Context, address ledger.Address) (cursor string, err error) {
+	err = c.AnyNode(ctx, func(node Node) error {
+		page, err := node.Feed(ctx, address, CursorNow)
+		cursor = page.NextCursor
+		return err
+	})
+	if hasCode(err, rest.CodeNoFinalityYet) {
+		return "", nil
+	}
+	return cursor, err
+}
+
 // Follow calls visit with each finalized entry of an account after the cursor, in order and once,
 // and then with each new one, moving between nodes as they fail. It returns when ctx ends, visit
-// fails, or every node says [ErrHistoryMissing]. Save an entry's Cursor to go on after a restart.
+// fails, the cursor is malformed, or every upgraded node says [ErrHistoryMissing]. Save an entry's
+// Cursor to go on after a restart.
 func (c *Client) Follow(ctx context.Context, address ledger.Address, cursor string, visit func(rest.FeedEntry) error) error {
-	var visitErr error
+	var complained time.Time
 	for {
-		lacking := 0
-		_ = c.AnyNode(ctx, func(node Node) error {
-			err := node.stream(ctx, address, &cursor, func(entry rest.FeedEntry) bool {
-				visitErr = visit(entry)
-				return visitErr == nil
-			})
-			if errors.Is(err, ErrHistoryMissing) {
-				lacking++
-			}
+		over, err := c.followRound(ctx, address, &cursor, visit)
+		if over {
 			return err
-		})
-		switch {
-		case visitErr != nil:
-			return visitErr
-		case lacking == len(c.nodes):
-			return ErrHistoryMissing
+		}
+		if ctx.Err() == nil && time.Since(complained) > complaintInterval {
+			complained = time.Now()
+			c.log.Warn("no node is serving the feed; trying on", "cursor", cursor, "why", err)
 		}
 		select {
 		case <-ctx.Done():
@@ -68,6 +79,44 @@ func (c *Client) Follow(ctx context.Context, address ledger.Address, cursor stri
 		case <-time.After(retryPause):
 		}
 	}
+}
+
+// followRound streams from each node until it fails, and reports whether more rounds are of no use.
+func (c *Client) followRound(ctx context.Context, address ledger.Address, cursor *string, visit func(rest.FeedEntry) error) (over bool, err error) {
+	// "Now" is fixed once, or each new connection would skip what became final since the last.
+	if *cursor == CursorNow {
+		end, err := c.FeedEnd(ctx, address)
+		if err != nil {
+			return false, err
+		}
+		*cursor = end
+	}
+	var visitErr error
+	var lacking, refusing int
+	err = c.AnyNode(ctx, func(node Node) error {
+		err := node.stream(ctx, address, cursor, func(entry rest.FeedEntry) bool {
+			if visitErr = ctx.Err(); visitErr == nil {
+				visitErr = visit(entry)
+			}
+			return visitErr == nil
+		})
+		switch {
+		case errors.Is(err, ErrHistoryMissing):
+			lacking++
+		case hasCode(err, rest.CodeMalformed):
+			refusing++
+		}
+		return err
+	})
+	if visitErr != nil {
+		return true, visitErr
+	}
+	return lacking+refusing >= max(c.upgradedCount(), 1), err
+}
+
+func hasCode(err error, code rest.Code) bool {
+	problem, ok := errors.AsType[*rest.Problem](err)
+	return ok && problem.Code == code
 }
 
 // stream reads server-sent events and advances the cursor. It returns nil only if visit says stop.
@@ -97,6 +146,9 @@ func (n Node) stream(ctx context.Context, address ledger.Address, cursor *string
 		case "data":
 			data = value
 		case "": // Only a whole event counts, so one that is cut short is sent again.
+			if lines.Text() != "" {
+				continue // A proxy's comment.
+			}
 			silence.Stop()
 			if more, err := dispatch(name, data, visit); err != nil || !more {
 				return err

@@ -92,6 +92,7 @@ func (c *Client) Sign(ctx context.Context, signer Signer, order Order) (ledger.T
 
 // Settle sends a transfer until its outcome is final, which includes being rejected. If ctx ends
 // first, it returns the last status that it saw, and [ErrUnknown] with what the nodes last said.
+// Any other error means that these bytes are not a signed transfer of this chain, and were not sent.
 func (c *Client) Settle(ctx context.Context, transfer ledger.Transfer) (rest.TransferStatus, error) {
 	return c.send(ctx, transfer, waitPerNode, func(s rest.TransferStatus) bool { return s.Final })
 }
@@ -104,12 +105,20 @@ func (c *Client) Include(ctx context.Context, transfer ledger.Transfer) (rest.Tr
 
 func (c *Client) send(ctx context.Context, transfer ledger.Transfer, wait time.Duration, done func(rest.TransferStatus) bool) (rest.TransferStatus, error) {
 	var last rest.TransferStatus
-	var why error
+	var why, invalid error
 	for {
 		err := c.AnyNode(ctx, func(node Node) error {
+			// A node's word that the bytes are bad is no verdict, but our own check is.
+			id, err := c.identify(&transfer)
+			if invalid = err; invalid != nil {
+				return nil //nolint:nilerr // No other node is to be tried.
+			}
 			status, err := node.Submit(ctx, transfer, within(ctx, wait))
 			if err != nil {
 				return err
+			}
+			if status.ID != id {
+				return fmt.Errorf("it answered for transfer %s", status.ID.Short())
 			}
 			if last = status; !done(status) {
 				return fmt.Errorf("the transfer is %s", status.Status)
@@ -117,7 +126,7 @@ func (c *Client) send(ctx context.Context, transfer ledger.Transfer, wait time.D
 			return nil
 		})
 		if err == nil {
-			return last, nil
+			return last, invalid
 		}
 		if why == nil || ctx.Err() == nil {
 			why = err
@@ -128,6 +137,18 @@ func (c *Client) send(ctx context.Context, transfer ledger.Transfer, wait time.D
 		case <-time.After(retryPause):
 		}
 	}
+}
+
+// identify checks a transfer. The chain is known once any node has been surveyed.
+func (c *Client) identify(transfer *ledger.Transfer) (wire.Hash, error) {
+	c.mu.Lock()
+	chainID := c.chainID
+	c.mu.Unlock()
+	id := transfer.ID(chainID)
+	if !transfer.Verify(id) {
+		return id, fmt.Errorf("%w: the transfer was altered, or signed for a chain other than %s", ledger.ErrBadSignature, chainID.Short())
+	}
+	return id, transfer.Check()
 }
 
 // within shortens a wait so that the node answers, with whatever it knows, before ctx ends.

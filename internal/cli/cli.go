@@ -74,6 +74,7 @@ func rootCommand() *cobra.Command {
 		receiptCommand(),
 		statementCommand(),
 		webhooksCommand(),
+		openAPICommand(),
 	)
 	addGroup(root, "Prepare the handoff:",
 		networkCommand(),

@@ -6,13 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"net/url"
 
 	"github.com/gofrs/flock"
 	"github.com/spf13/cobra"
 
 	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/execution/httpapi"
 	"github.com/larchmont-pay/larchmont/internal/merchant/statement"
 	"github.com/larchmont-pay/larchmont/internal/merchant/webhook"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
@@ -86,10 +86,7 @@ func webhooksCommand() *cobra.Command {
 			return errors.Join(fmt.Errorf("cannot lock %s; is another `larchmont webhooks` using it?", config.CursorFile), err)
 		}
 		defer lock.Close()
-		config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-		if wantsJSON(cmd) {
-			config.Logger = slog.New(slog.NewJSONHandler(cmd.OutOrStdout(), nil))
-		}
+		config.Logger = logger(cmd)
 		return webhook.Run(cmd.Context(), config)
 	}
 	return cmd
@@ -101,7 +98,23 @@ func webhookSecret(path string) (string, error) {
 		var key [32]byte
 		_, _ = rand.Read(key[:]) // It cannot fail.
 		secret = base64.StdEncoding.AppendEncode([]byte("whsec_"), key[:])
-		err = home.WriteFile(path, secret, 0o600)
+		err = home.CreateFile(path, secret, 0o600)
 	}
 	return string(secret), err
+}
+
+func openAPICommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "openapi",
+		Short: "Print the OpenAPI description of a node's API, to generate a client from",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			description, err := httpapi.OpenAPI()
+			if err != nil {
+				return err
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s\n", description)
+			return err
+		},
+	}
 }

@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"time"
 
@@ -20,7 +23,14 @@ import (
 // nodeFlag adds --node, and returns a way to connect to those nodes once flags are parsed.
 func nodeFlag(cmd *cobra.Command) (connect func() (*client.Client, error)) {
 	urls := cmd.Flags().StringSlice("node", []string{"http://" + home.DefaultSettings().API.Listen}, "a node's URL; name several to fail over")
-	return func() (*client.Client, error) { return client.New(client.Config{URLs: *urls}) }
+	return func() (*client.Client, error) { return client.New(client.Config{URLs: *urls, Logger: logger(cmd)}) }
+}
+
+func logger(cmd *cobra.Command) *slog.Logger {
+	if wantsJSON(cmd) {
+		return slog.New(slog.NewJSONHandler(cmd.OutOrStdout(), nil))
+	}
+	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 }
 
 type payment struct {
@@ -72,21 +82,9 @@ func payCommand() *cobra.Command {
 
 // signOnce returns the saved transfer if there is one, and otherwise signs and saves it.
 func (p *payment) signOnce(ctx context.Context, nodes *client.Client) (transfer ledger.Transfer, err error) {
-	saved, err := os.ReadFile(p.saveFile)
-	if err == nil {
-		transfer, problem := rest.DecodeTransfer(saved)
-		if problem != nil {
-			return transfer, fmt.Errorf("%s: %w", p.saveFile, problem)
-		}
-		if p.keyFile != "" && (transfer.Payee != p.order.Payee || transfer.Amount != p.order.Amount) {
-			return transfer, fmt.Errorf("%s holds another payment, of %s to %s; give each payment its own file", p.saveFile, transfer.Amount, transfer.Payee)
-		}
-		return transfer, nil
-	}
-	if p.keyFile == "" || !errors.Is(err, fs.ErrNotExist) {
+	if transfer, err = p.resume(); p.keyFile == "" || !errors.Is(err, fs.ErrNotExist) {
 		return transfer, err
 	}
-
 	key, err := readKey(p.keyFile)
 	if err != nil {
 		return transfer, err
@@ -94,10 +92,32 @@ func (p *payment) signOnce(ctx context.Context, nodes *client.Client) (transfer 
 	if transfer, err = nodes.Sign(ctx, key, p.order); err != nil || p.saveFile == "" {
 		return transfer, err
 	}
-	if saved, err = json.Marshal(transfer); err != nil {
+	saved, err := json.Marshal(transfer)
+	if err != nil {
 		return transfer, err
 	}
-	return transfer, home.WriteFile(p.saveFile, append(saved, '\n'), 0o600)
+	if err = home.CreateFile(p.saveFile, append(saved, '\n'), 0o600); errors.Is(err, fs.ErrExist) {
+		return p.resume() // Another run saved first. Ours was never sent, so there is still one payment.
+	}
+	return transfer, err
+}
+
+// resume returns the saved transfer, unless the flags describe another payment.
+func (p *payment) resume() (ledger.Transfer, error) {
+	saved, err := os.ReadFile(p.saveFile)
+	if err != nil {
+		return ledger.Transfer{}, err
+	}
+	transfer, problem := rest.DecodeTransfer(saved)
+	if problem != nil {
+		return transfer, fmt.Errorf("%s: %w", p.saveFile, problem)
+	}
+	same := transfer.Payee == p.order.Payee && transfer.Amount == p.order.Amount && bytes.Equal(transfer.Memo, p.order.Memo) &&
+		transfer.Reference == cmp.Or(p.order.Reference, transfer.Reference)
+	if p.keyFile != "" && !same {
+		return transfer, fmt.Errorf("%s holds another payment, of %s to %s; give each payment its own file", p.saveFile, transfer.Amount, transfer.Payee)
+	}
+	return transfer, nil
 }
 
 func settle(cmd *cobra.Command, nodes *client.Client, transfer ledger.Transfer, timeout time.Duration) error {
@@ -115,6 +135,8 @@ func settle(cmd *cobra.Command, nodes *client.Client, transfer ledger.Transfer, 
 	status, err := send(ctx, transfer)
 	id := transfer.ID(node.ChainID)
 	switch {
+	case err != nil && !errors.Is(err, client.ErrUnknown):
+		return err
 	case err != nil:
 		signed, _ := json.Marshal(transfer)
 		err = exitError{exitNotKnown, fmt.Errorf("%w\nDo not pay again: put this in a file, and run `larchmont pay --save FILE`\n%s", err, signed)}

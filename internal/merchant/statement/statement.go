@@ -88,6 +88,9 @@ func rowOf(address ledger.Address, entry rest.FeedEntry) Row {
 
 // heightsOf finds the last block before the period, and the last in it.
 func heightsOf(ctx context.Context, node client.Node, period Period) (opening, closing uint64, err error) {
+	if !period.Until.IsZero() && period.Until.Before(period.From) {
+		return 0, 0, errors.New("the period ends before it begins")
+	}
 	final, err := node.Block(ctx, "finalized")
 	if err != nil {
 		return 0, 0, err

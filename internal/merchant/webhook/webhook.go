@@ -103,26 +103,17 @@ func (d deliverer) resume(ctx context.Context) (cursor string, err error) {
 		return "", err
 	}
 	// "Now" is fixed on disk first, or a restart before the first entry would skip what came between.
-	if cursor = d.From; cursor == "now" {
-		err = d.retry(ctx, "find the end of the feed", func() error {
-			return d.Nodes.AnyNode(ctx, func(node client.Node) error {
-				page, err := node.Feed(ctx, d.Account, "now")
-				if cursor = page.NextCursor; isNoFinalityYet(err) {
-					cursor, err = "", nil // The feed is still empty, so its end is its beginning.
-				}
-				return err
-			})
+	if cursor = d.From; cursor == client.CursorNow {
+		err = d.retry(ctx, "find the end of the feed", func() (err error) {
+			cursor, err = d.Nodes.FeedEnd(ctx, d.Account)
+			return err
 		})
 		if err != nil {
 			return "", err
 		}
+		return cursor, d.save(cursor)
 	}
-	return cursor, d.save(cursor)
-}
-
-func isNoFinalityYet(err error) bool {
-	problem, ok := errors.AsType[*rest.Problem](err)
-	return ok && problem.Code == rest.CodeNoFinalityYet
+	return cursor, nil // Not saved, so that a mistyped one can be corrected.
 }
 
 func (d deliverer) save(cursor string) error {

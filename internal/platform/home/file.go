@@ -30,6 +30,14 @@ func WriteFile(path string, data []byte, mode fs.FileMode) error {
 	return publish(path, data, mode, os.Rename)
 }
 
+// CreateFile is [WriteFile] that never replaces: of two racing callers, one gets [fs.ErrExist].
+func CreateFile(path string, data []byte, mode fs.FileMode) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	return publish(path, data, mode, os.Link)
+}
+
 // publish writes a draft beside path, and gives it its name only once it is whole and synced.
 func publish(path string, data []byte, mode fs.FileMode, name func(draft, path string) error) error {
 	draft, err := os.CreateTemp(filepath.Dir(path), ".draft-*")
