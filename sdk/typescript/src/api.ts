@@ -1,0 +1,15 @@
+// The API's shapes, under short names. schema.ts is generated from the node's OpenAPI description.
+import type { components } from "./schema.js";
+
+type Schemas = components["schemas"];
+
+export type Account = Schemas["Account"];
+export type BlockRef = Schemas["BlockRef"];
+export type Era = Schemas["Era"];
+export type Feed = Schemas["Feed"];
+export type FeedEntry = Schemas["FeedEntry"];
+export type Problem = Schemas["Problem"];
+export type Receipt = Schemas["Receipt"];
+export type Status = Schemas["Status"];
+export type Transfer = Schemas["Transfer"];
+export type TransferStatus = Schemas["TransferStatus"];

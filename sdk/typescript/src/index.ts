@@ -1,0 +1,19 @@
+/**
+ * Pay through Larchmont nodes, follow an account, and check receipts, in Node or a browser.
+ *
+ * - {@link Client.pay} signs once and sends the same bytes until the outcome is final. Running out
+ *   of time is the outcome `unknown`, never an error.
+ * - {@link Client.follow} yields each finalized entry once and in order, whichever nodes fail.
+ * - {@link Verifier} trusts the network file or a checkpoint, and no node.
+ *
+ * @module
+ */
+export { decodeAddress, encodeAddress } from "./address.js";
+export type { Account, BlockRef, Era, FeedEntry, Problem, Receipt, Status, Transfer } from "./api.js";
+export { Client, type ClientOptions, type PayOptions } from "./client.js";
+export { HistoryMissingError, InvalidReceiptError, NodeError, UnavailableError } from "./errors.js";
+export type { FollowOptions } from "./feed.js";
+export type { NetworkFile } from "./receipt/network.js";
+export { Verifier, type EraCache, type EraSource, type VerifierOptions } from "./receipt/verifier.js";
+export type { Outcome, SettleOptions } from "./settle.js";
+export { signerFromSeed, transferId, type Order, type Signer } from "./transfer.js";

@@ -1,0 +1,25 @@
+// The vectors that the Go implementation is held to, read from where it keeps them.
+import { readFileSync } from "node:fs";
+import { fileURLToPath } from "node:url";
+import type { Era, NetworkFile, Receipt, Transfer } from "../src/index.js";
+
+/** Returns a path in the repository. Tests run from sdk/typescript/build/test. */
+export const inRepository = (path: string) => fileURLToPath(new URL(`../../../../${path}`, import.meta.url));
+
+export const readJSON = <Shape>(path: string) => JSON.parse(readFileSync(path, "utf8")) as Shape;
+
+export const transfers = readJSON<{ chain_id: string; payer_seed: string; id: string; transfer: Transfer }[]>(
+  inRepository("protocol/ledger/testdata/transfers.json"),
+);
+
+export const genesis = readJSON<{ chain_id: string; network: NetworkFile }>(
+  inRepository("protocol/network/testdata/chain_id.json"),
+);
+
+export const receipts = readJSON<{
+  chain_id: string;
+  network: NetworkFile;
+  eras: Era[];
+  valid: Receipt[];
+  invalid: Receipt[];
+}>(inRepository("protocol/receipt/testdata/receipts.json"));
