@@ -1,0 +1,240 @@
+//go:build e2e
+
+package merchant
+
+import (
+	"bytes"
+	"encoding/csv"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"reflect"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+
+	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/merchant/webhook"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/receipt"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+)
+
+// The shop starts with nothing, and the chapters give it a history.
+var shop = client.KeyFromSeed([32]byte{1})
+
+func TestAMerchantThroughTheHandoff(t *testing.T) {
+	w := start(t)
+	for _, chapter := range []struct {
+		name string
+		test func(*world, *testing.T)
+	}{
+		{"a mined payment becomes final", (*world).minedPayment},
+		{"racing runs of pay pay once", (*world).racingPays},
+		{"statements reconcile", (*world).statements},
+		{"webhooks outlast a crash", (*world).webhooks},
+		{"receipts cross an era", (*world).receipts},
+		{"a feed outlasts its node", (*world).feed},
+	} {
+		if !t.Run(chapter.name, func(t *testing.T) { chapter.test(w, t) }) {
+			return
+		}
+	}
+}
+
+func (w *world) minedPayment(t *testing.T) {
+	w.run(t, 0, "pay", "--key", w.path("payer.key"), "--to", shop.Address().String(), "--amount", "1000", "--save", w.path("mined.json"))
+	transfer, problem := rest.DecodeTransfer(must(os.ReadFile(w.path("mined.json")))(t))
+	if problem != nil {
+		t.Fatal(problem)
+	}
+	w.mined = must(w.nodes.Settle(patient(t), transfer))(t)
+	if w.mined.Status != rest.Finalized {
+		t.Fatalf("%+v", w.mined)
+	}
+	if block := must(client.Node{URL: w.Nodes[1].URL}.Block(t.Context(), w.mined.Block.Hash))(t); block.Kind != rest.KindWork {
+		t.Fatalf("the payment is in a %s block", block.Kind)
+	}
+}
+
+func (w *world) racingPays(t *testing.T) {
+	outputs := make([][]byte, 4)
+	var runs sync.WaitGroup
+	for i := range outputs {
+		cmd := w.command(t, "pay", "--json", "--key", w.path("payer.key"), "--to", shop.Address().String(), "--amount", "200", "--save", w.path("raced.json"))
+		runs.Go(func() { outputs[i], _ = cmd.Output() })
+	}
+	runs.Wait()
+	var status rest.TransferStatus
+	if json.Unmarshal(outputs[0], &status) != nil || status.Status != rest.Finalized || len(slices.CompactFunc(slices.Clone(outputs), bytes.Equal)) != 1 {
+		t.Fatalf("want one finalized transfer, got %s", outputs)
+	}
+	w.run(t, 1, "pay", "--key", w.path("payer.key"), "--to", shop.Address().String(), "--amount", "201", "--save", w.path("raced.json"))
+}
+
+func (w *world) statements(t *testing.T) {
+	other := w.key(1).Address()
+	from := w.pay(t, shop, other, 50)[0].Block
+	w.pay(t, shop, other, 5000) // Declined, for its fee.
+	until := w.pay(t, shop, shop.Address(), 30)[0].Block
+	w.awaitFinalized(t, until.Height)
+	at := func(block *rest.BlockRef) string { return time.UnixMilli(int64(block.TimeMs)).Format(time.RFC3339Nano) }
+
+	for want, period := range map[string][]string{
+		"[opening 0 transfer 1000 transfer 1200 transfer 1149 transfer 1148 transfer 1147 closing 1147]": nil,
+		"[opening 1200 transfer 1149 transfer 1148 closing 1148]":                                        {"--from", at(from), "--until", at(until)},
+	} {
+		output := w.run(t, 0, append([]string{"statement", shop.Address().String()}, period...)...)
+		var got []string
+		for _, row := range must(csv.NewReader(bytes.NewReader(output)).ReadAll())(t)[1:] {
+			got = append(got, row[2], row[len(row)-1])
+		}
+		if fmt.Sprint(got) != want {
+			t.Errorf("over %v, want %s, got:\n%s", period, want, output)
+		}
+	}
+	// A node's fee account is paid by blocks, and the staking account pays by withdrawals.
+	fees := must(client.Node{URL: w.Nodes[1].URL}.Block(t.Context(), w.mined.Block.Height))(t).FeeAccount
+	if output := w.run(t, 0, "statement", fees.String()); !bytes.Contains(output, []byte(",fees,")) {
+		t.Errorf("a miner's statement has no fees:\n%s", output)
+	}
+	w.run(t, 0, "statement", ledger.StakingAccount.String())
+}
+
+func (w *world) awaitFinalized(t *testing.T, height uint64) {
+	for _, url := range w.urls[1:] {
+		await(t, "every node to finalize", func() bool {
+			block, err := client.Node{URL: url}.Block(t.Context(), "finalized")
+			return err == nil && block.Height >= height
+		})
+	}
+}
+
+func (w *world) webhooks(t *testing.T) {
+	deliveries, answers := make(chan string, 16), make(chan int)
+	ids := map[string]bool{}
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, r *http.Request) {
+		secret, _ := os.ReadFile(w.path("secret"))
+		body, _ := io.ReadAll(r.Body)
+		var event webhook.Event
+		verifier, err := standardwebhooks.NewWebhook(string(secret))
+		if err == nil {
+			err = errors.Join(verifier.Verify(body, r.Header), json.Unmarshal(body, &event))
+		}
+		ids[r.Header.Get(standardwebhooks.HeaderWebhookID)] = true
+		deliveries <- fmt.Sprint(event.Type, " ", event.Data.Amount, " ", err)
+		response.WriteHeader(<-answers)
+	}))
+	defer server.Close()
+	defer close(answers)
+	next := func(want string) {
+		t.Helper()
+		select {
+		case got := <-deliveries:
+			if got != want+" <nil>" {
+				t.Fatalf("got %q, want %q", got, want)
+			}
+		case <-time.After(patience):
+			t.Fatalf("%q never came", want)
+		}
+	}
+	launch := func() (kill func()) {
+		cmd := w.command(t, "webhooks", "--account", shop.Address().String(), "--url", server.URL, "--secret", w.path("secret"), "--cursor", w.path("cursor"))
+		if err := cmd.Start(); err != nil {
+			t.Fatal(err)
+		}
+		return func() { _, _ = cmd.Process.Kill(), cmd.Wait() }
+	}
+
+	kill := launch()
+	for _, answer := range []int{http.StatusInternalServerError, http.StatusOK} {
+		next("transfer.received 1000")
+		answers <- answer
+	}
+	next("transfer.received 200")
+	kill()
+	answers <- http.StatusOK
+
+	defer launch()()
+	w.pay(t, w.key(1), shop.Address(), 7)
+	for _, want := range []string{"received 200", "sent 50", "declined 5000", "received 30", "received 7"} {
+		next("transfer." + want)
+		answers <- http.StatusNoContent
+	}
+	if len(ids) != 6 {
+		t.Errorf("six entries came under %d ids", len(ids))
+	}
+}
+
+func (w *world) receipts(t *testing.T) {
+	verifier := must(receipt.FromNetwork(must(home.ReadNetwork(w.path("network.json")))(t), w.nodes.Era))(t)
+	first := must(w.nodes.Receipt(t.Context(), w.mined.ID, verifier))(t)
+	w.run(t, 0, "validator", "create", "--home", w.Nodes[1].Home)
+	w.run(t, 0, "validator", "deposit", "--home", w.Nodes[1].Home, "--key", w.path("payer.key"))
+	var later rest.Receipt
+	await(t, "a receipt of the next era", func() bool {
+		later = must(w.nodes.Receipt(t.Context(), w.mined.ID, verifier))(t)
+		return later.Era > first.Era
+	})
+	if later.Block != *w.mined.Block || later.Outcome != ledger.Applied {
+		t.Errorf("%+v", later)
+	}
+
+	save := func(proof rest.Receipt) string {
+		if err := os.WriteFile(w.path("receipt.json"), must(json.Marshal(proof))(t), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return w.path("receipt.json")
+	}
+	const nowhere = "--node=http://127.0.0.1:1"
+	w.run(t, 0, "receipt", "verify", save(first), nowhere)
+	w.run(t, 1, "receipt", "verify", save(later), nowhere)
+	w.run(t, 0, "receipt", "verify", save(later), "--cache", w.path("eras"))
+	w.run(t, 0, "receipt", "verify", save(later), "--cache", w.path("eras"), nowhere)
+
+	shadow := must(client.Node{URL: w.urls[0]}.Block(t.Context(), "head"))(t)
+	later.Block.Height, later.Block.Hash, later.Block.TimeMs = shadow.Height, shadow.Hash, shadow.TimeMs
+	w.run(t, 2, "receipt", "verify", save(later))
+	w.run(t, 1, "receipt", "get", w.mined.ID.String(), "--node", w.urls[0])
+}
+
+// feed kills the node that a follower is streaming from, and pays on.
+func (w *world) feed(t *testing.T) {
+	payee := w.key(2).Address()
+	follower := must(client.New(client.Config{URLs: w.urls}))(t)
+	entries, ctx := make(chan rest.FeedEntry, 100), patient(t)
+	go func() {
+		defer close(entries)
+		_ = follower.Follow(ctx, payee, "", func(entry rest.FeedEntry) error { entries <- entry; return nil })
+	}()
+	var seen []rest.FeedEntry
+	payAndHear := func(amounts ...ledger.Amount) {
+		for range w.pay(t, w.key(1), payee, amounts...) {
+			seen = append(seen, <-entries)
+		}
+	}
+
+	payAndHear(1, 2, 3)
+	if err := syscall.Kill(w.Nodes[0].EnginePID, syscall.SIGKILL); err != nil {
+		t.Fatal(err)
+	}
+	payAndHear(4, 5, 6)
+
+	var page rest.Feed
+	await(t, "the paged feed", func() bool {
+		page = must(client.Node{URL: w.Nodes[3].URL}.Feed(ctx, payee, ""))(t)
+		return len(page.Transfers) >= len(seen)
+	})
+	if !reflect.DeepEqual(seen, page.Transfers) {
+		t.Errorf("streamed %+v\nbut the feed is %+v", seen, page.Transfers)
+	}
+}
