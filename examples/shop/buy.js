@@ -1,0 +1,33 @@
+// A customer. Usage: node buy.js SHOP_URL KEY_FILE PURCHASE_FILE
+// Run it again with the same purchase file, after a crash at any point, and it still pays once.
+import { Client, signerFromSeed } from "@larchmont/sdk";
+import { readFileSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
+import { load, store } from "./store.js";
+
+const [shopURL, keyFile, purchaseFile] = process.argv.slice(2);
+const client = new Client({ nodes: process.env.LARCHMONT_NODE.split(",") });
+const askShop = async (method, path) => (await fetch(shopURL + path, { method })).json();
+
+async function payOnce() {
+  const saved = load(purchaseFile);
+  if (saved) return client.settle(saved);
+
+  const { payee, amount, reference } = await askShop("POST", "/orders");
+  const signer = signerFromSeed(readFileSync(keyFile, "utf8"));
+  return client.pay(signer, { payee, amount, reference }, { save: (transfer) => store(purchaseFile, transfer) });
+}
+
+const outcome = await payOnce();
+if (outcome.status === "unknown") {
+  console.error(`not known yet, so run this again: ${outcome.cause.message}`);
+  process.exit(3);
+}
+if (outcome.status === "rejected") {
+  console.error(`rejected (${outcome.reason}); to try afresh, delete ${purchaseFile}`);
+  process.exit(2);
+}
+console.log(`finalized in block ${outcome.block.height}: ${outcome.id}`);
+
+while ((await askShop("GET", `/orders/${outcome.transfer.reference}`)).state !== "paid") await sleep(200);
+console.log("the shop has verified the receipt, and is shipping");
