@@ -102,6 +102,9 @@ func (d *Draft) leafRows(c *cursor, buffer rows, at Subtree, summary Summary) ro
 	if found, read := d.leaves[at]; read || summary.Accounts == 0 {
 		return found
 	}
+	if d.parent.store.leaves.use(at, summary.Hash, func(cached rows) { buffer = append(buffer[:0], cached...) }) {
+		return buffer
+	}
 	return c.rows(buffer, at, summary.Accounts)
 }
 
@@ -250,7 +253,11 @@ func (h *hasher) update(at Subtree, before Summary, changes []Change) Summary {
 // rebuild hashes a subtree that was a leaf, or is becoming one, from its rows.
 func (h *hasher) rebuild(at Subtree, before Summary, changes []Change) Summary {
 	h.scratch = h.draft.leafRows(h.cursor, nil, at, before).patch(h.scratch[:0], changes, false)
-	return summarize(at, h.scratch, func(part Subtree, after Summary) {
+	after := summarize(at, h.scratch, func(part Subtree, after Summary) {
 		h.deeper = append(h.deeper, summaryChange{at: part, after: after})
 	})
+	if isLeaf(at, after.Accounts) && h.cursor.err == nil {
+		h.draft.parent.store.leaves.put(at, after.Hash, h.scratch)
+	}
+	return after
 }

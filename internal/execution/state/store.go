@@ -30,6 +30,7 @@ type Store struct {
 	// recentTrees spares a view the work of deriving its tree from the committed
 	// one. Views do not hold their trees, or each old block would pin megabytes.
 	recentTrees *lru.Cache[wire.Hash, *tree]
+	leaves      *leafCache
 
 	// mu guards the following fields, every link, and which state the disk holds.
 	mu         sync.RWMutex
@@ -59,7 +60,7 @@ func Open(db *disk.DB) (*Store, error) {
 	if len(record) != 1+len(wire.Hash{}) || (slot(record[0]) != slotA && slot(record[0]) != slotB) {
 		return nil, db.Corrupt(fmt.Errorf("the record of the committed state reads %x", record))
 	}
-	s := &Store{db: db, recentTrees: recentTrees}
+	s := &Store{db: db, recentTrees: recentTrees, leaves: newLeafCache()}
 	top, err := s.loadTree(slot(record[0]))
 	if err != nil {
 		return nil, err

@@ -163,6 +163,10 @@ func TestDamagedRowsAreFound(t *testing.T) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
+	store.leaves = newLeafCache() // It still has the row, and would give the right answer.
+	if _, err := store.Committed().Balance(bank); !errors.Is(err, disk.ErrCorrupt) {
+		t.Errorf("a missing row was read as an empty balance: %v", err)
+	}
 	if err := store.Committed().Draft().Move(bank, stray, 1); !errors.Is(err, disk.ErrCorrupt) {
 		t.Errorf("a missing row was read as an empty account: %v", err)
 	}

@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -33,7 +34,41 @@ func (v *View) Changes() []Change { return v.changes }
 
 // Balance is zero for an unused address.
 func (v *View) Balance(address ledger.Address) (balance ledger.Amount, err error) {
-	err = withCursor(v.cursor, func(c *cursor) { balance = c.balance(address) })
+	s := v.store
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	steps, err := v.steps()
+	if err != nil {
+		return 0, err
+	}
+	for _, step := range slices.Backward(steps) {
+		if changes := between(step.accounts, &address, &address); len(changes) > 0 {
+			return changes[0].result(step.undo), nil
+		}
+	}
+	return s.committedBalance(address)
+}
+
+// committedBalance reads the account's whole leaf, since whoever asks is about to pay or be paid.
+// The caller holds the store's lock.
+func (s *Store) committedBalance(address ledger.Address) (balance ledger.Amount, err error) {
+	read := func(leaf rows) { balance = leaf.balanceOf(address) }
+	// Only a split bucket needs the disk to say which leaf it is.
+	bucket := subtreeOf(address, bucketDepth)
+	if summary := s.tree.lookup(bucket); summary.Accounts == 0 || s.leaves.use(bucket, summary.Hash, read) {
+		return balance, nil
+	}
+	open := func() (*cursor, error) { return openCursor(s.db, s.db.DB, s.slot, nil) }
+	err = withCursor(open, func(c *cursor) {
+		at, summary := c.leafOf(s.tree, address)
+		if summary.Accounts == 0 || s.leaves.use(at, summary.Hash, read) {
+			return
+		}
+		if leaf := c.rows(nil, at, summary.Accounts); c.err == nil {
+			s.leaves.put(at, summary.Hash, leaf)
+			read(leaf)
+		}
+	})
 	return balance, err
 }
 
