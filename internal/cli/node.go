@@ -14,6 +14,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus"
 	"github.com/larchmont-pay/larchmont/internal/execution"
+	"github.com/larchmont-pay/larchmont/internal/platform/heap"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/process"
@@ -41,6 +42,7 @@ func homeCommand(name, short string, run func(*cobra.Command, home.Home, home.Se
 func engineCommand() *cobra.Command {
 	return homeCommand(string(home.EnginePart), "Run the execution engine alone",
 		func(cmd *cobra.Command, dir home.Home, settings home.Settings, log *slog.Logger) error {
+			go heap.Pace(cmd.Context(), heap.EngineGarbageBytes)
 			return execution.Run(cmd.Context(), execution.Config{Home: dir, Settings: settings, Logger: log})
 		})
 }
@@ -48,6 +50,7 @@ func engineCommand() *cobra.Command {
 func consensusCommand() *cobra.Command {
 	return homeCommand(string(home.ConsensusPart), "Run the consensus layer alone",
 		func(cmd *cobra.Command, dir home.Home, settings home.Settings, log *slog.Logger) error {
+			go heap.Pace(cmd.Context(), heap.ConsensusGarbageBytes)
 			return consensus.Run(cmd.Context(), consensus.Config{Home: dir, Settings: settings, Logger: log})
 		})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution"
 	"github.com/larchmont-pay/larchmont/internal/execution/miner"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/internal/platform/heap"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 )
@@ -37,6 +38,7 @@ func Run(ctx context.Context, h home.Home, part home.Part, input io.Reader, evid
 	onNetwork := func(host *p2p.Host) { go (&flooder{orders: orders}).run(ctx, host) }
 
 	if part == home.EnginePart {
+		go heap.Pace(ctx, heap.EngineGarbageBytes)
 		return execution.Run(ctx, execution.Config{
 			Home: h, Settings: settings, Logger: log, Clock: orders.now, FS: disk, OnNetwork: onNetwork,
 			Mine: func(ctx context.Context, chain miner.Chain) {
@@ -49,6 +51,7 @@ func Run(ctx context.Context, h home.Home, part home.Part, input io.Reader, evid
 	if err != nil {
 		return err
 	}
+	go heap.Pace(ctx, heap.ConsensusGarbageBytes)
 	return consensus.Run(ctx, consensus.Config{
 		Home: h, Settings: settings, Logger: log, Clock: orders.now, FS: disk, OnNetwork: onNetwork, WrapOutbox: validator.wrap,
 	})
