@@ -1,31 +1,63 @@
 package relay
 
 import (
+	"encoding/binary"
 	"fmt"
 	"hash/maphash"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
-	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const (
 	batchTransfersMax = 1024
 	batchBytesMax     = 400 << 10
+	lengthBytes       = 2
+	// A transfer's encoding lies between these, whatever its memo.
+	transferBytesMin, transferBytesMax = 160, 384
 )
 
-// A batch is the protocol's one message. Its transfers stay encoded, so that a
-// duplicate is never decoded and a new one is never encoded again.
+// A batch is the protocol's one message: a byte for Quiet, and then each transfer's
+// encoding after its length, in two little-endian bytes. Seven in eight are duplicates,
+// so they are neither decoded nor copied out of the message, as SSZ would have them.
 type batch struct {
 	// Quiet asks the receiver to send only the transfers of its own clients.
 	Quiet     bool
-	Transfers [][]byte `ssz-max:"1024,384"`
+	Transfers [][]byte
 }
 
+func (b *batch) encode() []byte {
+	size := 1
+	for _, encoded := range b.Transfers {
+		size += lengthBytes + len(encoded)
+	}
+	message := make([]byte, 1, size)
+	if b.Quiet {
+		message[0] = 1
+	}
+	for _, encoded := range b.Transfers {
+		message = append(binary.LittleEndian.AppendUint16(message, uint16(len(encoded))), encoded...)
+	}
+	return message
+}
+
+var errMalformed = fmt.Errorf("%w: a malformed batch of transfers", p2p.ErrMisbehaved)
+
+// decodeBatch returns parts of the message itself.
 func decodeBatch(message []byte) (batch, error) {
-	var b batch
-	if err := wire.Unmarshal(message, &b); err != nil {
-		return batch{}, fmt.Errorf("%w: %w", p2p.ErrMisbehaved, err)
+	if len(message) == 0 || message[0] > 1 {
+		return batch{}, errMalformed
+	}
+	b := batch{Quiet: message[0] == 1, Transfers: make([][]byte, 0, min(len(message)/transferBytesMin, batchTransfersMax))}
+	for rest := message[1:]; len(rest) > 0; {
+		if len(rest) < lengthBytes || len(b.Transfers) == batchTransfersMax {
+			return batch{}, errMalformed
+		}
+		size := int(binary.LittleEndian.Uint16(rest))
+		if rest = rest[lengthBytes:]; size > min(len(rest), transferBytesMax) {
+			return batch{}, errMalformed
+		}
+		b.Transfers, rest = append(b.Transfers, rest[:size:size]), rest[size:]
 	}
 	return b, nil
 }

@@ -196,7 +196,8 @@ func (r *Relay) receive(from p2p.PeerID, message []byte) error {
 		key := r.seen.key(encoded)
 		waiting, found := r.seen.find(key)
 		if !found {
-			waiting = &arrival{key: key, encoded: encoded}
+			// A copy, or one new transfer would keep a whole message of duplicates in memory.
+			waiting = &arrival{key: key, encoded: slices.Clone(encoded)}
 			r.seen.put(key, waiting)
 			r.inbox = append(r.inbox, waiting)
 		}
@@ -238,7 +239,7 @@ func (r *Relay) beat() {
 		case !l.welcomed:
 			r.send(l, quiet, slices.Concat(own, welcome()))
 		case len(own) > 0, quiet != l.weAsked, len(l.forwards) > 0 && (r.beats+place)%forwardEveryBeats == 0:
-			r.send(l, quiet, slices.Concat(own, l.forwards))
+			r.send(l, quiet, append(l.forwards, own...))
 		case len(l.forwards) > 0:
 			r.nudge()
 		}
@@ -249,7 +250,7 @@ func (r *Relay) beat() {
 func (r *Relay) send(l *link, quiet bool, transfers [][]byte) {
 	for more := true; more; more = len(transfers) > 0 {
 		count := min(len(transfers), batchTransfersMax)
-		r.stream.Send(l.id, wire.MustMarshal(&batch{Quiet: quiet, Transfers: transfers[:count]}))
+		r.stream.Send(l.id, (&batch{Quiet: quiet, Transfers: transfers[:count]}).encode())
 		transfers = transfers[count:]
 	}
 	l.welcomed, l.weAsked, l.forwards = true, quiet, nil

@@ -111,7 +111,7 @@ func TestAForgedCopyBansItsSenderAndDoesNotShutOutTheRealOne(t *testing.T) {
 	transfer, id := signed(1)
 	forged := transfer
 	forged.Signature[0] ^= 1
-	forger.stream.Send(victim.host.ID(), wire.MustMarshal(&batch{Transfers: [][]byte{wire.MustMarshal(&forged)}}))
+	forger.stream.Send(victim.host.ID(), (&batch{Transfers: [][]byte{wire.MustMarshal(&forged)}}).encode())
 	p2ptest.Await(t, "the forger is banned", func() bool { return victim.host.Banned(forger.host.ID()) })
 	if victim.pool.Has(id) {
 		t.Fatal("the pool took a forgery")
@@ -148,7 +148,7 @@ func TestASenderOfUselessTransfersIsNotHeardWhileOthersAre(t *testing.T) {
 	t.Parallel()
 	n := newNode(t, p2ptest.Config(), false)
 	deliver := func(from p2p.PeerID, transfers ...[]byte) {
-		if err := n.receive(from, wire.MustMarshal(&batch{Transfers: transfers})); err != nil {
+		if err := n.receive(from, (&batch{Transfers: transfers}).encode()); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -172,16 +172,16 @@ func TestASenderOfUselessTransfersIsNotHeardWhileOthersAre(t *testing.T) {
 
 func TestTheLargestBatchFitsAMessage(t *testing.T) {
 	largest := wire.MustMarshal(&ledger.Transfer{Memo: make([]byte, ledger.MemoBytesMax)})
-	if size := len(wire.MustMarshal(&batch{Transfers: slices.Repeat([][]byte{largest}, batchTransfersMax)})); size > batchBytesMax {
+	if size := len((&batch{Transfers: slices.Repeat([][]byte{largest}, batchTransfersMax)}).encode()); size > batchBytesMax {
 		t.Fatalf("it takes %d bytes", size)
 	}
 }
 
 func FuzzDecodeBatch(f *testing.F) {
 	transfer, _ := signed(1)
-	f.Add(wire.MustMarshal(&batch{Quiet: true, Transfers: [][]byte{wire.MustMarshal(&transfer), nil}}))
+	f.Add((&batch{Quiet: true, Transfers: [][]byte{wire.MustMarshal(&transfer), nil}}).encode())
 	f.Fuzz(func(t *testing.T, message []byte) {
-		if b, err := decodeBatch(message); err == nil && !bytes.Equal(wire.MustMarshal(&b), message) {
+		if b, err := decodeBatch(message); err == nil && !bytes.Equal(b.encode(), message) {
 			t.Fatalf("%x decodes to %+v, which encodes otherwise", message, b)
 		}
 	})

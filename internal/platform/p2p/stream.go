@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	pool "github.com/libp2p/go-buffer-pool"
 	"github.com/libp2p/go-libp2p/core/network"
 )
 
@@ -139,6 +140,7 @@ func (s *Stream) runLane(to PeerID, l *lane) {
 			s.host.touch(to)
 			_ = stream.SetWriteDeadline(time.Now().Add(deadAfter))
 			if _, err := stream.Write(frames); err == nil {
+				pool.Put(frames)
 				s.count.sent.Add(float64(messages))
 				continue
 			}
@@ -177,7 +179,7 @@ func (s *Stream) take(l *lane) (messages int, frames []byte) {
 	queue, bytes := l.queue, l.bytes
 	l.queue, l.bytes = nil, 0
 	s.mu.Unlock()
-	frames = make([]byte, 0, bytes)
+	frames = pool.Get(bytes)[:0]
 	for _, message := range queue {
 		frames = appendFrame(frames, message)
 	}
