@@ -48,6 +48,6 @@ func benchCommand() *cobra.Command {
 		Short: "Run a fixed benchmark; with --json it ends with one line of figures",
 	}
 	bench.AddCommand(benchImportCommand())
-	bench.AddCommand(settleCommand())
+	bench.AddCommand(settleCommand(), backlogCommand())
 	return bench
 }

@@ -202,3 +202,25 @@ func TestARunThatWasNotTheScenarioIsVoid(t *testing.T) {
 		}
 	}
 }
+
+func TestABacklogIsClearedWhenTheSlowestNodeCallsItFinal(t *testing.T) {
+	rec := honest()
+	rec.Transfers, rec.Loads[0].UntilMs = rec.Transfers[:30], timeOf(20)
+	rec.Nodes[1].Statuses[32].FromMs += 500
+	if got, want := Run(rec, true).Loads[0].Backlog, (Backlog{Count: 10, ClearedMs: 12*slotMs + 500}); got != want {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+}
+
+func TestOverloadMustComeAndStayWithinItsBounds(t *testing.T) {
+	rec := honest()
+	rec.Setup.Expect = record.Expect{RSSMB: 600, BusyAnswers: 2, LongestSilenceMs: slotMs}
+	rec.Nodes[0].Costs = []record.Cost{{AtMs: timeOf(1), RSSMB: 601}, {AtMs: timeOf(2), RSSMB: 100}}
+	rec.Transfers[0].Answers = append(rec.Transfers[0].Answers, record.Answer{Reply: record.Reply{HTTP: 429, Code: "busy"}})
+	missed := strings.Join(Run(rec, false).Missed, "\n")
+	for _, want := range []string{"rss_mb was 601", "busy_answers was 1", "longest_silence was"} {
+		if !strings.Contains(missed, want) {
+			t.Errorf("%q is not among:\n%s", want, missed)
+		}
+	}
+}

@@ -30,7 +30,9 @@ type Figures struct {
 		Invalid    int `json:"invalid"`
 		Unresolved int `json:"unresolved"`
 	} `json:"transfers"`
-	Loads []LoadFigures `json:"loads"`
+	// BusyAnswers counts the calls about transfers that were answered `busy`.
+	BusyAnswers int           `json:"busy_answers"`
+	Loads       []LoadFigures `json:"loads"`
 
 	TerminalCandidates int `json:"terminal_candidates"`
 	ShadowBlocks       int `json:"shadow_blocks"`
@@ -56,7 +58,8 @@ type Waits struct {
 
 // LoadFigures are one load block's, over all its transfers sent after the terminal block.
 type LoadFigures struct {
-	Wait Waits `json:"wait_ms"`
+	Wait    Waits   `json:"wait_ms"`
+	Backlog Backlog `json:"backlog"`
 }
 
 // NodeCost is over the upgraded nodes, both processes together, while the load ran.
@@ -84,6 +87,7 @@ func waitsOf(waits []int64) Waits {
 func (r *run) measure() (f Figures) {
 	r.measureWaits(&f)
 	r.countTransfers(&f)
+	r.measureBacklogs(&f)
 	for i := range r.Blocks {
 		if terminal, shadow := r.crossing(&r.Blocks[i]); terminal {
 			f.TerminalCandidates++
@@ -119,7 +123,7 @@ func (r *run) measureWaits(f *Figures) {
 	}
 	f.Wait = waitsOf(headline)
 	for _, waits := range byLoad {
-		f.Loads = append(f.Loads, LoadFigures{waitsOf(waits)})
+		f.Loads = append(f.Loads, LoadFigures{Wait: waitsOf(waits)})
 	}
 
 	slices.Sort(receipts)
@@ -136,6 +140,11 @@ func (r *run) countTransfers(f *Figures) {
 	f.Transfers.Sent = len(r.Transfers)
 	for i := range r.Transfers {
 		t := &r.Transfers[i]
+		for _, answer := range t.Answers {
+			if answer.Code == "busy" {
+				f.BusyAnswers++
+			}
+		}
 		outcome := t.Outcome()
 		switch {
 		case t.Kind == record.Invalid:

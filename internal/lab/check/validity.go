@@ -53,6 +53,11 @@ func missed(want record.Expect, f Figures, promisesOnly bool) (misses []string) 
 	atMost("wait_p99", f.Wait.P99, want.WaitP99Ms)
 	atMost("wait_max", f.Wait.Max, want.WaitMaxMs)
 	atMost("handoff_gap", f.HandoffGapMs, want.HandoffGapMs)
+	atMost("longest_silence", f.LongestSilenceMs, want.LongestSilenceMs)
+	if want.RSSMB != 0 && f.NodeCost.RSSMBMax > int64(want.RSSMB) {
+		misses = append(misses, fmt.Sprintf("rss_mb was %d; expected at most %d", f.NodeCost.RSSMBMax, want.RSSMB))
+	}
+	atLeast("busy_answers", f.BusyAnswers, want.BusyAnswers)
 	atLeast("terminal_candidates", f.TerminalCandidates, want.TerminalCandidates)
 	atLeast("shadow_blocks", f.ShadowBlocks, want.ShadowBlocks)
 	atLeast("catch_up_blocks", f.CatchUp.Blocks, want.CatchUpBlocks)

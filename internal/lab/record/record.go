@@ -63,6 +63,9 @@ type Expect struct {
 	TerminalCandidates int   `json:"terminal_candidates"`
 	ShadowBlocks       int   `json:"shadow_blocks"`
 	CatchUpBlocks      int   `json:"catch_up_blocks"`
+	LongestSilenceMs   int64 `json:"longest_silence_ms"`
+	RSSMB              int   `json:"rss_mb"`
+	BusyAnswers        int   `json:"busy_answers"`
 }
 
 // Genesis is where a replay starts.

@@ -171,6 +171,7 @@ func (r *run) setup(ctx context.Context) *record.Setup {
 		Expect: record.Expect{
 			WaitP99Ms: expect.WaitP99.Milliseconds(), WaitMaxMs: expect.WaitMax.Milliseconds(), HandoffGapMs: expect.HandoffGap.Milliseconds(),
 			TerminalCandidates: expect.TerminalCandidates, ShadowBlocks: expect.ShadowBlocks, CatchUpBlocks: expect.CatchUpBlocks,
+			LongestSilenceMs: expect.LongestSilence.Milliseconds(), RSSMB: expect.RSSMB, BusyAnswers: expect.BusyAnswers,
 		},
 		Genesis: r.genesis(),
 	}

@@ -58,8 +58,8 @@ func (s *Scenario) check() error {
 	}
 	r.section = "expect: "
 	e := s.Expect
-	r.require(min(e.WaitP99.Duration, e.WaitMax.Duration, e.HandoffGap.Duration) >= 0 &&
-		min(e.TerminalCandidates, e.ShadowBlocks, e.CatchUpBlocks) >= 0, "nothing can be negative")
+	r.require(min(e.WaitP99.Duration, e.WaitMax.Duration, e.HandoffGap.Duration, e.LongestSilence.Duration) >= 0 &&
+		min(e.TerminalCandidates, e.ShadowBlocks, e.CatchUpBlocks, e.RSSMB, e.BusyAnswers) >= 0, "nothing can be negative")
 	return errors.Join(r.broken...)
 }
 

@@ -141,6 +141,9 @@ type Expect struct {
 	TerminalCandidates int      `toml:"terminal_candidates"`
 	ShadowBlocks       int      `toml:"shadow_blocks"`
 	CatchUpBlocks      int      `toml:"catch_up_blocks"`
+	LongestSilence     Duration `toml:"longest_silence"`
+	RSSMB              int      `toml:"rss_mb"`
+	BusyAnswers        int      `toml:"busy_answers"`
 }
 
 // Read parses the scenario file at path.
