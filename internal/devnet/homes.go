@@ -169,7 +169,7 @@ type portPicker struct {
 // pick stays below the range from which systems number outgoing connections, or one of those could
 // take the port of a part while it is down.
 func (p *portPicker) pick() string {
-	const first, count, tries = 20_000, 12_000, 100
+	const first, count, tries = 11_000, 5_000, 100 // Below the bands that rehearsals claim.
 	var err error
 	for range tries {
 		var listener net.Listener
