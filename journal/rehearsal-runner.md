@@ -64,3 +64,8 @@ record is JSON under zstd. Hosts of four nodes without clients wrote 15 and 19 K
 side's, and consensus repeated its old head every second meanwhile, so each engine went there and back
 40 times and gained about one block a trip. With no heartbeat while payloads are on their
 way, finality came 24 s after healing; the engine has since learnt to stay put as well. No unit test had both a deep fork and a heartbeat.
+
+Of the first 26 generated scenarios, 24 passed. In seed 17 a consensus process woke from a 23 s pause,
+read a recent certificate, and vouched for its old head, a losing terminal block, during the two slots
+of grace that news normally gets. News that ends a silence now gets none. Seed 23 was void because
+another program took a port while its node was down; `devnet` drew from the same range, and has moved.

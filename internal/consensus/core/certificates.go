@@ -82,7 +82,7 @@ func (c *Core) holdCertificate(certificate *beacon.Vote, how manner) {
 	}
 	// A finalization shows as well as a notarization that its block was notarized.
 	cs.notarizedSlot = max(cs.notarizedSlot, statement.Slot)
-	c.lease.hear(statement.Slot)
+	defer c.lease.hear(statement.Slot) // Last, so that what follows can tell if it ends a silence.
 
 	root, news := &c.tree.root.header, false
 	switch {

@@ -201,3 +201,14 @@ func TestFinalizationsOfBlocksThatNeverComeDoNotKeepAStaleHeadLeased(t *testing.
 	}
 	b.wantLeaseUntil(22)
 }
+
+func TestNewsAfterALongSilenceGetsNoGrace(t *testing.T) {
+	b := newBench(t)
+	x := b.opener(b.genesis, 12)
+	b.at(13)
+	b.wantSyncing()
+	b.vote(certificate(notarize(x)))
+	b.wantSyncing()
+	b.offer(x, Fetched)
+	b.wantLeaseUntil(15)
+}

@@ -67,10 +67,10 @@ func (l *lease) noteRaise(position beacon.Position, sinceMs uint64) {
 	l.raises.add(position, sinceMs)
 }
 
-// awaitedSinceMs dates something that the head has yet to take in. What a survey turns up was there
-// before the node knew, so it gets no grace.
+// awaitedSinceMs dates something that the head has yet to take in. What a survey turns up, or what
+// ends a long silence such as a pause, was there before the node knew, so it gets no grace.
 func (c *Core) awaitedSinceMs() uint64 {
-	if !c.lease.surveyed {
+	if !c.lease.surveyed || c.slot >= max(c.lease.quietSlot, silenceSlots) {
 		return 0
 	}
 	return c.nowMs
