@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/catchup"
@@ -19,7 +20,6 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
-	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -34,6 +34,9 @@ const storeCacheBytes = 4 << 20
 type node struct {
 	*process
 
+	// file is the network file in force. While the node runs, only followNetworkFile may touch it.
+	file    *network.File
+	metrics *prometheus.Registry
 	slots   beacon.Clock
 	rules   registry.Rules
 	keys    []*bls.SecretKey
@@ -48,9 +51,16 @@ type node struct {
 	gossip    *peers.Gossip
 }
 
-func (p *process) runNode(ctx context.Context, file *network.File) (err error) {
+func (p *process) newNode(file *network.File, keys []*bls.SecretKey) *node {
 	genesis := file.Beacon()
-	n := &node{process: p, slots: beacon.Clock{GenesisMs: genesis.TimeMs, SlotMs: genesis.SlotMs}, rules: registry.NewRules(p.chainID, genesis.Rules)}
+	return &node{
+		process: p, file: file, keys: keys, metrics: prometheus.NewRegistry(),
+		slots: beacon.Clock{GenesisMs: genesis.TimeMs, SlotMs: genesis.SlotMs}, rules: registry.NewRules(p.chainID, genesis.Rules),
+	}
+}
+
+func (n *node) run(ctx context.Context) (err error) {
+	p, file, genesis := n.process, n.file, n.file.Beacon()
 	n.store, err = store.Open(disk.Config{Dir: p.Home.DataDir(home.ConsensusPart), FS: p.FS, Logger: p.Logger, CacheBytes: storeCacheBytes}, genesis.Hash())
 	if err != nil {
 		return err
@@ -72,6 +82,7 @@ func (p *process) runNode(ctx context.Context, file *network.File) (err error) {
 	n.collector.SetSignal(file.Handoff.Digest())
 	n.registerMetrics()
 	p.node.Store(n)
+	defer p.node.Store(nil)
 
 	var outbox Outbox = networkOutbox{ctx: ctx, gossip: n.gossip, Collector: n.collector}
 	if p.WrapOutbox != nil {
@@ -94,9 +105,6 @@ func (p *process) runNode(ctx context.Context, file *network.File) (err error) {
 
 // openChain makes the parts that need no peers.
 func (n *node) openChain(file *network.File, signatures *driver.SignatureLog) (err error) {
-	if n.keys, err = loadKeys(n.Home); err != nil {
-		return err
-	}
 	if len(n.keys) > 0 && n.Settings.FeeAccount == (ledger.Address{}) {
 		n.Logger.Warn("no fee_account is set, so the fees of this node's blocks will be lost")
 	}
@@ -137,14 +145,6 @@ func (n *node) warnIfTrustIsStale() {
 		n.Logger.Warn("what this node knows is older than the withdrawal delay, so former validators could mislead it; "+
 			"set consensus.checkpoint to a recent era proof from a node that you trust", "known_slot", trustedSlot, "slot", slot)
 	}
-}
-
-func loadKeys(dir home.Home) ([]*bls.SecretKey, error) {
-	password, err := dir.Password()
-	if err != nil {
-		return nil, err
-	}
-	return keystore.Load(dir.ValidatorDir(), password)
 }
 
 // openNetwork makes the host, and the parts that register with it.
@@ -196,7 +196,7 @@ func (n *node) followNetworkFile(ctx context.Context, file *network.File) {
 		if err := handoff.CheckChange(current, next.Handoff, phase); err != nil {
 			return err
 		}
-		current = next.Handoff
+		n.file, current = next, next.Handoff
 		n.feeder.Configure(n.configuration(next))
 		n.driver.Configure(ctx, handoff.RuleOf(current), current.Digest())
 		n.collector.SetSignal(current.Digest())

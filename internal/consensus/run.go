@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	dto "github.com/prometheus/client_model/go"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
@@ -29,8 +30,7 @@ type process struct {
 
 	chainID wire.Hash
 	engine  engineapi.Engine
-	metrics *prometheus.Registry
-	node    atomic.Pointer[node] // Nil until the beacon chain runs.
+	node    atomic.Pointer[node] // Nil unless the beacon chain runs.
 }
 
 // Run is the consensus process. It returns nil once ctx has ended and all is closed.
@@ -48,8 +48,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	p := &process{Config: config, chainID: file.ChainID(), metrics: prometheus.NewRegistry()}
-	p.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	p := &process{Config: config, chainID: file.ChainID()}
 	if p.engine = engineapi.NewClient(config.Settings.Engine.Listen, secret, config.Clock); config.WrapEngine != nil {
 		p.engine = config.WrapEngine(p.engine)
 	}
@@ -63,7 +62,7 @@ func Run(ctx context.Context, config Config) error {
 		if file = p.awaitBeacon(ctx, file); file == nil {
 			return nil
 		}
-		return p.runNode(ctx, file)
+		return p.runBeacon(ctx, file)
 	})
 	return tasks.Wait()
 }
@@ -117,7 +116,7 @@ func (p *process) serveAdmin(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("choose a free address for consensus.admin_listen: %w", err)
 	}
-	server := &http.Server{ReadHeaderTimeout: 10 * time.Second, Handler: admin.NewHandler(p.metrics, func() *admin.Snapshot {
+	server := &http.Server{ReadHeaderTimeout: 10 * time.Second, Handler: admin.NewHandler(p.gatherer(), func() *admin.Snapshot {
 		if n := p.node.Load(); n != nil {
 			return n.snapshot()
 		}
@@ -129,6 +128,18 @@ func (p *process) serveAdmin(ctx context.Context) error {
 		return err
 	}
 	return nil
+}
+
+// gatherer adds the metrics of whichever node is running to those of the process.
+func (p *process) gatherer() prometheus.Gatherer {
+	own := prometheus.NewRegistry()
+	own.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) {
+		if n := p.node.Load(); n != nil {
+			return prometheus.Gatherers{own, n.metrics}.Gather()
+		}
+		return own.Gather()
+	})
 }
 
 // sleep reports whether ctx outlived a pause.
