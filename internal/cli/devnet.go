@@ -14,7 +14,8 @@ func devnetCommand() *cobra.Command {
 		Use:   "devnet",
 		Short: "Run a whole network on this machine, through its handoff",
 		Long: "Run a whole network on free loopback ports: mining, deposits, the beacon chain, the handoff.\n" +
-			"A part that you kill stays dead, so that you can try faults. Ctrl-C ends it all.",
+			"A part that you kill stays dead, so that you can try faults. Ctrl-C ends it all.\n" +
+			"With --json it prints devnet.json as one line once the nodes answer, and narrates on stderr.",
 		Args: cobra.NoArgs,
 	}
 	var config devnet.Config
@@ -28,7 +29,9 @@ func devnetCommand() *cobra.Command {
 		if config.Program, err = os.Executable(); err != nil {
 			return err
 		}
-		config.Output = cmd.OutOrStdout()
+		if config.Output = cmd.OutOrStdout(); wantsJSON(cmd) {
+			config.Output, config.ManifestOutput = cmd.ErrOrStderr(), cmd.OutOrStdout()
+		}
 		return devnet.Run(cmd.Context(), config)
 	}
 	return cmd

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/operator"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -21,39 +24,51 @@ func handoffCommand() *cobra.Command {
 	return cmd
 }
 
-// scheduleCommand is a command that changes the handoff section of a running node's network file.
-func scheduleCommand(use, short string, change func(*cobra.Command, rest.Handoff, *network.Handoff) (answer any, text string, err error)) *cobra.Command {
+// schedule is a running node, and the network file that is to be changed by what it sees.
+type schedule struct {
+	node  client.Node
+	state rest.Handoff
+	file  *network.File
+}
+
+// scheduleCommand is a command that changes where mining ends.
+func scheduleCommand(use, short string, change func(context.Context, schedule) (rule handoff.Rule, answer any, text string, err error)) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs}
 	dir := homeFlag(cmd)
-	out := cmd.Flags().String("out", "", "the file to write (default: the home's, which the node then takes)")
+	out := cmd.Flags().String("out", "", "the file to write (default: install it in the home)")
 	dryRun := cmd.Flags().Bool("dry-run", false, "write nothing")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		file, err := home.ReadNetwork(dir.NetworkFile())
-		if err != nil {
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		var s schedule
+		if s.node, err = operator.PublicAPI(*dir); err != nil {
 			return err
 		}
-		if file.Beacon() == nil {
+		if s.file, err = home.ReadNetwork(dir.NetworkFile()); err != nil {
+			return err
+		}
+		if s.file.Beacon() == nil {
 			return errors.New("the network file has no beacon chain to hand off to; run `larchmont network beacon-genesis` first")
 		}
-		node, err := operator.PublicAPI(*dir)
+		if s.state, err = s.node.Handoff(cmd.Context()); err != nil {
+			return err
+		}
+		rule, answer, text, err := change(cmd.Context(), s)
 		if err != nil {
 			return err
 		}
-		state, err := node.Handoff(cmd.Context())
+		s.file.Handoff.Threshold, s.file.Handoff.TerminalHash = rule.Threshold, rule.Pinned
+		switch {
+		case *dryRun:
+			return show(cmd, answer, "%s\nNothing was written.", text)
+		case *out == "":
+			_, err = operator.Install(cmd.Context(), *dir, s.file)
+		default:
+			err = home.WriteNetwork(*out, s.file)
+		}
 		if err != nil {
 			return err
 		}
-		answer, text, err := change(cmd, state, file.Handoff)
-		if err != nil {
-			return err
-		}
-		if path := cmp.Or(*out, dir.NetworkFile()); !*dryRun {
-			if err := home.WriteNetwork(path, file); err != nil {
-				return err
-			}
-			text += fmt.Sprintf("\nWrote %s (settings %s). Every operator must copy it to network.json in their home.", path, file.Handoff.Digest().Short())
-		}
-		return show(cmd, answer, "%s", text)
+		return show(cmd, answer, "%s\nWrote %s (settings %s). Every operator must now run `larchmont network install` on it.",
+			text, cmp.Or(*out, dir.NetworkFile()), s.file.Handoff.Digest().Short())
 	}
 	return cmd
 }
@@ -61,22 +76,18 @@ func scheduleCommand(use, short string, change func(*cobra.Command, rest.Handoff
 func planCommand() *cobra.Command {
 	var at string
 	cmd := scheduleCommand("plan --home DIR --at TIME", "Arm the threshold that the present hash rate reaches at that time",
-		func(_ *cobra.Command, node rest.Handoff, settings *network.Handoff) (any, string, error) {
+		func(ctx context.Context, s schedule) (handoff.Rule, any, string, error) {
 			when, err := parseTime(at)
 			if err != nil {
-				return nil, "", err
+				return handoff.Rule{}, nil, "", err
 			}
-			f, err := operator.Plan(node, when)
-			if err != nil {
-				return nil, "", err
-			}
-			*settings = network.Handoff{Beacon: settings.Beacon, Threshold: f.Threshold}
-			text := fmt.Sprintf("Threshold %s, at %.0f hashes a second, is expected at %s.\nNine times in ten it falls between %s and %s.",
-				f.Threshold, f.WorkPerSecond, formatTime(f.ExpectedMs), formatTime(f.EarliestMs), formatTime(f.LatestMs))
+			f, err := operator.Plan(ctx, s.state, s.node, when)
+			text := fmt.Sprintf("Threshold %s is expected at %s, at the %.0f hashes a second of the last %d blocks.\nIf that rate holds, nine times in ten it falls between %s and %s.",
+				f.Threshold, formatTime(f.ExpectedMs), f.WorkPerSecond, f.SampleBlocks, formatTime(f.EarliestMs), formatTime(f.LatestMs))
 			for _, change := range f.IfRate {
 				text += fmt.Sprintf("\n  at %.1f times the hash rate: %s", change.Factor, formatTime(change.ExpectedMs))
 			}
-			return f, text, nil
+			return handoff.Rule{Threshold: f.Threshold}, f, text, err
 		})
 	cmd.Flags().StringVar(&at, "at", "", "a time such as 2027-03-01T09:00:00Z, or a span from now such as 48h")
 	require(cmd, "at")
@@ -84,30 +95,30 @@ func planCommand() *cobra.Command {
 }
 
 func overrideCommand() *cobra.Command {
-	var override network.Handoff
-	var now, force bool
+	var override operator.Override
 	cmd := scheduleCommand("override --home DIR (--now | --terminal HASH | --threshold WORK)", "Rescue a plan that the hash rate has overtaken",
-		func(_ *cobra.Command, node rest.Handoff, settings *network.Handoff) (any, string, error) {
-			if err := operator.CheckBeacon(node); err != nil && (!force || node.Phase == rest.PhaseStaked) {
-				return nil, "", err
+		func(ctx context.Context, s schedule) (handoff.Rule, any, string, error) {
+			rule, err := override.Resolve(ctx, s.state, s.node, s.file.Beacon())
+			text := fmt.Sprintf("Mining ends at %s. Total work stands at %s; whatever is mined past the end is dropped, and its transfers are included again.", rule, s.state.Work.TotalWork)
+			if !rule.Armed() {
+				text = "The handoff is called off, and mining goes on."
 			}
-			if now {
-				// The block that brought the work to where it stands is then terminal, on every node.
-				override.Threshold = node.Work.TotalWork
-			}
-			*settings = network.Handoff{Beacon: settings.Beacon, Threshold: override.Threshold, TerminalHash: override.TerminalHash}
-			if !override.TerminalHash.IsZero() {
-				return override, "Mining ends at block " + override.TerminalHash.String() + ".", nil
-			}
-			return override, fmt.Sprintf("Mining ends at total work %s; it stands at %s.", override.Threshold, node.Work.TotalWork), nil
+			return rule, network.Handoff{Threshold: rule.Threshold, TerminalHash: rule.Pinned}, text, err
 		})
 	flags := cmd.Flags()
-	flags.BoolVar(&now, "now", false, "end mining at the present head")
-	flags.Var(textFlag{&override.TerminalHash, "hash"}, "terminal", "end mining at this block, and no other")
+	flags.BoolVar(&override.Now, "now", false, "end mining at the present head")
+	flags.Var(textFlag{&override.Pinned, "hash"}, "terminal", "end mining at this block, and no other")
 	flags.Var(textFlag{&override.Threshold, "work"}, "threshold", "end mining at this total work; 0 calls the handoff off")
-	flags.BoolVar(&force, "force", false, "go ahead although the beacon chain is not safely finalizing, as when postponing")
+	flags.BoolVar(&override.Force, "force", false, "go ahead although the beacon chain is not safely finalizing, or mining has ended")
 	cmd.MarkFlagsOneRequired("now", "terminal", "threshold")
 	cmd.MarkFlagsMutuallyExclusive("now", "terminal", "threshold")
+	// Either would otherwise pass for --threshold 0, and call the handoff off.
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if flags.Changed("now") && !override.Now || flags.Changed("terminal") && override.Pinned.IsZero() {
+			return errors.New("that names no block; to call the handoff off, use --threshold 0")
+		}
+		return nil
+	}
 	return cmd
 }
 
@@ -123,7 +134,13 @@ func readinessCommand() *cobra.Command {
 		if err != nil {
 			return exitError{exitNo, fmt.Errorf("the engine is not running; start it with `larchmont node`: %w", err)}
 		}
-		readiness := operator.Assess(state)
+		var file *network.File
+		if dir, _ := cmd.Flags().GetString("home"); dir != "" {
+			if file, err = home.ReadNetwork(home.Home(dir).NetworkFile()); err != nil {
+				return exitError{exitNo, err}
+			}
+		}
+		readiness := operator.Assess(state, file)
 		if err := show(cmd, readiness, "%s", describeReadiness(readiness)); err != nil || readiness.Ready {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/operator"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -18,7 +19,7 @@ import (
 
 func networkCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "network", Short: "Make the network file, and take it toward the handoff"}
-	cmd.AddCommand(networkInitCommand(), networkUpgradeCommand(), beaconGenesisCommand())
+	cmd.AddCommand(networkInitCommand(), networkUpgradeCommand(), beaconGenesisCommand(), installCommand())
 	return cmd
 }
 
@@ -72,27 +73,52 @@ func networkUpgradeCommand() *cobra.Command {
 }
 
 func beaconGenesisCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "beacon-genesis --home DIR", Short: "Derive the beacon chain's genesis from the deposits on a running node's chain", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "beacon-genesis --home DIR --out FILE", Short: "Derive the beacon chain's genesis from the deposits on a running node's chain", Args: cobra.NoArgs}
 	dir := homeFlag(cmd)
 	plan := operator.BeaconPlan{Rules: network.DefaultRules()}
 	flags := cmd.Flags()
-	out := flags.String("out", "", "the file to write (default: the home's, which the node then takes)")
+	out := flags.String("out", "", "the file to write. Read it before you install it: a node takes only one beacon genesis")
 	flags.Uint64Var(&plan.Depth, "depth", 1000, "count deposits up to the block this far below the head")
 	flags.DurationVar(&plan.StartIn, "start-in", 24*time.Hour, "when slot 0 begins; leave time for every operator to take the file")
 	slot := flags.Duration("slot", time.Duration(plan.Rules.SlotMs)*time.Millisecond, "the length of a slot")
 	flags.Uint64Var(&plan.Rules.EpochSlots, "epoch-slots", plan.Rules.EpochSlots, "slots in an epoch")
 	flags.Uint64Var((*uint64)(&plan.Rules.MinStake), "min-stake", uint64(plan.Rules.MinStake), "the smallest deposit that makes a validator")
 	flags.Uint64Var(&plan.Rules.WithdrawalDelaySlots, "withdrawal-delay-slots", plan.Rules.WithdrawalDelaySlots, "slots from leaving to being paid out")
+	require(cmd, "out")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		plan.Rules.SlotMs = uint64(max(slot.Milliseconds(), 0))
-		file, err := operator.WithBeaconGenesis(cmd.Context(), *dir, plan)
+		file, late, err := operator.WithBeaconGenesis(cmd.Context(), *dir, plan)
 		if err != nil {
 			return err
 		}
 		beacon := file.Beacon()
-		return writeNetwork(cmd, cmp.Or(*out, dir.NetworkFile()), file, fmt.Sprintf("a beacon chain of %d validators from block %s, starting %s",
-			len(beacon.Validators), beacon.DepositBlock, formatTime(beacon.TimeMs)))
+		what := fmt.Sprintf("a beacon chain of %d validators from block %s, starting %s", len(beacon.Validators), beacon.DepositBlock, formatTime(beacon.TimeMs))
+		if late > 0 {
+			what += fmt.Sprintf("\n%d more deposited above that block, and could join only after the handoff. To have them, run this again later.", late)
+		}
+		return writeNetwork(cmd, *out, file, what)
+	}
+	return cmd
+}
+
+func installCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "install FILE --home DIR", Short: "Give a node a new network file, and see that it takes it", Args: cobra.ExactArgs(1)}
+	dir := homeFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		file, err := home.ReadNetwork(args[0])
+		if err != nil {
+			return err
+		}
+		taken, err := operator.Install(cmd.Context(), *dir, file)
+		if err != nil {
+			return err
+		}
+		digest, text := file.Handoff.Digest(), "The node has taken settings %s (%s)."
+		if !taken {
+			text = "The node is not running, and will start with settings %s (%s)."
+		}
+		return show(cmd, map[string]any{"handoff_digest": digest, "taken": taken}, text, digest.Short(), handoff.RuleOf(file.Handoff))
 	}
 	return cmd
 }

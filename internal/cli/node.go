@@ -7,10 +7,11 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"sync"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus"
 	"github.com/larchmont-pay/larchmont/internal/execution"
@@ -28,6 +29,9 @@ func homeCommand(name, short string, run func(*cobra.Command, home.Home, home.Se
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		settings, err := readSettings(cmd, *dir)
 		if err != nil {
+			return err
+		}
+		if err := dir.Find(); err != nil && name != "init" {
 			return err
 		}
 		log, err := settings.NewLogger(cmd.ErrOrStderr(), home.Part(name))
@@ -62,10 +66,15 @@ func nodeCommand() *cobra.Command {
 }
 
 func superviseParts(cmd *cobra.Command, dir home.Home, _ home.Settings, log *slog.Logger) error {
-	// A mistake that no restart can mend should end the command, not loop in its log.
+	// What would stop one part is found before the other starts, so that it is said once.
 	if _, err := home.ReadNetwork(dir.NetworkFile()); err != nil {
 		return err
 	}
+	release, err := dir.Lock("node") // The parts' own locks are free while they are being restarted.
+	if err != nil {
+		return err
+	}
+	defer release()
 	for _, part := range home.Parts() {
 		release, err := dir.Lock(part)
 		if err != nil {
@@ -80,13 +89,17 @@ func superviseParts(cmd *cobra.Command, dir home.Home, _ home.Settings, log *slo
 	var flags []string
 	cmd.Flags().Visit(func(flag *pflag.Flag) { flags = append(flags, "--"+flag.Name+"="+flag.Value.String()) })
 
-	var parts sync.WaitGroup
+	parts, ctx := errgroup.WithContext(cmd.Context())
 	for _, part := range home.Parts() {
 		spec := process.Spec{Program: program, Args: append([]string{string(part)}, flags...), Output: cmd.ErrOrStderr()}
-		parts.Go(func() { process.Supervise(cmd.Context(), spec, log.With("child", part)) })
+		parts.Go(func() error {
+			if err := process.Supervise(ctx, spec, log.With("child", part)); err != nil {
+				return fmt.Errorf("the %s %w", part, err)
+			}
+			return nil
+		})
 	}
-	parts.Wait()
-	return nil
+	return parts.Wait()
 }
 
 func nodeInitCommand() *cobra.Command {
@@ -115,7 +128,7 @@ func nodeAddressCommand() *cobra.Command {
 	dir := homeFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		settings, err := dir.ReadSettings()
-		if err != nil {
+		if err := cmp.Or(dir.Find(), err); err != nil {
 			return err
 		}
 		return showAddresses(cmd, *dir, settings)
@@ -133,6 +146,9 @@ func showAddresses(cmd *cobra.Command, dir home.Home, settings home.Settings) er
 		if addresses[part], err = p2p.Identity(seed).Address(cmp.Or(peers.Advertise, peers.Listen)); err != nil {
 			return err
 		}
+	}
+	if strings.Contains(addresses[home.EnginePart]+addresses[home.ConsensusPart], "/0.0.0.0/") {
+		fmt.Fprintln(cmd.ErrOrStderr(), "To be a boot node, set engine.p2p.advertise and consensus.p2p.advertise to addresses that others can reach.")
 	}
 	return show(cmd, addresses, "--engine.p2p.boot=%s --consensus.p2p.boot=%s", addresses[home.EnginePart], addresses[home.ConsensusPart])
 }

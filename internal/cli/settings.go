@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding"
+	"errors"
 	"fmt"
 	"reflect"
 	"strconv"
@@ -12,6 +13,7 @@ import (
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/operator"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 )
 
 // homeFlag adds the --home that a command must be given.
@@ -42,7 +44,30 @@ func readSettings(cmd *cobra.Command, dir home.Home) (home.Settings, error) {
 			}
 		}
 	})
-	return settings, err
+	if err != nil {
+		return settings, err
+	}
+	return settings, errors.Join(settings.Check(), checkPeers(home.EnginePart, settings.Engine.P2P), checkPeers(home.ConsensusPart, settings.Consensus.P2P))
+}
+
+func checkPeers(part home.Part, peers home.P2P) error {
+	var errs []error
+	note := func(key string, err error) {
+		if err != nil {
+			errs = append(errs, fmt.Errorf("%s.p2p.%s: %w", part, key, err))
+		}
+	}
+	_, err := p2p.Identity{}.Address(peers.Listen)
+	note("listen", err)
+	if peers.Advertise != "" {
+		_, err := p2p.Identity{}.Address(peers.Advertise)
+		note("advertise", err)
+	}
+	for _, address := range peers.Boot {
+		_, err := p2p.AddressPeer(address)
+		note("boot", err)
+	}
+	return errors.Join(errs...)
 }
 
 func eachSetting(settings *home.Settings, visit func(name, usage string, field reflect.Value)) {
@@ -77,6 +102,9 @@ func setField(field reflect.Value, text string) (err error) {
 		*into, err = strconv.ParseUint(text, 10, 64)
 	default:
 		err = fmt.Errorf("a %s can be set only in node.toml", field.Type())
+	}
+	if _, ok := errors.AsType[*strconv.NumError](err); ok {
+		return fmt.Errorf("%q does not fit a setting of type %s", text, field.Type())
 	}
 	return err
 }

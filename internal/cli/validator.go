@@ -20,6 +20,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
 const stakeRequestTimeout = 2 * time.Minute
@@ -35,8 +36,11 @@ func validatorCreateCommand() *cobra.Command {
 	dir := homeFlag(cmd)
 	count := cmd.Flags().Uint16("count", 1, "how many")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if _, err := home.ReadNetwork(dir.NetworkFile()); err != nil {
+		if err := dir.Find(); err != nil {
 			return err
+		}
+		if *count == 0 {
+			return errors.New("--count must be at least 1")
 		}
 		secrets, keys := make([]*bls.SecretKey, *count), make([]string, *count)
 		for i := range secrets {
@@ -51,7 +55,7 @@ func validatorCreateCommand() *cobra.Command {
 			return err
 		}
 		return show(cmd, map[string]any{"validators": keys}, "%s\nBack up the home's keys/, and never run them on two nodes at once.\n"+
-			"If the beacon chain has started, restart the node so that it loads them. Then run `larchmont validator deposit`.", strings.Join(keys, "\n"))
+			"A running node loads them by itself. Next, run `larchmont validator deposit`.", strings.Join(keys, "\n"))
 	}
 	return cmd
 }
@@ -68,7 +72,11 @@ func validatorStatusCommand() *cobra.Command {
 		var lines []string
 		for _, v := range validators {
 			line := fmt.Sprintf("%s  %s", v.Key, v.Stage)
-			if v.Stage != operator.StageUnregistered {
+			switch v.Stage {
+			case operator.StageUnregistered:
+			case operator.StageDeposited:
+				line += fmt.Sprintf(" %s, and waiting for the beacon genesis or, if that has passed it by, the handoff", v.Stake)
+			default:
 				line += fmt.Sprintf(" since slot %d, stake %s, online %t, slashed %t", v.SinceSlot, v.Stake, v.Online, v.Slashed)
 			}
 			if v.WithdrawalSlot != 0 {
@@ -93,12 +101,10 @@ func lookUpValidators(ctx context.Context, dir home.Home, chosen []string) (vali
 			err = fmt.Errorf("%s has no validator keys; run `larchmont validator create`", dir)
 		}
 	}
-	for i := 0; i < len(keys) && err == nil; i++ {
-		var validator admin.Validator
-		validator, err = operator.LookUpValidator(ctx, dir, keys[i])
-		validators = append(validators, validator)
+	if err := cmp.Or(dir.Find(), err); err != nil {
+		return nil, err
 	}
-	return validators, err
+	return operator.LookUpValidators(ctx, dir, keys)
 }
 
 // staking is what a deposit and an exit share: both are transfers from the owner to the staking account.
@@ -144,6 +150,9 @@ func (s staking) send(cmd *cobra.Command, orders []client.Order) error {
 	if err != nil {
 		return err
 	}
+	if err := s.checkFunds(cmd.Context(), nodes, orders); err != nil {
+		return err
+	}
 	// All are sent before any is awaited, so that they share a block.
 	transfers := make([]ledger.Transfer, len(orders))
 	for i, order := range orders {
@@ -161,9 +170,28 @@ func (s staking) send(cmd *cobra.Command, orders []client.Order) error {
 	return nil
 }
 
+// checkFunds is needed because a mined block declines a transfer without a word: no outcome is final yet.
+func (s staking) checkFunds(ctx context.Context, nodes *client.Client, orders []client.Order) error {
+	account, err := nodes.Account(ctx, s.owner.Address(), rest.ViewHead)
+	if problem, ok := errors.AsType[*rest.Problem](err); ok && problem.Code == rest.CodeSyncing {
+		return nil // Sending waits that out.
+	} else if err != nil {
+		return err
+	}
+	left := account.Balance
+	for _, order := range orders {
+		cost, fits := order.Amount.Add(s.file.Genesis.MinFee)
+		if !fits || cost > left {
+			return fmt.Errorf("%s holds %s, which is too little for %d times %s and a fee; nothing was sent", account.Address, account.Balance, len(orders), order.Amount)
+		}
+		left -= cost
+	}
+	return nil
+}
+
 func depositCommand() *cobra.Command {
 	var amount ledger.Amount
-	cmd := stakingCommand("deposit --home DIR --key FILE", "Stake each of the home's validators that is not registered; a second deposit for a key is refunded",
+	cmd := stakingCommand("deposit --home DIR --key FILE", "Stake each of the home's validators that has no deposit yet",
 		func(s staking) (orders []client.Order, err error) {
 			least := network.DefaultRules().MinStake
 			if beacon := s.file.Beacon(); beacon != nil {

@@ -31,7 +31,8 @@ type Config struct {
 	HandoffAfter  time.Duration
 	// Program is the path of the larchmont program.
 	Program string
-	Output  io.Writer
+	// Output takes the story. ManifestOutput, if set, takes the [Manifest] as one line.
+	Output, ManifestOutput io.Writer
 }
 
 // Manifest is devnet.json. It is written once the nodes answer and the countdown has begun.

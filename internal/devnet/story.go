@@ -135,7 +135,7 @@ func (d *devnet) startBeacon(ctx context.Context) error {
 	plan := operator.BeaconPlan{Depth: depositDepth, StartIn: 2 * time.Second, Rules: network.DefaultRules()}
 	plan.Rules.WithdrawalDelaySlots = withdrawalDelaySlots
 	err := until(ctx, func() (err error) {
-		file, err := operator.WithBeaconGenesis(ctx, home.Home(d.manifest.Nodes[0].Home), plan)
+		file, _, err := operator.WithBeaconGenesis(ctx, home.Home(d.manifest.Nodes[0].Home), plan)
 		if err != nil {
 			return err
 		}
@@ -188,5 +188,8 @@ func (d *devnet) publish(context.Context) error {
 	}
 	d.say("Funded accounts and process ids are in %s. Try a payment:\n\n    %s pay --node %s --key %s --to %s --amount 1250\n",
 		path, d.Program, d.manifest.Nodes[0].URL, filepath.Join(d.Dir, payerKeyFile), d.manifest.Accounts[1].Address)
+	if d.ManifestOutput != nil {
+		return json.NewEncoder(d.ManifestOutput).Encode(d.manifest)
+	}
 	return nil
 }

@@ -3,6 +3,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,7 +20,7 @@ import (
 // PublicAPI returns a client of the node that runs in dir.
 func PublicAPI(dir home.Home) (client.Node, error) {
 	settings, err := dir.ReadSettings()
-	return client.Node{URL: "http://" + settings.API.Listen}, err
+	return client.Node{URL: "http://" + settings.API.Listen}, cmp.Or(dir.Find(), err)
 }
 
 // BeaconPlan is what people choose about the beacon genesis. The rest follows from the chain.
@@ -31,29 +32,40 @@ type BeaconPlan struct {
 }
 
 // WithBeaconGenesis returns the network file of the node that runs in dir, with a beacon genesis
-// derived from the deposits on that node's chain.
-func WithBeaconGenesis(ctx context.Context, dir home.Home, plan BeaconPlan) (*network.File, error) {
-	file, err := home.ReadNetwork(dir.NetworkFile())
+// derived from the deposits on that node's chain. It also counts the validators who deposited too
+// late for it, and so must wait for the handoff.
+func WithBeaconGenesis(ctx context.Context, dir home.Home, plan BeaconPlan) (file *network.File, late int, err error) {
+	file, err = home.ReadNetwork(dir.NetworkFile())
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, 0, err
 	case file.Handoff == nil:
-		return nil, errors.New("this node is on the old rules; run `larchmont network upgrade` on its network file first")
+		return nil, 0, errors.New("this node is on the old rules; install the upgraded network file first")
 	case file.Beacon() != nil:
-		return nil, errors.New("the network file has a beacon genesis already, and a chain has only one")
+		return nil, 0, errors.New("the network file has a beacon genesis already, and a chain has only one")
+	case plan.StartIn < 0:
+		return nil, 0, errors.New("the beacon chain cannot start in the past")
 	}
-	block, requests, err := buriedRequests(ctx, dir, plan.Depth)
+	block, buried, err := stakeRequests(ctx, dir, plan.Depth)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	beacon := &network.Beacon{Rules: plan.Rules, DepositBlock: block}
-	beacon.Validators, beacon.Refunds = registry.Derive(file, plan.Rules, requests)
-	beacon.TimeMs = uint64(time.Now().Add(plan.StartIn).UnixMilli())
+	_, all, err := stakeRequests(ctx, dir, 0)
+	if err != nil {
+		return nil, 0, err
+	}
+	beacon := &network.Beacon{TimeMs: uint64(time.Now().Add(plan.StartIn).UnixMilli()), Rules: plan.Rules, DepositBlock: block}
+	beacon.Validators, beacon.Refunds = registry.Derive(file, plan.Rules, buried)
+	deposited, _ := registry.Derive(file, plan.Rules, all)
+	if len(beacon.Validators) == 0 {
+		return nil, 0, fmt.Errorf("%d validators have deposited %s or more, and none of them %d blocks deep; wait, or lower --depth", len(deposited), plan.Rules.MinStake, plan.Depth)
+	}
 	file.Handoff.Beacon = beacon
-	return file, file.Check()
+	return file, len(deposited) - len(beacon.Validators), file.Check()
 }
 
-func buriedRequests(ctx context.Context, dir home.Home, depth uint64) (ledger.Ref, []ledger.StakeRequest, error) {
+// stakeRequests lists the transfers to the staking account, up to the block that far below the head.
+func stakeRequests(ctx context.Context, dir home.Home, depth uint64) (ledger.Ref, []ledger.StakeRequest, error) {
 	settings, err := dir.ReadSettings()
 	if err != nil {
 		return ledger.Ref{}, nil, err

@@ -1,65 +1,172 @@
 package operator
 
 import (
+	"context"
+	"errors"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/work"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
-
-// history mines under the real difficulty rule, at a steady hash rate.
-type history struct {
-	random *rand.Rand
-	head   ledger.Header
-}
 
 const (
 	hashesPerMs = 50
 	blockTimeMs = 2000
-	tickMs      = 20
+	tickMs      = 1000
+	// nodeSampleBlocks is how far back a node's own report looks.
+	nodeSampleBlocks = 256
 )
 
-func (h *history) mine() {
-	for timeMs := h.head.TimeMs + tickMs; ; timeMs += tickMs {
-		difficulty := work.Difficulty(&h.head, timeMs, blockTimeMs)
-		if h.random.Float64()*float64(difficulty) < hashesPerMs*tickMs {
-			h.head = ledger.Header{TimeMs: timeMs, Difficulty: difficulty, TotalWork: h.head.TotalWork + difficulty}
-			return
+// history mines under the real difficulty rule.
+type history struct {
+	random *rand.Rand
+	blocks []ledger.Header
+}
+
+func newHistory(seed uint64) *history {
+	return &history{random: rand.New(rand.NewPCG(seed, 0)), blocks: []ledger.Header{{Difficulty: hashesPerMs * blockTimeMs}}}
+}
+
+func (h *history) head() *ledger.Header { return &h.blocks[len(h.blocks)-1] }
+
+// mine adds blocks at a multiple of the usual hash rate. Miners take a new template every tick.
+func (h *history) mine(count int, rate float64) {
+	for range count {
+		parent := h.head()
+		for luck, templateMs := h.random.ExpFloat64(), parent.TimeMs+1; ; templateMs += tickMs {
+			difficulty := work.Difficulty(parent, templateMs, blockTimeMs)
+			perMs := rate * hashesPerMs / float64(difficulty)
+			if luck < perMs*tickMs {
+				h.blocks = append(h.blocks, ledger.Header{
+					Height: parent.Height + 1, TimeMs: templateMs + uint64(luck/perMs), Difficulty: difficulty, TotalWork: parent.TotalWork + difficulty,
+				})
+				break
+			}
+			luck -= perMs * tickMs
 		}
 	}
+}
+
+func (h *history) Block(_ context.Context, name any) (rest.Block, error) {
+	for _, header := range h.blocks {
+		if height, byHeight := name.(uint64); byHeight && height == header.Height || !byHeight && name == header.Hash() {
+			return rest.Block{Kind: rest.KindWork, Height: header.Height, TimeMs: header.TimeMs, TotalWork: header.TotalWork}, nil
+		}
+	}
+	return rest.Block{}, errors.New("no such block")
+}
+
+// report is what a node with this history says of itself.
+func (h *history) report() rest.Handoff {
+	node, head := healthy(), h.head()
+	sample := min(nodeSampleBlocks, len(h.blocks)-2)
+	first := h.blocks[len(h.blocks)-1-sample]
+	node.TimeMs, node.Sync.Height = head.TimeMs, head.Height
+	node.Work = rest.WorkProgress{
+		TotalWork: head.TotalWork, Difficulty: head.Difficulty, LastBlockMs: head.TimeMs, SampleBlocks: sample, SampleMs: head.TimeMs - first.TimeMs,
+		PerSecond: 1000 * float64(head.TotalWork-first.TotalWork) / float64(head.TimeMs-first.TimeMs),
+	}
+	return node
+}
+
+func (h *history) plan(t *testing.T, ahead time.Duration) Forecast {
+	plan, err := Plan(t.Context(), h.report(), h, time.UnixMilli(int64(h.head().TimeMs)).Add(ahead))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return plan
 }
 
 func TestTheHandoffFallsInsideThePlanAboutNineTimesInTen(t *testing.T) {
 	const histories = 200
 	for _, c := range []struct {
-		sampleBlocks int
-		ahead        time.Duration
-	}{{30, time.Minute}, {256, time.Minute}, {256, 20 * time.Minute}} {
-		inside := 0
+		mined int
+		ahead time.Duration
+	}{{30, time.Minute}, {300, time.Minute}, {300, 20 * time.Minute}, {1200, 20 * time.Minute}} {
+		var inside int
+		var widthMs uint64
 		for seed := range uint64(histories) {
-			h := history{random: rand.New(rand.NewPCG(seed, 0)), head: ledger.Header{Difficulty: hashesPerMs * blockTimeMs}}
-			for range c.sampleBlocks {
-				h.mine()
+			h := newHistory(seed)
+			h.mine(c.mined, 1)
+			plan := h.plan(t, c.ahead)
+			for h.head().TotalWork < plan.Threshold {
+				h.mine(1, 1)
 			}
-			seen := rest.WorkProgress{TotalWork: h.head.TotalWork, Difficulty: h.head.Difficulty, SampleBlocks: c.sampleBlocks, PerSecond: 1000 * float64(h.head.TotalWork) / float64(h.head.TimeMs)}
-			plan, err := forecast(seen, h.head.TimeMs, h.head.TimeMs+uint64(c.ahead.Milliseconds()))
-			if err != nil {
-				t.Fatal(err)
-			}
-			for h.head.TotalWork < plan.Threshold {
-				h.mine()
-			}
-			if plan.EarliestMs <= h.head.TimeMs && h.head.TimeMs <= plan.LatestMs {
+			if widthMs += plan.LatestMs - plan.EarliestMs; plan.EarliestMs <= h.head().TimeMs && h.head().TimeMs <= plan.LatestMs {
 				inside++
 			}
 		}
-		t.Logf("%d blocks seen, %s ahead: %d of %d inside", c.sampleBlocks, c.ahead, inside, histories)
+		t.Logf("%d blocks mined, %s ahead: %d of %d inside an interval of %d s", c.mined, c.ahead, inside, histories, widthMs/histories/1000)
 		if inside < 168 || inside > 192 { // Nearly three standard deviations each way.
 			t.Errorf("%d of %d is not about nine in ten", inside, histories)
+		}
+	}
+}
+
+func TestAPlanFarAheadUsesAllOfHistoryButNoneFromBeforeTheRateChanged(t *testing.T) {
+	const threeWeeks = 21 * 24 * time.Hour
+	h := newHistory(1)
+	h.mine(20_000, 1)
+	plan := h.plan(t, threeWeeks)
+	t.Logf("steady: %d blocks, %.0f a second, an interval of %.1f h", plan.SampleBlocks, plan.WorkPerSecond, float64(plan.LatestMs-plan.EarliestMs)/3.6e6)
+	if plan.SampleBlocks != 19_999 || math.Abs(plan.WorkPerSecond/(1000*hashesPerMs)-1) > 0.02 {
+		t.Errorf("%+v", plan)
+	}
+
+	h.mine(1500, 2)
+	plan = h.plan(t, threeWeeks)
+	t.Logf("doubled 1,500 blocks ago: %d blocks, %.0f a second", plan.SampleBlocks, plan.WorkPerSecond)
+	if plan.SampleBlocks != 1024 || math.Abs(plan.WorkPerSecond/(2000*hashesPerMs)-1) > 0.1 {
+		t.Errorf("%+v", plan)
+	}
+}
+
+func TestAnOverrideIsRefusedWhereItWouldDoHarm(t *testing.T) {
+	h := newHistory(1)
+	h.mine(20, 1)
+	total, beacon := h.head().TotalWork, &network.Beacon{DepositBlock: ledger.Ref{Height: 10}}
+	at := func(threshold ledger.Work) Override { return Override{Rule: handoff.Rule{Threshold: threshold}} }
+	pin := func(hash wire.Hash) Override { return Override{Rule: handoff.Rule{Pinned: hash}} }
+	asIs := func(*rest.Handoff) {}
+	weak := func(h *rest.Handoff) { h.Consensus.OnlineStake = 50 }
+	ended := func(h *rest.Handoff) { h.Phase, h.Terminal = rest.PhaseHandoff, &rest.Terminal{} }
+	for i, c := range []struct {
+		override Override
+		state    func(*rest.Handoff)
+		refusal  string
+	}{
+		{Override{Now: true}, asIs, ""},
+		{pin(h.blocks[10].Hash()), asIs, ""},
+		{at(0), weak, ""},
+		{at(3 * total), weak, ""},
+		{Override{Force: true}, ended, ""},
+		{at(total + 1), weak, "safe margin"},
+		{Override{Now: true}, weak, "safe margin"},
+		{Override{Now: true}, func(h *rest.Handoff) { h.Sync.Syncing = true }, "syncing"},
+		{at(total - 1), asIs, "undo mined blocks"},
+		{pin(wire.Hash{1}), asIs, "cannot vouch"},
+		{pin(h.blocks[9].Hash()), asIs, "deposit block"},
+		{at(0), ended, "at any moment"},
+		{Override{Now: true, Force: true}, ended, "ended already"},
+		{Override{Force: true}, func(h *rest.Handoff) { h.Phase = rest.PhaseStaked }, "settled"},
+	} {
+		node := h.report()
+		node.Threshold = new(2 * total)
+		c.state(&node)
+		rule, err := c.override.Resolve(t.Context(), node, h, beacon)
+		if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
+			t.Errorf("case %d: want %q, got %v", i, c.refusal, err)
+		}
+		if err == nil && c.override.Now && !rule.Terminal(h.head()) {
+			t.Errorf("case %d: the head is not terminal under %s", i, rule)
 		}
 	}
 }
@@ -67,14 +174,14 @@ func TestTheHandoffFallsInsideThePlanAboutNineTimesInTen(t *testing.T) {
 func healthy() rest.Handoff {
 	return rest.Handoff{
 		Rules: rest.RulesUpgraded, Phase: rest.PhaseWork, FeeAccount: &ledger.Address{1}, Disk: &rest.Disk{FreeBytes: 1 << 40},
-		Work:      rest.WorkProgress{PerSecond: 100, Difficulty: 200, SampleBlocks: 100},
+		Work:      rest.WorkProgress{PerSecond: 100, Difficulty: 200, SampleBlocks: 100, SampleMs: 200_000},
 		Peers:     rest.PeerCensus{Total: 8, Agreeing: 7, OldRules: 1},
 		Consensus: &rest.Consensus{Up: true, Slot: 50, FinalizedSlot: 48, TotalStake: 100, OnlineStake: 95, SignalledStake: 90, Keys: 1, ActiveKeys: 1, Peers: 8},
 	}
 }
 
 func TestPlanRefusesWithoutASafeBeaconChain(t *testing.T) {
-	if _, err := Plan(healthy(), time.UnixMilli(60_000)); err != nil {
+	if _, err := Plan(t.Context(), healthy(), nil, time.UnixMilli(60_000)); err != nil {
 		t.Fatal(err)
 	}
 	for want, spoil := range map[string]func(*rest.Handoff){
@@ -82,18 +189,19 @@ func TestPlanRefusesWithoutASafeBeaconChain(t *testing.T) {
 		"not finalizing": func(h *rest.Handoff) { h.Consensus.FinalizedSlot = 20 },
 		"safe margin":    func(h *rest.Handoff) { h.Consensus.OnlineStake = 70 },
 		"settled":        func(h *rest.Handoff) { h.Phase = rest.PhaseStaked },
+		"has been mined": func(h *rest.Handoff) { h.TimeMs = 50_000 },
 		"has passed":     func(h *rest.Handoff) { h.TimeMs = 60_000 },
 	} {
 		node := healthy()
 		spoil(&node)
-		if _, err := Plan(node, time.UnixMilli(60_000)); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := Plan(t.Context(), node, nil, time.UnixMilli(60_000)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("want %q, got %v", want, err)
 		}
 	}
 }
 
 func TestEachFaultFailsItsOwnCheckWithARemedy(t *testing.T) {
-	if r := Assess(healthy()); !r.Ready {
+	if r := Assess(healthy(), nil); !r.Ready {
 		t.Fatalf("%+v", r)
 	}
 	for name, spoil := range map[string]func(*rest.Handoff){
@@ -101,6 +209,8 @@ func TestEachFaultFailsItsOwnCheckWithARemedy(t *testing.T) {
 		"engine synced":    func(h *rest.Handoff) { h.Sync.Syncing = true },
 		"engine peers":     func(h *rest.Handoff) { h.Peers.OldRules = 8 },
 		"peers agree":      func(h *rest.Handoff) { h.Peers.Agreeing, h.Peers.Differing = 1, make([]rest.DifferingPeer, 6) },
+		"network file":     func(h *rest.Handoff) { h.Digest[0]++ },
+		"mining":           func(h *rest.Handoff) { h.TimeMs = 50_000 },
 		"disk":             func(h *rest.Handoff) { h.Disk.FreeBytes = 1 << 20 },
 		"consensus":        func(h *rest.Handoff) { h.Consensus.Up = false },
 		"layers agree":     func(h *rest.Handoff) { h.Consensus.Mismatch = "threshold mismatch" },
@@ -113,9 +223,10 @@ func TestEachFaultFailsItsOwnCheckWithARemedy(t *testing.T) {
 		"finality":         func(h *rest.Handoff) { h.Consensus.Slot = 100 },
 		"stake agrees":     func(h *rest.Handoff) { h.Consensus.SignalledStake = 5 },
 	} {
-		node := healthy()
+		node, file := healthy(), &network.File{Handoff: &network.Handoff{}}
+		node.ChainID, node.Digest = file.ChainID(), file.Handoff.Digest()
 		spoil(&node)
-		r := Assess(node)
+		r := Assess(node, file)
 		for _, check := range r.Checks {
 			if check.OK == (check.Name == name) || check.OK != (check.Remedy == "") {
 				t.Errorf("with %s spoilt: %+v", name, check)

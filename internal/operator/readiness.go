@@ -1,10 +1,12 @@
 package operator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
@@ -40,8 +42,8 @@ type Check struct {
 	Remedy string `json:"remedy,omitempty"`
 }
 
-// Assess judges a node's account of itself.
-func Assess(node rest.Handoff) Readiness {
+// Assess judges a node's account of itself, and the network file in its home unless that is nil.
+func Assess(node rest.Handoff, file *network.File) Readiness {
 	var c rest.Consensus
 	if node.Consensus != nil {
 		c = *node.Consensus
@@ -51,11 +53,16 @@ func Assess(node rest.Handoff) Readiness {
 		PeersOnOldRules: share(node.Peers.OldRules, node.Peers.Total), BlocksOnOldRules: share(node.Work.OldRulesBlocks, node.Work.SampleBlocks),
 		DifferingPeers: node.Peers.Differing,
 	}
-	if at := node.Work.ExpectedAtMs; at != nil {
+	if at := node.Work.ExpectedAtMs; at != nil && !miningStalled(node) {
 		r.TimeLeftMs = new(max(*at, node.TimeMs) - node.TimeMs)
 	}
+	if file != nil {
+		digest := file.Handoff.Digest()
+		r.check("network file", digest == node.Digest && file.ChainID() == node.ChainID, fmt.Sprintf("it has settings %s, and the node runs %s", digest.Short(), node.Digest.Short()),
+			"the node refused the file, and its log says why; install the right one before any restart")
+	}
 	r.checkEngine(node)
-	if r.check("consensus", c.Up, "both processes must run", "run `larchmont node`, which starts both; if it is running, read its log") {
+	if r.check("consensus", c.Up, map[bool]string{true: "it is running", false: "it has not reported to the engine"}[c.Up], "run `larchmont node`, which starts both; if it is running, read its log") {
 		r.checkConsensus(node, c)
 	}
 	r.Ready = !slices.ContainsFunc(r.Checks, func(c Check) bool { return !c.OK })
@@ -74,26 +81,34 @@ func (r *Readiness) checkEngine(node rest.Handoff) {
 	r.check("rules", node.Rules == rest.RulesUpgraded, "the network file has the "+node.Rules+" rules",
 		"install the current network file; on the old rules this node will follow a shadow chain")
 	r.check("engine synced", !node.Sync.Syncing, strings.TrimSpace(fmt.Sprintf("at height %d %s", node.Sync.Height, node.Sync.Reason)),
-		"wait; if the height does not rise, look at the checks of peers and consensus")
+		"do as the reason says, or mend the other checks that fail; if there are none, wait")
 	r.check("engine peers", node.Peers.Total-node.Peers.OldRules >= peersMin, fmt.Sprintf("%d, of which %d on the old rules", node.Peers.Total, node.Peers.OldRules),
 		"open the peer-to-peer port, and name upgraded nodes in engine.p2p.boot")
 	r.check("peers agree", len(node.Peers.Differing) <= node.Peers.Agreeing, fmt.Sprintf("%d peers have these handoff settings (%s), and %d have others", node.Peers.Agreeing, node.Digest.Short(), len(node.Peers.Differing)),
 		"this node is the odd one out: install the current network file, and remove any old override")
+	if node.Phase == rest.PhaseWork {
+		r.check("mining", !miningStalled(node), fmt.Sprintf("the last block was %s ago", sinceLastBlock(node)),
+			"if other nodes see the same, the miners have quit and no threshold will come; see the runbook on overrides")
+	}
 	if disk := node.Disk; disk != nil {
 		r.check("disk", disk.FreeBytes >= diskFreeMinBytes, fmt.Sprintf("%.1f GB free", float64(disk.FreeBytes)/1e9), "free some space, or keep less history")
 	}
 }
 
 func (r *Readiness) checkConsensus(node rest.Handoff, c rest.Consensus) {
-	r.check("layers agree", c.Mismatch == "", strings.TrimSpace("on the chain and the handoff "+c.Mismatch), "give both processes the same --home")
-	r.check("fee account", c.Keys == 0 || node.FeeAccount != nil, "validators need somewhere to be paid", "set fee_account in node.toml, and restart")
+	r.check("layers agree", c.Mismatch == "", cmp.Or(c.Mismatch, "on the chain and the handoff"), "give both processes the same --home")
+	feeAccount := "none"
+	if node.FeeAccount != nil {
+		feeAccount = node.FeeAccount.String()
+	}
+	r.check("fee account", c.Keys == 0 || node.FeeAccount != nil, feeAccount, "set fee_account in node.toml and restart, or the fees of your blocks are lost")
 	if !r.check("beacon chain", c.TotalStake > 0, fmt.Sprintf("%d validators", c.Validators), "install the network file with the beacon genesis, once it is published") {
 		return
 	}
 	r.check("consensus synced", c.Syncing == "", strings.TrimSpace(fmt.Sprintf("at slot %d of %d %s", c.HeadSlot, c.Slot, c.Syncing)), "wait; if the slot does not rise, look at the checks of peers and the clock")
 	r.check("consensus peers", c.Peers >= peersMin, fmt.Sprint(c.Peers), "open the peer-to-peer port, and check consensus.p2p.boot")
 	r.check("clock", max(c.ClockOffsetMs, -c.ClockOffsetMs) <= clockOffsetMaxMs, fmt.Sprintf("%+d ms from the peers'", c.ClockOffsetMs), "turn on time synchronisation, such as chrony")
-	r.check("keys", c.ActiveKeys == c.Keys, fmt.Sprintf("%d of %d validator keys are in the set", c.ActiveKeys, c.Keys), "see `larchmont validator status`: deposit for the rest, or wait for their activation")
+	r.check("keys", c.ActiveKeys == c.Keys, fmt.Sprintf("%d of %d validator keys are in the set", c.ActiveKeys, c.Keys), "see `larchmont validator status`: deposit for the rest, wait for their activation, or remove those that have left")
 	r.check("finality", c.FinalizedSlot > 0 && c.Slot <= c.FinalizedSlot+finalityLagSlotsMax, fmt.Sprintf("slot %d is final", c.FinalizedSlot), "2/3 of stake must be online and connected; see the runbook")
 	r.check("stake agrees", 3*r.StakeSignalled >= 2, fmt.Sprintf("%.0f%% of stake has these handoff settings", 100*r.StakeSignalled), "compare network files with other operators; if yours is the new one, wait for them to install it")
 }

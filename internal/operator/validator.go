@@ -6,41 +6,114 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
+	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
-// StageUnregistered is the stage of a key that the finalized beacon chain does not know: it has no
-// final deposit, or has been paid out, or there is no beacon chain yet.
-const StageUnregistered = "unregistered"
+// The stages of a key that the finalized beacon chain does not know.
+const (
+	// StageUnregistered has no deposit, or has been paid out.
+	StageUnregistered = "unregistered"
+	// StageDeposited has a deposit in a mined block, which the beacon chain has not read yet.
+	StageDeposited = "deposited"
+)
 
-// LookUpValidator asks the consensus process that runs in dir about a key.
-func LookUpValidator(ctx context.Context, dir home.Home, key bls.PublicKey) (admin.Validator, error) {
-	validator := admin.Validator{Key: key, Stage: StageUnregistered}
+var errStarting = errors.New("the consensus process is still starting; try again")
+
+// LookUpValidators asks the node that runs in dir where each key stands.
+func LookUpValidators(ctx context.Context, dir home.Home, keys []bls.PublicKey) ([]admin.Validator, error) {
+	file, err := home.ReadNetwork(dir.NetworkFile())
+	if err != nil {
+		return nil, err
+	}
 	settings, err := dir.ReadSettings()
 	if err != nil {
-		return validator, err
+		return nil, err
 	}
-	if settings.Consensus.AdminListen == "" {
-		return validator, errors.New("set consensus.admin_listen in node.toml, so that validators can be looked up")
+	validators := make([]admin.Validator, len(keys))
+	for i, key := range keys {
+		validators[i] = admin.Validator{Key: key, Stage: StageUnregistered}
+		if file.Beacon() == nil {
+			continue
+		}
+		// New keys make the beacon node start again, which is just when an operator asks.
+		poll(ctx, func() bool {
+			err = askConsensus(ctx, settings.Consensus.AdminListen, &validators[i])
+			return !errors.Is(err, errStarting)
+		})
+		if err != nil {
+			return nil, err
+		}
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("http://%s/v1/validators/%s", settings.Consensus.AdminListen, key), nil)
+	if !slices.ContainsFunc(validators, func(v admin.Validator) bool { return v.Stage == StageUnregistered }) {
+		return validators, nil
+	}
+	return validators, addMinedDeposits(ctx, dir, file, validators)
+}
+
+// addMinedDeposits covers the weeks in which a deposit is known only to the engine. Without it an
+// operator would see none, and pay again.
+func addMinedDeposits(ctx context.Context, dir home.Home, file *network.File, validators []admin.Validator) error {
+	node, err := PublicAPI(dir)
 	if err != nil {
-		return validator, err
+		return err
+	}
+	var status rest.Status
+	poll(ctx, func() bool {
+		status, err = node.Status(ctx)
+		return err != nil || !status.Syncing || status.Phase == rest.PhaseStaked
+	})
+	if err != nil || status.Phase == rest.PhaseStaked {
+		return err
+	}
+	_, requests, err := stakeRequests(ctx, dir, 0)
+	if err != nil {
+		return fmt.Errorf("look for deposits: %w", err)
+	}
+	rules := network.DefaultRules()
+	if beacon := file.Beacon(); beacon != nil {
+		rules = beacon.Rules
+	}
+	deposits, _ := registry.Derive(file, rules, requests)
+	for _, deposit := range deposits {
+		for i, v := range validators {
+			if v.Key == deposit.Key && v.Stage == StageUnregistered {
+				validators[i] = admin.Validator{Key: v.Key, Owner: deposit.Owner, Stake: deposit.Stake, Stage: StageDeposited}
+			}
+		}
+	}
+	return nil
+}
+
+// askConsensus fills in a validator, if the finalized beacon chain knows its key.
+func askConsensus(ctx context.Context, address string, validator *admin.Validator) error {
+	if address == "" {
+		return errors.New("set consensus.admin_listen in node.toml, so that validators can be looked up")
+	}
+	ctx, cancel := context.WithTimeout(ctx, nodePatience)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("http://%s/v1/validators/%s", address, validator.Key), nil)
+	if err != nil {
+		return err
 	}
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return validator, fmt.Errorf("the consensus process is not running: %w", err)
+		return fmt.Errorf("the consensus process is not running: %w", err)
 	}
 	defer response.Body.Close()
 	switch response.StatusCode {
 	case http.StatusOK:
-		err = json.NewDecoder(response.Body).Decode(&validator)
-	case http.StatusNotFound, http.StatusServiceUnavailable:
-	default:
-		err = fmt.Errorf("the consensus process answered %s", response.Status)
+		return json.NewDecoder(response.Body).Decode(validator)
+	case http.StatusNotFound:
+		return nil
+	case http.StatusServiceUnavailable:
+		return errStarting
 	}
-	return validator, err
+	return fmt.Errorf("the consensus process answered %s", response.Status)
 }

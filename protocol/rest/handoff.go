@@ -31,9 +31,10 @@ type Handoff struct {
 
 // WorkProgress describes the latest mined blocks of the node's best chain.
 type WorkProgress struct {
-	TotalWork  ledger.Work `json:"total_work"`
-	Difficulty ledger.Work `json:"difficulty" doc:"Of the last mined block."`
-	PerSecond  float64     `json:"per_second" doc:"Work added a second over the sample, counted up to now while mining goes on."`
+	TotalWork   ledger.Work `json:"total_work"`
+	Difficulty  ledger.Work `json:"difficulty" doc:"Of the last mined block."`
+	LastBlockMs uint64      `json:"last_block_ms" doc:"When it was mined."`
+	PerSecond   float64     `json:"per_second" doc:"Work added a second over the sample, counted up to now while mining goes on."`
 
 	SampleBlocks   int    `json:"sample_blocks"`
 	SampleMs       uint64 `json:"sample_ms"`

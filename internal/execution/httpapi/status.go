@@ -132,7 +132,7 @@ func (s *Server) Handoff() *rest.Handoff {
 // sampleWork measures up to untilMs and not just to the last block, so that the rate falls when
 // miners quit. It leaves out the wait for block 1, which only says when they were started.
 func (s *Server) sampleWork(last *ledger.Header, untilMs uint64, digest wire.Hash) rest.WorkProgress {
-	work := rest.WorkProgress{TotalWork: last.TotalWork, Difficulty: last.Difficulty}
+	work := rest.WorkProgress{TotalWork: last.TotalWork, Difficulty: last.Difficulty, LastBlockMs: last.TimeMs}
 	first := *last
 	for work.SampleBlocks < workSampleMax && first.Height > 1 {
 		parent, held := s.Chain.Header(first.Parent)

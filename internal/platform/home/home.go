@@ -84,6 +84,15 @@ func (h Home) PeerSeed(part Part) ([32]byte, error) { return readOrMakeSecret(h.
 // secret that operators must copy by hand is the one they get wrong.
 func (h Home) JWTSecret() ([32]byte, error) { return readOrMakeSecret(h.path("keys", "jwt.hex")) }
 
+// Find reports whether there is a home here. Without it a mistyped path would stand for the default
+// settings, and so for some other node.
+func (h Home) Find() error {
+	if _, err := os.Stat(h.NetworkFile()); errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("there is no home at %s, or it has no network.json; make one with `larchmont node init`", h)
+	}
+	return nil
+}
+
 // Lock keeps a second copy of the part out of this home until release is called or the process ends.
 // Two copies of a validator would sign both ways and be slashed.
 func (h Home) Lock(part Part) (release func(), err error) {

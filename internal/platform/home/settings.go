@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"net"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -93,9 +96,45 @@ func (h Home) ReadSettings() (Settings, error) {
 		if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 			return Settings{}, fmt.Errorf("%s has an unknown setting:\n%s", h.SettingsFile(), unknown.String())
 		}
+		if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
+			return Settings{}, fmt.Errorf("%s has a bad value:\n%s", h.SettingsFile(), malformed.String())
+		}
 		return Settings{}, fmt.Errorf("%s: %w", h.SettingsFile(), err)
 	}
 	return settings, nil
+}
+
+// Check reports every setting that no node could run with. It leaves peers' addresses to package p2p.
+func (s Settings) Check() error {
+	_, err := s.NewLogger(io.Discard, "")
+	errs := []error{err}
+	require := func(ok bool, format string, args ...any) {
+		if !ok {
+			errs = append(errs, fmt.Errorf(format, args...))
+		}
+	}
+	atLeast := func(name string, value, least int) {
+		require(value >= least, "%s is %d; want %d or more", name, value, least)
+	}
+	listen := func(name, address string, optional bool) {
+		_, port, _ := net.SplitHostPort(address)
+		_, err := strconv.ParseUint(port, 10, 16)
+		require(err == nil || optional && address == "", "%s is %q; want a host and a port, such as 127.0.0.1:8420", name, address)
+	}
+	require(!s.FeeAccount.Reserved(), "fee_account is the staking or the burn account; name one whose key you hold")
+	require(s.History.Duration >= 0, "history is %s; want 0s to keep everything, or more", s.History)
+	listen("api.listen", s.API.Listen, false)
+	listen("engine.listen", s.Engine.Listen, false)
+	listen("engine.admin_listen", s.Engine.AdminListen, true)
+	listen("consensus.admin_listen", s.Consensus.AdminListen, true)
+	atLeast("api.requests_per_second", s.API.RequestsPerSecond, 0)
+	atLeast("api.waits_max", s.API.WaitsMax, 0)
+	atLeast("api.streams_max", s.API.StreamsMax, 0)
+	atLeast("engine.pool_transfers", s.Engine.PoolTransfers, 1)
+	atLeast("engine.cache_mb", s.Engine.CacheMB, 0)
+	atLeast("engine.p2p.peers", s.Engine.P2P.Peers, 0)
+	atLeast("consensus.p2p.peers", s.Consensus.P2P.Peers, 0)
+	return errors.Join(errs...)
 }
 
 // WriteSettings writes node.toml, with a comment on each setting.

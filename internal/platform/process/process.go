@@ -2,7 +2,9 @@
 package process
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"os"
@@ -40,29 +42,35 @@ func Start(ctx context.Context, spec Spec) (*exec.Cmd, error) {
 	return child, child.Start()
 }
 
-// Supervise keeps a child running until ctx ends. It backs off but never gives up, because causes
-// such as a full disk pass by themselves.
-func Supervise(ctx context.Context, spec Spec, log *slog.Logger) {
+// ErrCannotStart means that a supervised child gave up at its first attempt, and has said why.
+var ErrCannotStart = errors.New("could not start, for the reason given above")
+
+// Supervise keeps a child running until ctx ends. Once the child has run it backs off but never gives
+// up, because causes such as a full disk pass by themselves. A first run that soon exits with code 1
+// is [ErrCannotStart]: that is a mistake in the settings, and whoever made it is still watching.
+func Supervise(ctx context.Context, spec Spec, log *slog.Logger) error {
 	pause := restartPauseMin
-	for {
+	for first := true; ctx.Err() == nil; first = false {
 		started := time.Now()
 		child, err := Start(ctx, spec)
 		if err == nil {
 			log.Info("started", "pid", child.Process.Pid)
 			err = child.Wait()
 		}
-		if ctx.Err() != nil {
-			return
-		}
-		if time.Since(started) > healthyRun {
+		switch {
+		case ctx.Err() != nil:
+			continue
+		case time.Since(started) > healthyRun:
 			pause = restartPauseMin
+		case first && child.ProcessState.ExitCode() == 1:
+			return ErrCannotStart
 		}
-		log.Error("the process ended, and will be started again", "how", err, "in", pause)
+		log.Error("the process ended, and will be started again", "how", cmp.Or(err, errors.New("cleanly")), "in", pause)
 		select {
 		case <-ctx.Done():
-			return
 		case <-time.After(pause):
 		}
 		pause = min(2*pause, restartPauseMax)
 	}
+	return nil
 }

@@ -1,0 +1,152 @@
+package cli
+
+import (
+	"bytes"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+)
+
+func run(t *testing.T, line string) (output string, code int) {
+	var text bytes.Buffer
+	code = Run(t.Context(), strings.Fields(line), &text, &text)
+	return strings.TrimSpace(text.String()), code
+}
+
+func succeed(t *testing.T, line string) string {
+	t.Helper()
+	output, code := run(t, line)
+	if code != 0 {
+		t.Fatalf("%s: exit code %d: %s", line, code, output)
+	}
+	return output
+}
+
+func refuse(t *testing.T, line, why string) {
+	t.Helper()
+	if output, code := run(t, line); code != exitFailed || !strings.Contains(output, why) {
+		t.Errorf("%s: want %q, got exit code %d: %s", line, why, code, output)
+	}
+}
+
+// enterNetwork moves to an empty folder, and makes network.json there.
+func enterNetwork(t *testing.T) (account string) {
+	t.Chdir(t.TempDir())
+	account = succeed(t, "keys new owner.key")
+	succeed(t, "network init --account "+account+"=1000")
+	return account
+}
+
+func TestAFlagBeatsTheEnvironmentWhichBeatsTheFile(t *testing.T) {
+	enterNetwork(t)
+	if err := home.WriteFile("h/node.toml", []byte("[engine]\ncache_mb = 1\npool_transfers = 1\nhashes_per_second = 1\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("LARCHMONT_ENGINE_POOL_TRANSFERS", "2")
+	t.Setenv("LARCHMONT_ENGINE_HASHES_PER_SECOND", "2")
+	cmd := engineCommand()
+	if err := cmd.ParseFlags([]string{"--engine.hashes-per-second=3"}); err != nil {
+		t.Fatal(err)
+	}
+	if err := readEnvironment(cmd.Flags()); err != nil {
+		t.Fatal(err)
+	}
+	settings, err := readSettings(cmd, "h")
+	if e := settings.Engine; err != nil || e.CacheMB != 1 || e.PoolTransfers != 2 || e.HashesPerSecond != 3 {
+		t.Errorf("%+v, %v", e, err)
+	}
+}
+
+func TestABadSettingIsNamedAndMakesNoHome(t *testing.T) {
+	enterNetwork(t)
+	for flag, why := range map[string]string{
+		"api.listen=8420":               "api.listen",
+		"engine.listen=localhost:99999": "engine.listen",
+		"api.waits-max=-1":              "api.waits_max",
+		"engine.pool-transfers=0":       "engine.pool_transfers",
+		"engine.cache-mb=lots":          "--engine.cache-mb",
+		"engine.p2p.boot=example.org":   "engine.p2p.boot",
+		"consensus.p2p.listen=/tcp":     "consensus.p2p.listen",
+		"history=-1h":                   "history",
+		"log-level=loud":                "log_level",
+		"fee-account=larch1typo":        "--fee-account",
+	} {
+		refuse(t, "node init --home h --network network.json --"+flag, why)
+	}
+	if _, err := os.Stat("h"); err == nil {
+		t.Fatal("a home was made")
+	}
+
+	succeed(t, "node init --home h --network network.json")
+	for text, why := range map[string]string{"histry = '1h'": "unknown setting", "[api]\nwaits_max = 'many'": "waits_max", "history = 'long'": "history"} {
+		if err := os.WriteFile("h/node.toml", []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		refuse(t, "node --home h", why)
+	}
+}
+
+func TestNothingOfValueIsOverwritten(t *testing.T) {
+	account := enterNetwork(t)
+	succeed(t, "node init --home h --network network.json")
+	refuse(t, "keys new owner.key", "never replaced")
+	refuse(t, "network init --account "+account+"=1", "exists")
+	refuse(t, "node init --home h --network network.json", "a home already")
+}
+
+func TestAMistypedHomeIsNotTakenForTheDefaultNode(t *testing.T) {
+	enterNetwork(t)
+	for _, command := range []string{"status", "handoff status", "handoff plan --at 1h", "node address", "validator create", "validator status", "network install network.json"} {
+		refuse(t, command+" --home typo", "no home at typo")
+	}
+}
+
+func TestAStoppedNodeIsGivenOnlyAFileThatItCouldFollow(t *testing.T) {
+	account := enterNetwork(t)
+	succeed(t, "node init --home h --network network.json --api.listen 127.0.0.1:1")
+	succeed(t, "network init --out other.json --account "+account+"=1")
+	refuse(t, "network install other.json --home h", "is for chain")
+
+	if err := os.Link("network.json", "old.json"); err != nil {
+		t.Fatal(err)
+	}
+	succeed(t, "network upgrade network.json")
+	if output := succeed(t, "network install network.json --home h"); !strings.Contains(output, "not running") {
+		t.Error(output)
+	}
+	refuse(t, "network install old.json --home h", "old rules")
+	if file, err := home.ReadNetwork("h/network.json"); err != nil || file.Handoff == nil {
+		t.Errorf("%+v, %v", file, err)
+	}
+}
+
+func TestAnOverrideThatNamesNothingDoesNotCallTheHandoffOff(t *testing.T) {
+	refuse(t, "handoff override --home h --now=false", "names no block")
+	refuse(t, "handoff override --home h --terminal "+strings.Repeat("0", 64), "names no block")
+}
+
+func TestEveryCommandAndFlagInTheRunbookExists(t *testing.T) {
+	text, err := os.ReadFile("../../docs/runbook.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	lines := regexp.MustCompile("(?m)(?:^|`)larchmont ([^`#\n]+)").FindAllStringSubmatch(strings.ReplaceAll(string(text), "\\\n", ""), -1)
+	if len(lines) < 20 {
+		t.Fatalf("found only %d commands", len(lines))
+	}
+	for _, line := range lines {
+		cmd, rest, err := rootCommand().Find(strings.Fields(line[1]))
+		if err != nil || !cmd.Runnable() {
+			t.Errorf("%s: no such command (%v)", line[1], err)
+			continue
+		}
+		for _, word := range rest {
+			if name, isFlag := strings.CutPrefix(word, "--"); isFlag && cmd.Flag(name) == nil {
+				t.Errorf("%s: no flag %s", line[1], word)
+			}
+		}
+	}
+}

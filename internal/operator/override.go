@@ -1,0 +1,50 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+)
+
+// Override is an end to mining that a person chose. The zero value calls the handoff off.
+type Override struct {
+	handoff.Rule
+
+	// Now stands for the threshold at which the node's head is terminal.
+	Now bool
+	// Force skips [CheckBeacon], though never for a settled handoff.
+	Force bool
+}
+
+// Resolve returns the rule that the override stands for, unless the node shows it to be a mistake.
+func (o Override) Resolve(ctx context.Context, node rest.Handoff, history History, beacon *network.Beacon) (handoff.Rule, error) {
+	rule := o.Rule
+	// Putting the day off is the remedy for a weak beacon chain, so it cannot need a sound one.
+	postpones := node.Phase == rest.PhaseWork && !o.Now && rule.Pinned.IsZero() &&
+		(rule.Threshold == 0 || node.Threshold != nil && rule.Threshold > *node.Threshold)
+	if err := CheckBeacon(node); errors.Is(err, ErrSettled) || err != nil && !o.Force && !postpones {
+		return rule, err
+	}
+
+	switch {
+	case o.Now && node.Terminal != nil:
+		return rule, fmt.Errorf("mining has ended already, at block %d; what is missing is finality, so see `larchmont handoff status`", node.Terminal.Height)
+	case o.Now:
+		rule.Threshold = node.Work.TotalWork
+	case !rule.Pinned.IsZero():
+		block, err := history.Block(ctx, rule.Pinned)
+		if err != nil && !o.Force {
+			return rule, fmt.Errorf("this node cannot vouch for block %s; check the hash, or use a node that has it: %w", rule.Pinned.Short(), err)
+		}
+		if err == nil && (block.Kind != rest.KindWork || block.Height < beacon.DepositBlock.Height) {
+			return rule, fmt.Errorf("that is %s block %d; pin a mined one, no earlier than the deposit block, %d", block.Kind, block.Height, beacon.DepositBlock.Height)
+		}
+	case rule.Threshold != 0 && rule.Threshold < node.Work.TotalWork && !o.Force:
+		return rule, fmt.Errorf("total work stands at %s already, so that threshold would undo mined blocks; if you mean that, add --force", node.Work.TotalWork)
+	}
+	return rule, nil
+}
