@@ -8,8 +8,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -19,6 +17,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/e2e/harness"
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
@@ -35,15 +34,15 @@ import (
 // patience ends a wait for something that is bound to happen. It is no measure of speed.
 const patience = 5 * time.Minute
 
+func TestMain(m *testing.M) { harness.Main(m) }
+
 type cluster struct {
 	*testing.T
 
-	program string
-	file    *network.File
-	slots   beacon.Clock
-	payer   client.Key
-	nodes   []*node
-	held    []net.Listener
+	file  *network.File
+	slots beacon.Clock
+	payer client.Key
+	nodes []*node
 }
 
 type node struct {
@@ -58,10 +57,7 @@ type node struct {
 // newCluster lays out a home for each count of validators, all deposited in genesis. The first node mines.
 func newCluster(t *testing.T, rules network.Rules, validators ...int) *cluster {
 	dir := t.TempDir()
-	c := &cluster{T: t, program: filepath.Join(dir, "larchmont"), payer: client.KeyFromSeed([32]byte{1})}
-	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", c.program, "../../cmd/larchmont").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
+	c := &cluster{T: t, payer: client.KeyFromSeed([32]byte{1})}
 	c.file = &network.File{Genesis: network.Genesis{
 		TimeMs: uint64(time.Now().UnixMilli()), BlockTimeMs: 500, Difficulty: 1000, MinFee: 1,
 		Accounts: []network.Account{{Address: c.payer.Address(), Balance: 1_000_000}},
@@ -83,9 +79,6 @@ func newCluster(t *testing.T, rules network.Rules, validators ...int) *cluster {
 	c.slots = beacon.Clock{GenesisMs: genesis.TimeMs, SlotMs: rules.SlotMs}
 	c.file.Handoff = &network.Handoff{Beacon: genesis}
 	c.publish()
-	for _, listener := range c.held {
-		c.must(listener.Close())
-	}
 	t.Cleanup(c.finish)
 	return c
 }
@@ -94,9 +87,9 @@ func (c *cluster) newNode(dir string) *node {
 	n := &node{home: home.Home(dir), settings: home.DefaultSettings(), running: map[home.Part]*exec.Cmd{}}
 	s := &n.settings
 	s.FeeAccount, s.API.RequestsPerSecond = ledger.Address{2}, 0
-	s.API.Listen, s.Engine.Listen, s.Consensus.AdminListen, s.Engine.AdminListen = c.freePort(), c.freePort(), c.freePort(), ""
+	s.API.Listen, s.Engine.Listen, s.Consensus.AdminListen, s.Engine.AdminListen = harness.FreePort(), harness.FreePort(), harness.FreePort(), ""
 	for part, settings := range map[home.Part]*home.P2P{home.EnginePart: &s.Engine.P2P, home.ConsensusPart: &s.Consensus.P2P} {
-		*settings = home.P2P{Listen: c.freePort(), TestNetwork: true}
+		*settings = home.P2P{Listen: harness.FreePort(), TestNetwork: true}
 		for _, boot := range c.nodes[:min(len(c.nodes), 2)] {
 			listen := map[home.Part]string{home.EnginePart: boot.settings.Engine.P2P.Listen, home.ConsensusPart: boot.settings.Consensus.P2P.Listen}
 			seed, err := boot.home.PeerSeed(part)
@@ -112,17 +105,6 @@ func (c *cluster) newNode(dir string) *node {
 	c.must(n.home.WriteSettings(*s))
 	c.nodes = append(c.nodes, n)
 	return n
-}
-
-// freePort stays under the ports of outgoing connections and of rehearsals, either of which could
-// take a dead part's. It is held until the homes are made, so that none is given twice.
-func (c *cluster) freePort() string {
-	for {
-		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 2000+rand.IntN(6000))); err == nil {
-			c.held = append(c.held, listener)
-			return listener.Addr().String()
-		}
-	}
 }
 
 func (c *cluster) must(err error) {
@@ -151,7 +133,7 @@ func (c *cluster) start(part home.Part, nodes ...*node) {
 	for _, n := range nodes {
 		log, err := os.OpenFile(n.logPath(part), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 		c.must(err)
-		n.running[part], err = process.Start(context.Background(), process.Spec{Program: c.program, Args: []string{string(part), "--home", string(n.home)}, Output: log})
+		n.running[part], err = process.Start(context.Background(), process.Spec{Program: harness.Program(), Args: []string{string(part), "--home", string(n.home)}, Output: log})
 		c.must(errors.Join(err, log.Close()))
 	}
 }
@@ -184,9 +166,7 @@ func (c *cluster) finish() {
 	for _, n := range c.nodes {
 		c.requireUnslashable(n)
 		for _, part := range home.Parts() {
-			if text, _ := os.ReadFile(n.logPath(part)); c.Failed() {
-				c.Logf("%s:\n%s", n.logPath(part), text[max(len(text)-4000, 0):])
-			}
+			harness.ShowIfFailed(c.T, n.logPath(part))
 		}
 	}
 }

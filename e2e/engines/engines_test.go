@@ -10,13 +10,13 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/e2e/harness"
 	"github.com/larchmont-pay/larchmont/internal/lab/link"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
@@ -34,6 +34,8 @@ const (
 	minorityCount = 3
 	amount        = 100
 )
+
+func TestMain(m *testing.M) { harness.Main(m) }
 
 type cluster struct {
 	t       *testing.T
@@ -94,10 +96,6 @@ func TestSevenEnginesConvergeAndTheLosingSidesTransfersAreIncludedOnce(t *testin
 
 func startCluster(t *testing.T) *cluster {
 	dir := t.TempDir()
-	program := filepath.Join(dir, "larchmont")
-	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", program, "../../cmd/larchmont").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
 	c := &cluster{t: t, payer: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), payee: ledger.Address{1}}
 	file := &network.File{Genesis: network.Genesis{
 		TimeMs: uint64(time.Now().UnixMilli()), BlockTimeMs: 1000, Difficulty: 15_000, MinFee: 1,
@@ -106,7 +104,7 @@ func startCluster(t *testing.T) *cluster {
 	c.chainID = file.ChainID()
 	var peerPorts, boot []string
 	for range engineCount {
-		peerPorts = append(peerPorts, freePort(t))
+		peerPorts = append(peerPorts, harness.FreePort())
 	}
 	c.links = link.NewNetwork(1, link.Range{Min: 30 * time.Millisecond, Max: 60 * time.Millisecond}, func(address string) (int, bool) {
 		return slices.Index(peerPorts, address), slices.Contains(peerPorts, address)
@@ -115,7 +113,7 @@ func startCluster(t *testing.T) *cluster {
 		proxy := listen(t)
 		p2ptest.Start(t, func(ctx context.Context) error { return c.links.Serve(ctx, proxy, i, link.Engine) })
 		settings := home.DefaultSettings()
-		settings.API.Listen, settings.API.RequestsPerSecond = freePort(t), 0
+		settings.API.Listen, settings.API.RequestsPerSecond = harness.FreePort(), 0
 		settings.Engine.Listen, settings.Engine.AdminListen = "127.0.0.1:0", ""
 		settings.Engine.P2P = home.P2P{Listen: peerPorts[i], Boot: boot, Proxy: proxy.Addr().String(), TestNetwork: true}
 		if settings.Engine.HashesPerSecond = 3000; i < minorityCount {
@@ -130,7 +128,7 @@ func startCluster(t *testing.T) *cluster {
 		if i == 0 {
 			boot = []string{address}
 		}
-		startEngine(t, program, nodeHome)
+		startEngine(t, nodeHome)
 		c.nodes = append(c.nodes, client.Node{URL: "http://" + settings.API.Listen})
 	}
 	for _, node := range c.nodes {
@@ -142,20 +140,18 @@ func startCluster(t *testing.T) *cluster {
 	return c
 }
 
-func startEngine(t *testing.T, program string, dir home.Home) {
+func startEngine(t *testing.T, dir home.Home) {
 	log, err := os.Create(filepath.Join(string(dir), "engine.log"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	child, err := process.Start(t.Context(), process.Spec{Program: program, Args: []string{"engine", "--home", string(dir)}, Output: log})
+	child, err := process.Start(t.Context(), process.Spec{Program: harness.Program(), Args: []string{"engine", "--home", string(dir)}, Output: log})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
 		_, _ = child.Wait(), log.Close()
-		if text, _ := os.ReadFile(log.Name()); t.Failed() {
-			t.Logf("%s:\n%s", log.Name(), text)
-		}
+		harness.ShowIfFailed(t, log.Name())
 	})
 }
 
@@ -165,12 +161,6 @@ func listen(t *testing.T) net.Listener {
 		t.Fatal(err)
 	}
 	return listener
-}
-
-func freePort(t *testing.T) string {
-	listener := listen(t)
-	defer listener.Close()
-	return listener.Addr().String()
 }
 
 func (c *cluster) await(what string, holds func(context.Context) bool) {

@@ -1,0 +1,120 @@
+//go:build e2e
+
+package operators
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+)
+
+func TestMinersQuitAndAnOverrideRescuesTheDay(t *testing.T) {
+	t.Parallel()
+	// The pin is below the head, so that blocks are dropped and their transfers must come back.
+	for kind, depth := range map[string]uint64{"threshold": 0, "pinned block": 3} {
+		t.Run(kind, func(t *testing.T) {
+			w := newNetwork(t, 0, 0, 0, 0, 1)
+			validators, miner := w.nodes[:4], w.nodes[4]
+			first, late := validators[0], validators[3]
+			w.upgradeAll()
+			w.startBeacon("--slot 1s", 1, 1, 1, 1)
+			load := w.startLoad(validators...)
+			w.install(w.schedule("plan --at 30m"), w.nodes[1:]...)
+			w.await("payments are being mined", func() bool {
+				account, _ := first.Account(t.Context(), payee, rest.ViewHead)
+				return account.Balance > 30
+			})
+
+			w.stop(miner.supervisor, syscall.SIGTERM)
+			w.await("status says that the threshold has stopped coming", func() bool {
+				r := w.readiness(first)
+				return slices.Equal(failedChecks(r), []string{"mining"}) && r.TimeLeftMs == nil
+			})
+			w.refused("nothing has been mined", "handoff plan --home %s --at 1m", first.home)
+			w.refused("cannot vouch", "handoff override --home %s --terminal %s", first.home, strings.Repeat("ab", 32))
+
+			head, err := first.Block(t.Context(), "head")
+			w.must(err)
+			last, err := first.Block(t.Context(), head.Height-depth)
+			w.must(err)
+			how := "--now"
+			if depth > 0 {
+				how = "--terminal " + last.Hash.String()
+			}
+			override := w.schedule("override " + how)
+			w.awaitEach("has a terminal block", func(h rest.Handoff) bool { return h.Phase == rest.PhaseHandoff }, first)
+			w.refused("mining has ended", "handoff override --home %s --threshold 0", first.home)
+
+			// One operator is asleep until the others have settled.
+			w.install(override, validators[1:3]...)
+			w.awaitSettled(validators[:3]...)
+			w.awaitEach("stops serving", func(h rest.Handoff) bool { return h.Sync.Syncing }, late)
+			w.install(override, late)
+			if terminal := w.awaitSettled(validators...); terminal.Hash != last.Hash {
+				t.Fatalf("mining ended at %+v, and the override named block %d", terminal, last.Height)
+			}
+
+			w.requireChangesRefused(first)
+			load.finish(validators...)
+		})
+	}
+}
+
+// requireChangesRefused tries each way of changing a settled node's settings.
+func (w *network) requireChangesRefused(n *node) {
+	for _, command := range []string{"handoff override --threshold 0 --force", "handoff plan --at 1h", "network install beacon.json"} {
+		w.refused("settled", "%s --home %s", command, n.home)
+	}
+	path := home.Home(n.home).NetworkFile()
+	w.must(os.Rename(path, w.path("settled.json")))
+	w.must(os.Link(w.path("beacon.json"), path))
+	w.await("both parts refuse a file that was put there by hand", func() bool {
+		return strings.Count(w.read(n.log()), "can no longer change") == 2
+	})
+	if failed := failedChecks(w.readiness(n)); !slices.Contains(failed, "network file") {
+		w.Errorf("with a refused file in its home, the node fails only %q", failed)
+	}
+	w.install("settled.json", n)
+	w.awaitReady(n)
+}
+
+func TestANodeWithTheWrongThresholdIsNamedBeforeTheDayByItselfAndByItsPeers(t *testing.T) {
+	w := newNetwork(t, 0.25, 0.25, 0.25, 0.25)
+	right, wrong := w.nodes[:3], w.nodes[3]
+	w.upgradeAll()
+	w.startBeacon("--slot 1s", 1, 1, 1, 1)
+	w.run("handoff plan --home %s --at 48h --out first-draft.json", right[0].home)
+	w.run("handoff plan --home %s --at 24h --out day.json", right[0].home)
+	w.install("day.json", right...)
+	w.install("first-draft.json", wrong)
+
+	w.await("it names itself", func() bool {
+		r := w.readiness(wrong)
+		return slices.Equal(failedChecks(r), []string{"peers agree", "stake agrees"}) && r.StakeSignalled == 0.25
+	})
+	if stdout, _, code := w.try("handoff status --home %s", wrong.home); code != 2 || !strings.Contains(stdout, "odd one out") {
+		t.Errorf("its status gave exit code %d and\n%s", code, stdout)
+	}
+	address := ask[map[string]string](w.shell, "node address --home %s", wrong.home)["engine"]
+	for _, n := range right {
+		w.await("its peers name it, and it alone", func() bool {
+			r := w.readiness(n)
+			return r.Ready && r.StakeSignalled == 0.75 && r.Phase == rest.PhaseWork &&
+				len(r.DifferingPeers) == 1 && strings.HasSuffix(address, "/p2p/"+r.DifferingPeers[0].ID)
+		})
+	}
+	w.run("handoff status --home %s", right[0].home)
+
+	w.install("day.json", wrong)
+	for _, n := range w.nodes {
+		w.await("all agree again", func() bool {
+			r := w.readiness(n)
+			return r.Ready && r.StakeSignalled == 1 && len(r.DifferingPeers) == 0
+		})
+	}
+}
