@@ -1,10 +1,14 @@
 package consensus
 
 import (
+	"slices"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
+	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
 
 // report is what the engine shows operators of this process.
@@ -16,7 +20,7 @@ func (n *node) report() engineapi.Report {
 		Era: uint64(view.Position.Era), Round: uint64(view.Position.Round), Syncing: view.Syncing,
 		Validators: committee.Size(), TotalStake: committee.Total(), OnlineStake: votes.OnlineStake, SignalledStake: votes.SignalledStake,
 		Keys: len(n.keys), ActiveKeys: committee.Pick(n.driver.Keys()).Count(),
-		Peers: len(n.host.Peers()), ClockOffsetMs: n.syncer.ClockOffsetMs(),
+		Peers: len(n.host.Peers()), ClockOffsetMs: n.syncer.ClockOffsetMs(), NextProposalMs: n.nextProposalMs(view.HeadState),
 	}
 	switch trouble, progress := n.feeder.Trouble(), n.syncer.Progress(); {
 	case view.Halt != "":
@@ -27,6 +31,17 @@ func (n *node) report() engineapi.Report {
 		report.Syncing = progress
 	}
 	return report
+}
+
+// nextProposalMs returns the start of the next slot that is ours, if that is within an epoch.
+func (n *node) nextProposalMs(head *registry.State) uint64 {
+	now := n.slots.SlotAt(n.Clock.NowMs())
+	for slot := now + 1; slot <= now+beacon.Slot(n.rules.EpochSlots); slot++ {
+		if slices.Contains(n.driver.Keys(), head.Proposer(n.rules, slot)) {
+			return n.slots.StartMs(slot)
+		}
+	}
+	return 0
 }
 
 func (n *node) snapshot() *admin.Snapshot {

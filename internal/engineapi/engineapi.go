@@ -191,6 +191,8 @@ type Report struct {
 	Keys       int `json:"keys"`
 	ActiveKeys int `json:"active_keys"`
 	Peers      int `json:"peers"`
+	// NextProposalMs is when the node expects to ask for a payload, or zero if not soon.
+	NextProposalMs uint64 `json:"next_proposal_ms,omitempty"`
 	// ClockOffsetMs estimates how far the clock is ahead of the peers'.
 	ClockOffsetMs int64 `json:"clock_offset_ms"`
 }

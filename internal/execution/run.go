@@ -189,9 +189,13 @@ func (n *node) assemble(context.Context) (err error) {
 		n.chain.Close() // A move that is still going on writes to the pool.
 		return n.pool.Close()
 	})
-	n.engine = engine.New(n.chain, func(timeMs uint64) []ledger.Transfer { return n.candidates(timeMs, nil) })
+	n.engine = engine.New(n.chain, func(timeMs uint64) []ledger.Transfer {
+		n.relay.Flush()
+		return n.candidates(timeMs, nil)
+	})
 	n.relay = relay.New(relay.Config{
 		Host: n.host, Pool: n.pool, Legacy: func() bool { return n.chain.Settings() == nil }, Clock: n.Clock, Metrics: n.metrics,
+		NextProposalMs: n.engine.NextProposalMs,
 	})
 	if n.peers, err = peers.New(peers.Config{Host: n.host, Chain: n.chain, Logger: n.Logger}); err != nil {
 		return err

@@ -49,6 +49,14 @@ func New(c *chain.Chain, candidates Candidates) *Engine {
 // Contact returns nil until the consensus layer has exchanged configurations.
 func (e *Engine) Contact() *Contact { return e.contact.Load() }
 
+// NextProposalMs is the consensus layer's last word on when it will ask for a payload, or zero.
+func (e *Engine) NextProposalMs() uint64 {
+	if contact := e.Contact(); contact != nil {
+		return contact.Report.NextProposalMs
+	}
+	return 0
+}
+
 // join runs do once for all the callers that overlap with the same key. It runs on even if they all leave.
 func join[T any](ctx context.Context, e *Engine, key string, do func() (T, error)) (T, error) {
 	select {

@@ -9,6 +9,8 @@
 // receiver chooses, so nobody is left out by chance; and quiet must be asked
 // for, so a lost request costs only duplicates.
 //
+// In a small network it also goes straight to the coming proposers, who ask for that.
+//
 // It promises that:
 //   - Only a transfer that the pool has verified and taken is passed on, and
 //     a peer that sends one with a bad signature is banned.

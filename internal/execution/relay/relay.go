@@ -59,17 +59,22 @@ type Config struct {
 	Host *p2p.Host
 	Pool Pool
 	// Legacy reports whether the node is on the old rules.
-	Legacy  func() bool
-	Clock   clock.Clock
-	Metrics prometheus.Registerer
+	Legacy func() bool
+	// NextProposalMs returns when the node next proposes a block, or zero if not soon.
+	NextProposalMs func() uint64
+	Clock          clock.Clock
+	Metrics        prometheus.Registerer
 }
 
 // Relay connects one pool to its peers' pools.
 type Relay struct {
 	config Config
 	stream *p2p.Stream
+	asks   *p2p.Stream
 	wake   chan struct{}
-	done   chan struct{}
+	// hurry cuts short the rest between beats. What is sent is closed after the next.
+	hurry chan chan struct{}
+	done  chan struct{}
 	// Only Run uses these. own holds a legacy node's recent transfers, oldest first.
 	own   []ownTransfer
 	beats int
@@ -80,10 +85,11 @@ type Relay struct {
 	links map[p2p.PeerID]*link
 	// senders are apart from links because a message can arrive before word that
 	// its sender has joined, and because reconnecting must earn no new allowance.
-	senders *simplelru.LRU[p2p.PeerID, *sender]
-	seen    *seen
-	inbox   []*arrival
-	drained chan struct{} // Closed, and replaced, when the inbox is emptied.
+	senders   *simplelru.LRU[p2p.PeerID, *sender]
+	gatherers map[p2p.PeerID]time.Time // When each one's request lapses.
+	seen      *seen
+	inbox     []*arrival
+	drained   chan struct{} // Closed, and replaced, when the inbox is emptied.
 }
 
 // A link is a peer that we send to. Only Run uses its fields.
@@ -120,8 +126,9 @@ func New(config Config) *Relay {
 		Name: "larchmont_relay_transfers_total", Help: "Transfers received from peers.",
 	}, []string{"fate"})
 	r := &Relay{
-		config: config, wake: make(chan struct{}, 1), done: make(chan struct{}),
-		links: map[p2p.PeerID]*link{}, seen: newSeen(), drained: make(chan struct{}),
+		config: config, wake: make(chan struct{}, 1), hurry: make(chan chan struct{}), done: make(chan struct{}),
+		gatherers: map[p2p.PeerID]time.Time{},
+		links:     map[p2p.PeerID]*link{}, seen: newSeen(), drained: make(chan struct{}),
 		taken: count.WithLabelValues("taken"), refused: count.WithLabelValues("refused"),
 		duplicates: count.WithLabelValues("duplicate"),
 	}
@@ -130,6 +137,7 @@ func New(config Config) *Relay {
 		Name: "transfers/1", MessageBytesMax: batchBytesMax, QueueBytesMax: queueBytesMax,
 		PerSecond: 2 * float64(time.Second/flushEvery), Burst: 400, Handle: r.receive,
 	})
+	r.asks = config.Host.Stream(p2p.StreamConfig{Name: "gather/1", PerSecond: 2, Burst: 8, Handle: r.receiveAsk})
 	config.Host.WatchPeers(r.onPeer)
 	return r
 }
@@ -137,16 +145,43 @@ func New(config Config) *Relay {
 // Run relays until ctx ends.
 func (r *Relay) Run(ctx context.Context) error {
 	defer close(r.done)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { r.gather(ctx) })
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
+		case beaten := <-r.hurry:
+			r.beat()
+			close(beaten)
+			continue
 		case <-r.wake:
 		case <-r.config.Pool.Outbox():
 		}
-		next := time.Now().Add(flushEvery)
+		rested := time.After(flushEvery)
 		r.beat()
-		time.Sleep(time.Until(next))
+		select {
+		case <-rested:
+		case beaten := <-r.hurry:
+			r.beat()
+			close(beaten)
+		}
+	}
+}
+
+// Flush gives the pool what has arrived since the last beat, for a block that is about to be built.
+// It returns when that is done, or is no longer worth waiting for.
+func (r *Relay) Flush() {
+	beaten, late := make(chan struct{}), time.After(flushEvery/2)
+	select {
+	case r.hurry <- beaten:
+	case <-late:
+		return
+	}
+	select {
+	case <-beaten:
+	case <-late:
 	}
 }
 
@@ -226,6 +261,11 @@ func (r *Relay) beat() {
 	r.beats++
 	news := r.verify(r.takeInbox())
 	own := r.takeOwn()
+	if len(own) > 0 {
+		for _, id := range r.currentGatherers() {
+			r.send(&link{id: id}, false, own)
+		}
+	}
 	welcome := sync.OnceValue(r.welcome)
 	links, asksQuiet := r.rankedLinks()
 	for place, l := range links {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,6 +27,8 @@ type node struct {
 	*Relay
 	host *p2p.Host
 	pool *pool.Pool
+
+	proposalMs atomic.Uint64
 }
 
 // newNode returns a node that relays, but whose host has not started.
@@ -36,7 +39,8 @@ func newNode(t *testing.T, config p2p.Config, legacy bool) *node {
 		t.Fatal(err)
 	}
 	host := p2ptest.New(t, config)
-	n := &node{Relay: New(Config{Host: host, Pool: p, Legacy: func() bool { return legacy }}), host: host, pool: p}
+	n := &node{host: host, pool: p}
+	n.Relay = New(Config{Host: host, Pool: p, Legacy: func() bool { return legacy }, NextProposalMs: n.proposalMs.Load})
 	p2ptest.Start(t, n.Run)
 	return n
 }

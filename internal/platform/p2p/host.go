@@ -178,6 +178,23 @@ func (h *Host) Peers() []PeerID {
 	return h.table.peerIDs()
 }
 
+// Strangers returns the hosts that are known but are not peers, each ready to be dialled. If there
+// are more than limit it returns none, so an answer is as much of the network as this host knows.
+func (h *Host) Strangers(limit int) []PeerID {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	strangers := h.table.matching(func(e *entry) bool { return !e.isPeer() })
+	if len(strangers) > limit {
+		return nil
+	}
+	ids := make([]PeerID, len(strangers))
+	for i, e := range strangers {
+		h.remember(e.contact)
+		ids[i] = e.id
+	}
+	return ids
+}
+
 // Connected reports whether there is a connection to id, as peer or as guest.
 func (h *Host) Connected(id PeerID) bool {
 	return h.libp2p.Network().Connectedness(id) == network.Connected
