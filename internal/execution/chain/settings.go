@@ -253,6 +253,8 @@ func (c *Chain) terminal() *ledger.Header {
 		return &header
 	case c.Rule().Terminal(&c.head.Header):
 		return &c.head.Header
+	case c.head.Terminal.IsZero():
+		return nil // Every call of a client comes this way, and should not ask the disk.
 	}
 	if record := c.archive.Record(c.head.Terminal); record != nil {
 		return &record.Header
