@@ -15,10 +15,10 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus"
 	"github.com/larchmont-pay/larchmont/internal/execution"
-	"github.com/larchmont-pay/larchmont/internal/platform/heap"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/process"
+	"github.com/larchmont-pay/larchmont/internal/platform/tuning"
 )
 
 // homeCommand is a command that takes a home, and any of its settings as flags.
@@ -46,7 +46,7 @@ func homeCommand(name, short string, run func(*cobra.Command, home.Home, home.Se
 func engineCommand() *cobra.Command {
 	return homeCommand(string(home.EnginePart), "Run the execution engine alone",
 		func(cmd *cobra.Command, dir home.Home, settings home.Settings, log *slog.Logger) error {
-			go heap.Pace(cmd.Context(), heap.EngineGarbageBytes)
+			go tuning.PaceCollector(cmd.Context(), tuning.EngineGarbageBytes)
 			return execution.Run(cmd.Context(), execution.Config{Home: dir, Settings: settings, Logger: log})
 		})
 }
@@ -54,7 +54,7 @@ func engineCommand() *cobra.Command {
 func consensusCommand() *cobra.Command {
 	return homeCommand(string(home.ConsensusPart), "Run the consensus layer alone",
 		func(cmd *cobra.Command, dir home.Home, settings home.Settings, log *slog.Logger) error {
-			go heap.Pace(cmd.Context(), heap.ConsensusGarbageBytes)
+			go tuning.PaceCollector(cmd.Context(), tuning.ConsensusGarbageBytes)
 			return consensus.Run(cmd.Context(), consensus.Config{Home: dir, Settings: settings, Logger: log})
 		})
 }

@@ -11,9 +11,9 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution"
 	"github.com/larchmont-pay/larchmont/internal/execution/miner"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
-	"github.com/larchmont-pay/larchmont/internal/platform/heap"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/internal/platform/tuning"
 )
 
 // Run is one part of a faulty node, until ctx ends.
@@ -38,7 +38,7 @@ func Run(ctx context.Context, h home.Home, part home.Part, input io.Reader, evid
 	onNetwork := func(host *p2p.Host) { go (&flooder{orders: orders}).run(ctx, host) }
 
 	if part == home.EnginePart {
-		go heap.Pace(ctx, heap.EngineGarbageBytes)
+		go tuning.PaceCollector(ctx, tuning.EngineGarbageBytes)
 		return execution.Run(ctx, execution.Config{
 			Home: h, Settings: settings, Logger: log, Clock: orders.now, FS: disk, OnNetwork: onNetwork,
 			Mine: func(ctx context.Context, chain miner.Chain) {
@@ -51,7 +51,7 @@ func Run(ctx context.Context, h home.Home, part home.Part, input io.Reader, evid
 	if err != nil {
 		return err
 	}
-	go heap.Pace(ctx, heap.ConsensusGarbageBytes)
+	go tuning.PaceCollector(ctx, tuning.ConsensusGarbageBytes)
 	return consensus.Run(ctx, consensus.Config{
 		Home: h, Settings: settings, Logger: log, Clock: orders.now, FS: disk, OnNetwork: onNetwork, WrapOutbox: validator.wrap,
 	})

@@ -1,10 +1,4 @@
-// Package heap paces the garbage collector by a fixed allowance of garbage.
-//
-// Go's default lets the heap grow to twice what is live. Most of an engine's heap is the state's
-// tree and waiting transfers, which stay, so doubling them wastes the most memory just when a
-// backlog makes it scarce. A memory limit would not do instead: once what is live comes near it
-// the collector takes half of the processor, and votes come late.
-package heap
+package tuning
 
 import (
 	"context"
@@ -26,9 +20,14 @@ const (
 	lookEvery  = time.Second
 )
 
-// Pace has the collector run whenever about that much has been allocated, until ctx ends. It sets
-// the whole process, so only a main program may call it. An operator's GOGC overrides it.
-func Pace(ctx context.Context, garbageBytes uint64) {
+// PaceCollector has the collector run whenever about that much has been allocated, until ctx ends.
+// An operator's GOGC overrides it.
+//
+// Go's default lets the heap grow to twice what is live. Most of an engine's heap is the state's
+// tree and waiting transfers, which stay, so doubling them wastes the most memory just when a
+// backlog makes it scarce. A memory limit would not do instead: once what is live comes near it
+// the collector takes half of the processor, and votes come late.
+func PaceCollector(ctx context.Context, garbageBytes uint64) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
