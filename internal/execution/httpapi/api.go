@@ -44,6 +44,7 @@ type Server struct {
 	Config
 
 	waiters  waiters
+	turns    *turns
 	failures rate.Sometimes
 	scrape   http.Handler
 	answers  *prometheus.CounterVec
@@ -56,6 +57,7 @@ func New(config Config) *Server {
 	s := &Server{
 		Config:   config,
 		waiters:  waiters{byID: map[wire.Hash]*wakeup{}},
+		turns:    newTurns(),
 		failures: rate.Sometimes{Interval: failureLogInterval},
 		// A compressor would hold most of a megabyte to shrink a few kilobytes.
 		scrape: promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError, DisableCompression: true}),

@@ -8,6 +8,7 @@
 //   - Every failure is a problem document with a stable code. There is no 500: a node that cannot
 //     answer says busy, so that the client asks another.
 //   - A waiting call costs no CPU until finality concerns its transfer.
+//   - More calls than the node can answer are told busy, and do not hold up its blocks.
 //   - What one client address can use is bounded, and nothing here reaches keys, profiles or the engine API.
 //
 // One table of routes drives both the router and the OpenAPI description, whose schemas huma

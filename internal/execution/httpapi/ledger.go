@@ -24,7 +24,12 @@ func (s *Server) getAccount(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	balance, label, err := s.balance(query(r, "at"), address)
+	var balance ledger.Amount
+	var label chain.Label
+	err = s.turns.take(func() (err error) {
+		balance, label, err = s.balance(query(r, "at"), address)
+		return err
+	})
 	if err != nil {
 		return blockRefusal(err)
 	}

@@ -18,7 +18,7 @@ import (
 const (
 	// idleClientsMax is how many addresses without a connection keep their place in the rate limit.
 	idleClientsMax = 8192
-	// connectionsMin is the least that all clients together may open. Each costs about 25 kB.
+	// connectionsMin is the least that all clients together may open. Each costs 25 to 40 kB.
 	connectionsMin = 8192
 	// plainConnectionsMax is what one client may open besides its waits and streams.
 	plainConnectionsMax = 2048

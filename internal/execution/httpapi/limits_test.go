@@ -4,6 +4,8 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
@@ -46,6 +48,28 @@ func TestAFullPoolIsBusy(t *testing.T) {
 	second, _ := n.sign(nil)
 	n.post(first, "").wantStatus(202, "pending")
 	n.post(second, "").wantProblem(429, rest.CodeBusy)
+}
+
+func TestCallsTakeTurnsAndTooLongAQueueIsBusy(t *testing.T) {
+	n := stakedNode(t, nil)
+	transfer, id := n.sign(nil)
+	var calls sync.WaitGroup
+	var working atomic.Int64
+	finish := make(chan struct{})
+	for range queuedMax {
+		calls.Go(func() { _ = n.turns.take(func() error { working.Add(1); <-finish; return nil }) })
+	}
+	n.eventually("all have a turn or wait for one", func() bool {
+		return n.turns.queued.Load() == queuedMax && working.Load() == int64(cap(n.turns.working))
+	})
+	n.post(transfer, "").wantProblem(429, rest.CodeBusy)
+	n.get(byID(id)+"?wait=5m").wantProblem(429, rest.CodeBusy)
+	n.get(accountPath(shop)).wantProblem(429, rest.CodeBusy)
+	n.finalize(n.propose())
+	decode[rest.Status](n.get("/v1/status"), 200)
+	close(finish)
+	calls.Wait()
+	n.post(transfer, "").wantStatus(202, "pending")
 }
 
 func TestOneSiteCannotTakeEveryConnection(t *testing.T) {

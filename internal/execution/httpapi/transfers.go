@@ -29,18 +29,27 @@ func (s *Server) sendTransfer(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer release()
-	transfer, err := readTransfer(w, r)
+	body, err := readBody(w, r)
 	if err != nil {
 		return err
 	}
-	checked, err := s.Pool.Check(&transfer)
-	if err != nil {
-		return rest.InvalidTransfer(err)
-	}
-	expiresAtMs := max(transfer.ExpiresAtMs, 1) // Zero would mean not known.
-	status, err := s.submit(checked, expiresAtMs)
+	var status rest.TransferStatus
+	var expiresAtMs uint64
+	err = s.turns.take(func() error {
+		transfer, problem := rest.DecodeTransfer(body)
+		if problem != nil {
+			return problem
+		}
+		checked, err := s.Pool.Check(&transfer)
+		if err != nil {
+			return rest.InvalidTransfer(err)
+		}
+		expiresAtMs = max(transfer.ExpiresAtMs, 1) // Zero would mean not known.
+		status, err = s.submit(checked, expiresAtMs)
+		return err
+	})
 	if err == nil && !status.Final && wait > 0 {
-		if status, err = s.await(r.Context(), checked.ID(), expiresAtMs, wait); status.Final {
+		if status, err = s.await(r.Context(), status.ID, expiresAtMs, wait); status.Final {
 			s.waited.Observe(time.Since(arrived).Seconds())
 		}
 	}
@@ -53,19 +62,15 @@ func (s *Server) sendTransfer(w http.ResponseWriter, r *http.Request) error {
 	return writeJSON(w, http.StatusAccepted, &status)
 }
 
-func readTransfer(w http.ResponseWriter, r *http.Request) (ledger.Transfer, error) {
+func readBody(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, bodyBytesMax))
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-		return ledger.Transfer{}, rest.NewProblem(rest.CodeMalformed, "the body is over %d bytes; send one transfer", bodyBytesMax).
+		return nil, rest.NewProblem(rest.CodeMalformed, "the body is over %d bytes; send one transfer", bodyBytesMax).
 			WithStatus(http.StatusRequestEntityTooLarge)
 	} else if err != nil {
-		return ledger.Transfer{}, rest.NewProblem(rest.CodeMalformed, "the body did not arrive whole; send it again")
+		return nil, rest.NewProblem(rest.CodeMalformed, "the body did not arrive whole; send it again")
 	}
-	transfer, problem := rest.DecodeTransfer(body)
-	if problem != nil {
-		return transfer, problem
-	}
-	return transfer, nil
+	return body, nil
 }
 
 // submit answers from the chain if that can, and otherwise offers the transfer to the pool.
@@ -143,7 +148,11 @@ func (s *Server) getTransfer(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer release()
-	status, err := s.statusOf(id, 0)
+	var status rest.TransferStatus
+	err = s.turns.take(func() (err error) {
+		status, err = s.statusOf(id, 0)
+		return err
+	})
 	// An unknown transfer may be on its way from another node. A syncing node sends the client on at once.
 	if wait > 0 && !status.Final && (err == nil || hasCode(err, rest.CodeUnknownTransfer)) {
 		status, err = s.await(r.Context(), id, 0, wait)
