@@ -34,6 +34,12 @@ groups:
         annotations:
           summary: "Nothing has been finalized for three epochs."
           remedy: "Two thirds of stake must be online and connected. See the runbook."
+      - alert: LarchmontMiningStopped
+        expr: larchmont_phase == 0 and time() - larchmont_head_time_seconds > 120
+        labels: { severity: page }
+        annotations:
+          summary: "Nothing has been mined for two minutes, so the threshold is not coming."
+          remedy: "If other nodes see the same, the miners have quit. See the runbook."
       - alert: LarchmontStakeThin
         expr: larchmont_stake_online_ratio < 0.8
         for: 5m

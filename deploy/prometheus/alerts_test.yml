@@ -52,3 +52,18 @@ tests:
         exp_samples:
           - { labels: '{alertname="LarchmontHalted"}', value: 1 }
           - { labels: '{alertname="LarchmontFinalityLate"}', value: 1 }
+
+  - interval: 1m
+    input_series:
+      - { series: 'larchmont_phase{instance="mining"}', values: "0x10" }
+      - { series: 'larchmont_phase{instance="stopped"}', values: "0x10" }
+      - { series: 'larchmont_head_time_seconds{instance="mining"}', values: "0+60x10" }
+      - { series: 'larchmont_head_time_seconds{instance="stopped"}', values: "0 60x9" }
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: LarchmontMiningStopped
+        exp_alerts:
+          - exp_labels: { severity: page, instance: stopped }
+            exp_annotations:
+              summary: "Nothing has been mined for two minutes, so the threshold is not coming."
+              remedy: "If other nodes see the same, the miners have quit. See the runbook."

@@ -63,7 +63,7 @@ func (b browser) lookUp(query, pattern string) {
 
 func TestTheDashboardShowsTheHandoffAndLooksUpTransfersAndAccounts(t *testing.T) {
 	b := newBrowser(t)
-	_, manifest := b.startDevnet("--handoff-after=30s")
+	_, manifest := b.startDevnet("--handoff-after=30s", "--nodes=6", "--legacy=2")
 	url, account := manifest.Nodes[0].URL, manifest.Accounts[1].Address.String()
 	b.must(chromedp.Do(b.tab, chromedp.Navigate(regexp.MustCompile(`http\S+\?nodes=\S+`).FindString(b.read(b.path("devnet.log"))))))
 
@@ -81,10 +81,10 @@ func TestTheDashboardShowsTheHandoffAndLooksUpTransfersAndAccounts(t *testing.T)
 	b.must(err)
 	b.awaitText("#headline", fmt.Sprintf("^Mining ended at block %d", status.Terminal.Height))
 	b.awaitText("#tree .terminal.finalized", status.Terminal.Hash.String()+".*settled")
-	b.awaitText("#tree .shadow", "(?s)(shadow block.*){2}")
+	b.awaitText("#tree .shadow", "(?s)(shadow block.*){3}")
 	b.awaitText("#tree .staked.finalized", "(?s)(staked block.*){4}")
 	b.awaitText("#stake", "^100%$")
-	b.awaitText("#nodes tr", "(upgradedAt the head.*settled.*){4}legacy")
+	b.awaitText("#nodes tr", "(upgradedAt the head.*settled.*){4}legacyOn a shadow chain")
 	b.lookUp(account, "^The balance is 1,000,000,000,001,250, at finalized block")
 	b.lookUp(paid.ID.String(), "^The transfer is finalized, in finalized block")
 

@@ -118,3 +118,39 @@ func TestANodeWithTheWrongThresholdIsNamedBeforeTheDayByItselfAndByItsPeers(t *t
 		})
 	}
 }
+
+func TestWithStakeMissingTheNetworkGoesBackToMiningAndALaterDayTakesTheStragglerToo(t *testing.T) {
+	w := newNetwork(t, 0.4, 0.4, 0, 0, 0.2)
+	validators, present, missing, straggler := w.nodes[:4], w.nodes[:2], w.nodes[2:4], w.nodes[4]
+	first := present[0]
+	all := w.nodes
+	w.nodes = validators // The straggler's operator hears nothing of these steps.
+	w.upgradeAll()
+	w.startBeacon("--slot 1s", 1, 1, 1, 1)
+	w.nodes = all
+	load := w.startLoad(first, present[1], straggler)
+
+	w.run("handoff plan --home %s --at 10s --out day.json", first.home)
+	for _, n := range missing {
+		w.stop(n.supervisor, syscall.SIGTERM)
+	}
+	w.install("day.json", validators...)
+	w.awaitEach("has payloads that are not final", func(h rest.Handoff) bool {
+		return h.Phase == rest.PhaseHandoff && h.Sync.Height > h.Terminal.Height+2
+	}, present...)
+
+	w.install(w.schedule("override --threshold 0 --force"), validators[1:]...)
+	w.awaitEach("mines again", func(h rest.Handoff) bool { return h.Phase == rest.PhaseWork && h.Mining }, present...)
+	for _, n := range missing {
+		w.start(n)
+	}
+	w.awaitReady(validators...)
+
+	day := w.schedule("plan --at 10s")
+	w.install(day, validators[1:]...)
+	terminal := w.awaitSettled(validators...)
+	w.awaitEach("is on a shadow chain", func(h rest.Handoff) bool { return h.Sync.Height > terminal.Height+1 }, straggler)
+	w.install(day, straggler)
+	w.awaitSettled(w.nodes...)
+	load.finish(w.nodes...)
+}

@@ -189,7 +189,7 @@ func TestPlanRefusesWithoutASafeBeaconChain(t *testing.T) {
 		"not finalizing": func(h *rest.Handoff) { h.Consensus.FinalizedSlot = 20 },
 		"safe margin":    func(h *rest.Handoff) { h.Consensus.OnlineStake = 70 },
 		"settled":        func(h *rest.Handoff) { h.Phase = rest.PhaseStaked },
-		"has been mined": func(h *rest.Handoff) { h.TimeMs = 50_000 },
+		"has been mined": func(h *rest.Handoff) { h.Work.Stalled = true },
 		"has passed":     func(h *rest.Handoff) { h.TimeMs = 60_000 },
 	} {
 		node := healthy()
@@ -210,7 +210,7 @@ func TestEachFaultFailsItsOwnCheckWithARemedy(t *testing.T) {
 		"engine peers":     func(h *rest.Handoff) { h.Peers.OldRules = 8 },
 		"peers agree":      func(h *rest.Handoff) { h.Peers.Agreeing, h.Peers.Differing = 1, make([]rest.DifferingPeer, 6) },
 		"network file":     func(h *rest.Handoff) { h.Digest[0]++ },
-		"mining":           func(h *rest.Handoff) { h.TimeMs = 50_000 },
+		"mining":           func(h *rest.Handoff) { h.Work.Stalled = true },
 		"disk":             func(h *rest.Handoff) { h.Disk.FreeBytes = 1 << 20 },
 		"consensus":        func(h *rest.Handoff) { h.Consensus.Up = false },
 		"layers agree":     func(h *rest.Handoff) { h.Consensus.Mismatch = "threshold mismatch" },

@@ -21,8 +21,6 @@ const (
 	z90 = 1.645
 	// rateChangeDeviations is a difference between two samples that chance makes three times in a thousand.
 	rateChangeDeviations = 3
-	// stallIntervals is a wait, in mean block intervals, that steady miners leave once in three million blocks.
-	stallIntervals = 15
 )
 
 // ErrSettled refuses any change to the handoff settings once a payload is final.
@@ -64,7 +62,7 @@ func Plan(ctx context.Context, node rest.Handoff, history History, at time.Time)
 		return Forecast{}, errors.New("that time has passed; to end mining at once, use `larchmont handoff override --now`")
 	case work.SampleBlocks < sampleBlocksMin || work.PerSecond <= 0:
 		return Forecast{}, fmt.Errorf("%d blocks are too few to tell the hash rate by; wait for %d", work.SampleBlocks, sampleBlocksMin)
-	case miningStalled(node):
+	case node.Work.Stalled:
 		return Forecast{}, fmt.Errorf("nothing has been mined for %s, so there is no hash rate to plan by; use `larchmont handoff override --now`", sinceLastBlock(node))
 	}
 	work, err := widen(ctx, node, history, atMs-node.TimeMs)
@@ -98,12 +96,6 @@ func widen(ctx context.Context, node rest.Handoff, history History, spanMs uint6
 
 func sinceLastBlock(node rest.Handoff) time.Duration {
 	return (time.Duration(max(node.TimeMs, node.Work.LastBlockMs)-node.Work.LastBlockMs) * time.Millisecond).Round(time.Second)
-}
-
-// miningStalled reports a wait for the next block that the sampled miners would not have left.
-func miningStalled(node rest.Handoff) bool {
-	waitMs := sinceLastBlock(node).Milliseconds()
-	return waitMs*int64(node.Work.SampleBlocks) > stallIntervals*(int64(node.Work.SampleMs)-waitMs) && node.Work.SampleBlocks >= sampleBlocksMin
 }
 
 // CheckBeacon reports whether, as this node sees it, mining may be given an end.

@@ -53,7 +53,7 @@ func Assess(node rest.Handoff, file *network.File) Readiness {
 		PeersOnOldRules: share(node.Peers.OldRules, node.Peers.Total), BlocksOnOldRules: share(node.Work.OldRulesBlocks, node.Work.SampleBlocks),
 		DifferingPeers: node.Peers.Differing,
 	}
-	if at := node.Work.ExpectedAtMs; at != nil && !miningStalled(node) {
+	if at := node.Work.ExpectedAtMs; at != nil {
 		r.TimeLeftMs = new(max(*at, node.TimeMs) - node.TimeMs)
 	}
 	if file != nil {
@@ -87,7 +87,7 @@ func (r *Readiness) checkEngine(node rest.Handoff) {
 	r.check("peers agree", len(node.Peers.Differing) <= node.Peers.Agreeing, fmt.Sprintf("%d peers have these handoff settings (%s), and %d have others", node.Peers.Agreeing, node.Digest.Short(), len(node.Peers.Differing)),
 		"this node is the odd one out: install the current network file, and remove any old override")
 	if node.Phase == rest.PhaseWork {
-		r.check("mining", !miningStalled(node), fmt.Sprintf("the last block was %s ago", sinceLastBlock(node)),
+		r.check("mining", !node.Work.Stalled, fmt.Sprintf("the last block was %s ago", sinceLastBlock(node)),
 			"if other nodes see the same, the miners have quit and no threshold will come; see the runbook on overrides")
 	}
 	if disk := node.Disk; disk != nil {

@@ -41,7 +41,8 @@ type WorkProgress struct {
 	OldRulesBlocks int    `json:"old_rules_blocks" doc:"Sampled blocks whose miner had no handoff settings."`
 	AgreeingBlocks int    `json:"agreeing_blocks" doc:"Sampled blocks whose miner had this node's settings."`
 
-	ExpectedAtMs *uint64 `json:"expected_at_ms" doc:"When this rate reaches the threshold; null unless one is armed and ahead."`
+	Stalled      bool    `json:"stalled" doc:"The next block is far later than the sampled miners would have left it."`
+	ExpectedAtMs *uint64 `json:"expected_at_ms" doc:"When this rate reaches the threshold; null unless one is armed and ahead, and blocks are coming."`
 }
 
 // SyncProgress says how far the engine has come.

@@ -18,6 +18,9 @@ const (
 	contactAgeMax = 3 * time.Second
 	// workSampleMax blocks measure the work rate to about 6%.
 	workSampleMax = 256
+	// stallIntervals is a wait, in mean block intervals, that steady miners leave once in three million blocks.
+	stallIntervals = 15
+	stallSampleMin = 8
 )
 
 func rulesOf(settings *network.Handoff) string {
@@ -122,7 +125,7 @@ func (s *Server) Handoff() *rest.Handoff {
 	} else {
 		report.Work = s.sampleWork(&now.Head, report.TimeMs, report.Digest)
 	}
-	if work := &report.Work; report.Threshold != nil && report.TerminalHash == nil && *report.Threshold > work.TotalWork && work.PerSecond > 0 {
+	if work := &report.Work; report.Threshold != nil && report.TerminalHash == nil && *report.Threshold > work.TotalWork && work.PerSecond > 0 && !work.Stalled {
 		work.ExpectedAtMs = new(report.TimeMs + uint64(1000*float64(*report.Threshold-work.TotalWork)/work.PerSecond))
 	}
 	s.Describe(report)
@@ -151,6 +154,8 @@ func (s *Server) sampleWork(last *ledger.Header, untilMs uint64, digest wire.Has
 	if work.SampleBlocks > 0 {
 		work.SampleMs = max(untilMs, last.TimeMs) - first.TimeMs
 		work.PerSecond = 1000 * float64(last.TotalWork-first.TotalWork) / float64(work.SampleMs)
+		meanIntervalMs := (last.TimeMs - first.TimeMs) / uint64(work.SampleBlocks)
+		work.Stalled = work.SampleBlocks >= stallSampleMin && untilMs > last.TimeMs+stallIntervals*meanIntervalMs
 	}
 	return work
 }

@@ -36,6 +36,8 @@ function headline({ handoff }) {
   if (handoff.rules === "legacy") return "On the old rules: this node will not follow the handoff.";
   if (handoff.phase === "staked") return `Mining ended at block ${handoff.terminal.height}. Validators finalize every payment.`;
   if (handoff.phase === "handoff") return "A terminal block has been mined. Waiting for the first finality.";
+  if (handoff.work.stalled) return `Nothing has been mined for ${span(handoff.time_ms - handoff.work.last_block_ms)}.`;
+  if (handoff.terminal_hash) return `Mining will end at block ${handoff.terminal_hash.slice(0, 8)}, which this node is fetching.`;
   if (handoff.work.expected_at_ms) return `The handoff is about ${span(handoff.work.expected_at_ms - handoff.time_ms)} away.`;
   return "Mining, with no handoff in sight. Nothing is final.";
 }
@@ -50,7 +52,7 @@ function state({ down, handoff }) {
   const { sync, consensus, peers } = handoff;
   if (handoff.rules === "upgraded" && !consensus?.up) return ["No consensus", "Its consensus process is not running", true];
   if (consensus?.mismatch) return ["Misconfigured", consensus.mismatch, true];
-  if (!sync.syncing) return ["At the head", `${peers.total} peers: ${peers.old_rules} on the old rules, ${peers.differing.length} with other settings`, false];
+  if (!sync.syncing) return ["At the head", `${peers.total} peers: ${peers.old_rules} on the old rules, ${peers.differing.length || "none"} with other settings`, false];
   const done = sync.snapshot_share || (sync.target_height ? sync.height / sync.target_height : 0);
   return [done ? `Syncing, ${percent(done, 1)}` : "Syncing", sync.reason, true];
 }
@@ -78,9 +80,11 @@ function showNode(node) {
   card("sync", ...state(node));
 }
 
-function row(node) {
+function row(node, main) {
   const { status, handoff } = node;
-  const [standing, , bad] = state(node);
+  // A node on the old rules cannot know this of itself.
+  const inShadow = status?.rules === "legacy" && status.head?.height > (main?.handoff.terminal?.height ?? Infinity);
+  const [standing, , bad] = inShadow ? ["On a shadow chain", "", true] : state(node);
   const terminal = status?.terminal ? `${name(status.terminal)}${status.terminal.settled ? ", settled" : ""}` : "–";
   const tr = document.createElement("tr");
   for (const text of [node.url.replace("http://", ""), status?.rules ?? "–", standing, name(status?.head), name(status?.finalized), terminal, handoff?.consensus?.active_keys ?? "–"]) {
@@ -100,7 +104,7 @@ async function refresh() {
     byId("headline").textContent = "The node is not answering. What is shown is old.";
   }
   byId("nodes-section").hidden = nodes.length === 1;
-  byId("nodes").replaceChildren(...nodes.map(row));
+  byId("nodes").replaceChildren(...nodes.map((node) => row(node, main)));
 }
 
 async function lookUp(query) {

@@ -1,0 +1,36 @@
+package consensus_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
+)
+
+func TestAKeyMovesBetweenRunningNodes(t *testing.T) {
+	c := newCluster(t, 3)
+	from, to := c.nodes[1], c.nodes[2]
+	c.start(c.nodes...)
+	c.awaitSettling(c.nodes...)
+
+	password, err := from.config.Home.Password()
+	c.must(err)
+	keys, err := keystore.Load(from.config.Home.ValidatorDir(), password)
+	c.must(err)
+	c.must(os.Remove(filepath.Join(from.config.Home.ValidatorDir(), keys[0].PublicKey().String()+".json")))
+	c.await("the key is dropped", func(s engineState) bool { return s.Report.Keys == 0 }, from)
+
+	password, err = to.config.Home.Password()
+	c.must(err)
+	c.must(keystore.Save(to.config.Home.ValidatorDir(), keys, password, keystore.Cheap))
+	c.await("both keys vote", func(s engineState) bool { return s.Report.ActiveKeys == 2 }, to)
+	// Here a node that starts afresh has a new port, which only the first node can tell the other.
+	c.await("all have met again", func(s engineState) bool { return s.Report.Peers == 2 }, c.nodes...)
+	c.awaitSettling(c.nodes...)
+
+	// The first node has a third of the stake, so what is left finalizes only with the moved key.
+	c.cutPower(c.nodes[0])
+	c.awaitSettling(from, to)
+	c.requireOneChain(from, to)
+}
