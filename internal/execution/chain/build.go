@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/apply"
 	"github.com/larchmont-pay/larchmont/internal/execution/work"
@@ -12,8 +13,13 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// builtMax covers a miner's last few templates, or a proposer's retries.
-const builtMax = 3
+const (
+	// builtMax covers a miner's last few templates, or a proposer's retries.
+	builtMax = 3
+	// fillStep is how many candidates are tried between looks at the time. It is twice what a slot
+	// brings at the peak, so even a late builder gains on a backlog.
+	fillStep = 4096
+)
 
 // BuildRequest is what a miner or a proposer decides about a block.
 type BuildRequest struct {
@@ -25,6 +31,8 @@ type BuildRequest struct {
 	Withdrawals []ledger.Withdrawal
 	// Candidates have good signatures, and come best first. Those that cannot be included are passed over.
 	Candidates []ledger.Transfer
+	// FillUntil, unless zero, is when to make do with a block that is only partly full.
+	FillUntil time.Time
 }
 
 // Build makes a block on any stored parent. A work block still needs its Nonce, from [work.Search];
@@ -69,7 +77,7 @@ func (c *Chain) build(request BuildRequest) (*ledger.Block, error) {
 	}
 
 	executor := apply.New(on.last.view, apply.Terms{TimeMs: block.Header.TimeMs, FeeAccount: request.FeeAccount, MinFee: c.genesis.MinFee})
-	ids, err := c.fill(block, executor, on, request.Candidates)
+	ids, err := c.fill(block, executor, on, request)
 	if err != nil {
 		return nil, &Refusal{Block: parent.Ref(), kind: ErrInvalid, cause: err}
 	}
@@ -98,33 +106,30 @@ func (c *Chain) draftHeader(parent *ledger.Header, request BuildRequest) ledger.
 }
 
 // fill executes the candidates that fit, and then the withdrawals, which must.
-func (c *Chain) fill(block *ledger.Block, executor *apply.Executor, on branch, candidates []ledger.Transfer) ([]wire.Hash, error) {
+func (c *Chain) fill(block *ledger.Block, executor *apply.Executor, on branch, request BuildRequest) ([]wire.Hash, error) {
 	body := &block.Body
 	included := c.replayGuard(on)
-	candidateIDs, usable := make([]wire.Hash, len(candidates)), make([]bool, len(candidates))
-	_ = inShares(len(candidates), func(from, to int) error {
-		for i := from; i < to; i++ {
-			t := &candidates[i]
-			candidateIDs[i] = t.ID(c.chainID)
-			usable[i] = t.LiveAt(block.Header.TimeMs) && !included(candidateIDs[i], t.ExpiresAtMs)
-		}
-		return nil
-	})
-	c.must(executor.Prefetch(candidates[:min(len(candidates), ledger.TransfersMax)]))
-
 	var ids []wire.Hash
-	taken := make(map[wire.Hash]bool, len(candidates))
-	for i, id := range candidateIDs {
-		if !usable[i] || taken[id] || len(ids) == ledger.TransfersMax {
-			continue
+	taken := make(map[wire.Hash]bool, min(len(request.Candidates), ledger.TransfersMax))
+	for candidates := range slices.Chunk(request.Candidates, fillStep) {
+		late := !request.FillUntil.IsZero() && time.Now().After(request.FillUntil)
+		if len(ids) == ledger.TransfersMax || late && len(ids) >= fillStep {
+			break
 		}
-		outcome, err := executor.Transfer(&candidates[i])
-		if errors.Is(err, apply.ErrInvalid) {
-			continue
+		candidateIDs, usable := c.screen(candidates, block.Header.TimeMs, included)
+		c.must(executor.Prefetch(candidates))
+		for i, id := range candidateIDs {
+			if !usable[i] || taken[id] || len(ids) == ledger.TransfersMax {
+				continue
+			}
+			outcome, err := executor.Transfer(&candidates[i])
+			if errors.Is(err, apply.ErrInvalid) {
+				continue
+			}
+			c.must(err)
+			taken[id], ids = true, append(ids, id)
+			body.Transfers, body.Outcomes = append(body.Transfers, candidates[i]), append(body.Outcomes, outcome)
 		}
-		c.must(err)
-		taken[id], ids = true, append(ids, id)
-		body.Transfers, body.Outcomes = append(body.Transfers, candidates[i]), append(body.Outcomes, outcome)
 	}
 	if len(body.Withdrawals) > ledger.WithdrawalsMax {
 		return nil, fmt.Errorf("%d withdrawals were asked for, and %d fit", len(body.Withdrawals), ledger.WithdrawalsMax)
@@ -137,6 +142,20 @@ func (c *Chain) fill(block *ledger.Block, executor *apply.Executor, on branch, c
 		c.must(err)
 	}
 	return ids, nil
+}
+
+// screen returns the candidates' ids, and which of them a block of that time may include.
+func (c *Chain) screen(candidates []ledger.Transfer, timeMs uint64, included func(wire.Hash, uint64) bool) (ids []wire.Hash, usable []bool) {
+	ids, usable = make([]wire.Hash, len(candidates)), make([]bool, len(candidates))
+	_ = inShares(len(candidates), func(from, to int) error {
+		for i := from; i < to; i++ {
+			t := &candidates[i]
+			ids[i] = t.ID(c.chainID)
+			usable[i] = t.LiveAt(timeMs) && !included(ids[i], t.ExpiresAtMs)
+		}
+		return nil
+	})
+	return ids, usable
 }
 
 // takeBuilt returns the execution of a block that was built here, or nil. The header commits to

@@ -20,6 +20,10 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
+// fillFor is enough for a healthy engine to fill a payload. A slow one stops short, since a part of a
+// backlog now is better than a missed slot, and what is slow to build is slow for voters to execute.
+const fillFor = 300 * time.Millisecond
+
 // Candidates returns transfers with good signatures, best first, for a block at timeMs.
 type Candidates func(timeMs uint64) []ledger.Transfer
 
@@ -162,10 +166,11 @@ func (e *Engine) ForkChoiceUpdated(ctx context.Context, choice engineapi.ForkCho
 
 // GetPayload builds on the parent with what the pool holds now.
 func (e *Engine) GetPayload(ctx context.Context, request engineapi.PayloadRequest) (*ledger.Block, error) {
+	fillUntil := time.Now().Add(fillFor)
 	return join(ctx, e, buildKey(request), func() (*ledger.Block, error) {
 		payload, err := e.chain.Build(chain.BuildRequest{
 			Kind: ledger.KindStaked, Parent: request.Parent, TimeMs: request.TimeMs, FeeAccount: request.FeeAccount,
-			Withdrawals: request.Withdrawals, Candidates: e.candidates(request.TimeMs),
+			Withdrawals: request.Withdrawals, Candidates: e.candidates(request.TimeMs), FillUntil: fillUntil,
 		})
 		if err != nil && !errors.Is(err, chain.ErrClosed) {
 			return nil, fmt.Errorf("%w: %w", engineapi.ErrRefused, err)
