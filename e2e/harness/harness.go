@@ -5,29 +5,19 @@ package harness
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"sync"
 	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/ports"
 )
 
-const (
-	logTailBytes = 6000
-	// These ports lie under those of rehearsals, devnets and outgoing connections.
-	portsFirst, portsEnd = 2000, 8000
-	// A test process claims a block of ports by listening on the first of them until it ends.
-	portBlock = 100
-)
+const logTailBytes = 6000
 
 var (
 	program string
-	ports   = struct {
-		sync.Mutex
-		next   int
-		claims []net.Listener
-	}{next: portsFirst}
+	claim   ports.Claim // Held until the test process ends.
 )
 
 // Main builds the larchmont program once, and runs a package's tests. Call it from TestMain.
@@ -49,22 +39,11 @@ func Program() string { return program }
 
 // FreePort returns a loopback host:port that no other test is given, even while its part is dead.
 func FreePort() string {
-	ports.Lock()
-	defer ports.Unlock()
-	for ; ports.next < portsEnd; ports.next++ {
-		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", ports.next))
-		switch first := ports.next%portBlock == 0; {
-		case first && err == nil:
-			ports.claims = append(ports.claims, listener)
-		case first:
-			ports.next += portBlock - 1
-		case err == nil:
-			ports.next++
-			_ = listener.Close()
-			return listener.Addr().String()
-		}
+	port, err := claim.Take(1)
+	if err != nil {
+		panic(err)
 	}
-	panic("no port is free")
+	return ports.Address(port)
 }
 
 // ShowIfFailed prints the end of a log if the test has failed.

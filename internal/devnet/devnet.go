@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/platform/ports"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -72,6 +73,7 @@ type devnet struct {
 	// upgraded reaches the upgraded nodes, or all of them if none is.
 	upgraded *client.Client
 
+	claim  ports.Claim
 	tasks  sync.WaitGroup
 	saying sync.Mutex
 }
@@ -96,6 +98,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 
 	d := &devnet{Config: config, started: time.Now()}
+	defer d.claim.Release()
 	running, stop := context.WithCancel(ctx)
 	defer d.tasks.Wait()
 	defer stop()

@@ -6,8 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	mathrand "math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"time"
@@ -16,6 +14,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/internal/platform/ports"
 	"github.com/larchmont-pay/larchmont/internal/platform/process"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -24,12 +23,13 @@ import (
 )
 
 const (
-	hashesPerSecond = 2000 // For each node.
-	blockTime       = time.Second
-	accountCount    = 32
-	shopperCount    = 8
-	openingBalance  = 1_000_000_000_000_000
-	bootNodesMax    = 8
+	hashesPerSecond  = 2000 // For each node.
+	blockTime        = time.Second
+	accountCount     = 32
+	shopperCount     = 8
+	openingBalance   = 1_000_000_000_000_000
+	listenersPerNode = 6
+	bootNodesMax     = 8
 	// payerKeyFile holds the key of the first account, for the command that people paste.
 	payerKeyFile = "payer.key"
 )
@@ -70,26 +70,28 @@ func (d *devnet) workIn(span time.Duration) ledger.Work {
 }
 
 func (d *devnet) makeHomes() error {
-	var ports portPicker
-	defer ports.release()
 	var engineBoot, consensusBoot []string
 	for i := range d.Nodes {
+		port, err := d.claim.Take(listenersPerNode)
+		if err != nil {
+			return err
+		}
 		dir := home.Home(filepath.Join(d.Dir, nodeName(i)))
 		settings := home.DefaultSettings()
 		settings.FeeAccount = client.KeyFromSeed(randomSeed()).Address()
-		settings.API.Listen, settings.API.RequestsPerSecond = ports.pick(), 0
-		settings.Engine.Listen, settings.Engine.AdminListen, settings.Consensus.AdminListen = ports.pick(), ports.pick(), ports.pick()
+		settings.API.Listen, settings.API.RequestsPerSecond = ports.Address(port), 0
+		settings.Engine.Listen, settings.Engine.AdminListen, settings.Consensus.AdminListen = ports.Address(port+1), ports.Address(port+2), ports.Address(port+3)
 		settings.Engine.HashesPerSecond = hashesPerSecond
 		node := Node{Name: nodeName(i), URL: "http://" + settings.API.Listen, Rules: rest.RulesLegacy, Home: string(dir)}
 		file := &network.File{Genesis: d.file.Genesis}
 
-		errs := []error{joinPeers(dir, home.EnginePart, &settings.Engine.P2P, ports.pick(), &engineBoot)}
+		errs := []error{joinPeers(dir, home.EnginePart, &settings.Engine.P2P, ports.Address(port+4), &engineBoot)}
 		if upgraded := d.Nodes - d.Legacy; i < upgraded {
 			node.Rules, node.Validators, file = rest.RulesUpgraded, (d.Validators+upgraded-1-i)/upgraded, d.file
 			errs = append(errs, d.makeValidators(dir, node.Validators))
 		}
-		errs = append(errs, joinPeers(dir, home.ConsensusPart, &settings.Consensus.P2P, ports.pick(), &consensusBoot))
-		if err := errors.Join(append(errs, ports.err, dir.WriteSettings(settings), home.WriteNetwork(dir.NetworkFile(), file))...); err != nil {
+		errs = append(errs, joinPeers(dir, home.ConsensusPart, &settings.Consensus.P2P, ports.Address(port+5), &consensusBoot))
+		if err := errors.Join(append(errs, dir.WriteSettings(settings), home.WriteNetwork(dir.NetworkFile(), file))...); err != nil {
 			return err
 		}
 		d.manifest.Nodes = append(d.manifest.Nodes, node)
@@ -158,32 +160,4 @@ func (d *devnet) startPart(ctx context.Context, node Node, part home.Part) (pid 
 		}
 	})
 	return child.Process.Pid, nil
-}
-
-// portPicker holds the free ports that it finds until all are chosen.
-type portPicker struct {
-	held []net.Listener
-	err  error
-}
-
-// pick stays below the range from which systems number outgoing connections, or one of those could
-// take the port of a part while it is down.
-func (p *portPicker) pick() string {
-	const first, count, tries = 11_000, 5_000, 100 // Below the bands that rehearsals claim.
-	var err error
-	for range tries {
-		var listener net.Listener
-		if listener, err = net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", first+mathrand.IntN(count))); err == nil {
-			p.held = append(p.held, listener)
-			return listener.Addr().String()
-		}
-	}
-	p.err = fmt.Errorf("find a free port: %w", err)
-	return ""
-}
-
-func (p *portPicker) release() {
-	for _, listener := range p.held {
-		_ = listener.Close()
-	}
 }

@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"strconv"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/plan"
+	"github.com/larchmont-pay/larchmont/internal/platform/ports"
 )
 
 // port is an offset within a node's block of ports.
@@ -31,8 +31,6 @@ const (
 	loopback = "127.0.0.1"
 	// On many hosts ports are fixed, and low enough for a strict firewall.
 	fixedPortsFrom, fixedPortsBelow = 10000, 16384
-	// On one host a run claims whole bands of ports, below those that the kernel hands out.
-	bandsFrom, bandsBelow, bandPorts = 16384, 32768, 128
 )
 
 // layout says where every node listens.
@@ -42,7 +40,7 @@ type layout struct {
 	ips       []string
 	firstPort []int
 	peerNodes map[string]int
-	claims    []net.Listener
+	claim     ports.Claim
 }
 
 func (l *layout) at(ip string, node int, p port) string {
@@ -77,50 +75,19 @@ func (l *layout) urls(address func(int, port) string, p port) []string {
 	return urls
 }
 
-func (l *layout) release() {
-	for _, claim := range l.claims {
-		_ = claim.Close()
-	}
-}
+func (l *layout) release() { l.claim.Release() }
 
-// oneHostLayout claims each band by listening on its first port for the whole run.
-// Merely finding free ports would not do: another run could take those of a killed node.
 func oneHostLayout(nodes int) (*layout, error) {
-	const bands = (bandsBelow - bandsFrom) / bandPorts
 	l := &layout{listenIP: loopback, peerNodes: map[string]int{}}
-	for _, band := range rand.Perm(bands) {
-		first := bandsFrom + band*bandPorts
-		claim := claimBand(first)
-		if claim == nil {
-			continue
+	for range nodes {
+		first, err := l.claim.Take(portsPerNode)
+		if err != nil {
+			l.release()
+			return nil, fmt.Errorf("%w, or spread them with --hosts", err)
 		}
-		l.claims = append(l.claims, claim)
-		for next := first + portsPerNode; next < first+bandPorts; next += portsPerNode {
-			if l.add(loopback, next); len(l.ips) == nodes {
-				return l, nil
-			}
-		}
+		l.add(loopback, first)
 	}
-	l.release()
-	return nil, fmt.Errorf("too few free ports for %d nodes; spread them with --hosts", nodes)
-}
-
-func claimBand(first int) (claim net.Listener) {
-	for p := first; p < first+bandPorts; p++ {
-		listener, err := net.Listen("tcp", net.JoinHostPort(loopback, strconv.Itoa(p)))
-		switch {
-		case err != nil && claim != nil:
-			_ = claim.Close()
-			return nil
-		case err != nil:
-			return nil
-		case claim == nil:
-			claim = listener
-		default:
-			_ = listener.Close()
-		}
-	}
-	return claim
+	return l, nil
 }
 
 // manyHostsLayout follows from the plan alone. Hosts that are really one machine get different ports.
