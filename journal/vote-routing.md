@@ -43,7 +43,7 @@ Every round was finalized at every honest node in every run.
 and every node verifies every improvement. Relaying every 250 ms and not 80 brought it to 0.056 core, and 300 ms slower.
 
 **One level is about half a second faster, and cannot be afforded at 1,500 hosts.** We did not trust the model for that, so
-`go run ./experiments/aggregatorload` points real libp2p hosts at one real root, on loopback:
+`go run -C experiments/aggregatorload .` points real libp2p hosts at one real root, on loopback:
 
 | Hosts | Cores | A vote | Memory |
 |---|---|---|---|

@@ -4,7 +4,7 @@
 // host sends to it directly, on loopback. It checks the prices that package votesim
 // assumes; journal/vote-routing.md has the results.
 //
-//	go run ./experiments/aggregatorload -hosts 1500
+//	go run -C experiments/aggregatorload . -hosts 1500
 package main
 
 import (
