@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -23,10 +24,11 @@ const (
 // Archive is safe for many readers and one writer. A reader that needs several answers to agree
 // must keep the writer out itself.
 type Archive struct {
-	db      *disk.DB
-	records *lru.Cache[wire.Hash, *Record]
-	blocks  *lru.Cache[wire.Hash, *ledger.Block]
-	filters idFilters
+	db         *disk.DB
+	records    *lru.Cache[wire.Hash, *Record]
+	blocks     *lru.Cache[wire.Hash, *ledger.Block]
+	filters    idFilters
+	catalogued atomic.Pointer[[]byte] // See mark.
 }
 
 // Record is a stored header. It is shared, so nobody may change it.
@@ -70,7 +72,9 @@ func New(db *disk.DB) *Archive {
 	// Only a size below one is refused.
 	records, _ := lru.New[wire.Hash, *Record](cachedRecordsMax)
 	blocks, _ := lru.New[wire.Hash, *ledger.Block](cachedBlocksMax)
-	return &Archive{db: db, records: records, blocks: blocks}
+	a := &Archive{db: db, records: records, blocks: blocks}
+	a.loadMark()
+	return a
 }
 
 // Meta returns false for a new store.

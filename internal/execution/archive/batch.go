@@ -90,11 +90,15 @@ func (b *Batch) Index(block *ledger.Block, ids []wire.Hash, before map[ledger.Ad
 		order[i] = uint32(i)
 	}
 	slices.SortFunc(order, func(i, j uint32) int { return bytes.Compare(ids[i][:], ids[j][:]) })
-	filter := b.archive.filterFor(block.Header.TimeMs >> idSegmentBits)
+	segment := block.Header.TimeMs >> idSegmentBits
+	filter, passed := b.archive.filterFor(segment), segment <= numberAt(b.archive.mark())
 	for _, i := range order {
 		filter.add(&ids[i])
 		place := Place{Height: height, Index: i, Outcome: block.Body.Outcomes[i]}
-		b.set(idKey(block.Header.TimeMs>>idSegmentBits, ids[i]), place.appendTo(value[:0]))
+		b.set(idKey(segment, ids[i]), place.appendTo(value[:0]))
+		if passed {
+			b.set(hintKey(segment, &ids[i]), nil)
+		}
 	}
 	for _, request := range RequestsIn(block) {
 		b.set(requestKey(request.At), wire.MustMarshal(&request.StakeRequest))
@@ -124,6 +128,7 @@ func (b *Batch) Prune(from uint64, keep *ledger.Header) {
 	}
 	b.deleteBelow(tableChain, keep.Height)
 	b.deleteBelow(tableIDs, keep.TimeMs>>idSegmentBits)
+	b.deleteBelow(tableCatalogue, keep.TimeMs>>idSegmentBits>>volumeBits)
 	b.deleteBelow(tableAccounts, keep.Height>>accountSegmentBits)
 }
 

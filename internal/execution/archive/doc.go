@@ -8,6 +8,7 @@
 // Ids and addresses are random, and random keys are what make a log-structured store rewrite
 // itself. Both indexes are therefore cut into segments by age. Only the newest segment takes
 // writes, a replay check reads at most two, and pruning drops a segment with one range deletion.
+// A catalogue of the old segments, made in the background, serves look-ups that know no time.
 //
 // No method returns a disk error. A node that cannot read or write its history cannot give a right
 // answer, so it stops through [disk.DB.Fatal].

@@ -75,7 +75,7 @@ func (a *Archive) filterFor(segment uint64) *idFilter {
 	}
 	f := &idFilter{segment: segment}
 	a.scan(numberKey(tableIDs, segment), numberKey(tableIDs, segment+1), func(key, _ []byte) bool {
-		f.add((*wire.Hash)(key[len(key)-len(wire.Hash{}):]))
+		f.add(idAt(key))
 		return true
 	})
 	a.filters.mu.Lock()

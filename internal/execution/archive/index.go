@@ -24,8 +24,21 @@ func (p Place) appendTo(b []byte) []byte {
 
 // Find looks for a transfer in the linked blocks from time fromMs to toMs. It may look a little wider.
 func (a *Archive) Find(id wire.Hash, fromMs, toMs uint64) (place Place, found bool) {
-	for segment := toMs>>idSegmentBits + 1; segment > fromMs>>idSegmentBits && !found; segment-- {
-		found = a.filters.mayHold(segment-1, &id) && a.load(idKey(segment-1, id), &place)
+	holds := func(segment uint64) bool {
+		return a.filters.mayHold(segment, &id) && a.load(idKey(segment, id), &place)
+	}
+	first, end := fromMs>>idSegmentBits, toMs>>idSegmentBits+1
+	direct := first
+	if end > first+recentSegments { // A replay check is never so wide, and so never depends on the catalogue.
+		direct = min(end, max(first, numberAt(a.mark())))
+	}
+	for segment := end; segment > direct && !found; segment-- {
+		found = holds(segment - 1)
+	}
+	for volume := direct>>volumeBits + 1; direct > first && volume > first>>volumeBits && !found; volume-- {
+		found = slices.ContainsFunc(a.hinted(volume-1, &id), func(segment uint64) bool {
+			return first <= segment && segment < direct && holds(segment)
+		})
 	}
 	return place, found
 }

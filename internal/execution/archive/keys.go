@@ -10,15 +10,17 @@ import (
 
 // The first byte of each key. Numbers in keys are big-endian, so that they sort.
 const (
-	tableAccounts = 'A' // segment, address, height in segment -> balance before, or nothing if unchanged
-	tableBodies   = 'B' // height, hash -> ledger.Body
-	tableChain    = 'C' // height -> hash
-	tableHeaders  = 'H' // hash -> Record
-	tableIDs      = 'I' // segment, id -> Place
-	tableSubtrees = 'N' // level, index -> root of that subtree of ancestors
-	tableRequests = 'Q' // height, index -> ledger.StakeRequest
-	tableEras     = 'X' // era -> proof
-	tableMeta     = 'Z' // -> Meta
+	tableAccounts  = 'A' // segment, address, height in segment -> balance before, or nothing if unchanged
+	tableBodies    = 'B' // height, hash -> ledger.Body
+	tableChain     = 'C' // height -> hash
+	tableCatalogue = 'D' // volume, start of id, segment in volume -> nothing
+	tableHeaders   = 'H' // hash -> Record
+	tableIDs       = 'I' // segment, id -> Place
+	tableSubtrees  = 'N' // level, index -> root of that subtree of ancestors
+	tableRequests  = 'Q' // height, index -> ledger.StakeRequest
+	tableEras      = 'X' // era -> proof
+	tableMark      = 'Y' // -> how far the catalogue has come
+	tableMeta      = 'Z' // -> Meta
 )
 
 const (
@@ -49,6 +51,9 @@ func requestKey(at ledger.StakeCursor) []byte {
 func idKey(segment uint64, id wire.Hash) []byte {
 	return append(numberKey(tableIDs, segment), id[:]...)
 }
+
+// idAt is the id in an [idKey], whose bytes it shares.
+func idAt(key []byte) *wire.Hash { return (*wire.Hash)(key[1+8:]) }
 
 func accountPrefix(segment uint64, address ledger.Address) []byte {
 	return append(numberKey(tableAccounts, segment), address[:]...)

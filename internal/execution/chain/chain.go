@@ -215,7 +215,7 @@ func (c *Chain) load(meta archive.Meta) error {
 }
 
 // Run brings the head in line with the handoff settings, which for a late upgrader means dropping
-// its shadow blocks. It then imports held blocks and prunes history, until ctx ends.
+// its shadow blocks. It then imports held blocks and tends history, until ctx ends.
 func (c *Chain) Run(ctx context.Context) error {
 	ticker := time.NewTicker(upkeepInterval)
 	defer ticker.Stop()
@@ -237,6 +237,7 @@ func (c *Chain) Run(ctx context.Context) error {
 func (c *Chain) upkeep() error {
 	c.releaseHeld()
 	c.prune()
+	c.archive.Catalogue(c.tip.Header.TimeMs)
 	return nil
 }
 
