@@ -55,20 +55,28 @@ type transition struct {
 	Rules
 	State
 
-	slot   beacon.Slot
-	edited bool
-	paid   int                 // By this block's payload.
-	due    []ledger.Withdrawal // From the next payload on.
+	slot       beacon.Slot
+	validators []Validator // Nil until read is called.
+	edited     bool
+	paid       int                 // By this block's payload.
+	due        []ledger.Withdrawal // From the next payload on.
+}
+
+// read returns the validators as they are so far.
+func (t *transition) read() []Validator {
+	if t.validators == nil {
+		t.validators = t.tables.roll.list()
+	}
+	return t.validators
 }
 
 // edit returns the validators for changing.
 func (t *transition) edit() []Validator {
 	if !t.edited {
 		own := *t.tables
-		own.validators = slices.Clone(own.validators)
 		t.tables, t.edited = &own, true
 	}
-	return t.tables.validators
+	return t.read()
 }
 
 func (t *transition) owe(payee ledger.Address, amount ledger.Amount) {
@@ -79,7 +87,7 @@ func (t *transition) owe(payee ledger.Address, amount ledger.Amount) {
 
 func (t *transition) finish() *State {
 	if t.edited {
-		t.tables.seal()
+		t.tables.seal(t.validators)
 	}
 	if t.paid > 0 || len(t.due) > 0 {
 		t.owed = newPayouts(slices.Concat(t.owed.queue[t.paid:], t.due))
@@ -95,11 +103,13 @@ func (t *transition) slash(evidence *beacon.Evidence) {
 		committee = t.tables.previous
 	}
 	var burned ledger.Amount
-	for _, i := range t.tables.slashable(evidence.Offenders(committee)) {
-		v := &t.edit()[i]
-		burned += v.Stake
-		v.Stake, v.Slashed = 0, true
-		v.retire(t.slot)
+	for _, key := range evidence.Offenders(committee) {
+		if i := find(t.read(), key); i >= 0 && !t.validators[i].Slashed {
+			v := &t.edit()[i]
+			burned += v.Stake
+			v.Stake, v.Slashed = 0, true
+			v.retire(t.slot)
+		}
 	}
 	t.owe(ledger.BurnAccount, burned)
 }
@@ -107,14 +117,13 @@ func (t *transition) slash(evidence *beacon.Evidence) {
 // take handles one transfer to the staking account. Only a deposit keeps its money.
 func (t *transition) take(request ledger.StakeRequest) {
 	if key, isExit := parseExitMemo(request.Memo); isExit {
-		if i := t.tables.find(key); i >= 0 {
-			if v := t.tables.validators[i]; v.Owner == request.Payer && v.Stage < Exiting {
+		if i := find(t.read(), key); i >= 0 {
+			if v := t.validators[i]; v.Owner == request.Payer && v.Stage < Exiting {
 				t.edit()[i].retire(t.slot)
 			}
 		}
-	} else if key, taken := t.newcomer(request, t.tables); taken {
-		validators := append(t.edit(), Validator{Key: key, Owner: request.Payer, Stake: request.Amount, SinceSlot: t.slot})
-		t.tables.validators = validators
+	} else if key, taken := t.newcomer(request, t.read()); taken {
+		t.validators = append(t.edit(), Validator{Key: key, Owner: request.Payer, Stake: request.Amount, SinceSlot: t.slot})
 		return
 	}
 	t.owe(request.Payer, request.Amount)
@@ -131,7 +140,7 @@ func (t *transition) release() {
 			kept = append(kept, v)
 		}
 	}
-	t.tables.validators = kept
+	t.validators = kept
 }
 
 // openEra seats the set that the boundary fixed. The withdrawal delay starts only now, since a
@@ -187,7 +196,7 @@ func (t *transition) fixNextSet() error {
 	if err != nil {
 		return fmt.Errorf("its chain's deposits make no validator set: %w", err)
 	}
-	t.tables.next, t.tables.validators = next, validators
+	t.tables.next, t.validators = next, validators
 	return nil
 }
 

@@ -2,7 +2,8 @@
 // era, who proposes in each slot, and what the staking account owes.
 //
 // A [State] is immutable. [Rules.Apply] returns the next, which shares all that did not change, so
-// an ordinary block costs one small allocation and two hashes however many validators there are.
+// an ordinary block costs one small allocation and two hashes however many validators there are,
+// and one with deposits or exits keeps only the records that it changed.
 //
 // The package promises that:
 //   - every unit paid into the staking account is a validator's stake, or is withdrawn once: to its

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"errors"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -296,5 +297,36 @@ func BenchmarkApply(b *testing.B) {
 				h.state.Root()
 			}
 		})
+	}
+}
+
+// Nothing need have been paid for these requests: a losing fork is never executed.
+func TestABlockKeepsMemoryForWhatItChangedAndNotForTheWholeTable(t *testing.T) {
+	const blocks, validators = 200, 1500
+	heapBytes := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	h := newHistory(validators)
+	h.at(4096) // A chain passes a boundary only once without finality.
+	before, kept := heapBytes(), make([]*State, blocks)
+	for n := range kept {
+		requests := []ledger.StakeRequest{deposit(validators+n, stake)}
+		for spread := n; spread < validators; spread += blocks {
+			requests = append(requests, exit(spread, spread))
+		}
+		h.at(h.slot+1, requests...)
+		kept[n] = h.state
+	}
+	perBlock := (heapBytes() - before) / blocks
+	if t.Logf("%d bytes are kept for each block", perBlock); perBlock > 5000 {
+		t.Fail()
+	}
+	for n, state := range kept {
+		if v, _ := state.Validator(key(blocks / 2)); (v.Stage == Exiting) != (n >= blocks/2) || state.Staked() < ledger.Amount(validators+n+1)*stake {
+			t.Fatalf("after block %d the validator is %s, and %d is staked", n, v.Stage, state.Staked())
+		}
 	}
 }

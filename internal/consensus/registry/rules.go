@@ -50,12 +50,12 @@ func (r Rules) Proposer(previous, current *beacon.Committee, slot beacon.Slot) b
 }
 
 // newcomer returns the key that a request registers, if it is a deposit that can be taken.
-func (r Rules) newcomer(request ledger.StakeRequest, t *tables) (key bls.PublicKey, taken bool) {
-	if request.Amount < r.MinStake || len(t.validators) >= beacon.MembersMax {
+func (r Rules) newcomer(request ledger.StakeRequest, validators []Validator) (key bls.PublicKey, taken bool) {
+	if request.Amount < r.MinStake || len(validators) >= beacon.MembersMax {
 		return key, false
 	}
 	key, err := r.ParseDeposit(request.Memo, r.ChainID, request.Payer)
-	return key, err == nil && t.find(key) < 0
+	return key, err == nil && find(validators, key) < 0
 }
 
 // Derive returns the first validators and the refunds that follow from all requests up to the
@@ -64,14 +64,14 @@ func (r Rules) newcomer(request ledger.StakeRequest, t *tables) (key bls.PublicK
 func Derive(file *network.File, rules network.Rules, requests []ledger.StakeRequest) (validators []network.Validator, refunds []ledger.Withdrawal) {
 	// The listed deposits are hashed into the chain id, so their proofs sign the zero id instead.
 	r := NewRules(wire.Hash{}, rules)
-	var registered tables
+	var registered []Validator
 	refundOf := make(map[ledger.Address]int)
 	for n, request := range requests {
 		if n == len(file.Genesis.Deposits) {
 			r.ChainID = file.ChainID()
 		}
-		if key, taken := r.newcomer(request, &registered); taken {
-			registered.validators = append(registered.validators, Validator{Key: key})
+		if key, taken := r.newcomer(request, registered); taken {
+			registered = append(registered, Validator{Key: key})
 			validators = append(validators, network.Validator{Key: key, Owner: request.Payer, Stake: request.Amount})
 		} else if i, listed := refundOf[request.Payer]; listed {
 			refunds[i].Amount += request.Amount // One line a payer, or dust could swell the network file.
@@ -100,14 +100,14 @@ func CheckGenesis(file *network.File, requests []ledger.StakeRequest) error {
 // Genesis returns the state of the beacon chain's first block.
 func Genesis(genesis *network.Beacon) (*State, error) {
 	set := beacon.GenesisSet(genesis)
-	t := new(tables)
+	var validators []Validator
 	for _, v := range genesis.Validators {
-		t.validators = append(t.validators, Validator{Key: v.Key, Owner: v.Owner, Stake: v.Stake, Stage: Active})
+		validators = append(validators, Validator{Key: v.Key, Owner: v.Owner, Stake: v.Stake, Stage: Active})
 	}
 	committee, err := beacon.NewCommittee(set)
 	if err != nil {
 		return nil, fmt.Errorf("beacon genesis: %w", err)
 	}
-	t.previous, t.current = committee, committee
-	return &State{mix: set.Seed, owed: newPayouts(slices.Clone(genesis.Refunds)), tables: t.seal()}, nil
+	t := &tables{previous: committee, current: committee}
+	return &State{mix: set.Seed, owed: newPayouts(slices.Clone(genesis.Refunds)), tables: t.seal(validators)}, nil
 }

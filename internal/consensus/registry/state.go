@@ -37,7 +37,7 @@ func newPayouts(queue []ledger.Withdrawal) payouts {
 type tables struct {
 	previous, current *beacon.Committee // The same in era 0.
 	next              *beacon.Committee // Nil before the boundary.
-	validators        []Validator       // In order of deposit.
+	roll              *roll
 
 	// These follow from the above; seal computes them.
 	root             wire.Hash
@@ -48,9 +48,15 @@ type tables struct {
 // never is far enough below the largest slot for delays to be added to it.
 const never = beacon.Slot(math.MaxUint64 / 2)
 
-func (t *tables) seal() *tables {
+// seal takes the validators, which it may keep, and works out what follows.
+func (t *tables) seal(validators []Validator) *tables {
+	if t.roll == nil {
+		t.roll = wholeRoll(validators)
+	} else {
+		t.roll = t.roll.revised(validators)
+	}
 	t.oldestChangeSlot, t.oldestLeftSlot = never, never
-	for _, v := range t.validators {
+	for _, v := range validators {
 		switch v.Stage {
 		case Queued, Exiting:
 			t.oldestChangeSlot = min(t.oldestChangeSlot, v.SinceSlot)
@@ -59,7 +65,7 @@ func (t *tables) seal() *tables {
 		case Joining, Active, Leaving:
 		}
 	}
-	parts := [][]byte{wire.MustMarshal(&encodedTables{Validators: t.validators, Closed: t.next != nil})}
+	parts := [][]byte{wire.MustMarshal(&encodedTables{Validators: validators, Closed: t.next != nil})}
 	for _, committee := range t.committees() {
 		hash := committee.Hash()
 		parts = append(parts, hash[:])
@@ -113,7 +119,7 @@ func (s *State) Withdrawals() []ledger.Withdrawal {
 
 // Staked returns what the staking account holds for the requests handed over so far.
 func (s *State) Staked() (total ledger.Amount) {
-	for _, v := range s.tables.validators {
+	for _, v := range s.tables.roll.list() {
 		total += v.Stake
 	}
 	for _, w := range s.owed.queue {
@@ -124,35 +130,15 @@ func (s *State) Staked() (total ledger.Amount) {
 
 // Validator returns a validator's record, which lasts from its deposit until its payout falls due.
 func (s *State) Validator(key bls.PublicKey) (v Validator, registered bool) {
-	if i := s.tables.find(key); i >= 0 {
-		return s.tables.validators[i], true
-	}
-	return Validator{}, false
-}
-
-func (t *tables) find(key bls.PublicKey) int {
-	for i := range t.validators {
-		if t.validators[i].Key == key {
-			return i
-		}
-	}
-	return -1
+	return s.tables.roll.get(key)
 }
 
 // Slashable reports whether evidence against these keys would cost any of them its stake.
-func (s *State) Slashable(keys []bls.PublicKey) bool { return len(s.tables.slashable(keys)) > 0 }
-
-func (t *tables) slashable(keys []bls.PublicKey) (indexes []int) {
-	named := make(map[bls.PublicKey]bool, len(keys))
-	for _, key := range keys {
-		named[key] = true
-	}
-	for i := range t.validators {
-		if v := &t.validators[i]; named[v.Key] && !v.Slashed {
-			indexes = append(indexes, i)
-		}
-	}
-	return indexes
+func (s *State) Slashable(keys []bls.PublicKey) bool {
+	return slices.ContainsFunc(keys, func(key bls.PublicKey) bool {
+		v, registered := s.Validator(key)
+		return registered && !v.Slashed
+	})
 }
 
 type encodedSummary struct {
@@ -175,7 +161,7 @@ func (s *State) Summary() []byte {
 
 // Tables encodes the rest, some 200 to 300 bytes for each validator.
 func (s *State) Tables() []byte {
-	encoded := encodedTables{Validators: s.tables.validators, Closed: s.tables.next != nil}
+	encoded := encodedTables{Validators: s.tables.roll.list(), Closed: s.tables.next != nil}
 	for _, committee := range s.Committees() {
 		encoded.Sets = append(encoded.Sets, committee.Set)
 	}
@@ -208,7 +194,7 @@ func decodeTables(encoded encodedTables) (*tables, error) {
 			return nil, err
 		}
 	}
-	t := &tables{validators: encoded.Validators}
+	t := new(tables)
 	if last := len(committees) - 1; encoded.Closed && last >= 0 {
 		t.next, committees = committees[last], committees[:last]
 	}
@@ -220,5 +206,5 @@ func decodeTables(encoded encodedTables) (*tables, error) {
 	default:
 		return nil, errors.New("it does not hold the sets of its era and the one before")
 	}
-	return t.seal(), nil
+	return t.seal(encoded.Validators), nil
 }
