@@ -35,12 +35,13 @@ type node struct {
 	*process
 
 	// file is the network file in force. While the node runs, only followNetworkFile may touch it.
-	file    *network.File
-	metrics *prometheus.Registry
-	slots   beacon.Clock
-	rules   registry.Rules
-	keys    []*bls.SecretKey
-	trusted *beacon.Committee
+	file     *network.File
+	metrics  *prometheus.Registry
+	slots    beacon.Clock
+	rules    registry.Rules
+	keys     []*bls.SecretKey
+	trusted  *beacon.Committee
+	firstSet beacon.Set
 
 	store     *store.Store
 	driver    *driver.Driver
@@ -112,6 +113,7 @@ func (n *node) openChain(file *network.File, signatures *driver.SignatureLog) (e
 	if err != nil {
 		return err
 	}
+	n.firstSet = state.Current().Set
 	config := driver.Config{
 		Core:    core.Config{Checker: beacon.NewChecker(n.chainID), Clock: n.slots, Rules: n.rules, Handoff: handoff.RuleOf(file.Handoff)},
 		Genesis: core.Genesis(state), Store: n.store, Signatures: signatures,

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"context"
+	"fmt"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -47,8 +49,22 @@ func (n *node) nextProposalMs(head *registry.State) uint64 {
 func (n *node) snapshot() *admin.Snapshot {
 	return &admin.Snapshot{
 		Slot: n.slots.SlotAt(n.Clock.NowMs()), Rules: n.rules,
-		Chain: n.driver.Status(), Votes: n.collector.Status(), Keys: n.driver.Keys(),
+		Chain: n.driver.Status(), Votes: n.collector.Status(), Keys: n.driver.Keys(), Charge: n.charge,
 	}
+}
+
+// charge joins votes to their era's set, which may be too old for the core to know.
+func (n *node) charge(ctx context.Context, votes []beacon.Vote) (kept bool, err error) {
+	evidence := &beacon.Evidence{Votes: votes}
+	era := evidence.Era()
+	if era == 0 {
+		evidence.Sets = []beacon.Set{n.firstSet}
+	} else if held := n.store.Eras(era-1, 1); len(held) > 0 && held[0].Next.Era == era {
+		evidence.Sets = []beacon.Set{held[0].Next}
+	} else {
+		return false, fmt.Errorf("this node does not hold the set of era %d; send the votes to one that does", era)
+	}
+	return n.driver.Charge(ctx, evidence)
 }
 
 func (n *node) registerMetrics() {

@@ -14,7 +14,7 @@ const (
 	// EvidenceMax is the most evidence in one block. The `ssz-max` tag of [Body] repeats it.
 	EvidenceMax = 2
 	// BlockBytesMax is above the encoding of any block.
-	BlockBytesMax = ledger.BlockBytesMax + 16<<10
+	BlockBytesMax = ledger.BlockBytesMax + EvidenceMax*MembersMax*(bls.PublicKeySize+8) + 16<<10
 )
 
 // Header identifies a beacon block. It has no lists, so its encoding is its fields end to end.

@@ -1,9 +1,10 @@
 // Package admin is the consensus process's own HTTP listener, for its operator. It serves metrics,
-// profiles, and what only this layer knows of validators. It changes nothing, and has no
-// authentication, so it belongs on loopback.
+// profiles, and what only this layer knows of validators. It takes nothing but evidence, which
+// proves itself. It has no authentication, so it belongs on loopback.
 package admin
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"net/http/pprof"
@@ -23,6 +24,8 @@ import (
 // dutySlots is how far ahead proposers are listed. Rule 10 fixes them about that far.
 const dutySlots = 32
 
+const evidenceBytesMax = 16 << 10
+
 // Snapshot is the node at one moment.
 type Snapshot struct {
 	Slot  beacon.Slot
@@ -30,6 +33,8 @@ type Snapshot struct {
 	Chain core.Status
 	Votes collect.Status
 	Keys  []bls.PublicKey // Those held here.
+	// Charge offers two conflicting votes of any era, and reports whether they are kept for a block.
+	Charge func(ctx context.Context, votes []beacon.Vote) (kept bool, err error)
 }
 
 // Validator answers GET /v1/validators/{key}, as of the finalized block.
@@ -55,6 +60,11 @@ type Duties struct {
 	Aggregators   []bls.PublicKey `json:"aggregators"` // One validator of each node that adds up votes now.
 }
 
+// Evidence is the body of POST /v1/evidence.
+type Evidence struct {
+	Votes []beacon.Vote `json:"votes"`
+}
+
 // NewHandler serves the metrics, and what look returns. That is nil while there is no beacon chain.
 func NewHandler(metrics prometheus.Gatherer, look func() *Snapshot) http.Handler {
 	mux := http.NewServeMux()
@@ -65,6 +75,7 @@ func NewHandler(metrics prometheus.Gatherer, look func() *Snapshot) http.Handler
 	for pattern, serve := range map[string]func(http.ResponseWriter, *http.Request, *Snapshot){
 		"GET /v1/validators/{key}": serveValidator,
 		"GET /v1/duties":           serveDuties,
+		"POST /v1/evidence":        takeEvidence,
 	} {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 			if now := look(); now != nil {
@@ -108,6 +119,22 @@ func serveDuties(w http.ResponseWriter, _ *http.Request, now *Snapshot) {
 		answer.Proposers = append(answer.Proposers, now.Chain.HeadState.Proposer(now.Rules, now.Slot+1+ahead))
 	}
 	writeJSON(w, answer)
+}
+
+func takeEvidence(w http.ResponseWriter, r *http.Request, now *Snapshot) {
+	var evidence Evidence
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, evidenceBytesMax)).Decode(&evidence); err != nil {
+		http.Error(w, `send {"votes": [one, other]}: `+err.Error(), http.StatusBadRequest)
+		return
+	}
+	switch kept, err := now.Charge(r.Context(), evidence.Votes); {
+	case err != nil:
+		http.Error(w, err.Error(), http.StatusUnprocessableEntity)
+	case !kept:
+		http.Error(w, "not kept: the offenders are already charged or slashed, or a signer has been paid out", http.StatusConflict)
+	default:
+		w.WriteHeader(http.StatusAccepted)
+	}
 }
 
 func writeJSON(w http.ResponseWriter, value any) {

@@ -85,7 +85,7 @@ func (v *Verifier) Vote(vote *beacon.Vote) (VerifiedVote, error) {
 // Evidence checks that evidence convicts someone.
 func (v *Verifier) Evidence(evidence *beacon.Evidence) (verified VerifiedEvidence, err error) {
 	var committee *beacon.Committee
-	if len(evidence.Votes) > 0 {
+	if len(evidence.Votes) > 0 && len(evidence.Sets) == 0 {
 		if committee, err = v.Committee(evidence.Era()); err != nil {
 			return VerifiedEvidence{}, err
 		}
@@ -139,7 +139,7 @@ func (v *Verifier) checkContents(block *beacon.Block, current *beacon.Committee)
 	for i := range block.Body.Evidence {
 		evidence := &block.Body.Evidence[i]
 		if !admissible(evidence, current.Era) {
-			return fmt.Errorf("votes of era %d are no evidence in era %d", evidence.Era(), current.Era)
+			return fmt.Errorf("votes of era %d need their set to be evidence in era %d", evidence.Era(), current.Era)
 		}
 		if _, err := v.Evidence(evidence); err != nil {
 			return err
@@ -149,7 +149,7 @@ func (v *Verifier) checkContents(block *beacon.Block, current *beacon.Committee)
 }
 
 // admissible reports whether a block whose parent is in an era may carry evidence. The registry
-// keeps two sets, so it cannot name the signers of older votes.
+// keeps two sets, so older votes must bring their own.
 func admissible(evidence *beacon.Evidence, era beacon.Era) bool {
-	return len(evidence.Votes) == 0 || evidence.Era() == era || evidence.Era()+1 == era
+	return len(evidence.Votes) == 0 || len(evidence.Sets) > 0 || evidence.Era() == era || evidence.Era()+1 == era
 }

@@ -30,6 +30,19 @@ type ballot struct {
 type charge struct {
 	evidence  *beacon.Evidence
 	offenders []bls.PublicKey
+	sets      []beacon.Set // That of the votes, for when the registry has forgotten it.
+}
+
+// at returns the evidence as a child of parent must carry it, or nil if it would do nothing there.
+func (ch *charge) at(parent *node) *beacon.Evidence {
+	evidence := *ch.evidence
+	if !admissible(&evidence, parent.header.Position.Era) {
+		evidence.Sets = ch.sets
+	}
+	if !parent.state.Slashable(ch.offenders) || !parent.state.Admits(&evidence) {
+		return nil
+	}
+	return &evidence
 }
 
 func newWatch() watch {
@@ -98,23 +111,24 @@ func (e VerifiedEvidence) applyTo(c *Core) error {
 func (c *Core) charge(evidence *beacon.Evidence, committee *beacon.Committee) (kept bool) {
 	w := &c.watch
 	offenders := slices.DeleteFunc(evidence.Offenders(committee), func(key bls.PublicKey) bool { return w.charged[key] })
-	if len(w.charges) == chargesMax || len(offenders) == 0 || !c.tree.root.state.Slashable(offenders) {
+	ch := charge{evidence: evidence, offenders: offenders}
+	if committee != nil {
+		ch.sets = []beacon.Set{committee.Set}
+	}
+	if len(w.charges) == chargesMax || ch.at(c.tree.root) == nil {
 		return false
 	}
 	for _, key := range offenders {
 		w.charged[key] = true
 	}
-	w.charges = append(w.charges, charge{evidence: evidence, offenders: offenders})
+	w.charges = append(w.charges, ch)
 	return true
 }
 
 // dropSpentEvidence forgets charges that the finalized chain has acted on, or no longer can.
 func (c *Core) dropSpentEvidence() {
-	w, root := &c.watch, c.tree.root
-	w.charges = slices.DeleteFunc(w.charges, func(ch charge) bool {
-		lapsed := len(ch.evidence.Votes) > 0 && ch.evidence.Era()+1 < root.header.Position.Era
-		return lapsed || !root.state.Slashable(ch.offenders)
-	})
+	w := &c.watch
+	w.charges = slices.DeleteFunc(w.charges, func(ch charge) bool { return ch.at(c.tree.root) == nil })
 	clear(w.charged)
 	for _, ch := range w.charges {
 		for _, key := range ch.offenders {
@@ -126,8 +140,10 @@ func (c *Core) dropSpentEvidence() {
 // pick returns the evidence for a child of parent.
 func (w *watch) pick(parent *node) (picked []beacon.Evidence) {
 	for _, ch := range w.charges {
-		if len(picked) < beacon.EvidenceMax && admissible(ch.evidence, parent.header.Position.Era) && parent.state.Slashable(ch.offenders) {
-			picked = append(picked, *ch.evidence)
+		if evidence := ch.at(parent); evidence != nil {
+			if picked = append(picked, *evidence); len(picked) == beacon.EvidenceMax {
+				break
+			}
 		}
 	}
 	return picked

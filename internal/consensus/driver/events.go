@@ -153,6 +153,15 @@ func (d *Driver) Accused(ctx context.Context, evidence beacon.Evidence) {
 	}
 }
 
+// Charge is [Driver.Accused] for one who waits to hear whether the evidence is kept for a block.
+func (d *Driver) Charge(ctx context.Context, evidence *beacon.Evidence) (kept bool, err error) {
+	verified, err := d.View().Verifier.Evidence(evidence)
+	if err != nil {
+		return false, err
+	}
+	return query(ctx, d, func() bool { return d.step(verified).Relay })
+}
+
 // Executed takes the engine's verdicts.
 func (d *Driver) Executed(ctx context.Context, results []feeder.Result) {
 	_ = d.do(ctx, func() { // If ctx has ended, the process is stopping or the core asks again.

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -26,6 +27,9 @@ func (r Rules) Apply(state *State, parent beacon.Ref, block *beacon.Block) (*Sta
 		t.paid = len(due)
 	}
 	for i := range block.Body.Evidence {
+		if !state.Admits(&block.Body.Evidence[i]) {
+			return nil, errors.New("its evidence counts a signer who is not registered")
+		}
 		t.slash(&block.Body.Evidence[i])
 	}
 	if certificate := block.Body.Certificate(); certificate != nil {

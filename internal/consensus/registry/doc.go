@@ -9,7 +9,8 @@
 //   - every unit paid into the staking account is a validator's stake, or is withdrawn once: to its
 //     payer, or to the burn account;
 //   - a set changes only at a boundary, by slashings and by requests an epoch old, and is never empty;
-//   - a validator's stake leaves no sooner than the withdrawal delay after the last era it voted in.
+//   - a validator's stake leaves no sooner than the withdrawal delay after the last era it voted in,
+//     and an era's votes can be punished for that long after it.
 //
 // It checks no signature but a deposit's: blocks reach it verified.
 package registry

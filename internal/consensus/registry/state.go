@@ -141,6 +141,21 @@ func (s *State) Slashable(keys []bls.PublicKey) bool {
 	})
 }
 
+// Admits reports whether every key that evidence takes on trust has a deposit's proof behind it.
+// All who voted in an era stay registered for the withdrawal delay after it.
+func (s *State) Admits(evidence *beacon.Evidence) bool {
+	unknown := make(map[bls.PublicKey]bool)
+	for _, key := range evidence.Unproved() {
+		unknown[key] = true
+	}
+	if len(unknown) > 0 {
+		for _, v := range s.tables.roll.list() {
+			delete(unknown, v.Key)
+		}
+	}
+	return len(unknown) == 0
+}
+
 type encodedSummary struct {
 	Mix    wire.Hash
 	Opener beacon.Ref

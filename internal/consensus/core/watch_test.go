@@ -1,0 +1,83 @@
+package core
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// closeEras ends that many quiet eras, and returns the block that opens the next.
+func (b *bench) closeEras(count int) *beacon.Block {
+	opener := b.genesis
+	for range count {
+		boundary := b.opener(opener, opener.Header.Slot+4096)
+		closing := certificate(finalize(boundary))
+		opener = b.block(boundary, boundary.Header.Slot+1, carrying(closing))
+		b.receive(boundary)
+		b.vote(closing)
+		b.receive(opener)
+	}
+	b.vote(certificate(finalize(opener)))
+	return opener
+}
+
+// doubleVote has validator 3 in both votes, and one other in each.
+func doubleVote() []beacon.Vote {
+	return []beacon.Vote{
+		*signed(beacon.Statement{Kind: beacon.Notarize, Block: wire.Hash{1}}, 2, 3),
+		*signed(beacon.Statement{Kind: beacon.Finalize, Block: wire.Hash{2}}, 3, 4),
+	}
+}
+
+// wantNextBlockToSlash has the core propose on its head, and take its own block as a peer would.
+func (b *bench) wantNextBlockToSlash(offender int) {
+	b.Helper()
+	proposal, _ := b.core.Proposal(b.core.slot + 1)
+	block := must(b.core.Assemble(proposal, bls.Signature{}, nil, wire.Hash{}))
+	b.receive(block)
+	b.wantHead(block)
+	for i := range validators {
+		if v, _ := b.core.head.state.Validator(bls.PublicKey{byte(i)}); v.Slashed != (i == offender) {
+			b.Errorf("validator %d is slashed: %t", i, v.Slashed)
+		}
+	}
+}
+
+func TestConflictingVotesArePunishedThoughErasPassBeforeAnHonestProposersTurn(t *testing.T) {
+	b := newBench(t)
+	for _, vote := range doubleVote() {
+		b.vote(&vote)
+	}
+	b.closeEras(4)
+	b.wantNextBlockToSlash(3)
+}
+
+func TestConflictingVotesThatComeToLightErasLaterArePunished(t *testing.T) {
+	b := newBench(t)
+	evidence := &beacon.Evidence{Votes: doubleVote(), Sets: []beacon.Set{b.core.Verifier().Newest().Set}}
+	b.closeEras(4)
+	b.step(must(b.core.Verifier().Evidence(evidence)))
+	b.wantNextBlockToSlash(3)
+}
+
+// A key without a proof of possession can be made to cancel an honest one, so that a stranger signs for both.
+func TestEvidenceThatCountsAnUnregisteredKeyConvictsNobody(t *testing.T) {
+	b := newBench(t)
+	set := b.core.Verifier().Newest().Set
+	set.Members = slices.Clone(set.Members)
+	set.Members[4].Key = bls.PublicKey{99}
+	evidence := beacon.Evidence{Votes: doubleVote(), Sets: []beacon.Set{set}}
+	if out := b.step(must(b.core.Verifier().Evidence(&evidence))); out.Relay {
+		t.Error("it was kept for a block")
+	}
+	block := b.opener(b.genesis, 1)
+	block.Body.Evidence = []beacon.Evidence{evidence}
+	commit(block)
+	if out := b.receive(block); out.Refused == nil || !strings.Contains(out.Refused.Error(), "not registered") {
+		t.Errorf("a block with it: got %v", out.Refused)
+	}
+}
