@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
@@ -18,6 +19,12 @@ const GossipBytesMax = 16 << 20
 
 // gossipRemembers is how long a message id marks later copies as duplicates.
 const gossipRemembers = time.Minute
+
+// A topic takes no more from a peer, or from anyone, while this much waits to be judged.
+const (
+	backlogPeerBytes  = 4 << 20
+	backlogTotalBytes = 64 << 20
+)
 
 // A Verdict is a topic's judgement of a message.
 type Verdict uint8
@@ -56,6 +63,7 @@ type Topic struct {
 	topic      *pubsub.Topic
 	stopRelay  pubsub.RelayCancelFunc
 	allowances *allowances
+	backlog    backlog
 	count      messageCounters
 }
 
@@ -103,6 +111,7 @@ func (h *Host) Join(config TopicConfig) (*Topic, error) {
 		host:       h,
 		config:     config,
 		allowances: newAllowances(cmp.Or(config.PerSecond, 200), cmp.Or(config.Burst, 1000)),
+		backlog:    backlog{bytesOf: map[PeerID]int{}},
 		count:      h.metrics.countersFor(config.Name),
 	}
 	h.mu.Lock()
@@ -151,8 +160,8 @@ func (t *Topic) Peers() []PeerID {
 // Leave ends the subscription for good.
 func (t *Topic) Leave() { t.stopRelay() }
 
-// sieve drops the messages of guests, and of peers that are over their allowance. It runs before
-// a message is marked as seen. Dropped any later, a message would count as a duplicate when honest
+// sieve drops the messages of guests, and of peers that are over their allowance or backlog.
+// It runs before a message is marked as seen. Dropped any later, a message would count as a duplicate when honest
 // peers brought it, so that whoever was first with it could censor it.
 func (h *Host) sieve(from PeerID, rpc *pubsub.RPC) error {
 	if len(rpc.Publish) == 0 {
@@ -167,7 +176,7 @@ func (h *Host) sieve(from PeerID, rpc *pubsub.RPC) error {
 			return true
 		}
 		passed[t]++
-		if isPeer && passed[t] <= t.allowances.of(from).Tokens() {
+		if isPeer && passed[t] <= t.allowances.of(from).Tokens() && t.backlog.hasRoom(from) {
 			return false
 		}
 		t.count.dropped.Inc()
@@ -181,6 +190,8 @@ func (t *Topic) judge(ctx context.Context, from PeerID, message *pubsub.Message)
 		return pubsub.ValidationAccept
 	}
 	t.allowances.of(from).Reserve() // Only news is charged. What got past the sieve meanwhile becomes a debt.
+	t.backlog.add(from, len(message.GetData()))
+	defer t.backlog.add(from, -len(message.GetData()))
 	if !t.host.handlers.enter(ctx) {
 		t.count.dropped.Inc()
 		return pubsub.ValidationIgnore
@@ -199,5 +210,28 @@ func (t *Topic) judge(ctx context.Context, from PeerID, message *pubsub.Message)
 		return pubsub.ValidationReject
 	default:
 		return pubsub.ValidationIgnore
+	}
+}
+
+// backlog counts the bytes that are being judged. It can overshoot by what has passed the sieve and
+// is still in the library's queue, but that queue only starts goroutines, and never waits for one.
+type backlog struct {
+	mu         sync.Mutex
+	bytesOf    map[PeerID]int
+	totalBytes int
+}
+
+func (b *backlog) hasRoom(from PeerID) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.bytesOf[from] < backlogPeerBytes && b.totalBytes < backlogTotalBytes
+}
+
+func (b *backlog) add(from PeerID, bytes int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.totalBytes += bytes
+	if b.bytesOf[from] += bytes; b.bytesOf[from] == 0 {
+		delete(b.bytesOf, from)
 	}
 }

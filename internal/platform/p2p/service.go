@@ -24,6 +24,8 @@ const (
 	requestTimeout = 30 * time.Second
 	// requestArrivesWithin keeps a slow sender from sitting on a stream.
 	requestArrivesWithin = 10 * time.Second
+	// yieldWithin is how long an answer that has lost its place may go on being written.
+	yieldWithin = time.Second
 )
 
 // The first byte of a response.
@@ -42,7 +44,7 @@ type ServiceConfig struct {
 	PerSecond float64
 	Burst     int
 	// ConcurrentMax limits the requests being answered, from all callers
-	// together. Default: 64.
+	// together. One with more than its share may have Handle's context ended. Default: 64.
 	ConcurrentMax int
 	// Handle answers one request. Calls are concurrent.
 	Handle func(ctx context.Context, from PeerID, request []byte) ([]byte, error)
@@ -53,7 +55,7 @@ type Service struct {
 	host       *Host
 	config     ServiceConfig
 	allowances *allowances
-	answering  chan struct{}
+	places     places
 	count      messageCounters
 }
 
@@ -63,7 +65,7 @@ func (h *Host) Serve(config ServiceConfig) *Service {
 		host:       h,
 		config:     config,
 		allowances: newAllowances(cmp.Or(config.PerSecond, 20), cmp.Or(config.Burst, 40)),
-		answering:  make(chan struct{}, cmp.Or(config.ConcurrentMax, 64)),
+		places:     places{countMax: cmp.Or(config.ConcurrentMax, 64)},
 		count:      h.metrics.countersFor(config.Name),
 	}
 	h.libp2p.SetStreamHandler(h.protocol(config.Name), s.answer)
@@ -137,16 +139,35 @@ func (s *Service) answer(stream network.Stream) {
 		return
 	}
 	defer s.host.handlers.leave()
-	if !s.admit(from) {
+	seated, yield := context.WithCancel(ctx)
+	defer yield()
+	var held *place
+	if s.allowances.of(from).Allow() {
+		held = s.places.take(s.host.callerOn(stream.Conn()), yield)
+	}
+	if held == nil {
 		s.count.dropped.Inc()
 		_, _ = stream.Write([]byte{statusBusy})
 		return
 	}
 	// The place is held until the response is written, to bound its memory too.
-	defer func() { <-s.answering }()
+	defer s.places.leave(held)
 	s.count.received.Inc()
 	s.host.touch(from)
 
+	response := s.respond(seated, from, request)
+	if seated.Err() != nil {
+		response = []byte{statusBusy}
+	}
+	// A caller that does not read must not keep its successor waiting.
+	stopHurrying := context.AfterFunc(seated, func() { _ = stream.SetWriteDeadline(time.Now().Add(yieldWithin)) })
+	defer stopHurrying()
+	if _, err := stream.Write(response); err != nil {
+		_ = stream.Reset()
+	}
+}
+
+func (s *Service) respond(ctx context.Context, from PeerID, request []byte) []byte {
 	response, err := s.config.Handle(ctx, from, request)
 	if err == nil && len(response) > s.config.ResponseBytesMax {
 		err = fmt.Errorf("a response of %d bytes, where the limit is %d", len(response), s.config.ResponseBytesMax)
@@ -154,23 +175,11 @@ func (s *Service) answer(stream network.Stream) {
 	}
 	switch {
 	case err == nil:
-		_, _ = stream.Write(appendFrame([]byte{statusOK}, response))
+		return appendFrame([]byte{statusOK}, response)
 	case errors.Is(err, ErrBusy):
-		_, _ = stream.Write([]byte{statusBusy})
+		return []byte{statusBusy}
 	default:
-		_, _ = stream.Write([]byte{statusRefused})
 		s.host.banIfMisbehaved(from, err)
-	}
-}
-
-func (s *Service) admit(from PeerID) bool {
-	if !s.allowances.of(from).Allow() {
-		return false
-	}
-	select {
-	case s.answering <- struct{}{}:
-		return true
-	default:
-		return false
+		return []byte{statusRefused}
 	}
 }
