@@ -22,6 +22,10 @@ const (
 	connectionsMin = 8192
 	// plainConnectionsMax is what one client may open besides its waits and streams.
 	plainConnectionsMax = 2048
+	// reserveConnections lie beyond that total, for clients that have fewer than modestConnections.
+	// So it takes a thousand addresses to shut out the rest, and not two.
+	reserveConnections = 4096
+	modestConnections  = 4
 	// bulkyCallsMax is how many of one client's large answers are worked on at once. The rest queue.
 	bulkyCallsMax = 4
 	burstSeconds  = 2
@@ -91,7 +95,11 @@ func (cs *clients) connect(address netip.Addr) *client {
 	defer cs.mu.Unlock()
 	share := cs.settings.WaitsMax + cs.settings.StreamsMax + plainConnectionsMax
 	c := cs.connected[address]
-	if cs.connections >= max(share+plainConnectionsMax, connectionsMin) || c != nil && c.connections >= share {
+	total := max(share+plainConnectionsMax, connectionsMin)
+	if c == nil || c.connections < modestConnections {
+		total += reserveConnections
+	}
+	if cs.connections >= total || c != nil && c.connections >= share {
 		return nil
 	}
 	if c == nil {

@@ -107,3 +107,14 @@ func TestBrowsersMayCallFromAnyPage(t *testing.T) {
 		}
 	}
 }
+
+func TestAFewSitesThatTakeAllTheyCanLeaveOthersAWayIn(t *testing.T) {
+	cs := newClients(home.DefaultSettings().API)
+	for site := range byte(100) {
+		for cs.connect(netip.AddrFrom4([4]byte{192, 0, 2, site})) != nil {
+		}
+	}
+	if cs.connect(netip.AddrFrom4([4]byte{198, 51, 100, 1})) == nil {
+		t.Error("100 addresses shut everyone else out")
+	}
+}
