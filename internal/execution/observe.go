@@ -46,7 +46,7 @@ func (n *node) describe(report *rest.Handoff) {
 func (n *node) narrate(ctx context.Context) {
 	ticker := time.NewTicker(narrateInterval)
 	defer ticker.Stop()
-	serving, progressAt := false, time.Now().Add(progressIntervalMin)
+	serving, rule, progressAt := false, n.chain.Rule(), time.Now().Add(progressIntervalMin)
 	for {
 		select {
 		case <-ctx.Done():
@@ -61,8 +61,8 @@ func (n *node) narrate(ctx context.Context) {
 				n.Logger.Warn("syncing: head reads and new transfers are refused", "reason", now.Syncing)
 			}
 		}
-		if time.Now().After(progressAt) {
-			progressAt = time.Now().Add(n.logProgress(n.api.Handoff()))
+		if next := n.chain.Rule(); next != rule || time.Now().After(progressAt) {
+			rule, progressAt = next, time.Now().Add(n.logProgress(n.api.Handoff()))
 		}
 	}
 }
@@ -73,6 +73,8 @@ func (n *node) logProgress(now *rest.Handoff) (next time.Duration) {
 	case now.Sync.Syncing:
 		log.Info("still syncing", "reason", now.Sync.Reason)
 		return progressIntervalMin
+	case now.Work.Stalled:
+		log.Warn("the miners seem to have quit; see the runbook", "total_work", now.Work.TotalWork)
 	case now.Work.ExpectedAtMs != nil:
 		left := n.Clock.Until(*now.Work.ExpectedAtMs)
 		log.Info("counting down to the handoff", "expected_in", left.Round(time.Second), "total_work", now.Work.TotalWork, "threshold", *now.Threshold)

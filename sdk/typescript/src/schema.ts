@@ -678,9 +678,14 @@ export interface components {
             difficulty: string;
             /**
              * Format: int64
-             * @description When this rate reaches the threshold; null unless one is armed and ahead.
+             * @description When this rate reaches the threshold; null unless one is armed and ahead, and blocks are coming.
              */
             expected_at_ms: number | null;
+            /**
+             * Format: int64
+             * @description When it was mined.
+             */
+            last_block_ms: number;
             /**
              * Format: int64
              * @description Sampled blocks whose miner had no handoff settings.
@@ -695,6 +700,8 @@ export interface components {
             sample_blocks: number;
             /** Format: int64 */
             sample_ms: number;
+            /** @description The next block is far later than the sampled miners would have left it. */
+            stalled: boolean;
             total_work: string;
         } & {
             [key: string]: unknown;
