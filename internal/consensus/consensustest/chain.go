@@ -77,7 +77,8 @@ func (Stamps) SignedByAll(committee *beacon.Committee, _ beacon.Bitmap, root wir
 // OpenStore opens a store on a file system. The caller closes it.
 func OpenStore(t testing.TB, fs vfs.FS) *store.Store {
 	t.Helper()
-	opened, err := store.Open(disk.Config{Dir: "consensus", FS: fs, MemtableBytes: 1 << 20, Fatal: func(error) {}}, wire.Hash{1})
+	// In every other run with -race, Pebble keeps its cache on the Go heap, where tests of memory count it.
+	opened, err := store.Open(disk.Config{Dir: "consensus", FS: fs, CacheBytes: 1 << 20, MemtableBytes: 1 << 20, Fatal: func(error) {}}, wire.Hash{1})
 	if err != nil {
 		t.Fatal(err)
 	}
