@@ -5,14 +5,12 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/miner"
-	"github.com/larchmont-pay/larchmont/internal/execution/work"
 	"github.com/larchmont-pay/larchmont/internal/lab/observe"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
@@ -25,9 +23,6 @@ const (
 	hashesPerLook = 4096
 )
 
-// withheldFile is how an engine shows its hidden terminal block's header to its own proposers.
-func withheldFile(h home.Home) string { return filepath.Join(string(h), "withheld-terminal.ssz") }
-
 // crookedMiner is the honest miner, held back where orders say, beside the makers
 // of rival and withheld terminal blocks.
 type crookedMiner struct {
@@ -35,6 +30,9 @@ type crookedMiner struct {
 	orders *orders
 	home   home.Home
 	log    *slog.Logger
+
+	blockTimeMs uint64
+	parentOf    func(context.Context, wire.Hash) (wire.Hash, error)
 }
 
 func (m *crookedMiner) run(ctx context.Context, hashesPerSecond float64) {
@@ -118,11 +116,8 @@ func (m *crookedMiner) mineTerminal(ctx context.Context, order Order, keep func(
 		if tried = tip; !crosses(&block.Header, order.Threshold) {
 			continue
 		}
-		block.Header.Nonce = rand.Uint64()
-		for ctx.Err() == nil {
-			if work.Search(&block.Header, hashesPerLook) {
-				return block, parentTime
-			}
+		if seal(ctx, &block.Header) {
+			return block, parentTime
 		}
 	}
 	return nil, time.Time{}
@@ -150,25 +145,6 @@ func (m *crookedMiner) makeRival(ctx context.Context, order Order, number int) {
 	}
 	m.release(ctx, order, block, "rival terminal blocks published")
 	_ = os.WriteFile(made, nil, 0o644)
-}
-
-func (m *crookedMiner) withhold(ctx context.Context, order Order) {
-	block, _ := m.mineTerminal(ctx, order, nil)
-	if block == nil {
-		return
-	}
-	// Its own engine never sees the block either, which keeps this node's votes honest.
-	if err := home.WriteFile(withheldFile(m.home), wire.MustMarshal(&block.Header), 0o644); err != nil {
-		m.log.Error("could not tell the proposers of the withheld block", "error", err)
-	}
-	m.orders.report(Evidence{Fault: order.Fault, What: "terminal blocks withheld", Count: 1})
-	for m.inForce(order) {
-		if !observe.Sleep(ctx, watchInterval) {
-			return
-		}
-	}
-	_ = os.Remove(withheldFile(m.home))
-	m.release(ctx, order, block, "withheld blocks released")
 }
 
 func (m *crookedMiner) release(ctx context.Context, order Order, block *ledger.Block, what string) {

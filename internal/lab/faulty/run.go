@@ -7,13 +7,16 @@ import (
 	"os"
 	"syscall"
 
+	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/consensus"
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution"
 	"github.com/larchmont-pay/larchmont/internal/execution/miner"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/tuning"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // Run is one part of a faulty node, until ctx ends.
@@ -38,11 +41,19 @@ func Run(ctx context.Context, h home.Home, part home.Part, input io.Reader, evid
 	onNetwork := func(host *p2p.Host) { go (&flooder{orders: orders}).run(ctx, host) }
 
 	if part == home.EnginePart {
+		file, err := home.ReadNetwork(h.NetworkFile())
+		if err != nil {
+			return err
+		}
 		go tuning.PaceCollector(ctx, tuning.EngineGarbageBytes)
 		return execution.Run(ctx, execution.Config{
 			Home: h, Settings: settings, Logger: log, Clock: orders.now, FS: disk, OnNetwork: onNetwork,
 			Mine: func(ctx context.Context, chain miner.Chain) {
-				m := &crookedMiner{Chain: chain, orders: orders, home: h, log: log}
+				m := &crookedMiner{Chain: chain, orders: orders, home: h, log: log, blockTimeMs: file.Genesis.BlockTimeMs}
+				m.parentOf = func(ctx context.Context, hash wire.Hash) (wire.Hash, error) {
+					block, err := client.Node{URL: "http://" + settings.API.Listen}.Block(ctx, hash)
+					return block.ParentHash, err
+				}
 				m.run(ctx, float64(settings.Engine.HashesPerSecond))
 			},
 		})
@@ -54,6 +65,7 @@ func Run(ctx context.Context, h home.Home, part home.Part, input io.Reader, evid
 	go tuning.PaceCollector(ctx, tuning.ConsensusGarbageBytes)
 	return consensus.Run(ctx, consensus.Config{
 		Home: h, Settings: settings, Logger: log, Clock: orders.now, FS: disk, OnNetwork: onNetwork, WrapOutbox: validator.wrap,
+		WrapEngine: func(engine engineapi.Engine) engineapi.Engine { return accomplice{engine, validator} },
 	})
 }
 

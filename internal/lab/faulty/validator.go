@@ -2,7 +2,6 @@ package faulty
 
 import (
 	"math/rand/v2"
-	"os"
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/driver"
@@ -49,8 +48,7 @@ func (v *crookedValidator) wrap(next driver.Outbox) driver.Outbox {
 // PublishBlock publishes what orders say in place of an honest proposal.
 func (v *crookedValidator) PublishBlock(honest *beacon.Block) {
 	block := honest
-	if payload := v.onWithheldBlock(honest); payload != nil {
-		block = v.withPayload(block, payload)
+	if v.namesWithheld(honest.Payload()) {
 		v.orders.credit(scenario.WithholdTerminal, "proposals on the withheld block", 1)
 	} else if honest.Payload() != nil && v.orders.has(scenario.InvalidPayload) {
 		block = v.withPayload(block, spoiled(*honest.Payload()))
@@ -95,29 +93,9 @@ func (v *crookedValidator) withPayload(block *beacon.Block, payload *ledger.Bloc
 	return &changed
 }
 
-// onWithheldBlock returns a first payload that names this node's hidden terminal
-// block, or nil if there is none or the chain is past its first payload.
-func (v *crookedValidator) onWithheldBlock(honest *beacon.Block) *ledger.Block {
-	var hidden ledger.Header
-	encoded, err := os.ReadFile(withheldFile(v.home))
-	if err != nil || wire.Unmarshal(encoded, &hidden) != nil {
-		return nil
-	}
-	if payload := honest.Payload(); payload != nil && payload.Header.Height > hidden.Height+1 {
-		return nil
-	}
-	file, err := home.ReadNetwork(v.home.NetworkFile())
-	if err != nil {
-		return nil
-	}
-	// Its ancestors' root is wrong, but nobody can tell without the parent.
-	payload := &ledger.Block{Header: ledger.Header{
-		Parent: hidden.Hash(), Height: hidden.Height + 1, Kind: ledger.KindStaked, FeeAccount: hidden.FeeAccount,
-		TimeMs:    file.Beacon().TimeMs + uint64(honest.Header.Slot)*file.Beacon().SlotMs,
-		StateRoot: hidden.StateRoot, TotalWork: hidden.TotalWork,
-	}}
-	payload.CommitBody(nil)
-	return payload
+func (v *crookedValidator) namesWithheld(payload *ledger.Block) bool {
+	hidden, found := v.withheld()
+	return found && payload != nil && payload.Header.Parent == hidden.Hash()
 }
 
 // spoiled returns the payload with one flaw that only executing it can find.

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -21,6 +22,9 @@ func (p *Plan) drawTargets() error {
 			continue
 		}
 		p.Targets[i] = p.draw(p.Random("target", i), f.Target)
+		if f.Action == scenario.WithholdTerminal && f.Target.Miners > 0 {
+			p.Targets[i] = p.minersWhoPropose(p.Random("target", i))[:len(p.Targets[i])]
+		}
 		if len(p.Targets[i]) == 0 {
 			return fmt.Errorf("fault %d (%s) would strike nothing: every node holds more than %v of the stake; raise the share or validator_nodes",
 				i+1, f.Action, f.Target.Stake)
@@ -40,12 +44,24 @@ func (p *Plan) draw(random *rand.Rand, t scenario.Target) []int {
 	case t.Stake > 0:
 		return p.nearestStake(random, t.Stake)
 	case t.Miners > 0:
-		return Share(random, p.Select(func(n *Node) bool { return !n.Legacy && n.HashesPerSecond > 0 }), t.Miners)
+		return Share(random, p.miners(), t.Miners)
 	case t.Legacy > 0:
 		return Share(random, p.Legacy(), t.Legacy)
 	default:
 		return Share(random, p.Select(func(*Node) bool { return true }), t.Nodes)
 	}
+}
+
+func (p *Plan) miners() []int {
+	return p.Select(func(n *Node) bool { return !n.Legacy && n.HashesPerSecond > 0 })
+}
+
+// minersWhoPropose shuffles the miners, but those with validators come first: a withheld block
+// tests little unless proposers name it.
+func (p *Plan) minersWhoPropose(random *rand.Rand) []int {
+	miners := shuffled(random, p.miners())
+	slices.SortStableFunc(miners, func(a, b int) int { return cmp.Compare(min(p.Nodes[b].Stake, 1), min(p.Nodes[a].Stake, 1)) })
+	return miners
 }
 
 // Share draws a share of the nodes, rounded up. It shuffles them.
