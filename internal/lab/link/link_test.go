@@ -104,8 +104,13 @@ func TestCalibratedLinksSpanTheGossipRangeAtAnySize(t *testing.T) {
 		links := Calibrate(mesh, wanted)
 		got := mesh.Spread(links)
 		t.Logf("%d nodes: links %v, gossip %v", nodes, links, got)
-		// At 64 nodes journeys take from one hop to three, which no delays can fit within 3:8.
-		if got.Min < wanted.Min*9/10 || got.Max > wanted.Max*21/20 || got.Max-got.Min < (wanted.Max-wanted.Min)/2 {
+		allowed := wanted
+		if nodes == 64 {
+			// Journeys here take from one hop to three, and 1:3 is wider than 3:8. The excess must be shared evenly.
+			allowed = Range{275 * time.Millisecond, 825 * time.Millisecond}
+		}
+		slack := (wanted.Max - wanted.Min) / 5
+		if got.Min < allowed.Min || got.Max > allowed.Max || got.Min > wanted.Min+slack || got.Max < wanted.Max-slack {
 			t.Errorf("%d nodes: gossip would span %v", nodes, got)
 		}
 	}
