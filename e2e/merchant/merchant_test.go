@@ -203,7 +203,9 @@ func (w *world) receipts(t *testing.T) {
 
 	shadow := must(client.Node{URL: w.urls[0]}.Block(t.Context(), "head"))(t)
 	later.Block.Height, later.Block.Hash, later.Block.TimeMs = shadow.Height, shadow.Hash, shadow.TimeMs
-	w.run(t, 2, "receipt", "verify", save(later))
+	if output := w.run(t, 2, "receipt", "verify", save(later), "--json"); !bytes.Contains(output, []byte(`"verified":false`)) {
+		t.Fatalf("a false receipt must be answered in JSON too, got %q", output)
+	}
 	w.run(t, 1, "receipt", "get", w.mined.ID.String(), "--node", w.urls[0])
 }
 

@@ -78,7 +78,9 @@ func receiptVerifyCommand() *cobra.Command {
 		}
 		err = verifier.Verify(cmd.Context(), &proof)
 		if errors.Is(err, receipt.ErrInvalid) {
-			return exitError{exitNo, err}
+			// A script that asked for JSON gets its "no" in JSON too.
+			shown := show(cmd, map[string]any{"verified": false, "reason": err.Error()}, "not verified")
+			return exitError{exitNo, errors.Join(err, shown)}
 		}
 		if err = errors.Join(err, cache.keep(verifier.Latest())); err != nil {
 			return err
