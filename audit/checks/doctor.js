@@ -1,0 +1,88 @@
+// For each check, one lie that it must catch. A lie changes a copy of one event of a real record.
+import { asksFinalized, isFateOf, routeOf } from "./facts.js";
+
+const OTHER_HASH = "f".repeat(64);
+
+const served =
+  (route, also = () => true) =>
+  (e) =>
+    e.type === "call" && e.status < 300 && routeOf(e) === route && also(e);
+const ofType = (type) => (e) => e.type === type;
+const finalFate = (e) => e.type === "call" && isFateOf(e) && e.body.status === "finalized";
+const closingBlock = (facts, also) =>
+  served("block", (e) => e.closing && e.node === facts.description.nodes[0].name && also(e.body));
+const lateIn = (spells) => (e) => spells.some(({ from, to }) => e.sent > from + 17_000 && e.at < to);
+const stakedStatus = (also = () => true) => served("status", (e) => e.body.finalized && also(e));
+const claimHead = (e) => Object.assign(e.body, { syncing: false, head: { ...e.body.finalized, view: "head" } });
+
+// Each gives the test for an event, of which the last is taken, and the change to make to it.
+const LIES = {
+  shapes: () => [served("account"), (e) => (e.body.balance = Number(e.body.balance))],
+  problems: () => [(e) => e.status === 503, (e) => delete e.retryAfter],
+  refusals: () => [(e) => e.expectedCode === "bad_signature", (e) => Object.assign(e, { status: 202, body: {} })],
+  transferStatuses: () => [finalFate, (e) => (e.body.block.view = "head")],
+  nodeStatuses: () => [stakedStatus((e) => e.body.head), (e) => (e.body.syncing = true)],
+  pages: () => [(e) => e.path === "/docs", (e) => (e.status = 404)],
+  commands: () => [ofType("command"), (e) => delete e.output],
+  devnet: () => [ofType("begin"), (e) => e.description.nodes[0].validators++],
+  processes: () => [ofType("terminated"), (e) => e.survivors++],
+
+  oneChain: () => [stakedStatus((e) => e.groundsFor), (e) => (e.body.finalized.hash = OTHER_HASH)],
+  oneTerminalBlock: () => [stakedStatus(), (e) => (e.body.terminal.hash = OTHER_HASH)],
+  once: (facts) => [
+    closingBlock(facts, (block) => block.transfers.length),
+    (e) => e.body.transfers.push(e.body.transfers[0]),
+  ],
+  balances: () => [served("account", asksFinalized), (e) => (e.body.balance = String(BigInt(e.body.balance) + 1n))],
+  verdicts: () => [finalFate, (e) => Object.assign(e.body, { status: "rejected", reason: "expired" })],
+  expiryGrounds: (facts) => [
+    stakedStatus((e) => e.groundsFor),
+    (e) => (e.body.finalized.time_ms = facts.transfers.get(e.groundsFor).transfer.expires_at_ms),
+  ],
+  finalStaysFinal: (facts) => {
+    const first = new Map(
+      facts.fates
+        .filter(finalFate)
+        .reverse()
+        .map((e) => [e.node + e.id, e.at]),
+    );
+    return [
+      (e) => finalFate(e) && first.get(e.node + e.id) < e.sent,
+      (e) => (e.body = { id: e.id, status: "pending", final: false }),
+    ];
+  },
+  feeds: () => [served("feed", (e) => e.body.transfers.length > 1), (e) => e.body.transfers.shift()],
+  receipts: () => [served("receipt", (e) => e.body.outcome === "applied"), (e) => (e.body.outcome = "declined")],
+
+  everyoneIsPaid: () => [(e) => e.kind === "ordinary", (e) => (e.due -= 120_000)],
+  poolsCarry: () => [
+    (e) => e.type === "entrusted" && e.carried,
+    (e) => Object.assign(e, { carried: false, takenAt: 0 }),
+  ],
+  finalityResumes: (facts) => [
+    closingBlock(facts, (block) => block.kind === "work"),
+    (e) => (e.body.time_ms -= 3 * facts.epochMs),
+  ],
+  withoutQuorum: (facts) => [
+    stakedStatus(lateIn(facts.spellsBelow(2 / 3))),
+    (e) => (e.body.finalized.time_ms = e.sent),
+  ],
+  headIsFresh: () => [stakedStatus((e) => e.body.head), (e) => (e.body.head.height -= 20)],
+  leaseLapses: (facts) => [stakedStatus((e) => facts.downSince(e.node, "consensus", e.sent - 4000, e.at)), claimHead],
+  cutOffIsSyncing: (facts) => [stakedStatus(lateIn(facts.spellsBelow(1 / 3))), claimHead],
+  finalIsStillServed: (facts) => [stakedStatus(lateIn(facts.spellsBelow(1 / 3))), (e) => (e.body.finalized = null)],
+  catchesUpFirst: (facts) => [stakedStatus((e) => facts.startedAt(e) > 0), (e) => (e.body.finalized.height = 1)],
+  noDoubleVotes: () => [
+    ofType("signatures"),
+    (e) => e.lines.push({ ...e.lines.findLast(({ kind }) => kind === "finalize"), block: OTHER_HASH }),
+  ],
+};
+
+export function doctored(checkName, events, facts) {
+  const [isTarget, change] = LIES[checkName](facts);
+  const index = events.findLastIndex(isTarget);
+  if (index < 0) return events;
+  const event = structuredClone(events[index]);
+  change(event);
+  return events.with(index, event);
+}

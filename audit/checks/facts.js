@@ -1,0 +1,145 @@
+// What a record says, arranged for the checks. Nothing here passes judgement.
+
+const ROUTES = [
+  ["post", /^\/v1\/transfers$/],
+  ["receipt", /^\/v1\/transfers\/\w+\/receipt$/],
+  ["transfer", /^\/v1\/transfers\/\w+$/],
+  ["feed", /^\/v1\/accounts\/\w+\/transfers/],
+  ["account", /^\/v1\/accounts\//],
+  ["block", /^\/v1\/blocks\//],
+  ["status", /^\/v1\/status$/],
+  ["readyz", /^\/readyz$/],
+];
+
+export const routeOf = (call) => ROUTES.find(([, pattern]) => pattern.test(call.path))?.[0];
+export const succeeded = (call) => call.status < 300;
+export const isFateOf = (call) => succeeded(call) && ["post", "transfer"].includes(routeOf(call));
+export const asksHead = (call) => /head$/.test(call.path);
+export const asksFinalized = (call) => !call.expectedCode && /finalized$|^\/v1\/accounts\/\w+$/.test(call.path);
+
+// blocksIn lists the labelled blocks that an answer names.
+export function blocksIn(call) {
+  if (!succeeded(call) || !routeOf(call)) return [];
+  const { body } = call;
+  return [body.view && body, body.block, body.head, body.finalized].filter(Boolean);
+}
+
+export function groupBy(items, keyOf) {
+  const groups = new Map();
+  for (const item of items) {
+    const key = keyOf(item);
+    if (groups.has(key)) groups.get(key).push(item);
+    else groups.set(key, [item]);
+  }
+  return groups;
+}
+
+export class Facts {
+  #events;
+  #routes;
+  #faults;
+
+  constructor(events) {
+    this.#events = groupBy(events, (event) => event.type);
+    Object.assign(this, this.all("begin")[0]);
+    this.threshold = BigInt(this.network.handoff.threshold);
+    this.slotMs = this.network.handoff.beacon.slot_ms;
+    this.epochMs = this.slotMs * this.network.handoff.beacon.epoch_slots;
+    this.legacy = this.description.nodes.find((node) => node.rules === "legacy").name;
+    this.transfers = new Map(this.all("transfer").map((signed) => [signed.id, signed]));
+    this.answers = this.all("call").filter((call) => call.status);
+    this.fates = this.answers.filter(isFateOf);
+    this.#routes = groupBy(this.answers.filter(succeeded), routeOf);
+    this.#faults = groupBy(this.all("fault"), ({ node, part }) => `${node} ${part}`);
+
+    this.chain = this.chainOf(this.description.nodes[0].name);
+    this.included = new Map(
+      this.chain.flatMap((block) => block.transfers.map((entry) => [entry.id, { block, ...entry }])),
+    );
+    this.finality = this.#finalityTimeline();
+  }
+
+  all(type) {
+    return this.#events.get(type) ?? [];
+  }
+
+  served(route) {
+    return this.#routes.get(route) ?? [];
+  }
+
+  // chainOf is what a node gave, height by height, when the books were closed.
+  chainOf(node) {
+    return this.served("block")
+      .filter((call) => call.closing && call.node === node)
+      .map((call) => call.body);
+  }
+
+  isCanonical({ height, hash }) {
+    return this.chain[height]?.hash === hash;
+  }
+
+  // finalizedBy is the greatest height that any node had called finalized by that time.
+  finalizedBy(timeMs) {
+    return this.finality.findLast(({ at }) => at <= timeMs)?.height ?? -1;
+  }
+
+  #finalityTimeline() {
+    const rises = [];
+    for (const {
+      at,
+      body: { finalized },
+    } of this.served("status")) {
+      if (finalized?.height > (rises.at(-1)?.height ?? -1)) rises.push({ at, ...finalized });
+    }
+    return rises;
+  }
+
+  // waits gives each acceptable transfer the time from its scheduled arrival to its first final answer.
+  // One that a killed node took with it is timed from when its payer sent it again; poolsCarry judges the loss.
+  waits() {
+    const finals = groupBy(
+      this.fates.filter(({ body }) => body.final),
+      ({ id }) => id,
+    );
+    const sent = [...this.transfers.values()].filter(({ kind }) => kind !== "unacceptable");
+    const resent = new Map(
+      this.all("entrusted")
+        .filter(({ carried }) => !carried)
+        .map(({ id, at }) => [id, at]),
+    );
+    return sent.map((signed) => ({
+      ...signed,
+      waitMs: (finals.get(signed.id)?.[0].at ?? Infinity) - (resent.get(signed.id) ?? signed.due),
+    }));
+  }
+
+  faultsOf(node, part, ...actions) {
+    return (this.#faults.get(`${node} ${part}`) ?? []).filter(({ action }) => actions.includes(action));
+  }
+
+  // downSince is when a part stopped, if it was stopped for the whole of [from, to].
+  downSince(node, part, from, to = from) {
+    const last = this.faultsOf(node, part, "kill", "pause", "start", "resume").findLast(({ at }) => at <= to);
+    return ["kill", "pause"].includes(last?.action) && last.at <= from ? last.at : undefined;
+  }
+
+  // startedAt is when the engine that answered a call was started: 0 if by the devnet, NaN if that is unclear.
+  startedAt(call) {
+    const at = this.faultsOf(call.node, "engine", "start").findLast((start) => start.at <= call.at)?.at ?? 0;
+    return at > call.sent ? NaN : at;
+  }
+
+  // spellsBelow lists the periods in which the running consensus processes held less than a share of the stake.
+  spellsBelow(share) {
+    const { nodes } = this.description;
+    const spells = [];
+    let from;
+    for (const { at } of this.all("fault")) {
+      const running = nodes.filter(({ name }) => !this.downSince(name, "consensus", at));
+      const isBelow = running.reduce((sum, node) => sum + node.validators, 0) < share * this.asked.validators;
+      if (from && !isBelow) spells.push({ from, to: at });
+      from = isBelow ? (from ?? at) : undefined;
+    }
+    return spells;
+  }
+}

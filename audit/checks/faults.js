@@ -1,0 +1,149 @@
+// Live, Labelled and Durable: what was answered, against what was being done to the nodes at the time.
+// A call is judged by when it was sent, so a slow machine cannot make a right answer look stale.
+import { asksFinalized, asksHead, blocksIn, groupBy, routeOf, succeeded } from "./facts.js";
+
+const WAIT_MAX_MS = 120_000;
+const LEASE_SLOTS = 2;
+const SILENCE_SLOTS = 8;
+// A node that is killed may lose what it has just taken, and its client must send that again.
+const HANDOVER_MS = 3000;
+
+const isStatus = (call) => call.path === "/v1/status" && succeeded(call);
+const headIn = (call) => (isStatus(call) ? call.body.head : asksHead(call) && blocksIn(call)[0]);
+const finalizedIn = (call) => (isStatus(call) ? call.body.finalized : asksFinalized(call) && blocksIn(call)[0]);
+
+// vouchesForHead is true of the answers that only a node at the head may give.
+const vouchesForHead = (call) =>
+  succeeded(call) && Boolean(headIn(call) || routeOf(call) === "readyz" || (call.body.final === false && !call.waitMs));
+
+export function everyoneIsPaid(facts, expect) {
+  for (const signed of facts.waits()) {
+    expect(signed.waitMs <= WAIT_MAX_MS, "a transfer is final within 120 s", signed);
+    if (signed.kind !== "shortLived")
+      expect(facts.included.has(signed.id), "one with time to spare is included", signed);
+  }
+}
+
+export function poolsCarry(facts, expect) {
+  for (const event of facts.all("entrusted")) {
+    const killedSoon = facts
+      .faultsOf(event.node, "engine", "kill")
+      .some(({ at }) => at >= event.takenAt && at < event.takenAt + HANDOVER_MS);
+    if (!killedSoon)
+      expect(event.carried, "a transfer that one node took, even a legacy one, is paid without a retry", event);
+  }
+}
+
+export function finalityResumes(facts, expect) {
+  const terminal = facts.chain.findLast(({ kind }) => kind === "work");
+  const spells = facts.spellsBelow(2 / 3);
+  expect(spells.length >= 2, "the quorum was lost");
+  for (const since of [
+    terminal.time_ms,
+    ...spells.map(({ to }) => to).filter((to) => to > terminal.time_ms && to < facts.chain.at(-1).time_ms),
+  ]) {
+    const next = facts.finality.find((block) => block.time_ms > since);
+    expect(
+      next?.at - since <= 3 * facts.epochMs,
+      "finality comes within 3 epochs of the terminal block, or of a quorum",
+      { since, next },
+    );
+  }
+}
+
+export function withoutQuorum(facts, expect) {
+  const { from, to } = facts.spellsBelow(2 / 3).reduce((a, b) => (a.to - a.from > b.to - b.from ? a : b));
+  const during = facts
+    .served("status")
+    .filter((call) => call.node !== facts.legacy && call.sent > from && call.at < to);
+  for (const call of during)
+    expect(!(call.body.finalized?.time_ms > from), "nothing new is finalized without a quorum", call);
+  expect(
+    during.some(({ body }) => body.head?.time_ms > from),
+    "blocks continue",
+    { from, to },
+  );
+}
+
+export function headIsFresh(facts, expect) {
+  for (const call of facts.answers.filter((answer) => answer.node !== facts.legacy && headIn(answer))) {
+    const silentFrom = call.sent - SILENCE_SLOTS * facts.slotMs;
+    expect(
+      headIn(call).height >= facts.finalizedBy(silentFrom),
+      "a head is not below what was final 16 s before",
+      call,
+    );
+    if (facts.faultsOf(call.node, "consensus", "resume").some(({ at }) => at > silentFrom && at <= call.at)) continue;
+    const floor = facts.finalizedBy(call.sent - LEASE_SLOTS * facts.slotMs);
+    expect(headIn(call).height >= floor, "nor 4 s before, if its consensus could hear", call);
+  }
+}
+
+export function leaseLapses(facts, expect) {
+  for (const call of facts.answers) {
+    if (!facts.downSince(call.node, "consensus", call.sent - LEASE_SLOTS * facts.slotMs, call.at)) continue;
+    expect(!vouchesForHead(call), "two slots after its consensus stops, a node is syncing", call);
+  }
+}
+
+export function cutOffIsSyncing(facts, expect) {
+  for (const { from, to } of facts.spellsBelow(1 / 3)) {
+    const silent = facts.answers.filter((call) => call.sent > from + SILENCE_SLOTS * facts.slotMs && call.at < to);
+    for (const call of silent.filter(({ node }) => node !== facts.legacy)) {
+      expect(!vouchesForHead(call), "a node that hears under a third of the stake is syncing within 16 s", call);
+    }
+  }
+}
+
+export function finalIsStillServed(facts, expect) {
+  const firstServed = new Map();
+  let whileSyncing = 0;
+  for (const call of facts.answers.filter((answer) => isStatus(answer) || asksFinalized(answer))) {
+    if (Number.isNaN(facts.startedAt(call))) continue;
+    const life = `${call.node} ${facts.startedAt(call)}`;
+    if (!firstServed.has(life) && finalizedIn(call)) firstServed.set(life, call.at);
+    if (!(firstServed.get(life) < call.sent)) continue;
+    if (call.body.syncing) whileSyncing++;
+    expect(finalizedIn(call), "a node that has caught up goes on serving what is final", call);
+  }
+  expect(whileSyncing > 0, "some such node was syncing");
+}
+
+export function catchesUpFirst(facts, expect) {
+  const upgraded = facts.answers.filter((call) => call.node !== facts.legacy && !call.expectedCode && routeOf(call));
+  for (const call of upgraded.filter((answer) => facts.startedAt(answer) > 0)) {
+    const startedAt = facts.startedAt(call);
+    const isSyncing = isStatus(call)
+      ? call.body.syncing && !call.body.head && !call.body.finalized
+      : call.body.code === "syncing";
+    if (facts.downSince(call.node, "consensus", startedAt, call.at))
+      expect(isSyncing, "an engine started alone says only syncing", call);
+    const floor = facts.finalizedBy(startedAt - LEASE_SLOTS * facts.slotMs);
+    if (floor < 0 || isSyncing) continue;
+    expect(call.body.code !== "no_finality_yet", "a restarted node does not deny the handoff", call);
+    if (isStatus(call) || finalizedIn(call))
+      expect(
+        finalizedIn(call)?.height >= floor,
+        "it answers from no earlier than what was final when it started",
+        call,
+      );
+    const entry = facts.included.get(call.id);
+    if (entry?.block.height <= floor)
+      expect(call.body.final || call.body.proof, "it knows the transfers that were final by then", call);
+  }
+}
+
+export function noDoubleVotes(facts, expect) {
+  for (const { node, lines } of facts.all("signatures")) {
+    const placeOf = (line) => (line.kind === "block" ? `${line.slot} ${line.validator}` : `${line.era}/${line.round}`);
+    for (const signed of groupBy(lines, placeOf).values()) {
+      const binds = signed.some(({ kind }) => kind !== "notarize");
+      if (binds)
+        expect(new Set(signed.map(({ block }) => block)).size === 1, "no node signs anything slashable", {
+          node,
+          signed,
+        });
+    }
+  }
+  for (const { height, withdrawals } of facts.chain) expect(withdrawals.length === 0, "no stake is burnt", height);
+}

@@ -1,0 +1,123 @@
+// The day's faults. The seed chooses the victims, the order and the lengths; every kind happens in every run.
+import { setTimeout as sleep } from "node:timers/promises";
+import { PARTS } from "./devnet.js";
+import { until } from "./recorder.js";
+
+const RECOVERY_LIMIT_MS = 120_000;
+
+const PART_SETS = [["engine"], ["consensus"], PARTS];
+const MISHAPS = [
+  ...["kill", "wipe", "restore"].flatMap((kind) => PART_SETS.map((parts) => ({ kind, parts }))),
+  // Each pause is long enough that an answer from before it would be too stale to give.
+  { kind: "pause", parts: ["engine"], forMs: 9000 },
+  { kind: "pause", parts: ["consensus"] },
+  { kind: "pause", parts: PARTS, forMs: 20_000 },
+  { kind: "terminate", parts: PARTS },
+  { kind: "engine first", parts: PARTS },
+];
+
+export class Faults {
+  #backups = [];
+
+  constructor(devnet, random, say) {
+    Object.assign(this, { devnet, random, say, recorder: devnet.recorder });
+  }
+
+  async run() {
+    const mishaps = this.random.shuffled(MISHAPS);
+    await this.#backUp("mined");
+    await this.#approachTerminal();
+    await this.random.pick([
+      () => this.#strike(mishaps.splice(0, 2)),
+      () => this.#strike([...mishaps.splice(0, 2), { kind: "pause", parts: ["consensus"] }]),
+      () => this.#blackOut(),
+    ])();
+    await this.#backUp("staked");
+
+    const acts = [() => this.#loseQuorum(), () => this.#blackOut()];
+    while (mishaps.length > 0) {
+      const pair = mishaps.splice(0, 2);
+      acts.push(() => this.#strike(pair));
+    }
+    for (const act of this.random.shuffled(acts)) await act();
+  }
+
+  async #backUp(name) {
+    for (const node of this.devnet.upgraded) {
+      for (const part of PARTS) await this.devnet.backUp(node, part, name);
+    }
+    this.#backups.push(name);
+  }
+
+  async #approachTerminal() {
+    const blocksShort = this.random.between(0, 3);
+    await until("the terminal block", 180_000, async () => {
+      const { body } = await this.recorder.call(this.devnet.upgraded[0], "/v1/handoff");
+      return (
+        body && Number(body.work.total_work) + blocksShort * Number(body.work.difficulty) >= Number(body.threshold)
+      );
+    });
+  }
+
+  // Two nodes of seven hold under a third of the stake, which is as much as may lose its disk at once.
+  async #strike(mishaps) {
+    const victims = this.random.shuffled(this.devnet.upgraded);
+    await Promise.all(mishaps.map((mishap, i) => this.#befall(victims[i], mishap)));
+    await this.#recover();
+  }
+
+  async #befall(node, { kind, parts, forMs = this.random.between(5000, 8000) }) {
+    const { devnet } = this;
+    const backup = this.random.pick(this.#backups);
+    const eachPart = (act) => Promise.all(parts.map(act));
+    this.say(
+      `${node.name}: ${kind} ${parts.join(" and ")}, ${forMs} ms${kind === "restore" ? `, to its ${backup} copy` : ""}`,
+    );
+    if (kind === "pause") {
+      await eachPart((part) => devnet.pause(node, part));
+      await sleep(forMs);
+      return eachPart((part) => devnet.resume(node, part));
+    }
+    await eachPart((part) => devnet.kill(node, part, kind === "terminate" ? "SIGTERM" : "SIGKILL"));
+    if (kind === "wipe") await eachPart((part) => devnet.wipe(node, part));
+    if (kind === "restore") await eachPart((part) => devnet.restore(node, part, backup));
+    if (kind === "engine first") devnet.start(node, "engine");
+    await sleep(forMs);
+    return eachPart((part) => node.pids[part] || devnet.start(node, part));
+  }
+
+  // Without three nodes there are blocks but no finality. Without five, the last two are cut off.
+  async #loseQuorum() {
+    const victims = this.random.shuffled(this.devnet.upgraded);
+    const remove = (node, forMs) =>
+      this.#befall(node, { kind: this.random.pick(["kill", "pause"]), parts: PARTS, forMs });
+    const first = victims.slice(0, 3).map((node) => remove(node, 42_000));
+    await sleep(21_000);
+    await Promise.all([...first, ...victims.slice(3, 5).map((node) => remove(node, 21_000))]);
+    await this.#recover();
+  }
+
+  // Everything dies at once. The first back are the ones that know least, and have only each other to ask.
+  async #blackOut() {
+    const [restored, wiped, ...intact] = this.random.shuffled(this.devnet.upgraded);
+    await Promise.all([
+      this.#befall(this.devnet.legacy, { kind: "kill", parts: ["engine"], forMs: 1000 }),
+      this.#befall(restored, { kind: "restore", parts: PARTS, forMs: 1000 }),
+      this.#befall(wiped, { kind: "wipe", parts: PARTS, forMs: 1000 }),
+      ...intact.map((node) => this.#befall(node, { kind: "kill", parts: PARTS })),
+    ]);
+    await this.#recover();
+  }
+
+  // A lost disk stops counting against the third once its node has seen a later block finalized.
+  async #recover() {
+    const repaired = Date.now();
+    for (const node of this.devnet.upgraded) {
+      await until(`${node.name} to recover`, RECOVERY_LIMIT_MS, async () => {
+        const { body } = await this.recorder.call(node, "/v1/status");
+        return body?.syncing === false && body.finalized?.time_ms > repaired + 4000;
+      });
+    }
+    this.say(`all nodes are finalizing, ${Date.now() - repaired} ms after the repair`);
+  }
+}

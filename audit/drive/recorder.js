@@ -1,0 +1,95 @@
+// The only way to a node. Whatever passes through here lands in the record; nothing here judges it.
+import { execFile } from "node:child_process";
+import http from "node:http";
+import { setTimeout as sleep } from "node:timers/promises";
+
+const ANSWER_TIMEOUT_MS = 5000;
+const PAGE_EXCERPT_CHARS = 200;
+
+export function parseJson(text) {
+  try {
+    return JSON.parse(text);
+  } catch {
+    return undefined;
+  }
+}
+
+// until polls for a truthy value, and gives up on the run if none comes.
+export async function until(what, limitMs, poll) {
+  for (const deadline = Date.now() + limitMs; Date.now() < deadline; await sleep(100)) {
+    const value = await poll();
+    if (value) return value;
+  }
+  throw new Error(`waited ${limitMs / 1000} s for ${what}`);
+}
+
+export class Recorder {
+  events = [];
+  #agent = new http.Agent({ keepAlive: true });
+
+  constructor(binary) {
+    this.binary = binary;
+  }
+
+  note(type, fields) {
+    const event = { type, at: Date.now(), ...fields };
+    this.events.push(event);
+    return event;
+  }
+
+  // call never throws: a call with no answer has no status. The node judged it between sent and at.
+  call(node, path, { method = "GET", payload, waitMs = 0, ...labels } = {}) {
+    const sent = Date.now();
+    const url = node.url + path + (waitMs ? `?wait=${waitMs}ms` : "");
+    const headers = payload === undefined ? {} : { "content-type": "application/json" };
+    return new Promise((resolve) => {
+      const signal = AbortSignal.timeout(waitMs + ANSWER_TIMEOUT_MS);
+      const request = http.request(url, { method, headers, signal, agent: this.#agent }, (response) => {
+        readAnswer(response).then(resolve, (error) => resolve({ error: error.code }));
+      });
+      request.on("error", (error) => resolve({ error: error.code })).end(payload);
+    }).then((answer) => this.note("call", { node: node.name, method, path, waitMs, sent, ...labels, ...answer }));
+  }
+
+  // stream reads server-sent events for a while, and returns the id to resume from.
+  async stream(node, path, lastId, forMs) {
+    const headers = { accept: "text/event-stream", ...(lastId && { "last-event-id": lastId }) };
+    let text = "";
+    await new Promise((resolve) => {
+      const request = http.get(node.url + path, { headers, signal: AbortSignal.timeout(forMs) }, (response) => {
+        response
+          .setEncoding("utf8")
+          .on("data", (chunk) => (text += chunk))
+          .on("error", resolve)
+          .on("end", resolve);
+      });
+      request.on("error", resolve);
+    });
+    for (const message of text.split("\n\n").slice(0, -1)) {
+      const fields = Object.fromEntries(message.split("\n").map((line) => line.split(/: ?(.*)/, 2)));
+      lastId = fields.id ?? lastId;
+      if (fields.data && !fields.event) this.note("streamed", { node: node.name, path, entry: parseJson(fields.data) });
+    }
+    return lastId;
+  }
+
+  command(args, expectedExit = 0) {
+    return new Promise((resolve) => {
+      execFile(this.binary, [...args, "--json"], { timeout: 90_000, maxBuffer: 1 << 26 }, (error, stdout, stderr) => {
+        const exit = error ? error.code : 0;
+        resolve(this.note("command", { args, expectedExit, exit, stderr, output: parseJson(stdout) }));
+      });
+    });
+  }
+}
+
+async function readAnswer(response) {
+  let text = "";
+  for await (const chunk of response.setEncoding("utf8")) text += chunk;
+  return {
+    status: response.statusCode,
+    mediaType: response.headers["content-type"]?.split(";")[0],
+    retryAfter: response.headers["retry-after"],
+    body: parseJson(text) ?? text.slice(0, PAGE_EXCERPT_CHARS),
+  };
+}
