@@ -106,7 +106,7 @@ func call[Out any](ctx context.Context, c *Client, path string, in any) (out Out
 		return out, fmt.Errorf("cannot reach the engine: %w", err)
 	}
 	defer func() { _ = response.Body.Close() }()
-	data, err := io.ReadAll(io.LimitReader(response.Body, messageBytesMax))
+	data, err := readMessage(io.LimitReader(response.Body, messageBytesMax), response.ContentLength)
 	if err != nil {
 		return out, fmt.Errorf("read the engine's answer: %w", err)
 	}

@@ -1,8 +1,10 @@
 package engineapi
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -61,6 +63,13 @@ func encode(message any) (data []byte, contentType string, err error) {
 	}
 	data, err = json.Marshal(message)
 	return data, "application/json", err
+}
+
+// readMessage takes the sender's word for up to a block, where growing by steps would allocate it twice over.
+func readMessage(body io.Reader, announcedBytes int64) ([]byte, error) {
+	buffer := bytes.NewBuffer(make([]byte, 0, min(max(announcedBytes, 0), ledger.BlockBytesMax)+bytes.MinRead))
+	_, err := buffer.ReadFrom(body)
+	return buffer.Bytes(), err
 }
 
 func decode(data []byte, message any) error {

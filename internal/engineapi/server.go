@@ -3,7 +3,6 @@ package engineapi
 import (
 	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -54,7 +53,7 @@ func NewHandler(engine Engine, secret [32]byte, now clock.Clock) http.Handler {
 func route[In, Out any](mux *http.ServeMux, path string, call func(context.Context, *In) (*Out, error)) {
 	mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
 		var in In
-		data, err := io.ReadAll(http.MaxBytesReader(w, r.Body, messageBytesMax))
+		data, err := readMessage(http.MaxBytesReader(w, r.Body, messageBytesMax), r.ContentLength)
 		if err == nil {
 			err = decode(data, &in)
 		}

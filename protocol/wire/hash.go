@@ -14,10 +14,24 @@ type Hash [sha256.Size]byte
 func Sum(domain string, parts ...[]byte) Hash {
 	var scratch [512]byte // Enough for any transfer or header, which keeps them off the heap.
 	input := append(scratch[:0], domain...)
-	for _, part := range parts {
+	for i, part := range parts {
+		if len(input)+len(part) > len(scratch) {
+			return sumLong(input, parts[i:])
+		}
 		input = append(input, part...)
 	}
 	return sha256.Sum256(input)
+}
+
+// sumLong spares a block's body from being copied.
+func sumLong(start []byte, parts [][]byte) (sum Hash) {
+	hasher := sha256.New()
+	hasher.Write(start)
+	for _, part := range parts {
+		hasher.Write(part)
+	}
+	hasher.Sum(sum[:0])
+	return sum
 }
 
 // ParseHash reads 64 lower-case hex digits.
