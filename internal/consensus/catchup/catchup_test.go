@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/catchup"
 	"github.com/larchmont-pay/larchmont/internal/consensus/consensustest"
@@ -83,6 +84,7 @@ type client struct {
 	store  *store.Store
 	host   *p2p.Host
 	engine *consensustest.Engine
+	syncer *catchup.Syncer
 }
 
 type nowhere struct{}
@@ -105,6 +107,7 @@ func (w *world) join(on *store.Store, trusted *beacon.Committee) *client {
 	feed := feeder.New(feeder.Config{Engine: c.engine, Store: on, Logger: log, OnResults: d.Executed,
 		Report: func() engineapi.Report { return engineapi.Report{} }}, w.Settings)
 	syncer := catchup.New(catchup.Config{Host: c.host, Store: on, Driver: d, Checker: w.Core.Checker, Slots: w.Core.Clock, Trusted: trusted, Logger: log})
+	c.syncer = syncer
 	p2ptest.Start(w, func(ctx context.Context) error {
 		return d.Run(ctx, driver.World{Collector: nowhere{}, Engine: feed, Fetch: syncer.Fetch})
 	})
@@ -256,4 +259,20 @@ func TestAStallerAloneCannotKeepTheSurveyOpen(t *testing.T) {
 	p2ptest.Await(t, "the survey ends", func() bool {
 		return staller.ranges.Load() > 0 && c.View().Syncing == "no recent word from more than a third of the stake"
 	})
+}
+
+func TestRepeatingAnOldBlockDoesNotMakeAPeerTheFirstToBeAsked(t *testing.T) {
+	w := newWorld(t)
+	chain := w.chain()
+	chain.Slot = w.Core.Clock.SlotAt(uint64(time.Now().UnixMilli())) - 1
+	block := chain.Grow(1).Tip()
+	c := w.join(consensustest.NewStore(t), nil)
+	for _, from := range []p2p.PeerID{"the relayer", "a stranger"} {
+		if _, err := c.syncer.Gossiped(t.Context(), from, block); err != nil {
+			t.Fatal(err)
+		}
+		if first := c.syncer.Relayer(); first == nil || *first != "the relayer" {
+			t.Fatalf("after the block came from %s, another is asked first", string(from))
+		}
+	}
 }

@@ -1,0 +1,6 @@
+package catchup
+
+import "github.com/larchmont-pay/larchmont/internal/platform/p2p"
+
+// Relayer is who would be asked first for a missing block.
+func (s *Syncer) Relayer() *p2p.PeerID { return s.relayer.Load() }
