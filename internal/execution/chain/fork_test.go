@@ -32,6 +32,7 @@ func (m *modelBlock) descendsFrom(ancestor *modelBlock) bool {
 
 // forks grows a random tree through the handoff. The maker builds each block, and the node imports it.
 type forks struct {
+	restless    bool // It restarts as often as it does anything else.
 	net         *chaintest.Network
 	maker, node *chaintest.Node
 	transfers   []ledger.Transfer
@@ -112,8 +113,8 @@ func (f *forks) Finalize(t *rapid.T) {
 }
 
 func (f *forks) Restart(t *rapid.T) {
-	if rapid.IntRange(0, 3).Draw(t, "restart") < 3 {
-		t.Skip("restarts are slow, and empty the memory that long runs should fill")
+	if !f.restless && rapid.IntRange(0, 3).Draw(t, "restart") < 3 {
+		t.Skip("restarts empty the memory that some runs should fill")
 	}
 	f.node = f.node.Restart(f.node.Settings())
 }
@@ -153,6 +154,7 @@ func TestForksMatchAModelThroughTheHandoffAndRestarts(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		net := chaintest.NewNetwork(t)
 		f := &forks{net: net, maker: net.Node(chaintest.ThresholdAt(modelTerminalHeight)), node: net.Node(chaintest.ThresholdAt(modelTerminalHeight))}
+		f.restless = rapid.Bool().Draw(t, "restless")
 		f.head = &modelBlock{Block: f.node.GenesisBlock(), balances: map[ledger.Address]ledger.Amount{}, heights: map[wire.Hash]uint64{}}
 		f.blocks = append(f.blocks, f.head)
 		payees := []ledger.Address{ledger.StakingAccount}
