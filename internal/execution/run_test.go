@@ -177,3 +177,26 @@ func TestATransferOutlivesARestartAndIsMinedElsewhereUntilTheThresholdIsArmed(t 
 	}
 	miner.await("mining ends", func() bool { now := miner.report(); return now.Terminal != nil && !now.Mining })
 }
+
+func TestALegacyNodeRestartedWhileCutOffStillPassesOnWhatItMined(t *testing.T) {
+	file := testNetwork()
+	config := testConfig(t, file)
+	config.Settings.Engine.HashesPerSecond = 1000
+	neighbour := start(t, testConfig(t, file))
+	config.Settings.Engine.P2P.Boot = []string{neighbour.peerAddress}
+	legacy := start(t, config)
+	transfer := ledger.Transfer{Payee: ledger.Address{1}, Amount: 5, Fee: 1, ExpiresAtMs: file.Genesis.TimeMs + 600_000}
+	transfer.Sign(file.ChainID(), payerKey)
+	legacy.await("a shadow block has the transfer", func() bool {
+		return legacy.report().Work.TotalWork > 1000 && call[rest.TransferStatus](legacy, http.MethodPost, "/v1/transfers", transfer).Status == rest.Included
+	})
+	neighbour.stop()
+	legacy.stop()
+
+	upgraded := *file
+	upgraded.Handoff = &network.Handoff{Threshold: 150}
+	upgradedConfig := testConfig(t, &upgraded)
+	upgradedConfig.Settings.Engine.P2P.Boot = []string{start(t, config).peerAddress}
+	node := start(t, upgradedConfig)
+	node.await("the real chain's pool has the transfer", func() bool { return node.report().PoolTransfers == 1 })
+}

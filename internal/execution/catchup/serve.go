@@ -76,7 +76,10 @@ func (s *server) register(host *p2p.Host) services {
 			Name: "anchor/1", ResponseBytesMax: anchorBytesMax, ConcurrentMax: 2, PerSecond: 0.5, Burst: 4, Handle: handler(s.anchor),
 		}),
 		chunks: serve(p2p.ServiceConfig{
-			Name: "chunk/1", ResponseBytesMax: state.ChunkBytesMax, ConcurrentMax: 16, PerSecond: 64, Burst: 64, Handle: handler(s.chunk),
+			Name: "chunk/1", ResponseBytesMax: state.ChunkBytesMax, ConcurrentMax: 16, PerSecond: 64, Burst: 64,
+			Handle: func(ctx context.Context, from p2p.PeerID, encoded []byte) ([]byte, error) {
+				return handler(s.lending(host, from))(ctx, from, encoded)
+			},
 		}),
 	}
 }
@@ -136,6 +139,17 @@ func (s *server) anchor(ctx context.Context, wanted *anchorRequest) (*chain.Anch
 	}
 	defer done()
 	return s.chain.Anchor(wanted.Block)
+}
+
+// lending is chunk for a caller who, if it is a peer, has the snapshot kept for it. Identities are
+// free, so all of one origin count as one reader.
+func (s *server) lending(host *p2p.Host, from p2p.PeerID) func(context.Context, *chunkRequest) (*state.Chunk, error) {
+	return func(ctx context.Context, wanted *chunkRequest) (*state.Chunk, error) {
+		if origin, isPeer := host.Origin(from); isPeer {
+			s.chain.Lend(wanted.Block, origin)
+		}
+		return s.chunk(ctx, wanted)
+	}
 }
 
 func (s *server) chunk(ctx context.Context, wanted *chunkRequest) (*state.Chunk, error) {

@@ -80,7 +80,8 @@ type Chain struct {
 	refused      *lru.Cache[wire.Hash, *Refusal]
 	wanted       *lru.Cache[wire.Hash, time.Time]
 	outcomeTrees *lru.Cache[wire.Hash, func() *merkle.Tree]
-	caughtUp     atomic.Bool // The node has been at the head since it started.
+	loans        *lru.Cache[string, loan] // By reader.
+	caughtUp     atomic.Bool              // The node has been at the head since it started.
 	closed       atomic.Bool
 	pins         pins
 
@@ -126,6 +127,7 @@ func Open(ctx context.Context, config Config) (*Chain, error) {
 	// Only a size below one is refused.
 	c.refused, _ = lru.New[wire.Hash, *Refusal](refusedMax)
 	c.outcomeTrees, _ = lru.New[wire.Hash, func() *merkle.Tree](outcomeTreesMax)
+	c.loans, _ = lru.New[string, loan](readersMax)
 	c.wanted, _ = lru.New[wire.Hash, time.Time](wantedMax)
 
 	meta, found := c.archive.Meta()

@@ -242,6 +242,7 @@ func TestASnapshotAndItsHourAreKeptWhileAPeerReadsIt(t *testing.T) {
 	for range 30 {
 		_, err := server.Snapshot(pivot)
 		check(t, err)
+		server.Lend(pivot, "reader")
 		blocks = finalize(server, blocks, 10)
 		check(t, server.Upkeep())
 	}
@@ -267,6 +268,7 @@ func TestReadersCannotHoldSnapshotsWithoutBound(t *testing.T) {
 		for _, header := range server.Snapshots() {
 			_, err := server.Snapshot(header.Hash())
 			check(t, err)
+			server.Lend(header.Hash(), header.Hash().String()) // Each has a reader of its own.
 		}
 	}
 	for range 20 {

@@ -3,6 +3,7 @@ package chain
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,7 +16,11 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-const anchorHashesMax = 1 << 17
+const (
+	anchorHashesMax = 1 << 17
+	// orphanedTransfersMax is half of what a pool holds, and some 30 MB.
+	orphanedTransfersMax = 100_000
+)
 
 // Anchor is what a node needs, besides the accounts, to go on from a snapshot. All of it can be
 // checked against the block's hash, so any peer may supply it.
@@ -144,6 +149,7 @@ func (c *Chain) Install(anchor *Anchor, accounts *state.Import) error {
 		}
 		c.pins.keep(func(*pin) bool { return false })
 		c.refused.Purge()
+		orphans := c.orphanedBy(anchor)
 		batch, meta := c.installation(anchor)
 		c.publish(func() {
 			finish(batch, accounts)
@@ -153,12 +159,24 @@ func (c *Chain) Install(anchor *Anchor, accounts *state.Import) error {
 			c.signals.leaseUntilMs = 0
 		})
 		c.log.Info("installed a snapshot", "block", header.Ref(), "blocks_to_backfill", meta.From-meta.BackfillTo)
+		if len(orphans) > 0 {
+			c.config.OnMove(Move{Dropped: orphans})
+		}
 		if c.target != nil && c.target.Header.Height <= header.Height {
 			target := c.target
 			c.publish(func() { c.target = nil })
 			return c.adoptFinality(target)
 		}
 		return nil
+	})
+}
+
+// orphanedBy returns the linked blocks that are not on a snapshot's chain, and whose transfers it could still include.
+func (c *Chain) orphanedBy(anchor *Anchor) []Contents {
+	header, first := &anchor.Block.Header, anchor.Oldest.Height
+	hashes := append(slices.Clip(anchor.Hashes), header.Hash())
+	return c.newest(header.TimeMs, orphanedTransfersMax, func(at ledger.Ref) bool {
+		return at.Height > c.floor() && (at.Height < first || at.Height > header.Height || hashes[at.Height-first] != at.Hash)
 	})
 }
 

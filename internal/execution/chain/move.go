@@ -174,6 +174,32 @@ func (c *Chain) linkedAbove(height uint64) []Contents {
 	return above
 }
 
+// newest returns linked blocks from the tip down, while they are wanted, could hold a transfer that
+// is live at a time, and have not yet brought enough transfers. Each must be above the floor.
+func (c *Chain) newest(liveAtMs uint64, transfersEnough int, wanted func(ledger.Ref) bool) (blocks []Contents) {
+	for record := c.tip.Record; transfersEnough > 0 && wanted(record.Ref()); record = c.archive.Record(record.Header.Parent) {
+		if record.Header.TimeMs+ledger.LifetimeMaxMs < liveAtMs {
+			break
+		}
+		if record.Header.TransferCount > 0 {
+			blocks = append(blocks, c.contents(record))
+			transfersEnough -= int(record.Header.TransferCount)
+		}
+	}
+	return blocks
+}
+
+// Unsettled returns about count of the newest transfers in blocks that are not final, oldest first.
+func (c *Chain) Unsettled(count int) (transfers []ledger.Transfer) {
+	c.turn.Lock()
+	defer c.turn.Unlock()
+	blocks := c.newest(c.config.Clock.NowMs(), count, func(at ledger.Ref) bool { return at.Height > c.floor() })
+	for _, contents := range slices.Backward(blocks) {
+		transfers = append(transfers, contents.Block.Body.Transfers...)
+	}
+	return transfers
+}
+
 // commit is the only way in which the tip moves: indexes, accounts and Meta change together.
 func (c *Chain) commit(dropped []Contents, added nodes, tip *node, asHead bool) {
 	meta, head, move := c.meta, c.head, Move{Dropped: dropped}

@@ -12,17 +12,33 @@ import (
 // Has reports whether a block is stored, so that a child of it could be imported.
 func (c *Chain) Has(hash wire.Hash) bool { return c.archive.Record(hash) != nil }
 
-// contendingBlocks is how many blocks' work a rival may lag the head by.
-const contendingBlocks = 16
+const (
+	// contendingBlocks is how many blocks' work a rival may lag the head by, and by what factor
+	// its difficulty may have fallen.
+	contendingBlocks = 16
+	// unaskedTerminalsMax is far more rivals than honest miners make.
+	unaskedTerminalsMax = 32
+)
 
 // Contends reports whether a block's claim of work is enough for it to be taken from a peer, with
 // its ancestors. On an old fork false timestamps bring the difficulty down to nothing, and the
 // disk could be filled for free; this near the head they have no room. A fork that is passed over
 // is fetched if it ever comes near.
+//
+// A handoff that stalls gives them that room, just under the threshold. So terminal blocks are
+// counted, and past a limit one is taken only when a payload extends it.
 func (c *Chain) Contends(header *ledger.Header) bool {
-	rule, head := c.Rule(), c.Head()
+	c.mu.RLock()
+	rule, head, flooded := c.Rule(), c.head.Header, len(c.terminals) >= unaskedTerminalsMax
+	c.mu.RUnlock()
+	if flooded && header.Kind == ledger.KindWork {
+		return c.wanted.Contains(header.Hash())
+	}
 	ours, theirs := rule.Counted(head.TotalWork), rule.Counted(header.TotalWork)
-	return theirs >= ours || (ours-theirs)/contendingBlocks < head.Difficulty || rule.Terminal(header)
+	if theirs >= ours || rule.Terminal(header) {
+		return true
+	}
+	return (ours-theirs)/contendingBlocks < head.Difficulty && header.Difficulty >= head.Difficulty/contendingBlocks
 }
 
 // Header returns the header of a stored block of any fork, which may not have been executed.

@@ -24,6 +24,7 @@ const (
 	// An older one is kept while peers read it, since a large state takes hours. It costs the disk
 	// the old balances of the accounts changed since, so readers get only so many, for so long.
 	lentMax      = 4
+	readersMax   = 256
 	lentIdleMs   = 10 * 60 * 1000
 	lentAgeMaxMs = 24 * 60 * 60 * 1000
 	// buriedBlocks is how deep a work block must be before its snapshot is worth offering. That is
@@ -61,12 +62,19 @@ type pin struct {
 	*archive.Record
 	accounts *state.Snapshot
 	offered  bool
+}
+
+// A loan is the one snapshot that a reader is keeping.
+type loan struct {
+	block    wire.Hash
 	readAtMs uint64
 }
 
 // inUse is for the holder of the turn and of the pins' lock.
 func (c *Chain) inUse(p *pin) bool {
-	return c.config.Clock.NowMs() < p.readAtMs+lentIdleMs && c.tip.Header.TimeMs < p.Header.TimeMs+lentAgeMaxMs
+	nowMs := c.config.Clock.NowMs()
+	return c.tip.Header.TimeMs < p.Header.TimeMs+lentAgeMaxMs &&
+		slices.ContainsFunc(c.loans.Values(), func(l loan) bool { return l.block == p.Hash && nowMs < l.readAtMs+lentIdleMs })
 }
 
 type pins struct {
@@ -142,15 +150,19 @@ func (c *Chain) Snapshots() []ledger.Header {
 }
 
 // Snapshot returns the accounts after one of those blocks. They stay the chain's to close, and
-// reading them fails once it has. Asking puts that off, so ask again for each read.
+// reading them fails once it has. [Chain.Lend] puts that off.
 func (c *Chain) Snapshot(block wire.Hash) (*state.Snapshot, error) {
 	c.pins.mu.Lock()
 	defer c.pins.mu.Unlock()
 	for _, p := range c.pins.all {
 		if p.offered && p.Hash == block {
-			p.readAtMs = c.config.Clock.NowMs()
 			return p.accounts, nil
 		}
 	}
 	return nil, fmt.Errorf("a snapshot at block %s: %w", block.Short(), ErrNotFound)
+}
+
+// Lend keeps a snapshot for a while, in place of whichever its reader had before. Call it for each read.
+func (c *Chain) Lend(block wire.Hash, reader string) {
+	c.loans.Add(reader, loan{block: block, readAtMs: c.config.Clock.NowMs()})
 }

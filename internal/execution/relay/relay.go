@@ -60,6 +60,9 @@ type Config struct {
 	Pool Pool
 	// Legacy reports whether the node is on the old rules.
 	Legacy func() bool
+	// Mined returns the newest transfers on the node's chain. A legacy node that has just started
+	// cannot tell which of them it took while it was cut off. It may be nil.
+	Mined func(count int) []ledger.Transfer
 	// NextProposalMs returns when the node next proposes a block, or zero if not soon.
 	NextProposalMs func() uint64
 	Clock          clock.Clock
@@ -139,7 +142,17 @@ func New(config Config) *Relay {
 	})
 	r.asks = config.Host.Stream(p2p.StreamConfig{Name: "gather/1", PerSecond: 2, Burst: 8, Handle: r.receiveAsk})
 	config.Host.WatchPeers(r.onPeer)
+	if config.Mined != nil && config.Legacy() {
+		r.remember(config.Mined(welcomeMax))
+	}
 	return r
+}
+
+func (r *Relay) remember(transfers []ledger.Transfer) {
+	for i := range transfers {
+		r.own = append(r.own, ownTransfer{wire.MustMarshal(&transfers[i]), transfers[i].ExpiresAtMs})
+	}
+	r.own = r.own[max(0, len(r.own)-welcomeMax):]
 }
 
 // Run relays until ctx ends.
@@ -360,14 +373,12 @@ func (r *Relay) blame(a *arrival, err error) {
 func (r *Relay) takeOwn() [][]byte {
 	transfers := r.config.Pool.TakeOutbox()
 	encoded := make([][]byte, len(transfers))
-	legacy := len(transfers) > 0 && r.config.Legacy()
 	for i := range transfers {
 		encoded[i] = wire.MustMarshal(&transfers[i])
-		if legacy {
-			r.own = append(r.own, ownTransfer{encoded[i], transfers[i].ExpiresAtMs})
-		}
 	}
-	r.own = r.own[max(0, len(r.own)-welcomeMax):]
+	if len(transfers) > 0 && r.config.Legacy() {
+		r.remember(transfers)
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.seen.age(time.Now())

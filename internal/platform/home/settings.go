@@ -20,7 +20,7 @@ import (
 // Settings are one operator's choices, kept in node.toml. Nothing here affects which blocks are valid.
 type Settings struct {
 	FeeAccount ledger.Address `toml:"fee_account,omitempty" comment:"Receives the fees of blocks that this node mines or proposes."`
-	History    Duration       `toml:"history" comment:"How much finalized history to keep; 0s keeps all of it."`
+	History    Duration       `toml:"history" comment:"How much of the finalized ledger to keep; 0s keeps all of it."`
 	LogLevel   string         `toml:"log_level" comment:"debug, info, warn or error."`
 	LogJSON    bool           `toml:"log_json" comment:"Log JSON lines, not text."`
 

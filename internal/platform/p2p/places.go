@@ -34,6 +34,16 @@ func (h *Host) callerOn(conn network.Conn) caller {
 	return c
 }
 
+// Origin names where a connected host calls from, for limits that a new identity must not reset.
+func (h *Host) Origin(id PeerID) (origin string, isPeer bool) {
+	conns := h.libp2p.Network().ConnsToPeer(id)
+	if len(conns) == 0 {
+		return "", false
+	}
+	c := h.callerOn(conns[0])
+	return c.origin, c.isPeer
+}
+
 // A place is the right to be answered now.
 type place struct {
 	caller
