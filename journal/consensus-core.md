@@ -14,8 +14,8 @@ updating them incrementally because there is then no event after which something
 
 A copy of 1,500 validators in each block would be about 156 KB, or 280 MB an hour (arithmetic). States share
 their tables instead. Measured with 1,500 validators: an ordinary block takes 1.7 µs and 192 bytes in the registry, and
-one with a deposit 1.0 ms and 460 KB, most of it garbage. We did not split the tables into chunks, since
-each such block costs its sender a whole stake. A test holds the core to 1,500 bytes a block over 1,800 blocks with transfers.
+one with a deposit 1.0 ms and 460 KB, most of it garbage. We first let such a block keep its copy, thinking that
+it cost its sender a whole stake. On a fork that is never executed it costs nothing ([review-consensus.md](review-consensus.md)). A test holds the core to 1,500 bytes a block over 1,800 blocks with transfers.
 
 ## A proposer waits a moment for the certificate
 

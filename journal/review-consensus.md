@@ -13,31 +13,47 @@ The tests of the first four were seen to fail before their fixes.
 | 2 | **One validator could stop certificates above 256 hosts**, until senders went round the relays (27 s by docs/votes.md), and again each time they came back. It sends its genuine share to every group's relays; or a larger attacker sends the roots one aggregate across the groups | Sums that overlap cannot be added. The argument that overlap is harmless holds for shares, not for relays' sums | Relays add only their own group; roots also pack without pieces that span groups. `route/groups_test.go` |
 | 3 | **Whoever surrounds a node could keep its stale head leased for ever**, by passing on finalizations and nothing else | A finalization ended rule 13's silence, but raises no position, so nothing was seen to be missing | It now starts the two-slot clock. `TestFinalizationsOfBlocksThatNeverCome…` |
 | 4 | One proposer's orphans, all of one slot, filled the inbox and put out later honest blocks. Their made-up parents were fetched ahead of certified blocks | The newest went first, and only gossip was limited by slot | Blocks that share a slot go first, and certified blocks are fetched first. `TestOneProposersOrphans…` |
-| 5 | A stranger who repeated old blocks was asked first for every missing one, and could add a slot to each fetch | The relayer was noted before its block was checked | Only one who brings a new block is noted. No test: the only symptom is a delay |
+| 5 | A stranger who repeated old blocks was asked first for every missing one, and could add a slot to each fetch | The relayer was noted before its block was checked | Only one who brings a new block is noted. `TestRepeatingAnOldBlock…`, written later, fails without it |
 
 `larchmont-lab simulate --runs 100` kept every promise afterwards. It had also kept them before: its attackers make up no
 deposits, it does not starve a node of all but finalizations, and the vote simulator's liars only forge or drop.
 
-Fix 2 changed the set-up of `TestKeysThatCancel…`, whose three keys are now in the relay's group. Its assertion is the same.
+Fix 2 changed the set-up of `TestKeysThatCancel…`, whose three keys are now in the relay's group. Its assertion is the same, and
+a second reader found it still strict: it hangs without the guard against such keys, and fails if one of them is dropped.
+
+## Fixed afterwards
+Each has a test that was seen to fail.
+
+**Votes were slashable only in their era and the next**, and small deposits can keep an era to about a minute. Keeping a week of
+sets would take 850 MB (arithmetic: 10,000 sets of 84 KB). The review proposed keeping their hashes. Neither is needed: a good aggregate
+shows that its keys signed, whichever set they are listed in, provided that each has proved possession. So old evidence brings a set, and
+counts if every signer in it is still registered, which all are for the withdrawal delay. The state is unchanged, and such evidence
+is 84 KB larger. A longer window was no use without a way in, so `POST /v1/evidence` takes votes that are found late.
+
+**A block with a made-up deposit kept a copy of the validators**: 171 KB measured for 1,500, so over 5 GB for 600 slots on each of 64 forks.
+Sharing chunks was passed over, since one block's 64 made-up exits can touch them all. A budget for unexecuted blocks could starve an honest
+fork after a partition. Now a block keeps only the records that it changed, and a whole copy once those add up to one: 3.4 KB measured,
+with eight or nine changes a block. A fork can change each of 8,192 records about twice, so 64 forks come to some 250 MB (arithmetic).
+
+The fuzzer of host records has now run: 584,000 inputs in two minutes, and no failure. It needs `-fuzzminimizetime 1x`.
 
 ## Left, worst first
 These come from reading; none was run. Figures are arithmetic.
 
-- **Votes are slashable only in their era and the next**, and small deposits can keep eras to about a minute. So a third that
-  causes conflicting finality can be named but probably not burned. The cure is evidence that carries its era's set, proved against
-  a list of set hashes in the registry. That changes the state and the block format.
-- **Forks can cost far more than a kilobyte a block.** A block with a made-up deposit copies the validator table (150 KB for 1,500),
-  and a losing fork is never executed. An hour without finality gives a third of the stake 600 slots on each of 64 forks: over 5 GB,
-  served to one victim at a time, since gossip carries only two blocks a slot. It needs a table that shares its unchanged parts.
 - **Deposit proofs are checked on the driver's goroutine**: up to 64 pairings, some 0.1 s, for a block. Anyone who holds a few
   minimum stakes can keep that up for the fees. They belong in the verifier.
 - **The queue of stake requests drains at 64 a payload.** Dust to the staking account at 1,000 a second delays deposits and exits
   by about 30 s for each second that it is paid for. Nothing is lost.
+- A block that pays out a leaver still copies the validators, and one that adds a refund copies the queue of payouts. Both are large only
+  after real exits.
+- Evidence that waits for a block is lost in a restart.
+- Era proofs are never pruned. Someone who makes a real deposit every minute adds 120 MB a day.
 - A validator's orphans can still hold all four by-hash fetchers for their timeouts. Catch-up by ranges does not use them.
 - A certificate inside a fetched or refused block raises the position without being forwarded (rule 3). Rule 11 repeats it after 4 slots.
 - Records that differ between relays can still overlap two groups' sums (docs/votes.md).
 - A peer can be served this node's own block from the store just before its sync. Rule 12 keeps a restarted node from signing that slot again.
 - Signatures cover the chain id but not the beacon genesis. If a beacon chain is ever abandoned and begun again, **its keys must not be used again**.
+  Adding it would change what every receipt checker must be given.
 
 ## Looked at, and sound as far as reading shows
 Proofs of possession, and keys that cancel; bitmaps' padding; list limits in nested SSZ (tried); boundary headers in finality and era

@@ -36,7 +36,8 @@ chunk changes within minutes (arithmetic). None of this has been tried with a st
   those very bytes. It no longer claims that a host relays before its mesh has formed, which was never true; `Topic` says so.
 - **Resuming a snapshot, with its distance raised from 32 to 39: hid a bug.** At 32 the node installed the snapshot,
   found itself still far behind, and fetched another: 8 chunks for 4. It is 32 again.
-- The model test of forks now skips three restarts in four. It still restarts, and the crash test covers every write.
+- The model test of forks came to skip three restarts in four. The old rate took it from 2.5 s to 8.2 s, and rarer restarts do let
+  memory fill, so half of its runs now have each rate.
 
 ## The two fixes for the livelock after a split
 The chain's (a run of payloads keeps the disk for 2 s) is sound and needed. It never moves finality, the node says
@@ -45,14 +46,26 @@ rival's payloads keep coming less than 2 s apart, the node neither builds nor vo
 heartbeat while payloads are in flight) is sound, since it withholds only a repeat of the same choice and lease, but
 adds nearly nothing to the chain's.
 
+## Fixed afterwards
+Each test was seen to fail on the code as it was.
+
+| Weakness | Fix | Test |
+|---|---|---|
+| **An id alone asked every segment of the index**, under the lock that commits wait for: 4,946 block reads with 120 days of history | Old segments are catalogued in the background, in volumes of 50 days. One index for all time would put a random write beside each transfer, and could not be pruned by range. The replay guard never reads the catalogue | `TestALookUpByIDAlone…` allows 100 reads |
+| One caller could sit in all of a service's places | Free places are anyone's, but the subnet with most yields to one with fewer, and a guest to a peer. A fixed share would have slowed a lone node that is catching up | `TestACallerWhoSits…` |
+| Waiting gossip was bounded only by count: one peer had all of its 48 MiB held | The sieve also counts bytes, so what it drops is not marked as seen | `TestGossipThatWaits…` |
+| Two addresses could take all HTTP connections | A reserve for clients with fewer than four | `TestAFewSites…` |
+| One stranger could hold all four lent snapshots | One for each peer's subnet, and none for guests | `TestOneReaderWhoAsks…` |
+| After some 240 block times unsettled (arithmetic), rival terminal blocks are cheap, and each was executed and stored | Past 32, only one that a payload extends. A floor on their difficulty would fail a node whose first was cheap. Lighter forks do get such a floor | `TestAFloodOfTerminalBlocks…`, `TestAForkThatHasLet…` |
+| A snapshot dropped the transfers of the blocks that it orphaned | The newest 100,000 go back to the pool | `TestASnapshotGivesBack…` |
+| A legacy node that restarted while cut off forgot what it had buried | It reads the newest 8,192 back from its chain | `TestALegacyNodeRestarted…` |
+
+Two older tests of snapshots now name their readers, since asking alone no longer keeps one. Their assertions are the same.
+
 ## Left
-1. **A look-up by id alone reads every segment of the index**, under the lock that commits wait for, and all history
-   is kept by default. An unknown id costs 10 ms after a month and 120 ms after a year (arithmetic, at 16 µs a segment),
-   and one address may ask 2,000 times a second. Public nodes should set `history`. The remedy is a coarser index for old segments.
-2. A caller that never reads can hold all of a service's places at one node for 30 s at a time; two addresses can take all
-   HTTP connections; a stranger can hold a node's four lent snapshots; three can hold the places for long walks. Identities
-   are free, so these need limits by subnet, or scoring.
-3. If the handoff stays unsettled for some 240 block times (arithmetic), a fork just under the threshold has had time to
-   lower its difficulty, and rival terminal blocks become cheap. Each is executed and stored until the handoff settles.
-4. A snapshot's pin does not survive its server's restart, and the rule against a second snapshot does not survive the client's.
-5. Gossip waiting to be judged is bounded by count (256 queued, 256 a topic), which at 16 MiB a message is too much.
+1. Peers in a few subnets can still hold a node's lent snapshots, or a service with two places, and three identities can hold the
+   places for long walks. That needs scoring.
+2. A snapshot's pin does not survive its server's restart, since Pebble's snapshots do not; the reader goes on with other peers. The
+   rule against a second snapshot does not survive the client's.
+3. A node that imports more than 16,000 transfers a second outruns the catalogue, and look-ups are slow until that has caught up.
+4. The count of terminal blocks starts again with the process, and a proposer can add one, with its fork, for each block that it sends.
