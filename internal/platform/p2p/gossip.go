@@ -160,14 +160,23 @@ func (t *Topic) Peers() []PeerID {
 // Leave ends the subscription for good.
 func (t *Topic) Leave() { t.stopRelay() }
 
-// sieve drops the messages of guests, and of peers that are over their allowance or backlog.
+// heeds reports whether gossip is taken from a host: a peer, or a guest of our own choosing. An
+// author sends to all its connections, so in a small network each validator has a block in one hop.
+func (h *Host) heeds(id PeerID) bool {
+	h.mu.Lock()
+	chosen := h.protected[id] > 0
+	h.mu.Unlock()
+	return chosen || h.isPeer(id)
+}
+
+// sieve drops the messages of uninvited guests, and of hosts that are over their allowance or backlog.
 // It runs before a message is marked as seen. Dropped any later, a message would count as a duplicate when honest
 // peers brought it, so that whoever was first with it could censor it.
 func (h *Host) sieve(from PeerID, rpc *pubsub.RPC) error {
 	if len(rpc.Publish) == 0 {
 		return nil
 	}
-	isPeer, passed := h.isPeer(from), map[*Topic]float64{}
+	heeded, passed := h.heeds(from), map[*Topic]float64{}
 	rpc.Publish = slices.DeleteFunc(rpc.Publish, func(message *pubsubpb.Message) bool {
 		h.mu.Lock()
 		t := h.topics[message.GetTopic()]
@@ -176,7 +185,7 @@ func (h *Host) sieve(from PeerID, rpc *pubsub.RPC) error {
 			return true
 		}
 		passed[t]++
-		if isPeer && passed[t] <= t.allowances.of(from).Tokens() && t.backlog.hasRoom(from) {
+		if heeded && passed[t] <= t.allowances.of(from).Tokens() && t.backlog.hasRoom(from) {
 			return false
 		}
 		t.count.dropped.Inc()

@@ -249,6 +249,40 @@ func TestAProtectedHostIsDialledThroughTheProxyAndStaysAGuest(t *testing.T) {
 	}
 }
 
+func TestAGuestsGossipIsHeededOnlyIfWeChoseThatGuest(t *testing.T) {
+	t.Parallel()
+	var heard sync.Map
+	join := func() (*p2p.Host, *p2p.Topic) {
+		host := p2ptest.New(t, p2ptest.Config())
+		topic, err := host.Join(p2p.TopicConfig{Name: "blocks", Handle: func(_ context.Context, from p2p.PeerID, _ []byte) p2p.Verdict {
+			heard.Store(from, true)
+			return p2p.Ignore
+		}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return host, topic
+	}
+	chooser, chooserTopic := join()
+	chosen, chosenTopic := join()
+	acquaint(t, chooser, chosen)
+	defer chooser.Protect(chosen.ID())()
+	sent := 0
+	p2ptest.Await(t, "the chosen guest is heard", func() bool {
+		for _, topic := range []*p2p.Topic{chooserTopic, chosenTopic} {
+			sent++
+			if err := topic.Publish(t.Context(), fmt.Append(nil, sent)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		_, isHeard := heard.Load(chosen.ID())
+		return isHeard && sent > 40
+	})
+	if _, isHeard := heard.Load(chooser.ID()); isHeard {
+		t.Fatal("an uninvited guest was heard")
+	}
+}
+
 // startProxy speaks just enough SOCKS5: no authentication, and IPv4.
 func startProxy(t *testing.T, connections *atomic.Int32) string {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
