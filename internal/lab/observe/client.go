@@ -20,6 +20,9 @@ const (
 	blockPatience      = 15 * time.Second
 	answerBytesMax     = 64 << 20
 	idleConnectionsMax = 4000
+	// briefCallsMax is shared among the nodes. Without it, slow nodes under a backlog made the lab
+	// run out of open files, and then its proxies and pollers failed too.
+	briefCallsMax, briefCallsEachMin = 2000, 64
 )
 
 var errNoHistory = errors.New("it began from a snapshot, or has pruned its history")
@@ -28,11 +31,17 @@ var errNoHistory = errors.New("it began from a snapshot, or has pruned its histo
 type Client struct {
 	urls []string
 	http *http.Client
+	// briefCalls has, for each node, a place for each merchant's call that asks for no wait.
+	briefCalls []chan struct{}
 }
 
 // NewClient takes each node's base URL.
 func NewClient(urls []string) *Client {
-	return &Client{urls: urls, http: &http.Client{Transport: &http.Transport{
+	briefCalls := make([]chan struct{}, len(urls))
+	for node := range briefCalls {
+		briefCalls[node] = make(chan struct{}, max(briefCallsEachMin, briefCallsMax/len(urls)))
+	}
+	return &Client{urls: urls, briefCalls: briefCalls, http: &http.Client{Transport: &http.Transport{
 		MaxIdleConns:        idleConnectionsMax,
 		MaxIdleConnsPerHost: max(4, idleConnectionsMax/len(urls)),
 		IdleConnTimeout:     20 * time.Second,
@@ -60,6 +69,21 @@ func (c *Client) call(ctx context.Context, node int, path string, body []byte, l
 		reply.Code = "unreadable"
 	}
 	return reply
+}
+
+// merchantCall is a call that the node may hold for up to wait. One that finds no place in time
+// counts as unanswered, as it would have been in the node's own queue.
+func (c *Client) merchantCall(ctx context.Context, node int, path string, body []byte, wait time.Duration, answer any) record.Reply {
+	began := time.Now()
+	if wait == 0 {
+		select {
+		case c.briefCalls[node] <- struct{}{}:
+			defer func() { <-c.briefCalls[node] }()
+		case <-time.After(patience):
+			return record.Reply{Node: node, AskedMs: began.UnixMilli(), AtMs: time.Now().UnixMilli()}
+		}
+	}
+	return c.call(ctx, node, path, body, wait+patience, answer)
 }
 
 // exchange returns status 0 unless a whole answer came.
@@ -144,7 +168,7 @@ func (c *Client) Balance(ctx context.Context, node int, address, at string) reco
 		Balance uint64          `json:"balance,string"`
 		Block   record.BlockRef `json:"block"`
 	}
-	reply := c.call(ctx, node, "/v1/accounts/"+address+"?at="+at, nil, patience, &body)
+	reply := c.merchantCall(ctx, node, "/v1/accounts/"+address+"?at="+at, nil, 0, &body)
 	reply.Block = body.Block
 	return record.BalanceRead{Reply: reply, Address: address, At: at, Balance: body.Balance}
 }
@@ -168,7 +192,7 @@ func (c *Client) transferCall(ctx context.Context, node int, path string, transf
 		Final          bool
 		Block          record.BlockRef
 	}
-	reply := c.call(ctx, node, path, transfer, wait+patience, &body)
+	reply := c.merchantCall(ctx, node, path, transfer, wait, &body)
 	reply.Block = body.Block
 	return record.Answer{Reply: reply, Status: body.Status, Final: body.Final, Reason: body.Reason}
 }
