@@ -104,6 +104,10 @@ func (a *Archive) ReadChain(ctx context.Context, n *record.Node) error {
 			name = "finalized" // A node that is behind still serves what is final.
 			continue
 		}
+		if err == nil && name == "head" {
+			name = block.Hash // Asked for as the head, even a final block is labelled head.
+			continue
+		}
 		if errors.Is(err, errNoHistory) && finalized > 0 {
 			chain = append(chain, make([]record.Link, height)...)
 			break
