@@ -186,6 +186,18 @@ func TestWhatThePromisesAllowIsNotHeldAgainstARun(t *testing.T) {
 	}
 }
 
+func TestACutBetweenEnginesAloneLeavesTheQuorum(t *testing.T) {
+	rec := honest()
+	rec.Faults = []record.Fault{fault("partition", 20, lastHeight, 0), fault("partition", 20, lastHeight, 1)}
+	rec.Faults[0].Part, rec.Faults[1].Part = "engine", "engine"
+	if report := Run(rec, true); !report.Passed() {
+		t.Errorf("finality was held against it: %+v", report.Promises["live"])
+	}
+	if rec.Transfers[25].Answers[0].AtMs += 130_000; Run(rec, true).Promises["live"].Held {
+		t.Error("a wait of over two minutes was excused")
+	}
+}
+
 func TestARunThatWasNotTheScenarioIsVoid(t *testing.T) {
 	for want, doctor := range map[string]func(r *record.Record){
 		"fell short":   func(r *record.Record) { r.Loads[0].Arrivals /= 2 },

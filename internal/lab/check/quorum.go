@@ -44,6 +44,7 @@ func (r *run) active(f record.Fault, atMs int64) bool {
 func (r *run) quorumAt(atMs int64) (surely, possibly bool) {
 	conducts := make([]conduct, len(r.Setup.Nodes))
 	// Nodes are connected if they are on the same side of every cut. A one-way cut still lets some votes meet.
+	// A cut between engines stops no vote, but until the handoff is final it may keep the terminal block from a voter.
 	sureSides, possibleSides := make([]string, len(conducts)), make([]string, len(conducts))
 	for i, f := range r.Faults {
 		if !r.active(f, atMs) {
@@ -51,10 +52,10 @@ func (r *run) quorumAt(atMs int64) (surely, possibly bool) {
 		}
 		for _, node := range f.Targets {
 			conducts[node] = max(conducts[node], r.conductUnder(f))
-			if f.Action == "partition" {
+			if f.Action == "partition" && (f.Part != "engine" || f.FromMs < r.firstFinalPayloadAfter(0)) {
 				sureSides[node] += fmt.Sprint(i, " ")
 			}
-			if f.Action == "partition" && !f.OneWay {
+			if f.Action == "partition" && f.Part != "engine" && !f.OneWay {
 				possibleSides[node] += fmt.Sprint(i, " ")
 			}
 		}
