@@ -17,17 +17,18 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/lab/observe"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
+	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 const (
-	// drainWithin is past the 3 epochs in which finality must return and the 120 s in which outcomes must follow.
-	drainWithin   = 220 * time.Second
-	catchUpWithin = 2 * time.Minute
-	chainsAtOnce  = 8
-	chainTries    = 3
-	auditsOfEach  = 200
+	// outcomesWithin is past the 120 s in which outcomes must follow the return of finality.
+	outcomesWithin = 124 * time.Second
+	catchUpWithin  = 2 * time.Minute
+	chainsAtOnce   = 8
+	chainTries     = 3
+	auditsOfEach   = 200
 	// lingerFor keeps a host's nodes up while other hosts take their last readings.
 	lingerFor = 20 * time.Second
 )
@@ -39,9 +40,15 @@ func (r *run) drain(ctx context.Context) {
 		observe.Sleep(ctx, r.Drain)
 		return
 	}
-	waitFor(ctx, drainWithin, func() bool {
+	// A run may end before its terminal block, or with nothing open, and must still see the handoff through.
+	if r.plan.RunUntil.Anchor != scenario.Terminal {
+		r.awaitTerminal(ctx)
+	}
+	threeEpochs := time.Duration(3*r.file.Beacon().EpochSlots) * r.plan.Network.Slot.Duration
+	waitFor(ctx, threeEpochs+outcomesWithin, func() bool {
 		_, open, _ := r.merchants.Progress()
-		return open == 0
+		_, final := r.timeline.finality.time()
+		return open == 0 && final
 	})
 	var finalized uint64
 	for _, n := range r.nodes {

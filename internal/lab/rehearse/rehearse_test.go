@@ -54,3 +54,17 @@ func TestAnEarlyTerminalBlockMovesOnlyTheSpansThatItWouldCancel(t *testing.T) {
 		})
 	}
 }
+
+func TestARunWaitsForTheTerminalBlockAsLongAsWorkIsDone(t *testing.T) {
+	for minedFor, want := range map[time.Duration]bool{time.Hour: true, 10 * time.Minute: false} {
+		synctest.Test(t, func(t *testing.T) {
+			start := time.Now()
+			line := timeline{start: start, forecast: start.Add(time.Minute), terminal: newEvent()}
+			defer time.AfterFunc(time.Hour, func() { line.terminal.mark(time.Now()) }).Stop()
+			work := func() uint64 { return uint64(min(time.Since(start), minedFor) / time.Minute) }
+			if got := line.awaitTerminal(t.Context(), 5*time.Minute, work); got != want {
+				t.Errorf("with mining for %v it saw the terminal block: %t, after %v", minedFor, got, time.Since(start))
+			}
+		})
+	}
+}

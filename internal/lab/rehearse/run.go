@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// terminalLateMin is the least time past the forecast that a run waits for the terminal block.
+	// terminalLateMin is the least time without a new work block for which a run waits for the terminal one.
 	terminalLateMin = 5 * time.Minute
 	problemsMax     = 50
 )
@@ -201,16 +201,26 @@ func (r *run) perform(ctx, paying context.Context) {
 			r.merchants.Send(paying, arrivals, i)
 		})
 	}
-	giveUp := time.AfterFunc(time.Until(r.timeline.forecast)+r.terminalPatience(), func() {
-		if _, seen := r.timeline.terminal.time(); !seen && r.plan.RunUntil.Anchor == scenario.Terminal {
-			r.problem("no terminal block came within %v of the forecast", r.terminalPatience())
-			stop()
-		}
-	})
-	defer giveUp.Stop()
-	r.timeline.await(running, r.plan.RunUntil)
+	if r.plan.RunUntil.Anchor != scenario.Terminal || r.awaitTerminal(running) {
+		r.timeline.await(running, r.plan.RunUntil)
+	}
 	stop()
 	players.Wait()
+}
+
+// awaitTerminal waits as long as the work chain grows: a few miners may be all that a fault has left.
+func (r *run) awaitTerminal(ctx context.Context) bool {
+	patience := r.terminalPatience()
+	seen := r.timeline.awaitTerminal(ctx, patience, func() (work uint64) {
+		for _, n := range r.nodes {
+			work = max(work, n.status().TotalWork)
+		}
+		return work
+	})
+	if !seen && ctx.Err() == nil {
+		r.problem("no terminal block came, and nothing was mined for %v", patience)
+	}
+	return seen
 }
 
 // terminalPatience allows for bad luck, and for faults that stop the miners for a time.

@@ -69,6 +69,27 @@ func (t *timeline) await(ctx context.Context, when scenario.Time) bool {
 	return observe.Sleep(ctx, time.Until(at))
 }
 
+// awaitTerminal reports false if ctx ended first, or if past the forecast the total
+// work did not rise for the span of patience.
+func (t *timeline) awaitTerminal(ctx context.Context, patience time.Duration, totalWork func() uint64) bool {
+	var most uint64
+	for deadline := t.forecast.Add(patience); time.Now().Before(deadline); {
+		select {
+		case <-t.terminal.happened:
+			return true
+		case <-ctx.Done():
+			return false
+		case <-time.After(time.Second):
+		}
+		if work := totalWork(); work > most {
+			if most = work; time.Now().After(t.forecast) {
+				deadline = time.Now().Add(patience)
+			}
+		}
+	}
+	return false
+}
+
 // awaitSpan waits for from. Mining is random, and a terminal block that comes early
 // can put the span's end before its beginning; the span then begins at that block.
 func (t *timeline) awaitSpan(ctx context.Context, from, until scenario.Time) bool {
