@@ -31,6 +31,8 @@ func TestAKeyMovesBetweenRunningNodes(t *testing.T) {
 
 	// The first node has a third of the stake, so what is left finalizes only with the moved key.
 	c.cutPower(c.nodes[0])
-	c.awaitSettling(from, to)
+	for range 3 { // Its last votes may still finalize a block or two.
+		c.awaitSettling(from, to)
+	}
 	c.requireOneChain(from, to)
 }
