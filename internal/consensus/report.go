@@ -89,7 +89,7 @@ func (n *node) registerMetrics() {
 		return float64(n.collector.Status().OnlineStake) / float64(view().Verifier.Newest().Total())
 	})
 	flag("syncing", "1 while the head is not served.", func() bool { return view().Syncing != "" })
-	flag("halted", "1 if the network finalized what this node holds invalid.", func() bool { return view().Halt != "" })
+	flag("halted", "1 if the network is bound to a block that this node holds invalid.", func() bool { return view().Halt != "" })
 	flag("voting", "1 while this node's validators may vote.", func() bool { return view().Voting })
 	flag("engine_up", "1 while the engine answers and has the same settings.", func() bool { return n.feeder.Trouble() == nil })
 }

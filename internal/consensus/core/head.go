@@ -166,5 +166,26 @@ func (c *Core) halted() string {
 			return fmt.Sprintf(reason, n.first(func(n *node) bool { return n.invalid }).ref(), c.config.Handoff)
 		}
 	}
+	if n := c.barredTransition(); n != nil {
+		return fmt.Sprintf("the network notarized a handoff on terminal block %s, which this node holds invalid under the handoff rule %q; "+
+			"it is too late to override that, so put the earlier network file back, or pin that block", n.extends, c.config.Handoff)
+	}
 	return c.halt
+}
+
+// barredTransition returns an invalid transition block that the node's position rests on. No chain
+// without that block can reach the position, and somebody may hold its finalization already.
+func (c *Core) barredTransition() *node {
+	cs := &c.certificates
+	if reach, _ := c.reach(c.head); cs.highest == nil || !reach.Less(cs.position) {
+		return nil
+	}
+	notarized := c.tree.nodes[cs.highest.Statement.Block]
+	if notarized == nil {
+		return nil
+	}
+	if n := notarized.first(func(n *node) bool { return n.invalid }); n != nil && !n.extends.IsZero() {
+		return n
+	}
+	return nil
 }
