@@ -196,7 +196,6 @@ func (n *node) assemble(context.Context) (err error) {
 	n.relay = relay.New(relay.Config{
 		Host: n.host, Pool: n.pool, Legacy: func() bool { return n.chain.Settings() == nil }, Clock: n.Clock, Metrics: n.metrics,
 		NextProposalMs: n.engine.NextProposalMs, Mined: n.chain.Unsettled,
-		Staked: func() bool { return n.chain.Status().Finalized != nil },
 	})
 	if n.peers, err = peers.New(peers.Config{Host: n.host, Chain: n.chain, Logger: n.Logger}); err != nil {
 		return err

@@ -22,7 +22,7 @@ const (
 
 	// dialAhead allows for a handshake on a slow link, and askAhead for a round trip.
 	dialAhead = 20 * time.Second
-	askAhead  = 5 * time.Second
+	askAhead  = 4 * time.Second
 	askEvery  = time.Second
 	askLasts  = 3 * time.Second
 )
@@ -43,7 +43,7 @@ func (r *Relay) gather(ctx context.Context) {
 		proposalMs := r.config.NextProposalMs()
 		ahead := r.config.Clock.Until(proposalMs)
 		if proposalMs != 0 && ahead > -askEvery && ahead < dialAhead {
-			sources = append(r.config.Host.Strangers(sourcesMax), r.config.Host.Peers()...)
+			sources = r.config.Host.Strangers(sourcesMax)
 		}
 		r.hold(held, sources)
 		for _, id := range sources {
@@ -83,12 +83,12 @@ func (r *Relay) receiveAsk(from p2p.PeerID, message []byte) error {
 	return nil
 }
 
-// currentGatherers returns those who have lately asked.
+// currentGatherers returns those who have lately asked and, not being peers, would get nothing otherwise.
 func (r *Relay) currentGatherers() []p2p.PeerID {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.forgetLapsed()
-	return slices.Collect(maps.Keys(r.gatherers))
+	return slices.DeleteFunc(slices.Collect(maps.Keys(r.gatherers)), func(id p2p.PeerID) bool { return r.links[id] != nil })
 }
 
 // forgetLapsed requires mu.

@@ -63,8 +63,6 @@ type Config struct {
 	// Mined returns the newest transfers on the node's chain. A legacy node that has just started
 	// cannot tell which of them it took while it was cut off. It may be nil.
 	Mined func(count int) []ledger.Transfer
-	// Staked reports whether blocks come from proposers, so that only they need transfers.
-	Staked func() bool
 	// NextProposalMs returns when the node next proposes a block, or zero if not soon.
 	NextProposalMs func() uint64
 	Clock          clock.Clock
@@ -280,9 +278,6 @@ func (r *Relay) beat() {
 		for _, id := range r.currentGatherers() {
 			r.send(&link{id: id}, false, own)
 		}
-	}
-	if r.config.Staked != nil && r.config.Staked() {
-		own, news = nil, nil
 	}
 	welcome := sync.OnceValue(r.welcome)
 	links, asksQuiet := r.rankedLinks()
