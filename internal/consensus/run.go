@@ -30,6 +30,7 @@ type process struct {
 
 	chainID wire.Hash
 	engine  engineapi.Engine
+	filler  engineapi.Filler
 	node    atomic.Pointer[node] // Nil unless the beacon chain runs.
 }
 
@@ -49,7 +50,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	p := &process{Config: config, chainID: file.ChainID()}
-	if p.engine = engineapi.NewClient(config.Settings.Engine.Listen, secret, config.Clock); config.WrapEngine != nil {
+	client := engineapi.NewClient(config.Settings.Engine.Listen, secret, config.Clock)
+	if p.engine, p.filler = client, client; config.WrapEngine != nil {
 		p.engine = config.WrapEngine(p.engine)
 	}
 	if p.FS == nil {
