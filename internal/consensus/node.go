@@ -163,8 +163,7 @@ func (n *node) openNetwork(ctx context.Context) error {
 		Host: n.host, Store: n.store, Driver: n.driver, Checker: beacon.NewChecker(n.chainID),
 		Slots: n.slots, Trusted: n.trusted, Clock: n.Clock, Logger: n.Logger,
 	})
-	n.gossip, err = peers.JoinGossip(peers.GossipConfig{Host: n.host, Slots: n.slots, Logger: n.Logger, OnBlock: n.syncer.Gossiped,
-		ChainID: n.chainID, Filler: n.filler, Exchange: n.syncer.Exchange()})
+	n.gossip, err = peers.JoinGossip(peers.GossipConfig{Host: n.host, Slots: n.slots, Logger: n.Logger, OnBlock: n.syncer.Gossiped})
 	if err == nil {
 		n.collector, err = collect.New(collect.Config{
 			Host: n.host, ChainID: n.chainID, Slots: n.slots, Keys: n.keys,

@@ -30,7 +30,6 @@ type process struct {
 
 	chainID wire.Hash
 	engine  engineapi.Engine
-	filler  engineapi.Filler
 	node    atomic.Pointer[node] // Nil unless the beacon chain runs.
 }
 
@@ -50,8 +49,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	p := &process{Config: config, chainID: file.ChainID()}
-	client := engineapi.NewClient(config.Settings.Engine.Listen, secret, config.Clock)
-	if p.engine, p.filler = client, client; config.WrapEngine != nil {
+	if p.engine = engineapi.NewClient(config.Settings.Engine.Listen, secret, config.Clock); config.WrapEngine != nil {
 		p.engine = config.WrapEngine(p.engine)
 	}
 	if p.FS == nil {

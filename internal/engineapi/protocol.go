@@ -50,7 +50,7 @@ type (
 
 func isBinary(message any) bool {
 	switch message.(type) {
-	case *idList, *Found, *payloadList, *headerList, *ledger.Block, *ledger.Header:
+	case *payloadList, *headerList, *ledger.Block, *ledger.Header:
 		return true
 	}
 	return false

@@ -39,11 +39,6 @@ func NewHandler(engine Engine, secret [32]byte, now clock.Clock) http.Handler {
 	route(mux, pathAddEra, func(ctx context.Context, in *eraRecord) (*nothing, error) {
 		return &nothing{}, engine.AddEra(ctx, in.Era, in.Proof)
 	})
-	if filler, ok := engine.(Filler); ok {
-		route(mux, pathTransfers, func(ctx context.Context, in *idList) (*Found, error) {
-			return pointer(filler.Transfers(ctx, in.IDs))
-		})
-	}
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		token := strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")

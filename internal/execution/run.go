@@ -217,7 +217,7 @@ func (n *node) run(ctx context.Context) error {
 	head := n.chain.Head()
 	n.Logger.Info("engine started", "url", "http://"+n.public.Addr().String(), "chain", n.chain.ChainID().Short(),
 		"head", head.Ref(), "waiting_transfers", n.pool.Len(), "peer_address", n.host.Address())
-	var served engineapi.Engine = fillingEngine{n.engine, n.pool}
+	var served engineapi.Engine = n.engine
 	if n.WrapEngine != nil {
 		served = n.WrapEngine(served)
 	}
@@ -240,21 +240,6 @@ func (n *node) run(ctx context.Context) error {
 	err := parts.Wait()
 	n.Logger.Info("engine stopped")
 	return err
-}
-
-type fillingEngine struct {
-	*engine.Engine
-	pool *pool.Pool
-}
-
-func (e fillingEngine) Transfers(_ context.Context, ids []wire.Hash) (found engineapi.Found, err error) {
-	found.Transfers = make([]ledger.Transfer, 0, len(ids))
-	for place, id := range ids {
-		if transfer, held := e.pool.Get(id); held {
-			found.Places, found.Transfers = append(found.Places, uint32(place)), append(found.Transfers, transfer)
-		}
-	}
-	return found, nil
 }
 
 func (n *node) mine(ctx context.Context) {

@@ -134,9 +134,6 @@ func (s *Syncer) Gossiped(ctx context.Context, from p2p.PeerID, block *beacon.Bl
 	return relay, err
 }
 
-// Exchange returns the means to ask peers for blocks.
-func (s *Syncer) Exchange() *peers.Exchange { return s.exchange }
-
 // Progress says what is being fetched and how long it may take. It is empty if nothing is.
 func (s *Syncer) Progress() string { return s.progress.String() }
 

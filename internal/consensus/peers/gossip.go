@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 
-	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -24,12 +23,9 @@ const (
 
 // GossipConfig says what becomes of the blocks that peers gossip.
 type GossipConfig struct {
-	Host     *p2p.Host // Not yet running.
-	Slots    beacon.Clock
-	Logger   *slog.Logger
-	ChainID  wire.Hash
-	Filler   engineapi.Filler
-	Exchange *Exchange
+	Host   *p2p.Host // Not yet running.
+	Slots  beacon.Clock
+	Logger *slog.Logger
 	// OnBlock reports whether to relay a block. An error that wraps [p2p.ErrMisbehaved] bans the peer.
 	OnBlock func(ctx context.Context, from p2p.PeerID, block *beacon.Block) (relay bool, err error)
 }
@@ -54,7 +50,7 @@ func JoinGossip(config GossipConfig) (_ *Gossip, err error) {
 
 // Publish sends a block to every peer.
 func (g *Gossip) Publish(ctx context.Context, block *beacon.Block) {
-	encoded, err := wire.Marshal(shorten(block, g.config.ChainID))
+	encoded, err := wire.Marshal(block)
 	if err == nil {
 		err = g.topic.Publish(ctx, encoded)
 	}
@@ -73,13 +69,9 @@ func (g *Gossip) judge(ctx context.Context, from p2p.PeerID, encoded []byte) p2p
 	if g.config.Host.Banned(from) { // For something that it sent just before this.
 		return p2p.Ignore
 	}
-	short := new(shortBlock)
-	if wire.Unmarshal(encoded, short) != nil {
+	block := new(beacon.Block)
+	if wire.Unmarshal(encoded, block) != nil {
 		return p2p.Reject
-	}
-	block := g.restore(ctx, from, short)
-	if block == nil {
-		return p2p.Ignore
 	}
 	switch relay, err := g.config.OnBlock(ctx, from, block); {
 	case errors.Is(err, p2p.ErrMisbehaved):
