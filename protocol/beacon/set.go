@@ -29,8 +29,6 @@ type Set struct {
 	AnchorSlot Slot      `json:"anchor_slot"` // Of the last era's boundary, which fixed this set.
 	Seed       wire.Hash `json:"seed"`        // Draws the proposers.
 	Members    []Member  `json:"members" ssz-max:"8192"`
-	// PassedOver lists the members, by index, who vote but are not drawn to propose.
-	PassedOver []uint16 `json:"passed_over,omitempty" ssz-max:"8192"`
 }
 
 // GenesisSet returns the set of era 0.
@@ -143,20 +141,8 @@ func (c *Committee) Blocks(picked Bitmap) bool { return c.Total()-c.Stake(picked
 // Draw returns the member whom this set's seed gives a slot, with chances in proportion to stake.
 func (c *Committee) Draw(slot Slot) Member {
 	lot := wire.Sum("larchmont/proposer/v1", c.Seed[:], binary.LittleEndian.AppendUint64(nil, uint64(slot)))
-	// At most a third of the stake is passed over, so the redraws all but never run out.
-	const redrawsMax = 32
-	for range redrawsMax {
-		if !slices.Contains(c.PassedOver, uint16(c.pick(lot))) {
-			break
-		}
-		lot = wire.Sum("larchmont/redraw/v1", lot[:])
-	}
-	return c.Members[c.pick(lot)]
-}
-
-func (c *Committee) pick(lot wire.Hash) int {
 	// The remainder of 128 bits favours no unit of stake by more than 2^-64.
 	unit := bits.Rem64(binary.LittleEndian.Uint64(lot[:]), binary.LittleEndian.Uint64(lot[8:]), uint64(c.Total()))
 	i, _ := slices.BinarySearch(c.stakeThrough, ledger.Amount(unit+1))
-	return i
+	return c.Members[i]
 }

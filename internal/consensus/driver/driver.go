@@ -229,8 +229,7 @@ func (d *Driver) step(event core.Event) core.Output {
 	}
 	if out.Save.Finality != nil {
 		for _, era := range out.Save.Finality.Eras {
-			d.log.Info("an era has ended", "next", era.Next.Era, "validators", len(era.Next.Members),
-				"passed_over", len(era.Next.PassedOver))
+			d.log.Info("an era has ended", "next", era.Next.Era, "validators", len(era.Next.Members))
 		}
 	}
 	if out.Refused != nil {

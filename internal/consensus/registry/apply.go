@@ -32,7 +32,6 @@ func (r Rules) Apply(state *State, parent beacon.Ref, block *beacon.Block) (*Sta
 		}
 		t.slash(&block.Body.Evidence[i])
 	}
-	t.attend(parent.Slot, block.Body.Certificate())
 	if certificate := block.Body.Certificate(); certificate != nil {
 		t.opener = beacon.Ref{}
 		if certificate.Statement.Kind == beacon.Finalize {
@@ -170,7 +169,7 @@ func (t *transition) atBoundary() bool {
 	if t.tables.next != nil || t.slot < anchor+t.epochs(eraEpochsMin) {
 		return false
 	}
-	return t.attendanceChanged() || t.slot >= t.tables.oldestChangeSlot+t.epochs(changeAgeEpochs) || t.slot >= anchor+t.epochs(eraEpochsMax)
+	return t.slot >= t.tables.oldestChangeSlot+t.epochs(changeAgeEpochs) || t.slot >= anchor+t.epochs(eraEpochsMax)
 }
 
 // fixNextSet lets in and out, in order of deposit and within the churn limit, the changes that are old enough.
@@ -197,7 +196,6 @@ func (t *transition) fixNextSet() error {
 	if len(set.Members) == 0 { // The last validators stay until others come, or nobody could let those in.
 		set.Members, validators = current.Members, before
 	}
-	set.PassedOver = t.absentAmong(set.Members)
 	next, err := beacon.NewCommittee(set)
 	if err != nil {
 		return fmt.Errorf("its chain's deposits make no validator set: %w", err)

@@ -17,10 +17,9 @@ type State struct {
 	mix wire.Hash // Of every reveal so far.
 	// opener opened the block's position. Its hash is zero if it is the block itself, which a state
 	// that is hashed into the block cannot name.
-	opener     beacon.Ref
-	owed       payouts
-	attendance attendance
-	tables     *tables
+	opener beacon.Ref
+	owed   payouts
+	tables *tables
 }
 
 // payouts are the withdrawals that are due, oldest first. Payloads drain them faster than they can fill.
@@ -88,7 +87,7 @@ func (t *tables) committees() []*beacon.Committee {
 
 // Root is the header's StateRoot.
 func (s *State) Root() wire.Hash {
-	return wire.Sum("larchmont/registry/v1", s.mix[:], wire.MustMarshal(&s.opener), wire.MustMarshal(&s.attendance), s.owed.root[:], s.tables.root[:])
+	return wire.Sum("larchmont/registry/v1", s.mix[:], wire.MustMarshal(&s.opener), s.owed.root[:], s.tables.root[:])
 }
 
 // Opener returns the block that opened the position of self, the block whose state this is.
@@ -158,10 +157,9 @@ func (s *State) Admits(evidence *beacon.Evidence) bool {
 }
 
 type encodedSummary struct {
-	Mix        wire.Hash
-	Opener     beacon.Ref
-	Attendance attendance
-	Owed       []ledger.Withdrawal `ssz-max:"8388608"`
+	Mix    wire.Hash
+	Opener beacon.Ref
+	Owed   []ledger.Withdrawal `ssz-max:"8388608"`
 }
 
 type encodedTables struct {
@@ -173,7 +171,7 @@ type encodedTables struct {
 
 // Summary encodes the small part of the state, which every block changes.
 func (s *State) Summary() []byte {
-	return wire.MustMarshal(&encodedSummary{Mix: s.mix, Opener: s.opener, Attendance: s.attendance, Owed: s.owed.queue})
+	return wire.MustMarshal(&encodedSummary{Mix: s.mix, Opener: s.opener, Owed: s.owed.queue})
 }
 
 // Tables encodes the rest, some 200 to 300 bytes for each validator.
@@ -200,7 +198,7 @@ func Decode(summary, encoded []byte) (*State, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decode the validator registry: %w", err)
 	}
-	return &State{mix: small.Mix, opener: small.Opener, attendance: small.Attendance, owed: newPayouts(small.Owed), tables: t}, nil
+	return &State{mix: small.Mix, opener: small.Opener, owed: newPayouts(small.Owed), tables: t}, nil
 }
 
 func decodeTables(encoded encodedTables) (*tables, error) {
