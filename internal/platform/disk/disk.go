@@ -88,7 +88,7 @@ func (c Config) withDefaults() Config {
 
 func (db *DB) pebbleOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                 db.config.FS,
+		FS:                 sparing{db.config.FS},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		Logger:             pebbleLogger{db},
 		EventListener:      db.eventListener(),

@@ -1,0 +1,29 @@
+package disk
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+// sparing declines Pebble's requests to reserve space. Pebble reserves a whole memtable's worth for
+// each of four logs from its first minute, which is 160 MB a node, to speed up syncs that we make
+// only a few times a slot.
+type sparing struct{ vfs.FS }
+
+func (s sparing) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return spare(s.FS.Create(name, category))
+}
+
+func (s sparing) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return spare(s.FS.ReuseForWrite(old, name, category))
+}
+
+func (s sparing) Unwrap() vfs.FS { return s.FS }
+
+func spare(file vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return sparingFile{file}, nil
+}
+
+type sparingFile struct{ vfs.File }
+
+func (sparingFile) Preallocate(int64, int64) error { return nil }
