@@ -153,16 +153,15 @@ func TestDamagedRowsAreFound(t *testing.T) {
 	fs := vfs.NewMem()
 	store := newStore(t, fs, bankOnly())
 	key, stray := store.slot.accountKey(nil, bank[:]), scattered(1)
-	for name, damage := range map[string]func() error{
-		"changed": func() error { return store.db.Set(key, []byte{1, 0, 0, 0, 0, 0, 0, 0}, pebble.NoSync) },
-		"short":   func() error { return store.db.Set(key, []byte{1}, pebble.NoSync) },
-		"missing": func() error { return store.db.Delete(key, pebble.NoSync) },
-	} {
-		must(t, damage())
+	audit := func(name string, damaging error) {
+		must(t, damaging)
 		if _, err := store.Committed().Audit(context.Background()); !errors.Is(err, disk.ErrCorrupt) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
+	audit("changed", store.db.Set(key, []byte{1, 0, 0, 0, 0, 0, 0, 0}, pebble.NoSync))
+	audit("short", store.db.Set(key, []byte{1}, pebble.NoSync))
+	audit("missing", store.db.Delete(key, pebble.NoSync))
 	store.leaves = newLeafCache() // It still has the row, and would give the right answer.
 	if _, err := store.Committed().Balance(bank); !errors.Is(err, disk.ErrCorrupt) {
 		t.Errorf("a missing row was read as an empty balance: %v", err)
