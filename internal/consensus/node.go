@@ -199,9 +199,9 @@ func (n *node) followNetworkFile(ctx context.Context, file *network.File) {
 			return err
 		}
 		n.file, current = next, next.Handoff
+		n.collector.SetSignal(current.Digest()) // First, so that no report pairs the new settings with the old count.
 		n.feeder.Configure(n.configuration(next))
 		n.driver.Configure(ctx, handoff.RuleOf(current), current.Digest())
-		n.collector.SetSignal(current.Digest())
 		return nil
 	})
 }

@@ -64,6 +64,8 @@ type Status struct {
 	Width          int  // How far delivery has been widened; 0 while votes are being answered.
 	// Aggregators holds one validator's key for each host that this node's votes go to.
 	Aggregators []bls.PublicKey
+
+	signal wire.Hash // What SignalledStake was counted for.
 }
 
 // Collector is a node's part in collecting votes. Its methods are safe for concurrent use.
@@ -146,7 +148,13 @@ func (c *Collector) Announce(certificate beacon.Vote) {
 }
 
 // Status returns figures that are at most a slot old.
-func (c *Collector) Status() Status { return *c.status.Load() }
+func (c *Collector) Status() Status {
+	status := *c.status.Load()
+	if status.signal != *c.records.signal.Load() {
+		status.SignalledStake = 0 // Until it is counted again.
+	}
+	return status
+}
 
 // Run collects votes until ctx ends.
 func (c *Collector) Run(ctx context.Context) error {

@@ -164,6 +164,18 @@ func TestALoneHostCertifiesItself(t *testing.T) {
 	n.awaitCertificate(n.committee, here, node)
 }
 
+func TestStakeBehindOldSettingsIsNeverCountedForNewOnes(t *testing.T) {
+	n := newTestNetwork(t, 4)
+	a := n.start(n.secrets[:1], vfs.NewMem())
+	n.start(n.secrets[1:], vfs.NewMem())
+	p2ptest.Await(t, "all stake agrees", func() bool { return a.Status().SignalledStake == 4 })
+	a.SetSignal(wire.Hash{1})
+	if stake := a.Status().SignalledStake; stake > 1 {
+		t.Fatalf("a stake of %d is said to have settings that only 1 has", stake)
+	}
+	p2ptest.Await(t, "its own stake is counted", func() bool { return a.Status().SignalledStake == 1 })
+}
+
 func TestLateJoinerFetchesRecordsAndKeepsThemAcrossARestart(t *testing.T) {
 	n := newTestNetwork(t, 4)
 	a, b := n.start(n.secrets[:2], vfs.NewMem()), n.start(n.secrets[2:], vfs.NewMem())

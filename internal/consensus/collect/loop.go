@@ -74,7 +74,7 @@ func (l *loop) tick() {
 	}))
 
 	status := Status{
-		SignalledStake: l.listing.signalled, Hosts: len(l.listing.hosts),
+		SignalledStake: l.listing.signalled, signal: l.listing.signal, Hosts: len(l.listing.hosts),
 		Aggregating: l.router.Aggregating(), Width: l.router.Width(), Aggregators: l.router.OnDuty(),
 	}
 	status.Online, status.OnlineStake = l.router.Online()

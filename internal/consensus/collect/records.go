@@ -44,6 +44,7 @@ type batch struct {
 type listing struct {
 	hosts     []route.Host
 	addresses map[route.Peer]string
+	signal    wire.Hash
 	signalled ledger.Amount
 }
 
@@ -64,7 +65,6 @@ type records struct {
 	signer          *signer
 	own             directory.Claim
 	signedAt        time.Time
-	listedSignal    wire.Hash
 	listed, written int // The values of changes when last listed and saved.
 }
 
@@ -132,16 +132,16 @@ func (r *records) refresh() {
 			r.push.Send(neighbours[i], encoded)
 		}
 	}
-	if r.listing.Load() != nil && r.listed == r.changes && r.listedSignal == signal {
+	if last := r.listing.Load(); last != nil && r.listed == r.changes && last.signal == signal {
 		return
 	}
-	next := &listing{addresses: make(map[route.Peer]string), signalled: r.directory.Signalled(signal)}
+	next := &listing{addresses: make(map[route.Peer]string), signal: signal, signalled: r.directory.Signalled(signal)}
 	for _, claim := range r.directory.Hosts() {
 		next.hosts = append(next.hosts, route.Host{Peer: route.Peer(claim.Peer), Keys: claim.Keys})
 		next.addresses[route.Peer(claim.Peer)] = string(claim.Address)
 	}
 	r.listing.Store(next)
-	r.listed, r.listedSignal = r.changes, signal
+	r.listed = r.changes
 }
 
 // claimKeys signs a new record unless the directory already says what we would.

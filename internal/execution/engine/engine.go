@@ -43,6 +43,8 @@ type Contact struct {
 	Report engineapi.Report
 	// Mismatch says how its settings differed from the engine's, if they did.
 	Mismatch error
+
+	digest wire.Hash // The settings that the report is about.
 }
 
 // New returns the engine of a chain.
@@ -51,7 +53,16 @@ func New(c *chain.Chain, candidates Candidates) *Engine {
 }
 
 // Contact returns nil until the consensus layer has exchanged configurations.
-func (e *Engine) Contact() *Contact { return e.contact.Load() }
+func (e *Engine) Contact() *Contact {
+	contact := e.contact.Load()
+	if contact == nil || contact.digest == e.chain.Digest() {
+		return contact
+	}
+	// Agreement with other settings must not pass for agreement with these.
+	outdated := *contact
+	outdated.Report.SignalledStake = 0
+	return &outdated
+}
 
 // NextProposalMs is the consensus layer's last word on when it will ask for a payload, or zero.
 func (e *Engine) NextProposalMs() uint64 {
@@ -187,7 +198,7 @@ func (e *Engine) ExchangeConfiguration(_ context.Context, theirs engineapi.Confi
 	ours := engineapi.Configuration{
 		ChainID: e.chain.ChainID(), Threshold: rule.Threshold, TerminalHash: rule.Pinned, HandoffDigest: e.chain.Digest(),
 	}
-	e.contact.Store(&Contact{At: time.Now(), Report: report, Mismatch: engineapi.Compare(theirs, ours)})
+	e.contact.Store(&Contact{At: time.Now(), Report: report, Mismatch: engineapi.Compare(theirs, ours), digest: theirs.HandoffDigest})
 	return ours, nil
 }
 

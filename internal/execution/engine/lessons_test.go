@@ -386,6 +386,16 @@ func TestCallsInFlightAreJoined(t *testing.T) {
 	}
 }
 
+func TestStakeBehindOtherSettingsIsNotReportedAsAgreeing(t *testing.T) {
+	s := newScene(t)
+	for digest, want := range map[wire.Hash]ledger.Amount{s.node.Digest(): 7, {1}: 0} {
+		_, _ = s.engine.ExchangeConfiguration(t.Context(), engineapi.Configuration{HandoffDigest: digest}, engineapi.Report{SignalledStake: 7})
+		if got := s.engine.Contact().Report.SignalledStake; got != want {
+			t.Errorf("settings %s: got %d, want %d", digest.Short(), got, want)
+		}
+	}
+}
+
 func TestAMismatchOfSettingsIsKeptForOperators(t *testing.T) {
 	s := newScene(t)
 	theirs := engineapi.Configuration{ChainID: s.net.ChainID, Threshold: 5, HandoffDigest: (&network.Handoff{Threshold: 5}).Digest()}
