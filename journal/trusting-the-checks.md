@@ -1,0 +1,47 @@
+# Checks that fail only for a reason
+
+Nothing lands unless `.ci/run` passes, and nothing in it is tried twice. So we ran its steps again and again
+on a 32-core machine with a load average of 50 to 545, and looked into every failure.
+
+| Failure | How often | Cause | Whose fault |
+|---|---|---|---|
+| An hour without finality costs too much memory | 3 of 4 runs with `-race` | Under `-race` Pebble tosses a coin for whether its cache is on the Go heap | The test's store, whose cache is now 1 MB. The limit is unchanged |
+| A missing row is read as empty | 2 of 9 runs | The last damage done was left to a map's order | The test |
+| `handoff status` says ready, and then not | 1 of 2 runs | Stake counted for the old settings was reported beside the new ones | The node: an operator could have been misled |
+| Five rehearsals void, with every promise held | At a load average over 400 | Over 1% of transfers left the load generator late | Nobody's. It is why hungry steps and timed ones never share a stage |
+
+## Ports
+
+Devnets, rehearsals and tests each had their own way to choose ports. The devnet's only looked for free ones,
+which another devnet could take while a part was down. All three now claim bands through `platform/ports`.
+
+## The withheld terminal block
+
+`attackers.toml` passed without any proposal naming the withheld block. There were three reasons.
+
+- One of its two targets had no validators. Miners that have some are now drawn first.
+- The block was mined once its parent was public, about two slots before the handoff. The attacker now mines
+  ahead in private as soon as it is told to, which gives it about fifteen.
+- The forged payload lacked the withdrawals that slashing had made due. By our reading honest nodes would have
+  refused it as invalid, and never reached rule 14's *pending*. It is now built through the node's own proposer.
+
+We rejected naming the block after the handoff too: that raises the count, but one comparison refuses it.
+The next two runs had 2 and 4 such proposals, and no consensus process refused any of them.
+
+## Two changes read by someone else
+
+**The link calibration test** had been widened to -10%/+5% at every size, for the sake of 64 nodes. There
+journeys take one to three hops, so no delays fit 300 to 800 ms, and the model gives 275 to 825. Holding the
+floor would give 300 to 900, a slower network than was asked for, so the calibration stands. The test
+now allows nothing outside the range at the other five sizes, and requires both ends to be nearly reached.
+
+**No grace for news that ends a silence** (`core/lease.go`) only ever withholds a lease, and only from a node
+that was already saying syncing. Voting waits on the lease just once, at start. Undoing either half of the change fails its test.
+
+## What is still left to chance
+
+Proposers are drawn anew in each rehearsal. These figures are arithmetic.
+
+- `attackers.toml` is void if its one `invalid_payload` node has no slot after the handoff: about 1 run in 100.
+- Its withholders have no slot before the handoff in about 1 run in 8. So their proposals are counted, and not required.
+- The fuzzers and the model-based tests draw new inputs each time, and may find a real bug in an unrelated change.
