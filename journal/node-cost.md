@@ -1,0 +1,89 @@
+# What a node costs
+
+**Problem.** A node may take 0.10 core at 104 transfers/s, 0.25 at 1,000/s, and 600 MB. On a quiet machine the
+baseline missed both CPU limits. Under a backlog, proposers missed their slots.
+
+## Result
+
+A quiet 32-core machine; 16 nodes with one validator each, 2 GB of state and two cores for each process; new, skewed
+traffic each time, with every answer checked. The two rates ran side by side, and the commits took turns. Each figure
+is one run's median node, both processes, over the 55 s after the terminal block and the few before it.
+
+| | Baseline, `718f561` | After, `aad852c` | Must | Aim |
+|---|---|---|---|---|
+| Cores at 104/s | 0.130, 0.118, 0.114 | 0.080, 0.083, 0.077 | 0.10 | 0.05, missed |
+| Cores at 1,000/s | 0.307, 0.279, 0.268 | 0.197, 0.204, 0.193 | 0.25 | 0.125, missed |
+| Peak MB at 104/s | 327, 325, 322 | 315, 317, 314 | 600 | 400 |
+| Peak MB at 1,000/s | 469, 470, 481 | 435, 434, 430 | 600 | 400, missed |
+| p99 wait at 104/s, s | 4.64, 4.67, 4.66 | 4.54, 4.58, 4.57 | | |
+| p99 wait at 1,000/s, s | 4.86, 4.73, 4.74 | 4.67, 4.61, 4.61 | | |
+
+The second column holds every change between the two commits, not only those below. The runs are short: they say
+nothing of compactions after hours, and at 104/s the caches were still filling. Both processes map the same 45 MB of
+program, so the memory counts it twice.
+
+The rest ran once each on that machine, with 1,500 validators:
+
+| Command | Outcome |
+|---|---|
+| `bench backlog` | 124,165 waiting transfers were final on all 10 nodes **18.0 s** after the miners resumed, the handoff included. 663 MB, at most 705 |
+| `rehearse scenarios/scale/ten-reads.toml` | p99 4.66 s, against 4.61 to 4.67 above with 0.2 reads. 0.35 core on 12 nodes |
+| `rehearse scenarios/scale/overload.toml` | 37,317 `busy` answers, no slot missed, no silence above 4.3 s, every promise kept. **724 MB, at most 750, so the scenario fails its 600** |
+
+On a machine with several times more runnable threads than cores, the backlog took 24 s once, and 67 to 112 s in
+four runs that were void because the load itself fell behind. Two of those tried ideas from the last table.
+
+## What helped
+
+The shares come from profiles of real engines on a crowded machine, so they rank the costs better than they size them.
+
+**The runtime's monitor thread.** Profiles explained 0.11 of the 0.16 core that the kernel charged. Counting by thread
+found half the rest: Go's monitor, which no profile samples, woke 880 times a second in an engine at 104/s. It polls
+after every wake-up, and a node is woken by every message. We gave nodes of one running network different timer slacks:
+
+| Slack | The monitor's cores, engine + consensus | The node's cores |
+|---|---|---|
+| 50 µs, the kernel's default | 0.018 + 0.008 | 0.132 |
+| 300 µs | 0.012 + 0.006 | 0.121 |
+| **1 ms** | 0.009 + 0.004 | 0.115 |
+
+The price is that a core which is blocked on the disk is handed to other work up to 2 ms later. That was not measured
+on a slow disk.
+
+**A cache of leaves.** Scanning Pebble for leaves took 14% of an engine at 1,000/s, mostly for accounts that it had just
+read. Leaves are now kept with their hashes, so nothing need invalidate them, and the share fell to 5%. Their 25 MB
+replaced 48 MB of block cache. It does little for `bench import`, whose payers seldom repeat.
+
+**A fixed allowance of garbage.** The heap used to double what was live, most of which is the state's tree. It now grows
+by 48 MB, or a quarter. The collector's share rose from 4.5% to 9%; fewer copies in the relay pay for some of that.
+
+**Smaller payloads from slow builders, and turns for clients' calls.** Eight proposals failed on timeouts in the first
+backlog run. A builder now stops filling after 300 ms, though never below 4,096 transfers. Only two calls for each core
+work at once, and beyond 2,048 waiting the node says `busy`. The next run lost no proposal, but the machine was less
+crowded too, so that does not prove either change. A later crowded run lost five first payloads, which have half the time.
+
+## What is left
+
+At 1,000/s on 12 nodes, an engine's samples were: clients' calls 30%, which shrinks as nodes are added; relayed
+signatures 15%; executing and committing 15%; the collector 9%. At 104/s the largest costs are waking for about 110
+messages a second each way, and first reads of accounts. Fewer messages would lengthen the wait.
+
+**Memory under a backlog is bounded, but above 600 MB.** At its peak an engine had 220 MB live: trees 63, the pool about
+50, leaves 28, decoded blocks 19, and buffers. Pebble may take 112 MB more, and a held call about 40 kB, of which one
+client may open 10,000. Consensus rose from 60 to 145 MB, since gossipsub copies a 2.8 MB block for each peer.
+Short blocks are the remedy that we would try next.
+
+## What did not help
+
+| Idea | Seen | So |
+|---|---|---|
+| Blocks of half the size | 603 MB (at most 634) against 688 (722); one crowded run each | Still over, and it would halve capacity |
+| Write buffers of 16 MB, not 32 | `bench import` took 178 µs against 164, side by side | Not taken, though it should save 32 MB (arithmetic) |
+| `GOMEMLIMIT=300MiB` | 555 MB against 624, but both runs were void and their backlogs differed (86,000 and 107,000) | Undecided. A limit near what is live would take the CPU that votes need |
+
+## Wrong guesses
+
+- Nodes seemed to go down under a backlog. It was the lab, whose merchants had used up its open files, so that 371,470
+  calls failed; even its reads of `/proc` did. Its calls to each node are now bounded.
+- A burst cannot make a backlog of 120,000, since blocks carry it away as it comes. The benchmark stops the miners just
+  short of the threshold instead.
