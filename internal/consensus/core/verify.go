@@ -3,9 +3,11 @@ package core
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // Two errors of a [Verifier] are no fault of the sender's. Any other is.
@@ -45,6 +47,8 @@ type Verifier struct {
 	rules   registry.Rules
 	// committees are of consecutive eras, at most three, ending with the newest known.
 	committees []*beacon.Committee
+	// vouched are blocks that a quorum has certified, or has certified a descendant of.
+	vouched map[wire.Hash]bool
 }
 
 // WithScheme returns a verifier that checks signatures another way, as through a cache of those
@@ -53,6 +57,35 @@ func (v *Verifier) WithScheme(scheme beacon.Scheme) *Verifier {
 	changed := *v
 	changed.checker.Scheme = scheme
 	return &changed
+}
+
+// ForRun returns a verifier for some blocks, parents first. It checks the last certificate that
+// they carry, and then takes the quorum's word for the reveals and certificates in the certified
+// block and its ancestors: their hashes cover those, and nobody notarizes a chain unchecked.
+// No hash covers a proposer's signature, so each of those is still verified.
+func (v *Verifier) ForRun(blocks []*beacon.Block) *Verifier {
+	for i, block := range slices.Backward(blocks) {
+		certificate := block.Body.Certificate()
+		if certificate == nil {
+			continue
+		}
+		committee, err := v.Committee(certificate.Statement.Position.Era)
+		if err != nil {
+			continue
+		}
+		changed, hash := *v, certificate.Statement.Block
+		changed.vouched = map[wire.Hash]bool{}
+		for _, earlier := range slices.Backward(blocks[:i]) {
+			if earlier.Header.Hash() == hash {
+				changed.vouched[hash], hash = true, earlier.Header.Parent
+			}
+		}
+		if len(changed.vouched) > 0 && certificate.Statement.Kind != beacon.Here && v.checker.Certificate(committee, certificate) == nil {
+			return &changed
+		}
+		break
+	}
+	return v
 }
 
 // Newest returns the set of the newest era known, which is that of the node's position.
@@ -128,10 +161,13 @@ func (v *Verifier) checkContents(block *beacon.Block, current *beacon.Committee)
 	if err := block.CheckBody(); err != nil {
 		return err
 	}
-	if err := v.checker.Reveal(block); err != nil {
-		return err
+	vouched := len(v.vouched) > 0 && v.vouched[block.Header.Hash()]
+	if !vouched {
+		if err := v.checker.Reveal(block); err != nil {
+			return err
+		}
 	}
-	if certificate := block.Body.Certificate(); certificate != nil {
+	if certificate := block.Body.Certificate(); certificate != nil && !vouched {
 		if err := v.checker.Certificate(current, certificate); err != nil {
 			return err
 		}

@@ -91,6 +91,7 @@ func (d *Driver) Import(ctx context.Context, blocks []*beacon.Block) error {
 // verifyRun checks the blocks that are new, in parallel, and stops at the first that fails.
 func (d *Driver) verifyRun(verifier *core.Verifier, blocks []*beacon.Block) (verified []core.VerifiedBlock, rest []*beacon.Block, err error) {
 	finalized := d.config.Store.FinalizedHeight()
+	verifier = verifier.ForRun(blocks)
 	results, errs := make([]core.VerifiedBlock, len(blocks)), make([]error, len(blocks))
 	var checkers errgroup.Group
 	checkers.SetLimit(min(runtime.GOMAXPROCS(0), checkersMax))

@@ -1,0 +1,43 @@
+package core
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+)
+
+func TestOnlyAGenuineQuorumVouchesAndOnlyForWhatItsBlockCovers(t *testing.T) {
+	b := newBench(t)
+	// A false reveal shows whether reveals were checked.
+	falseReveal := func(block *beacon.Block) { block.Body.Reveal[0] = 1 }
+	first := b.opener(b.genesis, 1, falseReveal)
+	second := b.opener(first, 2)
+	rival, third := b.opener(first, 3, falseReveal), b.opener(second, 4, falseReveal)
+	carrier := func(change func(*beacon.Vote)) *beacon.Block {
+		vote := certificate(notarize(second))
+		change(vote)
+		return &beacon.Block{Body: beacon.Body{Certificates: []beacon.Vote{*vote}}}
+	}
+	unsigned := *second
+	unsigned.Signature[0] = 1
+
+	for _, c := range []struct {
+		name  string
+		run   []*beacon.Block
+		block *beacon.Block
+		want  error
+	}{
+		{"an ancestor", []*beacon.Block{first, second, third}, first, nil},
+		{"the carrier itself", []*beacon.Block{first, second, third}, third, beacon.ErrBadSignature},
+		{"a rival", []*beacon.Block{first, rival, second, third}, rival, beacon.ErrBadSignature},
+		{"a proposer's signature", []*beacon.Block{first, &unsigned, third}, &unsigned, beacon.ErrBadSignature},
+		{"a broken link", []*beacon.Block{first, third}, first, beacon.ErrBadSignature},
+		{"a forgery", []*beacon.Block{first, second, carrier(func(v *beacon.Vote) { v.Signature[0] = 1 })}, first, beacon.ErrBadSignature},
+		{"a minority", []*beacon.Block{first, second, carrier(func(v *beacon.Vote) { *v = *signed(v.Statement, 1, 2, 3) })}, first, beacon.ErrBadSignature},
+	} {
+		if _, err := b.core.Verifier().ForRun(c.run).Block(c.block); !errors.Is(err, c.want) {
+			t.Errorf("%s gave %v, want %v", c.name, err, c.want)
+		}
+	}
+}
