@@ -159,7 +159,7 @@ func (c Config) withDefaults() Config {
 		c.Retention = max(c.Retention, retentionMin)
 	}
 	if c.SnapshotEveryBlocks == 0 {
-		c.SnapshotEveryBlocks = defaultSnapshotEveryBlocks
+		c.SnapshotEveryBlocks = DefaultSnapshotEveryBlocks
 	}
 	if c.Verified == nil {
 		c.Verified = func(wire.Hash, *ledger.Signature) bool { return false }
@@ -171,6 +171,7 @@ func (c Config) withDefaults() Config {
 }
 
 func (c *Chain) writeGenesis(ctx context.Context) (archive.Meta, error) {
+	c.log.Info("the store is new; building the genesis state", "accounts", uint64(len(c.genesis.Accounts))+c.genesis.Filler.Count)
 	accounts, err := c.state.BuildGenesis(ctx, c.genesis)
 	if err != nil {
 		return archive.Meta{}, err

@@ -18,7 +18,8 @@ const (
 	// pruneBlocks is how many heights go at once. Each round leaves range deletions for reads to step over.
 	pruneBlocks = 256
 
-	defaultSnapshotEveryBlocks = 128
+	// DefaultSnapshotEveryBlocks divides the heights at which nodes keep snapshots.
+	DefaultSnapshotEveryBlocks = 128
 	// offeredMax of the newest snapshots are kept whether or not anyone reads them.
 	offeredMax = 2
 	// An older one is kept while peers read it, since a large state takes hours. It costs the disk

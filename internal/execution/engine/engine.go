@@ -9,6 +9,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -84,7 +86,7 @@ func join[T any](ctx context.Context, e *Engine, key string, do func() (T, error
 	}
 }
 
-// NewPayloads checks each payload's signatures while the one before it executes.
+// NewPayloads checks signatures and reads accounts while earlier payloads execute.
 func (e *Engine) NewPayloads(ctx context.Context, payloads []*ledger.Block) ([]engineapi.PayloadStatus, error) {
 	if len(payloads) > engineapi.PayloadsMax {
 		return nil, fmt.Errorf("%w: %d payloads in one call; send at most %d", engineapi.ErrRefused, len(payloads), engineapi.PayloadsMax)
@@ -116,6 +118,9 @@ func (e *Engine) NewPayloads(ctx context.Context, payloads []*ledger.Block) ([]e
 	return statuses, nil
 }
 
+// checksAheadMax payloads are checked at once, which is enough to keep the one that executes busy.
+const checksAheadMax = 4
+
 type checkResult struct {
 	checked *chain.Checked
 	err     error
@@ -123,24 +128,41 @@ type checkResult struct {
 
 var errNotStaked = errors.New("a payload must be a staked block")
 
+// checkAhead delivers results in order, and closes the channel once no check is running.
 func (e *Engine) checkAhead(ctx context.Context, payloads []*ledger.Block) <-chan checkResult {
 	results := make(chan checkResult, 1)
+	ahead := min(runtime.GOMAXPROCS(0), checksAheadMax)
 	go func() {
 		defer close(results)
-		for _, payload := range payloads {
-			result := checkResult{err: errNotStaked}
-			if payload.Header.Kind == ledger.KindStaked {
-				// Not joined: until the body is checked, two payloads with one hash may differ.
-				result.checked, result.err = e.chain.Check(payload)
+		var checks sync.WaitGroup
+		defer checks.Wait()
+		var pending []chan checkResult
+		for i := range payloads {
+			for next := len(pending); next < min(i+ahead, len(payloads)); next++ {
+				done := make(chan checkResult, 1)
+				pending = append(pending, done)
+				checks.Go(func() { done <- e.check(payloads[next], next > 0 && ahead > 1) })
 			}
 			select {
-			case results <- result:
+			case results <- <-pending[i]:
 			case <-ctx.Done():
 				return
 			}
 		}
 	}()
 	return results
+}
+
+func (e *Engine) check(payload *ledger.Block, warm bool) checkResult {
+	if payload.Header.Kind != ledger.KindStaked {
+		return checkResult{err: errNotStaked}
+	}
+	// Not joined: until the body is checked, two payloads with one hash may differ.
+	checked, err := e.chain.Check(payload)
+	if err == nil && warm && !e.chain.Has(checked.Hash) {
+		e.chain.Warm(checked)
+	}
+	return checkResult{checked, err}
 }
 
 func judge(err error) (engineapi.PayloadStatus, error) {

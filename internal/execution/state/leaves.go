@@ -1,10 +1,12 @@
 package state
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -53,11 +55,34 @@ func (c *leafCache) use(at Subtree, hash wire.Hash, read func(rows)) bool {
 	return true
 }
 
+// holds reports whether some version of a leaf is here, and if so puts off its eviction.
+func (c *leafCache) holds(at Subtree) bool {
+	s := &c.shelves[placeOf(&at, 0)]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, found := s.leaves.Get(at)
+	return found
+}
+
 // put copies a leaf in, over any other version of it.
 func (c *leafCache) put(at Subtree, hash wire.Hash, all rows) {
 	s := &c.shelves[placeOf(&at, 0)]
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.put(at, hash, all)
+}
+
+// offer is put for a version that may be out of date, and so must replace no other.
+func (c *leafCache) offer(at Subtree, hash wire.Hash, all rows) {
+	s := &c.shelves[placeOf(&at, 0)]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.leaves.Contains(at) {
+		s.put(at, hash, all)
+	}
+}
+
+func (s *shelf) put(at Subtree, hash wire.Hash, all rows) {
 	leaf, found := s.leaves.Get(at)
 	if !found {
 		if s.leaves.Len() < shelfLeavesMax {
@@ -71,4 +96,29 @@ func (c *leafCache) put(at Subtree, hash wire.Hash, all rows) {
 		leaf.rows = nil // Growing would double it.
 	}
 	leaf.hash, leaf.rows = hash, append(leaf.rows[:0], all...)
+}
+
+// Warm reads the leaves of some accounts from the disk, for a draft that will soon want them.
+// It can run beside drafts and commits, and changes no answer. It reorders addresses.
+func (s *Store) Warm(addresses []ledger.Address) error {
+	slices.SortFunc(addresses, compareAddresses)
+	var top *tree
+	open := func() (*cursor, error) {
+		s.mu.RLock()
+		defer s.mu.RUnlock()
+		top = s.tree
+		return openCursor(s.db, s.db.DB, s.slot, nil)
+	}
+	return withCursor(open, func(c *cursor) {
+		var leaf rows
+		for _, address := range addresses {
+			at, summary := c.leafOf(top, address)
+			if summary.Accounts == 0 || s.leaves.holds(at) {
+				continue
+			}
+			if leaf = c.rows(leaf, at, summary.Accounts); c.err == nil {
+				s.leaves.offer(at, summary.Hash, leaf)
+			}
+		}
+	})
 }

@@ -23,7 +23,7 @@ func TestTheLeafCacheGivesOnlyTheVersionAskedForAndForgetsTheOldest(t *testing.T
 			t.Fatalf("leaf %d: found %v, with rows %x", i, found, got)
 		}
 	}
-	if cache.use(at(1), wire.Hash{2}, func(rows) {}) {
+	if cache.offer(at(1), wire.Hash{2}, leaf(2)); cache.use(at(1), wire.Hash{2}, func(rows) {}) {
 		t.Fatal("it gave another version of the leaf")
 	}
 }

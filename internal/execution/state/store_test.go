@@ -50,6 +50,14 @@ func (f *forks) Commit(t *rapid.T) {
 	f.committed = m
 }
 
+func (f *forks) Warm(t *rapid.T) {
+	var addresses []ledger.Address
+	for _, family := range families {
+		addresses = append(addresses, family(rapid.IntRange(0, 200).Draw(t, "account")))
+	}
+	must(t, f.store.Warm(addresses))
+}
+
 func (f *forks) Read(t *rapid.T) {
 	view, m := f.pick(t)
 	for _, family := range families {
@@ -66,7 +74,7 @@ func TestViewsMatchAModelThroughForksAndCommitsInAnyOrder(t *testing.T) {
 		f := &forks{fs: vfs.NewMem(), committed: model{bank: bankBalance}}
 		f.store = newStore(t, f.fs, bankOnly())
 		f.views, f.models = []*View{f.store.Committed()}, []model{f.committed}
-		t.Repeat(map[string]func(*rapid.T){"extend": f.Extend, "commit": f.Commit, "read": f.Read})
+		t.Repeat(map[string]func(*rapid.T){"extend": f.Extend, "commit": f.Commit, "read": f.Read, "warm": f.Warm})
 
 		must(t, f.store.db.Close())
 		reopened := openStore(t, f.fs)
