@@ -73,6 +73,19 @@ func (a *Archive) filterFor(segment uint64) *idFilter {
 	if f := a.filters.get(segment); f != nil {
 		return f
 	}
+	if a.filters.empty() && segment > 0 {
+		a.readFilter(segment - 1) // Or for an hour after a start, every replay check would go to the disk.
+	}
+	return a.readFilter(segment)
+}
+
+func (fs *idFilters) empty() bool {
+	fs.mu.RLock()
+	defer fs.mu.RUnlock()
+	return len(fs.held) == 0
+}
+
+func (a *Archive) readFilter(segment uint64) *idFilter {
 	f := &idFilter{segment: segment}
 	a.scan(numberKey(tableIDs, segment), numberKey(tableIDs, segment+1), func(key, _ []byte) bool {
 		f.add(idAt(key))
