@@ -56,7 +56,7 @@ func Open(config Config) (*DB, error) {
 	db.options = db.pebbleOptions()
 	var err error
 	if db.DB, err = pebble.Open(config.Dir, db.options); err != nil {
-		return nil, db.Explain(err)
+		return nil, db.explainOpen(err)
 	}
 	if err := errors.Join(db.checkFormat(), db.clearStaging()); err != nil {
 		return nil, errors.Join(err, db.Close())

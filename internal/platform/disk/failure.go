@@ -37,6 +37,16 @@ func (db *DB) Explain(err error) error {
 	}
 }
 
+// explainOpen also knows that if the system reported nothing, the fault is in what the files say.
+// Pebble does not mark all such faults as corruption.
+func (db *DB) explainOpen(err error) error {
+	explained := db.Explain(err)
+	if _, system := errors.AsType[syscall.Errno](err); !system && errors.Is(explained, ErrIO) {
+		return db.Corrupt(err)
+	}
+	return explained
+}
+
 // Corrupt explains that the store holds something impossible.
 func (db *DB) Corrupt(cause error) error {
 	return fmt.Errorf("%w: delete %s and start the node again; it will catch up from its peers (%w)",
