@@ -47,7 +47,7 @@ func benchCommand() *cobra.Command {
 		Use:   "bench",
 		Short: "Run a fixed benchmark; with --json it ends with one line of figures",
 	}
-	bench.AddCommand(benchImportCommand())
+	bench.AddCommand(benchImportCommand(), benchCatchupCommand())
 	bench.AddCommand(settleCommand(), backlogCommand())
 	return bench
 }

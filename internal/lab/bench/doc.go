@@ -7,4 +7,7 @@
 //   - afterwards every balance that was touched is compared with a plain replay of
 //     the transfers, and the root with a full recomputation. A wrong answer is an error,
 //     not a figure.
+//
+// [Import] drives an engine in this process. [Catchup] writes hours of history into stores, and
+// then times real processes that start from them.
 package bench

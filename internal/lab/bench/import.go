@@ -165,12 +165,19 @@ func (w *workload) verify(ctx context.Context, e *engine, result *ImportResult) 
 	}
 	result.AccountsTouched, result.Declined = len(want.touched), want.declined
 
+	var err error
+	result.Accounts, err = e.audit(ctx, want, w.file.Genesis.Supply())
+	return err
+}
+
+// audit compares the tip's accounts with a replay, and its root with a full recomputation.
+func (e *engine) audit(ctx context.Context, want *replay, supply ledger.Amount) (accounts uint64, err error) {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	group.Go(func() error {
 		audit, err := e.chain.Audit(ctx)
-		result.Accounts = audit.Accounts
-		if expected := (state.Audit{Root: last.Header.StateRoot, Accounts: audit.Accounts, Supply: w.file.Genesis.Supply()}); err == nil && audit != expected {
+		accounts = audit.Accounts
+		if expected := (state.Audit{Root: e.chain.Status().Tip.StateRoot, Accounts: audit.Accounts, Supply: supply}); err == nil && audit != expected {
 			err = fmt.Errorf("a full recomputation gives %+v, not %+v", audit, expected)
 		}
 		return err
@@ -183,5 +190,6 @@ func (w *workload) verify(ctx context.Context, e *engine, result *ImportResult) 
 			return ctx.Err()
 		})
 	}
-	return group.Wait()
+	err = group.Wait()
+	return accounts, err
 }

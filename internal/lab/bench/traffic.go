@@ -17,7 +17,6 @@ const (
 	// accountBytes is a little under what one account takes in a new store, so that
 	// the state is at least as large as was asked for.
 	accountBytes  = 43
-	payersMax     = 1 << 18
 	merchantsMax  = 40_000
 	payerBalance  = 1_000_000_000
 	fillerBalance = 1000
@@ -26,6 +25,8 @@ const (
 	lifetimeMs    = 10 * 60 * 1000
 )
 
+var feeAccount = ledger.Address{1}
+
 // traffic is a network whose accounts pay each other.
 type traffic struct {
 	file    *network.File
@@ -33,7 +34,7 @@ type traffic struct {
 	payers  []ed25519.PrivateKey
 }
 
-func newTraffic(stateBytes uint64) *traffic {
+func newTraffic(stateBytes, payersMax uint64) *traffic {
 	accounts := max(stateBytes/accountBytes, 2)
 	t := &traffic{payers: make([]ed25519.PrivateKey, min(accounts/2, payersMax))}
 	listed := make([]network.Account, len(t.payers))

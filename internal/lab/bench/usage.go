@@ -3,6 +3,8 @@ package bench
 import (
 	"fmt"
 	"os"
+	"strconv"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -19,4 +21,30 @@ func residentBytes() uint64 {
 	var mappedPages, residentPages uint64
 	_, _ = fmt.Sscan(string(statm), &mappedPages, &residentPages)
 	return residentPages * uint64(os.Getpagesize())
+}
+
+// statusField returns the first word of a line of a process's status, or nothing without /proc.
+func statusField(pid int, name string) (value string) {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	_, rest, _ := strings.Cut(string(status), "\n"+name+":")
+	_, _ = fmt.Sscan(rest, &value)
+	return value
+}
+
+func peakResidentBytes(pid int) uint64 {
+	kibibytes, _ := strconv.ParseUint(statusField(pid, "VmHWM"), 10, 64)
+	return kibibytes << 10
+}
+
+// lastProcessors lists, as taskset wants them, the last few that this process may run on.
+func lastProcessors(count int) string {
+	var allowed []string
+	for span := range strings.SplitSeq(statusField(os.Getpid(), "Cpus_allowed_list"), ",") {
+		var first, last int
+		_, _ = fmt.Sscanf(span, "%d-%d", &first, &last) // One processor alone has no last.
+		for i := first; i <= max(first, last); i++ {
+			allowed = append(allowed, strconv.Itoa(i))
+		}
+	}
+	return strings.Join(allowed[max(len(allowed)-count, 0):], ",")
 }

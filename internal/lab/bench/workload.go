@@ -17,6 +17,8 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
+const importPayersMax = 1 << 18
+
 // workload is a directory with a network file, a store at genesis, and a file for each block.
 type workload struct {
 	dir    string
@@ -59,7 +61,7 @@ func (w *workload) make(ctx context.Context, options ImportOptions) error {
 	if err := os.RemoveAll(w.dir); err != nil {
 		return err
 	}
-	traffic := newTraffic(options.StateBytes)
+	traffic := newTraffic(options.StateBytes, importPayersMax)
 	w.file = traffic.file
 	options.Logger.Info("building the state", "accounts", w.file.Genesis.Filler.Count+uint64(len(traffic.payers)))
 	if err := w.buildGenesis(ctx); err != nil {
@@ -90,7 +92,7 @@ func (w *workload) make(ctx context.Context, options ImportOptions) error {
 
 func (w *workload) mine(c *chain.Chain, timeMs uint64, transfers []ledger.Transfer) error {
 	head := c.Head()
-	block, err := c.Build(chain.BuildRequest{Parent: head.Hash(), TimeMs: timeMs, FeeAccount: ledger.Address{1}, Candidates: transfers})
+	block, err := c.Build(chain.BuildRequest{Parent: head.Hash(), TimeMs: timeMs, FeeAccount: feeAccount, Candidates: transfers})
 	if err != nil {
 		return err
 	}
@@ -134,11 +136,16 @@ type engine struct {
 }
 
 func (w *workload) withEngine(ctx context.Context, dir string, use func(*engine) error) error {
+	return withEngine(ctx, dir, chain.Config{Network: w.file}, use)
+}
+
+func withEngine(ctx context.Context, dir string, config chain.Config, use func(*engine) error) error {
 	db, err := disk.Open(chain.StoreConfig(dir))
 	if err != nil {
 		return err
 	}
-	c, err := chain.Open(ctx, chain.Config{DB: db, Network: w.file})
+	config.DB = db
+	c, err := chain.Open(ctx, config)
 	if err == nil {
 		err = use(&engine{db, c})
 		c.Close()

@@ -70,7 +70,7 @@ func (r *run) makeNodes(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	program, err := r.findProgram(ctx, lab)
+	program, err := FindProgram(ctx, r.DataDir)
 	if err != nil {
 		return err
 	}
@@ -116,13 +116,16 @@ func (r *run) needsOrders(node int, part scenario.Part) bool {
 	return false
 }
 
-// findProgram returns the larchmont beside the lab, or builds one.
-func (r *run) findProgram(ctx context.Context, lab string) (string, error) {
+// FindProgram returns the larchmont beside the lab, or builds one in a directory.
+func FindProgram(ctx context.Context, dir string) (string, error) {
+	lab, err := os.Executable()
+	if err != nil {
+		return "", err
+	}
 	if beside, err := exec.LookPath(filepath.Join(filepath.Dir(lab), "larchmont")); err == nil {
 		return beside, nil
 	}
-	r.say("building larchmont")
-	built := filepath.Join(r.DataDir, "larchmont")
+	built := filepath.Join(dir, "larchmont")
 	if output, err := exec.CommandContext(ctx, "go", "build", "-o", built, nodePackage).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("put larchmont beside %s, or run from a checkout with Go installed: %w\n%s", lab, err, output)
 	}

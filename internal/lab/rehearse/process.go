@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/faulty"
+	"github.com/larchmont-pay/larchmont/internal/lab/observe"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
 	child "github.com/larchmont-pay/larchmont/internal/platform/process"
 )
@@ -224,7 +225,7 @@ func (p *process) usage() (cpu time.Duration, rssBytes int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.life != nil {
-		cpu, rssBytes = liveUsage(p.life.cmd.Process.Pid)
+		cpu, rssBytes = observe.Usage(p.life.cmd.Process.Pid)
 	}
 	return p.pastCPU + cpu, rssBytes
 }

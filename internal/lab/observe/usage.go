@@ -1,4 +1,4 @@
-package rehearse
+package observe
 
 import (
 	"bytes"
@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// liveUsage is zero on systems without /proc.
-func liveUsage(pid int) (cpu time.Duration, rssBytes int64) {
+// Usage returns the CPU time and the resident bytes of a running process. Both are zero on systems without /proc.
+func Usage(pid int) (cpu time.Duration, rssBytes int64) {
 	// Positions in proc_pid_stat(5), counted from the field after the command's name.
 	const userTicks, systemTicks, residentPages, tick = 11, 12, 21, 10 * time.Millisecond
 	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/bench"
+)
+
+const hourBlocks = 1800
+
+func benchCatchupCommand() *cobra.Command {
+	var (
+		options bench.CatchupOptions
+		cases   []string
+		stateMB uint64
+		asJSON  bool
+	)
+	cmd := &cobra.Command{
+		Use:   "catchup",
+		Short: "Time a node that returns to a running network of real processes, and check every answer",
+		Long: `Time a node that returns to a running network of real processes, and check every answer.
+
+  behind    its disk lacks the newest blocks
+  quarter   the same, on a quarter of one core
+  restart   it is killed at the head, and started again
+  empty     it has no disk, and takes a checkpoint and a snapshot
+  stalled   an hour's blocks lack finality; the time is from the quorum's return until all are final`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			options.StateBytes, options.Logger = stateMB*1e6, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			for _, name := range cases {
+				options.Cases = append(options.Cases, bench.Case(name))
+			}
+			if slices.Contains(options.Cases, bench.Stalled) && !cmd.Flags().Changed("blocks") {
+				options.Blocks = hourBlocks
+			}
+			if options.Seed == 0 {
+				options.Seed = uint64(rand.Uint32())
+			}
+			return bench.Catchup(cmd.Context(), options, func(result bench.CatchupResult) error {
+				if asJSON {
+					return json.NewEncoder(cmd.OutOrStdout()).Encode(result)
+				}
+				_, err := fmt.Fprintln(cmd.OutOrStdout(), describeCatchup(result))
+				return err
+			})
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringSliceVar(&cases, "case", []string{string(bench.Behind)}, "cases to run, separated by commas")
+	flags.Uint64Var(&stateMB, "state-mb", 2000, "size of the state")
+	flags.IntVar(&options.Validators, "validators", 1500, "validators, all of whom vote")
+	flags.IntVar(&options.Rate, "rate", 104, "transfers a second")
+	flags.IntVar(&options.Blocks, "blocks", 500, "blocks that the node lacks; stalled has 1800 by default")
+	flags.IntVar(&options.HistoryBlocks, "history", hourBlocks, "blocks before those, at least")
+	flags.Float64Var(&options.Cores, "cores", float64(min(4, runtime.NumCPU())), "cores for both of the node's processes")
+	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the traffic (default: a new one)")
+	flags.StringVar(&options.Dir, "out", "", "work in this directory, and keep the logs there")
+	flags.BoolVar(&asJSON, "json", false, "end each case with one line of JSON")
+	return cmd
+}
+
+func describeCatchup(r bench.CatchupResult) string {
+	text := fmt.Sprintf("%s: %d blocks in %.1f s on %g cores, with %.1f s of CPU and %d MB resident; all answers are right",
+		r.Case, r.Blocks, r.Seconds, r.Cores, r.CPUSeconds, r.ResidentBytes/1e6)
+	if quiet, serving := r.QuietVotes, r.ServingVotes; quiet != nil {
+		text += fmt.Sprintf("\n  its peers voted %d ms into a slot (at most %d) before, and %d ms (at most %d) while serving it",
+			quiet.Median, quiet.Max, serving.Median, serving.Max)
+	}
+	return text
+}
