@@ -123,7 +123,9 @@ func (db *DB) checkFormat() error {
 	case err != nil:
 		return err
 	case found == nil:
-		return db.Explain(db.Set([]byte(formatKey), []byte(db.config.Format), pebble.Sync))
+		// A new store's first log is in an old format of Pebble's, in which damage passes for a
+		// torn end. Flushing starts the next.
+		return db.Explain(errors.Join(db.Flush(), db.Set([]byte(formatKey), []byte(db.config.Format), pebble.Sync)))
 	case string(found) != db.config.Format:
 		return fmt.Errorf("%w: %s holds %q and this program reads %q; run the release that wrote it, "+
 			"or delete the directory and let the node catch up", ErrFormat, db.config.Dir, found, db.config.Format)

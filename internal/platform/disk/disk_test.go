@@ -148,3 +148,21 @@ func TestCloneSharesTablesAndNothingElse(t *testing.T) {
 		t.Fatal("cloned over a store")
 	}
 }
+
+func TestDamageBeforeSyncedWritesInTheLogIsNotTakenForATornEnd(t *testing.T) {
+	dir := t.TempDir()
+	db := open(t, disk.Config{Dir: dir})
+	for i := range byte(8) {
+		must(t, db.Set([]byte{'k', i}, make([]byte, 20<<10), pebble.Sync))
+	}
+	must(t, db.Close())
+	logs, err := filepath.Glob(filepath.Join(dir, "*.log"))
+	must(t, err)
+	content, err := os.ReadFile(logs[len(logs)-1])
+	must(t, err)
+	content[500] ^= 1
+	must(t, os.WriteFile(logs[len(logs)-1], content, 0o600))
+	if _, err := disk.Open(disk.Config{Dir: dir}); !errors.Is(err, disk.ErrCorrupt) {
+		t.Fatalf("got %v", err)
+	}
+}
