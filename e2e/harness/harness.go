@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/ports"
@@ -27,15 +28,23 @@ func Main(m *testing.M) {
 		panic(err)
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
-	program = filepath.Join(dir, "larchmont")
-	if output, err := exec.Command("go", "build", "-o", program, "github.com/larchmont-pay/larchmont/cmd/larchmont").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("%v: %s", err, output))
-	}
+	program = build(dir, "larchmont")
 	m.Run()
 }
 
 // Program is the path of what [Main] built.
 func Program() string { return program }
+
+// Lab is the path of larchmont-lab, which it builds when first asked.
+var Lab = sync.OnceValue(func() string { return build(filepath.Dir(program), "larchmont-lab") })
+
+func build(dir, name string) string {
+	path := filepath.Join(dir, name)
+	if output, err := exec.Command("go", "build", "-o", path, "github.com/larchmont-pay/larchmont/cmd/"+name).CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("%v: %s", err, output))
+	}
+	return path
+}
 
 // FreePort returns a loopback host:port that no other test is given, even while its part is dead.
 func FreePort() string {

@@ -12,15 +12,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// badDisk is the real disk, except that it can be full, and can lose its power.
+// badDisk is the real disk, except that it can be full, fail to sync, and lose its power.
 //
 // It remembers how much of each file it has written was synced, and which files'
 // directories have not been synced since they were made. Files are taken to be
 // written in order, as all of the node's are. Renames and removals are never lost.
 type badDisk struct {
 	vfs.FS
-	// full is asked before each write.
-	full func() bool
+	// full is asked before each write, and failing before each sync of a file.
+	full, failing func() bool
 
 	// power is held for reading by every change, and for good by cutPower.
 	power sync.RWMutex
@@ -36,7 +36,7 @@ type progress struct {
 }
 
 func newBadDisk(full func() bool) *badDisk {
-	return &badDisk{FS: vfs.Default, full: full, files: map[string]*progress{}}
+	return &badDisk{FS: vfs.Default, full: full, failing: func() bool { return false }, files: map[string]*progress{}}
 }
 
 // cutPower drops all that was not synced, and returns how many bytes that was.
@@ -181,6 +181,9 @@ func (f *badFile) WriteAt(data []byte, offset int64) (n int, err error) {
 
 // sync counts only what was written before it began.
 func (f *badFile) sync(operation func() error) error {
+	if f.disk.failing() {
+		return &fs.PathError{Op: "sync", Path: f.path, Err: syscall.EIO}
+	}
 	f.disk.mu.Lock()
 	written := f.progress.written
 	f.disk.mu.Unlock()

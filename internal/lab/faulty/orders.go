@@ -13,6 +13,9 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
+// SyncFails is an order for the end-to-end tests, which no scenario gives: every fsync fails.
+const SyncFails scenario.Action = "sync_fails"
+
 // Order is one fault, as it applies to one process.
 type Order struct {
 	// Fault indexes the scenario's faults.

@@ -37,6 +37,7 @@ func Run(ctx context.Context, h home.Home, part home.Part, input io.Reader, evid
 		orders.credit(scenario.DiskFull, "writes refused", 1)
 		return orders.has(scenario.DiskFull)
 	})
+	disk.failing = func() bool { return orders.has(SyncFails) }
 	go follow(orders, disk, log)
 	onNetwork := func(host *p2p.Host) { go (&flooder{orders: orders}).run(ctx, host) }
 
