@@ -7,7 +7,8 @@ peers that may lie or stall.
 checks and go straight to the store. That is a second way into the chain, and it does not cover the
 case that matters most, a long stretch without finality. It would also store a proposer's signature
 unchecked, since no hash covers it, and serving a false one would get us banned. So every fetched
-block is verified and stepped like a gossiped one, on up to four cores.
+block is verified and stepped like a gossiped one, on up to four cores. (Later we let a certificate in
+the same run stand for the reveals and certificates beneath it: see [catching-up.md](catching-up.md).)
 
 Measured by `e2e/consensus`, from starting the process until the node serves the head. There were
 1,500 validators, nearly empty blocks and no link delay, on a 32-core machine with a load average over 100:
