@@ -60,24 +60,41 @@ func (r *run) quorumAt(atMs int64) (surely, possibly bool) {
 			}
 		}
 	}
-	var total uint64
-	sure, possible := map[string]uint64{}, map[string]uint64{}
+	var all weight
+	sure, possible := map[string]weight{}, map[string]weight{}
 	for i, node := range r.Setup.Nodes {
-		total += node.Stake
-		if conducts[i] == sound {
-			sure[sureSides[i]] += node.Stake
+		own := weight{honest: node.Stake}
+		if r.cheatedBy(i, atMs) {
+			own = weight{slashable: node.Stake}
+		}
+		if all = all.plus(own); conducts[i] == sound {
+			sure[sureSides[i]] = sure[sureSides[i]].plus(own)
 		}
 		if conducts[i] != silent {
-			possible[possibleSides[i]] += node.Stake
+			possible[possibleSides[i]] = possible[possibleSides[i]].plus(own)
 		}
 	}
-	anyQuorum := func(sides map[string]uint64) (found bool) {
-		for _, stake := range sides {
-			found = found || 3*stake >= 2*total
-		}
-		return found
+	// A side is worst off if just its own cheats have been slashed out of the set, and best if just the others have.
+	for _, side := range sure {
+		surely = surely || 3*side.honest >= 2*(all.honest+all.slashable-side.slashable)
 	}
-	return anyQuorum(sure), anyQuorum(possible)
+	for _, side := range possible {
+		possibly = possibly || 3*(side.honest+side.slashable) >= 2*(all.honest+side.slashable)
+	}
+	return surely, possibly
+}
+
+// weight is stake, by whether it has signed both ways, and so may have left the set.
+type weight struct{ honest, slashable uint64 }
+
+func (w weight) plus(other weight) weight {
+	return weight{w.honest + other.honest, w.slashable + other.slashable}
+}
+
+func (r *run) cheatedBy(node int, atMs int64) bool {
+	return slices.ContainsFunc(r.Faults, func(f record.Fault) bool {
+		return f.Action == "equivocate" && f.FromMs != 0 && f.FromMs <= atMs && slices.Contains(f.Targets, node)
+	})
 }
 
 // quorumSpans returns the longest spans of the run in which there surely was a quorum, and surely was none.
