@@ -17,6 +17,9 @@ import (
 const (
 	// dialTimeout ends a dial across a partition, as giving up on SYNs would.
 	dialTimeout = 20 * time.Second
+	// handshakeMax is more than any real round trip. In a small network one link stands for a
+	// journey of many hops, which a SYN never makes, and nodes rightly give up on one after 3 s.
+	handshakeMax = 2 * time.Second
 	chunkBytes  = 32 << 10
 	// chunksInFlightMax plays the part of TCP's window: a full queue stops the sender.
 	chunksInFlightMax = 512
@@ -84,7 +87,7 @@ func (n *Network) dial(ctx context.Context, node int, layer Layer, address strin
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	delay := n.delay(out)
-	handshake := time.Now().Add(2*delay + n.retransmission(out, delay, 1))
+	handshake := time.Now().Add(min(2*delay, handshakeMax) + n.retransmission(out, delay, 1))
 	if !n.awaitOpen(out, ctx.Done()) || !n.awaitOpen(out.reversed(), ctx.Done()) || !sleepUntil(handshake, ctx.Done()) {
 		return path{}, nil, ctx.Err()
 	}
