@@ -72,7 +72,7 @@ func (r *run) playFault(ctx context.Context, index int) {
 	if f.Action == scenario.Restore {
 		f.backups = f.keepBackups(ctx)
 	}
-	began := r.timeline.awaitSpan(ctx, f.At, f.Until)
+	began := f.awaitBeginning(ctx)
 	f.backups.stop()
 	defer f.backups.remove()
 	if !began {
@@ -94,7 +94,7 @@ func (r *run) playFault(ctx context.Context, index int) {
 		}
 	}
 	switch {
-	case f.For.Duration > 0:
+	case f.Timed():
 		// Counted from the scheduled time, so that a host which comes late ends it with the rest.
 		due, _ := r.timeline.resolve(f.At)
 		observe.Sleep(ctx, min(f.For.Duration, time.Until(due.Add(f.For.Duration))))
@@ -114,6 +114,23 @@ func (r *run) playFault(ctx context.Context, index int) {
 	if f.Target.Live() || r.HostIndex == 0 {
 		played.Targets = slices.Sorted(slices.Values(f.targets))
 	}
+}
+
+// awaitBeginning reports false if ctx ended first. A plot on the terminal block cannot keep to the
+// forecast if that block comes early, so it begins a few blocks before it at the latest.
+func (f *fault) awaitBeginning(ctx context.Context) bool {
+	const blocksAhead = 3
+	waiting, begin := context.WithCancel(ctx)
+	defer begin()
+	if f.At.Anchor == scenario.Forecast && (f.Action == scenario.RivalTerminals || f.Action == scenario.WithholdTerminal) {
+		f.background.Go(func() {
+			for f.totalWork()+blocksAhead*uint64(f.plan.Mining.Difficulty) < f.threshold() && observe.Sleep(waiting, statusInterval) {
+			}
+			begin()
+		})
+	}
+	f.timeline.awaitSpan(waiting, f.At, f.Until)
+	return ctx.Err() == nil
 }
 
 func (r *run) noteEvidence(node int, e faulty.Evidence) {

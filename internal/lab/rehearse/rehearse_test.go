@@ -7,7 +7,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/lab/plan"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
 func TestRunsOnOneMachineNeverSharePorts(t *testing.T) {
@@ -64,6 +66,25 @@ func TestARunWaitsForTheTerminalBlockAsLongAsWorkIsDone(t *testing.T) {
 			work := func() uint64 { return uint64(min(time.Since(start), minedFor) / time.Minute) }
 			if got := line.awaitTerminal(t.Context(), 5*time.Minute, work); got != want {
 				t.Errorf("with mining for %v it saw the terminal block: %t, after %v", minedFor, got, time.Since(start))
+			}
+		})
+	}
+}
+
+func TestAPlotOnTheTerminalBlockBeginsBeforeItEvenIfItComesEarly(t *testing.T) {
+	for action, want := range map[scenario.Action]time.Duration{scenario.RivalTerminals: 0, scenario.Kill: 55 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			start := time.Now()
+			r := &run{
+				plan:     &plan.Plan{Mining: plan.Mining{Difficulty: 10}},
+				file:     &network.File{Handoff: &network.Handoff{Threshold: 100}},
+				nodes:    []*node{{}},
+				timeline: timeline{start: start, forecast: start.Add(time.Minute), terminal: newEvent(), runUntil: scenario.Time{Anchor: scenario.Terminal, Offset: time.Hour}},
+			}
+			r.nodes[0].latest.TotalWork = 75
+			f := fault{run: r, Fault: &scenario.Fault{Action: action, At: scenario.Time{Anchor: scenario.Forecast, Offset: -5 * time.Second}}}
+			if began := f.awaitBeginning(t.Context()); !began || time.Since(start) != want {
+				t.Errorf("%s began (%t) after %v, want %v", action, began, time.Since(start), want)
 			}
 		})
 	}

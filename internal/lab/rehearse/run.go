@@ -211,16 +211,19 @@ func (r *run) perform(ctx, paying context.Context) {
 // awaitTerminal waits as long as the work chain grows: a few miners may be all that a fault has left.
 func (r *run) awaitTerminal(ctx context.Context) bool {
 	patience := r.terminalPatience()
-	seen := r.timeline.awaitTerminal(ctx, patience, func() (work uint64) {
-		for _, n := range r.nodes {
-			work = max(work, n.status().TotalWork)
-		}
-		return work
-	})
+	seen := r.timeline.awaitTerminal(ctx, patience, r.totalWork)
 	if !seen && ctx.Err() == nil {
 		r.problem("no terminal block came, and nothing was mined for %v", patience)
 	}
 	return seen
+}
+
+// totalWork is the most that any of this host's nodes has.
+func (r *run) totalWork() (work uint64) {
+	for _, n := range r.nodes {
+		work = max(work, n.status().TotalWork)
+	}
+	return work
 }
 
 // terminalPatience allows for bad luck, and for faults that stop the miners for a time.

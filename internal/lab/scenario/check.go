@@ -106,7 +106,7 @@ func (s *Scenario) checkFault(r *rules, f *Fault) {
 	r.require(!known || slices.Contains(parts, f.Part), "part must be one of %v, not %q", parts, f.Part)
 	r.require(f.At.Anchor != Unset, "at is missing")
 	r.require(f.For.Duration >= 0, "for cannot be negative")
-	r.require(f.For.Duration == 0 || f.Until.Anchor == Unset, "give for or until, not both")
+	r.require(!f.For.given || f.Until.Anchor == Unset, "give for or until, not both")
 	r.order(f.At, s.RunUntil, s.Network.HandoffAfter.Duration, "at must be before run_until")
 	if f.Until.Anchor != Unset {
 		r.order(f.At, f.Until, s.Network.HandoffAfter.Duration, "until must be after at")

@@ -120,6 +120,9 @@ type Fault struct {
 	Count  int      `toml:"count"`
 }
 
+// Timed reports whether the fault has a `for`, which may be zero: a crash and a restart at once.
+func (f *Fault) Timed() bool { return f.For.given }
+
 // Target says which nodes a fault strikes. Exactly one field is set.
 type Target struct {
 	Stake       float64 `toml:"stake"`
@@ -189,7 +192,7 @@ func explain(err error) error {
 const readsPerTransferDefault = 0.2
 
 func (s *Scenario) fillDefaults() {
-	if s.Network.Slot.Duration == 0 {
+	if !s.Network.Slot.given {
 		s.Network.Slot.Duration = 2 * time.Second
 	}
 	for i := range s.Loads {
@@ -200,7 +203,7 @@ func (s *Scenario) fillDefaults() {
 		if l.Until.Anchor == Unset {
 			l.Until = s.RunUntil
 		}
-		if l.Lifetime.Duration == 0 {
+		if !l.Lifetime.given {
 			l.Lifetime.Duration = 2 * time.Minute
 		}
 		if l.ReadsPerTransfer == nil {

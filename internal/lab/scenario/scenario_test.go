@@ -51,10 +51,20 @@ func TestDefaultsAndTimes(t *testing.T) {
 	}
 }
 
+func TestAFaultForNoTimeDoesNotLastTheWholeRun(t *testing.T) {
+	const fault = "[[fault]]\nat = \"start\"\naction = \"kill\"\ntarget = { nodes = 1 }\n"
+	s, err := Parse([]byte(smallest + fault + fault + `for = "0s"`))
+	if err != nil || s.Faults[0].Timed() || !s.Faults[1].Timed() {
+		t.Errorf("got %+v, %v", s, err)
+	}
+}
+
 func TestNothingIsIgnored(t *testing.T) {
 	const fault = "[[fault]]\nat = \"start\"\n"
 	for addition, complaint := range map[string]string{
 		"nodez = 3":                                                                             `unknown key "network.nodez"`,
+		"slot = \"0s\"":                                                                         "slot must be",
+		"[[load]]\nrate = 1\nlifetime = \"0s\"":                                                 "lifetime must be",
 		"accounts = 5":                                                                          "either accounts or state",
 		"[expect]\nwait_p50 = \"1s\"":                                                           "unknown key",
 		"[[load]]\nrate = 1\nfrom = \"end\"":                                                    "is not a time",

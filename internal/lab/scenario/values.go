@@ -9,10 +9,15 @@ import (
 )
 
 // Duration is a span written as in "700ms" or "2m".
-type Duration struct{ time.Duration }
+type Duration struct {
+	time.Duration
+
+	given bool // Tells "0s" from a key that was left out.
+}
 
 // UnmarshalText reads a span with its unit.
 func (d *Duration) UnmarshalText(text []byte) (err error) {
+	d.given = true
 	d.Duration, err = time.ParseDuration(string(text))
 	return err
 }
