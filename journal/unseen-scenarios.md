@@ -5,7 +5,8 @@ from rehearsal.md alone, to be legal and odd: 2 to 24 nodes, slots of 100 ms to 
 lifetimes of 1 s and 1 h, every action, single parts, faults stacked on one node, runs that end before the handoff, and the
 page's own example. They ran with `--promises-only`, on 32 cores at a load average of 30 to 540.
 
-**No run showed a node breaking a promise.** Each failure was the lab's.
+**No run showed a node breaking a promise.** The page's example keeps every promise, and rightly misses two of its floors: it makes
+no rivals, and nobody falls 300 blocks behind in 20 s. Every other failure was the lab's.
 
 | Scenario in `scenarios/found` | What was seen | Cause | Now |
 |---|---|---|---|
@@ -24,7 +25,7 @@ the real one came more than D early.
 
 **Left as it is.** With one upgraded node and a delay, nothing receives a beacon block, so the run is void. With three or four
 nodes the few links can, by chance, fall under the range asked for: a p95 of 525 ms was seen, against a limit of 510. `proposers`
-stops at 32. A `part` that means nothing for its action is an error. Of 27 altered files, 18 were refused with the line, key or
+stops at 32. A `part` that means nothing for its action is an error. Of 27 altered files, 19 were refused with the line, key or
 value at fault; `for = "0s"` is above; and the rest were legal, or TOML's decoder took them (`Name` for `name`, `[load]` for `[[load]]`).
 
 ## An override that comes too late

@@ -20,7 +20,7 @@ const (
 	// handshakeMax is more than any real round trip. In a small network one link stands for a
 	// journey of many hops, which a SYN never makes, and nodes rightly give up on one after 3 s.
 	handshakeMax = 2 * time.Second
-	chunkBytes  = 32 << 10
+	chunkBytes   = 32 << 10
 	// chunksInFlightMax plays the part of TCP's window: a full queue stops the sender.
 	chunksInFlightMax = 512
 	// tick is the grain of delivery. Rounding to it lets many writes share one wake-up.
