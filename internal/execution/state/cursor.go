@@ -24,7 +24,7 @@ const (
 
 // cursor reads one state: the disk as it was when the cursor was opened, and the
 // steps from there. Commits neither wait for it nor disturb it. It is fastest in
-// rising key order, and is for one goroutine.
+// key order, and is for one goroutine.
 //
 // After a failure its reads return nothing, and close returns the error. So no
 // result may be used before close has returned nil.
@@ -40,7 +40,7 @@ type cursor struct {
 }
 
 func openCursor(db *disk.DB, from pebble.Reader, s slot, steps []step) (*cursor, error) {
-	accounts, err := from.NewIter(kindBounds(s, kindAccount))
+	accounts, err := from.NewIter(kindBounds(s, kindLeaf))
 	if err != nil {
 		return nil, db.Explain(err)
 	}
@@ -75,22 +75,43 @@ func (c *cursor) scan(buffer rows, first, last ledger.Address) rows {
 		return nil
 	}
 	found := buffer[:0]
-	c.key = c.slot.accountKey(c.key, first[:])
-	for more := c.accounts.SeekGE(c.key); more; more = c.accounts.Next() {
-		address := c.accounts.Key()[kindBytes:]
-		if bytes.Compare(address, last[:]) > 0 {
-			break
-		}
-		balance := c.accounts.Value()
-		if len(address) != addressBytes || len(balance) != balanceBytes {
-			c.corrupt("account %x has a balance of %d bytes", address, len(balance))
-			return nil
-		}
-		found = append(append(found, address...), balance...)
+	// The leaf that holds first may begin before it.
+	c.key = append(c.slot.leafKey(c.key, &first), 0)
+	more := c.accounts.SeekLT(c.key) || c.accounts.Error() == nil && c.accounts.First()
+	for c.key = c.slot.leafKey(c.key, &last); more && bytes.Compare(c.accounts.Key(), c.key) <= 0; more = c.accounts.Next() {
+		found = append(found, c.current().between(&first, &last)...)
 	}
+	return c.patched(found, &first, &last)
+}
+
+// probe is like scan, but reads only the leaf on disk that begins at first, and so may find too
+// few rows. Asking for an exact key lets the store pass over the tables that lack it.
+func (c *cursor) probe(buffer rows, first, last ledger.Address) rows {
+	if c.err != nil {
+		return nil
+	}
+	found := buffer[:0]
+	if c.key = c.slot.leafKey(c.key, &first); c.accounts.SeekPrefixGE(c.key) {
+		found = append(found, c.current().between(&first, &last)...)
+	}
+	return c.patched(found, &first, &last)
+}
+
+// current returns the leaf at which the iterator stands.
+func (c *cursor) current() rows {
+	leaf := c.accounts.Value()
+	if len(leaf)%rowBytes != 0 {
+		c.corrupt("leaf %x has %d bytes", c.accounts.Key(), len(leaf))
+		return nil
+	}
+	return leaf
+}
+
+// patched ends a read of the disk, by taking the steps from there.
+func (c *cursor) patched(found rows, first, last *ledger.Address) rows {
 	c.fail(c.accounts.Error())
 	for _, s := range c.steps {
-		if changes := between(s.accounts, &first, &last); len(changes) > 0 {
+		if changes := between(s.accounts, first, last); len(changes) > 0 {
 			found = found.patch(make(rows, 0, len(found)+len(changes)*rowBytes), changes, s.undo)
 		}
 	}
@@ -99,7 +120,15 @@ func (c *cursor) scan(buffer rows, first, last ledger.Address) rows {
 
 // rows returns all the accounts of a subtree whose summary counts that many.
 func (c *cursor) rows(buffer rows, at Subtree, accounts uint64) rows {
-	found := c.scan(slices.Grow(buffer[:0], int(accounts)*rowBytes), at.Prefix, at.last())
+	buffer = slices.Grow(buffer[:0], int(accounts)*rowBytes)
+	// A leaf is one on disk too, unless a step has split or merged it. Whatever a probe finds
+	// is right, so the count says whether it has found everything.
+	if accounts > 0 && isLeaf(at, accounts) {
+		if found := c.probe(buffer, at.Prefix, at.last()); uint64(found.count()) == accounts {
+			return found
+		}
+	}
+	found := c.scan(buffer, at.Prefix, at.last())
 	if uint64(found.count()) != accounts {
 		c.corrupt("subtree %s has %d accounts, and its summary says %d", at, found.count(), accounts)
 		return nil

@@ -40,6 +40,12 @@ func (c *summaryChange) result(undo bool) Summary {
 	return c.after
 }
 
+// hasRows reports whether the result is a leaf with a value on disk.
+func (c *summaryChange) hasRows(undo bool) bool {
+	accounts := c.result(undo).Accounts
+	return accounts > 0 && isLeaf(c.at, accounts)
+}
+
 func compareSummaryChanges(a, b summaryChange) int { return compareStored(a.at, b.at) }
 
 // compareStored orders subtrees as their summaries are ordered on disk.
@@ -57,6 +63,9 @@ func compareStored(a, b Subtree) int {
 type delta struct {
 	accounts  []Change        // By address.
 	summaries []summaryChange // As on disk, so the buckets come first.
+	// regrouped has the accounts, as they were, of the leaves that split or merged. They go
+	// under other keys, so those leaves cannot be amended.
+	regrouped rows
 }
 
 // step is a delta and the direction in which to cross it.
@@ -68,8 +77,23 @@ type step struct {
 func (s step) reversed() step { return step{s.delta, !s.undo} }
 
 func (s step) writeTo(w *rowWriter) {
-	for i := range s.accounts {
-		w.account(s.accounts[i].Address[:], s.accounts[i].result(s.undo))
+	// A leaf has the same key as its left half, so those that end go before those that begin.
+	for i := range s.summaries {
+		if change := &s.summaries[i]; change.hasRows(!s.undo) && !change.hasRows(s.undo) {
+			w.leaf(change.at, nil)
+		}
+	}
+	for i := range s.summaries {
+		change := &s.summaries[i]
+		if !change.hasRows(s.undo) {
+			continue
+		}
+		first, last := &change.at.Prefix, change.at.last()
+		if changes := between(s.accounts, first, &last); change.hasRows(!s.undo) {
+			w.amend(change.at, changes, s.undo)
+		} else {
+			w.leaf(change.at, s.regrouped.between(first, &last).patch(nil, changes, s.undo))
+		}
 	}
 	for i := range s.summaries {
 		w.summary(s.summaries[i].at, s.summaries[i].result(s.undo))

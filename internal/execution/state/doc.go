@@ -12,8 +12,9 @@
 //
 // # What is where
 //
-// The disk holds one state, the committed one: a row for each account, and a row
-// for the summary of each bucket and of each part of a split bucket. Memory holds
+// The disk holds one state, the committed one: a value for each leaf, which a
+// commit amends by writing only the accounts that changed, and a row for the
+// summary of each bucket and of each part of a split bucket. Memory holds
 // the tree above the buckets, which is 50 MB at most however many accounts there
 // are. Every other state is a [View]: a chain of differences that ends at the disk.
 // A commit moves the disk along that chain and turns the differences that it

@@ -22,7 +22,7 @@ type Draft struct {
 	tree     *tree // The parent's, once something has been read.
 	accounts map[ledger.Address]*Change
 	// leaves holds the parent's leaves that have been read. Sealing needs an
-	// account's neighbours, and they are in the disk block that holds its balance, so
+	// account's neighbours, and they are stored with its balance, so
 	// reading them together halves the seeks.
 	leaves map[Subtree]rows
 	memory []*arena // Of the leaves, one for each shard that has read any.
@@ -79,9 +79,11 @@ func (d *Draft) Prefetch(addresses []ledger.Address) (err error) {
 func (d *Draft) fetch(c *cursor, memory *arena, accounts []Change, keep bool) []leaf {
 	kept := make([]leaf, 0, len(accounts))
 	var current leaf
-	for i := range accounts {
+	// Given rising keys, Pebble steps over a few values before it seeks. That is into the
+	// next block of the table, which it would read for nothing. So the keys fall.
+	for i := range slices.Backward(accounts) {
 		account := &accounts[i]
-		if i == 0 || subtreeOf(account.Address, current.at.Depth) != current.at {
+		if i == len(accounts)-1 || subtreeOf(account.Address, current.at.Depth) != current.at {
 			at, summary := c.leafOf(d.tree, account.Address)
 			var buffer rows
 			if keep {
@@ -175,20 +177,19 @@ func (d *Draft) Seal() (*View, error) {
 	if len(changes) == 0 {
 		return &view, nil
 	}
-	summaries, err := d.rehash(changes)
+	difference, err := d.rehash(changes)
 	d.forgetLeaves()
 	if err != nil {
 		return nil, err
 	}
-	difference := &delta{accounts: changes, summaries: summaries}
 	top := d.tree.with(0, difference.buckets(), false)
 	view.summary, view.link = top.root(), &link{from: d.parent.link, step: step{delta: difference}}
 	view.store.recentTrees.Add(view.Root(), top)
 	return &view, nil
 }
 
-// rehash returns the stored summaries that the changes alter, in key order.
-func (d *Draft) rehash(changes []Change) ([]summaryChange, error) {
+// rehash works out all that the changes alter on disk.
+func (d *Draft) rehash(changes []Change) (*delta, error) {
 	var buckets [][]Change
 	for start, end := 0, 0; start < len(changes); start = end {
 		bucket := subtreeOf(changes[start].Address, bucketDepth)
@@ -198,26 +199,31 @@ func (d *Draft) rehash(changes []Change) ([]summaryChange, error) {
 		buckets = append(buckets, changes[start:end])
 	}
 	summaries := make([]summaryChange, len(buckets))
-	deeper, err := inShards(d.parent.cursor, len(buckets), func(c *cursor, _, from, to int) []summaryChange {
+	hashers, err := inShards(d.parent.cursor, len(buckets), func(c *cursor, _, from, to int) hasher {
 		h := hasher{draft: d, cursor: c}
 		for i := from; i < to; i++ {
 			at := subtreeOf(buckets[i][0].Address, bucketDepth)
 			before := d.tree.lookup(at)
 			summaries[i] = summaryChange{at, before, h.update(at, before, buckets[i])}
 		}
-		return h.deeper
+		return h
 	})
-	summaries = append(summaries, slices.Concat(deeper...)...)
-	slices.SortFunc(summaries[len(buckets):], compareSummaryChanges)
-	return summaries, err
+	difference := &delta{accounts: changes, summaries: summaries}
+	for _, h := range hashers {
+		difference.summaries = append(difference.summaries, h.deeper...)
+		difference.regrouped = append(difference.regrouped, h.regrouped...)
+	}
+	slices.SortFunc(difference.summaries[len(buckets):], compareSummaryChanges)
+	return difference, err
 }
 
 // hasher works out the summaries of buckets after changes.
 type hasher struct {
-	draft   *Draft
-	cursor  *cursor
-	scratch rows
-	deeper  []summaryChange // Of the parts of split buckets.
+	draft     *Draft
+	cursor    *cursor
+	scratch   rows
+	deeper    []summaryChange // Of the parts of split buckets.
+	regrouped rows            // As in a delta.
 }
 
 func (h *hasher) update(at Subtree, before Summary, changes []Change) Summary {
@@ -252,10 +258,16 @@ func (h *hasher) update(at Subtree, before Summary, changes []Change) Summary {
 
 // rebuild hashes a subtree that was a leaf, or is becoming one, from its rows.
 func (h *hasher) rebuild(at Subtree, before Summary, changes []Change) Summary {
-	h.scratch = h.draft.leafRows(h.cursor, nil, at, before).patch(h.scratch[:0], changes, false)
+	old := h.draft.leafRows(h.cursor, nil, at, before)
+	h.scratch = old.patch(h.scratch[:0], changes, false)
 	after := summarize(at, h.scratch, func(part Subtree, after Summary) {
 		h.deeper = append(h.deeper, summaryChange{at: part, after: after})
 	})
+	if isLeaf(at, before.Accounts) != isLeaf(at, after.Accounts) {
+		// Parts of it may have merged a moment ago, and must not be listed twice.
+		earlier, _ := h.regrouped.find(at.Prefix)
+		h.regrouped = append(h.regrouped[:earlier*rowBytes], old...)
+	}
 	if isLeaf(at, after.Accounts) && h.cursor.err == nil {
 		h.draft.parent.store.leaves.put(at, after.Hash, h.scratch)
 	}

@@ -186,23 +186,22 @@ func (im *Import) write(writer *rowWriter, at Subtree, all rows, summaries []sum
 	if all.count() >= ingestAccountsMin {
 		return im.store.db.Explain(im.ingest(at, all))
 	}
-	for i := range all.count() {
-		writer.account(all.address(i), all.balance(i))
-	}
+	eachLeaf(at, all, writer.leaf)
 	return writer.err
 }
 
 func (im *Import) ingest(at Subtree, all rows) error {
 	db := im.store.db
-	table, path, err := db.NewTable(fmt.Sprintf("accounts-%x", im.slot.subtreeKey(nil, kindAccount, at)))
+	table, path, err := db.NewTable(fmt.Sprintf("accounts-%x", im.slot.subtreeKey(nil, kindLeaf, at)))
 	if err != nil {
 		return err
 	}
 	var key []byte
-	for i := 0; i < all.count() && err == nil; i++ {
-		key = im.slot.accountKey(key, all.address(i))
-		err = table.Set(key, all.value(i))
-	}
+	eachLeaf(at, all, func(leaf Subtree, accounts rows) {
+		if key = im.slot.leafKey(key, &leaf.Prefix); err == nil {
+			err = table.Set(key, accounts)
+		}
+	})
 	if err := errors.Join(err, table.Close()); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 
@@ -24,11 +25,11 @@ const (
 
 // The second byte of a key in a slot.
 const (
-	kindAccount = 'a' // address → balance
-	kindBucket  = 'b' // depth, prefix → summary
-	kindPart    = 'c' // bucket, depth, prefix → summary of a part of a split bucket
-	kindImport  = 'i' // → the root being imported
-	kindWanted  = 'w' // depth, prefix → summary of a subtree that the import lacks
+	kindLeaf   = 'a' // first address, less its trailing zeros → rows
+	kindBucket = 'b' // depth, prefix → summary
+	kindPart   = 'c' // bucket, depth, prefix → summary of a part of a split bucket
+	kindImport = 'i' // → the root being imported
+	kindWanted = 'w' // depth, prefix → summary of a subtree that the import lacks
 
 	kindBytes = 2
 )
@@ -42,8 +43,8 @@ func (s slot) span() pebble.KeyRange {
 func (s slot) key(kind byte) []byte { return []byte{byte(s), kind} }
 
 // These reuse the memory of buffer.
-func (s slot) accountKey(buffer, address []byte) []byte {
-	return append(append(buffer[:0], byte(s), kindAccount), address...)
+func (s slot) leafKey(buffer []byte, first *ledger.Address) []byte {
+	return append(append(buffer[:0], byte(s), kindLeaf), bytes.TrimRight(first[:], "\x00")...)
 }
 
 func (s slot) subtreeKey(buffer []byte, kind byte, at Subtree) []byte {
@@ -91,10 +92,21 @@ type rowWriter struct {
 	err        error // The first.
 }
 
-func (w *rowWriter) account(address []byte, balance ledger.Amount) {
-	w.key = w.slot.accountKey(w.key, address)
-	w.value = binary.LittleEndian.AppendUint64(w.value[:0], uint64(balance))
-	w.write(balance != 0)
+func (w *rowWriter) leaf(at Subtree, all rows) {
+	w.key = w.slot.leafKey(w.key, &at.Prefix)
+	w.value = append(w.value[:0], all...)
+	w.write(len(all) > 0)
+}
+
+// amend writes only the changed accounts of a leaf that is on disk. The store merges them in.
+func (w *rowWriter) amend(at Subtree, changes []Change, undo bool) {
+	w.key, w.value = w.slot.leafKey(w.key, &at.Prefix), w.value[:0]
+	for i := range changes {
+		w.value = rows(w.value).append(changes[i].Address, changes[i].result(undo))
+	}
+	if w.err == nil {
+		w.err = w.batch.Merge(w.key, w.value, nil)
+	}
 }
 
 func (w *rowWriter) summary(at Subtree, summary Summary) {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -69,18 +70,28 @@ func (f *forks) Read(t *rapid.T) {
 	requireState(t, view, m)
 }
 
+// Settle has the store fold amendments into their leaves, and the next reads come from there.
+func (f *forks) Settle(t *rapid.T) {
+	must(t, f.store.db.Flush())
+	if rapid.Bool().Draw(t, "compact") {
+		span := f.store.slot.span()
+		must(t, f.store.db.Compact(context.Background(), span.Start, span.End, false))
+	}
+	f.store.leaves = newLeafCache()
+}
+
 func TestViewsMatchAModelThroughForksAndCommitsInAnyOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		f := &forks{fs: vfs.NewMem(), committed: model{bank: bankBalance}}
 		f.store = newStore(t, f.fs, bankOnly())
 		f.views, f.models = []*View{f.store.Committed()}, []model{f.committed}
-		t.Repeat(map[string]func(*rapid.T){"extend": f.Extend, "commit": f.Commit, "read": f.Read, "warm": f.Warm})
+		t.Repeat(map[string]func(*rapid.T){"extend": f.Extend, "commit": f.Commit, "read": f.Read, "warm": f.Warm, "settle": f.Settle})
 
 		must(t, f.store.db.Close())
 		reopened := openStore(t, f.fs)
 		defer reopened.db.Close()
 		requireState(t, reopened.Committed(), f.committed)
-		// Emptying every account must leave no stale summary behind.
+		// Emptying every account must leave no stale summary or leaf behind.
 		emptied := model{}
 		for address := range f.committed {
 			emptied[address] = 0
@@ -94,6 +105,12 @@ func TestViewsMatchAModelThroughForksAndCommitsInAnyOrder(t *testing.T) {
 				t.Fatalf("the summary of %s was left behind", at)
 			}
 		}))
+		leaves, err := reopened.db.NewIter(kindBounds(reopened.slot, kindLeaf))
+		must(t, err)
+		defer leaves.Close()
+		if !leaves.First() || !bytes.Equal(leaves.Value(), rows{}.append(bank, bankBalance)) || leaves.Next() {
+			t.Fatalf("the leaves on disk are not the bank's alone")
+		}
 	})
 }
 
@@ -160,14 +177,14 @@ func TestMoneyIsNeitherMadeNorDestroyed(t *testing.T) {
 func TestDamagedRowsAreFound(t *testing.T) {
 	fs := vfs.NewMem()
 	store := newStore(t, fs, bankOnly())
-	key, stray := store.slot.accountKey(nil, bank[:]), scattered(1)
+	key, stray := store.slot.leafKey(nil, &bank), scattered(1)
 	audit := func(name string, damaging error) {
 		must(t, damaging)
 		if _, err := store.Committed().Audit(context.Background()); !errors.Is(err, disk.ErrCorrupt) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
-	audit("changed", store.db.Set(key, []byte{1, 0, 0, 0, 0, 0, 0, 0}, pebble.NoSync))
+	audit("changed", store.db.Set(key, rows{}.append(bank, 1), pebble.NoSync))
 	audit("short", store.db.Set(key, []byte{1}, pebble.NoSync))
 	audit("missing", store.db.Delete(key, pebble.NoSync))
 	store.leaves = newLeafCache() // It still has the row, and would give the right answer.

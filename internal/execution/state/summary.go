@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"sort"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -20,7 +21,7 @@ const (
 
 const (
 	balanceBytes = 8
-	rowBytes     = addressBytes + balanceBytes
+	rowBytes     = disk.RowBytes // An address and a balance.
 	summaryBytes = sha256.Size + 8
 )
 
@@ -60,9 +61,8 @@ func summarize(at Subtree, all rows, stored func(Subtree, Summary)) Summary {
 		input := append(append(scratch[:0], leafDomain...), all...)
 		return Summary{Hash: sha256.Sum256(input), Accounts: accounts}
 	}
-	cut := rowBytes * sort.Search(all.count(), func(i int) bool { return sideOf(all.address(i), at.Depth) == 1 })
 	var halves [2]Summary
-	for side, half := range [2]rows{all[:cut], all[cut:]} {
+	for side, half := range all.halves(at) {
 		child := at.child(byte(side))
 		halves[side] = summarize(child, half, stored)
 		if child.Depth >= bucketDepth && len(half) > 0 {
@@ -72,8 +72,21 @@ func summarize(at Subtree, all rows, stored func(Subtree, Summary)) Summary {
 	return join(halves[0], halves[1])
 }
 
+// eachLeaf cuts all the rows of a subtree into its leaves, in order.
+func eachLeaf(at Subtree, all rows, visit func(Subtree, rows)) {
+	switch {
+	case len(all) == 0:
+	case isLeaf(at, uint64(all.count())):
+		visit(at, all)
+	default:
+		for side, half := range all.halves(at) {
+			eachLeaf(at.child(byte(side)), half, visit)
+		}
+	}
+}
+
 // rows are accounts in address order, each as its address and its little-endian
-// balance. They are hashed and sent in this form, so they are never decoded.
+// balance. They are hashed, stored and sent in this form, so they are never decoded.
 type rows []byte
 
 func (r rows) count() int { return len(r) / rowBytes }
@@ -93,6 +106,22 @@ func (r rows) append(address ledger.Address, balance ledger.Amount) rows {
 // find returns where address is, or would go.
 func (r rows) find(address ledger.Address) (index int, found bool) {
 	return sort.Find(r.count(), func(i int) int { return bytes.Compare(address[:], r.address(i)) })
+}
+
+// halves divides the rows of a subtree between its children.
+func (r rows) halves(at Subtree) [2]rows {
+	cut := rowBytes * sort.Search(r.count(), func(i int) bool { return sideOf(r.address(i), at.Depth) == 1 })
+	return [2]rows{r[:cut], r[cut:]}
+}
+
+// between returns the rows whose addresses are from first to last.
+func (r rows) between(first, last *ledger.Address) rows {
+	from, _ := r.find(*first)
+	to, found := r.find(*last)
+	if found {
+		to++
+	}
+	return r[from*rowBytes : to*rowBytes]
 }
 
 func (r rows) balanceOf(address ledger.Address) ledger.Amount {

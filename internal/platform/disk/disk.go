@@ -90,6 +90,7 @@ func (db *DB) pebbleOptions() *pebble.Options {
 	options := &pebble.Options{
 		FS:                 sparing{db.config.FS},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
+		Merger:             rowMerger,
 		Logger:             pebbleLogger{db},
 		EventListener:      db.eventListener(),
 		// Pebble charges its memtables to the cache: the live one, and the one
