@@ -210,7 +210,7 @@ func (s *Syncer) fetchLeg(ctx context.Context, l leg) (checkedLeg, error) {
 		return fetched, err
 	}
 	for _, block := range slices.Backward(blocks) {
-		checked, err := s.chain.Check(block)
+		checked, err := s.chain.CheckAhead(block)
 		if err != nil {
 			return fetched, err
 		}

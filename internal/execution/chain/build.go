@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"time"
 
@@ -147,7 +148,7 @@ func (c *Chain) fill(block *ledger.Block, executor *apply.Executor, on branch, r
 // screen returns the candidates' ids, and which of them a block of that time may include.
 func (c *Chain) screen(candidates []ledger.Transfer, timeMs uint64, included func(wire.Hash, uint64) bool) (ids []wire.Hash, usable []bool) {
 	ids, usable = make([]wire.Hash, len(candidates)), make([]bool, len(candidates))
-	_ = inShares(len(candidates), func(from, to int) error {
+	_ = inShares(runtime.GOMAXPROCS(0), len(candidates), func(from, to int) error {
 		for i := from; i < to; i++ {
 			t := &candidates[i]
 			ids[i] = t.ID(c.chainID)

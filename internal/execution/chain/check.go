@@ -30,6 +30,14 @@ type Checked struct {
 // Calls may run side by side and ahead of [Chain.ImportChecked], which is how a range is pipelined.
 // It fails only with [ledger.ErrWrongBody]; any other fault is for ImportChecked to report.
 func (c *Chain) Check(block *ledger.Block) (*Checked, error) {
+	return c.check(block, runtime.GOMAXPROCS(0))
+}
+
+// CheckAhead is [Chain.Check] for a block that must wait for others anyway. It takes longer, on one
+// processor, and so keeps that one busy while an earlier block commits, which only one can do.
+func (c *Chain) CheckAhead(block *ledger.Block) (*Checked, error) { return c.check(block, 1) }
+
+func (c *Chain) check(block *ledger.Block, processors int) (*Checked, error) {
 	if err := block.CheckBody(); err != nil {
 		return nil, err
 	}
@@ -38,7 +46,7 @@ func (c *Chain) Check(block *ledger.Block) (*Checked, error) {
 		return checked, nil // Only blocks that pass are stored.
 	}
 	if checked.fault = checkShape(checked); checked.fault == nil {
-		checked.fault = c.checkSignatures(checked.Contents)
+		checked.fault = c.checkSignatures(checked.Contents, processors)
 	}
 	return checked, nil
 }
@@ -94,8 +102,8 @@ func checkShape(checked *Checked) error {
 	return nil
 }
 
-func (c *Chain) checkSignatures(contents Contents) error {
-	return inShares(len(contents.IDs), func(from, to int) error {
+func (c *Chain) checkSignatures(contents Contents, processors int) error {
+	return inShares(processors, len(contents.IDs), func(from, to int) error {
 		var batch ledger.SignatureBatch
 		for i := from; i < to; i++ {
 			if t := &contents.Block.Body.Transfers[i]; !c.config.Verified(contents.IDs[i], &t.Signature) {
@@ -109,9 +117,9 @@ func (c *Chain) checkSignatures(contents Contents) error {
 	})
 }
 
-// inShares divides count items among the processors.
-func inShares(count int, do func(from, to int) error) error {
-	shares := min(runtime.GOMAXPROCS(0), count/shareMin)
+// inShares divides count items among that many processors.
+func inShares(processors, count int, do func(from, to int) error) error {
+	shares := min(processors, count/shareMin)
 	if shares <= 1 {
 		return do(0, count)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/apply"
@@ -61,7 +62,7 @@ func (c *Chain) checkAgainstHistory(on branch, contents Contents) error {
 		}
 	}
 	included := c.replayGuard(on)
-	return inShares(len(contents.IDs), func(from, to int) error {
+	return inShares(runtime.GOMAXPROCS(0), len(contents.IDs), func(from, to int) error {
 		for i := from; i < to; i++ {
 			if included(contents.IDs[i], body.Transfers[i].ExpiresAtMs) {
 				return fmt.Errorf("transfer %s is already in its chain", contents.IDs[i])

@@ -123,7 +123,7 @@ func (w *workload) feed(ctx context.Context, e *engine, afterBlock func()) error
 			if err != nil {
 				return err
 			}
-			checked, err := e.chain.Check(block)
+			checked, err := e.chain.CheckAhead(block)
 			if err != nil {
 				return err
 			}
