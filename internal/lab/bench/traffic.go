@@ -16,7 +16,7 @@ import (
 const (
 	// accountBytes is a little under what one account takes in a new store, so that
 	// the state is at least as large as was asked for.
-	accountBytes  = 43
+	accountBytes  = 41
 	merchantsMax  = 40_000
 	payerBalance  = 1_000_000_000
 	fillerBalance = 1000

@@ -22,7 +22,7 @@ const (
 	payerBalance  = 1e14 // Two billion of the largest transfers.
 	fillerBalance = 1000
 	// bytesPerAccount is a little under what an account takes in the engine's store.
-	bytesPerAccount = 43
+	bytesPerAccount = 41
 )
 
 // Accounts are those that the load uses.
