@@ -19,3 +19,6 @@ recomputed from a short scan.
 
 **Left open by the study.** Anyone can aim addresses at one bucket until scanning it is slow, and
 rebuilding the tree took 34 s at 200 million accounts, too long for a restart. The store had to answer both.
+
+**Since then.** A leaf has become one value after all, but a change still writes only its own row:
+see [import-speed.md](import-speed.md).
