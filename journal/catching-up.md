@@ -47,6 +47,7 @@ recomputed, and every balance that was touched is compared with a plain replay.
 | An empty disk | 180 s | 50 s, of which 16 built the genesis state | 75 | 398 |
 | 1,800 blocks without finality | 1 GB | taken in in 47 s; all final 8.5 s after the quorum's processes started | 85 | 475, the most of any node |
 
+All were taken with store format `engine/1`, which kept a row for each account. The run of 161 s was cut off before its final check.
 The last three rows are one run each. While they served the snapshot, the peers notarized a median of 87 ms into the slot and
 at worst 201, against 47 and 90 before. The machine's load rose to 280 meanwhile, so we cannot say how much of that was serving.
 The empty node was told to prefer a snapshot, since by default it would replay a chain this short.
