@@ -9,7 +9,7 @@ set -u
 root=$(cd "$(dirname "$0")/../.." && pwd)
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
-(cd "$root" && go build -o "$work/stages" ./experiments/waitstages) || exit 1
+go build -C "$root/experiments/waitstages" -o "$work/stages" . || exit 1
 
 play() {
 	IFS=: read -r bin scenario changes <<<"$1"

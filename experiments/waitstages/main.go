@@ -1,6 +1,6 @@
 // Command waitstages says where the wait of a rehearsal went, from its record alone.
 //
-//	go run ./experiments/waitstages [-blocks] OUT...
+//	go run -C experiments/waitstages . [-blocks] /ABSOLUTE/OUT...
 //
 // journal/where-the-wait-goes.md explains the stages.
 package main
