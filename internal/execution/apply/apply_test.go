@@ -149,7 +149,7 @@ func TestABlockThatLiesIsInvalid(t *testing.T) {
 	}
 }
 
-// build makes a random block, and does to want what design.md says that it should.
+// build makes a random block, and does to want what docs/ledger.md says that it should.
 func build(t *rapid.T, parent *state.View, want balances) *ledger.Block {
 	anyone, money := rapid.SampledFrom(everyone), rapid.Uint64Range(1, 60)
 	block := &ledger.Block{Header: ledger.Header{Kind: ledger.KindStaked, TimeMs: terms.TimeMs, FeeAccount: maker}}

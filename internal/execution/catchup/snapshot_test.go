@@ -128,3 +128,22 @@ func TestAnEmptyDiskStartsFromATrustedWorkBlock(t *testing.T) {
 		t.Fatalf("it executed %d blocks, though the snapshot was at height 64", len(fresh.Recent()))
 	}
 }
+
+func TestASnapshotIsKeptForAPeerThatAsksForItsChunks(t *testing.T) {
+	t.Parallel()
+	network, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(10)
+	source := network.Node(settings, snapshotsEvery(32))
+	final := chaintest.Last(history(source, 10, 30))
+	read := source.Snapshots()[0].Hash()
+	fresh := prepare(t, network.Node(settings), Config{SnapshotBeyondBlocks: 32}, prepare(t, source, Config{}).startServing()).start()
+	_ = fresh.Follow(final, final)
+	fresh.awaitFinal(final)
+
+	for range 3 * 32 {
+		final = source.Extend(ledger.KindStaked, final, 1)[0]
+		source.MustFollow(final, final)
+	}
+	if _, err := source.Snapshot(read); err != nil {
+		t.Fatalf("three newer snapshots displaced the one that was being read: %v", err)
+	}
+}
