@@ -38,6 +38,19 @@ now allows nothing outside the range at the other five sizes, and requires both 
 **No grace for news that ends a silence** (`core/lease.go`) only ever withholds a lease, and only from a node
 that was already saying syncing. Voting waits on the lease just once, at start. Undoing either half of the change fails its test.
 
+## More changes to checks, read afresh
+
+| Change | As strict? |
+|---|---|
+| The audit's feed cursor, and its two commands in order | Yes. Both still demand one exact value |
+| The audit times a lost transfer from its retry | Not for one whose node was killed within 3 s of taking it: that has 150 s from arrival, not 120. Its payer is silent for the first 75, when no node may hold it, so this stands. Any other loss fails `poolsCarry` |
+| `TestDamagedRowsAreFound` empties the leaf cache, and fixes its order | Yes, and it has one more assertion. Audits still run with the cache warm |
+| A 1 MB Pebble cache in the test of an hour without finality | Yes. The bound is the same, and without `-race` that cache was never on the heap that it measures |
+| Two snapshot tests call `Lend` themselves | No. With the server's call of `Lend` removed, no test of `catchup` failed. `TestASnapshotIsKeptForAPeerThatAsksForItsChunks` now does |
+| The observer reads the head again by its hash | Stricter: a final head is now checked as final |
+| A cut between engines alone stops no vote | Stricter after the handoff, where such a span now owes finality. It no longer forbids finality, which was wrong |
+| Stake that may have been slashed is counted both ways | Looser where the quorum depends on whether the cheats have left the set: neither finality nor its absence is then required. Reading the set from the record would close that |
+
 ## What is still left to chance
 
 Proposers are drawn anew in each rehearsal. These figures are arithmetic.

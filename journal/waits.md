@@ -2,7 +2,7 @@
 
 **The problem.** At 1,000 transfers a second and a wait of 4 s, 4,000 calls are open at any time, and
 many more during a stall. Whatever time passes between finality and their answers adds to the one
-number that we are judged by, and whatever they cost comes out of a quarter of a core.
+number that merchants feel, and whatever they cost comes out of a quarter of a core.
 
 **Options**, with 5,000 calls open on real sockets (process CPU, three runs, on an overloaded machine):
 
