@@ -24,10 +24,32 @@ messages, more feeders heard less often beat fewer heard more often (868 against
 peers. Flooding would save 0.2 s of a wait of 4–5 s for four times the messages.
 
 Announcing ids and fetching on demand was not built: an id is a fifth of a transfer, and the fetch adds a round trip to
-every hop. Sending straight to the coming proposers is not built either. By the table it could save about 0.7 s at
-3,200 nodes and 0.4 s at 24, and needs the engine to learn the proposers' addresses.
+every hop.
 
 The receiver chooses its feeders. If senders chose eight peers at random, some node would by chance be chosen by none.
 
 **What went wrong.** A request for quiet was kept with the link, and lost when it arrived before the peer manager
 had announced its sender; a test under the race detector hung on that. It is now kept by sender.
+
+## Straight to the coming proposers
+In `ordinary-day` the oldest transfer in a block had been sent 2.75 s before its slot. A third of the nodes are not the
+proposer's peers, and their transfers took two hops. The table suggested a gain of 0.4 s.
+
+If senders dialled each coming proposer, 3,200 nodes would make 3,200 handshakes with it. So the proposer does the
+asking: its consensus layer tells its engine that a slot is near, and the engine asks the hosts that it knows for their
+clients' transfers. No engine needs to learn who proposes, or where. Three runs each, made as
+[where-the-wait-goes.md](where-the-wait-goes.md) describes, at 104/s on 24 nodes:
+
+| Transfers go | p99 wait, s | Longest, s | Oldest in a block, ms | Cores a node |
+|---|---|---|---|---|
+| To all | 4.29, 4.29, 4.22 | 4.50, 4.58, 4.46 | 2,741, 2,776, 2,767 | 0.144, 0.122, 0.110 |
+| **To all, and straight** | 3.95, 4.05, 3.95 | 4.09, 4.33, 4.24 | 2,424, 2,457, 2,455 | 0.142, 0.122, 0.116 |
+| Only straight (commit `6fc2491`) | 3.96, 3.95, 3.98 | 4.64, 9.09, 7.57 | 2,427, 2,416, 2,430 | 0.114, 0.098, 0.081 |
+
+**Choice: both.** It gains 0.3 s for no CPU that we could measure. "Only straight" is a quarter cheaper, but has nothing
+to fall back on: a transfer that no proposer gathered waits 5 s to be offered again, which fits the two longest waits.
+It also needs each proposer to reach every node.
+
+**It does nothing at 3,200 nodes.** A proposer that knows more than 48 other hosts asks none. Those would take 1.5% of the
+transfers, and a p99 moves only if nearly all arrive sooner. Having them pass on all they hear would bring the proposer
+8 MB/s of duplicates at the peak (arithmetic); that was not built. The 0.7 s that the model offers there is still to be had.
