@@ -18,6 +18,11 @@ no rivals, and nobody falls 300 blocks behind in 20 s. Every other failure was t
 Raising the node's 3 s was the other way to mend the last. It is short so that links return quickly after a cut, and no real
 round trip comes near it.
 
+**The lab gave less delay than was asked for.** The example measured 325/425/525 ms (p5, p50, p95) for 300 to 800, one bucket from void,
+and so did two more runs of 24 nodes. Once proposers' blocks were taken over the links kept for votes, a network of up to 32 hosts
+had one hop, while the calibration still allowed for two and chose links of 309 to 515 ms. It now chooses 316 to 791.
+Waits measured on such networks between those two changes are too low. Busy machines hid it, since their own slowness counts as gossip.
+
 **Found by reading the runner, and mended with unit tests.** It gave up on the terminal block after five minutes even while a few
 miners were still at work. A run that ended before the handoff could drain without it. The drain assumed 2 s slots. `for = "0s"`
 meant for ever, and a zero `slot` or `lifetime` the default. Rival and withheld terminal blocks at `terminal-D` never bit if

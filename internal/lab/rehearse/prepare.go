@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
+	"github.com/larchmont-pay/larchmont/internal/consensus/collect/route"
 	"github.com/larchmont-pay/larchmont/internal/lab/faulty"
 	"github.com/larchmont-pay/larchmont/internal/lab/link"
 	"github.com/larchmont-pay/larchmont/internal/lab/observe"
@@ -133,7 +134,12 @@ func FindProgram(ctx context.Context, dir string) (string, error) {
 }
 
 func (r *run) mesh() link.Mesh {
-	return link.Mesh{Nodes: len(r.plan.Nodes), Degree: meshDegree, Fanout: home.DefaultSettings().Consensus.P2P.Peers}
+	mesh := link.Mesh{Nodes: len(r.plan.Nodes), Degree: meshDegree, Fanout: home.DefaultSettings().Consensus.P2P.Peers}
+	// While hosts are few, they and their listeners are all connected for votes, and blocks take the same links.
+	if hosts := r.plan.Network.ValidatorNodes; hosts <= route.DefaultPolicy().EveryoneHostsMax {
+		mesh.Fanout = max(mesh.Fanout, min(mesh.Nodes-1, hosts+route.ListenersMax))
+	}
+	return mesh
 }
 
 func span(ends []scenario.Duration) link.Range {

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/lab/link"
 	"github.com/larchmont-pay/larchmont/internal/lab/plan"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -87,5 +88,12 @@ func TestAPlotOnTheTerminalBlockBeginsBeforeItEvenIfItComesEarly(t *testing.T) {
 				t.Errorf("%s began (%t) after %v, want %v", action, began, time.Since(start), want)
 			}
 		})
+	}
+}
+
+func TestWhereEveryBlockTakesOneHopSingleLinksSpanTheWholeDelay(t *testing.T) {
+	r := &run{plan: &plan.Plan{Scenario: &scenario.Scenario{Network: scenario.Network{ValidatorNodes: 16}}, Nodes: make([]plan.Node, 24)}}
+	if links := link.Calibrate(r.mesh(), link.Range{Min: 300 * time.Millisecond, Max: 800 * time.Millisecond}); links.Max < 750*time.Millisecond {
+		t.Errorf("links take %v to %v", links.Min, links.Max)
 	}
 }

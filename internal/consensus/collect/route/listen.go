@@ -11,7 +11,8 @@ import (
 // and counts them itself, and so learns of finality a hop sooner than by gossip.
 // Nothing depends on it: a listener that is turned away still hears the gossip.
 const (
-	listenersMax = 64
+	// ListenersMax is how many of them a host serves.
+	ListenersMax = 64
 	// A request is repeated every listenSlots, and lapses after three times that.
 	listenSlots = 4
 )
@@ -44,7 +45,7 @@ func (r *Router) keepListening() {
 }
 
 func (r *Router) receiveListen(from Peer) {
-	if _, known := r.listeners[from]; known || len(r.listeners) < listenersMax {
+	if _, known := r.listeners[from]; known || len(r.listeners) < ListenersMax {
 		r.listeners[from] = r.slot() + 3*listenSlots
 	}
 }
