@@ -22,6 +22,8 @@ round trip comes near it.
 and so did two more runs of 24 nodes. Once proposers' blocks were taken over the links kept for votes, a network of up to 32 hosts
 had one hop, while the calibration still allowed for two and chose links of 309 to 515 ms. It now chooses 316 to 791.
 Waits measured on such networks between those two changes are too low. Busy machines hid it, since their own slowness counts as gossip.
+With the full delay, `ordinary-day` measured 375/575/775 ms and a p99 wait of 4.5 s at a load average of 30 to 190. An earlier run at up to 500
+measured 425/725/1,675 ms and missed its 8 s, at 8.8; `attackers`, `two-thirds` and `rival-terminals` passed beside it. `peak` was not run again.
 
 **Found by reading the runner, and mended with unit tests.** It gave up on the terminal block after five minutes even while a few
 miners were still at work. A run that ended before the handoff could drain without it. The drain assumed 2 s slots. `for = "0s"`
