@@ -1,0 +1,54 @@
+# Journal
+
+One entry for each decision: the problem, the options, what was measured, and what went wrong.
+[docs/performance.md](../docs/performance.md) gathers the figures.
+
+## Studies made before the node
+- [finality-protocol](finality-protocol.md): blocks on a clock, and finality on certificates.
+- [no-skip-votes](no-skip-votes.md): a wrong guess about how to leave a bad round.
+- [gossip-cost-study](gossip-cost-study.md): gossip is priced by the message, so it carries only blocks.
+- [state-commitment-study](state-commitment-study.md): flat rows under a tree of buckets.
+- [signature-libraries](signature-libraries.md): which Ed25519 and BLS, and why ZIP-215.
+
+## The engine
+- [state-layout](state-layout.md): buckets that split, and no undo log.
+- [one-chain-on-disk](one-chain-on-disk.md): the head on disk, and recent forks in memory.
+- [difficulty](difficulty.md): a moving average that needs only the parent.
+- [pool-fairness](pool-fairness.md): fair between payers, without a cap on any.
+- [waits](waits.md): holding thousands of HTTP calls until finality.
+- [catching-up](catching-up.md): fetching backwards from a hash, and the two targets that it misses.
+
+## Consensus and the handoff
+- [consensus-core](consensus-core.md): what the rules left open.
+- [staking-rides-the-ledger](staking-rides-the-ledger.md): deposits are transfers, and history is their queue.
+- [feeding-the-engine](feeding-the-engine.md): driving an engine that may be anywhere.
+- [beacon-catch-up](beacon-catch-up.md): fetched blocks go through the core.
+- [portable-blst](portable-blst.md): a BLS library that starts on any processor.
+
+## The network
+- [peer-management](peer-management.md): finding peers, and finding them again.
+- [vote-routing](vote-routing.md): one level of aggregators, two, or gossip.
+- [transfer-relay](transfer-relay.md): to every pool, and straight to proposers.
+- [short-blocks](short-blocks.md): whole blocks, or short ones filled from the pool.
+
+## Speed and cost
+- [baseline](baseline.md): the commit that later versions are timed against.
+- [where-the-wait-goes](where-the-wait-goes.md): a slot and four trips across the network.
+- [slot-length](slot-length.md): 2 s, or 1.
+- [proposer-schedule](proposer-schedule.md): why absent proposers are not passed over.
+- [node-cost](node-cost.md): cores and memory, also under overload.
+- [import-speed](import-speed.md): the cost of missing Pebble's cache.
+
+## Operators and merchants
+- [operators-road](operators-road.md): what following the runbook changed.
+- [planning-the-day](planning-the-day.md): turning a date into a threshold.
+- [merchant-libraries](merchant-libraries.md): what a client may believe.
+
+## Finding our own mistakes
+- [simulator](simulator.md): planted bugs, and attackers that hurt.
+- [rehearsal-runner](rehearsal-runner.md): real faults without root, on one host or many.
+- [unseen-scenarios](unseen-scenarios.md): what 60 odd scenarios found.
+- [trusting-the-checks](trusting-the-checks.md): checks that fail only for a reason.
+- [review-consensus](review-consensus.md): a hostile reading of consensus and the handoff.
+- [review-engine](review-engine.md): a hostile reading of the engine.
+- [audit](audit.md): a second checker, written from the documents alone.
