@@ -66,3 +66,27 @@ a restart in one era that resumes in the next.
 
 `TestANodeWithoutTheWindow…` in `httpapi` is as strict as before its set-up changed. Every assertion is untouched, it still waits until the
 transfer's block is pruned, and finalized time is still hours past the expiry, so "expired" remains the wrong answer that it would catch.
+
+## A last reading, of the late changes
+Read by someone who wrote none of them: a quorum's word for a run of blocks, leaves amended by merges, the first log's damage, the filters
+and catalogue of ids, reading accounts ahead, evidence that brings its set, and the halt on a barred transition. Only three small unit tests
+were run. No way was found to lose data or to give a wrong answer while under a third of each era's stake is dishonest.
+
+**Found.**
+- As first written, `ForRun` did not tie the vouching certificate's era to the blocks beneath it. Two thirds of either of the two sets before
+  the present one could have a forged certificate of the present era taken unchecked, by a vote that is not slashable. A unit test showed it.
+  The remedy is to vouch only for the signatures of that era and earlier ones.
+- The merger made Pebble refuse a store to anyone who opens it without one (tried), as the end-to-end test of bad disks did to change a format.
+  For the same reason a store from before the merger is called corrupt, not of another format. Deleting it is a remedy for both.
+- Left: every key in evidence's own set is parsed, signer or not, and evidence against someone already slashed stays valid. So a proposer can
+  pad its blocks with 16,384 keys, about 1 s of CPU for every node (arithmetic, from 0.1 s for 1,500). Only the signers need parsing.
+- Left: two openers of one round can both be notarized. A node that bars one of them halts until it has validated the other, and the
+  message that it gives meanwhile is too final.
+- Left: the end-to-end test cuts a log's end, which is as much as can be asked of the last 32 KB. Damage earlier in a log must stop the node,
+  and only a unit test of `disk` asks for that.
+
+**Sound as far as reading shows.** A run that forks, or goes on above the certified block, is checked in full there, and a body is matched
+to its hash before anything is skipped. Removals outlive partial merges, and Pebble claims the base only once nothing older can show; a leaf
+that splits or merges is rewritten whole, in the commit's one batch. A filter could miss an id only if it were dropped and read again within
+one batch, and a batch's segments only rise; a replay check never reads the catalogue. A leaf read ahead is kept under its hash. Evidence
+convicts only keys that signed both votes, since every signer must have proved possession and none may be listed twice.
