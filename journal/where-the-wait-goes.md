@@ -3,6 +3,11 @@
 **The problem.** The p99 in `ordinary-day` was 4.2 to 4.6 s, against an aim of 4. A rehearsal's record already holds
 each signature's time, so `experiments/waitstages` can split the wait with no change to the node.
 
+**Read the 24-node figures with their links in mind.** They are all from links of 309–515 ms, which the lab chose so that
+two hops would make 300–800 ms. Once a block took one hop (below), those links made gossip faster than the scenario asks.
+Since commit `07d4b8e` the lab chooses 316–791 ms, and `ordinary-day` gave **4.5 s** in a run on those:
+see [unseen-scenarios.md](unseen-scenarios.md). The comparisons stand, but **the 4 s aim is missed**.
+
 **How it was measured.** `experiments/waitstages/compare.sh` plays scenarios side by side, cut to 15 s of mining and
 50 or 60 s after the terminal block; the headline's window is 120 s. Unless a table says otherwise, four ran at once on 32
 cores that did nothing else, though in two rounds of the three their host took about a tenth of those. Cores include mining.
@@ -20,7 +25,7 @@ cores that did nothing else, though in two rounds of the three their host took a
 
 So the wait is a slot and four trips across the network. We had expected to find time in the disk syncs and in waking
 the engine, but each stage that has them is within about 100 ms of a typical link. `peak` has fewer nodes, so the lab gives
-it longer links; **it misses the 4 s aim**, and would on machines of any speed.
+it longer links, on which no machine would be fast enough for 4 s.
 
 **What was avoidable.**
 - A second hop to the proposer: [transfer-relay.md](transfer-relay.md). With it, the pool takes in what has arrived since the
@@ -28,18 +33,19 @@ it longer links; **it misses the 4 s aim**, and would on machines of any speed.
 - A second hop for the block. One block in five or so took 700 ms to be notarized by 2/3, and not 500. Proposers send to every
   connection, but a defence against gossip from strangers had begun to drop the block at validators that were not the
   proposer's peers. Gossip is now also taken from guests that a node itself chose. This came after the table above. The
-  stage's p90 went from 695–750 ms to 546 and 644 in the first two runs below, but we saw no change in the p99.
+  stage's p90 fell from about 700 ms to 490, and the p99 by about 0.15 s, on the same links.
 
-**With faults**, on a shared machine whose load average was 34 to 85 in the first two rounds and rose to 767 in the third:
+**With that, and with faults.** p99 wait in seconds, three scenarios at once:
 
-| p99 wait, s | | | Overloaded |
-|---|---|---|---|
-| `ordinary-day` | 3.97 | 4.04 | 5.00 |
-| `rival-terminals` | 6.32 | 5.79 | 6.20 |
-| `peak`, with 27% of stake killed at the terminal block | 11.44 | 7.45 | 73.86 |
+| | Steady processors | Their host took 40% | Shared machine, load 34–85 | Load up to 767 |
+|---|---|---|---|---|
+| `ordinary-day` | 3.82, 3.81 | 4.76 | 3.97, 4.04 | 5.00 |
+| `rival-terminals` | 5.96, 4.86 | 6.05 | 6.32, 5.79 | 6.20 |
+| `peak`, 27% of stake killed at the terminal block | 7.78, 8.66 | 18.57, **failed** | 11.44, 7.45 | 73.86, **failed** |
 
-The last of those runs failed. No promise was reported broken, but its record was not kept, so we cannot say which check it
-was. Building a block took 1.2 s and a backlog grew: a network that is short of CPU does not degrade gently.
+Neither failure reported a broken promise, but their records were not kept, so we cannot say which check failed. In the
+first the handoff gap was 17.8 s. In the second a block took 1.2 s to build, and a backlog grew. At the peak, a network
+that is short of CPU does not degrade gently.
 
 **With stake down the 10 s aim is a matter of luck.** The p99 is the ordinary wait plus the longest run of empty slots,
 less about a second. With 30% down, about three windows of 120 s in ten hold a run of four, and so miss it (arithmetic).
