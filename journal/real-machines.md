@@ -1,0 +1,34 @@
+# What real machines showed that loopback had not
+
+[docs/scale.md](../docs/scale.md) has the runs. This is what we got wrong on the way.
+
+**The lab's own reads crossed the delay too.** On one machine clients have no delay, so the closing audit's
+700 reads, made one after another, took no time. Across 600 ms round trips they took longer than we kept the
+machines, and the first run's record was never written. They are now made at once.
+
+**Logs that were nine tenths empty filled the disk.** We had sized the disks from the state, which is shared by
+hard links. But Pebble reserves a memtable's worth of space for each of four logs from its first minute.
+With 25 nodes to an 8 GiB disk every engine stopped, each with a message that named the disk. After about
+45,000 transfers a node's own files took 228 MB or more with the reservation, and about 36 MB without. We decline it now.
+It is meant to make syncs faster; we make a few a slot, and did not measure the difference.
+
+**We sized machines by CPU, and the limit was bandwidth.** The same build, scenario and delay, twice:
+
+| Nodes to a machine | Machines' CPU, median | Gossip p95 | p99 wait |
+|---|---|---|---|
+| 25 | 63% | 3,025 ms | 33.7 s, and a backlog at the end |
+| 12 or 13 | 53% | 1,525 ms | 8.1 s |
+
+At the peak a block is about 380 KB, and a node gets up to eight copies. When that takes most of a slot, a
+proposer builds on a stale head or without a certificate, the next block is larger, and it is later still.
+We infer the cause from these two runs and from the bytes that one machine sent; we did not cap a link to confirm it.
+
+[Short blocks](short-blocks.md) had just lost their comparison, on links with delay and no limit on bandwidth.
+That comparison asked the wrong question. We looked at bringing them back and did not: that version holds
+a block until it has every transfer, and otherwise fetches it whole, which over four hops could cost more than a slot.
+The next version should relay on the signed ids, and fetch only what is missing. **This is the first thing to
+build next**, together with a bandwidth limit in the lab's links, so that one machine can show it.
+
+**Starting machines cost more than using them.** One request for 256 machines failed after ten minutes, and was paid
+for. Growing a running group in steps worked. Six of 248 machines would not take the programs, and waiting on them made
+the first full-size launch 27 s late, so it was stopped after half a minute and launched again without them.
