@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larchmont-pay/larchmont/e2e/harness"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/process"
@@ -103,10 +104,11 @@ func TestABadDiskStopsItsPartWithTheRemedyAndTheRemedyWorks(t *testing.T) {
 			}
 
 			c.kill(part, victim)
-			format := swapFormat(c, dir, "later/9")
+			format := map[home.Part]string{home.EnginePart: chain.Format, home.ConsensusPart: "consensus/1"}[part]
+			swapFormat(c, dir, format, "later/9")
 			c.start(part, victim)
 			c.requireStop(part, victim, "another format", "later/9", "run the release that wrote it")
-			swapFormat(c, dir, format)
+			swapFormat(c, dir, "later/9", format)
 			c.start(part, victim)
 			rejoins()
 
@@ -120,7 +122,7 @@ func TestABadDiskStopsItsPartWithTheRemedyAndTheRemedyWorks(t *testing.T) {
 
 			for _, pattern := range []string{"*.sst", "MANIFEST-*", "OPTIONS-*"} {
 				c.kill(part, victim)
-				swapFormat(c, dir, format) // Opening a store turns its log into tables.
+				swapFormat(c, dir, format, format) // Opening a store turns its log into tables.
 				damage(c, filepath.Join(dir, pattern))
 				c.start(part, victim)
 				c.requireStop(part, victim, "corrupt", "delete")
@@ -132,20 +134,12 @@ func TestABadDiskStopsItsPartWithTheRemedyAndTheRemedyWorks(t *testing.T) {
 	}
 }
 
-// swapFormat rewrites the version that a closed store carries, and returns the one before.
-func swapFormat(c *cluster, dir, format string) (before string) {
-	db, err := pebble.Open(dir, &pebble.Options{Logger: quiet{}})
+// swapFormat rewrites the version that a closed store carries.
+func swapFormat(c *cluster, dir, from, to string) {
+	db, err := disk.Open(disk.Config{Dir: dir, Format: from})
 	c.must(err)
-	raw := &disk.DB{DB: db}
-	key := []byte("\x00format")
-	found, err := raw.Read(key)
-	c.must(errors.Join(err, db.Set(key, []byte(format), pebble.Sync), db.Close()))
-	return string(found)
+	c.must(errors.Join(db.Set([]byte("\x00format"), []byte(to), pebble.Sync), db.Close()))
 }
-
-type quiet struct{ pebble.Logger }
-
-func (quiet) Infof(string, ...any) {}
 
 // damage flips bits all through some files, but for their ends.
 func damage(c *cluster, pattern string) {
