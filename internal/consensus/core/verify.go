@@ -49,6 +49,8 @@ type Verifier struct {
 	committees []*beacon.Committee
 	// vouched are blocks that a quorum has certified, or has certified a descendant of.
 	vouched map[wire.Hash]bool
+	// vouchingEra is that quorum's. Its word is worth nothing about a later set's signatures.
+	vouchingEra beacon.Era
 }
 
 // WithScheme returns a verifier that checks signatures another way, as through a cache of those
@@ -74,7 +76,7 @@ func (v *Verifier) ForRun(blocks []*beacon.Block) *Verifier {
 			continue
 		}
 		changed, hash := *v, certificate.Statement.Block
-		changed.vouched = map[wire.Hash]bool{}
+		changed.vouched, changed.vouchingEra = map[wire.Hash]bool{}, committee.Era
 		for _, earlier := range slices.Backward(blocks[:i]) {
 			if earlier.Header.Hash() == hash {
 				changed.vouched[hash], hash = true, earlier.Header.Parent
@@ -161,7 +163,7 @@ func (v *Verifier) checkContents(block *beacon.Block, current *beacon.Committee)
 	if err := block.CheckBody(); err != nil {
 		return err
 	}
-	vouched := len(v.vouched) > 0 && v.vouched[block.Header.Hash()]
+	vouched := len(v.vouched) > 0 && current.Era <= v.vouchingEra && v.vouched[block.Header.Hash()]
 	if !vouched {
 		if err := v.checker.Reveal(block); err != nil {
 			return err

@@ -41,3 +41,15 @@ func TestOnlyAGenuineQuorumVouchesAndOnlyForWhatItsBlockCovers(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEarlierErasQuorumDoesNotVouchForALaterErasCertificate(t *testing.T) {
+	b := newBench(t)
+	forged := b.opener(b.closeEras(1), 5000)
+	forged.Body.Certificates[0].Signature[0] = 1
+	commit(forged)
+	byOldSet := certificate(beacon.Statement{Kind: beacon.Notarize, Slot: forged.Header.Slot, Block: forged.Header.Hash()})
+	carrier := &beacon.Block{Body: beacon.Body{Certificates: []beacon.Vote{*byOldSet}}}
+	if _, err := b.core.Verifier().ForRun([]*beacon.Block{forged, carrier}).Block(forged); !errors.Is(err, beacon.ErrBadSignature) {
+		t.Errorf("got %v", err)
+	}
+}
