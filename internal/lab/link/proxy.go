@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"strconv"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -45,6 +46,11 @@ func (n *Network) Serve(ctx context.Context, listener net.Listener, node int, la
 		near, err := listener.Accept()
 		if ctx.Err() != nil {
 			return nil
+		}
+		// Running out of files passes. Giving up would strand the node for good, and look like its fault.
+		if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+			time.Sleep(100 * time.Millisecond)
+			continue
 		}
 		if err != nil {
 			return fmt.Errorf("proxy of node %d: %w", node, err)
