@@ -133,11 +133,17 @@ func TestASnapshotIsKeptForAPeerThatAsksForItsChunks(t *testing.T) {
 	t.Parallel()
 	network, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(10)
 	source := network.Node(settings, snapshotsEvery(32))
-	final := chaintest.Last(history(source, 10, 30))
-	read := source.Snapshots()[0].Hash()
+	// Far enough for a snapshot even if the ten work blocks arrive before word of finality.
+	final := chaintest.Last(history(source, 10, 40))
+	read, beganMs := source.Snapshots()[0].Hash(), network.NowMs.Load()
 	fresh := prepare(t, network.Node(settings), Config{SnapshotBeyondBlocks: 32}, prepare(t, source, Config{}).startServing()).start()
 	_ = fresh.Follow(final, final)
 	fresh.awaitFinal(final)
+	if executed := len(fresh.Recent()); executed > 32 {
+		t.Fatalf("it executed %d blocks, so it never asked for the snapshot at height 32", executed)
+	}
+	// Each poll moved the clock a slot, which on a slow machine adds up to the ten minutes that a loan lasts.
+	network.NowMs.Store(beganMs)
 
 	for range 3 * 32 {
 		final = source.Extend(ledger.KindStaked, final, 1)[0]
