@@ -198,6 +198,7 @@ func (r *run) serveLinks(ctx context.Context) error {
 func (r *run) awaitStart(ctx context.Context) (time.Time, error) {
 	if r.manyHosts() {
 		if late := time.Since(r.StartAt); late > 0 {
+			r.late = true
 			r.say("this host is %v late for --start-at", late.Round(time.Second))
 		}
 		observe.Sleep(ctx, time.Until(r.StartAt))

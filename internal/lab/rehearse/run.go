@@ -58,6 +58,8 @@ type run struct {
 	file     *network.File
 	fileText []byte
 	chainID  wire.Hash
+	// late is true of a host that joined after `start`, as one does after losing its power or its disk.
+	late bool
 
 	client, admin *observe.Client
 	archive       *observe.Archive

@@ -92,13 +92,14 @@ func (r *run) watchOthers(ctx context.Context) {
 
 func (r *run) noteEvents(ctx context.Context, node int, s observe.Status) {
 	at := time.UnixMilli(s.AtMs)
-	if _, seen := r.timeline.terminal.time(); !seen && s.Terminal.Settled {
+	if _, seen := r.timeline.terminal.time(); !seen && (s.Terminal.Settled || r.late && s.Terminal.Hash != "") {
 		// This host has come late, so the block's own time is the best there is.
 		if block, _, err := r.client.Block(ctx, node, s.Terminal.Hash); err == nil {
 			r.timeline.terminal.mark(time.UnixMilli(block.TimeMs))
 		}
 	}
-	if s.Terminal.Hash != "" || s.TotalWork >= r.threshold() {
+	// A late host's own nodes pass the terminal block as they catch up, long after it appeared.
+	if !r.late && (s.Terminal.Hash != "" || s.TotalWork >= r.threshold()) {
 		r.timeline.terminal.mark(at)
 	}
 	if s.Finalized.Hash != "" {
