@@ -17,6 +17,24 @@ Three runs each, in turn, on 2 GB and four cores. [import-speed.md](import-speed
 
 ## `larchmont-lab bench settle`
 
+Three runs each, in turn, on a quiet machine of 32 cores, with 16 nodes. All six passed. Costs are the median node's.
+
+| Version | Run | Wait, s: p50 / p99 / longest | Handoff gap, s | Gossip, ms: p5 / p50 / p95 | Cores a node | MB a node |
+|---|---|---|---|---|---|---|
+| **Baseline** | 1 | 3.46 / 4.74 / 5.07 | 2.59 | 375 / 625 / 775 | 0.129 | 272 |
+| | 2 | 3.45 / 4.71 / 5.08 | 2.47 | 375 / 625 / 775 | 0.127 | 268 |
+| | 3 | 3.47 / 4.71 / 5.08 | 2.55 | 375 / 625 / 775 | 0.121 | 264 |
+| `f51f2af` | 1 | 3.36 / 4.55 / 4.84 | 2.23 | 375 / 575 / 775 | 0.086 | 259 |
+| | 2 | 3.37 / 4.56 / 4.78 | 2.73 | 375 / 575 / 775 | 0.083 | 259 |
+| | 3 | 3.39 / 4.56 / 4.76 | 3.30 | 375 / 625 / 775 | 0.089 | 261 |
+
+By the medians, a node takes a third less CPU and 9 MB less memory, and the p99 is 0.15 s shorter. The handoff gap shows no gain,
+and was longer in two runs of three. Each version ran under its own lab, and the calibration of links changed between them,
+so some of the shorter wait may be the links': median gossip read 50 ms less in two runs. The third read the same as
+the baseline, and had the same p99 as the other two.
+
+Earlier, on a shared machine:
+
 | Version | Wait, s: p50 / p99 / longest | Handoff gap, s | Cores a node | MB a node | Load average |
 |---|---|---|---|---|---|
 | **Baseline** | 3.51 / 4.74 / 5.26 | 4.34 | 0.182 | 265 | 138, falling to 28 |
@@ -25,7 +43,7 @@ Three runs each, in turn, on 2 GB and four cores. [import-speed.md](import-speed
 **These are one run each, and show no gain by themselves.** The baseline's was made afterwards, from a build of that commit,
 while the shared 32-core machine was busier. The gap also depends on where in a slot the terminal block falls.
 
-The fair comparison of waits and costs is in [node-cost.md](node-cost.md): three runs each, in turn, on a quiet machine, with 2 GB of
+A comparison on a larger state is in [node-cost.md](node-cost.md): three runs each, in turn, on a quiet machine, with 2 GB of
 state and one validator a node.
 
 | | Baseline | `aad852c` |

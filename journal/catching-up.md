@@ -35,19 +35,23 @@ each chunk took scales by itself, and holds serving to half a core. Votes are in
 comes back over loopback. The time runs from starting its processes until it serves the head. Afterwards its root is
 recomputed, and every balance that was touched is compared with a plain replay.
 
-**Two of the five targets are not met.** No run had a quiet machine: this one has 32 cores, its load average was between
-35 and 550, and others shared the pinned cores. The files were in the kernel's cache. Costs are of both processes.
+**One of the five targets is not met, and another only on a quiet machine.** Only the row that says so had one. The other
+machine has 32 cores, its load average was between 35 and 550, and others shared the pinned cores.
+The files were in the kernel's cache. Costs are of both processes.
 
 | Case | Target | Measured | CPU, s | Peak resident, MB |
 |---|---|---|---|---|
 | 500 behind, four cores, at first | 10 s | 18.0 and 18.8 s | 28 to 29 | 469 and 495 |
 | The same, after the steps below | 10 s | **12.3, 11.7 and 12.7 s** | 28 to 30 | 486 to 495 |
+| The same at `f51f2af`, on a quiet machine | 10 s | 7.5, 6.0 and 6.4 s | 15 to 18 | 486 to 493 |
 | 500 behind, a quarter of a core | 60 s | **161 and 210 s** | 51 in the 210 s | 486 |
 | Killed at the head, and started again | 5 s | 1.3 s | 2.7 | 235 |
 | An empty disk | 180 s | 50 s, of which 16 built the genesis state | 75 | 398 |
 | 1,800 blocks without finality | 1 GB | taken in in 47 s; all final 8.5 s after the quorum's processes started | 85 | 475, the most of any node |
 
-All were taken with store format `engine/1`, which kept a row for each account. The run of 161 s was cut off before its final check.
+The quiet row is `--case behind,behind,behind`: 506 or 507 blocks each time, with store format `engine/2`. The others were taken with
+`engine/1`, which kept a row for each account. So both code and machine differ, and we cannot say how much each gave.
+The quarter of a core was not tried again. The run of 161 s was cut off before its final check.
 The last three rows are one run each. While they served the snapshot, the peers notarized a median of 87 ms into the slot and
 at worst 201, against 47 and 90 before. The machine's load rose to 280 meanwhile, so we cannot say how much of that was serving.
 The empty node was told to prefer a snapshot, since by default it would replay a chain this short.
@@ -65,7 +69,7 @@ The CPU that the last two saved does not show in the totals. Forking the tree's 
 
 **What is left.** Of 27 s of CPU in a profile, reading leaves takes 7.5, hashing them and the tree 4, transfers' signatures 2.5,
 and commits, compactions and garbage about 1.5 each. Sixty seconds of a quarter core are 15, and following the chain takes
-some of those. So tuning will not meet that target; it needs a cheaper leaf, or less work for blocks that are already final.
+some of those; even the quiet runs took 15 to 18. So tuning will not meet that target; it needs a cheaper leaf, or less work for blocks that are already final.
 Their outcomes determine their changes, so hundreds could be applied in one sorted pass, with only the last root checked.
 We have not built that. It is a second way to change the state, and it takes the quorum's word for the blocks between.
 
