@@ -16,7 +16,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [difficulty](difficulty.md): a moving average that needs only the parent.
 - [pool-fairness](pool-fairness.md): fair between payers, without a cap on any.
 - [waits](waits.md): holding thousands of HTTP calls until finality.
-- [catching-up](catching-up.md): fetching backwards from a hash, and the two targets that it misses.
+- [catching-up](catching-up.md): fetching backwards from a hash, and the target that it misses.
 
 ## Consensus and the handoff
 - [consensus-core](consensus-core.md): what the rules left open.
