@@ -7,17 +7,32 @@ package ports
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 	"sync"
 )
 
 const (
-	// The bands lie below the ports that systems give to outgoing connections and to ":0".
-	bandsFrom, bandsBelow = 16384, 32768
-	bandPorts             = 128
+	bandPorts = 128
+	// The usual first port that a system gives to outgoing connections, and the lowest that leaves room for bands.
+	outgoingUsual, outgoingLeast = 32768, 8192
 )
+
+// span is where the bands lie: below the ports of outgoing connections, which would otherwise take
+// a claimed port while its process is down. Some Linux machines begin those lower than usual.
+func span() (from, below int) {
+	below = outgoingUsual
+	if text, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
+		var first int
+		if _, err := fmt.Sscan(string(text), &first); err == nil && first >= outgoingLeast {
+			below = min(below, first/(2*bandPorts)*(2*bandPorts))
+		}
+	}
+	return below / 2, below
+}
 
 // Claim holds ports that no other Claim, in any process, is given. The zero value holds none.
 type Claim struct {
@@ -54,8 +69,9 @@ func (c *Claim) Release() {
 func Address(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
 
 func (c *Claim) addBand() bool {
-	for _, band := range rand.Perm((bandsBelow - bandsFrom) / bandPorts) {
-		first := bandsFrom + band*bandPorts
+	from, below := span()
+	for _, band := range rand.Perm((below - from) / bandPorts) {
+		first := from + band*bandPorts
 		listener, err := net.Listen("tcp", Address(first))
 		if err != nil {
 			continue
