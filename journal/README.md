@@ -52,3 +52,4 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [review-consensus](review-consensus.md): a hostile reading of consensus and the handoff.
 - [review-engine](review-engine.md): a hostile reading of the engine.
 - [audit](audit.md): a second checker, written from the documents alone.
+- [real-machines](real-machines.md): what loopback had hidden, on the way to 3,200 nodes.

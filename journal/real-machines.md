@@ -32,3 +32,7 @@ build next**, together with a bandwidth limit in the lab's links, so that one ma
 **Starting machines cost more than using them.** One request for 256 machines failed after ten minutes, and was paid
 for. Growing a running group in steps worked. Six of 248 machines would not take the programs, and waiting on them made
 the first full-size launch 27 s late, so it was stopped after half a minute and launched again without them.
+
+**A host that came back dated the handoff wrongly.** After a power loss or a replacement, the lab on that host took the
+moment at which its own nodes caught up for the moment of the terminal block, and so ran on after the others had
+ended. A late host now goes by the block's own time.

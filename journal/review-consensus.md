@@ -75,7 +75,7 @@ were run. No way was found to lose data or to give a wrong answer while under a 
 **Found.**
 - As first written, `ForRun` did not tie the vouching certificate's era to the blocks beneath it. Two thirds of either of the two sets before
   the present one could have a forged certificate of the present era taken unchecked, by a vote that is not slashable. A unit test showed it.
-  The remedy is to vouch only for the signatures of that era and earlier ones.
+  It now vouches only for the signatures of that era and earlier ones, and a test holds it to that.
 - The merger made Pebble refuse a store to anyone who opens it without one (tried), as the end-to-end test of bad disks did to change a format.
   For the same reason a store from before the merger is called corrupt, not of another format. Deleting it is a remedy for both.
 - Left: every key in evidence's own set is parsed, signer or not, and evidence against someone already slashed stays valid. So a proposer can
