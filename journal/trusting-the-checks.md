@@ -58,3 +58,13 @@ Proposers are drawn anew in each rehearsal. These figures are arithmetic.
 - `attackers.toml` is void if its one `invalid_payload` node has no slot after the handoff: about 1 run in 100.
 - Its withholders have no slot before the handoff in about 1 run in 8. So their proposals are counted, and not required.
 - The fuzzers and the model-based tests draw new inputs each time, and may find a real bug in an unrelated change.
+
+## Found by the last full runs
+
+- **A real race.** The feeder could read a remembered INVALID, have its memory purged by new handoff settings, and then
+  write the old verdict back, so that a node stayed stuck on a block that an override had made valid. It failed the race
+  detector's run once. Repeating that one test hung about once in 70 tries before the fix, and never in 7,200 after.
+- **A wrong test.** A snapshot test's polling moved its clock until the loan that it checks ran out. It now sets the clock
+  back, and still fails with lending removed. A second reader agreed, and noted that it might miss a slightly shorter loan.
+- **Ports.** On machines that number outgoing connections from 16384, 9 of 20 generated rehearsals lost a node's port while it was
+  down or starting. The bands now lie below whatever the machine uses.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/store"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -109,17 +110,17 @@ func (f *Feeder) advance(ctx context.Context, block wire.Hash) error {
 	if err := f.agree(ctx); err != nil {
 		return err
 	}
+	rule := f.rule() // Before any verdict is read, remembered ones included.
 	path, base := f.pathTo(block)
 	switch {
 	case base.Outcome == Invalid || len(path) == 0:
-		f.settle(ctx, block, append([]Result{base}, spread(path, Invalid, base.Reason)...))
+		f.settle(ctx, rule, block, append([]Result{base}, spread(path, Invalid, base.Reason)...))
 		return nil
 	case base.Outcome == Pending:
 		f.postpone(ctx, path)
 		return nil
 	}
 
-	rule := f.rule()
 	results, err := f.submit(ctx, path)
 	switch {
 	case err != nil:
@@ -130,7 +131,7 @@ func (f *Feeder) advance(ctx context.Context, block wire.Hash) error {
 	case results[0].Outcome == Pending:
 		f.postpone(ctx, path)
 	default:
-		f.settle(ctx, results[0].Block, results)
+		f.settle(ctx, rule, results[0].Block, results)
 	}
 	return nil
 }
@@ -280,9 +281,16 @@ func spread(path []step, outcome Outcome, reason string) []Result {
 
 // settle hands over verdicts and retires their targets, and the one named. The driver has acted
 // on the verdicts before the feeder counts as idle, so the next fork choice is never a step back.
-func (f *Feeder) settle(ctx context.Context, retired wire.Hash, results []Result) {
+// Verdicts reached under a rule that has since changed are dropped, or they would outlive the purge.
+func (f *Feeder) settle(ctx context.Context, rule handoff.Rule, retired wire.Hash, results []Result) {
 	results = slices.DeleteFunc(results, func(r Result) bool { return r.Outcome == Pending })
+	f.settling.Lock()
+	defer f.settling.Unlock()
 	f.mu.Lock()
+	if rule != ruleOf(f.settings) {
+		f.mu.Unlock()
+		return
+	}
 	for _, result := range results {
 		f.verdicts.Add(result.Block, result)
 		if result.Outcome == Valid {

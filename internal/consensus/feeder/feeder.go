@@ -62,7 +62,7 @@ type Config struct {
 	Engine engineapi.Engine
 	Store  *store.Store
 	Logger *slog.Logger
-	// OnResults receives outcomes, parents first. It may block, and may call the feeder.
+	// OnResults receives outcomes, parents first. It may block, and may call any method but Configure.
 	OnResults func(ctx context.Context, results []Result)
 	// Report describes the consensus layer, for the engine to show operators.
 	Report func() engineapi.Report
@@ -82,6 +82,10 @@ type Feeder struct {
 	// It guards sent, and is taken before mu.
 	choosing sync.Mutex
 	sent     sentChoice
+
+	// settling is held while verdicts are handed over, so that none given under old settings
+	// arrives after Configure has returned. It is taken before mu.
+	settling sync.Mutex
 
 	mu       sync.Mutex // Guards the fields below.
 	settings engineapi.Configuration
@@ -132,6 +136,8 @@ func (f *Feeder) Run(ctx context.Context) {
 
 // Configure takes new handoff settings. Verdicts given under the old ones are forgotten.
 func (f *Feeder) Configure(settings engineapi.Configuration) {
+	f.settling.Lock()
+	defer f.settling.Unlock()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.settings, f.engine.agreed = settings, false
@@ -174,7 +180,11 @@ func (f *Feeder) Build(ctx context.Context, request engineapi.PayloadRequest) (*
 func (f *Feeder) rule() handoff.Rule {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return handoff.Rule{Threshold: f.settings.Threshold, Pinned: f.settings.TerminalHash}
+	return ruleOf(f.settings)
+}
+
+func ruleOf(settings engineapi.Configuration) handoff.Rule {
+	return handoff.Rule{Threshold: settings.Threshold, Pinned: settings.TerminalHash}
 }
 
 func wake(sleeper chan<- struct{}) {
