@@ -69,3 +69,6 @@ Of the first 26 generated scenarios, 24 passed. In seed 17 a consensus process w
 read a recent certificate, and vouched for its old head, a losing terminal block, during the two slots
 of grace that news normally gets. News that ends a silence now gets none. Seed 23 was void because
 another program took a port while its node was down; `devnet` drew from the same range, and has moved.
+
+Seeds 101 to 120 were played at `01786b0`, each on a four-core machine of its own, and all twenty passed. The try before
+that is in [trusting-the-checks.md](trusting-the-checks.md).
