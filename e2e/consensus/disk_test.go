@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larchmont-pay/larchmont/e2e/harness"
+	"github.com/larchmont-pay/larchmont/internal/consensus/store"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
@@ -104,7 +105,7 @@ func TestABadDiskStopsItsPartWithTheRemedyAndTheRemedyWorks(t *testing.T) {
 			}
 
 			c.kill(part, victim)
-			format := map[home.Part]string{home.EnginePart: chain.Format, home.ConsensusPart: "consensus/1"}[part]
+			format := map[home.Part]string{home.EnginePart: chain.Format, home.ConsensusPart: store.Format}[part]
 			swapFormat(c, dir, format, "later/9")
 			c.start(part, victim)
 			c.requireStop(part, victim, "another format", "later/9", "run the release that wrote it")

@@ -115,7 +115,7 @@ func runSenders(hosts int, rootAddress string) {
 		claim := directory.Claim{Peer: []byte(host.ID()), Keys: []bls.PublicKey{key.PublicKey()}}
 		news.Send(root, wire.MustMarshal(&struct {
 			Records []directory.Record `ssz-max:"1"`
-		}{[]directory.Record{directory.Sign(wire.Hash{}, claim, key, host.Sign)}}))
+		}{[]directory.Record{directory.Sign(beacon.ID{}, claim, key, host.Sign)}}))
 		go vote(key, beacon.NewBitmap(hosts, i), func(message []byte) { votes.Send(root, message) })
 	}
 	select {}
@@ -127,7 +127,7 @@ func vote(key *bls.SecretKey, signers beacon.Bitmap, send func([]byte)) {
 		for i, kind := range []beacon.Kind{beacon.Notarize, beacon.Finalize} {
 			time.Sleep(time.Until(start.Add(time.Duration(i)*slot/2 + rand.N(slot/4))))
 			statement := beacon.Statement{Kind: kind, Slot: slots.SlotAt(uint64(start.UnixMilli())), Block: wire.Hash{1}}
-			root := statement.Root(wire.Hash{})
+			root := statement.Root(beacon.ID{})
 			share := beacon.Vote{Statement: statement, Signers: signers, Signature: key.Sign(root[:])}
 			send(wire.MustMarshal(&route.Message{Purpose: route.ForRoot, Votes: []beacon.Vote{share}}))
 		}

@@ -108,7 +108,7 @@ func newVerifier(networkFile, checkpoint string, source receipt.EraSource) (*rec
 	if err := readJSON(checkpoint, &era); err != nil {
 		return nil, err
 	}
-	return receipt.FromCheckpoint(file.ChainID(), era.Proof, source)
+	return receipt.FromCheckpoint(file, era.Proof, source)
 }
 
 func readJSON(path string, into any) error {

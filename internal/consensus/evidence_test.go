@@ -11,6 +11,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -38,16 +39,21 @@ func TestVotesThatAnOperatorHandsInGetTheirSignerSlashedAndForgeriesDoNot(t *tes
 		return response.StatusCode
 	}
 	offender := bls.KeyFromSeed([32]byte{2})
-	accuse := func(accused int) (status int) {
+	accuse := func(accused int, genesis network.Beacon) (status int) {
 		var evidence admin.Evidence
 		for block := range byte(2) {
 			statement := beacon.Statement{Kind: beacon.Finalize, Block: wire.Hash{1, block}}
-			root := statement.Root(c.file.ChainID())
+			root := statement.Root(beacon.NewID(c.file.ChainID(), &genesis))
 			evidence.Votes = append(evidence.Votes, beacon.Vote{Statement: statement, Signers: beacon.NewBitmap(3, accused), Signature: offender.Sign(root[:])})
 		}
 		return call(http.MethodPost, "/v1/evidence", evidence, nil)
 	}
-	if forged, genuine, again := accuse(1), accuse(2), accuse(2); forged != 422 || genuine != 202 || again != 409 {
+	genesis, abandoned := *c.file.Beacon(), *c.file.Beacon()
+	abandoned.TimeMs--
+	if status := accuse(2, abandoned); status != 422 {
+		t.Fatalf("votes on an abandoned beacon chain: %d", status)
+	}
+	if forged, genuine, again := accuse(1, genesis), accuse(2, genesis), accuse(2, genesis); forged != 422 || genuine != 202 || again != 409 {
 		t.Fatalf("forged: %d, genuine: %d, repeated: %d", forged, genuine, again)
 	}
 	p2ptest.Await(t, "the slashing is final", func() bool {

@@ -36,6 +36,7 @@ type node struct {
 
 	// file is the network file in force. While the node runs, only followNetworkFile may touch it.
 	file     *network.File
+	beaconID beacon.ID
 	metrics  *prometheus.Registry
 	slots    beacon.Clock
 	rules    registry.Rules
@@ -55,7 +56,7 @@ type node struct {
 func (p *process) newNode(file *network.File, keys []*bls.SecretKey) *node {
 	genesis := file.Beacon()
 	return &node{
-		process: p, file: file, keys: keys, metrics: prometheus.NewRegistry(),
+		process: p, file: file, beaconID: beacon.NewID(p.chainID, genesis), keys: keys, metrics: prometheus.NewRegistry(),
 		slots: beacon.Clock{GenesisMs: genesis.TimeMs, SlotMs: genesis.SlotMs}, rules: registry.NewRules(p.chainID, genesis.Rules),
 	}
 }
@@ -115,7 +116,7 @@ func (n *node) openChain(file *network.File, signatures *driver.SignatureLog) (e
 	}
 	n.firstSet = state.Current().Set
 	config := driver.Config{
-		Core:    core.Config{Checker: beacon.NewChecker(n.chainID), Clock: n.slots, Rules: n.rules, Handoff: handoff.RuleOf(file.Handoff)},
+		Core:    core.Config{Checker: beacon.NewChecker(n.beaconID), Clock: n.slots, Rules: n.rules, Handoff: handoff.RuleOf(file.Handoff)},
 		Genesis: core.Genesis(state), Store: n.store, Signatures: signatures,
 		Keys: n.keys, FeeAccount: n.Settings.FeeAccount, Signal: file.Handoff.Digest(),
 		Clock: n.Clock, Logger: n.Logger, Metrics: driver.NewMetrics(n.metrics),
@@ -160,13 +161,13 @@ func (n *node) openNetwork(ctx context.Context) error {
 		return err
 	}
 	n.syncer = catchup.New(catchup.Config{
-		Host: n.host, Store: n.store, Driver: n.driver, Checker: beacon.NewChecker(n.chainID),
+		Host: n.host, Store: n.store, Driver: n.driver, Checker: beacon.NewChecker(n.beaconID),
 		Slots: n.slots, Trusted: n.trusted, Clock: n.Clock, Logger: n.Logger,
 	})
 	n.gossip, err = peers.JoinGossip(peers.GossipConfig{Host: n.host, Slots: n.slots, Logger: n.Logger, OnBlock: n.syncer.Gossiped})
 	if err == nil {
 		n.collector, err = collect.New(collect.Config{
-			Host: n.host, ChainID: n.chainID, Slots: n.slots, Keys: n.keys,
+			Host: n.host, BeaconID: n.beaconID, Slots: n.slots, Keys: n.keys,
 			FS: n.FS, Dir: n.Home.DataDir(home.ConsensusPart), Clock: n.Clock, Logger: n.Logger,
 			OnAggregate: func(vote beacon.Vote) { n.driver.Collected(ctx, vote) },
 			OnEvidence:  func(evidence beacon.Evidence) { n.driver.Accused(ctx, evidence) },

@@ -35,7 +35,7 @@ type signers struct {
 
 func newSigners(t testing.TB) signers {
 	t.Helper()
-	s := signers{Checker: NewChecker(wire.Hash{7})}
+	s := signers{Checker: NewChecker(ID{7})}
 	var set Set
 	for i := range byte(3) {
 		s.secrets = append(s.secrets, bls.KeyFromSeed([32]byte{i}))
@@ -53,13 +53,13 @@ func (s signers) vote(statement Statement, picked ...int) Vote {
 	for _, i := range picked {
 		secrets = append(secrets, s.secrets[i])
 	}
-	root := statement.Root(s.ChainID)
+	root := statement.Root(s.BeaconID)
 	return Vote{Statement: statement, Signers: NewBitmap(len(s.secrets), picked...), Signature: bls.SumSecretKeys(secrets).Sign(root[:])}
 }
 
 func (s signers) header(header Header) SignedHeader {
 	header.Proposer = s.secrets[0].PublicKey()
-	root := header.Root(s.ChainID)
+	root := header.Root(s.BeaconID)
 	return SignedHeader{Header: header, Signature: s.secrets[0].Sign(root[:])}
 }
 
@@ -112,7 +112,7 @@ func TestAVoteVerifiesForNothingButWhatWasSigned(t *testing.T) {
 			t.Errorf("it verifies with another %s", name)
 		}
 	}
-	if NewChecker(wire.Hash{8}).Vote(s.committee, &genuine) == nil {
+	if NewChecker(ID{8}).Vote(s.committee, &genuine) == nil {
 		t.Error("it verifies on another chain")
 	}
 	if alone := s.vote(genuine.Statement, 0); s.Vote(s.committee, &alone) != nil || !errors.Is(s.Certificate(s.committee, &alone), ErrNoQuorum) {

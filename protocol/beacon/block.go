@@ -56,9 +56,9 @@ func (h *Header) Statement(kind Kind) Statement {
 }
 
 // Root returns the bytes that the proposer signs.
-func (h *Header) Root(chainID wire.Hash) wire.Hash {
+func (h *Header) Root(id ID) wire.Hash {
 	hash := h.Hash()
-	return wire.Sum("larchmont/proposal/v1", chainID[:], hash[:])
+	return wire.Sum("larchmont/proposal/v1", id[:], hash[:])
 }
 
 // Ref points at a beacon block.
@@ -71,8 +71,8 @@ func (r Ref) String() string { return fmt.Sprintf("%d:%s", r.Slot, r.Hash.Short(
 
 // RevealRoot returns the bytes that a slot's proposer signs to add to the next seed. A key has only
 // one signature for them, so the proposer cannot choose what it adds.
-func RevealRoot(chainID wire.Hash, slot Slot) wire.Hash {
-	return wire.Sum("larchmont/reveal/v1", chainID[:], binary.LittleEndian.AppendUint64(nil, uint64(slot)))
+func RevealRoot(id ID, slot Slot) wire.Hash {
+	return wire.Sum("larchmont/reveal/v1", id[:], binary.LittleEndian.AppendUint64(nil, uint64(slot)))
 }
 
 // Body is the consensus layer's own part of a block.
@@ -142,7 +142,7 @@ type SignedHeader struct {
 
 // Header verifies that the proposer named in a header signed it; not that it was that proposer's turn.
 func (c Checker) Header(signed *SignedHeader) error {
-	if !c.Scheme.SignedBy(signed.Header.Proposer, signed.Header.Root(c.ChainID), signed.Signature) {
+	if !c.Scheme.SignedBy(signed.Header.Proposer, signed.Header.Root(c.BeaconID), signed.Signature) {
 		return fmt.Errorf("block %s: %w", signed.Header.Ref(), ErrBadSignature)
 	}
 	return nil
@@ -150,7 +150,7 @@ func (c Checker) Header(signed *SignedHeader) error {
 
 // Reveal verifies a block's contribution to the seed.
 func (c Checker) Reveal(block *Block) error {
-	if !c.Scheme.SignedBy(block.Header.Proposer, RevealRoot(c.ChainID, block.Header.Slot), block.Body.Reveal) {
+	if !c.Scheme.SignedBy(block.Header.Proposer, RevealRoot(c.BeaconID, block.Header.Slot), block.Body.Reveal) {
 		return fmt.Errorf("the reveal of block %s: %w", block.Header.Ref(), ErrBadSignature)
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -39,11 +40,24 @@ func (BLS) SignedByAll(committee *Committee, signers Bitmap, root wire.Hash, sig
 	return bls.AggregateKeys(picked).Verify(root[:], signature)
 }
 
-// Checker verifies what was signed for one chain.
+// ID names one launch of the beacon chain on one network. Every signature of a validator covers it,
+// but for the deposit's proof, which is older. So if a beacon chain is abandoned and begun again,
+// what was signed on the first can be neither replayed nor punished on the second.
+//
+// It leaves out the threshold and the pin, which may change while the chain runs.
+type ID wire.Hash
+
+// NewID returns the id of the beacon chain that a genesis begins.
+func NewID(chainID wire.Hash, genesis *network.Beacon) ID {
+	hash := genesis.Hash()
+	return ID(wire.Sum("larchmont/beacon-id/v1", chainID[:], hash[:]))
+}
+
+// Checker verifies what was signed for one beacon chain.
 type Checker struct {
-	ChainID wire.Hash
-	Scheme  Scheme
+	BeaconID ID
+	Scheme   Scheme
 }
 
 // NewChecker returns the checker of real signatures.
-func NewChecker(chainID wire.Hash) Checker { return Checker{ChainID: chainID, Scheme: BLS{}} }
+func NewChecker(id ID) Checker { return Checker{BeaconID: id, Scheme: BLS{}} }

@@ -41,8 +41,8 @@ type Statement struct {
 }
 
 // Root returns the bytes that a validator signs.
-func (s Statement) Root(chainID wire.Hash) wire.Hash {
-	return wire.Sum("larchmont/vote/v1", chainID[:], wire.MustMarshal(&s))
+func (s Statement) Root(id ID) wire.Hash {
+	return wire.Sum("larchmont/vote/v1", id[:], wire.MustMarshal(&s))
 }
 
 // Check reports a statement that no validator could mean.
@@ -97,7 +97,7 @@ func (c Checker) Vote(committee *Committee, v *Vote) error {
 	if err := v.Check(committee); err != nil {
 		return err
 	}
-	if !c.Scheme.SignedByAll(committee, v.Signers, v.Statement.Root(c.ChainID), v.Signature) {
+	if !c.Scheme.SignedByAll(committee, v.Signers, v.Statement.Root(c.BeaconID), v.Signature) {
 		return fmt.Errorf("%s: %w", v.Statement, ErrBadSignature)
 	}
 	return nil

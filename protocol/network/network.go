@@ -74,8 +74,8 @@ func (f *File) Check() error {
 	return nil
 }
 
-// ChainID goes into every signature, so that none can be replayed on another network.
-// It hashes the whole genesis section: keep the result.
+// ChainID goes into every signature, directly or through the beacon chain's id, so that none can be
+// replayed on another network. It hashes the whole genesis section: keep the result.
 func (f *File) ChainID() wire.Hash {
 	return wire.Sum("larchmont/chain/v1", wire.MustMarshal(&f.Genesis))
 }

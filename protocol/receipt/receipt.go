@@ -52,10 +52,10 @@ func finalizedRef(h *ledger.Header) rest.BlockRef {
 
 // Check verifies every field of a receipt against the validators of its era. If it passes, the
 // transfer is final with the outcome r.Outcome, which may be that it was declined.
-func Check(chainID wire.Hash, validators *beacon.Committee, r *rest.Receipt) error {
+func Check(chainID wire.Hash, beaconID beacon.ID, validators *beacon.Committee, r *rest.Receipt) error {
 	proof, err := open(chainID, r)
 	if err == nil {
-		err = beacon.NewChecker(chainID).Finality(validators, &proof.Finality)
+		err = beacon.NewChecker(beaconID).Finality(validators, &proof.Finality)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)

@@ -28,12 +28,13 @@ const (
 
 // history is a chain of three work blocks and three payloads, and four eras of three validators each.
 type history struct {
-	t       testing.TB
-	file    *network.File
-	chainID wire.Hash
-	blocks  []*ledger.Block
-	sets    []*beacon.Committee
-	fetches int
+	t        testing.TB
+	file     *network.File
+	chainID  wire.Hash
+	beaconID beacon.ID
+	blocks   []*ledger.Block
+	sets     []*beacon.Committee
+	fetches  int
 }
 
 func validatorKey(era beacon.Era, i int) *bls.SecretKey {
@@ -59,6 +60,7 @@ func newHistory(t testing.TB) *history {
 		}
 		h.sets = append(h.sets, must[*beacon.Committee](t)(beacon.NewCommittee(set)))
 	}
+	h.beaconID = beacon.NewID(h.chainID, h.file.Beacon())
 	for height := range 2 * workBlocks {
 		h.blocks = append(h.blocks, h.block(height, 0))
 	}
@@ -112,7 +114,7 @@ func (h *history) finalize(header beacon.Header, signers int) beacon.FinalityPro
 		vote.Signers.Add(index)
 		keys = append(keys, validatorKey(era, i))
 	}
-	root := vote.Statement.Root(h.chainID)
+	root := vote.Statement.Root(h.beaconID)
 	vote.Signature = bls.SumSecretKeys(keys).Sign(root[:])
 	return beacon.FinalityProof{Finalization: vote, Certified: header}
 }
@@ -158,7 +160,7 @@ func TestEveryFinalizedTransferHasAReceiptInEitherEra(t *testing.T) {
 			if err := json.Unmarshal(must[[]byte](t)(json.Marshal(h.receipt(height, index, 0))), &r); err != nil {
 				t.Fatal(err)
 			}
-			if err := Check(h.chainID, h.sets[0], &r); err != nil {
+			if err := Check(h.chainID, h.beaconID, h.sets[0], &r); err != nil {
 				t.Errorf("transfer %d of block %d: %v", index, height, err)
 			}
 		}
@@ -191,7 +193,7 @@ func TestNoAlteredReceiptPasses(t *testing.T) {
 	for name, alter := range alterations {
 		r := *good
 		alter(&r)
-		if err := Check(h.chainID, h.sets[0], &r); !errors.Is(err, ErrInvalid) {
+		if err := Check(h.chainID, h.beaconID, h.sets[0], &r); !errors.Is(err, ErrInvalid) {
 			t.Errorf("with its %s altered: %v", name, err)
 		}
 	}
@@ -199,7 +201,7 @@ func TestNoAlteredReceiptPasses(t *testing.T) {
 		r := *good
 		r.Proof = slices.Clone(good.Proof)
 		r.Proof[i] ^= 1 << (i % 8)
-		if err := Check(h.chainID, h.sets[0], &r); !errors.Is(err, ErrInvalid) {
+		if err := Check(h.chainID, h.beaconID, h.sets[0], &r); !errors.Is(err, ErrInvalid) {
 			t.Errorf("with byte %d of its proof altered: %v", i, err)
 		}
 	}
@@ -211,7 +213,7 @@ func TestNothingUnfinalizedPasses(t *testing.T) {
 
 	notarized := finality
 	notarized.Finalization.Statement.Kind = beacon.Notarize
-	root := notarized.Finalization.Statement.Root(h.chainID)
+	root := notarized.Finalization.Statement.Root(h.beaconID)
 	notarized.Finalization.Signature = bls.SumSecretKeys([]*bls.SecretKey{validatorKey(0, 0), validatorKey(0, 1), validatorKey(0, 2)}).Sign(root[:])
 
 	// Rule 9: a finalization past the boundary makes only the boundary final.
@@ -230,9 +232,25 @@ func TestNothingUnfinalizedPasses(t *testing.T) {
 		"a block with its boundary hidden": h.receiptUnder(h.blocks[5], 0, h.finalize(past, 3)),
 		"another era's validators":         h.receipt(1, 0, 1),
 	} {
-		if err := Check(h.chainID, h.sets[0], r); !errors.Is(err, ErrInvalid) {
+		if err := Check(h.chainID, h.beaconID, h.sets[0], r); !errors.Is(err, ErrInvalid) {
 			t.Errorf("a receipt from %s: %v", name, err)
 		}
+	}
+}
+
+func TestAReceiptHoldsUnderAnyHandoffSettingsButNoOtherBeaconGenesis(t *testing.T) {
+	h := newHistory(t)
+	verify := func(handoff network.Handoff) error {
+		file := &network.File{Genesis: h.file.Genesis, Handoff: &handoff}
+		return must[*Verifier](t)(FromNetwork(file, nil)).Verify(t.Context(), h.receipt(1, 0, 0))
+	}
+	if err := verify(network.Handoff{Beacon: h.file.Beacon(), Threshold: 99, TerminalHash: wire.Hash{1}}); err != nil {
+		t.Errorf("after an override: %v", err)
+	}
+	relaunched := *h.file.Beacon()
+	relaunched.TimeMs++
+	if err := verify(network.Handoff{Beacon: &relaunched}); !errors.Is(err, beacon.ErrBadSignature) {
+		t.Errorf("after a relaunch with the same validators: %v", err)
 	}
 }
 
@@ -254,7 +272,7 @@ func TestVerifierFollowsEachEraOnce(t *testing.T) {
 
 func TestVerifierStartsAtACheckpoint(t *testing.T) {
 	h := newHistory(t)
-	v := must[*Verifier](t)(FromCheckpoint(h.chainID, must[[]byte](t)(h.eraProof(t.Context(), 1)), nil))
+	v := must[*Verifier](t)(FromCheckpoint(h.file, must[[]byte](t)(h.eraProof(t.Context(), 1)), nil))
 	if err := v.Verify(t.Context(), h.receipt(2, 1, 2)); err != nil {
 		t.Error(err)
 	}
@@ -294,12 +312,13 @@ func TestVectorsAreCurrent(t *testing.T) {
 	vectors := struct {
 		Network  *network.File   `json:"network"`
 		ChainID  wire.Hash       `json:"chain_id"`
+		BeaconID wire.Hash       `json:"beacon_id"`
 		FirstSet beacon.Set      `json:"first_set"`
 		Eras     []rest.Era      `json:"eras"`
 		Valid    []*rest.Receipt `json:"valid"`
 		Invalid  []*rest.Receipt `json:"invalid"`
 	}{
-		Network: h.file, ChainID: h.chainID, FirstSet: h.sets[0].Set,
+		Network: h.file, ChainID: h.chainID, BeaconID: wire.Hash(h.beaconID), FirstSet: h.sets[0].Set,
 		Valid: []*rest.Receipt{h.receipt(1, 0, 0), h.receipt(5, 2, 0), h.receipt(4, 1, 2)},
 		Invalid: []*rest.Receipt{
 			h.receiptUnder(h.block(workBlocks, 1), 0, h.finalize(h.beaconHeader(0), 3)),
@@ -328,7 +347,7 @@ func FuzzOnlyTheRealProofPasses(f *testing.F) {
 	f.Fuzz(func(t *testing.T, proof []byte) {
 		r := *good
 		r.Proof = proof
-		if passed := Check(h.chainID, h.sets[0], &r) == nil; passed != slices.Equal(proof, good.Proof) {
+		if passed := Check(h.chainID, h.beaconID, h.sets[0], &r) == nil; passed != slices.Equal(proof, good.Proof) {
 			t.Errorf("passed: %v", passed)
 		}
 	})

@@ -20,9 +20,12 @@ type EraSource func(ctx context.Context, era uint64) ([]byte, error)
 // give a new receipt for the same transfer, signed by the current one.
 var ErrBeforeCheckpoint = errors.New("the receipt is from an era before the trusted checkpoint; fetch it again, or start from the network file")
 
+var errNoBeacon = errors.New("the network file lists no validators; get the current one, which has a handoff.beacon section")
+
 // Verifier checks receipts, following the validator set from era to era as they require.
 // It is safe for concurrent use.
 type Verifier struct {
+	chainID wire.Hash
 	checker beacon.Checker
 	source  EraSource
 	first   *beacon.Committee
@@ -38,28 +41,34 @@ type Verifier struct {
 // keeps it offline, and so to era 0.
 func FromNetwork(file *network.File, source EraSource) (*Verifier, error) {
 	if file.Beacon() == nil {
-		return nil, errors.New("the network file lists no validators; get the current one, which has a handoff.beacon section")
+		return nil, errNoBeacon
 	}
-	return FromSet(file.ChainID(), beacon.GenesisSet(file.Beacon()), source)
+	return FromSet(file, beacon.GenesisSet(file.Beacon()), source)
 }
 
 // FromCheckpoint returns a verifier that trusts an encoded era proof, and starts at the era after
 // it. The checkpoint must be newer than the withdrawal delay: those who have left have nothing to lose.
-func FromCheckpoint(chainID wire.Hash, checkpoint []byte, source EraSource) (*Verifier, error) {
+func FromCheckpoint(file *network.File, checkpoint []byte, source EraSource) (*Verifier, error) {
 	var proof beacon.EraProof
 	if err := wire.Unmarshal(checkpoint, &proof); err != nil {
 		return nil, fmt.Errorf("the checkpoint is not an era proof: %w", err)
 	}
-	return FromSet(chainID, proof.Next, source)
+	return FromSet(file, proof.Next, source)
 }
 
 // FromSet returns a verifier that trusts a validator set, such as one saved from [Verifier.Latest].
-func FromSet(chainID wire.Hash, trusted beacon.Set, source EraSource) (*Verifier, error) {
+// The network file says only which chain, and which launch of its beacon chain, the set signs for.
+func FromSet(file *network.File, trusted beacon.Set, source EraSource) (*Verifier, error) {
+	if file.Beacon() == nil {
+		return nil, errNoBeacon
+	}
 	first, err := beacon.NewCommittee(trusted)
 	if err != nil {
 		return nil, err
 	}
-	return &Verifier{checker: beacon.NewChecker(chainID), source: source, first: first, latest: first}, nil
+	chainID := file.ChainID()
+	checker := beacon.NewChecker(beacon.NewID(chainID, file.Beacon()))
+	return &Verifier{chainID: chainID, checker: checker, source: source, first: first, latest: first}, nil
 }
 
 // Latest returns the newest set that has been followed to. The caller must not change it.
@@ -72,7 +81,7 @@ func (v *Verifier) Latest() beacon.Set {
 // Verify is [Check] against the set of the receipt's era.
 func (v *Verifier) Verify(ctx context.Context, r *rest.Receipt) error {
 	// What needs no set comes first, so that a plainly false receipt is called so and fetches nothing.
-	proof, err := open(v.checker.ChainID, r)
+	proof, err := open(v.chainID, r)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}

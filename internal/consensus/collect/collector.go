@@ -35,11 +35,11 @@ const (
 
 // Config is what a collector needs. The logger and the clock may be nil.
 type Config struct {
-	Host    *p2p.Host // Not yet running.
-	ChainID wire.Hash
-	Slots   beacon.Clock
-	Keys    []*bls.SecretKey // This node's validators, in the set or not.
-	Policy  route.Policy     // Zero means [route.DefaultPolicy].
+	Host     *p2p.Host // Not yet running.
+	BeaconID beacon.ID
+	Slots    beacon.Clock
+	Keys     []*bls.SecretKey // This node's validators, in the set or not.
+	Policy   route.Policy     // Zero means [route.DefaultPolicy].
 	// FS and Dir, which must exist, are where host records are kept across restarts.
 	FS     vfs.FS
 	Dir    string
@@ -136,7 +136,7 @@ func (c *Collector) SetSignal(digest wire.Hash) { c.records.signal.Store(&digest
 // its delivery. The caller has already made it durable. Casting it again sends it again.
 func (c *Collector) Cast(statement beacon.Statement) {
 	c.order(func(l *loop) {
-		if vote, ours := l.signer.vote(c.config.ChainID, statement); ours {
+		if vote, ours := l.signer.vote(c.config.BeaconID, statement); ours {
 			l.router.Cast(vote)
 		}
 	})
@@ -176,7 +176,7 @@ func (c *Collector) Run(ctx context.Context) error {
 	l := &loop{Collector: c, signer: c.standing.Load().signer, held: make(map[route.Peer]func())}
 	l.router = route.New(route.Config{
 		Self: route.Peer(c.config.Host.ID()), Clock: c.config.Slots, Policy: cmp.Or(c.config.Policy, route.DefaultPolicy()),
-		Checker: beacon.NewChecker(c.config.ChainID), Add: bls.Aggregate, Seed: rand.Uint64(),
+		Checker: beacon.NewChecker(c.config.BeaconID), Add: bls.Aggregate, Seed: rand.Uint64(),
 	}, route.NewRoster(l.signer.committee, nil), c.config.Clock.NowMs())
 	l.run(ctx)
 	return nil

@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	testChain  = wire.Hash{7}
+	testChain  = beacon.ID{7}
 	testSignal = wire.Hash{9}
 )
 
@@ -69,7 +69,7 @@ func (n *testNetwork) start(keys []*bls.SecretKey, disk vfs.FS) *testNode {
 	host, node := p2ptest.New(n, config), new(testNode)
 	var err error
 	node.Collector, err = New(Config{
-		Host: host, ChainID: testChain, Slots: n.slots, Keys: keys, FS: disk, Policy: n.policy,
+		Host: host, BeaconID: testChain, Slots: n.slots, Keys: keys, FS: disk, Policy: n.policy,
 		OnAggregate: func(v beacon.Vote) { node.locked(func() { node.aggregates = append(node.aggregates, v) }) },
 		OnEvidence:  func(e beacon.Evidence) { node.locked(func() { node.evidence = append(node.evidence, e) }) },
 	})

@@ -92,7 +92,7 @@ func (r *records) open() {
 	}
 	r.signer = r.standing.Load().signer
 	r.mu.Lock()
-	r.directory = directory.New(beacon.NewChecker(r.config.ChainID), r.signer.committee, saved)
+	r.directory = directory.New(beacon.NewChecker(r.config.BeaconID), r.signer.committee, saved)
 	r.mu.Unlock()
 	r.refresh()
 }
@@ -168,7 +168,7 @@ func (r *records) claimKeys(signal wire.Hash) {
 		}
 		r.log.Warn("a newer record claims our validators; if another node has their keys, stop one of the two or they will be slashed")
 	}
-	record := directory.Sign(r.config.ChainID, claim, r.signer.sum, host.Sign)
+	record := directory.Sign(r.config.BeaconID, claim, r.signer.sum, host.Sign)
 	r.directory.Put(record)
 	r.own, r.signedAt = claim, time.Now()
 	r.news = append(r.news, record)

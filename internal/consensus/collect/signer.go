@@ -7,7 +7,6 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/collect/directory"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
-	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // signer signs as all of a host's validators in one set at once. It is immutable.
@@ -41,10 +40,10 @@ func (s *signer) in(committee *beacon.Committee) *signer {
 	return next
 }
 
-func (s *signer) vote(chainID wire.Hash, statement beacon.Statement) (vote beacon.Vote, ours bool) {
+func (s *signer) vote(beaconID beacon.ID, statement beacon.Statement) (vote beacon.Vote, ours bool) {
 	if len(s.keys) == 0 || statement.Position.Era != s.committee.Era {
 		return beacon.Vote{}, false
 	}
-	root := statement.Root(chainID)
+	root := statement.Root(beaconID)
 	return beacon.Vote{Statement: statement, Signers: s.members, Signature: s.sum.Sign(root[:])}, true
 }

@@ -47,7 +47,7 @@ func NewNetwork(t testing.TB, slotsAgo uint64) *Network {
 	}
 	n.Genesis = core.Genesis(state)
 	n.Core = core.Config{
-		Checker: beacon.Checker{ChainID: n.Settings.ChainID, Scheme: Stamps{}},
+		Checker: beacon.Checker{BeaconID: beacon.NewID(n.Settings.ChainID, genesis), Scheme: Stamps{}},
 		Clock:   beacon.Clock{GenesisMs: genesis.TimeMs, SlotMs: slotMs},
 		Rules:   registry.NewRules(n.Settings.ChainID, genesis.Rules), Handoff: handoff.Rule{Threshold: Threshold},
 	}
@@ -151,7 +151,7 @@ func (c *Chain) GrowFinal(count int) *Chain {
 
 // Certificate returns a statement as signed by all of a set.
 func (n *Network) Certificate(committee *beacon.Committee, statement beacon.Statement) *beacon.Vote {
-	root := statement.Root(n.Settings.ChainID)
+	root := statement.Root(n.Core.Checker.BeaconID)
 	return &beacon.Vote{Statement: statement, Signers: beacon.NewBitmap(3, 0, 1, 2), Signature: Stamp(wire.Sum("", committee.Seed[:], root[:]))}
 }
 
@@ -167,11 +167,11 @@ func (c *Chain) add() {
 		}
 		c.Parent = &payload.Header
 	}
-	block, err := c.core.Assemble(proposal, Stamp(beacon.RevealRoot(c.Settings.ChainID, c.Slot)), payload, wire.Hash{})
+	block, err := c.core.Assemble(proposal, Stamp(beacon.RevealRoot(c.Core.Checker.BeaconID, c.Slot)), payload, wire.Hash{})
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	block.Signature = Stamp(block.Header.Root(c.Settings.ChainID))
+	block.Signature = Stamp(block.Header.Root(c.Core.Checker.BeaconID))
 	verified, err := c.core.Verifier().Block(block)
 	c.step(core.BlockReceived{Block: verified, Source: core.Fetched}, err)
 	c.step(core.Executed{Block: block.Header.Hash(), Verdict: core.Valid, Terminal: parent}, nil)

@@ -14,8 +14,8 @@ import (
 // must not wait for the engine.
 func (d *Driver) propose(ctx context.Context, proposal core.Propose) {
 	secret := d.keys[proposal.Proposer]
-	chainID := d.config.Core.Checker.ChainID
-	revealRoot := beacon.RevealRoot(chainID, proposal.Slot)
+	beaconID := d.config.Core.Checker.BeaconID
+	revealRoot := beacon.RevealRoot(beaconID, proposal.Slot)
 	reveal := secret.Sign(revealRoot[:])
 
 	payload, err := d.buildPayload(ctx, proposal)
@@ -30,7 +30,7 @@ func (d *Driver) propose(ctx context.Context, proposal core.Propose) {
 		block, err := d.core.Assemble(proposal, reveal, payload, d.config.Signal)
 		var verified core.VerifiedBlock
 		if err == nil {
-			root := block.Header.Root(chainID)
+			root := block.Header.Root(beaconID)
 			block.Signature = secret.Sign(root[:])
 			verified, err = d.core.Verifier().Block(block)
 		}

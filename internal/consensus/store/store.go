@@ -16,7 +16,8 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-const format = "consensus/1"
+// Format names the layout of the store. In the first, signatures did not cover the beacon genesis.
+const Format = "consensus/2"
 
 // A table is the first byte of a key. Numbers in keys are big-endian, so that they sort.
 type table byte
@@ -76,7 +77,7 @@ type Store struct {
 
 // Open opens the store of the beacon chain whose genesis settings have this hash.
 func Open(config disk.Config, genesis wire.Hash) (*Store, error) {
-	config.Format = format
+	config.Format = Format
 	db, err := disk.Open(config)
 	if err != nil {
 		return nil, err

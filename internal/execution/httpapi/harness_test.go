@@ -205,7 +205,7 @@ func (n *node) propose(withdrawals ...ledger.Withdrawal) *ledger.Block {
 func (n *node) finalize(block *ledger.Block) {
 	header := beacon.Header{Slot: beacon.Slot(block.Header.Height), Payload: block.Header.Hash()}
 	vote := beacon.Vote{Statement: header.Statement(beacon.Finalize), Signers: beacon.NewBitmap(1, 0)}
-	root := vote.Statement.Root(n.Chain.ChainID())
+	root := vote.Statement.Root(beacon.NewID(n.Chain.ChainID(), n.file.Beacon()))
 	vote.Signature = validatorKey.Sign(root[:])
 	proof := wire.MustMarshal(&beacon.FinalityProof{Finalization: vote, Certified: header})
 	n.choose(chain.Choice{Head: n.head(), Finality: &chain.Finality{Header: block.Header, Proof: proof}})

@@ -39,6 +39,7 @@ const (
 type history struct {
 	*traffic
 	keys           []*bls.SecretKey
+	beaconID       beacon.ID
 	slots          beacon.Clock
 	blockTransfers int
 	random         *rand.Rand
@@ -87,13 +88,14 @@ func newHistory(options CatchupOptions, blocks int) (*history, error) {
 	h.file.Genesis.TimeMs, h.file.Genesis.Deposits = genesis.TimeMs-genesis.SlotMs, deposits
 	h.file.Handoff = &network.Handoff{Beacon: genesis, Threshold: h.file.Genesis.Difficulty + 1}
 	h.chainID, h.everyone, h.balances = h.file.ChainID(), bls.SumSecretKeys(h.keys), newReplay(&h.file.Genesis)
+	h.beaconID = beacon.NewID(h.chainID, genesis)
 
 	state, err := registry.Genesis(genesis)
 	if err != nil {
 		return nil, err
 	}
 	h.core, err = core.New(core.Config{
-		Checker: beacon.Checker{ChainID: h.chainID, Scheme: unchecked{}}, Clock: h.slots,
+		Checker: beacon.Checker{BeaconID: h.beaconID, Scheme: unchecked{}}, Clock: h.slots,
 		Rules: registry.NewRules(h.chainID, genesis.Rules), Handoff: handoff.RuleOf(h.file.Handoff),
 	}, genesis.TimeMs, core.Genesis(state), core.Safety{})
 	return h, err
@@ -184,12 +186,12 @@ func (s scribe) propose(transfers []ledger.Transfer) error {
 	if len(payload.Body.Transfers) != len(transfers) {
 		return fmt.Errorf("the block took %d of %d transfers", len(payload.Body.Transfers), len(transfers))
 	}
-	key, revealRoot := s.keyOf[proposal.Proposer], beacon.RevealRoot(s.chainID, s.slot)
+	key, revealRoot := s.keyOf[proposal.Proposer], beacon.RevealRoot(s.beaconID, s.slot)
 	block, err := s.core.Assemble(proposal, key.Sign(revealRoot[:]), payload, s.engine.Digest())
 	if err != nil {
 		return err
 	}
-	root := block.Header.Root(s.chainID)
+	root := block.Header.Root(s.beaconID)
 	block.Signature = key.Sign(root[:])
 	verified, err := s.core.Verifier().Block(block)
 	if err := errors.Join(err, s.engine.Import(payload), s.balances.block(payload)); err != nil {
@@ -212,7 +214,7 @@ func (s scribe) vote() error {
 	}
 	for _, kind := range []beacon.Kind{beacon.Notarize, beacon.Finalize} {
 		statement := beacon.Statement{Kind: kind, Position: status.Head.Position, Slot: opener.Slot, Block: opener.Hash}
-		root := statement.Root(s.chainID)
+		root := statement.Root(s.beaconID)
 		verified, err := s.core.Verifier().Vote(&beacon.Vote{Statement: statement, Signers: signers, Signature: s.everyone.Sign(root[:])})
 		if err != nil {
 			return err

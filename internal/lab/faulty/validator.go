@@ -11,24 +11,19 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
-	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // crookedValidator rewrites what an honest consensus process has signed, on its way out.
 type crookedValidator struct {
-	orders  *orders
-	home    home.Home
-	chainID wire.Hash
-	keys    map[bls.PublicKey]*bls.SecretKey
-	next    driver.Outbox
+	orders   *orders
+	home     home.Home
+	beaconID beacon.ID
+	keys     map[bls.PublicKey]*bls.SecretKey
+	next     driver.Outbox
 }
 
 func newCrookedValidator(h home.Home, orders *orders) (*crookedValidator, error) {
-	file, err := home.ReadNetwork(h.NetworkFile())
-	if err != nil {
-		return nil, err
-	}
-	v := &crookedValidator{orders: orders, home: h, chainID: file.ChainID(), keys: map[bls.PublicKey]*bls.SecretKey{}}
+	v := &crookedValidator{orders: orders, home: h, keys: map[bls.PublicKey]*bls.SecretKey{}}
 	password, err := h.Password()
 	if err != nil {
 		return nil, err
@@ -40,8 +35,13 @@ func newCrookedValidator(h home.Home, orders *orders) (*crookedValidator, error)
 	return v, err
 }
 
+// wrap is called as the beacon chain starts, which is the first time that the network file is sure to have its genesis.
 func (v *crookedValidator) wrap(next driver.Outbox) driver.Outbox {
-	v.next = next
+	file, err := home.ReadNetwork(v.home.NetworkFile())
+	if err != nil {
+		panic(err)
+	}
+	v.next, v.beaconID = next, beacon.NewID(file.ChainID(), file.Beacon())
 	return v
 }
 
@@ -82,7 +82,7 @@ func (v *crookedValidator) Cast(honest beacon.Statement) {
 }
 
 func (v *crookedValidator) sign(block *beacon.Block) {
-	root := block.Header.Root(v.chainID)
+	root := block.Header.Root(v.beaconID)
 	block.Signature = v.keys[block.Header.Proposer].Sign(root[:])
 }
 

@@ -206,12 +206,12 @@ func (n *node) propose(p core.Propose) {
 
 // assemble returns the signed block, or nil if the proposal has been overtaken.
 func (n *node) assemble(p core.Propose, payload *ledger.Block, signal wire.Hash) *beacon.Block {
-	chainID := n.w.checker.ChainID
-	block, err := n.core.Assemble(p, sign(p.Proposer[:], beacon.RevealRoot(chainID, p.Slot)), payload, signal)
+	beaconID := n.w.checker.BeaconID
+	block, err := n.core.Assemble(p, sign(p.Proposer[:], beacon.RevealRoot(beaconID, p.Slot)), payload, signal)
 	if err != nil {
 		return nil
 	}
-	block.Signature = sign(p.Proposer[:], block.Header.Root(chainID))
+	block.Signature = sign(p.Proposer[:], block.Header.Root(beaconID))
 	n.w.audit.made(block)
 	return block
 }

@@ -27,7 +27,7 @@ func (hashScheme) SignedByAll(_ *beacon.Committee, signers beacon.Bitmap, root w
 }
 
 func (w *world) vote(statement beacon.Statement, signers beacon.Bitmap) *beacon.Vote {
-	return &beacon.Vote{Statement: statement, Signers: signers, Signature: sign(signers, statement.Root(w.checker.ChainID))}
+	return &beacon.Vote{Statement: statement, Signers: signers, Signature: sign(signers, statement.Root(w.checker.BeaconID))}
 }
 
 func depositMemo(key bls.PublicKey, payer [32]byte) []byte { return slices.Concat(key[:], payer[:]) }

@@ -70,7 +70,7 @@ func newWorld(r *rand.Rand, c cast) (*world, error) {
 		rand:    r,
 		nowMs:   genesisMs - 4*slotMs,
 		cast:    c,
-		checker: beacon.Checker{ChainID: chainID, Scheme: hashScheme{}},
+		checker: beacon.Checker{BeaconID: beacon.ID(chainID), Scheme: hashScheme{}},
 		rules:   registry.Rules{Rules: rules, ChainID: chainID, ParseDeposit: parseDepositMemo},
 		genesis: core.Genesis(state),
 		ledger:  newLedgerModel(c.requests()),

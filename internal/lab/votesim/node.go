@@ -7,7 +7,6 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/collect/route"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
-	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // node stands in for package collect's loop and for the consensus core.
@@ -154,14 +153,14 @@ func (n *node) vote(kind beacon.Kind, round int) {
 		return
 	}
 	n.spend(signPrice)
-	vote.Signature = fakeSign(n.members, vote.Statement.Root(wire.Hash{}))
+	vote.Signature = fakeSign(n.members, vote.Statement.Root(beacon.ID{}))
 	n.router.Cast(vote)
 }
 
 // learn checks a certificate for itself, free of charge, and acts on it by rules 3 and 7.
 func (n *node) learn(certificate beacon.Vote) {
 	if !n.world.committee.IsQuorum(certificate.Signers) ||
-		certificate.Signature != fakeSign(certificate.Signers, certificate.Statement.Root(wire.Hash{})) {
+		certificate.Signature != fakeSign(certificate.Signers, certificate.Statement.Root(beacon.ID{})) {
 		n.fail("was handed an invalid certificate for %s", certificate.Statement)
 	}
 	round := int(certificate.Statement.Position.Round)

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { hash } from "../src/bytes.js";
 import { InvalidReceiptError, Verifier, type EraSource, type Receipt } from "../src/index.js";
-import { chainIdOf } from "../src/receipt/network.js";
+import { beaconIdOf, chainIdOf } from "../src/receipt/network.js";
 import { genesis, receipts } from "./vectors.js";
 
 const { chain_id: chainId, network, eras, valid, invalid } = receipts;
@@ -26,6 +26,12 @@ function flip(hex: string, byte: number): string {
 test("the chain id is the Go implementation's", () => {
   assert.equal(chainIdOf(genesis.network), genesis.chain_id);
   assert.equal(online().chainId, chainId);
+});
+
+test("the beacon id is the Go implementation's, and a relaunched beacon chain honours no old receipt", async () => {
+  assert.equal(beaconIdOf(genesis.chain_id, genesis.network), genesis.beacon_id);
+  const beacon = { ...network.handoff!.beacon!, time_ms: 1 };
+  await assert.rejects(Verifier.fromNetwork({ ...network, handoff: { beacon } }).verify(oldest), /did not sign/);
 });
 
 test("the Go implementation's true receipts pass in any order, and its false ones do not", async () => {
@@ -71,12 +77,18 @@ test("no receipt passes with a field altered, spelt otherwise, or left out", asy
 test("a quorum is two thirds of the stake, and not of the heads", async () => {
   const bls = bls12_381.longSignatures;
   const members = ["3", "2", "1"].map((stake) => ({ stake, ...bls.keygen() }));
-  const validators = members.map(({ stake, publicKey }) => ({ stake, key: publicKey.toHex() }));
-  const verifier = Verifier.fromNetwork({ ...network, handoff: { beacon: { validators } } });
+  const validators = members.map(({ stake, publicKey }) => ({
+    stake,
+    key: publicKey.toHex(),
+    owner: oldest.transfer.payer,
+  }));
+  const file = { ...network, handoff: { beacon: { ...network.handoff!.beacon!, validators } } };
+  const verifier = Verifier.fromNetwork(file);
+  const beaconId = Buffer.from(beaconIdOf(chainId, file), "hex");
   const signedBy = (bitmap: number): Receipt => {
     const proof = Buffer.from(oldest.proof, "hex");
     const vote = proof.subarray(proof.readUInt32LE(574) + 320);
-    const digest = Buffer.from(hash("larchmont/vote/v1", [Buffer.from(chainId, "hex"), vote.subarray(0, 57)]), "hex");
+    const digest = Buffer.from(hash("larchmont/vote/v1", [beaconId, vote.subarray(0, 57)]), "hex");
     const message = bls.hash(digest, "BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_");
     const shares = members.filter((_, i) => (bitmap >> i) & 1).map(({ secretKey }) => bls.sign(message, secretKey));
     vote.set(bls.aggregateSignatures(shares).toBytes(), 57);
@@ -118,7 +130,7 @@ test("a false era proof is neither believed nor cached, and a damaged cache is m
 test("a verifier can start offline from where another reached", async () => {
   const first = online();
   await first.verify(newest);
-  const second = Verifier.fromCheckpoint(chainId, first.checkpoint!);
+  const second = Verifier.fromCheckpoint(network, first.checkpoint!);
   await second.verify(newest);
   await assert.rejects(second.verify(oldest), /before the checkpoint/);
 });

@@ -12,7 +12,7 @@ export const transfers = readJSON<{ chain_id: string; payer_seed: string; id: st
   inRepository("protocol/ledger/testdata/transfers.json"),
 );
 
-export const genesis = readJSON<{ chain_id: string; network: NetworkFile }>(
+export const genesis = readJSON<{ chain_id: string; beacon_id: string; network: NetworkFile }>(
   inRepository("protocol/network/testdata/chain_id.json"),
 );
 

@@ -70,7 +70,7 @@ func (d *Directory) Add(record Record, nowMs uint64) (added bool, err error) {
 			return false, errors.New("a host record's keys are not in rising order")
 		}
 	}
-	e := &entry{record: record, root: record.Claim.Root(d.checker.ChainID), addedMs: nowMs}
+	e := &entry{record: record, root: record.Claim.Root(d.checker.BeaconID), addedMs: nowMs}
 	replaces := func(key bls.PublicKey) bool {
 		held := d.byKey[key]
 		return held == nil || e.compare(held) > 0 && nowMs-held.addedMs >= holdMs
@@ -88,7 +88,7 @@ func (d *Directory) Add(record Record, nowMs uint64) (added bool, err error) {
 
 // Put takes a record that needs no check, such as our own.
 func (d *Directory) Put(record Record) {
-	d.put(&entry{record: record, root: record.Claim.Root(d.checker.ChainID)})
+	d.put(&entry{record: record, root: record.Claim.Root(d.checker.BeaconID)})
 }
 
 func (d *Directory) put(e *entry) {

@@ -12,7 +12,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-var checker = beacon.NewChecker(wire.Hash{1})
+var checker = beacon.NewChecker(beacon.ID{1})
 
 func secret(i byte) *bls.SecretKey { return bls.KeyFromSeed([32]byte{i}) }
 
@@ -34,7 +34,7 @@ func signAs(node byte, claim Claim, validators ...byte) Record {
 		secrets = append(secrets, secret(i))
 	}
 	identity := p2p.Identity{node}
-	return Sign(checker.ChainID, claim, bls.SumSecretKeys(secrets), func(root []byte) []byte {
+	return Sign(checker.BeaconID, claim, bls.SumSecretKeys(secrets), func(root []byte) []byte {
 		return ed25519.Sign(ed25519.NewKeyFromSeed(identity[:]), root)
 	})
 }

@@ -22,8 +22,8 @@ type Claim struct {
 }
 
 // Root returns the bytes that are signed.
-func (c *Claim) Root(chainID wire.Hash) wire.Hash {
-	return wire.Sum("larchmont/host-record/v1", chainID[:], wire.MustMarshal(c))
+func (c *Claim) Root(beaconID beacon.ID) wire.Hash {
+	return wire.Sum("larchmont/host-record/v1", beaconID[:], wire.MustMarshal(c))
 }
 
 // Record is a claim, signed by the sum of its keys and by its node.
@@ -34,8 +34,8 @@ type Record struct {
 }
 
 // Sign makes a record. The secret is the sum of those of the claim's keys.
-func Sign(chainID wire.Hash, claim Claim, secret *bls.SecretKey, signAsNode func([]byte) []byte) Record {
-	root := claim.Root(chainID)
+func Sign(beaconID beacon.ID, claim Claim, secret *bls.SecretKey, signAsNode func([]byte) []byte) Record {
+	root := claim.Root(beaconID)
 	return Record{Claim: claim, Signature: secret.Sign(root[:]), NodeSignature: signAsNode(root[:])}
 }
 

@@ -166,7 +166,7 @@ func (r *Router) terms(aheadSlots beacon.Slot) []ranking {
 	var terms []ranking
 	for term := first; term <= last; term++ {
 		if _, ranked := r.rankings[term]; !ranked {
-			r.rankings[term] = r.roster.rank(r.Checker.ChainID, term, group)
+			r.rankings[term] = r.roster.rank(r.Checker.BeaconID, term, group)
 		}
 		terms = append(terms, r.rankings[term])
 	}

@@ -73,18 +73,18 @@ type ranking struct {
 	relays []Peer // Of one group.
 }
 
-func (r *Roster) rank(chainID wire.Hash, term uint64, group int) ranking {
+func (r *Roster) rank(beaconID beacon.ID, term uint64, group int) ranking {
 	inGroup := slices.DeleteFunc(slices.Clone(r.hosts), func(h *host) bool { return h.group != group })
 	return ranking{
-		roots:  r.race("larchmont/roots/v1", chainID, term, r.hosts),
-		relays: r.race("larchmont/relays/v1", chainID, term, inGroup),
+		roots:  r.race("larchmont/roots/v1", beaconID, term, r.hosts),
+		relays: r.race("larchmont/relays/v1", beaconID, term, inGroup),
 	}
 }
 
 // race is weighted rendezvous hashing. Each validator draws a finishing time from
 // its key and the term alone, so a host leads with chances in proportion to its
 // stake, and the coming or going of one host leaves the others' order as it was.
-func (r *Roster) race(domain string, chainID wire.Hash, term uint64, hosts []*host) []Peer {
+func (r *Roster) race(domain string, beaconID beacon.ID, term uint64, hosts []*host) []Peer {
 	type runner struct {
 		peer Peer
 		time float64
@@ -95,7 +95,7 @@ func (r *Roster) race(domain string, chainID wire.Hash, term uint64, hosts []*ho
 		runners[i] = runner{peer: h.peer, time: math.Inf(1)}
 		for index := range h.members.All() {
 			member := &r.committee.Members[index]
-			lot := wire.Sum(domain, chainID[:], termBytes, member.Key[:])
+			lot := wire.Sum(domain, beaconID[:], termBytes, member.Key[:])
 			uniform := float64(binary.LittleEndian.Uint64(lot[:])>>11+1) / (1 << 53)
 			runners[i].time = min(runners[i].time, -math.Log(uniform)/float64(member.Stake))
 		}

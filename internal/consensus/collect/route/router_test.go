@@ -55,7 +55,7 @@ func (b *bench) sign(statement beacon.Statement, signers ...int) beacon.Vote {
 	for _, i := range signers {
 		secrets = append(secrets, b.secrets[i])
 	}
-	root := statement.Root(wire.Hash{})
+	root := statement.Root(beacon.ID{})
 	return beacon.Vote{Statement: statement, Signers: beacon.NewBitmap(len(b.secrets), signers...), Signature: bls.SumSecretKeys(secrets).Sign(root[:])}
 }
 
@@ -75,7 +75,7 @@ func (b *bench) wantAggregates(t *testing.T, out Output, stakes ...ledger.Amount
 	t.Helper()
 	var got []ledger.Amount
 	for _, vote := range out.Aggregates {
-		if err := beacon.NewChecker(wire.Hash{}).Vote(b.committee(), &vote); err != nil {
+		if err := beacon.NewChecker(beacon.ID{}).Vote(b.committee(), &vote); err != nil {
 			t.Fatal(err)
 		}
 		got = append(got, b.committee().Stake(vote.Signers))
@@ -402,7 +402,7 @@ func FuzzReceive(f *testing.F) {
 		r.SetTime(b.nowMs + testSlotMs)
 		r.Tick()
 		for _, vote := range r.Take().Aggregates {
-			if err := beacon.NewChecker(wire.Hash{}).Certificate(b.committee(), &vote); err != nil {
+			if err := beacon.NewChecker(beacon.ID{}).Certificate(b.committee(), &vote); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -53,11 +53,11 @@ export class Finality {
     this.#vote = vote;
   }
 
-  check(chainId: string, validators: Validators): void {
+  check(beaconId: string, validators: Validators): void {
     ensure(this.era === validators.era, `it is of era ${this.era}, not ${validators.era}`);
     const [signers] = this.#vote.variable(153);
     const statement = this.#vote.slice(0, STATEMENT_BYTES);
-    validators.checkQuorum(chainId, statement, signers, this.#vote.slice(STATEMENT_BYTES, 96));
+    validators.checkQuorum(beaconId, statement, signers, this.#vote.slice(STATEMENT_BYTES, 96));
   }
 }
 

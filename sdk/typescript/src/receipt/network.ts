@@ -1,7 +1,8 @@
-import { concatBytes } from "@noble/hashes/utils.js";
+import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { decodeAddress } from "../address.js";
 import { fromDecimal, fromHex, fromNumber, hash, toHex, uint32, uint64 } from "../bytes.js";
 import { ensure } from "../errors.js";
+import { HASH_BYTES } from "./ssz.js";
 import { KEY_BYTES, Validators } from "./validators.js";
 
 /** The parts of network.json that a verifier reads. */
@@ -15,13 +16,29 @@ export interface NetworkFile {
     deposits?: { payer: string; amount: string; memo?: string }[];
     filler?: { count: number; balance: string };
   };
-  handoff?: { beacon?: { validators: { key: string; stake: string }[] } };
+  handoff?: { beacon?: BeaconGenesis };
+}
+
+interface BeaconGenesis {
+  time_ms: number;
+  slot_ms: number;
+  epoch_slots: number;
+  min_stake: string;
+  withdrawal_delay_slots: number;
+  deposit_block?: { height: number; hash: string };
+  validators: { key: string; owner: string; stake: string }[];
+  refunds?: { payee: string; amount: string }[];
 }
 
 const OFFSET_BYTES = 4;
 const GENESIS_FIXED_BYTES = 56;
 const ACCOUNT_BYTES = 40;
 const DEPOSIT_FIXED_BYTES = 44;
+const BEACON_FIXED_BYTES = 88;
+const VALIDATOR_BYTES = 88;
+
+const decimal = (text: string) => uint64(fromDecimal("an amount in the network file", text));
+const number = (value: number) => uint64(fromNumber("a number in the network file", value));
 
 /** The chain id is the hash of the genesis section, in SSZ. */
 export function chainIdOf({ genesis }: NetworkFile): string {
@@ -29,8 +46,6 @@ export function chainIdOf({ genesis }: NetworkFile): string {
 }
 
 function* encodeGenesis(genesis: NetworkFile["genesis"]): Generator<Uint8Array> {
-  const decimal = (text: string) => uint64(fromDecimal("an amount in the network file", text));
-  const number = (value: number) => uint64(fromNumber("a number in the network file", value));
   const accounts = genesis.accounts ?? [];
   yield* [
     number(genesis.time_ms),
@@ -53,10 +68,32 @@ function* encodeGenesis(genesis: NetworkFile["genesis"]): Generator<Uint8Array> 
   yield* deposits;
 }
 
+/** Validators sign the beacon id, which names the chain and one launch of its beacon chain. */
+export function beaconIdOf(chainId: string, file: NetworkFile): string {
+  const genesis = hash("larchmont/beacon-genesis/v1", encodeBeacon(beaconOf(file)));
+  return hash("larchmont/beacon-id/v1", [hexToBytes(chainId), hexToBytes(genesis)]);
+}
+
+function beaconOf(file: NetworkFile): BeaconGenesis {
+  const beacon = file.handoff?.beacon;
+  ensure(beacon, "the network file lists no validators; get the current one, which has a handoff.beacon section");
+  return beacon;
+}
+
+function* encodeBeacon(beacon: BeaconGenesis): Generator<Uint8Array> {
+  const { deposit_block: block = { height: 0, hash: "00".repeat(HASH_BYTES) }, validators } = beacon;
+  yield* [number(beacon.time_ms), number(beacon.slot_ms), number(beacon.epoch_slots)];
+  yield* [decimal(beacon.min_stake), number(beacon.withdrawal_delay_slots)];
+  yield* [number(block.height), fromHex("the deposit block's hash", block.hash, HASH_BYTES)];
+  yield* [uint32(BEACON_FIXED_BYTES), uint32(BEACON_FIXED_BYTES + VALIDATOR_BYTES * validators.length)];
+  for (const { key, owner, stake } of validators) {
+    yield* [fromHex("a validator's key", key, KEY_BYTES), decodeAddress(owner), decimal(stake)];
+  }
+  for (const { payee, amount } of beacon.refunds ?? []) yield* [decodeAddress(payee), decimal(amount)];
+}
+
 export function firstValidatorsOf(file: NetworkFile): Validators {
-  const listed = file.handoff?.beacon?.validators;
-  ensure(listed, "the network file lists no validators; get the current one, which has a handoff.beacon section");
-  const members = listed.map(({ key, stake }) => ({
+  const members = beaconOf(file).validators.map(({ key, stake }) => ({
     key: toHex(fromHex("a validator's key", key, KEY_BYTES)),
     stake: fromDecimal("a validator's stake", stake),
   }));

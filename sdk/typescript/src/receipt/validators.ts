@@ -46,7 +46,7 @@ export class Validators {
   }
 
   /** Throws unless the members in a bitmap hold two thirds of the stake, and signed the statement. */
-  checkQuorum(chainId: string, statement: Uint8Array, bitmap: Uint8Array, signature: Uint8Array): void {
+  checkQuorum(beaconId: string, statement: Uint8Array, bitmap: Uint8Array, signature: Uint8Array): void {
     const size = this.members.length;
     const padded = bitmap.length === Math.ceil(size / 8) && bitmap.at(-1)! >> (size % 8 || 8) === 0;
     ensure(padded, "its signers are not a bitmap of the era's validators");
@@ -55,7 +55,7 @@ export class Validators {
 
     // Summing keys is sound because each proved possession with its deposit.
     const key = signers.reduce((sum, signer) => sum.add(this.#point(signer.key)), G1.Point.ZERO);
-    const message = hexToBytes(hash("larchmont/vote/v1", [hexToBytes(chainId), statement]));
+    const message = hexToBytes(hash("larchmont/vote/v1", [hexToBytes(beaconId), statement]));
     const signed = !key.is0() && longSignatures.verify(signature, longSignatures.hash(message, CIPHERSUITE), key);
     ensure(signed, "the validators did not sign its finalization");
   }

@@ -1,8 +1,7 @@
 import type { Era, Receipt } from "../api.js";
-import { fromHex } from "../bytes.js";
 import { ensure, InvalidReceiptError } from "../errors.js";
 import { openEra } from "./finality.js";
-import { chainIdOf, firstValidatorsOf, type NetworkFile } from "./network.js";
+import { beaconIdOf, chainIdOf, firstValidatorsOf, type NetworkFile } from "./network.js";
 import { openReceipt } from "./proof.js";
 import type { Validators } from "./validators.js";
 
@@ -26,6 +25,8 @@ export interface VerifierOptions {
 
 /** Checks receipts, following the validators from era to era as the receipts require. */
 export class Verifier {
+  readonly chainId: string;
+  readonly #beaconId: string;
   readonly #options: VerifierOptions;
   readonly #first: Validators;
   #latest: Validators;
@@ -35,27 +36,24 @@ export class Verifier {
   /** The step under way, which receipts that arrive together share. */
   #advancing: Promise<void> | undefined;
 
-  private constructor(
-    readonly chainId: string,
-    first: Validators,
-    options: VerifierOptions,
-  ) {
+  private constructor(file: NetworkFile, first: Validators, options: VerifierOptions) {
+    this.chainId = chainIdOf(file);
+    this.#beaconId = beaconIdOf(this.chainId, file);
     this.#first = this.#latest = first;
     this.#options = options;
   }
 
   /** Trusts a network file's first validators. Get the file from a source that you trust, and not from a node. */
   static fromNetwork(file: NetworkFile, options: VerifierOptions = {}): Verifier {
-    return new Verifier(chainIdOf(file), firstValidatorsOf(file), options);
+    return new Verifier(file, firstValidatorsOf(file), options);
   }
 
   /**
    * Trusts an answer of `/v1/eras/{n}`, and starts at the era after it. It must be newer than the
-   * withdrawal delay: validators who have left have nothing to lose.
+   * withdrawal delay: validators who have left have nothing to lose. The file says only what they sign for.
    */
-  static fromCheckpoint(chainId: string, checkpoint: Era, options: VerifierOptions = {}): Verifier {
-    fromHex("the chain id", chainId, 32);
-    const verifier = new Verifier(chainId, openEra(checkpoint.proof).next, options);
+  static fromCheckpoint(file: NetworkFile, checkpoint: Era, options: VerifierOptions = {}): Verifier {
+    const verifier = new Verifier(file, openEra(checkpoint.proof).next, options);
     verifier.#checkpoint = checkpoint;
     return verifier;
   }
@@ -75,7 +73,7 @@ export class Verifier {
     // What needs no validators comes first, so that a plainly false receipt is called so and fetches nothing.
     const finality = orInvalid(() => openReceipt(this.chainId, receipt));
     const validators = await this.#validatorsOf(finality.era);
-    orInvalid(() => finality.check(this.chainId, validators));
+    orInvalid(() => finality.check(this.#beaconId, validators));
   }
 
   async #validatorsOf(era: number): Promise<Validators> {
@@ -98,7 +96,7 @@ export class Verifier {
     const { era } = this.#latest;
     const [{ closing, next }, proof] = await this.#load(era, (proof) => {
       const opened = openEra(proof);
-      opened.closing.check(this.chainId, this.#latest);
+      opened.closing.check(this.#beaconId, this.#latest);
       return opened;
     });
     next.learnKeys(this.#latest);

@@ -161,7 +161,7 @@ test("receipts for mined transfers hold across a change of validators", limit, a
   await assert.rejects(Verifier.fromNetwork(devnet.network).verify(later), /closes era 0/);
   const offline = Verifier.fromNetwork(devnet.network, { cache });
   for (const receipt of [later, before]) await offline.verify(receipt);
-  await Verifier.fromCheckpoint(devnet.chain_id, following.checkpoint!).verify(later);
+  await Verifier.fromCheckpoint(devnet.network, following.checkpoint!).verify(later);
 });
 
 test("in Chromium it pays, hears of it, and verifies the receipt", limit, async (t) => {
