@@ -46,7 +46,9 @@ type Figures struct {
 		P50 int64 `json:"p50"`
 		P95 int64 `json:"p95"`
 	} `json:"gossip_ms"`
+	// NodeCost is from start to run_until, mining and the handoff included.
 	NodeCost NodeCost `json:"node_cost"`
+	Levels   []Level  `json:"levels"`
 }
 
 // Waits are milliseconds from scheduled arrival to finalized receipt.
@@ -60,15 +62,6 @@ type Waits struct {
 type LoadFigures struct {
 	Wait    Waits   `json:"wait_ms"`
 	Backlog Backlog `json:"backlog"`
-}
-
-// NodeCost is over the upgraded nodes, both processes together, while the load ran.
-type NodeCost struct {
-	CoresP50   float64 `json:"cores_p50"`
-	CoresMax   float64 `json:"cores_max"`
-	RSSMBP50   int64   `json:"rss_mb_p50"`
-	RSSMBMax   int64   `json:"rss_mb_max"`
-	StateBytes int64   `json:"state_bytes"`
 }
 
 // Quantile returns the nearest-rank quantile q of values, which it sorts.
@@ -97,8 +90,17 @@ func (r *run) measure() (f Figures) {
 	}
 	r.measureCatchUp(&f)
 	f.Gossip.P5, f.Gossip.P50, f.Gossip.P95 = r.gossipQuantile(0.05), r.gossipQuantile(0.5), r.gossipQuantile(0.95)
-	f.NodeCost = r.measureCost()
+	f.NodeCost = r.measureCost(r.Setup.StartMs, r.healedMs)
+	f.Levels = r.measureLevels(r.terminalMs + f.HandoffGapMs)
 	return f
+}
+
+// waitOf counts a transfer that was never finalized as the length of the run.
+func (r *run) waitOf(t *record.Transfer) (waitMs int64, finalized bool) {
+	if outcome := t.Outcome(); outcome != nil && outcome.Status == "finalized" {
+		return outcome.AtMs - t.ArrivalMs, true
+	}
+	return r.endMs - r.Setup.StartMs, false
 }
 
 func (r *run) measureWaits(f *Figures) {
@@ -108,10 +110,9 @@ func (r *run) measureWaits(f *Figures) {
 	receipts := []int64{r.terminalMs}
 	for i := range r.Transfers {
 		t := &r.Transfers[i]
-		waitMs := runMs
-		if outcome := t.Outcome(); outcome != nil && outcome.Status == "finalized" {
-			waitMs = outcome.AtMs - t.ArrivalMs
-			receipts = append(receipts, outcome.AtMs)
+		waitMs, finalized := r.waitOf(t)
+		if finalized {
+			receipts = append(receipts, t.ArrivalMs+waitMs)
 		}
 		if t.Kind != record.Ordinary || t.ArrivalMs < r.terminalMs {
 			continue
@@ -210,20 +211,4 @@ func (r *run) gossipQuantile(q float64) int64 {
 		}
 	}
 	return 0
-}
-
-func (r *run) measureCost() NodeCost {
-	var cores []float64
-	var peaks, sizes []int64
-	for _, node := range r.Nodes {
-		samples := slices.DeleteFunc(slices.Clone(node.Costs), func(c record.Cost) bool { return c.AtMs < r.Setup.StartMs || c.AtMs > r.healedMs })
-		if r.Setup.Nodes[node.Index].Legacy || len(samples) < 2 {
-			continue
-		}
-		first, last := samples[0], samples[len(samples)-1]
-		cores = append(cores, math.Round(1000*float64(last.CPUMs-first.CPUMs)/float64(last.AtMs-first.AtMs))/1000)
-		peaks = append(peaks, slices.MaxFunc(samples, func(a, b record.Cost) int { return cmp.Compare(a.RSSMB, b.RSSMB) }).RSSMB)
-		sizes = append(sizes, node.StateBytes)
-	}
-	return NodeCost{Quantile(cores, 0.5), Quantile(cores, 1), Quantile(peaks, 0.5), Quantile(peaks, 1), Quantile(sizes, 0.5)}
 }

@@ -7,4 +7,8 @@
 // duplicated or reordered: a lost segment delays itself and all behind it, and a
 // partition holds bytes until it heals or an end gives up. Congestion control is
 // not imitated, so loss costs delay but no bandwidth.
+//
+// Where bandwidth is limited, bytes queue for the sender's line and again for the
+// receiver's. Busy connections take equal turns on each, queues are bounded, and a
+// full one stops the sender.
 package link

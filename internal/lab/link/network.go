@@ -71,6 +71,9 @@ type Network struct {
 	seed   uint64
 	delays Range
 	nodeAt func(address string) (node int, known bool)
+	// lines has each node's, if bitsPerSecond is not zero.
+	lines         []lines
+	bitsPerSecond uint64
 
 	changing sync.Mutex // Serialises writers of inForce.
 	inForce  atomic.Pointer[ruleSet]

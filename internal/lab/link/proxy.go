@@ -13,6 +13,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -42,6 +44,15 @@ func (n *Network) Serve(ctx context.Context, listener net.Listener, node int, la
 	var connections sync.WaitGroup
 	defer connections.Wait()
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	if socket, ok := listener.(syscall.Conn); ok && n.limited() {
+		raw, err := socket.SyscallConn()
+		if err == nil {
+			err = narrowSocket(raw)
+		}
+		if err != nil {
+			return fmt.Errorf("proxy of node %d: %w", node, err)
+		}
+	}
 	for {
 		near, err := listener.Accept()
 		if ctx.Err() != nil {
@@ -97,7 +108,11 @@ func (n *Network) dial(ctx context.Context, node int, layer Layer, address strin
 	if !n.awaitOpen(out, ctx.Done()) || !n.awaitOpen(out.reversed(), ctx.Done()) || !sleepUntil(handshake, ctx.Done()) {
 		return path{}, nil, ctx.Err()
 	}
-	far, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	var dialer net.Dialer
+	if n.limited() {
+		dialer.Control = func(_, _ string, raw syscall.RawConn) error { return narrowSocket(raw) }
+	}
+	far, err := dialer.DialContext(ctx, "tcp", address)
 	return out, far, err
 }
 
@@ -107,31 +122,48 @@ type chunk struct {
 	data []byte
 }
 
+// flight is the bytes under way in one direction of a connection.
+type flight struct {
+	path
+	chunks chan chunk
+	// window counts their bytes where bandwidth is limited, and is nil elsewhere.
+	window *semaphore.Weighted
+}
+
 // carry moves bytes one way until the stream or ctx ends, and then hangs up.
 func (n *Network) carry(ctx context.Context, hangUp func(), p path, from io.Reader, to io.Writer) {
-	inFlight := make(chan chunk, chunksInFlightMax)
+	f := flight{path: p, chunks: make(chan chunk, chunksInFlightMax)}
+	if n.limited() {
+		f.window = semaphore.NewWeighted(n.windowBytes(n.delay(p)))
+	}
 	var reader sync.WaitGroup
-	reader.Go(func() { n.launch(ctx, p, from, inFlight) })
-	n.deliver(ctx, p, inFlight, to)
+	reader.Go(func() { n.launch(ctx, f, from) })
+	n.deliver(ctx, f, to)
 	hangUp()
 	reader.Wait()
 }
 
-func (n *Network) launch(ctx context.Context, p path, from io.Reader, inFlight chan<- chunk) {
-	defer close(inFlight)
-	delay := n.delay(p)
+func (n *Network) launch(ctx context.Context, f flight, from io.Reader) {
+	defer close(f.chunks)
+	delay := n.delay(f.path)
 	buffer := make([]byte, chunkBytes)
+	if n.limited() {
+		buffer = buffer[:turnBytes]
+	}
 	for {
 		size, _ := from.Read(buffer) // A connection returns bytes or an error, never both.
+		if n.limited() && (f.window.Acquire(ctx, int64(size)) != nil || !n.pass(ctx, &n.lines[f.from].up, size)) {
+			return
+		}
 		c := chunk{due: time.Now()}
-		if wait := delay + n.retransmission(p, delay, size); wait > 0 {
+		if wait := delay + n.retransmission(f.path, delay, size); wait > 0 {
 			c.due = c.due.Add(wait).Round(tick)
 		}
 		if size > 0 {
 			c.data = bytes.Clone(buffer[:size])
 		}
 		select {
-		case inFlight <- c:
+		case f.chunks <- c:
 		case <-ctx.Done():
 			return
 		}
@@ -141,17 +173,23 @@ func (n *Network) launch(ctx context.Context, p path, from io.Reader, inFlight c
 	}
 }
 
-func (n *Network) deliver(ctx context.Context, p path, inFlight <-chan chunk, to io.Writer) {
+func (n *Network) deliver(ctx context.Context, f flight, to io.Writer) {
 	var broken bool
-	next := <-inFlight
-	for sleepUntil(next.due, ctx.Done()) && n.awaitOpen(p, ctx.Done()) && next.data != nil {
-		batch := net.Buffers{next.data}
+	next := <-f.chunks
+	for sleepUntil(next.due, ctx.Done()) && n.awaitOpen(f.path, ctx.Done()) && next.data != nil {
+		batch, size := net.Buffers{next.data}, len(next.data)
 		now, waiting := time.Now(), false
-		for len(inFlight) > 0 && !waiting {
-			next = <-inFlight
-			if waiting = next.data == nil || next.due.After(now); !waiting {
-				batch = append(batch, next.data)
+		for len(f.chunks) > 0 && !waiting {
+			next = <-f.chunks
+			if waiting = next.data == nil || next.due.After(now) || n.limited() && size+len(next.data) > turnBytes; !waiting {
+				batch, size = append(batch, next.data), size+len(next.data)
 			}
+		}
+		if n.limited() {
+			if !n.pass(ctx, &n.lines[f.to].down, size) {
+				return
+			}
+			f.window.Release(int64(size))
 		}
 		// If the receiver has gone, its last bytes may still be on their way back, so
 		// hanging up is left to that direction.
@@ -160,9 +198,14 @@ func (n *Network) deliver(ctx context.Context, p path, inFlight <-chan chunk, to
 			broken = err != nil
 		}
 		if !waiting {
-			next = <-inFlight
+			next = <-f.chunks
 		}
 	}
+}
+
+// pass waits for size bytes to get through a line. It reports false if ctx ended first.
+func (n *Network) pass(ctx context.Context, l *line, size int) bool {
+	return sleepUntil(l.book(time.Now(), size, n.bitsPerSecond), ctx.Done())
 }
 
 func sleepUntil(t time.Time, done <-chan struct{}) bool {

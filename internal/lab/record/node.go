@@ -27,6 +27,8 @@ type Node struct {
 	// (i*DelayBucketMs, (i+1)*DelayBucketMs], and the last takes all longer ones.
 	BlockDelays []uint64 `json:"block_delays,omitempty"`
 	Costs       []Cost   `json:"costs"`
+	// PeerTraffic is read from the node's own metrics.
+	PeerTraffic []PeerTraffic `json:"peer_traffic,omitempty"`
 	// StateBytes is the size of its engine's directory at the end.
 	StateBytes int64 `json:"state_bytes"`
 }
@@ -144,4 +146,34 @@ type Cost struct {
 	// CPUMs is user and system time so far. It runs on across restarts.
 	CPUMs int64 `json:"cpu_ms"`
 	RSSMB int64 `json:"rss_mb"`
+	// EngineCPUMs and EngineRSSMB are the engine's part of those.
+	EngineCPUMs int64 `json:"engine_cpu_ms"`
+	EngineRSSMB int64 `json:"engine_rss_mb"`
 }
+
+// PeerTraffic is what a node's processes have exchanged with peers since the sample before.
+type PeerTraffic struct {
+	AtMs int64 `json:"at_ms"`
+	// KB is by "layer/protocol". It counts streams' bytes, duplicates included, without
+	// the framing, encryption and headers beneath them.
+	KB map[string]Flow `json:"kb"`
+	// Messages counts each gossiped message once, however many copies passed.
+	Messages Flow `json:"messages"`
+}
+
+// TotalKB is over all protocols.
+func (p PeerTraffic) TotalKB() (total Flow) {
+	for _, flow := range p.KB {
+		total = total.Plus(flow)
+	}
+	return total
+}
+
+// Flow is a count in each direction.
+type Flow struct {
+	In  int64 `json:"in,omitempty"`
+	Out int64 `json:"out,omitempty"`
+}
+
+// Plus returns the sum.
+func (f Flow) Plus(other Flow) Flow { return Flow{f.In + other.In, f.Out + other.Out} }

@@ -46,6 +46,7 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	}
 	r.client = observe.NewClient(r.layout.urls(r.layout.public, apiPort))
 	r.admin = observe.NewClient(r.layout.urls(r.layout.private, consensusAdminPort))
+	r.engineAdmin = observe.NewClient(r.layout.urls(r.layout.private, engineAdminPort))
 	r.archive = observe.NewArchive(r.client, r.hasClients())
 	r.accounts = r.plan.Accounts()
 	r.file = r.plan.NetworkFile(r.accounts, genesisAt)
@@ -159,7 +160,8 @@ func (r *run) gossipRange() link.Range {
 
 // proxied is false if there is nothing for the proxies to do.
 func (r *run) proxied() bool {
-	return !r.RealDelay && r.gossipRange().Max > 0 || slices.ContainsFunc(r.plan.Faults, func(f scenario.Fault) bool {
+	shaped := r.gossipRange().Max > 0 || r.plan.Network.Bandwidth.BitsPerSecond > 0
+	return !r.RealDelay && shaped || slices.ContainsFunc(r.plan.Faults, func(f scenario.Fault) bool {
 		return f.Action == scenario.Partition || f.Action == scenario.Loss
 	})
 }
@@ -178,6 +180,12 @@ func (r *run) serveLinks(ctx context.Context) error {
 		delays = link.Range{}
 	}
 	r.links = link.NewNetwork(r.plan.Seed, delays, r.layout.nodeAt)
+	if limit := r.plan.Network.Bandwidth.BitsPerSecond; limit > 0 {
+		r.say("%s a limit of %g Mbit/s each way on each node", who, float64(limit)/1e6)
+		if !r.RealDelay {
+			r.links.Limit(len(r.plan.Nodes), limit)
+		}
+	}
 	for _, n := range r.nodes {
 		for layer, p := range map[link.Layer]port{link.Engine: engineProxyPort, link.Consensus: consensusProxyPort} {
 			listener, err := net.Listen("tcp", r.layout.private(n.Index, p))

@@ -2,6 +2,8 @@ package rehearse
 
 import (
 	"context"
+	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/lab/link"
 	"github.com/larchmont-pay/larchmont/internal/lab/plan"
+	"github.com/larchmont-pay/larchmont/internal/lab/record"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
@@ -40,6 +43,27 @@ func TestDelaysAddUpAcrossRestartsAndLeaveOutWhatCameBeforeStart(t *testing.T) {
 	total = reader.add(total, 2, reading("0", "1", "5"))
 	if want := []uint64{1, 3, 4}; !slices.Equal(total, want) {
 		t.Errorf("got %v, want %v", total, want)
+	}
+}
+
+func TestPeerTrafficIsWhatCountersGainedAcrossRestarts(t *testing.T) {
+	reader := peerReader{layer: "engine"}
+	read := func(life int, bytes, messages string) record.PeerTraffic {
+		sample := record.PeerTraffic{KB: map[string]record.Flow{}}
+		reader.add(&sample, life, fmt.Appendf(nil, `larchmont_p2p_bytes_total{direction="sent",protocol="/larchmont/blocks"} %s
+larchmont_p2p_messages_total{fate="dropped",name="blocks"} 99
+larchmont_p2p_messages_total{fate="received",name="blocks"} %s
+`, bytes, messages))
+		return sample
+	}
+	read(1, "5900", "3")
+	got := []record.PeerTraffic{read(1, "1.0061e+06", "10"), read(2, "2000", "1")}
+	want := []record.PeerTraffic{
+		{KB: map[string]record.Flow{"engine/blocks": {Out: 1001}}, Messages: record.Flow{In: 7}},
+		{KB: map[string]record.Flow{"engine/blocks": {Out: 2}}, Messages: record.Flow{In: 1}},
+	}
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v, want %v", got, want)
 	}
 }
 

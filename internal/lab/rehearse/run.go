@@ -41,7 +41,7 @@ type Options struct {
 	HostIndex int
 	StartAt   time.Time
 	Drain     time.Duration
-	// RealDelay leaves gossip_delay or link_delay to the network between the hosts.
+	// RealDelay leaves bandwidth, and gossip_delay or link_delay, to the network between the hosts.
 	RealDelay bool
 	// Progress receives lines for a person to follow.
 	Progress io.Writer
@@ -61,12 +61,12 @@ type run struct {
 	// late is true of a host that joined after `start`, as one does after losing its power or its disk.
 	late bool
 
-	client, admin *observe.Client
-	archive       *observe.Archive
-	links         *link.Network
-	merchants     *load.Merchants // Nil on a host without clients.
-	timeline      timeline
-	background    sync.WaitGroup
+	client, admin, engineAdmin *observe.Client
+	archive                    *observe.Archive
+	links                      *link.Network
+	merchants                  *load.Merchants // Nil on a host without clients.
+	timeline                   timeline
+	background                 sync.WaitGroup
 
 	mu       sync.Mutex // Guards what follows, and Progress.
 	record   record.Record
@@ -123,6 +123,9 @@ func newRun(options Options) (*run, error) {
 	}
 	if !r.manyHosts() && (r.HostIndex != 0 || !r.StartAt.IsZero()) {
 		return nil, errors.New("--host-index and --start-at need --hosts")
+	}
+	if r.manyHosts() && !r.RealDelay && r.Scenario.Network.Bandwidth.BitsPerSecond > 0 {
+		return nil, errors.New("no one host sees all of a node's links: limit bandwidth in the real network, and give --real-delay")
 	}
 	var err error
 	if r.plan, err = plan.New(r.Scenario, max(1, len(r.Hosts))); err != nil {
@@ -261,6 +264,7 @@ func (r *run) shutDown(stop context.CancelFunc) {
 		r.layout.release()
 		r.client.Close()
 		r.admin.Close()
+		r.engineAdmin.Close()
 	}
 }
 

@@ -1,14 +1,9 @@
 package rehearse
 
 import (
-	"bufio"
-	"bytes"
 	"context"
 	"fmt"
-	"math"
 	"math/rand/v2"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -23,8 +18,6 @@ const (
 	costInterval   = 2 * time.Second
 	// sparserOnManyHosts stretches both intervals, to keep each host's record small.
 	sparserOnManyHosts = 4
-	delayMetric        = `larchmont_beacon_block_delay_seconds_bucket{le="`
-	delayBucketsMax    = 200
 )
 
 // node is one of this host's nodes.
@@ -105,75 +98,6 @@ func (r *run) noteEvents(ctx context.Context, node int, s observe.Status) {
 	if s.Finalized.Hash != "" {
 		r.timeline.finality.mark(at)
 	}
-}
-
-func (r *run) watchCost(ctx context.Context, n *node) {
-	// What was counted before start is left out: the mesh was still forming.
-	delays := delayReader{life: n.consensus.lifeNumber(), last: r.readDelays(ctx, n)}
-	for running := true; ; running = observe.Sleep(ctx, r.interval(costInterval)) {
-		engineCPU, engineRSS := n.engine.usage()
-		consensusCPU, consensusRSS := n.consensus.usage()
-		n.seen.Costs = append(n.seen.Costs, record.Cost{
-			AtMs: time.Now().UnixMilli(), CPUMs: (engineCPU + consensusCPU).Milliseconds(), RSSMB: (engineRSS + consensusRSS) / 1e6,
-		})
-		if !running {
-			return
-		}
-		if len(n.seen.Costs)%3 == 0 {
-			n.seen.BlockDelays = delays.add(n.seen.BlockDelays, n.consensus.lifeNumber(), r.readDelays(ctx, n))
-		}
-	}
-}
-
-func (r *run) readDelays(ctx context.Context, n *node) []uint64 {
-	text, err := r.admin.Text(ctx, n.Index, "/metrics")
-	if err != nil {
-		return nil
-	}
-	return parseDelays(text)
-}
-
-// parseDelays turns the cumulative buckets of the Prometheus text into record.Node.BlockDelays.
-func parseDelays(text []byte) (counts []uint64) {
-	var below uint64
-	for lines := bufio.NewScanner(bytes.NewReader(text)); lines.Scan(); {
-		rest, isBucket := strings.CutPrefix(lines.Text(), delayMetric)
-		bound, count, _ := strings.Cut(rest, `"} `)
-		seconds, boundErr := strconv.ParseFloat(bound, 64)
-		cumulative, countErr := strconv.ParseFloat(count, 64)
-		if !isBucket || boundErr != nil || countErr != nil {
-			continue
-		}
-		bucket := len(counts)
-		if !math.IsInf(seconds, 1) {
-			bucket = min(max(0, int(math.Round(seconds*1000/record.DelayBucketMs))-1), delayBucketsMax)
-		}
-		counts = append(counts, make([]uint64, max(0, bucket+1-len(counts)))...)
-		counts[bucket] += uint64(cumulative) - below
-		below = uint64(cumulative)
-	}
-	return counts
-}
-
-// delayReader sums a histogram that starts again from nothing with each life of its process.
-type delayReader struct {
-	life int
-	last []uint64
-}
-
-func (d *delayReader) add(total []uint64, life int, reading []uint64) []uint64 {
-	if reading == nil {
-		return total
-	}
-	total = append(total, make([]uint64, max(0, len(reading)-len(total)))...)
-	for i, count := range reading {
-		if life == d.life && i < len(d.last) {
-			count -= min(count, d.last[i])
-		}
-		total[i] += count
-	}
-	d.life, d.last = life, reading
-	return total
 }
 
 func (r *run) showProgress(ctx context.Context) {

@@ -95,6 +95,18 @@ func (t timeline) memory() chart {
 	return t.costs("Resident MB, both processes", func(_, now record.Cost) float64 { return float64(now.RSSMB) })
 }
 
+func (t timeline) sending() chart {
+	rates := t.newBins()
+	for _, node := range t.Nodes {
+		for i := 1; i < len(node.PeerTraffic); i++ {
+			if before, now := node.PeerTraffic[i-1], node.PeerTraffic[i]; before.AtMs >= t.fromMs && now.AtMs > before.AtMs {
+				t.add(rates, now.AtMs, 1000*float64(now.TotalKB().Out)/float64(now.AtMs-before.AtMs))
+			}
+		}
+	}
+	return t.chart("KB/s sent to peers, both processes", series{"median node", rates, quantile(0.5)}, series{"busiest node", rates, quantile(1)})
+}
+
 // faultBand is a fault's span on the time axis, and its row in the table.
 type faultBand struct {
 	X, Width     float64

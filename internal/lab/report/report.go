@@ -35,7 +35,7 @@ func Write(dir string, rec *record.Record, report *check.Report) error {
 	run := newTimeline(rec)
 	if err := layout.Execute(&page, map[string]any{
 		"Report": report, "Scenario": rec.Setup.Scenario, "Faults": run.faults(), "Tree": run.tree(),
-		"Charts": []chart{run.waits(), run.heights(), run.catchUp(), run.cores(), run.memory()},
+		"Charts": []chart{run.waits(), run.heights(), run.catchUp(), run.cores(), run.memory(), run.sending()},
 	}); err != nil {
 		return err
 	}
@@ -70,6 +70,14 @@ func Summarize(out io.Writer, r *check.Report) {
 		r.Transfers.Sent, r.Transfers.Finalized, r.Transfers.Rejected, r.Transfers.Invalid, r.Transfers.Unresolved)
 	fmt.Fprintf(out, "%d terminal candidates, %d shadow blocks, caught up %d blocks in %s; gossip %d/%d/%d ms\n",
 		r.TerminalCandidates, r.ShadowBlocks, r.CatchUp.Blocks, seconds(r.CatchUp.Ms), r.Gossip.P5, r.Gossip.P50, r.Gossip.P95)
-	fmt.Fprintf(out, "a node: %.3f cores (max %.3f), %d MB (max %d)\n%s on %d nodes: %s\n",
-		r.NodeCost.CoresP50, r.NodeCost.CoresMax, r.NodeCost.RSSMBP50, r.NodeCost.RSSMBMax, r.Name, r.Nodes, r.Verdict)
+	fmt.Fprintln(out, "a node, whole run:", describeCost(r.NodeCost))
+	for _, level := range r.Levels {
+		fmt.Fprintf(out, "staked, %g/s for %d s: wait p99 %s; %s\n", level.Rate, (level.UntilMs-level.FromMs)/1000, seconds(level.Wait.P99), describeCost(level.NodeCost))
+	}
+	fmt.Fprintf(out, "%s on %d nodes: %s\n", r.Name, r.Nodes, r.Verdict)
+}
+
+func describeCost(c check.NodeCost) string {
+	return fmt.Sprintf("%.3f cores (max %.3f), %d MB (%d), KB/s in %.0f (%.0f) and out %.0f (%.0f)",
+		c.CoresP50, c.CoresMax, c.RSSMBP50, c.RSSMBMax, c.KBPerS.InP50, c.KBPerS.InMax, c.KBPerS.OutP50, c.KBPerS.OutMax)
 }

@@ -40,6 +40,7 @@ type Network struct {
 	Merchants       uint64     `toml:"merchants"`
 	GossipDelay     []Duration `toml:"gossip_delay"`
 	LinkDelay       []Duration `toml:"link_delay"`
+	Bandwidth       Bandwidth  `toml:"bandwidth"`
 	WorkBlockTime   Duration   `toml:"work_block_time"`
 	HandoffAfter    Duration   `toml:"handoff_after"`
 	Slot            Duration   `toml:"slot"`

@@ -90,3 +90,18 @@ func (s *Size) UnmarshalText(text []byte) error {
 	}
 	return fmt.Errorf("%q is not a size: write a number and KB, MB or GB", text)
 }
+
+// Bandwidth is a rate written as in "500Kbit" or "20Mbit". Zero is no limit.
+type Bandwidth struct{ BitsPerSecond uint64 }
+
+// UnmarshalText reads a rate with its decimal unit.
+func (b *Bandwidth) UnmarshalText(text []byte) error {
+	for i, unit := range []string{"Kbit", "Mbit", "Gbit"} {
+		number, found := strings.CutSuffix(string(text), unit)
+		if n, err := strconv.ParseFloat(strings.TrimSpace(number), 64); found && err == nil && n >= 0.001 && n < 1e6 {
+			b.BitsPerSecond = uint64(math.Round(n * math.Pow(1000, float64(i+1))))
+			return nil
+		}
+	}
+	return fmt.Errorf("%q is not a bandwidth: write a number and Kbit, Mbit or Gbit", text)
+}
