@@ -34,7 +34,16 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 
 // NewPayloads implements [Engine].
 func (c *Client) NewPayloads(ctx context.Context, payloads []*ledger.Block) ([]PayloadStatus, error) {
-	statuses, err := call[[]PayloadStatus](ctx, c, pathNewPayloads, &payloadList{Payloads: payloads})
+	return c.offer(ctx, pathNewPayloads, payloads)
+}
+
+// FinalPayloads implements [Engine].
+func (c *Client) FinalPayloads(ctx context.Context, payloads []*ledger.Block) ([]PayloadStatus, error) {
+	return c.offer(ctx, pathFinalPayloads, payloads)
+}
+
+func (c *Client) offer(ctx context.Context, path string, payloads []*ledger.Block) ([]PayloadStatus, error) {
+	statuses, err := call[[]PayloadStatus](ctx, c, path, &payloadList{Payloads: payloads})
 	if err != nil {
 		return nil, err
 	}

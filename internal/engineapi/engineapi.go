@@ -19,6 +19,9 @@ type Engine interface {
 	// NewPayloads executes up to [PayloadsMax] payloads, parents first, and judges each. It never
 	// moves the head. A transition block is Valid only once its ancestors are synced to disk.
 	NewPayloads(ctx context.Context, payloads []*ledger.Block) ([]PayloadStatus, error)
+	// FinalPayloads is NewPayloads for a chain of payloads that the caller has seen finalized. The
+	// engine may take the quorum's word for some checks, and may make them the head at once.
+	FinalPayloads(ctx context.Context, payloads []*ledger.Block) ([]PayloadStatus, error)
 	// ForkChoiceUpdated moves the head and finality, and renews the lease.
 	ForkChoiceUpdated(ctx context.Context, choice ForkChoice) (ForkChoiceStatus, error)
 	// GetPayload builds a payload from the pool. It is [ErrRefused] on a parent that is unknown,
@@ -40,7 +43,7 @@ type Engine interface {
 	AddEra(ctx context.Context, era uint64, proof []byte) error
 }
 
-// PayloadsMax bounds one call of NewPayloads.
+// PayloadsMax bounds one call of NewPayloads or FinalPayloads.
 const PayloadsMax = 64
 
 // Errors that cross the connection and keep their identity.

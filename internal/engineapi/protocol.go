@@ -14,6 +14,7 @@ import (
 // Each call is a POST to its own path.
 const (
 	pathNewPayloads           = "/engine/v1/new-payloads"
+	pathFinalPayloads         = "/engine/v1/final-payloads"
 	pathForkChoiceUpdated     = "/engine/v1/fork-choice-updated"
 	pathGetPayload            = "/engine/v1/get-payload"
 	pathExchangeConfiguration = "/engine/v1/exchange-configuration"

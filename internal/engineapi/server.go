@@ -17,6 +17,9 @@ func NewHandler(engine Engine, secret [32]byte, now clock.Clock) http.Handler {
 	route(mux, pathNewPayloads, func(ctx context.Context, in *payloadList) (*[]PayloadStatus, error) {
 		return pointer(engine.NewPayloads(ctx, in.Payloads))
 	})
+	route(mux, pathFinalPayloads, func(ctx context.Context, in *payloadList) (*[]PayloadStatus, error) {
+		return pointer(engine.FinalPayloads(ctx, in.Payloads))
+	})
 	route(mux, pathForkChoiceUpdated, func(ctx context.Context, in *ForkChoice) (*ForkChoiceStatus, error) {
 		return pointer(engine.ForkChoiceUpdated(ctx, *in))
 	})

@@ -101,6 +101,22 @@ type Block struct {
 	Body   Body
 }
 
+// Accounts lists, with repeats, every account whose balance the block can change.
+func (b *Block) Accounts() []Address {
+	body := &b.Body
+	addresses := make([]Address, 0, 2*len(body.Transfers)+2*len(body.Withdrawals)+1)
+	for i := range body.Transfers {
+		addresses = append(addresses, body.Transfers[i].Payer, body.Transfers[i].Payee)
+	}
+	if len(body.Transfers) > 0 {
+		addresses = append(addresses, b.Header.FeeAccount)
+	}
+	for _, w := range body.Withdrawals {
+		addresses = append(addresses, StakingAccount, w.Payee)
+	}
+	return addresses
+}
+
 // ErrWrongBody means that a body is not the one its header names. It says nothing about the real
 // block, so the header's hash must not be remembered as invalid.
 var ErrWrongBody = errors.New("the body is not the one that the header commits to")

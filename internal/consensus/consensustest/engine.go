@@ -52,6 +52,8 @@ type EngineState struct {
 	Offered         int // Payloads, counting repeats.
 	Calls           int // Of NewPayloads.
 	Failed          int // Calls made while it was down.
+	// CalledFinal lists the payloads that came by FinalPayloads.
+	CalledFinal []wire.Hash
 	// Reverted says that it was told to finalize something that conflicts with its finalized block.
 	Reverted bool
 }
@@ -136,6 +138,16 @@ func (e *Engine) NewPayloads(_ context.Context, payloads []*ledger.Block) ([]eng
 		}
 		return statuses, nil
 	})
+}
+
+// FinalPayloads implements [engineapi.Engine].
+func (e *Engine) FinalPayloads(ctx context.Context, payloads []*ledger.Block) ([]engineapi.PayloadStatus, error) {
+	e.Change(func(s *EngineState) {
+		for _, payload := range payloads {
+			s.CalledFinal = append(s.CalledFinal, payload.Header.Hash())
+		}
+	})
+	return e.NewPayloads(ctx, payloads)
 }
 
 // ForkChoiceUpdated implements [engineapi.Engine].

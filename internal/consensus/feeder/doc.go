@@ -6,6 +6,7 @@
 //   - an error is never taken for a verdict, nor SYNCING for either;
 //   - a transition block is valid only if this layer, too, finds its parent terminal;
 //   - while the two layers' settings differ nothing is executed, built or finalized, and the lease is withheld;
+//   - a payload is called final only if it lies, by hashes, under a finalization in the store;
 //   - an engine that restarted, fell behind or lost its disk is sent what it lacks from the store.
 //     If that is too much, it is handed the newest finality and left to its own peers.
 //

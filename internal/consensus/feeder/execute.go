@@ -20,6 +20,9 @@ const (
 	replayMax = 2048
 	// batchBytesMax bounds the payloads held for one call.
 	batchBytesMax = 4 << 20
+	// finalBacklogMin is how many finalized payloads an engine must lack before it is told that they
+	// are final. One that keeps up checks everything for itself, whatever a quorum has signed.
+	finalBacklogMin = 4
 
 	// A block that the engine cannot judge yet is offered again soon at first, because its terminal
 	// block is usually one hop behind it and the handoff waits.
@@ -205,7 +208,24 @@ func (f *Feeder) submit(ctx context.Context, path []step) ([]Result, error) {
 	if f.isTransition(path[0].Link) {
 		return f.submitTransition(ctx, path)
 	}
-	return f.submitBatch(ctx, path, engineapi.PayloadsMax)
+	if final := f.finalPart(path); final >= finalBacklogMin {
+		return f.submitBatch(ctx, f.config.Engine.FinalPayloads, path, min(final, engineapi.PayloadsMax))
+	}
+	return f.submitBatch(ctx, f.config.Engine.NewPayloads, path, engineapi.PayloadsMax)
+}
+
+// finalPart counts the steps at the start of a path that a verified finalization covers. It goes by
+// hashes, since a path on a fork that has just lost is below the finalized height too.
+func (f *Feeder) finalPart(path []step) int {
+	if len(path) < finalBacklogMin {
+		return 0
+	}
+	proof := f.config.Store.FinalityUpTo(path[len(path)-1].Header.Height)
+	if proof == nil {
+		return 0
+	}
+	final := proof.Final().Hash()
+	return 1 + slices.IndexFunc(path, func(s step) bool { return s.hash == final })
 }
 
 // submitTransition adds this layer's own check of the terminal block to the engine's.
@@ -224,7 +244,7 @@ func (f *Feeder) submitTransition(ctx context.Context, path []step) ([]Result, e
 			return spread(path, Invalid, refusal.Error()), nil
 		}
 	}
-	results, err := f.submitBatch(ctx, path, 1)
+	results, err := f.submitBatch(ctx, f.config.Engine.NewPayloads, path, 1)
 	switch {
 	case err != nil:
 		return nil, err
@@ -236,7 +256,10 @@ func (f *Feeder) submitTransition(ctx context.Context, path []step) ([]Result, e
 	return results, nil
 }
 
-func (f *Feeder) submitBatch(ctx context.Context, path []step, limit int) ([]Result, error) {
+// An offer is one of the engine's two calls that take payloads.
+type offer func(context.Context, []*ledger.Block) ([]engineapi.PayloadStatus, error)
+
+func (f *Feeder) submitBatch(ctx context.Context, offer offer, path []step, limit int) ([]Result, error) {
 	var payloads []*ledger.Block
 	bytes := 0
 	for _, s := range path[:min(len(path), limit)] {
@@ -249,7 +272,7 @@ func (f *Feeder) submitBatch(ctx context.Context, path []step, limit int) ([]Res
 	if len(payloads) == 0 {
 		return spread(path, Pending, ""), nil
 	}
-	statuses, err := f.config.Engine.NewPayloads(ctx, payloads)
+	statuses, err := offer(ctx, payloads)
 	if err != nil {
 		return nil, err
 	}

@@ -95,28 +95,93 @@ func (e *Executor) Seal() (*state.View, error) { return e.draft.Seal() }
 // Block executes a block on its parent's state, and checks the outcomes and the
 // state root that it claims.
 func Block(parent *state.View, block *ledger.Block, minFee ledger.Amount) (*state.View, error) {
-	header, body := &block.Header, &block.Body
+	e := New(parent, termsOf(block, minFee))
+	if err := e.Prefetch(block.Body.Transfers); err != nil {
+		return nil, err
+	}
+	if err := e.body(block); err != nil {
+		return nil, err
+	}
+	return e.sealAs(&block.Header)
+}
+
+// Run is [Block] for a chain of blocks, of which only the last has its state root
+// checked, so that an account which many of them touch is read and hashed once. It
+// also returns, for each block, the old balances of the accounts that it changed.
+func Run(parent *state.View, blocks []*ledger.Block, minFee ledger.Amount) (*state.View, []map[ledger.Address]ledger.Amount, error) {
+	named := make([][]ledger.Address, len(blocks))
+	for i, block := range blocks {
+		named[i] = block.Accounts()
+	}
+	e := New(parent, Terms{})
+	if err := e.draft.Prefetch(slices.Concat(named...)); err != nil {
+		return nil, nil, err
+	}
+	before := make([]map[ledger.Address]ledger.Amount, len(blocks))
+	for i, block := range blocks {
+		e.terms = termsOf(block, minFee)
+		var err error
+		if before[i], err = e.watching(named[i], func() error { return e.body(block) }); err != nil {
+			return nil, nil, fmt.Errorf("block %s: %w", block.Header.Ref(), err)
+		}
+	}
+	view, err := e.sealAs(&blocks[len(blocks)-1].Header)
+	return view, before, err
+}
+
+func termsOf(block *ledger.Block, minFee ledger.Amount) Terms {
+	return Terms{TimeMs: block.Header.TimeMs, FeeAccount: block.Header.FeeAccount, MinFee: minFee}
+}
+
+// watching returns the old balances of those of the accounts that change alters.
+func (e *Executor) watching(accounts []ledger.Address, change func() error) (map[ledger.Address]ledger.Amount, error) {
+	before := make(map[ledger.Address]ledger.Amount, len(accounts))
+	for _, address := range accounts {
+		balance, err := e.draft.Balance(address)
+		if err != nil {
+			return nil, err
+		}
+		before[address] = balance
+	}
+	if err := change(); err != nil {
+		return nil, err
+	}
+	for address, old := range before {
+		balance, err := e.draft.Balance(address)
+		if err != nil {
+			return nil, err
+		}
+		if balance == old {
+			delete(before, address)
+		}
+	}
+	return before, nil
+}
+
+// body runs a whole block, and checks the outcomes that it claims.
+func (e *Executor) body(block *ledger.Block) error {
 	if err := checkShape(block); err != nil {
-		return nil, err
+		return err
 	}
-	e := New(parent, Terms{TimeMs: header.TimeMs, FeeAccount: header.FeeAccount, MinFee: minFee})
-	if err := e.Prefetch(body.Transfers); err != nil {
-		return nil, err
-	}
+	body := &block.Body
 	for i := range body.Transfers {
 		outcome, err := e.Transfer(&body.Transfers[i])
 		if err != nil {
-			return nil, fmt.Errorf("transfer %d: %w", i, err)
+			return fmt.Errorf("transfer %d: %w", i, err)
 		}
 		if outcome != body.Outcomes[i] {
-			return nil, fmt.Errorf("%w: transfer %d is %s, and the block says otherwise", ErrInvalid, i, outcome)
+			return fmt.Errorf("%w: transfer %d is %s, and the block says otherwise", ErrInvalid, i, outcome)
 		}
 	}
 	for i, withdrawal := range body.Withdrawals {
 		if err := e.Withdraw(withdrawal); err != nil {
-			return nil, fmt.Errorf("withdrawal %d: %w", i, err)
+			return fmt.Errorf("withdrawal %d: %w", i, err)
 		}
 	}
+	return nil
+}
+
+func (e *Executor) sealAs(header *ledger.Header) (*state.View, error) {
 	view, err := e.Seal()
 	if err != nil {
 		return nil, err

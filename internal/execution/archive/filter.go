@@ -67,6 +67,10 @@ func (fs *idFilters) mayHold(segment uint64, id *wire.Hash) bool {
 	return word.Load()&mask == mask
 }
 
+// PrepareFind makes look-ups of new ids cheap up to that time, as indexing a block of it would.
+// Only the writer may call it.
+func (a *Archive) PrepareFind(timeMs uint64) { a.filterFor(timeMs >> idSegmentBits) }
+
 // filterFor returns a segment's filter, reading it from the index if need be. Only the writer calls
 // it, and adds each id before committing it, so a filter always covers what the disk holds.
 func (a *Archive) filterFor(segment uint64) *idFilter {

@@ -71,17 +71,7 @@ func (a *Archive) Touches(address ledger.Address, first, last uint64, visit func
 // named returns, in order, each account that a block's feed mentions. A balance can end where it
 // began, so the changed accounts would be too few.
 func named(block *ledger.Block) []ledger.Address {
-	body := &block.Body
-	addresses := make([]ledger.Address, 0, 2*len(body.Transfers)+len(body.Withdrawals)+2)
-	for i := range body.Transfers {
-		addresses = append(addresses, body.Transfers[i].Payer, body.Transfers[i].Payee)
-	}
-	if len(body.Transfers) > 0 {
-		addresses = append(addresses, block.Header.FeeAccount)
-	}
-	for _, w := range body.Withdrawals {
-		addresses = append(addresses, ledger.StakingAccount, w.Payee)
-	}
+	addresses := block.Accounts()
 	slices.SortFunc(addresses, func(a, b ledger.Address) int { return bytes.Compare(a[:], b[:]) })
 	return slices.Compact(addresses)
 }

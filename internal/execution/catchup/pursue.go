@@ -101,6 +101,7 @@ type route struct {
 	blocks    uint64
 	height    uint64 // Of the newest block.
 	transfers int    // In the last leg.
+	final     bool   // The blocks are ancestors of a finalized one.
 }
 
 func (r *route) extend(header *ledger.Header, hash wire.Hash) {
@@ -183,12 +184,15 @@ func (s *Syncer) importRoute(ctx context.Context, r *route, behind bool) error {
 	}
 	slices.Reverse(r.legs)
 	return pipeline(ctx, len(r.legs), func(ctx context.Context, i int) (checkedLeg, error) {
-		return s.fetchLeg(ctx, r.legs[i])
+		return s.fetchLeg(ctx, r.legs[i], r.final)
 	}, func(fetched checkedLeg) error {
 		for _, checked := range fetched.blocks {
 			if err := s.chain.ImportChecked(checked); err != nil {
 				return err
 			}
+		}
+		if _, err := s.chain.ImportFinal(fetched.final); err != nil {
+			return err
 		}
 		report.advance(uint64(fetched.count))
 		return nil
@@ -198,9 +202,10 @@ func (s *Syncer) importRoute(ctx context.Context, r *route, behind bool) error {
 type checkedLeg struct {
 	count  uint32
 	blocks []*chain.Checked // Oldest first; none if they came some other way meanwhile.
+	final  []*ledger.Block  // Finalized payloads, which follow those.
 }
 
-func (s *Syncer) fetchLeg(ctx context.Context, l leg) (checkedLeg, error) {
+func (s *Syncer) fetchLeg(ctx context.Context, l leg, final bool) (checkedLeg, error) {
 	fetched := checkedLeg{count: l.Count}
 	if s.chain.Has(l.Newest) {
 		return fetched, nil
@@ -210,6 +215,10 @@ func (s *Syncer) fetchLeg(ctx context.Context, l leg) (checkedLeg, error) {
 		return fetched, err
 	}
 	for _, block := range slices.Backward(blocks) {
+		if final && (block.Header.Kind == ledger.KindStaked || len(fetched.final) > 0) {
+			fetched.final = append(fetched.final, block)
+			continue
+		}
 		checked, err := s.chain.CheckAhead(block)
 		if err != nil {
 			return fetched, err
@@ -222,7 +231,7 @@ func (s *Syncer) fetchLeg(ctx context.Context, l leg) (checkedLeg, error) {
 // walk follows headers back from newest to a known block, and verifies their work.
 // It passes over shadow blocks, since a legacy peer's chain may hold a terminal block.
 func (s *Syncer) walk(ctx context.Context, l lead, newest *ledger.Header, place *walkPlace) (*route, error) {
-	r, child, rule := new(route), *newest, s.chain.Rule()
+	r, child, rule := &route{final: l.final != nil}, *newest, s.chain.Rule()
 	at := s.chain.Status()
 	step := min(max(newest.Height-min(newest.Height, at.Tip.Height), firstWalkStep), headersMax)
 	var headers []ledger.Header

@@ -103,6 +103,7 @@ type Chain struct {
 	final     *archive.Record // Nil until the handoff settles.
 	finalView *state.View     // Nil unless the finalized block is still among the nodes.
 	target    *Finality       // Finality that could not be connected.
+	decided   uint64          // The height of the last run from ImportFinal, whose proof may be yet to come.
 	terminals []*archive.Record
 	recent    []*archive.Record
 	lawful    bool // The head has been checked against the current settings.
@@ -204,7 +205,7 @@ func (c *Chain) load(meta archive.Meta) error {
 	if view.Root() != tip.Header.StateRoot {
 		return fmt.Errorf("the accounts have root %s, and block %s needs %s", view.Root(), tip.Ref(), tip.Header.StateRoot)
 	}
-	c.meta, c.head, c.final, c.finalView = meta, head, final, nil
+	c.meta, c.head, c.final, c.finalView, c.decided = meta, head, final, nil, 0
 	c.tip = c.linkedNode(tip, view)
 	c.nodes, c.built, c.terminals, c.recent = nodes{}, nil, nil, nil
 	c.nodes.add(c.tip)

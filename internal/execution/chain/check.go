@@ -38,10 +38,10 @@ func (c *Chain) Check(block *ledger.Block) (*Checked, error) {
 func (c *Chain) CheckAhead(block *ledger.Block) (*Checked, error) { return c.check(block, 1) }
 
 func (c *Chain) check(block *ledger.Block, processors int) (*Checked, error) {
-	if err := block.CheckBody(); err != nil {
+	checked, err := c.checkBody(block)
+	if err != nil {
 		return nil, err
 	}
-	checked := &Checked{Contents: Contents{Block: block, IDs: block.Body.IDs(c.chainID)}, Hash: block.Header.Hash()}
 	if c.archive.Record(checked.Hash) != nil {
 		return checked, nil // Only blocks that pass are stored.
 	}
@@ -49,6 +49,13 @@ func (c *Chain) check(block *ledger.Block, processors int) (*Checked, error) {
 		checked.fault = c.checkSignatures(checked.Contents, processors)
 	}
 	return checked, nil
+}
+
+func (c *Chain) checkBody(block *ledger.Block) (*Checked, error) {
+	if err := block.CheckBody(); err != nil {
+		return nil, err
+	}
+	return &Checked{Contents: Contents{Block: block, IDs: block.Body.IDs(c.chainID)}, Hash: block.Header.Hash()}, nil
 }
 
 // warmTransfersMax keeps the leaves of a few blocks within the state's cache. A larger block reads

@@ -85,7 +85,7 @@ func (c *Chain) choose(choice Choice) (adopted bool, err error) {
 func (c *Chain) chosenHead(choice Choice) (*archive.Record, error) {
 	if choice.Head.IsZero() {
 		switch {
-		case c.final != nil:
+		case c.final != nil || c.decided > 0:
 			return nil, nil
 		case c.head.Header.Kind == ledger.KindStaked:
 			return c.archive.Record(c.head.Terminal), nil

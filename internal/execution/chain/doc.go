@@ -16,6 +16,8 @@
 //     from there on only [Chain.Choose] moves it.
 //   - A chain includes an id once. Each fork is checked against its own ancestors alone.
 //   - A transition block is valid, and a block is final, only after the disk has been synced.
+//   - Only blocks that the caller knows to be final skip a check, and the tip is always a block
+//     whose root was computed here: see [Chain.ImportFinal].
 //   - Nothing is unlinked at or below the finalized block or the deposit block.
 //   - Every answer names its block. None is called head unless [Status].Syncing is empty, and a
 //     transfer is called expired only by a node that holds every block that could have included it.

@@ -92,7 +92,7 @@ func (c *Chain) route(to *archive.Record) (fork *archive.Record, route []wire.Ha
 
 // floor is the height at and below which nothing is unlinked.
 func (c *Chain) floor() uint64 {
-	floor := c.meta.SnapshotAt
+	floor := max(c.meta.SnapshotAt, c.decided)
 	if c.final != nil {
 		return max(floor, c.final.Header.Height)
 	}

@@ -24,6 +24,7 @@ const (
 // node is a validated block with its state in memory.
 type node struct {
 	*archive.Record
+	// view is nil inside a run of finalized blocks. Such a node is linked at once, and not kept.
 	view *state.View
 	// ancestors includes the block itself, so it is what a child commits to.
 	ancestors merkle.Accumulator

@@ -103,7 +103,7 @@ func (p *pins) keep(wanted func(*pin) bool) {
 
 // repin follows a commit that linked these nodes, or a finalization.
 func (c *Chain) repin(linked nodes) {
-	due := slices.IndexFunc(linked, func(n *node) bool { return n.Header.Height%c.config.SnapshotEveryBlocks == 0 })
+	due := slices.IndexFunc(linked, func(n *node) bool { return n.view != nil && n.Header.Height%c.config.SnapshotEveryBlocks == 0 })
 	offered := 0
 	c.pins.keep(func(p *pin) bool {
 		if !c.archive.Linked(p.Record) {

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -88,8 +89,8 @@ func join[T any](ctx context.Context, e *Engine, key string, do func() (T, error
 
 // NewPayloads checks signatures and reads accounts while earlier payloads execute.
 func (e *Engine) NewPayloads(ctx context.Context, payloads []*ledger.Block) ([]engineapi.PayloadStatus, error) {
-	if len(payloads) > engineapi.PayloadsMax {
-		return nil, fmt.Errorf("%w: %d payloads in one call; send at most %d", engineapi.ErrRefused, len(payloads), engineapi.PayloadsMax)
+	if err := checkCount(payloads); err != nil {
+		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	checks := e.checkAhead(ctx, payloads)
@@ -116,6 +117,33 @@ func (e *Engine) NewPayloads(ctx context.Context, payloads []*ledger.Block) ([]e
 		return nil, ctx.Err()
 	}
 	return statuses, nil
+}
+
+// FinalPayloads is not joined: a repeat waits its turn, and then finds the payloads stored.
+func (e *Engine) FinalPayloads(ctx context.Context, payloads []*ledger.Block) ([]engineapi.PayloadStatus, error) {
+	if err := checkCount(payloads); err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(payloads, func(payload *ledger.Block) bool { return payload.Header.Kind != ledger.KindStaked }) {
+		return e.NewPayloads(ctx, payloads)
+	}
+	taken, err := e.chain.ImportFinal(payloads)
+	if errors.Is(err, chain.ErrNotAChain) {
+		return nil, fmt.Errorf("%w: %w", engineapi.ErrRefused, err)
+	}
+	// Offering the rest again gives each the verdict that it would have had.
+	rest, err := e.NewPayloads(ctx, payloads[taken:])
+	if err != nil {
+		return nil, err
+	}
+	return append(slices.Repeat([]engineapi.PayloadStatus{{Verdict: engineapi.Valid}}, taken), rest...), nil
+}
+
+func checkCount(payloads []*ledger.Block) error {
+	if len(payloads) > engineapi.PayloadsMax {
+		return fmt.Errorf("%w: %d payloads in one call; send at most %d", engineapi.ErrRefused, len(payloads), engineapi.PayloadsMax)
+	}
+	return nil
 }
 
 // checksAheadMax payloads are checked at once, which is enough to keep the one that executes busy.

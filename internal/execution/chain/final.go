@@ -1,0 +1,149 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/apply"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+// A run costs the memory of the fullest block, and no more.
+const (
+	runTransfersMax = ledger.TransfersMax
+	runBlocksMax    = 128
+)
+
+// ErrNotAChain refuses blocks that were passed as one chain, and are not.
+var ErrNotAChain = errors.New("the blocks do not follow one another")
+
+// ImportFinal takes a chain of blocks, parents first, whose last the caller knows to be final. It
+// returns how many it took, and why the next was not, in the terms of [Chain.Import].
+//
+// A quorum has executed these blocks, so two checks are left out: the transfers' signatures, and
+// the state roots within a run of blocks. Every other rule is applied, and a run is stored only once
+// its last root has been computed and found right. It then becomes the head, and is never undone.
+// A run that fails in any way is imported block by block, so this never passes a verdict of its own.
+func (c *Chain) ImportFinal(blocks []*ledger.Block) (taken int, err error) {
+	for i := 1; i < len(blocks); i++ {
+		if blocks[i].Header.Parent != blocks[i-1].Header.Hash() {
+			return 0, fmt.Errorf("%w: %s", ErrNotAChain, blocks[i].Header.Ref())
+		}
+	}
+	for taken < len(blocks) {
+		run := c.nextRun(blocks[taken:])
+		if len(run) > 1 {
+			err := c.importRun(run)
+			if err == nil {
+				taken += len(run)
+				continue
+			}
+			c.log.Debug("importing finalized blocks one by one", "from", run[0].Header.Ref(), "why", err)
+		}
+		for _, block := range run {
+			if err := c.Import(block); err != nil {
+				return taken, err
+			}
+			taken++
+		}
+	}
+	return taken, nil
+}
+
+// nextRun returns the first blocks that can share a pass over the state, or else the first alone.
+// Work blocks and the transition block have checks and promises of their own.
+func (c *Chain) nextRun(blocks []*ledger.Block) []*ledger.Block {
+	first := &blocks[0].Header
+	if parent, held := c.Header(first.Parent); !held || parent.Kind != ledger.KindStaked || c.HashAt(first.Height) == first.Hash() {
+		return blocks[:1]
+	}
+	weight := func(block *ledger.Block) int { return len(block.Body.Transfers) + len(block.Body.Withdrawals) }
+	count, total := 1, weight(blocks[0])
+	for ; count < min(len(blocks), runBlocksMax); count++ {
+		if total += weight(blocks[count]); total > runTransfersMax {
+			break
+		}
+	}
+	return blocks[:count]
+}
+
+// importRun stores all of a run or none.
+func (c *Chain) importRun(blocks []*ledger.Block) error {
+	run := make([]*Checked, len(blocks))
+	var checks errgroup.Group
+	checks.SetLimit(runtime.GOMAXPROCS(0))
+	for i, block := range blocks {
+		checks.Go(func() (err error) {
+			if run[i], err = c.checkBody(block); err != nil {
+				return err
+			}
+			return checkShape(run[i])
+		})
+	}
+	if err := checks.Wait(); err != nil {
+		return err
+	}
+	return c.inTurn(func() error {
+		on, err := c.branchOf(run)
+		if err != nil {
+			return err
+		}
+		view, before, err := apply.Run(c.tip.view, blocks, c.genesis.MinFee)
+		if errors.Is(err, apply.ErrInvalid) {
+			return err
+		}
+		c.must(err)
+		on.last.view = view
+		for i, n := range on.side {
+			n.effects.before = before[i]
+			c.store(n.Record, n.effects.Block)
+		}
+		c.commit(nil, on.side, on.last, true)
+		c.publish(func() { c.decided = on.last.Header.Height })
+		return c.adoptTargetIn(on.side)
+	})
+}
+
+// branchOf brings the tip under a run, and applies the rules that need no state. The branch's nodes have no views.
+func (c *Chain) branchOf(run []*Checked) (branch, error) {
+	parent, err := c.checkHeader(run[0])
+	if err != nil {
+		return branch{}, err
+	}
+	if c.archive.HashAt(parent.Header.Height+1) == run[0].Hash {
+		return branch{}, errors.New("they have come another way meanwhile")
+	}
+	if err := c.moveTip(parent, false); err != nil {
+		return branch{}, err
+	}
+	c.archive.PrepareFind(parent.Header.TimeMs)
+	on := c.tipBranch()
+	for _, checked := range run {
+		record := childRecord(on.last.Record, &checked.Block.Header, checked.Hash)
+		record.Validated = true
+		if refusal, found := c.refused.Get(checked.Hash); found {
+			return on, refusal
+		}
+		_, ruledOut := c.settingsFault(record)
+		if err := errors.Join(ruledOut, c.checkSuccession(&on.last.Header, &record.Header), c.checkHistoryHeld(on)); err != nil {
+			return on, err
+		}
+		if err := c.checkAgainstHistory(on, checked.Contents); err != nil {
+			return on, err
+		}
+		on.last = on.last.child(record, checked.Contents, nil, nil)
+		on.side = append(on.side, on.last)
+	}
+	return on, nil
+}
+
+// adoptTargetIn records the finality that was being fetched, if its block has just come.
+func (c *Chain) adoptTargetIn(added nodes) error {
+	if c.target == nil || added.get(c.target.Header.Hash()) == nil {
+		return nil
+	}
+	return c.adoptFinality(c.target)
+}
