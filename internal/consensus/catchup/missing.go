@@ -68,7 +68,7 @@ func (s *Syncer) fetch(ctx context.Context, block wire.Hash) {
 		s.log.Debug("could not fetch a block", "block", block.Short(), "why", got.err)
 		return
 	}
-	s.blame(got.from, s.config.Driver.Import(ctx, got.value.Blocks))
+	s.blame(got.from, s.config.Driver.Import(ctx, got.value.Blocks, nil))
 	if s.config.Store.Link(block) == nil { // The gap is deeper than one answer.
 		s.suspectAhead(got.from)
 	}

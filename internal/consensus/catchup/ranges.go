@@ -147,11 +147,10 @@ func (p *rangePull) take(ctx context.Context, from p2p.PeerID, run peers.Run) er
 	if first.Height > p.config.Store.FinalizedHeight()+1 && p.config.Store.Link(first.Parent) == nil {
 		return errUnconnected
 	}
-	err := p.config.Driver.Import(ctx, run.Blocks)
-	if err == nil && run.Finalization != nil && isNews(p.config.Driver.View(), run.Finalization.Statement) {
-		err = p.config.Driver.Certified(ctx, run.Finalization)
+	if run.Finalization != nil && !isNews(p.config.Driver.View(), run.Finalization.Statement) {
+		run.Finalization = nil
 	}
-	if err != nil {
+	if err := p.config.Driver.Import(ctx, run.Blocks, run.Finalization); err != nil {
 		p.blame(from, err)
 		return err
 	}

@@ -203,7 +203,7 @@ func TestAnHourWithoutFinalityStaysOnDiskAndAllOfItFinalizes(t *testing.T) {
 
 	source.Store = consensustest.NewStore(t)
 	source.GrowFinal(2)
-	if err := errors.Join(d.Import(t.Context(), source.Blocks[hour:]), d.Certified(t.Context(), &source.Status().Finalized.Proof.Finalization)); err != nil {
+	if err := d.Import(t.Context(), source.Blocks[hour:], &source.Status().Finalized.Proof.Finalization); err != nil {
 		t.Fatal(err)
 	}
 	p2ptest.Await(t, "the engine has finalized it all", func() bool { return engine.State().Finalized.Hash == source.Tip().Header.Payload })

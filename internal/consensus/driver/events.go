@@ -63,9 +63,10 @@ func (d *Driver) Gossiped(ctx context.Context, block *beacon.Block) (relay bool,
 	return relay, err
 }
 
-// Import takes a chain of blocks that were asked for, parents first. Those that keep the rules and
-// connect are in the store when it returns. Errors are as for [Driver.Gossiped].
-func (d *Driver) Import(ctx context.Context, blocks []*beacon.Block) error {
+// Import takes a chain of blocks that were asked for, parents first, and any finalization that came
+// with them. Those that keep the rules and connect are in the store when it returns. Errors are as
+// for [Driver.Gossiped].
+func (d *Driver) Import(ctx context.Context, blocks []*beacon.Block, finalization *beacon.Vote) error {
 	for len(blocks) > 0 {
 		verifier, err := d.verifier()
 		if err != nil {
@@ -73,9 +74,19 @@ func (d *Driver) Import(ctx context.Context, blocks []*beacon.Block) error {
 		}
 		// A run may cross eras, and each one's set is learned from the blocks before it.
 		verified, rest, err := d.verifyRun(verifier, blocks)
+		events := make([]core.Event, 0, len(verified)+1)
+		for _, block := range verified {
+			events = append(events, core.BlockReceived{Block: block, Source: core.Fetched})
+		}
+		// In the same job as its blocks, it is saved before the engine is sent them, as final.
+		if err == nil && finalization != nil {
+			if vote, err := verifier.Vote(finalization); err == nil {
+				events, finalization = append(events, vote), nil
+			}
+		}
 		if err := d.do(ctx, func() {
-			for _, block := range verified {
-				d.step(core.BlockReceived{Block: block, Source: core.Fetched})
+			for _, event := range events {
+				d.step(event)
 			}
 		}); err != nil {
 			return err
@@ -85,7 +96,10 @@ func (d *Driver) Import(ctx context.Context, blocks []*beacon.Block) error {
 		}
 		blocks = rest
 	}
-	return nil
+	if finalization == nil {
+		return nil
+	}
+	return d.Certified(ctx, finalization)
 }
 
 // verifyRun checks the blocks that are new, in parallel, and stops at the first that fails.

@@ -3,6 +3,7 @@ package feeder_test
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -257,4 +258,25 @@ func TestCase16LayersThatDifferSaySoAndDoNotFollowUntilMended(t *testing.T) {
 	}
 	r.engine.Change(func(s *engineState) { s.Settings.Threshold-- })
 	r.awaitTipFinal()
+}
+
+func TestOnlyABacklogUnderAFinalizationIsCalledFinal(t *testing.T) {
+	r := newRig(t)
+	r.GrowFinal(100)
+	final := len(r.Blocks)
+	r.Grow(20)
+	r.start(r.engine)
+	r.awaitOutcome(r.Tip(), feeder.Valid)
+	// An engine that keeps up is left to check everything, final or not.
+	for range 5 {
+		r.GrowFinal(1)
+		r.awaitOutcome(r.Tip(), feeder.Valid)
+	}
+	var want []wire.Hash
+	for _, block := range r.Blocks[1:final] {
+		want = append(want, block.Header.Payload)
+	}
+	if got := r.engine.State().CalledFinal; !slices.Equal(got, want) {
+		t.Errorf("%d payloads were called final; want the %d between the transition block and the finalization", len(got), len(want))
+	}
 }

@@ -53,12 +53,24 @@ func (c *crashes) cut(update func(*promises)) {
 }
 
 func (c *crashes) fs() vfs.FS {
-	return errorfs.Wrap(c.memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	watch := errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			c.cut(func(*promises) {})
 		}
 		return nil
-	}))
+	})
+	return freshLogs{errorfs.Wrap(c.memory, watch)}
+}
+
+// freshLogs makes a new file where the store would use an old log again. Writes to such a file
+// are hidden from errorfs, and do not change its size.
+type freshLogs struct{ vfs.FS }
+
+func (fs freshLogs) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := fs.Remove(old); err != nil {
+		return nil, err
+	}
+	return fs.Create(name, category)
 }
 
 // handoffStory goes through a handoff by way of a losing terminal block that is too deep for one commit.

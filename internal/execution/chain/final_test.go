@@ -1,0 +1,256 @@
+package chain_test
+
+import (
+	"encoding/hex"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// backlog is a chain through the handoff whose payloads do all that a payload can: decline, stake,
+// withdraw, empty an account, leave a balance where it was, pay their maker, and nothing at all.
+type backlog struct {
+	net    *chaintest.Network
+	maker  *chaintest.Node
+	blocks []*ledger.Block // By height.
+}
+
+const backlogTerminal = 2
+
+func newBacklog(t *testing.T, payloads int) *backlog {
+	b := &backlog{net: chaintest.NewNetwork(t)}
+	b.maker = b.node()
+	b.blocks = mined(b.maker, backlogTerminal)
+	random := rand.New(rand.NewPCG(uint64(payloads), 1))
+	for i := range payloads {
+		parent := &chaintest.Last(b.blocks).Header
+		request := chain.BuildRequest{
+			Kind: ledger.KindStaked, Parent: parent.Hash(), TimeMs: parent.TimeMs + chaintest.SlotMs, FeeAccount: b.net.Address(i % 3),
+		}
+		for range random.IntN(8) {
+			payees := []ledger.Address{b.net.Address(random.IntN(chaintest.Payers)), {byte(random.IntN(40))}, ledger.StakingAccount}
+			amounts := []ledger.Amount{1, 1, 700, 5 * chaintest.Funds}
+			request.Candidates = append(request.Candidates, b.net.Pay(random.IntN(3), payees[random.IntN(3)], amounts[random.IntN(4)]))
+		}
+		if balance := b.maker.TipBalance(b.net.Address(3)); balance > 1 {
+			request.Candidates = append(request.Candidates, b.net.Pay(3, ledger.StakingAccount, balance-1))
+		}
+		if i%5 == 4 {
+			request.Withdrawals = []ledger.Withdrawal{{Payee: b.net.Address(3), Amount: 50}}
+		}
+		block, err := b.maker.Build(request)
+		check(t, err)
+		b.maker.Take(block)
+		b.maker.MustFollow(block, nil)
+		b.blocks = append(b.blocks, block)
+	}
+	b.maker.MustFollow(b.tip(), b.tip())
+	return b
+}
+
+func (b *backlog) node(options ...func(*chain.Config)) *chaintest.Node {
+	return b.net.Node(chaintest.ThresholdAt(backlogTerminal), options...)
+}
+
+func (b *backlog) tip() *ledger.Block { return chaintest.Last(b.blocks) }
+
+func takeFinal(t *testing.T, node *chaintest.Node, blocks []*ledger.Block) {
+	t.Helper()
+	if taken, err := node.ImportFinal(blocks); err != nil || taken != len(blocks) {
+		t.Fatalf("it took %d of %d finalized blocks: %v", taken, len(blocks), err)
+	}
+}
+
+// wantAsMade compares every row of history, from which all receipts, feeds and old balances are read.
+func (b *backlog) wantAsMade(t *testing.T, node *chaintest.Node) {
+	t.Helper()
+	node.MustFollow(b.tip(), b.tip())
+	node.WantHead(b.tip())
+	got, want := historyRows(t, node), historyRows(t, b.maker)
+	if !maps.Equal(got, want) {
+		maps.DeleteFunc(want, func(key, value string) bool { found, held := got[key]; return held && found == value })
+		t.Fatalf("its history has %d rows, and differs from that of a node which executed each block in %v", len(got), want)
+	}
+}
+
+func historyRows(t *testing.T, node *chaintest.Node) map[string]string {
+	// Table Y only says how far a background task has come.
+	rows := map[string]string{}
+	iter, err := node.DB.NewIter(&pebble.IterOptions{LowerBound: []byte("A"), UpperBound: []byte("Z\xff")})
+	check(t, err)
+	for iter.First(); iter.Valid(); iter.Next() {
+		if iter.Key()[0] != 'Y' {
+			rows[hex.EncodeToString(iter.Key())] = hex.EncodeToString(iter.Value())
+		}
+	}
+	check(t, iter.Close())
+	return rows
+}
+
+func TestRunsOfFinalizedBlocksLeaveTheSameHistoryAsSingleBlocks(t *testing.T) {
+	b := newBacklog(t, 150)
+	for size, wantCommits := range map[int]int{2: 77, 7: 25, 1000: 5} {
+		var commits int
+		var signatures atomic.Int64
+		node := b.node(snapshotsEvery(4), func(c *chain.Config) {
+			c.OnMove = func(chain.Move) { commits++ }
+			c.Verified = func(wire.Hash, *ledger.Signature) bool { signatures.Add(1); return false }
+		})
+		for part := range slices.Chunk(b.blocks[1:], size) {
+			takeFinal(t, node, part)
+		}
+		takeFinal(t, node, b.blocks[100:])
+		b.wantAsMade(t, node)
+		if commits != wantCommits || signatures.Load() > 20 {
+			t.Errorf("in calls of %d it made %d commits, want %d, and checked %d signatures", size, commits, wantCommits, signatures.Load())
+		}
+		for _, header := range node.Snapshots() {
+			if snapshot, err := node.Snapshot(header.Hash()); err != nil || snapshot.Root() != header.StateRoot {
+				t.Errorf("the snapshot offered at %s is not of that block (%v)", header.Ref(), err)
+			}
+		}
+	}
+}
+
+func TestAFinalizedBlockThatBreaksARuleGetsTheVerdictThatItWouldHaveAlone(t *testing.T) {
+	b := newBacklog(t, 12)
+	good, last := b.blocks[1:len(b.blocks)-1], b.tip()
+	recommitted := func(change func(*ledger.Body)) func(*ledger.Block) {
+		return func(block *ledger.Block) {
+			change(&block.Body)
+			block.CommitBody(block.Body.IDs(b.net.ChainID))
+		}
+	}
+	adding := func(transfer ledger.Transfer, outcome ledger.Outcome) func(*ledger.Block) {
+		return recommitted(func(body *ledger.Body) {
+			body.Transfers, body.Outcomes = append(body.Transfers, transfer), append(body.Outcomes, outcome)
+		})
+	}
+	// The maker of the last block pays itself, which leaves the root as it is.
+	harmless := b.net.Pay(11%3, b.net.Address(11%3), 1)
+	expired := b.net.Sign(11%3, ledger.Transfer{Payee: harmless.Payee, Amount: 1, Fee: 1, ExpiresAtMs: chaintest.GenesisMs})
+	inRun := good[slices.IndexFunc(good, func(block *ledger.Block) bool { return block.Header.Height > 5 && block.Header.TransferCount > 0 })]
+	for reason, change := range map[string]func(*ledger.Block){
+		"the state root is":       func(block *ledger.Block) { block.Header.StateRoot[0]++ },
+		"ancestors root":          func(block *ledger.Block) { block.Header.AncestorsRoot[0]++ },
+		"outcomes root":           func(block *ledger.Block) { block.Header.OutcomesRoot[0]++ },
+		"is not after its parent": func(block *ledger.Block) { block.Header.TimeMs -= chaintest.SlotMs },
+		"stake requests":          func(block *ledger.Block) { block.Header.StakeCursor.Index++ },
+		"says otherwise":          adding(harmless, ledger.Declined),
+		"expired":                 adding(expired, ledger.Applied),
+		"already in its chain":    adding(inRun.Body.Transfers[0], inRun.Body.Outcomes[0]),
+	} {
+		node, bad := b.node(), chaintest.Altered(last, change)
+		taken, err := node.ImportFinal(append(slices.Clone(good), bad))
+		wantError(t, err, chain.ErrInvalid)
+		if taken != len(good) || !strings.Contains(err.Error(), reason) || node.Has(bad.Header.Hash()) {
+			t.Errorf("for %q it took %d of %d good blocks, and said %v", reason, taken, len(good), err)
+		}
+		wantError(t, node.Follow(bad, bad), chain.ErrInvalid)
+		if halted := node.Status().Halted; !strings.Contains(halted, reason) {
+			t.Errorf("for %q the reason for stopping is %q", reason, halted)
+		}
+	}
+}
+
+func TestFinalityDoesNotExcuseABlockThatWasRefusedOrLiesOffTheChain(t *testing.T) {
+	b := newBacklog(t, 6)
+	forged := b.net.Pay(0, b.net.Address(1), 1)
+	forged.Signature[0]++
+	bad, err := b.maker.Build(chain.BuildRequest{
+		Kind: ledger.KindStaked, Parent: b.tip().Header.Hash(), TimeMs: b.tip().Header.TimeMs + 1, Candidates: []ledger.Transfer{forged},
+	})
+	check(t, err)
+	node := b.node()
+	node.Take(b.blocks[:5]...)
+	wantError(t, node.Import(bad), ledger.ErrBadSignature)
+
+	_, err = node.ImportFinal([]*ledger.Block{b.blocks[5], b.blocks[7]})
+	wantError(t, err, chain.ErrNotAChain)
+	_, err = node.ImportFinal(append(slices.Clone(b.blocks[5:]), bad))
+	wantError(t, err, ledger.ErrBadSignature)
+
+	emptied := chaintest.Altered(b.tip(), func(block *ledger.Block) { block.Body.Withdrawals = make([]ledger.Withdrawal, 1) })
+	_, err = b.node().ImportFinal(append(slices.Clone(b.blocks[1:len(b.blocks)-1]), emptied))
+	wantError(t, err, ledger.ErrWrongBody)
+}
+
+func TestARunLeavesADeadForkAndIsNotUndoneForAnOlderChoice(t *testing.T) {
+	b := newBacklog(t, 30)
+	node := b.node()
+	node.Take(b.blocks[:6]...)
+	dead := node.Extend(ledger.KindStaked, b.blocks[5], 3)
+	node.MustFollow(chaintest.Last(dead), nil)
+
+	takeFinal(t, node, b.blocks[6:])
+	if len(node.Dropped) != len(dead) {
+		t.Errorf("%d blocks went back to the pool, want %d", len(node.Dropped), len(dead))
+	}
+	node.MustFollow(nil, nil)
+	wantError(t, node.Follow(chaintest.Last(dead), nil), chain.ErrStale)
+	node.MustFollow(b.blocks[10], b.blocks[9])
+	node.WantHead(b.tip())
+	if node.Status().Syncing == "" {
+		t.Error("it serves a head that it has no lease for")
+	}
+
+	// The finalized block is inside the run, so its balances come from the index.
+	node.MustFollow(b.tip(), b.blocks[20])
+	b.maker.MustFollow(b.tip(), nil)
+	for payer := range chaintest.Payers {
+		got, _, err := node.Balance(chain.ViewFinalized, b.net.Address(payer))
+		check(t, err)
+		want, _, err := b.maker.BalanceAt(20, b.net.Address(payer))
+		if check(t, err); got != want {
+			t.Errorf("payer %d has a finalized balance of %d, want %d", payer, got, want)
+		}
+	}
+}
+
+func TestACrashAtAnyWriteOfARunChangesNoOutcome(t *testing.T) {
+	b, settings := newBacklog(t, 12), chaintest.ThresholdAt(backlogTerminal)
+	disk := &crashes{memory: vfs.NewCrashableMem(), random: rand.New(rand.NewPCG(1, 2)), seen: map[crashKey]bool{}}
+	node, err := b.net.Open(disk.fs(), settings, func(c *chain.Config) { c.OnMove = func(chain.Move) { check(t, c.DB.Sync()) } })
+	check(t, err)
+	for part := range slices.Chunk(b.blocks[1:], 5) {
+		takeFinal(t, node, part)
+	}
+	b.wantAsMade(t, node)
+	node.Close()
+
+	// A run's blocks are stored before they are linked, and the log can end between any two.
+	for stored := 5; stored < 9; stored++ {
+		halfway := b.node()
+		takeFinal(t, halfway, b.blocks[1:5])
+		halfway.Take(b.blocks[5 : stored+1]...)
+		halfway = halfway.Restart(settings)
+		takeFinal(t, halfway, b.blocks[1:])
+		b.wantAsMade(t, halfway)
+	}
+	heights := map[uint64]bool{}
+	for _, crash := range disk.all {
+		node, err := b.net.Open(crash.disk, settings)
+		check(t, err)
+		tip := node.Status().Tip
+		if heights[tip.Height] = true; node.State().Committed().Root() != tip.StateRoot {
+			t.Fatalf("a crash left block %s with other accounts", tip.Ref())
+		}
+		takeFinal(t, node, b.blocks[1:])
+		b.wantAsMade(t, node)
+		node.Close()
+	}
+	if !heights[5] || !heights[10] || !heights[14] || heights[7] {
+		t.Errorf("crashes left the tip at %v, want the end of each run and nothing within one", heights)
+	}
+}
