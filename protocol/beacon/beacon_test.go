@@ -169,12 +169,38 @@ func TestEvidenceConvictsOnlyOfWhatIsSlashable(t *testing.T) {
 		"different validators":    {Evidence{Votes: []Vote{vote(Finalize, 0, 1, 0), vote(Finalize, 0, 2, 1)}}, false},
 		"somebody else's signing": {Evidence{Votes: []Vote{vote(Finalize, 0, 1, 0), forged}}, false},
 	} {
-		if err := s.Evidence(s.committee, &c.Evidence); (err == nil) != c.guilty {
+		if err := s.Evidence(s.committee, nil, &c.Evidence); (err == nil) != c.guilty {
 			t.Errorf("%s: got %v", name, err)
 		}
 		if offenders := c.Offenders(s.committee); c.guilty && !slices.Equal(offenders, []bls.PublicKey{s.committee.Members[0].Key}) {
 			t.Errorf("%s: convicts %v", name, offenders)
 		}
+	}
+}
+
+func TestEvidenceParsesOnlyItsSignersKeysAndThoseOnce(t *testing.T) {
+	s := newSigners(t)
+	set := Set{Members: slices.Clone(s.committee.Members)}
+	set.Members[2].Key = bls.PublicKey{} // No point at all.
+	evidence := &Evidence{Sets: []Set{set}, Votes: []Vote{
+		s.vote(Statement{Kind: Finalize, Block: wire.Hash{1}}, 0, 1), s.vote(Statement{Kind: Finalize, Block: wire.Hash{2}}, 0),
+	}}
+	signer := set.Members[0].Key
+	if err := s.Evidence(nil, NewKeyring([]bls.PublicKey{signer}), evidence); !errors.Is(err, ErrUnknownSigner) {
+		t.Errorf("with a signer who is not on the keyring: %v", err)
+	}
+	ring := NewKeyring([]bls.PublicKey{signer, set.Members[1].Key})
+	if err := s.Evidence(nil, ring, evidence); err != nil {
+		t.Fatal(err)
+	}
+	committee, _ := ring.committee(evidence)
+	used, _ := committee.Keys()
+	if kept, _ := ring[signer](); used[0] != kept {
+		t.Error("the key was parsed again")
+	}
+	evidence.Votes[1].Signers = NewBitmap(3, 1)
+	if err := s.Evidence(nil, ring, evidence); !errors.Is(err, ErrBadSignature) {
+		t.Errorf("against someone who signed once: %v", err)
 	}
 }
 
@@ -200,7 +226,7 @@ func FuzzDecode(f *testing.F) {
 		if v := new(Vote); decodes(v) {
 			_ = s.Certificate(s.committee, v)
 		}
-		if e := new(Evidence); decodes(e) && s.Evidence(s.committee, e) == nil {
+		if e := new(Evidence); decodes(e) && s.Evidence(s.committee, nil, e) == nil {
 			t.Fatal("made-up evidence convicts")
 		}
 		if p := new(EraProof); decodes(p) {

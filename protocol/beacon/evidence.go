@@ -20,6 +20,9 @@ type Evidence struct {
 // ErrNoOffence marks evidence that convicts nobody.
 var ErrNoOffence = errors.New("the evidence shows neither two blocks in a slot nor two conflicting votes")
 
+// ErrUnknownSigner marks evidence whose own set counts a key that is not known to have proved possession.
+var ErrUnknownSigner = errors.New("the evidence counts a signer who is not a known validator")
+
 // Era returns the era whose set judges the evidence.
 func (e *Evidence) Era() Era {
 	switch {
@@ -71,14 +74,14 @@ func (e *Evidence) members(committee *Committee) []Member {
 	return nil
 }
 
-// Evidence verifies that evidence convicts someone, but for [Evidence.Unproved]. The committee is as
-// for [Evidence.Offenders].
-func (c Checker) Evidence(committee *Committee, e *Evidence) (err error) {
+// Evidence verifies that evidence convicts someone. The committee is as for [Evidence.Offenders].
+// If it brings its own set, every signer must be on the keyring.
+func (c Checker) Evidence(committee *Committee, proved Keyring, e *Evidence) (err error) {
 	if len(e.Offenders(committee)) == 0 {
 		return ErrNoOffence
 	}
 	if len(e.Sets) > 0 {
-		if committee, err = NewCommittee(e.Sets[0]); err != nil {
+		if committee, err = proved.committee(e); err != nil {
 			return err
 		}
 	}

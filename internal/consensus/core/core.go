@@ -123,11 +123,12 @@ func (c *Core) Verifier() *Verifier { return c.verifier }
 
 // learnSets makes the verifier follow the finalized block. Only a finalized boundary fixes a set.
 func (c *Core) learnSets() {
-	committees := c.tree.root.state.Committees()
+	state := c.tree.root.state
+	committees := state.Committees()
 	if old := c.verifier; old != nil && old.committees[0] == committees[0] && len(old.committees) == len(committees) {
 		return
 	}
-	c.verifier = &Verifier{checker: c.config.Checker, rules: c.config.Rules, committees: committees}
+	c.verifier = &Verifier{checker: c.config.Checker, rules: c.config.Rules, committees: committees, proved: state.Keyring()}
 	c.voter.signers = c.verifier.Newest().Pick(c.config.Keys)
 }
 

@@ -85,25 +85,36 @@ func (c *Core) admit(parent *node, hash wire.Hash, block *beacon.Block) error {
 	return nil
 }
 
-// noteProposal reports whether a block is recent, and among the first two of its slot and proposer.
-// The second convicts the proposer.
-func (c *Core) noteProposal(block *beacon.Block) (news bool) {
-	slot := block.Header.Slot
-	if slot+gossipSlots < c.slot || slot > c.slot+heldSlots {
-		return false
+// Wants reports whether a block with this header might be taken if it were gossiped now.
+func (c *Core) Wants(header *beacon.Header) bool {
+	_, news := c.rivals(header)
+	return news || c.inbox.fetching[header.Hash()]
+}
+
+// rivals returns the blocks seen already of a header's slot and proposer, and whether it is news:
+// recent, and among the first two.
+func (c *Core) rivals(header *beacon.Header) (earlier []beacon.SignedHeader, news bool) {
+	if header.Slot+gossipSlots < c.slot || header.Slot > c.slot+heldSlots {
+		return nil, false
 	}
-	var earlier []beacon.SignedHeader
-	for _, seen := range c.inbox.seen[slot] {
-		if seen.Header == block.Header {
-			return false
+	for _, seen := range c.inbox.seen[header.Slot] {
+		if seen.Header == *header {
+			return nil, false
 		}
-		if seen.Header.Proposer == block.Header.Proposer {
+		if seen.Header.Proposer == header.Proposer {
 			earlier = append(earlier, seen)
 		}
 	}
-	if len(earlier) >= blocksPerTurnMax {
+	return earlier, len(earlier) < blocksPerTurnMax
+}
+
+// noteProposal reports whether a block is news. A second of one slot convicts its proposer.
+func (c *Core) noteProposal(block *beacon.Block) (news bool) {
+	earlier, news := c.rivals(&block.Header)
+	if !news {
 		return false
 	}
+	slot := block.Header.Slot
 	c.inbox.seen[slot] = append(c.inbox.seen[slot], block.SignedHeader())
 	if len(earlier) > 0 {
 		c.accuse(&beacon.Evidence{Headers: append(earlier, block.SignedHeader())}, nil)

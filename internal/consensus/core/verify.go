@@ -10,7 +10,8 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// Two errors of a [Verifier] are no fault of the sender's. Any other is.
+// These errors of a [Verifier] are no fault of the sender's, and nor is [beacon.ErrUnknownSigner]:
+// the signer may have been paid out since. Any other is.
 var (
 	// ErrUnknownEra means that the node is behind, or the message is made up. Blocks fetched in
 	// order teach the core each set before it is needed.
@@ -47,6 +48,8 @@ type Verifier struct {
 	rules   registry.Rules
 	// committees are of consecutive eras, at most three, ending with the newest known.
 	committees []*beacon.Committee
+	// proved holds every key that a later block's evidence may count; see [registry.State.Admits].
+	proved func() beacon.Keyring
 	// vouched are blocks that a quorum has certified, or has certified a descendant of.
 	vouched map[wire.Hash]bool
 	// vouchingEra is that quorum's. Its word is worth nothing about a later set's signatures.
@@ -120,12 +123,15 @@ func (v *Verifier) Vote(vote *beacon.Vote) (VerifiedVote, error) {
 // Evidence checks that evidence convicts someone.
 func (v *Verifier) Evidence(evidence *beacon.Evidence) (verified VerifiedEvidence, err error) {
 	var committee *beacon.Committee
-	if len(evidence.Votes) > 0 && len(evidence.Sets) == 0 {
+	var proved beacon.Keyring
+	if len(evidence.Sets) > 0 {
+		proved = v.proved()
+	} else if len(evidence.Votes) > 0 {
 		if committee, err = v.Committee(evidence.Era()); err != nil {
 			return VerifiedEvidence{}, err
 		}
 	}
-	if err := v.checker.Evidence(committee, evidence); err != nil {
+	if err := v.checker.Evidence(committee, proved, evidence); err != nil {
 		return VerifiedEvidence{}, err
 	}
 	return VerifiedEvidence{evidence: evidence, committee: committee}, nil

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -71,13 +72,52 @@ func TestEvidenceThatCountsAnUnregisteredKeyConvictsNobody(t *testing.T) {
 	set.Members = slices.Clone(set.Members)
 	set.Members[4].Key = bls.PublicKey{99}
 	evidence := beacon.Evidence{Votes: doubleVote(), Sets: []beacon.Set{set}}
-	if out := b.step(must(b.core.Verifier().Evidence(&evidence))); out.Relay {
-		t.Error("it was kept for a block")
-	}
 	block := b.opener(b.genesis, 1)
 	block.Body.Evidence = []beacon.Evidence{evidence}
 	commit(block)
-	if out := b.receive(block); out.Refused == nil || !strings.Contains(out.Refused.Error(), "not registered") {
+	// It is refused at the door, before any of its keys is parsed: a set can list thousands.
+	verifier := b.core.Verifier().WithScheme(wary{t: t, key: set.Members[4].Key})
+	if _, err := verifier.Evidence(&evidence); !errors.Is(err, beacon.ErrUnknownSigner) {
+		t.Errorf("by itself: got %v", err)
+	}
+	if _, err := verifier.Block(block); !errors.Is(err, beacon.ErrUnknownSigner) {
+		t.Errorf("a block with it: got %v", err)
+	}
+	// The chain's rule does not rest on that.
+	if out := b.step(VerifiedEvidence{evidence: &evidence}); out.Relay {
+		t.Error("it was kept for a block")
+	}
+	b.at(1)
+	if out := b.step(BlockReceived{Block: VerifiedBlock{block: block}}); out.Refused == nil || !strings.Contains(out.Refused.Error(), "not registered") {
 		t.Errorf("a block with it: got %v", out.Refused)
+	}
+}
+
+// wary fails the test if it is asked to add up the keys of a set that holds this one.
+type wary struct {
+	zeroScheme
+
+	t   *testing.T
+	key bls.PublicKey
+}
+
+func (s wary) SignedByAll(committee *beacon.Committee, _ beacon.Bitmap, _ wire.Hash, _ bls.Signature) bool {
+	if _, member := committee.Index(s.key); member {
+		s.t.Error("an aggregate with a made-up key was checked")
+	}
+	return true
+}
+
+func TestEvidenceCannotBeRepeatedOnceItHasBeenActedOn(t *testing.T) {
+	b := newBench(t)
+	accusing := func(block *beacon.Block) { block.Body.Evidence = []beacon.Evidence{{Votes: doubleVote()}} }
+	first := b.opener(b.genesis, 1, accusing)
+	b.receive(first)
+	b.wantHead(first)
+	second := b.opener(first, 2)
+	accusing(second)
+	commit(second)
+	if out := b.receive(second); out.Relay || out.Refused == nil || !strings.Contains(out.Refused.Error(), "no stake") {
+		t.Errorf("relayed: %t, refused: %v", out.Relay, out.Refused)
 	}
 }

@@ -95,6 +95,8 @@ type Driver struct {
 	view   atomic.Pointer[View]
 	tasks  sync.WaitGroup
 
+	deposits *deposits
+
 	// The rest belongs to the goroutine of Run.
 	world     World
 	core      *core.Core
@@ -114,7 +116,8 @@ type job struct {
 // New takes up the chain where the store left it.
 func New(config Config) (*Driver, error) {
 	d := &Driver{config: config, log: config.Logger, keys: map[bls.PublicKey]*bls.SecretKey{}, jobs: make(chan job, jobsMax)}
-	d.config.Core.Keys = nil
+	d.deposits = newDeposits(config.Core.Rules)
+	d.config.Core.Rules.ParseDeposit, d.config.Core.Keys = d.deposits.parse, nil
 	for _, secret := range config.Keys {
 		key := secret.PublicKey()
 		d.keys[key], d.config.Core.Keys = secret, append(d.config.Core.Keys, key)

@@ -34,7 +34,7 @@ func (d *Driver) verifier() (*core.Verifier, error) {
 
 // blame marks a verifier's error as the sender's fault, if it is.
 func blame(err error) error {
-	if err == nil || errors.Is(err, core.ErrUnknownEra) || errors.Is(err, core.ErrPastEra) {
+	if err == nil || errors.Is(err, core.ErrUnknownEra) || errors.Is(err, core.ErrPastEra) || errors.Is(err, beacon.ErrUnknownSigner) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", p2p.ErrMisbehaved, err)
@@ -55,6 +55,12 @@ func (d *Driver) Gossiped(ctx context.Context, block *beacon.Block) (relay bool,
 	verified, err := verifier.Block(block)
 	if err != nil {
 		return false, blame(err)
+	}
+	if len(d.deposits.rules.Deposits(block.Payload())) > 0 {
+		// A proposer can sign any number of blocks, and the core takes two.
+		if wanted, _ := query(ctx, d, func() bool { return d.core.Wants(&block.Header) }); wanted {
+			d.deposits.check(block.Payload())
+		}
 	}
 	relay, err = query(ctx, d, func() bool { return d.step(core.BlockReceived{Block: verified, Source: core.Gossiped}).Relay })
 	if relay {
@@ -123,6 +129,7 @@ func (d *Driver) verifyRun(verifier *core.Verifier, blocks []*beacon.Block) (ver
 			return verified, blocks[i:], errs[i]
 		}
 		if results[i].Block() != nil {
+			d.deposits.check(blocks[i].Payload())
 			verified = append(verified, results[i])
 		}
 	}

@@ -26,6 +26,7 @@ func (d *Driver) propose(ctx context.Context, proposal core.Propose) {
 		return
 	}
 
+	d.deposits.check(payload)
 	d.submit(ctx, func() {
 		block, err := d.core.Assemble(proposal, reveal, payload, d.config.Signal)
 		var verified core.VerifiedBlock

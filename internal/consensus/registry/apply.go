@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -27,10 +28,11 @@ func (r Rules) Apply(state *State, parent beacon.Ref, block *beacon.Block) (*Sta
 		t.paid = len(due)
 	}
 	for i := range block.Body.Evidence {
-		if !state.Admits(&block.Body.Evidence[i]) {
-			return nil, errors.New("its evidence counts a signer who is not registered")
+		offenders, err := state.convicts(&block.Body.Evidence[i])
+		if err != nil {
+			return nil, err
 		}
-		t.slash(&block.Body.Evidence[i])
+		t.slash(offenders)
 	}
 	if certificate := block.Body.Certificate(); certificate != nil {
 		t.opener = beacon.Ref{}
@@ -100,15 +102,29 @@ func (t *transition) finish() *State {
 	return &state
 }
 
-// slash burns the whole stake of each offender. Evidence against those already slashed does nothing.
-func (t *transition) slash(evidence *beacon.Evidence) {
-	committee := t.tables.current
-	if evidence.Era() != committee.Era {
-		committee = t.tables.previous
+// convicts returns whom evidence in a child block convicts. It must cost somebody's stake, or every
+// block could carry the same megabyte for nothing.
+func (s *State) convicts(evidence *beacon.Evidence) ([]bls.PublicKey, error) {
+	if !s.Admits(evidence) {
+		return nil, errors.New("its evidence counts a signer who is not registered, or has never been in a set")
 	}
+	committee := s.tables.current
+	if evidence.Era() != committee.Era {
+		committee = s.tables.previous
+	}
+	offenders := evidence.Offenders(committee)
+	if !s.Slashable(offenders) {
+		return nil, errors.New("its evidence is against validators who have no stake left to lose")
+	}
+	return offenders, nil
+}
+
+// slash burns the whole stake of each offender who has not been slashed already.
+func (t *transition) slash(offenders []bls.PublicKey) {
+	guilty := keySet(offenders)
 	var burned ledger.Amount
-	for _, key := range evidence.Offenders(committee) {
-		if i := find(t.read(), key); i >= 0 && !t.validators[i].Slashed {
+	for i := range t.read() {
+		if guilty[t.validators[i].Key] && !t.validators[i].Slashed {
 			v := &t.edit()[i]
 			burned += v.Stake
 			v.Stake, v.Slashed = 0, true

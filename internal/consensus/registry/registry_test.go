@@ -213,7 +213,7 @@ func TestStakeIsConservedAndNoSetIsEmptyWhateverIsAsked(t *testing.T) {
 				h.at(slot, exit(n, n))
 				held++
 			case 2:
-				h.add(slot, beacon.Body{Evidence: []beacon.Evidence{doubleProposal(n)}})
+				h.accuse(t, slot, n)
 			default:
 				if h.state.Next() != nil {
 					h.openEra(slot)
@@ -233,6 +233,57 @@ func TestStakeIsConservedAndNoSetIsEmptyWhateverIsAsked(t *testing.T) {
 			for _, member := range h.state.Current().Members {
 				if v, registered := h.state.Validator(member.Key); !registered || v.Stage == Queued || v.Stage == Left {
 					t.Fatalf("a member of the set is %s (registered: %t)", v.Stage, registered)
+				}
+			}
+		}
+	})
+}
+
+// accuse adds a block that slashes a validator, or finds it refused if there is nothing to slash.
+func (h *history) accuse(t *rapid.T, slot beacon.Slot, n int) {
+	body := beacon.Body{Evidence: []beacon.Evidence{doubleProposal(n)}}
+	if v, registered := h.state.Validator(key(n)); registered && !v.Slashed {
+		h.add(slot, body)
+	} else if _, err := h.rules.Apply(h.state, beacon.Ref{}, &beacon.Block{Header: beacon.Header{Slot: slot}, Body: body}); err == nil {
+		t.Fatal("evidence that costs no stake was taken")
+	}
+}
+
+// Otherwise a verifier would refuse a valid block, or an old offence would go unpunished.
+func TestEvidenceMayCountWhoeverHasVotedAndNobodyWhoIsOffAnAncestorsKeyring(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		h, voted := newHistory(3), map[int]bool{}
+		h.rules.WithdrawalDelaySlots = rapid.SampledFrom([]uint64{1, 50, 500}).Draw(t, "delay")
+		var rings []beacon.Keyring
+		var newestEras []beacon.Era // That each ring's state knew.
+		for range 50 {
+			committees := h.state.Committees()
+			rings, newestEras = append(rings, h.state.Keyring()()), append(newestEras, committees[len(committees)-1].Era)
+			slot, n := h.slot+beacon.Slot(rapid.IntRange(1, 40).Draw(t, "gap")), rapid.IntRange(0, 5).Draw(t, "validator")
+			switch step := rapid.IntRange(0, 3).Draw(t, "step"); {
+			case step == 0:
+				h.at(slot, deposit(n, stake))
+			case step == 1:
+				h.accuse(t, slot, n)
+			case step == 2 && h.state.Next() != nil:
+				h.openEra(slot)
+			default:
+				h.at(slot, exit(n, n))
+			}
+			for n := range 6 {
+				_, member := h.state.Current().Index(key(n))
+				v, registered := h.state.Validator(key(n))
+				voted[n] = member || voted[n] && registered && v.Stage != Queued
+				admitted := h.state.Admits(&beacon.Evidence{
+					Votes: []beacon.Vote{{Signers: beacon.NewBitmap(1, 0)}}, Sets: []beacon.Set{{Members: []beacon.Member{{Key: key(n)}}}},
+				})
+				if voted[n] && !admitted {
+					t.Fatalf("validator %d has voted and is %s, but cannot be counted", n, v.Stage)
+				}
+				for i, ring := range rings {
+					if admitted && newestEras[i] >= h.state.Current().Era && ring[key(n)] == nil {
+						t.Fatalf("validator %d is counted, but was off the keyring at block %d", n, i)
+					}
 				}
 			}
 		}

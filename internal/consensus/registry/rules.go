@@ -49,6 +49,19 @@ func (r Rules) Proposer(previous, current *beacon.Committee, slot beacon.Slot) b
 	return current.Draw(slot).Key
 }
 
+// Deposits returns the requests of a payload, which may be nil, whose proofs [Rules.Apply] may check.
+func (r Rules) Deposits(payload *ledger.Block) (deposits []ledger.StakeRequest) {
+	if payload == nil {
+		return nil
+	}
+	for _, request := range payload.Body.Requests {
+		if _, isExit := parseExitMemo(request.Memo); !isExit && request.Amount >= r.MinStake {
+			deposits = append(deposits, request)
+		}
+	}
+	return deposits
+}
+
 // newcomer returns the key that a request registers, if it is a deposit that can be taken.
 func (r Rules) newcomer(request ledger.StakeRequest, validators []Validator) (key bls.PublicKey, taken bool) {
 	if request.Amount < r.MinStake || len(validators) >= beacon.MembersMax {

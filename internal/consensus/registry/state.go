@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -135,25 +136,55 @@ func (s *State) Validator(key bls.PublicKey) (v Validator, registered bool) {
 
 // Slashable reports whether evidence against these keys would cost any of them its stake.
 func (s *State) Slashable(keys []bls.PublicKey) bool {
-	return slices.ContainsFunc(keys, func(key bls.PublicKey) bool {
-		v, registered := s.Validator(key)
-		return registered && !v.Slashed
-	})
+	accused := keySet(keys)
+	return slices.ContainsFunc(s.tables.roll.list(), func(v Validator) bool { return !v.Slashed && accused[v.Key] })
 }
 
-// Admits reports whether every key that evidence takes on trust has a deposit's proof behind it.
-// All who voted in an era stay registered for the withdrawal delay after it.
+// Admits reports whether every key that evidence takes on trust has a deposit's proof behind it. It
+// must be in this era's set or the last, or have left before this era's set was fixed. That covers all
+// who ever voted and have yet to be paid out.
+//
+// Newcomers are left out so that a verifier can refuse made-up keys without the block's parent: every
+// key admitted here is on the [State.Keyring] of any ancestor that knows this era's set and the last.
 func (s *State) Admits(evidence *beacon.Evidence) bool {
-	unknown := make(map[bls.PublicKey]bool)
-	for _, key := range evidence.Unproved() {
-		unknown[key] = true
+	unknown := keySet(evidence.Unproved())
+	if len(unknown) == 0 {
+		return true
 	}
-	if len(unknown) > 0 {
-		for _, v := range s.tables.roll.list() {
+	for _, member := range slices.Concat(s.tables.previous.Members, s.tables.current.Members) {
+		delete(unknown, member.Key)
+	}
+	for _, v := range s.tables.roll.list() {
+		if v.Stage == Left && v.SinceSlot <= s.tables.current.AnchorSlot {
 			delete(unknown, v.Key)
 		}
 	}
 	return len(unknown) == 0
+}
+
+// Keyring returns the keys of all who are registered or in a set. It is rarely needed, so it is made on first use.
+func (s *State) Keyring() func() beacon.Keyring {
+	t := s.tables
+	return sync.OnceValue(func() beacon.Keyring {
+		var keys []bls.PublicKey
+		for _, v := range t.roll.list() {
+			keys = append(keys, v.Key)
+		}
+		for _, committee := range t.committees() {
+			for _, member := range committee.Members {
+				keys = append(keys, member.Key)
+			}
+		}
+		return beacon.NewKeyring(keys)
+	})
+}
+
+func keySet(keys []bls.PublicKey) map[bls.PublicKey]bool {
+	set := make(map[bls.PublicKey]bool, len(keys))
+	for _, key := range keys {
+		set[key] = true
+	}
+	return set
 }
 
 type encodedSummary struct {

@@ -296,7 +296,7 @@ func (r *Router) receiveOffence(from Peer, evidence beacon.Evidence) error {
 	if !r.convictsAnew(&evidence.Votes[0], &evidence.Votes[1]) {
 		return nil
 	}
-	if err := r.Checker.Evidence(r.committee(), &evidence); err != nil {
+	if err := r.Checker.Evidence(r.committee(), nil, &evidence); err != nil {
 		return err
 	}
 	r.acceptOffence(from, evidence)
