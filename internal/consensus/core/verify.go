@@ -3,7 +3,6 @@ package core
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -62,35 +61,6 @@ func (v *Verifier) WithScheme(scheme beacon.Scheme) *Verifier {
 	changed := *v
 	changed.checker.Scheme = scheme
 	return &changed
-}
-
-// ForRun returns a verifier for some blocks, parents first. It checks the last certificate that
-// they carry, and then takes the quorum's word for the reveals and certificates in the certified
-// block and its ancestors: their hashes cover those, and nobody notarizes a chain unchecked.
-// No hash covers a proposer's signature, so each of those is still verified.
-func (v *Verifier) ForRun(blocks []*beacon.Block) *Verifier {
-	for i, block := range slices.Backward(blocks) {
-		certificate := block.Body.Certificate()
-		if certificate == nil {
-			continue
-		}
-		committee, err := v.Committee(certificate.Statement.Position.Era)
-		if err != nil {
-			continue
-		}
-		changed, hash := *v, certificate.Statement.Block
-		changed.vouched, changed.vouchingEra = map[wire.Hash]bool{}, committee.Era
-		for _, earlier := range slices.Backward(blocks[:i]) {
-			if earlier.Header.Hash() == hash {
-				changed.vouched[hash], hash = true, earlier.Header.Parent
-			}
-		}
-		if len(changed.vouched) > 0 && certificate.Statement.Kind != beacon.Here && v.checker.Certificate(committee, certificate) == nil {
-			return &changed
-		}
-		break
-	}
-	return v
 }
 
 // Newest returns the set of the newest era known, which is that of the node's position.

@@ -36,8 +36,31 @@ func TestOnlyAGenuineQuorumVouchesAndOnlyForWhatItsBlockCovers(t *testing.T) {
 		{"a forgery", []*beacon.Block{first, second, carrier(func(v *beacon.Vote) { v.Signature[0] = 1 })}, first, beacon.ErrBadSignature},
 		{"a minority", []*beacon.Block{first, second, carrier(func(v *beacon.Vote) { *v = *signed(v.Statement, 1, 2, 3) })}, first, beacon.ErrBadSignature},
 	} {
-		if _, err := b.core.Verifier().ForRun(c.run).Block(c.block); !errors.Is(err, c.want) {
+		if _, err := b.core.Verifier().ForRun(c.run, nil).Block(c.block); !errors.Is(err, c.want) {
 			t.Errorf("%s gave %v, want %v", c.name, err, c.want)
+		}
+	}
+}
+
+func TestAVoteThatCameWithARunVouchesOnlyIfItCertifiesTheLastBlock(t *testing.T) {
+	b := newBench(t)
+	first := b.opener(b.genesis, 1)
+	last := b.opener(first, 2, func(block *beacon.Block) { block.Body.Reveal[0] = 1 })
+	here := notarize(last)
+	here.Kind = beacon.Here
+	for name, c := range map[string]struct {
+		vote *beacon.Vote
+		want error
+	}{
+		"its certificate":          {certificate(notarize(last)), nil},
+		"its parent's certificate": {certificate(notarize(first)), beacon.ErrBadSignature},
+		"a minority":               {signed(notarize(last), 1, 2, 3), beacon.ErrBadSignature},
+		"a roll call":              {certificate(here), beacon.ErrBadSignature},
+	} {
+		verifier := b.core.Verifier()
+		given := VerifiedVote{vote: c.vote, committee: verifier.Newest()}
+		if _, err := verifier.ForRun([]*beacon.Block{first, last}, &given).Block(last); !errors.Is(err, c.want) {
+			t.Errorf("%s gave %v, want %v", name, err, c.want)
 		}
 	}
 }
@@ -49,7 +72,7 @@ func TestAnEarlierErasQuorumDoesNotVouchForALaterErasCertificate(t *testing.T) {
 	commit(forged)
 	byOldSet := certificate(beacon.Statement{Kind: beacon.Notarize, Slot: forged.Header.Slot, Block: forged.Header.Hash()})
 	carrier := &beacon.Block{Body: beacon.Body{Certificates: []beacon.Vote{*byOldSet}}}
-	if _, err := b.core.Verifier().ForRun([]*beacon.Block{forged, carrier}).Block(forged); !errors.Is(err, beacon.ErrBadSignature) {
+	if _, err := b.core.Verifier().ForRun([]*beacon.Block{forged, carrier}, nil).Block(forged); !errors.Is(err, beacon.ErrBadSignature) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -53,7 +53,7 @@ func TestDepositsAreCheckedOnceAndHoldUpNothingElse(t *testing.T) {
 	if got := checks.Load(); got != 4 {
 		t.Errorf("%d checks; want 4, as a proposer's third block of a slot is dropped unread", got)
 	}
-	if err := d.Import(t.Context(), []*beacon.Block{third}); err != nil || on.Link(third.Header.Hash()) == nil {
+	if err := d.Import(t.Context(), []*beacon.Block{third}, nil); err != nil || on.Link(third.Header.Hash()) == nil {
 		t.Fatalf("the third was not imported: %v", err)
 	}
 	if got := checks.Load(); got != 6 {

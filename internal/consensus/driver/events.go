@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -79,16 +80,20 @@ func (d *Driver) Import(ctx context.Context, blocks []*beacon.Block, finalizatio
 			return err
 		}
 		// A run may cross eras, and each one's set is learned from the blocks before it.
-		verified, rest, err := d.verifyRun(verifier, blocks)
+		var final *core.VerifiedVote
+		if finalization != nil {
+			if vote, err := verifier.Vote(finalization); err == nil {
+				final = &vote
+			}
+		}
+		verified, rest, err := d.verifyRun(verifier, blocks, final)
 		events := make([]core.Event, 0, len(verified)+1)
 		for _, block := range verified {
 			events = append(events, core.BlockReceived{Block: block, Source: core.Fetched})
 		}
 		// In the same job as its blocks, it is saved before the engine is sent them, as final.
-		if err == nil && finalization != nil {
-			if vote, err := verifier.Vote(finalization); err == nil {
-				events, finalization = append(events, vote), nil
-			}
+		if err == nil && final != nil {
+			events, finalization = append(events, *final), nil
 		}
 		if err := d.do(ctx, func() {
 			for _, event := range events {
@@ -109,29 +114,30 @@ func (d *Driver) Import(ctx context.Context, blocks []*beacon.Block, finalizatio
 }
 
 // verifyRun checks the blocks that are new, in parallel, and stops at the first that fails.
-func (d *Driver) verifyRun(verifier *core.Verifier, blocks []*beacon.Block) (verified []core.VerifiedBlock, rest []*beacon.Block, err error) {
+func (d *Driver) verifyRun(
+	verifier *core.Verifier, blocks []*beacon.Block, final *core.VerifiedVote,
+) (verified []core.VerifiedBlock, rest []*beacon.Block, err error) {
 	finalized := d.config.Store.FinalizedHeight()
-	verifier = verifier.ForRun(blocks)
+	blocks = slices.DeleteFunc(slices.Clone(blocks), func(block *beacon.Block) bool {
+		return block.Header.Height <= finalized || d.config.Store.Link(block.Header.Hash()) != nil
+	})
+	verifier = verifier.ForRun(blocks, final)
 	results, errs := make([]core.VerifiedBlock, len(blocks)), make([]error, len(blocks))
 	var checkers errgroup.Group
 	checkers.SetLimit(min(runtime.GOMAXPROCS(0), checkersMax))
 	for i, block := range blocks {
-		if block.Header.Height > finalized && d.config.Store.Link(block.Header.Hash()) == nil {
-			checkers.Go(func() error {
-				results[i], errs[i] = verifier.Block(block)
-				return nil
-			})
-		}
+		checkers.Go(func() error {
+			results[i], errs[i] = verifier.Block(block)
+			return nil
+		})
 	}
 	_ = checkers.Wait() // Their errors are in errs.
 	for i := range blocks {
 		if errs[i] != nil {
 			return verified, blocks[i:], errs[i]
 		}
-		if results[i].Block() != nil {
-			d.deposits.check(blocks[i].Payload())
-			verified = append(verified, results[i])
-		}
+		d.deposits.check(blocks[i].Payload())
+		verified = append(verified, results[i])
 	}
 	return verified, nil, nil
 }
