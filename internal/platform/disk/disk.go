@@ -2,7 +2,6 @@ package disk
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 
@@ -19,7 +18,6 @@ const (
 
 	// stagingDir holds tables that are being written for ingestion.
 	stagingDir = "staging"
-	formatKey  = "\x00format"
 )
 
 // Config says where a store is and what it may cost.
@@ -116,22 +114,6 @@ func (db *DB) pebbleOptions() *pebble.Options {
 	}
 	options.EnsureDefaults()
 	return options
-}
-
-func (db *DB) checkFormat() error {
-	found, err := db.Read([]byte(formatKey))
-	switch {
-	case err != nil:
-		return err
-	case found == nil:
-		// A new store's first log is in an old format of Pebble's, in which damage passes for a
-		// torn end. Flushing starts the next.
-		return db.Explain(errors.Join(db.Flush(), db.Set([]byte(formatKey), []byte(db.config.Format), pebble.Sync)))
-	case string(found) != db.config.Format:
-		return fmt.Errorf("%w: %s holds %q and this program reads %q; run the release that wrote it, "+
-			"or delete the directory and let the node catch up", ErrFormat, db.config.Dir, found, db.config.Format)
-	}
-	return nil
 }
 
 func (db *DB) clearStaging() error {

@@ -40,6 +40,9 @@ func (db *DB) Explain(err error) error {
 // explainOpen also knows that if the system reported nothing, the fault is in what the files say.
 // Pebble does not mark all such faults as corruption.
 func (db *DB) explainOpen(err error) error {
+	if foreign := db.foreign(err); foreign != nil {
+		return foreign
+	}
 	explained := db.Explain(err)
 	if _, system := errors.AsType[syscall.Errno](err); !system && errors.Is(explained, ErrIO) {
 		return db.Corrupt(err)

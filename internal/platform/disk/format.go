@@ -1,0 +1,62 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const formatKey = "\x00format"
+
+// Pebble refuses some stores of other releases before their format can be read, and says why only in words.
+var (
+	otherMerger = regexp.MustCompile(`merger name from file "([^"]*)"`)
+	otherPebble = regexp.MustCompile(`written in (unknown )?format major version \d+`)
+)
+
+func (db *DB) checkFormat() error {
+	found, err := db.Read([]byte(formatKey))
+	switch {
+	case err != nil:
+		return err
+	case found == nil:
+		// A new store's first log is in an old format of Pebble's, in which damage passes for a
+		// torn end. Flushing starts the next.
+		return db.Explain(errors.Join(db.Flush(), db.Set([]byte(formatKey), []byte(db.config.Format), pebble.Sync)))
+	case string(found) != db.config.Format:
+		return db.otherFormat(fmt.Sprintf("holds %q", found))
+	}
+	return nil
+}
+
+func (db *DB) otherFormat(evidence string) error {
+	return fmt.Errorf("%w: %s %s, and this program reads %q; run the release that wrote it, "+
+		"or delete the directory and let the node catch up", ErrFormat, db.config.Dir, evidence, db.config.Format)
+}
+
+// foreign returns an error if Pebble refused the store because another release wrote it. That matters:
+// the remedy for corruption is to delete a store which the right release could still use.
+func (db *DB) foreign(refusal error) error {
+	if version := otherPebble.FindString(refusal.Error()); version != "" {
+		return db.otherFormat("was " + version + " of Pebble")
+	}
+	merger := otherMerger.FindStringSubmatch(refusal.Error())
+	if merger == nil {
+		return nil
+	}
+	// The name may only be damaged, so the store itself is asked.
+	options := db.pebbleOptions()
+	options.ReadOnly, options.Merger = true, &pebble.Merger{Name: merger[1], Merge: pebble.DefaultMerger.Merge}
+	peek := &DB{config: db.config}
+	var err error
+	if peek.DB, err = pebble.Open(db.config.Dir, options); err != nil {
+		return nil //nolint:nilerr // The first refusal stands.
+	}
+	found, err := peek.Read([]byte(formatKey))
+	if errors.Join(err, peek.Close()) == nil && found != nil && string(found) != db.config.Format {
+		return db.otherFormat(fmt.Sprintf("holds %q", found))
+	}
+	return nil
+}
