@@ -31,6 +31,16 @@ type Node struct {
 	PeerTraffic []PeerTraffic `json:"peer_traffic,omitempty"`
 	// StateBytes is the size of its engine's directory at the end.
 	StateBytes int64 `json:"state_bytes"`
+	// SlowSync is set if it ever said syncing for 20 s on end.
+	SlowSync *SlowSync `json:"slow_sync,omitempty"`
+}
+
+// SlowSync is a node's longest stretch of syncing, with the ends of its logs as they were when that was over.
+type SlowSync struct {
+	FromMs       int64  `json:"from_ms"`
+	UntilMs      int64  `json:"until_ms"`
+	EngineLog    string `json:"engine_log"`
+	ConsensusLog string `json:"consensus_log"`
 }
 
 // DelayBucketMs is the width of a bucket in Node.BlockDelays.

@@ -48,6 +48,8 @@ func (r *run) interval(onOneHost time.Duration) time.Duration {
 }
 
 func (r *run) watchStatus(ctx, fetching context.Context, n *node) {
+	var syncs syncWatch
+	defer func() { syncs.see(n, observe.Status{AtMs: time.Now().UnixMilli()}) }()
 	// Nodes are asked out of step, so that together they notice an event sooner.
 	for pause := rand.N(r.interval(statusInterval)); observe.Sleep(ctx, pause); pause = r.interval(statusInterval) {
 		s := r.client.Status(fetching, n.Index)
@@ -57,6 +59,7 @@ func (r *run) watchStatus(ctx, fetching context.Context, n *node) {
 		n.mu.Lock()
 		n.latest = s
 		n.mu.Unlock()
+		syncs.see(n, s)
 		if last := len(n.seen.Statuses) - 1; last >= 0 && n.seen.Statuses[last].View == s.View {
 			n.seen.Statuses[last].LastAskedMs = s.AskedMs
 			continue

@@ -3,6 +3,7 @@ package report
 
 import (
 	"bytes"
+	"cmp"
 	_ "embed"
 	"encoding/json"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/check"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
@@ -21,7 +23,7 @@ import (
 //go:embed report.html
 var pageTemplate string
 
-// Write puts both files in dir.
+// Write puts both files in dir, and slow-nodes.log if any node was slow to catch up.
 func Write(dir string, rec *record.Record, report *check.Report) error {
 	data, err := json.MarshalIndent(report, "", "  ")
 	if err != nil {
@@ -40,8 +42,25 @@ func Write(dir string, rec *record.Record, report *check.Report) error {
 		return err
 	}
 	return errors.Join(
+		writeSlowNodes(filepath.Join(dir, "slow-nodes.log"), rec.Nodes),
 		os.WriteFile(filepath.Join(dir, "report.json"), append(data, '\n'), 0o644),
 		os.WriteFile(filepath.Join(dir, "report.html"), page.Bytes(), 0o644))
+}
+
+// writeSlowNodes sets out the logs that the record kept, the slowest node's first.
+func writeSlowNodes(path string, nodes []record.Node) error {
+	slow := slices.DeleteFunc(slices.Clone(nodes), func(n record.Node) bool { return n.SlowSync == nil })
+	if len(slow) == 0 {
+		return os.RemoveAll(path)
+	}
+	tookMs := func(n record.Node) int64 { return n.SlowSync.UntilMs - n.SlowSync.FromMs }
+	slices.SortStableFunc(slow, func(a, b record.Node) int { return cmp.Compare(tookMs(b), tookMs(a)) })
+	var text bytes.Buffer
+	for _, n := range slow {
+		fmt.Fprintf(&text, "=== node %d said syncing for %s, from %s\n%s\n%s\n", n.Index, seconds(tookMs(n)),
+			time.UnixMilli(n.SlowSync.FromMs).UTC().Format(time.RFC3339), n.SlowSync.EngineLog, n.SlowSync.ConsensusLog)
+	}
+	return os.WriteFile(path, text.Bytes(), 0o644)
 }
 
 func seconds(ms int64) string { return fmt.Sprintf("%.2f s", float64(ms)/1000) }
