@@ -136,6 +136,7 @@ func (n *node) listen(ctx context.Context) (err error) {
 		return err
 	}
 	hostConfig.Logger, hostConfig.Metrics = n.Logger, n.metrics
+	hostConfig.BulkBytesPerSecond = n.Settings.Engine.ServeMbitS * 1e6 / 8
 	if n.host, err = p2p.New(hostConfig); err != nil {
 		return err
 	}

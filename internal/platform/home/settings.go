@@ -17,6 +17,9 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
+// serveMbitSMin lets the answers that share the cap end before their requests time out.
+const serveMbitSMin = 4
+
 // Settings are one operator's choices, kept in node.toml. Nothing here affects which blocks are valid.
 type Settings struct {
 	FeeAccount ledger.Address `toml:"fee_account,omitempty" comment:"Receives the fees of blocks that this node mines or proposes."`
@@ -45,7 +48,8 @@ type Engine struct {
 	PoolTransfers   int       `toml:"pool_transfers" comment:"Most transfers that may wait for a block."`
 	CacheMB         int       `toml:"cache_mb" comment:"Memory for caching the store."`
 	TrustedBlock    wire.Hash `toml:"trusted_block,omitempty" comment:"A buried work block from whose snapshot an empty disk may start."`
-	SnapshotBeyond  uint64    `toml:"snapshot_beyond" comment:"Blocks behind finality beyond which to fetch a snapshot, not replay; 0 is 4096."`
+	SnapshotBeyond  uint64    `toml:"snapshot_beyond" comment:"Blocks behind finality beyond which to fetch a snapshot, not replay; 0 goes by the size of the state."`
+	ServeMbitS      int       `toml:"serve_mbit_s" comment:"Cap on sending snapshots and ranges of blocks to peers. About a quarter of the uplink leaves votes unharmed; 0 is no cap."`
 	P2P             P2P       `toml:"p2p"`
 }
 
@@ -72,7 +76,7 @@ func DefaultSettings() Settings {
 		LogLevel: "info",
 		API:      API{Listen: "127.0.0.1:8420", RequestsPerSecond: 2000, WaitsMax: 10_000, StreamsMax: 64},
 		Engine: Engine{
-			Listen: "127.0.0.1:8421", PoolTransfers: 200_000, CacheMB: 16,
+			Listen: "127.0.0.1:8421", PoolTransfers: 200_000, CacheMB: 16, ServeMbitS: 5,
 			P2P: P2P{Listen: "/ip4/0.0.0.0/tcp/8430", Peers: 16},
 		},
 		Consensus: Consensus{
@@ -132,6 +136,8 @@ func (s Settings) Check() error {
 	atLeast("api.streams_max", s.API.StreamsMax, 0)
 	atLeast("engine.pool_transfers", s.Engine.PoolTransfers, 1)
 	atLeast("engine.cache_mb", s.Engine.CacheMB, 0)
+	require(s.Engine.ServeMbitS == 0 || s.Engine.ServeMbitS >= serveMbitSMin,
+		"engine.serve_mbit_s is %d; want %d or more, or 0 for no cap", s.Engine.ServeMbitS, serveMbitSMin)
 	atLeast("engine.p2p.peers", s.Engine.P2P.Peers, 0)
 	atLeast("consensus.p2p.peers", s.Consensus.P2P.Peers, 0)
 	return errors.Join(errs...)

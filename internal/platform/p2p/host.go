@@ -17,6 +17,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 )
@@ -47,6 +48,9 @@ type Config struct {
 	// TestNetwork lifts the limits on connections from one address or subnet,
 	// which a real network needs and one on a few machines cannot live with.
 	TestNetwork bool
+	// BulkBytesPerSecond is shared by all large answers, so that they leave room on the uplink
+	// for votes. Zero is no limit.
+	BulkBytesPerSecond int
 
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -70,6 +74,7 @@ type Host struct {
 	metrics *metrics
 	self    contact
 	bans    *bans
+	bulk    *rate.Limiter
 
 	libp2p   host.Host
 	gossip   *pubsub.PubSub
@@ -100,6 +105,7 @@ func New(config Config) (*Host, error) {
 		config:    config,
 		log:       cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		bans:      newBans(),
+		bulk:      rate.NewLimiter(rate.Limit(config.BulkBytesPerSecond), bulkSliceBytes),
 		handlers:  &gate{opened: make(chan struct{})},
 		wake:      make(chan struct{}, 1),
 		table:     newTable(config.Identity.PeerID(), config.PeersTarget),

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
@@ -75,6 +76,12 @@ func (h *Host) Serve(config ServiceConfig) *Service {
 // Request asks one host, dialling it if need be. On an open connection it takes
 // one round trip.
 func (s *Service) Request(ctx context.Context, to PeerID, request []byte) ([]byte, error) {
+	return s.RequestCounting(ctx, to, request, new(atomic.Int64))
+}
+
+// RequestCounting is Request for a caller that must tell a slow answer from none. It adds the
+// answer's bytes to arrived as they come.
+func (s *Service) RequestCounting(ctx context.Context, to PeerID, request []byte, arrived *atomic.Int64) ([]byte, error) {
 	if len(request) > s.config.RequestBytesMax {
 		return nil, fmt.Errorf("%s: a request of %d bytes, where the limit is %d", s.config.Name, len(request), s.config.RequestBytesMax)
 	}
@@ -83,13 +90,13 @@ func (s *Service) Request(ctx context.Context, to PeerID, request []byte) ([]byt
 			go func() {
 				ctx, cancel := context.WithTimeout(s.host.life, requestArrivesWithin)
 				defer cancel()
-				_, _ = s.exchange(ctx, to, other)
+				_, _ = s.exchange(ctx, to, other, new(atomic.Int64))
 			}()
 		})
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	response, err := s.exchange(ctx, to, request)
+	response, err := s.exchange(ctx, to, request, arrived)
 	if err != nil {
 		s.host.banIfMisbehaved(to, err)
 		return nil, fmt.Errorf("%s from %s: %w", s.config.Name, to, cmp.Or(ctx.Err(), err))
@@ -97,7 +104,7 @@ func (s *Service) Request(ctx context.Context, to PeerID, request []byte) ([]byt
 	return response, nil
 }
 
-func (s *Service) exchange(ctx context.Context, to PeerID, request []byte) ([]byte, error) {
+func (s *Service) exchange(ctx context.Context, to PeerID, request []byte, arrived *atomic.Int64) ([]byte, error) {
 	stream, err := s.host.open(ctx, to, s.host.protocol(s.config.Name))
 	if err != nil {
 		return nil, err
@@ -110,7 +117,7 @@ func (s *Service) exchange(ctx context.Context, to PeerID, request []byte) ([]by
 	if _, err := stream.Write(appendFrame(nil, request)); err != nil {
 		return nil, err
 	}
-	reader := bufio.NewReader(stream)
+	reader := bufio.NewReader(countingReader{stream, arrived})
 	status, err := reader.ReadByte()
 	switch {
 	case err != nil:
@@ -162,7 +169,7 @@ func (s *Service) answer(stream network.Stream) {
 	// A caller that does not read must not keep its successor waiting.
 	stopHurrying := context.AfterFunc(seated, func() { _ = stream.SetWriteDeadline(time.Now().Add(yieldWithin)) })
 	defer stopHurrying()
-	if _, err := stream.Write(response); err != nil {
+	if err := s.host.writeAnswer(seated, stream, response); err != nil {
 		_ = stream.Reset()
 	}
 }

@@ -1,0 +1,56 @@
+package p2p_test
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+)
+
+// At this pace a large answer would outlast its request, so each that arrives was not paced.
+func TestLargeAnswersShareOnePaceUnlessTheyStayOnThisMachine(t *testing.T) {
+	t.Parallel()
+	const bytesPerSecond, large = 20_000, 1 << 20
+	connect := func(proxy string) (ask func(context.Context, byte, *atomic.Int64) error) {
+		config := p2ptest.Config()
+		config.Proxy, config.BulkBytesPerSecond = proxy, bytesPerSecond
+		server, caller := p2ptest.New(t, config), p2ptest.New(t, p2ptest.Config())
+		service := p2p.ServiceConfig{Name: "sized/1", RequestBytesMax: 1, ResponseBytesMax: large,
+			Handle: func(_ context.Context, _ p2p.PeerID, halvings []byte) ([]byte, error) {
+				return make([]byte, large>>halvings[0]), nil
+			}}
+		server.Serve(service)
+		asker := caller.Serve(service)
+		p2ptest.Start(t, server.Run)
+		if _, err := caller.Learn(server.Address()); err != nil {
+			t.Fatal(err)
+		}
+		return func(ctx context.Context, halvings byte, arrived *atomic.Int64) error {
+			_, err := asker.RequestCounting(ctx, server.ID(), []byte{halvings}, arrived)
+			return err
+		}
+	}
+	var arrived atomic.Int64
+	if err := connect("")(t.Context(), 0, &arrived); err != nil || arrived.Load() < large {
+		t.Fatalf("on this machine %d bytes arrived (%v)", arrived.Load(), err)
+	}
+
+	ask, began := connect(startProxy(t, new(atomic.Int32))), time.Now()
+	arrived.Store(0)
+	var asking sync.WaitGroup
+	t.Cleanup(asking.Wait)
+	for range 3 {
+		asking.Go(func() { _ = ask(t.Context(), 0, &arrived) })
+	}
+	p2ptest.Await(t, "they are arriving", func() bool { return arrived.Load() > 2*bytesPerSecond })
+	if err := ask(t.Context(), 3, new(atomic.Int64)); err != nil {
+		t.Errorf("a small answer did not pass them: %v", err)
+	}
+	if got := arrived.Load(); float64(got) > bytesPerSecond*(time.Since(began).Seconds()+1) {
+		t.Errorf("%d bytes arrived in %v", got, time.Since(began))
+	}
+}
