@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -21,8 +22,12 @@ const (
 	// hedgeAfter is when a second peer is asked beside one that has not answered.
 	hedgeAfter = 3 * time.Second
 	hedgesMax  = 3
+	// An answer that is arriving earns more time. When our own link is what is slow, asking
+	// again makes every answer slower still.
+	arrivingBytesPerSecond = 64 << 10
+	hedgeAfterMax          = 15 * time.Second
 	// A peer that has stalled is asked last, for a while.
-	benchLasts = 30 * time.Second
+	benchLasts = 2 * time.Minute
 	busyRetry  = 200 * time.Millisecond
 	// busyFor is a time and not a count, since a peer can be slow to say that it is busy.
 	busyFor    = 15 * time.Second
@@ -96,6 +101,19 @@ func (s *sources) release(id p2p.PeerID, stalled bool) {
 	}
 }
 
+// An attempt is one request to one peer.
+type attempt struct {
+	peer    p2p.PeerID
+	began   time.Time
+	arrived atomic.Int64 // Bytes of the answer.
+}
+
+// patience is how much longer it may take, by what has arrived so far, before it counts as stalled.
+func (a *attempt) patience() time.Duration {
+	earned := time.Duration(a.arrived.Load()) * time.Second / arrivingBytesPerSecond
+	return min(hedgeAfter+earned, hedgeAfterMax) - time.Since(a.began)
+}
+
 // ask returns the first response that passes check, from whichever peer gives it.
 // A peer is banned if check's error wraps [p2p.ErrMisbehaved]. Checks may overlap.
 func ask[Response any](ctx context.Context, s *sources, service *p2p.Service, h hint, request any, check func(*Response) error) (*Response, error) {
@@ -112,19 +130,24 @@ func ask[Response any](ctx context.Context, s *sources, service *p2p.Service, h 
 	outcomes := make(chan outcome, hedgesMax)
 	tried := map[p2p.PeerID]bool{}
 	var busy []p2p.PeerID
+	var newest *attempt // Nil once it has failed.
 	failure := errors.New("there are no peers")
 	for waiting, began := 0, time.Now(); ; {
-		if waiting < hedgesMax {
+		if waiting < hedgesMax && (newest == nil || newest.patience() <= 0) {
 			if id, found := s.take(h, tried); found {
-				tried[id] = true
+				next := &attempt{peer: id, began: time.Now()}
+				tried[id], newest = true, next
 				waiting++
 				attempts.Go(func() {
-					response, err := askOne(ctx, s, service, id, encoded, check)
+					response, err := askOne(ctx, s, service, next, encoded, check)
 					outcomes <- outcome{id, response, err}
 				})
 			}
 		}
 		pause := hedgeAfter
+		if newest != nil && newest.patience() > 0 {
+			pause = newest.patience()
+		}
 		if waiting == 0 {
 			if len(busy) == 0 || time.Since(began) > busyFor {
 				return nil, fmt.Errorf("%w (%s)", errUnavailable, failure.Error())
@@ -145,15 +168,17 @@ func ask[Response any](ctx context.Context, s *sources, service *p2p.Service, h 
 			if errors.Is(o.err, p2p.ErrBusy) {
 				busy = append(busy, o.peer)
 			}
+			if newest != nil && newest.peer == o.peer {
+				newest = nil
+			}
 			waiting, failure = waiting-1, o.err
 		}
 	}
 }
 
-func askOne[Response any](ctx context.Context, s *sources, service *p2p.Service, id p2p.PeerID, request []byte, check func(*Response) error) (*Response, error) {
-	began := time.Now()
-	encoded, err := service.Request(ctx, id, request)
-	s.release(id, time.Since(began) >= hedgeAfter)
+func askOne[Response any](ctx context.Context, s *sources, service *p2p.Service, a *attempt, request []byte, check func(*Response) error) (*Response, error) {
+	encoded, err := service.RequestCounting(ctx, a.peer, request, &a.arrived)
+	s.release(a.peer, a.patience() <= 0)
 	if err != nil {
 		return nil, err
 	}
@@ -162,7 +187,7 @@ func askOne[Response any](ctx context.Context, s *sources, service *p2p.Service,
 		err = check(response)
 	}
 	if errors.Is(err, p2p.ErrMisbehaved) {
-		s.host.Ban(id, err)
+		s.host.Ban(a.peer, err)
 	}
 	return response, err
 }

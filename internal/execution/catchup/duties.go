@@ -1,24 +1,18 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
-	"github.com/larchmont-pay/larchmont/internal/execution/peers"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
-// snapshotPatience is how long a node that could replay the chain instead keeps
-// trying for a snapshot. Its first peers may have none.
-const snapshotPatience = 20 * time.Second
-
-// replayTriesMax take a minute at least.
-const replayTriesMax = 120
+var errNoPatience = errors.New("no snapshot can be had")
 
 // duties are the fetches without which the node cannot serve.
 type duties struct {
@@ -32,11 +26,8 @@ type duties struct {
 	started bool // Some duty has, since there was last none to do.
 
 	// Only the duty that is running uses these.
-	snapshotFailingSince time.Time
-	stuckLoggedAt        time.Time
-	// replayTries is how often replaying may still get nowhere before being far behind calls for
-	// another snapshot. A large one is hours old when it has arrived, and so would the next be.
-	replayTries int
+	road          road
+	stuckLoggedAt time.Time
 }
 
 func newDuties(s *Syncer) *duties {
@@ -49,7 +40,7 @@ func newDuties(s *Syncer) *duties {
 func (d *duties) next(wanted *chain.Wanted) func(context.Context) error {
 	switch {
 	case !wanted.Backfill.Hash.IsZero():
-		return func(ctx context.Context) error { return d.backfill(ctx, wanted.Backfill.Height, wanted.BackfillTo) }
+		return func(ctx context.Context) error { return d.fillIn(ctx, wanted) }
 	case wanted.Finalized != nil:
 		d.awaitsTrusted.Store(false)
 		return func(ctx context.Context) error { return d.reachFinalized(ctx, wanted.Finalized) }
@@ -85,7 +76,7 @@ func (d *duties) finish() error {
 		return nil
 	}
 	d.stop()
-	d.started, d.replayTries, d.snapshotFailingSince = false, 0, time.Time{}
+	d.started, d.road = false, road{}
 	if d.chain.State().Importing() == nil {
 		return nil
 	}
@@ -108,31 +99,47 @@ func (d *duties) perform(ctx context.Context, duty func(context.Context) error) 
 	}
 }
 
+// fillIn fetches the hour before a snapshot. A node that went down before it had that can return
+// to find that its peers have pruned it, and then only another snapshot will do.
+func (d *duties) fillIn(ctx context.Context, wanted *chain.Wanted) error {
+	d.road.jumped = true
+	if wanted.Finalized != nil && d.road.wantsSnapshot(false, mostHavePruned(d.peers.All(), wanted.BackfillTo)) {
+		if err := d.trySnapshot(ctx, wanted.Finalized); !errors.Is(err, errNoPatience) {
+			return d.haltIfRefused(wanted.Finalized, err)
+		}
+	}
+	err := d.backfill(ctx, wanted.Backfill.Height, wanted.BackfillTo)
+	d.road.replayed(d.chain.Wanted().Backfill != wanted.Backfill)
+	return err
+}
+
 func (d *duties) reachFinalized(ctx context.Context, final *ledger.Header) error {
 	at := d.chain.Status()
 	if at.Halted != "" {
 		return errors.New(at.Halted)
 	}
-	far := d.replayTries == 0 && final.Height > at.Tip.Height+d.config.SnapshotBeyondBlocks
-	pruned := !slices.ContainsFunc(d.peers.All(), func(p peers.Peer) bool {
-		return p.HistoryFrom <= at.Tip.Height+1 && p.Head != p.LastWork
-	})
-	if far || pruned {
-		// Failing that, it replays: at once if it is near, since what peers say of
-		// their history may be out of date.
-		err := d.trySnapshot(ctx, final)
-		if err == nil {
-			d.replayTries = replayTriesMax
-		}
-		if err == nil || (!d.outOfPatience() && (far || !errors.Is(err, errNoSnapshot))) {
+	gapBlocks := final.Height - min(final.Height, at.Tip.Height)
+	if d.road.wantsSnapshot(gapBlocks > d.snapshotBeyondBlocks(), mostHavePruned(d.peers.All(), at.Tip.Height+1)) {
+		if err := d.trySnapshot(ctx, final); !errors.Is(err, errNoPatience) {
 			return d.haltIfRefused(final, err)
 		}
+		// A peer that has just restarted has no snapshot for some minutes, and a replay may take days.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, d.road.replaySpell())
+		defer cancel()
 	}
 	err := d.pursue(ctx, lead{Ref: final.Ref(), final: final})
-	if d.chain.Status().Tip == at.Tip {
-		d.replayTries = max(d.replayTries-1, 0)
+	d.road.replayed(d.chain.Status().Tip != at.Tip)
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		d.road.spells++
+		return nil
 	}
 	return d.haltIfRefused(final, err)
+}
+
+// snapshotBeyondBlocks is the gap that is quicker to jump than to replay.
+func (s *Syncer) snapshotBeyondBlocks() uint64 {
+	return cmp.Or(s.config.SnapshotBeyondBlocks, worthASnapshot(s.chain.State().Committed().Accounts()))
 }
 
 func (d *duties) haltIfRefused(final *ledger.Header, err error) error {
@@ -143,13 +150,28 @@ func (d *duties) haltIfRefused(final *ledger.Header, err error) error {
 	return err
 }
 
-// trySnapshot renews the patience if accounts came, so that one hitch does not waste hours of them.
+// trySnapshot makes one attempt. Its error wraps errNoPatience once the caller should do without.
 func (d *duties) trySnapshot(ctx context.Context, trusted *ledger.Header) error {
-	before := d.accountsFetched()
+	before, began := d.accountsFetched(), time.Now()
 	err := d.takeSnapshot(ctx, trusted)
-	if d.accountsFetched() > before {
-		d.snapshotFailingSince = time.Time{}
+	if err == nil {
+		d.road = road{jumped: true}
 	}
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	held := d.accountsFetched()
+	if d.road.snapshotFailed(time.Since(began)+retryAfter, held, held > before) {
+		return err
+	}
+	if abandonErr := d.chain.State().AbandonImport(); abandonErr != nil {
+		return abandonErr
+	}
+	if held == 0 {
+		return fmt.Errorf("%w: %w", errNoPatience, err)
+	}
+	d.log.Warn("no peer serves the snapshot that was begun; starting again at a newer one", "accounts_dropped", held, "error", err)
+	d.road.snapshotFailingFor = 0
 	return err
 }
 
@@ -160,22 +182,18 @@ func (d *duties) accountsFetched() (done uint64) {
 	return done
 }
 
-func (d *duties) outOfPatience() bool {
-	if d.snapshotFailingSince.IsZero() {
-		d.snapshotFailingSince = time.Now()
-	}
-	return time.Since(d.snapshotFailingSince) > snapshotPatience
-}
-
 func (d *duties) startFromTrusted(ctx context.Context) error {
+	began := time.Now()
 	headers, err := d.fetchHeaders(ctx, hint{}, span{Newest: d.config.TrustedBlock, Count: 1})
 	if err == nil && headers[0].Kind != ledger.KindWork {
 		err = errors.New("it is not a work block")
 	}
 	if err == nil {
 		err = d.trySnapshot(ctx, &headers[0])
+	} else if !d.road.snapshotFailed(time.Since(began)+retryAfter, d.accountsFetched(), false) {
+		err = fmt.Errorf("%w: %w", errNoPatience, err)
 	}
-	if err != nil && ctx.Err() == nil && d.outOfPatience() {
+	if errors.Is(err, errNoPatience) && ctx.Err() == nil {
 		d.log.Warn("cannot start from the trusted block, so starting from genesis; a newer one would be quicker",
 			"block", d.config.TrustedBlock, "error", err)
 		err = nil

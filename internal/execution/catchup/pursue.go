@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -239,7 +240,7 @@ func (s *Syncer) walk(ctx context.Context, l lead, newest *ledger.Header, place 
 		if parent, known := s.chain.Header(child.Parent); known {
 			return r, s.checkStep(&parent, &child)
 		}
-		unproved := l.final == nil && child.Kind == ledger.KindStaked && r.blocks > s.config.SnapshotBeyondBlocks
+		unproved := l.final == nil && child.Kind == ledger.KindStaked && r.blocks > cmp.Or(s.config.SnapshotBeyondBlocks, snapshotGapMin)
 		if child.Height <= at.Floor+1 || len(r.legs) == legsMax || unproved {
 			return nil, fmt.Errorf("%w: its chain is still unknown at height %d", errTooFar, child.Height)
 		}

@@ -18,6 +18,9 @@ const (
 	// An answer ends with the block that brings it to answerTransfers.
 	answerTransfers = 8192
 
+	// chunksServedMax share the host's pace, and at the slowest still end before a request times out.
+	chunksServedMax = 8
+
 	requestBytesMax = 128
 	headersBytesMax = 512 * headersMax
 	// Both leave room for the largest block, and for what may come with it.
@@ -70,13 +73,19 @@ func (s *server) register(host *p2p.Host) services {
 			Name: "headers/1", ResponseBytesMax: headersBytesMax, ConcurrentMax: 16, Handle: handler(s.headers),
 		}),
 		blocks: serve(p2p.ServiceConfig{
-			Name: "blocks/1", ResponseBytesMax: blocksBytesMax, ConcurrentMax: 16, PerSecond: 30, Burst: 60, Handle: handler(s.blocks),
+			Name: "blocks/1", ResponseBytesMax: blocksBytesMax, ConcurrentMax: 16, PerSecond: 30, Burst: 60,
+			Handle: func(ctx context.Context, from p2p.PeerID, encoded []byte) ([]byte, error) {
+				if origin, isPeer := host.Origin(from); isPeer {
+					s.chain.Renew(origin)
+				}
+				return handler(s.blocks)(ctx, from, encoded)
+			},
 		}),
 		anchors: serve(p2p.ServiceConfig{
 			Name: "anchor/1", ResponseBytesMax: anchorBytesMax, ConcurrentMax: 2, PerSecond: 0.5, Burst: 4, Handle: handler(s.anchor),
 		}),
 		chunks: serve(p2p.ServiceConfig{
-			Name: "chunk/1", ResponseBytesMax: state.ChunkBytesMax, ConcurrentMax: 16, PerSecond: 64, Burst: 64,
+			Name: "chunk/1", ResponseBytesMax: state.ChunkBytesMax, ConcurrentMax: chunksServedMax, PerSecond: 64, Burst: 64,
 			Handle: func(ctx context.Context, from p2p.PeerID, encoded []byte) ([]byte, error) {
 				return handler(s.lending(host, from))(ctx, from, encoded)
 			},

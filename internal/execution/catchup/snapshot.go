@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
@@ -16,16 +17,23 @@ import (
 )
 
 const (
-	chunksInFlight = 16
+	// The chunks in flight are as many as arrive within chunkTakes. More would only queue on a narrow
+	// link, in front of the pings that keep its connections open.
+	chunksInFlightMin = 2
+	chunksInFlightMax = 16
+	chunkTakes        = 5 * time.Second
 	// chunkFailuresMax chunks in a row that nobody supplies end an attempt.
-	chunkFailuresMax = 2 * chunksInFlight
+	chunkFailuresMax = 2 * chunksInFlightMax
 	// backfillLegBlocks is small because the sizes of those blocks are not known.
 	backfillLegBlocks = 16
 	// resumeDepthMax is a day and a half of slots, longer than peers keep a snapshot for its readers.
 	resumeDepthMax = 64 * headersMax
 )
 
-var errNoSnapshot = errors.New("no peer offers a snapshot on that chain, at or shortly before that block")
+var (
+	errNoSnapshot = errors.New("no peer offers a snapshot on that chain, at or shortly before that block")
+	errNoResume   = errors.New("no peer offers the snapshot that was begun")
+)
 
 // takeSnapshot installs a snapshot of the trusted block, or of a near ancestor.
 func (s *Syncer) takeSnapshot(ctx context.Context, trusted *ledger.Header) error {
@@ -59,9 +67,10 @@ func (s *Syncer) takeSnapshot(ctx context.Context, trusted *ledger.Header) error
 	return s.chain.Install(anchor, accounts)
 }
 
-// chooseSnapshot picks among the offers that are the trusted block or its ancestors:
-// the one already begun, or else the newest, which peers will keep longest. It passes
-// over those that few peers offer, since a liar can name any genuine block.
+// chooseSnapshot picks among the offers that are the trusted block or its ancestors. While one is
+// begun no other will do: only the peers that it was read from still keep it, and they may be few, or
+// slow to return. Otherwise it takes the newest, which peers will keep longest, and passes over
+// those that few peers offer, since a liar can name any genuine block.
 func (s *Syncer) chooseSnapshot(ctx context.Context, trusted *ledger.Header) (*ledger.Header, error) {
 	begun, depthMax := s.chain.State().Importing(), uint64(headersMax)
 	if begun != nil {
@@ -82,6 +91,14 @@ func (s *Syncer) chooseSnapshot(ctx context.Context, trusted *ledger.Header) (*l
 	if err != nil {
 		return nil, err
 	}
+	if begun != nil {
+		if i := slices.IndexFunc(headers, func(h ledger.Header) bool { return h.StateRoot == begun.Root() }); i >= 0 {
+			return &headers[i], nil
+		}
+		if held, _ := begun.Progress(); held > 0 {
+			return nil, errNoResume
+		}
+	}
 	most := 0
 	for _, header := range headers {
 		most = max(most, offers[header.Hash()])
@@ -89,11 +106,6 @@ func (s *Syncer) chooseSnapshot(ctx context.Context, trusted *ledger.Header) (*l
 	headers = slices.DeleteFunc(headers, func(h ledger.Header) bool { return 2*offers[h.Hash()] <= most })
 	if len(headers) == 0 {
 		return nil, errNoSnapshot
-	}
-	if begun != nil {
-		if i := slices.IndexFunc(headers, func(h ledger.Header) bool { return h.StateRoot == begun.Root() }); i >= 0 {
-			return &headers[i], nil
-		}
 	}
 	return &headers[0], nil
 }
@@ -130,13 +142,13 @@ func (s *Syncer) fetchAccounts(ctx context.Context, h hint, block ledger.Ref, ac
 	var fetchers sync.WaitGroup
 	defer fetchers.Wait()
 	defer cancel()
-	outcomes := make(chan outcome, chunksInFlight)
-	asked := map[state.Subtree]bool{}
-	for failures := 0; ; {
+	outcomes := make(chan outcome, chunksInFlightMax)
+	asked := map[state.Subtree]time.Time{}
+	for failures, inFlight := 0, chunksInFlightMin; ; {
 		report.set(accounts.Progress())
 		for _, subtree := range accounts.Wanted() {
-			if !asked[subtree] && len(asked) < chunksInFlight {
-				asked[subtree] = true
+			if _, pending := asked[subtree]; !pending && len(asked) < inFlight {
+				asked[subtree] = time.Now()
 				fetchers.Go(func() { outcomes <- outcome{subtree, s.fetchChunk(ctx, h, block.Hash, subtree, accounts)} })
 			}
 		}
@@ -144,6 +156,11 @@ func (s *Syncer) fetchAccounts(ctx context.Context, h hint, block ledger.Ref, ac
 			return nil
 		}
 		o := <-outcomes
+		if time.Since(asked[o.subtree]) < chunkTakes {
+			inFlight = min(inFlight+1, chunksInFlightMax)
+		} else {
+			inFlight = max(inFlight-1, chunksInFlightMin)
+		}
 		delete(asked, o.subtree)
 		if o.err == nil {
 			failures = 0

@@ -15,10 +15,6 @@ import (
 )
 
 const (
-	// snapshotBeyondBlocksDefault is over two hours of slots. A snapshot needs the
-	// hour of blocks before it anyway, so for a shorter gap it saves little.
-	snapshotBeyondBlocksDefault = 4096
-
 	lookEvery = 500 * time.Millisecond
 	// lookGap lets a burst of imports share one look at what is missing.
 	lookGap       = 20 * time.Millisecond
@@ -34,7 +30,8 @@ type Config struct {
 	// TrustedBlock is a buried work block. An empty disk starts from a snapshot
 	// at or shortly before it, if a peer has one, and otherwise from genesis.
 	TrustedBlock wire.Hash
-	// SnapshotBeyondBlocks is how far behind finality a node takes a snapshot.
+	// SnapshotBeyondBlocks is how far behind finality a node takes a snapshot. Zero goes by
+	// the size of its state.
 	SnapshotBeyondBlocks uint64
 	Logger               *slog.Logger
 }
@@ -58,7 +55,6 @@ type Syncer struct {
 
 // New registers the services with a host that is not yet running.
 func New(config Config) *Syncer {
-	config.SnapshotBeyondBlocks = cmp.Or(config.SnapshotBeyondBlocks, snapshotBeyondBlocksDefault)
 	s := &Syncer{
 		config: config, chain: config.Chain, peers: config.Peers,
 		log:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),

@@ -259,6 +259,28 @@ func TestASnapshotAndItsHourAreKeptWhileAPeerReadsIt(t *testing.T) {
 	}
 }
 
+func TestAReaderThatAsksForBlocksKeepsTheHistorySinceItsSnapshotButCannotReviveALoan(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	server := net.Node(chaintest.ThresholdAt(5), snapshotsEvery(50), func(c *chain.Config) { c.Retention = 1 })
+	blocks := finalize(server, mined(server, 5), 100)
+	server.Lend(server.Snapshots()[0].Hash(), "reader")
+	for range 30 {
+		net.NowMs.Add(60_000)
+		server.Renew("reader")
+		blocks = finalize(server, blocks, 10)
+		check(t, server.Upkeep())
+	}
+	if from := server.Status().HistoryFrom; from != 0 {
+		t.Fatalf("it pruned up to %d while the reader was still catching up", from)
+	}
+	net.NowMs.Add(ledger.LifetimeMaxMs)
+	server.Renew("reader")
+	check(t, server.Upkeep())
+	if server.Status().HistoryFrom == 0 {
+		t.Error("a loan that had run out still held the history")
+	}
+}
+
 func TestReadersCannotHoldSnapshotsWithoutBound(t *testing.T) {
 	net := chaintest.NewNetwork(t)
 	server := net.Node(chaintest.ThresholdAt(1), snapshotsEvery(2))

@@ -167,3 +167,11 @@ func (c *Chain) Snapshot(block wire.Hash) (*state.Snapshot, error) {
 func (c *Chain) Lend(block wire.Hash, reader string) {
 	c.loans.Add(reader, loan{block: block, readAtMs: c.config.Clock.NowMs()})
 }
+
+// Renew prolongs a reader's loan, if it has not run out. Call it when the reader asks for blocks:
+// after a snapshot that took hours, it needs all those since, which the loan keeps from being pruned.
+func (c *Chain) Renew(reader string) {
+	if l, found := c.loans.Peek(reader); found && c.config.Clock.NowMs() < l.readAtMs+lentIdleMs {
+		c.Lend(l.block, reader)
+	}
+}

@@ -119,7 +119,7 @@ func (c *Chain) whyNotAtHead() string {
 	case !c.lawful:
 		return "checking its chain against the handoff settings"
 	case c.backfilling():
-		return fmt.Sprintf("fetching the %d blocks before its snapshot", c.meta.From-c.meta.BackfillTo)
+		return cmp.Or(c.signals.fetching, fmt.Sprintf("fetching the %d blocks before its snapshot", c.meta.From-c.meta.BackfillTo))
 	case c.target != nil:
 		return cmp.Or(c.signals.fetching, fmt.Sprintf("catching up from height %d to the finalized block at %d", c.tip.Header.Height, c.target.Header.Height))
 	case c.tip.Hash != c.head.Hash:

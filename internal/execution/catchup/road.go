@@ -1,0 +1,87 @@
+package catchup
+
+import (
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/peers"
+)
+
+const (
+	// snapshotGapMin is over two hours of slots. A snapshot needs the hour of blocks before it
+	// anyway, so for a shorter gap it saves little.
+	snapshotGapMin = 4096
+	// accountsPerBlock take about as long to fetch as an ordinary block takes a small node to replay.
+	accountsPerBlock = 10_000
+
+	// fruitlessReplaysMax take five seconds at least, in which a node's peers have all spoken.
+	fruitlessReplaysMax = 10
+	// fruitlessAfterJumpMax take a minute at least. A large snapshot is hours old when it has
+	// arrived, and so would the next be.
+	fruitlessAfterJumpMax = 120
+
+	// snapshotPatience is how long a node keeps trying for a snapshot of which it has nothing.
+	snapshotPatience = 20 * time.Second
+	// It tries a second longer for each accountsPerPatience that it stands to lose, up to the time
+	// after which peers drop a snapshot that nobody reads.
+	accountsPerPatience = 1_000_000
+	snapshotPatienceMax = 10 * time.Minute
+
+	firstReplaySpell = time.Minute
+	spellsMax        = 16
+)
+
+// A road chooses between a snapshot and a replay, for one journey to the head. It does no I/O.
+//
+// A snapshot is the dear choice and cannot be hurried, so the gap or a failed replay must call for
+// it. What peers say is never enough: the first to speak may be on the old rules, or behind itself.
+type road struct {
+	jumped    bool // A snapshot has been installed.
+	fruitless int  // Replays in a row that brought no block.
+	// snapshotFailingFor adds up the attempts since accounts last came. So time without peers is left out.
+	snapshotFailingFor time.Duration
+	spells             int // Replays that stood in for a snapshot, and ran out of time.
+}
+
+func worthASnapshot(accounts uint64) (gapBlocks uint64) {
+	return max(snapshotGapMin, accounts/accountsPerBlock)
+}
+
+// mostHavePruned counts only peers that are past the handoff. The rest could not help anyway.
+func mostHavePruned(all []peers.Peer, height uint64) bool {
+	lead := 0
+	for _, p := range all {
+		switch {
+		case p.Head == p.LastWork:
+		case p.HistoryFrom > height:
+			lead++
+		default:
+			lead--
+		}
+	}
+	return lead > 0
+}
+
+func (r *road) wantsSnapshot(far, pruned bool) bool {
+	if r.jumped {
+		return (far || pruned) && r.fruitless >= fruitlessAfterJumpMax
+	}
+	return far || pruned && r.fruitless >= fruitlessReplaysMax
+}
+
+func (r *road) replayed(gained bool) {
+	if r.fruitless++; gained {
+		r.fruitless = 0
+	}
+}
+
+// snapshotFailed records an attempt, after which so many accounts are held.
+func (r *road) snapshotFailed(took time.Duration, held uint64, gained bool) (tryAgain bool) {
+	if r.snapshotFailingFor += took; gained {
+		r.snapshotFailingFor = 0
+	}
+	return r.snapshotFailingFor < min(snapshotPatience+time.Duration(held/accountsPerPatience)*time.Second, snapshotPatienceMax)
+}
+
+// replaySpell is how long to replay before looking for a snapshot again. It doubles, since each
+// spell must walk the headers anew, and that alone can outlast a short one.
+func (r *road) replaySpell() time.Duration { return firstReplaySpell << min(r.spells, spellsMax) }

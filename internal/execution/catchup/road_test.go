@@ -1,0 +1,191 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/execution/state"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+// At 3,200 nodes a few engines took a snapshot of 2 GB to cross 300 blocks.
+func TestANodeThatIsNearReplaysThoughNoPeerHasYetSaidThatItIsPastTheHandoff(t *testing.T) {
+	t.Parallel()
+	network, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(70)
+	source := network.Node(settings, snapshotsEvery(32))
+	terminal := chaintest.Last(history(source, 70, 0))
+	peer := prepare(t, source, Config{}) // Its status stays as it is now, and offers the snapshot at 32.
+	final := source.Propose(terminal)
+	source.MustFollow(final, final)
+
+	node := prepare(t, network.Node(settings), Config{}, peer.run(peer.host.Run))
+	_ = node.Follow(final, final)
+	node.start().awaitFinal(final)
+	if _, _, err := node.BalanceAt(1, network.Address(0)); err != nil || len(node.peers.All()[0].Snapshots) == 0 {
+		t.Fatalf("it did not execute the first block (%v), or no snapshot was on offer", err)
+	}
+}
+
+// prunedSource has seven hours of payloads, of which it keeps the last three or so.
+func prunedSource(t *testing.T, network *chaintest.Network, midway func(*chaintest.Node, *ledger.Block)) (*chaintest.Node, *ledger.Block) {
+	source := network.Node(chaintest.ThresholdAt(2), snapshotsEvery(32), func(c *chain.Config) { c.Retention = 1 })
+	final := chaintest.Last(history(source, 2, 1))
+	for i := range 420 {
+		final = source.Make(ledger.KindStaked, final, 60_000)
+		if source.MustFollow(final, final); i == 100 {
+			midway(source, final)
+		}
+	}
+	if err := source.Upkeep(); err != nil || source.Status().HistoryFrom == 0 {
+		t.Fatalf("nothing was pruned (%v)", err)
+	}
+	return source, final
+}
+
+func TestANodeThatIsNearTakesASnapshotOnceItsPeersHavePrunedWhatItNeeds(t *testing.T) {
+	t.Parallel()
+	network := chaintest.NewNetwork(t)
+	source, final := prunedSource(t, network, func(*chaintest.Node, *ledger.Block) {})
+	node := prepare(t, network.Node(chaintest.ThresholdAt(2)), Config{}, prepare(t, source, Config{}).startServing())
+	_ = node.Follow(final, final)
+	node.start().awaitFinal(final)
+}
+
+func TestANodeWhoseSnapshotsHourHasSinceBeenPrunedTakesAnother(t *testing.T) {
+	t.Parallel()
+	network := chaintest.NewNetwork(t)
+	node := prepare(t, network.Node(chaintest.ThresholdAt(2)), Config{})
+	source, final := prunedSource(t, network, func(source *chaintest.Node, final *ledger.Block) {
+		early := prepare(t, source, Config{}, node.startServing()).startServing()
+		defer early.stop()
+		node.awaitPeers(1)
+		if err := node.syncer.takeSnapshot(t.Context(), &final.Header); err != nil {
+			t.Fatal(err)
+		}
+	})
+	node.awaitPeers(0)
+	prepare(t, source, Config{}, node).startServing()
+	node.awaitPeers(1)
+	_ = node.Follow(final, final)
+
+	d := newDuties(node.syncer)
+	for tries := 0; ; tries++ {
+		wanted := node.Wanted()
+		duty := d.next(&wanted)
+		if duty == nil {
+			break
+		}
+		if err := duty(t.Context()); tries > 2*fruitlessAfterJumpMax {
+			t.Fatalf("it is stuck: %v", err)
+		}
+		d.road.fruitless *= 8 // As if time had passed.
+	}
+	node.WantHead(final)
+}
+
+// halfFetched returns a node that holds one chunk of the snapshot at 32, the peer that lent it, and a
+// chain that has since moved on so far that others no longer keep that snapshot.
+func halfFetched(t *testing.T) (node *engine, lender, other *chaintest.Node, final *ledger.Block) {
+	network, settings := crowdedNetwork(t), chaintest.ThresholdAt(10)
+	lender = network.Node(settings, snapshotsEvery(32))
+	blocks := history(lender, 10, 30)
+	other, final = replay(network.Node(settings, snapshotsEvery(32)), blocks), chaintest.Last(blocks)
+	node = prepare(t, network.Node(settings), Config{SnapshotBeyondBlocks: 32})
+	begun := blocks[31].Header
+	chunk, err := newServer(lender.Chain).chunk(t.Context(), &chunkRequest{Block: begun.Hash()})
+	accounts, importErr := node.State().Import(begun.StateRoot)
+	if err := errors.Join(err, importErr, accounts.Add(chunk)); err != nil {
+		t.Fatal(err)
+	}
+	for range 64 {
+		lender.Lend(begun.Hash(), "reader")
+		final = lender.Extend(ledger.KindStaked, final, 1)[0]
+		lender.MustFollow(final, final)
+		replay(other, []*ledger.Block{final})
+	}
+	_ = node.Follow(final, final)
+	return node, lender, other, final
+}
+
+func TestABegunSnapshotIsKeptWhileThePeersThatLentItAreAwayOrFew(t *testing.T) {
+	t.Parallel()
+	node, lender, other, final := halfFetched(t)
+	var asked, served atomic.Int32
+	node.start()
+	for range 3 {
+		restarted := prepare(t, other, Config{}, node)
+		tamper(restarted, "headers/1", func(ctx context.Context, wanted *span) (*headerList, error) {
+			asked.Add(1)
+			return restarted.honest().headers(ctx, wanted)
+		})
+		restarted.startServing()
+	}
+	p2ptest.Await(t, "it has looked at their offers a few times", func() bool { return asked.Load() >= 3 })
+
+	last := prepare(t, lender, Config{}, node)
+	tamper(last, "chunk/1", func(ctx context.Context, wanted *chunkRequest) (*state.Chunk, error) {
+		if wanted.Block == lender.HashAt(32) {
+			served.Add(1)
+		}
+		return last.honest().chunk(ctx, wanted)
+	})
+	last.startServing()
+	node.awaitFinal(final)
+	if served.Load() != 3 {
+		t.Fatalf("it fetched %d more chunks of its snapshot, of which it lacked 3", served.Load())
+	}
+}
+
+func TestABegunSnapshotThatNobodyKeepsIsGivenUpForANewerOne(t *testing.T) {
+	t.Parallel()
+	node, _, other, final := halfFetched(t)
+	prepare(t, other, Config{}, node.startServing()).startServing()
+	node.awaitPeers(1)
+	d := newDuties(node.syncer)
+	for tries := 0; node.Status().Tip.Height == 0; tries++ {
+		if err := d.reachFinalized(t.Context(), &final.Header); tries > 100 {
+			t.Fatalf("it is stuck: %v", err)
+		}
+		d.road.snapshotFailingFor *= 2 // As if time had passed.
+	}
+	if tip := node.Status().Tip.Height; tip != 96 {
+		t.Fatalf("it is at height %d, not at the newest snapshot", tip)
+	}
+}
+
+func TestALargerStateIsWorthALongerReplayAndALongerWait(t *testing.T) {
+	const small, large = 46_000_000, 1_500_000_000 // 2 GB and 60.
+	const dayBlocks = 43_200
+	if gap := worthASnapshot(small); gap < snapshotGapMin || gap > dayBlocks/8 || worthASnapshot(large) < 3*dayBlocks {
+		t.Errorf("snapshots are taken beyond %d and %d blocks", gap, worthASnapshot(large))
+	}
+	for held, want := range map[uint64]time.Duration{0: 20 * time.Second, small: 66 * time.Second, large: 10 * time.Minute} {
+		var r road
+		r.snapshotFailed(time.Hour, held, true)
+		waited := time.Second
+		for ; r.snapshotFailed(time.Second, held, false); waited += time.Second {
+		}
+		if waited != want {
+			t.Errorf("holding %d accounts it gave up after %v, not %v", held, waited, want)
+		}
+	}
+}
+
+func TestAnAnswerThatIsArrivingIsNotRacedButADripIs(t *testing.T) {
+	for _, c := range []struct {
+		after   time.Duration
+		bytes   int64
+		stalled bool
+	}{{time.Second, 0, false}, {4 * time.Second, 0, true}, {4 * time.Second, 1000, true}, {8 * time.Second, 1 << 20, false}, {16 * time.Second, 8 << 20, true}} {
+		a := attempt{began: time.Now().Add(-c.after)}
+		if a.arrived.Store(c.bytes); (a.patience() <= 0) != c.stalled {
+			t.Errorf("%d bytes after %v: patience %v", c.bytes, c.after, a.patience())
+		}
+	}
+}
