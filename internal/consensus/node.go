@@ -21,6 +21,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/internal/short"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -81,6 +82,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	if err := n.openNetwork(ctx); err != nil {
 		return err
 	}
+	defer n.gossip.Wait()
 	n.collector.SetSignal(file.Handoff.Digest())
 	n.registerMetrics()
 	p.node.Store(n)
@@ -91,7 +93,7 @@ func (n *node) run(ctx context.Context) (err error) {
 		outbox = p.WrapOutbox(outbox)
 	}
 	tasks.Go(func() error {
-		return n.driver.Run(ctx, driver.World{Outbox: outbox, Collector: n.collector, Engine: n.feeder, Fetch: n.syncer.Fetch})
+		return n.driver.Run(ctx, driver.World{Outbox: outbox, Collector: n.collector, Engine: n.feeder, Fetch: n.gossip.Fetch})
 	})
 	tasks.Go(func() error { return n.host.Run(ctx) })
 	tasks.Go(func() error { return n.collector.Run(ctx) })
@@ -164,7 +166,10 @@ func (n *node) openNetwork(ctx context.Context) error {
 		Host: n.host, Store: n.store, Driver: n.driver, Checker: beacon.NewChecker(n.beaconID),
 		Slots: n.slots, Trusted: n.trusted, Clock: n.Clock, Logger: n.Logger,
 	})
-	n.gossip, err = peers.JoinGossip(peers.GossipConfig{Host: n.host, Slots: n.slots, Logger: n.Logger, OnBlock: n.syncer.Gossiped})
+	n.gossip, err = peers.JoinGossip(peers.GossipConfig{
+		Short:    short.Config{Host: n.host, ChainID: n.chainID, Find: n.engine.FindTransfers, Clock: n.Clock, Metrics: n.metrics},
+		BeaconID: n.beaconID, Slots: n.slots, Keys: n.keys, Receiver: n.syncer, Logger: n.Logger,
+	})
 	if err == nil {
 		n.collector, err = collect.New(collect.Config{
 			Host: n.host, BeaconID: n.beaconID, Slots: n.slots, Keys: n.keys,

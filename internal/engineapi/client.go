@@ -78,6 +78,12 @@ func (c *Client) GetPayload(ctx context.Context, request PayloadRequest) (*ledge
 	return &payload, nil
 }
 
+// FindTransfers implements [Engine].
+func (c *Client) FindTransfers(ctx context.Context, search *ledger.Search) ([]ledger.Transfer, error) {
+	list, err := call[transferList](ctx, c, pathFindTransfers, search)
+	return list.Transfers, err
+}
+
 // ExchangeConfiguration implements [Engine].
 func (c *Client) ExchangeConfiguration(ctx context.Context, ours Configuration, report Report) (Configuration, error) {
 	return call[Configuration](ctx, c, pathExchangeConfiguration, &configurationExchange{Configuration: ours, Report: report})

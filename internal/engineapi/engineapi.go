@@ -27,6 +27,9 @@ type Engine interface {
 	// GetPayload builds a payload from the pool. It is [ErrRefused] on a parent that is unknown,
 	// or is a work block but not a terminal one.
 	GetPayload(ctx context.Context, request PayloadRequest) (*ledger.Block, error)
+	// FindTransfers returns those of a block's transfers that the engine has at hand, in any order.
+	// It does not wait for any, and need not know the block's parent.
+	FindTransfers(ctx context.Context, search *ledger.Search) ([]ledger.Transfer, error)
 	// ExchangeConfiguration returns the engine's settings, and hands it the consensus layer's with a
 	// report for operators. The caller compares them.
 	ExchangeConfiguration(ctx context.Context, ours Configuration, report Report) (Configuration, error)

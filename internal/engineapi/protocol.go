@@ -17,6 +17,7 @@ const (
 	pathFinalPayloads         = "/engine/v1/final-payloads"
 	pathForkChoiceUpdated     = "/engine/v1/fork-choice-updated"
 	pathGetPayload            = "/engine/v1/get-payload"
+	pathFindTransfers         = "/engine/v1/find-transfers"
 	pathExchangeConfiguration = "/engine/v1/exchange-configuration"
 	pathWorkBlock             = "/engine/v1/work-block"
 	pathTerminalBlocks        = "/engine/v1/terminal-blocks"
@@ -31,6 +32,9 @@ const messageBytesMax = PayloadsMax * (ledger.BlockBytesMax + 4)
 type (
 	payloadList struct {
 		Payloads []*ledger.Block `ssz-max:"64"`
+	}
+	transferList struct {
+		Transfers []ledger.Transfer `ssz-max:"16384"`
 	}
 	headerList struct {
 		Headers []ledger.Header `ssz-max:"65536"`
@@ -51,7 +55,7 @@ type (
 
 func isBinary(message any) bool {
 	switch message.(type) {
-	case *payloadList, *headerList, *ledger.Block, *ledger.Header:
+	case *payloadList, *headerList, *transferList, *ledger.Search, *ledger.Block, *ledger.Header:
 		return true
 	}
 	return false

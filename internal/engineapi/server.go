@@ -26,6 +26,10 @@ func NewHandler(engine Engine, secret [32]byte, now clock.Clock) http.Handler {
 	route(mux, pathGetPayload, func(ctx context.Context, in *PayloadRequest) (*ledger.Block, error) {
 		return engine.GetPayload(ctx, *in)
 	})
+	route(mux, pathFindTransfers, func(ctx context.Context, in *ledger.Search) (*transferList, error) {
+		transfers, err := engine.FindTransfers(ctx, in)
+		return &transferList{Transfers: transfers}, err
+	})
 	route(mux, pathExchangeConfiguration, func(ctx context.Context, in *configurationExchange) (*Configuration, error) {
 		return pointer(engine.ExchangeConfiguration(ctx, in.Configuration, in.Report))
 	})

@@ -28,6 +28,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/internal/short"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -193,12 +194,13 @@ func (n *node) assemble(context.Context) (err error) {
 	n.engine = engine.New(n.chain, func(timeMs uint64) []ledger.Transfer {
 		n.relay.Flush()
 		return n.candidates(timeMs, nil)
-	})
+	}, n.pool.All)
 	n.relay = relay.New(relay.Config{
 		Host: n.host, Pool: n.pool, Legacy: func() bool { return n.chain.Settings() == nil }, Clock: n.Clock, Metrics: n.metrics,
 		NextProposalMs: n.engine.NextProposalMs, Mined: n.chain.Unsettled,
 	})
-	if n.peers, err = peers.New(peers.Config{Host: n.host, Chain: n.chain, Logger: n.Logger}); err != nil {
+	exchange := short.New(short.Config{Host: n.host, ChainID: n.chain.ChainID(), Find: n.engine.FindTransfers, Clock: n.Clock, Metrics: n.metrics})
+	if n.peers, err = peers.New(peers.Config{Host: n.host, Chain: n.chain, Short: exchange, Logger: n.Logger}); err != nil {
 		return err
 	}
 	n.syncer = catchup.New(catchup.Config{

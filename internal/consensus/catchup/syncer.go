@@ -125,13 +125,32 @@ func (s *Syncer) Run(ctx context.Context) {
 // Gossiped passes a block to the driver, and notes what it shows about the peer that brought it.
 func (s *Syncer) Gossiped(ctx context.Context, from p2p.PeerID, block *beacon.Block) (relay bool, err error) {
 	relay, err = s.config.Driver.Gossiped(ctx, block)
+	s.noteGossip(from, relay, err)
+	return relay, err
+}
+
+// Outlined does the same for a short block.
+func (s *Syncer) Outlined(ctx context.Context, from p2p.PeerID, outline *beacon.Outline) (relay bool, err error) {
+	relay, err = s.config.Driver.Outlined(ctx, outline)
+	s.noteGossip(from, relay, err)
+	return relay, err
+}
+
+// Filled passes the driver a short block that has got its transfers.
+func (s *Syncer) Filled(ctx context.Context, block *beacon.Block) error {
+	return s.config.Driver.Filled(ctx, block)
+}
+
+// Holds reports whether a block is stored.
+func (s *Syncer) Holds(block wire.Hash) bool { return s.config.Store.Link(block) != nil }
+
+func (s *Syncer) noteGossip(from p2p.PeerID, relay bool, err error) {
 	if relay { // Or anyone could be asked first for every block, and stall, by repeating an old one.
 		s.relayer.Store(&from)
 	}
 	if errors.Is(err, core.ErrUnknownEra) {
 		s.suspectAhead(from)
 	}
-	return relay, err
 }
 
 // Progress says what is being fetched and how long it may take. It is empty if nothing is.

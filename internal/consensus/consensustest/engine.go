@@ -39,6 +39,7 @@ type EngineState struct {
 	Settings engineapi.Configuration
 	Requests []ledger.StakeRequest
 	Work     []ledger.Header
+	Pool     []ledger.Transfer // Every payload that it builds has them all.
 	Payloads map[wire.Hash]ledger.Header
 
 	Down      bool // Every call fails.
@@ -187,11 +188,17 @@ func (e *Engine) GetPayload(_ context.Context, request engineapi.PayloadRequest)
 			return nil, engineapi.ErrRefused
 		}
 		payload := Payload(&parent, request.TimeMs, request.Withdrawals)
-		if s.BuildsBad {
+		payload.Body.Transfers = s.Pool
+		if payload.Header.BodyHash = payload.Body.Hash(); s.BuildsBad {
 			payload.Header.Nonce = BadNonce
 		}
 		return payload, nil
 	})
+}
+
+// FindTransfers implements [engineapi.Engine], with more than was asked for.
+func (e *Engine) FindTransfers(context.Context, *ledger.Search) ([]ledger.Transfer, error) {
+	return call(e, func(s *EngineState) ([]ledger.Transfer, error) { return s.Pool, nil })
 }
 
 // ExchangeConfiguration implements [engineapi.Engine].

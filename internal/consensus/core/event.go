@@ -7,8 +7,8 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// Event is something that happened. The events are the types in this file, with [VerifiedVote]
-// and [VerifiedEvidence].
+// Event is something that happened. The events are the types in this file, with [VerifiedVote],
+// [VerifiedOutline] and [VerifiedEvidence].
 type Event interface{ applyTo(c *Core) error }
 
 // Tick only lets time pass. One is owed at [Output.WakeMs].
@@ -20,7 +20,7 @@ type Source uint8
 const (
 	// Gossiped blocks came unasked, and are subject to rule 15's limits.
 	Gossiped Source = iota
-	// Fetched blocks were asked for. Given parents first, a run of them causes no [Fetch].
+	// Fetched blocks were asked for, or filled from an outline. Given parents first, a run of them causes no [Fetch].
 	Fetched
 	// Proposed blocks are this node's own, from [Core.Assemble].
 	Proposed

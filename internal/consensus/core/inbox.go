@@ -47,7 +47,7 @@ func (e BlockReceived) applyTo(c *Core) error {
 	if c.tree.nodes[hash] != nil {
 		return nil
 	}
-	news := c.noteProposal(block)
+	news := c.noteProposal(block.SignedHeader())
 	if certificate := block.Body.Certificate(); certificate != nil {
 		c.holdCertificate(certificate, quietly) // The block takes it to peers.
 	}
@@ -63,6 +63,11 @@ func (e BlockReceived) applyTo(c *Core) error {
 		c.emit(Publish{Block: block})
 	}
 	c.out.Relay = news && e.Source == Gossiped
+	return nil
+}
+
+func (e VerifiedOutline) applyTo(c *Core) error {
+	c.out.Relay = c.tree.nodes[e.signed.Header.Hash()] == nil && c.noteProposal(e.signed)
 	return nil
 }
 
@@ -109,15 +114,15 @@ func (c *Core) rivals(header *beacon.Header) (earlier []beacon.SignedHeader, new
 }
 
 // noteProposal reports whether a block is news. A second of one slot convicts its proposer.
-func (c *Core) noteProposal(block *beacon.Block) (news bool) {
-	earlier, news := c.rivals(&block.Header)
+func (c *Core) noteProposal(signed beacon.SignedHeader) (news bool) {
+	earlier, news := c.rivals(&signed.Header)
 	if !news {
 		return false
 	}
-	slot := block.Header.Slot
-	c.inbox.seen[slot] = append(c.inbox.seen[slot], block.SignedHeader())
+	slot := signed.Header.Slot
+	c.inbox.seen[slot] = append(c.inbox.seen[slot], signed)
 	if len(earlier) > 0 {
-		c.accuse(&beacon.Evidence{Headers: append(earlier, block.SignedHeader())}, nil)
+		c.accuse(&beacon.Evidence{Headers: append(earlier, signed)}, nil)
 	}
 	return true
 }

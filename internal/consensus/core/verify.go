@@ -40,6 +40,10 @@ type VerifiedBlock struct{ block *beacon.Block }
 // Block returns the block, which must not be changed.
 func (v VerifiedBlock) Block() *beacon.Block { return v.block }
 
+// VerifiedOutline is the event of a short block from its slot's proposer. It counts towards rule
+// 15's limit, and as evidence. Nothing else knows of a block until it is received whole.
+type VerifiedOutline struct{ signed beacon.SignedHeader }
+
 // Verifier is the only door into the core for what is signed. It does the costly checks, which
 // need no chain, so that they can run on other goroutines: it is immutable.
 type Verifier struct {
@@ -109,6 +113,31 @@ func (v *Verifier) Evidence(evidence *beacon.Evidence) (verified VerifiedEvidenc
 
 // Block checks all that can be checked of a block without its parent, the cheapest first.
 func (v *Verifier) Block(block *beacon.Block) (VerifiedBlock, error) {
+	current, err := v.checkProposer(block)
+	if err != nil {
+		return VerifiedBlock{}, err
+	}
+	if err := v.checkContents(block, current); err != nil {
+		return VerifiedBlock{}, fmt.Errorf("block %s: %w", block.Header.Ref(), err)
+	}
+	return VerifiedBlock{block: block}, nil
+}
+
+// Outline checks that a short block is from its slot's proposer, unchanged. That is enough to pass
+// it on. The rest is checked when it has been filled.
+func (v *Verifier) Outline(outline *beacon.Outline) (VerifiedOutline, error) {
+	_, err := v.checkProposer(&outline.Block)
+	if err == nil {
+		err = v.checker.Outline(outline)
+	}
+	if err != nil {
+		return VerifiedOutline{}, err
+	}
+	return VerifiedOutline{signed: outline.Block.SignedHeader()}, nil
+}
+
+// checkProposer returns the set of the era of the block's parent.
+func (v *Verifier) checkProposer(block *beacon.Block) (*beacon.Committee, error) {
 	// A block's certificate is always of its parent's era, even when it opens the next.
 	parentEra := block.Header.Position.Era
 	if certificate := block.Body.Certificate(); certificate != nil {
@@ -116,23 +145,17 @@ func (v *Verifier) Block(block *beacon.Block) (VerifiedBlock, error) {
 	}
 	current, err := v.Committee(parentEra)
 	if err != nil {
-		return VerifiedBlock{}, err
+		return nil, err
 	}
 	previous, err := v.Committee(max(parentEra, 1) - 1)
 	if err != nil {
-		return VerifiedBlock{}, err
+		return nil, err
 	}
 	if due := v.rules.Proposer(previous, current, block.Header.Slot); block.Header.Proposer != due {
-		return VerifiedBlock{}, fmt.Errorf("slot %d belongs to validator %s, not %s", block.Header.Slot, due, block.Header.Proposer)
+		return nil, fmt.Errorf("slot %d belongs to validator %s, not %s", block.Header.Slot, due, block.Header.Proposer)
 	}
 	signed := block.SignedHeader()
-	if err := v.checker.Header(&signed); err != nil {
-		return VerifiedBlock{}, err
-	}
-	if err := v.checkContents(block, current); err != nil {
-		return VerifiedBlock{}, fmt.Errorf("block %s: %w", block.Header.Ref(), err)
-	}
-	return VerifiedBlock{block: block}, nil
+	return current, v.checker.Header(&signed)
 }
 
 func (v *Verifier) checkContents(block *beacon.Block, current *beacon.Committee) error {

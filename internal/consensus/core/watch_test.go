@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -46,6 +47,23 @@ func (b *bench) wantNextBlockToSlash(offender int) {
 			b.Errorf("validator %d is slashed: %t", i, v.Slashed)
 		}
 	}
+}
+
+func TestOutlinesAreLimitedAndConvictButAreOtherwiseUnknownUntilFilled(t *testing.T) {
+	b := newBench(t)
+	b.at(1)
+	var first *beacon.Block
+	for n, wantRelay := range []bool{true, true, false} {
+		block := b.block(b.genesis, 1, variant(n))
+		first = cmp.Or(first, block)
+		out := b.step(VerifiedOutline{signed: block.SignedHeader()})
+		if accused := len(actions[Accuse](out)); out.Relay != wantRelay || (accused == 1) != (n == 1) || len(out.Then) != accused || len(out.Save.Blocks) > 0 {
+			t.Errorf("outline %d gave %+v", n, out)
+		}
+	}
+	b.wantHead(b.genesis)
+	b.offer(first, Fetched)
+	b.wantHead(first)
 }
 
 func TestConflictingVotesArePunishedThoughErasPassBeforeAnHonestProposersTurn(t *testing.T) {

@@ -70,6 +70,31 @@ func (d *Driver) Gossiped(ctx context.Context, block *beacon.Block) (relay bool,
 	return relay, err
 }
 
+// Outlined is [Driver.Gossiped] for a short block. One that is relayed should be filled too.
+func (d *Driver) Outlined(ctx context.Context, outline *beacon.Outline) (relay bool, err error) {
+	verifier, err := d.verifier()
+	if err != nil || d.config.Store.Link(outline.Block.Header.Hash()) != nil {
+		return false, err
+	}
+	verified, err := verifier.Outline(outline)
+	if err != nil {
+		return false, blame(err)
+	}
+	return query(ctx, d, func() bool { return d.step(verified).Relay })
+}
+
+// Filled takes a block that was [Driver.Outlined]. An error is no fault of whoever relayed that.
+func (d *Driver) Filled(ctx context.Context, block *beacon.Block) error {
+	delay := d.sinceSlot(block.Header.Slot)
+	verified, err := d.View().Verifier.Block(block)
+	if err != nil {
+		return err
+	}
+	d.deposits.check(block.Payload())
+	d.config.Metrics.blockDelay.Observe(max(delay, 0).Seconds())
+	return d.do(ctx, func() { d.step(core.BlockReceived{Block: verified, Source: core.Fetched}) })
+}
+
 // Import takes a chain of blocks that were asked for, parents first, and any finalization that came
 // with them. Those that keep the rules and connect are in the store when it returns. Errors are as
 // for [Driver.Gossiped].

@@ -18,7 +18,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 	return &Metrics{
 		blockDelay: with.NewHistogram(prometheus.HistogramOpts{
 			Name:    "larchmont_beacon_block_delay_seconds",
-			Help:    "From the start of a slot to the first receipt of its block by gossip.",
+			Help:    "From the start of a slot until gossip has brought its block, with all its transfers.",
 			Buckets: prometheus.LinearBuckets(0.05, 0.05, 60),
 		}),
 		syncSeconds: with.NewHistogram(prometheus.HistogramOpts{

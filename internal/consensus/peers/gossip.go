@@ -3,16 +3,23 @@ package peers
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"sync"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/internal/short"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const (
-	// BlocksTopic carries beacon blocks with their payloads.
-	BlocksTopic = "beacon-blocks/1"
+	// BlocksTopic carries each beacon block as a [beacon.Outline].
+	BlocksTopic = "beacon-blocks/2"
+	// outlineBytesMax allows for all that a block can hold beside its payload.
+	outlineBytesMax = beacon.BlockBytesMax - ledger.BlockBytesMax + short.BytesMax
 	// blocksPerSlot and blocksBurst limit what is taken from each peer. An honest one relays at most
 	// two blocks a slot, but a stalled link can deliver many slots' worth at once.
 	blocksPerSlot = 8
@@ -21,41 +28,88 @@ const (
 	judgingMax = 4
 )
 
-// GossipConfig says what becomes of the blocks that peers gossip.
+// Receiver is what becomes of the blocks that peers gossip. An error that wraps
+// [p2p.ErrMisbehaved] bans the peer, except from Filled.
+type Receiver interface {
+	// Gossiped takes a block that came whole, and reports whether to relay it.
+	Gossiped(ctx context.Context, from p2p.PeerID, block *beacon.Block) (relay bool, err error)
+	// Outlined takes a short block, and reports whether to relay it and fill it.
+	Outlined(ctx context.Context, from p2p.PeerID, outline *beacon.Outline) (relay bool, err error)
+	// Filled takes a block whose transfers have the tags of its outline.
+	Filled(ctx context.Context, block *beacon.Block) error
+	// Holds reports whether a block has come, by any way.
+	Holds(block wire.Hash) bool
+	// Fetch has a block fetched whole.
+	Fetch(block wire.Hash)
+}
+
+// GossipConfig is what gossip works with.
 type GossipConfig struct {
-	Host   *p2p.Host // Not yet running.
-	Slots  beacon.Clock
-	Logger *slog.Logger
-	// OnBlock reports whether to relay a block. An error that wraps [p2p.ErrMisbehaved] bans the peer.
-	OnBlock func(ctx context.Context, from p2p.PeerID, block *beacon.Block) (relay bool, err error)
+	Short    short.Config
+	BeaconID beacon.ID
+	Slots    beacon.Clock
+	Keys     []*bls.SecretKey // They seal the outlines of this node's blocks.
+	Receiver Receiver
+	Logger   *slog.Logger
 }
 
-// Gossip spreads blocks.
+// Gossip spreads blocks. One with many transfers goes short, and is passed on before it is filled.
 type Gossip struct {
-	config  GossipConfig
-	topic   *p2p.Topic
-	judging chan struct{}
+	config   GossipConfig
+	keys     map[bls.PublicKey]*bls.SecretKey
+	topic    *p2p.Topic
+	exchange *short.Exchange
+	judging  chan struct{}
+	fills    sync.WaitGroup
+
+	mu      sync.Mutex
+	filling map[wire.Hash]wire.Hash // The payload of each block being filled.
 }
 
-// JoinGossip subscribes the host to blocks.
+// JoinGossip subscribes the host to blocks. Call [Gossip.Wait] once the host has closed.
 func JoinGossip(config GossipConfig) (_ *Gossip, err error) {
-	g := &Gossip{config: config, judging: make(chan struct{}, judgingMax)}
-	g.topic, err = config.Host.Join(p2p.TopicConfig{
-		Name: BlocksTopic, MessageBytesMax: beacon.BlockBytesMax,
+	g := &Gossip{
+		config: config, keys: map[bls.PublicKey]*bls.SecretKey{}, exchange: short.New(config.Short),
+		judging: make(chan struct{}, judgingMax), filling: map[wire.Hash]wire.Hash{},
+	}
+	for _, secret := range config.Keys {
+		g.keys[secret.PublicKey()] = secret
+	}
+	g.topic, err = config.Short.Host.Join(p2p.TopicConfig{
+		Name: BlocksTopic, MessageBytesMax: outlineBytesMax,
 		PerSecond: blocksPerSlot * 1000 / float64(config.Slots.SlotMs), Burst: blocksBurst,
 		Handle: g.judge,
 	})
 	return g, err
 }
 
-// Publish sends a block to every peer.
+// Wait returns once no block is being filled.
+func (g *Gossip) Wait() { g.fills.Wait() }
+
+// Publish sends every peer a block of one of this node's validators.
 func (g *Gossip) Publish(ctx context.Context, block *beacon.Block) {
-	encoded, err := wire.Marshal(block)
-	if err == nil {
-		err = g.topic.Publish(ctx, encoded)
+	outline := beacon.Outline{Block: *block}
+	if payload := block.Payload(); payload != nil {
+		outline.Block.Payloads = make([]ledger.Block, 1)
+		outline.Block.Payloads[0], outline.Tags = short.Shorten(g.config.Short.ChainID, payload)
 	}
-	if err != nil && ctx.Err() == nil {
+	if !outline.Whole() {
+		root := outline.Root(g.config.BeaconID)
+		outline.Seal = g.keys[block.Header.Proposer].Sign(root[:])
+		g.exchange.Offer(block.Payload())
+	}
+	if err := g.topic.Publish(ctx, wire.MustMarshal(&outline)); err != nil && ctx.Err() == nil {
 		g.config.Logger.Warn("could not publish our block", "block", block.Header.Ref(), "why", err)
+	}
+}
+
+// Fetch has a block fetched whole, unless filling it should be quicker. The core asks again in each slot.
+func (g *Gossip) Fetch(block wire.Hash) {
+	g.mu.Lock()
+	payload, filling := g.filling[block]
+	g.mu.Unlock()
+	if !filling || !g.exchange.Advancing(payload) {
+		g.config.Receiver.Fetch(block)
 	}
 }
 
@@ -66,14 +120,10 @@ func (g *Gossip) judge(ctx context.Context, from p2p.PeerID, encoded []byte) p2p
 	case <-ctx.Done():
 		return p2p.Ignore
 	}
-	if g.config.Host.Banned(from) { // For something that it sent just before this.
+	if g.config.Short.Host.Banned(from) { // For something that it sent just before this.
 		return p2p.Ignore
 	}
-	block := new(beacon.Block)
-	if wire.Unmarshal(encoded, block) != nil {
-		return p2p.Reject
-	}
-	switch relay, err := g.config.OnBlock(ctx, from, block); {
+	switch relay, err := g.receive(ctx, from, encoded); {
 	case errors.Is(err, p2p.ErrMisbehaved):
 		g.config.Logger.Debug("a peer gossiped a forged block", "peer", from, "why", err)
 		return p2p.Reject
@@ -82,4 +132,60 @@ func (g *Gossip) judge(ctx context.Context, from p2p.PeerID, encoded []byte) p2p
 	default:
 		return p2p.Ignore
 	}
+}
+
+func (g *Gossip) receive(ctx context.Context, from p2p.PeerID, encoded []byte) (relay bool, err error) {
+	outline, err := decodeOutline(encoded)
+	if err != nil {
+		return false, fmt.Errorf("%w: %w", p2p.ErrMisbehaved, err)
+	}
+	if outline.Whole() {
+		return g.config.Receiver.Gossiped(ctx, from, &outline.Block)
+	}
+	if relay, err = g.config.Receiver.Outlined(ctx, from, outline); relay {
+		g.fill(ctx, from, outline)
+	}
+	return relay, err
+}
+
+func decodeOutline(encoded []byte) (*beacon.Outline, error) {
+	outline, err := decodeAs[beacon.Outline](encoded)
+	switch payload := outline.Block.Payload(); {
+	case err != nil:
+		return nil, err
+	case outline.Whole() != (outline.Seal == bls.Signature{}), payload == nil && !outline.Whole():
+		return nil, errors.New("tags, a seal and a payload must come together")
+	case payload == nil:
+		return outline, nil
+	default:
+		return outline, short.Check(payload, outline.Tags)
+	}
+}
+
+// fill does not wait. Rule 15 bounds how often it is called, and the exchange how many run at once.
+func (g *Gossip) fill(ctx context.Context, from p2p.PeerID, outline *beacon.Outline) {
+	block, receiver := outline.Block, g.config.Receiver
+	hash := block.Header.Hash()
+	finish := g.exchange.Begin(short.Job{
+		Outline: block.Payload(), Tags: outline.Tags, Sender: from, Needless: func() bool { return receiver.Holds(hash) },
+	})
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.filling[hash] = block.Header.Payload
+	g.fills.Go(func() {
+		payload, err := finish(ctx)
+		if err == nil {
+			block.Payloads = []ledger.Block{*payload}
+			err = receiver.Filled(ctx, &block)
+		}
+		g.mu.Lock()
+		delete(g.filling, hash)
+		g.mu.Unlock()
+		if errors.Is(err, beacon.ErrWrongBody) { // Two transfers share a tag, or the proposer lied.
+			receiver.Fetch(hash)
+		}
+		if err != nil && ctx.Err() == nil && !receiver.Holds(hash) {
+			g.config.Logger.Info("could not fill a short block; it will be fetched if it is needed", "block", block.Header.Ref(), "why", err)
+		}
+	})
 }

@@ -4,7 +4,10 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/consensustest"
+	"github.com/larchmont-pay/larchmont/internal/short"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -50,6 +53,36 @@ func FuzzDecodeMessages(f *testing.F) {
 		for _, message := range []any{new(Status), new(hashRequest), new(rangeRequest), new(erasRequest), new(erasAnswer), new(checkpointRequest), new(Checkpoint)} {
 			if wire.Unmarshal(data, message) == nil && string(wire.MustMarshal(message)) != string(data) {
 				t.Errorf("%T has two encodings", message)
+			}
+		}
+	})
+}
+
+func TestAnOutlineMustHaveAShapeThatAProposerSends(t *testing.T) {
+	few, many := []ledger.Block{{}}, []ledger.Block{{Body: ledger.Body{Transfers: make([]ledger.Transfer, short.CarriedMax+1)}}}
+	tags, seal := make([]ledger.Tag, short.CarriedMax+1), bls.Signature{1}
+	for name, outline := range map[string]*beacon.Outline{
+		"a large block, whole": {Block: beacon.Block{Payloads: many}},
+		"a seal without tags":  {Block: beacon.Block{Payloads: few}, Seal: seal},
+		"tags without a seal":  {Block: beacon.Block{Payloads: few}, Tags: tags},
+		"tags of no payload":   {Tags: tags, Seal: seal},
+	} {
+		if _, err := decodeOutline(wire.MustMarshal(outline)); err == nil {
+			t.Errorf("%s: accepted", name)
+		}
+	}
+}
+
+func FuzzDecodeOutline(f *testing.F) {
+	network := consensustest.NewNetwork(f, 0)
+	block := network.NewChain(f, consensustest.NewStore(f)).GrowFinal(2).Tip()
+	f.Add(wire.MustMarshal(&beacon.Outline{Block: *block}))
+	f.Add(wire.MustMarshal(&beacon.Outline{Block: *block, Tags: make([]ledger.Tag, short.CarriedMax+1), Seal: bls.Signature{1}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if outline, err := decodeOutline(data); err == nil {
+			_ = network.Core.Checker.Outline(outline)
+			if string(wire.MustMarshal(outline)) != string(data) {
+				t.Error("an outline has two encodings")
 			}
 		}
 	})

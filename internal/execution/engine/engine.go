@@ -34,6 +34,7 @@ type Candidates func(timeMs uint64) []ledger.Transfer
 type Engine struct {
 	chain      *chain.Chain
 	candidates Candidates
+	waiting    Waiting
 	inFlight   singleflight.Group
 	contact    atomic.Pointer[Contact]
 }
@@ -51,8 +52,8 @@ type Contact struct {
 }
 
 // New returns the engine of a chain.
-func New(c *chain.Chain, candidates Candidates) *Engine {
-	return &Engine{chain: c, candidates: candidates}
+func New(c *chain.Chain, candidates Candidates, waiting Waiting) *Engine {
+	return &Engine{chain: c, candidates: candidates, waiting: waiting}
 }
 
 // Contact returns nil until the consensus layer has exchanged configurations.

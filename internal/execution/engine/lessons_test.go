@@ -33,7 +33,7 @@ type scene struct {
 func newScene(t *testing.T) *scene {
 	s := &scene{T: t, net: chaintest.NewNetwork(t)}
 	s.node, s.peer = s.net.Node(chaintest.ThresholdAt(terminalHeight)), s.net.Node(chaintest.ThresholdAt(terminalHeight))
-	s.engine = New(s.node.Chain, func(uint64) []ledger.Transfer { return s.pool })
+	s.engine = New(s.node.Chain, func(uint64) []ledger.Transfer { return s.pool }, s.waiting)
 	genesis := s.peer.GenesisBlock()
 	s.trunk = append([]*ledger.Block{genesis}, s.peer.Extend(ledger.KindWork, genesis, terminalHeight-1)...)
 	s.node.Take(s.trunk...)
@@ -114,7 +114,7 @@ func forEachRival(t *testing.T, test func(s *scene, first, rival *ledger.Block))
 		t.Run(fmt.Sprintf("%s, %d deep", c.description, c.depth), func(t *testing.T) {
 			s := newScene(t)
 			s.node = s.net.Node(chaintest.ThresholdAt(terminalHeight))
-			s.engine = New(s.node.Chain, nil)
+			s.engine = New(s.node.Chain, nil, nil)
 			s.node.Take(s.trunk[:terminalHeight-c.depth+1]...)
 			fork := s.trunk[terminalHeight-c.depth]
 			firsts, rivals := s.mineOut(fork, c.firstMs, s.net.Pay(0, s.net.Address(1), 5)), s.mineOut(fork, c.rivalMs, s.net.Pay(2, s.net.Address(3), 7))

@@ -3,38 +3,108 @@ package peers
 import (
 	"context"
 	"errors"
+	"slices"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/work"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/internal/short"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// Publish gossips a work block that this node has mined and imported.
-func (s *Set) Publish(ctx context.Context, block *ledger.Block) error {
-	return s.blocks.Publish(ctx, wire.MustMarshal(block))
+const (
+	// judgingPerPeerMax leaves room for a few rivals. It bounds the searches of the pool that one peer can cause.
+	judgingPerPeerMax = 4
+	// failedFillHolds is how long false tags take up one of those places. They are no proof against
+	// the peer, since two transfers can share a tag.
+	failedFillHolds = 10 * time.Second
+	// parentWaitMax is how long a block waits for a parent that is still being filled.
+	parentWaitMax = 2 * time.Second
+)
+
+// outline is a work block as it is gossiped. Nothing commits to its tags, so unlike a beacon
+// block it is passed on only once they have proved true.
+type outline struct {
+	Block ledger.Block // Without its transfers, if there are tags.
+	Tags  []ledger.Tag `ssz-max:"16384"`
 }
 
-func (s *Set) receiveBlock(_ context.Context, from p2p.PeerID, message []byte) p2p.Verdict {
-	at := s.chain.Status()
-	if at.Phase == handoff.PhaseStaked {
+// Publish gossips a work block that this node has mined and imported.
+func (s *Set) Publish(ctx context.Context, block *ledger.Block) error {
+	var o outline
+	if o.Block, o.Tags = short.Shorten(s.chain.ChainID(), block); len(o.Tags) > 0 {
+		s.exchange.Offer(block)
+	}
+	return s.blocks.Publish(ctx, wire.MustMarshal(&o))
+}
+
+func (s *Set) receiveBlock(ctx context.Context, from p2p.PeerID, message []byte) p2p.Verdict {
+	if s.chain.Status().Phase == handoff.PhaseStaked {
 		return p2p.Ignore
 	}
-	block := new(ledger.Block)
-	header := &block.Header
-	if wire.Unmarshal(message, block) != nil || header.Kind != ledger.KindWork || !work.Sealed(header.Hash(), header.Difficulty) {
+	o := new(outline)
+	header := &o.Block.Header
+	if wire.Unmarshal(message, o) != nil || short.Check(&o.Block, o.Tags) != nil ||
+		header.Kind != ledger.KindWork || !work.Sealed(header.Hash(), header.Difficulty) {
 		return p2p.Reject
 	}
-	rule := s.chain.Rule()
-	switch {
-	case rule.Shadow(header) || !s.chain.Contends(header):
+	if s.chain.Rule().Shadow(header) || !s.chain.Contends(header) {
 		return p2p.Ignore // Before its signatures are checked: a chain that cannot win must cost us nothing.
-	case !s.chain.Has(header.Parent):
-		if rule.Terminal(header) || header.TotalWork > at.Head.TotalWork {
-			s.noteOrphan(from, header.Ref())
+	}
+	parentJudged := s.judged(header.Parent)
+	if parentJudged == nil && !s.chain.Has(header.Parent) {
+		s.noteOrphan(from, header)
+		return p2p.Ignore
+	}
+	done := s.beginJudging(header.Hash())
+	block, err := s.fill(ctx, from, o)
+	if err != nil {
+		done()
+		s.noteOrphan(from, header)
+		await(ctx, nil, failedFillHolds)
+		return p2p.Ignore
+	}
+	defer done()
+	if parentJudged != nil {
+		await(ctx, parentJudged, parentWaitMax)
+	}
+	return s.importGossiped(from, block)
+}
+
+// fill returns the block of an outline. If that has tags, they are the block's own.
+func (s *Set) fill(ctx context.Context, from p2p.PeerID, o *outline) (*ledger.Block, error) {
+	if len(o.Tags) == 0 {
+		return &o.Block, nil
+	}
+	hash := o.Block.Header.Hash()
+	if s.chain.Block(hash) == nil {
+		block, err := s.exchange.Begin(short.Job{
+			Outline: &o.Block, Tags: o.Tags, Sender: from, Needless: func() bool { return s.chain.Has(hash) },
+		})(ctx)
+		if err == nil {
+			return block, block.CheckBody()
 		}
+	}
+	// It may have been fetched whole, and those beyond this node still need to hear of it.
+	held, block := s.chain.Block(hash), o.Block
+	if held == nil || !slices.Equal(held.Tags(s.chain.ChainID()), o.Tags) {
+		return nil, short.ErrUnfilled
+	}
+	block.Body.Transfers = held.Body.Transfers
+	err := block.CheckBody()
+	if err == nil {
+		s.exchange.Offer(held)
+	}
+	return &block, err
+}
+
+func (s *Set) importGossiped(from p2p.PeerID, block *ledger.Block) p2p.Verdict {
+	header := &block.Header
+	if !s.chain.Has(header.Parent) {
+		s.noteOrphan(from, header)
 		return p2p.Ignore
 	}
 	switch err := s.chain.Import(block); {
@@ -50,11 +120,44 @@ func (s *Set) receiveBlock(_ context.Context, from p2p.PeerID, message []byte) p
 	}
 }
 
-func (s *Set) noteOrphan(from p2p.PeerID, block ledger.Ref) {
+// judged returns a channel that closes when a gossiped block has been dealt with, or nil if none is in hand.
+func (s *Set) judged(block wire.Hash) <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.judging[block]
+}
+
+func (s *Set) beginJudging(block wire.Hash) (done func()) {
+	judged := make(chan struct{})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.judging[block] = judged
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if close(judged); s.judging[block] == judged {
+			delete(s.judging, block)
+		}
+	}
+}
+
+func await(ctx context.Context, signal <-chan struct{}, longest time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-signal:
+	case <-time.After(longest):
+	}
+}
+
+// noteOrphan has a block that gossip could not deliver fetched whole, if it matters.
+func (s *Set) noteOrphan(from p2p.PeerID, header *ledger.Header) {
+	if !s.chain.Rule().Terminal(header) && header.TotalWork <= s.chain.Head().TotalWork {
+		return
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if peer, found := s.peers[from]; found {
-		peer.Orphan = block
+		peer.Orphan = header.Ref()
 		s.peers[from] = peer
 		s.signal()
 	}

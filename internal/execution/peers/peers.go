@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/internal/short"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -29,8 +30,10 @@ const (
 
 // Config is what a Set needs.
 type Config struct {
-	Host   *p2p.Host
-	Chain  *chain.Chain
+	Host  *p2p.Host
+	Chain *chain.Chain
+	// Short fills the blocks that come without their transfers. It is on the same host.
+	Short  *short.Exchange
 	Logger *slog.Logger
 }
 
@@ -38,7 +41,7 @@ type Config struct {
 type Peer struct {
 	ID p2p.PeerID
 	Status
-	// Orphan is the last block that it gossiped which mattered, and whose parent was unknown.
+	// Orphan is the last block that it gossiped which mattered, and whose parent or transfers were unknown.
 	Orphan ledger.Ref
 }
 
@@ -56,11 +59,14 @@ type Set struct {
 	log      *slog.Logger
 	statuses *p2p.Stream
 	blocks   *p2p.Topic
+	exchange *short.Exchange
 	changed  chan struct{}
 
 	mu    sync.Mutex // Guards the fields below.
 	peers map[p2p.PeerID]Peer
-	own   []byte // Our status as last announced.
+	// judging holds the gossiped blocks in hand, as many as the topic allows.
+	judging map[wire.Hash]chan struct{}
+	own     []byte // Our status as last announced.
 	// digest is that of settings. Working it out hashes every validator.
 	digest           wire.Hash
 	settings         *network.Handoff
@@ -71,7 +77,7 @@ type Set struct {
 func New(config Config) (*Set, error) {
 	s := &Set{
 		host: config.Host, chain: config.Chain, log: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		changed: make(chan struct{}, 1), peers: map[p2p.PeerID]Peer{},
+		exchange: config.Short, changed: make(chan struct{}, 1), peers: map[p2p.PeerID]Peer{}, judging: map[wire.Hash]chan struct{}{},
 	}
 	s.statuses = s.host.Stream(p2p.StreamConfig{
 		Name: "status/1", MessageBytesMax: statusBytesMax, QueueBytesMax: statusBytesMax,
@@ -79,7 +85,8 @@ func New(config Config) (*Set, error) {
 	})
 	var err error
 	s.blocks, err = s.host.Join(p2p.TopicConfig{
-		Name: "work-blocks/1", MessageBytesMax: ledger.BlockBytesMax, PerSecond: 20, Burst: 100, Handle: s.receiveBlock,
+		Name: "work-blocks/2", MessageBytesMax: short.BytesMax, PerSecond: 20, Burst: 100,
+		JudgingPerPeerMax: judgingPerPeerMax, Handle: s.receiveBlock,
 	})
 	if err != nil {
 		return nil, err

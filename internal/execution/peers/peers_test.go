@@ -2,17 +2,25 @@ package peers
 
 import (
 	"bytes"
+	"context"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/internal/short"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-func newSet(t testing.TB, node *chaintest.Node) *Set {
-	set, err := New(Config{Host: p2ptest.New(t, p2ptest.Config()), Chain: node.Chain})
+func newSet(t testing.TB, node *chaintest.Node, pool ...ledger.Transfer) *Set {
+	host := p2ptest.New(t, p2ptest.Config())
+	set, err := New(Config{Host: host, Chain: node.Chain, Short: short.New(short.Config{
+		Host: host, ChainID: node.ChainID(), Patience: 500 * time.Millisecond,
+		Find: func(context.Context, *ledger.Search) ([]ledger.Transfer, error) { return pool, nil },
+	})})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -26,7 +34,7 @@ func TestWhichGossipedBlocksAreRelayedAndWhichAreBlamed(t *testing.T) {
 	set := newSet(t, node)
 	want := func(what string, block *ledger.Block, verdict p2p.Verdict) {
 		t.Helper()
-		if got := set.receiveBlock(t.Context(), "peer", wire.MustMarshal(block)); got != verdict {
+		if got := set.receiveBlock(t.Context(), "peer", wire.MustMarshal(&outline{Block: *block})); got != verdict {
 			t.Errorf("%s: verdict %d, want %d", what, got, verdict)
 		}
 	}
@@ -54,22 +62,69 @@ func TestAGossipedBlockFarBehindTheHeadIsNotStored(t *testing.T) {
 	maker.Take(mined...)
 	set := newSet(t, node)
 	cheap, rival := maker.Make(ledger.KindWork, mined[0], 8*chaintest.BlockTimeMs), maker.Mine(mined[55])
-	if verdict := set.receiveBlock(t.Context(), "peer", wire.MustMarshal(cheap)); verdict != p2p.Ignore || node.Has(cheap.Header.Hash()) {
+	if verdict := set.receiveBlock(t.Context(), "peer", wire.MustMarshal(&outline{Block: *cheap})); verdict != p2p.Ignore || node.Has(cheap.Header.Hash()) {
 		t.Errorf("a block 59 behind: verdict %d, stored: %t", verdict, node.Has(cheap.Header.Hash()))
 	}
-	if verdict := set.receiveBlock(t.Context(), "peer", wire.MustMarshal(rival)); verdict != p2p.Accept {
+	if verdict := set.receiveBlock(t.Context(), "peer", wire.MustMarshal(&outline{Block: *rival})); verdict != p2p.Accept {
 		t.Errorf("a block 3 behind: verdict %d", verdict)
+	}
+}
+
+// largeBlock mines a block that goes short.
+func largeBlock(network *chaintest.Network, maker *chaintest.Node) (block *ledger.Block, o outline) {
+	transfers := make([]ledger.Transfer, short.CarriedMax+1)
+	for i := range transfers {
+		transfers[i] = network.Pay(0, network.Address(1), 1)
+	}
+	block = maker.Mine(maker.GenesisBlock(), transfers...)
+	o.Block, o.Tags = short.Shorten(maker.ChainID(), block)
+	return block, o
+}
+
+// receiveNow does not wait for peers, or sit out a failure.
+func (s *Set) receiveNow(message []byte) p2p.Verdict {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return s.receiveBlock(ctx, "peer", message)
+}
+
+func TestAShortBlockIsRelayedOnlyWithItsOwnTags(t *testing.T) {
+	network := chaintest.NewNetwork(t)
+	node := network.Node(nil)
+	block, genuine := largeBlock(network, network.Node(nil))
+	set := newSet(t, node, block.Body.Transfers...)
+	set.peers["peer"] = Peer{}
+	poisoned := outline{Block: genuine.Block, Tags: slices.Clone(genuine.Tags)}
+	slices.Reverse(poisoned.Tags)
+
+	if _, err := set.fill(t.Context(), "peer", &poisoned); err == nil {
+		t.Error("false tags made a block")
+	}
+	if verdict := set.receiveNow(wire.MustMarshal(&poisoned)); verdict != p2p.Ignore || set.peers["peer"].Orphan != block.Header.Ref() {
+		t.Errorf("false tags: verdict %d, and %s is to be fetched whole", verdict, set.peers["peer"].Orphan)
+	}
+	if verdict := set.receiveBlock(t.Context(), "peer", wire.MustMarshal(&genuine)); verdict != p2p.Accept {
+		t.Errorf("the true tags after that: verdict %d", verdict)
+	}
+	node.WantHead(block)
+	for want, o := range map[p2p.Verdict]*outline{p2p.Ignore: &poisoned, p2p.Accept: &genuine, p2p.Reject: {Block: *block}} {
+		if verdict := set.receiveNow(wire.MustMarshal(o)); verdict != want {
+			t.Errorf("once the block is held: verdict %d, want %d", verdict, want)
+		}
 	}
 }
 
 func FuzzReceiveBlock(f *testing.F) {
 	network := chaintest.NewNetwork(f)
 	maker, node := network.Node(nil), network.Node(nil)
-	f.Add(wire.MustMarshal(maker.Mine(maker.GenesisBlock(), network.Pay(0, network.Address(1), 5))))
-	set := newSet(f, node)
+	large, shortened := largeBlock(network, maker)
+	node.Take(large)
+	f.Add(wire.MustMarshal(&shortened))
+	f.Add(wire.MustMarshal(&outline{Block: *maker.Mine(large, network.Pay(0, network.Address(1), 5))}))
+	set, genuine := newSet(f, node), wire.MustMarshal(&shortened)
 	f.Fuzz(func(t *testing.T, message []byte) {
-		var block ledger.Block
-		if set.receiveBlock(t.Context(), "peer", message) == p2p.Accept && (wire.Unmarshal(message, &block) != nil || block.CheckBody() != nil) {
+		var o outline
+		if set.receiveNow(message) == p2p.Accept && !bytes.Equal(message, genuine) && (wire.Unmarshal(message, &o) != nil || o.Block.CheckBody() != nil) {
 			t.Fatal("relayed a broken block")
 		}
 	})

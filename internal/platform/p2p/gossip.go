@@ -50,8 +50,12 @@ type TopicConfig struct {
 	// Defaults: 200, 1000.
 	PerSecond float64
 	Burst     int
+	// JudgingPerPeerMax, if set, limits the messages of one peer that Handle has at a time. More are
+	// dropped unseen, so that another peer can still bring them.
+	JudgingPerPeerMax int
 	// Handle receives each new message from a peer, and may keep it. The
 	// message travels on only when Handle returns Accept. Calls are concurrent.
+	// Its context lasts until the host closes.
 	Handle func(ctx context.Context, from PeerID, message []byte) Verdict
 }
 
@@ -111,7 +115,7 @@ func (h *Host) Join(config TopicConfig) (*Topic, error) {
 		host:       h,
 		config:     config,
 		allowances: newAllowances(cmp.Or(config.PerSecond, 200), cmp.Or(config.Burst, 1000)),
-		backlog:    backlog{bytesOf: map[PeerID]int{}},
+		backlog:    backlog{bytesOf: map[PeerID]int{}, messageBytesMin: backlogPeerBytes / cmp.Or(config.JudgingPerPeerMax, backlogPeerBytes)},
 		count:      h.metrics.countersFor(config.Name),
 	}
 	h.mu.Lock()
@@ -199,8 +203,9 @@ func (t *Topic) judge(ctx context.Context, from PeerID, message *pubsub.Message)
 		return pubsub.ValidationAccept
 	}
 	t.allowances.of(from).Reserve() // Only news is charged. What got past the sieve meanwhile becomes a debt.
-	t.backlog.add(from, len(message.GetData()))
-	defer t.backlog.add(from, -len(message.GetData()))
+	weight := max(len(message.GetData()), t.backlog.messageBytesMin)
+	t.backlog.add(from, weight)
+	defer t.backlog.add(from, -weight)
 	if !t.host.handlers.enter(ctx) {
 		t.count.dropped.Inc()
 		return pubsub.ValidationIgnore
@@ -209,7 +214,7 @@ func (t *Topic) judge(ctx context.Context, from PeerID, message *pubsub.Message)
 	t.count.received.Inc()
 	verdict := Reject
 	if len(message.GetData()) <= t.config.MessageBytesMax {
-		verdict = t.config.Handle(ctx, from, message.GetData())
+		verdict = t.config.Handle(t.host.life, from, message.GetData())
 	}
 	switch verdict {
 	case Accept:
@@ -225,6 +230,8 @@ func (t *Topic) judge(ctx context.Context, from PeerID, message *pubsub.Message)
 // backlog counts the bytes that are being judged. It can overshoot by what has passed the sieve and
 // is still in the library's queue, but that queue only starts goroutines, and never waits for one.
 type backlog struct {
+	messageBytesMin int // What a message counts for at least.
+
 	mu         sync.Mutex
 	bytesOf    map[PeerID]int
 	totalBytes int

@@ -1,0 +1,63 @@
+package engine
+
+import (
+	"context"
+	"iter"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// rivalsMax is the most blocks of the tip's chain that one search reads.
+const rivalsMax = 4
+
+// Waiting yields every transfer in the pool with its id, the likeliest to be in a block first.
+type Waiting func() iter.Seq2[wire.Hash, *ledger.Transfer]
+
+// FindTransfers looks in the pool, and then in the blocks that have taken transfers from it but
+// are no ancestors of the one in question. In that order, none is missed by moving meanwhile.
+func (e *Engine) FindTransfers(_ context.Context, search *ledger.Search) ([]ledger.Transfer, error) {
+	block, wanted := search.Header.Hash(), make(map[ledger.Tag]struct{}, len(search.Tags))
+	for _, tag := range search.Tags {
+		wanted[tag] = struct{}{}
+	}
+	found := make([]ledger.Transfer, 0, len(wanted))
+	for _, source := range []iter.Seq2[wire.Hash, *ledger.Transfer]{e.waiting(), e.inRivalsOf(&search.Header)} {
+		for id, transfer := range source {
+			tag := ledger.TagOf(block, id, &transfer.Signature)
+			if _, ok := wanted[tag]; ok {
+				delete(wanted, tag)
+				found = append(found, *transfer)
+			}
+			if len(wanted) == 0 {
+				return found, nil
+			}
+		}
+	}
+	return found, nil
+}
+
+// inRivalsOf yields the transfers of the tip's chain, back to where a block's own chain leaves it.
+func (e *Engine) inRivalsOf(header *ledger.Header) iter.Seq2[wire.Hash, *ledger.Transfer] {
+	return func(yield func(wire.Hash, *ledger.Transfer) bool) {
+		first := *header
+		for range rivalsMax {
+			parent, known := e.chain.Header(first.Parent)
+			if !known || e.chain.HashAt(parent.Height) == first.Parent {
+				break
+			}
+			first = parent
+		}
+		for ahead := range uint64(rivalsMax) {
+			rival := e.chain.Block(e.chain.HashAt(first.Height + ahead))
+			if rival == nil {
+				return
+			}
+			for i := range rival.Body.Transfers {
+				if t := &rival.Body.Transfers[i]; !yield(t.ID(e.chain.ChainID()), t) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,39 @@
+package engine
+
+import (
+	"iter"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+func (s *scene) waiting() iter.Seq2[wire.Hash, *ledger.Transfer] {
+	return func(yield func(wire.Hash, *ledger.Transfer) bool) {
+		for i := range s.pool {
+			if !yield(s.pool[i].ID(s.node.ChainID()), &s.pool[i]) {
+				return
+			}
+		}
+	}
+}
+
+func TestTransfersAreFoundInThePoolAndInRivalBlocks(t *testing.T) {
+	s := newScene(t)
+	pay := func(amount ledger.Amount) ledger.Transfer { return s.net.Pay(0, s.net.Address(1), amount) }
+	pooled, early, late, unheard, resigned := pay(1), pay(2), pay(3), pay(4), pay(5)
+	ours := s.mineOut(chaintest.Last(s.trunk), chaintest.BlockTimeMs, early)
+	theirs := s.mineOut(chaintest.Last(s.trunk), chaintest.BlockTimeMs+1)
+	head := s.peer.Propose(chaintest.Last(ours), late)
+	s.node.Take(append(append(ours, theirs...), head)...)
+	s.node.MustFollow(head, nil)
+	block := s.peer.Propose(chaintest.Last(theirs), pooled, early, late, unheard, resigned)
+	resigned.Signature[0]++
+	s.pool = []ledger.Transfer{resigned, pay(6), pooled}
+
+	found, err := s.engine.FindTransfers(t.Context(), &ledger.Search{Header: block.Header, Tags: block.Tags(s.node.ChainID())})
+	if err != nil || len(found) != 3 || found[0].Amount != 1 || found[1].Amount != 2 || found[2].Amount != 3 {
+		t.Errorf("found %+v, %v", found, err)
+	}
+}

@@ -1,0 +1,40 @@
+package beacon
+
+import (
+	"fmt"
+
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// Outline is a block as it is gossiped. It is never stored, and nothing else is hashed from it.
+type Outline struct {
+	// Block lacks its payload's transfers, if there are tags.
+	Block Block
+	Tags  []ledger.Tag `ssz-max:"16384"`
+	// Seal is the proposer's signature over [Outline.Root], or zero if the block is whole. No header
+	// commits to the tags, so without it whoever passed them on could change them.
+	Seal bls.Signature
+}
+
+// Whole reports whether the outline is all of the block.
+func (o *Outline) Whole() bool { return len(o.Tags) == 0 }
+
+// Root returns the bytes that the proposer signs to seal the outline. They cover all but the seal.
+func (o *Outline) Root(id ID) wire.Hash {
+	return wire.Sum("larchmont/outline/v1", id[:], wire.MustMarshal(&Outline{Block: o.Block, Tags: o.Tags}))
+}
+
+// Outline verifies that the proposer named in a short block sealed it, and that it agrees with its
+// header as far as can be told without the transfers.
+func (c Checker) Outline(o *Outline) error {
+	header, payload := &o.Block.Header, o.Block.Payload()
+	if payload == nil || payload.Header.Hash() != header.Payload || o.Block.Body.Hash() != header.BodyHash {
+		return ErrWrongBody
+	}
+	if !c.Scheme.SignedBy(header.Proposer, o.Root(c.BeaconID), o.Seal) {
+		return fmt.Errorf("the outline of block %s: %w", header.Ref(), ErrBadSignature)
+	}
+	return nil
+}
