@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,7 +18,6 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
-	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const failureLogInterval = time.Second
@@ -43,8 +43,14 @@ type Config struct {
 type Server struct {
 	Config
 
-	waiters  waiters
-	turns    *turns
+	clients    *clients
+	places     *places
+	reentrance *reentrance // Set by Serve.
+	held       *heldCalls
+	turns      *turns
+	bulkyTurns *turns
+	unsent     unsent
+
 	failures rate.Sometimes
 	scrape   http.Handler
 	answers  *prometheus.CounterVec
@@ -55,10 +61,14 @@ type Server struct {
 func New(config Config) *Server {
 	metrics := promauto.With(config.Metrics)
 	s := &Server{
-		Config:   config,
-		waiters:  waiters{byID: map[wire.Hash]*wakeup{}},
-		turns:    newTurns(),
-		failures: rate.Sometimes{Interval: failureLogInterval},
+		Config:  config,
+		clients: newClients(config.Limits),
+		places:  newPlaces(config.Limits.ConnectionsMax),
+		held:    newHeldCalls(),
+		// A line that is full leaves half of the places for saying busy.
+		turns:      newTurns(turnsPerCore*runtime.GOMAXPROCS(0), (config.Limits.ConnectionsMax+1)/2, turnPatience),
+		bulkyTurns: newTurns(1, config.Limits.ConnectionsMax, writeTimeout),
+		failures:   rate.Sometimes{Interval: failureLogInterval},
 		// A compressor would hold most of a megabyte to shrink a few kilobytes.
 		scrape: promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError, DisableCompression: true}),
 		answers: metrics.NewCounterVec(prometheus.CounterOpts{
@@ -69,8 +79,10 @@ func New(config Config) *Server {
 			Buckets: []float64{1, 2, 3, 4, 5, 6, 8, 10, 15, 20, 30, 60, 120},
 		}),
 	}
-	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "larchmont_api_awaited_transfers", Help: "Transfers that open calls are waiting on."},
-		func() float64 { return float64(s.waiters.len()) })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "larchmont_api_awaited_transfers", Help: "Calls that are held until a transfer is final."},
+		func() float64 { return float64(s.held.len()) })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "larchmont_api_connections", Help: "Clients' connections, besides those of held calls."},
+		func() float64 { return float64(s.places.len()) })
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "larchmont_ready", Help: "1 while /readyz answers 200."}, func() float64 {
 		if s.whyNotReady() != "" {
 			return 0

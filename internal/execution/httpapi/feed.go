@@ -66,20 +66,16 @@ func (s *Server) getFeed(w http.ResponseWriter, r *http.Request) error {
 	if r.Method == http.MethodGet && strings.Contains(r.Header.Get("Accept"), eventStream) {
 		return s.stream(w, r, address, from)
 	}
-	feed, _, err := s.page(r, address, from, limit)
-	if err != nil {
-		return err
-	}
-	return writeJSON(w, http.StatusOK, feed)
+	return s.serveBulky(r, func(reply http.ResponseWriter, _ *http.Request) error {
+		feed, _, err := s.page(address, from, limit)
+		if err != nil {
+			return err
+		}
+		return writeJSON(reply, http.StatusOK, feed)
+	}, func(reply *draft) { reply.sendTo(w) })
 }
 
-// page takes its own turn among the client's bulky calls, which a stream must not hold while idle.
-func (s *Server) page(r *http.Request, address ledger.Address, from chain.Cursor, limit int) (feed *rest.Feed, next chain.Cursor, err error) {
-	release, err := clientOf(r).takeBulkyTurn(r.Context())
-	if err != nil {
-		return nil, from, err
-	}
-	defer release()
+func (s *Server) page(address ledger.Address, from chain.Cursor, limit int) (feed *rest.Feed, next chain.Cursor, err error) {
 	page, err := s.Chain.Feed(address, from, limit)
 	if err != nil {
 		return nil, from, refusal(err)
@@ -115,31 +111,44 @@ func feedEntry(from *chain.Entry) rest.FeedEntry {
 // stream sends the feed as server-sent events. A refusal at the start is an ordinary error answer;
 // a later one is the stream's last event.
 func (s *Server) stream(w http.ResponseWriter, r *http.Request, address ledger.Address, from chain.Cursor) error {
-	release, err := clientOf(r).streams.take("streams")
+	release, err := s.clients.openStream(clientOf(r))
 	if err != nil {
 		return err
 	}
 	defer release()
-	feed, next, err := s.page(r, address, from, pageEntriesMax)
-	if err != nil {
-		return err
-	}
-	w.Header().Set("Content-Type", eventStream)
-	w.Header().Set("X-Accel-Buffering", "no")
-	w.Header()["Cache-Control"] = noStore
-	for send(w, events(feed)) {
-		if !feed.HasMore {
-			s.awaitFinalized(r.Context(), next.Height)
-		}
-		if feed, next, err = s.page(r, address, next, pageEntriesMax); err == nil {
+	var begun, more, reading bool
+	compose := func(reply http.ResponseWriter, _ *http.Request) error {
+		feed, next, err := s.page(address, from, pageEntriesMax)
+		if err == nil && begun {
 			err = s.checkFollowing(r.Context(), feed)
 		}
-		if err != nil {
+		if err == nil {
+			from, more = next, feed.HasMore
+			_, err = reply.Write(events(feed))
+		}
+		return err
+	}
+	deliver := func(reply *draft) {
+		if !begun {
+			w.Header().Set("Content-Type", eventStream)
+			w.Header().Set("X-Accel-Buffering", "no")
+			w.Header()["Cache-Control"] = noStore
+		}
+		begun, reading = true, send(w, reply.body)
+	}
+	for {
+		switch err := s.serveBulky(r, compose, deliver); {
+		case err != nil && !begun:
+			return err
+		case err != nil:
 			send(w, appendEvent(nil, rest.EventProblem, "", s.problemOf("getFeed", err)))
-			break
+			return nil
+		case !reading:
+			return nil
+		case !more:
+			s.awaitFinalized(r.Context(), from.Height)
 		}
 	}
-	return nil
 }
 
 // checkFollowing ends a stream that has run dry on a node that has lost the head. Its silence

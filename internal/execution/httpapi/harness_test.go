@@ -75,7 +75,7 @@ type options struct {
 
 // startNode returns a node that has not caught up.
 func startNode(t *testing.T, change func(*options)) *node {
-	o := options{limits: home.API{WaitsMax: 1000, StreamsMax: 4}, poolMax: 1000}
+	o := options{limits: home.API{ConnectionsMax: 512, WaitsMax: 1000, StreamsMax: 4}, poolMax: 1000}
 	if change != nil {
 		change(&o)
 	}

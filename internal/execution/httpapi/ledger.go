@@ -26,7 +26,7 @@ func (s *Server) getAccount(w http.ResponseWriter, r *http.Request) error {
 	}
 	var balance ledger.Amount
 	var label chain.Label
-	err = s.turns.take(func() (err error) {
+	err = s.turns.take(r.Context(), func() (err error) {
 		balance, label, err = s.balance(query(r, "at"), address)
 		return err
 	})

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -30,7 +31,7 @@ func TestOpenWaitsAndStreamsAreLimited(t *testing.T) {
 	second, _ := n.sign(nil)
 	waiting := make(chan reply)
 	go func() { waiting <- n.post(first, "?wait=5m") }()
-	n.eventually("the call waits", func() bool { return n.waiters.len() == 1 })
+	n.eventually("the call waits", func() bool { return n.held.len() == 1 })
 	n.post(second, "?wait=5m").wantProblem(429, rest.CodeBusy)
 	n.post(second, "").wantStatus(202, "pending")
 
@@ -52,15 +53,16 @@ func TestAFullPoolIsBusy(t *testing.T) {
 
 func TestCallsTakeTurnsAndTooLongAQueueIsBusy(t *testing.T) {
 	n := stakedNode(t, nil)
+	n.turns.patience = time.Hour
 	transfer, id := n.sign(nil)
 	var calls sync.WaitGroup
 	var working atomic.Int64
 	finish := make(chan struct{})
-	for range queuedMax {
-		calls.Go(func() { _ = n.turns.take(func() error { working.Add(1); <-finish; return nil }) })
+	for range n.turns.queuedMax {
+		calls.Go(func() { _ = n.turns.take(t.Context(), func() error { working.Add(1); <-finish; return nil }) })
 	}
 	n.eventually("all have a turn or wait for one", func() bool {
-		return n.turns.queued.Load() == queuedMax && working.Load() == int64(cap(n.turns.working))
+		return n.turns.queued.Load() == n.turns.queuedMax && working.Load() == int64(cap(n.turns.working))
 	})
 	n.post(transfer, "").wantProblem(429, rest.CodeBusy)
 	n.get(byID(id)+"?wait=5m").wantProblem(429, rest.CodeBusy)
@@ -72,19 +74,53 @@ func TestCallsTakeTurnsAndTooLongAQueueIsBusy(t *testing.T) {
 	n.post(transfer, "").wantStatus(202, "pending")
 }
 
-func TestOneSiteCannotTakeEveryConnection(t *testing.T) {
-	cs := newClients(home.API{WaitsMax: 20_000})
-	site := func(host string) netip.Addr { return clientAddress(&net.TCPAddr{IP: net.ParseIP(host)}) }
-	hog := cs.connect(site("2001:db8::1"))
-	for cs.connect(site("2001:db8::2")) != nil {
+func TestACallThatWaitsTooLongForItsTurnIsBusy(t *testing.T) {
+	line := newTurns(1, 10, time.Millisecond)
+	err := line.take(t.Context(), func() error {
+		return line.take(t.Context(), func() error { return nil })
+	})
+	if !hasCode(err, rest.CodeBusy) || line.queued.Load() != 0 || len(line.working) != 0 {
+		t.Errorf("%v, with %d left in line", err, line.queued.Load())
 	}
-	if cs.connect(site("2001:db8::3")) != nil || cs.connect(site("192.0.2.1")) == nil {
-		t.Fatal("the site's addresses must share one limit, and leave room for others")
+}
+
+func TestTheAddressesOfOneSiteAreOneClient(t *testing.T) {
+	cs := newClients(home.API{})
+	connect := func(host string) *client { return cs.connect(clientAddress(&net.TCPAddr{IP: net.ParseIP(host)})) }
+	site := connect("2001:db8::1")
+	cs.disconnect(site)
+	if connect("2001:db8::2") != site || connect("2001:db8:1::1") == site {
+		t.Error("a site's addresses must share one client, across connections, and no others")
 	}
-	cs.disconnect(site("2001:db8::1"), hog)
-	if cs.connect(site("2001:db8::1")) != hog {
-		t.Error("a closed connection was not given back")
+}
+
+func TestLongAnswersThatNobodyReadsAreBounded(t *testing.T) {
+	const largestBlockBytes = 5 << 20
+	var u unsent
+	var releases []func()
+	for {
+		release, err := u.reserve(largestBlockBytes)
+		if err != nil {
+			break
+		}
+		releases = append(releases, release)
 	}
+	if _, err := u.reserve(64 << 10); err != nil || len(releases) != 3 {
+		t.Fatalf("after %d blocks, a page: %v", len(releases), err)
+	}
+
+	n := stakedNode(t, nil)
+	n.unsent.mu.Lock()
+	n.unsent.bytes = unsentBytesMax
+	n.unsent.mu.Unlock()
+	for range 100 {
+		transfer, _ := n.sign(nil)
+		n.post(transfer, "")
+	}
+	n.finalize(n.propose())
+	n.get("/v1/blocks/finalized").wantProblem(429, rest.CodeBusy)
+	n.get(feedPath(shop)).wantProblem(429, rest.CodeBusy)
+	decode[rest.Block](n.get("/v1/blocks/1"), 200)
 }
 
 func TestNothingPrivateIsReachable(t *testing.T) {
@@ -108,13 +144,24 @@ func TestBrowsersMayCallFromAnyPage(t *testing.T) {
 	}
 }
 
-func TestAFewSitesThatTakeAllTheyCanLeaveOthersAWayIn(t *testing.T) {
-	cs := newClients(home.DefaultSettings().API)
-	for site := range byte(100) {
-		for cs.connect(netip.AddrFrom4([4]byte{192, 0, 2, site})) != nil {
+func TestAFewSitesThatTakeAllTheWaitsTheyCanLeaveOthersSome(t *testing.T) {
+	settings := home.DefaultSettings().API
+	cs := newClients(settings)
+	takeAll := func(site int) (taken int) {
+		for c := cs.connect(netip.AddrFrom4([4]byte{10, 0, byte(site >> 8), byte(site)})); cs.openWait(c) == nil; {
+			taken++
+		}
+		return taken
+	}
+	for site := range 200 {
+		if takeAll(site) == 0 {
+			t.Fatalf("%d addresses left no wait for anyone else", site)
 		}
 	}
-	if cs.connect(netip.AddrFrom4([4]byte{198, 51, 100, 1})) == nil {
-		t.Error("100 addresses shut everyone else out")
+	for site := range 1000 {
+		takeAll(200 + site)
+	}
+	if open := cs.waits.Load(); open != int64(settings.WaitsMax+reserveWaits) {
+		t.Errorf("%d waits are open", open)
 	}
 }

@@ -27,7 +27,7 @@ type cost uint8
 const (
 	ordinary cost = iota
 	free          // Never refused, since health checks depend on it.
-	bulky         // Reads whole blocks.
+	bulky         // Reads whole blocks, or has a long answer.
 )
 
 type parameter struct {
@@ -73,7 +73,7 @@ func (s *Server) routes() []route {
 
 func (s *Server) transferRoutes() []route {
 	return []route{{
-		id: "sendTransfer", method: http.MethodPost, path: "/v1/transfers", handle: s.sendTransfer,
+		id: "sendTransfer", method: http.MethodPost, path: "/v1/transfers", handle: s.mayWait(s.sendTransfer),
 		summary: "Send a transfer",
 		details: "Sending the same transfer again, to any node at any time, is safe and answers with its status. " +
 			"Sign a new one only after a final rejected: no error is a verdict on a correct transfer.",
@@ -88,7 +88,7 @@ func (s *Server) transferRoutes() []route {
 			rest.CodeExpiryTooFar, rest.CodePastExpiry, rest.CodeHistoryUnavailable, rest.CodeSyncing,
 		},
 	}, {
-		id: "getTransfer", method: http.MethodGet, path: "/v1/transfers/{id}", handle: s.getTransfer,
+		id: "getTransfer", method: http.MethodGet, path: "/v1/transfers/{id}", handle: s.mayWait(s.getTransfer),
 		summary:    "Read a transfer's status",
 		details:    "unknown_transfer is no verdict. To learn the fate of a transfer that no node remembers, send it again.",
 		parameters: []parameter{idParameter, waitParameter},

@@ -13,10 +13,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
@@ -33,36 +32,38 @@ const (
 
 // Serve answers clients until ctx ends. Waiting calls are then given their status as it stands.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	ctx, cancel := context.WithCancel(ctx)
-	var follower sync.WaitGroup
-	defer follower.Wait()
-	defer cancel()
-	follower.Go(func() { s.followFinality(ctx) })
-
+	sockets, isTCP := listener.(*net.TCPListener)
+	if !isTCP {
+		return fmt.Errorf("the HTTP API is served over TCP, not on a %T", listener)
+	}
+	s.reentrance = newReentrance(listener.Addr())
+	parts, ctx := errgroup.WithContext(ctx)
 	server := &http.Server{
 		Handler:        s.router(),
 		BaseContext:    func(net.Listener) context.Context { return ctx },
-		ConnContext:    withClient,
+		ConnContext:    withConnection,
+		ConnState:      s.places.follow,
 		MaxHeaderBytes: headerBytesMax,
 		ReadTimeout:    readTimeout,
 		IdleTimeout:    idleTimeout,
 		ErrorLog:       slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
 	}
-	stopped := make(chan struct{})
-	stop := context.AfterFunc(ctx, func() {
-		defer close(stopped)
-		grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
-		defer cancel()
-		if server.Shutdown(grace) != nil {
-			_ = server.Close()
-		}
-	})
-	err := server.Serve(limitedListener{Listener: listener, clients: newClients(s.Limits)})
-	if stop() {
-		return errors.Join(fmt.Errorf("serve the HTTP API: %w", err), server.Close())
+	for _, door := range []net.Listener{entrance{sockets, s.clients, s.places}, s.reentrance} {
+		parts.Go(func() error {
+			if err := server.Serve(door); !errors.Is(err, http.ErrServerClosed) {
+				return fmt.Errorf("serve the HTTP API: %w", err)
+			}
+			return nil
+		})
 	}
-	<-stopped
-	return nil
+	s.answerHeld(ctx)
+	s.places.closeIdle()
+	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	if server.Shutdown(grace) != nil {
+		_ = server.Close()
+	}
+	return parts.Wait()
 }
 
 func (s *Server) router() http.Handler {
@@ -80,7 +81,7 @@ func (s *Server) router() http.Handler {
 	mux.Handle("/", notFound)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Any page may call: nothing here depends on cookies or on who is asking.
-		w.Header()["Access-Control-Allow-Origin"] = anyOrigin
+		w.Header()[allowOriginHeader] = anyOrigin
 		// The router would redirect these, and a redirect is not among our answers.
 		if p := r.URL.Path; path.Clean(p) != p && p != "/dashboard/" || !strings.HasPrefix(p, "/") {
 			notFound(w, r)
@@ -90,6 +91,8 @@ func (s *Server) router() http.Handler {
 	})
 }
 
+const allowOriginHeader = "Access-Control-Allow-Origin"
+
 var (
 	anyOrigin       = []string{"*"}
 	jsonContentType = []string{"application/json"}
@@ -98,22 +101,27 @@ var (
 
 // endpoint wraps a route's handler in all that the routes share.
 func (s *Server) endpoint(at *route) http.Handler {
-	answers := s.answers.MustCurryWith(prometheus.Labels{"call": at.id})
-	succeeded := answers.WithLabelValues("ok")
+	s.answers.WithLabelValues(at.id, succeeded)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodOptions {
 			allowBrowsers(w, at.method)
-			return
+		} else if err := s.call(at, w, r); !errors.Is(err, errHeld) {
+			s.conclude(at.id, w, err)
 		}
-		err := s.call(at, w, r)
-		if err == nil {
-			succeeded.Inc()
-			return
-		}
-		problem := s.problemOf(at.id, err)
-		answers.WithLabelValues(string(problem.Code)).Inc()
-		writeProblem(w, problem)
 	})
+}
+
+const succeeded = "ok"
+
+// conclude counts a call, and answers one that failed.
+func (s *Server) conclude(call string, w http.ResponseWriter, err error) {
+	if err == nil {
+		s.answers.WithLabelValues(call, succeeded).Inc()
+		return
+	}
+	problem := s.problemOf(call, err)
+	s.answers.WithLabelValues(call, string(problem.Code)).Inc()
+	writeProblem(w, problem)
 }
 
 func (s *Server) call(at *route, w http.ResponseWriter, r *http.Request) (err error) {
@@ -126,8 +134,7 @@ func (s *Server) call(at *route, w http.ResponseWriter, r *http.Request) (err er
 		w.Header().Set("Allow", at.method)
 		return rest.NewProblem(rest.CodeMethodNotAllowed, "use %s for this call", at.method)
 	}
-	c := clientOf(r)
-	if at.cost != free && !c.requests.Allow() {
+	if at.cost != free && !clientOf(r).requests.Allow() {
 		return rest.NewProblem(rest.CodeBusy, "your address may make %d requests a second here; slow down, or use another node",
 			s.Limits.RequestsPerSecond)
 	}
@@ -137,11 +144,7 @@ func (s *Server) call(at *route, w http.ResponseWriter, r *http.Request) (err er
 		}
 	}
 	if at.cost == bulky {
-		release, err := c.takeBulkyTurn(r.Context())
-		if err != nil {
-			return err
-		}
-		defer release()
+		return s.serveBulky(r, at.handle, func(reply *draft) { reply.sendTo(w) })
 	}
 	return at.handle(w, r)
 }

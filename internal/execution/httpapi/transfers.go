@@ -1,12 +1,10 @@
 package httpapi
 
 import (
-	"context"
 	"errors"
 	"io"
 	"net/http"
 	"strconv"
-	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/pool"
@@ -16,26 +14,14 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-const (
-	waitMax = 5 * time.Minute
-	// finalizedBlocksMax is the most blocks worth reading to find which waiters a finalization concerns.
-	finalizedBlocksMax = 32
-)
-
-func (s *Server) sendTransfer(w http.ResponseWriter, r *http.Request) error {
-	arrived := time.Now()
-	wait, release, err := openWait(r)
-	if err != nil {
-		return err
-	}
-	defer release()
+func (s *Server) sendTransfer(w http.ResponseWriter, r *http.Request, call *heldCall) error {
 	body, err := readBody(w, r)
 	if err != nil {
 		return err
 	}
 	var status rest.TransferStatus
 	var expiresAtMs uint64
-	err = s.turns.take(func() error {
+	err = s.turns.take(r.Context(), func() error {
 		transfer, problem := rest.DecodeTransfer(body)
 		if problem != nil {
 			return problem
@@ -48,18 +34,21 @@ func (s *Server) sendTransfer(w http.ResponseWriter, r *http.Request) error {
 		status, err = s.submit(checked, expiresAtMs)
 		return err
 	})
-	if err == nil && !status.Final && wait > 0 {
-		if status, err = s.await(r.Context(), status.ID, expiresAtMs, wait); status.Final {
-			s.waited.Observe(time.Since(arrived).Seconds())
-		}
-	}
 	if err != nil {
 		return err
 	}
-	if status.Final {
-		return writeJSON(w, http.StatusOK, &status)
+	if call != nil && !status.Final {
+		call.id, call.expiresAtMs = status.ID, expiresAtMs
+		return s.hold(w, r, call)
 	}
-	return writeJSON(w, http.StatusAccepted, &status)
+	return writeJSON(w, submittedCode(status), &status)
+}
+
+func submittedCode(status rest.TransferStatus) int {
+	if status.Final {
+		return http.StatusOK
+	}
+	return http.StatusAccepted
 }
 
 func readBody(w http.ResponseWriter, r *http.Request) ([]byte, error) {
@@ -138,24 +127,20 @@ func (s *Server) statusOf(id wire.Hash, expiresAtMs uint64) (rest.TransferStatus
 	return status, nil
 }
 
-func (s *Server) getTransfer(w http.ResponseWriter, r *http.Request) error {
+func (s *Server) getTransfer(w http.ResponseWriter, r *http.Request, call *heldCall) error {
 	id, err := parseID(r)
 	if err != nil {
 		return err
 	}
-	wait, release, err := openWait(r)
-	if err != nil {
-		return err
-	}
-	defer release()
 	var status rest.TransferStatus
-	err = s.turns.take(func() (err error) {
+	err = s.turns.take(r.Context(), func() (err error) {
 		status, err = s.statusOf(id, 0)
 		return err
 	})
 	// An unknown transfer may be on its way from another node. A syncing node sends the client on at once.
-	if wait > 0 && !status.Final && (err == nil || hasCode(err, rest.CodeUnknownTransfer)) {
-		status, err = s.await(r.Context(), id, 0, wait)
+	if call != nil && !status.Final && (err == nil || hasCode(err, rest.CodeUnknownTransfer)) {
+		call.id = id
+		return s.hold(w, r, call)
 	}
 	if err != nil {
 		return err
@@ -174,80 +159,6 @@ func parseID(r *http.Request) (wire.Hash, error) {
 		return id, rest.NewProblem(rest.CodeMalformed, "that is not a transfer's id (%v); give 64 lower-case hex digits", err)
 	}
 	return id, nil
-}
-
-// openWait reads ?wait=, and counts the call against its client's open waits.
-func openWait(r *http.Request) (wait time.Duration, release func(), err error) {
-	text := query(r, "wait")
-	if text == "" {
-		return 0, func() {}, nil
-	}
-	if wait, err = time.ParseDuration(text); err != nil || wait < 0 {
-		return 0, nil, rest.NewProblem(rest.CodeMalformed, "wait is %.24q; give a time with its unit, such as 30s", text)
-	}
-	release, err = clientOf(r).waits.take("waits")
-	return min(wait, waitMax), release, err
-}
-
-// await returns the status once it is final, or as it stands when the time is up. It sits out a
-// spell of syncing, which is usually over sooner than the client could start again elsewhere.
-func (s *Server) await(ctx context.Context, id wire.Hash, expiresAtMs uint64, wait time.Duration) (rest.TransferStatus, error) {
-	timer := time.NewTimer(wait)
-	defer timer.Stop()
-	for over := false; ; {
-		woken, cancel := s.waiters.watch(id)
-		status, err := s.statusOf(id, expiresAtMs)
-		if over || status.Final || hasCode(err, rest.CodeHistoryUnavailable) {
-			cancel()
-			return status, err
-		}
-		select {
-		case <-woken:
-		case <-timer.C:
-			over = true
-		case <-ctx.Done():
-			over = true
-		}
-		cancel()
-	}
-}
-
-// followFinality wakes the calls that each finalization concerns, until ctx ends.
-func (s *Server) followFinality(ctx context.Context) {
-	var height uint64
-	for {
-		changed := s.Chain.Changed()
-		if status := s.Chain.Status(); status.Finalized != nil && status.ServesFinal && status.Finalized.Height > height {
-			s.wakeFinalized(height, status.Finalized)
-			height = status.Finalized.Height
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-changed:
-		}
-	}
-}
-
-func (s *Server) wakeFinalized(previous uint64, final *ledger.Header) {
-	if s.waiters.len() == 0 {
-		return
-	}
-	for height := previous + 1; height <= final.Height; height++ {
-		block := s.Chain.Block(s.Chain.HashAt(height))
-		if block == nil || final.Height-previous > finalizedBlocksMax {
-			s.waiters.wake(s.waiters.ids())
-			return
-		}
-		s.waiters.wake(block.Body.IDs(s.Chain.ChainID()))
-	}
-	var expired []wire.Hash
-	for _, id := range s.waiters.ids() {
-		if expiresAtMs, known := s.Pool.Expiry(id); known && expiresAtMs < final.TimeMs {
-			expired = append(expired, id)
-		}
-	}
-	s.waiters.wake(expired)
 }
 
 func (s *Server) getReceipt(w http.ResponseWriter, r *http.Request) error {

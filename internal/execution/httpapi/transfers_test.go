@@ -111,7 +111,7 @@ func TestOnlyFinalizedTimeExpiresATransfer(t *testing.T) {
 	n.post(taken, "").wantStatus(202, "pending")
 	waiting := make(chan reply)
 	go func() { waiting <- n.get(byID(takenID) + "?wait=5m") }()
-	n.eventually("the call waits", func() bool { return n.waiters.len() == 1 })
+	n.eventually("the call waits", func() bool { return n.held.len() == 1 })
 
 	passed := n.propose()
 	n.post(taken, "").wantStatus(202, "pending")
@@ -158,16 +158,26 @@ func TestFinalityWakesJustTheCallsThatItConcerns(t *testing.T) {
 		transfer, _ := n.sign(nil)
 		go func() { replies <- n.post(transfer, "?wait=5m") }()
 	}
-	n.eventually("all calls wait", func() bool { return n.waiters.len() == calls })
+	n.eventually("all calls wait", func() bool { return n.held.len() == calls })
 	block := n.propose()
 
 	// Asking by id may begin before the transfer reaches this node.
 	later, laterID := n.sign(nil)
 	laterReply := make(chan reply)
 	go func() { laterReply <- n.get(byID(laterID) + "?wait=5m") }()
-	untouched, cancel := n.waiters.watch(wire.Hash{7})
-	defer cancel()
-	n.eventually("the early call waits", func() bool { return n.waiters.len() == calls+2 })
+	n.eventually("the early call waits", func() bool { return n.held.len() == calls+1 })
+
+	// Another server's calls are woken with nobody to answer them, which shows which are.
+	watcher := &Server{Config: n.Config, held: newHeldCalls()}
+	concerned := &heldCall{id: block.Body.Transfers[0].ID(n.Chain.ChainID())}
+	for _, call := range []*heldCall{concerned, {id: laterID}} {
+		watcher.held.add(call, time.Hour)
+		defer watcher.held.remove(call)
+	}
+	watcher.wakeFinalized(block.Header.Height-1, &block.Header)
+	if due := watcher.held.takeDue(); len(due) != 1 || due[0] != concerned {
+		t.Errorf("%d calls were woken, want only the one whose transfer is in the block", len(due))
+	}
 
 	n.finalize(block)
 	for range calls {
@@ -176,11 +186,6 @@ func TestFinalityWakesJustTheCallsThatItConcerns(t *testing.T) {
 	n.post(later, "")
 	n.finalize(n.propose())
 	(<-laterReply).wantStatus(200, "finalized finalized")
-	select {
-	case <-untouched:
-		t.Error("a call for another transfer was woken")
-	default:
-	}
 }
 
 func TestAWaitThatEndsGivesTheStatusAsItStands(t *testing.T) {
@@ -193,7 +198,7 @@ func TestAWaitThatEndsGivesTheStatusAsItStands(t *testing.T) {
 
 	waiting := make(chan reply)
 	go func() { waiting <- n.post(transfer, "?wait=5m") }()
-	n.eventually("the call waits", func() bool { return n.waiters.len() == 1 })
+	n.eventually("the call waits", func() bool { return n.held.len() == 1 })
 	n.stop()
 	(<-waiting).wantStatus(202, "included head")
 }

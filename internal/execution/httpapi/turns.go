@@ -1,8 +1,9 @@
 package httpapi
 
 import (
-	"runtime"
+	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
@@ -10,29 +11,47 @@ import (
 const (
 	// turnsPerCore leaves work for a core while one call waits for the disk.
 	turnsPerCore = 2
-	// queuedMax is about a fifth of a second of one core's work.
-	queuedMax = 2048
+	// turnPatience is short enough that a client is told busy before it gives up and calls again.
+	turnPatience = time.Second
 )
 
 // turns lets only a few calls work at once, whoever makes them. Go has no priorities: with
-// thousands of calls ready to run, a block would wait behind all of them after each 10 ms of its
+// hundreds of calls ready to run, a block would wait behind all of them after each 10 ms of its
 // own execution, and the node would miss its votes just when blocks are needed most.
 type turns struct {
-	working chan struct{}
-	queued  atomic.Int64
+	working   chan struct{}
+	queuedMax int64
+	patience  time.Duration
+	queued    atomic.Int64
 }
 
-func newTurns() *turns {
-	return &turns{working: make(chan struct{}, turnsPerCore*runtime.GOMAXPROCS(0))}
+func newTurns(workingMax, queuedMax int, patience time.Duration) *turns {
+	return &turns{working: make(chan struct{}, workingMax), queuedMax: int64(queuedMax), patience: patience}
 }
 
 // take runs work in its turn, or says busy. The work must not wait for a client, or for finality.
-func (t *turns) take(work func() error) error {
+func (t *turns) take(ctx context.Context, work func() error) error {
 	defer t.queued.Add(-1)
-	if t.queued.Add(1) > queuedMax {
+	if t.queued.Add(1) > t.queuedMax || !t.await(ctx) {
 		return rest.NewProblem(rest.CodeBusy, "this node has more calls than it can answer; try again shortly, or use another node")
 	}
-	t.working <- struct{}{}
 	defer func() { <-t.working }()
 	return work()
+}
+
+func (t *turns) await(ctx context.Context) bool {
+	select {
+	case t.working <- struct{}{}:
+		return true
+	default:
+	}
+	timer := time.NewTimer(t.patience)
+	defer timer.Stop()
+	select {
+	case t.working <- struct{}{}:
+		return true
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return false
 }

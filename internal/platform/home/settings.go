@@ -36,6 +36,7 @@ type Settings struct {
 type API struct {
 	Listen            string `toml:"listen" comment:"Address of the public HTTP API."`
 	RequestsPerSecond int    `toml:"requests_per_second" comment:"Requests a second from each client address; 0 is no limit."`
+	ConnectionsMax    int    `toml:"connections_max" comment:"Connections of all clients together, at up to 70 kB each. Open waits do not count."`
 	WaitsMax          int    `toml:"waits_max" comment:"Open ?wait= calls from each client address."`
 	StreamsMax        int    `toml:"streams_max" comment:"Open event streams from each client address."`
 }
@@ -74,7 +75,7 @@ type P2P struct {
 func DefaultSettings() Settings {
 	return Settings{
 		LogLevel: "info",
-		API:      API{Listen: "127.0.0.1:8420", RequestsPerSecond: 2000, WaitsMax: 10_000, StreamsMax: 64},
+		API:      API{Listen: "127.0.0.1:8420", RequestsPerSecond: 2000, ConnectionsMax: 1024, WaitsMax: 10_000, StreamsMax: 64},
 		Engine: Engine{
 			Listen: "127.0.0.1:8421", PoolTransfers: 200_000, CacheMB: 16, ServeMbitS: 5,
 			P2P: P2P{Listen: "/ip4/0.0.0.0/tcp/8430", Peers: 16},
@@ -132,6 +133,7 @@ func (s Settings) Check() error {
 	listen("engine.admin_listen", s.Engine.AdminListen, true)
 	listen("consensus.admin_listen", s.Consensus.AdminListen, true)
 	atLeast("api.requests_per_second", s.API.RequestsPerSecond, 0)
+	atLeast("api.connections_max", s.API.ConnectionsMax, 1)
 	atLeast("api.waits_max", s.API.WaitsMax, 0)
 	atLeast("api.streams_max", s.API.StreamsMax, 0)
 	atLeast("engine.pool_transfers", s.Engine.PoolTransfers, 1)
