@@ -197,7 +197,7 @@ func (o networkOutbox) PublishBlock(block *beacon.Block) { o.gossip.Publish(o.ct
 // followNetworkFile takes new thresholds and pins until ctx ends.
 func (n *node) followNetworkFile(ctx context.Context, file *network.File) {
 	current := file.Handoff
-	n.Home.WatchNetwork(ctx, n.Logger, file, func(next *network.File) error {
+	n.Home.WatchNetwork(ctx, n.Logger, file, n.stamp, func(next *network.File) error {
 		// A halted node has settled nothing, and new settings are its remedy.
 		view := n.driver.View()
 		phase := handoff.PhaseOf(!view.Head.Payload.IsZero(), !view.Finalized.Header.Payload.IsZero() && view.Halt == "")

@@ -29,6 +29,7 @@ type process struct {
 	Config
 
 	chainID wire.Hash
+	stamp   home.NetworkStamp // Of the network file that the process started with.
 	engine  engineapi.Engine
 	node    atomic.Pointer[node] // Nil unless the beacon chain runs.
 }
@@ -40,6 +41,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer release()
+	stamp := config.Home.StampNetwork()
 	file, err := home.ReadNetwork(config.Home.NetworkFile())
 	if err != nil {
 		return err
@@ -48,7 +50,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	p := &process{Config: config, chainID: file.ChainID()}
+	p := &process{Config: config, chainID: file.ChainID(), stamp: stamp}
 	if p.engine = engineapi.NewClient(config.Settings.Engine.Listen, secret, config.Clock); config.WrapEngine != nil {
 		p.engine = config.WrapEngine(p.engine)
 	}
@@ -80,7 +82,7 @@ func (p *process) awaitBeacon(ctx context.Context, file *network.File) *network.
 	latest.Store(file)
 	var tasks errgroup.Group
 	tasks.Go(func() error {
-		p.Home.WatchNetwork(ctx, p.Logger, file, func(next *network.File) error {
+		p.Home.WatchNetwork(ctx, p.Logger, file, p.stamp, func(next *network.File) error {
 			err := handoff.CheckChange(latest.Load().Handoff, next.Handoff, handoff.PhaseWork)
 			if err == nil {
 				if latest.Store(next); next.Beacon() != nil {

@@ -43,6 +43,7 @@ const (
 type node struct {
 	Config
 	network *network.File
+	stamp   home.NetworkStamp // Of network.
 	secret  [32]byte
 	metrics *prometheus.Registry
 	closers []func() error // Run last first.
@@ -109,6 +110,7 @@ func (n *node) enterHome(context.Context) error {
 		return err
 	}
 	n.onClose(release)
+	n.stamp = n.Home.StampNetwork()
 	n.network, err = home.ReadNetwork(n.Home.NetworkFile())
 	return err
 }
@@ -254,7 +256,7 @@ func (n *node) mine(ctx context.Context) {
 }
 
 func (n *node) watchNetwork(ctx context.Context) {
-	n.Home.WatchNetwork(ctx, n.Logger, n.network, func(next *network.File) error { return n.chain.SetSettings(next.Handoff) })
+	n.Home.WatchNetwork(ctx, n.Logger, n.network, n.stamp, func(next *network.File) error { return n.chain.SetSettings(next.Handoff) })
 }
 
 func (n *node) adminHandler() http.Handler {

@@ -78,7 +78,7 @@ func TestOnlyASoundFileForTheSameChainIsOffered(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		offered := make(chan ledger.Work, 10)
-		go home.WatchNetwork(ctx, slog.New(slog.DiscardHandler), file(1, 0), func(next *network.File) error {
+		go home.WatchNetwork(ctx, slog.New(slog.DiscardHandler), file(1, 0), home.StampNetwork(), func(next *network.File) error {
 			offered <- next.Handoff.Threshold
 			return nil
 		})

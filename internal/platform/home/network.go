@@ -39,10 +39,24 @@ func WriteNetwork(path string, file *network.File) error {
 	return WriteFile(path, data, publicMode)
 }
 
+// A NetworkStamp tells one version of a network file from the next. The zero stamp matches none.
+type NetworkStamp struct{ info fs.FileInfo }
+
+// StampNetwork is for calling before the file is read, so that a change in between is not missed.
+func (h Home) StampNetwork() NetworkStamp {
+	info, _ := os.Stat(h.NetworkFile()) // Reading it will say what is wrong.
+	return NetworkStamp{info}
+}
+
+func (s NetworkStamp) matches(other NetworkStamp) bool {
+	return s.info != nil && other.info != nil &&
+		os.SameFile(s.info, other.info) && s.info.ModTime().Equal(other.info.ModTime()) && s.info.Size() == other.info.Size()
+}
+
 // WatchNetwork offers take each change to the handoff section of the file that the node started
-// with, until ctx ends. A file that is broken, for another chain or refused by take is logged and
+// with, until ctx ends. That file was stamped seen. A file that is broken, for another chain or refused by take is logged and
 // changes nothing.
-func (h Home) WatchNetwork(ctx context.Context, log *slog.Logger, current *network.File, take func(*network.File) error) {
+func (h Home) WatchNetwork(ctx context.Context, log *slog.Logger, current *network.File, seen NetworkStamp, take func(*network.File) error) {
 	chainID, digest := current.ChainID(), current.Handoff.Digest()
 	offer := func() error {
 		next, err := ReadNetwork(h.NetworkFile())
@@ -64,19 +78,17 @@ func (h Home) WatchNetwork(ctx context.Context, log *slog.Logger, current *netwo
 
 	ticker := time.NewTicker(networkPollInterval)
 	defer ticker.Stop()
-	// Starting with nothing seen catches a change made while the node was opening its store.
-	var seen fs.FileInfo
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
-		info, err := os.Stat(h.NetworkFile())
-		if err != nil || seen != nil && os.SameFile(info, seen) && info.ModTime().Equal(seen.ModTime()) && info.Size() == seen.Size() {
+		now := h.StampNetwork()
+		if now.info == nil || now.matches(seen) {
 			continue
 		}
-		seen = info
+		seen = now
 		if err := offer(); err != nil {
 			log.Error("refused the changed network file, and kept the old settings", "why", err)
 		}
