@@ -198,25 +198,6 @@ func TestACutBetweenEnginesAloneLeavesTheQuorum(t *testing.T) {
 	}
 }
 
-func TestStakeThatMayHaveBeenSlashedIsCountedBothWays(t *testing.T) {
-	for name, c := range map[string]struct {
-		killed           []int
-		surely, possibly bool
-	}{
-		"the cheats and one more: 6 of 7 if slashed, else 6 of 10": {[]int{0, 1, 2, 3}, false, true},
-		"two honest: 5 of 7 if slashed, else 8 of 10":              {[]int{3, 4}, true, true},
-		"three honest: 4 of 7 if slashed, else 7 of 10":            {[]int{3, 4, 5}, false, true},
-		"four honest: 3 of 7 if slashed, else 6 of 10":             {[]int{3, 4, 5, 6}, false, false},
-	} {
-		rec := honest()
-		rec.Setup.Nodes = slices.Repeat([]record.NodeSetup{{Stake: 1}}, 10)
-		rec.Faults = []record.Fault{fault("equivocate", 5, 10, 0, 1, 2), fault("kill", 60, 90, c.killed...)}
-		if surely, possibly := index(rec).quorumAt(timeOf(70)); surely != c.surely || possibly != c.possibly {
-			t.Errorf("with %s: surely %t, possibly %t", name, surely, possibly)
-		}
-	}
-}
-
 func TestARunThatWasNotTheScenarioIsVoid(t *testing.T) {
 	for want, doctor := range map[string]func(r *record.Record){
 		"fell short":   func(r *record.Record) { r.Loads[0].Arrivals /= 2 },

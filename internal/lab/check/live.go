@@ -20,8 +20,9 @@ func (r *run) checkLive(p *Promise) {
 	if !p.require(r.terminalMs != 0, "no terminal block ever appeared") {
 		return
 	}
-	with, without := r.quorumSpans()
-	for _, span := range with {
+	r.checkSets(p)
+	eras := r.eras()
+	for _, span := range r.withQuorum(eras) {
 		fromMs := max(span.fromMs, r.terminalMs)
 		dueMs := fromMs + 3*r.Setup.EpochSlots*r.Setup.SlotMs
 		resumedMs := r.firstFinalPayloadAfter(fromMs)
@@ -32,10 +33,14 @@ func (r *run) checkLive(p *Promise) {
 			r.checkWaits(p, interval{resumedMs, span.untilMs})
 		}
 	}
-	for _, span := range without {
-		// A fault takes a moment to reach all its targets, and to leave them.
-		seenMs := r.firstFinalPayloadAfter(span.fromMs + r.Setup.SlotMs)
-		p.require(seenMs > span.untilMs-r.Setup.SlotMs/4, "a new payload was final at %s, without a quorum since %s", r.at(seenMs), r.at(span.fromMs))
+	for _, set := range eras {
+		for _, span := range r.withoutQuorum(set) {
+			// A fault takes a moment to reach all its targets, and to leave them.
+			if proposedMs := max(span.fromMs+r.Setup.SlotMs, set.afterMs+1); proposedMs <= set.lastMs {
+				seenMs := r.firstFinalPayloadAfter(proposedMs)
+				p.require(seenMs > span.untilMs-r.Setup.SlotMs/4, "a new payload was final at %s, without a quorum since %s", r.at(seenMs), r.at(span.fromMs))
+			}
+		}
 	}
 }
 

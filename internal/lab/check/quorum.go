@@ -40,8 +40,8 @@ func (r *run) active(f record.Fault, atMs int64) bool {
 	return f.FromMs != 0 && f.FromMs <= atMs && (f.UntilMs == 0 || atMs < f.UntilMs)
 }
 
-// quorumAt reports whether 2/3 of stake was surely honest, up and connected, and whether it possibly was voting.
-func (r *run) quorumAt(atMs int64) (surely, possibly bool) {
+// quorumAt reports whether 2/3 of a set's stake was surely honest, up and connected, and whether it possibly was voting.
+func (r *run) quorumAt(set era, atMs int64) (surely, possibly bool) {
 	conducts := make([]conduct, len(r.Setup.Nodes))
 	// Nodes are connected if they are on the same side of every cut. A one-way cut still lets some votes meet.
 	// A cut between engines stops no vote, but until the handoff is final it may keep the terminal block from a voter.
@@ -60,65 +60,70 @@ func (r *run) quorumAt(atMs int64) (surely, possibly bool) {
 			}
 		}
 	}
-	var all weight
-	sure, possible := map[string]weight{}, map[string]weight{}
-	for i, node := range r.Setup.Nodes {
-		own := weight{honest: node.Stake}
-		if r.cheatedBy(i, atMs) {
-			own = weight{slashable: node.Stake}
-		}
-		if all = all.plus(own); conducts[i] == sound {
-			sure[sureSides[i]] = sure[sureSides[i]].plus(own)
+	var total uint64
+	sure, possible := map[string]uint64{}, map[string]uint64{}
+	for i, stake := range set.stakes {
+		if total += stake; conducts[i] == sound {
+			sure[sureSides[i]] += stake
 		}
 		if conducts[i] != silent {
-			possible[possibleSides[i]] = possible[possibleSides[i]].plus(own)
+			possible[possibleSides[i]] += stake
 		}
 	}
-	// A side is worst off if just its own cheats have been slashed out of the set, and best if just the others have.
-	for _, side := range sure {
-		surely = surely || 3*side.honest >= 2*(all.honest+all.slashable-side.slashable)
+	anyQuorum := func(sides map[string]uint64) (found bool) {
+		for _, stake := range sides {
+			found = found || 3*stake >= 2*total
+		}
+		return found
 	}
-	for _, side := range possible {
-		possibly = possibly || 3*(side.honest+side.slashable) >= 2*(all.honest+side.slashable)
-	}
-	return surely, possibly
+	return anyQuorum(sure), anyQuorum(possible)
 }
 
-// weight is stake, by whether it has signed both ways, and so may have left the set.
-type weight struct{ honest, slashable uint64 }
-
-func (w weight) plus(other weight) weight {
-	return weight{w.honest + other.honest, w.slashable + other.slashable}
-}
-
-func (r *run) cheatedBy(node int, atMs int64) bool {
-	return slices.ContainsFunc(r.Faults, func(f record.Fault) bool {
-		return f.Action == "equivocate" && f.FromMs != 0 && f.FromMs <= atMs && slices.Contains(f.Targets, node)
-	})
-}
-
-// quorumSpans returns the longest spans of the run in which there surely was a quorum, and surely was none.
-func (r *run) quorumSpans() (with, without []interval) {
+// spansWhere returns the longest spans of the run throughout which something holds, that can change
+// only with a fault or an era.
+func (r *run) spansWhere(eras []era, holds func(atMs int64) bool) (spans []interval) {
 	edges := []int64{r.Setup.StartMs, r.endMs}
 	for _, f := range r.Faults {
-		edges = append(edges, min(max(f.FromMs, r.Setup.StartMs), r.endMs), min(max(f.UntilMs, r.Setup.StartMs), r.endMs))
+		edges = append(edges, f.FromMs, f.UntilMs)
+	}
+	for _, e := range eras {
+		edges = append(edges, e.openedMs)
+	}
+	for i, edge := range edges {
+		edges[i] = min(max(edge, r.Setup.StartMs), r.endMs)
 	}
 	slices.Sort(edges)
 	edges = slices.Compact(edges)
-	extend := func(spans []interval, next interval) []interval {
-		if last := len(spans) - 1; last >= 0 && spans[last].untilMs == next.fromMs {
-			spans[last].untilMs = next.untilMs
-			return spans
-		}
-		return append(spans, next)
-	}
-	for i := range edges[1:] {
-		span := interval{edges[i], edges[i+1]}
-		if surely, possibly := r.quorumAt(span.fromMs); surely {
-			with = extend(with, span)
-		} else if !possibly {
-			without = extend(without, span)
+	for i, fromMs := range edges[:len(edges)-1] {
+		switch last := len(spans) - 1; {
+		case !holds(fromMs):
+		case last >= 0 && spans[last].untilMs == fromMs:
+			spans[last].untilMs = edges[i+1]
+		default:
+			spans = append(spans, interval{fromMs, edges[i+1]})
 		}
 	}
-	return with, without
+	return spans
+}
+
+// withQuorum returns the spans in which the set that was voting surely had a quorum.
+func (r *run) withQuorum(eras []era) []interval {
+	return r.spansWhere(eras, func(atMs int64) bool {
+		voting := eras[0]
+		for _, e := range eras {
+			if e.openedMs <= atMs {
+				voting = e
+			}
+		}
+		surely, _ := r.quorumAt(voting, atMs)
+		return surely
+	})
+}
+
+// withoutQuorum returns the spans in which one set surely had none.
+func (r *run) withoutQuorum(set era) []interval {
+	return r.spansWhere(nil, func(atMs int64) bool {
+		_, possibly := r.quorumAt(set, atMs)
+		return !possibly
+	})
 }

@@ -32,6 +32,9 @@ func (r *run) problems(f Figures) (problems []string) {
 			add("fault %d, %s, never bit", i, fault.Action)
 		}
 	}
+	if unknown := len(r.Eras) + 1; len(r.Hosts) > 0 && r.firstSignatureIn(unknown) < r.Hosts[0].EndMs-r.Setup.SlotMs {
+		add("nodes voted in era %d, and none gave a proof of its set", unknown)
+	}
 	low, high := max(r.Setup.GossipDelayMs[0], r.Setup.LinkDelayMs[0]), r.Setup.GossipDelayMs[1]
 	if f.Gossip.P50 < low*9/10-record.DelayBucketMs || f.Gossip.P95 < high*7/10-record.DelayBucketMs {
 		add("blocks spread in %d to %d ms, far under the delay asked for", f.Gossip.P5, f.Gossip.P95)

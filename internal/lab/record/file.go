@@ -82,7 +82,7 @@ func Merge(parts ...*Record) (*Record, error) {
 	if i < 0 {
 		return nil, fmt.Errorf("host 0's record is not among the %d found: name the directory that it wrote", len(parts))
 	}
-	all := &Record{RunID: parts[i].RunID, Setup: parts[i].Setup}
+	all := &Record{RunID: parts[i].RunID, Setup: parts[i].Setup, Eras: parts[i].Eras}
 	hosts := map[int]bool{}
 	for _, p := range parts {
 		if p.RunID != all.RunID {

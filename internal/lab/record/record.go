@@ -26,6 +26,16 @@ type Record struct {
 	Reads []BalanceRead `json:"reads"`
 	// Faults has one entry for each [[fault]] block of the scenario, in order.
 	Faults []Fault `json:"faults"`
+	// Eras are those after the first, in order. Only host 0 reads them.
+	Eras []Era `json:"eras,omitempty"`
+}
+
+// Era is a validator set, from a node's proof that the set before signed for it.
+type Era struct {
+	// AfterMs is the time of the boundary: the last block that the set before makes final.
+	AfterMs int64 `json:"after_ms"`
+	// Stakes has what each node holds in the set.
+	Stakes []uint64 `json:"stakes"`
 }
 
 // Setup is what was asked for, and what follows from it.

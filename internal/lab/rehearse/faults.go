@@ -23,6 +23,8 @@ const (
 	slowSlice = 5 * time.Millisecond
 	// rivalMargin lets every maker of a rival get the parent and mine, beyond the gossip delay.
 	rivalMargin = 1500 * time.Millisecond
+	// overtimeSlotsMax leaves a fifteenth of the stake without a slot once in a billion runs.
+	overtimeSlotsMax = 300
 )
 
 // orderedParts says which processes carry out an action on orders, and so must be faulty ones.
@@ -66,8 +68,9 @@ type fault struct {
 	backups *backups
 }
 
-// playFault returns once the fault has been undone, which is at the latest when ctx ends.
-func (r *run) playFault(ctx context.Context, index int) {
+// playFault returns once the fault has been undone. That is at the latest when ctx ends, at run_until,
+// but for [fault.awaitTurn], which only the end of overtime cuts short.
+func (r *run) playFault(ctx, overtime context.Context, index int) {
 	f := &fault{run: r, Fault: &r.plan.Faults[index], index: index, targets: r.plan.Targets[index]}
 	if f.Action == scenario.Restore {
 		f.backups = f.keepBackups(ctx)
@@ -83,7 +86,10 @@ func (r *run) playFault(ctx context.Context, index int) {
 	}
 	from := time.Now()
 	r.say("%s strikes %d nodes", f.Action, len(f.targets))
-	lasting, undo := context.WithCancel(ctx)
+	if !f.needsTurn() {
+		overtime = ctx
+	}
+	lasting, undo := context.WithCancel(overtime)
 	var strikes sync.WaitGroup
 	if f.Action == scenario.Partition || f.Action == scenario.Loss {
 		strikes.Go(func() { f.harmLinks(lasting) })
@@ -103,6 +109,9 @@ func (r *run) playFault(ctx context.Context, index int) {
 	case f.Action != scenario.Upgrade:
 		<-ctx.Done()
 	}
+	if f.needsTurn() {
+		f.awaitTurn(overtime)
+	}
 	undo()
 	strikes.Wait()
 	r.say("%s is over", f.Action)
@@ -113,6 +122,25 @@ func (r *run) playFault(ctx context.Context, index int) {
 	played.FromMs, played.UntilMs = from.UnixMilli(), time.Now().UnixMilli()
 	if f.Target.Live() || r.HostIndex == 0 {
 		played.Targets = slices.Sorted(slices.Values(f.targets))
+	}
+}
+
+// needsTurn is true of a fault that has no end of its own, and bites only in a slot that its targets
+// are drawn for. Many hosts cannot wait for that, as they must end together.
+func (f *fault) needsTurn() bool {
+	return f.Action == scenario.InvalidPayload && !f.Timed() && f.Until.Anchor == scenario.Unset && !f.manyHosts()
+}
+
+// awaitTurn keeps a fault going until it has bitten, so that no run is void by the luck of the draw.
+func (f *fault) awaitTurn(ctx context.Context) {
+	bitten := func() bool {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		return len(f.record.Faults[f.index].Evidence) > 0
+	}
+	if _, seen := f.timeline.terminal.time(); seen && !bitten() {
+		f.say("%s goes on until one of its nodes has had a slot", f.Action)
+		waitFor(ctx, overtimeSlotsMax*f.plan.Network.Slot.Duration, bitten)
 	}
 }
 

@@ -99,6 +99,10 @@ func (r *run) finish(ctx context.Context, healed time.Time) error {
 	if !r.hasClients() {
 		blocks = slices.DeleteFunc(blocks, func(b record.Block) bool { return r.keptElsewhere(&b, ended) })
 	}
+	var eras []record.Era
+	if r.HostIndex == 0 {
+		eras = r.readEras(ctx)
+	}
 	if ctx.Err() != nil {
 		r.problem("the run was interrupted")
 	}
@@ -113,7 +117,7 @@ func (r *run) finish(ctx context.Context, healed time.Time) error {
 		r.record.Nodes = append(r.record.Nodes, n.seen)
 	}
 	if r.record.Blocks = blocks; r.HostIndex == 0 {
-		r.record.Setup = r.setup(ctx)
+		r.record.Setup, r.record.Eras = r.setup(ctx), eras
 	}
 	err := record.Write(r.OutDir, &r.record)
 	r.mu.Unlock()

@@ -194,7 +194,7 @@ func (r *run) perform(ctx, paying context.Context) {
 	running, stop := context.WithCancel(ctx)
 	var players sync.WaitGroup
 	for i := range r.plan.Faults {
-		players.Go(func() { r.playFault(running, i) })
+		players.Go(func() { r.playFault(running, ctx, i) })
 	}
 	for i, l := range r.plan.Loads {
 		players.Go(func() {

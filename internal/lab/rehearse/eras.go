@@ -1,0 +1,64 @@
+package rehearse
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/record"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// readEras follows the validator set from the network file, for as long as a node can prove the next.
+func (r *run) readEras(ctx context.Context) (eras []record.Era) {
+	genesis := r.file.Beacon()
+	checker := beacon.NewChecker(beacon.NewID(r.chainID, genesis))
+	slots := beacon.Clock{GenesisMs: genesis.TimeMs, SlotMs: genesis.SlotMs}
+	set, err := beacon.NewCommittee(beacon.GenesisSet(genesis))
+	if err != nil {
+		r.problem("the first validators make no set: %v", err)
+		return nil
+	}
+	for {
+		if set = r.nextSet(ctx, checker, set); set == nil {
+			return eras
+		}
+		era := record.Era{AfterMs: int64(slots.StartMs(set.AnchorSlot)), Stakes: make([]uint64, len(r.plan.Nodes))}
+		for _, n := range r.plan.Nodes {
+			for _, v := range n.Validators {
+				if i, member := set.Index(genesis.Validators[v].Key); member {
+					era.Stakes[n.Index] += uint64(set.Members[i].Stake)
+				}
+			}
+		}
+		eras = append(eras, era)
+	}
+}
+
+// nextSet returns nil if none of this host's nodes proves that the era has closed.
+func (r *run) nextSet(ctx context.Context, checker beacon.Checker, set *beacon.Committee) *beacon.Committee {
+	answers := make([]rest.Era, len(r.nodes))
+	var asks sync.WaitGroup
+	for i, n := range r.nodes {
+		// A node that is down, or has not seen the era close, leaves its answer empty.
+		asks.Go(func() { _ = r.client.Get(ctx, n.Index, fmt.Sprint("/v1/eras/", set.Era), &answers[i]) })
+	}
+	asks.Wait()
+	for i, answer := range answers {
+		if len(answer.Proof) == 0 {
+			continue
+		}
+		var proof beacon.EraProof
+		var next *beacon.Committee
+		err := wire.Unmarshal(answer.Proof, &proof)
+		if err == nil {
+			if next, err = checker.Era(set, &proof); err == nil {
+				return next
+			}
+		}
+		r.problem("node %d gave a false proof that era %d closed: %v", r.nodes[i].Index, set.Era, err)
+	}
+	return nil
+}
