@@ -50,18 +50,15 @@ func (p *Pool) Check(t *ledger.Transfer) (*Checked, error) {
 // One that is already waiting or included is no error.
 func (p *Pool) Submit(c *Checked) error {
 	nowMs := p.config.Clock.NowMs()
-	if p.adopt(c.id, nowMs) {
-		return nil
+	if !p.adopt(c.id, nowMs) {
+		if err := p.screen(&c.transfer, nowMs, 0); err != nil {
+			return err
+		}
+		if err := p.admit(&entry{id: c.id, transfer: c.transfer, local: true}, nowMs); err != nil && !errors.Is(err, ErrKnown) {
+			return err
+		}
 	}
-	if err := p.screen(&c.transfer, nowMs, 0); err != nil {
-		return err
-	}
-	err := p.admit(&entry{id: c.id, transfer: c.transfer, local: true}, nowMs)
-	if errors.Is(err, ErrKnown) {
-		return nil
-	} else if err != nil {
-		return err
-	}
+	// A known one is written too, since whoever brought it first may not have got this far.
 	p.journal.append([]savedTransfer{{Local: true, Transfer: c.transfer}})
 	return p.journal.failure()
 }

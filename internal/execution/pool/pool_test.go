@@ -315,6 +315,18 @@ func TestThePoolSurvivesAKillAtOnceAndAPowerLossAfterASync(t *testing.T) {
 	b.wantHeld(synced[1:]...)
 }
 
+func TestNoCallerIsToldThatATransferIsTakenBeforeItIsInTheJournal(t *testing.T) {
+	fs := vfs.NewMem()
+	b := newBench(t, 10, fs)
+	transfer := b.unsigned(1)
+	// Another caller has got as far as putting it in the pool, and waits for the disk.
+	if err := errors.Join(b.admit(&entry{id: b.id(transfer), transfer: transfer}, b.nowMs), b.submit(transfer)); err != nil {
+		t.Fatal(err)
+	}
+	b.open(b.config, fs)
+	b.wantHeld(transfer)
+}
+
 func TestAFailureAtAnyStepOfARewriteIsReportedAndLosesNothing(t *testing.T) {
 	for step := 0; ; step++ {
 		fs := vfs.NewCrashableMem()
