@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"strconv"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/faulty"
+	"github.com/larchmont-pay/larchmont/internal/lab/link"
 	"github.com/larchmont-pay/larchmont/internal/lab/rehearse"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
@@ -84,4 +86,17 @@ func faultyCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&dir, "home", "", "the node's home")
 	return cmd
+}
+
+// carryCommand is how a rehearsal starts the processes that carry its links.
+func carryCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    "carry",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			// Ctrl-C reaches this process too, but links must last until the rehearsal has read its nodes.
+			return link.Carry(context.WithoutCancel(cmd.Context()), cmd.InOrStdin(), cmd.OutOrStdout())
+		},
+	}
 }

@@ -11,4 +11,6 @@
 // Where bandwidth is limited, bytes queue for the sender's line and again for the
 // receiver's. Busy connections take equal turns on each, queues are bounded, and a
 // full one stops the sender.
+//
+// A Network lives in one process. A Fleet spreads one over as many as its size needs.
 package link

@@ -4,7 +4,9 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"fmt"
 	"math"
+	"os"
 	"regexp"
 	"strconv"
 	"strings"
@@ -58,6 +60,26 @@ func (r *run) watchCost(ctx context.Context, n *node) {
 			n.seen.BlockDelays = nil // Those before start are left out: the mesh was still forming.
 		}
 		metricsDue = now.Add(metricsInterval)
+	}
+}
+
+// timeOverhead returns a function that tells what the lab itself has cost since this call.
+func (r *run) timeOverhead() func() string {
+	used := func() (lab, links time.Duration) {
+		lab, _ = observe.Usage(os.Getpid())
+		for _, pid := range r.links.PIDs() {
+			cpu, _ := observe.Usage(pid)
+			links += cpu
+		}
+		return lab, links
+	}
+	began := time.Now()
+	labBefore, linksBefore := used()
+	return func() string {
+		lab, links := used()
+		seconds := time.Since(began).Seconds()
+		return fmt.Sprintf("the lab took %.2f cores for merchants and watching, and %.2f for links",
+			(lab-labBefore).Seconds()/seconds, (links-linksBefore).Seconds()/seconds)
 	}
 }
 

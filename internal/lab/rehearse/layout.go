@@ -62,11 +62,6 @@ func (l *layout) add(ip string, firstPort int) {
 	l.peerNodes[l.public(node, consensusPeerPort)] = node
 }
 
-func (l *layout) nodeAt(address string) (node int, known bool) {
-	node, known = l.peerNodes[address]
-	return node, known
-}
-
 func (l *layout) urls(address func(int, port) string, p port) []string {
 	urls := make([]string, len(l.ips))
 	for node := range urls {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -166,7 +165,7 @@ func (r *run) proxied() bool {
 	})
 }
 
-func (r *run) serveLinks(ctx context.Context) error {
+func (r *run) startLinks() error {
 	delays := span(r.plan.Network.LinkDelay)
 	if r.plan.Network.GossipDelay != nil {
 		delays = link.Calibrate(r.mesh(), r.gossipRange())
@@ -176,30 +175,27 @@ func (r *run) serveLinks(ctx context.Context) error {
 		who = "the real network should add"
 	}
 	r.say("%s %v to %v each way on each link", who, delays.Min.Round(time.Millisecond), delays.Max.Round(time.Millisecond))
-	if r.RealDelay {
-		delays = link.Range{}
-	}
-	r.links = link.NewNetwork(r.plan.Seed, delays, r.layout.nodeAt)
-	if limit := r.plan.Network.Bandwidth.BitsPerSecond; limit > 0 {
+	limit := r.plan.Network.Bandwidth.BitsPerSecond
+	if limit > 0 {
 		r.say("%s a limit of %g Mbit/s each way on each node", who, float64(limit)/1e6)
-		if !r.RealDelay {
-			r.links.Limit(len(r.plan.Nodes), limit)
-		}
+	}
+	layout := link.Layout{Seed: r.plan.Seed, Nodes: r.layout.peerNodes, LinesFile: filepath.Join(r.DataDir, "lines")}
+	if !r.RealDelay {
+		layout.Delays, layout.BitsPerSecond = delays, limit
 	}
 	for _, n := range r.nodes {
-		for layer, p := range map[link.Layer]port{link.Engine: engineProxyPort, link.Consensus: consensusProxyPort} {
-			listener, err := net.Listen("tcp", r.layout.private(n.Index, p))
-			if err != nil {
-				return err
-			}
-			r.background.Go(func() {
-				if err := r.links.Serve(ctx, listener, n.Index, layer); err != nil {
-					r.problem("%v", err)
-				}
-			})
+		if r.proxied() {
+			layout.Proxies = append(layout.Proxies,
+				link.Proxy{Listen: r.layout.private(n.Index, engineProxyPort), Node: n.Index, Layer: link.Engine},
+				link.Proxy{Listen: r.layout.private(n.Index, consensusProxyPort), Node: n.Index, Layer: link.Consensus})
 		}
 	}
-	return nil
+	lab, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	r.links, err = link.StartFleet([]string{lab, "carry"}, layout, func(err error) { r.problem("%v", err) })
+	return err
 }
 
 // awaitStart returns at the scenario's `start`, with the threshold armed.

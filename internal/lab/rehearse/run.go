@@ -63,7 +63,7 @@ type run struct {
 
 	client, admin, engineAdmin *observe.Client
 	archive                    *observe.Archive
-	links                      *link.Network
+	links                      *link.Fleet
 	merchants                  *load.Merchants // Nil on a host without clients.
 	timeline                   timeline
 	background                 sync.WaitGroup
@@ -97,7 +97,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err := r.prepare(ctx); err != nil {
 		return err
 	}
-	if err := r.serveLinks(ctx); err != nil {
+	if err := r.startLinks(); err != nil {
 		return err
 	}
 	for _, n := range r.nodes {
@@ -172,8 +172,10 @@ func (r *run) play(ctx context.Context) error {
 		watchers.Go(func() { r.watchOthers(watching) })
 	}
 
+	overhead := r.timeOverhead()
 	r.perform(ctx, paying)
 	healed := time.Now()
+	r.say("%s", overhead())
 	r.say("faults have healed and load has stopped; draining")
 	r.drain(ctx)
 	if r.merchants != nil {
@@ -260,6 +262,9 @@ func (r *run) shutDown(stop context.CancelFunc) {
 	}
 	stop()
 	r.background.Wait()
+	if r.links != nil {
+		r.links.Stop()
+	}
 	if r.layout != nil {
 		r.layout.release()
 		r.client.Close()
