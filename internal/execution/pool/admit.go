@@ -54,7 +54,7 @@ func (p *Pool) Submit(c *Checked) error {
 		if err := p.screen(&c.transfer, nowMs, 0); err != nil {
 			return err
 		}
-		if err := p.admit(&entry{id: c.id, transfer: c.transfer, local: true}, nowMs); err != nil && !errors.Is(err, ErrKnown) {
+		if err := p.admit(&item{id: c.id, transfer: c.transfer, schedule: schedule{local: true}}, nowMs); err != nil && !errors.Is(err, ErrKnown) {
 			return err
 		}
 	}
@@ -68,7 +68,7 @@ func (p *Pool) Submit(c *Checked) error {
 func (p *Pool) adopt(id wire.Hash, nowMs uint64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if e := p.waiting.byID[id]; e != nil && !e.local {
+	if _, e := p.waiting.find(id); e != nil && !e.local {
 		e.local, e.offers = true, 0
 		e.scheduleOffer(nowMs)
 	}
@@ -104,7 +104,7 @@ func (p *Pool) AddRemote(transfers []ledger.Transfer) []error {
 	for n, i := range fresh {
 		if !allGood && !good[n] {
 			errs[i] = errBadSignature
-		} else if errs[i] = p.admit(&entry{id: ids[i], transfer: transfers[i]}, nowMs); errs[i] == nil {
+		} else if errs[i] = p.admit(&item{id: ids[i], transfer: transfers[i]}, nowMs); errs[i] == nil {
 			taken = append(taken, savedTransfer{Transfer: transfers[i]})
 		}
 	}
@@ -156,7 +156,7 @@ func (p *Pool) screen(t *ledger.Transfer, nowMs, slackMs uint64) error {
 
 // admit applies the rules that need the ledger, and inserts e. The head may move between the reads
 // and the lock; p.included then stops a transfer that it took from entering behind it.
-func (p *Pool) admit(e *entry, nowMs uint64) error {
+func (p *Pool) admit(e *item, nowMs uint64) error {
 	if p.ledger.Includes(e.id, e.transfer.ExpiresAtMs) {
 		return ErrKnown
 	}
@@ -175,20 +175,19 @@ func (p *Pool) admit(e *entry, nowMs uint64) error {
 	if !p.covers(balance, &e.transfer) {
 		return ErrUnfunded
 	}
+	e.scheduleOffer(nowMs)
 	if err := p.insert(e); err != nil {
 		return err
 	}
 	if e.local {
-		p.offer(e)
+		p.offer(&e.transfer)
 	}
-	e.scheduleOffer(nowMs)
 	return nil
 }
 
 // covers counts the fees already promised, so that each place in the pool costs its holder a fee.
 func (p *Pool) covers(balance ledger.Amount, t *ledger.Transfer) bool {
-	_, promised := p.waiting.held(t.Payer)
-	fees, fits := promised.Add(t.Fee)
+	fees, fits := p.waiting.held(t.Payer).fees.Add(t.Fee)
 	return fits && fees <= balance
 }
 

@@ -10,20 +10,21 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
+func heapBytes() float64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return float64(stats.HeapAlloc)
+}
+
 // BenchmarkBacklog gives the figures of journal/pool-fairness.md.
 func BenchmarkBacklog(b *testing.B) {
 	const backlog = 120_000
-	heapBytes := func() float64 {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&stats)
-		return float64(stats.HeapAlloc)
-	}
 	for name, payers := range map[string]uint32{"one payer": 1, "40,000 payers": 40_000} {
 		p := newBench(b, 2*backlog, vfs.NewMem())
 		before := heapBytes()
 		for i := range uint32(backlog) {
-			e := &entry{transfer: p.unsigned(1), offerMs: startMs + localOfferDelayMs}
+			e := &item{transfer: p.unsigned(1), schedule: schedule{offerMs: startMs + localOfferDelayMs}}
 			binary.BigEndian.PutUint32(e.transfer.Payer[1:], i%payers)
 			e.id = p.id(e.transfer)
 			p.waiting.add(e)
@@ -31,13 +32,15 @@ func BenchmarkBacklog(b *testing.B) {
 		bytesEach := (heapBytes() - before) / backlog
 		b.Run(name+"/candidates", func(b *testing.B) {
 			for b.Loop() {
-				p.liveAt(startMs)
+				for range p.Candidates(startMs) { //nolint:revive // Listing them is what is timed.
+				}
 			}
 			b.ReportMetric(bytesEach, "B/transfer")
 		})
 		b.Run(name+"/sweep", func(b *testing.B) {
 			for b.Loop() {
-				p.sweep(startMs)
+				p.retire()
+				p.overdue(startMs)
 			}
 		})
 	}

@@ -2,7 +2,6 @@ package pool
 
 import (
 	"hash/maphash"
-	"iter"
 	"slices"
 	"sync"
 
@@ -18,9 +17,7 @@ const (
 	// includedGenerationMax is half a minute at the peak: longer than any relayed copy lags.
 	includedGenerationMax = 2 * ledger.TransfersMax
 	expiredGenerationMax  = 1 << 16
-	// candidatesMax leaves a builder enough to fill a block after passing over as many again.
-	candidatesMax = 2 * ledger.TransfersMax
-	outboxMax     = ledger.TransfersMax
+	outboxMax             = ledger.TransfersMax
 )
 
 // Ledger is what the pool asks of the head chain. It never asks while holding its own lock.
@@ -50,10 +47,10 @@ type Pool struct {
 	mu         sync.Mutex // Guards all below.
 	waiting    *queues
 	checking   map[wire.Hash]uint64 // Fingerprints of the signatures that some caller is verifying now.
-	included   *recent              // Fingerprints of the signatures lately included in the head chain.
-	expired    *recent              // The expiries of transfers that left unincluded.
+	included   *recent[uint64]      // Fingerprints of the signatures lately included in the head chain, by the ids' keys.
+	expired    *recent[wire.Hash]   // The expiries of transfers that left unincluded.
 	funds      funds
-	outbox     []*entry
+	outbox     []ledger.Transfer
 	headTimeMs uint64
 }
 
@@ -66,10 +63,10 @@ func Open(config Config, head Ledger) (*Pool, error) {
 		wake:     make(chan struct{}, 1),
 		waiting:  newQueues(),
 		checking: map[wire.Hash]uint64{},
-		included: newRecent(includedGenerationMax),
-		funds:    funds{floors: newRecent(fundsGenerationMax)},
-		expired:  newRecent(expiredGenerationMax),
+		included: newRecent[uint64](includedGenerationMax),
+		expired:  newRecent[wire.Hash](expiredGenerationMax),
 	}
+	p.funds = funds{floors: newRecent[uint64](fundsGenerationMax), key: p.waiting.key}
 	var err error
 	if p.journal, err = openJournal(config.FS, config.Dir, p.restore); err != nil {
 		return nil, err
@@ -89,7 +86,7 @@ func (p *Pool) fingerprint(signature *ledger.Signature) uint64 {
 func (p *Pool) Len() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return len(p.waiting.byID)
+	return p.waiting.len()
 }
 
 // Has reports whether the transfer is waiting, or was lately included.
@@ -100,10 +97,10 @@ func (p *Pool) Has(id wire.Hash) bool {
 }
 
 func (p *Pool) has(id wire.Hash) bool {
-	if p.waiting.byID[id] != nil {
+	if _, e := p.waiting.find(id); e != nil {
 		return true
 	}
-	_, included := p.included.get(id)
+	_, included := p.included.get(p.waiting.key(id))
 	return included
 }
 
@@ -111,8 +108,8 @@ func (p *Pool) has(id wire.Hash) bool {
 func (p *Pool) Get(id wire.Hash) (ledger.Transfer, bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if e := p.waiting.byID[id]; e != nil {
-		return e.transfer, true
+	if _, e := p.waiting.find(id); e != nil {
+		return p.waiting.item(e).transfer, true
 	}
 	return ledger.Transfer{}, false
 }
@@ -121,8 +118,8 @@ func (p *Pool) Get(id wire.Hash) (ledger.Transfer, bool) {
 func (p *Pool) Expiry(id wire.Hash) (expiresAtMs uint64, known bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if e := p.waiting.byID[id]; e != nil {
-		return e.transfer.ExpiresAtMs, true
+	if _, e := p.waiting.find(id); e != nil {
+		return e.expiresAtMs, true
 	}
 	return p.expired.get(id)
 }
@@ -138,39 +135,11 @@ func (p *Pool) NoteExpired(id wire.Hash, expiresAtMs uint64) {
 func (p *Pool) Verified(id wire.Hash, signature *ledger.Signature) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if e := p.waiting.byID[id]; e != nil {
-		return e.transfer.Signature == *signature
+	if _, e := p.waiting.find(id); e != nil {
+		return e.signature == *signature
 	}
-	fingerprint, ok := p.included.get(id)
+	fingerprint, ok := p.included.get(p.waiting.key(id))
 	return ok && fingerprint == p.fingerprint(signature)
-}
-
-// Candidates yields the transfers that a block of that time may include, fairest first, so a
-// builder may stop anywhere. It must still pass over any that its parent's chain holds or whose
-// fee is not covered, and must not change them. The pool is not locked while it yields.
-func (p *Pool) Candidates(timeMs uint64) iter.Seq2[wire.Hash, *ledger.Transfer] {
-	return func(yield func(wire.Hash, *ledger.Transfer) bool) {
-		for _, e := range p.liveAt(timeMs) {
-			if !yield(e.id, &e.transfer) {
-				return
-			}
-		}
-	}
-}
-
-func (p *Pool) liveAt(timeMs uint64) []*entry {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	live := make([]*entry, 0, min(len(p.waiting.byID), candidatesMax))
-	for e := range p.waiting.inTurn() {
-		if len(live) == candidatesMax {
-			break
-		}
-		if e.transfer.LiveAt(timeMs) {
-			live = append(live, e)
-		}
-	}
-	return live
 }
 
 // Outbox signals that [Pool.TakeOutbox] has something.
@@ -181,10 +150,7 @@ func (p *Pool) Outbox() <-chan struct{} { return p.wake }
 func (p *Pool) TakeOutbox() []ledger.Transfer {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	transfers := make([]ledger.Transfer, len(p.outbox))
-	for i, e := range p.outbox {
-		transfers[i] = e.transfer
-	}
+	transfers := p.outbox
 	p.outbox = nil
 	return transfers
 }
@@ -192,17 +158,17 @@ func (p *Pool) TakeOutbox() []ledger.Transfer {
 // HeadMoved follows the head chain: its transfers leave, and those of the blocks that left it
 // return. Removed blocks come highest first. A long reorganisation may come in pieces, as long as all removals come first.
 func (p *Pool) HeadMoved(removed, added []chain.Contents) {
-	var orphans []*entry
+	var orphans []*item
 	for _, contents := range slices.Backward(removed) {
 		for i, id := range contents.IDs {
-			orphans = append(orphans, &entry{id: id, transfer: contents.Block.Body.Transfers[i]})
+			orphans = append(orphans, &item{id: id, transfer: contents.Block.Body.Transfers[i]})
 		}
 	}
 
 	p.mu.Lock()
 	p.funds.moved(len(removed) > 0)
 	for _, e := range orphans {
-		p.included.delete(e.id)
+		p.included.delete(p.waiting.key(e.id))
 	}
 	for _, contents := range added {
 		p.include(contents.Block, contents.IDs)
@@ -215,16 +181,16 @@ func (p *Pool) HeadMoved(removed, added []chain.Contents) {
 func (p *Pool) include(block *ledger.Block, ids []wire.Hash) {
 	p.headTimeMs = block.Header.TimeMs
 	for i, id := range ids {
-		p.included.put(id, p.fingerprint(&block.Body.Transfers[i].Signature))
+		p.included.put(p.waiting.key(id), p.fingerprint(&block.Body.Transfers[i].Signature))
 		p.funds.spend(&block.Body.Transfers[i])
-		if e := p.waiting.byID[id]; e != nil {
-			p.waiting.serve(e)
+		if at, e := p.waiting.find(id); e != nil {
+			p.waiting.serve(at)
 		}
 	}
 }
 
 // takeBack asks for no funds: what paid for an orphan may be an orphan too, and on its way back.
-func (p *Pool) takeBack(orphans []*entry) (returned []savedTransfer) {
+func (p *Pool) takeBack(orphans []*item) (returned []savedTransfer) {
 	offerMs := p.config.Clock.NowMs() + orphanOfferDelayMs
 	for _, e := range orphans {
 		e.offerMs = offerMs
@@ -237,11 +203,10 @@ func (p *Pool) takeBack(orphans []*entry) (returned []savedTransfer) {
 	return returned
 }
 
-func (p *Pool) insert(e *entry) error {
-	if len(p.waiting.byID) >= p.config.TransfersMax && !p.waiting.displace(e.transfer.Payer) {
+func (p *Pool) insert(e *item) error {
+	if p.waiting.len() >= p.config.TransfersMax && !p.waiting.displace(e.transfer.Payer) || !p.waiting.add(e) {
 		return ErrFull
 	}
-	p.waiting.add(e)
 	return nil
 }
 
@@ -252,8 +217,8 @@ func (p *Pool) restore(r *record) {
 	}
 	nowMs := p.config.Clock.NowMs()
 	for _, saved := range r.Transfers {
-		e := &entry{id: saved.Transfer.ID(p.config.ChainID), transfer: saved.Transfer, local: saved.Local}
-		if held := p.waiting.byID[e.id]; held != nil {
+		e := &item{id: saved.Transfer.ID(p.config.ChainID), transfer: saved.Transfer, schedule: schedule{local: saved.Local}}
+		if _, held := p.waiting.find(e.id); held != nil {
 			held.local = held.local || e.local
 			continue
 		}

@@ -238,6 +238,49 @@ func TestABacklogDelaysOnlyItsOwnPayer(t *testing.T) {
 	}
 }
 
+func TestAFullPoolIsWithinItsBytesAndGivesThemBack(t *testing.T) {
+	const count, bytesEachMax = 50_000, 510 // The dearest: each has a payer of its own, and the longest memo.
+	b := newBench(t, count, vfs.NewMem())
+	before := heapBytes()
+	for i := range uint32(count) {
+		it := &item{transfer: b.unsigned(1)}
+		binary.BigEndian.PutUint32(it.transfer.Payer[:], i)
+		it.transfer.Memo = slices.Repeat([]byte{byte(i)}, ledger.MemoBytesMax)
+		it.id = b.id(it.transfer)
+		b.waiting.add(it)
+	}
+	full := heapBytes() - before
+	listed := map[wire.Hash]int{}
+	for id, transfer := range b.All() {
+		if listed[id]++; b.id(*transfer) != id || listed[id] > 1 {
+			t.Fatalf("%s came back changed, or twice", id.Short())
+		}
+	}
+	if len(listed) != count {
+		t.Errorf("%d of %d were listed", len(listed), count)
+	}
+	b.nowMs += ledger.LifetimeMaxMs
+	b.HeadMoved(nil, b.block())
+	b.retire()
+	b.expired = nil
+	if left := heapBytes() - before; full > count*bytesEachMax || left > full/4 || b.Len() != 0 {
+		t.Errorf("%.0f bytes for each transfer, of which %.0f stayed", full/count, left/count)
+	}
+}
+
+func TestATransferThatLeavesDuringAListingIsPassedOver(t *testing.T) {
+	b := newBench(t, 10_000, vfs.NewMem())
+	held, listed := b.fill(1, 10_000), 0
+	for range b.Candidates(b.nowMs) {
+		if listed++; listed == 1 {
+			b.HeadMoved(nil, b.block(held[copiedAtOnce+1:]...))
+		}
+	}
+	if listed != copiedAtOnce+1 {
+		t.Errorf("%d were listed", listed)
+	}
+}
+
 func TestOrphanedTransfersReturnUnlessTheNewChainHasThem(t *testing.T) {
 	b := newBench(t, 10, vfs.NewMem())
 	shared, lost := b.signed(1, nil), b.signed(2, nil)
@@ -320,7 +363,7 @@ func TestNoCallerIsToldThatATransferIsTakenBeforeItIsInTheJournal(t *testing.T) 
 	b := newBench(t, 10, fs)
 	transfer := b.unsigned(1)
 	// Another caller has got as far as putting it in the pool, and waits for the disk.
-	if err := errors.Join(b.admit(&entry{id: b.id(transfer), transfer: transfer}, b.nowMs), b.submit(transfer)); err != nil {
+	if err := errors.Join(b.admit(&item{id: b.id(transfer), transfer: transfer}, b.nowMs), b.submit(transfer)); err != nil {
 		t.Fatal(err)
 	}
 	b.open(b.config, fs)
@@ -375,9 +418,9 @@ func TestTheIndexesAgreeAfterAnyHistory(t *testing.T) {
 			},
 			"": func(r *rapid.T) {
 				q, total := b.waiting, 0
-				for _, p := range q.byPayer {
-					total += p.count
-					if p.fees != ledger.Amount(p.count) || q.largest[p.rank] != p || p.count > q.largest[0].count {
+				for i, p := range q.payers.all() {
+					total += int(p.count)
+					if p.fees != ledger.Amount(p.count) || q.largest.slots[p.rank] != i || p.count > q.largest.at(0).count || q.held(p.address) != *p {
 						r.Fatalf("payer %+v", p)
 					}
 				}

@@ -2,189 +2,237 @@ package pool
 
 import (
 	"container/heap"
+	"hash/maphash"
 	"iter"
+	"slices"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// entry is a waiting transfer. Its id and transfer never change, so they may be read without a lock.
-type entry struct {
+// item is a transfer on its way into or out of the queues.
+type item struct {
 	id       wire.Hash
 	transfer ledger.Transfer
+	schedule
+}
 
-	local   bool // A client gave it to this node, which may be the only one that has it.
+// schedule says when a transfer is next offered to peers.
+type schedule struct {
+	offerMs uint64
 	offers  uint8
-	offerMs uint64 // When to offer it to peers next.
+	local   bool // A client gave it to this node, which may be the only one that has it.
+}
 
-	links[entry] // Among its payer's.
+// entry is a waiting transfer.
+type entry struct {
+	expiresAtMs uint64
+	schedule
+	links       // Among its payer's.
+	payer, memo slot
+
+	id          wire.Hash
+	payee       ledger.Address
+	amount, fee ledger.Amount
+	reference   ledger.Reference
+	signature   ledger.Signature
+}
+
+func (e *entry) liveAt(timeMs uint64) bool {
+	return (&ledger.Transfer{ExpiresAtMs: e.expiresAtMs}).LiveAt(timeMs)
+}
+
+type memo struct {
+	length uint8
+	bytes  [ledger.MemoBytesMax]byte
 }
 
 // payer is one account's waiting transfers, oldest first.
 type payer struct {
 	address ledger.Address
-	entries list[entry, *entry]
-	count   int
 	fees    ledger.Amount // What the entries will cost, whatever their outcomes.
-	rank    int           // The index in queues.largest.
-
-	links[payer] // Among all payers.
+	entries list
+	count   int32
+	rank    int32 // The index in queues.largest.
+	links         // Among all payers.
 }
 
 // queues indexes the waiting transfers by id, by payer in turn, and by who holds most.
 // It has no lock, clock or I/O.
 type queues struct {
-	byID    map[wire.Hash]*entry
-	byPayer map[ledger.Address]*payer
-	turns   list[payer, *payer] // Whoever was served longest ago is first.
-	largest payerHeap
+	entries slab[entry]
+	memos   slab[memo]
+	payers  slab[payer]
+
+	// The keys are hashes under a secret seed, at a third of the memory. Each look-up compares the
+	// whole id or address, and the rare newcomer whose key is taken is turned away.
+	seed          maphash.Seed
+	byID, byPayer map[uint64]slot
+	turns         list // Whoever was served longest ago is first.
+	largest       payerHeap
 }
 
 func newQueues() *queues {
-	return &queues{byID: map[wire.Hash]*entry{}, byPayer: map[ledger.Address]*payer{}}
+	q := &queues{seed: maphash.MakeSeed(), byID: map[uint64]slot{}, byPayer: map[uint64]slot{}}
+	q.largest.payers = &q.payers
+	return q
 }
 
-// held returns how many transfers an account has waiting, and the sum of their fees.
-func (q *queues) held(address ledger.Address) (count int, fees ledger.Amount) {
-	if p := q.byPayer[address]; p != nil {
-		return p.count, p.fees
+func (q *queues) key(name [32]byte) uint64 { return maphash.Comparable(q.seed, name) }
+func (q *queues) len() int                 { return len(q.byID) }
+func (q *queues) entryLinks(i slot) *links { return &q.entries.at(i).links }
+func (q *queues) payerLinks(i slot) *links { return &q.payers.at(i).links }
+
+// find returns nil for a transfer that is not waiting.
+func (q *queues) find(id wire.Hash) (slot, *entry) {
+	if i := q.byID[q.key(id)]; i != 0 && q.entries.at(i).id == id {
+		return i, q.entries.at(i)
 	}
-	return 0, 0
+	return 0, nil
 }
 
-func (q *queues) add(e *entry) {
-	p := q.byPayer[e.transfer.Payer]
-	if p == nil {
-		p = &payer{address: e.transfer.Payer}
-		q.byPayer[p.address] = p
-		q.turns.pushBack(p)
-		heap.Push(&q.largest, p)
+// held returns what an account has waiting, which is the zero payer if nothing.
+func (q *queues) held(address ledger.Address) payer {
+	if i := q.byPayer[q.key(address)]; i != 0 && q.payers.at(i).address == address {
+		return *q.payers.at(i)
 	}
-	q.byID[e.id] = e
-	p.entries.pushBack(e)
+	return payer{}
+}
+
+// item returns a copy that shares no memory with the queues.
+func (q *queues) item(e *entry) item {
+	it := item{id: e.id, schedule: e.schedule, transfer: ledger.Transfer{
+		Payer: q.payers.at(e.payer).address, Payee: e.payee, Amount: e.amount, Fee: e.fee,
+		ExpiresAtMs: e.expiresAtMs, Reference: e.reference, Signature: e.signature,
+	}}
+	if e.memo != 0 {
+		m := q.memos.at(e.memo)
+		it.transfer.Memo = slices.Clone(m.bytes[:m.length])
+	}
+	return it
+}
+
+// add reports false if the key of the id or of the payer is another's.
+func (q *queues) add(it *item) bool {
+	t := &it.transfer
+	idKey, payerKey := q.key(it.id), q.key(t.Payer)
+	owner := q.byPayer[payerKey]
+	if q.byID[idKey] != 0 || owner != 0 && q.payers.at(owner).address != t.Payer {
+		return false
+	}
+	if owner == 0 {
+		owner = q.payers.put(payer{address: t.Payer})
+		q.byPayer[payerKey] = owner
+		q.turns.pushBack(owner, q.payerLinks)
+		heap.Push(&q.largest, owner)
+	}
+	e := entry{
+		id: it.id, schedule: it.schedule, payer: owner, payee: t.Payee, amount: t.Amount, fee: t.Fee,
+		expiresAtMs: t.ExpiresAtMs, reference: t.Reference, signature: t.Signature,
+	}
+	if len(t.Memo) > 0 {
+		m := memo{length: uint8(len(t.Memo))}
+		copy(m.bytes[:], t.Memo)
+		e.memo = q.memos.put(m)
+	}
+	i, p := q.entries.put(e), q.payers.at(owner)
+	q.byID[idKey] = i
+	p.entries.pushBack(i, q.entryLinks)
 	p.count++
-	p.fees += e.transfer.Fee
-	heap.Fix(&q.largest, p.rank)
+	p.fees += t.Fee
+	heap.Fix(&q.largest, int(p.rank))
+	return true
 }
 
-func (q *queues) remove(e *entry) {
-	p := q.byPayer[e.transfer.Payer]
-	delete(q.byID, e.id)
-	p.entries.remove(e)
+func (q *queues) remove(i slot) {
+	e := *q.entries.at(i)
+	p := q.payers.at(e.payer)
+	delete(q.byID, q.key(e.id))
+	p.entries.remove(i, q.entryLinks)
+	q.entries.free(i)
+	if e.memo != 0 {
+		q.memos.free(e.memo)
+	}
 	p.count--
-	p.fees -= e.transfer.Fee
+	p.fees -= e.fee
 	if p.count > 0 {
-		heap.Fix(&q.largest, p.rank)
+		heap.Fix(&q.largest, int(p.rank))
 		return
 	}
-	delete(q.byPayer, p.address)
-	q.turns.remove(p)
-	heap.Remove(&q.largest, p.rank)
+	delete(q.byPayer, q.key(p.address))
+	q.turns.remove(e.payer, q.payerLinks)
+	heap.Remove(&q.largest, int(p.rank))
+	q.payers.free(e.payer)
 }
 
 // serve removes an entry that a block included, and sends its payer to the back of the line.
-func (q *queues) serve(e *entry) {
-	p := q.byPayer[e.transfer.Payer]
-	q.turns.remove(p)
-	q.turns.pushBack(p)
-	q.remove(e)
+func (q *queues) serve(i slot) {
+	owner := q.entries.at(i).payer
+	q.turns.remove(owner, q.payerLinks)
+	q.turns.pushBack(owner, q.payerLinks)
+	q.remove(i)
 }
 
 // displace removes the newest entry of the largest payer, if that would still leave it holding as
 // many as address will. Equals never displace each other, which would only churn.
 func (q *queues) displace(address ledger.Address) bool {
-	count, _ := q.held(address)
-	if len(q.largest) == 0 || q.largest[0].count <= count+1 {
+	if q.largest.Len() == 0 || q.largest.at(0).count <= q.held(address).count+1 {
 		return false
 	}
-	q.remove(q.largest[0].entries.last)
+	q.remove(q.largest.at(0).entries.last)
 	return true
 }
 
 // inTurn yields every payer's oldest entry, then every payer's second, and so on.
-func (q *queues) inTurn() iter.Seq[*entry] {
-	return func(yield func(*entry) bool) {
-		var round []*entry
-		for p := q.turns.first; p != nil; p = p.next {
-			if !yield(p.entries.first) {
+func (q *queues) inTurn() iter.Seq2[slot, *entry] {
+	return func(yield func(slot, *entry) bool) {
+		var following []slot
+		visit := func(i slot) bool {
+			e := q.entries.at(i)
+			if e.next != 0 {
+				following = append(following, e.next)
+			}
+			return yield(i, e)
+		}
+		for p := q.turns.first; p != 0; p = q.payers.at(p).next {
+			if !visit(q.payers.at(p).entries.first) {
 				return
 			}
-			if p.count > 1 {
-				round = append(round, p.entries.first.next)
-			}
 		}
-		for len(round) > 0 {
-			following := round[:0]
-			for _, e := range round {
-				if !yield(e) {
+		for len(following) > 0 {
+			round := following
+			following = round[:0] // It never overtakes the reading.
+			for _, i := range round {
+				if !visit(i) {
 					return
 				}
-				if e.next != nil {
-					following = append(following, e.next)
-				}
 			}
-			round = following
 		}
 	}
 }
 
 // payerHeap implements heap.Interface, with the payer who holds most on top.
-type payerHeap []*payer
+type payerHeap struct {
+	payers *slab[payer]
+	slots  []slot
+}
 
-func (h *payerHeap) Len() int           { return len(*h) }
-func (h *payerHeap) Less(i, j int) bool { return (*h)[i].count > (*h)[j].count }
+func (h *payerHeap) at(rank int) *payer { return h.payers.at(h.slots[rank]) }
+func (h *payerHeap) Len() int           { return len(h.slots) }
+func (h *payerHeap) Less(i, j int) bool { return h.at(i).count > h.at(j).count }
 
 func (h *payerHeap) Swap(i, j int) {
-	payers := *h
-	payers[i], payers[j] = payers[j], payers[i]
-	payers[i].rank, payers[j].rank = i, j
+	h.slots[i], h.slots[j] = h.slots[j], h.slots[i]
+	h.at(i).rank, h.at(j).rank = int32(i), int32(j)
 }
 
 func (h *payerHeap) Push(x any) {
-	p, _ := x.(*payer)
-	p.rank = len(*h)
-	*h = append(*h, p)
+	owner, _ := x.(slot)
+	h.payers.at(owner).rank = int32(len(h.slots))
+	h.slots = append(h.slots, owner)
 }
 
 func (h *payerHeap) Pop() any {
-	last := len(*h) - 1
-	p := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
-	return p
-}
-
-// list is a doubly linked list whose links live in its items. container/list would add an
-// allocation and 48 bytes to each of a backlog's hundreds of thousands of entries.
-type list[T any, P interface {
-	*T
-	neighbours() *links[T]
-}] struct{ first, last *T }
-
-type links[T any] struct{ previous, next *T }
-
-func (l *links[T]) neighbours() *links[T] { return l }
-
-func (l *list[T, P]) pushBack(item *T) {
-	*P(item).neighbours() = links[T]{previous: l.last}
-	if l.last == nil {
-		l.first = item
-	} else {
-		P(l.last).neighbours().next = item
-	}
-	l.last = item
-}
-
-func (l *list[T, P]) remove(item *T) {
-	at := P(item).neighbours()
-	if at.previous == nil {
-		l.first = at.next
-	} else {
-		P(at.previous).neighbours().next = at.next
-	}
-	if at.next == nil {
-		l.last = at.previous
-	} else {
-		P(at.next).neighbours().previous = at.previous
-	}
-	*at = links[T]{}
+	h.slots = h.slots[:len(h.slots)-1]
+	return nil // Whoever removes a payer has it already.
 }

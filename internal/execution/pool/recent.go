@@ -2,22 +2,20 @@ package pool
 
 import (
 	"iter"
-
-	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // recent maps the ids last put into it to a number. It keeps two generations and drops the older
 // whole: unlike an LRU it holds no pointers, so the garbage collector never scans it.
-type recent struct {
+type recent[K comparable] struct {
 	generationMax int
-	young, old    map[wire.Hash]uint64
+	young, old    map[K]uint64
 }
 
-func newRecent(generationMax int) *recent {
-	return &recent{generationMax: generationMax, young: map[wire.Hash]uint64{}, old: map[wire.Hash]uint64{}}
+func newRecent[K comparable](generationMax int) *recent[K] {
+	return &recent[K]{generationMax: generationMax, young: map[K]uint64{}, old: map[K]uint64{}}
 }
 
-func (r *recent) put(id wire.Hash, value uint64) {
+func (r *recent[K]) put(id K, value uint64) {
 	if len(r.young) >= r.generationMax {
 		clear(r.old)
 		r.young, r.old = r.old, r.young
@@ -25,7 +23,7 @@ func (r *recent) put(id wire.Hash, value uint64) {
 	r.young[id] = value
 }
 
-func (r *recent) get(id wire.Hash) (uint64, bool) {
+func (r *recent[K]) get(id K) (uint64, bool) {
 	if value, ok := r.young[id]; ok {
 		return value, true
 	}
@@ -33,15 +31,15 @@ func (r *recent) get(id wire.Hash) (uint64, bool) {
 	return value, ok
 }
 
-func (r *recent) delete(id wire.Hash) {
+func (r *recent[K]) delete(id K) {
 	delete(r.young, id)
 	delete(r.old, id)
 }
 
 // all yields the older generation first, so that putting them again keeps their ages.
-func (r *recent) all() iter.Seq2[wire.Hash, uint64] {
-	return func(yield func(wire.Hash, uint64) bool) {
-		for _, generation := range []map[wire.Hash]uint64{r.old, r.young} {
+func (r *recent[K]) all() iter.Seq2[K, uint64] {
+	return func(yield func(K, uint64) bool) {
+		for _, generation := range []map[K]uint64{r.old, r.young} {
 			for id, value := range generation {
 				if !yield(id, value) {
 					return

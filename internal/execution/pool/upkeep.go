@@ -17,8 +17,9 @@ const (
 	remoteOfferDelayMs = 20_000
 	orphanOfferDelayMs = 2_000
 	offerDoublingsMax  = 2
-	// reoffersMax keeps a backlog, in which everything waits long, from flooding the links.
-	reoffersMax = 1024
+	// These keep a backlog, in which everything waits long, from flooding the links.
+	localReoffersMax  = 512
+	remoteReoffersMax = 64
 
 	// auditsMax bounds the balances that one upkeep reads.
 	auditsMax = 1024
@@ -41,9 +42,10 @@ func (p *Pool) Run(ctx context.Context) error {
 }
 
 func (p *Pool) upkeep() error {
-	for _, e := range p.sweep(p.config.Clock.NowMs()) {
+	p.retire()
+	for _, e := range p.overdue(p.config.Clock.NowMs()) {
 		// A snapshot brings transfers into the chain without moving the head through their blocks.
-		p.reoffer(e, p.ledger.Includes(e.id, e.transfer.ExpiresAtMs))
+		p.reoffer(&e, p.ledger.Includes(e.id, e.transfer.ExpiresAtMs))
 	}
 	p.shedUnfunded()
 	if p.journal.outgrew(p.Len()) {
@@ -52,52 +54,68 @@ func (p *Pool) upkeep() error {
 	return p.journal.sync()
 }
 
-// sweep retires what chain time has passed, and returns what is due to be offered again. The local clock
-// retires nothing: it may be wrong.
-func (p *Pool) sweep(nowMs uint64) (overdue []*entry) {
+// retire removes what chain time has passed. The local clock retires nothing: it may be wrong.
+func (p *Pool) retire() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	var passed []*entry
-	for e := range p.waiting.inTurn() {
-		if e.transfer.ExpiresAtMs < p.headTimeMs {
-			passed = append(passed, e)
-		} else if e.offerMs <= nowMs && len(overdue) < reoffersMax && e.transfer.LiveAt(nowMs) {
-			e.offers = min(e.offers+1, offerDoublingsMax)
-			e.scheduleOffer(nowMs)
-			overdue = append(overdue, e)
+	for i, e := range p.waiting.entries.all() {
+		if e.expiresAtMs < p.headTimeMs {
+			p.expired.put(e.id, e.expiresAtMs)
+			p.waiting.remove(i)
 		}
 	}
-	for _, e := range passed {
-		p.waiting.remove(e)
-		p.expired.put(e.id, e.transfer.ExpiresAtMs)
-	}
-	return overdue
 }
 
-func (p *Pool) reoffer(e *entry, included bool) {
+// overdue returns what is due to be offered again. It looks only at the front of the line, since
+// nothing behind that would be in a block sooner for reaching another pool.
+func (p *Pool) overdue(nowMs uint64) (due []item) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	switch {
-	case p.waiting.byID[e.id] != e:
+	looks, local, remote := candidatesMax, localReoffersMax, remoteReoffersMax
+	for _, e := range p.waiting.inTurn() {
+		if !e.liveAt(nowMs) {
+			continue
+		} else if looks--; looks < 0 {
+			break
+		}
+		left := &remote
+		if e.local {
+			left = &local
+		}
+		if e.offerMs <= nowMs && *left > 0 {
+			*left--
+			e.offers = min(e.offers+1, offerDoublingsMax)
+			e.scheduleOffer(nowMs)
+			due = append(due, p.waiting.item(e))
+		}
+	}
+	return due
+}
+
+func (p *Pool) reoffer(it *item, included bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch i, e := p.waiting.find(it.id); {
+	case e == nil:
 	case included:
-		p.waiting.remove(e)
+		p.waiting.remove(i)
 	default:
-		p.offer(e)
+		p.offer(&it.transfer)
 	}
 }
 
-func (e *entry) scheduleOffer(nowMs uint64) {
+func (s *schedule) scheduleOffer(nowMs uint64) {
 	delayMs := uint64(remoteOfferDelayMs)
-	if e.local {
+	if s.local {
 		delayMs = localOfferDelayMs
 	}
-	e.offerMs = nowMs + delayMs<<e.offers
+	s.offerMs = nowMs + delayMs<<s.offers
 }
 
-// offer queues e for peers. If the relay has fallen that far behind, e waits for its next turn.
-func (p *Pool) offer(e *entry) {
+// offer queues t for peers. If the relay has fallen that far behind, t waits for its next turn.
+func (p *Pool) offer(t *ledger.Transfer) {
 	if len(p.outbox) < outboxMax {
-		p.outbox = append(p.outbox, e)
+		p.outbox = append(p.outbox, *t)
 	}
 	select {
 	case p.wake <- struct{}{}:
@@ -118,11 +136,11 @@ func (p *Pool) shedUnfunded() {
 func (p *Pool) payersToAudit() (addresses []ledger.Address) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.waiting.byID) < min(p.config.TransfersMax/2, ledger.TransfersMax) {
+	if p.waiting.len() < min(p.config.TransfersMax/2, ledger.TransfersMax) {
 		return nil
 	}
-	for address := range p.waiting.byPayer {
-		if addresses = append(addresses, address); len(addresses) == auditsMax {
+	for _, i := range p.waiting.byPayer {
+		if addresses = append(addresses, p.waiting.payers.at(i).address); len(addresses) == auditsMax {
 			break
 		}
 	}
@@ -132,34 +150,32 @@ func (p *Pool) payersToAudit() (addresses []ledger.Address) {
 func (p *Pool) shed(address ledger.Address, balance ledger.Amount) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for payer := p.waiting.byPayer[address]; payer != nil && payer.count > 0 && payer.fees > balance; {
-		p.waiting.remove(payer.entries.last)
+	for p.waiting.held(address).fees > balance {
+		p.waiting.remove(p.waiting.held(address).entries.last)
 	}
 }
 
 // snapshot writes all that a restart should find, a record at a time.
 func (p *Pool) snapshot(write func(*record)) {
-	p.mu.Lock()
-	entries := make([]*entry, 0, len(p.waiting.byID))
-	local := make([]bool, 0, len(p.waiting.byID))
-	for e := range p.waiting.inTurn() {
-		entries, local = append(entries, e), append(local, e.local)
+	var r record
+	for it := range p.copies(p.firstInTurn(p.config.TransfersMax, anyEntry)) {
+		if r.Transfers = append(r.Transfers, savedTransfer{Local: it.local, Transfer: it.transfer}); len(r.Transfers) == recordItemsMax {
+			write(&r)
+			r.Transfers = r.Transfers[:0]
+		}
 	}
+	if len(r.Transfers) > 0 {
+		write(&r)
+	}
+
+	// These come last, so that a transfer which expires meanwhile is in one list or the other.
+	p.mu.Lock()
 	var expired []savedExpiry
 	for id, expiresAtMs := range p.expired.all() {
 		expired = append(expired, savedExpiry{ID: id, ExpiresAtMs: expiresAtMs})
 	}
 	p.mu.Unlock()
-
 	for chunk := range slices.Chunk(expired, recordItemsMax) {
 		write(&record{Expired: chunk})
-	}
-	var r record
-	for i, e := range entries {
-		r.Transfers = append(r.Transfers, savedTransfer{Local: local[i], Transfer: e.transfer})
-		if len(r.Transfers) == recordItemsMax || i == len(entries)-1 {
-			write(&r)
-			r.Transfers = r.Transfers[:0]
-		}
 	}
 }
