@@ -48,7 +48,7 @@ func simulateCommand() *cobra.Command {
 	cmd.Flags().IntVar(&runs, "runs", 200, "how many seeds to play")
 	cmd.Flags().BoolVar(&trace, "trace", false, "play only the first seed, and print all that happens")
 	cmd.Flags().BoolVar(&attackersStay, "attackers-stay", false, "with --trace: play the variant in which the attackers are left on")
-	cmd.AddCommand(simulateVotesCommand())
+	cmd.AddCommand(simulateVotesCommand(), simulateTransfersCommand())
 	return cmd
 }
 

@@ -1,0 +1,67 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/relaysim"
+)
+
+func simulateTransfersCommand() *cobra.Command {
+	config := relaysim.DefaultConfig(400)
+	var designs []string
+	cmd := &cobra.Command{
+		Use:   "transfers",
+		Short: "Run the real routing of transfers on thousands of simulated nodes, and compare it with other designs",
+		Example: "  larchmont-lab simulate transfers --nodes 3200 --rate 104 --design flood,by-hops,as-built\n" +
+			"  larchmont-lab simulate transfers --faulty 30 --fault withholding",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			run, usual := config, relaysim.DefaultConfig(config.Nodes)
+			run.Origins = cmp.Or(run.Origins, usual.Origins)
+			run.LinkMin, run.LinkMax = cmp.Or(run.LinkMin, usual.LinkMin), cmp.Or(run.LinkMax, usual.LinkMax)
+			return simulateTransfers(cmd.OutOrStdout(), run, designs)
+		},
+	}
+	flags := cmd.Flags()
+	flags.Uint64Var(&config.Seed, "seed", config.Seed, "draws the links, transfers and faults")
+	flags.IntVar(&config.Nodes, "nodes", config.Nodes, "nodes in all; 3,200 at 1,000/s need about 8 GB")
+	flags.IntVar(&config.Origins, "origins", 0, "nodes that have clients (default all, up to 400)")
+	flags.IntVar(&config.PerSecond, "rate", config.PerSecond, "transfers a second")
+	flags.DurationVar(&config.LinkMin, "link-min", 0, "the shortest one-way delay of a link (default by the number of nodes)")
+	flags.DurationVar(&config.LinkMax, "link-max", 0, "the longest")
+	flags.DurationVar(&config.Warm, "warm", config.Warm, "how long to run before measuring")
+	flags.DurationVar(&config.Measure, "measure", config.Measure, "how long to measure")
+	flags.StringSliceVar(&designs, "design", []string{"as-built"}, "any of as-built, flood and by-hops")
+	flags.IntVar(&config.Policy.Feeders, "feeders", config.Policy.Feeders, "peers that offer a node transfers")
+	flags.IntVar(&config.Policy.Pushers, "pushers", config.Policy.Pushers, "feeders that push each origin's")
+	flags.IntVar(&config.Policy.YoungPercent, "young", config.Policy.YoungPercent, "percent of a node's transfers that count as young")
+	flags.IntVar(&config.Sources, "sources", config.Sources, "hosts that a coming proposer asks, beside its peers")
+	flags.IntVar(&config.FaultyPercent, "faulty", 0, "percent of nodes that fail when measuring starts")
+	flags.StringVar((*string)(&config.Fault), "fault", string(config.Fault), "how: dead, withholding or mislabelling")
+	return cmd
+}
+
+func simulateTransfers(out io.Writer, config relaysim.Config, designs []string) error {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	defer table.Flush()
+	fmt.Fprintln(table, "design\tto a pool, ms\tto a block, ms\tcopies\tmessages/s\tpulled %\tmissed")
+	fmt.Fprintln(table, "\tp50/p99/p99.9\tp50/p99\tmean/max\t\t\t")
+	for _, design := range designs {
+		run, err := config.WithDesign(design)
+		if err != nil {
+			return err
+		}
+		r, err := relaysim.Run(run)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(table, "%s\t%d/%d/%d\t%d/%d\t%.2f/%.1f\t%.0f\t%.2f\t%d\n", design, r.Pool.P50, r.Pool.P99, r.Pool.P999,
+			r.Block.P50, r.Block.P99, r.Copies, r.CopiesMax, r.MessagesPerS, r.PulledPercent, r.Missed)
+	}
+	return nil
+}
