@@ -4,16 +4,12 @@
 // most once every flushEvery it verifies all that has arrived as one batch, and
 // sends each peer one message at most.
 //
-// The node that took a transfer sends it to all its peers. After that a node
-// hears from only feedersMax of its peers, and asks the rest to be quiet. The
-// receiver chooses, so nobody is left out by chance; and quiet must be asked
-// for, so a lost request costs only duplicates.
-//
-// In a small network it also goes straight to the coming proposers, who ask for that.
+// Package spread decides what goes over which link. This one gives it sockets, a
+// clock and the pool, and asks around for transfers when the node is about to propose.
 //
 // It promises that:
 //   - Only a transfer that the pool has verified and taken is passed on, and
-//     a peer that sends one with a bad signature is banned.
+//     the peer that first sends one with a bad signature is banned.
 //   - A duplicate costs one hash and one look-up, and a peer that sends many
 //     transfers which the pool refuses goes unheard for a while.
 //   - A peer that joins is sent what the pool holds, so that what was taken

@@ -2,29 +2,28 @@ package relay
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/relay/spread"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 )
 
-// A transfer that is two hops from the proposer misses blocks that it could have made in one. So
-// in a small network a node that is about to propose asks the hosts that are not its peers to send
-// it their clients' transfers too. Nothing depends on it: whatever is gathered also comes by relay.
+// A transfer that is several hops from the proposer misses blocks that it could have made. So a node
+// that is about to propose asks hosts that are not its peers to send it their clients' transfers. In a
+// small network that is every host. In a large one it is a sample, and they and its peers also send what
+// they hear early: some one of them hears nearly every transfer within two hops. Nothing depends on
+// it: whatever is gathered also comes by relay.
 const (
-	// sourcesMax is the most hosts that a proposer asks. If it knows more it asks none, since a
-	// sample would bring too few transfers to shorten the longest waits.
-	sourcesMax = 48
-	// gatherersMax bounds the links that others can add to a node by asking, which anyone may.
-	gatherersMax = 16
-
 	// dialAhead allows for a handshake on a slow link, and askAhead for a round trip.
 	dialAhead = 20 * time.Second
 	askAhead  = 4 * time.Second
 	askEvery  = time.Second
-	askLasts  = 3 * time.Second
+
+	// A request is the time of the proposal, little-endian, or zero if only clients' transfers are wanted.
+	askBytes = 8
 )
 
 // gather asks around before each of this node's proposals, until ctx ends.
@@ -39,17 +38,29 @@ func (r *Relay) gather(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		var sources []p2p.PeerID
 		proposalMs := r.config.NextProposalMs()
 		ahead := r.config.Clock.Until(proposalMs)
-		if proposalMs != 0 && ahead > -askEvery && ahead < dialAhead {
-			sources = r.config.Host.Strangers(sourcesMax)
+		if proposalMs == 0 || ahead <= -askEvery || ahead >= dialAhead {
+			r.hold(held, nil)
+			continue
 		}
+		sources := r.config.Host.Strangers(spread.SourcesMax)
 		r.hold(held, sources)
-		for _, id := range sources {
-			if ahead < askAhead && r.config.Host.Connected(id) {
-				r.asks.Send(id, nil)
-			}
+		if ahead < askAhead {
+			r.ask(sources, proposalMs)
+		}
+	}
+}
+
+func (r *Relay) ask(sources []p2p.PeerID, proposalMs uint64) {
+	request := make([]byte, askBytes)
+	if len(sources) > spread.SourcesAllMax {
+		sources = append(sources, r.config.Host.Peers()...)
+		binary.LittleEndian.PutUint64(request, proposalMs)
+	}
+	for _, id := range sources {
+		if r.config.Host.Connected(id) {
+			r.asks.Send(id, request)
 		}
 	}
 }
@@ -69,30 +80,14 @@ func (r *Relay) hold(held map[p2p.PeerID]func(), wanted []p2p.PeerID) {
 	}
 }
 
-// receiveAsk takes a request, which is an empty message.
-func (r *Relay) receiveAsk(from p2p.PeerID, message []byte) error {
-	if len(message) > 0 {
-		return fmt.Errorf("%w: a request for transfers has no content", p2p.ErrMisbehaved)
+func (r *Relay) receiveAsk(from p2p.PeerID, request []byte) error {
+	if len(request) != askBytes {
+		return fmt.Errorf("%w: a request for transfers has %d bytes, not %d", p2p.ErrMisbehaved, len(request), askBytes)
 	}
+	proposalMs, clockMs := binary.LittleEndian.Uint64(request), r.config.Clock.NowMs()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.forgetLapsed()
-	if _, known := r.gatherers[from]; known || len(r.gatherers) < gatherersMax {
-		r.gatherers[from] = time.Now().Add(askLasts)
-	}
+	nowMs := r.nowMs()
+	r.router.Asked(nowMs, spread.Peer(from), nowMs+min(max(proposalMs, clockMs)-clockMs, uint64(dialAhead.Milliseconds())))
 	return nil
-}
-
-// currentGatherers returns those who have lately asked and, not being peers, would get nothing otherwise.
-func (r *Relay) currentGatherers() []p2p.PeerID {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.forgetLapsed()
-	return slices.DeleteFunc(slices.Collect(maps.Keys(r.gatherers)), func(id p2p.PeerID) bool { return r.links[id] != nil })
-}
-
-// forgetLapsed requires mu.
-func (r *Relay) forgetLapsed() {
-	now := time.Now()
-	maps.DeleteFunc(r.gatherers, func(_ p2p.PeerID, lapsesAt time.Time) bool { return lapsesAt.Before(now) })
 }

@@ -2,11 +2,11 @@ package relay
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/relay/spread"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -25,42 +25,29 @@ func TestAComingProposerGetsTransfersThatNoPeerRelays(t *testing.T) {
 		return n
 	}
 	source, proposer := join(), join()
-	p2ptest.Await(t, "the proposer has asked", func() bool {
+	sent := 0
+	p2ptest.Await(t, "the proposer has a transfer", func() bool {
 		proposer.proposalMs.Store(uint64(time.Now().Add(time.Second).UnixMilli()))
-		return len(source.currentGatherers()) == 1
+		sent++
+		transfer, _ := signed(sent)
+		source.submit(t, transfer)
+		return proposer.pool.Len() > 0
 	})
-	transfer, id := signed(1)
-	source.submit(t, transfer)
-	p2ptest.Await(t, "the proposer has the transfer", func() bool { return proposer.pool.Has(id) })
 	if slices.Contains(proposer.host.Peers(), source.host.ID()) {
 		t.Fatal("the two became peers, so the test shows nothing")
 	}
-	if got := proposer.host.Strangers(0); got != nil {
-		t.Fatalf("a host that knows more strangers than the limit would ask %v", got)
+	if got := proposer.host.Strangers(0); len(got) > 0 {
+		t.Fatalf("a host would ask %v, which is over the limit", got)
 	}
 }
 
-func TestRequestsForTransfersAreBoundedAndLapse(t *testing.T) {
+func TestMalformedMessagesAreMisbehaviour(t *testing.T) {
 	t.Parallel()
 	n := newNode(t, p2ptest.Config(), false)
-	for i := range 3 * gatherersMax {
-		if err := n.receiveAsk(p2p.PeerID(fmt.Sprint(i)), nil); err != nil {
-			t.Fatal(err)
+	for _, handle := range []func(p2p.PeerID, []byte) error{n.receive, n.receiveAsk} {
+		if err := handle("noisy", []byte{1}); !errors.Is(err, p2p.ErrMisbehaved) {
+			t.Fatalf("one byte gave %v", err)
 		}
-	}
-	if got := len(n.currentGatherers()); got != gatherersMax {
-		t.Fatalf("it would send to %d hosts, want %d", got, gatherersMax)
-	}
-	n.mu.Lock()
-	for id := range n.gatherers {
-		n.gatherers[id] = n.gatherers[id].Add(-askLasts - time.Millisecond)
-	}
-	n.mu.Unlock()
-	if got := n.currentGatherers(); len(got) > 0 {
-		t.Fatalf("it still sends to %v", got)
-	}
-	if err := n.receiveAsk("noisy", []byte{1}); !errors.Is(err, p2p.ErrMisbehaved) {
-		t.Fatalf("a request with content gave %v", err)
 	}
 }
 
@@ -68,9 +55,9 @@ func TestFlushGivesThePoolWhatNoBeatHasTaken(t *testing.T) {
 	t.Parallel()
 	n := newNode(t, p2ptest.Config(), false)
 	transfer, id := signed(1)
-	// Put there without a nudge, it is found only by a beat that Flush brings about.
+	// Put there without a nudge, it is found only because of Flush.
 	n.mu.Lock()
-	n.inbox = append(n.inbox, &arrival{encoded: wire.MustMarshal(&transfer), holders: []p2p.PeerID{"peer"}})
+	n.router.Receive(n.nowMs(), "peer", &spread.Message{Pushes: []spread.Push{{Encoded: wire.MustMarshal(&transfer)}}})
 	n.mu.Unlock()
 	p2ptest.Await(t, "the pool has the transfer", func() bool {
 		n.Flush()

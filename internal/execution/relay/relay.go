@@ -1,23 +1,23 @@
 package relay
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"hash/maphash"
 	"iter"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/pool"
+	"github.com/larchmont-pay/larchmont/internal/execution/relay/spread"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -25,12 +25,9 @@ import (
 )
 
 const (
-	flushEvery = 50 * time.Millisecond
-	// forwardEveryBeats is how often one link carries the transfers of other
-	// nodes. Links take turns, so some link does at every beat.
-	forwardEveryBeats = 2
-	feedersMax        = 8
-	sendersMax        = 1024
+	streamName = "transfers/2"
+	beatEvery  = spread.BeatMs * time.Millisecond
+	sendersMax = 1024
 	// inboxMax new transfers may wait for the pool before senders are slowed.
 	inboxMax = 4096
 	// welcomeMax bounds what a new peer is sent, from the pool and again from a
@@ -71,51 +68,32 @@ type Config struct {
 
 // Relay connects one pool to its peers' pools.
 type Relay struct {
-	config Config
-	stream *p2p.Stream
-	asks   *p2p.Stream
-	wake   chan struct{}
-	// hurry cuts short the rest between beats. What is sent is closed after the next.
+	config    Config
+	stream    *p2p.Stream
+	asks      *p2p.Stream
+	count     counters
+	startedAt time.Time
+	rankSeed  maphash.Seed
+
+	wake chan struct{}
+	// hurry asks for arrivals to be judged before the next beat. What is sent is closed when they are.
 	hurry chan chan struct{}
 	done  chan struct{}
-	// Only Run uses these. own holds a legacy node's recent transfers, oldest first.
-	own   []ownTransfer
-	beats int
+	// own holds a legacy node's recent transfers, oldest first. Only Run uses it.
+	own []ownTransfer
 
-	taken, refused, duplicates prometheus.Counter
-
-	mu    sync.Mutex // Guards the fields below.
-	links map[p2p.PeerID]*link
-	// senders are apart from links because a message can arrive before word that
-	// its sender has joined, and because reconnecting must earn no new allowance.
+	mu     sync.Mutex // Guards the fields below.
+	router *spread.Router
+	// senders are apart from the router's links because a message can arrive before word
+	// that its sender has joined, and because reconnecting must earn no new allowance.
 	senders   *simplelru.LRU[p2p.PeerID, *sender]
-	gatherers map[p2p.PeerID]time.Time // When each one's request lapses.
-	seen      *seen
-	inbox     []*arrival
-	drained   chan struct{} // Closed, and replaced, when the inbox is emptied.
-}
-
-// A link is a peer that we send to. Only Run uses its fields.
-type link struct {
-	id p2p.PeerID
-	// rank decides who feeds us. It is fixed for each peer, so that one which
-	// returns after a cut has its place back.
-	rank     uint64
-	welcomed bool
-	weAsked  bool     // We have asked it to be quiet.
-	forwards [][]byte // Waiting for its turn.
+	newcomers map[p2p.PeerID]bool // Peers that are yet to be welcomed.
+	drained   chan struct{}       // Closed, and replaced, when a full inbox is emptied.
 }
 
 type sender struct {
 	asksQuiet bool
 	waste     *rate.Limiter
-}
-
-// An arrival is a transfer that is new to this node.
-type arrival struct {
-	key     uint64
-	encoded []byte
-	holders []p2p.PeerID // Who has sent it, the first of them first.
 }
 
 type ownTransfer struct {
@@ -125,22 +103,18 @@ type ownTransfer struct {
 
 // New registers the relay with a host that is not yet running.
 func New(config Config) *Relay {
-	count := promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
-		Name: "larchmont_relay_transfers_total", Help: "Transfers received from peers.",
-	}, []string{"fate"})
 	r := &Relay{
-		config: config, wake: make(chan struct{}, 1), hurry: make(chan chan struct{}), done: make(chan struct{}),
-		gatherers: map[p2p.PeerID]time.Time{},
-		links:     map[p2p.PeerID]*link{}, seen: newSeen(), drained: make(chan struct{}),
-		taken: count.WithLabelValues("taken"), refused: count.WithLabelValues("refused"),
-		duplicates: count.WithLabelValues("duplicate"),
+		config: config, count: newCounters(config.Metrics), startedAt: time.Now(), rankSeed: maphash.MakeSeed(),
+		wake: make(chan struct{}, 1), hurry: make(chan chan struct{}), done: make(chan struct{}),
+		router:    spread.New(spread.DefaultPolicy(), spread.Origin(rand.Uint32())),
+		newcomers: map[p2p.PeerID]bool{}, drained: make(chan struct{}),
 	}
 	r.senders, _ = simplelru.NewLRU[p2p.PeerID, *sender](sendersMax, nil) // Fails only on a size below 1.
 	r.stream = config.Host.Stream(p2p.StreamConfig{
-		Name: "transfers/1", MessageBytesMax: batchBytesMax, QueueBytesMax: queueBytesMax,
-		PerSecond: 2 * float64(time.Second/flushEvery), Burst: 400, Handle: r.receive,
+		Name: streamName, MessageBytesMax: spread.MessageBytesMax, QueueBytesMax: queueBytesMax,
+		PerSecond: 2 * float64(time.Second/beatEvery), Burst: 400, Handle: r.receive,
 	})
-	r.asks = config.Host.Stream(p2p.StreamConfig{Name: "gather/1", PerSecond: 2, Burst: 8, Handle: r.receiveAsk})
+	r.asks = config.Host.Stream(p2p.StreamConfig{Name: "gather/2", MessageBytesMax: askBytes, PerSecond: 2, Burst: 8, Handle: r.receiveAsk})
 	config.Host.WatchPeers(r.onPeer)
 	if config.Mined != nil && config.Legacy() {
 		r.remember(config.Mined(welcomeMax))
@@ -161,42 +135,50 @@ func (r *Relay) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { r.gather(ctx) })
+	rest := time.NewTimer(beatEvery)
+	defer rest.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
-		case beaten := <-r.hurry:
-			r.beat()
-			close(beaten)
+		case judged := <-r.hurry:
+			r.judgeArrivals()
+			close(judged)
 			continue
 		case <-r.wake:
 		case <-r.config.Pool.Outbox():
 		}
-		rested := time.After(flushEvery)
+		rest.Reset(beatEvery)
 		r.beat()
-		select {
-		case <-rested:
-		case beaten := <-r.hurry:
-			r.beat()
-			close(beaten)
+		for resting := true; resting; {
+			select {
+			case <-rest.C:
+				resting = false
+			case judged := <-r.hurry:
+				r.judgeArrivals()
+				close(judged)
+			}
 		}
 	}
 }
 
-// Flush gives the pool what has arrived since the last beat, for a block that is about to be built.
-// It returns when that is done, or is no longer worth waiting for.
+// Flush gives the pool what has arrived since the last beat, for a block that is about to be built or
+// filled. It returns when that is done, or is no longer worth waiting for. It sends nothing.
 func (r *Relay) Flush() {
-	beaten, late := make(chan struct{}), time.After(flushEvery/2)
+	judged, late := make(chan struct{}), time.After(beatEvery/2)
 	select {
-	case r.hurry <- beaten:
+	case r.hurry <- judged:
 	case <-late:
 		return
 	}
 	select {
-	case <-beaten:
+	case <-judged:
 	case <-late:
 	}
 }
+
+// nowMs is the router's time. Unlike the node's clock, it never jumps.
+func (r *Relay) nowMs() uint64 { return uint64(time.Since(r.startedAt).Milliseconds()) }
 
 func (r *Relay) nudge() {
 	select {
@@ -209,20 +191,22 @@ func (r *Relay) onPeer(id p2p.PeerID, joined bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if joined {
-		r.links[id] = &link{id: id, rank: maphash.String(r.seen.seed, string(id))}
+		r.router.Join(spread.Peer(id), maphash.String(r.rankSeed, string(id)), r.sender(id).asksQuiet)
+		r.newcomers[id] = true
 	} else {
-		delete(r.links, id)
+		r.router.Leave(spread.Peer(id))
+		delete(r.newcomers, id)
 	}
 	r.nudge()
 }
 
 func (r *Relay) receive(from p2p.PeerID, message []byte) error {
-	b, err := decodeBatch(message)
+	m, err := spread.Decode(message)
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: %w", p2p.ErrMisbehaved, err)
 	}
 	r.mu.Lock()
-	for len(r.inbox) >= inboxMax {
+	for r.router.Waiting() >= inboxMax {
 		drained := r.drained
 		r.mu.Unlock()
 		select {
@@ -234,29 +218,13 @@ func (r *Relay) receive(from p2p.PeerID, message []byte) error {
 	}
 	defer r.mu.Unlock()
 	s := r.sender(from)
-	if s.asksQuiet = b.Quiet; s.waste.Tokens() < 0 {
-		r.refused.Add(float64(len(b.Transfers)))
-		return nil
+	if s.asksQuiet = m.Quiet; s.waste.Tokens() < 0 {
+		r.count.refused.Add(float64(len(m.Pushes)))
+		m.Pushes, m.Announced = nil, nil
 	}
-	r.seen.age(time.Now())
-	before := len(r.inbox)
-	for _, encoded := range b.Transfers {
-		key := r.seen.key(encoded)
-		waiting, found := r.seen.find(key)
-		if !found {
-			// A copy, or one new transfer would keep a whole message of duplicates in memory.
-			waiting = &arrival{key: key, encoded: slices.Clone(encoded)}
-			r.seen.put(key, waiting)
-			r.inbox = append(r.inbox, waiting)
-		}
-		if waiting != nil && !slices.Contains(waiting.holders, from) {
-			waiting.holders = append(waiting.holders, from)
-		}
-	}
-	r.duplicates.Add(float64(len(b.Transfers) - (len(r.inbox) - before)))
-	if len(r.inbox) > before {
-		r.nudge()
-	}
+	r.count.duplicates.Add(float64(r.router.Receive(r.nowMs(), spread.Peer(from), m)))
+	r.count.announced.Add(float64(len(m.Announced)))
+	r.nudge()
 	return nil
 }
 
@@ -271,102 +239,85 @@ func (r *Relay) sender(id p2p.PeerID) *sender {
 }
 
 func (r *Relay) beat() {
-	r.beats++
-	news := r.verify(r.takeInbox())
+	r.judgeArrivals()
 	own := r.takeOwn()
-	if len(own) > 0 {
-		for _, id := range r.currentGatherers() {
-			r.send(&link{id: id}, false, own)
-		}
-	}
-	welcome := sync.OnceValue(r.welcome)
-	links, asksQuiet := r.rankedLinks()
-	for place, l := range links {
-		for _, a := range news {
-			if l.welcomed && !asksQuiet[place] && !slices.Contains(a.holders, l.id) {
-				l.forwards = append(l.forwards, a.encoded)
-			}
-		}
-		quiet := place >= feedersMax
-		switch {
-		case !l.welcomed:
-			r.send(l, quiet, slices.Concat(own, welcome()))
-		case len(own) > 0, quiet != l.weAsked, len(l.forwards) > 0 && (r.beats+place)%forwardEveryBeats == 0:
-			r.send(l, quiet, append(l.forwards, own...))
-		case len(l.forwards) > 0:
-			r.nudge()
-		}
-	}
-}
-
-// send sends at least one message, so that the peer hears what is asked of it.
-func (r *Relay) send(l *link, quiet bool, transfers [][]byte) {
-	for more := true; more; more = len(transfers) > 0 {
-		count := min(len(transfers), batchTransfersMax)
-		r.stream.Send(l.id, (&batch{Quiet: quiet, Transfers: transfers[:count]}).encode())
-		transfers = transfers[count:]
-	}
-	l.welcomed, l.weAsked, l.forwards = true, quiet, nil
-}
-
-// takeInbox gives the caller sole use of the waiting arrivals.
-func (r *Relay) takeInbox() []*arrival {
+	r.welcomeNewcomers()
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	arrivals := r.inbox
+	nowMs := r.nowMs()
+	for _, encoded := range own {
+		r.router.Publish(nowMs, encoded)
+	}
+	out, busy := r.router.Beat(nowMs)
+	r.mu.Unlock()
+	for _, e := range out {
+		r.count.sent(e.Message)
+		r.stream.Send(p2p.PeerID(e.To), e.Message.Encode())
+	}
+	if busy {
+		r.nudge()
+	}
+}
+
+// judgeArrivals offers the pool what is new, as one batch, and tells the router what it said.
+func (r *Relay) judgeArrivals() {
+	arrivals := r.takeArrivals()
+	if len(arrivals) == 0 {
+		return
+	}
+	decoded := arrivals[:0]
+	transfers := make([]ledger.Transfer, len(arrivals))
 	for _, a := range arrivals {
-		r.seen.put(a.key, nil)
-	}
-	r.inbox = nil
-	close(r.drained)
-	r.drained = make(chan struct{})
-	return arrivals
-}
-
-// verify offers arrivals to the pool, and returns those that it took.
-func (r *Relay) verify(arrivals []*arrival) (news []*arrival) {
-	transfers := make([]ledger.Transfer, 0, len(arrivals))
-	arrivals = slices.DeleteFunc(arrivals, func(a *arrival) bool {
-		var t ledger.Transfer
-		if err := wire.Unmarshal(a.encoded, &t); err != nil {
+		if err := wire.Unmarshal(a.Encoded, &transfers[len(decoded)]); err != nil {
+			transfers[len(decoded)] = ledger.Transfer{}
 			r.blame(a, err)
-			return true
-		}
-		transfers = append(transfers, t)
-		return false
-	})
-	if len(transfers) == 0 {
-		return nil
-	}
-	for i, err := range r.config.Pool.AddRemote(transfers) {
-		switch {
-		case err == nil:
-			r.taken.Inc()
-			news = append(news, arrivals[i])
-		case errors.Is(err, pool.ErrKnown):
-			r.duplicates.Inc()
-			r.charge(arrivals[i], wasteOfKnown)
-		case errors.Is(err, pool.ErrInvalid):
-			r.blame(arrivals[i], err)
-		default:
-			r.refused.Inc()
-			r.charge(arrivals[i], wasteOfRefused)
+		} else {
+			decoded = append(decoded, a)
 		}
 	}
-	return news
-}
+	verdicts := r.config.Pool.AddRemote(transfers[:len(decoded)])
+	for i, err := range verdicts {
+		if errors.Is(err, pool.ErrInvalid) {
+			r.blame(decoded[i], err)
+		}
+	}
 
-func (r *Relay) charge(a *arrival, waste int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.sender(a.holders[0]).waste.ReserveN(time.Now(), waste)
+	nowMs := r.nowMs()
+	for i, a := range decoded {
+		switch err := verdicts[i]; {
+		case err == nil:
+			r.count.taken.Inc()
+			r.router.Accept(nowMs, a)
+		case errors.Is(err, pool.ErrKnown):
+			r.count.duplicates.Inc()
+			r.charge(a, wasteOfKnown)
+		case !errors.Is(err, pool.ErrInvalid):
+			r.count.refused.Inc()
+			r.charge(a, wasteOfRefused)
+			r.router.Refuse(a)
+		}
+	}
 }
 
-func (r *Relay) blame(a *arrival, err error) {
-	r.refused.Inc()
-	for _, id := range a.holders {
-		r.config.Host.Ban(id, fmt.Errorf("it relayed a bad transfer: %w", err))
+func (r *Relay) takeArrivals() []*spread.Transfer {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.router.Waiting() >= inboxMax {
+		close(r.drained)
+		r.drained = make(chan struct{})
 	}
+	return r.router.TakeArrivals()
+}
+
+// charge requires mu.
+func (r *Relay) charge(a *spread.Transfer, waste int) {
+	r.sender(p2p.PeerID(a.From)).waste.ReserveN(time.Now(), waste)
+}
+
+func (r *Relay) blame(a *spread.Transfer, err error) {
+	r.count.refused.Inc()
+	r.config.Host.Ban(p2p.PeerID(a.From), fmt.Errorf("it relayed a bad transfer: %w", err))
 }
 
 // takeOwn returns what the pool wants every peer to have.
@@ -379,13 +330,23 @@ func (r *Relay) takeOwn() [][]byte {
 	if len(transfers) > 0 && r.config.Legacy() {
 		r.remember(transfers)
 	}
+	return encoded
+}
+
+func (r *Relay) welcomeNewcomers() {
+	r.mu.Lock()
+	newcomers := slices.Collect(maps.Keys(r.newcomers))
+	clear(r.newcomers)
+	r.mu.Unlock()
+	if len(newcomers) == 0 {
+		return
+	}
+	encoded := r.welcome()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.seen.age(time.Now())
-	for _, e := range encoded {
-		r.seen.put(r.seen.key(e), nil)
+	for _, id := range newcomers {
+		r.router.Welcome(spread.Peer(id), encoded)
 	}
-	return encoded
 }
 
 func (r *Relay) welcome() [][]byte {
@@ -402,15 +363,4 @@ func (r *Relay) welcome() [][]byte {
 		}
 	}
 	return encoded
-}
-
-// rankedLinks returns the links, feeders first, and whether each has asked us to be quiet.
-func (r *Relay) rankedLinks() (links []*link, asksQuiet []bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	links = slices.SortedFunc(maps.Values(r.links), func(a, b *link) int { return cmp.Compare(a.rank, b.rank) })
-	for _, l := range links {
-		asksQuiet = append(asksQuiet, r.sender(l.id).asksQuiet)
-	}
-	return links, asksQuiet
 }

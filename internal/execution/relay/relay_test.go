@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"slices"
 	"sync/atomic"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/pool"
+	"github.com/larchmont-pay/larchmont/internal/execution/relay/spread"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -29,6 +29,19 @@ type node struct {
 	pool *pool.Pool
 
 	proposalMs atomic.Uint64
+	outboxed   atomic.Int64
+}
+
+// countingPool notes how many transfers the relay has taken to send.
+type countingPool struct {
+	*pool.Pool
+	outboxed *atomic.Int64
+}
+
+func (p countingPool) TakeOutbox() []ledger.Transfer {
+	transfers := p.Pool.TakeOutbox()
+	p.outboxed.Add(int64(len(transfers)))
+	return transfers
 }
 
 // newNode returns a node that relays, but whose host has not started.
@@ -40,7 +53,9 @@ func newNode(t *testing.T, config p2p.Config, legacy bool) *node {
 	}
 	host := p2ptest.New(t, config)
 	n := &node{host: host, pool: p}
-	n.Relay = New(Config{Host: host, Pool: p, Legacy: func() bool { return legacy }, NextProposalMs: n.proposalMs.Load})
+	n.Relay = New(Config{
+		Host: host, Pool: countingPool{p, &n.outboxed}, Legacy: func() bool { return legacy }, NextProposalMs: n.proposalMs.Load,
+	})
 	p2ptest.Start(t, n.Run)
 	return n
 }
@@ -69,6 +84,10 @@ func (n *node) submit(t *testing.T, transfer ledger.Transfer) {
 	}
 }
 
+func pushing(encoded []byte) []byte {
+	return (&spread.Message{Pushes: []spread.Push{{Encoded: encoded}}}).Encode()
+}
+
 func TestTransfersTakenAnywhereReachEveryPool(t *testing.T) {
 	t.Parallel()
 	var nodes []*node
@@ -94,7 +113,7 @@ func TestAWellConnectedNodeIsFedByOnlySomeOfItsPeers(t *testing.T) {
 	t.Parallel()
 	hub := startNode(t, p2ptest.Config())
 	var spokes []*node
-	for range feedersMax + 3 {
+	for range spread.DefaultPolicy().Feeders + 3 {
 		spokes = append(spokes, startNode(t, p2ptest.Config(hub.host)))
 	}
 	p2ptest.Await(t, "all but the feeders are quiet", func() bool {
@@ -115,7 +134,7 @@ func TestAForgedCopyBansItsSenderAndDoesNotShutOutTheRealOne(t *testing.T) {
 	transfer, id := signed(1)
 	forged := transfer
 	forged.Signature[0] ^= 1
-	forger.stream.Send(victim.host.ID(), (&batch{Transfers: [][]byte{wire.MustMarshal(&forged)}}).encode())
+	forger.stream.Send(victim.host.ID(), pushing(wire.MustMarshal(&forged)))
 	p2ptest.Await(t, "the forger is banned", func() bool { return victim.host.Banned(forger.host.ID()) })
 	if victim.pool.Has(id) {
 		t.Fatal("the pool took a forgery")
@@ -134,11 +153,7 @@ func TestWhatWasTakenWhileCutOffIsSentOnReconnecting(t *testing.T) {
 		alone := newNode(t, p2ptest.Config(upgraded.host), legacy)
 		transfer, id := signed(1)
 		alone.submit(t, transfer)
-		p2ptest.Await(t, "it has been sent to nobody", func() bool {
-			alone.mu.Lock()
-			defer alone.mu.Unlock()
-			return len(alone.seen.current)+len(alone.seen.previous) > 0
-		})
+		p2ptest.Await(t, "it has been sent to nobody", func() bool { return alone.outboxed.Load() > 0 })
 		if legacy {
 			mined := &ledger.Block{Body: ledger.Body{Transfers: []ledger.Transfer{transfer}}}
 			alone.pool.HeadMoved(nil, []chain.Contents{{Block: mined, IDs: mined.Body.IDs(wire.Hash{})}})
@@ -151,8 +166,8 @@ func TestWhatWasTakenWhileCutOffIsSentOnReconnecting(t *testing.T) {
 func TestASenderOfUselessTransfersIsNotHeardWhileOthersAre(t *testing.T) {
 	t.Parallel()
 	n := newNode(t, p2ptest.Config(), false)
-	deliver := func(from p2p.PeerID, transfers ...[]byte) {
-		if err := n.receive(from, (&batch{Transfers: transfers}).encode()); err != nil {
+	deliver := func(from p2p.PeerID, encoded []byte) {
+		if err := n.receive(from, pushing(encoded)); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -174,19 +189,31 @@ func TestASenderOfUselessTransfersIsNotHeardWhileOthersAre(t *testing.T) {
 	}
 }
 
-func TestTheLargestBatchFitsAMessage(t *testing.T) {
-	largest := wire.MustMarshal(&ledger.Transfer{Memo: make([]byte, ledger.MemoBytesMax)})
-	if size := len((&batch{Transfers: slices.Repeat([][]byte{largest}, batchTransfersMax)}).encode()); size > batchBytesMax {
-		t.Fatalf("it takes %d bytes", size)
-	}
+func TestATransferThatIsOnlyAnnouncedIsPulled(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, p2ptest.Config())
+	transfer, id := signed(1)
+	encoded := wire.MustMarshal(&transfer)
+	feeder := p2ptest.New(t, p2ptest.Config(n.host))
+	var stream *p2p.Stream
+	stream = feeder.Stream(p2p.StreamConfig{
+		Name: streamName, MessageBytesMax: spread.MessageBytesMax,
+		Handle: func(from p2p.PeerID, message []byte) error {
+			m, err := spread.Decode(message)
+			if err == nil && slices.Contains(m.Pulled, spread.KeyOf(encoded)) {
+				stream.Send(from, pushing(encoded))
+			} else {
+				stream.Send(from, (&spread.Message{Announced: []spread.Key{spread.KeyOf(encoded)}}).Encode())
+			}
+			return err
+		},
+	})
+	p2ptest.Start(t, feeder.Run)
+	p2ptest.Await(t, "the pool has the transfer", func() bool { return n.pool.Has(id) })
 }
 
-func FuzzDecodeBatch(f *testing.F) {
-	transfer, _ := signed(1)
-	f.Add((&batch{Quiet: true, Transfers: [][]byte{wire.MustMarshal(&transfer), nil}}).encode())
-	f.Fuzz(func(t *testing.T, message []byte) {
-		if b, err := decodeBatch(message); err == nil && !bytes.Equal(b.encode(), message) {
-			t.Fatalf("%x decodes to %+v, which encodes otherwise", message, b)
-		}
-	})
+func TestTheLargestTransferCanBePushed(t *testing.T) {
+	if _, err := spread.Decode(pushing(wire.MustMarshal(&ledger.Transfer{Memo: make([]byte, ledger.MemoBytesMax)}))); err != nil {
+		t.Fatal(err)
+	}
 }

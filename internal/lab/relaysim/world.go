@@ -138,7 +138,7 @@ func (w *world) step(untilMs uint64) {
 func (w *world) measures(atMs uint64) bool { return w.fromMs <= atMs && atMs < w.untilMs }
 
 // A transfer's encoding is only its number. Its true size is added when bytes are counted.
-func encode(number int) []byte { return binary.LittleEndian.AppendUint32(nil, uint32(number)) }
+func encode(number int) []byte  { return binary.LittleEndian.AppendUint32(nil, uint32(number)) }
 func decode(encoded []byte) int { return int(binary.LittleEndian.Uint32(encoded)) }
 
 func wireBytes(m *spread.Message) int {

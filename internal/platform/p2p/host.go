@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,6 +77,8 @@ type Host struct {
 	self    contact
 	bans    *bans
 	bulk    *rate.Limiter
+	// orderSeed decides which strangers this host prefers.
+	orderSeed maphash.Seed
 
 	libp2p   host.Host
 	gossip   *pubsub.PubSub
@@ -108,6 +112,7 @@ func New(config Config) (*Host, error) {
 		bulk:      rate.NewLimiter(rate.Limit(config.BulkBytesPerSecond), bulkSliceBytes),
 		handlers:  &gate{opened: make(chan struct{})},
 		wake:      make(chan struct{}, 1),
+		orderSeed: maphash.MakeSeed(),
 		table:     newTable(config.Identity.PeerID(), config.PeersTarget),
 		topics:    map[string]*Topic{},
 		protected: map[PeerID]int{},
@@ -184,15 +189,18 @@ func (h *Host) Peers() []PeerID {
 	return h.table.peerIDs()
 }
 
-// Strangers returns the hosts that are known but are not peers, each ready to be dialled. If there
-// are more than limit it returns none, so an answer is as much of the network as this host knows.
+// Strangers returns up to limit hosts that are known but are not peers, each ready to be dialled. It
+// prefers those that have not failed to answer, and otherwise returns the same ones each time.
 func (h *Host) Strangers(limit int) []PeerID {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	strangers := h.table.matching(func(e *entry) bool { return !e.isPeer() })
-	if len(strangers) > limit {
-		return nil
-	}
+	// Each host has its own order, so that the load is spread and nobody can choose to come first.
+	slices.SortFunc(strangers, func(a, b *entry) int {
+		return cmp.Or(cmp.Compare(a.failures, b.failures),
+			cmp.Compare(maphash.Comparable(h.orderSeed, a.id), maphash.Comparable(h.orderSeed, b.id)))
+	})
+	strangers = strangers[:min(limit, len(strangers))]
 	ids := make([]PeerID, len(strangers))
 	for i, e := range strangers {
 		h.remember(e.contact)

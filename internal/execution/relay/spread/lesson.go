@@ -10,6 +10,8 @@ const (
 	lessonEveryMs = 3000
 	// headStartMs keeps a pusher from losing its place to the luck of the beats.
 	headStartMs = 75
+	// debtMs is how much later an announcement counts, for each pull that its sender has not answered.
+	debtMs = 200
 )
 
 // lessons lets one transfer of each origin, in each period, choose that origin's pushers.
@@ -38,7 +40,7 @@ func (r *Router) teach(nowMs uint64, t *Transfer) {
 		if o.routed {
 			return int32(o.atMs-uint32(t.arrivedMs)) - headStartMs
 		}
-		return int32(o.atMs - uint32(t.arrivedMs))
+		return int32(o.atMs-uint32(t.arrivedMs)) + int32(min(o.by.owes, wantsMax))*debtMs
 	}
 	slices.SortStableFunc(offers, func(a, b offer) int { return cmp.Compare(lateness(a), lateness(b)) })
 	// Anyone can announce early. One place is for a peer that has shown that it delivers.

@@ -8,11 +8,11 @@ import (
 const (
 	// BeatMs is the least time between calls of Beat.
 	BeatMs = 50
-	// forwardEveryBeats is how often one link carries the transfers of other
-	// nodes. Links take turns, so some link does at every beat.
+	// forwardEveryBeats is how often one link carries the transfers of other nodes, unless they can
+	// ride with something that will not wait.
 	forwardEveryBeats = 2
 	// routesWaitMs is how long routes wait for a message that is going their way.
-	routesWaitMs = 1000
+	routesWaitMs = 2000
 	// mutedMax is several times the origins that there are. Those that restart leave stale ones behind.
 	mutedMax = 1 << 14
 	// creditMax is how many of a link's latest announcements may be pulled.
@@ -46,12 +46,14 @@ type link struct {
 	muted     map[Origin]struct{}
 	credit    int // How many transfers it may pull.
 	wants     int // How many of its announcements we are waiting on.
+	owes      int // How many of our pulls it has not answered.
 
 	askLapsesMs, proposalMs uint64
 
 	forwards    []*Transfer // Waiting for its turn.
 	next        Message     // What else is waiting.
 	routesDueMs uint64
+	turnBeat    int
 }
 
 // Join adds a peer. Those of lowest rank are the feeders, so ranks should be random, but
@@ -95,7 +97,7 @@ func (r *Router) Welcome(id Peer, encoded [][]byte) {
 }
 
 // Asked notes that a host is about to propose. For a few seconds it is sent this node's own transfers,
-// and just before proposalMs, unless that is zero, the young ones too.
+// and just before proposalMs the young ones too.
 func (r *Router) Asked(nowMs uint64, by Peer, proposalMs uint64) {
 	r.dismissGuests(nowMs)
 	gatherers := 0
@@ -137,10 +139,12 @@ func (l *link) urge(t *Transfer, extra bool) {
 
 func (t *Transfer) push(extra bool) Push { return Push{t.key, t.Encoded, t.origin, t.hops, extra} }
 
+// answer also unmutes the origin: a peer that has to pull has lost its pushers, or they are slow.
 func (l *link) answer(t *Transfer) {
 	if t != nil && t.accepted && l.credit > 0 {
 		l.credit--
-		l.next.Pushes = append(l.next.Pushes, t.push(true))
+		delete(l.muted, t.origin)
+		l.urge(t, false)
 	}
 }
 
@@ -170,11 +174,12 @@ func (r *Router) Beat(nowMs uint64) (out []Envelope, busy bool) {
 	r.beats++
 	r.age(nowMs)
 	r.pull(nowMs)
-	for place, l := range slices.Concat(r.peers, r.guests) {
-		turn := (r.beats+place)%forwardEveryBeats == 0 && len(l.forwards) > 0
+	for _, l := range slices.Concat(r.peers, r.guests) {
+		turn := r.beats >= l.turnBeat && len(l.forwards) > 0
 		urgent := !l.told || len(l.next.Pushes)+len(l.next.Pulled) > 0 || (len(l.next.Routes) > 0 && l.routesDueMs <= nowMs)
 		if turn || urgent {
 			r.load(l)
+			l.turnBeat = r.beats + forwardEveryBeats
 			for l.next.Quiet = l.isPeer && !l.feeds; !l.told || !l.next.empty(); l.told = true {
 				out = append(out, Envelope{l.id, l.next.cut()})
 			}

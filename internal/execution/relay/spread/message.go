@@ -43,7 +43,7 @@ type Push struct {
 	Origin  Origin
 	// Hops is how many links it had crossed to reach the sender.
 	Hops uint8
-	// Extra says that the next of this origin may not be pushed: this one is young, or was pulled.
+	// Extra says that the next of this origin may not be pushed: this one is young, or is a welcome.
 	Extra bool
 }
 

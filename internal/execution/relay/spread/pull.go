@@ -8,6 +8,8 @@ const (
 	pullRounds  = 3
 	// wantLastsMs after the last round, a transfer that has not come is forgotten.
 	wantLastsMs = 2000
+	// forgiveEveryMs is how often half of a peer's unanswered pulls are forgotten, since messages do get lost.
+	forgiveEveryMs = 30_000
 	// wantsMax bounds the announcements of one peer that are waited on.
 	wantsMax = 4096
 )
@@ -16,7 +18,6 @@ const (
 type want struct {
 	key    Key
 	offers []offer // Nil once it has come.
-	asked  int     // How many of those have been asked for it.
 	round  int
 	dueMs  uint64
 }
@@ -53,6 +54,12 @@ func (r *Router) fulfil(key Key) []offer {
 }
 
 func (r *Router) pull(nowMs uint64) {
+	if nowMs >= r.forgivesMs {
+		r.forgivesMs = nowMs + forgiveEveryMs
+		for _, l := range r.peers {
+			l.owes /= 2
+		}
+	}
 	for round := range r.pulls {
 		queue := &r.pulls[round]
 		due := 0
@@ -84,11 +91,20 @@ func (r *Router) advance(nowMs uint64, w *want) {
 	r.pulls[w.round] = append(r.pulls[w.round], w)
 }
 
+// ask turns to those that owe least, and among equals to the first that announced it.
 func (w *want) ask(count int) {
-	for ; count > 0 && w.asked < len(w.offers); w.asked++ {
-		if l := w.offers[w.asked].by; l.isPeer {
-			l.next.Pulled = append(l.next.Pulled, w.key)
-			count--
+	for range count {
+		var best *offer
+		for i := range w.offers {
+			if o := &w.offers[i]; !o.pulled && o.by.isPeer && (best == nil || o.by.owes < best.by.owes) {
+				best = o
+			}
 		}
+		if best == nil {
+			return
+		}
+		best.pulled = true
+		best.by.owes++
+		best.by.next.Pulled = append(best.by.next.Pulled, w.key)
 	}
 }

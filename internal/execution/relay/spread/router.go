@@ -47,8 +47,9 @@ type Router struct {
 	reheard  int         // and how many past refusedMs.
 	arrivals []*Transfer
 
-	wanted map[Key]*want
-	pulls  [pullRounds + 1][]*want // By how often they have been pulled, and then by age.
+	wanted     map[Key]*want
+	pulls      [pullRounds + 1][]*want // By how often they have been pulled, and then by age.
+	forgivesMs uint64
 
 	lessons lessons
 	youth   youth
@@ -77,11 +78,7 @@ type offer struct {
 	// routed means that it was pushed as every transfer of its origin is.
 	routed    bool
 	delivered bool
-}
-
-// Tally counts what one message brought.
-type Tally struct {
-	New, Duplicates int
+	pulled    bool
 }
 
 // New returns a router without peers. The origin should be drawn at random.
@@ -92,22 +89,20 @@ func New(policy Policy, origin Origin) *Router {
 	}
 }
 
-// Receive takes a message, whose transfers it may keep. A host that is not a peer can only push.
-func (r *Router) Receive(nowMs uint64, from Peer, m *Message) (tally Tally) {
+// Receive takes a message, and returns how many of its pushes were not needed. A host that is not a peer can only push.
+func (r *Router) Receive(nowMs uint64, from Peer, m *Message) (duplicates int) {
 	r.age(nowMs)
 	l := r.links[from]
 	if l != nil && !l.isPeer {
 		l = nil
 	}
 	for i := range m.Pushes {
-		if r.takePush(nowMs, from, l, &m.Pushes[i]) {
-			tally.New++
-		} else {
-			tally.Duplicates++
+		if !r.takePush(nowMs, from, l, &m.Pushes[i]) {
+			duplicates++
 		}
 	}
 	if l == nil {
-		return tally
+		return duplicates
 	}
 	l.asksQuiet = m.Quiet
 	for _, key := range m.Announced {
@@ -123,7 +118,7 @@ func (r *Router) Receive(nowMs uint64, from Peer, m *Message) (tally Tally) {
 	for _, route := range m.Routes {
 		l.follow(route)
 	}
-	return tally
+	return duplicates
 }
 
 func (r *Router) takePush(nowMs uint64, from Peer, l *link, p *Push) (isNew bool) {
@@ -141,8 +136,11 @@ func (r *Router) takePush(nowMs uint64, from Peer, l *link, p *Push) (isNew bool
 	case l == nil:
 	case t.offers != nil:
 		var o *offer
-		if t.offers, o = noteOffer(t.offers, offer{by: l, atMs: uint32(nowMs), routed: routed}); o != nil {
-			o.delivered = true
+		if t.offers, o = noteOffer(t.offers, offer{by: l, atMs: uint32(nowMs)}); o != nil {
+			if o.pulled && !o.delivered {
+				l.owes = max(0, l.owes-1)
+			}
+			o.delivered, o.routed = true, o.routed || routed
 		}
 	case t.taught && routed:
 		l.route(nowMs, Route{t.origin, true})
