@@ -4,6 +4,7 @@
 // It promises that:
 //   - the result depends only on the parent state and the block, so building a
 //     block and importing it give the same root;
+//   - a run of blocks gives the state, and the changes, that they give one by one;
 //   - a transfer either moves its amount and its fee, or is declined and pays only
 //     its fee, or is refused and changes nothing;
 //   - money is only ever moved, and leaves the staking account only by a

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -73,35 +74,85 @@ func (b *Batch) Link(ancestors merkle.Accumulator, hash wire.Hash) merkle.Accumu
 	return next
 }
 
-// Index makes a linked block's contents findable. before has the old balances that it changed.
-func (b *Batch) Index(block *ledger.Block, ids []wire.Hash, before map[ledger.Address]ledger.Amount) {
-	height := block.Header.Height
-	value := make([]byte, 0, 16)
-	for _, address := range named(block) {
+// Indexed is a linked block with the ids of its transfers, and the old balances that it changed.
+type Indexed struct {
+	Block  *ledger.Block
+	IDs    []wire.Hash
+	Before map[ledger.Address]ledger.Amount
+}
+
+// Index makes the contents of linked blocks findable. Their rows are sorted together, since the
+// write buffer takes a key the faster the nearer it is to the last.
+func (b *Batch) Index(blocks ...Indexed) {
+	b.indexAccounts(blocks)
+	b.indexIDs(blocks)
+	for _, indexed := range blocks {
+		for _, request := range RequestsIn(indexed.Block) {
+			b.set(requestKey(request.At), wire.MustMarshal(&request.StakeRequest))
+		}
+	}
+}
+
+// A mention is an address or an id, and where in some blocks it is. It is small, to be sorted quickly.
+type mention struct {
+	lead         uint64 // The first bytes of name, which nearly always decide the order.
+	name         *[32]byte
+	block, index uint32
+}
+
+func mentionOf(name *[32]byte, block, index int) mention {
+	return mention{binary.BigEndian.Uint64(name[:]), name, uint32(block), uint32(index)}
+}
+
+func compareMentions(a, b mention) int {
+	if a.lead != b.lead {
+		return cmp.Compare(a.lead, b.lead)
+	}
+	return cmp.Or(bytes.Compare(a.name[:], b.name[:]), cmp.Compare(a.block, b.block))
+}
+
+// indexAccounts lists every account that a block names. A balance can end where it began, so the
+// changed accounts would be too few for a feed.
+func (b *Batch) indexAccounts(blocks []Indexed) {
+	var mentions []mention
+	for block := range blocks {
+		addresses := blocks[block].Block.Accounts()
+		mentions = slices.Grow(mentions, len(addresses))
+		for i := range addresses {
+			mentions = append(mentions, mentionOf((*[32]byte)(&addresses[i]), block, i))
+		}
+	}
+	slices.SortFunc(mentions, compareMentions)
+	value := make([]byte, 0, 8)
+	for _, m := range slices.CompactFunc(mentions, func(a, b mention) bool { return compareMentions(a, b) == 0 }) {
 		value = value[:0]
-		if balance, changed := before[address]; changed {
+		if balance, changed := blocks[m.block].Before[*m.name]; changed {
 			value = binary.LittleEndian.AppendUint64(value, uint64(balance))
 		}
-		b.set(accountKey(address, height), value)
+		b.set(accountKey(*m.name, blocks[m.block].Block.Header.Height), value)
 	}
-	// The write buffer takes sorted keys faster.
-	order := make([]uint32, len(ids))
-	for i := range order {
-		order[i] = uint32(i)
-	}
-	slices.SortFunc(order, func(i, j uint32) int { return bytes.Compare(ids[i][:], ids[j][:]) })
-	segment := block.Header.TimeMs >> idSegmentBits
-	filter, passed := b.archive.filterFor(segment), segment <= numberAt(b.archive.mark())
-	for _, i := range order {
-		filter.add(&ids[i])
-		place := Place{Height: height, Index: i, Outcome: block.Body.Outcomes[i]}
-		b.set(idKey(segment, ids[i]), place.appendTo(value[:0]))
-		if passed {
-			b.set(hintKey(segment, &ids[i]), nil)
+}
+
+func (b *Batch) indexIDs(blocks []Indexed) {
+	var mentions []mention
+	filters := make([]*idFilter, len(blocks))
+	for block, indexed := range blocks {
+		filters[block] = b.archive.filterFor(indexed.Block.Header.TimeMs >> idSegmentBits)
+		mentions = slices.Grow(mentions, len(indexed.IDs))
+		for i := range indexed.IDs {
+			mentions = append(mentions, mentionOf((*[32]byte)(&indexed.IDs[i]), block, i))
 		}
 	}
-	for _, request := range RequestsIn(block) {
-		b.set(requestKey(request.At), wire.MustMarshal(&request.StakeRequest))
+	slices.SortFunc(mentions, compareMentions)
+	value, catalogued := make([]byte, 0, 16), numberAt(b.archive.mark())
+	for _, m := range mentions {
+		block, filter, id := blocks[m.block].Block, filters[m.block], (*wire.Hash)(m.name)
+		filter.add(id)
+		place := Place{Height: block.Header.Height, Index: m.index, Outcome: block.Body.Outcomes[m.index]}
+		b.set(idKey(filter.segment, *id), place.appendTo(value[:0]))
+		if filter.segment <= catalogued {
+			b.set(hintKey(filter.segment, id), nil)
+		}
 	}
 }
 
@@ -109,7 +160,7 @@ func (b *Batch) Index(block *ledger.Block, ids []wire.Hash, before map[ledger.Ad
 // ancestors stay too: none is read before the next Link at that height has replaced it.
 func (b *Batch) Unlink(block *ledger.Block, ids []wire.Hash) {
 	b.delete(numberKey(tableChain, block.Header.Height))
-	for _, address := range named(block) {
+	for _, address := range block.Accounts() {
 		b.delete(accountKey(address, block.Header.Height))
 	}
 	for _, id := range ids {

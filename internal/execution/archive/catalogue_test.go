@@ -26,10 +26,10 @@ func TestEveryIDIsFoundHoweverFarTheCatalogueHasCome(t *testing.T) {
 			ids[i] = wire.Sum("id", binary.BigEndian.AppendUint64(nil, uint64(len(all)+i)))
 		}
 		batch := archive.NewBatch()
-		batch.Index(&ledger.Block{
+		batch.Index(Indexed{IDs: ids, Block: &ledger.Block{
 			Header: ledger.Header{TimeMs: segment << idSegmentBits},
 			Body:   ledger.Body{Transfers: make([]ledger.Transfer, count), Outcomes: make([]ledger.Outcome, count)},
-		}, ids, nil)
+		}})
 		batch.Commit()
 		all = append(all, ids...)
 	}

@@ -31,7 +31,7 @@ func TestTheFilterNeverHidesAnIncludedID(t *testing.T) {
 			Body:   ledger.Body{Transfers: make([]ledger.Transfer, 1), Outcomes: make([]ledger.Outcome, 1)},
 		}
 		batch := archive.NewBatch()
-		batch.Index(block, []wire.Hash{id(n)}, nil)
+		batch.Index(Indexed{Block: block, IDs: []wire.Hash{id(n)}})
 		batch.Commit()
 		for earlier := range n + 1 {
 			if place, found := archive.Find(id(earlier), 0, 4<<idSegmentBits); !found || place.Height != uint64(earlier) {

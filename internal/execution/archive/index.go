@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -66,14 +65,6 @@ func (a *Archive) Touches(address ledger.Address, first, last uint64, visit func
 		})
 		first = end + 1
 	}
-}
-
-// named returns, in order, each account that a block's feed mentions. A balance can end where it
-// began, so the changed accounts would be too few.
-func named(block *ledger.Block) []ledger.Address {
-	addresses := block.Accounts()
-	slices.SortFunc(addresses, func(a, b ledger.Address) int { return bytes.Compare(a[:], b[:]) })
-	return slices.Compact(addresses)
 }
 
 // Request is a stake request and its place in the queue.

@@ -8,8 +8,11 @@
 // A short gap is filled in one round trip. For a longer one the headers are
 // walked back to a known block, and then ranges of blocks are fetched from
 // several peers and checked side by side while earlier ones are executed; that
-// runs through the terminal block like any other. Further behind than that, the
-// engine takes a snapshot of the accounts, and the hour of blocks before it.
+// runs through the terminal block like any other. Payloads under a finalized one
+// are applied many at a time: see [chain.Chain.ImportFinal].
+//
+// Further behind than that, the engine takes a snapshot of the accounts, and the
+// hour of blocks before it.
 //
 // It promises that:
 //   - A claim of more work makes the node say syncing only once its headers have

@@ -186,3 +186,27 @@ func FuzzResponses(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyTheAncestorsOfAFinalizedBlockAreSparedTheirSignatureChecks(t *testing.T) {
+	t.Parallel()
+	network, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(2)
+	source := network.Node(settings)
+	blocks := history(source, 2, 1)
+	blocks = append(blocks, source.Extend(ledger.KindStaked, blocks[2], 40)...)
+	last := chaintest.Last(blocks)
+	source.MustFollow(last, nil)
+	server := start(t, source)
+	for finalized, want := range map[*ledger.Block]int64{nil: 40, last: 1} {
+		var checked atomic.Int64
+		node := replay(network.Node(settings, func(c *chain.Config) {
+			c.Verified = func(wire.Hash, *ledger.Signature) bool { checked.Add(1); return false }
+		}), blocks[:3])
+		checked.Store(0)
+		_ = node.Follow(last, finalized)
+		start(t, node, server)
+		p2ptest.Await(t, "it has the chain", func() bool { return node.Has(last.Header.Hash()) })
+		if checked.Load() != want {
+			t.Errorf("with finality %t it checked %d signatures, want %d", finalized != nil, checked.Load(), want)
+		}
+	}
+}

@@ -209,7 +209,7 @@ func (c *Chain) installation(anchor *Anchor) (*archive.Batch, archive.Meta) {
 	}
 	batch.Link(ancestors, record.Hash)
 	batch.PutBlock(record, block)
-	batch.Index(block, block.Body.IDs(c.chainID), nil)
+	batch.Index(archive.Indexed{Block: block, IDs: block.Body.IDs(c.chainID)})
 	batch.SetMeta(&meta)
 	return batch, meta
 }
@@ -241,7 +241,7 @@ func (c *Chain) Backfill(block *ledger.Block) error {
 		}
 		batch := c.archive.NewBatch()
 		batch.PutBlock(record, block)
-		batch.Index(block, ids, nil)
+		batch.Index(archive.Indexed{Block: block, IDs: ids})
 		batch.SetMeta(&meta)
 		c.publish(func() {
 			batch.Commit()

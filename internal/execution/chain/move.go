@@ -211,15 +211,17 @@ func (c *Chain) commit(dropped []Contents, added nodes, tip *node, asHead bool) 
 	for _, contents := range dropped {
 		batch.Unlink(contents.Block, contents.IDs)
 	}
+	var indexed []archive.Indexed
 	for _, n := range added {
 		batch.Link(n.effects.parentAncestors, n.Hash)
-		batch.Index(n.effects.Block, n.effects.IDs, n.effects.before)
+		indexed = append(indexed, archive.Indexed{Block: n.effects.Block, IDs: n.effects.IDs, Before: n.effects.before})
 		move.Added = append(move.Added, n.effects.Contents)
 		n.effects.idSet = nil
 		if n.Header.Height == 1 {
 			meta.FromMs = n.Header.TimeMs
 		}
 	}
+	batch.Index(indexed...)
 	batch.SetMeta(&meta)
 	c.publish(func() {
 		batch.CommitWith(func(writes *pebble.Batch) error { return c.state.Commit(writes, tip.view, false) })
