@@ -127,10 +127,10 @@ func (c *Chain) whyNotAtHead() string {
 	}
 	if !c.pastWork() {
 		switch {
+		case c.signals.fetching != "": // A node counts as having peers only once it is level with one.
+			return c.signals.fetching
 		case !c.signals.hasPeers:
 			return "no peers"
-		case c.signals.fetching != "":
-			return c.signals.fetching
 		case !c.nearHandoff():
 			return ""
 		}
