@@ -31,7 +31,8 @@ func benchCatchupCommand() *cobra.Command {
   quarter   the same, on a quarter of one core
   restart   it is killed at the head, and started again
   empty     it has no disk, and takes a checkpoint and a snapshot
-  stalled   an hour's blocks lack finality; the time is from the quorum's return until all are final`,
+  stalled   an hour's blocks lack finality; the time is from the quorum's return until all are final
+  serving   it has a quarter of a core and 20 Mbit/s, and its votes are timed while others take a snapshot from it`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			options.StateBytes, options.Logger = stateMB*1e6, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
@@ -61,6 +62,9 @@ func benchCatchupCommand() *cobra.Command {
 	flags.IntVar(&options.Blocks, "blocks", 500, "blocks that the node lacks; stalled has 1800 by default")
 	flags.IntVar(&options.HistoryBlocks, "history", hourBlocks, "blocks before those, at least")
 	flags.Float64Var(&options.Cores, "cores", float64(min(4, runtime.NumCPU())), "cores for both of the node's processes")
+	flags.IntVar(&options.Takers, "takers", 3, "in serving, nodes that take the snapshot at once")
+	flags.IntVar(&options.Slots, "slots", 30, "in serving, slots to time with takers, and as many without")
+	flags.BoolVar(&options.Uncapped, "uncapped", false, "in serving, set serve_mbit_s to 0")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the traffic (default: a new one)")
 	flags.StringVar(&options.Dir, "out", "", "work in this directory, and keep the logs there")
 	flags.BoolVar(&asJSON, "json", false, "end each case with one line of JSON")
@@ -68,11 +72,17 @@ func benchCatchupCommand() *cobra.Command {
 }
 
 func describeCatchup(r bench.CatchupResult) string {
-	text := fmt.Sprintf("%s: %d blocks in %.1f s on %g cores, with %.1f s of CPU and %d MB resident; all answers are right",
-		r.Case, r.Blocks, r.Seconds, r.Cores, r.CPUSeconds, r.ResidentBytes/1e6)
-	if quiet, serving := r.QuietVotes, r.ServingVotes; quiet != nil {
-		text += fmt.Sprintf("\n  its peers voted %d ms into a slot (at most %d) before, and %d ms (at most %d) while serving it",
-			quiet.Median, quiet.Max, serving.Median, serving.Max)
+	if s := r.Serving; s != nil {
+		return fmt.Sprintf("%s: %d takers got %.1f Mbit/s from two servers; all answers are right\n  its votes, in ms into the slot, median (worst):\n  quiet:   %s\n  serving: %s",
+			r.Case, s.Takers, s.MbitPerSecond, describeVotes(s.Quiet), describeVotes(s.Serving))
 	}
-	return text
+	return fmt.Sprintf("%s: %d blocks in %.1f s on %g cores, with %.1f s of CPU and %d MB resident; all answers are right",
+		r.Case, r.Blocks, r.Seconds, r.Cores, r.CPUSeconds, r.ResidentBytes/1e6)
+}
+
+func describeVotes(v bench.Votes) string {
+	describe := func(t bench.Timings) string {
+		return fmt.Sprintf("%d blocks signed at %d (%d) and counted at %d (%d)", t.Counted.Count, t.Signed.Median, t.Signed.Max, t.Counted.Median, t.Counted.Max)
+	}
+	return fmt.Sprintf("its own %s; its peer's %s; %.3f cores", describe(v.Own), describe(v.Peers), v.Cores)
 }

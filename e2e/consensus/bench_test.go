@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/e2e/harness"
+	lab "github.com/larchmont-pay/larchmont/internal/lab/bench"
 )
 
 // The benchmark checks its own answers. This keeps it working, at a size that says nothing of speed.
@@ -33,5 +34,20 @@ func TestTheCatchupBenchmarkBringsANodeBack(t *testing.T) {
 				t.Errorf("it came %v blocks", result.Blocks)
 			}
 		})
+	}
+}
+
+func TestTheCatchupBenchmarkTimesAServersVotes(t *testing.T) {
+	t.Parallel()
+	bench := exec.CommandContext(t.Context(), harness.Lab(), "bench", "catchup", "--json", "--out", t.TempDir(), "--case", "serving",
+		"--state-mb", "60", "--validators", "6", "--rate", "2", "--history", "1100", "--blocks", "10", "--takers", "2", "--slots", "6")
+	bench.Stderr = os.Stderr
+	output, err := bench.Output()
+	var result lab.CatchupResult
+	if err != nil || json.Unmarshal(output, &result) != nil || result.Serving == nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	if s := result.Serving; s.MbitPerSecond == 0 || s.Serving.Own.Counted.Count+s.Serving.Peers.Counted.Count == 0 {
+		t.Errorf("nothing was served, or no vote was timed meanwhile: %s", output)
 	}
 }

@@ -31,6 +31,8 @@ const (
 	// Stalled has the newest blocks made without a quorum. A node takes them in, and the time is
 	// from the start of the missing validators until it has finalized them all.
 	Stalled Case = "stalled"
+	// Serving times the votes of a small node on a narrow link, while others take a snapshot from it.
+	Serving Case = "serving"
 )
 
 // CatchupOptions describe a run of [Catchup].
@@ -46,7 +48,10 @@ type CatchupOptions struct {
 	HistoryBlocks, Blocks int
 	Cores                 float64
 	Seed                  uint64
-	Logger                *slog.Logger
+	// In [Serving], Takers fetch for so many Slots. Uncapped lifts the servers' serve_mbit_s.
+	Takers, Slots int
+	Uncapped      bool
+	Logger        *slog.Logger
 }
 
 // CatchupResult is what [Catchup] measured in one case. Costs are of both processes together.
@@ -57,19 +62,17 @@ type CatchupResult struct {
 	Seconds    float64 `json:"seconds"`
 	CPUSeconds float64 `json:"cpu_seconds"`
 	// ResidentBytes is the sum of each process's peak. In [Stalled] it is of the node with the most.
-	ResidentBytes uint64  `json:"resident_bytes"`
-	Cores         float64 `json:"cores"`
-	Accounts      uint64  `json:"accounts"`
-	Seed          uint64  `json:"seed"`
-	// QuietVotes and ServingVotes are the peers' delays before and during an [Empty] node's return.
-	QuietVotes   *VoteDelays `json:"quiet_votes_ms,omitempty"`
-	ServingVotes *VoteDelays `json:"serving_votes_ms,omitempty"`
+	ResidentBytes uint64         `json:"resident_bytes"`
+	Cores         float64        `json:"cores"`
+	Accounts      uint64         `json:"accounts"`
+	Seed          uint64         `json:"seed"`
+	Serving       *ServingResult `json:"serving,omitempty"`
 }
 
 func (o *CatchupOptions) check() error {
 	for _, c := range o.Cases {
-		if !slices.Contains([]Case{Behind, Quarter, Restart, Empty, Stalled}, c) {
-			return fmt.Errorf("there is no case %q; choose from behind, quarter, restart, empty and stalled", c)
+		if !slices.Contains([]Case{Behind, Quarter, Restart, Empty, Stalled, Serving}, c) {
+			return fmt.Errorf("there is no case %q; choose from behind, quarter, restart, empty, stalled and serving", c)
 		}
 	}
 	switch {
@@ -77,6 +80,8 @@ func (o *CatchupOptions) check() error {
 		return errors.New("name at least one case; stalled needs a history of its own, so run it alone")
 	case o.Validators < 2 || o.HistoryBlocks < 2 || o.Blocks < 1 || o.Cores <= 0:
 		return errors.New("ask for at least two validators, two blocks of history, one to catch up, and some of a core")
+	case slices.Contains(o.Cases, Serving) && (o.Takers < 1 || o.Slots < 2):
+		return errors.New("serving needs at least one taker and two slots")
 	case o.Rate < 1 || o.Rate*blockTimeMs/1000 > ledger.TransfersMax:
 		return fmt.Errorf("ask for 1 to %d transfers a second", ledger.TransfersMax*1000/blockTimeMs)
 	}

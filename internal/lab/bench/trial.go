@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -19,7 +18,6 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/lab/observe"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/ports"
-	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
@@ -28,16 +26,7 @@ const (
 	// patience ends a wait for something that should have happened long ago.
 	patience  = 15 * time.Minute
 	pollEvery = 50 * time.Millisecond
-	// quietSlots of votes are timed before a snapshot is served.
-	quietSlots = 10
 )
-
-// VoteDelays are the milliseconds from a slot's start until a node notarized its block.
-type VoteDelays struct {
-	Count  int   `json:"count"`
-	Median int64 `json:"median"`
-	Max    int64 `json:"max"`
-}
 
 // trial is one case, on a network of its own: two peers with half of the validators each, and
 // the node that comes back.
@@ -45,6 +34,7 @@ type trial struct {
 	*stage
 	peers   []*node
 	subject *node
+	takers  []*node
 	ports   ports.Claim
 	result  CatchupResult
 }
@@ -52,17 +42,24 @@ type trial struct {
 func (s *stage) try(ctx context.Context, c Case, dir string) (result CatchupResult, err error) {
 	t := &trial{stage: s, result: CatchupResult{Case: c, Cores: s.Cores, Seed: s.Seed}}
 	defer func() { err = errors.Join(err, t.clear()) }()
-	if err := t.layOut(dir); err != nil {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer cancel()
+	if c == Serving {
+		err = t.layOutServing(ctx, dir, &tasks)
+	} else {
+		err = t.layOut(dir)
+	}
+	if err != nil {
 		return result, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	var load sync.WaitGroup
-	defer load.Wait()
-	defer cancel()
-	load.Go(func() { t.pay(ctx) })
+	tasks.Go(func() { t.pay(ctx) })
 
 	s.Logger.Info("starting the network", "case", c)
-	run := map[Case]func(context.Context) error{Behind: t.behind, Quarter: t.behind, Restart: t.restart, Empty: t.empty, Stalled: t.stalled}
+	run := map[Case]func(context.Context) error{
+		Behind: t.behind, Quarter: t.behind, Restart: t.restart, Empty: t.empty, Stalled: t.stalled, Serving: t.serving,
+	}
 	if err := run[c](ctx); err != nil {
 		return result, err
 	}
@@ -97,14 +94,14 @@ func (t *trial) layOut(dir string) (err error) {
 	case Empty:
 		// This history is shorter than any real one, and by default the node would replay it.
 		stores, t.subject.settings.Engine.SnapshotBeyond = "", t.oldHeight
-	case Behind, Restart, Stalled:
+	case Behind, Restart, Stalled, Serving:
 	}
 	t.subject.cores = t.result.Cores
 	return t.subject.furnish(file, stores, nil)
 }
 
 func (t *trial) nodes() []*node {
-	return slices.DeleteFunc(append(slices.Clone(t.peers), t.subject), func(n *node) bool { return n == nil })
+	return slices.DeleteFunc(append(slices.Concat(t.peers, t.takers), t.subject), func(n *node) bool { return n == nil })
 }
 
 func (t *trial) killAll() {
@@ -218,13 +215,9 @@ func (t *trial) empty(ctx context.Context) error {
 	if err := t.startPeers(ctx, 2); err != nil {
 		return err
 	}
-	quietFrom := time.Now()
-	observe.Sleep(ctx, quietSlots*blockTimeMs*time.Millisecond)
-	began := time.Now()
 	if err := t.comeBack(ctx, 0); err != nil {
 		return err
 	}
-	t.result.QuietVotes, t.result.ServingVotes = t.voteDelays(quietFrom, began), t.voteDelays(began, time.Now())
 	if log, _ := os.ReadFile(t.subject.logPath(home.EnginePart)); !strings.Contains(string(log), "installed a snapshot") {
 		return errors.New("the node replayed the chain, and took no snapshot; ask for a longer history")
 	}
@@ -261,29 +254,6 @@ func (t *trial) stalled(ctx context.Context) error {
 		t.result.ResidentBytes = max(t.result.ResidentBytes, peakBytes)
 	}
 	return nil
-}
-
-// voteDelays reads the peers' logs of what they signed.
-func (t *trial) voteDelays(from, to time.Time) *VoteDelays {
-	var delays []int64
-	for _, peer := range t.peers {
-		text, _ := os.ReadFile(peer.home.SignatureLog())
-		for line := range strings.Lines(string(text)) {
-			var vote struct {
-				TimeMs int64 `json:"time_ms"`
-				Kind   string
-				Slot   beacon.Slot
-			}
-			if json.Unmarshal([]byte(line), &vote) == nil && vote.Kind == "notarize" && from.UnixMilli() <= vote.TimeMs && vote.TimeMs < to.UnixMilli() {
-				delays = append(delays, vote.TimeMs-int64(t.history.slots.StartMs(vote.Slot)))
-			}
-		}
-	}
-	if len(delays) == 0 {
-		return &VoteDelays{}
-	}
-	slices.Sort(delays)
-	return &VoteDelays{Count: len(delays), Median: delays[len(delays)/2], Max: delays[len(delays)-1]}
 }
 
 // checkAnswers has the subject follow on, and prove a transfer of the history from the network file.
