@@ -3,6 +3,7 @@
 package consensus
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -60,5 +61,57 @@ func TestEitherLayerReturnsFromAnOldOrEmptyDisk(t *testing.T) {
 
 	if log, _ := os.ReadFile(returning.logPath(home.ConsensusPart)); strings.Count(string(log), "from a checkpoint") < 2 {
 		t.Error("the long absences did not take the road of a checkpoint")
+	}
+}
+
+// The other layer keeps its newer disk, and there is no quorum until the node votes again.
+func TestAValidatorWhoseOneDiskIsPutBackToAnOlderCopyCatchesUpAndVotesAgain(t *testing.T) {
+	for _, part := range home.Parts() {
+		t.Run(string(part), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, quickRules(), 1, 1)
+			other, victim := c.nodes[0], c.nodes[1]
+			dir := victim.home.DataDir(part)
+			backUp := func() (backup string) {
+				backup = t.TempDir()
+				c.kill(part, victim)
+				c.must(os.CopyFS(backup, os.DirFS(dir)))
+				c.start(part, victim)
+				return backup
+			}
+			var sent []wire.Hash
+			settle := func() {
+				sent = append(sent, c.pay(victim))
+				c.requirePaidOnce(sent, c.nodes...)
+			}
+			c.startAll()
+			c.awaitFinality(c.nodes...)
+			beforeTheHandoff := backUp()
+			c.arm()
+			settle()
+			afterIt := backUp()
+
+			for _, backup := range []string{afterIt, beforeTheHandoff} {
+				settle()
+				final, err := victim.Block(t.Context(), "finalized")
+				c.must(err)
+				for _, part := range home.Parts() {
+					c.kill(part, victim)
+				}
+				c.must(errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(backup))))
+				for _, part := range home.Parts() {
+					c.start(part, victim)
+				}
+				c.await("it serves the head", func(n *node) bool {
+					head, err := n.Block(t.Context(), "head")
+					if err == nil && head.Height < final.Height {
+						t.Fatalf("it served height %d as the head, having finalized %d", head.Height, final.Height)
+					}
+					return err == nil
+				}, victim)
+				c.awaitFinality(other)
+			}
+			settle()
+		})
 	}
 }

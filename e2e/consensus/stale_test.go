@@ -91,6 +91,9 @@ func TestAStaleOrIsolatedNodeNeverServesTheHeadBeyondRule13(t *testing.T) {
 	settle(victim)
 }
 
+// shadowDepth is twice the blocks whose states an engine keeps in memory, and past a first request for headers.
+const shadowDepth = 100
+
 func TestALateUpgraderLeavesItsShadowChainAndItsMerchantIsPaidOnTheRealOne(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, quickRules(), 3, 0, 0)
@@ -110,7 +113,7 @@ func TestALateUpgraderLeavesItsShadowChainAndItsMerchantIsPaidOnTheRealOne(t *te
 	c.start(home.EnginePart, late)
 	c.await("it is deep in the shadow chain", func(n *node) bool {
 		head, err := n.Block(t.Context(), "head")
-		return err == nil && head.Height > status.Terminal.Height+40
+		return err == nil && head.Height > status.Terminal.Height+shadowDepth
 	}, late)
 
 	// While the others are dead, this transfer can get no further than a shadow block.
