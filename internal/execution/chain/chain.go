@@ -22,7 +22,7 @@ import (
 )
 
 // Format is the [disk.Config] format of the store that a Chain expects.
-const Format = "engine/2"
+const Format = "engine/3"
 
 const (
 	refusedMax      = 4096

@@ -58,24 +58,6 @@ func (c *Chain) checkBody(block *ledger.Block) (*Checked, error) {
 	return &Checked{Contents: Contents{Block: block, IDs: block.Body.IDs(c.chainID)}, Hash: block.Header.Hash()}, nil
 }
 
-// warmTransfersMax keeps the leaves of a few blocks within the state's cache. A larger block reads
-// its accounts on several processors anyway.
-const warmTransfersMax = 512
-
-// Warm reads a block's accounts ahead of its import, so that a run of small blocks, which must
-// execute one by one, does not also wait for the disk one by one.
-func (c *Chain) Warm(checked *Checked) {
-	transfers := checked.Block.Body.Transfers
-	if checked.fault != nil || len(transfers) == 0 || len(transfers) > warmTransfersMax {
-		return
-	}
-	addresses := make([]ledger.Address, 0, 2*len(transfers))
-	for i := range transfers {
-		addresses = append(addresses, transfers[i].Payer, transfers[i].Payee)
-	}
-	c.must(c.state.Warm(addresses))
-}
-
 func checkShape(checked *Checked) error {
 	header, body := &checked.Block.Header, &checked.Block.Body
 	switch header.Kind {

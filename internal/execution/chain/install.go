@@ -138,6 +138,8 @@ func (c *Chain) Install(anchor *Anchor, accounts *state.Import) error {
 	if err := c.CheckAnchor(anchor, header.Hash()); err != nil {
 		return err
 	}
+	// Before its turn, since this takes a while. An import that is not complete is refused below.
+	settled := accounts.Settle()
 	return c.inTurn(func() error {
 		switch {
 		case accounts.Root() != header.StateRoot:
@@ -147,6 +149,7 @@ func (c *Chain) Install(anchor *Anchor, accounts *state.Import) error {
 		case header.Height <= c.floor() || c.final != nil && header.Kind == ledger.KindWork:
 			return &Refusal{Block: header.Ref(), kind: ErrStale, cause: errors.New("the chain is already fixed beyond it")}
 		}
+		c.must(settled)
 		c.pins.keep(func(*pin) bool { return false })
 		c.refused.Purge()
 		orphans := c.orphanedBy(anchor)

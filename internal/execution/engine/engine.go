@@ -170,7 +170,7 @@ func (e *Engine) checkAhead(ctx context.Context, payloads []*ledger.Block) <-cha
 			for next := len(pending); next < min(i+ahead, len(payloads)); next++ {
 				done := make(chan checkResult, 1)
 				pending = append(pending, done)
-				checks.Go(func() { done <- e.check(payloads[next], next > 0 && ahead > 1) })
+				checks.Go(func() { done <- e.check(payloads[next]) })
 			}
 			select {
 			case results <- <-pending[i]:
@@ -182,15 +182,12 @@ func (e *Engine) checkAhead(ctx context.Context, payloads []*ledger.Block) <-cha
 	return results
 }
 
-func (e *Engine) check(payload *ledger.Block, warm bool) checkResult {
+func (e *Engine) check(payload *ledger.Block) checkResult {
 	if payload.Header.Kind != ledger.KindStaked {
 		return checkResult{err: errNotStaked}
 	}
 	// Not joined: until the body is checked, two payloads with one hash may differ.
 	checked, err := e.chain.Check(payload)
-	if err == nil && warm && !e.chain.Has(checked.Hash) {
-		e.chain.Warm(checked)
-	}
 	return checkResult{checked, err}
 }
 

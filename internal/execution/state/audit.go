@@ -28,6 +28,10 @@ func (v *View) Audit(ctx context.Context) (Audit, error) {
 	if err != nil {
 		return Audit{}, err
 	}
+	from, err := v.source(top)
+	if err != nil {
+		return Audit{}, err
+	}
 	var (
 		auditors [1 << auditDepth]auditor
 		parts    [1 << auditDepth]Summary
@@ -35,9 +39,10 @@ func (v *View) Audit(ctx context.Context) (Audit, error) {
 	)
 	for i := range uint32(len(parts)) {
 		group.Go(func() error {
-			return withCursor(v.cursor, func(c *cursor) {
-				auditors[i] = auditor{cursor: c, tree: top}
-				parts[i] = auditors[i].recompute(ctx, nthSubtree(i, auditDepth))
+			return from.read(func(c *cursor) {
+				at := nthSubtree(i, auditDepth)
+				auditors[i], parts[i] = auditor{cursor: c}, top.lookup(at)
+				auditors[i].visit(ctx, at, parts[i])
 			})
 		})
 	}
@@ -58,33 +63,43 @@ func (v *View) Audit(ctx context.Context) (Audit, error) {
 
 type auditor struct {
 	cursor *cursor
-	tree   *tree
 	buffer rows
 	supply sum
 }
 
-// recompute trusts the stored counts only to cut the work into pieces that fit in memory.
-func (a *auditor) recompute(ctx context.Context, at Subtree) (found Summary) {
-	if ctx.Err() != nil {
-		return found
-	}
-	if accounts := a.cursor.summary(a.tree, at).Accounts; accounts > ChunkAccountsMax {
-		found = join(a.recompute(ctx, at.child(0)), a.recompute(ctx, at.child(1)))
-	} else {
-		a.buffer = a.cursor.rows(a.buffer, at, accounts)
+// visit trusts the stored counts only to cut the work into pieces that fit in memory.
+func (a *auditor) visit(ctx context.Context, at Subtree, stored Summary) {
+	switch {
+	case ctx.Err() != nil || a.cursor.err != nil:
+	case stored.Accounts > ChunkAccountsMax:
+		for side, half := range a.halves(at, stored) {
+			a.visit(ctx, at.child(byte(side)), half)
+		}
+	default:
+		a.buffer = a.cursor.scan(a.buffer, at.Prefix, at.last())
 		for i := range a.buffer.count() {
 			a.supply.add(a.buffer.balance(i))
 		}
-		found = summarize(at, a.buffer, a.compare)
+		a.compare(at, stored, a.buffer)
 	}
-	if ctx.Err() == nil {
-		a.compare(at, found)
-	}
-	return found
 }
 
-func (a *auditor) compare(at Subtree, found Summary) {
-	if stored := a.cursor.summary(a.tree, at); stored != found {
+// compare checks every summary from a subtree down against its rows.
+func (a *auditor) compare(at Subtree, stored Summary, all rows) {
+	if stored.Accounts > 0 && !isLeaf(at, stored.Accounts) {
+		halves := a.halves(at, stored)
+		for side, half := range all.halves(at) {
+			a.compare(at.child(byte(side)), halves[side], half)
+		}
+	} else if found := summarize(at, all, func(Subtree, Summary) {}); found != stored {
 		a.cursor.corrupt("subtree %s hashes to %v, and is stored as %v", at, found, stored)
 	}
+}
+
+func (a *auditor) halves(at Subtree, stored Summary) [2]Summary {
+	halves := a.cursor.halves(at, stored)
+	if found := join(halves[0], halves[1]); found != stored {
+		a.cursor.corrupt("the halves of %s hash to %v, and it is stored as %v", at, found, stored)
+	}
+	return halves
 }

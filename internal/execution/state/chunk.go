@@ -30,10 +30,10 @@ type Chunk struct {
 	Rows []byte `ssz-max:"1310720"`
 }
 
-// verifiedChunk is a chunk that belongs under a root, and the stored summaries that it implies.
+// verifiedChunk is a chunk that belongs under a root, and the rows for the summaries that it implies.
 type verifiedChunk struct {
 	*Chunk
-	summaries     []summaryChange
+	summaries     summaryRows
 	accountsTotal uint64
 }
 
@@ -48,14 +48,9 @@ func (c *Chunk) verify(root wire.Hash) (*verifiedChunk, error) {
 		return nil, fmt.Errorf("%w: %w", ErrBadChunk, err)
 	}
 	verified := &verifiedChunk{Chunk: c}
-	store := func(at Subtree, summary Summary) {
-		if at.Depth >= bucketDepth {
-			verified.summaries = append(verified.summaries, summaryChange{at: at, after: summary})
-		}
-	}
-	summary := summarize(c.Subtree, c.Rows, store)
+	summary := summarize(c.Subtree, c.Rows, verified.summaries.add)
 	for depth := c.Subtree.Depth; depth > 0; depth-- {
-		store(subtreeOf(c.Subtree.Prefix, depth), summary)
+		verified.summaries.add(subtreeOf(c.Subtree.Prefix, depth), summary)
 		var halves [2]Summary
 		side := sideOf(c.Subtree.Prefix[:], depth-1)
 		halves[side], halves[1-side] = summary, c.Siblings[depth-1]

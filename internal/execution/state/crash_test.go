@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -32,15 +33,28 @@ func newCrashes() *crashes {
 }
 
 func (c *crashes) fs() vfs.FS {
-	return errorfs.Wrap(c.memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	return freshLogs{errorfs.Wrap(c.memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		// A table in staging takes hundreds of writes, and is deleted unread when the
 		// store opens. The cuts before its creation and its sync stand for them all.
 		staging := op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "staging")
-		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && !staging {
+		// A flush makes a hundred files of rows alike, and a tenth stand for them here. Package
+		// rowstore cuts at every write of every one.
+		alike := strings.HasSuffix(op.Path, disk.RowsSuffix) && !strings.HasSuffix(op.Path, "1"+disk.RowsSuffix)
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && !staging && !alike {
 			c.cut()
 		}
 		return nil
-	}))
+	}))}
+}
+
+// freshLogs makes a new file where Pebble would use an old log again, since errorfs does not see the writes to those.
+type freshLogs struct{ vfs.FS }
+
+func (fs freshLogs) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := fs.Remove(old); err != nil {
+		return nil, err
+	}
+	return fs.Create(name, category)
 }
 
 // cut loses all or some unsynced data, as a power cut may, or none, as SIGKILL does.

@@ -1,208 +1,156 @@
 package state
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"slices"
-	"sort"
+	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/rowstore"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 const (
-	// shardItemsMin is the least work that is worth a cursor and a goroutine.
-	shardItemsMin = 256
-	// shardsMax does not follow the number of processors. A cold disk wants several reads
-	// in flight even from one, and more readers than this fight over the block cache.
-	shardsMax = 8
+	// shareItemsMin is the least work that is worth a cursor and a goroutine.
+	shareItemsMin = 128
+	// sharesMax does not follow the number of processors. A cold disk wants several reads
+	// in flight even from one.
+	sharesMax = 8
 )
 
-// cursor reads one state: the disk as it was when the cursor was opened, and the
-// steps from there. Commits neither wait for it nor disturb it. It is fastest in
-// key order, and is for one goroutine.
-//
-// After a failure its reads return nothing, and close returns the error. So no
-// result may be used before close has returned nil.
-type cursor struct {
+// source is one state: the disk as it was at some moment, and the steps from there. Commits neither
+// wait for its readers nor disturb them.
+type source struct {
 	db    *disk.DB
-	slot  slot
+	disk  *rowstore.Version
 	steps []step
-	// Accounts and summaries are far apart, and an iterator is quick only when it
-	// moves a short way.
-	accounts, summaries *pebble.Iterator
-	key                 []byte
-	err                 error
+	top   *tree
 }
 
-func openCursor(db *disk.DB, from pebble.Reader, s slot, steps []step) (*cursor, error) {
-	accounts, err := from.NewIter(kindBounds(s, kindLeaf))
-	if err != nil {
-		return nil, db.Explain(err)
+// cursor reads a source, on one goroutine. It checks each leaf and band against the hash above it,
+// so no fault of the disk or of the code that keeps it can pass for a balance.
+//
+// After a failure its reads return nothing. So no result may be used before [source.read] has returned nil.
+type cursor struct {
+	source
+	err error
+	// bands holds the last that was read at each level.
+	bands []*band
+
+	buffer      rowstore.Buffer
+	key, parts  []byte
+	leaf, spare rows
+}
+
+var cursors = sync.Pool{New: func() any { return new(cursor) }}
+
+// read runs use on a cursor, and returns the first failure that it met.
+func (s source) read(use func(*cursor)) error {
+	c, _ := cursors.Get().(*cursor)
+	c.source, c.err = s, nil
+	for _, b := range c.bands {
+		b.root = Subtree{}
 	}
-	return &cursor{db: db, slot: s, steps: steps, accounts: accounts}, nil
+	use(c)
+	err := c.err
+	c.source = source{}
+	cursors.Put(c)
+	return err
 }
 
-func kindBounds(s slot, kind byte) *pebble.IterOptions {
-	return &pebble.IterOptions{LowerBound: s.key(kind), UpperBound: s.key(kind + 1)}
-}
+func sharesFor(count int) int { return max(1, min(sharesMax, count/shareItemsMin)) }
 
-func (c *cursor) close() error {
-	c.fail(c.accounts.Close())
-	if c.summaries != nil {
-		c.fail(c.summaries.Close())
+// inShares divides items 0 to count-1 into runs, and gives each run a goroutine and a cursor.
+func (s source) inShares(count int, use func(c *cursor, share, from, to int)) error {
+	shares := sharesFor(count)
+	run := func(share int) error {
+		return s.read(func(c *cursor) { use(c, share, count*share/shares, count*(share+1)/shares) })
 	}
-	return c.err
-}
-
-func (c *cursor) fail(err error) {
-	if c.err == nil {
-		c.err = c.db.Explain(err)
+	var group errgroup.Group
+	for share := 1; share < shares; share++ {
+		group.Go(func() error { return run(share) })
 	}
+	return errors.Join(run(0), group.Wait())
 }
 
 func (c *cursor) corrupt(format string, args ...any) {
-	c.fail(c.db.Corrupt(fmt.Errorf(format, args...)))
+	if c.err == nil {
+		c.err = c.db.Corrupt(fmt.Errorf(format, args...))
+	}
 }
 
-// scan returns the rows from first to last. It uses the memory of buffer, if they fit.
+// read appends to out some rows as they are on disk.
+func (c *cursor) read(out []byte, kind int, first, last []byte) []byte {
+	if c.err != nil {
+		return nil
+	}
+	out, err := c.disk.Range(out, kind, first, last, &c.buffer)
+	c.err = c.db.Explain(err)
+	return out
+}
+
+// scan returns the accounts from first to last. It uses the memory of buffer, if they fit.
 func (c *cursor) scan(buffer rows, first, last ledger.Address) rows {
-	if c.err != nil {
-		return nil
-	}
-	found := buffer[:0]
-	// The leaf that holds first may begin before it.
-	c.key = append(c.slot.leafKey(c.key, &first), 0)
-	more := c.accounts.SeekLT(c.key) || c.accounts.Error() == nil && c.accounts.First()
-	for c.key = c.slot.leafKey(c.key, &last); more && bytes.Compare(c.accounts.Key(), c.key) <= 0; more = c.accounts.Next() {
-		found = append(found, c.current().between(&first, &last)...)
-	}
-	return c.patched(found, &first, &last)
-}
-
-// probe is like scan, but reads only the leaf on disk that begins at first, and so may find too
-// few rows. Asking for an exact key lets the store pass over the tables that lack it.
-func (c *cursor) probe(buffer rows, first, last ledger.Address) rows {
-	if c.err != nil {
-		return nil
-	}
-	found := buffer[:0]
-	if c.key = c.slot.leafKey(c.key, &first); c.accounts.SeekPrefixGE(c.key) {
-		found = append(found, c.current().between(&first, &last)...)
-	}
-	return c.patched(found, &first, &last)
-}
-
-// current returns the leaf at which the iterator stands.
-func (c *cursor) current() rows {
-	leaf := c.accounts.Value()
-	if len(leaf)%rowBytes != 0 {
-		c.corrupt("leaf %x has %d bytes", c.accounts.Key(), len(leaf))
-		return nil
-	}
-	return leaf
-}
-
-// patched ends a read of the disk, by taking the steps from there.
-func (c *cursor) patched(found rows, first, last *ledger.Address) rows {
-	c.fail(c.accounts.Error())
+	c.key = append(append(c.key[:0], first[:]...), last[:]...)
+	found := rows(c.read(buffer[:0], kindAccount, c.key[:addressBytes], c.key[addressBytes:]))
 	for _, s := range c.steps {
-		if changes := between(s.accounts, first, last); len(changes) > 0 {
-			found = found.patch(make(rows, 0, len(found)+len(changes)*rowBytes), changes, s.undo)
+		if changes := between(s.accounts, &first, &last); len(changes) > 0 {
+			c.spare = found.patch(c.spare[:0], changes, s.undo)
+			found = append(found[:0], c.spare...)
 		}
 	}
 	return found
 }
 
-// rows returns all the accounts of a subtree whose summary counts that many.
-func (c *cursor) rows(buffer rows, at Subtree, accounts uint64) rows {
-	buffer = slices.Grow(buffer[:0], int(accounts)*rowBytes)
-	// A leaf is one on disk too, unless a step has split or merged it. Whatever a probe finds
-	// is right, so the count says whether it has found everything.
-	if accounts > 0 && isLeaf(at, accounts) {
-		if found := c.probe(buffer, at.Prefix, at.last()); uint64(found.count()) == accounts {
-			return found
-		}
+// rows returns all the accounts of a subtree with that summary. It uses the memory of buffer, if they fit.
+func (c *cursor) rows(buffer rows, at Subtree, summary Summary) rows {
+	if summary.Accounts == 0 {
+		return buffer[:0]
 	}
 	found := c.scan(buffer, at.Prefix, at.last())
-	if uint64(found.count()) != accounts {
-		c.corrupt("subtree %s has %d accounts, and its summary says %d", at, found.count(), accounts)
+	if hashed := summarize(at, found, func(Subtree, Summary) {}); hashed != summary || c.err != nil {
+		c.corrupt("the accounts of subtree %s hash to %v, and its summary is %v", at, hashed, summary)
 		return nil
 	}
 	return found
 }
 
-func (c *cursor) balance(address ledger.Address) ledger.Amount {
-	return c.scan(nil, address, address).balanceOf(address)
-}
-
-// summary returns that of a subtree which is not inside a leaf. top is the state's tree.
-func (c *cursor) summary(top *tree, at Subtree) Summary {
-	if at.Depth <= bucketDepth {
-		return top.lookup(at)
+// halves returns the summaries below a branch, which the caller has come down to from its bucket or above.
+func (c *cursor) halves(at Subtree, summary Summary) [2]Summary {
+	if at.Depth < bucketDepth {
+		return [2]Summary{c.top.lookup(at.child(0)), c.top.lookup(at.child(1))}
 	}
-	for _, s := range slices.Backward(c.steps) {
-		if i, found := sort.Find(len(s.summaries), func(i int) int { return compareStored(at, s.summaries[i].at) }); found {
-			return s.summaries[i].result(s.undo)
-		}
+	level := bandOf(at.Depth + 1)
+	if level == len(c.bands) {
+		c.bands = append(c.bands, new(band))
 	}
-	if c.summaries == nil && c.err == nil {
-		var err error
-		c.summaries, err = c.accounts.Clone(pebble.CloneOptions{IterOptions: kindBounds(c.slot, kindPart)})
-		c.fail(err)
+	b := c.bands[level]
+	if (at.Depth-bucketDepth)%bandBits == 0 && b.root != at {
+		c.readBand(b, at, summary)
 	}
 	if c.err != nil {
-		return Summary{}
+		return [2]Summary{}
 	}
-	c.key = c.slot.summaryKey(c.key, at)
-	if !c.summaries.SeekGE(c.key) || !bytes.Equal(c.summaries.Key(), c.key) {
-		c.fail(c.summaries.Error())
-		return Summary{}
-	}
-	summary, err := decodeSummary(c.summaries.Value())
-	if err != nil {
-		c.corrupt("subtree %s: %w", at, err)
-	}
-	return summary
+	return b.halves(at)
 }
 
-// leafOf returns the leaf in which an address belongs.
-func (c *cursor) leafOf(top *tree, address ledger.Address) (Subtree, Summary) {
-	for at := subtreeOf(address, bucketDepth); ; at = at.child(sideOf(address[:], at.Depth)) {
-		if summary := c.summary(top, at); isLeaf(at, summary.Accounts) {
-			return at, summary
-		}
-	}
+// leaf is what reading one account found.
+type leaf struct {
+	at      Subtree
+	summary Summary
+	// path holds the halves of each branch from the bucket down to the leaf.
+	path [][2]Summary
+	rows rows
 }
 
-// withCursor runs read on a new cursor.
-func withCursor(open func() (*cursor, error), read func(*cursor)) error {
-	c, err := open()
-	if err != nil {
-		return err
+// find returns the leaf in which an address belongs, but for its rows. It uses the memory of path.
+func (c *cursor) find(address ledger.Address, path [][2]Summary) leaf {
+	found := leaf{at: subtreeOf(address, bucketDepth), path: path[:0]}
+	for found.summary = c.top.lookup(found.at); !isLeaf(found.at, found.summary.Accounts); {
+		halves, side := c.halves(found.at, found.summary), sideOf(address[:], found.at.Depth)
+		found.at, found.summary, found.path = found.at.child(side), halves[side], append(found.path, halves)
 	}
-	read(c)
-	return c.close()
-}
-
-func shardsFor(count int) int { return max(1, min(shardsMax, count/shardItemsMin)) }
-
-// inShards divides items 0 to count-1 into runs, and gives each run a goroutine
-// and a cursor. It returns the results in order.
-func inShards[T any](open func() (*cursor, error), count int, read func(c *cursor, shard, from, to int) T) ([]T, error) {
-	results := make([]T, shardsFor(count))
-	run := func(shard int) error {
-		return withCursor(open, func(c *cursor) {
-			results[shard] = read(c, shard, count*shard/len(results), count*(shard+1)/len(results))
-		})
-	}
-	var group errgroup.Group
-	for shard := 1; shard < len(results); shard++ {
-		group.Go(func() error { return run(shard) })
-	}
-	return results, errors.Join(run(0), group.Wait())
+	return found
 }

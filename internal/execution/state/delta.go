@@ -2,8 +2,6 @@ package state
 
 import (
 	"bytes"
-	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"sort"
@@ -40,32 +38,10 @@ func (c *summaryChange) result(undo bool) Summary {
 	return c.after
 }
 
-// hasRows reports whether the result is a leaf with a value on disk.
-func (c *summaryChange) hasRows(undo bool) bool {
-	accounts := c.result(undo).Accounts
-	return accounts > 0 && isLeaf(c.at, accounts)
-}
-
-func compareSummaryChanges(a, b summaryChange) int { return compareStored(a.at, b.at) }
-
-// compareStored orders subtrees as their summaries are ordered on disk.
-func compareStored(a, b Subtree) int {
-	if a.Depth > bucketDepth && b.Depth > bucketDepth {
-		bucket := func(s Subtree) uint32 { return binary.BigEndian.Uint32(s.Prefix[:]) >> (32 - bucketDepth) }
-		if order := cmp.Compare(bucket(a), bucket(b)); order != 0 {
-			return order
-		}
-	}
-	return a.compare(b)
-}
-
-// delta is the difference between two states, as rows on disk. It is immutable.
+// delta is the difference between two states, as rows on disk and in their order. It is immutable.
 type delta struct {
-	accounts  []Change        // By address.
-	summaries []summaryChange // As on disk, so the buckets come first.
-	// regrouped has the accounts, as they were, of the leaves that split or merged. They go
-	// under other keys, so those leaves cannot be amended.
-	regrouped rows
+	accounts       []Change
+	buckets, parts []summaryChange
 }
 
 // step is a delta and the direction in which to cross it.
@@ -76,32 +52,36 @@ type step struct {
 
 func (s step) reversed() step { return step{s.delta, !s.undo} }
 
-func (s step) writeTo(w *rowWriter) {
-	// A leaf has the same key as its left half, so those that end go before those that begin.
-	for i := range s.summaries {
-		if change := &s.summaries[i]; change.hasRows(!s.undo) && !change.hasRows(s.undo) {
-			w.leaf(change.at, nil)
-		}
+// rows returns what crossing the step writes, by kind.
+func (s step) rows() [][]byte {
+	accounts := make(rows, 0, len(s.accounts)*rowBytes)
+	for i := range s.accounts {
+		accounts = accounts.append(s.accounts[i].Address, s.accounts[i].result(s.undo))
 	}
-	for i := range s.summaries {
-		change := &s.summaries[i]
-		if !change.hasRows(s.undo) {
-			continue
-		}
-		first, last := &change.at.Prefix, change.at.last()
-		if changes := between(s.accounts, first, &last); change.hasRows(!s.undo) {
-			w.amend(change.at, changes, s.undo)
-		} else {
-			w.leaf(change.at, s.regrouped.between(first, &last).patch(nil, changes, s.undo))
-		}
+	buckets := make([]byte, 0, len(s.buckets)*bucketRowBytes)
+	for i := range s.buckets {
+		buckets = appendBucketRow(buckets, &s.buckets[i].at, s.buckets[i].result(s.undo))
 	}
-	for i := range s.summaries {
-		w.summary(s.summaries[i].at, s.summaries[i].result(s.undo))
+	parts := make([]byte, 0, len(s.parts)*partRowBytes)
+	for i := range s.parts {
+		parts = appendPartRow(parts, &s.parts[i].at, s.parts[i].result(s.undo))
 	}
+	return [][]byte{kindAccount: accounts, kindBucket: buckets, kindPart: parts}
 }
 
-func (d *delta) buckets() []summaryChange {
-	return d.summaries[:sort.Search(len(d.summaries), func(i int) bool { return d.summaries[i].at.Depth > bucketDepth })]
+// rowsOf returns what crossing some steps in turn writes, by kind.
+func rowsOf(steps []step) [][]byte {
+	switch len(steps) {
+	case 0:
+		return make([][]byte, kinds)
+	case 1:
+		return steps[0].rows()
+	}
+	all, later := rowsOf(steps[:len(steps)/2]), rowsOf(steps[len(steps)/2:])
+	for kind, layout := range layouts() {
+		all[kind] = layout.Overlay(make([]byte, 0, len(all[kind])+len(later[kind])), all[kind], later[kind])
+	}
+	return all
 }
 
 // between returns the sorted changes whose addresses are from first to last.

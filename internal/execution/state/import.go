@@ -1,20 +1,16 @@
 package state
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
-
-// ingestAccountsMin is the size from which rows skip the log and the compactions,
-// and go into the store as a finished table. Fewer are not worth a file.
-const ingestAccountsMin = 4096
 
 // ErrIncomplete is returned by [Import.Finish] while chunks are still wanted.
 var ErrIncomplete = errors.New("the import still wants chunks")
@@ -29,10 +25,12 @@ type Import struct {
 	slot  slot
 	root  wire.Hash
 
-	// Guarded by the store's spareMu.
+	tree *tree // Set if it is known before Finish. Guarded by the store's spareMu.
+
+	// Changing these takes mu and the store's spareMu, so asking how far it has come never waits for the disk.
+	mu            sync.Mutex
 	wanted        map[Subtree]Summary
 	accountsTotal uint64 // Zero until a chunk has shown it.
-	tree          *tree  // Set if it is known before Finish.
 }
 
 // Import returns the import of the state with that root. It resumes one that was
@@ -40,8 +38,8 @@ type Import struct {
 func (s *Store) Import(root wire.Hash) (*Import, error) {
 	s.spareMu.Lock()
 	defer s.spareMu.Unlock()
-	if s.filling != nil && s.filling.root == root {
-		return s.filling, nil
+	if im := s.filling.Load(); im != nil && im.root == root {
+		return im, nil
 	}
 	if err := s.clearSpare(); err != nil {
 		return nil, err
@@ -50,16 +48,12 @@ func (s *Store) Import(root wire.Hash) (*Import, error) {
 	if !root.IsZero() {
 		im.wanted[Subtree{}] = Summary{Hash: root}
 	}
-	s.filling = im
+	s.filling.Store(im)
 	return im, nil
 }
 
 // Importing returns the import that is under way, or nil.
-func (s *Store) Importing() *Import {
-	s.spareMu.Lock()
-	defer s.spareMu.Unlock()
-	return s.filling
-}
+func (s *Store) Importing() *Import { return s.filling.Load() }
 
 // AbandonImport frees the disk that an unfinished import has taken.
 func (s *Store) AbandonImport() error {
@@ -71,36 +65,25 @@ func (s *Store) AbandonImport() error {
 // resumeImport takes up the import in the spare slot, or clears whatever else a crash left there.
 func (s *Store) resumeImport() error {
 	spare := s.slot.other()
-	record, err := s.db.Read(spare.key(kindImport))
+	record, err := s.db.Read(spare.key(recordImport))
 	if err != nil {
 		return err
 	}
 	if record == nil {
 		return s.clearSpare()
 	}
-	whole, err := decodeSummary(record)
-	if err != nil {
-		return s.db.Corrupt(err)
+	if len(record) != summaryBytes {
+		return s.db.Corrupt(fmt.Errorf("the record of an import reads %x", record))
 	}
-	im := &Import{store: s, slot: spare, root: whole.Hash, accountsTotal: whole.Accounts, wanted: map[Subtree]Summary{}}
-	s.filling = im
-	return s.scanSubtrees(kindBounds(spare, kindWanted), func(at Subtree, summary Summary) { im.wanted[at] = summary })
+	whole := summaryAt(record)
+	wanted, err := s.loadWanted(spare)
+	s.filling.Store(&Import{store: s, slot: spare, root: whole.Hash, accountsTotal: whole.Accounts, wanted: wanted})
+	return err
 }
 
-// clearSpare drops the spare slot's tables at once. A range deletion would keep
-// their space until compactions came by, and push the next import's tables to level 0.
 func (s *Store) clearSpare() error {
-	s.filling = nil
-	span := s.slot.other().span()
-	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
-	if err != nil {
-		return s.db.Explain(err)
-	}
-	used := iterator.First()
-	if err := iterator.Close(); err != nil || !used {
-		return s.db.Explain(err)
-	}
-	return s.db.Explain(s.db.Excise(context.Background(), span))
+	s.filling.Store(nil)
+	return s.slots[s.slot.other()].Clear()
 }
 
 // Root is that of the state being imported.
@@ -109,15 +92,15 @@ func (im *Import) Root() wire.Hash { return im.root }
 // Wanted lists the subtrees to ask peers for, largest first. Each is answered by
 // one chunk. They do not overlap, and none are left once the state is complete.
 func (im *Import) Wanted() []Subtree {
-	im.store.spareMu.Lock()
-	defer im.store.spareMu.Unlock()
+	im.mu.Lock()
+	defer im.mu.Unlock()
 	return slices.SortedFunc(maps.Keys(im.wanted), Subtree.compare)
 }
 
 // Progress counts accounts. Both numbers are zero until the first chunk has come.
 func (im *Import) Progress() (done, total uint64) {
-	im.store.spareMu.Lock()
-	defer im.store.spareMu.Unlock()
+	im.mu.Lock()
+	defer im.mu.Unlock()
 	done = im.accountsTotal
 	for _, summary := range im.wanted {
 		done -= summary.Accounts
@@ -134,7 +117,7 @@ func (im *Import) Add(chunk *Chunk) error {
 	}
 	im.store.spareMu.Lock()
 	defer im.store.spareMu.Unlock()
-	if im.store.filling != im {
+	if im.store.filling.Load() != im {
 		return ErrReplaced
 	}
 	for depth := range chunk.Subtree.Depth + 1 {
@@ -152,60 +135,68 @@ func (im *Import) fill(wanted Subtree, chunk *verifiedChunk) error {
 	db := im.store.db
 	batch := db.NewBatch()
 	defer batch.Close()
-	writer := &rowWriter{batch: batch, slot: im.slot}
-	if err := im.write(writer, chunk.Subtree, chunk.Rows, chunk.summaries); err != nil {
-		return err
-	}
-	writer.wanted(wanted, Summary{})
+	err := errors.Join(im.stage(batch, chunk), batch.Delete(im.slot.wantedKey(wanted), nil))
 	rest := make(map[Subtree]Summary)
 	for depth := wanted.Depth + 1; depth <= chunk.Subtree.Depth; depth++ {
 		if sibling := chunk.Siblings[depth-1]; sibling.Accounts > 0 {
 			rest[chunk.sibling(depth)] = sibling
-			writer.wanted(chunk.sibling(depth), sibling)
+			err = errors.Join(err, batch.Set(im.slot.wantedKey(chunk.sibling(depth)), sibling.appendTo(nil), nil))
 		}
 	}
 	whole := Summary{Hash: im.root, Accounts: chunk.accountsTotal}
-	if err := errors.Join(writer.err, batch.Set(im.slot.key(kindImport), whole.appendTo(nil), nil)); err != nil {
+	if err := errors.Join(err, batch.Set(im.slot.key(recordImport), whole.appendTo(nil), nil)); err != nil {
 		return err
 	}
 	if err := batch.Commit(pebble.NoSync); err != nil {
 		return db.Explain(err)
 	}
+	im.mu.Lock()
+	defer im.mu.Unlock()
 	delete(im.wanted, wanted)
 	maps.Copy(im.wanted, rest)
 	im.accountsTotal = whole.Accounts
 	return nil
 }
 
-// write gives a subtree's summaries to writer, and its accounts too unless it ingests them.
-func (im *Import) write(writer *rowWriter, at Subtree, all rows, summaries []summaryChange) error {
-	slices.SortFunc(summaries, compareSummaryChanges)
-	for _, summary := range summaries {
-		writer.summary(summary.at, summary.after)
+func (im *Import) stage(batch *pebble.Batch, chunk *verifiedChunk) error {
+	to := im.store.slots[im.slot]
+	err := errors.Join(to.Stage(batch, kindAccount, chunk.Rows), to.Stage(batch, kindBucket, chunk.summaries.buckets))
+	for _, parts := range chunk.summaries.bands {
+		err = errors.Join(err, to.Stage(batch, kindPart, parts))
 	}
-	if all.count() >= ingestAccountsMin {
-		return im.store.db.Explain(im.ingest(at, all))
-	}
-	eachLeaf(at, all, writer.leaf)
-	return writer.err
+	return err
 }
 
-func (im *Import) ingest(at Subtree, all rows) error {
-	db := im.store.db
-	table, path, err := db.NewTable(fmt.Sprintf("accounts-%x", im.slot.subtreeKey(nil, kindLeaf, at)))
+// Settle puts the chunks of a complete import in order on the disk, and checks its root. That takes
+// about a second for each gigabyte. [Import.Finish] does it if the caller has not.
+func (im *Import) Settle() error {
+	im.store.spareMu.Lock()
+	defer im.store.spareMu.Unlock()
+	return im.settle()
+}
+
+func (im *Import) settle() error {
+	s := im.store
+	switch {
+	case s.filling.Load() != im:
+		return ErrReplaced
+	case len(im.wanted) > 0:
+		return ErrIncomplete
+	case im.tree != nil:
+		return nil
+	}
+	if err := s.slots[im.slot].Settle(); err != nil {
+		return err
+	}
+	top, err := s.loadTree(im.slot)
 	if err != nil {
 		return err
 	}
-	var key []byte
-	eachLeaf(at, all, func(leaf Subtree, accounts rows) {
-		if key = im.slot.leafKey(key, &leaf.Prefix); err == nil {
-			err = table.Set(key, accounts)
-		}
-	})
-	if err := errors.Join(err, table.Close()); err != nil {
-		return err
+	if found := top.root().Hash; found != im.root {
+		return s.db.Corrupt(fmt.Errorf("the imported state has root %s, not %s", found, im.root))
 	}
-	return db.Ingest(context.Background(), []string{path})
+	im.tree = top
+	return nil
 }
 
 // Finish makes the imported state the committed one, atomically with the writes in
@@ -215,23 +206,10 @@ func (im *Import) Finish(batch *pebble.Batch) (*View, error) {
 	s := im.store
 	s.spareMu.Lock()
 	defer s.spareMu.Unlock()
-	switch {
-	case s.filling != im:
-		return nil, ErrReplaced
-	case len(im.wanted) > 0:
-		return nil, ErrIncomplete
+	if err := im.settle(); err != nil {
+		return nil, err
 	}
-	top := im.tree
-	if top == nil {
-		var err error
-		if top, err = s.loadTree(im.slot); err != nil {
-			return nil, err
-		}
-	}
-	if found := top.root().Hash; found != im.root {
-		return nil, s.db.Corrupt(fmt.Errorf("the imported state has root %s, not %s", found, im.root))
-	}
-	view, err := im.swap(batch, top)
+	view, err := im.swap(batch, im.tree)
 	if err != nil {
 		return nil, err
 	}
@@ -244,7 +222,7 @@ func (im *Import) swap(batch *pebble.Batch, top *tree) (*View, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	err := errors.Join(
-		batch.Delete(im.slot.key(kindImport), nil),
+		batch.Delete(im.slot.key(recordImport), nil),
 		batch.Set([]byte(committedKey), im.slot.committedValue(im.root), nil))
 	if err != nil {
 		return nil, err

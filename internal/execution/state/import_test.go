@@ -11,9 +11,9 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// source returns a pinned state of several chunks, some deep inside a stuffed
+// pinnedState returns a pinned state of several chunks, some deep inside a stuffed
 // bucket, whose store has since moved on.
-func source(t testing.TB) (*Snapshot, model) {
+func pinnedState(t testing.TB) (*Snapshot, model) {
 	store := newStore(t, vfs.NewMem(), bankOnly())
 	balances := span(adjacent, 0, ChunkAccountsMax+100, 1)
 	maps.Copy(balances, span(crowded, 0, 200, 2))
@@ -45,7 +45,7 @@ func fetch(t tester, im *Import, from *Snapshot, limit int) {
 }
 
 func TestImportResumesAndReplacesTheStateOnlyWhenComplete(t *testing.T) {
-	pinned, m := source(t)
+	pinned, m := pinnedState(t)
 	fs := vfs.NewMem()
 	store := newStore(t, fs, bankOnly())
 	old, oldModel := extend(t, store.Committed(), model{bank: bankBalance}, span(scattered, 100, 200, 9))
@@ -86,7 +86,7 @@ func TestImportResumesAndReplacesTheStateOnlyWhenComplete(t *testing.T) {
 }
 
 func TestImportOfAnotherRootStartsClean(t *testing.T) {
-	pinned, _ := source(t)
+	pinned, _ := pinnedState(t)
 	small := newStore(t, vfs.NewMem(), bankOnly())
 	defer small.db.Close()
 	other, err := small.Committed().Pin()
@@ -108,7 +108,7 @@ func TestImportOfAnotherRootStartsClean(t *testing.T) {
 }
 
 func TestAlteredChunksAreRefused(t *testing.T) {
-	pinned, _ := source(t)
+	pinned, _ := pinnedState(t)
 	for name, alter := range map[string]func(c *Chunk){
 		"balance":         func(c *Chunk) { c.Rows[addressBytes]++ },
 		"address":         func(c *Chunk) { c.Rows[addressBytes-1]++ },
@@ -139,7 +139,7 @@ func TestAlteredChunksAreRefused(t *testing.T) {
 
 // FuzzChunk feeds the same bytes to both ends of a snapshot sync.
 func FuzzChunk(f *testing.F) {
-	pinned, m := source(f)
+	pinned, m := pinnedState(f)
 	for _, address := range []Subtree{{}, subtreeOf(bank, 1), subtreeOf(adjacent(ChunkAccountsMax), 241)} {
 		chunk, err := pinned.Chunk(address)
 		must(f, err)

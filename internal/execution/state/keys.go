@@ -1,12 +1,15 @@
 package state
 
 import (
-	"bytes"
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/rowstore"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -23,113 +26,111 @@ const (
 	slotB slot = 0xF2
 )
 
-// The second byte of a key in a slot.
+// The second byte of a slot's own keys in Pebble.
 const (
-	kindLeaf   = 'a' // first address, less its trailing zeros → rows
-	kindBucket = 'b' // depth, prefix → summary
-	kindPart   = 'c' // bucket, depth, prefix → summary of a part of a split bucket
-	kindImport = 'i' // → the root being imported
-	kindWanted = 'w' // depth, prefix → summary of a subtree that the import lacks
+	recordImport = 'i' // → the summary of the state being imported
+	recordWanted = 'w' // depth, prefix → summary of a subtree that the import lacks
 
-	kindBytes = 2
+	recordBytes = 2
 )
+
+// The kinds of row in a slot.
+const (
+	kindAccount = iota // address → balance
+	kindBucket         // prefix → summary
+	kindPart           // shard, band, prefix, depth → summary of a part of a split bucket
+	kinds
+
+	bucketKeyBytes = 3
+	partKeyBytes   = 2 + addressBytes + 1
+	bucketRowBytes = bucketKeyBytes + summaryBytes
+	partRowBytes   = partKeyBytes + summaryBytes
+)
+
+func layouts() []rowstore.Layout {
+	return []rowstore.Layout{
+		kindAccount: {KeyBytes: addressBytes, RowBytes: rowBytes},
+		kindBucket:  {KeyBytes: bucketKeyBytes, RowBytes: bucketRowBytes},
+		kindPart:    {KeyBytes: partKeyBytes, RowBytes: partRowBytes},
+	}
+}
 
 func (s slot) other() slot { return s ^ slotA ^ slotB }
 
-func (s slot) span() pebble.KeyRange {
-	return pebble.KeyRange{Start: []byte{byte(s)}, End: []byte{byte(s) + 1}}
-}
-
-func (s slot) key(kind byte) []byte { return []byte{byte(s), kind} }
-
-// These reuse the memory of buffer.
-func (s slot) leafKey(buffer []byte, first *ledger.Address) []byte {
-	return append(append(buffer[:0], byte(s), kindLeaf), bytes.TrimRight(first[:], "\x00")...)
-}
-
-func (s slot) subtreeKey(buffer []byte, kind byte, at Subtree) []byte {
-	return appendSubtree(append(buffer[:0], byte(s), kind), at)
-}
-
-// summaryKey keeps the buckets together, for a quick start, and the parts of each bucket
-// together, so that a walk down to a leaf stays in one disk block.
-func (s slot) summaryKey(buffer []byte, at Subtree) []byte {
-	if at.Depth == bucketDepth {
-		return s.subtreeKey(buffer, kindBucket, at)
-	}
-	return appendSubtree(s.subtreeKey(buffer, kindPart, subtreeOf(at.Prefix, bucketDepth)), at)
-}
-
-func appendSubtree(key []byte, at Subtree) []byte {
-	return append(binary.BigEndian.AppendUint16(key, at.Depth), at.Prefix[:at.prefixBytes()]...)
-}
+func (s slot) key(record byte) []byte { return []byte{byte(s), record} }
 
 func (s slot) committedValue(root wire.Hash) []byte { return append([]byte{byte(s)}, root[:]...) }
 
-func decodeSubtreeKey(key []byte) (at Subtree, err error) {
-	if len(key) >= kindBytes+2 {
-		at.Depth = binary.BigEndian.Uint16(key[kindBytes:])
-		copy(at.Prefix[:], key[kindBytes+2:])
-		if at.valid() {
-			return at, nil
+func (s slot) wantedKey(at Subtree) []byte {
+	return append(binary.BigEndian.AppendUint16(s.key(recordWanted), at.Depth), at.Prefix[:]...)
+}
+
+// loadWanted reads the subtrees that the import in a slot lacks.
+func (s *Store) loadWanted(in slot) (map[Subtree]Summary, error) {
+	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: in.key(recordWanted), UpperBound: in.key(recordWanted + 1)})
+	if err != nil {
+		return nil, s.db.Explain(err)
+	}
+	wanted := map[Subtree]Summary{}
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		key, value := iterator.Key()[recordBytes:], iterator.Value()
+		if len(key) != 2+addressBytes || len(value) != summaryBytes {
+			return nil, s.db.Corrupt(errors.Join(fmt.Errorf("an import wants %x, as %x", key, value), iterator.Close()))
 		}
+		wanted[Subtree{Depth: binary.BigEndian.Uint16(key), Prefix: ledger.Address(key[2:])}] = summaryAt(value)
 	}
-	return at, fmt.Errorf("key %x names no subtree", key)
+	return wanted, s.db.Explain(iterator.Close())
 }
 
-func decodeSummary(value []byte) (Summary, error) {
-	if len(value) != summaryBytes {
-		return Summary{}, fmt.Errorf("a summary has %d bytes", len(value))
+// summaryAt reads the summary that b begins with.
+func summaryAt(b []byte) Summary {
+	return Summary{Hash: wire.Hash(b), Accounts: binary.LittleEndian.Uint64(b[len(wire.Hash{}):])}
+}
+
+func shardByte(address *ledger.Address) byte { return address[0] &^ (0xFF >> rowstore.ShardBits) }
+
+// appendPartKey keeps together the parts of one band of one bucket. A depth fits in a byte, since
+// a subtree of depth 250 has too few addresses to split.
+func appendPartKey(key []byte, at *Subtree) []byte {
+	key = append(key, shardByte(&at.Prefix), byte(bandOf(at.Depth)))
+	return append(append(key, at.Prefix[:]...), byte(at.Depth))
+}
+
+// compareParts orders parts as their keys are ordered.
+func compareParts(a, b *Subtree) int {
+	if order := cmp.Or(cmp.Compare(shardByte(&a.Prefix), shardByte(&b.Prefix)), cmp.Compare(bandOf(a.Depth), bandOf(b.Depth))); order != 0 {
+		return order
 	}
-	return Summary{Hash: wire.Hash(value), Accounts: binary.LittleEndian.Uint64(value[len(wire.Hash{}):])}, nil
+	return cmp.Or(compareAddresses(a.Prefix, b.Prefix), cmp.Compare(a.Depth, b.Depth))
 }
 
-// rowWriter adds a slot's rows to a batch. A row that is zero is deleted.
-type rowWriter struct {
-	batch      *pebble.Batch
-	slot       slot
-	key, value []byte
-	err        error // The first.
+func partAt(row []byte) (Subtree, Summary) {
+	return Subtree{Prefix: ledger.Address(row[2:]), Depth: uint16(row[partKeyBytes-1])}, summaryAt(row[partKeyBytes:])
 }
 
-func (w *rowWriter) leaf(at Subtree, all rows) {
-	w.key = w.slot.leafKey(w.key, &at.Prefix)
-	w.value = append(w.value[:0], all...)
-	w.write(len(all) > 0)
+func appendBucketRow(out []byte, at *Subtree, summary Summary) []byte {
+	return summary.appendTo(append(out, at.Prefix[:bucketKeyBytes]...))
 }
 
-// amend writes only the changed accounts of a leaf that is on disk. The store merges them in.
-func (w *rowWriter) amend(at Subtree, changes []Change, undo bool) {
-	w.key, w.value = w.slot.leafKey(w.key, &at.Prefix), w.value[:0]
-	for i := range changes {
-		w.value = rows(w.value).append(changes[i].Address, changes[i].result(undo))
-	}
-	if w.err == nil {
-		w.err = w.batch.Merge(w.key, w.value, nil)
-	}
+func appendPartRow(out []byte, at *Subtree, summary Summary) []byte {
+	return summary.appendTo(appendPartKey(out, at))
 }
 
-func (w *rowWriter) summary(at Subtree, summary Summary) {
-	w.key = w.slot.summaryKey(w.key, at)
-	w.writeSummary(summary)
+// summaryRows gathers the rows for what [summarize] reports, from subtrees in address order.
+type summaryRows struct {
+	buckets []byte
+	bands   [][]byte // Of parts. Within one shard, they follow each other.
 }
 
-func (w *rowWriter) wanted(at Subtree, summary Summary) {
-	w.key = w.slot.subtreeKey(w.key, kindWanted, at)
-	w.writeSummary(summary)
-}
-
-func (w *rowWriter) writeSummary(summary Summary) {
-	w.value = summary.appendTo(w.value[:0])
-	w.write(summary.Accounts != 0)
-}
-
-func (w *rowWriter) write(exists bool) {
+func (r *summaryRows) add(at Subtree, summary Summary) {
 	switch {
-	case w.err != nil:
-	case exists:
-		w.err = w.batch.Set(w.key, w.value, nil)
-	default:
-		w.err = w.batch.Delete(w.key, nil)
+	case at.Depth == bucketDepth:
+		r.buckets = appendBucketRow(r.buckets, &at, summary)
+	case at.Depth > bucketDepth && storedPart(at, summary) != Summary{}:
+		band := bandOf(at.Depth)
+		if band >= len(r.bands) {
+			r.bands = slices.Grow(r.bands, band+1)[:band+1]
+		}
+		r.bands[band] = appendPartRow(r.bands[band], &at, summary)
 	}
 }

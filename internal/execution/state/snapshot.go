@@ -2,9 +2,7 @@ package state
 
 import (
 	"errors"
-	"sync"
-
-	"github.com/cockroachdb/pebble/v2"
+	"sync/atomic"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -16,18 +14,15 @@ var (
 	ErrNoChunk = errors.New("no chunk starts in that subtree")
 )
 
-// Snapshot is a state that is pinned on disk. Unlike a view, it costs no more as
-// the chain moves on: it keeps in memory only the tree above its chunks, and stops
-// the store from dropping the rows that it reads. It is safe for concurrent use, and
-// must be closed before the store.
+// Snapshot is a state that is pinned on disk. Unlike a view, it costs no more memory as
+// the chain moves on: it keeps only the tree above its chunks, and the changes that had not
+// yet reached a file. The files that it reads keep their space. It is safe for concurrent use,
+// and must be closed before the store.
 type Snapshot struct {
 	store      *Store
 	generation uint64
-	crown      *tree
-	steps      []step
-
-	mu   sync.Mutex
-	disk *pebble.Snapshot // Nil once closed.
+	root       wire.Hash
+	source     atomic.Pointer[source] // Nil once closed. Its tree is only the crown.
 }
 
 // Pin returns v as a snapshot.
@@ -36,49 +31,41 @@ func (v *View) Pin() (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, crown := v.store, top.crown(ChunkAccountsMax)
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	steps, err := v.steps()
+	from, err := v.source(top.crown(ChunkAccountsMax))
 	if err != nil {
 		return nil, err
 	}
-	return &Snapshot{store: s, generation: v.generation, crown: crown, steps: steps, disk: s.db.NewSnapshot()}, nil
+	pinned := &Snapshot{store: v.store, generation: v.generation, root: v.Root()}
+	pinned.source.Store(&from)
+	return pinned, nil
 }
 
 // Close lets reads under way finish, and fails later ones. A second call does nothing.
 func (p *Snapshot) Close() error {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.disk == nil {
-		return nil
-	}
-	pinned := p.disk
-	p.disk = nil
-	return pinned.Close()
+	p.source.Store(nil)
+	return nil
 }
 
-func (p *Snapshot) cursor() (*cursor, error) {
-	s := p.store
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.disk == nil {
-		return nil, ErrClosed
+func (p *Snapshot) read(use func(*cursor)) error {
+	p.store.mu.RLock()
+	generation := p.store.generation
+	p.store.mu.RUnlock()
+	from := p.source.Load()
+	switch {
+	case from == nil:
+		return ErrClosed
+	case p.generation != generation:
+		return ErrReplaced
 	}
-	if p.generation != s.generation {
-		return nil, ErrReplaced
-	}
-	return openCursor(s.db, p.disk, s.slot, p.steps)
+	return from.read(use)
 }
 
 // Root is the StateRoot of a header.
-func (p *Snapshot) Root() wire.Hash { return p.crown.root().Hash }
+func (p *Snapshot) Root() wire.Hash { return p.root }
 
-// Balance is zero for an unused address.
+// Balance is zero for an unused address. It has no tree to check against, only the disk's checksums.
 func (p *Snapshot) Balance(address ledger.Address) (balance ledger.Amount, err error) {
-	err = withCursor(p.cursor, func(c *cursor) { balance = c.balance(address) })
+	err = p.read(func(c *cursor) { balance = c.scan(nil, address, address).balanceOf(address) })
 	return balance, err
 }
 
@@ -89,7 +76,7 @@ func (p *Snapshot) Chunk(wanted Subtree) (*Chunk, error) {
 		return nil, ErrNoChunk
 	}
 	var chunk *Chunk
-	if err := withCursor(p.cursor, func(c *cursor) { chunk = p.firstChunk(c, wanted) }); err != nil {
+	if err := p.read(func(c *cursor) { chunk = c.firstChunk(wanted) }); err != nil {
 		return nil, err
 	}
 	if chunk == nil {
@@ -98,12 +85,12 @@ func (p *Snapshot) Chunk(wanted Subtree) (*Chunk, error) {
 	return chunk, nil
 }
 
-func (p *Snapshot) firstChunk(c *cursor, wanted Subtree) *Chunk {
+func (c *cursor) firstChunk(wanted Subtree) *Chunk {
 	chunk := new(Chunk)
-	summary := p.crown.root()
+	summary := c.top.root()
 	for summary.Accounts > ChunkAccountsMax {
 		at := chunk.Subtree
-		halves := [2]Summary{c.summary(p.crown, at.child(0)), c.summary(p.crown, at.child(1))}
+		halves := c.halves(at, summary)
 		var side byte
 		if at.Depth < wanted.Depth {
 			side = sideOf(wanted.Prefix[:], at.Depth)
@@ -116,6 +103,10 @@ func (p *Snapshot) firstChunk(c *cursor, wanted Subtree) *Chunk {
 	if summary.Accounts == 0 || chunk.Subtree.Depth < wanted.Depth {
 		return nil
 	}
-	chunk.Rows = c.rows(nil, chunk.Subtree, summary.Accounts)
+	// Whoever asked will hash it.
+	chunk.Rows = c.scan(make(rows, 0, summary.Accounts*uint64(rowBytes)), chunk.Subtree.Prefix, chunk.Subtree.last())
+	if found := rows(chunk.Rows).count(); uint64(found) != summary.Accounts {
+		c.corrupt("subtree %s has %d accounts, and its summary says %d", chunk.Subtree, found, summary.Accounts)
+	}
 	return chunk
 }

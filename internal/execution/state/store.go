@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/rowstore"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -17,8 +20,9 @@ const (
 	// recentTreesMax covers the blocks that are executed but not yet committed, and
 	// a rival or two. A tree costs 1 KB for each account in which it differs.
 	recentTreesMax = 4
-	// loadBucketsMax bounds the memory that reading the tree takes beyond the tree's own.
-	loadBucketsMax = 16384
+	// logBytes is a minute of changes at 1,000 transfers a second. More would take more memory, and
+	// fewer would have the files rewritten more often.
+	logBytes = 12 << 20
 )
 
 // ErrReplaced is returned for a view, snapshot or import that a later import has superseded.
@@ -30,7 +34,7 @@ type Store struct {
 	// recentTrees spares a view the work of deriving its tree from the committed
 	// one. Views do not hold their trees, or each old block would pin megabytes.
 	recentTrees *lru.Cache[wire.Hash, *tree]
-	leaves      *leafCache
+	slots       map[slot]*rowstore.Store
 
 	// mu guards the following fields, every link, and which state the disk holds.
 	mu         sync.RWMutex
@@ -39,13 +43,15 @@ type Store struct {
 	committed  *View
 	tree       *tree // Of committed.
 
-	// spareMu guards the other slot and the fields of every Import. It is taken before mu.
+	// spareMu guards the other slot, and is held to set filling. It is taken before mu.
 	spareMu sync.Mutex
-	filling *Import
+	filling atomic.Pointer[Import]
 }
 
 // Open reads the state in db, which is empty in a new store.
-func Open(db *disk.DB) (*Store, error) {
+func Open(db *disk.DB) (*Store, error) { return open(db, logBytes) }
+
+func open(db *disk.DB, logBytes int) (*Store, error) {
 	recentTrees, err := lru.New[wire.Hash, *tree](recentTreesMax)
 	if err != nil {
 		return nil, err
@@ -60,7 +66,12 @@ func Open(db *disk.DB) (*Store, error) {
 	if len(record) != 1+len(wire.Hash{}) || (slot(record[0]) != slotA && slot(record[0]) != slotB) {
 		return nil, db.Corrupt(fmt.Errorf("the record of the committed state reads %x", record))
 	}
-	s := &Store{db: db, recentTrees: recentTrees, leaves: newLeafCache()}
+	s := &Store{db: db, recentTrees: recentTrees, slots: map[slot]*rowstore.Store{}}
+	for _, in := range []slot{slotA, slotB} {
+		if s.slots[in], err = rowstore.Open(db, rowstore.Config{Prefix: byte(in), Kinds: layouts(), LogBytes: logBytes}); err != nil {
+			return nil, err
+		}
+	}
 	top, err := s.loadTree(slot(record[0]))
 	if err != nil {
 		return nil, err
@@ -80,31 +91,32 @@ func (s *Store) adopt(in slot, top *tree) {
 	s.recentTrees.Purge()
 }
 
+// loadTree builds each sixteenth of the tree by itself, from the rows of its buckets.
 func (s *Store) loadTree(in slot) (*tree, error) {
-	var top *tree
-	var buckets []summaryChange
-	err := s.scanSubtrees(kindBounds(in, kindBucket), func(at Subtree, summary Summary) {
-		if buckets = append(buckets, summaryChange{at: at, after: summary}); len(buckets) == loadBucketsMax {
-			top, buckets = top.with(0, buckets, false), buckets[:0]
-		}
-	})
-	return top.with(0, buckets, false), err
+	version, top := s.slots[in].Version(), new(tree)
+	var group errgroup.Group
+	group.SetLimit(sharesMax)
+	for place := range pageWidth {
+		group.Go(func() error {
+			const shards = rowstore.Shards / pageWidth
+			part := new(tree)
+			for shard := place * shards; shard < (place+1)*shards; shard++ {
+				if err := version.Scan(kindBucket, shard).Each(part.load); err != nil {
+					return err
+				}
+			}
+			if summary := part.sum(); summary.Accounts > 0 {
+				top.children[place], top.page[place] = part, summary
+			}
+			return nil
+		})
+	}
+	return top, s.db.Explain(group.Wait())
 }
 
-func (s *Store) scanSubtrees(bounds *pebble.IterOptions, visit func(Subtree, Summary)) error {
-	iterator, err := s.db.NewIter(bounds)
-	if err != nil {
-		return s.db.Explain(err)
-	}
-	for iterator.First(); iterator.Valid(); iterator.Next() {
-		at, keyErr := decodeSubtreeKey(iterator.Key())
-		summary, valueErr := decodeSummary(iterator.Value())
-		if keyErr != nil || valueErr != nil {
-			return s.db.Corrupt(errors.Join(keyErr, valueErr, iterator.Close()))
-		}
-		visit(at, summary)
-	}
-	return s.db.Explain(iterator.Close())
+// Bytes is the space that the accounts take beside Pebble's files.
+func (s *Store) Bytes() uint64 {
+	return s.slots[slotA].Version().Bytes() + s.slots[slotB].Version().Bytes()
 }
 
 // Committed returns the state that the disk holds.
@@ -136,18 +148,16 @@ func (s *Store) commit(batch *pebble.Batch, view *View, top *tree) error {
 	if err != nil {
 		return err
 	}
-	writer := rowWriter{batch: batch, slot: s.slot}
 	for _, step := range steps {
 		if err := checkConserved(step.accounts); err != nil {
 			return err
 		}
-		step.writeTo(&writer)
 	}
-	if err := errors.Join(writer.err, batch.Set([]byte(committedKey), s.slot.committedValue(view.Root()), nil)); err != nil {
+	if err := batch.Set([]byte(committedKey), s.slot.committedValue(view.Root()), nil); err != nil {
 		return err
 	}
-	if err := batch.Commit(pebble.NoSync); err != nil {
-		return s.db.Explain(err)
+	if err := s.slots[s.slot].Commit(batch, rowsOf(steps)); err != nil {
+		return err
 	}
 	view.link.becomeCommitted()
 	s.committed, s.tree = view, top

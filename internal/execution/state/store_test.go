@@ -5,13 +5,15 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/rowstore"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -51,12 +53,24 @@ func (f *forks) Commit(t *rapid.T) {
 	f.committed = m
 }
 
-func (f *forks) Warm(t *rapid.T) {
-	var addresses []ledger.Address
-	for _, family := range families {
-		addresses = append(addresses, family(rapid.IntRange(0, 200).Draw(t, "account")))
+// Redo seals a draft that has lost some of its leaves, as one does that reads too many.
+func (f *forks) Redo(t *rapid.T) {
+	view, m := f.pick(t)
+	family := families[rapid.IntRange(0, len(families)-1).Draw(t, "family")]
+	from := rapid.IntRange(0, 100).Draw(t, "from")
+	next, changes := m.with(span(family, from, from+70, ledger.Amount(rapid.IntRange(0, 1).Draw(t, "balance"))))
+	draft := view.Draft()
+	for _, change := range changes {
+		draft.leavesKept = rapid.SampledFrom([]int{0, 0, draftLeavesMax}).Draw(t, "kept")
+		account, err := draft.account(change.Address)
+		must(t, err)
+		account.After = change.After
 	}
-	must(t, f.store.Warm(addresses))
+	view, err := draft.Seal()
+	if must(t, err); view.Root() != next.root() {
+		t.Fatalf("root %s, want %s", view.Root(), next.root())
+	}
+	f.views, f.models = append(f.views, view), append(f.models, next)
 }
 
 func (f *forks) Read(t *rapid.T) {
@@ -70,14 +84,17 @@ func (f *forks) Read(t *rapid.T) {
 	requireState(t, view, m)
 }
 
-// Settle has the store fold amendments into their leaves, and the next reads come from there.
-func (f *forks) Settle(t *rapid.T) {
-	must(t, f.store.db.Flush())
-	if rapid.Bool().Draw(t, "compact") {
-		span := f.store.slot.span()
-		must(t, f.store.db.Compact(context.Background(), span.Start, span.End, false))
+// Flush has the next reads come from files.
+func (f *forks) Flush(t *rapid.T) { must(t, f.store.slots[f.store.slot].Flush()) }
+
+func allRows(t tester, store *Store, kind int) (all []byte) {
+	for shard := range rowstore.Shards {
+		must(t, store.slots[store.slot].Version().Scan(kind, shard).Each(func(piece []byte) error {
+			all = append(all, piece...)
+			return nil
+		}))
 	}
-	f.store.leaves = newLeafCache()
+	return all
 }
 
 func TestViewsMatchAModelThroughForksAndCommitsInAnyOrder(t *testing.T) {
@@ -85,7 +102,7 @@ func TestViewsMatchAModelThroughForksAndCommitsInAnyOrder(t *testing.T) {
 		f := &forks{fs: vfs.NewMem(), committed: model{bank: bankBalance}}
 		f.store = newStore(t, f.fs, bankOnly())
 		f.views, f.models = []*View{f.store.Committed()}, []model{f.committed}
-		t.Repeat(map[string]func(*rapid.T){"extend": f.Extend, "commit": f.Commit, "read": f.Read, "warm": f.Warm, "settle": f.Settle})
+		t.Repeat(map[string]func(*rapid.T){"extend": f.Extend, "commit": f.Commit, "read": f.Read, "redo": f.Redo, "flush": f.Flush})
 
 		must(t, f.store.db.Close())
 		reopened := openStore(t, f.fs)
@@ -99,44 +116,63 @@ func TestViewsMatchAModelThroughForksAndCommitsInAnyOrder(t *testing.T) {
 		delete(emptied, bank)
 		view, _ := extend(t, reopened.Committed(), f.committed, emptied)
 		commit(t, view, false)
-		summaries := &pebble.IterOptions{LowerBound: reopened.slot.key(kindBucket), UpperBound: reopened.slot.key(kindPart + 1)}
-		must(t, reopened.scanSubtrees(summaries, func(at Subtree, _ Summary) {
-			if at != subtreeOf(bank, bucketDepth) {
-				t.Fatalf("the summary of %s was left behind", at)
-			}
-		}))
-		leaves, err := reopened.db.NewIter(kindBounds(reopened.slot, kindLeaf))
-		must(t, err)
-		defer leaves.Close()
-		if !leaves.First() || !bytes.Equal(leaves.Value(), rows{}.append(bank, bankBalance)) || leaves.Next() {
-			t.Fatalf("the leaves on disk are not the bank's alone")
+		if len(allRows(t, reopened, kindBucket)) != bucketRowBytes || len(allRows(t, reopened, kindPart)) > 0 {
+			t.Fatalf("a summary was left behind")
+		}
+		if !bytes.Equal(allRows(t, reopened, kindAccount), rows{}.append(bank, bankBalance)) {
+			t.Fatalf("the accounts on disk are not the bank alone")
 		}
 	})
 }
 
+// countingFS counts the bytes that are read from files of rows.
+type countingFS struct {
+	vfs.FS
+	bytes atomic.Int64
+}
+
+type countedFile struct {
+	vfs.File
+	bytes *atomic.Int64
+}
+
+func (c *countingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := c.FS.Open(name, options...)
+	if err != nil || !strings.HasSuffix(name, disk.RowsSuffix) {
+		return file, err
+	}
+	return countedFile{file, &c.bytes}, nil
+}
+
+func (f countedFile) ReadAt(into []byte, offset int64) (int, error) {
+	f.bytes.Add(int64(len(into)))
+	return f.File.ReadAt(into, offset)
+}
+
 func TestAStuffedBucketCostsABoundedUpdate(t *testing.T) {
-	store := newStore(t, vfs.NewMem(), bankOnly())
+	fs := &countingFS{FS: vfs.NewMem()}
+	store := newStore(t, fs, bankOnly())
 	defer store.db.Close()
-	view, m := extend(t, store.Committed(), model{bank: bankBalance}, span(adjacent, 0, 20000, 1))
+	const stuffed = 100_000
+	view, m := extend(t, store.Committed(), model{bank: bankBalance}, span(adjacent, 0, stuffed, 1))
 	commit(t, view, false)
+	must(t, store.slots[store.slot].Flush())
 	requireState(t, view, m)
 
+	fs.bytes.Store(0)
 	draft := view.Draft()
 	must(t, draft.Move(bank, adjacent(12345), 1))
-	read := 0
-	for _, leaf := range draft.leaves {
-		read += leaf.count()
-	}
 	child, err := draft.Seal()
 	must(t, err)
-	if written := len(child.link.step.summaries); read > leafAccountsMax+1 || written > addressBits {
-		t.Fatalf("one transfer read %d accounts and wrote %d summaries", read, written)
+	// The way down is 39 bands long, and is taken twice.
+	if read, written := fs.bytes.Load(), len(child.link.step.parts); read == 0 || read > int64(stuffed*rowBytes/4) || written > addressBits/bandBits {
+		t.Fatalf("one transfer read %d bytes and wrote %d summaries", read, written)
 	}
 }
 
 func TestGenesisHoldsListedStakedAndFillerAccounts(t *testing.T) {
 	genesis := bankOnly()
-	genesis.Filler = network.Filler{Count: genesisPartAccounts + 1, Balance: 3}
+	genesis.Filler = network.Filler{Count: 100_000, Balance: 3}
 	genesis.Deposits = []ledger.StakeRequest{{Amount: 5}, {Amount: 6}}
 	m := model{bank: bankBalance, ledger.StakingAccount: 11}
 	for i := range genesis.Filler.Count {
@@ -145,8 +181,8 @@ func TestGenesisHoldsListedStakedAndFillerAccounts(t *testing.T) {
 	store := newStore(t, vfs.NewMem(), genesis)
 	defer store.db.Close()
 	requireState(t, store.Committed(), m)
-	if levels := store.db.Metrics().Levels; levels[len(levels)-1].TableBytesIngested == 0 {
-		t.Fatal("no accounts were ingested into the bottom level")
+	if store.Bytes() < uint64(len(m)*rowBytes) {
+		t.Fatal("the accounts are not in files that clones can share")
 	}
 }
 
@@ -174,31 +210,51 @@ func TestMoneyIsNeitherMadeNorDestroyed(t *testing.T) {
 	requireState(t, store.Committed(), model{bank: bankBalance})
 }
 
-func TestDamagedRowsAreFound(t *testing.T) {
-	fs := vfs.NewMem()
-	store := newStore(t, fs, bankOnly())
-	key, stray := store.slot.leafKey(nil, &bank), scattered(1)
-	audit := func(name string, damaging error) {
-		must(t, damaging)
-		if _, err := store.Committed().Audit(context.Background()); !errors.Is(err, disk.ErrCorrupt) {
-			t.Errorf("%s: got %v", name, err)
+// The rows are changed through the store, so their checksums are sound and only the hashes can tell.
+func TestWrongRowsAreFoundByEveryReader(t *testing.T) {
+	victim := crowded(1)
+	row := func(kind int, content []byte) [][]byte {
+		changes := make([][]byte, kinds)
+		changes[kind] = content
+		return changes
+	}
+	for name, wrong := range map[string]func(at leaf) [][]byte{
+		"changed account": func(leaf) [][]byte { return row(kindAccount, rows{}.append(victim, 1)) },
+		"missing account": func(leaf) [][]byte { return row(kindAccount, rows{}.append(victim, 0)) },
+		"added account":   func(at leaf) [][]byte { return row(kindAccount, rows{}.append(at.at.Prefix, 1)) },
+		"changed part":    func(at leaf) [][]byte { return row(kindPart, appendPartRow(nil, &at.at, Summary{Accounts: 1})) },
+		"missing part":    func(at leaf) [][]byte { return row(kindPart, appendPartRow(nil, &at.at, Summary{})) },
+		"added part": func(at leaf) [][]byte {
+			return row(kindPart, appendPartRow(nil, new(at.at.child(1)), at.summary))
+		},
+		"missing bucket": func(leaf) [][]byte {
+			return row(kindBucket, appendBucketRow(nil, new(subtreeOf(victim, bucketDepth)), Summary{}))
+		},
+	} {
+		fs := vfs.NewMem()
+		store := newStore(t, fs, bankOnly())
+		view, _ := extend(t, store.Committed(), model{bank: bankBalance}, span(crowded, 0, 200, 7))
+		commit(t, view, false)
+		from, err := view.source(store.tree)
+		must(t, err)
+		must(t, from.read(func(c *cursor) {
+			must(t, store.slots[store.slot].Commit(store.db.NewBatch(), wrong(c.find(victim, nil))))
+		}))
+
+		_, auditErr := view.Audit(context.Background())
+		_, balanceErr := view.Balance(victim)
+		found := []error{auditErr, balanceErr, view.Draft().Move(bank, victim, 1)}
+		if name == "missing bucket" { // Those are read only at a start.
+			_, err := Open(store.db)
+			found = []error{err}
 		}
+		for reader, err := range found {
+			if !errors.Is(err, disk.ErrCorrupt) {
+				t.Errorf("%s: reader %d got %v", name, reader, err)
+			}
+		}
+		must(t, store.db.Close())
 	}
-	audit("changed", store.db.Set(key, rows{}.append(bank, 1), pebble.NoSync))
-	audit("short", store.db.Set(key, []byte{1}, pebble.NoSync))
-	audit("missing", store.db.Delete(key, pebble.NoSync))
-	store.leaves = newLeafCache() // It still has the row, and would give the right answer.
-	if _, err := store.Committed().Balance(bank); !errors.Is(err, disk.ErrCorrupt) {
-		t.Errorf("a missing row was read as an empty balance: %v", err)
-	}
-	if err := store.Committed().Draft().Move(bank, stray, 1); !errors.Is(err, disk.ErrCorrupt) {
-		t.Errorf("a missing row was read as an empty account: %v", err)
-	}
-	must(t, store.db.Delete(store.slot.summaryKey(nil, subtreeOf(bank, bucketDepth)), pebble.NoSync))
-	if _, err := Open(store.db); !errors.Is(err, disk.ErrCorrupt) {
-		t.Errorf("opened without a bucket: %v", err)
-	}
-	must(t, store.db.Close())
 }
 
 func TestReadersAreUndisturbedByCommits(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"sort"
 
-	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -21,7 +20,7 @@ const (
 
 const (
 	balanceBytes = 8
-	rowBytes     = disk.RowBytes // An address and a balance.
+	rowBytes     = addressBytes + balanceBytes
 	summaryBytes = sha256.Size + 8
 )
 
@@ -51,7 +50,7 @@ func isLeaf(at Subtree, accounts uint64) bool {
 }
 
 // summarize hashes a subtree from all of its rows. It reports to stored each
-// subtree below at whose summary belongs on disk.
+// subtree below at that is a bucket or in one, after those below it and to its left.
 func summarize(at Subtree, all rows, stored func(Subtree, Summary)) Summary {
 	if len(all) == 0 {
 		return Summary{}
@@ -70,19 +69,6 @@ func summarize(at Subtree, all rows, stored func(Subtree, Summary)) Summary {
 		}
 	}
 	return join(halves[0], halves[1])
-}
-
-// eachLeaf cuts all the rows of a subtree into its leaves, in order.
-func eachLeaf(at Subtree, all rows, visit func(Subtree, rows)) {
-	switch {
-	case len(all) == 0:
-	case isLeaf(at, uint64(all.count())):
-		visit(at, all)
-	default:
-		for side, half := range all.halves(at) {
-			eachLeaf(at.child(byte(side)), half, visit)
-		}
-	}
 }
 
 // rows are accounts in address order, each as its address and its little-endian
@@ -112,16 +98,6 @@ func (r rows) find(address ledger.Address) (index int, found bool) {
 func (r rows) halves(at Subtree) [2]rows {
 	cut := rowBytes * sort.Search(r.count(), func(i int) bool { return sideOf(r.address(i), at.Depth) == 1 })
 	return [2]rows{r[:cut], r[cut:]}
-}
-
-// between returns the rows whose addresses are from first to last.
-func (r rows) between(first, last *ledger.Address) rows {
-	from, _ := r.find(*first)
-	to, found := r.find(*last)
-	if found {
-		to++
-	}
-	return r[from*rowBytes : to*rowBytes]
 }
 
 func (r rows) balanceOf(address ledger.Address) ledger.Amount {

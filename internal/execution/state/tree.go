@@ -96,6 +96,40 @@ func (t *tree) update(depth uint16, place byte, buckets []summaryChange, undo bo
 	t.buckets[place], t.page[place] = updated, fold(updated[:])
 }
 
+// load puts rows of buckets into a tree that hangs from depth pageBits and that nobody else holds.
+// Its summaries are wrong until it is summed.
+func (t *tree) load(buckets []byte) error {
+	for ; len(buckets) > 0; buckets = buckets[bucketRowBytes:] {
+		var at Subtree
+		copy(at.Prefix[:], buckets[:bucketKeyBytes])
+		node, depth := t, uint16(pageBits)
+		for ; depth < bucketDepth-2*pageBits; depth += pageBits {
+			node = made(&node.children[placeOf(&at, depth)])
+		}
+		made(&node.buckets[placeOf(&at, depth)])[placeOf(&at, depth+pageBits)] = summaryAt(buckets[bucketKeyBytes:])
+	}
+	return nil
+}
+
+func made[T any](at **T) *T {
+	if *at == nil {
+		*at = new(T)
+	}
+	return *at
+}
+
+// sum works out all the summaries above the buckets of a tree that nobody else holds.
+func (t *tree) sum() Summary {
+	for place := range pageWidth {
+		if child := t.children[place]; child != nil {
+			t.page[place] = child.sum()
+		} else if buckets := t.buckets[place]; buckets != nil {
+			t.page[place] = fold(buckets[:])
+		}
+	}
+	return fold(t.page[:])
+}
+
 // crown returns the top of the tree: enough to look up both halves of any subtree with
 // more than that many accounts.
 func (t *tree) crown(accounts uint64) *tree {

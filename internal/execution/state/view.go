@@ -33,11 +33,12 @@ func (v *View) Accounts() uint64 { return v.summary.Accounts }
 func (v *View) Changes() []Change { return v.changes }
 
 // Balance is zero for an unused address.
-func (v *View) Balance(address ledger.Address) (balance ledger.Amount, err error) {
+func (v *View) Balance(address ledger.Address) (ledger.Amount, error) {
 	s := v.store
 	s.mu.RLock()
-	defer s.mu.RUnlock()
 	steps, err := v.steps()
+	committed := source{db: s.db, disk: s.slots[s.slot].Version(), top: s.tree}
+	s.mu.RUnlock()
 	if err != nil {
 		return 0, err
 	}
@@ -46,28 +47,11 @@ func (v *View) Balance(address ledger.Address) (balance ledger.Amount, err error
 			return changes[0].result(step.undo), nil
 		}
 	}
-	return s.committedBalance(address)
-}
-
-// committedBalance reads the account's whole leaf, since whoever asks is about to pay or be paid.
-// The caller holds the store's lock.
-func (s *Store) committedBalance(address ledger.Address) (balance ledger.Amount, err error) {
-	read := func(leaf rows) { balance = leaf.balanceOf(address) }
-	// Only a split bucket needs the disk to say which leaf it is.
-	bucket := subtreeOf(address, bucketDepth)
-	if summary := s.tree.lookup(bucket); summary.Accounts == 0 || s.leaves.use(bucket, summary.Hash, read) {
-		return balance, nil
-	}
-	open := func() (*cursor, error) { return openCursor(s.db, s.db.DB, s.slot, nil) }
-	err = withCursor(open, func(c *cursor) {
-		at, summary := c.leafOf(s.tree, address)
-		if summary.Accounts == 0 || s.leaves.use(at, summary.Hash, read) {
-			return
-		}
-		if leaf := c.rows(nil, at, summary.Accounts); c.err == nil {
-			s.leaves.put(at, summary.Hash, leaf)
-			read(leaf)
-		}
+	var balance ledger.Amount
+	err = committed.read(func(c *cursor) {
+		found := c.find(address, nil)
+		c.leaf = c.rows(c.leaf, found.at, found.summary)
+		balance = c.leaf.balanceOf(address)
 	})
 	return balance, err
 }
@@ -97,15 +81,13 @@ func (v *View) steps() ([]step, error) {
 	return v.link.path(), nil
 }
 
-func (v *View) cursor() (*cursor, error) {
+// source returns the way to read v, whose tree is top.
+func (v *View) source(top *tree) (source, error) {
 	s := v.store
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	steps, err := v.steps()
-	if err != nil {
-		return nil, err
-	}
-	return openCursor(s.db, s.db.DB, s.slot, steps)
+	return source{db: s.db, disk: s.slots[s.slot].Version(), steps: steps, top: top}, err
 }
 
 func (v *View) tree() (*tree, error) {
@@ -121,7 +103,7 @@ func (v *View) tree() (*tree, error) {
 		return recent, nil
 	}
 	for _, step := range steps {
-		top = top.with(0, step.buckets(), step.undo)
+		top = top.with(0, step.buckets, step.undo)
 	}
 	if top.root() != v.summary {
 		return nil, s.db.Corrupt(fmt.Errorf("the state with root %s now hashes to %s", v.Root(), top.root().Hash))

@@ -90,7 +90,7 @@ func (w *workload) measure(ctx context.Context, dir string, options ImportOption
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(options.Cores))
 	debug.FreeOSMemory()
 	err := w.withEngine(ctx, dir, func(e *engine) error {
-		result.StateBytes = e.db.Metrics().DiskSpaceUsage()
+		result.StateBytes = e.db.Metrics().DiskSpaceUsage() + e.chain.State().Bytes()
 		if options.Profile != nil {
 			if err := pprof.StartCPUProfile(options.Profile); err != nil {
 				return err

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchmont-pay/larchmont/internal/execution"
+	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
@@ -141,7 +142,7 @@ func cloneTree(from, to string) error {
 			return err
 		case entry.IsDir():
 			return os.MkdirAll(copyPath, 0o700)
-		case strings.HasSuffix(path, ".sst") && os.Link(path, copyPath) == nil:
+		case disk.Immutable(path) && os.Link(path, copyPath) == nil:
 			return nil
 		}
 		data, err := os.ReadFile(path)

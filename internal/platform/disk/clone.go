@@ -8,6 +8,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// RowsSuffix ends the name of a file of rows, which package rowstore keeps beside Pebble's tables.
+const RowsSuffix = ".rows"
+
+// Immutable reports whether a store's file of that name never changes once written.
+func Immutable(name string) bool {
+	return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, RowsSuffix)
+}
+
 // Clone copies the closed store in from to the new or empty directory to. Tables
 // never change once written, so the two share them by hard links where the file
 // system allows. A nil fs means the real disk.
@@ -37,7 +45,7 @@ func clone(fs vfs.FS, from, to string) error {
 			continue
 		}
 		duplicate := vfs.Copy
-		if strings.HasSuffix(name, ".sst") {
+		if Immutable(name) {
 			duplicate = vfs.LinkOrCopy
 		}
 		if err := duplicate(fs, fs.PathJoin(from, name), fs.PathJoin(to, name)); err != nil {

@@ -46,6 +46,7 @@ type DB struct {
 	*pebble.DB
 	config  Config
 	options *pebble.Options
+	closers []func() error
 }
 
 // Open opens the store in config.Dir, or makes an empty one.
@@ -88,7 +89,6 @@ func (db *DB) pebbleOptions() *pebble.Options {
 	options := &pebble.Options{
 		FS:                 sparing{db.config.FS},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
-		Merger:             rowMerger,
 		Logger:             pebbleLogger{db},
 		EventListener:      db.eventListener(),
 		// Pebble charges its memtables to the cache: the live one, and the one
@@ -134,6 +134,23 @@ func (db *DB) Read(key []byte) ([]byte, error) {
 		return nil, db.Explain(err)
 	}
 	return append([]byte{}, value...), closer.Close()
+}
+
+// FS is the file system of the store, for files that are kept beside Pebble's.
+func (db *DB) FS() vfs.FS { return db.config.FS }
+
+// Path is that of a file in the store's directory.
+func (db *DB) Path(name string) string { return db.config.FS.PathJoin(db.config.Dir, name) }
+
+// OnClose has Close call closer first. It is for setting up, and not safe for concurrent use.
+func (db *DB) OnClose(closer func() error) { db.closers = append(db.closers, closer) }
+
+// Close closes the store, and all that was opened on it.
+func (db *DB) Close() (err error) {
+	for _, closer := range db.closers {
+		err = errors.Join(err, closer())
+	}
+	return errors.Join(err, db.DB.Close())
 }
 
 // Sync returns once everything that was committed before it is on disk.

@@ -8,8 +8,7 @@
 //   - a full disk, a failed write or fsync, or a corrupt file stops the process
 //     with a message that gives the remedy. After a failed fsync nobody knows
 //     what the disk holds, so the only safe way on is to restart and read it;
-//   - a closed store can be cloned without copying its tables;
-//   - a merge amends a value that is a sorted list of rows; see [RowBytes].
+//   - a closed store can be cloned without copying its tables.
 //
 // The first byte of a key names its table. Table 0x00 belongs to this package.
 package disk

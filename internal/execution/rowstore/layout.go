@@ -1,0 +1,101 @@
+package rowstore
+
+import (
+	"bytes"
+	"encoding/binary"
+	"sort"
+)
+
+// Each kind of row is divided among shards by the first bits of its key.
+const (
+	ShardBits = 6
+	Shards    = 1 << ShardBits
+)
+
+// Layout describes a kind of row: a key, and then a value. A value of all zeros removes its key.
+// Wherever this package takes or gives rows, they are end to end, with strictly rising keys.
+type Layout struct {
+	KeyBytes, RowBytes int
+}
+
+func shardOf(key []byte) int { return int(key[0] >> (8 - ShardBits)) }
+
+// position is where a key lies on a line. Keys that begin alike share one.
+func position(key []byte) uint64 {
+	var start [8]byte
+	copy(start[:], key)
+	return binary.BigEndian.Uint64(start[:])
+}
+
+func (l Layout) count(rows []byte) int { return len(rows) / l.RowBytes }
+
+func (l Layout) key(rows []byte, i int) []byte { return rows[i*l.RowBytes:][:l.KeyBytes] }
+
+func (l Layout) lastKey(rows []byte) []byte { return rows[len(rows)-l.RowBytes:][:l.KeyBytes] }
+
+// ordered reports whether rows are whole, with strictly rising keys.
+func (l Layout) ordered(rows []byte) bool {
+	for at := l.RowBytes; at+l.RowBytes <= len(rows); at += l.RowBytes {
+		if bytes.Compare(rows[at-l.RowBytes:][:l.KeyBytes], rows[at:][:l.KeyBytes]) >= 0 {
+			return false
+		}
+	}
+	return len(rows)%l.RowBytes == 0
+}
+
+// through counts the bytes of the rows up to key, and including it. It is quickest when they are few.
+func (l Layout) through(rows, key []byte) int {
+	above := func(i int) bool { return bytes.Compare(l.key(rows, i), key) > 0 }
+	low, high, count := 0, 0, l.count(rows)
+	for high < count && !above(high) {
+		low, high = high+1, 2*high+1
+	}
+	return l.RowBytes * (low + sort.Search(min(high, count)-low, func(i int) bool { return above(low + i) }))
+}
+
+// between returns the rows whose keys are from first to last.
+func (l Layout) between(rows, first, last []byte) []byte {
+	rows = rows[l.RowBytes*sort.Search(l.count(rows), func(i int) bool { return bytes.Compare(l.key(rows, i), first) >= 0 }):]
+	return rows[:l.through(rows, last)]
+}
+
+// Overlay appends to out the rows of newer, and those of older that they do not hide. Removals stay.
+func (l Layout) Overlay(out, older, newer []byte) []byte {
+	for ; len(newer) > 0 && len(older) > 0; newer = newer[l.RowBytes:] {
+		key := newer[:l.KeyBytes]
+		cut := l.through(older, key)
+		kept := older[:cut]
+		if cut > 0 && bytes.Equal(l.lastKey(kept), key) {
+			kept = kept[:cut-l.RowBytes]
+		}
+		out, older = append(append(out, kept...), newer[:l.RowBytes]...), older[cut:]
+	}
+	return append(append(out, older...), newer...)
+}
+
+// appendLive appends the rows that are not removals.
+func (l Layout) appendLive(out, rows []byte) []byte {
+	start := 0
+	for at := 0; at < len(rows); at += l.RowBytes {
+		if allZero(rows[at+l.KeyBytes : at+l.RowBytes]) {
+			out, start = append(out, rows[start:at]...), at+l.RowBytes
+		}
+	}
+	return append(out, rows[start:]...)
+}
+
+func allZero(value []byte) bool {
+	for _, b := range value {
+		if b != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// cutShard divides rows, of which there are some, after the last that is in the same shard as the first.
+func (l Layout) cutShard(rows []byte) (shard int, own, rest []byte) {
+	shard = shardOf(rows)
+	cut := l.RowBytes * sort.Search(l.count(rows), func(i int) bool { return shardOf(l.key(rows, i)) > shard })
+	return shard, rows[:cut], rows[cut:]
+}

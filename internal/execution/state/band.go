@@ -1,0 +1,91 @@
+package state
+
+import (
+	"slices"
+	"sort"
+)
+
+// Below a bucket the tree is cut into bands of bandBits levels, and only the subtrees at which a band
+// ends are stored: its leaves, and its branches at the last level. One read then gives the whole way
+// down to a leaf in a state of up to 120 GB, and a change writes one summary and not six.
+const (
+	bandBits  = 6
+	bandWidth = 1 << bandBits
+)
+
+// bandOf numbers the band of a subtree that is below a bucket.
+func bandOf(depth uint16) int { return int(depth-bucketDepth-1) / bandBits }
+
+// storedPart is what the disk holds for a subtree below a bucket: its summary, or zero.
+func storedPart(at Subtree, summary Summary) Summary {
+	if isLeaf(at, summary.Accounts) || (at.Depth-bucketDepth)%bandBits == 0 {
+		return summary
+	}
+	return Summary{}
+}
+
+// band is the summaries that hang from one split subtree, as far as they go within bandBits levels.
+type band struct {
+	root Subtree
+	// nodes is a heap: the root is 1, and the halves of n are 2n and 2n+1.
+	nodes [2 * bandWidth]Summary
+}
+
+// halves returns those of a branch that is the band's root or in it.
+func (b *band) halves(at Subtree) [2]Summary {
+	node := 1
+	for depth := b.root.Depth; depth < at.Depth; depth++ {
+		node = 2*node + int(sideOf(at.Prefix[:], depth))
+	}
+	return [2]Summary(b.nodes[2*node:])
+}
+
+// fill works out a node, and all below it, from the rows of the parts that are stored there. It
+// reports whether they are what a subtree can have.
+func (b *band) fill(node int, depth uint16, parts []byte) (sound bool) {
+	if len(parts) == 0 {
+		b.nodes[node] = Summary{}
+		return true
+	}
+	if at, summary := partAt(parts); at.Depth == depth || node >= bandWidth {
+		b.nodes[node] = summary
+		return at.Depth == depth && len(parts) == partRowBytes && storedPart(at, summary) == summary
+	}
+	cut := partRowBytes * sort.Search(len(parts)/partRowBytes, func(i int) bool { return sideOf(parts[i*partRowBytes+2:], depth) == 1 })
+	sound = b.fill(2*node, depth+1, parts[:cut]) && b.fill(2*node+1, depth+1, parts[cut:])
+	b.nodes[node] = join(b.nodes[2*node], b.nodes[2*node+1])
+	return sound && b.nodes[node].Accounts > leafAccountsMax
+}
+
+// readBand fills b from the disk and the steps, and checks it against its root's summary.
+func (c *cursor) readBand(b *band, root Subtree, summary Summary) {
+	first, last := Subtree{Prefix: root.Prefix, Depth: root.Depth + 1}, Subtree{Prefix: root.last(), Depth: root.Depth + bandBits}
+	c.key = appendPartKey(appendPartKey(c.key[:0], &first), &last)
+	c.parts = c.read(c.parts[:0], kindPart, c.key[:partKeyBytes], c.key[partKeyBytes:])
+	for _, s := range c.steps {
+		from, _ := slices.BinarySearchFunc(s.parts, &first, func(change summaryChange, at *Subtree) int { return compareParts(&change.at, at) })
+		for i := from; i < len(s.parts) && compareParts(&s.parts[i].at, &last) <= 0; i++ {
+			c.parts = patchPart(c.parts, &s.parts[i].at, s.parts[i].result(s.undo))
+		}
+	}
+	if b.root = root; !b.fill(1, root.Depth, c.parts) || b.nodes[1] != summary {
+		c.corrupt("the parts of subtree %s do not make its summary, %v", root, summary)
+	}
+}
+
+// patchPart puts a part into sorted rows, or takes it out if its summary is zero.
+func patchPart(parts []byte, at *Subtree, summary Summary) []byte {
+	index, found := sort.Find(len(parts)/partRowBytes, func(i int) int {
+		other, _ := partAt(parts[i*partRowBytes:])
+		return compareParts(at, &other)
+	})
+	from, to := index*partRowBytes, index*partRowBytes
+	if found {
+		to += partRowBytes
+	}
+	var row []byte
+	if summary.Accounts > 0 {
+		row = appendPartRow(make([]byte, 0, partRowBytes), at, summary)
+	}
+	return slices.Replace(parts, from, to, row...)
+}

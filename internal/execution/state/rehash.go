@@ -1,0 +1,83 @@
+package state
+
+import (
+	"slices"
+	"sort"
+)
+
+// rehash works out all that some sorted changes alter on disk. leaves holds, for each, its leaf in
+// the source, or nil if that must be read again.
+func rehash(from source, changes []Change, leaves []*leaf) (*delta, error) {
+	starts := make([]int, 0, len(changes)+1) // Of each bucket's changes.
+	for i := range changes {
+		if i == 0 || subtreeOf(changes[i].Address, bucketDepth) != subtreeOf(changes[i-1].Address, bucketDepth) {
+			starts = append(starts, i)
+		}
+	}
+	buckets := make([]summaryChange, len(starts))
+	starts = append(starts, len(changes))
+	var parts [sharesMax][]summaryChange
+	err := from.inShares(len(buckets), func(c *cursor, share, first, end int) {
+		h := hasher{cursor: c}
+		for i := first; i < end; i++ {
+			at := subtreeOf(changes[starts[i]].Address, bucketDepth)
+			before := c.top.lookup(at)
+			buckets[i] = summaryChange{at, before, h.update(at, before, changes[starts[i]:starts[i+1]], leaves[starts[i]:starts[i+1]])}
+		}
+		parts[share] = h.parts
+	})
+	difference := &delta{accounts: changes, buckets: buckets, parts: slices.Concat(parts[:]...)}
+	slices.SortFunc(difference.parts, func(a, b summaryChange) int { return compareParts(&a.at, &b.at) })
+	return difference, err
+}
+
+// hasher works out the summaries of buckets after changes.
+type hasher struct {
+	cursor   *cursor
+	old, new rows
+	parts    []summaryChange // As they are stored.
+}
+
+func (h *hasher) update(at Subtree, before Summary, changes []Change, leaves []*leaf) Summary {
+	if len(changes) == 0 {
+		return before
+	}
+	if isLeaf(at, before.Accounts) {
+		return h.rebuild(at, before, changes, leaves[0])
+	}
+	var was, is [2]Summary
+	// Without one of its leaves, the cursor has to come down this way to read that.
+	if slices.Contains(leaves, nil) {
+		was = h.cursor.halves(at, before)
+	} else {
+		was = leaves[0].path[at.Depth-bucketDepth]
+	}
+	cut := sort.Search(len(changes), func(i int) bool { return sideOf(changes[i].Address[:], at.Depth) == 1 })
+	is[0] = h.update(at.child(0), was[0], changes[:cut], leaves[:cut])
+	is[1] = h.update(at.child(1), was[1], changes[cut:], leaves[cut:])
+	after := join(is[0], is[1])
+	if isLeaf(at, after.Accounts) {
+		// The halves merge. Each has become a leaf, so nothing is stored below them.
+		is, after = [2]Summary{}, h.rebuild(at, before, changes, nil)
+	}
+	for side := range byte(2) {
+		h.note(at.child(side), was[side], is[side])
+	}
+	return after
+}
+
+func (h *hasher) note(at Subtree, before, after Summary) {
+	if before, after = storedPart(at, before), storedPart(at, after); before != after {
+		h.parts = append(h.parts, summaryChange{at, before, after})
+	}
+}
+
+// rebuild hashes a subtree that was a leaf, or is becoming one, from its rows. kept may be nil.
+func (h *hasher) rebuild(at Subtree, before Summary, changes []Change, kept *leaf) Summary {
+	if kept == nil {
+		h.old = h.cursor.rows(h.old, at, before)
+		kept = &leaf{rows: h.old}
+	}
+	h.new = kept.rows.patch(h.new[:0], changes, false)
+	return summarize(at, h.new, func(part Subtree, after Summary) { h.note(part, Summary{}, after) })
+}
