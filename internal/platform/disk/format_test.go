@@ -13,10 +13,11 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 )
 
-// The first release merged nothing, so its stores name Pebble's own merger.
+// An earlier release merged rows, so its stores name a merger of their own.
 func TestAStoreThatPebbleRefusesIsToldFromACorruptOneAndLeftUsable(t *testing.T) {
 	dir := t.TempDir()
-	old, err := pebble.Open(dir, &pebble.Options{FormatMajorVersion: pebble.FormatTableFormatV6})
+	merger := &pebble.Merger{Name: "larchmont.rows", Merge: pebble.DefaultMerger.Merge}
+	old, err := pebble.Open(dir, &pebble.Options{FormatMajorVersion: pebble.FormatTableFormatV6, Merger: merger})
 	must(t, err)
 	must(t, errors.Join(old.Set([]byte("\x00format"), []byte("engine/1"), pebble.Sync), old.Close()))
 
@@ -24,7 +25,7 @@ func TestAStoreThatPebbleRefusesIsToldFromACorruptOneAndLeftUsable(t *testing.T)
 	if !errors.Is(err, disk.ErrFormat) || !strings.Contains(err.Error(), `"engine/1"`) {
 		t.Fatalf("got %v", err)
 	}
-	old, err = pebble.Open(dir, &pebble.Options{})
+	old, err = pebble.Open(dir, &pebble.Options{Merger: merger})
 	must(t, err)
 	must(t, old.Close())
 }
@@ -45,7 +46,7 @@ func TestADamagedMergerNameIsCorruptionAndNoOtherFormat(t *testing.T) {
 	paths, err := filepath.Glob(filepath.Join(config.Dir, "OPTIONS-*"))
 	must(t, err)
 	text, err := os.ReadFile(paths[0])
-	must(t, errors.Join(err, os.WriteFile(paths[0], bytes.Replace(text, []byte("merger=l"), []byte("merger=x"), 1), 0o600)))
+	must(t, errors.Join(err, os.WriteFile(paths[0], bytes.Replace(text, []byte("merger=p"), []byte("merger=x"), 1), 0o600)))
 	if _, err := disk.Open(config); !errors.Is(err, disk.ErrCorrupt) {
 		t.Fatalf("got %v", err)
 	}
