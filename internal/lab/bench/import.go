@@ -115,28 +115,35 @@ func (w *workload) measure(ctx context.Context, dir string, options ImportOption
 
 func (w *workload) feed(ctx context.Context, e *engine, afterBlock func()) error {
 	group, ctx := errgroup.WithContext(ctx)
-	queue := make(chan *chain.Checked, blocksAheadMax)
+	queue := make(chan chan *chain.Checked, blocksAheadMax)
 	group.Go(func() error {
 		defer close(queue)
 		for height := 1; height <= w.blocks; height++ {
-			block, err := w.block(height)
-			if err != nil {
-				return err
-			}
-			checked, err := e.chain.CheckAhead(block)
-			if err != nil {
-				return err
-			}
+			done := make(chan *chain.Checked, 1)
 			select {
-			case queue <- checked:
+			case queue <- done:
 			case <-ctx.Done():
 				return ctx.Err()
 			}
+			group.Go(func() error {
+				defer close(done)
+				block, err := w.block(height)
+				if err != nil {
+					return err
+				}
+				checked, err := e.chain.CheckAhead(block)
+				done <- checked
+				return err
+			})
 		}
 		return nil
 	})
 	group.Go(func() error {
-		for checked := range queue {
+		for done := range queue {
+			checked := <-done
+			if checked == nil {
+				return nil // Its check reports why.
+			}
 			if err := e.chain.ImportChecked(checked); err != nil {
 				return err
 			}
