@@ -40,9 +40,26 @@ func join(left, right Summary) Summary {
 	if accounts == 0 {
 		return Summary{}
 	}
-	var scratch [len(branchDomain) + 2*summaryBytes]byte
-	input := right.appendTo(left.appendTo(append(scratch[:0], branchDomain...)))
-	return Summary{Hash: sha256.Sum256(input), Accounts: accounts}
+	// A block makes tens of thousands, and copies of a fixed size need no call.
+	const start = len(branchDomain)
+	var input [start + 2*summaryBytes]byte
+	copy(input[:start], branchDomain)
+	left.put((*[summaryBytes]byte)(input[start:]))
+	right.put((*[summaryBytes]byte)(input[start+summaryBytes:]))
+	return Summary{Hash: sha256.Sum256(input[:]), Accounts: accounts}
+}
+
+func (s *Summary) put(into *[summaryBytes]byte) {
+	*(*wire.Hash)(into[:]) = s.Hash
+	binary.LittleEndian.PutUint64(into[sha256.Size:], s.Accounts)
+}
+
+func hashLeaf(all rows) (sum wire.Hash) {
+	hash := sha256.New()
+	hash.Write([]byte(leafDomain))
+	hash.Write(all)
+	hash.Sum(sum[:0])
+	return sum
 }
 
 func isLeaf(at Subtree, accounts uint64) bool {
@@ -56,9 +73,7 @@ func summarize(at Subtree, all rows, stored func(Subtree, Summary)) Summary {
 		return Summary{}
 	}
 	if accounts := uint64(all.count()); isLeaf(at, accounts) {
-		var scratch [len(leafDomain) + leafAccountsMax*rowBytes]byte
-		input := append(append(scratch[:0], leafDomain...), all...)
-		return Summary{Hash: sha256.Sum256(input), Accounts: accounts}
+		return Summary{Hash: hashLeaf(all), Accounts: accounts}
 	}
 	var halves [2]Summary
 	for side, half := range all.halves(at) {
