@@ -5,9 +5,10 @@ import (
 	"sort"
 )
 
-// Below a bucket the tree is cut into bands of bandBits levels, and only the subtrees at which a band
-// ends are stored: its leaves, and its branches at the last level. One read then gives the whole way
-// down to a leaf in a state of up to 120 GB, and a change writes one summary and not six.
+// Below the tips the tree is read in bands. The first is a tip's 16 buckets. The rest are bandBits
+// levels each, and only the subtrees at which they end are stored: the leaves, and the branches at
+// the last level. So two reads give the whole way down to a leaf in a state of up to 120 GB, and a
+// change writes two summaries.
 const (
 	bandBits  = 6
 	bandWidth = 1 << bandBits
@@ -57,8 +58,31 @@ func (b *band) fill(node int, depth uint16, parts []byte) (sound bool) {
 	return sound && b.nodes[node].Accounts > leafAccountsMax
 }
 
-// readBand fills b from the disk and the steps, and checks it against its root's summary.
-func (c *cursor) readBand(b *band, root Subtree, summary Summary) {
+// readBuckets fills b from the disk and the steps, and checks it against the summary of its root, a tip.
+func (c *cursor) readBuckets(b *band, root Subtree, summary Summary) {
+	buckets, tip := (*page)(b.nodes[pageWidth:]), tipOf(root.Prefix[:])
+	*buckets = page{}
+	c.key = append(c.key[:0], root.Prefix[0], root.Prefix[1], 0x00, root.Prefix[0], root.Prefix[1], 0xFF)
+	c.parts = c.read(c.parts[:0], kindBucket, c.key[:bucketKeyBytes], c.key[bucketKeyBytes:])
+	for row := range slices.Chunk(c.parts, bucketRowBytes) {
+		buckets.set(row)
+	}
+	for _, s := range c.steps {
+		i := sort.Search(len(s.buckets), func(i int) bool { return tipOf(s.buckets[i].at.Prefix[:]) >= tip })
+		for ; i < len(s.buckets) && tipOf(s.buckets[i].at.Prefix[:]) == tip; i++ {
+			buckets[placeOf(&s.buckets[i].at, residentDepth)] = s.buckets[i].result(s.undo)
+		}
+	}
+	for node := pageWidth - 1; node > 0; node-- {
+		b.nodes[node] = join(b.nodes[2*node], b.nodes[2*node+1])
+	}
+	if b.root = root; b.nodes[1] != summary {
+		c.corrupt("the buckets of subtree %s do not make its summary, %v", root, summary)
+	}
+}
+
+// readParts is readBuckets for a later band.
+func (c *cursor) readParts(b *band, root Subtree, summary Summary) {
 	first, last := Subtree{Prefix: root.Prefix, Depth: root.Depth + 1}, Subtree{Prefix: root.last(), Depth: root.Depth + bandBits}
 	c.key = appendPartKey(appendPartKey(c.key[:0], &first), &last)
 	c.parts = c.read(c.parts[:0], kindPart, c.key[:partKeyBytes], c.key[partKeyBytes:])

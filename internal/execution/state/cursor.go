@@ -39,9 +39,10 @@ type cursor struct {
 	// bands holds the last that was read at each level.
 	bands []*band
 
-	buffer      rowstore.Buffer
-	key, parts  []byte
-	leaf, spare rows
+	buffer     rowstore.Buffer
+	key, parts []byte
+	spare      rows
+	last       leaf
 }
 
 var cursors = sync.Pool{New: func() any { return new(cursor) }}
@@ -117,18 +118,28 @@ func (c *cursor) rows(buffer rows, at Subtree, summary Summary) rows {
 	return found
 }
 
-// halves returns the summaries below a branch, which the caller has come down to from its bucket or above.
+// halves returns the summaries below a branch, which the caller has come down to from its tip or above.
 func (c *cursor) halves(at Subtree, summary Summary) [2]Summary {
-	if at.Depth < bucketDepth {
+	switch {
+	case summary.Accounts == 0:
+		return [2]Summary{}
+	case at.Depth < residentDepth:
 		return [2]Summary{c.top.lookup(at.child(0)), c.top.lookup(at.child(1))}
 	}
-	level := bandOf(at.Depth + 1)
+	level := 0
+	if at.Depth >= bucketDepth {
+		level = 1 + bandOf(at.Depth+1)
+	}
 	if level == len(c.bands) {
 		c.bands = append(c.bands, new(band))
 	}
 	b := c.bands[level]
-	if (at.Depth-bucketDepth)%bandBits == 0 && b.root != at {
-		c.readBand(b, at, summary)
+	switch {
+	case b.root == at:
+	case at.Depth == residentDepth:
+		c.readBuckets(b, at, summary)
+	case level > 0 && (at.Depth-bucketDepth)%bandBits == 0:
+		c.readParts(b, at, summary)
 	}
 	if c.err != nil {
 		return [2]Summary{}
@@ -140,17 +151,24 @@ func (c *cursor) halves(at Subtree, summary Summary) [2]Summary {
 type leaf struct {
 	at      Subtree
 	summary Summary
-	// path holds the halves of each branch from the bucket down to the leaf.
+	// path holds the halves of each branch from the tip down to the leaf.
 	path [][2]Summary
 	rows rows
 }
 
 // find returns the leaf in which an address belongs, but for its rows. It uses the memory of path.
 func (c *cursor) find(address ledger.Address, path [][2]Summary) leaf {
-	found := leaf{at: subtreeOf(address, bucketDepth), path: path[:0]}
+	found := leaf{at: subtreeOf(address, residentDepth), path: path[:0]}
 	for found.summary = c.top.lookup(found.at); !isLeaf(found.at, found.summary.Accounts); {
 		halves, side := c.halves(found.at, found.summary), sideOf(address[:], found.at.Depth)
 		found.at, found.summary, found.path = found.at.child(side), halves[side], append(found.path, halves)
 	}
 	return found
+}
+
+func (c *cursor) balance(address ledger.Address) ledger.Amount {
+	found := c.find(address, c.last.path)
+	found.rows = c.rows(c.last.rows, found.at, found.summary)
+	c.last = found
+	return found.rows.balanceOf(address)
 }

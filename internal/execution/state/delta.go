@@ -42,6 +42,7 @@ func (c *summaryChange) result(undo bool) Summary {
 type delta struct {
 	accounts       []Change
 	buckets, parts []summaryChange
+	tips           []tipChange // These are not stored.
 }
 
 // step is a delta and the direction in which to cross it.

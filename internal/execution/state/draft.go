@@ -12,7 +12,7 @@ const (
 	// draftLeavesMax keeps the leaves of the fullest block, which take about 50 MB.
 	draftLeavesMax = 2*ledger.TransfersMax + 1
 	// keptPathMax leaves out those deep in a stuffed bucket, whose paths are larger than they are.
-	keptPathMax = 2 * bandBits
+	keptPathMax = pageBits + 2*bandBits
 )
 
 // ErrOverdrawn means that an account holds less than was to leave it.
@@ -194,7 +194,7 @@ func (d *Draft) Seal() (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	top := d.tree.with(0, difference.buckets, false)
+	top := d.tree.with(0, difference.tips, false)
 	view.summary, view.link = top.root(), &link{from: d.parent.link, step: step{delta: difference}}
 	view.store.recentTrees.Add(view.Root(), top)
 	return &view, nil

@@ -108,6 +108,9 @@ func partAt(row []byte) (Subtree, Summary) {
 	return Subtree{Prefix: ledger.Address(row[2:]), Depth: uint16(row[partKeyBytes-1])}, summaryAt(row[partKeyBytes:])
 }
 
+// set takes the row of a bucket into the page of its tip's buckets.
+func (p *page) set(row []byte) { p[row[bucketKeyBytes-1]>>pageBits] = summaryAt(row[bucketKeyBytes:]) }
+
 func appendBucketRow(out []byte, at *Subtree, summary Summary) []byte {
 	return summary.appendTo(append(out, at.Prefix[:bucketKeyBytes]...))
 }

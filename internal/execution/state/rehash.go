@@ -8,34 +8,39 @@ import (
 // rehash works out all that some sorted changes alter on disk. leaves holds, for each, its leaf in
 // the source, or nil if that must be read again.
 func rehash(from source, changes []Change, leaves []*leaf) (*delta, error) {
-	starts := make([]int, 0, len(changes)+1) // Of each bucket's changes.
+	starts := make([]int, 0, len(changes)+1) // Of each tip's changes.
 	for i := range changes {
-		if i == 0 || subtreeOf(changes[i].Address, bucketDepth) != subtreeOf(changes[i-1].Address, bucketDepth) {
+		if i == 0 || tipOf(changes[i].Address[:]) != tipOf(changes[i-1].Address[:]) {
 			starts = append(starts, i)
 		}
 	}
-	buckets := make([]summaryChange, len(starts))
+	tips := make([]tipChange, len(starts))
 	starts = append(starts, len(changes))
-	var parts [sharesMax][]summaryChange
-	err := from.inShares(len(buckets), func(c *cursor, share, first, end int) {
-		h := hasher{cursor: c}
+	var buckets, parts [sharesMax][]summaryChange
+	// Each share has room for as many buckets as changes, and then they are closed up.
+	room := make([]summaryChange, len(changes))
+	err := from.inShares(len(tips), func(c *cursor, share, first, end int) {
+		h := hasher{cursor: c, buckets: room[starts[first]:starts[first]:starts[end]]}
 		for i := first; i < end; i++ {
-			at := subtreeOf(changes[starts[i]].Address, bucketDepth)
+			at := subtreeOf(changes[starts[i]].Address, residentDepth)
 			before := c.top.lookup(at)
-			buckets[i] = summaryChange{at, before, h.update(at, before, changes[starts[i]:starts[i+1]], leaves[starts[i]:starts[i+1]])}
+			tips[i] = tipChange{tipOf(at.Prefix[:]), before, h.update(at, before, changes[starts[i]:starts[i+1]], leaves[starts[i]:starts[i+1]])}
 		}
-		parts[share] = h.parts
+		buckets[share], parts[share] = h.buckets, h.parts
 	})
-	difference := &delta{accounts: changes, buckets: buckets, parts: slices.Concat(parts[:]...)}
+	difference := &delta{accounts: changes, buckets: room[:0], parts: slices.Concat(parts[:]...), tips: tips}
+	for _, share := range buckets {
+		difference.buckets = append(difference.buckets, share...)
+	}
 	slices.SortFunc(difference.parts, func(a, b summaryChange) int { return compareParts(&a.at, &b.at) })
 	return difference, err
 }
 
-// hasher works out the summaries of buckets after changes.
+// hasher works out the summaries of tips after changes.
 type hasher struct {
-	cursor   *cursor
-	old, new rows
-	parts    []summaryChange // As they are stored.
+	cursor         *cursor
+	old, new       rows
+	buckets, parts []summaryChange // As they are stored.
 }
 
 func (h *hasher) update(at Subtree, before Summary, changes []Change, leaves []*leaf) Summary {
@@ -50,7 +55,7 @@ func (h *hasher) update(at Subtree, before Summary, changes []Change, leaves []*
 	if slices.Contains(leaves, nil) {
 		was = h.cursor.halves(at, before)
 	} else {
-		was = leaves[0].path[at.Depth-bucketDepth]
+		was = leaves[0].path[at.Depth-residentDepth]
 	}
 	cut := sort.Search(len(changes), func(i int) bool { return sideOf(changes[i].Address[:], at.Depth) == 1 })
 	is[0] = h.update(at.child(0), was[0], changes[:cut], leaves[:cut])
@@ -67,7 +72,14 @@ func (h *hasher) update(at Subtree, before Summary, changes []Change, leaves []*
 }
 
 func (h *hasher) note(at Subtree, before, after Summary) {
-	if before, after = storedPart(at, before), storedPart(at, after); before != after {
+	if at.Depth > bucketDepth {
+		before, after = storedPart(at, before), storedPart(at, after)
+	}
+	switch {
+	case at.Depth < bucketDepth || before == after:
+	case at.Depth == bucketDepth:
+		h.buckets = append(h.buckets, summaryChange{at, before, after})
+	default:
 		h.parts = append(h.parts, summaryChange{at, before, after})
 	}
 }

@@ -15,14 +15,14 @@ var (
 )
 
 // Snapshot is a state that is pinned on disk. Unlike a view, it costs no more memory as
-// the chain moves on: it keeps only the tree above its chunks, and the changes that had not
+// the chain moves on: it keeps only its tree, and the changes that had not
 // yet reached a file. The files that it reads keep their space. It is safe for concurrent use,
 // and must be closed before the store.
 type Snapshot struct {
 	store      *Store
 	generation uint64
 	root       wire.Hash
-	source     atomic.Pointer[source] // Nil once closed. Its tree is only the crown.
+	source     atomic.Pointer[source] // Nil once closed.
 }
 
 // Pin returns v as a snapshot.
@@ -31,7 +31,7 @@ func (v *View) Pin() (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	from, err := v.source(top.crown(ChunkAccountsMax))
+	from, err := v.source(top)
 	if err != nil {
 		return nil, err
 	}
@@ -63,9 +63,9 @@ func (p *Snapshot) read(use func(*cursor)) error {
 // Root is the StateRoot of a header.
 func (p *Snapshot) Root() wire.Hash { return p.root }
 
-// Balance is zero for an unused address. It has no tree to check against, only the disk's checksums.
+// Balance is zero for an unused address.
 func (p *Snapshot) Balance(address ledger.Address) (balance ledger.Amount, err error) {
-	err = p.read(func(c *cursor) { balance = c.scan(nil, address, address).balanceOf(address) })
+	err = p.read(func(c *cursor) { balance = c.balance(address) })
 	return balance, err
 }
 

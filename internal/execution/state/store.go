@@ -18,7 +18,7 @@ import (
 
 const (
 	// recentTreesMax covers the blocks that are executed but not yet committed, and
-	// a rival or two. A tree costs 1 KB for each account in which it differs.
+	// a rival or two. A tree takes 3 MB at most.
 	recentTreesMax = 4
 	// logBytes is a minute of changes at 1,000 transfers a second. More would take more memory, and
 	// fewer would have the files rewritten more often.
@@ -91,27 +91,42 @@ func (s *Store) adopt(in slot, top *tree) {
 	s.recentTrees.Purge()
 }
 
-// loadTree builds each sixteenth of the tree by itself, from the rows of its buckets.
+// loadTree hashes the rows of all the buckets.
 func (s *Store) loadTree(in slot) (*tree, error) {
-	version, top := s.slots[in].Version(), new(tree)
+	version := s.slots[in].Version()
+	var shards [rowstore.Shards][]tipChange
 	var group errgroup.Group
 	group.SetLimit(sharesMax)
-	for place := range pageWidth {
-		group.Go(func() error {
-			const shards = rowstore.Shards / pageWidth
-			part := new(tree)
-			for shard := place * shards; shard < (place+1)*shards; shard++ {
-				if err := version.Scan(kindBucket, shard).Each(part.load); err != nil {
-					return err
-				}
-			}
-			if summary := part.sum(); summary.Accounts > 0 {
-				top.children[place], top.page[place] = part, summary
-			}
-			return nil
+	for shard := range shards {
+		group.Go(func() (err error) {
+			shards[shard], err = sumBuckets(version.Scan(kindBucket, shard))
+			return err
 		})
 	}
-	return top, s.db.Explain(group.Wait())
+	err := group.Wait()
+	return (*tree)(nil).with(0, slices.Concat(shards[:]...), false), s.db.Explain(err)
+}
+
+// sumBuckets returns the tips that have any of those buckets.
+func sumBuckets(rows rowstore.Stream) (tips []tipChange, err error) {
+	var buckets page // Of the last tip.
+	sum := func() {
+		if len(tips) > 0 {
+			tips[len(tips)-1].after, buckets = fold(buckets[:]), page{}
+		}
+	}
+	err = rows.Each(func(piece []byte) error {
+		for row := range slices.Chunk(piece, bucketRowBytes) {
+			if tip := tipOf(row); len(tips) == 0 || tips[len(tips)-1].tip != tip {
+				sum()
+				tips = append(tips, tipChange{tip: tip})
+			}
+			buckets.set(row)
+		}
+		return nil
+	})
+	sum()
+	return tips, err
 }
 
 // Bytes is the space that the accounts take beside Pebble's files.

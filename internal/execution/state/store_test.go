@@ -244,9 +244,9 @@ func TestWrongRowsAreFoundByEveryReader(t *testing.T) {
 		_, auditErr := view.Audit(context.Background())
 		_, balanceErr := view.Balance(victim)
 		found := []error{auditErr, balanceErr, view.Draft().Move(bank, victim, 1)}
-		if name == "missing bucket" { // Those are read only at a start.
+		if name == "missing bucket" {
 			_, err := Open(store.db)
-			found = []error{err}
+			found = append(found, err)
 		}
 		for reader, err := range found {
 			if !errors.Is(err, disk.ErrCorrupt) {

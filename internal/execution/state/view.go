@@ -48,11 +48,7 @@ func (v *View) Balance(address ledger.Address) (ledger.Amount, error) {
 		}
 	}
 	var balance ledger.Amount
-	err = committed.read(func(c *cursor) {
-		found := c.find(address, nil)
-		c.leaf = c.rows(c.leaf, found.at, found.summary)
-		balance = c.leaf.balanceOf(address)
-	})
+	err = committed.read(func(c *cursor) { balance = c.balance(address) })
 	return balance, err
 }
 
@@ -103,7 +99,7 @@ func (v *View) tree() (*tree, error) {
 		return recent, nil
 	}
 	for _, step := range steps {
-		top = top.with(0, step.buckets, step.undo)
+		top = top.with(0, step.tips, step.undo)
 	}
 	if top.root() != v.summary {
 		return nil, s.db.Corrupt(fmt.Errorf("the state with root %s now hashes to %s", v.Root(), top.root().Hash))
