@@ -56,6 +56,7 @@ func benchImportCommand() *cobra.Command {
 	flags.Uint64Var(&stateMB, "state-mb", 2000, "size of the state")
 	flags.IntVar(&options.Blocks, "blocks", 250, "blocks to import")
 	flags.IntVar(&options.BlockTransfers, "block-transfers", 2000, "transfers in each block")
+	flags.Uint64Var(&options.AgedAccounts, "aged-accounts", 0, "first change this many random accounts and change them back, as long use would")
 	flags.IntVar(&options.Cores, "cores", min(4, runtime.NumCPU()), "cores for the timed part")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the traffic (default: a new one)")
 	flags.StringVar(&options.Dir, "dir", "", "keep the state and the blocks here, for later runs with the same seed")

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -31,6 +32,8 @@ type ImportOptions struct {
 	Blocks         int
 	BlockTransfers int
 	Seed           uint64
+	// AgedAccounts is how many changes the store has seen before the first block.
+	AgedAccounts uint64
 	// Cores limits the timed part. Preparing and checking use the whole machine.
 	Cores int
 	// Profile, unless it is nil, receives a CPU profile of the timed part.
@@ -76,6 +79,9 @@ func Import(ctx context.Context, options ImportOptions) (result ImportResult, er
 	}
 	result = ImportResult{Transfers: options.Blocks * options.BlockTransfers, Cores: options.Cores, Seed: options.Seed}
 	err = w.withClone(func(dir string) error {
+		if err := age(ctx, dir, w.file.Genesis.Filler, options.AgedAccounts, rand.New(rand.NewPCG(options.Seed, 1))); err != nil {
+			return fmt.Errorf("age the state: %w", err)
+		}
 		options.Logger.Info("importing", "transfers", result.Transfers, "cores", options.Cores)
 		if err := w.measure(ctx, dir, options, &result); err != nil {
 			return err

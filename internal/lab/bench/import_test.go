@@ -18,7 +18,9 @@ func smallImport(t *testing.T) ImportOptions {
 }
 
 func TestImportRunsSpreadTrafficWithDeclinesAndNewAccounts(t *testing.T) {
-	result, err := Import(t.Context(), smallImport(t))
+	options := smallImport(t)
+	options.AgedAccounts = 1
+	result, err := Import(t.Context(), options)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,52 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/state"
+	"github.com/larchmont-pay/larchmont/internal/platform/disk"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+)
+
+const ageStepAccounts = 8192
+
+// age leaves a store at genesis as long use would: it changes that many accounts, picked at random,
+// and changes them back. The root stays the same, so the same blocks follow it.
+func age(ctx context.Context, dir string, filler network.Filler, accounts uint64, random *rand.Rand) error {
+	if accounts == 0 || filler.Count < 2 {
+		return nil
+	}
+	db, err := disk.Open(chain.StoreConfig(dir))
+	if err != nil {
+		return err
+	}
+	store, err := state.Open(db)
+	for done := uint64(0); done < accounts && err == nil; done += ageStepAccounts {
+		err = errors.Join(stir(db, store, filler, random), ctx.Err())
+	}
+	return errors.Join(err, db.Close())
+}
+
+func stir(db *disk.DB, store *state.Store, filler network.Filler, random *rand.Rand) error {
+	// One from each of an even number of equal runs, so that none comes twice and the total holds.
+	changes := make([]state.Change, min(ageStepAccounts, filler.Count&^1))
+	run := filler.Count / uint64(len(changes))
+	for i := range changes {
+		changes[i].Address = filler.Address(uint64(i)*run + random.Uint64N(run))
+		if changes[i].After = filler.Balance + 1; i%2 == 1 {
+			changes[i].After = filler.Balance - 1
+		}
+	}
+	genesis := store.Committed()
+	stirred, err := genesis.With(changes)
+	for _, view := range []*state.View{stirred, genesis} {
+		if err == nil {
+			batch := db.NewBatch()
+			err = errors.Join(store.Commit(batch, view, false), batch.Close())
+		}
+	}
+	return err
+}
