@@ -12,17 +12,17 @@
 //
 // # What is where
 //
-// The disk holds one state, the committed one: a value for each leaf, which a
-// commit amends by writing only the accounts that changed, and a row for the
-// summary of each bucket and of each part of a split bucket. Memory holds
-// the tree above the buckets, which is 50 MB at most however many accounts there
-// are. Every other state is a [View]: a chain of differences that ends at the disk.
+// The disk holds one state, the committed one, as rows in a [rowstore.Store]: one for
+// each account, for each bucket, and for each leaf of a split bucket. Memory holds the
+// tree down to depth 16, which is 3 MB however many accounts there are. Every other
+// state is a [View]: a chain of differences that ends at the disk.
 // A commit moves the disk along that chain and turns the differences that it
 // crossed around, so all views keep their meaning.
 //
 // # Promises
 //
 //   - A view never changes, and forks execute side by side.
+//   - A balance is given only once its leaf has been hashed up to the root.
 //   - The cost of a block follows the accounts that it touches, not all of them.
 //   - A commit is atomic, together with the caller's own writes.
 //   - No view can be made, or committed, whose balances sum to another total.

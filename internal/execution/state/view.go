@@ -12,7 +12,7 @@ import (
 // committed later, until an import replaces the whole state.
 //
 // Holding it keeps the differences between it and the committed state in memory,
-// about 170 bytes for each change, and each read searches them all. To keep a state
+// about 260 bytes for each change, and each read searches them all. To keep a state
 // for longer than some dozens of blocks, [View.Pin] it and drop the view.
 type View struct {
 	store      *Store
