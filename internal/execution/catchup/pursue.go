@@ -192,7 +192,7 @@ func (s *Syncer) importRoute(ctx context.Context, r *route, behind bool) error {
 				return err
 			}
 		}
-		if _, err := s.chain.ImportFinal(fetched.final); err != nil {
+		if _, err := s.chain.ImportFinal(ctx, fetched.final); err != nil {
 			return err
 		}
 		report.advance(uint64(fetched.count))

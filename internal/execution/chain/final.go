@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"runtime"
@@ -27,13 +28,13 @@ var ErrNotAChain = errors.New("the blocks do not follow one another")
 // the state roots within a run of blocks. Every other rule is applied, and a run is stored only once
 // its last root has been computed and found right. It then becomes the head, and is never undone.
 // A run that fails in any way is imported block by block, so this never passes a verdict of its own.
-func (c *Chain) ImportFinal(blocks []*ledger.Block) (taken int, err error) {
+func (c *Chain) ImportFinal(ctx context.Context, blocks []*ledger.Block) (taken int, err error) {
 	for i := 1; i < len(blocks); i++ {
 		if blocks[i].Header.Parent != blocks[i-1].Header.Hash() {
 			return 0, fmt.Errorf("%w: %s", ErrNotAChain, blocks[i].Header.Ref())
 		}
 	}
-	for taken < len(blocks) {
+	for taken < len(blocks) && ctx.Err() == nil {
 		run := c.nextRun(blocks[taken:])
 		if len(run) > 1 {
 			err := c.importRun(run)
@@ -44,13 +45,16 @@ func (c *Chain) ImportFinal(blocks []*ledger.Block) (taken int, err error) {
 			c.log.Debug("importing finalized blocks one by one", "from", run[0].Header.Ref(), "why", err)
 		}
 		for _, block := range run {
+			if err := ctx.Err(); err != nil {
+				return taken, err
+			}
 			if err := c.Import(block); err != nil {
 				return taken, err
 			}
 			taken++
 		}
 	}
-	return taken, nil
+	return taken, ctx.Err()
 }
 
 // nextRun returns the first blocks that can share a pass over the state, or else the first alone.
@@ -109,12 +113,13 @@ func (c *Chain) importRun(blocks []*ledger.Block) error {
 
 // branchOf brings the tip under a run, and applies the rules that need no state. The branch's nodes have no views.
 func (c *Chain) branchOf(run []*Checked) (branch, error) {
+	// This comes first, or the header would be refused for lying under the floor.
+	if c.archive.HashAt(run[0].Block.Header.Height) == run[0].Hash {
+		return branch{}, errors.New("they have come another way meanwhile")
+	}
 	parent, err := c.checkHeader(run[0])
 	if err != nil {
 		return branch{}, err
-	}
-	if c.archive.HashAt(parent.Header.Height+1) == run[0].Hash {
-		return branch{}, errors.New("they have come another way meanwhile")
 	}
 	if err := c.moveTip(parent, false); err != nil {
 		return branch{}, err

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -67,7 +68,7 @@ func (b *backlog) tip() *ledger.Block { return chaintest.Last(b.blocks) }
 
 func takeFinal(t *testing.T, node *chaintest.Node, blocks []*ledger.Block) {
 	t.Helper()
-	if taken, err := node.ImportFinal(blocks); err != nil || taken != len(blocks) {
+	if taken, err := node.ImportFinal(t.Context(), blocks); err != nil || taken != len(blocks) {
 		t.Fatalf("it took %d of %d finalized blocks: %v", taken, len(blocks), err)
 	}
 }
@@ -152,7 +153,7 @@ func TestAFinalizedBlockThatBreaksARuleGetsTheVerdictThatItWouldHaveAlone(t *tes
 		"already in its chain":    adding(inRun.Body.Transfers[0], inRun.Body.Outcomes[0]),
 	} {
 		node, bad := b.node(), chaintest.Altered(last, change)
-		taken, err := node.ImportFinal(append(slices.Clone(good), bad))
+		taken, err := node.ImportFinal(t.Context(), append(slices.Clone(good), bad))
 		wantError(t, err, chain.ErrInvalid)
 		if taken != len(good) || !strings.Contains(err.Error(), reason) || node.Has(bad.Header.Hash()) {
 			t.Errorf("for %q it took %d of %d good blocks, and said %v", reason, taken, len(good), err)
@@ -176,13 +177,13 @@ func TestFinalityDoesNotExcuseABlockThatWasRefusedOrLiesOffTheChain(t *testing.T
 	node.Take(b.blocks[:5]...)
 	wantError(t, node.Import(bad), ledger.ErrBadSignature)
 
-	_, err = node.ImportFinal([]*ledger.Block{b.blocks[5], b.blocks[7]})
+	_, err = node.ImportFinal(t.Context(), []*ledger.Block{b.blocks[5], b.blocks[7]})
 	wantError(t, err, chain.ErrNotAChain)
-	_, err = node.ImportFinal(append(slices.Clone(b.blocks[5:]), bad))
+	_, err = node.ImportFinal(t.Context(), append(slices.Clone(b.blocks[5:]), bad))
 	wantError(t, err, ledger.ErrBadSignature)
 
 	emptied := chaintest.Altered(b.tip(), func(block *ledger.Block) { block.Body.Withdrawals = make([]ledger.Withdrawal, 1) })
-	_, err = b.node().ImportFinal(append(slices.Clone(b.blocks[1:len(b.blocks)-1]), emptied))
+	_, err = b.node().ImportFinal(t.Context(), append(slices.Clone(b.blocks[1:len(b.blocks)-1]), emptied))
 	wantError(t, err, ledger.ErrWrongBody)
 }
 
@@ -252,5 +253,25 @@ func TestACrashAtAnyWriteOfARunChangesNoOutcome(t *testing.T) {
 	}
 	if !heights[5] || !heights[10] || !heights[14] || heights[7] {
 		t.Errorf("crashes left the tip at %v, want the end of each run and nothing within one", heights)
+	}
+}
+
+// The consensus layer and the engine's own peers can bring the same blocks at the same time.
+func TestTwoBringersOfOneRunLeaveNoVerdictAgainstIt(t *testing.T) {
+	b := newBacklog(t, 40)
+	for range 10 {
+		node := b.node()
+		node.Take(b.blocks[:5]...)
+		var bringers sync.WaitGroup
+		for range 4 {
+			bringers.Go(func() {
+				if _, err := node.ImportFinal(t.Context(), b.blocks[5:]); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		bringers.Wait()
+		node.MustFollow(b.tip(), b.blocks[5])
+		b.wantAsMade(t, node)
 	}
 }

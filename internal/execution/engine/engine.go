@@ -128,7 +128,7 @@ func (e *Engine) FinalPayloads(ctx context.Context, payloads []*ledger.Block) ([
 	if slices.ContainsFunc(payloads, func(payload *ledger.Block) bool { return payload.Header.Kind != ledger.KindStaked }) {
 		return e.NewPayloads(ctx, payloads)
 	}
-	taken, err := e.chain.ImportFinal(payloads)
+	taken, err := e.chain.ImportFinal(ctx, payloads)
 	if errors.Is(err, chain.ErrNotAChain) {
 		return nil, fmt.Errorf("%w: %w", engineapi.ErrRefused, err)
 	}
