@@ -1,0 +1,26 @@
+package tuning
+
+const (
+	// busyCores is low enough that one core still executes a block within some tens of milliseconds.
+	busyCores = 0.2
+	// calmLooksMin covers the gaps between blocks, and a few missed slots.
+	calmLooksMin = 10
+)
+
+// coreChooser gives a nearly idle process one core. With more, Go wakes a second thread for each
+// message, which finds nothing to do and goes back to sleep: a seventh of a node's CPU at 104 transfers a second.
+type coreChooser struct {
+	given     int
+	calmLooks int
+}
+
+// choose is told how many cores were used since the last look.
+func (c *coreChooser) choose(usedCores float64) int {
+	if c.calmLooks++; usedCores > busyCores {
+		c.calmLooks = 0
+	}
+	if c.calmLooks >= calmLooksMin {
+		return 1
+	}
+	return c.given
+}

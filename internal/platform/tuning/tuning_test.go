@@ -1,0 +1,27 @@
+package tuning
+
+import "testing"
+
+func TestGarbageIsAFixedAllowanceUnlessThereIsMuchToScan(t *testing.T) {
+	for _, c := range []struct{ liveMB, scannedMB, want uint64 }{
+		{0, 0, percentMax}, {10, 10, percentMax}, {100, 50, 41}, {400, 50, 11}, {8000, 50, 1}, {4000, 4000, 26},
+	} {
+		if got := percentFor(40<<20, c.liveMB<<20, c.scannedMB<<20); got != c.want {
+			t.Errorf("with %d MB live and %d to scan, the heap may grow by %d%%, want %d%%", c.liveMB, c.scannedMB, got, c.want)
+		}
+	}
+}
+
+func TestCoresComeBackAtOnceAndGoOnlyAfterACalm(t *testing.T) {
+	c := coreChooser{given: 4}
+	for range 2 {
+		for look := 1; look < calmLooksMin; look++ {
+			if got := c.choose(busyCores / 2); got != 4 {
+				t.Fatalf("%d cores after %d calm looks", got, look)
+			}
+		}
+		if calm, busy := c.choose(busyCores/2), c.choose(2*busyCores); calm != 1 || busy != 4 {
+			t.Fatalf("%d cores when calm, and %d when busy", calm, busy)
+		}
+	}
+}
