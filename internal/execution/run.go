@@ -238,7 +238,9 @@ func (n *node) run(ctx context.Context) error {
 		parts.Go(func() error { run(ctx); return nil })
 	}
 	parts.Go(func() error { return n.api.Serve(ctx, n.public) })
-	parts.Go(func() error { return serveLocal(ctx, n.local, engineapi.NewHandler(served, n.secret, n.Clock)) })
+	parts.Go(func() error {
+		return serveLocal(ctx, n.local, n.api.Prefer(engineapi.NewHandler(served, n.secret, n.Clock)))
+	})
 	if n.admin != nil {
 		parts.Go(func() error { return serveLocal(ctx, n.admin, n.adminHandler()) })
 	}

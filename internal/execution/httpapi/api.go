@@ -4,7 +4,6 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
-	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -47,6 +46,7 @@ type Server struct {
 	places     *places
 	reentrance *reentrance // Set by Serve.
 	held       *heldCalls
+	way        *rightOfWay
 	turns      *turns
 	bulkyTurns *turns
 	unsent     unsent
@@ -60,14 +60,16 @@ type Server struct {
 // New returns a server, which answers once [Server.Serve] is called.
 func New(config Config) *Server {
 	metrics := promauto.With(config.Metrics)
+	way := &rightOfWay{lateAfter: blockLateAfter, pauseMax: giveWayMax}
 	s := &Server{
 		Config:  config,
 		clients: newClients(config.Limits),
 		places:  newPlaces(config.Limits.ConnectionsMax),
 		held:    newHeldCalls(),
+		way:     way,
 		// A line that is full leaves half of the places for saying busy.
-		turns:      newTurns(turnsPerCore*runtime.GOMAXPROCS(0), (config.Limits.ConnectionsMax+1)/2, turnPatience),
-		bulkyTurns: newTurns(1, config.Limits.ConnectionsMax, writeTimeout),
+		turns:      newTurns(way, turnsMax, (config.Limits.ConnectionsMax+1)/2, turnPatience),
+		bulkyTurns: newTurns(way, 1, config.Limits.ConnectionsMax, writeTimeout),
 		failures:   rate.Sometimes{Interval: failureLogInterval},
 		// A compressor would hold most of a megabyte to shrink a few kilobytes.
 		scrape: promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError, DisableCompression: true}),

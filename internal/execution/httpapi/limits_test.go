@@ -75,12 +75,32 @@ func TestCallsTakeTurnsAndTooLongAQueueIsBusy(t *testing.T) {
 }
 
 func TestACallThatWaitsTooLongForItsTurnIsBusy(t *testing.T) {
-	line := newTurns(1, 10, time.Millisecond)
+	line := newTurns(new(rightOfWay), 1, 10, time.Millisecond)
 	err := line.take(t.Context(), func() error {
 		return line.take(t.Context(), func() error { return nil })
 	})
 	if !hasCode(err, rest.CodeBusy) || line.queued.Load() != 0 || len(line.working) != 0 {
 		t.Errorf("%v, with %d left in line", err, line.queued.Load())
+	}
+}
+
+func TestClientsGiveWayToALateBlock(t *testing.T) {
+	n := stakedNode(t, nil)
+	n.way.lateAfter, n.way.pauseMax, n.turns.patience = 0, time.Hour, time.Millisecond
+	replies := make(chan reply, turnsMax)
+	n.Prefer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		for range turnsMax {
+			go func() { replies <- n.get(accountPath(shop)) }()
+		}
+		n.eventually("every turn is paused", func() bool { return len(n.turns.working) == turnsMax })
+		n.get(accountPath(shop)).wantProblem(429, rest.CodeBusy)
+		decode[rest.Status](n.get("/v1/status"), 200)
+		if len(replies) > 0 {
+			t.Error("a call went before the block")
+		}
+	})).ServeHTTP(nil, nil)
+	for range turnsMax {
+		decode[rest.Account](<-replies, 200)
 	}
 }
 

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// turnsPerCore leaves work for a core while one call waits for the disk.
-	turnsPerCore = 2
+	// turnsMax leaves work for two cores while some calls wait for the disk.
+	turnsMax = 4
 	// turnPatience is short enough that a client is told busy before it gives up and calls again.
 	turnPatience = time.Second
 )
@@ -19,14 +19,15 @@ const (
 // hundreds of calls ready to run, a block would wait behind all of them after each 10 ms of its
 // own execution, and the node would miss its votes just when blocks are needed most.
 type turns struct {
+	way       *rightOfWay
 	working   chan struct{}
 	queuedMax int64
 	patience  time.Duration
 	queued    atomic.Int64
 }
 
-func newTurns(workingMax, queuedMax int, patience time.Duration) *turns {
-	return &turns{working: make(chan struct{}, workingMax), queuedMax: int64(queuedMax), patience: patience}
+func newTurns(way *rightOfWay, workingMax, queuedMax int, patience time.Duration) *turns {
+	return &turns{way: way, working: make(chan struct{}, workingMax), queuedMax: int64(queuedMax), patience: patience}
 }
 
 // take runs work in its turn, or says busy. The work must not wait for a client, or for finality.
@@ -36,6 +37,7 @@ func (t *turns) take(ctx context.Context, work func() error) error {
 		return rest.NewProblem(rest.CodeBusy, "this node has more calls than it can answer; try again shortly, or use another node")
 	}
 	defer func() { <-t.working }()
+	t.way.yield()
 	return work()
 }
 
