@@ -17,9 +17,10 @@ import (
 const (
 	// builtMax covers a miner's last few templates, or a proposer's retries.
 	builtMax = 3
-	// fillStep is how many candidates are tried between looks at the time. It is twice what a slot
-	// brings at the peak, so even a late builder gains on a backlog.
-	fillStep = 4096
+	// fillStep is how many candidates are tried between looks at the time.
+	fillStep = 512
+	// fillEnough is twice what a slot brings at the peak, so a builder who gets that far gains on a backlog.
+	fillEnough = 4096
 )
 
 // BuildRequest is what a miner or a proposer decides about a block.
@@ -32,8 +33,15 @@ type BuildRequest struct {
 	Withdrawals []ledger.Withdrawal
 	// Candidates have good signatures, and come best first. Those that cannot be included are passed over.
 	Candidates []ledger.Transfer
-	// FillUntil, unless zero, is when to make do with a block that is only partly full.
+	// FillUntil, unless zero, is when to make do with a block that gains on a backlog. Overtime
+	// after that, any block will do that is not empty.
 	FillUntil time.Time
+	Overtime  time.Duration
+}
+
+func (r *BuildRequest) outOfTime(transfers int) bool {
+	late := time.Since(r.FillUntil)
+	return !r.FillUntil.IsZero() && (late > 0 && transfers >= fillEnough || late > r.Overtime && transfers >= fillStep)
 }
 
 // Build makes a block on any stored parent. A work block still needs its Nonce, from [work.Search];
@@ -113,8 +121,7 @@ func (c *Chain) fill(block *ledger.Block, executor *apply.Executor, on branch, r
 	var ids []wire.Hash
 	taken := make(map[wire.Hash]bool, min(len(request.Candidates), ledger.TransfersMax))
 	for candidates := range slices.Chunk(request.Candidates, fillStep) {
-		late := !request.FillUntil.IsZero() && time.Now().After(request.FillUntil)
-		if len(ids) == ledger.TransfersMax || late && len(ids) >= fillStep {
+		if len(ids) == ledger.TransfersMax || request.outOfTime(len(ids)) {
 			break
 		}
 		candidateIDs, usable := c.screen(candidates, block.Header.TimeMs, included)

@@ -27,6 +27,9 @@ import (
 // backlog now is better than a missed slot, and what is slow to build is slow for voters to execute.
 const fillFor = 300 * time.Millisecond
 
+// fillOvertime is for an engine that is short of CPU. It leaves as long again for sealing the payload.
+const fillOvertime = 300 * time.Millisecond
+
 // Candidates returns transfers with good signatures, best first, for a block at timeMs.
 type Candidates func(timeMs uint64) []ledger.Transfer
 
@@ -225,11 +228,14 @@ func (e *Engine) ForkChoiceUpdated(ctx context.Context, choice engineapi.ForkCho
 
 // GetPayload builds on the parent with what the pool holds now.
 func (e *Engine) GetPayload(ctx context.Context, request engineapi.PayloadRequest) (*ledger.Block, error) {
-	fillUntil := time.Now().Add(fillFor)
+	fillUntil, overtime := time.Now().Add(fillFor), fillOvertime
+	if parent, _ := e.chain.Header(request.Parent); parent.Kind != ledger.KindStaked {
+		overtime = 0 // A first payload has half the time, and nothing is final until one is.
+	}
 	return join(ctx, e, buildKey(request), func() (*ledger.Block, error) {
 		payload, err := e.chain.Build(chain.BuildRequest{
 			Kind: ledger.KindStaked, Parent: request.Parent, TimeMs: request.TimeMs, FeeAccount: request.FeeAccount,
-			Withdrawals: request.Withdrawals, Candidates: e.candidates(request.TimeMs), FillUntil: fillUntil,
+			Withdrawals: request.Withdrawals, Candidates: e.candidates(request.TimeMs), FillUntil: fillUntil, Overtime: overtime,
 		})
 		if err != nil && !errors.Is(err, chain.ErrClosed) {
 			return nil, fmt.Errorf("%w: %w", engineapi.ErrRefused, err)
