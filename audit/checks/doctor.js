@@ -55,10 +55,15 @@ const LIES = {
   receipts: () => [served("receipt", (e) => e.body.outcome === "applied"), (e) => (e.body.outcome = "declined")],
 
   everyoneIsPaid: () => [(e) => e.kind === "ordinary", (e) => (e.due -= 120_000)],
-  poolsCarry: () => [
-    (e) => e.type === "entrusted" && e.carried,
-    (e) => Object.assign(e, { carried: false, takenAt: 0 }),
-  ],
+  // The loss that is nearest to being excused: its node was killed at once, but kept its disk.
+  poolsCarry: (facts) => {
+    const { name: node } = facts.description.nodes.find(({ rules }) => rules === "legacy");
+    const [kill] = facts.faultsOf(node, "engine", "kill");
+    return [
+      (e) => e.type === "entrusted" && e.carried,
+      (e) => Object.assign(e, { carried: false, node, takenAt: kill.at - 100 }),
+    ];
+  },
   finalityResumes: (facts) => [
     closingBlock(facts, (block) => block.kind === "work"),
     (e) => (e.body.time_ms -= 3 * facts.epochMs),

@@ -95,7 +95,7 @@ export class Facts {
   }
 
   // waits gives each acceptable transfer the time from its scheduled arrival to its first final answer.
-  // One that a killed node took with it is timed from when its payer sent it again; poolsCarry judges the loss.
+  // One that was lost with a node's disk is timed from when its payer sent it again; poolsCarry judges the loss.
   waits() {
     const finals = groupBy(
       this.fates.filter(({ body }) => body.final),

@@ -5,7 +5,7 @@ import { asksFinalized, asksHead, blocksIn, groupBy, routeOf, succeeded } from "
 const WAIT_MAX_MS = 120_000;
 const LEASE_SLOTS = 2;
 const SILENCE_SLOTS = 8;
-// A node that is killed may lose what it has just taken, and its client must send that again.
+// A node that loses its disk may not have passed on what it has just taken, and its client must send that again.
 const HANDOVER_MS = 3000;
 
 const isStatus = (call) => call.path === "/v1/status" && succeeded(call);
@@ -26,10 +26,12 @@ export function everyoneIsPaid(facts, expect) {
 
 export function poolsCarry(facts, expect) {
   for (const event of facts.all("entrusted")) {
-    const killedSoon = facts
-      .faultsOf(event.node, "engine", "kill")
-      .some(({ at }) => at >= event.takenAt && at < event.takenAt + HANDOVER_MS);
-    if (!killedSoon)
+    const [first, next] = facts
+      .faultsOf(event.node, "engine", "kill", "wipe", "restore", "start")
+      .filter(({ at }) => at >= event.takenAt);
+    const lostWithDisk =
+      first?.action === "kill" && first.at < event.takenAt + HANDOVER_MS && ["wipe", "restore"].includes(next?.action);
+    if (!lostWithDisk)
       expect(event.carried, "a transfer that one node took, even a legacy one, is paid without a retry", event);
   }
 }
