@@ -14,6 +14,8 @@ const (
 	// ids in each word, and then about 3 new ids in 100 still go to the disk.
 	filterWords = 1 << 19
 	filterBits  = 5
+	// pageWords is how much of a filter is made at a time, so that one of few ids costs little.
+	pageWords = 1 << 10
 	// filtersMax covers the two segments that a replay check reads.
 	filtersMax = 2
 )
@@ -23,21 +25,25 @@ const (
 // word of memory. Bits are never cleared, so it can be wrong only by sending a reader to the disk.
 type idFilter struct {
 	segment uint64
-	words   [filterWords]atomic.Uint64
+	pages   [filterWords / pageWords]atomic.Pointer[[pageWords]atomic.Uint64]
 }
 
-// slot takes its bits from the id itself, which is a hash. Grinding one buys a single disk read.
-func (f *idFilter) slot(id *wire.Hash) (word *atomic.Uint64, mask uint64) {
+// filterSlot takes its bits from the id itself, which is a hash. Grinding one buys a single disk read.
+func filterSlot(id *wire.Hash) (word, mask uint64) {
 	for _, b := range id[4 : 4+filterBits] {
 		mask |= 1 << (b % 64)
 	}
 	// The leading bits pick the word, so that ids in order touch memory in order.
-	return &f.words[uint64(binary.BigEndian.Uint32(id[:]))*filterWords>>32], mask
+	return uint64(binary.BigEndian.Uint32(id[:])) * filterWords >> 32, mask
 }
 
 func (f *idFilter) add(id *wire.Hash) {
-	word, mask := f.slot(id)
-	word.Or(mask)
+	word, mask := filterSlot(id)
+	page := &f.pages[word/pageWords]
+	if page.Load() == nil {
+		page.CompareAndSwap(nil, new([pageWords]atomic.Uint64))
+	}
+	page.Load()[word%pageWords].Or(mask)
 }
 
 // idFilters holds the filters of the segments that were written last.
@@ -63,8 +69,9 @@ func (fs *idFilters) mayHold(segment uint64, id *wire.Hash) bool {
 	if f == nil {
 		return true
 	}
-	word, mask := f.slot(id)
-	return word.Load()&mask == mask
+	word, mask := filterSlot(id)
+	page := f.pages[word/pageWords].Load()
+	return page != nil && page[word%pageWords].Load()&mask == mask
 }
 
 // PrepareFind makes look-ups of new ids cheap up to that time, as indexing a block of it would.

@@ -31,8 +31,9 @@ func (m *modelBlock) descendsFrom(ancestor *modelBlock) bool {
 }
 
 // forks grows a random tree through the handoff. The maker builds each block, and the node imports it.
+// The node restarts as often as it does anything else, and must match the model after every step.
+// The maker never restarts, so that its memory fills, and must match at each finality and at the end.
 type forks struct {
-	restless    bool // It restarts as often as it does anything else.
 	net         *chaintest.Network
 	maker, node *chaintest.Node
 	transfers   []ledger.Transfer
@@ -41,6 +42,9 @@ type forks struct {
 }
 
 const modelTerminalHeight = 24
+
+// vouch spares the model the checking of signatures, all of which are good.
+func vouch(c *chain.Config) { c.Verified = func(wire.Hash, *ledger.Signature) bool { return true } }
 
 func (f *forks) live(t *rapid.T, fits func(*modelBlock) bool) *modelBlock {
 	live := slices.DeleteFunc(slices.Clone(f.blocks), func(m *modelBlock) bool { return f.final != nil && !m.descendsFrom(f.final) || !fits(m) })
@@ -110,16 +114,14 @@ func (f *forks) Finalize(t *rapid.T) {
 	if !f.head.descendsFrom(f.final) {
 		f.head = f.final
 	}
+	f.compare(t, f.maker)
 }
 
-func (f *forks) Restart(t *rapid.T) {
-	if !f.restless && rapid.IntRange(0, 3).Draw(t, "restart") < 3 {
-		t.Skip("restarts empty the memory that some runs should fill")
-	}
-	f.node = f.node.Restart(f.node.Settings())
-}
+func (f *forks) Restart(*rapid.T) { f.node = f.node.Restart(f.node.Settings(), vouch) }
 
-func (f *forks) Check(t *rapid.T) {
+func (f *forks) Check(t *rapid.T) { f.compare(t, f.node) }
+
+func (f *forks) compare(t *rapid.T, node *chaintest.Node) {
 	var head, final *ledger.Block
 	if f.staking(f.head) {
 		head = f.head.Block
@@ -127,11 +129,11 @@ func (f *forks) Check(t *rapid.T) {
 	if f.final != nil {
 		final = f.final.Block
 	}
-	f.node.MustFollow(head, final)
-	f.node.WantHead(f.head.Block)
+	node.MustFollow(head, final)
+	node.WantHead(f.head.Block)
 	for view, m := range map[chain.View]*modelBlock{chain.ViewHead: f.head, chain.ViewFinalized: f.final} {
 		for payer := range chaintest.Payers {
-			balance, at, err := f.node.Balance(view, f.net.Address(payer))
+			balance, at, err := node.Balance(view, f.net.Address(payer))
 			if m == nil && errors.Is(err, chain.ErrNoFinality) {
 				continue
 			}
@@ -142,7 +144,7 @@ func (f *forks) Check(t *rapid.T) {
 	}
 	for _, transfer := range f.transfers {
 		height, included := f.head.heights[transfer.ID(f.net.ChainID)]
-		fate, err := f.node.Fate(transfer.ID(f.net.ChainID), 0)
+		fate, err := node.Fate(transfer.ID(f.net.ChainID), 0)
 		final := included && final != nil && height <= final.Header.Height
 		if err != nil || (fate.Block != nil) != included || fate.Final() != final || included && fate.Block.Header.Height != height {
 			t.Fatalf("fate %+v (%v), want included %t at %d, final %t", fate, err, included, height, final)
@@ -153,8 +155,7 @@ func (f *forks) Check(t *rapid.T) {
 func TestForksMatchAModelThroughTheHandoffAndRestarts(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		net := chaintest.NewNetwork(t)
-		f := &forks{net: net, maker: net.Node(chaintest.ThresholdAt(modelTerminalHeight)), node: net.Node(chaintest.ThresholdAt(modelTerminalHeight))}
-		f.restless = rapid.Bool().Draw(t, "restless")
+		f := &forks{net: net, maker: net.Node(chaintest.ThresholdAt(modelTerminalHeight), vouch), node: net.Node(chaintest.ThresholdAt(modelTerminalHeight), vouch)}
 		f.head = &modelBlock{Block: f.node.GenesisBlock(), balances: map[ledger.Address]ledger.Amount{}, heights: map[wire.Hash]uint64{}}
 		f.blocks = append(f.blocks, f.head)
 		payees := []ledger.Address{ledger.StakingAccount}
@@ -165,6 +166,7 @@ func TestForksMatchAModelThroughTheHandoffAndRestarts(t *testing.T) {
 			f.transfers = append(f.transfers, net.Pay(i%chaintest.Payers, payees[i%len(payees)], ledger.Amount(1+i*chaintest.Funds/30)))
 		}
 		t.Repeat(rapid.StateMachineActions(f))
+		f.compare(t, f.maker)
 	})
 }
 
