@@ -168,7 +168,7 @@ func (c *Core) halted() string {
 	}
 	if n := c.barredTransition(); n != nil {
 		return fmt.Sprintf("the network notarized a handoff on terminal block %s, which this node holds invalid under the handoff rule %q; "+
-			"it is too late to override that, so put the earlier network file back, or pin that block", n.extends, c.config.Handoff)
+			"unless a valid rival turns up within a few slots, it is too late to override that, so put the earlier network file back, or pin that block", n.extends, c.config.Handoff)
 	}
 	return c.halt
 }
