@@ -52,4 +52,5 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [review-consensus](review-consensus.md): a hostile reading of consensus and the handoff.
 - [review-engine](review-engine.md): a hostile reading of the engine.
 - [audit](audit.md): a second checker, written from the documents alone.
+- [known-weaknesses](known-weaknesses.md): closing what the readings and the audit had left open.
 - [real-machines](real-machines.md): what loopback had hidden, on the way to 3,200 nodes.

@@ -37,7 +37,7 @@ The first record to be judged failed three checks, and showed a weakness in a fo
 | `receipt verify --json` printed nothing for a false receipt | The node's | It prints `{"verified": false, "reason": …}`; `e2e/merchant` asserts it |
 | Every feed cursor was one more than the transfer's index | The audit's. A cursor is the place *after* an entry, or `H-0` could not start a block | The check expects exactly that |
 | A balance lacked an overdraft's fee | The audit's. It ran both commands at once | They run in order |
-| A transfer waited 111 s, near the limit | The audit's. Its node was killed 0.2 s after taking it, and wiped, and its payer does not retry for 75 s | Such a transfer is timed from the retry. The loss is excused only if the node was killed within 3 s; it had been 10 s |
+| A transfer waited 111 s, near the limit | The audit's. Its node was killed 0.2 s after taking it, and wiped, and its payer does not retry for 75 s | Such a transfer is timed from the retry. The loss is excused only if the node was killed within 3 s (it had been 10 s), [and lost its disk](known-weaknesses.md#a-transfer-lost-with-its-node) |
 
 One run before that left no record: the audit waited for a pid that had probably been reused. It now
 asks its own child handles, and keeps the record whatever happens.
@@ -48,7 +48,7 @@ bound on a stale head as well as the 16 s one, and more kinds of rubbish. Nothin
 
 ## Within the letter, and worth knowing
 
-- A 202 is not a promise that the transfer is on disk anywhere. Only retrying until `final` is safe.
+- A 202 means that the transfer outlives the node's process, but not its disk, nor a power cut in the next second. Only retrying until `final` is safe.
 - Until it has caught up, a restarted node's `phase` is that of its own disk, so a wiped one says
   `work` after the handoff. It also says `syncing`, and its blocks are null.
 - A command that *fails*, with exit code 1, prints only text on standard error, even with `--json`.

@@ -38,10 +38,8 @@ with eight or nine changes a block. A fork can change each of 8,192 records abou
 The fuzzer of host records has now run: 584,000 inputs in two minutes, and no failure. It needs `-fuzzminimizetime 1x`.
 
 ## Left, worst first
-These come from reading; none was run. Figures are arithmetic.
+These come from reading; none was run. Figures are arithmetic. Two more, about deposit proofs and the beacon genesis, have [since been closed](known-weaknesses.md).
 
-- **Deposit proofs are checked on the driver's goroutine**: up to 64 pairings, some 0.1 s, for a block. Anyone who holds a few
-  minimum stakes can keep that up for the fees. They belong in the verifier.
 - **The queue of stake requests drains at 64 a payload.** Dust to the staking account at 1,000 a second delays deposits and exits
   by about 30 s for each second that it is paid for. Nothing is lost.
 - A block that pays out a leaver still copies the validators, and one that adds a refund copies the queue of payouts. Both are large only
@@ -52,8 +50,6 @@ These come from reading; none was run. Figures are arithmetic.
 - A certificate inside a fetched or refused block raises the position without being forwarded (rule 3). Rule 11 repeats it after 4 slots.
 - Records that differ between relays can still overlap two groups' sums (docs/votes.md).
 - A peer can be served this node's own block from the store just before its sync. Rule 12 keeps a restarted node from signing that slot again.
-- Signatures cover the chain id but not the beacon genesis. If a beacon chain is ever abandoned and begun again, **its keys must not be used again**.
-  Adding it would change what every receipt checker must be given.
 
 ## Looked at, and sound as far as reading shows
 Proofs of possession, and keys that cancel; bitmaps' padding; list limits in nested SSZ (tried); boundary headers in finality and era
@@ -78,10 +74,10 @@ were run. No way was found to lose data or to give a wrong answer while under a 
   It now vouches only for the signatures of that era and earlier ones, and a test holds it to that.
 - The merger made Pebble refuse a store to anyone who opens it without one (tried), as the end-to-end test of bad disks did to change a format.
   For the same reason a store from before the merger is called corrupt, not of another format. Deleting it is a remedy for both.
-- Left: every key in evidence's own set is parsed, signer or not, and evidence against someone already slashed stays valid. So a proposer can
+- [Since fixed](known-weaknesses.md): every key in evidence's own set is parsed, signer or not, and evidence against someone already slashed stays valid. So a proposer can
   pad its blocks with 16,384 keys, about 1 s of CPU for every node (arithmetic, from 0.1 s for 1,500). Only the signers need parsing.
-- Left: two openers of one round can both be notarized. A node that bars one of them halts until it has validated the other, and the
-  message that it gives meanwhile is too final.
+- Left: two openers of one round can both be notarized. A node that bars one of them halts until it has validated the other, and its
+  message now says that this may pass.
 - Left: the end-to-end test cuts a log's end, which is as much as can be asked of the last 32 KB. Damage earlier in a log must stop the node,
   and only a unit test of `disk` asks for that.
 

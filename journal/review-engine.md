@@ -37,7 +37,7 @@ chunk changes within minutes (arithmetic). None of this has been tried with a st
 - **Resuming a snapshot, with its distance raised from 32 to 39: hid a bug.** At 32 the node installed the snapshot,
   found itself still far behind, and fetched another: 8 chunks for 4. It is 32 again.
 - The model test of forks came to skip three restarts in four. The old rate took it from 2.5 s to 8.2 s, and rarer restarts do let
-  memory fill, so half of its runs now have each rate.
+  memory fill, so for a while half of its runs had each rate. [Now all have the old one](known-weaknesses.md#the-fork-models-restarts).
 
 ## The two fixes for the livelock after a split
 The chain's (a run of payloads keeps the disk for 2 s) is sound and needed. It never moves finality, the node says

@@ -43,19 +43,19 @@ that was already saying syncing. Voting waits on the lease just once, at start. 
 | Change | As strict? |
 |---|---|
 | The audit's feed cursor, and its two commands in order | Yes. Both still demand one exact value |
-| The audit times a lost transfer from its retry | Not for one whose node was killed within 3 s of taking it: that has 150 s from arrival, not 120. Its payer is silent for the first 75, when no node may hold it, so this stands. Any other loss fails `poolsCarry` |
+| The audit times a lost transfer from its retry | Not for one whose node was killed and lost its disk within 3 s of taking it: that has 150 s from arrival, not 120. Its payer is silent for the first 75, when no node may hold it, so this stands. Any other loss fails `poolsCarry` |
 | `TestDamagedRowsAreFound` empties the leaf cache, and fixes its order | Yes, and it has one more assertion. Audits still run with the cache warm |
 | A 1 MB Pebble cache in the test of an hour without finality | Yes. The bound is the same, and without `-race` that cache was never on the heap that it measures |
 | Two snapshot tests call `Lend` themselves | No. With the server's call of `Lend` removed, no test of `catchup` failed. `TestASnapshotIsKeptForAPeerThatAsksForItsChunks` now does |
 | The observer reads the head again by its hash | Stricter: a final head is now checked as final |
 | A cut between engines alone stops no vote | Stricter after the handoff, where such a span now owes finality. It no longer forbids finality, which was wrong |
-| Stake that may have been slashed is counted both ways | Looser where the quorum depends on whether the cheats have left the set: neither finality nor its absence is then required. Reading the set from the record would close that |
+| Stake that may have been slashed is counted both ways | Looser where the quorum depends on whether the cheats have left the set: neither finality nor its absence is then required. [The set is now read from the record](known-weaknesses.md#the-quorum-after-a-slashing) |
 
 ## What is still left to chance
 
 Proposers are drawn anew in each rehearsal. These figures are arithmetic.
 
-- `attackers.toml` is void if its one `invalid_payload` node has no slot after the handoff: about 1 run in 100.
+- `attackers.toml` was void in about 1 run in 100, when its one `invalid_payload` node had no slot. The lab [now waits for one](known-weaknesses.md#an-attacker-with-no-slot).
 - Its withholders have no slot before the handoff in about 1 run in 8. So their proposals are counted, and not required.
 - The fuzzers and the model-based tests draw new inputs each time, and may find a real bug in an unrelated change.
 
