@@ -15,7 +15,9 @@ type Keyring map[bls.PublicKey]func() (*bls.ParsedKey, error)
 func NewKeyring(keys []bls.PublicKey) Keyring {
 	ring := make(Keyring, len(keys))
 	for _, key := range keys {
-		ring[key] = sync.OnceValues(key.Parse)
+		if ring[key] == nil {
+			ring[key] = sync.OnceValues(key.Parse)
+		}
 	}
 	return ring
 }

@@ -52,7 +52,7 @@ type Verifier struct {
 	// committees are of consecutive eras, at most three, ending with the newest known.
 	committees []*beacon.Committee
 	// proved holds every key that a later block's evidence may count; see [registry.State.Admits].
-	proved func() beacon.Keyring
+	proved beacon.Keyring
 	// vouched are blocks that a quorum has certified, or has certified a descendant of.
 	vouched map[wire.Hash]bool
 	// vouchingEra is that quorum's. Its word is worth nothing about a later set's signatures.
@@ -97,15 +97,12 @@ func (v *Verifier) Vote(vote *beacon.Vote) (VerifiedVote, error) {
 // Evidence checks that evidence convicts someone.
 func (v *Verifier) Evidence(evidence *beacon.Evidence) (verified VerifiedEvidence, err error) {
 	var committee *beacon.Committee
-	var proved beacon.Keyring
-	if len(evidence.Sets) > 0 {
-		proved = v.proved()
-	} else if len(evidence.Votes) > 0 {
+	if len(evidence.Votes) > 0 && len(evidence.Sets) == 0 {
 		if committee, err = v.Committee(evidence.Era()); err != nil {
 			return VerifiedEvidence{}, err
 		}
 	}
-	if err := v.checker.Evidence(committee, proved, evidence); err != nil {
+	if err := v.checker.Evidence(committee, v.proved, evidence); err != nil {
 		return VerifiedEvidence{}, err
 	}
 	return VerifiedEvidence{evidence: evidence, committee: committee}, nil

@@ -258,7 +258,7 @@ func TestEvidenceMayCountWhoeverHasVotedAndNobodyWhoIsOffAnAncestorsKeyring(t *t
 		var newestEras []beacon.Era // That each ring's state knew.
 		for range 50 {
 			committees := h.state.Committees()
-			rings, newestEras = append(rings, h.state.Keyring()()), append(newestEras, committees[len(committees)-1].Era)
+			rings, newestEras = append(rings, h.state.Keyring()), append(newestEras, committees[len(committees)-1].Era)
 			slot, n := h.slot+beacon.Slot(rapid.IntRange(1, 40).Draw(t, "gap")), rapid.IntRange(0, 5).Draw(t, "validator")
 			switch step := rapid.IntRange(0, 3).Draw(t, "step"); {
 			case step == 0:

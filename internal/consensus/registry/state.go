@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -162,21 +161,18 @@ func (s *State) Admits(evidence *beacon.Evidence) bool {
 	return len(unknown) == 0
 }
 
-// Keyring returns the keys of all who are registered or in a set. It is rarely needed, so it is made on first use.
-func (s *State) Keyring() func() beacon.Keyring {
-	t := s.tables
-	return sync.OnceValue(func() beacon.Keyring {
-		var keys []bls.PublicKey
-		for _, v := range t.roll.list() {
-			keys = append(keys, v.Key)
+// Keyring returns a new keyring of all who are registered or in a set.
+func (s *State) Keyring() beacon.Keyring {
+	var keys []bls.PublicKey
+	for _, v := range s.tables.roll.list() {
+		keys = append(keys, v.Key)
+	}
+	for _, committee := range s.Committees() {
+		for _, member := range committee.Members {
+			keys = append(keys, member.Key)
 		}
-		for _, committee := range t.committees() {
-			for _, member := range committee.Members {
-				keys = append(keys, member.Key)
-			}
-		}
-		return beacon.NewKeyring(keys)
-	})
+	}
+	return beacon.NewKeyring(keys)
 }
 
 func keySet(keys []bls.PublicKey) map[bls.PublicKey]bool {
