@@ -13,7 +13,11 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-const filePattern = "record-*.json.zst"
+const (
+	filePattern = "record-*.json.zst"
+	// clientsWindowBytes reaches back to the last time that a rarely paid merchant was named.
+	clientsWindowBytes = 64 << 20
+)
 
 // Write stores one host's record in dir.
 func Write(dir string, r *Record) error {
@@ -24,16 +28,17 @@ func Write(dir string, r *Record) error {
 	if err != nil {
 		return err
 	}
-	// Nodes repeat each other's hashes far apart, beyond the reach of gzip's window.
-	level := zstd.SpeedBestCompression
+	// Nodes repeat each other's hashes far apart, beyond the reach of gzip's window. Few hosts
+	// have clients, and their records are too large for the best level.
+	options := []zstd.EOption{zstd.WithEncoderLevel(zstd.SpeedBestCompression)}
 	if len(r.Transfers) > 0 {
-		level = zstd.SpeedDefault // Few hosts have clients, and theirs are large records.
+		options = append(options, zstd.WithEncoderLevel(zstd.SpeedDefault), zstd.WithWindowSize(clientsWindowBytes))
 	}
-	z, err := zstd.NewWriter(f, zstd.WithEncoderLevel(level))
+	z, err := zstd.NewWriter(f, options...)
 	if err != nil {
 		return errors.Join(err, f.Close())
 	}
-	return errors.Join(json.NewEncoder(z).Encode(r), z.Close(), f.Close())
+	return errors.Join(json.NewEncoder(z).Encode(pack(r)), z.Close(), f.Close())
 }
 
 // Load reads and merges every record in or below the directories.
@@ -72,8 +77,11 @@ func read(path string) (*Record, error) {
 		return nil, err
 	}
 	defer z.Close()
-	r := new(Record)
-	return r, json.NewDecoder(z).Decode(r)
+	s := stored{Record: new(Record)}
+	if err := json.NewDecoder(z).Decode(&s); err != nil {
+		return nil, err
+	}
+	return s.unpack()
 }
 
 // Merge joins the records of one run's hosts. The result shares memory with them.

@@ -101,8 +101,8 @@ type Block struct {
 	TotalWork  uint64 `json:"total_work,string"`
 	StateRoot  string `json:"state_root"`
 	FeeAccount string `json:"fee_account"`
-	// Partial marks a block that only hosts without clients saw. They drop Transfers
-	// and Withdrawals; no client's answer can name such a block.
+	// Partial marks a block that was recorded without Transfers and Withdrawals. After
+	// Load, only hosts without clients saw it, and no client's answer can name it.
 	Partial     bool         `json:"partial,omitempty"`
 	Transfers   []Included   `json:"transfers,omitempty"`
 	Withdrawals []Withdrawal `json:"withdrawals,omitempty"`

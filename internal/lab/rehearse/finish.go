@@ -31,6 +31,8 @@ const (
 	auditsOfEach   = 200
 	// lingerFor keeps a host's nodes up while other hosts take their last readings.
 	lingerFor = 20 * time.Second
+	// chainKeepers is how many hosts record the finalized chain in full. The second is a spare.
+	chainKeepers = 2
 )
 
 // drain waits until every transfer has its outcome and every node has caught up.
@@ -98,6 +100,8 @@ func (r *run) finish(ctx context.Context, healed time.Time) error {
 	blocks := r.archive.Blocks()
 	if !r.hasClients() {
 		blocks = slices.DeleteFunc(blocks, func(b record.Block) bool { return r.keptElsewhere(&b, ended) })
+	} else if r.HostIndex >= chainKeepers {
+		r.thin(blocks, ended)
 	}
 	var eras []record.Era
 	if r.HostIndex == 0 {
@@ -136,6 +140,20 @@ func (r *run) keptElsewhere(b *record.Block, ended time.Time) bool {
 		return b.TotalWork+forkDepthMax*uint64(r.plan.Mining.Difficulty) < r.threshold()
 	}
 	return b.TimeMs < ended.Add(-lingerFor).UnixMilli()
+}
+
+// thin leaves to the chain's keepers the contents of the blocks that have long been final.
+// Were they final here alone, the nodes' chains would still show it.
+func (r *run) thin(blocks []record.Block, ended time.Time) {
+	for i := range blocks {
+		b := &blocks[i]
+		final := slices.ContainsFunc(r.nodes, func(n *node) bool {
+			return b.Height < uint64(n.seen.FinalizedCount) && n.seen.Chain[b.Height].Hash == b.Hash
+		})
+		if final && b.TimeMs < ended.Add(-lingerFor).UnixMilli() {
+			b.Partial, b.Transfers, b.Withdrawals = true, nil, nil
+		}
+	}
 }
 
 func (r *run) readNode(ctx context.Context, n *node) {

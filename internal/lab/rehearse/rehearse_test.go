@@ -67,6 +67,18 @@ larchmont_p2p_messages_total{fate="received",name="blocks"} %s
 	}
 }
 
+func TestOnlyBlocksLongFinalAreLeftToOtherHosts(t *testing.T) {
+	ended := time.UnixMilli(100_000)
+	r := &run{nodes: []*node{{seen: record.Node{FinalizedCount: 2, Chain: []record.Link{{Hash: "old"}, {Hash: "new"}, {Hash: "head"}}}}}}
+	blocks := []record.Block{{Hash: "old"}, {Hash: "orphan"}, {Height: 1, Hash: "new", TimeMs: 90_000}, {Height: 2, Hash: "head"}}
+	r.thin(blocks, ended)
+	for _, b := range blocks {
+		if b.Partial != (b.Hash == "old") {
+			t.Errorf("block %q: partial is %t", b.Hash, b.Partial)
+		}
+	}
+}
+
 func TestAnEarlyTerminalBlockMovesOnlyTheSpansThatItWouldCancel(t *testing.T) {
 	before := scenario.Time{Anchor: scenario.Forecast, Offset: -5 * time.Second}
 	for after, want := range map[time.Duration]time.Duration{2 * time.Second: 20 * time.Second, time.Minute: 35 * time.Second} {
