@@ -43,10 +43,12 @@ are untouched, and a verdict that is missing is only slow. The work is the same,
 Every run restarts at the first rate again. Rare restarts had the merit of letting memory fill, so the maker of the blocks, which
 never restarts, is now held to the model too, at each finality and at the end. After every step it took 16 CPU-seconds.
 
-With three seeds on two cores the test then took 10.5 to 11.2 CPU-seconds, against 7.6 to 9.1 before. Three savings brought that to
-7.5 to 9.6, beside 6.6 to 8.9 for the old test at the same time, and the whole package costs what it did.
-A state of one chunk is audited with one cursor and not eight, a filter of ids is made a page at a time and not 4 MB at each start,
-and the model's nodes check no signatures. A memory limit in place of the usual collections made it slower.
+With three seeds on two cores that took 10.5 to 11.2 CPU-seconds, against 7.6 to 9.1 before. Two savings gave back about a second: a filter
+of ids is made a page at a time, and not 4 MB at each start, and the model's nodes check no signatures. Measured again once the accounts had
+moved to flat files, it takes 13.1 to 14.6 against 9.7 to 11.5. The rest is the restarts themselves, and no one part of them stands out.
+
+Auditing a small state in one part and not eight saved 0.8 s more. It was taken out again, since it skips the summaries that are kept in
+memory, which is something that the model should check. A memory limit in place of the usual collections made the test slower.
 
 ## The quorum after a slashing
 

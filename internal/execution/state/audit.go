@@ -11,7 +11,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// auditDepth cuts the audit of more than one chunk into eight parts that run side by side.
+// auditDepth cuts an audit into eight parts that run side by side.
 const auditDepth = 3
 
 // Audit is what a full recomputation found.
@@ -32,16 +32,15 @@ func (v *View) Audit(ctx context.Context) (Audit, error) {
 	if err != nil {
 		return Audit{}, err
 	}
-	var depth uint16
-	if v.summary.Accounts > ChunkAccountsMax {
-		depth = auditDepth
-	}
-	auditors, parts := make([]auditor, 1<<depth), make([]Summary, 1<<depth)
-	var group errgroup.Group
+	var (
+		auditors [1 << auditDepth]auditor
+		parts    [1 << auditDepth]Summary
+		group    errgroup.Group
+	)
 	for i := range uint32(len(parts)) {
 		group.Go(func() error {
 			return from.read(func(c *cursor) {
-				at := nthSubtree(i, depth)
+				at := nthSubtree(i, auditDepth)
 				auditors[i], parts[i] = auditor{cursor: c}, top.lookup(at)
 				auditors[i].visit(ctx, at, parts[i])
 			})
@@ -55,7 +54,7 @@ func (v *View) Audit(ctx context.Context) (Audit, error) {
 		total.add(a.supply.amount)
 		total.overflow = total.overflow || a.supply.overflow
 	}
-	whole := fold(parts)
+	whole := fold(parts[:])
 	if total.overflow || whole != v.summary {
 		return Audit{}, v.store.db.Corrupt(fmt.Errorf("the accounts hash to %s and sum to %+v, under root %s", whole.Hash, total, v.Root()))
 	}
