@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -52,6 +53,8 @@ type node struct {
 	collector *collect.Collector
 	syncer    *catchup.Syncer
 	gossip    *peers.Gossip
+
+	genesisChecked atomic.Bool
 }
 
 func (p *process) newNode(file *network.File, keys []*bls.SecretKey) *node {
@@ -231,5 +234,6 @@ func (n *node) checkGenesis(ctx context.Context, file *network.File) error {
 		n.store.MarkGenesisChecked()
 		n.Logger.Info("the beacon genesis follows from the deposits", "validators", len(file.Beacon().Validators))
 	}
+	n.genesisChecked.Store(n.store.GenesisChecked())
 	return nil
 }

@@ -1,6 +1,7 @@
 package rehearse
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -27,8 +28,10 @@ const (
 	meshForms = 10 * time.Second
 	// startWithin bounds the wait for every node to be up and the beacon chain to finalize.
 	startWithin = 3 * time.Minute
-	meshDegree  = 8
-	nodePackage = "github.com/larchmont-pay/larchmont/cmd/larchmont"
+	// settleWithin bounds the wait for nodes to finish the work that they do only once.
+	settleWithin = time.Minute
+	meshDegree   = 8
+	nodePackage  = "github.com/larchmont-pay/larchmont/cmd/larchmont"
 )
 
 // prepare makes everything up to the moment when processes start.
@@ -209,6 +212,7 @@ func (r *run) awaitStart(ctx context.Context) (time.Time, error) {
 		return r.StartAt, ctx.Err()
 	}
 	r.say("waiting for every node to be up, and the beacon chain to finalize")
+	r.awaitGenesisChecks(ctx)
 	deadline := time.Now().Add(startWithin)
 	for observe.Sleep(ctx, statusInterval) {
 		totalWork, err := r.allReady(ctx)
@@ -225,6 +229,21 @@ func (r *run) awaitStart(ctx context.Context) (time.Time, error) {
 		}
 	}
 	return time.Time{}, ctx.Err()
+}
+
+// awaitGenesisChecks keeps out of the run the seconds of CPU in which each new node checks the deposits'
+// proofs. Real nodes do that weeks before the handoff; hundreds doing it at once starve a machine.
+func (r *run) awaitGenesisChecks(ctx context.Context) {
+	deadline := time.Now().Add(settleWithin)
+	for _, n := range r.nodes {
+		waitFor(ctx, time.Until(deadline), func() bool {
+			if n.Legacy || len(r.problems()) > 0 {
+				return true
+			}
+			text := readMetrics(ctx, r.admin, n)
+			return text != nil && !bytes.Contains(text, []byte("\nlarchmont_beacon_genesis_checked 0\n"))
+		})
+	}
 }
 
 func (r *run) allReady(ctx context.Context) (totalWork ledger.Work, err error) {
