@@ -151,6 +151,8 @@ type PayloadRequest struct {
 	TimeMs      uint64              `json:"time_ms"`
 	FeeAccount  ledger.Address      `json:"fee_account"`
 	Withdrawals []ledger.Withdrawal `json:"withdrawals,omitempty"`
+	// TransfersMax, unless zero, asks for a smaller payload than the ledger allows.
+	TransfersMax uint32 `json:"transfers_max,omitempty"`
 }
 
 // Configuration is what the two layers must agree on.

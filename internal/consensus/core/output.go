@@ -89,6 +89,8 @@ type Propose struct {
 	ParentPayload wire.Hash
 	TimeMs        uint64
 	Withdrawals   []ledger.Withdrawal
+	// TransfersMax is below the ledger's limit while blocks are being lost.
+	TransfersMax uint32
 
 	rule handoff.Rule
 }

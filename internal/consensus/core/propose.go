@@ -28,7 +28,7 @@ func (c *Core) maybePropose() {
 		c.out.WakeMs = untilMs
 		return
 	}
-	v.proposedSlot = c.slot
+	v.proposedSlot, proposal.TransfersMax = c.slot, c.room()
 	c.emit(proposal)
 }
 

@@ -41,7 +41,7 @@ func (d *Driver) propose(ctx context.Context, proposal core.Propose) {
 		}
 		d.step(core.BlockReceived{Block: verified, Source: core.Proposed})
 		d.config.Metrics.proposed.Inc()
-		d.log.Debug("proposed", "block", block.Header.Ref(), "after", d.sinceSlot(proposal.Slot))
+		d.log.Debug("proposed", "block", block.Header.Ref(), "room", proposal.TransfersMax, "after", d.sinceSlot(proposal.Slot))
 	})
 }
 
@@ -57,7 +57,7 @@ func (d *Driver) buildPayload(ctx context.Context, proposal core.Propose) (*ledg
 
 	request := engineapi.PayloadRequest{
 		Parent: proposal.ParentPayload, TimeMs: proposal.TimeMs,
-		FeeAccount: d.config.FeeAccount, Withdrawals: proposal.Withdrawals,
+		FeeAccount: d.config.FeeAccount, Withdrawals: proposal.Withdrawals, TransfersMax: proposal.TransfersMax,
 	}
 	if request.Parent.IsZero() {
 		candidates, err := d.world.Engine.TerminalBlocks(ctx)

@@ -37,6 +37,8 @@ type BuildRequest struct {
 	// after that, any block will do that is not empty.
 	FillUntil time.Time
 	Overtime  time.Duration
+	// TransfersMax, unless zero, lowers the ledger's limit.
+	TransfersMax int
 }
 
 func (r *BuildRequest) outOfTime(transfers int) bool {
@@ -119,15 +121,16 @@ func (c *Chain) fill(block *ledger.Block, executor *apply.Executor, on branch, r
 	body := &block.Body
 	included := c.replayGuard(on)
 	var ids []wire.Hash
-	taken := make(map[wire.Hash]bool, min(len(request.Candidates), ledger.TransfersMax))
-	for candidates := range slices.Chunk(request.Candidates, fillStep) {
-		if len(ids) == ledger.TransfersMax || request.outOfTime(len(ids)) {
+	room := min(cmp.Or(request.TransfersMax, ledger.TransfersMax), ledger.TransfersMax)
+	taken := make(map[wire.Hash]bool, min(len(request.Candidates), room))
+	for candidates := range slices.Chunk(request.Candidates, min(fillStep, room)) {
+		if len(ids) == room || request.outOfTime(len(ids)) {
 			break
 		}
 		candidateIDs, usable := c.screen(candidates, block.Header.TimeMs, included)
 		c.must(executor.Prefetch(candidates))
 		for i, id := range candidateIDs {
-			if !usable[i] || taken[id] || len(ids) == ledger.TransfersMax {
+			if !usable[i] || taken[id] || len(ids) == room {
 				continue
 			}
 			outcome, err := executor.Transfer(&candidates[i])

@@ -236,6 +236,7 @@ func (e *Engine) GetPayload(ctx context.Context, request engineapi.PayloadReques
 		payload, err := e.chain.Build(chain.BuildRequest{
 			Kind: ledger.KindStaked, Parent: request.Parent, TimeMs: request.TimeMs, FeeAccount: request.FeeAccount,
 			Withdrawals: request.Withdrawals, Candidates: e.candidates(request.TimeMs), FillUntil: fillUntil, Overtime: overtime,
+			TransfersMax: int(request.TransfersMax),
 		})
 		if err != nil && !errors.Is(err, chain.ErrClosed) {
 			return nil, fmt.Errorf("%w: %w", engineapi.ErrRefused, err)

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -35,5 +36,21 @@ func TestTransfersAreFoundInThePoolAndInRivalBlocks(t *testing.T) {
 	found, err := s.engine.FindTransfers(t.Context(), &ledger.Search{Header: block.Header, Tags: block.Tags(s.node.ChainID())})
 	if err != nil || len(found) != 3 || found[0].Amount != 1 || found[1].Amount != 2 || found[2].Amount != 3 {
 		t.Errorf("found %+v, %v", found, err)
+	}
+}
+
+func TestAPayloadHasNoMoreTransfersThanWereAskedFor(t *testing.T) {
+	s := newScene(t)
+	blocks := s.mineOut(chaintest.Last(s.trunk), chaintest.BlockTimeMs)
+	s.node.Take(blocks...)
+	for range 5 {
+		s.pool = append(s.pool, s.net.Pay(0, s.net.Address(1), 1))
+	}
+	terminal := chaintest.Last(blocks).Header
+	for limit, want := range map[uint32]int{0: 5, 3: 3} {
+		payload, err := s.engine.GetPayload(t.Context(), engineapi.PayloadRequest{Parent: terminal.Hash(), TimeMs: terminal.TimeMs + 1, TransfersMax: limit})
+		if err != nil || len(payload.Body.Transfers) != want {
+			t.Errorf("with a limit of %d: %+v, %v", limit, payload, err)
+		}
 	}
 }
