@@ -27,13 +27,13 @@ var rules = []struct {
 	{"the layers meet only in engineapi", []string{"internal/consensus"}, []string{"internal/execution"}},
 	{
 		"what both layers stand on knows neither",
-		[]string{"internal/engineapi", "internal/handoff", "internal/platform"},
+		[]string{"internal/engineapi", "internal/handoff", "internal/platform", "internal/short"},
 		[]string{"internal/consensus", "internal/execution"},
 	},
 	{"merchants import these from outside", []string{"protocol", "client"}, []string{"internal"}},
 	{
 		"the node holds no attacker, load or fault",
-		[]string{"cmd/larchmont", "internal/cli", "internal/consensus", "internal/devnet", "internal/execution", "internal/operator", "internal/platform"},
+		[]string{"cmd/larchmont", "internal/cli", "internal/consensus", "internal/devnet", "internal/execution", "internal/operator", "internal/platform", "internal/short"},
 		[]string{"internal/lab"},
 	},
 	{
