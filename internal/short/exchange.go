@@ -25,7 +25,7 @@ const (
 const (
 	// patienceDefault is about the longest round trip.
 	patienceDefault = 1500 * time.Millisecond
-	// A block is filled, and then served, for this many times the patience.
+	// In units of the patience: how long a block may take to fill, and how long it is kept after its last use.
 	fillsFor  = 6
 	servedFor = 3
 
@@ -191,9 +191,12 @@ func (x *Exchange) receiveQuestion(from p2p.PeerID, message []byte) error {
 		e.askers[from] = a
 	}
 	if a != nil && a.sent+len(q.Places) <= 2*len(e.transfers) {
+		sentBefore := a.sent
 		// A place beyond the end is no fault of the asker's: the proposer may have told it other tags.
 		a.owed = slices.DeleteFunc(q.Places, func(place uint16) bool { return int(place) >= len(e.transfers) })
-		x.serve(e, from, a)
+		if x.serve(e, from, a); e.missing == 0 && a.sent > sentBefore {
+			e.expiry.Reset(servedFor * x.config.Patience)
+		}
 	}
 	return nil
 }

@@ -142,6 +142,9 @@ func (g *Gossip) receive(ctx context.Context, from p2p.PeerID, encoded []byte) (
 	if outline.Whole() {
 		return g.config.Receiver.Gossiped(ctx, from, &outline.Block)
 	}
+	if outline.Block.Payload().Header.TimeMs != g.config.Slots.StartMs(outline.Block.Header.Slot) {
+		return false, nil // It is invalid, and its time would let it crowd out newer blocks while it was filled.
+	}
 	if relay, err = g.config.Receiver.Outlined(ctx, from, outline); relay {
 		g.fill(ctx, from, outline)
 	}
