@@ -196,7 +196,7 @@ func (n *node) assemble(context.Context) (err error) {
 	n.engine = engine.New(n.chain, func(timeMs uint64) []ledger.Transfer {
 		n.relay.Flush()
 		return n.candidates(timeMs, nil)
-	}, n.pool.All)
+	}, n.pool)
 	n.relay = relay.New(relay.Config{
 		Host: n.host, Pool: n.pool, Legacy: func() bool { return n.chain.Settings() == nil }, Clock: n.Clock, Metrics: n.metrics,
 		NextProposalMs: n.engine.NextProposalMs, Mined: n.chain.Unsettled,

@@ -25,6 +25,11 @@ const (
 	tickAgeShare  = 8
 	restsPerLook  = 6
 	looksPatience = 2
+
+	// In a block larger than carryUpTo, the newest that fit span too short a time to repay their bytes.
+	carryUpTo = 8 * CarriedMax
+	// newestWithin keeps a slow engine from delaying a block by more than its answer could save.
+	newestWithin = 50 * time.Millisecond
 )
 
 // ErrUnfilled means that neither the pool nor the peers had a block's transfers in time.
@@ -32,11 +37,23 @@ var ErrUnfilled = errors.New("the block's transfers could not be found")
 
 // A Job is a short block to be filled.
 type Job struct {
-	Outline *ledger.Block
+	Outline *ledger.Block // It may carry a few of the transfers, in any order.
 	Tags    []ledger.Tag
 	Sender  p2p.PeerID
 	// Needless reports whether the block has come another way meanwhile.
 	Needless func() bool
+}
+
+// Newest returns the transfers that the outline of this node's own block should carry, since the
+// block would overtake them. There may be none.
+func (x *Exchange) Newest(ctx context.Context, header *ledger.Header, tags []ledger.Tag) []ledger.Transfer {
+	if len(tags) > carryUpTo {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, newestWithin)
+	defer cancel()
+	newest, _ := x.config.Find(ctx, &ledger.Search{Header: *header, OnlyNewest: true, Tags: tags})
+	return newest[:min(len(newest), CarriedMax)]
 }
 
 // Begin makes room for a block, so that peers may ask for it from now on. The caller must then call
@@ -48,6 +65,7 @@ func (x *Exchange) Begin(job Job) (finish func(context.Context) (*ledger.Block, 
 	e := x.hold(d, job.Outline.Header.TimeMs, fillsFor)
 	e.plan = plan{patience: x.config.Patience, cursor: rand.IntN(len(job.Tags)), asked: map[p2p.PeerID]*piece{}}
 	e.movedAt = time.Now()
+	x.gain(e, job.Outline.Body.Transfers, x.metrics.carried)
 	f := &filling{Exchange: x, job: job, entry: e, began: e.movedAt}
 	return f.finish
 }

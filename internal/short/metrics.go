@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	fromPool, fromPoolLater, fromPeers prometheus.Counter
+	carried, fromPool, fromPoolLater, fromPeers prometheus.Counter
 
 	unfilled prometheus.Counter
 	seconds  prometheus.Histogram
@@ -18,6 +18,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		Name: "larchmont_short_transfers_total", Help: "Transfers of short blocks, by where they were found.",
 	}, []string{"source"})
 	return &metrics{
+		carried:       transfers.WithLabelValues("outline"),
 		fromPool:      transfers.WithLabelValues("pool"),
 		fromPoolLater: transfers.WithLabelValues("pool_later"),
 		fromPeers:     transfers.WithLabelValues("peers"),

@@ -8,9 +8,8 @@ import (
 )
 
 const (
-	// CarriedMax is the most transfers that gossip carries. A block with no more goes whole, and
-	// never waits for a pool.
-	CarriedMax = 256
+	// CarriedMax is the most transfers that gossip carries. A block with no more goes whole.
+	CarriedMax = 64
 
 	transferBytesMax = 340
 	// BytesMax is above the encoding of any ledger block as it is gossiped, with its tags.
@@ -26,11 +25,11 @@ func Shorten(chainID wire.Hash, block *ledger.Block) (outline ledger.Block, tags
 	return outline, block.Tags(chainID)
 }
 
-// Check refuses what [Shorten] cannot have made. Otherwise anyone could fill a block, and have the
+// Check refuses what [Shorten] and [Exchange.Newest] cannot have made. Otherwise anyone could fill a block, and have the
 // network carry it a second time, whole.
 func Check(outline *ledger.Block, tags []ledger.Tag) error {
 	carried := len(outline.Body.Transfers)
-	if carried > CarriedMax || len(tags) > 0 && (len(tags) <= CarriedMax || carried > 0) {
+	if carried > CarriedMax || len(tags) > 0 && len(tags) <= CarriedMax {
 		return fmt.Errorf("a block was gossiped with %d transfers and %d tags", carried, len(tags))
 	}
 	return nil

@@ -99,6 +99,18 @@ func TestOnlyWhatThePoolLacksIsFetched(t *testing.T) {
 	}
 }
 
+func TestWhatAnOutlineCarriesIsNotFetched(t *testing.T) {
+	nodes, block := connected(t, 2, unhurried), blockOf(200)
+	nodes[0].holds(block.Body.Transfers[100:])
+	outline, tags := Shorten(chainID, block)
+	outline.Body.Transfers = nodes[0].Newest(t.Context(), &block.Header, tags)
+	nodes[0].Offer(block)
+	mustFill(t, nodes[1].Begin(Job{Outline: &outline, Tags: tags, Sender: nodes[0].host.ID(), Needless: func() bool { return false }}), block)
+	if got := nodes[1].fetched(); got != 200-CarriedMax || Check(&outline, tags) != nil {
+		t.Errorf("fetched %d transfers", got)
+	}
+}
+
 func TestABlockIsFilledWithoutTheEngine(t *testing.T) {
 	nodes, block := connected(t, 2, unhurried), blockOf(3*pieceMax)
 	block.Body.Transfers[7] = block.Body.Transfers[900]

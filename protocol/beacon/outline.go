@@ -10,7 +10,7 @@ import (
 
 // Outline is a block as it is gossiped. It is never stored, and nothing else is hashed from it.
 type Outline struct {
-	// Block lacks its payload's transfers, if there are tags.
+	// Block has only the newest of its payload's transfers, or none, if there are tags.
 	Block Block
 	Tags  []ledger.Tag `ssz-max:"16384"`
 	// Seal is the proposer's signature over [Outline.Root], or zero if the block is whole. No header

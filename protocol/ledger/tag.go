@@ -27,5 +27,7 @@ func (b *Block) Tags(chainID wire.Hash) []Tag {
 // Search names some transfers of a block.
 type Search struct {
 	Header Header
-	Tags   []Tag `ssz-max:"16384"`
+	// OnlyNewest asks for just those that have come so lately that other nodes may lack them.
+	OnlyNewest bool
+	Tags       []Tag `ssz-max:"16384"`
 }

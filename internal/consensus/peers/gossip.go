@@ -60,7 +60,7 @@ type Gossip struct {
 	topic    *p2p.Topic
 	exchange *short.Exchange
 	judging  chan struct{}
-	fills    sync.WaitGroup
+	tasks    sync.WaitGroup
 
 	mu      sync.Mutex
 	filling map[wire.Hash]wire.Hash // The payload of each block being filled.
@@ -83,17 +83,23 @@ func JoinGossip(config GossipConfig) (_ *Gossip, err error) {
 	return g, err
 }
 
-// Wait returns once no block is being filled.
-func (g *Gossip) Wait() { g.fills.Wait() }
+// Wait returns once no block is being published or filled.
+func (g *Gossip) Wait() { g.tasks.Wait() }
 
-// Publish sends every peer a block of one of this node's validators.
+// Publish sends every peer a block of one of this node's validators. It does not block.
 func (g *Gossip) Publish(ctx context.Context, block *beacon.Block) {
+	g.tasks.Go(func() { g.publish(ctx, block) })
+}
+
+func (g *Gossip) publish(ctx context.Context, block *beacon.Block) {
 	outline := beacon.Outline{Block: *block}
 	if payload := block.Payload(); payload != nil {
 		outline.Block.Payloads = make([]ledger.Block, 1)
 		outline.Block.Payloads[0], outline.Tags = short.Shorten(g.config.Short.ChainID, payload)
 	}
 	if !outline.Whole() {
+		payload := outline.Block.Payload()
+		payload.Body.Transfers = g.exchange.Newest(ctx, &payload.Header, outline.Tags)
 		root := outline.Root(g.config.BeaconID)
 		outline.Seal = g.keys[block.Header.Proposer].Sign(root[:])
 		g.exchange.Offer(block.Payload())
@@ -175,7 +181,7 @@ func (g *Gossip) fill(ctx context.Context, from p2p.PeerID, outline *beacon.Outl
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.filling[hash] = block.Header.Payload
-	g.fills.Go(func() {
+	g.tasks.Go(func() {
 		payload, err := finish(ctx)
 		if err == nil {
 			block.Payloads = []ledger.Block{*payload}

@@ -37,7 +37,7 @@ type Candidates func(timeMs uint64) []ledger.Transfer
 type Engine struct {
 	chain      *chain.Chain
 	candidates Candidates
-	waiting    Waiting
+	pool       Pool
 	inFlight   singleflight.Group
 	contact    atomic.Pointer[Contact]
 }
@@ -55,8 +55,8 @@ type Contact struct {
 }
 
 // New returns the engine of a chain.
-func New(c *chain.Chain, candidates Candidates, waiting Waiting) *Engine {
-	return &Engine{chain: c, candidates: candidates, waiting: waiting}
+func New(c *chain.Chain, candidates Candidates, pool Pool) *Engine {
+	return &Engine{chain: c, candidates: candidates, pool: pool}
 }
 
 // Contact returns nil until the consensus layer has exchanged configurations.

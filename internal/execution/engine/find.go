@@ -11,8 +11,13 @@ import (
 // rivalsMax is the most blocks of the tip's chain that one search reads.
 const rivalsMax = 4
 
-// Waiting yields every transfer in the pool with its id, the likeliest to be in a block first.
-type Waiting func() iter.Seq2[wire.Hash, *ledger.Transfer]
+// Pool yields transfers with their ids.
+type Pool interface {
+	// All yields those that wait, the likeliest to be in a block first.
+	All() iter.Seq2[wire.Hash, *ledger.Transfer]
+	// Newest yields the few that came last.
+	Newest() iter.Seq2[wire.Hash, *ledger.Transfer]
+}
 
 // FindTransfers looks in the pool, and then in the blocks that have taken transfers from it but
 // are no ancestors of the one in question. In that order, none is missed by moving meanwhile.
@@ -22,7 +27,11 @@ func (e *Engine) FindTransfers(_ context.Context, search *ledger.Search) ([]ledg
 		wanted[tag] = struct{}{}
 	}
 	found := make([]ledger.Transfer, 0, len(wanted))
-	for _, source := range []iter.Seq2[wire.Hash, *ledger.Transfer]{e.waiting(), e.inRivalsOf(&search.Header)} {
+	sources := []iter.Seq2[wire.Hash, *ledger.Transfer]{e.pool.All(), e.inRivalsOf(&search.Header)}
+	if search.OnlyNewest {
+		sources = append(sources[:0], e.pool.Newest())
+	}
+	for _, source := range sources {
 		for id, transfer := range source {
 			tag := ledger.TagOf(block, id, &transfer.Signature)
 			if _, ok := wanted[tag]; ok {

@@ -10,7 +10,9 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-func (s *scene) waiting() iter.Seq2[wire.Hash, *ledger.Transfer] {
+func (s *scene) Newest() iter.Seq2[wire.Hash, *ledger.Transfer] { return s.All() }
+
+func (s *scene) All() iter.Seq2[wire.Hash, *ledger.Transfer] {
 	return func(yield func(wire.Hash, *ledger.Transfer) bool) {
 		for i := range s.pool {
 			if !yield(s.pool[i].ID(s.node.ChainID()), &s.pool[i]) {
@@ -36,6 +38,10 @@ func TestTransfersAreFoundInThePoolAndInRivalBlocks(t *testing.T) {
 	found, err := s.engine.FindTransfers(t.Context(), &ledger.Search{Header: block.Header, Tags: block.Tags(s.node.ChainID())})
 	if err != nil || len(found) != 3 || found[0].Amount != 1 || found[1].Amount != 2 || found[2].Amount != 3 {
 		t.Errorf("found %+v, %v", found, err)
+	}
+	found, err = s.engine.FindTransfers(t.Context(), &ledger.Search{Header: block.Header, OnlyNewest: true, Tags: block.Tags(s.node.ChainID())})
+	if err != nil || len(found) != 1 {
+		t.Errorf("among the newest: %+v, %v", found, err)
 	}
 }
 

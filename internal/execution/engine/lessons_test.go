@@ -33,7 +33,7 @@ type scene struct {
 func newScene(t *testing.T) *scene {
 	s := &scene{T: t, net: chaintest.NewNetwork(t)}
 	s.node, s.peer = s.net.Node(chaintest.ThresholdAt(terminalHeight)), s.net.Node(chaintest.ThresholdAt(terminalHeight))
-	s.engine = New(s.node.Chain, func(uint64) []ledger.Transfer { return s.pool }, s.waiting)
+	s.engine = New(s.node.Chain, func(uint64) []ledger.Transfer { return s.pool }, s)
 	genesis := s.peer.GenesisBlock()
 	s.trunk = append([]*ledger.Block{genesis}, s.peer.Extend(ledger.KindWork, genesis, terminalHeight-1)...)
 	s.node.Take(s.trunk...)

@@ -32,6 +32,11 @@ type outline struct {
 	Tags  []ledger.Tag `ssz-max:"16384"`
 }
 
+// canonical leaves each block one outline, or a relayer could have it passed on again and again.
+func (o *outline) canonical() bool {
+	return short.Check(&o.Block, o.Tags) == nil && (len(o.Tags) == 0 || len(o.Block.Body.Transfers) == 0)
+}
+
 // Publish gossips a work block that this node has mined and imported.
 func (s *Set) Publish(ctx context.Context, block *ledger.Block) error {
 	var o outline
@@ -47,7 +52,7 @@ func (s *Set) receiveBlock(ctx context.Context, from p2p.PeerID, message []byte)
 	}
 	o := new(outline)
 	header := &o.Block.Header
-	if wire.Unmarshal(message, o) != nil || short.Check(&o.Block, o.Tags) != nil ||
+	if wire.Unmarshal(message, o) != nil || !o.canonical() ||
 		header.Kind != ledger.KindWork || !work.Sealed(header.Hash(), header.Difficulty) {
 		return p2p.Reject
 	}

@@ -107,6 +107,11 @@ func TestAShortBlockIsRelayedOnlyWithItsOwnTags(t *testing.T) {
 		t.Errorf("the true tags after that: verdict %d", verdict)
 	}
 	node.WantHead(block)
+	padded := genuine
+	padded.Block.Body.Transfers = block.Body.Transfers[:1]
+	if verdict := set.receiveNow(wire.MustMarshal(&padded)); verdict != p2p.Reject {
+		t.Errorf("a second outline of the block: verdict %d", verdict)
+	}
 	for want, o := range map[p2p.Verdict]*outline{p2p.Ignore: &poisoned, p2p.Accept: &genuine, p2p.Reject: {Block: *block}} {
 		if verdict := set.receiveNow(wire.MustMarshal(o)); verdict != want {
 			t.Errorf("once the block is held: verdict %d, want %d", verdict, want)

@@ -179,6 +179,7 @@ func (p *Pool) admit(e *item, nowMs uint64) error {
 	if err := p.insert(e); err != nil {
 		return err
 	}
+	p.arrivals.add(e.id, &e.transfer)
 	if e.local {
 		p.offer(&e.transfer)
 	}

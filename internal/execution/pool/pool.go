@@ -51,6 +51,7 @@ type Pool struct {
 	expired    *recent[wire.Hash]   // The expiries of transfers that left unincluded.
 	funds      funds
 	outbox     []ledger.Transfer
+	arrivals   arrivals
 	headTimeMs uint64
 }
 
