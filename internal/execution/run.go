@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -196,7 +197,7 @@ func (n *node) assemble(context.Context) (err error) {
 	n.engine = engine.New(n.chain, func(timeMs uint64) []ledger.Transfer {
 		n.relay.Flush()
 		return n.candidates(timeMs, nil)
-	}, n.pool)
+	}, freshPool{n})
 	n.relay = relay.New(relay.Config{
 		Host: n.host, Pool: n.pool, Legacy: func() bool { return n.chain.Settings() == nil }, Clock: n.Clock, Metrics: n.metrics,
 		NextProposalMs: n.engine.NextProposalMs, Mined: n.chain.Unsettled,
@@ -217,6 +218,16 @@ func (n *node) assemble(context.Context) (err error) {
 	n.registerMetrics()
 	return nil
 }
+
+// freshPool is the pool as one who fills a block sees it: with what the relay has yet to hand over.
+type freshPool struct{ *node }
+
+func (p freshPool) All() iter.Seq2[wire.Hash, *ledger.Transfer] {
+	p.relay.Flush()
+	return p.pool.All()
+}
+
+func (p freshPool) Newest() iter.Seq2[wire.Hash, *ledger.Transfer] { return p.pool.Newest() }
 
 func (n *node) run(ctx context.Context) error {
 	head := n.chain.Head()

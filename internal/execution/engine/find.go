@@ -27,9 +27,9 @@ func (e *Engine) FindTransfers(_ context.Context, search *ledger.Search) ([]ledg
 		wanted[tag] = struct{}{}
 	}
 	found := make([]ledger.Transfer, 0, len(wanted))
-	sources := []iter.Seq2[wire.Hash, *ledger.Transfer]{e.pool.All(), e.inRivalsOf(&search.Header)}
-	if search.OnlyNewest {
-		sources = append(sources[:0], e.pool.Newest())
+	sources := []iter.Seq2[wire.Hash, *ledger.Transfer]{e.pool.Newest()}
+	if !search.OnlyNewest {
+		sources = append(sources[:0], e.pool.All(), e.inRivalsOf(&search.Header))
 	}
 	for _, source := range sources {
 		for id, transfer := range source {
