@@ -10,17 +10,19 @@ import (
 const (
 	// lossSlots is how far back lost blocks are counted.
 	lossSlots = 8
-	// lastingHalvingsMax leaves room for twice the peak, so validators who lose their own blocks on
+	// lastingLossesMax leaves room for twice the peak, so validators who lose their own blocks on
 	// purpose cannot hold the others below it.
-	lastingHalvingsMax = 2
-	// halvingsMax leaves a block that is small enough to be gossiped whole.
-	halvingsMax = 6
+	lastingLossesMax = 2
 )
+
+// roomAfter is the room after so many losses. The last is small enough to be gossiped whole: while pools
+// differ any larger block needs a round trip more, and may be late however small it is.
+var roomAfter = [...]uint32{ledger.TransfersMax, 8192, 4096, 1024, 64}
 
 // room is how many transfers this node's next block should hold. It is no rule: nobody checks it.
 //
 // A backlog makes full blocks. If those take over a slot to spread and execute, proposers build past
-// each other, none is notarized, and the backlog stays for ever. So the room is halved for each
+// each other, none is notarized, and the backlog stays for ever. So the room shrinks with each
 // recent block that was proposed and is not on the head's chain. Once a later block is notarized, a loss
 // counts for less. Empty slots, and a chain that only lacks a quorum, lose nothing.
 func (c *Core) room() uint32 {
@@ -38,5 +40,5 @@ func (c *Core) room() uint32 {
 			}
 		}
 	}
-	return ledger.TransfersMax >> max(min(lost, lastingHalvingsMax), min(lostSinceNotarized, halvingsMax))
+	return roomAfter[max(min(lost, lastingLossesMax), min(lostSinceNotarized, len(roomAfter)-1))]
 }

@@ -22,7 +22,7 @@ func TestBlocksShrinkWhileOthersAreLostAndGrowAgainAfterwards(t *testing.T) {
 	}
 	wantRoom(6, ledger.TransfersMax)
 
-	for i, want := range []uint32{8192, 4096, 2048, 1024, 512, 256, 256} {
+	for i, want := range []uint32{8192, 4096, 1024, 64, 64, 64, 64} {
 		slot := 6 + beacon.Slot(i)
 		b.step(VerifiedOutline{signed: b.block(head, slot, transition).SignedHeader()})
 		wantRoom(slot+1, want)
