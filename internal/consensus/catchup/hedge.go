@@ -3,13 +3,19 @@ package catchup
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 )
 
-// askedMax is the most peers that are put one question.
-const askedMax = 4
+const (
+	// askedMax is the most peers that are put one question.
+	askedMax = 4
+	// flowingBytes in a slot show that an answer is coming. If it is slow our own line may be full,
+	// and a second copy would only slow both.
+	flowingBytes = 64 << 10
+)
 
 var errNobody = errors.New("there is no peer to ask")
 
@@ -24,30 +30,33 @@ func timeoutFor(slot time.Duration) time.Duration { return max(timeoutSlots*slot
 
 // hedge asks peers in turn until one answers. It turns to the next as soon as one fails, or has
 // kept silent for a slot, but still listens to the silent: a slow link is no fault.
-func hedge[T any](ctx context.Context, order []p2p.PeerID, slot time.Duration, ask func(context.Context, p2p.PeerID) (T, error)) answer[T] {
+func hedge[T any](
+	ctx context.Context, order []p2p.PeerID, slot time.Duration, ask func(context.Context, p2p.PeerID, *atomic.Int64) (T, error),
+) answer[T] {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	order = order[:min(len(order), askedMax)]
 	answers := make(chan answer[T], len(order))
 	last := answer[T]{err: errNobody}
-	for asked, failed := 0, 0; failed < len(order); {
-		var impatience <-chan time.Time
-		if asked < len(order) {
+	var arrived atomic.Int64
+	for asked, failed, flowing := 0, 0, false; failed < len(order); {
+		if asked < len(order) && !flowing {
 			go func(peer p2p.PeerID) {
 				ctx, cancel := context.WithTimeout(ctx, timeoutFor(slot))
 				defer cancel()
-				value, err := ask(ctx, peer)
+				value, err := ask(ctx, peer, &arrived)
 				answers <- answer[T]{value: value, from: peer, err: err}
 			}(order[asked])
-			asked, impatience = asked+1, time.After(slot)
+			asked++
 		}
 		select {
-		case <-impatience:
+		case <-time.After(slot):
+			flowing = arrived.Swap(0) >= flowingBytes
 		case last = <-answers:
 			if last.err == nil {
 				return last
 			}
-			failed++
+			failed, flowing = failed+1, false
 		}
 	}
 	return last

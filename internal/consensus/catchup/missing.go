@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
@@ -44,6 +45,10 @@ func (s *Syncer) fetchMissing(ctx context.Context) {
 }
 
 func (s *Syncer) fetch(ctx context.Context, block wire.Hash) {
+	if _, busy := s.fetching.LoadOrStore(block, struct{}{}); busy {
+		return // The core asks again in each slot, and a large block can take longer.
+	}
+	defer s.fetching.Delete(block)
 	if s.config.Store.Link(block) != nil {
 		return
 	}
@@ -57,8 +62,8 @@ func (s *Syncer) fetch(ctx context.Context, block wire.Hash) {
 	}
 	// While ranges are on their way, the block's ancestors would only come twice.
 	aboveHeight := max(s.config.Driver.View().TopHeight, s.progress.goal())
-	got := hedge(ctx, leading(first, others), s.slot, func(ctx context.Context, peer p2p.PeerID) (peers.Run, error) {
-		run, err := s.exchange.Block(ctx, peer, block, aboveHeight)
+	got := hedge(ctx, leading(first, others), s.slot, func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) (peers.Run, error) {
+		run, err := s.exchange.Block(ctx, peer, block, aboveHeight, arrived)
 		if err == nil && len(run.Blocks) == 0 {
 			err = errLacks
 		}

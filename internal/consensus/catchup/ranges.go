@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
@@ -130,8 +131,8 @@ func (p *rangePull) order(ctx context.Context, tasks *sync.WaitGroup, from uint6
 	sources := p.sources(from, count)
 	o := order{count: count, first: sources[0], answers: make(chan answer[peers.Run], 1)}
 	tasks.Go(func() {
-		o.answers <- hedge(ctx, sources, p.slot, func(ctx context.Context, peer p2p.PeerID) (peers.Run, error) {
-			run, err := p.exchange.Range(ctx, peer, from, count)
+		o.answers <- hedge(ctx, sources, p.slot, func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) (peers.Run, error) {
+			run, err := p.exchange.Range(ctx, peer, from, count, arrived)
 			if err == nil && len(run.Blocks) == 0 {
 				err = errLacks
 			}

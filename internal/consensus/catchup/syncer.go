@@ -56,6 +56,8 @@ type Syncer struct {
 
 	wake    chan struct{}
 	missing chan wire.Hash
+	// fetching holds the hash that each fetcher is at.
+	fetching sync.Map
 	// relayer brought the last new block, so it is the likeliest to have that block's parent.
 	relayer atomic.Pointer[p2p.PeerID]
 

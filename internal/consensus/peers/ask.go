@@ -3,6 +3,7 @@ package peers
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -11,12 +12,13 @@ import (
 
 // Status tells a peer where this node stands, and learns the same of it.
 func (e *Exchange) Status(ctx context.Context, peer p2p.PeerID) (*Status, error) {
-	return ask(ctx, e, e.status, peer, e.ownStatus(), decodeAs[Status])
+	return ask(ctx, e, e.status, peer, e.ownStatus(), new(atomic.Int64), decodeAs[Status])
 }
 
 // Block asks for a block, and for some of its ancestors above a height. The run is empty if the peer lacks it.
-func (e *Exchange) Block(ctx context.Context, peer p2p.PeerID, block wire.Hash, aboveHeight uint64) (Run, error) {
-	return ask(ctx, e, e.byHash, peer, &hashRequest{Block: block, AboveHeight: aboveHeight}, func(encoded []byte) (Run, error) {
+// Here and below, arrived counts the answer's bytes as they come.
+func (e *Exchange) Block(ctx context.Context, peer p2p.PeerID, block wire.Hash, aboveHeight uint64, arrived *atomic.Int64) (Run, error) {
+	return ask(ctx, e, e.byHash, peer, &hashRequest{Block: block, AboveHeight: aboveHeight}, arrived, func(encoded []byte) (Run, error) {
 		run, err := decodeRun(encoded)
 		if count := len(run.Blocks); count > ancestorsMax || count > 0 && run.Blocks[count-1].Header.Hash() != block {
 			return Run{}, errNotAsked
@@ -26,8 +28,8 @@ func (e *Exchange) Block(ctx context.Context, peer p2p.PeerID, block wire.Hash, 
 }
 
 // Range asks for blocks of a peer's head chain. The run begins at that height, but may be short or empty.
-func (e *Exchange) Range(ctx context.Context, peer p2p.PeerID, fromHeight uint64, count int) (Run, error) {
-	return ask(ctx, e, e.byRange, peer, &rangeRequest{FromHeight: fromHeight, Count: uint32(count)}, func(encoded []byte) (Run, error) {
+func (e *Exchange) Range(ctx context.Context, peer p2p.PeerID, fromHeight uint64, count int, arrived *atomic.Int64) (Run, error) {
+	return ask(ctx, e, e.byRange, peer, &rangeRequest{FromHeight: fromHeight, Count: uint32(count)}, arrived, func(encoded []byte) (Run, error) {
 		run, err := decodeRun(encoded)
 		if len(run.Blocks) > count || len(run.Blocks) > 0 && run.Blocks[0].Header.Height != fromHeight {
 			return Run{}, errNotAsked
@@ -37,8 +39,8 @@ func (e *Exchange) Range(ctx context.Context, peer p2p.PeerID, fromHeight uint64
 }
 
 // Eras asks for the proofs that close an era and some of those after it.
-func (e *Exchange) Eras(ctx context.Context, peer p2p.PeerID, from beacon.Era) ([]beacon.EraProof, error) {
-	answer, err := ask(ctx, e, e.eras, peer, &erasRequest{From: from}, decodeAs[erasAnswer])
+func (e *Exchange) Eras(ctx context.Context, peer p2p.PeerID, from beacon.Era, arrived *atomic.Int64) ([]beacon.EraProof, error) {
+	answer, err := ask(ctx, e, e.eras, peer, &erasRequest{From: from}, arrived, decodeAs[erasAnswer])
 	if err != nil {
 		return nil, err
 	}
@@ -46,14 +48,15 @@ func (e *Exchange) Eras(ctx context.Context, peer p2p.PeerID, from beacon.Era) (
 }
 
 // Checkpoint asks for a peer's finalized block and registry, if that block is above a height.
-func (e *Exchange) Checkpoint(ctx context.Context, peer p2p.PeerID, aboveHeight uint64) (*Checkpoint, error) {
-	return ask(ctx, e, e.checkpoint, peer, &checkpointRequest{AboveHeight: aboveHeight}, decodeAs[Checkpoint])
+func (e *Exchange) Checkpoint(ctx context.Context, peer p2p.PeerID, aboveHeight uint64, arrived *atomic.Int64) (*Checkpoint, error) {
+	return ask(ctx, e, e.checkpoint, peer, &checkpointRequest{AboveHeight: aboveHeight}, arrived, decodeAs[Checkpoint])
 }
 
 func ask[Answer any](
-	ctx context.Context, e *Exchange, service *p2p.Service, peer p2p.PeerID, request any, decode func([]byte) (Answer, error),
+	ctx context.Context, e *Exchange, service *p2p.Service, peer p2p.PeerID, request any,
+	arrived *atomic.Int64, decode func([]byte) (Answer, error),
 ) (answer Answer, err error) {
-	encoded, err := service.Request(ctx, peer, wire.MustMarshal(request))
+	encoded, err := service.RequestCounting(ctx, peer, wire.MustMarshal(request), arrived)
 	if err != nil {
 		return answer, err
 	}

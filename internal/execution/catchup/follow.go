@@ -101,7 +101,13 @@ func (f *follower) follow(ctx context.Context, all []peers.Peer, wanted []wire.H
 		running[l.claimant]++
 		ctx, cancel := context.WithCancel(ctx)
 		f.pursuits[l.Hash] = pursuit{l, cancel}
-		go func() { f.ended <- ending{l, f.pursue(ctx, l)} }()
+		go func() {
+			end := ending{lead: l}
+			if f.peers.AwaitGossip(ctx, l.Hash); !f.chain.Has(l.Hash) {
+				end.err = f.pursue(ctx, l)
+			}
+			f.ended <- end
+		}()
 	}
 }
 

@@ -21,8 +21,8 @@ const (
 	// failedFillHolds is how long false tags take up one of those places. They are no proof against
 	// the peer, since two transfers can share a tag.
 	failedFillHolds = 10 * time.Second
-	// parentWaitMax is how long a block waits for a parent that is still being filled.
-	parentWaitMax = 2 * time.Second
+	// judgingWaitMax is how long anything waits for a block that is still being filled.
+	judgingWaitMax = 2 * time.Second
 )
 
 // outline is a work block as it is gossiped. Nothing commits to its tags, so unlike a beacon
@@ -59,8 +59,7 @@ func (s *Set) receiveBlock(ctx context.Context, from p2p.PeerID, message []byte)
 	if s.chain.Rule().Shadow(header) || !s.chain.Contends(header) {
 		return p2p.Ignore // Before its signatures are checked: a chain that cannot win must cost us nothing.
 	}
-	parentJudged := s.judged(header.Parent)
-	if parentJudged == nil && !s.chain.Has(header.Parent) {
+	if s.judged(header.Parent) == nil && !s.chain.Has(header.Parent) {
 		s.noteOrphan(from, header)
 		return p2p.Ignore
 	}
@@ -73,9 +72,7 @@ func (s *Set) receiveBlock(ctx context.Context, from p2p.PeerID, message []byte)
 		return p2p.Ignore
 	}
 	defer done()
-	if parentJudged != nil {
-		await(ctx, parentJudged, parentWaitMax)
-	}
+	s.AwaitGossip(ctx, header.Parent)
 	return s.importGossiped(from, block)
 }
 
@@ -122,6 +119,14 @@ func (s *Set) importGossiped(from p2p.PeerID, block *ledger.Block) p2p.Verdict {
 		// That includes a block stored unexecuted, which we could be banned for relaying.
 		s.log.Debug("did not relay a work block", "block", header.Ref(), "peer", from, "reason", err)
 		return p2p.Ignore
+	}
+}
+
+// AwaitGossip gives a block that gossip has in hand a moment to be filled and executed, so that it
+// is not also fetched whole.
+func (s *Set) AwaitGossip(ctx context.Context, block wire.Hash) {
+	if judged := s.judged(block); judged != nil {
+		await(ctx, judged, judgingWaitMax)
 	}
 }
 
