@@ -29,8 +29,12 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
-// storeCacheBytes is small because blocks are read back only to serve a peer or to replay.
-const storeCacheBytes = 4 << 20
+const (
+	// storeCacheBytes is small because blocks are read back only to serve a peer or to replay.
+	storeCacheBytes = 4 << 20
+	// storeMemtableBytes is five blocks at the peak. The store holds two or three of these.
+	storeMemtableBytes = 2 << 20
+)
 
 // node is the parts that run the beacon chain.
 type node struct {
@@ -67,7 +71,9 @@ func (p *process) newNode(file *network.File, keys []*bls.SecretKey) *node {
 
 func (n *node) run(ctx context.Context) (err error) {
 	p, file, genesis := n.process, n.file, n.file.Beacon()
-	n.store, err = store.Open(disk.Config{Dir: p.Home.DataDir(home.ConsensusPart), FS: p.FS, Logger: p.Logger, CacheBytes: storeCacheBytes}, genesis.Hash())
+	n.store, err = store.Open(disk.Config{
+		Dir: p.Home.DataDir(home.ConsensusPart), FS: p.FS, Logger: p.Logger, CacheBytes: storeCacheBytes, MemtableBytes: storeMemtableBytes,
+	}, genesis.Hash())
 	if err != nil {
 		return err
 	}

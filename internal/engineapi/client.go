@@ -121,6 +121,10 @@ func call[Out any](ctx context.Context, c *Client, path string, in any) (out Out
 		return out, fmt.Errorf("cannot reach the engine: %w", err)
 	}
 	defer func() { _ = response.Body.Close() }()
+	if size := response.ContentLength; response.StatusCode == http.StatusOK && isBinary(&out) && size >= streamedBytesMin && size <= messageBytesMax {
+		err = wire.Read(response.Body, int(size), &out)
+		return out, err
+	}
 	data, err := readMessage(io.LimitReader(response.Body, messageBytesMax), response.ContentLength)
 	if err != nil {
 		return out, fmt.Errorf("read the engine's answer: %w", err)
@@ -133,21 +137,41 @@ func call[Out any](ctx context.Context, c *Client, path string, in any) (out Out
 }
 
 func (c *Client) newRequest(ctx context.Context, path string, in any) (*http.Request, error) {
-	body, contentType, err := encode(in)
-	if err != nil {
-		return nil, err
-	}
 	token, err := issueToken(c.secret, c.clock.Now())
 	if err != nil {
 		return nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+c.address+path, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+c.address+path, nil)
+	if err == nil {
+		err = setBody(request, in)
+	}
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+token)
-	request.Header.Set("Content-Type", contentType)
 	// This lets net/http send again on a connection that a restarted engine has dropped. No header is sent.
 	request.Header["Idempotency-Key"] = nil
 	return request, nil
+}
+
+func setBody(request *http.Request, in any) (err error) {
+	if list, ok := in.(*payloadList); ok && len(list.Payloads) <= PayloadsMax && wire.MustSize(in) >= streamedBytesMin {
+		request.Header.Set("Content-Type", binaryType)
+		request.ContentLength = int64(wire.MustSize(in))
+		request.GetBody = func() (io.ReadCloser, error) {
+			reader, writer := io.Pipe()
+			go func() { writer.CloseWithError(wire.Write(writer, in)) }() // It ends when net/http closes the body.
+			return reader, nil
+		}
+	} else {
+		body, contentType, err := encode(in)
+		if err != nil {
+			return err
+		}
+		request.Header.Set("Content-Type", contentType)
+		request.ContentLength = int64(len(body))
+		request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
+	}
+	request.Body, err = request.GetBody()
+	return err
 }

@@ -36,6 +36,13 @@ func (m *mirror) ForkChoiceUpdated(_ context.Context, choice ForkChoice) (ForkCh
 	return ForkChoiceStatus{PayloadStatus: PayloadStatus{Verdict: Syncing}, Eras: 3}, m.err
 }
 
+func (m *mirror) FindTransfers(_ context.Context, search *ledger.Search) (found []ledger.Transfer, _ error) {
+	for _, tag := range search.Tags {
+		found = append(found, ledger.Transfer{Memo: tag[:]})
+	}
+	return found, m.err
+}
+
 func (m *mirror) TerminalBlocks(context.Context) ([]ledger.Header, error) {
 	return []ledger.Header{{Height: 7}}, m.err
 }
@@ -62,6 +69,24 @@ func TestCallsArriveWhole(t *testing.T) {
 	}
 	if headers, err := client.TerminalBlocks(t.Context()); err != nil || len(headers) != 1 || headers[0].Height != 7 {
 		t.Errorf("terminal blocks: %+v, %v", headers, err)
+	}
+}
+
+func TestAFullBlockCrossesBothWaysUnchanged(t *testing.T) {
+	client := serve(t, NewHandler(&mirror{}, [32]byte{1}, nil))
+	search := &ledger.Search{Tags: make([]ledger.Tag, ledger.TransfersMax)}
+	for i := range search.Tags {
+		search.Tags[i] = ledger.Tag{byte(i), byte(i >> 8)}
+	}
+	want, _ := new(mirror).FindTransfers(t.Context(), search)
+	found, err := client.FindTransfers(t.Context(), search)
+	if err != nil || !reflect.DeepEqual(found, want) {
+		t.Fatalf("found %d transfers, %v", len(found), err)
+	}
+	payload := &ledger.Block{Body: ledger.Body{Transfers: found}}
+	status, err := NewPayload(t.Context(), client, payload)
+	if err != nil || status.LatestValid != wire.Sum("larchmont/body/v1", wire.MustMarshal(&payload.Body)) {
+		t.Errorf("new payload: %+v, %v", status, err)
 	}
 }
 

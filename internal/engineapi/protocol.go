@@ -28,6 +28,11 @@ const (
 // messageBytesMax fits the largest call: a full range of full payloads.
 const messageBytesMax = PayloadsMax * (ledger.BlockBytesMax + 4)
 
+// streamedBytesMin is the size from which the client holds no encoded copy of a message, which is slower.
+const streamedBytesMin = 1 << 20
+
+const binaryType = "application/octet-stream"
+
 // Blocks and headers travel as SSZ, the form in which they are hashed. The rest is JSON, for people to read.
 type (
 	payloadList struct {
@@ -64,7 +69,7 @@ func isBinary(message any) bool {
 func encode(message any) (data []byte, contentType string, err error) {
 	if isBinary(message) {
 		data, err = wire.Marshal(message)
-		return data, "application/octet-stream", err
+		return data, binaryType, err
 	}
 	data, err = json.Marshal(message)
 	return data, "application/json", err

@@ -84,7 +84,7 @@ type Body struct {
 }
 
 // Hash is the header's BodyHash.
-func (b *Body) Hash() wire.Hash { return wire.Sum("larchmont/body/v1", wire.MustMarshal(b)) }
+func (b *Body) Hash() wire.Hash { return wire.SumOf("larchmont/body/v1", b) }
 
 // IDs returns the ids of the transfers.
 func (b *Body) IDs(chainID wire.Hash) []wire.Hash {

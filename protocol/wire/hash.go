@@ -34,6 +34,17 @@ func sumLong(start []byte, parts [][]byte) (sum Hash) {
 	return sum
 }
 
+// SumOf is [Sum] of what [MustMarshal] would return, which it never holds all at once.
+func SumOf(domain string, v any) (sum Hash) {
+	hasher := sha256.New()
+	hasher.Write([]byte(domain))
+	if err := Write(hasher, v); err != nil {
+		panic(err)
+	}
+	hasher.Sum(sum[:0])
+	return sum
+}
+
 // ParseHash reads 64 lower-case hex digits.
 func ParseHash(text string) (Hash, error) {
 	var h Hash

@@ -7,12 +7,16 @@ package wire
 
 import (
 	"fmt"
+	"io"
 
 	dynssz "github.com/pk910/dynamic-ssz"
 )
 
+// streamBytes is the buffer through which [Write] and [Read] work.
+const streamBytes = 32 << 10
+
 // codec holds only a cache of type layouts, no settings.
-var codec = dynssz.NewDynSsz(nil)
+var codec = dynssz.NewDynSsz(nil, dynssz.WithStreamWriterBufferSize(streamBytes), dynssz.WithStreamReaderBufferSize(streamBytes))
 
 // Marshal encodes v. It fails if a list is longer than its `ssz-max` tag allows.
 func Marshal(v any) ([]byte, error) {
@@ -38,4 +42,29 @@ func Unmarshal(data []byte, v any) error {
 		return fmt.Errorf("decode %T: %w", v, err)
 	}
 	return nil
+}
+
+// Write is [Marshal] for a value so large that a second copy of it would matter.
+func Write(to io.Writer, v any) error {
+	if err := codec.MarshalSSZWriter(v, to); err != nil {
+		return fmt.Errorf("encode %T: %w", v, err)
+	}
+	return nil
+}
+
+// Read is likewise [Unmarshal], of the next size bytes.
+func Read(from io.Reader, size int, v any) error {
+	if err := codec.UnmarshalSSZReader(v, from, size); err != nil {
+		return fmt.Errorf("decode %T: %w", v, err)
+	}
+	return nil
+}
+
+// MustSize is the length of what [MustMarshal] would return.
+func MustSize(v any) int {
+	size, err := codec.SizeSSZ(v)
+	if err != nil {
+		panic(err)
+	}
+	return size
 }

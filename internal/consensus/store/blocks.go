@@ -27,26 +27,78 @@ func (l *Link) Payload() *ledger.Header {
 	return &l.Payloads[0]
 }
 
+// partBytes is the most of a block in one row. To flush or compact a row Pebble makes several
+// copies of it, and keeps their buffers: with full blocks in one row those were half of the live heap.
+const partBytes = 64 << 10
+
+// partKeys yields the keys of a block's parts, in order.
+func (l *Link) partKeys(hash wire.Hash) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for part := 0; part*partBytes < int(l.Bytes) && yield(partKey(l.Header.Height, hash, part)); {
+			part++
+		}
+	}
+}
+
+func partKey(height uint64, hash wire.Hash, part int) []byte {
+	return append(blocksTable.key(height, hash[:]...), byte(part))
+}
+
+// partWriter cuts a block's encoding into rows, straight into a batch.
+type partWriter struct {
+	batch  *pebble.Batch
+	height uint64
+	hash   wire.Hash
+
+	parts, bytesLeft int
+	row              *pebble.DeferredBatchOp
+	space            []byte // What is left of the row.
+}
+
+func (w *partWriter) Write(data []byte) (int, error) {
+	for rest := data; len(rest) > 0; {
+		if w.bytesLeft == 0 {
+			return 0, errors.New("a block's encoding is longer than its size")
+		}
+		if len(w.space) == 0 {
+			key := partKey(w.height, w.hash, w.parts)
+			w.row = w.batch.SetDeferred(len(key), min(w.bytesLeft, partBytes))
+			copy(w.row.Key, key)
+			w.parts, w.space = w.parts+1, w.row.Value
+		}
+		n := copy(w.space, rest)
+		if w.space, w.bytesLeft, rest = w.space[n:], w.bytesLeft-n, rest[n:]; len(w.space) == 0 {
+			if err := w.row.Finish(); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return len(data), nil
+}
+
 func putBlock(batch *pebble.Batch, block *beacon.Block) error {
-	hash, encoded := block.Header.Hash(), wire.MustMarshal(block)
-	link := Link{Header: block.Header, Bytes: uint32(len(encoded))}
+	hash, size := block.Header.Hash(), wire.MustSize(block)
+	link := Link{Header: block.Header, Bytes: uint32(size)}
 	if payload := block.Payload(); payload != nil {
 		link.Payloads = []ledger.Header{payload.Header}
 	}
 	return errors.Join(
-		batch.Set(blocksTable.key(block.Header.Height, hash[:]...), encoded, nil),
+		wire.Write(&partWriter{batch: batch, height: block.Header.Height, hash: hash, bytesLeft: size}, block),
 		batch.Set(heightsTable.key(block.Header.Height, hash[:]...), nil, nil),
 		batch.Set(linksTable.named(hash[:]), wire.MustMarshal(&link), nil),
 	)
 }
 
-func (s *Store) deleteBlock(batch *pebble.Batch, hash wire.Hash) error {
+func (s *Store) deleteBlock(batch *pebble.Batch, hash wire.Hash) (err error) {
 	link := s.Link(hash)
 	if link == nil {
 		return nil
 	}
+	for key := range link.partKeys(hash) {
+		err = errors.Join(err, batch.Delete(key, nil))
+	}
 	return errors.Join(
-		batch.Delete(blocksTable.key(link.Header.Height, hash[:]...), nil),
+		err,
 		batch.Delete(heightsTable.key(link.Header.Height, hash[:]...), nil),
 		batch.Delete(linksTable.named(hash[:]), nil),
 	)
@@ -82,7 +134,15 @@ func (s *Store) Encoded(hash wire.Hash) []byte {
 	if link == nil {
 		return nil
 	}
-	return s.read(blocksTable.key(link.Header.Height, hash[:]...))
+	encoded := make([]byte, 0, link.Bytes)
+	for key := range link.partKeys(hash) {
+		part := s.read(key)
+		if part == nil { // It has just been deleted.
+			return nil
+		}
+		encoded = append(encoded, part...)
+	}
+	return encoded
 }
 
 // Block returns a block, which must not be changed, or nil if it is not held.

@@ -31,7 +31,7 @@ func (s *Store) Save(save core.Save) {
 	for _, ref := range save.Abandoned {
 		abandoned[ref.Hash] = true
 	}
-	s.write(func(batch *pebble.Batch) (err error) {
+	s.writeBlocks(save.Blocks, func(batch *pebble.Batch) (err error) {
 		for _, block := range save.Blocks {
 			if hash := block.Header.Hash(); !abandoned[hash] {
 				err = errors.Join(err, putBlock(batch, block))

@@ -16,14 +16,15 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// Format names the layout of the store. In the first, signatures did not cover the beacon genesis.
-const Format = "consensus/2"
+// Format names the layout of the store. In the first, signatures did not cover the beacon genesis;
+// in the second, a block was one row.
+const Format = "consensus/3"
 
 // A table is the first byte of a key. Numbers in keys are big-endian, so that they sort.
 type table byte
 
 const (
-	blocksTable   table = 'b' // height, hash: beacon.Block
+	blocksTable   table = 'b' // height, hash, part: a part of a beacon.Block
 	heightsTable  table = 'c' // height, hash: nothing; lists blocks without reading them
 	erasTable     table = 'e' // era: beacon.EraProof
 	finalityTable table = 'f' // height made final: beacon.FinalityProof
@@ -50,7 +51,7 @@ const (
 	// linksCached covers the walks that the feeder makes while an engine catches up.
 	linksCached = 2048
 	// blocksCached spares the newest blocks a second decoding on their way to the engine.
-	blocksCached = 4
+	blocksCached = 2
 )
 
 // Store is safe for concurrent use, except that the methods which change the chain must be called
@@ -150,8 +151,17 @@ func (s *Store) read(key []byte) []byte {
 func (s *Store) set(key, value []byte) { s.must(s.db.Set(key, value, pebble.NoSync)) }
 
 // write applies all that fill adds to a batch, or after a crash none of it.
-func (s *Store) write(fill func(batch *pebble.Batch) error) {
-	batch := s.db.NewBatch()
+func (s *Store) write(fill func(batch *pebble.Batch) error) { s.writeBlocks(nil, fill) }
+
+// writeBlocks is write for a batch that will hold these blocks, and so should not grow by doubling.
+func (s *Store) writeBlocks(blocks []*beacon.Block, fill func(batch *pebble.Batch) error) {
+	const rowsShare, restBytes = 64, 4 << 10
+	bytes := 0
+	for _, block := range blocks {
+		size := wire.MustSize(block)
+		bytes += size + size/rowsShare + restBytes
+	}
+	batch := s.db.NewBatchWithSize(bytes)
 	s.must(errors.Join(fill(batch), batch.Commit(pebble.NoSync), batch.Close()))
 }
 

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"bytes"
 	"errors"
 	"math/rand/v2"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/store"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -159,5 +161,23 @@ func TestSyncDoesNotReturnOnAFullDisk(t *testing.T) {
 	}()
 	if err := <-fatal; !errors.Is(err, disk.ErrFull) {
 		t.Fatalf("got %v", err)
+	}
+}
+
+func TestALargeBlockComesBackWholeUntilItIsAbandoned(t *testing.T) {
+	s := consensustest.NewStore(t)
+	for _, count := range []int{0, 400, ledger.TransfersMax} {
+		block := &beacon.Block{Header: beacon.Header{Height: 1}, Payloads: []ledger.Block{{}}}
+		for i := range count {
+			block.Payload().Body.Transfers = append(block.Payload().Body.Transfers, ledger.Transfer{Amount: ledger.Amount(i)})
+		}
+		s.Save(core.Save{Blocks: []*beacon.Block{block}})
+		if !bytes.Equal(s.Encoded(block.Header.Hash()), wire.MustMarshal(block)) {
+			t.Errorf("a block of %d transfers came back changed", count)
+		}
+		s.Save(core.Save{Abandoned: []beacon.Ref{block.Header.Ref()}})
+		if s.Encoded(block.Header.Hash()) != nil {
+			t.Errorf("a block of %d transfers was not deleted", count)
+		}
 	}
 }
