@@ -55,10 +55,9 @@ func (r *Relay) gather(ctx context.Context) {
 func (r *Relay) ask(sources []p2p.PeerID, proposalMs uint64) {
 	request := make([]byte, askBytes)
 	if len(sources) > spread.SourcesAllMax {
-		sources = append(sources, r.config.Host.Peers()...)
 		binary.LittleEndian.PutUint64(request, proposalMs)
 	}
-	for _, id := range sources {
+	for _, id := range slices.Concat(sources, r.config.Host.Peers()) {
 		if r.config.Host.Connected(id) {
 			r.asks.Send(id, request)
 		}

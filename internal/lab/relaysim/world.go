@@ -102,10 +102,10 @@ func (w *world) planProposals(random *rand.Rand) {
 		w.proposers = append(w.proposers, n)
 		sources, youngMs := w.strangers(random, n, w.Sources), uint64(0)
 		if len(sources) > spread.SourcesAllMax {
-			sources, youngMs = append(sources, n.peers...), proposalMs
+			youngMs = proposalMs
 		}
 		for atMs := proposalMs - min(proposalMs, 3500); atMs < proposalMs+1000; atMs += 1000 {
-			for _, source := range sources {
+			for _, source := range slices.Concat(sources, n.peers) {
 				source.inbox = append(source.inbox, event{atMs: atMs + w.delayMs(n, source), from: n, to: source, proposalMs: youngMs})
 			}
 		}

@@ -8,9 +8,8 @@ import (
 const (
 	// BeatMs is the least time between calls of Beat.
 	BeatMs = 50
-	// forwardEveryBeats is how often one link carries the transfers of other nodes, unless they can
-	// ride with something that will not wait.
-	forwardEveryBeats = 2
+	// restBeats is how often a busy link carries a message, unless it leads to a coming proposer.
+	restBeats = 2
 	// routesWaitMs is how long routes wait for a message that is going their way.
 	routesWaitMs = 2000
 	// mutedMax is several times the origins that there are. Those that restart leave stale ones behind.
@@ -20,7 +19,7 @@ const (
 
 	// SourcesMax is how many hosts a coming proposer asks for transfers, beside its peers. If it knows no
 	// more than SourcesAllMax it takes those for the whole network, and asks only for their own.
-	SourcesMax, SourcesAllMax = 64, 32
+	SourcesMax, SourcesAllMax = 64, 16
 	// gatherersMax bounds the links that others can add to a node, or hasten, by asking, which anyone may.
 	gatherersMax = 16
 	askLastsMs   = 3000
@@ -53,7 +52,8 @@ type link struct {
 	forwards    []*Transfer // Waiting for its turn.
 	next        Message     // What else is waiting.
 	routesDueMs uint64
-	turnBeat    int
+	// The first beats at which it may again carry forwards, and pushes that were urged.
+	turnBeat, urgedBeat int
 }
 
 // Join adds a peer. Those of lowest rank are the feeders, so ranks should be random, but
@@ -130,7 +130,7 @@ func (l *link) gathersYoung(nowMs uint64) bool {
 	return nowMs < min(l.askLapsesMs, l.proposalMs) && l.proposalMs <= nowMs+youngForMs
 }
 
-// urge pushes a transfer at the next beat, unless the far end has it.
+// urge pushes a transfer without waiting for the link's turn, unless it came that way.
 func (l *link) urge(t *Transfer, extra bool) {
 	if t.From != l.id {
 		l.next.Pushes = append(l.next.Pushes, t.push(extra))
@@ -175,19 +175,28 @@ func (r *Router) Beat(nowMs uint64) (out []Envelope, busy bool) {
 	r.age(nowMs)
 	r.pull(nowMs)
 	for _, l := range slices.Concat(r.peers, r.guests) {
-		turn := r.beats >= l.turnBeat && len(l.forwards) > 0
-		urgent := !l.told || len(l.next.Pushes)+len(l.next.Pulled) > 0 || (len(l.next.Routes) > 0 && l.routesDueMs <= nowMs)
-		if turn || urgent {
+		if l.isDue(nowMs, r.beats) {
+			if len(l.next.Pushes) > 0 {
+				l.urgedBeat = r.beats + restBeats
+			}
 			r.load(l)
-			l.turnBeat = r.beats + forwardEveryBeats
+			l.turnBeat = r.beats + restBeats
 			for l.next.Quiet = l.isPeer && !l.feeds; !l.told || !l.next.empty(); l.told = true {
 				out = append(out, Envelope{l.id, l.next.cut()})
 			}
 		}
-		busy = busy || len(l.forwards)+len(l.next.Routes) > 0
+		busy = busy || len(l.forwards) > 0 || !l.next.empty()
 	}
 	r.dismissGuests(nowMs)
 	return out, busy || len(r.wanted) > 0
+}
+
+// isDue says whether something on the link should wait no longer. All else then goes with it.
+func (l *link) isDue(nowMs uint64, beat int) bool {
+	return !l.told || len(l.next.Pulled) > 0 ||
+		(len(l.forwards) > 0 && beat >= l.turnBeat) ||
+		(len(l.next.Pushes) > 0 && (beat >= l.urgedBeat || nowMs < l.askLapsesMs)) ||
+		(len(l.next.Routes) > 0 && nowMs >= l.routesDueMs)
 }
 
 // load pushes or announces each waiting transfer that the peer has not itself offered.

@@ -4,7 +4,7 @@ package spread
 const youthSample = 256
 
 // youth knows how few hops make a transfer young here. That is a share and not a number of hops,
-// so it suits a network of any size, and peers that lie about hops cannot raise what it costs.
+// so it suits a network of any size, and peers that lie about hops raise its cost only until the next look.
 type youth struct {
 	byHops [hopsMax + 1]int // Halved at each look.
 	since  int
