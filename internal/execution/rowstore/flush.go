@@ -113,7 +113,7 @@ func (s *Store) merge(at place, from *stack) (tables, retired []*table, err erro
 func (s *Store) record(from *Version, tables [][]*table, sequence uint64) error {
 	batch := s.db.NewBatch()
 	defer batch.Close()
-	err := errors.Join(s.syncDir(), batch.DeleteRange(s.logKey(0), s.logKey(sequence), nil))
+	err := errors.Join(s.db.SyncDir(), batch.DeleteRange(s.logKey(0), s.logKey(sequence), nil))
 	for i := range tables {
 		if len(from.stacks[i].frozen) > 0 {
 			err = errors.Join(err, s.list(batch, place(i), tables[i]))

@@ -38,7 +38,7 @@ func (s *Store) Load(kind, shard int, rows Stream) error {
 	if err != nil {
 		return s.db.Explain(err)
 	}
-	if err = errors.Join(s.syncDir(), s.list(batch, at, []*table{written})); err == nil {
+	if err = errors.Join(s.db.SyncDir(), s.list(batch, at, []*table{written})); err == nil {
 		err = batch.Commit(pebble.NoSync)
 	}
 	if err != nil {

@@ -123,14 +123,6 @@ func (s *Store) openTable(at place, listed listing) (*table, error) {
 	return t, err
 }
 
-func (s *Store) syncDir() error {
-	dir, err := s.db.FS().OpenDir(s.db.Path(""))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
-
 // retire removes the files of tables that are no longer listed.
 func (s *Store) retire(tables []*table) (err error) {
 	for _, t := range tables {

@@ -52,9 +52,5 @@ func clone(fs vfs.FS, from, to string) error {
 			return err
 		}
 	}
-	dir, err := fs.OpenDir(to)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return syncDir(fs, to)
 }

@@ -87,7 +87,7 @@ func (c Config) withDefaults() Config {
 
 func (db *DB) pebbleOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                 sparing{db.config.FS},
+		FS:                 sparing{orderedMarkers{db.config.FS}},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		Logger:             pebbleLogger{db},
 		EventListener:      db.eventListener(),
