@@ -30,6 +30,9 @@ func timeoutFor(slot time.Duration) time.Duration { return max(timeoutSlots*slot
 
 // hedge asks peers in turn until one answers. It turns to the next as soon as one fails, or has
 // kept silent for a slot, but still listens to the silent: a slow link is no fault.
+//
+// An answer that is still flowing at its timeout is raced and not dropped. On a full line all would
+// be dropped, each nearly whole, and then asked for again for ever.
 func hedge[T any](
 	ctx context.Context, order []p2p.PeerID, slot time.Duration, ask func(context.Context, p2p.PeerID, *atomic.Int64) (T, error),
 ) answer[T] {
@@ -38,20 +41,21 @@ func hedge[T any](
 	order = order[:min(len(order), askedMax)]
 	answers := make(chan answer[T], len(order))
 	last := answer[T]{err: errNobody}
-	var arrived atomic.Int64
-	for asked, failed, flowing := 0, 0, false; failed < len(order); {
-		if asked < len(order) && !flowing {
-			go func(peer p2p.PeerID) {
-				ctx, cancel := context.WithTimeout(ctx, timeoutFor(slot))
-				defer cancel()
-				value, err := ask(ctx, peer, &arrived)
+	var questions []*question
+	for failed, flowing := 0, false; failed < len(order); {
+		if len(questions) < len(order) && !flowing {
+			peer, q := order[len(questions)], &question{askedAt: time.Now()}
+			var asking context.Context
+			asking, q.drop = context.WithCancel(ctx)
+			questions = append(questions, q)
+			go func() {
+				value, err := ask(asking, peer, &q.arrived)
 				answers <- answer[T]{value: value, from: peer, err: err}
-			}(order[asked])
-			asked++
+			}()
 		}
 		select {
 		case <-time.After(slot):
-			flowing = arrived.Swap(0) >= flowingBytes
+			flowing = review(questions, timeoutFor(slot))
 		case last = <-answers:
 			if last.err == nil {
 				return last
@@ -60,6 +64,25 @@ func hedge[T any](
 		}
 	}
 	return last
+}
+
+// A question is one peer's turn in a hedge.
+type question struct {
+	askedAt time.Time
+	arrived atomic.Int64 // Bytes, since the last review.
+	drop    context.CancelFunc
+}
+
+// review drops the answers that are overdue and have dried up, and reports whether one is flowing within its time.
+func review(questions []*question, timeout time.Duration) (flowing bool) {
+	for _, q := range questions {
+		moving, overdue := q.arrived.Swap(0) >= flowingBytes, time.Since(q.askedAt) >= timeout
+		if overdue && !moving {
+			q.drop()
+		}
+		flowing = flowing || moving && !overdue
+	}
+	return flowing
 }
 
 // leading lists a peer, and then the others that made these claims.

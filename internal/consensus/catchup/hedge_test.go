@@ -27,3 +27,32 @@ func TestASecondPeerIsAskedOnlyIfTheFirstAnswerIsNotFlowing(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOverdueAnswerIsKeptWhileItFlowsAndAnotherPeerIsAskedBesideIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		order      []p2p.PeerID
+		flowsSlots int
+		want       p2p.PeerID
+	}{
+		"on a full line":   {[]p2p.PeerID{"slow"}, 3 * timeoutSlots, "slow"},
+		"from a dripper":   {[]p2p.PeerID{"slow", "quick"}, 3 * timeoutSlots, "quick"},
+		"once it dries up": {[]p2p.PeerID{"slow"}, timeoutSlots + 1, ""},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			got := hedge(t.Context(), c.order, time.Second, func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) (p2p.PeerID, error) {
+				for i := 0; i < 3*timeoutSlots && peer == "slow"; i++ {
+					if time.Sleep(900 * time.Millisecond); ctx.Err() != nil {
+						return "", ctx.Err()
+					} else if i < c.flowsSlots {
+						arrived.Add(flowingBytes)
+					}
+				}
+				return peer, nil
+			})
+			if got.value != c.want {
+				t.Errorf("%s: the answer came from %q (%v)", name, string(got.value), got.err)
+			}
+			time.Sleep(time.Second)
+		})
+	}
+}

@@ -7,14 +7,17 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 )
 
 const (
-	// rangesInFlight hides the round trips of a slow link behind the checking of earlier ranges.
-	rangesInFlight = 8
+	// Ranges in flight hide the round trips of a long link behind the checking of earlier ones. On a
+	// narrow link they only share it, so there are no more than arrive within half of their timeout.
+	rangesInFlightMin = 2
+	rangesInFlightMax = 8
 	// rangeBytes is the size aimed at for one answer, and rangeFirst the count before any size is known.
 	rangeBytes = 1 << 20
 	rangeFirst = 24
@@ -32,7 +35,7 @@ func (s *Syncer) follow(ctx context.Context, lead claim) (err error) {
 	highest := max(min(view.TopHeight+1, lead.status.HeadHeight), lowest)
 	for _, from := range slices.Compact([]uint64{highest, max(highest, lowest+shallowFork) - shallowFork, lowest}) {
 		s.progress.begin(s.log, "beacon blocks", from-1, lead.status.HeadHeight)
-		pull := rangePull{Syncer: s, lead: lead, next: from, size: rangeFirst}
+		pull := rangePull{Syncer: s, lead: lead, next: from, size: rangeFirst, inFlight: rangesInFlightMin}
 		if err = pull.run(ctx); !errors.Is(err, errUnconnected) {
 			break
 		}
@@ -44,9 +47,10 @@ func (s *Syncer) follow(ctx context.Context, lead claim) (err error) {
 type rangePull struct {
 	*Syncer
 
-	lead claim
-	next uint64 // The first height not yet imported.
-	size int    // Blocks to ask for at once.
+	lead     claim
+	next     uint64 // The first height not yet imported.
+	size     int    // Blocks to ask for at once.
+	inFlight int    // Ranges to ask for at once.
 	// shunned have let this pass down, and are not asked again.
 	shunned []p2p.PeerID
 }
@@ -56,6 +60,7 @@ type order struct {
 	count   int
 	first   p2p.PeerID
 	answers chan answer[peers.Run]
+	took    time.Duration // Set before the answer is sent.
 }
 
 func (p *rangePull) run(ctx context.Context) error {
@@ -75,9 +80,9 @@ func (p *rangePull) pipeline(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	var queue []order
+	var queue []*order
 	for unordered, last := p.next, p.lead.status.HeadHeight; p.next <= last; queue = queue[1:] {
-		for len(queue) < rangesInFlight && unordered <= last {
+		for len(queue) < p.inFlight && unordered <= last {
 			count := min(uint64(p.size), last-unordered+1)
 			queue = append(queue, p.order(ctx, &tasks, unordered, int(count)))
 			unordered += count
@@ -85,6 +90,11 @@ func (p *rangePull) pipeline(ctx context.Context) error {
 		got := <-queue[0].answers
 		if got.err != nil {
 			return got.err
+		}
+		if queue[0].took < timeoutFor(p.slot)/2 {
+			p.inFlight = min(p.inFlight+1, rangesInFlightMax)
+		} else {
+			p.inFlight = max(p.inFlight-1, rangesInFlightMin)
 		}
 		if got.from != queue[0].first {
 			p.shunned = append(p.shunned, queue[0].first)
@@ -127,17 +137,20 @@ func (p *rangePull) sources(from uint64, count int) (order []p2p.PeerID) {
 	return order
 }
 
-func (p *rangePull) order(ctx context.Context, tasks *sync.WaitGroup, from uint64, count int) order {
+func (p *rangePull) order(ctx context.Context, tasks *sync.WaitGroup, from uint64, count int) *order {
 	sources := p.sources(from, count)
-	o := order{count: count, first: sources[0], answers: make(chan answer[peers.Run], 1)}
+	o := &order{count: count, first: sources[0], answers: make(chan answer[peers.Run], 1)}
 	tasks.Go(func() {
-		o.answers <- hedge(ctx, sources, p.slot, func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) (peers.Run, error) {
+		began := time.Now()
+		got := hedge(ctx, sources, p.slot, func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) (peers.Run, error) {
 			run, err := p.exchange.Range(ctx, peer, from, count, arrived)
 			if err == nil && len(run.Blocks) == 0 {
 				err = errLacks
 			}
 			return run, err
 		})
+		o.took = time.Since(began)
+		o.answers <- got
 	})
 	return o
 }

@@ -26,8 +26,8 @@ const (
 	surveyPatienceSlots = 8
 	// pollEverySlots is how often a node at the head asks one peer whether it has missed anything.
 	pollEverySlots = 4
-	// timeoutSlots is enough for the largest answer: a link that cannot bring it in that time could
-	// not keep up with full blocks either. timeoutMin serves networks with very short slots.
+	// timeoutSlots is enough for the largest answer on a line that it has to itself.
+	// timeoutMin serves networks with very short slots.
 	timeoutSlots = 5
 	timeoutMin   = 3 * time.Second
 )
