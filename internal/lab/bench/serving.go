@@ -25,11 +25,12 @@ const (
 	linkBitsPerSecond = 20e6
 	linkDelay         = 100 * time.Millisecond
 	// warmUpSlots let a start's own work end before any vote is timed.
-	warmUpSlots = 5
+	warmUpSlots = 2
 )
 
 // ServingResult is what serving a snapshot did to a node's votes. Its quiet slots are half before
-// those in which it served and half after, so that a drift in the machine's speed cancels out.
+// those in which it served and half after, so that a drift in the machine's speed cancels out. In
+// them nodes at the head stand in for the takers, since any peer costs something.
 type ServingResult struct {
 	Takers int `json:"takers"`
 	// MbitPerSecond of accounts reached the takers together, from it and its one peer.
@@ -70,14 +71,14 @@ func (t *trial) layOutServing(ctx context.Context, dir string, proxies *sync.Wai
 		i, known := nodeAt[address]
 		return i, known
 	})
-	links.Limit(2+t.Takers, linkBitsPerSecond)
+	links.Limit(2+2*t.Takers, linkBitsPerSecond)
 	var serves []func()
 	defer func() {
 		for _, serve := range serves { // Only now is nodeAt complete.
 			proxies.Go(serve)
 		}
 	}()
-	for i := range 2 + t.Takers {
+	for i := range 2 + 2*t.Takers {
 		n, err := newNode(t.program, filepath.Join(dir, fmt.Sprint("node", i)), &t.ports, all[:min(i, 2)])
 		if err != nil {
 			return err
@@ -91,14 +92,14 @@ func (t *trial) layOutServing(ctx context.Context, dir string, proxies *sync.Wai
 			n.p2p(part).Proxy, nodeAt[n.p2p(part).Listen] = listener.Addr().String(), i
 			serves = append(serves, func() { _ = links.Serve(ctx, listener, i, layer) }) // Its node would never be served.
 		}
-		if n.settings.Engine.SnapshotBeyond = 1; t.Uncapped {
+		if t.Uncapped {
 			n.settings.Engine.ServeMbitS = 0
 		}
 		if err := t.furnishServing(n, i); err != nil {
 			return err
 		}
 	}
-	t.peers, t.subject, t.takers = all[:1], all[1], all[2:]
+	t.peers, t.subject, t.takers, t.followers = all[:1], all[1], all[2:2+t.Takers], all[2+t.Takers:]
 	t.subject.cores, t.result.Cores = serverCores, serverCores
 	return nil
 }
@@ -109,6 +110,10 @@ func (t *trial) furnishServing(n *node, index int) error {
 	if index < 2 {
 		return n.furnish(file, t.current, keys[index*len(keys)/2:(index+1)*len(keys)/2])
 	}
+	if index >= 2+t.Takers {
+		return n.furnish(file, t.current, nil)
+	}
+	n.settings.Engine.SnapshotBeyond = 1
 	return errors.Join(n.furnish(file, "", nil), disk.Clone(nil, t.old.DataDir(home.EnginePart), n.home.DataDir(home.EnginePart)))
 }
 
@@ -126,35 +131,61 @@ func (t *trial) watchFor(ctx context.Context, slots int) spell {
 	return spell{from, time.Now(), after - before}
 }
 
+// inCompany times some slots, once ready holds of nodes that run only meanwhile.
+func (t *trial) inCompany(ctx context.Context, nodes []*node, slots int, ready func() bool, ended func() error) (spell, error) {
+	for _, n := range nodes {
+		if err := n.start(ctx); err != nil {
+			return spell{}, err
+		}
+		defer n.kill()
+	}
+	for !ready() {
+		if !observe.Sleep(ctx, pollEvery) || slices.ContainsFunc(t.nodes(), (*node).hasEnded) {
+			return spell{}, errors.Join(errors.New("a process has ended, or the nodes never got ready"), ctx.Err())
+		}
+	}
+	timed := t.watchFor(ctx, slots)
+	return timed, errors.Join(ended(), ctx.Err())
+}
+
+func (t *trial) quietSpell(ctx context.Context) (spell, error) {
+	var atHeadSince time.Time
+	return t.inCompany(ctx, t.followers, t.Slots/2, func() bool {
+		for _, n := range t.followers {
+			if status, err := n.Status(ctx); err != nil || status.Syncing || atHeadSince.IsZero() {
+				atHeadSince = time.Now()
+			}
+		}
+		return time.Since(atHeadSince) > warmUpSlots*blockTimeMs*time.Millisecond
+	}, func() error { return nil })
+}
+
 func (t *trial) serving(ctx context.Context) error {
 	if err := t.subject.start(ctx); err != nil {
 		return err
 	}
-	if err := t.startPeers(ctx, warmUpSlots); err != nil {
+	if err := t.startPeers(ctx, 2); err != nil {
 		return err
 	}
-	before := t.watchFor(ctx, t.Slots/2)
-	for _, taker := range t.takers {
-		if err := taker.start(ctx); err != nil {
-			return err
-		}
-	}
-	first, err := t.sharesTaken(ctx)
-	for ; err != nil && observe.Sleep(ctx, pollEvery) && !slices.ContainsFunc(t.takers, (*node).hasEnded); first, err = t.sharesTaken(ctx) {
-	}
+	before, err := t.quietSpell(ctx)
 	if err != nil {
 		return err
 	}
-	during := t.watchFor(ctx, t.Slots)
-	last, err := t.sharesTaken(ctx)
+	var first, last float64
+	during, err := t.inCompany(ctx, t.takers, t.Slots, func() bool {
+		first, err = t.sharesTaken(ctx)
+		return err == nil
+	}, func() error {
+		last, err = t.sharesTaken(ctx)
+		return err
+	})
 	if err != nil {
-		return fmt.Errorf("%w; if it has finished, ask for a larger state or fewer slots", err)
+		return fmt.Errorf("%w; if a taker has finished, ask for a larger state or fewer slots", err)
 	}
-	for _, taker := range t.takers {
-		taker.kill()
+	after, err := t.quietSpell(ctx)
+	if err != nil {
+		return err
 	}
-	t.watchFor(ctx, 2)
-	after := t.watchFor(ctx, t.Slots/2)
 	t.watchFor(ctx, 1) // For the votes of the last slot.
 
 	t.result.Seconds = during.until.Sub(during.from).Seconds()

@@ -32,11 +32,11 @@ const (
 // the node that comes back.
 type trial struct {
 	*stage
-	peers   []*node
-	subject *node
-	takers  []*node
-	ports   ports.Claim
-	result  CatchupResult
+	peers             []*node
+	subject           *node
+	takers, followers []*node // Only in [Serving].
+	ports             ports.Claim
+	result            CatchupResult
 }
 
 func (s *stage) try(ctx context.Context, c Case, dir string) (result CatchupResult, err error) {
@@ -101,7 +101,7 @@ func (t *trial) layOut(dir string) (err error) {
 }
 
 func (t *trial) nodes() []*node {
-	return slices.DeleteFunc(append(slices.Concat(t.peers, t.takers), t.subject), func(n *node) bool { return n == nil })
+	return slices.DeleteFunc(append(slices.Concat(t.peers, t.takers, t.followers), t.subject), func(n *node) bool { return n == nil })
 }
 
 func (t *trial) killAll() {
