@@ -17,6 +17,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [pool-fairness](pool-fairness.md): fair between payers, without a cap on any.
 - [waits](waits.md): holding thousands of HTTP calls until finality.
 - [catching-up](catching-up.md): fetching backwards from a hash, and the target that it misses.
+- [coming-back](coming-back.md): why five engines took 90 s, and what a narrow link does to catching up.
 
 ## Consensus and the handoff
 - [consensus-core](consensus-core.md): what the rules left open.

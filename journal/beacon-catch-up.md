@@ -32,6 +32,7 @@ quicker road above.
 **Whom to follow.** A random peer among those that claim to be ahead, because the best claim is free
 to make. Our first version asked only peers that agreed with that one, so a staller claiming a head
 of its own held the node for a whole 15 s timeout. Now any peer with blocks that high is asked after
-a slot of silence, and the timeout is five slots. A checkpoint must be above every block that we
+a slot of silence, and the timeout is five slots
+(which [a narrow link](coming-back.md#a-narrow-link) later showed to be wrong for an answer that is still arriving). A checkpoint must be above every block that we
 hold, since taking one counts as a start under rule 12 and would otherwise let a peer silence our
 validators at will.

@@ -26,7 +26,8 @@ engine on a devnet do both showed that a snapshot could run on after the replay 
 soon as the chain stops wanting it, and its half-built state is deleted.
 
 **Serving.** A fixed rate would be too slow for a fast machine and too fast for a quarter of a core. Resting as long as
-each chunk took scales by itself, and holds serving to half a core. Votes are in another process.
+each chunk took scales by itself, and holds serving to half a core. Votes are in another process. (They share
+its uplink, though, so there is now a fixed rate as well: see [coming-back.md](coming-back.md).)
 
 ## On 2 GB of state
 

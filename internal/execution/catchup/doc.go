@@ -24,5 +24,7 @@
 //   - A peer that lies is banned, and one that stalls or leaves is worked around.
 //   - Blocks and chunks in memory are bounded however far behind the node is, and
 //     what has been stored is not fetched again after a crash.
-//   - Serving snapshots takes half of one core at most.
+//   - A snapshot is never taken on a peer's word alone, and one that is begun is kept
+//     for as long as any peer serves it.
+//   - Serving snapshots takes half of one core at most, and the host paces what is sent.
 package catchup
