@@ -23,7 +23,7 @@ func (c *Chain) execute(on branch, record *archive.Record, contents Contents) (*
 	if err := c.checkHistoryHeld(on); err != nil {
 		return nil, err
 	}
-	if err := c.checkAgainstHistory(on, contents); err != nil {
+	if err := c.checkAgainstHistory(on, contents, c.replayGuard(on)); err != nil {
 		return nil, c.refuse(ErrInvalid, &record.Header, err)
 	}
 	view, err := apply.Block(on.last.view, contents.Block, c.genesis.MinFee)
@@ -50,7 +50,7 @@ func (c *Chain) checkHistoryHeld(on branch) error {
 // holdsSince reports whether every linked block from that time on is indexed.
 func (c *Chain) holdsSince(timeMs uint64) bool { return c.meta.From <= 1 || c.meta.FromMs <= timeMs }
 
-func (c *Chain) checkAgainstHistory(on branch, contents Contents) error {
+func (c *Chain) checkAgainstHistory(on branch, contents Contents, included guard) error {
 	header, body := &contents.Block.Header, &contents.Block.Body
 	if header.AncestorsRoot != on.last.ancestors.Root() {
 		return errors.New("its ancestors root is not that of its chain")
@@ -61,7 +61,6 @@ func (c *Chain) checkAgainstHistory(on branch, contents Contents) error {
 			return fmt.Errorf("it must hand over the next %d stake requests, and leave the cursor at %v", len(requests), cursor)
 		}
 	}
-	included := c.replayGuard(on)
 	return inShares(runtime.GOMAXPROCS(0), len(contents.IDs), func(from, to int) error {
 		for i := from; i < to; i++ {
 			if included(contents.IDs[i], body.Transfers[i].ExpiresAtMs) {
@@ -72,8 +71,10 @@ func (c *Chain) checkAgainstHistory(on branch, contents Contents) error {
 	})
 }
 
-// replayGuard returns a test, safe for concurrent use, of whether a branch has included a transfer.
-func (c *Chain) replayGuard(on branch) func(id wire.Hash, expiresAtMs uint64) bool {
+// A guard reports whether some chain has included a transfer. It is safe for concurrent use.
+type guard func(id wire.Hash, expiresAtMs uint64) bool
+
+func (c *Chain) replayGuard(on branch) guard {
 	sets := make([]map[wire.Hash]struct{}, len(on.side))
 	for i, n := range on.side {
 		sets[i] = n.effects.ids()
@@ -116,6 +117,9 @@ func (c *Chain) nextRequests(on branch) ([]ledger.StakeRequest, ledger.StakeCurs
 	from := c.cursorAfter(&on.last.Header)
 	queue := c.archive.Requests(from, on.fork.Header.Height, ledger.RequestsMax+1)
 	for _, n := range on.side {
+		if n.Header.Height < from.Height {
+			continue
+		}
 		for _, request := range archive.RequestsIn(n.effects.Block) {
 			if at := request.At; at.Height > from.Height || at.Height == from.Height && at.Index >= from.Index {
 				queue = append(queue, request)

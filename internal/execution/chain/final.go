@@ -10,12 +10,13 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/execution/apply"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // A run costs the memory of the fullest block, and no more.
 const (
 	runTransfersMax = ledger.TransfersMax
-	runBlocksMax    = 128
+	runBlocksMax    = 64
 )
 
 // ErrNotAChain refuses blocks that were passed as one chain, and are not.
@@ -126,6 +127,9 @@ func (c *Chain) branchOf(run []*Checked) (branch, error) {
 	}
 	c.archive.PrepareFind(parent.Header.TimeMs)
 	on := c.tipBranch()
+	// One set for the run, where a branch would search one for each of its blocks.
+	linked, inRun := c.replayGuard(on), map[wire.Hash]bool{}
+	included := func(id wire.Hash, expiresAtMs uint64) bool { return inRun[id] || linked(id, expiresAtMs) }
 	for _, checked := range run {
 		record := childRecord(on.last.Record, &checked.Block.Header, checked.Hash)
 		record.Validated = true
@@ -136,8 +140,11 @@ func (c *Chain) branchOf(run []*Checked) (branch, error) {
 		if err := errors.Join(ruledOut, c.checkSuccession(&on.last.Header, &record.Header), c.checkHistoryHeld(on)); err != nil {
 			return on, err
 		}
-		if err := c.checkAgainstHistory(on, checked.Contents); err != nil {
+		if err := c.checkAgainstHistory(on, checked.Contents, included); err != nil {
 			return on, err
+		}
+		for _, id := range checked.IDs {
+			inRun[id] = true
 		}
 		on.last = on.last.child(record, checked.Contents, nil, nil)
 		on.side = append(on.side, on.last)

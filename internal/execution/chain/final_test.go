@@ -39,6 +39,9 @@ func newBacklog(t *testing.T, payloads int) *backlog {
 		request := chain.BuildRequest{
 			Kind: ledger.KindStaked, Parent: parent.Hash(), TimeMs: parent.TimeMs + chaintest.SlotMs, FeeAccount: b.net.Address(i % 3),
 		}
+		if i%6 == 2 {
+			request.Candidates = []ledger.Transfer{b.net.Pay(2, request.FeeAccount, 1)}
+		}
 		for range random.IntN(8) {
 			payees := []ledger.Address{b.net.Address(random.IntN(chaintest.Payers)), {byte(random.IntN(40))}, ledger.StakingAccount}
 			amounts := []ledger.Amount{1, 1, 700, 5 * chaintest.Funds}
@@ -101,7 +104,7 @@ func historyRows(t *testing.T, node *chaintest.Node) map[string]string {
 
 func TestRunsOfFinalizedBlocksLeaveTheSameHistoryAsSingleBlocks(t *testing.T) {
 	b := newBacklog(t, 150)
-	for size, wantCommits := range map[int]int{2: 77, 7: 25, 1000: 5} {
+	for size, wantCommits := range map[int]int{2: 77, 7: 25, 1000: 6} {
 		var commits int
 		var signatures atomic.Int64
 		node := b.node(snapshotsEvery(4), func(c *chain.Config) {
@@ -138,10 +141,11 @@ func TestAFinalizedBlockThatBreaksARuleGetsTheVerdictThatItWouldHaveAlone(t *tes
 			body.Transfers, body.Outcomes = append(body.Transfers, transfer), append(body.Outcomes, outcome)
 		})
 	}
-	// The maker of the last block pays itself, which leaves the root as it is.
-	harmless := b.net.Pay(11%3, b.net.Address(11%3), 1)
-	expired := b.net.Sign(11%3, ledger.Transfer{Payee: harmless.Payee, Amount: 1, Fee: 1, ExpiresAtMs: chaintest.GenesisMs})
-	inRun := good[slices.IndexFunc(good, func(block *ledger.Block) bool { return block.Header.Height > 5 && block.Header.TransferCount > 0 })]
+	// In each of these the last block's maker pays itself, so the root cannot give the fault away.
+	const maker = 2
+	beforeRun, inRun := b.blocks[5].Body.Transfers[0], b.blocks[11].Body.Transfers[0]
+	harmless := b.net.Pay(maker, b.net.Address(maker), 1)
+	expired := b.net.Sign(maker, ledger.Transfer{Payee: harmless.Payee, Amount: 1, Fee: 1, ExpiresAtMs: chaintest.GenesisMs})
 	for reason, change := range map[string]func(*ledger.Block){
 		"the state root is":       func(block *ledger.Block) { block.Header.StateRoot[0]++ },
 		"ancestors root":          func(block *ledger.Block) { block.Header.AncestorsRoot[0]++ },
@@ -150,9 +154,11 @@ func TestAFinalizedBlockThatBreaksARuleGetsTheVerdictThatItWouldHaveAlone(t *tes
 		"stake requests":          func(block *ledger.Block) { block.Header.StakeCursor.Index++ },
 		"says otherwise":          adding(harmless, ledger.Declined),
 		"expired":                 adding(expired, ledger.Applied),
-		"already in its chain":    adding(inRun.Body.Transfers[0], inRun.Body.Outcomes[0]),
+		"already in its chain":    adding(inRun, ledger.Applied),
+		"is already in":           adding(beforeRun, ledger.Applied),
 	} {
 		node, bad := b.node(), chaintest.Altered(last, change)
+		takeFinal(t, node, good[:6])
 		taken, err := node.ImportFinal(t.Context(), append(slices.Clone(good), bad))
 		wantError(t, err, chain.ErrInvalid)
 		if taken != len(good) || !strings.Contains(err.Error(), reason) || node.Has(bad.Header.Hash()) {
