@@ -10,7 +10,7 @@ import (
 // StoreConfig is how an engine opens its store. The benchmarks use it too, so that they
 // measure what a node runs. The caller adds the file system and the logger.
 func StoreConfig(dir string) disk.Config {
-	return disk.Config{Dir: dir, Format: Format, MemtableBytes: 8 << 20}
+	return disk.Config{Dir: dir, Format: Format, MemtableBytes: 16 << 20}
 }
 
 // Audit recomputes the newest state here from all of its accounts. The chain moves on meanwhile.

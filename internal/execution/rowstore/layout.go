@@ -12,6 +12,9 @@ const (
 	Shards    = 1 << ShardBits
 )
 
+// guessStepRows is the first step away from a guess that has missed.
+const guessStepRows = 8
+
 // Layout describes a kind of row: a key, and then a value. A value of all zeros removes its key.
 // Wherever this package takes or gives rows, they are end to end, with strictly rising keys.
 type Layout struct {
@@ -53,9 +56,24 @@ func (l Layout) through(rows, key []byte) int {
 	return l.RowBytes * (low + sort.Search(min(high, count)-low, func(i int) bool { return above(low + i) }))
 }
 
-// between returns the rows whose keys are from first to last.
+// between returns the rows whose keys are from first to last. Its search spreads from a guess, since
+// each step of a bisection would miss the processor's caches.
 func (l Layout) between(rows, first, last []byte) []byte {
-	rows = rows[l.RowBytes*sort.Search(l.count(rows), func(i int) bool { return bytes.Compare(l.key(rows, i), first) >= 0 }):]
+	if len(rows) == 0 {
+		return nil
+	}
+	count := l.count(rows)
+	reached := func(i int) bool { return bytes.Compare(l.key(rows, i), first) >= 0 }
+	start, end := position(l.key(rows, 0)), position(l.lastKey(rows))
+	low := int(float64(min(max(position(first), start), end)-start) / (float64(end-start) + 1) * float64(count-1))
+	high := low
+	for step := guessStepRows; low > 0 && reached(low); step *= 2 {
+		low, high = max(low-step, 0), low
+	}
+	for step := guessStepRows; high < count && !reached(high); step *= 2 {
+		low, high = high, min(high+step, count)
+	}
+	rows = rows[l.RowBytes*(low+sort.Search(high-low, func(i int) bool { return reached(low + i) })):]
 	return rows[:l.through(rows, last)]
 }
 

@@ -17,6 +17,8 @@ import (
 const (
 	// commitBytesMin is what a small commit counts for, which bounds how many a start must replay.
 	commitBytesMin = 1 << 10
+	// forkBytesMin is the least commit that is worth a goroutine.
+	forkBytesMin = 16 << 10
 	// stallLogs is how many times its limit the log may reach before commits wait for a flush.
 	stallLogs = 3
 )
@@ -104,12 +106,12 @@ func (s *Store) replay(key, value []byte) error {
 		return s.db.Corrupt(errors.Join(fmt.Errorf("the log of rows is broken at %x", key), err))
 	}
 	s.sequence = binary.BigEndian.Uint64(key)
-	s.apply(changes, len(value))
+	s.advance(s.Version().with(changes), len(value))
 	return nil
 }
 
-func (s *Store) apply(changes [][]byte, bytes int) {
-	s.version.Store(s.Version().with(changes))
+func (s *Store) advance(next *Version, bytes int) {
+	s.version.Store(next)
 	s.sequence++
 	s.logBytes += max(bytes, commitBytesMin)
 }
@@ -132,16 +134,25 @@ func (s *Store) Commit(batch *pebble.Batch, changes [][]byte) error {
 		return s.failure
 	}
 	value := encodeChanges(changes)
-	empty := len(value) == lengthBytes*len(changes)
-	if !empty {
-		if err := batch.Set(s.logKey(s.sequence), value, nil); err != nil {
-			return err
-		}
+	if len(value) == lengthBytes*len(changes) {
+		return s.db.Explain(batch.Commit(pebble.NoSync))
 	}
-	if err := batch.Commit(pebble.NoSync); err != nil || empty {
+	if err := batch.Set(s.logKey(s.sequence), value, nil); err != nil {
+		return err
+	}
+	// Everything else waits for a commit, so its two halves run side by side.
+	next := make(chan *Version, 1)
+	if merge := func() { next <- s.Version().with(changes) }; len(value) >= forkBytesMin {
+		go merge()
+	} else {
+		merge()
+	}
+	err := batch.Commit(pebble.NoSync)
+	version := <-next
+	if err != nil {
 		return s.db.Explain(err)
 	}
-	if s.apply(changes, len(value)); !s.flushing && s.logBytes >= s.config.LogBytes {
+	if s.advance(version, len(value)); !s.flushing && s.logBytes >= s.config.LogBytes {
 		s.startFlush()
 	}
 	return nil

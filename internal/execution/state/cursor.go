@@ -16,8 +16,8 @@ const (
 	// shareItemsMin is the least work that is worth a cursor and a goroutine.
 	shareItemsMin = 128
 	// sharesMax does not follow the number of processors. A cold disk wants several reads
-	// in flight even from one.
-	sharesMax = 8
+	// in flight even from one, and small shares leave no processor waiting long for the last.
+	sharesMax = 16
 )
 
 // source is one state: the disk as it was at some moment, and the steps from there. Commits neither
@@ -39,13 +39,15 @@ type cursor struct {
 	// bands holds the last that was read at each level.
 	bands []*band
 
+	// The rest is memory that is used again.
 	buffer     rowstore.Buffer
+	hash       leafHash
 	key, parts []byte
-	spare      rows
-	last       leaf
+	all, spare rows
+	path       [][2]Summary
 }
 
-var cursors = sync.Pool{New: func() any { return new(cursor) }}
+var cursors = sync.Pool{New: func() any { return &cursor{hash: newLeafHash()} }}
 
 // read runs use on a cursor, and returns the first failure that it met.
 func (s source) read(use func(*cursor)) error {
@@ -147,28 +149,29 @@ func (c *cursor) halves(at Subtree, summary Summary) [2]Summary {
 	return b.halves(at)
 }
 
-// leaf is what reading one account found.
-type leaf struct {
-	at      Subtree
-	summary Summary
+// place is where in the tree an address belongs.
+type place struct {
+	tip Summary
 	// path holds the halves of each branch from the tip down to the leaf.
-	path [][2]Summary
-	rows rows
+	path    [][2]Summary
+	at      Subtree // The leaf.
+	summary Summary
 }
 
-// find returns the leaf in which an address belongs, but for its rows. It uses the memory of path.
-func (c *cursor) find(address ledger.Address, path [][2]Summary) leaf {
-	found := leaf{at: subtreeOf(address, residentDepth), path: path[:0]}
-	for found.summary = c.top.lookup(found.at); !isLeaf(found.at, found.summary.Accounts); {
+// find returns a place whose path lasts until the next call.
+func (c *cursor) find(address ledger.Address) place {
+	found := place{at: subtreeOf(address, residentDepth), path: c.path[:0]}
+	found.tip = c.top.lookup(found.at)
+	for found.summary = found.tip; !isLeaf(found.at, found.summary.Accounts); {
 		halves, side := c.halves(found.at, found.summary), sideOf(address[:], found.at.Depth)
 		found.at, found.summary, found.path = found.at.child(side), halves[side], append(found.path, halves)
 	}
+	c.path = found.path
 	return found
 }
 
 func (c *cursor) balance(address ledger.Address) ledger.Amount {
-	found := c.find(address, c.last.path)
-	found.rows = c.rows(c.last.rows, found.at, found.summary)
-	c.last = found
-	return found.rows.balanceOf(address)
+	found := c.find(address)
+	c.all = c.rows(c.all, found.at, found.summary)
+	return c.all.balanceOf(address)
 }

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// draftLeavesMax keeps the leaves of the fullest block, which take about 50 MB.
+	// draftLeavesMax keeps the leaves of the fullest block, which take about 45 MB.
 	draftLeavesMax = 2*ledger.TransfersMax + 1
 	// keptPathMax leaves out those deep in a stuffed bucket, whose paths are larger than they are.
 	keptPathMax = pageBits + 2*bandBits
@@ -78,32 +78,26 @@ func (d *Draft) Prefetch(addresses []ledger.Address) (err error) {
 // fetch fills in the balances of sorted accounts, and their leaves if asked to keep them.
 func (c *cursor) fetch(accounts []account, memory *arena, keep bool) {
 	var (
-		kept    []leaf
-		current *leaf
-		keeping bool
-		passing leaf // The last that was not kept, whose memory is used again.
+		leaves []leaf
+		found  place
+		kept   *leaf
 	)
 	if keep {
-		kept = make([]leaf, 0, len(accounts))
+		leaves = make([]leaf, 0, len(accounts))
 	}
 	for i := range accounts {
 		account := &accounts[i]
-		if current == nil || subtreeOf(account.Address, current.at.Depth) != current.at {
-			found := c.find(account.Address, passing.path)
-			if passing.path, keeping = found.path, keep && len(found.path) <= keptPathMax; keeping {
-				found.path = slices.Clone(found.path)
-				found.rows = c.rows(memory.take(int(found.summary.Accounts)*rowBytes), found.at, found.summary)
-				kept = append(kept, found)
-				current = &kept[len(kept)-1]
+		if i == 0 || subtreeOf(account.Address, found.at.Depth) != found.at {
+			if found, kept = c.find(account.Address), nil; keep && len(found.path) <= keptPathMax {
+				leaves = append(leaves, c.readLeaf(&found, account.Address, memory))
+				kept = &leaves[len(leaves)-1]
+				kept.path = slices.Clone(found.path)
 			} else {
-				found.rows = c.rows(passing.rows, found.at, found.summary)
-				passing, current = found, &passing
+				c.all = c.rows(c.all, found.at, found.summary)
 			}
 		}
-		account.Before = current.rows.balanceOf(account.Address)
-		if account.After = account.Before; keeping {
-			account.leaf = current
-		}
+		account.Before = c.all.balanceOf(account.Address)
+		account.After, account.leaf = account.Before, kept
 	}
 }
 

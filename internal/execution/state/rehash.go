@@ -23,7 +23,12 @@ func rehash(from source, changes []Change, leaves []*leaf) (*delta, error) {
 		h := hasher{cursor: c, buckets: room[starts[first]:starts[first]:starts[end]]}
 		for i := first; i < end; i++ {
 			at := subtreeOf(changes[starts[i]].Address, residentDepth)
-			before := c.top.lookup(at)
+			var before Summary
+			if kept := leaves[starts[i]]; kept != nil {
+				before = kept.tip
+			} else {
+				before = c.top.lookup(at)
+			}
 			tips[i] = tipChange{tipOf(at.Prefix[:]), before, h.update(at, before, changes[starts[i]:starts[i+1]], leaves[starts[i]:starts[i+1]])}
 		}
 		buckets[share], parts[share] = h.buckets, h.parts
@@ -86,10 +91,12 @@ func (h *hasher) note(at Subtree, before, after Summary) {
 
 // rebuild hashes a subtree that was a leaf, or is becoming one, from its rows. kept may be nil.
 func (h *hasher) rebuild(at Subtree, before Summary, changes []Change, kept *leaf) Summary {
-	if kept == nil {
-		h.old = h.cursor.rows(h.old, at, before)
-		kept = &leaf{rows: h.old}
+	if kept != nil {
+		if after, whole := h.cursor.rehashLeaf(kept, changes); whole {
+			return after
+		}
 	}
-	h.new = kept.rows.patch(h.new[:0], changes, false)
+	h.old = h.cursor.rows(h.old, at, before)
+	h.new = h.old.patch(h.new[:0], changes, false)
 	return summarize(at, h.new, func(part Subtree, after Summary) { h.note(part, Summary{}, after) })
 }

@@ -218,16 +218,16 @@ func TestWrongRowsAreFoundByEveryReader(t *testing.T) {
 		changes[kind] = content
 		return changes
 	}
-	for name, wrong := range map[string]func(at leaf) [][]byte{
-		"changed account": func(leaf) [][]byte { return row(kindAccount, rows{}.append(victim, 1)) },
-		"missing account": func(leaf) [][]byte { return row(kindAccount, rows{}.append(victim, 0)) },
-		"added account":   func(at leaf) [][]byte { return row(kindAccount, rows{}.append(at.at.Prefix, 1)) },
-		"changed part":    func(at leaf) [][]byte { return row(kindPart, appendPartRow(nil, &at.at, Summary{Accounts: 1})) },
-		"missing part":    func(at leaf) [][]byte { return row(kindPart, appendPartRow(nil, &at.at, Summary{})) },
-		"added part": func(at leaf) [][]byte {
+	for name, wrong := range map[string]func(at place) [][]byte{
+		"changed account": func(place) [][]byte { return row(kindAccount, rows{}.append(victim, 1)) },
+		"missing account": func(place) [][]byte { return row(kindAccount, rows{}.append(victim, 0)) },
+		"added account":   func(at place) [][]byte { return row(kindAccount, rows{}.append(at.at.Prefix, 1)) },
+		"changed part":    func(at place) [][]byte { return row(kindPart, appendPartRow(nil, &at.at, Summary{Accounts: 1})) },
+		"missing part":    func(at place) [][]byte { return row(kindPart, appendPartRow(nil, &at.at, Summary{})) },
+		"added part": func(at place) [][]byte {
 			return row(kindPart, appendPartRow(nil, new(at.at.child(1)), at.summary))
 		},
-		"missing bucket": func(leaf) [][]byte {
+		"missing bucket": func(place) [][]byte {
 			return row(kindBucket, appendBucketRow(nil, new(subtreeOf(victim, bucketDepth)), Summary{}))
 		},
 	} {
@@ -238,7 +238,7 @@ func TestWrongRowsAreFoundByEveryReader(t *testing.T) {
 		from, err := view.source(store.tree)
 		must(t, err)
 		must(t, from.read(func(c *cursor) {
-			must(t, store.slots[store.slot].Commit(store.db.NewBatch(), wrong(c.find(victim, nil))))
+			must(t, store.slots[store.slot].Commit(store.db.NewBatch(), wrong(c.find(victim))))
 		}))
 
 		_, auditErr := view.Audit(context.Background())

@@ -97,8 +97,10 @@ func (db *DB) pebbleOptions() *pebble.Options {
 		MemTableSize: uint64(db.config.MemtableBytes),
 		// A slow disk should delay flushes for a while before it delays votes.
 		MemTableStopWritesThreshold: 3,
-		L0StopWritesThreshold:       24,
-		MaxOpenFiles:                4096,
+		// Level 0 is compacted at four layers and not two, which halves the rewriting of random keys.
+		L0CompactionThreshold: 8,
+		L0StopWritesThreshold: 24,
+		MaxOpenFiles:          4096,
 	}
 	// Compactions set off by reads would rewrite tables that clones share.
 	options.Experimental.ReadSamplingMultiplier = -1
