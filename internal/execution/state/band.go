@@ -61,9 +61,6 @@ func (b *band) fill(node int, depth uint16, parts []byte) (sound bool) {
 // readBuckets fills b from the disk and the steps, and checks it against the summary of its root, a tip.
 func (c *cursor) readBuckets(b *band, root Subtree, summary Summary) {
 	buckets, tip := (*page)(b.nodes[pageWidth:]), tipOf(root.Prefix[:])
-	if b.root = root; summary.Accounts >= cachedAccountsMin && c.cache.get(tip, buckets) && b.sumBuckets() == summary {
-		return
-	}
 	*buckets = page{}
 	c.key = append(c.key[:0], root.Prefix[0], root.Prefix[1], 0x00, root.Prefix[0], root.Prefix[1], 0xFF)
 	c.parts = c.read(c.parts[:0], kindBucket, c.key[:bucketKeyBytes], c.key[bucketKeyBytes:])
@@ -76,17 +73,12 @@ func (c *cursor) readBuckets(b *band, root Subtree, summary Summary) {
 			buckets[placeOf(&s.buckets[i].at, residentDepth)] = s.buckets[i].result(s.undo)
 		}
 	}
-	if b.sumBuckets() != summary {
-		c.corrupt("the buckets of subtree %s do not make its summary, %v", root, summary)
-	}
-	c.cache.put(tip, summary, buckets)
-}
-
-func (b *band) sumBuckets() Summary {
 	for node := pageWidth - 1; node > 0; node-- {
 		b.nodes[node] = join(b.nodes[2*node], b.nodes[2*node+1])
 	}
-	return b.nodes[1]
+	if b.root = root; b.nodes[1] != summary {
+		c.corrupt("the buckets of subtree %s do not make its summary, %v", root, summary)
+	}
 }
 
 // readParts is readBuckets for a later band.

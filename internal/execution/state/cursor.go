@@ -27,7 +27,6 @@ type source struct {
 	disk  *rowstore.Version
 	steps []step
 	top   *tree
-	cache *bucketCache
 }
 
 // cursor reads a source, on one goroutine. It checks each leaf and band against the hash above it,

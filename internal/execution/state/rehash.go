@@ -83,7 +83,6 @@ func (h *hasher) note(at Subtree, before, after Summary) {
 	switch {
 	case at.Depth < bucketDepth || before == after:
 	case at.Depth == bucketDepth:
-		h.cursor.cache.update(&at, after)
 		h.buckets = append(h.buckets, summaryChange{at, before, after})
 	default:
 		h.parts = append(h.parts, summaryChange{at, before, after})

@@ -34,7 +34,6 @@ type Store struct {
 	// recentTrees spares a view the work of deriving its tree from the committed
 	// one. Views do not hold their trees, or each old block would pin megabytes.
 	recentTrees *lru.Cache[wire.Hash, *tree]
-	buckets     bucketCache
 	slots       map[slot]*rowstore.Store
 
 	// mu guards the following fields, every link, and which state the disk holds.
@@ -100,7 +99,7 @@ func (s *Store) loadTree(in slot) (*tree, error) {
 	group.SetLimit(sharesMax)
 	for shard := range shards {
 		group.Go(func() (err error) {
-			shards[shard], err = s.sumBuckets(version.Scan(kindBucket, shard))
+			shards[shard], err = sumBuckets(version.Scan(kindBucket, shard))
 			return err
 		})
 	}
@@ -109,14 +108,11 @@ func (s *Store) loadTree(in slot) (*tree, error) {
 }
 
 // sumBuckets returns the tips that have any of those buckets.
-func (s *Store) sumBuckets(rows rowstore.Stream) (tips []tipChange, err error) {
+func sumBuckets(rows rowstore.Stream) (tips []tipChange, err error) {
 	var buckets page // Of the last tip.
 	sum := func() {
 		if len(tips) > 0 {
-			last := &tips[len(tips)-1]
-			last.after = fold(buckets[:])
-			s.buckets.put(last.tip, last.after, &buckets)
-			buckets = page{}
+			tips[len(tips)-1].after, buckets = fold(buckets[:]), page{}
 		}
 	}
 	err = rows.Each(func(piece []byte) error {

@@ -37,7 +37,7 @@ func (v *View) Balance(address ledger.Address) (ledger.Amount, error) {
 	s := v.store
 	s.mu.RLock()
 	steps, err := v.steps()
-	committed := source{db: s.db, disk: s.slots[s.slot].Version(), top: s.tree, cache: &s.buckets}
+	committed := source{db: s.db, disk: s.slots[s.slot].Version(), top: s.tree}
 	s.mu.RUnlock()
 	if err != nil {
 		return 0, err
@@ -83,7 +83,7 @@ func (v *View) source(top *tree) (source, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	steps, err := v.steps()
-	return source{db: s.db, disk: s.slots[s.slot].Version(), steps: steps, top: top, cache: &s.buckets}, err
+	return source{db: s.db, disk: s.slots[s.slot].Version(), steps: steps, top: top}, err
 }
 
 func (v *View) tree() (*tree, error) {
