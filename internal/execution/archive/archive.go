@@ -58,6 +58,8 @@ type Meta struct {
 	// SnapshotAt is the height at which the state was installed rather than executed, and
 	// BackfillTo how low From must then come before the next block can be judged.
 	SnapshotAt, BackfillTo uint64
+	// Decided, unless zero, is the height of a linked block that is known to be final, and whose proof is yet to come.
+	Decided uint64
 
 	// Finalized is zero until the handoff settles, and so are Terminal and Settings, the digest of
 	// the handoff settings that it settled under. Proof is empty just after a snapshot.

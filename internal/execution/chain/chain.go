@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,7 +23,7 @@ import (
 )
 
 // Format is the [disk.Config] format of the store that a Chain expects.
-const Format = "engine/3"
+const Format = "engine/4"
 
 const (
 	refusedMax      = 4096
@@ -43,6 +44,8 @@ type Config struct {
 	Retention time.Duration
 	// SnapshotEveryBlocks spaces the snapshots that peers can fetch. Zero means 128.
 	SnapshotEveryBlocks uint64
+	// StateLogBytes is how much may change before the accounts are flushed. Zero means 12 MiB.
+	StateLogBytes int
 
 	// Verified reports whether the pool has checked this id with this very signature. It is called
 	// from many goroutines.
@@ -103,7 +106,6 @@ type Chain struct {
 	final     *archive.Record // Nil until the handoff settles.
 	finalView *state.View     // Nil unless the finalized block is still among the nodes.
 	target    *Finality       // Finality that could not be connected.
-	decided   uint64          // The height of the last run from ImportFinal, whose proof may be yet to come.
 	terminals []*archive.Record
 	recent    []*archive.Record
 	lawful    bool // The head has been checked against the current settings.
@@ -115,7 +117,7 @@ type Chain struct {
 
 // Open loads the chain, or builds genesis in a new store. Call [Chain.Run] next.
 func Open(ctx context.Context, config Config) (*Chain, error) {
-	store, err := state.Open(config.DB)
+	store, err := state.OpenWithLog(config.DB, cmp.Or(config.StateLogBytes, state.DefaultLogBytes))
 	if err != nil {
 		return nil, err
 	}
@@ -205,7 +207,7 @@ func (c *Chain) load(meta archive.Meta) error {
 	if view.Root() != tip.Header.StateRoot {
 		return fmt.Errorf("the accounts have root %s, and block %s needs %s", view.Root(), tip.Ref(), tip.Header.StateRoot)
 	}
-	c.meta, c.head, c.final, c.finalView, c.decided = meta, head, final, nil, 0
+	c.meta, c.head, c.final, c.finalView = meta, head, final, nil
 	c.tip = c.linkedNode(tip, view)
 	c.nodes, c.built, c.terminals, c.recent = nodes{}, nil, nil, nil
 	c.nodes.add(c.tip)
@@ -240,6 +242,7 @@ func (c *Chain) Run(ctx context.Context) error {
 
 func (c *Chain) upkeep() error {
 	c.releaseHeld()
+	c.spareDisk()
 	c.prune()
 	c.archive.Catalogue(c.tip.Header.TimeMs)
 	return nil

@@ -85,7 +85,7 @@ func (c *Chain) choose(choice Choice) (adopted bool, err error) {
 func (c *Chain) chosenHead(choice Choice) (*archive.Record, error) {
 	if choice.Head.IsZero() {
 		switch {
-		case c.final != nil || c.decided > 0:
+		case c.final != nil || c.meta.Decided > 0:
 			return nil, nil
 		case c.head.Header.Kind == ledger.KindStaked:
 			return c.archive.Record(c.head.Terminal), nil
@@ -177,6 +177,9 @@ func (c *Chain) moveHeadOver(record *archive.Record) error {
 func (c *Chain) settle(record *archive.Record, proof []byte) {
 	meta, first := c.meta, c.final == nil
 	meta.Finalized, meta.Proof = record.Hash, proof
+	if meta.Decided <= record.Header.Height {
+		meta.Decided = 0
+	}
 	if first {
 		meta.Terminal, meta.Settings = c.archive.Record(record.Terminal).Header, c.Digest()
 	}

@@ -106,8 +106,9 @@ func (c *Chain) importRun(blocks []*ledger.Block) error {
 			n.effects.before = before[i]
 			c.store(n.Record, n.effects.Block)
 		}
-		c.commit(nil, on.side, on.last, true)
-		c.publish(func() { c.decided = on.last.Header.Height })
+		meta := c.meta
+		meta.Decided = on.last.Header.Height
+		c.commit(meta, nil, on.side, on.last, true)
 		return c.adoptTargetIn(on.side)
 	})
 }

@@ -228,7 +228,7 @@ func TestARunLeavesADeadForkAndIsNotUndoneForAnOlderChoice(t *testing.T) {
 func TestACrashAtAnyWriteOfARunChangesNoOutcome(t *testing.T) {
 	b, settings := newBacklog(t, 12), chaintest.ThresholdAt(backlogTerminal)
 	disk := &crashes{memory: vfs.NewCrashableMem(), random: rand.New(rand.NewPCG(1, 2)), seen: map[crashKey]bool{}}
-	node, err := b.net.Open(disk.fs(), settings, func(c *chain.Config) { c.OnMove = func(chain.Move) { check(t, c.DB.Sync()) } })
+	node, err := b.net.Open(disk.fs(), settings, flushingOften, func(c *chain.Config) { c.OnMove = func(chain.Move) { check(t, c.DB.Sync()) } })
 	check(t, err)
 	for part := range slices.Chunk(b.blocks[1:], 5) {
 		takeFinal(t, node, part)

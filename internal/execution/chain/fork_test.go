@@ -172,7 +172,7 @@ func TestForksMatchAModelThroughTheHandoffAndRestarts(t *testing.T) {
 
 func TestAHeavierChainOfAnyDepthWinsAndOrphansAreOffered(t *testing.T) {
 	net := chaintest.NewNetwork(t)
-	node, rival := net.Node(nil), net.Node(nil)
+	node, rival := net.Node(nil, flushingOften), net.Node(nil)
 	ours, theirs := node.Extend(ledger.KindWork, node.GenesisBlock(), 150), rival.Extend(ledger.KindWork, rival.GenesisBlock(), 151)
 	node.Take(theirs[:150]...)
 	node.WantHead(chaintest.Last(ours))

@@ -24,7 +24,7 @@ func (c *Chain) moveTip(to *archive.Record, asHead bool) error {
 		if err := c.checkFork(to, b.fork); err != nil {
 			return err
 		}
-		c.commit(c.linkedAbove(b.fork.Header.Height), b.side, b.last, asHead)
+		c.commit(c.meta, c.linkedAbove(b.fork.Header.Height), b.side, b.last, asHead)
 		return nil
 	}
 	fork, route, err := c.route(to)
@@ -92,7 +92,7 @@ func (c *Chain) route(to *archive.Record) (fork *archive.Record, route []wire.Ha
 
 // floor is the height at and below which nothing is unlinked.
 func (c *Chain) floor() uint64 {
-	floor := max(c.meta.SnapshotAt, c.decided)
+	floor := max(c.meta.SnapshotAt, c.meta.Decided)
 	if c.final != nil {
 		return max(floor, c.final.Header.Height)
 	}
@@ -126,7 +126,7 @@ func (c *Chain) stepBack() error {
 		}
 		parent = c.linkedNode(record, view)
 	}
-	c.commit([]Contents{dropped}, nil, parent, false)
+	c.commit(c.meta, []Contents{dropped}, nil, parent, false)
 	return nil
 }
 
@@ -149,7 +149,7 @@ func (c *Chain) stepForward(record *archive.Record) (err error) {
 			c.noteTerminal(n.Record)
 		}
 	}
-	c.commit(nil, nodes{n}, n, false)
+	c.commit(c.meta, nil, nodes{n}, n, false)
 	return nil
 }
 
@@ -201,8 +201,8 @@ func (c *Chain) Unsettled(count int) (transfers []ledger.Transfer) {
 }
 
 // commit is the only way in which the tip moves: indexes, accounts and Meta change together.
-func (c *Chain) commit(dropped []Contents, added nodes, tip *node, asHead bool) {
-	meta, head, move := c.meta, c.head, Move{Dropped: dropped}
+func (c *Chain) commit(meta archive.Meta, dropped []Contents, added nodes, tip *node, asHead bool) {
+	head, move := c.head, Move{Dropped: dropped}
 	if asHead {
 		head = tip.Record
 	}
@@ -223,6 +223,7 @@ func (c *Chain) commit(dropped []Contents, added nodes, tip *node, asHead bool) 
 	}
 	batch.Index(indexed...)
 	batch.SetMeta(&meta)
+	c.state.AwaitRoom() // Or readers would wait for it too.
 	c.publish(func() {
 		batch.CommitWith(func(writes *pebble.Batch) error { return c.state.Commit(writes, tip.view, false) })
 		c.meta, c.tip, c.head = meta, tip, head

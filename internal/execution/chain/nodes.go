@@ -113,7 +113,8 @@ func (ns nodes) outgrown() bool {
 func (c *Chain) trim() {
 	excess, excessTransfers := len(c.nodes)-nodesMax, c.nodes.transfers()-nodeTransfersMax
 	c.nodes.drop(func(n *node) bool {
-		settled := c.final != nil && n.Header.Height < c.final.Header.Height
+		// The last node of a run weighs as one block, and holds the changes of them all.
+		settled := n.Header.Height < c.meta.Decided || c.final != nil && n.Header.Height < c.final.Header.Height
 		if n == c.tip || !settled && excess <= 0 && excessTransfers <= 0 {
 			return false
 		}

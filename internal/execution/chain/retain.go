@@ -22,12 +22,15 @@ const (
 	DefaultSnapshotEveryBlocks = 128
 	// offeredMax of the newest snapshots are kept whether or not anyone reads them.
 	offeredMax = 2
-	// An older one is kept while peers read it, since a large state takes hours. It costs the disk
-	// the old balances of the accounts changed since, so readers get only so many, for so long.
+	// An older one is kept while peers read it, since a large state takes hours. It keeps the files
+	// that have been replaced since, in the end a whole state, so readers get only so many, for so long.
 	lentMax      = 4
 	readersMax   = 256
 	lentIdleMs   = 10 * 60 * 1000
 	lentAgeMaxMs = 24 * 60 * 60 * 1000
+	// Old snapshots go once the free disk is less than this and a share of the state, which is room for some flushes.
+	spareDiskBytes = 1 << 30
+	spareDiskShare = 8
 	// buriedBlocks is how deep a work block must be before its snapshot is worth offering. That is
 	// no finality: whoever fetches it must have their own reason to trust the block.
 	buriedBlocks = 32
@@ -56,6 +59,22 @@ func (c *Chain) prune() {
 		c.meta = meta
 	})
 	c.log.Debug("pruned history", "below", meta.From)
+}
+
+// spareDisk gives up old snapshots before they fill the disk. Their readers can go to other peers.
+func (c *Chain) spareDisk() {
+	old := func(p *pin) bool {
+		return p.Header.Height+(offeredMax+1)*c.config.SnapshotEveryBlocks < c.tip.Header.Height
+	}
+	if !c.pins.any(old) {
+		return
+	}
+	usage, err := c.config.DB.FS().GetDiskUsage(c.config.DB.Path(""))
+	if err != nil || usage.AvailBytes >= spareDiskBytes+c.state.Bytes()/spareDiskShare {
+		return // Not every file system can say.
+	}
+	c.log.Warn("the disk is nearly full, so old snapshots are no longer kept for peers", "free_mib", usage.AvailBytes>>20)
+	c.pins.keep(func(p *pin) bool { return !old(p) })
 }
 
 // pin holds the accounts as they were after a linked block. Pins do not survive a restart.

@@ -119,6 +119,19 @@ func (s *Store) advance(next *Version, bytes int) {
 // Version returns the rows as the last commit left them.
 func (s *Store) Version() *Version { return s.version.Load() }
 
+// AwaitRoom waits as [Store.Commit] would, while the log is full and a flush is under way.
+func (s *Store) AwaitRoom() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.awaitRoom()
+}
+
+func (s *Store) awaitRoom() {
+	for s.flushing && s.logBytes >= stallLogs*s.config.LogBytes {
+		s.flushed.Wait()
+	}
+}
+
 // Commit commits batch, without a sync, together with changes: some rows of each kind.
 // The caller still closes the batch.
 func (s *Store) Commit(batch *pebble.Batch, changes [][]byte) error {
@@ -127,10 +140,7 @@ func (s *Store) Commit(batch *pebble.Batch, changes [][]byte) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for s.flushing && s.logBytes >= stallLogs*s.config.LogBytes {
-		s.flushed.Wait()
-	}
-	if s.failure != nil {
+	if s.awaitRoom(); s.failure != nil {
 		return s.failure
 	}
 	value := encodeChanges(changes)

@@ -123,7 +123,7 @@ func openStore(t tester, fs vfs.FS) *Store {
 	t.Helper()
 	db, err := disk.Open(disk.Config{Dir: "store", FS: fs, MemtableBytes: 1 << 20, Fatal: func(error) {}})
 	must(t, err)
-	store, err := open(db, 16<<10) // So that commits meet flushes.
+	store, err := OpenWithLog(db, 16<<10) // So that commits meet flushes.
 	must(t, err)
 	return store
 }

@@ -20,9 +20,9 @@ const (
 	// recentTreesMax covers the blocks that are executed but not yet committed, and
 	// a rival or two. A tree takes 3 MB at most.
 	recentTreesMax = 4
-	// logBytes is a minute of changes at 1,000 transfers a second. More would take more memory, and
+	// DefaultLogBytes is a minute of changes at 1,000 transfers a second. More would take more memory, and
 	// fewer would have the files rewritten more often.
-	logBytes = 12 << 20
+	DefaultLogBytes = 12 << 20
 )
 
 // ErrReplaced is returned for a view, snapshot or import that a later import has superseded.
@@ -49,9 +49,10 @@ type Store struct {
 }
 
 // Open reads the state in db, which is empty in a new store.
-func Open(db *disk.DB) (*Store, error) { return open(db, logBytes) }
+func Open(db *disk.DB) (*Store, error) { return OpenWithLog(db, DefaultLogBytes) }
 
-func open(db *disk.DB, logBytes int) (*Store, error) {
+// OpenWithLog is [Open] with another limit on the changes that wait for a flush.
+func OpenWithLog(db *disk.DB, logBytes int) (*Store, error) {
 	recentTrees, err := lru.New[wire.Hash, *tree](recentTreesMax)
 	if err != nil {
 		return nil, err
@@ -141,6 +142,15 @@ func (s *Store) Committed() *View {
 	return s.committed
 }
 
+// AwaitRoom returns once a commit need not wait for a flush, as it must if the disk has fallen behind.
+// [Store.Commit] waits anyway. This is for a sole writer that commits under a lock which its readers need.
+func (s *Store) AwaitRoom() {
+	s.mu.RLock()
+	rows := s.slots[s.slot]
+	s.mu.RUnlock()
+	rows.AwaitRoom()
+}
+
 // Commit makes the disk hold view, which may be ahead of the committed state,
 // behind it or on another fork. It adds its writes to batch and commits that, so
 // after a crash either both are there or neither. With sync it waits for the disk,
@@ -150,6 +160,7 @@ func (s *Store) Commit(batch *pebble.Batch, view *View, sync bool) error {
 	if err != nil {
 		return err
 	}
+	s.AwaitRoom()
 	if err := s.commit(batch, view, top); err != nil || !sync {
 		return err
 	}
