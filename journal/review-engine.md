@@ -65,7 +65,34 @@ Two older tests of snapshots now name their readers, since asking alone no longe
 ## Left
 1. Peers in a few subnets can still hold a node's lent snapshots, or a service with two places, and three identities can hold the
    places for long walks. That needs scoring.
-2. A snapshot's pin does not survive its server's restart, since Pebble's snapshots do not; the reader goes on with other peers. The
+2. A snapshot's pin does not survive its server's restart, since it is only in memory; the reader goes on with other peers. The
    rule against a second snapshot does not survive the client's.
 3. A node that imports more than 16,000 transfers a second outruns the catalogue, and look-ups are slow until that has caught up.
 4. The count of terminal blocks starts again with the process, and a proposer can add one, with its fork, for each block that it sends.
+
+## A second review: the store of rows, and runs
+After accounts moved to [files of rows](../docs/state.md) and finalized blocks came to be applied in runs, both were read
+again by someone who had written neither, with the pool's slabs and the beacon store's parts. It found no way to lose a commit, to
+get a wrong balance or receipt, or to have something called final that is not. Each test below was seen to fail on the code as it was.
+
+| Fault | Fix | Test |
+|---|---|---|
+| **A restart let runs be undone.** Their height was only in memory, so a consensus layer that came back knowing less rolled 30 finalized blocks back to the terminal block, and their transfers into the pool | It is in the same commit as the run (`engine/4`) | `TestARunIsNotUndoneAfterARestart` |
+| **Fetching a gap kept up to 48 old states.** Memory is bounded by the transfers of the blocks kept, and a run counted as its last block. No finality comes until the gap is closed, so 48 runs of 16,384 transfers could stay: 400 MB (arithmetic) | A run drops the states before it | `TestRunsWithoutFinality…` |
+| **A slow flush stopped every reader.** With the log full, a commit waited for the flush under the lock that all answers need | It waits before it takes the lock | `TestReadersGoOn…` |
+| **Peers could fill the disk.** A lent snapshot used to keep old balances; now it keeps whole files. At the peak all of 60 GB is rewritten within four hours (arithmetic), so four loans could keep four more copies, which `du` does not show | Old snapshots go when the disk is nearly full. A fixed budget would have to allow a whole copy for each reader, or fail every slow one | `TestReadersOfOldSnapshots…` |
+
+**What held**, and now has a test: a power cut at each write of a start that follows a kill between listing files and syncing the
+list; readers racing the removal of their files on a real disk, and the descriptors closing afterwards; a hard-linked clone while the
+original is rewritten; all keys in one shard and at one position (each row was written 31 times in 1,000 flushes, in three files at most);
+crashes within runs, and a rollback of 150 blocks, across flushes. The chain's tests had never met a flush, so they and those of
+catching up were also run once with a log of 8 KB, and showed no fault.
+The first of these also met, now and then, a marker of Pebble's that had outlasted its manifest, which `disk` has since put in order.
+
+**Tests that their authors changed.** Those of the leaf cache and the merger went with their code, and that of damaged rows became stricter.
+Two are looser, with reason. The state's crash test cuts at a tenth of the files of rows, and the store of rows cuts at all of its own.
+An update in a stuffed bucket is bounded in bytes read (1 MB of 4) and no longer in accounts (65), since a read takes whole pages.
+
+**Left.** A run makes no snapshot at the heights inside it. A removed file's space comes back only at the next garbage collection.
+Installing a snapshot holds readers up while the old state is cleared. Removals stay in the upper files until a merge, so a range that was
+stuffed and then emptied is slower to read until then.
