@@ -48,6 +48,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 ## Finding our own mistakes
 - [simulator](simulator.md): planted bugs, and attackers that hurt.
 - [rehearsal-runner](rehearsal-runner.md): real faults without root, on one host or many.
+- [lab-links](lab-links.md): lines of 20 Mbit/s, and 400 nodes on one machine.
 - [unseen-scenarios](unseen-scenarios.md): what 60 odd scenarios found.
 - [trusting-the-checks](trusting-the-checks.md): checks that fail only for a reason.
 - [review-consensus](review-consensus.md): a hostile reading of consensus and the handoff.
