@@ -29,7 +29,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 ## The network
 - [peer-management](peer-management.md): finding peers, and finding them again.
 - [vote-routing](vote-routing.md): one level of aggregators, two, or gossip.
-- [transfer-relay](transfer-relay.md): to every pool, and straight to proposers.
+- [transfer-relay](transfer-relay.md): to every pool in two copies, and straight to proposers.
 - [short-blocks](short-blocks.md): whole blocks, or short ones filled from the pool.
 
 ## Speed and cost
