@@ -6,11 +6,16 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
+
+// progressSyncEvery bounds what a crash undoes. Records of progress are so small that those of
+// a hundred chunks would wait in Pebble's buffer, where even a kill loses them.
+const progressSyncEvery = time.Second
 
 // ErrIncomplete is returned by [Import.Finish] while chunks are still wanted.
 var ErrIncomplete = errors.New("the import still wants chunks")
@@ -25,7 +30,9 @@ type Import struct {
 	slot  slot
 	root  wire.Hash
 
-	tree *tree // Set if it is known before Finish. Guarded by the store's spareMu.
+	// The store's spareMu guards these.
+	tree     *tree // Set if it is known before Finish.
+	syncedAt time.Time
 
 	// Changing these takes mu and the store's spareMu, so asking how far it has come never waits for the disk.
 	mu            sync.Mutex
@@ -147,7 +154,11 @@ func (im *Import) fill(wanted Subtree, chunk *verifiedChunk) error {
 	if err := errors.Join(err, batch.Set(im.slot.key(recordImport), whole.appendTo(nil), nil)); err != nil {
 		return err
 	}
-	if err := batch.Commit(pebble.NoSync); err != nil {
+	durability := pebble.NoSync
+	if time.Since(im.syncedAt) >= progressSyncEvery {
+		durability, im.syncedAt = pebble.Sync, time.Now()
+	}
+	if err := batch.Commit(durability); err != nil {
 		return db.Explain(err)
 	}
 	im.mu.Lock()
