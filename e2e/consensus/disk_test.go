@@ -34,6 +34,12 @@ func quickRules() network.Rules {
 	return rules
 }
 
+// fillState gives the genesis enough accounts to be kept in files. A few would stay in the store's log.
+func (c *cluster) fillState() {
+	c.file.Genesis.Filler = network.Filler{Count: 400_000, Balance: 5}
+	c.publish()
+}
+
 // startOnBadDisk runs a part under the lab, and returns a function that makes its disk fail in some way.
 func (c *cluster) startOnBadDisk(part home.Part, n *node) (order func(action string)) {
 	log, err := os.OpenFile(n.logPath(part), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
@@ -83,6 +89,7 @@ func TestABadDiskStopsItsPartWithTheRemedyAndTheRemedyWorks(t *testing.T) {
 		t.Run(string(part), func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t, quickRules(), 4, 0, 1)
+			c.fillState()
 			victim := c.nodes[2]
 			dir := victim.home.DataDir(part)
 			c.startAll()
@@ -121,7 +128,11 @@ func TestABadDiskStopsItsPartWithTheRemedyAndTheRemedyWorks(t *testing.T) {
 			c.start(part, victim)
 			rejoins()
 
-			for _, pattern := range []string{"*.sst", "MANIFEST-*", "OPTIONS-*"} {
+			patterns := []string{"*.sst", "MANIFEST-*", "OPTIONS-*"}
+			if part == home.EnginePart {
+				patterns = append(patterns, "*.rows")
+			}
+			for _, pattern := range patterns {
 				c.kill(part, victim)
 				swapFormat(c, dir, format, format) // Opening a store turns its log into tables.
 				damage(c, filepath.Join(dir, pattern))
@@ -161,6 +172,7 @@ func damage(c *cluster, pattern string) {
 func TestEveryReceiptHoldsAfterEveryNodeLosesPowerAtOnce(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, quickRules(), 1, 1, 1)
+	c.fillState()
 	verifier, err := receipt.FromNetwork(c.file, nil)
 	c.must(err)
 	var given []rest.Receipt
