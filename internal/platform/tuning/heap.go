@@ -3,7 +3,7 @@ package tuning
 const (
 	// EngineGarbageBytes and ConsensusGarbageBytes are some seconds' worth at 1,000 transfers a second.
 	EngineGarbageBytes    = 40 << 20
-	ConsensusGarbageBytes = 16 << 20
+	ConsensusGarbageBytes = 10 << 20
 
 	// scannedPerGarbageMax keeps the collector's share of the work bounded, however large the heap gets.
 	scannedPerGarbageMax = 4
