@@ -71,7 +71,7 @@ messages a second each way, and first reads of accounts. Fewer messages would le
 **Memory under a backlog is bounded, but above 600 MB.** At its peak an engine had 220 MB live: trees 63, the pool about
 50, leaves 28, decoded blocks 19, and buffers. Pebble may take 112 MB more, and a held call about 40 kB, of which one
 client may open 10,000. Consensus rose from 60 to 145 MB, since gossipsub copies a 2.8 MB block for each peer.
-Short blocks are the remedy that we would try next.
+That turned out to be [only part of the cause](short-blocks.md#memory).
 
 ## What did not help
 

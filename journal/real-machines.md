@@ -27,7 +27,7 @@ We infer the cause from these two runs and from the bytes that one machine sent;
 That comparison asked the wrong question. We looked at bringing them back and did not: that version holds
 a block until it has every transfer, and otherwise fetches it whole, which over four hops could cost more than a slot.
 The next version should relay on the signed ids, and fetch only what is missing. **This is the first thing to
-build next**, together with a bandwidth limit in the lab's links, so that one machine can show it.
+build next**, together with a bandwidth limit in the lab's links, so that one machine can show it. Both have since been built.
 
 **Starting machines cost more than using them.** One request for 256 machines failed after ten minutes, and was paid
 for. Growing a running group in steps worked. Six of 248 machines would not take the programs, and waiting on them made

@@ -1,31 +1,69 @@
 # Whole blocks, or short ones filled from the pool
 
-**The problem.** At 1,000 transfers a second a block is about 380 KB, and gossip brings each node several
-copies of transfers that its pool already holds. Ids alone are 64 KB (arithmetic, both).
+**The problem.** At 1,000 transfers a second a block is about 380 KB, and gossip brings each node eight copies of
+transfers that its pool already holds. [On real machines](real-machines.md) with about 20 Mbit/s a node the p99 wait
+was 34 s. In the lab, once it could limit bandwidth, finality stopped ten seconds into the peak and did not
+return when the load ended. [docs/network.md](../docs/network.md#short-blocks) describes what we built.
 
-**Both sides.** Commit `168dc62` gossips a block with ids in place of its transfers. The receiver asks its
-engine for them, asks again for up to 300 ms if the block has overtaken some, and failing that fetches the
-whole block from the sender. Only then can it check the body and pass the block on.
+## The first attempt, and why it misled us
 
-`peak` (16 nodes, 2 GB, links of 317–792 ms), three runs each, made as [where-the-wait-goes.md](where-the-wait-goes.md) describes:
+Commit `168dc62` gossiped 32-byte ids. A receiver asked its engine for them for up to 300 ms, failing that fetched the
+whole block, and only then passed it on. In `peak` its p99 was 4.70, 4.86 and 4.63 s, against 4.55, 4.61 and 4.58 for whole
+blocks, and it saved no CPU. We removed it. But the lab's links then had no limit on bandwidth, so the comparison could
+not show the one thing that short blocks are for.
 
-| Blocks | p99 wait, s | Longest, s | Published to 2/3 notarizing, ms | Cores a node |
-|---|---|---|---|---|
-| **Whole** | 4.55, 4.61, 4.58 | 4.83, 5.01, 5.07 | 665, 686, 645 | 0.303, 0.300, 0.276 |
-| Short | 4.70, 4.86, 4.63 | 5.16, 5.42, 5.26 | 705, 744, 653 | 0.307, 0.295, 0.278 |
+## The second
 
-**Choice: whole blocks, for now.** Short ones were slower in every run, and we could measure no CPU saved. We had
-expected some; the likely reason is that the transfers must still be copied from engine to consensus and
-back. They also make relaying a block depend on a live, quick engine, so a node with a slow one would hold
-up its neighbours. The engine already skips the signatures that its pool has checked, which is the larger
-saving that short blocks suggest.
+The proposer seals six-byte tags, so a block is passed on unfilled, and only the missing transfers are fetched.
+"Whole" below is the same program with `short.CarriedMax` at 16,384, and "tags only" has `carryUpTo` at 0.
+Links are 300 to 800 ms, with 1,500 validators and 200,000 accounts, on eight cores that did nothing else.
+Each figure is one run, of 40 to 50 s at that load. *Spread* is from publishing until 2/3 have notarized, for the median block.
 
-**Where that is wrong.** The lab's links have delay but no limit on bandwidth, which favours whole blocks.
-Sending one to eight peers takes 24 ms at 1 Gbit/s and 1.2 s at 20 Mbit/s, on every hop (arithmetic).
-Real machines showed it. With 25 nodes sharing one machine's link, roughly 20 Mbit/s each, whole blocks
-collapsed at 1,000/s: gossip took 3 s at p95, each late block made the next one bigger, and the p99 wait was
-34 s. With 13 nodes to a machine it was 7.1 s. The reports are in [docs/runs](../docs/runs).
+| 1,000/s, 20 nodes (`narrow-peak`) | p99 wait, s | Spread, ms | A node receives, KB/s |
+|---|---|---|---|
+| Whole, no limit | 4.81, 4.75 | 745, 706 | 1,696, 1,721 |
+| **Short**, no limit | 4.89, 4.88 | 833, 812 | 479, 484 |
+| Whole, 20 Mbit/s | collapsed | | |
+| **Short**, 20 Mbit/s | 4.96, 4.94 | 876, 892 | 483, 486 |
 
-So at the peak a node needs well over 20 Mbit/s. Short blocks were not tried on those machines, and are the
-first thing to try there. That commit wants two changes first: the proposer should sign the ids, so that a
-block can be passed on before it is filled; and a receiver should fetch only the transfers that it lacks.
+| 104/s, 24 nodes | No limit: p99, s | Spread, ms | 20 Mbit/s: p99, s | Spread, ms | KB/s |
+|---|---|---|---|---|---|
+| Whole | 4.60, 4.63 | 640, 667 | 5.00, 5.04 | 983, 978 | 199 |
+| Tags only | 4.76 | 780 | 4.78 | 778 | 69 |
+| **Tags, and the newest 64** | 4.64, 4.65 | 643, 671 | 4.76, 4.74 | 750, 766 | 110 |
+
+**Choice: short.** Where bandwidth is free it costs 0.1 s at the peak, and about 0.03 s at the average load. CPU is the same
+within the noise, as it was the first time. At the peak, block gossip fell from 61 MB a node in a run to 3.
+
+**We meant to send small blocks whole.** But even 37 KB takes a proposer a third of a second to send to 23 others at
+20 Mbit/s. With tags only, half of all fills waited, and for under 1% of the transfers: the one or two that the block had
+overtaken. Carrying the proposer's newest 64 ended nearly all of that waiting. At the peak 64 transfers span only 64 ms, and
+half a second's worth would be 88 KB (arithmetic), so a block of more than 512 carries none.
+
+**The seal, and not a field of the header.** It changes nothing that a receipt hashes, and costs a receiver two more pairings a block.
+A miner has no key, so a work block is still filled and executed before it is passed on.
+
+## Short blocks alone did not end the collapse
+
+When pools differ, a block needs a round trip more and can take longer than a slot. Proposers then build past each other, and the backlog
+keeps every block full. `narrow-backlog` has a burst of 5,000/s, and then a partition at the peak. In our first run of it finality never
+came back. The relay of that day filled the lines; and each node also sent 100 MB of whole blocks, because every slot
+added another request for one that was already arriving. Catch-up no longer does that, and a proposer
+[makes smaller blocks while others are lost](../docs/consensus-process.md#how-full-a-block-is). One run each:
+
+| At 20 Mbit/s | Always full blocks | **Smaller after losses** |
+|---|---|---|
+| `narrow-backlog` (on different machines) | Passes; median wait 19 s | Passes; median wait 11 s |
+| `narrow-peak`, with engines altered to find almost nothing | Finality stops for the last 100 s of the run | Finality goes on, with gaps of up to 27 s; **the backlog does not clear** |
+
+The second row is the worst case, in which every node fetches every transfer of every block. Little but the blocks of 64 gets through.
+Waiting longer for a parent that is being filled might mend that, but it would let a proposer who withholds its block spoil the next slot too.
+
+We count lost blocks, and not slots without a notarization, since absent proposers and a missing quorum call for larger blocks, not smaller.
+
+## Memory
+
+We blamed gossipsub's copies for the consensus process's 145 MB in a backlog. With short blocks it still took 142 MB in `overload`.
+A profile showed Pebble's buffers for flushing and compacting 2.9 MB rows, four cached blocks, and whole encodings made only to be
+hashed or sent. Storing blocks in rows of 64 KB, smaller memtables and streaming those encodings brought it to 98 MB. We then let it
+make less garbage between collections. In `bench backlog`, on a crowded machine, its peak was 82 MB where it had been 161.

@@ -53,7 +53,7 @@ type GossipConfig struct {
 	Logger   *slog.Logger
 }
 
-// Gossip spreads blocks. One with many transfers goes short, and is passed on before it is filled.
+// Gossip spreads blocks. One with more than a few transfers goes short, and is passed on before it is filled.
 type Gossip struct {
 	config   GossipConfig
 	keys     map[bls.PublicKey]*bls.SecretKey
