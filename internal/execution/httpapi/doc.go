@@ -7,9 +7,11 @@
 //   - Every read is labelled head or finalized, and head is refused unless the chain vouches for it.
 //   - Every failure is a problem document with a stable code. There is no 500: a node that cannot
 //     answer says busy, so that the client asks another.
-//   - A waiting call costs no CPU until finality concerns its transfer.
+//   - A waiting call has no goroutine and no buffer. It is looked at when finality concerns its
+//     transfer, and every ten seconds in case its client has gone.
 //   - More calls than the node can answer are told busy, and do not hold up its blocks.
-//   - What one client address can use is bounded, and nothing here reaches keys, profiles or the engine API.
+//   - What one client address can use is bounded, and so is what all can use together: docs/memory.md.
+//   - Nothing here reaches keys, profiles or the engine API.
 //
 // One table of routes drives both the router and the OpenAPI description, whose schemas huma
 // derives from package rest. Requests are routed by net/http itself: huma's own handlers report

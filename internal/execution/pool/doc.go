@@ -13,7 +13,8 @@
 //     then the expiry is remembered, so that a client can be told so once that time is final.
 //   - What it takes is written to a journal before the caller hears so, and so outlives the
 //     process. The journal is synced every second: only a finalized block saves a transfer for good.
-//   - A transfer that stays out of blocks is offered to peers again, ever less often.
+//   - A transfer that stays out of blocks is offered to peers again, ever less often, and only a few
+//     at a time from the front of a backlog.
 //
 // The pool never gives a verdict. Each of its refusals, except [ErrInvalid], holds only here and now.
 package pool
