@@ -18,7 +18,8 @@ type heldCall struct {
 	arrived     time.Time
 	wait        time.Duration
 	method      string
-	last        bool // The connection ends with the answer.
+	refusal     error // If not nil, the answer.
+	last        bool  // The connection ends with the answer.
 
 	timer *time.Timer
 	due   bool // Guarded by heldCalls.mu.

@@ -46,7 +46,12 @@ func (s *Server) mayWait(handle func(http.ResponseWriter, *http.Request, *heldCa
 				s.clients.closeWait(conn.client)
 			}
 		}()
-		return handle(w, r, &heldCall{conn: conn, arrived: time.Now(), wait: min(wait, waitMax)})
+		call := &heldCall{conn: conn, arrived: time.Now(), wait: min(wait, waitMax)}
+		if err = handle(w, r, call); errors.Is(err, errNoTurn) && conn.client.impatient() {
+			call.refusal, call.wait = err, min(call.wait, hangUpCheckInterval)
+			return s.hold(w, r, call)
+		}
+		return err
 	}
 }
 
@@ -63,14 +68,21 @@ func (s *Server) hold(w http.ResponseWriter, r *http.Request, call *heldCall) er
 	call.last = unread || r.Close || !r.ProtoAtLeast(1, 1)
 
 	// The status is read again once the call is listed, so that no finalization can slip between.
-	held := s.held.add(call, min(call.wait, hangUpCheckInterval))
-	status, err := s.statusOf(call.id, call.expiresAtMs)
+	held := s.held.add(call, min(call.wait-time.Since(call.arrived), hangUpCheckInterval))
+	status, err := s.statusFor(call)
 	if !held {
 		s.answer(call, status, err)
 	} else if settled(status, err) {
 		s.held.wake(call)
 	}
 	return errHeld
+}
+
+func (s *Server) statusFor(call *heldCall) (rest.TransferStatus, error) {
+	if call.refusal != nil {
+		return rest.TransferStatus{}, call.refusal
+	}
+	return s.statusOf(call.id, call.expiresAtMs)
 }
 
 // settled is false in a spell of syncing, which is usually over sooner than the client could start again elsewhere.
@@ -141,7 +153,7 @@ func (s *Server) expiredBy(call *heldCall, timeMs uint64) bool {
 
 // review reads the status from the chain, so a mistake in waking can delay an answer but not falsify one.
 func (s *Server) review(call *heldCall, stopping bool) {
-	status, err := s.statusOf(call.id, call.expiresAtMs)
+	status, err := s.statusFor(call)
 	left := call.wait - time.Since(call.arrived)
 	if !settled(status, err) && !stopping && left > 0 && !call.conn.hungUp() {
 		call.timer.Reset(min(left, hangUpCheckInterval))
