@@ -18,8 +18,7 @@ type heldCall struct {
 	arrived     time.Time
 	wait        time.Duration
 	method      string
-	refusal     error // If not nil, the answer.
-	last        bool  // The connection ends with the answer.
+	last        bool // The connection ends with the answer.
 
 	timer *time.Timer
 	due   bool // Guarded by heldCalls.mu.

@@ -6,7 +6,6 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
@@ -34,16 +33,9 @@ type client struct {
 	requests *rate.Limiter
 	bulky    chan struct{}
 
-	refusedAtMs    atomic.Int64
 	waits, streams atomic.Int64
 	connections    int // Guarded by clients.mu.
 	places         int // Guarded by places.mu.
-}
-
-// impatient notes a refusal, and reports whether the client has not waited out the last one.
-func (c *client) impatient() bool {
-	nowMs := time.Now().UnixMilli()
-	return nowMs-c.refusedAtMs.Swap(nowMs) < time.Second.Milliseconds()
 }
 
 func (c *client) takeBulkyTurn(ctx context.Context) (release func(), err error) {

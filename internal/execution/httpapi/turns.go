@@ -15,8 +15,6 @@ const (
 	turnPatience = time.Second
 )
 
-var errNoTurn = rest.NewProblem(rest.CodeBusy, "this node has more calls than it can answer; try again shortly, or use another node")
-
 // turns lets only a few calls work at once, whoever makes them. Go has no priorities: with
 // hundreds of calls ready to run, a block would wait behind all of them after each 10 ms of its
 // own execution, and the node would miss its votes just when blocks are needed most.
@@ -36,7 +34,7 @@ func newTurns(way *rightOfWay, workingMax, queuedMax int, patience time.Duration
 func (t *turns) take(ctx context.Context, work func() error) error {
 	defer t.queued.Add(-1)
 	if t.queued.Add(1) > t.queuedMax || !t.await(ctx) {
-		return errNoTurn
+		return rest.NewProblem(rest.CodeBusy, "this node has more calls than it can answer; try again shortly, or use another node")
 	}
 	defer func() { <-t.working }()
 	t.way.yield()

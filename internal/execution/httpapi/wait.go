@@ -46,12 +46,7 @@ func (s *Server) mayWait(handle func(http.ResponseWriter, *http.Request, *heldCa
 				s.clients.closeWait(conn.client)
 			}
 		}()
-		call := &heldCall{conn: conn, arrived: time.Now(), wait: min(wait, waitMax)}
-		if err = handle(w, r, call); errors.Is(err, errNoTurn) && conn.client.impatient() {
-			call.refusal, call.wait = err, min(call.wait, hangUpCheckInterval)
-			return s.hold(w, r, call)
-		}
-		return err
+		return handle(w, r, &heldCall{conn: conn, arrived: time.Now(), wait: min(wait, waitMax)})
 	}
 }
 
@@ -68,21 +63,14 @@ func (s *Server) hold(w http.ResponseWriter, r *http.Request, call *heldCall) er
 	call.last = unread || r.Close || !r.ProtoAtLeast(1, 1)
 
 	// The status is read again once the call is listed, so that no finalization can slip between.
-	held := s.held.add(call, min(call.wait-time.Since(call.arrived), hangUpCheckInterval))
-	status, err := s.statusFor(call)
+	held := s.held.add(call, min(call.wait, hangUpCheckInterval))
+	status, err := s.statusOf(call.id, call.expiresAtMs)
 	if !held {
 		s.answer(call, status, err)
 	} else if settled(status, err) {
 		s.held.wake(call)
 	}
 	return errHeld
-}
-
-func (s *Server) statusFor(call *heldCall) (rest.TransferStatus, error) {
-	if call.refusal != nil {
-		return rest.TransferStatus{}, call.refusal
-	}
-	return s.statusOf(call.id, call.expiresAtMs)
 }
 
 // settled is false in a spell of syncing, which is usually over sooner than the client could start again elsewhere.
@@ -153,7 +141,7 @@ func (s *Server) expiredBy(call *heldCall, timeMs uint64) bool {
 
 // review reads the status from the chain, so a mistake in waking can delay an answer but not falsify one.
 func (s *Server) review(call *heldCall, stopping bool) {
-	status, err := s.statusFor(call)
+	status, err := s.statusOf(call.id, call.expiresAtMs)
 	left := call.wait - time.Since(call.arrived)
 	if !settled(status, err) && !stopping && left > 0 && !call.conn.hungUp() {
 		call.timer.Reset(min(left, hangUpCheckInterval))

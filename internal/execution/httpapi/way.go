@@ -9,24 +9,18 @@ import (
 const (
 	// blockLateAfter is longer than a healthy node spends on a block at the peak.
 	blockLateAfter = 100 * time.Millisecond
-	// A block that takes longer than strainedAfter shows that the node is short of CPU, and the next
-	// will find it so too. Clients go on giving way for several times the excess.
-	strainedAfter   = 400 * time.Millisecond
-	strainPerExcess = 8
-	strainMax       = 8 * time.Second
-	// giveWayMax leaves clients 25 calls a second, in case it is the disk that holds the block up.
-	giveWayMax = turnsMax * 40 * time.Millisecond
+	// giveWayMax leaves clients 50 calls a second, in case it is the disk that holds the block up.
+	giveWayMax = turnsMax * 20 * time.Millisecond
 )
 
 // rightOfWay is what lets blocks go before clients on a node that is short of CPU.
 type rightOfWay struct {
 	lateAfter, pauseMax time.Duration
 
-	mu            sync.Mutex
-	working       int
-	since         time.Time
-	strainedUntil time.Time
-	cleared       chan struct{} // Closed when working falls to zero.
+	mu      sync.Mutex
+	working int
+	since   time.Time
+	cleared chan struct{} // Closed when working falls to zero.
 }
 
 // Prefer wraps the handler of the consensus layer's calls. While those run long, clients' calls are
@@ -49,10 +43,6 @@ func (w *rightOfWay) claim() (release func()) {
 		defer w.mu.Unlock()
 		if w.working--; w.working == 0 {
 			close(w.cleared)
-			excess := time.Since(w.since) - strainedAfter
-			if until := time.Now().Add(min(strainPerExcess*excess, strainMax)); until.After(w.strainedUntil) {
-				w.strainedUntil = until
-			}
 		}
 	}
 }
@@ -60,11 +50,8 @@ func (w *rightOfWay) claim() (release func()) {
 func (w *rightOfWay) yield() {
 	w.mu.Lock()
 	late, cleared := w.working > 0 && time.Since(w.since) >= w.lateAfter, w.cleared
-	strained := time.Now().Before(w.strainedUntil)
 	w.mu.Unlock()
-	if strained {
-		time.Sleep(w.pauseMax)
-	} else if late {
+	if late {
 		select {
 		case <-cleared:
 		case <-time.After(w.pauseMax):
