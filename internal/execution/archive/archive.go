@@ -19,6 +19,8 @@ const (
 	cachedRecordsMax = 1024
 	// cachedBlocksMax covers the blocks that peers and receipts are asking for at any moment.
 	cachedBlocksMax = 8
+	// cachedTransfersMax keeps those within 12 MB when they are full.
+	cachedTransfersMax = 2 * ledger.TransfersMax
 )
 
 // Archive is safe for many readers and one writer. A reader that needs several answers to agree
@@ -107,8 +109,22 @@ func (a *Archive) Block(record *Record) *ledger.Block {
 	if !a.load(bodyKey(record.Ref()), &block.Body) {
 		return nil
 	}
-	a.blocks.Add(record.Hash, block)
+	a.cache(record.Hash, block)
 	return block
+}
+
+func (a *Archive) cache(hash wire.Hash, block *ledger.Block) {
+	a.blocks.Add(hash, block)
+	for transfersIn(a.blocks.Values()) > cachedTransfersMax {
+		a.blocks.RemoveOldest()
+	}
+}
+
+func transfersIn(blocks []*ledger.Block) (count int) {
+	for _, block := range blocks {
+		count += len(block.Body.Transfers)
+	}
+	return count
 }
 
 // HashAt returns the linked block at a height, or zero.

@@ -45,7 +45,7 @@ func (b *Batch) SetMeta(meta *Meta) { b.set([]byte{tableMeta}, wire.MustMarshal(
 func (b *Batch) PutBlock(record *Record, block *ledger.Block) {
 	b.PutRecord(record)
 	b.set(bodyKey(record.Ref()), wire.MustMarshal(&block.Body))
-	b.afterCommit = append(b.afterCommit, func() { b.archive.blocks.Add(record.Hash, block) })
+	b.afterCommit = append(b.afterCommit, func() { b.archive.cache(record.Hash, block) })
 }
 
 // PutRecord replaces the record of a stored block.
