@@ -1,6 +1,8 @@
 package httpapi
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"net/http"
 	"strconv"
@@ -66,16 +68,37 @@ func (s *Server) getBlock(w http.ResponseWriter, r *http.Request) error {
 	answer := rest.Block{
 		View: rest.View(label.View), Height: header.Height, Hash: label.Hash, ParentHash: header.Parent, TimeMs: header.TimeMs,
 		Kind: header.Kind.String(), TotalWork: header.TotalWork, StateRoot: header.StateRoot, FeeAccount: header.FeeAccount,
-		Transfers: make([]rest.BlockTransfer, len(body.Transfers)), Withdrawals: make([]rest.Withdrawal, len(body.Withdrawals)),
-	}
-	for i, id := range body.IDs(s.Chain.ChainID()) {
-		t := &body.Transfers[i]
-		answer.Transfers[i] = rest.BlockTransfer{ID: id, Payer: t.Payer, Payee: t.Payee, Amount: t.Amount, Fee: t.Fee, Outcome: body.Outcomes[i]}
+		Transfers: []rest.BlockTransfer{}, Withdrawals: make([]rest.Withdrawal, len(body.Withdrawals)),
 	}
 	for i, withdrawal := range body.Withdrawals {
 		answer.Withdrawals[i] = rest.Withdrawal{Payer: ledger.StakingAccount, Payee: withdrawal.Payee, Amount: withdrawal.Amount}
 	}
-	return writeJSON(w, http.StatusOK, &answer)
+	w.Header()["Content-Type"] = jsonContentType
+	write(w, http.StatusOK, s.encodeBlock(&answer, body))
+	return nil
+}
+
+// blockTransferBytesMax is the longest JSON of a [rest.BlockTransfer].
+const blockTransferBytesMax = 310
+
+// encodeBlock puts the transfers into an answer that has none, one at a time. Given them all,
+// package json would grow a buffer of 8 MB for a full block, and keep one for each core.
+func (s *Server) encodeBlock(answer *rest.Block, body *ledger.Body) []byte {
+	outline, _ := json.Marshal(answer) // The shapes of package rest cannot fail.
+	const list = `"transfers":[`
+	at := bytes.Index(outline, []byte(list)) + len(list)
+	text := append(make([]byte, 0, len(outline)+len(body.Transfers)*blockTransferBytesMax+1), outline[:at]...)
+	for i := range body.Transfers {
+		if i > 0 {
+			text = append(text, ',')
+		}
+		t := &body.Transfers[i]
+		encoded, _ := json.Marshal(&rest.BlockTransfer{
+			ID: t.ID(s.Chain.ChainID()), Payer: t.Payer, Payee: t.Payee, Amount: t.Amount, Fee: t.Fee, Outcome: body.Outcomes[i],
+		})
+		text = append(text, encoded...)
+	}
+	return append(append(text, outline[at:]...), '\n')
 }
 
 func (s *Server) block(name string) (*ledger.Block, chain.Label, error) {
