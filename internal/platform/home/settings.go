@@ -36,7 +36,7 @@ type Settings struct {
 type API struct {
 	Listen            string `toml:"listen" comment:"Address of the public HTTP API."`
 	RequestsPerSecond int    `toml:"requests_per_second" comment:"Requests a second from each client address; 0 is no limit."`
-	ConnectionsMax    int    `toml:"connections_max" comment:"Connections of all clients together, at up to 70 kB each. Open waits do not count."`
+	ConnectionsMax    int    `toml:"connections_max" comment:"Connections of all clients together, at up to 50 kB each. Open waits do not count."`
 	WaitsMax          int    `toml:"waits_max" comment:"Open ?wait= calls from each client address."`
 	StreamsMax        int    `toml:"streams_max" comment:"Open event streams from each client address."`
 }
@@ -46,7 +46,7 @@ type Engine struct {
 	Listen          string    `toml:"listen" comment:"Address of the engine API. Keep it on loopback."`
 	AdminListen     string    `toml:"admin_listen" comment:"Address for profiling; empty is off. Keep it on loopback."`
 	HashesPerSecond uint64    `toml:"hashes_per_second" comment:"Cap on mining; 0 does not mine."`
-	PoolTransfers   int       `toml:"pool_transfers" comment:"Most transfers that may wait for a block."`
+	PoolTransfers   int       `toml:"pool_transfers" comment:"Most transfers that may wait for a block, at 250 to 510 bytes each."`
 	CacheMB         int       `toml:"cache_mb" comment:"Memory for caching the store."`
 	TrustedBlock    wire.Hash `toml:"trusted_block,omitempty" comment:"A buried work block from whose snapshot an empty disk may start."`
 	SnapshotBeyond  uint64    `toml:"snapshot_beyond" comment:"Blocks behind finality beyond which to fetch a snapshot, not replay; 0 goes by the size of the state."`
@@ -75,9 +75,9 @@ type P2P struct {
 func DefaultSettings() Settings {
 	return Settings{
 		LogLevel: "info",
-		API:      API{Listen: "127.0.0.1:8420", RequestsPerSecond: 2000, ConnectionsMax: 1024, WaitsMax: 10_000, StreamsMax: 64},
+		API:      API{Listen: "127.0.0.1:8420", RequestsPerSecond: 2000, ConnectionsMax: 768, WaitsMax: 10_000, StreamsMax: 64},
 		Engine: Engine{
-			Listen: "127.0.0.1:8421", PoolTransfers: 200_000, CacheMB: 16, ServeMbitS: 5,
+			Listen: "127.0.0.1:8421", PoolTransfers: 150_000, CacheMB: 16, ServeMbitS: 5,
 			P2P: P2P{Listen: "/ip4/0.0.0.0/tcp/8430", Peers: 16},
 		},
 		Consensus: Consensus{
