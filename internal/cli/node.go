@@ -46,7 +46,7 @@ func homeCommand(name, short string, run func(*cobra.Command, home.Home, home.Se
 func engineCommand() *cobra.Command {
 	return homeCommand(string(home.EnginePart), "Run the execution engine alone",
 		func(cmd *cobra.Command, dir home.Home, settings home.Settings, log *slog.Logger) error {
-			go tuning.Run(cmd.Context(), tuning.EngineGarbageBytes)
+			go tuning.Run(cmd.Context(), tuning.EngineBudget())
 			return execution.Run(cmd.Context(), execution.Config{Home: dir, Settings: settings, Logger: log})
 		})
 }
@@ -54,7 +54,7 @@ func engineCommand() *cobra.Command {
 func consensusCommand() *cobra.Command {
 	return homeCommand(string(home.ConsensusPart), "Run the consensus layer alone",
 		func(cmd *cobra.Command, dir home.Home, settings home.Settings, log *slog.Logger) error {
-			go tuning.Run(cmd.Context(), tuning.ConsensusGarbageBytes)
+			go tuning.Run(cmd.Context(), tuning.ConsensusBudget())
 			return consensus.Run(cmd.Context(), consensus.Config{Home: dir, Settings: settings, Logger: log})
 		})
 }

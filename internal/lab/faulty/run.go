@@ -46,7 +46,7 @@ func Run(ctx context.Context, h home.Home, part home.Part, input io.Reader, evid
 		if err != nil {
 			return err
 		}
-		go tuning.Run(ctx, tuning.EngineGarbageBytes)
+		go tuning.Run(ctx, tuning.EngineBudget())
 		return execution.Run(ctx, execution.Config{
 			Home: h, Settings: settings, Logger: log, Clock: orders.now, FS: disk, OnNetwork: onNetwork,
 			Mine: func(ctx context.Context, chain miner.Chain) {
@@ -63,7 +63,7 @@ func Run(ctx context.Context, h home.Home, part home.Part, input io.Reader, evid
 	if err != nil {
 		return err
 	}
-	go tuning.Run(ctx, tuning.ConsensusGarbageBytes)
+	go tuning.Run(ctx, tuning.ConsensusBudget())
 	return consensus.Run(ctx, consensus.Config{
 		Home: h, Settings: settings, Logger: log, Clock: orders.now, FS: disk, OnNetwork: onNetwork, WrapOutbox: validator.wrap,
 		WrapEngine: func(engine engineapi.Engine) engineapi.Engine { return accomplice{engine, validator} },

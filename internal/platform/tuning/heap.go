@@ -1,10 +1,26 @@
 package tuning
 
-const (
-	// EngineGarbageBytes and ConsensusGarbageBytes are some seconds' worth at 1,000 transfers a second.
-	EngineGarbageBytes    = 40 << 20
-	ConsensusGarbageBytes = 10 << 20
+import (
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+)
 
+// Budget is what a process's heap may take beyond what is live.
+type Budget struct {
+	// GarbageBytes may be allocated between collections.
+	GarbageBytes uint64
+	// CeilingBytes, of all that Go has mapped, is where it collects sooner and gives freed pages back at once.
+	CeilingBytes uint64
+}
+
+// EngineBudget allows some seconds' garbage at 1,000 transfers a second. See docs/memory.md.
+func EngineBudget() Budget { return Budget{GarbageBytes: 40 << 20, CeilingBytes: 300 << 20} }
+
+// ConsensusBudget is smaller, as what is live there is.
+func ConsensusBudget() Budget { return Budget{GarbageBytes: 10 << 20, CeilingBytes: 80 << 20} }
+
+const (
 	// scannedPerGarbageMax keeps the collector's share of the work bounded, however large the heap gets.
 	scannedPerGarbageMax = 4
 	// percentMax bounds the mistake when the heap grows suddenly, between two looks.
@@ -13,11 +29,35 @@ const (
 
 // percentFor turns an allowance of garbage into a value for GOGC.
 //
-// Go's default lets the heap grow to twice what is live. Most of an engine's heap is the state's
-// tree and waiting transfers, which stay, so doubling them wastes the most memory just when a
-// backlog makes it scarce. A memory limit would not do instead: once what is live comes near it
-// the collector takes half of the processor, and votes come late.
+// Go's default lets the heap grow to twice what is live. Most of an engine's heap is waiting
+// transfers and recent blocks, so doubling them wastes the most just when a backlog makes memory scarce.
 func percentFor(garbageBytes, liveBytes, scannedBytes uint64) uint64 {
 	garbageBytes = max(garbageBytes, scannedBytes/scannedPerGarbageMax)
 	return min(100*garbageBytes/max(liveBytes, 1)+1, percentMax)
+}
+
+// limitFor rises above the ceiling with what is needed. Once that came near a fixed limit, the
+// collector would take half of the processor, and votes would come late.
+func (b Budget) limitFor(neededBytes, scannedBytes uint64) uint64 {
+	return max(b.CeilingBytes, neededBytes+max(b.GarbageBytes/2, scannedBytes/scannedPerGarbageMax))
+}
+
+// pace leaves alone whatever the operator has set. Each change stops the world, if briefly, so it makes none in vain.
+func (b Budget) pace() {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/gogc:percent"}, {Name: "/gc/gomemlimit:bytes"},
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	metrics.Read(samples)
+	value := func(i int) uint64 { return samples[i].Value.Uint64() }
+	live, scanned, percentNow, limitNow := value(0), value(1), value(2), value(3)
+	overhead := value(4) - value(5) - value(6) - value(7)
+
+	if percent := percentFor(b.GarbageBytes, live, scanned); percent != percentNow && os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(int(percent))
+	}
+	if limit := b.limitFor(live+overhead, scanned); limit != limitNow && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(int64(limit))
+	}
 }

@@ -2,22 +2,18 @@ package tuning
 
 import (
 	"context"
-	"os"
 	"runtime"
-	"runtime/debug"
-	"runtime/metrics"
 	"syscall"
 	"time"
 )
 
 const lookEvery = time.Second
 
-// Run adjusts the runtime until ctx ends. The collector runs whenever about garbageBytes have been
-// allocated, unless the operator has set GOGC; and an idle process uses one core, of those that it was given.
-func Run(ctx context.Context, garbageBytes uint64) {
+// Run adjusts the runtime until ctx ends: the heap keeps to its budget, and an idle process uses
+// only one of the cores that it was given.
+func Run(ctx context.Context, budget Budget) {
 	ticker := time.NewTicker(lookEvery)
 	defer ticker.Stop()
-	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/gogc:percent"}}
 	cores := coreChooser{given: runtime.GOMAXPROCS(0)}
 	lookedAt, used := time.Now(), cpuTime()
 	for {
@@ -26,12 +22,7 @@ func Run(ctx context.Context, garbageBytes uint64) {
 			return
 		case <-ticker.C:
 		}
-		// Each setting stops the world, if briefly, so it is made only when it changes.
-		metrics.Read(heap)
-		percent := percentFor(garbageBytes, heap[0].Value.Uint64(), heap[1].Value.Uint64())
-		if percent != heap[2].Value.Uint64() && os.Getenv("GOGC") == "" {
-			debug.SetGCPercent(int(percent))
-		}
+		budget.pace()
 		now, total := time.Now(), cpuTime()
 		if count := cores.choose(float64(total-used) / float64(now.Sub(lookedAt))); count != runtime.GOMAXPROCS(0) {
 			runtime.GOMAXPROCS(count)

@@ -12,6 +12,15 @@ func TestGarbageIsAFixedAllowanceUnlessThereIsMuchToScan(t *testing.T) {
 	}
 }
 
+func TestTheMemoryLimitAlwaysLeavesRoomForGarbage(t *testing.T) {
+	budget := Budget{GarbageBytes: 40, CeilingBytes: 300}
+	for _, c := range []struct{ needed, scanned, want uint64 }{{0, 0, 300}, {280, 50, 300}, {340, 50, 360}, {4000, 4000, 5000}} {
+		if got := budget.limitFor(c.needed, c.scanned); got != c.want {
+			t.Errorf("with %d needed and %d to scan, the limit is %d, want %d", c.needed, c.scanned, got, c.want)
+		}
+	}
+}
+
 func TestCoresComeBackAtOnceAndGoOnlyAfterACalm(t *testing.T) {
 	c := coreChooser{given: 4}
 	for range 2 {
