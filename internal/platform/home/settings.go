@@ -75,7 +75,7 @@ type P2P struct {
 func DefaultSettings() Settings {
 	return Settings{
 		LogLevel: "info",
-		API:      API{Listen: "127.0.0.1:8420", RequestsPerSecond: 2000, ConnectionsMax: 768, WaitsMax: 10_000, StreamsMax: 64},
+		API:      API{Listen: "127.0.0.1:8420", RequestsPerSecond: 2000, ConnectionsMax: 1024, WaitsMax: 10_000, StreamsMax: 64},
 		Engine: Engine{
 			Listen: "127.0.0.1:8421", PoolTransfers: 200_000, CacheMB: 16, ServeMbitS: 5,
 			P2P: P2P{Listen: "/ip4/0.0.0.0/tcp/8430", Peers: 16},
