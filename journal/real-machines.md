@@ -21,13 +21,23 @@ It is meant to make syncs faster; we make a few a slot, and did not measure the 
 
 At the peak a block is about 380 KB, and a node gets up to eight copies. When that takes most of a slot, a
 proposer builds on a stale head or without a certificate, the next block is larger, and it is later still.
-We infer the cause from these two runs and from the bytes that one machine sent; we did not cap a link to confirm it.
+We inferred the cause from these two runs and from the bytes that one machine sent.
 
 [Short blocks](short-blocks.md) had just lost their comparison, on links with delay and no limit on bandwidth.
-That comparison asked the wrong question. We looked at bringing them back and did not: that version holds
-a block until it has every transfer, and otherwise fetches it whole, which over four hops could cost more than a slot.
-The next version should relay on the signed ids, and fetch only what is missing. **This is the first thing to
-build next**, together with a bandwidth limit in the lab's links, so that one machine can show it. Both have since been built.
+That comparison asked the wrong question. And we got the trial to pass by doubling the machines, which fixed nothing: the first
+full-scale run then took 14 s at its peak.
+
+What fixed it began with a limit on bandwidth in the lab's links. At 20 Mbit/s one machine showed the collapse at the first try, and showed it to
+be worse than we knew: finality did not return when the load stopped, because a backlog's full blocks never arrived in time. With short blocks and
+[fewer copies of each transfer](transfer-relay.md), we ran the failed trial again as it was, old and new on the same 16 machines:
+
+| In order | Gossip p95 | p99 wait | Without an outcome after 20 s |
+|---|---|---|---|
+| New, `fb8788f` | 875 ms | 5.8 s | 0 |
+| Old, `e94eb56` | 3,025 ms | 112 s, the length of the run | 12,262 |
+| New, `09acddb` | 925 ms | 5.9 s | 0 |
+
+At 3,200 nodes the peak's p99 fell from 14.2 s to 6.09, on half as many machines.
 
 **Starting machines cost more than using them.** One request for 256 machines failed after ten minutes, and was paid
 for. Growing a running group in steps worked. Six of 248 machines would not take the programs, and waiting on them made
