@@ -39,6 +39,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [proposer-schedule](proposer-schedule.md): why absent proposers are not passed over.
 - [node-cost](node-cost.md): cores and memory, also under overload.
 - [import-speed](import-speed.md): the cost of missing Pebble's cache.
+- [flat-files](flat-files.md): taking the accounts out of Pebble.
 
 ## Operators and merchants
 - [operators-road](operators-road.md): what following the runbook changed.

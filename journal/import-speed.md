@@ -1,5 +1,7 @@
 # Import speed: the cost is missing Pebble's cache
 
+*This is the state as it was in Pebble. [flat-files](flat-files.md) has what replaced it, and today's figures.*
+
 **Goal.** `larchmont-lab bench import` on 2 GB and four cores must reach 30,000 transfers a second at 100 µs
 of CPU each, and aims at 85,000 and 45 µs. On a quiet machine it does 35,000 to 36,400 at 74 to 77 µs. The
 aim is missed, and so is the must on a slower, shared machine.

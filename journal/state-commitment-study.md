@@ -21,4 +21,4 @@ recomputed from a short scan.
 rebuilding the tree took 34 s at 200 million accounts, too long for a restart. The store had to answer both.
 
 **Since then.** A leaf has become one value after all, but a change still writes only its own row:
-see [import-speed.md](import-speed.md).
+see [import-speed.md](import-speed.md). Later the rows left Pebble: [flat-files.md](flat-files.md).

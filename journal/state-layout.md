@@ -44,6 +44,6 @@ virtual machine, a block and its outcomes determine the changes in both directio
 
 - A pinned snapshot first kept its whole tree, since trees share structure and that looked free. After a
   hundred busy blocks nothing is shared any more: a heap profile showed 107 MB of trees where one takes 46.
-  A snapshot now keeps only the pages above its chunks.
+  A snapshot now keeps only the pages above its chunks. (Since [flat-files](flat-files.md) a whole tree is 3 MB, and it keeps that.)
 - For the same reason views do not hold their trees. The store keeps the last four, and derives any other
   from the committed one.
