@@ -115,7 +115,10 @@ No sound pool missed a transfer.
 **This is the price:** until routes mend, the last pools are half a second later than under a flood. Over 30 s with the dead, the p99 was 1,175.
 The way to the proposer does not depend on routes, because young transfers are pushed whatever is muted.
 
-Two rules came from these runs. At first only the next lesson mended a route, and 17% were pulled; now a pull does. And those that only
+On sockets, with 30% of `narrow-peak`'s stake killed during the peak, three runs each: the flood received 1,386, 1,384 and 1,386 KB/s on 0.131, 0.152 and 0.148 of a core
+for the engine, and routes 478, 499 and 452 KB/s on 0.151, 0.142 and 0.142. The p99 waits were 11.6, 11.6 and 7.3 s against 8.7, 9.4 and 7.3, which is the luck of the empty slots.
+
+Two rules came from the model's runs. At first only the next lesson mended a route, and 17% were pulled; now a pull does. And those that only
 announced were always asked first, for a p99 of 1,860; now those that owe answers are asked last.
 
 ## To the proposer in a large network
@@ -128,7 +131,7 @@ The model's proposer knows 64 hosts, drawn at random, and has dialled them in ti
 
 | | Oldest in the median block, ms | p99 wait after the handoff, s | Engine's cores |
 |---|---|---|---|
-| Before | 3,011, 3,023 | 5.06, 4.93 | 0.037, 0.033 |
+| Before | 3,011, 3,023, 3,080 | 5.06, 4.93, 5.12 | 0.037, 0.033, 0.039 |
 | **After** | 2,844, 2,819, 2,855 | 4.81, 4.76, 4.94 | 0.036, 0.030, 0.039 |
 
 **What went wrong.** At first a proposer that knew up to 32 other hosts took them for the whole network, and asked only for their own transfers.
