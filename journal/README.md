@@ -16,7 +16,8 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [difficulty](difficulty.md): a moving average that needs only the parent.
 - [pool-fairness](pool-fairness.md): fair between payers, without a cap on any.
 - [waits](waits.md): holding thousands of HTTP calls until finality.
-- [catching-up](catching-up.md): fetching backwards from a hash, and the target that it misses.
+- [catching-up](catching-up.md): fetching backwards from a hash, and how long it takes.
+- [finalized-runs](finalized-runs.md): catching up on a quarter of a core, by taking the quorum's word.
 - [coming-back](coming-back.md): why five engines took 90 s, and what a narrow link does to catching up.
 
 ## Consensus and the handoff

@@ -8,7 +8,8 @@ checks and go straight to the store. That is a second way into the chain, and it
 case that matters most, a long stretch without finality. It would also store a proposer's signature
 unchecked, since no hash covers it, and serving a false one would get us banned. So every fetched
 block is verified and stepped like a gossiped one, on up to four cores. (Later we let a certificate in
-the same run stand for the reveals and certificates beneath it: see [catching-up.md](catching-up.md).)
+the same run stand for the reveals and certificates beneath it, and
+verified the proposers' signatures together: see [finalized-runs.md](finalized-runs.md).)
 
 Measured by `e2e/consensus`, from starting the process until the node serves the head. There were
 1,500 validators, nearly empty blocks and no link delay, on a 32-core machine with a load average over 100:

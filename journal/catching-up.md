@@ -36,43 +36,40 @@ its uplink, though, so there is now a fixed rate as well: see [coming-back.md](c
 comes back over loopback. The time runs from starting its processes until it serves the head. Afterwards its root is
 recomputed, and every balance that was touched is compared with a plain replay.
 
-**One of the five targets is not met, and another only on a quiet machine.** Only the row that says so had one. The other
-machine has 32 cores, its load average was between 35 and 550, and others shared the pinned cores.
-The files were in the kernel's cache. Costs are of both processes.
+All five targets are met, with every answer right. Costs are of both processes, and the files were in the kernel's cache.
+*Before* is `e94eb56`; *after* has [finalized blocks in runs](finalized-runs.md) and the accounts in flat files.
 
-| Case | Target | Measured | CPU, s | Peak resident, MB |
+| On ten spare cores of a busy Xeon VM | Target | | Seconds | CPU, s | Peak resident, MB |
+|---|---|---|---|---|---|
+| 500 behind, four cores | 10 s | before | 9.5, **11.1, 10.5** | 23 to 27 | 477 to 490 |
+| | | after | 3.3, 3.4, 2.8 | 7.4 to 9.2 | 340 to 360 |
+| 500 behind, a quarter of a core | 60 s | before | **141** | 35.5 | 491 |
+| | | after | 41.4, 40.3, 43.2 | 9.9 to 10.6 | 321 to 352 |
+| Killed at the head, and started again | 5 s | after | 0.6 | 1.4 | 174 |
+| An empty disk | 180 s | after | 30 | 62 | 252 |
+| 1,800 blocks without finality | 1 GB | after | 33 to take in; all final 11 s after the quorum's processes started | 66 | 328, the most of any node |
+
+| On an eight-core EPYC VM with nothing else on it, alternately | | Seconds | CPU, s | Peak resident, MB |
 |---|---|---|---|---|
-| 500 behind, four cores, at first | 10 s | 18.0 and 18.8 s | 28 to 29 | 469 and 495 |
-| The same, after the steps below | 10 s | **12.3, 11.7 and 12.7 s** | 28 to 30 | 486 to 495 |
-| The same at `f51f2af`, on a quiet machine | 10 s | 7.5, 6.0 and 6.4 s | 15 to 18 | 486 to 493 |
-| 500 behind, a quarter of a core | 60 s | **161 and 210 s** | 51 in the 210 s | 486 |
-| Killed at the head, and started again | 5 s | 1.3 s | 2.7 | 235 |
-| An empty disk | 180 s | 50 s, of which 16 built the genesis state | 75 | 398 |
-| 1,800 blocks without finality | 1 GB | taken in in 47 s; all final 8.5 s after the quorum's processes started | 85 | 475, the most of any node |
+| 500 behind, four cores | before | 8.1, 8.5, 8.0 | 20 to 21 | 470 to 479 |
+| | after | 3.7, 2.9, 2.8 | 7.8 to 10.2 | 334 to 348 |
+| 500 behind, a quarter of a core | before | **100, 100, 95** | 23 to 25 | 474 to 495 |
+| | after | 40.8, 32.5, 37.3 | 8.0 to 10.0 | 326 to 334 |
+| Killed at the head, and started again | after | 0.5 | 1.0 | 132 |
+| An empty disk | after | 30 | 57 | 232 |
 
-The quiet row is `--case behind,behind,behind`: 506 or 507 blocks each time, with store format `engine/2`. The others were taken with
-`engine/1`, which kept a row for each account. So both code and machine differ, and we cannot say how much each gave.
-The quarter of a core was not tried again. The run of 161 s was cut off before its final check.
-The last three rows are one run each. While they served the snapshot, the peers notarized a median of 87 ms into the slot and
-at worst 201, against 47 and 90 before. The machine's load rose to 280 meanwhile, so we cannot say how much of that was serving.
+On the Xeon the runs were not alternate, and *after* is `e2fb005` (`5d476aa` for the last row). On the EPYC it is `fc8fedb` at first and then `e2fb005`.
+Neither machine is steady: within half an hour one binary took from 21 to 43 s for the EPYC's quarter of a core, and the worst on the Xeon was 48 s, at
+`07c9588` under a profiler. With the Xeon's load average between 35 and 550, the old code had taken 161 and 210 s; we have not run the new code so.
 The empty node was told to prefer a snapshot, since by default it would replay a chain this short.
 [import-speed.md](import-speed.md) has the largest state.
 
-**What helped.**
-- A block of 208 transfers is too small to be read in shards, so the engine used about one core of its four. Now the next
-  blocks' leaves are read while one executes. That is most of the gain, and it saves no CPU.
+**Earlier steps** took four cores from 18 s to 12 on the loaded machine, and saved no CPU that could be seen.
+- A block of 208 transfers was too small to be read in shards, so the next blocks' leaves were read while one executed. Runs and
+  cheaper reads have made that needless.
 - Two of a fetched block's three pairings checked what a later certificate in the same range already covers. Fetching and
   verifying 503 beacon blocks went from 1.8 s to 1.2.
 - After a start only the newest segment of ids had a filter, so each replay check read the disk: 3% of the CPU.
-
-The CPU that the last two saved does not show in the totals. Forking the tree's update at 16 buckets, not 64, gave 12.6 and
-11.3 s, which is no gain, and was dropped.
-
-**What is left.** Of 27 s of CPU in a profile, reading leaves takes 7.5, hashing them and the tree 4, transfers' signatures 2.5,
-and commits, compactions and garbage about 1.5 each. Sixty seconds of a quarter core are 15, and following the chain takes
-some of those; even the quiet runs took 15 to 18. So tuning will not meet that target; it needs a cheaper leaf, or less work for blocks that are already final.
-Their outcomes determine their changes, so hundreds could be applied in one sorted pass, with only the last root checked.
-We have not built that. It is a second way to change the state, and it takes the quorum's word for the blocks between.
 
 **Found by damaging real stores** (`e2e/consensus/disk_test.go`). A damaged options file was blamed on the device, a remedy
 that never helps. And Pebble writes a new store's first log in an old format, in which damage passes for a torn end, so

@@ -14,6 +14,9 @@ walk of headers for each batch of 64.
 engine that is 100 ms slow would say syncing in every slot, and fetch from its peers what is
 already on its way. Its lease is not extended meanwhile, so it cannot serve a stale head for longer.
 
+**Only the call differs for a backlog.** If four or more blocks of the walk lie under a finalization, they are sent as
+final, and the engine applies them [in runs](finalized-runs.md).
+
 **What went wrong.**
 - The fork choice was repeated each second as a heartbeat. After a long partition that took the
   engine back to its old head between payloads of the winning fork, and it never caught up. The
