@@ -57,6 +57,7 @@ All five targets are met, with every answer right. Costs are of both processes, 
 | | after | 40.8, 32.5, 37.3 | 8.0 to 10.0 | 326 to 334 |
 | Killed at the head, and started again | after | 0.5 | 1.0 | 132 |
 | An empty disk | after | 30 | 57 | 232 |
+| 1,800 blocks without finality | after | 23 to take in; all final in 8.4 | 49 | 328 |
 
 On the Xeon the runs were not alternate, and *after* is `e2fb005` (`5d476aa` for the last row). On the EPYC it is `fc8fedb` at first and then `e2fb005`.
 Neither machine is steady: within half an hour one binary took from 21 to 43 s for the EPYC's quarter of a core, and the worst on the Xeon was 48 s, at

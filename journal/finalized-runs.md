@@ -18,7 +18,7 @@ that keeps up checks everything, and would stop. A run also makes no snapshot at
 
 ## Options
 
-The accounts moved to [flat files](import-speed.md) at the same time, so we asked whether runs were still needed. These are
+The accounts moved to [flat files](flat-files.md) at the same time, so we asked whether runs were still needed. These are
 `--case quarter` at `07c9588` on an EPYC VM, in turn, on one kept history and without the final check of answers. Each variant changes
 a constant or a line. The VM's own speed moved by 1.8 times during the series, so only large differences mean anything.
 
