@@ -16,6 +16,7 @@ written to a stream, so a collapsing node can show more sent than its line carri
 **What it showed.** `narrow-peak` with the nodes of `e94eb56`, once: finality fell behind within seconds of the peak, the median node
 received 2,157 KB/s of a possible 2,400, and 55,389 of 68,246 transfers never had an outcome. We had expected recovery once the load stopped.
 There was none in 220 s: the backlog filled every block, and the chain gained ten blocks and finalized none.
+At `4825e90`, with short blocks and the new relay, it passed on a quiet machine, once: a p99 of 4.95 s, and 478 KB/s received at the peak.
 
 ## 200 nodes
 
