@@ -21,18 +21,18 @@ Each figure is one run, of 40 to 50 s at that load. *Spread* is from publishing 
 
 | 1,000/s, 20 nodes (`narrow-peak`) | p99 wait, s | Spread, ms | A node receives, KB/s |
 |---|---|---|---|
-| Whole, no limit | 4.81, 4.75 | 745, 706 | 1,696, 1,721 |
-| **Short**, no limit | 4.89, 4.88 | 833, 812 | 479, 484 |
-| Whole, 20 Mbit/s | collapsed | | |
-| **Short**, 20 Mbit/s | 4.96, 4.94 | 876, 892 | 483, 486 |
+| Whole, no limit | 4.81, 4.75, 4.75 | 745, 706, 721 | 1,696, 1,721, 1,784 |
+| **Short**, no limit | 4.89, 4.88, 4.88 | 833, 812, 827 | 479, 484, 487 |
+| Whole, 20 Mbit/s | collapsed, in its one run | | |
+| **Short**, 20 Mbit/s | 4.96, 4.94, 4.89 | 876, 892, 835 | 483, 486, 485 |
 
 | 104/s, 24 nodes | No limit: p99, s | Spread, ms | 20 Mbit/s: p99, s | Spread, ms | KB/s |
 |---|---|---|---|---|---|
-| Whole | 4.60, 4.63 | 640, 667 | 5.00, 5.04 | 983, 978 | 199 |
+| Whole | 4.60, 4.63, 4.65 | 640, 667, 649 | 5.00, 5.04, 5.06 | 983, 978, 994 | 199 |
 | Tags only | 4.76 | 780 | 4.78 | 778 | 69 |
-| **Tags, and the newest 64** | 4.64, 4.65 | 643, 671 | 4.76, 4.74 | 750, 766 | 110 |
+| **Tags, and the newest 64** | 4.64, 4.65, 4.64 | 643, 671, 660 | 4.76, 4.74, 4.77 | 750, 766, 774 | 110 |
 
-**Choice: short.** Where bandwidth is free it costs 0.1 s at the peak, and about 0.03 s at the average load. CPU is the same
+**Choice: short.** Where bandwidth is free it costs 0.1 s at the peak, and nothing that we can measure at the average load. CPU is the same
 within the noise, as it was the first time. At the peak, block gossip fell from 61 MB a node in a run to 3.
 
 **We meant to send small blocks whole.** But even 37 KB takes a proposer a third of a second to send to 23 others at
@@ -66,4 +66,5 @@ We count lost blocks, and not slots without a notarization, since absent propose
 We blamed gossipsub's copies for the consensus process's 145 MB in a backlog. With short blocks it still took 142 MB in `overload`.
 A profile showed Pebble's buffers for flushing and compacting 2.9 MB rows, four cached blocks, and whole encodings made only to be
 hashed or sent. Storing blocks in rows of 64 KB, smaller memtables and streaming those encodings brought it to 98 MB. We then let it
-make less garbage between collections. In `bench backlog`, on a crowded machine, its peak was 82 MB where it had been 161.
+make less garbage between collections. Its peak is now 88 MB in `overload` (with 200,000 accounts), and 86 MB in `bench backlog`,
+where it had been 161. Each is one run.
