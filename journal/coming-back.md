@@ -71,8 +71,9 @@ at 104 transfers a second, on 400 MB, with six validators and store format `engi
 | none | 30.9 | 318 (362) → 355 (393) | 414 (454) → 489 (717) | 0.052 → 0.070 |
 | 5 | 9.8 | 323 (645) → 337 (428) | 456 (570) → 449 (562) | 0.062 → 0.067 |
 | 5 | 9.7 | 314 (343) → 332 (444) | 415 (518) → 451 (534) | 0.056 → 0.060 |
+| 5 | 9.9 | 288 (352) → 324 (468) | 423 (613) → 409 (635) | 0.053 → 0.062 |
 
-**Without a cap it did, by 37 to 75 ms, and the worst vote by up to 260. With one the medians move by −7 to 36 ms,** where quiet runs differ
+**Without a cap it did, by 37 to 75 ms, and the worst vote by up to 260. With one the medians move by −14 to 36 ms,** where quiet runs differ
 among themselves by 42. The lab's link shares fairly between connections; a router with one queue would be harsher on the uncapped server.
 The price is a third of the speed from two servers, and by arithmetic none from four. We chose a fixed cap over one that follows the round trip,
 since such a loop finds the link's limit by filling it. We did not build the other.
