@@ -45,6 +45,13 @@ func (ch *charge) at(parent *node) *beacon.Evidence {
 	return &evidence
 }
 
+// lives reports whether a descendant of the finalized block may yet carry the evidence. Votes of the next
+// era can count newcomers, whom the registry admits only once that era is open.
+func (ch *charge) lives(root *node) bool {
+	early := ch.sets != nil && ch.evidence.Era() > root.header.Position.Era
+	return early && root.state.Slashable(ch.offenders) || ch.at(root) != nil
+}
+
 func newWatch() watch {
 	return watch{ballots: make(map[beacon.Position][]ballot), charged: make(map[bls.PublicKey]bool)}
 }
@@ -115,7 +122,7 @@ func (c *Core) charge(evidence *beacon.Evidence, committee *beacon.Committee) (k
 	if committee != nil {
 		ch.sets = []beacon.Set{committee.Set}
 	}
-	if len(w.charges) == chargesMax || ch.at(c.tree.root) == nil {
+	if len(w.charges) == chargesMax || !ch.lives(c.tree.root) {
 		return false
 	}
 	for _, key := range offenders {
@@ -128,7 +135,7 @@ func (c *Core) charge(evidence *beacon.Evidence, committee *beacon.Committee) (k
 // dropSpentEvidence forgets charges that the finalized chain has acted on, or no longer can.
 func (c *Core) dropSpentEvidence() {
 	w := &c.watch
-	w.charges = slices.DeleteFunc(w.charges, func(ch charge) bool { return ch.at(c.tree.root) == nil })
+	w.charges = slices.DeleteFunc(w.charges, func(ch charge) bool { return !ch.lives(c.tree.root) })
 	clear(w.charged)
 	for _, ch := range w.charges {
 		for _, key := range ch.offenders {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -137,5 +138,36 @@ func TestEvidenceCannotBeRepeatedOnceItHasBeenActedOn(t *testing.T) {
 	commit(second)
 	if out := b.receive(second); out.Relay || out.Refused == nil || !strings.Contains(out.Refused.Error(), "no stake") {
 		t.Errorf("relayed: %t, refused: %v", out.Relay, out.Refused)
+	}
+}
+
+// Until its era has a final block, the finalized registry has the newcomer in no set.
+func TestANewcomerWhoVotesBothWaysInItsFirstRoundIsCharged(t *testing.T) {
+	b := newBench(t)
+	secret := bls.KeyFromSeed([32]byte{1})
+	deposit := b.opener(b.genesis, 1, transition, func(block *beacon.Block) {
+		memo := bls.DepositMemo(secret, wire.Hash{}, ledger.Address{})
+		block.Payload().Body.Requests = []ledger.StakeRequest{{Amount: b.config.Rules.MinStake, Memo: memo}}
+	})
+	boundary := b.opener(deposit, 40)
+	for _, block := range []*beacon.Block{deposit, boundary} {
+		b.receive(block)
+		b.judge(block, Valid)
+	}
+	closing := certificate(finalize(boundary))
+	b.vote(closing)
+
+	accused := 0
+	for _, vote := range doubleVote() {
+		vote.Statement.Position.Era, vote.Signers = 1, beacon.NewBitmap(validators+1, validators)
+		accused += len(actions[Accuse](b.vote(&vote)))
+	}
+	if b.core.dropSpentEvidence(); accused != 1 {
+		t.Fatalf("%d accusations", accused)
+	}
+	opener := b.block(boundary, 41, carrying(closing))
+	b.receive(opener)
+	if early, due := b.core.watch.pick(b.core.tree.root), b.core.watch.pick(b.core.tree.nodes[opener.Header.Hash()]); len(early) != 0 || len(due) != 1 {
+		t.Errorf("%d would go in the block that opens the era, and %d in the next", len(early), len(due))
 	}
 }
