@@ -8,10 +8,11 @@
 // unfilled costs one round trip more in all, and not one at each hop.
 //
 // It promises that:
-//   - Only a transfer with the right tag is taken. The caller must still check the body's hash.
+//   - Only a transfer with the right tag is taken, and only a body with the right hash is returned or kept.
 //   - A pool that is slow or absent delays nothing but its own answers, and a peer that is silent or
 //     lies delays one piece by [Config.Patience].
 //   - A block that cannot be filled costs a bounded number of looks and questions, and is then
 //     forgotten. At most blocksMax are held at once.
-//   - A peer is sent no more than twice a block's transfers, however often it asks.
+//   - A peer is sent no more than twice a block's transfers, however often it asks. A host that is
+//     no peer can only have had a block from its author, so it is sent only those that were offered.
 package short

@@ -31,7 +31,7 @@ const (
 
 	// blocksMax bounds the blocks in memory, at 3 MB for a full one.
 	blocksMax = 10
-	// guestsMax bounds, for each block, the askers who are not peers.
+	// guestsMax bounds, for each block that was offered, the askers who are not peers.
 	guestsMax = 64
 )
 
@@ -74,6 +74,7 @@ type entry struct {
 	*draft
 
 	timeMs uint64
+	sender p2p.PeerID // Empty if the block was offered.
 	askers map[p2p.PeerID]*asker
 	expiry *time.Timer
 	// over is closed when the entry is filled, or dropped unfilled.
@@ -110,12 +111,19 @@ func (x *Exchange) Offer(block *ledger.Block) {
 }
 
 // hold makes room by dropping the block whose time is furthest from now, since whoever would crowd
-// out the newest has few turns near it. It requires mu.
+// out the newest has few turns near it. Anyone can copy a work block under false tags, so among
+// equals it drops one from the sender of the most. It requires mu.
 func (x *Exchange) hold(d *draft, timeMs uint64, patiences time.Duration) *entry {
 	if len(x.held) == blocksMax {
 		nowMs := x.config.Clock.NowMs()
 		distance := func(e *entry) uint64 { return max(e.timeMs, nowMs) - min(e.timeMs, nowMs) }
-		x.drop(slices.MaxFunc(x.held, func(a, b *entry) int { return cmp.Compare(distance(a), distance(b)) }))
+		sent := map[p2p.PeerID]int{}
+		for _, e := range x.held {
+			sent[e.sender]++
+		}
+		x.drop(slices.MaxFunc(x.held, func(a, b *entry) int {
+			return cmp.Or(cmp.Compare(distance(a), distance(b)), cmp.Compare(sent[a.sender], sent[b.sender]))
+		}))
 	}
 	e := &entry{draft: d, timeMs: timeMs, askers: map[p2p.PeerID]*asker{}, over: make(chan struct{})}
 	e.expiry = time.AfterFunc(patiences*x.config.Patience, func() {
@@ -186,7 +194,7 @@ func (x *Exchange) receiveQuestion(from p2p.PeerID, message []byte) error {
 		return nil
 	}
 	a := e.askers[from]
-	if a == nil && (isPeer || len(e.askers) < guestsMax) {
+	if a == nil && (isPeer || e.sender == "" && len(e.askers) < guestsMax) {
 		a = new(asker)
 		e.askers[from] = a
 	}

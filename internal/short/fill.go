@@ -57,12 +57,13 @@ func (x *Exchange) Newest(ctx context.Context, header *ledger.Header, tags []led
 }
 
 // Begin makes room for a block, so that peers may ask for it from now on. The caller must then call
-// finish, which fills it. What that returns has the right tags, but its body has not been checked.
+// finish, which fills it. That fails with [ledger.ErrWrongBody] if the tags were not the block's own.
 func (x *Exchange) Begin(job Job) (finish func(context.Context) (*ledger.Block, error)) {
 	d := newDraft(x.config.ChainID, job.Outline.Header.Hash(), job.Tags)
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	e := x.hold(d, job.Outline.Header.TimeMs, fillsFor)
+	e.sender = job.Sender
 	e.plan = plan{patience: x.config.Patience, cursor: rand.IntN(len(job.Tags)), asked: map[p2p.PeerID]*piece{}}
 	e.movedAt = time.Now()
 	x.gain(e, job.Outline.Body.Transfers, x.metrics.carried)
@@ -106,17 +107,28 @@ func (f *filling) finish(ctx context.Context) (*ledger.Block, error) {
 		}
 	}
 
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.entry.missing > 0 {
-		f.drop(f.entry)
+	block, err := f.result()
+	if err != nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.drop(f.entry) // Or peers would be answered from it.
 		f.metrics.unfilled.Inc()
-		return nil, ErrUnfilled
+		return nil, err
 	}
 	f.metrics.seconds.Observe(time.Since(f.began).Seconds())
+	return block, nil
+}
+
+func (f *filling) result() (*ledger.Block, error) {
+	f.mu.Lock()
+	missing := f.entry.missing
+	f.mu.Unlock()
+	if missing > 0 {
+		return nil, ErrUnfilled
+	}
 	block := *f.job.Outline
-	block.Body.Transfers = f.entry.transfers
-	return &block, nil
+	block.Body.Transfers = f.entry.transfers // They no longer change.
+	return &block, block.CheckBody()
 }
 
 // pause waits for the next tick, and reports whether there is still work to do.

@@ -114,6 +114,7 @@ func TestWhatAnOutlineCarriesIsNotFetched(t *testing.T) {
 func TestABlockIsFilledWithoutTheEngine(t *testing.T) {
 	nodes, block := connected(t, 2, unhurried), blockOf(3*pieceMax)
 	block.Body.Transfers[7] = block.Body.Transfers[900]
+	block.Header.BodyHash = block.Body.Hash()
 	nodes[0].Offer(block)
 	mustFill(t, nodes[1].begin(block, nodes[0]), block)
 }

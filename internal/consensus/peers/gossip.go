@@ -35,7 +35,7 @@ type Receiver interface {
 	Gossiped(ctx context.Context, from p2p.PeerID, block *beacon.Block) (relay bool, err error)
 	// Outlined takes a short block, and reports whether to relay it and fill it.
 	Outlined(ctx context.Context, from p2p.PeerID, outline *beacon.Outline) (relay bool, err error)
-	// Filled takes a block whose transfers have the tags of its outline.
+	// Filled takes a block that has got its transfers.
 	Filled(ctx context.Context, block *beacon.Block) error
 	// Holds reports whether a block has come, by any way.
 	Holds(block wire.Hash) bool
@@ -63,7 +63,7 @@ type Gossip struct {
 	tasks    sync.WaitGroup
 
 	mu      sync.Mutex
-	filling map[wire.Hash]wire.Hash // The payload of each block being filled.
+	filling map[wire.Hash]wire.Hash // The payload of each block being filled, until a fetch has waited for it.
 }
 
 // JoinGossip subscribes the host to blocks. Call [Gossip.Wait] once the host has closed.
@@ -109,10 +109,12 @@ func (g *Gossip) publish(ctx context.Context, block *beacon.Block) {
 	}
 }
 
-// Fetch has a block fetched whole, unless filling it should be quicker. The core asks again in each slot.
+// Fetch has a block fetched whole, unless filling it should be quicker. The core asks again in each
+// slot, and is put off only once: a proposer can keep a fill advancing that it will never let end.
 func (g *Gossip) Fetch(block wire.Hash) {
 	g.mu.Lock()
 	payload, filling := g.filling[block]
+	delete(g.filling, block)
 	g.mu.Unlock()
 	if !filling || !g.exchange.Advancing(payload) {
 		g.config.Receiver.Fetch(block)
@@ -190,7 +192,7 @@ func (g *Gossip) fill(ctx context.Context, from p2p.PeerID, outline *beacon.Outl
 		g.mu.Lock()
 		delete(g.filling, hash)
 		g.mu.Unlock()
-		if errors.Is(err, beacon.ErrWrongBody) { // Two transfers share a tag, or the proposer lied.
+		if errors.Is(err, ledger.ErrWrongBody) { // Two transfers share a tag, or the proposer lied.
 			receiver.Fetch(hash)
 		}
 		if err != nil && ctx.Err() == nil && !receiver.Holds(hash) {

@@ -71,7 +71,7 @@ func (c *Chain) build(request BuildRequest) (*ledger.Block, error) {
 	if kind, cause := c.settingsFault(record); errors.Is(kind, ErrShadow) && cause != nil {
 		return nil, &Refusal{Block: parent.Ref(), kind: kind, cause: fmt.Errorf("a %s block cannot extend it: %w", request.Kind, cause)}
 	}
-	if err := c.checkSuccession(&parent.Header, &block.Header); err != nil {
+	if err := c.CheckSuccession(&parent.Header, &block.Header); err != nil {
 		return nil, &Refusal{Block: parent.Ref(), kind: ErrShadow, cause: fmt.Errorf("the block asked for cannot extend it: %w", err)}
 	}
 	on, err := c.reach(parent, request.Kind)

@@ -119,8 +119,8 @@ func inShares(processors, count int, do func(from, to int) error) error {
 	return group.Wait()
 }
 
-// checkSuccession applies the rules between two headers that hold whatever the handoff settings.
-func (c *Chain) checkSuccession(parent, header *ledger.Header) error {
+// CheckSuccession applies the rules between two headers that hold whatever the handoff settings.
+func (c *Chain) CheckSuccession(parent, header *ledger.Header) error {
 	switch {
 	case header.Height != parent.Height+1:
 		return fmt.Errorf("its parent's height is %d", parent.Height)
@@ -136,7 +136,7 @@ func (c *Chain) checkSuccession(parent, header *ledger.Header) error {
 	return nil
 }
 
-// childRecord describes a block that has passed checkSuccession.
+// childRecord describes a block that has passed CheckSuccession.
 func childRecord(parent *archive.Record, header *ledger.Header, hash wire.Hash) *archive.Record {
 	record := &archive.Record{Hash: hash, Header: *header, Terminal: parent.Terminal}
 	if header.Kind == ledger.KindStaked && parent.Header.Kind == ledger.KindWork {

@@ -138,7 +138,7 @@ func (c *Chain) branchOf(run []*Checked) (branch, error) {
 			return on, refusal
 		}
 		_, ruledOut := c.settingsFault(record)
-		if err := errors.Join(ruledOut, c.checkSuccession(&on.last.Header, &record.Header), c.checkHistoryHeld(on)); err != nil {
+		if err := errors.Join(ruledOut, c.CheckSuccession(&on.last.Header, &record.Header), c.checkHistoryHeld(on)); err != nil {
 			return on, err
 		}
 		if err := c.checkAgainstHistory(on, checked.Contents, included); err != nil {

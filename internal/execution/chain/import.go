@@ -121,7 +121,7 @@ func (c *Chain) checkHeader(checked *Checked) (*archive.Record, error) {
 		}
 		return nil, fmt.Errorf("%w: block %s extends %s", ErrUnknownParent, header.Ref(), header.Parent.Short())
 	}
-	if err := c.checkSuccession(&parent.Header, header); err != nil {
+	if err := c.CheckSuccession(&parent.Header, header); err != nil {
 		return nil, c.refuse(ErrInvalid, header, err)
 	}
 	if floor := c.floor(); header.Height <= floor {

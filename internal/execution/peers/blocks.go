@@ -18,9 +18,6 @@ import (
 const (
 	// judgingPerPeerMax leaves room for a few rivals. It bounds the searches of the pool that one peer can cause.
 	judgingPerPeerMax = 4
-	// failedFillHolds is how long false tags take up one of those places. They are no proof against
-	// the peer, since two transfers can share a tag.
-	failedFillHolds = 10 * time.Second
 	// judgingWaitMax is how long anything waits for a block that is still being filled.
 	judgingWaitMax = 2 * time.Second
 )
@@ -59,19 +56,20 @@ func (s *Set) receiveBlock(ctx context.Context, from p2p.PeerID, message []byte)
 	if s.chain.Rule().Shadow(header) || !s.chain.Contends(header) {
 		return p2p.Ignore // Before its signatures are checked: a chain that cannot win must cost us nothing.
 	}
-	if s.judged(header.Parent) == nil && !s.chain.Has(header.Parent) {
+	parent, known := s.header(header.Parent)
+	if !known {
 		s.noteOrphan(from, header)
 		return p2p.Ignore
 	}
-	done := s.beginJudging(header.Hash())
+	if s.chain.CheckSuccession(&parent, header) != nil {
+		return p2p.Reject // Before it is filled: a header that names its own difficulty costs nothing to make.
+	}
+	defer s.beginJudging(header)()
 	block, err := s.fill(ctx, from, o)
 	if err != nil {
-		done()
 		s.noteOrphan(from, header)
-		await(ctx, nil, failedFillHolds)
-		return p2p.Ignore
+		return p2p.Doubt // False tags are no proof against the peer, since two transfers can share one.
 	}
-	defer done()
 	s.AwaitGossip(ctx, header.Parent)
 	return s.importGossiped(from, block)
 }
@@ -87,7 +85,7 @@ func (s *Set) fill(ctx context.Context, from p2p.PeerID, o *outline) (*ledger.Bl
 			Outline: &o.Block, Tags: o.Tags, Sender: from, Needless: func() bool { return s.chain.Has(hash) },
 		})(ctx)
 		if err == nil {
-			return block, block.CheckBody()
+			return block, nil
 		}
 	}
 	// It may have been fetched whole, and those beyond this node still need to hear of it.
@@ -125,37 +123,46 @@ func (s *Set) importGossiped(from p2p.PeerID, block *ledger.Block) p2p.Verdict {
 // AwaitGossip gives a block that gossip has in hand a moment to be filled and executed, so that it
 // is not also fetched whole.
 func (s *Set) AwaitGossip(ctx context.Context, block wire.Hash) {
-	if judged := s.judged(block); judged != nil {
-		await(ctx, judged, judgingWaitMax)
+	if held := s.inHand(block); held != nil {
+		select {
+		case <-ctx.Done():
+		case <-held.judged:
+		case <-time.After(judgingWaitMax):
+		}
 	}
 }
 
-// judged returns a channel that closes when a gossiped block has been dealt with, or nil if none is in hand.
-func (s *Set) judged(block wire.Hash) <-chan struct{} {
+// inHand is a gossiped block that is being filled or executed.
+type inHand struct {
+	header ledger.Header
+	judged chan struct{} // Closed when it has been dealt with.
+}
+
+// header looks in the chain last, so that it cannot miss a block on its way there.
+func (s *Set) header(block wire.Hash) (_ ledger.Header, known bool) {
+	if held := s.inHand(block); held != nil {
+		return held.header, true
+	}
+	return s.chain.Header(block)
+}
+
+func (s *Set) inHand(block wire.Hash) *inHand {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.judging[block]
 }
 
-func (s *Set) beginJudging(block wire.Hash) (done func()) {
-	judged := make(chan struct{})
+func (s *Set) beginJudging(header *ledger.Header) (done func()) {
+	block, held := header.Hash(), &inHand{header: *header, judged: make(chan struct{})}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.judging[block] = judged
+	s.judging[block] = held
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if close(judged); s.judging[block] == judged {
+		if close(held.judged); s.judging[block] == held {
 			delete(s.judging, block)
 		}
-	}
-}
-
-func await(ctx context.Context, signal <-chan struct{}, longest time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-signal:
-	case <-time.After(longest):
 	}
 }
 

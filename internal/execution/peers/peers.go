@@ -65,7 +65,7 @@ type Set struct {
 	mu    sync.Mutex // Guards the fields below.
 	peers map[p2p.PeerID]Peer
 	// judging holds the gossiped blocks in hand, as many as the topic allows.
-	judging map[wire.Hash]chan struct{}
+	judging map[wire.Hash]*inHand
 	own     []byte // Our status as last announced.
 	// digest is that of settings. Working it out hashes every validator.
 	digest           wire.Hash
@@ -77,7 +77,7 @@ type Set struct {
 func New(config Config) (*Set, error) {
 	s := &Set{
 		host: config.Host, chain: config.Chain, log: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		exchange: config.Short, changed: make(chan struct{}, 1), peers: map[p2p.PeerID]Peer{}, judging: map[wire.Hash]chan struct{}{},
+		exchange: config.Short, changed: make(chan struct{}, 1), peers: map[p2p.PeerID]Peer{}, judging: map[wire.Hash]*inHand{},
 	}
 	s.statuses = s.host.Stream(p2p.StreamConfig{
 		Name: "status/1", MessageBytesMax: statusBytesMax, QueueBytesMax: statusBytesMax,

@@ -81,7 +81,7 @@ func largeBlock(network *chaintest.Network, maker *chaintest.Node) (block *ledge
 	return block, o
 }
 
-// receiveNow does not wait for peers, or sit out a failure.
+// receiveNow does not wait for peers.
 func (s *Set) receiveNow(message []byte) p2p.Verdict {
 	ctx, cancel := context.WithCancel(context.Background())
 	cancel()
@@ -100,7 +100,7 @@ func TestAShortBlockIsRelayedOnlyWithItsOwnTags(t *testing.T) {
 	if _, err := set.fill(t.Context(), "peer", &poisoned); err == nil {
 		t.Error("false tags made a block")
 	}
-	if verdict := set.receiveNow(wire.MustMarshal(&poisoned)); verdict != p2p.Ignore || set.peers["peer"].Orphan != block.Header.Ref() {
+	if verdict := set.receiveNow(wire.MustMarshal(&poisoned)); verdict != p2p.Doubt || set.peers["peer"].Orphan != block.Header.Ref() {
 		t.Errorf("false tags: verdict %d, and %s is to be fetched whole", verdict, set.peers["peer"].Orphan)
 	}
 	if verdict := set.receiveBlock(t.Context(), "peer", wire.MustMarshal(&genuine)); verdict != p2p.Accept {
@@ -112,7 +112,7 @@ func TestAShortBlockIsRelayedOnlyWithItsOwnTags(t *testing.T) {
 	if verdict := set.receiveNow(wire.MustMarshal(&padded)); verdict != p2p.Reject {
 		t.Errorf("a second outline of the block: verdict %d", verdict)
 	}
-	for want, o := range map[p2p.Verdict]*outline{p2p.Ignore: &poisoned, p2p.Accept: &genuine, p2p.Reject: {Block: *block}} {
+	for want, o := range map[p2p.Verdict]*outline{p2p.Doubt: &poisoned, p2p.Accept: &genuine, p2p.Reject: {Block: *block}} {
 		if verdict := set.receiveNow(wire.MustMarshal(o)); verdict != want {
 			t.Errorf("once the block is held: verdict %d, want %d", verdict, want)
 		}
@@ -146,4 +146,14 @@ func FuzzDecodeStatus(f *testing.F) {
 			t.Fatalf("%x decodes to %+v, which encodes otherwise", message, status)
 		}
 	})
+}
+
+// Such a header is free, and can claim any time, so ten would put every honest block out of the exchange.
+func TestAShortBlockWithoutItsParentsDifficultyIsNotFilled(t *testing.T) {
+	network := chaintest.NewNetwork(t)
+	_, free := largeBlock(network, network.Node(nil))
+	free.Block.Header.Difficulty = 1
+	if verdict := newSet(t, network.Node(nil)).receiveNow(wire.MustMarshal(&free)); verdict != p2p.Reject {
+		t.Errorf("verdict %d", verdict)
+	}
 }

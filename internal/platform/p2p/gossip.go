@@ -20,6 +20,9 @@ const GossipBytesMax = 16 << 20
 // gossipRemembers is how long a message id marks later copies as duplicates.
 const gossipRemembers = time.Minute
 
+// doubtLasts is how long a doubted message still counts against its sender.
+const doubtLasts = 10 * time.Second
+
 // A topic takes no more from a peer, or from anyone, while this much waits to be judged.
 const (
 	backlogPeerBytes  = 4 << 20
@@ -36,6 +39,9 @@ const (
 	Accept
 	// Reject drops the message and bans the peer that delivered it.
 	Reject
+	// Doubt drops a message that was costly and is probably false. For a while it counts
+	// towards its sender's JudgingPerPeerMax, as if it were still being judged.
+	Doubt
 )
 
 // TopicConfig describes a gossip topic.
@@ -180,7 +186,7 @@ func (h *Host) sieve(from PeerID, rpc *pubsub.RPC) error {
 	if len(rpc.Publish) == 0 {
 		return nil
 	}
-	heeded, passed := h.heeds(from), map[*Topic]float64{}
+	heeded, passed := h.heeds(from), map[*Topic]int{}
 	rpc.Publish = slices.DeleteFunc(rpc.Publish, func(message *pubsubpb.Message) bool {
 		h.mu.Lock()
 		t := h.topics[message.GetTopic()]
@@ -189,7 +195,7 @@ func (h *Host) sieve(from PeerID, rpc *pubsub.RPC) error {
 			return true
 		}
 		passed[t]++
-		if heeded && passed[t] <= t.allowances.of(from).Tokens() && t.backlog.hasRoom(from) {
+		if heeded && float64(passed[t]) <= t.allowances.of(from).Tokens() && t.backlog.hasRoom(from, passed[t]-1) {
 			return false
 		}
 		t.count.dropped.Inc()
@@ -203,9 +209,7 @@ func (t *Topic) judge(ctx context.Context, from PeerID, message *pubsub.Message)
 		return pubsub.ValidationAccept
 	}
 	t.allowances.of(from).Reserve() // Only news is charged. What got past the sieve meanwhile becomes a debt.
-	weight := max(len(message.GetData()), t.backlog.messageBytesMin)
-	t.backlog.add(from, weight)
-	defer t.backlog.add(from, -weight)
+	defer t.backlog.add(from, len(message.GetData()))()
 	if !t.host.handlers.enter(ctx) {
 		t.count.dropped.Inc()
 		return pubsub.ValidationIgnore
@@ -222,6 +226,9 @@ func (t *Topic) judge(ctx context.Context, from PeerID, message *pubsub.Message)
 	case Reject:
 		t.host.Ban(from, errors.New("it gossiped an invalid message on "+t.config.Name))
 		return pubsub.ValidationReject
+	case Doubt:
+		time.AfterFunc(doubtLasts, t.backlog.add(from, 0))
+		return pubsub.ValidationIgnore
 	default:
 		return pubsub.ValidationIgnore
 	}
@@ -230,24 +237,29 @@ func (t *Topic) judge(ctx context.Context, from PeerID, message *pubsub.Message)
 // backlog counts the bytes that are being judged. It can overshoot by what has passed the sieve and
 // is still in the library's queue, but that queue only starts goroutines, and never waits for one.
 type backlog struct {
-	messageBytesMin int // What a message counts for at least.
+	messageBytesMin int // What a message counts for at least, against its sender alone.
 
 	mu         sync.Mutex
 	bytesOf    map[PeerID]int
 	totalBytes int
 }
 
-func (b *backlog) hasRoom(from PeerID) bool {
+// hasRoom is told how many of the peer's messages are ahead of this one, and not yet added.
+func (b *backlog) hasRoom(from PeerID, ahead int) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.bytesOf[from] < backlogPeerBytes && b.totalBytes < backlogTotalBytes
+	return b.bytesOf[from]+ahead*b.messageBytesMin < backlogPeerBytes && b.totalBytes < backlogTotalBytes
 }
 
-func (b *backlog) add(from PeerID, bytes int) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.totalBytes += bytes
-	if b.bytesOf[from] += bytes; b.bytesOf[from] == 0 {
-		delete(b.bytesOf, from)
+func (b *backlog) add(from PeerID, bytes int) (remove func()) {
+	count := func(sign int) {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.totalBytes += sign * bytes
+		if b.bytesOf[from] += sign * max(bytes, b.messageBytesMin); b.bytesOf[from] == 0 {
+			delete(b.bytesOf, from)
+		}
 	}
+	count(1)
+	return func() { count(-1) }
 }

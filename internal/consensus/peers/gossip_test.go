@@ -1,0 +1,48 @@
+package peers
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/internal/short"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// fetchCounter is a receiver that never gets a block.
+type fetchCounter struct {
+	Receiver
+
+	fetches int
+}
+
+func (*fetchCounter) Holds(wire.Hash) bool { return false }
+func (c *fetchCounter) Fetch(wire.Hash)    { c.fetches++ }
+
+// A proposer can seal false tags for some nodes, and feed them one transfer at a time.
+func TestAFillThatKeepsAdvancingPutsOffAFetchOnlyOnce(t *testing.T) {
+	receiver := new(fetchCounter)
+	g, err := JoinGossip(GossipConfig{
+		Short: short.Config{
+			Host: p2ptest.New(t, p2ptest.Config()), Patience: time.Hour,
+			Find: func(context.Context, *ledger.Search) ([]ledger.Transfer, error) { return nil, nil },
+		},
+		Slots: beacon.Clock{SlotMs: 2000}, Receiver: receiver, Logger: slog.New(slog.DiscardHandler),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(g.Wait)
+	outline := &beacon.Outline{Block: beacon.Block{Payloads: make([]ledger.Block, 1)}, Tags: make([]ledger.Tag, 100)}
+	outline.Block.Header.Payload = outline.Block.Payload().Header.Hash()
+	g.fill(t.Context(), "proposer", outline)
+	for want := range 3 {
+		if g.Fetch(outline.Block.Header.Hash()); receiver.fetches != want {
+			t.Fatalf("%d fetches after the core asked %d times", receiver.fetches, want+1)
+		}
+	}
+}

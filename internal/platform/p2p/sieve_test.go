@@ -1,0 +1,41 @@
+package p2p
+
+import (
+	"fmt"
+	"testing"
+
+	pubsub "github.com/libp2p/go-libp2p-pubsub"
+	pubsubpb "github.com/libp2p/go-libp2p-pubsub/pb"
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+func TestSmallMessagesThatAreSlowToJudgeShutOutOnlyTheirSenders(t *testing.T) {
+	const name, places = "slow", 4
+	topic := &Topic{
+		allowances: newAllowances(20, 100), count: messageCounters{dropped: prometheus.NewCounter(prometheus.CounterOpts{Name: name})},
+		backlog: backlog{bytesOf: map[PeerID]int{}, messageBytesMin: backlogPeerBytes / places},
+	}
+	h := &Host{topics: map[string]*Topic{name: topic}, protected: map[PeerID]int{}}
+	// send has one packet's messages stay in the judge's hands, and returns how many got there.
+	send := func(from PeerID, count int) int {
+		h.protected[from] = 1
+		rpc := new(pubsub.RPC)
+		for range count {
+			topicName := name
+			rpc.Publish = append(rpc.Publish, &pubsubpb.Message{Topic: &topicName, Data: []byte{1}})
+		}
+		_ = h.sieve(from, rpc)
+		for range rpc.Publish {
+			topic.backlog.add(from, 1)
+		}
+		return len(rpc.Publish)
+	}
+	for i := range 32 {
+		if got := send(PeerID(fmt.Sprint("hostile", i)), 100); got != places {
+			t.Errorf("%d messages of peer %d are being judged", got, i)
+		}
+	}
+	if send("honest", 1) != 1 {
+		t.Error("an honest peer is not heard")
+	}
+}
