@@ -58,7 +58,7 @@ func (s *Syncer) needsTrustedCheckpoint() bool {
 func (s *Syncer) restartAbove(ctx context.Context, lead claim, height uint64) error {
 	others := s.claims.list(func(c claim) bool { return c.status.FinalizedHeight > height })
 	order := leading(lead.peer, others)
-	got := hedge(ctx, order, s.slot, func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) (*peers.Checkpoint, error) {
+	got := hedge(ctx, order, s.slot, timeoutFor(s.slot), func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) (*peers.Checkpoint, error) {
 		return s.exchange.Checkpoint(ctx, peer, height, arrived)
 	})
 	if got.err != nil {
@@ -136,7 +136,7 @@ func (s *Syncer) committeeOf(ctx context.Context, era beacon.Era, order []p2p.Pe
 
 // fetchEras saves the proof that closes a set's era, and maybe some after it.
 func (s *Syncer) fetchEras(ctx context.Context, committee *beacon.Committee, order []p2p.PeerID) error {
-	got := hedge(ctx, order, s.slot, func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) ([]beacon.EraProof, error) {
+	got := hedge(ctx, order, s.slot, timeoutFor(s.slot), func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) ([]beacon.EraProof, error) {
 		proofs, err := s.exchange.Eras(ctx, peer, committee.Era, arrived)
 		if err == nil && len(proofs) == 0 {
 			err = fmt.Errorf("the peer has no proof for era %d", committee.Era)

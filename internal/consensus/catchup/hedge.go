@@ -15,6 +15,8 @@ const (
 	// flowingBytes in a slot show that an answer is coming. If it is slow our own line may be full,
 	// and a second copy would only slow both.
 	flowingBytes = 64 << 10
+	// urgentSlots is how long a flowing answer goes unraced when votes are waiting for it.
+	urgentSlots = 2
 )
 
 var errNobody = errors.New("there is no peer to ask")
@@ -31,10 +33,11 @@ func timeoutFor(slot time.Duration) time.Duration { return max(timeoutSlots*slot
 // hedge asks peers in turn until one answers. It turns to the next as soon as one fails, or has
 // kept silent for a slot, but still listens to the silent: a slow link is no fault.
 //
-// An answer that is still flowing at its timeout is raced and not dropped. On a full line all would
-// be dropped, each nearly whole, and then asked for again for ever.
+// An answer that is flowing is left the line to itself for as long as unraced says. At its timeout it is not
+// dropped: on a full line all would be, each nearly whole, and then asked for again for ever.
 func hedge[T any](
-	ctx context.Context, order []p2p.PeerID, slot time.Duration, ask func(context.Context, p2p.PeerID, *atomic.Int64) (T, error),
+	ctx context.Context, order []p2p.PeerID, slot, unraced time.Duration,
+	ask func(context.Context, p2p.PeerID, *atomic.Int64) (T, error),
 ) answer[T] {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -55,7 +58,7 @@ func hedge[T any](
 		}
 		select {
 		case <-time.After(slot):
-			flowing = review(questions, timeoutFor(slot))
+			flowing = review(questions, unraced, timeoutFor(slot))
 		case last = <-answers:
 			if last.err == nil {
 				return last
@@ -73,14 +76,14 @@ type question struct {
 	drop    context.CancelFunc
 }
 
-// review drops the answers that are overdue and have dried up, and reports whether one is flowing within its time.
-func review(questions []*question, timeout time.Duration) (flowing bool) {
+// review drops the answers that are overdue and have dried up, and reports whether one is flowing that is not to be raced yet.
+func review(questions []*question, unraced, timeout time.Duration) (flowing bool) {
 	for _, q := range questions {
-		moving, overdue := q.arrived.Swap(0) >= flowingBytes, time.Since(q.askedAt) >= timeout
-		if overdue && !moving {
+		moving, age := q.arrived.Swap(0) >= flowingBytes, time.Since(q.askedAt)
+		if age >= timeout && !moving {
 			q.drop()
 		}
-		flowing = flowing || moving && !overdue
+		flowing = flowing || moving && age < unraced
 	}
 	return flowing
 }

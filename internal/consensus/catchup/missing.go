@@ -62,7 +62,7 @@ func (s *Syncer) fetch(ctx context.Context, block wire.Hash) {
 	}
 	// While ranges are on their way, the block's ancestors would only come twice.
 	aboveHeight := max(s.config.Driver.View().TopHeight, s.progress.goal())
-	got := hedge(ctx, leading(first, others), s.slot, func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) (peers.Run, error) {
+	got := hedge(ctx, leading(first, others), s.slot, urgentSlots*s.slot, func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) (peers.Run, error) {
 		run, err := s.exchange.Block(ctx, peer, block, aboveHeight, arrived)
 		if err == nil && len(run.Blocks) == 0 {
 			err = errLacks

@@ -142,7 +142,7 @@ func (p *rangePull) order(ctx context.Context, tasks *sync.WaitGroup, from uint6
 	o := &order{count: count, first: sources[0], answers: make(chan answer[peers.Run], 1)}
 	tasks.Go(func() {
 		began := time.Now()
-		got := hedge(ctx, sources, p.slot, func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) (peers.Run, error) {
+		got := hedge(ctx, sources, p.slot, timeoutFor(p.slot), func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) (peers.Run, error) {
 			run, err := p.exchange.Range(ctx, peer, from, count, arrived)
 			if err == nil && len(run.Blocks) == 0 {
 				err = errLacks
