@@ -188,10 +188,11 @@ func (r *Relay) nudge() {
 }
 
 func (r *Relay) onPeer(id p2p.PeerID, joined bool) {
+	chosen := r.config.Host.Chose(id)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if joined {
-		r.router.Join(spread.Peer(id), maphash.String(r.rankSeed, string(id)), r.sender(id).asksQuiet)
+		r.router.Join(spread.Peer(id), maphash.String(r.rankSeed, string(id)), chosen, r.sender(id).asksQuiet)
 		r.newcomers[id] = true
 	} else {
 		r.router.Leave(spread.Peer(id))

@@ -209,6 +209,14 @@ func (h *Host) Strangers(limit int) []PeerID {
 	return ids
 }
 
+// Chose reports whether a host is a peer that this one picked, and not a caller.
+func (h *Host) Chose(id PeerID) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	e := h.table.entries[id]
+	return e != nil && e.standing == outboundPeer
+}
+
 // Connected reports whether there is a connection to id, as peer or as guest.
 func (h *Host) Connected(id PeerID) bool {
 	return h.libp2p.Network().Connectedness(id) == network.Connected

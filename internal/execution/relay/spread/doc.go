@@ -14,6 +14,7 @@
 // Origins, hops, announcements and pulls are hearsay. It promises that:
 //   - If an honest feeder offers a transfer, it is pushed, or that feeder is asked for it
 //     within pullAfterMs + 2*pullEveryMs, whatever other peers say.
+//   - Callers cannot be all of a node's feeders, while it has a peer of its own choosing.
 //   - A feeder that only announces never displaces the one that delivers first.
 //   - A peer can pull no more than it was announced, so a link never carries more than one copy.
 //   - Nothing is offered to a peer before the caller has accepted it.

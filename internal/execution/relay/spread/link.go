@@ -16,6 +16,8 @@ const (
 	mutedMax = 1 << 14
 	// creditMax is how many of a link's latest announcements may be pulled.
 	creditMax = 1 << 13
+	// chosenFeedersMin places are kept from callers, who can try new identities until they have the lowest ranks.
+	chosenFeedersMin = 3
 
 	// SourcesMax is how many hosts a coming proposer asks for transfers, beside its peers. If it knows no
 	// more than SourcesAllMax it takes those for the whole network, and asks only for their own.
@@ -37,6 +39,7 @@ type Envelope struct {
 type link struct {
 	id     Peer
 	isPeer bool
+	chosen bool // This node picked it.
 	rank   uint64
 	feeds  bool // It is one of our feeders,
 	told   bool // and knows whether it is.
@@ -58,9 +61,9 @@ type link struct {
 
 // Join adds a peer. Those of lowest rank are the feeders, so ranks should be random, but
 // the same each time: then one that returns after a cut has its place back.
-func (r *Router) Join(id Peer, rank uint64, asksQuiet bool) {
+func (r *Router) Join(id Peer, rank uint64, chosen, asksQuiet bool) {
 	r.Leave(id)
-	r.links[id] = &link{id: id, isPeer: true, rank: rank, asksQuiet: asksQuiet, muted: map[Origin]struct{}{}}
+	r.links[id] = &link{id: id, isPeer: true, chosen: chosen, rank: rank, asksQuiet: asksQuiet, muted: map[Origin]struct{}{}}
 	r.peers = append(r.peers, r.links[id])
 	r.chooseFeeders()
 }
@@ -80,8 +83,21 @@ func (r *Router) Leave(id Peer) {
 
 func (r *Router) chooseFeeders() {
 	slices.SortFunc(r.peers, func(a, b *link) int { return cmp.Compare(a.rank, b.rank) })
-	for place, l := range r.peers {
-		if feeds := place < r.policy.Feeders; feeds != l.feeds {
+	places, kept := r.policy.Feeders, 0
+	for _, l := range r.peers {
+		if l.chosen {
+			kept = min(kept+1, chosenFeedersMin, places)
+		}
+	}
+	for _, l := range r.peers {
+		if l.chosen && kept > 0 {
+			kept--
+		}
+		feeds := places > kept
+		if feeds {
+			places--
+		}
+		if feeds != l.feeds {
 			l.feeds, l.told = feeds, false
 		}
 	}

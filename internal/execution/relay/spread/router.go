@@ -37,7 +37,7 @@ type Router struct {
 	origin Origin
 
 	links  map[Peer]*link
-	peers  []*link // In order of rank, so the feeders come first.
+	peers  []*link // In order of rank.
 	guests []*link // Coming proposers that are not peers.
 	beats  int
 

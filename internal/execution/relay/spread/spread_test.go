@@ -22,7 +22,7 @@ type bench struct {
 func newBench(peers ...Peer) *bench {
 	b := &bench{Router: New(DefaultPolicy(), 1), sent: map[Peer]*Message{}}
 	for rank, id := range peers {
-		b.Join(id, uint64(rank), false)
+		b.Join(id, uint64(rank), false, false)
 	}
 	return b
 }
@@ -281,4 +281,22 @@ func FuzzDecode(f *testing.F) {
 		}
 		b.pass(keptMs)
 	})
+}
+
+// A caller is told whether it is a feeder, so it can try new identities until its ranks are the lowest.
+func TestCallersCannotBeAllTheFeeders(t *testing.T) {
+	b := newBench(names(24)...)
+	for i, id := range []Peer{"a", "b", "c", "d"} {
+		b.Join(id, uint64(100+i), true, false)
+	}
+	b.pass(BeatMs)
+	var feeders []Peer
+	for _, l := range b.peers {
+		if !b.to(l.id).Quiet {
+			feeders = append(feeders, l.id)
+		}
+	}
+	if want := append(names(5), "a", "b", "c"); !slices.Equal(feeders, want) {
+		t.Errorf("the feeders are %v, want %v", feeders, want)
+	}
 }
