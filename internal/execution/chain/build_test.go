@@ -28,7 +28,8 @@ func TestALateBuilderStopsAtTwoSlotsOfThePeakAndAStarvedOneSooner(t *testing.T) 
 		"in time":                         {backlog, time.Now().Add(time.Hour), ledger.TransfersMax},
 		"late":                            {backlog, time.Now(), 4096},
 		"past its overtime":               {backlog, time.Unix(1, 0), 512},
-		"late, behind some it cannot use": {slices.Concat(expired, backlog), time.Unix(1, 0), 512},
+		"late, behind some it cannot use": {slices.Concat(expired, backlog), time.Now(), 4096},
+		"starved, behind the same":        {slices.Concat(expired, backlog), time.Unix(1, 0), 512},
 	} {
 		block, err := node.Build(chain.BuildRequest{
 			Kind: ledger.KindWork, Parent: node.HashAt(0), TimeMs: chaintest.GenesisMs + 1,
