@@ -86,3 +86,39 @@ to its hash before anything is skipped. Removals outlive partial merges, and Peb
 that splits or merges is rewritten whole, in the commit's one batch. A filter could miss an id only if it were dropped and read again within
 one batch, and a batch's segments only rise; a replay check never reads the catalogue. A leaf read ahead is kept under its hash. Evidence
 convicts only keys that signed both votes, since every signer must have proved possession and none may be listed twice.
+
+## Short blocks, the relay, and the new rules for evidence
+Read by someone who wrote none of them, as a proposer, a relayer and a caller with many identities. No way was found to conflicting
+finality, to nodes that disagree on a block's validity, to an honest proposer's invalid block, or to an honest relayer's ban.
+Each fault below has a unit test that failed before its fix. None was played on a network, so what follows from them is reasoning.
+
+| | Attack | Fix |
+|---|---|---|
+| 1 | **A proposer seals false tags for half of the honest nodes, and feeds them a transfer at a time.** A fill that advanced put off the fetch of a certified block, so they lagged for 9 s after each of its turns, and nothing was slashable | A fetch is put off once |
+| 2 | **One packet from one peer stopped a node's work-block gossip for 10 s**, and could be repeated. A packet's messages were not counted against each other, and each counted as 1 MB of the topic's 64 | Both are counted rightly. A failed fill holds its sender's place, and no goroutine |
+| 3 | **A header that claimed difficulty 1 was filled.** Ten, timed now, put out honest blocks, terminal ones too, and each cost searches of the pool | The header is checked against its parent first |
+| 4 | A work block filled under false tags was served in place of the true one, and three peers' copies crowded the true one out | A wrong body is dropped. Among equals, the sender of the most loses one |
+| 5 | **Conflicting votes in an era's first rounds went unpunished if a newcomer had signed either.** The new rule admits it only once the era is open, and a charge was kept only if it could go on the finalized block | Such a charge waits |
+| 6 | A caller is told whether it is a feeder, so it could try identities until it was all eight, and then pass on nothing. This is older than the new relay | Three places are for dialled peers |
+| 7 | Whoever relayed the last block could hold a fetch by hash for five slots, by sending 64 KB in each | Two slots |
+| 8 | Any 64 guests could each draw every block twice from any node | Guests get only a node's own blocks |
+
+A wrong guess: that a dripping answer could hold catch-up for minutes. It can in a unit test, but the transport ends every request at 30 s.
+
+**Left.** A caller that claims blocks can hold catch-up by ranges for those 30 s, where it was 10. Outlines that never fill cost each node searches of its pool,
+a seventh of a core each for 3 s, and with a full pool those may slow clients as a late block does. Other limits are in [network.md](../docs/network.md#known-limits).
+An unfilled block does not make a node say syncing until it is certified, or any proposer could make all say so.
+Nothing was found in the beacon id, batched signatures, vouched runs or the idle mode.
+
+**Checks that were changed,** as a second reader found them:
+
+| Check | |
+|---|---|
+| `TestEvidenceThatCountsAnUnregisteredKey…`, `TestStakeIsConserved…` | Stricter: the old assertions remain, beside new refusals |
+| Live, by each era's set | Stricter: the set is proved, where either was allowed, and an unproved era voids the run |
+| `poolsCarry` | Stricter: a kill alone is no excuse |
+| The fork model without signatures | As strict: it never made a bad one, and now also compares the maker |
+| Smaller records | As strict: packing loses nothing, and if both keepers lack a block, the answers that name it fail Final |
+| `invalid_payload` outlasting `run_until` | No promise is looser. But a run that was void now counts, and a payload made after the load may be empty, so that it has only a wrong root |
+| Starting once deposits are checked | No promise is looser. A node's cost now leaves out those 2 s of CPU, and a handoff during that check is no longer rehearsed by accident |
+| The late builder | It had lost its case of being late behind unusable transfers, which is back |
