@@ -39,6 +39,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [slot-length](slot-length.md): 2 s, or 1.
 - [proposer-schedule](proposer-schedule.md): why absent proposers are not passed over.
 - [node-cost](node-cost.md): cores and memory, also under overload.
+- [short-of-cpu](short-of-cpu.md): what a starved network does, and what it still cannot.
 - [import-speed](import-speed.md): the cost of missing Pebble's cache.
 - [flat-files](flat-files.md): taking the accounts out of Pebble.
 

@@ -3,6 +3,8 @@
 **Problem.** A node may take 0.10 core at 104 transfers/s, 0.25 at 1,000/s, and 600 MB. On a quiet machine the
 baseline missed both CPU limits. Under a backlog, proposers missed their slots.
 
+The [second round](#the-second-round) has the present figures. What comes before it is the first.
+
 ## Result
 
 A quiet 32-core machine; 16 nodes with one validator each, 2 GB of state and two cores for each process; new, skewed
@@ -87,3 +89,59 @@ That turned out to be [only part of the cause](short-blocks.md#memory).
   calls failed; even its reads of `/proc` did. Its calls to each node are now bounded.
 - A burst cannot make a backlog of 120,000, since blocks carry it away as it comes. The benchmark stops the miners just
   short of the threshold instead.
+
+## The second round
+
+**Problem.** Overload took 724 MB, and the limits that bounded it allowed far more: 18,000 connections at 40 kB each.
+On a slower Xeon both CPU musts were missed.
+
+16 nodes with one validator each, on 2 GB; the mean node over 36 s after the handoff, from the kernel's counters. Old and new
+took turns, with the other rate beside them. *After* is about `4de1d6f`, so it includes the new state, relay and short blocks, which account for most of the memory.
+
+| | Before, `e94eb56` | After | Must | Aim |
+|---|---|---|---|---|
+| Cores at 104/s, EPYC | 0.087, 0.092, 0.090 | 0.066, 0.073, 0.072 | 0.10 | 0.05, missed |
+| The same, Xeon | 0.125, 0.123, 0.124 | 0.090, 0.089, 0.094 | | |
+| Cores at 1,000/s, EPYC | 0.209, 0.229, 0.225 | 0.173, 0.181, 0.185 | 0.25 | 0.125, missed |
+| The same, Xeon | 0.284, 0.284, 0.300 | 0.236, 0.227, 0.232 | | |
+| Peak MB at 104/s, EPYC | 305, 305, 304 | 137, 136, 136 | 600 | 400 |
+| Peak MB at 1,000/s, EPYC | 420, 415, 413 | 203, 205, 204 | 600 | 400 |
+| p99 wait at 104/s, s, EPYC | 5.97, 4.59, 4.61 | 4.58, 4.63, 4.60 | | |
+| The same, Xeon | 4.61, 4.62, 4.61 | 4.70, 4.68, 4.63 | | |
+| p99 wait at 1,000/s, s, EPYC | 4.74, 4.87, 4.81 | 4.82, 4.84, 4.86 | | |
+| The same, Xeon | 5.03, 4.88, 4.94 | 4.93, 4.87, 4.92 | | |
+
+On eight EPYC cores, which the lab shared with the nodes:
+
+| | Largest node, MB | Outcome |
+|---|---|---|
+| `overload.toml`, with only the changes below | 650, 662 | Failed; void too, as the load fell behind |
+| With the new state as well | 392 | Passed. No slot missed, no silence above 4.7 s |
+| `bench backlog` | 360, 322 | Cleared in 20.4 and 20.3 s |
+| Overload on four nodes, and [a hostile crowd](../experiments/crowd/main.go) at one | 467 | Passed. The crowd held 14,096 waits and about 1,000 connections |
+
+**Waking up.** Counting by thread, Go's scheduler and its monitor were a quarter of an engine at 104/s, and two fifths of the consensus process.
+We gave four nodes of one network each setting, on the Xeon:
+
+| Cores, engine + consensus | Two cores | One core |
+|---|---|---|
+| Timer slack 1 ms | 0.094 + 0.039 | 0.081 + 0.033 |
+| 5 ms | 0.083 + 0.034 | 0.071 + 0.028 |
+
+So the slack is now 4 ms, and a process that has used under 0.2 core for ten seconds runs on one, until the first second that it uses more.
+The Xeon's wait at 104/s is about 0.08 s longer, and we did not separate this from the other changes.
+
+**Held calls leave net/http.** It keeps two goroutines and two buffers for each. A call that must wait now keeps only its socket, 0.8 kB,
+and one goroutine answers them all and hands the connections back. What net/http still serves is limited to 1,024 connections, and a newcomer
+displaces an idle one or a hoarder's. A request may have 128 lines, since 12 kB of short headers make a map of 300 kB (arithmetic).
+
+**The pool holds no pointers.** In a backlog the collector took 27% of an engine. Transfers now lie in slabs that it need not scan, at 280 bytes where they took 418.
+
+**The budget** is [docs/memory.md](../docs/memory.md). Clients alone cannot break it; someone who also pays for the dearest transfers can, by arithmetic.
+
+**What failed.** To make that sum fit we tried 150,000 waiting transfers and 768 connections (`a99777f`). Overload then took 169 s to drain, not about 95,
+and broke `live`. With the pool restored it took about 120 s, and with 1,024 connections too it was as before. We did not find why 768 is so much
+worse. The lab keeps about 750 connections to each node there, so a proxy that keeps over a thousand may meet the same; it should raise `api.connections_max`.
+
+**What we left.** The HTTP path is about 13% of an engine at 1,000/s, and flat: the signature is 2, JSON 1, and the rest mostly system calls. BLS is under 0.01 core.
+Neither would bring the aims within reach, which need fewer messages.

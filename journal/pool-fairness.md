@@ -28,6 +28,9 @@ places, but only once the pool is crowded, because after a reorganisation the mo
 So a full pool of 200,000 is 71 to 84 MB (arithmetic). A second peer's copy of a known transfer costs
 0.4 µs. We kept the plain sweep and built no timer heap: it is 1% of a core only while such a backlog lasts.
 
+Later the entries moved into slabs without pointers, because marking them had become the larger cost. The same benchmark then
+gave 247 and 280 B, 4.8 and 4.4 ms for copying the candidates out, and 4.4 and 3.6 ms for the sweep.
+
 **Wrong guesses.**
 - We took the signature for the cost of admission. In a profile of an engine at 1,000/s, signatures
   were 11% of its CPU and reading each payer's balance was 15%. The pool now keeps a floor under the

@@ -20,6 +20,8 @@ An open wait takes 26 kB, counting the test's own end of the socket, and nearly 
 net/http's buffers and goroutines. That, and not CPU, is why waits are limited. When one block
 finalized all 5,000, the last was answered within 0.5 s on two cores.
 
+Later, held calls were taken out of net/http, and now cost 0.8 kB: see [node-cost](node-cost.md#the-second-round).
+
 **Other calls**, in the handler, without the socket: a POST 69 to 89 µs, a status 10 to 15 µs, a
 balance 14 to 21 µs. On a devnet of four upgraded nodes with no link delay, the p99 wait at 1,000/s was
 2.7 s, and 2.8 s with ten reads for each transfer. The machine was so overloaded that those reads
