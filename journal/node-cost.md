@@ -115,8 +115,8 @@ On eight EPYC cores, which the lab shared with the nodes:
 
 | | Largest node, MB | Outcome |
 |---|---|---|
-| `overload.toml`, with only the changes below | 650, 662 | Failed; void too, as the load fell behind |
-| With the new state as well | 392 | Passed. No slot missed, no silence above 4.7 s |
+| `overload.toml`, before the new state | 650, 662 | Failed; void too, as the load fell behind |
+| With it | 392, 370 | One passed. The other was void, as the lab sent 2,846 of its burst late. In both no slot was missed, and no silence was above 4.8 s |
 | `bench backlog` | 360, 322 | Cleared in 20.4 and 20.3 s |
 | Overload on four nodes, and [a hostile crowd](../experiments/crowd/main.go) at one | 467 | Passed. The crowd held 14,096 waits and about 1,000 connections |
 
