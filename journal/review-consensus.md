@@ -122,3 +122,5 @@ Nothing was found in the beacon id, batched signatures, vouched runs or the idle
 | `invalid_payload` outlasting `run_until` | No promise is looser. But a run that was void now counts, and a payload made after the load may be empty, so that it has only a wrong root |
 | Starting once deposits are checked | No promise is looser. A node's cost now leaves out those 2 s of CPU, and a handoff during that check is no longer rehearsed by accident |
 | The late builder | It had lost its case of being late behind unusable transfers, which is back |
+| The handoff's crash test | It crashes at more writes, but had stopped recovering from a reused log. It now does both |
+| The relay's tests | As strict: bounds, lapses and the fuzzer moved to `spread`. The proposer's test takes any of a stranger's transfers, where it took the first after asking |

@@ -32,6 +32,9 @@ type crashKey struct {
 // crashes keeps what a power cut would leave before each write to a disk.
 type crashes struct {
 	memory *vfs.MemFS
+	// reusesLogs hides the writes to a log, but leaves an older one's tail in it for recovery to meet.
+	reusesLogs bool
+
 	mu     sync.Mutex
 	random *rand.Rand
 	made   promises
@@ -59,6 +62,9 @@ func (c *crashes) fs() vfs.FS {
 		}
 		return nil
 	})
+	if c.reusesLogs {
+		return errorfs.Wrap(c.memory, watch)
+	}
 	return freshLogs{errorfs.Wrap(c.memory, watch)}
 }
 
@@ -108,10 +114,10 @@ func TestACrashAtAnyWriteOfTheHandoffLosesNothingAndChangesNoOutcome(t *testing.
 
 	var all []crash
 	// Left alone, the store writes only when the chain syncs. Syncing each commit puts a crash between every two.
-	for _, syncEachMove := range []bool{false, true} {
-		disk := &crashes{memory: vfs.NewCrashableMem(), random: rand.New(rand.NewPCG(1, 2)), seen: map[crashKey]bool{}}
+	for _, way := range []struct{ syncEachMove, reusesLogs bool }{{false, false}, {true, false}, {true, true}} {
+		disk := &crashes{memory: vfs.NewCrashableMem(), reusesLogs: way.reusesLogs, random: rand.New(rand.NewPCG(1, 2)), seen: map[crashKey]bool{}}
 		node, err := net.Open(disk.fs(), settings, func(c *chain.Config) {
-			if syncEachMove {
+			if way.syncEachMove {
 				c.OnMove = func(chain.Move) { check(t, c.DB.Sync()) }
 			}
 		})
