@@ -117,7 +117,7 @@ On eight EPYC cores, which the lab shared with the nodes:
 |---|---|---|
 | `overload.toml`, before the new state | 650, 662 | Failed; void too, as the load fell behind |
 | With it | 392, 370 | One passed. The other was void, as the lab sent 2,846 of its burst late. In both no slot was missed, and no silence was above 4.8 s |
-| `bench backlog` | 360, 322 | Cleared in 20.4 and 20.3 s |
+| `bench backlog` | 360, 322 | Cleared in 20.4 and 20.3 s. The baseline took 29.9 s there, and 658 MB |
 | Overload on four nodes, and [a hostile crowd](../experiments/crowd/main.go) at one | 467 | Passed. The crowd held 14,096 waits and about 1,000 connections |
 
 **Waking up.** Counting by thread, Go's scheduler and its monitor were a quarter of an engine at 104/s, and two fifths of the consensus process.
