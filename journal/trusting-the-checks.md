@@ -68,3 +68,11 @@ Proposers are drawn anew in each rehearsal. These figures are arithmetic.
   back, and still fails with lending removed. A second reader agreed, and noted that it might miss a slightly shorter loan.
 - **Ports.** On machines that number outgoing connections from 16384, 9 of 20 generated rehearsals lost a node's port while it was
   down or starting. The bands now lie below whatever the machine uses.
+
+## A slashing that the checker took for unjust
+Once `live` followed each era's set, it also required that only equivocators lose their place. A run of `attackers` failed that: the node
+that proposes invalid payloads had lost two validators of its hundred. The network was right. The lab makes an invalid payload by spoiling
+and signing again a block that the node has just signed, so each is a second block for its slot. The first usually stays hidden. Here the node had
+slots 56 and 57, and so named its hidden block as a parent; the evidence appeared within a second of 57's proposal.
+
+The check was wrong about what the attacker does. It now allows such a node to lose one validator for each invalid payload that it proposed, and no more.

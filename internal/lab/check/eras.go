@@ -51,8 +51,22 @@ func (r *run) checkSets(p *Promise) {
 	for i, e := range r.Eras {
 		for node, stake := range e.Stakes {
 			deposited := r.Setup.Nodes[node].Stake
-			p.require(stake == deposited || stake < deposited && r.suffered(node, "equivocate"),
+			guilty := r.suffered(node, "equivocate") || 0 < e.Missing[node] && e.Missing[node] <= r.spoiledProposals(node)
+			p.require(stake == deposited || stake < deposited && guilty,
 				"node %d has %d of its stake of %d in era %d, for no offence", node, stake, deposited, i+1)
 		}
 	}
+}
+
+// spoiledProposals counts a node's invalid payloads. Each is one validator's second block for a slot,
+// since the lab spoils a block that is already signed. The first comes to light if the node builds on it.
+func (r *run) spoiledProposals(node int) (count int64) {
+	for _, f := range r.Faults {
+		for _, e := range f.Evidence {
+			if f.Action == "invalid_payload" && e.Node == node {
+				count += e.Count
+			}
+		}
+	}
+	return count
 }

@@ -75,6 +75,29 @@ func TestOnlyACheatMayLoseItsPlaceInTheSet(t *testing.T) {
 	}
 }
 
+func TestAnInvalidPayloadMayCostOnlyTheValidatorThatSignedIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		proposer          int
+		proposed, missing int64
+		allowed           bool
+	}{
+		"one for each":              {5, 2, 2, true},
+		"more than it proposed":     {5, 1, 2, false},
+		"it never proposed":         {5, 0, 1, false},
+		"another node proposed":     {6, 2, 1, false},
+		"stake, but not validators": {5, 2, 0, false},
+	} {
+		rec := cheated(30, false)
+		spoiling := fault("invalid_payload", 1, 2, 5, 6)
+		spoiling.Evidence = []record.Evidence{{Node: c.proposer, Count: c.proposed}}
+		rec.Faults = append(rec.Faults, spoiling)
+		rec.Eras[0].Stakes[5], rec.Eras[0].Missing = 0, map[int]int64{5: c.missing}
+		if got := live(rec); (got == "") != c.allowed || !c.allowed && !strings.Contains(got, "node 5") {
+			t.Errorf("%s: got %q", name, got)
+		}
+	}
+}
+
 func TestARunIsVoidIfNodesVotedInAnEraWhoseSetIsNotKnown(t *testing.T) {
 	rec := honest()
 	rec.Nodes[1].Signatures[50].Era = 1

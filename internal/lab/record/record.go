@@ -36,6 +36,8 @@ type Era struct {
 	AfterMs int64 `json:"after_ms"`
 	// Stakes has what each node holds in the set.
 	Stakes []uint64 `json:"stakes"`
+	// Missing counts, by node, the validators that are not in the set.
+	Missing map[int]int64 `json:"missing,omitempty"`
 }
 
 // Setup is what was asked for, and what follows from it.

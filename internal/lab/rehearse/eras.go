@@ -25,11 +25,13 @@ func (r *run) readEras(ctx context.Context) (eras []record.Era) {
 		if set = r.nextSet(ctx, checker, set); set == nil {
 			return eras
 		}
-		era := record.Era{AfterMs: int64(slots.StartMs(set.AnchorSlot)), Stakes: make([]uint64, len(r.plan.Nodes))}
+		era := record.Era{AfterMs: int64(slots.StartMs(set.AnchorSlot)), Stakes: make([]uint64, len(r.plan.Nodes)), Missing: map[int]int64{}}
 		for _, n := range r.plan.Nodes {
 			for _, v := range n.Validators {
 				if i, member := set.Index(genesis.Validators[v].Key); member {
 					era.Stakes[n.Index] += uint64(set.Members[i].Stake)
+				} else {
+					era.Missing[n.Index]++
 				}
 			}
 		}
