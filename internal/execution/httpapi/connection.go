@@ -95,11 +95,12 @@ func connectionOf(r *http.Request) *connection {
 
 func clientOf(r *http.Request) *client { return connectionOf(r).client }
 
-// entrance gives net/http the new connections for which there is a place, and closes the others.
+// entrance gives net/http the new connections for which there is a place, and turns the others away.
 type entrance struct {
 	*net.TCPListener
-	clients *clients
-	places  *places
+	clients  *clients
+	places   *places
+	doorstep *doorstep
 }
 
 func (e entrance) Accept() (net.Conn, error) {
@@ -116,7 +117,7 @@ func (e entrance) Accept() (net.Conn, error) {
 		if admitted {
 			return c, nil
 		}
-		_ = c.Close()
+		e.doorstep.turnAway(c)
 	}
 }
 

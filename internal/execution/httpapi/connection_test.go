@@ -175,7 +175,11 @@ func TestANewcomerDisplacesAnIdleConnection(t *testing.T) {
 	})
 	silent := n.dial()
 	idle.wantClosed()
-	n.dial().wantClosed() // A client does not displace its own calls.
+	// A client does not displace its own calls, and is told why.
+	transfer, _ := n.sign(nil)
+	refused := n.dial().send(postText(transfer, ""))
+	refused.want("POST", http.StatusTooManyRequests, true)
+	refused.wantClosed()
 	silent.send(statusText).want("GET", 200, false)
 }
 

@@ -48,7 +48,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		IdleTimeout:    idleTimeout,
 		ErrorLog:       slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
 	}
-	for _, door := range []net.Listener{entrance{sockets, s.clients, s.places}, s.reentrance} {
+	doorstep := newDoorstep()
+	defer doorstep.callers.Wait()
+	for _, door := range []net.Listener{entrance{sockets, s.clients, s.places, doorstep}, s.reentrance} {
 		parts.Go(func() error {
 			if err := server.Serve(door); !errors.Is(err, http.ErrServerClosed) {
 				return fmt.Errorf("serve the HTTP API: %w", err)
