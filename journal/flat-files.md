@@ -48,8 +48,11 @@ and after 4 million 66,700 at 48, against the baseline's 23,800 at 115 after 6 m
 |---|---|---|---|---|
 | Baseline, 63.7 GB | 4,850 | 414 | 686 | 1.4 |
 | Now, 7.3 GB, after a million changes | 27,600 | 107 | 328 | 0.3 |
+| **Now, 62.7 GB**, after five million changes | 23,900 | 128 | 335 | 0.5 |
+| The same store and blocks again, in a new process | 24,600 | 122 | 304 | 0.4 |
 
-From 7 GB to 60 a leaf takes one more file's read, and its bucket's parts 28 more hashes (arithmetic).
+The large states have 1.49 billion accounts, and every answer was checked. So thirty times the state costs one and a half times the CPU, and no more memory or
+time to restart than 2 GB does. The machine had the memory to cache all of it.
 
 ## Steps, and wrong guesses
 

@@ -122,7 +122,7 @@ changed account (arithmetic), where Pebble now writes 1.9 KB a transfer with all
 
 The large column is one run of 200,000 transfers, with every answer checked. Its resident memory includes
 what building genesis left behind. The machine had the memory to cache all of it, so a node with a cold disk
-will be slower, and 60 GB was not tried.
+will be slower. [flat-files.md](flat-files.md#where-buckets-have-split) has 60 GB.
 
 Restart and memory hardly grow, as intended. CPU does, because every bucket has split three or four times
 and the hashes of those parts are on disk. The first attempt took 1,143 µs and managed 1,900 a second: parts were
