@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -133,6 +134,9 @@ func (n *node) openChain(file *network.File, signatures *driver.SignatureLog) (e
 		Clock: n.Clock, Logger: n.Logger, Metrics: driver.NewMetrics(n.metrics),
 	}
 	if path := n.Settings.Consensus.Checkpoint; path != "" {
+		if !filepath.IsAbs(path) {
+			path = filepath.Join(string(n.Home), path)
+		}
 		if n.trusted, err = catchup.ReadTrusted(path, n.store); err != nil {
 			return err
 		}

@@ -24,13 +24,15 @@ func (n *node) report() engineapi.Report {
 		Keys: len(n.keys), ActiveKeys: committee.Pick(n.driver.Keys()).Count(),
 		Peers: len(n.host.Peers()), ClockOffsetMs: n.syncer.ClockOffsetMs(), NextProposalMs: n.nextProposalMs(view.HeadState),
 	}
-	switch trouble, progress := n.feeder.Trouble(), n.syncer.Progress(); {
+	switch trouble, progress, obstacle := n.feeder.Trouble(), n.syncer.Progress(), n.syncer.Obstacle(); {
 	case view.Halt != "":
 		report.Syncing = view.Halt
 	case trouble != nil:
 		report.Syncing = trouble.Error()
 	case view.Syncing != "" && progress != "":
 		report.Syncing = progress
+	case obstacle != "":
+		report.Syncing = obstacle
 	}
 	return report
 }

@@ -54,6 +54,26 @@ func (s *Syncer) needsTrustedCheckpoint() bool {
 	return s.config.Trusted != nil && s.config.Driver.View().Verifier.Newest().Era < s.config.Trusted.Era
 }
 
+// Obstacle says, with the remedy, that the chain has yet to restart from the operator's checkpoint.
+// It is empty otherwise. A node cannot tell a foreign checkpoint from peers that all lie or lag.
+func (s *Syncer) Obstacle() string {
+	if !s.needsTrustedCheckpoint() {
+		return ""
+	}
+	return fmt.Sprintf("no peer has proved a block that follows from the trusted validators of era %d; if this lasts, "+
+		"consensus.checkpoint may be of another chain: fetch it again from a node of this network, and restart", s.config.Trusted.Era)
+}
+
+// warnIfObstructed logs the obstacle once, when it has outlasted what a survey may take.
+func (s *Syncer) warnIfObstructed(began time.Time) {
+	if s.warned || time.Since(began) < surveyPatienceSlots*s.slot {
+		return
+	}
+	if s.warned = true; s.needsTrustedCheckpoint() {
+		s.log.Warn("not serving the head", "why", s.Obstacle())
+	}
+}
+
 // restartAbove moves the chain to a peer's finalized block, which must be above a height.
 func (s *Syncer) restartAbove(ctx context.Context, lead claim, height uint64) error {
 	others := s.claims.list(func(c claim) bool { return c.status.FinalizedHeight > height })

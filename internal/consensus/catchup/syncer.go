@@ -61,7 +61,9 @@ type Syncer struct {
 	// relayer brought the last new block, so it is the likeliest to have that block's parent.
 	relayer atomic.Pointer[p2p.PeerID]
 
-	survey survey // It belongs to the goroutine of Run.
+	// These belong to the goroutine of Run.
+	survey survey
+	warned bool // The time to warn of an obstacle has passed.
 }
 
 // survey is the state of rule 13's first condition.
@@ -99,7 +101,8 @@ func (s *Syncer) Run(ctx context.Context) {
 	tasks.Go(func() { s.fetchMissing(ctx) })
 	ticker := time.NewTicker(s.slot)
 	defer ticker.Stop()
-	s.survey = survey{movedAt: time.Now()}
+	began := time.Now()
+	s.survey = survey{movedAt: began}
 	for ticks := 0; ctx.Err() == nil; {
 		for _, peer := range s.claims.takeDue() {
 			tasks.Go(func() { s.ask(ctx, peer) })
@@ -108,6 +111,7 @@ func (s *Syncer) Run(ctx context.Context) {
 		s.takeCertificates(ctx)
 		worked := s.pursue(ctx)
 		s.maybeEndSurvey(ctx, worked)
+		s.warnIfObstructed(began)
 		if worked {
 			continue
 		}

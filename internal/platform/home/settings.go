@@ -57,7 +57,7 @@ type Engine struct {
 // Consensus is the beacon chain process.
 type Consensus struct {
 	AdminListen string `toml:"admin_listen" comment:"Address for metrics, validator look-ups and profiling; empty is off."`
-	Checkpoint  string `toml:"checkpoint" comment:"File with a trusted era proof, for an empty disk; empty starts from genesis."`
+	Checkpoint  string `toml:"checkpoint" comment:"File with a trusted era proof, relative to the home, for an empty disk; empty starts from genesis."`
 	P2P         P2P    `toml:"p2p"`
 }
 
