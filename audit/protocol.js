@@ -31,7 +31,14 @@ function addressOf(publicKey) {
 
 const wordsOf = (address) => [...address.slice(PREFIX.length + 1)].map((c) => ALPHABET.indexOf(c));
 
+const knownKeys = new Map();
+
 function keyOf(address) {
+  if (!knownKeys.has(address)) knownKeys.set(address, decode(address));
+  return knownKeys.get(address);
+}
+
+function decode(address) {
   const padded = wordsOf(address)
     .slice(0, 52)
     .reduce((n, word) => (n << 5n) | BigInt(word), 0n);

@@ -13,6 +13,7 @@ const { values: options } = parseArgs({
   options: {
     seed: { type: "string", default: "1" },
     binary: { type: "string", default: fileURLToPath(new URL("../bin/larchmont", import.meta.url)) },
+    heavy: { type: "boolean", default: false },
     out: { type: "string" },
     record: { type: "string" },
   },
@@ -23,18 +24,33 @@ const say = (text) => console.log(`${String(Math.round((Date.now() - began) / 10
 
 async function load(path) {
   const events = [];
-  for await (const line of createInterface(fs.createReadStream(path))) events.push(JSON.parse(line));
+  for await (const line of createInterface(fs.createReadStream(path))) {
+    const event = JSON.parse(line);
+    events.push("bodyAs" in event ? { ...event, body: events[event.bodyAs].body } : event);
+  }
   return events;
+}
+
+// A large body that was given again, byte for byte, is saved as the index of the event that first had it.
+function save(path, events) {
+  const file = fs.openSync(path, "w");
+  const firstWith = new Map();
+  events.forEach((event, index) => {
+    const bodyAs = firstWith.get(event.body);
+    if (bodyAs === undefined && event.body?.transfers) firstWith.set(event.body, index);
+    fs.writeSync(file, `${JSON.stringify(bodyAs === undefined ? event : { ...event, body: undefined, bodyAs })}\n`);
+  });
+  fs.closeSync(file);
 }
 
 async function record(dir) {
   fs.accessSync(options.binary, fs.constants.X_OK);
   fs.mkdirSync(dir, { recursive: true });
   say(`seed ${options.seed}; the record and the nodes' logs go to ${dir}`);
-  const events = await recordDay({ binary: resolve(options.binary), dir: resolve(dir), seed: options.seed, say });
-  const file = fs.openSync(join(dir, "record.jsonl"), "w");
-  for (const event of events) fs.writeSync(file, `${JSON.stringify(event)}\n`);
-  fs.closeSync(file);
+  const plan = { seed: options.seed, heavy: options.heavy };
+  const events = await recordDay({ binary: resolve(options.binary), dir: resolve(dir), plan, say });
+  save(join(dir, "record.jsonl"), events);
+  say("judging");
   return events;
 }
 

@@ -52,3 +52,59 @@ bound on a stale head as well as the 16 s one, and more kinds of rubbish. Nothin
 - Until it has caught up, a restarted node's `phase` is that of its own disk, so a wiped one says
   `work` after the handoff. It also says `syncing`, and its blocks are null.
 - A command that *fails*, with exit code 1, prints only text on standard error, even with `--json`.
+
+## The second audit, under load
+
+By then accounts were in [flat files](flat-files.md), blocks travelled [short](short-blocks.md), and held calls
+had been rewritten. A second auditor, who had written none of it, asked whether the day still reached the code.
+
+| Path | The day as it was, by arithmetic | Now |
+|---|---|---|
+| Short blocks | About 200 transfers a block: barely | Thousands a block |
+| A flush of the store | Never: 20,000 transfers, where one flush took 160,000 | Some ten kills a day fall on flushed stores |
+| `busy`, and displaced connections | Only by chance | A stampede twice a minute |
+| A kill during a catch-up | Never | Twice a day |
+| A kill during a flush; snapshots | Never | With `--heavy` |
+
+The node was not given a smaller log for the occasion, so that what is audited is what is shipped. `loadReaches` fails
+the day if it stops reaching these paths. To choose what to aim at, this auditor did read the store's source and the names of metrics.
+
+RUNS
+
+Both failures were the audit's.
+
+- **Seed 11 at first failed `catchesUpFirst`**, three times. An engine that had been paused for 42 s woke to hundreds of calls, and
+  said 429 `busy` to replays of final transfers. That is documented, and is no verdict. Three checks had never met a 429, and took any
+  refusal but `syncing` for forgetfulness. They now pass over it, and the new `busyHasACause` fails one that follows neither a crowd
+  nor a second in line. An engine started alone must still say only `syncing`.
+- **Seed 12 at first never ended**: no flush came, since the load had fallen to a quarter. The nodes were answering in 2 ms. The
+  payroll's queue was an array, and taking from its front cost 0.8 ms once it was long.
+
+## Power cuts
+
+A kill spares the page cache. So a devnet of five nodes and 1,500 validators ran on a virtual machine whose disk really drops
+unsynced writes, at 2,000 to 4,000 transfers a second among 12,000 accounts, and the whole machine lost power eight times. The clients'
+record and the signature logs were kept on another disk. To hit a moment, every process was stopped there, and the power was cut afterwards.
+
+| Cut | Final answers given by then | Finality again, on all nodes, after |
+|---|---|---|
+| At the terminal block | 0 | 10.2 s |
+| Unannounced | 21,583 | 10.5 s |
+| Some 60 files into a flush | 28,738 | 10.5 s |
+| At the end of the flush that redid it (the cut came a minute late, so it proves less) | 28,901 | 8.9 s |
+| As one wiped engine installed a snapshot, a second after another had replayed the chain | 30,722 | 9.9 s |
+| On a new network, 30 ms after its first finality | 3,851 | 9.6 s |
+| At the end of its first flush | 16,153 | 9.3 s |
+| Unannounced, seconds after a flush | 34,866 | 9.5 s |
+
+After each, every engine was first started alone, and its own disk held all that it had called final. Then all the nodes had one chain
+(827,000 transfers in the two networks), each earlier final answer and receipt (6,490) agreed with it, a replay got its old answer,
+every balance matched an independent replay and they summed to the supply, and no node had signed anything slashable. **Nothing broke.**
+The script for this was not kept. Its one alarm was its own: it expected `receipt verify` to exit 0 for a true receipt of a declined transfer.
+
+The cuts did bite. The first took every node back from the terminal block, 38, to 35, and another was mined: work blocks are promised nothing.
+Flushes left empty and unlisted files. Transfers answered 202 up to 0.44 s before a cut were lost, which is within the second given above.
+`signatures.log` is not synced, and came back empty from the first cut: it is evidence of what was signed, and not of what was not.
+The saved host records came back damaged; the node said so, and fetched them again.
+
+Not tested: a state of more than a megabyte, so no large file was rewritten; a torn sector; a rename that was lost, since on this disk any sync saves them all.

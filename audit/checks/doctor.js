@@ -81,6 +81,13 @@ const LIES = {
     ofType("signatures"),
     (e) => e.lines.push({ ...e.lines.findLast(({ kind }) => kind === "finalize"), block: OTHER_HASH }),
   ],
+
+  payrollSightings: () => [ofType("sighted"), (e) => (e.hash = OTHER_HASH)],
+  busyHasACause: (facts) => [
+    served("account", (e) => e.node === `${facts.legacy}-upgraded`),
+    (e) => Object.assign(e, { status: 429, sent: e.at }),
+  ],
+  loadReaches: () => [ofType("probed"), (e) => (e.filledFromPool = 0)],
 };
 
 export function doctored(checkName, events, facts) {

@@ -13,6 +13,8 @@ const ROUTES = [
 
 export const routeOf = (call) => ROUTES.find(([, pattern]) => pattern.test(call.path))?.[0];
 export const succeeded = (call) => call.status < 300;
+// Only the refusal of a call that found no room: a node that fails to answer says busy too, but with 503.
+export const isCrowdedOut = (call) => call.status === 429;
 export const isFateOf = (call) => succeeded(call) && ["post", "transfer"].includes(routeOf(call));
 export const asksHead = (call) => /head$/.test(call.path);
 export const asksFinalized = (call) => !call.expectedCode && /finalized$|^\/v1\/accounts\/\w+$/.test(call.path);
@@ -38,6 +40,8 @@ export class Facts {
   #events;
   #routes;
   #faults;
+  #transfers;
+  #included;
 
   constructor(events) {
     this.#events = groupBy(events, (event) => event.type);
@@ -46,17 +50,24 @@ export class Facts {
     this.slotMs = this.network.handoff.beacon.slot_ms;
     this.epochMs = this.slotMs * this.network.handoff.beacon.epoch_slots;
     this.legacy = this.description.nodes.find((node) => node.rules === "legacy").name;
-    this.transfers = new Map(this.all("transfer").map((signed) => [signed.id, signed]));
     this.answers = this.all("call").filter((call) => call.status);
     this.fates = this.answers.filter(isFateOf);
     this.#routes = groupBy(this.answers.filter(succeeded), routeOf);
     this.#faults = groupBy(this.all("fault"), ({ node, part }) => `${node} ${part}`);
 
     this.chain = this.chainOf(this.description.nodes[0].name);
-    this.included = new Map(
-      this.chain.flatMap((block) => block.transfers.map((entry) => [entry.id, { block, ...entry }])),
-    );
     this.finality = this.#finalityTimeline();
+  }
+
+  // These two are large, and most checks need neither.
+  get transfers() {
+    return (this.#transfers ??= new Map(this.all("transfer").map((signed) => [signed.id, signed])));
+  }
+
+  get included() {
+    return (this.#included ??= new Map(
+      this.chain.flatMap((block) => block.transfers.map(({ id, outcome }) => [id, { block, outcome }])),
+    ));
   }
 
   all(type) {
@@ -96,6 +107,7 @@ export class Facts {
 
   // waits gives each acceptable transfer the time from its scheduled arrival to its first final answer.
   // One that was lost with a node's disk is timed from when its payer sent it again; poolsCarry judges the loss.
+  // A payout is answered when the payroll reads the finalized block that has it.
   waits() {
     const finals = groupBy(
       this.fates.filter(({ body }) => body.final),
@@ -107,10 +119,11 @@ export class Facts {
         .filter(({ carried }) => !carried)
         .map(({ id, at }) => [id, at]),
     );
-    return sent.map((signed) => ({
-      ...signed,
-      waitMs: (finals.get(signed.id)?.[0].at ?? Infinity) - (resent.get(signed.id) ?? signed.due),
-    }));
+    const sighted = new Map(this.all("sighted").map((block) => [block.hash, block]));
+    return sent.map(({ id, kind, due }) => {
+      const answer = kind === "payout" ? sighted.get(this.included.get(id)?.block.hash) : finals.get(id)?.[0];
+      return { id, kind, due, waitMs: (answer?.at ?? Infinity) - (resent.get(id) ?? due) };
+    });
   }
 
   faultsOf(node, part, ...actions) {

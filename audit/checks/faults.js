@@ -1,6 +1,6 @@
 // Live, Labelled and Durable: what was answered, against what was being done to the nodes at the time.
 // A call is judged by when it was sent, so a slow machine cannot make a right answer look stale.
-import { asksFinalized, asksHead, blocksIn, groupBy, routeOf, succeeded } from "./facts.js";
+import { asksFinalized, asksHead, blocksIn, groupBy, isCrowdedOut, routeOf, succeeded } from "./facts.js";
 
 const WAIT_MAX_MS = 120_000;
 const LEASE_SLOTS = 2;
@@ -101,7 +101,7 @@ export function finalIsStillServed(facts, expect) {
   const firstServed = new Map();
   let whileSyncing = 0;
   for (const call of facts.answers.filter((answer) => isStatus(answer) || asksFinalized(answer))) {
-    if (Number.isNaN(facts.startedAt(call))) continue;
+    if (Number.isNaN(facts.startedAt(call)) || isCrowdedOut(call)) continue;
     const life = `${call.node} ${facts.startedAt(call)}`;
     if (!firstServed.has(life) && finalizedIn(call)) firstServed.set(life, call.at);
     if (!(firstServed.get(life) < call.sent)) continue;
@@ -121,7 +121,7 @@ export function catchesUpFirst(facts, expect) {
     if (facts.downSince(call.node, "consensus", startedAt, call.at))
       expect(isSyncing, "an engine started alone says only syncing", call);
     const floor = facts.finalizedBy(startedAt - LEASE_SLOTS * facts.slotMs);
-    if (floor < 0 || isSyncing) continue;
+    if (floor < 0 || isSyncing || isCrowdedOut(call)) continue;
     expect(call.body.code !== "no_finality_yet", "a restarted node does not deny the handoff", call);
     if (isStatus(call) || finalizedIn(call))
       expect(

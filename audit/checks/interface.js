@@ -1,6 +1,6 @@
 // The letter of the interface: each answer, taken by itself.
 import { account } from "../protocol.js";
-import { asksFinalized, routeOf, succeeded } from "./facts.js";
+import { asksFinalized, groupBy, routeOf, succeeded } from "./facts.js";
 import { DEVNET, fits, PROBLEM, SHAPES } from "./shapes.js";
 
 const INVALID = ["malformed", "bad_address", "bad_signature", "bad_amount"];
@@ -30,8 +30,9 @@ const isDeferred = (call) => call.status === 429 || call.status === 503;
 export function shapes(facts, expect) {
   for (const [route, shape] of Object.entries(SHAPES)) {
     expect(facts.served(route).length > 0, `some ${route} call is served`);
-    for (const call of facts.served(route)) {
-      expect(call.mediaType === "application/json" && fits(call.body, shape), `a ${route} answer has its shape`, call);
+    for (const [body, calls] of groupBy(facts.served(route), (call) => call.body)) {
+      const isJson = calls.every(({ mediaType }) => mediaType === "application/json");
+      expect(isJson && fits(body, shape), `a ${route} answer has its shape`, calls[0]);
     }
   }
 }

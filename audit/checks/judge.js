@@ -3,9 +3,10 @@ import { doctored } from "./doctor.js";
 import { Facts, groupBy } from "./facts.js";
 import * as faults from "./faults.js";
 import * as letter from "./interface.js";
+import * as load from "./load.js";
 import * as money from "./money.js";
 
-const CHECKS = [letter, money, faults].flatMap(Object.values);
+const CHECKS = [letter, money, faults, load].flatMap(Object.values);
 const EXAMPLES_MAX = 2;
 const EXAMPLE_CHARS_MAX = 900;
 
@@ -42,6 +43,10 @@ export function judge(events, print) {
     }
     return breaches.length > 0;
   });
+  const { type, at, ...reached } = facts.all("probed")[0] ?? {};
+  reached.killedAfterFlush = facts.all("fault").filter(({ flushed }) => flushed).length;
+  reached.busy = facts.answers.filter(({ body }) => body.code === "busy").length;
+  print(`reached: ${JSON.stringify(reached)}`);
   const waits = facts
     .waits()
     .map(({ waitMs }) => waitMs)

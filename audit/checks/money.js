@@ -1,7 +1,7 @@
 // Final, One terminal block and Once: every answer against the chain that the nodes hold at the end.
 import { isDeepStrictEqual } from "node:util";
 import { bytes, sha256, transferId } from "../protocol.js";
-import { blocksIn, groupBy } from "./facts.js";
+import { blocksIn, groupBy, isCrowdedOut } from "./facts.js";
 
 const HOUR_MS = 3600_000;
 
@@ -148,6 +148,7 @@ export function finalStaysFinal(facts, expect) {
     const earlier = firstFinal.get(key);
     if (!earlier && call.body.final) firstFinal.set(key, call);
     if (!(earlier?.at < call.sent) || call.path.endsWith("/receipt") || call.status === 503) continue;
+    if (isCrowdedOut(call)) continue;
     // An id alone says nothing of the expiry, so a GET may have forgotten it.
     if (earlier.body.reason === "expired" && call.body.code === "unknown_transfer") continue;
     expect(

@@ -103,8 +103,13 @@ export async function readBooks(devnet, network) {
       ...[...block.transfers, ...block.withdrawals].map(({ payee }) => payee),
     ]),
   ]);
-  for (const address of addresses)
-    await insist(recorder, upgraded.at(-1), `/v1/accounts/${address}?at=${height}`, { closing: true });
+  const unread = [...addresses];
+  await Promise.all(
+    upgraded.map(async (node) => {
+      while (unread.length > 0)
+        await insist(recorder, node, `/v1/accounts/${unread.pop()}?at=${height}`, { closing: true });
+    }),
+  );
   for (const node of upgraded.filter(({ validators }) => validators > 0)) {
     const lines = fs.readFileSync(join(node.home, "signatures.log"), "utf8").split("\n");
     recorder.note("signatures", { node: node.name, lines: lines.map(parseJson).filter(Boolean) });

@@ -2,6 +2,7 @@
 import { execFileSync, spawn } from "node:child_process";
 import fs from "node:fs";
 import { join } from "node:path";
+import { hasFlushed } from "./probes.js";
 import { parseJson, until } from "./recorder.js";
 
 export const PARTS = ["engine", "consensus"];
@@ -69,8 +70,8 @@ export class Devnet {
   }
 
   // A fault is noted after it takes hold and a repair before it does, so a noted outage lies within the real one.
-  #note(action, node, part) {
-    this.recorder.note("fault", { action, node: node.name, part });
+  #note(action, node, part, details) {
+    this.recorder.note("fault", { action, node: node.name, part, ...details });
   }
 
   start(node, part) {
@@ -85,7 +86,7 @@ export class Devnet {
     if (signal === "SIGTERM") this.#note("terminate", node, part);
     process.kill(pid, signal);
     await until(`the ${part} of ${node.name} to end on ${signal}`, 60_000, () => !isAlive(pid));
-    this.#note("kill", node, part);
+    this.#note("kill", node, part, { flushed: part === "engine" && hasFlushed(node) });
   }
 
   pause(node, part) {

@@ -1,6 +1,9 @@
 // The day's faults. The seed chooses the victims, the order and the lengths; every kind happens in every run.
+import fs from "node:fs";
+import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { PARTS } from "./devnet.js";
+import { isAccountFile, settingsPath } from "./probes.js";
 import { until } from "./recorder.js";
 
 const RECOVERY_LIMIT_MS = 120_000;
@@ -14,7 +17,28 @@ const MISHAPS = [
   { kind: "pause", parts: PARTS, forMs: 20_000 },
   { kind: "terminate", parts: PARTS },
   { kind: "engine first", parts: PARTS },
+  { kind: "wipe", parts: ["engine"], interrupted: true },
+  { kind: "restore", parts: PARTS, interrupted: true },
 ];
+const HEAVY_PAIRS = [
+  [
+    { kind: "ambush", parts: ["engine"] },
+    { kind: "kill", parts: ["engine"], forMs: 30_000, interrupted: true },
+  ],
+  [
+    { kind: "ambush", parts: PARTS },
+    { kind: "kill", parts: ["consensus"], forMs: 30_000 },
+  ],
+  [
+    { kind: "wipe", parts: ["engine"], bySnapshot: true },
+    { kind: "restore", parts: PARTS, bySnapshot: true, interrupted: true },
+  ],
+];
+
+function preferSnapshots(node) {
+  const path = settingsPath(node);
+  fs.writeFileSync(path, fs.readFileSync(path, "utf8").replace(/^snapshot_beyond = .*/m, "snapshot_beyond = 32"));
+}
 
 export class Faults {
   #backups = [];
@@ -23,7 +47,7 @@ export class Faults {
     Object.assign(this, { devnet, random, say, recorder: devnet.recorder });
   }
 
-  async run() {
+  async run(heavy) {
     const mishaps = this.random.shuffled(MISHAPS);
     await this.#backUp("mined");
     await this.#approachTerminal();
@@ -40,6 +64,10 @@ export class Faults {
       acts.push(() => this.#strike(pair));
     }
     for (const act of this.random.shuffled(acts)) await act();
+    if (!heavy) return;
+    // These need a long chain and full stores. The last blackout then falls on what they left.
+    for (const pair of this.random.shuffled(HEAVY_PAIRS)) await this.#strike(pair);
+    await this.#blackOut();
   }
 
   async #backUp(name) {
@@ -66,9 +94,10 @@ export class Faults {
     await this.#recover();
   }
 
-  async #befall(node, { kind, parts, forMs = this.random.between(5000, 8000) }) {
+  async #befall(node, { kind, parts, interrupted, bySnapshot, forMs = this.random.between(5000, 8000) }) {
     const { devnet } = this;
     const backup = this.random.pick(this.#backups);
+    const interruptAfterMs = this.random.between(500, 3000);
     const eachPart = (act) => Promise.all(parts.map(act));
     this.say(
       `${node.name}: ${kind} ${parts.join(" and ")}, ${forMs} ms${kind === "restore" ? `, to its ${backup} copy` : ""}`,
@@ -78,12 +107,31 @@ export class Faults {
       await sleep(forMs);
       return eachPart((part) => devnet.resume(node, part));
     }
+    if (kind === "ambush") await this.#awaitFlush(node);
+    if (bySnapshot) preferSnapshots(node);
     await eachPart((part) => devnet.kill(node, part, kind === "terminate" ? "SIGTERM" : "SIGKILL"));
     if (kind === "wipe") await eachPart((part) => devnet.wipe(node, part));
     if (kind === "restore") await eachPart((part) => devnet.restore(node, part, backup));
     if (kind === "engine first") devnet.start(node, "engine");
     await sleep(forMs);
-    return eachPart((part) => node.pids[part] || devnet.start(node, part));
+    await eachPart((part) => node.pids[part] || devnet.start(node, part));
+    if (!interrupted) return undefined;
+    await sleep(interruptAfterMs);
+    return this.#befall(node, { kind: "kill", parts: ["engine"], forMs: 500 });
+  }
+
+  // A flush writes over a hundred files, and this returns when the seed's number of them have been begun.
+  async #awaitFlush(node) {
+    const [files, begun] = [this.random.between(1, 100), new Set()];
+    const signal = AbortSignal.timeout(RECOVERY_LIMIT_MS);
+    try {
+      for await (const { filename } of fs.promises.watch(join(node.home, "engine"), { signal })) {
+        if (isAccountFile(filename) && begun.add(filename).size === files) break;
+      }
+    } catch (error) {
+      throw new Error(`${node.name} was not seen to flush: ${error.message}`);
+    }
+    this.recorder.note("ambush", { node: node.name, files });
   }
 
   // Without three nodes there are blocks but no finality. Without five, the last two are cut off.

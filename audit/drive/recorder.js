@@ -2,9 +2,11 @@
 import { execFile } from "node:child_process";
 import http from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
+import { sha256 } from "../protocol.js";
 
 const ANSWER_TIMEOUT_MS = 5000;
 const PAGE_EXCERPT_CHARS = 200;
+const LARGE_BODY_CHARS = 20_000;
 
 export function parseJson(text) {
   try {
@@ -25,6 +27,7 @@ export async function until(what, limitMs, poll) {
 
 export class Recorder {
   events = [];
+  #largeBodies = new Map();
   #agent = new http.Agent({ keepAlive: true });
 
   constructor(binary) {
@@ -45,10 +48,20 @@ export class Recorder {
     return new Promise((resolve) => {
       const signal = AbortSignal.timeout(waitMs + ANSWER_TIMEOUT_MS);
       const request = http.request(url, { method, headers, signal, agent: this.#agent }, (response) => {
-        readAnswer(response).then(resolve, (error) => resolve({ error: error.code }));
+        readAnswer(response, labels.unrecorded ? parseJson : (text) => this.#parse(text)).then(resolve, (error) =>
+          resolve({ error: error.code }),
+        );
       });
       request.on("error", (error) => resolve({ error: error.code })).end(payload);
     }).then((answer) => this.note("call", { node: node.name, method, path, waitMs, sent, ...labels, ...answer }));
+  }
+
+  // Every node gives the same large blocks many times, and the record holds each once.
+  #parse(text) {
+    if (text.length < LARGE_BODY_CHARS) return parseJson(text);
+    const digest = sha256(text).toString("hex");
+    if (!this.#largeBodies.has(digest)) this.#largeBodies.set(digest, parseJson(text));
+    return this.#largeBodies.get(digest);
   }
 
   // stream reads server-sent events for a while, and returns the id to resume from.
@@ -83,13 +96,13 @@ export class Recorder {
   }
 }
 
-async function readAnswer(response) {
+async function readAnswer(response, parse) {
   let text = "";
   for await (const chunk of response.setEncoding("utf8")) text += chunk;
   return {
     status: response.statusCode,
     mediaType: response.headers["content-type"]?.split(";")[0],
     retryAfter: response.headers["retry-after"],
-    body: parseJson(text) ?? text.slice(0, PAGE_EXCERPT_CHARS),
+    body: parse(text) ?? text.slice(0, PAGE_EXCERPT_CHARS),
   };
 }

@@ -1,0 +1,183 @@
+// The bulk of the load: thousands of merchants paying each other, so that blocks are large and stores flush.
+// It has a thread of its own, and records every payout but only a sample of the routine answers.
+import { once } from "node:events";
+import { setTimeout as sleep } from "node:timers/promises";
+import { isMainThread, parentPort, Worker, workerData } from "node:worker_threads";
+import { account, signTransfer } from "../protocol.js";
+import { Random } from "./random.js";
+import { Recorder } from "./recorder.js";
+
+const PER_SECOND = 900;
+const MERCHANTS = 5000;
+const FLOAT = "1000000";
+// No node that claims the head is this far behind finality, so by then every one knows that a merchant is funded.
+const FUNDS_KNOWN_MS = 20_000;
+const LIFETIME_MS = 15 * 60_000;
+// In finalized time, so that nothing is sent again merely because finality has stopped.
+const RESEND_AFTER_MS = 10_000;
+const GIVE_UP_MS = 150_000;
+const TILLS_PER_NODE = 16;
+const ROUTINE_SAMPLE = 100;
+const STAMPEDE = { everyMs: 30_000, callers: 1500, waitMs: 10_000 };
+
+export class Payroll {
+  constructor(devnet, seed) {
+    const { chain_id: chainId, accounts } = devnet.description;
+    const nodes = devnet.upgraded.map(({ name, url }) => ({ name, url }));
+    this.worker = new Worker(new URL(import.meta.url), {
+      workerData: { chainId, treasurySeed: accounts[2].seed, nodes, seed },
+    });
+    this.worker.on("message", (events) => {
+      for (const event of events) devnet.recorder.events.push(event);
+    });
+  }
+
+  // run ends once stop has been called and every payout has been seen in a finalized block, or given up on.
+  run() {
+    return once(this.worker, "exit");
+  }
+
+  stop() {
+    this.worker.postMessage("stop");
+  }
+}
+
+// An array's shift takes a millisecond once a backlog has made it long, and the payroll would never recover.
+class Queue {
+  #front = [];
+  #back = [];
+
+  push(item) {
+    this.#back.push(item);
+  }
+
+  putBack(item) {
+    this.#front.push(item);
+  }
+
+  take() {
+    if (this.#front.length === 0) [this.#front, this.#back] = [this.#back.reverse(), this.#front];
+    return this.#front.pop();
+  }
+}
+
+class Clerk {
+  #recorder = new Recorder();
+  #merchants = [];
+  #unpaid = new Map();
+  #queue = new Queue();
+  #signed = 0;
+  #calls = 0;
+  #finalizedMs = 0;
+  #stopped = false;
+
+  constructor({ treasurySeed, ...plan }) {
+    Object.assign(this, plan, { treasury: account(treasurySeed), began: Date.now() });
+    parentPort.on("message", () => (this.#stopped = true));
+  }
+
+  async run() {
+    this.#followFinality();
+    this.#stampede();
+    for (const node of this.nodes) for (let i = 0; i < TILLS_PER_NODE; i++) this.#till(node);
+    for (let beat = 0; !this.#stopped || this.#unpaid.size > 0; beat++) {
+      const dueCount = ((Date.now() - this.began) * PER_SECOND) / 1000;
+      while (!this.#stopped && this.#signed < dueCount) this.#sign(this.#signed++);
+      if (beat % 100 === 0) this.#resend();
+      if (beat % 10 === 0) this.#report();
+      await sleep(10);
+    }
+    this.#report();
+  }
+
+  // Payer and payee go round the merchants half a turn apart, so that a block changes as many accounts as it can.
+  #sign(n) {
+    const due = this.began + Math.floor((1000 * n) / PER_SECOND);
+    const payee = (this.#merchants[n % MERCHANTS] ??= account(new Random(this.seed, `merchant ${n}`).hex(32)));
+    const opposite = this.#merchants[(n + MERCHANTS / 2) % MERCHANTS];
+    const isFunding = n < MERCHANTS;
+    const payer = !isFunding && opposite.fundedAt < due - FUNDS_KNOWN_MS ? opposite : this.treasury;
+    const signed = signTransfer(this.chainId, payer, {
+      payee: payee.address,
+      amount: isFunding ? FLOAT : String(1 + (n % 997)),
+      fee: "1",
+      expires_at_ms: due + LIFETIME_MS,
+      reference: n.toString(16).padStart(32, "0"),
+    });
+    const { signature, reference, ...transfer } = signed.transfer;
+    this.#recorder.note("transfer", { kind: "payout", due, id: signed.id, transfer });
+    const payout = { id: signed.id, payload: JSON.stringify(signed.transfer), due, funds: isFunding && payee };
+    this.#unpaid.set(payout.id, payout);
+    this.#queue.push(payout);
+  }
+
+  #post(node, { id, payload }, options) {
+    return this.#recorder.call(node, "/v1/transfers", { method: "POST", payload, id, ...options });
+  }
+
+  // A till takes from the common queue, so the nodes that answer carry the load of those that do not.
+  async #till(node) {
+    for (;;) {
+      const payout = this.#queue.take();
+      if (!payout) await sleep(100);
+      else if (!this.#unpaid.has(payout.id)) continue;
+      else if ((await this.#post(node, payout)).status < 300) payout.takenAt = Date.now();
+      else {
+        this.#queue.putBack(payout);
+        await sleep(1000);
+      }
+    }
+  }
+
+  #resend() {
+    for (const payout of this.#unpaid.values()) {
+      if (payout.due < Date.now() - GIVE_UP_MS) this.#unpaid.delete(payout.id);
+      if (!(payout.takenAt < this.#finalizedMs - RESEND_AFTER_MS)) continue;
+      payout.takenAt = undefined;
+      this.#queue.push(payout);
+    }
+  }
+
+  // More callers than a node has connections for, all at once, and all asking to be held.
+  async #stampede() {
+    const random = new Random(this.seed, "stampede");
+    while (!this.#stopped) {
+      const node = random.pick(this.nodes);
+      this.#recorder.note("stampede", { node: node.name });
+      for (const payout of [...this.#unpaid.values()].slice(-STAMPEDE.callers))
+        this.#post(node, payout, { waitMs: STAMPEDE.waitMs });
+      await sleep(STAMPEDE.everyMs);
+    }
+  }
+
+  async #followFinality() {
+    const random = new Random(this.seed, "payroll");
+    let node = this.nodes[0];
+    for (let height = 1; ; await sleep(200)) {
+      const top = (await this.#recorder.call(node, "/v1/status", { unrecorded: true })).body?.finalized?.height;
+      if (!(top >= height)) node = random.pick(this.nodes);
+      for (; height <= top; height++) {
+        const { status, body } = await this.#recorder.call(node, `/v1/blocks/${height}`, { unrecorded: true });
+        if (status !== 200) break;
+        this.#recorder.note("sighted", { node: node.name, view: body.view, height, hash: body.hash });
+        this.#finalizedMs = body.time_ms;
+        for (const { id } of body.transfers) {
+          if (this.#unpaid.get(id)?.funds) this.#unpaid.get(id).funds.fundedAt = Date.now();
+          this.#unpaid.delete(id);
+        }
+      }
+    }
+  }
+
+  #report() {
+    const isRoutine = ({ type, status, waitMs, id, body }) =>
+      type === "call" && !waitMs && (!status || (status === 202 && body.id === id && body.final === false));
+    const events = this.#recorder.events.splice(0).filter(({ unrecorded }) => !unrecorded);
+    parentPort.postMessage(events.filter((event) => !isRoutine(event) || this.#calls++ % ROUTINE_SAMPLE === 0));
+  }
+}
+
+if (!isMainThread) {
+  await new Clerk(workerData).run();
+  process.exit();
+}
