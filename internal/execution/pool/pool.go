@@ -143,6 +143,21 @@ func (p *Pool) Verified(id wire.Hash, signature *ledger.Signature) bool {
 	return ok && fingerprint == p.fingerprint(signature)
 }
 
+// Submitted returns up to count of the waiting transfers that this node's own clients gave it, in
+// the order in which blocks would take them.
+func (p *Pool) Submitted(count int) (transfers []ledger.Transfer) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, e := range p.waiting.inTurn() {
+		if len(transfers) == count {
+			break
+		} else if e.local {
+			transfers = append(transfers, p.waiting.item(e).transfer)
+		}
+	}
+	return transfers
+}
+
 // Outbox signals that [Pool.TakeOutbox] has something.
 func (p *Pool) Outbox() <-chan struct{} { return p.wake }
 

@@ -48,6 +48,7 @@ type Pool interface {
 	AddRemote([]ledger.Transfer) []error
 	Outbox() <-chan struct{}
 	TakeOutbox() []ledger.Transfer
+	Submitted(count int) []ledger.Transfer
 	Candidates(timeMs uint64) iter.Seq2[wire.Hash, *ledger.Transfer]
 }
 
@@ -116,8 +117,12 @@ func New(config Config) *Relay {
 	})
 	r.asks = config.Host.Stream(p2p.StreamConfig{Name: "gather/2", MessageBytesMax: askBytes, PerSecond: 2, Burst: 8, Handle: r.receiveAsk})
 	config.Host.WatchPeers(r.onPeer)
-	if config.Mined != nil && config.Legacy() {
-		r.remember(config.Mined(welcomeMax))
+	if config.Legacy() {
+		if config.Mined != nil {
+			r.remember(config.Mined(welcomeMax))
+		}
+		// The last run may have died before sending these, and this one can mine them before it has a peer.
+		r.remember(config.Pool.Submitted(welcomeMax))
 	}
 	return r
 }

@@ -47,7 +47,12 @@ func (p countingPool) TakeOutbox() []ledger.Transfer {
 // newNode returns a node that relays, but whose host has not started.
 func newNode(t *testing.T, config p2p.Config, legacy bool) *node {
 	t.Helper()
-	p, err := pool.Open(pool.Config{TransfersMax: 10_000, FS: vfs.NewMem(), Dir: "pool"}, richLedger{})
+	return newNodeOn(t, vfs.NewMem(), config, legacy)
+}
+
+func newNodeOn(t *testing.T, fs vfs.FS, config p2p.Config, legacy bool) *node {
+	t.Helper()
+	p, err := pool.Open(pool.Config{TransfersMax: 10_000, FS: fs, Dir: "pool"}, richLedger{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -161,6 +166,20 @@ func TestWhatWasTakenWhileCutOffIsSentOnReconnecting(t *testing.T) {
 		p2ptest.Start(t, alone.host.Run)
 		p2ptest.Await(t, "a transfer "+name+" arrives", func() bool { return upgraded.pool.Has(id) })
 	}
+}
+
+func TestALegacyNodeSendsWhatItTookBeforeARestartThoughItMinesItFirst(t *testing.T) {
+	t.Parallel()
+	fs := vfs.NewMem()
+	transfer, id := signed(1)
+	newNodeOn(t, fs, p2ptest.Config(), true).submit(t, transfer)
+
+	upgraded := startNode(t, p2ptest.Config())
+	restarted := newNodeOn(t, fs, p2ptest.Config(upgraded.host), true)
+	mined := &ledger.Block{Body: ledger.Body{Transfers: []ledger.Transfer{transfer}}}
+	restarted.pool.HeadMoved(nil, []chain.Contents{{Block: mined, IDs: mined.Body.IDs(wire.Hash{})}})
+	p2ptest.Start(t, restarted.host.Run)
+	p2ptest.Await(t, "the buried transfer arrives", func() bool { return upgraded.pool.Has(id) })
 }
 
 func TestASenderOfUselessTransfersIsNotHeardWhileOthersAre(t *testing.T) {
