@@ -61,17 +61,32 @@ had been rewritten. A second auditor, who had written none of it, asked whether 
 | Path | The day as it was, by arithmetic | Now |
 |---|---|---|
 | Short blocks | About 200 transfers a block: barely | Thousands a block |
-| A flush of the store | Never: 20,000 transfers, where one flush took 160,000 | Some ten kills a day fall on flushed stores |
+| A flush of the store | Never: 20,000 transfers, where one flush took 160,000 | Eight to ten kills a day fall on flushed stores |
 | `busy`, and displaced connections | Only by chance | A stampede twice a minute |
 | A kill during a catch-up | Never | Twice a day |
 | A kill during a flush; snapshots | Never | With `--heavy` |
 
 The node was not given a smaller log for the occasion, so that what is audited is what is shipped. `loadReaches` fails
-the day if it stops reaching these paths. To choose what to aim at, this auditor did read the store's source and the names of metrics.
+the day if it stops reaching short blocks, flushes or snapshots. To choose what to aim at, this auditor did read the store's source and the names of metrics.
 
-RUNS
+| Seed | Transfers | Longest wait | Took | Breaches |
+|---|---|---|---|---|
+| 1, the day as it was | 19,965 | 54.4 s | 267 s | 0 |
+| 1 | 221,503 | 64.6 s | 302 s | 0 |
+| 11 | 209,608 | 67.1 s | 285 s | 0 |
+| 15 | 218,783 | 57.5 s | 300 s | 0 |
+| 12, heavy | 731,536 | 68.0 s | 551 s | **1** |
+| 14, heavy | 647,356 | 56.8 s | 466 s | 0 |
 
-Both failures were the audit's.
+The heavy runs had eight cores, and the others four.
+
+**The breach was the node's.** Just after the terminal block the legacy node took a transfer, and everything was killed within 0.2 s,
+before it had been passed on. The node came back, read it from its journal, and mined it into a shadow block 0.1 s before it had a peer.
+What a legacy node sends to new peers was seeded from its chain at the start, but not from its pool, so nothing carried the transfer to the real
+chain until its payer tried again. No answer was wrong. It is now seeded from both:
+`TestALegacyNodeSendsWhatItTookBeforeARestartThoughItMinesItFirst`. A seed does not fix the timing, so that test is the evidence, and not another run.
+
+Two earlier failures were the audit's own.
 
 - **Seed 11 at first failed `catchesUpFirst`**, three times. An engine that had been paused for 42 s woke to hundreds of calls, and
   said 429 `busy` to replays of final transfers. That is documented, and is no verdict. Three checks had never met a 429, and took any
@@ -103,7 +118,8 @@ every balance matched an independent replay and they summed to the supply, and n
 The script for this was not kept. Its one alarm was its own: it expected `receipt verify` to exit 0 for a true receipt of a declined transfer.
 
 The cuts did bite. The first took every node back from the terminal block, 38, to 35, and another was mined: work blocks are promised nothing.
-Flushes left empty and unlisted files. Transfers answered 202 up to 0.44 s before a cut were lost, which is within the second given above.
+Flushes left empty and unlisted files. Transfers answered 202 up to 0.44 s before a cut were lost, which is within the second given above
+(and some from 6.4 s before one, when an engine was wiped).
 `signatures.log` is not synced, and came back empty from the first cut: it is evidence of what was signed, and not of what was not.
 The saved host records came back damaged; the node said so, and fetched them again.
 
