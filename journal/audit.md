@@ -86,6 +86,10 @@ What a legacy node sends to new peers was seeded from its chain at the start, bu
 chain until its payer tried again. No answer was wrong. It is now seeded from both:
 `TestALegacyNodeSendsWhatItTookBeforeARestartThoughItMinesItFirst`. A seed does not fix the timing, so that test is the evidence, and not another run.
 
+**Then it caught a change made the same hour.** A full node had just been taught to say `busy` to a connection for which it has no place,
+and said so to `/v1/status` too, which is always 200. Seeds 1 and 16 both failed `nodeStatuses`, on 4 and 2 answers. Such a connection now gets the
+status or readiness if it asks for them, and `syncing` from a node that has not caught up: `TestANodeWithNoPlaceLeftStillGivesItsStatus`.
+
 Two earlier failures were the audit's own.
 
 - **Seed 11 at first failed `catchesUpFirst`**, three times. An engine that had been paused for 42 s woke to hundreds of calls, and

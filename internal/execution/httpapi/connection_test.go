@@ -183,6 +183,20 @@ func TestANewcomerDisplacesAnIdleConnection(t *testing.T) {
 	silent.send(statusText).want("GET", 200, false)
 }
 
+func TestANodeWithNoPlaceLeftStillGivesItsStatus(t *testing.T) {
+	onePlace := func(o *options) { o.limits.ConnectionsMax = 1 }
+	for _, c := range []struct {
+		n     *node
+		other int
+	}{{stakedNode(t, onePlace), 429}, {startNode(t, onePlace), 503}} {
+		c.n.dial() // Silent, so not idle.
+		c.n.dial().send(statusText).want("GET", 200, true)
+		c.n.dial().send(requestText("HEAD", "/v1/status?probe", "")).want("HEAD", 200, true)
+		c.n.dial().send(requestText("GET", "/readyz", "")).want("GET", 503, true) // Neither has a consensus process.
+		c.n.dial().send(requestText("GET", accountPath(shop), "")).want("GET", c.other, true)
+	}
+}
+
 func TestConnectionsKeptOpenShutNobodyOut(t *testing.T) {
 	p := newPlaces(4)
 	hog := new(client)

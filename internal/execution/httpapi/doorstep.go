@@ -2,6 +2,8 @@ package httpapi
 
 import (
 	"net/http"
+	"net/url"
+	"strings"
 	"sync"
 	"time"
 
@@ -17,18 +19,21 @@ const (
 // doorstep says busy to connections for which there is no place. A client that is only hung up on
 // cannot tell a full node from a dead one, and calls again at once.
 type doorstep struct {
+	answer  func(w http.ResponseWriter, method, path string)
 	room    chan struct{}
 	callers sync.WaitGroup
 }
 
-func newDoorstep() *doorstep { return &doorstep{room: make(chan struct{}, doorstepMax)} }
+func newDoorstep(answer func(w http.ResponseWriter, method, path string)) *doorstep {
+	return &doorstep{answer: answer, room: make(chan struct{}, doorstepMax)}
+}
 
 // turnAway takes over the connection, and does not wait for it.
 func (d *doorstep) turnAway(c *connection) {
 	select {
 	case d.room <- struct{}{}:
 		d.callers.Go(func() {
-			sayBusy(c)
+			d.reply(c)
 			_ = c.Close()
 			<-d.room
 		})
@@ -37,17 +42,21 @@ func (d *doorstep) turnAway(c *connection) {
 	}
 }
 
-// sayBusy answers only once it is asked, or the client would take the answer for noise. It then
+// reply answers only once it is asked, or the client would take the answer for noise. It then
 // reads to the end, because closing on unread bytes resets a connection, answer and all.
-func sayBusy(c *connection) {
+func (d *doorstep) reply(c *connection) {
 	_ = c.SetDeadline(time.Now().Add(doorstepPatience))
 	unread := make([]byte, 512)
-	if _, err := c.TCPConn.Read(unread); err != nil {
+	count, err := c.TCPConn.Read(unread)
+	if err != nil {
 		return
 	}
+	method, target, _ := strings.Cut(string(unread[:count]), " ")
+	target, _, _ = strings.Cut(target, " ")
+	path, _, _ := strings.Cut(target, "?")
 	reply := &draft{header: http.Header{allowOriginHeader: anyOrigin}}
-	writeProblem(reply, rest.NewProblem(rest.CodeBusy, "this node has as many connections as it can serve; try again shortly, or use another node"))
-	if _, err := c.Write(reply.encode(http.MethodGet, false)); err != nil || c.CloseWrite() != nil {
+	d.answer(reply, method, path)
+	if _, err := c.Write(reply.encode(method, false)); err != nil || c.CloseWrite() != nil {
 		return
 	}
 	for range (headerBytesMax + bodyBytesMax) / len(unread) {
@@ -55,4 +64,21 @@ func sayBusy(c *connection) {
 			return
 		}
 	}
+}
+
+// answerUnplaced keeps the promises that hold however full the node is: its status and readiness
+// are never refused, and until it has caught up it says only syncing.
+func (s *Server) answerUnplaced(w http.ResponseWriter, method, path string) {
+	routes := s.nodeRoutes()
+	for i := range routes {
+		if at := &routes[i]; at.cost == free && at.path == path {
+			s.endpoint(at).ServeHTTP(w, &http.Request{Method: method, URL: &url.URL{Path: path}})
+			return
+		}
+	}
+	err := s.serving()
+	if err == nil {
+		err = rest.NewProblem(rest.CodeBusy, "this node has as many connections as it can serve; try again shortly, or use another node")
+	}
+	writeProblem(w, s.problemOf("unplaced", err))
 }

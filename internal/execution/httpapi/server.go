@@ -48,7 +48,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		IdleTimeout:    idleTimeout,
 		ErrorLog:       slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
 	}
-	doorstep := newDoorstep()
+	doorstep := newDoorstep(s.answerUnplaced)
 	defer doorstep.callers.Wait()
 	for _, door := range []net.Listener{entrance{sockets, s.clients, s.places, doorstep}, s.reentrance} {
 		parts.Go(func() error {
