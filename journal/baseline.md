@@ -53,3 +53,25 @@ state and one validator a node.
 | Cores at 104/s | 0.130, 0.118, 0.114 | 0.080, 0.083, 0.077 |
 | Cores at 1,000/s | 0.307, 0.279, 0.268 | 0.197, 0.204, 0.193 |
 | Peak MB at 1,000/s | 469, 470, 481 | 435, 434, 430 |
+
+## The second round
+
+Short blocks, the leaner relay and the flat files (`29651e1`), against the last commit before them (`e94eb56`). The two took turns on a quiet EPYC of 32 cores,
+three times, with four scenarios side by side and each scenario's own seed. The machine's host was busy during the old code's third run. Costs are the median node's, mining included.
+
+| Scenario | Version | p99 wait, s | Longest, s | Handoff gap, s | Cores | MB |
+|---|---|---|---|---|---|---|
+| `ordinary-day` | Old | 4.53, 4.52, 4.55 | 4.7, 4.9, 4.8 | 2.5, 2.3, 3.0 | 0.089, 0.088, 0.099 | 264, 263, 270 |
+| | **New** | 4.56, 4.55, 4.54 | 4.9, 4.9, 4.9 | 2.3, 4.2, 3.2 | 0.065, 0.063, 0.068 | 159, 161, 159 |
+| `peak` | Old | 4.58, 4.56, 4.61 | 8.6, 5.0, 5.0 | 3.1, 2.8, 3.8 | 0.241, 0.237, 0.258 | 464, 497, 471 |
+| | **New** | 4.65, 4.67, 4.66 | 8.8, 5.0, 5.0 | 3.3, 2.9, 3.5 | 0.176, 0.166, 0.189 | 250, 249, 250 |
+| `rival-terminals` | Old | 6.09, 6.84, 4.84 | 7.1, 7.9, 6.3 | 6.6, 7.8, 6.0 | 0.090, 0.090, 0.099 | 270, 266, 266 |
+| | **New** | 6.51, 6.00, 6.50 | 7.6, 7.2, 7.9 | 7.4, 6.9, 7.7 | 0.066, 0.065, 0.070 | 162, 163, 163 |
+| `peak-30-down` | Old | 8.88, 8.70, 13.15 | 16.0, 10.0, 14.5 | 2.9, 4.9, 4.1 | 0.231, 0.229, 0.246 | 486, 485, 497 |
+| | **New** | 10.11, 7.94, 10.10 | 13.5, 9.8, 11.6 | 4.4, 4.7, 4.9 | 0.174, 0.166, 0.182 | 265, 257, 259 |
+
+Every promise held in all 24. The new code's third `rival-terminals` failed all the same, with four terminal blocks where the scenario expects five.
+
+**Nodes are cheaper, and the wait is no shorter**: at the peak it is 0.08 s longer, which is the price of filling a short block. These links have no limit on bandwidth,
+and [that is where the gain is](real-machines.md). The new lab leaves a node's first two seconds of CPU out of its cost, so we also took the machine's own count, labs included:
+it fell from 3,459 to 3,991 CPU-seconds a run to 2,500 to 2,751.
