@@ -191,6 +191,9 @@ func TestANodeWithNoPlaceLeftStillGivesItsStatus(t *testing.T) {
 	}{{stakedNode(t, onePlace), 429}, {startNode(t, onePlace), 503}} {
 		c.n.dial() // Silent, so not idle.
 		c.n.dial().send(statusText).want("GET", 200, true)
+		split := c.n.dial().send(statusText[:8])
+		time.Sleep(10 * time.Millisecond)
+		split.send(statusText[8:]).want("GET", 200, true)
 		c.n.dial().send(requestText("HEAD", "/v1/status?probe", "")).want("HEAD", 200, true)
 		c.n.dial().send(requestText("GET", "/readyz", "")).want("GET", 503, true) // Neither has a consensus process.
 		c.n.dial().send(requestText("GET", accountPath(shop), "")).want("GET", c.other, true)

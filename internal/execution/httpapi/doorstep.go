@@ -1,6 +1,8 @@
 package httpapi
 
 import (
+	"bufio"
+	"errors"
 	"net/http"
 	"net/url"
 	"strings"
@@ -46,12 +48,12 @@ func (d *doorstep) turnAway(c *connection) {
 // reads to the end, because closing on unread bytes resets a connection, answer and all.
 func (d *doorstep) reply(c *connection) {
 	_ = c.SetDeadline(time.Now().Add(doorstepPatience))
-	unread := make([]byte, 512)
-	count, err := c.TCPConn.Read(unread)
-	if err != nil {
+	request := bufio.NewReaderSize(c.TCPConn, 512)
+	line, err := request.ReadSlice('\n')
+	if err != nil && !errors.Is(err, bufio.ErrBufferFull) {
 		return
 	}
-	method, target, _ := strings.Cut(string(unread[:count]), " ")
+	method, target, _ := strings.Cut(string(line), " ")
 	target, _, _ = strings.Cut(target, " ")
 	path, _, _ := strings.Cut(target, "?")
 	reply := &draft{header: http.Header{allowOriginHeader: anyOrigin}}
@@ -59,11 +61,7 @@ func (d *doorstep) reply(c *connection) {
 	if _, err := c.Write(reply.encode(method, false)); err != nil || c.CloseWrite() != nil {
 		return
 	}
-	for range (headerBytesMax + bodyBytesMax) / len(unread) {
-		if _, err := c.TCPConn.Read(unread); err != nil {
-			return
-		}
-	}
+	_, _ = request.Discard(headerBytesMax + bodyBytesMax)
 }
 
 // answerUnplaced keeps the promises that hold however full the node is: its status and readiness
@@ -80,5 +78,5 @@ func (s *Server) answerUnplaced(w http.ResponseWriter, method, path string) {
 	if err == nil {
 		err = rest.NewProblem(rest.CodeBusy, "this node has as many connections as it can serve; try again shortly, or use another node")
 	}
-	writeProblem(w, s.problemOf("unplaced", err))
+	s.conclude("unplaced", w, err)
 }

@@ -136,14 +136,14 @@ func (s *Server) call(at *route, w http.ResponseWriter, r *http.Request) (err er
 		w.Header().Set("Allow", at.method)
 		return rest.NewProblem(rest.CodeMethodNotAllowed, "use %s for this call", at.method)
 	}
-	if at.cost != free && !clientOf(r).requests.Allow() {
-		return rest.NewProblem(rest.CodeBusy, "your address may make %d requests a second here; slow down, or use another node",
-			s.Limits.RequestsPerSecond)
-	}
 	if slices.Contains(at.problems, rest.CodeSyncing) && at.cost != free {
 		if err := s.serving(); err != nil {
 			return err
 		}
+	}
+	if at.cost != free && !clientOf(r).requests.Allow() {
+		return rest.NewProblem(rest.CodeBusy, "your address may make %d requests a second here; slow down, or use another node",
+			s.Limits.RequestsPerSecond)
 	}
 	if at.cost == bulky {
 		return s.serveBulky(r, at.handle, func(reply *draft) { reply.sendTo(w) })
