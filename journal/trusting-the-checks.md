@@ -76,3 +76,10 @@ and signing again a block that the node has just signed, so each is a second blo
 slots 56 and 57, and so named its hidden block as a parent; the evidence appeared within a second of 57's proposal.
 
 The check was wrong about what the attacker does. It now allows such a node to lose one validator for each invalid payload that it proposed, and no more.
+
+## Four rivals of five
+`rival-terminals` once had four terminal blocks, and so failed its own expectation. Shortened, it did so again in one run of 22, and that record showed why. The scenario
+kills the next two proposers at the terminal block. One was also a maker of a rival, and died before it had published. Makers go by their parent's time, which is that of the
+miner's template and can be 2 s old, so the first had not waited for the rest; and a miner on the old rules never does.
+
+Now such a node's consensus process is still killed on time, so it proposes nothing, and its engine goes once the rival is out, or after 2 s. The scenario and its expectation are unchanged.

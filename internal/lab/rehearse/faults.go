@@ -22,7 +22,9 @@ const (
 	// slowSlice is how long a slowed engine runs between stalls.
 	slowSlice = 5 * time.Millisecond
 	// rivalMargin lets every maker of a rival get the parent and mine, beyond the gossip delay.
-	rivalMargin = 1500 * time.Millisecond
+	rivalMargin  = 1500 * time.Millisecond
+	rivalLateMax = 2 * time.Second
+	rivalPoll    = 50 * time.Millisecond
 	// overtimeSlotsMax leaves a fifteenth of the stake without a slot once in a billion runs.
 	overtimeSlotsMax = 300
 )
@@ -240,7 +242,10 @@ func (f *fault) rename(n *node) {
 
 // keepDown kills processes, does something to their disk, and starts them again when ctx ends.
 func (f *fault) keepDown(ctx context.Context, n *node, parts scenario.Part, meanwhile func() error) {
-	for _, p := range n.processes(parts) {
+	for _, p := range slices.Backward(n.processes(parts)) {
+		if p == n.engine {
+			f.awaitRivalOf(ctx, n)
+		}
 		if p.takeDown() {
 			f.bit(n.Index, "processes killed", 1)
 		}
@@ -253,6 +258,27 @@ func (f *fault) keepDown(ctx context.Context, n *node, parts scenario.Part, mean
 		f.problem("%s failed on node %d: %v", f.Action, n.Index, err)
 	}
 	<-ctx.Done()
+}
+
+// awaitRivalOf spares an engine that has yet to publish its rival terminal block. Rivals are meant to
+// appear at once, so a kill that counts from the first of them comes after the rest.
+func (r *run) awaitRivalOf(ctx context.Context, n *node) {
+	terminal, seen := r.timeline.terminal.time()
+	for i, plot := range r.plan.Faults {
+		makers := r.plan.Targets[i]
+		if !seen || plot.Action != scenario.RivalTerminals || !slices.Contains(makers[:min(plot.Count, len(makers))], n.Index) {
+			continue
+		}
+		for time.Since(terminal) < rivalLateMax {
+			r.mu.Lock()
+			published := slices.ContainsFunc(r.record.Faults[i].Evidence, func(e record.Evidence) bool { return e.Node == n.Index })
+			r.mu.Unlock()
+			// The last sleep lets the block leave.
+			if !observe.Sleep(ctx, rivalPoll) || published {
+				break
+			}
+		}
+	}
 }
 
 func (f *fault) wipe(n *node) error {
