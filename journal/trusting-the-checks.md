@@ -78,7 +78,7 @@ slots 56 and 57, and so named its hidden block as a parent; the evidence appeare
 The check was wrong about what the attacker does. It now allows such a node to lose one validator for each invalid payload that it proposed, and no more.
 
 ## Four rivals of five
-`rival-terminals` once had four terminal blocks, and so failed its own expectation. Shortened, it did so again in one run of 22, and that record showed why. The scenario
+`rival-terminals` once had four terminal blocks, and so failed its own expectation. Shortened, it did so again in two runs of 40, and a record showed why. The scenario
 kills the next two proposers at the terminal block. One was also a maker of a rival, and died before it had published. Makers go by their parent's time, which is that of the
 miner's template and can be 2 s old, so the first had not waited for the rest; and a miner on the old rules never does.
 
