@@ -82,4 +82,5 @@ The check was wrong about what the attacker does. It now allows such a node to l
 kills the next two proposers at the terminal block. One was also a maker of a rival, and died before it had published. Makers go by their parent's time, which is that of the
 miner's template and can be 2 s old, so the first had not waited for the rest; and a miner on the old rules never does.
 
-Now such a node's consensus process is still killed on time, so it proposes nothing, and its engine goes once the rival is out, or after 2 s. The scenario and its expectation are unchanged.
+Now such a node's consensus process is still killed on time, so it proposes nothing, and its engine goes once the rival is out, or after 2 s. The scenario and its expectation are unchanged. A second reader found that
+our first version had reversed the order of every kill, which is undone. A `pause` or `power_loss` can still catch a maker first; the run then fails as this one did.

@@ -242,9 +242,14 @@ func (f *fault) rename(n *node) {
 
 // keepDown kills processes, does something to their disk, and starts them again when ctx ends.
 func (f *fault) keepDown(ctx context.Context, n *node, parts scenario.Part, meanwhile func() error) {
-	for _, p := range slices.Backward(n.processes(parts)) {
-		if p == n.engine {
-			f.awaitRivalOf(ctx, n)
+	processes := n.processes(parts)
+	isMaker, _ := f.rivalsOf(n)
+	if isMaker {
+		slices.Reverse(processes) // The consensus process is not spared.
+	}
+	for _, p := range processes {
+		if isMaker && p == n.engine {
+			f.awaitRivalsOf(ctx, n)
 		}
 		if p.takeDown() {
 			f.bit(n.Index, "processes killed", 1)
@@ -260,25 +265,41 @@ func (f *fault) keepDown(ctx context.Context, n *node, parts scenario.Part, mean
 	<-ctx.Done()
 }
 
-// awaitRivalOf spares an engine that has yet to publish its rival terminal block. Rivals are meant to
+// awaitRivalsOf spares an engine that has yet to publish its rival terminal blocks. Rivals are meant to
 // appear at once, so a kill that counts from the first of them comes after the rest.
-func (r *run) awaitRivalOf(ctx context.Context, n *node) {
-	terminal, seen := r.timeline.terminal.time()
+func (r *run) awaitRivalsOf(ctx context.Context, n *node) {
+	for {
+		_, owed := r.rivalsOf(n)
+		// The last sleep gives the block time to leave.
+		if !observe.Sleep(ctx, rivalPoll) || owed <= 0 {
+			return
+		}
+	}
+}
+
+// rivalsOf says whether a node makes rivals, and how many it still owes. Both hold only just after the terminal block.
+func (r *run) rivalsOf(n *node) (isMaker bool, owed int64) {
+	if terminal, seen := r.timeline.terminal.time(); !seen || time.Since(terminal) > rivalLateMax {
+		return false, 0
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	for i, plot := range r.plan.Faults {
-		makers := r.plan.Targets[i]
-		if !seen || plot.Action != scenario.RivalTerminals || !slices.Contains(makers[:min(plot.Count, len(makers))], n.Index) {
+		if plot.Action != scenario.RivalTerminals {
 			continue
 		}
-		for time.Since(terminal) < rivalLateMax {
-			r.mu.Lock()
-			published := slices.ContainsFunc(r.record.Faults[i].Evidence, func(e record.Evidence) bool { return e.Node == n.Index })
-			r.mu.Unlock()
-			// The last sleep lets the block leave.
-			if !observe.Sleep(ctx, rivalPoll) || published {
-				break
+		for number := range plot.Count {
+			if targets := r.plan.Targets[i]; len(targets) > 0 && targets[number%len(targets)] == n.Index {
+				isMaker, owed = true, owed+1
+			}
+		}
+		for _, e := range r.record.Faults[i].Evidence {
+			if e.Node == n.Index {
+				owed -= e.Count
 			}
 		}
 	}
+	return isMaker, owed
 }
 
 func (f *fault) wipe(n *node) error {
