@@ -99,6 +99,11 @@ Two earlier failures were the audit's own.
 - **Seed 12 at first never ended**: no flush came, since the load had fallen to a quarter. The nodes were answering in 2 ms. The
   payroll's queue was an array, and taking from its front cost 0.8 ms once it was long.
 
+**A second reader found that this excused too much**, in three ways. Now a 429 fails if the same engine, asked later, has still not caught up.
+A stampede counts as a crowd only with 300 callers: the day's first has none. And without a crowd, a second's wait excuses only submissions,
+status reads and balance reads, and at most 1% of them. Each rule, and the one for `/readyz`, has a lie that must break that very rule.
+Seed 1 passed with 2,148 answers of 429, all under a crowd; so the 1% is a judgement, which no real run has come near.
+
 ## Power cuts
 
 A kill spares the page cache. So a devnet of five nodes and 1,500 validators ran on a virtual machine whose disk really drops

@@ -1,4 +1,4 @@
-// For each check, one lie that it must catch. A lie changes a copy of one event of a real record.
+// For each check, at least one lie that it must catch. A lie changes a copy of a real record.
 import { asksFinalized, isFateOf, routeOf } from "./facts.js";
 
 const OTHER_HASH = "f".repeat(64);
@@ -14,6 +14,9 @@ const closingBlock = (facts, also) =>
 const lateIn = (spells) => (e) => spells.some(({ from, to }) => e.sent > from + 17_000 && e.at < to);
 const stakedStatus = (also = () => true) => served("status", (e) => e.body.finalized && also(e));
 const claimHead = (e) => Object.assign(e.body, { syncing: false, head: { ...e.body.finalized, view: "head" } });
+const busyAfter = (ms) => (e) => Object.assign(e, { status: 429, body: { code: "busy" }, sent: e.at - ms });
+// No stampede goes to the late upgrader.
+const uncrowded = (facts, route) => served(route, (e) => e.node === `${facts.legacy}-upgraded`);
 
 // Each gives the test for an event, of which the last is taken, and the change to make to it.
 const LIES = {
@@ -83,18 +86,53 @@ const LIES = {
   ],
 
   payrollSightings: () => [ofType("sighted"), (e) => (e.hash = OTHER_HASH)],
-  busyHasACause: (facts) => [
-    served("account", (e) => e.node === `${facts.legacy}-upgraded`),
-    (e) => Object.assign(e, { status: 429, sent: e.at }),
-  ],
+  busyHasACause: (facts) => [uncrowded(facts, "account"), busyAfter(0)],
   loadReaches: () => [ofType("probed"), (e) => (e.filledFromPool = 0)],
 };
 
-export function doctored(checkName, events, facts) {
-  const [isTarget, change] = LIES[checkName](facts);
-  const index = events.findLastIndex(isTarget);
-  if (index < 0) return events;
-  const event = structuredClone(events[index]);
-  change(event);
-  return events.with(index, event);
+// Each of these must break the rule that it is named for, so that another rule of the check cannot stand in.
+const LIES_BY_RULE = {
+  catchesUpFirst: {
+    "until it has caught up it says syncing, and not busy": (facts) => [
+      (e) =>
+        e.status === 503 &&
+        e.node !== facts.legacy &&
+        !e.expectedCode &&
+        routeOf(e) === "account" &&
+        facts.finalizedBy(facts.startedAt(e) - 2 * facts.slotMs) >= 0 &&
+        !facts.downSince(e.node, "consensus", e.sent) &&
+        facts.isStillCatchingUpAfter(e),
+      busyAfter(0),
+    ],
+  },
+  busyHasACause: {
+    "without a crowd, only a call that queues is told busy": (facts) => [uncrowded(facts, "status"), busyAfter(1000)],
+    "without a crowd, few calls are told busy": () => [served("account"), busyAfter(1000), { everywhere: true }],
+    // Every stampede is emptied, and the balance reads just after it are refused at once.
+    "busy follows a crowd of hundreds, or a second in line": (facts) => [
+      (e) =>
+        e.type === "stampede" ||
+        served("account", () =>
+          facts.all("stampede").some(({ node, at }) => node === e.node && at < e.at && e.at < at + 5000),
+        )(e),
+      (e) => (e.type === "stampede" ? (e.callers = 0) : busyAfter(0)(e)),
+      { everywhere: true },
+    ],
+    "readiness is never refused": () => [served("readyz"), busyAfter(1000)],
+  },
+};
+
+// doctored gives a record for each of a check's lies, with the rule that it must break if it names one.
+export function* doctored(checkName, events, facts) {
+  for (const [rule, lie] of [[undefined, LIES[checkName]], ...Object.entries(LIES_BY_RULE[checkName] ?? {})]) {
+    const [isTarget, change, { everywhere } = {}] = lie(facts);
+    const last = events.findLastIndex(isTarget);
+    const record = events.map((event, index) => {
+      if (!(everywhere ? isTarget(event) : index === last)) return event;
+      const copy = structuredClone(event);
+      change(copy);
+      return copy;
+    });
+    yield { rule, record };
+  }
 }

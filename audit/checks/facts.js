@@ -142,6 +142,18 @@ export class Facts {
     return at > call.sent ? NaN : at;
   }
 
+  // isStillCatchingUpAfter is true if the engine that answered a call, asked afterwards, had nothing final to serve.
+  isStillCatchingUpAfter(call) {
+    return this.served("status").some(
+      (status) =>
+        status.node === call.node &&
+        status.sent > call.at &&
+        status.body.syncing &&
+        !status.body.finalized &&
+        this.startedAt(status) === this.startedAt(call),
+    );
+  }
+
   // spellsBelow lists the periods in which the running consensus processes held less than a share of the stake.
   spellsBelow(share) {
     const { nodes } = this.description;

@@ -121,7 +121,11 @@ export function catchesUpFirst(facts, expect) {
     if (facts.downSince(call.node, "consensus", startedAt, call.at))
       expect(isSyncing, "an engine started alone says only syncing", call);
     const floor = facts.finalizedBy(startedAt - LEASE_SLOTS * facts.slotMs);
-    if (floor < 0 || isSyncing || isCrowdedOut(call)) continue;
+    if (floor < 0 || isSyncing) continue;
+    if (isCrowdedOut(call)) {
+      expect(!facts.isStillCatchingUpAfter(call), "until it has caught up it says syncing, and not busy", call);
+      continue;
+    }
     expect(call.body.code !== "no_finality_yet", "a restarted node does not deny the handoff", call);
     if (isStatus(call) || finalizedIn(call))
       expect(

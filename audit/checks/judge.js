@@ -32,8 +32,9 @@ export function judge(events, print) {
   const facts = new Facts(events);
   const failed = CHECKS.filter((check) => {
     const { seen, breaches } = run(check, facts);
-    if (breaches.length === 0 && run(check, new Facts(doctored(check.name, events, facts))).breaches.length === 0) {
-      breaches.push({ rule: "the check fails on a doctored record" });
+    for (const { rule, record } of breaches.length === 0 ? doctored(check.name, events, facts) : []) {
+      const isCaught = run(check, new Facts(record)).breaches.some((breach) => !rule || breach.rule === rule);
+      if (!isCaught) breaches.push({ rule: "the check fails on a doctored record", evidence: rule });
     }
     print(`${breaches.length ? "FAIL" : "ok  "}  ${check.name.padEnd(20)} ${String(seen).padStart(7)} seen`);
     for (const [rule, cases] of groupBy(breaches, (breach) => breach.rule)) {

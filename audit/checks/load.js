@@ -1,8 +1,14 @@
 // The payroll, and whether the day was heavy enough to mean anything.
-import { isCrowdedOut } from "./facts.js";
+import { isCrowdedOut, routeOf } from "./facts.js";
 
 // How long a stampede, or the calls that piled up at a paused engine, may keep its line full.
 const CROWD_MS = 15_000;
+// The line has 512 places, which a stampede shares with the day's other clients.
+const CROWD_CALLERS_MIN = 300;
+// docs/api.md gives up after a second only on submissions, status reads and balance reads.
+const QUEUED_ROUTES = ["post", "transfer", "account"];
+const PATIENCE_MS = 1000;
+const TIMED_OUT_SHARE_MAX = 0.01;
 
 export function payrollSightings(facts, expect) {
   for (const block of facts.all("sighted"))
@@ -11,12 +17,20 @@ export function payrollSightings(facts, expect) {
 
 // The other checks let a 429 pass, since it is no verdict. This one keeps a node from hiding behind it.
 export function busyHasACause(facts, expect) {
-  for (const call of facts.answers) {
-    if (!isCrowdedOut(call)) continue;
-    const crowds = [...facts.all("stampede"), ...facts.faultsOf(call.node, "engine", "resume")];
-    const isCrowded = crowds.some(({ node, at }) => node === call.node && at <= call.at && call.sent < at + CROWD_MS);
-    expect(isCrowded || call.at - call.sent >= 1000, "busy follows a crowd, or a second in line", call);
+  const stampedes = facts.all("stampede").filter(({ callers }) => callers >= CROWD_CALLERS_MIN);
+  const isCrowded = (call) =>
+    [...stampedes, ...facts.faultsOf(call.node, "engine", "resume")].some(
+      ({ node, at }) => node === call.node && at <= call.at && call.sent < at + CROWD_MS,
+    );
+  const queues = (call) => QUEUED_ROUTES.includes(routeOf(call));
+  const uncrowded = facts.answers.filter((call) => !isCrowded(call));
+  const refused = uncrowded.filter(isCrowdedOut);
+  for (const call of refused) {
+    expect(queues(call), "without a crowd, only a call that queues is told busy", call);
+    expect(call.at - call.sent >= PATIENCE_MS, "busy follows a crowd of hundreds, or a second in line", call);
   }
+  const counts = { refused: refused.length, queued: uncrowded.filter(queues).length };
+  expect(counts.refused <= TIMED_OUT_SHARE_MAX * counts.queued, "without a crowd, few calls are told busy", counts);
   for (const call of facts.answers.filter(({ path }) => path === "/readyz"))
     expect(!isCrowdedOut(call), "readiness is never refused", call);
 }

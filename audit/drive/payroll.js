@@ -143,9 +143,9 @@ class Clerk {
     const random = new Random(this.seed, "stampede");
     while (!this.#stopped) {
       const node = random.pick(this.nodes);
-      this.#recorder.note("stampede", { node: node.name });
-      for (const payout of [...this.#unpaid.values()].slice(-STAMPEDE.callers))
-        this.#post(node, payout, { waitMs: STAMPEDE.waitMs });
+      const payouts = [...this.#unpaid.values()].slice(-STAMPEDE.callers);
+      this.#recorder.note("stampede", { node: node.name, callers: payouts.length });
+      for (const payout of payouts) this.#post(node, payout, { waitMs: STAMPEDE.waitMs });
       await sleep(STAMPEDE.everyMs);
     }
   }
