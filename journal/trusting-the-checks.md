@@ -84,3 +84,6 @@ miner's template and can be 2 s old, so the first had not waited for the rest; a
 
 Now such a node's consensus process is still killed on time, so it proposes nothing, and its engine goes once the rival is out, or after 2 s. The scenario and its expectation are unchanged. A second reader found that
 our first version had reversed the order of every kill, which is undone. A `pause` or `power_loss` can still catch a maker first; the run then fails as this one did.
+
+That was half of it: two of the next 54 runs were still short. In both, the first terminal blocks passed the threshold by under 130 of a block's 4,000 work. Difficulty falls with time,
+so a maker that heard of the parent later built a block that did not cross. It now dates its block like the sibling that did.

@@ -113,6 +113,10 @@ func (m *crookedMiner) mineTerminal(ctx context.Context, order Order, keep func(
 			observe.Sleep(ctx, 10*watchInterval)
 			continue
 		}
+		if h := &block.Header; crosses(&tip, order.Threshold) && !crosses(h, order.Threshold) {
+			// A later block is easier, and may just miss a threshold that its sibling just met.
+			h.TimeMs, h.Difficulty, h.TotalWork = tip.TimeMs, tip.Difficulty, tip.TotalWork
+		}
 		if tried = tip; !crosses(&block.Header, order.Threshold) {
 			continue
 		}
