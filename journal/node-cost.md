@@ -120,6 +120,9 @@ On eight EPYC cores, which the lab shared with the nodes:
 | `bench backlog` | 360, 322 | Cleared in 20.4 and 20.3 s. The baseline took 29.9 s there, and 658 MB |
 | Overload on four nodes, and [a hostile crowd](../experiments/crowd/main.go) at one | 467 | Passed. The crowd held 14,096 waits and about 1,000 connections |
 
+On 32 cores, where the lab keeps up, old and new (`2eb9cf2`) took turns at `overload.toml`. The largest node took 748, 763 and 804 MB, and failed; then 372, 376 and 383, and passed.
+The p99 waits were 13.4, 13.8 and 17.4 s against 12.7, 12.7 and 13.5.
+
 **Waking up.** Counting by thread, Go's scheduler and its monitor were a quarter of an engine at 104/s, and two fifths of the consensus process.
 We gave four nodes of one network each setting, on the Xeon:
 
