@@ -133,3 +133,7 @@ Flushes left empty and unlisted files. Transfers answered 202 up to 0.44 s befor
 The saved host records came back damaged; the node said so, and fetched them again.
 
 Not tested: a state of more than a megabyte, so no large file was rewritten; a torn sector; a rename that was lost, since on this disk any sync saves them all.
+
+## After the last fixes
+Seeds 1 and 52 passed all 31 checks, and so did 12 and 77 with `--heavy`, just before the rules for `busy` were tightened. Heavy seed 53 failed one, by the audit's
+own mistake: it asked for a statement since genesis of a node that had come back by a snapshot, which said `history_unavailable`, as it should. It now asks a node that has the history.

@@ -60,6 +60,7 @@ All five targets are met, with every answer right. Costs are of both processes, 
 | 1,800 blocks without finality | after | 23 to take in; all final in 8.4 | 49 | 328 |
 
 On the Xeon the runs were not alternate, and *after* is `e2fb005` (`5d476aa` for the last row). On the EPYC it is `fc8fedb` at first and then `e2fb005`.
+At `ce3dadd`, after the reviews, one more run of each on the EPYC took 2.8 s, 31 s on the quarter, 0.7 s to restart and 28 s from an empty disk.
 Neither machine is steady: within half an hour one binary took from 21 to 43 s for the EPYC's quarter of a core, and the worst on the Xeon was 48 s, at
 `07c9588` under a profiler. With the Xeon's load average between 35 and 550, the old code had taken 161 and 210 s; we have not run the new code so.
 The empty node was told to prefer a snapshot, since by default it would replay a chain this short.

@@ -86,4 +86,4 @@ Now such a node's consensus process is still killed on time, so it proposes noth
 our first version had reversed the order of every kill, which is undone. A `pause` or `power_loss` can still catch a maker first; the run then fails as this one did.
 
 That was half of it: two of the next 54 runs were still short. In both, the first terminal blocks passed the threshold by under 130 of a block's 4,000 work. Difficulty falls with time,
-so a maker that heard of the parent later built a block that did not cross. It now dates its block like the sibling that did.
+so a maker that heard of the parent later built a block that did not cross. It now dates its block like the sibling that did. The next 84 runs all had their five.

@@ -2,6 +2,7 @@
 import fs from "node:fs";
 import { join } from "node:path";
 import { childrenOf, hasEnded, isAlive, PARTS } from "./devnet.js";
+import { snapshotsTakenBy } from "./probes.js";
 import { parseJson, until } from "./recorder.js";
 
 const PATIENCE_MS = 60_000;
@@ -10,6 +11,8 @@ export async function tryCommands(devnet) {
   const { recorder, dir } = devnet;
   const [{ url, home }] = devnet.upgraded;
   const node = ["--node", url];
+  // A statement runs from genesis, which a node that came back by a snapshot rightly refuses.
+  const archive = devnet.upgraded.find((other) => snapshotsTakenBy(other) === 0);
   const [key, saved, receipt] = ["shop.key", "payment.json", "receipt.json"].map((name) => join(dir, name));
 
   const address = (await recorder.command(["keys", "new", key])).output?.address;
@@ -27,7 +30,7 @@ export async function tryCommands(devnet) {
     recorder.command(["version"]),
     recorder.command(["keys", "show", key]),
     recorder.command(["balance", address, ...node]),
-    recorder.command(["statement", address, ...node]),
+    recorder.command(["statement", address, "--node", archive.url]),
     recorder.command(["status", ...node]),
     recorder.command(["handoff", "status", ...node]),
     recorder.command(["validator", "status", "--home", home]),

@@ -44,7 +44,10 @@ export async function probeUntil(devnet, isOver) {
     for (const [name, pattern] of Object.entries(COUNTERS))
       most[name] = Math.max(most[name], ...pages.map((page) => Number(pattern.exec(page)?.[1] ?? 0)));
   }
-  const logs = nodes.map((node) => fs.readFileSync(join(node.home, "engine.log"), "utf8"));
-  const snapshots = logs.join().split("installed a snapshot").length - 1;
+  const snapshots = nodes.reduce((sum, node) => sum + snapshotsTakenBy(node), 0);
   devnet.recorder.note("probed", { ...most, snapshots });
+}
+
+export function snapshotsTakenBy(node) {
+  return fs.readFileSync(join(node.home, "engine.log"), "utf8").split("installed a snapshot").length - 1;
 }
