@@ -136,4 +136,4 @@ Not tested: a state of more than a megabyte, so no large file was rewritten; a t
 
 ## After the last fixes
 Seeds 1 and 52 passed all 31 checks, and so did 12 and 77 with `--heavy`, just before the rules for `busy` were tightened. Heavy seed 53 failed one, by the audit's
-own mistake: it asked for a statement since genesis of a node that had come back by a snapshot, which said `history_unavailable`, as it should. It now asks a node that has the history.
+own mistake: it asked for a statement since genesis of a node that had come back by a snapshot, which said `history_unavailable`, as it should. It now asks a node that has the history, and that seed passes.
