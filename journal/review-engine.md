@@ -90,8 +90,8 @@ catching up were also run once with a log of 8 KB, and showed no fault.
 The first of these also met, now and then, a marker of Pebble's that had outlasted its manifest, which `disk` has since put in order.
 
 **Tests that their authors changed.** Those of the leaf cache and the merger went with their code, and that of damaged rows became stricter.
-Two are looser, with reason. The state's crash test cuts at a tenth of the files of rows, and the store of rows cuts at all of its own.
-An update in a stuffed bucket is bounded in bytes read (1 MB of 4) and no longer in accounts (65), since a read takes whole pages.
+The state's crash test had come to cut at only a tenth of the files of rows, to save time. It cuts at all of them again, and passes, for about 10 s more.
+One bound on cost is looser: an update in a stuffed bucket is bounded in bytes read (1 MB of 4) and no longer in accounts (65), since a read takes whole pages.
 
 **Left.** A run makes no snapshot at the heights inside it. A removed file's space comes back only at the next garbage collection.
 Installing a snapshot holds readers up while the old state is cleared. Removals stay in the upper files until a merge, so a range that was

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -37,10 +36,7 @@ func (c *crashes) fs() vfs.FS {
 		// A table in staging takes hundreds of writes, and is deleted unread when the
 		// store opens. The cuts before its creation and its sync stand for them all.
 		staging := op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "staging")
-		// A flush makes a hundred files of rows alike, and a tenth stand for them here. Package
-		// rowstore cuts at every write of every one.
-		alike := strings.HasSuffix(op.Path, disk.RowsSuffix) && !strings.HasSuffix(op.Path, "1"+disk.RowsSuffix)
-		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && !staging && !alike {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && !staging {
 			c.cut()
 		}
 		return nil
