@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"log/slog"
+	"net/netip"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -27,6 +28,8 @@ type Config struct {
 	// WrapOutbox stands between the driver and the network. The outbox that it is given sends
 	// whatever it is handed, unchecked.
 	WrapOutbox func(Outbox) Outbox
+	// CountAs says at which address a peer is to count as being; see [p2p.Config].
+	CountAs func(p2p.PeerID) netip.Addr
 	// OnNetwork is given the peer-to-peer host once that has started. It must not block.
 	OnNetwork func(*p2p.Host)
 }

@@ -171,7 +171,7 @@ func (n *node) openNetwork(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	config.Logger, config.Metrics = n.Logger, n.metrics
+	config.Logger, config.Metrics, config.CountAs = n.Logger, n.metrics, n.CountAs
 	if n.host, err = p2p.New(config); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package execution
 import (
 	"context"
 	"log/slog"
+	"net/netip"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -27,6 +28,8 @@ type Config struct {
 	WrapEngine func(engineapi.Engine) engineapi.Engine
 	// Mine runs in place of [miner.Run]. The engine goes on when it returns.
 	Mine func(ctx context.Context, chain miner.Chain)
+	// CountAs says at which address a peer is to count as being; see [p2p.Config].
+	CountAs func(p2p.PeerID) netip.Addr
 	// OnNetwork is given the peer-to-peer host once that has started. It must not block.
 	OnNetwork func(*p2p.Host)
 }

@@ -139,7 +139,7 @@ func (n *node) listen(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	hostConfig.Logger, hostConfig.Metrics = n.Logger, n.metrics
+	hostConfig.Logger, hostConfig.Metrics, hostConfig.CountAs = n.Logger, n.metrics, n.CountAs
 	hostConfig.BulkBytesPerSecond = n.Settings.Engine.ServeMbitS * 1e6 / 8
 	if n.host, err = p2p.New(hostConfig); err != nil {
 		return err

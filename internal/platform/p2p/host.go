@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"log/slog"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -50,6 +51,9 @@ type Config struct {
 	// TestNetwork lifts the limits on connections from one address or subnet,
 	// which a real network needs and one on a few machines cannot live with.
 	TestNetwork bool
+	// CountAs is a seam for tests and rehearsals, whose hosts share an address. If it returns a valid
+	// address, the host with that id counts as being there. A real node sets none.
+	CountAs func(PeerID) netip.Addr
 	// BulkBytesPerSecond is shared by all large answers, so that they leave room on the uplink
 	// for votes. Zero is no limit.
 	BulkBytesPerSecond int

@@ -1,18 +1,10 @@
 package p2p
 
 import (
-	"net/netip"
 	"slices"
 	"sync"
 
 	"github.com/libp2p/go-libp2p/core/network"
-	manet "github.com/multiformats/go-multiaddr/net"
-)
-
-// One party can easily have every address in a subnet of this size.
-const (
-	ipv4SubnetBits = 24
-	ipv6SubnetBits = 48
 )
 
 // A caller is who asks, as far as that is costly to fake.
@@ -22,16 +14,8 @@ type caller struct {
 }
 
 func (h *Host) callerOn(conn network.Conn) caller {
-	c := caller{origin: string(conn.RemotePeer()), isPeer: h.isPeer(conn.RemotePeer())}
-	if ip, err := manet.ToIP(conn.RemoteMultiaddr()); err == nil && !h.config.TestNetwork {
-		address, _ := netip.AddrFromSlice(ip)
-		bits := ipv6SubnetBits
-		if address = address.Unmap(); address.Is4() {
-			bits = ipv4SubnetBits
-		}
-		c.origin = netip.PrefixFrom(address, bits).Masked().String()
-	}
-	return c
+	remote := h.remoteOn(conn)
+	return caller{origin: remote.Subnet.String(), isPeer: remote.IsPeer}
 }
 
 // Origin names where a connected host calls from, for limits that a new identity must not reset.
