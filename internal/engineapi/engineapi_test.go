@@ -13,6 +13,7 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -120,7 +121,7 @@ func TestCase12TokenWithWrongSecretNoAlgorithmOrDriftIsRefused(t *testing.T) {
 		return token
 	}
 	unsigned := jwt.NewWithClaims(jwt.SigningMethodNone, jwt.RegisteredClaims{IssuedAt: jwt.NewNumericDate(now)})
-	handler := NewHandler(&mirror{}, secret, func() time.Time { return now })
+	handler := NewHandler(&mirror{}, secret, clock.Steady(func() time.Time { return now }))
 	for name, c := range map[string]struct {
 		token string
 		want  int

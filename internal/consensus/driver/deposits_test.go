@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/consensustest"
 	"github.com/larchmont-pay/larchmont/internal/consensus/driver"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -42,7 +43,7 @@ func TestDepositsAreCheckedOnceAndHoldUpNothingElse(t *testing.T) {
 		return parse(memo, chainID, payer)
 	}
 	on := consensustest.NewStore(t)
-	d = newDriver(t, network, driver.Config{Store: on, Clock: func() time.Time { return now }})
+	d = newDriver(t, network, driver.Config{Store: on, Clock: clock.Steady(func() time.Time { return now })})
 	run(t, network, d, on, consensustest.NewEngine(network.Settings, network.Terminal), nil)
 
 	for _, block := range []*beacon.Block{first, second, third} {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/work"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -112,7 +113,7 @@ func (n *Network) Open(fs vfs.FS, settings *network.Handoff, options ...func(*ch
 	}
 	config := chain.Config{
 		DB: node.DB, Network: &network.File{Genesis: n.Genesis, Handoff: settings},
-		Clock: func() time.Time { return time.UnixMilli(int64(n.NowMs.Load())) },
+		Clock: clock.Steady(func() time.Time { return time.UnixMilli(int64(n.NowMs.Load())) }),
 		OnMove: func(move chain.Move) {
 			for _, dropped := range move.Dropped {
 				node.Dropped = append(node.Dropped, dropped.Block)

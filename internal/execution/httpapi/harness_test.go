@@ -24,6 +24,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/engine"
 	"github.com/larchmont-pay/larchmont/internal/execution/pool"
 	"github.com/larchmont-pay/larchmont/internal/execution/work"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -82,7 +83,7 @@ func startNode(t *testing.T, change func(*options)) *node {
 	n := &node{t: t, client: &http.Client{Transport: &http.Transport{}}, spec: describe(new(Server).routes())}
 	n.client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	n.nowMs.Store(genesisMs)
-	now := func() time.Time { return time.UnixMilli(int64(n.nowMs.Load())) }
+	now := clock.Steady(func() time.Time { return time.UnixMilli(int64(n.nowMs.Load())) })
 	n.file = &network.File{Genesis: network.Genesis{
 		TimeMs: genesisMs, Difficulty: difficulty, BlockTimeMs: blockMs, MinFee: 1,
 		Accounts: []network.Account{{Address: payer, Balance: opening}},

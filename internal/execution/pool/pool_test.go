@@ -15,6 +15,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -36,7 +37,7 @@ func newBench(t testing.TB, transfersMax int, fs vfs.FS) *bench {
 	b := &bench{t: t, nowMs: startMs, balances: map[ledger.Address]ledger.Amount{}, chain: map[wire.Hash]bool{}}
 	b.open(Config{
 		ChainID: wire.Hash{1}, MinFee: 1, TransfersMax: transfersMax, Dir: "pool",
-		Clock: func() time.Time { return time.UnixMilli(int64(b.nowMs)) },
+		Clock: clock.Steady(func() time.Time { return time.UnixMilli(int64(b.nowMs)) }),
 	}, fs)
 	return b
 }

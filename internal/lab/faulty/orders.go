@@ -104,12 +104,12 @@ func (o *orders) creditOnce(order Order, what string) {
 	}
 }
 
-// now is the process's clock.
-func (o *orders) now() time.Time {
+// skew is how wrong the time of day is in this process.
+func (o *orders) skew() time.Duration {
 	var skew time.Duration
 	for _, order := range o.all(scenario.ClockSkew) {
 		skew += order.By
 		o.creditOnce(order, "processes that read the wrong time")
 	}
-	return time.Now().Add(skew)
+	return skew
 }

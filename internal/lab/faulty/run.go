@@ -13,6 +13,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution"
 	"github.com/larchmont-pay/larchmont/internal/execution/miner"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/tuning"
@@ -48,7 +49,7 @@ func Run(ctx context.Context, h home.Home, part home.Part, input io.Reader, evid
 		}
 		go tuning.Run(ctx, tuning.EngineBudget())
 		return execution.Run(ctx, execution.Config{
-			Home: h, Settings: settings, Logger: log, Clock: orders.now, FS: disk, OnNetwork: onNetwork,
+			Home: h, Settings: settings, Logger: log, Clock: clock.Skewed(orders.skew), FS: disk, OnNetwork: onNetwork,
 			Mine: func(ctx context.Context, chain miner.Chain) {
 				m := &crookedMiner{Chain: chain, orders: orders, home: h, log: log, blockTimeMs: file.Genesis.BlockTimeMs}
 				m.parentOf = func(ctx context.Context, hash wire.Hash) (wire.Hash, error) {
@@ -65,7 +66,7 @@ func Run(ctx context.Context, h home.Home, part home.Part, input io.Reader, evid
 	}
 	go tuning.Run(ctx, tuning.ConsensusBudget())
 	return consensus.Run(ctx, consensus.Config{
-		Home: h, Settings: settings, Logger: log, Clock: orders.now, FS: disk, OnNetwork: onNetwork, WrapOutbox: validator.wrap,
+		Home: h, Settings: settings, Logger: log, Clock: clock.Skewed(orders.skew), FS: disk, OnNetwork: onNetwork, WrapOutbox: validator.wrap,
 		WrapEngine: func(engine engineapi.Engine) engineapi.Engine { return accomplice{engine, validator} },
 	})
 }
