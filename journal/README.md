@@ -59,3 +59,4 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [audit](audit.md): a second checker, written from the documents alone.
 - [known-weaknesses](known-weaknesses.md): closing what the readings and the audit had left open.
 - [real-machines](real-machines.md): what loopback had hidden, on the way to 3,200 nodes.
+- [engine-socket](engine-socket.md): why the engine API has no port and no token.

@@ -87,7 +87,7 @@ func (c *cluster) newNode(dir string) *node {
 	n := &node{home: home.Home(dir), settings: home.DefaultSettings(), running: map[home.Part]*exec.Cmd{}}
 	s := &n.settings
 	s.FeeAccount, s.API.RequestsPerSecond = ledger.Address{2}, 0
-	s.API.Listen, s.Engine.Listen, s.Consensus.AdminListen, s.Engine.AdminListen = harness.FreePort(), harness.FreePort(), harness.FreePort(), ""
+	s.API.Listen, s.Consensus.AdminListen, s.Engine.AdminListen = harness.FreePort(), harness.FreePort(), ""
 	for part, settings := range map[home.Part]*home.P2P{home.EnginePart: &s.Engine.P2P, home.ConsensusPart: &s.Consensus.P2P} {
 		*settings = home.P2P{Listen: harness.FreePort(), TestNetwork: true}
 		for _, boot := range c.nodes[:min(len(c.nodes), 2)] {

@@ -166,7 +166,7 @@ func (w *network) newNode(hashShare float64) *node {
 	name, api := fmt.Sprint("node-", len(w.nodes)), harness.FreePort()
 	n := &node{Node: client.Node{URL: "http://" + api}, home: w.path(name), feeAccount: w.newAccount(name + "-fees.key")}
 	flags := fmt.Sprintf("--api.listen %s --engine.hashes-per-second %.0f --engine.p2p.test-network --consensus.p2p.test-network", api, hashShare*hashesPerSecond)
-	for _, listener := range []string{"engine.listen", "engine.p2p.listen", "consensus.admin-listen", "consensus.p2p.listen"} {
+	for _, listener := range []string{"engine.p2p.listen", "consensus.admin-listen", "consensus.p2p.listen"} {
 		flags += fmt.Sprintf(" --%s %s", listener, harness.FreePort())
 	}
 	boot := w.run("node init --home %s --network network.json --fee-account %s %s %s", name, n.feeAccount, flags, w.bootFlags)

@@ -73,7 +73,7 @@ func TestAMistakeAtStartEndsTheNodeWithItsRemedy(t *testing.T) {
 	taken, err := net.Listen("tcp", "127.0.0.1:0")
 	w.must(err)
 	defer taken.Close()
-	for _, flag := range []string{"api.listen", "engine.listen", "engine.p2p.listen", "consensus.admin-listen"} {
+	for _, flag := range []string{"api.listen", "engine.p2p.listen", "consensus.admin-listen"} {
 		w.refused("in use", "node --home %s --%s %s", stopped.home, flag, taken.Addr())
 	}
 

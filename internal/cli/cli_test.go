@@ -63,16 +63,16 @@ func TestAFlagBeatsTheEnvironmentWhichBeatsTheFile(t *testing.T) {
 func TestABadSettingIsNamedAndMakesNoHome(t *testing.T) {
 	enterNetwork(t)
 	for flag, why := range map[string]string{
-		"api.listen=8420":               "api.listen",
-		"engine.listen=localhost:99999": "engine.listen",
-		"api.waits-max=-1":              "api.waits_max",
-		"engine.pool-transfers=0":       "engine.pool_transfers",
-		"engine.cache-mb=lots":          "--engine.cache-mb",
-		"engine.p2p.boot=example.org":   "engine.p2p.boot",
-		"consensus.p2p.listen=/tcp":     "consensus.p2p.listen",
-		"history=-1h":                   "history",
-		"log-level=loud":                "log_level",
-		"fee-account=larch1typo":        "--fee-account",
+		"api.listen=8420":             "api.listen",
+		"api.listen=localhost:99999":  "api.listen",
+		"api.waits-max=-1":            "api.waits_max",
+		"engine.pool-transfers=0":     "engine.pool_transfers",
+		"engine.cache-mb=lots":        "--engine.cache-mb",
+		"engine.p2p.boot=example.org": "engine.p2p.boot",
+		"consensus.p2p.listen=/tcp":   "consensus.p2p.listen",
+		"history=-1h":                 "history",
+		"log-level=loud":              "log_level",
+		"fee-account=larch1typo":      "--fee-account",
 	} {
 		refuse(t, "node init --home h --network network.json --"+flag, why)
 	}

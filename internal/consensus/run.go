@@ -2,10 +2,8 @@ package consensus
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
-	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +18,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
+	"github.com/larchmont-pay/larchmont/internal/platform/localhttp"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -46,12 +45,8 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	secret, err := config.Home.JWTSecret()
-	if err != nil {
-		return err
-	}
 	p := &process{Config: config, chainID: file.ChainID(), stamp: stamp}
-	if p.engine = engineapi.NewClient(config.Settings.Engine.Listen, secret, config.Clock); config.WrapEngine != nil {
+	if p.engine = engineapi.NewClient(engineapi.Socket(config.Home.EngineSocket())); config.WrapEngine != nil {
 		p.engine = config.WrapEngine(p.engine)
 	}
 	if p.FS == nil {
@@ -118,18 +113,12 @@ func (p *process) serveAdmin(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("choose a free address for consensus.admin_listen: %w", err)
 	}
-	server := &http.Server{ReadHeaderTimeout: 10 * time.Second, Handler: admin.NewHandler(p.gatherer(), func() *admin.Snapshot {
+	return localhttp.ServeAdmin(ctx, listener, address, admin.NewHandler(p.gatherer(), func() *admin.Snapshot {
 		if n := p.node.Load(); n != nil {
 			return n.snapshot()
 		}
 		return nil
-	})}
-	stop := context.AfterFunc(ctx, func() { _ = server.Close() })
-	defer stop()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
+	}))
 }
 
 // gatherer adds the metrics of whichever node is running to those of the process.

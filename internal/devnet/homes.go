@@ -28,7 +28,7 @@ const (
 	accountCount     = 32
 	shopperCount     = 8
 	openingBalance   = 1_000_000_000_000_000
-	listenersPerNode = 6
+	listenersPerNode = 5
 	bootNodesMax     = 8
 	// payerKeyFile holds the key of the first account, for the command that people paste.
 	payerKeyFile = "payer.key"
@@ -80,17 +80,17 @@ func (d *devnet) makeHomes() error {
 		settings := home.DefaultSettings()
 		settings.FeeAccount = client.KeyFromSeed(randomSeed()).Address()
 		settings.API.Listen, settings.API.RequestsPerSecond = ports.Address(port), 0
-		settings.Engine.Listen, settings.Engine.AdminListen, settings.Consensus.AdminListen = ports.Address(port+1), ports.Address(port+2), ports.Address(port+3)
+		settings.Engine.AdminListen, settings.Consensus.AdminListen = ports.Address(port+1), ports.Address(port+2)
 		settings.Engine.HashesPerSecond = hashesPerSecond
 		node := Node{Name: nodeName(i), URL: "http://" + settings.API.Listen, Rules: rest.RulesLegacy, Home: string(dir)}
 		file := &network.File{Genesis: d.file.Genesis}
 
-		errs := []error{joinPeers(dir, home.EnginePart, &settings.Engine.P2P, ports.Address(port+4), &engineBoot)}
+		errs := []error{joinPeers(dir, home.EnginePart, &settings.Engine.P2P, ports.Address(port+3), &engineBoot)}
 		if upgraded := d.Nodes - d.Legacy; i < upgraded {
 			node.Rules, node.Validators, file = rest.RulesUpgraded, (d.Validators+upgraded-1-i)/upgraded, d.file
 			errs = append(errs, d.makeValidators(dir, node.Validators))
 		}
-		errs = append(errs, joinPeers(dir, home.ConsensusPart, &settings.Consensus.P2P, ports.Address(port+5), &consensusBoot))
+		errs = append(errs, joinPeers(dir, home.ConsensusPart, &settings.Consensus.P2P, ports.Address(port+4), &consensusBoot))
 		if err := errors.Join(append(errs, dir.WriteSettings(settings), home.WriteNetwork(dir.NetworkFile(), file))...); err != nil {
 			return err
 		}

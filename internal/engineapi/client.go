@@ -6,27 +6,24 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 
-	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // Client is an [Engine] in another process. Calls may overlap, and end when their context does.
-type Client struct {
-	address string
-	secret  [32]byte
-	clock   clock.Clock
-	http    *http.Client
-}
+type Client struct{ http *http.Client }
 
 var _ Engine = (*Client)(nil)
 
-// NewClient returns a client of the engine at host:port. It connects on first use.
-func NewClient(address string, secret [32]byte, now clock.Clock) *Client {
-	transport := &http.Transport{MaxIdleConnsPerHost: 16, DisableCompression: true}
-	return &Client{address: address, secret: secret, clock: now, http: &http.Client{Transport: transport}}
+// NewClient returns a client of the engine at that socket. It connects on first use.
+func NewClient(socket Socket) *Client {
+	return &Client{http: &http.Client{Transport: &http.Transport{
+		DialContext:         func(ctx context.Context, _, _ string) (net.Conn, error) { return socket.dial(ctx) },
+		MaxIdleConnsPerHost: 16, DisableCompression: true,
+	}}}
 }
 
 // Close drops idle connections.
@@ -112,7 +109,7 @@ func (c *Client) AddEra(ctx context.Context, era uint64, proof []byte) error {
 }
 
 func call[Out any](ctx context.Context, c *Client, path string, in any) (out Out, err error) {
-	request, err := c.newRequest(ctx, path, in)
+	request, err := newRequest(ctx, path, in)
 	if err != nil {
 		return out, err
 	}
@@ -136,19 +133,14 @@ func call[Out any](ctx context.Context, c *Client, path string, in any) (out Out
 	return out, err
 }
 
-func (c *Client) newRequest(ctx context.Context, path string, in any) (*http.Request, error) {
-	token, err := issueToken(c.secret, c.clock.Now())
-	if err != nil {
-		return nil, err
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+c.address+path, nil)
+func newRequest(ctx context.Context, path string, in any) (*http.Request, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://engine"+path, nil)
 	if err == nil {
 		err = setBody(request, in)
 	}
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("Authorization", "Bearer "+token)
 	// This lets net/http send again on a connection that a restarted engine has dropped. No header is sent.
 	request.Header["Idempotency-Key"] = nil
 	return request, nil

@@ -53,7 +53,6 @@ const PayloadsMax = 64
 var (
 	ErrUnknownBlock = errors.New("unknown block")
 	ErrRefused      = errors.New("refused")
-	ErrUnauthorized = errors.New("the engine refused our token; both processes must read the same keys/jwt.hex, and share a clock")
 )
 
 // NewPayload is NewPayloads for one block.

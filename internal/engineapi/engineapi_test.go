@@ -5,15 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
+	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/golang-jwt/jwt/v5"
-
-	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -49,14 +45,23 @@ func (m *mirror) TerminalBlocks(context.Context) ([]ledger.Header, error) {
 }
 
 func serve(t *testing.T, handler http.Handler) *Client {
-	server := httptest.NewServer(handler)
-	t.Cleanup(server.Close)
-	return NewClient(strings.TrimPrefix(server.URL, "http://"), [32]byte{1}, nil)
+	return serveOn(t, Socket(filepath.Join(t.TempDir(), "run", "engine.sock")), handler)
+}
+
+func serveOn(t *testing.T, socket Socket, handler http.Handler) *Client {
+	listener, err := socket.Listen(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := &http.Server{Handler: handler}
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() { _ = server.Close() })
+	return NewClient(socket)
 }
 
 func TestCallsArriveWhole(t *testing.T) {
 	engine := &mirror{}
-	client := serve(t, NewHandler(engine, [32]byte{1}, nil))
+	client := serve(t, NewHandler(engine))
 
 	payload := &ledger.Block{Body: ledger.Body{Transfers: []ledger.Transfer{{Amount: 5, Memo: []byte("x")}}, Outcomes: []ledger.Outcome{ledger.Declined}}}
 	status, err := NewPayload(t.Context(), client, payload)
@@ -74,7 +79,7 @@ func TestCallsArriveWhole(t *testing.T) {
 }
 
 func TestAFullBlockCrossesBothWaysUnchanged(t *testing.T) {
-	client := serve(t, NewHandler(&mirror{}, [32]byte{1}, nil))
+	client := serve(t, NewHandler(&mirror{}))
 	search := &ledger.Search{Tags: make([]ledger.Tag, ledger.TransfersMax)}
 	for i := range search.Tags {
 		search.Tags[i] = ledger.Tag{byte(i), byte(i >> 8)}
@@ -93,7 +98,7 @@ func TestAFullBlockCrossesBothWaysUnchanged(t *testing.T) {
 
 func TestAnErrorIsNeverAVerdict(t *testing.T) {
 	for _, failure := range []error{ErrUnknownBlock, ErrRefused, errors.New("disk on fire")} {
-		client := serve(t, NewHandler(&mirror{err: fmt.Errorf("wrapped: %w", failure)}, [32]byte{1}, nil))
+		client := serve(t, NewHandler(&mirror{err: fmt.Errorf("wrapped: %w", failure)}))
 		status, err := NewPayload(t.Context(), client, &ledger.Block{})
 		if err == nil || status.Verdict != "" || !strings.Contains(err.Error(), failure.Error()) {
 			t.Errorf("%v came back as %+v, %v", failure, status, err)
@@ -108,39 +113,6 @@ func TestAnErrorIsNeverAVerdict(t *testing.T) {
 		client := serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte(answer)) }))
 		if status, err := NewPayload(t.Context(), client, &ledger.Block{}); err == nil {
 			t.Errorf("%s passed for %+v", answer, status)
-		}
-	}
-}
-
-func TestCase12TokenWithWrongSecretNoAlgorithmOrDriftIsRefused(t *testing.T) {
-	secret, now := [32]byte{1}, time.Unix(1_800_000_000, 0)
-	must := func(token string, err error) string {
-		if err != nil {
-			t.Fatal(err)
-		}
-		return token
-	}
-	unsigned := jwt.NewWithClaims(jwt.SigningMethodNone, jwt.RegisteredClaims{IssuedAt: jwt.NewNumericDate(now)})
-	handler := NewHandler(&mirror{}, secret, clock.Steady(func() time.Time { return now }))
-	for name, c := range map[string]struct {
-		token string
-		want  int
-	}{
-		"60 s old":     {must(issueToken(secret, now.Add(-60*time.Second))), http.StatusOK},
-		"60 s early":   {must(issueToken(secret, now.Add(60*time.Second))), http.StatusOK},
-		"61 s old":     {must(issueToken(secret, now.Add(-61*time.Second))), http.StatusUnauthorized},
-		"61 s early":   {must(issueToken(secret, now.Add(61*time.Second))), http.StatusUnauthorized},
-		"wrong secret": {must(issueToken([32]byte{2}, now)), http.StatusUnauthorized},
-		"no algorithm": {must(unsigned.SignedString(jwt.UnsafeAllowNoneSignatureType)), http.StatusUnauthorized},
-		"no iat":       {must(jwt.New(jwt.SigningMethodHS256).SignedString(secret[:])), http.StatusUnauthorized},
-		"no token":     {"", http.StatusUnauthorized},
-	} {
-		request := httptest.NewRequest(http.MethodPost, pathTerminalBlocks, strings.NewReader("{}"))
-		request.Header.Set("Authorization", "Bearer "+c.token)
-		response := httptest.NewRecorder()
-		handler.ServeHTTP(response, request)
-		if response.Code != c.want {
-			t.Errorf("%s: status %d, want %d", name, response.Code, c.want)
 		}
 	}
 }

@@ -91,9 +91,8 @@ func decode(data []byte, message any) error {
 
 // statusErrors are the errors that keep their identity, by the HTTP status that carries them.
 var statusErrors = map[int]error{
-	http.StatusUnauthorized: ErrUnauthorized,
-	http.StatusGone:         ErrUnknownBlock, // Not 404, which a wrong address would also answer.
-	http.StatusConflict:     ErrRefused,
+	http.StatusGone:     ErrUnknownBlock, // Not 404, which a wrong address would also answer.
+	http.StatusConflict: ErrRefused,
 }
 
 func statusOf(err error) int {

@@ -2,17 +2,14 @@ package engineapi
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"strconv"
-	"strings"
 
-	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
-// NewHandler serves engine to callers who hold the secret.
-func NewHandler(engine Engine, secret [32]byte, now clock.Clock) http.Handler {
+// NewHandler serves engine to whoever reaches it, so it belongs on a [Socket].
+func NewHandler(engine Engine) http.Handler {
 	mux := http.NewServeMux()
 	route(mux, pathNewPayloads, func(ctx context.Context, in *payloadList) (*[]PayloadStatus, error) {
 		return pointer(engine.NewPayloads(ctx, in.Payloads))
@@ -46,15 +43,7 @@ func NewHandler(engine Engine, secret [32]byte, now clock.Clock) http.Handler {
 	route(mux, pathAddEra, func(ctx context.Context, in *eraRecord) (*nothing, error) {
 		return &nothing{}, engine.AddEra(ctx, in.Era, in.Proof)
 	})
-
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		token := strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
-		if err := checkToken(token, secret, now.Now()); err != nil {
-			http.Error(w, fmt.Sprintf("%v (%v)", ErrUnauthorized, err), http.StatusUnauthorized)
-			return
-		}
-		mux.ServeHTTP(w, r)
-	})
+	return mux
 }
 
 func route[In, Out any](mux *http.ServeMux, path string, call func(context.Context, *In) (*Out, error)) {

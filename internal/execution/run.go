@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -28,6 +27,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/relay"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/localhttp"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/short"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -35,17 +35,11 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-const (
-	localHeaderTimeout = 10 * time.Second
-	localDrainTimeout  = 5 * time.Second
-)
-
 // node is the parts of one engine.
 type node struct {
 	Config
 	network *network.File
 	stamp   home.NetworkStamp // Of network.
-	secret  [32]byte
 	metrics *prometheus.Registry
 	closers []func() error // Run last first.
 
@@ -121,15 +115,13 @@ func (n *node) listen(ctx context.Context) (err error) {
 	if n.Settings.Engine.PoolTransfers < 1 {
 		return errors.New("engine.pool_transfers must be at least 1")
 	}
-	if n.secret, err = n.Home.JWTSecret(); err != nil {
-		return err
-	}
 	if n.public, err = n.listenOn(ctx, "api.listen", n.Settings.API.Listen); err != nil {
 		return err
 	}
-	if n.local, err = n.listenOn(ctx, "engine.listen", n.Settings.Engine.Listen); err != nil {
+	if n.local, err = engineapi.Socket(n.Home.EngineSocket()).Listen(ctx); err != nil {
 		return err
 	}
+	n.onClose(func() { _ = n.local.Close() })
 	if address := n.Settings.Engine.AdminListen; address != "" {
 		if n.admin, err = n.listenOn(ctx, "engine.admin_listen", address); err != nil {
 			return err
@@ -250,10 +242,12 @@ func (n *node) run(ctx context.Context) error {
 	}
 	parts.Go(func() error { return n.api.Serve(ctx, n.public) })
 	parts.Go(func() error {
-		return serveLocal(ctx, n.local, n.api.Prefer(engineapi.NewHandler(served, n.secret, n.Clock)))
+		return localhttp.Serve(ctx, n.local, n.api.Prefer(engineapi.NewHandler(served)))
 	})
 	if n.admin != nil {
-		parts.Go(func() error { return serveLocal(ctx, n.admin, n.adminHandler()) })
+		parts.Go(func() error {
+			return localhttp.ServeAdmin(ctx, n.admin, n.Settings.Engine.AdminListen, n.adminHandler())
+		})
 	}
 	err := parts.Wait()
 	n.Logger.Info("engine stopped")
@@ -279,23 +273,4 @@ func (n *node) adminHandler() http.Handler {
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	return mux
-}
-
-// serveLocal serves a trusted caller until ctx ends, and lets the calls in progress finish, since
-// they read a store that is about to close.
-func serveLocal(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	server := &http.Server{Handler: handler, ReadHeaderTimeout: localHeaderTimeout, BaseContext: func(net.Listener) context.Context { return ctx }}
-	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(listener) }()
-	select {
-	case err := <-failed:
-		return fmt.Errorf("serve on %s: %w", listener.Addr(), err)
-	case <-ctx.Done():
-	}
-	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), localDrainTimeout)
-	defer cancel()
-	if server.Shutdown(drain) != nil {
-		return server.Close()
-	}
-	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"sync"
@@ -32,7 +33,7 @@ func testNetwork() *network.File {
 
 func testConfig(t *testing.T, file *network.File) Config {
 	config := Config{Home: home.Home(t.TempDir()), Settings: home.DefaultSettings(), Logger: slog.New(slog.DiscardHandler)}
-	config.Settings.API.Listen, config.Settings.Engine.Listen = "127.0.0.1:0", "127.0.0.1:0"
+	config.Settings.API.Listen = "127.0.0.1:0"
 	config.Settings.Engine.P2P = home.P2P{Listen: "/ip4/127.0.0.1/tcp/0", Peers: 4, TestNetwork: true}
 	if err := home.WriteNetwork(config.Home.NetworkFile(), file); err != nil {
 		t.Fatal(err)
@@ -118,11 +119,11 @@ func TestAMistakeInTheSetupIsNamedWithItsRemedy(t *testing.T) {
 	}
 	defer taken.Close()
 	for want, spoil := range map[string]func(*Config){
-		"api.listen: the port":    func(c *Config) { c.Settings.API.Listen = taken.Addr().String() },
-		"engine.listen: the port": func(c *Config) { c.Settings.Engine.Listen = taken.Addr().String() },
-		"in use by another":       func(c *Config) { release, _ := c.Home.Lock(home.EnginePart); t.Cleanup(release) },
-		"no network file":         func(c *Config) { _ = os.Remove(c.Home.NetworkFile()) },
-		"not a network file":      func(c *Config) { _ = os.WriteFile(c.Home.NetworkFile(), []byte("{"), 0o600) },
+		"api.listen: the port": func(c *Config) { c.Settings.API.Listen = taken.Addr().String() },
+		"opens the engine API": func(c *Config) { _ = os.Symlink("/", filepath.Dir(c.Home.EngineSocket())) },
+		"in use by another":    func(c *Config) { release, _ := c.Home.Lock(home.EnginePart); t.Cleanup(release) },
+		"no network file":      func(c *Config) { _ = os.Remove(c.Home.NetworkFile()) },
+		"not a network file":   func(c *Config) { _ = os.WriteFile(c.Home.NetworkFile(), []byte("{"), 0o600) },
 	} {
 		config := testConfig(t, testNetwork())
 		spoil(&config)

@@ -82,11 +82,7 @@ func stakeRequests(ctx context.Context, dir home.Home, depth uint64) (ledger.Ref
 		return ledger.Ref{}, nil, err
 	}
 
-	secret, err := dir.JWTSecret()
-	if err != nil {
-		return ledger.Ref{}, nil, err
-	}
-	engine := engineapi.NewClient(settings.Engine.Listen, secret, nil)
+	engine := engineapi.NewClient(engineapi.Socket(dir.EngineSocket()))
 	defer engine.Close()
 	requests, err := engine.StakeRequests(ctx, block.Hash)
 	return ledger.Ref{Height: block.Height, Hash: block.Hash}, requests, err

@@ -27,7 +27,7 @@ import (
 )
 
 const (
-	portsPerNode = 6
+	portsPerNode = 5
 	// dutyPeriod is the cycle in which a share of a core is given, as a container's quota has it.
 	dutyPeriod = 100 * time.Millisecond
 	// peerCores is what the nodes that are not being measured get.
@@ -58,7 +58,7 @@ func newNode(program, dir string, claim *ports.Claim, boot []*node) (*node, erro
 	n := &node{program: program, home: home.Home(dir), settings: home.DefaultSettings()}
 	s := &n.settings
 	s.FeeAccount, s.API.RequestsPerSecond = feeAccount, 0
-	s.API.Listen, s.Engine.Listen, s.Engine.AdminListen, s.Consensus.AdminListen = next(), next(), next(), next()
+	s.API.Listen, s.Engine.AdminListen, s.Consensus.AdminListen = next(), next(), next()
 	n.URL = "http://" + s.API.Listen
 	for _, part := range home.Parts() {
 		settings := n.p2p(part)

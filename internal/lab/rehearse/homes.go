@@ -82,7 +82,6 @@ func (r *run) settings(n *node) home.Settings {
 	s.FeeAccount = r.plan.FeeAccount(n.Index)
 	s.API.Listen = r.layout.at(r.layout.listenIP, n.Index, apiPort)
 	s.API.RequestsPerSecond = 0 // All merchants share one address here.
-	s.Engine.Listen = r.layout.private(n.Index, engineAPIPort)
 	s.Engine.AdminListen = r.layout.private(n.Index, engineAdminPort)
 	s.Engine.HashesPerSecond = n.HashesPerSecond
 	s.Consensus.AdminListen = r.layout.private(n.Index, consensusAdminPort)

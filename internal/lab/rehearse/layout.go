@@ -19,7 +19,6 @@ const (
 	apiPort port = iota
 	enginePeerPort
 	consensusPeerPort
-	engineAPIPort
 	engineAdminPort
 	consensusAdminPort
 	engineProxyPort

@@ -3,6 +3,7 @@
 //	network.json    what the whole network agrees on; a running node takes changes to it
 //	node.toml       this operator's settings
 //	keys/           readable by the owner alone
+//	run/            the socket of the engine API
 //	signatures.log  what the validators have signed, for audit
 //	engine/         chain data, which may be deleted
 //	consensus/      chain data, which may be deleted
@@ -80,9 +81,9 @@ func (h Home) Password() (string, error) {
 // PeerSeed returns the seed of a part's identity, and makes it on first use.
 func (h Home) PeerSeed(part Part) ([32]byte, error) { return readOrMakeSecret(h.PeerKeyFile(part)) }
 
-// JWTSecret returns the secret of the engine API. Whichever part starts first makes it, because a
-// secret that operators must copy by hand is the one they get wrong.
-func (h Home) JWTSecret() ([32]byte, error) { return readOrMakeSecret(h.path("keys", "jwt.hex")) }
+// EngineSocket is where the engine serves the consensus process. Its folder holds nothing else, so
+// that it can be opened to a second user who has no business with the keys.
+func (h Home) EngineSocket() string { return h.path("run", "engine.sock") }
 
 // Find reports whether there is a home here. Without it a mistyped path would stand for the default
 // settings, and so for some other node.

@@ -42,15 +42,15 @@ func TestPartsStartingTogetherShareOnePrivateSecret(t *testing.T) {
 	secrets, errs := make([][32]byte, 8), make([]error, 8)
 	var parts sync.WaitGroup
 	for i := range secrets {
-		parts.Go(func() { secrets[i], errs[i] = home.JWTSecret() })
+		parts.Go(func() { secrets[i], errs[i] = home.PeerSeed(EnginePart) })
 	}
 	parts.Wait()
 	must(t, errors.Join(errs...))
 	if distinct := slices.Compact(secrets); len(distinct) != 1 || distinct[0] == [32]byte{} {
 		t.Fatalf("%d different secrets", len(distinct))
 	}
-	must(t, os.Chmod(home.path("keys", "jwt.hex"), 0o640))
-	if _, err := home.JWTSecret(); err == nil {
+	must(t, os.Chmod(home.PeerKeyFile(EnginePart), 0o640))
+	if _, err := home.PeerSeed(EnginePart); err == nil {
 		t.Error("a secret that the group can read was used")
 	}
 }

@@ -43,7 +43,6 @@ type API struct {
 
 // Engine is the execution process.
 type Engine struct {
-	Listen          string    `toml:"listen" comment:"Address of the engine API. Keep it on loopback."`
 	AdminListen     string    `toml:"admin_listen" comment:"Address for profiling; empty is off. Keep it on loopback."`
 	HashesPerSecond uint64    `toml:"hashes_per_second" comment:"Cap on mining; 0 does not mine."`
 	PoolTransfers   int       `toml:"pool_transfers" comment:"Most transfers that may wait for a block, at 250 to 510 bytes each."`
@@ -77,7 +76,7 @@ func DefaultSettings() Settings {
 		LogLevel: "info",
 		API:      API{Listen: "127.0.0.1:8420", RequestsPerSecond: 2000, ConnectionsMax: 1024, WaitsMax: 10_000, StreamsMax: 64},
 		Engine: Engine{
-			Listen: "127.0.0.1:8421", PoolTransfers: 200_000, CacheMB: 16, ServeMbitS: 5,
+			PoolTransfers: 200_000, CacheMB: 16, ServeMbitS: 5,
 			P2P: P2P{Listen: "/ip4/0.0.0.0/tcp/8430", Peers: 16},
 		},
 		Consensus: Consensus{
@@ -129,7 +128,6 @@ func (s Settings) Check() error {
 	require(!s.FeeAccount.Reserved(), "fee_account is the staking or the burn account; name one whose key you hold")
 	require(s.History.Duration >= 0, "history is %s; want 0s to keep everything, or more", s.History)
 	listen("api.listen", s.API.Listen, false)
-	listen("engine.listen", s.Engine.Listen, false)
 	listen("engine.admin_listen", s.Engine.AdminListen, true)
 	listen("consensus.admin_listen", s.Consensus.AdminListen, true)
 	atLeast("api.requests_per_second", s.API.RequestsPerSecond, 0)

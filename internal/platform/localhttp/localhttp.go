@@ -1,0 +1,68 @@
+// Package localhttp serves HTTP to callers on the node's own machine: the other process, and the operator.
+package localhttp
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strings"
+	"time"
+
+	"golang.org/x/net/netutil"
+)
+
+const (
+	headerTimeout = 10 * time.Second
+	drainTimeout  = 5 * time.Second
+	// adminConnectionsMax keeps another user of the machine from using up the process's file descriptors.
+	adminConnectionsMax = 32
+)
+
+// Serve answers a trusted caller until ctx ends. It then lets the calls in progress finish, since
+// they read a store that is about to close.
+func Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	return serve(ctx, listener, &http.Server{Handler: handler})
+}
+
+// ServeAdmin is [Serve] for a port that has no log-in, and which any local user or web page can
+// reach. The address is the one that the operator gave it.
+func ServeAdmin(ctx context.Context, listener net.Listener, address string, handler http.Handler) error {
+	server := &http.Server{Handler: refuseWebPages(address, handler), ReadTimeout: headerTimeout}
+	return serve(ctx, netutil.LimitListener(listener, adminConnectionsMax), server)
+}
+
+// refuseWebPages defends against DNS rebinding, in which a page that the operator visits points its
+// own name at this machine and so reads the port. Such a request carries the page's name as its Host.
+func refuseWebPages(address string, handler http.Handler) http.Handler {
+	ownName := (&url.URL{Host: address}).Hostname()
+	handler = http.NewCrossOriginProtection().Handler(handler)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		name := (&url.URL{Host: r.Host}).Hostname()
+		if _, err := netip.ParseAddr(name); err != nil && name != "localhost" && !strings.EqualFold(name, ownName) {
+			http.Error(w, "call this port by its IP address, or as localhost", http.StatusMisdirectedRequest)
+			return
+		}
+		handler.ServeHTTP(w, r)
+	})
+}
+
+func serve(ctx context.Context, listener net.Listener, server *http.Server) error {
+	server.ReadHeaderTimeout = headerTimeout
+	server.BaseContext = func(net.Listener) context.Context { return ctx }
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(listener) }()
+	select {
+	case err := <-failed:
+		return fmt.Errorf("serve on %s: %w", listener.Addr(), err)
+	case <-ctx.Done():
+	}
+	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	defer cancel()
+	if server.Shutdown(drain) != nil {
+		return server.Close()
+	}
+	return nil
+}
