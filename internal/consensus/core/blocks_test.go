@@ -117,9 +117,9 @@ func (b *bench) pastBoundary() (boundary, later *beacon.Block) {
 	x := b.opener(b.genesis, 1, transition, func(x *beacon.Block) {
 		x.Payload().Body.Requests = []ledger.StakeRequest{{Memo: append([]byte("exit"), make([]byte, bls.PublicKeySize)...)}}
 	})
-	before := b.opener(x, 31)
-	boundary = b.block(before, 32)
-	later = b.block(boundary, 33, carrying(certificate(notarize(before))))
+	before := b.opener(x, 48)
+	boundary = b.block(before, 49)
+	later = b.block(boundary, 50, carrying(certificate(notarize(before))))
 	for _, block := range []*beacon.Block{x, before, boundary, later} {
 		b.receive(block)
 		b.judge(block, Valid)
@@ -143,11 +143,11 @@ func TestAClosingFinalizationMakesOnlyTheBoundaryFinal(t *testing.T) {
 	}
 
 	// A longer fork that leaves out the finalized block cannot open the next era, so it loses.
-	fork := b.block(boundary, 34)
+	fork := b.block(boundary, 51)
 	b.receive(fork)
-	b.receive(b.block(fork, 35))
+	b.receive(b.block(fork, 52))
 	b.wantHead(later)
-	opener := b.block(later, 36, carrying(certificate(finalize(later))))
+	opener := b.block(later, 53, carrying(certificate(finalize(later))))
 	b.receive(opener)
 	b.wantSigned(b.judge(opener, Valid)) // Its validator has left.
 	b.wantHead(opener)
@@ -165,8 +165,8 @@ func TestANodeStartedOnAClosingCheckpointIsInTheNextEra(t *testing.T) {
 	}
 	b.offer(later, Fetched)
 	b.judge(later, Valid)
-	proposal, _ := b.core.Proposal(34)
-	if block := must(b.core.Assemble(proposal, bls.Signature{}, b.block(later, 34).Payload(), wire.Hash{})); block.Header.Position.Era != 1 {
+	proposal, _ := b.core.Proposal(51)
+	if block := must(b.core.Assemble(proposal, bls.Signature{}, b.block(later, 51).Payload(), wire.Hash{})); block.Header.Position.Era != 1 {
 		t.Errorf("its block is at %s", block.Header.Position)
 	}
 }
@@ -238,7 +238,7 @@ func TestAMadeUpDepositThatOverflowsTheSetIsRefusedAtTheBoundary(t *testing.T) {
 	b.judge(x, Invalid)
 
 	boundary := b.block(x, 2)
-	boundary.Header.Slot, boundary.Header.Proposer = 32, b.checkpoint.State.Proposer(b.config.Rules, 32)
+	boundary.Header.Slot, boundary.Header.Proposer = 49, b.checkpoint.State.Proposer(b.config.Rules, 49)
 	extending(x.Header.Payload)(boundary)
 	commit(boundary)
 	if out := b.receive(boundary); out.Refused == nil || !strings.Contains(out.Refused.Error(), "2^64") {

@@ -76,7 +76,7 @@ func (c *Core) Assemble(p Propose, reveal bls.Signature, payload *ledger.Block, 
 	}
 	block := &beacon.Block{
 		Header: beacon.Header{Parent: p.Parent, Slot: p.Slot, Proposer: p.Proposer, Signal: signal},
-		Body:   beacon.Body{Reveal: reveal, Evidence: c.watch.pick(parent)},
+		Body:   beacon.Body{Reveal: reveal, Evidence: c.watch.pick(parent, p.Slot)},
 	}
 	if _, certificate := c.reach(parent); certificate != nil {
 		block.Body.Certificates = []beacon.Vote{*certificate}

@@ -51,7 +51,7 @@ type Verifier struct {
 	rules   registry.Rules
 	// committees are of consecutive eras, at most three, ending with the newest known.
 	committees []*beacon.Committee
-	// proved holds every key that a later block's evidence may count; see [registry.State.Admits].
+	// proved holds every key that a later block's evidence may count; see [registry.Slashing.Admits].
 	proved beacon.Keyring
 	// vouched are blocks that a quorum has certified, or has certified a descendant of.
 	vouched map[wire.Hash]bool

@@ -4,18 +4,20 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 )
 
-// chargesMax bounds the evidence that waits for a block.
-const chargesMax = 64
-
 // watch looks for slashable votes, and keeps evidence until it has been finalized.
 type watch struct {
-	position beacon.Position
-	// ballots holds, for the positions within a round of the node's (rule 15), each member's votes.
+	// position is the node's, and lastEra the one at which it left the era before. A closing
+	// finalization moves the node to a new era at once, and its rival may come a moment later.
+	position, lastEra beacon.Position
+	// ballots holds each member's votes at the positions within a round of those two (rule 15, "Limits").
 	ballots map[beacon.Position][]ballot
+	// charges has those with the most offenders first. Each names a validator whom no other does,
+	// so there are never more than there are validators, and none need be dropped for lack of room.
 	charges []charge
 	charged map[bls.PublicKey]bool // The offenders of all charges.
 }
@@ -33,23 +35,26 @@ type charge struct {
 	sets      []beacon.Set // That of the votes, for when the registry has forgotten it.
 }
 
-// at returns the evidence as a child of parent must carry it, or nil if it would do nothing there.
-func (ch *charge) at(parent *node) *beacon.Evidence {
+// carried returns the evidence as a child of parent must carry it.
+func (ch *charge) carried(parent *node) *beacon.Evidence {
 	evidence := *ch.evidence
 	if !admissible(&evidence, parent.header.Position.Era) {
 		evidence.Sets = ch.sets
 	}
-	if !parent.state.Slashable(ch.offenders) || !parent.state.Admits(&evidence) {
-		return nil
-	}
 	return &evidence
 }
 
-// lives reports whether a descendant of the finalized block may yet carry the evidence. Votes of the next
-// era can count newcomers, whom the registry admits only once that era is open.
-func (ch *charge) lives(root *node) bool {
-	early := ch.sets != nil && ch.evidence.Era() > root.header.Position.Era
-	return early && root.state.Slashable(ch.offenders) || ch.at(root) != nil
+// lives reports whether a descendant of the finalized block may yet carry a charge, whose offenders it
+// narrows to those who would lose by it. Evidence that is early is kept only if its time is about to
+// come, or it would stand in the way of evidence against the same validator that can be used now.
+func (c *Core) lives(ch *charge, slashing registry.Slashing) bool {
+	if ch.offenders = slashing.Liable(ch.evidence, ch.offenders); len(ch.offenders) == 0 {
+		return false
+	}
+	if slashing.Early(ch.evidence, c.slot+heldSlots) {
+		return ch.sets != nil // Votes of the next era, whose set is known already.
+	}
+	return slashing.Admits(ch.carried(c.tree.root))
 }
 
 func newWatch() watch {
@@ -57,10 +62,14 @@ func newWatch() watch {
 }
 
 func (w *watch) covers(p beacon.Position) bool {
-	return p == w.position || p == w.position.NextRound() || p.NextRound() == w.position
+	near := func(q beacon.Position) bool { return p == q || p == q.NextRound() || p.NextRound() == q }
+	return near(w.position) || w.position.Era > 0 && near(w.lastEra)
 }
 
 func (w *watch) moveTo(position beacon.Position) {
+	if position.Era != w.position.Era {
+		w.lastEra = w.position
+	}
 	w.position = position
 	maps.DeleteFunc(w.ballots, func(p beacon.Position, _ []ballot) bool { return !w.covers(p) })
 }
@@ -122,35 +131,49 @@ func (c *Core) charge(evidence *beacon.Evidence, committee *beacon.Committee) (k
 	if committee != nil {
 		ch.sets = []beacon.Set{committee.Set}
 	}
-	if len(w.charges) == chargesMax || !ch.lives(c.tree.root) {
+	if len(offenders) == 0 || !c.lives(&ch, c.tree.root.state.Slashing()) {
 		return false
 	}
-	for _, key := range offenders {
+	for _, key := range ch.offenders {
 		w.charged[key] = true
 	}
 	w.charges = append(w.charges, ch)
+	slices.SortStableFunc(w.charges, func(a, b charge) int { return len(b.offenders) - len(a.offenders) })
 	return true
 }
 
 // dropSpentEvidence forgets charges that the finalized chain has acted on, or no longer can.
 func (c *Core) dropSpentEvidence() {
 	w := &c.watch
-	w.charges = slices.DeleteFunc(w.charges, func(ch charge) bool { return !ch.lives(c.tree.root) })
+	if len(w.charges) == 0 {
+		return
+	}
+	slashing, before := c.tree.root.state.Slashing(), w.charges
+	w.charges = nil
 	clear(w.charged)
-	for _, ch := range w.charges {
-		for _, key := range ch.offenders {
-			w.charged[key] = true
+	for _, ch := range before {
+		if c.lives(&ch, slashing) {
+			w.charges = append(w.charges, ch)
+			for _, key := range ch.offenders {
+				w.charged[key] = true
+			}
 		}
 	}
 }
 
-// pick returns the evidence for a child of parent.
-func (w *watch) pick(parent *node) (picked []beacon.Evidence) {
+// pick returns the evidence for a child of parent in a slot.
+func (w *watch) pick(parent *node, slot beacon.Slot) (picked []beacon.Evidence) {
+	if len(w.charges) == 0 {
+		return nil
+	}
+	slashing := parent.state.Slashing()
 	for _, ch := range w.charges {
-		if evidence := ch.at(parent); evidence != nil {
-			if picked = append(picked, *evidence); len(picked) == beacon.EvidenceMax {
-				break
-			}
+		evidence := ch.carried(parent)
+		if slashing.Early(evidence, slot) || len(slashing.Liable(evidence, ch.offenders)) == 0 || !slashing.Admits(evidence) {
+			continue
+		}
+		if picked = append(picked, *evidence); len(picked) == beacon.EvidenceMax {
+			break
 		}
 	}
 	return picked

@@ -7,9 +7,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -149,7 +151,7 @@ func TestANewcomerWhoVotesBothWaysInItsFirstRoundIsCharged(t *testing.T) {
 		memo := bls.DepositMemo(secret, wire.Hash{}, ledger.Address{})
 		block.Payload().Body.Requests = []ledger.StakeRequest{{Amount: b.config.Rules.MinStake, Memo: memo}}
 	})
-	boundary := b.opener(deposit, 40)
+	boundary := b.opener(deposit, 50)
 	for _, block := range []*beacon.Block{deposit, boundary} {
 		b.receive(block)
 		b.judge(block, Valid)
@@ -165,9 +167,47 @@ func TestANewcomerWhoVotesBothWaysInItsFirstRoundIsCharged(t *testing.T) {
 	if b.core.dropSpentEvidence(); accused != 1 {
 		t.Fatalf("%d accusations", accused)
 	}
-	opener := b.block(boundary, 41, carrying(closing))
+	opener := b.block(boundary, 51, carrying(closing))
 	b.receive(opener)
-	if early, due := b.core.watch.pick(b.core.tree.root), b.core.watch.pick(b.core.tree.nodes[opener.Header.Hash()]); len(early) != 0 || len(due) != 1 {
+	if early, due := b.core.watch.pick(b.core.tree.root, 51), b.core.watch.pick(b.core.tree.nodes[opener.Header.Hash()], 52); len(early) != 0 || len(due) != 1 {
 		t.Errorf("%d would go in the block that opens the era, and %d in the next", len(early), len(due))
+	}
+}
+
+func TestARivalToAnErasClosingFinalizationIsNoticed(t *testing.T) {
+	b := newBench(t)
+	boundary := b.opener(b.genesis, 4096)
+	b.receive(boundary)
+	b.vote(certificate(finalize(boundary)))
+	if era := b.core.Status().Position.Era; era != 1 {
+		t.Fatalf("the node is in era %d", era)
+	}
+	rival := finalize(boundary)
+	rival.Block = wire.Hash{1}
+	if len(actions[Accuse](b.vote(certificate(rival)))) != 1 {
+		t.Error("nobody is accused")
+	}
+}
+
+func TestEveryOffenderIsChargedHoweverManyCameBefore(t *testing.T) {
+	const members, alone = 300, 100
+	genesis := &network.Beacon{Rules: network.DefaultRules()}
+	for i := range members {
+		genesis.Validators = append(genesis.Validators, network.Validator{Key: bls.PublicKey{byte(i), byte(i >> 8)}, Stake: 1})
+	}
+	c := must(New(newBench(t).config, 0, Genesis(must(registry.Genesis(genesis))), Safety{}))
+	offend := func(signers ...int) {
+		votes := doubleVote()
+		votes[0].Signers, votes[1].Signers = beacon.NewBitmap(members, signers...), beacon.NewBitmap(members, signers...)
+		if !c.Step(0, must(c.Verifier().Evidence(&beacon.Evidence{Votes: votes}))).Relay {
+			t.Fatalf("the evidence against %v was dropped", signers)
+		}
+	}
+	for i := range alone {
+		offend(i)
+	}
+	offend(alone, alone+1, alone+2)
+	if picked := c.watch.pick(c.tree.root, 1); len(picked) == 0 || picked[0].Votes[0].Signers.Count() != 3 {
+		t.Error("the largest offence waits behind the small ones")
 	}
 }

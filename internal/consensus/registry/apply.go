@@ -1,12 +1,10 @@
 package registry
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
-	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -28,7 +26,7 @@ func (r Rules) Apply(state *State, parent beacon.Ref, block *beacon.Block) (*Sta
 		t.paid = len(due)
 	}
 	for i := range block.Body.Evidence {
-		offenders, err := state.convicts(&block.Body.Evidence[i])
+		offenders, err := state.Slashing().convicts(&block.Body.Evidence[i], t.slot)
 		if err != nil {
 			return nil, err
 		}
@@ -102,38 +100,6 @@ func (t *transition) finish() *State {
 	return &state
 }
 
-// convicts returns whom evidence in a child block convicts. It must cost somebody's stake, or every
-// block could carry the same megabyte for nothing.
-func (s *State) convicts(evidence *beacon.Evidence) ([]bls.PublicKey, error) {
-	if !s.Admits(evidence) {
-		return nil, errors.New("its evidence counts a signer who is not registered, or has never been in a set")
-	}
-	committee := s.tables.current
-	if evidence.Era() != committee.Era {
-		committee = s.tables.previous
-	}
-	offenders := evidence.Offenders(committee)
-	if !s.Slashable(offenders) {
-		return nil, errors.New("its evidence is against validators who have no stake left to lose")
-	}
-	return offenders, nil
-}
-
-// slash burns the whole stake of each offender who has not been slashed already.
-func (t *transition) slash(offenders []bls.PublicKey) {
-	guilty := keySet(offenders)
-	var burned ledger.Amount
-	for i := range t.read() {
-		if guilty[t.validators[i].Key] && !t.validators[i].Slashed {
-			v := &t.edit()[i]
-			burned += v.Stake
-			v.Stake, v.Slashed = 0, true
-			v.retire(t.slot)
-		}
-	}
-	t.owe(ledger.BurnAccount, burned)
-}
-
 // take handles one transfer to the staking account. Only a deposit keeps its money.
 func (t *transition) take(request ledger.StakeRequest) {
 	if key, isExit := parseExitMemo(request.Memo); isExit {
@@ -177,58 +143,4 @@ func (t *transition) openEra() {
 		case Queued, Active, Exiting, Left:
 		}
 	}
-}
-
-// atBoundary is rule 9's test. A change that this very block made is too young to matter.
-func (t *transition) atBoundary() bool {
-	anchor := t.tables.current.AnchorSlot
-	if t.tables.next != nil || t.slot < anchor+t.epochs(eraEpochsMin) {
-		return false
-	}
-	return t.slot >= t.tables.oldestChangeSlot+t.epochs(changeAgeEpochs) || t.slot >= anchor+t.epochs(eraEpochsMax)
-}
-
-// fixNextSet lets in and out, in order of deposit and within the churn limit, the changes that are old enough.
-// It can fail only on a chain whose requests are made up, which no engine need have judged yet.
-func (t *transition) fixNextSet() error {
-	before, current := t.edit(), t.tables.current
-	validators := slices.Clone(before)
-	joins := churn{limit: current.Total() / churnDivisor}
-	exits := joins
-	set := beacon.Set{Era: current.Era + 1, AnchorSlot: t.slot, Seed: t.mix}
-	for i := range validators {
-		v := &validators[i]
-		ripe := t.slot >= v.SinceSlot+t.epochs(changeAgeEpochs)
-		switch {
-		case v.Stage == Queued && ripe && joins.admit(v.Stake):
-			v.become(Joining, t.slot)
-		case v.Stage == Exiting && (v.Slashed || ripe && exits.admit(v.Stake)): // The slashed have no stake to vote with.
-			v.become(Leaving, t.slot)
-		}
-		if v.Stage == Joining || v.Stage == Active || v.Stage == Exiting {
-			set.Members = append(set.Members, beacon.Member{Key: v.Key, Stake: v.Stake})
-		}
-	}
-	if len(set.Members) == 0 { // The last validators stay until others come, or nobody could let those in.
-		set.Members, validators = current.Members, before
-	}
-	next, err := beacon.NewCommittee(set)
-	if err != nil {
-		return fmt.Errorf("its chain's deposits make no validator set: %w", err)
-	}
-	t.tables.next, t.validators = next, validators
-	return nil
-}
-
-// churn is one boundary's allowance of stake. It closes at the first validator who does not fit,
-// so that small ones cannot keep passing a large one.
-type churn struct {
-	limit, used ledger.Amount
-	closed      bool
-}
-
-func (c *churn) admit(stake ledger.Amount) bool {
-	c.closed = c.closed || c.used > 0 && c.used+stake > c.limit
-	c.used += stake
-	return !c.closed
 }

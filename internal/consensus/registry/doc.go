@@ -8,7 +8,8 @@
 // The package promises that:
 //   - every unit paid into the staking account is a validator's stake, or is withdrawn once: to its
 //     payer, or to the burn account;
-//   - a set changes only at a boundary, by slashings and by requests an epoch old, and is never empty;
+//   - a set changes only at a boundary, by slashings and requests that are three epochs old, and is never empty;
+//   - one offence burns at most one stake, however often its key is staked;
 //   - a validator's stake leaves no sooner than the withdrawal delay after the last era it voted in,
 //     and an era's votes can be punished for that long after it.
 //

@@ -33,8 +33,11 @@ func exit(n, payer int) ledger.StakeRequest {
 	return ledger.StakeRequest{Payer: owner(payer), Amount: 1, Memo: ExitMemo(key(n))}
 }
 
-func doubleProposal(n int) beacon.Evidence {
-	return beacon.Evidence{Headers: []beacon.SignedHeader{{Header: beacon.Header{Proposer: key(n)}}, {Header: beacon.Header{Proposer: key(n), Height: 1}}}}
+func doubleProposalIn(slot beacon.Slot, n int) beacon.Evidence {
+	header := beacon.Header{Slot: slot, Proposer: key(n)}
+	rival := header
+	rival.Height++
+	return beacon.Evidence{Headers: []beacon.SignedHeader{{Header: header}, {Header: rival}}}
 }
 
 // history is one chain, on which a deposit's memo is just its key.
@@ -93,23 +96,23 @@ func (h *history) wantStage(t *testing.T, n int, want Stage) {
 
 func TestAValidatorJoinsExitsAndIsPaidAfterTheDelay(t *testing.T) {
 	h := newHistory(3)
-	h.at(20, deposit(7, 150))
-	h.at(35)
+	h.at(4, deposit(7, 150))
+	h.at(51)
 	h.wantStage(t, 7, Queued)
-	h.at(36)
+	h.at(52)
 	h.wantStage(t, 7, Joining)
-	h.openEra(37)
+	h.openEra(53)
 	h.wantStage(t, 7, Active)
-	if set := h.state.Current(); set.Era != 1 || set.AnchorSlot != 36 || set.Total() != 450 {
+	if set := h.state.Current(); set.Era != 1 || set.AnchorSlot != 52 || set.Total() != 450 {
 		t.Fatalf("the new set is %+v", set.Set)
 	}
 
-	h.at(38, exit(7, 1))
+	h.at(54, exit(7, 1))
 	h.wantStage(t, 7, Active)
-	h.at(39, exit(7, 7))
-	h.at(67) // The change is old enough, but the era is not.
+	h.at(55, exit(7, 7))
+	h.at(102) // The era is old enough, but the change is not.
 	h.wantStage(t, 7, Exiting)
-	h.at(68)
+	h.at(103)
 	h.at(500) // It votes until the era is closed, so its delay has not begun.
 	h.wantStage(t, 7, Leaving)
 	h.openEra(501)
@@ -139,9 +142,9 @@ func TestWhatIsNotAGoodDepositIsRefunded(t *testing.T) {
 func TestChurnIsLimitedButSlashingIsNot(t *testing.T) {
 	h := newHistory(64)
 	for n := range 5 {
-		h.add(beacon.Slot(1+n), beacon.Body{Evidence: []beacon.Evidence{doubleProposal(n), doubleProposal(n)}}, deposit(100+n, stake), exit(10+n, 10+n))
+		h.add(beacon.Slot(1+n), beacon.Body{Evidence: []beacon.Evidence{doubleProposalIn(1, n), doubleProposalIn(1, n)}}, deposit(100+n, stake), exit(10+n, 10+n))
 	}
-	h.at(32)
+	h.at(53)
 	for n := range 5 {
 		h.wantStage(t, n, Leaving)
 		if n < 2 {
@@ -152,9 +155,9 @@ func TestChurnIsLimitedButSlashingIsNot(t *testing.T) {
 			h.wantStage(t, 100+n, Queued)
 		}
 	}
-	h.openEra(33)
-	h.at(33 + delaySlots)
-	h.at(34 + delaySlots)
+	h.openEra(54)
+	h.at(54 + delaySlots)
+	h.at(55 + delaySlots)
 	if h.paid[ledger.BurnAccount] != 5*stake || h.paid[owner(0)] != 0 {
 		t.Errorf("burned %d, and paid an offender %d", h.paid[ledger.BurnAccount], h.paid[owner(0)])
 	}
@@ -163,14 +166,14 @@ func TestChurnIsLimitedButSlashingIsNot(t *testing.T) {
 func TestALeaverIsSlashableUntilItIsPaid(t *testing.T) {
 	h := newHistory(3)
 	h.at(1, exit(0, 0))
-	h.at(32)
-	h.openEra(33)
+	h.at(49)
+	h.openEra(50)
 	conflicting := func(kind beacon.Kind, block byte) beacon.Vote {
 		return beacon.Vote{Statement: beacon.Statement{Kind: kind, Block: wire.Hash{block}}, Signers: beacon.NewBitmap(3, 0)}
 	}
-	h.add(32+delaySlots, beacon.Body{Evidence: []beacon.Evidence{{Votes: []beacon.Vote{conflicting(beacon.Notarize, 1), conflicting(beacon.Finalize, 2)}}}})
-	h.at(33 + delaySlots)
-	h.at(34 + delaySlots)
+	h.add(49+delaySlots, beacon.Body{Evidence: []beacon.Evidence{{Votes: []beacon.Vote{conflicting(beacon.Notarize, 1), conflicting(beacon.Finalize, 2)}}}})
+	h.at(50 + delaySlots)
+	h.at(51 + delaySlots)
 	if h.paid[ledger.BurnAccount] != stake || h.paid[owner(0)] != 1 {
 		t.Errorf("paid %v", h.paid)
 	}
@@ -241,8 +244,8 @@ func TestStakeIsConservedAndNoSetIsEmptyWhateverIsAsked(t *testing.T) {
 
 // accuse adds a block that slashes a validator, or finds it refused if there is nothing to slash.
 func (h *history) accuse(t *rapid.T, slot beacon.Slot, n int) {
-	body := beacon.Body{Evidence: []beacon.Evidence{doubleProposal(n)}}
-	if v, registered := h.state.Validator(key(n)); registered && !v.Slashed {
+	body := beacon.Body{Evidence: []beacon.Evidence{doubleProposalIn(slot, n)}}
+	if v, registered := h.state.Validator(key(n)); registered && v.Joined && !v.Slashed {
 		h.add(slot, body)
 	} else if _, err := h.rules.Apply(h.state, beacon.Ref{}, &beacon.Block{Header: beacon.Header{Slot: slot}, Body: body}); err == nil {
 		t.Fatal("evidence that costs no stake was taken")
@@ -274,7 +277,7 @@ func TestEvidenceMayCountWhoeverHasVotedAndNobodyWhoIsOffAnAncestorsKeyring(t *t
 				_, member := h.state.Current().Index(key(n))
 				v, registered := h.state.Validator(key(n))
 				voted[n] = member || voted[n] && registered && v.Stage != Queued
-				admitted := h.state.Admits(&beacon.Evidence{
+				admitted := h.state.Slashing().Admits(&beacon.Evidence{
 					Votes: []beacon.Vote{{Signers: beacon.NewBitmap(1, 0)}}, Sets: []beacon.Set{{Members: []beacon.Member{{Key: key(n)}}}},
 				})
 				if voted[n] && !admitted {

@@ -12,9 +12,9 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// Rule 9's spans, in epochs, so that they are 16, 32 and 4,096 slots on the real network.
+// The spans of rule 9 ("Eras"), in epochs, so that they are 48, 32 and 4,096 slots on the real network.
 const (
-	changeAgeEpochs = 1
+	changeAgeEpochs = 3
 	eraEpochsMin    = 2
 	eraEpochsMax    = 256
 )
@@ -115,7 +115,7 @@ func Genesis(genesis *network.Beacon) (*State, error) {
 	set := beacon.GenesisSet(genesis)
 	var validators []Validator
 	for _, v := range genesis.Validators {
-		validators = append(validators, Validator{Key: v.Key, Owner: v.Owner, Stake: v.Stake, Stage: Active})
+		validators = append(validators, Validator{Key: v.Key, Owner: v.Owner, Stake: v.Stake, Stage: Active, Joined: true})
 	}
 	committee, err := beacon.NewCommittee(set)
 	if err != nil {

@@ -133,32 +133,16 @@ func (s *State) Validator(key bls.PublicKey) (v Validator, registered bool) {
 	return s.tables.roll.get(key)
 }
 
-// Slashable reports whether evidence against these keys would cost any of them its stake.
-func (s *State) Slashable(keys []bls.PublicKey) bool {
-	accused := keySet(keys)
-	return slices.ContainsFunc(s.tables.roll.list(), func(v Validator) bool { return !v.Slashed && accused[v.Key] })
-}
-
-// Admits reports whether every key that evidence takes on trust has a deposit's proof behind it. It
-// must be in this era's set or the last, or have left before this era's set was fixed. That covers all
-// who ever voted and have yet to be paid out.
-//
-// Newcomers are left out so that a verifier can refuse made-up keys without the block's parent: every
-// key admitted here is on the [State.Keyring] of any ancestor that knows this era's set and the last.
-func (s *State) Admits(evidence *beacon.Evidence) bool {
-	unknown := keySet(evidence.Unproved())
-	if len(unknown) == 0 {
-		return true
-	}
-	for _, member := range slices.Concat(s.tables.previous.Members, s.tables.current.Members) {
-		delete(unknown, member.Key)
-	}
+// FirstSeeds returns, for each member of a set, the seed of the first set that it joined. That was
+// drawn after the member's key was chosen and never changes, so it can salt a draw among keys.
+func (s *State) FirstSeeds(committee *beacon.Committee) []wire.Hash {
+	seeds := make([]wire.Hash, committee.Size())
 	for _, v := range s.tables.roll.list() {
-		if v.Stage == Left && v.SinceSlot <= s.tables.current.AnchorSlot {
-			delete(unknown, v.Key)
+		if i, member := committee.Index(v.Key); member {
+			seeds[i] = v.FirstSet.Seed
 		}
 	}
-	return len(unknown) == 0
+	return seeds
 }
 
 // Keyring returns a new keyring of all who are registered or in a set.
@@ -173,14 +157,6 @@ func (s *State) Keyring() beacon.Keyring {
 		}
 	}
 	return beacon.NewKeyring(keys)
-}
-
-func keySet(keys []bls.PublicKey) map[bls.PublicKey]bool {
-	set := make(map[bls.PublicKey]bool, len(keys))
-	for _, key := range keys {
-		set[key] = true
-	}
-	return set
 }
 
 type encodedSummary struct {

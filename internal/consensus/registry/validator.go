@@ -2,12 +2,14 @@ package registry
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // Stage is how far a validator has come in its life.
@@ -35,18 +37,41 @@ type Validator struct {
 	Key       bls.PublicKey
 	Owner     ledger.Address // Paid the deposit, may ask for the exit, and gets the stake back.
 	Stake     ledger.Amount  // Zero once slashed.
+	SinceSlot beacon.Slot    // When it reached its stage.
 	Stage     Stage
 	Slashed   bool
-	SinceSlot beacon.Slot // When it reached its stage.
+
+	// Joined says that it is or has been in a set. FirstSet is then that set, and zero for those of genesis.
+	Joined   bool
+	FirstSet SetRef
+	// CancelledSlot is when its owner asked for its exit while it was still queued, or zero.
+	CancelledSlot beacon.Slot
+	SlashedSlot   beacon.Slot
+}
+
+// SetRef is a [beacon.Set] without its members.
+type SetRef struct {
+	Era        beacon.Era
+	AnchorSlot beacon.Slot
+	Seed       wire.Hash
 }
 
 func (v *Validator) become(stage Stage, slot beacon.Slot) { v.Stage, v.SinceSlot = stage, slot }
 
-// retire starts a validator on its way out. One that never reached a set need not wait for a boundary.
+// join seats a queued validator. One that was cancelled too late for this set leaves with a later one.
+func (v *Validator) join(set beacon.Set) {
+	v.Joined, v.FirstSet = true, SetRef{Era: set.Era, AnchorSlot: set.AnchorSlot, Seed: set.Seed}
+	v.become(Joining, set.AnchorSlot)
+	if v.CancelledSlot != 0 {
+		v.become(Exiting, v.CancelledSlot)
+	}
+}
+
+// retire starts a validator on its way out. Even a queued one waits for a boundary: see boundary.go.
 func (v *Validator) retire(slot beacon.Slot) {
 	switch v.Stage {
 	case Queued:
-		v.become(Left, slot)
+		v.CancelledSlot = cmp.Or(v.CancelledSlot, slot)
 	case Joining, Active:
 		v.become(Exiting, slot)
 	case Exiting, Leaving, Left:

@@ -1,0 +1,3 @@
+module github.com/larchmont-pay/larchmont/experiments/grinding
+
+go 1.26

@@ -1,0 +1,83 @@
+package registry
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+// A boundary fixes the next era's set, and the seed that draws proposers from it (rule 9, "Eras").
+// Whoever proposes the last few blocks before it knows that seed in advance. If it could still change
+// the set, even by one unit of stake, each change would give it another schedule, and it could try
+// millions until one had only its own validators for minutes on end.
+//
+// So a set depends on nothing that is younger than changeAgeEpochs: no deposit, exit or slashing.
+// One honest block in that span makes the seed a surprise to everyone who had a say in the set.
+// journal/steering-the-draw.md says why the span is this long.
+
+// oldEnough reports whether something that happened in a slot may have a say in a set fixed now.
+func (t *transition) oldEnough(slot beacon.Slot) bool {
+	return t.slot >= slot+t.epochs(changeAgeEpochs)
+}
+
+// atBoundary reports whether this block ends its era.
+func (t *transition) atBoundary() bool {
+	anchor := t.tables.current.AnchorSlot
+	if t.tables.next != nil || t.slot < anchor+t.epochs(eraEpochsMin) {
+		return false
+	}
+	return t.oldEnough(t.tables.oldestChangeSlot) || t.slot >= anchor+t.epochs(eraEpochsMax)
+}
+
+// fixNextSet lets in and out, in order of deposit and within the churn limit, the changes that are old enough.
+// It can fail only on a chain whose requests are made up, which no engine need have judged yet.
+func (t *transition) fixNextSet() error {
+	before, current := t.edit(), t.tables.current
+	validators := slices.Clone(before)
+	joins := churn{limit: current.Total() / churnDivisor}
+	exits := joins
+	set := beacon.Set{Era: current.Era + 1, AnchorSlot: t.slot, Seed: t.mix}
+	for i := range validators {
+		v := &validators[i]
+		weight := v.Stake
+		if place, member := current.Index(v.Key); member && v.Slashed {
+			weight = current.Members[place].Stake // The stake is burned, but the set may not know that yet.
+		}
+		switch {
+		case v.Stage == Queued && v.CancelledSlot != 0 && t.oldEnough(v.CancelledSlot):
+			v.become(Left, t.slot)
+		case v.Stage == Queued && t.oldEnough(v.SinceSlot) && joins.admit(weight):
+			v.join(set)
+		case v.Stage != Exiting:
+		case v.Slashed && t.oldEnough(v.SlashedSlot), t.oldEnough(v.SinceSlot) && exits.admit(weight):
+			v.become(Leaving, t.slot)
+		}
+		if v.Stage == Joining || v.Stage == Active || v.Stage == Exiting {
+			set.Members = append(set.Members, beacon.Member{Key: v.Key, Stake: weight})
+		}
+	}
+	if len(set.Members) == 0 { // The last validators stay until others come, or nobody could let those in.
+		set.Members, validators = current.Members, before
+	}
+	next, err := beacon.NewCommittee(set)
+	if err != nil {
+		return fmt.Errorf("its chain's deposits make no validator set: %w", err)
+	}
+	t.tables.next, t.validators = next, validators
+	return nil
+}
+
+// churn is one boundary's allowance of stake. It closes at the first validator who does not fit,
+// so that small ones cannot keep passing a large one.
+type churn struct {
+	limit, used ledger.Amount
+	closed      bool
+}
+
+func (c *churn) admit(stake ledger.Amount) bool {
+	c.closed = c.closed || c.used > 0 && c.used+stake > c.limit
+	c.used += stake
+	return !c.closed
+}

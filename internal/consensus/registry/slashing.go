@@ -1,0 +1,115 @@
+package registry
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+// One offence burns one stake. A key is forgotten once its withdrawal delay has passed, and may then
+// be staked again, while the evidence against it stays valid for ever. Two rules keep that evidence
+// from burning the second stake too:
+//
+//   - a stake answers only for eras and slots from its first set on;
+//   - no block may carry evidence dated after itself, so whatever burned one stake is older than the next.
+
+// answersFor reports whether this stake can be burned for an offence of its key.
+func (v *Validator) answersFor(evidence *beacon.Evidence) bool {
+	if v.Slashed || !v.Joined {
+		return false
+	}
+	if len(evidence.Headers) > 0 {
+		return evidence.Headers[0].Header.Slot >= v.FirstSet.AnchorSlot
+	}
+	return evidence.Era() >= v.FirstSet.Era
+}
+
+// Slashing judges evidence against one state. Making it reads every validator, and each question
+// after that costs only as much as its evidence is long.
+type Slashing struct {
+	tables  *tables
+	records map[bls.PublicKey]*Validator
+}
+
+// Slashing returns the judge of the evidence in the block's children.
+func (s *State) Slashing() Slashing {
+	validators := s.tables.roll.list()
+	records := make(map[bls.PublicKey]*Validator, len(validators))
+	for i := range validators {
+		records[validators[i].Key] = &validators[i]
+	}
+	return Slashing{tables: s.tables, records: records}
+}
+
+// Liable returns those of the evidence's offenders who would lose a stake by it.
+func (s Slashing) Liable(evidence *beacon.Evidence, offenders []bls.PublicKey) []bls.PublicKey {
+	return slices.DeleteFunc(slices.Clone(offenders), func(key bls.PublicKey) bool {
+		v := s.records[key]
+		return v == nil || !v.answersFor(evidence)
+	})
+}
+
+// Early reports whether evidence is dated after a child block in a slot, which may therefore not carry it.
+func (s Slashing) Early(evidence *beacon.Evidence, slot beacon.Slot) bool {
+	if len(evidence.Headers) > 0 {
+		return evidence.Headers[0].Header.Slot > slot
+	}
+	return evidence.Era() > s.tables.current.Era
+}
+
+// Admits reports whether every key that evidence takes on trust has a deposit's proof behind it. It
+// must be in this era's set or the last, or have left before this era's set was fixed. That covers all
+// who ever voted and have yet to be paid out.
+//
+// Newcomers are left out so that a verifier can refuse made-up keys without the block's parent: every
+// key admitted here is on the [State.Keyring] of any ancestor that knows this era's set and the last.
+func (s Slashing) Admits(evidence *beacon.Evidence) bool {
+	return !slices.ContainsFunc(evidence.Unproved(), func(key bls.PublicKey) bool {
+		_, inPrevious := s.tables.previous.Index(key)
+		_, inCurrent := s.tables.current.Index(key)
+		v := s.records[key]
+		left := v != nil && v.Stage == Left && v.SinceSlot <= s.tables.current.AnchorSlot
+		return !inPrevious && !inCurrent && !left
+	})
+}
+
+// convicts returns whom evidence in a child block convicts. It must cost somebody's stake, or every
+// block could carry the same megabyte for nothing.
+func (s Slashing) convicts(evidence *beacon.Evidence, slot beacon.Slot) ([]bls.PublicKey, error) {
+	if s.Early(evidence, slot) {
+		return nil, errors.New("its evidence is of a later slot or era than itself")
+	}
+	if !s.Admits(evidence) {
+		return nil, errors.New("its evidence counts a signer who is not registered, or has never been in a set")
+	}
+	committee := s.tables.current
+	if evidence.Era() != committee.Era {
+		committee = s.tables.previous
+	}
+	liable := s.Liable(evidence, evidence.Offenders(committee))
+	if len(liable) == 0 {
+		return nil, errors.New("its evidence is against validators who have no stake left to lose by it")
+	}
+	return liable, nil
+}
+
+// slash burns the whole stake of each offender who has not been slashed already.
+func (t *transition) slash(offenders []bls.PublicKey) {
+	guilty := make(map[bls.PublicKey]bool, len(offenders))
+	for _, key := range offenders {
+		guilty[key] = true
+	}
+	var burned ledger.Amount
+	for i := range t.read() {
+		if guilty[t.validators[i].Key] && !t.validators[i].Slashed {
+			v := &t.edit()[i]
+			burned += v.Stake
+			v.Stake, v.Slashed, v.SlashedSlot = 0, true, t.slot
+			v.retire(t.slot)
+		}
+	}
+	t.owe(ledger.BurnAccount, burned)
+}

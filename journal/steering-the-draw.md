@@ -1,0 +1,45 @@
+# Fixing the set before its seed can be known
+
+**The problem.** A slot's proposer is `hash(seed, slot) mod total stake`, laid over the members in order. Whoever proposes the
+last blocks before a boundary knows the seed early, and could still change the set: cancelling a queued deposit took effect
+at once, and any other change after 16 slots. Each subset of 23 queued deposits gives another total, and so another schedule.
+The audit (E1) searched them, and with 30% of the stake took 116 to 148 slots in a row. Nothing that it did was slashable.
+
+| Option | For | Against |
+|---|---|---|
+| Draw from the last era's set with this era's seed | Holds whatever kinds of change are added later | The state and the verifier need one more set. Slashed and departed validators keep proposing for an era, up to 4,096 slots, unless every change ends two eras |
+| A draw that a change of set does not reshuffle (rendezvous hashing) | Leaving can then only lose slots | 1,500 hashes a slot, a logarithm in a consensus rule, and a depositor who foresees the seed can still search for keys |
+| **Let nothing young count: no deposit, cancellation, exit or slashing** | Local to one function, and a property that a test can state | Joining and leaving take 96 s, not 32. A slashed validator keeps its vote for those 96 s |
+
+The first and the third are equally strong for the same span, since both fail only if the attacker makes every block in it. We took the third.
+`TestNothingInTheLastThreeEpochsBeforeABoundaryChangesItsSet` plays two chains that differ in any way at all during the span.
+
+Slashing had to be included. It costs a stake, but twenty small stakes out of 450 buy a million schedules.
+
+## How long the span must be
+Our first guess was 32 slots, since 30% of the stake draws 32 in a row once in 10^13 eras. That forgot withholding. A run of k
+slots before a boundary gives 2^k seeds, the best of which has a longer run, which gives more seeds in turn. It does not run away,
+because each further slot of run needs three times the seeds and brings only twice as many. `experiments/grinding` finds where it
+settles, over a century of eras:
+
+| Stake | Longest run of an era, in slots, without withholding: median, 99th percentile, most | With up to 2^40 seeds tried |
+|---|---|---|
+| 10% | 3, 5, 9 | 5, 7, 10 |
+| 20% | 5, 7, 13 | 8, 11, 16 |
+| 30% | 6, 10, 16 | 15, 19, 26 |
+| A third | 7, 11, 18 | 19, 24, 30 (31 in another run) |
+
+The best of many schedules is drawn from a formula. Played out for 256 schedules it gave 11.22 slots, and the formula 11.29.
+So 32 was within one slot of what a third of the stake reaches, and the span is 48.
+
+**What is left.** A third of the stake can hold transfers back for about 38 s once an era, and for a minute once a century. An attacker
+who can also silence every honest proposer for 96 s, by flooding them one after another, can foresee a seed and steer again.
+
+## One offence, one stake
+A slashed key is forgotten after the withdrawal delay and may be staked again, and the old evidence then burned the new stake (E4).
+Keeping every slashed key for ever would let the state grow without bound. Instead a stake answers only from its first set on,
+and evidence dated after its block is invalid. Without the second rule, two blocks signed for a far future slot would burn every stake
+that the key ever had.
+
+The limit of 64 waiting pieces of evidence (E8) is gone: each piece names a new offender, so the set's size is bound enough. The
+largest offences go first, since a block carries only two.
