@@ -23,6 +23,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 ## Consensus and the handoff
 - [consensus-core](consensus-core.md): what the rules left open.
 - [staking-rides-the-ledger](staking-rides-the-ledger.md): deposits are transfers, and history is their queue.
+- [steering-the-draw](steering-the-draw.md): a set that is fixed before its seed can be known, and the bias that is left.
 - [feeding-the-engine](feeding-the-engine.md): driving an engine that may be anywhere.
 - [beacon-catch-up](beacon-catch-up.md): fetched blocks go through the core.
 - [portable-blst](portable-blst.md): a BLS library that starts on any processor.
@@ -30,6 +31,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 ## The network
 - [peer-management](peer-management.md): finding peers, and finding them again.
 - [vote-routing](vote-routing.md): one level of aggregators, two, or gossip.
+- [votes-without-aggregators](votes-without-aggregators.md): forged pieces, ground keys, and a last resort.
 - [transfer-relay](transfer-relay.md): to every pool in two copies, and straight to proposers.
 - [short-blocks](short-blocks.md): whole blocks, or short ones filled from the pool.
 

@@ -37,7 +37,7 @@ func simulateVotesCommand() *cobra.Command {
 	flags.IntVar(&config.Hosts, "hosts", 0, "nodes that hold validators (default 47% of nodes)")
 	flags.IntVar(&config.Validators, "validators", config.Validators, "validators, of equal stake")
 	flags.IntVar(&config.Online, "online", 0, "validators that are honest and online (default 92%)")
-	flags.StringVar((*string)(&config.Rest), "rest", string(config.Rest), "the other hosts: dead, lying, or captured (lying, aggregators first)")
+	flags.StringVar((*string)(&config.Rest), "rest", string(config.Rest), "the other hosts: dead, lying, captured (lying, aggregators first), or jammed (dead, and no aggregator hears anything)")
 	flags.StringSliceVar(&designs, "design", []string{string(config.Design)}, "any of as-built, one-level, two-levels and gossiped")
 	flags.IntVar(&config.Slots, "slots", config.Slots, "slots to measure")
 	flags.DurationVar(&config.LinkMin, "link-min", config.LinkMin, "the shortest one-way delay of a link")

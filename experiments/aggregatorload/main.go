@@ -72,7 +72,7 @@ func measureRoot(hosts int) {
 	collector := must(collect.New(collect.Config{
 		Host: host, Slots: slots, FS: vfs.NewMem(), OnAggregate: func(beacon.Vote) { certificates.Add(1) },
 	}))
-	collector.SetPosition(beacon.Position{}, committee)
+	collector.SetPosition(beacon.Position{}, committee, noSalts)
 	go host.Run(context.Background())      //nolint:errcheck // It ends with the process.
 	go collector.Run(context.Background()) //nolint:errcheck // Likewise.
 
@@ -133,3 +133,5 @@ func vote(key *bls.SecretKey, signers beacon.Bitmap, send func([]byte)) {
 		}
 	}
 }
+
+func noSalts(c *beacon.Committee) []wire.Hash { return make([]wire.Hash, c.Size()) }

@@ -143,6 +143,11 @@ func (c *Committee) Draw(slot Slot) Member {
 	lot := wire.Sum("larchmont/proposer/v1", c.Seed[:], binary.LittleEndian.AppendUint64(nil, uint64(slot)))
 	// The remainder of 128 bits favours no unit of stake by more than 2^-64.
 	unit := bits.Rem64(binary.LittleEndian.Uint64(lot[:]), binary.LittleEndian.Uint64(lot[8:]), uint64(c.Total()))
-	i, _ := slices.BinarySearch(c.stakeThrough, ledger.Amount(unit+1))
-	return c.Members[i]
+	return c.Members[c.Owner(ledger.Amount(unit))]
+}
+
+// Owner returns the place of the member who owns a unit of stake, counting the set's units from zero.
+func (c *Committee) Owner(unit ledger.Amount) int {
+	i, _ := slices.BinarySearch(c.stakeThrough, unit+1)
+	return i
 }

@@ -89,8 +89,8 @@ type client struct {
 
 type nowhere struct{}
 
-func (nowhere) SetPosition(beacon.Position, *beacon.Committee) {}
-func (nowhere) Announce(beacon.Vote)                           {}
+func (nowhere) SetPosition(beacon.Position, *beacon.Committee, func(*beacon.Committee) []wire.Hash) {}
+func (nowhere) Announce(beacon.Vote)                                                                {}
 
 // join starts a node without validators on a store. Its peers are the servers so far.
 func (w *world) join(on *store.Store, trusted *beacon.Committee) *client {

@@ -23,8 +23,6 @@ import (
 )
 
 const (
-	// voteBytesMax is above the encoding of two votes of the largest set.
-	voteBytesMax = 4 << 10
 	// votesPerSlot and votesBurst slow a sender that floods. An honest one sends about ten a slot.
 	votesPerSlot = 100
 	votesBurst   = 200
@@ -85,6 +83,7 @@ type Collector struct {
 // standing is the node's position, and what follows from that position's set.
 type standing struct {
 	round beacon.Round
+	salts []wire.Hash
 	*signer
 }
 
@@ -108,23 +107,26 @@ func New(config Config) (*Collector, error) {
 	c.status.Store(&Status{})
 	c.records = newRecords(c)
 	c.votes = config.Host.Stream(p2p.StreamConfig{
-		Name: "votes/1", MessageBytesMax: voteBytesMax, QueueBytesMax: 32 << 10,
+		Name: "votes/1", MessageBytesMax: route.MessageBytesMax, QueueBytesMax: 4 * route.MessageBytesMax,
 		PerSecond: votesPerSlot * 1000 / float64(config.Slots.SlotMs), Burst: votesBurst,
 		Handle: c.receive,
 	})
 	return c, nil
 }
 
-// SetPosition gives the node's position and the set of its era. Nothing is collected before the first call.
-func (c *Collector) SetPosition(position beacon.Position, committee *beacon.Committee) {
+// SetPosition gives the node's position and the set of its era. Nothing is collected before the first
+// call. For each new set it asks for the salts of the draw of aggregators; see [route.NewRoster].
+func (c *Collector) SetPosition(
+	position beacon.Position, committee *beacon.Committee, salts func(*beacon.Committee) []wire.Hash,
+) {
 	next := &standing{round: position.Round}
 	switch last := c.standing.Load(); {
 	case last == nil:
-		next.signer = newSigner(c.config.Keys).in(committee)
+		next.signer, next.salts = newSigner(c.config.Keys).in(committee), salts(committee)
 	case last.committee.Hash() != committee.Hash():
-		next.signer = last.in(committee)
+		next.signer, next.salts = last.in(committee), salts(committee)
 	default:
-		next.signer = last.signer
+		next.signer, next.salts = last.signer, last.salts
 	}
 	c.standing.Store(next)
 }
@@ -173,11 +175,12 @@ func (c *Collector) Run(ctx context.Context) error {
 	tasks.Go(func() { c.records.maintain(ctx) })
 	tasks.Go(func() { c.records.fetch(ctx) })
 
-	l := &loop{Collector: c, signer: c.standing.Load().signer, held: make(map[route.Peer]func())}
+	first := c.standing.Load()
+	l := &loop{Collector: c, signer: first.signer, held: make(map[route.Peer]func())}
 	l.router = route.New(route.Config{
 		Self: route.Peer(c.config.Host.ID()), Clock: c.config.Slots, Policy: cmp.Or(c.config.Policy, route.DefaultPolicy()),
 		Checker: beacon.NewChecker(c.config.BeaconID), Add: bls.Aggregate, Seed: rand.Uint64(),
-	}, route.NewRoster(l.signer.committee, nil), c.config.Clock.NowMs())
+	}, route.NewRoster(first.committee, first.salts, nil), c.config.Clock.NowMs())
 	l.run(ctx)
 	return nil
 }

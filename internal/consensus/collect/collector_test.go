@@ -77,7 +77,7 @@ func (n *testNetwork) start(keys []*bls.SecretKey, disk vfs.FS) *testNode {
 		n.Fatal(err)
 	}
 	node.SetSignal(testSignal)
-	node.SetPosition(beacon.Position{}, n.committee)
+	node.SetPosition(beacon.Position{}, n.committee, noSalts)
 	stopHost, stopNode := p2ptest.Start(n, host.Run), p2ptest.Start(n, node.Run)
 	node.stop = func() { stopNode(); stopHost() }
 	n.boot = append(n.boot, host)
@@ -121,7 +121,7 @@ func TestExactlyTwoThirdsReachEveryNodeAcrossAChangeOfSet(t *testing.T) {
 	next := n.era(1, slices.Concat(n.secrets[7:], n.secrets[1:5]))
 	second := beacon.Statement{Kind: beacon.Finalize, Position: beacon.Position{Era: 1}, Slot: 2, Block: wire.Hash{2}}
 	for _, node := range nodes {
-		node.SetPosition(second.Position, next)
+		node.SetPosition(second.Position, next, noSalts)
 	}
 	for _, node := range nodes {
 		node.Cast(second)
@@ -266,3 +266,5 @@ func TestADamagedFileYieldsNoRecords(t *testing.T) {
 		t.Errorf("got %v, %v", records, err)
 	}
 }
+
+func noSalts(c *beacon.Committee) []wire.Hash { return make([]wire.Hash, c.Size()) }

@@ -55,7 +55,7 @@ func (l *loop) catchUp() {
 	standing, listing := l.standing.Load(), l.records.listing.Load()
 	if standing.signer != l.signer || listing != l.listing {
 		l.signer, l.listing = standing.signer, listing
-		l.router.SetRoster(route.NewRoster(l.signer.committee, listing.hosts))
+		l.router.SetRoster(route.NewRoster(l.signer.committee, standing.salts, listing.hosts))
 	}
 	l.router.SetRound(standing.round)
 }

@@ -35,7 +35,7 @@ type Outbox interface {
 
 // Collector is told what the network's votes are about. Its methods do not block.
 type Collector interface {
-	SetPosition(position beacon.Position, committee *beacon.Committee)
+	SetPosition(position beacon.Position, committee *beacon.Committee, salts func(*beacon.Committee) []wire.Hash)
 	Announce(certificate beacon.Vote)
 }
 
@@ -256,7 +256,7 @@ func (d *Driver) flush(ctx context.Context) error {
 		}
 	}
 	view := d.publishView()
-	d.world.Collector.SetPosition(view.Position, view.Verifier.Newest())
+	d.world.Collector.SetPosition(view.Position, view.Verifier.Newest(), view.Finalized.State.FirstSeeds)
 	for _, action := range d.actions {
 		if err := d.act(ctx, action); err != nil {
 			return err

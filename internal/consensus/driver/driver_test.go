@@ -31,8 +31,8 @@ var quiet = slog.New(slog.DiscardHandler)
 
 type nowhere struct{}
 
-func (nowhere) SetPosition(beacon.Position, *beacon.Committee) {}
-func (nowhere) Announce(beacon.Vote)                           {}
+func (nowhere) SetPosition(beacon.Position, *beacon.Committee, func(*beacon.Committee) []wire.Hash) {}
+func (nowhere) Announce(beacon.Vote)                                                                {}
 
 func newDriver(t *testing.T, network *consensustest.Network, config driver.Config) *driver.Driver {
 	t.Helper()

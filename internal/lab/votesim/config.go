@@ -12,7 +12,7 @@ import (
 // Design is a way of collecting votes.
 type Design string
 
-// The designs. All fall back to one level when votes go unanswered.
+// The designs. All fall back to the exchange of shares when votes go unanswered.
 const (
 	AsBuilt   Design = "as-built"   // Depth follows from the number of hosts.
 	OneLevel  Design = "one-level"  // Host, roots, gossip.
@@ -31,6 +31,8 @@ const (
 	Lying Conduct = "lying"
 	// Captured is Lying, by an attacker who takes over the chosen and spare aggregators first.
 	Captured Conduct = "captured"
+	// Jammed is Dead, and besides no share reaches any aggregator, as if an attacker flooded each in turn.
+	Jammed Conduct = "jammed"
 )
 
 // Config describes one run.
@@ -64,8 +66,8 @@ func (c Config) check() error {
 		return fmt.Errorf("there must be a host, no more hosts than nodes or validators, and at most %d validators", beacon.MembersMax)
 	case c.Online < 1 || c.Online > c.Validators:
 		return fmt.Errorf("between 1 and %d validators can be online", c.Validators)
-	case c.Rest != Dead && c.Rest != Lying && c.Rest != Captured:
-		return fmt.Errorf("the rest can be %s, %s or %s, not %q", Dead, Lying, Captured, c.Rest)
+	case c.Rest != Dead && c.Rest != Lying && c.Rest != Captured && c.Rest != Jammed:
+		return fmt.Errorf("the rest can be %s, %s, %s or %s, not %q", Dead, Lying, Captured, Jammed, c.Rest)
 	case c.Design != AsBuilt && c.Design != OneLevel && c.Design != TwoLevels && c.Design != Gossiped:
 		return fmt.Errorf("the designs are %s, %s, %s and %s, not %q", AsBuilt, OneLevel, TwoLevels, Gossiped, c.Design)
 	case c.Slots < 1 || c.LinkMin < 0 || c.LinkMax < c.LinkMin:

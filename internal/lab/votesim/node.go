@@ -90,7 +90,8 @@ func (n *node) send(peer route.Peer, message route.Message, receive func(to *nod
 	n.spend(sendPrice)
 	n.cost.messages++
 	n.cost.bytes += size
-	if !to.honest() || n.banned[peer] {
+	jammed := n.world.Rest == Jammed && (message.Purpose == route.ForRoot || message.Purpose == route.ForRelay)
+	if !to.honest() || n.banned[peer] || jammed {
 		return
 	}
 	n.world.at(n.clock+n.world.delay(n, to), to, func() {

@@ -40,6 +40,14 @@ func TestEveryVoteOfExactlyTwoThirdsCounts(t *testing.T) {
 	}
 }
 
+func TestExactlyTwoThirdsFinalizeWithNoAggregatorAtAll(t *testing.T) {
+	for _, design := range []Design{OneLevel, TwoLevels} {
+		if result := run(t, small(design, 60, Jammed)); result.Online != 60 || result.Unfinalized > 0 {
+			t.Errorf("%s: %+v", design, result)
+		}
+	}
+}
+
 func TestOneVoteShortCertifiesNothing(t *testing.T) {
 	if result := run(t, small(OneLevel, 59, Lying)); result.NotarizedMs.Max != 0 || result.Unfinalized == 0 {
 		t.Errorf("%+v", result)

@@ -110,7 +110,7 @@ func (w *world) populate() (err error) {
 	if w.committee, err = beacon.NewCommittee(set); err != nil {
 		return err
 	}
-	roster := route.NewRoster(w.committee, hosts)
+	roster := route.NewRoster(w.committee, make([]wire.Hash, w.Validators), hosts)
 	for i := range w.Nodes {
 		n := &node{world: w, index: i, peer: peerOf(i), links: make(map[route.Peer]duration), banned: make(map[route.Peer]bool)}
 		if i < w.Hosts {
@@ -143,7 +143,9 @@ func (w *world) spoil() {
 	for rank, index := range order {
 		if host := w.nodes[index]; online-host.members.Count() >= w.Online {
 			online -= host.members.Count()
-			host.conduct, host.forges = w.Rest, w.Rest != Dead && rank%2 == 1
+			if host.conduct = Dead; w.Rest == Lying || w.Rest == Captured {
+				host.conduct, host.forges = w.Rest, rank%2 == 1
+			}
 		}
 	}
 }

@@ -16,17 +16,12 @@ const (
 	// overlapSlots is how long both terms' aggregators are used either side of the change, for clocks differ.
 	overlapSlots = 2
 
-	// Width counts a sender's steps away from the cheapest routing:
-	// 1 doubles its aggregators, 2 goes round the relays, 3 adds the reserves.
-	widthDirect = 2
-	widthMax    = 3
-	// directAfterSlots makes going round the relays a last resort. It costs each root some 300 MB
-	// and a third of a core, and is of no use in the usual stall, in which no quorum is online.
-	directAfterSlots = 12
-	// The reserves are the hosts ranked next after the roots. They serve in shifts, so that
-	// silencing any fixed few cannot stop finality, and yet a sender holds few connections.
-	reserveShifts = 8
-	shiftSlots    = 16
+	// Width counts a sender's steps away from the cheapest routing: 1 doubles its aggregators, and
+	// widthMax adds the reserves, and the exchange for the votes that those leave unanswered too.
+	widthMax = 2
+	// The reserves are the hosts ranked after the usual aggregators. They serve in shifts of shiftSlots,
+	// so that silencing any fixed few only delays finality, and yet a sender holds few connections.
+	shiftSlots = 16
 	// calmSlots is how long all must go well before the width falls by one.
 	calmSlots = 32
 
@@ -88,15 +83,15 @@ func (r *Router) Wanted() []Peer {
 		wanted = r.allHosts()
 	default:
 		for _, rank := range r.terms(dialAheadSlots) {
-			relays := head(rank.relays, r.widened(r.Policy.Relays)+r.Policy.Relays)
+			relays := r.candidates(rank.relays, r.Policy.Relays)
 			if r.twoLevels() {
 				wanted = append(wanted, relays...)
 			}
 			if !r.twoLevels() || r.relaying() || slices.Contains(relays, r.Self) {
-				wanted = append(wanted, head(rank.roots, r.widened(r.Policy.Roots)+r.Policy.Roots)...)
+				wanted = append(wanted, r.candidates(rank.roots, r.Policy.Roots)...)
 			}
-			wanted = slices.Concat(wanted, r.reserves(rank, r.slot()), r.reserves(rank, r.slot()+shiftSlots/4))
 		}
+		wanted = append(wanted, r.partners...)
 	}
 	return slices.DeleteFunc(distinct(wanted), func(p Peer) bool { return p == r.Self })
 }
@@ -129,19 +124,28 @@ func (r *Router) everyoneAggregates() bool {
 }
 
 func (r *Router) twoLevels() bool {
-	return r.width < widthDirect && r.roster.expectedHosts() > r.Policy.OneLevelHostsMax
+	return r.roster.expectedHosts() > r.Policy.OneLevelHostsMax
 }
 
 func (r *Router) widened(aggregators int) int { return aggregators << min(r.width, 1) }
 
-// reserves returns the shift that serves in a slot, if we have widened that far.
-func (r *Router) reserves(rank ranking, slot beacon.Slot) []Peer {
-	size := 2 * r.Policy.Roots
-	if r.width < widthMax || len(rank.roots) <= size {
+// candidates returns those of a ranking that we may soon send to, if we usually send to that many.
+func (r *Router) candidates(ranked []Peer, usual int) []Peer {
+	return slices.Concat(
+		head(ranked, r.widened(usual)+usual),
+		r.reserves(ranked, usual, r.slot()),
+		r.reserves(ranked, usual, r.slot()+shiftSlots/4),
+	)
+}
+
+// reserves returns the shift of a ranking that serves in a slot, if we have widened that far.
+func (r *Router) reserves(ranked []Peer, usual int, slot beacon.Slot) []Peer {
+	size := 2 * usual
+	if r.width < widthMax || len(ranked) <= size {
 		return nil
 	}
-	shifts := min(reserveShifts, (len(rank.roots)-1)/size)
-	return head(rank.roots[size*(1+int(slot/shiftSlots%beacon.Slot(shifts))):], size)
+	shifts := beacon.Slot((len(ranked) - 1) / size)
+	return head(ranked[size*(1+int(slot/shiftSlots%shifts)):], size)
 }
 
 func (r *Router) allHosts() []Peer {
@@ -183,7 +187,7 @@ func (r *Router) aggregators(purpose Purpose) (chosen []Peer) {
 		}
 		count := r.widened(usual)
 		chosen = append(chosen, head(r.reachable(head(candidates, count+usual)), count)...)
-		chosen = append(chosen, r.reachable(r.reserves(rank, r.slot()))...)
+		chosen = append(chosen, r.reachable(r.reserves(candidates, usual, r.slot()))...)
 	}
 	return distinct(chosen)
 }
@@ -240,7 +244,7 @@ func (r *Router) maybeWiden() {
 		cast := own.vote.Statement
 		return cast.Kind != beacon.Finalize && !r.timely(cast) || cast.Kind == beacon.Notarize && cast.Position.Round < r.round
 	})
-	patienceMs := r.Clock.SlotMs * 3 / 2
+	patienceMs := r.patienceMs()
 	if len(r.pending) == 0 || r.since(r.pending[0].castMs) < patienceMs {
 		if r.width > 0 && r.since(max(r.retriedMs, r.narrowedMs)) >= calmSlots*r.Clock.SlotMs {
 			r.width, r.narrowedMs = r.width-1, r.nowMs
@@ -252,13 +256,7 @@ func (r *Router) maybeWiden() {
 	}
 	r.retriedMs = r.nowMs
 	trialMs := 2 * patienceMs // A step is given time to make its links before it is judged.
-	if r.width == widthDirect-1 && r.twoLevels() {
-		trialMs = directAfterSlots * r.Clock.SlotMs
-	}
 	if r.width < widthMax && r.since(r.widenedMs) >= trialMs {
-		if r.width == widthDirect-1 && !r.twoLevels() {
-			r.width++ // There are no relays to go round.
-		}
 		r.width, r.widenedMs = r.width+1, r.nowMs
 	}
 	for _, own := range r.pending {
@@ -268,6 +266,9 @@ func (r *Router) maybeWiden() {
 	}
 	r.sendPending()
 }
+
+// patienceMs is how long a vote may go unanswered before more is tried.
+func (r *Router) patienceMs() uint64 { return r.Clock.SlotMs * 3 / 2 }
 
 // since measures either way, so that a clock set back does not stop the timers.
 func (r *Router) since(timeMs uint64) uint64 { return max(r.nowMs, timeMs) - min(r.nowMs, timeMs) }

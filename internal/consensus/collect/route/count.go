@@ -42,6 +42,7 @@ type account struct {
 	slot    beacon.Slot
 	opened  [beacon.Here + 1]int // In that slot, by kind.
 	checked int                  // In that slot.
+	offers  int                  // Answered in that slot.
 }
 
 func newCounting(committee *beacon.Committee) counting {
@@ -93,15 +94,24 @@ func (r *Router) receivePiece(from Peer, purpose Purpose, vote *beacon.Vote) err
 		return err
 	}
 	if t == nil {
-		t = &tally{tallyKey: key, openedMs: r.nowMs, bySource: make(map[source]*piece), claimed: beacon.NewBitmap(r.committee().Size())}
-		r.tallies, r.byKey[key] = append(r.tallies, t), t
+		t = r.openTally(key)
 	}
 	t.put(r.committee(), p)
+	t.changedMs = r.nowMs
 	r.charge(from, t)
 	r.aggregatingUntil = r.slot() + dutySlots
 	r.advance(t)
 	r.lookForOffence(t, p)
 	return nil
+}
+
+func (r *Router) openTally(key tallyKey) *tally {
+	t := &tally{
+		tallyKey: key, openedMs: r.nowMs,
+		bySource: make(map[source]*piece), claimed: beacon.NewBitmap(r.committee().Size()),
+	}
+	r.tallies, r.byKey[key] = append(r.tallies, t), t
+	return t
 }
 
 // admit applies the sender's limits. The tally is nil if the piece would open one.
@@ -160,7 +170,7 @@ func (r *Router) charge(peer Peer, t *tally) {
 func (r *Router) prune() {
 	before := len(r.tallies)
 	r.tallies = slices.DeleteFunc(r.tallies, func(t *tally) bool {
-		if len(t.pieces) > 0 && r.timely(t.statement) {
+		if len(t.pieces) > 0 && r.timely(t.statement) && (t.purpose != Shares || r.awaited(t.statement) != nil) {
 			return false
 		}
 		delete(r.byKey, t.tallyKey)
@@ -183,14 +193,43 @@ func (r *Router) advance(t *tally) {
 		r.scheduleRelay(t)
 		return
 	}
-	known := r.results[t.statement].weight
-	needed := r.committee().Quorum()
-	if t.statement.Kind == beacon.Here && known == light {
-		needed = r.blockingStake()
-	}
-	if known < quorum {
+	if needed, open := r.stakeNeeded(t.statement); open {
 		if sum := r.sum(t, needed); sum != nil {
 			r.acceptResult(r.Self, sum.vote)
+		}
+	}
+}
+
+// stakeNeeded returns the stake at which a sum of a statement's votes would be news, if any would.
+func (r *Router) stakeNeeded(s beacon.Statement) (needed ledger.Amount, open bool) {
+	known := r.results[s].weight
+	if s.Kind == beacon.Here && known == light {
+		return r.blockingStake(), true
+	}
+	return r.committee().Quorum(), known < quorum
+}
+
+// unblock deals with tallies whose pieces name enough stake, but overlap so that too few can be added.
+//
+// Signatures are checked only when a sum is large enough to matter. So a forged piece that names one
+// key of each of many hosts would displace all their shares, keep the sum too small, and never be found
+// out. Honest relays' sums overlap too, but only until the next one comes a moment later, and so the
+// pieces that could displace another are checked on a tick and not as they arrive.
+func (r *Router) unblock() {
+	for _, t := range slices.Clone(r.tallies) {
+		needed, open := r.stakeNeeded(t.statement)
+		if t.purpose == ForRelay {
+			needed = r.groupStake()/3 + 1 // Less than that is not passed on.
+		}
+		if !open || t.claimedStake < needed || r.since(t.changedMs) < r.Clock.SlotMs/8 && r.since(t.openedMs) < r.Clock.SlotMs/2 {
+			continue
+		}
+		before := len(t.pieces)
+		for _, p := range t.displacers() {
+			r.genuine(t, p)
+		}
+		if len(t.pieces) < before {
+			r.advance(t)
 		}
 	}
 }

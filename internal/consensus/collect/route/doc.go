@@ -11,12 +11,15 @@
 //
 // Nodes need not agree on who aggregates. Senders pick by a public ranking, and
 // any node adds up whatever it is sent. When its votes go unanswered a sender
-// doubles its aggregators, then goes round the relays, then tries reserves in turn.
+// doubles its aggregators, then tries reserves in turn, and as a last resort exchanges
+// shares with other hosts directly (exchange.go).
 //
 // The package promises that:
 //   - everything in [Output.Aggregates] and [Output.Evidence] has been verified;
 //   - an aggregator that is sent the shares of a quorum makes the certificate,
 //     whatever else it is sent, and bans whoever sent a bad signature;
+//   - if honest hosts with a quorum can reach each other, they make the certificate even if
+//     every aggregator is hostile;
 //   - a node that aggregates nothing checks one signature a certificate;
 //   - memory is bounded by the number of hosts and peers;
 //   - the same events give the same output.

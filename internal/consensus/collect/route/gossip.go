@@ -2,7 +2,6 @@ package route
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -46,7 +45,7 @@ type gossiping struct {
 	announcedIn beacon.Slot
 	nextCensus  beacon.Slot
 	onlineUntil []beacon.Slot // By member.
-	convicted   beacon.Bitmap
+	offenders   offenders
 }
 
 // carryOver begins an era, remembering only who was online.
@@ -54,7 +53,7 @@ func (g *gossiping) carryOver(previous *Roster, committee *beacon.Committee) gos
 	next := gossiping{
 		results:     make(map[beacon.Statement]result),
 		onlineUntil: make([]beacon.Slot, committee.Size()),
-		convicted:   beacon.NewBitmap(committee.Size()),
+		offenders:   offenders{committee: committee, known: beacon.NewBitmap(committee.Size())},
 	}
 	for i, until := range g.onlineUntil {
 		if index, stays := committee.Index(previous.committee.Members[i].Key); stays {
@@ -255,60 +254,4 @@ func (r *Router) acceptCensus(from Peer, vote beacon.Vote) {
 	r.nextCensus = (vote.Statement.Slot/censusSlots + 1) * censusSlots
 	r.noteOnline(&vote)
 	r.gossip(from, r.Policy.Fanout/2, single(Census, vote))
-}
-
-// lookForOffence compares a new piece with the votes that would conflict with it.
-func (r *Router) lookForOffence(t *tally, p *piece) {
-	for _, rival := range r.tallies {
-		if !rival.statement.Conflicts(t.statement) || !rival.claimed.Overlaps(p.vote.Signers) {
-			continue
-		}
-		for _, other := range slices.Clone(rival.pieces) {
-			if r.convictsAnew(&p.vote, &other.vote) && r.genuine(t, p) && r.genuine(rival, other) {
-				r.acceptOffence(r.Self, beacon.Evidence{Votes: []beacon.Vote{other.vote, p.vote}})
-			}
-		}
-	}
-}
-
-// genuine checks one piece alone, and expels it if it is bad.
-func (r *Router) genuine(t *tally, p *piece) bool {
-	if t.bySource[p.source] != p {
-		return false // Expelled already.
-	}
-	_, valid := r.addAndVerify([]*piece{p})
-	if !valid {
-		r.expel(t, []*piece{p})
-	}
-	return valid
-}
-
-func (r *Router) convictsAnew(a, b *beacon.Vote) bool {
-	for i := range a.Signers.All() {
-		if b.Signers.Has(i) && !r.convicted.Has(i) {
-			return true
-		}
-	}
-	return false
-}
-
-func (r *Router) receiveOffence(from Peer, evidence beacon.Evidence) error {
-	if !r.convictsAnew(&evidence.Votes[0], &evidence.Votes[1]) {
-		return nil
-	}
-	if err := r.Checker.Evidence(r.committee(), nil, &evidence); err != nil {
-		return err
-	}
-	r.acceptOffence(from, evidence)
-	return nil
-}
-
-func (r *Router) acceptOffence(from Peer, evidence beacon.Evidence) {
-	for i := range evidence.Votes[0].Signers.All() {
-		if evidence.Votes[1].Signers.Has(i) {
-			r.convicted.Add(i)
-		}
-	}
-	r.out.Evidence = append(r.out.Evidence, evidence)
-	r.gossip(from, r.Policy.Fanout, Message{Purpose: Offence, Votes: evidence.Votes})
 }

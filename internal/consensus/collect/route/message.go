@@ -26,12 +26,19 @@ const (
 	Offence
 	// Listen asks a host for its shares.
 	Listen
+	// Offer opens an exchange. Its one vote has no signature, and names the shares that the sender holds.
+	Offer
+	// Ask is like an Offer, but answers one that named shares which the sender lacks.
+	Ask
+	// Shares are hosts' shares of one statement, in answer to an Offer or an Ask.
+	Shares
 )
 
-// Message is what routers send each other. An [Offence] has two votes, a [Listen] none, and any other has one.
+// Message is what routers send each other. [Shares] has up to 64 votes, an [Offence] two, a [Listen]
+// none, and any other has one.
 type Message struct {
 	Purpose Purpose
-	Votes   []beacon.Vote `ssz-max:"2"`
+	Votes   []beacon.Vote `ssz-max:"64"`
 }
 
 func single(purpose Purpose, vote beacon.Vote) Message {
@@ -45,8 +52,10 @@ func (m *Message) checkShape() error {
 		votes = 2
 	case Listen:
 		votes = 0
+	case Shares:
+		votes = max(len(m.Votes), 1)
 	}
-	if m.Purpose < ForRoot || m.Purpose > Listen || len(m.Votes) != votes {
+	if m.Purpose < ForRoot || m.Purpose > Shares || len(m.Votes) != votes {
 		return fmt.Errorf("no vote message has purpose %d and %d votes", m.Purpose, len(m.Votes))
 	}
 	return nil

@@ -25,6 +25,8 @@ type Host struct {
 // Roster says which peer hosts which members of one era's set. It is immutable.
 type Roster struct {
 	committee  *beacon.Committee
+	salts      []wire.Hash // By member; see [Roster.race].
+	byMember   []*host     // Nil where no host is known.
 	hosts      []*host
 	byPeer     map[Peer]*host
 	groups     [groupCount]beacon.Bitmap // The members of each group's hosts.
@@ -38,9 +40,13 @@ type host struct {
 	group   int
 }
 
-// NewRoster passes over keys that are not in the set. No peer or key may be given twice.
-func NewRoster(committee *beacon.Committee, hosts []Host) *Roster {
-	r := &Roster{committee: committee, byPeer: make(map[Peer]*host, len(hosts))}
+// NewRoster passes over keys that are not in the set. No peer or key may be given twice. Each member
+// has a salt, which must have been drawn after its key was chosen.
+func NewRoster(committee *beacon.Committee, salts []wire.Hash, hosts []Host) *Roster {
+	r := &Roster{
+		committee: committee, salts: salts,
+		byMember: make([]*host, committee.Size()), byPeer: make(map[Peer]*host, len(hosts)),
+	}
 	for _, given := range hosts {
 		members := committee.Pick(given.Keys)
 		if members.Count() == 0 {
@@ -51,8 +57,22 @@ func NewRoster(committee *beacon.Committee, hosts []Host) *Roster {
 		r.groups[h.group] = r.groups[h.group].Union(members)
 		r.groupStake[h.group] += committee.Stake(members)
 		r.located += members.Count()
+		for i := range members.All() {
+			r.byMember[i] = h
+		}
 	}
 	return r
+}
+
+// hostOf returns the host that all these signers belong to, or nil.
+func (r *Roster) hostOf(signers beacon.Bitmap) *host {
+	for i := range signers.All() {
+		if h := r.byMember[i]; h != nil && h.members.Covers(signers) {
+			return h
+		}
+		break
+	}
+	return nil
 }
 
 // straddles reports whether signers are of more than one group, as no honest share or relay's sum is.
@@ -81,9 +101,9 @@ func (r *Roster) rank(beaconID beacon.ID, term uint64, group int) ranking {
 	}
 }
 
-// race is weighted rendezvous hashing. Each validator draws a finishing time from
-// its key and the term alone, so a host leads with chances in proportion to its
-// stake, and the coming or going of one host leaves the others' order as it was.
+// race is weighted rendezvous hashing. Each validator draws a finishing time for the term, so a host
+// leads with chances in proportion to its stake, and the coming or going of one host leaves the
+// others' order as it was. Without the salt, a depositor could try keys until it had one that wins.
 func (r *Roster) race(domain string, beaconID beacon.ID, term uint64, hosts []*host) []Peer {
 	type runner struct {
 		peer Peer
@@ -95,7 +115,7 @@ func (r *Roster) race(domain string, beaconID beacon.ID, term uint64, hosts []*h
 		runners[i] = runner{peer: h.peer, time: math.Inf(1)}
 		for index := range h.members.All() {
 			member := &r.committee.Members[index]
-			lot := wire.Sum(domain, beaconID[:], termBytes, member.Key[:])
+			lot := wire.Sum(domain, beaconID[:], termBytes, member.Key[:], r.salts[index][:])
 			uniform := float64(binary.LittleEndian.Uint64(lot[:])>>11+1) / (1 << 53)
 			runners[i].time = min(runners[i].time, -math.Log(uniform)/float64(member.Stake))
 		}

@@ -53,8 +53,9 @@ type Router struct {
 	nowMs  uint64
 	out    Output
 
-	roster *Roster
-	round  beacon.Round // Our position in the roster's era.
+	roster  *Roster
+	lastEra *endedEra    // Nil until the router has seen an era end.
+	round   beacon.Round // Our position in the roster's era.
 
 	neighbours []Peer        // In no meaningful order.
 	connected  map[Peer]bool // Neighbours, aggregators and ourselves.
@@ -66,6 +67,7 @@ type Router struct {
 	counting
 	gossiping
 	listening
+	exchanging
 }
 
 // New returns a router at round 0 of the roster's era, with no peers.
@@ -91,6 +93,8 @@ func (r *Router) Tick() {
 	r.takeCensus()
 	r.maybeWiden()
 	r.keepListening()
+	r.unblock()
+	r.exchange()
 }
 
 // Take returns the output of the events since the last call.
@@ -106,6 +110,7 @@ func (r *Router) SetRoster(roster *Roster) {
 	r.roster, r.rankings = roster, nil
 	if previous == nil || previous.committee.Hash() != roster.committee.Hash() {
 		r.round, r.pending = 0, nil
+		r.lastEra = r.endEra(previous)
 		r.counting = newCounting(roster.committee)
 		r.gossiping = r.carryOver(previous, roster.committee)
 	}
@@ -149,9 +154,8 @@ func (r *Router) receive(from Peer, message Message) error {
 		return nil
 	}
 	vote := &message.Votes[0]
-	// Another era's votes cannot be judged: one of us is behind, and catching up will mend that.
 	if vote.Statement.Position.Era != r.committee().Era {
-		return nil
+		return r.receiveOfLastEra(from, message)
 	}
 	if err := vote.Check(r.committee()); err != nil {
 		return err
@@ -162,19 +166,24 @@ func (r *Router) receive(from Peer, message Message) error {
 	case Census:
 		return r.receiveCensus(from, vote)
 	case Offence:
-		return r.receiveOffence(from, beacon.Evidence{Votes: message.Votes})
+		return r.receiveOffence(from, &r.offenders, beacon.Evidence{Votes: message.Votes})
+	case Offer, Ask:
+		r.receiveOffer(from, message.Purpose, vote)
+		return nil
+	case Shares:
+		return r.receiveShares(from, message.Votes)
 	default:
 		return r.receivePiece(from, message.Purpose, vote)
 	}
 }
 
-// floods counts a message against its sender. Evidence and a host's pieces are
+// floods counts a message against its sender. Evidence, and a host's pieces and exchanges, are
 // exempt, since attackers can make an honest node pass on many of those.
 func (r *Router) floods(from Peer, purpose Purpose) bool {
 	if window := r.slot() / floodSlots; r.heard == nil || window != r.heardWindow {
 		r.heard, r.heardWindow = make(map[Peer]int), window
 	}
-	if from == r.Self || purpose == Offence || purpose == ForRoot && r.roster.byPeer[from] != nil {
+	if from == r.Self || purpose == Offence || (purpose == ForRoot || purpose >= Offer) && r.roster.byPeer[from] != nil {
 		return false
 	}
 	r.heard[from]++

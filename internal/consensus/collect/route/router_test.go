@@ -38,7 +38,7 @@ func newBench(t testing.TB, validators int, policy Policy) *bench {
 		t.Fatal(err)
 	}
 	config := Config{Self: peer(0), Clock: beacon.Clock{SlotMs: testSlotMs}, Policy: policy, Checker: beacon.Checker{Scheme: b}, Add: bls.Aggregate}
-	b.Router = New(config, NewRoster(committee, hosts), 100*testSlotMs)
+	b.Router = New(config, NewRoster(committee, make([]wire.Hash, validators), hosts), 100*testSlotMs)
 	b.SetPeers([]Peer{"neighbour"}, nil)
 	return b
 }
@@ -264,7 +264,7 @@ func TestKeysThatCancelNeitherHangARelayNorSpoilItsGroup(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	b.SetRoster(NewRoster(committee, []Host{{Peer: b.Self, Keys: []bls.PublicKey{set.Members[0].Key, set.Members[1].Key, set.Members[2].Key}}}))
+	b.SetRoster(NewRoster(committee, b.roster.salts, []Host{{Peer: b.Self, Keys: []bls.PublicKey{set.Members[0].Key, set.Members[1].Key, set.Members[2].Key}}}))
 	for _, i := range []int{1, 2, 0} {
 		b.Receive(peer(i), single(ForRelay, b.sign(notarize, i)))
 		if i != 1 {
@@ -308,12 +308,16 @@ func TestSilencingTheLeadingHostsDoesNotSilenceASender(t *testing.T) {
 	b := newBench(t, 60, policy)
 	silenced := append(slices.Clone(head(b.terms(0)[0].roots, 40)), b.Self)
 	b.Cast(b.sign(finalize, 0))
-	for range reserveShifts * shiftSlots {
+	for range 8 * shiftSlots {
 		b.pass(testSlotMs)
 		b.SetPeers(nil, slices.DeleteFunc(b.Wanted(), func(p Peer) bool { return slices.Contains(silenced, p) }))
 	}
-	if to := receivers(b.Take(), ForRoot); len(to) < 19 {
+	out := b.Take()
+	if to := receivers(out, ForRoot); len(to) < 19 {
 		t.Errorf("the vote reached only %v", to)
+	}
+	if to := receivers(out, Offer); len(to) < partnersMax {
+		t.Errorf("the vote was offered only to %v", to)
 	}
 }
 

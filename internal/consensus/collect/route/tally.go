@@ -27,16 +27,16 @@ type source struct {
 
 type tallyKey struct {
 	statement beacon.Statement
-	purpose   Purpose // ForRoot or ForRelay.
+	purpose   Purpose // ForRoot, ForRelay or Shares.
 }
 
 // tally holds what an aggregator has been sent for one statement. No piece
 // displaces another peer's, so a forgery cannot keep out the real thing.
 type tally struct {
 	tallyKey
-	openedMs uint64
-	pieces   []*piece
-	bySource map[source]*piece
+	openedMs, changedMs uint64
+	pieces              []*piece
+	bySource            map[source]*piece
 
 	// claimed is the union of the pieces' signers. Nothing is verified until its stake could matter.
 	claimed      beacon.Bitmap
@@ -75,8 +75,9 @@ func (t *tally) remove(committee *beacon.Committee, p *piece) {
 // its whole share, so a valid aggregate holds all of that share or none of it:
 // whatever is picked first, every honest share that is here ends up counted.
 //
-// Relays' sums have no such luck: one piece that straddles the groups overlaps them all. So the
-// pieces are also packed without those, and then each displaces at most one sum, and a smaller one.
+// A relay's sum is different, since another valid aggregate can hold a part of it. One piece with a
+// signer from every group would overlap all the sums. So the pieces are also packed without those that
+// straddle groups, and then each displaces at most one sum, and a smaller one.
 func (t *tally) pack() (picked []*piece, stake ledger.Amount) {
 	picked, stake = t.packFrom(slices.Clone(t.pieces))
 	if straddles := func(p *piece) bool { return p.straddles }; slices.ContainsFunc(picked, straddles) {
@@ -88,7 +89,7 @@ func (t *tally) pack() (picked []*piece, stake ledger.Amount) {
 }
 
 func (t *tally) packFrom(candidates []*piece) (picked []*piece, stake ledger.Amount) {
-	slices.SortStableFunc(candidates, func(a, b *piece) int { return cmp.Compare(b.stake, a.stake) })
+	slices.SortStableFunc(candidates, largestFirst)
 	if t.relayed != nil {
 		candidates = slices.Insert(candidates, 0, t.relayed) // Saves adding its shares again.
 	}
@@ -100,6 +101,20 @@ func (t *tally) packFrom(candidates []*piece) (picked []*piece, stake ledger.Amo
 		}
 	}
 	return picked, stake
+}
+
+func largestFirst(a, b *piece) int { return cmp.Compare(b.stake, a.stake) }
+
+// displacers returns the unchecked pieces that overlap one which [tally.pack] would come to later.
+func (t *tally) displacers() (found []*piece) {
+	later := make(beacon.Bitmap, len(t.claimed))
+	for _, p := range slices.Backward(slices.SortedStableFunc(slices.Values(t.pieces), largestFirst)) {
+		if !p.verified && later.Overlaps(p.vote.Signers) {
+			found = append(found, p)
+		}
+		merge(later, p.vote.Signers)
+	}
+	return found
 }
 
 // merge is [beacon.Bitmap.Union] in place, for bitmaps of one set.
