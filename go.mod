@@ -157,6 +157,3 @@ require (
 	google.golang.org/protobuf v1.36.12 // indirect
 	lukechampine.com/blake3 v1.5.1 // indirect
 )
-
-// The published binding needs ADX instructions; see third_party/README.md.
-replace github.com/supranational/blst => ./third_party/blst

@@ -2,10 +2,10 @@
 FROM golang:1.26-bookworm AS build
 WORKDIR /src
 COPY go.mod go.sum ./
-COPY third_party third_party
 RUN go mod download
 COPY . .
-RUN go build -trimpath -o /larchmont ./cmd/larchmont
+# The flag lets the BLS library run on any x86-64 processor, and still use ADX where there is one.
+RUN CGO_CFLAGS="-O2 -D__BLST_PORTABLE__" go build -trimpath -o /larchmont ./cmd/larchmont
 
 FROM debian:bookworm-slim
 RUN useradd --system --create-home --home-dir /var/lib/larchmont larchmont

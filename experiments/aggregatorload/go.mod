@@ -138,7 +138,4 @@ require (
 	lukechampine.com/blake3 v1.5.1 // indirect
 )
 
-replace (
-	github.com/larchmont-pay/larchmont => ../..
-	github.com/supranational/blst => ../../third_party/blst
-)
+replace github.com/larchmont-pay/larchmont => ../..

@@ -9,7 +9,4 @@ require (
 	github.com/klauspost/compress v1.20.3 // indirect
 )
 
-replace (
-	github.com/larchmont-pay/larchmont => ../..
-	github.com/supranational/blst => ../../third_party/blst
-)
+replace github.com/larchmont-pay/larchmont => ../..
