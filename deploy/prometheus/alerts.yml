@@ -14,6 +14,13 @@ groups:
         annotations:
           summary: "The node has stopped serving: the network finalized what it holds invalid."
           remedy: "Compare the network file with other operators. See the runbook."
+      - alert: LarchmontPlanMissed
+        expr: larchmont_plan_missed == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Peers say that the network has switched to stake under another network file."
+          remedy: "Compare yours with the publisher's, and run `larchmont network install` with the current one."
       - alert: LarchmontConsensusDown
         expr: larchmont_upgraded == 1 and larchmont_consensus_up == 0
         for: 1m

@@ -19,7 +19,7 @@ import (
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/e2e/harness"
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
-	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
@@ -74,7 +74,7 @@ func newCluster(t *testing.T, rules network.Rules, validators ...int) *cluster {
 		c.giveKeys(n, n.keys)
 	}
 	genesis := &network.Beacon{Rules: rules}
-	genesis.Validators, genesis.Refunds = registry.Derive(c.file, rules, c.file.Genesis.Deposits)
+	genesis.Validators, genesis.Refunds = handoff.Derive(c.file, rules, c.file.Genesis.Deposits)
 	genesis.TimeMs = uint64(time.Now().UnixMilli())
 	c.slots = beacon.Clock{GenesisMs: genesis.TimeMs, SlotMs: rules.SlotMs}
 	c.file.Handoff = &network.Handoff{Beacon: genesis}

@@ -73,8 +73,8 @@ func (w *network) requireChangesRefused(n *node) {
 	path := home.Home(n.home).NetworkFile()
 	w.must(os.Rename(path, w.path("settled.json")))
 	w.must(os.Link(w.path("beacon.json"), path))
-	w.await("both parts refuse a file that was put there by hand", func() bool {
-		return strings.Count(w.read(n.log()), "can no longer change") == 2
+	w.await("the engine refuses a file that was put there by hand", func() bool {
+		return strings.Count(w.read(n.log()), "can no longer change") == 1
 	})
 	if failed := failedChecks(w.readiness(n)); !slices.Contains(failed, "network file") {
 		w.Errorf("with a refused file in its home, the node fails only %q", failed)

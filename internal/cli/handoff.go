@@ -163,6 +163,9 @@ func describeReadiness(r operator.Readiness) string {
 	}
 	fmt.Fprintf(&text, "Stake: %.0f%% online, %.0f%% with these settings. On the old rules: %.0f%% of peers, %.0f%% of recent mined blocks.\n",
 		100*r.StakeOnline, 100*r.StakeSignalled, 100*r.PeersOnOldRules, 100*r.BlocksOnOldRules)
+	if r.Warning != "" {
+		fmt.Fprintf(&text, "WARNING: %s.\n", r.Warning)
+	}
 	for _, peer := range r.DifferingPeers {
 		fmt.Fprintf(&text, "Peer %s has other handoff settings (%s).\n", peer.ID, peer.Digest.Short())
 	}

@@ -116,7 +116,7 @@ func installCommand() *cobra.Command {
 		}
 		digest, text := file.Handoff.Digest(), "The node has taken settings %s (%s)."
 		if !taken {
-			text = "The node is not running, and will start with settings %s (%s)."
+			text = "The node is not running, so it has not taken settings %s (%s) yet. It will check them when it starts."
 		}
 		return show(cmd, map[string]any{"handoff_digest": digest, "taken": taken}, text, digest.Short(), handoff.RuleOf(file.Handoff))
 	}

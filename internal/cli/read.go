@@ -60,7 +60,8 @@ func statusCommand() *cobra.Command {
 			rest.Status
 			Sync      rest.SyncProgress `json:"sync"`
 			Consensus *rest.Consensus   `json:"consensus"`
-		}{status, detail.Sync, detail.Consensus}
+			Warning   string            `json:"warning,omitempty"`
+		}{status, detail.Sync, detail.Consensus, detail.Warning}
 		if err := show(cmd, answer, "%s", describeStatus(status, detail)); err != nil || !status.Syncing {
 			return err
 		}
@@ -75,6 +76,9 @@ func describeStatus(status rest.Status, detail rest.Handoff) string {
 		lines = append(lines, fmt.Sprintf("%-10s %s", name, fmt.Sprintf(format, args...)))
 	}
 	line("chain", "%s, on the %s rules", status.ChainID.Short(), status.Rules)
+	if detail.Warning != "" {
+		line("WARNING", "%s", detail.Warning)
+	}
 	line("phase", "%s", status.Phase)
 	if sync := detail.Sync; status.Syncing {
 		line("syncing", "%s; at height %d", sync.Reason, sync.Height)

@@ -2,18 +2,15 @@ package consensus_test
 
 import (
 	"context"
-	"errors"
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus"
 	"github.com/larchmont-pay/larchmont/internal/consensus/consensustest"
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
-	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
@@ -202,16 +199,29 @@ func TestPeersThatSendGarbageOrForgeriesAreDroppedAndFinalityGoesOn(t *testing.T
 	c.awaitSettling(n)
 }
 
-func TestABeaconGenesisThatDoesNotFollowFromTheDepositsStopsTheProcess(t *testing.T) {
+func TestTheSettingsAreTheEnginesWhateverTheFileSays(t *testing.T) {
 	c := newCluster(t, 1)
 	n := c.nodes[0]
-	n.Change(func(s *engineState) { s.Requests = []ledger.StakeRequest{{Amount: 1}} })
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	n.config.FS = n.disk
-	if err := consensus.Run(ctx, n.config); !errors.Is(err, registry.ErrWrongGenesis) {
-		t.Fatalf("got %v", err)
+	for _, refused := range []*network.Handoff{nil, {Beacon: c.file.Beacon(), Threshold: 2 * consensustest.Threshold}} {
+		c.must(home.WriteNetwork(n.config.Home.NetworkFile(), &network.File{Genesis: c.file.Genesis, Handoff: refused}))
+		c.start(n)
+		c.awaitSettling(n)
+		c.cutPower(n)
 	}
+}
+
+func TestANodeThatFinalizedPayloadsStillFollowsItsEngineToOtherSettingsAndBack(t *testing.T) {
+	c := newCluster(t, 1)
+	n := c.nodes[0]
+	c.start(n)
+	c.awaitSettling(n)
+	c.cutPower(n)
+	c.configure(c.withThreshold(2*consensustest.Threshold), n)
+	c.start(n)
+	c.await("it runs", func(s engineState) bool { return s.Report.TotalStake > 0 }, n)
+	c.configure(*c.file.Handoff, n)
+	c.awaitSettling(n)
+	c.awaitSettling(n)
 }
 
 func TestASecondProcessCannotStartOnTheSameHome(t *testing.T) {

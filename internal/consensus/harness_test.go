@@ -92,6 +92,7 @@ func (c *cluster) configure(settings network.Handoff, nodes ...*node) {
 	for _, n := range nodes {
 		c.must(home.WriteNetwork(n.config.Home.NetworkFile(), &file))
 		n.Change(func(s *engineState) {
+			s.Handoff = &settings
 			s.Settings = engineapi.Configuration{ChainID: file.ChainID(), Threshold: rule.Threshold, TerminalHash: rule.Pinned, HandoffDigest: settings.Digest()}
 		})
 	}

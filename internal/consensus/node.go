@@ -3,10 +3,7 @@ package consensus
 import (
 	"context"
 	"errors"
-	"fmt"
 	"path/filepath"
-	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -41,7 +38,7 @@ const (
 type node struct {
 	*process
 
-	// file is the network file in force. While the node runs, only followNetworkFile may touch it.
+	// file is the network file in force. While the node runs, only followEngine may touch it.
 	file     *network.File
 	beaconID beacon.ID
 	metrics  *prometheus.Registry
@@ -58,8 +55,6 @@ type node struct {
 	collector *collect.Collector
 	syncer    *catchup.Syncer
 	gossip    *peers.Gossip
-
-	genesisChecked atomic.Bool
 }
 
 func (p *process) newNode(file *network.File, keys []*bls.SecretKey) *node {
@@ -107,10 +102,9 @@ func (n *node) run(ctx context.Context) (err error) {
 	})
 	tasks.Go(func() error { return n.host.Run(ctx) })
 	tasks.Go(func() error { return n.collector.Run(ctx) })
-	tasks.Go(func() error { return n.checkGenesis(ctx, file) })
 	tasks.Go(func() error { n.feeder.Run(ctx); return nil })
 	tasks.Go(func() error { n.syncer.Run(ctx); return nil })
-	tasks.Go(func() error { n.followNetworkFile(ctx, file); return nil })
+	tasks.Go(func() error { return n.followEngine(ctx) })
 	if p.OnNetwork != nil {
 		p.OnNetwork(n.host)
 	}
@@ -206,44 +200,3 @@ type networkOutbox struct {
 }
 
 func (o networkOutbox) PublishBlock(block *beacon.Block) { o.gossip.Publish(o.ctx, block) }
-
-// followNetworkFile takes new thresholds and pins until ctx ends.
-func (n *node) followNetworkFile(ctx context.Context, file *network.File) {
-	current := file.Handoff
-	n.Home.WatchNetwork(ctx, n.Logger, file, n.stamp, func(next *network.File) error {
-		// A halted node has settled nothing, and new settings are its remedy.
-		view := n.driver.View()
-		phase := handoff.PhaseOf(!view.Head.Payload.IsZero(), !view.Finalized.Header.Payload.IsZero() && view.Halt == "")
-		if err := handoff.CheckChange(current, next.Handoff, phase); err != nil {
-			return err
-		}
-		n.file, current = next, next.Handoff
-		n.collector.SetSignal(current.Digest()) // First, so that no report pairs the new settings with the old count.
-		n.feeder.Configure(n.configuration(next))
-		n.driver.Configure(ctx, handoff.RuleOf(current), current.Digest())
-		return nil
-	})
-}
-
-// checkGenesis derives the first validators from the engine's deposits, once for each store. An
-// engine that started from a snapshot never has them, and then the network file is taken on trust.
-func (n *node) checkGenesis(ctx context.Context, file *network.File) error {
-	const pauseMax = 5 * time.Minute
-	for pause := time.Second; !n.store.GenesisChecked() && sleep(ctx, pause); pause = min(2*pause, pauseMax) {
-		if n.feeder.Trouble() != nil {
-			continue
-		}
-		requests, err := n.engine.StakeRequests(ctx, file.Beacon().DepositBlock.Hash)
-		if err != nil {
-			n.Logger.Debug("cannot check the beacon genesis yet", "why", err)
-			continue
-		}
-		if err := registry.CheckGenesis(file, requests); err != nil {
-			return fmt.Errorf("%s: %w", n.Home.NetworkFile(), err)
-		}
-		n.store.MarkGenesisChecked()
-		n.Logger.Info("the beacon genesis follows from the deposits", "validators", len(file.Beacon().Validators))
-	}
-	n.genesisChecked.Store(n.store.GenesisChecked())
-	return nil
-}

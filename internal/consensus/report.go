@@ -93,6 +93,5 @@ func (n *node) registerMetrics() {
 	flag("syncing", "1 while the head is not served.", func() bool { return view().Syncing != "" })
 	flag("halted", "1 if the network is bound to a block that this node holds invalid.", func() bool { return view().Halt != "" })
 	flag("voting", "1 while this node's validators may vote.", func() bool { return view().Voting })
-	flag("genesis_checked", "1 once the first validators are known to follow from the deposits.", n.genesisChecked.Load)
 	flag("engine_up", "1 while the engine answers and has the same settings.", func() bool { return n.feeder.Trouble() == nil })
 }

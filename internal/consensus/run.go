@@ -15,11 +15,8 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
-	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
-	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/internal/platform/localhttp"
-	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -28,7 +25,6 @@ type process struct {
 	Config
 
 	chainID wire.Hash
-	stamp   home.NetworkStamp // Of the network file that the process started with.
 	engine  engineapi.Engine
 	node    atomic.Pointer[node] // Nil unless the beacon chain runs.
 }
@@ -40,12 +36,11 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer release()
-	stamp := config.Home.StampNetwork()
 	file, err := home.ReadNetwork(config.Home.NetworkFile())
 	if err != nil {
 		return err
 	}
-	p := &process{Config: config, chainID: file.ChainID(), stamp: stamp}
+	p := &process{Config: config, chainID: file.ChainID()}
 	if p.engine = engineapi.NewClient(engineapi.Socket(config.Home.EngineSocket())); config.WrapEngine != nil {
 		p.engine = config.WrapEngine(p.engine)
 	}
@@ -56,52 +51,13 @@ func Run(ctx context.Context, config Config) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return p.serveAdmin(ctx) })
 	tasks.Go(func() error {
-		if file = p.awaitBeacon(ctx, file); file == nil {
-			return nil
+		inForce, err := p.awaitBeacon(ctx, file.Genesis)
+		if inForce == nil {
+			return err
 		}
-		return p.runBeacon(ctx, file)
+		return p.runBeacon(ctx, inForce)
 	})
 	return tasks.Wait()
-}
-
-// awaitBeacon returns the network file once it has a beacon genesis, or nil if ctx ends first.
-// Meanwhile it tells the engine that this process is up.
-func (p *process) awaitBeacon(ctx context.Context, file *network.File) *network.File {
-	if file.Beacon() != nil {
-		return file
-	}
-	p.Logger.Info("waiting for the network file to gain a beacon genesis")
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var latest atomic.Pointer[network.File]
-	latest.Store(file)
-	var tasks errgroup.Group
-	tasks.Go(func() error {
-		p.Home.WatchNetwork(ctx, p.Logger, file, p.stamp, func(next *network.File) error {
-			err := handoff.CheckChange(latest.Load().Handoff, next.Handoff, handoff.PhaseWork)
-			if err == nil {
-				if latest.Store(next); next.Beacon() != nil {
-					cancel()
-				}
-			}
-			return err
-		})
-		return nil
-	})
-	for ok := true; ok; ok = sleep(ctx, time.Second) {
-		keys, _ := keystore.List(p.Home.ValidatorDir()) // A fault there is reported when they are loaded.
-		_, _ = p.engine.ExchangeConfiguration(ctx, p.configuration(latest.Load()), engineapi.Report{Keys: len(keys)})
-	}
-	_ = tasks.Wait()
-	if latest.Load().Beacon() == nil {
-		return nil
-	}
-	return latest.Load()
-}
-
-func (p *process) configuration(file *network.File) engineapi.Configuration {
-	rule := handoff.RuleOf(file.Handoff)
-	return engineapi.Configuration{ChainID: p.chainID, Threshold: rule.Threshold, TerminalHash: rule.Pinned, HandoffDigest: file.Handoff.Digest()}
 }
 
 func (p *process) serveAdmin(ctx context.Context) error {

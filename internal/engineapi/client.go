@@ -81,6 +81,11 @@ func (c *Client) FindTransfers(ctx context.Context, search *ledger.Search) ([]le
 	return list.Transfers, err
 }
 
+// HandoffSettings implements [Engine].
+func (c *Client) HandoffSettings(ctx context.Context, known wire.Hash) (Settings, error) {
+	return call[Settings](ctx, c, pathHandoffSettings, &blockQuery{Hash: known})
+}
+
 // ExchangeConfiguration implements [Engine].
 func (c *Client) ExchangeConfiguration(ctx context.Context, ours Configuration, report Report) (Configuration, error) {
 	return call[Configuration](ctx, c, pathExchangeConfiguration, &configurationExchange{Configuration: ours, Report: report})

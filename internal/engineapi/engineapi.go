@@ -11,6 +11,7 @@ import (
 	"fmt"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -30,6 +31,10 @@ type Engine interface {
 	// FindTransfers returns those of a block's transfers that the engine has at hand, in any order.
 	// It does not wait for any, and need not know the block's parent.
 	FindTransfers(ctx context.Context, search *ledger.Search) ([]ledger.Transfer, error)
+	// HandoffSettings returns the network file's handoff section that the engine runs. The engine alone
+	// decides whether the node takes a file, and this is how the consensus layer learns of it. The
+	// section, which can be large, is left out if its digest is the one that the caller knows.
+	HandoffSettings(ctx context.Context, known wire.Hash) (Settings, error)
 	// ExchangeConfiguration returns the engine's settings, and hands it the consensus layer's with a
 	// report for operators. The caller compares them.
 	ExchangeConfiguration(ctx context.Context, ours Configuration, report Report) (Configuration, error)
@@ -106,6 +111,9 @@ type ForkChoice struct {
 	// LeaseUntilMs is when the engine must stop calling Head the head. It replaces the last lease,
 	// so zero ends it at once, and it counts only if Head is Valid.
 	LeaseUntilMs uint64 `json:"lease_until_ms"`
+	// EmptySlot is the slot of the beacon head if that has no payload, or else of the finalized beacon
+	// block if that has none, and otherwise zero. It shows that validators had not handed off by then.
+	EmptySlot uint64 `json:"empty_slot,omitempty"`
 	// Halt, if set, stops the engine serving, and says why.
 	Halt string `json:"halt,omitempty"`
 }
@@ -154,6 +162,13 @@ type PayloadRequest struct {
 	TransfersMax uint32 `json:"transfers_max,omitempty"`
 }
 
+// Settings are the handoff settings in force.
+type Settings struct {
+	ChainID wire.Hash        `json:"chain_id"`
+	Digest  wire.Hash        `json:"digest"` // Zero on the old rules.
+	Handoff *network.Handoff `json:"handoff,omitempty"`
+}
+
 // Configuration is what the two layers must agree on.
 type Configuration struct {
 	ChainID       wire.Hash   `json:"chain_id"`
@@ -164,7 +179,7 @@ type Configuration struct {
 
 // Compare explains how the engine's configuration differs from the consensus layer's, if it does.
 func Compare(consensus, engine Configuration) error {
-	const remedy = "give both processes the current network file"
+	const remedy = "if this lasts, start both processes with the same --home"
 	switch {
 	case consensus.ChainID != engine.ChainID:
 		return fmt.Errorf("chain mismatch: consensus has %s, engine has %s; %s", consensus.ChainID.Short(), engine.ChainID.Short(), remedy)

@@ -18,6 +18,7 @@ const (
 	pathForkChoiceUpdated     = "/engine/v1/fork-choice-updated"
 	pathGetPayload            = "/engine/v1/get-payload"
 	pathFindTransfers         = "/engine/v1/find-transfers"
+	pathHandoffSettings       = "/engine/v1/handoff-settings"
 	pathExchangeConfiguration = "/engine/v1/exchange-configuration"
 	pathWorkBlock             = "/engine/v1/work-block"
 	pathTerminalBlocks        = "/engine/v1/terminal-blocks"

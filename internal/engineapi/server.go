@@ -27,6 +27,9 @@ func NewHandler(engine Engine) http.Handler {
 		transfers, err := engine.FindTransfers(ctx, in)
 		return &transferList{Transfers: transfers}, err
 	})
+	route(mux, pathHandoffSettings, func(ctx context.Context, in *blockQuery) (*Settings, error) {
+		return pointer(engine.HandoffSettings(ctx, in.Hash))
+	})
 	route(mux, pathExchangeConfiguration, func(ctx context.Context, in *configurationExchange) (*Configuration, error) {
 		return pointer(engine.ExchangeConfiguration(ctx, in.Configuration, in.Report))
 	})

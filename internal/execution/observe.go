@@ -31,6 +31,7 @@ func (n *node) describe(report *rest.Handoff) {
 	if usage, err := n.FS.GetDiskUsage(n.Home.DataDir(home.EnginePart)); err == nil {
 		report.Disk = &rest.Disk{FreeBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes}
 	}
+	report.Refusal, report.Warning = n.refusal.Load(), n.planWarning()
 	census := n.peers.Census()
 	report.Peers.Total = census.Agreeing + census.Legacy + len(census.Differing)
 	report.Peers.Agreeing, report.Peers.OldRules = census.Agreeing, census.Legacy
@@ -69,6 +70,9 @@ func (n *node) narrate(ctx context.Context) {
 
 func (n *node) logProgress(now *rest.Handoff) (next time.Duration) {
 	log := n.Logger.With("height", now.Sync.Height, "peers", now.Peers.Total, "waiting_transfers", now.PoolTransfers)
+	if now.Warning != "" {
+		log.Warn(now.Warning)
+	}
 	switch {
 	case now.Sync.Syncing:
 		log.Info("still syncing", "reason", now.Sync.Reason)
@@ -103,6 +107,7 @@ func (s standing) Collect(out chan<- prometheus.Metric) {
 	now, status := s.api.Handoff(), s.chain.Status()
 	gauge("syncing", "1 while head reads and transfers are refused.", flag(now.Sync.Syncing))
 	gauge("halted", "1 if the node has stopped serving and needs its operator.", flag(status.Halted != ""))
+	gauge("plan_missed", "1 if peers say that the handoff has settled under other settings.", flag(now.Warning != ""))
 	gauge("upgraded", "0 on the old rules.", flag(now.Rules == rest.RulesUpgraded))
 	gauge("phase", "0 for work, 1 for handoff, 2 for staked.", flag(status.Phase != handoff.PhaseWork)+flag(status.Phase == handoff.PhaseStaked))
 	gauge("head_height", "The height of the best block.", float64(status.Head.Height))

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -32,6 +33,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/short"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -39,7 +41,8 @@ import (
 type node struct {
 	Config
 	network *network.File
-	stamp   home.NetworkStamp // Of network.
+	stamp   home.NetworkStamp            // Of network.
+	refusal atomic.Pointer[rest.Refusal] // Of the last network file that was refused.
 	metrics *prometheus.Registry
 	closers []func() error // Run last first.
 
@@ -260,10 +263,6 @@ func (n *node) mine(ctx context.Context) {
 		return
 	}
 	miner.Run(ctx, mining{n}, float64(n.Settings.Engine.HashesPerSecond), n.Logger)
-}
-
-func (n *node) watchNetwork(ctx context.Context) {
-	n.Home.WatchNetwork(ctx, n.Logger, n.network, n.stamp, func(next *network.File) error { return n.chain.SetSettings(next.Handoff) })
 }
 
 func (n *node) adminHandler() http.Handler {

@@ -1,5 +1,5 @@
 // Package handoff decides where mining ends. Both layers ask it, each for itself, and neither
-// takes the other's word.
+// takes the other's word. It also derives the first validators from the deposits.
 //
 // The rules are pure functions of a header and the network file's handoff settings:
 //
@@ -118,7 +118,7 @@ func (r Rule) String() string {
 	return "not armed"
 }
 
-// CheckChange reports whether a running node may go from one handoff section to another.
+// CheckChange reports whether a node may go from one handoff section to another, whatever its chain holds.
 func CheckChange(from, to *network.Handoff, phase Phase) error {
 	switch {
 	case from.Digest() == to.Digest():

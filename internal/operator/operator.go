@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/client"
-	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -55,8 +55,8 @@ func WithBeaconGenesis(ctx context.Context, dir home.Home, plan BeaconPlan) (fil
 		return nil, 0, err
 	}
 	beacon := &network.Beacon{TimeMs: uint64(time.Now().Add(plan.StartIn).UnixMilli()), Rules: plan.Rules, DepositBlock: block}
-	beacon.Validators, beacon.Refunds = registry.Derive(file, plan.Rules, buried)
-	deposited, _ := registry.Derive(file, plan.Rules, all)
+	beacon.Validators, beacon.Refunds = handoff.Derive(file, plan.Rules, buried)
+	deposited, _ := handoff.Derive(file, plan.Rules, all)
 	if len(beacon.Validators) == 0 {
 		return nil, 0, fmt.Errorf("%d validators have deposited %s or more, and none of them %d blocks deep; wait, or lower --depth", len(deposited), plan.Rules.MinStake, plan.Depth)
 	}
@@ -85,5 +85,8 @@ func stakeRequests(ctx context.Context, dir home.Home, depth uint64) (ledger.Ref
 	engine := engineapi.NewClient(engineapi.Socket(dir.EngineSocket()))
 	defer engine.Close()
 	requests, err := engine.StakeRequests(ctx, block.Hash)
+	if block.Height == 0 {
+		return ledger.Ref{}, requests, err // A network file names the genesis block by leaving it out.
+	}
 	return ledger.Ref{Height: block.Height, Hash: block.Hash}, requests, err
 }

@@ -31,6 +31,9 @@ type Readiness struct {
 	// DifferingPeers will not hand off where this node will.
 	DifferingPeers []rest.DifferingPeer `json:"differing_peers"`
 
+	// Warning rests on the word of peers, so it fails no check.
+	Warning string `json:"warning,omitempty"`
+
 	Checks []Check `json:"checks"`
 }
 
@@ -51,7 +54,7 @@ func Assess(node rest.Handoff, file *network.File) Readiness {
 	r := Readiness{
 		Phase: node.Phase, StakeOnline: share(c.OnlineStake, c.TotalStake), StakeSignalled: share(c.SignalledStake, c.TotalStake),
 		PeersOnOldRules: share(node.Peers.OldRules, node.Peers.Total), BlocksOnOldRules: share(node.Work.OldRulesBlocks, node.Work.SampleBlocks),
-		DifferingPeers: node.Peers.Differing,
+		DifferingPeers: node.Peers.Differing, Warning: node.Warning,
 	}
 	if at := node.Work.ExpectedAtMs; at != nil {
 		r.TimeLeftMs = new(max(*at, node.TimeMs) - node.TimeMs)

@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
-	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -80,7 +80,7 @@ func addMinedDeposits(ctx context.Context, dir home.Home, file *network.File, va
 	if beacon := file.Beacon(); beacon != nil {
 		rules = beacon.Rules
 	}
-	deposits, _ := registry.Derive(file, rules, requests)
+	deposits, _ := handoff.Derive(file, rules, requests)
 	for _, deposit := range deposits {
 		for i, v := range validators {
 			if v.Key == deposit.Key && v.Stage == StageUnregistered {

@@ -60,8 +60,8 @@ func (b *Beacon) check() error {
 		return fmt.Errorf("it needs 1 to %d validators; run `larchmont network beacon-genesis` once the deposits are buried", validatorsMax)
 	case len(b.Refunds) > listedMax:
 		return fmt.Errorf("at most %d refunds can be listed", listedMax)
-	case b.DepositBlock.Height > 0 && b.DepositBlock.Hash.IsZero():
-		return errors.New("deposit_block needs a hash")
+	case (b.DepositBlock.Height == 0) != b.DepositBlock.Hash.IsZero():
+		return errors.New("deposit_block needs both a height above 0 and a hash; leave it out to name the genesis block")
 	}
 	var total ledger.Amount
 	seen := make(map[bls.PublicKey]bool, len(b.Validators))

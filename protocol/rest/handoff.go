@@ -17,6 +17,8 @@ type Handoff struct {
 	Threshold    *ledger.Work `json:"threshold"`
 	TerminalHash *wire.Hash   `json:"terminal_hash" doc:"The override that pins the terminal block."`
 	Terminal     *Terminal    `json:"terminal"`
+	Refusal      *Refusal     `json:"refusal" doc:"Of the last network file that the running node did not take."`
+	Warning      string       `json:"warning,omitempty" doc:"Set if peers say, without proof, that the network has switched without this node."`
 
 	FeeAccount    *ledger.Address `json:"fee_account"`
 	Mining        bool            `json:"mining"`
@@ -27,6 +29,13 @@ type Handoff struct {
 	Peers     PeerCensus   `json:"peers"`
 	Disk      *Disk        `json:"disk" doc:"Null if the file system does not say."`
 	Consensus *Consensus   `json:"consensus" doc:"Null until the consensus process has reported."`
+}
+
+// Refusal says why a node kept its handoff settings when it was given others.
+type Refusal struct {
+	Number uint64    `json:"number" doc:"Counts the refusals since the engine started."`
+	Digest wire.Hash `json:"digest" doc:"Of the settings that were refused."`
+	Reason string    `json:"reason"`
 }
 
 // WorkProgress describes the latest mined blocks of the node's best chain.

@@ -10,6 +10,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -37,7 +38,7 @@ func Payload(parent *ledger.Header, timeMs uint64, withdrawals []ledger.Withdraw
 // EngineState is all that an [Engine] holds.
 type EngineState struct {
 	Settings engineapi.Configuration
-	Requests []ledger.StakeRequest
+	Handoff  *network.Handoff // The section that Settings sums up.
 	Work     []ledger.Header
 	Pool     []ledger.Transfer // Every payload that it builds has them all.
 	Payloads map[wire.Hash]ledger.Header
@@ -201,6 +202,13 @@ func (e *Engine) FindTransfers(context.Context, *ledger.Search) ([]ledger.Transf
 	return call(e, func(s *EngineState) ([]ledger.Transfer, error) { return s.Pool, nil })
 }
 
+// HandoffSettings implements [engineapi.Engine], and never leaves the section out.
+func (e *Engine) HandoffSettings(context.Context, wire.Hash) (engineapi.Settings, error) {
+	return call(e, func(s *EngineState) (engineapi.Settings, error) {
+		return engineapi.Settings{ChainID: s.Settings.ChainID, Digest: s.Handoff.Digest(), Handoff: s.Handoff}, nil
+	})
+}
+
 // ExchangeConfiguration implements [engineapi.Engine].
 func (e *Engine) ExchangeConfiguration(_ context.Context, _ engineapi.Configuration, report engineapi.Report) (engineapi.Configuration, error) {
 	return call(e, func(s *EngineState) (engineapi.Configuration, error) {
@@ -233,12 +241,7 @@ func (e *Engine) TerminalBlocks(context.Context) ([]ledger.Header, error) {
 
 // StakeRequests implements [engineapi.Engine].
 func (e *Engine) StakeRequests(context.Context, wire.Hash) ([]ledger.StakeRequest, error) {
-	return call(e, func(s *EngineState) ([]ledger.StakeRequest, error) {
-		if s.Requests == nil {
-			return nil, engineapi.ErrUnknownBlock
-		}
-		return s.Requests, nil
-	})
+	return nil, engineapi.ErrUnknownBlock
 }
 
 // AddEra implements [engineapi.Engine].

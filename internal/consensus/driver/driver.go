@@ -264,7 +264,7 @@ func (d *Driver) flush(ctx context.Context) error {
 	}
 	d.world.Engine.Choose(feeder.Choice{
 		Head: d.choice.Head.Hash, FinalizedHeight: view.Finalized.Header.Height,
-		LeaseUntilMs: d.choice.LeaseUntilMs, Halt: d.choice.Halt,
+		LeaseUntilMs: d.choice.LeaseUntilMs, Halt: d.choice.Halt, EmptySlot: view.emptySlot(),
 	})
 	d.narrate(before, view)
 	clear(d.actions)
@@ -315,6 +315,17 @@ func (d *Driver) publishView() *View {
 	}
 	d.view.Store(view)
 	return view
+}
+
+// emptySlot is the slot of the head if it has no payload, or else of the finalized block if that has none.
+func (v *View) emptySlot() uint64 {
+	switch {
+	case v.Head.Payload.IsZero():
+		return uint64(v.Head.Slot)
+	case v.Finalized.Header.Payload.IsZero():
+		return uint64(v.Finalized.Header.Slot)
+	}
+	return 0
 }
 
 // narrate logs the changes that an operator would want to read about.

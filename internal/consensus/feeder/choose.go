@@ -84,7 +84,7 @@ func (f *Feeder) compose(insist bool) (next engineapi.ForkChoice, head wire.Hash
 	f.mu.Lock()
 	choice, engine, busy := f.choice, f.engine, f.busy()
 	f.mu.Unlock()
-	next = engineapi.ForkChoice{LeaseUntilMs: choice.LeaseUntilMs, Halt: choice.Halt}
+	next = engineapi.ForkChoice{LeaseUntilMs: choice.LeaseUntilMs, EmptySlot: choice.EmptySlot, Halt: choice.Halt}
 	first := f.sent.at.IsZero()
 	switch {
 	case choice.Head.IsZero() || first && busy && !insist && choice.Halt == "":

@@ -54,6 +54,7 @@ type Choice struct {
 	// FinalizedHeight is a beacon height whose finalization is synced to disk.
 	FinalizedHeight uint64
 	LeaseUntilMs    uint64
+	EmptySlot       uint64 // See [engineapi.ForkChoice].
 	Halt            string
 }
 
@@ -142,6 +143,7 @@ func (f *Feeder) Configure(settings engineapi.Configuration) {
 	defer f.mu.Unlock()
 	f.settings, f.engine.agreed = settings, false
 	f.verdicts.Purge()
+	wake(f.wakeChooser) // It compares settings with the engine first.
 }
 
 // Trouble says what keeps the engine from following, or is nil.

@@ -1,10 +1,10 @@
 package registry
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -64,50 +64,8 @@ func (r Rules) Deposits(payload *ledger.Block) (deposits []ledger.StakeRequest) 
 
 // newcomer returns the key that a request registers, if it is a deposit that can be taken.
 func (r Rules) newcomer(request ledger.StakeRequest, validators []Validator) (key bls.PublicKey, taken bool) {
-	if request.Amount < r.MinStake || len(validators) >= beacon.MembersMax {
-		return key, false
-	}
-	key, err := r.ParseDeposit(request.Memo, r.ChainID, request.Payer)
-	return key, err == nil && find(validators, key) < 0
-}
-
-// Derive returns the first validators and the refunds that follow from all requests up to the
-// deposit block, which begin with those listed in the file's genesis. There is nothing yet to exit
-// from, so whatever is not a deposit is refunded.
-func Derive(file *network.File, rules network.Rules, requests []ledger.StakeRequest) (validators []network.Validator, refunds []ledger.Withdrawal) {
-	// The listed deposits are hashed into the chain id, so their proofs sign the zero id instead.
-	r := NewRules(wire.Hash{}, rules)
-	var registered []Validator
-	refundOf := make(map[ledger.Address]int)
-	for n, request := range requests {
-		if n == len(file.Genesis.Deposits) {
-			r.ChainID = file.ChainID()
-		}
-		if key, taken := r.newcomer(request, registered); taken {
-			registered = append(registered, Validator{Key: key})
-			validators = append(validators, network.Validator{Key: key, Owner: request.Payer, Stake: request.Amount})
-		} else if i, listed := refundOf[request.Payer]; listed {
-			refunds[i].Amount += request.Amount // One line a payer, or dust could swell the network file.
-		} else if request.Amount > 0 {
-			refundOf[request.Payer] = len(refunds)
-			refunds = append(refunds, ledger.Withdrawal{Payee: request.Payer, Amount: request.Amount})
-		}
-	}
-	return validators, refunds
-}
-
-// ErrWrongGenesis means that a network file's validators are not those who deposited.
-var ErrWrongGenesis = errors.New("the network file's beacon genesis does not follow from the deposits; get the file from a source that you trust")
-
-// CheckGenesis compares a file's beacon genesis with the requests up to its deposit block.
-func CheckGenesis(file *network.File, requests []ledger.StakeRequest) error {
-	genesis := file.Beacon()
-	validators, refunds := Derive(file, genesis.Rules, requests)
-	if !slices.Equal(validators, genesis.Validators) || !slices.Equal(refunds, genesis.Refunds) {
-		return fmt.Errorf("%w (it lists %d validators and %d refunds; the chain gives %d and %d)",
-			ErrWrongGenesis, len(genesis.Validators), len(genesis.Refunds), len(validators), len(refunds))
-	}
-	return nil
+	rule := handoff.DepositRule{ChainID: r.ChainID, MinStake: r.MinStake, Parse: r.ParseDeposit}
+	return rule.Admit(request, len(validators), func(key bls.PublicKey) bool { return find(validators, key) >= 0 })
 }
 
 // Genesis returns the state of the beacon chain's first block.

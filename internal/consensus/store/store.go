@@ -40,7 +40,6 @@ func (t table) named(name []byte) []byte { return append([]byte{byte(t)}, name..
 
 var (
 	genesisKey   = recordsTable.named([]byte("genesis"))
-	checkedKey   = recordsTable.named([]byte("genesis-checked"))
 	finalizedKey = recordsTable.named([]byte("finalized"))
 	summaryKey   = recordsTable.named([]byte("registry-summary"))
 	tablesKey    = recordsTable.named([]byte("registry-tables"))
@@ -125,12 +124,6 @@ func (s *Store) Sync() { s.must(s.db.Sync()) }
 
 // Corrupt stops the process because the store holds something impossible.
 func (s *Store) Corrupt(cause error) { s.db.Fatal(s.db.Corrupt(cause)) }
-
-// GenesisChecked reports whether the beacon genesis has been derived again from the deposits.
-func (s *Store) GenesisChecked() bool { return s.read(checkedKey) != nil }
-
-// MarkGenesisChecked saves later starts that work. It may be called from any goroutine.
-func (s *Store) MarkGenesisChecked() { s.set(checkedKey, []byte{1}) }
 
 func (s *Store) must(err error) {
 	if err != nil {

@@ -63,6 +63,9 @@ type Meta struct {
 	// Decided, unless zero, is the height of a linked block that is known to be final, and whose proof is yet to come.
 	Decided uint64
 
+	// Genesis is the hash of the beacon genesis that has been found to follow from the deposits, or zero.
+	Genesis wire.Hash
+
 	// Finalized is zero until the handoff settles, and so are Terminal and Settings, the digest of
 	// the handoff settings that it settled under. Proof is empty just after a snapshot.
 	Finalized wire.Hash

@@ -139,15 +139,15 @@ func Open(ctx context.Context, config Config) (*Chain, error) {
 			return nil, fmt.Errorf("build the genesis state: %w", err)
 		}
 	}
-	switch {
-	case meta.ChainID != c.chainID:
+	if meta.ChainID != c.chainID {
 		return nil, fmt.Errorf("the store holds chain %s and the network file is for %s; use the right file, or a new home",
 			meta.ChainID.Short(), c.chainID.Short())
-	case !meta.Finalized.IsZero() && meta.Settings != c.Digest():
-		return nil, errors.New("the handoff settled under other settings than the network file has; restore the file that it settled under")
 	}
 	if err := c.load(meta); err != nil {
 		return nil, config.DB.Corrupt(err)
+	}
+	if err := c.checkStartingSettings(); err != nil {
+		return nil, err
 	}
 	// After a crash of the process, what was read above may still be only in the kernel's cache.
 	c.archive.Sync()
@@ -245,7 +245,7 @@ func (c *Chain) upkeep() error {
 	c.spareDisk()
 	c.prune()
 	c.archive.Catalogue(c.tip.Header.TimeMs)
-	return nil
+	return c.checkGenesisOnce()
 }
 
 // Close interrupts a long move and waits for the current change. Readers must have stopped.

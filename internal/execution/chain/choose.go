@@ -19,6 +19,8 @@ type Choice struct {
 	Finality *Finality
 	// LeaseUntilMs replaces the lease if Head is adopted. Otherwise the lease ends.
 	LeaseUntilMs uint64
+	// EmptySlot, unless zero, is a slot in which the beacon chain still had no payload.
+	EmptySlot uint64
 	// Halt, while it is set, stops all answers.
 	Halt string
 }
@@ -41,7 +43,10 @@ func (c *Chain) Choose(ctx context.Context, choice Choice) error {
 		if !adopted {
 			choice.LeaseUntilMs = 0
 		}
-		c.publish(func() { c.signals.leaseUntilMs, c.signals.halt = choice.LeaseUntilMs, choice.Halt })
+		c.publish(func() {
+			c.signals.leaseUntilMs, c.signals.halt = choice.LeaseUntilMs, choice.Halt
+			c.signals.emptySlot = choice.EmptySlot
+		})
 		return err
 	})
 }

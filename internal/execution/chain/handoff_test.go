@@ -140,7 +140,11 @@ func TestTheDepositBlockIsNeverReorganisedPast(t *testing.T) {
 
 	misled := net.Node(&network.Handoff{})
 	misled.Take(heavier...)
-	check(t, misled.SetSettings(withDeposit(&network.Handoff{}, ours[3])))
+	if misled.SetSettings(withDeposit(&network.Handoff{}, ours[3])) == nil {
+		t.Fatal("a running node dropped its chain for a deposit block that it has never seen")
+	}
+	misled.WantHead(heavier[40])
+	misled = misled.Restart(withDeposit(&network.Handoff{}, ours[3]))
 	misled.Take(ours...)
 	misled.WantHead(ours[5])
 }
@@ -154,7 +158,9 @@ func TestPayloadsDrainLaterStakeRequestsInOrder(t *testing.T) {
 	}
 	declined := net.Pay(1, ledger.StakingAccount, chaintest.Funds)
 	depositBlock := maker.Mine(maker.GenesisBlock(), deposits[:10]...)
-	check(t, maker.SetSettings(withDeposit(chaintest.ThresholdAt(2), depositBlock)))
+	settings := withDeposit(chaintest.ThresholdAt(2), depositBlock)
+	settings.Beacon.Refunds = []ledger.Withdrawal{{Payee: net.Address(0), Amount: 55}}
+	check(t, maker.SetSettings(settings))
 	terminal := maker.Mine(depositBlock, append([]ledger.Transfer{declined}, deposits[10:140]...)...)
 	blocks := []*ledger.Block{depositBlock, terminal, maker.Propose(terminal, deposits[140:]...)}
 	blocks = append(blocks, maker.Extend(ledger.KindStaked, blocks[2], 3)...)

@@ -212,6 +212,9 @@ func (c *Chain) prefers(header *ledger.Header) bool {
 	if c.pastWork() {
 		return false
 	}
+	if c.lacksDepositBlock() && header.Height >= c.depositBlock().Height {
+		return true // Only the deposit block's chain may reach that height, and it beats any amount of work.
+	}
 	return c.Rule().Terminal(header) || header.TotalWork > c.head.Header.TotalWork
 }
 

@@ -197,7 +197,7 @@ func (c *Chain) installation(anchor *Anchor) (*archive.Batch, archive.Meta) {
 	height := block.Header.Height
 	meta := archive.Meta{
 		ChainID: c.chainID, Tip: record.Hash, Head: record.Hash, From: height, FromMs: block.Header.TimeMs,
-		RequestsFrom: height, SnapshotAt: height, BackfillTo: anchor.Oldest.Height,
+		RequestsFrom: height, SnapshotAt: height, BackfillTo: anchor.Oldest.Height, Genesis: c.meta.Genesis,
 	}
 	batch := c.archive.NewBatch()
 	batch.Restart(anchor.Ancestors)

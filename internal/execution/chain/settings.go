@@ -19,10 +19,15 @@ const terminalsMax = 64
 type settings struct {
 	section *network.Handoff
 	digest  wire.Hash
+	genesis wire.Hash // The hash of the beacon genesis, or zero if there is none.
 }
 
 func settingsOf(section *network.Handoff) *settings {
-	return &settings{section: section, digest: section.Digest()}
+	s := &settings{section: section, digest: section.Digest()}
+	if section != nil && section.Beacon != nil {
+		s.genesis = section.Beacon.Hash()
+	}
+	return s
 }
 
 // Settings returns the handoff section in force, which nobody may change. It is nil on the old rules.
@@ -40,42 +45,6 @@ func (c *Chain) depositBlock() ledger.Ref {
 		return settings.Beacon.DepositBlock
 	}
 	return ledger.Ref{}
-}
-
-// SetSettings arms or overrides the handoff on a running node, and drops whatever blocks the new
-// settings rule out. Once the handoff is settled it refuses any change.
-func (c *Chain) SetSettings(section *network.Handoff) error {
-	return c.inTurn(func() error {
-		old, next := c.settings.Load(), settingsOf(section)
-		if err := handoff.CheckChange(old.section, section, c.phase()); err != nil || old.digest == next.digest {
-			return err
-		}
-		if err := c.swapSettings(old, next); err != nil {
-			return err
-		}
-		// Verdicts, and the promise that a branch in memory is lawful, date from the old settings.
-		c.refused.Purge()
-		c.built = nil
-		c.nodes.drop(func(n *node) bool { return !c.archive.Linked(n.Record) })
-		c.log.Info("the handoff settings changed", "rule", c.Rule().String(), "digest", next.digest.Short())
-		return c.obeySettings()
-	})
-}
-
-// swapSettings keeps the old settings if the next would undo a block that cannot be undone.
-func (c *Chain) swapSettings(old, next *settings) (err error) {
-	c.publish(func() {
-		c.settings.Store(next)
-		if floor := c.archive.RecordAt(c.floor()); floor != nil {
-			if _, cause := c.settingsFault(floor); cause != nil {
-				c.settings.Store(old)
-				err = fmt.Errorf("the new settings rule out block %s, which cannot be undone (%w); choose a later end to mining", floor.Ref(), cause)
-				return
-			}
-		}
-		c.lawful, c.terminals, c.signals.fault = false, nil, ""
-	})
-	return err
 }
 
 // obeySettings takes the head back to the last block that the settings allow, and then on to the
@@ -96,7 +65,9 @@ func (c *Chain) obeySettings() error {
 		}
 	}
 	c.nodes.drop(func(n *node) bool { return !c.archive.Linked(n.Record) })
-	if c.final == nil {
+	// Each round looks only a little way above the head.
+	for last := (*archive.Record)(nil); c.final == nil && (last == nil || last.Hash != c.head.Hash); {
+		last = c.head
 		c.reconsider()
 	}
 	c.publish(func() { c.lawful = true })
@@ -112,7 +83,7 @@ func (c *Chain) reconsider() {
 		last = &terminal.Header
 	}
 	refs := c.archive.Stored(last.Height-min(last.Height, below), last.Height+above)
-	for _, ref := range append(refs, ledger.Ref{Hash: c.Rule().Pinned}) {
+	for _, ref := range slices.Concat([]ledger.Ref{c.depositBlock()}, refs, []ledger.Ref{{Hash: c.Rule().Pinned}}) {
 		record := c.archive.Record(ref.Hash)
 		if record == nil || record.Header.Kind != ledger.KindWork || !c.Rule().Terminal(&record.Header) && !c.prefers(&record.Header) {
 			continue
@@ -172,6 +143,8 @@ func (c *Chain) faultAlone(header *ledger.Header) error {
 	switch {
 	case header.Kind == ledger.KindWork && rule.Shadow(header):
 		return fmt.Errorf("it is mined past a terminal block (%s)", rule)
+	case header.Height < c.depositBlock().Height && (header.Kind == ledger.KindStaked || rule.Terminal(header)):
+		return fmt.Errorf("its chain ends mining below the deposit block, %s", c.depositBlock())
 	case header.Kind == ledger.KindWork && !rule.Pinned.IsZero():
 		if pinned := c.archive.Record(rule.Pinned); pinned != nil && header.Height > pinned.Header.Height {
 			return fmt.Errorf("it is mined above the pinned terminal block, %s", pinned.Ref())

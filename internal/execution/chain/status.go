@@ -26,6 +26,7 @@ type signals struct {
 	hasPeers     bool
 	fetching     string
 	leaseUntilMs uint64
+	emptySlot    uint64
 	halt         string // From the consensus layer, which can take it back.
 	fault        string // Our own, which only new settings or a restart clear.
 }
@@ -125,6 +126,9 @@ func (c *Chain) whyNotAtHead() string {
 	case c.tip.Hash != c.head.Hash:
 		return fmt.Sprintf("moving between blocks, now at height %d", c.tip.Header.Height)
 	}
+	if reason := c.whyPlanIsNotFollowed(); reason != "" {
+		return cmp.Or(c.signals.fetching, reason)
+	}
 	if !c.pastWork() {
 		switch {
 		case c.signals.fetching != "": // A node counts as having peers only once it is level with one.
@@ -196,6 +200,10 @@ func (c *Chain) Wanted() Wanted {
 	}
 	if pinned := c.Rule().Pinned; !pinned.IsZero() && !c.pastWork() && !c.refused.Contains(pinned) {
 		wanted.Blocks = append(wanted.Blocks, pinned)
+	}
+	// A chain that leaves out the deposit block can have more work than any that peers offer.
+	if c.lacksDepositBlock() && c.signals.fetching == "" && c.target == nil && c.head.Header.Height > 0 {
+		wanted.Blocks = append(wanted.Blocks, c.depositBlock().Hash)
 	}
 	if c.target != nil {
 		wanted.Finalized = &c.target.Header

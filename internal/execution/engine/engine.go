@@ -68,6 +68,9 @@ func (e *Engine) Contact() *Contact {
 	// Agreement with other settings must not pass for agreement with these.
 	outdated := *contact
 	outdated.Report.SignalledStake = 0
+	if outdated.Mismatch == nil {
+		outdated.Mismatch = errors.New("the consensus process has yet to take the engine's new settings")
+	}
 	return &outdated
 }
 
@@ -214,6 +217,7 @@ func judge(err error) (engineapi.PayloadStatus, error) {
 func (e *Engine) ForkChoiceUpdated(ctx context.Context, choice engineapi.ForkChoice) (engineapi.ForkChoiceStatus, error) {
 	verdict, err := judge(e.chain.Choose(ctx, chain.Choice{
 		Head: choice.Head, Finality: (*chain.Finality)(choice.Finality), LeaseUntilMs: choice.LeaseUntilMs, Halt: choice.Halt,
+		EmptySlot: choice.EmptySlot,
 	}))
 	if err != nil {
 		return engineapi.ForkChoiceStatus{}, err
@@ -246,6 +250,16 @@ func (e *Engine) GetPayload(ctx context.Context, request engineapi.PayloadReques
 }
 
 func buildKey(request engineapi.PayloadRequest) string { return fmt.Sprintf("build %v", request) }
+
+// HandoffSettings returns the section that the chain has taken.
+func (e *Engine) HandoffSettings(_ context.Context, known wire.Hash) (engineapi.Settings, error) {
+	settings := engineapi.Settings{ChainID: e.chain.ChainID(), Digest: known}
+	if e.chain.Digest() != known {
+		settings.Handoff = e.chain.Settings()
+		settings.Digest = settings.Handoff.Digest() // The settings may have changed between the two reads.
+	}
+	return settings, nil
+}
 
 // ExchangeConfiguration keeps the report for [Engine.Contact].
 func (e *Engine) ExchangeConfiguration(_ context.Context, theirs engineapi.Configuration, report engineapi.Report) (engineapi.Configuration, error) {

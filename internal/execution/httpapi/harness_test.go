@@ -87,12 +87,13 @@ func startNode(t *testing.T, change func(*options)) *node {
 	n.file = &network.File{Genesis: network.Genesis{
 		TimeMs: genesisMs, Difficulty: difficulty, BlockTimeMs: blockMs, MinFee: 1,
 		Accounts: []network.Account{{Address: payer, Balance: opening}},
-		Deposits: []ledger.StakeRequest{{Payer: payer, Amount: opening}},
+		Deposits: []ledger.StakeRequest{{Payer: payer, Amount: opening, Memo: bls.DepositMemo(validatorKey, [32]byte{}, payer)}},
 	}}
 	if !o.legacy {
 		n.file.Handoff = &network.Handoff{Threshold: threshold, Beacon: &network.Beacon{
 			Rules: network.DefaultRules(), Validators: []network.Validator{{Key: validatorKey.PublicKey(), Owner: payer, Stake: opening}},
 		}}
+		n.file.Handoff.Beacon.MinStake = opening
 	}
 
 	fs := vfs.NewMem()

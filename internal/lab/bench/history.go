@@ -108,7 +108,6 @@ func (h *history) extend(ctx context.Context, at home.Home, blocks int, voted bo
 	if err != nil {
 		return err
 	}
-	beaconStore.MarkGenesisChecked()
 	config := chain.Config{Network: h.file, Verified: func(wire.Hash, *ledger.Signature) bool { return true }}
 	err = withEngine(ctx, at.DataDir(home.EnginePart), config, func(e *engine) error {
 		return scribe{history: h, engine: e.chain, store: beaconStore}.write(ctx, blocks, voted)

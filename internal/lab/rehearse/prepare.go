@@ -1,7 +1,6 @@
 package rehearse
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -212,7 +211,6 @@ func (r *run) awaitStart(ctx context.Context) (time.Time, error) {
 		return r.StartAt, ctx.Err()
 	}
 	r.say("waiting for every node to be up, and the beacon chain to finalize")
-	r.awaitGenesisChecks(ctx)
 	deadline := time.Now().Add(startWithin)
 	for observe.Sleep(ctx, statusInterval) {
 		totalWork, err := r.allReady(ctx)
@@ -229,21 +227,6 @@ func (r *run) awaitStart(ctx context.Context) (time.Time, error) {
 		}
 	}
 	return time.Time{}, ctx.Err()
-}
-
-// awaitGenesisChecks keeps out of the run the seconds of CPU in which each new node checks the deposits'
-// proofs. Real nodes do that weeks before the handoff; hundreds doing it at once starve a machine.
-func (r *run) awaitGenesisChecks(ctx context.Context) {
-	deadline := time.Now().Add(settleWithin)
-	for _, n := range r.nodes {
-		waitFor(ctx, time.Until(deadline), func() bool {
-			if n.Legacy || len(r.problems()) > 0 {
-				return true
-			}
-			text := readMetrics(ctx, r.admin, n)
-			return text != nil && !bytes.Contains(text, []byte("\nlarchmont_beacon_genesis_checked 0\n"))
-		})
-	}
 }
 
 func (r *run) allReady(ctx context.Context) (totalWork ledger.Work, err error) {

@@ -3,7 +3,6 @@ package home
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"os"
 	"reflect"
 	"slices"
@@ -14,7 +13,6 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
-	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
 func must(t *testing.T, err error) {
@@ -69,30 +67,21 @@ func TestSettingsSurviveTheFileAndMisspeltOnesAreNamed(t *testing.T) {
 	}
 }
 
-func TestOnlyASoundFileForTheSameChainIsOffered(t *testing.T) {
+func TestEachChangeOfTheNetworkFileIsReportedOnce(t *testing.T) {
 	home := Home(t.TempDir())
-	file := func(difficulty, threshold ledger.Work) *network.File {
-		return &network.File{Genesis: network.Genesis{Difficulty: difficulty, BlockTimeMs: 1}, Handoff: &network.Handoff{Threshold: threshold}}
-	}
+	write := func() { must(t, WriteFile(home.NetworkFile(), []byte("{"), publicMode)) }
+	write()
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		offered := make(chan ledger.Work, 10)
-		go home.WatchNetwork(ctx, slog.New(slog.DiscardHandler), file(1, 0), home.StampNetwork(), func(next *network.File) error {
-			offered <- next.Handoff.Threshold
-			return nil
-		})
-		for _, write := range []func() error{
-			func() error { return WriteNetwork(home.NetworkFile(), file(1, 0)) },
-			func() error { return WriteFile(home.NetworkFile(), []byte("{"), publicMode) },
-			func() error { return WriteNetwork(home.NetworkFile(), file(2, 50)) },
-			func() error { return WriteNetwork(home.NetworkFile(), file(1, 900)) },
-		} {
-			must(t, write())
-			time.Sleep(3 * networkPollInterval)
-		}
-		if len(offered) != 1 || <-offered != 900 {
-			t.Error("want one offer, of threshold 900")
+		changes := make(chan struct{}, 10)
+		go home.WatchNetwork(ctx, home.StampNetwork(), func() { changes <- struct{}{} })
+		for want := range 3 {
+			time.Sleep(3*networkPollInterval + time.Millisecond)
+			if len(changes) != want {
+				t.Fatalf("%d changes were reported after %d", len(changes), want)
+			}
+			write()
 		}
 	})
 }

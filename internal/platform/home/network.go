@@ -5,14 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"os"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
-const networkPollInterval = 500 * time.Millisecond
+const networkPollInterval = 200 * time.Millisecond
 
 // ReadNetwork reads and checks a network file.
 func ReadNetwork(path string) (*network.File, error) {
@@ -53,29 +52,9 @@ func (s NetworkStamp) matches(other NetworkStamp) bool {
 		os.SameFile(s.info, other.info) && s.info.ModTime().Equal(other.info.ModTime()) && s.info.Size() == other.info.Size()
 }
 
-// WatchNetwork offers take each change to the handoff section of the file that the node started
-// with, until ctx ends. That file was stamped seen. A file that is broken, for another chain or refused by take is logged and
-// changes nothing.
-func (h Home) WatchNetwork(ctx context.Context, log *slog.Logger, current *network.File, seen NetworkStamp, take func(*network.File) error) {
-	chainID, digest := current.ChainID(), current.Handoff.Digest()
-	offer := func() error {
-		next, err := ReadNetwork(h.NetworkFile())
-		switch {
-		case err != nil:
-			return err
-		case next.ChainID() != chainID:
-			return fmt.Errorf("it is for chain %s, and this node follows %s", next.ChainID().Short(), chainID.Short())
-		case next.Handoff.Digest() == digest:
-			return nil
-		}
-		if err := take(next); err != nil {
-			return err
-		}
-		digest = next.Handoff.Digest()
-		log.Info("took new handoff settings", "digest", digest.Short())
-		return nil
-	}
-
+// WatchNetwork calls changed each time that the network file is replaced or edited, until ctx ends.
+// The version that the caller already has was stamped seen.
+func (h Home) WatchNetwork(ctx context.Context, seen NetworkStamp, changed func()) {
 	ticker := time.NewTicker(networkPollInterval)
 	defer ticker.Stop()
 	for {
@@ -84,13 +63,9 @@ func (h Home) WatchNetwork(ctx context.Context, log *slog.Logger, current *netwo
 			return
 		case <-ticker.C:
 		}
-		now := h.StampNetwork()
-		if now.info == nil || now.matches(seen) {
-			continue
-		}
-		seen = now
-		if err := offer(); err != nil {
-			log.Error("refused the changed network file, and kept the old settings", "why", err)
+		if now := h.StampNetwork(); now.info != nil && !now.matches(seen) {
+			seen = now
+			changed()
 		}
 	}
 }

@@ -50,6 +50,7 @@ function card(id, value, text, bad = false) {
 function state({ down, handoff }) {
   if (down) return ["Not answering", "", true];
   const { sync, consensus, peers } = handoff;
+  if (handoff.warning) return ["Left behind?", handoff.warning, true];
   if (handoff.rules === "upgraded" && !consensus?.up) return ["No consensus", "Its consensus process is not running", true];
   if (consensus?.mismatch) return ["Misconfigured", consensus.mismatch, true];
   if (!sync.syncing) return ["At the head", `${peers.total} peers: ${peers.old_rules} on the old rules, ${peers.differing.length || "none"} with other settings`, false];

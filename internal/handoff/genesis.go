@@ -1,0 +1,73 @@
+package handoff
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// DepositRule says which deposits make validators, before the beacon chain starts and after.
+type DepositRule struct {
+	ChainID  wire.Hash
+	MinStake ledger.Amount
+	// Parse returns the key that a memo proves, as [bls.ParseDepositMemo] does.
+	Parse func(memo []byte, chainID, payer [32]byte) (bls.PublicKey, error)
+}
+
+// Admit returns the key that a deposit registers, given how many validators there are and which keys
+// they use. A deposit that is not admitted is refunded.
+func (r DepositRule) Admit(
+	deposit ledger.StakeRequest, validators int, used func(bls.PublicKey) bool,
+) (key bls.PublicKey, admitted bool) {
+	if deposit.Amount < r.MinStake || validators >= beacon.MembersMax {
+		return key, false
+	}
+	key, err := r.Parse(deposit.Memo, r.ChainID, deposit.Payer)
+	return key, err == nil && !used(key)
+}
+
+// Derive returns the first validators and the refunds that follow from all deposits up to the
+// deposit block, which begin with those listed in the file's genesis.
+func Derive(
+	file *network.File, rules network.Rules, deposits []ledger.StakeRequest,
+) (validators []network.Validator, refunds []ledger.Withdrawal) {
+	// The listed deposits are hashed into the chain id, so their proofs sign the zero id instead.
+	rule := DepositRule{MinStake: rules.MinStake, Parse: bls.ParseDepositMemo}
+	used, refundOf := map[bls.PublicKey]bool{}, map[ledger.Address]int{}
+	for n, deposit := range deposits {
+		if n == len(file.Genesis.Deposits) {
+			rule.ChainID = file.ChainID()
+		}
+		if key, admitted := rule.Admit(deposit, len(validators), func(k bls.PublicKey) bool { return used[k] }); admitted {
+			used[key] = true
+			validators = append(validators, network.Validator{Key: key, Owner: deposit.Payer, Stake: deposit.Amount})
+		} else if i, listed := refundOf[deposit.Payer]; listed {
+			refunds[i].Amount += deposit.Amount
+		} else if deposit.Amount > 0 {
+			refundOf[deposit.Payer] = len(refunds)
+			refunds = append(refunds, ledger.Withdrawal{Payee: deposit.Payer, Amount: deposit.Amount})
+		}
+	}
+	return validators, refunds
+}
+
+// ErrWrongGenesis means that a network file's beacon genesis is not the one that the chain gives.
+var ErrWrongGenesis = errors.New("the network file's beacon genesis does not follow from the deposits; " +
+	"get the file from a source that you trust")
+
+// CheckGenesis compares a file's beacon genesis with the deposits up to its deposit block.
+func CheckGenesis(file *network.File, deposits []ledger.StakeRequest) error {
+	genesis := file.Beacon()
+	validators, refunds := Derive(file, genesis.Rules, deposits)
+	if !slices.Equal(validators, genesis.Validators) || !slices.Equal(refunds, genesis.Refunds) {
+		return fmt.Errorf("%w (it lists %d validators and %d refunds; the chain gives %d and %d)",
+			ErrWrongGenesis, len(genesis.Validators), len(genesis.Refunds), len(validators), len(refunds))
+	}
+	return nil
+}

@@ -1,0 +1,45 @@
+package handoff
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const stake = 1000
+
+func owner(i int) ledger.Address { return ledger.Address{byte(i)} }
+
+func TestGenesisFollowsFromRealDeposits(t *testing.T) {
+	listed, mined := bls.KeyFromSeed([32]byte{1}), bls.KeyFromSeed([32]byte{2})
+	request := func(secret *bls.SecretKey, chainID wire.Hash, provedFor, payer int) ledger.StakeRequest {
+		return ledger.StakeRequest{Payer: owner(payer), Amount: stake, Memo: bls.DepositMemo(secret, chainID, owner(provedFor))}
+	}
+	file := &network.File{Genesis: network.Genesis{Deposits: []ledger.StakeRequest{request(listed, wire.Hash{}, 1, 1)}}}
+	requests := append(slices.Clone(file.Genesis.Deposits),
+		request(mined, file.ChainID(), 2, 3), // A copied memo.
+		request(mined, wire.Hash{}, 3, 3),    // Only listed deposits may sign the zero chain id.
+		request(mined, file.ChainID(), 2, 2),
+		request(mined, file.ChainID(), 3, 3), // The key is taken.
+	)
+	genesis := &network.Beacon{Rules: network.Rules{MinStake: stake}}
+	genesis.Validators, genesis.Refunds = Derive(file, genesis.Rules, requests)
+	want := []network.Validator{{Key: listed.PublicKey(), Owner: owner(1), Stake: stake}, {Key: mined.PublicKey(), Owner: owner(2), Stake: stake}}
+	if !slices.Equal(genesis.Validators, want) || !slices.Equal(genesis.Refunds, []ledger.Withdrawal{{Payee: owner(3), Amount: 3 * stake}}) {
+		t.Fatalf("got %v and refunds %v", genesis.Validators, genesis.Refunds)
+	}
+
+	file.Handoff = &network.Handoff{Beacon: genesis}
+	if err := CheckGenesis(file, requests); err != nil {
+		t.Error(err)
+	}
+	genesis.Validators[1].Stake++
+	if err := CheckGenesis(file, requests); !errors.Is(err, ErrWrongGenesis) {
+		t.Errorf("an inflated stake: got %v", err)
+	}
+}
