@@ -58,7 +58,8 @@ func TestAnEmptyNodeStartsFromATrustedCheckpointAndNeverFromAnotherChains(t *tes
 func (c *cluster) retireOne(n *node) {
 	payments, err := client.New(client.Config{URLs: []string{n.URL}})
 	c.must(err)
-	order := client.Order{Payee: ledger.StakingAccount, Amount: 1, Memo: registry.ExitMemo(n.keys[0].PublicKey())}
+	asked := registry.Exit(c.payer.Address(), n.keys[0].PublicKey())
+	order := client.Order{Payee: asked.Payee, Amount: asked.Amount, Memo: asked.Memo}
 	var exit ledger.Transfer
 	c.await("the node answers", func(*node) bool { exit, err = payments.Sign(c.Context(), c.payer, order); return err == nil }, n)
 	c.await("the node takes the exit", func(*node) bool { _, err := n.Submit(c.Context(), exit, 0); return err == nil }, n)

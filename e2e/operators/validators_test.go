@@ -56,7 +56,6 @@ func TestUnderLoadOneValidatorJoinsOneIsPaidOutAndOneIsSlashed(t *testing.T) {
 		earners[block.FeeAccount] = earners[block.FeeAccount] || block.Kind == rest.KindStaked && len(block.Transfers) > 0
 	}
 	want := []rest.Withdrawal{
-		{Payer: ledger.StakingAccount, Payee: w.owner, Amount: 1}, // What the request to exit carried.
 		{Payer: ledger.StakingAccount, Payee: w.owner, Amount: stake},
 		{Payer: ledger.StakingAccount, Payee: ledger.BurnAccount, Amount: stake},
 	}

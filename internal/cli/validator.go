@@ -107,12 +107,13 @@ func lookUpValidators(ctx context.Context, dir home.Home, chosen []string) (vali
 	return operator.LookUpValidators(ctx, dir, keys)
 }
 
-// staking is what a deposit and an exit share: both are transfers from the owner to the staking account.
+// staking is what a deposit and an exit share: both are transfers that the owner signs.
 type staking struct {
 	dir        home.Home
 	file       *network.File
 	owner      client.Key
 	validators []admin.Validator
+	settled    bool // The handoff is.
 }
 
 func stakingCommand(use, short string, orders func(staking) ([]client.Order, error)) *cobra.Command {
@@ -132,20 +133,25 @@ func stakingCommand(use, short string, orders func(staking) ([]client.Order, err
 		if s.validators, err = lookUpValidators(cmd.Context(), *dir, *chosen); err != nil {
 			return err
 		}
+		node, err := operator.PublicAPI(*dir)
+		if err != nil {
+			return err
+		}
+		status, err := node.Status(cmd.Context())
+		if err != nil {
+			return err
+		}
+		s.settled = status.Phase == rest.PhaseStaked
 		toSend, err := orders(s)
 		if err != nil {
 			return err
 		}
-		return s.send(cmd, toSend)
+		return s.send(cmd, node, toSend)
 	}
 	return cmd
 }
 
-func (s staking) send(cmd *cobra.Command, orders []client.Order) error {
-	node, err := operator.PublicAPI(s.dir)
-	if err != nil {
-		return err
-	}
+func (s staking) send(cmd *cobra.Command, node client.Node, orders []client.Order) error {
 	nodes, err := client.New(client.Config{URLs: []string{node.URL}, ChainID: s.file.ChainID()})
 	if err != nil {
 		return err
@@ -156,7 +162,6 @@ func (s staking) send(cmd *cobra.Command, orders []client.Order) error {
 	// All are sent before any is awaited, so that they share a block.
 	transfers := make([]ledger.Transfer, len(orders))
 	for i, order := range orders {
-		order.Payee = ledger.StakingAccount
 		if transfers[i], err = nodes.Sign(cmd.Context(), s.owner, order); err != nil {
 			return err
 		}
@@ -195,9 +200,10 @@ func depositCommand() *cobra.Command {
 		func(s staking) (orders []client.Order, err error) {
 			least := network.DefaultRules().MinStake
 			if beacon := s.file.Beacon(); beacon != nil {
-				if least = beacon.MinStake; amount != 0 && amount < least {
-					return nil, fmt.Errorf("the least stake is %s", least)
-				}
+				least = max(beacon.MinStake, ledger.DepositMin)
+			}
+			if amount != 0 && amount < least {
+				return nil, fmt.Errorf("the least stake is %s", least)
 			}
 			password, err := s.dir.Password()
 			if err != nil {
@@ -211,7 +217,8 @@ func depositCommand() *cobra.Command {
 			for _, secret := range secrets {
 				key := secret.PublicKey()
 				if slices.ContainsFunc(s.validators, func(v admin.Validator) bool { return v.Key == key && v.Stage == operator.StageUnregistered }) {
-					orders = append(orders, client.Order{Amount: cmp.Or(amount, least), Memo: bls.DepositMemo(secret, chainID, s.owner.Address())})
+					memo := bls.DepositMemo(secret, chainID, s.owner.Address())
+					orders = append(orders, client.Order{Payee: ledger.StakingAccount, Amount: cmp.Or(amount, least), Memo: memo})
 				}
 			}
 			if len(orders) == 0 {
@@ -233,7 +240,11 @@ func exitCommand() *cobra.Command {
 				if v.Owner != s.owner.Address() {
 					return nil, fmt.Errorf("only %s, which paid its deposit, can retire validator %s", v.Owner, v.Key)
 				}
-				orders = append(orders, client.Order{Amount: 1, Memo: registry.ExitMemo(v.Key)})
+				if !s.settled || v.Stage == operator.StageDeposited {
+					return nil, fmt.Errorf("validator %s can exit only once the handoff is settled; nothing was sent", v.Key)
+				}
+				exit := registry.Exit(v.Owner, v.Key)
+				orders = append(orders, client.Order{Payee: exit.Payee, Amount: exit.Amount, Memo: exit.Memo})
 			}
 			return orders, nil
 		})

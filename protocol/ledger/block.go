@@ -81,6 +81,7 @@ type Body struct {
 	Outcomes    []Outcome      `ssz-max:"16384"` // One for each transfer.
 	Requests    []StakeRequest `ssz-max:"64"`    // Staked blocks only.
 	Withdrawals []Withdrawal   `ssz-max:"256"`   // Staked blocks only.
+	Queue       StakeQueue
 }
 
 // Hash is the header's BodyHash.

@@ -2,9 +2,20 @@ package ledger
 
 import "github.com/larchmont-pay/larchmont/protocol/wire"
 
-// StakeRequest is an applied transfer to the [StakingAccount]. The ledger does not read its memo,
-// which is why the old rules need no change: the consensus layer decides whether it is a deposit,
-// an exit, or a mistake to refund.
+// What the [StakingAccount] takes. A deposit ties up real money, and that is what bounds the work
+// which deposits can cause: a fee would not, since miners and proposers pay fees to themselves.
+const (
+	// DepositMin is the smallest transfer to the staking account. The beacon chain may ask for more.
+	DepositMin Amount = 1_000_000
+	// DepositMemoBytes is the size of a deposit's memo: a validator's key, and its proof of possession.
+	DepositMemoBytes = 144
+	// QueueMax deposits may wait for a payload to hand them over, and any more are declined. It is
+	// as many as the largest validator set.
+	QueueMax = 8192
+)
+
+// StakeRequest is a deposit: an applied transfer to the [StakingAccount]. The ledger does not verify
+// its memo. The consensus layer does, and refunds a deposit that makes no validator.
 type StakeRequest struct {
 	Payer  Address    `json:"payer"`
 	Amount Amount     `json:"amount"`
@@ -16,6 +27,15 @@ type StakeRequest struct {
 type StakeCursor struct {
 	Height uint64
 	Index  uint32
+}
+
+// StakeQueue describes the deposits that no payload has handed over. Until the handoff that is all of them.
+type StakeQueue struct {
+	// Waiting is how many there are before the block's own transfers, which have room up to [QueueMax].
+	Waiting uint32
+	// Root is a hash of those that wait after the block, or zero if none does. It lets a node that
+	// starts from a snapshot check the queue, without the weeks of blocks that may have filled it.
+	Root wire.Hash
 }
 
 // Withdrawal moves money out of the [StakingAccount]: a payout, a refund, or slashed stake to the

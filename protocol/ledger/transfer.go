@@ -66,6 +66,10 @@ func (t *Transfer) Check() error {
 	if t.Payer.Reserved() {
 		return fmt.Errorf("%w: the staking and burn accounts cannot pay", ErrBadAddress)
 	}
+	if t.Payee == StakingAccount && (t.Amount < DepositMin || len(t.Memo) != DepositMemoBytes) {
+		return fmt.Errorf("%w: the staking account takes only deposits of %d or more, with a validator's key and "+
+			"proof as the memo; use `larchmont validator deposit`", ErrBadAmount, DepositMin)
+	}
 	return nil
 }
 
@@ -89,7 +93,8 @@ type Outcome uint8
 const (
 	// Applied means that the amount and the fee moved.
 	Applied Outcome = iota
-	// Declined means that the payer could cover only the fee, and paid it.
+	// Declined means that only the fee was paid: the payer could not cover the amount, or it was a
+	// deposit and the queue was full.
 	Declined
 )
 

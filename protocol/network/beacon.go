@@ -36,7 +36,7 @@ type Rules struct {
 
 // DefaultRules are those of the real network: 2 s slots, and a week before stake leaves.
 func DefaultRules() Rules {
-	return Rules{SlotMs: 2000, EpochSlots: 16, MinStake: 1_000_000, WithdrawalDelaySlots: 7 * 24 * 1800}
+	return Rules{SlotMs: 2000, EpochSlots: 16, MinStake: ledger.DepositMin, WithdrawalDelaySlots: 7 * 24 * 1800}
 }
 
 // Validator is a member of the first set.

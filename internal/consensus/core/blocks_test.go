@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -115,7 +116,7 @@ func TestTwoBlocksOfASlotAreRelayedAndAThirdIsTakenOnlyWhenCertified(t *testing.
 // pastBoundary runs era 0 to its boundary, which an exit brings about, and one round further.
 func (b *bench) pastBoundary() (boundary, later *beacon.Block) {
 	x := b.opener(b.genesis, 1, transition, func(x *beacon.Block) {
-		x.Payload().Body.Requests = []ledger.StakeRequest{{Memo: append([]byte("exit"), make([]byte, bls.PublicKeySize)...)}}
+		x.Payload().Body.Transfers = []ledger.Transfer{registry.Exit(ledger.Address{}, bls.PublicKey{})}
 	})
 	before := b.opener(x, 48)
 	boundary = b.block(before, 49)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -42,6 +43,7 @@ func (r Rules) Apply(state *State, parent beacon.Ref, block *beacon.Block) (*Sta
 		for _, request := range payload.Body.Requests {
 			t.take(request)
 		}
+		t.takeExits(payload.Body.Transfers)
 	}
 	if t.slot >= t.tables.oldestLeftSlot+beacon.Slot(r.WithdrawalDelaySlots) {
 		t.release()
@@ -100,15 +102,32 @@ func (t *transition) finish() *State {
 	return &state
 }
 
-// take handles one transfer to the staking account. Only a deposit keeps its money.
-func (t *transition) take(request ledger.StakeRequest) {
-	if key, isExit := parseExitMemo(request.Memo); isExit {
-		if i := find(t.read(), key); i >= 0 {
-			if v := t.validators[i]; v.Owner == request.Payer && v.Stage < Exiting {
+// takeExits retires the validators whose owners ask for it in a payload. An exit moves no money, so
+// there is nothing to queue or refund, and one that is not its owner's costs a look-up.
+func (t *transition) takeExits(transfers []ledger.Transfer) {
+	var places map[bls.PublicKey]int
+	for n := range transfers {
+		key, isExit := ParseExit(&transfers[n])
+		if !isExit {
+			continue
+		}
+		if places == nil {
+			places = make(map[bls.PublicKey]int, len(t.read()))
+			for i, v := range t.read() {
+				places[v.Key] = i
+			}
+		}
+		if i, registered := places[key]; registered {
+			if v := t.validators[i]; v.Owner == transfers[n].Payer && v.Stage < Exiting {
 				t.edit()[i].retire(t.slot)
 			}
 		}
-	} else if key, taken := t.newcomer(request, t.read()); taken {
+	}
+}
+
+// take handles one deposit, which is refunded unless it makes a validator.
+func (t *transition) take(request ledger.StakeRequest) {
+	if key, taken := t.newcomer(request, t.read()); taken {
 		t.validators = append(t.edit(), Validator{Key: key, Owner: request.Payer, Stake: request.Amount, SinceSlot: t.slot})
 		return
 	}

@@ -28,8 +28,9 @@ func deposit(n int, amount ledger.Amount) ledger.StakeRequest {
 	return ledger.StakeRequest{Payer: owner(n), Amount: amount, Memo: k[:]}
 }
 
+// exit has no amount, by which [history.add] tells it from a deposit.
 func exit(n, payer int) ledger.StakeRequest {
-	return ledger.StakeRequest{Payer: owner(payer), Amount: 1, Memo: ExitMemo(key(n))}
+	return ledger.StakeRequest{Payer: owner(payer), Memo: Exit(owner(payer), key(n)).Memo}
 }
 
 func doubleProposalIn(slot beacon.Slot, n int) beacon.Evidence {
@@ -66,7 +67,14 @@ func newHistory(validators int) *history {
 }
 
 func (h *history) add(slot beacon.Slot, body beacon.Body, requests ...ledger.StakeRequest) {
-	payload := ledger.Block{Body: ledger.Body{Requests: requests, Withdrawals: h.state.Withdrawals()}}
+	payload := ledger.Block{Body: ledger.Body{Withdrawals: h.state.Withdrawals()}}
+	for _, r := range requests {
+		if r.Amount == 0 {
+			payload.Body.Transfers = append(payload.Body.Transfers, ledger.Transfer{Payer: r.Payer, Payee: r.Payer, Memo: r.Memo})
+		} else {
+			payload.Body.Requests = append(payload.Body.Requests, r)
+		}
+	}
 	for _, w := range payload.Body.Withdrawals {
 		h.paid[w.Payee] += w.Amount
 	}
@@ -119,7 +127,7 @@ func TestAValidatorJoinsExitsAndIsPaidAfterTheDelay(t *testing.T) {
 	h.wantStage(t, 7, Left)
 	h.at(501 + delaySlots)
 	h.at(502 + delaySlots)
-	if _, registered := h.state.Validator(key(7)); registered || h.paid[owner(7)] != 151 || h.paid[owner(1)] != 1 {
+	if _, registered := h.state.Validator(key(7)); registered || h.paid[owner(7)] != 150 || h.paid[owner(1)] != 0 {
 		t.Fatalf("registered: %t, paid: %v", registered, h.paid)
 	}
 }
@@ -129,12 +137,28 @@ func TestWhatIsNotAGoodDepositIsRefunded(t *testing.T) {
 	duplicate := deposit(0, 300)
 	duplicate.Payer = owner(9)
 	h.at(1, deposit(7, stake-1), ledger.StakeRequest{Payer: owner(8), Amount: 200, Memo: []byte("oops")}, duplicate, exit(55, 10))
-	want := []ledger.Withdrawal{{Payee: owner(7), Amount: stake - 1}, {Payee: owner(8), Amount: 200}, {Payee: owner(9), Amount: 300}, {Payee: owner(10), Amount: 1}}
+	want := []ledger.Withdrawal{{Payee: owner(7), Amount: stake - 1}, {Payee: owner(8), Amount: 200}, {Payee: owner(9), Amount: 300}}
 	if !slices.Equal(h.state.Withdrawals(), want) {
 		t.Errorf("got %v, want %v", h.state.Withdrawals(), want)
 	}
 	if _, err := h.rules.Apply(h.state, beacon.Ref{}, &beacon.Block{Payloads: make([]ledger.Block, 1)}); err == nil {
 		t.Error("a payload that leaves out the refunds was taken")
+	}
+}
+
+func TestABlockFullOfOthersExitsDelaysNoExitAndLeavesNothingOwed(t *testing.T) {
+	h := newHistory(3)
+	h.at(1, append(slices.Repeat([]ledger.StakeRequest{exit(1, 9)}, ledger.TransfersMax-1), exit(2, 2))...)
+	h.wantStage(t, 1, Active)
+	h.wantStage(t, 2, Exiting)
+	if owed := h.state.Withdrawals(); len(owed) > 0 {
+		t.Errorf("%d payouts are due", len(owed))
+	}
+	// A payee cannot have a customer retire a validator by asking for a memo.
+	payment := Exit(owner(1), key(1))
+	payment.Payee = owner(9)
+	if _, isExit := ParseExit(&payment); isExit {
+		t.Error("a payment to someone else passed for an exit")
 	}
 }
 
@@ -173,7 +197,7 @@ func TestALeaverIsSlashableUntilItIsPaid(t *testing.T) {
 	h.add(49+delaySlots, beacon.Body{Evidence: []beacon.Evidence{{Votes: []beacon.Vote{conflicting(beacon.Notarize, 1), conflicting(beacon.Finalize, 2)}}}})
 	h.at(50 + delaySlots)
 	h.at(51 + delaySlots)
-	if h.paid[ledger.BurnAccount] != stake || h.paid[owner(0)] != 1 {
+	if h.paid[ledger.BurnAccount] != stake || h.paid[owner(0)] != 0 {
 		t.Errorf("paid %v", h.paid)
 	}
 	h.wantStage(t, 1, Active) // It has the offender's place in the new set.
@@ -213,7 +237,6 @@ func TestStakeIsConservedAndNoSetIsEmptyWhateverIsAsked(t *testing.T) {
 				held += amount
 			case 1:
 				h.at(slot, exit(n, n))
-				held++
 			case 2:
 				h.accuse(t, slot, n)
 			default:

@@ -55,7 +55,7 @@ func (r Rules) Deposits(payload *ledger.Block) (deposits []ledger.StakeRequest) 
 		return nil
 	}
 	for _, request := range payload.Body.Requests {
-		if _, isExit := parseExitMemo(request.Memo); !isExit && request.Amount >= r.MinStake {
+		if request.Amount >= r.MinStake {
 			deposits = append(deposits, request)
 		}
 	}

@@ -80,13 +80,16 @@ func (v *Validator) retire(slot beacon.Slot) {
 
 const exitPrefix = "exit"
 
-// ExitMemo returns the memo of a transfer to the staking account by which a validator's owner asks
-// for its exit. The amount of that transfer is refunded.
-func ExitMemo(key bls.PublicKey) []byte { return slices.Concat([]byte(exitPrefix), key[:]) }
+// Exit returns the unsigned transfer by which a validator's owner asks for its exit. It is a payment to
+// oneself, and takes effect in the payload that includes it. In a work block it does nothing.
+func Exit(owner ledger.Address, key bls.PublicKey) ledger.Transfer {
+	return ledger.Transfer{Payer: owner, Payee: owner, Amount: 1, Memo: slices.Concat([]byte(exitPrefix), key[:])}
+}
 
-func parseExitMemo(memo []byte) (key bls.PublicKey, isExit bool) {
-	rest, isExit := bytes.CutPrefix(memo, []byte(exitPrefix))
-	if !isExit || len(rest) != len(key) {
+// ParseExit returns the validator that a transfer asks to retire, if it is an exit.
+func ParseExit(transfer *ledger.Transfer) (key bls.PublicKey, isExit bool) {
+	rest, isExit := bytes.CutPrefix(transfer.Memo, []byte(exitPrefix))
+	if !isExit || len(rest) != len(key) || transfer.Payee != transfer.Payer {
 		return key, false
 	}
 	return bls.PublicKey(rest), true

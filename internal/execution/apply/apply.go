@@ -22,6 +22,8 @@ type Terms struct {
 	TimeMs     uint64
 	FeeAccount ledger.Address
 	MinFee     ledger.Amount
+	// Queued is how many deposits wait for a payload. It rises as the block adds to them.
+	Queued uint32
 }
 
 // Executor runs a block one item at a time, for a builder that skips what is
@@ -77,6 +79,13 @@ func (e *Executor) Transfer(t *ledger.Transfer) (ledger.Outcome, error) {
 	if afterFee < t.Amount {
 		return ledger.Declined, nil
 	}
+	if t.Payee == ledger.StakingAccount {
+		// Declined and not left out, or deposits could take up a builder's candidates without ever paying.
+		if e.terms.Queued >= ledger.QueueMax {
+			return ledger.Declined, nil
+		}
+		e.terms.Queued++
+	}
 	return ledger.Applied, e.draft.Move(t.Payer, t.Payee, t.Amount)
 }
 
@@ -130,7 +139,8 @@ func Run(parent *state.View, blocks []*ledger.Block, minFee ledger.Amount) (*sta
 }
 
 func termsOf(block *ledger.Block, minFee ledger.Amount) Terms {
-	return Terms{TimeMs: block.Header.TimeMs, FeeAccount: block.Header.FeeAccount, MinFee: minFee}
+	header := &block.Header
+	return Terms{TimeMs: header.TimeMs, FeeAccount: header.FeeAccount, MinFee: minFee, Queued: block.Body.Queue.Waiting}
 }
 
 // watching returns the old balances of those of the accounts that change alters.

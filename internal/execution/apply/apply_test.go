@@ -92,7 +92,7 @@ func TestOneTransfer(t *testing.T) {
 		"not even the fee":   {transfer: pay(alice, bob, 1, 101), refusal: apply.ErrUnfunded},
 		"to oneself":         {transfer: pay(alice, alice, 99, 1), changed: balances{alice: 99, maker: 1}},
 		"too much to self":   {transfer: pay(alice, alice, 100, 1), outcome: ledger.Declined, changed: balances{alice: 99, maker: 1}},
-		"a deposit":          {transfer: pay(alice, ledger.StakingAccount, 9, 1), changed: balances{alice: 90, maker: 1, ledger.StakingAccount: 59}},
+		"dust to stake":      {transfer: pay(alice, ledger.StakingAccount, 9, 1), refusal: ledger.ErrBadAmount},
 		"no fee":             {transfer: pay(alice, bob, 1, 0), refusal: apply.ErrFeeTooLow},
 		"no amount":          {transfer: pay(alice, bob, 0, 1), refusal: ledger.ErrBadAmount},
 		"overflow":           {transfer: pay(alice, bob, math.MaxUint64, 1), refusal: ledger.ErrBadAmount},
@@ -157,7 +157,7 @@ func build(t *rapid.T, parent *state.View, want balances) *ledger.Block {
 	for range rapid.IntRange(0, 12).Draw(t, "transfers") {
 		x := pay(anyone.Draw(t, "payer"), anyone.Draw(t, "payee"), ledger.Amount(money.Draw(t, "amount")), ledger.Amount(money.Draw(t, "fee")))
 		outcome, err := executor.Transfer(&x)
-		refused, covered := x.Payer.Reserved() || want[x.Payer] < x.Fee, want[x.Payer] >= x.Fee+x.Amount
+		refused, covered := x.Payer.Reserved() || x.Payee == ledger.StakingAccount || want[x.Payer] < x.Fee, want[x.Payer] >= x.Fee+x.Amount
 		if refused != (err != nil) || (!refused && covered != (outcome == ledger.Applied)) {
 			t.Fatalf("got %s, %v from a balance of %s", outcome, err, want[x.Payer])
 		}

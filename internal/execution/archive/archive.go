@@ -55,8 +55,6 @@ type Meta struct {
 
 	// From is the lowest linked height, and FromMs the time of the first block after genesis from there.
 	From, FromMs uint64
-	// RequestsFrom is the lowest height whose stake requests are held. Pruning spares them.
-	RequestsFrom uint64
 	// SnapshotAt is the height at which the state was installed rather than executed, and
 	// BackfillTo how low From must then come before the next block can be judged.
 	SnapshotAt, BackfillTo uint64

@@ -87,9 +87,14 @@ func (b *Batch) Index(blocks ...Indexed) {
 	b.indexAccounts(blocks)
 	b.indexIDs(blocks)
 	for _, indexed := range blocks {
-		for _, request := range RequestsIn(indexed.Block) {
-			b.set(requestKey(request.At), wire.MustMarshal(&request.StakeRequest))
-		}
+		b.PutRequests(RequestsIn(indexed.Block))
+	}
+}
+
+// PutRequests adds deposits of the linked chain to the stake queue.
+func (b *Batch) PutRequests(requests []Request) {
+	for _, request := range requests {
+		b.set(requestKey(request.At), wire.MustMarshal(&request.StakeRequest))
 	}
 }
 
@@ -172,12 +177,13 @@ func (b *Batch) Unlink(block *ledger.Block, ids []wire.Hash) {
 }
 
 // Prune drops the blocks of every fork from height from to just below keep, and the index segments
-// that hold nothing newer. Stake requests and subtrees of ancestors are small, and stay.
+// that hold nothing newer. Deposits that are still queued stay, and so do subtrees of ancestors.
 func (b *Batch) Prune(from uint64, keep *ledger.Header) {
 	for _, ref := range b.archive.Stored(from, keep.Height) {
 		b.DeleteBlock(ref)
 	}
 	b.deleteBelow(tableChain, keep.Height)
+	b.deleteBelow(tableRequests, keep.StakeCursor.Height)
 	b.deleteBelow(tableIDs, keep.TimeMs>>idSegmentBits)
 	b.deleteBelow(tableCatalogue, keep.TimeMs>>idSegmentBits>>volumeBits)
 	b.deleteBelow(tableAccounts, keep.Height>>accountSegmentBits)

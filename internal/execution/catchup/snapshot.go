@@ -44,8 +44,7 @@ func (s *Syncer) takeSnapshot(ctx context.Context, trusted *ledger.Header) error
 	ref := header.Ref()
 	h := hint{likely: func(p *peers.Peer) bool { return slices.Contains(p.Snapshots, ref) }}
 	anchor, err := ask(ctx, s.sources, s.services.anchors, h, &anchorRequest{Block: ref.Hash}, func(anchor *chain.Anchor) error {
-		// How far back an anchor must reach depends on the settings, so a peer may
-		// fail this honestly. A refusal means that it is genuine.
+		// A refusal means that it is genuine, and that this node's settings rule its chain out.
 		if err := s.chain.CheckAnchor(anchor, ref.Hash); !isRefusal(err) {
 			return err
 		}

@@ -82,12 +82,15 @@ func (c *Chain) build(request BuildRequest) (*ledger.Block, error) {
 		return nil, err
 	}
 	block.Header.AncestorsRoot = on.last.ancestors.Root()
+	handed := c.handoverOn(on.last, request.Kind)
+	block.Body.Requests, block.Header.StakeCursor, block.Body.Queue.Waiting = handed.requests, handed.cursor, handed.waiting
 	if request.Kind == ledger.KindStaked {
-		block.Body.Requests, block.Header.StakeCursor = c.nextRequests(on)
 		block.Body.Withdrawals = request.Withdrawals
 	}
 
-	executor := apply.New(on.last.view, apply.Terms{TimeMs: block.Header.TimeMs, FeeAccount: request.FeeAccount, MinFee: c.genesis.MinFee})
+	executor := apply.New(on.last.view, apply.Terms{
+		TimeMs: block.Header.TimeMs, FeeAccount: request.FeeAccount, MinFee: c.genesis.MinFee, Queued: handed.waiting,
+	})
 	ids, err := c.fill(block, executor, on, request)
 	if err != nil {
 		return nil, &Refusal{Block: parent.Ref(), kind: ErrInvalid, cause: err}
@@ -95,6 +98,7 @@ func (c *Chain) build(request BuildRequest) (*ledger.Block, error) {
 	view, err := executor.Seal()
 	c.must(err)
 	block.Header.StateRoot = view.Root()
+	block.Body.Queue.Root = on.last.queue.after(block).root()
 	block.CommitBody(ids)
 
 	record.Header = block.Header

@@ -1,11 +1,9 @@
 package chain
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"runtime"
-	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/apply"
 	"github.com/larchmont-pay/larchmont/internal/execution/archive"
@@ -40,10 +38,6 @@ func (c *Chain) checkHistoryHeld(on branch) error {
 	if !c.holdsSince(parent.TimeMs - min(parent.TimeMs, ledger.LifetimeMaxMs)) {
 		return fmt.Errorf("%w: the replay guard needs the hour before block %s", ErrNoHistory, on.last.Ref())
 	}
-	staking := parent.Kind == ledger.KindStaked || c.Rule().Terminal(parent)
-	if cursor := c.cursorAfter(parent); staking && cursor.Height < c.meta.RequestsFrom {
-		return fmt.Errorf("%w: the queue of stake requests begins at height %d", ErrNoHistory, cursor.Height)
-	}
 	return nil
 }
 
@@ -55,11 +49,8 @@ func (c *Chain) checkAgainstHistory(on branch, contents Contents, included guard
 	if header.AncestorsRoot != on.last.ancestors.Root() {
 		return errors.New("its ancestors root is not that of its chain")
 	}
-	if header.Kind == ledger.KindStaked {
-		requests, cursor := c.nextRequests(on)
-		if header.StakeCursor != cursor || !slices.EqualFunc(body.Requests, requests, sameRequest) {
-			return fmt.Errorf("it must hand over the next %d stake requests, and leave the cursor at %v", len(requests), cursor)
-		}
+	if err := c.checkQueue(on.last, contents.Block); err != nil {
+		return err
 	}
 	return inShares(runtime.GOMAXPROCS(0), len(contents.IDs), func(from, to int) error {
 		for i := from; i < to; i++ {
@@ -102,45 +93,4 @@ func (c *Chain) find(id wire.Hash, expiresAtMs, untilMs uint64) (archive.Place, 
 	place, found := c.archive.Find(id, fromMs, untilMs)
 	// A segment outlives the first of its blocks to be pruned.
 	return place, found && place.Height >= c.meta.From
-}
-
-// cursorAfter is where a payload on parent takes up the queue of stake requests.
-func (c *Chain) cursorAfter(parent *ledger.Header) ledger.StakeCursor {
-	if parent.Kind == ledger.KindStaked {
-		return parent.StakeCursor
-	}
-	return ledger.StakeCursor{Height: c.depositBlock().Height + 1}
-}
-
-// nextRequests returns what a payload on the branch must hand over, and its cursor.
-func (c *Chain) nextRequests(on branch) ([]ledger.StakeRequest, ledger.StakeCursor) {
-	from := c.cursorAfter(&on.last.Header)
-	queue := c.archive.Requests(from, on.fork.Header.Height, ledger.RequestsMax+1)
-	for _, n := range on.side {
-		if n.Header.Height < from.Height {
-			continue
-		}
-		for _, request := range archive.RequestsIn(n.effects.Block) {
-			if at := request.At; at.Height > from.Height || at.Height == from.Height && at.Index >= from.Index {
-				queue = append(queue, request)
-			}
-		}
-	}
-	cursor := ledger.StakeCursor{Height: max(from.Height, on.last.Header.Height+1)}
-	if len(queue) > ledger.RequestsMax {
-		queue, cursor = queue[:ledger.RequestsMax], queue[ledger.RequestsMax].At
-	}
-	return withoutPlaces(queue), cursor
-}
-
-func withoutPlaces(queue []archive.Request) []ledger.StakeRequest {
-	var requests []ledger.StakeRequest
-	for _, request := range queue {
-		requests = append(requests, request.StakeRequest)
-	}
-	return requests
-}
-
-func sameRequest(a, b ledger.StakeRequest) bool {
-	return a.Payer == b.Payer && a.Amount == b.Amount && bytes.Equal(a.Memo, b.Memo)
 }

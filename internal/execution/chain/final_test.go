@@ -44,14 +44,14 @@ func newBacklog(t *testing.T, payloads int) *backlog {
 		}
 		for range random.IntN(8) {
 			payees := []ledger.Address{b.net.Address(random.IntN(chaintest.Payers)), {byte(random.IntN(40))}, ledger.StakingAccount}
-			amounts := []ledger.Amount{1, 1, 700, 5 * chaintest.Funds}
+			amounts := []ledger.Amount{1, ledger.DepositMin, 700 * ledger.DepositMin, 5 * chaintest.Funds}
 			request.Candidates = append(request.Candidates, b.net.Pay(random.IntN(3), payees[random.IntN(3)], amounts[random.IntN(4)]))
 		}
 		if balance := b.maker.TipBalance(b.net.Address(3)); balance > 1 {
 			request.Candidates = append(request.Candidates, b.net.Pay(3, ledger.StakingAccount, balance-1))
 		}
 		if i%5 == 4 {
-			request.Withdrawals = []ledger.Withdrawal{{Payee: b.net.Address(3), Amount: 50}}
+			request.Withdrawals = []ledger.Withdrawal{{Payee: b.net.Address(3), Amount: 50 * ledger.DepositMin}}
 		}
 		block, err := b.maker.Build(request)
 		check(t, err)
@@ -151,7 +151,9 @@ func TestAFinalizedBlockThatBreaksARuleGetsTheVerdictThatItWouldHaveAlone(t *tes
 		"ancestors root":          func(block *ledger.Block) { block.Header.AncestorsRoot[0]++ },
 		"outcomes root":           func(block *ledger.Block) { block.Header.OutcomesRoot[0]++ },
 		"is not after its parent": func(block *ledger.Block) { block.Header.TimeMs -= chaintest.SlotMs },
-		"stake requests":          func(block *ledger.Block) { block.Header.StakeCursor.Index++ },
+		"misstates the queue":     func(block *ledger.Block) { block.Body.Queue.Waiting++; block.Header.BodyHash = block.Body.Hash() },
+		"the queue of deposits":   func(block *ledger.Block) { block.Body.Queue.Root[0]++; block.Header.BodyHash = block.Body.Hash() },
+		"must hand over":          func(block *ledger.Block) { block.Header.StakeCursor.Index++ },
 		"says otherwise":          adding(harmless, ledger.Declined),
 		"expired":                 adding(expired, ledger.Applied),
 		"already in its chain":    adding(inRun, ledger.Applied),

@@ -163,7 +163,7 @@ func TestForksMatchAModelThroughTheHandoffAndRestarts(t *testing.T) {
 			f.head.balances[net.Address(payer)], payees = chaintest.Funds, append(payees, net.Address(payer))
 		}
 		for i := range 20 {
-			f.transfers = append(f.transfers, net.Pay(i%chaintest.Payers, payees[i%len(payees)], ledger.Amount(1+i*chaintest.Funds/30)))
+			f.transfers = append(f.transfers, net.Pay(i%chaintest.Payers, payees[i%len(payees)], ledger.DepositMin+ledger.Amount(i*chaintest.Funds/30)))
 		}
 		t.Repeat(rapid.StateMachineActions(f))
 		f.compare(t, f.maker)
@@ -256,7 +256,7 @@ func FuzzImport(f *testing.F) {
 	maker, node := net.Node(chaintest.ThresholdAt(2)), net.Node(chaintest.ThresholdAt(2))
 	blocks := maker.Extend(ledger.KindWork, maker.GenesisBlock(), 2)
 	node.Take(blocks...)
-	for _, block := range append(blocks, maker.Propose(blocks[1], net.Pay(0, ledger.StakingAccount, 5))) {
+	for _, block := range append(blocks, maker.Propose(blocks[1], net.Pay(0, ledger.StakingAccount, ledger.DepositMin))) {
 		f.Add(wire.MustMarshal(block))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {

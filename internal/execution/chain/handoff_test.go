@@ -154,12 +154,12 @@ func TestPayloadsDrainLaterStakeRequestsInOrder(t *testing.T) {
 	maker := net.Node(&network.Handoff{})
 	var deposits []ledger.Transfer
 	for amount := range ledger.Amount(150) {
-		deposits = append(deposits, net.Pay(0, ledger.StakingAccount, amount+1))
+		deposits = append(deposits, net.Pay(0, ledger.StakingAccount, ledger.DepositMin+amount))
 	}
 	declined := net.Pay(1, ledger.StakingAccount, chaintest.Funds)
 	depositBlock := maker.Mine(maker.GenesisBlock(), deposits[:10]...)
 	settings := withDeposit(chaintest.ThresholdAt(2), depositBlock)
-	settings.Beacon.Refunds = []ledger.Withdrawal{{Payee: net.Address(0), Amount: 55}}
+	settings.Beacon.Refunds = []ledger.Withdrawal{{Payee: net.Address(0), Amount: 10*ledger.DepositMin + 45}}
 	check(t, maker.SetSettings(settings))
 	terminal := maker.Mine(depositBlock, append([]ledger.Transfer{declined}, deposits[10:140]...)...)
 	blocks := []*ledger.Block{depositBlock, terminal, maker.Propose(terminal, deposits[140:]...)}

@@ -26,11 +26,13 @@ const (
 // checked against the block's hash, so any peer may supply it.
 type Anchor struct {
 	Block ledger.Block
-	// Oldest is the first block that the replay guard or the queue of stake requests reaches back to.
+	// Oldest is the first block that the replay guard reaches back to.
 	Oldest ledger.Header
 	// Ancestors sums up the blocks before Oldest, and Hashes lists those from it to Block's parent.
 	Ancestors merkle.Accumulator
 	Hashes    []wire.Hash `ssz-max:"131072"`
+	// Queue is the deposits that wait after Block, to which its body commits.
+	Queue []archive.Request `ssz-max:"8192"`
 	// Terminal, with its proof to Block's AncestorsRoot, is set if Block is staked.
 	Terminal     ledger.Header
 	TerminalPath []wire.Hash `ssz-max:"64"`
@@ -68,7 +70,7 @@ func (c *Chain) gatherAnchor(record *archive.Record, meta *archive.Meta) (*Ancho
 	if err != nil || oldest == nil || header.Height-oldest.Header.Height > anchorHashesMax {
 		return nil, errors.New("the blocks before the snapshot are gone, or too many")
 	}
-	anchor := &Anchor{Block: *block, Oldest: oldest.Header}
+	anchor := &Anchor{Block: *block, Oldest: oldest.Header, Queue: c.linkedQueue(header).waiting}
 	for height := oldest.Header.Height; height < header.Height; height++ {
 		anchor.Hashes = append(anchor.Hashes, c.archive.HashAt(height))
 	}
@@ -84,9 +86,7 @@ func (c *Chain) gatherAnchor(record *archive.Record, meta *archive.Meta) (*Ancho
 
 // reachesBack reports whether history from oldest on is enough to judge a child of header.
 func (c *Chain) reachesBack(header, oldest *ledger.Header) bool {
-	queued := header.Kind == ledger.KindStaked || c.Settings() != nil && c.Settings().Beacon != nil
-	return oldest.Height == 0 ||
-		oldest.TimeMs+ledger.LifetimeMaxMs <= header.TimeMs && (!queued || oldest.Height <= c.cursorAfter(header).Height)
+	return oldest.Height == 0 || oldest.TimeMs+ledger.LifetimeMaxMs <= header.TimeMs
 }
 
 // CheckAnchor checks an anchor from a peer against the hash of a block that the caller trusts.
@@ -105,6 +105,9 @@ func (c *Chain) CheckAnchor(anchor *Anchor, trusted wire.Hash) error {
 	}
 	if !ancestors.Matches(header.AncestorsRoot, header.Height) {
 		return errors.New("the anchor's hashes are not its block's ancestors")
+	}
+	if newStakeQueue(anchor.Queue).root() != anchor.Block.Body.Queue.Root {
+		return errors.New("the anchor's queue of deposits is not its block's")
 	}
 	if !c.reachesBack(header, oldest) {
 		return errors.New("the anchor does not reach back far enough")
@@ -197,7 +200,7 @@ func (c *Chain) installation(anchor *Anchor) (*archive.Batch, archive.Meta) {
 	height := block.Header.Height
 	meta := archive.Meta{
 		ChainID: c.chainID, Tip: record.Hash, Head: record.Hash, From: height, FromMs: block.Header.TimeMs,
-		RequestsFrom: height, SnapshotAt: height, BackfillTo: anchor.Oldest.Height, Genesis: c.meta.Genesis,
+		SnapshotAt: height, BackfillTo: anchor.Oldest.Height, Genesis: c.meta.Genesis,
 	}
 	batch := c.archive.NewBatch()
 	batch.Restart(anchor.Ancestors)
@@ -212,6 +215,7 @@ func (c *Chain) installation(anchor *Anchor) (*archive.Batch, archive.Meta) {
 	}
 	batch.Link(ancestors, record.Hash)
 	batch.PutBlock(record, block)
+	batch.PutRequests(anchor.Queue)
 	batch.Index(archive.Indexed{Block: block, IDs: block.Body.IDs(c.chainID)})
 	batch.SetMeta(&meta)
 	return batch, meta
@@ -231,7 +235,7 @@ func (c *Chain) Backfill(block *ledger.Block) error {
 			return fmt.Errorf("block %s is not the next to backfill", record.Ref())
 		}
 		meta := c.meta
-		meta.From, meta.RequestsFrom = record.Header.Height, record.Header.Height
+		meta.From = record.Header.Height
 		if record.Header.Height > 0 {
 			meta.FromMs = record.Header.TimeMs
 		}

@@ -28,6 +28,7 @@ type node struct {
 	view *state.View
 	// ancestors includes the block itself, so it is what a child commits to.
 	ancestors merkle.Accumulator
+	queue     *stakeQueue
 	// effects is nil for a state that was read from the disk or reached by undoing a child. Such a
 	// node can be built on while it is linked, but cannot be linked again.
 	effects *effects
@@ -55,8 +56,12 @@ func (e *effects) ids() map[wire.Hash]struct{} {
 // child is the node of a block that has been executed on n, giving view.
 func (n *node) child(record *archive.Record, contents Contents, view *state.View, before map[ledger.Address]ledger.Amount) *node {
 	ancestors, _ := n.ancestors.Append(ledger.AncestorLeaf(record.Hash))
+	queue := n.queue
+	if contents.Block != nil { // A block that is only being built has no contents, and gets no child.
+		queue = queue.after(contents.Block)
+	}
 	return &node{
-		Record: record, view: view, ancestors: ancestors,
+		Record: record, view: view, ancestors: ancestors, queue: queue,
 		effects: &effects{Contents: contents, parentAncestors: n.ancestors, before: before},
 	}
 }
@@ -75,7 +80,7 @@ func (c *Chain) linkedNode(record *archive.Record, view *state.View) *node {
 	if err != nil {
 		c.broken("block %s is linked, but %w", record.Ref(), err)
 	}
-	return &node{Record: record, view: view, ancestors: ancestors}
+	return &node{Record: record, view: view, ancestors: ancestors, queue: c.linkedQueue(&record.Header)}
 }
 
 // nodes is oldest first. A view costs memory for each commit made since it, so age is what counts.

@@ -115,12 +115,9 @@ func (c *Chain) checkDepositBlockIsKnown(deposit ledger.Ref) error {
 
 // checkGenesis compares a beacon genesis with the chain: the deposit block's height with its hash, and
 // the first validators with the deposits. It reports whether it has done so. It cannot before the node
-// has that block, and a node that began from a later snapshot takes the file on trust.
+// has that block, and a node that began from a snapshot after the handoff takes the file on trust.
 func (c *Chain) checkGenesis(settings *settings) (checked bool, err error) {
-	c.mu.RLock()
-	done := c.meta.Genesis == settings.genesis
-	c.mu.RUnlock()
-	if settings.genesis.IsZero() || done {
+	if settings.genesis.IsZero() {
 		return false, nil
 	}
 	deposit := settings.section.Beacon.DepositBlock
@@ -130,12 +127,30 @@ func (c *Chain) checkGenesis(settings *settings) (checked bool, err error) {
 				handoff.ErrWrongGenesis, deposit, header.Kind, header.Height)
 		}
 	}
-	deposits, err := c.StakeRequests(deposit.Hash)
-	if err != nil {
-		return false, nil //nolint:nilerr // The deposits are not held, which says nothing against the file.
+	deposits, due := c.depositsToCheck(settings)
+	if !due {
+		return false, nil
 	}
 	err = handoff.CheckGenesis(&network.File{Genesis: *c.genesis, Handoff: settings.section}, deposits)
 	return err == nil, err
+}
+
+// depositsToCheck returns the deposits up to the deposit block, unless the beacon genesis has been
+// checked already or the node does not hold them.
+func (c *Chain) depositsToCheck(settings *settings) (deposits []ledger.StakeRequest, due bool) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	deposit := settings.section.Beacon.DepositBlock
+	if c.meta.Genesis == settings.genesis {
+		return nil, false
+	}
+	ours := c.archive.HashAt(deposit.Height)
+	underSnapshot := ours.IsZero() && deposit.Height < c.meta.From
+	if deposit.Height > 0 && ours != deposit.Hash && !underSnapshot {
+		return nil, false
+	}
+	deposits, err := c.depositsUpTo(deposit.Height)
+	return deposits, err == nil
 }
 
 // checkGenesisOnce checks the beacon genesis in force, as soon as the chain allows that.

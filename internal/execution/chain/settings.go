@@ -263,22 +263,3 @@ func (c *Chain) WorkBlock(hash wire.Hash) (ledger.Header, error) {
 	}
 	return record.Header, nil
 }
-
-// StakeRequests lists every request from genesis up to a block of the head's chain. Zero names genesis.
-func (c *Chain) StakeRequests(upTo wire.Hash) ([]ledger.StakeRequest, error) {
-	requests := slices.Clone(c.genesis.Deposits)
-	if upTo.IsZero() {
-		return requests, nil
-	}
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	record := c.archive.Record(upTo)
-	if record == nil || !c.archive.Linked(record) {
-		return nil, fmt.Errorf("block %s on the head's chain: %w", upTo.Short(), ErrNotFound)
-	}
-	if c.meta.RequestsFrom > 1 {
-		return nil, fmt.Errorf("%w: it began from a snapshot", ErrNoHistory)
-	}
-	const requestsMax = 1 << 22 // As many as a network file can list.
-	return append(requests, withoutPlaces(c.archive.Requests(ledger.StakeCursor{}, record.Header.Height, requestsMax))...), nil
-}

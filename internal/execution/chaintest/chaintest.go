@@ -25,7 +25,7 @@ const (
 	BlockTimeMs = 1000
 	SlotMs      = 2000
 	Difficulty  = 64
-	Funds       = 1_000_000
+	Funds       = 1_000_000 * 1_000_000 // A million of the smallest deposit.
 	Payers      = 4
 )
 
@@ -69,8 +69,12 @@ func (n *Network) Pay(payer int, payee ledger.Address, amount ledger.Amount) led
 	return n.Sign(payer, ledger.Transfer{Payee: payee, Amount: amount, Fee: 1, ExpiresAtMs: GenesisMs + ledger.LifetimeMaxMs})
 }
 
-// Sign gives a transfer a new reference, and signs it.
+// Sign gives a transfer a new reference, and signs it. One to the staking account that has no memo gets
+// one of a deposit's size, which proves no key.
 func (n *Network) Sign(payer int, t ledger.Transfer) ledger.Transfer {
+	if t.Payee == ledger.StakingAccount && t.Memo == nil {
+		t.Memo = make([]byte, ledger.DepositMemoBytes)
+	}
 	n.serial++
 	binary.BigEndian.PutUint64(t.Reference[:], n.serial)
 	t.Sign(n.ChainID, n.keys[payer])

@@ -125,8 +125,8 @@ type timedRequest struct {
 	atMs uint64
 }
 
-// requests returns the transfers to the staking account, in order. Each real one is followed by a
-// stranger's copy, which must be refunded.
+// requests returns the deposits and the exits, which have no amount, in order. Each real one is
+// followed by a stranger's copy, which must do nothing but get its money back.
 func (c *cast) requests() (requests []timedRequest) {
 	add := func(atMs uint64, request ledger.StakeRequest) {
 		copied := request
@@ -138,7 +138,7 @@ func (c *cast) requests() (requests []timedRequest) {
 			add(v.joinsMs, ledger.StakeRequest{Payer: v.Owner, Amount: v.Stake, Memo: depositMemo(v.Key, v.Owner)})
 		}
 		if v.exitsMs > 0 {
-			add(v.exitsMs, ledger.StakeRequest{Payer: v.Owner, Amount: 1, Memo: registry.ExitMemo(v.Key)})
+			add(v.exitsMs, ledger.StakeRequest{Payer: v.Owner, Memo: registry.Exit(v.Owner, v.Key).Memo})
 		}
 	}
 	slices.SortStableFunc(requests, func(a, b timedRequest) int { return cmp.Compare(a.atMs, b.atMs) })

@@ -65,7 +65,11 @@ func (l *ledgerModel) build(parent wire.Hash, timeMs uint64, withdrawals []ledge
 		payload.Header.Height, *cursor = header.Height+1, header.StakeCursor.Index
 	}
 	for ; int(*cursor) < len(l.requests) && l.requests[*cursor].atMs < timeMs; *cursor++ {
-		payload.Body.Requests = append(payload.Body.Requests, l.requests[*cursor].StakeRequest)
+		if r := l.requests[*cursor].StakeRequest; r.Amount > 0 {
+			payload.Body.Requests = append(payload.Body.Requests, r)
+		} else {
+			payload.Body.Transfers = append(payload.Body.Transfers, ledger.Transfer{Payer: r.Payer, Payee: r.Payer, Memo: r.Memo})
+		}
 	}
 	payload.CommitBody(nil)
 	l.headers[payload.Header.Hash()] = &payload.Header
