@@ -49,7 +49,7 @@ type Engine struct {
 	CacheMB         int       `toml:"cache_mb" comment:"Memory for caching the store."`
 	TrustedBlock    wire.Hash `toml:"trusted_block,omitempty" comment:"A buried work block from whose snapshot an empty disk may start."`
 	SnapshotBeyond  uint64    `toml:"snapshot_beyond" comment:"Blocks behind finality beyond which to fetch a snapshot, not replay; 0 goes by the size of the state."`
-	ServeMbitS      int       `toml:"serve_mbit_s" comment:"Cap on sending snapshots and ranges of blocks to peers. About a quarter of the uplink leaves votes unharmed; 0 is no cap."`
+	ServeMbitS      int       `toml:"serve_mbit_s" comment:"Cap on each process's answers to peers, such as snapshots and ranges of blocks. About a quarter of the uplink leaves votes unharmed; 0 is no cap."`
 	P2P             P2P       `toml:"p2p"`
 }
 

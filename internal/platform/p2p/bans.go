@@ -9,7 +9,6 @@ import (
 	"github.com/libp2p/go-libp2p/core/control"
 	"github.com/libp2p/go-libp2p/core/network"
 	ma "github.com/multiformats/go-multiaddr"
-	"golang.org/x/time/rate"
 )
 
 // ErrMisbehaved marks an error as proof that the sender is faulty. A handler
@@ -18,8 +17,7 @@ var ErrMisbehaved = errors.New("peer misbehaved")
 
 const (
 	banLasts = 10 * time.Minute
-	// sendersMax bounds what is remembered about remote hosts.
-	sendersMax = connectionsMax
+	bansMax  = connectionsMax
 )
 
 // Ban drops a host and refuses it for a while. Use it only on proof: data that
@@ -53,7 +51,10 @@ type bans struct {
 	until *simplelru.LRU[PeerID, time.Time]
 }
 
-func newBans() *bans { return &bans{until: newSenderCache[time.Time]()} }
+func newBans() *bans {
+	until, _ := simplelru.NewLRU[PeerID, time.Time](bansMax, nil) // It fails only for a size below 1.
+	return &bans{until: until}
+}
 
 func (b *bans) add(id PeerID) {
 	b.mu.Lock()
@@ -77,33 +78,3 @@ func (b *bans) InterceptSecured(_ network.Direction, id PeerID, _ network.ConnMu
 }
 
 func (b *bans) InterceptUpgraded(network.Conn) (bool, control.DisconnectReason) { return true, 0 }
-
-// allowances holds a rate limit for each sender. It outlives connections, so
-// that reconnecting earns nothing.
-type allowances struct {
-	perSecond float64
-	burst     int
-
-	mu       sync.Mutex
-	limiters *simplelru.LRU[PeerID, *rate.Limiter]
-}
-
-func newAllowances(perSecond float64, burst int) *allowances {
-	return &allowances{perSecond: perSecond, burst: burst, limiters: newSenderCache[*rate.Limiter]()}
-}
-
-func (a *allowances) of(id PeerID) *rate.Limiter {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	limiter, ok := a.limiters.Get(id)
-	if !ok {
-		limiter = rate.NewLimiter(rate.Limit(a.perSecond), a.burst)
-		a.limiters.Add(id, limiter)
-	}
-	return limiter
-}
-
-func newSenderCache[V any]() *simplelru.LRU[PeerID, V] {
-	cache, _ := simplelru.NewLRU[PeerID, V](sendersMax, nil) // Fails only on a size below 1.
-	return cache
-}

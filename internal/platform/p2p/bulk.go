@@ -5,27 +5,34 @@ import (
 	"io"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
 	manet "github.com/multiformats/go-multiaddr/net"
 )
 
 const (
-	// An answer beyond bulkBytesMin is for somebody who is far behind, and can wait.
-	bulkBytesMin = 256 << 10
+	// An answer of up to unpacedBytesMax, such as a status, costs little more than a refusal would.
+	unpacedBytesMax = 1 << 10
 	// bulkSliceBytes is the most that a vote can find ahead of it: 7 ms of a 20 Mbit/s link.
 	bulkSliceBytes = 16 << 10
+	// The peers of one subnet may have urgentBurstBytes of urgent answers at once, which is the largest
+	// block. They earn that back at one urgentShare of the host's pace.
+	urgentBurstBytes = 8 << 20
+	urgentShare      = 4
 )
 
-// writeAnswer paces a large answer. Written at once it would fill the queue of the uplink, which the
-// node's other process shares, and TCP would keep that queue full for as long as anybody asked.
-func (h *Host) writeAnswer(ctx context.Context, stream network.Stream, answer []byte) error {
-	if len(answer) < bulkBytesMin || h.config.BulkBytesPerSecond == 0 || h.isLocal(stream.Conn()) {
+// writeAnswer paces an answer, and the subnets that are being answered take turns. Written at once, answers
+// would fill the queue of the uplink, which the node's other process shares, and TCP would keep that
+// queue full for as long as anybody asked.
+func (h *Host) writeAnswer(ctx context.Context, stream network.Stream, to Remote, answer []byte, urgent bool) error {
+	if len(answer) <= unpacedBytesMax || h.config.BulkBytesPerSecond == 0 || h.isLocal(stream.Conn()) ||
+		urgent && to.IsPeer && h.urgent.Of(to.Subnet).AllowN(time.Now(), len(answer)) {
 		_, err := stream.Write(answer)
 		return err
 	}
 	for slice := range slices.Chunk(answer, bulkSliceBytes) {
-		if err := h.bulk.WaitN(ctx, len(slice)); err != nil {
+		if err := h.bulk.Wait(ctx, to.Subnet, len(slice)); err != nil {
 			return err
 		}
 		if _, err := stream.Write(slice); err != nil {

@@ -12,7 +12,7 @@ import (
 )
 
 // At this pace a large answer would outlast its request, so each that arrives was not paced.
-func TestLargeAnswersShareOnePaceUnlessTheyStayOnThisMachine(t *testing.T) {
+func TestAllButTinyAnswersShareOnePaceUnlessTheyStayOnThisMachine(t *testing.T) {
 	t.Parallel()
 	const bytesPerSecond, large = 20_000, 1 << 20
 	connect := func(proxy string) (ask func(context.Context, byte, *atomic.Int64) error) {
@@ -44,11 +44,11 @@ func TestLargeAnswersShareOnePaceUnlessTheyStayOnThisMachine(t *testing.T) {
 	var asking sync.WaitGroup
 	t.Cleanup(asking.Wait)
 	for range 3 {
-		asking.Go(func() { _ = ask(t.Context(), 0, &arrived) })
+		asking.Go(func() { _ = ask(t.Context(), 3, &arrived) })
 	}
 	p2ptest.Await(t, "they are arriving", func() bool { return arrived.Load() > 2*bytesPerSecond })
-	if err := ask(t.Context(), 3, new(atomic.Int64)); err != nil {
-		t.Errorf("a small answer did not pass them: %v", err)
+	if err := ask(t.Context(), 11, new(atomic.Int64)); err != nil {
+		t.Errorf("a tiny answer did not pass them: %v", err)
 	}
 	if got := arrived.Load(); float64(got) > bytesPerSecond*(time.Since(began).Seconds()+1) {
 		t.Errorf("%d bytes arrived in %v", got, time.Since(began))

@@ -16,6 +16,8 @@
 //   - Nothing that a remote host sends makes this one hold unbounded memory or
 //     do unbounded work: every message has a size limit, and every protocol a
 //     rate limit for each sender.
+//   - Identities are free and subnets are not. So places among the peers, connections, stream
+//     windows, the address book, referrals and the uplink are shared out by [Subnet].
 //   - Sending never blocks. What does not fit in a queue is dropped and counted.
 //
 // Call New, register every topic, service and stream, then call Run.

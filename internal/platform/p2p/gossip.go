@@ -12,10 +12,21 @@ import (
 
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
 	pubsubpb "github.com/libp2p/go-libp2p-pubsub/pb"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/fairshare"
 )
 
 // GossipBytesMax is the largest message that any topic can carry.
-const GossipBytesMax = 16 << 20
+const GossipBytesMax = 4 << 20
+
+// packetBytesMax allows for what gossipsub puts around a message.
+const packetBytesMax = GossipBytesMax + 1024
+
+// A host may subscribe to this many topics that we have not joined, with names this long.
+const (
+	strangeTopicsMax  = 16
+	topicNameBytesMax = 64
+)
 
 // gossipRemembers is how long a message id marks later copies as duplicates.
 const gossipRemembers = time.Minute
@@ -23,7 +34,8 @@ const gossipRemembers = time.Minute
 // doubtLasts is how long a doubted message still counts against its sender.
 const doubtLasts = 10 * time.Second
 
-// A topic takes no more from a peer, or from anyone, while this much waits to be judged.
+// A topic takes no more from a peer while this much waits to be judged, of its own or in all. A peer
+// with nothing waiting is always heard, or others could shut it out.
 const (
 	backlogPeerBytes  = 4 << 20
 	backlogTotalBytes = 64 << 20
@@ -72,7 +84,7 @@ type Topic struct {
 	config     TopicConfig
 	topic      *pubsub.Topic
 	stopRelay  pubsub.RelayCancelFunc
-	allowances *allowances
+	allowances *fairshare.Rates[PeerID]
 	backlog    backlog
 	count      messageCounters
 }
@@ -89,7 +101,7 @@ func (h *Host) openGossip() error {
 	params.GraftFloodThreshold = time.Second
 
 	var err error
-	h.gossip, err = pubsub.NewGossipSub(h.life, h.libp2p,
+	h.gossip, err = pubsub.NewGossipSub(h.life, gossipHost{Host: h.libp2p, heeds: h.heeds},
 		pubsub.WithGossipSubParams(params),
 		// Messages carry their own proof; a second signature would only cost.
 		pubsub.WithMessageSignaturePolicy(pubsub.StrictNoSign),
@@ -99,7 +111,7 @@ func (h *Host) openGossip() error {
 		pubsub.WithFloodPublish(true),
 		pubsub.WithPeerFilter(func(id PeerID, _ string) bool { return h.isPeer(id) }),
 		pubsub.WithAppSpecificRpcInspector(h.sieve),
-		pubsub.WithMaxMessageSize(GossipBytesMax+1024),
+		pubsub.WithMaxMessageSize(packetBytesMax),
 		pubsub.WithPeerOutboundQueueSize(256),
 		pubsub.WithValidateQueueSize(256),
 		pubsub.WithValidateWorkers(2),
@@ -120,7 +132,7 @@ func (h *Host) Join(config TopicConfig) (*Topic, error) {
 	t := &Topic{
 		host:       h,
 		config:     config,
-		allowances: newAllowances(cmp.Or(config.PerSecond, 200), cmp.Or(config.Burst, 1000)),
+		allowances: fairshare.NewRates[PeerID](cmp.Or(config.PerSecond, 200), cmp.Or(config.Burst, 1000)),
 		backlog:    backlog{bytesOf: map[PeerID]int{}, messageBytesMin: backlogPeerBytes / cmp.Or(config.JudgingPerPeerMax, backlogPeerBytes)},
 		count:      h.metrics.countersFor(config.Name),
 	}
@@ -179,23 +191,31 @@ func (h *Host) heeds(id PeerID) bool {
 	return chosen || h.isPeer(id)
 }
 
+func (h *Host) topic(name string) *Topic {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.topics[name]
+}
+
 // sieve drops the messages of uninvited guests, and of hosts that are over their allowance or backlog.
 // It runs before a message is marked as seen. Dropped any later, a message would count as a duplicate when honest
 // peers brought it, so that whoever was first with it could censor it.
 func (h *Host) sieve(from PeerID, rpc *pubsub.RPC) error {
+	rpc.Subscriptions = slices.DeleteFunc(rpc.Subscriptions, func(subscription *pubsubpb.RPC_SubOpts) bool {
+		name := subscription.GetTopicid()
+		return h.topic(name) == nil && (len(name) > topicNameBytesMax || !h.strangeTopics.Of(from).Allow())
+	})
 	if len(rpc.Publish) == 0 {
 		return nil
 	}
 	heeded, passed := h.heeds(from), map[*Topic]int{}
 	rpc.Publish = slices.DeleteFunc(rpc.Publish, func(message *pubsubpb.Message) bool {
-		h.mu.Lock()
-		t := h.topics[message.GetTopic()]
-		h.mu.Unlock()
+		t := h.topic(message.GetTopic())
 		if t == nil {
 			return true
 		}
 		passed[t]++
-		if heeded && float64(passed[t]) <= t.allowances.of(from).Tokens() && t.backlog.hasRoom(from, passed[t]-1) {
+		if heeded && float64(passed[t]) <= t.allowances.Of(from).Tokens() && t.backlog.hasRoom(from, passed[t]-1) {
 			return false
 		}
 		t.count.dropped.Inc()
@@ -208,7 +228,7 @@ func (t *Topic) judge(ctx context.Context, from PeerID, message *pubsub.Message)
 	if from == t.host.ID() {
 		return pubsub.ValidationAccept
 	}
-	t.allowances.of(from).Reserve() // Only news is charged. What got past the sieve meanwhile becomes a debt.
+	t.allowances.Of(from).Reserve() // Only news is charged. What got past the sieve meanwhile becomes a debt.
 	defer t.backlog.add(from, len(message.GetData()))()
 	if !t.host.handlers.enter(ctx) {
 		t.count.dropped.Inc()
@@ -248,7 +268,8 @@ type backlog struct {
 func (b *backlog) hasRoom(from PeerID, ahead int) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.bytesOf[from]+ahead*b.messageBytesMin < backlogPeerBytes && b.totalBytes < backlogTotalBytes
+	own := b.bytesOf[from] + ahead*b.messageBytesMin
+	return own == 0 || own < backlogPeerBytes && b.totalBytes < backlogTotalBytes
 }
 
 func (b *backlog) add(from PeerID, bytes int) (remove func()) {

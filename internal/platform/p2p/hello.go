@@ -3,6 +3,7 @@ package p2p
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 )
@@ -52,6 +53,7 @@ func (h *Host) answerHello(_ context.Context, from PeerID, request []byte) ([]by
 	if err != nil {
 		return nil, err
 	}
+	caller.Self.contact.subnet = h.Remote(from).Subnet
 	defer h.nudge()
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -70,6 +72,9 @@ func (h *Host) greet(c contact) {
 	defer h.nudge()
 	inUse := h.Connected(c.id)
 	answer, err := h.sayHello(c)
+	if c.subnet = h.Remote(c.id).Subnet; err == nil && !h.Connected(c.id) {
+		err = errors.New("it hung up")
+	}
 	h.noteAnswer(c, &answer, err)
 	// A boot node turns thousands away, and should not have to hold their connections.
 	if err == nil && !answer.Welcome && !inUse && !h.isPeer(c.id) {
@@ -90,9 +95,9 @@ func (h *Host) noteAnswer(c contact, answer *hello, err error) {
 		h.table.unreachable(c.id, now)
 		return
 	}
-	h.table.learn(c, answer.Self.Camp, true)
+	h.table.meet(c, answer.Self.Camp)
 	for _, r := range answer.Referrals {
-		h.table.learn(r.contact, r.Camp, false)
+		h.table.hear(h.locate(r.contact), r.Camp, c.subnet)
 	}
 	if answer.Welcome {
 		h.metrics.dials.WithLabelValues("joined").Inc()

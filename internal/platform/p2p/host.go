@@ -20,8 +20,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/time/rate"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/fairshare"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 )
 
@@ -54,7 +54,7 @@ type Config struct {
 	// CountAs is a seam for tests and rehearsals, whose hosts share an address. If it returns a valid
 	// address, the host with that id counts as being there. A real node sets none.
 	CountAs func(PeerID) netip.Addr
-	// BulkBytesPerSecond is shared by all large answers, so that they leave room on the uplink
+	// BulkBytesPerSecond is shared by all answers, so that they leave room on the uplink
 	// for votes. Zero is no limit.
 	BulkBytesPerSecond int
 
@@ -80,7 +80,10 @@ type Host struct {
 	metrics *metrics
 	self    contact
 	bans    *bans
-	bulk    *rate.Limiter
+	bulk    *fairshare.Pacer[Subnet]
+	urgent  *fairshare.Rates[Subnet]
+	// strangeTopics limits the subscriptions to unknown topics that gossipsub is made to remember.
+	strangeTopics *fairshare.Rates[PeerID]
 	// orderSeed decides which strangers this host prefers.
 	orderSeed maphash.Seed
 
@@ -110,17 +113,19 @@ type Host struct {
 func New(config Config) (*Host, error) {
 	config.PeersTarget = max(2, cmp.Or(config.PeersTarget, PeersTargetDefault))
 	h := &Host{
-		config:    config,
-		log:       cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		bans:      newBans(),
-		bulk:      rate.NewLimiter(rate.Limit(config.BulkBytesPerSecond), bulkSliceBytes),
-		handlers:  &gate{opened: make(chan struct{})},
-		wake:      make(chan struct{}, 1),
-		orderSeed: maphash.MakeSeed(),
-		table:     newTable(config.Identity.PeerID(), config.PeersTarget),
-		topics:    map[string]*Topic{},
-		protected: map[PeerID]int{},
-		usedAt:    map[PeerID]time.Time{},
+		config:        config,
+		log:           cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		bans:          newBans(),
+		bulk:          fairshare.NewPacer[Subnet](float64(config.BulkBytesPerSecond), bulkSliceBytes),
+		urgent:        fairshare.NewRates[Subnet](float64(config.BulkBytesPerSecond)/urgentShare, urgentBurstBytes),
+		strangeTopics: fairshare.NewRates[PeerID](0, strangeTopicsMax),
+		handlers:      &gate{opened: make(chan struct{})},
+		wake:          make(chan struct{}, 1),
+		orderSeed:     maphash.MakeSeed(),
+		table:         newTable(config.Identity.PeerID(), config.PeersTarget),
+		topics:        map[string]*Topic{},
+		protected:     map[PeerID]int{},
+		usedAt:        map[PeerID]time.Time{},
 	}
 	h.metrics = newMetrics(config.Metrics, h)
 	for _, address := range config.BootNodes {
@@ -128,7 +133,7 @@ func New(config Config) (*Host, error) {
 		if err != nil {
 			return nil, fmt.Errorf("boot node: %w", err)
 		}
-		h.table.addBootNode(boot)
+		h.table.addBootNode(h.locate(boot))
 	}
 	h.recallPeers()
 
@@ -194,7 +199,8 @@ func (h *Host) Peers() []PeerID {
 }
 
 // Strangers returns up to limit hosts that are known but are not peers, each ready to be dialled. It
-// prefers those that have not failed to answer, and otherwise returns the same ones each time.
+// draws evenly on their sources, prefers those that have not failed to answer, and otherwise
+// returns the same ones each time.
 func (h *Host) Strangers(limit int) []PeerID {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -204,7 +210,7 @@ func (h *Host) Strangers(limit int) []PeerID {
 		return cmp.Or(cmp.Compare(a.failures, b.failures),
 			cmp.Compare(maphash.Comparable(h.orderSeed, a.id), maphash.Comparable(h.orderSeed, b.id)))
 	})
-	strangers = strangers[:min(limit, len(strangers))]
+	strangers = fairshare.Order(strangers, h.orderSeed, sourceOf)[:min(limit, len(strangers))]
 	ids := make([]PeerID, len(strangers))
 	for i, e := range strangers {
 		h.remember(e.contact)
@@ -218,7 +224,7 @@ func (h *Host) Chose(id PeerID) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	e := h.table.entries[id]
-	return e != nil && e.standing == outboundPeer
+	return e != nil && e.isChosen()
 }
 
 // Connected reports whether there is a connection to id, as peer or as guest.

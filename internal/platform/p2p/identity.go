@@ -71,6 +71,8 @@ func AddressPeer(address string) (PeerID, error) {
 type contact struct {
 	id       PeerID
 	location ma.Multiaddr
+	// subnet is where it has been seen, or failing that where its location is.
+	subnet Subnet
 }
 
 func (c contact) String() string { return c.location.String() + "/p2p/" + c.id.String() }

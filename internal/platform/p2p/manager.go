@@ -53,6 +53,15 @@ func (h *Host) Protect(id PeerID) (release func()) {
 	})
 }
 
+// Dismiss gives up a chosen peer that has been of no use, if another can take its place. It is no ban,
+// and needs no proof. Call it when a peer has failed several times to deliver what it claimed to have.
+func (h *Host) Dismiss(id PeerID) {
+	defer h.nudge()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.table.dismiss(id, time.Now())
+}
+
 func (h *Host) remember(c contact) {
 	if c.id != h.ID() {
 		h.libp2p.Peerstore().AddAddr(c.id, c.location, addressLasts)
@@ -125,7 +134,12 @@ func (m *manager) step() {
 		peers[e.id] = e.joinedAt
 	}
 	dials := m.table.nextDials(now)
-	surplus, drop := m.table.nextDrop(now, func(id PeerID) bool { return m.protected[id] > 0 })
+	m.table.appointStandIns()
+	unwanted := m.table.unwanted
+	m.table.unwanted = nil
+	if surplus, drop := m.table.nextDrop(now, func(id PeerID) bool { return m.protected[id] > 0 }); drop {
+		unwanted = append(unwanted, surplus)
+	}
 	protected := make([]PeerID, 0, len(m.protected))
 	for id := range m.protected {
 		protected = append(protected, id)
@@ -146,8 +160,8 @@ func (m *manager) step() {
 	for _, c := range dials {
 		m.tasks.Go(func() { m.greet(c) })
 	}
-	if drop {
-		m.hangUp(surplus)
+	for _, id := range unwanted {
+		m.hangUp(id)
 	}
 	for _, id := range protected {
 		m.keepWarm(id)
@@ -246,7 +260,7 @@ func (m *manager) savePeers() {
 	}
 	var lines []string
 	m.mu.Lock()
-	for _, e := range m.table.matching(func(e *entry) bool { return e.isPeer() || e.isLost() }) {
+	for _, e := range m.table.worthSaving() {
 		lines = append(lines, e.String()+"\n")
 	}
 	m.mu.Unlock()
@@ -268,7 +282,7 @@ func (h *Host) recallPeers() {
 	}
 	for address := range strings.FieldsSeq(string(content)) {
 		if c, err := parseContact(address); err == nil {
-			h.table.learn(c, 0, false)
+			h.table.recall(h.locate(c))
 		}
 	}
 }

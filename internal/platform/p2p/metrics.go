@@ -19,6 +19,7 @@ type metrics struct {
 	messages *prometheus.CounterVec
 	dials    *prometheus.CounterVec
 	bans     prometheus.Counter
+	refusals prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer, h *Host) *metrics {
@@ -36,6 +37,9 @@ func newMetrics(registry prometheus.Registerer, h *Host) *metrics {
 		dials: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "larchmont_p2p_dials_total", Help: "Attempts to gain a peer.",
 		}, []string{"result"}),
+		refusals: factory.NewCounter(prometheus.CounterOpts{
+			Name: "larchmont_p2p_refused_connections_total", Help: "Connections refused because their subnet had its share.",
+		}),
 		bans: factory.NewCounter(prometheus.CounterOpts{
 			Name: "larchmont_p2p_bans_total", Help: "Hosts banned for invalid data.",
 		}),

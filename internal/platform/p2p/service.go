@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/fairshare"
 )
 
 var (
@@ -41,12 +43,14 @@ type ServiceConfig struct {
 	Name             string // With a version, such as "blocks/1".
 	RequestBytesMax  int
 	ResponseBytesMax int
-	// PerSecond and Burst limit the requests of each caller. Defaults: 20, 40.
+	// PerSecond and Burst limit the requests of each peer, and of each subnet's guests together. Defaults: 20, 40.
 	PerSecond float64
 	Burst     int
 	// ConcurrentMax limits the requests being answered, from all callers
 	// together. One with more than its share may have Handle's context ended. Default: 64.
 	ConcurrentMax int
+	// Urgent says that votes may wait for the answers, so that a peer gets the first few unpaced.
+	Urgent bool
 	// Handle answers one request. Calls are concurrent.
 	Handle func(ctx context.Context, from PeerID, request []byte) ([]byte, error)
 }
@@ -55,8 +59,8 @@ type ServiceConfig struct {
 type Service struct {
 	host       *Host
 	config     ServiceConfig
-	allowances *allowances
-	places     places
+	allowances *fairshare.Rates[payer]
+	places     *fairshare.Places[Subnet]
 	count      messageCounters
 }
 
@@ -65,8 +69,8 @@ func (h *Host) Serve(config ServiceConfig) *Service {
 	s := &Service{
 		host:       h,
 		config:     config,
-		allowances: newAllowances(cmp.Or(config.PerSecond, 20), cmp.Or(config.Burst, 40)),
-		places:     places{countMax: cmp.Or(config.ConcurrentMax, 64)},
+		allowances: fairshare.NewRates[payer](cmp.Or(config.PerSecond, 20), cmp.Or(config.Burst, 40)),
+		places:     fairshare.NewPlaces[Subnet](cmp.Or(config.ConcurrentMax, 64)),
 		count:      h.metrics.countersFor(config.Name),
 	}
 	h.libp2p.SetStreamHandler(h.protocol(config.Name), s.answer)
@@ -148,17 +152,18 @@ func (s *Service) answer(stream network.Stream) {
 	defer s.host.handlers.leave()
 	seated, yield := context.WithCancel(ctx)
 	defer yield()
-	var held *place
-	if s.allowances.of(from).Allow() {
-		held = s.places.take(s.host.callerOn(stream.Conn()), yield)
+	caller := s.host.remoteOn(stream.Conn())
+	var leave func()
+	if s.allowances.Of(caller.payer()).Allow() {
+		leave = s.places.Take(fairshare.Claimant[Subnet]{Party: caller.Subnet, Favoured: caller.IsPeer}, yield)
 	}
-	if held == nil {
+	if leave == nil {
 		s.count.dropped.Inc()
 		_, _ = stream.Write([]byte{statusBusy})
 		return
 	}
 	// The place is held until the response is written, to bound its memory too.
-	defer s.places.leave(held)
+	defer leave()
 	s.count.received.Inc()
 	s.host.touch(from)
 
@@ -169,7 +174,7 @@ func (s *Service) answer(stream network.Stream) {
 	// A caller that does not read must not keep its successor waiting.
 	stopHurrying := context.AfterFunc(seated, func() { _ = stream.SetWriteDeadline(time.Now().Add(yieldWithin)) })
 	defer stopHurrying()
-	if err := s.host.writeAnswer(seated, stream, response); err != nil {
+	if err := s.host.writeAnswer(seated, stream, caller, response, s.config.Urgent); err != nil {
 		_ = stream.Reset()
 	}
 }

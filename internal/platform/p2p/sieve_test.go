@@ -7,12 +7,14 @@ import (
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
 	pubsubpb "github.com/libp2p/go-libp2p-pubsub/pb"
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/fairshare"
 )
 
 func TestSmallMessagesThatAreSlowToJudgeShutOutOnlyTheirSenders(t *testing.T) {
 	const name, places = "slow", 4
 	topic := &Topic{
-		allowances: newAllowances(20, 100), count: messageCounters{dropped: prometheus.NewCounter(prometheus.CounterOpts{Name: name})},
+		allowances: fairshare.NewRates[PeerID](20, 100), count: messageCounters{dropped: prometheus.NewCounter(prometheus.CounterOpts{Name: name})},
 		backlog: backlog{bytesOf: map[PeerID]int{}, messageBytesMin: backlogPeerBytes / places},
 	}
 	h := &Host{topics: map[string]*Topic{name: topic}, protected: map[PeerID]int{}}

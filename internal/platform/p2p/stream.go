@@ -9,6 +9,8 @@ import (
 
 	pool "github.com/libp2p/go-buffer-pool"
 	"github.com/libp2p/go-libp2p/core/network"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/fairshare"
 )
 
 const (
@@ -17,6 +19,8 @@ const (
 	// laneGivesUpAfter is how long messages wait for a host that is out of reach.
 	laneGivesUpAfter = 10 * time.Second
 	laneRetryEvery   = 500 * time.Millisecond
+	// receivingMax is a connection's streams of one protocol: the one in use, and one that it replaces.
+	receivingMax = 2
 )
 
 // StreamConfig describes a one-way message protocol.
@@ -26,8 +30,8 @@ type StreamConfig struct {
 	// QueueBytesMax bounds what waits for each destination; beyond it the
 	// oldest messages are dropped. Default: four of the largest, or 256 KiB.
 	QueueBytesMax int
-	// PerSecond and Burst limit the messages of each sender, who is slowed to
-	// that pace. Defaults: 200, 400.
+	// PerSecond and Burst limit the messages of each peer, and of each subnet's guests together.
+	// Senders are slowed to that pace. Defaults: 200, 400.
 	PerSecond float64
 	Burst     int
 	// Handle receives one message, which it may keep. Calls are in order for
@@ -41,7 +45,8 @@ type StreamConfig struct {
 type Stream struct {
 	host       *Host
 	config     StreamConfig
-	allowances *allowances
+	allowances *fairshare.Rates[payer]
+	receiving  *fairshare.Quota[network.Conn]
 	count      messageCounters
 
 	mu    sync.Mutex // Guards lanes and their queues.
@@ -61,7 +66,8 @@ func (h *Host) Stream(config StreamConfig) *Stream {
 	s := &Stream{
 		host:       h,
 		config:     config,
-		allowances: newAllowances(cmp.Or(config.PerSecond, 200), cmp.Or(config.Burst, 400)),
+		allowances: fairshare.NewRates[payer](cmp.Or(config.PerSecond, 200), cmp.Or(config.Burst, 400)),
+		receiving:  fairshare.NewQuota[network.Conn](receivingMax),
 		count:      h.metrics.countersFor(config.Name),
 		lanes:      map[PeerID]*lane{},
 	}
@@ -198,14 +204,17 @@ func (s *Stream) retire(to PeerID, l *lane) bool {
 
 func (s *Stream) receive(stream network.Stream) {
 	defer func() { _ = stream.Reset() }()
+	if !s.receiving.Take(stream.Conn(), 1) {
+		return
+	}
+	defer s.receiving.Return(stream.Conn(), 1)
 	if !s.host.handlers.enter(s.host.life) {
 		return
 	}
 	defer s.host.handlers.leave()
-	from := stream.Conn().RemotePeer()
-	allowance := s.allowances.of(from)
-	reader := bufio.NewReader(stream)
-	for allowance.Wait(s.host.life) == nil {
+	sender := s.host.remoteOn(stream.Conn())
+	from, reader := sender.ID, bufio.NewReader(stream)
+	for ; s.allowances.Of(sender.payer()).Wait(s.host.life) == nil; sender.IsPeer = s.host.isPeer(from) {
 		message, err := readFrame(reader, s.config.MessageBytesMax)
 		if err != nil {
 			s.host.banIfMisbehaved(from, err)

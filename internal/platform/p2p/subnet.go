@@ -36,7 +36,8 @@ type Remote struct {
 	// IsPeer is false for a guest, and for a host that is not connected.
 	IsPeer bool
 	// Chosen means that this host picked the peer and dialled it. Anyone can become a peer by calling,
-	// so a decision that rests on what most peers say must count only the chosen ones.
+	// so a decision that rests on what most peers say must count only the chosen ones. No two are of
+	// one subnet, boot nodes aside. Only a host with nobody left to dial chooses among its callers.
 	Chosen bool
 }
 
@@ -64,20 +65,50 @@ func (h *Host) remoteOn(conn network.Conn) Remote {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if e := h.table.entries[remote.ID]; e != nil {
-		remote.IsPeer, remote.Chosen = e.isPeer(), e.standing == outboundPeer
+		remote.IsPeer, remote.Chosen = e.isPeer(), e.isChosen()
 	}
 	return remote
 }
 
+// Origin is [Host.Remote] for one who wants the subnet as text.
+func (h *Host) Origin(id PeerID) (origin string, isPeer bool) {
+	remote := h.Remote(id)
+	return remote.Subnet.String(), remote.IsPeer
+}
+
+// A payer is whom a rate limit is kept for. A peer has its own, since few of a subnet can be peers,
+// and the guests of a subnet share one.
+type payer struct {
+	id     PeerID
+	subnet Subnet
+}
+
+func (r Remote) payer() payer {
+	if r.IsPeer {
+		return payer{id: r.ID}
+	}
+	return payer{subnet: r.Subnet}
+}
+
 func (h *Host) subnetOn(conn network.Conn) Subnet {
-	id, location := conn.RemotePeer(), conn.RemoteMultiaddr()
-	if h.config.Proxy != "" && conn.Stat().Direction == network.DirOutbound {
+	return h.subnetOver(conn.RemotePeer(), conn.RemoteMultiaddr(), conn.Stat().Direction == network.DirInbound)
+}
+
+// subnetOver returns the subnet of a host at the far end of a socket.
+func (h *Host) subnetOver(id PeerID, farEnd ma.Multiaddr, inbound bool) Subnet {
+	if h.config.Proxy != "" && !inbound {
 		// The socket leads to the proxy, so the address that was dialled stands in.
 		if dialled := h.libp2p.Peerstore().Addrs(id); len(dialled) > 0 {
-			location = dialled[0]
+			farEnd = dialled[0]
 		}
 	}
-	return h.subnetAt(id, location)
+	return h.subnetAt(id, farEnd)
+}
+
+// locate fills in the subnet that a contact's location is in.
+func (h *Host) locate(c contact) contact {
+	c.subnet = h.subnetAt(c.id, c.location)
+	return c
 }
 
 // subnetAt returns the subnet that a host at a location counts as.
@@ -87,15 +118,21 @@ func (h *Host) subnetAt(id PeerID, location ma.Multiaddr) Subnet {
 			return SubnetOf(address)
 		}
 	}
-	if h.config.TestNetwork {
-		// Test nodes share a few addresses, so each identity is given a subnet and a group of its own.
-		sum := sha256.Sum256([]byte(id))
-		return SubnetOf(netip.AddrFrom16([16]byte(sum[:16])))
-	}
 	ip, err := manet.ToIP(location)
-	if err != nil {
-		return Subnet{} // Names are free, so all hosts that go by a name count as one subnet.
-	}
 	address, _ := netip.AddrFromSlice(ip)
+	switch {
+	case h.config.TestNetwork, err == nil && ip.IsLoopback() && h.config.Proxy == "":
+		return subnetOfItsOwn([]byte(id))
+	case err != nil:
+		return Subnet{} // Names are free, so all hosts that go by a name count as one subnet.
+	case ip.IsPrivate():
+		return subnetOfItsOwn(ip.To16()) // No stranger has such an address, and an operator's nodes share a block.
+	}
 	return SubnetOf(address)
+}
+
+// subnetOfItsOwn makes up a subnet, and a group, for a host whose address says nothing about its owner.
+func subnetOfItsOwn(name []byte) Subnet {
+	sum := sha256.Sum256(name)
+	return SubnetOf(netip.AddrFrom16([16]byte(sum[:16])))
 }

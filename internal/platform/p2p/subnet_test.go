@@ -1,6 +1,7 @@
 package p2p_test
 
 import (
+	"errors"
 	"net/netip"
 	"testing"
 
@@ -21,21 +22,40 @@ func TestAddressesFallIntoSubnetsAndGroups(t *testing.T) {
 	}
 }
 
-func TestOnlyTheHostThatDialledCountsItsPeerAsChosen(t *testing.T) {
+func TestTheGuestsOfOneSubnetShareItsConnectionsAndOneAllowance(t *testing.T) {
 	t.Parallel()
 	address := netip.MustParseAddr("203.0.113.9")
 	config := p2ptest.Config()
 	config.CountAs = func(p2p.PeerID) netip.Addr { return address }
-	called := p2ptest.New(t, config)
+	victim := p2ptest.New(t, config)
+	serveEcho(victim)
+	p2ptest.Start(t, victim.Run)
+	connected, answered := 0, 0
+	for range 30 {
+		guest := p2ptest.New(t, p2ptest.Config())
+		if _, err := guest.Learn(victim.Address()); err != nil {
+			t.Fatal(err)
+		}
+		_, err := serveEcho(guest).Request(t.Context(), victim.ID(), nil)
+		if err == nil {
+			answered++
+		}
+		if err == nil || errors.Is(err, p2p.ErrBusy) {
+			connected++
+		}
+	}
+	if connected != 24 || answered != 3 {
+		t.Errorf("%d guests of one subnet connected, and %d were answered within an allowance of 3", connected, answered)
+	}
+}
+
+func TestAHostThatWasOnlyCalledChoosesItsCaller(t *testing.T) {
+	t.Parallel()
+	called := p2ptest.New(t, p2ptest.Config())
 	caller := p2ptest.New(t, p2ptest.Config(called))
 	p2ptest.Start(t, called.Run)
 	p2ptest.Start(t, caller.Run)
-	p2ptest.Await(t, "they are peers", arePeers(caller, called))
-	want := p2p.Remote{ID: caller.ID(), Subnet: p2p.SubnetOf(address), IsPeer: true}
-	if got := called.Remotes(); len(got) != 1 || got[0] != want {
-		t.Errorf("the called host sees %+v, want %+v", got, want)
-	}
-	if got := caller.Remote(called.ID()); !got.Chosen {
-		t.Errorf("the caller sees %+v", got)
-	}
+	p2ptest.Await(t, "each has chosen the other", func() bool {
+		return caller.Remote(called.ID()).Chosen && called.Remote(caller.ID()).Chosen
+	})
 }

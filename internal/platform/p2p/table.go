@@ -5,11 +5,15 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/fairshare"
 )
 
 const (
-	contactsMax  = 1024
-	referralsMax = 16
+	// One subnet may hold one of the places that we choose, and its group two. Of the places for callers
+	// a subnet may hold three, and a group any number until another needs one.
+	chosenPerGroupMax   = 2
+	callersPerSubnetMax = 3
 	// A lost peer is dialled every second at first, then at a slower pace for as
 	// long as it is remembered.
 	redialEvery       = time.Second
@@ -36,7 +40,13 @@ type entry struct {
 	contact
 	camp     uint8
 	standing standing
-	boot     bool
+	// source is the subnet from which we learned of it.
+	source Subnet
+	boot   bool
+	// saved means that it is in the file of remembered peers, and is never given up for failing to answer.
+	saved bool
+	// standIn marks a caller that counts as chosen, because there is nobody else to choose.
+	standIn bool
 	// vouched means that the address came from the host itself, not hearsay.
 	vouched bool
 	// chosenAt is when it first became an outbound peer. It survives a loss, so
@@ -49,8 +59,9 @@ type entry struct {
 	failures int
 }
 
-func (e *entry) isPeer() bool { return e.standing == outboundPeer || e.standing == inboundPeer }
-func (e *entry) isLost() bool { return !e.lostAt.IsZero() }
+func (e *entry) isPeer() bool   { return e.standing == outboundPeer || e.standing == inboundPeer }
+func (e *entry) isChosen() bool { return e.standing == outboundPeer || e.standIn }
+func (e *entry) isLost() bool   { return !e.lostAt.IsZero() }
 
 // A table decides whom to dial, accept and drop. It does no I/O and reads no
 // clock. Hosts that dial us never take the places of those that we dial, so an
@@ -61,57 +72,13 @@ type table struct {
 	outboundMin int
 	inboundMax  int
 	entries     map[PeerID]*entry
+	// unwanted have lost their places, and are yet to be hung up on.
+	unwanted []PeerID
 }
 
 func newTable(self PeerID, target int) *table {
 	outbound := (target + 1) / 2
 	return &table{self: self, outboundMin: outbound, inboundMax: 2*target - outbound, entries: map[PeerID]*entry{}}
-}
-
-func (t *table) addBootNode(c contact) {
-	if e := t.learn(c, t.camp, true); e != nil {
-		e.boot = true
-	}
-}
-
-// learn records a host. Hearsay never overwrites what is known.
-func (t *table) learn(c contact, camp uint8, vouched bool) *entry {
-	if c.id == t.self {
-		return nil
-	}
-	e := t.entries[c.id]
-	if e == nil {
-		if len(t.entries) >= contactsMax && !t.makeRoom() {
-			return nil
-		}
-		e = &entry{contact: c, camp: camp}
-		t.entries[c.id] = e
-	}
-	if vouched {
-		e.camp, e.vouched, e.failures = camp, true, 0
-		if !e.boot {
-			e.contact = c
-		}
-	}
-	return e
-}
-
-func (t *table) makeRoom() bool {
-	for id, e := range t.entries { // Map order makes the choice arbitrary.
-		if e.standing == stranger && !e.boot && !e.isLost() {
-			delete(t.entries, id)
-			return true
-		}
-	}
-	return false
-}
-
-func (t *table) forget(id PeerID) {
-	if e := t.entries[id]; e != nil && e.boot {
-		*e = entry{contact: e.contact, boot: true}
-		return
-	}
-	delete(t.entries, id)
 }
 
 func (t *table) noteCamp(id PeerID, camp uint8) {
@@ -152,37 +119,70 @@ func (t *table) tally(match func(*entry) bool) (all, kin int) {
 // kinMin is how many outbound peers must be of our own camp, if any are known.
 func (t *table) kinMin() int { return (t.outboundMin + 1) / 2 }
 
-// nextDials returns the hosts to dial now, and marks them as being dialled.
-func (t *table) nextDials(now time.Time) []contact {
-	all, kin := t.tally(func(e *entry) bool {
-		return e.standing == outboundPeer || (e.standing == dialling && !e.isLost())
-	})
-	due := t.matching(func(e *entry) bool { return e.standing == stranger && !now.Before(e.retryAt) })
-	rand.Shuffle(len(due), func(i, j int) { due[i], due[j] = due[j], due[i] })
-	var dials []contact
-	for _, e := range due {
-		switch {
-		case e.isLost(): // Beside the target: the place may have been filled on our side of a cut.
-		case all < t.outboundMin, e.camp == t.camp && kin < t.kinMin():
-			all++
-			if e.camp == t.camp {
-				kin++
-			}
-		default:
+// isApart reports whether a host can be chosen beside some others, without giving one subnet or group
+// too large a say. The operator's boot nodes always can.
+func (e *entry) isApart(others []*entry) bool {
+	inGroup := 0
+	for _, other := range others {
+		if other == e || other.subnet.Group() != e.subnet.Group() {
 			continue
 		}
-		e.standing = dialling
-		dials = append(dials, e.contact)
+		if inGroup++; !e.boot && (other.subnet == e.subnet || inGroup == chosenPerGroupMax) {
+			return false
+		}
+	}
+	return true
+}
+
+// nextDials returns the hosts to dial now, and marks them as being dialled.
+func (t *table) nextDials(now time.Time) (dials []contact) {
+	isDue := func(e *entry) bool { return e.standing == stranger && !now.Before(e.retryAt) }
+	isTaken := func(e *entry) bool { return e.standing == outboundPeer || e.standing == dialling && !e.isLost() }
+	// The lost are dialled beside the target: their places may have been filled on our side of a cut.
+	for _, e := range t.matching(func(e *entry) bool { return isDue(e) && e.isLost() }) {
+		e.standing, dials = dialling, append(dials, e.contact)
+	}
+	taken := t.matching(isTaken)
+	_, kin := t.tally(isTaken)
+	if len(taken) >= t.outboundMin && kin >= t.kinMin() {
+		return dials
+	}
+	for _, e := range t.draw(isDue) {
+		isKin := e.camp == t.camp
+		if (len(taken) < t.outboundMin || isKin && kin < t.kinMin()) && e.isApart(taken) {
+			if isKin {
+				kin++
+			}
+			e.standing, dials, taken = dialling, append(dials, e.contact), append(taken, e)
+		}
 	}
 	return dials
 }
 
+// appointStandIns fills the chosen places that dialling cannot with the longest-standing callers. In a
+// small network everybody may have called us first, and we would otherwise choose nobody, or only
+// attackers. A stand-in is as far apart as a dialled peer must be, and gives way to one.
+func (t *table) appointStandIns() {
+	chosen := t.matching(func(e *entry) bool { return e.standing == outboundPeer })
+	hopeful, _ := t.tally(func(e *entry) bool { return e.standing == dialling && e.failures == 0 && !e.isLost() })
+	callers := t.matching(func(e *entry) bool { return e.standing == inboundPeer && (e.standIn || hopeful == 0) })
+	slices.SortFunc(callers, func(a, b *entry) int { return a.joinedAt.Compare(b.joinedAt) })
+	for _, e := range callers {
+		if e.standIn = len(chosen) < t.outboundMin && e.isApart(chosen); e.standIn {
+			chosen = append(chosen, e)
+		}
+	}
+}
+
 // starved reports whether the table is short of peers with nobody left to try.
 func (t *table) starved(now time.Time) bool {
-	hopeful, _ := t.tally(func(e *entry) bool {
-		return e.standing == outboundPeer || (!e.isLost() && !e.isPeer() && !now.Before(e.retryAt))
-	})
-	return hopeful < t.outboundMin
+	hopeful := map[Subnet]bool{}
+	for _, e := range t.entries {
+		if e.standing == outboundPeer || !e.isLost() && !e.isPeer() && e.failures == 0 && !now.Before(e.retryAt) {
+			hopeful[e.subnet] = true
+		}
+	}
+	return len(hopeful) < t.outboundMin
 }
 
 // joined records that a host we dialled has taken us as a peer.
@@ -191,7 +191,18 @@ func (t *table) joined(id PeerID, now time.Time) {
 	if e == nil {
 		return
 	}
-	if e.chosenAt.IsZero() {
+	// It was dialled on what others said of its address, and has now shown where it is.
+	if !e.isApart(t.matching(func(other *entry) bool { return other.standing == outboundPeer })) {
+		if !e.isPeer() {
+			t.evict(e, now)
+		}
+		return
+	}
+	// A subnet that comes and goes under new names must not push the others off the list of the lost.
+	for _, other := range t.matching(func(other *entry) bool { return other.subnet == e.subnet && !other.boot }) {
+		other.lostAt = time.Time{}
+	}
+	if e.standIn = false; e.chosenAt.IsZero() {
 		e.chosenAt = now
 	}
 	e.standing, e.joinedAt, e.lostAt, e.failures = outboundPeer, now, time.Time{}, 0
@@ -206,6 +217,19 @@ func (t *table) turnedAway(id PeerID, now time.Time) {
 
 func (t *table) release(e *entry, retryAt time.Time) {
 	e.standing, e.retryAt, e.chosenAt, e.lostAt = stranger, retryAt, time.Time{}, time.Time{}
+	e.standIn = false
+}
+
+func (t *table) evict(e *entry, now time.Time) {
+	t.release(e, now.Add(fullRetryAfter))
+	t.unwanted = append(t.unwanted, e.id)
+}
+
+// dismiss gives up a chosen peer, unless there is nobody to take its place.
+func (t *table) dismiss(id PeerID, now time.Time) {
+	if chosen, _ := t.tally((*entry).isChosen); chosen >= t.outboundMin && t.entries[id] != nil && t.entries[id].isChosen() {
+		t.evict(t.entries[id], now)
+	}
 }
 
 // unreachable records a failed dial.
@@ -227,6 +251,8 @@ func (t *table) unreachable(id PeerID, now time.Time) {
 		e.retryAt = now.Add(redialEvery/2 + rand.N(min(time.Duration(e.failures), 5)*redialEvery))
 	case e.isLost():
 		e.retryAt = now.Add(redialEvery)
+	case e.saved:
+		e.retryAt = now.Add(min(redialEvery<<min(e.failures, failuresMax), redialSlowlyEvery))
 	case e.failures >= failuresMax:
 		delete(t.entries, id)
 	default:
@@ -234,25 +260,45 @@ func (t *table) unreachable(id PeerID, now time.Time) {
 	}
 }
 
-// admit decides on a host that asks to be our peer. Other camps get half of the
-// places at most.
+// admit decides on a host that asks to be our peer.
 func (t *table) admit(c contact, camp uint8, now time.Time) bool {
-	e := t.learn(c, camp, true)
-	if e == nil {
+	e := t.meet(c, camp)
+	switch {
+	case e == nil:
 		return false
-	}
-	if e.isPeer() {
+	case e.isPeer():
 		return true
-	}
-	all, kin := t.tally(func(e *entry) bool { return e.standing == inboundPeer })
-	if !e.isLost() && (all >= t.inboundMax || (camp != t.camp && all-kin >= (t.inboundMax+1)/2)) {
-		return false
-	}
-	if e.isLost() && !e.chosenAt.IsZero() {
+	case e.isLost() && !e.chosenAt.IsZero():
 		t.joined(c.id, now) // It was our choice, whoever dialled this time.
-		return true
+		return e.isPeer()
+	case !e.isLost() && !t.makePlace(e, now):
+		return false
 	}
 	e.standing, e.joinedAt, e.lostAt = inboundPeer, now, time.Time{}
+	return true
+}
+
+// makePlace finds a caller a place. Other camps get half of them at most. When there is none, the
+// newest caller of the most crowded group goes, if that leaves the groups more even.
+func (t *table) makePlace(e *entry, now time.Time) bool {
+	callers := t.matching(func(other *entry) bool { return other.standing == inboundPeer })
+	count := func(match func(*entry) bool) int {
+		return len(slices.DeleteFunc(slices.Clone(callers), func(other *entry) bool { return !match(other) }))
+	}
+	isForeign := func(other *entry) bool { return other.camp != t.camp }
+	switch {
+	case count(func(other *entry) bool { return other.subnet == e.subnet }) >= callersPerSubnetMax:
+		return false
+	case isForeign(e) && count(isForeign) >= (t.inboundMax+1)/2:
+		callers = slices.DeleteFunc(callers, func(other *entry) bool { return !isForeign(other) })
+	case len(callers) < t.inboundMax:
+		return true
+	}
+	crowded := fairshare.Crowded(callers, func(other *entry) Subnet { return other.subnet.Group() })
+	if len(crowded) <= 1+count(func(other *entry) bool { return other.subnet.Group() == e.subnet.Group() }) {
+		return false
+	}
+	t.evict(slices.MaxFunc(crowded, func(a, b *entry) int { return a.joinedAt.Compare(b.joinedAt) }), now)
 	return true
 }
 
@@ -290,20 +336,4 @@ func (t *table) nextDrop(now time.Time, spare func(PeerID) bool) (PeerID, bool) 
 	junior := slices.MaxFunc(surplus, func(a, b *entry) int { return a.chosenAt.Compare(b.chosenAt) })
 	t.release(junior, now.Add(fullRetryAfter))
 	return junior.id, true
-}
-
-// referrals samples hosts that have spoken for themselves and seem to be up.
-// A quarter are of the asker's camp if possible, or a small camp would take
-// long to find itself.
-func (t *table) referrals(asker PeerID, camp uint8) []*entry {
-	known := t.matching(func(e *entry) bool { return e.vouched && e.failures == 0 && e.id != asker })
-	rand.Shuffle(len(known), func(i, j int) { known[i], known[j] = known[j], known[i] })
-	kin := 0
-	for i := 0; i < len(known) && kin < referralsMax/4; i++ {
-		if known[i].camp == camp {
-			known[kin], known[i] = known[i], known[kin]
-			kin++
-		}
-	}
-	return known[:min(len(known), referralsMax)]
 }

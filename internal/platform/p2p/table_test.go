@@ -9,7 +9,9 @@ import (
 
 var dawn = time.Unix(1_800_000_000, 0)
 
-func numbered(n int) contact { return contact{id: PeerID(fmt.Sprint("host ", n))} }
+func numbered(n int) contact { return named(PeerID(fmt.Sprint("host ", n))) }
+
+func named(id PeerID) contact { return contact{id: id, subnet: subnetOfItsOwn([]byte(id))} }
 
 func nobody(PeerID) bool { return false }
 
@@ -27,7 +29,7 @@ func welcomeAll(t *table, now time.Time) []PeerID {
 func TestLostPeersAreRedialledAfterBeingReplacedAndDisplaceTheirStandIns(t *testing.T) {
 	table := newTable("self", 8)
 	for n := range 40 {
-		table.learn(numbered(n), 0, false)
+		table.hear(numbered(n), 0, Subnet{})
 	}
 	original := welcomeAll(table, dawn)
 	if len(original) != 4 {
@@ -85,10 +87,10 @@ func TestASmallCampFindsItself(t *testing.T) {
 	boot, small := newTable("boot", 8), newTable("self", 8)
 	small.camp = 1
 	for n := range 500 {
-		boot.learn(numbered(n), uint8(n/495), true)
+		boot.meet(numbered(n), uint8(n/495))
 	}
 	for _, e := range boot.referrals("self", 1) {
-		small.learn(e.contact, e.camp, false)
+		small.hear(e.contact, e.camp, Subnet{})
 	}
 	welcomeAll(small, dawn)
 	for range 5 {
@@ -104,9 +106,9 @@ func TestHearsayIsBoundedAndNeverMovesAKnownHost(t *testing.T) {
 	known := numbered(-1)
 	known.location, _ = parseLocation("10.0.0.1:1")
 	table.admit(known, 0, dawn)
-	table.learn(numbered(-1), 1, false)
+	table.hear(numbered(-1), 1, Subnet{})
 	for n := range 3 * contactsMax {
-		table.learn(numbered(n), 0, false)
+		table.hear(numbered(n), 0, Subnet{})
 	}
 	if e := table.entries[known.id]; len(table.entries) > contactsMax || e == nil || !e.location.Equal(known.location) {
 		t.Fatalf("holds %d hosts, and the peer as %+v", len(table.entries), e)
@@ -132,10 +134,10 @@ func TestAFullNetworkFormsFromOneHelloEachToTheBootNode(t *testing.T) {
 				busy = true
 				hellos[c.id]++
 				for _, e := range tables[c.id].referrals(caller.self, 0) {
-					caller.learn(e.contact, 0, false)
+					caller.hear(e.contact, 0, Subnet{})
 				}
-				caller.learn(c, 0, true)
-				if tables[c.id].admit(contact{id: caller.self}, 0, dawn) {
+				caller.meet(c, 0)
+				if tables[c.id].admit(named(caller.self), 0, dawn) {
 					caller.joined(c.id, dawn)
 				} else {
 					caller.turnedAway(c.id, dawn)

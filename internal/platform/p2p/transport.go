@@ -33,12 +33,11 @@ const (
 	pingAfter = 4 * time.Second
 	deadAfter = 12 * time.Second
 
-	// windowBytes may be in flight on a stream from its start. At the default
-	// of 256 KiB a large block waits a round trip for each doubling.
-	windowBytes = 4 << 20
-
-	connectionsMax    = 4096
-	streamsPerPeerMax = 128
+	connectionsMax = 4096
+	// handshakesMax bounds the callers that have yet to say who they are.
+	handshakesMax = 1024
+	// addressConnectionsMax is for one IPv4 address, or one IPv6 /56.
+	addressConnectionsMax = 8
 )
 
 func (h *Host) openTransport() error {
@@ -60,18 +59,13 @@ func (h *Host) openTransport() error {
 	if err != nil {
 		return fmt.Errorf("set connection limits: %w", err)
 	}
-	muxer := *yamux.DefaultTransport
-	muxer.InitialStreamWindowSize = windowBytes
-	muxer.KeepAliveInterval = pingAfter
-	muxer.ConnectionWriteTimeout = deadAfter - pingAfter
-
 	h.libp2p, err = libp2p.New(
 		libp2p.Identity(h.config.Identity.key()),
 		libp2p.ListenAddrs(listen),
 		libp2p.AddrsFactory(func(bound []ma.Multiaddr) []ma.Multiaddr { return oneLocation(advertise, bound) }),
 		libp2p.Transport(tcp.NewTCPTransport, tcpOptions...),
 		libp2p.Security(fmt.Sprintf("/larchmont/%x/%s/noise", h.config.ChainID, h.config.Layer), noise.New),
-		libp2p.Muxer(yamux.ID, &muxer),
+		libp2p.Muxer(yamux.ID, newMuxer(h)),
 		libp2p.ResourceManager(resources),
 		libp2p.ConnectionManager(connmgr.NullConnMgr{}),
 		libp2p.ConnectionGater(h.bans),
@@ -154,25 +148,28 @@ func (d proxyDialer) DialContext(ctx context.Context, _, target string) (net.Con
 func newResourceManager(testNetwork bool) (network.ResourceManager, error) {
 	limits := rcmgr.PartialLimitConfig{
 		System:      rcmgr.ResourceLimits{Conns: connectionsMax},
-		Transient:   rcmgr.ResourceLimits{ConnsInbound: 256},
-		PeerDefault: rcmgr.ResourceLimits{Conns: 8, StreamsInbound: streamsPerPeerMax},
+		Transient:   rcmgr.ResourceLimits{ConnsInbound: handshakesMax},
+		PeerDefault: rcmgr.ResourceLimits{Conns: 8, StreamsInbound: 2 * streamsPerConnectionMax},
 	}.Build(rcmgr.InfiniteLimits)
+	// These act before the handshake, on the socket's address. The muxer's act after it.
+	const subnetMax = 2 * subnetConnectionsMax
+	ipv4 := []rcmgr.ConnLimitPerSubnet{{PrefixLength: 32, ConnCount: addressConnectionsMax}, {PrefixLength: 24, ConnCount: subnetMax}}
+	ipv6 := []rcmgr.ConnLimitPerSubnet{{PrefixLength: 56, ConnCount: addressConnectionsMax}, {PrefixLength: 48, ConnCount: subnetMax}}
 	options := []rcmgr.Option{rcmgr.WithMetricsDisabled()}
 	if testNetwork {
-		unlimited := []rcmgr.ConnLimitPerSubnet{{PrefixLength: 32, ConnCount: math.MaxInt}}
-		options = append(options,
-			rcmgr.WithLimitPerSubnet(unlimited, unlimited),
-			rcmgr.WithConnRateLimiters(&libp2prate.Limiter{}))
+		ipv4 = []rcmgr.ConnLimitPerSubnet{{PrefixLength: 32, ConnCount: math.MaxInt}}
+		ipv6, options = ipv4, append(options, rcmgr.WithConnRateLimiters(&libp2prate.Limiter{}))
 	}
-	return rcmgr.NewResourceManager(rcmgr.NewFixedLimiter(limits), options...)
+	return rcmgr.NewResourceManager(rcmgr.NewFixedLimiter(limits), append(options, rcmgr.WithLimitPerSubnet(ipv4, ipv6))...)
 }
 
-// dial returns a connection to id, new only if there is none. Forcing the dial
-// sets aside libp2p's back-off, which grows to minutes during a long cut;
-// callers pace themselves.
+// dial returns a connection to id, new only if there is none. It sets aside libp2p's back-off, which
+// grows to minutes during a long cut; callers pace themselves. Forcing a direct dial would do that
+// too, but libp2p panics if the host closes during one.
 func (h *Host) dial(ctx context.Context, id PeerID) (network.Conn, error) {
-	ctx, cancel := context.WithTimeout(network.WithForceDirectDial(ctx, "paced by the caller"), dialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
+	h.libp2p.Network().(*swarm.Swarm).Backoff().Clear(id)
 	return h.libp2p.Network().DialPeer(ctx, id)
 }
 

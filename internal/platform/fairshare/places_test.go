@@ -1,10 +1,11 @@
-package p2p
+package fairshare
 
 import "testing"
 
-func TestPlacesGoToPeersBeforeGuestsAndEvenlyBetweenOrigins(t *testing.T) {
-	a, b, c := caller{origin: "a", isPeer: true}, caller{origin: "b", isPeer: true}, caller{origin: "c", isPeer: true}
-	guest, other := caller{origin: "guest"}, caller{origin: "other"}
+func TestPlacesGoToTheFavouredFirstAndEvenlyBetweenParties(t *testing.T) {
+	type caller = Claimant[string]
+	a, b, c := caller{Party: "a", Favoured: true}, caller{Party: "b", Favoured: true}, caller{Party: "c", Favoured: true}
+	guest, other := caller{Party: "guest"}, caller{Party: "other"}
 	for name, test := range map[string]struct {
 		held              []caller
 		newcomer, evicted caller
@@ -16,14 +17,14 @@ func TestPlacesGoToPeersBeforeGuestsAndEvenlyBetweenOrigins(t *testing.T) {
 		"a peer never yields to guests": {[]caller{a, a, a}, guest, caller{}},
 		"guests share what they have":   {[]caller{guest, guest, a}, other, guest},
 	} {
-		ps := places{countMax: len(test.held)}
+		ps := NewPlaces[string](len(test.held))
 		for _, holder := range test.held {
-			ps.seat(&place{caller: holder})
+			ps.seat(&place[string]{Claimant: holder})
 		}
 		var evicted caller
-		displaced, seated := ps.seat(&place{caller: test.newcomer})
+		displaced, seated := ps.seat(&place[string]{Claimant: test.newcomer})
 		if displaced != nil {
-			evicted = displaced.caller
+			evicted = displaced.Claimant
 		}
 		if evicted != test.evicted || seated != (displaced != nil) || len(ps.held) != ps.countMax {
 			t.Errorf("%s: seated %t in the place of %+v", name, seated, evicted)

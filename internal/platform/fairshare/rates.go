@@ -1,0 +1,87 @@
+package fairshare
+
+import (
+	"context"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/time/rate"
+)
+
+// partiesMax bounds the buckets that are remembered. The least recently used is forgotten first.
+const partiesMax = 4096
+
+// Rates holds a token bucket for each party. It outlives connections, so that coming back earns
+// nothing. It is safe for concurrent use.
+type Rates[Party comparable] struct {
+	perSecond float64
+	burst     int
+
+	mu      sync.Mutex
+	buckets *simplelru.LRU[Party, *rate.Limiter]
+}
+
+// NewRates returns buckets that are all full.
+func NewRates[Party comparable](perSecond float64, burst int) *Rates[Party] {
+	buckets, _ := simplelru.NewLRU[Party, *rate.Limiter](partiesMax, nil) // It fails only for a size below 1.
+	return &Rates[Party]{perSecond: perSecond, burst: burst, buckets: buckets}
+}
+
+// Of returns a party's bucket.
+func (r *Rates[Party]) Of(party Party) *rate.Limiter {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	bucket, found := r.buckets.Get(party)
+	if !found {
+		bucket = rate.NewLimiter(rate.Limit(r.perSecond), r.burst)
+		r.buckets.Add(party, bucket)
+	}
+	return bucket
+}
+
+// A Pacer shares one token bucket. Each party has one waiter in line for it at a time, so the
+// parties take turns however many waiters each has. It is safe for concurrent use.
+type Pacer[Party comparable] struct {
+	bucket *rate.Limiter
+
+	mu    sync.Mutex
+	lines map[Party]*line
+}
+
+// A line is the waiters of one party. It exists while it has any.
+type line struct {
+	front   chan struct{} // Full while one of them is waiting for the bucket.
+	waiters int
+}
+
+// NewPacer returns a pacer that hands out at most burst tokens at a time.
+func NewPacer[Party comparable](perSecond float64, burst int) *Pacer[Party] {
+	return &Pacer[Party]{bucket: rate.NewLimiter(rate.Limit(perSecond), burst), lines: map[Party]*line{}}
+}
+
+// Wait returns once the party has been given the tokens, or with an error if ctx would end first.
+func (p *Pacer[Party]) Wait(ctx context.Context, party Party, tokens int) error {
+	l := p.count(party, 1)
+	defer p.count(party, -1)
+	select {
+	case l.front <- struct{}{}:
+		defer func() { <-l.front }()
+		return p.bucket.WaitN(ctx, tokens)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (p *Pacer[Party]) count(party Party, change int) *line {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	l := p.lines[party]
+	if l == nil {
+		l = &line{front: make(chan struct{}, 1)}
+		p.lines[party] = l
+	}
+	if l.waiters += change; l.waiters == 0 {
+		delete(p.lines, party)
+	}
+	return l
+}

@@ -1,0 +1,149 @@
+package p2p
+
+import (
+	"errors"
+	"net"
+	"sync"
+
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
+	manet "github.com/multiformats/go-multiaddr/net"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/fairshare"
+)
+
+const (
+	// A subnet may have this many connections to us, and make new ones at this pace. Every other limit
+	// that is set for each connection or identity thereby becomes a limit on the subnet.
+	subnetConnectionsMax       = 24
+	subnetConnectionsPerSecond = 1
+	subnetConnectionsBurst     = 2 * subnetConnectionsMax
+
+	// A stream's window is what its sender may make us hold unread. It starts at 256 KiB, and doubles
+	// up to windowBytesMax while we read as fast as it arrives.
+	windowBytesMax = 4 << 20
+	// subnetWindowBytesMax bounds the windows of a subnet's streams together. They grow only into half of it.
+	subnetWindowBytesMax = 40 << 20
+	// streamsPerConnectionMax bounds the streams that the far end has open.
+	streamsPerConnectionMax = 64
+
+	// newStreamPriority is the priority with which yamux reserves a window that it cannot do without.
+	newStreamPriority = 255
+)
+
+var errSubnetFull = errors.New("its subnet has its share of this host")
+
+// A side is a subnet's connections in one direction, so that its callers cannot crowd out a peer that we dialled.
+type side struct {
+	subnet  Subnet
+	inbound bool
+}
+
+// muxer is yamux, with each connection and each stream's window charged to its subnet. It is the first
+// thing to see a connection after the handshake.
+type muxer struct {
+	host        *Host
+	yamux       yamux.Transport
+	arrivals    *fairshare.Rates[Subnet]
+	connections *fairshare.Quota[side]
+	windows     *fairshare.Quota[side]
+}
+
+func newMuxer(h *Host) *muxer {
+	m := &muxer{
+		host: h, yamux: *yamux.DefaultTransport,
+		arrivals:    fairshare.NewRates[Subnet](subnetConnectionsPerSecond, subnetConnectionsBurst),
+		connections: fairshare.NewQuota[side](subnetConnectionsMax),
+		windows:     fairshare.NewQuota[side](subnetWindowBytesMax),
+	}
+	m.yamux.MaxStreamWindowSize, m.yamux.MaxIncomingStreams = windowBytesMax, streamsPerConnectionMax
+	m.yamux.KeepAliveInterval, m.yamux.ConnectionWriteTimeout = pingAfter, deadAfter-pingAfter
+	return m
+}
+
+func (m *muxer) NewConn(conn net.Conn, inbound bool, scope network.PeerScope) (network.MuxedConn, error) {
+	location, err := manet.FromNetAddr(conn.RemoteAddr())
+	if err != nil {
+		return nil, err
+	}
+	payer := side{subnet: m.host.subnetOver(scope.Peer(), location, inbound), inbound: inbound}
+	if inbound && !m.arrivals.Of(payer.subnet).Allow() || !m.connections.Take(payer, 1) {
+		m.host.metrics.refusals.Inc()
+		return nil, errSubnetFull
+	}
+	charged := &chargedConn{Conn: conn, muxer: m, payer: payer}
+	muxed, err := m.yamux.NewConn(charged, inbound, windowScope{PeerScope: scope, conn: charged})
+	if err != nil {
+		_ = charged.Close()
+	}
+	return muxed, err
+}
+
+// A chargedConn returns all that it took from its subnet's quotas when it is closed.
+type chargedConn struct {
+	net.Conn
+
+	muxer *muxer
+	payer side
+
+	mu          sync.Mutex // Guards the fields below, and those of its windows.
+	closed      bool
+	windowBytes int
+}
+
+func (c *chargedConn) Close() error {
+	c.mu.Lock()
+	if !c.closed {
+		c.closed = true
+		c.muxer.connections.Return(c.payer, 1)
+		c.muxer.windows.Return(c.payer, c.windowBytes)
+	}
+	c.mu.Unlock()
+	return c.Conn.Close()
+}
+
+// windowScope is how yamux asks for memory: it begins a span for each stream.
+type windowScope struct {
+	network.PeerScope
+
+	conn *chargedConn
+}
+
+func (s windowScope) BeginSpan() (network.ResourceScopeSpan, error) {
+	return &window{conn: s.conn}, nil
+}
+
+type window struct {
+	network.NullScope
+
+	conn  *chargedConn
+	bytes int
+	done  bool
+}
+
+// ReserveMemory refuses what the subnet has no room for. If that is a stream which the far end has
+// opened, yamux closes the connection.
+func (w *window) ReserveMemory(bytes int, priority uint8) error {
+	c, free := w.conn, 0
+	if priority < newStreamPriority {
+		free = subnetWindowBytesMax / 2
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed || w.done || !c.muxer.windows.TakeLeaving(c.payer, bytes, free) {
+		return errSubnetFull
+	}
+	w.bytes, c.windowBytes = w.bytes+bytes, c.windowBytes+bytes
+	return nil
+}
+
+func (w *window) Done() {
+	c := w.conn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.closed && !w.done {
+		c.muxer.windows.Return(c.payer, w.bytes)
+		c.windowBytes -= w.bytes
+	}
+	w.done = true
+}
