@@ -45,7 +45,7 @@ type node struct {
 	slots    beacon.Clock
 	rules    registry.Rules
 	keys     []*bls.SecretKey
-	trusted  *beacon.Committee
+	trusted  *catchup.Trusted
 	firstSet beacon.Set
 
 	store     *store.Store
@@ -166,6 +166,7 @@ func (n *node) openNetwork(ctx context.Context) error {
 		return err
 	}
 	config.Logger, config.Metrics, config.CountAs = n.Logger, n.metrics, n.CountAs
+	config.BulkBytesPerSecond = n.Settings.Engine.ServeMbitS * 1e6 / 8
 	if n.host, err = p2p.New(config); err != nil {
 		return err
 	}

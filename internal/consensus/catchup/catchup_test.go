@@ -72,7 +72,8 @@ func (s *server) Unfinalized(ctx context.Context, fromHeight uint64, limit int) 
 
 func (w *world) serve(s *server) *server {
 	s.host = p2ptest.New(w, p2ptest.Config())
-	peers.New(peers.Config{Host: s.host, Store: s.Store, Chain: s, OnStatus: func(p2p.PeerID, *peers.Status) {}})
+	peers.New(peers.Config{Host: s.host, Store: s.Store, Chain: s,
+		Vouches: func() bool { return true }, OnStatus: func(p2p.PeerID, *peers.Status) {}})
 	p2ptest.Start(w, s.host.Run)
 	w.boot = append(w.boot, s.host)
 	return s
@@ -93,7 +94,7 @@ func (nowhere) SetPosition(beacon.Position, *beacon.Committee, func(*beacon.Comm
 func (nowhere) Announce(beacon.Vote)                                                                {}
 
 // join starts a node without validators on a store. Its peers are the servers so far.
-func (w *world) join(on *store.Store, trusted *beacon.Committee) *client {
+func (w *world) join(on *store.Store, trusted *catchup.Trusted) *client {
 	log := slog.New(slog.DiscardHandler)
 	config := driver.Config{Core: w.Core, Genesis: w.Genesis, Store: on, Logger: log, Metrics: driver.NewMetrics(nil)}
 	if trusted != nil {

@@ -6,16 +6,23 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 )
 
-// restDoublingsMax makes the longest rest 128 slots.
-const restDoublingsMax = 7
+const (
+	// restDoublingsMax makes the longest rest 128 slots.
+	restDoublingsMax = 7
+	// restsMax bounds the subnets whose failures are remembered.
+	restsMax = 1024
+)
 
-// A claim is what one peer has said of itself, and how that has turned out.
+// A claim is what one peer has said of itself. None of it is proved.
 type claim struct {
 	peer   p2p.PeerID
+	origin origin
 	status *peers.Status // Nil until it has spoken.
 	// read and pursued say that the status's certificates, and its chain, have been dealt with.
 	read, pursued bool
@@ -23,22 +30,35 @@ type claim struct {
 	due, asking bool
 	askedAt     time.Time
 	offsetsMs   []int64 // Of our clock from its; one measurement, or none.
+	resting     bool
+}
 
-	failures  int // In a row.
-	restUntil time.Time
+// An origin is what a failure is held against, so that a new identity does not wipe it out. A
+// chosen peer does not suffer for the callers in its subnet.
+type origin struct {
+	subnet p2p.Subnet
+	chosen bool
+}
+
+// A penalty keeps an origin that has let us down from being asked for blocks.
+type penalty struct {
+	failures int // In a row.
+	until    time.Time
 }
 
 // claims has an entry for each connected peer, and for nobody else.
 type claims struct {
-	slot time.Duration
+	slot     time.Duration
+	describe func(p2p.PeerID) p2p.Remote
 
-	mu               sync.Mutex // Guards the fields below.
-	byPeer           map[p2p.PeerID]*claim
-	isolationChanged bool
+	mu     sync.Mutex // Guards the fields below.
+	byPeer map[p2p.PeerID]*claim
+	rests  *simplelru.LRU[origin, penalty]
 }
 
-func newClaims(slot time.Duration) *claims {
-	return &claims{slot: slot, byPeer: map[p2p.PeerID]*claim{}}
+func newClaims(slot time.Duration, describe func(p2p.PeerID) p2p.Remote) *claims {
+	rests, _ := simplelru.NewLRU[origin, penalty](restsMax, nil) // It fails only for a size below 1.
+	return &claims{slot: slot, describe: describe, byPeer: map[p2p.PeerID]*claim{}, rests: rests}
 }
 
 // with changes a peer's entry, if it has one.
@@ -50,36 +70,40 @@ func (cs *claims) with(peer p2p.PeerID, change func(*claim)) {
 	}
 }
 
-// pick returns copies of the entries that choose accepts, in random order. It may change them.
-func (cs *claims) pick(choose func(*claim) bool) (picked []claim) {
+// pick returns copies of the entries that choose accepts, which it may change. Chosen peers come
+// first, and otherwise the order is random.
+func (cs *claims) pick(choose func(*claim) bool) []claim {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
+	var chosen, callers []claim
 	for _, c := range cs.byPeer {
-		if choose(c) {
-			picked = append(picked, *c)
+		remote := cs.describe(c.peer) // The host can choose a peer long after it joined.
+		c.origin = origin{subnet: remote.Subnet, chosen: remote.Chosen}
+		last, _ := cs.rests.Peek(c.origin)
+		switch c.resting = time.Now().Before(last.until); {
+		case !choose(c):
+		case remote.Chosen:
+			chosen = append(chosen, *c)
+		default:
+			callers = append(callers, *c)
 		}
 	}
-	rand.Shuffle(len(picked), func(i, j int) { picked[i], picked[j] = picked[j], picked[i] })
-	return picked
+	for _, some := range [][]claim{chosen, callers} {
+		rand.Shuffle(len(some), func(i, j int) { some[i], some[j] = some[j], some[i] })
+	}
+	return append(chosen, callers...)
 }
+
+func (cs *claims) chosen() []claim { return cs.pick(func(c *claim) bool { return c.origin.chosen }) }
 
 func (cs *claims) watch(peer p2p.PeerID, joined bool) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	isolated := len(cs.byPeer) == 0
 	if joined {
 		cs.byPeer[peer] = &claim{peer: peer, due: true}
 	} else {
 		delete(cs.byPeer, peer)
 	}
-	cs.isolationChanged = cs.isolationChanged || isolated != (len(cs.byPeer) == 0)
-}
-
-func (cs *claims) takeIsolationChanged() (changed bool) {
-	cs.mu.Lock()
-	defer cs.mu.Unlock()
-	changed, cs.isolationChanged = cs.isolationChanged, false
-	return changed
 }
 
 func (cs *claims) record(peer p2p.PeerID, status *peers.Status) {
@@ -97,7 +121,7 @@ func (cs *claims) answered(peer p2p.PeerID, status *peers.Status, offsetMs int64
 
 func (cs *claims) makeDue(peer p2p.PeerID) { cs.with(peer, func(c *claim) { c.due = true }) }
 
-// poll makes some peers due to be asked.
+// poll makes some peers due to be asked, chosen ones before callers.
 func (cs *claims) poll(count int) {
 	idle := cs.pick(func(c *claim) bool { return !c.asking })
 	for _, c := range idle[:min(len(idle), count)] {
@@ -126,45 +150,39 @@ func (cs *claims) takeUnread() []claim {
 
 // list returns the claims that pass a test, of peers that are not being rested.
 func (cs *claims) list(passes func(claim) bool) []claim {
-	spoken := cs.pick(func(c *claim) bool { return c.status != nil && time.Now().After(c.restUntil) })
+	spoken := cs.pick(func(c *claim) bool { return c.status != nil && !c.resting })
 	return slices.DeleteFunc(spoken, func(c claim) bool { return !passes(c) })
 }
 
-// conclude records how the pursuit of a claim ended. Either way the peer is asked again, since its
-// chain has grown meanwhile.
-func (cs *claims) conclude(peer p2p.PeerID, delivered bool) {
-	cs.with(peer, func(c *claim) {
-		c.pursued, c.due = true, true
-		if delivered {
-			c.failures = 0
-			return
-		}
-		c.restUntil = time.Now().Add(cs.slot << min(c.failures, restDoublingsMax))
-		c.failures++
-	})
-}
-
-// count returns how many peers have a status that has been read, and how many there are.
-func (cs *claims) count() (answers, connected int) {
-	all := cs.pick(func(*claim) bool { return true })
-	for _, c := range all {
-		if c.status != nil && c.read {
-			answers++
-		}
+// conclude records how the pursuit of a claim ended, and returns its origin's failures in a row.
+// Either way the peer is asked again, since its chain has grown meanwhile.
+func (cs *claims) conclude(lead claim, delivered bool) (failures int) {
+	cs.with(lead.peer, func(c *claim) { c.pursued, c.due = true, true })
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if delivered {
+		cs.rests.Remove(lead.origin)
+		return 0
 	}
-	return answers, len(all)
+	last, _ := cs.rests.Get(lead.origin)
+	until := time.Now().Add(cs.slot << min(last.failures, restDoublingsMax))
+	cs.rests.Add(lead.origin, penalty{failures: last.failures + 1, until: until})
+	return last.failures + 1
 }
 
-func (cs *claims) medianOffsetMs() int64 {
+// offsetMs returns how far this node's clock is ahead of those of more than half of its chosen
+// peers. If they are evenly split it errs towards zero, so that liars raise no alarm.
+func (cs *claims) offsetMs() int64 {
 	var offsets []int64
-	for _, c := range cs.pick(func(*claim) bool { return true }) {
+	for _, c := range cs.chosen() {
 		offsets = append(offsets, c.offsetsMs...)
 	}
 	if len(offsets) == 0 {
 		return 0
 	}
 	slices.Sort(offsets)
-	return offsets[len(offsets)/2]
+	lower, upper := offsets[(len(offsets)-1)/2], offsets[len(offsets)/2]
+	return min(max(0, lower), upper)
 }
 
 // reread has every status dealt with again, for a chain that has been restarted.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const (
@@ -39,6 +40,9 @@ func (s *Syncer) follow(ctx context.Context, lead claim) (err error) {
 		if err = pull.run(ctx); !errors.Is(err, errUnconnected) {
 			break
 		}
+	}
+	if err == nil && s.config.Store.Link(lead.status.Head) == nil && s.config.Driver.View().TopHeight <= view.TopHeight {
+		return errLacks // Others served those heights, but the head that it named is not among them.
 	}
 	return err
 }
@@ -99,13 +103,17 @@ func (p *rangePull) pipeline(ctx context.Context) error {
 		if got.from != queue[0].first {
 			p.shunned = append(p.shunned, queue[0].first)
 		}
-		if err := p.take(ctx, got.from, got.value); err != nil {
+		taken, err := p.take(ctx, got.from, got.value)
+		if err != nil {
 			return err
 		}
-		if len(got.value.Blocks) < queue[0].count {
-			if !got.value.Full() && got.from == p.lead.peer {
+		p.next = taken.lastHeight + 1
+		p.size = min(max(taken.count*rangeBytes/taken.bytes, 1), peers.RangeMax)
+		p.progress.advance(p.log, taken.lastHeight)
+		if taken.count < queue[0].count {
+			if !taken.full() && got.from == p.lead.peer {
 				return errLacks
-			} else if !got.value.Full() {
+			} else if !taken.full() {
 				p.shunned = append(p.shunned, got.from)
 			}
 			return nil
@@ -155,24 +163,42 @@ func (p *rangePull) order(ctx context.Context, tasks *sync.WaitGroup, from uint6
 	return o
 }
 
+// A storedRun describes an answer all of whose blocks are in the store, and so have been verified.
+// It is measured on the store's copies.
+type storedRun struct {
+	lastHeight   uint64
+	count, bytes int
+}
+
+// full reports whether the run is so large that an honest peer may have cut it short.
+func (r storedRun) full() bool { return r.bytes >= peers.AnswerBytesEnough }
+
 // take imports one answer.
-func (p *rangePull) take(ctx context.Context, from p2p.PeerID, run peers.Run) error {
-	first, last := &run.Blocks[0].Header, &run.Blocks[len(run.Blocks)-1].Header
+func (p *rangePull) take(ctx context.Context, from p2p.PeerID, run peers.Run) (storedRun, error) {
+	first := &run.Blocks[0].Header
 	if first.Height > p.config.Store.FinalizedHeight()+1 && p.config.Store.Link(first.Parent) == nil {
-		return errUnconnected
+		return storedRun{}, errUnconnected
 	}
 	if run.Finalization != nil && !isNews(p.config.Driver.View(), run.Finalization.Statement) {
 		run.Finalization = nil
 	}
 	if err := p.config.Driver.Import(ctx, run.Blocks, run.Finalization); err != nil {
 		p.blame(from, err)
-		return err
+		return storedRun{}, err
 	}
-	if last.Height > p.config.Store.FinalizedHeight() && p.config.Store.Link(last.Hash()) == nil {
-		return fmt.Errorf("block %s was not accepted", last.Ref())
+	var taken storedRun
+	for _, block := range run.Blocks {
+		link := p.config.Store.Link(block.Header.Hash())
+		if link == nil {
+			return storedRun{}, fmt.Errorf("block %s was not accepted", block.Header.Ref())
+		}
+		// A block that was held already is not verified again, but its header fixes its size.
+		if wire.MustSize(block) != int(link.Bytes) {
+			err := fmt.Errorf("%w: it sent block %s with another body", p2p.ErrMisbehaved, block.Header.Ref())
+			p.blame(from, err)
+			return storedRun{}, err
+		}
+		taken = storedRun{lastHeight: link.Header.Height, count: taken.count + 1, bytes: taken.bytes + int(link.Bytes)}
 	}
-	p.next = last.Height + 1
-	p.size = min(max(len(run.Blocks)*rangeBytes/run.Bytes, 1), peers.RangeMax)
-	p.progress.advance(p.log, last.Height)
-	return nil
+	return taken, nil
 }

@@ -19,13 +19,10 @@ import (
 )
 
 const (
-	// surveyAnswers is how many peers a survey waits for, if there are that many.
-	surveyAnswers = 3
-	// surveyPatienceSlots ends a survey that is getting nowhere. It is rule 13's span of silence,
-	// so by then nothing that the node read from its own disk can earn it a lease.
-	surveyPatienceSlots = 8
 	// pollEverySlots is how often a node at the head asks one peer whether it has missed anything.
 	pollEverySlots = 4
+	// ticksPerSlot is how often a node looks at its survey and its pursuit when nothing else wakes it.
+	ticksPerSlot = 4
 	// timeoutSlots is enough for the largest answer on a line that it has to itself.
 	// timeoutMin serves networks with very short slots.
 	timeoutSlots = 5
@@ -39,8 +36,8 @@ type Config struct {
 	Driver  *driver.Driver
 	Checker beacon.Checker
 	Slots   beacon.Clock
-	// Trusted is the set named by the operator's checkpoint, or nil.
-	Trusted *beacon.Committee
+	// Trusted is the operator's checkpoint, or nil.
+	Trusted *Trusted
 	Clock   clock.Clock
 	Logger  *slog.Logger
 }
@@ -61,16 +58,25 @@ type Syncer struct {
 	// relayer brought the last new block, so it is the likeliest to have that block's parent.
 	relayer atomic.Pointer[p2p.PeerID]
 
-	// These belong to the goroutine of Run.
-	survey survey
-	warned bool // The time to warn of an obstacle has passed.
-}
+	// confirmed says that the last survey ended on peers' answers, and not for want of them.
+	confirmed    atomic.Bool
+	erasVerified atomic.Uint64
+	// conflict is an era whose set has been shown to have finalized two histories, or nil.
+	conflict atomic.Pointer[beacon.Era]
+	// growth is the height of the top block, and when that was first seen.
+	growth struct {
+		sync.Mutex
+		height uint64
+		at     time.Time
+	}
+	// life is the context of Run.
+	life context.Context
 
-// survey is the state of rule 13's first condition.
-type survey struct {
-	done       bool
-	movedAt    time.Time // When it began, or last brought a block.
-	answeredAt time.Time // When the first peer answered.
+	// These belong to the goroutine of Run.
+	survey   survey
+	pursuit  *pursuit // Nil while there is none.
+	isolated bool     // It had no chosen peer when it last looked.
+	warned   bool
 }
 
 // New registers the syncer's services with the host.
@@ -79,9 +85,11 @@ func New(config Config) *Syncer {
 		config: config, log: config.Logger, slot: time.Duration(config.Slots.SlotMs) * time.Millisecond,
 		wake: make(chan struct{}, 1), missing: make(chan wire.Hash, missingMax),
 	}
-	s.claims = newClaims(s.slot)
+	s.claims = newClaims(s.slot, config.Host.Remote)
+	s.growth.at = time.Now()
 	s.exchange = peers.New(peers.Config{
 		Host: config.Host, Store: config.Store, Chain: config.Driver, Clock: config.Clock,
+		Vouches: func() bool { return s.confirmed.Load() || config.Driver.View().Syncing == "" },
 		OnStatus: func(from p2p.PeerID, status *peers.Status) {
 			s.claims.record(from, status)
 			s.nudge()
@@ -99,29 +107,39 @@ func (s *Syncer) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { s.fetchMissing(ctx) })
-	ticker := time.NewTicker(s.slot)
+	ticker := time.NewTicker(s.slot / ticksPerSlot)
 	defer ticker.Stop()
 	began := time.Now()
-	s.survey = survey{movedAt: began}
+	s.life, s.isolated = ctx, true
+	s.beginSurvey()
 	for ticks := 0; ctx.Err() == nil; {
 		for _, peer := range s.claims.takeDue() {
 			tasks.Go(func() { s.ask(ctx, peer) })
 		}
+		s.stranded() // It must see each block come.
 		s.noteConnection(ctx)
 		s.takeCertificates(ctx)
-		worked := s.pursue(ctx)
-		s.maybeEndSurvey(ctx, worked)
+		s.pursue(ctx, &tasks)
+		s.maybeEndSurvey(ctx)
 		s.warnIfObstructed(began)
-		if worked {
-			continue
+		var pursued chan struct{}
+		if s.pursuit != nil {
+			pursued = s.pursuit.ended
 		}
 		select {
 		case <-ctx.Done():
 		case <-s.wake:
+		case <-pursued:
+			if s.pursuit.restarted { // That counts as a start, for rule 12, "Every start".
+				s.config.Driver.Disconnected(ctx)
+				s.beginSurvey()
+				s.claims.reread()
+			}
+			s.pursuit = nil
 		case <-ticker.C:
-			if ticks++; s.config.Driver.View().Syncing != "" {
+			if ticks++; ticks%ticksPerSlot == 0 && s.config.Driver.View().Syncing != "" {
 				s.claims.poll(surveyAnswers)
-			} else if ticks%pollEverySlots == 0 {
+			} else if ticks%(pollEverySlots*ticksPerSlot) == 0 {
 				s.claims.poll(1)
 			}
 		}
@@ -162,8 +180,8 @@ func (s *Syncer) noteGossip(from p2p.PeerID, relay bool, err error) {
 // Progress says what is being fetched and how long it may take. It is empty if nothing is.
 func (s *Syncer) Progress() string { return s.progress.String() }
 
-// ClockOffsetMs estimates how far this node's clock is ahead of its peers'.
-func (s *Syncer) ClockOffsetMs() int64 { return s.claims.medianOffsetMs() }
+// ClockOffsetMs estimates how far this node's clock is ahead of its chosen peers'.
+func (s *Syncer) ClockOffsetMs() int64 { return s.claims.offsetMs() }
 
 func (s *Syncer) nudge() {
 	select {
@@ -198,27 +216,41 @@ func (s *Syncer) selfSufficient() bool {
 	return committee.IsQuorum(committee.Pick(s.config.Driver.Keys()))
 }
 
-// noteConnection starts a new survey when the last peer has gone, or the first has come.
-func (s *Syncer) noteConnection(ctx context.Context) {
-	if s.claims.takeIsolationChanged() && !s.selfSufficient() {
-		s.config.Driver.Disconnected(ctx)
-		s.survey = survey{movedAt: time.Now()}
-	}
+func (s *Syncer) beginSurvey() {
+	s.survey = survey{patience: s.newPatience()}
+	s.confirmed.Store(false)
 }
 
-// maybeEndSurvey is told whether there may be more to fetch.
-func (s *Syncer) maybeEndSurvey(ctx context.Context, more bool) {
-	if s.survey.done || s.needsTrustedCheckpoint() {
+// noteConnection starts a new survey when the last chosen peer has gone, or the first has come.
+func (s *Syncer) noteConnection(ctx context.Context) {
+	isolated := len(s.claims.chosen()) == 0
+	if isolated != s.isolated && !s.selfSufficient() {
+		s.config.Driver.Disconnected(ctx)
+		s.beginSurvey()
+	}
+	s.isolated = isolated
+}
+
+func (s *Syncer) maybeEndSurvey(ctx context.Context) {
+	if s.survey.outcome != open || s.needsTrustedCheckpoint() {
 		return
 	}
-	answers, connected := s.claims.count()
-	if answers > 0 && s.survey.answeredAt.IsZero() {
-		s.survey.answeredAt = time.Now()
+	var t tally
+	view := s.config.Driver.View()
+	for _, c := range s.claims.chosen() {
+		switch {
+		case c.status == nil || !c.read:
+			t.silent++
+		case !s.isAhead(view, c.status):
+			if t.level++; c.status.Vouches {
+				t.vouching++
+			}
+		case !c.resting:
+			t.ahead++
+		}
 	}
-	heard := answers > 0 && (answers >= min(connected, surveyAnswers) || time.Since(s.survey.answeredAt) > s.slot/2)
-	alone := connected == 0 && s.selfSufficient()
-	if !more && (heard || alone) || time.Since(s.survey.movedAt) > surveyPatienceSlots*s.slot {
-		s.survey.done = true
+	if outcome := s.survey.review(time.Now(), s.verifiedCount(), t, s.selfSufficient()); outcome != open {
+		s.confirmed.Store(outcome == confirmed)
 		s.config.Driver.Surveyed(ctx)
 	}
 }
@@ -247,61 +279,5 @@ func isNews(view *driver.View, statement beacon.Statement) bool {
 func (s *Syncer) blame(peer p2p.PeerID, err error) {
 	if errors.Is(err, p2p.ErrMisbehaved) {
 		s.config.Host.Ban(peer, err)
-	}
-}
-
-// pursue fetches the chain of one peer that claims to be ahead, and reports whether there was one.
-func (s *Syncer) pursue(ctx context.Context) bool {
-	view := s.config.Driver.View()
-	ahead := s.claims.list(func(c claim) bool { return !c.pursued && s.isAhead(view, c.status) })
-	if len(ahead) == 0 {
-		return false
-	}
-	// A random one, not the best: it costs a liar nothing to claim the best.
-	lead := ahead[0]
-	for _, c := range ahead {
-		if canServe(view, c.status) {
-			lead = c
-			break
-		}
-	}
-	var err error
-	switch {
-	case s.needsTrustedCheckpoint():
-		err = s.restartAbove(ctx, lead, view.Finalized.Header.Height)
-	case lead.status.FinalizedHeight > view.TopHeight+checkpointGap:
-		err = s.restartAbove(ctx, lead, view.TopHeight+checkpointGap)
-	case !canServe(view, lead.status):
-		err = s.restartAbove(ctx, lead, view.TopHeight)
-	default:
-		err = s.follow(ctx, lead)
-	}
-	s.progress.end()
-	if s.config.Driver.View().TopHeight > view.TopHeight+1 { // More than gossip would have brought.
-		s.survey.movedAt = time.Now()
-	}
-	if err != nil && ctx.Err() == nil {
-		s.log.Debug("gave up on a peer's chain", "peer", lead.peer, "why", err)
-	}
-	s.claims.conclude(lead.peer, err == nil)
-	return true
-}
-
-// canServe reports whether a peer still has the blocks that follow our finalized one.
-func canServe(view *driver.View, status *peers.Status) bool {
-	return status.OldestHeight <= view.Finalized.Header.Height+1
-}
-
-func (s *Syncer) isAhead(view *driver.View, status *peers.Status) bool {
-	if s.needsTrustedCheckpoint() {
-		return status.HeadPosition.Era >= s.config.Trusted.Era
-	}
-	switch order := status.HeadPosition.Compare(view.Head.Position); {
-	case status.HeadHeight <= view.Finalized.Header.Height || s.config.Store.Link(status.Head) != nil:
-		return false
-	case view.Syncing == "" && status.HeadHeight == view.TopHeight+1:
-		return false // Gossip is bringing that block.
-	default:
-		return order > 0 || order == 0 && status.HeadHeight > view.Head.Height
 	}
 }

@@ -129,19 +129,24 @@ func New(config Config) (*Driver, error) {
 	if err := d.startCore(from); err != nil {
 		return nil, fmt.Errorf("%w; delete the consensus directory, and the node will catch up from its peers", err)
 	}
-	for _, hash := range config.Store.From(from.Header.Height + 1) {
-		// A step before this one may have finalized past the block's fork, and deleted it.
-		if block := config.Store.Block(hash); block != nil {
-			d.step(core.BlockRecalled{Block: block})
-			d.topHeight = max(d.topHeight, block.Header.Height)
-		}
-	}
-	d.step(core.Tick{})
+	d.recallAbove(from.Header.Height)
 	// What was read back may have been written but never synced, and votes will now rest on it.
 	config.Store.Sync()
 	d.publishView()
 	d.log.Info("opened the beacon chain", "finalized", from.Header.Ref(), "height", d.topHeight, "keys", len(d.keys))
 	return d, nil
+}
+
+// recallAbove gives a new core the stored blocks above its finalized one.
+func (d *Driver) recallAbove(height uint64) {
+	for _, hash := range d.config.Store.From(height + 1) {
+		// A step before this one may have finalized past the block's fork, and deleted it.
+		if block := d.config.Store.Block(hash); block != nil {
+			d.step(core.BlockRecalled{Block: block})
+			d.topHeight = max(d.topHeight, block.Header.Height)
+		}
+	}
+	d.step(core.Tick{})
 }
 
 func (d *Driver) startCore(from core.Checkpoint) error {

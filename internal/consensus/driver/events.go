@@ -255,22 +255,31 @@ func (d *Driver) Configure(ctx context.Context, rule handoff.Rule, signal wire.H
 	})
 }
 
-// Restart drops the chain for a verified checkpoint and its block, unless the chain has come as
-// far meanwhile. It counts as a start for rule 12, so a new survey must follow.
-func (d *Driver) Restart(ctx context.Context, checkpoint core.Checkpoint, block *beacon.Block) error {
+// Restart moves the chain to a verified checkpoint and its block. That counts as a start for rule 12,
+// "Every start", so a new survey must follow if it reports true. A chain that holds the block already
+// needs only the finalization, and its validators go on voting.
+func (d *Driver) Restart(ctx context.Context, checkpoint core.Checkpoint, block *beacon.Block) (bool, error) {
+	var restarted bool
 	var refusal error
 	err := d.do(ctx, func() {
 		if checkpoint.Header.Height <= d.config.Store.FinalizedHeight() {
 			return
 		}
+		if verifier, err := d.verifier(); err == nil && d.config.Store.Link(block.Header.Hash()) != nil {
+			var finalization core.VerifiedVote
+			if finalization, refusal = verifier.Vote(&checkpoint.Proof.Finalization); refusal == nil {
+				d.step(finalization)
+			}
+			return
+		}
 		if refusal = d.startCore(checkpoint); refusal == nil {
 			d.config.Store.Restart(checkpoint, block)
-			d.needSync = true
-			d.step(core.Tick{})
+			d.needSync, restarted = true, true
+			d.recallAbove(checkpoint.Header.Height)
 		}
 	})
 	if err != nil {
-		return err
+		return false, err
 	}
-	return refusal
+	return restarted, refusal
 }

@@ -47,9 +47,18 @@ func (e *Exchange) Eras(ctx context.Context, peer p2p.PeerID, from beacon.Era, a
 	return answer.Proofs, nil
 }
 
+// Closings is [Exchange.Eras] for one who has the sets, and wants only to compare how the eras ended.
+func (e *Exchange) Closings(ctx context.Context, peer p2p.PeerID, from beacon.Era) ([]beacon.FinalityProof, error) {
+	answer, err := ask(ctx, e, e.closings, peer, &erasRequest{From: from}, new(atomic.Int64), decodeAs[closingsAnswer])
+	if err != nil {
+		return nil, err
+	}
+	return answer.Proofs, nil
+}
+
 // Checkpoint asks for a peer's finalized block and registry, if that block is above a height.
-func (e *Exchange) Checkpoint(ctx context.Context, peer p2p.PeerID, aboveHeight uint64, arrived *atomic.Int64) (*Checkpoint, error) {
-	return ask(ctx, e, e.checkpoint, peer, &checkpointRequest{AboveHeight: aboveHeight}, arrived, decodeAs[Checkpoint])
+func (e *Exchange) Checkpoint(ctx context.Context, peer p2p.PeerID, aboveHeight uint64, arrived *atomic.Int64) (*Offer, error) {
+	return ask(ctx, e, e.checkpoint, peer, &checkpointRequest{AboveHeight: aboveHeight}, arrived, decodeAs[Offer])
 }
 
 func ask[Answer any](

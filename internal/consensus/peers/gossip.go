@@ -26,6 +26,8 @@ const (
 	blocksBurst   = 64
 	// judgingMax bounds the decoded blocks in memory, and the cores that a flood can take.
 	judgingMax = 4
+	// judgingPerPeerMax keeps a few peers from filling the line of blocks that wait for those places.
+	judgingPerPeerMax = 8
 )
 
 // Receiver is what becomes of the blocks that peers gossip. An error that wraps
@@ -78,7 +80,7 @@ func JoinGossip(config GossipConfig) (_ *Gossip, err error) {
 	g.topic, err = config.Short.Host.Join(p2p.TopicConfig{
 		Name: BlocksTopic, MessageBytesMax: outlineBytesMax,
 		PerSecond: blocksPerSlot * 1000 / float64(config.Slots.SlotMs), Burst: blocksBurst,
-		Handle: g.judge,
+		JudgingPerPeerMax: judgingPerPeerMax, Handle: g.judge,
 	})
 	return g, err
 }

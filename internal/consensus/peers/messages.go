@@ -13,13 +13,13 @@ const (
 	RangeMax = 64
 	// ancestorsMax is the most blocks in an answer to a request by hash.
 	ancestorsMax = 16
-	// erasMax is the most era proofs in one answer. The tag of erasAnswer repeats it.
+	// erasMax is the most era proofs in one answer. The tags of the answers repeat it.
 	erasMax = 8
-	// answerBytesEnough ends an answer, so that it crosses a slow link well inside its timeout.
-	answerBytesEnough = 2 << 20
+	// AnswerBytesEnough ends an answer, so that it crosses a slow link well inside its timeout.
+	AnswerBytesEnough = 2 << 20
 
 	smallBytesMax      = 8 << 10
-	blocksBytesMax     = answerBytesEnough + beacon.BlockBytesMax + smallBytesMax
+	blocksBytesMax     = AnswerBytesEnough + beacon.BlockBytesMax + smallBytesMax
 	erasBytesMax       = erasMax * (beacon.MembersMax*64 + smallBytesMax)
 	checkpointBytesMax = 16 << 20
 )
@@ -33,6 +33,8 @@ type Status struct {
 	HeadPosition    beacon.Position
 	FinalizedHeight uint64
 	OldestHeight    uint64 // The lowest block that it can serve.
+	// Vouches says that it serves the head, or that its own chosen peers had nothing newer when it asked.
+	Vouches bool
 	// Certificates are its highest finalization, and the certificate that gave its position.
 	Certificates []beacon.Vote `ssz-max:"2"`
 }
@@ -60,19 +62,14 @@ type Run struct {
 	Blocks []*beacon.Block
 	// Finalization, if not nil, makes some of them final.
 	Finalization *beacon.Vote
-	// Bytes is the size of the answer.
-	Bytes int
 }
-
-// Full reports whether the run is so large that an honest peer may have cut it short.
-func (r Run) Full() bool { return r.Bytes >= answerBytesEnough }
 
 func decodeRun(encoded []byte) (Run, error) {
 	var answer blocksAnswer
 	if err := wire.Unmarshal(encoded, &answer); err != nil {
 		return Run{}, err
 	}
-	run := Run{Bytes: len(encoded)}
+	var run Run
 	for i, encoded := range answer.Blocks {
 		block := new(beacon.Block)
 		if err := wire.Unmarshal(encoded, block); err != nil {
@@ -99,8 +96,14 @@ type erasAnswer struct {
 	Proofs []beacon.EraProof `ssz-max:"8"`
 }
 
-// Checkpoint is a node's newest finalized block, with the registry after it. Nothing in it has been checked.
-type Checkpoint struct {
+// closingsAnswer is erasAnswer without the sets, which are nearly all of its size.
+type closingsAnswer struct {
+	Proofs []beacon.FinalityProof `ssz-max:"8"`
+}
+
+// An Offer is what a peer says is its newest finalized block, with the registry after it. Nothing in
+// it has been checked.
+type Offer struct {
 	Proof   beacon.FinalityProof
 	Block   beacon.Block
 	Summary []byte `ssz-max:"16777216"`

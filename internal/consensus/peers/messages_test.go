@@ -42,7 +42,7 @@ func FuzzDecodeMessages(f *testing.F) {
 	finalized := chain.Status().Finalized
 	f.Add(encodeRun(chain.Blocks...))
 	f.Add(wire.MustMarshal(&Status{Certificates: []beacon.Vote{finalized.Proof.Finalization}}))
-	f.Add(wire.MustMarshal(&Checkpoint{Proof: *finalized.Proof, Block: *chain.Tip(), Summary: finalized.State.Summary()}))
+	f.Add(wire.MustMarshal(&Offer{Proof: *finalized.Proof, Block: *chain.Tip(), Summary: finalized.State.Summary()}))
 	f.Add(wire.MustMarshal(&erasAnswer{Proofs: []beacon.EraProof{{Closing: *finalized.Proof, Next: finalized.State.Current().Set}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if run, err := decodeRun(data); err == nil {
@@ -50,7 +50,7 @@ func FuzzDecodeMessages(f *testing.F) {
 				_ = block.CheckBody()
 			}
 		}
-		for _, message := range []any{new(Status), new(hashRequest), new(rangeRequest), new(erasRequest), new(erasAnswer), new(checkpointRequest), new(Checkpoint)} {
+		for _, message := range []any{new(Status), new(hashRequest), new(rangeRequest), new(erasRequest), new(erasAnswer), new(checkpointRequest), new(Offer)} {
 			if wire.Unmarshal(data, message) == nil && string(wire.MustMarshal(message)) != string(data) {
 				t.Errorf("%T has two encodings", message)
 			}

@@ -27,6 +27,8 @@ type Config struct {
 	Store *store.Store
 	Chain Chain
 	Clock clock.Clock
+	// Vouches fills in [Status.Vouches].
+	Vouches func() bool
 	// OnStatus receives the status that comes with a peer's question. It must not block.
 	OnStatus func(from p2p.PeerID, status *Status)
 }
@@ -35,7 +37,7 @@ type Config struct {
 type Exchange struct {
 	config Config
 
-	status, byHash, byRange, eras, checkpoint *p2p.Service
+	status, byHash, byRange, eras, closings, checkpoint *p2p.Service
 }
 
 // New registers the services with the host.
@@ -48,11 +50,13 @@ func New(config Config) *Exchange {
 	e.status = serve(p2p.ServiceConfig{Name: "beacon-status/1", ResponseBytesMax: smallBytesMax,
 		PerSecond: 4, Burst: 16, Handle: answering(e.answerStatus)})
 	e.byHash = serve(p2p.ServiceConfig{Name: "beacon-block/1", ResponseBytesMax: blocksBytesMax,
-		ConcurrentMax: 16, Handle: answering(e.answerHash)})
+		ConcurrentMax: 16, Urgent: true, Handle: answering(e.answerHash)})
 	e.byRange = serve(p2p.ServiceConfig{Name: "beacon-range/1", ResponseBytesMax: blocksBytesMax,
 		ConcurrentMax: 8, Handle: answering(e.answerRange)})
 	e.eras = serve(p2p.ServiceConfig{Name: "beacon-eras/1", ResponseBytesMax: erasBytesMax,
 		PerSecond: 4, Burst: 16, ConcurrentMax: 4, Handle: answering(e.answerEras)})
+	e.closings = serve(p2p.ServiceConfig{Name: "beacon-closings/1", ResponseBytesMax: erasMax * smallBytesMax,
+		PerSecond: 8, Burst: 32, ConcurrentMax: 16, Handle: answering(e.answerClosings)})
 	e.checkpoint = serve(p2p.ServiceConfig{Name: "beacon-checkpoint/1", ResponseBytesMax: checkpointBytesMax,
 		PerSecond: 0.5, Burst: 2, ConcurrentMax: 2, Handle: answering(e.answerCheckpoint)})
 	return e
@@ -81,6 +85,7 @@ func (e *Exchange) ownStatus() *Status {
 		TimeMs: e.config.Clock.NowMs(),
 		Head:   view.Head.Hash(), HeadHeight: view.Head.Height, HeadPosition: view.Head.Position,
 		FinalizedHeight: view.Finalized.Header.Height, OldestHeight: e.config.Store.Oldest(),
+		Vouches: e.config.Vouches(),
 	}
 	// The finalization goes first: one who has it does not sign for the rounds that it has ended.
 	if proof := view.Finalized.Proof; proof != nil {
@@ -99,7 +104,7 @@ func (e *Exchange) answerStatus(_ context.Context, from p2p.PeerID, theirs *Stat
 
 func (e *Exchange) answerHash(_ context.Context, _ p2p.PeerID, request *hashRequest) (*blocksAnswer, error) {
 	answer, bytes := new(blocksAnswer), 0
-	for hash := request.Block; len(answer.Blocks) < ancestorsMax && bytes < answerBytesEnough; {
+	for hash := request.Block; len(answer.Blocks) < ancestorsMax && bytes < AnswerBytesEnough; {
 		link := e.config.Store.Link(hash)
 		if link == nil || hash != request.Block && link.Header.Height <= request.AboveHeight {
 			break
@@ -120,7 +125,7 @@ func (e *Exchange) answerRange(ctx context.Context, _ p2p.PeerID, request *range
 	for i, hash := range e.span(ctx, request.FromHeight, min(int(request.Count), RangeMax)) {
 		// The chain can move while we read, and the answer has to be one chain.
 		link, encoded := e.config.Store.Link(hash), e.config.Store.Encoded(hash)
-		if link == nil || encoded == nil || bytes >= answerBytesEnough ||
+		if link == nil || encoded == nil || bytes >= AnswerBytesEnough ||
 			link.Header.Height != request.FromHeight+uint64(i) || i > 0 && link.Header.Parent != last {
 			break
 		}
@@ -165,14 +170,26 @@ func (e *Exchange) answerEras(_ context.Context, _ p2p.PeerID, request *erasRequ
 	return answer, nil
 }
 
+func (e *Exchange) answerClosings(ctx context.Context, from p2p.PeerID, request *erasRequest) (*closingsAnswer, error) {
+	eras, err := e.answerEras(ctx, from, request)
+	if err != nil {
+		return nil, err
+	}
+	answer := new(closingsAnswer)
+	for _, proof := range eras.Proofs {
+		answer.Proofs = append(answer.Proofs, proof.Closing)
+	}
+	return answer, nil
+}
+
 // checkpointRequest keeps a node from sending a checkpoint that is of no use.
 type checkpointRequest struct{ AboveHeight uint64 }
 
-func (e *Exchange) answerCheckpoint(_ context.Context, _ p2p.PeerID, request *checkpointRequest) (*Checkpoint, error) {
+func (e *Exchange) answerCheckpoint(_ context.Context, _ p2p.PeerID, request *checkpointRequest) (*Offer, error) {
 	finalized := e.config.Chain.Status().Finalized
 	block := e.config.Store.Block(finalized.Header.Hash())
 	if block == nil || finalized.Header.Height <= request.AboveHeight {
 		return nil, errors.New("no block that high is final here")
 	}
-	return &Checkpoint{Proof: *finalized.Proof, Block: *block, Summary: finalized.State.Summary(), Tables: finalized.State.Tables()}, nil
+	return &Offer{Proof: *finalized.Proof, Block: *block, Summary: finalized.State.Summary(), Tables: finalized.State.Tables()}, nil
 }

@@ -61,9 +61,17 @@ func (s *Store) Save(save core.Save) {
 	}
 }
 
-// Restart replaces the chain with one finalized block, whose checkpoint the caller has verified.
-// The signing record and the era proofs stay.
+// Restart makes a verified checkpoint the finalized block, and deletes the blocks that are not on a
+// chain with it. The signing record and the era proofs stay.
+//
+// Its descendants must stay: one may be notarized, so that the chain can only go on from it, and
+// every node that holds it may be given the same checkpoint.
 func (s *Store) Restart(checkpoint core.Checkpoint, block *beacon.Block) {
+	if hash := block.Header.Hash(); s.Link(hash) != nil {
+		s.Save(core.Save{Finality: &core.Finality{Checkpoint: checkpoint}, Abandoned: s.rivalsOf(hash)})
+		return
+	}
+	// A block is stored only under its parent, so without this one there is none of its descendants.
 	s.write(func(batch *pebble.Batch) (err error) {
 		for _, t := range []table{blocksTable, heightsTable, finalityTable, linksTable} {
 			err = errors.Join(err, batch.DeleteRange([]byte{byte(t)}, []byte{byte(t) + 1}, nil))
@@ -76,6 +84,23 @@ func (s *Store) Restart(checkpoint core.Checkpoint, block *beacon.Block) {
 	s.caching.Unlock()
 	s.oldest = checkpoint.Header.Height
 	s.finalized.Store(checkpoint.Header.Height)
+}
+
+// rivalsOf lists the unfinalized blocks that are neither ancestors nor descendants of one that is held.
+func (s *Store) rivalsOf(block wire.Hash) (rivals []beacon.Ref) {
+	finalized := s.FinalizedHeight()
+	ancestors, descendants := map[wire.Hash]bool{}, map[wire.Hash]bool{block: true}
+	for link := s.Link(block); link != nil && link.Header.Height > finalized; link = s.Link(link.Header.Parent) {
+		ancestors[link.Header.Hash()] = true
+	}
+	for _, hash := range s.From(finalized + 1) {
+		if header := &s.Link(hash).Header; descendants[header.Parent] {
+			descendants[hash] = true
+		} else if !ancestors[hash] {
+			rivals = append(rivals, header.Ref())
+		}
+	}
+	return rivals
 }
 
 func (s *Store) putCheckpoint(batch *pebble.Batch, checkpoint core.Checkpoint) error {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"syscall"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -114,6 +115,27 @@ func TestARestartAtACheckpointKeepsTheSigningRecord(t *testing.T) {
 	requireWhole(t, s)
 	if s.Oldest() != 300 || s.Link(old.Tip().Header.Hash()) != nil || s.Safety().ProposedSlot != 3 {
 		t.Errorf("the oldest block is %d, and the record is %+v", s.Oldest(), s.Safety())
+	}
+}
+
+func TestARestartAtAHeldBlockKeepsItsChainAndDropsOnlyRivals(t *testing.T) {
+	network, s := consensustest.NewNetwork(t, 0), consensustest.NewStore(t)
+	ahead := network.NewChain(t, consensustest.NewStore(t)).GrowFinal(5)
+	checkpoint, block := ahead.Status().Finalized, ahead.Tip()
+	rival := network.NewChain(t, consensustest.NewStore(t))
+	rival.Slot++
+	s.Save(core.Save{Blocks: append(rival.Grow(7).Blocks, ahead.GrowFinal(3).Blocks...)})
+
+	s.Restart(checkpoint, block)
+	var held []wire.Hash
+	for _, hash := range s.From(1) {
+		held = append(held, hash)
+	}
+	if !slices.EqualFunc(held, ahead.Blocks, func(h wire.Hash, b *beacon.Block) bool { return h == b.Header.Hash() }) {
+		t.Errorf("%d blocks are held, where the chain has %d", len(held), len(ahead.Blocks))
+	}
+	if got, _ := s.Checkpoint(); got.Header != checkpoint.Header {
+		t.Errorf("block %s is final", got.Header.Ref())
 	}
 }
 

@@ -1,0 +1,164 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+)
+
+// witnessSlots is how long a walk waits for peers to be chosen, and then for each to answer.
+const witnessSlots = 2
+
+var errEraClosed = errors.New("the checkpoint's era has closed since, so a newer one is needed")
+
+// An eraWalk follows era proofs from the newest set that the node trusts.
+//
+// A set whose era is over can still sign, and a finalization in a round that the era never reached
+// conflicts with no real vote, so nobody is slashed for it. A signature alone is therefore weak
+// evidence of how an old era went. The walk takes it only if the round could have come, and if none
+// of the node's chosen peers proves that the era ended otherwise.
+type eraWalk struct {
+	*Syncer
+
+	sources []p2p.PeerID
+	// mute are chosen peers that have left a question unanswered, and are not waited for again.
+	mute   sync.Map
+	waited bool
+}
+
+// committeeFor returns the set that should have signed a proof, or nil if the operator's checkpoint
+// vouches for its block. The era that a checkpoint opens may have finalized nothing yet.
+func (w *eraWalk) committeeFor(ctx context.Context, proof *beacon.FinalityProof) (*beacon.Committee, error) {
+	committee, era := w.config.Driver.View().Verifier.Newest(), proof.Era()
+	if w.needsTrustedCheckpoint() {
+		if *proof.Final() == *w.config.Trusted.Closing.Final() {
+			return nil, nil //nolint:nilnil // No set is needed.
+		}
+		committee = w.config.Trusted.Committee
+	}
+	if era < committee.Era {
+		return nil, fmt.Errorf("a checkpoint in era %d is older than what this node trusts", era)
+	}
+	w.progress.begin(w.log, "era proofs", uint64(committee.Era), uint64(era))
+	for committee.Era < era {
+		held := w.config.Store.Eras(committee.Era, 1)
+		if len(held) == 0 || held[0].Closing.Era() != committee.Era {
+			if err := w.fetch(ctx, committee); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		var err error
+		if committee, err = beacon.NewCommittee(held[0].Next); err != nil {
+			w.config.Store.Corrupt(err)
+		}
+		w.progress.advance(w.log, uint64(committee.Era))
+	}
+	return committee, nil
+}
+
+// fetch saves the proof that closes a set's era, and maybe some after it. So a walk that a crash or
+// a liar cuts short is not repeated.
+func (w *eraWalk) fetch(ctx context.Context, committee *beacon.Committee) error {
+	era := committee.Era
+	ask := func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) ([]beacon.EraProof, error) {
+		proofs, err := w.exchange.Eras(ctx, peer, era, arrived)
+		if err == nil && len(proofs) == 0 {
+			err = fmt.Errorf("the peer has no proof for era %d", era)
+		}
+		return proofs, err
+	}
+	got := hedge(ctx, w.sources, w.slot, timeoutFor(w.slot), ask)
+	if got.err != nil {
+		return got.err
+	}
+	var signers []*beacon.Committee
+	var closings []*beacon.FinalityProof
+	for i := range got.value {
+		proof := &got.value[i]
+		next, err := w.config.Checker.Era(committee, proof)
+		if err = errors.Join(err, checkRound(committee, &proof.Closing)); err != nil {
+			w.config.Host.Ban(got.from, fmt.Errorf("it sent a false era proof: %w", err))
+			return err
+		}
+		signers, closings, committee = append(signers, committee), append(closings, &proof.Closing), next
+	}
+	if err := w.crossCheck(ctx, signers, closings); err != nil {
+		return err
+	}
+	w.config.Store.AddEras(got.value)
+	w.erasVerified.Add(uint64(len(got.value)))
+	return nil
+}
+
+func (s *Syncer) checkFinality(committee *beacon.Committee, proof *beacon.FinalityProof) error {
+	return errors.Join(checkRound(committee, proof), s.config.Checker.Finality(committee, proof))
+}
+
+// checkRound refuses a round that cannot have come. Each is opened by a block, in a slot of its own
+// after the era's anchor (rule 2, "Blocks").
+func checkRound(committee *beacon.Committee, proof *beacon.FinalityProof) error {
+	header := &proof.Certified
+	if header.Slot < committee.AnchorSlot || uint64(header.Position.Round) > uint64(header.Slot-committee.AnchorSlot) {
+		return fmt.Errorf("era %d began in slot %d, so it cannot have reached round %d by slot %d",
+			committee.Era, committee.AnchorSlot, header.Position.Round, header.Slot)
+	}
+	return nil
+}
+
+// crossCheck asks every chosen peer how some eras in a row ended, and fails if one proves that an era
+// did not end on the block that our proof makes final. Silence, or a mere claim, changes nothing.
+func (w *eraWalk) crossCheck(ctx context.Context, signers []*beacon.Committee, ours []*beacon.FinalityProof) error {
+	w.awaitWitnesses(ctx)
+	witnesses := w.claims.chosen()
+	verdicts := make([]error, len(witnesses))
+	var asking sync.WaitGroup
+	for i, witness := range witnesses {
+		if _, mute := w.mute.Load(witness.peer); !mute {
+			asking.Go(func() { verdicts[i] = w.hear(ctx, witness.peer, signers, ours) })
+		}
+	}
+	asking.Wait()
+	return errors.Join(append(verdicts, ctx.Err())...)
+}
+
+// awaitWitnesses keeps a node that has just started from deciding on the word of its first peer.
+func (w *eraWalk) awaitWitnesses(ctx context.Context) {
+	const looksPerSlot = 10
+	for looks := 0; !w.waited && looks < witnessSlots*looksPerSlot && len(w.claims.chosen()) < surveyAnswers; looks++ {
+		select {
+		case <-ctx.Done():
+		case <-time.After(w.slot / looksPerSlot):
+		}
+	}
+	w.waited = true
+}
+
+func (w *eraWalk) hear(ctx context.Context, peer p2p.PeerID, signers []*beacon.Committee, ours []*beacon.FinalityProof) error {
+	ctx, cancel := context.WithTimeout(ctx, max(witnessSlots*w.slot, timeoutMin))
+	defer cancel()
+	theirs, err := w.exchange.Closings(ctx, peer, signers[0].Era)
+	if err != nil {
+		w.mute.Store(peer, true)
+	}
+	for i, closing := range theirs[:min(len(theirs), len(ours))] {
+		final, end := ours[i].Final(), closing.Final()
+		switch {
+		case *final == *end:
+			continue
+		case !closing.Closing() || w.checkFinality(signers[i], &closing) != nil:
+			return nil // It may be on a chain that left ours in an earlier era.
+		case !ours[i].Closing() && final.Height < end.Height && final.Slot < end.Slot:
+			return errEraClosed
+		}
+		w.conflict.Store(&signers[i].Era)
+		return fmt.Errorf("era %d finalized block %s, and yet ended on %s", signers[i].Era, final.Ref(), end.Ref())
+	}
+	return nil
+}

@@ -1,0 +1,152 @@
+package catchup_test
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/catchup"
+	"github.com/larchmont-pay/larchmont/internal/consensus/consensustest"
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+func TestAKnownBlockPaddedWithJunkIsNoProgressAndGetsItsSenderBanned(t *testing.T) {
+	w := newWorld(t)
+	chain := w.chain().Grow(1)
+	padded := *chain.Tip()
+	padded.Payloads = []ledger.Block{{Body: ledger.Body{Transfers: make([]ledger.Transfer, 14000)}}}
+	type blocksAnswer struct {
+		Blocks        [][]byte      `ssz-max:"64,7225344"`
+		Finalizations []beacon.Vote `ssz-max:"1"`
+	}
+	liar := p2ptest.New(t, p2ptest.Config())
+	for name, answer := range map[string]any{
+		"beacon-status/1": &peers.Status{Head: wire.Hash{1}, HeadHeight: 1, HeadPosition: beacon.Position{Era: 9}},
+		"beacon-range/1":  &blocksAnswer{Blocks: [][]byte{wire.MustMarshal(&padded)}},
+	} {
+		liar.Serve(p2p.ServiceConfig{Name: name, RequestBytesMax: 8 << 10, ResponseBytesMax: 8 << 20,
+			Handle: func(context.Context, p2p.PeerID, []byte) ([]byte, error) { return wire.Marshal(answer) }})
+	}
+	p2ptest.Start(t, liar.Run)
+	w.boot = append(w.boot, liar)
+	c := w.join(chain.Store, nil)
+	p2ptest.Await(t, "the liar is banned", func() bool { return c.host.Banned(liar.ID()) })
+}
+
+func TestACheckpointBelowNotarizedBlocksDeletesNoneOfThem(t *testing.T) {
+	w := newWorld(t)
+	chain := w.chain().GrowFinal(5)
+	checkpoint, block := chain.Status().Finalized, chain.Tip()
+	held := consensustest.NewStore(t)
+	held.Save(core.Save{Blocks: chain.GrowFinal(3).Blocks})
+	c := w.join(held, nil)
+	if restarted, err := c.Restart(t.Context(), checkpoint, block); restarted || err != nil {
+		t.Fatalf("restarted: %t (%v)", restarted, err)
+	}
+	if view := c.View(); view.Finalized.Header != block.Header || view.TopHeight != 8 || held.Oldest() != 1 ||
+		held.Block(chain.Tip().Header.Hash()) == nil {
+		t.Errorf("blocks %d to %d are held, and %s is final", held.Oldest(), view.TopHeight, view.Finalized.Header.Ref())
+	}
+}
+
+func TestAPeerThatSaysItHasPrunedForcesNoCheckpointWhileAnotherHasTheBlocks(t *testing.T) {
+	w := newWorld(t)
+	chain := w.chain().GrowFinal(40)
+	pruned := consensustest.NewStore(t)
+	pruned.Restart(chain.Status().Finalized, chain.Tip())
+	liar := *chain
+	liar.Store = pruned
+	var heard atomic.Bool
+	w.serve(&server{Chain: &liar, claim: func(*core.Status) { heard.Store(true) }})
+	w.serve(&server{Chain: chain, claim: func(s *core.Status) {
+		if !heard.Load() {
+			s.Head = beacon.Header{}
+		}
+	}})
+	c := w.join(consensustest.NewStore(t), nil)
+	w.awaitLevel(c, chain)
+	if c.store.Oldest() != 1 {
+		t.Errorf("the node skipped to height %d", c.store.Oldest())
+	}
+}
+
+func TestANodeWhosePeersHaveAllPrunedTakesANearCheckpointInTheEnd(t *testing.T) {
+	w := newWorld(t)
+	chain := w.chain().GrowFinal(40)
+	chain.Store = consensustest.NewStore(t)
+	chain.Store.Restart(chain.Status().Finalized, chain.Tip())
+	w.serve(&server{Chain: chain})
+	w.awaitLevel(w.join(consensustest.NewStore(t), nil), chain)
+}
+
+func (w *world) trust(chain *consensustest.Chain, closed beacon.Era) *catchup.Trusted {
+	trusted, err := catchup.NewTrusted(chain.Store.Eras(closed, 1)[0])
+	if err != nil {
+		w.Fatal(err)
+	}
+	return trusted
+}
+
+func TestTheOperatorsCheckpointLeadsIntoAnEraThatHasFinalizedNothing(t *testing.T) {
+	w := newWorld(t)
+	chain := w.chain()
+	chain.Parent = nil
+	for chain.GrowFinal(1); len(chain.Store.Eras(0, 1)) == 0; {
+		chain.GrowFinal(1)
+	}
+	w.serve(&server{Chain: chain.Grow(30)})
+	w.awaitLevel(w.join(consensustest.NewStore(t), w.trust(chain, 0)), chain)
+}
+
+// forge serves a block that the set of era 1 has finalized, though its era is long over.
+func (w *world) forge(honest *consensustest.Chain, round beacon.Round) *server {
+	set, state := w.trust(honest, 0).Committee, w.chain().GrowFinal(300).Status().Finalized.State
+	block := &beacon.Block{Header: beacon.Header{
+		Parent: wire.Hash{9}, Height: 4000, Slot: 4000, Position: beacon.Position{Era: set.Era, Round: round},
+		StateRoot: state.Root(),
+	}}
+	block.Header.BodyHash = block.Body.Hash()
+	block.Signature = consensustest.Stamp(block.Header.Root(w.Core.Checker.BeaconID))
+	finalization := w.Certificate(set, block.Header.Statement(beacon.Finalize))
+	liar := w.chain()
+	liar.Store.Save(core.Save{Blocks: []*beacon.Block{block}})
+	return w.serve(&server{Chain: liar, claim: func(s *core.Status) {
+		proof := &beacon.FinalityProof{Finalization: *finalization, Certified: block.Header}
+		s.Head, s.Finalized = block.Header, core.Checkpoint{Header: block.Header, State: state, Proof: proof}
+	}})
+}
+
+func TestAPastSetIsNotBelievedAboutARoundThatCannotHaveCome(t *testing.T) {
+	w := newWorld(t)
+	honest := w.chain()
+	honest.Parent = nil
+	liar := w.forge(honest.GrowFinal(600), 1_000_000)
+	c := w.join(consensustest.NewStore(t), w.trust(honest, 0))
+	p2ptest.Await(t, "it decides", func() bool { return c.host.Banned(liar.host.ID()) || c.View().TopHeight > 0 })
+	if height := c.View().TopHeight; height > 0 {
+		t.Errorf("the node restarted at height %d", height)
+	}
+}
+
+func TestAPastSetIsNotBelievedAgainstAChosenPeersProofOfHowItsEraEnded(t *testing.T) {
+	w := newWorld(t)
+	honest := w.chain()
+	honest.Parent = nil
+	w.forge(honest.GrowFinal(600), 1000)
+	// The witness offers no chain, so that the forgery is sure to be looked at first.
+	witness := w.serve(&server{Chain: honest, claim: func(s *core.Status) { *s = core.Status{} }})
+	c := w.join(consensustest.NewStore(t), w.trust(honest, 0))
+	p2ptest.Await(t, "it decides", func() bool {
+		return strings.Contains(c.syncer.Obstacle(), "two histories") || c.View().TopHeight > 0
+	})
+	if height := c.View().TopHeight; height > 0 || c.host.Banned(witness.host.ID()) {
+		t.Errorf("the node restarted at height %d, or banned the witness", height)
+	}
+}

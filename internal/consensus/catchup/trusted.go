@@ -1,0 +1,89 @@
+package catchup
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/store"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// Trusted is what the operator's checkpoint vouches for: how one era ended, and the set of the next.
+type Trusted struct {
+	*beacon.Committee
+
+	Closing beacon.FinalityProof
+}
+
+// NewTrusted takes an era proof on trust. It checks only that the proof agrees with itself.
+func NewTrusted(proof *beacon.EraProof) (*Trusted, error) {
+	committee, err := beacon.NewCommittee(proof.Next)
+	if err != nil {
+		return nil, err
+	}
+	if committee.Hash() != proof.Closing.Final().Boundary.NextSet {
+		return nil, errors.New("its set is not the one that its block names")
+	}
+	return &Trusted{Committee: committee, Closing: proof.Closing}, nil
+}
+
+// ReadTrusted reads an operator's checkpoint: the answer to GET /v1/eras/{era} from a node that
+// they trust. It refuses one that the store contradicts.
+func ReadTrusted(path string, chain *store.Store) (*Trusted, error) {
+	var era rest.Era
+	var proof beacon.EraProof
+	data, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(data, &era)
+	}
+	if err == nil {
+		err = wire.Unmarshal(era.Proof, &proof)
+	}
+	var trusted *Trusted
+	if err == nil {
+		trusted, err = NewTrusted(&proof)
+	}
+	if err != nil {
+		return nil, fmt.Errorf(
+			"consensus.checkpoint must name a file that holds a trusted node's answer to GET /v1/eras/{era}: %w", err)
+	}
+	for _, held := range chain.Eras(proof.Closing.Era(), 1) {
+		if held.Next.Era == trusted.Era && held.Closing.Certified.Boundary.NextSet != trusted.Hash() {
+			return nil, fmt.Errorf("the checkpoint in %s is not on the chain that this node has finalized; "+
+				"find out which is right, and remove the other", path)
+		}
+	}
+	return trusted, nil
+}
+
+func (s *Syncer) needsTrustedCheckpoint() bool {
+	return s.config.Trusted != nil && s.config.Driver.View().Verifier.Newest().Era < s.config.Trusted.Era
+}
+
+// Obstacle says, with the remedy, why the chain cannot restart from a checkpoint. It is usually empty.
+func (s *Syncer) Obstacle() string {
+	if era := s.conflict.Load(); era != nil {
+		return fmt.Sprintf("peers have shown two histories, both signed by the validators of era %d, so this node takes "+
+			"neither; set consensus.checkpoint to a newer era's proof from a node that you trust, and restart", *era)
+	}
+	if !s.needsTrustedCheckpoint() {
+		return ""
+	}
+	// A node cannot tell a foreign checkpoint from peers that all lie or lag.
+	return fmt.Sprintf("no peer has proved a block that follows from the trusted validators of era %d; if this lasts, "+
+		"consensus.checkpoint may be of another chain: fetch it again from a node of this network, and restart",
+		s.config.Trusted.Era)
+}
+
+// warnIfObstructed logs the obstacle once, when it has outlasted what a survey may take.
+func (s *Syncer) warnIfObstructed(began time.Time) {
+	if obstacle := s.Obstacle(); obstacle != "" && !s.warned && time.Since(began) > patienceSlots*s.slot {
+		s.warned = true
+		s.log.Warn("not serving the head", "why", obstacle)
+	}
+}
