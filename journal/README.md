@@ -18,6 +18,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [waits](waits.md): holding thousands of HTTP calls until finality.
 - [catching-up](catching-up.md): fetching backwards from a hash, and how long it takes.
 - [finalized-runs](finalized-runs.md): catching up on a quarter of a core, by taking the quorum's word.
+- [headers-first](headers-first.md): what a peer or a miner must prove before an engine fetches, waits or says `syncing`.
 - [coming-back](coming-back.md): why five engines took 90 s, and what a narrow link does to catching up.
 
 ## Consensus and the handoff

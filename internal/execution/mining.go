@@ -13,12 +13,13 @@ import (
 // mining is the node as its miner sees it.
 type mining struct{ *node }
 
-// Tip does not ask for peers or the lease: a miner that is cut off mines on, as it always has.
+// Tip does not ask for peers or the lease: a miner that is cut off mines on, as it always has. Nor does
+// it rest while a heavier chain is being fetched, or whoever sent one slowly could stop every miner.
 func (m mining) Tip() miner.Tip {
 	changed := m.chain.Changed()
 	now := m.chain.Status()
 	minable := now.Phase == handoff.PhaseWork && now.Halted == "" && now.Tip == now.Head &&
-		m.Clock.NowMs() >= m.network.Genesis.TimeMs && m.chain.Wanted().Finalized == nil && !m.syncer.Gaining()
+		m.Clock.NowMs() >= m.network.Genesis.TimeMs && m.chain.Wanted().Finalized == nil && now.Head.TimeMs < m.chain.DueMs()
 	return miner.Tip{Header: now.Head, Minable: minable, Changed: changed}
 }
 

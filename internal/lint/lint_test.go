@@ -43,7 +43,7 @@ var rules = []struct {
 	},
 	{
 		"a pure core has no clock, socket, disk, randomness or goroutine",
-		[]string{"internal/consensus/core", "internal/consensus/registry", "internal/execution/relay/spread", "internal/handoff"},
+		[]string{"internal/consensus/core", "internal/consensus/registry", "internal/execution/headers", "internal/execution/relay/spread", "internal/handoff"},
 		[]string{"time", "net", "os", "context", "sync", "math/rand", "crypto/rand", "log", "internal/platform", "internal/engineapi"},
 	},
 }

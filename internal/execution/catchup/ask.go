@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -32,6 +33,8 @@ const (
 	// busyFor is a time and not a count, since a peer can be slow to say that it is busy.
 	busyFor    = 15 * time.Second
 	sourcesMax = 1024
+	// chosenCreditDoublings makes the offer of a peer that this node chose worth those of eight subnets of callers.
+	chosenCreditDoublings = 3
 )
 
 var (
@@ -45,65 +48,96 @@ var (
 type hint struct {
 	peer   p2p.PeerID
 	likely func(*peers.Peer) bool
+	// only leaves out the peers that are not likely, who would otherwise be asked last.
+	only bool
 }
 
-// sources spreads requests over peers.
+// sources spreads requests over peers. It keeps its accounts by subnet, so a new identity gains nothing.
 type sources struct {
 	host  *p2p.Host
 	peers *peers.Set
 
 	mu      sync.Mutex
-	asked   map[p2p.PeerID]int // Requests in flight.
-	benched *simplelru.LRU[p2p.PeerID, time.Time]
+	asked   map[source]int // Requests in flight.
+	benched *simplelru.LRU[source, time.Time]
+	broken  *simplelru.LRU[source, int] // Offers of snapshots that nobody then served.
 }
 
 func newSources(host *p2p.Host, set *peers.Set) *sources {
-	benched, _ := simplelru.NewLRU[p2p.PeerID, time.Time](sourcesMax, nil) // Fails only on a size below 1.
-	return &sources{host: host, peers: set, asked: map[p2p.PeerID]int{}, benched: benched}
+	benched, _ := simplelru.NewLRU[source, time.Time](sourcesMax, nil) // Fails only on a size below 1.
+	broken, _ := simplelru.NewLRU[source, int](sourcesMax, nil)
+	return &sources{host: host, peers: set, asked: map[source]int{}, benched: benched, broken: broken}
+}
+
+// credit is the weight of a source's offer of a snapshot. It halves with each that was not kept, so
+// however many subnets lie, the offer of those that tell the truth is soon the one that is tried.
+func (s *sources) credit(from source) float64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	broken, _ := s.broken.Peek(from)
+	if from.chosen {
+		broken -= chosenCreditDoublings
+	}
+	return math.Ldexp(1, -min(broken, 1000)) // It never rounds to zero.
+}
+
+func (s *sources) brokeOffer(offerers []peers.Peer) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range offerers {
+		broken, _ := s.broken.Peek(sourceOf(&p))
+		s.broken.Add(sourceOf(&p), broken+1)
+	}
 }
 
 // take picks the best peer that has not been tried. Pass it to release afterwards.
-func (s *sources) take(h hint, tried map[p2p.PeerID]bool) (p2p.PeerID, bool) {
-	all := slices.DeleteFunc(s.peers.All(), func(p peers.Peer) bool { return tried[p.ID] })
+//
+// After one has failed it prefers the peers that this node chose, so callers cannot fill every attempt.
+func (s *sources) take(h hint, tried map[p2p.PeerID]bool) (peers.Peer, bool) {
+	unlikely := func(p *peers.Peer) bool { return p.ID != h.peer && h.likely != nil && !h.likely(p) }
+	all := slices.DeleteFunc(s.peers.All(), func(p peers.Peer) bool { return tried[p.ID] || h.only && unlikely(&p) })
 	if len(all) == 0 {
-		return "", false
+		return peers.Peer{}, false
 	}
 	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	tier := func(p *peers.Peer) int {
-		until, _ := s.benched.Peek(p.ID)
+		until, _ := s.benched.Peek(sourceOf(p))
 		switch {
+		case unlikely(p):
+			return 4
+		case time.Now().Before(until):
+			return 3
 		case p.ID == h.peer:
 			return 0
-		case h.likely != nil && !h.likely(p):
-			return 3
-		case time.Now().Before(until):
+		case len(tried) > 0 && !p.Chosen:
 			return 2
 		}
 		return 1
 	}
 	best := slices.MinFunc(all, func(a, b peers.Peer) int {
-		return cmp.Or(cmp.Compare(tier(&a), tier(&b)), cmp.Compare(s.asked[a.ID], s.asked[b.ID]))
+		return cmp.Or(cmp.Compare(tier(&a), tier(&b)), cmp.Compare(s.asked[sourceOf(&a)], s.asked[sourceOf(&b)]))
 	})
-	s.asked[best.ID]++
-	return best.ID, true
+	s.asked[sourceOf(&best)]++
+	return best, true
 }
 
-func (s *sources) release(id p2p.PeerID, stalled bool) {
+func (s *sources) release(from source, stalled bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.asked[id]--; s.asked[id] == 0 {
-		delete(s.asked, id)
+	if s.asked[from]--; s.asked[from] == 0 {
+		delete(s.asked, from)
 	}
 	if stalled {
-		s.benched.Add(id, time.Now().Add(benchLasts))
+		s.benched.Add(from, time.Now().Add(benchLasts))
 	}
 }
 
 // An attempt is one request to one peer.
 type attempt struct {
 	peer    p2p.PeerID
+	source  source
 	began   time.Time
 	arrived atomic.Int64 // Bytes of the answer.
 }
@@ -134,13 +168,13 @@ func ask[Response any](ctx context.Context, s *sources, service *p2p.Service, h 
 	failure := errors.New("there are no peers")
 	for waiting, began := 0, time.Now(); ; {
 		if waiting < hedgesMax && (newest == nil || newest.patience() <= 0) {
-			if id, found := s.take(h, tried); found {
-				next := &attempt{peer: id, began: time.Now()}
-				tried[id], newest = true, next
+			if p, found := s.take(h, tried); found {
+				next := &attempt{peer: p.ID, source: sourceOf(&p), began: time.Now()}
+				tried[p.ID], newest = true, next
 				waiting++
 				attempts.Go(func() {
 					response, err := askOne(ctx, s, service, next, encoded, check)
-					outcomes <- outcome{id, response, err}
+					outcomes <- outcome{p.ID, response, err}
 				})
 			}
 		}
@@ -178,7 +212,7 @@ func ask[Response any](ctx context.Context, s *sources, service *p2p.Service, h 
 
 func askOne[Response any](ctx context.Context, s *sources, service *p2p.Service, a *attempt, request []byte, check func(*Response) error) (*Response, error) {
 	encoded, err := service.RequestCounting(ctx, a.peer, request, &a.arrived)
-	s.release(a.peer, a.patience() <= 0)
+	s.release(a.source, a.patience() <= 0)
 	if err != nil {
 		return nil, err
 	}

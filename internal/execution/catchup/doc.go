@@ -5,22 +5,25 @@
 // claims more work, the consensus layer (a terminal block, or a finalized
 // payload), or the operator (a trusted block).
 //
-// A short gap is filled in one round trip. For a longer one the headers are
-// walked back to a known block, and then ranges of blocks are fetched from
-// several peers and checked side by side while earlier ones are executed; that
-// runs through the terminal block like any other. Payloads under a finalized one
-// are applied many at a time: see [chain.Chain.ImportFinal].
+// Headers come first, as in Bitcoin Core: they are walked back to a known block and checked by
+// package headers. Then ranges of blocks are fetched from several peers and checked side by side
+// while earlier ones are executed; that runs through the terminal block like any other. Payloads
+// under a finalized one are applied many at a time: see [chain.Chain.ImportFinal].
+//
+// Two decisions are pure. The type turns says which pursuit may use the line, and the type standing
+// says whether a mined block may be called the head.
 //
 // Further behind than that, the engine takes a snapshot of the accounts, and the
 // hour of blocks before it.
 //
 // It promises that:
-//   - A claim of more work makes the node say syncing only once its headers have
-//     been verified, and counts only up to the threshold.
-//     It stops counting once the head has overtaken it.
-//   - Nothing is stored for the sake of a block that is far behind the head in work.
-//   - A node that has just started, or lost all its peers, says syncing until it
-//     has looked into what they claim.
+//   - A caller's claim of more work makes the node say syncing only once its headers have been
+//     proved. It counts only up to the threshold, and not at all where it is dated ahead.
+//   - Nothing is stored for the sake of a block that is far behind the head in work, and no
+//     payload is fetched unless a finalized one descends from it.
+//   - A node that has just started, or lost all its peers, says syncing until it has evidence
+//     that it is up to date.
+//   - No pursuit keeps a turn that a better one needs, and no miner waits for any.
 //   - A peer that lies is banned, and one that stalls or leaves is worked around.
 //   - Blocks and chunks in memory are bounded however far behind the node is, and
 //     what has been stored is not fetched again after a crash.

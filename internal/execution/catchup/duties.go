@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/headers"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -128,7 +129,7 @@ func (d *duties) reachFinalized(ctx context.Context, final *ledger.Header) error
 		ctx, cancel = context.WithTimeout(ctx, d.road.replaySpell())
 		defer cancel()
 	}
-	err := d.pursue(ctx, lead{Ref: final.Ref(), final: final})
+	err := d.reach(ctx, final)
 	d.road.replayed(d.chain.Status().Tip != at.Tip)
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		d.road.spells++
@@ -143,7 +144,7 @@ func (s *Syncer) snapshotBeyondBlocks() uint64 {
 }
 
 func (d *duties) haltIfRefused(final *ledger.Header, err error) error {
-	if errors.Is(err, chain.ErrInvalid) || errors.Is(err, chain.ErrShadow) || errors.Is(err, errBadChain) {
+	if errors.Is(err, chain.ErrInvalid) || errors.Is(err, chain.ErrShadow) || errors.Is(err, headers.ErrInvalid) {
 		d.chain.Halt(fmt.Sprintf("the network finalized block %s, on a chain that this node refuses (%v); check the network file and the software's version",
 			final.Ref(), err))
 	}

@@ -81,6 +81,10 @@ func checkBlocks(wanted span, countMin int, blocks []*ledger.Block) error {
 		if err := block.CheckBody(); err != nil {
 			return fmt.Errorf("%w: block %s: %w", p2p.ErrMisbehaved, block.Header.Ref(), err)
 		}
+		// Legs are sized by their headers' counts, which is what bounds the memory of a fetch.
+		if len(block.Body.Transfers) != int(block.Header.TransferCount) {
+			return fmt.Errorf("%w: block %s miscounts its transfers", p2p.ErrMisbehaved, block.Header.Ref())
+		}
 		transfers += len(block.Body.Transfers)
 	}
 	if len(blocks) < countMin && transfers < answerTransfers {

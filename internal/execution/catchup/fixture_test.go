@@ -1,7 +1,9 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
+	"strings"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -12,6 +14,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // engine is a real chain on a real loopback network.
@@ -67,6 +70,64 @@ func start(t *testing.T, node *chaintest.Node, boot ...*engine) *engine {
 // tamper replaces one of an engine's services.
 func tamper[Request, Response any](e *engine, name string, answer func(context.Context, *Request) (*Response, error)) {
 	e.host.Serve(p2p.ServiceConfig{Name: name, RequestBytesMax: requestBytesMax, ResponseBytesMax: blocksBytesMax, Handle: handler(answer)})
+}
+
+// invent has an engine serve blocks that its own chain would refuse, beside those that it holds.
+func (e *engine) invent(blocks ...*ledger.Block) {
+	invented := map[wire.Hash]*ledger.Block{}
+	for _, block := range blocks {
+		invented[block.Header.Hash()] = block
+	}
+	line := func(wanted *span) (found []*ledger.Block) {
+		for hash := wanted.Newest; len(found) < int(wanted.Count); hash = chaintest.Last(found).Header.Parent {
+			block := cmp.Or(invented[hash], e.Block(hash))
+			if block == nil {
+				break
+			}
+			found = append(found, block)
+		}
+		return found
+	}
+	tamper(e, "blocks/1", func(_ context.Context, wanted *span) (*blockList, error) {
+		return &blockList{Blocks: line(wanted)}, nil
+	})
+	tamper(e, "headers/1", func(_ context.Context, wanted *span) (*headerList, error) {
+		list := new(headerList)
+		for _, block := range line(wanted) {
+			list.Headers = append(list.Headers, block.Header)
+		}
+		return list, nil
+	})
+}
+
+// stranger calls a victim, says one status, and answers with what serve registers. It has no chain.
+func stranger(t *testing.T, victim *engine, status peers.Status, serve func(*engine)) *engine {
+	e := &engine{t: t, host: p2ptest.New(t, p2ptest.Config(victim.host))}
+	statuses := e.host.Stream(p2p.StreamConfig{
+		Name: "status/1", MessageBytesMax: 4096, Handle: func(p2p.PeerID, []byte) error { return nil },
+	})
+	e.host.WatchPeers(func(id p2p.PeerID, joined bool) {
+		if joined && id == victim.host.ID() {
+			statuses.Send(id, wire.MustMarshal(&status))
+		}
+	})
+	serve(e)
+	return e.run(e.host.Run)
+}
+
+// justMined sets the clock to a block's time, so that a node whose head it is has proof of being up to date.
+func justMined(network *chaintest.Network, block *ledger.Block) {
+	network.NowMs.Store(block.Header.TimeMs)
+}
+
+func (e *engine) awaitSyncing(reason string) {
+	e.t.Helper()
+	p2ptest.Await(e.t, "it is syncing, because "+reason, func() bool { return strings.Contains(e.Status().Syncing, reason) })
+}
+
+func (e *engine) awaitServing() {
+	e.t.Helper()
+	p2ptest.Await(e.t, "it serves", func() bool { return e.Status().Syncing == "" })
 }
 
 func (e *engine) honest() *server { return newServer(e.Chain) }

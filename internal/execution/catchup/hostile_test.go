@@ -3,15 +3,11 @@ package catchup
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
-	"github.com/larchmont-pay/larchmont/internal/execution/peers"
-	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -22,12 +18,7 @@ func TestALiarCannotHaveACheapForkStored(t *testing.T) {
 	liar := prepare(t, network.Node(nil), Config{})
 	cheap := liar.Extend(ledger.KindWork, liar.GenesisBlock(), 3)
 	boast := chaintest.Altered(cheap[2], func(b *ledger.Block) { b.Header.TotalWork = 1 << 40 })
-	tamper(liar, "blocks/1", func(ctx context.Context, wanted *span) (*blockList, error) {
-		if wanted.Newest == boast.Header.Hash() {
-			return &blockList{Blocks: []*ledger.Block{boast, cheap[1], cheap[0]}}, nil
-		}
-		return liar.honest().blocks(ctx, wanted)
-	})
+	liar.invent(boast)
 	victim := prepare(t, network.Node(nil), Config{}, liar.startServing())
 	victim.Extend(ledger.KindWork, victim.GenesisBlock(), 60)
 	victim.startServing().awaitPeers(1)
@@ -58,20 +49,20 @@ func TestOnePeersStalledLeadsDoNotKeepANodeFromAnothersChain(t *testing.T) {
 	victim.awaitPeers(2)
 	var pursuits sync.WaitGroup
 	t.Cleanup(pursuits.Wait)
-	for _, block := range bait[len(bait)-pursuitsPerPeerMax:] {
+	for _, block := range bait[len(bait)-pursuitsPerSourceMax:] {
 		pursuits.Go(func() {
 			_ = victim.syncer.pursue(t.Context(), lead{Ref: block.Header.Ref(), claimant: staller.host.ID()})
 			placed.Add(1)
 		})
 	}
-	p2ptest.Await(t, "the bait is taken", func() bool { return placed.Load() >= pursuitsPerPeerMax })
+	p2ptest.Await(t, "the bait is taken", func() bool { return placed.Load() >= pursuitsPerSourceMax })
 	if err := victim.syncer.pursue(t.Context(), lead{Ref: best.Header.Ref(), claimant: honest.host.ID()}); err != nil {
 		t.Fatal(err)
 	}
 	victim.WantHead(best)
 }
 
-func TestAWithheldChainStopsNoMinerAndCountsOnlyUntilItIsOvertaken(t *testing.T) {
+func TestAWithheldChainCountsOnlyUntilItIsOvertaken(t *testing.T) {
 	t.Parallel()
 	network := chaintest.NewNetwork(t)
 	withholder := prepare(t, network.Node(nil), Config{})
@@ -89,42 +80,8 @@ func TestAWithheldChainStopsNoMinerAndCountsOnlyUntilItIsOvertaken(t *testing.T)
 		ended <- victim.syncer.pursue(t.Context(), lead{Ref: hidden.Header.Ref(), claimant: withholder.host.ID()})
 	}()
 	p2ptest.Await(t, "it is fetching", func() bool { return victim.syncer.Progress().Doing != "" })
-	if victim.syncer.Gaining() {
-		t.Error("headers alone would have stopped its miner")
-	}
 	victim.Extend(ledger.KindWork, victim.GenesisBlock(), 21)
 	if err := <-ended; !errors.Is(err, errOvertaken) || victim.syncer.Progress().Doing != "" {
 		t.Fatalf("the fetch ended with %v", err)
-	}
-}
-
-func TestANodeIsGainingWhileBlocksArriveAndNotOnceTheyStop(t *testing.T) {
-	t.Parallel()
-	network := chaintest.NewNetwork(t)
-	ahead := prepare(t, network.Node(nil), Config{})
-	best := chaintest.Last(ahead.Extend(ledger.KindWork, ahead.GenesisBlock(), 100))
-	tamper(ahead, "blocks/1", func(ctx context.Context, wanted *span) (*blockList, error) {
-		if wanted.Newest == best.Header.Parent {
-			<-ctx.Done()
-		}
-		return ahead.honest().blocks(ctx, wanted)
-	})
-	behind := start(t, network.Node(nil), ahead.startServing())
-	p2ptest.Await(t, "it is gaining", behind.syncer.Gaining)
-	if behind.syncer.progress.gaining(time.Now().Add(gainingFor)) {
-		t.Fatal("a fetch that had stalled would still stop its miner")
-	}
-}
-
-func TestAStreamOfBoastersDelaysANodesStartOnlyForAWhile(t *testing.T) {
-	t.Parallel()
-	f := newFollower(prepare(t, chaintest.NewNetwork(t).Node(nil), Config{}).syncer)
-	began := time.Now()
-	for second := range 60 {
-		waited := time.Duration(second) * time.Second
-		boaster := peers.Peer{ID: p2p.PeerID(fmt.Sprint(second)), Status: peers.Status{Work: 1 << 40}}
-		if got := f.inTouch([]peers.Peer{{ID: "level"}, boaster}, began.Add(waited)); got != (waited >= examineAllWithin) {
-			t.Fatalf("in touch after %v: %t", waited, got)
-		}
 	}
 }

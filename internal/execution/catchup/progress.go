@@ -7,11 +7,7 @@ import (
 	"time"
 )
 
-const (
-	progressLogEvery = 5 * time.Second
-	// gainingFor outlasts the fetch and execution of a leg.
-	gainingFor = 5 * time.Second
-)
+const progressLogEvery = 5 * time.Second
 
 // Unit is what a fetch counts.
 type Unit string
@@ -57,7 +53,6 @@ type stage struct {
 	progress Progress
 	began    time.Time
 	loggedAt time.Time
-	gainedAt time.Time
 	// resumedAt was done before this stage began, and says nothing of its pace.
 	resumedAt uint64
 	started   bool
@@ -85,12 +80,6 @@ func (t *tracker) read() Progress {
 	return t.current.progress
 }
 
-func (t *tracker) gaining(now time.Time) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.current != nil && now.Sub(t.current.gainedAt) < gainingFor
-}
-
 func (s *stage) advance(more uint64) {
 	if s != nil {
 		s.started = true
@@ -103,9 +92,6 @@ func (s *stage) set(done, total uint64) {
 	defer s.tracker.mu.Unlock()
 	if !s.started {
 		s.started, s.resumedAt = true, done
-	}
-	if done > max(s.progress.Done, s.resumedAt) {
-		s.gainedAt = time.Now()
 	}
 	s.progress.Done, s.progress.Total = done, total
 	if done > s.resumedAt {

@@ -1,145 +1,211 @@
 package catchup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"math"
 	"sync"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
-	"github.com/larchmont-pay/larchmont/internal/execution/work"
+	"github.com/larchmont-pay/larchmont/internal/execution/headers"
+	"github.com/larchmont-pay/larchmont/internal/execution/peers"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
-	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const (
-	// shortGapMax blocks are asked for outright, without walking their headers first.
+	// shortGapMax blocks are too few to be worth a line in the log, or a short cut in checking them.
 	shortGapMax = 16
 	// A walk starts with few headers, since most forks are shallow.
 	firstWalkStep = 64
-	// legsMax bounds a walk's memory at some 80 MB, or 64 million empty blocks.
-	legsMax = 1 << 20
+	// walkStepsMax bounds a walk's memory at some 3 MB. It is four years of blocks.
+	walkStepsMax = 1 << 26
+	// A node that has a terminal block fetches a rival unasked only if it needs no more than these.
+	// A dearer one waits until a proposer builds on it.
+	rivalBlocksMax    = headers.SegmentMax
+	rivalTransfersMax = 4 * ledger.TransfersMax
 )
 
 var (
-	errBadChain  = errors.New("the headers are not a valid chain")
 	errTooFar    = errors.New("the block is too far from any that this node holds")
 	errOvertaken = errors.New("the head has more work")
-	errCrowded   = errors.New("other chains are being fetched")
+	errCrowded   = errors.New("a better chain is being fetched")
+	errDearRival = errors.New("it is a rival terminal block on a long fork, and no proposer has built on it")
+	errUnsigned  = errors.New("it is a payload, and nothing shows that validators have signed it")
 )
 
-// A lead is a block worth having, with its ancestors.
+// datedAhead ends the pursuit of a valid chain whose newest blocks are not due by this node's clock.
+type datedAhead struct{ chain *headers.Chain }
+
+func (d *datedAhead) Error() string {
+	return fmt.Sprintf("block %s is dated ahead of this node's clock", d.chain.Claimed().Ref())
+}
+
+// A lead is a block that may be worth having, with its ancestors. It must be a work block: a payload
+// costs nothing to make, so those are taken only from the consensus layer, or under a finalized one.
 type lead struct {
 	// The height is a claim, or zero. It only sizes the first request.
 	ledger.Ref
-	// claimant is the peer that named it, if one did. Then it must be a work block.
+	// claimant is the peer that named it. It is empty if the consensus layer or the settings did.
 	claimant p2p.PeerID
-	// final is the header, if the consensus layer has finalized it.
-	final *ledger.Header
 }
 
-// pursue imports a lead's block and all its missing ancestors.
+// pursue proves a lead's headers, and then imports as much of its chain as is worth having.
 func (s *Syncer) pursue(ctx context.Context, l lead) error {
-	h := hint{peer: l.claimant}
-	if l.final != nil {
-		h = holders(l.final)
+	if s.chain.Has(l.Hash) {
+		return s.chain.Reconsider(l.Hash)
 	}
-	first := span{Newest: l.Hash, Count: 1}
-	if tip := s.chain.Status().Tip.Height; l.Height > tip && l.Height-tip <= shortGapMax {
-		first.Count = uint32(l.Height - tip)
-	}
-	blocks, err := s.fetchBlocks(ctx, h, first, 1)
+	b := s.arbiter.enter()
+	defer s.arbiter.leave(b)
+	proved, err := s.prove(ctx, l, b)
 	if err != nil {
 		return err
 	}
-	newest, oldest := blocks[0], &blocks[len(blocks)-1].Header
-	if l.claimant != "" && newest.Header.Kind != ledger.KindWork {
-		return fmt.Errorf("%w: %s is no work block", errBadChain, newest.Header.Ref())
+	if proved.Blocks() > 0 {
+		err = s.fetchIfWorthwhile(ctx, l, b, proved)
 	}
-	if l.final == nil && !s.chain.Contends(&newest.Header) {
+	if proved.Claimed().TimeMs > s.chain.DueMs() && (err == nil || errors.Is(err, errOvertaken)) {
+		return &datedAhead{proved}
+	}
+	return err
+}
+
+// prove walks a lead's headers.
+func (s *Syncer) prove(ctx context.Context, l lead, b *bid) (*headers.Chain, error) {
+	// A peer's invention is put only to those that name it, or it would use up our welcome at the rest.
+	namers := func(p *peers.Peer) bool { return p.ID == l.claimant || p.Names(l.Hash) }
+	h, first := hint{peer: l.claimant, likely: namers, only: l.claimant != ""}, span{Newest: l.Hash, Count: firstWalkStep}
+	if tip := s.chain.Status().Tip.Height; l.Height > 0 && l.Height < tip+shortGapMax/2 {
+		first.Count = shortGapMax
+	}
+	batch, err := s.timedHeaders(ctx, b, h, first)
+	if err != nil {
+		return nil, err
+	}
+	claimed := &batch[0]
+	switch {
+	case claimed.Kind != ledger.KindWork && l.claimant == "":
+		return nil, errUnsigned
+	case claimed.Kind != ledger.KindWork:
+		return nil, fmt.Errorf("%w: %s is no work block", headers.ErrInvalid, claimed.Ref())
+	case !s.chain.Contends(claimed):
+		return nil, errOvertaken
+	}
+	s.arbiter.update(func() { b.work = s.chain.Rule().Counted(claimed.TotalWork) })
+	return s.walk(ctx, batch, s.chain.DueMs(), func(w *headers.Walk) ([]ledger.Header, error) {
+		if err := s.awaitWalk(ctx, b, w); err != nil {
+			return nil, err
+		}
+		h := holders(w.Oldest())
+		h.peer = l.claimant
+		return s.timedHeaders(ctx, b, h, s.nextHeaders(w))
+	})
+}
+
+func (s *Syncer) timedHeaders(ctx context.Context, b *bid, h hint, wanted span) ([]ledger.Header, error) {
+	s.arbiter.update(func() { b.askedAt = time.Now() })
+	defer s.arbiter.update(func() { b.waited, b.askedAt, b.heardAt = b.waited+time.Since(b.askedAt), time.Time{}, time.Now() })
+	return s.fetchHeaders(ctx, h, wanted)
+}
+
+// nextHeaders asks for enough to reach the tip's height and a little more, or for twice as many as before.
+func (s *Syncer) nextHeaders(w *headers.Walk) span {
+	oldest := w.Oldest()
+	gap := oldest.Height - min(oldest.Height, s.chain.Status().Tip.Height)
+	return span{Newest: oldest.Parent, Count: uint32(min(max(min(gap, headersMax)+shortGapMax, w.Steps()), headersMax))}
+}
+
+// awaitWalk returns once a walk may ask for more. One that has hardly begun gives up instead of waiting.
+func (s *Syncer) awaitWalk(ctx context.Context, b *bid, w *headers.Walk) error {
+	long := w.Steps() > headersMax || w.Oldest().Height > s.chain.Status().Tip.Height+headersMax
+	s.arbiter.update(func() { b.longWalk, b.hashes = long, w.Hashes() })
+	if !long {
+		return nil
+	}
+	return s.arbiter.await(ctx, func(ts turns, now time.Time) turn {
+		t := ts.toWalk(b, now)
+		if t == wait && w.Steps() <= firstWalkStep {
+			return giveUp
+		}
+		return t
+	})
+}
+
+// walk checks a batch of headers, newest first, and those that more brings, down to a block that is held.
+func (s *Syncer) walk(
+	ctx context.Context, batch []ledger.Header, dueMs uint64, more func(*headers.Walk) ([]ledger.Header, error),
+) (*headers.Chain, error) {
+	terms := headers.Terms{BlockTimeMs: s.chain.Genesis().BlockTimeMs, Rule: s.chain.Rule(), DueMs: dueMs}
+	floor := s.chain.Status().Floor
+	w, err := headers.Begin(&batch[0], terms)
+	for batch = batch[1:]; err == nil; batch = batch[1:] {
+		oldest := w.Oldest()
+		if err := s.awaitArrival(ctx, w); err != nil {
+			return nil, err
+		}
+		if parent, held := s.chain.Header(oldest.Parent); held {
+			return w.Join(&parent)
+		}
+		if oldest.Height <= floor+1 || w.Steps() == walkStepsMax {
+			return nil, fmt.Errorf("%w: its chain is still unknown at height %d", errTooFar, oldest.Height)
+		}
+		if len(batch) == 0 {
+			if batch, err = more(w); err != nil {
+				return nil, err
+			}
+		}
+		err = w.Step(&batch[0])
+	}
+	return nil, err
+}
+
+// awaitArrival holds a walk that has met the tip of a chain which is coming in. It then has little left to do.
+func (s *Syncer) awaitArrival(ctx context.Context, w *headers.Walk) error {
+	return s.arbiter.await(ctx, func(ts turns, now time.Time) turn {
+		if w.Steps() <= headersMax && ts.arriving(w.Oldest().Parent, now) {
+			return wait
+		}
+		return proceed
+	})
+}
+
+// fetchIfWorthwhile judges a chain by its tip, which is lower than was claimed if some blocks are not due.
+func (s *Syncer) fetchIfWorthwhile(ctx context.Context, l lead, b *bid, proved *headers.Chain) error {
+	tip, worth := proved.Tip(), s.chain.Contends
+	dear := proved.Blocks() > rivalBlocksMax || proved.Transfers() > rivalTransfersMax
+	switch {
+	case !worth(tip):
 		return errOvertaken
+	case dear && l.claimant != "" && s.chain.Status().Phase != handoff.PhaseWork:
+		return errDearRival
+	case s.outweighsHead(tip) && !s.chain.Rule().Terminal(tip):
+		worth = s.outweighsHead // Whoever withholds it holds up this node only until it has a better one.
 	}
-	if oldest.Height > 0 && !s.chain.Has(oldest.Parent) {
-		if err := s.bridge(ctx, l, &newest.Header); err != nil {
-			return err
-		}
-		return s.importBlocks([]*ledger.Block{newest}) // The bridge ends at its parent.
-	}
-	// The newest block's work is why the rest are taken, so it is verified before any is stored.
-	for i := range blocks[1:] {
-		if err := s.checkStep(&blocks[i+1].Header, &blocks[i].Header); err != nil {
-			return err
-		}
-	}
-	return s.importBlocks(blocks)
-}
+	// A terminal block is counted now, since its ancestors are stored even if it is then withheld.
+	s.chain.CountRival(tip)
+	s.arbiter.update(func() { b.chain, b.work = proved, s.chain.Rule().Counted(tip.TotalWork) })
+	s.wake()
 
-// importBlocks takes blocks that come newest first, up to any that is mined past the threshold.
-func (s *Syncer) importBlocks(blocks []*ledger.Block) error {
-	for _, block := range slices.Backward(blocks) {
-		if s.chain.Rule().Shadow(&block.Header) {
-			return fmt.Errorf("block %s: %w", block.Header.Ref(), chain.ErrShadow)
-		}
-		if err := s.chain.Import(block); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// A leg is a span that one answer can carry.
-type leg struct {
-	span
-	holders hint
-}
-
-// A route is the missing ancestors of a block, as legs, newest first.
-type route struct {
-	legs      []leg
-	blocks    uint64
-	height    uint64 // Of the newest block.
-	transfers int    // In the last leg.
-	final     bool   // The blocks are ancestors of a finalized one.
-}
-
-func (r *route) extend(header *ledger.Header, hash wire.Hash) {
-	if n := len(r.legs); n == 0 || r.legs[n-1].Count == blocksMax || r.transfers >= answerTransfers {
-		r.legs = append(r.legs, leg{span: span{Newest: hash}, holders: holders(header)})
-		r.transfers = 0
-	}
-	r.legs[len(r.legs)-1].Count++
-	r.transfers += int(header.TransferCount)
-	r.blocks++
-	r.height = max(r.height, header.Height)
-}
-
-// bridge imports the missing ancestors of newest.
-func (s *Syncer) bridge(ctx context.Context, l lead, newest *ledger.Header) error {
-	place, free := s.walks.enter(l)
-	if !free {
-		return errCrowded
-	}
-	defer place.leave()
-	r, err := s.walk(ctx, l, newest, place)
-	if err != nil {
-		return err
-	}
-	// A lighter fork, or a payload that is not final, is no reason to stop serving.
-	behind := l.final != nil || s.outweighsHead(newest)
-	if l.final == nil {
-		// Whoever withholds a chain holds up this node only until it has a better one.
-		worth := s.chain.Contends
-		if behind {
-			worth = s.outweighsHead
-		}
-		var stop func()
-		ctx, stop = s.until(ctx, func() bool { return !worth(newest) })
-		defer stop()
-	}
-	if err = s.importRoute(ctx, r, behind); errors.Is(err, context.Canceled) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer cancel(nil)
+	watcher.Go(func() {
+		cancel(s.arbiter.await(ctx, func(ts turns, now time.Time) turn {
+			if ts.toFetch(b, now) == giveUp {
+				return giveUp
+			}
+			if !worth(tip) && !s.chain.Has(tip.Hash()) {
+				cancel(errOvertaken)
+			}
+			return wait
+		}))
+	})
+	err := s.download(ctx, download{chain: proved, bid: b, claimant: l.claimant})
+	if errors.Is(err, context.Canceled) {
 		return context.Cause(ctx)
 	}
 	return err
@@ -150,140 +216,16 @@ func (s *Syncer) outweighsHead(header *ledger.Header) bool {
 	return rule.Counted(header.TotalWork) > rule.Counted(s.chain.Head().TotalWork)
 }
 
-// until returns a context that ends with errOvertaken once a change to the chain makes that true.
-func (s *Syncer) until(ctx context.Context, overtaken func() bool) (_ context.Context, stop func()) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	var watcher sync.WaitGroup
-	watcher.Go(func() {
-		for changed := s.chain.Changed(); !overtaken(); changed = s.chain.Changed() {
-			select {
-			case <-changed:
-			case <-ctx.Done():
-				return
-			}
-		}
-		cancel(errOvertaken)
+// reach imports a finalized block and its ancestors. They are known to be needed, so they wait for no turn.
+func (s *Syncer) reach(ctx context.Context, final *ledger.Header) error {
+	proved, err := s.walk(ctx, []ledger.Header{*final}, math.MaxUint64, func(w *headers.Walk) ([]ledger.Header, error) {
+		return s.fetchHeaders(ctx, holders(w.Oldest()), s.nextHeaders(w))
 	})
-	return ctx, func() {
-		cancel(nil)
-		watcher.Wait()
-	}
-}
-
-// importRoute has the node say syncing meanwhile if it is behind.
-func (s *Syncer) importRoute(ctx context.Context, r *route, behind bool) error {
-	select {
-	case s.importing <- struct{}{}:
-		defer func() { <-s.importing }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	var report *stage
-	if r.blocks > 0 && behind {
-		report = s.progress.begin(fmt.Sprintf("fetching the chain up to height %d", r.height), Blocks, r.blocks)
-		defer report.end()
-	}
-	slices.Reverse(r.legs)
-	return pipeline(ctx, len(r.legs), func(ctx context.Context, i int) (checkedLeg, error) {
-		return s.fetchLeg(ctx, r.legs[i], r.final)
-	}, func(fetched checkedLeg) error {
-		for _, checked := range fetched.blocks {
-			if err := s.chain.ImportChecked(checked); err != nil {
-				return err
-			}
-		}
-		if _, err := s.chain.ImportFinal(ctx, fetched.final); err != nil {
-			return err
-		}
-		report.advance(uint64(fetched.count))
-		return nil
-	})
-}
-
-type checkedLeg struct {
-	count  uint32
-	blocks []*chain.Checked // Oldest first; none if they came some other way meanwhile.
-	final  []*ledger.Block  // Finalized payloads, which follow those.
-}
-
-func (s *Syncer) fetchLeg(ctx context.Context, l leg, final bool) (checkedLeg, error) {
-	fetched := checkedLeg{count: l.Count}
-	if s.chain.Has(l.Newest) {
-		return fetched, nil
-	}
-	blocks, err := s.fetchSpan(ctx, l.holders, l.span)
 	if err != nil {
-		return fetched, err
+		return err
 	}
-	for _, block := range slices.Backward(blocks) {
-		if final && (block.Header.Kind == ledger.KindStaked || len(fetched.final) > 0) {
-			fetched.final = append(fetched.final, block)
-			continue
-		}
-		checked, err := s.chain.CheckAhead(block)
-		if err != nil {
-			return fetched, err
-		}
-		fetched.blocks = append(fetched.blocks, checked)
+	if *proved.Tip() != *final {
+		return fmt.Errorf("block %s descends from one that is mined past a terminal block: %w", final.Ref(), chain.ErrShadow)
 	}
-	return fetched, nil
-}
-
-// walk follows headers back from newest to a known block, and verifies their work.
-// It passes over shadow blocks, since a legacy peer's chain may hold a terminal block.
-func (s *Syncer) walk(ctx context.Context, l lead, newest *ledger.Header, place *walkPlace) (*route, error) {
-	r, child, rule := &route{final: l.final != nil}, *newest, s.chain.Rule()
-	at := s.chain.Status()
-	step := min(max(newest.Height-min(newest.Height, at.Tip.Height), firstWalkStep), headersMax)
-	var headers []ledger.Header
-	for {
-		if parent, known := s.chain.Header(child.Parent); known {
-			return r, s.checkStep(&parent, &child)
-		}
-		unproved := l.final == nil && child.Kind == ledger.KindStaked && r.blocks > cmp.Or(s.config.SnapshotBeyondBlocks, snapshotGapMin)
-		if child.Height <= at.Floor+1 || len(r.legs) == legsMax || unproved {
-			return nil, fmt.Errorf("%w: its chain is still unknown at height %d", errTooFar, child.Height)
-		}
-		if long := len(r.legs) > shortWalkLegs || newest.Height > at.Tip.Height+shortWalkBlocks; long && !place.lengthen() {
-			return nil, errCrowded
-		}
-		if len(headers) == 0 {
-			h := holders(&child)
-			h.peer = l.claimant
-			var err error
-			if headers, err = s.fetchHeaders(ctx, h, span{Newest: child.Parent, Count: uint32(step)}); err != nil {
-				return nil, err
-			}
-			step = headersMax
-		}
-		parent := &headers[0]
-		if err := s.checkStep(parent, &child); err != nil {
-			return nil, err
-		}
-		if !rule.Shadow(parent) {
-			r.extend(parent, child.Parent)
-		}
-		child, headers = *parent, headers[1:]
-	}
-}
-
-// checkStep is what the headers alone can show of a child: above all, that its work was done.
-func (s *Syncer) checkStep(parent, child *ledger.Header) error {
-	var fault error
-	switch {
-	case child.Height != parent.Height+1 || child.TimeMs <= parent.TimeMs:
-		fault = errors.New("its height or time does not follow its parent's")
-	case child.Kind == ledger.KindStaked:
-		if child.TotalWork != parent.TotalWork {
-			fault = errors.New("its total work is not its parent's")
-		}
-	case !work.Sealed(child.Hash(), child.Difficulty):
-		fault = work.ErrBadSeal
-	default:
-		fault = work.Check(parent, child, s.chain.Genesis().BlockTimeMs)
-	}
-	if fault != nil {
-		return fmt.Errorf("%w: block %s: %w", errBadChain, child.Ref(), fault)
-	}
-	return nil
+	return s.download(ctx, download{chain: proved, final: proved.Blocks() > shortGapMax})
 }

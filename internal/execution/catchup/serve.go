@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/headers"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -13,7 +14,7 @@ import (
 )
 
 const (
-	headersMax = 1024
+	headersMax = headers.SegmentMax
 	blocksMax  = 64
 	// An answer ends with the block that brings it to answerTransfers.
 	answerTransfers = 8192

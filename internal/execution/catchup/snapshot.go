@@ -42,7 +42,24 @@ func (s *Syncer) takeSnapshot(ctx context.Context, trusted *ledger.Header) error
 		return err
 	}
 	ref := header.Ref()
-	h := hint{likely: func(p *peers.Peer) bool { return slices.Contains(p.Snapshots, ref) }}
+	offers := func(p *peers.Peer) bool { return slices.Contains(p.Snapshots, ref) }
+	offerers := slices.DeleteFunc(s.peers.All(), func(p peers.Peer) bool { return !offers(&p) })
+	err = s.fetchSnapshot(ctx, hint{likely: offers}, header)
+	if !errors.Is(err, errUnavailable) {
+		return err
+	}
+	s.sources.brokeOffer(offerers)
+	if begun := s.chain.State().Importing(); begun != nil {
+		// One that is begun would be chosen again, though it may exist nowhere.
+		if held, _ := begun.Progress(); held == 0 {
+			return errors.Join(err, s.chain.State().AbandonImport())
+		}
+	}
+	return err
+}
+
+func (s *Syncer) fetchSnapshot(ctx context.Context, h hint, header *ledger.Header) error {
+	ref := header.Ref()
 	anchor, err := ask(ctx, s.sources, s.services.anchors, h, &anchorRequest{Block: ref.Hash}, func(anchor *chain.Anchor) error {
 		// A refusal means that it is genuine, and that this node's settings rule its chain out.
 		if err := s.chain.CheckAnchor(anchor, ref.Hash); !isRefusal(err) {
@@ -69,19 +86,24 @@ func (s *Syncer) takeSnapshot(ctx context.Context, trusted *ledger.Header) error
 // chooseSnapshot picks among the offers that are the trusted block or its ancestors. While one is
 // begun no other will do: only the peers that it was read from still keep it, and they may be few, or
 // slow to return. Otherwise it takes the newest, which peers will keep longest, and passes over
-// those that few peers offer, since a liar can name any genuine block.
+// those with little behind them (see [sources.credit]), since a liar can name any genuine block.
 func (s *Syncer) chooseSnapshot(ctx context.Context, trusted *ledger.Header) (*ledger.Header, error) {
 	begun, depthMax := s.chain.State().Importing(), uint64(headersMax)
 	if begun != nil {
 		depthMax = resumeDepthMax
 	}
-	offers, depth := map[wire.Hash]int{}, uint64(0)
+	type offerer struct {
+		source
+		block ledger.Ref
+	}
+	offers, counted, depth := map[ledger.Ref]float64{}, map[offerer]bool{}, uint64(0)
 	tip := s.chain.Status().Tip.Height
 	for _, p := range s.peers.All() {
-		for i, offer := range p.Snapshots {
+		for _, offer := range p.Snapshots {
 			near := tip < offer.Height && offer.Height <= trusted.Height && trusted.Height-offer.Height < depthMax
-			if near && !slices.ContainsFunc(p.Snapshots[:i], func(r ledger.Ref) bool { return r.Hash == offer.Hash }) {
-				offers[offer.Hash]++
+			if by := (offerer{sourceOf(&p), offer}); near && !counted[by] {
+				counted[by] = true
+				offers[offer] += s.sources.credit(by.source)
 				depth = max(depth, trusted.Height-offer.Height+1)
 			}
 		}
@@ -98,11 +120,11 @@ func (s *Syncer) chooseSnapshot(ctx context.Context, trusted *ledger.Header) (*l
 			return nil, errNoResume
 		}
 	}
-	most := 0
+	best := 0.0
 	for _, header := range headers {
-		most = max(most, offers[header.Hash()])
+		best = max(best, offers[header.Ref()])
 	}
-	headers = slices.DeleteFunc(headers, func(h ledger.Header) bool { return 2*offers[h.Hash()] <= most })
+	headers = slices.DeleteFunc(headers, func(h ledger.Header) bool { return 2*offers[h.Ref()] <= best })
 	if len(headers) == 0 {
 		return nil, errNoSnapshot
 	}
@@ -110,7 +132,9 @@ func (s *Syncer) chooseSnapshot(ctx context.Context, trusted *ledger.Header) (*l
 }
 
 // offeredAncestors returns those of the depth blocks up to trusted that are on offer, newest first.
-func (s *Syncer) offeredAncestors(ctx context.Context, trusted *ledger.Header, depth uint64, offers map[wire.Hash]int) ([]ledger.Header, error) {
+func (s *Syncer) offeredAncestors(
+	ctx context.Context, trusted *ledger.Header, depth uint64, offers map[ledger.Ref]float64,
+) ([]ledger.Header, error) {
 	var offered []ledger.Header
 	for next := trusted.Hash(); depth > 0; {
 		headers, err := s.fetchHeaders(ctx, holders(trusted), span{Newest: next, Count: uint32(min(depth, headersMax))})
@@ -120,7 +144,7 @@ func (s *Syncer) offeredAncestors(ctx context.Context, trusted *ledger.Header, d
 			return nil, err
 		}
 		for _, header := range headers {
-			if offers[next] > 0 {
+			if offers[ledger.Ref{Height: header.Height, Hash: next}] > 0 {
 				offered = append(offered, header)
 			}
 			next = header.Parent

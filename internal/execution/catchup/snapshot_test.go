@@ -121,6 +121,7 @@ func TestAnEmptyDiskStartsFromATrustedWorkBlock(t *testing.T) {
 	network := chaintest.NewNetwork(t)
 	source := network.Node(nil, snapshotsEvery(32))
 	blocks := source.Extend(ledger.KindWork, source.GenesisBlock(), 110)
+	justMined(network, chaintest.Last(blocks))
 	fresh := prepare(t, network.Node(nil), Config{TrustedBlock: blocks[69].Header.Hash()}, start(t, source)).start()
 	p2ptest.Await(t, "it serves", func() bool { return fresh.Status().Syncing == "" })
 	fresh.WantHead(chaintest.Last(blocks))

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
@@ -45,12 +44,9 @@ type Syncer struct {
 	services services
 	sources  *sources
 	progress *tracker
-	walks    *walks
-	// importing has one place, for the chain being executed.
-	importing chan struct{}
-
-	mu       sync.Mutex // Orders what the chain is told.
-	hasPeers bool
+	arbiter  arbiter
+	// woken has Run look again at once.
+	woken chan struct{}
 }
 
 // New registers the services with a host that is not yet running.
@@ -59,28 +55,34 @@ func New(config Config) *Syncer {
 		config: config, chain: config.Chain, peers: config.Peers,
 		log:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		services: newServer(config.Chain).register(config.Host), sources: newSources(config.Host, config.Peers),
-		walks: &walks{claimants: map[p2p.PeerID]bool{}}, importing: make(chan struct{}, 1),
+		woken: make(chan struct{}, 1),
 	}
-	s.progress = &tracker{log: s.log, onChange: func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.chain.SetPeering(s.hasPeers, s.Progress().String())
-	}}
+	s.progress = &tracker{log: s.log, onChange: s.wake}
 	return s
 }
 
 // Progress describes the long fetch that is under way, if there is one.
 func (s *Syncer) Progress() Progress { return s.progress.read() }
 
-// Gaining reports whether a better chain is arriving, so that mining on the head is a waste. Its
-// headers are not enough: whoever showed them and kept the blocks would stop every miner for ever.
-func (s *Syncer) Gaining() bool { return s.progress.gaining(time.Now()) }
+func (s *Syncer) wake() {
+	select {
+	case s.woken <- struct{}{}:
+	default:
+	}
+}
 
-func (s *Syncer) setHasPeers(hasPeers bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.hasPeers = hasPeers
-	s.chain.SetPeering(hasPeers, s.Progress().String())
+// report tells the chain whether its peers leave the head in doubt.
+func (s *Syncer) report(doubt string, duties *duties) {
+	vouched, progress := doubt == "", s.Progress().String()
+	switch {
+	case duties.awaitsTrusted.Load():
+		doubt = cmp.Or(progress, "looking for a snapshot at the trusted block")
+	case duties.started:
+		doubt = progress // The chain knows what it lacks, and says so unless there is more to tell.
+	case doubt != "":
+		doubt = cmp.Or(progress, doubt)
+	}
+	s.chain.SetPeering(vouched, doubt)
 }
 
 // Run fetches until ctx ends. Duties come one at a time and come first: they are
@@ -106,7 +108,10 @@ func (s *Syncer) Run(ctx context.Context) error {
 			follower.stop()
 			duties.start(ctx, duty)
 		}
-		s.setHasPeers(follower.inTouch(all, time.Now()) && !duties.awaitsTrusted.Load())
+		if err := follower.mendHead(all); err != nil && !errors.Is(err, chain.ErrClosed) {
+			return err
+		}
+		s.report(follower.doubt(all), duties)
 		select {
 		case <-ctx.Done():
 			return nil
@@ -115,6 +120,7 @@ func (s *Syncer) Run(ctx context.Context) error {
 		case end := <-follower.ended:
 			follower.conclude(end)
 		case <-s.peers.Changed():
+		case <-s.woken:
 		case <-ticker.C:
 		case <-changed:
 			time.Sleep(lookGap)

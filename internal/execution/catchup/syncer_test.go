@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -19,6 +20,7 @@ func TestTheLighterOfTwoDeepForksGivesWayAndOffersItsTransfers(t *testing.T) {
 	light, heavy := network.Node(nil), network.Node(nil)
 	lost := light.Extend(ledger.KindWork, light.GenesisBlock(), 90)
 	won := heavy.Extend(ledger.KindWork, heavy.GenesisBlock(), 100)
+	justMined(network, chaintest.Last(won))
 	loser := start(t, light, start(t, heavy))
 	loser.awaitHead(chaintest.Last(won))
 	p2ptest.Await(t, "it serves", func() bool { return loser.Status().Syncing == "" })
@@ -33,6 +35,7 @@ func TestANodeSaysSyncingFromItsStartUntilItHasTheHeavierChain(t *testing.T) {
 	network := chaintest.NewNetwork(t)
 	ahead := prepare(t, network.Node(nil), Config{})
 	blocks := ahead.Extend(ledger.KindWork, ahead.GenesisBlock(), 100)
+	justMined(network, chaintest.Last(blocks))
 	release := make(chan struct{})
 	tamper(ahead, "blocks/1", func(ctx context.Context, wanted *span) (*blockList, error) {
 		if wanted.Count > 1 {
@@ -45,7 +48,7 @@ func TestANodeSaysSyncingFromItsStartUntilItHasTheHeavierChain(t *testing.T) {
 		if behind.Status().Syncing == "" {
 			t.Error("served a stale head")
 		}
-		return strings.Contains(behind.syncer.Progress().String(), "0 of 99 blocks")
+		return strings.Contains(behind.syncer.Progress().String(), "0 of 100 blocks")
 	})
 	close(release)
 	p2ptest.Await(t, "it serves", func() bool { return behind.Status().Syncing == "" })
@@ -55,10 +58,11 @@ func TestANodeSaysSyncingFromItsStartUntilItHasTheHeavierChain(t *testing.T) {
 func TestAnUnprovedClaimOfMoreWorkDoesNotStopANodeServing(t *testing.T) {
 	t.Parallel()
 	network := chaintest.NewNetwork(t)
+	network.NowMs.Store(chaintest.GenesisMs)
 	victim := start(t, network.Node(nil), prepare(t, network.Node(nil), Config{}).startServing())
 	p2ptest.Await(t, "it serves", func() bool { return victim.Status().Syncing == "" })
 
-	boaster := prepare(t, network.Node(nil), Config{}, victim)
+	boaster := prepare(t, chaintest.NewNetwork(t).Node(nil), Config{}, victim)
 	boaster.Extend(ledger.KindWork, boaster.GenesisBlock(), 40)
 	var asked atomic.Int32
 	tamper(boaster, "headers/1", func(context.Context, *span) (*headerList, error) {
@@ -133,9 +137,7 @@ func TestFinalityOnAChainWithAnInvalidBlockStopsTheNode(t *testing.T) {
 	blocks := history(source.Node, 2, 2)
 	bad := chaintest.Altered(blocks[2], func(b *ledger.Block) { b.Header.StateRoot[0]++ })
 	final := chaintest.Altered(blocks[3], func(b *ledger.Block) { b.Header.Parent = bad.Header.Hash() })
-	tamper(source, "blocks/1", func(context.Context, *span) (*blockList, error) {
-		return &blockList{Blocks: []*ledger.Block{final, bad}}, nil
-	})
+	source.invent(final, bad)
 	node := replay(network.Node(settings), blocks[:2])
 	_ = node.Follow(final, final)
 	start(t, node, source.startServing())
@@ -187,7 +189,7 @@ func FuzzResponses(f *testing.F) {
 	})
 }
 
-func TestOnlyTheAncestorsOfAFinalizedBlockAreSparedTheirSignatureChecks(t *testing.T) {
+func TestPayloadsComeFromPeersOnlyUnderAFinalizedBlockAndAreSparedTheirSignatureChecks(t *testing.T) {
 	t.Parallel()
 	network, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(2)
 	source := network.Node(settings)
@@ -195,18 +197,20 @@ func TestOnlyTheAncestorsOfAFinalizedBlockAreSparedTheirSignatureChecks(t *testi
 	blocks = append(blocks, source.Extend(ledger.KindStaked, blocks[2], 40)...)
 	last := chaintest.Last(blocks)
 	source.MustFollow(last, nil)
-	server := start(t, source)
-	for finalized, want := range map[*ledger.Block]int64{nil: 40, last: 1} {
-		var checked atomic.Int64
-		node := replay(network.Node(settings, func(c *chain.Config) {
-			c.Verified = func(wire.Hash, *ledger.Signature) bool { checked.Add(1); return false }
-		}), blocks[:3])
-		checked.Store(0)
-		_ = node.Follow(last, finalized)
-		start(t, node, server)
-		p2ptest.Await(t, "it has the chain", func() bool { return node.Has(last.Header.Hash()) })
-		if checked.Load() != want {
-			t.Errorf("with finality %t it checked %d signatures, want %d", finalized != nil, checked.Load(), want)
-		}
+	var checked atomic.Int64
+	node := prepare(t, replay(network.Node(settings, func(c *chain.Config) {
+		c.Verified = func(wire.Hash, *ledger.Signature) bool { checked.Add(1); return false }
+	}), blocks[:3]), Config{}, start(t, source)).start()
+	checked.Store(0)
+	node.awaitPeers(1)
+
+	// A hostile proposer can name any hash as its terminal block.
+	err := node.syncer.pursue(t.Context(), lead{Ref: ledger.Ref{Hash: last.Header.Hash()}})
+	if stored := node.Has(blocks[3].Header.Hash()); !errors.Is(err, errUnsigned) || stored {
+		t.Fatalf("without finality: error %v, and stored: %t", err, stored)
+	}
+	node.awaitFinal(last)
+	if checked.Load() != 0 {
+		t.Errorf("it checked %d signatures", checked.Load())
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/apply"
+	"github.com/larchmont-pay/larchmont/internal/execution/headers"
 	"github.com/larchmont-pay/larchmont/internal/execution/work"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -71,7 +72,7 @@ func (c *Chain) build(request BuildRequest) (*ledger.Block, error) {
 	if kind, cause := c.settingsFault(record); errors.Is(kind, ErrShadow) && cause != nil {
 		return nil, &Refusal{Block: parent.Ref(), kind: kind, cause: fmt.Errorf("a %s block cannot extend it: %w", request.Kind, cause)}
 	}
-	if err := c.CheckSuccession(&parent.Header, &block.Header); err != nil {
+	if err := headers.CheckChild(&parent.Header, &block.Header, c.genesis.BlockTimeMs); err != nil {
 		return nil, &Refusal{Block: parent.Ref(), kind: ErrShadow, cause: fmt.Errorf("the block asked for cannot extend it: %w", err)}
 	}
 	on, err := c.reach(parent, request.Kind)

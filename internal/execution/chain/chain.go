@@ -111,6 +111,7 @@ type Chain struct {
 	lawful    bool // The head has been checked against the current settings.
 	// These change under mu alone.
 	signals signals
+	rivals  []wire.Hash // The first terminal blocks that peers offered, whatever became of them.
 	eras    uint64
 	changed chan struct{}
 }

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/archive"
-	"github.com/larchmont-pay/larchmont/internal/execution/work"
+	"github.com/larchmont-pay/larchmont/internal/execution/headers"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/merkle"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -24,6 +24,8 @@ type Checked struct {
 	// fault is a rule that the block breaks. It waits for the block's turn, when the parent is known
 	// and the verdict can name the latest valid ancestor.
 	fault error
+	// builtOn marks a terminal block that a payload extends, which is executed whatever that costs.
+	builtOn bool
 }
 
 // Check does the part of an import that needs no parent: hashes, the seal and the signatures.
@@ -60,20 +62,11 @@ func (c *Chain) checkBody(block *ledger.Block) (*Checked, error) {
 
 func checkShape(checked *Checked) error {
 	header, body := &checked.Block.Header, &checked.Block.Body
-	switch header.Kind {
-	case ledger.KindWork:
-		if !work.Sealed(checked.Hash, header.Difficulty) {
-			return work.ErrBadSeal
-		}
-		if len(body.Requests) > 0 || len(body.Withdrawals) > 0 || header.StakeCursor != (ledger.StakeCursor{}) {
-			return errors.New("a work block has no stake requests, withdrawals or stake cursor")
-		}
-	case ledger.KindStaked:
-		if header.Difficulty != 0 || header.Nonce != 0 {
-			return errors.New("a staked block has no difficulty or nonce")
-		}
-	default:
-		return fmt.Errorf("unknown kind of block %d", header.Kind)
+	if err := headers.CheckAlone(header, checked.Hash); err != nil {
+		return err
+	}
+	if header.Kind == ledger.KindWork && (len(body.Requests) > 0 || len(body.Withdrawals) > 0) {
+		return errors.New("a work block has no stake requests or withdrawals")
 	}
 	if len(body.Outcomes) != len(body.Transfers) || int(header.TransferCount) != len(body.Transfers) {
 		return fmt.Errorf("it has %d transfers and %d outcomes, and its header counts %d", len(body.Transfers), len(body.Outcomes), header.TransferCount)
@@ -119,24 +112,7 @@ func inShares(processors, count int, do func(from, to int) error) error {
 	return group.Wait()
 }
 
-// CheckSuccession applies the rules between two headers that hold whatever the handoff settings.
-func (c *Chain) CheckSuccession(parent, header *ledger.Header) error {
-	switch {
-	case header.Height != parent.Height+1:
-		return fmt.Errorf("its parent's height is %d", parent.Height)
-	case header.TimeMs <= parent.TimeMs:
-		return fmt.Errorf("its time, %d, is not after its parent's, %d", header.TimeMs, parent.TimeMs)
-	case header.Kind == ledger.KindWork && parent.Kind == ledger.KindStaked:
-		return errors.New("a work block cannot follow a staked one")
-	case header.Kind == ledger.KindWork:
-		return work.Check(parent, header, c.genesis.BlockTimeMs)
-	case header.TotalWork != parent.TotalWork:
-		return fmt.Errorf("its total work is %d, and its parent's is %d", header.TotalWork, parent.TotalWork)
-	}
-	return nil
-}
-
-// childRecord describes a block that has passed CheckSuccession.
+// childRecord describes a block that has passed [headers.CheckChild].
 func childRecord(parent *archive.Record, header *ledger.Header, hash wire.Hash) *archive.Record {
 	record := &archive.Record{Hash: hash, Header: *header, Terminal: parent.Terminal}
 	if header.Kind == ledger.KindStaked && parent.Header.Kind == ledger.KindWork {

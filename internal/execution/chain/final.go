@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/apply"
+	"github.com/larchmont-pay/larchmont/internal/execution/headers"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -138,7 +139,8 @@ func (c *Chain) branchOf(run []*Checked) (branch, error) {
 			return on, refusal
 		}
 		_, ruledOut := c.settingsFault(record)
-		if err := errors.Join(ruledOut, c.CheckSuccession(&on.last.Header, &record.Header), c.checkHistoryHeld(on)); err != nil {
+		unfit := headers.CheckChild(&on.last.Header, &record.Header, c.genesis.BlockTimeMs)
+		if err := errors.Join(ruledOut, unfit, c.checkHistoryHeld(on)); err != nil {
 			return on, err
 		}
 		if err := c.checkAgainstHistory(on, checked.Contents, included); err != nil {

@@ -73,3 +73,50 @@ func TestOneReaderWhoAsksForEverySnapshotDoesNotDisplaceAnothers(t *testing.T) {
 	_, err := server.Snapshot(wanted.Hash())
 	check(t, err)
 }
+
+func TestARivalTerminalBlockOnADeepForkIsExecutedOnlyOnceAProposerBuildsOnIt(t *testing.T) {
+	net, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(60)
+	node, maker := net.Node(settings), net.Node(settings)
+	own, fork := chaintest.Last(mined(node, 60)), mined(maker, 59)
+	node.Take(fork[1:]...)
+	rival := maker.Mine(fork[59])
+	spoilt := chaintest.Altered(rival, func(b *ledger.Block) { b.Header.StateRoot[0]++ })
+	if node.Take(rival, spoilt); len(node.Dropped) > 0 || len(node.Terminals()) > 1 {
+		t.Fatalf("it undid %d blocks, and lists %d terminal blocks", len(node.Dropped), len(node.Terminals()))
+	}
+	_, err := node.WorkBlock(spoilt.Header.Hash())
+	wantError(t, err, chain.ErrInvalid)
+	_, err = node.WorkBlock(rival.Header.Hash())
+	check(t, err)
+	node.WantHead(own)
+	node.Take(maker.Propose(rival))
+}
+
+func TestInvalidTerminalBlocksCountTowardsTheLimitButCannotShutOutTheFirstValidOne(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	maker, node := net.Node(chaintest.ThresholdAt(3)), net.Node(chaintest.ThresholdAt(3))
+	blocks := mined(maker, 2)
+	node.Take(blocks[1:]...)
+	for range 32 {
+		spoilt := chaintest.Altered(maker.Mine(blocks[2]), func(b *ledger.Block) { b.Header.StateRoot[0]++ })
+		wantError(t, node.Import(spoilt), chain.ErrInvalid)
+	}
+	first := maker.Mine(blocks[2])
+	if !node.Contends(&first.Header) {
+		t.Fatal("the first valid terminal block is shut out")
+	}
+	if node.Take(first); node.Contends(&maker.Mine(blocks[2]).Header) {
+		t.Error("invalid rivals were not counted")
+	}
+}
+
+// A look-up by id searches the indexes up to the tip's time.
+func TestAPayloadDatedAgesAheadIsNotTaken(t *testing.T) {
+	node := chaintest.NewNetwork(t).Node(chaintest.ThresholdAt(2))
+	terminal := chaintest.Last(mined(node, 2))
+	payload, err := node.Build(chain.BuildRequest{Kind: ledger.KindStaked, Parent: terminal.Header.Hash(), TimeMs: 1 << 63})
+	check(t, err)
+	if wantError(t, node.Import(payload), chain.ErrSyncing); node.Has(payload.Header.Hash()) {
+		t.Error("it is stored")
+	}
+}

@@ -7,18 +7,17 @@ import (
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/archive"
+	"github.com/larchmont-pay/larchmont/internal/execution/headers"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-const heldMax = 8
-
 // Import takes a block of either era, from anyone. Doing so again is harmless.
 //
 // A work block becomes the head if its chain is the best. One that is deep in a losing fork is
-// stored unexecuted until it is; a terminal block is always executed. A staked block is always
-// executed and never becomes the head by itself. errors.go lists the reasons for not taking one.
+// stored unexecuted until it is, or, if it is a rival terminal block, until a payload extends it. A staked
+// block is always executed and never becomes the head by itself. errors.go lists the reasons for not taking one.
 func (c *Chain) Import(block *ledger.Block) error {
 	checked, err := c.Check(block)
 	if err != nil {
@@ -54,20 +53,26 @@ func (c *Chain) admit(checked *Checked) (*archive.Record, error) {
 	header := &checked.Block.Header
 	record := c.archive.Record(checked.Hash)
 	if record != nil && record.Validated {
+		if !c.archive.Linked(record) {
+			if err := c.checkDue(checked); err != nil {
+				return nil, err
+			}
+		}
 		return record, c.readmit(record)
 	}
 	parent, err := c.checkHeader(checked)
 	if err != nil {
 		return nil, err
 	}
+	c.CountRival(header)
 	record = childRecord(parent, header, checked.Hash)
 	if err := c.checkSettings(record); err != nil {
 		return nil, err
 	}
-	if header.Kind == ledger.KindWork && header.TimeMs > c.config.Clock.NowMs()+c.slotMs() {
-		return nil, c.hold(checked)
+	if err := c.checkDue(checked); err != nil {
+		return nil, err
 	}
-	if !c.worthExecuting(header) {
+	if !checked.builtOn && !c.worthExecuting(header) {
 		c.store(record, checked.Block)
 		return record, nil
 	}
@@ -75,12 +80,25 @@ func (c *Chain) admit(checked *Checked) (*archive.Record, error) {
 }
 
 // worthExecuting is false for a work block that would not win and cannot be judged cheaply.
+//
+// That goes for rival terminal blocks too. Judging one on a deep fork means undoing the chain and doing
+// it again, while payloads wait, and false timestamps make its siblings nearly free.
 func (c *Chain) worthExecuting(header *ledger.Header) bool {
-	if header.Kind == ledger.KindStaked || c.Rule().Terminal(header) || c.prefers(header) {
+	if header.Kind == ledger.KindStaked || c.prefers(header) {
 		return true
 	}
 	on, live := c.liveBranch(header.Parent)
 	return live && !on.side.outgrown()
+}
+
+// judgeStored executes a work block that was only stored, if it is terminal or that is cheap. Consensus
+// asks for this when a proposer has built on the block, so a hostile one can cause it once in its slot.
+func (c *Chain) judgeStored(hash wire.Hash) error {
+	record := c.archive.Record(hash)
+	if record == nil || record.Validated || record.Header.Height <= c.floor() {
+		return nil
+	}
+	return c.importChecked(&Checked{Contents: c.contents(record), Hash: hash, builtOn: c.Rule().Terminal(&record.Header)})
 }
 
 // readmit answers for a block that was validated before, perhaps under other settings.
@@ -121,7 +139,7 @@ func (c *Chain) checkHeader(checked *Checked) (*archive.Record, error) {
 		}
 		return nil, fmt.Errorf("%w: block %s extends %s", ErrUnknownParent, header.Ref(), header.Parent.Short())
 	}
-	if err := c.CheckSuccession(&parent.Header, header); err != nil {
+	if err := headers.CheckChild(&parent.Header, header, c.genesis.BlockTimeMs); err != nil {
 		return nil, c.refuse(ErrInvalid, header, err)
 	}
 	if floor := c.floor(); header.Height <= floor {
@@ -228,27 +246,4 @@ func (c *Chain) slotMs() uint64 {
 		return settings.Beacon.SlotMs
 	}
 	return network.DefaultRules().SlotMs
-}
-
-// hold keeps the future blocks that are due soonest. One that is dropped comes again as an ancestor.
-func (c *Chain) hold(checked *Checked) error {
-	if !slices.ContainsFunc(c.held, func(held *Checked) bool { return held.Hash == checked.Hash }) {
-		c.held = append(c.held, checked)
-		slices.SortFunc(c.held, func(a, b *Checked) int { return cmp.Compare(a.Block.Header.TimeMs, b.Block.Header.TimeMs) })
-		c.held = slices.Delete(c.held, min(len(c.held), heldMax), len(c.held))
-	}
-	return fmt.Errorf("%w: %s is %v ahead of this node's clock", ErrHeld, checked.Block.Header.Ref(), c.config.Clock.Until(checked.Block.Header.TimeMs))
-}
-
-func (c *Chain) releaseHeld() {
-	dueMs := c.config.Clock.NowMs() + c.slotMs()
-	for len(c.held) > 0 && c.held[0].Block.Header.TimeMs <= dueMs {
-		checked := c.held[0]
-		c.held = slices.Delete(c.held, 0, 1)
-		if err := c.importChecked(checked); errors.Is(err, ErrHeld) {
-			return // The clock has gone back.
-		} else if err != nil {
-			c.log.Debug("dropped a held block", "error", err)
-		}
-	}
 }

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -26,12 +27,13 @@ const (
 // is fetched if it ever comes near.
 //
 // A handoff that stalls gives them that room, just under the threshold. So terminal blocks are
-// counted, and past a limit one is taken only when a payload extends it.
+// counted, valid or not, and past a limit a node that has one takes another only when a payload extends it.
 func (c *Chain) Contends(header *ledger.Header) bool {
 	c.mu.RLock()
-	rule, head, flooded := c.Rule(), c.head.Header, len(c.terminals) >= unaskedTerminalsMax
+	rule, head := c.Rule(), c.head.Header
+	flooded := c.pastWork() && len(c.rivals) == unaskedTerminalsMax && !slices.Contains(c.rivals, header.Hash())
 	c.mu.RUnlock()
-	if flooded && header.Kind == ledger.KindWork {
+	if flooded {
 		return c.wanted.Contains(header.Hash())
 	}
 	ours, theirs := rule.Counted(head.TotalWork), rule.Counted(header.TotalWork)
@@ -39,6 +41,18 @@ func (c *Chain) Contends(header *ledger.Header) bool {
 		return true
 	}
 	return (ours-theirs)/contendingBlocks < head.Difficulty && header.Difficulty >= head.Difficulty/contendingBlocks
+}
+
+// CountRival counts a block, whose header has been checked, against the limit on terminal blocks if it is one.
+func (c *Chain) CountRival(header *ledger.Header) {
+	if !c.Rule().Terminal(header) {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if hash := header.Hash(); len(c.rivals) < unaskedTerminalsMax && !slices.Contains(c.rivals, hash) {
+		c.rivals = append(c.rivals, hash)
+	}
 }
 
 // Header returns the header of a stored block of any fork, which may not have been executed.

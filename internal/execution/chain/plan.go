@@ -61,7 +61,7 @@ func (c *Chain) swapSettings(old, next *settings) (err error) {
 			c.settings.Store(old)
 			return
 		}
-		c.lawful, c.terminals, c.signals.fault = false, nil, ""
+		c.lawful, c.terminals, c.rivals, c.signals.fault = false, nil, nil, ""
 	})
 	return err
 }

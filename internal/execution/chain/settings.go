@@ -252,8 +252,8 @@ func (c *Chain) WorkBlock(hash wire.Hash) (ledger.Header, error) {
 	if record == nil || record.Header.Kind != ledger.KindWork {
 		return ledger.Header{}, fmt.Errorf("work block %s: %w", hash.Short(), ErrNotFound)
 	}
-	if block := c.archive.Block(record); block != nil && !record.Validated {
-		if err := c.Import(block); err != nil {
+	if !record.Validated {
+		if err := c.inTurn(func() error { return c.judgeStored(hash) }); err != nil {
 			return ledger.Header{}, err
 		}
 		record = c.archive.Record(hash)

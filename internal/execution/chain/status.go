@@ -80,8 +80,8 @@ func (c *Chain) Head() ledger.Header {
 	return c.head.Header
 }
 
-// SetPeering tells the chain whether the node has peers, and describes the better chain that it is
-// fetching, if it is. Until the first call the node has no peers. Both count only in the work era.
+// SetPeering tells the chain whether the node has peers, and what it is fetching or why else its peers
+// leave the head in doubt, if they do. Until the first call it has no peers. Both count only in the work era.
 func (c *Chain) SetPeering(hasPeers bool, fetching string) {
 	c.mu.RLock()
 	same := c.signals.hasPeers == hasPeers && c.signals.fetching == fetching
@@ -131,7 +131,9 @@ func (c *Chain) whyNotAtHead() string {
 	}
 	if !c.pastWork() {
 		switch {
-		case c.signals.fetching != "": // A node counts as having peers only once it is level with one.
+		case c.headIsEarly():
+			return "the head is dated ahead of this machine's clock, which is slow or was fast; check it (NTP), and the node will recover by itself"
+		case c.signals.fetching != "":
 			return c.signals.fetching
 		case !c.signals.hasPeers:
 			return "no peers"

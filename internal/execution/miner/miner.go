@@ -31,8 +31,8 @@ const (
 // Tip is where the chain stands.
 type Tip struct {
 	Header ledger.Header
-	// Minable is false before genesis time, while the chain is changing forks or a better one is
-	// arriving, and from a terminal block on.
+	// Minable is false before genesis time, while the chain is changing forks or its head is
+	// dated ahead, and from a terminal block on.
 	Minable bool
 	// Changed is closed once this Tip may be out of date.
 	Changed <-chan struct{}

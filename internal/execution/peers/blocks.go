@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
-	"github.com/larchmont-pay/larchmont/internal/execution/work"
+	"github.com/larchmont-pay/larchmont/internal/execution/headers"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/short"
@@ -20,6 +20,8 @@ const (
 	judgingPerPeerMax = 4
 	// judgingWaitMax is how long anything waits for a block that is still being filled.
 	judgingWaitMax = 2 * time.Second
+	// earlyMaxMs is how long before it is due a block is worth filling, checking and holding.
+	earlyMaxMs = 4000
 )
 
 // outline is a work block as it is gossiped. Nothing commits to its tags, so unlike a beacon
@@ -50,7 +52,7 @@ func (s *Set) receiveBlock(ctx context.Context, from p2p.PeerID, message []byte)
 	o := new(outline)
 	header := &o.Block.Header
 	if wire.Unmarshal(message, o) != nil || !o.canonical() ||
-		header.Kind != ledger.KindWork || !work.Sealed(header.Hash(), header.Difficulty) {
+		header.Kind != ledger.KindWork || headers.CheckAlone(header, header.Hash()) != nil {
 		return p2p.Reject
 	}
 	if s.chain.Rule().Shadow(header) || !s.chain.Contends(header) {
@@ -61,8 +63,11 @@ func (s *Set) receiveBlock(ctx context.Context, from p2p.PeerID, message []byte)
 		s.noteOrphan(from, header)
 		return p2p.Ignore
 	}
-	if s.chain.CheckSuccession(&parent, header) != nil {
+	if headers.CheckChild(&parent, header, s.chain.Genesis().BlockTimeMs) != nil {
 		return p2p.Reject // Before it is filled: a header that names its own difficulty costs nothing to make.
+	}
+	if header.TimeMs > s.chain.DueMs()+earlyMaxMs {
+		return p2p.Ignore // If it ever counts, peers' statuses will name it or a descendant.
 	}
 	defer s.beginJudging(header)()
 	block, err := s.fill(ctx, from, o)

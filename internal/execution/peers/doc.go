@@ -5,8 +5,8 @@
 // joining and on every change, and package catchup fetches what it names.
 //
 // It promises that:
-//   - A work block is passed on only after this node has taken it. So every
-//     valid terminal block is relayed, short of a flood, and nothing mined past one is.
+//   - A work block is passed on only after this node has taken it. So every valid terminal
+//     block on a shallow fork is relayed, short of a flood, and nothing mined past one is.
 //     A large one travels as package short describes, and only with its true tags.
 //   - A peer is banned only for a block that is invalid under every rule. One
 //     that mines on past the threshold is out of date, not dishonest.

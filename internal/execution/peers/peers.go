@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,10 +40,16 @@ type Config struct {
 
 // Peer is a neighbour that has said where it stands.
 type Peer struct {
-	ID p2p.PeerID
+	// Remote is filled in by [Set.All].
+	p2p.Remote
 	Status
 	// Orphan is the last block that it gossiped which mattered, and whose parent or transfers were unknown.
 	Orphan ledger.Ref
+}
+
+// Names reports whether the peer has said that it holds a block.
+func (p *Peer) Names(block wire.Hash) bool {
+	return p.LastWork.Hash == block || p.Orphan.Hash == block || slices.Contains(p.Terminals, block)
 }
 
 // Census counts peers by their handoff settings.
@@ -152,12 +159,13 @@ func (s *Set) Digest() wire.Hash {
 
 // All returns the peers that have said where they stand, in no particular order.
 func (s *Set) All() []Peer {
-	ids := s.host.Peers()
-	all := make([]Peer, 0, len(ids))
+	remotes := s.host.Remotes()
+	all := make([]Peer, 0, len(remotes))
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, id := range ids {
-		if peer, found := s.peers[id]; found {
+	for _, remote := range remotes {
+		if peer, found := s.peers[remote.ID]; found {
+			peer.Remote = remote
 			all = append(all, peer)
 		}
 	}
@@ -230,7 +238,7 @@ func (s *Set) receiveStatus(from p2p.PeerID, message []byte) error {
 		s.log.Warn("a peer has other handoff settings; if most do, fetch the current network file",
 			"peer", from, "theirs", status.Digest.Short(), "ours", ours.Short(), "we_are_legacy", ours.IsZero())
 	}
-	peer.ID, peer.Status = from, status
+	peer.Status = status
 	s.peers[from] = peer
 	s.signal()
 	return nil

@@ -1,0 +1,170 @@
+package catchup
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/peers"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+const (
+	// farBlocks is a lead that a miner with 30% of the hash rate has under 1% of the time, (3/7)^6.
+	farBlocks = 6
+	// A head is fresh if it is at most freshBlocks block times old, and the first of its last
+	// freshRunBlocks at most freshRunAge. One block is not enough, since a stale node may have mined it.
+	freshBlocks    = 5
+	freshRunBlocks = 3
+	freshRunAge    = 12
+	// quietBlocks without a block, which chance alone never brings, show a node that it may be cut off.
+	quietBlocks = 60
+	// blockTimeMinMs stands in for a block time so short that the network's delay would outlast it.
+	blockTimeMinMs = 1000
+	// levelChosenMin peers that the node chose can vouch for a head that is not fresh, as when miners have quit.
+	levelChosenMin = 3
+
+	// examineWithin is the longest that unproved claims delay a node's start, however many there are.
+	examineWithin = 10 * time.Second
+	// dialWithin is how long a node gives its own dials before it makes do with callers.
+	dialWithin = 3 * time.Second
+)
+
+// A survey is what is known, at one moment, of where a node and its peers stand on the mined chain.
+type survey struct {
+	now                       time.Time // Monotonic.
+	nowMs, dueMs, blockTimeMs uint64
+	rule                      handoff.Rule
+	head                      ledger.Header
+	// runMs is the time of the first of the head's last freshRunBlocks.
+	runMs uint64
+	peers []peers.Peer
+	// proved is the tip of the heaviest chain whose headers have been checked and are due, or nil.
+	proved *ledger.Header
+	// early holds, for some peers, a checked header of theirs that was not yet due.
+	early map[p2p.PeerID]ledger.Header
+}
+
+// witnesses returns the peers whose word counts, one for each subnet. Anyone can call, under any number
+// of identities, so callers count only for a node that has chosen none, such as a network's first.
+func witnesses(all []peers.Peer) []peers.Peer {
+	chosen := slices.ContainsFunc(all, func(p peers.Peer) bool { return p.Chosen })
+	bySubnet := map[p2p.Subnet]peers.Peer{}
+	for _, p := range all {
+		if other, taken := bySubnet[p.Subnet]; p.Chosen == chosen && (!taken || p.Work > other.Work) {
+			bySubnet[p.Subnet] = p
+		}
+	}
+	return slices.Collect(maps.Values(bySubnet))
+}
+
+func count(all []peers.Peer, is func(*peers.Peer) bool) (n int) {
+	for i := range all {
+		if is(&all[i]) {
+			n++
+		}
+	}
+	return n
+}
+
+func most(all []peers.Peer, are func(*peers.Peer) bool) bool { return 2*count(all, are) > len(all) }
+
+// lead is how many blocks' work a total is ahead of the head, or behind it if negative.
+func (v *survey) lead(total ledger.Work) float64 {
+	theirs, ours := v.rule.Counted(total), v.rule.Counted(v.head.TotalWork)
+	if theirs < ours {
+		return -float64(ours-theirs) / float64(max(v.head.Difficulty, 1))
+	}
+	return float64(theirs-ours) / float64(max(v.head.Difficulty, 1))
+}
+
+func (v *survey) ahead(p *peers.Peer) bool { return v.lead(p.Work) > 0 }
+
+// within reports whether a time is at most so many block times ago.
+func (v *survey) within(timeMs, blocks uint64) bool {
+	return timeMs+blocks*max(v.blockTimeMs, blockTimeMinMs) >= v.nowMs
+}
+
+// onEarlyChain reports whether a peer has taken a heavier block that is dated further ahead than the
+// clocks of honest nodes could explain.
+func (v *survey) onEarlyChain(p *peers.Peer) bool {
+	header, found := v.early[p.ID]
+	return found && header.TimeMs > v.dueMs+uint64(clock.Tolerance.Milliseconds()) &&
+		v.lead(header.TotalWork) > 0 && p.Work >= header.TotalWork
+}
+
+// behind says what shows that there is a better head than ours, if anything does.
+//
+// Proved headers alone must be far ahead, or any miner could stop a node by showing a block or two and
+// withholding their bodies. A caller's unproved claim counts for nothing.
+func (v *survey) behind(heard []peers.Peer) string {
+	if most(heard, v.onEarlyChain) {
+		return "most of its peers are on a heavier chain that is dated ahead of this machine's clock; " +
+			"the clock may be slow, so set it right (check NTP), and the node will catch up by itself"
+	}
+	if v.proved != nil {
+		if lead := v.lead(v.proved.TotalWork); lead >= farBlocks || lead > 2 && most(heard, v.ahead) {
+			return fetchingUpTo(v.proved)
+		}
+	}
+	if most(heard, func(p *peers.Peer) bool { return p.Chosen && v.lead(p.Work) >= farBlocks }) {
+		return "most of the peers that it chose are ahead of it"
+	}
+	return ""
+}
+
+// standing decides whether a node may call its best mined block the head. It does no I/O.
+//
+// That no peer is ahead proves nothing, since they may all be as stale as we are. So the head must also
+// be fresh, which takes real work, or else several peers of the node's own choosing must stand level with it.
+type standing struct {
+	serving bool
+	// heardSince is when there came to be peers, and levelSince when half of them were first not ahead.
+	heardSince, levelSince time.Time
+}
+
+// doubt returns why the head may not be served, or nothing.
+func (s *standing) doubt(v *survey) string {
+	heard := witnesses(v.peers)
+	if len(heard) == 0 {
+		*s = standing{}
+		return "no peers"
+	}
+	s.heardSince = cmp.Or(s.heardSince, v.now)
+	reason := cmp.Or(v.behind(heard), s.unvouched(v, heard))
+	if s.serving = reason == ""; most(heard, func(p *peers.Peer) bool { return v.lead(p.Work) >= farBlocks }) {
+		s.levelSince = time.Time{}
+	}
+	return reason
+}
+
+func (s *standing) unvouched(v *survey, heard []peers.Peer) string {
+	level := count(heard, func(p *peers.Peer) bool { return p.Chosen && !v.ahead(p) && v.lead(p.Work) > -farBlocks })
+	fresh := v.within(v.head.TimeMs, freshBlocks) && v.within(v.runMs, freshRunAge)
+	if s.serving {
+		fresh = v.within(v.head.TimeMs, quietBlocks)
+	}
+	if !fresh && level < levelChosenMin {
+		return fmt.Sprintf("too few blocks have been mined lately, and fewer than %d peers that it chose are at its height; "+
+			"it may be cut off, or the clock may be fast", levelChosenMin)
+	}
+	if s.serving {
+		return ""
+	}
+	if most(heard, v.ahead) {
+		return "most of its peers are ahead of it"
+	}
+	s.levelSince = cmp.Or(s.levelSince, v.now)
+	switch {
+	case !heard[0].Chosen && v.now.Sub(s.heardSince) < dialWithin:
+		return "it has only callers for peers, and is still dialling"
+	case count(v.peers, v.ahead) > 0 && v.now.Sub(s.levelSince) < examineWithin:
+		return "looking into a peer's claim of more work"
+	}
+	return ""
+}

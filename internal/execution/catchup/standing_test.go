@@ -1,0 +1,133 @@
+package catchup
+
+import (
+	"fmt"
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/peers"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+const (
+	blockWork = 100
+	headWork  = 1000 * blockWork
+)
+
+// freshSurvey is of a node whose last blocks have just been mined.
+func freshSurvey() *survey {
+	const nowMs = 1 << 40
+	return &survey{
+		now: time.Unix(1, 0), nowMs: nowMs, dueMs: nowMs + 2000, blockTimeMs: 2000, runMs: nowMs - 4000,
+		head: ledger.Header{Height: 1000, TimeMs: nowMs, Difficulty: blockWork, TotalWork: headWork}, early: map[p2p.PeerID]ledger.Header{},
+	}
+}
+
+// add gives the node peers, each in a new subnet, that say they are so many blocks ahead.
+func (v *survey) add(count int, chosen bool, blocksAhead int) *survey {
+	for range count {
+		n := len(v.peers)
+		v.peers = append(v.peers, peers.Peer{
+			Remote: p2p.Remote{ID: p2p.PeerID(fmt.Sprint(n)), Chosen: chosen, Subnet: p2p.SubnetOf(netip.AddrFrom4([4]byte{10, 0, byte(n), 1}))},
+			Status: peers.Status{Work: ledger.Work(headWork + blocksAhead*blockWork)},
+		})
+	}
+	return v
+}
+
+func (v *survey) aged(age time.Duration) *survey {
+	v.head.TimeMs, v.runMs = v.head.TimeMs-uint64(age.Milliseconds()), v.runMs-uint64(age.Milliseconds())
+	return v
+}
+
+func (v *survey) proving(blocksAhead int) *survey {
+	v.proved = &ledger.Header{TotalWork: ledger.Work(headWork + blocksAhead*blockWork)}
+	return v
+}
+
+// onEarly puts the first peers on a checked chain that is a block heavier, and dated ahead.
+func (v *survey) onEarly(count int, ahead time.Duration) *survey {
+	for i := range count {
+		v.peers[i].Work = headWork + blockWork
+		v.early[v.peers[i].ID] = ledger.Header{TotalWork: headWork + blockWork, TimeMs: v.nowMs + uint64(ahead.Milliseconds())}
+	}
+	return v
+}
+
+func TestWhenANodeBeginsToServeAMinedHead(t *testing.T) {
+	const never = time.Hour
+	ownBlock := freshSurvey().aged(240 * time.Hour)
+	ownBlock.head.TimeMs = ownBlock.nowMs
+	oneSubnet := freshSurvey().aged(time.Hour).add(8, true, 0)
+	for i := range oneSubnet.peers {
+		oneSubnet.peers[i].Subnet = oneSubnet.peers[0].Subnet
+	}
+	for name, c := range map[string]struct {
+		*survey
+		after time.Duration
+	}{
+		"alone":                               {freshSurvey(), never},
+		"blocks are being mined":              {freshSurvey().add(1, true, 0), 0},
+		"a boot node with only callers":       {freshSurvey().add(1, false, 0), dialWithin},
+		"two stale nodes meet":                {freshSurvey().aged(40*time.Second).add(1, true, 0), never},
+		"a stale node has mined a block":      {ownBlock.add(1, true, 0), never},
+		"callers flatter a stale node":        {freshSurvey().aged(time.Hour).add(50, false, 0), never},
+		"one subnet flatters a stale node":    {oneSubnet, never},
+		"empty nodes do not vouch for it":     {freshSurvey().aged(time.Hour).add(8, true, -1000), never},
+		"the miners have quit":                {freshSurvey().aged(time.Hour).add(3, true, 0), 0},
+		"callers outvote the chosen":          {freshSurvey().add(2, true, 3).add(50, false, 0), never},
+		"a chosen peer and callers boast":     {freshSurvey().add(2, true, 0).add(1, true, 99).add(50, false, 99), examineWithin},
+		"a far heavier chain has been proved": {freshSurvey().add(8, true, 0).proving(farBlocks), never},
+	} {
+		var s standing
+		waited := time.Duration(0)
+		for ; waited < never && s.doubt(c.survey) != ""; waited += time.Second {
+			c.now = c.now.Add(time.Second)
+		}
+		if waited != c.after {
+			t.Errorf("%s: it served after %v, want %v", name, waited, c.after)
+		}
+	}
+}
+
+func TestWhenANodeStopsServingAMinedHead(t *testing.T) {
+	for name, c := range map[string]struct {
+		*survey
+		reason string
+	}{
+		"its peers have gone":                 {freshSurvey(), "no peers"},
+		"callers boast":                       {freshSurvey().add(1, true, 0).add(50, false, 99), ""},
+		"the callers of a boot node boast":    {freshSurvey().add(50, false, 99), ""},
+		"a miner withholds a lucky run":       {freshSurvey().add(8, true, 0).add(6, false, 4).proving(4), ""},
+		"its peers have a block first":        {freshSurvey().add(8, true, 1).proving(1), ""},
+		"its peers have a proved chain":       {freshSurvey().add(8, true, 3).proving(3), "fetching"},
+		"anyone has a far heavier chain":      {freshSurvey().add(8, true, 0).proving(farBlocks), "fetching"},
+		"most that it chose are far ahead":    {freshSurvey().add(5, true, farBlocks).add(3, true, 0), "ahead"},
+		"one miner dates its block ahead":     {freshSurvey().add(8, true, 0).onEarly(1, time.Hour), ""},
+		"clocks differ a little":              {freshSurvey().add(8, true, 0).onEarly(8, 3*time.Second), ""},
+		"its own clock is slow":               {freshSurvey().add(8, true, 0).onEarly(5, time.Minute), "clock may be slow"},
+		"a block is late":                     {freshSurvey().aged(time.Minute).add(1, true, 0), ""},
+		"it is cut off with one other":        {freshSurvey().aged(time.Hour).add(1, true, 0), "cut off"},
+		"the miners quit, and peers stand by": {freshSurvey().aged(time.Hour).add(3, true, 0), ""},
+	} {
+		s := standing{serving: true}
+		if got := s.doubt(c.survey); !strings.Contains(got, c.reason) || (got == "") != (c.reason == "") {
+			t.Errorf("%s: the doubt is %q, want %q", name, got, c.reason)
+		}
+	}
+}
+
+func TestAStreamOfBoastersDelaysANodesStartOnlyForAWhile(t *testing.T) {
+	var s standing
+	for second := range 60 {
+		waited := time.Duration(second) * time.Second
+		v := freshSurvey().add(1, true, 0).add(1+second, false, 1<<20)
+		v.now = v.now.Add(waited)
+		if serves := s.doubt(v) == ""; serves != (waited >= examineWithin) {
+			t.Fatalf("serving after %v: %t", waited, serves)
+		}
+	}
+}
