@@ -8,8 +8,14 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// peerClockSlackMs is how far a peer's clock may differ before what it took is refused here.
+// peerClockSlackMs is how far a peer's clock may be ahead before what it took is refused here.
 const peerClockSlackMs = 30_000
+
+// relayLifeMinMs is the life that a transfer must have left to travel between nodes: two slots, and a
+// second for the way. One that expires before a block can take it would cost every node, and pay nothing.
+const relayLifeMinMs = 5000
+
+func worthRelaying(expiresAtMs, nowMs uint64) bool { return expiresAtMs >= nowMs+relayLifeMinMs }
 
 // Why a transfer was not taken.
 var (
@@ -85,6 +91,8 @@ func (p *Pool) AddRemote(transfers []ledger.Transfer) []error {
 		ids[i] = transfers[i].ID(p.config.ChainID)
 		if err := transfers[i].Check(); err != nil {
 			errs[i] = fmt.Errorf("%w: %w", ErrInvalid, err)
+		} else if !worthRelaying(transfers[i].ExpiresAtMs, nowMs) {
+			errs[i] = ErrPastExpiry
 		} else {
 			errs[i] = p.screen(&transfers[i], nowMs, peerClockSlackMs)
 		}
@@ -146,7 +154,7 @@ func (p *Pool) screen(t *ledger.Transfer, nowMs, slackMs uint64) error {
 	switch {
 	case t.ExpiresAtMs > nowMs+slackMs+ledger.LifetimeMaxMs:
 		return ErrExpiryTooFar
-	case t.ExpiresAtMs+slackMs < nowMs:
+	case t.ExpiresAtMs < nowMs:
 		return ErrPastExpiry
 	case t.Fee < p.config.MinFee:
 		return ErrFeeTooLow
@@ -169,7 +177,7 @@ func (p *Pool) admit(e *item, nowMs uint64) error {
 	if p.has(e.id) {
 		return ErrKnown
 	}
-	if e.transfer.ExpiresAtMs < p.headTimeMs {
+	if e.transfer.ExpiresAtMs < p.passedMs() {
 		return ErrPastExpiry
 	}
 	if !p.covers(balance, &e.transfer) {
@@ -179,8 +187,11 @@ func (p *Pool) admit(e *item, nowMs uint64) error {
 	if err := p.insert(e); err != nil {
 		return err
 	}
+	if p.waiting.doubts(e.transfer.Payer) {
+		p.waiting.requeue(e.transfer.Payer, false)
+	}
 	p.arrivals.add(e.id, &e.transfer)
-	if e.local {
+	if e.local && worthRelaying(e.transfer.ExpiresAtMs, nowMs) {
 		p.offer(&e.transfer)
 	}
 	return nil

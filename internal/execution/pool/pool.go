@@ -206,21 +206,30 @@ func (p *Pool) include(block *ledger.Block, ids []wire.Hash) {
 }
 
 // takeBack asks for no funds: what paid for an orphan may be an orphan too, and on its way back.
+// But the money may also exist only on the fork that was left, so a payer who had nothing else waiting is
+// doubted until its balance has been read, and displaces nobody.
 func (p *Pool) takeBack(orphans []*item) (returned []savedTransfer) {
-	offerMs := p.config.Clock.NowMs() + orphanOfferDelayMs
+	offerMs, passedMs := p.config.Clock.NowMs()+orphanOfferDelayMs, p.passedMs()
 	for _, e := range orphans {
 		e.offerMs = offerMs
-		if e.transfer.ExpiresAtMs < p.headTimeMs {
+		newcomer := p.waiting.held(e.transfer.Payer).count == 0
+		if e.transfer.ExpiresAtMs < passedMs {
 			p.expired.put(e.id, e.transfer.ExpiresAtMs)
-		} else if !p.has(e.id) && p.insert(e) == nil {
+		} else if !p.has(e.id) && (!newcomer || p.waiting.len() < p.config.TransfersMax) && p.insert(e) == nil {
+			if newcomer {
+				p.waiting.requeue(e.transfer.Payer, true)
+			}
 			returned = append(returned, savedTransfer{Transfer: e.transfer})
 		}
 	}
 	return returned
 }
 
+// passedMs is the time that both the chain and the clock have reached. Either alone may be far ahead.
+func (p *Pool) passedMs() uint64 { return min(p.headTimeMs, p.config.Clock.NowMs()) }
+
 func (p *Pool) insert(e *item) error {
-	if p.waiting.len() >= p.config.TransfersMax && !p.waiting.displace(e.transfer.Payer) || !p.waiting.add(e) {
+	if p.waiting.len() >= p.config.TransfersMax && !p.waiting.displace(&e.transfer) || !p.waiting.add(e) {
 		return ErrFull
 	}
 	return nil

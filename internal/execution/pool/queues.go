@@ -54,7 +54,7 @@ type payer struct {
 	entries list
 	count   int32
 	rank    int32 // The index in queues.largest.
-	links         // Among all payers.
+	links         // In its line.
 }
 
 // queues indexes the waiting transfers by id, by payer in turn, and by who holds most.
@@ -70,10 +70,15 @@ type queues struct {
 	byID, byPayer map[uint64]slot
 	turns         list // Whoever was served longest ago is first.
 	largest       payerHeap
+
+	// doubted is the line of payers whose transfers came back from orphaned blocks, and who are not
+	// known to have money on this chain. They are served last, and displaced first.
+	doubted   list
+	isDoubted map[slot]bool
 }
 
 func newQueues() *queues {
-	q := &queues{seed: maphash.MakeSeed(), byID: map[uint64]slot{}, byPayer: map[uint64]slot{}}
+	q := &queues{seed: maphash.MakeSeed(), byID: map[uint64]slot{}, byPayer: map[uint64]slot{}, isDoubted: map[slot]bool{}}
 	q.largest.payers = &q.payers
 	return q
 }
@@ -82,6 +87,28 @@ func (q *queues) key(name [32]byte) uint64 { return maphash.Comparable(q.seed, n
 func (q *queues) len() int                 { return len(q.byID) }
 func (q *queues) entryLinks(i slot) *links { return &q.entries.at(i).links }
 func (q *queues) payerLinks(i slot) *links { return &q.payers.at(i).links }
+
+func (q *queues) lineOf(owner slot) *list {
+	if q.isDoubted[owner] {
+		return &q.doubted
+	}
+	return &q.turns
+}
+
+// requeue sends an account, if it has anything waiting, to the back of the line that it now belongs in.
+func (q *queues) requeue(address ledger.Address, doubted bool) {
+	if q.held(address).count == 0 {
+		return
+	}
+	owner := q.byPayer[q.key(address)]
+	q.lineOf(owner).remove(owner, q.payerLinks)
+	if delete(q.isDoubted, owner); doubted {
+		q.isDoubted[owner] = true
+	}
+	q.lineOf(owner).pushBack(owner, q.payerLinks)
+}
+
+func (q *queues) doubts(address ledger.Address) bool { return q.isDoubted[q.byPayer[q.key(address)]] }
 
 // find returns nil for a transfer that is not waiting.
 func (q *queues) find(id wire.Hash) (slot, *entry) {
@@ -160,58 +187,71 @@ func (q *queues) remove(i slot) {
 		return
 	}
 	delete(q.byPayer, q.key(p.address))
-	q.turns.remove(e.payer, q.payerLinks)
+	q.lineOf(e.payer).remove(e.payer, q.payerLinks)
+	delete(q.isDoubted, e.payer)
 	heap.Remove(&q.largest, int(p.rank))
 	q.payers.free(e.payer)
 }
 
 // serve removes an entry that a block included, and sends its payer to the back of the line.
 func (q *queues) serve(i slot) {
-	owner := q.entries.at(i).payer
-	q.turns.remove(owner, q.payerLinks)
-	q.turns.pushBack(owner, q.payerLinks)
+	q.requeue(q.payers.at(q.entries.at(i).payer).address, false)
 	q.remove(i)
 }
 
-// displace removes the newest entry of the largest payer, if that would still leave it holding as
-// many as address will. Equals never displace each other, which would only churn.
-func (q *queues) displace(address ledger.Address) bool {
-	if q.largest.Len() == 0 || q.largest.at(0).count <= q.held(address).count+1 {
+// displace makes room for t by removing the newest entry of a doubted payer, or else of the largest, if
+// that would still leave it holding as many as t's payer will. Between equals it takes twice the fee.
+// One who is displaced pays nothing, so a smaller step would let a place be relayed for free many times.
+func (q *queues) displace(t *ledger.Transfer) bool {
+	if q.doubted.last != 0 {
+		q.remove(q.payers.at(q.doubted.last).entries.last)
+		return true
+	}
+	if q.largest.Len() == 0 {
 		return false
 	}
-	q.remove(q.largest.at(0).entries.last)
+	top, count := q.largest.at(0), q.held(t.Payer).count+1
+	outbid := top.count == count && t.Fee/2 >= q.entries.at(top.entries.last).fee
+	if top.count <= count && !outbid {
+		return false
+	}
+	q.remove(top.entries.last)
 	return true
 }
 
-// inTurn yields every payer's oldest entry, then every payer's second, and so on.
+// inTurn yields every payer's oldest entry, then every payer's second, and so on. Then it does the
+// same for the payers who are doubted.
 func (q *queues) inTurn() iter.Seq2[slot, *entry] {
-	return func(yield func(slot, *entry) bool) {
-		var following []slot
-		visit := func(i slot) bool {
-			e := q.entries.at(i)
-			if e.next != 0 {
-				following = append(following, e.next)
-			}
-			return yield(i, e)
+	return func(yield func(slot, *entry) bool) { _ = q.inRounds(&q.turns, yield) && q.inRounds(&q.doubted, yield) }
+}
+
+func (q *queues) inRounds(line *list, yield func(slot, *entry) bool) (more bool) {
+	var following []slot
+	visit := func(i slot) bool {
+		e := q.entries.at(i)
+		if e.next != 0 {
+			following = append(following, e.next)
 		}
-		for p := q.turns.first; p != 0; p = q.payers.at(p).next {
-			if !visit(q.payers.at(p).entries.first) {
-				return
-			}
+		return yield(i, e)
+	}
+	for p := line.first; p != 0; p = q.payers.at(p).next {
+		if !visit(q.payers.at(p).entries.first) {
+			return false
 		}
-		for len(following) > 0 {
-			round := following
-			following = round[:0] // It never overtakes the reading.
-			for _, i := range round {
-				if !visit(i) {
-					return
-				}
+	}
+	for len(following) > 0 {
+		round := following
+		following = round[:0] // It never overtakes the reading.
+		for _, i := range round {
+			if !visit(i) {
+				return false
 			}
 		}
 	}
+	return true
 }
 
-// payerHeap implements heap.Interface, with the payer who holds most on top.
+// payerHeap implements heap.Interface, with the payer who holds most on top, and of equals the one who pays least.
 type payerHeap struct {
 	payers *slab[payer]
 	slots  []slot
@@ -219,7 +259,11 @@ type payerHeap struct {
 
 func (h *payerHeap) at(rank int) *payer { return h.payers.at(h.slots[rank]) }
 func (h *payerHeap) Len() int           { return len(h.slots) }
-func (h *payerHeap) Less(i, j int) bool { return h.at(i).count > h.at(j).count }
+
+func (h *payerHeap) Less(i, j int) bool {
+	a, b := h.at(i), h.at(j)
+	return a.count > b.count || a.count == b.count && a.fees < b.fees
+}
 
 func (h *payerHeap) Swap(i, j int) {
 	h.slots[i], h.slots[j] = h.slots[j], h.slots[i]

@@ -47,6 +47,7 @@ func (p *Pool) upkeep() error {
 		// A snapshot brings transfers into the chain without moving the head through their blocks.
 		p.reoffer(&e, p.ledger.Includes(e.id, e.transfer.ExpiresAtMs))
 	}
+	p.auditDoubted()
 	p.shedUnfunded()
 	if p.journal.outgrew(p.Len()) {
 		return p.journal.rewrite(p.snapshot)
@@ -54,12 +55,13 @@ func (p *Pool) upkeep() error {
 	return p.journal.sync()
 }
 
-// retire removes what chain time has passed. The local clock retires nothing: it may be wrong.
+// retire removes what has expired.
 func (p *Pool) retire() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	passedMs := p.passedMs()
 	for i, e := range p.waiting.entries.all() {
-		if e.expiresAtMs < p.headTimeMs {
+		if e.expiresAtMs < passedMs {
 			p.expired.put(e.id, e.expiresAtMs)
 			p.waiting.remove(i)
 		}
@@ -73,7 +75,7 @@ func (p *Pool) overdue(nowMs uint64) (due []item) {
 	defer p.mu.Unlock()
 	looks, local, remote := candidatesMax, localReoffersMax, remoteReoffersMax
 	for _, e := range p.waiting.inTurn() {
-		if !e.liveAt(nowMs) {
+		if !e.liveAt(nowMs) || !worthRelaying(e.expiresAtMs, nowMs) {
 			continue
 		} else if looks--; looks < 0 {
 			break
@@ -120,6 +122,22 @@ func (p *Pool) offer(t *ledger.Transfer) {
 	select {
 	case p.wake <- struct{}{}:
 	default:
+	}
+}
+
+// auditDoubted gives their turns back to the doubted payers who can cover their fees. The rest go to
+// the back of that line, and are looked at again.
+func (p *Pool) auditDoubted() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	var addresses []ledger.Address
+	for i := p.waiting.doubted.first; i != 0 && len(addresses) < auditsMax; i = p.waiting.payers.at(i).next {
+		addresses = append(addresses, p.waiting.payers.at(i).address)
+	}
+	for _, address := range addresses {
+		if balance := p.readBalance(address); p.waiting.doubts(address) {
+			p.waiting.requeue(address, p.waiting.held(address).fees > balance)
+		}
 	}
 }
 
