@@ -7,10 +7,9 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"strconv"
-	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -84,7 +83,8 @@ func TestFollowingFromNowBeforeTheHandoffMissesNothingThatBecomesFinal(t *testin
 func TestOneNodesFalseEraProofDoesNotSpoilAReceipt(t *testing.T) {
 	var vectors struct {
 		Network network.File
-		Eras    []rest.Era
+		Node    map[string]json.RawMessage
+		False   map[string]string `json:"false_changes"`
 		Valid   []rest.Receipt
 	}
 	data, err := os.ReadFile("../protocol/receipt/testdata/receipts.json")
@@ -92,21 +92,22 @@ func TestOneNodesFalseEraProofDoesNotSpoilAReceipt(t *testing.T) {
 		t.Fatal(err)
 	}
 	want := vectors.Valid[len(vectors.Valid)-1]
-	node := func(eras ...rest.Era) string {
+	node := func(eras any) string {
 		return serve(t, rest.RulesUpgraded, func(w http.ResponseWriter, r *http.Request) {
 			answer := any(want)
-			if era, err := strconv.Atoi(strings.TrimPrefix(r.URL.Path, "/v1/eras/")); err == nil {
-				answer = eras[era]
+			if r.URL.Path == "/v1/eras" {
+				answer = eras
 			}
 			_ = json.NewEncoder(w).Encode(answer)
 		})
 	}
-	c := connect(t, node(vectors.Eras[1], vectors.Eras[0]), node(vectors.Eras...))
-	verifier, err := receipt.FromNetwork(&vectors.Network, c.Era)
+	lie := map[string]any{"current": 1, "changes": []string{vectors.False["another key"]}}
+	c := connect(t, node(lie), node(vectors.Node["/v1/eras?from=0"]))
+	verifier, err := receipt.NewVerifier(receipt.Config{Network: &vectors.Network, Now: func() time.Time { return time.UnixMilli(0) }})
 	if err != nil {
 		t.Fatal(err)
 	}
 	if got, err := c.Receipt(t.Context(), want.ID, verifier); err != nil || got.Era == 0 {
-		t.Fatalf("era %d, %v", got.Era, err)
+		t.Fatalf("%+v, %v", got, err)
 	}
 }

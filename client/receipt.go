@@ -2,44 +2,88 @@ package client
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
+	"net/url"
+	"os"
+	"path/filepath"
 
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// Receipt fetches the proof of a transfer's finalized outcome, unchecked.
-func (n Node) Receipt(ctx context.Context, id wire.Hash) (rest.Receipt, error) {
-	return get[rest.Receipt](ctx, n, fmt.Sprintf("/v1/transfers/%s/receipt", id))
-}
-
 // Receipt returns the first receipt for id that the verifier accepts, so no node need be trusted.
 // Look at its Outcome: a receipt can also prove that a transfer was declined.
-//
-//	verifier, err := receipt.FromNetwork(networkFile, c.Era)
-func (c *Client) Receipt(ctx context.Context, id wire.Hash, verifier *receipt.Verifier) (proof rest.Receipt, err error) {
+func (c *Client) Receipt(ctx context.Context, id wire.Hash, verifier *receipt.Verifier) (proved *receipt.Proved, err error) {
 	err = c.AnyNode(ctx, func(node Node) (err error) {
-		if proof, err = node.Receipt(ctx, id); err != nil {
-			return err
-		}
-		if proof.ID != id {
-			return fmt.Errorf("%w: it is for transfer %s", receipt.ErrInvalid, proof.ID)
-		}
-		return verifier.Verify(ctx, &proof)
-	})
-	if err != nil {
-		return rest.Receipt{}, err
-	}
-	return proof, nil
-}
-
-// Era fetches the proof that closes an era. It is a [receipt.EraSource].
-func (c *Client) Era(ctx context.Context, era uint64) (proof []byte, err error) {
-	err = c.AnyNode(ctx, func(node Node) error {
-		answer, err := get[rest.Era](ctx, node, fmt.Sprint("/v1/eras/", era))
-		proof = answer.Proof
+		proved, err = verifier.ProveID(ctx, node, id, nil)
 		return err
 	})
-	return proof, err
+	return proved, err
+}
+
+// Receipt fetches the proof of a transfer's final outcome, unchecked. The transfer may be nil, but
+// no block holds one that expired, so an expiry can be proved only if it is given.
+func (n Node) Receipt(ctx context.Context, id wire.Hash, transfer *ledger.Transfer) (rest.Receipt, error) {
+	path := fmt.Sprintf("/v1/transfers/%s/receipt", id)
+	if transfer != nil {
+		text, err := json.Marshal(transfer)
+		if err != nil {
+			return rest.Receipt{}, err
+		}
+		path += "?transfer=" + url.QueryEscape(string(text))
+	}
+	return get[rest.Receipt](ctx, n, path)
+}
+
+// Finality fetches, unchecked, the node's newest finalization, and the path to it from the block at a height, if one is given.
+func (n Node) Finality(ctx context.Context, height *uint64) (rest.Finality, error) {
+	if height == nil {
+		return get[rest.Finality](ctx, n, "/v1/finality")
+	}
+	return get[rest.Finality](ctx, n, fmt.Sprint("/v1/finality?height=", *height))
+}
+
+// Eras fetches, unchecked, the changes of validators from one era on.
+func (n Node) Eras(ctx context.Context, from uint64) (rest.Eras, error) {
+	return get[rest.Eras](ctx, n, fmt.Sprint("/v1/eras?from=", from))
+}
+
+// Era fetches, unchecked, the proof that closes an era, with the whole of the next set.
+func (n Node) Era(ctx context.Context, era uint64) (rest.Era, error) {
+	return get[rest.Era](ctx, n, fmt.Sprint("/v1/eras/", era))
+}
+
+// CheckpointFile is a [receipt.Store] at a path. Nobody else must be able to write there.
+type CheckpointFile string
+
+// Load returns nothing if there is no file yet.
+func (f CheckpointFile) Load() ([]byte, error) {
+	text, err := os.ReadFile(string(f))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return text, err
+}
+
+// Save replaces the file at once, so that a reader or a crash finds the old checkpoint or the new.
+func (f CheckpointFile) Save(text []byte) error {
+	dir := filepath.Dir(string(f))
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	draft, err := os.CreateTemp(dir, ".checkpoint-*")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.Remove(draft.Name()) }()
+	_, err = draft.Write(text)
+	if err = errors.Join(err, draft.Sync(), draft.Close()); err != nil {
+		return err
+	}
+	return os.Rename(draft.Name(), string(f))
 }

@@ -205,10 +205,11 @@ export function receipts(facts, expect) {
   for (const call of facts.served("receipt")) {
     const { id, transfer, outcome, block, proof: hex } = call.body;
     const proof = bytes(hex);
-    const [header, final] = [proof.subarray(4, 285), proof.subarray(285, 566)];
-    const [outcomePath, ancestorPath, finality] = [566, 570, 574].map((at) =>
-      proof.subarray(proof.readUInt32LE(at), at < 574 ? proof.readUInt32LE(at + 4) : undefined),
-    );
+    const from = (struct, at, next) => struct.subarray(struct.readUInt32LE(at), next && struct.readUInt32LE(next));
+    const [outcomePath, blockProof] = [from(proof, 52, 56), from(proof, 56)];
+    const ancestry = from(blockProof, 341);
+    const [header, final] = [blockProof.subarray(0, 341), ancestry.subarray(0, 341)];
+    const [ancestorPath, finality] = [from(ancestry, 341, 345), from(ancestry, 345)];
     const hashOf = (ledgerHeader) => sha256("larchmont/header/v1", ledgerHeader);
     const leaf = bytes(id + (outcome === "applied" ? "00" : "01"));
     expect(

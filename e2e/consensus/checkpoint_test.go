@@ -155,14 +155,12 @@ func (c *cluster) requireJoins(checkpoint []byte, n *node, sent []wire.Hash) {
 		}
 	}
 
-	eras, err := client.New(client.Config{URLs: []string{source.URL}})
-	c.must(err)
-	verifier, err := receipt.FromNetwork(c.file, eras.Era)
+	verifier, err := receipt.NewVerifier(receipt.Config{Network: c.file})
 	c.must(err)
 	for _, id := range sent {
-		proof, err := n.Receipt(ctx, id)
+		proof, err := n.Receipt(ctx, id, nil)
 		c.must(err)
-		if err := verifier.Verify(ctx, &proof); err != nil || proof.ID != id || proof.Outcome != ledger.Applied {
+		if _, err := verifier.Verify(ctx, source.Node, &proof); err != nil || proof.ID != id || proof.Outcome != rest.Applied {
 			c.Errorf("its receipt for %s says that %s was %s (%v)", id.Short(), proof.ID.Short(), proof.Outcome, err)
 		}
 	}

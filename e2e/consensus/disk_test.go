@@ -173,7 +173,7 @@ func TestEveryReceiptHoldsAfterEveryNodeLosesPowerAtOnce(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, quickRules(), 1, 1, 1)
 	c.fillState()
-	verifier, err := receipt.FromNetwork(c.file, nil)
+	verifier, err := receipt.NewVerifier(receipt.Config{Network: c.file})
 	c.must(err)
 	var given []rest.Receipt
 	var sent []wire.Hash
@@ -214,10 +214,12 @@ func TestEveryReceiptHoldsAfterEveryNodeLosesPowerAtOnce(t *testing.T) {
 	c.startAll()
 	c.requirePaidOnce(append(sent, c.pay(c.nodes[0])), c.nodes...)
 	for _, before := range given {
-		c.must(verifier.Verify(t.Context(), &before))
+		_, err = verifier.Verify(t.Context(), nil, &before)
+		c.must(err)
 		for _, n := range c.nodes {
 			now := c.receipt(n, before.ID)
-			if c.must(verifier.Verify(t.Context(), &now)); now.Block != before.Block || now.Outcome != before.Outcome || !reflect.DeepEqual(now.Transfer, before.Transfer) {
+			_, err = verifier.Verify(t.Context(), nil, &now)
+			if c.must(err); now.Block != before.Block || now.Outcome != before.Outcome || !reflect.DeepEqual(now.Transfer, before.Transfer) {
 				t.Errorf("%s now proves %+v, in place of %+v", n.home, now, before)
 			}
 		}
@@ -228,7 +230,7 @@ func (c *cluster) receipt(n *node, id wire.Hash) (given rest.Receipt) {
 	c.await("there is a receipt", func(n *node) bool {
 		_, _ = n.Transfer(c.Context(), id, time.Second) // It returns the moment that the transfer is final.
 		var err error
-		given, err = n.Receipt(c.Context(), id)
+		given, err = n.Receipt(c.Context(), id, nil)
 		return err == nil
 	}, n)
 	return given

@@ -176,16 +176,16 @@ func (w *world) webhooks(t *testing.T) {
 }
 
 func (w *world) receipts(t *testing.T) {
-	verifier := must(receipt.FromNetwork(must(home.ReadNetwork(w.path("network.json")))(t), w.nodes.Era))(t)
-	first := must(w.nodes.Receipt(t.Context(), w.mined.ID, verifier))(t)
+	verifier := must(receipt.NewVerifier(receipt.Config{Network: must(home.ReadNetwork(w.path("network.json")))(t)}))(t)
+	first := must(w.nodes.Receipt(t.Context(), w.mined.ID, verifier))(t).Receipt
 	w.run(t, 0, "validator", "create", "--home", w.Nodes[1].Home)
 	w.run(t, 0, "validator", "deposit", "--home", w.Nodes[1].Home, "--key", w.path("payer.key"))
 	var later rest.Receipt
 	await(t, "a receipt of the next era", func() bool {
-		later = must(w.nodes.Receipt(t.Context(), w.mined.ID, verifier))(t)
+		later = must(w.nodes.Receipt(t.Context(), w.mined.ID, verifier))(t).Receipt
 		return later.Era > first.Era
 	})
-	if later.Block != *w.mined.Block || later.Outcome != ledger.Applied {
+	if later.Block != *w.mined.Block || later.Outcome != rest.Applied {
 		t.Errorf("%+v", later)
 	}
 
@@ -196,10 +196,16 @@ func (w *world) receipts(t *testing.T) {
 		return w.path("receipt.json")
 	}
 	const nowhere = "--node=http://127.0.0.1:1"
-	w.run(t, 0, "receipt", "verify", save(first), nowhere)
-	w.run(t, 1, "receipt", "verify", save(later), nowhere)
-	w.run(t, 0, "receipt", "verify", save(later), "--cache", w.path("eras"))
-	w.run(t, 0, "receipt", "verify", save(later), "--cache", w.path("eras"), nowhere)
+	followed, taken := "--checkpoint="+w.path("followed.json"), "--checkpoint="+w.path("taken.json")
+	w.run(t, 0, "receipt", "verify", save(first), followed, nowhere)
+	w.run(t, 1, "receipt", "verify", save(later), followed, nowhere)
+	w.run(t, 0, "receipt", "verify", save(later), followed)
+	w.run(t, 0, "receipt", "verify", save(later), followed, nowhere)
+	// Its signers have been replaced, so the first receipt now needs a node.
+	w.run(t, 1, "receipt", "verify", save(first), followed, nowhere)
+	w.run(t, 0, "receipt", "verify", save(first), followed)
+	w.run(t, 0, "receipt", "checkpoint", taken, "--node", w.urls[1])
+	w.run(t, 0, "receipt", "verify", save(first), taken)
 
 	shadow := must(client.Node{URL: w.urls[0]}.Block(t.Context(), "head"))(t)
 	later.Block.Height, later.Block.Hash, later.Block.TimeMs = shadow.Height, shadow.Hash, shadow.TimeMs

@@ -15,7 +15,7 @@ const [address, secretFile, ordersFolder] = process.argv.slice(2);
 const { LARCHMONT_NODE, LARCHMONT_NETWORK, PORT = 8421 } = process.env;
 
 const client = new Client({ nodes: LARCHMONT_NODE.split(",") });
-const verifier = Verifier.fromNetwork(load(LARCHMONT_NETWORK), { source: client });
+const verifier = new Verifier(load(LARCHMONT_NETWORK));
 const webhook = new Webhook(readFileSync(secretFile, "utf8").trim());
 
 const isReference = (reference) => /^[0-9a-f]{32}$/.test(reference);

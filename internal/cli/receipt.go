@@ -1,12 +1,13 @@
 package cli
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
+	"log/slog"
 	"os"
+	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -21,29 +23,116 @@ import (
 
 func receiptCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "receipt", Short: "Fetch and check proofs of payment"}
-	cmd.AddCommand(receiptGetCommand(), receiptVerifyCommand())
+	cmd.AddCommand(receiptGetCommand(), receiptVerifyCommand(), receiptCheckpointCommand())
 	return cmd
 }
 
+// receiptFlags are those that the receipt commands share.
+type receiptFlags struct {
+	network, checkpoint string
+	urls                []string
+}
+
+func addReceiptFlags(cmd *cobra.Command, urls []string, urlsUsage string) *receiptFlags {
+	f := new(receiptFlags)
+	cmd.Flags().StringVar(&f.network, "network", "", "the network file, from a source that you trust")
+	cmd.Flags().StringVar(&f.checkpoint, "checkpoint", "", "where the checkpoint is kept (default: in your configuration folder)")
+	cmd.Flags().StringSliceVar(&f.urls, "node", urls, urlsUsage)
+	return f
+}
+
+func addUntrustedReceiptFlags(cmd *cobra.Command) *receiptFlags {
+	return addReceiptFlags(cmd, []string{"http://" + home.DefaultSettings().API.Listen}, "a node's URL; name several to fail over")
+}
+
+func (f *receiptFlags) verifier() (*receipt.Verifier, error) {
+	file, err := home.ReadNetwork(f.network)
+	if err != nil {
+		return nil, err
+	}
+	return openVerifier(file, f.checkpoint)
+}
+
+// firstNode tries each node until one succeeds, and otherwise returns all of their errors.
+func (f *receiptFlags) firstNode(try func(client.Node) error) error {
+	errs := []error{}
+	for _, url := range f.urls {
+		err := try(client.Node{URL: url})
+		if err == nil {
+			return nil
+		}
+		errs = append(errs, fmt.Errorf("%s: %w", url, err))
+	}
+	if len(errs) == 0 {
+		return errors.New("name a node with --node")
+	}
+	return errors.Join(errs...)
+}
+
+// openVerifier keeps its checkpoint at a path, or in the usual place if that is empty.
+func openVerifier(file *network.File, checkpointPath string) (*receipt.Verifier, error) {
+	store, err := checkpointStore(file, checkpointPath)
+	if err != nil {
+		return nil, err
+	}
+	return receipt.NewVerifier(receipt.Config{Network: file, Store: store, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))})
+}
+
+// checkpointStore names the usual file after the beacon chain, so that networks never share one.
+func checkpointStore(file *network.File, path string) (client.CheckpointFile, error) {
+	if path != "" || file.Beacon() == nil {
+		return client.CheckpointFile(path), nil
+	}
+	dir, err := os.UserConfigDir()
+	if err != nil {
+		return "", fmt.Errorf("there is nowhere to keep the checkpoint (%w); name a file with --checkpoint", err)
+	}
+	id := beacon.NewID(file.ChainID(), file.Beacon())
+	return client.CheckpointFile(filepath.Join(dir, "larchmont", fmt.Sprintf("checkpoint-%x.json", id[:8]))), nil
+}
+
 func receiptGetCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "get ID", Short: "Print a transfer's receipt, as JSON", Args: cobra.ExactArgs(1)}
-	connect := nodeFlag(cmd)
+	cmd := &cobra.Command{
+		Use: "get ID", Short: "Print a transfer's receipt, as JSON", Args: cobra.ExactArgs(1),
+		Long: "Print the first receipt that holds up, passing over nodes that give a false one. Without --network the\n" +
+			"validators' signatures cannot be checked, so verify the receipt before you rely on it.",
+	}
+	flags := addUntrustedReceiptFlags(cmd)
+	transferFile := cmd.Flags().String("transfer", "", "a file with the signed transfer, which the proof of an expiry needs")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		id, err := wire.ParseHash(args[0])
 		if err != nil {
 			return fmt.Errorf("the transfer's id: %w", err)
 		}
-		nodes, err := connect()
+		var transfer *ledger.Transfer
+		if *transferFile != "" {
+			if err := readJSON(*transferFile, &transfer); err != nil {
+				return err
+			}
+		}
+		var verifier *receipt.Verifier
+		if flags.network != "" {
+			if verifier, err = flags.verifier(); err != nil {
+				return err
+			}
+		}
+		var found rest.Receipt
+		err = flags.firstNode(func(node client.Node) (err error) {
+			if found, err = node.Receipt(cmd.Context(), id, transfer); err != nil {
+				return err
+			} else if verifier == nil {
+				return receipt.CheckUnsigned(id, &found)
+			}
+			proved, err := verifier.ProveID(cmd.Context(), node, id, &found)
+			if err == nil {
+				found = proved.Receipt
+			}
+			return err
+		})
 		if err != nil {
 			return err
 		}
-		return nodes.AnyNode(cmd.Context(), func(node client.Node) error {
-			proof, err := node.Receipt(cmd.Context(), id)
-			if err != nil {
-				return err
-			}
-			return json.NewEncoder(cmd.OutOrStdout()).Encode(proof)
-		})
+		return json.NewEncoder(cmd.OutOrStdout()).Encode(found)
 	}
 	return cmd
 }
@@ -51,44 +140,27 @@ func receiptGetCommand() *cobra.Command {
 func receiptVerifyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "verify FILE --network FILE",
-		Short: "Check a receipt, trusting no node; exit code 2 if it is false, or proves a decline",
-		Long: "Check a receipt against the validators who signed it. They are followed era by era from the network\n" +
-			"file or a checkpoint. Nothing is fetched unless the receipt's era is new to the cache.",
+		Short: "Check a receipt, trusting no node; exit code 2 if it is false, or proves that the money did not move",
+		Long: "Check a receipt against the validators who are in office. They are followed era by era from the saved\n" +
+			"checkpoint, or at first from the network file. A node is needed only if others signed the receipt.",
 		Args: cobra.ExactArgs(1),
 	}
-	connect := nodeFlag(cmd)
-	networkFile := cmd.Flags().String("network", "", "the network file, from a source that you trust")
-	checkpoint := cmd.Flags().String("checkpoint", "", "a file with a trusted answer of /v1/eras/N, to start from in place of genesis")
-	cacheDir := cmd.Flags().String("cache", "", "a folder in which to keep the eras that have been followed")
+	flags := addUntrustedReceiptFlags(cmd)
 	require(cmd, "network")
-
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		var proof rest.Receipt
-		if err := readJSON(args[0], &proof); err != nil {
-			return err
-		}
-		nodes, err := connect()
-		if err != nil {
-			return err
-		}
-		cache := eraCache{dir: *cacheDir, source: nodes.Era, fetched: map[uint64][]byte{}}
-		verifier, err := newVerifier(*networkFile, *checkpoint, cache.get)
-		if err != nil {
-			return err
-		}
-		err = verifier.Verify(cmd.Context(), &proof)
+		proved, err := verifyFile(cmd, flags, args[0])
 		if errors.Is(err, receipt.ErrInvalid) {
 			// A script that asked for JSON gets its "no" in JSON too.
 			shown := show(cmd, map[string]any{"verified": false, "reason": err.Error()}, "not verified")
 			return exitError{exitNo, errors.Join(err, shown)}
-		}
-		if err = errors.Join(err, cache.keep(verifier.Latest())); err != nil {
+		} else if err != nil {
 			return err
 		}
-		t := proof.Transfer
-		err = show(cmd, map[string]any{"verified": true, "id": proof.ID, "outcome": proof.Outcome, "transfer": t, "block": proof.Block},
-			"verified: %s from %s to %s was %s in finalized %s", t.Amount, t.Payer, t.Payee, proof.Outcome, describe(&proof.Block))
-		if err == nil && proof.Outcome == ledger.Declined {
+		t := proved.Transfer
+		answer := map[string]any{"verified": true, "id": proved.ID, "outcome": proved.Outcome, "transfer": t, "block": proved.Block}
+		err = show(cmd, answer, "verified: %s from %s to %s was %s in finalized %s",
+			t.Amount, t.Payer, t.Payee, proved.Outcome, describe(&proved.Block))
+		if err == nil && proved.Outcome != rest.Applied {
 			err = exitError{exitNo, errors.New("the receipt is true, and proves that the money did not move")}
 		}
 		return err
@@ -96,19 +168,61 @@ func receiptVerifyCommand() *cobra.Command {
 	return cmd
 }
 
-func newVerifier(networkFile, checkpoint string, source receipt.EraSource) (*receipt.Verifier, error) {
-	file, err := home.ReadNetwork(networkFile)
+func verifyFile(cmd *cobra.Command, flags *receiptFlags, path string) (proved *receipt.Proved, err error) {
+	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	if checkpoint == "" {
-		return receipt.FromNetwork(file, source)
-	}
-	var era rest.Era
-	if err := readJSON(checkpoint, &era); err != nil {
+	given, err := receipt.Parse(text)
+	if err != nil {
 		return nil, err
 	}
-	return receipt.FromCheckpoint(file, era.Proof, source)
+	verifier, err := flags.verifier()
+	if err != nil {
+		return nil, err
+	}
+	if proved, err = verifier.Verify(cmd.Context(), nil, given); !errors.Is(err, receipt.ErrOtherEra) {
+		return proved, err
+	}
+	err = flags.firstNode(func(node client.Node) (err error) {
+		proved, err = verifier.Verify(cmd.Context(), node, given)
+		return err
+	})
+	return proved, err
+}
+
+func receiptCheckpointCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "checkpoint --network FILE --node URL",
+		Short: "Take a checkpoint from a node that you trust",
+		Long: "Believe what one node says the validators are now, and save that for the other commands and the libraries.\n" +
+			"Every later proof rests on it, so use your own node, or reach one that you trust over HTTPS. It is needed\n" +
+			"once, and again only if nothing has followed the validators for two thirds of the withdrawal delay.",
+		Args: cobra.NoArgs,
+	}
+	flags := addReceiptFlags(cmd, nil, "the URL of the node that you trust")
+	require(cmd, "network", "node")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if len(flags.urls) != 1 {
+			return errors.New("name just one node, which you trust, with --node")
+		}
+		file, err := home.ReadNetwork(flags.network)
+		if err != nil {
+			return err
+		}
+		store, err := checkpointStore(file, flags.checkpoint)
+		if err != nil {
+			return err
+		}
+		config := receipt.Config{Network: file, Store: store}
+		era, until, err := receipt.TakeCheckpoint(cmd.Context(), config, client.Node{URL: flags.urls[0]})
+		if err != nil {
+			return err
+		}
+		return show(cmd, map[string]any{"era": era, "file": store, "trusted_until_ms": until.UnixMilli()},
+			"saved the validators of era %d in %s; use it before %s, and it renews itself", era, store, until.UTC().Format(time.RFC3339))
+	}
+	return cmd
 }
 
 func readJSON(path string, into any) error {
@@ -118,38 +232,6 @@ func readJSON(path string, into any) error {
 	}
 	if err := json.Unmarshal(data, into); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
-	}
-	return nil
-}
-
-// eraCache keeps era proofs on disk. They are verified on every use, so it need not be trusted.
-type eraCache struct {
-	dir     string
-	source  receipt.EraSource
-	fetched map[uint64][]byte
-}
-
-func (c eraCache) path(era uint64) string { return fmt.Sprintf("%s/era-%d.ssz", c.dir, era) }
-
-func (c eraCache) get(ctx context.Context, era uint64) (proof []byte, err error) {
-	if c.dir == "" {
-		return c.source(ctx, era)
-	}
-	if proof, err = os.ReadFile(c.path(era)); errors.Is(err, fs.ErrNotExist) {
-		proof, err = c.source(ctx, era)
-		c.fetched[era] = proof
-	}
-	return proof, err
-}
-
-// keep saves the proofs that led to a set, and so none that a node made up.
-func (c eraCache) keep(reached beacon.Set) error {
-	for era, proof := range c.fetched {
-		if era < uint64(reached.Era) {
-			if err := home.WriteFile(c.path(era), proof, 0o644); err != nil {
-				return err
-			}
-		}
 	}
 	return nil
 }

@@ -26,6 +26,8 @@ const (
 	depositDepth = 3
 	// withdrawalDelaySlots is short, so that people can watch a validator be paid out.
 	withdrawalDelaySlots = 32
+	// checkpointLifetimeMs is 30 days. With so short a delay, clients would otherwise refuse the network file within a minute.
+	checkpointLifetimeMs = 30 * 24 * 60 * 60 * 1000
 )
 
 type chapter func(context.Context) error
@@ -143,6 +145,7 @@ func (d *devnet) startBeacon(ctx context.Context) error {
 			return fmt.Errorf("only %d of %d deposits are buried", buried, d.Validators)
 		}
 		d.file = file
+		d.file.CheckpointLifetimeMs = checkpointLifetimeMs
 		return d.distribute()
 	})
 	if err != nil {

@@ -34,6 +34,11 @@ func (m mining) Template(_ context.Context, parent wire.Hash, keep func(wire.Has
 	})
 }
 
+// Gaps lets a miner commit to the expiries of a block that it does not have built here.
+func (m mining) Gaps(cursor ledger.ExpiryKey, timeMs, last uint64) ledger.Gaps {
+	return m.chain.Gaps(cursor, timeMs, last)
+}
+
 func (m mining) Import(_ context.Context, block *ledger.Block) error { return m.chain.Import(block) }
 
 func (m mining) Publish(ctx context.Context, block *ledger.Block) error {

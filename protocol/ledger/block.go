@@ -52,6 +52,7 @@ type Header struct {
 	Difficulty  Work        // Zero in a staked block.
 	TotalWork   Work        // The parent's plus Difficulty.
 	StakeCursor StakeCursor // Zero in a work block.
+	Expiries    Expiries    // Zero in the genesis block.
 	// Signal is the maker's to choose. Upgraded nodes put the digest of their handoff settings
 	// here, so operators can count the blocks still made on old rules.
 	Signal wire.Hash

@@ -11,6 +11,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -20,6 +22,9 @@ import (
 type File struct {
 	Genesis Genesis  `json:"genesis"`
 	Handoff *Handoff `json:"handoff,omitempty"` // Nil makes a legacy node.
+	// CheckpointLifetimeMs is for a network whose money is worthless and whose withdrawal delay is
+	// minutes, such as a devnet. It takes the place of the rule in [File.CheckpointLifetime].
+	CheckpointLifetimeMs uint64 `json:"checkpoint_lifetime_ms,omitempty"`
 }
 
 // Handoff schedules the change from mining to stake.
@@ -86,6 +91,16 @@ func (f *File) Beacon() *Beacon {
 		return nil
 	}
 	return f.Handoff.Beacon
+}
+
+// CheckpointLifetime is how long a light client may trust validators whom it last saw in office. It
+// is two thirds of the withdrawal delay, which leaves the last third to find and slash a forgery.
+func (f *File) CheckpointLifetime() time.Duration {
+	ms := float64(f.CheckpointLifetimeMs)
+	if b := f.Beacon(); ms == 0 && b != nil {
+		ms = float64(b.WithdrawalDelaySlots) * float64(b.SlotMs) * 2 / 3
+	}
+	return time.Duration(min(ms, math.MaxInt64/2/float64(time.Millisecond))) * time.Millisecond
 }
 
 // Digest sums up the handoff settings for handshakes and block headers, so that a node which

@@ -4,12 +4,14 @@
 //
 //	id and outcome -> its block -> a finalized payload -> a beacon header -> a finalization
 //
+// A transfer that expired is in no block. Its receipt begins instead with a [ledger.Gap], in which
+// the transfer would lie if any block had included it.
+//
 // Every payload commits to all its ancestors, so a transfer that was mined before the handoff has
 // the same kind of receipt. A shadow block is the ancestor of no finalized payload, so it has none.
 //
-// [Check] needs only the validator set of the receipt's era, and a [Verifier] finds that set from
-// the network file or a trusted checkpoint. Neither trusts the node that served anything.
-// docs/receipts.md has the byte layouts.
+// A [Verifier] follows the validators from the network file or a trusted checkpoint, and takes the
+// word of the newest set only. It trusts no node. docs/receipts.md has the byte layouts.
 package receipt
 
 import (
@@ -24,25 +26,47 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// ErrInvalid marks a receipt that proves nothing. Any other error means that it could not be checked.
+// ErrInvalid marks a receipt that is false, so whoever gave it is lying. Any other error means that
+// it could not be checked. No error says anything about the transfer.
 var ErrInvalid = errors.New("invalid receipt")
+
+func invalid(cause error) error { return fmt.Errorf("%w: %w", ErrInvalid, cause) }
 
 // Proof is the content of [rest.Receipt.Proof].
 type Proof struct {
-	Index uint32        // The transfer's place in Block.
-	Block ledger.Header // Holds the transfer.
-	Final ledger.Header // The payload that Finality makes final: Block, or a descendant.
+	Index uint32      // The transfer's place in the block; for an expiry, the gap's.
+	Gap   ledger.Gap  // Zero unless the transfer expired.
+	Path  []wire.Hash `ssz-max:"32"` // From the outcome to the block's OutcomesRoot, or from the gap to its Expiries.
 
-	OutcomePath  []wire.Hash `ssz-max:"32"` // From the outcome to Block.OutcomesRoot.
-	AncestorPath []wire.Hash `ssz-max:"64"` // From Block to Final.AncestorsRoot; empty if they are one.
-	Finality     beacon.FinalityProof
+	BlockProof BlockProof
+}
+
+// BlockProof shows that a block is final.
+type BlockProof struct {
+	Block    ledger.Header
+	Ancestry Ancestry
+}
+
+// Ancestry ties some block to a finalization. It is the part of a receipt that ages, and any node can give a new one.
+type Ancestry struct {
+	Final    ledger.Header // The payload that Finality makes final: the block, or a descendant.
+	Path     []wire.Hash   `ssz-max:"64"` // From the block to Final.AncestorsRoot; empty if they are one.
+	Finality beacon.FinalityProof
+}
+
+// Proved is a receipt that a [Verifier] has accepted. Its Outcome is final, and need not be that the money moved.
+type Proved struct {
+	rest.Receipt
+	// Index is the transfer's place in its block. It means nothing for an expiry.
+	Index uint32 `json:"-"`
 }
 
 // New assembles the receipt of a transfer.
-func New(chainID wire.Hash, transfer *ledger.Transfer, outcome ledger.Outcome, proof *Proof) *rest.Receipt {
+func New(chainID wire.Hash, transfer *ledger.Transfer, outcome rest.Outcome, proof *Proof) *rest.Receipt {
 	return &rest.Receipt{
 		ChainID: chainID, ID: transfer.ID(chainID), Transfer: *transfer, Outcome: outcome,
-		Block: finalizedRef(&proof.Block), Era: uint64(proof.Finality.Era()), Proof: wire.MustMarshal(proof),
+		Block: finalizedRef(&proof.BlockProof.Block), Era: uint64(proof.BlockProof.Ancestry.Finality.Era()),
+		Proof: wire.MustMarshal(proof),
 	}
 }
 
@@ -50,15 +74,14 @@ func finalizedRef(h *ledger.Header) rest.BlockRef {
 	return rest.BlockRef{View: rest.ViewFinalized, Height: h.Height, Hash: h.Hash(), TimeMs: h.TimeMs}
 }
 
-// Check verifies every field of a receipt against the validators of its era. If it passes, the
-// transfer is final with the outcome r.Outcome, which may be that it was declined.
-func Check(chainID wire.Hash, beaconID beacon.ID, validators *beacon.Committee, r *rest.Receipt) error {
-	proof, err := open(chainID, r)
-	if err == nil {
-		err = beacon.NewChecker(beaconID).Finality(validators, &proof.Finality)
+// CheckUnsigned makes every check on the receipt of a transfer that needs no network file. It finds
+// a careless forgery, but proves nothing: the chain and the validators' signatures are not checked.
+func CheckUnsigned(id wire.Hash, r *rest.Receipt) error {
+	if r.ID != id {
+		return invalid(fmt.Errorf("it is for transfer %s", r.ID))
 	}
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	if _, err := open(r.ChainID, r); err != nil {
+		return invalid(err)
 	}
 	return nil
 }
@@ -71,30 +94,63 @@ func open(chainID wire.Hash, r *rest.Receipt) (*Proof, error) {
 	if r.Transfer.Check() != nil || r.Transfer.ID(chainID) != r.ID || !r.Transfer.Verify(r.ID) {
 		return nil, errors.New("its transfer is not the signed transfer with that id")
 	}
-	var p Proof
-	if err := wire.Unmarshal(r.Proof, &p); err != nil {
-		return nil, err
-	}
-	if !slices.Equal(wire.MustMarshal(&p), r.Proof) {
-		return nil, errors.New("its proof is not in the one encoding that is allowed")
-	}
-	leaf := ledger.OutcomeLeaf(r.ID, r.Outcome)
+	p, err := decode[Proof](r.Proof)
 	switch {
-	case !merkle.Verify(p.Block.OutcomesRoot, leaf, uint64(p.Index), uint64(p.Block.TransferCount), p.OutcomePath):
-		return nil, errors.New("its block does not hold that transfer with that outcome")
-	case r.Block != finalizedRef(&p.Block) || r.Era != uint64(p.Finality.Era()):
+	case err != nil:
+		return nil, err
+	case !p.shows(r):
+		return nil, fmt.Errorf("its block does not show that the transfer was %.24q", r.Outcome)
+	case r.Block != finalizedRef(&p.BlockProof.Block) || r.Era != uint64(p.BlockProof.Ancestry.Finality.Era()):
 		return nil, errors.New("it names another block or era than its proof does")
-	case !p.descends():
-		return nil, errors.New("its block is not an ancestor of the finalized block")
-	case p.Finality.Final().Payload != p.Final.Hash():
-		return nil, errors.New("its finalization is of another block")
 	}
-	return &p, nil
+	return p, p.BlockProof.check()
 }
 
-func (p *Proof) descends() bool {
-	if p.Block == p.Final {
-		return len(p.AncestorPath) == 0
+// decode refuses all but the one encoding of a value.
+func decode[T any](encoded []byte) (*T, error) {
+	value := new(T)
+	if err := wire.Unmarshal(encoded, value); err != nil {
+		return nil, err
 	}
-	return merkle.Verify(p.Final.AncestorsRoot, ledger.AncestorLeaf(p.Block.Hash()), p.Block.Height, p.Final.Height, p.AncestorPath)
+	if again, err := wire.Marshal(value); err != nil || !slices.Equal(again, encoded) {
+		return nil, errors.New("its proof is not in the one encoding that is allowed")
+	}
+	return value, nil
+}
+
+func (p *Proof) shows(r *rest.Receipt) bool {
+	if r.Outcome == rest.Expired {
+		return p.ShowsExpired(ledger.ExpiryKeyOf(r.Transfer.ExpiresAtMs, r.ID))
+	}
+	block := &p.BlockProof.Block
+	for _, outcome := range []ledger.Outcome{ledger.Applied, ledger.Declined} {
+		if r.Outcome == rest.OutcomeOf(outcome) && p.Gap == (ledger.Gap{}) {
+			leaf := ledger.OutcomeLeaf(r.ID, outcome)
+			return merkle.Verify(block.OutcomesRoot, leaf, uint64(p.Index), uint64(block.TransferCount), p.Path)
+		}
+	}
+	return false
+}
+
+// ShowsExpired reports whether the proof's block, final or not, commits to a gap around that key.
+func (p *Proof) ShowsExpired(key ledger.ExpiryKey) bool {
+	expiries := &p.BlockProof.Block.Expiries
+	return p.Gap.Holds(key) && merkle.Verify(expiries.Root, p.Gap.Leaf(), uint64(p.Index), uint64(expiries.GapCount), p.Path)
+}
+
+func (p *BlockProof) check() error {
+	return p.Ancestry.check(p.Block.Height, ledger.AncestorLeaf(p.Block.Hash()))
+}
+
+// check leaves out only the validators' signatures.
+func (a *Ancestry) check(height uint64, leaf wire.Hash) error {
+	final := a.Final.Hash()
+	itself := height == a.Final.Height && leaf == ledger.AncestorLeaf(final) && len(a.Path) == 0
+	switch {
+	case !itself && !merkle.Verify(a.Final.AncestorsRoot, leaf, height, a.Final.Height, a.Path):
+		return errors.New("its block is not an ancestor of the finalized block")
+	case a.Finality.Final().Payload != final:
+		return errors.New("its finalization is of another block")
+	}
+	return nil
 }

@@ -2,177 +2,61 @@ package receipt
 
 import (
 	"context"
-	"crypto/ed25519"
-	"encoding/json"
 	"errors"
-	"flag"
-	"os"
+	"reflect"
 	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
-	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
-	"github.com/larchmont-pay/larchmont/protocol/merkle"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-var rewrite = flag.Bool("rewrite", false, "regenerate testdata/receipts.json")
+func isInvalid(err error) bool { return errors.Is(err, ErrInvalid) }
 
-const (
-	eras       = 4
-	workBlocks = 3
-)
-
-// history is a chain of three work blocks and three payloads, and four eras of three validators each.
-type history struct {
-	t        testing.TB
-	file     *network.File
-	chainID  wire.Hash
-	beaconID beacon.ID
-	blocks   []*ledger.Block
-	sets     []*beacon.Committee
-	fetches  int
+// offline checks a receipt with no node at hand.
+func offline(v *Verifier, r *rest.Receipt) error {
+	_, err := v.Verify(context.Background(), nil, r)
+	return err
 }
 
-func validatorKey(era beacon.Era, i int) *bls.SecretKey {
-	return bls.KeyFromSeed([32]byte{byte(era), byte(i)})
+func (h *history) caughtUp(store Store) *Verifier {
+	v := h.verifier(store)
+	if err := v.CatchUp(context.Background(), h); err != nil {
+		h.t.Fatal(err)
+	}
+	h.calls = 0
+	return v
 }
 
-func newHistory(t testing.TB) *history {
-	h := &history{t: t, file: &network.File{
-		Genesis: network.Genesis{Difficulty: 1, BlockTimeMs: 1000},
-		Handoff: &network.Handoff{Beacon: &network.Beacon{Rules: network.DefaultRules()}},
-	}}
-	h.chainID = h.file.ChainID()
-	for era := range beacon.Era(eras) {
-		set := beacon.Set{Era: era, AnchorSlot: beacon.Slot(100 * era)}
-		for i := range 3 {
-			set.Members = append(set.Members, beacon.Member{Key: validatorKey(era, i).PublicKey(), Stake: 1_000_000})
-		}
-		if era == 0 {
-			for _, m := range set.Members {
-				h.file.Beacon().Validators = append(h.file.Beacon().Validators, network.Validator{Key: m.Key, Stake: m.Stake})
-			}
-			set = beacon.GenesisSet(h.file.Beacon())
-		}
-		h.sets = append(h.sets, must[*beacon.Committee](t)(beacon.NewCommittee(set)))
-	}
-	h.beaconID = beacon.NewID(h.chainID, h.file.Beacon())
-	for height := range 2 * workBlocks {
-		h.blocks = append(h.blocks, h.block(height, 0))
-	}
-	return h
-}
-
-func must[T any](t testing.TB) func(T, error) T {
-	return func(value T, err error) T {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-		return value
-	}
-}
-
-func (h *history) ancestors(below int) (leaves []wire.Hash) {
-	for _, b := range h.blocks[:below] {
-		leaves = append(leaves, ledger.AncestorLeaf(b.Header.Hash()))
-	}
-	return leaves
-}
-
-// block makes a child of h.blocks[height-1] with three transfers, of which the last is declined.
-func (h *history) block(height int, fork byte) *ledger.Block {
-	b := &ledger.Block{Header: ledger.Header{
-		Height: uint64(height), TimeMs: 1000 * uint64(height), AncestorsRoot: merkle.Root(h.ancestors(height)),
-	}}
-	if height > 0 {
-		b.Header.Parent = h.blocks[height-1].Header.Hash()
-	}
-	if height >= workBlocks {
-		b.Header.Kind = ledger.KindStaked
-	}
-	for i := range byte(3) {
-		transfer := ledger.Transfer{Payee: ledger.Address{9}, Amount: 50, Fee: 1, ExpiresAtMs: 9000, Reference: ledger.Reference{byte(height), i, fork}, Memo: []byte{7}}
-		transfer.Sign(h.chainID, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
-		b.Body.Transfers = append(b.Body.Transfers, transfer)
-	}
-	b.Body.Outcomes = []ledger.Outcome{ledger.Applied, ledger.Applied, ledger.Declined}
-	b.CommitBody(b.Body.IDs(h.chainID))
-	return b
-}
-
-func (h *history) finalize(header beacon.Header, signers int) beacon.FinalityProof {
-	vote := beacon.Vote{Statement: header.Statement(beacon.Finalize), Signers: beacon.NewBitmap(3)}
-	era := header.Position.Era
-	var keys []*bls.SecretKey
-	for i := range signers {
-		index, _ := h.sets[era].Index(validatorKey(era, i).PublicKey())
-		vote.Signers.Add(index)
-		keys = append(keys, validatorKey(era, i))
-	}
-	root := vote.Statement.Root(h.beaconID)
-	vote.Signature = bls.SumSecretKeys(keys).Sign(root[:])
-	return beacon.FinalityProof{Finalization: vote, Certified: header}
-}
-
-func (h *history) tip() *ledger.Header { return &h.blocks[len(h.blocks)-1].Header }
-
-func (h *history) beaconHeader(era beacon.Era) beacon.Header {
-	return beacon.Header{Slot: 100*beacon.Slot(era) + 7, Position: beacon.Position{Era: era, Round: 5}, Payload: h.tip().Hash()}
-}
-
-func (h *history) receiptUnder(block *ledger.Block, index int, finality beacon.FinalityProof) *rest.Receipt {
-	body := &block.Body
-	proof := Proof{
-		Index: uint32(index), Block: block.Header, Final: *h.tip(), Finality: finality,
-		OutcomePath: merkle.Prove(ledger.OutcomeLeaves(body.IDs(h.chainID), body.Outcomes), index),
-	}
-	if height := block.Header.Height; height < proof.Final.Height {
-		proof.AncestorPath = merkle.Prove(h.ancestors(len(h.blocks)-1), int(height))
-	}
-	return New(h.chainID, &body.Transfers[index], body.Outcomes[index], &proof)
-}
-
-func (h *history) receipt(height, index int, era beacon.Era) *rest.Receipt {
-	return h.receiptUnder(h.blocks[height], index, h.finalize(h.beaconHeader(era), 2))
-}
-
-func (h *history) eraProof(_ context.Context, era uint64) ([]byte, error) {
-	h.fetches++
-	if era+1 >= eras {
-		return nil, errors.New("not closed yet")
-	}
-	header, next := h.beaconHeader(beacon.Era(era)), h.sets[era+1]
-	header.Slot = next.AnchorSlot
-	header.Boundary = beacon.Boundary{Slot: header.Slot, NextSet: next.Hash()}
-	return wire.Marshal(&beacon.EraProof{Closing: h.finalize(header, 2), Next: next.Set})
-}
-
-func TestEveryFinalizedTransferHasAReceiptInEitherEra(t *testing.T) {
+func TestEveryFinalOutcomeHasAReceiptBeforeAndAfterTheHandoff(t *testing.T) {
 	h := newHistory(t)
+	v := h.verifier(nil)
 	for height := range h.blocks {
 		for index := range 3 {
-			var r rest.Receipt
-			if err := json.Unmarshal(must[[]byte](t)(json.Marshal(h.receipt(height, index, 0))), &r); err != nil {
-				t.Fatal(err)
-			}
-			if err := Check(h.chainID, h.beaconID, h.sets[0], &r); err != nil {
+			if proved, err := v.Verify(t.Context(), nil, h.receipt(height, index, 0)); err != nil || int(proved.Index) != index {
 				t.Errorf("transfer %d of block %d: %v", index, height, err)
 			}
+		}
+	}
+	for _, r := range h.trueReceipts() {
+		if proved, err := v.Prove(t.Context(), h, &r.Transfer, r); err != nil || !reflect.DeepEqual(proved.Receipt, *r) {
+			t.Errorf("the receipt of a transfer that was %s: %v", r.Outcome, err)
 		}
 	}
 }
 
 func TestNoAlteredReceiptPasses(t *testing.T) {
 	h := newHistory(t)
-	good := h.receipt(1, 2, 0)
+	v := h.verifier(nil)
 	alterations := map[string]func(*rest.Receipt){
 		"chain":     func(r *rest.Receipt) { r.ChainID[0]++ },
-		"id":        func(r *rest.Receipt) { r.ID[0]++ },
+		"id":        func(r *rest.Receipt) { r.ID[31]++ },
 		"payer":     func(r *rest.Receipt) { r.Transfer.Payer[0]++ },
 		"payee":     func(r *rest.Receipt) { r.Transfer.Payee[0]++ },
 		"amount":    func(r *rest.Receipt) { r.Transfer.Amount++ },
@@ -181,7 +65,8 @@ func TestNoAlteredReceiptPasses(t *testing.T) {
 		"reference": func(r *rest.Receipt) { r.Transfer.Reference[0]++ },
 		"memo":      func(r *rest.Receipt) { r.Transfer.Memo = nil },
 		"signature": func(r *rest.Receipt) { r.Transfer.Signature[40]++ },
-		"outcome":   func(r *rest.Receipt) { r.Outcome = ledger.Applied },
+		"outcome":   func(r *rest.Receipt) { r.Outcome = rest.Applied },
+		"wording":   func(r *rest.Receipt) { r.Outcome = "paid" },
 		"view":      func(r *rest.Receipt) { r.Block.View = rest.ViewHead },
 		"height":    func(r *rest.Receipt) { r.Block.Height++ },
 		"hash":      func(r *rest.Receipt) { r.Block.Hash[0]++ },
@@ -190,164 +75,245 @@ func TestNoAlteredReceiptPasses(t *testing.T) {
 		"longer":    func(r *rest.Receipt) { r.Proof = append(slices.Clone(r.Proof), 0) },
 		"no proof":  func(r *rest.Receipt) { r.Proof = nil },
 	}
-	for name, alter := range alterations {
-		r := *good
-		alter(&r)
-		if err := Check(h.chainID, h.beaconID, h.sets[0], &r); !errors.Is(err, ErrInvalid) {
-			t.Errorf("with its %s altered: %v", name, err)
+	for _, good := range []*rest.Receipt{h.receipt(1, 2, 0), h.trueReceipts()[2]} {
+		must[*Proved](t)(v.Verify(t.Context(), nil, good)) // What it remembers of this must not help a forgery.
+		for name, alter := range alterations {
+			r := *good
+			if alter(&r); !isInvalid(offline(v, &r)) {
+				t.Errorf("%s, with its %s altered: %v", good.Outcome, name, offline(v, &r))
+			}
 		}
-	}
-	for i := range good.Proof {
-		r := *good
-		r.Proof = slices.Clone(good.Proof)
-		r.Proof[i] ^= 1 << (i % 8)
-		if err := Check(h.chainID, h.beaconID, h.sets[0], &r); !errors.Is(err, ErrInvalid) {
-			t.Errorf("with byte %d of its proof altered: %v", i, err)
+		for i := range good.Proof {
+			r := *good
+			r.Proof = slices.Clone(good.Proof)
+			r.Proof[i] ^= 1 << (i % 8)
+			if err := offline(v, &r); !isInvalid(err) {
+				t.Errorf("%s, with byte %d of its proof altered: %v", good.Outcome, i, err)
+			}
 		}
 	}
 }
 
-func TestNothingUnfinalizedPasses(t *testing.T) {
+func TestNoForgedReceiptPasses(t *testing.T) {
 	h := newHistory(t)
-	finality := h.finalize(h.beaconHeader(0), 3)
-
-	notarized := finality
-	notarized.Finalization.Statement.Kind = beacon.Notarize
-	root := notarized.Finalization.Statement.Root(h.beaconID)
-	notarized.Finalization.Signature = bls.SumSecretKeys([]*bls.SecretKey{validatorKey(0, 0), validatorKey(0, 1), validatorKey(0, 2)}).Sign(root[:])
-
-	// Rule 9: a finalization past the boundary makes only the boundary final.
-	boundary, past := h.beaconHeader(0), h.beaconHeader(0)
-	boundary.Payload, boundary.Boundary = h.blocks[workBlocks].Header.Hash(), beacon.Boundary{NextSet: h.sets[1].Hash()}
-	past.Boundary = beacon.Boundary{NextSet: h.sets[1].Hash(), Block: boundary.Hash()}
-	closing := h.finalize(past, 3)
-	closing.Boundaries = []beacon.Header{boundary}
-
-	for name, r := range map[string]*rest.Receipt{
-		"a shadow block":                   h.receiptUnder(h.block(workBlocks, 1), 0, finality),
-		"a rival of the finalized block":   h.receiptUnder(h.block(len(h.blocks)-1, 1), 0, finality),
-		"a third of the stake":             h.receiptUnder(h.blocks[1], 0, h.finalize(h.beaconHeader(0), 1)),
-		"a notarization":                   h.receiptUnder(h.blocks[1], 0, notarized),
-		"a block past the boundary":        h.receiptUnder(h.blocks[5], 0, closing),
-		"a block with its boundary hidden": h.receiptUnder(h.blocks[5], 0, h.finalize(past, 3)),
-		"another era's validators":         h.receipt(1, 0, 1),
-	} {
-		if err := Check(h.chainID, h.beaconID, h.sets[0], r); !errors.Is(err, ErrInvalid) {
-			t.Errorf("a receipt from %s: %v", name, err)
+	v := h.verifier(nil)
+	for name, r := range h.falseReceipts() {
+		if err := offline(v, r); !isInvalid(err) {
+			t.Errorf("%s: %v", name, err)
 		}
+		proof := must[*Proof](t)(decode[Proof](r.Proof))
+		header, err := v.VerifyBlock(t.Context(), nil, wire.MustMarshal(&proof.BlockProof))
+		// Some forgeries lie about the transfer, and have a true block.
+		if trueBlock := strings.HasPrefix(name, "expired") || r.Block.Height == 1; trueBlock != (err == nil && header.Hash() == r.Block.Hash) {
+			t.Errorf("the block of %s: %v", name, err)
+		}
+	}
+	other := h.receipt(1, 1, 0)
+	if _, err := v.Prove(t.Context(), h, &h.blocks[1].Body.Transfers[0], other); !isInvalid(err) {
+		t.Errorf("another transfer's receipt: %v", err)
+	}
+}
+
+func TestAFeedEntryMustAgreeWithItsReceipt(t *testing.T) {
+	h := newHistory(t)
+	v, r := h.verifier(nil), h.receipt(1, 2, 0)
+	prove := func(alter func(*rest.FeedEntry)) error {
+		from := r.Transfer
+		entry := rest.FeedEntry{
+			Kind: rest.EntryTransfer, ID: &r.ID, Payer: &from.Payer, Payee: from.Payee, Amount: from.Amount, Fee: from.Fee,
+			Outcome: ledger.Declined, Reference: slices.Clone(from.Reference[:]), Memo: from.Memo, Block: r.Block,
+		}
+		alter(&entry)
+		_, err := v.ProveEntry(t.Context(), h, &entry, nil)
+		return err
+	}
+	if err := prove(func(*rest.FeedEntry) {}); err != nil {
+		t.Fatal(err)
+	}
+	for i, alter := range []func(*rest.FeedEntry){
+		func(e *rest.FeedEntry) { e.Payer = nil }, func(e *rest.FeedEntry) { e.Payer = &e.Payee },
+		func(e *rest.FeedEntry) { e.Payee[0]++ }, func(e *rest.FeedEntry) { e.Amount++ }, func(e *rest.FeedEntry) { e.Fee++ },
+		func(e *rest.FeedEntry) { e.Outcome = ledger.Applied }, func(e *rest.FeedEntry) { e.Reference[9]++ },
+		func(e *rest.FeedEntry) { e.Memo = nil }, func(e *rest.FeedEntry) { e.Block.Height++ },
+	} {
+		if err := prove(alter); !isInvalid(err) {
+			t.Errorf("alteration %d: %v", i, err)
+		}
+	}
+	if err := prove(func(e *rest.FeedEntry) { e.Kind = rest.EntryFees }); !errors.Is(err, ErrUnprovable) {
+		t.Errorf("an entry of fees: %v", err)
 	}
 }
 
 func TestAReceiptHoldsUnderAnyHandoffSettingsButNoOtherBeaconGenesis(t *testing.T) {
 	h := newHistory(t)
-	verify := func(handoff network.Handoff) error {
-		file := &network.File{Genesis: h.file.Genesis, Handoff: &handoff}
-		return must[*Verifier](t)(FromNetwork(file, nil)).Verify(t.Context(), h.receipt(1, 0, 0))
-	}
-	if err := verify(network.Handoff{Beacon: h.file.Beacon(), Threshold: 99, TerminalHash: wire.Hash{1}}); err != nil {
+	r, relaunched := h.receipt(1, 0, 0), *h.file.Beacon()
+	h.file.Handoff = &network.Handoff{Beacon: h.file.Beacon(), Threshold: 99, TerminalHash: wire.Hash{1}}
+	if err := offline(h.verifier(nil), r); err != nil {
 		t.Errorf("after an override: %v", err)
 	}
-	relaunched := *h.file.Beacon()
 	relaunched.TimeMs++
-	if err := verify(network.Handoff{Beacon: &relaunched}); !errors.Is(err, beacon.ErrBadSignature) {
+	h.file.Handoff.Beacon = &relaunched
+	if err := offline(h.verifier(nil), r); !errors.Is(err, beacon.ErrBadSignature) {
 		t.Errorf("after a relaunch with the same validators: %v", err)
 	}
-}
-
-func TestVerifierFollowsEachEraOnce(t *testing.T) {
-	h := newHistory(t)
-	v := must[*Verifier](t)(FromNetwork(h.file, h.eraProof))
-	for _, step := range []struct {
-		era     beacon.Era
-		fetches int
-	}{{0, 0}, {3, 3}, {3, 3}, {0, 3}, {1, 4}} {
-		if err := v.Verify(t.Context(), h.receipt(2, 1, step.era)); err != nil || h.fetches != step.fetches {
-			t.Fatalf("era %d: %v after %d fetches, want %d", step.era, err, h.fetches, step.fetches)
-		}
-	}
-	if v.Latest().Era != 3 {
-		t.Errorf("followed to era %d", v.Latest().Era)
+	h.file.Handoff.Beacon = nil
+	if v := h.verifier(nil); !errors.Is(v.Ready(), ErrNoValidators) || !errors.Is(offline(v, r), ErrNoValidators) {
+		t.Errorf("with no beacon genesis: %v", v.Ready())
 	}
 }
 
-func TestVerifierStartsAtACheckpoint(t *testing.T) {
+func TestAProofCostsOneCallInANewEraAndNoneAfterThat(t *testing.T) {
 	h := newHistory(t)
-	v := must[*Verifier](t)(FromCheckpoint(h.file, must[[]byte](t)(h.eraProof(t.Context(), 1)), nil))
-	if err := v.Verify(t.Context(), h.receipt(2, 1, 2)); err != nil {
-		t.Error(err)
-	}
-	if err := v.Verify(t.Context(), h.receipt(2, 1, 1)); !errors.Is(err, ErrBeforeCheckpoint) {
-		t.Errorf("an earlier era: %v", err)
-	}
-	if err := v.Verify(t.Context(), h.receipt(2, 1, 3)); err == nil || errors.Is(err, ErrInvalid) {
+	v, r := h.verifier(nil), h.receipt(2, 1, lastEra)
+	if err := offline(v, r); !errors.Is(err, ErrOtherEra) || isInvalid(err) {
 		t.Errorf("a later era, offline, must be neither passed nor called false: %v", err)
 	}
-}
-
-func TestALyingNodeCannotSwapTheValidators(t *testing.T) {
-	h := newHistory(t)
-	lying := false
-	v := must[*Verifier](t)(FromNetwork(h.file, func(ctx context.Context, era uint64) ([]byte, error) {
-		encoded, err := h.eraProof(ctx, era)
-		if lying {
-			encoded[len(encoded)-1]++ // The last member's stake.
+	for range 2 {
+		if _, err := v.Verify(t.Context(), h, r); err != nil || h.calls != 1 {
+			t.Fatalf("%v after %d calls", err, h.calls)
 		}
-		return encoded, err
-	}))
-	for _, step := range []struct {
-		lying bool
-		era   beacon.Era
-	}{{true, 1}, {false, 3}, {true, 1}} {
-		lying = step.lying
-		if err := v.Verify(t.Context(), h.receipt(2, 1, step.era)); (err != nil) != lying {
-			t.Errorf("%+v: %v", step, err)
-		}
+	}
+	// A node's newest finalization is the old era's last, until the new era has one of its own.
+	if err := offline(v, h.receiptUnder(h.blocks[1], 0, h.closing(h.sets[lastEra], 0, 2))); err != nil {
+		t.Errorf("under the finalization that began this era: %v", err)
 	}
 }
 
-// The file lets verifiers in other languages test themselves, and shows any change of layout in review.
-func TestVectorsAreCurrent(t *testing.T) {
-	const path = "testdata/receipts.json"
+func TestTheWordOfRetiredKeysIsNeverTaken(t *testing.T) {
 	h := newHistory(t)
-	vectors := struct {
-		Network  *network.File   `json:"network"`
-		ChainID  wire.Hash       `json:"chain_id"`
-		BeaconID wire.Hash       `json:"beacon_id"`
-		FirstSet beacon.Set      `json:"first_set"`
-		Eras     []rest.Era      `json:"eras"`
-		Valid    []*rest.Receipt `json:"valid"`
-		Invalid  []*rest.Receipt `json:"invalid"`
-	}{
-		Network: h.file, ChainID: h.chainID, BeaconID: wire.Hash(h.beaconID), FirstSet: h.sets[0].Set,
-		Valid: []*rest.Receipt{h.receipt(1, 0, 0), h.receipt(5, 2, 0), h.receipt(4, 1, 2)},
-		Invalid: []*rest.Receipt{
-			h.receiptUnder(h.block(workBlocks, 1), 0, h.finalize(h.beaconHeader(0), 3)),
-			h.receiptUnder(h.blocks[1], 0, h.finalize(h.beaconHeader(0), 1)),
-		},
-	}
-	for era := range uint64(2) {
-		vectors.Eras = append(vectors.Eras, rest.Era{Era: era, Proof: must[[]byte](t)(h.eraProof(t.Context(), era))})
-	}
-	want := append(must[[]byte](t)(json.MarshalIndent(vectors, "", " ")), '\n')
-	if *rewrite {
-		if err := os.WriteFile(path, want, 0o600); err != nil {
-			t.Fatal(err)
+	v, old, forged := h.caughtUp(nil), h.receipt(1, 0, 0), h.retiredForgery()
+	for _, r := range []*rest.Receipt{old, forged} {
+		if err := offline(v, r); !errors.Is(err, ErrOtherEra) || isInvalid(err) {
+			t.Errorf("with no node, an old receipt must be neither passed nor called false: %v", err)
 		}
 	}
-	if !slices.Equal(must[[]byte](t)(os.ReadFile(path)), want) {
-		t.Errorf("%s is out of date; if the layout was meant to change, run this test with -rewrite and update docs/receipts.md", path)
+	renewed, err := v.Verify(t.Context(), h, old)
+	if err != nil || !reflect.DeepEqual(&renewed.Receipt, h.receipt(1, 0, lastEra)) || h.calls != 1 {
+		t.Errorf("a true old receipt: %v after %d calls", err, h.calls)
 	}
+	if _, err := v.Verify(t.Context(), h, forged); !isInvalid(err) {
+		t.Errorf("a forged one: %v", err)
+	}
+	for name, answer := range h.falseFinalities() {
+		for _, r := range []*rest.Receipt{forged, h.receipt(workBlocks, 0, 0)} {
+			if _, err := v.Verify(t.Context(), liar{history: h, finality: &answer}, r); err == nil || isInvalid(err) {
+				t.Errorf("a node that answers with %s can neither pass a receipt nor have it called false: %v", name, err)
+			}
+		}
+	}
+}
+
+func TestALyingNodeCannotChangeTheValidators(t *testing.T) {
+	h, store := newHistory(t), new(memory)
+	v := h.verifier(store)
+	for name, change := range h.falseChanges() {
+		node := liar{history: h, eras: &rest.Eras{Current: 1, Changes: []wire.Bytes{change}}}
+		if _, err := v.Verify(t.Context(), node, h.receipt(2, 1, 1)); err == nil || isInvalid(err) || v.at.validators.Era != 0 || store.text != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+	}
+	// A node that always has more to come must not keep the verifier asking.
+	if err := v.followTo(t.Context(), liar{history: h, eras: &rest.Eras{Current: 99}}, 99); err != nil {
+		t.Error(err)
+	}
+	must[*Proved](t)(v.Verify(t.Context(), h, h.receipt(2, 1, lastEra)))
+}
+
+func TestACheckpointIsTrustedForTwoThirdsOfTheWithdrawalDelay(t *testing.T) {
+	h, store := newHistory(t), new(memory)
+	v, r, rules := h.caughtUp(store), h.receipt(1, 0, lastEra), h.file.Beacon().Rules
+	dated := time.UnixMilli(int64(uint64(h.beaconHeader(lastEra).Slot) * rules.SlotMs))
+	lifetime := time.Duration(rules.WithdrawalDelaySlots*rules.SlotMs) * time.Millisecond * 2 / 3
+	if h.now = dated.Add(lifetime); v.Ready() != nil || offline(v, r) != nil {
+		t.Fatalf("at the end of its life: %v", v.Ready())
+	}
+	for _, h.now = range []time.Time{dated.Add(lifetime + time.Millisecond), dated.Add(-lifetime - time.Minute)} {
+		for _, err := range []error{v.Ready(), h.verifier(store).Ready(), offline(v, r), v.CatchUp(t.Context(), h)} {
+			if !errors.Is(err, ErrStale) || !strings.Contains(err.Error(), "larchmont receipt checkpoint") || h.calls > 0 {
+				t.Errorf("at %s: %v", h.now, err)
+			}
+		}
+	}
+}
+
+func TestATrustedNodeRevivesAStaleVerifier(t *testing.T) {
+	h, store := newHistory(t), new(memory)
+	h.now = time.UnixMilli(1).Add(h.file.CheckpointLifetime())
+	v := h.verifier(store)
+	if err := v.Ready(); !errors.Is(err, ErrStale) {
+		t.Fatal(err)
+	}
+	if _, _, err := TakeCheckpoint(t.Context(), h.config(store), liar{history: h, eras: &rest.Eras{}}); err == nil || store.text != nil {
+		t.Errorf("from a node of another network: %v", err)
+	}
+	store.text = []byte("damaged")
+	if era, until, err := TakeCheckpoint(t.Context(), h.config(store), h); err != nil || era != lastEra || !until.After(h.now) {
+		t.Fatalf("era %d until %s: %v", era, until, err)
+	}
+	if err := offline(v, h.receipt(1, 0, lastEra)); err != nil {
+		t.Error(err)
+	}
+	h.now = h.now.Add(time.Hour)
+	if _, _, err := TakeCheckpoint(t.Context(), h.config(new(memory)), h); err == nil {
+		t.Error("a node that is days behind gave a checkpoint")
+	}
+}
+
+func TestTheCheckpointOutlivesTheRunAndNeverGoesBack(t *testing.T) {
+	h, store := newHistory(t), &memory{err: errors.New("the disk is full")}
+	slow, v := h.verifier(store), h.caughtUp(store)
+	store.err = nil
+	must[*Proved](t)(v.Verify(t.Context(), nil, h.receipt(1, 0, lastEra)))
+	if err := v.CatchUp(t.Context(), h); err != nil {
+		t.Fatal(err)
+	}
+	oneEra := must[rest.Eras](t)(h.Eras(t.Context(), 0))
+	oneEra.Current, oneEra.Changes = 1, oneEra.Changes[:1]
+	if err := slow.followTo(t.Context(), liar{history: h, eras: &oneEra}, 1); err != nil {
+		t.Fatal(err)
+	}
+	if err := offline(h.verifier(store), h.receipt(1, 0, lastEra)); err != nil {
+		t.Errorf("in the next run: %v", err)
+	}
+	saved := string(store.text)
+	for _, damaged := range []string{saved[:99], strings.Replace(saved, `00"}`, `01"}`, 1), strings.Replace(saved, wire.Hash(h.beaconID).String(), h.chainID.String(), 1)} {
+		if _, err := NewVerifier(h.config(&memory{text: []byte(damaged)})); err == nil {
+			t.Errorf("it started from %.80s", damaged)
+		}
+	}
+}
+
+// frozen is a node that never answers.
+type frozen struct{ Source }
+
+func (frozen) Eras(ctx context.Context, _ uint64) (rest.Eras, error) {
+	<-ctx.Done()
+	return rest.Eras{}, ctx.Err()
+}
+
+func TestFollowingGoesOnPastAFrozenNode(t *testing.T) {
+	h := newHistory(t)
+	synctest.Test(t, func(t *testing.T) {
+		v := h.verifier(nil)
+		go v.Follow(t.Context(), frozen{}, h)
+		time.Sleep(followEvery + time.Second)
+		synctest.Wait()
+		if err := offline(v, h.receipt(1, 0, lastEra)); err != nil || h.calls != 4 {
+			t.Errorf("%v after %d calls, which should be two rounds of two", err, h.calls)
+		}
+	})
 }
 
 func FuzzOnlyTheRealProofPasses(f *testing.F) {
 	h := newHistory(f)
-	good := h.receipt(1, 2, 0)
+	good, v := h.receipt(1, 2, 0), h.verifier(nil)
 	f.Add([]byte(good.Proof))
 	f.Add([]byte(h.receipt(5, 0, 1).Proof))
 	f.Fuzz(func(t *testing.T, proof []byte) {
 		r := *good
 		r.Proof = proof
-		if passed := Check(h.chainID, h.beaconID, h.sets[0], &r) == nil; passed != slices.Equal(proof, good.Proof) {
+		if passed := offline(v, &r) == nil; passed != slices.Equal(proof, good.Proof) {
 			t.Errorf("passed: %v", passed)
 		}
 	})

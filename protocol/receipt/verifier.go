@@ -1,148 +1,285 @@
 package receipt
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// EraSource returns the encoded proof that closes an era, as GET /v1/eras/{era} does. It need not
-// be trusted, so it may be any node, or a cache on disk.
-type EraSource func(ctx context.Context, era uint64) ([]byte, error)
+// finalizationsMax is how many checked finalizations are remembered, so that a block's receipts cost one pairing.
+const finalizationsMax = 64
 
-// ErrBeforeCheckpoint means that a receipt was signed before the verifier's first era. A node will
-// give a new receipt for the same transfer, signed by the current one.
-var ErrBeforeCheckpoint = errors.New("the receipt is from an era before the trusted checkpoint; fetch it again, or start from the network file")
+// The reasons for which a verifier can say nothing, besides a node's failure to answer.
+var (
+	// ErrNoValidators means that nothing can be final yet.
+	ErrNoValidators = errors.New("there are no validators yet")
+	// ErrStale means that the validators whom the verifier knows may have withdrawn their stake, and
+	// so could sign anything at no cost. Only a source that the user trusts can say who has replaced them.
+	ErrStale = errors.New("the checkpoint is too old to trust")
+	// ErrOtherEra means that a proof is not signed by the validators in office, and that no node gave what would mend that.
+	ErrOtherEra = errors.New("the proof is from another era")
+	// ErrUnprovable is for an entry of a feed that is not a transfer. Receipts prove only transfers.
+	ErrUnprovable = errors.New("only a transfer has a receipt")
 
-var errNoBeacon = errors.New("the network file lists no validators; get the current one, which has a handoff.beacon section")
+	errNoBeacon = fmt.Errorf("%w: the network file lists none; get the current one, which has a handoff.beacon section",
+		ErrNoValidators)
+)
 
-// Verifier checks receipts, following the validator set from era to era as they require.
-// It is safe for concurrent use.
+// Source is one node, which need not be trusted. Each method is one call of the HTTP API.
+type Source interface {
+	// Receipt may be given no transfer, and then cannot prove an expiry.
+	Receipt(ctx context.Context, id wire.Hash, transfer *ledger.Transfer) (rest.Receipt, error)
+	// Finality may be given no height, and then proves the finalized block itself.
+	Finality(ctx context.Context, height *uint64) (rest.Finality, error)
+	Eras(ctx context.Context, from uint64) (rest.Eras, error)
+	Era(ctx context.Context, era uint64) (rest.Era, error)
+}
+
+// Config describes a [Verifier]. Only Network is required.
+type Config struct {
+	// Network must come from a source that the user trusts, and not from a node.
+	Network *network.File
+	// Store keeps the checkpoint. Without one each run starts from the network file's validators,
+	// which works only in the first days of the beacon chain.
+	Store Store
+	// Now is the clock by which a checkpoint's age is judged.
+	Now func() time.Time
+	// Logger is told when the checkpoint cannot be saved, or the eras followed.
+	Logger *slog.Logger
+}
+
+// Verifier proves outcomes, trusting no node. It takes the word only of the newest validators that
+// it knows, and only while they must still have stake to lose. It is safe for concurrent use.
 type Verifier struct {
-	chainID wire.Hash
-	checker beacon.Checker
-	source  EraSource
-	first   *beacon.Committee
+	config   Config
+	chainID  wire.Hash
+	genesis  *network.Beacon // Nil if the network file has none, and then so is all below.
+	lifetime time.Duration   // How long a checkpoint may be trusted.
 
-	mu     sync.Mutex // Guards all below.
-	latest *beacon.Committee
-	// followed[i] is the hash of the set of era first.Era+1+i. A set takes 100 kB, so an earlier one
-	// is fetched again when a receipt needs it, and recognised by its hash.
-	followed []wire.Hash
+	mu        sync.Mutex // Guards all below. It is never held across a call to a node.
+	checker   beacon.Checker
+	at, saved *checkpoint
+	checked   *simplelru.LRU[wire.Hash, struct{}]
 }
 
-// FromNetwork returns a verifier that trusts the network file's first validators. A nil source
-// keeps it offline, and so to era 0.
-func FromNetwork(file *network.File, source EraSource) (*Verifier, error) {
-	if file.Beacon() == nil {
-		return nil, errNoBeacon
+// NewVerifier starts from the stored checkpoint, or else from the network file. It calls no node.
+func NewVerifier(config Config) (*Verifier, error) {
+	if config.Now == nil {
+		config.Now = time.Now
 	}
-	return FromSet(file, beacon.GenesisSet(file.Beacon()), source)
-}
-
-// FromCheckpoint returns a verifier that trusts an encoded era proof, and starts at the era after
-// it. The checkpoint must be newer than the withdrawal delay: those who have left have nothing to lose.
-func FromCheckpoint(file *network.File, checkpoint []byte, source EraSource) (*Verifier, error) {
-	var proof beacon.EraProof
-	if err := wire.Unmarshal(checkpoint, &proof); err != nil {
-		return nil, fmt.Errorf("the checkpoint is not an era proof: %w", err)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	v := &Verifier{config: config, chainID: config.Network.ChainID(), genesis: config.Network.Beacon()}
+	if v.genesis == nil {
+		return v, nil
 	}
-	return FromSet(file, proof.Next, source)
-}
-
-// FromSet returns a verifier that trusts a validator set, such as one saved from [Verifier.Latest].
-// The network file says only which chain, and which launch of its beacon chain, the set signs for.
-func FromSet(file *network.File, trusted beacon.Set, source EraSource) (*Verifier, error) {
-	if file.Beacon() == nil {
-		return nil, errNoBeacon
-	}
-	first, err := beacon.NewCommittee(trusted)
+	v.lifetime = config.Network.CheckpointLifetime()
+	v.checker = beacon.Checker{BeaconID: beacon.NewID(v.chainID, v.genesis), Scheme: keyCache{}}
+	v.checked, _ = simplelru.NewLRU[wire.Hash, struct{}](finalizationsMax, nil) // Only a size below one is refused.
+	first, err := v.openedBy(nil)
 	if err != nil {
 		return nil, err
 	}
-	chainID := file.ChainID()
-	checker := beacon.NewChecker(beacon.NewID(chainID, file.Beacon()))
-	return &Verifier{chainID: chainID, checker: checker, source: source, first: first, latest: first}, nil
+	v.at, v.saved = first, first
+	if err := v.load(); err != nil {
+		return nil, err
+	}
+	return v, nil
 }
 
-// Latest returns the newest set that has been followed to. The caller must not change it.
-func (v *Verifier) Latest() beacon.Set {
+// ChainID is that of the network file.
+func (v *Verifier) ChainID() wire.Hash { return v.chainID }
+
+// Ready reports whether the verifier can prove anything: ask before signing. It calls no node, and
+// fails with [ErrNoValidators] or [ErrStale].
+func (v *Verifier) Ready() error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.latest.Set
+	return v.ready()
 }
 
-// Verify is [Check] against the set of the receipt's era.
-func (v *Verifier) Verify(ctx context.Context, r *rest.Receipt) error {
-	// What needs no set comes first, so that a plainly false receipt is called so and fetches nothing.
-	proof, err := open(v.chainID, r)
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalid, err)
+func (v *Verifier) ready() error {
+	if v.genesis == nil {
+		return errNoBeacon
 	}
-	validators, err := v.committee(ctx, proof.Finality.Era())
-	if err != nil {
-		return err
+	if v.checkAge() == nil {
+		return nil
 	}
-	if err := v.checker.Finality(validators, &proof.Finality); err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	// The user may have taken a new checkpoint while this process ran.
+	unreadable := v.load()
+	if err := v.checkAge(); err != nil {
+		return errors.Join(err, unreadable)
 	}
 	return nil
 }
 
-func (v *Verifier) committee(ctx context.Context, era beacon.Era) (*beacon.Committee, error) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	switch {
-	case era < v.first.Era:
-		return nil, ErrBeforeCheckpoint
-	case era == v.first.Era:
-		return v.first, nil
-	case era < v.latest.Era:
-		return v.recall(ctx, era)
-	}
-	for v.latest.Era < era {
-		proof, err := v.fetch(ctx, v.latest.Era)
-		if err != nil {
-			return nil, err
-		}
-		next, err := v.checker.Era(v.latest, proof)
-		if err != nil {
-			return nil, fmt.Errorf("the proof that closes era %d is false; ask another node: %w", v.latest.Era, err)
-		}
-		v.latest, v.followed = next, append(v.followed, next.Hash())
-	}
-	return v.latest, nil
+// Prove returns the final outcome of a signed transfer: applied, declined or expired. If given is
+// nil, the receipt is fetched from the node. No error is a verdict on the transfer.
+func (v *Verifier) Prove(ctx context.Context, node Source, transfer *ledger.Transfer, given *rest.Receipt) (*Proved, error) {
+	return v.prove(ctx, node, transfer.ID(v.chainID), transfer, given)
 }
 
-func (v *Verifier) recall(ctx context.Context, era beacon.Era) (*beacon.Committee, error) {
-	proof, err := v.fetch(ctx, era-1)
+// ProveID is [Verifier.Prove] for a caller who has only the id. A node cannot then prove an expiry.
+func (v *Verifier) ProveID(ctx context.Context, node Source, id wire.Hash, given *rest.Receipt) (*Proved, error) {
+	return v.prove(ctx, node, id, nil, given)
+}
+
+// ProveEntry is [Verifier.Prove] for an entry of a feed. It checks all of the entry but its cursor.
+func (v *Verifier) ProveEntry(ctx context.Context, node Source, e *rest.FeedEntry, given *rest.Receipt) (*Proved, error) {
+	if e.Kind != rest.EntryTransfer || e.ID == nil {
+		return nil, ErrUnprovable
+	}
+	proved, err := v.ProveID(ctx, node, *e.ID, given)
 	if err != nil {
 		return nil, err
 	}
-	committee, err := beacon.NewCommittee(proof.Next)
-	if err != nil || committee.Hash() != v.followed[era-v.first.Era-1] {
-		return nil, fmt.Errorf("the proof that closes era %d is false; ask another node", era-1)
+	t := &proved.Transfer
+	if e.Payer == nil || *e.Payer != t.Payer || e.Payee != t.Payee || e.Amount != t.Amount || e.Fee != t.Fee ||
+		!bytes.Equal(e.Reference, t.Reference[:]) || !bytes.Equal(e.Memo, t.Memo) ||
+		rest.OutcomeOf(e.Outcome) != proved.Outcome || e.Block != proved.Block {
+		return nil, invalid(errors.New("the feed's entry differs from the transfer that it proves"))
 	}
-	return committee, nil
+	return proved, nil
 }
 
-func (v *Verifier) fetch(ctx context.Context, era beacon.Era) (*beacon.EraProof, error) {
-	if v.source == nil {
-		return nil, fmt.Errorf("the receipt needs the proof that closes era %d; give a node to fetch it from", era)
+func (v *Verifier) prove(ctx context.Context, node Source, id wire.Hash, t *ledger.Transfer, r *rest.Receipt) (*Proved, error) {
+	if r == nil {
+		fetched, err := node.Receipt(ctx, id, t)
+		if err != nil {
+			return nil, err
+		}
+		r = &fetched
 	}
-	encoded, err := v.source(ctx, uint64(era))
-	var proof beacon.EraProof
+	if r.ID != id {
+		return nil, invalid(fmt.Errorf("it is for transfer %s", r.ID))
+	}
+	return v.Verify(ctx, node, r)
+}
+
+// Verify checks a receipt for whichever transfer it names. Read one from text with [Parse].
+//
+// The node is called only if the receipt is not signed by the validators that the verifier knows,
+// and may be nil. A receipt from before their time is tied to a new finalization, and returned so.
+func (v *Verifier) Verify(ctx context.Context, node Source, r *rest.Receipt) (*Proved, error) {
+	// What needs no validators comes first, so that a plainly false receipt is called so and fetches nothing.
+	proof, err := open(v.chainID, r)
+	if err != nil {
+		return nil, invalid(err)
+	}
+	if err := v.confirm(ctx, node, &proof.BlockProof); err != nil {
+		return nil, err
+	}
+	return &Proved{Receipt: *New(v.chainID, &r.Transfer, r.Outcome, proof), Index: proof.Index}, nil
+}
+
+// VerifyBlock checks an encoded [BlockProof], as [Verifier.Verify] does a receipt, and returns the finalized header.
+func (v *Verifier) VerifyBlock(ctx context.Context, node Source, encoded []byte) (ledger.Header, error) {
+	proof, err := decode[BlockProof](encoded)
 	if err == nil {
-		err = wire.Unmarshal(encoded, &proof)
+		err = proof.check()
 	}
 	if err != nil {
-		return nil, fmt.Errorf("fetch the proof that closes era %d: %w", era, err)
+		return ledger.Header{}, invalid(err)
 	}
-	return &proof, nil
+	if err := v.confirm(ctx, node, proof); err != nil {
+		return ledger.Header{}, err
+	}
+	return proof.Block, nil
+}
+
+// confirm has the validators in office vouch for a block whose proof is consistent in itself.
+// Retired keys can forge the past as well as the future, so what they signed is replaced in the proof.
+func (v *Verifier) confirm(ctx context.Context, node Source, proof *BlockProof) error {
+	err := v.finalized(ctx, node, &proof.Ancestry.Finality)
+	if !errors.Is(err, errRetired) || node == nil {
+		return err
+	}
+	height := proof.Block.Height
+	leaf, fresh, err := v.fetchAncestry(ctx, node, &height)
+	if err != nil {
+		// The fault is the node's, so it must not mark the proof as false.
+		return fmt.Errorf("%w, and the node did not tie it to a recent finalization: %s", errRetired, err.Error())
+	}
+	if leaf != ledger.AncestorLeaf(proof.Block.Hash()) {
+		return invalid(fmt.Errorf("the finalized chain has another block at height %d", height))
+	}
+	proof.Ancestry = *fresh
+	return nil
+}
+
+// fetchAncestry returns the leaf of the block that is final at a height, or of the newest, with its checked proof.
+func (v *Verifier) fetchAncestry(ctx context.Context, node Source, height *uint64) (wire.Hash, *Ancestry, error) {
+	answer, err := node.Finality(ctx, height)
+	if err != nil {
+		return wire.Hash{}, nil, err
+	}
+	ancestry, err := decode[Ancestry](answer.Proof)
+	if err == nil {
+		err = ancestry.check(*cmp.Or(height, &ancestry.Final.Height), answer.Leaf)
+	}
+	if err != nil {
+		return wire.Hash{}, nil, invalid(err)
+	}
+	return answer.Leaf, ancestry, v.finalized(ctx, node, &ancestry.Finality)
+}
+
+var (
+	errRetired = fmt.Errorf("%w: those who signed it have been replaced, so their word proves nothing", ErrOtherEra)
+	errUnknown = fmt.Errorf("%w: the verifier has not yet followed the validators that far", ErrOtherEra)
+)
+
+// finalized checks a finalization, and first follows the eras up to it if need be.
+func (v *Verifier) finalized(ctx context.Context, node Source, proof *beacon.FinalityProof) error {
+	err := v.checkFinality(proof)
+	if !errors.Is(err, errUnknown) || node == nil {
+		return err
+	}
+	if err := v.followTo(ctx, node, proof.Era()); err != nil {
+		return err
+	}
+	return v.checkFinality(proof)
+}
+
+func (v *Verifier) checkFinality(proof *beacon.FinalityProof) error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if err := v.ready(); err != nil {
+		return err
+	}
+	switch at := v.at; {
+	case proof.Era() > at.validators.Era:
+		return errUnknown
+	case at.opening != nil && *proof.Final() == *at.opening.Final():
+		// Until the new validators have finalized a block, the newest is the one that put them in
+		// office. The checkpoint already rests on that, so the proof at hand need not be read.
+		*proof = *at.opening
+		return nil
+	case proof.Era() < at.validators.Era:
+		return errRetired
+	}
+	digest := wire.SumOf("larchmont/finality-proof/v1", proof)
+	if v.checked.Contains(digest) {
+		return nil
+	}
+	if err := v.checker.Finality(v.at.validators, proof); err != nil {
+		return invalid(err)
+	}
+	v.checked.Add(digest, struct{}{})
+	if slot := proof.Final().Slot; slot > v.at.slot {
+		v.at = &checkpoint{validators: v.at.validators, opening: v.at.opening, slot: slot}
+		v.save()
+	}
+	return nil
 }

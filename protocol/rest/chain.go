@@ -93,14 +93,40 @@ type Era struct {
 	Proof wire.Bytes `json:"proof" doc:"The closing finalization and the next validator set, in SSZ."`
 }
 
+// Eras answers GET /v1/eras.
+type Eras struct {
+	BeaconID wire.Hash    `json:"beacon_id" doc:"Names the beacon chain that this node follows; zeros if it knows of none."`
+	Current  uint64       `json:"current" doc:"The era that is in force, as far as this node knows."`
+	Changes  []wire.Bytes `json:"changes" nullable:"false" doc:"Each closes one era, in order. SSZ; docs/receipts.md has the layout."`
+}
+
+// Finality answers GET /v1/finality.
+type Finality struct {
+	Leaf  wire.Hash  `json:"leaf" doc:"The leaf, in the tree of ancestors, of the finalized block at that height."`
+	Proof wire.Bytes `json:"proof" doc:"The path from the leaf to the newest finalization. SSZ; docs/receipts.md has the layout."`
+}
+
+// Outcome is how a transfer has ended, as a receipt proves it.
+type Outcome string
+
+// The outcomes. Only the first moves the amount.
+const (
+	Applied  Outcome = "applied"
+	Declined Outcome = "declined" // a block included it, and the payer could cover only the fee
+	Expired  Outcome = "expired"  // no block included it, and none ever will
+)
+
+// OutcomeOf names what a block did with a transfer.
+func OutcomeOf(included ledger.Outcome) Outcome { return Outcome(included.String()) }
+
 // Receipt answers GET /v1/transfers/{id}/receipt. Proof is the evidence; the other fields repeat
 // what it says for a reader, and package receipt refuses a receipt in which they differ.
 type Receipt struct {
 	ChainID  wire.Hash       `json:"chain_id"`
 	ID       wire.Hash       `json:"id"`
 	Transfer ledger.Transfer `json:"transfer"`
-	Outcome  ledger.Outcome  `json:"outcome"`
-	Block    BlockRef        `json:"block"`
+	Outcome  Outcome         `json:"outcome" enum:"applied,declined,expired"`
+	Block    BlockRef        `json:"block" doc:"Holds the transfer; for an expiry, says that no block does."`
 	Era      uint64          `json:"era" doc:"The era whose validators signed the proof."`
 	Proof    wire.Bytes      `json:"proof" doc:"SSZ; docs/receipts.md has the layout."`
 }

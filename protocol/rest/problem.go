@@ -40,8 +40,8 @@ const (
 	CodeMethodNotAllowed Code = "method_not_allowed"
 )
 
-// CodeNoReceipt means that the transfer is known but no finalized block holds it: either not yet,
-// or, if it expired, never.
+// CodeNoReceipt means that the transfer is known but its outcome cannot be proved: either not yet,
+// or, if it expired, not until the caller supplies the transfer.
 const CodeNoReceipt Code = "no_receipt"
 
 // Problem is an error answer, after RFC 9457.

@@ -34,6 +34,8 @@ type TransferStatus struct {
 	Final  bool      `json:"final" doc:"True for finalized and rejected, which never change on any node."`
 	Reason string    `json:"reason,omitempty" enum:"insufficient_funds,expired" doc:"Goes with rejected."`
 	Block  *BlockRef `json:"block,omitempty" doc:"Goes with included, finalized and insufficient_funds."`
+
+	Receipt *Receipt `json:"receipt,omitempty" doc:"Goes with a recent final status, on request. Otherwise ask for it."`
 }
 
 // DecodeTransfer reads the body of POST /v1/transfers. Unlike json.Unmarshal into a

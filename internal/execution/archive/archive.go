@@ -160,6 +160,11 @@ func (a *Archive) ProveAncestor(height, under uint64) ([]wire.Hash, error) {
 	return merkle.ProveFrom(a.subtree, height, under)
 }
 
+// AncestorLeaf returns the leaf of the linked block at height, pruned or not. It fails only below a snapshot.
+func (a *Archive) AncestorLeaf(height uint64) (wire.Hash, error) {
+	return a.subtree(merkle.Subtree{Index: height})
+}
+
 // Ancestors returns the accumulator of the first size linked blocks. It fails only below a snapshot.
 func (a *Archive) Ancestors(size uint64) (merkle.Accumulator, error) {
 	ancestors := merkle.Accumulator{Size: size}

@@ -86,6 +86,7 @@ type Indexed struct {
 func (b *Batch) Index(blocks ...Indexed) {
 	b.indexAccounts(blocks)
 	b.indexIDs(blocks)
+	eachExpiryKey(blocks, func(key []byte) { b.set(key, nil) })
 	for _, indexed := range blocks {
 		b.PutRequests(RequestsIn(indexed.Block))
 	}
@@ -171,6 +172,7 @@ func (b *Batch) Unlink(block *ledger.Block, ids []wire.Hash) {
 	for _, id := range ids {
 		b.delete(idKey(block.Header.TimeMs>>idSegmentBits, id))
 	}
+	eachExpiryKey([]Indexed{{Block: block, IDs: ids}}, b.delete)
 	for _, request := range RequestsIn(block) {
 		b.delete(requestKey(request.At))
 	}
@@ -184,6 +186,7 @@ func (b *Batch) Prune(from uint64, keep *ledger.Header) {
 	}
 	b.deleteBelow(tableChain, keep.Height)
 	b.deleteBelow(tableRequests, keep.StakeCursor.Height)
+	b.deleteBelow(tableExpiries, keep.TimeMs)
 	b.deleteBelow(tableIDs, keep.TimeMs>>idSegmentBits)
 	b.deleteBelow(tableCatalogue, keep.TimeMs>>idSegmentBits>>volumeBits)
 	b.deleteBelow(tableAccounts, keep.Height>>accountSegmentBits)

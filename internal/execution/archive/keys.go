@@ -14,6 +14,7 @@ const (
 	tableBodies    = 'B' // height, hash -> ledger.Body
 	tableChain     = 'C' // height -> hash
 	tableCatalogue = 'D' // volume, start of id, segment in volume -> nothing
+	tableExpiries  = 'E' // expiry, start of id, height -> nothing
 	tableHeaders   = 'H' // hash -> Record
 	tableIDs       = 'I' // segment, id -> Place
 	tableSubtrees  = 'N' // level, index -> root of that subtree of ancestors

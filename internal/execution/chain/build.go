@@ -83,6 +83,7 @@ func (c *Chain) build(request BuildRequest) (*ledger.Block, error) {
 		return nil, err
 	}
 	block.Header.AncestorsRoot = on.last.ancestors.Root()
+	block.Header.Expiries = c.nextExpiries(on, block.Header.TimeMs)
 	handed := c.handoverOn(on.last, request.Kind)
 	block.Body.Requests, block.Header.StakeCursor, block.Body.Queue.Waiting = handed.requests, handed.cursor, handed.waiting
 	if request.Kind == ledger.KindStaked {

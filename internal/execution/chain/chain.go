@@ -26,9 +26,8 @@ import (
 const Format = "engine/5"
 
 const (
-	refusedMax      = 4096
-	outcomeTreesMax = 8
-	upkeepInterval  = 250 * time.Millisecond
+	refusedMax     = 4096
+	upkeepInterval = 250 * time.Millisecond
 )
 
 // Config is what a Chain is made from. Only DB and Network are required.
@@ -83,6 +82,7 @@ type Chain struct {
 	refused      *lru.Cache[wire.Hash, *Refusal]
 	wanted       *lru.Cache[wire.Hash, time.Time]
 	outcomeTrees *lru.Cache[wire.Hash, func() *merkle.Tree]
+	gapTrees     *lru.Cache[wire.Hash, func() gapTree]
 	loans        *lru.Cache[string, loan] // By reader.
 	caughtUp     atomic.Bool              // The node has been at the head since it started.
 	closed       atomic.Bool
@@ -130,7 +130,8 @@ func Open(ctx context.Context, config Config) (*Chain, error) {
 	c.settings.Store(settingsOf(config.Network.Handoff))
 	// Only a size below one is refused.
 	c.refused, _ = lru.New[wire.Hash, *Refusal](refusedMax)
-	c.outcomeTrees, _ = lru.New[wire.Hash, func() *merkle.Tree](outcomeTreesMax)
+	c.outcomeTrees, _ = lru.New[wire.Hash, func() *merkle.Tree](treesMax)
+	c.gapTrees, _ = lru.New[wire.Hash, func() gapTree](treesMax)
 	c.loans, _ = lru.New[string, loan](readersMax)
 	c.wanted, _ = lru.New[wire.Hash, time.Time](wantedMax)
 

@@ -141,7 +141,7 @@ func TestACrashAtAnyWriteOfTheHandoffLosesNothingAndChangesNoOutcome(t *testing.
 		}
 		story.play(node, func(func(*promises)) {})
 		node.WantHead(chaintest.Last(story.payloads))
-		if proof, err := node.Prove(again.ID(net.ChainID)); err != nil || proof.Block.Header != story.payloads[0].Header {
+		if proof, err := node.Prove(again.ID(net.ChainID), nil); err != nil || proof.Block.Hash != story.payloads[0].Header.Hash() {
 			t.Fatalf("after crash %d the losing terminal block's transfer has proof %+v, %v", i, proof, err)
 		}
 		node.Close()

@@ -35,8 +35,8 @@ func (c *Chain) execute(on branch, record *archive.Record, contents Contents) (*
 // checkHistoryHeld keeps a node that lacks the last hour from judging, or making, a child of on.
 func (c *Chain) checkHistoryHeld(on branch) error {
 	parent := &on.last.Header
-	if !c.holdsSince(parent.TimeMs - min(parent.TimeMs, ledger.LifetimeMaxMs)) {
-		return fmt.Errorf("%w: the replay guard needs the hour before block %s", ErrNoHistory, on.last.Ref())
+	if !c.holdsSince(historyNeededMs(parent)) {
+		return fmt.Errorf("%w: the replay guard and the expiries need the hour before block %s", ErrNoHistory, on.last.Ref())
 	}
 	return nil
 }
@@ -48,6 +48,9 @@ func (c *Chain) checkAgainstHistory(on branch, contents Contents, included guard
 	header, body := &contents.Block.Header, &contents.Block.Body
 	if header.AncestorsRoot != on.last.ancestors.Root() {
 		return errors.New("its ancestors root is not that of its chain")
+	}
+	if header.Expiries != c.nextExpiries(on, header.TimeMs) {
+		return errors.New("its expiries are not those of its chain")
 	}
 	if err := c.checkQueue(on.last, contents.Block); err != nil {
 		return err

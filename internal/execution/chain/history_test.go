@@ -1,7 +1,6 @@
 package chain_test
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"sync"
@@ -12,6 +11,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/merkle"
+	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -33,13 +33,9 @@ func finalize(node *chaintest.Node, blocks []*ledger.Block, count int) []*ledger
 func wantProof(t *testing.T, node *chaintest.Node, block *ledger.Block) {
 	t.Helper()
 	id := block.Body.Transfers[0].ID(node.ChainID())
-	proof, err := node.Prove(id)
+	proof, err := node.Prove(id, nil)
 	check(t, err)
-	header, final := &proof.Block.Header, &proof.Finality.Header
-	finalHash := final.Hash()
-	if *header != block.Header || !bytes.Equal(proof.Finality.Proof, finalHash[:]) ||
-		!merkle.Verify(header.OutcomesRoot, ledger.OutcomeLeaf(id, proof.Outcome), uint64(proof.Index), uint64(header.TransferCount), proof.OutcomePath) ||
-		*header != *final && !merkle.Verify(final.AncestorsRoot, ledger.AncestorLeaf(header.Hash()), header.Height, final.Height, proof.AncestorPath) {
+	if proof.Block.Hash != block.Header.Hash() || receipt.CheckUnsigned(id, proof) != nil {
 		t.Fatalf("the proof of a transfer in block %s does not hold", block.Header.Ref())
 	}
 }
@@ -54,7 +50,7 @@ func TestOneFinalizedHeaderProvesEveryTransferOfBothEras(t *testing.T) {
 	unfinalized := node.Propose(chaintest.Last(blocks), orphans[1].Body.Transfers...)
 	node.MustFollow(unfinalized, nil)
 	for _, orphan := range orphans[1:3] {
-		_, err := node.Prove(orphan.Body.Transfers[0].ID(node.ChainID()))
+		_, err := node.Prove(orphan.Body.Transfers[0].ID(node.ChainID()), nil)
 		wantError(t, err, chain.ErrNotFound)
 	}
 }

@@ -26,7 +26,7 @@ const (
 // checked against the block's hash, so any peer may supply it.
 type Anchor struct {
 	Block ledger.Block
-	// Oldest is the first block that the replay guard reaches back to.
+	// Oldest is the first block that the replay guard and the expiries reach back to.
 	Oldest ledger.Header
 	// Ancestors sums up the blocks before Oldest, and Hashes lists those from it to Block's parent.
 	Ancestors merkle.Accumulator
@@ -86,7 +86,7 @@ func (c *Chain) gatherAnchor(record *archive.Record, meta *archive.Meta) (*Ancho
 
 // reachesBack reports whether history from oldest on is enough to judge a child of header.
 func (c *Chain) reachesBack(header, oldest *ledger.Header) bool {
-	return oldest.Height == 0 || oldest.TimeMs+ledger.LifetimeMaxMs <= header.TimeMs
+	return oldest.Height == 0 || oldest.TimeMs+ledger.LifetimeMaxMs <= header.Expiries.Cursor.AtMs
 }
 
 // CheckAnchor checks an anchor from a peer against the hash of a block that the caller trusts.

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/archive"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
-	"github.com/larchmont-pay/larchmont/protocol/merkle"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -239,65 +237,4 @@ func (c *Chain) Recent() []Label {
 	}
 	slices.SortStableFunc(labels, func(a, b Label) int { return cmp.Compare(a.Header.Height, b.Header.Height) })
 	return labels
-}
-
-// Proof is all that a receipt is made of.
-type Proof struct {
-	Transfer ledger.Transfer
-	Outcome  ledger.Outcome
-	// OutcomePath proves transfer number Index to the OutcomesRoot of Block.
-	Index       uint32
-	OutcomePath []wire.Hash
-	Block       Label
-	// AncestorPath proves Block to the AncestorsRoot of Finality.Header, unless they are the same block.
-	AncestorPath []wire.Hash
-	Finality     Finality
-}
-
-// Prove proves a transfer's outcome. It is [ErrNotFound] unless a finalized block has the transfer.
-func (c *Chain) Prove(id wire.Hash) (*Proof, error) {
-	proof, err := c.startProof(id)
-	if err != nil {
-		return nil, err
-	}
-	block, err := c.body(c.archive.Record(proof.Block.Hash))
-	if err != nil {
-		return nil, err
-	}
-	proof.Transfer = block.Body.Transfers[proof.Index]
-	proof.OutcomePath = c.outcomeTree(proof.Block.Hash, &block.Body).Prove(int(proof.Index))
-	return proof, nil
-}
-
-// outcomeTree is built once for all the merchants who ask for their receipts as a block becomes final.
-func (c *Chain) outcomeTree(hash wire.Hash, body *ledger.Body) *merkle.Tree {
-	tree := sync.OnceValue(func() *merkle.Tree {
-		return merkle.NewTree(ledger.OutcomeLeaves(body.IDs(c.chainID), body.Outcomes))
-	})
-	if earlier, found, _ := c.outcomeTrees.PeekOrAdd(hash, tree); found {
-		return earlier()
-	}
-	return tree()
-}
-
-func (c *Chain) startProof(id wire.Hash) (*Proof, error) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	if err := c.checkFinal(); err != nil {
-		return nil, err
-	}
-	fate, err := c.fate(id, 0)
-	switch {
-	case err != nil:
-		return nil, err
-	case !fate.Final():
-		return nil, fmt.Errorf("a finalized transfer %s: %w", id.Short(), ErrNotFound)
-	case len(c.meta.Proof) == 0:
-		return nil, fmt.Errorf("%w: no proof of finality has come since its snapshot", ErrSyncing)
-	}
-	proof := &Proof{Outcome: fate.Outcome, Index: fate.Index, Block: *fate.Block, Finality: Finality{Header: c.final.Header, Proof: c.meta.Proof}}
-	if proof.Block.Hash != c.final.Hash {
-		proof.AncestorPath, err = c.archive.ProveAncestor(proof.Block.Header.Height, c.final.Header.Height)
-	}
-	return proof, err
 }

@@ -37,13 +37,14 @@ const (
 )
 
 // prune drops finalized history that is older than the retention. What is not final may have to be
-// undone, so it stays, and a node in the work era keeps everything.
+// undone, so it stays, and a node in the work era keeps everything. Age counts back from the cursor
+// of expiries, which is the finalized time unless there is a backlog of them.
 func (c *Chain) prune() {
 	if c.config.Retention == 0 || c.final == nil || c.backfilling() {
 		return
 	}
 	keep := c.archive.RecordAt(c.meta.From + pruneBlocks)
-	if keep == nil || keep.Header.TimeMs+uint64(c.config.Retention.Milliseconds()) > c.final.Header.TimeMs {
+	if keep == nil || keep.Header.TimeMs+uint64(c.config.Retention.Milliseconds()) > c.final.Header.Expiries.Cursor.AtMs {
 		return
 	}
 	if c.pins.any(func(p *pin) bool { return c.inUse(p) && !c.reachesBack(&p.Header, &keep.Header) }) {

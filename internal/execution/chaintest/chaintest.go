@@ -14,6 +14,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/work"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -221,7 +222,7 @@ func (node *Node) Follow(head, finalized *ledger.Block) error {
 	}
 	if finalized != nil {
 		hash := finalized.Header.Hash()
-		choice.Finality = &chain.Finality{Header: finalized.Header, Proof: hash[:]}
+		choice.Finality = &chain.Finality{Header: finalized.Header, Proof: wire.MustMarshal(&beacon.FinalityProof{Certified: beacon.Header{Payload: hash}})}
 	}
 	return node.Choose(context.Background(), choice)
 }

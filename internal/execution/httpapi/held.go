@@ -15,6 +15,7 @@ type heldCall struct {
 	conn        *connection
 	id          wire.Hash
 	expiresAtMs uint64 // Zero for a caller who gave only the id.
+	wish        receiptWish
 	arrived     time.Time
 	wait        time.Duration
 	method      string

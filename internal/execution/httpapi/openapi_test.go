@@ -13,8 +13,10 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"pgregory.net/rapid"
 
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 var awkward = []string{
@@ -91,7 +93,7 @@ func TestGeneratedRequestsGetOnlyDocumentedAnswers(t *testing.T) {
 	staked := stakedNode(t, nil)
 	g := &generator{spec: staked.spec, seen: []string{shop.String(), payer.String(), "head", "finalized", "now", "0", "5", "5-1"}}
 	g.seen = append(g.seen, staked.payShop(2)[0].String(), staked.head().String())
-	staked.Chain.AddEra(0, []byte{1})
+	staked.Chain.AddEra(0, wire.MustMarshal(new(beacon.EraProof)))
 	behind := stakedNode(t, nil)
 	behind.payShop(2)
 	behind.lapseLease()

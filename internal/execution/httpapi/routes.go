@@ -67,6 +67,7 @@ func page(details, media string) []answer {
 
 func (s *Server) routes() []route {
 	routes := s.transferRoutes()
+	routes = append(routes, s.receiptRoutes()...)
 	routes = append(routes, s.ledgerRoutes()...)
 	return append(routes, s.nodeRoutes()...)
 }
@@ -77,7 +78,7 @@ func (s *Server) transferRoutes() []route {
 		summary: "Send a transfer",
 		details: "Sending the same transfer again, to any node at any time, is safe and answers with its status. " +
 			"Sign a new one only after a final rejected: no error is a verdict on a correct transfer.",
-		parameters: []parameter{waitParameter},
+		parameters: []parameter{waitParameter, receiptParameter},
 		body:       ledger.Transfer{},
 		answers: []answer{
 			{status: http.StatusOK, details: "The status, which is final.", shape: rest.TransferStatus{}},
@@ -91,25 +92,9 @@ func (s *Server) transferRoutes() []route {
 		id: "getTransfer", method: http.MethodGet, path: "/v1/transfers/{id}", handle: s.mayWait(s.getTransfer),
 		summary:    "Read a transfer's status",
 		details:    "unknown_transfer is no verdict. To learn the fate of a transfer that no node remembers, send it again.",
-		parameters: []parameter{idParameter, waitParameter},
+		parameters: []parameter{idParameter, waitParameter, receiptParameter},
 		answers:    ok("The status.", rest.TransferStatus{}),
 		problems:   []rest.Code{rest.CodeMalformed, rest.CodeUnknownTransfer, rest.CodeHistoryUnavailable, rest.CodeSyncing},
-	}, {
-		id: "getReceipt", method: http.MethodGet, path: "/v1/transfers/{id}/receipt", handle: s.getReceipt, cost: bulky,
-		summary:    "Prove a finalized outcome",
-		details:    "The receipt can be checked offline. A declined transfer has one; an expired one does not, being in no block.",
-		parameters: []parameter{idParameter},
-		answers:    ok("The receipt.", rest.Receipt{}),
-		problems: []rest.Code{
-			rest.CodeMalformed, rest.CodeUnknownTransfer, rest.CodeNoReceipt, rest.CodeNoFinalityYet, rest.CodeHistoryUnavailable, rest.CodeSyncing,
-		},
-	}, {
-		id: "getEra", method: http.MethodGet, path: "/v1/eras/{era}", handle: s.getEra, cost: bulky,
-		summary:    "Follow the validator set",
-		details:    "The proof that closes an era names the next era's validators. A receipt of era n needs the proofs below n.",
-		parameters: []parameter{{name: "era", in: "path", details: "The era that is closed.", pattern: numberPattern, example: "0"}},
-		answers:    ok("The proof.", rest.Era{}),
-		problems:   []rest.Code{rest.CodeMalformed, rest.CodeUnknownEra, rest.CodeSyncing},
 	}}
 }
 

@@ -4,17 +4,18 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"strconv"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/pool"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
-	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 func (s *Server) sendTransfer(w http.ResponseWriter, r *http.Request, call *heldCall) error {
+	wish, err := receiptWishOf(r)
+	if err != nil {
+		return err
+	}
 	body, err := readBody(w, r)
 	if err != nil {
 		return err
@@ -32,13 +33,17 @@ func (s *Server) sendTransfer(w http.ResponseWriter, r *http.Request, call *held
 		}
 		expiresAtMs = max(transfer.ExpiresAtMs, 1) // Zero would mean not known.
 		status, err = s.submit(checked, expiresAtMs)
+		if wish.wanted && err == nil {
+			wish.transfer = &transfer
+			s.attachReceipt(&status, wish)
+		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
 	if call != nil && !status.Final {
-		call.id, call.expiresAtMs = status.ID, expiresAtMs
+		call.id, call.expiresAtMs, call.wish = status.ID, expiresAtMs, wish
 		return s.hold(w, r, call)
 	}
 	return writeJSON(w, submittedCode(status), &status)
@@ -132,14 +137,19 @@ func (s *Server) getTransfer(w http.ResponseWriter, r *http.Request, call *heldC
 	if err != nil {
 		return err
 	}
+	wish, err := receiptWishOf(r)
+	if err != nil {
+		return err
+	}
 	var status rest.TransferStatus
 	err = s.turns.take(r.Context(), func() (err error) {
 		status, err = s.statusOf(id, 0)
+		s.attachReceipt(&status, wish)
 		return err
 	})
 	// An unknown transfer may be on its way from another node. A syncing node sends the client on at once.
 	if call != nil && !status.Final && (err == nil || hasCode(err, rest.CodeUnknownTransfer)) {
-		call.id = id
+		call.id, call.wish = id, wish
 		return s.hold(w, r, call)
 	}
 	if err != nil {
@@ -159,54 +169,6 @@ func parseID(r *http.Request) (wire.Hash, error) {
 		return id, rest.NewProblem(rest.CodeMalformed, "that is not a transfer's id (%v); give 64 lower-case hex digits", err)
 	}
 	return id, nil
-}
-
-func (s *Server) getReceipt(w http.ResponseWriter, r *http.Request) error {
-	id, err := parseID(r)
-	if err != nil {
-		return err
-	}
-	found, err := s.Chain.Prove(id)
-	if errors.Is(err, chain.ErrNotFound) {
-		return s.whyNoReceipt(id)
-	} else if err != nil {
-		return refusal(err)
-	}
-	proof := receipt.Proof{
-		Index: found.Index, Block: found.Block.Header, Final: found.Finality.Header,
-		OutcomePath: found.OutcomePath, AncestorPath: found.AncestorPath,
-	}
-	if err := wire.Unmarshal(found.Finality.Proof, &proof.Finality); err != nil {
-		return err
-	}
-	return writeJSON(w, http.StatusOK, receipt.New(s.Chain.ChainID(), &found.Transfer, found.Outcome, &proof))
-}
-
-func (s *Server) whyNoReceipt(id wire.Hash) error {
-	status, err := s.statusOf(id, 0)
-	if err != nil {
-		return err
-	}
-	if status.Reason == rest.ReasonExpired {
-		problem := rest.NewProblem(rest.CodeNoReceipt, "the transfer expired, so no block holds it; it is safe to sign a new one")
-		problem.Retryable = false
-		return problem
-	}
-	return rest.NewProblem(rest.CodeNoReceipt, "the transfer is not final yet; wait for that with /v1/transfers/{id}?wait=30s")
-}
-
-func (s *Server) getEra(w http.ResponseWriter, r *http.Request) error {
-	era, err := strconv.ParseUint(r.PathValue("era"), 10, 64)
-	if err != nil {
-		return rest.NewProblem(rest.CodeMalformed, "that is not an era; give a whole number below 2^64")
-	}
-	proof, err := s.Chain.Era(era)
-	if errors.Is(err, chain.ErrNotFound) {
-		return rest.NewProblem(rest.CodeUnknownEra, "this node holds no proof that era %d has closed; ask later, or ask another node", era)
-	} else if err != nil {
-		return refusal(err)
-	}
-	return writeJSON(w, http.StatusOK, &rest.Era{Era: era, Proof: proof})
 }
 
 func query(r *http.Request, name string) string {

@@ -34,11 +34,11 @@ func TestAMinedTransferIsFinalOnlyWithTheFirstPayloadAndHasAReceipt(t *testing.T
 	n.handOff()
 	n.post(paid, "").wantStatus(200, "finalized finalized")
 	n.post(overdraft, "").wantStatus(200, "rejected insufficient_funds finalized")
-	verifier, err := receipt.FromNetwork(n.file, nil)
+	verifier, err := receipt.NewVerifier(receipt.Config{Network: n.file, Now: func() time.Time { return time.UnixMilli(0) }})
 	n.check(err)
-	for id, outcome := range map[wire.Hash]ledger.Outcome{paidID: ledger.Applied, overdraftID: ledger.Declined} {
+	for id, outcome := range map[wire.Hash]rest.Outcome{paidID: rest.Applied, overdraftID: rest.Declined} {
 		proof := decode[rest.Receipt](n.get(byID(id)+"/receipt"), 200)
-		if err := verifier.Verify(t.Context(), &proof); err != nil || proof.ID != id || proof.Outcome != outcome {
+		if _, err := verifier.Verify(t.Context(), nil, &proof); err != nil || proof.ID != id || proof.Outcome != outcome {
 			t.Errorf("the receipt of the %s transfer: %v", outcome, err)
 		}
 	}

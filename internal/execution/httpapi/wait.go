@@ -164,6 +164,7 @@ func (s *Server) answer(call *heldCall, status rest.TransferStatus, err error) {
 	}
 	reply := &draft{header: http.Header{allowOriginHeader: anyOrigin}}
 	if err == nil {
+		s.attachReceipt(&status, call.wish)
 		err = writeJSON(reply, code, &status)
 	}
 	s.conclude(name, reply, err)

@@ -275,7 +275,7 @@ func (t *trial) checkAnswers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	verifier, err := receipt.FromNetwork(t.history.file, asker.Era)
+	verifier, err := receipt.NewVerifier(receipt.Config{Network: t.history.file})
 	if err == nil {
 		_, err = asker.Receipt(ctx, t.history.sample.ID(t.history.chainID), verifier)
 	}

@@ -115,7 +115,7 @@ func (m *crookedMiner) mineTerminal(ctx context.Context, order Order, keep func(
 		}
 		if h := &block.Header; crosses(&tip, order.Threshold) && !crosses(h, order.Threshold) {
 			// A later block is easier, and may just miss a threshold that its sibling just met.
-			h.TimeMs, h.Difficulty, h.TotalWork = tip.TimeMs, tip.Difficulty, tip.TotalWork
+			h.TimeMs, h.Difficulty, h.TotalWork, h.Expiries = tip.TimeMs, tip.Difficulty, tip.TotalWork, tip.Expiries
 		}
 		if tried = tip; !crosses(&block.Header, order.Threshold) {
 			continue

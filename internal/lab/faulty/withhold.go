@@ -67,6 +67,11 @@ func (m *crookedMiner) withhold(ctx context.Context, order Order) {
 	m.release(ctx, order, hidden[len(hidden)-1], "withheld blocks released")
 }
 
+// expirer is what mining on unseen blocks needs of the engine, and an honest miner does not.
+type expirer interface {
+	Gaps(cursor ledger.ExpiryKey, timeMs, last uint64) ledger.Gaps
+}
+
 // mineAhead mines empty blocks, uncapped, from the head up to a terminal one.
 func (m *crookedMiner) mineAhead(ctx context.Context, order Order) ([]*ledger.Block, error) {
 	parent := m.Chain.Tip().Header
@@ -82,11 +87,17 @@ func (m *crookedMiner) mineAhead(ctx context.Context, order Order) ([]*ledger.Bl
 	if err != nil {
 		return nil, err
 	}
+	public, offered := m.Chain.(expirer)
+	if !offered {
+		return nil, errors.New("the engine does not say what expires")
+	}
+	forkHeight := parent.Height
 	var blocks []*ledger.Block
 	for parent.TotalWork < order.Threshold {
 		block := *template
 		h := &block.Header
 		h.Parent, h.Height, h.TimeMs, h.AncestorsRoot = parent.Hash(), parent.Height+1, parent.TimeMs+1, ancestors.Root()
+		h.Expiries = public.Gaps(parent.Expiries.Cursor, h.TimeMs, forkHeight).Commit()
 		h.Difficulty = work.Difficulty(&parent, h.TimeMs, m.blockTimeMs)
 		h.TotalWork = parent.TotalWork + h.Difficulty
 		if !seal(ctx, h) {

@@ -23,6 +23,10 @@ func (n minedNode) Template(_ context.Context, parent wire.Hash, _ func(wire.Has
 	return n.node.Build(chain.BuildRequest{Kind: ledger.KindWork, Parent: parent, FeeAccount: ledger.BurnAccount})
 }
 
+func (n minedNode) Gaps(cursor ledger.ExpiryKey, timeMs, last uint64) ledger.Gaps {
+	return n.node.Gaps(cursor, timeMs, last)
+}
+
 func TestBlocksMinedAheadAreUnseenUntilReleasedAndThenValid(t *testing.T) {
 	network, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(20)
 	node := network.Node(settings)

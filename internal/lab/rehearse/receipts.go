@@ -16,12 +16,7 @@ const receiptsChecked = 100
 // verifyReceipts does as a wary merchant would, for transfers from all through the
 // run: it fetches their receipts, and checks them trusting only the network file.
 func (r *run) verifyReceipts(ctx context.Context) {
-	var asked int
-	verifier, err := receipt.FromNetwork(r.file, func(ctx context.Context, era uint64) ([]byte, error) {
-		var answer rest.Era
-		err := r.client.Get(ctx, asked, fmt.Sprint("/v1/eras/", era), &answer)
-		return answer.Proof, err
-	})
+	verifier, err := receipt.NewVerifier(receipt.Config{Network: r.file})
 	if err != nil {
 		r.problem("receipts cannot be checked: %v", err)
 		return
@@ -31,10 +26,11 @@ func (r *run) verifyReceipts(ctx context.Context) {
 	var failure error
 	for _, s := range samples {
 		// A node that has since lost its disk may no longer have the history.
-		if asked, failure = s.outcome.Node, s.err; failure != nil {
+		asked := s.outcome.Node
+		if failure = s.err; failure != nil {
 			continue
 		}
-		switch failure = verifier.Verify(ctx, &s.receipt); {
+		switch _, failure = verifier.Verify(ctx, proofSource{run: r, node: asked}, &s.receipt); {
 		case errors.Is(failure, receipt.ErrInvalid):
 			r.problem("node %d gave a false receipt for %s: %v", asked, s.id, failure)
 		case s.receipt.ID.String() != s.id || s.receipt.Block.Hash.String() != s.outcome.Block.Hash:
@@ -47,6 +43,23 @@ func (r *run) verifyReceipts(ctx context.Context) {
 		r.problem("none of %d receipts could be checked: %v", tried, failure)
 	}
 	r.say("%d of %d receipts were fetched and verified", passed, tried)
+}
+
+// proofSource is a node, as a verifier that has been given a receipt calls on it.
+type proofSource struct {
+	receipt.Source // Is nil: the other calls are never made.
+	run            *run
+	node           int
+}
+
+func (s proofSource) Eras(ctx context.Context, from uint64) (answer rest.Eras, err error) {
+	err = s.run.client.Get(ctx, s.node, fmt.Sprint("/v1/eras?from=", from), &answer)
+	return answer, err
+}
+
+func (s proofSource) Finality(ctx context.Context, height *uint64) (answer rest.Finality, err error) {
+	err = s.run.client.Get(ctx, s.node, fmt.Sprint("/v1/finality?height=", *height), &answer)
+	return answer, err
 }
 
 type sampledReceipt struct {

@@ -5,7 +5,8 @@ type Schemas = components["schemas"];
 
 export type Account = Schemas["Account"];
 export type BlockRef = Schemas["BlockRef"];
-export type Era = Schemas["Era"];
+export type Eras = Schemas["Eras"];
+export type FinalityAnswer = Schemas["Finality"];
 export type Feed = Schemas["Feed"];
 export type FeedEntry = Schemas["FeedEntry"];
 export type Problem = Schemas["Problem"];

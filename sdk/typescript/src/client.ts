@@ -1,10 +1,9 @@
 import { decodeAddress } from "./address.js";
-import type { Account, Era, FeedEntry, Receipt, Status, Transfer } from "./api.js";
+import type { Account, FeedEntry, Status, Transfer } from "./api.js";
 import { fromHex } from "./bytes.js";
-import { ensure } from "./errors.js";
 import { follow, type FollowOptions } from "./feed.js";
 import { Nodes } from "./nodes.js";
-import type { EraSource, Verifier } from "./receipt/verifier.js";
+import type { Proved, Verifier } from "./receipt/verifier.js";
 import { settle, type Outcome, type SettleOptions } from "./settle.js";
 import { signOrder, transferId, type Order, type Signer } from "./transfer.js";
 
@@ -25,7 +24,7 @@ export interface PayOptions extends SettleOptions {
 }
 
 /** Spreads calls over several nodes, and passes over those that are down, syncing, or on other rules. */
-export class Client implements EraSource {
+export class Client {
   readonly #nodes: Nodes;
 
   constructor(options: ClientOptions) {
@@ -69,14 +68,9 @@ export class Client implements EraSource {
    * Returns the first receipt for a transfer that the verifier accepts, so no node need be trusted.
    * Look at its `outcome`: a receipt can also prove that a transfer was declined.
    */
-  async receipt(id: string, verifier: Verifier, signal?: AbortSignal): Promise<Receipt> {
+  async receipt(id: string, verifier: Verifier, signal?: AbortSignal): Promise<Proved> {
     fromHex("a transfer's id", id, 32);
-    return this.#nodes.any(async (node) => {
-      const receipt = await node.call<Receipt>(`/v1/transfers/${id}/receipt`, { signal });
-      ensure(receipt.id === id, "it gave another transfer's receipt");
-      await verifier.verify(receipt);
-      return receipt;
-    }, signal);
+    return this.#nodes.any((node) => verifier.proveId(node, id, { signal }), signal);
   }
 
   /** Reads a balance. Before the handoff there is only the one at `head`, which may be undone. */
@@ -88,10 +82,5 @@ export class Client implements EraSource {
   /** Returns the status of the best node that answers. It may be two seconds old. */
   status(signal?: AbortSignal): Promise<Status> {
     return this.#nodes.any(async (_, status) => status, signal);
-  }
-
-  /** Lets a {@link Verifier} follow the validators through these nodes. */
-  era<Checked>(era: number, check: (proof: string) => Checked): Promise<Checked> {
-    return this.#nodes.any(async (node) => check((await node.call<Era>(`/v1/eras/${era}`)).proof));
   }
 }

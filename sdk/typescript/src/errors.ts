@@ -44,6 +44,47 @@ export class InvalidReceiptError extends Error {
   }
 }
 
+/** Nothing can be final yet. */
+export class NoValidatorsError extends Error {
+  override readonly name = "NoValidatorsError";
+
+  constructor(detail: string) {
+    super(`there are no validators yet: ${detail}`);
+  }
+}
+
+/** The validators whom the verifier knows may have withdrawn their stake, and so could sign anything at no cost. */
+export class StaleCheckpointError extends Error {
+  override readonly name = "StaleCheckpointError";
+
+  constructor(detail: string) {
+    super(`the checkpoint is too old to trust: ${detail}`);
+  }
+}
+
+/** A proof is not signed by the validators in office, and no node gave what would mend that. */
+export class OtherEraError extends Error {
+  override readonly name = "OtherEraError";
+
+  constructor(
+    readonly signers: "retired" | "later",
+    cause?: unknown,
+  ) {
+    const node = cause ? `, and the node did not tie it to a recent finalization: ${messageOf(cause)}` : "";
+    const why = signers === "retired" ? "its signers have been replaced" : "the verifier has not followed that far";
+    super(`the proof is from another era: ${why}${node}`, { cause });
+  }
+}
+
+/** Runs checks whose failure means that a receipt is false. */
+export function orInvalid<Result>(check: () => Result): Result {
+  try {
+    return check();
+  } catch (error) {
+    throw new InvalidReceiptError(error);
+  }
+}
+
 export function hasCode(error: unknown, code: Problem["code"]): boolean {
   return error instanceof NodeError && error.problem.code === code;
 }

@@ -9,11 +9,14 @@
  * @module
  */
 export { decodeAddress, encodeAddress } from "./address.js";
-export type { Account, BlockRef, Era, FeedEntry, Problem, Receipt, Status, Transfer } from "./api.js";
+export type { Account, BlockRef, FeedEntry, Problem, Receipt, Status, Transfer } from "./api.js";
 export { Client, type ClientOptions, type PayOptions } from "./client.js";
 export { HistoryMissingError, InvalidReceiptError, NodeError, UnavailableError } from "./errors.js";
 export type { FollowOptions } from "./feed.js";
 export type { NetworkFile } from "./receipt/network.js";
-export { Verifier, type EraCache, type EraSource, type VerifierOptions } from "./receipt/verifier.js";
+export { NoValidatorsError, OtherEraError, StaleCheckpointError } from "./errors.js";
+export { parseReceipt } from "./receipt/shape.js";
+export type { CheckpointStore, VerifierOptions } from "./receipt/trust.js";
+export { Verifier, type Proved, type ProveOptions, type Source } from "./receipt/verifier.js";
 export type { Outcome, SettleOptions } from "./settle.js";
 export { signerFromSeed, transferId, type Order, type Signer } from "./transfer.js";

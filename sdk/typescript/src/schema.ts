@@ -149,7 +149,7 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
-    "/v1/eras/{era}": {
+    "/v1/eras": {
         parameters: {
             query?: never;
             header?: never;
@@ -158,9 +158,49 @@ export interface paths {
         };
         /**
          * Follow the validator set
-         * @description The proof that closes an era names the next era's validators. A receipt of era n needs the proofs below n.
+         * @description Each change closes one era, and gives the next set as a difference from that era's.
+         */
+        get: operations["getEras"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/eras/{era}": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * Read a whole validator set
+         * @description The proof that closes an era names the next era's validators. From a node that you trust, it is a checkpoint.
          */
         get: operations["getEra"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/finality": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * Tie a block to the newest finalization
+         * @description This renews an old receipt, whose signers have been replaced. A node that has pruned the block can still answer.
+         */
+        get: operations["getFinality"];
         put?: never;
         post?: never;
         delete?: never;
@@ -254,8 +294,8 @@ export interface paths {
             cookie?: never;
         };
         /**
-         * Prove a finalized outcome
-         * @description The receipt can be checked offline. A declined transfer has one; an expired one does not, being in no block.
+         * Prove a final outcome
+         * @description The receipt proves that the transfer was applied, was declined, or expired without being included.
          */
         get: operations["getReceipt"];
         put?: never;
@@ -410,6 +450,19 @@ export interface components {
         } & {
             [key: string]: unknown;
         };
+        Eras: {
+            /** @description Names the beacon chain that this node follows; zeros if it knows of none. */
+            beacon_id: string;
+            /** @description Each closes one era, in order. SSZ; docs/receipts.md has the layout. */
+            changes: string[];
+            /**
+             * Format: int64
+             * @description The era that is in force, as far as this node knows.
+             */
+            current: number;
+        } & {
+            [key: string]: unknown;
+        };
         Feed: {
             /** @description An Ed25519 public key in bech32m. */
             address: string;
@@ -443,6 +496,14 @@ export interface components {
             /** @description An Ed25519 public key in bech32m. Absent for fees. */
             payer?: string;
             reference?: string;
+        } & {
+            [key: string]: unknown;
+        };
+        Finality: {
+            /** @description The leaf, in the tree of ancestors, of the finalized block at that height. */
+            leaf: string;
+            /** @description The path from the leaf to the newest finalization. SSZ; docs/receipts.md has the layout. */
+            proof: string;
         } & {
             [key: string]: unknown;
         };
@@ -524,6 +585,7 @@ export interface components {
             [key: string]: unknown;
         };
         Receipt: {
+            /** @description Holds the transfer; for an expiry, says that no block does. */
             block: components["schemas"]["BlockRef"];
             chain_id: string;
             /**
@@ -533,7 +595,7 @@ export interface components {
             era: number;
             id: string;
             /** @enum {string} */
-            outcome: "applied" | "declined";
+            outcome: "applied" | "declined" | "expired";
             /** @description SSZ; docs/receipts.md has the layout. */
             proof: string;
             transfer: components["schemas"]["Transfer"];
@@ -624,6 +686,8 @@ export interface components {
              * @enum {string}
              */
             reason?: "insufficient_funds" | "expired";
+            /** @description Goes with a recent final status, on request. Otherwise ask for it. */
+            receipt?: components["schemas"]["Receipt"];
             /** @enum {string} */
             status: "pending" | "included" | "finalized" | "rejected";
         } & {
@@ -1166,6 +1230,72 @@ export interface operations {
             };
         };
     };
+    getEras: {
+        parameters: {
+            query?: {
+                /**
+                 * @description The era whose set the caller holds. By default, 0.
+                 * @example 0
+                 */
+                from?: string;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description The next changes, if there are any. */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Eras"];
+                };
+            };
+            /** @description malformed */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description unknown_era */
+            404: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description busy */
+            429: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description syncing, busy */
+            503: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     getEra: {
         parameters: {
             query?: never;
@@ -1201,6 +1331,81 @@ export interface operations {
             };
             /** @description unknown_era, not_found */
             404: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description busy */
+            429: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description syncing, busy */
+            503: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    getFinality: {
+        parameters: {
+            query?: {
+                /**
+                 * @description The block. By default, the finalized one.
+                 * @example 0
+                 */
+                height?: string;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description The proof. */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Finality"];
+                };
+            };
+            /** @description malformed */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description unknown_block */
+            404: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description no_finality_yet, history_unavailable */
+            409: {
                 headers: {
                     [name: string]: unknown;
                 };
@@ -1302,6 +1507,11 @@ export interface operations {
                  * @example 30s
                  */
                 wait?: string;
+                /**
+                 * @description With true, a final status carries its receipt, if the node can make one.
+                 * @example true
+                 */
+                receipt?: string;
             };
             header?: never;
             path?: never;
@@ -1399,6 +1609,11 @@ export interface operations {
                  * @example 30s
                  */
                 wait?: string;
+                /**
+                 * @description With true, a final status carries its receipt, if the node can make one.
+                 * @example true
+                 */
+                receipt?: string;
             };
             header?: never;
             path: {
@@ -1471,7 +1686,10 @@ export interface operations {
     };
     getReceipt: {
         parameters: {
-            query?: never;
+            query?: {
+                /** @description The signed transfer, as the JSON that was sent. No block holds one that expired, so that proof needs it. */
+                transfer?: string;
+            };
             header?: never;
             path: {
                 /** @description The transfer's id. */

@@ -118,14 +118,18 @@ test("following from now before the handoff misses nothing that becomes final", 
 
 test("a receipt is found past nodes that give a false one, another transfer's, or a false era", async () => {
   const receipt = receipts.valid.at(-1)!;
-  const serving = (given: object, eras = receipts.eras.toReversed()) => ({
-    answer: ({ pathname }: URL) => Response.json(pathname.includes("eras") ? eras[Number(pathname.at(-1))] : given),
+  const serving = (
+    given: object,
+    eras: unknown = { current: 1, changes: [receipts.false_changes["another key"]] },
+  ) => ({
+    answer: ({ pathname }: URL) => Response.json(pathname.includes("eras") ? eras : given),
   });
   const { client } = connect({
     forger: serving({ ...receipt, transfer: { ...receipt.transfer, amount: "999" } }),
     swapper: serving(receipts.valid[0]!),
-    honest: serving(receipt, receipts.eras),
+    usurper: serving(receipt),
+    honest: serving(receipt, receipts.node["/v1/eras?from=0"]),
   });
-  const verifier = Verifier.fromNetwork(receipts.network, { source: client });
+  const verifier = new Verifier(receipts.network, { now: () => receipts.now_ms });
   assert.deepEqual(await client.receipt(receipt.id, verifier), receipt);
 });

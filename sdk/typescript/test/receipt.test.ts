@@ -1,20 +1,31 @@
-import { bls12_381 } from "@noble/curves/bls12-381.js";
+// The forgeries come from the Go implementation's tests, so that both verifiers face the same ones.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { hash } from "../src/bytes.js";
-import { InvalidReceiptError, Verifier, type EraSource, type Receipt } from "../src/index.js";
+import { InvalidReceiptError, NoValidatorsError, OtherEraError, parseReceipt, Verifier } from "../src/index.js";
+import type { FeedEntry, Receipt, Source, VerifierOptions } from "../src/index.js";
 import { beaconIdOf, chainIdOf } from "../src/receipt/network.js";
 import { genesis, receipts } from "./vectors.js";
 
-const { chain_id: chainId, network, eras, valid, invalid } = receipts;
+const { chain_id: chainId, network, valid, invalid } = receipts;
 const oldest = valid[0]!;
+const expired = valid[2]!;
 const newest = valid.at(-1)!;
 
-function sourceOf(proofs: string[], asked: number[] = []): EraSource {
-  return { era: async (era, check) => (asked.push(era), check(proofs[era]!)) };
+/** The honest node, with some answers replaced. */
+function nodeWith(lies: Record<string, unknown> = {}): Source & { asked: string[] } {
+  const asked: string[] = [];
+  const call = async <Answer>(path: string) => (asked.push(path), (lies[path] ?? receipts.node[path]) as Answer);
+  return { asked, call };
 }
-const proofs = eras.map(({ proof }) => proof);
-const online = () => Verifier.fromNetwork(network, { source: sourceOf(proofs) });
+
+function storeOf(text?: string) {
+  const store = { text, load: () => store.text, save: (saved: string) => (store.text = saved) };
+  return store;
+}
+
+const start = (options: VerifierOptions = {}, file = network) =>
+  new Verifier(file, { now: () => receipts.now_ms, ...options });
+const caughtUp = (options: VerifierOptions = {}) => start({ store: storeOf(receipts.checkpoint), ...options });
 const couldNotCheck = (error: unknown) => !(error instanceof InvalidReceiptError);
 
 function flip(hex: string, byte: number): string {
@@ -25,44 +36,54 @@ function flip(hex: string, byte: number): string {
 
 test("the chain id is the Go implementation's", () => {
   assert.equal(chainIdOf(genesis.network), genesis.chain_id);
-  assert.equal(online().chainId, chainId);
+  assert.equal(start().chainId, chainId);
 });
 
 test("the beacon id is the Go implementation's, and a relaunched beacon chain honours no old receipt", async () => {
   assert.equal(beaconIdOf(genesis.chain_id, genesis.network), genesis.beacon_id);
   const beacon = { ...network.handoff!.beacon!, time_ms: 1 };
-  await assert.rejects(Verifier.fromNetwork({ ...network, handoff: { beacon } }).verify(oldest), /did not sign/);
+  await assert.rejects(start({}, { ...network, handoff: { beacon } }).verify(undefined, oldest), /did not sign/);
+  await assert.rejects(start({}, { ...network, handoff: {} }).ready(), NoValidatorsError);
 });
 
-test("the Go implementation's true receipts pass in any order, and its false ones do not", async () => {
-  const verifier = online();
-  assert.ok(valid.length > 0 && invalid.length > 0);
-  for (const receipt of [...valid, ...valid.toReversed()]) await verifier.verify(receipt);
-  for (const receipt of invalid) await assert.rejects(verifier.verify(receipt), InvalidReceiptError);
+test("true receipts of every outcome pass, and no forgery does", async () => {
+  const verifier = start();
+  assert.ok(Object.keys(invalid).length > 20);
+  for (const [name, receipt] of Object.entries(invalid)) {
+    await assert.rejects(verifier.verify(undefined, receipt), InvalidReceiptError, name);
+    const proof = Buffer.from(receipt.proof, "hex");
+    const block = await verifier.verifyBlock(undefined, proof.subarray(proof.readUInt32LE(56))).catch(() => undefined);
+    // Some forgeries lie about the transfer, and have a true block.
+    assert.equal(block?.hash === receipt.block.hash, name.startsWith("expired") || receipt.block.height === 1, name);
+  }
+  await assert.rejects(verifier.prove(nodeWith(), expired.transfer, { given: oldest }), InvalidReceiptError);
+  for (const given of valid) assert.deepEqual(await verifier.prove(nodeWith(), given.transfer, { given }), given);
+  assert.deepEqual(new Set(valid.map(({ outcome }) => outcome)), new Set(["applied", "declined", "expired"]));
 });
 
 test("no receipt passes with any one byte of its proof altered", async () => {
-  const verifier = online();
-  for (const receipt of valid) {
+  const verifier = start();
+  for (const receipt of [oldest, expired]) {
+    await verifier.verify(undefined, receipt); // What it remembers of this must not help a forgery.
     for (let byte = 0; byte < receipt.proof.length / 2; byte++) {
       const altered = { ...receipt, proof: flip(receipt.proof, byte) };
-      await assert.rejects(verifier.verify(altered), InvalidReceiptError, `byte ${byte}`);
+      await assert.rejects(verifier.verify(undefined, altered), InvalidReceiptError, `byte ${byte}`);
     }
   }
 });
 
-test("no receipt passes with a field altered, spelt otherwise, or left out", async () => {
+test("no receipt passes with a field altered, spelt otherwise, added or left out", async () => {
   const { transfer, block, proof } = oldest;
   const transfers = [
     ...[{ payer: transfer.payee }, { payee: transfer.payer }, { payee: transfer.payee.toUpperCase() }],
     ...[{ amount: `${transfer.amount}0` }, { amount: `0${transfer.amount}` }, { amount: Number(transfer.amount) }],
     ...[{ fee: "9" }, { expires_at_ms: 1 }, { memo: "ff" }, { reference: flip(transfer.reference, 0) }],
-    { signature: flip(transfer.signature, 0) },
+    ...[{ signature: flip(transfer.signature, 0) }, { Amount: "5000" }],
   ];
   const blocks = [{ view: "head" }, { height: block.height + 1 }, { time_ms: 1 }, { hash: flip(block.hash, 0) }];
   const changes = [
-    ...[{ chain_id: flip(chainId, 0) }, { id: newest.id }, { era: oldest.era + 1 }],
-    ...[{ outcome: oldest.outcome === "applied" ? "declined" : "applied" }, { outcome: "paid" }],
+    ...[{ chain_id: flip(chainId, 0) }, { id: newest.id }, { era: oldest.era + 1 }, { note: "" }],
+    ...[{ outcome: "declined" }, { outcome: "expired" }, { outcome: "paid" }],
     ...[{ proof: `${proof}00` }, { proof: proof.slice(0, -2) }, { proof: "" }, { proof: newest.proof }],
     ...transfers.map((change) => ({ transfer: { ...transfer, ...change } })),
     ...blocks.map((change) => ({ block: { ...block, ...change } })),
@@ -70,67 +91,104 @@ test("no receipt passes with a field altered, spelt otherwise, or left out", asy
   ];
   for (const change of changes) {
     const altered = { ...oldest, ...change } as Receipt;
-    await assert.rejects(online().verify(altered), InvalidReceiptError, JSON.stringify(change));
+    await assert.rejects(start().verify(undefined, altered), InvalidReceiptError, JSON.stringify(change));
   }
 });
 
-test("a quorum is two thirds of the stake, and not of the heads", async () => {
-  const bls = bls12_381.longSignatures;
-  const members = ["3", "2", "1"].map((stake) => ({ stake, ...bls.keygen() }));
-  const validators = members.map(({ stake, publicKey }) => ({
-    stake,
-    key: publicKey.toHex(),
-    owner: oldest.transfer.payer,
-  }));
-  const file = { ...network, handoff: { beacon: { ...network.handoff!.beacon!, validators } } };
-  const verifier = Verifier.fromNetwork(file);
-  const beaconId = Buffer.from(beaconIdOf(chainId, file), "hex");
-  const signedBy = (bitmap: number): Receipt => {
-    const proof = Buffer.from(oldest.proof, "hex");
-    const vote = proof.subarray(proof.readUInt32LE(574) + 320);
-    const digest = Buffer.from(hash("larchmont/vote/v1", [beaconId, vote.subarray(0, 57)]), "hex");
-    const message = bls.hash(digest, "BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_");
-    const shares = members.filter((_, i) => (bitmap >> i) & 1).map(({ secretKey }) => bls.sign(message, secretKey));
-    vote.set(bls.aggregateSignatures(shares).toBytes(), 57);
-    vote[157] = bitmap;
-    return { ...oldest, proof: proof.toString("hex") };
-  };
-  await verifier.verify(signedBy(0b101));
-  await assert.rejects(verifier.verify(signedBy(0b110)), /less than two thirds/);
-  await assert.rejects(verifier.verify(signedBy(0b1111)), /not a bitmap/);
-  await assert.rejects(online().verify(signedBy(0b111)), /did not sign/);
-});
-
-test("each era is fetched once, and after that the cache is enough", async () => {
-  const asked: number[] = [];
-  const cache = new Map<number, string>();
-  const verifier = Verifier.fromNetwork(network, { source: sourceOf(proofs, asked), cache });
-  await Promise.all([...valid, ...valid].map((receipt) => verifier.verify(receipt)));
-  assert.deepEqual(asked, [0, 1]);
-
-  await Verifier.fromNetwork(network, { cache }).verify(newest);
-  await assert.rejects(Verifier.fromNetwork(network).verify(newest), /give the verifier a source/);
-});
-
-test("a false era proof is neither believed nor cached, and a damaged cache is mended", async () => {
-  const cache = new Map<number, string>();
-  const inTheSet = proofs[0]!.length / 2 - 1;
-  const inTheSignature = 8 + 320 + 100;
-  for (const lie of [proofs[1]!, flip(proofs[0]!, inTheSet), flip(proofs[0]!, inTheSignature)]) {
-    const source = sourceOf([lie, proofs[1]!]);
-    await assert.rejects(Verifier.fromNetwork(network, { source, cache }).verify(newest), couldNotCheck);
-    assert.equal(cache.size, 0);
-
-    const damaged = new Map([[0, lie]]);
-    await Verifier.fromNetwork(network, { source: sourceOf(proofs), cache: damaged }).verify(newest);
-    assert.equal(damaged.get(0), proofs[0]);
+test("a receipt's text can be read in only one way", async () => {
+  assert.deepEqual(parseReceipt(JSON.stringify(oldest, null, "\t")), oldest);
+  for (const [before, after] of receipts.ambiguities) {
+    const text = JSON.stringify(oldest).replace(before, after);
+    await assert.rejects(async () => start().verify(undefined, parseReceipt(text)), InvalidReceiptError, after);
   }
 });
 
-test("a verifier can start offline from where another reached", async () => {
-  const first = online();
-  await first.verify(newest);
-  const second = Verifier.fromCheckpoint(network, first.checkpoint!);
-  await second.verify(newest);
-  await assert.rejects(second.verify(oldest), /before the checkpoint/);
+test("a feed's entry must agree with its receipt", async () => {
+  const { id, transfer, block } = oldest;
+  const entry = { kind: "transfer", cursor: "", id, ...transfer, outcome: "applied", block } as FeedEntry;
+  const [verifier, node] = [start(), nodeWith({ [`/v1/transfers/${id}/receipt`]: oldest })];
+  assert.equal((await verifier.proveEntry(node, entry)).index, 0);
+  const fields = ["payer", "payee", "amount", "fee", "reference", "memo", "outcome", "block"];
+  for (const change of [...fields.map((field) => ({ [field]: "2" })), { block: { ...block, height: 2 } }]) {
+    await assert.rejects(verifier.proveEntry(node, { ...entry, ...change }), InvalidReceiptError);
+  }
+  await assert.rejects(verifier.proveEntry(node, { ...entry, kind: "fees" }), /only a transfer/);
+});
+
+test("a proof costs one call in a new era, and none after that", async () => {
+  const [verifier, node] = [start(), nodeWith()];
+  await assert.rejects(verifier.verify(undefined, newest), OtherEraError);
+  for (const receipt of [newest, newest, receipts.closing]) await verifier.verify(node, receipt);
+  assert.deepEqual(node.asked, ["/v1/eras?from=0"]);
+});
+
+test("the word of retired keys is never taken", async () => {
+  const [verifier, forged] = [caughtUp(), receipts.retired_forgery];
+  for (const receipt of [oldest, forged]) await assert.rejects(verifier.verify(undefined, receipt), OtherEraError);
+  const renewed = await verifier.verify(nodeWith(), oldest);
+  assert.deepEqual([renewed.era, renewed.block], [newest.era, oldest.block]);
+  await verifier.verify(undefined, parseReceipt(JSON.stringify(renewed)));
+
+  await assert.rejects(verifier.verify(nodeWith(), forged), InvalidReceiptError);
+  for (const [name, answer] of Object.entries(receipts.false_finalities)) {
+    const node = nodeWith({ [`/v1/finality?height=${forged.block.height}`]: answer });
+    await assert.rejects(verifier.verify(node, forged), OtherEraError, name);
+  }
+});
+
+test("a lying node cannot change the validators", async () => {
+  const store = storeOf();
+  const verifier = start({ store });
+  for (const [name, change] of Object.entries(receipts.false_changes)) {
+    const node = nodeWith({ "/v1/eras?from=0": { current: 1, changes: [change] } });
+    await assert.rejects(verifier.verify(node, newest), /closes era 0 is false/, name);
+  }
+  const endless = nodeWith({ "/v1/eras?from=0": { current: 99, changes: [] } });
+  await assert.rejects(verifier.verify(endless, newest), couldNotCheck);
+  assert.equal(store.text, undefined);
+  await verifier.verify(nodeWith(), newest);
+});
+
+test("a checkpoint is trusted for two thirds of the withdrawal delay", async () => {
+  const beacon = network.handoff!.beacon!;
+  const datedMs = (JSON.parse(receipts.checkpoint) as { slot: number }).slot * beacon.slot_ms;
+  const lifetimeMs = (beacon.withdrawal_delay_slots * beacon.slot_ms * 2) / 3;
+  await caughtUp({ now: () => datedMs + lifetimeMs }).verify(undefined, newest);
+  const stale = { name: "StaleCheckpointError", message: /larchmont receipt checkpoint/ };
+  for (const nowMs of [datedMs + lifetimeMs + 1, datedMs - lifetimeMs - 1]) {
+    const verifier = caughtUp({ now: () => nowMs });
+    await assert.rejects(verifier.ready(), stale);
+    await assert.rejects(verifier.verify(nodeWith(), newest), stale);
+    await assert.rejects(verifier.catchUp(nodeWith()), stale);
+  }
+
+  const store = storeOf();
+  const running = start({ store, now: () => lifetimeMs + 1 });
+  await assert.rejects(running.ready(), stale);
+  store.text = receipts.checkpoint;
+  await running.verify(undefined, newest);
+});
+
+test("the checkpoint is saved as Go saves it, never goes back, and is refused if damaged", async () => {
+  const store = storeOf();
+  const slow = start({ store });
+  await slow.ready();
+  await start({ store }).catchUp(nodeWith());
+  assert.equal(store.text, receipts.checkpoint);
+  const { changes } = receipts.node["/v1/eras?from=0"] as { changes: string[] };
+  await slow.catchUp(nodeWith({ "/v1/eras?from=0": { current: 1, changes: changes.slice(0, 1) } }));
+  assert.equal(store.text, receipts.checkpoint);
+
+  const text = receipts.checkpoint;
+  for (const damaged of [text.slice(0, 99), text.replace('00"}', '01"}'), text.replace(/[0-9a-f]{64}/, chainId)]) {
+    await assert.rejects(start({ store: storeOf(damaged) }).ready(), /of no use/);
+  }
+});
+
+test("following goes on past a frozen node, and ends with its signal", async () => {
+  const stop = new AbortController();
+  const frozen: Source = { call: () => new Promise((_, reject) => stop.signal.addEventListener("abort", reject)) };
+  const verifier = start({ store: { load: () => undefined, save: () => stop.abort() } });
+  await verifier.follow([frozen, nodeWith()], stop.signal);
+  await verifier.verify(undefined, newest);
 });

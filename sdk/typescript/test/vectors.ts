@@ -1,7 +1,7 @@
 // The vectors that the Go implementation is held to, read from where it keeps them.
 import { readFileSync } from "node:fs";
 import { fileURLToPath } from "node:url";
-import type { Era, NetworkFile, Receipt, Transfer } from "../src/index.js";
+import type { NetworkFile, Receipt, Transfer } from "../src/index.js";
 
 /** Returns a path in the repository. Tests run from sdk/typescript/build/test. */
 export const inRepository = (path: string) => fileURLToPath(new URL(`../../../../${path}`, import.meta.url));
@@ -19,7 +19,14 @@ export const genesis = readJSON<{ chain_id: string; beacon_id: string; network: 
 export const receipts = readJSON<{
   chain_id: string;
   network: NetworkFile;
-  eras: Era[];
+  now_ms: number;
+  node: Record<string, unknown>;
+  checkpoint: string;
   valid: Receipt[];
-  invalid: Receipt[];
+  invalid: Record<string, Receipt>;
+  closing: Receipt;
+  retired_forgery: Receipt;
+  false_finalities: Record<string, unknown>;
+  false_changes: Record<string, string>;
+  ambiguities: [string, string][];
 }>(inRepository("protocol/receipt/testdata/receipts.json"));

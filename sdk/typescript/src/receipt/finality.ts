@@ -1,7 +1,7 @@
-import { fromHex, hash } from "../bytes.js";
+import { hash } from "../bytes.js";
 import { ensure } from "../errors.js";
 import { HASH_BYTES, list, Struct } from "./ssz.js";
-import { Validators } from "./validators.js";
+import type { Validators } from "./validators.js";
 
 const HEADER_BYTES = 312;
 const STATEMENT_BYTES = 57;
@@ -24,13 +24,16 @@ function beaconHeader(bytes: Uint8Array) {
 /** A finality proof that is consistent in itself. It means nothing until {@link check} passes. */
 export class Finality {
   readonly era: number;
+  /** The hash and the slot of the beacon block that it makes final. */
+  readonly finalHash: string;
+  readonly slot: number;
   /** The hash of the ledger block that it makes final. */
   readonly payload: string;
   /** The hash of the next era's set, if it closes its era. */
   readonly nextSet: string;
   readonly #vote: Struct;
 
-  constructor(bytes: Uint8Array) {
+  constructor(readonly bytes: Uint8Array) {
     const proof = new Struct(bytes, 320);
     const [finalization, boundaries] = proof.variable(0, 316);
     const certified = beaconHeader(proof.slice(4, HEADER_BYTES));
@@ -48,7 +51,8 @@ export class Finality {
     ensure((boundary?.hash ?? NO_HASH) === certified.boundary, "it does not hold its era's boundary");
 
     this.era = Number(certified.era);
-    this.payload = (boundary ?? certified).payload;
+    const final = boundary ?? certified;
+    [this.finalHash, this.slot, this.payload] = [final.hash, Number(final.slot), final.payload];
     this.nextSet = certified.nextSet;
     this.#vote = vote;
   }
@@ -59,16 +63,4 @@ export class Finality {
     const statement = this.#vote.slice(0, STATEMENT_BYTES);
     validators.checkQuorum(beaconId, statement, signers, this.#vote.slice(STATEMENT_BYTES, 96));
   }
-}
-
-/** Reads the proof that closes an era, and checks that its two halves belong together. */
-export function openEra(proof: string): { closing: Finality; next: Validators } {
-  const [finality, set] = new Struct(fromHex("an era's proof", proof), 8).variable(0, 4);
-  const closing = new Finality(finality);
-  const next = Validators.decode(set);
-  ensure(
-    closing.nextSet === hash("larchmont/set/v1", [set]) && next.era === closing.era + 1,
-    `its next set is not the one that era ${closing.era} ended on`,
-  );
-  return { closing, next };
 }

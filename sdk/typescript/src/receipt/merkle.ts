@@ -1,14 +1,16 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes } from "@noble/hashes/utils.js";
-import { toHex } from "../bytes.js";
+import { fromHex, toHex } from "../bytes.js";
 
 const LEAF = Uint8Array.of(0);
 const NODE = Uint8Array.of(1);
 
-/** Whether `path`, from the leaf upwards, puts an item at `index` of `count` in a tree of RFC 6962's shape. */
-export function includes(root: string, item: Uint8Array, index: bigint, count: bigint, path: Uint8Array[]): boolean {
+export const leafOf = (item: Uint8Array) => toHex(sha256(concatBytes(LEAF, item)));
+
+/** Whether `path`, from the leaf upwards, puts a leaf at `index` of `count` in a tree of RFC 6962's shape. */
+export function includes(root: string, leaf: string, index: bigint, count: bigint, path: Uint8Array[]): boolean {
   if (index >= count) return false;
-  let sum = sha256(concatBytes(LEAF, item));
+  let sum = fromHex("a leaf", leaf, sha256.outputLen);
   let used = 0;
   for (let last = count - 1n; last > 0n; index >>= 1n, last >>= 1n) {
     const isRight = index % 2n === 1n;

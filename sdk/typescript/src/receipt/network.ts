@@ -1,6 +1,6 @@
 import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { decodeAddress } from "../address.js";
-import { fromDecimal, fromHex, fromNumber, hash, toHex, uint32, uint64 } from "../bytes.js";
+import { fromDecimal, fromHex, fromNumber, hash, uint32, uint64 } from "../bytes.js";
 import { ensure } from "../errors.js";
 import { HASH_BYTES } from "./ssz.js";
 import { KEY_BYTES, Validators } from "./validators.js";
@@ -17,6 +17,7 @@ export interface NetworkFile {
     filler?: { count: number; balance: string };
   };
   handoff?: { beacon?: BeaconGenesis };
+  checkpoint_lifetime_ms?: number;
 }
 
 interface BeaconGenesis {
@@ -74,7 +75,7 @@ export function beaconIdOf(chainId: string, file: NetworkFile): string {
   return hash("larchmont/beacon-id/v1", [hexToBytes(chainId), hexToBytes(genesis)]);
 }
 
-function beaconOf(file: NetworkFile): BeaconGenesis {
+export function beaconOf(file: NetworkFile): BeaconGenesis {
   const beacon = file.handoff?.beacon;
   ensure(beacon, "the network file lists no validators; get the current one, which has a handoff.beacon section");
   return beacon;
@@ -93,9 +94,9 @@ function* encodeBeacon(beacon: BeaconGenesis): Generator<Uint8Array> {
 }
 
 export function firstValidatorsOf(file: NetworkFile): Validators {
-  const members = beaconOf(file).validators.map(({ key, stake }) => ({
-    key: toHex(fromHex("a validator's key", key, KEY_BYTES)),
-    stake: fromDecimal("a validator's stake", stake),
-  }));
-  return new Validators(0, members);
+  const members = beaconOf(file).validators.map(({ key, stake }) =>
+    concatBytes(fromHex("a validator's key", key, KEY_BYTES), decimal(stake)),
+  );
+  // No check reads the first set's seed.
+  return Validators.of(0, new Uint8Array(8 + HASH_BYTES), members);
 }

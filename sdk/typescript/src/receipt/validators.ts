@@ -1,72 +1,99 @@
 import { bls12_381 } from "@noble/curves/bls12-381.js";
-import { hexToBytes } from "@noble/hashes/utils.js";
-import { hash, toHex } from "../bytes.js";
+import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import { hash, toHex, uint32, uint64 } from "../bytes.js";
 import { ensure } from "../errors.js";
 import { list, Struct } from "./ssz.js";
 
 const CIPHERSUITE = "BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
 const MEMBERS_MAX = 8192;
 export const KEY_BYTES = 48;
+const MEMBER_BYTES = KEY_BYTES + 8;
+const SET_FIXED_BYTES = 52;
 
-const { G1, longSignatures } = bls12_381;
+const { G1, longSignatures, fields } = bls12_381;
 type Point = typeof G1.Point.BASE;
 
-export interface Member {
-  key: string;
-  stake: bigint;
-}
-
-/** The validators of one era. */
+/** The validators of one era, read from the encoding of their set. */
 export class Validators {
-  readonly #points = new Map<string, Point>();
+  readonly era: number;
+  readonly anchorSlot: number;
+  readonly #members: Uint8Array[];
+  #points = new Map<string, Point>();
 
-  constructor(
-    readonly era: number,
-    readonly members: readonly Member[],
-  ) {
-    ensure(members.length > 0 && members.length <= MEMBERS_MAX, `a set has 1 to ${MEMBERS_MAX} validators`);
+  constructor(readonly bytes: Uint8Array) {
+    const set = new Struct(bytes, SET_FIXED_BYTES);
+    this.era = Number(set.uint64(0));
+    this.anchorSlot = Number(set.uint64(8));
+    this.#members = list(set.variable(48)[0], MEMBER_BYTES, MEMBERS_MAX);
+    ensure(this.#members.length > 0, "a set has at least one validator");
   }
 
-  /** Takes over the keys that another era's set has read. Each costs milliseconds, and few change. */
-  learnKeys(from: Validators): void {
-    for (const { key } of this.members) {
-      const point = from.#points.get(key);
-      if (point) this.#points.set(key, point);
+  /** `anchorAndSeed` is those two fields, encoded. Each member is a key and then a stake. */
+  static of(era: number, anchorAndSeed: Uint8Array, members: Uint8Array[]): Validators {
+    return new Validators(concatBytes(uint64(BigInt(era)), anchorAndSeed, uint32(SET_FIXED_BYTES), ...members));
+  }
+
+  get hash(): string {
+    return hash("larchmont/set/v1", [this.bytes]);
+  }
+
+  /** Returns the next era's set, from a difference. It means nothing until its hash has been vouched for. */
+  changed(anchorAndSeed: Uint8Array, left: Uint8Array, joined: Uint8Array): Validators {
+    const hasLeft = this.#bitmap(left, "those who left");
+    const members = this.#members.filter((_, i) => !hasLeft(i));
+    let last = -1;
+    for (const joiner of list(joined, 4 + MEMBER_BYTES, MEMBERS_MAX)) {
+      const place = new Struct(joiner, 4).uint32(0);
+      ensure(last < place && place <= members.length, "one who joined has no place in the next set");
+      members.splice(place, 0, joiner.subarray(4));
+      last = place;
     }
-  }
-
-  static decode(bytes: Uint8Array): Validators {
-    const set = new Struct(bytes, 52);
-    const [encoded] = set.variable(48);
-    const members = list(encoded, KEY_BYTES + 8, MEMBERS_MAX).map((item) => {
-      const member = new Struct(item, item.length);
-      return { key: toHex(member.slice(0, KEY_BYTES)), stake: member.uint64(KEY_BYTES) };
-    });
-    return new Validators(Number(set.uint64(0)), members);
+    const next = Validators.of(this.era + 1, anchorAndSeed, members);
+    // Reading a key is most of the work, and few keys change, so the sets share what has been read.
+    if (this.#points.size <= 2 * members.length) next.#points = this.#points;
+    return next;
   }
 
   /** Throws unless the members in a bitmap hold two thirds of the stake, and signed the statement. */
   checkQuorum(beaconId: string, statement: Uint8Array, bitmap: Uint8Array, signature: Uint8Array): void {
-    const size = this.members.length;
-    const padded = bitmap.length === Math.ceil(size / 8) && bitmap.at(-1)! >> (size % 8 || 8) === 0;
-    ensure(padded, "its signers are not a bitmap of the era's validators");
-    const signers = this.members.filter((_, i) => (bitmap[i >> 3]! >> (i % 8)) & 1);
-    ensure(3n * stakeOf(signers) >= 2n * stakeOf(this.members), "its signers hold less than two thirds of the stake");
+    const hasSigned = this.#bitmap(bitmap, "its signers");
+    const signers = this.#members.filter((_, i) => hasSigned(i));
+    ensure(3n * stakeOf(signers) >= 2n * stakeOf(this.#members), "its signers hold less than two thirds of the stake");
 
     // Summing keys is sound because each proved possession with its deposit.
-    const key = signers.reduce((sum, signer) => sum.add(this.#point(signer.key)), G1.Point.ZERO);
+    const key = signers.reduce((sum, signer) => sum.add(this.#point(signer)), G1.Point.ZERO);
     const message = hexToBytes(hash("larchmont/vote/v1", [hexToBytes(beaconId), statement]));
     const signed = !key.is0() && longSignatures.verify(signature, longSignatures.hash(message, CIPHERSUITE), key);
     ensure(signed, "the validators did not sign its finalization");
   }
 
-  #point(key: string): Point {
-    const point = this.#points.get(key) ?? G1.Point.fromHex(key);
+  #bitmap(bitmap: Uint8Array, what: string): (place: number) => boolean {
+    const size = this.#members.length;
+    const padded = bitmap.length === Math.ceil(size / 8) && bitmap.at(-1)! >> (size % 8 || 8) === 0;
+    ensure(padded, `${what} are not a bitmap of the era's validators`);
+    return (place) => ((bitmap[place >> 3]! >> (place % 8)) & 1) === 1;
+  }
+
+  #point(member: Uint8Array): Point {
+    const key = toHex(member.subarray(0, KEY_BYTES));
+    const point = this.#points.get(key) ?? decompress(BigInt(`0x${key}`));
     this.#points.set(key, point);
     return point;
   }
 }
 
-function stakeOf(members: readonly Member[]): bigint {
-  return members.reduce((sum, member) => sum + member.stake, 0n);
+/**
+ * Reads a member's key. It leaves out the check that the point is in the group, which would be most
+ * of a verifier's start: the chain made that check at the deposit, and only trusted sets are read.
+ */
+function decompress(key: bigint): Point {
+  const { Fp } = fields;
+  const x = BigInt.asUintN(381, key);
+  const y = Fp.sqrt(Fp.add(Fp.mul(Fp.sqr(x), x), 4n));
+  const wantsLarger = ((key >> 381n) & 1n) === 1n;
+  return G1.Point.fromAffine({ x, y: 2n * y > Fp.ORDER === wantsLarger ? y : Fp.neg(y) });
+}
+
+function stakeOf(members: Uint8Array[]): bigint {
+  return members.reduce((sum, member) => sum + new Struct(member, MEMBER_BYTES).uint64(KEY_BYTES), 0n);
 }

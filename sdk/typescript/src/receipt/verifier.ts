@@ -1,130 +1,215 @@
-import type { Era, Receipt } from "../api.js";
-import { ensure, InvalidReceiptError } from "../errors.js";
-import { openEra } from "./finality.js";
-import { beaconIdOf, chainIdOf, firstValidatorsOf, type NetworkFile } from "./network.js";
-import { openReceipt } from "./proof.js";
-import type { Validators } from "./validators.js";
+import type { Eras, FeedEntry, FinalityAnswer, Receipt, Transfer } from "../api.js";
+import { fromHex, toHex } from "../bytes.js";
+import { ensure, hasCode, InvalidReceiptError, messageOf, NoValidatorsError, orInvalid } from "../errors.js";
+import { OtherEraError } from "../errors.js";
+import { transferId } from "../transfer.js";
+import type { LedgerHeader } from "./header.js";
+import { chainIdOf, type NetworkFile } from "./network.js";
+import { ancestorLeaf, Ancestry, openBlockProof, openReceipt, replaceEnd, type BlockProof } from "./proof.js";
+import { Trust, type VerifierOptions } from "./trust.js";
 
-/** Where the proofs that close eras come from, usually a `Client`. It need not be trusted. */
-export interface EraSource {
-  /** Returns `check` of the era's proof, in hex. If `check` throws, the proof is false: try another. */
-  era<Checked>(era: number, check: (proof: string) => Checked): Promise<Checked>;
+/** About the shortest that an era can be. */
+const FOLLOW_EVERY_MS = 30_000;
+/** Keeps a checkpoint fresh on a network whose withdrawal delay is only minutes. */
+const FOLLOWS_PER_LIFETIME = 8;
+
+/** One node, which need not be trusted. */
+export interface Source {
+  call<Answer>(path: string, options: { signal?: AbortSignal }): Promise<Answer>;
 }
 
-/** Keeps eras' proofs between runs. They are checked on every use, so it need not be trusted. A `Map` will do. */
-export interface EraCache {
-  get(era: number): string | null | undefined | Promise<string | null | undefined>;
-  set(era: number, proof: string): unknown;
+export interface ProveOptions {
+  /** The receipt, if it came with a status. Otherwise it is fetched from the node. */
+  given?: Receipt;
+  signal?: AbortSignal;
 }
 
-/** With neither, a verifier is offline and knows only its first era. */
-export interface VerifierOptions {
-  source?: EraSource;
-  cache?: EraCache;
-}
+/**
+ * A receipt that a verifier has accepted. Its outcome is final, and need not be that the money moved.
+ * `index` is the transfer's place in its block. It is not enumerable, so this is stored as a plain receipt.
+ */
+export type Proved = Receipt & { readonly index: number };
 
-/** Checks receipts, following the validators from era to era as the receipts require. */
+/**
+ * Proves outcomes, trusting no node. It takes the word only of the newest validators that it knows,
+ * and only while they must still have stake to lose.
+ *
+ * No error is a verdict on a transfer. An `InvalidReceiptError` means that whoever gave the proof is lying.
+ */
 export class Verifier {
   readonly chainId: string;
-  readonly #beaconId: string;
   readonly #options: VerifierOptions;
-  readonly #first: Validators;
-  #latest: Validators;
-  #checkpoint: Era | undefined;
-  /** The hash of each set that has been followed to. A set is large, so an old one is fetched again. */
-  readonly #followed = new Map<number, string>();
-  /** The step under way, which receipts that arrive together share. */
-  #advancing: Promise<void> | undefined;
+  /** Undefined if the network file has no validators. */
+  readonly #trust: Trust | undefined;
 
-  private constructor(file: NetworkFile, first: Validators, options: VerifierOptions) {
+  /** Get the network file from a source that you trust, and not from a node. */
+  constructor(file: NetworkFile, options: VerifierOptions = {}) {
     this.chainId = chainIdOf(file);
-    this.#beaconId = beaconIdOf(this.chainId, file);
-    this.#first = this.#latest = first;
     this.#options = options;
-  }
-
-  /** Trusts a network file's first validators. Get the file from a source that you trust, and not from a node. */
-  static fromNetwork(file: NetworkFile, options: VerifierOptions = {}): Verifier {
-    return new Verifier(file, firstValidatorsOf(file), options);
+    this.#trust = file.handoff?.beacon && new Trust(this.chainId, file, options);
   }
 
   /**
-   * Trusts an answer of `/v1/eras/{n}`, and starts at the era after it. It must be newer than the
-   * withdrawal delay: validators who have left have nothing to lose. The file says only what they sign for.
-   */
-  static fromCheckpoint(file: NetworkFile, checkpoint: Era, options: VerifierOptions = {}): Verifier {
-    const verifier = new Verifier(file, openEra(checkpoint.proof).next, options);
-    verifier.#checkpoint = checkpoint;
-    return verifier;
-  }
-
-  /** The last era followed, if any. Keep it somewhere safe for {@link fromCheckpoint}, to start there next time. */
-  get checkpoint(): Era | undefined {
-    return this.#checkpoint;
-  }
-
-  /**
-   * Resolves if the transfer is final with the receipt's `outcome`, which may be `declined`. Compare
-   * that, and the payee, amount and reference, with what you expected.
+   * Resolves if the verifier can prove anything: ask before signing. It calls no node.
    *
-   * @throws {@link InvalidReceiptError} if the receipt is false. Other errors mean that it could not be checked.
+   * @throws `NoValidatorsError` if nothing can be final yet, or `StaleCheckpointError`.
    */
-  async verify(receipt: Receipt): Promise<void> {
+  async ready(): Promise<void> {
+    await this.#trusted();
+  }
+
+  /** Returns the final outcome of a signed transfer: applied, declined or expired. */
+  async prove(node: Source, transfer: Transfer, options: ProveOptions = {}): Promise<Proved> {
+    const query = `?transfer=${encodeURIComponent(JSON.stringify(transfer))}`;
+    return this.#prove(node, transferId(this.chainId, transfer), query, options);
+  }
+
+  /** Is {@link prove} for a caller who has only the id. A node cannot then prove an expiry. */
+  async proveId(node: Source, id: string, options: ProveOptions = {}): Promise<Proved> {
+    fromHex("a transfer's id", id, 32);
+    return this.#prove(node, id, "", options);
+  }
+
+  /** Is {@link prove} for an entry of a feed. It checks all of the entry but its cursor. */
+  async proveEntry(node: Source, entry: FeedEntry, options: ProveOptions = {}): Promise<Proved> {
+    ensure(entry.kind === "transfer" && entry.id, "only a transfer has a receipt");
+    const proved = await this.proveId(node, entry.id, options);
+    const { transfer, block, outcome } = proved;
+    const same =
+      (["payer", "payee", "amount", "fee", "reference"] as const).every((field) => entry[field] === transfer[field]) &&
+      (["view", "height", "hash", "time_ms"] as const).every((field) => entry.block?.[field] === block[field]) &&
+      (entry.memo ?? "") === (transfer.memo ?? "") &&
+      outcome !== "expired" &&
+      entry.outcome === outcome;
+    if (!same) throw new InvalidReceiptError("the feed's entry differs from the transfer that it proves");
+    return proved;
+  }
+
+  /**
+   * Checks a receipt for whichever transfer it names. Read one from text with `parseReceipt`. Compare
+   * its outcome, payee, amount and reference with what you expected.
+   *
+   * The node is called only if the receipt is not signed by the validators that the verifier knows.
+   * A receipt from before their time is tied to a new finalization, and returned so.
+   */
+  async verify(node: Source | undefined, receipt: Receipt, signal?: AbortSignal): Promise<Proved> {
     // What needs no validators comes first, so that a plainly false receipt is called so and fetches nothing.
-    const finality = orInvalid(() => openReceipt(this.chainId, receipt));
-    const validators = await this.#validatorsOf(finality.era);
-    orInvalid(() => finality.check(this.#beaconId, validators));
+    const opened = orInvalid(() => openReceipt(this.chainId, receipt));
+    const copy = structuredClone(receipt);
+    const ancestry = await this.#confirm(node, opened, signal);
+    copy.era = ancestry.finality.era;
+    copy.proof = toHex(replaceEnd(opened.bytes, opened.ancestry.bytes, ancestry.bytes));
+    return Object.defineProperty(copy, "index", { value: opened.index }) as Proved;
   }
 
-  async #validatorsOf(era: number): Promise<Validators> {
-    ensure(era >= this.#first.era, "the receipt is from before the checkpoint; fetch it again, and it will be newer");
-    while (this.#latest.era < era) {
-      await (this.#advancing ??= this.#advance().finally(() => (this.#advancing = undefined)));
-    }
-    if (era === this.#latest.era) return this.#latest;
-    if (era === this.#first.era) return this.#first;
-    const [validators] = await this.#load(era - 1, (proof) => {
-      const { closing, next } = openEra(proof);
-      ensure(closing.nextSet === this.#followed.get(era), `it is not the proof that closed era ${era - 1}`);
-      return next;
+  /** Checks the encoded proof that a block is final, as {@link verify} does a receipt, and returns its header. */
+  async verifyBlock(node: Source | undefined, proof: Uint8Array, signal?: AbortSignal): Promise<LedgerHeader> {
+    const opened = orInvalid(() => openBlockProof(proof));
+    await this.#confirm(node, opened, signal);
+    return opened.block;
+  }
+
+  /** Follows the validators as far as one node can prove, and saves the checkpoint. */
+  async catchUp(node: Source, signal?: AbortSignal): Promise<void> {
+    await this.#followTo(node, Infinity, signal);
+    // The newest finalization dates the checkpoint. Before the handoff only the eras do.
+    await this.#fetchAncestry(node, undefined, signal).catch((error: unknown) => {
+      if (!hasCode(error, "no_finality_yet")) throw error;
     });
-    validators.learnKeys(this.#latest);
-    return validators;
   }
 
-  async #advance(): Promise<void> {
-    const { era } = this.#latest;
-    const [{ closing, next }, proof] = await this.#load(era, (proof) => {
-      const opened = openEra(proof);
-      opened.closing.check(this.#beaconId, this.#latest);
-      return opened;
-    });
-    next.learnKeys(this.#latest);
-    this.#followed.set(next.era, closing.nextSet);
-    this.#latest = next;
-    this.#checkpoint = { era, proof };
+  /**
+   * Keeps the checkpoint fresh until the signal aborts. It asks every node, each at its own pace, so that
+   * none can hold the verifier back. It does not keep a process alive.
+   */
+  async follow(nodes: readonly Source[], signal?: AbortSignal): Promise<void> {
+    if (!this.#trust) return;
+    const pauseMs = Math.max(1000, Math.min(FOLLOW_EVERY_MS, this.#trust.lifetimeMs / FOLLOWS_PER_LIFETIME));
+    const through = async (node: Source) => {
+      while (!signal?.aborted) {
+        await this.catchUp(node, signal).catch((error: unknown) => signal?.aborted || this.#options.onError?.(error));
+        await idle(pauseMs, signal);
+      }
+    };
+    await Promise.all(nodes.map(through));
   }
 
-  /** Finds a proof of an era that passes `check`. Only such a proof is cached. */
-  async #load<Checked>(era: number, check: (proof: string) => Checked): Promise<[Checked, string]> {
-    const { source, cache } = this.#options;
-    const cached = await cache?.get(era);
+  async #trusted(): Promise<Trust> {
+    if (!this.#trust) throw new NoValidatorsError("get the current network file, which has a handoff.beacon section");
+    await this.#trust.ready();
+    return this.#trust;
+  }
+
+  async #prove(node: Source, id: string, query: string, { given, signal }: ProveOptions): Promise<Proved> {
+    const receipt = given ?? (await node.call<Receipt>(`/v1/transfers/${id}/receipt${query}`, { signal }));
+    if (receipt?.id !== id) throw new InvalidReceiptError("it is for another transfer");
+    return this.verify(node, receipt, signal);
+  }
+
+  /** Has the validators in office vouch for a block. Retired keys can forge the past, so their word is not taken. */
+  async #confirm(node: Source | undefined, { block, ancestry }: BlockProof, signal?: AbortSignal): Promise<Ancestry> {
     try {
-      if (cached) return [check(cached), cached];
+      return await this.#finalized(node, ancestry, signal);
     } catch (error) {
-      if (!source) throw error; // With a source, a damaged entry is simply replaced.
+      if (!node || !(error instanceof OtherEraError && error.signers === "retired")) throw error;
     }
-    ensure(source, `the receipt needs the proof that closes era ${era}; give the verifier a source`);
-    const found = await source.era(era, (proof): [Checked, string] => [check(proof), proof]);
-    await cache?.set(era, found[1]);
-    return found;
+    const fresh = await this.#fetchAncestry(node, block.height, signal).catch((error: unknown) => {
+      throw new OtherEraError("retired", error); // The fault is the node's, so it must not mark the proof as false.
+    });
+    if (fresh.leaf === ancestorLeaf(block)) return fresh.ancestry;
+    throw new InvalidReceiptError(`the finalized chain has another block at height ${block.height}`);
+  }
+
+  /** Returns the leaf of the block that is final at a height, or of the newest, with its checked proof. */
+  async #fetchAncestry(node: Source, height: bigint | undefined, signal?: AbortSignal) {
+    const query = height === undefined ? "" : `?height=${height}`;
+    const { leaf, proof } = await node.call<FinalityAnswer>(`/v1/finality${query}`, { signal });
+    const ancestry = orInvalid(() => new Ancestry(fromHex("its proof", proof)));
+    orInvalid(() => ancestry.check(height ?? ancestry.final.height, leaf));
+    return { leaf, ancestry: await this.#finalized(node, ancestry, signal) };
+  }
+
+  async #finalized(node: Source | undefined, ancestry: Ancestry, signal?: AbortSignal): Promise<Ancestry> {
+    const trust = await this.#trusted();
+    if (node && ancestry.finality.era > trust.era) await this.#followTo(node, ancestry.finality.era, signal);
+    const finality = trust.check(ancestry.finality);
+    await trust.save();
+    return finality === ancestry.finality ? ancestry : ancestry.under(finality);
+  }
+
+  /**
+   * Follows the eras one by one until it reaches that one, or the node has no more. It never skips one:
+   * signatures are checked against sums of keys, so one invented key could cancel all the others.
+   */
+  async #followTo(node: Source, wanted: number, signal?: AbortSignal): Promise<void> {
+    const trust = await this.#trusted();
+    try {
+      for (let era = trust.era; era < wanted; era = trust.era) {
+        const { changes, current } = await node.call<Eras>(`/v1/eras?from=${era}`, { signal });
+        for (const change of changes) {
+          await trust.ready();
+          try {
+            trust.step(era++, change);
+          } catch (cause) {
+            throw new Error(`the proof that closes era ${era - 1} is false: ${messageOf(cause)}`, { cause });
+          }
+          // Each step takes tens of milliseconds, and the process has other things to do.
+          await new Promise((resolve) => setTimeout(resolve));
+        }
+        if (!(changes.length > 0 && era < current)) return;
+      }
+    } finally {
+      await trust.save();
+    }
   }
 }
 
-function orInvalid<Result>(check: () => Result): Result {
-  try {
-    return check();
-  } catch (error) {
-    throw new InvalidReceiptError(error);
-  }
+/** Resolves after a time, or as soon as the signal aborts. Unlike a pause, it lets Node exit meanwhile. */
+function idle(ms: number, signal?: AbortSignal): Promise<void> {
+  return new Promise((resolve) => {
+    const end = () => (clearTimeout(timer), signal?.removeEventListener("abort", end), resolve());
+    const timer = setTimeout(end, signal?.aborted ? 0 : ms);
+    signal?.addEventListener("abort", end);
+    if (!signal?.aborted) timer.unref?.();
+  });
 }

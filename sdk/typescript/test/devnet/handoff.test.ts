@@ -22,7 +22,7 @@ const [doomed, second, third, fourth, legacy] = devnet.nodes as [
 ];
 const nodes = [doomed, legacy, second, third].map(({ url }) => url);
 const client = new Client({ nodes, chainId: devnet.chain_id });
-const verifier = Verifier.fromNetwork(devnet.network, { source: client });
+const verifier = new Verifier(devnet.network);
 const payer = signerFromSeed(devnet.accounts[1]!.seed);
 const otherPayer = signerFromSeed(devnet.accounts[2]!.seed);
 const shop = signerFromSeed(crypto.getRandomValues(new Uint8Array(32)));
@@ -133,7 +133,7 @@ test("the shadow chain gives no receipt, and its block cannot be put into a true
   const receipt = await client.receipt(shadow.id, verifier);
   assert.notEqual(receipt.block.hash, shadow.block!.hash);
   const forged = { ...receipt, block: { ...shadow.block!, view: "finalized" as const } };
-  await assert.rejects(verifier.verify(forged), InvalidReceiptError);
+  await assert.rejects(verifier.verify(undefined, forged), InvalidReceiptError);
 });
 
 test("an overdraft is rejected, and its receipt proves the decline", limit, async () => {
@@ -149,8 +149,9 @@ test("receipts for mined transfers hold across a change of validators", limit, a
   await larchmont("validator", "create", "--home", second.home);
   await larchmont("validator", "deposit", "--home", second.home, "--key", join(devnet.dir, "payer.key"));
 
-  const cache = new Map<number, string>();
-  const following = Verifier.fromNetwork(devnet.network, { source: client, cache });
+  let saved: string | undefined;
+  const store = { load: () => saved, save: (text: string) => (saved = text) };
+  const following = new Verifier(devnet.network, { store });
   await until(
     t.signal,
     async () => (await ask<sdk.Receipt>(second, `/v1/transfers/${mined}/receipt`)).era > before.era,
@@ -158,10 +159,12 @@ test("receipts for mined transfers hold across a change of validators", limit, a
   const later = await new Client({ nodes: [second.url] }).receipt(mined!, following);
   assert.deepEqual([later.era > before.era, later.block], [true, before.block]);
 
-  await assert.rejects(Verifier.fromNetwork(devnet.network).verify(later), /closes era 0/);
-  const offline = Verifier.fromNetwork(devnet.network, { cache });
-  for (const receipt of [later, before]) await offline.verify(receipt);
-  await Verifier.fromCheckpoint(devnet.network, following.checkpoint!).verify(later);
+  await assert.rejects(new Verifier(devnet.network).verify(undefined, later), /not followed that far/);
+  const restarted = new Verifier(devnet.network, { store });
+  await restarted.verify(undefined, later);
+  await assert.rejects(restarted.verify(undefined, before), /have been replaced/);
+  const node = { call: <Answer>(path: string) => ask<Answer>(second, path) };
+  assert.deepEqual((await restarted.verify(node, before)).block, before.block);
 });
 
 test("in Chromium it pays, hears of it, and verifies the receipt", limit, async (t) => {
@@ -170,11 +173,13 @@ test("in Chromium it pays, hears of it, and verifies the receipt", limit, async 
   const result = await page.evaluate(async ({ nodes, network, seed, payee }) => {
     const { Client, signerFromSeed, Verifier } = (globalThis as unknown as { sdk: typeof sdk }).sdk;
     const client = new Client({ nodes });
-    const verifier = Verifier.fromNetwork(network, { source: client });
+    const verifier = new Verifier(network);
     const heard = client.follow(payee).next();
     const { status, id } = await client.pay(signerFromSeed(seed), { payee, amount: 1250n, memo: "from a page" });
     const receipt = await client.receipt(id!, verifier);
-    const altered = await verifier.verify({ ...receipt, outcome: "declined" }).catch((error: Error) => error.name);
+    const altered = await verifier
+      .verify(undefined, { ...receipt, outcome: "declined" })
+      .catch((error: Error) => error.name);
     return [status, (await heard).value?.id === id, receipt.transfer.amount, receipt.era > 0, altered];
   }, given);
   assert.deepEqual(result, ["finalized", true, "1250", true, "InvalidReceiptError"]);

@@ -1,0 +1,187 @@
+package httpapi
+
+import (
+	"errors"
+	"net/http"
+	"strconv"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// eraChangesMax keeps an answer to some milliseconds of work. Each change is found by reading a whole set.
+const eraChangesMax = 16
+
+var receiptParameter = parameter{
+	name: "receipt", in: "query", pattern: "^(true|false)$", example: "true",
+	details: "With true, a final status carries its receipt, if the node can make one.",
+}
+
+func (s *Server) receiptRoutes() []route {
+	return []route{{
+		id: "getReceipt", method: http.MethodGet, path: "/v1/transfers/{id}/receipt", handle: s.getReceipt, cost: bulky,
+		summary: "Prove a final outcome",
+		details: "The receipt proves that the transfer was applied, was declined, or expired without being included.",
+		parameters: []parameter{idParameter, {
+			name: "transfer", in: "query",
+			details: "The signed transfer, as the JSON that was sent. No block holds one that expired, so that proof needs it.",
+		}},
+		answers: ok("The receipt.", rest.Receipt{}),
+		problems: []rest.Code{
+			rest.CodeMalformed, rest.CodeUnknownTransfer, rest.CodeNoReceipt, rest.CodeNoFinalityYet,
+			rest.CodeHistoryUnavailable, rest.CodeSyncing,
+		},
+	}, {
+		id: "getFinality", method: http.MethodGet, path: "/v1/finality", handle: s.getFinality, cost: bulky,
+		summary: "Tie a block to the newest finalization",
+		details: "This renews an old receipt, whose signers have been replaced. A node that has pruned the block can still answer.",
+		parameters: []parameter{
+			{name: "height", in: "query", details: "The block. By default, the finalized one.", pattern: numberPattern, example: "0"},
+		},
+		answers: ok("The proof.", rest.Finality{}),
+		problems: []rest.Code{
+			rest.CodeMalformed, rest.CodeUnknownBlock, rest.CodeNoFinalityYet, rest.CodeHistoryUnavailable, rest.CodeSyncing,
+		},
+	}, {
+		id: "getEras", method: http.MethodGet, path: "/v1/eras", handle: s.getEras, cost: bulky,
+		summary: "Follow the validator set",
+		details: "Each change closes one era, and gives the next set as a difference from that era's.",
+		parameters: []parameter{
+			{name: "from", in: "query", details: "The era whose set the caller holds. By default, 0.", pattern: numberPattern, example: "0"},
+		},
+		answers:  ok("The next changes, if there are any.", rest.Eras{}),
+		problems: []rest.Code{rest.CodeMalformed, rest.CodeUnknownEra, rest.CodeSyncing},
+	}, {
+		id: "getEra", method: http.MethodGet, path: "/v1/eras/{era}", handle: s.getEra, cost: bulky,
+		summary:    "Read a whole validator set",
+		details:    "The proof that closes an era names the next era's validators. From a node that you trust, it is a checkpoint.",
+		parameters: []parameter{{name: "era", in: "path", details: "The era that is closed.", pattern: numberPattern, example: "0"}},
+		answers:    ok("The proof.", rest.Era{}),
+		problems:   []rest.Code{rest.CodeMalformed, rest.CodeUnknownEra, rest.CodeSyncing},
+	}}
+}
+
+// receiptWish is a caller's ?receipt=, with the transfer if the caller sent one.
+type receiptWish struct {
+	wanted   bool
+	transfer *ledger.Transfer
+}
+
+func receiptWishOf(r *http.Request) (receiptWish, error) {
+	text := query(r, "receipt")
+	if text != "" && text != "true" && text != "false" {
+		return receiptWish{}, rest.NewProblem(rest.CodeMalformed, "receipt is %.24q; give true or false", text)
+	}
+	return receiptWish{wanted: text == "true"}, nil
+}
+
+// attachReceipt gives a final status its receipt, if that is wanted and cheap. The receipt of an
+// old block means reading and hashing the block, so it is left to the route that is metered for that.
+func (s *Server) attachReceipt(status *rest.TransferStatus, wish receiptWish) {
+	if wish.wanted && status.Final {
+		status.Receipt, _ = s.Chain.ProveRecent(status.ID, wish.transfer) // Without one, the caller asks for it.
+	}
+}
+
+func (s *Server) getReceipt(w http.ResponseWriter, r *http.Request) error {
+	id, err := parseID(r)
+	if err != nil {
+		return err
+	}
+	var transfer *ledger.Transfer
+	var expiresAtMs uint64
+	if text := query(r, "transfer"); text != "" {
+		given, problem := rest.DecodeTransfer([]byte(text))
+		if problem != nil || given.ID(s.Chain.ChainID()) != id || !given.Verify(id) {
+			return rest.NewProblem(rest.CodeMalformed, "transfer is not the signed transfer with that id; give the JSON that was sent")
+		}
+		transfer, expiresAtMs = &given, max(given.ExpiresAtMs, 1)
+	}
+	found, err := s.Chain.Prove(id, transfer)
+	if errors.Is(err, chain.ErrNotFound) {
+		return s.whyNoReceipt(id, expiresAtMs)
+	} else if err != nil {
+		return refusal(err)
+	}
+	return writeJSON(w, http.StatusOK, found)
+}
+
+func (s *Server) whyNoReceipt(id wire.Hash, expiresAtMs uint64) error {
+	status, err := s.statusOf(id, expiresAtMs)
+	switch {
+	case err != nil:
+		return err
+	case status.Reason != rest.ReasonExpired:
+		return rest.NewProblem(rest.CodeNoReceipt, "the transfer is not final yet; wait for that with /v1/transfers/{id}?wait=30s")
+	case expiresAtMs != 0:
+		return rest.NewProblem(rest.CodeNoReceipt, "the transfer expired, but no finalized header covers its expiry yet; ask again shortly")
+	}
+	problem := rest.NewProblem(rest.CodeNoReceipt, "the transfer expired, so no block holds it; give it as ?transfer= for the proof")
+	problem.Retryable = false
+	return problem
+}
+
+func (s *Server) getFinality(w http.ResponseWriter, r *http.Request) error {
+	height, err := numberIn(r, "height", chain.Newest)
+	if err != nil {
+		return err
+	}
+	leaf, ancestry, err := s.Chain.ProveAncestry(height)
+	if err != nil {
+		return blockRefusal(err)
+	}
+	return writeJSON(w, http.StatusOK, &rest.Finality{Leaf: leaf, Proof: wire.MustMarshal(ancestry)})
+}
+
+func (s *Server) getEras(w http.ResponseWriter, r *http.Request) error {
+	from, err := numberIn(r, "from", 0)
+	if err != nil {
+		return err
+	}
+	changes, current, err := s.Chain.EraChanges(from, eraChangesMax)
+	if err != nil {
+		return eraRefusal(from, err)
+	}
+	answer := rest.Eras{Current: current, Changes: make([]wire.Bytes, len(changes))}
+	if settings := s.Chain.Settings(); settings != nil && settings.Beacon != nil {
+		answer.BeaconID = wire.Hash(beacon.NewID(s.Chain.ChainID(), settings.Beacon))
+	}
+	for i, change := range changes {
+		answer.Changes[i] = wire.MustMarshal(change)
+	}
+	return writeJSON(w, http.StatusOK, &answer)
+}
+
+func (s *Server) getEra(w http.ResponseWriter, r *http.Request) error {
+	era, err := strconv.ParseUint(r.PathValue("era"), 10, 64)
+	if err != nil {
+		return rest.NewProblem(rest.CodeMalformed, "that is not an era; give a whole number below 2^64")
+	}
+	proof, err := s.Chain.Era(era)
+	if err != nil {
+		return eraRefusal(era, err)
+	}
+	return writeJSON(w, http.StatusOK, &rest.Era{Era: era, Proof: proof})
+}
+
+func eraRefusal(era uint64, err error) error {
+	if errors.Is(err, chain.ErrNotFound) {
+		return rest.NewProblem(rest.CodeUnknownEra, "this node holds no proof that era %d has closed; ask later, or ask another node", era)
+	}
+	return refusal(err)
+}
+
+func numberIn(r *http.Request, name string, otherwise uint64) (uint64, error) {
+	text := query(r, name)
+	if text == "" {
+		return otherwise, nil
+	}
+	number, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return 0, rest.NewProblem(rest.CodeMalformed, "%s is %.24q; give a whole number below 2^64", name, text)
+	}
+	return number, nil
+}

@@ -1,0 +1,50 @@
+import { concatBytes } from "@noble/hashes/utils.js";
+import { fromHex, fromNumber, toHex, uint32 } from "../bytes.js";
+import { ensure } from "../errors.js";
+import { Finality } from "./finality.js";
+import { Struct } from "./ssz.js";
+import { Validators } from "./validators.js";
+
+/** All that a verifier believes. */
+export interface Checkpoint {
+  readonly validators: Validators;
+  /** The finalization that put the validators in office. Era 0 has none. */
+  readonly opening?: Finality;
+  /** The last slot at which they are known to have been in office. The withdrawal delay runs from there at the soonest. */
+  readonly slot: number;
+}
+
+export function isAfter(one: Checkpoint, other: Checkpoint): boolean {
+  return (one.validators.era - other.validators.era || one.slot - other.slot) > 0;
+}
+
+function openedBy(opening: Finality, validators: Validators): Checkpoint {
+  ensure(opening.nextSet === validators.hash, "its validators are not those that its finalization names");
+  return { validators, opening, slot: validators.anchorSlot };
+}
+
+/** Checks a change of `GET /v1/eras` against the validators whose era it closes, and returns where it leads. */
+export function nextCheckpoint(beaconId: string, { validators }: Checkpoint, encoded: string): Checkpoint {
+  const change = new Struct(fromHex("an era's change", encoded), 52);
+  const [closing, left, joined] = change.variable(0, 44, 48);
+  const next = openedBy(new Finality(closing), validators.changed(change.slice(4, 40), left, joined));
+  next.opening!.check(beaconId, validators);
+  return next;
+}
+
+/** The text is the same that the Go client and `larchmont receipt checkpoint` keep. */
+export function encodeCheckpoint(beaconId: string, { validators, opening, slot }: Checkpoint): string {
+  const parts = opening ? [uint32(8), uint32(8 + opening.bytes.length), opening.bytes, validators.bytes] : [];
+  return `${JSON.stringify({ beacon_id: beaconId, slot, proof: toHex(concatBytes(...parts)) })}\n`;
+}
+
+export function decodeCheckpoint(beaconId: string, first: Checkpoint, text: string): Checkpoint {
+  const saved = JSON.parse(text) as { beacon_id: string; slot: number; proof: string };
+  ensure(saved.beacon_id === beaconId, "it is for another network");
+  let start = first;
+  if (saved.proof !== "") {
+    const [opening, set] = new Struct(fromHex("its proof", saved.proof), 8).variable(0, 4);
+    start = openedBy(new Finality(opening), new Validators(set));
+  }
+  return { ...start, slot: Math.max(start.slot, Number(fromNumber("its slot", saved.slot))) };
+}

@@ -1,0 +1,24 @@
+import { hash } from "../bytes.js";
+import { Struct } from "./ssz.js";
+
+export const LEDGER_HEADER_BYTES = 341;
+
+export type LedgerHeader = ReturnType<typeof ledgerHeader>;
+
+/** Reads a ledger header. Hashes are in hex. */
+export function ledgerHeader(bytes: Uint8Array) {
+  const header = new Struct(bytes, LEDGER_HEADER_BYTES);
+  return {
+    hash: hash("larchmont/header/v1", [bytes]),
+    parent: header.hash(0),
+    height: header.uint64(32),
+    timeMs: header.uint64(40),
+    feeAccount: header.slice(49, 32),
+    bodyHash: header.hash(81),
+    transferCount: BigInt(header.uint32(113)),
+    outcomesRoot: header.hash(117),
+    ancestorsRoot: header.hash(181),
+    gapCount: BigInt(header.uint32(265)),
+    gapsRoot: header.hash(269),
+  };
+}
