@@ -105,12 +105,35 @@ func expire(r *record.Record, i int, atMs int64) {
 	r.Transfers[i].Answers = []record.Answer{{Reply: record.Reply{AtMs: atMs}, Call: record.Submit, Status: "rejected", Reason: "expired", Final: true}}
 }
 
+// stall holds back all finality from height 30 on for a while, with every node up.
+func stall(r *record.Record, spanMs int64) {
+	during := func(atMs int64) bool { return atMs > timeOf(30) && atMs < timeOf(30)+spanMs }
+	for i := range r.Transfers {
+		if during(r.Transfers[i].Answers[0].AtMs) {
+			r.Transfers[i].Answers[0].AtMs, r.Reads[i].AtMs = timeOf(30)+spanMs, timeOf(30)+spanMs
+		}
+	}
+	for _, node := range r.Nodes[:3] {
+		for i, s := range node.Statuses {
+			if during(s.FromMs) {
+				node.Statuses[i].Finalized = ref("finalized", 28)
+			}
+		}
+	}
+}
+
 func TestEachDoctoredRecordBreaksItsPromise(t *testing.T) {
 	for name, doctor := range map[string]func(r *record.Record){
 		"final: not on the finalized chain": func(r *record.Record) { r.Nodes[1].Statuses[20].Finalized.Hash = "rival" },
 		"final: differs from another":       func(r *record.Record) { r.Nodes[2].Chain[9].Digest = "other" },
 		"final: does not hold it":           func(r *record.Record) { r.Transfers[9].Answers[0].Block = ref("finalized", 5) },
 		"final: fell":                       func(r *record.Record) { r.Nodes[0].Statuses[30].Finalized = ref("finalized", 8) },
+
+		"final: block 9999": func(r *record.Record) {
+			reply := record.Reply{HTTP: 200, AskedMs: timeOf(lastHeight + 1), AtMs: timeOf(lastHeight + 1), Block: ref("finalized", 9999)}
+			reply.Block.TimeMs = reply.AtMs
+			r.Reads = append(r.Reads, record.BalanceRead{At: "finalized", Reply: reply})
+		},
 
 		"one_terminal: does not cross": func(r *record.Record) { r.Setup.Threshold = 25 },
 		"one_terminal: settled on":     func(r *record.Record) { r.Nodes[1].Statuses[9].Terminal.Hash = "rival" },
@@ -143,6 +166,7 @@ func TestEachDoctoredRecordBreaksItsPromise(t *testing.T) {
 		"live: without a quorum si": func(r *record.Record) {
 			r.Faults = []record.Fault{fault("partition", 20, 40, 0), fault("pause", 10, 30, 1)}
 		},
+		"live: nothing became final": func(r *record.Record) { stall(r, 114_000) },
 		"live: within 3 epochs": func(r *record.Record) {
 			for i := range 60 {
 				r.Blocks[i].Kind = "work"
@@ -154,6 +178,28 @@ func TestEachDoctoredRecordBreaksItsPromise(t *testing.T) {
 		"labelled: not caught up":  func(r *record.Record) { r.Nodes[1].FinalizedCount = 50 },
 		"labelled: with final tru": func(r *record.Record) { r.Transfers[7].Answers[0].Status = "included" },
 
+		"labelled: (invented) at": func(r *record.Record) {
+			read := &r.Reads[20]
+			read.At, read.Block.View, read.Block.Hash = "head", "head", "invented"
+		},
+		"labelled: (unknown) at": func(r *record.Record) { r.Nodes[1].Statuses[40].Head.Hash = "unknown" },
+		"labelled: not its own":  func(r *record.Record) { r.Nodes[1].Statuses[40].Head.Height++ },
+		"labelled: said syncing for": func(r *record.Record) {
+			for i := range 60 {
+				r.Nodes[1].Statuses[i].View = record.View{Syncing: true}
+			}
+		},
+		"labelled: served block 30": func(r *record.Record) {
+			r.Faults = []record.Fault{fault("partition", 20, 140, 3), fault("equivocate", 20, 140, 0)}
+			r.Nodes[1].Statuses[130].Head = ref("head", 30)
+		},
+
+		"no_double_vote: never silenced": func(r *record.Record) {
+			r.Faults, r.Nodes[1].Signatures = []record.Fault{fault("slow_engine", 20, 21, 1)}, nil
+		},
+		"no_double_vote: under two thirds": func(r *record.Record) {
+			r.Faults, r.Nodes[0].Signatures, r.Nodes[1].Signatures = []record.Fault{fault("flood", 20, 21, 0, 1)}, nil, nil
+		},
 		"no_double_vote: conflicts": func(r *record.Record) {
 			r.Nodes[1].Signatures = append(r.Nodes[1].Signatures, record.Signature{Kind: "notarize", Round: 9, Block: "rival"})
 		},
@@ -203,6 +249,9 @@ func TestARunThatWasNotTheScenarioIsVoid(t *testing.T) {
 		"fell short":   func(r *record.Record) { r.Loads[0].Arrivals /= 2 },
 		"never bit":    func(r *record.Record) { r.Faults = []record.Fault{{Action: "flood"}} },
 		"1 of 2 hosts": func(r *record.Record) { r.Setup.HostCount = 2 },
+		"spread in 225 to 525": func(r *record.Record) {
+			r.Setup.GossipDelayMs, r.Nodes[0].BlockDelays = [2]int64{300, 800}, []uint64{4: 94, 10: 6}
+		},
 		"far under": func(r *record.Record) {
 			r.Setup.GossipDelayMs, r.Nodes[0].BlockDelays = [2]int64{300, 800}, []uint64{5, 5}
 		},
@@ -212,6 +261,16 @@ func TestARunThatWasNotTheScenarioIsVoid(t *testing.T) {
 		if report := Run(rec, true); report.Passed() || !strings.Contains(strings.Join(report.Problems, "\n"), want) {
 			t.Errorf("%s: got %v", want, report.Problems)
 		}
+	}
+}
+
+func TestASilenceThatNeverEndsIsMeasured(t *testing.T) {
+	rec := honest()
+	for i := 99; i < lastHeight; i++ {
+		rec.Transfers[i].Answers = nil
+	}
+	if got, want := Run(rec, true).LongestSilenceMs, timeOf(lastHeight)-timeOf(99)-finalLagMs; got != want {
+		t.Errorf("got %d ms, want %d", got, want)
 	}
 }
 

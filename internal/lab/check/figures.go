@@ -132,6 +132,12 @@ func (r *run) measureWaits(f *Figures) {
 	if len(receipts) > 1 {
 		f.HandoffGapMs, f.LongestSilenceMs = receipts[1]-receipts[0], 0
 	}
+	// A silence that never ends lasts as long as the load does.
+	var loadEndMs int64
+	for _, load := range r.Loads {
+		loadEndMs = max(loadEndMs, min(load.UntilMs, r.healedMs))
+	}
+	receipts = append(receipts, max(loadEndMs, receipts[len(receipts)-1]))
 	for i := 1; i < len(receipts) && receipts[i-1] < r.healedMs; i++ {
 		f.LongestSilenceMs = max(f.LongestSilenceMs, receipts[i]-receipts[i-1])
 	}

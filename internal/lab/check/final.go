@@ -20,7 +20,7 @@ func (r *run) checkFinal(p *Promise) {
 			continue
 		}
 		// The network runs on while chains are read, so the very last answers may name later blocks.
-		if !s.legacy && s.Height >= uint64(len(r.chain)) && s.firstMs > r.healedMs {
+		if !s.legacy && s.firstMs > r.healedMs && len(r.chain) > 0 && r.mayFollowChain(s) {
 			continue
 		}
 		if s.legacy || !r.onChain(s.Height, s.Hash) || r.chain[s.Height].TimeMs != s.TimeMs {
@@ -117,8 +117,9 @@ func (r *run) checkOneTerminal(p *Promise) {
 // for different blocks of which one is a finalize.
 func (r *run) checkNoDoubleVote(p *Promise) {
 	type position struct{ era, round uint64 }
+	r.checkSignaturesWereLogged(p)
 	for _, node := range r.Nodes {
-		if slices.ContainsFunc(r.Faults, func(f record.Fault) bool { return f.Action == "equivocate" && slices.Contains(f.Targets, node.Index) }) {
+		if r.everStruck(node.Index, func(f record.Fault) bool { return f.Action == "equivocate" }) {
 			continue
 		}
 		proposed := map[uint64]string{}
@@ -138,11 +139,27 @@ func (r *run) checkNoDoubleVote(p *Promise) {
 				voted[at] = append(voted[at], s)
 			}
 		}
-		p.require(r.Setup.Nodes[node.Index].Validators == 0 || len(node.Signatures) > 0 || r.everStruck(node.Index),
-			"node %d hosts validators and was never struck, but logged no signature", node.Index)
 	}
 }
 
-func (r *run) everStruck(node int) bool {
-	return slices.ContainsFunc(r.Faults, func(f record.Fault) bool { return slices.Contains(f.Targets, node) })
+// checkSignaturesWereLogged makes sure that the logs are worth reading. Whatever is final was signed
+// by a quorum, and a node that nothing silenced has signed something.
+func (r *run) checkSignaturesWereLogged(p *Promise) {
+	var total, logged uint64
+	for _, node := range r.Nodes {
+		setup := r.Setup.Nodes[node.Index]
+		if total += setup.Stake; len(node.Signatures) > 0 {
+			logged += setup.Stake
+		}
+		silenced := r.everStruck(node.Index, func(f record.Fault) bool { return r.conductUnder(f) != sound || f.Action == "partition" })
+		p.require(setup.Validators == 0 || len(node.Signatures) > 0 || silenced,
+			"node %d hosts validators and was never silenced, but logged no signature", node.Index)
+	}
+	if len(r.chain) > 0 {
+		p.require(3*logged >= 2*total, "blocks are final, but under two thirds of the stake logged a signature")
+	}
+}
+
+func (r *run) everStruck(node int, by func(record.Fault) bool) bool {
+	return slices.ContainsFunc(r.Faults, func(f record.Fault) bool { return slices.Contains(f.Targets, node) && by(f) })
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
@@ -24,13 +25,14 @@ func (r *run) checkLive(p *Promise) {
 	eras := r.eras()
 	for _, span := range r.withQuorum(eras) {
 		fromMs := max(span.fromMs, r.terminalMs)
-		dueMs := fromMs + 3*r.Setup.EpochSlots*r.Setup.SlotMs
+		dueMs := fromMs + r.threeEpochsMs()
 		resumedMs := r.firstFinalPayloadAfter(fromMs)
 		if resumedMs > dueMs && dueMs > span.untilMs {
 			continue // The quorum did not last long enough to owe anything.
 		}
 		if p.require(resumedMs <= dueMs, "there was a quorum from %s, and no new payload was final within 3 epochs", r.at(fromMs)) {
 			r.checkWaits(p, interval{resumedMs, span.untilMs})
+			r.checkStalls(p, interval{resumedMs, span.untilMs})
 		}
 	}
 	for _, set := range eras {
@@ -43,6 +45,23 @@ func (r *run) checkLive(p *Promise) {
 		}
 	}
 }
+
+// checkStalls requires that finality, once it has resumed, never stops again for 3 epochs.
+func (r *run) checkStalls(p *Promise, finalizing interval) {
+	for height, seenMs := range r.finalSeenMs {
+		if seenMs < finalizing.fromMs || seenMs >= finalizing.untilMs {
+			continue
+		}
+		nextMs := finalizing.untilMs
+		if height+1 < len(r.finalSeenMs) {
+			nextMs = min(nextMs, r.finalSeenMs[height+1])
+		}
+		// Nobody watches for finality once the chains are being read.
+		p.require(min(nextMs, r.healedMs)-seenMs <= r.threeEpochsMs(), "with a quorum, nothing became final for 3 epochs after %s", r.at(seenMs))
+	}
+}
+
+func (r *run) threeEpochsMs() int64 { return 3 * r.Setup.EpochSlots * r.Setup.SlotMs }
 
 // firstFinalPayloadAfter is when a payload proposed at or after that time was first seen to be final.
 func (r *run) firstFinalPayloadAfter(timeMs int64) int64 {
@@ -90,6 +109,9 @@ func (r *run) checkLabelled(p *Promise) {
 		}
 	}
 
+	r.checkNamedBlocks(p)
+	r.checkSyncingHasACause(p)
+
 	finalWhenHealed, _ := slices.BinarySearch(r.finalSeenMs, r.healedMs)
 	for _, node := range r.Nodes {
 		for _, s := range node.Statuses {
@@ -100,6 +122,28 @@ func (r *run) checkLabelled(p *Promise) {
 		last := lastView(node)
 		p.require(!last.Down && !last.Syncing && (last.Legacy || node.FinalizedCount >= finalWhenHealed),
 			"node %d had not caught up at the end: down %t, syncing %t, %d of %d blocks final %s", node.Index, last.Down, last.Syncing, node.FinalizedCount, finalWhenHealed, node.ChainError)
+	}
+}
+
+// checkSyncingHasACause: saying syncing is never a wrong answer, so a node could pass by saying nothing
+// else. One that has no fault of its own, in a network with a quorum, must not say it for 3 epochs.
+func (r *run) checkSyncingHasACause(p *Promise) {
+	quorums := r.withQuorum(r.eras())
+	for _, node := range r.Nodes {
+		var sinceMs int64
+		for _, s := range node.Statuses {
+			if !s.Syncing {
+				sinceMs = 0
+				continue
+			}
+			sinceMs = cmp.Or(sinceMs, s.FromMs)
+			last := interval{s.LastAskedMs - r.threeEpochsMs(), s.LastAskedMs}
+			hadQuorum := slices.ContainsFunc(quorums, func(q interval) bool { return q.fromMs <= last.fromMs && last.untilMs <= q.untilMs })
+			if !p.require(sinceMs > last.fromMs || !hadQuorum || r.struckDuring(node.Index, last),
+				"node %d said syncing for the 3 epochs up to %s, with a quorum and no fault", node.Index, r.at(s.LastAskedMs)) {
+				break
+			}
+		}
 	}
 }
 
@@ -125,7 +169,7 @@ func (r *run) checkFresh(p *Promise, s sighting) {
 		if f.FromMs == 0 || f.FromMs > s.lastMs || f.UntilMs != 0 && f.UntilMs+allowedMs < s.lastMs {
 			continue
 		}
-		cutOff, attacked = cutOff || f.Action == "partition", attacked || f.Action == "equivocate"
+		cutOff, attacked = cutOff || f.Action == "partition" && r.inMinority(f, s.node), attacked || f.Action == "equivocate"
 		if f.Action == "clock_skew" && f.ByMs < 0 && slices.Contains(f.Targets, s.node) {
 			allowedMs -= f.ByMs // The bound is kept by the node's own clock.
 		}
@@ -140,6 +184,17 @@ func (r *run) checkFresh(p *Promise, s sighting) {
 	} else {
 		p.Checked++
 	}
+}
+
+// inMinority reports whether a node's side of a cut holds less than two thirds of the stake.
+func (r *run) inMinority(cut record.Fault, node int) bool {
+	var total, side uint64
+	for i, setup := range r.Setup.Nodes {
+		if total += setup.Stake; slices.Contains(cut.Targets, i) == slices.Contains(cut.Targets, node) {
+			side += setup.Stake
+		}
+	}
+	return 3*side < 2*total
 }
 
 // sharedHeight is the height at which a block's chain leaves the finalized one, as far as the record shows.

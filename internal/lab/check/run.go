@@ -79,6 +79,8 @@ type sighting struct {
 	legacy          bool
 	// isHead is true if it named the block as its head, not just as a block on the way to it.
 	isHead bool
+	// polled is true if the answer was to a poll of the status, and not to a client.
+	polled bool
 }
 
 func (r *run) sightings() iter.Seq[sighting] {
@@ -86,12 +88,12 @@ func (r *run) sightings() iter.Seq[sighting] {
 		more := true
 		emit := func(s sighting) { more = more && (s.Hash == "" || yield(s)) }
 		reply := func(a record.Reply, isHead bool) {
-			emit(sighting{a.Block, a.Node, a.AtMs, a.AskedMs, r.legacyAt(a.Node, a.AskedMs), isHead})
+			emit(sighting{a.Block, a.Node, a.AtMs, a.AskedMs, r.legacyAt(a.Node, a.AskedMs), isHead, false})
 		}
 		for _, node := range r.Nodes {
 			for _, s := range node.Statuses {
-				emit(sighting{s.Head, node.Index, s.FromMs, s.LastAskedMs, s.Legacy, true})
-				emit(sighting{s.Finalized, node.Index, s.FromMs, s.LastAskedMs, s.Legacy, false})
+				emit(sighting{s.Head, node.Index, s.FromMs, s.LastAskedMs, s.Legacy, true, true})
+				emit(sighting{s.Finalized, node.Index, s.FromMs, s.LastAskedMs, s.Legacy, false, true})
 			}
 		}
 		for i := range r.Transfers {

@@ -36,7 +36,7 @@ func (r *run) problems(f Figures) (problems []string) {
 		add("nodes voted in era %d, and none gave a proof of its set", unknown)
 	}
 	low, high := max(r.Setup.GossipDelayMs[0], r.Setup.LinkDelayMs[0]), r.Setup.GossipDelayMs[1]
-	if f.Gossip.P50 < low*9/10-record.DelayBucketMs || f.Gossip.P95 < high*7/10-record.DelayBucketMs {
+	if f.Gossip.P50+record.DelayBucketMs/2 < low || f.Gossip.P95 < high*7/10-record.DelayBucketMs {
 		add("blocks spread in %d to %d ms, far under the delay asked for", f.Gossip.P5, f.Gossip.P95)
 	}
 	return problems
