@@ -80,7 +80,7 @@ func honest() *record.Record {
 	return rec
 }
 
-var shadowHead = record.BlockRef{View: "head", Height: terminalAt + 1, Hash: "shadow"}
+var shadowHead = record.BlockRef{View: "head", Height: terminalAt + 1, Hash: "shadow", TimeMs: timeOf(terminalAt + 1)}
 
 func TestAnHonestRecordPassesAndIsMeasured(t *testing.T) {
 	report := Run(honest(), false)
