@@ -1,0 +1,128 @@
+package driver_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/consensustest"
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/consensus/driver"
+	"github.com/larchmont-pay/larchmont/internal/consensus/store"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+)
+
+// target is a running driver that has the first two blocks of a chain of three, each of which is final.
+type target struct {
+	*driver.Driver
+
+	chain *consensustest.Chain
+	store *store.Store
+}
+
+func newTarget(t *testing.T) target {
+	network, on := consensustest.NewNetwork(t, 10), consensustest.NewStore(t)
+	chain := network.NewChain(t, consensustest.NewStore(t))
+	chain.Parent = nil
+	chain.GrowFinal(3)
+	d := newDriver(t, network, driver.Config{Store: on})
+	run(t, network, d, on, consensustest.NewEngine(network.Settings), nil)
+	if err := d.Import(t.Context(), chain.Blocks[:2], nil); err != nil {
+		t.Fatal(err)
+	}
+	return target{Driver: d, chain: chain, store: on}
+}
+
+// voteForgeries each turn a certificate into one that two thirds of the stake did not sign.
+var voteForgeries = map[string]func(*beacon.Vote){
+	"a false signature": func(v *beacon.Vote) { v.Signature[0]++ },
+	"too few signers":   func(v *beacon.Vote) { v.Signers = beacon.NewBitmap(3, 0) }, // A stamp is good for any signers.
+}
+
+func TestAForgedFinalizationFinalizesNothingByAnyWayIn(t *testing.T) {
+	for way, offer := range map[string]func(context.Context, target, *beacon.Vote) error{
+		"with a range": func(ctx context.Context, to target, vote *beacon.Vote) error {
+			return to.Import(ctx, to.chain.Blocks, vote)
+		},
+		"from a peer": func(ctx context.Context, to target, vote *beacon.Vote) error {
+			return errors.Join(to.Import(ctx, to.chain.Blocks, nil), to.Certified(ctx, vote))
+		},
+	} {
+		for name, forge := range voteForgeries {
+			t.Run(way+", "+name, func(t *testing.T) {
+				to := newTarget(t)
+				genuine := to.chain.Status().Finalized.Proof.Finalization
+				forged := genuine
+				forge(&forged)
+				if err := offer(t.Context(), to, &forged); to.store.FinalizedHeight() == 3 {
+					t.Fatalf("it finalized the block, and said %v", err)
+				}
+				if err := offer(t.Context(), to, &genuine); err != nil || to.store.FinalizedHeight() != 3 {
+					t.Fatalf("the genuine one did not: %v", err)
+				}
+			})
+		}
+	}
+}
+
+func TestAProposerCannotGetAForgeryStoredInItsBlockByAnyWayIn(t *testing.T) {
+	forgeries := map[string]func(*beacon.Block){
+		"a false reveal": func(b *beacon.Block) { b.Body.Reveal[0]++ },
+		"false evidence": func(b *beacon.Block) {
+			rival := b.Header
+			rival.Height++
+			b.Body.Evidence = []beacon.Evidence{{Headers: []beacon.SignedHeader{{Header: b.Header}, {Header: rival}}}}
+		},
+	}
+	for name, forge := range voteForgeries {
+		forgeries["a certificate with "+name] = func(b *beacon.Block) {
+			b.Body.Certificates = []beacon.Vote{*b.Body.Certificate()}
+			forge(&b.Body.Certificates[0])
+		}
+	}
+	for way, offer := range map[string]func(context.Context, target, *beacon.Block) error{
+		"gossiped": func(ctx context.Context, to target, b *beacon.Block) error { _, err := to.Gossiped(ctx, b); return err },
+		"filled":   func(ctx context.Context, to target, b *beacon.Block) error { return to.Filled(ctx, b) },
+		"in a range": func(ctx context.Context, to target, b *beacon.Block) error {
+			return to.Import(ctx, []*beacon.Block{b}, nil)
+		},
+		"in a range that one validator vouches for": func(ctx context.Context, to target, b *beacon.Block) error {
+			vote := to.chain.Certificate(to.View().Verifier.Newest(), b.Header.Statement(beacon.Finalize))
+			vote.Signers = beacon.NewBitmap(3, 0)
+			return to.Import(ctx, []*beacon.Block{b}, vote)
+		},
+	} {
+		t.Run(way, func(t *testing.T) {
+			to := newTarget(t)
+			genuine := to.chain.Tip()
+			for name, forge := range forgeries {
+				block := *genuine
+				forge(&block)
+				block.Header.BodyHash = block.Body.Hash()
+				block.Signature = consensustest.Stamp(block.Header.Root(to.chain.Core.Checker.BeaconID))
+				err := offer(t.Context(), to, &block)
+				if !errors.Is(err, beacon.ErrBadSignature) && !errors.Is(err, beacon.ErrNoQuorum) {
+					t.Errorf("a block with %s gave %v", name, err)
+				}
+				if to.store.Link(block.Header.Hash()) != nil {
+					t.Errorf("a block with %s was stored", name)
+				}
+			}
+			if err := offer(t.Context(), to, genuine); err != nil {
+				t.Errorf("the genuine block gave %v", err)
+			}
+		})
+	}
+}
+
+func TestARestartResumesFromTheSigningRecord(t *testing.T) {
+	network, on := consensustest.NewNetwork(t, 10), consensustest.NewStore(t)
+	left := beacon.Statement{Kind: beacon.Notarize, Position: beacon.Position{Round: 6}, Slot: 6, Block: [32]byte{1}}
+	record := core.Safety{
+		Position: left.Position.NextRound(), Highest: []beacon.Vote{*network.Certificate(network.Genesis.State.Current(), left)},
+	}
+	on.Save(core.Save{Safety: &record})
+	if got := newDriver(t, network, driver.Config{Store: on}).View().Position; got != record.Position {
+		t.Errorf("it restarted at %v, in a round where it may have voted already", got)
+	}
+}

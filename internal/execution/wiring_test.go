@@ -1,0 +1,75 @@
+package execution
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+// wired is an engine whose parts are joined as in production, and none of them running. Its pool holds one transfer.
+type wired struct {
+	*node
+
+	t        *testing.T
+	transfer ledger.Transfer
+}
+
+func newWired(t *testing.T) wired {
+	file := testNetwork()
+	file.Genesis.TimeMs -= 1000
+	w := wired{node: newNode(testConfig(t, file)), t: t}
+	t.Cleanup(func() { w.must(w.close()) })
+	for _, step := range []func(context.Context) error{w.enterHome, w.listen, w.openChain, w.assemble} {
+		w.must(step(t.Context()))
+	}
+	w.transfer = ledger.Transfer{Payee: ledger.Address{1}, Amount: 5, Fee: 1, ExpiresAtMs: uint64(time.Now().Add(30 * time.Minute).UnixMilli())}
+	w.transfer.Sign(file.ChainID(), payerKey)
+	checked, err := w.pool.Check(&w.transfer)
+	w.must(err)
+	w.must(w.pool.Submit(checked))
+	return w
+}
+
+func (w wired) must(err error) {
+	w.t.Helper()
+	if err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+func (w wired) block(parent ledger.Header, transfers ...ledger.Transfer) *ledger.Block {
+	block, err := w.chain.Build(chain.BuildRequest{
+		Kind: ledger.KindWork, Parent: parent.Hash(), TimeMs: parent.TimeMs + 100, Candidates: transfers,
+	})
+	w.must(err)
+	return chaintest.Seal(block)
+}
+
+func TestAPooledTransferDoesNotVouchForACopyWithAForgedSignature(t *testing.T) {
+	w := newWired(t)
+	forged := w.transfer
+	forged.Signature[0]++
+	if err := w.chain.Import(w.block(w.chain.Head(), forged)); !errors.Is(err, ledger.ErrBadSignature) {
+		t.Fatalf("a block with the copy gave %v", err)
+	}
+}
+
+func TestATransferOfABlockThatLosesAReorgReturnsToThePool(t *testing.T) {
+	w := newWired(t)
+	genesis, id := w.chain.Head(), w.transfer.ID(w.chain.ChainID())
+	w.must(w.chain.Import(w.block(genesis, w.transfer)))
+	if _, waits := w.pool.Get(id); waits {
+		t.Fatal("the transfer is mined, and still waits")
+	}
+	rival := w.block(genesis)
+	w.must(w.chain.Import(rival))
+	w.must(w.chain.Import(w.block(rival.Header)))
+	if _, waits := w.pool.Get(id); !waits {
+		t.Fatal("the transfer is in neither the chain nor the pool")
+	}
+}
