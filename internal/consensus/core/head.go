@@ -157,7 +157,7 @@ func (e RuleChanged) applyTo(c *Core) error {
 // settings can end that.
 func (c *Core) halted() string {
 	const reason = "the network finalized block %s, whose chain this node holds invalid under the handoff rule %q; " +
-		"compare the network file with other operators'"
+		"if this node has missed a plan, get the current network file and run `larchmont network install` with it"
 	if root := c.tree.root; root.invalid {
 		return fmt.Sprintf(reason, root.ref(), c.config.Handoff)
 	}

@@ -129,7 +129,8 @@ func (c *Chain) adoptFinality(finality *Finality) error {
 	switch {
 	case isRefusal(err):
 		c.publish(func() { c.target = nil })
-		c.Halt(fmt.Sprintf("the network finalized block %s, which this node refuses (%v); check the network file and the software's version",
+		c.Halt(fmt.Sprintf("the network finalized block %s, which this node refuses (%v); if it has missed a plan, "+
+			"get the current network file and run `larchmont network install` with it, and otherwise check the software's version",
 			finality.Header.Ref(), err))
 	case (errors.Is(err, ErrUnknownParent) || errors.Is(err, ErrNoHistory)) && (c.target == nil || c.target.Header.Height < finality.Header.Height):
 		c.publish(func() { c.target = finality })
