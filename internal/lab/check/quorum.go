@@ -20,7 +20,7 @@ const (
 
 func (r *run) conductUnder(f record.Fault) conduct {
 	switch f.Action {
-	case "kill", "pause", "power_loss", "wipe", "restore":
+	case "kill", "pause", "power_loss", "wipe", "restore", "corrupt":
 		return silent
 	case "disk_full", "equivocate", "invalid_payload", "flood":
 		return doubtful

@@ -109,6 +109,7 @@ func (d dice) fault() string {
 		block(d.span(), scenario.PowerLoss, pick(d, d.anyTarget(), "nodes = 1.0"), part),
 		block(d.span(), scenario.Wipe, minority, part),
 		block(d.span(), scenario.Restore, minority, part, fmt.Sprintf("age = \"%ds\"", d.between(5, 30))),
+		block(d.span(), scenario.Corrupt, minority, part),
 		block(d.span(), scenario.Partition, d.anyTarget(), fmt.Sprintf("one_way = %v", d.IntN(3) == 0)),
 		block(d.span(), scenario.Loss, d.anyTarget(), fmt.Sprintf("share = %v", pick(d, 0.02, 0.05, 0.1))),
 		block(d.span(), scenario.ClockSkew, minority, fmt.Sprintf("by = %q", pick(d, "-30s", "-3s", "1s", "5s", "30s"))),
@@ -153,14 +154,17 @@ func fair(text []byte) bool {
 
 func makesUnsound(a scenario.Action) bool {
 	return slices.Contains([]scenario.Action{
-		scenario.Wipe, scenario.Restore, scenario.ClockSkew,
+		scenario.Wipe, scenario.Restore, scenario.Corrupt, scenario.ClockSkew,
 		scenario.Equivocate, scenario.InvalidPayload, scenario.WithholdTerminal, scenario.Flood,
 	}, a)
 }
 
 // masked reports whether other faults might keep all of one's targets from running when it comes.
 func masked(p *plan.Plan, fault int) bool {
-	stops := []scenario.Action{scenario.Kill, scenario.Pause, scenario.PowerLoss, scenario.Wipe, scenario.Restore, scenario.DiskFull, scenario.Upgrade}
+	stops := []scenario.Action{
+		scenario.Kill, scenario.Pause, scenario.PowerLoss, scenario.Wipe, scenario.Restore, scenario.Corrupt,
+		scenario.DiskFull, scenario.Upgrade,
+	}
 	for i, other := range p.Faults {
 		if i != fault && other.Action == p.Faults[fault].Action && other.Action != scenario.Kill && other.Action != scenario.PowerLoss {
 			return true // Only crashes are worth having twice.

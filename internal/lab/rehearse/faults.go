@@ -189,6 +189,8 @@ func (f *fault) strike(ctx context.Context, n *node) {
 		f.keepDown(ctx, n, f.Part, func() error { return f.wipe(n) })
 	case scenario.Restore:
 		f.keepDown(ctx, n, f.Part, func() error { return f.backups.restore(n) })
+	case scenario.Corrupt:
+		f.keepDown(ctx, n, f.Part, func() error { return f.corrupt(n) })
 	case scenario.Upgrade:
 		f.upgrade(ctx, n)
 	case scenario.Pause:

@@ -158,7 +158,12 @@ func (r *run) thin(blocks []record.Block, ended time.Time) {
 
 func (r *run) readNode(ctx context.Context, n *node) {
 	err := r.archive.ReadChain(ctx, &n.seen)
-	for try := 1; err != nil && try < chainTries && observe.Sleep(ctx, time.Second); try++ {
+	tries := chainTries
+	if n.engine.isDamaged() {
+		// This may be the first read of the damage, and the node then has to fetch what it has lost.
+		tries = int(catchUpWithin / time.Second)
+	}
+	for try := 1; err != nil && try < tries && observe.Sleep(ctx, time.Second); try++ {
 		err = r.archive.ReadChain(ctx, &n.seen)
 	}
 	if err != nil {

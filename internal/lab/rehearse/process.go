@@ -43,7 +43,8 @@ type process struct {
 	downs, pauses int
 	orders        []faulty.Order
 	fullDiskAt    time.Time
-	life          *life // Nil while it is not running.
+	mend          func(log []byte) bool // Nil unless its store has been damaged.
+	life          *life                 // Nil while it is not running.
 	lives         int
 	pastCPU       time.Duration
 }
@@ -52,6 +53,8 @@ type process struct {
 type life struct {
 	cmd    *exec.Cmd
 	orders io.Writer
+	// logFrom is the size of the log when it began.
+	logFrom int64
 	// ended closes once the process has gone and all its evidence has been read.
 	ended chan struct{}
 }
@@ -111,11 +114,12 @@ func (p *process) live(l *life, started chan<- error) {
 		return
 	}
 	// Stopping is the right answer to a full disk. Either way a supervisor would start it again.
-	if !p.hasOrder(scenario.DiskFull) && time.Since(p.fullDiskAt) > fullDiskLingers {
-		p.onProblem("%s died unasked (%s); see %s", p.name, state, p.logPath)
-	}
+	expected, mend := p.hasOrder(scenario.DiskFull) || time.Since(p.fullDiskAt) <= fullDiskLingers, p.mend
 	p.downs++
-	time.AfterFunc(restartAfter, p.bringUp)
+	go func() {
+		p.explainDeath(l, expected, mend)
+		time.AfterFunc(restartAfter, p.bringUp)
+	}()
 }
 
 func (p *process) launch(l *life) (evidence io.Reader, err error) {
@@ -124,6 +128,9 @@ func (p *process) launch(l *life) (evidence io.Reader, err error) {
 		return nil, err
 	}
 	defer func() { _ = log.Close() }()
+	if l.logFrom, err = log.Seek(0, io.SeekEnd); err != nil {
+		return nil, err
+	}
 	l.cmd.Stderr, l.cmd.Env, l.cmd.SysProcAttr = log, append(os.Environ(), childProcs), child.ChildAttributes()
 	if l.orders, err = l.cmd.StdinPipe(); err != nil {
 		return nil, err

@@ -131,7 +131,7 @@ func (s *Scenario) checkFault(r *rules, f *Fault) {
 // partsOf lists the values of `part` that mean something for an action.
 func partsOf(a Action) (parts []Part, known bool) {
 	switch a {
-	case Kill, Pause, PowerLoss, Wipe, Restore, Partition, Loss, ClockSkew, DiskFull, Flood:
+	case Kill, Pause, PowerLoss, Wipe, Restore, Corrupt, Partition, Loss, ClockSkew, DiskFull, Flood:
 		return []Part{Both, Engine, Consensus}, true
 	case SlowEngine, StopMining, RivalTerminals, Upgrade, WithholdTerminal:
 		return []Part{Both, Engine}, true

@@ -77,6 +77,7 @@ const (
 	PowerLoss        Action = "power_loss"
 	Wipe             Action = "wipe"
 	Restore          Action = "restore"
+	Corrupt          Action = "corrupt"
 	Partition        Action = "partition"
 	Loss             Action = "loss"
 	ClockSkew        Action = "clock_skew"
