@@ -17,8 +17,8 @@ import (
 )
 
 // Format names the layout of the store. In the first, signatures did not cover the beacon genesis;
-// in the second, a block was one row.
-const Format = "consensus/3"
+// in the second, a block was one row; in the third, commits were not counted.
+const Format = "consensus/4"
 
 // A table is the first byte of a key. Numbers in keys are big-endian, so that they sort.
 type table byte
@@ -155,7 +155,7 @@ func (s *Store) writeBlocks(blocks []*beacon.Block, fill func(batch *pebble.Batc
 		bytes += size + size/rowsShare + restBytes
 	}
 	batch := s.db.NewBatchWithSize(bytes)
-	s.must(errors.Join(fill(batch), batch.Commit(pebble.NoSync), batch.Close()))
+	s.must(errors.Join(fill(batch), s.db.Commit(batch, pebble.NoSync), batch.Close()))
 }
 
 // decode returns nil for a nil value, which stands for a missing row.

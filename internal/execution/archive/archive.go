@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -29,7 +31,9 @@ type Archive struct {
 	db         *disk.DB
 	records    *lru.Cache[wire.Hash, *Record]
 	blocks     *lru.Cache[wire.Hash, *ledger.Block]
+	damaged    *lru.Cache[wire.Hash, *Record]
 	filters    idFilters
+	checked    sync.Map               // See CheckIDs. It has an entry for each segment that has been read.
 	catalogued atomic.Pointer[[]byte] // See mark.
 }
 
@@ -77,7 +81,8 @@ func New(db *disk.DB) *Archive {
 	// Only a size below one is refused.
 	records, _ := lru.New[wire.Hash, *Record](cachedRecordsMax)
 	blocks, _ := lru.New[wire.Hash, *ledger.Block](cachedBlocksMax)
-	a := &Archive{db: db, records: records, blocks: blocks}
+	damaged, _ := lru.New[wire.Hash, *Record](damagedMax)
+	a := &Archive{db: db, records: records, blocks: blocks, damaged: damaged}
 	a.loadMark()
 	return a
 }
@@ -99,19 +104,6 @@ func (a *Archive) Record(hash wire.Hash) *Record {
 		return nil
 	}
 	return record
-}
-
-// Block returns the whole block, which nobody may change, or nil if it has been pruned.
-func (a *Archive) Block(record *Record) *ledger.Block {
-	if block, ok := a.blocks.Get(record.Hash); ok {
-		return block
-	}
-	block := &ledger.Block{Header: record.Header}
-	if !a.load(bodyKey(record.Ref()), &block.Body) {
-		return nil
-	}
-	a.cache(record.Hash, block)
-	return block
 }
 
 func (a *Archive) cache(hash wire.Hash, block *ledger.Block) {
@@ -148,11 +140,11 @@ func (a *Archive) Linked(record *Record) bool { return a.HashAt(record.Header.He
 // Stored lists the blocks of every fork from height from to just below height to.
 func (a *Archive) Stored(from, to uint64) []ledger.Ref {
 	var refs []ledger.Ref
-	a.scan(numberKey(tableBodies, from), numberKey(tableBodies, to), func(key, _ []byte) bool {
-		refs = append(refs, ledger.Ref{Height: numberAt(key), Hash: wire.Hash(key[9:])})
+	a.walk(a.db, numberKey(tableBodies, from), numberKey(tableBodies, to), func(row *pebble.Iterator) bool {
+		refs = append(refs, ledger.Ref{Height: numberAt(row.Key()), Hash: wire.Hash(row.Key()[9:])})
 		return true
 	})
-	return refs
+	return slices.Compact(refs) // A body may have several parts.
 }
 
 // ProveAncestor proves the linked block at height to the one at under. It fails only below a snapshot.
@@ -228,10 +220,19 @@ func (a *Archive) decode(value []byte, into any) {
 
 // scan visits the keys in [from, to) until visit returns false.
 func (a *Archive) scan(from, to []byte, visit func(key, value []byte) bool) {
-	iter, err := a.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+	a.walk(a.db, from, to, func(row *pebble.Iterator) bool {
+		value, err := row.ValueAndErr()
+		a.must(err)
+		return visit(row.Key(), value)
+	})
+}
+
+// walk is scan for a visitor who may not want the values, or who reads a snapshot.
+func (a *Archive) walk(in pebble.Reader, from, to []byte, visit func(row *pebble.Iterator) bool) {
+	iter, err := in.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
 	a.must(err)
 	for more := iter.First(); more; {
-		more = visit(iter.Key(), iter.Value()) && iter.Next()
+		more = visit(iter) && iter.Next()
 	}
 	a.must(iter.Close())
 }

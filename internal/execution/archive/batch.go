@@ -26,7 +26,7 @@ func (a *Archive) NewBatch() *Batch { return &Batch{archive: a, writes: a.db.New
 
 // Commit applies the batch without waiting for the disk; see [Archive.Sync].
 func (b *Batch) Commit() {
-	b.CommitWith(func(writes *pebble.Batch) error { return writes.Commit(pebble.NoSync) })
+	b.CommitWith(func(writes *pebble.Batch) error { return b.archive.db.Commit(writes, pebble.NoSync) })
 }
 
 // CommitWith lets the state add its own writes, and commit.
@@ -44,7 +44,7 @@ func (b *Batch) SetMeta(meta *Meta) { b.set([]byte{tableMeta}, wire.MustMarshal(
 // PutBlock stores a block of any fork.
 func (b *Batch) PutBlock(record *Record, block *ledger.Block) {
 	b.PutRecord(record)
-	b.set(bodyKey(record.Ref()), wire.MustMarshal(&block.Body))
+	b.putBody(record.Ref(), &block.Body)
 	b.afterCommit = append(b.afterCommit, func() { b.archive.cache(record.Hash, block) })
 }
 
@@ -56,11 +56,16 @@ func (b *Batch) PutRecord(record *Record) {
 
 // DeleteBlock forgets a block that is not linked.
 func (b *Batch) DeleteBlock(ref ledger.Ref) {
+	b.deleteBody(ref)
+	b.deleteRecord(ref)
+}
+
+func (b *Batch) deleteRecord(ref ledger.Ref) {
 	b.delete(headerKey(ref.Hash))
-	b.delete(bodyKey(ref))
 	b.afterCommit = append(b.afterCommit, func() {
 		b.archive.records.Remove(ref.Hash)
 		b.archive.blocks.Remove(ref.Hash)
+		b.archive.damaged.Remove(ref.Hash)
 	})
 }
 
@@ -182,8 +187,9 @@ func (b *Batch) Unlink(block *ledger.Block, ids []wire.Hash) {
 // that hold nothing newer. Deposits that are still queued stay, and so do subtrees of ancestors.
 func (b *Batch) Prune(from uint64, keep *ledger.Header) {
 	for _, ref := range b.archive.Stored(from, keep.Height) {
-		b.DeleteBlock(ref)
+		b.deleteRecord(ref)
 	}
+	b.deleteBelow(tableBodies, keep.Height)
 	b.deleteBelow(tableChain, keep.Height)
 	b.deleteBelow(tableRequests, keep.StakeCursor.Height)
 	b.deleteBelow(tableExpiries, keep.TimeMs)
@@ -195,7 +201,7 @@ func (b *Batch) Prune(from uint64, keep *ledger.Header) {
 // Restart drops all blocks and indexes, for a chain that will be linked on from these ancestors.
 func (b *Batch) Restart(ancestors merkle.Accumulator) {
 	b.archive.must(b.writes.DeleteRange([]byte{tableAccounts}, []byte{tableRequests + 1}, nil))
-	b.afterCommit = append(b.afterCommit, b.archive.records.Purge, b.archive.blocks.Purge)
+	b.afterCommit = append(b.afterCommit, b.archive.records.Purge, b.archive.blocks.Purge, b.archive.damaged.Purge)
 	for i, at := range peaksOf(ancestors.Size) {
 		b.set(subtreeKey(at), ancestors.Peaks[i][:])
 	}

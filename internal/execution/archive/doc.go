@@ -11,5 +11,6 @@
 // A catalogue of the old segments, made in the background, serves look-ups that know no time.
 //
 // No method returns a disk error. A node that cannot read or write its history cannot give a right
-// answer, so it stops through [disk.DB.Fatal].
+// answer, so it stops through [disk.DB.Fatal]. It stops too if the index of ids does not agree with the
+// headers: see [Archive.CheckIDs]. Only a damaged body is survived, since a peer can supply it again.
 package archive

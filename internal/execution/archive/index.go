@@ -21,7 +21,10 @@ func (p Place) appendTo(b []byte) []byte {
 	return append(binary.LittleEndian.AppendUint32(b, p.Index), byte(p.Outcome))
 }
 
+func heightOfPlace(encoded []byte) uint64 { return binary.LittleEndian.Uint64(encoded) }
+
 // Find looks for a transfer in the linked blocks from time fromMs to toMs. It may look a little wider.
+// Not finding one is proof that it is absent only if the span is at most a transfer's longest life.
 func (a *Archive) Find(id wire.Hash, fromMs, toMs uint64) (place Place, found bool) {
 	holds := func(segment uint64) bool {
 		return a.filters.mayHold(segment, &id) && a.load(idKey(segment, id), &place)
@@ -30,6 +33,8 @@ func (a *Archive) Find(id wire.Hash, fromMs, toMs uint64) (place Place, found bo
 	direct := first
 	if end > first+recentSegments { // A replay check is never so wide, and so never depends on the catalogue.
 		direct = min(end, max(first, numberAt(a.mark())))
+	} else {
+		a.CheckIDs(fromMs, toMs)
 	}
 	for segment := end; segment > direct && !found; segment-- {
 		found = holds(segment - 1)

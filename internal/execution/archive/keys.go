@@ -11,7 +11,7 @@ import (
 // The first byte of each key. Numbers in keys are big-endian, so that they sort.
 const (
 	tableAccounts  = 'A' // segment, address, height in segment -> balance before, or nothing if unchanged
-	tableBodies    = 'B' // height, hash -> ledger.Body
+	tableBodies    = 'B' // height, hash, part -> a part of a ledger.Body
 	tableChain     = 'C' // height -> hash
 	tableCatalogue = 'D' // volume, start of id, segment in volume -> nothing
 	tableExpiries  = 'E' // expiry, start of id, height -> nothing

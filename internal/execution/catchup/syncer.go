@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
@@ -88,6 +89,11 @@ func (s *Syncer) report(doubt string, duties *duties) {
 // Run fetches until ctx ends. Duties come one at a time and come first: they are
 // what is known to be needed. Leads are what may be, and are followed side by side.
 func (s *Syncer) Run(ctx context.Context) error {
+	var repairing sync.WaitGroup
+	defer repairing.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	repairing.Go(func() { s.repair(ctx) })
 	follower := newFollower(s)
 	defer follower.stop()
 	duties := newDuties(s)

@@ -160,7 +160,7 @@ func (c *Chain) contents(record *archive.Record) Contents {
 	}
 	block := c.archive.Block(record)
 	if block == nil {
-		c.broken("the body of block %s is missing", record.Ref())
+		c.broken("the body of block %s is missing or damaged, and the chain cannot move without it", record.Ref())
 	}
 	return Contents{Block: block, IDs: block.Body.IDs(c.chainID)}
 }
@@ -181,7 +181,8 @@ func (c *Chain) newest(liveAtMs uint64, transfersEnough int, wanted func(ledger.
 		if record.Header.TimeMs+ledger.LifetimeMaxMs < liveAtMs {
 			break
 		}
-		if record.Header.TransferCount > 0 {
+		// A damaged block's transfers are left to their senders, and to the other pools.
+		if record.Header.TransferCount > 0 && c.archive.Block(record) != nil {
 			blocks = append(blocks, c.contents(record))
 			transfersEnough -= int(record.Header.TransferCount)
 		}

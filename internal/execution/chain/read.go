@@ -90,31 +90,55 @@ func (c *Chain) Balance(view View, address ledger.Address) (ledger.Amount, Label
 // BalanceAt reads an account as it was after a finalized block, for the ends of a statement.
 func (c *Chain) BalanceAt(height uint64, address ledger.Address) (ledger.Amount, Label, error) {
 	c.mu.RLock()
-	defer c.mu.RUnlock()
-	if err := c.checkFinal(); err != nil {
+	final, err := c.final, c.checkBalancesAt(height)
+	c.mu.RUnlock()
+	if err != nil {
 		return 0, Label{}, err
 	}
+	// A year of history is 4,000 segments to search. What is final does not change, so that needs no lock.
+	balance, changed := c.balanceBeforeChange(address, height+1, final.Header.Height)
+
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	// Pruning or a snapshot may have overtaken the search, which would then have missed changes.
+	if err := c.checkBalancesAt(height); err != nil {
+		return 0, Label{}, err
+	}
+	if !changed {
+		balance = c.balanceAt(final.Header.Height, address)
+	}
+	return balance, label(ViewFinalized, c.archive.RecordAt(height)), nil
+}
+
+func (c *Chain) checkBalancesAt(height uint64) error {
+	if err := c.checkFinal(); err != nil {
+		return err
+	}
 	if height > c.final.Header.Height {
-		return 0, Label{}, fmt.Errorf("a finalized block at height %d: %w", height, ErrNotFound)
+		return fmt.Errorf("a finalized block at height %d: %w", height, ErrNotFound)
 	}
 	if oldest := max(c.meta.From, c.meta.SnapshotAt); height < oldest {
-		return 0, Label{}, fmt.Errorf("%w: its balances begin at height %d", ErrNoHistory, oldest)
+		return fmt.Errorf("%w: its balances begin at height %d", ErrNoHistory, oldest)
 	}
-	return c.balanceAt(height, address), label(ViewFinalized, c.archive.RecordAt(height)), nil
+	return nil
 }
 
 // balanceAt is what the next block to change the account found there, or else what is there now.
 // So the finalized state needs no memory, however far it lags.
 func (c *Chain) balanceAt(height uint64, address ledger.Address) ledger.Amount {
-	var next archive.Touch
-	c.archive.Touches(address, height+1, c.tip.Header.Height, func(touch archive.Touch) bool {
-		next = touch
-		return !touch.Changed
-	})
-	if next.Changed {
-		return next.Before
+	if balance, changed := c.balanceBeforeChange(address, height+1, c.tip.Header.Height); changed {
+		return balance
 	}
 	return c.balanceIn(c.tip.view, address)
+}
+
+// balanceBeforeChange returns what the first block from height first to last that changed an account found there.
+func (c *Chain) balanceBeforeChange(address ledger.Address, first, last uint64) (before ledger.Amount, changed bool) {
+	c.archive.Touches(address, first, last, func(touch archive.Touch) bool {
+		before, changed = touch.Before, touch.Changed
+		return !changed
+	})
+	return before, changed
 }
 
 func (c *Chain) balanceIn(view *state.View, address ledger.Address) ledger.Amount {
@@ -158,6 +182,7 @@ func (f Fate) Final() bool { return f.Expired || f.Block != nil && f.Block.View 
 // could have included it. Without those blocks the error is [ErrNoHistory]. A fate that is not
 // final is [ErrSyncing] unless the node is at the head.
 func (c *Chain) Fate(id wire.Hash, expiresAtMs uint64) (Fate, error) {
+	c.checkHistory(expiresAtMs)
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	return c.fate(id, expiresAtMs)
@@ -221,6 +246,9 @@ func (c *Chain) body(record *archive.Record) (*ledger.Block, error) {
 	if record != nil {
 		if block := c.archive.Block(record); block != nil {
 			return block, nil
+		}
+		if c.archive.IsDamaged(record.Hash) {
+			return nil, errDamaged(record.Ref())
 		}
 	}
 	return nil, fmt.Errorf("%w: the block has been pruned", ErrNoHistory)

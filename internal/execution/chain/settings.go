@@ -88,6 +88,9 @@ func (c *Chain) reconsider() {
 		if record == nil || record.Header.Kind != ledger.KindWork || !c.Rule().Terminal(&record.Header) && !c.prefers(&record.Header) {
 			continue
 		}
+		if c.archive.Block(record) == nil {
+			continue // It is damaged.
+		}
 		if err := c.importChecked(&Checked{Contents: c.contents(record), Hash: record.Hash}); err != nil {
 			c.log.Debug("passed over a stored block", "error", err)
 		}

@@ -110,9 +110,9 @@ func (n *Network) Open(fs vfs.FS, settings *network.Handoff, options ...func(*ch
 	node := &Node{Network: n, FS: fs}
 	n.t.Cleanup(node.Close)
 	var err error
-	node.DB, err = disk.Open(disk.Config{
-		Dir: "engine", FS: fs, Format: chain.Format, CacheBytes: 1 << 20, MemtableBytes: 1 << 20, Fatal: func(err error) { panic(err) },
-	})
+	store := chain.StoreConfig("engine")
+	store.FS, store.CacheBytes, store.MemtableBytes, store.Fatal = fs, 1<<20, 1<<20, func(err error) { panic(err) }
+	node.DB, err = disk.Open(store)
 	if err != nil {
 		return node, err
 	}

@@ -122,5 +122,5 @@ func (s *Store) record(from *Version, tables [][]*table, sequence uint64) error 
 	if err != nil {
 		return err
 	}
-	return batch.Commit(pebble.Sync)
+	return s.db.Commit(batch, pebble.Sync)
 }

@@ -39,7 +39,7 @@ func (s *Store) Load(kind, shard int, rows Stream) error {
 		return s.db.Explain(err)
 	}
 	if err = errors.Join(s.db.SyncDir(), s.list(batch, at, []*table{written})); err == nil {
-		err = batch.Commit(pebble.NoSync)
+		err = s.db.Commit(batch, pebble.NoSync)
 	}
 	if err != nil {
 		return s.db.Explain(errors.Join(err, written.file.Close()))

@@ -145,7 +145,7 @@ func (s *Store) Commit(batch *pebble.Batch, changes [][]byte) error {
 	}
 	value := encodeChanges(changes)
 	if len(value) == lengthBytes*len(changes) {
-		return s.db.Explain(batch.Commit(pebble.NoSync))
+		return s.db.Commit(batch, pebble.NoSync)
 	}
 	if err := batch.Set(s.logKey(s.sequence), value, nil); err != nil {
 		return err
@@ -157,7 +157,7 @@ func (s *Store) Commit(batch *pebble.Batch, changes [][]byte) error {
 	} else {
 		merge()
 	}
-	err := batch.Commit(pebble.NoSync)
+	err := s.db.Commit(batch, pebble.NoSync)
 	version := <-next
 	if err != nil {
 		return s.db.Explain(err)

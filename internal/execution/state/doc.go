@@ -29,5 +29,5 @@
 //   - A [Chunk] verifies alone against a root. An [Import] survives a crash, and
 //     leaves the committed state alone until it is complete.
 //
-// The package owns the tables whose first byte is 0xF0 or more.
+// The package owns the tables whose first byte is from 0xF0 to 0xF2.
 package state

@@ -158,7 +158,7 @@ func (im *Import) fill(wanted Subtree, chunk *verifiedChunk) error {
 	if time.Since(im.syncedAt) >= progressSyncEvery {
 		durability, im.syncedAt = pebble.Sync, time.Now()
 	}
-	if err := batch.Commit(durability); err != nil {
+	if err := db.Commit(batch, durability); err != nil {
 		return db.Explain(err)
 	}
 	im.mu.Lock()
@@ -238,7 +238,7 @@ func (im *Import) swap(batch *pebble.Batch, top *tree) (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := batch.Commit(pebble.Sync); err != nil {
+	if err := s.db.Commit(batch, pebble.Sync); err != nil {
 		return nil, s.db.Explain(err)
 	}
 	s.adopt(im.slot, top)

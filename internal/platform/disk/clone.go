@@ -13,7 +13,7 @@ const RowsSuffix = ".rows"
 
 // Immutable reports whether a store's file of that name never changes once written.
 func Immutable(name string) bool {
-	return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, RowsSuffix)
+	return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, blobSuffix) || strings.HasSuffix(name, RowsSuffix)
 }
 
 // Clone copies the closed store in from to the new or empty directory to. Tables

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -35,6 +36,9 @@ type Config struct {
 	// MemtableBytes is the size of a write buffer, of which there are two or
 	// three, on top of the cache. Zero means 8 MiB.
 	MemtableBytes int64
+	// Replaceable, unless zero, is a table whose values the caller can fetch again. Damage to one of
+	// them is an error for its reader, and does not stop the process.
+	Replaceable byte
 	// Fatal is called, on any goroutine, when the store can no longer be
 	// trusted. Nil logs the error and ends the process. If it returns, the
 	// goroutine that met the error panics.
@@ -47,6 +51,9 @@ type DB struct {
 	config  Config
 	options *pebble.Options
 	closers []func() error
+
+	committing sync.Mutex // Guards commits, and keeps their numbers in order.
+	commits    uint64
 }
 
 // Open opens the store in config.Dir, or makes an empty one.
@@ -57,8 +64,10 @@ func Open(config Config) (*DB, error) {
 	if db.DB, err = pebble.Open(config.Dir, db.options); err != nil {
 		return nil, db.explainOpen(err)
 	}
-	if err := errors.Join(db.checkFormat(), db.clearStaging()); err != nil {
-		return nil, errors.Join(err, db.Close())
+	for _, check := range []func() error{db.checkCommits, db.checkFormat, db.clearStaging} {
+		if err := check(); err != nil {
+			return nil, errors.Join(err, db.Close())
+		}
 	}
 	return db, nil
 }
@@ -88,7 +97,8 @@ func (c Config) withDefaults() Config {
 func (db *DB) pebbleOptions() *pebble.Options {
 	options := &pebble.Options{
 		FS:                 sparing{orderedMarkers{db.config.FS}},
-		FormatMajorVersion: pebble.FormatTableFormatV6,
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		Merger:             summing(),
 		Logger:             pebbleLogger{db},
 		EventListener:      db.eventListener(),
 		// Pebble charges its memtables to the cache: the live one, and the one
@@ -114,6 +124,9 @@ func (db *DB) pebbleOptions() *pebble.Options {
 		options.Levels[level].BlockSize = 8 << 10
 		options.Levels[level].IndexBlockSize = 16 << 10
 	}
+	if db.config.Replaceable != 0 {
+		keepApart(options, db.config.Replaceable)
+	}
 	options.EnsureDefaults()
 	return options
 }
@@ -127,8 +140,11 @@ func (db *DB) clearStaging() error {
 }
 
 // Read returns a copy of the value at key, or nil if there is none.
-func (db *DB) Read(key []byte) ([]byte, error) {
-	value, closer, err := db.Get(key)
+func (db *DB) Read(key []byte) ([]byte, error) { return db.ReadIn(db.DB, key) }
+
+// ReadIn is Read for a snapshot of the store.
+func (db *DB) ReadIn(snapshot pebble.Reader, key []byte) ([]byte, error) {
+	value, closer, err := snapshot.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
 	}
@@ -137,6 +153,9 @@ func (db *DB) Read(key []byte) ([]byte, error) {
 	}
 	return append([]byte{}, value...), closer.Close()
 }
+
+// Logger is that of the store.
+func (db *DB) Logger() *slog.Logger { return db.config.Logger }
 
 // FS is the file system of the store, for files that are kept beside Pebble's.
 func (db *DB) FS() vfs.FS { return db.config.FS }

@@ -8,7 +8,10 @@
 //   - a full disk, a failed write or fsync, or a corrupt file stops the process
 //     with a message that gives the remedy. After a failed fsync nobody knows
 //     what the disk holds, so the only safe way on is to restart and read it;
+//   - a store that has lost some commits and kept later ones is refused, so
+//     what opens is the store as it once was;
+//   - damage to a value that the caller can fetch again stops nothing;
 //   - a closed store can be cloned without copying its tables.
 //
-// The first byte of a key names its table. Table 0x00 belongs to this package.
+// The first byte of a key names its table. Tables 0x00 and 0xFF belong to this package.
 package disk

@@ -73,7 +73,9 @@ func (db *DB) eventListener() *pebble.EventListener {
 			}
 		},
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
-			db.Fatal(db.Corrupt(fmt.Errorf("%s: %w", info.Path, info.Details)))
+			if !holdsReplaceable(info.Path) {
+				db.Fatal(db.Corrupt(fmt.Errorf("%s: %w", info.Path, info.Details)))
+			}
 		},
 		WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 			log.Warn("the disk is not keeping up, so writes are waiting", "dir", db.config.Dir, "reason", info.Reason)

@@ -46,7 +46,7 @@ func TestADamagedMergerNameIsCorruptionAndNoOtherFormat(t *testing.T) {
 	paths, err := filepath.Glob(filepath.Join(config.Dir, "OPTIONS-*"))
 	must(t, err)
 	text, err := os.ReadFile(paths[0])
-	must(t, errors.Join(err, os.WriteFile(paths[0], bytes.Replace(text, []byte("merger=p"), []byte("merger=x"), 1), 0o600)))
+	must(t, errors.Join(err, os.WriteFile(paths[0], bytes.Replace(text, []byte("merger=l"), []byte("merger=x"), 1), 0o600)))
 	if _, err := disk.Open(config); !errors.Is(err, disk.ErrCorrupt) {
 		t.Fatalf("got %v", err)
 	}

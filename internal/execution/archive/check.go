@@ -1,0 +1,126 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"sort"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// CheckIDs stops the node unless the index of ids has a row for every transfer that the linked headers
+// count from time fromMs to toMs, and no other. The replay guard and the verdict "expired" both rest on a
+// row being absent, which a checksum cannot vouch for.
+//
+// A segment is checked once in a process's life: Pebble decides which files it has only at a start, and
+// after that its checksums suffice. That takes a tenth of a second at 100 transfers a second, and needs no
+// lock. [Archive.Find] does it unasked, so this is for a caller who is about to take one.
+func (a *Archive) CheckIDs(fromMs, toMs uint64) {
+	for segment := fromMs >> idSegmentBits; segment <= toMs>>idSegmentBits; segment++ {
+		check, found := a.checked.Load(segment)
+		if !found {
+			check, _ = a.checked.LoadOrStore(segment, a.checkOnce(segment))
+		}
+		check.(func())() //nolint:errcheck,forcetypeassert // Nothing else is stored there.
+	}
+}
+
+func (a *Archive) checkOnce(segment uint64) func() {
+	return sync.OnceFunc(func() {
+		at := moment{archive: a, snapshot: a.db.NewSnapshot()}
+		defer func() { a.must(at.snapshot.Close()) }()
+		if err := at.checkSegment(segment); err != nil {
+			a.db.Fatal(a.db.Corrupt(fmt.Errorf("segment %d of the index of transfers: %w", segment, err)))
+		}
+	})
+}
+
+// moment reads the archive as one commit left it.
+type moment struct {
+	archive  *Archive
+	snapshot *pebble.Snapshot
+}
+
+func (m moment) checkSegment(segment uint64) error {
+	var meta Meta
+	if !m.load([]byte{tableMeta}, &meta) {
+		return nil // No block has been linked yet.
+	}
+	first, lacking, err := m.transferCounts(&meta, segment)
+	if err != nil {
+		return err
+	}
+	m.archive.walk(m.snapshot, numberKey(tableIDs, segment), numberKey(tableIDs, segment+1), func(row *pebble.Iterator) bool {
+		value, failure := row.ValueAndErr()
+		m.archive.must(failure)
+		switch height := heightOfPlace(value); {
+		case height < meta.From: // A segment outlives the first of its blocks to be pruned.
+		case height < first || height-first >= uint64(len(lacking)):
+			err = fmt.Errorf("it puts transfer %s at height %d, which is of another time", idAt(row.Key()), height)
+		default:
+			lacking[height-first]--
+		}
+		return err == nil
+	})
+	for i := 0; i < len(lacking) && err == nil; i++ {
+		if lacking[i] != 0 {
+			err = fmt.Errorf("it is out by %d for the block at height %d", lacking[i], first+uint64(i))
+		}
+	}
+	return err
+}
+
+// transferCounts returns how many transfers each linked block of a segment has, from height first on.
+func (m moment) transferCounts(meta *Meta, segment uint64) (first uint64, counts []int64, err error) {
+	var tip Record
+	if !m.load(headerKey(meta.Tip), &tip) {
+		return 0, nil, errors.New("the tip is missing")
+	}
+	segmentAt := func(height uint64) (uint64, uint32) {
+		header, failure := m.headerAt(height)
+		if failure != nil {
+			err = failure
+		}
+		return header.TimeMs >> idSegmentBits, header.TransferCount
+	}
+	first = meta.From + uint64(sort.Search(int(tip.Header.Height+1-meta.From), func(i int) bool {
+		at, _ := segmentAt(meta.From + uint64(i))
+		return at >= segment
+	}))
+	for height := first; height <= tip.Header.Height && err == nil; height++ {
+		at, count := segmentAt(height)
+		if at != segment {
+			break
+		}
+		counts = append(counts, int64(count))
+	}
+	return first, counts, err
+}
+
+func (m moment) headerAt(height uint64) (ledger.Header, error) {
+	var hash wire.Hash
+	var record Record
+	copy(hash[:], m.read(numberKey(tableChain, height)))
+	if !m.load(headerKey(hash), &record) || record.Header.Ref() != (ledger.Ref{Height: height, Hash: hash}) {
+		return ledger.Header{}, fmt.Errorf("the header at height %d is missing", height)
+	}
+	return record.Header, nil
+}
+
+func (m moment) read(key []byte) []byte {
+	value, err := m.archive.db.ReadIn(m.snapshot, key)
+	m.archive.must(err)
+	return value
+}
+
+func (m moment) load(key []byte, into any) bool {
+	value := m.read(key)
+	if value != nil {
+		m.archive.decode(value, into)
+	}
+	return value != nil
+}

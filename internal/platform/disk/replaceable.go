@@ -1,0 +1,56 @@
+package disk
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// blobSuffix ends the name of a file in which Pebble keeps values apart from their keys.
+const blobSuffix = ".blob"
+
+func holdsReplaceable(path string) bool { return strings.HasSuffix(path, blobSuffix) }
+
+// keepApart puts the values of one table in blob files, which Pebble writes once and never compacts.
+//
+// Damage to one of Pebble's ordinary tables cannot be mended by writing the rows again, since the next
+// compaction still has to read the damaged ones. A compaction never reads a blob, so a damaged value
+// troubles only its readers, and only until its key is written again. A blob file is removed once all
+// of its values have been deleted, which suits a table that is pruned in the order in which it was written.
+func keepApart(options *pebble.Options, table byte) {
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled: true, MinimumSize: 1, MaxBlobReferenceDepth: math.MaxInt32, TargetGarbageRatio: 1,
+		}
+	}
+	first, end := []byte{table}, []byte{table + 1}
+	inPlace := pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency}
+	options.Experimental.SpanPolicyFunc = func(from []byte) (_ pebble.SpanPolicy, until []byte, _ error) {
+		switch {
+		case bytes.Compare(from, first) < 0:
+			return inPlace, first, nil
+		case bytes.Compare(from, end) < 0:
+			return pebble.SpanPolicy{}, end, nil
+		}
+		return inPlace, nil, nil
+	}
+}
+
+// ReplaceableValue returns the value at which an iterator stands in the [Config].Replaceable table, or why
+// it cannot be read. Pebble 2.1.7 panics while it reports that a blob file's footer is damaged. It holds
+// no lock at that point, so that one panic is turned back into the error that it was meant to be.
+func ReplaceableValue(row *pebble.Iterator) (value []byte, err error) {
+	defer func() {
+		switch why := recover(); why {
+		case nil:
+		case "unknown metadata type: <nil>":
+			err = fmt.Errorf("%w: the footer of a blob file is damaged", pebble.ErrCorruption)
+		default:
+			panic(why)
+		}
+	}()
+	return row.ValueAndErr()
+}
