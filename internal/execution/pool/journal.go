@@ -19,6 +19,8 @@ import (
 const (
 	recordItemsMax = 1024
 	segmentSuffix  = ".log"
+	// logBlockBytes is fixed by the format of Pebble's logs, which can be read from the start of any block.
+	logBlockBytes = 32 << 10
 	// deadTransfersMin is how many departed transfers are worth a rewrite: about 4 MB.
 	deadTransfersMin = 20_000
 )
@@ -58,7 +60,8 @@ type journal struct {
 	err       error // The first failure. Nothing is written after it.
 }
 
-// openJournal passes every whole record in dir to restore, oldest first.
+// openJournal passes every whole record in dir to restore, oldest first. It fails if the disk reports an
+// error, since the records that were not read would be deleted by the next rewrite.
 func openJournal(fs vfs.FS, dir string, restore func(*record)) (*journal, error) {
 	j := &journal{fs: fs, dir: dir}
 	if err := errors.Join(fs.MkdirAll(dir, 0o700), j.syncDir(fs.PathDir(dir))); err != nil {
@@ -95,27 +98,44 @@ func (j *journal) replay(segment uint64, restore func(*record)) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	reader := wal.NewReader(file, 0)
-	for {
-		r, whole := nextRecord(reader)
-		if !whole {
-			return nil
-		}
-		j.transfers += len(r.Transfers)
-		restore(r)
+	info, err := file.Stat()
+	if err != nil {
+		return err
 	}
+	// A crash tears the tail, and a bad disk may damage any record. Either way reading goes on at the log's
+	// next block. What is lost was only pending: its senders, or the other pools, still have it.
+	for at := int64(0); at < info.Size(); {
+		reader := wal.NewReader(io.NewSectionReader(file, at, info.Size()-at), 0)
+		soundBytes, err := j.restoreAll(reader, restore)
+		if !wal.IsInvalidRecord(err) {
+			return err
+		}
+		at += (soundBytes/logBlockBytes + 1) * logBlockBytes
+	}
+	return nil
 }
 
-// nextRecord treats any damage as the end. A crash tears the tail, and what else is lost was only
-// pending: its senders, or the other pools, still have it.
-func nextRecord(reader *wal.Reader) (r *record, whole bool) {
-	next, err := reader.Next()
-	if err != nil {
-		return nil, false
+// restoreAll reads records up to the end or the first failure, and returns how many bytes they took.
+func (j *journal) restoreAll(reader *wal.Reader, restore func(*record)) (soundBytes int64, _ error) {
+	for {
+		next, err := reader.Next()
+		if errors.Is(err, io.EOF) {
+			return soundBytes, nil
+		}
+		var data []byte
+		if err == nil {
+			data, err = io.ReadAll(next)
+		}
+		if err != nil {
+			return soundBytes, err
+		}
+		// A record that passes its checksum and does not decode is of another release.
+		if r := new(record); wire.Unmarshal(data, r) == nil {
+			j.transfers += len(r.Transfers)
+			restore(r)
+		}
+		soundBytes = reader.Offset()
 	}
-	data, err := io.ReadAll(next)
-	r = new(record)
-	return r, err == nil && wire.Unmarshal(data, r) == nil
 }
 
 // startSegment directs appends to a new file, and closes the one before.
