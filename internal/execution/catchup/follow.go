@@ -51,6 +51,7 @@ type follower struct {
 	retryAt  map[quarry]time.Time
 	restAt   map[source]time.Time // When each may name another block.
 	early    map[p2p.PeerID]ledger.Header
+	unproved map[p2p.PeerID]bool
 	standing standing
 	// forsakenSince is zero unless the head is dated ahead, and most witnesses do without it.
 	forsakenSince time.Time
@@ -68,7 +69,8 @@ func (p *pursuit) quarry() quarry { return quarry{p.Hash, p.claimant != ""} }
 func newFollower(s *Syncer) *follower {
 	return &follower{
 		Syncer: s, pursuits: map[quarry]*pursuit{}, ended: make(chan *pursuit),
-		retryAt: map[quarry]time.Time{}, restAt: map[source]time.Time{}, early: map[p2p.PeerID]ledger.Header{},
+		retryAt: map[quarry]time.Time{}, restAt: map[source]time.Time{},
+		early: map[p2p.PeerID]ledger.Header{}, unproved: map[p2p.PeerID]bool{},
 	}
 }
 
@@ -139,6 +141,7 @@ func (f *follower) conclude(p *pursuit) {
 	delete(f.pursuits, p.quarry())
 	now, err := time.Now(), p.err
 	f.retryAt[p.quarry()] = now.Add(retryAfter)
+	f.unproved[p.claimant] = errors.Is(err, errUnavailable) || errors.Is(err, errTooFar)
 	if err == nil {
 		return
 	}
@@ -175,12 +178,14 @@ func (f *follower) stop() {
 
 // doubt returns why the best mined block may not be served as the head, or nothing.
 func (f *follower) doubt(all []peers.Peer) string {
-	maps.DeleteFunc(f.early, func(id p2p.PeerID, _ ledger.Header) bool {
+	gone := func(id p2p.PeerID) bool {
 		return !slices.ContainsFunc(all, func(p peers.Peer) bool { return p.ID == id })
-	})
+	}
+	maps.DeleteFunc(f.early, func(id p2p.PeerID, _ ledger.Header) bool { return gone(id) })
+	maps.DeleteFunc(f.unproved, func(id p2p.PeerID, is bool) bool { return !is || gone(id) })
 	v := &survey{
 		now: time.Now(), nowMs: f.chain.Clock().NowMs(), dueMs: f.chain.DueMs(), blockTimeMs: f.chain.Genesis().BlockTimeMs,
-		rule: f.chain.Rule(), peers: all, early: f.early,
+		rule: f.chain.Rule(), peers: all, early: f.early, unproved: f.unproved,
 	}
 	if proved := f.arbiter.heaviest(); proved != nil {
 		v.proved = proved.Tip()

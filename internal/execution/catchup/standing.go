@@ -48,6 +48,8 @@ type survey struct {
 	proved *ledger.Header
 	// early holds, for some peers, a checked header of theirs that was not yet due.
 	early map[p2p.PeerID]ledger.Header
+	// unproved holds the peers whose last claim could not be proved.
+	unproved map[p2p.PeerID]bool
 }
 
 // witnesses returns the peers whose word counts, one for each subnet. Anyone can call, under any number
@@ -101,7 +103,7 @@ func (v *survey) onEarlyChain(p *peers.Peer) bool {
 // behind says what shows that there is a better head than ours, if anything does.
 //
 // Proved headers alone must be far ahead, or any miner could stop a node by showing a block or two and
-// withholding their bodies. A caller's unproved claim counts for nothing.
+// withholding their bodies. A claim that is not proved counts for nothing here.
 func (v *survey) behind(heard []peers.Peer) string {
 	if most(heard, v.onEarlyChain) {
 		return "most of its peers are on a heavier chain that is dated ahead of this machine's clock; " +
@@ -112,9 +114,6 @@ func (v *survey) behind(heard []peers.Peer) string {
 			return fetchingUpTo(v.proved)
 		}
 	}
-	if most(heard, func(p *peers.Peer) bool { return p.Chosen && v.lead(p.Work) >= farBlocks }) {
-		return "most of the peers that it chose are ahead of it"
-	}
 	return ""
 }
 
@@ -124,7 +123,7 @@ func (v *survey) behind(heard []peers.Peer) string {
 // be fresh, which takes real work, or else several peers of the node's own choosing must stand level with it.
 type standing struct {
 	serving bool
-	// heardSince is when there came to be peers, and levelSince when half of them were first not ahead.
+	// heardSince is when there came to be peers, and levelSince when the node could first have served.
 	heardSince, levelSince time.Time
 }
 
@@ -137,9 +136,7 @@ func (s *standing) doubt(v *survey) string {
 	}
 	s.heardSince = cmp.Or(s.heardSince, v.now)
 	reason := cmp.Or(v.behind(heard), s.unvouched(v, heard))
-	if s.serving = reason == ""; most(heard, func(p *peers.Peer) bool { return v.lead(p.Work) >= farBlocks }) {
-		s.levelSince = time.Time{}
-	}
+	s.serving = reason == ""
 	return reason
 }
 
@@ -156,8 +153,9 @@ func (s *standing) unvouched(v *survey, heard []peers.Peer) string {
 	if s.serving {
 		return ""
 	}
-	if most(heard, v.ahead) {
-		return "most of its peers are ahead of it"
+	// In a small network strangers may be most of the witnesses, and must not keep a fresh head from being served.
+	if most(heard, func(p *peers.Peer) bool { return v.ahead(p) && (!fresh || !v.unproved[p.ID]) }) {
+		return "most of its peers say that they are ahead of it"
 	}
 	s.levelSince = cmp.Or(s.levelSince, v.now)
 	switch {

@@ -48,6 +48,15 @@ func (v *survey) proving(blocksAhead int) *survey {
 	return v
 }
 
+// failing says that the claims of the peers so far could not be proved.
+func (v *survey) failing() *survey {
+	v.unproved = map[p2p.PeerID]bool{}
+	for _, p := range v.peers {
+		v.unproved[p.ID] = true
+	}
+	return v
+}
+
 // onEarly puts the first peers on a checked chain that is a block heavier, and dated ahead.
 func (v *survey) onEarly(count int, ahead time.Duration) *survey {
 	for i := range count {
@@ -80,6 +89,8 @@ func TestWhenANodeBeginsToServeAMinedHead(t *testing.T) {
 		"the miners have quit":                {freshSurvey().aged(time.Hour).add(3, true, 0), 0},
 		"callers outvote the chosen":          {freshSurvey().add(2, true, 3).add(50, false, 0), never},
 		"a chosen peer and callers boast":     {freshSurvey().add(2, true, 0).add(1, true, 99).add(50, false, 99), examineWithin},
+		"most that it chose failed to prove":  {freshSurvey().add(5, true, 99).failing().add(3, true, 0), examineWithin},
+		"they failed, but its head is old":    {freshSurvey().aged(time.Hour).add(5, true, 99).failing().add(3, true, 0), never},
 		"a far heavier chain has been proved": {freshSurvey().add(8, true, 0).proving(farBlocks), never},
 	} {
 		var s standing
@@ -105,7 +116,7 @@ func TestWhenANodeStopsServingAMinedHead(t *testing.T) {
 		"its peers have a block first":        {freshSurvey().add(8, true, 1).proving(1), ""},
 		"its peers have a proved chain":       {freshSurvey().add(8, true, 3).proving(3), "fetching"},
 		"anyone has a far heavier chain":      {freshSurvey().add(8, true, 0).proving(farBlocks), "fetching"},
-		"most that it chose are far ahead":    {freshSurvey().add(5, true, farBlocks).add(3, true, 0), "ahead"},
+		"most that it chose boast":            {freshSurvey().add(5, true, 99).add(3, true, 0), ""},
 		"one miner dates its block ahead":     {freshSurvey().add(8, true, 0).onEarly(1, time.Hour), ""},
 		"clocks differ a little":              {freshSurvey().add(8, true, 0).onEarly(8, 3*time.Second), ""},
 		"its own clock is slow":               {freshSurvey().add(8, true, 0).onEarly(5, time.Minute), "clock may be slow"},

@@ -8,7 +8,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// peerClockSlackMs is how far a peer's clock may be ahead before what it took is refused here.
+// peerClockSlackMs is how far a peer's clock may differ before what it took is refused here.
 const peerClockSlackMs = 30_000
 
 // relayLifeMinMs is the life that a transfer must have left to travel between nodes: two slots, and a
@@ -26,7 +26,9 @@ var (
 	ErrPastExpiry   = errors.New("the expiry has passed")
 	ErrExpiryTooFar = errors.New("the expiry is more than an hour away")
 	ErrUnfunded     = errors.New("the payer cannot cover the fee")
-	ErrFull         = errors.New("the pool is full")
+	// ErrExpiring is only for a transfer from a peer, who is not to blame: it may have had enough life there.
+	ErrExpiring = errors.New("the transfer is too near its expiry to be passed on")
+	ErrFull     = errors.New("the pool is full")
 )
 
 var errBadSignature = fmt.Errorf("%w: %w", ErrInvalid, ledger.ErrBadSignature)
@@ -91,10 +93,11 @@ func (p *Pool) AddRemote(transfers []ledger.Transfer) []error {
 		ids[i] = transfers[i].ID(p.config.ChainID)
 		if err := transfers[i].Check(); err != nil {
 			errs[i] = fmt.Errorf("%w: %w", ErrInvalid, err)
-		} else if !worthRelaying(transfers[i].ExpiresAtMs, nowMs) {
-			errs[i] = ErrPastExpiry
 		} else {
 			errs[i] = p.screen(&transfers[i], nowMs, peerClockSlackMs)
+		}
+		if errs[i] == nil && !worthRelaying(transfers[i].ExpiresAtMs, nowMs) {
+			errs[i] = ErrExpiring
 		}
 	}
 	fresh := p.claim(transfers, ids, errs)
@@ -154,7 +157,7 @@ func (p *Pool) screen(t *ledger.Transfer, nowMs, slackMs uint64) error {
 	switch {
 	case t.ExpiresAtMs > nowMs+slackMs+ledger.LifetimeMaxMs:
 		return ErrExpiryTooFar
-	case t.ExpiresAtMs < nowMs:
+	case t.ExpiresAtMs+slackMs < nowMs:
 		return ErrPastExpiry
 	case t.Fee < p.config.MinFee:
 		return ErrFeeTooLow

@@ -53,7 +53,7 @@ func TestATransferThatIsAboutToExpireDoesNotTravel(t *testing.T) {
 		return b.signed(1, func(t *ledger.Transfer) { t.ExpiresAtMs = b.nowMs + lifeMs })
 	}
 	local, lasting := living(1500), living(relayLifeMinMs)
-	if errs := b.AddRemote([]ledger.Transfer{living(1500), lasting}); !errors.Is(errs[0], ErrPastExpiry) || errs[1] != nil {
+	if errs := b.AddRemote([]ledger.Transfer{living(1500), lasting}); !errors.Is(errs[0], ErrExpiring) || errs[1] != nil {
 		t.Errorf("from a peer: %v", errs)
 	}
 	if err := b.submit(local); err != nil || len(b.TakeOutbox()) > 0 {

@@ -298,6 +298,10 @@ func (r *Relay) judgeArrivals() {
 		case errors.Is(err, pool.ErrKnown):
 			r.count.duplicates.Inc()
 			r.charge(a, wasteOfKnown)
+		case errors.Is(err, pool.ErrExpiring):
+			// It cost one hash. If it were charged, a payer could time its transfers to have honest peers muted.
+			r.count.refused.Inc()
+			r.router.Refuse(a)
 		case !errors.Is(err, pool.ErrInvalid):
 			r.count.refused.Inc()
 			r.charge(a, wasteOfRefused)
