@@ -65,3 +65,4 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [engine-socket](engine-socket.md): why the engine API has no port and no token.
 - [change-of-plan](change-of-plan.md): the engine alone judges a network file, and how a node learns that it missed one.
 - [stake-queue](stake-queue.md): no dust, no exits, and a root by which snapshots bring the queue.
+- [http-admission](http-admission.md): eleven limiters become a budget of memory and fair turns.

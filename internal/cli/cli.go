@@ -11,11 +11,12 @@ import (
 	"io"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/process"
 )
 
 // Exit codes, for scripts.
@@ -146,10 +147,7 @@ func versionCommand() *cobra.Command {
 		Short: "Print the version of this program",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			version := "(unknown)"
-			if info, ok := debug.ReadBuildInfo(); ok {
-				version = info.Main.Version
-			}
+			version := process.Version()
 			return show(cmd, map[string]string{"version": version, "go": runtime.Version()},
 				"larchmont %s, built with %s for %s/%s", version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 		},

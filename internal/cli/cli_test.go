@@ -65,7 +65,8 @@ func TestABadSettingIsNamedAndMakesNoHome(t *testing.T) {
 	for flag, why := range map[string]string{
 		"api.listen=8420":             "api.listen",
 		"api.listen=localhost:99999":  "api.listen",
-		"api.waits-max=-1":            "api.waits_max",
+		"api.memory-mb=1":             "api.memory_mb",
+		"api.trusted-proxies=nginx":   "api.trusted_proxies",
 		"engine.pool-transfers=0":     "engine.pool_transfers",
 		"engine.cache-mb=lots":        "--engine.cache-mb",
 		"engine.p2p.boot=example.org": "engine.p2p.boot",

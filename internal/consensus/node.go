@@ -55,6 +55,7 @@ type node struct {
 	collector *collect.Collector
 	syncer    *catchup.Syncer
 	gossip    *peers.Gossip
+	census    census
 }
 
 func (p *process) newNode(file *network.File, keys []*bls.SecretKey) *node {

@@ -23,6 +23,7 @@ func (n *node) report() engineapi.Report {
 		Validators: committee.Size(), TotalStake: committee.Total(), OnlineStake: votes.OnlineStake, SignalledStake: votes.SignalledStake,
 		Keys: len(n.keys), ActiveKeys: committee.Pick(n.driver.Keys()).Count(),
 		Peers: len(n.host.Peers()), ClockOffsetMs: n.syncer.ClockOffsetMs(), NextProposalMs: n.nextProposalMs(view.HeadState),
+		Census: n.validators(),
 	}
 	switch trouble, progress, obstacle := n.feeder.Trouble(), n.syncer.Progress(), n.syncer.Obstacle(); {
 	case view.Halt != "":

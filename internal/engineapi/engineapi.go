@@ -12,6 +12,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -217,4 +218,6 @@ type Report struct {
 	NextProposalMs uint64 `json:"next_proposal_ms,omitempty"`
 	// ClockOffsetMs estimates how far the clock is ahead of the peers'.
 	ClockOffsetMs int64 `json:"clock_offset_ms"`
+	// Census comes only with a report every ten seconds or so. The engine keeps the last, for clients.
+	Census *rest.Validators `json:"census,omitempty"`
 }

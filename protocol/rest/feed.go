@@ -1,6 +1,8 @@
 package rest
 
 import (
+	"time"
+
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -19,14 +21,14 @@ const (
 	EventProblem        = "problem"         // data: a Problem; the stream ends after it
 )
 
-// Feed answers GET /v1/accounts/{address}/transfers.
+// Feed answers GET /v1/accounts/{address}/transfers and GET /v1/feed.
 type Feed struct {
-	Address        ledger.Address `json:"address"`
-	Transfers      []FeedEntry    `json:"transfers" nullable:"false"`
-	NextCursor     string         `json:"next_cursor" doc:"Pass as cursor, to any node, to go on from here."`
-	HasMore        bool           `json:"has_more" doc:"False once the page reaches the finalized block."`
-	Block          BlockRef       `json:"block" doc:"The finalized block that the page was read at."`
-	HistoryMissing *HistoryGap    `json:"history_missing,omitempty" doc:"Present if the cursor lies before this node's history."`
+	Address        *ledger.Address `json:"address,omitempty" doc:"In one account's feed only."`
+	Transfers      []FeedEntry     `json:"transfers" nullable:"false"`
+	NextCursor     string          `json:"next_cursor" doc:"Pass as cursor, to any node, to go on from here."`
+	HasMore        bool            `json:"has_more" doc:"False once the page reaches the finalized block, or with order=newest the oldest."`
+	Block          BlockRef        `json:"block" doc:"The finalized block that the page was read at."`
+	HistoryMissing *HistoryGap     `json:"history_missing,omitempty" doc:"Present if the cursor lies before this node's history."`
 }
 
 // HistoryGap says that a node cannot list what happened below a height. Another node may.
@@ -47,4 +49,12 @@ type FeedEntry struct {
 	Reference wire.Bytes      `json:"reference,omitempty"`
 	Memo      wire.Bytes      `json:"memo,omitempty"`
 	Block     BlockRef        `json:"block"`
+}
+
+// WebhookEvent is what `larchmont webhooks` posts for an entry of a feed.
+type WebhookEvent struct {
+	Type      string         `json:"type" enum:"transfer.received,transfer.sent,transfer.declined,withdrawal.finalized,fees.earned"`
+	Timestamp time.Time      `json:"timestamp" doc:"The time of the entry's block."`
+	Account   ledger.Address `json:"account" doc:"The account that is followed."`
+	Data      FeedEntry      `json:"data"`
 }

@@ -36,6 +36,7 @@ const (
 	CodeUnknownTransfer  Code = "unknown_transfer"
 	CodeUnknownBlock     Code = "unknown_block"
 	CodeUnknownEra       Code = "unknown_era"
+	CodeUnknownValidator Code = "unknown_validator"
 	CodeNotFound         Code = "not_found"
 	CodeMethodNotAllowed Code = "method_not_allowed"
 )
@@ -49,7 +50,7 @@ type Problem struct {
 	Type      string `json:"type" doc:"Where this node explains the code."`
 	Title     string `json:"title" doc:"The HTTP status in words."`
 	Status    int    `json:"status" doc:"The HTTP status."`
-	Code      Code   `json:"code" enum:"malformed,bad_address,bad_signature,bad_amount,unfunded,fee_too_low,expiry_too_far,past_expiry,history_unavailable,no_finality_yet,busy,syncing,unknown_transfer,unknown_block,unknown_era,not_found,method_not_allowed,no_receipt" doc:"Stable; act on this."`
+	Code      Code   `json:"code" enum:"malformed,bad_address,bad_signature,bad_amount,unfunded,fee_too_low,expiry_too_far,past_expiry,history_unavailable,no_finality_yet,busy,syncing,unknown_transfer,unknown_block,unknown_era,unknown_validator,not_found,method_not_allowed,no_receipt" doc:"Stable; act on this."`
 	Retryable bool   `json:"retryable" doc:"Whether the same request may succeed later, or at another node."`
 	Detail    string `json:"detail" doc:"What happened and what to do about it."`
 }
@@ -84,7 +85,7 @@ func (c Code) treatment() (status int, retryable bool) {
 		return http.StatusNotFound, false
 	case CodeMethodNotAllowed:
 		return http.StatusMethodNotAllowed, false
-	case CodeUnknownTransfer, CodeUnknownBlock, CodeUnknownEra:
+	case CodeUnknownTransfer, CodeUnknownBlock, CodeUnknownEra, CodeUnknownValidator:
 		return http.StatusNotFound, true
 	case CodeBusy:
 		return http.StatusTooManyRequests, true

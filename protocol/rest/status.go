@@ -33,6 +33,10 @@ type Status struct {
 	MinFee     ledger.Amount `json:"min_fee"`
 	SlotMs     *uint64       `json:"slot_ms"`
 	EpochSlots *uint64       `json:"epoch_slots"`
+
+	Version         string        `json:"version" doc:"The program's."`
+	ProtocolVersion uint32        `json:"protocol_version" doc:"Of the rules in force."`
+	SuggestedFee    ledger.Amount `json:"suggested_fee" doc:"Enough to be included soon. It is only this node's word, so cap it."`
 }
 
 // Terminal is the last mined block of the node's chain. Until it is settled a rival may replace it.

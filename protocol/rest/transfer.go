@@ -35,7 +35,8 @@ type TransferStatus struct {
 	Reason string    `json:"reason,omitempty" enum:"insufficient_funds,expired" doc:"Goes with rejected."`
 	Block  *BlockRef `json:"block,omitempty" doc:"Goes with included, finalized and insufficient_funds."`
 
-	Receipt *Receipt `json:"receipt,omitempty" doc:"Goes with a recent final status, on request. Otherwise ask for it."`
+	Receipt  *Receipt         `json:"receipt,omitempty" doc:"Goes with a recent final status, on request. Otherwise ask for it."`
+	Transfer *ledger.Transfer `json:"transfer,omitempty" doc:"In an answer to GET, if the node holds it."`
 }
 
 // DecodeTransfer reads the body of POST /v1/transfers. Unlike json.Unmarshal into a

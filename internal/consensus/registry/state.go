@@ -133,6 +133,9 @@ func (s *State) Validator(key bls.PublicKey) (v Validator, registered bool) {
 	return s.tables.roll.get(key)
 }
 
+// Validators returns all the records.
+func (s *State) Validators() []Validator { return s.tables.roll.list() }
+
 // FirstSeeds returns, for each member of a set, the seed of the first set that it joined. That was
 // drawn after the member's key was chosen and never changes, so it can salt a draw among keys.
 func (s *State) FirstSeeds(committee *beacon.Committee) []wire.Hash {

@@ -178,7 +178,7 @@ func (s *survivor) checkAccounts() error {
 			return fmt.Errorf("it gives a balance of %d (%v) at height %d, for %d", balance, err, height, paid) //nolint:errorlint
 		}
 	}
-	if page, err := s.Feed(payee, chain.Cursor{}, 1000); err != nil || len(page.Entries) != paid {
+	if page, err := s.Feed(chain.FeedQuery{Accounts: []ledger.Address{payee}, CountMax: 1000}); err != nil || len(page.Entries) != paid {
 		return fmt.Errorf("its feed has %d entries (%v), for %d", len(page.Entries), err, paid) //nolint:errorlint
 	}
 	audit, err := s.Audit(context.Background())

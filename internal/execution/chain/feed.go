@@ -1,13 +1,28 @@
 package chain
 
 import (
+	"cmp"
+	"fmt"
+	"slices"
+
 	"github.com/larchmont-pay/larchmont/internal/execution/archive"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// pageTransfersMax bounds the blocks that one page may load. A page that reaches it comes back short.
-const pageTransfersMax = 8 * ledger.TransfersMax
+// What one page may cost, in units of about one transfer decoded. A page that has spent that much
+// comes back short, or even empty, so that no query holds the processor for much over 10 ms.
+const (
+	pageCostMax = ledger.TransfersMax
+	// readCost is for one read of the store: a block, or an account's place in the index.
+	readCost = 16
+)
+
+// The index is searched in windows of heights, which widen while they turn up nothing.
+const (
+	windowMin, windowMax = 32, 1 << 16
+	windowTouchesMax     = 4096
+)
 
 // Cursor is a place in the finalized chain, and so means the same on every node. Index counts a
 // block's transfers, then its fees as one entry, then its withdrawals.
@@ -18,6 +33,10 @@ type Cursor struct {
 
 // Next is the place just after c.
 func (c Cursor) Next() Cursor { return Cursor{Height: c.Height, Index: c.Index + 1} }
+
+func (c Cursor) before(other Cursor) bool {
+	return cmp.Or(cmp.Compare(c.Height, other.Height), cmp.Compare(c.Index, other.Index)) < 0
+}
 
 // EntryKind says how money moved.
 type EntryKind string
@@ -40,89 +59,218 @@ type Entry struct {
 	Outcome  ledger.Outcome
 }
 
-// Page is a stretch of an account's feed.
+// FeedQuery picks finalized entries.
+type FeedQuery struct {
+	// Accounts are those whose entries are wanted. None means all.
+	Accounts []ledger.Address
+	// Reference, if set, leaves only the transfers that carry it.
+	Reference *ledger.Reference
+	// From is where the page begins. It lists the entries at From and later, or with Newest those
+	// before From, newest first.
+	From   Cursor
+	Newest bool
+	// CountMax is at least 1.
+	CountMax int
+}
+
+// Past is where the query goes on from once it has listed the entry at that place.
+func (q *FeedQuery) Past(at Cursor) Cursor {
+	if q.Newest {
+		return at
+	}
+	return at.Next()
+}
+
+// Page is a stretch of a feed.
 type Page struct {
 	Entries []Entry
-	// Next is where to go on from. More is false once that is past the Finalized block.
+	// Next is where to go on from. More is false once that is past the Finalized block, or with
+	// Newest at the beginning of the node's history.
 	Next      Cursor
 	More      bool
 	Finalized Label
-	// MissingBelow, if not zero, says that the page began at this height because the node holds nothing older.
+	// MissingBelow, if not zero, says that the query reaches below this height, where the node holds nothing.
 	MissingBelow uint64
 }
 
-// Feed lists up to countMax (at least 1) of an account's finalized entries, starting with the one at from.
-func (c *Chain) Feed(address ledger.Address, from Cursor, countMax int) (Page, error) {
+// Feed reads one page.
+func (c *Chain) Feed(q FeedQuery) (Page, error) {
 	c.mu.RLock()
 	finalized, err := c.latest(ViewFinalized)
-	oldest := c.meta.From
+	oldest := max(c.meta.From, 1) // Genesis has no entries.
 	c.mu.RUnlock()
 	if err != nil {
 		return Page{}, err
 	}
-	page := Page{Finalized: finalized, Next: from}
-	if oldest > 1 && from.Height < oldest {
-		page.MissingBelow, page.Next = oldest, Cursor{Height: oldest}
-	}
 	// What is final does not change, so the rest needs no lock.
-	first, loaded := page.Next.Height, 0
-	c.archive.Touches(address, first, finalized.Header.Height, func(touch archive.Touch) bool {
-		if touch.Height > page.Next.Height {
-			page.Next = Cursor{Height: touch.Height}
+	scan := feedScan{FeedQuery: q, chain: c, page: Page{Finalized: finalized, Next: q.From}}
+	low, high := max(oldest, q.From.Height), finalized.Header.Height
+	if q.Newest {
+		if (Cursor{Height: high + 1}).before(q.From) {
+			return Page{}, fmt.Errorf("%w: the cursor is ahead of what is final here", ErrSyncing)
 		}
-		record := c.archive.RecordAt(touch.Height)
-		var block *ledger.Block
-		if page.More = loaded >= pageTransfersMax; page.More {
-			return false
+		if low, high = oldest, q.From.Height; q.From.Index == 0 {
+			high = max(high, 1) - 1
 		}
-		if block, err = c.body(record); err != nil {
-			return false
+	}
+	if len(q.Accounts) > 0 {
+		scan.accounts = make(map[ledger.Address]bool, len(q.Accounts))
+		for _, address := range q.Accounts {
+			scan.accounts[address] = true
 		}
-		loaded += len(block.Body.Transfers)
-		c.addEntries(&page, address, label(ViewFinalized, record), block, countMax)
-		return !page.More
-	})
-	if err == nil && c.Status().HistoryFrom > max(first, 1) {
+	}
+	if err := scan.run(low, high); err != nil {
+		return Page{}, err
+	}
+	reached := low
+	if q.Newest {
+		reached = scan.page.Next.Height
+	}
+	if now := c.Status().HistoryFrom; now > oldest && now > reached {
 		// Pruning or a snapshot overtook the scan, which may have missed entries without knowing.
-		return c.Feed(address, from, countMax)
+		return c.Feed(q)
 	}
-	if !page.More && page.Next.Height <= finalized.Header.Height {
-		page.Next = Cursor{Height: finalized.Header.Height + 1}
+	if oldest > 1 && (q.Newest && !scan.page.More || !q.Newest && q.From.Height < oldest) {
+		scan.page.MissingBelow = oldest
 	}
-	return page, err
+	return scan.page, nil
 }
 
-// addEntries adds a block's entries from page.Next on, and sets More if one of them did not fit.
-func (c *Chain) addEntries(page *Page, address ledger.Address, at Label, block *ledger.Block, countMax int) {
-	add := func(index int, entry Entry) {
-		entry.At, entry.Block = Cursor{Height: at.Header.Height, Index: uint32(index)}, &at
-		if entry.At.Index < page.Next.Index || page.More {
-			return
+// feedScan is a page being read.
+type feedScan struct {
+	FeedQuery
+	chain    *Chain
+	accounts map[ledger.Address]bool // Nil for all.
+	page     Page
+	cost     int
+}
+
+// run reads the heights from low to high, or from high to low, until the page is full or has cost enough.
+func (s *feedScan) run(low, high uint64) error {
+	for width := uint64(windowMin); low <= high && !s.spent(); {
+		first, last := low, min(high, low+width-1)
+		if s.Newest {
+			first, last = high-min(high-low, width-1), high
 		}
-		if page.More = len(page.Entries) >= countMax; page.More {
-			return
+		heights, whole := s.touched(first, last)
+		if !whole {
+			width, s.cost = windowMin, min(s.cost, pageCostMax-1) // The page must still get somewhere.
+			continue
 		}
-		if entry.Kind == EntryTransfer {
-			entry.ID = entry.Transfer.ID(c.chainID)
+		for i, height := range heights {
+			// The first block is read whatever finding it has cost, for the same reason.
+			if i > 0 && s.spent() {
+				return nil
+			}
+			if err := s.addBlock(height); err != nil || s.page.More {
+				return err
+			}
 		}
-		page.Entries, page.Next = append(page.Entries, entry), entry.At.Next()
+		if s.Newest {
+			high = first - 1
+			s.pass(first)
+		} else {
+			low = last + 1
+			s.pass(last)
+		}
+		if len(heights) == 0 {
+			width = min(4*width, windowMax)
+		}
 	}
+	return nil
+}
+
+func (s *feedScan) spent() bool {
+	s.page.More = s.cost >= pageCostMax
+	return s.page.More
+}
+
+// pass moves the page's end beyond a block, all of whose entries have been listed.
+func (s *feedScan) pass(height uint64) {
+	if s.page.Next = (Cursor{Height: height + 1}); s.Newest {
+		s.page.Next.Height = height
+	}
+}
+
+// touched lists the blocks of a window that may have entries, in the query's order. It gives up on
+// a wide window that has too many.
+func (s *feedScan) touched(first, last uint64) (heights []uint64, whole bool) {
+	for height := first; s.accounts == nil && height <= last; height++ {
+		heights = append(heights, height)
+	}
+	tooMany := func() bool { return len(heights) > windowTouchesMax && last-first >= windowMin }
+	for address := range s.accounts {
+		s.cost += readCost
+		s.chain.archive.Touches(address, first, last, func(touch archive.Touch) bool {
+			heights = append(heights, touch.Height)
+			return !tooMany()
+		})
+	}
+	if s.cost += len(heights); tooMany() {
+		return nil, false
+	}
+	slices.Sort(heights)
+	if heights = slices.Compact(heights); s.Newest {
+		slices.Reverse(heights)
+	}
+	return heights, true
+}
+
+// addBlock adds a block's entries, and sets More if one of them did not fit.
+func (s *feedScan) addBlock(height uint64) error {
+	record := s.chain.archive.RecordAt(height)
+	block, err := s.chain.body(record)
+	if err != nil {
+		return err
+	}
+	at, body := label(ViewFinalized, record), &block.Body
+	s.cost += 2*readCost + len(body.Transfers)
+	count := len(body.Transfers) + 1 + len(body.Withdrawals)
+	for i := range count {
+		if s.Newest {
+			i = count - 1 - i
+		}
+		place := Cursor{Height: height, Index: uint32(i)}
+		if place.before(s.From) != s.Newest {
+			continue
+		}
+		entry, exists := entryAt(block, i)
+		if !exists || !s.wants(&entry) {
+			continue
+		}
+		if s.page.More = len(s.page.Entries) >= s.CountMax; s.page.More {
+			return nil
+		}
+		if entry.At, entry.Block = place, &at; entry.Kind == EntryTransfer {
+			entry.ID = entry.Transfer.ID(s.chain.chainID)
+		}
+		s.page.Entries, s.page.Next = append(s.page.Entries, entry), s.Past(place)
+	}
+	s.pass(height)
+	return nil
+}
+
+func (s *feedScan) wants(e *Entry) bool {
+	if s.Reference != nil && (e.Kind != EntryTransfer || e.Transfer.Reference != *s.Reference) {
+		return false
+	}
+	return s.accounts == nil || s.accounts[e.Transfer.Payee] || e.Kind != EntryFees && s.accounts[e.Transfer.Payer]
+}
+
+// entryAt reports false for the fees of a block that has none.
+func entryAt(block *ledger.Block, index int) (Entry, bool) {
 	body := &block.Body
-	var fees ledger.Amount
+	switch beyond := index - len(body.Transfers); {
+	case beyond < 0:
+		return Entry{Kind: EntryTransfer, Transfer: body.Transfers[index], Outcome: body.Outcomes[index]}, true
+	case beyond > 0:
+		w := &body.Withdrawals[beyond-1]
+		moved := ledger.Transfer{Payer: ledger.StakingAccount, Payee: w.Payee, Amount: w.Amount}
+		return Entry{Kind: EntryWithdrawal, Transfer: moved}, true
+	}
+	fees := ledger.Transfer{Payee: block.Header.FeeAccount}
 	for i := range body.Transfers {
-		t := &body.Transfers[i]
-		fees += t.Fee
-		if t.Payer == address || t.Payee == address {
-			add(i, Entry{Kind: EntryTransfer, Transfer: *t, Outcome: body.Outcomes[i]})
-		}
+		fees.Amount += body.Transfers[i].Fee
 	}
-	if fees > 0 && block.Header.FeeAccount == address {
-		add(len(body.Transfers), Entry{Kind: EntryFees, Transfer: ledger.Transfer{Payee: address, Amount: fees}})
-	}
-	for i, w := range body.Withdrawals {
-		if w.Payee == address || address == ledger.StakingAccount {
-			moved := ledger.Transfer{Payer: ledger.StakingAccount, Payee: w.Payee, Amount: w.Amount}
-			add(len(body.Transfers)+1+i, Entry{Kind: EntryWithdrawal, Transfer: moved})
-		}
-	}
+	return Entry{Kind: EntryFees, Transfer: fees}, fees.Amount > 0
 }

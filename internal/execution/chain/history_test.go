@@ -91,7 +91,7 @@ func TestExpiredNeedsFinalizedTimeAndTheWholeWindow(t *testing.T) {
 	_, _, err = node.BlockAt(from - 1)
 	wantError(t, err, chain.ErrNoHistory)
 	wantProof(t, node, blocks[from])
-	if page, err := node.Feed(net.Address(1), chain.Cursor{}, 1); err != nil || page.MissingBelow != from || page.Entries[0].At.Height != from {
+	if page, err := node.Feed(chain.FeedQuery{Accounts: []ledger.Address{net.Address(1)}, CountMax: 1}); err != nil || page.MissingBelow != from || page.Entries[0].At.Height != from {
 		t.Fatalf("feed: %+v, %v", page, err)
 	}
 }
@@ -116,7 +116,7 @@ func TestFeedsReconcileWithBalancesAtAnyPageSize(t *testing.T) {
 			balance, _, err := node.BalanceAt(0, address)
 			check(t, err)
 			for page := (chain.Page{More: true}); page.More; {
-				page, err = node.Feed(address, page.Next, size)
+				page, err = node.Feed(chain.FeedQuery{Accounts: []ledger.Address{address}, From: page.Next, CountMax: size})
 				check(t, err)
 				for _, entry := range page.Entries {
 					balance = afterEntry(balance, address, &entry)

@@ -267,6 +267,9 @@ func (e *Engine) ExchangeConfiguration(_ context.Context, theirs engineapi.Confi
 	ours := engineapi.Configuration{
 		ChainID: e.chain.ChainID(), Threshold: rule.Threshold, TerminalHash: rule.Pinned, HandoffDigest: e.chain.Digest(),
 	}
+	if last := e.contact.Load(); last != nil && report.Census == nil {
+		report.Census = last.Report.Census
+	}
 	e.contact.Store(&Contact{At: time.Now(), Report: report, Mismatch: engineapi.Compare(theirs, ours), digest: theirs.HandoffDigest})
 	return ours, nil
 }

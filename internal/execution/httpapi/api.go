@@ -13,9 +13,11 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/engine"
+	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
 	"github.com/larchmont-pay/larchmont/internal/execution/pool"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/process"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
@@ -42,15 +44,11 @@ type Config struct {
 type Server struct {
 	Config
 
-	clients    *clients
-	places     *places
-	reentrance *reentrance // Set by Serve.
-	held       *heldCalls
-	way        *rightOfWay
-	turns      *turns
-	bulkyTurns *turns
-	unsent     unsent
+	gate     *admission.Gate
+	watches  *watches
+	stopping <-chan struct{} // Set by Serve.
 
+	version  string
 	failures rate.Sometimes
 	scrape   http.Handler
 	answers  *prometheus.CounterVec
@@ -60,17 +58,16 @@ type Server struct {
 // New returns a server, which answers once [Server.Serve] is called.
 func New(config Config) *Server {
 	metrics := promauto.With(config.Metrics)
-	way := &rightOfWay{lateAfter: blockLateAfter, pauseMax: giveWayMax}
+	proxies, _ := config.Limits.Proxies() // The settings have been checked.
 	s := &Server{
-		Config:  config,
-		clients: newClients(config.Limits),
-		places:  newPlaces(config.Limits.ConnectionsMax),
-		held:    newHeldCalls(),
-		way:     way,
-		// A line that is full leaves half of the places for saying busy.
-		turns:      newTurns(way, turnsMax, (config.Limits.ConnectionsMax+1)/2, turnPatience),
-		bulkyTurns: newTurns(way, 1, config.Limits.ConnectionsMax, writeTimeout),
-		failures:   rate.Sometimes{Interval: failureLogInterval},
+		Config: config,
+		gate: admission.New(admission.Config{
+			MemoryBytes: config.Limits.MemoryMB << 20, RequestsPerSecond: config.Limits.RequestsPerSecond,
+			TrustedProxies: proxies, Logger: config.Logger,
+		}),
+		watches:  newWatches(),
+		version:  process.Version(),
+		failures: rate.Sometimes{Interval: failureLogInterval},
 		// A compressor would hold most of a megabyte to shrink a few kilobytes.
 		scrape: promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError, DisableCompression: true}),
 		answers: metrics.NewCounterVec(prometheus.CounterOpts{
@@ -81,11 +78,14 @@ func New(config Config) *Server {
 			Buckets: []float64{1, 2, 3, 4, 5, 6, 8, 10, 15, 20, 30, 60, 120},
 		}),
 	}
-	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "larchmont_api_awaited_transfers", Help: "Calls that are held until a transfer is final."},
-		func() float64 { return float64(s.held.len()) })
-	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "larchmont_api_connections", Help: "Clients' connections, besides those of held calls."},
-		func() float64 { return float64(s.places.len()) })
-	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "larchmont_ready", Help: "1 while /readyz answers 200."}, func() float64 {
+	gauge := func(name, help string, value func() int) {
+		metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
+	}
+	gauge("larchmont_api_long_polls", "Calls that are waiting until transfers are final.", s.watches.len)
+	gauge("larchmont_api_connections", "Clients' connections.", func() int { return s.gate.Usage().Connections })
+	gauge("larchmont_api_memory_bytes", "What clients are charged against api.memory_mb.",
+		func() int { return s.gate.Usage().Bytes })
+	gauge("larchmont_ready", "1 while /readyz answers 200.", func() int {
 		if s.whyNotReady() != "" {
 			return 0
 		}

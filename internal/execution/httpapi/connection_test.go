@@ -67,61 +67,53 @@ func postText(transfer ledger.Transfer, query string) string {
 
 var statusText = requestText("GET", "/v1/status", "")
 
-func TestAConnectionServesOnAfterAHeldCall(t *testing.T) {
+func TestAConnectionServesOnAfterALongPoll(t *testing.T) {
 	n := stakedNode(t, nil)
 	transfer, id := n.sign(nil)
 	s := n.dial()
-	for range requestLinesMax {
-		s.send(statusText).want("GET", 200, false)
-	}
 	s.send(postText(transfer, "?wait=1ms")).want("POST", 202, false)
 	s.send(requestText("HEAD", byID(id)+"?wait=1ms", "")).want("HEAD", 200, false)
 	s.send(requestText("GET", byID(id)+"?wait=5m", ""))
-	n.eventually("the call waits", func() bool { return n.held.len() == 1 })
+	n.eventually("the call waits", func() bool { return n.watches.len() == 1 })
 	s.send(statusText)
 	n.finalize(n.propose())
 	s.want("GET", 200, false)
 	s.want("GET", 200, false)
 }
 
-func TestAHeldCallEndsAConnectionThatCannotGoOn(t *testing.T) {
+func TestACallEndsWhenItsClientHangsUp(t *testing.T) {
 	n := stakedNode(t, nil)
-	path := byID(wire.Hash{7}) + "?wait=1ms"
-	for _, text := range []string{
-		requestText("GET", path, "Connection: close\r\n"),
-		"GET " + path + " HTTP/1.0\r\n\r\n",
-		requestText("GET", path, "") + statusText,
-		requestText("GET", path, "Content-Length: 5\r\n"),
-	} {
-		s := n.dial().send(text)
-		s.want("GET", 404, true)
-		s.wantClosed()
+	poll := requestText("GET", byID(wire.Hash{7})+"?wait=5m", "")
+	stays := n.dial().send(poll)
+	leavers := []*socket{n.dial().send(poll), n.dial().send(requestText("GET", feedPath(shop), "Accept: "+eventStream+"\r\n"))}
+	n.eventually("the calls wait", func() bool { return n.watches.len() == 2 && n.gate.Usage().Connections == 3 })
+	for _, s := range leavers {
+		n.check(s.Close())
 	}
-	n.eventually("all is given back", func() bool { return n.places.len() == 0 && n.clients.waits.Load() == 0 })
-}
-
-func TestAClientThatHangsUpGetsItsWaitBack(t *testing.T) {
-	n := stakedNode(t, nil)
-	text := requestText("GET", byID(wire.Hash{7})+"?wait=5m", "")
-	leaves, stays := n.dial().send(text), n.dial().send(text)
-	n.eventually("the calls wait", func() bool { return n.held.len() == 2 })
-	n.check(leaves.Close())
-	n.eventually("one wait is given back", func() bool {
-		for _, call := range n.held.all() {
-			n.held.wake(call) // As its timer does.
-		}
-		return n.clients.waits.Load() == 1
-	})
+	n.eventually("only one is left", func() bool { return n.watches.len() == 1 && n.gate.Usage().Connections == 1 })
 	n.stop()
-	stays.want("GET", 404, true)
+	_, err := stays.reader.Peek(1)
+	n.check(err)
 }
 
-func TestHeldCallsTakeNoPlaceAndLittleMemory(t *testing.T) {
-	const calls, bytesEachMax = 500, 4000 // The test's own ends of the sockets count too.
-	n := stakedNode(t, func(o *options) { o.limits.ConnectionsMax = 8 })
-	transfer, id := n.sign(nil)
-	n.post(transfer, "")
-	text := requestText("GET", byID(id)+"?wait=5m&"+strings.Repeat("x", 4000), "Cookie: "+strings.Repeat("x", 4000)+"\r\n")
+// While a body is outstanding net/http does not watch the connection, so such a call could not be cancelled.
+func TestAReadThatAnnouncesABodyStillEndsWhenItsClientHangsUp(t *testing.T) {
+	n := stakedNode(t, nil)
+	poll := requestText("GET", byID(wire.Hash{7})+"?wait=5m", "Content-Length: 1\r\n")
+	withheld, sent := n.dial().send(poll), n.dial().send(poll+"x")
+	n.eventually("one waits", func() bool { return n.watches.len() == 1 && n.gate.Usage().Connections == 2 })
+	n.check(withheld.Close())
+	n.check(sent.Close())
+	n.eventually("both end", func() bool { return n.watches.len() == 0 && n.gate.Usage().Connections == 0 })
+}
+
+// The budget is worth only as much as the charges are true. The test's own ends of the sockets count too.
+func TestACallTakesNoMoreMemoryThanItIsCharged(t *testing.T) {
+	const calls = 200
+	var tinyHeaders strings.Builder
+	for i := range 1300 {
+		fmt.Fprintf(&tinyHeaders, "%x:\r\n", i)
+	}
 	inUse := func() int {
 		var stats runtime.MemStats
 		runtime.GC()
@@ -129,97 +121,21 @@ func TestHeldCallsTakeNoPlaceAndLittleMemory(t *testing.T) {
 		runtime.ReadMemStats(&stats)
 		return int(stats.HeapAlloc + stats.StackInuse)
 	}
-	before := inUse()
-	sockets := make([]*socket, calls)
-	for i := range sockets {
-		sockets[i] = n.dial().send(text)
-		for n.held.len() <= i {
-			time.Sleep(10 * time.Microsecond)
+	n := stakedNode(t, func(o *options) { o.limits.MemoryMB = 256 })
+	transfer, id := n.sign(nil)
+	for name, text := range map[string]string{
+		"a payment":    postText(transfer, "?wait=5m"),
+		"long headers": requestText("GET", byID(id)+"?wait=5m", "Cookie: "+strings.Repeat("x", 8000)+"\r\n"),
+		"many headers": requestText("GET", byID(id)+"?wait=5m", tinyHeaders.String()),
+	} {
+		polls, charged, used := n.watches.len(), n.gate.Usage().Bytes, inUse()
+		for range calls {
+			n.dial().send(text)
 		}
-	}
-	if each := (inUse() - before) / calls; each > bytesEachMax {
-		t.Errorf("a held call takes %d bytes", each)
-	}
-
-	n.finalize(n.propose())
-	kept := 0
-	for _, s := range sockets {
-		response, err := http.ReadResponse(s.reader, nil)
-		n.check(err)
-		n.check(response.Body.Close())
-		if response.StatusCode != http.StatusOK {
-			t.Fatal(response.Status)
-		} else if !response.Close {
-			kept++
+		n.eventually("all wait", func() bool { return n.watches.len() == polls+calls })
+		charged, used = (n.gate.Usage().Bytes-charged)/calls, (inUse()-used)/calls
+		if t.Logf("%s: charged %d bytes, and takes %d", name, charged, used); used > charged+charged/4 && !raceDetector {
+			t.Fail()
 		}
-	}
-	if kept == 0 || kept > 6 {
-		t.Errorf("%d connections were kept, with 8 places", kept)
-	}
-}
-
-func TestARequestOfCountlessHeadersIsCutOff(t *testing.T) {
-	n := stakedNode(t, nil)
-	n.dial().send(requestText("GET", "/v1/status", strings.Repeat("a:\r\n", requestLinesMax-3))).want("GET", 200, false)
-	n.dial().send(requestText("GET", "/v1/status", strings.Repeat("a:\r\n", requestLinesMax))).want("GET", 400, true)
-}
-
-func TestANewcomerDisplacesAnIdleConnection(t *testing.T) {
-	n := stakedNode(t, func(o *options) { o.limits.ConnectionsMax = 1 })
-	idle := n.dial().send(statusText)
-	idle.want("GET", 200, false)
-	n.eventually("it is idle", func() bool {
-		n.places.mu.Lock()
-		defer n.places.mu.Unlock()
-		return n.places.taken[n.places.weakest()].idle
-	})
-	silent := n.dial()
-	idle.wantClosed()
-	// A client does not displace its own calls, and is told why.
-	transfer, _ := n.sign(nil)
-	refused := n.dial().send(postText(transfer, ""))
-	refused.want("POST", http.StatusTooManyRequests, true)
-	refused.wantClosed()
-	silent.send(statusText).want("GET", 200, false)
-}
-
-func TestANodeWithNoPlaceLeftStillGivesItsStatus(t *testing.T) {
-	onePlace := func(o *options) { o.limits.ConnectionsMax = 1 }
-	for _, c := range []struct {
-		n     *node
-		other int
-	}{{stakedNode(t, onePlace), 429}, {startNode(t, onePlace), 503}} {
-		c.n.dial() // Silent, so not idle.
-		c.n.dial().send(statusText).want("GET", 200, true)
-		split := c.n.dial().send(statusText[:8])
-		time.Sleep(10 * time.Millisecond)
-		split.send(statusText[8:]).want("GET", 200, true)
-		c.n.dial().send(requestText("HEAD", "/v1/status?probe", "")).want("HEAD", 200, true)
-		c.n.dial().send(requestText("GET", "/readyz", "")).want("GET", 503, true) // Neither has a consensus process.
-		c.n.dial().send(requestText("GET", accountPath(shop), "")).want("GET", c.other, true)
-	}
-}
-
-func TestConnectionsKeptOpenShutNobodyOut(t *testing.T) {
-	p := newPlaces(4)
-	hog := new(client)
-	var hogs []*connection
-	for range 4 {
-		hogs = append(hogs, &connection{client: hog})
-		p.admit(hogs[len(hogs)-1])
-	}
-	p.follow(hogs[2], http.StateIdle)
-	var others []*connection
-	for i, want := range []*connection{hogs[2], hogs[0], hogs[1], hogs[3], nil} {
-		others = append(others, &connection{client: new(client)})
-		if want == nil {
-			want = others[0] // Among equals, the stalest goes.
-		}
-		if displaced, admitted := p.admit(others[i]); !admitted || displaced != want || p.len() != 4 {
-			t.Fatalf("newcomer %d: admitted %t, in the wrong place", i, admitted)
-		}
-	}
-	if _, admitted := p.admit(&connection{client: others[4].client}); admitted || hog.places != 0 {
-		t.Error("a client displaced its equal")
 	}
 }

@@ -7,10 +7,9 @@
 //   - Every read is labelled head or finalized, and head is refused unless the chain vouches for it.
 //   - Every failure is a problem document with a stable code. There is no 500: a node that cannot
 //     answer says busy, so that the client asks another.
-//   - A waiting call has no goroutine and no buffer. It is looked at when finality concerns its
-//     transfer, and every ten seconds in case its client has gone.
-//   - More calls than the node can answer are told busy, and do not hold up its blocks.
-//   - What one client address can use is bounded, and so is what all can use together: docs/memory.md.
+//   - Every request is metered by package admission, and ends when its client goes. More calls than
+//     the node can answer are told busy, and do not hold up its blocks.
+//   - No limit on waiting refuses a transfer: a long poll that finds no room is answered at once.
 //   - Nothing here reaches keys, profiles or the engine API.
 //
 // One table of routes drives both the router and the OpenAPI description, whose schemas huma

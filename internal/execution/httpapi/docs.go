@@ -26,7 +26,7 @@ type codeMeaning struct {
 }
 
 var codeMeanings = []codeMeaning{
-	{rest.CodeMalformed, "The request cannot be read, or is too large."},
+	{rest.CodeMalformed, "The request cannot be read, is too large, or has a parameter that the call does not take."},
 	{rest.CodeBadAddress, "An address has a typing error, or the payer is an account that cannot pay."},
 	{rest.CodeBadSignature, "The payer did not sign these bytes for this chain. It says nothing of a correct copy."},
 	{rest.CodeBadAmount, "The amount is 0 or not a decimal, or amount plus fee does not fit 64 bits."},
@@ -42,6 +42,7 @@ var codeMeanings = []codeMeaning{
 	{rest.CodeUnknownTransfer, "This node has not seen the transfer. That is no verdict."},
 	{rest.CodeUnknownBlock, "This node holds no such block."},
 	{rest.CodeUnknownEra, "The era has not closed, or closed before this node's checkpoint."},
+	{rest.CodeUnknownValidator, "The deposit for that key is not final yet, or has been paid out."},
 	{rest.CodeNotFound, "There is no such call."},
 	{rest.CodeMethodNotAllowed, "The call takes another method."},
 }
@@ -125,6 +126,7 @@ func (s *Server) dashboard(w http.ResponseWriter, r *http.Request) error {
 	if s.Dashboard == nil {
 		return document(htmlContentType, renderDocs)(w, r)
 	}
+	r.Header.Del("Range") // One request could ask for thousands of parts, and the files are small.
 	s.Dashboard.ServeHTTP(w, r)
 	return nil
 }

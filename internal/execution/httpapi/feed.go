@@ -1,8 +1,7 @@
 package httpapi
 
 import (
-	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -10,28 +9,57 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
 const (
-	eventStream   = "text/event-stream"
 	cursorPattern = "^(now|[0-9]{1,19}-[0-9]{1,9})$"
 
 	pageEntriesDefault = 100
 	pageEntriesMax     = 1000
-	// heartbeatInterval is well below the time after which proxies drop a silent connection.
-	heartbeatInterval = 15 * time.Second
+	// feedAccountsMax is about what fits in a URL. Whoever follows more reads the feed of all, and picks.
+	feedAccountsMax = 100
 )
 
-// A cursor is written HEIGHT-INDEX, and names the first place that the client has not seen.
+func (s *Server) feedRoutes() []route {
+	paging := []parameter{
+		{name: "cursor", in: "query", details: "Go on from here. now skips all that is final already.", pattern: cursorPattern},
+		{name: "limit", in: "query", details: "Entries in a page, 100 by default.", pattern: "^([1-9][0-9]{0,2}|1000)$"},
+		{name: "reference", in: "query", details: "Only transfers with this reference.", pattern: "^[0-9a-f]{32}$"},
+		{name: "order", in: "query", details: "Which come first; oldest by default.", pattern: "^(oldest|newest)$"},
+		{name: "Last-Event-ID", in: "header", details: "The cursor from which a stream resumes.", pattern: cursorPattern},
+	}
+	accounts := parameter{
+		name: "account", in: "query", pattern: addressPattern, repeats: true,
+		details: "Give it up to 100 times, or leave it out for all accounts.",
+	}
+	const how = " A page may be short, or empty, while has_more is true. With Accept: text/event-stream " +
+		"the answer is a stream that does not end: each entry is an event whose id is its cursor."
+	answers := []answer{{status: http.StatusOK, details: "A page, or a stream.", shape: rest.Feed{}, event: rest.FeedEntry{}}}
+	problems := []rest.Code{rest.CodeBadAddress, rest.CodeNoFinalityYet, rest.CodeHistoryUnavailable, rest.CodeSyncing}
+	return []route{{
+		id: "getFeed", method: http.MethodGet, path: "/v1/accounts/{address}/transfers", serve: s.getFeed,
+		summary:    "Follow an account",
+		details:    "Its finalized transfers in order, with the withdrawals and fees that it received." + how,
+		parameters: append([]parameter{addressParameter}, paging...), answers: answers, problems: problems,
+	}, {
+		id: "getJointFeed", method: http.MethodGet, path: "/v1/feed", serve: s.getFeed,
+		summary:    "Follow many accounts, or all",
+		details:    "Their feeds as one. An entry that names two of them comes once." + how,
+		parameters: append([]parameter{accounts}, paging...), answers: answers, problems: problems,
+	}}
+}
+
+// A cursor is written HEIGHT-INDEX, and names the place just before that entry of that block.
 func formatCursor(c chain.Cursor) string { return fmt.Sprintf("%d-%d", c.Height, c.Index) }
 
-func (s *Server) parseCursor(text string) (chain.Cursor, error) {
-	switch text {
-	case "":
+func (s *Server) parseCursor(text string, newest bool) (chain.Cursor, error) {
+	switch {
+	case text == "" && !newest:
 		return chain.Cursor{}, nil
-	case "now":
+	case text == "" || text == "now":
 		final, err := s.Chain.Latest(chain.ViewFinalized)
 		return chain.Cursor{Height: final.Header.Height + 1}, refusal(err)
 	}
@@ -39,64 +67,95 @@ func (s *Server) parseCursor(text string) (chain.Cursor, error) {
 	height, heightErr := strconv.ParseUint(heightText, 10, 64)
 	index, indexErr := strconv.ParseUint(indexText, 10, 32)
 	if heightErr != nil || indexErr != nil {
-		return chain.Cursor{}, rest.NewProblem(rest.CodeMalformed, "the cursor is %.40q; give one from an earlier answer, or now, or none", text)
+		return chain.Cursor{}, rest.NewProblem(rest.CodeMalformed,
+			"the cursor is %.40q; give one from an earlier answer, or now, or none", text)
 	}
 	return chain.Cursor{Height: height, Index: uint32(index)}, nil
 }
 
-func (s *Server) getFeed(w http.ResponseWriter, r *http.Request) error {
-	address, err := parseAddress(r)
-	if err != nil {
-		return err
+func (s *Server) parseFeedQuery(r *http.Request) (q chain.FeedQuery, err error) {
+	values := r.URL.Query()
+	accounts := values["account"]
+	if one := r.PathValue("address"); one != "" {
+		accounts = []string{one}
+	} else if len(accounts) > feedAccountsMax {
+		return q, rest.NewProblem(rest.CodeMalformed, "give at most %d accounts, or none for all", feedAccountsMax)
 	}
-	limit := pageEntriesDefault
-	if text := query(r, "limit"); text != "" {
-		if limit, err = strconv.Atoi(text); err != nil || limit < 1 || limit > pageEntriesMax {
-			return rest.NewProblem(rest.CodeMalformed, "limit is %.24q; give 1 to %d", text, pageEntriesMax)
+	for _, text := range accounts {
+		address, err := ledger.ParseAddress(text)
+		if err != nil {
+			return q, rest.NewProblem(rest.CodeBadAddress, "%v", err)
+		}
+		q.Accounts = append(q.Accounts, address)
+	}
+	q.CountMax = pageEntriesDefault
+	if text := values.Get("limit"); text != "" {
+		if q.CountMax, err = strconv.Atoi(text); err != nil || q.CountMax < 1 || q.CountMax > pageEntriesMax {
+			return q, rest.NewProblem(rest.CodeMalformed, "limit is %.24q; give 1 to %d", text, pageEntriesMax)
 		}
 	}
-	cursorText := r.Header.Get("Last-Event-ID")
-	if cursorText == "" {
-		cursorText = query(r, "cursor")
+	// An empty reference is refused, or a shop that had lost one would be shown somebody else's payment.
+	if text := values.Get("reference"); values.Has("reference") {
+		if q.Reference = new(ledger.Reference); q.Reference.UnmarshalText([]byte(text)) != nil {
+			return q, rest.NewProblem(rest.CodeMalformed, "reference is %.40q; give 32 lower-case hex digits", text)
+		}
 	}
-	from, err := s.parseCursor(cursorText)
-	if err != nil {
-		return err
+	order := values.Get("order")
+	if q.Newest = order == "newest"; order != "" && order != "oldest" && !q.Newest {
+		return q, rest.NewProblem(rest.CodeMalformed, "order is %.24q; give oldest or newest", order)
 	}
-	if r.Method == http.MethodGet && strings.Contains(r.Header.Get("Accept"), eventStream) {
-		return s.stream(w, r, address, from)
+	cursor := r.Header.Get("Last-Event-ID")
+	if cursor == "" {
+		cursor = values.Get("cursor")
 	}
-	return s.serveBulky(r, func(reply http.ResponseWriter, _ *http.Request) error {
-		feed, _, err := s.page(address, from, limit)
+	q.From, err = s.parseCursor(cursor, q.Newest)
+	return q, err
+}
+
+func (s *Server) getFeed(c *call) error {
+	if c.wantsStream() {
+		return s.streamFeed(c)
+	}
+	return c.answer(c.Turn, func(w http.ResponseWriter) error {
+		q, err := s.parseFeedQuery(c.r)
 		if err != nil {
 			return err
 		}
-		return writeJSON(reply, http.StatusOK, feed)
-	}, func(reply *draft) { reply.sendTo(w) })
+		feed, err := s.page(&q)
+		if err != nil {
+			return err
+		}
+		if c.r.PathValue("address") != "" {
+			feed.Address = &q.Accounts[0]
+		}
+		return writeJSON(w, http.StatusOK, feed)
+	})
 }
 
-func (s *Server) page(address ledger.Address, from chain.Cursor, limit int) (feed *rest.Feed, next chain.Cursor, err error) {
-	page, err := s.Chain.Feed(address, from, limit)
+// page reads a page, and moves the query on to the next.
+func (s *Server) page(q *chain.FeedQuery) (*rest.Feed, error) {
+	page, err := s.Chain.Feed(*q)
 	if err != nil {
-		return nil, from, refusal(err)
+		return nil, refusal(err)
 	}
-	feed = &rest.Feed{
-		Address: address, Transfers: make([]rest.FeedEntry, len(page.Entries)),
+	q.From = page.Next
+	feed := &rest.Feed{
+		Transfers:  make([]rest.FeedEntry, len(page.Entries)),
 		NextCursor: formatCursor(page.Next), HasMore: page.More, Block: refOf(&page.Finalized),
 	}
 	if page.MissingBelow != 0 {
 		feed.HistoryMissing = &rest.HistoryGap{BelowHeight: page.MissingBelow}
 	}
 	for i := range page.Entries {
-		feed.Transfers[i] = feedEntry(&page.Entries[i])
+		feed.Transfers[i] = feedEntry(&page.Entries[i], q.Past(page.Entries[i].At))
 	}
-	return feed, page.Next, nil
+	return feed, nil
 }
 
-func feedEntry(from *chain.Entry) rest.FeedEntry {
+func feedEntry(from *chain.Entry, past chain.Cursor) rest.FeedEntry {
 	t := &from.Transfer
 	entry := rest.FeedEntry{
-		Cursor: formatCursor(from.At.Next()), Kind: string(from.Kind),
+		Cursor: formatCursor(past), Kind: string(from.Kind),
 		Payee: t.Payee, Amount: t.Amount, Fee: t.Fee, Outcome: from.Outcome, Block: refOf(from.Block),
 	}
 	if from.Kind != chain.EntryFees {
@@ -108,54 +167,51 @@ func feedEntry(from *chain.Entry) rest.FeedEntry {
 	return entry
 }
 
-// stream sends the feed as server-sent events. A refusal at the start is an ordinary error answer;
-// a later one is the stream's last event.
-func (s *Server) stream(w http.ResponseWriter, r *http.Request, address ledger.Address, from chain.Cursor) error {
-	release, err := s.clients.openStream(clientOf(r))
-	if err != nil {
+// streamFeed sends the feed as server-sent events, until it returns why it has ended.
+func (s *Server) streamFeed(c *call) error {
+	var q chain.FeedQuery
+	err := c.Turn(c.r.Context(), func() (err error) {
+		if q, err = s.parseFeedQuery(c.r); err == nil && q.Newest {
+			return rest.NewProblem(rest.CodeMalformed, "a stream runs oldest first; leave out order")
+		}
 		return err
+	})
+	if err == nil && !c.MayWait() {
+		err = admission.ErrNoRoom
 	}
-	defer release()
-	var begun, more, reading bool
-	compose := func(reply http.ResponseWriter, _ *http.Request) error {
-		feed, next, err := s.page(address, from, pageEntriesMax)
-		if err == nil && begun {
-			err = s.checkFollowing(r.Context(), feed)
+	for q.CountMax = pageEntriesMax; err == nil; {
+		var text []byte
+		more := true
+		err = c.Turn(c.r.Context(), func() error {
+			feed, err := s.page(&q)
+			if err == nil && c.streaming {
+				err = s.checkFollowing(feed)
+			}
+			if err == nil {
+				text, more = events(feed), feed.HasMore
+			}
+			return err
+		})
+		if c.streaming && errors.Is(err, admission.ErrNoTurn) {
+			text, err = []byte(":\n\n"), nil // A stream that has begun is not ended by a busy moment.
 		}
 		if err == nil {
-			from, more = next, feed.HasMore
-			_, err = reply.Write(events(feed))
+			err = c.sendEvents(text)
 		}
-		return err
-	}
-	deliver := func(reply *draft) {
-		if !begun {
-			w.Header().Set("Content-Type", eventStream)
-			w.Header().Set("X-Accel-Buffering", "no")
-			w.Header()["Cache-Control"] = noStore
-		}
-		begun, reading = true, send(w, reply.body)
-	}
-	for {
-		switch err := s.serveBulky(r, compose, deliver); {
-		case err != nil && !begun:
-			return err
-		case err != nil:
-			send(w, appendEvent(nil, rest.EventProblem, "", s.problemOf("getFeed", err)))
-			return nil
-		case !reading:
-			return nil
-		case !more:
-			s.awaitFinalized(r.Context(), from.Height)
+		if err == nil && !more {
+			s.awaitFinalized(c, q.From.Height, heartbeatInterval)
 		}
 	}
+	return err
 }
 
 // checkFollowing ends a stream that has run dry on a node that has lost the head. Its silence
 // would look to the merchant like an absence of payments.
-func (s *Server) checkFollowing(ctx context.Context, latest *rest.Feed) error {
-	if ctx.Err() != nil {
-		return errStopping()
+func (s *Server) checkFollowing(latest *rest.Feed) error {
+	select {
+	case <-s.stopping:
+		return rest.NewProblem(rest.CodeBusy, "this node is stopping; use another")
+	default:
 	}
 	if reason := s.Chain.Status().Syncing; reason != "" && len(latest.Transfers) == 0 && !latest.HasMore &&
 		s.Clock.Until(latest.Block.TimeMs) < -heartbeatInterval {
@@ -164,22 +220,21 @@ func (s *Server) checkFollowing(ctx context.Context, latest *rest.Feed) error {
 	return nil
 }
 
-// awaitFinalized returns when that height is final, or a heartbeat is due.
-func (s *Server) awaitFinalized(ctx context.Context, height uint64) {
-	heartbeat := time.NewTimer(heartbeatInterval)
-	defer heartbeat.Stop()
-	for {
-		changed := s.Chain.Changed()
-		if final := s.Chain.Status().Finalized; final != nil && final.Height >= height {
+// awaitFinalized returns when that height is final, the wait is over, the client has gone or the node stops.
+func (s *Server) awaitFinalized(c *call, height uint64, wait time.Duration) {
+	for over := time.After(wait); ; {
+		final, advanced := s.watches.latest()
+		if final >= height {
 			return
 		}
 		select {
-		case <-changed:
-		case <-heartbeat.C:
-			return
-		case <-ctx.Done():
-			return
+		case <-advanced:
+			continue
+		case <-over:
+		case <-s.stopping:
+		case <-c.r.Context().Done():
 		}
+		return
 	}
 }
 
@@ -193,23 +248,4 @@ func events(feed *rest.Feed) (text []byte) {
 		text = appendEvent(text, "", feed.Transfers[i].Cursor, &feed.Transfers[i])
 	}
 	return fmt.Appendf(text, "id: %s\n\n", feed.NextCursor)
-}
-
-func appendEvent(text []byte, name, id string, data any) []byte {
-	if name != "" {
-		text = fmt.Appendf(text, "event: %s\n", name)
-	}
-	if id != "" {
-		text = fmt.Appendf(text, "id: %s\n", id)
-	}
-	encoded, _ := json.Marshal(data) // The shapes of package rest cannot fail.
-	return fmt.Appendf(text, "data: %s\n\n", encoded)
-}
-
-// send reports whether the client is still reading.
-func send(w http.ResponseWriter, text []byte) bool {
-	control := http.NewResponseController(w)
-	_ = control.SetWriteDeadline(time.Now().Add(writeTimeout))
-	_, err := w.Write(text)
-	return err == nil && control.Flush() == nil
 }

@@ -72,11 +72,12 @@ type options struct {
 	limits    home.API
 	retention time.Duration
 	poolMax   int
+	dashboard http.Handler
 }
 
 // startNode returns a node that has not caught up.
 func startNode(t *testing.T, change func(*options)) *node {
-	o := options{limits: home.API{ConnectionsMax: 512, WaitsMax: 1000, StreamsMax: 4}, poolMax: 1000}
+	o := options{limits: home.API{MemoryMB: 64}, poolMax: 1000}
 	if change != nil {
 		change(&o)
 	}
@@ -109,7 +110,7 @@ func startNode(t *testing.T, change func(*options)) *node {
 	n.check(err)
 	n.Server = New(Config{
 		Chain: ledgerChain, Pool: waiting, Contact: n.contact.Load, Describe: func(*rest.Handoff) {},
-		Limits: o.limits, Clock: now, Logger: slog.New(failOnError{t}), Metrics: prometheus.NewRegistry(),
+		Dashboard: o.dashboard, Limits: o.limits, Clock: now, Logger: slog.New(failOnError{t}), Metrics: prometheus.NewRegistry(),
 	})
 
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -275,6 +276,9 @@ func (n *node) do(method, path string, body []byte, header http.Header) reply {
 }
 
 func (n *node) operation(method, path string) *huma.Operation {
+	if item := n.spec.Paths[path]; item != nil {
+		return map[string]*huma.Operation{http.MethodGet: item.Get, http.MethodPost: item.Post}[method]
+	}
 	given := strings.Split(path, "/")
 	for template, item := range n.spec.Paths {
 		wanted := strings.Split(template, "/")
@@ -302,7 +306,7 @@ func (n *node) checkDocumented(op *huma.Operation, r reply) {
 		}
 	}
 	schema := documented.Content[media].Schema
-	if schema == nil {
+	if schema == nil || media == eventStream {
 		return
 	}
 	var fields map[string]any

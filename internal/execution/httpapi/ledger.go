@@ -26,12 +26,7 @@ func (s *Server) getAccount(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	var balance ledger.Amount
-	var label chain.Label
-	err = s.turns.take(r.Context(), func() (err error) {
-		balance, label, err = s.balance(query(r, "at"), address)
-		return err
-	})
+	balance, label, err := s.balance(query(r, "at"), address)
 	if err != nil {
 		return blockRefusal(err)
 	}
@@ -73,7 +68,7 @@ func (s *Server) getBlock(w http.ResponseWriter, r *http.Request) error {
 	for i, withdrawal := range body.Withdrawals {
 		answer.Withdrawals[i] = rest.Withdrawal{Payer: ledger.StakingAccount, Payee: withdrawal.Payee, Amount: withdrawal.Amount}
 	}
-	w.Header()["Content-Type"] = jsonContentType
+	w.Header().Set("Content-Type", "application/json")
 	write(w, http.StatusOK, s.encodeBlock(&answer, body))
 	return nil
 }

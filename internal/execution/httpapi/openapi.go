@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"encoding/json"
+	"maps"
 	"net/http"
 	"reflect"
 	"slices"
@@ -33,8 +34,14 @@ var textShapes = map[reflect.Type]struct{ pattern, details string }{
 func describe(routes []route) *huma.OpenAPI {
 	registry := huma.NewMapRegistry("#/components/schemas/", huma.DefaultSchemaNamer)
 	description := &huma.OpenAPI{
-		OpenAPI:    "3.1.0",
-		Info:       &huma.Info{Title: "Larchmont", Version: "1", Description: introduction},
+		OpenAPI: "3.1.0",
+		Info: &huma.Info{
+			Title: "Larchmont", Version: "1", Description: introduction,
+			License: &huma.License{Name: "Apache License 2.0", Identifier: "Apache-2.0"},
+		},
+		Servers:    []*huma.Server{{URL: "/", Description: "The node that serves this description. Any other will do."}},
+		Security:   []map[string][]string{}, // Anyone may call.
+		Webhooks:   map[string]*huma.PathItem{"feedEntry": {Post: webhook(registry)}},
 		Components: &huma.Components{Schemas: registry},
 	}
 	for i := range routes {
@@ -44,6 +51,29 @@ func describe(routes []route) *huma.OpenAPI {
 		refine(schema, registry.TypeFromRef("#/components/schemas/"+name))
 	}
 	return description
+}
+
+// webhook describes a call that the merchant receives, and that no node makes.
+func webhook(registry huma.Registry) *huma.Operation {
+	op := (&route{
+		id: "receiveFeedEntry", method: http.MethodPost, summary: "Hear of a finalized entry",
+		details: "`larchmont webhooks` posts each entry of an account's feed to the merchant's URL, in order, " +
+			"as a Standard Webhook. An entry may come twice, under the same webhook-id.",
+		parameters: []parameter{
+			{name: "webhook-id", in: "header", details: "The same at every attempt, so use it to drop repeats."},
+			{name: "webhook-timestamp", in: "header", details: "This attempt's time, in Unix seconds.", pattern: numberPattern},
+			{name: "webhook-signature", in: "header", details: "`v1,` and the base64 HMAC-SHA256 of ID.TIMESTAMP.BODY."},
+		},
+		body: rest.WebhookEvent{},
+	}).operation(registry)
+	for _, header := range op.Parameters {
+		header.Required = true
+	}
+	op.Responses = map[string]*huma.Response{
+		"2XX": {Description: "The entry is taken."},
+		"4XX": {Description: "After this or any other answer, or none, the entry is posted again."},
+	}
+	return op
 }
 
 func (r *route) operation(registry huma.Registry) *huma.Operation {
@@ -59,6 +89,9 @@ func (r *route) operation(registry huma.Registry) *huma.Operation {
 			Name: p.name, In: p.in, Description: p.details, Required: p.in == "path",
 			Schema: &huma.Schema{Type: huma.TypeString, Pattern: p.pattern},
 		}
+		if p.repeats {
+			param.Schema = &huma.Schema{Type: huma.TypeArray, Items: param.Schema}
+		}
 		if p.example != "" {
 			param.Example = p.example
 		}
@@ -71,6 +104,9 @@ func (r *route) operation(registry huma.Registry) *huma.Operation {
 		response := &huma.Response{Description: a.details, Content: map[string]*huma.MediaType{}}
 		if a.shape != nil {
 			response.Content = content("application/json", a.shape)
+		}
+		if a.event != nil {
+			maps.Copy(response.Content, content(eventStream, a.event))
 		}
 		if a.media != "" {
 			response.Content[a.media] = &huma.MediaType{}
@@ -92,13 +128,16 @@ func (r *route) publicPath() string { return strings.TrimSuffix(r.path, "{$}") }
 func (r *route) problemsByStatus() map[int][]string {
 	byStatus := map[int][]string{}
 	add := func(status int, code rest.Code) { byStatus[status] = append(byStatus[status], string(code)) }
+	add(http.StatusBadRequest, rest.CodeMalformed)
 	for _, code := range r.problems {
-		add(rest.NewProblem(code, "").Status, code)
+		if code != rest.CodeMalformed {
+			add(rest.NewProblem(code, "").Status, code)
+		}
 	}
 	if r.body != nil {
 		add(http.StatusRequestEntityTooLarge, rest.CodeMalformed)
 	}
-	if r.cost != free {
+	if !r.healthCheck {
 		add(http.StatusTooManyRequests, rest.CodeBusy)
 		add(http.StatusServiceUnavailable, rest.CodeBusy)
 	}
@@ -111,7 +150,7 @@ func (r *route) problemsByStatus() map[int][]string {
 // refine adds to a structure's schema what huma cannot work out: the patterns of our own string
 // types, which objects may be null, and that answers may gain fields.
 func refine(schema *huma.Schema, of reflect.Type) {
-	schema.AdditionalProperties = of != reflect.TypeFor[ledger.Transfer]()
+	schema.AdditionalProperties = of != reflect.TypeFor[ledger.Transfer]() && of != reflect.TypeFor[rest.Batch]()
 	for field := range of.Fields() {
 		name, options, _ := strings.Cut(field.Tag.Get("json"), ",")
 		property, fieldType := schema.Properties[name], field.Type

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"pgregory.net/rapid"
@@ -69,7 +71,7 @@ func (g *generator) request(t *rapid.T, n *node, op *huma.Operation) reply {
 		if !p.Required && rapid.Bool().Draw(t, "omitted") {
 			continue
 		}
-		switch value := g.text(t, p.Schema.Pattern); {
+		switch value := g.text(t, cmp.Or(p.Schema.Items, p.Schema).Pattern); {
 		case p.In == "path":
 			path = strings.Replace(path, "{"+p.Name+"}", url.PathEscape(value), 1)
 		case p.In == "header":
@@ -83,7 +85,10 @@ func (g *generator) request(t *rapid.T, n *node, op *huma.Operation) reply {
 	var body []byte
 	if op.RequestBody != nil {
 		good, _ := n.sign(nil)
-		body = g.body(t, op.RequestBody.Content["application/json"].Schema, good)
+		body = g.body(t, &huma.Schema{Ref: "#/components/schemas/Transfer"}, good)
+		if op.OperationID == "sendBatch" {
+			body = slices.Concat([]byte(`{"transfers":[`), body, []byte("]}"))
+		}
 	}
 	return n.do(op.Method, path+"?"+query.Encode(), body, header)
 }
@@ -94,6 +99,8 @@ func TestGeneratedRequestsGetOnlyDocumentedAnswers(t *testing.T) {
 	g := &generator{spec: staked.spec, seen: []string{shop.String(), payer.String(), "head", "finalized", "now", "0", "5", "5-1"}}
 	g.seen = append(g.seen, staked.payShop(2)[0].String(), staked.head().String())
 	staked.Chain.AddEra(0, wire.MustMarshal(new(beacon.EraProof)))
+	staked.listValidator(time.Now().Add(time.Hour), "")
+	g.seen = append(g.seen, listedKey)
 	behind := stakedNode(t, nil)
 	behind.payShop(2)
 	behind.lapseLease()

@@ -22,7 +22,7 @@ var receiptParameter = parameter{
 
 func (s *Server) receiptRoutes() []route {
 	return []route{{
-		id: "getReceipt", method: http.MethodGet, path: "/v1/transfers/{id}/receipt", handle: s.getReceipt, cost: bulky,
+		id: "getReceipt", method: http.MethodGet, path: "/v1/transfers/{id}/receipt", handle: s.getReceipt,
 		summary: "Prove a final outcome",
 		details: "The receipt proves that the transfer was applied, was declined, or expired without being included.",
 		parameters: []parameter{idParameter, {
@@ -35,7 +35,7 @@ func (s *Server) receiptRoutes() []route {
 			rest.CodeHistoryUnavailable, rest.CodeSyncing,
 		},
 	}, {
-		id: "getFinality", method: http.MethodGet, path: "/v1/finality", handle: s.getFinality, cost: bulky,
+		id: "getFinality", method: http.MethodGet, path: "/v1/finality", handle: s.getFinality,
 		summary: "Tie a block to the newest finalization",
 		details: "This renews an old receipt, whose signers have been replaced. A node that has pruned the block can still answer.",
 		parameters: []parameter{
@@ -46,7 +46,7 @@ func (s *Server) receiptRoutes() []route {
 			rest.CodeMalformed, rest.CodeUnknownBlock, rest.CodeNoFinalityYet, rest.CodeHistoryUnavailable, rest.CodeSyncing,
 		},
 	}, {
-		id: "getEras", method: http.MethodGet, path: "/v1/eras", handle: s.getEras, cost: bulky,
+		id: "getEras", method: http.MethodGet, path: "/v1/eras", handle: s.getEras,
 		summary: "Follow the validator set",
 		details: "Each change closes one era, and gives the next set as a difference from that era's.",
 		parameters: []parameter{
@@ -55,7 +55,7 @@ func (s *Server) receiptRoutes() []route {
 		answers:  ok("The next changes, if there are any.", rest.Eras{}),
 		problems: []rest.Code{rest.CodeMalformed, rest.CodeUnknownEra, rest.CodeSyncing},
 	}, {
-		id: "getEra", method: http.MethodGet, path: "/v1/eras/{era}", handle: s.getEra, cost: bulky,
+		id: "getEra", method: http.MethodGet, path: "/v1/eras/{era}", handle: s.getEra,
 		summary:    "Read a whole validator set",
 		details:    "The proof that closes an era names the next era's validators. From a node that you trust, it is a checkpoint.",
 		parameters: []parameter{{name: "era", in: "path", details: "The era that is closed.", pattern: numberPattern, example: "0"}},

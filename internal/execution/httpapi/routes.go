@@ -14,31 +14,30 @@ type route struct {
 	parameters       []parameter
 	body             any // A value of the request's type.
 	answers          []answer
-	problems         []rest.Code // Besides busy, which any call that is not free may give.
+	problems         []rest.Code // Besides busy and malformed, which any call may give.
 
-	cost cost
-	// handle writes the answer, or returns why it did not: a *rest.Problem, or the node's own failure.
+	// healthCheck marks a call that is never told busy.
+	healthCheck bool
+	// anyQuery marks a page whose query is for its own scripts.
+	anyQuery bool
+
+	// A route has one of these. Each writes the answer, or returns why it did not: a *rest.Problem, or
+	// the node's own failure. handle is run in one turn, so it must not wait. serve takes its own turns.
 	handle func(http.ResponseWriter, *http.Request) error
+	serve  func(*call) error
 }
-
-// cost says which limits a call falls under.
-type cost uint8
-
-const (
-	ordinary cost = iota
-	free          // Never refused, since health checks depend on it.
-	bulky         // Reads whole blocks, or has a long answer.
-)
 
 type parameter struct {
 	name, in, details string
 	pattern, example  string
+	repeats           bool
 }
 
 type answer struct {
 	status  int
 	details string
 	shape   any    // A value of its type, for JSON.
+	event   any    // A value of the type of its events, if it can be a stream.
 	media   string // For anything else.
 }
 
@@ -53,7 +52,8 @@ var (
 	addressParameter = parameter{name: "address", in: "path", details: "The account.", pattern: addressPattern}
 	waitParameter    = parameter{
 		name: "wait", in: "query", pattern: "^[0-9]{1,6}(ms|s|m)$", example: "30s",
-		details: "Hold the call until the status is final, or for this long. More than 5m counts as 5m.",
+		details: "Hold the call until the status is final, or for this long. More than 5m counts as 5m. " +
+			"A node that has no room for the wait answers at once.",
 	}
 )
 
@@ -69,12 +69,14 @@ func (s *Server) routes() []route {
 	routes := s.transferRoutes()
 	routes = append(routes, s.receiptRoutes()...)
 	routes = append(routes, s.ledgerRoutes()...)
+	routes = append(routes, s.feedRoutes()...)
+	routes = append(routes, s.validatorRoutes()...)
 	return append(routes, s.nodeRoutes()...)
 }
 
 func (s *Server) transferRoutes() []route {
 	return []route{{
-		id: "sendTransfer", method: http.MethodPost, path: "/v1/transfers", handle: s.mayWait(s.sendTransfer),
+		id: "sendTransfer", method: http.MethodPost, path: "/v1/transfers", serve: s.sendTransfer,
 		summary: "Send a transfer",
 		details: "Sending the same transfer again, to any node at any time, is safe and answers with its status. " +
 			"Sign a new one only after a final rejected: no error is a verdict on a correct transfer.",
@@ -89,7 +91,20 @@ func (s *Server) transferRoutes() []route {
 			rest.CodeExpiryTooFar, rest.CodePastExpiry, rest.CodeHistoryUnavailable, rest.CodeSyncing,
 		},
 	}, {
-		id: "getTransfer", method: http.MethodGet, path: "/v1/transfers/{id}", handle: s.mayWait(s.getTransfer),
+		id: "sendBatch", method: http.MethodPost, path: "/v1/transfers/batch", serve: s.sendBatch,
+		summary: "Send many transfers",
+		details: "Each has the result that it would have had alone, so a bad one does not spoil the others. " +
+			"With Accept: text/event-stream the results come as BatchEvents: one for each transfer at once, " +
+			"and another when it becomes final. The stream ends when all are final, or the wait is over.",
+		parameters: []parameter{waitParameter, receiptParameter},
+		body:       rest.Batch{},
+		answers: []answer{{
+			status: http.StatusOK, details: "The results, or a stream of them.",
+			shape: rest.BatchResults{}, event: rest.BatchEvent{},
+		}},
+		problems: []rest.Code{rest.CodeSyncing},
+	}, {
+		id: "getTransfer", method: http.MethodGet, path: "/v1/transfers/{id}", serve: s.getTransfer,
 		summary:    "Read a transfer's status",
 		details:    "unknown_transfer is no verdict. To learn the fate of a transfer that no node remembers, send it again.",
 		parameters: []parameter{idParameter, waitParameter, receiptParameter},
@@ -110,18 +125,7 @@ func (s *Server) ledgerRoutes() []route {
 			rest.CodeMalformed, rest.CodeBadAddress, rest.CodeUnknownBlock, rest.CodeNoFinalityYet, rest.CodeHistoryUnavailable, rest.CodeSyncing,
 		},
 	}, {
-		id: "getFeed", method: http.MethodGet, path: "/v1/accounts/{address}/transfers", handle: s.getFeed,
-		summary: "Follow an account",
-		details: "Its finalized transfers in order, with the withdrawals and fees that it received. With Accept: text/event-stream " +
-			"the answer is a stream that does not end: each entry is an event whose id is its cursor.",
-		parameters: []parameter{addressParameter,
-			{name: "cursor", in: "query", details: "Start after this place. now skips all that is final already.", pattern: cursorPattern},
-			{name: "limit", in: "query", details: "Entries in a page: 1 to 1000, and 100 by default.", pattern: "^([1-9][0-9]{0,2}|1000)$"},
-			{name: "Last-Event-ID", in: "header", details: "Takes the place of cursor when a stream resumes.", pattern: cursorPattern}},
-		answers:  []answer{{status: http.StatusOK, details: "A page, or a stream.", shape: rest.Feed{}, media: eventStream}},
-		problems: []rest.Code{rest.CodeMalformed, rest.CodeBadAddress, rest.CodeNoFinalityYet, rest.CodeHistoryUnavailable, rest.CodeSyncing},
-	}, {
-		id: "getBlock", method: http.MethodGet, path: "/v1/blocks/{block}", handle: s.getBlock, cost: bulky,
+		id: "getBlock", method: http.MethodGet, path: "/v1/blocks/{block}", handle: s.getBlock,
 		summary: "Read a block",
 		details: "By hash, a recent orphan is found too.",
 		parameters: []parameter{{name: "block", in: "path", details: "head, finalized, a height or a hash.",
@@ -131,7 +135,7 @@ func (s *Server) ledgerRoutes() []route {
 			rest.CodeMalformed, rest.CodeUnknownBlock, rest.CodeNoFinalityYet, rest.CodeHistoryUnavailable, rest.CodeSyncing,
 		},
 	}, {
-		id: "getTree", method: http.MethodGet, path: "/v1/tree", handle: s.getTree, cost: bulky,
+		id: "getTree", method: http.MethodGet, path: "/v1/tree", handle: s.getTree,
 		summary:  "See the recent forks",
 		answers:  ok("The recent blocks.", rest.Tree{}),
 		problems: []rest.Code{rest.CodeSyncing},
@@ -140,21 +144,21 @@ func (s *Server) ledgerRoutes() []route {
 
 func (s *Server) nodeRoutes() []route {
 	return []route{{
-		id: "getStatus", method: http.MethodGet, path: "/v1/status", handle: s.getStatus, cost: free,
+		id: "getStatus", method: http.MethodGet, path: "/v1/status", handle: s.getStatus, healthCheck: true,
 		summary: "Read the node's status",
 		answers: ok("The status, even while syncing.", rest.Status{}),
 	}, {
-		id: "getHandoff", method: http.MethodGet, path: "/v1/handoff", handle: s.getHandoff, cost: bulky,
+		id: "getHandoff", method: http.MethodGet, path: "/v1/handoff", handle: s.getHandoff,
 		summary: "See the handoff coming",
 		details: "For operators. It answers while syncing, so no payment may rest on it.",
 		answers: ok("The node's account of itself.", rest.Handoff{}),
 	}, {
-		id: "getReady", method: http.MethodGet, path: "/readyz", handle: s.getReady, cost: free,
+		id: "getReady", method: http.MethodGet, path: "/readyz", handle: s.getReady, healthCheck: true,
 		summary:  "Check readiness",
 		answers:  ok("Both parts are up, and neither is syncing.", rest.Ready{}),
 		problems: []rest.Code{rest.CodeSyncing},
 	}, {
-		id: "getMetrics", method: http.MethodGet, path: "/metrics", handle: s.getMetrics, cost: bulky,
+		id: "getMetrics", method: http.MethodGet, path: "/metrics", handle: s.getMetrics,
 		summary: "Scrape metrics",
 		answers: page("Prometheus's text format.", "text/plain"),
 	}, {
@@ -166,7 +170,7 @@ func (s *Server) nodeRoutes() []route {
 		summary: "Read this description as a page",
 		answers: page("A page that loads nothing else.", "text/html"),
 	}, {
-		id: "getDashboard", method: http.MethodGet, path: "/{$}", handle: s.dashboard,
+		id: "getDashboard", method: http.MethodGet, path: "/{$}", handle: s.dashboard, anyQuery: true,
 		summary: "Open the dashboard",
 		answers: page("The dashboard.", "text/html"),
 	}}

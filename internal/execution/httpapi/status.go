@@ -53,6 +53,7 @@ func (s *Server) getStatus(w http.ResponseWriter, _ *http.Request) error {
 	status := rest.Status{
 		ChainID: s.Chain.ChainID(), Rules: rulesOf(settings), Phase: string(now.Phase), Syncing: now.Syncing != "",
 		Threshold: thresholdOf(settings), MinFee: s.Chain.Genesis().MinFee,
+		Version: s.version, ProtocolVersion: network.ProtocolVersion, SuggestedFee: s.Pool.SuggestedFee(),
 	}
 	if settings != nil && settings.Beacon != nil {
 		status.SlotMs, status.EpochSlots = &settings.Beacon.SlotMs, &settings.Beacon.EpochSlots

@@ -1,9 +1,10 @@
 package httpapi
 
 import (
+	"cmp"
 	"errors"
-	"io"
 	"net/http"
+	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/pool"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -11,18 +12,20 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-func (s *Server) sendTransfer(w http.ResponseWriter, r *http.Request, call *heldCall) error {
-	wish, err := receiptWishOf(r)
+// transferBytesMax is five times the largest transfer, which leaves room for any indentation.
+const transferBytesMax = 4 << 10
+
+func (s *Server) sendTransfer(c *call) error {
+	body, err := c.readBody(transferBytesMax, "send one transfer")
 	if err != nil {
 		return err
 	}
-	body, err := readBody(w, r)
+	poll, wish, err := s.optionsOf(c.r)
 	if err != nil {
 		return err
 	}
-	var status rest.TransferStatus
-	var expiresAtMs uint64
-	err = s.turns.take(r.Context(), func() error {
+	q := &inquiry{wish: wish}
+	err = c.Turn(c.r.Context(), func() error {
 		transfer, problem := rest.DecodeTransfer(body)
 		if problem != nil {
 			return problem
@@ -31,22 +34,32 @@ func (s *Server) sendTransfer(w http.ResponseWriter, r *http.Request, call *held
 		if err != nil {
 			return rest.InvalidTransfer(err)
 		}
-		expiresAtMs = max(transfer.ExpiresAtMs, 1) // Zero would mean not known.
-		status, err = s.submit(checked, expiresAtMs)
-		if wish.wanted && err == nil {
-			wish.transfer = &transfer
-			s.attachReceipt(&status, wish)
-		}
-		return err
+		s.take(q, checked, &transfer)
+		return q.err
 	})
-	if err != nil {
+	if err == nil && !q.status.Final {
+		err = s.await(c, poll, []*inquiry{q}, nil)
+	}
+	if err = cmp.Or(err, q.err); err != nil {
 		return err
 	}
-	if call != nil && !status.Final {
-		call.id, call.expiresAtMs, call.wish = status.ID, expiresAtMs, wish
-		return s.hold(w, r, call)
+	return writeJSON(c.w, submittedCode(q.status), &q.status)
+}
+
+func (s *Server) optionsOf(r *http.Request) (poll longPoll, wish receiptWish, err error) {
+	if poll, err = s.longPollOf(r); err == nil {
+		wish, err = receiptWishOf(r)
 	}
-	return writeJSON(w, submittedCode(status), &status)
+	return poll, wish, err
+}
+
+// take submits a transfer, and makes q the inquiry about it.
+func (s *Server) take(q *inquiry, checked *pool.Checked, transfer *ledger.Transfer) {
+	q.id, q.expiresAtMs = checked.ID(), max(transfer.ExpiresAtMs, 1) // Zero would mean not known.
+	if q.status, q.err = s.submit(checked, q.expiresAtMs); q.err == nil && q.wish.wanted {
+		q.wish.transfer = transfer
+		s.attachReceipt(&q.status, q.wish)
+	}
 }
 
 func submittedCode(status rest.TransferStatus) int {
@@ -54,17 +67,6 @@ func submittedCode(status rest.TransferStatus) int {
 		return http.StatusOK
 	}
 	return http.StatusAccepted
-}
-
-func readBody(w http.ResponseWriter, r *http.Request) ([]byte, error) {
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, bodyBytesMax))
-	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-		return nil, rest.NewProblem(rest.CodeMalformed, "the body is over %d bytes; send one transfer", bodyBytesMax).
-			WithStatus(http.StatusRequestEntityTooLarge)
-	} else if err != nil {
-		return nil, rest.NewProblem(rest.CodeMalformed, "the body did not arrive whole; send it again")
-	}
-	return body, nil
 }
 
 // submit answers from the chain if that can, and otherwise offers the transfer to the pool.
@@ -132,30 +134,45 @@ func (s *Server) statusOf(id wire.Hash, expiresAtMs uint64) (rest.TransferStatus
 	return status, nil
 }
 
-func (s *Server) getTransfer(w http.ResponseWriter, r *http.Request, call *heldCall) error {
-	id, err := parseID(r)
+func (s *Server) getTransfer(c *call) error {
+	id, err := parseID(c.r)
 	if err != nil {
 		return err
 	}
-	wish, err := receiptWishOf(r)
+	poll, wish, err := s.optionsOf(c.r)
 	if err != nil {
 		return err
 	}
-	var status rest.TransferStatus
-	err = s.turns.take(r.Context(), func() (err error) {
-		status, err = s.statusOf(id, 0)
-		s.attachReceipt(&status, wish)
+	q := &inquiry{id: id, wish: wish, wantsFields: true}
+	if err := c.Turn(c.r.Context(), func() error { s.read(q); return nil }); err != nil {
 		return err
-	})
+	}
 	// An unknown transfer may be on its way from another node. A syncing node sends the client on at once.
-	if call != nil && !status.Final && (err == nil || hasCode(err, rest.CodeUnknownTransfer)) {
-		call.id, call.wish = id, wish
-		return s.hold(w, r, call)
+	if !q.status.Final && (q.err == nil || hasCode(q.err, rest.CodeUnknownTransfer)) {
+		err = s.await(c, poll, []*inquiry{q}, nil)
 	}
-	if err != nil {
+	if err = cmp.Or(err, q.err); err != nil {
 		return err
 	}
-	return writeJSON(w, http.StatusOK, &status)
+	return writeJSON(c.w, http.StatusOK, &q.status)
+}
+
+// fieldsOf returns a transfer that is waiting or in a block, or nil.
+func (s *Server) fieldsOf(id wire.Hash) *ledger.Transfer {
+	if waiting, found := s.Pool.Get(id); found {
+		return &waiting
+	}
+	fate, err := s.Chain.Fate(id, 0)
+	if err != nil || fate.Block == nil {
+		return nil
+	}
+	block := s.Chain.Block(fate.Block.Hash)
+	if block == nil {
+		return nil
+	}
+	transfer := block.Body.Transfers[fate.Index]
+	transfer.Memo = slices.Clone(transfer.Memo) // It must not keep the block's bytes alive.
+	return &transfer
 }
 
 func hasCode(err error, code rest.Code) bool {
@@ -169,11 +186,4 @@ func parseID(r *http.Request) (wire.Hash, error) {
 		return id, rest.NewProblem(rest.CodeMalformed, "that is not a transfer's id (%v); give 64 lower-case hex digits", err)
 	}
 	return id, nil
-}
-
-func query(r *http.Request, name string) string {
-	if r.URL.RawQuery == "" {
-		return ""
-	}
-	return r.URL.Query().Get(name)
 }

@@ -74,7 +74,7 @@ func TestEachRefusalHasItsCodeAndTakesNothing(t *testing.T) {
 		{edited(`"fee"`, `"tip":"1","fee"`), 400, rest.CodeMalformed},
 		{edited(`"10"`, `10`), 400, rest.CodeMalformed},
 		{signed(func(t *ledger.Transfer) { t.Memo = make([]byte, 161) }), 400, rest.CodeMalformed},
-		{edited(`"fee"`, strings.Repeat(" ", bodyBytesMax)+`"fee"`), 413, rest.CodeMalformed},
+		{edited(`"fee"`, strings.Repeat(" ", transferBytesMax)+`"fee"`), 413, rest.CodeMalformed},
 		{edited(shop.String()[:12], "larch1pppppp"), 422, rest.CodeBadAddress},
 		{edited(payer.String(), ledger.StakingAccount.String()), 422, rest.CodeBadAddress},
 		{edited(`"10"`, `"11"`), 422, rest.CodeBadSignature},
@@ -111,7 +111,7 @@ func TestOnlyFinalizedTimeExpiresATransfer(t *testing.T) {
 	n.post(taken, "").wantStatus(202, "pending")
 	waiting := make(chan reply)
 	go func() { waiting <- n.get(byID(takenID) + "?wait=5m") }()
-	n.eventually("the call waits", func() bool { return n.held.len() == 1 })
+	n.eventually("the call waits", func() bool { return n.watches.len() == 1 })
 
 	passed := n.propose()
 	n.post(taken, "").wantStatus(202, "pending")
@@ -145,6 +145,13 @@ func TestANodeWithoutTheWindowGivesNoVerdictAndSaysWhatIsMissing(t *testing.T) {
 	if feed := decode[rest.Feed](n.get(feedPath(shop)), 200); feed.HistoryMissing == nil {
 		t.Errorf("the feed hides its gap: %+v", feed)
 	}
+	gap := false
+	for page := (rest.Feed{HasMore: true}); page.HasMore; gap = page.HistoryMissing != nil {
+		page = decode[rest.Feed](n.get(feedPath(shop)+"?order=newest&cursor="+page.NextCursor), 200)
+	}
+	if !gap {
+		t.Error("read newest first, the feed hides its gap")
+	}
 	if event := n.openStream(feedPath(shop), "").next(); event.name != rest.EventHistoryMissing {
 		t.Errorf("the stream hides its gap: %+v", event)
 	}
@@ -158,25 +165,18 @@ func TestFinalityWakesJustTheCallsThatItConcerns(t *testing.T) {
 		transfer, _ := n.sign(nil)
 		go func() { replies <- n.post(transfer, "?wait=5m") }()
 	}
-	n.eventually("all calls wait", func() bool { return n.held.len() == calls })
+	n.eventually("all calls wait", func() bool { return n.watches.len() == calls })
 	block := n.propose()
 
 	// Asking by id may begin before the transfer reaches this node.
 	later, laterID := n.sign(nil)
 	laterReply := make(chan reply)
 	go func() { laterReply <- n.get(byID(laterID) + "?wait=5m") }()
-	n.eventually("the early call waits", func() bool { return n.held.len() == calls+1 })
+	n.eventually("the early call waits", func() bool { return n.watches.len() == calls+1 })
 
-	// Another server's calls are woken with nobody to answer them, which shows which are.
-	watcher := &Server{Config: n.Config, held: newHeldCalls()}
-	concerned := &heldCall{id: block.Body.Transfers[0].ID(n.Chain.ChainID())}
-	for _, call := range []*heldCall{concerned, {id: laterID}} {
-		watcher.held.add(call, time.Hour)
-		defer watcher.held.remove(call)
-	}
-	watcher.wakeFinalized(block.Header.Height-1, &block.Header)
-	if due := watcher.held.takeDue(); len(due) != 1 || due[0] != concerned {
-		t.Errorf("%d calls were woken, want only the one whose transfer is in the block", len(due))
+	concerned := n.concernedBy(block.Header.Height-1, &block.Header)
+	if !concerned(&inquiry{id: block.Body.Transfers[0].ID(n.Chain.ChainID())}) || concerned(&inquiry{id: laterID}) {
+		t.Error("want only the calls whose transfers are in the block to be woken")
 	}
 
 	n.finalize(block)
@@ -198,7 +198,7 @@ func TestAWaitThatEndsGivesTheStatusAsItStands(t *testing.T) {
 
 	waiting := make(chan reply)
 	go func() { waiting <- n.post(transfer, "?wait=5m") }()
-	n.eventually("the call waits", func() bool { return n.held.len() == 1 })
+	n.eventually("the call waits", func() bool { return n.watches.len() == 1 })
 	n.stop()
 	(<-waiting).wantStatus(202, "included head")
 }

@@ -1,177 +1,120 @@
 package httpapi
 
 import (
-	"context"
-	"errors"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const (
 	waitMax = 5 * time.Minute
-	// hangUpCheckInterval is how long a client that has gone may still count against its share of waits.
-	hangUpCheckInterval = 10 * time.Second
-	// finalizedBlocksMax is the most blocks worth reading to find which calls a finalization concerns.
-	finalizedBlocksMax = 32
+	// heartbeatInterval is well below the time after which proxies drop a silent connection.
+	heartbeatInterval = 15 * time.Second
+	// transfersPerTurn keeps each turn of a batch to a few milliseconds.
+	transfersPerTurn = 64
 )
 
-// errHeld is what a handler returns when it has left the answer to [Server.answerHeld].
-var errHeld = errors.New("the call is held")
+// inquiry is a call's question about one transfer, with the latest answer.
+type inquiry struct {
+	index       int // Its place in a batch.
+	id          wire.Hash
+	expiresAtMs uint64 // Zero for a caller who gave only the id.
+	wish        receiptWish
+	wantsFields bool
 
-// mayWait runs a handler that may [Server.hold] its call, which is nil without ?wait=. The wait is
-// counted first, so that a call which is refused for it changes nothing.
-func (s *Server) mayWait(handle func(http.ResponseWriter, *http.Request, *heldCall) error) func(http.ResponseWriter, *http.Request) error {
-	return func(w http.ResponseWriter, r *http.Request) (err error) {
-		text := query(r, "wait")
-		if text == "" {
-			return handle(w, r, nil)
-		}
-		wait, err := time.ParseDuration(text)
-		if err != nil || wait < 0 {
-			return rest.NewProblem(rest.CodeMalformed, "wait is %.24q; give a time with its unit, such as 30s", text)
-		} else if wait == 0 {
-			return handle(w, r, nil)
-		}
-		conn := connectionOf(r)
-		if err := s.clients.openWait(conn.client); err != nil {
-			return err
-		}
-		defer func() {
-			if !errors.Is(err, errHeld) {
-				s.clients.closeWait(conn.client)
-			}
-		}()
-		return handle(w, r, &heldCall{conn: conn, arrived: time.Now(), wait: min(wait, waitMax)})
-	}
-}
-
-// hold takes the connection from net/http, until the status is final or the time is up.
-func (s *Server) hold(w http.ResponseWriter, r *http.Request, call *heldCall) error {
-	_, buffers, err := http.NewResponseController(w).Hijack()
-	if err != nil {
-		return err
-	}
-	// The request's own string would keep its whole first line in memory.
-	methods := []string{http.MethodPost, http.MethodGet, http.MethodHead}
-	call.method = methods[slices.Index(methods, r.Method)]
-	unread := buffers.Reader.Buffered() > 0 || call.method != http.MethodPost && r.ContentLength != 0
-	call.last = unread || r.Close || !r.ProtoAtLeast(1, 1)
-
-	// The status is read again once the call is listed, so that no finalization can slip between.
-	held := s.held.add(call, min(call.wait, hangUpCheckInterval))
-	status, err := s.statusOf(call.id, call.expiresAtMs)
-	if !held {
-		s.answer(call, status, err)
-	} else if settled(status, err) {
-		s.held.wake(call)
-	}
-	return errHeld
+	status rest.TransferStatus
+	err    error
+	// due says that the status may have changed. It is the only field that another goroutine writes.
+	due atomic.Bool
 }
 
 // settled is false in a spell of syncing, which is usually over sooner than the client could start again elsewhere.
-func settled(status rest.TransferStatus, err error) bool {
-	return status.Final || hasCode(err, rest.CodeHistoryUnavailable)
+func (q *inquiry) settled() bool {
+	return q.status.Final || hasCode(q.err, rest.CodeHistoryUnavailable)
 }
 
-// answerHeld answers each held call when its time comes, and all of them when ctx ends.
-func (s *Server) answerHeld(ctx context.Context) {
-	var height uint64
-	for {
-		changed := s.Chain.Changed()
-		if status := s.Chain.Status(); status.Finalized != nil && status.ServesFinal && status.Finalized.Height > height {
-			s.wakeFinalized(height, status.Finalized)
-			height = status.Finalized.Height
+// read takes the status from the chain, so a mistake in waking can delay an answer but not falsify one.
+func (s *Server) read(q *inquiry) {
+	q.status, q.err = s.statusOf(q.id, q.expiresAtMs)
+	s.attachReceipt(&q.status, q.wish)
+	if q.wantsFields && q.err == nil {
+		q.status.Transfer = s.fieldsOf(q.id)
+	}
+}
+
+// longPoll is a call's ?wait=. It must be made before the statuses are first read.
+type longPoll struct {
+	arrived   time.Time
+	wait      time.Duration
+	readAfter uint64
+}
+
+func (s *Server) longPollOf(r *http.Request) (poll longPoll, err error) {
+	if text := query(r, "wait"); text != "" {
+		if poll.wait, err = time.ParseDuration(text); err != nil || poll.wait < 0 {
+			return poll, rest.NewProblem(rest.CodeMalformed, "wait is %.24q; give a time with its unit, such as 30s", text)
 		}
-		for _, call := range s.held.takeDue() {
-			s.review(call, false)
-		}
+	}
+	poll.arrived, poll.wait = time.Now(), min(poll.wait, waitMax)
+	poll.readAfter, _ = s.watches.latest()
+	return poll, nil
+}
+
+// await returns when all the inquiries are settled, the time is up, or the node stops. If there is
+// no room to wait it returns at once, so that a lack of room never refuses a transfer.
+//
+// After each look it calls report, if there is one, with the inquiries that have become settled.
+func (s *Server) await(c *call, poll longPoll, open []*inquiry, report func([]*inquiry) error) error {
+	if poll.wait == 0 || len(open) == 0 || !c.MayWait() {
+		return nil
+	}
+	w := s.watches.add(slices.Clone(open), poll.readAfter)
+	defer s.watches.remove(w)
+	for last := false; !last && len(open) > 0; {
+		left, all := poll.wait-time.Since(poll.arrived), true
 		select {
-		case <-changed:
-		case <-s.held.woken:
-		case <-ctx.Done():
-			s.held.close()
-			for _, call := range s.held.all() {
-				s.review(call, true)
-			}
-			return
+		case <-w.woken:
+			all = false
+		case <-time.After(min(left, heartbeatInterval)):
+			last = left <= heartbeatInterval
+		case <-s.stopping:
+			last = true
+		case <-c.r.Context().Done():
+			return admission.ErrGone
 		}
-	}
-}
-
-func (s *Server) wakeFinalized(previous uint64, final *ledger.Header) {
-	calls := s.held.all()
-	if len(calls) == 0 {
-		return
-	}
-	included := make(map[wire.Hash]bool, len(calls))
-	for _, call := range calls {
-		included[call.id] = false
-	}
-	unsure := final.Height-previous > finalizedBlocksMax
-	for height := previous + 1; height <= final.Height && !unsure; height++ {
-		block := s.Chain.Block(s.Chain.HashAt(height))
-		if unsure = block == nil; unsure {
-			break
+		due := slices.DeleteFunc(slices.Clone(open), func(q *inquiry) bool { return !q.due.Swap(false) && !all })
+		if err := s.readAll(c, due); err != nil {
+			return err
 		}
-		for _, id := range block.Body.IDs(s.Chain.ChainID()) {
-			if _, awaited := included[id]; awaited {
-				included[id] = true
+		open = slices.DeleteFunc(open, (*inquiry).settled)
+		if report != nil {
+			if err := report(slices.DeleteFunc(due, func(q *inquiry) bool { return !q.settled() })); err != nil {
+				return err
 			}
 		}
-	}
-	for _, call := range calls {
-		if unsure || included[call.id] || s.expiredBy(call, final.TimeMs) {
-			s.held.wake(call)
+		if c.r.Method == http.MethodPost && len(open) == 0 {
+			s.waited.Observe(time.Since(poll.arrived).Seconds())
 		}
 	}
+	return nil
 }
 
-func (s *Server) expiredBy(call *heldCall, timeMs uint64) bool {
-	expiresAtMs, known := call.expiresAtMs, call.expiresAtMs != 0
-	if !known {
-		expiresAtMs, known = s.Pool.Expiry(call.id)
-	}
-	return known && expiresAtMs < timeMs
-}
-
-// review reads the status from the chain, so a mistake in waking can delay an answer but not falsify one.
-func (s *Server) review(call *heldCall, stopping bool) {
-	status, err := s.statusOf(call.id, call.expiresAtMs)
-	left := call.wait - time.Since(call.arrived)
-	if !settled(status, err) && !stopping && left > 0 && !call.conn.hungUp() {
-		call.timer.Reset(min(left, hangUpCheckInterval))
-		return
-	}
-	s.held.remove(call)
-	call.last = call.last || stopping
-	s.answer(call, status, err)
-}
-
-// answer never waits for the client. It gives the connection back to net/http, if that has a place for it.
-func (s *Server) answer(call *heldCall, status rest.TransferStatus, err error) {
-	s.clients.closeWait(call.conn.client)
-	name, code := "getTransfer", http.StatusOK
-	if call.method == http.MethodPost {
-		name, code = "sendTransfer", submittedCode(status)
-		if status.Final {
-			s.waited.Observe(time.Since(call.arrived).Seconds())
+func (s *Server) readAll(c *call, inquiries []*inquiry) error {
+	for some := range slices.Chunk(inquiries, transfersPerTurn) {
+		err := c.UrgentTurn(c.r.Context(), func() error {
+			for _, q := range some {
+				s.read(q)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
 		}
 	}
-	reply := &draft{header: http.Header{allowOriginHeader: anyOrigin}}
-	if err == nil {
-		s.attachReceipt(&status, call.wish)
-		err = writeJSON(reply, code, &status)
-	}
-	s.conclude(name, reply, err)
-
-	kept := !call.last && s.places.readmit(call.conn)
-	if !call.conn.writeAtOnce(reply.encode(call.method, kept)) || !kept || !s.reentrance.send(call.conn) {
-		s.places.follow(call.conn, http.StateClosed)
-		_ = call.conn.Close()
-	}
+	return nil
 }

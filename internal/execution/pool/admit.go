@@ -54,6 +54,34 @@ func (p *Pool) Check(t *ledger.Transfer) (*Checked, error) {
 	return &Checked{id: id, transfer: *t}, nil
 }
 
+// CheckAll is [Pool.Check] for many transfers, at about half the cost.
+func (p *Pool) CheckAll(transfers []*ledger.Transfer) ([]*Checked, []error) {
+	checked, errs := make([]*Checked, len(transfers)), make([]error, len(transfers))
+	var batch ledger.SignatureBatch
+	var unverified []int
+	for i, t := range transfers {
+		if err := t.Check(); err != nil {
+			errs[i] = fmt.Errorf("%w: %w", ErrInvalid, err)
+			continue
+		}
+		checked[i] = &Checked{id: t.ID(p.config.ChainID), transfer: *t}
+		if !p.Verified(checked[i].id, &t.Signature) {
+			batch.Add(t, checked[i].id)
+			unverified = append(unverified, i)
+		}
+	}
+	if len(unverified) == 0 {
+		return checked, errs
+	}
+	allGood, good := batch.Verify()
+	for n, i := range unverified {
+		if !allGood && !good[n] {
+			checked[i], errs[i] = nil, errBadSignature
+		}
+	}
+	return checked, errs
+}
+
 // Submit takes a transfer from a client, and makes this node answerable for spreading it.
 // One that is already waiting or included is no error.
 func (p *Pool) Submit(c *Checked) error {

@@ -90,6 +90,10 @@ func (p *Pool) Len() int {
 	return p.waiting.len()
 }
 
+// SuggestedFee is enough for a transfer to be included soon. Blocks take from each payer in turn,
+// whatever the fees, so more than the minimum would buy nothing.
+func (p *Pool) SuggestedFee() ledger.Amount { return p.config.MinFee }
+
 // Has reports whether the transfer is waiting, or was lately included.
 func (p *Pool) Has(id wire.Hash) bool {
 	p.mu.Lock()

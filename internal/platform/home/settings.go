@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"net"
+	"net/netip"
 	"os"
 	"strconv"
 	"time"
@@ -34,11 +35,28 @@ type Settings struct {
 
 // API is the public HTTP interface.
 type API struct {
-	Listen            string `toml:"listen" comment:"Address of the public HTTP API."`
-	RequestsPerSecond int    `toml:"requests_per_second" comment:"Requests a second from each client address; 0 is no limit."`
-	ConnectionsMax    int    `toml:"connections_max" comment:"Connections of all clients together, at up to 50 kB each. Open waits do not count."`
-	WaitsMax          int    `toml:"waits_max" comment:"Open ?wait= calls from each client address."`
-	StreamsMax        int    `toml:"streams_max" comment:"Open event streams from each client address."`
+	Listen            string   `toml:"listen" comment:"Address of the public HTTP API."`
+	RequestsPerSecond int      `toml:"requests_per_second" comment:"Requests a second from each client address; 0 is no limit."`
+	MemoryMB          int      `toml:"memory_mb" comment:"Memory for all clients together. A connection or a long poll takes about 27 kB."`
+	TrustedProxies    []string `toml:"trusted_proxies,omitempty" comment:"Addresses or prefixes of reverse proxies whose X-Forwarded-For is believed."`
+}
+
+// apiMemoryMBMin has room for the largest block, beside some connections.
+const apiMemoryMBMin = 8
+
+// Proxies parses TrustedProxies.
+func (a API) Proxies() (prefixes []netip.Prefix, _ error) {
+	for _, text := range a.TrustedProxies {
+		prefix, err := netip.ParsePrefix(text)
+		if address, addressErr := netip.ParseAddr(text); addressErr == nil {
+			prefix, err = address.Prefix(address.BitLen())
+		}
+		if err != nil {
+			return nil, fmt.Errorf("api.trusted_proxies has %q; want an address or a prefix, such as 10.0.0.0/8", text)
+		}
+		prefixes = append(prefixes, prefix)
+	}
+	return prefixes, nil
 }
 
 // Engine is the execution process.
@@ -74,7 +92,7 @@ type P2P struct {
 func DefaultSettings() Settings {
 	return Settings{
 		LogLevel: "info",
-		API:      API{Listen: "127.0.0.1:8420", RequestsPerSecond: 2000, ConnectionsMax: 1024, WaitsMax: 10_000, StreamsMax: 64},
+		API:      API{Listen: "127.0.0.1:8420", RequestsPerSecond: 2000, MemoryMB: 144},
 		Engine: Engine{
 			PoolTransfers: 200_000, CacheMB: 16, ServeMbitS: 5,
 			P2P: P2P{Listen: "/ip4/0.0.0.0/tcp/8430", Peers: 16},
@@ -111,7 +129,8 @@ func (h Home) ReadSettings() (Settings, error) {
 // Check reports every setting that no node could run with. It leaves peers' addresses to package p2p.
 func (s Settings) Check() error {
 	_, err := s.NewLogger(io.Discard, "")
-	errs := []error{err}
+	_, proxiesErr := s.API.Proxies()
+	errs := []error{err, proxiesErr}
 	require := func(ok bool, format string, args ...any) {
 		if !ok {
 			errs = append(errs, fmt.Errorf(format, args...))
@@ -131,9 +150,7 @@ func (s Settings) Check() error {
 	listen("engine.admin_listen", s.Engine.AdminListen, true)
 	listen("consensus.admin_listen", s.Consensus.AdminListen, true)
 	atLeast("api.requests_per_second", s.API.RequestsPerSecond, 0)
-	atLeast("api.connections_max", s.API.ConnectionsMax, 1)
-	atLeast("api.waits_max", s.API.WaitsMax, 0)
-	atLeast("api.streams_max", s.API.StreamsMax, 0)
+	atLeast("api.memory_mb", s.API.MemoryMB, apiMemoryMBMin)
 	atLeast("engine.pool_transfers", s.Engine.PoolTransfers, 1)
 	atLeast("engine.cache_mb", s.Engine.CacheMB, 0)
 	require(s.Engine.ServeMbitS == 0 || s.Engine.ServeMbitS >= serveMbitSMin,

@@ -118,7 +118,7 @@ export interface paths {
         };
         /**
          * Follow an account
-         * @description Its finalized transfers in order, with the withdrawals and fees that it received. With Accept: text/event-stream the answer is a stream that does not end: each entry is an event whose id is its cursor.
+         * @description Its finalized transfers in order, with the withdrawals and fees that it received. A page may be short, or empty, while has_more is true. With Accept: text/event-stream the answer is a stream that does not end: each entry is an event whose id is its cursor.
          */
         get: operations["getFeed"];
         put?: never;
@@ -181,6 +181,26 @@ export interface paths {
          * @description The proof that closes an era names the next era's validators. From a node that you trust, it is a checkpoint.
          */
         get: operations["getEra"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/feed": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * Follow many accounts, or all
+         * @description Their feeds as one. An entry that names two of them comes once. A page may be short, or empty, while has_more is true. With Accept: text/event-stream the answer is a stream that does not end: each entry is an event whose id is its cursor.
+         */
+        get: operations["getJointFeed"];
         put?: never;
         post?: never;
         delete?: never;
@@ -266,6 +286,26 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/transfers/batch": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /**
+         * Send many transfers
+         * @description Each has the result that it would have had alone, so a bad one does not spoil the others. With Accept: text/event-stream the results come as BatchEvents: one for each transfer at once, and another when it becomes final. The stream ends when all are final, or the wait is over.
+         */
+        post: operations["sendBatch"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/transfers/{id}": {
         parameters: {
             query?: never;
@@ -323,8 +363,69 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/validators": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * List the validators
+         * @description It is this node's word, as of its finalized beacon block of some ten seconds ago.
+         */
+        get: operations["getValidators"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/validators/{key}": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * Look a validator up
+         * @description It is this node's word, as of its finalized beacon block of some ten seconds ago.
+         */
+        get: operations["getValidator"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
 }
-export type webhooks = Record<string, never>;
+export interface webhooks {
+    feedEntry: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /**
+         * Hear of a finalized entry
+         * @description `larchmont webhooks` posts each entry of an account's feed to the merchant's URL, in order, as a Standard Webhook. An entry may come twice, under the same webhook-id.
+         */
+        post: operations["receiveFeedEntry"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+}
 export interface components {
     schemas: {
         Account: {
@@ -332,6 +433,32 @@ export interface components {
             address: string;
             balance: string;
             block: components["schemas"]["BlockRef"];
+        } & {
+            [key: string]: unknown;
+        };
+        Batch: {
+            transfers: components["schemas"]["Transfer"][];
+        };
+        BatchEvent: {
+            /**
+             * Format: int64
+             * @description The transfer's place in the batch, from 0.
+             */
+            index: number;
+            problem?: components["schemas"]["Problem"];
+            status?: components["schemas"]["TransferStatus"];
+        } & {
+            [key: string]: unknown;
+        };
+        BatchResult: {
+            problem?: components["schemas"]["Problem"];
+            status?: components["schemas"]["TransferStatus"];
+        } & {
+            [key: string]: unknown;
+        };
+        BatchResults: {
+            /** @description One for each transfer, in the same order. */
+            results: components["schemas"]["BatchResult"][];
         } & {
             [key: string]: unknown;
         };
@@ -464,11 +591,11 @@ export interface components {
             [key: string]: unknown;
         };
         Feed: {
-            /** @description An Ed25519 public key in bech32m. */
-            address: string;
+            /** @description An Ed25519 public key in bech32m. In one account's feed only. */
+            address?: string;
             /** @description The finalized block that the page was read at. */
             block: components["schemas"]["BlockRef"];
-            /** @description False once the page reaches the finalized block. */
+            /** @description False once the page reaches the finalized block, or with order=newest the oldest. */
             has_more: boolean;
             /** @description Present if the cursor lies before this node's history. */
             history_missing?: components["schemas"]["HistoryGap"];
@@ -523,6 +650,8 @@ export interface components {
             phase: "work" | "handoff" | "staked";
             /** Format: int64 */
             pool_transfers: number;
+            /** @description Of the last network file that the running node did not take. */
+            refusal: components["schemas"]["Refusal"] | null;
             /** @enum {string} */
             rules: "upgraded" | "legacy";
             sync: components["schemas"]["SyncProgress"];
@@ -535,6 +664,8 @@ export interface components {
              * @description The node's clock.
              */
             time_ms: number;
+            /** @description Set if peers say, without proof, that the network has switched without this node. */
+            warning?: string;
             work: components["schemas"]["WorkProgress"];
         } & {
             [key: string]: unknown;
@@ -562,7 +693,7 @@ export interface components {
              * @description Stable; act on this.
              * @enum {string}
              */
-            code: "malformed" | "bad_address" | "bad_signature" | "bad_amount" | "unfunded" | "fee_too_low" | "expiry_too_far" | "past_expiry" | "history_unavailable" | "no_finality_yet" | "busy" | "syncing" | "unknown_transfer" | "unknown_block" | "unknown_era" | "not_found" | "method_not_allowed" | "no_receipt";
+            code: "malformed" | "bad_address" | "bad_signature" | "bad_amount" | "unfunded" | "fee_too_low" | "expiry_too_far" | "past_expiry" | "history_unavailable" | "no_finality_yet" | "busy" | "syncing" | "unknown_transfer" | "unknown_block" | "unknown_era" | "unknown_validator" | "not_found" | "method_not_allowed" | "no_receipt";
             /** @description What happened and what to do about it. */
             detail: string;
             /** @description Whether the same request may succeed later, or at another node. */
@@ -602,6 +733,18 @@ export interface components {
         } & {
             [key: string]: unknown;
         };
+        Refusal: {
+            /** @description Of the settings that were refused. */
+            digest: string;
+            /**
+             * Format: int64
+             * @description Counts the refusals since the engine started.
+             */
+            number: number;
+            reason: string;
+        } & {
+            [key: string]: unknown;
+        };
         Status: {
             chain_id: string;
             /** Format: int64 */
@@ -611,16 +754,25 @@ export interface components {
             min_fee: string;
             /** @enum {string} */
             phase: "work" | "handoff" | "staked";
+            /**
+             * Format: int32
+             * @description Of the rules in force.
+             */
+            protocol_version: number;
             /** @enum {string} */
             rules: "upgraded" | "legacy";
             /** Format: int64 */
             slot_ms: number | null;
+            /** @description Enough to be included soon. It is only this node's word, so cap it. */
+            suggested_fee: string;
             /** @description Head reads and new transfers are refused. */
             syncing: boolean;
             terminal: components["schemas"]["Terminal"] | null;
             threshold: string | null;
             /** @description The head's. */
             total_work: string | null;
+            /** @description The program's. */
+            version: string;
         } & {
             [key: string]: unknown;
         };
@@ -690,6 +842,8 @@ export interface components {
             receipt?: components["schemas"]["Receipt"];
             /** @enum {string} */
             status: "pending" | "included" | "finalized" | "rejected";
+            /** @description In an answer to GET, if the node holds it. */
+            transfer?: components["schemas"]["Transfer"];
         } & {
             [key: string]: unknown;
         };
@@ -720,6 +874,54 @@ export interface components {
             transfers: number;
             /** @enum {string} */
             view: "head" | "finalized" | "orphaned";
+        } & {
+            [key: string]: unknown;
+        };
+        Validator: {
+            /** @description A BLS public key of 48 bytes. */
+            key: string;
+            /**
+             * Format: int64
+             * @description When this node last found that it had voted lately, if ever since the node started.
+             */
+            last_seen_ms: number | null;
+            /** @description An Ed25519 public key in bech32m. */
+            owner: string;
+            /**
+             * Format: int64
+             * @description When it reached its stage.
+             */
+            since_slot: number;
+            slashed: boolean;
+            /** @enum {string} */
+            stage: "queued" | "joining" | "active" | "exiting" | "leaving" | "left";
+            /** @description 0 once slashed. */
+            stake: string;
+        } & {
+            [key: string]: unknown;
+        };
+        Validators: {
+            /**
+             * Format: int64
+             * @description The slot of the beacon block that they were read at.
+             */
+            finalized_slot: number;
+            /** @description Everyone between a final deposit and its payout. */
+            validators: components["schemas"]["Validator"][];
+        } & {
+            [key: string]: unknown;
+        };
+        WebhookEvent: {
+            /** @description An Ed25519 public key in bech32m. The account that is followed. */
+            account: string;
+            data: components["schemas"]["FeedEntry"];
+            /**
+             * Format: date-time
+             * @description The time of the entry's block.
+             */
+            timestamp: string;
+            /** @enum {string} */
+            type: "transfer.received" | "transfer.sent" | "transfer.declined" | "withdrawal.finalized" | "fees.earned";
         } & {
             [key: string]: unknown;
         };
@@ -797,6 +999,15 @@ export interface operations {
                     "text/html": unknown;
                 };
             };
+            /** @description malformed */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
             /** @description busy */
             429: {
                 headers: {
@@ -837,6 +1048,15 @@ export interface operations {
                 };
                 content: {
                     "text/html": unknown;
+                };
+            };
+            /** @description malformed */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
                 };
             };
             /** @description busy */
@@ -881,6 +1101,15 @@ export interface operations {
                     "text/plain": unknown;
                 };
             };
+            /** @description malformed */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
             /** @description busy */
             429: {
                 headers: {
@@ -923,6 +1152,15 @@ export interface operations {
                     "application/json": unknown;
                 };
             };
+            /** @description malformed */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
             /** @description busy */
             429: {
                 headers: {
@@ -963,6 +1201,15 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Ready"];
+                };
+            };
+            /** @description malformed */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
                 };
             };
             /** @description syncing */
@@ -1068,13 +1315,17 @@ export interface operations {
     getFeed: {
         parameters: {
             query?: {
-                /** @description Start after this place. now skips all that is final already. */
+                /** @description Go on from here. now skips all that is final already. */
                 cursor?: string;
-                /** @description Entries in a page: 1 to 1000, and 100 by default. */
+                /** @description Entries in a page, 100 by default. */
                 limit?: string;
+                /** @description Only transfers with this reference. */
+                reference?: string;
+                /** @description Which come first; oldest by default. */
+                order?: string;
             };
             header?: {
-                /** @description Takes the place of cursor when a stream resumes. */
+                /** @description The cursor from which a stream resumes. */
                 "Last-Event-ID"?: string;
             };
             path: {
@@ -1092,7 +1343,7 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Feed"];
-                    "text/event-stream": unknown;
+                    "text/event-stream": components["schemas"]["FeedEntry"];
                 };
             };
             /** @description malformed */
@@ -1362,6 +1613,90 @@ export interface operations {
             };
         };
     };
+    getJointFeed: {
+        parameters: {
+            query?: {
+                /** @description Give it up to 100 times, or leave it out for all accounts. */
+                account?: string[];
+                /** @description Go on from here. now skips all that is final already. */
+                cursor?: string;
+                /** @description Entries in a page, 100 by default. */
+                limit?: string;
+                /** @description Only transfers with this reference. */
+                reference?: string;
+                /** @description Which come first; oldest by default. */
+                order?: string;
+            };
+            header?: {
+                /** @description The cursor from which a stream resumes. */
+                "Last-Event-ID"?: string;
+            };
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description A page, or a stream. */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Feed"];
+                    "text/event-stream": components["schemas"]["FeedEntry"];
+                };
+            };
+            /** @description malformed */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description no_finality_yet, history_unavailable */
+            409: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description bad_address */
+            422: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description busy */
+            429: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description syncing, busy */
+            503: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     getFinality: {
         parameters: {
             query?: {
@@ -1455,6 +1790,15 @@ export interface operations {
                     "application/json": components["schemas"]["Handoff"];
                 };
             };
+            /** @description malformed */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
             /** @description busy */
             429: {
                 headers: {
@@ -1497,13 +1841,22 @@ export interface operations {
                     "application/json": components["schemas"]["Status"];
                 };
             };
+            /** @description malformed */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
         };
     };
     sendTransfer: {
         parameters: {
             query?: {
                 /**
-                 * @description Hold the call until the status is final, or for this long. More than 5m counts as 5m.
+                 * @description Hold the call until the status is final, or for this long. More than 5m counts as 5m. A node that has no room for the wait answers at once.
                  * @example 30s
                  */
                 wait?: string;
@@ -1601,11 +1954,87 @@ export interface operations {
             };
         };
     };
+    sendBatch: {
+        parameters: {
+            query?: {
+                /**
+                 * @description Hold the call until the status is final, or for this long. More than 5m counts as 5m. A node that has no room for the wait answers at once.
+                 * @example 30s
+                 */
+                wait?: string;
+                /**
+                 * @description With true, a final status carries its receipt, if the node can make one.
+                 * @example true
+                 */
+                receipt?: string;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Batch"];
+            };
+        };
+        responses: {
+            /** @description The results, or a stream of them. */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["BatchResults"];
+                    "text/event-stream": components["schemas"]["BatchEvent"];
+                };
+            };
+            /** @description malformed */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description malformed */
+            413: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description busy */
+            429: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description syncing, busy */
+            503: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     getTransfer: {
         parameters: {
             query?: {
                 /**
-                 * @description Hold the call until the status is final, or for this long. More than 5m counts as 5m.
+                 * @description Hold the call until the status is final, or for this long. More than 5m counts as 5m. A node that has no room for the wait answers at once.
                  * @example 30s
                  */
                 wait?: string;
@@ -1777,6 +2206,15 @@ export interface operations {
                     "application/json": components["schemas"]["Tree"];
                 };
             };
+            /** @description malformed */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
             /** @description busy */
             429: {
                 headers: {
@@ -1798,6 +2236,174 @@ export interface operations {
                 content: {
                     "application/problem+json": components["schemas"]["Problem"];
                 };
+            };
+        };
+    };
+    getValidators: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description The validators. */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Validators"];
+                };
+            };
+            /** @description malformed */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description no_finality_yet */
+            409: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description busy */
+            429: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description syncing, busy */
+            503: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    getValidator: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                /** @description Its BLS public key. */
+                key: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description The validator. */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Validator"];
+                };
+            };
+            /** @description malformed */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description unknown_validator, not_found */
+            404: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description no_finality_yet */
+            409: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description busy */
+            429: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description syncing, busy */
+            503: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    receiveFeedEntry: {
+        parameters: {
+            query?: never;
+            header: {
+                /** @description The same at every attempt, so use it to drop repeats. */
+                "webhook-id": string;
+                /** @description This attempt's time, in Unix seconds. */
+                "webhook-timestamp": string;
+                /** @description `v1,` and the base64 HMAC-SHA256 of ID.TIMESTAMP.BODY. */
+                "webhook-signature": string;
+            };
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["WebhookEvent"];
+            };
+        };
+        responses: {
+            /** @description The entry is taken. */
+            "2XX": {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content?: never;
+            };
+            /** @description After this or any other answer, or none, the entry is posted again. */
+            "4XX": {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content?: never;
             };
         };
     };

@@ -1,0 +1,56 @@
+package consensus
+
+import (
+	"sync"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+)
+
+// censusInterval is long because the list is large: 350 kB for 1,500 validators.
+const censusInterval = 10 * time.Second
+
+// census lists the validators for the public API, which the engine serves.
+type census struct {
+	mu         sync.Mutex
+	takenAt    time.Time
+	lastSeenMs map[bls.PublicKey]uint64
+}
+
+// validators returns the list if one is due, or else nil.
+func (n *node) validators() *rest.Validators {
+	n.census.mu.Lock()
+	defer n.census.mu.Unlock()
+	if time.Since(n.census.takenAt) < censusInterval {
+		return nil
+	}
+	view, online := n.driver.View(), n.collector.Status().Online
+	committee := view.Verifier.Newest()
+	list := n.census.take(view.Finalized.State.Validators(), n.Clock.NowMs(), func(key bls.PublicKey) bool {
+		index, member := committee.Index(key)
+		return member && online.Has(index)
+	})
+	return &rest.Validators{Validators: list, FinalizedSlot: uint64(view.Finalized.Header.Slot)}
+}
+
+// take forgets whoever is no longer among the records.
+func (c *census) take(records []registry.Validator, nowMs uint64, online func(bls.PublicKey) bool) []rest.Validator {
+	list, lastSeenMs := make([]rest.Validator, len(records)), make(map[bls.PublicKey]uint64, len(records))
+	for i, record := range records {
+		list[i] = rest.Validator{
+			Key: record.Key[:], Owner: record.Owner, Stake: record.Stake,
+			Stage: record.Stage.String(), SinceSlot: uint64(record.SinceSlot), Slashed: record.Slashed,
+		}
+		seenMs, seen := c.lastSeenMs[record.Key]
+		if online(record.Key) {
+			seenMs, seen = nowMs, true
+		}
+		if seen {
+			list[i].LastSeenMs, lastSeenMs[record.Key] = &seenMs, seenMs
+		}
+	}
+	c.takenAt, c.lastSeenMs = time.Now(), lastSeenMs
+	return list
+}

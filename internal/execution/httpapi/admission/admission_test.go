@@ -1,0 +1,226 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+// caller is a connection without a socket.
+type caller struct {
+	*Call
+	evicted bool
+}
+
+func (g *Gate) connect(address string) *caller {
+	c, owner := &caller{}, g.clientAt(netip.MustParseAddr(address))
+	a := &account{evict: func() { c.evicted = true }}
+	c.Call = &Call{gate: g, client: owner, account: a, header: http.Header{}, overRate: !owner.requests.Allow()}
+	g.memory.open(a, &owner.memory)
+	return c
+}
+
+func gateFor(connections int) *Gate { return New(Config{MemoryBytes: connections * connectionBytes}) }
+
+func nothing() error { return nil }
+
+const hog, shop = "192.0.2.1", "192.0.2.2"
+
+func TestAClientIsAnAddressOrASiteAndOnlyATrustedProxySpeaksForAnother(t *testing.T) {
+	g := New(Config{TrustedProxies: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")}})
+	at := func(address string) *client { return g.clientAt(netip.MustParseAddr(address)) }
+	if at("2001:db8:0:1::1") != at("2001:db8:0:ffff::2") || at("2001:db8::1") == at("2001:db8:1::1") || at(hog) == at(shop) {
+		t.Error("a client is not an IPv4 address or an IPv6 /48")
+	}
+	for _, c := range []struct {
+		peer      string
+		forwarded []string
+		want      string
+	}{
+		{hog, []string{shop}, hog},
+		{"10.0.0.1", nil, "10.0.0.1"},
+		{"10.0.0.1", []string{hog}, hog},
+		{"10.0.0.1", []string{shop + ", " + hog}, hog}, // The hog itself wrote the first.
+		{"10.0.0.1", []string{shop, hog + ":4711, 10.0.0.2"}, hog},
+		{"10.0.0.1", []string{"::ffff:" + hog}, hog},
+		{"10.0.0.1", []string{shop + ", unknown"}, "10.0.0.1"},
+	} {
+		if got := g.origin(netip.MustParseAddr(c.peer), http.Header{"X-Forwarded-For": c.forwarded}); got.String() != c.want {
+			t.Errorf("%+v: %s", c, got)
+		}
+	}
+}
+
+func TestRoomIsTakenFromTheIdleAndThenFromTheNewestOfWhoeverHoldsMost(t *testing.T) {
+	g := gateFor(6)
+	var hogs []*caller
+	for range 6 {
+		hogs = append(hogs, g.connect(hog))
+	}
+	g.memory.rest(hogs[2].account)
+	for _, victim := range []int{2, 5} {
+		if newcomer := g.connect(shop); newcomer.evicted || !hogs[victim].evicted || !newcomer.MayWait() {
+			t.Fatalf("connection %d did not make room", victim)
+		}
+	}
+	if hogs[0].MayWait() || !g.connect(hog).evicted || hogs[0].evicted {
+		t.Error("the client that holds most gained by asking for more")
+	}
+}
+
+func TestUnreadAnswersCrowdOutOnlyTheirOwnClient(t *testing.T) {
+	const block = 10 * connectionBytes
+	g := gateFor(40)
+	unread := 0
+	for g.connect(hog).Reserve(block) == nil {
+		unread++
+	}
+	reader := g.connect(shop)
+	if err := reader.Reserve(block); unread != 3 || err != nil || reader.evicted {
+		t.Errorf("after %d unread answers, another client's: %v", unread, err)
+	}
+}
+
+func TestTheBudgetHoldsWhateverClientsDo(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		g := gateFor(8)
+		addresses, size := rapid.SampledFrom([]string{hog, shop, "::1"}), rapid.IntRange(0, 4*connectionBytes)
+		callers := []*caller{g.connect(hog)}
+		pick := func(t *rapid.T) *caller { return callers[rapid.IntRange(0, len(callers)-1).Draw(t, "caller")] }
+		t.Repeat(map[string]func(*rapid.T){
+			"connect": func(t *rapid.T) { callers = append(callers, g.connect(addresses.Draw(t, "address"))) },
+			"send":    func(t *rapid.T) { c := pick(t); g.memory.received(c.account, &c.client.memory, size.Draw(t, "cost")) },
+			"forward": func(t *rapid.T) { g.memory.assign(pick(t).account, &pick(t).client.memory) },
+			"answer":  func(t *rapid.T) { _ = pick(t).Reserve(size.Draw(t, "size")) },
+			"rest":    func(t *rapid.T) { g.memory.rest(pick(t).account) },
+			"close":   func(t *rapid.T) { c := pick(t); g.memory.close(c.account); c.evicted = true },
+			"": func(t *rapid.T) {
+				var open Usage
+				for _, c := range callers {
+					if !c.evicted {
+						open.Connections, open.Bytes = open.Connections+1, open.Bytes+c.account.bytes()
+					}
+				}
+				if open != g.Usage() || open.Bytes > g.memory.budget || len(g.memory.holders) > open.Connections {
+					t.Fatalf("%+v is open, and %+v is counted", open, g.Usage())
+				}
+			},
+		})
+	})
+}
+
+// flood keeps that many calls of one cost in line, until ctx ends.
+func flood(ctx context.Context, g *Gate, address string, calls int, cost time.Duration, floods *sync.WaitGroup) {
+	for range calls {
+		c := g.connect(address)
+		floods.Go(func() {
+			for ctx.Err() == nil {
+				_ = c.Turn(ctx, func() error { time.Sleep(cost); return nil })
+			}
+		})
+	}
+}
+
+func TestCostlyCallsDelayOnlyTheirOwnClients(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const page, receipt = 100 * time.Millisecond, 100 * time.Microsecond
+		g := gateFor(10_000)
+		ctx, stop := context.WithCancel(t.Context())
+		var calls sync.WaitGroup
+		for i := range byte(16) {
+			flood(ctx, g, netip.AddrFrom4([4]byte{10, 0, 0, i}).String(), 20, page, &calls)
+		}
+		time.Sleep(time.Second)
+		for range 500 {
+			time.Sleep(10 * time.Millisecond)
+			c, asked := g.connect(shop), time.Now()
+			calls.Go(func() {
+				if err := c.Turn(t.Context(), func() error { time.Sleep(receipt); return nil }); err != nil {
+					t.Errorf("a receipt, after %v: %v", time.Since(asked), err)
+				}
+			})
+		}
+		stop()
+		calls.Wait()
+		if g.turns.free != turnsMax || len(g.turns.waiting) > 0 {
+			t.Errorf("%d turns are free, and %d clients wait", g.turns.free, len(g.turns.waiting))
+		}
+	})
+}
+
+func TestACallIsRefusedOnlyAfterItsPatienceAndAnUrgentOneGoesFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := gateFor(100)
+		g.turns.takeAll(t.Context())
+		began := time.Now()
+		if err := g.connect(shop).Turn(t.Context(), nothing); !errors.Is(err, ErrNoTurn) || time.Since(began) != patience {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+		var order []string
+		ordinary, urgent := g.connect(shop), g.connect(shop)
+		go func() { _ = ordinary.Turn(t.Context(), func() error { order = append(order, "ordinary"); return nil }) }()
+		synctest.Wait()
+		go func() {
+			_ = urgent.UrgentTurn(t.Context(), func() error { order = append(order, "urgent"); return nil })
+		}()
+		synctest.Wait()
+		g.turns.finish(new(timeShare), 0)
+		if synctest.Wait(); !slices.Equal(order, []string{"urgent", "ordinary"}) {
+			t.Error(order)
+		}
+	})
+}
+
+func TestAClientOverItsRateStandsAsideOrMustConnectAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := New(Config{MemoryBytes: 6 * connectionBytes, RequestsPerSecond: 1})
+		var callers []*caller
+		for range 4 {
+			callers = append(callers, g.connect(hog))
+		}
+		began := time.Now()
+		first, third := callers[0].Turn(t.Context(), nothing), callers[2].Turn(t.Context(), nothing)
+		health := callers[3].UrgentTurn(t.Context(), nothing)
+		if first != nil || !errors.Is(third, ErrTooFast) || health != nil || time.Since(began) != 2*patience {
+			t.Errorf("after %v: %v, %v and %v", time.Since(began), first, third, health)
+		}
+		callers[0].client.requests.AllowN(time.Now(), burstSeconds)
+		crowded := g.connect(hog)
+		if err := crowded.Turn(t.Context(), nothing); !errors.Is(err, ErrTooFast) || crowded.header.Get("Connection") != "close" {
+			t.Errorf("with no room to stand aside: %v, %v", err, crowded.header)
+		}
+	})
+}
+
+func TestNewCallsGiveWayToALateBlockAndAcceptedOnesDoNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := gateFor(100)
+		results := make(chan error, 10)
+		g.Prefer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+			time.Sleep(blockLateAfter)
+			for range cap(results) {
+				c := g.connect(shop)
+				go func() { results <- c.Turn(t.Context(), nothing) }()
+			}
+			if synctest.Wait(); len(results) != 1 {
+				t.Errorf("%d calls went before the block, where one may trickle through", len(results))
+			}
+			if err := g.connect(shop).UrgentTurn(t.Context(), nothing); err != nil {
+				t.Error(err)
+			}
+		})).ServeHTTP(nil, nil)
+		for range cap(results) {
+			if err := <-results; err != nil {
+				t.Error(err)
+			}
+		}
+	})
+}

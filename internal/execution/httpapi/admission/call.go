@@ -1,0 +1,143 @@
+package admission
+
+import (
+	"context"
+	"net/http"
+	"runtime"
+	"time"
+)
+
+const (
+	// patience is short enough that a client is told busy before it gives up and calls again.
+	patience = time.Second
+	// crowdedLineMax is how many of a client's calls may wait for a turn when it has no room to spare.
+	crowdedLineMax = 256
+)
+
+// Refusal is why a call was not served, in words for its client.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
+// The refusals.
+const (
+	ErrTooFast Refusal = "your address is over this node's limit on requests a second"
+	ErrNoTurn  Refusal = "this node has more calls than it can answer"
+	ErrNoRoom  Refusal = "your address has as many calls open, or answers unread, as this node has room for"
+	ErrGone    Refusal = "the connection has ended"
+)
+
+// Call is one request's standing with the gate. Only the request's own goroutine may use it.
+type Call struct {
+	gate    *Gate
+	client  *client
+	account *account
+	header  http.Header // Of the answer.
+	// overRate is set if the client had made too many requests, until the call has stood aside for that.
+	overRate bool
+	metered  bool
+	kept     int
+}
+
+// Begin counts a request of [Gate.Serve] against its client.
+func (g *Gate) Begin(w http.ResponseWriter, r *http.Request) *Call {
+	conn := r.Context().Value(connectionKey{}).(*connection)
+	c := conn.peer
+	if origin := g.origin(conn.address, r.Header); origin != conn.address {
+		c = g.clientAt(origin)
+	}
+	g.memory.assign(conn.account, &c.memory)
+	return &Call{gate: g, client: c, account: conn.account, header: w.Header(), overRate: !c.requests.Allow()}
+}
+
+// Turn runs work when the client's turn comes, and returns its error, or else why it was not run.
+// The work must wait neither for the client nor for the chain.
+func (c *Call) Turn(ctx context.Context, work func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if c.standAside(ctx) {
+		return ErrTooFast
+	}
+	if c.gate.turns.queued(&c.client.time) >= crowdedLineMax && !c.MayWait() {
+		c.header.Set("Connection", "close")
+		return ErrNoRoom
+	}
+	for c.take(ctx, false) {
+		block := c.gate.way.blocked()
+		if block == nil {
+			return c.run(work)
+		}
+		c.gate.turns.finish(&c.client.time, 0)
+		select {
+		case <-block:
+		case <-ctx.Done():
+			return ErrNoTurn
+		}
+	}
+	return ErrNoTurn
+}
+
+// UrgentTurn is a [Call.Turn] that is never refused while ctx lasts. It is for health checks, and
+// for finishing what has been accepted, so the work must be brief.
+func (c *Call) UrgentTurn(ctx context.Context, work func() error) error {
+	if c.standAside(ctx); !c.take(ctx, true) {
+		return ErrNoTurn
+	}
+	return c.run(work)
+}
+
+// Metered reports whether the call has asked for a turn. No call may be answered before it has.
+func (c *Call) Metered() bool { return c.metered }
+
+// MayWait reports whether there is room for the call to stay open, as a long poll or a stream.
+func (c *Call) MayWait() bool { return c.gate.memory.roomy(c.account) }
+
+// Reserve charges for an answer of that size until the call ends, or reserves again.
+func (c *Call) Reserve(bytes int) error {
+	if !c.gate.memory.reserve(c.account, c.kept+bytes) {
+		return ErrNoRoom
+	}
+	return nil
+}
+
+// Keep charges for what the call will hold until it ends, beside its request and its answer.
+func (c *Call) Keep(bytes int) error {
+	err := c.Reserve(bytes)
+	if err == nil {
+		c.kept += bytes
+	}
+	return err
+}
+
+// standAside delays a call that is over its client's rate, and reports whether it was. If there is
+// no room for it to wait, the client must connect again instead.
+func (c *Call) standAside(ctx context.Context) bool {
+	if c.metered = true; !c.overRate {
+		return false
+	}
+	if c.overRate = false; !c.MayWait() {
+		c.header.Set("Connection", "close")
+		return true
+	}
+	select {
+	case <-time.After(patience):
+	case <-ctx.Done():
+	}
+	return true
+}
+
+// take lets every other goroutine that is ready run before the turn's work does. So a block goes
+// first, and the calls that arrive meanwhile wait in our line, which is fair, and not in the scheduler's.
+func (c *Call) take(ctx context.Context, urgent bool) bool {
+	if ctx.Err() != nil || !c.gate.turns.take(ctx, &c.client.time, urgent) {
+		return false
+	}
+	runtime.Gosched()
+	return true
+}
+
+func (c *Call) run(work func() error) error {
+	began := time.Now()
+	defer func() { c.gate.turns.finish(&c.client.time, time.Since(began)) }()
+	return work()
+}

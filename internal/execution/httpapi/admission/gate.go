@@ -1,0 +1,150 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/time/rate"
+)
+
+const (
+	// headerBytesMax leaves room for a feed of a hundred accounts.
+	headerBytesMax  = 8 << 10
+	readTimeout     = 10 * time.Second
+	idleTimeout     = 90 * time.Second
+	shutdownTimeout = 2 * time.Second
+
+	// clientsMax is how many clients are remembered, so that connecting again brings no new allowance.
+	clientsMax   = 16384
+	burstSeconds = 2
+	// ipv6SiteBits is the prefix that one customer of a provider can get for nothing.
+	ipv6SiteBits = 48
+)
+
+// Config is the operator's choices.
+type Config struct {
+	// MemoryBytes is the budget of all clients together.
+	MemoryBytes int
+	// RequestsPerSecond limits each client. Zero is no limit.
+	RequestsPerSecond int
+	// TrustedProxies are believed when they say, in X-Forwarded-For, whose call they pass on.
+	TrustedProxies []netip.Prefix
+	Logger         *slog.Logger
+}
+
+// Gate admits the connections and calls of one HTTP server.
+type Gate struct {
+	config  Config
+	clients *lru.Cache[netip.Addr, *client]
+	memory  *memory
+	turns   *turns
+	way     *rightOfWay
+}
+
+// client is what one address is using. Each share is guarded by the lock of what it is a share of.
+type client struct {
+	requests *rate.Limiter
+	memory   memoryShare
+	time     timeShare
+}
+
+// New returns a gate with no clients.
+func New(config Config) *Gate {
+	clients, _ := lru.New[netip.Addr, *client](clientsMax) // It fails only on a size below 1.
+	return &Gate{
+		config: config, clients: clients,
+		memory: newMemory(config.MemoryBytes), turns: newTurns(turnsMax), way: newRightOfWay(),
+	}
+}
+
+// Serve gives calls to the handler until ctx ends, and then gives them a moment to finish. The
+// handler must [Gate.Begin] each. When Serve returns no turn is being taken, and none will be,
+// so whatever the calls read may be closed.
+func (g *Gate) Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	server := &http.Server{
+		Handler:        handler,
+		ConnContext:    withConnection,
+		ConnState:      g.follow,
+		MaxHeaderBytes: headerBytesMax,
+		ReadTimeout:    readTimeout,
+		IdleTimeout:    idleTimeout,
+		ErrorLog:       slog.NewLogLogger(g.config.Logger.Handler(), slog.LevelDebug),
+
+		DisableGeneralOptionsHandler: true, // It would answer "OPTIONS *" without a turn.
+	}
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(entrance{listener, g}) }()
+	var err error
+	select {
+	case err = <-failed:
+		err = fmt.Errorf("serve the HTTP API: %w", err)
+	case <-ctx.Done():
+	}
+	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	if errors.Is(server.Shutdown(grace), context.DeadlineExceeded) {
+		_ = server.Close()
+	}
+	g.turns.takeAll(context.WithoutCancel(ctx))
+	return err
+}
+
+// Usage is what clients hold.
+type Usage struct{ Connections, Bytes int }
+
+// Usage returns how many connections are open, and the bytes that they are charged.
+func (g *Gate) Usage() Usage { return g.memory.usage() }
+
+func (g *Gate) clientAt(address netip.Addr) *client {
+	if address.Is6() {
+		address = netip.PrefixFrom(address, ipv6SiteBits).Masked().Addr()
+	}
+	if known, found := g.clients.Get(address); found {
+		return known
+	}
+	fresh := &client{requests: rate.NewLimiter(rate.Inf, 0)}
+	if perSecond := g.config.RequestsPerSecond; perSecond > 0 {
+		fresh.requests = rate.NewLimiter(rate.Limit(perSecond), burstSeconds*perSecond)
+	}
+	if rival, found, _ := g.clients.PeekOrAdd(address, fresh); found {
+		return rival
+	}
+	return fresh
+}
+
+// origin finds who made a request that came from peer. Each proxy adds its own caller to the end of
+// X-Forwarded-For, so the list is true from its end back to the first address that we do not trust.
+func (g *Gate) origin(peer netip.Addr, header http.Header) netip.Addr {
+	trusted := func(proxies netip.Prefix) bool { return proxies.Contains(peer) }
+	if !slices.ContainsFunc(g.config.TrustedProxies, trusted) {
+		return peer
+	}
+	for _, hop := range slices.Backward(strings.Split(strings.Join(header["X-Forwarded-For"], ","), ",")) {
+		caller, valid := parseAddress(strings.TrimSpace(hop))
+		if !valid {
+			break
+		}
+		if peer = caller; !slices.ContainsFunc(g.config.TrustedProxies, trusted) {
+			break
+		}
+	}
+	return peer
+}
+
+// parseAddress takes an IP address with or without a port.
+func parseAddress(text string) (netip.Addr, bool) {
+	address, err := netip.ParseAddr(text)
+	if withPort, portErr := netip.ParseAddrPort(text); portErr == nil {
+		address, err = withPort.Addr(), nil
+	}
+	return address.Unmap().WithZone(""), err == nil
+}

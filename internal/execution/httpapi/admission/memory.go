@@ -1,0 +1,175 @@
+package admission
+
+import (
+	"container/list"
+	"sync"
+)
+
+// memory is the budget of all connections. It does no I/O, except to call evict, outside its lock.
+type memory struct {
+	budget int
+
+	mu          sync.Mutex
+	connections int
+	bytes       int // Of all connections.
+	idle        memoryShare
+	holders     map[*memoryShare]struct{} // The clients that have a connection which is not idle.
+}
+
+// memoryShare is the connections of one client, or all the idle ones, in the order in which they joined.
+type memoryShare struct {
+	bytes    int
+	accounts list.List
+}
+
+// account is what one connection is charged.
+type account struct {
+	evict func()
+
+	share *memoryShare // Nil once the connection is closed.
+	entry *list.Element
+
+	request, lastRead, answer int
+}
+
+func (a *account) bytes() int { return connectionBytes + a.request + a.answer }
+
+func newMemory(budget int) *memory {
+	return &memory{budget: budget, holders: map[*memoryShare]struct{}{}}
+}
+
+func (m *memory) open(a *account, owner *memoryShare) {
+	m.mu.Lock()
+	defer m.unlockWithinBudget()
+	m.connections++
+	m.join(a, owner)
+}
+
+// received charges for bytes that have been read. If the connection was idle, it is its peer's again.
+func (m *memory) received(a *account, peer *memoryShare, cost int) {
+	m.mu.Lock()
+	defer m.unlockWithinBudget()
+	if a.share == &m.idle {
+		m.move(a, peer)
+	}
+	m.charge(a, a.request+cost, a.answer)
+	a.lastRead = cost
+}
+
+// assign gives a connection to the client whose call it now carries.
+func (m *memory) assign(a *account, owner *memoryShare) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.move(a, owner)
+}
+
+// rest ends a call. The last read stays charged, because it may hold the beginning of the next request.
+func (m *memory) rest(a *account) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.charge(a, a.lastRead, 0)
+	m.move(a, &m.idle)
+}
+
+// reserve charges for an answer, in place of the last one. It refuses one that does not fit, if
+// room for it could only come from the same client's other calls.
+func (m *memory) reserve(a *account, size int) bool {
+	m.mu.Lock()
+	defer m.unlockWithinBudget()
+	m.charge(a, a.request, size)
+	if size > connectionBytes && m.bytes-m.idle.bytes > m.budget && m.heaviest() == a.share {
+		m.charge(a, a.request, 0)
+		return false
+	}
+	return a.share != nil
+}
+
+// roomy reports whether a call may stay without working. Such calls leave a quarter of the budget
+// for the others, so that a client's long polls do not shut out its own transfers. A client with
+// less than an equal share may always stay, and its room is taken from whoever has most.
+func (m *memory) roomy(a *account) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	room := m.budget - m.budget/4
+	return a.share != nil && (m.bytes-m.idle.bytes <= room || a.share.bytes*len(m.holders) <= room)
+}
+
+func (m *memory) close(a *account) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.remove(a)
+}
+
+func (m *memory) usage() Usage {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return Usage{Connections: m.connections, Bytes: m.bytes}
+}
+
+// unlockWithinBudget evicts the connection that has been idle longest, or else the newest of the
+// client that holds most, since work that has been accepted comes first.
+func (m *memory) unlockWithinBudget() {
+	var victims []*account
+	for m.bytes > m.budget {
+		entry := m.idle.accounts.Front()
+		if entry == nil {
+			entry = m.heaviest().accounts.Back()
+		}
+		victims = append(victims, entry.Value.(*account))
+		m.remove(victims[len(victims)-1])
+	}
+	m.mu.Unlock()
+	for _, victim := range victims {
+		victim.evict()
+	}
+}
+
+func (m *memory) heaviest() (most *memoryShare) {
+	for share := range m.holders {
+		if most == nil || share.bytes > most.bytes {
+			most = share
+		}
+	}
+	return most
+}
+
+func (m *memory) charge(a *account, request, answer int) {
+	if a.share != nil {
+		more := request - a.request + answer - a.answer
+		a.request, a.answer = request, answer
+		a.share.bytes += more
+		m.bytes += more
+	}
+}
+
+func (m *memory) move(a *account, to *memoryShare) {
+	if a.share != nil && a.share != to {
+		m.leave(a)
+		m.join(a, to)
+	}
+}
+
+func (m *memory) remove(a *account) {
+	if a.share != nil {
+		m.leave(a)
+		m.connections--
+	}
+}
+
+func (m *memory) join(a *account, share *memoryShare) {
+	a.share, a.entry = share, share.accounts.PushBack(a)
+	share.bytes += a.bytes()
+	m.bytes += a.bytes()
+	if share != &m.idle {
+		m.holders[share] = struct{}{}
+	}
+}
+
+func (m *memory) leave(a *account) {
+	a.share.accounts.Remove(a.entry)
+	m.bytes -= a.bytes()
+	if a.share.bytes -= a.bytes(); a.share.bytes == 0 {
+		delete(m.holders, a.share)
+	}
+	a.share, a.entry = nil, nil
+}

@@ -1,0 +1,130 @@
+package httpapi
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+)
+
+const batchPath = "/v1/transfers/batch"
+
+func batchOf(items ...any) []byte {
+	body, _ := json.MarshalIndent(map[string]any{"transfers": items}, "", "  ")
+	return body
+}
+
+func summary(status *rest.TransferStatus, problem *rest.Problem) string {
+	if problem != nil {
+		return string(problem.Code)
+	}
+	return strings.TrimSpace(string(status.Status) + " " + status.Reason)
+}
+
+func TestEachTransferOfABatchHasTheResultThatItWouldHaveAlone(t *testing.T) {
+	n := stakedNode(t, nil)
+	var items []any
+	var want []string
+	add := func(item any, result string) { items, want = append(items, item), append(want, result) }
+	for range transfersPerTurn + 1 {
+		good, _ := n.sign(nil)
+		add(good, "finalized")
+	}
+	forged, _ := n.sign(nil)
+	forged.Amount++
+	overdraft, _ := n.sign(func(t *ledger.Transfer) { t.Amount = 2 * opening })
+	cheap, _ := n.sign(func(t *ledger.Transfer) { t.Fee = 0 })
+	add(forged, "bad_signature")
+	add(overdraft, "rejected insufficient_funds")
+	add(nil, "malformed")
+	add(map[string]int{"amount": 1}, "malformed")
+	add(cheap, "fee_too_low")
+	add(items[0], "finalized")
+
+	answered := make(chan reply)
+	go func() { answered <- n.do(http.MethodPost, batchPath+"?wait=5m", batchOf(items...), nil) }()
+	n.eventually("the batch waits", func() bool { return n.watches.len() == 1 })
+	n.finalize(n.propose())
+	results := decode[rest.BatchResults](<-answered, 200).Results
+	if len(results) != len(want) {
+		t.Fatalf("%d results for %d transfers", len(results), len(want))
+	}
+	for i, result := range results {
+		if got := summary(result.Status, result.Problem); got != want[i] {
+			t.Errorf("transfer %d: want %s, got %s", i, want[i], got)
+		}
+	}
+}
+
+func TestABatchThatIsTooLongOrIsNoBatchTakesNothing(t *testing.T) {
+	n := stakedNode(t, nil)
+	good, _ := n.sign(nil)
+	tooMany := append(make([]any, rest.BatchTransfersMax), good)
+	for _, body := range [][]byte{batchOf(tooMany...), []byte("{}"), []byte("[]"), append(batchOf(good), '}')} {
+		n.do(http.MethodPost, batchPath, body, nil).wantProblem(400, rest.CodeMalformed)
+	}
+	if n.Pool.Len() > 0 {
+		t.Error("a transfer was taken")
+	}
+	full := decode[rest.BatchResults](n.do(http.MethodPost, batchPath, batchOf(tooMany[1:]...), nil), 200)
+	if last := full.Results[rest.BatchTransfersMax-1]; summary(last.Status, last.Problem) != "pending" {
+		t.Errorf("the last of a full batch: %+v", last)
+	}
+}
+
+func TestABatchsStreamGivesEachOutcomeAsItComes(t *testing.T) {
+	n := stakedNode(t, nil)
+	first, _ := n.sign(nil)
+	second, _ := n.sign(nil)
+	n.post(first, "")
+	firstBlock := n.propose()
+
+	body := bytes.NewReader(batchOf(first, 7, second))
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, n.url+batchPath+"?wait=5m", body)
+	n.check(err)
+	request.Header.Set("Accept", eventStream)
+	response, err := n.client.Do(request)
+	n.check(err)
+	defer response.Body.Close()
+	events := stream{t: t, lines: bufio.NewScanner(response.Body)}
+	expect := func(index int, want string) {
+		t.Helper()
+		var event rest.BatchEvent
+		n.check(json.Unmarshal([]byte(events.next().data), &event))
+		if got := summary(event.Status, event.Problem); event.Index != index || got != want {
+			t.Fatalf("want %s for %d, got %s for %d", want, index, got, event.Index)
+		}
+	}
+	expect(0, "included")
+	expect(1, "malformed")
+	expect(2, "pending")
+	secondBlock := n.propose()
+	n.finalize(firstBlock)
+	expect(0, "finalized")
+	n.finalize(secondBlock)
+	expect(2, "finalized")
+	for events.lines.Scan() {
+		if line := events.lines.Text(); line != "" && line != ":" {
+			t.Errorf("the stream goes on: %s", line)
+		}
+	}
+}
+
+func TestAStatusReadByIDHasTheTransfersFields(t *testing.T) {
+	n := stakedNode(t, nil)
+	transfer, id := n.sign(func(t *ledger.Transfer) { t.Memo = []byte("order 7") })
+	n.post(transfer, "")
+	var block *ledger.Block
+	for _, step := range []func(){func() {}, func() { block = n.propose() }, func() { n.finalize(block) }} {
+		step()
+		status := decode[rest.TransferStatus](n.get(byID(id)), 200)
+		if got := status.Transfer; got == nil || got.ID(n.Chain.ChainID()) != id || got.Signature != transfer.Signature {
+			t.Errorf("while %s: %+v", status.Status, got)
+		}
+	}
+}

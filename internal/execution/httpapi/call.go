@@ -1,0 +1,143 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+)
+
+const (
+	writeTimeout = 30 * time.Second
+	eventStream  = "text/event-stream"
+)
+
+// call is one request. Its work is done in turns, and its reading, writing and waiting between them.
+type call struct {
+	*admission.Call
+	w http.ResponseWriter
+	r *http.Request
+	// streaming is set once events have been sent. After that an error can only be another event.
+	streaming bool
+}
+
+// turn is [admission.Call.Turn] or [admission.Call.UrgentTurn].
+type turn func(ctx context.Context, work func() error) error
+
+// draft is an answer in memory, which can be made without waiting for the client to read it.
+type draft struct {
+	header http.Header
+	status int
+	body   []byte
+}
+
+func (d *draft) Header() http.Header    { return d.header }
+func (d *draft) WriteHeader(status int) { d.status = status }
+
+func (d *draft) Write(text []byte) (int, error) {
+	d.body = append(d.body, text...)
+	return len(text), nil
+}
+
+// answer drafts the answer in a turn and sends it afterwards, so a client that reads slowly holds up nobody.
+func (c *call) answer(in turn, compose func(http.ResponseWriter) error) error {
+	reply := &draft{header: http.Header{}, status: http.StatusOK}
+	err := in(c.r.Context(), func() error {
+		if err := compose(reply); err != nil {
+			return err
+		}
+		return c.Reserve(cap(reply.body))
+	})
+	if err == nil {
+		maps.Copy(c.w.Header(), reply.header)
+		write(c.w, reply.status, reply.body)
+	}
+	return err
+}
+
+func (c *call) readBody(bytesMax int64, remedy string) ([]byte, error) {
+	body, err := io.ReadAll(http.MaxBytesReader(c.w, c.r.Body, bytesMax))
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+		return nil, rest.NewProblem(rest.CodeMalformed, "the body is over %d bytes; %s", bytesMax, remedy).
+			WithStatus(http.StatusRequestEntityTooLarge)
+	} else if err != nil {
+		return nil, rest.NewProblem(rest.CodeMalformed, "the body did not arrive whole; send it again")
+	}
+	return body, nil
+}
+
+func (c *call) wantsStream() bool {
+	return c.r.Method != http.MethodHead && strings.Contains(c.r.Header.Get("Accept"), eventStream)
+}
+
+// sendEvents sends server-sent events, which stay charged to the client until it has taken them.
+func (c *call) sendEvents(text []byte) error {
+	if err := c.Reserve(cap(text)); err != nil {
+		return err
+	}
+	if !c.streaming {
+		c.streaming = true
+		c.w.Header().Set("Content-Type", eventStream)
+		c.w.Header().Set("X-Accel-Buffering", "no")
+		c.w.Header().Set("Cache-Control", "no-store")
+	}
+	control := http.NewResponseController(c.w)
+	_ = control.SetWriteDeadline(time.Now().Add(writeTimeout))
+	if _, err := c.w.Write(text); err != nil || control.Flush() != nil {
+		return admission.ErrGone
+	}
+	return c.Reserve(0)
+}
+
+func appendEvent(text []byte, name, id string, data any) []byte {
+	if name != "" {
+		text = fmt.Appendf(text, "event: %s\n", name)
+	}
+	if id != "" {
+		text = fmt.Appendf(text, "id: %s\n", id)
+	}
+	encoded, _ := json.Marshal(data) // The shapes of package rest cannot fail.
+	return fmt.Appendf(text, "data: %s\n\n", encoded)
+}
+
+func writeProblem(w http.ResponseWriter, problem *rest.Problem) {
+	if problem.Code == rest.CodeBusy || problem.Code == rest.CodeSyncing {
+		w.Header().Set("Retry-After", "1")
+		w.Header().Set("Access-Control-Expose-Headers", "Retry-After")
+	}
+	body, _ := json.Marshal(problem) // Strings and numbers cannot fail.
+	w.Header().Set("Content-Type", rest.ProblemContentType)
+	write(w, problem.Status, append(body, '\n'))
+}
+
+func writeJSON(w http.ResponseWriter, status int, answer any) error {
+	body, err := json.Marshal(answer)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "application/json")
+	write(w, status, append(body, '\n'))
+	return nil
+}
+
+// write ignores failure, which means that the client has gone.
+func write(w http.ResponseWriter, status int, body []byte) {
+	if reply, drafting := w.(*draft); drafting {
+		reply.status, reply.body = status, body // A full block is too large to copy.
+		return
+	}
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))
+	w.WriteHeader(status)
+	_, _ = w.Write(body)
+}

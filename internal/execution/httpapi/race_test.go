@@ -1,0 +1,6 @@
+//go:build race
+
+package httpapi
+
+// raceDetector doubles the stacks of goroutines.
+const raceDetector = true

@@ -1,0 +1,36 @@
+package httpapi
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/execution/engine"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+)
+
+var listedKey = strings.Repeat("00", 48)
+
+// listValidator has the consensus process say, at that time, that there is one.
+func (n *node) listValidator(at time.Time, syncing string) {
+	one := rest.Validator{Key: make([]byte, 48), Owner: payer, Stake: opening, Stage: "active"}
+	census := &rest.Validators{Validators: []rest.Validator{one}}
+	n.contact.Store(&engine.Contact{At: at, Report: engineapi.Report{Census: census, Syncing: syncing}})
+}
+
+func TestValidatorsAreServedOnlyWhileTheConsensusProcessKeepsUp(t *testing.T) {
+	n, soon := stakedNode(t, nil), time.Now().Add(time.Hour)
+	n.get("/v1/validators").wantProblem(503, rest.CodeSyncing)
+	n.listValidator(soon, "")
+	all, one := decode[rest.Validators](n.get("/v1/validators"), 200), decode[rest.Validator](n.get("/v1/validators/"+listedKey), 200)
+	if len(all.Validators) != 1 || one.Stake != opening {
+		t.Errorf("%+v, and %+v", all, one)
+	}
+	n.get("/v1/validators/"+strings.Repeat("11", 48)).wantProblem(404, rest.CodeUnknownValidator)
+	n.listValidator(soon, "behind")
+	n.get("/v1/validators").wantProblem(503, rest.CodeSyncing)
+	n.listValidator(time.Now().Add(-contactAgeMax), "")
+	n.get("/v1/validators/"+listedKey).wantProblem(503, rest.CodeSyncing)
+	workNode(t, func(o *options) { o.legacy = true }).get("/v1/validators").wantProblem(409, rest.CodeNoFinalityYet)
+}

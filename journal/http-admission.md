@@ -1,0 +1,33 @@
+# Admission to the HTTP API: one budget, and fair turns
+
+**The problem.** The API had eleven limiters, a hijacked socket for each long poll, raw system calls, a second listener and a
+hand-parsed request line. The audit found six holes in it, of two kinds. Some things were not counted at all: the page's files,
+and a call that outlived its connection. Others were counted for the whole node and given to whoever came first: waits, unread
+answers, and the one turn for long answers. Each limiter guarded one way of spending, so each new way needed another.
+
+**The choice.** A client can make the node spend only memory and time, so there is now one rule for each, in
+[package admission](../internal/execution/httpapi/admission/doc.go). A route's handler runs inside a turn and writes to a buffer
+unless it says otherwise, so a new route is metered without its author thinking of it.
+
+| Option for long polls | 4,000 of them add | Why not |
+|---|---|---|
+| Hijack the socket, as before | 9 MB | It needed the second listener, the raw calls and a separate limit, and noticed a hang-up only every 10 s |
+| Leave them in net/http | 91 MB | Chosen. Whoever needs more than 4,000 at one node sends batches, at a twelfth of the memory |
+| HTTP/2 | Not measured | It would have needed every client changed, and has floods of its own |
+
+We also looked at `netutil.LimitListener`, which gives its places to whoever came first, and at a cap on connections in place of a
+budget. A cap must be sized for the dearest request: a long poll takes 23 to 28 kB, but one with 1,300 short headers takes 151 kB.
+Charging for what was read prices both, and made the limit on a request's lines needless.
+
+**A wait that finds no room is answered at once.** Before, it was `busy`, and the transfer was refused with it.
+
+**A refusal is slow on purpose.** Most of the cost of saying `busy` is HTTP, so it cannot be made much cheaper, and a client that
+ignores `Retry-After` comes straight back. Instead a call is refused only after a second in line, so each connection gets at most
+one refusal a second. A call waiting in line costs no CPU.
+
+**`runtime.Gosched` before each turn.** On one core a turn's work runs to its end without blocking, so the turn is always free when the
+next call asks for it. The real line would then be the scheduler's, where a block waits with everybody else and no client is
+told from another. Yielding while holding the turn makes the other calls find it taken, and wait in our line.
+
+**What it gives up.** The worst case of memory rose by about 80 MB ([memory.md](../docs/memory.md)). A connection that is evicted is
+closed without a word, which is safe, since sending a transfer again always is. Clients behind one address share one allowance.
