@@ -21,7 +21,8 @@ const (
 	shortGapMax = 16
 	// A walk starts with few headers, since most forks are shallow.
 	firstWalkStep = 64
-	// walkStepsMax bounds a walk's memory at some 3 MB. It is four years of blocks.
+	// walkStepsMax bounds the memory of a walk from a claimed work block at some 3 MB. It is four years of
+	// blocks. A walk from a finalized block has no limit, since its hash proves that it ends at genesis.
 	walkStepsMax = 1 << 26
 	// A node that has a terminal block fetches a rival unasked only if it needs no more than these.
 	// A dearer one waits until a proposer builds on it.
@@ -96,6 +97,9 @@ func (s *Syncer) prove(ctx context.Context, l lead, b *bid) (*headers.Chain, err
 	}
 	s.arbiter.update(func() { b.work = s.chain.Rule().Counted(claimed.TotalWork) })
 	return s.walk(ctx, batch, s.chain.DueMs(), func(w *headers.Walk) ([]ledger.Header, error) {
+		if w.Steps() >= walkStepsMax {
+			return nil, fmt.Errorf("%w: its chain is still unknown after %d headers", errTooFar, w.Steps())
+		}
 		if err := s.awaitWalk(ctx, b, w); err != nil {
 			return nil, err
 		}
@@ -149,7 +153,7 @@ func (s *Syncer) walk(
 		if parent, held := s.chain.Header(oldest.Parent); held {
 			return w.Join(&parent)
 		}
-		if oldest.Height <= floor+1 || w.Steps() == walkStepsMax {
+		if oldest.Height <= floor+1 {
 			return nil, fmt.Errorf("%w: its chain is still unknown at height %d", errTooFar, oldest.Height)
 		}
 		if len(batch) == 0 {

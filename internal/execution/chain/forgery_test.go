@@ -27,3 +27,17 @@ func TestAForgedSignatureIsFoundAtEachEdgeOfEachShareOfALargeBlock(t *testing.T)
 	}
 	node.Take(genuine)
 }
+
+// A backfilled block is not executed, so its body's hash is all that keeps false ids out of the replay guard.
+func TestABackfilledBlockWithAnotherBodyIsRefused(t *testing.T) {
+	net, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(2)
+	server, node := net.Node(settings, snapshotsEvery(4)), net.Node(settings)
+	finalize(server, mined(server, 2), 3)
+	install(t, node, server)
+	genuine := server.Block(node.Wanted().Backfill.Hash)
+	forged := chaintest.Altered(genuine, func(b *ledger.Block) {
+		b.Body.Transfers, b.Body.Outcomes = []ledger.Transfer{net.Pay(0, net.Address(1), 1)}, []ledger.Outcome{ledger.Applied}
+	})
+	wantError(t, node.Backfill(forged), ledger.ErrWrongBody)
+	check(t, node.Backfill(genuine))
+}

@@ -40,6 +40,9 @@ func (c *Chain) Contends(header *ledger.Header) bool {
 	if theirs >= ours || rule.Terminal(header) {
 		return true
 	}
+	if deposit := c.depositBlock(); head.Height < deposit.Height && header.Ref() == deposit {
+		return true // It beats any amount of work.
+	}
 	return (ours-theirs)/contendingBlocks < head.Difficulty && header.Difficulty >= head.Difficulty/contendingBlocks
 }
 

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -181,8 +182,8 @@ func (c *Chain) whyPlanIsNotFollowed() string {
 		return ""
 	}
 	if c.lacksDepositBlock() {
-		return fmt.Sprintf("its chain has not reached the deposit block, %s; if that lasts, compare the network file "+
-			"with the publisher's", c.depositBlock())
+		return fmt.Sprintf("%s; it has not reached the deposit block, %s, and if it never does, compare the network "+
+			"file with the publisher's", cmp.Or(c.signals.fetching, "catching up"), c.depositBlock())
 	}
 	// Under a plan that ends mining later, or never, validators go on finalizing empty blocks and
 	// renewing the lease, while miners build on a block that is terminal only here.

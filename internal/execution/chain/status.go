@@ -127,7 +127,7 @@ func (c *Chain) whyNotAtHead() string {
 		return fmt.Sprintf("moving between blocks, now at height %d", c.tip.Header.Height)
 	}
 	if reason := c.whyPlanIsNotFollowed(); reason != "" {
-		return cmp.Or(c.signals.fetching, reason)
+		return reason
 	}
 	if !c.pastWork() {
 		switch {
@@ -204,7 +204,7 @@ func (c *Chain) Wanted() Wanted {
 		wanted.Blocks = append(wanted.Blocks, pinned)
 	}
 	// A chain that leaves out the deposit block can have more work than any that peers offer.
-	if c.lacksDepositBlock() && c.signals.fetching == "" && c.target == nil && c.head.Header.Height > 0 {
+	if c.lacksDepositBlock() && c.target == nil && c.head.Header.Height > 0 {
 		wanted.Blocks = append(wanted.Blocks, c.depositBlock().Hash)
 	}
 	if c.target != nil {
