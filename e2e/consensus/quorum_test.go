@@ -19,7 +19,7 @@ func TestOf1500Validators1000FinalizeAnd999DoNotUntilTheRestReturn(t *testing.T)
 	threeEpochs := 3 * time.Duration(rules.EpochSlots) * slot
 	c := newCluster(t, rules, slices.Repeat([]int{100}, 15)...)
 	staying, last, leaving := c.nodes[:10], c.nodes[9], c.nodes[10:]
-	c.start(home.ConsensusPart, c.nodes...)
+	c.startAll() // A consensus process takes its settings from its engine.
 	c.awaitFinality(c.nodes...)
 	for range 3 {
 		t.Logf("1,500 online: the next block was final everywhere after %v", c.awaitFinality(c.nodes...))
