@@ -36,7 +36,8 @@ func (r *run) makeHomes(ctx context.Context) error {
 		return fmt.Errorf("%s holds the homes of another run; empty it, or use another --data", r.DataDir)
 	}
 	pattern := home.Home(filepath.Join(r.DataDir, "genesis"))
-	if err := home.WriteNetwork(pattern.NetworkFile(), r.file); err != nil {
+	// A store remembers the beacon genesis that it has run with, and this run's is not yet dated.
+	if err := home.WriteNetwork(pattern.NetworkFile(), &network.File{Genesis: r.file.Genesis}); err != nil {
 		return err
 	}
 	config := execution.Config{Home: pattern, Settings: home.DefaultSettings(), Logger: slog.New(slog.DiscardHandler)}
