@@ -1,3 +1,5 @@
+//go:build cgo
+
 package bls
 
 import (
@@ -8,13 +10,6 @@ import (
 
 // weightBits makes the chance that a batch with a false signature passes one in 2^63.
 const weightBits = 64
-
-// Claim says that a key signed a message.
-type Claim struct {
-	Key       PublicKey
-	Message   []byte
-	Signature Signature
-}
 
 // VerifyAll reports whether every claim is true, for about half the cost of verifying each.
 //

@@ -1,10 +1,9 @@
+//go:build cgo
+
 package bls
 
 import (
-	"encoding/hex"
-	"encoding/json"
 	"errors"
-	"os"
 	"testing"
 )
 
@@ -73,39 +72,6 @@ func TestDepositProofBindsKeyChainAndPayer(t *testing.T) {
 		if _, err := ParseDepositMemo(c.memo, c.chain, c.payer); !errors.Is(err, ErrBadDeposit) {
 			t.Errorf("%s: got %v", name, err)
 		}
-	}
-}
-
-func TestWycheproofVectors(t *testing.T) {
-	data, err := os.ReadFile("../../../shared/vectors/wycheproof_bls_sig_g2_pop_verify_test.json")
-	if err != nil {
-		t.Skipf("the Wycheproof vectors are not beside the repository: %v", err)
-	}
-	var file struct {
-		NumberOfTests int
-		TestGroups    []struct {
-			PublicKey struct{ Pk string }
-			Tests     []struct{ Comment, Msg, Sig, Result string }
-		}
-	}
-	if err := json.Unmarshal(data, &file); err != nil {
-		t.Fatal(err)
-	}
-	ran := 0
-	for _, group := range file.TestGroups {
-		for _, test := range group.Tests {
-			var key PublicKey
-			var signature Signature
-			message, err := hex.DecodeString(test.Msg)
-			err = errors.Join(err, key.UnmarshalText([]byte(group.PublicKey.Pk)), signature.UnmarshalText([]byte(test.Sig)))
-			if valid := err == nil && key.Verify(message, signature); valid != (test.Result == "valid") {
-				t.Errorf("%s: valid is %v, want %s", test.Comment, valid, test.Result)
-			}
-			ran++
-		}
-	}
-	if ran == 0 || ran != file.NumberOfTests {
-		t.Errorf("ran %d of %d vectors", ran, file.NumberOfTests)
 	}
 }
 

@@ -14,14 +14,6 @@ const depositDomain = "larchmont/deposit/v1"
 // ErrBadDeposit reports a memo that does not register a validator.
 var ErrBadDeposit = errors.New("not a valid deposit memo")
 
-// DepositMemo returns the memo with which payer stakes for key on one chain.
-// The proof signs the chain and the payer, so a copy is of no use to anyone else.
-func DepositMemo(key *SecretKey, chainID, payer [32]byte) []byte {
-	public := key.PublicKey()
-	proof := key.sign(depositMessage(public, chainID, payer), possessionSuite)
-	return slices.Concat(public[:], proof[:])
-}
-
 // ParseDepositMemo returns the key that memo registers, once it has checked
 // the key and its proof against the chain and the payer.
 func ParseDepositMemo(memo []byte, chainID, payer [32]byte) (PublicKey, error) {

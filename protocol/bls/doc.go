@@ -6,6 +6,9 @@
 // [ParsedKey] and [ParsedSignature] are curve points, which cost some 50 µs to
 // obtain and are then cheap to add.
 //
+// With cgo it is built on blst, which a node needs for its speed. Without, it is built on
+// gnark-crypto, and can check signatures but not make them, which is all that a client needs.
+//
 // The package promises that:
 //   - no input, however malformed, makes it panic;
 //   - a key outside the prime-order group, or the identity, never parses;
