@@ -214,7 +214,7 @@ func (node *Node) Take(blocks ...*ledger.Block) {
 }
 
 // Follow plays the consensus layer: it names the head, and finalizes a block unless that is nil.
-// The lease is two slots, and the proof is the finalized block's hash.
+// The lease is two slots, and the proof of finality is signed by nobody.
 func (node *Node) Follow(head, finalized *ledger.Block) error {
 	choice := chain.Choice{LeaseUntilMs: node.Network.NowMs.Add(SlotMs) + 2*SlotMs}
 	if head != nil {
