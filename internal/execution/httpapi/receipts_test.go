@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	merchant "github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
@@ -42,7 +42,7 @@ func TestAFinalStatusCarriesItsReceiptOnRequest(t *testing.T) {
 	}
 	waited := make(chan reply)
 	go func() { waited <- n.post(paid, "?wait=30s&receipt=true") }()
-	n.eventually("the call is held", func() bool { return n.held.len() == 1 })
+	n.eventually("the call is held", func() bool { return n.watches.len() == 1 })
 	n.finalize(n.propose())
 	for _, r := range []reply{<-waited, n.post(paid, "?receipt=true"), n.get(byID(id) + "?receipt=true")} {
 		n.wantProved(decode[rest.TransferStatus](r, 200).Receipt, paid, rest.Applied)
@@ -88,11 +88,11 @@ func TestAVerifierFollowsMoreErasThanOneAnswerHolds(t *testing.T) {
 		t.Errorf("%d changes, and era %d is in force", len(page.Changes), page.Current)
 	}
 	// The node's newest finalization is still of era 0, which the verifier has left behind by the end.
-	store := merchant.CheckpointFile(t.TempDir() + "/checkpoint.json")
+	store := client.CheckpointFile(t.TempDir() + "/checkpoint.json")
 	now := func() time.Time { return time.UnixMilli(int64(n.file.Beacon().TimeMs)) }
 	verifier, err := receipt.NewVerifier(receipt.Config{Network: n.file, Store: store, Now: now})
 	n.check(err)
-	if err := verifier.CatchUp(t.Context(), merchant.Node{URL: n.url}); !errors.Is(err, receipt.ErrOtherEra) {
+	if err := verifier.CatchUp(t.Context(), client.Node{URL: n.url}); !errors.Is(err, receipt.ErrOtherEra) {
 		t.Errorf("a finalization by retired keys: %v", err)
 	}
 	var saved struct{ Slot beacon.Slot }
