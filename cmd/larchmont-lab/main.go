@@ -35,6 +35,7 @@ func rootCommand() *cobra.Command {
 		rehearseCommand(),
 		generateCommand(),
 		faultyCommand(),
+		strangersCommand(),
 		carryCommand(),
 		simulateCommand(),
 		checkCommand(),

@@ -40,6 +40,8 @@ type Figures struct {
 	CatchUp struct {
 		Blocks int   `json:"blocks"`
 		Ms     int64 `json:"ms"`
+		// WorstMs is the longest that any node took to serve the head after a fault.
+		WorstMs int64 `json:"worst_ms"`
 	} `json:"catch_up"`
 	Gossip struct {
 		P5  int64 `json:"p5"`
@@ -89,6 +91,7 @@ func (r *run) measure() (f Figures) {
 		}
 	}
 	r.measureCatchUp(&f)
+	f.CatchUp.WorstMs = r.worstCatchUpMs()
 	f.Gossip.P5, f.Gossip.P50, f.Gossip.P95 = r.gossipQuantile(0.05), r.gossipQuantile(0.5), r.gossipQuantile(0.95)
 	f.NodeCost = r.measureCost(r.Setup.StartMs, r.healedMs)
 	f.Levels = r.measureLevels(r.terminalMs + f.HandoffGapMs)
@@ -144,9 +147,12 @@ func (r *run) measureWaits(f *Figures) {
 }
 
 func (r *run) countTransfers(f *Figures) {
-	f.Transfers.Sent = len(r.Transfers)
 	for i := range r.Transfers {
 		t := &r.Transfers[i]
+		if t.Kind == record.Dust {
+			continue
+		}
+		f.Transfers.Sent++
 		for _, answer := range t.Answers {
 			if answer.Code == "busy" {
 				f.BusyAnswers++

@@ -78,7 +78,7 @@ func (r *run) checkWaits(p *Promise, finalizing interval) {
 		dueMs := max(t.ArrivalMs, finalizing.fromMs) + waitMaxMs
 		outcome := t.Outcome()
 		switch {
-		case t.Kind == record.Invalid:
+		case t.Kind == record.Invalid, t.Kind == record.Dust:
 		case outcome == nil || outcome.AtMs > dueMs:
 			p.require(dueMs > finalizing.untilMs, "transfer %.8s, sent at %s, had no outcome by %s", t.ID, r.at(t.ArrivalMs), r.at(dueMs))
 		case t.Kind == record.Ordinary && outcome.Reason == "expired":

@@ -105,6 +105,9 @@ func unhex(text string) []byte {
 func (r *run) checkOutcome(p *Promise) {
 	for i := range r.Transfers {
 		t := &r.Transfers[i]
+		if t.Kind == record.Dust {
+			continue
+		}
 		held, included := r.places[t.ID]
 		for _, a := range t.Answers {
 			if a.Final && a.Reason == "expired" {

@@ -39,6 +39,8 @@ type Evidence struct {
 	Count int64
 	// Block is the hash of a ledger block that the effect published, if any.
 	Block string `json:",omitempty"`
+	// Node is where the effect was, if the process is not itself a node's.
+	Node int `json:",omitempty"`
 }
 
 // orders are those in force in this process.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"net/netip"
 	"os"
 	"syscall"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution"
 	"github.com/larchmont-pay/larchmont/internal/execution/miner"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/internal/lab/strangers"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
@@ -41,6 +43,10 @@ func Run(ctx context.Context, h home.Home, part home.Part, input io.Reader, evid
 	disk.failing = func() bool { return orders.has(SyncFails) }
 	go follow(orders, disk, log)
 	onNetwork := func(host *p2p.Host) { go (&flooder{orders: orders}).run(ctx, host) }
+	var countAs func(p2p.PeerID) netip.Addr
+	if orders.has(scenario.Strangers) {
+		countAs = strangers.CountAs()
+	}
 
 	if part == home.EnginePart {
 		file, err := home.ReadNetwork(h.NetworkFile())
@@ -50,6 +56,7 @@ func Run(ctx context.Context, h home.Home, part home.Part, input io.Reader, evid
 		go tuning.Run(ctx, tuning.EngineBudget())
 		return execution.Run(ctx, execution.Config{
 			Home: h, Settings: settings, Logger: log, Clock: clock.Skewed(orders.skew), FS: disk, OnNetwork: onNetwork,
+			CountAs: countAs,
 			Mine: func(ctx context.Context, chain miner.Chain) {
 				m := &crookedMiner{Chain: chain, orders: orders, home: h, log: log, blockTimeMs: file.Genesis.BlockTimeMs}
 				m.parentOf = func(ctx context.Context, hash wire.Hash) (wire.Hash, error) {
@@ -67,6 +74,7 @@ func Run(ctx context.Context, h home.Home, part home.Part, input io.Reader, evid
 	go tuning.Run(ctx, tuning.ConsensusBudget())
 	return consensus.Run(ctx, consensus.Config{
 		Home: h, Settings: settings, Logger: log, Clock: clock.Skewed(orders.skew), FS: disk, OnNetwork: onNetwork, WrapOutbox: validator.wrap,
+		CountAs:    countAs,
 		WrapEngine: func(engine engineapi.Engine) engineapi.Engine { return accomplice{engine, validator} },
 	})
 }

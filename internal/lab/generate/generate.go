@@ -120,6 +120,8 @@ func (d dice) fault() string {
 		block(d.span(), scenario.Flood, pick(d, "legacy = 0.5", minority)),
 		block(early, scenario.RivalTerminals, "miners = 1.0", fmt.Sprintf("count = %d", d.between(2, 6))),
 		block(early+"until = \"terminal+20s\"\n", scenario.WithholdTerminal, "miners = 0.3"),
+		block(pick(d, early, d.span()), scenario.Strangers, pick(d, "nodes = 1.0", d.anyTarget()), fmt.Sprintf("count = %d", pick(d, 4, 16))),
+		block(pick(d, early, d.span()), scenario.Dust, pick(d, "nodes = 1.0", d.anyTarget()), fmt.Sprintf("rate = %d", pick(d, 50, 200))),
 		block(early, scenario.Equivocate, minority),
 		block(early, scenario.InvalidPayload, "stake = 0.26"),
 	)

@@ -30,7 +30,9 @@ type Config struct {
 	Host      int
 	ChainID   wire.Hash
 	GenesisMs uint64
-	Client    *observe.Client
+	// SlotZeroMs is when the beacon chain begins.
+	SlotZeroMs uint64
+	Client     *observe.Client
 	// Archive is told of each block that an answer names.
 	Archive *observe.Archive
 	// Terminal and Finality close when the first terminal block, and the first finalized block, is seen.

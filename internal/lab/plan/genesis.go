@@ -3,8 +3,10 @@ package plan
 import (
 	"crypto/ed25519"
 	"math"
+	"slices"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -31,6 +33,8 @@ type Accounts struct {
 	Payers []ed25519.PrivateKey
 	// Fresh holds, for each load block, payers to be used for one conflicting pair.
 	Fresh [][]ed25519.PrivateKey
+	// Duster pays for the fault `dust`, and is nil in a scenario without it.
+	Duster ed25519.PrivateKey
 	// Merchants are filler accounts, scattered over the whole state.
 	Merchants []ledger.Address
 	Filler    network.Filler
@@ -55,6 +59,10 @@ func (p *Plan) Accounts() *Accounts {
 			a.Fresh[i] = append(a.Fresh[i], p.accountKey("payer", listed))
 			listed++
 		}
+	}
+	if slices.ContainsFunc(p.Faults, func(f scenario.Fault) bool { return f.Action == scenario.Dust }) {
+		a.Duster = p.accountKey("payer", listed)
+		listed++
 	}
 	a.Filler = network.Filler{Count: max(total-min(total, uint64(listed)), n.Merchants), Balance: fillerBalance}
 	stride := a.Filler.Count / n.Merchants
@@ -81,6 +89,9 @@ func (p *Plan) NetworkFile(a *Accounts, start time.Time) *network.File {
 		}
 	}
 	fund(a.Payers, payerBalance)
+	if a.Duster != nil {
+		fund([]ed25519.PrivateKey{a.Duster}, payerBalance)
+	}
 	for _, keys := range a.Fresh {
 		fund(keys, ConflictAmount+2*Fee)
 	}

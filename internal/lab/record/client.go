@@ -24,6 +24,8 @@ const (
 	Conflict = "conflict"
 	// Invalid has a Flaw, and must never be included.
 	Invalid = "invalid"
+	// Dust is sent once, by the fault of that name. It may be included, but is owed no outcome.
+	Dust = "dust"
 )
 
 // Flaws of an invalid transfer.

@@ -75,6 +75,7 @@ type Expect struct {
 	TerminalCandidates int   `json:"terminal_candidates"`
 	ShadowBlocks       int   `json:"shadow_blocks"`
 	CatchUpBlocks      int   `json:"catch_up_blocks"`
+	CatchUpTimeMs      int64 `json:"catch_up_time_ms"`
 	LongestSilenceMs   int64 `json:"longest_silence_ms"`
 	RSSMB              int   `json:"rss_mb"`
 	BusyAnswers        int   `json:"busy_answers"`

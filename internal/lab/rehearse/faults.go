@@ -96,6 +96,14 @@ func (r *run) playFault(ctx, overtime context.Context, index int) {
 	if f.Action == scenario.Partition || f.Action == scenario.Loss {
 		strikes.Go(func() { f.harmLinks(lasting) })
 	}
+	if f.Action == scenario.Strangers {
+		strikes.Go(func() { f.unleashStrangers(lasting) })
+	}
+	if f.Action == scenario.Dust && r.HostIndex == 0 {
+		strikes.Go(func() {
+			r.merchants.Dust(lasting, index, f.targets, func(node int, what string) { f.bit(node, what, 1) })
+		})
+	}
 	for _, n := range r.nodes {
 		if slices.Contains(f.targets, n.Index) {
 			strikes.Go(func() { f.strike(lasting, n) })
@@ -211,7 +219,7 @@ func (f *fault) strike(ctx context.Context, n *node) {
 		<-ctx.Done()
 	case scenario.SlowEngine:
 		f.slow(ctx, n)
-	case scenario.Partition, scenario.Loss:
+	case scenario.Partition, scenario.Loss, scenario.Strangers, scenario.Dust:
 	case scenario.Flood:
 		f.keepOrdered(ctx, n)
 		f.rename(n)

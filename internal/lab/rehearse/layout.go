@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"strconv"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/plan"
@@ -106,7 +107,8 @@ func manyHostsLayout(ctx context.Context, p *plan.Plan, names []string) (*layout
 		l.listenIP = "0.0.0.0"
 	}
 	placed := map[string]int{}
-	for _, node := range p.Nodes {
+	// Strangers listen on the first host, as if they were further nodes.
+	for _, node := range slices.Concat(p.Nodes, make([]plan.Node, strangersIn(p.Faults))) {
 		ip := ips[node.Host].String()
 		if ips[node.Host].IsLoopback() {
 			if everywhere {

@@ -40,7 +40,7 @@ func (r *run) prepare(ctx context.Context) (err error) {
 		genesisAt = r.StartAt
 		r.layout, err = manyHostsLayout(ctx, r.plan, r.Hosts)
 	} else {
-		r.layout, err = oneHostLayout(len(r.plan.Nodes))
+		r.layout, err = oneHostLayout(len(r.plan.Nodes) + strangersIn(r.plan.Faults))
 	}
 	if err != nil {
 		return err
@@ -97,6 +97,10 @@ func (r *run) makeNodes(ctx context.Context) error {
 					r.noteEvidence(i, e)
 					r.archive.Want(ctx, i, e.Block)
 				},
+			}
+			// Referrals bring strangers to nodes that are not their targets, so all must know their subnets.
+			if strangersIn(r.plan.Faults) > 0 {
+				p.isFaulty, p.orders = true, []faulty.Order{{Fault: -1, Action: scenario.Strangers}}
 			}
 			if p.isFaulty {
 				p.command = []string{lab, "faulty"}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/strangers"
 )
 
 // ProposersMax is how many slots ahead a node will say who proposes.
@@ -58,7 +60,7 @@ func (s *Scenario) check() error {
 	}
 	r.section = "expect: "
 	e := s.Expect
-	r.require(min(e.WaitP99.Duration, e.WaitMax.Duration, e.HandoffGap.Duration, e.LongestSilence.Duration) >= 0 &&
+	r.require(min(e.WaitP99.Duration, e.WaitMax.Duration, e.HandoffGap.Duration, e.LongestSilence.Duration, e.CatchUpTime.Duration) >= 0 &&
 		min(e.TerminalCandidates, e.ShadowBlocks, e.CatchUpBlocks, e.RSSMB, e.BusyAnswers) >= 0, "nothing can be negative")
 	return errors.Join(r.broken...)
 }
@@ -121,7 +123,14 @@ func (s *Scenario) checkFault(r *rules, f *Fault) {
 	setting("share", Loss, f.Share != 0, f.Share > 0 && f.Share <= 1, "above 0 and at most 1")
 	setting("by", ClockSkew, f.By.Duration != 0, f.By.Duration != 0, "a duration other than 0")
 	setting("factor", SlowEngine, f.Factor != 0, f.Factor > 1 && f.Factor <= 1e4, "above 1 and at most 10000")
-	setting("count", RivalTerminals, f.Count != 0, f.Count >= 1 && f.Count <= 256, "from 1 to 256")
+	counted := RivalTerminals
+	if f.Action == Strangers {
+		counted = Strangers
+	}
+	setting("count", counted, f.Count != 0, f.Count >= 1 && f.Count <= 256, "from 1 to 256")
+	setting("tactic", Strangers, f.Tactic != "", f.Tactic == "" || slices.Contains(strangers.Tactics(), f.Tactic),
+		fmt.Sprint("one of ", strangers.Tactics()))
+	setting("rate", Dust, f.Rate != 0, f.Rate > 0 && f.Rate <= 1e5, "above 0 and at most 100000")
 	f.Target.check(r)
 	r.require(f.Target.Legacy == 0 || s.Network.LegacyNodes() > 0, "the network has no legacy node to target")
 	r.require(f.Target.Miners == 0 || s.Network.Miners > 0, "the network has no upgraded miner to target")
@@ -135,6 +144,8 @@ func partsOf(a Action) (parts []Part, known bool) {
 		return []Part{Both, Engine, Consensus}, true
 	case SlowEngine, StopMining, RivalTerminals, Upgrade, WithholdTerminal:
 		return []Part{Both, Engine}, true
+	case Strangers, Dust:
+		return []Part{Both}, true
 	case Equivocate, InvalidPayload:
 		return []Part{Both, Consensus}, true
 	}

@@ -90,6 +90,8 @@ const (
 	Equivocate       Action = "equivocate"
 	InvalidPayload   Action = "invalid_payload"
 	Flood            Action = "flood"
+	Strangers        Action = "strangers"
+	Dust             Action = "dust"
 )
 
 // Part names one of a node's processes, or both.
@@ -120,6 +122,8 @@ type Fault struct {
 	By     Duration `toml:"by"`
 	Factor float64  `toml:"factor"`
 	Count  int      `toml:"count"`
+	Tactic string   `toml:"tactic"`
+	Rate   float64  `toml:"rate"`
 }
 
 // Timed reports whether the fault has a `for`, which may be zero: a crash and a restart at once.
@@ -146,6 +150,7 @@ type Expect struct {
 	TerminalCandidates int      `toml:"terminal_candidates"`
 	ShadowBlocks       int      `toml:"shadow_blocks"`
 	CatchUpBlocks      int      `toml:"catch_up_blocks"`
+	CatchUpTime        Duration `toml:"catch_up_time"`
 	LongestSilence     Duration `toml:"longest_silence"`
 	RSSMB              int      `toml:"rss_mb"`
 	BusyAnswers        int      `toml:"busy_answers"`
