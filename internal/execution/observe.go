@@ -35,6 +35,7 @@ func (n *node) describe(report *rest.Handoff) {
 	census := n.peers.Census()
 	report.Peers.Total = census.Agreeing + census.Legacy + len(census.Differing)
 	report.Peers.Agreeing, report.Peers.OldRules = census.Agreeing, census.Legacy
+	report.Peers.ChosenAgreeing, report.Peers.ChosenDiffering = census.ChosenAgreeing, census.ChosenDiffering
 	for _, peer := range census.Differing {
 		report.Peers.Differing = append(report.Peers.Differing, rest.DifferingPeer{ID: peer.ID.String(), Digest: peer.Digest})
 	}

@@ -174,8 +174,10 @@ func TestAnOverrideIsRefusedWhereItWouldDoHarm(t *testing.T) {
 func healthy() rest.Handoff {
 	return rest.Handoff{
 		Rules: rest.RulesUpgraded, Phase: rest.PhaseWork, FeeAccount: &ledger.Address{1}, Disk: &rest.Disk{FreeBytes: 1 << 40},
-		Work:      rest.WorkProgress{PerSecond: 100, Difficulty: 200, SampleBlocks: 100, SampleMs: 200_000},
-		Peers:     rest.PeerCensus{Total: 8, Agreeing: 7, OldRules: 1},
+		Work: rest.WorkProgress{PerSecond: 100, Difficulty: 200, SampleBlocks: 100, SampleMs: 200_000},
+		Peers: rest.PeerCensus{ // Callers that claim other settings outnumber the rest, and count for nothing.
+			Total: 20, Agreeing: 7, OldRules: 1, Differing: make([]rest.DifferingPeer, 12), ChosenAgreeing: 7, ChosenDiffering: 1,
+		},
 		Consensus: &rest.Consensus{Up: true, Slot: 50, FinalizedSlot: 48, TotalStake: 100, OnlineStake: 95, SignalledStake: 90, Keys: 1, ActiveKeys: 1, Peers: 8},
 	}
 }
@@ -207,8 +209,8 @@ func TestEachFaultFailsItsOwnCheckWithARemedy(t *testing.T) {
 	for name, spoil := range map[string]func(*rest.Handoff){
 		"rules":            func(h *rest.Handoff) { h.Rules = rest.RulesLegacy },
 		"engine synced":    func(h *rest.Handoff) { h.Sync.Syncing = true },
-		"engine peers":     func(h *rest.Handoff) { h.Peers.OldRules = 8 },
-		"peers agree":      func(h *rest.Handoff) { h.Peers.Agreeing, h.Peers.Differing = 1, make([]rest.DifferingPeer, 6) },
+		"engine peers":     func(h *rest.Handoff) { h.Peers.OldRules = h.Peers.Total },
+		"peers agree":      func(h *rest.Handoff) { h.Peers.ChosenAgreeing, h.Peers.ChosenDiffering = 1, 6 },
 		"network file":     func(h *rest.Handoff) { h.Digest[0]++ },
 		"mining":           func(h *rest.Handoff) { h.Work.Stalled = true },
 		"disk":             func(h *rest.Handoff) { h.Disk.FreeBytes = 1 << 20 },

@@ -87,7 +87,9 @@ func (r *Readiness) checkEngine(node rest.Handoff) {
 		"do as the reason says, or mend the other checks that fail; if there are none, wait")
 	r.check("engine peers", node.Peers.Total-node.Peers.OldRules >= peersMin, fmt.Sprintf("%d, of which %d on the old rules", node.Peers.Total, node.Peers.OldRules),
 		"open the peer-to-peer port, and name upgraded nodes in engine.p2p.boot")
-	r.check("peers agree", len(node.Peers.Differing) <= node.Peers.Agreeing, fmt.Sprintf("%d peers have these handoff settings (%s), and %d have others", node.Peers.Agreeing, node.Digest.Short(), len(node.Peers.Differing)),
+	r.check("peers agree", node.Peers.ChosenDiffering <= node.Peers.ChosenAgreeing,
+		fmt.Sprintf("of the peers that it chose, %d have these handoff settings (%s), and %d have others",
+			node.Peers.ChosenAgreeing, node.Digest.Short(), node.Peers.ChosenDiffering),
 		"this node is the odd one out: install the current network file, and remove any old override")
 	if node.Phase == rest.PhaseWork {
 		r.check("mining", !node.Work.Stalled, fmt.Sprintf("the last block was %s ago", sinceLastBlock(node)),

@@ -71,6 +71,9 @@ type PeerCensus struct {
 	OldRules  int             `json:"old_rules"`
 	Agreeing  int             `json:"agreeing"`
 	Differing []DifferingPeer `json:"differing" nullable:"false" doc:"Upgraded peers with other settings than this node's."`
+	// Anyone can call a node and claim anything, so whether it is the odd one out is judged by these.
+	ChosenAgreeing  int `json:"chosen_agreeing" doc:"Of the agreeing peers, those that this node chose."`
+	ChosenDiffering int `json:"chosen_differing" doc:"Of the differing peers, those that this node chose."`
 }
 
 // DifferingPeer is an upgraded peer that will not hand off where this node will.

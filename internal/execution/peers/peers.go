@@ -57,6 +57,8 @@ type Census struct {
 	Agreeing, Legacy int
 	// Differing peers are upgraded, with other settings than ours.
 	Differing []Peer
+	// ChosenAgreeing and ChosenDiffering count only the peers that this node chose.
+	ChosenAgreeing, ChosenDiffering int
 }
 
 // Set is an engine's neighbours. It is safe for concurrent use.
@@ -180,13 +182,19 @@ func (s *Set) Census() Census {
 	var census Census
 	digest := s.Digest()
 	for _, peer := range s.All() {
+		chosen := 0
+		if s.host.Chose(peer.ID) {
+			chosen = 1
+		}
 		switch {
 		case peer.Legacy():
 			census.Legacy++
 		case peer.Digest == digest:
 			census.Agreeing++
+			census.ChosenAgreeing += chosen
 		default:
 			census.Differing = append(census.Differing, peer)
+			census.ChosenDiffering += chosen
 		}
 	}
 	return census

@@ -8,7 +8,7 @@ import (
 )
 
 func TestSeedsGiveValidScenariosThatUseEveryAction(t *testing.T) {
-	const actions = 18
+	const actions = 20
 	used := map[scenario.Action]bool{}
 	for seed := range uint64(30) {
 		s, err := scenario.Parse(Scenario(seed))
