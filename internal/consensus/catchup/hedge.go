@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// askedMax is the most peers that are put one question.
-	askedMax = 4
+	// askedMax is the most peers that are put one question. It is more than a few subnets can have among the chosen.
+	askedMax = 6
 	// flowingBytes in a slot show that an answer is coming. If it is slow our own line may be full,
 	// and a second copy would only slow both.
 	flowingBytes = 64 << 10

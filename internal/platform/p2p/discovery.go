@@ -23,7 +23,7 @@ const (
 
 func (h *Host) openKademlia() error {
 	var err error
-	h.kademlia, err = dht.New(h.libp2p,
+	h.kademlia, err = dht.New(newLookUpHost(h),
 		dht.Mode(dht.ModeServer),
 		dht.ProtocolPrefix("/larchmont"),
 		dht.BucketSize(kademliaBucketSize),

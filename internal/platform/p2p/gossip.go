@@ -101,7 +101,7 @@ func (h *Host) openGossip() error {
 	params.GraftFloodThreshold = time.Second
 
 	var err error
-	h.gossip, err = pubsub.NewGossipSub(h.life, gossipHost{Host: h.libp2p, heeds: h.heeds},
+	h.gossip, err = pubsub.NewGossipSub(h.life, newGossipHost(h),
 		pubsub.WithGossipSubParams(params),
 		// Messages carry their own proof; a second signature would only cost.
 		pubsub.WithMessageSignaturePolicy(pubsub.StrictNoSign),
