@@ -66,3 +66,5 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [change-of-plan](change-of-plan.md): the engine alone judges a network file, and how a node learns that it missed one.
 - [stake-queue](stake-queue.md): no dust, no exits, and a root by which snapshots bring the queue.
 - [http-admission](http-admission.md): eleven limiters become a budget of memory and fair turns.
+- [subnets](subnets.md): sharing a node's connections, memory and address book out by what is costly to fake.
+- [chosen-peers](chosen-peers.md): what the consensus layer believes when it catches up, and from whom.
