@@ -104,6 +104,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	tasks.Go(func() error { return n.host.Run(ctx) })
 	tasks.Go(func() error { return n.collector.Run(ctx) })
 	tasks.Go(func() error { n.feeder.Run(ctx); return nil })
+	tasks.Go(func() error { n.warnOfClockOffset(ctx); return nil })
 	tasks.Go(func() error { n.syncer.Run(ctx); return nil })
 	tasks.Go(func() error { return n.followEngine(ctx) })
 	if p.OnNetwork != nil {

@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
 
@@ -28,14 +30,51 @@ func (n *node) report() engineapi.Report {
 	switch trouble, progress, obstacle := n.feeder.Trouble(), n.syncer.Progress(), n.syncer.Obstacle(); {
 	case view.Halt != "":
 		report.Syncing = view.Halt
+	case view.ClockFault != "":
+		report.Syncing = view.ClockFault
 	case trouble != nil:
 		report.Syncing = trouble.Error()
 	case view.Syncing != "" && progress != "":
 		report.Syncing = progress
 	case obstacle != "":
 		report.Syncing = obstacle
+	case view.Syncing != "" && n.clockOffsetWarning() != "":
+		report.Syncing += "; " + n.clockOffsetWarning()
 	}
 	return report
+}
+
+// clockOffsetWarning is empty unless most of the peers that this node chose report another time. Their
+// word is unproved, so it changes nothing that the node does. It is the only sign of a fast clock, though.
+func (n *node) clockOffsetWarning() string {
+	offset := time.Duration(n.syncer.ClockOffsetMs()) * time.Millisecond
+	if offset.Abs() <= clock.Tolerance {
+		return ""
+	}
+	direction := "ahead of"
+	if offset < 0 {
+		direction = "behind"
+	}
+	return fmt.Sprintf("the clock seems to be %v %s its peers': check this machine's time service "+
+		"(timedatectl, chronyc tracking)", offset.Abs().Round(time.Second), direction)
+}
+
+// warnOfClockOffset logs the warning once a minute while it stands, until ctx ends.
+func (n *node) warnOfClockOffset(ctx context.Context) {
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	var warnedAt time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if warning := n.clockOffsetWarning(); warning != "" && time.Since(warnedAt) > time.Minute {
+			n.Logger.Warn(warning)
+			warnedAt = time.Now()
+		}
+	}
 }
 
 // nextProposalMs returns the start of the next slot that is ours, if that is within an epoch.
@@ -93,6 +132,7 @@ func (n *node) registerMetrics() {
 	})
 	flag("syncing", "1 while the head is not served.", func() bool { return view().Syncing != "" })
 	flag("halted", "1 if the network is bound to a block that this node holds invalid.", func() bool { return view().Halt != "" })
+	flag("clock_fault", "1 while a wrong clock stops signing and serving.", func() bool { return view().ClockFault != "" })
 	flag("voting", "1 while this node's validators may vote.", func() bool { return view().Voting })
 	flag("engine_up", "1 while the engine answers and has the same settings.", func() bool { return n.feeder.Trouble() == nil })
 }

@@ -115,6 +115,9 @@ type ForkChoice struct {
 	// EmptySlot is the slot of the beacon head if that has no payload, or else of the finalized beacon
 	// block if that has none, and otherwise zero. It shows that validators had not handed off by then.
 	EmptySlot uint64 `json:"empty_slot,omitempty"`
+	// ClockBehind says that the machine's clock is provably slow. It stops the head being served for
+	// a few seconds, even while blocks are mined and no lease is needed.
+	ClockBehind bool `json:"clock_behind,omitempty"`
 	// Halt, if set, stops the engine serving, and says why.
 	Halt string `json:"halt,omitempty"`
 }

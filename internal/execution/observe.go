@@ -109,6 +109,7 @@ func (s standing) Collect(out chan<- prometheus.Metric) {
 	gauge("syncing", "1 while head reads and transfers are refused.", flag(now.Sync.Syncing))
 	gauge("halted", "1 if the node has stopped serving and needs its operator.", flag(status.Halted != ""))
 	gauge("plan_missed", "1 if peers say that the handoff has settled under other settings.", flag(now.Warning != ""))
+	gauge("clock_jumps", "Steps of the clock by over 2 s, and suspensions, since the engine started.", float64(status.ClockJumps))
 	gauge("upgraded", "0 on the old rules.", flag(now.Rules == rest.RulesUpgraded))
 	gauge("phase", "0 for work, 1 for handoff, 2 for staked.", flag(status.Phase != handoff.PhaseWork)+flag(status.Phase == handoff.PhaseStaked))
 	gauge("head_height", "The height of the best block.", float64(status.Head.Height))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/collect/route"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -14,6 +15,7 @@ import (
 type loop struct {
 	*Collector
 	router *route.Router
+	jumps  clock.Watch
 	// signer and listing are what the router's roster was made from.
 	signer  *signer
 	listing *listing
@@ -51,8 +53,15 @@ func (l *loop) run(ctx context.Context) {
 
 // catchUp runs before every step, so that a vote is never handled under an older set than its caster's.
 func (l *loop) catchUp() {
-	l.router.SetTime(l.config.Clock.NowMs())
 	standing, listing := l.standing.Load(), l.records.listing.Load()
+	now := l.config.Clock.Read()
+	if l.jumps.Jump(now) != 0 {
+		// The router's deadlines are times of day. It may be replaced at any moment, as at a restart,
+		// because the core repeats whatever votes reach no certificate.
+		l.router = route.New(l.router.Config, route.NewRoster(standing.signer.committee, standing.salts, nil), now.WallMs())
+		l.listing = nil
+	}
+	l.router.SetTime(now.WallMs())
 	if standing.signer != l.signer || listing != l.listing {
 		l.signer, l.listing = standing.signer, listing
 		l.router.SetRoster(route.NewRoster(l.signer.committee, standing.salts, listing.hosts))

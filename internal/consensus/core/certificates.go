@@ -65,6 +65,7 @@ const (
 func (e VerifiedVote) applyTo(c *Core) error {
 	if e.committee.IsQuorum(e.vote.Signers) {
 		c.holdCertificate(e.vote, aloud)
+		c.agreeClock(e.vote.Statement.Slot)
 	}
 	if e.vote.Statement.Kind == beacon.Here {
 		c.noteHere(e.vote, e.committee)
@@ -76,6 +77,9 @@ func (e VerifiedVote) applyTo(c *Core) error {
 
 func (c *Core) holdCertificate(certificate *beacon.Vote, how manner) {
 	cs, statement := &c.certificates, certificate.Statement
+	if statement.Kind != beacon.Here {
+		c.noteCertified(statement)
+	}
 	c.maybeResume(statement)
 	if statement.Kind == beacon.Here {
 		return

@@ -37,6 +37,7 @@ type Core struct {
 	certificates certificates
 	voter        voter
 	lease        lease
+	trust        clockTrust
 	watch        watch
 
 	// halt outlasts any change of settings: a block that breaks the beacon chain's own rules was finalized.
@@ -61,10 +62,10 @@ func New(config Config, nowMs uint64, from Checkpoint, safety Safety) (*Core, er
 		proof:        from.Proof,
 		inbox:        newInbox(),
 		certificates: newCertificates(from.Header),
-		voter:        newVoter(config, nowMs),
 		watch:        newWatch(),
 	}
 	c.head, c.wanted = c.tree.root, c.tree.root
+	c.doubtClock()
 	c.learnSets()
 	if from.Proof != nil {
 		c.holdCertificate(&from.Proof.Finalization, quietly)
@@ -94,6 +95,9 @@ func (c *Core) Step(nowMs uint64, event Event) Output {
 		c.retryExecution()
 	}
 
+	if c.clockBehind() { // A step too small to be a jump can bring that about.
+		c.doubtClock()
+	}
 	c.out.Refused = event.applyTo(c)
 
 	// Whatever the event was, the rules are applied afresh to the state that it left.
@@ -141,7 +145,9 @@ type Status struct {
 	Finalized Checkpoint
 	// Voting is false while rule 12 holds back this node's notarize votes.
 	Voting bool
-	Blocks int // In memory, from the finalized one on.
+	// ClockFault says what is wrong with the clock, and what to do. It is usually empty.
+	ClockFault string
+	Blocks     int // In memory, from the finalized one on.
 }
 
 // Status reports the state that the last step left.
@@ -154,6 +160,8 @@ func (c *Core) Status() Status {
 		Finalized: c.checkpoint(),
 		Voting:    c.mayVote(beacon.Notarize, c.certificates.position),
 		Blocks:    len(c.tree.nodes),
+
+		ClockFault: c.clockFault(),
 	}
 }
 

@@ -1,4 +1,4 @@
-// Package core decides everything that the consensus layer does: rules 1 to 15 of docs/consensus.md.
+// Package core decides everything that the consensus layer does: rules 1 to 16 of docs/consensus.md.
 // It has no goroutine, clock, socket, disk or secret key. A driver feeds it events through
 // [Core.Step] and carries out the [Output]; the node and the simulator drive the same code.
 //
@@ -22,5 +22,6 @@
 //	propose.go      5
 //	vote.go         6-8, 11, 12
 //	lease.go        13
+//	clock.go        16        what a wrong clock may and may not do
 //	watch.go        8, 15     evidence
 package core

@@ -70,5 +70,9 @@ type Surveyed struct{}
 // lease until the next [Surveyed].
 type Disconnected struct{}
 
+// ClockJumped says that the time of day has been stepped by more than [ClockToleranceMs], or that the
+// machine has been suspended for that long. It is owed before any other event at the new time.
+type ClockJumped struct{ ByMs int64 }
+
 // RuleChanged brings a new threshold or pin. Every unfinalized payload is judged again.
 type RuleChanged struct{ Rule handoff.Rule }

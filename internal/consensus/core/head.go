@@ -50,9 +50,10 @@ func (c *Core) best(incumbent *node, passes func(*node) bool) *node {
 
 // chooseHead applies rule 4 twice: to what is validated, and to what might still be. A pending
 // branch is left out of both, so that a made-up terminal block cannot hide a real one (rule 14).
+// So are blocks that were taken under a fast clock and whose slots have yet to begin (rule 16).
 func (c *Core) chooseHead() {
-	c.head = c.best(c.head, func(n *node) bool { return n.validated })
-	c.wanted = c.best(c.wanted, func(n *node) bool { return !n.waiting && !n.invalid })
+	c.head = c.best(c.head, func(n *node) bool { return n.validated && c.begun(n.header.Slot) })
+	c.wanted = c.best(c.wanted, func(n *node) bool { return !n.waiting && !n.invalid && c.begun(n.header.Slot) })
 	if !c.better(c.wanted, c.head) {
 		c.wanted = c.head
 	}

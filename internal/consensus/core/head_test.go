@@ -164,10 +164,12 @@ func TestAfterAStartWhatTheSurveyFoundGetsNoGrace(t *testing.T) {
 	b.at(1)
 	b.restart()
 	b.step(BlockRecalled{Block: x})
+	b.at(3)
+	b.vote(signed(here(x.Header.Position, 3), 1, 2, 3))
 	b.step(Surveyed{})
 	b.wantSyncing()
 	b.judge(x, Valid)
-	b.wantLeaseUntil(3)
+	b.wantLeaseUntil(5)
 }
 
 func TestSteadyFinalityDoesNotHideAStuckEngine(t *testing.T) {

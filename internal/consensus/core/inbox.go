@@ -47,6 +47,9 @@ func (e BlockReceived) applyTo(c *Core) error {
 	if c.tree.nodes[hash] != nil {
 		return nil
 	}
+	if e.Source == Proposed && !c.mayPropose(block.Header.Slot) {
+		return ErrWithheld
+	}
 	news := c.noteProposal(block.SignedHeader())
 	if certificate := block.Body.Certificate(); certificate != nil {
 		c.holdCertificate(certificate, quietly) // The block takes it to peers.

@@ -62,6 +62,15 @@ func (Disconnected) applyTo(c *Core) error {
 
 func (l *lease) hear(slot beacon.Slot) { l.quietSlot = max(l.quietSlot, slot+silenceSlots) }
 
+// expireGrace makes all that the head has yet to take in overdue at once.
+func (l *lease) expireGrace() {
+	for _, awaited := range []raises{l.raises, l.finalized} {
+		for i := range awaited {
+			awaited[i].sinceMs = 0
+		}
+	}
+}
+
 func (l *lease) noteRaise(position beacon.Position, sinceMs uint64) {
 	l.here = nil
 	l.raises.add(position, sinceMs)
@@ -79,7 +88,7 @@ func (c *Core) awaitedSinceMs() uint64 {
 // noteHere finds the newest slot since which more than 1/3 of stake has been at the node's position.
 func (c *Core) noteHere(vote *beacon.Vote, committee *beacon.Committee) {
 	l, slot := &c.lease, vote.Statement.Slot
-	if vote.Statement.Position != c.certificates.position || slot > c.slot+1 || slot+silenceSlots <= l.quietSlot {
+	if vote.Statement.Position != c.certificates.position || !c.begun(slot) || slot+silenceSlots <= l.quietSlot {
 		return
 	}
 	l.here = slices.DeleteFunc(l.here, func(h hereVotes) bool { return h.slot+silenceSlots <= c.slot })
@@ -96,6 +105,7 @@ func (c *Core) noteHere(vote *beacon.Vote, committee *beacon.Committee) {
 	for _, h := range l.here {
 		if since = since.Union(h.signers); committee.Blocks(since) {
 			l.hear(h.slot)
+			c.confirmClock(h.slot)
 			return
 		}
 	}
@@ -136,20 +146,22 @@ func (c *Core) announce() {
 	choice := ForkChoice{
 		Head: c.head.ref(), HeadPayload: c.head.header.Payload,
 		Finalized: root.ref(), FinalizedPayload: root.header.Payload, Proof: c.proof,
-		Halt: c.halted(),
+		Halt: c.halted(), ClockBehind: c.clockBehind(),
 	}
 	overdueMs, quietMs := c.overdueMs(), clock.StartMs(c.lease.quietSlot)
 	if c.lease.surveyed && c.nowMs < overdueMs {
 		c.voter.caughtUp = true
 	}
-	switch {
+	switch clockFault := c.clockFault(); {
 	case choice.Halt != "":
 		choice.Syncing = "halted"
+	case clockFault != "":
+		choice.Syncing = clockFault
 	case !c.lease.surveyed:
 		choice.Syncing = "asking peers for their heads"
 	case c.nowMs >= overdueMs:
 		choice.Syncing = "newer blocks are yet to be fetched or executed"
-	case c.nowMs >= quietMs || c.lease.quietSlot == 0:
+	case c.nowMs >= quietMs || c.lease.quietSlot == 0 || !c.trust.confirmed || c.nowMs < clock.GenesisMs:
 		choice.Syncing = "no recent word from more than a third of the stake"
 	default:
 		choice.LeaseUntilMs = min(clock.StartMs(c.slot+leaseSlots), overdueMs, quietMs)

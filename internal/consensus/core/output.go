@@ -37,10 +37,10 @@ type Save struct {
 
 // Safety is what a node must remember so as not to contradict itself. It encodes with package wire.
 type Safety struct {
-	Position     beacon.Position
-	ProposedSlot beacon.Slot   // The newest slot in which a block may have been signed.
-	Highest      []beacon.Vote `ssz-max:"1"` // The certificate that gave Position.
-	Notarized    []beacon.Ref  `ssz-max:"8"` // At Position; the newest, if there were more.
+	Position  beacon.Position
+	Proposed  []SlotRange   `ssz-max:"16"` // Covers each unfinalized slot in which a block may have been signed.
+	Highest   []beacon.Vote `ssz-max:"1"`  // The certificate that gave Position.
+	Notarized []beacon.Ref  `ssz-max:"8"`  // At Position; the newest, if there were more.
 }
 
 // Checkpoint is a finalized block with all that is needed to go on from it.
@@ -125,6 +125,8 @@ type ForkChoice struct {
 	LeaseUntilMs uint64
 	// Syncing says why there is no lease.
 	Syncing string
+	// ClockBehind says that a quorum has certified a block from the future of this node's clock.
+	ClockBehind bool
 	// Halt says why the node must not serve at all: the network finalized what it holds invalid.
 	Halt string
 }

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -10,14 +11,17 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
+// ErrWithheld refuses one of the node's own blocks, which is then neither saved nor sent.
+var ErrWithheld = errors.New("the node stopped signing while its block was being built")
+
 // lingerDivisor gives the part of its slot for which a proposer may wait for a better start.
 const lingerDivisor = 4
 
 // maybePropose is rule 5.
 func (c *Core) maybePropose() {
 	v := &c.voter
-	if len(c.config.Keys) == 0 || c.slot <= v.proposedSlot || c.slot < v.freshSlot ||
-		c.slot <= c.head.header.Slot || !c.head.validated || !c.maySign() {
+	if len(c.config.Keys) == 0 || v.proposed.has(c.slot) || !c.mayPropose(c.slot) ||
+		c.slot <= c.head.header.Slot || !c.head.validated {
 		return
 	}
 	proposal, ours := c.Proposal(c.slot)
@@ -28,8 +32,13 @@ func (c *Core) maybePropose() {
 		c.out.WakeMs = untilMs
 		return
 	}
-	v.proposedSlot, proposal.TransfersMax = c.slot, c.room()
+	v.proposed, proposal.TransfersMax = v.proposed.with(c.slot, c.tree.root.header.Slot), c.room()
 	c.emit(proposal)
+}
+
+// mayPropose reports whether rules 12 and 16, "Starting" and "Clocks", allow a block in a slot.
+func (c *Core) mayPropose(slot beacon.Slot) bool {
+	return c.maySign() && c.trust.confirmed && slot >= c.voter.proposeFrom && c.begun(slot)
 }
 
 // worthLingering reports whether a moment's wait may give the block a better parent, or the

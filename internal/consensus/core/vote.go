@@ -7,8 +7,6 @@ import (
 )
 
 const (
-	// freshAfterSlots covers a clock that is up to a slot behind others' (rule 12).
-	freshAfterSlots = 2
 	// forgottenRounds is how far past a fresh certificate a forgotten notarize can lie, plus one.
 	forgottenRounds = 2
 	// patienceSlotsMax and patienceAfterRounds are rule 6's.
@@ -22,14 +20,15 @@ const (
 
 // voter is what the node's validators have signed, and may sign. They all sign alike.
 type voter struct {
-	signers      beacon.Bitmap // In the era of the node's position.
-	notarized    []beacon.Ref  // At the node's position.
-	proposedSlot beacon.Slot
+	signers   beacon.Bitmap // In the era of the node's position.
+	notarized []beacon.Ref  // At the node's position.
+	proposed  proposedSlots
 
 	// Rule 12.
-	freshSlot beacon.Slot
-	caughtUp  bool
-	resumed   *resumption
+	freshSlot   beacon.Slot
+	proposeFrom beacon.Slot
+	caughtUp    bool
+	resumed     *resumption
 }
 
 // resumption is the proof that no quorum had passed a round when the node started.
@@ -38,14 +37,9 @@ type resumption struct {
 	notarizeFrom, finalizeFrom beacon.Round
 }
 
-func newVoter(config Config, nowMs uint64) voter {
-	// Counting in time lets a node that starts well before genesis find even slot 0 fresh.
-	return voter{freshSlot: config.Clock.SlotAt(nowMs + freshAfterSlots*config.Clock.SlotMs)}
-}
-
 // restore takes up a saved record, as far as the checkpoint has not overtaken it.
 func (c *Core) restore(safety Safety) {
-	c.voter.proposedSlot = safety.ProposedSlot
+	c.voter.proposed = safety.Proposed
 	for i := range safety.Highest {
 		c.holdCertificate(&safety.Highest[i], quietly)
 		c.raise(safety.Position, &safety.Highest[i])
@@ -57,7 +51,7 @@ func (c *Core) restore(safety Safety) {
 
 // saveSafety makes the record durable, and with it every block saved so far, before any action of this step (rule 8).
 func (c *Core) saveSafety() {
-	safety := &Safety{Position: c.certificates.position, ProposedSlot: c.voter.proposedSlot, Notarized: slices.Clone(c.voter.notarized)}
+	safety := &Safety{Position: c.certificates.position, Proposed: c.voter.proposed, Notarized: slices.Clone(c.voter.notarized)}
 	if highest := c.certificates.highest; highest != nil {
 		safety.Highest = []beacon.Vote{*highest}
 	}
@@ -67,6 +61,9 @@ func (c *Core) saveSafety() {
 // maybeResume looks at a certificate for rule 12.
 func (c *Core) maybeResume(statement beacon.Statement) {
 	v, position := &c.voter, statement.Position
+	if !c.begun(statement.Slot) {
+		return // Either our clock is slow, and we cannot tell which slots are fresh, or its signers' were fast.
+	}
 	if statement.Kind == beacon.Finalize || statement.Slot < v.freshSlot || v.resumed != nil && v.resumed.era >= position.Era {
 		return
 	}
@@ -75,14 +72,14 @@ func (c *Core) maybeResume(statement beacon.Statement) {
 
 // maySign is the part of rule 12 that covers blocks and here votes too.
 func (c *Core) maySign() bool {
-	return c.voter.caughtUp && c.nowMs >= c.config.Clock.GenesisMs && c.announced.Halt == ""
+	return c.voter.caughtUp && c.nowMs >= c.config.Clock.GenesisMs && c.announced.Halt == "" && !c.clockSilences()
 }
 
 // mayVote reports whether rule 12 lets the node cast a vote at a position of its own era.
 func (c *Core) mayVote(kind beacon.Kind, position beacon.Position) bool {
 	v := &c.voter
 	switch {
-	case !c.maySign() || v.signers.Count() == 0:
+	case !c.maySign() || v.signers.Count() == 0 || kind != beacon.Here && !c.trust.confirmed:
 		return false
 	case kind == beacon.Here || c.verifier.Newest().AnchorSlot >= v.freshSlot:
 		return true

@@ -103,6 +103,7 @@ func TestAfterARestartNotarizeAwaitsAFreshCertificateAndFinalizeTwoRoundsMore(t 
 
 	x2 := b.opener(x1, 13)
 	x3 := b.opener(x2, 14)
+	b.at(14)
 	b.wantSigned(b.vote(certificate(notarize(x1))))
 	b.wantSigned(b.vote(certificate(notarize(x2))))
 	b.wantSigned(b.vote(certificate(notarize(x3))), finalize(x3))
@@ -126,18 +127,23 @@ func TestAProposerUsesOnlyFreshSlotsAndEachOnce(t *testing.T) {
 	for !ours(slot) {
 		slot++
 	}
-	for startedBefore, want := range []int{0, 0, 1} {
+	for startedBefore, want := range []int{0, 0, 0, 1} {
 		b.at(slot - beacon.Slot(startedBefore))
 		b.safety = Safety{}
 		b.restart()
-		proposals := slices.Concat(actions[Propose](b.step(Surveyed{})), actions[Propose](b.at(slot)), actions[Propose](b.step(Tick{})))
+		proposals := actions[Propose](b.step(Surveyed{}))
+		for now := b.core.slot; now <= slot; now++ {
+			// Others are heard in every slot. The first fresh one confirms the clock, for the slots after it.
+			proposals = slices.Concat(proposals, actions[Propose](b.at(now)), actions[Propose](b.vote(signed(here(beacon.Position{}, now), 1, 2, 3))))
+		}
+		proposals = slices.DeleteFunc(proposals, func(p Propose) bool { return p.Slot != slot })
 		if len(proposals) != want {
 			t.Fatalf("started %d slots before its turn, it proposed %d times", startedBefore, len(proposals))
 		}
 	}
 	proposal, _ := b.core.Proposal(slot)
 	out := b.offer(must(b.core.Assemble(proposal, bls.Signature{}, nil, wire.Hash{})), Proposed)
-	if len(actions[Publish](out)) != 1 || len(out.Save.Blocks) != 1 || !out.Save.Sync || b.safety.ProposedSlot != slot {
+	if len(actions[Publish](out)) != 1 || len(out.Save.Blocks) != 1 || !out.Save.Sync || !proposedSlots(b.safety.Proposed).has(slot) {
 		t.Fatalf("the block must be saved and synced, then published: %+v", out)
 	}
 }

@@ -24,6 +24,8 @@ const (
 	jobsMax = 64
 	// jobsPerSyncMax bounds how long a vote can wait behind other work for its sync.
 	jobsPerSyncMax = 16
+	// sleepMax bounds how long a jump of the clock can go unnoticed.
+	sleepMax = 500 * time.Millisecond
 )
 
 // Outbox is the way out for what this node's validators sign. Its methods do not block.
@@ -103,6 +105,7 @@ type Driver struct {
 	actions   []core.Action // Those that wait for the sync.
 	needSync  bool
 	wakeMs    uint64
+	jumps     clock.Watch
 	choice    core.ForkChoice
 	topHeight uint64
 }
@@ -150,7 +153,7 @@ func (d *Driver) recallAbove(height uint64) {
 }
 
 func (d *Driver) startCore(from core.Checkpoint) error {
-	started, err := core.New(d.config.Core, d.config.Clock.NowMs(), from, d.config.Store.Safety())
+	started, err := core.New(d.config.Core, d.readClock(), from, d.config.Store.Safety())
 	if err == nil {
 		d.core, d.topHeight = started, from.Header.Height
 	}
@@ -175,8 +178,7 @@ func (d *Driver) Run(ctx context.Context, world World) error {
 		}
 		finished = finished[:0]
 
-		// The time of day can jump, so no sleep is longer than a slot.
-		timer.Reset(min(d.config.Clock.Until(d.wakeMs), d.slotLength()))
+		timer.Reset(min(d.config.Clock.Until(d.wakeMs), sleepMax))
 		select {
 		case <-ctx.Done():
 			return nil
@@ -229,8 +231,21 @@ func query[T any](ctx context.Context, d *Driver, run func() T) (result T, err e
 }
 
 // step gives the core one event, writes what it asks, and keeps its actions for [Driver.flush].
-func (d *Driver) step(event core.Event) core.Output {
-	out := d.core.Step(d.config.Clock.NowMs(), event)
+func (d *Driver) step(event core.Event) core.Output { return d.stepAt(d.readClock(), event) }
+
+// readClock returns the time of day, having first told the core of any jump.
+func (d *Driver) readClock() (nowMs uint64) {
+	now := d.config.Clock.Read()
+	if jump := d.jumps.Jump(now); jump != 0 {
+		d.log.Warn("the clock has jumped", "by", jump.Round(time.Millisecond))
+		d.config.Metrics.clockJumps.Inc()
+		d.stepAt(now.WallMs(), core.ClockJumped{ByMs: jump.Milliseconds()})
+	}
+	return now.WallMs()
+}
+
+func (d *Driver) stepAt(nowMs uint64, event core.Event) core.Output {
+	out := d.core.Step(nowMs, event)
 	d.config.Store.Save(out.Save)
 	for _, block := range out.Save.Blocks {
 		d.topHeight = max(d.topHeight, block.Header.Height)
@@ -270,6 +285,7 @@ func (d *Driver) flush(ctx context.Context) error {
 	d.world.Engine.Choose(feeder.Choice{
 		Head: d.choice.Head.Hash, FinalizedHeight: view.Finalized.Header.Height,
 		LeaseUntilMs: d.choice.LeaseUntilMs, Halt: d.choice.Halt, EmptySlot: view.emptySlot(),
+		ClockBehind: d.choice.ClockBehind,
 	})
 	d.narrate(before, view)
 	clear(d.actions)
@@ -338,6 +354,8 @@ func (d *Driver) narrate(before, after *View) {
 	switch {
 	case after.Halt != "" && before.Halt != after.Halt:
 		d.log.Error("halted", "why", after.Halt)
+	case after.ClockFault != "" && before.ClockFault != after.ClockFault:
+		d.log.Warn("not signing or serving the head", "why", after.ClockFault)
 	case after.Syncing == "" && before.Syncing != "":
 		d.log.Info("at the head", "head", after.Head.Ref(), "finalized", after.Finalized.Header.Ref())
 	case after.Syncing != before.Syncing:

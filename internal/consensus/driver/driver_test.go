@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/consensustest"
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/driver"
 	"github.com/larchmont-pay/larchmont/internal/consensus/feeder"
 	"github.com/larchmont-pay/larchmont/internal/consensus/store"
@@ -85,7 +86,8 @@ func (p *powerCut) requireLogged(kind string, block wire.Hash) {
 func (p *powerCut) PublishBlock(block *beacon.Block) {
 	p.requireLogged("block", block.Header.Hash())
 	p.survivor(func(left *store.Store) {
-		if left.Block(block.Header.Hash()) == nil || left.Safety().ProposedSlot < block.Header.Slot {
+		recorded := func(r core.SlotRange) bool { return r.First <= block.Header.Slot && block.Header.Slot <= r.Last }
+		if left.Block(block.Header.Hash()) == nil || !slices.ContainsFunc(left.Safety().Proposed, recorded) {
 			p.Errorf("block %s left before it was durable", block.Header.Ref())
 		}
 	})

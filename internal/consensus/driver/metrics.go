@@ -10,6 +10,7 @@ type Metrics struct {
 	blockDelay  prometheus.Histogram
 	syncSeconds prometheus.Histogram
 	proposed    prometheus.Counter
+	clockJumps  prometheus.Counter
 }
 
 // NewMetrics registers the metrics, unless registerer is nil.
@@ -29,6 +30,10 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		proposed: with.NewCounter(prometheus.CounterOpts{
 			Name: "larchmont_beacon_blocks_proposed_total",
 			Help: "Blocks made by this node's validators.",
+		}),
+		clockJumps: with.NewCounter(prometheus.CounterOpts{
+			Name: "larchmont_beacon_clock_jumps_total",
+			Help: "Steps of the clock by over 2 s, and suspensions of the machine.",
 		}),
 	}
 }

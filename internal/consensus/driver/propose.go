@@ -39,7 +39,9 @@ func (d *Driver) propose(ctx context.Context, proposal core.Propose) {
 			d.log.Warn("missed our slot", "slot", proposal.Slot, "why", err)
 			return
 		}
-		d.step(core.BlockReceived{Block: verified, Source: core.Proposed})
+		if d.step(core.BlockReceived{Block: verified, Source: core.Proposed}).Refused != nil {
+			return
+		}
 		d.config.Metrics.proposed.Inc()
 		d.log.Debug("proposed", "block", block.Header.Ref(), "room", proposal.TransfersMax, "after", d.sinceSlot(proposal.Slot))
 	})

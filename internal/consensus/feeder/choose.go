@@ -85,6 +85,7 @@ func (f *Feeder) compose(insist bool) (next engineapi.ForkChoice, head wire.Hash
 	choice, engine, busy := f.choice, f.engine, f.busy()
 	f.mu.Unlock()
 	next = engineapi.ForkChoice{LeaseUntilMs: choice.LeaseUntilMs, EmptySlot: choice.EmptySlot, Halt: choice.Halt}
+	next.ClockBehind = choice.ClockBehind
 	first := f.sent.at.IsZero()
 	switch {
 	case choice.Head.IsZero() || first && busy && !insist && choice.Halt == "":

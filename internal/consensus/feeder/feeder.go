@@ -55,6 +55,7 @@ type Choice struct {
 	FinalizedHeight uint64
 	LeaseUntilMs    uint64
 	EmptySlot       uint64 // See [engineapi.ForkChoice].
+	ClockBehind     bool   // Likewise.
 	Halt            string
 }
 

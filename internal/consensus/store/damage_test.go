@@ -31,7 +31,7 @@ func TestWithAnyBitFlippedTheStoreIsAsItOnceWasOrStopsWithTheRemedy(t *testing.T
 	}
 	chain := consensustest.NewNetwork(t, 0).NewChain(t, live)
 	for range 300 {
-		live.Save(core.Save{Safety: &core.Safety{ProposedSlot: chain.GrowFinal(1).Slot}})
+		live.Save(core.Save{Safety: &core.Safety{Proposed: []core.SlotRange{{Last: chain.GrowFinal(1).Slot}}}})
 		live.Sync()
 	}
 	if err := live.Close(); err != nil {
@@ -53,7 +53,11 @@ func TestWithAnyBitFlippedTheStoreIsAsItOnceWasOrStopsWithTheRemedy(t *testing.T
 
 func checkAsItOnceWas(s *store.Store, chain *consensustest.Chain) error {
 	height := s.FinalizedHeight()
-	if signed := uint64(s.Safety().ProposedSlot); signed+1 < height {
+	var signed uint64
+	for _, proposed := range s.Safety().Proposed {
+		signed = uint64(proposed.Last)
+	}
+	if signed+1 < height {
 		return fmt.Errorf("it is final at height %d, and its signing record is of slot %d", height, signed)
 	}
 	if checkpoint, found := s.Checkpoint(); found && checkpoint.Header != chain.Blocks[height-1].Header {

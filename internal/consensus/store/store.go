@@ -17,8 +17,9 @@ import (
 )
 
 // Format names the layout of the store. In the first, signatures did not cover the beacon genesis;
-// in the second, a block was one row; in the third, commits were not counted.
-const Format = "consensus/4"
+// in the second, a block was one row; in the third, commits were not counted; in the fourth, the
+// signing record kept only the last slot proposed.
+const Format = "consensus/5"
 
 // A table is the first byte of a key. Numbers in keys are big-endian, so that they sort.
 type table byte

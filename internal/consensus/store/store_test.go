@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"syscall"
-	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -51,14 +51,14 @@ func TestACrashKeepsAllThatWasSyncedAndNeverFinalityWithoutItsBlocks(t *testing.
 	chain := consensustest.NewNetwork(t, 0).NewChain(t, live)
 	for round := range 12 {
 		chain.Grow(round % 3).GrowFinal(25)
-		safety := core.Safety{ProposedSlot: chain.Slot}
+		safety := core.Safety{Proposed: []core.SlotRange{{Last: chain.Slot}}}
 		live.Save(core.Save{Safety: &safety})
 		live.Sync()
 		synced := live.FinalizedHeight()
 		chain.GrowFinal(40)
 
 		crashed := consensustest.OpenStore(t, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 9 * round, RNG: random}))
-		if crashed.FinalizedHeight() < synced || crashed.Safety().ProposedSlot != safety.ProposedSlot {
+		if crashed.FinalizedHeight() < synced || !slices.Equal(crashed.Safety().Proposed, safety.Proposed) {
 			t.Fatalf("height %d was synced, but %d came back", synced, crashed.FinalizedHeight())
 		}
 		requireWhole(t, crashed)
@@ -108,12 +108,12 @@ func TestAnAbandonedBlockIsGoneEvenIfTheSameStepAddedIt(t *testing.T) {
 func TestARestartAtACheckpointKeepsTheSigningRecord(t *testing.T) {
 	network, s := consensustest.NewNetwork(t, 0), consensustest.NewStore(t)
 	old := network.NewChain(t, s).GrowFinal(3)
-	s.Save(core.Save{Safety: &core.Safety{ProposedSlot: 3}})
+	s.Save(core.Save{Safety: &core.Safety{Proposed: []core.SlotRange{{Last: 3}}}})
 	ahead := network.NewChain(t, consensustest.NewStore(t)).GrowFinal(300)
 
 	s.Restart(ahead.Status().Finalized, ahead.Tip())
 	requireWhole(t, s)
-	if s.Oldest() != 300 || s.Link(old.Tip().Header.Hash()) != nil || s.Safety().ProposedSlot != 3 {
+	if s.Oldest() != 300 || s.Link(old.Tip().Header.Hash()) != nil || !slices.Equal(s.Safety().Proposed, []core.SlotRange{{Last: 3}}) {
 		t.Errorf("the oldest block is %d, and the record is %+v", s.Oldest(), s.Safety())
 	}
 }
@@ -177,7 +177,7 @@ func TestSyncDoesNotReturnOnAFullDisk(t *testing.T) {
 	}
 	full.On()
 	go func() {
-		s.Save(core.Save{Safety: &core.Safety{ProposedSlot: 1}})
+		s.Save(core.Save{Safety: &core.Safety{Proposed: []core.SlotRange{{Last: 1}}}})
 		s.Sync()
 		fatal <- errors.New("the sync returned")
 	}()

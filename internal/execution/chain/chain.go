@@ -87,6 +87,7 @@ type Chain struct {
 	caughtUp     atomic.Bool              // The node has been at the head since it started.
 	closed       atomic.Bool
 	pins         pins
+	jumps        jumps
 
 	// turn is held through each change, and guards the fields of this group.
 	turn  sync.Mutex
@@ -94,8 +95,8 @@ type Chain struct {
 	built []*node
 	held  []*Checked
 	// pursued is the last payload that was executed with the tip away from the head.
-	pursued     ledger.Ref
-	pursuedAtMs uint64
+	pursued   ledger.Ref
+	pursuedAt time.Time // Monotonic.
 
 	// mu guards the rest, and is held across each commit so that the disk always agrees with them.
 	mu sync.RWMutex

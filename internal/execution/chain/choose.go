@@ -21,6 +21,8 @@ type Choice struct {
 	LeaseUntilMs uint64
 	// EmptySlot, unless zero, is a slot in which the beacon chain still had no payload.
 	EmptySlot uint64
+	// ClockBehind says that the clock is behind a block that a quorum has certified.
+	ClockBehind bool
 	// Halt, while it is set, stops all answers.
 	Halt string
 }
@@ -44,8 +46,8 @@ func (c *Chain) Choose(ctx context.Context, choice Choice) error {
 			choice.LeaseUntilMs = 0
 		}
 		c.publish(func() {
-			c.signals.leaseUntilMs, c.signals.halt = choice.LeaseUntilMs, choice.Halt
-			c.signals.emptySlot = choice.EmptySlot
+			c.signals.lease, c.signals.halt = c.leaseUntil(choice.LeaseUntilMs), choice.Halt
+			c.signals.emptySlot, c.signals.clockBehind = choice.EmptySlot, c.markClockBehind(choice.ClockBehind)
 		})
 		return err
 	})

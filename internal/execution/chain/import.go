@@ -184,7 +184,7 @@ func (c *Chain) follow(side nodes) (err error) {
 		err = c.moveTip(last, false)
 	}
 	if c.tip.Hash != c.head.Hash {
-		c.pursued, c.pursuedAtMs = last.Ref(), c.config.Clock.NowMs()
+		c.pursued, c.pursuedAt = last.Ref(), c.config.Clock.Mono()
 	}
 	return err
 }

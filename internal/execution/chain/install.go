@@ -162,7 +162,7 @@ func (c *Chain) Install(anchor *Anchor, accounts *state.Import) error {
 			if err := c.load(meta); err != nil {
 				c.broken("after installing a snapshot: %w", err)
 			}
-			c.signals.leaseUntilMs = 0
+			c.signals.lease = c.leaseUntil(0)
 		})
 		c.log.Info("installed a snapshot", "block", header.Ref(), "blocks_to_backfill", meta.From-meta.BackfillTo)
 		if len(orphans) > 0 {

@@ -3,6 +3,7 @@ package chain
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -47,15 +48,15 @@ func (c *Chain) moveTip(to *archive.Record, asHead bool) error {
 	return c.moveTip(c.tip.Record, asHead)
 }
 
-// pursuitMs outlasts the pause between two batches of payloads.
-const pursuitMs = 2000
+// pursuit outlasts the pause between two batches of payloads.
+const pursuit = 2 * time.Second
 
 // interrupts reports whether moving the tip to a block would leave a run of payloads that is still arriving.
 //
 // Consensus keeps to its old head until a better chain has been executed. If the disk went back each
 // time that it said so, a deep rival would cost two journeys a block, and never be caught up with.
 func (c *Chain) interrupts(to *archive.Record) bool {
-	if c.tip.Hash == c.head.Hash || c.config.Clock.NowMs()-c.pursuedAtMs >= pursuitMs {
+	if c.tip.Hash == c.head.Hash || c.config.Clock.Since(c.pursuedAt) >= pursuit {
 		return false
 	}
 	ancestor := c.ancestorAt(to, c.pursued.Height)

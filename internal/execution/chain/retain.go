@@ -26,7 +26,7 @@ const (
 	// that have been replaced since, in the end a whole state, so readers get only so many, for so long.
 	lentMax      = 4
 	readersMax   = 256
-	lentIdleMs   = 10 * 60 * 1000
+	lentIdle     = 10 * time.Minute
 	lentAgeMaxMs = 24 * 60 * 60 * 1000
 	// Old snapshots go once the free disk is less than this and a share of the state, which is room for some flushes.
 	spareDiskBytes = 1 << 30
@@ -87,15 +87,15 @@ type pin struct {
 
 // A loan is the one snapshot that a reader is keeping.
 type loan struct {
-	block    wire.Hash
-	readAtMs uint64
+	block  wire.Hash
+	readAt time.Time // Monotonic.
 }
 
 // inUse is for the holder of the turn and of the pins' lock.
 func (c *Chain) inUse(p *pin) bool {
-	nowMs := c.config.Clock.NowMs()
+	now := c.config.Clock.Mono()
 	return c.tip.Header.TimeMs < p.Header.TimeMs+lentAgeMaxMs &&
-		slices.ContainsFunc(c.loans.Values(), func(l loan) bool { return l.block == p.Hash && nowMs < l.readAtMs+lentIdleMs })
+		slices.ContainsFunc(c.loans.Values(), func(l loan) bool { return l.block == p.Hash && now.Sub(l.readAt) < lentIdle })
 }
 
 type pins struct {
@@ -185,13 +185,13 @@ func (c *Chain) Snapshot(block wire.Hash) (*state.Snapshot, error) {
 
 // Lend keeps a snapshot for a while, in place of whichever its reader had before. Call it for each read.
 func (c *Chain) Lend(block wire.Hash, reader string) {
-	c.loans.Add(reader, loan{block: block, readAtMs: c.config.Clock.NowMs()})
+	c.loans.Add(reader, loan{block: block, readAt: c.config.Clock.Mono()})
 }
 
 // Renew prolongs a reader's loan, if it has not run out. Call it when the reader asks for blocks:
 // after a snapshot that took hours, it needs all those since, which the loan keeps from being pruned.
 func (c *Chain) Renew(reader string) {
-	if l, found := c.loans.Peek(reader); found && c.config.Clock.NowMs() < l.readAtMs+lentIdleMs {
+	if l, found := c.loans.Peek(reader); found && c.config.Clock.Since(l.readAt) < lentIdle {
 		c.Lend(l.block, reader)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/execution/work"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -23,12 +24,13 @@ const (
 
 // signals is what the rest of the node has said that bears on readiness.
 type signals struct {
-	hasPeers     bool
-	fetching     string
-	leaseUntilMs uint64
-	emptySlot    uint64
-	halt         string // From the consensus layer, which can take it back.
-	fault        string // Our own, which only new settings or a restart clear.
+	hasPeers    bool
+	fetching    string
+	lease       clock.Lease
+	clockBehind clock.Lease
+	emptySlot   uint64
+	halt        string // From the consensus layer, which can take it back.
+	fault       string // Our own, which only new settings or a restart clear.
 }
 
 // Status is where the chain stands, all read at one moment. Nobody may change its headers.
@@ -49,8 +51,9 @@ type Status struct {
 	// ServesFinal says whether what is final may be served.
 	ServesFinal bool
 	// Halted says why the node has stopped serving altogether, if it has.
-	Halted       string
-	LeaseUntilMs uint64
+	Halted string
+	// ClockJumps counts the jumps of the clock since the start.
+	ClockJumps uint64
 
 	// HistoryFrom is the lowest height held, and Floor the height up to which no fork is accepted.
 	HistoryFrom, Floor uint64
@@ -64,9 +67,10 @@ func (c *Chain) Status() Status {
 	defer c.mu.RUnlock()
 	status := Status{
 		Head: c.head.Header, Tip: c.tip.Header, Terminal: c.terminal(), Phase: c.phase(),
-		Syncing: c.syncing(), ServesFinal: c.checkServing() == nil, Halted: c.halted(), LeaseUntilMs: c.signals.leaseUntilMs,
+		Syncing: c.syncing(), ServesFinal: c.checkServing() == nil, Halted: c.halted(),
 		HistoryFrom: c.meta.From, Floor: c.floor(), Eras: c.eras,
 	}
+	status.ClockJumps, _ = c.noticeJumps()
 	if c.final != nil {
 		status.Finalized = &c.final.Header
 	}
@@ -117,6 +121,8 @@ func (c *Chain) whyNotAtHead() string {
 	switch {
 	case c.halted() != "":
 		return "stopped serving: " + c.halted()
+	case c.signals.clockBehind.Left(c.config.Clock.Read()) > 0:
+		return "the clock is behind a block that the network has certified: " + clockRemedy
 	case !c.lawful:
 		return "checking its chain against the handoff settings"
 	case c.backfilling():
@@ -129,8 +135,11 @@ func (c *Chain) whyNotAtHead() string {
 	if reason := c.whyPlanIsNotFollowed(); reason != "" {
 		return reason
 	}
+	_, jumped := c.noticeJumps()
 	if !c.pastWork() {
 		switch {
+		case jumped != "":
+			return jumped
 		case c.headIsEarly():
 			return "the head is dated ahead of this machine's clock, which is slow or was fast; check it (NTP), and the node will recover by itself"
 		case c.signals.fetching != "":
@@ -141,8 +150,8 @@ func (c *Chain) whyNotAtHead() string {
 			return ""
 		}
 	}
-	if c.config.Clock.NowMs() >= c.signals.leaseUntilMs {
-		return "the consensus layer does not vouch for the head: it is down, catching up or cut off"
+	if c.signals.lease.Left(c.config.Clock.Read()) == 0 {
+		return cmp.Or(jumped, "the consensus layer does not vouch for the head: it is down, catching up or cut off")
 	}
 	return ""
 }
@@ -196,7 +205,7 @@ func (c *Chain) Wanted() Wanted {
 	defer c.mu.RUnlock()
 	var wanted Wanted
 	for _, hash := range c.wanted.Keys() {
-		if until, found := c.wanted.Peek(hash); found && c.config.Clock.Now().Before(until) {
+		if until, found := c.wanted.Peek(hash); found && c.config.Clock.Mono().Before(until) {
 			wanted.Blocks = append(wanted.Blocks, hash)
 		}
 	}
@@ -218,7 +227,7 @@ func (c *Chain) Wanted() Wanted {
 }
 
 func (c *Chain) want(hash wire.Hash) {
-	now := c.config.Clock.Now()
+	now := c.config.Clock.Mono()
 	until, _ := c.wanted.Peek(hash)
 	c.wanted.Add(hash, now.Add(wantedFor))
 	if !now.Before(until) {

@@ -217,7 +217,7 @@ func judge(err error) (engineapi.PayloadStatus, error) {
 func (e *Engine) ForkChoiceUpdated(ctx context.Context, choice engineapi.ForkChoice) (engineapi.ForkChoiceStatus, error) {
 	verdict, err := judge(e.chain.Choose(ctx, chain.Choice{
 		Head: choice.Head, Finality: (*chain.Finality)(choice.Finality), LeaseUntilMs: choice.LeaseUntilMs, Halt: choice.Halt,
-		EmptySlot: choice.EmptySlot,
+		EmptySlot: choice.EmptySlot, ClockBehind: choice.ClockBehind,
 	}))
 	if err != nil {
 		return engineapi.ForkChoiceStatus{}, err

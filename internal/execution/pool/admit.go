@@ -86,11 +86,11 @@ func (p *Pool) CheckAll(transfers []*ledger.Transfer) ([]*Checked, []error) {
 // One that is already waiting or included is no error.
 func (p *Pool) Submit(c *Checked) error {
 	nowMs := p.config.Clock.NowMs()
-	if !p.adopt(c.id, nowMs) {
+	if !p.adopt(c.id) {
 		if err := p.screen(&c.transfer, nowMs, 0); err != nil {
 			return err
 		}
-		if err := p.admit(&item{id: c.id, transfer: c.transfer, schedule: schedule{local: true}}, nowMs); err != nil && !errors.Is(err, ErrKnown) {
+		if err := p.admit(&item{id: c.id, transfer: c.transfer, schedule: schedule{local: true}}); err != nil && !errors.Is(err, ErrKnown) {
 			return err
 		}
 	}
@@ -101,12 +101,12 @@ func (p *Pool) Submit(c *Checked) error {
 
 // adopt reports whether the pool knows the transfer. A relayed one counts as local from now on:
 // a client that sends it again may have lost its first node.
-func (p *Pool) adopt(id wire.Hash, nowMs uint64) bool {
+func (p *Pool) adopt(id wire.Hash) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if _, e := p.waiting.find(id); e != nil && !e.local {
 		e.local, e.offers = true, 0
-		e.scheduleOffer(nowMs)
+		e.scheduleOffer(p.uptimeMs())
 	}
 	return p.has(id)
 }
@@ -143,7 +143,7 @@ func (p *Pool) AddRemote(transfers []ledger.Transfer) []error {
 	for n, i := range fresh {
 		if !allGood && !good[n] {
 			errs[i] = errBadSignature
-		} else if errs[i] = p.admit(&item{id: ids[i], transfer: transfers[i]}, nowMs); errs[i] == nil {
+		} else if errs[i] = p.admit(&item{id: ids[i], transfer: transfers[i]}); errs[i] == nil {
 			taken = append(taken, savedTransfer{Transfer: transfers[i]})
 		}
 	}
@@ -195,7 +195,7 @@ func (p *Pool) screen(t *ledger.Transfer, nowMs, slackMs uint64) error {
 
 // admit applies the rules that need the ledger, and inserts e. The head may move between the reads
 // and the lock; p.included then stops a transfer that it took from entering behind it.
-func (p *Pool) admit(e *item, nowMs uint64) error {
+func (p *Pool) admit(e *item) error {
 	if p.ledger.Includes(e.id, e.transfer.ExpiresAtMs) {
 		return ErrKnown
 	}
@@ -214,7 +214,7 @@ func (p *Pool) admit(e *item, nowMs uint64) error {
 	if !p.covers(balance, &e.transfer) {
 		return ErrUnfunded
 	}
-	e.scheduleOffer(nowMs)
+	e.scheduleOffer(p.uptimeMs())
 	if err := p.insert(e); err != nil {
 		return err
 	}
@@ -222,7 +222,7 @@ func (p *Pool) admit(e *item, nowMs uint64) error {
 		p.waiting.requeue(e.transfer.Payer, false)
 	}
 	p.arrivals.add(e.id, &e.transfer)
-	if e.local && worthRelaying(e.transfer.ExpiresAtMs, nowMs) {
+	if e.local && worthRelaying(e.transfer.ExpiresAtMs, p.config.Clock.NowMs()) {
 		p.offer(&e.transfer)
 	}
 	return nil

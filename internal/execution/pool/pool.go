@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -43,6 +44,7 @@ type Pool struct {
 	journal *journal
 	seed    maphash.Seed
 	wake    chan struct{}
+	opened  time.Time // Monotonic.
 
 	mu         sync.Mutex // Guards all below.
 	waiting    *queues
@@ -60,6 +62,7 @@ func Open(config Config, head Ledger) (*Pool, error) {
 	p := &Pool{
 		config:   config,
 		ledger:   head,
+		opened:   config.Clock.Mono(),
 		seed:     maphash.MakeSeed(),
 		wake:     make(chan struct{}, 1),
 		waiting:  newQueues(),
@@ -213,7 +216,7 @@ func (p *Pool) include(block *ledger.Block, ids []wire.Hash) {
 // But the money may also exist only on the fork that was left, so a payer who had nothing else waiting is
 // doubted until its balance has been read, and displaces nobody.
 func (p *Pool) takeBack(orphans []*item) (returned []savedTransfer) {
-	offerMs, passedMs := p.config.Clock.NowMs()+orphanOfferDelayMs, p.passedMs()
+	offerMs, passedMs := p.uptimeMs()+orphanOfferDelayMs, p.passedMs()
 	for _, e := range orphans {
 		e.offerMs = offerMs
 		newcomer := p.waiting.held(e.transfer.Payer).count == 0
@@ -244,7 +247,6 @@ func (p *Pool) restore(r *record) {
 	for _, gone := range r.Expired {
 		p.expired.put(gone.ID, gone.ExpiresAtMs)
 	}
-	nowMs := p.config.Clock.NowMs()
 	for _, saved := range r.Transfers {
 		e := &item{id: saved.Transfer.ID(p.config.ChainID), transfer: saved.Transfer, schedule: schedule{local: saved.Local}}
 		if _, held := p.waiting.find(e.id); held != nil {
@@ -252,7 +254,7 @@ func (p *Pool) restore(r *record) {
 			continue
 		}
 		if !p.ledger.Includes(e.id, e.transfer.ExpiresAtMs) {
-			e.scheduleOffer(nowMs)
+			e.scheduleOffer(p.uptimeMs())
 			_ = p.insert(e) // Full only if the limit was lowered, and then the excess must go.
 		}
 	}

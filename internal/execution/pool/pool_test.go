@@ -364,7 +364,7 @@ func TestNoCallerIsToldThatATransferIsTakenBeforeItIsInTheJournal(t *testing.T) 
 	b := newBench(t, 10, fs)
 	transfer := b.unsigned(1)
 	// Another caller has got as far as putting it in the pool, and waits for the disk.
-	if err := errors.Join(b.admit(&item{id: b.id(transfer), transfer: transfer}, b.nowMs), b.submit(transfer)); err != nil {
+	if err := errors.Join(b.admit(&item{id: b.id(transfer), transfer: transfer}), b.submit(transfer)); err != nil {
 		t.Fatal(err)
 	}
 	b.open(b.config, fs)

@@ -73,6 +73,7 @@ func (p *Pool) retire() {
 func (p *Pool) overdue(nowMs uint64) (due []item) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	uptimeMs := p.uptimeMs()
 	looks, local, remote := candidatesMax, localReoffersMax, remoteReoffersMax
 	for _, e := range p.waiting.inTurn() {
 		if !e.liveAt(nowMs) || !worthRelaying(e.expiresAtMs, nowMs) {
@@ -84,10 +85,10 @@ func (p *Pool) overdue(nowMs uint64) (due []item) {
 		if e.local {
 			left = &local
 		}
-		if e.offerMs <= nowMs && *left > 0 {
+		if e.offerMs <= uptimeMs && *left > 0 {
 			*left--
 			e.offers = min(e.offers+1, offerDoublingsMax)
-			e.scheduleOffer(nowMs)
+			e.scheduleOffer(uptimeMs)
 			due = append(due, p.waiting.item(e))
 		}
 	}
@@ -106,12 +107,15 @@ func (p *Pool) reoffer(it *item, included bool) {
 	}
 }
 
-func (s *schedule) scheduleOffer(nowMs uint64) {
+// uptimeMs is the clock on which offers are scheduled, so that no step of the time of day can put one off.
+func (p *Pool) uptimeMs() uint64 { return uint64(p.config.Clock.Since(p.opened).Milliseconds()) }
+
+func (s *schedule) scheduleOffer(uptimeMs uint64) {
 	delayMs := uint64(remoteOfferDelayMs)
 	if s.local {
 		delayMs = localOfferDelayMs
 	}
-	s.offerMs = nowMs + delayMs<<s.offers
+	s.offerMs = uptimeMs + delayMs<<s.offers
 }
 
 // offer queues t for peers. If the relay has fallen that far behind, t waits for its next turn.

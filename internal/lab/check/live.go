@@ -170,9 +170,6 @@ func (r *run) checkFresh(p *Promise, s sighting) {
 			continue
 		}
 		cutOff, attacked = cutOff || f.Action == "partition" && r.inMinority(f, s.node), attacked || f.Action == "equivocate"
-		if f.Action == "clock_skew" && f.ByMs < 0 && slices.Contains(f.Targets, s.node) {
-			allowedMs -= f.ByMs // The bound is kept by the node's own clock.
-		}
 	}
 	if cutOff && attacked {
 		return // A published limit: attackers' votes can keep a cut-off minority believing.

@@ -7,6 +7,9 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
 )
 
+// clockToleranceMs is how wrong a clock may be before its stake counts as down.
+const clockToleranceMs = 2000
+
 type interval struct{ fromMs, untilMs int64 }
 
 // conduct is what a fault leaves of a validator.
@@ -24,10 +27,6 @@ func (r *run) conductUnder(f record.Fault) conduct {
 		return silent
 	case "disk_full", "equivocate", "invalid_payload", "flood":
 		return doubtful
-	case "clock_skew":
-		if max(f.ByMs, -f.ByMs) >= r.Setup.SlotMs {
-			return doubtful
-		}
 	case "loss":
 		if f.Share >= 0.5 { // At which TCP all but stops.
 			return doubtful
@@ -42,7 +41,7 @@ func (r *run) active(f record.Fault, atMs int64) bool {
 
 // quorumAt reports whether 2/3 of a set's stake was surely honest, up and connected, and whether it possibly was voting.
 func (r *run) quorumAt(set era, atMs int64) (surely, possibly bool) {
-	conducts := make([]conduct, len(r.Setup.Nodes))
+	conducts, skewsMs := make([]conduct, len(r.Setup.Nodes)), make([]int64, len(r.Setup.Nodes))
 	// Nodes are connected if they are on the same side of every cut. A one-way cut still lets some votes meet.
 	// A cut between engines stops no vote, but until the handoff is final it may keep the terminal block from a voter.
 	sureSides, possibleSides := make([]string, len(conducts)), make([]string, len(conducts))
@@ -52,6 +51,9 @@ func (r *run) quorumAt(set era, atMs int64) (surely, possibly bool) {
 		}
 		for _, node := range f.Targets {
 			conducts[node] = max(conducts[node], r.conductUnder(f))
+			if f.Action == "clock_skew" {
+				skewsMs[node] += f.ByMs
+			}
 			if f.Action == "partition" && (f.Part != "engine" || f.FromMs < r.firstFinalPayloadAfter(0)) {
 				sureSides[node] += fmt.Sprint(i, " ")
 			}
@@ -63,7 +65,7 @@ func (r *run) quorumAt(set era, atMs int64) (surely, possibly bool) {
 	var total uint64
 	sure, possible := map[string]uint64{}, map[string]uint64{}
 	for i, stake := range set.stakes {
-		if total += stake; conducts[i] == sound {
+		if total += stake; conducts[i] == sound && max(skewsMs[i], -skewsMs[i]) <= clockToleranceMs {
 			sure[sureSides[i]] += stake
 		}
 		if conducts[i] != silent {

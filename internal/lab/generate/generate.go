@@ -92,6 +92,11 @@ func (d dice) anyTarget() string {
 	return pick(d, "stake = 0.15", "stake = 0.33", "stake = 0.5", "nodes = 0.2", "nodes = 0.5", "miners = 0.5", "proposers = 2", "aggregators = 0.3")
 }
 
+// clockError draws seconds, hours or years, either way.
+func (d dice) clockError() string {
+	return fmt.Sprintf("by = %q", pick(d, "-", "")+pick(d, "1s", "3s", "30s", "1h", "24h", "8760h", "438000h"))
+}
+
 func (d dice) fault() string {
 	block := func(when string, action scenario.Action, target string, settings ...string) string {
 		text := fmt.Sprintf("%saction = %q\ntarget = { %s }\n", when, action, target)
@@ -112,7 +117,9 @@ func (d dice) fault() string {
 		block(d.span(), scenario.Corrupt, minority, part),
 		block(d.span(), scenario.Partition, d.anyTarget(), fmt.Sprintf("one_way = %v", d.IntN(3) == 0)),
 		block(d.span(), scenario.Loss, d.anyTarget(), fmt.Sprintf("share = %v", pick(d, 0.02, 0.05, 0.1))),
-		block(d.span(), scenario.ClockSkew, minority, fmt.Sprintf("by = %q", pick(d, "-30s", "-3s", "1s", "5s", "30s"))),
+		block(d.span(), scenario.ClockSkew, minority, d.clockError()),
+		block("at = \"terminal+10s\"\nfor = \"25s\"\n", scenario.ClockSkew, minority, d.clockError())+"\n[[fault]]\n"+
+			block("at = \"terminal+11s\"\nfor = \"4s\"\n", scenario.Kill, "nodes = 1.0"), // So that they boot with it.
 		block(d.span(), scenario.DiskFull, pick(d, minority, "nodes = 0.3")),
 		block(d.span(), scenario.SlowEngine, d.anyTarget(), fmt.Sprintf("factor = %d", pick(d, 5, 20, 50))),
 		block(d.span(), scenario.StopMining, pick(d, "miners = 0.5", "miners = 1.0")),
@@ -174,7 +181,8 @@ func masked(p *plan.Plan, fault int) bool {
 	}
 	stopped := func(node int) bool {
 		for i, other := range p.Faults {
-			if i != fault && slices.Contains(stops, other.Action) && p.MayStrike(i, node) && mayOverlap(other, p.Faults[fault]) {
+			if i != fault && slices.Contains(stops, other.Action) && p.MayStrike(i, node) &&
+				mayOverlap(other, p.Faults[fault]) && !skewOutlasts(p.Faults[fault], other) {
 				return true
 			}
 		}
@@ -187,9 +195,16 @@ func masked(p *plan.Plan, fault int) bool {
 	return !slices.ContainsFunc(targets, func(node int) bool { return !stopped(node) })
 }
 
+const restartTakes = 8 * time.Second
+
+// skewOutlasts reports whether a wrong clock is still there to be read when a stopped node is back.
+func skewOutlasts(skew, stop scenario.Fault) bool {
+	return skew.Action == scenario.ClockSkew && skew.At.Anchor == stop.At.Anchor && stop.Timed() &&
+		stop.At.Offset+stop.For.Duration+restartTakes < skew.At.Offset+skew.For.Duration
+}
+
 // mayOverlap is true of any two faults that count from different events, since the terminal block keeps no appointment.
 func mayOverlap(a, b scenario.Fault) bool {
-	const restartTakes = 8 * time.Second
 	return a.At.Anchor != b.At.Anchor ||
 		a.At.Offset < b.At.Offset+b.For.Duration && b.At.Offset < a.At.Offset+a.For.Duration+restartTakes
 }

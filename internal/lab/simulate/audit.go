@@ -77,6 +77,7 @@ func (a *audit) action(n *node, action core.Action) {
 	}
 	switch act := action.(type) {
 	case core.Sign:
+		a.inTime(n, "signs")
 		if act.Statement.Kind != beacon.Here {
 			a.recorded(n, act.Statement)
 			a.unslashable(n, act.Statement)
@@ -85,6 +86,7 @@ func (a *audit) action(n *node, action core.Action) {
 			a.executed(n, "notarizes", block.Header.Payload)
 		}
 	case core.Publish:
+		a.inTime(n, "proposes")
 		ref := act.Block.Header.Ref()
 		key := proposalKey{host: n.host, slot: ref.Slot}
 		if earlier, proposed := a.proposals[key]; proposed && earlier != ref.Hash {
@@ -96,6 +98,14 @@ func (a *audit) action(n *node, action core.Action) {
 		}
 	case core.ForkChoice:
 		a.served(n, act)
+	}
+}
+
+// inTime checks that a node whose clock is provably slow does nothing that depends on it.
+func (a *audit) inTime(n *node, verb string) {
+	const toleranceMs = 2000
+	if n.certifiedSlot > 0 && a.w.clock().StartMs(n.certifiedSlot) > n.nowMs()+toleranceMs {
+		a.fail("clocks", "%s %s, though its clock is behind the certified block of slot %d", n.name, verb, n.certifiedSlot)
 	}
 }
 
@@ -143,14 +153,19 @@ func (a *audit) served(n *node, choice core.ForkChoice) {
 	if choice.Head != choice.Finalized {
 		a.executed(n, "takes as its head", choice.HeadPayload)
 	}
+	if choice.LeaseUntilMs == 0 {
+		return
+	}
+	a.inTime(n, "serves its head")
 	if choice.LeaseUntilMs > n.nowMs()+2*slotMs {
 		a.fail("labelled", "%s gave a lease of more than two slots", n.name)
 	}
 	// A vote may come from a clock that is a slot ahead, and ours may be half a slot ahead of the world's.
 	const silenceMaxMs = 8*slotMs + slotMs + slotMs/2
 	committee := n.core.Verifier().Newest()
-	if alone := 3*committee.Stake(committee.Pick(n.keys)) > committee.Total(); !alone && choice.LeaseUntilMs > n.heardMs+silenceMaxMs {
-		a.fail("labelled", "%s would serve its head %d ms after it last heard from anyone", n.name, choice.LeaseUntilMs-n.heardMs)
+	untilMs := uint64(int64(choice.LeaseUntilMs) - n.errorMs)
+	if alone := 3*committee.Stake(committee.Pick(n.keys)) > committee.Total(); !alone && untilMs > n.heardMs+silenceMaxMs {
+		a.fail("labelled", "%s would serve its head %d ms after it last heard from anyone", n.name, untilMs-n.heardMs)
 	}
 }
 
@@ -205,6 +220,9 @@ func (a *audit) proved(n *node, checkpoint core.Checkpoint) {
 func (a *audit) extend(hash wire.Hash, block *beacon.Block) {
 	a.chain = append(a.chain, hash)
 	a.w.counts["final blocks"]++
+	if a.w.clock().StartMs(block.Header.Slot) > a.w.nowMs+shortErrorMaxMs+slotMs {
+		a.fail("clocks", "block %s is final long before its slot", block.Header.Ref())
+	}
 	a.w.counts["final evidence"] += len(block.Body.Evidence)
 	payload := block.Payload()
 	if payload == nil {

@@ -15,7 +15,8 @@ func (w *world) healed() bool { return w.speakers != nil }
 // storm draws one fault after another until the healing. Runs differ in which kinds they draw and
 // how fast, since a world where everything is always broken never gets far enough to be wrong.
 func (w *world) storm() {
-	kinds := []func(){w.partition, w.changeWeather, w.crashOne, w.crashAll, w.loseDisk, w.skewClock, w.slowEngine}
+	kinds := []func(){w.partition, w.changeWeather, w.crashOne, w.crashAll, w.loseDisk, w.slowEngine}
+	kinds = append(kinds, w.skewClock, w.stepClocks, w.bootWithWrongClocks, w.putBack)
 	faults := []func(){w.relent}
 	for _, kind := range kinds {
 		for range w.rand.IntN(4) {
@@ -140,14 +141,6 @@ func (w *world) replaceDisk(n *node) {
 	}
 }
 
-// skewClock keeps any two clocks less than a slot apart, as the rules assume.
-func (w *world) skewClock() {
-	w.counts["clock jumps"]++
-	n := w.anyNode()
-	n.skewMs = int64(w.between(1, slotMs-1)) - slotMs/2
-	w.note("%s has a clock %d ms ahead", n.name, n.skewMs)
-}
-
 func (w *world) slowEngine() {
 	w.counts["slow or failing engines"]++
 	e := &w.anyNode().engine
@@ -204,6 +197,7 @@ func (w *world) heal(attackersStay bool) {
 	w.note("healing")
 	w.speakers = make(map[beacon.Era]beacon.Bitmap)
 	w.relent()
+	w.putClocksRight()
 	quiet := make([]bool, len(w.cast.hosts))
 	for host, conduct := range w.cast.hosts {
 		quiet[host] = conduct.attacks()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -21,8 +22,9 @@ type node struct {
 	keys    []bls.PublicKey
 	rule    handoff.Rule
 
-	side   int
-	skewMs int64
+	machineClock
+
+	side int
 	// silenced keeps the node down for the rest of the run.
 	silenced bool
 	// doomed, if set, ends the process as it next signs: the worst moment there is.
@@ -50,6 +52,26 @@ type process struct {
 	hereCertified map[beacon.Position]bool
 	// stale is a proposal on an earlier head, from which an attacker can fork.
 	stale core.Propose
+
+	jumps clock.Watch
+	// keptTime says that a quorum has agreed with the clock since the process started.
+	keptTime bool
+	// certifiedSlot is that of the newest block whose certificate the core was given.
+	certifiedSlot beacon.Slot
+	// newCore and inputs can make the core again. Only forgetful nodes keep inputs.
+	newCore func() (*core.Core, error)
+	inputs  []input
+}
+
+func newProcess(c *core.Core, newCore func() (*core.Core, error), heardMs uint64) process {
+	return process{
+		core:          c,
+		newCore:       newCore,
+		heardMs:       heardMs,
+		tallies:       make(map[beacon.Statement]beacon.Bitmap),
+		gossiped:      make(map[*beacon.Block]bool),
+		hereCertified: make(map[beacon.Position]bool),
+	}
 }
 
 func newNode(w *world, host int, c conduct) *node {
@@ -59,8 +81,6 @@ func newNode(w *world, host int, c conduct) *node {
 }
 
 func (n *node) up() bool { return n.core != nil }
-
-func (n *node) nowMs() uint64 { return uint64(int64(n.w.nowMs) + n.skewMs) }
 
 // after does something later, unless the process has ended by then.
 func (n *node) after(delayMs uint64, do func()) {
@@ -78,20 +98,19 @@ func (n *node) start() {
 	}
 	w := n.w
 	config := core.Config{Checker: w.checker, Clock: w.clock(), Rules: w.rules, Handoff: n.rule, Keys: n.keys}
-	c, err := core.New(config, n.nowMs(), n.disk.checkpoint, n.disk.safety)
+	if !n.errorOutlivesProcess {
+		n.errorMs = 0
+	}
+	nowMs, checkpoint, safety := n.nowMs(), n.disk.checkpoint, n.disk.safety
+	newCore := func() (*core.Core, error) { return core.New(config, nowMs, checkpoint, safety) }
+	c, err := newCore()
 	if err != nil {
 		w.audit.fail("durable", "%s cannot start on its own disk: %v", n.name, err)
 		return
 	}
 	w.note("%s starts on %s at %s", n.name, n.disk.checkpoint.Header.Ref(), c.Status().Position)
 	n.lives++
-	n.process = process{
-		core:          c,
-		heardMs:       w.nowMs,
-		tallies:       make(map[beacon.Statement]beacon.Bitmap),
-		gossiped:      make(map[*beacon.Block]bool),
-		hereCertified: make(map[beacon.Position]bool),
-	}
+	n.process = newProcess(c, newCore, w.nowMs)
 	for _, block := range n.disk.unfinalized() {
 		n.step(core.BlockRecalled{Block: block})
 	}
@@ -118,6 +137,10 @@ func (n *node) step(event core.Event) (out core.Output) {
 		return out
 	}
 	w := n.w
+	n.noticeJump()
+	if n.conduct == forgetful {
+		n.inputs = append(n.inputs, input{nowMs: n.nowMs(), event: event})
+	}
 	out = n.core.Step(n.nowMs(), event)
 	w.counts["steps"]++
 	var summary [24]byte

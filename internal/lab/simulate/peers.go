@@ -54,7 +54,14 @@ func (n *node) receiveVote(from *node, vote *beacon.Vote) {
 		})
 	}
 	n.tallies[statement] = tally
+	if tally == nil && statement.Kind != beacon.Here && statement.Position.Era == n.core.Verifier().Newest().Era {
+		n.noticeJump()
+		n.certifiedSlot = max(n.certifiedSlot, statement.Slot)
+	}
 	n.step(verified)
+	if tally == nil && statement.Slot == n.w.clock().SlotAt(n.nowMs()) && n.errorMs == 0 && n.choice.Syncing == "" {
+		n.keptTime = true
+	}
 }
 
 func (n *node) spreadBlock(block *beacon.Block) {
@@ -76,7 +83,7 @@ func (n *node) receiveBlock(from *node, block *beacon.Block, source core.Source)
 		return
 	}
 	out := n.step(core.BlockReceived{Block: verified, Source: source})
-	if out.Refused != nil {
+	if out.Refused != nil && !errors.Is(out.Refused, core.ErrWithheld) {
 		n.w.audit.fail("valid", "%s refused a block that another core made: %v", n.name, out.Refused)
 	}
 	if out.Relay {

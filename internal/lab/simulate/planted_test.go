@@ -55,6 +55,31 @@ func plantedBugs() []plantedBug {
 		},
 		{"holding a pending block invalid", core + "head.go", "n.judge(pending)", "n.judge(rejected)", []string{"live"}},
 		{"serving the head through any silence", core + "lease.go", "silenceSlots = 8", "silenceSlots = 800", []string{"labelled"}},
+		{
+			"not starting afresh after a jump", core + "clock.go",
+			"\t}\n\tc.doubtClock()\n\n", "\t}\n", []string{"no_double_vote", "labelled", "live"},
+		},
+		{
+			"proposing on a clock that nobody has confirmed", core + "propose.go",
+			"c.maySign() && c.trust.confirmed &&", "c.maySign() &&", []string{"no_double_vote"},
+		},
+		{
+			"going on behind a certified block", core + "clock.go",
+			"return c.trust.certifiedMs > c.nowMs+ClockToleranceMs", "return false", []string{"clocks"},
+		},
+		{"following a shared jump ahead at once", core + "clock.go", "|| c.nowMs < c.trust.holdUntilMs }", "}", []string{"clocks"}},
+		{
+			"barring every slot before the last one proposed", core + "proposed.go",
+			"r.First <= slot && slot <= r.Last", "slot <= r.Last", []string{"live"},
+		},
+		{
+			"forgetting the slots proposed ahead of time", core + "proposed.go",
+			"r.First <= slot && slot <= r.Last", "r == p[len(p)-1] && slot == r.Last", []string{"no_double_vote"},
+		},
+		{
+			"keeping a head from the future", core + "head.go",
+			"n.validated && c.begun(n.header.Slot)", "n.validated", []string{"live"},
+		},
 		{"keeping a refund", "internal/consensus/registry/apply.go", "t.owe(request.Payer, request.Amount)", "", []string{"conserved"}},
 	}
 }

@@ -49,6 +49,7 @@ type world struct {
 	// oneWay lets side 0 hear the others, though they do not hear it.
 	oneWay    bool
 	attacking bool
+	timeIsBad bool
 	// speakers, from the healing on, holds each era's validators that have not been silenced.
 	speakers map[beacon.Era]beacon.Bitmap
 

@@ -61,7 +61,7 @@ type Router struct {
 	connected  map[Peer]bool // Neighbours, aggregators and ourselves.
 	// heard counts each peer's messages in the present window of floodSlots.
 	heard       map[Peer]int
-	heardWindow beacon.Slot
+	heardWindow uint64
 
 	casting
 	counting
@@ -180,7 +180,8 @@ func (r *Router) receive(from Peer, message Message) error {
 // floods counts a message against its sender. Evidence, and a host's pieces and exchanges, are
 // exempt, since attackers can make an honest node pass on many of those.
 func (r *Router) floods(from Peer, purpose Purpose) bool {
-	if window := r.slot() / floodSlots; r.heard == nil || window != r.heardWindow {
+	// Not counted in slots, because a clock that is set before genesis stays in slot 0.
+	if window := r.nowMs / (floodSlots * r.Clock.SlotMs); r.heard == nil || window != r.heardWindow {
 		r.heard, r.heardWindow = make(map[Peer]int), window
 	}
 	if from == r.Self || purpose == Offence || (purpose == ForRoot || purpose >= Offer) && r.roster.byPeer[from] != nil {

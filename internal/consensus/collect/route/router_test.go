@@ -239,6 +239,19 @@ func TestAPeerThatKeepsRepeatingItselfIsBanned(t *testing.T) {
 	}
 }
 
+func TestAClockSetBeforeGenesisBansNoHonestPeer(t *testing.T) {
+	b := newBench(t, 3, DefaultPolicy())
+	b.Clock.GenesisMs = 1 << 40
+	certificate := single(Result, b.sign(notarize, 1, 2))
+	for i := range uint64(2 * floodMessages) {
+		b.SetTime(i * testSlotMs / 10)
+		b.Receive("honest", certificate)
+	}
+	if bans := b.Take().Bans; len(bans) > 0 {
+		t.Errorf("it banned %v", bans[0])
+	}
+}
+
 func TestCatchingUpDoesNotGossipHistory(t *testing.T) {
 	b := newBench(t, 3, DefaultPolicy())
 	for round := range beacon.Round(20) {

@@ -1,0 +1,140 @@
+package core
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+)
+
+// This file is rule 16, "Clocks". Slots, fresh slots and leases are all read off the node's own clock, which
+// may be wrong by years. So the core treats its clock as a claim. Until more than a third of the stake has
+// been heard to agree with it, the node serves no head and signs nothing but here votes, which are never
+// slashable. When the clock is seen to be wrong, everything that was derived from it is dropped.
+
+const (
+	// ClockToleranceMs is how far honest clocks are assumed to differ at most.
+	ClockToleranceMs = 2000
+	// holdFloorMs is how long a jump ahead can hold back a node that has only just started.
+	holdFloorMs = 10 * 60 * 1000
+)
+
+// clockTrust is what the node knows about its own clock.
+type clockTrust struct {
+	// confirmed says that others have agreed with the clock since it was last in doubt.
+	confirmed bool
+	// certifiedMs is the time of the newest block that a quorum has certified. The true time is no earlier.
+	certifiedMs uint64
+	// jumpedMs is the size of the jump that put the clock in doubt, if one did.
+	jumpedMs int64
+
+	// agreedSinceMs is when a quorum first agreed with the clock, and zero if none has.
+	agreedSinceMs uint64
+	// driftMs is the sum of the jumps since one last did.
+	driftMs int64
+	// holdUntilMs ends the silence that follows a jump ahead of the agreed time.
+	holdUntilMs uint64
+}
+
+func (e ClockJumped) applyTo(c *Core) error {
+	t := &c.trust
+	t.jumpedMs, t.holdUntilMs = e.ByMs, 0
+	if t.agreedSinceMs != 0 {
+		t.agreedSinceMs = uint64(max(int64(t.agreedSinceMs)+e.ByMs, 1))
+		// If one bad time source has moved most clocks ahead, their here votes would confirm each other,
+		// and a block from the future would become final and halt the chain until that time came. So a
+		// node that leaves the agreed time stays silent until nodes that did not jump confirm the new one.
+		// If all have jumped it gives in, once the wait has cost as much as a wrong jump would, or the
+		// new time has lasted as long as the old one did.
+		if t.driftMs += e.ByMs; t.driftMs > ClockToleranceMs {
+			agreedForMs := c.nowMs - min(t.agreedSinceMs, c.nowMs)
+			t.holdUntilMs = c.nowMs + min(uint64(t.driftMs), max(agreedForMs, holdFloorMs))
+		}
+	}
+	c.doubtClock()
+
+	// What was waiting is now of unknown age, and so gets no grace.
+	c.inbox = newInbox()
+	c.lease.expireGrace()
+	for _, n := range c.tree.nodes {
+		n.arrivedMs = 0
+	}
+	return nil
+}
+
+// doubtClock begins rule 12, "Starting", afresh. A jump may be a machine that was put back with its
+// memory, and fresh slots that were counted from a slow clock were not fresh.
+func (c *Core) doubtClock() {
+	v, clock := &c.voter, c.config.Clock
+	// Counting in time lets a node that starts well before genesis find even slot 0 fresh.
+	v.freshSlot = clock.SlotAt(c.nowMs + ClockToleranceMs + clock.SlotMs)
+	if c.trust.certifiedMs != 0 {
+		v.freshSlot = max(v.freshSlot, clock.SlotAt(c.trust.certifiedMs)+1)
+	}
+	v.proposeFrom, v.caughtUp, v.resumed = v.freshSlot, false, nil
+	c.lease.quietSlot, c.lease.here = 0, nil
+	// Before genesis there is nobody to hear from, and nothing to have forgotten.
+	c.trust.confirmed = v.freshSlot == 0
+}
+
+// noteCertified takes a certified block as proof that its slot has begun. A set that has retired
+// proves nothing, since its keys may have been sold.
+func (c *Core) noteCertified(statement beacon.Statement) {
+	if statement.Position.Era < c.tree.root.header.Position.Era {
+		return
+	}
+	c.trust.certifiedMs = max(c.trust.certifiedMs, c.config.Clock.StartMs(statement.Slot))
+	if c.clockBehind() {
+		c.doubtClock()
+	}
+}
+
+func (c *Core) clockBehind() bool { return c.trust.certifiedMs > c.nowMs+ClockToleranceMs }
+
+// begun reports whether a slot may have begun by an honest clock.
+func (c *Core) begun(slot beacon.Slot) bool {
+	latestMs := c.nowMs + ClockToleranceMs
+	return latestMs >= c.config.Clock.GenesisMs && slot <= c.config.Clock.SlotAt(latestMs)
+}
+
+// confirmClock is told that more than a third of the stake has just been heard signing for a slot.
+// Certificates in blocks or on the disk do not come here, because history holds one for any slow clock.
+func (c *Core) confirmClock(slot beacon.Slot) (agrees bool) {
+	t := &c.trust
+	if slot < c.voter.freshSlot || !c.begun(slot) || slot+silenceSlots <= c.slot || c.clockBehind() {
+		return false
+	}
+	if !t.confirmed {
+		c.voter.proposeFrom = slot + 1
+	}
+	t.confirmed, t.jumpedMs, t.holdUntilMs = true, 0, 0
+	return true
+}
+
+// agreeClock is [Core.confirmClock] for a whole quorum, whose time is the network's. A smaller group may
+// share a wrong time, and must be able to leave it without delay.
+func (c *Core) agreeClock(slot beacon.Slot) {
+	if t := &c.trust; c.confirmClock(slot) {
+		t.agreedSinceMs, t.driftMs = cmp.Or(t.agreedSinceMs, c.nowMs), 0
+	}
+}
+
+// clockSilences reports whether the clock forbids even here votes.
+func (c *Core) clockSilences() bool { return c.clockBehind() || c.nowMs < c.trust.holdUntilMs }
+
+// clockFault says what is known to be wrong with the clock, and what to do. It is usually empty.
+func (c *Core) clockFault() string {
+	const remedy = "check this machine's time service (timedatectl, chronyc tracking); the node resumes by itself"
+	switch t := &c.trust; {
+	case c.clockBehind():
+		return "the clock is behind a block that the network has certified: " + remedy + " once the clock is right"
+	case c.nowMs < t.holdUntilMs:
+		return fmt.Sprintf("the clock has jumped %.0f s ahead of the network's time: %s once the clock is right; "+
+			"if the new time is right and most validators jumped together, restart the consensus process",
+			float64(t.driftMs)/1000, remedy)
+	case t.jumpedMs != 0 && !t.confirmed:
+		return fmt.Sprintf("the clock has jumped by %+.0f s: %s once a third of the stake agrees with the clock",
+			float64(t.jumpedMs)/1000, remedy)
+	}
+	return ""
+}

@@ -1,0 +1,65 @@
+package chain_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+func TestNoStepOfTheClockProlongsALease(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	maker := net.Node(chaintest.ThresholdAt(1))
+	terminal := mined(maker, 1)[1]
+	payload := maker.Extend(ledger.KindStaked, terminal, 1)[0]
+	fake := clock.NewFake(time.UnixMilli(int64(net.NowMs.Load())))
+	node := net.Node(maker.Settings(), func(c *chain.Config) { c.Clock = fake.Read })
+	node.Take(terminal, payload)
+	lease := func(untilMs uint64) {
+		check(t, node.Choose(t.Context(), chain.Choice{Head: payload.Header.Hash(), LeaseUntilMs: untilMs}))
+	}
+	for _, step := range []time.Duration{-1900 * time.Millisecond, -time.Hour, 24 * time.Hour} {
+		untilMs := fake.Read().WallMs() + 4000
+		if lease(untilMs); node.Status().Syncing != "" {
+			t.Fatalf("with a new lease it says %q", node.Status().Syncing)
+		}
+		if fake.Step(step); step.Abs() <= clock.Tolerance {
+			fake.Advance(4 * time.Second)
+		} else {
+			lease(untilMs) // This call was on its way at the jump.
+		}
+		if node.Status().Syncing == "" {
+			t.Errorf("after a step of %v it serves the head on an old lease", step)
+		}
+	}
+}
+
+func TestWhileBlocksAreMinedAProvablySlowClockStopsTheHeadBeingServed(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	node := net.Node(nil)
+	check(t, node.Choose(t.Context(), chain.Choice{ClockBehind: true}))
+	if reason := node.Status().Syncing; !strings.Contains(reason, "the clock is behind") {
+		t.Errorf("it says %q", reason)
+	}
+	if net.NowMs.Add(5000); node.Status().Syncing != "" {
+		t.Errorf("the consensus layer has gone, and it still says %q", node.Status().Syncing)
+	}
+}
+
+func TestWhileBlocksAreMinedAJumpStopsTheHeadBeingServedForAMoment(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	fake := clock.NewFake(time.UnixMilli(int64(net.NowMs.Load())))
+	node := net.Node(nil, func(c *chain.Config) { c.Clock = fake.Read })
+	before := node.Status()
+	fake.Step(8 * time.Hour) // The machine wakes up.
+	if status := node.Status(); before.Syncing != "" || !strings.Contains(status.Syncing, "jumped by 8h") || status.ClockJumps != 1 {
+		t.Fatalf("it said %q, and after the jump %q", before.Syncing, status.Syncing)
+	}
+	if fake.Advance(10 * time.Second); node.Status().Syncing != "" {
+		t.Errorf("it still says %q", node.Status().Syncing)
+	}
+}
