@@ -30,7 +30,10 @@ func (n minedNode) Gaps(cursor ledger.ExpiryKey, timeMs, last uint64) ledger.Gap
 func TestBlocksMinedAheadAreUnseenUntilReleasedAndThenValid(t *testing.T) {
 	network, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(20)
 	node := network.Node(settings)
-	public := chaintest.Last(node.Extend(ledger.KindWork, node.GenesisBlock(), 5))
+	parent := chaintest.Last(node.Extend(ledger.KindWork, node.GenesisBlock(), 4))
+	// This expires among the hidden blocks, which are a millisecond apart, so one of them must commit to it.
+	payment := ledger.Transfer{Payee: network.Address(1), Amount: 1, Fee: 1, ExpiresAtMs: parent.Header.TimeMs + chaintest.BlockTimeMs + 3}
+	public := node.Mine(parent, network.Sign(0, payment))
 	m := &crookedMiner{Chain: minedNode{node: node}, blockTimeMs: network.Genesis.BlockTimeMs}
 	m.parentOf = func(_ context.Context, hash wire.Hash) (wire.Hash, error) { return node.Block(hash).Header.Parent, nil }
 
