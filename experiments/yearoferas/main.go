@@ -33,7 +33,7 @@ func must[T any](value T, err error) T {
 }
 
 // main makes the year, in which two validators are replaced in every era, and serves it. Every
-// finalization is signed by the whole set, which is the most keys that a verifier can have to read.
+// finalization is signed by just two thirds, which is the worst case for the slower verifier.
 func main() {
 	dir, keys := os.Args[1], map[bls.PublicKey]*bls.SecretKey{}
 	member := func() beacon.Member {
@@ -52,7 +52,7 @@ func main() {
 		header.Position.Era = set.Era
 		vote := beacon.Vote{Statement: header.Statement(beacon.Finalize), Signers: beacon.NewBitmap(validators)}
 		var secrets []*bls.SecretKey
-		for i, m := range set.Members {
+		for i, m := range set.Members[:2*validators/3] {
 			vote.Signers.Add(i)
 			secrets = append(secrets, keys[m.Key])
 		}

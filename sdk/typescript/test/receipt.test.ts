@@ -174,12 +174,15 @@ test("the checkpoint is saved as Go saves it, never goes back, and is refused if
   const slow = start({ store });
   await slow.ready();
   await start({ store }).catchUp(nodeWith());
-  assert.equal(store.text, receipts.checkpoint);
+  const saved = store.text!;
+  assert.equal(saved.replace(/,"key_sum":"\w+"/, ""), receipts.checkpoint);
+  await start({ store }).verify(undefined, newest);
   const { changes } = receipts.node["/v1/eras?from=0"] as { changes: string[] };
   await slow.catchUp(nodeWith({ "/v1/eras?from=0": { current: 1, changes: changes.slice(0, 1) } }));
-  assert.equal(store.text, receipts.checkpoint);
+  assert.equal(store.text, saved);
 
   const text = receipts.checkpoint;
+  await assert.rejects(start({ store: storeOf(saved.replace(/\w{8}"}/, '00000000"}')) }).ready(), /of no use/);
   for (const damaged of [text.slice(0, 99), text.replace('00"}', '01"}'), text.replace(/[0-9a-f]{64}/, chainId)]) {
     await assert.rejects(start({ store: storeOf(damaged) }).ready(), /of no use/);
   }

@@ -32,19 +32,20 @@ export function nextCheckpoint(beaconId: string, { validators }: Checkpoint, enc
   return next;
 }
 
-/** The text is the same that the Go client and `larchmont receipt checkpoint` keep. */
+/** The text is what the Go client and `larchmont receipt checkpoint` keep, and `key_sum`, which halves the next start. */
 export function encodeCheckpoint(beaconId: string, { validators, opening, slot }: Checkpoint): string {
   const parts = opening ? [uint32(8), uint32(8 + opening.bytes.length), opening.bytes, validators.bytes] : [];
-  return `${JSON.stringify({ beacon_id: beaconId, slot, proof: toHex(concatBytes(...parts)) })}\n`;
+  const saved = { beacon_id: beaconId, slot, proof: toHex(concatBytes(...parts)), key_sum: validators.keySum };
+  return `${JSON.stringify(saved)}\n`;
 }
 
 export function decodeCheckpoint(beaconId: string, first: Checkpoint, text: string): Checkpoint {
-  const saved = JSON.parse(text) as { beacon_id: string; slot: number; proof: string };
+  const saved = JSON.parse(text) as { beacon_id: string; slot: number; proof: string; key_sum?: string };
   ensure(saved.beacon_id === beaconId, "it is for another network");
-  let start = first;
+  let start: Checkpoint = { ...first, validators: new Validators(first.validators.bytes, saved.key_sum) };
   if (saved.proof !== "") {
     const [opening, set] = new Struct(fromHex("its proof", saved.proof), 8).variable(0, 4);
-    start = openedBy(new Finality(opening), new Validators(set));
+    start = openedBy(new Finality(opening), new Validators(set, saved.key_sum));
   }
   return { ...start, slot: Math.max(start.slot, Number(fromNumber("its slot", saved.slot))) };
 }

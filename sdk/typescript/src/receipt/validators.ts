@@ -19,8 +19,15 @@ export class Validators {
   readonly anchorSlot: number;
   readonly #members: Uint8Array[];
   #points = new Map<string, Point>();
+  /** The sum of all the keys, or how to find it. With it, a certificate needs only the keys of those who did not sign. */
+  #sum: Point | (() => Point) = () => this.#add(this.#members);
 
-  constructor(readonly bytes: Uint8Array) {
+  /** `keySum` is what {@link keySum} gave for the same set, if that was kept. */
+  constructor(
+    readonly bytes: Uint8Array,
+    keySum?: string,
+  ) {
+    if (keySum !== undefined) this.#sum = G1.Point.fromHex(keySum);
     const set = new Struct(bytes, SET_FIXED_BYTES);
     this.era = Number(set.uint64(0));
     this.anchorSlot = Number(set.uint64(8));
@@ -37,12 +44,17 @@ export class Validators {
     return hash("larchmont/set/v1", [this.bytes]);
   }
 
+  get keySum(): string {
+    return this.#total().toHex();
+  }
+
   /** Returns the next era's set, from a difference. It means nothing until its hash has been vouched for. */
   changed(anchorAndSeed: Uint8Array, left: Uint8Array, joined: Uint8Array): Validators {
     const hasLeft = this.#bitmap(left, "those who left");
     const members = this.#members.filter((_, i) => !hasLeft(i));
+    const joiners = list(joined, 4 + MEMBER_BYTES, MEMBERS_MAX);
     let last = -1;
-    for (const joiner of list(joined, 4 + MEMBER_BYTES, MEMBERS_MAX)) {
+    for (const joiner of joiners) {
       const place = new Struct(joiner, 4).uint32(0);
       ensure(last < place && place <= members.length, "one who joined has no place in the next set");
       members.splice(place, 0, joiner.subarray(4));
@@ -51,6 +63,11 @@ export class Validators {
     const next = Validators.of(this.era + 1, anchorAndSeed, members);
     // Reading a key is most of the work, and few keys change, so the sets share what has been read.
     if (this.#points.size <= 2 * members.length) next.#points = this.#points;
+    // No key of the next set is read before it has been vouched for.
+    next.#sum = () =>
+      this.#total()
+        .subtract(this.#add(this.#members.filter((_, i) => hasLeft(i))))
+        .add(next.#add(joiners.map((joiner) => joiner.subarray(4))));
     return next;
   }
 
@@ -61,7 +78,7 @@ export class Validators {
     ensure(3n * stakeOf(signers) >= 2n * stakeOf(this.#members), "its signers hold less than two thirds of the stake");
 
     // Summing keys is sound because each proved possession with its deposit.
-    const key = signers.reduce((sum, signer) => sum.add(this.#point(signer)), G1.Point.ZERO);
+    const key = this.#total().subtract(this.#add(this.#members.filter((_, i) => !hasSigned(i))));
     const message = hexToBytes(hash("larchmont/vote/v1", [hexToBytes(beaconId), statement]));
     const signed = !key.is0() && longSignatures.verify(signature, longSignatures.hash(message, CIPHERSUITE), key);
     ensure(signed, "the validators did not sign its finalization");
@@ -72,6 +89,15 @@ export class Validators {
     const padded = bitmap.length === Math.ceil(size / 8) && bitmap.at(-1)! >> (size % 8 || 8) === 0;
     ensure(padded, `${what} are not a bitmap of the era's validators`);
     return (place) => ((bitmap[place >> 3]! >> (place % 8)) & 1) === 1;
+  }
+
+  #total(): Point {
+    if (typeof this.#sum === "function") this.#sum = this.#sum();
+    return this.#sum;
+  }
+
+  #add(members: Uint8Array[]): Point {
+    return members.reduce((sum, member) => sum.add(this.#point(member)), G1.Point.ZERO);
   }
 
   #point(member: Uint8Array): Point {
