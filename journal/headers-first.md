@@ -66,7 +66,22 @@ by the older, slower sampling.
 A transfer with under 5 s to live does not travel (B7). Refusing it outright would have needed a new error, for nothing. A full pool is outbid
 at twice the fee, because whoever is displaced pays nothing, and steps of one unit would be relayed free.
 
-## A wrong guess
+## Against the audit's own attacks
+
+On real processes, once each:
+
+| Attack | Before | After |
+|---|---|---|
+| A work header on a payload | Every node said `syncing`; the handoff did not settle | 0 of 1,800 samples; settled 2.1 s after the terminal block |
+| Three blocks' work, dripped | No honest block in 300 s | 37 and 42 blocks with and without it, where 40 were due; never `syncing` |
+| 31 rivals on a deep fork | Settled 225 s after the stake returned | 32 s, with no rival executed; 23 s with no attacker |
+| Unfunded orphans | A good transfer waited 74 s | 1.7 s, since that fork is no longer executed unasked |
+
+## Wrong guesses
+
+At first a node stopped serving when most of its chosen peers merely claimed to be far ahead. But in a small network callers stand in for
+chosen peers, so that gave strangers a switch. And refusing a transfer near its expiry at first counted against the peer that sent it, so a payer
+could have timed transfers to get honest peers muted.
 
 Halving the weight of broken snapshot offers (A8) did not by itself pass its test. An import that had been opened, with nothing in it, counted
 as begun and was chosen for ever. It is now abandoned.

@@ -19,7 +19,8 @@ func (m mining) Tip() miner.Tip {
 	changed := m.chain.Changed()
 	now := m.chain.Status()
 	minable := now.Phase == handoff.PhaseWork && now.Halted == "" && now.Tip == now.Head &&
-		m.Clock.NowMs() >= m.network.Genesis.TimeMs && m.chain.Wanted().Finalized == nil && now.Head.TimeMs < m.chain.DueMs()
+		m.Clock.NowMs() >= m.network.Genesis.TimeMs && m.chain.Wanted().Finalized == nil &&
+		now.Head.TimeMs < m.chain.DueMs()
 	return miner.Tip{Header: now.Head, Minable: minable, Changed: changed}
 }
 

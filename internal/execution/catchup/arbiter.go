@@ -40,10 +40,12 @@ func (a *arbiter) await(ctx context.Context, decide func(turns, time.Time) turn)
 	for {
 		var t turn
 		a.update(func() { t = decide(a.turns, time.Now()) })
-		if t == proceed {
+		switch t {
+		case proceed:
 			return nil
-		} else if t == giveUp {
+		case giveUp:
 			return errCrowded
+		case wait:
 		}
 		select {
 		case <-ctx.Done():
@@ -81,7 +83,9 @@ func (a *arbiter) heaviest() (best *headers.Chain) {
 // fetching reports whether the blocks up to that one have been proved, and are being fetched.
 func (a *arbiter) fetching(block wire.Hash) (is bool) {
 	a.update(func() {
-		is = slices.ContainsFunc(a.turns, func(b *bid) bool { return b.chain != nil && b.chain.Claimed().Hash() == block })
+		is = slices.ContainsFunc(a.turns, func(b *bid) bool {
+			return b.chain != nil && b.chain.Claimed().Hash() == block
+		})
 	})
 	return is
 }

@@ -254,3 +254,40 @@ func TestStrangersWhoOfferASnapshotThatNobodyHasDoNotHideARealOne(t *testing.T) 
 	}
 	t.Fatal(err)
 }
+
+// A terminal block's ancestors are stored for its sake, so it must be due, and is counted even if it never comes.
+func TestTerminalBlocksThatAreDatedAheadOrWithheldBringInNoMoreThanTheLimit(t *testing.T) {
+	t.Parallel()
+	network := chaintest.NewNetwork(t)
+	attacker := prepare(t, network.Node(nil), Config{})
+	blocks := attacker.Extend(ledger.KindWork, attacker.GenesisBlock(), 20)
+	cheap := cheapen(attacker.Node, blocks[16])
+	settings := chaintest.ThresholdAt(20)
+	settings.Threshold = cheap.Header.TotalWork + 2
+	tamper(attacker, "blocks/1", func(context.Context, *span) (*blockList, error) { return new(blockList), nil })
+	victim := prepare(t, network.Node(settings), Config{}, attacker.startServing())
+	for i := 0; victim.Status().Terminal == nil; i++ {
+		victim.Take(blocks[i])
+	}
+	victim.startServing().awaitPeers(1)
+
+	var nowMs atomic.Uint64
+	nowMs.Store(1 << 50)
+	maker := replay(network.Node(nil, clockAt(&nowMs)), blocks[:17])
+	early := maker.Make(ledger.KindWork, maker.Mine(cheapen(maker, blocks[16])), 365*24*ledger.LifetimeMaxMs)
+	server := prepare(t, maker, Config{}, victim).startServing()
+	victim.awaitPeers(2)
+	var ahead *datedAhead
+	if err := victim.pursueOnce(early, server); !errors.As(err, &ahead) || victim.Has(early.Header.Parent) {
+		t.Errorf("a terminal block that is a year ahead: %v", err)
+	}
+	asked := 0
+	for range 34 {
+		if err := victim.pursueOnce(attacker.Mine(attacker.Mine(cheap)), attacker); errors.Is(err, errUnavailable) {
+			asked++
+		}
+	}
+	if asked != 31 {
+		t.Errorf("it asked for the blocks of %d rivals", asked)
+	}
+}

@@ -158,7 +158,8 @@ func (f *follower) conclude(p *pursuit) {
 		f.retryAt[p.quarry()] = now.Add(crowdedRetryAfter)
 	case errors.Is(err, errUnavailable):
 		f.restAt[p.source] = now.Add(retryAfter) // Every peer may have been asked for its invention.
-	case invalid || isRefusal(err) || errors.Is(err, errTooFar) || errors.Is(err, errDearRival) || errors.Is(err, errUnsigned):
+	case invalid || isRefusal(err) || errors.Is(err, errTooFar),
+		errors.Is(err, errDearRival) || errors.Is(err, errUnsigned):
 		f.retryAt[p.quarry()] = now.Add(refusedRetryAfter)
 	}
 	if invalid && p.claimant != "" {
@@ -184,8 +185,8 @@ func (f *follower) doubt(all []peers.Peer) string {
 	maps.DeleteFunc(f.early, func(id p2p.PeerID, _ ledger.Header) bool { return gone(id) })
 	maps.DeleteFunc(f.unproved, func(id p2p.PeerID, is bool) bool { return !is || gone(id) })
 	v := &survey{
-		now: time.Now(), nowMs: f.chain.Clock().NowMs(), dueMs: f.chain.DueMs(), blockTimeMs: f.chain.Genesis().BlockTimeMs,
-		rule: f.chain.Rule(), peers: all, early: f.early, unproved: f.unproved,
+		now: time.Now(), nowMs: f.chain.Clock().NowMs(), dueMs: f.chain.DueMs(), rule: f.chain.Rule(),
+		blockTimeMs: f.chain.Genesis().BlockTimeMs, peers: all, early: f.early, unproved: f.unproved,
 	}
 	if proved := f.arbiter.heaviest(); proved != nil {
 		v.proved = proved.Tip()

@@ -78,7 +78,8 @@ func (s *Syncer) pursue(ctx context.Context, l lead) error {
 func (s *Syncer) prove(ctx context.Context, l lead, b *bid) (*headers.Chain, error) {
 	// A peer's invention is put only to those that name it, or it would use up our welcome at the rest.
 	namers := func(p *peers.Peer) bool { return p.ID == l.claimant || p.Names(l.Hash) }
-	h, first := hint{peer: l.claimant, likely: namers, only: l.claimant != ""}, span{Newest: l.Hash, Count: firstWalkStep}
+	h := hint{peer: l.claimant, likely: namers, only: l.claimant != ""}
+	first := span{Newest: l.Hash, Count: firstWalkStep}
 	if tip := s.chain.Status().Tip.Height; l.Height > 0 && l.Height < tip+shortGapMax/2 {
 		first.Count = shortGapMax
 	}
@@ -111,7 +112,9 @@ func (s *Syncer) prove(ctx context.Context, l lead, b *bid) (*headers.Chain, err
 
 func (s *Syncer) timedHeaders(ctx context.Context, b *bid, h hint, wanted span) ([]ledger.Header, error) {
 	s.arbiter.update(func() { b.askedAt = time.Now() })
-	defer s.arbiter.update(func() { b.waited, b.askedAt, b.heardAt = b.waited+time.Since(b.askedAt), time.Time{}, time.Now() })
+	defer s.arbiter.update(func() {
+		b.waited, b.askedAt, b.heardAt = b.waited+time.Since(b.askedAt), time.Time{}, time.Now()
+	})
 	return s.fetchHeaders(ctx, h, wanted)
 }
 
@@ -229,7 +232,7 @@ func (s *Syncer) reach(ctx context.Context, final *ledger.Header) error {
 		return err
 	}
 	if *proved.Tip() != *final {
-		return fmt.Errorf("block %s descends from one that is mined past a terminal block: %w", final.Ref(), chain.ErrShadow)
+		return fmt.Errorf("block %s descends from one past a terminal block: %w", final.Ref(), chain.ErrShadow)
 	}
 	return s.download(ctx, download{chain: proved, final: proved.Blocks() > shortGapMax})
 }

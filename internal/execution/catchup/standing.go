@@ -147,8 +147,8 @@ func (s *standing) unvouched(v *survey, heard []peers.Peer) string {
 		fresh = v.within(v.head.TimeMs, quietBlocks)
 	}
 	if !fresh && level < levelChosenMin {
-		return fmt.Sprintf("too few blocks have been mined lately, and fewer than %d peers that it chose are at its height; "+
-			"it may be cut off, or the clock may be fast", levelChosenMin)
+		return fmt.Sprintf("too few blocks have been mined lately, and fewer than %d peers that it chose are at "+
+			"its height; it may be cut off, or the clock may be fast", levelChosenMin)
 	}
 	if s.serving {
 		return ""

@@ -64,7 +64,8 @@ func (c *Chain) releaseHeld() {
 // headIsEarly reports whether the clock has gone back since a mined head was taken. The caller holds mu.
 func (c *Chain) headIsEarly() bool {
 	head := &c.head.Header
-	return head.Kind == ledger.KindWork && head.Height > 0 && head.TimeMs > c.DueMs()+uint64(clock.Tolerance.Milliseconds())
+	latestMs := c.DueMs() + uint64(clock.Tolerance.Milliseconds())
+	return head.Kind == ledger.KindWork && head.Height > 0 && head.TimeMs > latestMs
 }
 
 // LastDue returns the newest block of the tip's chain that is not dated ahead, unless that is below the floor.
@@ -86,7 +87,8 @@ func (c *Chain) LastDue() (_ ledger.Header, found bool) {
 func (c *Chain) Retreat(to wire.Hash) error {
 	return c.inTurn(func() error {
 		due, found := c.LastDue()
-		if !found || due.Hash() != to || to == c.head.Hash || c.head.Header.Kind != ledger.KindWork || c.tip.Hash != c.head.Hash {
+		atMinedHead := c.head.Header.Kind == ledger.KindWork && c.tip.Hash == c.head.Hash
+		if !found || due.Hash() != to || to == c.head.Hash || !atMinedHead {
 			return nil
 		}
 		c.log.Warn("giving up blocks that are dated ahead and that peers have not taken; the clock must have been fast",

@@ -120,3 +120,41 @@ func TestAPayloadDatedAgesAheadIsNotTaken(t *testing.T) {
 		t.Error("it is stored")
 	}
 }
+
+func TestATrueTerminalHeaderWithAnotherBodyDoesNotCondemnTheRealBlock(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	maker, node := net.Node(chaintest.ThresholdAt(1)), net.Node(chaintest.ThresholdAt(1))
+	terminal := maker.Extend(ledger.KindWork, maker.GenesisBlock(), 1)[0]
+	for _, spoil := range []func(*ledger.Block){
+		func(b *ledger.Block) { b.Body.Transfers[0].Signature[0]++ },
+		func(b *ledger.Block) { b.Body.Outcomes[0] = ledger.Declined },
+		func(b *ledger.Block) { b.Body = ledger.Body{} },
+	} {
+		wantError(t, node.Import(chaintest.Altered(terminal, spoil)), ledger.ErrWrongBody)
+	}
+	node.Take(terminal)
+	node.WantHead(terminal)
+}
+
+// A miner names any fee account that it likes, and a deep reorg must undo each block from its body alone.
+func TestBlocksCanBeUndoneWhoeverTheirFeesWentTo(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	node, maker := net.Node(nil), net.Node(nil)
+	accounts := []ledger.Address{net.Address(0), net.Address(1), ledger.StakingAccount, ledger.BurnAccount, {}}
+	parent := node.GenesisBlock()
+	for i := range 60 {
+		payer, payee := i%2, net.Address(i/2%2)
+		all := max(node.TipBalance(net.Address(payer)), 3) - 1
+		block, err := node.Build(chain.BuildRequest{
+			Kind: ledger.KindWork, Parent: parent.Header.Hash(), TimeMs: parent.Header.TimeMs + chaintest.BlockTimeMs,
+			FeeAccount: accounts[i%len(accounts)],
+			Candidates: []ledger.Transfer{net.Pay(payer, payee, all/2), net.Pay(payer, payee, all), net.Pay(2, payee, 5)},
+		})
+		check(t, err)
+		parent = chaintest.Seal(block)
+		node.Take(parent)
+	}
+	rival := mined(maker, 61)
+	node.Take(rival[1:]...)
+	node.WantHead(chaintest.Last(rival))
+}

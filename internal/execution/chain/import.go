@@ -98,7 +98,8 @@ func (c *Chain) judgeStored(hash wire.Hash) error {
 	if record == nil || record.Validated || record.Header.Height <= c.floor() {
 		return nil
 	}
-	return c.importChecked(&Checked{Contents: c.contents(record), Hash: hash, builtOn: c.Rule().Terminal(&record.Header)})
+	terminal := c.Rule().Terminal(&record.Header)
+	return c.importChecked(&Checked{Contents: c.contents(record), Hash: hash, builtOn: terminal})
 }
 
 // readmit answers for a block that was validated before, perhaps under other settings.

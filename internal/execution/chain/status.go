@@ -141,7 +141,8 @@ func (c *Chain) whyNotAtHead() string {
 		case jumped != "":
 			return jumped
 		case c.headIsEarly():
-			return "the head is dated ahead of this machine's clock, which is slow or was fast; check it (NTP), and the node will recover by itself"
+			return "the head is dated ahead of this machine's clock, which is slow or was fast; " +
+				"check it (NTP), and the node will recover by itself"
 		case c.signals.fetching != "":
 			return c.signals.fetching
 		case !c.signals.hasPeers:

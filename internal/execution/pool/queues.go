@@ -78,7 +78,9 @@ type queues struct {
 }
 
 func newQueues() *queues {
-	q := &queues{seed: maphash.MakeSeed(), byID: map[uint64]slot{}, byPayer: map[uint64]slot{}, isDoubted: map[slot]bool{}}
+	q := &queues{
+		seed: maphash.MakeSeed(), byID: map[uint64]slot{}, byPayer: map[uint64]slot{}, isDoubted: map[slot]bool{},
+	}
 	q.largest.payers = &q.payers
 	return q
 }

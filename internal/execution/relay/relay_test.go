@@ -236,3 +236,27 @@ func TestTheLargestTransferCanBePushed(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestAPeerIsNotMutedForTransfersThatCameTooNearTheirExpiryOnTheWay(t *testing.T) {
+	t.Parallel()
+	n := newNode(t, p2ptest.Config(), false)
+	deliver := func(transfer ledger.Transfer) {
+		if err := n.receive("honest", pushing(wire.MustMarshal(&transfer))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	n.mu.Lock()
+	waste := n.sender("honest").waste
+	waste.SetLimit(0.001)
+	n.mu.Unlock()
+	dying, _ := signed(1)
+	dying.ExpiresAtMs = uint64(time.Now().Add(4 * time.Second).UnixMilli())
+	deliver(dying)
+	lasting, id := signed(2)
+	deliver(lasting)
+	p2ptest.Await(t, "the second is taken", func() bool { return n.pool.Has(id) })
+	n.Flush()
+	if spent := wasteBurst - waste.Tokens(); spent > 0.5 || n.pool.Len() != 1 {
+		t.Fatalf("it was charged %.0f, and %d transfers wait", spent, n.pool.Len())
+	}
+}
