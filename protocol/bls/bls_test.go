@@ -39,6 +39,17 @@ func TestSummedSecretSignsLikeItsParts(t *testing.T) {
 	}
 }
 
+func TestAKeyVerifiesOnlyItsOwnSignatureOverTheSameMessage(t *testing.T) {
+	secrets, _ := testKeys(t, 2)
+	key, message := secrets[0].PublicKey(), []byte("propose")
+	if !key.Verify(message, secrets[0].Sign(message)) {
+		t.Error("the genuine signature does not verify")
+	}
+	if key.Verify(message, secrets[1].Sign(message)) || key.Verify(message, secrets[0].Sign([]byte("reveal"))) {
+		t.Error("another key's signature verifies, or one over another message")
+	}
+}
+
 func TestIdentityVerifiesNothing(t *testing.T) {
 	_, keys := testKeys(t, 1)
 	identity := AggregateParsed(nil).Bytes()

@@ -320,3 +320,15 @@ func FuzzOnlyTheRealProofPasses(f *testing.F) {
 		}
 	})
 }
+
+func TestAnotherTransfersReceiptFailsEvenTheCheckThatNeedsNoNetworkFile(t *testing.T) {
+	receipts := newHistory(t).trueReceipts()
+	if err := CheckUnsigned(receipts[0].ID, receipts[0]); err != nil {
+		t.Fatal(err)
+	}
+	other := receipts[0].ID
+	other[0]++
+	if err := CheckUnsigned(other, receipts[0]); !isInvalid(err) {
+		t.Errorf("got %v", err)
+	}
+}

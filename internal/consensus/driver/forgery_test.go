@@ -10,6 +10,8 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/driver"
 	"github.com/larchmont-pay/larchmont/internal/consensus/store"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 // target is a running driver that has the first two blocks of a chain of three, each of which is final.
@@ -124,5 +126,31 @@ func TestARestartResumesFromTheSigningRecord(t *testing.T) {
 	on.Save(core.Save{Safety: &record})
 	if got := newDriver(t, network, driver.Config{Store: on}).View().Position; got != record.Position {
 		t.Errorf("it restarted at %v, in a round where it may have voted already", got)
+	}
+}
+
+// The driver remembers each proof's verdict for the core, and must not let one payer's answer for another.
+func TestADepositWithACopiedOrFalseProofIsRefunded(t *testing.T) {
+	network, on := consensustest.NewNetwork(t, 10), consensustest.NewStore(t)
+	secret, owner := bls.KeyFromSeed([32]byte{9}), ledger.Address{1}
+	memo := bls.DepositMemo(secret, network.Settings.ChainID, owner)
+	chain := network.NewChain(t, consensustest.NewStore(t))
+	chain.Alter = func(payload *ledger.Block) {
+		payload.Body.Requests = []ledger.StakeRequest{
+			{Payer: ledger.Address{2}, Amount: 1, Memo: memo},
+			{Payer: owner, Amount: 1, Memo: bls.DepositMemo(secret, [32]byte{7}, owner)},
+			{Payer: owner, Amount: 2, Memo: memo},
+		}
+		payload.Header.BodyHash = payload.Body.Hash()
+	}
+	block := chain.Grow(1).Tip()
+	d := newDriver(t, network, driver.Config{Store: on})
+	run(t, network, d, on, consensustest.NewEngine(network.Settings, network.Terminal), nil)
+	if err := d.Import(t.Context(), chain.Blocks, nil); err != nil || on.Link(block.Header.Hash()) == nil {
+		t.Fatalf("it does not come to the state that the block names: %v", err)
+	}
+	state := chain.Status().HeadState
+	if v, _ := state.Validator(secret.PublicKey()); v.Stake != 2 || len(state.Withdrawals()) != 2 {
+		t.Errorf("the validator is %+v, and the refunds are %v", v, state.Withdrawals())
 	}
 }

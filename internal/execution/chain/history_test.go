@@ -323,10 +323,11 @@ func TestAnAlteredAnchorIsRefused(t *testing.T) {
 	blocks = finalize(server, blocks, 70)
 	trusted := chaintest.Last(blocks).Header.Hash()
 	for name, alter := range map[string]func(*chain.Anchor){
-		"body":           func(a *chain.Anchor) { a.Block.Body.Outcomes = nil },
-		"hash":           func(a *chain.Anchor) { a.Hashes[7][0]++ },
-		"peak":           func(a *chain.Anchor) { a.Ancestors.Peaks[0][0]++ },
-		"rival terminal": func(a *chain.Anchor) { a.Terminal = rival.Header },
+		"body":            func(a *chain.Anchor) { a.Block.Body.Outcomes = nil },
+		"hash":            func(a *chain.Anchor) { a.Hashes[7][0]++ },
+		"peak":            func(a *chain.Anchor) { a.Ancestors.Peaks[0][0]++ },
+		"number of peaks": func(a *chain.Anchor) { a.Ancestors.Peaks = nil },
+		"rival terminal":  func(a *chain.Anchor) { a.Terminal = rival.Header },
 		"short window": func(a *chain.Anchor) {
 			a.Ancestors, _ = a.Ancestors.Append(ledger.AncestorLeaf(a.Hashes[0]))
 			a.Oldest, a.Hashes = blocks[a.Oldest.Height+1].Header, a.Hashes[1:]

@@ -112,6 +112,11 @@ func TestAShortBlockIsRelayedOnlyWithItsOwnTags(t *testing.T) {
 	if verdict := set.receiveNow(wire.MustMarshal(&padded)); verdict != p2p.Reject {
 		t.Errorf("a second outline of the block: verdict %d", verdict)
 	}
+	declined := genuine
+	declined.Block.Body.Outcomes = slices.Repeat([]ledger.Outcome{ledger.Declined}, len(genuine.Tags))
+	if _, err := set.fill(t.Context(), "peer", &declined); err == nil {
+		t.Error("the held block's transfers filled an outline with other outcomes")
+	}
 	for want, o := range map[p2p.Verdict]*outline{p2p.Doubt: &poisoned, p2p.Accept: &genuine, p2p.Reject: {Block: *block}} {
 		if verdict := set.receiveNow(wire.MustMarshal(o)); verdict != want {
 			t.Errorf("once the block is held: verdict %d, want %d", verdict, want)
