@@ -68,3 +68,4 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [http-admission](http-admission.md): eleven limiters become a budget of memory and fair turns.
 - [subnets](subnets.md): sharing a node's connections, memory and address book out by what is costly to fake.
 - [chosen-peers](chosen-peers.md): what the consensus layer believes when it catches up, and from whom.
+- [forgeries](forgeries.md): switching off each verification in turn, to see whether a test notices.

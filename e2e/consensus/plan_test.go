@@ -80,6 +80,14 @@ func TestAFileThatTheEngineRefusesReachesNeitherLayerThroughRestarts(t *testing.
 	c := newCluster(t, quickRules(), 3, 0)
 	victim := c.nodes[1]
 	c.startAll()
+	c.awaitFinality(victim)
+	other := *c.file.Beacon()
+	other.TimeMs++
+	_, err := operator.Install(t.Context(), victim.home, &network.File{Genesis: c.file.Genesis, Handoff: &network.Handoff{Beacon: &other}})
+	left, readErr := home.ReadNetwork(victim.home.NetworkFile())
+	if c.must(readErr); err == nil || !strings.Contains(err.Error(), "beacon genesis") || left.Handoff.Digest() != c.file.Handoff.Digest() {
+		t.Fatalf("installing another beacon genesis gave %v, and left settings %s", err, left.Handoff.Digest().Short())
+	}
 	c.arm()
 	sent := []wire.Hash{c.pay(victim)}
 	c.requirePaidOnce(sent, victim)

@@ -91,3 +91,14 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestADepositBlockNeedsBothItsHeightAndItsHashOrNeither(t *testing.T) {
+	for deposit, sound := range map[ledger.Ref]bool{
+		{}: true, {Height: 5, Hash: [32]byte{1}}: true, {Height: 5}: false, {Hash: [32]byte{1}}: false,
+	} {
+		beacon := Beacon{Rules: DefaultRules(), DepositBlock: deposit, Validators: []Validator{{Stake: ledger.DepositMin}}}
+		if err := beacon.check(); (err == nil) != sound {
+			t.Errorf("%s gave %v", deposit, err)
+		}
+	}
+}

@@ -18,3 +18,13 @@ func TestOfAPeersBatchOnlyTheForgeryIsRefused(t *testing.T) {
 		t.Errorf("got %v, and %d wait", errs, b.Len())
 	}
 }
+
+func TestOfAClientsBatchOnlyTheForgeryIsRefused(t *testing.T) {
+	b := newBench(t, 10, vfs.NewMem())
+	genuine, forged := b.signed(1, nil), b.signed(2, nil)
+	forged.Signature[0]++
+	checked, errs := b.CheckAll([]*ledger.Transfer{&genuine, &forged})
+	if checked[0] == nil || errs[0] != nil || checked[1] != nil || !errors.Is(errs[1], ledger.ErrBadSignature) {
+		t.Errorf("got %v", errs)
+	}
+}
