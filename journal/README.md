@@ -69,3 +69,4 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [subnets](subnets.md): sharing a node's connections, memory and address book out by what is costly to fake.
 - [chosen-peers](chosen-peers.md): what the consensus layer believes when it catches up, and from whom.
 - [forgeries](forgeries.md): switching off each verification in turn, to see whether a test notices.
+- [clocks](clocks.md): what a wrong clock may not leave behind, and why a jump ahead is waited out.

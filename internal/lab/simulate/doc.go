@@ -5,7 +5,8 @@
 // hashes that only their owners' code computes.
 //
 // A run has two acts. In the first, anything may go wrong at any time: delay, loss, duplication,
-// partitions, crashes that lose unsynced writes, old and empty disks, clock skew, slow and failing
+// partitions, crashes that lose unsynced writes, old and empty disks, machines put back with their
+// memory, clocks that are stepped or start wrong by seconds, hours or years, slow and failing
 // engines, deposits and exits, rival, withheld and shadow work blocks, and attackers who, together
 // with the hosts that may lose their disks, hold less than 1/3 of every set. In the second, exactly
 // 2/3 of the stake (or, where no validators add up to that, the least above it) is healed and the
