@@ -12,168 +12,154 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// Config describes a [Client].
+// idleConnectionsMax is for each node. Every payment under way holds a connection while it waits.
+const idleConnectionsMax = 1024
+
+// ErrNoTrust means that a client was given neither a way to check its nodes nor leave to believe them.
+var ErrNoTrust = errors.New("give the network file, so that the nodes' answers can be proved; " +
+	"or, if the nodes are your own, say that you trust them")
+
+// Config describes a [Client]. Paying and following need Network, or else TrustNodes.
 type Config struct {
-	// URLs are the nodes, best first. Name several.
+	// URLs are the nodes, best first. Name several: one honest node among them is enough.
 	URLs []string
-	// ChainID pins the chain. If it is zero, the first node to answer is believed.
-	ChainID wire.Hash
+	// Network is the network file, from a source that you trust. It pins the chain, and names the
+	// validators from whom every proof descends.
+	Network *network.File
+	// Checkpoint keeps the latest validators between runs. [CheckpointFile] is one.
+	Checkpoint receipt.Store
+	// TrustNodes takes the nodes' word in place of proof. Use it only for nodes that you run.
+	TrustNodes bool
+	// Now is optional. It is the clock by which the checkpoint's age is judged.
+	Now func() time.Time
 	// HTTP is optional.
 	HTTP *http.Client
 	// Logger is optional. It is told why a feed is held up, which no return value can say.
 	Logger *slog.Logger
 }
 
-// Client spreads calls over several nodes, and passes over those that are down, syncing, on another
-// chain or on the old rules. It is safe for concurrent use.
+// Client spreads calls over several nodes, and passes over those that are down, lying, on another
+// chain or on the old rules. It is safe for concurrent use. Keep one: it holds the connections.
 type Client struct {
-	nodes []Node
-	log   *slog.Logger
+	nodes    []Node
+	network  *network.File     // Nil if none was given.
+	verifier *receipt.Verifier // Nil without a network file, or if the nodes are trusted.
+	trusting bool
+	log      *slog.Logger
 
-	mu      sync.Mutex
-	chainID wire.Hash
-	surveys []survey // One for each node.
-	first   int      // The node to ask first: the last to succeed, or the one after the last to fail.
+	mu        sync.Mutex // Guards all below.
+	chainID   wire.Hash  // The network file's, or else that of the first trusted node to answer.
+	surveys   []*survey  // The latest of each node, or nil.
+	preferred int        // The node that succeeded last, and so is asked first.
 }
-
-// survey is a node's last status, kept briefly so that a payment costs one call, not two.
-type survey struct {
-	at     time.Time
-	status rest.Status
-	err    error
-}
-
-const surveyLife = 2 * time.Second
 
 // New returns a client. It connects on first use.
-func New(config Config) (*Client, error) {
+func New(config Config) (_ *Client, err error) {
 	if len(config.URLs) == 0 {
 		return nil, errors.New("a client needs the URL of at least one node")
 	}
-	c := &Client{chainID: config.ChainID, surveys: make([]survey, len(config.URLs))}
+	c := &Client{network: config.Network, trusting: config.TrustNodes, surveys: make([]*survey, len(config.URLs))}
 	c.log = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	shared := cmp.Or(config.HTTP, newHTTPClient())
 	for _, text := range config.URLs {
 		if parsed, err := url.Parse(text); err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" {
 			return nil, fmt.Errorf("%q is not a node's URL, which begins http:// or https://", text)
 		}
-		c.nodes = append(c.nodes, Node{URL: text, HTTP: config.HTTP})
+		c.nodes = append(c.nodes, Node{URL: text, HTTP: shared})
 	}
-	return c, nil
+	if c.network != nil {
+		c.chainID = c.network.ChainID()
+	}
+	if c.network != nil && !c.trusting {
+		c.verifier, err = receipt.NewVerifier(receipt.Config{
+			Network: c.network, Store: config.Checkpoint, Now: config.Now, Logger: c.log,
+		})
+	}
+	return c, err
 }
 
-// Status returns the status of the first upgraded node that is not syncing, or else of the first
-// that answers. A legacy node would say for ever that the handoff is still to come.
-func (c *Client) Status(ctx context.Context) (rest.Status, error) {
-	var errs []error
-	var best *rest.Status
-	for _, i := range c.order() {
-		switch status, err := c.survey(ctx, i); {
-		case err != nil:
-			errs = append(errs, err)
-		case status.Rules != rest.RulesLegacy && !status.Syncing:
-			return status, nil
-		case best == nil || best.Rules == rest.RulesLegacy:
-			best = &status
-		}
+func newHTTPClient() *http.Client {
+	return &http.Client{
+		Transport: &http.Transport{
+			Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true,
+			MaxIdleConnsPerHost: idleConnectionsMax, IdleConnTimeout: 90 * time.Second,
+		},
+		// A node never redirects, and a hostile one must not aim our calls at the merchant's own network.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-	if best == nil {
-		return rest.Status{}, errors.Join(errs...)
-	}
-	return *best, nil
 }
 
-// Account reads a balance from the first node that can give it.
-func (c *Client) Account(ctx context.Context, address ledger.Address, at rest.View) (account rest.Account, err error) {
-	err = c.AnyNode(ctx, func(node Node) (err error) {
-		account, err = node.Account(ctx, address, at)
+// Nodes returns the client's nodes, for single calls.
+func (c *Client) Nodes() []Node { return append([]Node(nil), c.nodes...) }
+
+// Verifier returns what checks the nodes' answers, or nil if nothing does.
+func (c *Client) Verifier() *receipt.Verifier { return c.verifier }
+
+// KeepUp follows the validators until ctx ends, so that a client which is long idle can still prove payments.
+func (c *Client) KeepUp(ctx context.Context) {
+	if c.verifier == nil {
+		return
+	}
+	sources := make([]receipt.Source, len(c.nodes))
+	for i, node := range c.nodes {
+		sources[i] = node
+	}
+	c.verifier.Follow(ctx, sources...)
+}
+
+// ChainID returns the chain. Without a network file it is zero until a trusted node has answered.
+func (c *Client) ChainID() wire.Hash {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.chainID
+}
+
+// ready says whether this client could tell a true verdict from a false one. A network file from
+// before the validators were known passes: transfers can still be mined, and none is called final.
+func (c *Client) ready() error {
+	if c.trusting {
+		return nil
+	}
+	if c.verifier == nil {
+		return ErrNoTrust
+	}
+	if err := c.verifier.Ready(); !errors.Is(err, receipt.ErrNoValidators) {
 		return err
+	}
+	return nil
+}
+
+// Status returns the status of the best node that answers. It is that node's word.
+func (c *Client) Status(ctx context.Context) (rest.Status, error) {
+	found, err := c.candidates(ctx)
+	if len(found) == 0 {
+		return rest.Status{}, err
+	}
+	return found[0].status, nil
+}
+
+// BeforeHandoff reports whether every node that answers promptly is still on the mined chain,
+// where nothing becomes final.
+func (c *Client) BeforeHandoff(ctx context.Context) bool {
+	found, _ := c.candidates(ctx)
+	for _, node := range found {
+		if node.answered && node.status.Phase != rest.PhaseWork {
+			return false
+		}
+	}
+	return len(found) > 0
+}
+
+// Account reads a balance from the first node that can give it. A balance has no proof, so it is
+// that node's word: never take one for a payment.
+func (c *Client) Account(ctx context.Context, address ledger.Address, at rest.View) (rest.Account, error) {
+	return first(ctx, c, func(ctx context.Context, node Node) (rest.Account, error) {
+		return node.Account(ctx, address, at)
 	})
-	return account, err
-}
-
-// AnyNode calls try on one node after another until it succeeds, and otherwise returns every
-// node's error. Nodes on the old rules are used only if all are: until it upgrades, a merchant must
-// still be able to pay, but their "head" may be a shadow chain's.
-func (c *Client) AnyNode(ctx context.Context, try func(Node) error) error {
-	var errs []error
-	succeeds := func(i int) bool {
-		err := try(c.nodes[i])
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if c.first = i; err != nil {
-			// Calls made within the next try move on too, or one node's false era proof would spoil every receipt.
-			c.first = (i + 1) % len(c.nodes)
-			errs = append(errs, fmt.Errorf("%s: %w", c.nodes[i].URL, err))
-		}
-		return err == nil
-	}
-
-	var legacy []int
-	for _, i := range c.order() {
-		switch status, err := c.survey(ctx, i); {
-		case err != nil:
-			errs = append(errs, err)
-		case status.Rules == rest.RulesLegacy:
-			legacy = append(legacy, i)
-		case succeeds(i):
-			return nil
-		}
-	}
-	if len(legacy) == len(c.nodes) {
-		for _, i := range legacy {
-			if succeeds(i) {
-				return nil
-			}
-		}
-	}
-	return errors.Join(errs...)
-}
-
-// upgradedCount counts the nodes that are not known to be on the old rules.
-func (c *Client) upgradedCount() (count int) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for i := range c.surveys {
-		if c.surveys[i].status.Rules != rest.RulesLegacy {
-			count++
-		}
-	}
-	return count
-}
-
-func (c *Client) order() []int {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	order := make([]int, len(c.nodes))
-	for i := range order {
-		order[i] = (c.first + i) % len(order)
-	}
-	return order
-}
-
-func (c *Client) survey(ctx context.Context, i int) (rest.Status, error) {
-	c.mu.Lock()
-	last := c.surveys[i]
-	c.mu.Unlock()
-	if time.Since(last.at) < surveyLife {
-		return last.status, last.err
-	}
-
-	status, err := c.nodes[i].Status(ctx)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if err == nil && c.chainID.IsZero() {
-		c.chainID = status.ChainID
-	}
-	if err == nil && status.ChainID != c.chainID {
-		err = fmt.Errorf("%s follows chain %s, not %s", c.nodes[i].URL, status.ChainID.Short(), c.chainID.Short())
-	}
-	if ctx.Err() == nil { // One caller's impatience says nothing about the node.
-		c.surveys[i] = survey{at: time.Now(), status: status, err: err}
-	}
-	return status, err
 }

@@ -1,179 +1,82 @@
 package client
 
 import (
-	"bufio"
-	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"net/http"
-	"net/url"
+	"strconv"
 	"strings"
-	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // CursorNow starts a feed after all that is final already.
 const CursorNow = "now"
 
-const (
-	// streamSilenceMax is two of a node's heartbeats, and a little more.
-	streamSilenceMax  = 35 * time.Second
-	complaintInterval = 30 * time.Second
-)
-
-// ErrHistoryMissing means that a node has pruned, or never held, the part of a feed after the cursor.
-var ErrHistoryMissing = errors.New("the node lacks the history after that cursor; use one that keeps all of it")
-
-func feedPath(address ledger.Address, cursor string) string {
-	path := fmt.Sprintf("/v1/accounts/%s/transfers?limit=1000", address)
-	if cursor != "" {
-		path += "&cursor=" + url.QueryEscape(cursor)
-	}
-	return path
+// Cursor is the first place in the finalized chain that has not been seen. Index counts a block's
+// transfers, then its fees as one entry, then its withdrawals.
+type Cursor struct {
+	Height uint64
+	Index  uint32
 }
 
-// Feed reads the page of an account's finalized entries that follows a cursor: one from any node,
-// "now", or "" for the beginning. A page with a gap before it is [ErrHistoryMissing].
-func (n Node) Feed(ctx context.Context, address ledger.Address, cursor string) (rest.Feed, error) {
-	feed, err := get[rest.Feed](ctx, n, feedPath(address, cursor))
-	if err == nil && feed.HistoryMissing != nil {
-		err = ErrHistoryMissing
+// ParseCursor reads HEIGHT-INDEX, or "" for the beginning.
+func ParseCursor(text string) (Cursor, error) {
+	if text == "" {
+		return Cursor{}, nil
 	}
-	return feed, err
+	heightText, indexText, _ := strings.Cut(text, "-")
+	height, heightErr := strconv.ParseUint(heightText, 10, 63)
+	index, indexErr := strconv.ParseUint(indexText, 10, 32)
+	if heightErr != nil || indexErr != nil {
+		return Cursor{}, fmt.Errorf("%.40q is not a cursor; give an entry's, or %s", text, CursorNow)
+	}
+	return Cursor{Height: height, Index: uint32(index)}, nil
 }
 
-// FeedEnd returns the cursor after all that is final now. Before the handoff nothing is, so that is "".
-func (c *Client) FeedEnd(ctx context.Context, address ledger.Address) (cursor string, err error) {
-	err = c.AnyNode(ctx, func(node Node) error {
-		page, err := node.Feed(ctx, address, CursorNow)
-		cursor = page.NextCursor
-		return err
-	})
-	if hasCode(err, rest.CodeNoFinalityYet) {
-		return "", nil
-	}
-	return cursor, err
+func (c Cursor) String() string { return fmt.Sprintf("%d-%d", c.Height, c.Index) }
+
+// Entry is one finalized movement of money, for one of the accounts that it concerns.
+type Entry struct {
+	Account ledger.Address
+	rest.FeedEntry
 }
 
-// Follow calls visit with each finalized entry of an account after the cursor, in order and once,
-// and then with each new one, moving between nodes as they fail. It returns when ctx ends, visit
-// fails, the cursor is malformed, or every upgraded node says [ErrHistoryMissing]. Save an entry's
-// Cursor to go on after a restart.
-func (c *Client) Follow(ctx context.Context, address ledger.Address, cursor string, visit func(rest.FeedEntry) error) error {
-	var complained time.Time
-	for {
-		over, err := c.followRound(ctx, address, &cursor, visit)
-		if over {
-			return err
+// Entries lists what a finalized block did to the wanted accounts, from a cursor on, just as their
+// feeds on an honest node do.
+func Entries(chainID wire.Hash, block *ledger.Block, from Cursor, wanted func(ledger.Address) bool) (entries []Entry) {
+	header, body := &block.Header, &block.Body
+	ref := rest.BlockRef{View: rest.ViewFinalized, Height: header.Height, Hash: header.Hash(), TimeMs: header.TimeMs}
+	add := func(index int, entry rest.FeedEntry) {
+		if header.Height < from.Height || header.Height == from.Height && uint32(index) < from.Index {
+			return
 		}
-		if ctx.Err() == nil && time.Since(complained) > complaintInterval {
-			complained = time.Now()
-			c.log.Warn("no node is serving the feed; trying on", "cursor", cursor, "why", err)
+		entry.Cursor, entry.Block = Cursor{header.Height, uint32(index) + 1}.String(), ref
+		if entry.Payer != nil && *entry.Payer != entry.Payee && wanted(*entry.Payer) {
+			entries = append(entries, Entry{*entry.Payer, entry})
 		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(retryPause):
+		if wanted(entry.Payee) {
+			entries = append(entries, Entry{entry.Payee, entry})
 		}
 	}
-}
 
-// followRound streams from each node until it fails, and reports whether more rounds are of no use.
-func (c *Client) followRound(ctx context.Context, address ledger.Address, cursor *string, visit func(rest.FeedEntry) error) (over bool, err error) {
-	// "Now" is fixed once, or each new connection would skip what became final since the last.
-	if *cursor == CursorNow {
-		end, err := c.FeedEnd(ctx, address)
-		if err != nil {
-			return false, err
-		}
-		*cursor = end
-	}
-	var visitErr error
-	var lacking, refusing int
-	err = c.AnyNode(ctx, func(node Node) error {
-		err := node.stream(ctx, address, cursor, func(entry rest.FeedEntry) bool {
-			if visitErr = ctx.Err(); visitErr == nil {
-				visitErr = visit(entry)
-			}
-			return visitErr == nil
-		})
-		switch {
-		case errors.Is(err, ErrHistoryMissing):
-			lacking++
-		case hasCode(err, rest.CodeMalformed):
-			refusing++
-		}
-		return err
-	})
-	if visitErr != nil {
-		return true, visitErr
-	}
-	return lacking+refusing >= max(c.upgradedCount(), 1), err
-}
-
-func hasCode(err error, code rest.Code) bool {
-	problem, ok := errors.AsType[*rest.Problem](err)
-	return ok && problem.Code == code
-}
-
-// stream reads server-sent events and advances the cursor. It returns nil only if visit says stop.
-func (n Node) stream(ctx context.Context, address ledger.Address, cursor *string, visit func(rest.FeedEntry) bool) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	silence := time.AfterFunc(streamSilenceMax, cancel)
-	defer silence.Stop()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(n.URL, "/")+feedPath(address, *cursor), nil)
-	if err != nil {
-		return err
-	}
-	request.Header.Set("Accept", "text/event-stream")
-	response, err := n.do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-
-	var name, id, data string
-	for lines := bufio.NewScanner(response.Body); lines.Scan(); silence.Reset(streamSilenceMax) {
-		switch field, value, _ := strings.Cut(lines.Text(), ": "); field {
-		case "event":
-			name = value
-		case "id":
-			id = value
-		case "data":
-			data = value
-		case "": // Only a whole event counts, so one that is cut short is sent again.
-			if lines.Text() != "" {
-				continue // A proxy's comment.
-			}
-			silence.Stop()
-			if more, err := dispatch(name, data, visit); err != nil || !more {
-				return err
-			}
-			if id != "" {
-				*cursor = id
-			}
-			name, id, data = "", "", ""
+	var fees ledger.Amount
+	for i := range body.Transfers {
+		fees += body.Transfers[i].Fee
+		if wanted(body.Transfers[i].Payer) || wanted(body.Transfers[i].Payee) {
+			t := body.Transfers[i] // A copy, so that an entry does not keep the whole block in memory.
+			add(i, rest.FeedEntry{
+				Kind: rest.EntryTransfer, ID: new(t.ID(chainID)), Payer: &t.Payer, Payee: t.Payee, Amount: t.Amount,
+				Fee: t.Fee, Outcome: body.Outcomes[i], Reference: t.Reference[:], Memo: append(wire.Bytes(nil), t.Memo...),
+			})
 		}
 	}
-	return errors.New("the feed was broken off")
-}
-
-func dispatch(name, data string, visit func(rest.FeedEntry) bool) (more bool, err error) {
-	switch {
-	case name == rest.EventHistoryMissing:
-		return false, ErrHistoryMissing
-	case name == rest.EventProblem:
-		return false, fmt.Errorf("the node ended the feed: %s", data)
-	case data == "":
-		return true, nil
+	if fees > 0 {
+		add(len(body.Transfers), rest.FeedEntry{Kind: rest.EntryFees, Payee: header.FeeAccount, Amount: fees})
 	}
-	var entry rest.FeedEntry
-	if err := json.Unmarshal([]byte(data), &entry); err != nil {
-		return false, fmt.Errorf("unreadable feed entry: %w", err)
+	for i, w := range body.Withdrawals {
+		entry := rest.FeedEntry{Kind: rest.EntryWithdrawal, Payer: new(ledger.StakingAccount), Payee: w.Payee, Amount: w.Amount}
+		add(len(body.Transfers)+1+i, entry)
 	}
-	return visit(entry), nil
+	return entries
 }

@@ -1,113 +1,112 @@
 package client
 
 import (
-	"encoding/json"
+	"context"
 	"errors"
-	"fmt"
 	"net/http"
-	"net/http/httptest"
-	"os"
-	"sync/atomic"
+	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
-	"github.com/larchmont-pay/larchmont/protocol/network"
-	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// serve starts a node that answers for its status, and leaves the rest to answer.
-func serve(t *testing.T, rules string, answer http.HandlerFunc) string {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/v1/status" {
-			_ = json.NewEncoder(w).Encode(rest.Status{ChainID: wire.Hash{1}, Rules: rules})
-			return
+var shop = ledger.Address{1}
+
+// history has no finalization, so only a trusting client takes it. Block h pays the shop h, twice.
+func history() []ledger.Block {
+	blocks := make([]ledger.Block, 7)
+	for height := 1; height < len(blocks); height++ {
+		paid := ledger.Transfer{Payee: shop, Amount: ledger.Amount(height)}
+		blocks[height] = ledger.Block{
+			Header: ledger.Header{Height: uint64(height), Parent: blocks[height-1].Header.Hash()},
+			Body:   ledger.Body{Transfers: []ledger.Transfer{paid, paid}, Outcomes: make([]ledger.Outcome, 2)},
 		}
-		answer(w, r)
-	}))
-	t.Cleanup(server.Close)
-	return server.URL
-}
-
-func refuse(code rest.Code) http.HandlerFunc {
-	return func(w http.ResponseWriter, _ *http.Request) {
-		problem := rest.NewProblem(code, "")
-		w.WriteHeader(problem.Status)
-		_ = json.NewEncoder(w).Encode(problem)
+		blocks[height].CommitBody(make([]wire.Hash, 2))
 	}
+	return blocks
 }
 
-func connect(t *testing.T, urls ...string) *Client {
-	c, err := New(Config{URLs: urls})
-	if err != nil {
-		t.Fatal(err)
-	}
-	return c
+// serving gives the history up to a height, three blocks at a time, as alter leaves them.
+func serving(last int, alter func([]ledger.Block) []ledger.Block) fake {
+	return fake{answer: func(r *http.Request) any {
+		from, err := strconv.Atoi(r.URL.Query().Get("from"))
+		if err != nil {
+			from = last
+		}
+		blocks := history()[min(from, last+1):min(from+3, last+1)]
+		if alter != nil && len(blocks) > 1 {
+			blocks = alter(blocks)
+		}
+		return &rest.Run{Blocks: blocks}
+	}}
 }
 
-func TestFollowEndsWhenNoUpgradedNodeCanEverServeTheCursor(t *testing.T) {
-	legacy := serve(t, rest.RulesLegacy, refuse(rest.CodeNoFinalityYet))
-	pruned := serve(t, rest.RulesUpgraded, func(w http.ResponseWriter, _ *http.Request) {
-		fmt.Fprint(w, "event: history_missing\ndata: {}\n\nid: 9-1\ndata: {}\n\n")
+// follow returns the cursors that are visited until ctx ends or the last block is seen.
+func follow(ctx context.Context, c *Client, cursor string) (string, error) {
+	var cursors []string
+	err := c.Follow(ctx, shop, cursor, func(entry rest.FeedEntry) error {
+		if cursors = append(cursors, entry.Cursor); entry.Cursor == "6-2" {
+			return context.Canceled
+		}
+		return nil
 	})
-	visit := func(rest.FeedEntry) error { return errors.New("an entry past a gap was visited") }
-	if err := connect(t, legacy, pruned).Follow(t.Context(), ledger.Address{}, "", visit); !errors.Is(err, ErrHistoryMissing) {
-		t.Errorf("past a gap: %v", err)
-	}
-	strict := serve(t, rest.RulesUpgraded, refuse(rest.CodeMalformed))
-	if err := connect(t, legacy, strict).Follow(t.Context(), ledger.Address{}, "x", visit); !hasCode(err, rest.CodeMalformed) {
-		t.Errorf("with a bad cursor: %v", err)
-	}
+	return strings.Join(cursors, " "), err
 }
 
-func TestFollowingFromNowBeforeTheHandoffMissesNothingThatBecomesFinal(t *testing.T) {
-	var calls atomic.Int32
-	node := serve(t, rest.RulesUpgraded, func(w http.ResponseWriter, r *http.Request) {
-		if calls.Add(1) == 1 {
-			refuse(rest.CodeNoFinalityYet)(w, r)
-			return
+func TestNoNodeCanSilenceAFeedOrLeaveAGapInIt(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		began := time.Now()
+		got, _ := follow(ctx, v.connect(t, trusting,
+			fake{}, serving(0, nil), refusing(rest.CodeHistoryUnavailable),
+			serving(6, func(b []ledger.Block) []ledger.Block { return b[1:] }),
+			serving(6, func(b []ledger.Block) []ledger.Block { return slices.Insert(b[2:], 0, b[0]) }),
+			serving(6, func(b []ledger.Block) []ledger.Block { b[0].Body = ledger.Body{}; return b }),
+			serving(6, nil),
+		), "2-1")
+		if want := "2-2 3-1 3-2 4-1 4-2 5-1 5-2 6-1 6-2"; got != want || time.Since(began) > 3*time.Second {
+			t.Errorf("got %s after %s on the fake clock, want %s", got, time.Since(began), want)
 		}
-		if r.URL.Query().Get("cursor") == "" {
-			fmt.Fprint(w, "id: 3-1\n: a proxy's comment\ndata: {\"cursor\":\"3-1\"}\n\n")
-		}
-		fmt.Fprint(w, "id: 9-1\ndata: {\"cursor\":\"9-1\"}\n\n")
 	})
-	err := connect(t, node).Follow(t.Context(), ledger.Address{}, CursorNow, func(entry rest.FeedEntry) error { return errors.New(entry.Cursor) })
-	if err.Error() != "3-1" {
-		t.Errorf("the first entry was %v, want 3-1", err)
-	}
 }
 
-func TestOneNodesFalseEraProofDoesNotSpoilAReceipt(t *testing.T) {
-	var vectors struct {
-		Network network.File
-		Node    map[string]json.RawMessage
-		False   map[string]string `json:"false_changes"`
-		Valid   []rest.Receipt
-	}
-	data, err := os.ReadFile("../protocol/receipt/testdata/receipts.json")
-	if err = errors.Join(err, json.Unmarshal(data, &vectors)); err != nil {
-		t.Fatal(err)
-	}
-	want := vectors.Valid[len(vectors.Valid)-1]
-	node := func(eras any) string {
-		return serve(t, rest.RulesUpgraded, func(w http.ResponseWriter, r *http.Request) {
-			answer := any(want)
-			if r.URL.Path == "/v1/eras" {
-				answer = eras
+func TestBlocksThatNoValidatorFinalizedAreNotFollowed(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		if got, err := follow(ctx, v.connect(t, nil, serving(6, nil)), ""); got != "" || !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("got %q, %v", got, err)
+		}
+	})
+}
+
+func TestFollowEndsOnlyWhenNoUpgradedNodeCanEverServeTheCursor(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		old, pruned := refusing(rest.CodeNoFinalityYet).with(legacy), refusing(rest.CodeHistoryUnavailable)
+		if _, err := follow(ctx, v.connect(t, nil, old, pruned), ""); !errors.Is(err, ErrHistoryMissing) {
+			t.Errorf("past a gap: %v", err)
+		}
+		if _, err := follow(ctx, v.connect(t, nil, pruned), "x"); err == nil || !strings.Contains(err.Error(), "not a cursor") {
+			t.Errorf("with a bad cursor: %v", err)
+		}
+		if _, err := follow(ctx, v.connect(t, nil, fake{}, pruned), ""); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("while a node is down: %v", err)
+		}
+	})
+}
+
+func TestNowIsTheLatestThatAnyNodeProvesOrElseTheBeginning(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		early := refusing(rest.CodeNoFinalityYet)
+		for want, c := range map[string]*Client{
+			"6-0": v.connect(t, trusting, early, serving(2, nil), fake{}, serving(5, nil)),
+			"0-0": v.connect(t, nil, early, serving(5, nil)),
+		} {
+			if got, err := c.Resolve(ctx, CursorNow); err != nil || got.String() != want {
+				t.Errorf("got %s, %v; want %s", got, err, want)
 			}
-			_ = json.NewEncoder(w).Encode(answer)
-		})
-	}
-	lie := map[string]any{"current": 1, "changes": []string{vectors.False["another key"]}}
-	c := connect(t, node(lie), node(vectors.Node["/v1/eras?from=0"]))
-	verifier, err := receipt.NewVerifier(receipt.Config{Network: &vectors.Network, Now: func() time.Time { return time.UnixMilli(0) }})
-	if err != nil {
-		t.Fatal(err)
-	}
-	if got, err := c.Receipt(t.Context(), want.ID, verifier); err != nil || got.Era == 0 {
-		t.Fatalf("%+v, %v", got, err)
-	}
+		}
+	})
 }

@@ -2,11 +2,15 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -58,13 +62,32 @@ func (n Node) Transfer(ctx context.Context, id wire.Hash, wait time.Duration) (r
 	return call[rest.TransferStatus](ctx, n, http.MethodGet, "/v1/transfers/"+id.String(), wait, nil)
 }
 
-// Submit sends a transfer, and waits up to wait for it to be final.
+// Submit sends a transfer, and waits up to wait for it to be final. The status is the node's word.
 func (n Node) Submit(ctx context.Context, transfer ledger.Transfer, wait time.Duration) (rest.TransferStatus, error) {
+	return n.submit(ctx, "/v1/transfers", transfer, wait)
+}
+
+func (n Node) submit(ctx context.Context, path string, transfer ledger.Transfer, wait time.Duration) (rest.TransferStatus, error) {
 	body, err := json.Marshal(transfer)
 	if err != nil {
 		return rest.TransferStatus{}, err
 	}
-	return call[rest.TransferStatus](ctx, n, http.MethodPost, "/v1/transfers", wait, body)
+	return call[rest.TransferStatus](ctx, n, http.MethodPost, path, wait, body)
+}
+
+// Feed reads the page of an account's finalized entries that follows a cursor: one from any node,
+// "now", or "" for the beginning. A page with a gap before it is [ErrHistoryMissing]. The page is the
+// node's word; [Client.Follow] proves its entries.
+func (n Node) Feed(ctx context.Context, address ledger.Address, cursor string) (rest.Feed, error) {
+	path := fmt.Sprintf("/v1/accounts/%s/transfers?limit=1000", address)
+	if cursor != "" {
+		path += "&cursor=" + url.QueryEscape(cursor)
+	}
+	feed, err := get[rest.Feed](ctx, n, path)
+	if err == nil && feed.HistoryMissing != nil {
+		err = ErrHistoryMissing
+	}
+	return feed, err
 }
 
 func get[Answer any](ctx context.Context, n Node, path string) (Answer, error) {
@@ -72,50 +95,55 @@ func get[Answer any](ctx context.Context, n Node, path string) (Answer, error) {
 }
 
 func call[Answer any](ctx context.Context, n Node, method, path string, wait time.Duration, body []byte) (answer Answer, err error) {
-	ctx, cancel := context.WithTimeout(ctx, wait+answerTimeout)
-	defer cancel()
 	if wait > 0 {
-		path += fmt.Sprintf("?wait=%dms", wait.Milliseconds())
+		separator := "?"
+		if strings.Contains(path, "?") {
+			separator = "&"
+		}
+		path += fmt.Sprintf("%swait=%dms", separator, wait.Milliseconds())
 	}
-	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(n.URL, "/")+path, bytes.NewReader(body))
+	data, err := n.fetch(ctx, method, path, body, wait+answerTimeout)
 	if err != nil {
 		return answer, err
 	}
-	if body != nil {
-		request.Header.Set("Content-Type", "application/json")
-	}
-	response, err := n.do(request)
-	if err != nil {
-		return answer, err
-	}
-	defer response.Body.Close()
-	data, err := io.ReadAll(io.LimitReader(response.Body, answerBytesMax))
-	if err == nil {
-		err = json.Unmarshal(data, &answer)
-	}
-	if err != nil {
+	if err := json.Unmarshal(data, &answer); err != nil {
 		return answer, fmt.Errorf("unreadable answer from %s: %w", n.URL, err)
 	}
 	return answer, nil
 }
 
-// do returns a response only if it is a success.
-func (n Node) do(request *http.Request) (*http.Response, error) {
-	client := n.HTTP
-	if client == nil {
-		client = http.DefaultClient
+// fetch returns the body of a successful answer. It reads every answer to its end, so that the
+// connection can be used again.
+func (n Node) fetch(ctx context.Context, method, path string, body []byte, timeout time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(n.URL, "/")+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
 	}
-	response, err := client.Do(request)
+	if body != nil {
+		request.Header.Set("Content-Type", "application/json")
+	}
+	response, err := cmp.Or(n.HTTP, http.DefaultClient).Do(request)
 	if err != nil {
 		return nil, fmt.Errorf("no answer from the node: %w", err)
 	}
-	if response.StatusCode < http.StatusMultipleChoices {
-		return response, nil
-	}
 	defer response.Body.Close()
+	data, err := io.ReadAll(io.LimitReader(response.Body, answerBytesMax))
+	if err != nil {
+		return nil, fmt.Errorf("unreadable answer from %s: %w", n.URL, err)
+	}
+	if response.StatusCode < http.StatusMultipleChoices {
+		return data, nil
+	}
 	var problem rest.Problem
-	if json.NewDecoder(io.LimitReader(response.Body, answerBytesMax)).Decode(&problem) != nil || problem.Code == "" {
-		return nil, fmt.Errorf("%s answered %s, and not as a Larchmont node would", n.URL, response.Status)
+	if json.Unmarshal(data, &problem) != nil || problem.Code == "" {
+		return nil, fmt.Errorf("%s answered %d, and not as a Larchmont node would", n.URL, response.StatusCode)
 	}
 	return nil, &problem
+}
+
+func hasCode(err error, codes ...rest.Code) bool {
+	problem, ok := errors.AsType[*rest.Problem](err)
+	return ok && slices.Contains(codes, problem.Code)
 }

@@ -1,12 +1,10 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"crypto/ed25519"
-	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -15,146 +13,224 @@ import (
 )
 
 const (
-	// DefaultLifetime outlasts any wait that the network promises.
-	DefaultLifetime = 5 * time.Minute
-	// waitPerNode is past the usual wait, and short enough to leave a node that is cut off.
-	waitPerNode = 8 * time.Second
-	retryPause  = 250 * time.Millisecond
+	// pollWait is how long a node is asked to hold a call while the transfer is not final.
+	pollWait = 8 * time.Second
+	// retryPause is the least time between two calls to one node about one transfer.
+	retryPause = 250 * time.Millisecond
+	// refusalPatience is how long a silent node is waited for, when the others have refused the transfer.
+	refusalPatience = 2 * time.Second
 )
 
-// ErrUnknown means that time ran out before the outcome was final. The transfer may still apply:
-// settle the same one again, and do not sign another.
+// ErrUnknown means that the outcome is not proved yet. The transfer may still apply: settle the
+// same one again, and do not sign another.
 var ErrUnknown = errors.New("the outcome is not known yet")
 
-// Signer holds a payer's key, perhaps in a hardware module.
-type Signer interface {
-	Address() ledger.Address
-	// Sign returns the Ed25519 signature of the 32 bytes of id.
-	Sign(ctx context.Context, id wire.Hash) (ledger.Signature, error)
-}
-
-// Key is a [Signer] in memory.
-type Key ed25519.PrivateKey
-
-// KeyFromSeed returns the key with that Ed25519 seed.
-func KeyFromSeed(seed [ed25519.SeedSize]byte) Key { return Key(ed25519.NewKeyFromSeed(seed[:])) }
-
-// Address implements [Signer].
-func (k Key) Address() ledger.Address { return ledger.AddressOf(ed25519.PrivateKey(k)) }
-
-// Sign implements [Signer].
-func (k Key) Sign(_ context.Context, id wire.Hash) (ledger.Signature, error) {
-	return ledger.Signature(ed25519.Sign(ed25519.PrivateKey(k), id[:])), nil
-}
-
-// Order is a payment before it is signed. Only Payee and Amount are needed.
-type Order struct {
-	Payee  ledger.Address
-	Amount ledger.Amount
-	Memo   []byte
-	// Fee defaults to the network's least.
-	Fee ledger.Amount
-	// Reference defaults to random bytes.
-	Reference ledger.Reference
-	// Lifetime defaults to [DefaultLifetime].
-	Lifetime time.Duration
-}
-
-// Sign makes an order into a transfer. It sends nothing.
-func (c *Client) Sign(ctx context.Context, signer Signer, order Order) (ledger.Transfer, error) {
-	status, err := c.Status(ctx)
-	if err != nil {
-		return ledger.Transfer{}, err
-	}
-	lifetime := cmp.Or(order.Lifetime, DefaultLifetime)
-	if lifetime < 0 || lifetime.Milliseconds() > ledger.LifetimeMaxMs {
-		return ledger.Transfer{}, fmt.Errorf("a transfer lives for up to an hour, not %s", lifetime)
-	}
-	transfer := ledger.Transfer{
-		Payer: signer.Address(), Payee: order.Payee, Amount: order.Amount, Fee: cmp.Or(order.Fee, status.MinFee),
-		ExpiresAtMs: uint64(time.Now().Add(lifetime).UnixMilli()), Reference: order.Reference, Memo: order.Memo,
-	}
-	if transfer.Reference == (ledger.Reference{}) {
-		_, _ = rand.Read(transfer.Reference[:]) // It cannot fail.
-	}
-	if err := transfer.Check(); err != nil {
-		return ledger.Transfer{}, err
-	}
-	id := transfer.ID(status.ChainID)
-	if transfer.Signature, err = signer.Sign(ctx, id); err != nil {
-		return ledger.Transfer{}, fmt.Errorf("sign: %w", err)
-	}
-	if !transfer.Verify(id) {
-		return ledger.Transfer{}, fmt.Errorf("%w: the signer's key is not that of %s", ledger.ErrBadSignature, transfer.Payer)
-	}
-	return transfer, nil
-}
-
-// Settle sends a transfer until its outcome is final, which includes being rejected. If ctx ends
-// first, it returns the last status that it saw, and [ErrUnknown] with what the nodes last said.
-// Any other error means that these bytes are not a signed transfer of this chain, and were not sent.
+// Settle sends a transfer until its outcome is proved final, which includes being rejected. The
+// status then has the receipt, unless the nodes are trusted.
+//
+// If ctx ends first, the error is [ErrUnknown] with what each node last said, and the status is not
+// final. The same comes early if no node takes the transfer because its payer cannot cover the fee,
+// or the fee is too low. Any other error means that this call sent nothing.
 func (c *Client) Settle(ctx context.Context, transfer ledger.Transfer) (rest.TransferStatus, error) {
-	return c.send(ctx, transfer, waitPerNode, func(s rest.TransferStatus) bool { return s.Final })
+	return c.send(ctx, &payment{transfer: transfer, wait: pollWait})
 }
 
-// Include is [Client.Settle] for the time before the handoff, when nothing is final: it also
-// returns once a block holds the transfer. That block may yet be orphaned.
+// Include is [Client.Settle] for the time before the handoff, when nothing is final: it also returns
+// once a node says that a block holds the transfer. That has no proof, and the block may be orphaned.
 func (c *Client) Include(ctx context.Context, transfer ledger.Transfer) (rest.TransferStatus, error) {
-	return c.send(ctx, transfer, retryPause, func(s rest.TransferStatus) bool { return s.Status != rest.Pending })
+	return c.send(ctx, &payment{transfer: transfer, wait: retryPause, untilIncluded: true})
 }
 
-func (c *Client) send(ctx context.Context, transfer ledger.Transfer, wait time.Duration, done func(rest.TransferStatus) bool) (rest.TransferStatus, error) {
-	var last rest.TransferStatus
-	var why, invalid error
-	for {
-		err := c.AnyNode(ctx, func(node Node) error {
-			// A node's word that the bytes are bad is no verdict, but our own check is.
-			id, err := c.identify(&transfer)
-			if invalid = err; invalid != nil {
-				return nil //nolint:nilerr // No other node is to be tried.
-			}
-			status, err := node.Submit(ctx, transfer, within(ctx, wait))
-			if err != nil {
-				return err
-			}
-			if status.ID != id {
-				return fmt.Errorf("it answered for transfer %s", status.ID.Short())
-			}
-			if last = status; !done(status) {
-				return fmt.Errorf("the transfer is %s", status.Status)
-			}
-			return nil
-		})
-		if err == nil {
-			return last, invalid
+// payment is one transfer on its way, which does not change once it has been sent.
+type payment struct {
+	transfer      ledger.Transfer
+	id            wire.Hash
+	wait          time.Duration
+	untilIncluded bool
+}
+
+// report is what one call to one node came to. Its status is final only on proof.
+type report struct {
+	index  int
+	status rest.TransferStatus
+	err    error
+}
+
+// send offers the payment to the preferred node, and to all the others as well once that one has
+// failed or had its time. The first proof ends it, so a node can hold a payment up only for [hedgeDelay].
+func (c *Client) send(ctx context.Context, p *payment) (rest.TransferStatus, error) {
+	if err := c.identify(ctx, p); err != nil {
+		return rest.TransferStatus{}, err
+	}
+	calls, release := outlast(ctx)
+	defer release()
+	reports, over := make(chan report), make(chan struct{})
+	defer close(over)
+	order, started := c.order(), 0
+	start := func(count int) {
+		for ; started < count; started++ {
+			go c.offer(calls, order[started], p, reports, over)
 		}
-		if why == nil || ctx.Err() == nil {
-			why = err
-		}
+	}
+
+	heard := tally{last: make([]*report, len(order)), status: rest.TransferStatus{ID: p.id, Status: rest.Pending}}
+	hedge, patience := time.After(hedgeDelay), time.After(refusalPatience)
+	for start(1); !heard.refused(patience == nil); {
 		select {
+		case r := <-reports:
+			if r.status.Final || p.untilIncluded && r.status.Status == rest.Included {
+				c.prefer(r.index)
+				return r.status, nil
+			}
+			if ctx.Err() == nil { // A call that we cut short would hide what the node really said.
+				heard.add(r)
+			}
+			if r.err != nil {
+				start(len(order))
+			}
+		case <-hedge:
+			start(len(order))
+		case <-patience:
+			patience = nil
 		case <-ctx.Done():
-			return last, fmt.Errorf("%w: %w", ErrUnknown, why)
-		case <-time.After(retryPause):
+			return heard.status, fmt.Errorf("%w: %w", ErrUnknown, heard.reasons(c))
+		}
+	}
+	return heard.status, fmt.Errorf("%w: no node takes the transfer for now. Fund the payer if it is unfunded, and send "+
+		"this same transfer again. Sign another only once this one is rejected: %w", ErrUnknown, heard.reasons(c))
+}
+
+// identify checks a transfer. A node's word that the bytes are bad is no verdict, but our own check is.
+func (c *Client) identify(ctx context.Context, p *payment) error {
+	if err := c.ready(); err != nil {
+		return err
+	}
+	for c.ChainID().IsZero() {
+		if _, err := c.Status(ctx); err != nil && !sleep(ctx, retryPause) {
+			return fmt.Errorf("%w: %w", ErrUnknown, err)
+		}
+	}
+	if p.id = p.transfer.ID(c.ChainID()); !p.transfer.Verify(p.id) {
+		return fmt.Errorf("%w: the transfer was altered, or signed for a chain other than %s",
+			ledger.ErrBadSignature, c.ChainID().Short())
+	}
+	return p.transfer.Check()
+}
+
+// offer keeps sending the payment to one node. The first call asks for no wait, so that a node that
+// has taken the transfer can be told from one that is frozen.
+func (c *Client) offer(ctx context.Context, i int, p *payment, reports chan<- report, over <-chan struct{}) {
+	for wait := time.Duration(0); ; wait = p.wait {
+		pause := time.After(retryPause)
+		status, err := c.submit(ctx, i, p, wait)
+		select {
+		case reports <- report{i, status, err}:
+		case <-over:
+			return
+		}
+		if status.Final {
+			return
+		}
+		if wait > 0 || err != nil {
+			select {
+			case <-pause:
+			case <-over:
+				return
+			}
 		}
 	}
 }
 
-// identify checks a transfer. The chain is known once any node has been surveyed.
-func (c *Client) identify(transfer *ledger.Transfer) (wire.Hash, error) {
-	c.mu.Lock()
-	chainID := c.chainID
-	c.mu.Unlock()
-	id := transfer.ID(chainID)
-	if !transfer.Verify(id) {
-		return id, fmt.Errorf("%w: the transfer was altered, or signed for a chain other than %s", ledger.ErrBadSignature, chainID.Short())
+// submit makes one call. Of the node's answer it passes on only what is proved, or is labelled not final.
+func (c *Client) submit(ctx context.Context, i int, p *payment, wait time.Duration) (none rest.TransferStatus, _ error) {
+	if err := c.usable(ctx, i); err != nil {
+		return none, err
 	}
-	return id, transfer.Check()
+	path := "/v1/transfers?receipt=true"
+	if c.trusting {
+		path = "/v1/transfers"
+	}
+	claim, err := c.nodes[i].submit(ctx, path, p.transfer, wait)
+	verdict := claim.Status == rest.Finalized && claim.Block != nil || claim.Status == rest.Rejected
+	switch {
+	case err != nil:
+		return none, err
+	case claim.ID != p.id:
+		return none, fmt.Errorf("it answered for transfer %s", claim.ID.Short())
+	case claim.Final != verdict:
+		return none, errors.New("its answer contradicts itself")
+	case claim.Final && c.trusting:
+		return claim, nil
+	case claim.Final:
+		proved, err := c.verifier.Prove(ctx, c.nodes[i], &p.transfer, claim.Receipt)
+		if err != nil {
+			return none, fmt.Errorf("it calls the transfer %s, and has not proved it: %w", claim.Status, err)
+		}
+		return statusOf(&proved.Receipt), nil
+	case claim.Status == rest.Included && claim.Block != nil:
+		claim.Block.View = rest.ViewHead
+		return rest.TransferStatus{ID: p.id, Status: rest.Included, Block: claim.Block}, nil
+	}
+	return rest.TransferStatus{ID: p.id, Status: rest.Pending}, nil
 }
 
-// within shortens a wait so that the node answers, with whatever it knows, before ctx ends.
-func within(ctx context.Context, wait time.Duration) time.Duration {
-	if deadline, ok := ctx.Deadline(); ok {
-		return min(wait, time.Until(deadline)-retryPause)
+// statusOf reads the status from a proved receipt, and so takes nothing from the node's own verdict.
+func statusOf(proved *rest.Receipt) rest.TransferStatus {
+	status := rest.TransferStatus{ID: proved.ID, Status: rest.Rejected, Final: true, Receipt: proved}
+	switch proved.Outcome {
+	case rest.Applied:
+		status.Status, status.Block = rest.Finalized, &proved.Block
+	case rest.Declined:
+		status.Reason, status.Block = rest.ReasonInsufficientFunds, &proved.Block
+	case rest.Expired:
+		status.Reason = rest.ReasonExpired
 	}
-	return wait
+	return status
+}
+
+// tally is what the nodes have said of a payment that is not final.
+type tally struct {
+	last   []*report // For each node; nil until it has answered or failed.
+	taken  bool      // Some node has said that it holds the transfer.
+	status rest.TransferStatus
+}
+
+func (t *tally) add(r report) {
+	if t.last[r.index] = &r; r.err == nil {
+		t.taken, t.status = true, r.status
+	}
+}
+
+// refused reports whether waiting is of no use: no node has taken the transfer, and one has refused
+// it for a reason that only the payer can mend.
+func (t *tally) refused(patienceOver bool) bool {
+	if t.taken || !patienceOver && slices.Contains(t.last, nil) {
+		return false
+	}
+	return slices.ContainsFunc(t.last, func(r *report) bool {
+		return r != nil && hasCode(r.err, rest.CodeUnfunded, rest.CodeFeeTooLow)
+	})
+}
+
+func (t *tally) reasons(c *Client) (all error) {
+	for i, r := range t.last {
+		why := errors.New("it has not answered")
+		if r != nil && r.err != nil {
+			why = r.err
+		} else if r != nil {
+			why = fmt.Errorf("the transfer is %s", r.status.Status)
+		}
+		all = errors.Join(all, c.blame(i, why))
+	}
+	return all
+}
+
+// sleep reports whether the whole time passed before ctx ended.
+func sleep(ctx context.Context, span time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(span):
+		return true
+	}
 }

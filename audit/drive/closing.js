@@ -11,26 +11,27 @@ export async function tryCommands(devnet) {
   const { recorder, dir } = devnet;
   const [{ url, home }] = devnet.upgraded;
   const node = ["--node", url];
+  const network = ["--network", join(dir, "network.json")];
   // A statement runs from genesis, which a node that came back by a snapshot rightly refuses.
   const archive = devnet.upgraded.find((other) => snapshotsTakenBy(other) === 0);
   const [key, saved, receipt] = ["shop.key", "payment.json", "receipt.json"].map((name) => join(dir, name));
 
   const address = (await recorder.command(["keys", "new", key])).output?.address;
   const pay = ["pay", "--key", join(dir, "payer.key"), "--to", address, "--amount", "1250", "--save", saved, ...node];
-  const { output: paid } = await recorder.command(pay);
-  await recorder.command(pay);
+  const { output: paid } = await recorder.command([...pay, ...network]);
+  await recorder.command([...pay, ...network]);
   const { output: proof } = await recorder.command(["receipt", "get", paid?.id, ...node]);
   const verify = ["receipt", "verify", receipt, "--network", join(dir, "network.json"), ...node];
   fs.writeFileSync(receipt, JSON.stringify(proof));
   await recorder.command(verify);
   fs.writeFileSync(receipt, JSON.stringify({ ...proof, transfer: { ...proof.transfer, amount: "12500" } }));
-  await recorder.command(["pay", "--key", key, "--to", address, "--amount", "9999", ...node], 2);
+  await recorder.command(["pay", "--key", key, "--to", address, "--amount", "9999", ...node, ...network], 2);
   await Promise.all([
     recorder.command(verify, 2),
     recorder.command(["version"]),
     recorder.command(["keys", "show", key]),
     recorder.command(["balance", address, ...node]),
-    recorder.command(["statement", address, "--node", archive.url]),
+    recorder.command(["statement", address, "--node", archive.url, ...network]),
     recorder.command(["status", ...node]),
     recorder.command(["handoff", "status", ...node]),
     recorder.command(["validator", "status", "--home", home]),

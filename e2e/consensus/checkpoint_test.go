@@ -56,7 +56,7 @@ func TestAnEmptyNodeStartsFromATrustedCheckpointAndNeverFromAnotherChains(t *tes
 
 // retireOne asks for the exit of one of a node's validators, which ends the era.
 func (c *cluster) retireOne(n *node) {
-	payments, err := client.New(client.Config{URLs: []string{n.URL}})
+	payments, err := client.New(client.Config{URLs: []string{n.URL}, TrustNodes: true})
 	c.must(err)
 	asked := registry.Exit(c.payer.Address(), n.keys[0].PublicKey())
 	order := client.Order{Payee: asked.Payee, Amount: asked.Amount, Memo: asked.Memo}

@@ -108,7 +108,7 @@ func (c *cluster) awaitUnfinalizedPayload(n *node) (terminal rest.Terminal) {
 
 // pay has one node take a transfer of 1. It is never sent again once taken, so a crash could lose it.
 func (c *cluster) pay(n *node) wire.Hash {
-	payments, err := client.New(client.Config{URLs: []string{n.URL}})
+	payments, err := client.New(client.Config{URLs: []string{n.URL}, TrustNodes: true})
 	c.must(err)
 	var transfer ledger.Transfer
 	c.await("the node answers", func(*node) bool {

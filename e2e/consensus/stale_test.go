@@ -217,7 +217,7 @@ func TestAPrunedNodeSaysHistoryUnavailableWhereAFullOneGivesTheVerdict(t *testin
 	}
 
 	// A merchant who names both nodes is led past the pruned one.
-	both, err := client.New(client.Config{URLs: []string{pruned.URL, full.URL}})
+	both, err := client.New(client.Config{URLs: []string{pruned.URL, full.URL}, TrustNodes: true})
 	c.must(err)
 	if status, err := both.Settle(t.Context(), included); err != nil || status.Status != rest.Finalized {
 		t.Errorf("the client got %+v (%v)", status, err)

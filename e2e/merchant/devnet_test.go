@@ -17,13 +17,14 @@ import (
 
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/devnet"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
 const patience = 90 * time.Second
 
-// world is a devnet of four upgraded nodes and a legacy one, shared by the chapters of one test.
+// world is a devnet, shared by the chapters of one test.
 type world struct {
 	devnet.Manifest
 	dir, program string
@@ -34,8 +35,8 @@ type world struct {
 	mined rest.TransferStatus
 }
 
-func must[T any](value T, err error) func(*testing.T) T {
-	return func(t *testing.T) T {
+func must[T any](value T, err error) func(testing.TB) T {
+	return func(t testing.TB) T {
 		t.Helper()
 		if err != nil {
 			t.Fatal(err)
@@ -44,13 +45,13 @@ func must[T any](value T, err error) func(*testing.T) T {
 	}
 }
 
-func patient(t *testing.T) context.Context {
+func patient(t testing.TB) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	return ctx
 }
 
-func await(t *testing.T, what string, done func() bool) {
+func await(t testing.TB, what string, done func() bool) {
 	t.Helper()
 	for ctx := patient(t); !done(); time.Sleep(100 * time.Millisecond) {
 		if ctx.Err() != nil {
@@ -59,15 +60,14 @@ func await(t *testing.T, what string, done func() bool) {
 	}
 }
 
-func start(t *testing.T) *world {
+func startDevnet(t testing.TB, config devnet.Config) *world {
 	w := &world{dir: t.TempDir(), program: filepath.Join(t.TempDir(), "larchmont")}
 	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", w.program, "../../cmd/larchmont").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
 	ended := make(chan error, 1)
-	go func() {
-		ended <- devnet.Run(t.Context(), devnet.Config{Dir: w.dir, Nodes: 5, Legacy: 1, Validators: 8, HandoffAfter: 10 * time.Second, Program: w.program, Output: io.Discard})
-	}()
+	config.Dir, config.Program, config.Output = w.dir, w.program, io.Discard
+	go func() { ended <- devnet.Run(t.Context(), config) }()
 	t.Cleanup(func() {
 		if err := <-ended; err != nil {
 			t.Error(err)
@@ -77,11 +77,20 @@ func start(t *testing.T) *world {
 		data, err := os.ReadFile(w.path("devnet.json"))
 		return err == nil && json.Unmarshal(data, &w.Manifest) == nil
 	})
-	for _, i := range []int{4, 0, 1, 2, 3} {
-		w.urls = append(w.urls, w.Nodes[i].URL)
+	for i := range w.Nodes {
+		w.urls = append(w.urls, w.Nodes[(i+len(w.Nodes)-1)%len(w.Nodes)].URL)
 	}
-	w.nodes = must(client.New(client.Config{URLs: w.urls}))(t)
+	w.nodes = w.connect(t)
 	return w
+}
+
+func (w *world) connect(t testing.TB) *client.Client {
+	return must(client.New(client.Config{URLs: w.urls, Network: must(home.ReadNetwork(w.path("network.json")))(t)}))(t)
+}
+
+func (w *world) environment() []string {
+	return append(os.Environ(), "LARCHMONT_NODE="+strings.Join(w.urls, ","),
+		"LARCHMONT_NETWORK="+w.path("network.json"), "LARCHMONT_CHECKPOINT="+w.path("checkpoint.json"))
 }
 
 func (w *world) path(name string) string { return filepath.Join(w.dir, name) }
@@ -92,7 +101,7 @@ func (w *world) key(account int) client.Key {
 
 func (w *world) command(t *testing.T, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(patient(t), w.program, args...)
-	cmd.Env = append(os.Environ(), "LARCHMONT_NODE="+strings.Join(w.urls, ","), "LARCHMONT_NETWORK="+w.path("network.json"))
+	cmd.Env = w.environment()
 	return cmd
 }
 

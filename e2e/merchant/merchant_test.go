@@ -22,6 +22,7 @@ import (
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/devnet"
 	"github.com/larchmont-pay/larchmont/internal/merchant/webhook"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -33,13 +34,14 @@ import (
 var shop = client.KeyFromSeed([32]byte{1})
 
 func TestAMerchantThroughTheHandoff(t *testing.T) {
-	w := start(t)
+	w := startDevnet(t, devnet.Config{Nodes: 5, Legacy: 1, Validators: 8, HandoffAfter: 10 * time.Second})
 	for _, chapter := range []struct {
 		name string
 		test func(*world, *testing.T)
 	}{
 		{"a mined payment becomes final", (*world).minedPayment},
 		{"racing runs of pay pay once", (*world).racingPays},
+		{"pay exits 0 only for what is final", (*world).payGuards},
 		{"statements reconcile", (*world).statements},
 		{"webhooks outlast a crash", (*world).webhooks},
 		{"receipts cross an era", (*world).receipts},
@@ -52,7 +54,12 @@ func TestAMerchantThroughTheHandoff(t *testing.T) {
 }
 
 func (w *world) minedPayment(t *testing.T) {
-	w.run(t, 0, "pay", "--key", w.path("payer.key"), "--to", shop.Address().String(), "--amount", "1000", "--save", w.path("mined.json"))
+	request := client.Order{Payee: shop.Address(), Amount: 1000}.Request(w.ChainID)
+	w.run(t, 0, "pay", "--key", w.path("payer.key"), "--request", request, "--save", w.path("mined.json"), "--sign-only")
+	if output := w.run(t, 3, "pay", "--save", w.path("mined.json")); !bytes.HasPrefix(output, []byte("included, not final")) {
+		t.Fatalf("before the handoff, pay said %q", output)
+	}
+	w.run(t, 0, "pay", "--save", w.path("mined.json"), "--until", "included")
 	transfer, problem := rest.DecodeTransfer(must(os.ReadFile(w.path("mined.json")))(t))
 	if problem != nil {
 		t.Fatal(problem)
@@ -79,6 +86,20 @@ func (w *world) racingPays(t *testing.T) {
 		t.Fatalf("want one finalized transfer, got %s", outputs)
 	}
 	w.run(t, 1, "pay", "--key", w.path("payer.key"), "--to", shop.Address().String(), "--amount", "201", "--save", w.path("raced.json"))
+}
+
+func (w *world) payGuards(t *testing.T) {
+	order := []string{"pay", "--to", w.key(3).Address().String(), "--amount", "1", "--key"}
+	funded := slices.Clip(append(order, w.path("payer.key")))
+	if output := w.run(t, 3, append(funded, "--node", w.urls[0])...); !bytes.HasPrefix(output, []byte("included, not final")) {
+		t.Errorf("on the shadow chain, pay said %q", output)
+	}
+	w.run(t, 1, append(funded, "--network=")...)
+	w.run(t, 0, append(funded, "--network=", "--trust-node")...)
+	w.run(t, 1, append(funded, "--fee", "5000000000")...)
+	// The test's patience would run out long before this timeout.
+	w.run(t, 0, "keys", "new", w.path("empty.key"))
+	w.run(t, 3, append(order, w.path("empty.key"), "--timeout", "1h")...)
 }
 
 func (w *world) statements(t *testing.T) {
@@ -121,7 +142,7 @@ func (w *world) awaitFinalized(t *testing.T, height uint64) {
 
 func (w *world) webhooks(t *testing.T) {
 	deliveries, answers := make(chan string, 16), make(chan int)
-	ids := map[string]bool{}
+	var ids sync.Map // Whether the delivery with each id has been taken.
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, r *http.Request) {
 		secret, _ := os.ReadFile(w.path("secret"))
 		body, _ := io.ReadAll(r.Body)
@@ -130,9 +151,14 @@ func (w *world) webhooks(t *testing.T) {
 		if err == nil {
 			err = errors.Join(verifier.Verify(body, r.Header), json.Unmarshal(body, &event))
 		}
-		ids[r.Header.Get(standardwebhooks.HeaderWebhookID)] = true
+		id := r.Header.Get(standardwebhooks.HeaderWebhookID)
+		if taken, _ := ids.LoadOrStore(id, false); taken == true {
+			return // A process that was killed may repeat what it had delivered.
+		}
 		deliveries <- fmt.Sprint(event.Type, " ", event.Data.Amount, " ", err)
-		response.WriteHeader(<-answers)
+		answer := <-answers
+		ids.Store(id, answer/100 == 2)
+		response.WriteHeader(answer)
 	}))
 	defer server.Close()
 	defer close(answers)
@@ -162,7 +188,7 @@ func (w *world) webhooks(t *testing.T) {
 	}
 	next("transfer.received 200")
 	kill()
-	answers <- http.StatusOK
+	answers <- http.StatusBadGateway
 
 	defer launch()()
 	w.pay(t, w.key(1), shop.Address(), 7)
@@ -170,8 +196,12 @@ func (w *world) webhooks(t *testing.T) {
 		next("transfer." + want)
 		answers <- http.StatusNoContent
 	}
-	if len(ids) != 6 {
-		t.Errorf("six entries came under %d ids", len(ids))
+	count := 0
+	for range ids.Range {
+		count++
+	}
+	if count != 6 {
+		t.Errorf("six entries came under %d ids", count)
 	}
 }
 
@@ -218,7 +248,7 @@ func (w *world) receipts(t *testing.T) {
 // feed kills the node that a follower is streaming from, and pays on.
 func (w *world) feed(t *testing.T) {
 	payee := w.key(2).Address()
-	follower := must(client.New(client.Config{URLs: w.urls}))(t)
+	follower := w.connect(t)
 	entries, ctx := make(chan rest.FeedEntry, 100), patient(t)
 	go func() {
 		defer close(entries)

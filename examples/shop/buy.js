@@ -2,20 +2,25 @@
 // Run it again with the same purchase file, after a crash at any point, and it still pays once.
 import { Client, signerFromSeed } from "@larchmont/sdk";
 import { readFileSync } from "node:fs";
+import { dirname, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { load, store } from "./store.js";
+import { checkpointAt, load, store } from "./store.js";
 
 const [shopURL, keyFile, purchaseFile] = process.argv.slice(2);
-const client = new Client({ nodes: process.env.LARCHMONT_NODE.split(",") });
+const client = new Client({
+  nodes: process.env.LARCHMONT_NODE.split(","),
+  network: load(process.env.LARCHMONT_NETWORK),
+  checkpoint: checkpointAt(join(dirname(purchaseFile), "checkpoint.json")),
+});
 const askShop = async (method, path) => (await fetch(shopURL + path, { method })).json();
 
 async function payOnce() {
   const saved = load(purchaseFile);
   if (saved) return client.settle(saved);
 
-  const { payee, amount, reference } = await askShop("POST", "/orders");
+  const { request } = await askShop("POST", "/orders");
   const signer = signerFromSeed(readFileSync(keyFile, "utf8"));
-  return client.pay(signer, { payee, amount, reference }, { save: (transfer) => store(purchaseFile, transfer) });
+  return client.pay(signer, request, { save: (transfer) => store(purchaseFile, transfer) });
 }
 
 const outcome = await payOnce();
@@ -29,5 +34,5 @@ if (outcome.status === "rejected") {
 }
 console.log(`finalized in block ${outcome.block.height}: ${outcome.id}`);
 
-while ((await askShop("GET", `/orders/${outcome.transfer.reference}`)).state !== "paid") await sleep(200);
-console.log("the shop has verified the receipt, and is shipping");
+while ((await askShop("GET", `/orders/${outcome.transfer.reference}`)).shipped !== true) await sleep(200);
+console.log("the shop has verified the receipt, and has shipped");

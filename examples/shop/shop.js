@@ -1,12 +1,12 @@
 // A shop that sells one thing. Usage: node shop.js ADDRESS WEBHOOK_SECRET_FILE ORDERS_FOLDER
-import { Client, Verifier } from "@larchmont/sdk";
+import { Client } from "@larchmont/sdk";
 import { randomBytes } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { join } from "node:path";
 import { text } from "node:stream/consumers";
 import { Webhook, WebhookVerificationError } from "standardwebhooks";
-import { load, store } from "./store.js";
+import { checkpointAt, load, store } from "./store.js";
 
 const PRICE = "1250";
 const BODY_BYTES_MAX = 8192;
@@ -14,8 +14,12 @@ const BODY_BYTES_MAX = 8192;
 const [address, secretFile, ordersFolder] = process.argv.slice(2);
 const { LARCHMONT_NODE, LARCHMONT_NETWORK, PORT = 8421 } = process.env;
 
-const client = new Client({ nodes: LARCHMONT_NODE.split(",") });
-const verifier = new Verifier(load(LARCHMONT_NETWORK));
+const client = new Client({
+  nodes: LARCHMONT_NODE.split(","),
+  network: load(LARCHMONT_NETWORK),
+  checkpoint: checkpointAt(join(ordersFolder, "checkpoint.json")),
+});
+void client.keepUp(new AbortController().signal);
 const webhook = new Webhook(readFileSync(secretFile, "utf8").trim());
 
 const isReference = (reference) => /^[0-9a-f]{32}$/.test(reference);
@@ -25,23 +29,42 @@ const findOrder = (reference) => (isReference(reference) ? load(orderFile(refere
 /** The customer puts the order's reference into the transfer, which is how the two are matched. */
 function openOrder() {
   const order = { reference: randomBytes(16).toString("hex"), payee: address, amount: PRICE, state: "open" };
+  order.request = client.request(order);
   store(orderFile(order.reference), order);
   return order;
 }
 
-/** Deliveries can repeat, so this must be safe to repeat. If it throws, the event is delivered again. */
-async function hear(event) {
-  if (event.type !== "transfer.received") return;
-  const receipt = await client.receipt(event.data.id, verifier);
-  const { payee, amount, reference } = receipt.transfer;
-  const order = findOrder(reference);
-  if (order?.receipt?.id === receipt.id) return;
-  if (order?.state !== "open" || receipt.outcome !== "applied" || payee !== order.payee || amount !== order.amount) {
-    console.log(`transfer ${receipt.id} of ${amount} pays for no open order`);
-    return;
+const paysFor = (order, { payee, amount, reference }, outcome) =>
+  outcome === "applied" && payee === order?.payee && amount === order.amount && reference === order.reference;
+
+/**
+ * An event is delivered again until this returns, so it must be safe to repeat from any point. An order
+ * goes from open, to paid, to shipped, and each step is on the disk before the next begins.
+ */
+async function hear({ type, data }) {
+  if (type !== "transfer.received") return;
+  let order = findOrder(data.reference);
+  // Anyone can send dust, so a transfer costs nothing more unless it matches an order.
+  if (order?.state === "open" && paysFor(order, data, data.outcome)) {
+    // The receipt is the shop's evidence, and makes a stolen webhook secret worthless.
+    const receipt = await client.receipt(data.id);
+    order = findOrder(data.reference); // Another delivery may have come meanwhile.
+    if (order.state === "open" && paysFor(order, receipt.transfer, receipt.outcome)) {
+      order = { ...order, state: "paid", shipped: false, receipt };
+      store(orderFile(order.reference), order);
+    }
   }
-  store(orderFile(reference), { ...order, state: "paid", receipt });
-  console.log(`order ${reference} is paid: ship it`);
+  if (order?.receipt?.id !== data.id) {
+    console.log(`transfer ${data.id} of ${data.amount} pays for no open order`);
+  } else if (!order.shipped) {
+    ship(order);
+    store(orderFile(order.reference), { ...order, shipped: true });
+  }
+}
+
+/** A crash just after this makes it run again, so a warehouse must take the reference as its idempotency key. */
+function ship(order) {
+  console.log(`order ${order.reference} is paid: ship it`);
 }
 
 async function answer(request) {

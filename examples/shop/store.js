@@ -1,13 +1,55 @@
-// Stands in for your database: JSON files that a crash leaves either old or new.
-import { existsSync, mkdirSync, readFileSync, renameSync, writeFileSync } from "node:fs";
+// Stands in for your database: JSON files that a crash, or a power cut, leaves either old or new.
+import {
+  closeSync,
+  existsSync,
+  fsyncSync,
+  mkdirSync,
+  openSync,
+  readFileSync,
+  renameSync,
+  writeFileSync,
+} from "node:fs";
 import { dirname } from "node:path";
 
 export function load(path) {
-  return existsSync(path) ? JSON.parse(readFileSync(path, "utf8")) : undefined;
+  const text = read(path);
+  return text && JSON.parse(text);
 }
 
 export function store(path, value) {
-  mkdirSync(dirname(path), { recursive: true });
-  writeFileSync(`${path}.draft`, JSON.stringify(value), { flush: true });
-  renameSync(`${path}.draft`, path);
+  write(path, JSON.stringify(value));
+}
+
+/** Keeps a client's checkpoint in a file, of the kind that `larchmont receipt checkpoint` writes. */
+export function checkpointAt(path) {
+  return { load: () => read(path), save: (text) => write(path, text) };
+}
+
+function read(path) {
+  return existsSync(path) ? readFileSync(path, "utf8") : undefined;
+}
+
+function write(path, text) {
+  makeFolder(dirname(path));
+  const draft = `${path}.${process.pid}.draft`;
+  writeFileSync(draft, text, { flush: true });
+  renameSync(draft, path);
+  syncFolder(dirname(path));
+}
+
+function makeFolder(path) {
+  if (existsSync(path)) return;
+  makeFolder(dirname(path));
+  mkdirSync(path, { recursive: true });
+  syncFolder(dirname(path));
+}
+
+/** A file's name is part of its folder, so it is on the disk only once the folder is. */
+function syncFolder(path) {
+  const folder = openSync(path, "r");
+  try {
+    fsyncSync(folder);
+  } finally {
+    closeSync(folder);
+  }
 }

@@ -1,17 +1,18 @@
 package cli
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/rand"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/url"
+	"time"
 
-	"github.com/gofrs/flock"
 	"github.com/spf13/cobra"
 
-	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/execution/httpapi"
 	"github.com/larchmont-pay/larchmont/internal/merchant/statement"
 	"github.com/larchmont-pay/larchmont/internal/merchant/webhook"
@@ -21,7 +22,8 @@ import (
 
 func statementCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "statement ADDRESS", Short: "Export a period as CSV that reconciles with its opening and closing balances", Args: cobra.ExactArgs(1)}
-	connect := nodeFlag(cmd)
+	connect := provingFlags(cmd)
+	timeout := cmd.Flags().Duration("timeout", time.Minute, "how long each node has to list the period's entries")
 	from := cmd.Flags().String("from", "1970-01-01", "the period's start: a date, a time, or a span from now such as -24h")
 	until := cmd.Flags().String("until", "", "the period's end, which it does not include (default: the finalized block)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -40,12 +42,12 @@ func statementCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		var s *statement.Statement
-		if err := nodes.AnyNode(cmd.Context(), func(node client.Node) (err error) {
-			s, err = statement.Fetch(cmd.Context(), node, address, period)
+		s, err := statement.Fetch(cmd.Context(), nodes, address, period, *timeout)
+		if err != nil {
 			return err
-		}); err != nil {
-			return err
+		}
+		if s.LeftOut != nil {
+			fmt.Fprintln(cmd.ErrOrStderr(), "larchmont: these nodes were left out:\n"+s.LeftOut.Error())
 		}
 		if wantsJSON(cmd) {
 			return show(cmd, s, "")
@@ -55,41 +57,93 @@ func statementCommand() *cobra.Command {
 	return cmd
 }
 
+type webhookFlags struct {
+	accounts                      []string
+	accountsFile, url, secretFile string
+}
+
 func webhooksCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "webhooks --account ADDRESS --url URL --secret FILE --cursor FILE",
-		Short: "Deliver an account's finalized transfers as Standard Webhooks, in order and at least once",
-		Args:  cobra.NoArgs,
+		Short: "Deliver accounts' finalized transfers as Standard Webhooks: proved, in order and at least once",
+		Long: "Deliver accounts' finalized transfers as Standard Webhooks: proved, in order and at least once.\n\n" +
+			"For many accounts give --accounts, a file with a line for each:\n" +
+			`  {"account": "larch1...", "url": "https://...", "secret": "whsec_..."}` + "\n" +
+			"A line without a url or a secret uses --url or --secret. Restart to read the file again.",
+		Args: cobra.NoArgs,
 	}
-	connect := nodeFlag(cmd)
+	connect := provingFlags(cmd)
 	var config webhook.Config
+	var given webhookFlags
 	flags := cmd.Flags()
-	flags.Var(textFlag{&config.Account, "address"}, "account", "the account to follow")
-	flags.StringVar(&config.URL, "url", "", "where to POST")
-	secretFile := flags.String("secret", "", "the file of the whsec_ secret that your server verifies with; made if it is missing")
-	flags.StringVar(&config.CursorFile, "cursor", "", "the file that remembers what has been delivered")
+	flags.StringSliceVar(&given.accounts, "account", nil, "an account to follow; name as many as you like")
+	flags.StringVar(&given.accountsFile, "accounts", "", "a file of accounts, each with its own URL and secret")
+	flags.StringVar(&given.url, "url", "", "where to POST")
+	flags.StringVar(&given.secretFile, "secret", "", "the file of the whsec_ secret that your server verifies with; made if it is missing")
+	flags.StringVar(&config.CursorFile, "cursor", "", "the file that remembers how far the chain has been read; the queue is kept beside it")
 	flags.StringVar(&config.From, "from", "", "on the first run, a cursor to begin after, or now (default: the beginning)")
-	require(cmd, "account", "url", "secret", "cursor")
+	require(cmd, "cursor")
+	cmd.MarkFlagsOneRequired("account", "accounts")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		if target, err := url.Parse(config.URL); err != nil || target.Scheme != "http" && target.Scheme != "https" {
-			return fmt.Errorf("--url %q is not an http or https URL", config.URL)
-		}
-		if config.Nodes, err = connect(); err != nil {
+		if config.Feed, err = connect(); err != nil {
 			return err
 		}
-		if config.Secret, err = webhookSecret(*secretFile); err != nil {
+		if config.Subscriptions, err = given.subscriptions(); err != nil {
 			return err
 		}
-		lock := flock.New(config.CursorFile + ".lock")
-		if held, err := lock.TryLock(); err != nil || !held {
-			return errors.Join(fmt.Errorf("cannot lock %s; is another `larchmont webhooks` using it?", config.CursorFile), err)
-		}
-		defer lock.Close()
 		config.Logger = logger(cmd)
 		return webhook.Run(cmd.Context(), config)
 	}
 	return cmd
+}
+
+func (f webhookFlags) subscriptions() (all []webhook.Subscription, err error) {
+	if f.accountsFile != "" {
+		if all, err = readSubscriptions(f.accountsFile); err != nil {
+			return nil, err
+		}
+	}
+	for _, text := range f.accounts {
+		address, err := ledger.ParseAddress(text)
+		if err != nil {
+			return nil, fmt.Errorf("--account: %w", err)
+		}
+		all = append(all, webhook.Subscription{Account: address})
+	}
+	var secret string
+	if f.secretFile != "" {
+		if secret, err = webhookSecret(f.secretFile); err != nil {
+			return nil, err
+		}
+	}
+	for i := range all {
+		s := &all[i]
+		if s.URL, s.Secret = cmp.Or(s.URL, f.url), cmp.Or(s.Secret, secret); s.URL == "" || s.Secret == "" {
+			return nil, fmt.Errorf("%s has no URL or no secret; give --url and --secret", s.Account)
+		}
+	}
+	return all, nil
+}
+
+func readSubscriptions(path string) (all []webhook.Subscription, _ error) {
+	data, err := home.ReadPrivate(path)
+	if err != nil {
+		return nil, err
+	}
+	lines := json.NewDecoder(bytes.NewReader(data))
+	lines.DisallowUnknownFields()
+	for lines.More() {
+		var s webhook.Subscription
+		if err = lines.Decode(&s); err == nil && s.Account == (ledger.Address{}) {
+			err = errors.New("it names no account")
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s, entry %d: %w", path, len(all)+1, err)
+		}
+		all = append(all, s)
+	}
+	return all, nil
 }
 
 func webhookSecret(path string) (string, error) {

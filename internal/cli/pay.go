@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"os"
 	"time"
 
@@ -18,70 +17,121 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
-
-// nodeFlag adds --node, and returns a way to connect to those nodes once flags are parsed.
-func nodeFlag(cmd *cobra.Command) (connect func() (*client.Client, error)) {
-	urls := cmd.Flags().StringSlice("node", []string{"http://" + home.DefaultSettings().API.Listen}, "a node's URL; name several to fail over")
-	return func() (*client.Client, error) { return client.New(client.Config{URLs: *urls, Logger: logger(cmd)}) }
-}
-
-func logger(cmd *cobra.Command) *slog.Logger {
-	if wantsJSON(cmd) {
-		return slog.New(slog.NewJSONHandler(cmd.OutOrStdout(), nil))
-	}
-	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-}
 
 type payment struct {
 	order    client.Order
+	request  string
 	keyFile  string
 	saveFile string
+	signOnly bool
 	timeout  time.Duration
+	until    string
 }
 
 func payCommand() *cobra.Command {
 	var p payment
 	cmd := &cobra.Command{
 		Use:   "pay --key FILE --to ADDRESS --amount N",
-		Short: "Sign a transfer once, and send it until its outcome is known",
-		Long: "Sign a transfer once, and send it until its outcome is final. Before the handoff nothing is,\n" +
-			"so it stops once a block includes the transfer.\n\n" +
+		Short: "Sign a transfer once, and send it until its outcome is proved",
+		Long: "Sign a transfer once, and send it until some node proves its outcome.\n\n" +
+			"Exit code 0 means finalized, 2 rejected, and 3 that the outcome is not known yet. Before the handoff\n" +
+			"nothing is final, so it stops with 3 once a block includes the transfer.\n\n" +
 			"With --save the command is safe to repeat: if the file exists, that transfer is sent again and\n" +
-			"nothing is signed. Exit code 2 means rejected, and 3 that the outcome is not known yet.",
+			"nothing is signed.",
 		Args: cobra.NoArgs,
 	}
-	connect := nodeFlag(cmd)
+	connect := provingFlags(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&p.keyFile, "key", "", "the payer's key file")
 	flags.Var(textFlag{&p.order.Payee, "address"}, "to", "the payee")
 	flags.Var(textFlag{&p.order.Amount, "amount"}, "amount", "how much to pay")
-	flags.Var(textFlag{&p.order.Fee, "amount"}, "fee", "the fee (default: the network's least)")
-	flags.Var(textFlag{&p.order.Reference, "hex"}, "reference", "16 bytes of your choice (default: random)")
+	flags.StringVar(&p.request, "request", "", "a larchmont: URI, in place of --to, --amount, --reference and --memo")
+	flags.Var(textFlag{&p.order.Fee, "amount"}, "fee", "the fee (default: the lowest that a node suggests)")
+	flags.Var(textFlag{&p.order.FeeMax, "amount"}, "fee-limit", "the most that the fee may be (default: 100 times the network's least)")
+	flags.Func("reference", "a UUID, or 16 bytes in `hex` (default: random)", func(text string) (err error) {
+		p.order.Reference, err = client.ParseReference(text)
+		return err
+	})
 	memo := flags.String("memo", "", "up to 160 bytes of text, which everyone can read")
 	flags.DurationVar(&p.order.Lifetime, "lifetime", client.DefaultLifetime, "how long until the transfer expires")
 	flags.StringVar(&p.saveFile, "save", "", "keep the signed transfer in this file before sending it")
+	flags.BoolVar(&p.signOnly, "sign-only", false, "sign and save with no node at hand; send the file later with --save")
 	flags.DurationVar(&p.timeout, "timeout", time.Minute, "how long to wait for the outcome")
-	cmd.MarkFlagsRequiredTogether("key", "to", "amount")
+	flags.StringVar(&p.until, "until", string(rest.Finalized), "finalized; or included, to exit 0 on a node's word for a block that may be undone")
+	cmd.MarkFlagsRequiredTogether("to", "amount")
 	cmd.MarkFlagsOneRequired("key", "save")
+	for _, flag := range []string{"to", "reference", "memo"} {
+		cmd.MarkFlagsMutuallyExclusive("request", flag)
+	}
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		p.order.Memo = []byte(*memo)
+		if (p.keyFile != "") != (flags.Changed("to") || p.request != "") {
+			return errors.New("a new payment needs --key, and either --to and --amount or --request; --save alone sends a saved one")
+		}
+		if p.until != string(rest.Finalized) && p.until != string(rest.Included) {
+			return fmt.Errorf("--until is %q; give finalized or included", p.until)
+		}
+		if p.signOnly {
+			return p.signOffline(cmd)
+		}
 		nodes, err := connect()
 		if err != nil {
 			return err
 		}
-		transfer, err := p.signOnce(cmd.Context(), nodes)
-		if err != nil {
-			return err
-		}
-		return settle(cmd, nodes, transfer, p.timeout)
+		return p.run(cmd, nodes)
 	}
 	return cmd
 }
 
+func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
+	if p.request != "" && nodes.ChainID().IsZero() {
+		if _, err := nodes.Status(cmd.Context()); err != nil { // A trusted node says which chain this is.
+			return err
+		}
+	}
+	transfer, err := p.signOnce(nodes.ChainID(), func(key client.Key) (ledger.Transfer, error) {
+		return nodes.Sign(cmd.Context(), key, p.order)
+	})
+	if err != nil {
+		return err
+	}
+	if p.until == string(rest.Included) {
+		return settle(cmd, nodes, transfer, p.timeout, enoughAlways)
+	}
+	return settle(cmd, nodes, transfer, p.timeout, enoughNever)
+}
+
+func (p *payment) signOffline(cmd *cobra.Command) error {
+	path, _ := cmd.Flags().GetString("network")
+	if path == "" || p.saveFile == "" {
+		return errors.New("--sign-only needs --network, which names the chain, and --save")
+	}
+	file, err := home.ReadNetwork(path)
+	if err != nil {
+		return err
+	}
+	transfer, err := p.signOnce(file.ChainID(), func(key client.Key) (ledger.Transfer, error) {
+		return client.SignOffline(cmd.Context(), file, key, p.order)
+	})
+	if err != nil {
+		return err
+	}
+	id := transfer.ID(file.ChainID())
+	return show(cmd, map[string]any{"id": id, "status": "signed", "final": false}, "signed, and not sent: %s", id)
+}
+
 // signOnce returns the saved transfer if there is one, and otherwise signs and saves it.
-func (p *payment) signOnce(ctx context.Context, nodes *client.Client) (transfer ledger.Transfer, err error) {
+func (p *payment) signOnce(chainID wire.Hash, sign func(client.Key) (ledger.Transfer, error)) (transfer ledger.Transfer, err error) {
+	if p.request != "" {
+		asked, err := client.ParseRequest(p.request, chainID)
+		if err != nil {
+			return transfer, err
+		}
+		p.order.Payee, p.order.Amount, p.order.Reference, p.order.Memo = asked.Payee, asked.Amount, asked.Reference, asked.Memo
+	}
 	if transfer, err = p.resume(); p.keyFile == "" || !errors.Is(err, fs.ErrNotExist) {
 		return transfer, err
 	}
@@ -89,7 +139,7 @@ func (p *payment) signOnce(ctx context.Context, nodes *client.Client) (transfer 
 	if err != nil {
 		return transfer, err
 	}
-	if transfer, err = nodes.Sign(ctx, key, p.order); err != nil || p.saveFile == "" {
+	if transfer, err = sign(key); err != nil || p.saveFile == "" {
 		return transfer, err
 	}
 	saved, err := json.Marshal(transfer)
@@ -120,34 +170,49 @@ func (p *payment) resume() (ledger.Transfer, error) {
 	return transfer, nil
 }
 
-func settle(cmd *cobra.Command, nodes *client.Client, transfer ledger.Transfer, timeout time.Duration) error {
+// inclusion says when a block that is not final is enough for a command to succeed.
+type inclusion int
+
+const (
+	enoughNever inclusion = iota
+	enoughBeforeHandoff
+	enoughAlways
+)
+
+func settle(cmd *cobra.Command, nodes *client.Client, transfer ledger.Transfer, timeout time.Duration, enough inclusion) error {
 	ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
 	defer cancel()
-	node, err := nodes.Status(ctx)
-	if err != nil {
-		return exitError{exitNotKnown, err}
-	}
 	send := nodes.Settle
-	if node.Phase == rest.PhaseWork {
+	if enough == enoughAlways || nodes.BeforeHandoff(ctx) {
 		send = nodes.Include
 	}
 
 	status, err := send(ctx, transfer)
-	id := transfer.ID(node.ChainID)
 	switch {
 	case err != nil && !errors.Is(err, client.ErrUnknown):
 		return err
-	case err != nil:
-		signed, _ := json.Marshal(transfer)
-		err = exitError{exitNotKnown, fmt.Errorf("%w\nDo not pay again: put this in a file, and run `larchmont pay --save FILE`\n%s", err, signed)}
-		return errors.Join(show(cmd, map[string]any{"id": id, "status": "unknown", "final": false}, "unknown: %s", id), err)
+	case status.Status == rest.Finalized:
+		status.Receipt = nil // `larchmont receipt get` prints it.
+		return show(cmd, status, "finalized in %s: %s", describe(status.Block), status.ID)
 	case status.Status == rest.Rejected:
+		status.Receipt = nil
 		err = exitError{exitNo, errors.New("the transfer will never apply, so it is safe to sign another")}
-		return errors.Join(show(cmd, status, "rejected (%s): %s", status.Reason, id), err)
-	case !status.Final:
-		return show(cmd, status, "included in %s, and not final before the handoff: %s", describe(status.Block), id)
+		return errors.Join(show(cmd, status, "rejected (%s): %s", status.Reason, status.ID), err)
+	case status.Status == rest.Included:
+		shown := show(cmd, status, "included, not final, in %s: %s", describe(status.Block), status.ID)
+		if err == nil && enough != enoughNever {
+			return shown
+		}
+		err = cmp.Or(err, errors.New("nothing is final before the handoff, or on a node that has not upgraded"))
+		return errors.Join(shown, notKnown(err, transfer))
 	}
-	return show(cmd, status, "finalized in %s: %s", describe(status.Block), id)
+	shown := show(cmd, map[string]any{"id": status.ID, "status": "unknown", "final": false}, "unknown: %s", status.ID)
+	return errors.Join(shown, notKnown(err, transfer))
+}
+
+func notKnown(why error, transfer ledger.Transfer) error {
+	signed, _ := json.Marshal(transfer)
+	return exitError{exitNotKnown, fmt.Errorf("%w\nDo not pay again: put this in a file, and run `larchmont pay --save FILE`\n%s", why, signed)}
 }
 
 func describe(block *rest.BlockRef) string {

@@ -12,8 +12,8 @@ import (
 )
 
 func balanceCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "balance ADDRESS", Short: "Read an account's balance", Args: cobra.ExactArgs(1)}
-	connect := nodeFlag(cmd)
+	cmd := &cobra.Command{Use: "balance ADDRESS", Short: "Read an account's balance, on one node's word", Args: cobra.ExactArgs(1)}
+	connect := pinningFlags(cmd)
 	at := cmd.Flags().String("at", "", "finalized or head (default: finalized, or head until anything is)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		address, err := ledger.ParseAddress(args[0])

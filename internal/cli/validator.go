@@ -152,7 +152,7 @@ func stakingCommand(use, short string, orders func(staking) ([]client.Order, err
 }
 
 func (s staking) send(cmd *cobra.Command, node client.Node, orders []client.Order) error {
-	nodes, err := client.New(client.Config{URLs: []string{node.URL}, ChainID: s.file.ChainID()})
+	nodes, err := client.New(client.Config{URLs: []string{node.URL}, Network: s.file, TrustNodes: true})
 	if err != nil {
 		return err
 	}
@@ -168,7 +168,7 @@ func (s staking) send(cmd *cobra.Command, node client.Node, orders []client.Orde
 		_, _ = node.Submit(cmd.Context(), transfers[i], 0) // Settling sends it again, and says what is wrong.
 	}
 	for _, transfer := range transfers {
-		if err := settle(cmd, nodes, transfer, stakeRequestTimeout); err != nil {
+		if err := settle(cmd, nodes, transfer, stakeRequestTimeout, enoughBeforeHandoff); err != nil {
 			return err
 		}
 	}

@@ -111,7 +111,7 @@ func (d *devnet) awaitNodes(ctx context.Context) (err error) {
 		d.say("    %-8s %s  %s rules, %d validator keys", node.Name, node.URL, node.Rules, node.Validators)
 	}
 	d.say("    Watch them all: %s/?nodes=%s", d.manifest.Nodes[0].URL, strings.Join(urls(d.manifest.Nodes), ","))
-	d.upgraded, err = client.New(client.Config{URLs: urls(d.manifest.Nodes), ChainID: d.manifest.ChainID})
+	d.upgraded, err = client.New(client.Config{URLs: urls(d.manifest.Nodes), TrustNodes: true})
 	return err
 }
 
@@ -189,8 +189,9 @@ func (d *devnet) publish(context.Context) error {
 	if err := home.WriteFile(path, append(data, '\n'), 0o600); err != nil {
 		return err
 	}
-	d.say("Funded accounts and process ids are in %s. Try a payment:\n\n    %s pay --node %s --key %s --to %s --amount 1250\n",
-		path, d.Program, d.manifest.Nodes[0].URL, filepath.Join(d.Dir, payerKeyFile), d.manifest.Accounts[1].Address)
+	d.say("Funded accounts and process ids are in %s. Try a payment:\n\n    %s pay --network %s --node %s --key %s --to %s --amount 1250\n",
+		path, d.Program, filepath.Join(d.Dir, "network.json"), d.manifest.Nodes[0].URL,
+		filepath.Join(d.Dir, payerKeyFile), d.manifest.Accounts[1].Address)
 	if d.ManifestOutput != nil {
 		return json.NewEncoder(d.ManifestOutput).Encode(d.manifest)
 	}

@@ -1,22 +1,43 @@
 // Package statement exports an account's finalized activity over a period.
 //
-// A statement reconciles or is an error. Its opening and closing balances are read from the state,
-// its rows from the feed, and the one must lead to the other exactly.
+// A statement reconciles or is an error: its rows must lead exactly from the opening balance to the
+// closing one.
+//
+// Every node drafts it, and each row is then proved against its finalized block, so no node can invent
+// or alter one. A balance has no proof, and neither has the absence of a row. For those the drafts are
+// compared, which is enough if one of the nodes that answer is honest.
 package statement
 
 import (
+	"cmp"
 	"context"
-	"encoding/csv"
-	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
+	"reflect"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
+
+const (
+	rowsMax = 1_000_000
+	// A node may be a moment behind the one that proved the closing block, and is given this many pauses.
+	lagPause     = 250 * time.Millisecond
+	lagPausesMax = 8
+)
+
+// Source is the nodes, and proved blocks. A [client.Client] is one.
+type Source interface {
+	Nodes() []client.Node
+	ChainID() wire.Hash
+	Resolve(ctx context.Context, cursor string) (client.Cursor, error)
+	FinalBlock(ctx context.Context, height uint64) (*ledger.Block, error)
+}
 
 // Period takes in the blocks timed from From up to, but not at, Until. A zero Until is the finalized block.
 type Period struct{ From, Until time.Time }
@@ -26,6 +47,8 @@ type Statement struct {
 	Opening rest.Account `json:"opening"`
 	Rows    []Row        `json:"rows"`
 	Closing rest.Account `json:"closing"`
+	// LeftOut says why each node that does not stand behind the statement does not.
+	LeftOut error `json:"-"`
 }
 
 // Row is an entry of the feed, and what it did to the account.
@@ -36,40 +59,148 @@ type Row struct {
 	Balance ledger.Amount `json:"balance"`
 }
 
-// Fetch reads a statement from one node.
-func Fetch(ctx context.Context, node client.Node, address ledger.Address, period Period) (*Statement, error) {
-	opening, closing, err := heightsOf(ctx, node, period)
-	if err != nil {
+// Fetch reads a statement. A node that takes longer than patience over its draft is left out.
+func Fetch(ctx context.Context, source Source, address ledger.Address, period Period, patience time.Duration) (*Statement, error) {
+	b := books{source: source, address: address, proved: map[uint64][]rest.FeedEntry{}}
+	if err := b.findEnds(ctx, period, patience); err != nil {
 		return nil, err
 	}
-	var s Statement
-	if s.Opening, err = node.AccountAt(ctx, address, opening); err != nil {
-		return nil, err
+	nodes := source.Nodes()
+	drafts := make([]draft, len(nodes))
+	drafting, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var calls sync.WaitGroup
+	for i, node := range nodes {
+		calls.Go(func() {
+			drafts[i].url = node.URL
+			drafts[i].err = b.draft(drafting, node, &drafts[i].Statement)
+		})
 	}
-	if s.Closing, err = node.AccountAt(ctx, address, closing); err != nil {
-		return nil, err
-	}
+	calls.Wait()
+	return b.choose(ctx, drafts)
+}
 
+// books is what is proved of an account's period.
+type books struct {
+	source           Source
+	address          ledger.Address
+	opening, closing rest.BlockRef               // The last block before the period, and the last in it.
+	proved           map[uint64][]rest.FeedEntry // By height.
+}
+
+// draft is one node's word for a statement.
+type draft struct {
+	Statement
+	url string
+	err error
+}
+
+// choose returns the longest draft whose rows are all true. An honest node's has every true row.
+func (b *books) choose(ctx context.Context, drafts []draft) (*Statement, error) {
+	slices.SortStableFunc(drafts, func(x, y draft) int { return cmp.Compare(len(y.Rows), len(x.Rows)) })
+	var best *draft
+	var leftOut error
+	for i := range drafts {
+		d := &drafts[i]
+		if d.err == nil {
+			// A block that cannot be fetched is no reason to fall back on a shorter draft.
+			if allTrue, err := b.prove(ctx, d.Rows); err != nil {
+				return nil, err
+			} else if !allTrue {
+				d.err = errors.New("it lists entries that the finalized blocks do not hold")
+			}
+		}
+		switch {
+		case d.err != nil:
+		case best == nil:
+			best = d
+		case len(d.Rows) < len(best.Rows):
+			d.err = errors.New("it omits finalized entries")
+		case d.Opening != best.Opening || !reflect.DeepEqual(d.Rows, best.Rows):
+			return nil, fmt.Errorf("%s and %s disagree, with opening balances of %s and %s; one of them is wrong, "+
+				"so name only nodes that you trust", best.url, d.url, best.Opening.Balance, d.Opening.Balance)
+		}
+		if d.err != nil {
+			leftOut = errors.Join(leftOut, fmt.Errorf("%s: %w", d.url, d.err))
+		}
+	}
+	if best == nil {
+		return nil, leftOut
+	}
+	best.LeftOut = leftOut
+	return &best.Statement, nil
+}
+
+// prove reports whether the rows are, for each block that they name, exactly that block's entries.
+func (b *books) prove(ctx context.Context, rows []Row) (bool, error) {
+	for last := b.opening.Height; len(rows) > 0; {
+		height := rows[0].Block.Height
+		if height <= last {
+			return false, nil
+		}
+		if _, known := b.proved[height]; !known {
+			block, err := b.source.FinalBlock(ctx, height)
+			if err != nil {
+				return false, fmt.Errorf("prove block %d: %w", height, err)
+			}
+			for _, entry := range client.Entries(b.source.ChainID(), block, client.Cursor{}, func(a ledger.Address) bool { return a == b.address }) {
+				b.proved[height] = append(b.proved[height], entry.FeedEntry)
+			}
+		}
+		entries := b.proved[height]
+		same := func(row Row, entry rest.FeedEntry) bool { return reflect.DeepEqual(row.FeedEntry, entry) }
+		if len(entries) == 0 || !slices.EqualFunc(rows[:min(len(entries), len(rows))], entries, same) {
+			return false, nil
+		}
+		rows, last = rows[len(entries):], height
+	}
+	return true, nil
+}
+
+func (b *books) draft(ctx context.Context, node client.Node, s *Statement) (err error) {
+	if s.Closing, err = b.balance(ctx, node, b.closing); err != nil {
+		return err
+	}
+	if s.Opening, err = b.balance(ctx, node, b.opening); err != nil {
+		return err
+	}
 	balance := s.Opening.Balance
-	for page := (rest.Feed{NextCursor: fmt.Sprint(opening+1, "-0"), HasMore: opening < closing}); page.HasMore; {
-		if page, err = node.Feed(ctx, address, page.NextCursor); err != nil {
-			return nil, err
+	page := rest.Feed{NextCursor: client.Cursor{Height: b.opening.Height + 1}.String(), HasMore: b.opening != b.closing}
+	for page.HasMore {
+		if page, err = node.Feed(ctx, b.address, page.NextCursor); err != nil {
+			return err
 		}
 		for _, entry := range page.Transfers {
-			if entry.Block.Height > closing {
+			if entry.Block.Height > b.closing.Height {
 				page.HasMore = false
 				break
 			}
-			row := rowOf(address, entry)
+			row := rowOf(b.address, entry)
 			balance += row.Credit - row.Debit
 			row.Balance = balance
-			s.Rows = append(s.Rows, row)
+			if s.Rows = append(s.Rows, row); len(s.Rows) > rowsMax {
+				return fmt.Errorf("it lists over %d entries; ask for a shorter period", rowsMax)
+			}
 		}
 	}
 	if balance != s.Closing.Balance {
-		return nil, fmt.Errorf("the node's entries lead to a balance of %s, but it says that the closing balance is %s; try another node", balance, s.Closing.Balance)
+		return fmt.Errorf("its entries lead to a balance of %s, but it says that the closing balance is %s; try another node",
+			balance, s.Closing.Balance)
 	}
-	return &s, nil
+	return nil
+}
+
+// balance takes only the amount from the node, and the label of genesis, which no run of blocks proves.
+func (b *books) balance(ctx context.Context, node client.Node, at rest.BlockRef) (rest.Account, error) {
+	account, err := node.AccountAt(ctx, b.address, at.Height)
+	for pauses := 0; hasCode(err, rest.CodeUnknownBlock) && pauses < lagPausesMax; pauses++ {
+		time.Sleep(lagPause)
+		account, err = node.AccountAt(ctx, b.address, at.Height)
+	}
+	if at.Height == 0 {
+		at.Hash, at.TimeMs = account.Block.Hash, account.Block.TimeMs
+	}
+	return rest.Account{Address: b.address, Balance: account.Balance, Block: at}, err
 }
 
 func rowOf(address ledger.Address, entry rest.FeedEntry) Row {
@@ -86,74 +217,62 @@ func rowOf(address ledger.Address, entry rest.FeedEntry) Row {
 	return row
 }
 
-// heightsOf finds the last block before the period, and the last in it.
-func heightsOf(ctx context.Context, node client.Node, period Period) (opening, closing uint64, err error) {
+func (b *books) findEnds(ctx context.Context, period Period, patience time.Duration) error {
 	if !period.Until.IsZero() && period.Until.Before(period.From) {
-		return 0, 0, errors.New("the period ends before it begins")
+		return errors.New("the period ends before it begins")
 	}
-	final, err := node.Block(ctx, "finalized")
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	end, err := b.source.Resolve(ctx, client.CursorNow)
 	if err != nil {
-		return 0, 0, err
+		return err
 	}
-	if closing = final.Height; !period.Until.IsZero() {
-		if period.Until.UnixMilli() > int64(final.TimeMs) {
-			return 0, 0, fmt.Errorf("the chain is final only up to %s, so the period may yet gain entries", formatTime(final.TimeMs))
+	if end.Height == 0 {
+		return errors.New("nothing is final yet; wait for the handoff")
+	}
+	if b.closing, err = b.label(ctx, end.Height-1); err != nil {
+		return err
+	}
+	if !period.Until.IsZero() {
+		if period.Until.UnixMilli() > int64(b.closing.TimeMs) {
+			return fmt.Errorf("the chain is final only up to %s, so the period may yet gain entries", formatTime(b.closing.TimeMs))
 		}
-		if closing, err = lastBefore(ctx, node, period.Until, closing); err != nil {
-			return 0, 0, err
+		if b.closing, err = b.lastBefore(ctx, period.Until); err != nil {
+			return err
 		}
 	}
-	opening, err = lastBefore(ctx, node, period.From, closing)
-	return opening, closing, err
+	b.opening, err = b.lastBefore(ctx, period.From)
+	return err
 }
 
-// lastBefore returns the highest height up to high whose block is timed before at, or else 0.
-func lastBefore(ctx context.Context, node client.Node, at time.Time, high uint64) (low uint64, _ error) {
-	for low < high {
+// lastBefore returns the highest block up to the closing one that is timed before at, or else genesis.
+func (b *books) lastBefore(ctx context.Context, at time.Time) (rest.BlockRef, error) {
+	found, pruned := rest.BlockRef{View: rest.ViewFinalized}, error(nil)
+	for low, high := uint64(0), b.closing.Height; low < high; {
 		middle := (low + high + 1) / 2
-		block, err := node.Block(ctx, middle)
-		// If the answer lies among pruned blocks, reading the balance there will say so.
-		problem, _ := errors.AsType[*rest.Problem](err)
-		switch pruned := problem != nil && problem.Code == rest.CodeHistoryUnavailable; {
-		case err != nil && !pruned:
-			return 0, err
-		case pruned || int64(block.TimeMs) < at.UnixMilli():
-			low = middle
+		switch block, err := b.label(ctx, middle); {
+		case hasCode(err, rest.CodeHistoryUnavailable):
+			low, pruned = middle, err // The answer may yet be among the later blocks.
+		case err != nil:
+			return found, err
+		case int64(block.TimeMs) < at.UnixMilli():
+			low, found, pruned = middle, block, nil
 		default:
 			high = middle - 1
 		}
 	}
-	return low, nil
+	return found, pruned
 }
 
-// WriteCSV writes the opening balance, the rows, and the closing balance. Memos are hex, so that a
-// payer cannot put a formula into the merchant's spreadsheet.
-func (s *Statement) WriteCSV(out io.Writer) error {
-	records := [][]string{{"time", "height", "kind", "id", "payer", "payee", "amount", "fee", "outcome", "reference", "memo", "credit", "debit", "balance"}}
-	balance := func(kind string, a rest.Account) {
-		record := make([]string, len(records[0]))
-		record[0], record[1], record[2], record[len(record)-1] = formatTime(a.Block.TimeMs), fmt.Sprint(a.Block.Height), kind, a.Balance.String()
-		records = append(records, record)
+func (b *books) label(ctx context.Context, height uint64) (rest.BlockRef, error) {
+	block, err := b.source.FinalBlock(ctx, height)
+	if err != nil {
+		return rest.BlockRef{}, err
 	}
-	balance("opening", s.Opening)
-	for _, r := range s.Rows {
-		records = append(records, []string{
-			formatTime(r.Block.TimeMs), fmt.Sprint(r.Block.Height), r.Kind, optional(r.ID), optional(r.Payer), r.Payee.String(),
-			r.Amount.String(), r.Fee.String(), r.Outcome.String(), hex.EncodeToString(r.Reference), hex.EncodeToString(r.Memo),
-			r.Credit.String(), r.Debit.String(), r.Balance.String(),
-		})
-	}
-	balance("closing", s.Closing)
-	return csv.NewWriter(out).WriteAll(records)
+	return rest.BlockRef{View: rest.ViewFinalized, Height: height, Hash: block.Header.Hash(), TimeMs: block.Header.TimeMs}, nil
 }
 
-func optional[T fmt.Stringer](value *T) string {
-	if value == nil {
-		return ""
-	}
-	return (*value).String()
-}
-
-func formatTime(timeMs uint64) string {
-	return time.UnixMilli(int64(timeMs)).UTC().Format("2006-01-02T15:04:05.000Z")
+func hasCode(err error, code rest.Code) bool {
+	problem, ok := errors.AsType[*rest.Problem](err)
+	return ok && problem.Code == code
 }

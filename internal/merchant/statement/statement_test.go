@@ -1,10 +1,12 @@
 package statement
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,74 +16,97 @@ import (
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 var (
 	shop, other = ledger.Address{1}, ledger.Address{2}
-	// Block h is timed h seconds after 1970, holds entries[h-1], and leaves the shop with balances[h].
-	entries = []rest.FeedEntry{
-		{Kind: rest.EntryTransfer, Payer: &other, Payee: shop, Amount: 100, Fee: 1, Memo: []byte("=A1")},
-		{Kind: rest.EntryTransfer, Payer: &shop, Payee: other, Amount: 30, Fee: 2},
-		{Kind: rest.EntryTransfer, Payer: &shop, Payee: other, Amount: 999, Fee: 3, Outcome: ledger.Declined},
-		{Kind: rest.EntryTransfer, Payer: &other, Payee: shop, Amount: 999, Fee: 1, Outcome: ledger.Declined},
-		{Kind: rest.EntryTransfer, Payer: &shop, Payee: shop, Amount: 10, Fee: 4},
-		{Kind: rest.EntryFees, Payee: shop, Amount: 5},
-		{Kind: rest.EntryWithdrawal, Payer: &ledger.StakingAccount, Payee: shop, Amount: 50},
-	}
+	// Block h is timed h seconds after 1970, and leaves the shop with balances[h].
+	blocks = chainOf(
+		paying(ledger.Transfer{Payer: other, Payee: shop, Amount: 100, Fee: 1, Memo: []byte("=A1")}, ledger.Applied),
+		paying(ledger.Transfer{Payer: shop, Payee: other, Amount: 30, Fee: 2, Memo: []byte("seeds, für Mai")}, ledger.Applied),
+		paying(ledger.Transfer{Payer: shop, Payee: other, Amount: 999, Fee: 3}, ledger.Declined),
+		paying(ledger.Transfer{Payer: other, Payee: shop, Amount: 999, Fee: 1}, ledger.Declined),
+		paying(ledger.Transfer{Payer: shop, Payee: shop, Amount: 10, Fee: 4}, ledger.Applied),
+		ledger.Block{Header: ledger.Header{FeeAccount: shop}, Body: paying(ledger.Transfer{Fee: 5}, ledger.Applied).Body},
+		ledger.Block{Body: ledger.Body{Withdrawals: []ledger.Withdrawal{{Payee: shop, Amount: 50}}}},
+	)
 	balances = []ledger.Amount{7, 107, 75, 72, 72, 68, 73, 123}
 )
 
+func paying(transfer ledger.Transfer, outcome ledger.Outcome) ledger.Block {
+	return ledger.Block{Body: ledger.Body{Transfers: []ledger.Transfer{transfer}, Outcomes: []ledger.Outcome{outcome}}}
+}
+
+func chainOf(blocks ...ledger.Block) []ledger.Block {
+	blocks = slices.Insert(blocks, 0, ledger.Block{})
+	for height := range blocks {
+		blocks[height].Header.Height, blocks[height].Header.TimeMs = uint64(height), 1000*uint64(height)
+	}
+	return blocks
+}
+
 // node serves that history, a block to a page.
 type node struct {
-	prunedBelow uint64
-	loses       uint64 // The height of an entry that it leaves out.
+	loses uint64                // The height of an entry that it leaves out.
+	adds  ledger.Amount         // To every balance.
+	edits func(*rest.FeedEntry) // Optional.
 }
 
 func (n node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	last := uint64(len(entries))
 	cursor, _, _ := strings.Cut(r.FormValue("cursor"), "-")
-	name, isBlock := strings.CutPrefix(r.URL.Path, "/v1/blocks/")
-	if !isBlock {
-		name = cursor + r.FormValue("at")
+	height, _ := strconv.ParseUint(cursor+r.FormValue("at"), 10, 64)
+	if cursor == "" {
+		_ = json.NewEncoder(w).Encode(rest.Account{Balance: balances[height] + n.adds})
+		return
 	}
-	height, err := strconv.ParseUint(name, 10, 64)
-	if err != nil {
-		height = last
+	page := rest.Feed{NextCursor: fmt.Sprint(height+1, "-0"), HasMore: int(height) < len(blocks)-1}
+	entry := client.Entries(wire.Hash{}, &blocks[height], client.Cursor{}, func(a ledger.Address) bool { return a == shop })[0]
+	if n.edits != nil {
+		n.edits(&entry.FeedEntry)
 	}
-	block := rest.BlockRef{Height: height, TimeMs: 1000 * height}
-	var answer any
-	switch {
-	case height < n.prunedBelow:
-		w.WriteHeader(http.StatusConflict)
-		answer = rest.NewProblem(rest.CodeHistoryUnavailable, "")
-	case isBlock:
-		answer = block
-	case cursor == "":
-		answer = rest.Account{Balance: balances[height], Block: block}
-	default:
-		page := rest.Feed{NextCursor: fmt.Sprint(height+1, "-0"), HasMore: height < last}
-		if entry := entries[height-1]; height != n.loses {
-			entry.Block = block
-			page.Transfers = append(page.Transfers, entry)
-		}
-		answer = page
+	if height != n.loses {
+		page.Transfers = append(page.Transfers, entry.FeedEntry)
 	}
-	_ = json.NewEncoder(w).Encode(answer)
+	_ = json.NewEncoder(w).Encode(page)
 }
 
-func serve(t *testing.T, n node) client.Node {
-	server := httptest.NewServer(n)
-	t.Cleanup(server.Close)
-	return client.Node{URL: server.URL}
+// source proves the true blocks, whatever its nodes say.
+type source struct {
+	nodes       []client.Node
+	prunedBelow uint64
+}
+
+func (s source) Nodes() []client.Node { return s.nodes }
+func (s source) ChainID() wire.Hash   { return wire.Hash{} }
+
+func (s source) Resolve(context.Context, string) (client.Cursor, error) {
+	return client.Cursor{Height: uint64(len(blocks))}, nil
+}
+
+func (s source) FinalBlock(_ context.Context, height uint64) (*ledger.Block, error) {
+	if height < s.prunedBelow {
+		return nil, rest.NewProblem(rest.CodeHistoryUnavailable, "")
+	}
+	return &blocks[height], nil
+}
+
+func fetch(t *testing.T, period Period, prunedBelow uint64, nodes ...node) (*Statement, error) {
+	from := source{prunedBelow: prunedBelow}
+	for _, n := range nodes {
+		server := httptest.NewServer(n)
+		t.Cleanup(server.Close)
+		from.nodes = append(from.nodes, client.Node{URL: server.URL})
+	}
+	return Fetch(t.Context(), from, shop, period, time.Minute)
 }
 
 func seconds(from, until int64) Period { return Period{time.Unix(from, 0), time.Unix(until, 0)} }
 
 func TestEveryPeriodLeadsFromItsOpeningBalanceToItsClosingOne(t *testing.T) {
-	from := serve(t, node{})
 	for start := int64(1); start < 8; start++ {
 		for end := start; end < 8; end++ {
-			s, err := Fetch(t.Context(), from, shop, seconds(start, end))
+			s, err := fetch(t, seconds(start, end), 0, node{})
 			if err != nil {
 				t.Fatalf("%d to %d: %v", start, end, err)
 			}
@@ -98,34 +123,56 @@ func TestEveryPeriodLeadsFromItsOpeningBalanceToItsClosingOne(t *testing.T) {
 
 func TestAStatementThatWouldMisleadIsAnError(t *testing.T) {
 	for complaint, c := range map[string]struct {
-		node   node
-		period Period
+		nodes       []node
+		period      Period
+		prunedBelow uint64
 	}{
-		"try another node":      {node{loses: 2}, Period{}},
-		"history_unavailable":   {node{prunedBelow: 4}, seconds(3, 7)},
-		"may yet gain entries":  {node{}, seconds(1, 8)},
-		"ends before it begins": {node{}, seconds(5, 4)},
+		"try another node":      {nodes: []node{{loses: 2}}},
+		"disagree":              {nodes: []node{{adds: 1000}, {}}},
+		"blocks do not hold":    {nodes: []node{{edits: func(e *rest.FeedEntry) { e.Kind = "=A1" }}}},
+		"history_unavailable":   {[]node{{}}, seconds(3, 7), 4},
+		"may yet gain entries":  {[]node{{}}, seconds(1, 8), 0},
+		"ends before it begins": {[]node{{}}, seconds(5, 4), 0},
 	} {
-		if _, err := Fetch(t.Context(), serve(t, c.node), shop, c.period); err == nil || !strings.Contains(err.Error(), complaint) {
+		if _, err := fetch(t, c.period, c.prunedBelow, c.nodes...); err == nil || !strings.Contains(err.Error(), complaint) {
 			t.Errorf("got %v, want %q", err, complaint)
 		}
 	}
-	if _, err := Fetch(t.Context(), serve(t, node{prunedBelow: 5}), shop, seconds(6, 7)); err != nil {
+	if _, err := fetch(t, seconds(6, 7), 5, node{}); err != nil {
 		t.Errorf("a period after the pruned blocks: %v", err)
 	}
 }
 
-func TestTheCSVHasBothBalancesAndNoFormulas(t *testing.T) {
-	s, err := Fetch(t.Context(), serve(t, node{}), shop, seconds(1, 2))
+func TestOneHonestNodeOutweighsLiarsWhoseStatementsReconcile(t *testing.T) {
+	want, err := fetch(t, Period{}, 0, node{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	// Block 4's entry was declined, so the balances reconcile without it.
+	got, err := fetch(t, Period{}, 0, node{loses: 4}, node{edits: func(e *rest.FeedEntry) { e.Reference = []byte{1} }}, node{})
+	if err != nil || !reflect.DeepEqual(got.Rows, want.Rows) || strings.Count(got.LeftOut.Error(), "http://") != 2 {
+		t.Errorf("%+v, %v", got, err)
+	}
+}
+
+func TestTheCSVHasBothBalancesAndMemosAsTextButNoFormulas(t *testing.T) {
+	s, err := fetch(t, seconds(1, 3), 0, node{})
 	if err != nil {
 		t.Fatal(err)
 	}
 	var got strings.Builder
-	want := "time,height,kind,id,payer,payee,amount,fee,outcome,reference,memo,credit,debit,balance\n" +
-		"1970-01-01T00:00:00.000Z,0,opening,,,,,,,,,,,7\n" +
-		fmt.Sprintf("1970-01-01T00:00:01.000Z,1,transfer,,%s,%s,100,1,applied,,3d4131,100,0,107\n", other, shop) +
-		"1970-01-01T00:00:01.000Z,1,closing,,,,,,,,,,,107\n"
+	zeros := strings.Repeat("0", 32)
+	want := "time,height,kind,id,payer,payee,amount,fee,outcome,reference,memo,memo_text,credit,debit,balance\n" +
+		"1970-01-01T00:00:00.000Z,0,opening,,,,,,,,,,,,7\n" +
+		fmt.Sprintf("1970-01-01T00:00:01.000Z,1,transfer,%s,%s,%s,100,1,applied,%s,3d4131,,100,0,107\n", s.Rows[0].ID, other, shop, zeros) +
+		fmt.Sprintf("1970-01-01T00:00:02.000Z,2,transfer,%s,%s,%s,30,2,applied,%s,%x,%[5]q,0,32,75\n", s.Rows[1].ID, shop, other, zeros, "seeds, für Mai") +
+		"1970-01-01T00:00:02.000Z,2,closing,,,,,,,,,,,,75\n"
 	if err := s.WriteCSV(&got); err != nil || got.String() != want {
 		t.Errorf("%v\n%s", err, &got)
+	}
+	for _, memo := range []string{"+1", " -1", "@a", "\t=1", "a;=1", `a,"=1`, "\x1b[2J", "\xff"} {
+		if text := plainText([]byte(memo)); text != "" {
+			t.Errorf("%q was shown as text", text)
+		}
 	}
 }

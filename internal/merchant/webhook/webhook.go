@@ -1,25 +1,26 @@
-// Package webhook delivers an account's finalized entries to a merchant's server, as Standard Webhooks.
+// Package webhook delivers the finalized entries of many accounts to merchants' servers, as Standard Webhooks.
 //
-// Delivery is in order and at least once. An entry is retried for as long as it takes, and holds up
-// those behind it; the cursor reaches the disk only after the server has taken the entry. So a crash
-// repeats at most one, under the same webhook-id, and never skips any.
+//	nodes --proved blocks--> follower --> queue on disk --> dispatcher --> endpoints
+//
+// The follower never waits for an endpoint: it syncs each block's events to the queue, and only then
+// moves the cursor. An event leaves the queue once its server has taken it. So a crash repeats some
+// deliveries, under the same webhook-id, and never skips one.
+//
+// Each account's events are delivered in order. One that fails is retried for as long as it takes, and
+// holds up only the events of its own account. A backlog costs disk, and no memory.
 package webhook
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"math/rand/v2"
-	"net/http"
 	"os"
-	"strconv"
 	"time"
 
-	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
@@ -28,20 +29,27 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-const (
-	deliveryTimeout = 15 * time.Second
-	retryPauseMin   = 250 * time.Millisecond
-	retryPauseMax   = 5 * time.Minute
-)
-
-// Config describes one account's deliveries to one URL.
-type Config struct {
-	Nodes   *client.Client
-	Account ledger.Address
-	URL     string
+// Subscription sends one account's events to one URL. Accounts may share a URL.
+type Subscription struct {
+	Account ledger.Address `json:"account"`
+	URL     string         `json:"url"`
 	// Secret is "whsec_" and base64.
-	Secret string
-	// CursorFile remembers the last entry delivered. Until it exists, delivery begins after From.
+	Secret string `json:"secret"`
+}
+
+// Feed is where proved blocks come from. A [client.Client] is one.
+type Feed interface {
+	ChainID() wire.Hash
+	Resolve(ctx context.Context, cursor string) (client.Cursor, error)
+	FollowBlocks(ctx context.Context, height uint64, visit func([]ledger.Block) error) error
+}
+
+// Config describes a process's deliveries.
+type Config struct {
+	Feed          Feed
+	Subscriptions []Subscription
+	// CursorFile remembers how far the chain has been read, and the queue is a folder beside it. Until
+	// the file exists, reading begins after From. An account that is added later begins at the cursor.
 	CursorFile string
 	From       string
 	Logger     *slog.Logger
@@ -56,136 +64,108 @@ type Event struct {
 	Data      rest.FeedEntry `json:"data"`
 }
 
-// position is the cursor file. It names the account, since a cursor would silently fit any other.
+// position is the cursor file. It names the chain, since a cursor would silently fit any other.
 type position struct {
-	Account ledger.Address `json:"account"`
-	Cursor  string         `json:"cursor"`
+	ChainID wire.Hash `json:"chain_id"`
+	Cursor  string    `json:"cursor"`
 }
 
 // Run delivers until ctx ends.
 func Run(ctx context.Context, config Config) error {
-	signer, err := standardwebhooks.NewWebhook(config.Secret)
-	if err != nil {
-		return fmt.Errorf("the secret must be whsec_ and base64: %w", err)
-	}
-	d := deliverer{Config: config, signer: signer}
-	cursor, err := d.resume(ctx)
-	if err == nil {
-		d.Logger.Info("following the feed", "account", d.Account, "cursor", cursor)
-		err = d.Nodes.Follow(ctx, d.Account, cursor, func(entry rest.FeedEntry) error {
-			if err := d.retry(ctx, "deliver entry "+entry.Cursor, func() error { return d.deliver(ctx, entry) }); err != nil {
-				return err
-			}
-			return d.save(entry.Cursor)
-		})
-	}
-	if ctx.Err() != nil {
-		return nil //nolint:nilerr // Being stopped is how it ends.
-	}
-	return err
-}
-
-type deliverer struct {
-	Config
-	signer *standardwebhooks.Webhook
-}
-
-func (d deliverer) resume(ctx context.Context) (cursor string, err error) {
-	data, err := os.ReadFile(d.CursorFile)
-	if err == nil {
-		var saved position
-		if json.Unmarshal(data, &saved) != nil || saved.Account != d.Account {
-			return "", fmt.Errorf("%s is not a cursor file of %s; give each account its own", d.CursorFile, d.Account)
-		}
-		return saved.Cursor, nil
-	}
-	if !errors.Is(err, fs.ErrNotExist) {
-		return "", err
-	}
-	// "Now" is fixed on disk first, or a restart before the first entry would skip what came between.
-	if cursor = d.From; cursor == client.CursorNow {
-		err = d.retry(ctx, "find the end of the feed", func() (err error) {
-			cursor, err = d.Nodes.FeedEnd(ctx, d.Account)
-			return err
-		})
-		if err != nil {
-			return "", err
-		}
-		return cursor, d.save(cursor)
-	}
-	return cursor, nil // Not saved, so that a mistyped one can be corrected.
-}
-
-func (d deliverer) save(cursor string) error {
-	data, err := json.Marshal(position{Account: d.Account, Cursor: cursor})
+	events, err := openQueue(config.CursorFile + ".queue")
 	if err != nil {
 		return err
 	}
-	return home.WriteFile(d.CursorFile, data, 0o600)
-}
-
-func (d deliverer) retry(ctx context.Context, what string, try func() error) error {
-	for pause := retryPauseMin; ; pause = min(2*pause, retryPauseMax) {
-		err := try()
-		if err == nil {
-			return nil
-		}
-		d.Logger.Warn("could not "+what+", and will try again", "why", err)
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(pause/2 + rand.N(pause/2)):
-		}
-	}
-}
-
-func (d deliverer) deliver(ctx context.Context, entry rest.FeedEntry) error {
-	event := Event{Type: typeOf(d.Account, entry), Timestamp: time.UnixMilli(int64(entry.Block.TimeMs)).UTC(), Account: d.Account, Data: entry}
-	body, err := json.Marshal(event)
+	defer events.close()
+	d, err := newDispatcher(config.Subscriptions, events, config.Logger)
 	if err != nil {
 		return err
 	}
-	// The same on every attempt, from every node, so that the server can drop repeats.
-	id := "msg_" + wire.Sum("larchmont/webhook/v1", d.Account[:], entry.Block.Hash[:], []byte(entry.Cursor)).String()[:32]
-	now := time.Now()
-	signature, err := d.signer.Sign(id, now, body)
-	if err != nil {
+	f := follower{Config: config, events: events, dispatcher: d}
+	group, running := errgroup.WithContext(ctx)
+	group.Go(func() error { return d.run(running) })
+	group.Go(func() error { return f.run(running) })
+	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}
-
-	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, d.URL, bytes.NewReader(body))
-	if err != nil {
-		return err
-	}
-	request.Header.Set("Content-Type", "application/json")
-	request.Header.Set(standardwebhooks.HeaderWebhookID, id)
-	request.Header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
-	request.Header.Set(standardwebhooks.HeaderWebhookSignature, signature)
-	// Not through a client, which would follow a redirect with a GET and call the login page's 200 a delivery.
-	response, err := http.DefaultTransport.RoundTrip(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("the server answered %s", response.Status)
-	}
-	d.Logger.Info("delivered", "type", event.Type, "amount", entry.Amount, "cursor", entry.Cursor)
 	return nil
 }
 
-func typeOf(account ledger.Address, entry rest.FeedEntry) string {
+type follower struct {
+	Config
+	events     *queue
+	dispatcher *dispatcher
+}
+
+func (f *follower) run(ctx context.Context) error {
+	from, chainID, err := f.resume(ctx)
+	if err != nil {
+		return err
+	}
+	f.Logger.Info("following the feed", "accounts", len(f.Subscriptions), "cursor", from.String())
+	return f.Feed.FollowBlocks(ctx, from.Height, func(blocks []ledger.Block) error {
+		if !chainID.IsZero() && chainID != f.Feed.ChainID() {
+			return fmt.Errorf("%s is a cursor of chain %s; give each chain its own", f.CursorFile, chainID.Short())
+		}
+		for i := range blocks {
+			entries := client.Entries(f.Feed.ChainID(), &blocks[i], from, f.dispatcher.serves)
+			if err := f.events.push(entries); err != nil {
+				return err
+			}
+			f.dispatcher.wake(ctx, entries)
+		}
+		// The cursor moves past empty blocks too, or a quiet shop's would fall behind what nodes keep.
+		if err := f.events.sync(); err != nil {
+			return err
+		}
+		return f.save(client.Cursor{Height: blocks[len(blocks)-1].Header.Height + 1})
+	})
+}
+
+// resume returns where to read from, and the chain of the cursor file if there is one.
+func (f *follower) resume(ctx context.Context) (from client.Cursor, chainID wire.Hash, _ error) {
+	data, err := os.ReadFile(f.CursorFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		// "Now" is fixed on disk at once, or an early restart would skip what came between.
+		if from, err = f.Feed.Resolve(ctx, f.From); err == nil && f.From == client.CursorNow {
+			err = f.save(from)
+		}
+		return from, chainID, err
+	}
+	var saved position
+	if err == nil {
+		err = json.Unmarshal(data, &saved)
+	}
+	if err == nil {
+		from, err = client.ParseCursor(saved.Cursor)
+	}
+	if err != nil {
+		return from, chainID, fmt.Errorf("read the cursor in %s: %w", f.CursorFile, err)
+	}
+	return from, saved.ChainID, nil
+}
+
+func (f *follower) save(cursor client.Cursor) error {
+	data, err := json.Marshal(position{ChainID: f.Feed.ChainID(), Cursor: cursor.String()})
+	if err != nil {
+		return err
+	}
+	return home.WriteFile(f.CursorFile, data, 0o600)
+}
+
+func eventOf(entry client.Entry) Event {
+	event := Event{Timestamp: time.UnixMilli(int64(entry.Block.TimeMs)).UTC(), Account: entry.Account, Data: entry.FeedEntry}
 	switch {
 	case entry.Kind == rest.EntryFees:
-		return "fees.earned"
+		event.Type = "fees.earned"
 	case entry.Kind == rest.EntryWithdrawal:
-		return "withdrawal.finalized"
+		event.Type = "withdrawal.finalized"
 	case entry.Outcome == ledger.Declined:
-		return "transfer.declined"
-	case entry.Payee == account:
-		return "transfer.received"
+		event.Type = "transfer.declined"
+	case entry.Payee == entry.Account:
+		event.Type = "transfer.received"
+	default:
+		event.Type = "transfer.sent"
 	}
-	return "transfer.sent"
+	return event
 }

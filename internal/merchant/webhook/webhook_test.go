@@ -3,86 +3,190 @@ package webhook
 import (
 	"context"
 	"encoding/json"
-	"fmt"
+	"errors"
 	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"github.com/larchmont-pay/larchmont/client"
-	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const secret = "whsec_bGFyY2htb250IHRlc3Qgc2VjcmV0ISEh"
 
-// brittleNode serves two entries after the cursor, and breaks off in the middle of the third.
-func brittleNode(t *testing.T) string {
+var shop, rival = ledger.Address{1}, ledger.Address{2}
+
+// chain is a feed whose block at height h pays each of payees[h-1].
+type chain struct {
+	id     wire.Hash
+	payees [][]ledger.Address
+	read   chan uint64 // If not nil, it is sent the height at which reading began, once all is read.
+}
+
+func (c chain) ChainID() wire.Hash { return c.id }
+
+func (c chain) Resolve(_ context.Context, cursor string) (client.Cursor, error) {
+	return client.ParseCursor(cursor)
+}
+
+func (c chain) FollowBlocks(ctx context.Context, from uint64, visit func([]ledger.Block) error) error {
+	for height := max(from, 1); height <= uint64(len(c.payees)); height++ {
+		block := ledger.Block{Header: ledger.Header{Height: height}}
+		for _, payee := range c.payees[height-1] {
+			block.Body.Transfers = append(block.Body.Transfers, ledger.Transfer{Payee: payee, Amount: 1})
+			block.Body.Outcomes = append(block.Body.Outcomes, ledger.Applied)
+		}
+		if err := visit([]ledger.Block{block}); err != nil {
+			return err
+		}
+	}
+	if c.read != nil {
+		c.read <- from
+	}
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+type delivery struct {
+	Event
+	id     string
+	answer chan int
+}
+
+// receiver returns a URL whose deliveries wait until the test answers them.
+func receiver(t *testing.T) (string, <-chan delivery) {
+	verifier, _ := standardwebhooks.NewWebhook(secret)
+	deliveries := make(chan delivery, 1000)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/v1/status" {
-			_ = json.NewEncoder(w).Encode(rest.Status{ChainID: wire.Hash{1}, Rules: rest.RulesUpgraded})
+		body, err := io.ReadAll(r.Body)
+		if err != nil {
 			return
 		}
-		var after, index int
-		_, _ = fmt.Sscanf(r.URL.Query().Get("cursor"), "%d-%d", &after, &index)
-		for height := after + 1; height <= after+2; height++ {
-			entry, _ := json.Marshal(rest.FeedEntry{Cursor: fmt.Sprint(height, "-1"), Kind: rest.EntryTransfer, Block: rest.BlockRef{Height: uint64(height)}})
-			fmt.Fprintf(w, "id: %d-1\ndata: %s\n\n", height, entry)
+		d := delivery{id: r.Header.Get("webhook-id"), answer: make(chan int, 1)}
+		if err := errors.Join(verifier.Verify(body, r.Header), json.Unmarshal(body, &d.Event)); err != nil {
+			t.Errorf("refused %s: %v", body, err)
 		}
-		fmt.Fprintf(w, "id: %d-1\ndata: {", after+3)
+		deliveries <- d
+		select {
+		case status := <-d.answer:
+			w.WriteHeader(status)
+		case <-r.Context().Done():
+		}
 	}))
 	t.Cleanup(server.Close)
-	return server.URL
+	return server.URL, deliveries
+}
+
+func configure(t *testing.T, feed chain, subscriptions ...Subscription) Config {
+	file := filepath.Join(t.TempDir(), "cursor")
+	return Config{Feed: feed, Subscriptions: subscriptions, CursorFile: file, Logger: slog.New(slog.DiscardHandler)}
+}
+
+func start(t *testing.T, config Config) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	ended := make(chan error)
+	go func() { ended <- Run(ctx, config) }()
+	return func() {
+		cancel()
+		if err := <-ended; err != nil {
+			t.Error(err)
+		}
+	}
 }
 
 func TestDeliveryIsSignedInOrderAndAtLeastOnceThroughFailures(t *testing.T) {
-	verifier, _ := standardwebhooks.NewWebhook(secret)
-	type delivery struct {
-		height uint64
-		id     string
-		answer chan int
-	}
-	deliveries := make(chan delivery)
-	shop := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body, _ := io.ReadAll(r.Body)
-		var event Event
-		if err := verifier.Verify(body, r.Header); err != nil || json.Unmarshal(body, &event) != nil || event.Type != "transfer.received" {
-			t.Errorf("refused %s: %v", body, err)
-		}
-		d := delivery{event.Data.Block.Height, r.Header.Get("webhook-id"), make(chan int)}
-		deliveries <- d
-		w.WriteHeader(<-d.answer)
-	}))
-	defer shop.Close()
-	nodes, _ := client.New(client.Config{URLs: []string{brittleNode(t), brittleNode(t)}})
-	config := Config{Nodes: nodes, URL: shop.URL, Secret: secret, CursorFile: filepath.Join(t.TempDir(), "cursor"), Logger: slog.New(slog.DiscardHandler)}
+	url, deliveries := receiver(t)
+	config := configure(t, chain{payees: slices.Repeat([][]ledger.Address{{rival, shop}}, 6)}, Subscription{shop, url, secret})
 
 	var heights []uint64
-	ids := map[string]uint64{}
+	ids := map[string]bool{}
 	// Each run ends while its last delivery is unanswered, as a crash would.
-	for _, answers := range [][]int{{200, 500, 302, 204, 200, 200}, {200, 200, 200}} {
-		ctx, crash := context.WithCancel(t.Context())
-		ended := make(chan error)
-		go func() { ended <- Run(ctx, config) }()
-		for i, answer := range answers {
+	for _, answers := range [][]int{{200, 500, 302, 204, 200, 0}, {200, 200, 0}} {
+		stop := start(t, config)
+		for _, answer := range answers {
 			d := <-deliveries
-			heights, ids[d.id] = append(heights, d.height), d.height
-			if i == len(answers)-1 {
-				crash()
-				if err := <-ended; err != nil {
-					t.Fatal(err)
-				}
+			heights, ids[d.id] = append(heights, d.Data.Block.Height), d.Type == "transfer.received"
+			if answer != 0 {
+				d.answer <- answer
 			}
-			d.answer <- answer
 		}
-		crash()
+		stop()
 	}
 	if want := []uint64{1, 2, 2, 2, 3, 4, 4, 5, 6}; !slices.Equal(heights, want) || len(ids) != 6 {
 		t.Errorf("delivered %v under %d ids; want %v under 6", heights, len(ids), want)
+	}
+}
+
+func TestADeadEndpointDelaysNoOther(t *testing.T) {
+	deadURL, _ := receiver(t)
+	url, deliveries := receiver(t)
+	var stuck []ledger.Address
+	subscriptions := []Subscription{{shop, url, secret}}
+	for i := range 2 * healthyAttemptsMax {
+		stuck = append(stuck, ledger.Address{3, byte(i), byte(i >> 8)})
+		subscriptions = append(subscriptions, Subscription{stuck[i], deadURL, secret})
+	}
+	defer start(t, configure(t, chain{payees: [][]ledger.Address{stuck, {shop}, stuck, {shop}}}, subscriptions...))()
+	for _, height := range []uint64{2, 4} {
+		d := <-deliveries
+		if d.answer <- http.StatusOK; d.Data.Block.Height != height || d.Account != shop {
+			t.Errorf("got %+v, want block %d", d.Event, height)
+		}
+	}
+}
+
+func TestFailingEndpointsTakeNoPlaceFromHealthyOnes(t *testing.T) {
+	var s schedule
+	startAll := func() (started []*account) {
+		for a := s.start(); a != nil; a = s.start() {
+			started = append(started, a)
+		}
+		return started
+	}
+	crowded := &endpoint{}
+	for range healthyAttemptsMax {
+		s.wake(&account{endpoint: crowded})
+	}
+	if started := startAll(); len(started) != endpointAttemptsMax {
+		t.Fatalf("one endpoint took %d places", len(started))
+	}
+	for range 2 * healthyAttemptsMax {
+		dead := &account{endpoint: &endpoint{}}
+		s.wake(dead)
+		if !slices.Contains(startAll(), dead) {
+			t.Fatal("a new endpoint had to wait for those that fail")
+		}
+		s.finish(result{account: dead, refusal: io.EOF})
+		s.line(dead)
+	}
+	if startAll(); s.failing.attempts != failingAttemptsMax || s.healthy.attempts != endpointAttemptsMax {
+		t.Errorf("%d failing and %d healthy attempts are under way", s.failing.attempts, s.healthy.attempts)
+	}
+}
+
+func TestAQuietShopsCursorKeepsUpAndFitsOnlyItsChain(t *testing.T) {
+	feed := chain{id: wire.Hash{1}, payees: make([][]ledger.Address, 3), read: make(chan uint64)}
+	config := configure(t, feed, Subscription{shop, "http://127.0.0.1:1", secret})
+	for _, want := range []uint64{0, 4} {
+		stop := start(t, config)
+		if from := <-feed.read; from != want {
+			t.Errorf("it read from block %d, want %d", from, want)
+		}
+		stop()
+	}
+	before, _ := os.ReadFile(config.CursorFile)
+	config.Feed = chain{id: wire.Hash{2}, payees: make([][]ledger.Address, 9)}
+	err := Run(t.Context(), config)
+	if after, _ := os.ReadFile(config.CursorFile); err == nil || !strings.Contains(err.Error(), "cursor of chain") || !slices.Equal(before, after) {
+		t.Errorf("on another chain: %v, and the cursor became %s", err, after)
 	}
 }

@@ -1,17 +1,28 @@
 import { decodeAddress } from "./address.js";
-import type { Account, FeedEntry, Status, Transfer } from "./api.js";
-import { fromHex } from "./bytes.js";
+import type { Account, FeedEntry, Receipt, Status, Transfer } from "./api.js";
+import { fromDecimal, fromHex } from "./bytes.js";
+import { ensure, NoValidatorsError } from "./errors.js";
 import { follow, type FollowOptions } from "./feed.js";
 import { Nodes } from "./nodes.js";
-import type { Proved, Verifier } from "./receipt/verifier.js";
+import { chainIdOf, type NetworkFile } from "./receipt/network.js";
+import type { CheckpointStore } from "./receipt/trust.js";
+import { Verifier } from "./receipt/verifier.js";
+import { formatRequest, parseRequest, type PaymentRequest } from "./request.js";
 import { settle, type Outcome, type SettleOptions } from "./settle.js";
 import { signOrder, transferId, type Order, type Signer } from "./transfer.js";
 
+/** Paying and following need `network`, or else `trustNodes`. */
 export interface ClientOptions {
-  /** The nodes' URLs, best first. Name several. */
+  /** The nodes' URLs, best first. Name several: one honest node among them is enough. */
   nodes: readonly string[];
-  /** Pins the chain. Without it, the first node to answer is believed. */
-  chainId?: string;
+  /** The network file, from a source that you trust. It pins the chain, and all proof descends from it. */
+  network?: NetworkFile;
+  /** Keeps the latest validators between runs. Without it, a client works only in a network's first days. */
+  checkpoint?: CheckpointStore;
+  /** Takes the nodes' word in place of proof. Use it only for nodes that you run. */
+  trustNodes?: boolean;
+  /** The clock by which the checkpoint's age is judged. */
+  now?: () => number;
   fetch?: typeof fetch;
 }
 
@@ -23,64 +34,120 @@ export interface PayOptions extends SettleOptions {
   save?: (transfer: Transfer, id: string) => unknown;
 }
 
-/** Spreads calls over several nodes, and passes over those that are down, syncing, or on other rules. */
+/** Spreads calls over several nodes, and passes over those that are down, lying, or on other rules. Keep one. */
 export class Client {
+  /** What checks the nodes' answers, if anything does. */
+  readonly verifier: Verifier | undefined;
   readonly #nodes: Nodes;
+  readonly #network: NetworkFile | undefined;
+  readonly #trusting: boolean;
 
-  constructor(options: ClientOptions) {
-    this.#nodes = new Nodes(options.nodes, options.chainId, options.fetch ?? fetch);
+  constructor({ nodes, network, checkpoint, trustNodes, now, fetch: fetcher }: ClientOptions) {
+    this.#network = network;
+    this.#trusting = trustNodes === true;
+    this.#nodes = new Nodes(nodes, network && chainIdOf(network), this.#trusting, fetcher ?? fetch);
+    this.verifier = network && !this.#trusting ? new Verifier(network, { store: checkpoint, now }) : undefined;
   }
 
   /**
-   * Signs an order once, saves it, and settles it. It throws only if nothing has been sent. Each call
-   * is a new payment: to retry one, {@link settle} its transfer.
+   * Signs an order or a payment request once, saves it, and settles it. It throws only if nothing has been
+   * sent. Each call is a new payment: to retry one, {@link settle} its transfer.
    */
-  async pay(signer: Signer, order: Order, options: PayOptions = {}): Promise<Outcome> {
-    const status = await this.status(options.signal);
-    const transfer = await signOrder(status.chain_id, status.min_fee, signer, order);
-    await options.save?.({ ...transfer }, transferId(status.chain_id, transfer));
+  async pay(signer: Signer, order: Order | string, options: PayOptions = {}): Promise<Outcome> {
+    const transfer = await this.sign(signer, order, options.signal);
+    await options.save?.({ ...transfer }, transferId(this.#nodes.chainId!, transfer));
     return this.settle(transfer, options);
   }
 
-  /** Makes an order into a transfer, which is plain JSON. It sends nothing. */
-  async sign(signer: Signer, order: Order): Promise<Transfer> {
-    const status = await this.status();
-    return signOrder(status.chain_id, status.min_fee, signer, order);
+  /**
+   * Makes an order or a payment request into a transfer, which is plain JSON. It sends nothing, and throws
+   * if this client could not prove the outcome or no node answers.
+   */
+  async sign(signer: Signer, order: Order | string, signal?: AbortSignal): Promise<Transfer> {
+    await this.#ready();
+    const best = await this.status(signal);
+    const least = fromDecimal("the least fee", this.#network?.genesis.min_fee ?? best.min_fee);
+    const statuses = [best, ...(await this.#nodes.ranked(signal)).map(({ status }) => status ?? best)];
+    const suggested = statuses.map((status) => suggestionOf(status, least)).reduce((a, b) => (a < b ? a : b));
+    const chainId = this.#nodes.chainId!;
+    const asked = typeof order === "string" ? parseRequest(chainId, order) : order;
+    return signOrder(chainId, { least, suggested }, signer, asked);
   }
 
   /**
-   * Sends the same bytes to one node after another until the outcome is final or time runs out. It is
-   * safe to repeat, from anywhere, at any time. It throws only if this is no signed transfer of the chain.
+   * Sends the same bytes until some node proves the outcome, or time runs out. It is safe to repeat, from
+   * anywhere, at any time. It throws only if it has sent nothing.
    */
-  settle(transfer: Transfer, options: SettleOptions = {}): Promise<Outcome> {
-    return settle(this.#nodes, transfer, options);
+  async settle(transfer: Transfer, options: SettleOptions = {}): Promise<Outcome> {
+    await this.#ready();
+    return settle(this.#nodes, this.verifier, transfer, options);
   }
 
   /**
-   * Yields each finalized entry of an account, in order and once, and then each new one, moving between
-   * nodes as they fail. It throws a `HistoryMissingError` rather than skip any.
+   * Yields each finalized entry of one account or many, proved, in order and once, and then each new one.
+   * It throws a `HistoryMissingError` rather than skip any.
    */
-  follow(address: string, options: FollowOptions = {}): AsyncGenerator<FeedEntry, void> {
-    return follow(this.#nodes, address, options);
+  async *follow(accounts: string | readonly string[], options: FollowOptions = {}): AsyncGenerator<FeedEntry, void> {
+    await this.#ready();
+    yield* follow(this.#nodes, this.verifier, [accounts].flat(), options);
   }
 
-  /**
-   * Returns the first receipt for a transfer that the verifier accepts, so no node need be trusted.
-   * Look at its `outcome`: a receipt can also prove that a transfer was declined.
-   */
-  async receipt(id: string, verifier: Verifier, signal?: AbortSignal): Promise<Proved> {
+  /** Returns the first receipt for a transfer that is true. Look at its `outcome`, which may be `declined`. */
+  async receipt(id: string, verifier = this.verifier, signal?: AbortSignal): Promise<Receipt> {
     fromHex("a transfer's id", id, 32);
-    return this.#nodes.any((node) => verifier.proveId(node, id, { signal }), signal);
+    ensure(verifier, "give the client the network file, so that it can check a receipt");
+    return this.#nodes.any((node, signal) => verifier.proveId(node, id, { signal }), signal);
   }
 
-  /** Reads a balance. Before the handoff there is only the one at `head`, which may be undone. */
+  /** Follows the validators until the signal aborts, so that a client which is long idle can still prove payments. */
+  async keepUp(signal: AbortSignal): Promise<void> {
+    await this.verifier?.follow([...this.#nodes.all], signal);
+  }
+
+  /** Returns the URI that asks for a payment on this client's chain. {@link pay} and `larchmont pay` take it. */
+  request(request: PaymentRequest): string {
+    ensure(this.#nodes.chainId, "give the client the network file, which names the chain");
+    return formatRequest(this.#nodes.chainId, request);
+  }
+
+  /** Reads a balance, which has no proof and is one node's word. Before the handoff there is only `head`. */
   async account(address: string, at: "finalized" | "head" = "finalized", signal?: AbortSignal): Promise<Account> {
     decodeAddress(address);
-    return this.#nodes.any((node) => node.call<Account>(`/v1/accounts/${address}?at=${at}`, { signal }), signal);
+    return this.#nodes.any(
+      (node, signal) => node.call<Account>(`/v1/accounts/${address}?at=${at}`, { signal }),
+      signal,
+    );
   }
 
-  /** Returns the status of the best node that answers. It may be two seconds old. */
+  /** Returns the status of the best node that answers. It is that node's word, and may be two seconds old. */
   status(signal?: AbortSignal): Promise<Status> {
-    return this.#nodes.any(async (_, status) => status, signal);
+    return this.#nodes.any(async (_node, _signal, status) => status, signal);
+  }
+
+  /** A network file from before the validators were known passes: transfers can be mined, and none is called final. */
+  async #ready(): Promise<void> {
+    ensure(
+      this.verifier || this.#trusting,
+      "give the client the network file, so that the nodes' answers can be proved; or, if they are your own, trustNodes",
+    );
+    await this.verifier?.ready().catch((error: unknown) => {
+      if (!(error instanceof NoValidatorsError)) throw error;
+    });
+  }
+}
+
+/** Is {@link Client.sign} for a machine with no node at hand. The fee defaults to the network's least. */
+export async function signOffline(network: NetworkFile, signer: Signer, order: Order | string): Promise<Transfer> {
+  const [chainId, least] = [chainIdOf(network), fromDecimal("the least fee", network.genesis.min_fee)];
+  const asked = typeof order === "string" ? parseRequest(chainId, order) : order;
+  return signOrder(chainId, { least, suggested: least }, signer, asked);
+}
+
+/** One node's nonsense must not stop a payment. */
+function suggestionOf(status: Status, least: bigint): bigint {
+  try {
+    return fromDecimal("its fee", status.suggested_fee);
+  } catch {
+    return least;
   }
 }

@@ -9,11 +9,25 @@ export class NodeError extends Error {
   }
 }
 
+/** A node was passed over, since others have upgraded and it has not. */
+export class LegacyNodeError extends Error {
+  override readonly name = "LegacyNodeError";
+
+  constructor() {
+    super("it is on the old rules");
+  }
+}
+
+export interface Failure {
+  url: string;
+  error: unknown;
+}
+
 /** No node could do what was asked. `errors` holds each one's reason. */
 export class UnavailableError extends AggregateError {
   override readonly name = "UnavailableError";
 
-  constructor(failures: readonly { url: string; error: unknown }[]) {
+  constructor(failures: readonly Failure[]) {
     super(
       failures.map(({ error }) => error),
       failures.map(({ url, error }) => `${url}: ${messageOf(error)}`).join("; "),

@@ -1,16 +1,16 @@
 /**
  * Pay through Larchmont nodes, follow an account, and check receipts, in Node or a browser.
  *
- * - {@link Client.pay} signs once and sends the same bytes until the outcome is final. Running out
+ * - {@link Client.pay} signs once and sends the same bytes until the outcome is proved. Running out
  *   of time is the outcome `unknown`, never an error.
- * - {@link Client.follow} yields each finalized entry once and in order, whichever nodes fail.
+ * - {@link Client.follow} yields each finalized entry once and in order, whichever nodes fail or lie.
  * - {@link Verifier} trusts the network file or a checkpoint, and no node.
  *
  * @module
  */
 export { decodeAddress, encodeAddress } from "./address.js";
 export type { Account, BlockRef, FeedEntry, Problem, Receipt, Status, Transfer } from "./api.js";
-export { Client, type ClientOptions, type PayOptions } from "./client.js";
+export { Client, signOffline, type ClientOptions, type PayOptions } from "./client.js";
 export { HistoryMissingError, InvalidReceiptError, NodeError, UnavailableError } from "./errors.js";
 export type { FollowOptions } from "./feed.js";
 export type { NetworkFile } from "./receipt/network.js";
@@ -18,5 +18,6 @@ export { NoValidatorsError, OtherEraError, StaleCheckpointError } from "./errors
 export { parseReceipt } from "./receipt/shape.js";
 export type { CheckpointStore, VerifierOptions } from "./receipt/trust.js";
 export { Verifier, type Proved, type ProveOptions, type Source } from "./receipt/verifier.js";
+export { formatRequest, parseRequest, type PaymentRequest } from "./request.js";
 export type { Outcome, SettleOptions } from "./settle.js";
 export { signerFromSeed, transferId, type Order, type Signer } from "./transfer.js";

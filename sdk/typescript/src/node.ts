@@ -1,10 +1,12 @@
+import { concatBytes } from "@noble/hashes/utils.js";
 import type { Problem, Status } from "./api.js";
-import { NodeError } from "./errors.js";
+import { ensure, NodeError } from "./errors.js";
 import { Deadline } from "./time.js";
 
 /** How long a node has to answer, beyond any wait that it was asked for. */
 const ANSWER_TIMEOUT_MS = 5000;
-/** A status is kept briefly, so that a payment costs one call and a dead node is not asked by every payment. */
+const ANSWER_BYTES_MAX = 16 << 20;
+/** A status is kept briefly, so that payments do not each ask for it. */
 const SURVEY_LIFE_MS = 2000;
 
 interface Call {
@@ -13,11 +15,30 @@ interface Call {
   waitMs?: number;
 }
 
-/** Makes single calls to one node. */
+/** One call for a node's status, which all who need that status share. */
+export class Survey {
+  readonly beganMs = performance.now();
+  /** Never rejects. Once it has resolved, `endedMs` is set, and so is `status` or `error`. */
+  readonly done: Promise<void>;
+  endedMs: number | undefined;
+  status: Status | undefined;
+  error: unknown;
+
+  constructor(call: Promise<Status>) {
+    this.done = call
+      .then(
+        (status) => (this.status = status),
+        (error: unknown) => (this.error = error),
+      )
+      .then(() => void (this.endedMs = performance.now()));
+  }
+}
+
+/** Makes single calls to one node. What it returns is the node's word, whatever its type says. */
 export class Node {
   readonly url: string;
   readonly #fetch: typeof fetch;
-  #survey: { status: Promise<Status>; staleAtMs: number } | undefined;
+  #survey: Survey | undefined;
 
   constructor(url: string, fetcher: typeof fetch) {
     if (!/^https?:\/\//.test(url)) throw new Error(`"${url}" is not a node's URL, which begins http:// or https://`);
@@ -25,41 +46,59 @@ export class Node {
     this.#fetch = fetcher;
   }
 
-  /** Returns a recent status. Callers share the call, so one's signal ends only its own wait. */
-  status(signal?: AbortSignal): Promise<Status> {
-    if (!this.#survey || performance.now() > this.#survey.staleAtMs) {
-      const survey = { status: this.call<Status>("/v1/status"), staleAtMs: Infinity };
-      const age = () => (survey.staleAtMs = performance.now() + SURVEY_LIFE_MS);
-      survey.status.then(age, age);
-      this.#survey = survey;
+  /** Returns a recent survey, which may still be under way. `check` throws for a status that is of no use. */
+  survey(check: (status: Status) => Status): Survey {
+    if (!this.#survey || performance.now() > (this.#survey.endedMs ?? Infinity) + SURVEY_LIFE_MS) {
+      this.#survey = new Survey(this.call<Status>("/v1/status").then(check));
     }
-    const { status } = this.#survey;
-    return new Promise((resolve, reject) => {
-      signal?.throwIfAborted();
-      const abort = () => reject(signal?.reason);
-      signal?.addEventListener("abort", abort);
-      status.then(resolve, reject).finally(() => signal?.removeEventListener("abort", abort));
-    });
+    return this.#survey;
   }
 
   async call<Answer>(path: string, { signal, body, waitMs = 0 }: Call = {}): Promise<Answer> {
-    const deadline = new Deadline(waitMs + ANSWER_TIMEOUT_MS, signal);
+    if (waitMs > 0) path += `${path.includes("?") ? "&" : "?"}wait=${Math.ceil(waitMs)}ms`;
+    return parse(await this.fetch(path, waitMs + ANSWER_TIMEOUT_MS, signal, body)) as Answer;
+  }
+
+  /** Returns the body of a successful answer. It reads every answer to its end, which keeps the connection. */
+  async fetch(path: string, timeoutMs: number, signal?: AbortSignal, body?: string): Promise<Uint8Array> {
+    const deadline = new Deadline(timeoutMs, signal);
     try {
-      const response = await this.open(waitMs > 0 ? `${path}?wait=${Math.ceil(waitMs)}ms` : path, {
+      const response = await this.#fetch.call(globalThis, this.url + path, {
         signal: deadline.signal,
+        // A node never redirects, and a hostile one must not aim our calls at the merchant's own network.
+        redirect: "error",
         ...(body !== undefined && { method: "POST", headers: { "Content-Type": "application/json" }, body }),
       });
-      return (await response.json()) as Answer;
+      const bytes = await readBounded(response);
+      if (response.ok) return bytes;
+      throw refusalOf(response.status, bytes);
     } finally {
       deadline.end();
     }
   }
+}
 
-  /** Returns a response only if it is a success. */
-  async open(path: string, request: RequestInit): Promise<Response> {
-    const response = await this.#fetch.call(globalThis, this.url + path, request);
-    if (response.ok) return response;
-    const problem = (await response.json().catch(() => null)) as Problem | null;
-    throw problem?.code ? new NodeError(problem) : new Error(`it answered ${response.status}, and not as a node would`);
+function parse(bytes: Uint8Array): unknown {
+  return JSON.parse(new TextDecoder().decode(bytes));
+}
+
+function refusalOf(status: number, bytes: Uint8Array): Error {
+  try {
+    const problem = parse(bytes) as Problem;
+    ensure(typeof problem.code === "string", "it has no code");
+    return new NodeError(problem);
+  } catch {
+    return new Error(`it answered ${status}, and not as a node would`);
   }
+}
+
+async function readBounded({ body }: Response): Promise<Uint8Array> {
+  const reader = body?.getReader();
+  let [bytes, size] = [new Uint8Array(0), 0];
+  for (let chunk; (chunk = (await reader?.read())?.value); size += chunk.length) {
+    ensure(size + chunk.length <= ANSWER_BYTES_MAX, "its answer is too long");
+    if (size + chunk.length > bytes.length) bytes = concatBytes(bytes, new Uint8Array(size + chunk.length));
+    bytes.set(chunk, size);
+  }
+  return bytes.subarray(0, size);
 }

@@ -1,81 +1,116 @@
 import type { Status } from "./api.js";
-import { ensure, UnavailableError } from "./errors.js";
-import { Node } from "./node.js";
+import { ensure, LegacyNodeError, UnavailableError, type Failure } from "./errors.js";
+import { Node, type Survey } from "./node.js";
+import { Deadline, pause, unlessAborted } from "./time.js";
 
-/** One pass over the nodes, which remembers why each was of no use. */
-export class Round {
-  readonly failures: { url: string; error: unknown }[] = [];
-  /** How many nodes were passed over for being on the old rules. */
-  legacy = 0;
-
-  fail(node: Node, error: unknown): void {
-    this.failures.push({ url: node.url, error });
-  }
-
-  get error(): UnavailableError {
-    return new UnavailableError(this.failures);
-  }
-}
+/** How long the preferred node has to itself, before the others are asked too. A frozen node costs no more. */
+export const HEDGE_DELAY_MS = 1500;
+/** How long a node's status is waited for, if another node's has come. */
+const SURVEY_GRACE_MS = 250;
 
 /** Chooses among a client's nodes. */
 export class Nodes {
-  readonly #nodes: Node[];
-  #chainId: string | undefined;
+  readonly all: readonly Node[];
+  /** The network file's chain, or else that of the first trusted node to answer. */
+  chainId: string | undefined;
+  readonly #trusted: boolean;
   /** The node that succeeded last, and so is asked first. */
-  #first = 0;
+  #preferred = 0;
 
-  constructor(urls: readonly string[], chainId: string | undefined, fetcher: typeof fetch) {
+  constructor(urls: readonly string[], chainId: string | undefined, trusted: boolean, fetcher: typeof fetch) {
     ensure(urls.length > 0, "a client needs the URL of at least one node");
-    this.#nodes = urls.map((url) => new Node(url, fetcher));
-    this.#chainId = chainId;
+    this.all = urls.map((url) => new Node(url, fetcher));
+    this.chainId = chainId;
+    this.#trusted = trusted;
   }
 
-  /** Known from the start if it was pinned, and otherwise once a node has answered. */
-  get chainId(): string | undefined {
-    return this.#chainId;
+  get inOrder(): Node[] {
+    return [...this.all.slice(this.#preferred), ...this.all.slice(0, this.#preferred)];
+  }
+
+  prefer(node: Node): void {
+    this.#preferred = this.all.indexOf(node);
   }
 
   /**
-   * Yields the nodes that are worth asking, best first. Syncing nodes come last, since they may still
-   * serve what is final. Legacy nodes come only if all are legacy: a merchant who has not upgraded must
-   * still be able to pay, but their head may be a shadow chain's.
+   * Returns a node's status, or throws why the node is of no use. Legacy nodes are used only if all are
+   * legacy: a merchant who has not upgraded must still be able to pay, but their head may be a shadow chain's.
    */
-  async *candidates(round: Round, signal?: AbortSignal): AsyncGenerator<[Node, Status]> {
-    const syncing: [Node, Status][] = [];
-    const legacy: [Node, Status][] = [];
-    for (const node of [...this.#nodes.slice(this.#first), ...this.#nodes.slice(0, this.#first)]) {
-      const status = await this.#survey(node, signal).catch((error: unknown) => round.fail(node, error));
-      if (!status) continue;
-      if (status.rules === "legacy") legacy.push([node, status]);
-      else if (status.syncing) syncing.push([node, status]);
-      else yield [node, status];
+  async usable(node: Node, signal?: AbortSignal): Promise<Status> {
+    const survey = this.#survey(node);
+    await unlessAborted(survey.done, signal);
+    if (!survey.status) throw survey.error;
+    if (survey.status.rules !== "legacy") return survey.status;
+    for (const other of this.all.map((each) => this.#survey(each))) {
+      await unlessAborted(other.done, signal);
+      if (other.status?.rules !== "legacy") throw new LegacyNodeError();
     }
-    yield* syncing;
-    if (legacy.length === this.#nodes.length) return yield* legacy;
-    for (const [node] of legacy) round.fail(node, new Error("it is on the old rules"));
-    round.legacy = legacy.length;
+    return survey.status;
   }
 
-  /** Returns the first attempt that succeeds, or throws an {@link UnavailableError}. */
-  async any<Answer>(attempt: (node: Node, status: Status) => Promise<Answer>, signal?: AbortSignal): Promise<Answer> {
-    const round = new Round();
-    for await (const [node, status] of this.candidates(round, signal)) {
+  /**
+   * Surveys all the nodes at once, and returns them best first: upgraded, then syncing, then the rest.
+   * Only the upgraded ones that answered promptly come with a status.
+   */
+  async ranked(signal?: AbortSignal): Promise<{ node: Node; status: Status | undefined }[]> {
+    const surveys = this.inOrder.map((node) => ({ node, survey: this.#survey(node) }));
+    const upgraded = ({ status }: Survey) => (status?.rules === "legacy" ? undefined : status);
+    while (!signal?.aborted) {
+      const lateMs = surveys.some(({ survey }) => upgraded(survey)) ? performance.now() - SURVEY_GRACE_MS : -Infinity;
+      const awaited = surveys.find(({ survey }) => survey.endedMs === undefined && survey.beganMs > lateMs);
+      if (!awaited) break;
+      await Promise.race([awaited.survey.done, pause(SURVEY_GRACE_MS / 5)]);
+    }
+    const rank = (status: Status | undefined) => (!status ? 2 : status.syncing ? 1 : 0);
+    return surveys
+      .map(({ node, survey }) => ({ node, status: upgraded(survey) }))
+      .sort((a, b) => rank(a.status) - rank(b.status));
+  }
+
+  /**
+   * Returns the first attempt that succeeds, or throws an {@link UnavailableError}. The best node is tried
+   * alone, and all the others at once when it fails or has had its time.
+   */
+  async any<Answer>(
+    attempt: (node: Node, signal: AbortSignal, status: Status) => Promise<Answer>,
+    signal?: AbortSignal,
+  ): Promise<Answer> {
+    const ranked = await this.ranked(signal);
+    const calls = new Deadline(Infinity, signal);
+    const head = new Deadline(HEDGE_DELAY_MS, signal);
+    const failures: Failure[] = [];
+    let over = false;
+    const attempts = ranked.map(async ({ node }, place) => {
       try {
-        const answer = await attempt(node, status);
-        this.#first = this.#nodes.indexOf(node);
+        if (place > 0) await head.passed;
+        ensure(!over, "it was not needed");
+        const answer = await attempt(node, calls.signal, await this.usable(node, calls.signal));
+        if (!over) this.prefer(node);
+        over = true;
         return answer;
       } catch (error) {
-        round.fail(node, error);
+        failures.push({ url: node.url, error });
+        throw error;
+      } finally {
+        head.end();
       }
+    });
+    try {
+      return await Promise.any(attempts);
+    } catch {
+      throw new UnavailableError(failures);
+    } finally {
+      calls.linger();
     }
-    throw round.error;
   }
 
-  async #survey(node: Node, signal?: AbortSignal): Promise<Status> {
-    const status = await node.status(signal);
-    ensure(typeof status?.chain_id === "string", "its status is not a node's");
-    this.#chainId ??= status.chain_id;
-    ensure(status.chain_id === this.#chainId, `it follows chain ${status.chain_id}, not ${this.#chainId}`);
-    return status;
+  #survey(node: Node): Survey {
+    return node.survey((status) => {
+      ensure(typeof status?.chain_id === "string", "its status is not a node's");
+      if (this.#trusted) this.chainId ??= status.chain_id;
+      const wanted = this.chainId ?? status.chain_id;
+      ensure(status.chain_id === wanted, `it follows chain ${status.chain_id}, not ${wanted}`);
+      return status;
+    });
   }
 }

@@ -249,6 +249,26 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/ledger": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * Read finalized blocks, with proof
+         * @description Consecutive finalized blocks, whole, and a proof that the last is final. A reader who checks them knows that no entry was invented or left out. There are none if from is not final yet.
+         */
+        get: operations["getLedger"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/status": {
         parameters: {
             query?: never;
@@ -679,6 +699,16 @@ export interface components {
         PeerCensus: {
             /** Format: int64 */
             agreeing: number;
+            /**
+             * Format: int64
+             * @description Of the agreeing peers, those that this node chose.
+             */
+            chosen_agreeing: number;
+            /**
+             * Format: int64
+             * @description Of the differing peers, those that this node chose.
+             */
+            chosen_differing: number;
             /** @description Upgraded peers with other settings than this node's. */
             differing: components["schemas"]["DifferingPeer"][];
             /** Format: int64 */
@@ -1811,6 +1841,74 @@ export interface operations {
                 };
             };
             /** @description busy */
+            503: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    getLedger: {
+        parameters: {
+            query?: {
+                /**
+                 * @description The first height, or finalized (the default) for the newest block.
+                 * @example 1
+                 */
+                from?: string;
+                /** @description The most blocks to give: 1 to 999. */
+                limit?: string;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description The blocks in SSZ; docs/api.md has the layout. */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/octet-stream": unknown;
+                };
+            };
+            /** @description malformed */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description no_finality_yet, history_unavailable */
+            409: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description busy */
+            429: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description syncing, busy */
             503: {
                 headers: {
                     /** @description Seconds. */

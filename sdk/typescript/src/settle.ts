@@ -1,70 +1,160 @@
-import type { BlockRef, Transfer, TransferStatus } from "./api.js";
-import { ensure, type UnavailableError } from "./errors.js";
-import type { Nodes } from "./nodes.js";
+import type { BlockRef, Receipt, Transfer, TransferStatus } from "./api.js";
+import { ensure, hasCode, UnavailableError } from "./errors.js";
+import type { Node } from "./node.js";
+import { HEDGE_DELAY_MS, type Nodes } from "./nodes.js";
+import type { Verifier } from "./receipt/verifier.js";
 import { Deadline, pause, RETRY_PAUSE_MS } from "./time.js";
 import { checkTransfer } from "./transfer.js";
 
 const TIMEOUT_MS_DEFAULT = 60_000;
-/** Past the usual wait, and short enough to leave a node that is cut off. */
-const WAIT_PER_NODE_MS = 8000;
+/** How long a node is asked to hold a call while the transfer is not final. */
+const POLL_WAIT_MS = 8000;
+/** How long a silent node is waited for, when the others have refused the transfer. */
+const REFUSAL_PATIENCE_MS = 2000;
 
 export interface SettleOptions {
   /** How long to try before the outcome is `unknown`. Defaults to a minute, and may be `Infinity`. */
   timeoutMs?: number;
   /** Aborting also makes the outcome `unknown`: a transfer that has been sent cannot be called back. */
   signal?: AbortSignal;
-  /** Before the handoff nothing is final. With `included`, any block will do, though it may be undone. */
+  /** Before the handoff nothing is final. With `included`, a node's word for a block will do. It may be undone. */
   until?: "final" | "included";
 }
 
-/** How a payment ended, or that it has not. Sign another transfer for it only after `rejected`. */
+/**
+ * How a payment ended, or that it has not. Sign another transfer for it only after `rejected`.
+ * A final outcome has the receipt that proved it, unless the nodes are trusted.
+ */
 export type Outcome = { transfer: Transfer } & (
-  | { status: "finalized"; final: true; id: string; block: BlockRef }
-  | { status: "rejected"; final: true; id: string; reason: NonNullable<TransferStatus["reason"]> }
+  | { status: "finalized"; final: true; id: string; block: BlockRef; receipt?: Receipt }
+  | { status: "rejected"; final: true; id: string; reason: NonNullable<TransferStatus["reason"]>; receipt?: Receipt }
   /** Only with `until: "included"`. The block may be undone, and may have declined the transfer. */
   | { status: "included"; final: false; id: string; block: BlockRef }
-  /** It may still apply: settle the same transfer again. `cause` is what the nodes last said. */
+  /**
+   * It may still apply: settle the same transfer again. `cause` is what the nodes last said. This comes
+   * at once if no node takes the transfer, and one says `unfunded` or `fee_too_low`.
+   */
   | { status: "unknown"; final: false; id: string | undefined; cause: UnavailableError }
 );
 
-export async function settle(nodes: Nodes, transfer: Transfer, options: SettleOptions): Promise<Outcome> {
-  const body = JSON.stringify(transfer);
-  const acceptIncluded = options.until === "included";
-  const waitMs = acceptIncluded ? RETRY_PAUSE_MS : WAIT_PER_NODE_MS;
+/** Without a verifier, the nodes' word is taken. */
+export async function settle(
+  nodes: Nodes,
+  verifier: Verifier | undefined,
+  transfer: Transfer,
+  options: SettleOptions,
+): Promise<Outcome> {
   const deadline = new Deadline(options.timeoutMs ?? TIMEOUT_MS_DEFAULT, options.signal);
-  const { signal } = deadline;
-  let id: string | undefined;
-  let cause: UnavailableError | undefined;
-  const remember = (error: UnavailableError) => {
-    // The round that the deadline cut short would hide what the nodes really said.
-    if (!cause || !signal.aborted) cause = error;
-  };
-
   try {
-    for (; !cause || !signal.aborted; await pause(RETRY_PAUSE_MS, signal)) {
-      if (nodes.chainId === undefined) await nodes.any(async () => {}, signal).catch(remember);
-      if (nodes.chainId === undefined) continue;
-      // A node's word that the bytes are bad is no verdict, but our own check is, and it throws.
-      const known = (id ??= checkTransfer(nodes.chainId, transfer));
-      const outcome = await nodes
-        .any(async (node) => {
-          const status = await node.call<TransferStatus>("/v1/transfers", { body, waitMs, signal });
-          ensure(status.id === known, "it answered for another transfer");
-          return outcomeOf(transfer, status, acceptIncluded);
-        }, signal)
-        .catch(remember);
-      if (outcome) return outcome;
+    while (nodes.chainId === undefined) {
+      const cause = await nodes.any(async () => {}, deadline.signal).catch((error: UnavailableError) => error);
+      if (cause && deadline.signal.aborted) return { status: "unknown", final: false, id: undefined, transfer, cause };
+      if (cause) await pause(RETRY_PAUSE_MS, deadline.signal);
     }
-    return { status: "unknown", final: false, id, transfer, cause };
+    // A node's word that the bytes are bad is no verdict, but our own check is, and it throws.
+    const id = checkTransfer(nodes.chainId, transfer);
+    return await new Payment(nodes, verifier, transfer, id, options.until === "included").send(deadline);
   } finally {
     deadline.end();
   }
 }
 
-function outcomeOf(transfer: Transfer, answer: TransferStatus, acceptIncluded: boolean): Outcome {
-  const { id, status, final, block, reason } = answer;
-  if (status === "finalized" && final && block) return { status, final, id, transfer, block };
-  if (status === "rejected" && final && reason) return { status, final, id, transfer, reason };
-  if (status === "included" && acceptIncluded && block) return { status, final: false, id, transfer, block };
-  throw new Error(`the transfer is ${status}`);
+/** One transfer on its way. The first proof ends it, so no node can hold it up for long. */
+class Payment {
+  /** Why each node that has answered, or failed, has not ended the payment. */
+  readonly #heard = new Map<Node, unknown>();
+  readonly #calls = new Deadline(Infinity);
+  /** The preferred node's time to itself. */
+  readonly #head = new Deadline(HEDGE_DELAY_MS);
+  #taken = false;
+  #patient = true;
+  #over = false;
+  #finish: (outcome: Outcome) => void = () => {};
+
+  constructor(
+    readonly nodes: Nodes,
+    readonly verifier: Verifier | undefined,
+    readonly transfer: Transfer,
+    readonly id: string,
+    readonly untilIncluded: boolean,
+  ) {}
+
+  async send(deadline: Deadline): Promise<Outcome> {
+    const outcome = await new Promise<Outcome>((resolve) => {
+      this.#finish = resolve;
+      if (deadline.signal.aborted) return this.#giveUp();
+      void deadline.passed.then(() => this.#giveUp());
+      void pause(REFUSAL_PATIENCE_MS, deadline.signal).then(() => {
+        this.#patient = false;
+        if (this.#refused) this.#giveUp();
+      });
+      this.nodes.inOrder.forEach((node, place) => void this.#offer(node, place));
+    });
+    this.#over = true;
+    this.#head.end();
+    this.#calls.linger();
+    return outcome;
+  }
+
+  /** The first call asks for no wait, so that a node that has taken the transfer can be told from a frozen one. */
+  async #offer(node: Node, place: number): Promise<void> {
+    if (place > 0) await this.#head.passed;
+    for (let waitMs = 0; !this.#over; waitMs = this.untilIncluded ? RETRY_PAUSE_MS : POLL_WAIT_MS) {
+      const againMs = performance.now() + RETRY_PAUSE_MS;
+      try {
+        const outcome = await this.#submit(node, waitMs);
+        if (typeof outcome !== "string") {
+          if (!this.#over) this.nodes.prefer(node);
+          return this.#finish(outcome);
+        }
+        this.#taken = true;
+        this.#heard.set(node, new Error(`the transfer is ${outcome}`));
+        if (waitMs === 0) continue;
+      } catch (error) {
+        this.#heard.set(node, error);
+        this.#head.end();
+        if (this.#refused) this.#giveUp();
+      }
+      await pause(Math.max(0, againMs - performance.now()));
+    }
+  }
+
+  /** Makes one call. Of the node's answer it passes on only what is proved, or is labelled not final. */
+  async #submit(node: Node, waitMs: number): Promise<Outcome | "pending" | "included"> {
+    const { id, transfer, verifier } = this;
+    const { signal } = this.#calls;
+    await this.nodes.usable(node, signal);
+    const path = verifier ? "/v1/transfers?receipt=true" : "/v1/transfers";
+    const claim = await node.call<TransferStatus>(path, { body: JSON.stringify(transfer), waitMs, signal });
+    const { status, final, block, reason } = claim;
+    ensure(claim.id === id, "it answered for another transfer");
+    ensure(final === (status === "finalized" || status === "rejected"), "its answer contradicts itself");
+    if (final && verifier) {
+      return outcomeOf(transfer, await verifier.prove(node, transfer, { given: claim.receipt, signal }));
+    }
+    if (status === "finalized" && block) return { status, final: true, id, transfer, block };
+    if (status === "rejected" && reason) return { status, final: true, id, transfer, reason };
+    if (status !== "included" || !block) return "pending";
+    return this.untilIncluded ? { status, final: false, id, transfer, block: { ...block, view: "head" } } : status;
+  }
+
+  /** No node has taken the transfer, and one has refused it for a reason that only the payer can mend. */
+  get #refused(): boolean {
+    if (this.#taken || (this.#patient && this.#heard.size < this.nodes.all.length)) return false;
+    return [...this.#heard.values()].some((error) => hasCode(error, "unfunded") || hasCode(error, "fee_too_low"));
+  }
+
+  #giveUp(): void {
+    if (this.#over) return;
+    const why = (node: Node) => ({ url: node.url, error: this.#heard.get(node) ?? new Error("it has not answered") });
+    const cause = new UnavailableError(this.nodes.all.map(why));
+    this.#finish({ status: "unknown", final: false, id: this.id, transfer: this.transfer, cause });
+  }
+}
+
+/** Reads the outcome from a proved receipt, and so takes nothing from the node's own verdict. */
+function outcomeOf(transfer: Transfer, receipt: Receipt): Outcome {
+  const proved = { final: true as const, id: receipt.id, transfer, receipt };
+  if (receipt.outcome === "applied") return { ...proved, status: "finalized", block: receipt.block };
+  return { ...proved, status: "rejected", reason: receipt.outcome === "declined" ? "insufficient_funds" : "expired" };
 }

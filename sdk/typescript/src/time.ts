@@ -1,5 +1,6 @@
-/** The pause between rounds of asking every node. */
+/** The least time between two calls to one node about one transfer. */
 export const RETRY_PAUSE_MS = 250;
+const LINGER_MS = 1000;
 
 /** A signal that aborts when its time is up or its parent aborts. Always {@link end} it. */
 export class Deadline {
@@ -14,6 +15,19 @@ export class Deadline {
     if (parent?.aborted) this.#follow();
     parent?.addEventListener("abort", this.#follow);
     this.reset(afterMs);
+  }
+
+  /** Resolves once the signal has aborted. */
+  get passed(): Promise<unknown> {
+    if (this.signal.aborted) return Promise.resolve();
+    return new Promise((resolve) => this.signal.addEventListener("abort", resolve));
+  }
+
+  /** Ends it in a moment. Aborting a call closes its connection, so those that lost a race get time to finish. */
+  linger(): void {
+    this.#parent?.removeEventListener("abort", this.#follow);
+    this.reset(LINGER_MS);
+    this.#timer?.unref?.(); // Browsers have no such method, and no process to keep alive.
   }
 
   reset(afterMs: number): void {
@@ -35,6 +49,13 @@ export class Deadline {
 /** Resolves after a time, or as soon as the signal aborts. */
 export async function pause(ms: number, signal?: AbortSignal): Promise<void> {
   const deadline = new Deadline(ms, signal);
-  if (!deadline.signal.aborted) await new Promise((resolve) => deadline.signal.addEventListener("abort", resolve));
+  await deadline.passed;
   deadline.end();
+}
+
+/** Waits for work that others may share. The signal ends only this wait, by throwing. */
+export async function unlessAborted(work: Promise<unknown>, signal?: AbortSignal): Promise<void> {
+  const wait = new Deadline(Infinity, signal);
+  await Promise.race([work, wait.passed]).finally(() => wait.end());
+  signal?.throwIfAborted();
 }

@@ -10,6 +10,9 @@ const REFERENCE_BYTES = 16;
 const LIFETIME_MS_MAX = 60 * 60_000;
 /** Outlasts any wait that the network promises. */
 const LIFETIME_MS_DEFAULT = 5 * 60_000;
+/** How many times the network's least fee is paid without being asked for. */
+const FEE_MULTIPLE_MAX = 100n;
+const UUID = /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/i;
 
 /** Holds a payer's key, perhaps in a hardware module or a wallet. */
 export interface Signer {
@@ -28,9 +31,11 @@ export function signerFromSeed(seed: Uint8Array | string): Signer {
 export interface Order {
   payee: string;
   amount: bigint | string;
-  /** Defaults to the network's least. */
+  /** Defaults to the lowest that any node suggests, so that no single node can raise it. */
   fee?: bigint | string;
-  /** 16 bytes in hex, by which the payee can tell what is being paid for. Defaults to random bytes. */
+  /** Catches a slip of the hand. Defaults to 100 times the network's least fee. */
+  feeMax?: bigint | string;
+  /** A UUID or 16 bytes in hex, by which the payee can tell what is being paid for. Defaults to random bytes. */
   reference?: string;
   /** Up to 160 bytes, which everyone can read. Text is sent as UTF-8. */
   memo?: string | Uint8Array;
@@ -68,17 +73,45 @@ export function checkTransfer(chainId: string, transfer: Transfer): string {
   return id;
 }
 
-export async function signOrder(chainId: string, minFee: string, signer: Signer, order: Order): Promise<Transfer> {
-  const { lifetimeMs = LIFETIME_MS_DEFAULT, memo = "", fee = minFee } = order;
+/** Returns a reference as a transfer holds it: 16 bytes in hex. */
+export function referenceOf(uuidOrHex: string): string {
+  const hex = UUID.test(uuidOrHex) ? uuidOrHex.replaceAll("-", "").toLowerCase() : uuidOrHex;
+  fromHex("a reference that is not a UUID", hex, REFERENCE_BYTES);
+  return hex;
+}
+
+export interface Fees {
+  least: bigint;
+  suggested: bigint;
+}
+
+/** No node would take a fee below the least, and its payer could not safely sign again until it had expired. */
+function feeOf(order: Order, { least, suggested }: Fees): bigint {
+  const given = (what: string, value?: bigint | string) =>
+    value === undefined ? undefined : fromDecimal(what, String(value));
+  const most = given("feeMax", order.feeMax) ?? FEE_MULTIPLE_MAX * (least || 1n);
+  const capped = suggested < most ? suggested : most;
+  const fee = given("the fee", order.fee) ?? (capped > least ? capped : least);
+  ensure(fee >= least, `a fee of ${fee} is below the network's least, ${least}; raise it, or leave it out`);
+  ensure(fee <= most, `a fee of ${fee} is over the limit of ${most}; if you mean it, raise feeMax`);
+  return fee;
+}
+
+export async function signOrder(chainId: string, fees: Fees, signer: Signer, order: Order): Promise<Transfer> {
+  const { lifetimeMs = LIFETIME_MS_DEFAULT, memo = "" } = order;
+  ensure(
+    order.payee && decodeAddress(order.payee).some(Boolean),
+    "the order has no payee; give the address to be paid",
+  );
   ensure(lifetimeMs > 0 && lifetimeMs <= LIFETIME_MS_MAX, "a transfer lives for up to an hour");
   ensure(typeof order.amount !== "number", "give the amount as a bigint or a string; a number may have been rounded");
   const unsigned = {
     payer: signer.address,
     payee: order.payee,
     amount: String(order.amount),
-    fee: String(fee),
+    fee: String(feeOf(order, fees)),
     expires_at_ms: Date.now() + Math.ceil(lifetimeMs),
-    reference: order.reference ?? toHex(randomBytes(REFERENCE_BYTES)),
+    reference: referenceOf(order.reference ?? toHex(randomBytes(REFERENCE_BYTES))),
     ...(memo.length > 0 && { memo: toHex(typeof memo === "string" ? utf8ToBytes(memo) : memo) }),
   };
   const transfer = { ...unsigned, signature: toHex(await signer.sign(hexToBytes(transferId(chainId, unsigned)))) };

@@ -1,42 +1,77 @@
 // What real nodes will not do on demand: lie, hang, or lack history. test/devnet has the real ones.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Client, HistoryMissingError, signerFromSeed, transferId, Verifier, type Status } from "../src/index.js";
+import * as sdk from "../src/index.js";
 import { receipts } from "./vectors.js";
 
-const chainId = receipts.chain_id;
+const { Client, HistoryMissingError, signerFromSeed, transferId } = sdk;
+const { chain_id: chainId, network } = receipts;
+const [applied, declined, expired] = receipts.valid as [sdk.Receipt, sdk.Receipt, sdk.Receipt];
 const signer = signerFromSeed(new Uint8Array(32));
 const order = { payee: signer.address, amount: 5n };
+const least = BigInt(network.genesis.min_fee);
 
 interface Script {
-  status?: Partial<Status>;
-  answer: (url: URL, request: RequestInit) => Response | Promise<Response>;
+  status?: Partial<sdk.Status>;
+  /** Without it the node is frozen. */
+  answer?: (url: URL, request: RequestInit) => Response | Promise<Response>;
 }
 
-function connect(scripts: Record<string, Script>) {
+function connect(scripts: Record<string, Script>, options: Partial<sdk.ClientOptions> = {}) {
   const posts: [node: string, body: unknown][] = [];
   const fetch = async (text: unknown, request: RequestInit = {}) => {
     const url = new URL(String(text));
     const { status, answer } = scripts[url.host]!;
+    if (!answer) return hang(url, request);
     if (url.pathname === "/v1/status") {
-      return Response.json({ chain_id: chainId, rules: "upgraded", syncing: false, min_fee: "3", ...status });
+      return Response.json({ chain_id: chainId, rules: "upgraded", syncing: false, min_fee: `${least}`, ...status });
     }
     if (request.body) posts.push([url.host, request.body]);
     return answer(url, request);
   };
-  return { posts, client: new Client({ nodes: Object.keys(scripts).map((name) => `http://${name}`), chainId, fetch }) };
+  const nodes = Object.keys(scripts).map((name) => `http://${name}`);
+  return { posts, client: new Client({ nodes, network, now: () => 0, fetch, ...options }) };
 }
 
+const trusting = { trustNodes: true };
 const refuse = (code: string) => () => Response.json({ code, detail: "" }, { status: 409 });
 const say = (status: object) => (_: URL, request: RequestInit) =>
   Response.json({ id: transferId(chainId, JSON.parse(request.body as string)), ...status });
 const finalize = say({ status: "finalized", final: true, block: {} });
+const reject = (receipt?: object) => say({ status: "rejected", final: true, reason: "expired", receipt });
 const hang = (_: URL, { signal }: RequestInit) =>
   new Promise<never>((_, reject) => signal!.addEventListener("abort", () => reject(signal!.reason)));
-const event = (cursor: string) => `id: ${cursor}\ndata: {"cursor":"${cursor}"}\n\n`;
+
+/** Each gives a false verdict on the transfer that was applied. */
+const liars: Record<string, Script> = {
+  early: { answer: reject() },
+  relabeller: { answer: reject({ ...applied, outcome: "expired" }) },
+  swapper: { answer: reject(expired) },
+  flatterer: { answer: finalize },
+  muddled: { answer: say({ status: "pending", final: true }) },
+  mute: { answer: () => Response.json(null) },
+  greedy: { answer: refuse("fee_too_low") },
+};
+
+test("without proof the outcome is unknown", async () => {
+  for (const [name, liar] of Object.entries(liars)) {
+    const outcome = await connect({ liar }).client.settle(applied.transfer, { timeoutMs: 100 });
+    assert.equal(outcome.status, "unknown", name);
+  }
+});
+
+test("one honest node proves the outcome among liars, and the receipt decides it", async () => {
+  const outcomes = [];
+  for (const receipt of [applied, declined, expired]) {
+    const { client } = connect({ frozen: {}, ...(receipt === applied && liars), honest: { answer: reject(receipt) } });
+    const outcome = await client.settle(receipt.transfer);
+    outcomes.push(outcome.status === "rejected" ? outcome.reason : outcome.status);
+  }
+  assert.deepEqual(outcomes, ["finalized", "insufficient_funds", "expired"]);
+});
 
 test("pay signs once, saves first, and sends the same bytes past nodes that cannot finish", async () => {
-  const { client, posts } = connect({
+  const scripts: Record<string, Script> = {
     legacy: { status: { rules: "legacy" }, answer: finalize },
     foreign: { status: { chain_id: "ff".repeat(32) }, answer: finalize },
     syncing: { status: { syncing: true }, answer: refuse("syncing") },
@@ -44,8 +79,11 @@ test("pay signs once, saves first, and sends the same bytes past nodes that cann
     lying: { answer: refuse("bad_signature") },
     muddled: { answer: say({ id: "00".repeat(32), status: "rejected", final: true, reason: "expired" }) },
     stuck: { answer: say({ status: "included", final: false, block: {} }) },
-    good: { answer: finalize },
-  });
+    good: {
+      answer: (url, request) => (url.search ? finalize : say({ status: "pending", final: false }))(url, request),
+    },
+  };
+  const { client, posts } = connect(scripts, trusting);
   let signatures = 0;
   let saved: string | undefined;
   const counting = { address: signer.address, sign: (id: Uint8Array) => (signatures++, signer.sign(id)) };
@@ -56,11 +94,9 @@ test("pay signs once, saves first, and sends the same bytes past nodes that cann
       saved = JSON.stringify(transfer);
     },
   });
-  assert.deepEqual([outcome.status, outcome.transfer.fee, signatures], ["finalized", "3", 1]);
-  assert.deepEqual(
-    posts,
-    ["dying", "lying", "muddled", "stuck", "good"].map((node) => [node, saved]),
-  );
+  assert.deepEqual([outcome.status, outcome.transfer.fee, signatures], ["finalized", `${least}`, 1]);
+  assert.deepEqual(new Set(posts.map(([, body]) => body)), new Set([saved]));
+  assert.ok(!posts.some(([node]) => node === "legacy" || node === "foreign"));
 });
 
 test("nothing is sent if saving fails, or if the transfer was altered", async () => {
@@ -70,16 +106,30 @@ test("nothing is sent if saving fails, or if the transfer was altered", async ()
   assert.deepEqual(posts, []);
 });
 
-test("running out of time is unknown, whether the nodes refuse, hang, or are not there", async () => {
-  const refused = await connect({ node: { answer: refuse("unfunded") } }).client.pay(signer, order, { timeoutMs: 600 });
-  assert.ok(refused.status === "unknown" && !refused.final && refused.cause.has("unfunded"));
+test("nothing is signed that could not be proved, or looks like a slip", async () => {
+  const greedy = { answer: finalize, status: { min_fee: "5000000000", suggested_fee: "5000000000" } };
+  const sign = (change: object, options = {}) =>
+    connect({ greedy, honest: { answer: finalize } }, options).client.sign(signer, { ...order, ...change });
+  await assert.rejects(sign({}, { network: undefined }), /give the client the network file/);
+  await assert.rejects(sign({}, { now: Date.now }), sdk.StaleCheckpointError);
+  await assert.rejects(sign({ payee: undefined }), /no payee/);
+  await assert.rejects(sign({ payee: sdk.encodeAddress(new Uint8Array(32)) }), /no payee/);
+  await assert.rejects(sign({ fee: 5_000_000_000n }), /over the limit/);
+  assert.equal((await sign({ fee: 5000n, feeMax: 5000n })).fee, "5000");
+  assert.equal((await sign({})).fee, `${least}`);
+});
 
-  const { transfer } = refused;
-  const hanging = connect({ node: { answer: hang } }).client;
-  const absent = new Client({ nodes: ["http://127.0.0.1:1"] });
-  for (const client of [hanging, absent]) {
-    assert.equal((await client.settle(transfer, { timeoutMs: 50 })).status, "unknown");
-    assert.equal((await client.settle(transfer, { signal: AbortSignal.abort() })).status, "unknown");
+test("an empty wallet is reported without waiting, and is not final", async () => {
+  const { client } = connect({ node: { answer: refuse("unfunded") } });
+  const refused = await client.pay(signer, order, { timeoutMs: Infinity });
+  assert.ok(refused.status === "unknown" && !refused.final && refused.cause.has("unfunded"));
+});
+
+test("running out of time is unknown, whether the nodes hang or are not there", async () => {
+  const absent = new Client({ nodes: ["http://127.0.0.1:1"], trustNodes: true });
+  for (const client of [connect({ node: { answer: hang } }).client, absent]) {
+    assert.equal((await client.settle(applied.transfer, { timeoutMs: 50 })).status, "unknown");
+    assert.equal((await client.settle(applied.transfer, { signal: AbortSignal.abort() })).status, "unknown");
   }
 });
 
@@ -91,30 +141,40 @@ test("a merchant whose nodes are all legacy can pay, but is never told that it i
   assert.equal((await client.settle(transfer, { timeoutMs: 50 })).status, "unknown");
 });
 
-test("a feed never skips a gap: it finds a node with the history, or throws", async () => {
+test("a feed never skips a gap: it throws once every upgraded node lacks the history", async () => {
   const legacy: Script = { status: { rules: "legacy" }, answer: refuse("no_finality_yet") };
-  const pruned = { answer: () => new Response(`event: history_missing\ndata: {}\n\n${event("9-1")}`) };
-  const archive = { answer: () => new Response(event("3-1")) };
+  const pruned = { answer: refuse("history_unavailable") };
   await assert.rejects(connect({ legacy, pruned }).client.follow(signer.address).next(), HistoryMissingError);
 
-  const feed = connect({ legacy, pruned, archive }).client.follow(signer.address);
-  assert.equal((await feed.next()).value?.cursor, "3-1");
-  await feed.return();
+  const { client } = connect({ pruned, down: { answer: refuse("syncing") } });
+  assert.ok((await client.follow(signer.address, { signal: timeout(700) }).next()).done);
 });
 
-test("following from now before the handoff misses nothing that becomes final", async () => {
-  let calls = 0;
-  const answer = (url: URL) =>
-    ++calls <= 2 ? refuse("no_finality_yet")() : new Response(event(url.searchParams.has("cursor") ? "9-1" : "3-1"));
-  const stalls: boolean[] = [];
-  const feed = connect({ node: { answer } }).client.follow(signer.address, {
-    cursor: "now",
-    onStall: (why) => stalls.push(why.has("no_finality_yet")),
-  });
-  assert.equal((await feed.next()).value?.cursor, "3-1");
-  assert.deepEqual(stalls, [true]);
-  await feed.return();
+test("following from now before the handoff begins at the first block", async () => {
+  const asked: string[] = [];
+  const answer = ({ search }: URL) => (asked.push(search), refuse("no_finality_yet")());
+  const { client } = connect({ node: { answer } });
+  await client.follow(signer.address, { cursor: "now", signal: timeout(700) }).next();
+  assert.deepEqual(asked.slice(0, 2), ["?from=finalized", "?from=1"]);
 });
+
+test("a request names one order on one chain, and can be signed with no node at hand", async () => {
+  const asked = { ...order, memo: "a & b", reference: "123E4567-e89b-12d3-a456-426614174000" };
+  const reference = "123e4567e89b12d3a456426614174000";
+  const uri = sdk.formatRequest(chainId, asked);
+  assert.equal(uri, `larchmont:${order.payee}?amount=5&chain=${chainId}&memo=a+%26+b&reference=${reference}`);
+  const transfer = await sdk.signOffline(network, signer, uri);
+  assert.deepEqual([transfer.amount, transfer.reference, transfer.memo], ["5", reference, "6120262062"]);
+  for (const bad of [`${uri}&amount=1`, `${uri}&fee=9`, sdk.formatRequest("ff".repeat(32), asked), uri.slice(1)]) {
+    assert.throws(() => sdk.parseRequest(chainId, bad), bad);
+  }
+});
+
+function timeout(ms: number): AbortSignal {
+  const controller = new AbortController();
+  setTimeout(() => controller.abort(), ms);
+  return controller.signal;
+}
 
 test("a receipt is found past nodes that give a false one, another transfer's, or a false era", async () => {
   const receipt = receipts.valid.at(-1)!;
@@ -130,6 +190,6 @@ test("a receipt is found past nodes that give a false one, another transfer's, o
     usurper: serving(receipt),
     honest: serving(receipt, receipts.node["/v1/eras?from=0"]),
   });
-  const verifier = new Verifier(receipts.network, { now: () => receipts.now_ms });
-  assert.deepEqual(await client.receipt(receipt.id, verifier), receipt);
+
+  assert.deepEqual(await client.receipt(receipt.id), receipt);
 });

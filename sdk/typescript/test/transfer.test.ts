@@ -36,11 +36,17 @@ test("an order that could never apply is not put before the signer", async () =>
     [{ lifetimeMs: 3_600_001 }, /an hour/],
   ];
   for (const [mistake, complaint] of mistakes) {
-    await assert.rejects(signOrder(chainId, "1", signer, { payee: transfer.payee, amount: 5n, ...mistake }), complaint);
+    await assert.rejects(
+      signOrder(chainId, { least: 1n, suggested: 1n }, signer, { payee: transfer.payee, amount: 5n, ...mistake }),
+      complaint,
+    );
   }
 });
 
 test("a signer that holds another key is found out", async () => {
   const signer = { address: transfer.payee, sign: signerFromSeed(seed).sign };
-  await assert.rejects(signOrder(chainId, "1", signer, { payee: transfer.payee, amount: 5n }), /did not sign/);
+  await assert.rejects(
+    signOrder(chainId, { least: 1n, suggested: 1n }, signer, { payee: transfer.payee, amount: 5n }),
+    /did not sign/,
+  );
 });

@@ -9,7 +9,7 @@ import type { NetworkFile } from "../../src/index.js";
 import { inRepository, readJSON } from "../vectors.js";
 
 /** Built by `go build -o bin/ ./cmd/larchmont`. */
-const program = inRepository("bin/larchmont");
+export const program = inRepository("bin/larchmont");
 
 export interface DevnetNode {
   url: string;

@@ -7,6 +7,7 @@ import type { Feed, FeedEntry, Problem, Status, TransferStatus } from "../../src
 import * as sdk from "../../src/index.js";
 import { openPage } from "./browser.js";
 import { ask, larchmont, startDevnet, until, type DevnetNode } from "./devnet.js";
+import { seeded } from "./liar.js";
 
 const { Client, InvalidReceiptError, signerFromSeed, Verifier } = sdk;
 const limit = { timeout: 150_000 };
@@ -21,7 +22,7 @@ const [doomed, second, third, fourth, legacy] = devnet.nodes as [
   DevnetNode,
 ];
 const nodes = [doomed, legacy, second, third].map(({ url }) => url);
-const client = new Client({ nodes, chainId: devnet.chain_id });
+const client = new Client({ nodes, network: devnet.network });
 const verifier = new Verifier(devnet.network);
 const payer = signerFromSeed(devnet.accounts[1]!.seed);
 const otherPayer = signerFromSeed(devnet.accounts[2]!.seed);
@@ -69,7 +70,10 @@ test("it pays without pause through the handoff, its first node killed and its s
   assert.ok(mined > 0 && mined < ended.length, `${mined} of ${ended.length} were mined; want some on each side`);
 
   // Sent again, each gives the same answer and moves nothing.
-  for (const { outcome } of ended) assert.deepEqual(await client.settle(outcome.transfer), outcome);
+  for (const { outcome } of ended) {
+    // A later receipt may rest on a later finalization.
+    assert.deepEqual({ ...(await client.settle(outcome.transfer)), receipt: 0 }, { ...outcome, receipt: 0 });
+  }
   assert.equal(BigInt((await client.account(shop.address)).balance), total);
   assert.equal(BigInt((await client.account(payer.address)).balance), opening - total - fees);
 
@@ -84,20 +88,14 @@ test("it pays without pause through the handoff, its first node killed and its s
 
 test("a feed that is broken off and resumed on other nodes misses and repeats nothing", limit, async (t) => {
   const streamed = new Set<string>();
+  const random = seeded("breaks");
   let breaks = 0;
-  // Each stream is cut after a few entries, and each in a different place.
+  // Each node's answers are short, and half of them are cut off.
   const brittle: typeof fetch = async (url, request) => {
-    const response = await fetch(url, request);
-    if (response.headers.get("Content-Type") !== "text/event-stream") return response;
+    if (!String(url).includes("/v1/ledger")) return fetch(url, request);
+    const answer = await (await fetch(`${url}&limit=3`, request)).arrayBuffer();
     streamed.add(new URL(String(url)).host);
-    let bytesLeft = 1500 + 211 * breaks++;
-    const cut = new TransformStream<Uint8Array, Uint8Array>({
-      transform(chunk, controller) {
-        controller.enqueue(chunk.subarray(0, bytesLeft));
-        if ((bytesLeft -= chunk.length) <= 0) controller.terminate();
-      },
-    });
-    return new Response(response.body!.pipeThrough(cut));
+    return new Response(random() < 0.5 ? answer : answer.slice(0, answer.byteLength / (2 + breaks++)));
   };
   const seen: FeedEntry[] = [];
   const followUntil = async (count: number, follower: sdk.Client) => {
@@ -106,14 +104,17 @@ test("a feed that is broken off and resumed on other nodes misses and repeats no
     }
   };
 
-  await followUntil(paid.size - 5, new Client({ nodes, fetch: brittle }));
+  await followUntil(paid.size - 5, new Client({ nodes, network: devnet.network, fetch: brittle }));
   // As after a restart: only the cursor is left, the node is new, and the last entries are still to be paid.
   const order = { payee: shop.address, amount: 7n };
-  const resumed = followUntil(paid.size + 3, new Client({ nodes: [fourth.url], fetch: brittle }));
+  const resumed = followUntil(
+    paid.size + 3,
+    new Client({ nodes: [fourth.url], network: devnet.network, fetch: brittle }),
+  );
   await Promise.all([1, 2, 3].map(() => client.pay(payer, order, { save: (transfer, id) => paid.set(id, transfer) })));
   await resumed;
 
-  assert.ok(streamed.size === 3 && breaks > 3, `${breaks} streams from ${streamed.size} nodes`);
+  assert.ok(streamed.size === 3 && breaks > 3, `${breaks} breaks, from ${streamed.size} nodes`);
   assert.deepEqual(seen.map(({ id }) => id).sort(), [...paid.keys()].sort());
   assert.deepEqual(seen, (await ask<Feed>(fourth, `/v1/accounts/${shop.address}/transfers?limit=1000`)).transfers);
 });
@@ -172,7 +173,7 @@ test("in Chromium it pays, hears of it, and verifies the receipt", limit, async 
   const given = { nodes, network: devnet.network, seed: devnet.accounts[3]!.seed, payee: devnet.accounts[4]!.address };
   const result = await page.evaluate(async ({ nodes, network, seed, payee }) => {
     const { Client, signerFromSeed, Verifier } = (globalThis as unknown as { sdk: typeof sdk }).sdk;
-    const client = new Client({ nodes });
+    const client = new Client({ nodes, network });
     const verifier = new Verifier(network);
     const heard = client.follow(payee).next();
     const { status, id } = await client.pay(signerFromSeed(seed), { payee, amount: 1250n, memo: "from a page" });

@@ -1,0 +1,233 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	// turnInterval is how often a follower that has caught up asks the next node for new blocks.
+	turnInterval = 200 * time.Millisecond
+	// runTimeout lets the largest block arrive over a slow link. Other nodes are asked meanwhile.
+	runTimeout = 60 * time.Second
+	// stallAfter is how long no block may come before the logger is told.
+	stallAfter = 30 * time.Second
+)
+
+// ErrHistoryMissing means that the nodes have pruned, or never held, the blocks after a cursor.
+var ErrHistoryMissing = errors.New("the history after that cursor is not held; add a node that keeps all of it")
+
+// Follow calls visit with each finalized entry of an account after the cursor, in order and once, and
+// then with each new one. The cursor is an entry's, [CursorNow], or "" for the beginning. It returns as
+// [Client.FollowBlocks] does, which is the call for many accounts, and for saving a cursor in quiet times.
+func (c *Client) Follow(ctx context.Context, address ledger.Address, cursor string, visit func(rest.FeedEntry) error) error {
+	from, err := c.Resolve(ctx, cursor)
+	if err != nil {
+		return err
+	}
+	return c.FollowBlocks(ctx, from.Height, func(blocks []ledger.Block) error {
+		for i := range blocks {
+			for _, entry := range Entries(c.ChainID(), &blocks[i], from, func(a ledger.Address) bool { return a == address }) {
+				if err := ctx.Err(); err != nil {
+					return err
+				}
+				if err := visit(entry.FeedEntry); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// Resolve is [ParseCursor] that also takes [CursorNow], which it fixes after the highest block that any
+// node proves final. A lying node can make that too early, but never too late. Before the handoff
+// nothing is final, so now is the beginning.
+func (c *Client) Resolve(ctx context.Context, cursor string) (Cursor, error) {
+	if cursor != CursorNow {
+		return ParseCursor(cursor)
+	}
+	if err := c.ready(); err != nil {
+		return Cursor{}, err
+	}
+	for timeout := 2 * time.Second; ; timeout = min(2*timeout, runTimeout) {
+		ends, errs := make([]uint64, len(c.nodes)), make([]error, len(c.nodes))
+		asking, cancel := context.WithTimeout(ctx, timeout)
+		var calls sync.WaitGroup
+		for i := range c.nodes {
+			calls.Go(func() {
+				var blocks []ledger.Block
+				if blocks, errs[i] = c.run(asking, i, "from=finalized"); len(blocks) > 0 {
+					ends[i] = blocks[len(blocks)-1].Header.Height + 1
+				}
+			})
+		}
+		calls.Wait()
+		cancel()
+		early := slices.ContainsFunc(errs, func(err error) bool { return hasCode(err, rest.CodeNoFinalityYet) })
+		if end := slices.Max(ends); end > 0 || early {
+			return Cursor{Height: end}, nil
+		}
+		c.log.Warn("no node proves where the feed ends; trying on", "why", errors.Join(errs...))
+		if !sleep(ctx, time.Second) {
+			return Cursor{}, ctx.Err()
+		}
+	}
+}
+
+// FinalBlock returns the block at a height from the first node that proves it final.
+func (c *Client) FinalBlock(ctx context.Context, height uint64) (*ledger.Block, error) {
+	if err := c.ready(); err != nil {
+		return nil, err
+	}
+	return first(ctx, c, func(ctx context.Context, node Node) (*ledger.Block, error) {
+		blocks, err := c.runFrom(ctx, node, fmt.Sprintf("from=%d&limit=1", height))
+		if err != nil {
+			return nil, err
+		}
+		if len(blocks) == 0 || blocks[0].Header.Height != height {
+			return nil, fmt.Errorf("it did not give block %d", height)
+		}
+		return &blocks[0], nil
+	})
+}
+
+// FollowBlocks calls visit with every finalized block from a height on, in order and once, a few at a
+// time. It returns when ctx ends, visit fails, or every upgraded node says that it lacks the history.
+//
+// Blocks come whole and proved, so no node can invent, alter or omit an entry. All that is left to a
+// liar is to stall, and so the nodes are asked in turn and none is ever waited for.
+func (c *Client) FollowBlocks(ctx context.Context, height uint64, visit func([]ledger.Block) error) error {
+	if err := c.ready(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	f := follower{
+		Client: c, next: max(height, 1), runs: make(chan fetched, len(c.nodes)),
+		busy: make([]bool, len(c.nodes)), errs: make([]error, len(c.nodes)),
+	}
+	turn, stall := time.NewTimer(0), time.NewTicker(stallAfter)
+	defer turn.Stop()
+	defer stall.Stop()
+	for {
+		select {
+		case <-turn.C:
+			f.askNext(ctx)
+			turn.Reset(turnInterval)
+		case run := <-f.runs:
+			blocks := f.take(run)
+			if len(blocks) == 0 {
+				if f.historyMissing() {
+					return fmt.Errorf("block %d: %w", f.next, ErrHistoryMissing)
+				}
+				continue
+			}
+			if err := visit(blocks); err != nil {
+				return err
+			}
+			turn.Reset(0) // There may be more.
+			stall.Reset(stallAfter)
+		case <-stall.C:
+			c.log.Warn("no node proves a new finalized block; trying on", "height", f.next, "why", errors.Join(f.errs...))
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+type follower struct {
+	*Client
+	next uint64 // The height of the first block that has not been visited.
+	turn int    // The node that was asked last.
+	runs chan fetched
+	busy []bool  // For each node: a call is under way.
+	errs []error // For each node: why its last call failed, if no block has come since.
+}
+
+type fetched struct {
+	index  int
+	from   uint64
+	blocks []ledger.Block
+	err    error
+}
+
+func (f *follower) askNext(ctx context.Context) {
+	for range f.nodes {
+		if f.turn = (f.turn + 1) % len(f.nodes); !f.busy[f.turn] {
+			f.busy[f.turn] = true
+			go func(run fetched) {
+				run.blocks, run.err = f.run(ctx, run.index, fmt.Sprint("from=", run.from))
+				f.runs <- run
+			}(fetched{index: f.turn, from: f.next})
+			return
+		}
+	}
+}
+
+// take returns the blocks of a run that are new. A slow node's run may overlap what has come since.
+func (f *follower) take(run fetched) []ledger.Block {
+	f.busy[run.index] = false
+	if len(run.blocks) > 0 && run.blocks[0].Header.Height != run.from {
+		run.blocks, run.err = nil, fmt.Errorf("it gave block %d for %d", run.blocks[0].Header.Height, run.from)
+	}
+	if f.errs[run.index] = nil; run.err != nil && run.from == f.next {
+		f.errs[run.index] = f.blame(run.index, run.err)
+	}
+	blocks := run.blocks[min(f.next-run.from, uint64(len(run.blocks))):]
+	if f.next += uint64(len(blocks)); len(blocks) > 0 {
+		clear(f.errs)
+	}
+	return blocks
+}
+
+// historyMissing needs every node to say so. One that is merely down may be the honest one.
+func (f *follower) historyMissing() bool {
+	lacks := func(err error) bool { return hasCode(err, rest.CodeHistoryUnavailable) }
+	return slices.ContainsFunc(f.errs, lacks) &&
+		!slices.ContainsFunc(f.errs, func(err error) bool { return !lacks(err) && !errors.Is(err, errLegacy) })
+}
+
+func (c *Client) run(ctx context.Context, i int, query string) ([]ledger.Block, error) {
+	if err := c.usable(ctx, i); err != nil {
+		return nil, err
+	}
+	return c.runFrom(ctx, c.nodes[i], query)
+}
+
+// runFrom returns consecutive finalized blocks, or none if the node has no more. It checks one
+// finalization for them all.
+func (c *Client) runFrom(ctx context.Context, node Node, query string) ([]ledger.Block, error) {
+	data, err := node.fetch(ctx, http.MethodGet, "/v1/ledger?"+query, nil, runTimeout)
+	if err != nil {
+		return nil, err
+	}
+	var run rest.Run
+	if err := wire.Unmarshal(data, &run); err != nil || len(run.Blocks) == 0 {
+		return nil, err
+	}
+	last := run.Blocks[len(run.Blocks)-1].Header
+	if !c.trusting {
+		if last, err = c.verifier.VerifyBlock(ctx, node, run.Proof); err != nil {
+			return nil, err
+		}
+	}
+	want := last.Hash()
+	for i := len(run.Blocks) - 1; i >= 0; i-- {
+		block := &run.Blocks[i]
+		if block.Header.Hash() != want || block.CheckBody() != nil {
+			return nil, fmt.Errorf("its block %d is not the finalized one", block.Header.Height)
+		}
+		want = block.Header.Parent
+	}
+	return run.Blocks, nil
+}

@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"errors"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+)
+
+// connector makes a client, once the flags are parsed.
+type connector func() (*client.Client, error)
+
+func urlsFlag(cmd *cobra.Command) *[]string {
+	return cmd.Flags().StringSlice("node", []string{"http://" + home.DefaultSettings().API.Listen}, "a node's URL; name several to fail over")
+}
+
+// nodeFlag adds --node, for a command that checks the answers itself.
+func nodeFlag(cmd *cobra.Command) connector {
+	urls := urlsFlag(cmd)
+	return func() (*client.Client, error) { return client.New(client.Config{URLs: *urls, Logger: logger(cmd)}) }
+}
+
+// pinningFlags adds --network as well, for a command whose answers have no proof.
+func pinningFlags(cmd *cobra.Command) connector {
+	urls := urlsFlag(cmd)
+	networkFile := cmd.Flags().String("network", "", "the network file; nodes on any other chain are passed over")
+	return func() (_ *client.Client, err error) {
+		config := client.Config{URLs: *urls, TrustNodes: true, Logger: logger(cmd)}
+		if *networkFile != "" {
+			if config.Network, err = home.ReadNetwork(*networkFile); err != nil {
+				return nil, err
+			}
+		}
+		return client.New(config)
+	}
+}
+
+// provingFlags is for a command on whose answers money rests. It needs --network, or else --trust-node.
+func provingFlags(cmd *cobra.Command) connector {
+	urls, flags := urlsFlag(cmd), cmd.Flags()
+	networkFile := flags.String("network", "", "the network file, from a source that you trust; all proof descends from it")
+	checkpoint := flags.String("checkpoint", "", "the file that keeps the latest validators (default: one in your configuration folder)")
+	trust := flags.Bool("trust-node", false, "take the nodes' word in place of proof; only for nodes that you run")
+	return func() (_ *client.Client, err error) {
+		config := client.Config{URLs: *urls, TrustNodes: *trust, Logger: logger(cmd)}
+		if *networkFile == "" && !*trust {
+			return nil, errors.New("give --network FILE, so that the nodes' answers can be proved; or --trust-node, if the nodes are your own")
+		}
+		if *networkFile != "" {
+			if config.Network, err = home.ReadNetwork(*networkFile); err != nil {
+				return nil, err
+			}
+		}
+		if !*trust {
+			if config.Checkpoint, err = checkpointStore(config.Network, *checkpoint); err != nil {
+				return nil, err
+			}
+		}
+		return client.New(config)
+	}
+}
+
+func logger(cmd *cobra.Command) *slog.Logger {
+	if wantsJSON(cmd) {
+		return slog.New(slog.NewJSONHandler(cmd.OutOrStdout(), nil))
+	}
+	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+}

@@ -1,0 +1,67 @@
+package httpapi
+
+import (
+	"net/http"
+	"strconv"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// runBytesTarget ends a run with the block that reaches it. It is 11 s of blocks at 1,000 transfers a second.
+const runBytesTarget = 2 << 20
+
+func (s *Server) runRoute() route {
+	return route{
+		id: "getLedger", method: http.MethodGet, path: "/v1/ledger", handle: s.getRun,
+		summary: "Read finalized blocks, with proof",
+		details: "Consecutive finalized blocks, whole, and a proof that the last is final. A reader who checks them " +
+			"knows that no entry was invented or left out. There are none if from is not final yet.",
+		parameters: []parameter{
+			{name: "from", in: "query", pattern: "^(finalized|[0-9]{1,19})$", example: "1",
+				details: "The first height, or finalized (the default) for the newest block."},
+			{name: "limit", in: "query", pattern: "^[1-9][0-9]{0,2}$", details: "The most blocks to give: 1 to 999."},
+		},
+		answers:  page("The blocks in SSZ; docs/api.md has the layout.", rest.RunContentType),
+		problems: []rest.Code{rest.CodeMalformed, rest.CodeNoFinalityYet, rest.CodeHistoryUnavailable, rest.CodeSyncing},
+	}
+}
+
+func (s *Server) getRun(w http.ResponseWriter, r *http.Request) (err error) {
+	limit := rest.RunBlocksMax
+	if text := query(r, "limit"); text != "" {
+		if limit, err = strconv.Atoi(text); err != nil || limit < 1 || limit > 999 {
+			return rest.NewProblem(rest.CodeMalformed, "limit is %.24q; give 1 to 999", text)
+		}
+	}
+	final, unserved := s.Chain.Latest(chain.ViewFinalized)
+	from := final.Header.Height
+	if text := query(r, "from"); text != "" && text != string(rest.ViewFinalized) {
+		if from, err = strconv.ParseUint(text, 10, 64); err != nil {
+			return rest.NewProblem(rest.CodeMalformed, "from is %.24q; give a height, or finalized", text)
+		}
+	}
+	if unserved != nil {
+		return refusal(unserved)
+	}
+
+	var run rest.Run
+	for height, size := from, 0; height <= final.Header.Height && len(run.Blocks) < limit && size < runBytesTarget; height++ {
+		block, _, err := s.Chain.BlockAt(height)
+		if err != nil {
+			return refusal(err)
+		}
+		run.Blocks, size = append(run.Blocks, *block), size+wire.MustSize(block)
+	}
+	if len(run.Blocks) > 0 {
+		proof, err := s.Chain.ProveBlock(run.Blocks[len(run.Blocks)-1].Header.Height)
+		if err != nil {
+			return refusal(err)
+		}
+		run.Proof = wire.MustMarshal(proof)
+	}
+	w.Header().Set("Content-Type", rest.RunContentType)
+	write(w, http.StatusOK, wire.MustMarshal(&run))
+	return nil
+}

@@ -1,0 +1,47 @@
+package httpapi
+
+import (
+	"errors"
+	"net/http"
+	"reflect"
+	"testing"
+	"time"
+
+	merchant "github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+)
+
+func TestProvedBlocksGiveTheSameEntriesAsTheFeed(t *testing.T) {
+	n := stakedNode(t, nil)
+	n.payShop(3)
+	n.payShop(0)
+	n.payShop(2, ledger.Withdrawal{Payee: shop, Amount: 7})
+	now := func() time.Time { return time.UnixMilli(0) } // The beacon chain of the harness begins in 1970.
+	c, err := merchant.New(merchant.Config{URLs: []string{n.url}, Network: n.file, Now: now})
+	n.check(err)
+
+	for _, address := range []ledger.Address{shop, payer, maker, ledger.StakingAccount} {
+		want := decode[rest.Feed](n.get(feedPath(address)), http.StatusOK).Transfers
+		var got []rest.FeedEntry
+		enough := errors.New("enough")
+		err := c.Follow(t.Context(), address, "", func(entry rest.FeedEntry) error {
+			if got = append(got, entry); entry.Cursor == want[len(want)-1].Cursor {
+				return enough
+			}
+			return nil
+		})
+		if !errors.Is(err, enough) || !reflect.DeepEqual(got, want) {
+			t.Errorf("%s: %v\ngot  %+v\nwant %+v", address, err, got, want)
+		}
+	}
+
+	// A block that is not final yet is no part of a run.
+	unfinalized := n.propose().Header.Height
+	if end, err := c.Resolve(t.Context(), merchant.CursorNow); err != nil || end.Height != unfinalized {
+		t.Errorf("now is %s, want %d: %v", end, unfinalized, err)
+	}
+	if block, err := c.FinalBlock(t.Context(), unfinalized); err == nil {
+		t.Errorf("got block %d", block.Header.Height)
+	}
+}
