@@ -98,16 +98,15 @@ func otherChain(file *network.File, followed wire.Hash) error {
 	return fmt.Errorf("that file is for chain %s, and this node follows %s", file.ChainID().Short(), followed.Short())
 }
 
-// poll reports whether done came to hold within nodePatience.
-func poll(ctx context.Context, done func() bool) bool {
+// poll returns once done holds, or nodePatience has passed.
+func poll(ctx context.Context, done func() bool) {
 	ctx, cancel := context.WithTimeout(ctx, nodePatience)
 	defer cancel()
 	for !done() {
 		select {
 		case <-ctx.Done():
-			return false
+			return
 		case <-time.After(pollInterval):
 		}
 	}
-	return true
 }

@@ -191,7 +191,8 @@ func (c *Chain) whyPlanIsNotFollowed() string {
 	if terminal == nil || settings.Beacon == nil || c.signals.emptySlot == 0 {
 		return ""
 	}
-	if beacon := settings.Beacon; beacon.TimeMs+c.signals.emptySlot*beacon.SlotMs > terminal.TimeMs+emptySlotsMax*beacon.SlotMs {
+	beacon := settings.Beacon
+	if beacon.TimeMs+c.signals.emptySlot*beacon.SlotMs > terminal.TimeMs+emptySlotsMax*beacon.SlotMs {
 		return fmt.Sprintf("this node's network file ends mining at block %d, but the validators have gone on without "+
 			"a handoff; unless they are still installing that file, they have another plan: get the current file, "+
 			"and run `larchmont network install` with it", terminal.Height)

@@ -88,7 +88,8 @@ func (c *Chain) handoverOn(parent *node, kind ledger.Kind) handover {
 func (c *Chain) checkQueue(parent *node, block *ledger.Block) error {
 	want, body := c.handoverOn(parent, block.Header.Kind), &block.Body
 	if block.Header.StakeCursor != want.cursor || !slices.EqualFunc(body.Requests, want.requests, sameRequest) {
-		return fmt.Errorf("it must hand over the next %d deposits, and leave the cursor at %v", len(want.requests), want.cursor)
+		return fmt.Errorf("it must hand over the next %d deposits, and leave the cursor at %v",
+			len(want.requests), want.cursor)
 	}
 	// Counted first, since its outcomes have not been checked yet, and the root is only for a list that fits.
 	after := parent.queue.after(block)
