@@ -23,7 +23,7 @@ import (
 )
 
 // Format is the [disk.Config] format of the store that a Chain expects.
-const Format = "engine/5"
+const Format = "engine/6"
 
 const (
 	refusedMax     = 4096

@@ -12,7 +12,7 @@ const (
 	// ChunkAccountsMax makes 2,048 chunks of 760 KB out of 39 million accounts.
 	ChunkAccountsMax = 32768
 	// ChunkBytesMax is above the encoding of any chunk.
-	ChunkBytesMax = ChunkAccountsMax*rowBytes + addressBits*summaryBytes + 64
+	ChunkBytesMax = ChunkAccountsMax*rowBytes + keyBits*summaryBytes + 64
 )
 
 // ErrBadChunk means that a chunk is not part of the state, so its sender is at fault.
@@ -26,7 +26,7 @@ type Chunk struct {
 	Subtree Subtree
 	// Siblings are those of the subtrees on the way down from the root.
 	Siblings []Summary `ssz-max:"256"`
-	// Rows are the accounts in order, each an address and a little-endian balance.
+	// Rows are the accounts in order, each a key and a little-endian balance.
 	Rows []byte `ssz-max:"1310720"`
 }
 
@@ -74,11 +74,11 @@ func (c *Chunk) checkForm() error {
 		return fmt.Errorf("it has %d bytes of accounts", len(all))
 	}
 	last := c.Subtree.last()
-	if bytes.Compare(all.address(0), c.Subtree.Prefix[:]) < 0 || bytes.Compare(all.address(all.count()-1), last[:]) > 0 {
+	if bytes.Compare(all.key(0), c.Subtree.Prefix[:]) < 0 || bytes.Compare(all.key(all.count()-1), last[:]) > 0 {
 		return errors.New("it has an account outside its subtree")
 	}
 	for i := range all.count() {
-		if all.balance(i) == 0 || (i > 0 && bytes.Compare(all.address(i-1), all.address(i)) >= 0) {
+		if all.balance(i) == 0 || (i > 0 && bytes.Compare(all.key(i-1), all.key(i)) >= 0) {
 			return fmt.Errorf("account %d is empty or out of order", i)
 		}
 	}

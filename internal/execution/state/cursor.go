@@ -95,9 +95,9 @@ func (c *cursor) read(out []byte, kind int, first, last []byte) []byte {
 }
 
 // scan returns the accounts from first to last. It uses the memory of buffer, if they fit.
-func (c *cursor) scan(buffer rows, first, last ledger.Address) rows {
+func (c *cursor) scan(buffer rows, first, last Key) rows {
 	c.key = append(append(c.key[:0], first[:]...), last[:]...)
-	found := rows(c.read(buffer[:0], kindAccount, c.key[:addressBytes], c.key[addressBytes:]))
+	found := rows(c.read(buffer[:0], kindAccount, c.key[:keyBytes], c.key[keyBytes:]))
 	for _, s := range c.steps {
 		if changes := between(s.accounts, &first, &last); len(changes) > 0 {
 			c.spare = found.patch(c.spare[:0], changes, s.undo)
@@ -149,7 +149,7 @@ func (c *cursor) halves(at Subtree, summary Summary) [2]Summary {
 	return b.halves(at)
 }
 
-// place is where in the tree an address belongs.
+// place is where in the tree a key belongs.
 type place struct {
 	tip Summary
 	// path holds the halves of each branch from the tip down to the leaf.
@@ -159,19 +159,19 @@ type place struct {
 }
 
 // find returns a place whose path lasts until the next call.
-func (c *cursor) find(address ledger.Address) place {
-	found := place{at: subtreeOf(address, residentDepth), path: c.path[:0]}
+func (c *cursor) find(key Key) place {
+	found := place{at: subtreeOf(key, residentDepth), path: c.path[:0]}
 	found.tip = c.top.lookup(found.at)
 	for found.summary = found.tip; !isLeaf(found.at, found.summary.Accounts); {
-		halves, side := c.halves(found.at, found.summary), sideOf(address[:], found.at.Depth)
+		halves, side := c.halves(found.at, found.summary), sideOf(key[:], found.at.Depth)
 		found.at, found.summary, found.path = found.at.child(side), halves[side], append(found.path, halves)
 	}
 	c.path = found.path
 	return found
 }
 
-func (c *cursor) balance(address ledger.Address) ledger.Amount {
-	found := c.find(address)
+func (c *cursor) balance(key Key) ledger.Amount {
+	found := c.find(key)
 	c.all = c.rows(c.all, found.at, found.summary)
-	return c.all.balanceOf(address)
+	return c.all.balanceOf(key)
 }

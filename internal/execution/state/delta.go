@@ -17,6 +17,8 @@ var ErrNotConserved = errors.New("balances are not conserved")
 type Change struct {
 	Address       ledger.Address
 	Before, After ledger.Amount
+
+	key Key
 }
 
 func (c *Change) result(undo bool) ledger.Amount {
@@ -57,7 +59,7 @@ func (s step) reversed() step { return step{s.delta, !s.undo} }
 func (s step) rows() [][]byte {
 	accounts := make(rows, 0, len(s.accounts)*rowBytes)
 	for i := range s.accounts {
-		accounts = accounts.append(s.accounts[i].Address, s.accounts[i].result(s.undo))
+		accounts = accounts.append(s.accounts[i].key, s.accounts[i].result(s.undo))
 	}
 	buckets := make([]byte, 0, len(s.buckets)*bucketRowBytes)
 	for i := range s.buckets {
@@ -85,13 +87,13 @@ func rowsOf(steps []step) [][]byte {
 	return all
 }
 
-// between returns the sorted changes whose addresses are from first to last.
-func between(changes []Change, first, last *ledger.Address) []Change {
+// between returns the sorted changes whose keys are from first to last.
+func between(changes []Change, first, last *Key) []Change {
 	changes = changes[sort.Search(len(changes), func(i int) bool {
-		return bytes.Compare(changes[i].Address[:], first[:]) >= 0
+		return bytes.Compare(changes[i].key[:], first[:]) >= 0
 	}):]
 	end := 0
-	for end < len(changes) && bytes.Compare(changes[end].Address[:], last[:]) <= 0 {
+	for end < len(changes) && bytes.Compare(changes[end].key[:], last[:]) <= 0 {
 		end++
 	}
 	return changes[:end]

@@ -2,13 +2,13 @@
 //
 // # The commitment
 //
-// Accounts sit in a binary tree by the bits of their address. An account with
-// nothing in it does not exist. Each subtree has a [Summary]: a hash, and the
+// Accounts sit in a binary tree by the bits of their [Key], a hash of the address.
+// An account with nothing in it does not exist. Each subtree has a [Summary]: a hash, and the
 // number of accounts below. The first 20 bits pick a bucket. A bucket of at most
 // 64 accounts is a leaf, hashed as its rows end to end; a larger one splits on the
 // next bit, as often as it takes. The shape follows from the accounts alone, never
-// from their history. Anyone can pay addresses of their choosing into one bucket,
-// but an update still hashes at most 64 rows and 256 branches.
+// from their history. An update hashes at most 64 rows, and a branch for each level
+// above them. A payer who wants more levels must double its search for each.
 //
 // # What is where
 //

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -41,7 +43,7 @@ type account struct {
 func (v *View) Draft() *Draft { return &Draft{parent: v} }
 
 // Prefetch reads many accounts at once, in key order and in parallel, which is
-// faster than meeting them one by one. It reorders addresses.
+// faster than meeting them one by one.
 func (d *Draft) Prefetch(addresses []ledger.Address) (err error) {
 	if d.accounts == nil {
 		if d.tree, err = d.parent.tree(); err != nil {
@@ -49,13 +51,7 @@ func (d *Draft) Prefetch(addresses []ledger.Address) (err error) {
 		}
 		d.accounts = make(map[ledger.Address]*account, len(addresses))
 	}
-	slices.SortFunc(addresses, compareAddresses)
-	fetched := make([]account, 0, len(addresses))
-	for i, address := range addresses {
-		if (i == 0 || address != addresses[i-1]) && d.accounts[address] == nil {
-			fetched = append(fetched, account{Change: Change{Address: address}})
-		}
-	}
+	fetched := d.unread(addresses)
 	from, err := d.parent.source(d.tree)
 	if err != nil {
 		return err
@@ -75,6 +71,34 @@ func (d *Draft) Prefetch(addresses []ledger.Address) (err error) {
 	return nil
 }
 
+// unread returns an account for each address that the draft does not hold yet, in key order.
+func (d *Draft) unread(addresses []ledger.Address) []account {
+	// These are sorted in place of the accounts, which are six times the size.
+	type ranked struct {
+		lead  uint64 // The first bytes of the key.
+		index int
+	}
+	keys, order := make([]Key, len(addresses)), make([]ranked, 0, len(addresses))
+	for i, address := range addresses {
+		if d.accounts[address] == nil {
+			keys[i] = d.parent.store.keyOf(address)
+			order = append(order, ranked{binary.BigEndian.Uint64(keys[i][:]), i})
+		}
+	}
+	slices.SortFunc(order, func(a, b ranked) int {
+		if a.lead != b.lead {
+			return cmp.Compare(a.lead, b.lead)
+		}
+		return compareKeys(&keys[a.index], &keys[b.index])
+	})
+	order = slices.CompactFunc(order, func(a, b ranked) bool { return a.lead == b.lead && keys[a.index] == keys[b.index] })
+	accounts := make([]account, len(order))
+	for i, at := range order {
+		accounts[i].Address, accounts[i].key = addresses[at.index], keys[at.index]
+	}
+	return accounts
+}
+
 // fetch fills in the balances of sorted accounts, and their leaves if asked to keep them.
 func (c *cursor) fetch(accounts []account, memory *arena, keep bool) {
 	var (
@@ -87,16 +111,16 @@ func (c *cursor) fetch(accounts []account, memory *arena, keep bool) {
 	}
 	for i := range accounts {
 		account := &accounts[i]
-		if i == 0 || subtreeOf(account.Address, found.at.Depth) != found.at {
-			if found, kept = c.find(account.Address), nil; keep && len(found.path) <= keptPathMax {
-				leaves = append(leaves, c.readLeaf(&found, account.Address, memory))
+		if i == 0 || subtreeOf(account.key, found.at.Depth) != found.at {
+			if found, kept = c.find(account.key), nil; keep && len(found.path) <= keptPathMax {
+				leaves = append(leaves, c.readLeaf(&found, account.key, memory))
 				kept = &leaves[len(leaves)-1]
 				kept.path = slices.Clone(found.path)
 			} else {
 				c.all = c.rows(c.all, found.at, found.summary)
 			}
 		}
-		account.Before = c.all.balanceOf(account.Address)
+		account.Before = c.all.balanceOf(account.key)
 		account.After, account.leaf = account.Before, kept
 	}
 }
@@ -166,7 +190,7 @@ func (d *Draft) Seal() (*View, error) {
 			}
 		}
 	}
-	slices.SortFunc(changed, func(a, b *account) int { return compareAddresses(a.Address, b.Address) })
+	slices.SortFunc(changed, func(a, b *account) int { return compareKeys(&a.key, &b.key) })
 	changes, leaves := make([]Change, len(changed)), make([]*leaf, len(changed))
 	for i, account := range changed {
 		changes[i], leaves[i] = account.Change, account.leaf

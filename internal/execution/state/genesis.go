@@ -1,10 +1,10 @@
 package state
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
-	"math/bits"
 	"runtime"
 	"slices"
 	"sort"
@@ -16,12 +16,17 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
-// genesisPartAccounts is about how many are generated and hashed at a time.
-const genesisPartAccounts = 1 << 14
+const (
+	// A genesis is generated, sorted and hashed a part at a time. A part is the accounts whose addresses
+	// share the bytes that their keys keep.
+	genesisPartDepth = 8 * keptBytes
+	// genesisAccountsMax is how many to have in memory at once, in about 500 MB, unless one part is more.
+	genesisAccountsMax = 1 << 22
+)
 
 // BuildGenesis writes the opening balances of a checked network file as an import
 // that is complete: the caller reads its root, and finishes it together with block 0.
-// Filler accounts come in address order, so they go straight into files,
+// Filler accounts come in address order, so each part goes straight into files,
 // which clones can share.
 func (s *Store) BuildGenesis(ctx context.Context, genesis *network.Genesis) (*Import, error) {
 	s.spareMu.Lock()
@@ -30,11 +35,11 @@ func (s *Store) BuildGenesis(ctx context.Context, genesis *network.Genesis) (*Im
 		return nil, err
 	}
 	im := &Import{store: s, slot: s.slot.other()}
-	listed := listedAccounts(genesis)
+	listed := s.listedAccounts(genesis)
 	group, building := errgroup.WithContext(ctx)
-	group.SetLimit(min(runtime.GOMAXPROCS(0), sharesMax))
+	group.SetLimit(min(runtime.GOMAXPROCS(0), sharesMax, 1+int(genesisAccountsMax/(1+genesis.Filler.Count>>genesisPartDepth))))
 	for shard := range rowstore.Shards {
-		group.Go(func() error { return buildShard(building, s.slots[im.slot], shard, genesis.Filler, listed) })
+		group.Go(func() error { return s.buildShard(building, s.slots[im.slot], shard, genesis.Filler, listed) })
 	}
 	if err := group.Wait(); err != nil {
 		return nil, cmp.Or(ctx.Err(), err)
@@ -48,26 +53,25 @@ func (s *Store) BuildGenesis(ctx context.Context, genesis *network.Genesis) (*Im
 	return im, nil
 }
 
-func listedAccounts(genesis *network.Genesis) []Change {
-	listed := []Change{{Address: ledger.StakingAccount, After: genesis.Staked()}}
+func (s *Store) listedAccounts(genesis *network.Genesis) []Change {
+	listed := []Change{{key: s.keyOf(ledger.StakingAccount), After: genesis.Staked()}}
 	for _, account := range genesis.Accounts {
-		listed = append(listed, Change{Address: account.Address, After: account.Balance})
+		listed = append(listed, Change{key: s.keyOf(account.Address), After: account.Balance})
 	}
-	slices.SortFunc(listed, func(a, b Change) int { return compareAddresses(a.Address, b.Address) })
+	slices.SortFunc(listed, func(a, b Change) int { return compareKeys(&a.key, &b.key) })
 	return listed
 }
 
-func buildShard(ctx context.Context, to *rowstore.Store, shard int, filler network.Filler, listed []Change) error {
-	// A part is never smaller than a bucket, so it has all the summaries that are stored.
-	depth := uint16(min(max(bits.Len64(filler.Count/genesisPartAccounts), rowstore.ShardBits), bucketDepth-1))
-	next, end := uint32(shard)<<(depth-rowstore.ShardBits), uint32(shard+1)<<(depth-rowstore.ShardBits)
+func (s *Store) buildShard(ctx context.Context, to *rowstore.Store, shard int, filler network.Filler, listed []Change) error {
+	const shardParts = 1 << (genesisPartDepth - rowstore.ShardBits)
+	next, end := uint32(shard*shardParts), uint32((shard+1)*shardParts)
 	var summaries summaryRows
 	var fillers, all rows
 	err := to.Load(kindAccount, shard, func() ([]byte, error) {
 		for all = all[:0]; len(all) == 0 && next < end; next++ {
-			at := nthSubtree(next, depth)
+			at := nthSubtree(next, genesisPartDepth)
 			last := at.last()
-			fillers = appendFiller(fillers[:0], filler, at.Prefix, last)
+			fillers = s.appendFiller(fillers[:0], filler, at)
 			all = fillers.patch(all, between(listed, &at.Prefix, &last), false)
 			summarize(at, all, summaries.add)
 		}
@@ -79,11 +83,21 @@ func buildShard(ctx context.Context, to *rowstore.Store, shard int, filler netwo
 	return errors.Join(to.Load(kindBucket, shard, rowstore.StreamOf(summaries.buckets)), to.Load(kindPart, shard, rowstore.StreamOf(summaries.bands...)))
 }
 
-func appendFiller(out rows, filler network.Filler, first, last ledger.Address) rows {
-	from := sort.Search(int(filler.Count), func(i int) bool { return compareAddresses(filler.Address(uint64(i)), first) >= 0 })
-	to := sort.Search(int(filler.Count), func(i int) bool { return compareAddresses(filler.Address(uint64(i)), last) > 0 })
-	for i := from; i < to; i++ {
-		out = out.append(filler.Address(uint64(i)), filler.Balance)
+// appendFiller appends the filler accounts of a part. Their addresses begin as their keys do.
+func (s *Store) appendFiller(out rows, filler network.Filler, part Subtree) rows {
+	side := func(i int) int {
+		address := filler.Address(uint64(i))
+		return bytes.Compare(address[:keptBytes], part.Prefix[:keptBytes])
+	}
+	from := sort.Search(int(filler.Count), func(i int) bool { return side(i) >= 0 })
+	keys := make([]Key, sort.Search(int(filler.Count), func(i int) bool { return side(i) > 0 })-from)
+	for i := range keys {
+		keys[i] = s.keyOf(filler.Address(uint64(from + i)))
+	}
+	slices.SortFunc(keys, func(a, b Key) int { return compareKeys(&a, &b) })
+	out = slices.Grow(out, len(keys)*rowBytes)
+	for _, key := range keys {
+		out = out.append(key, filler.Balance)
 	}
 	return out
 }

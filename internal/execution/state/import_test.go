@@ -110,8 +110,8 @@ func TestImportOfAnotherRootStartsClean(t *testing.T) {
 func TestAlteredChunksAreRefused(t *testing.T) {
 	pinned, _ := pinnedState(t)
 	for name, alter := range map[string]func(c *Chunk){
-		"balance":         func(c *Chunk) { c.Rows[addressBytes]++ },
-		"address":         func(c *Chunk) { c.Rows[addressBytes-1]++ },
+		"balance":         func(c *Chunk) { c.Rows[keyBytes]++ },
+		"address":         func(c *Chunk) { c.Rows[keyBytes-1]++ },
 		"account dropped": func(c *Chunk) { c.Rows = c.Rows[rowBytes:] },
 		"account doubled": func(c *Chunk) { c.Rows = append(c.Rows[:rowBytes:rowBytes], c.Rows...) },
 		"row cut short":   func(c *Chunk) { c.Rows = c.Rows[:len(c.Rows)-1] },
@@ -127,7 +127,7 @@ func TestAlteredChunksAreRefused(t *testing.T) {
 			c.Subtree, c.Rows, c.Siblings = c.Subtree.child(0), c.Rows[:cut], append(c.Siblings, right)
 		},
 	} {
-		chunk, err := pinned.Chunk(subtreeOf(adjacent(0), 241))
+		chunk, err := pinned.Chunk(subtreeOf(Key(adjacent(0)), 241))
 		must(t, err)
 		must(t, chunk.Verify(pinned.Root()))
 		alter(chunk)
@@ -140,7 +140,7 @@ func TestAlteredChunksAreRefused(t *testing.T) {
 // FuzzChunk feeds the same bytes to both ends of a snapshot sync.
 func FuzzChunk(f *testing.F) {
 	pinned, m := pinnedState(f)
-	for _, address := range []Subtree{{}, subtreeOf(bank, 1), subtreeOf(adjacent(ChunkAccountsMax), 241)} {
+	for _, address := range []Subtree{{}, subtreeOf(Key(bank), 1), subtreeOf(Key(adjacent(ChunkAccountsMax)), 241)} {
 		chunk, err := pinned.Chunk(address)
 		must(f, err)
 		f.Add(wire.MustMarshal(chunk))

@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/rowstore"
-	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -36,20 +35,20 @@ const (
 
 // The kinds of row in a slot.
 const (
-	kindAccount = iota // address → balance
+	kindAccount = iota // key → balance
 	kindBucket         // prefix → summary
 	kindPart           // shard, band, prefix, depth → summary of a part of a split bucket
 	kinds
 
 	bucketKeyBytes = 3
-	partKeyBytes   = 2 + addressBytes + 1
+	partKeyBytes   = 2 + keyBytes + 1
 	bucketRowBytes = bucketKeyBytes + summaryBytes
 	partRowBytes   = partKeyBytes + summaryBytes
 )
 
 func layouts() []rowstore.Layout {
 	return []rowstore.Layout{
-		kindAccount: {KeyBytes: addressBytes, RowBytes: rowBytes},
+		kindAccount: {KeyBytes: keyBytes, RowBytes: rowBytes},
 		kindBucket:  {KeyBytes: bucketKeyBytes, RowBytes: bucketRowBytes},
 		kindPart:    {KeyBytes: partKeyBytes, RowBytes: partRowBytes},
 	}
@@ -74,10 +73,10 @@ func (s *Store) loadWanted(in slot) (map[Subtree]Summary, error) {
 	wanted := map[Subtree]Summary{}
 	for iterator.First(); iterator.Valid(); iterator.Next() {
 		key, value := iterator.Key()[recordBytes:], iterator.Value()
-		if len(key) != 2+addressBytes || len(value) != summaryBytes {
+		if len(key) != 2+keyBytes || len(value) != summaryBytes {
 			return nil, s.db.Corrupt(errors.Join(fmt.Errorf("an import wants %x, as %x", key, value), iterator.Close()))
 		}
-		wanted[Subtree{Depth: binary.BigEndian.Uint16(key), Prefix: ledger.Address(key[2:])}] = summaryAt(value)
+		wanted[Subtree{Depth: binary.BigEndian.Uint16(key), Prefix: Key(key[2:])}] = summaryAt(value)
 	}
 	return wanted, s.db.Explain(iterator.Close())
 }
@@ -87,10 +86,10 @@ func summaryAt(b []byte) Summary {
 	return Summary{Hash: wire.Hash(b), Accounts: binary.LittleEndian.Uint64(b[len(wire.Hash{}):])}
 }
 
-func shardByte(address *ledger.Address) byte { return address[0] &^ (0xFF >> rowstore.ShardBits) }
+func shardByte(key *Key) byte { return key[0] &^ (0xFF >> rowstore.ShardBits) }
 
 // appendPartKey keeps together the parts of one band of one bucket. A depth fits in a byte, since
-// a subtree of depth 250 has too few addresses to split.
+// a subtree of depth 250 has too few keys to split.
 func appendPartKey(key []byte, at *Subtree) []byte {
 	key = append(key, shardByte(&at.Prefix), byte(bandOf(at.Depth)))
 	return append(append(key, at.Prefix[:]...), byte(at.Depth))
@@ -101,11 +100,11 @@ func compareParts(a, b *Subtree) int {
 	if order := cmp.Or(cmp.Compare(shardByte(&a.Prefix), shardByte(&b.Prefix)), cmp.Compare(bandOf(a.Depth), bandOf(b.Depth))); order != 0 {
 		return order
 	}
-	return cmp.Or(compareAddresses(a.Prefix, b.Prefix), cmp.Compare(a.Depth, b.Depth))
+	return cmp.Or(compareKeys(&a.Prefix, &b.Prefix), cmp.Compare(a.Depth, b.Depth))
 }
 
 func partAt(row []byte) (Subtree, Summary) {
-	return Subtree{Prefix: ledger.Address(row[2:]), Depth: uint16(row[partKeyBytes-1])}, summaryAt(row[partKeyBytes:])
+	return Subtree{Prefix: Key(row[2:]), Depth: uint16(row[partKeyBytes-1])}, summaryAt(row[partKeyBytes:])
 }
 
 // set takes the row of a bucket into the page of its tip's buckets.
@@ -119,7 +118,7 @@ func appendPartRow(out []byte, at *Subtree, summary Summary) []byte {
 	return summary.appendTo(appendPartKey(out, at))
 }
 
-// summaryRows gathers the rows for what [summarize] reports, from subtrees in address order.
+// summaryRows gathers the rows for what [summarize] reports, from subtrees in key order.
 type summaryRows struct {
 	buckets []byte
 	bands   [][]byte // Of parts. Within one shard, they follow each other.

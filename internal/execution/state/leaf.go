@@ -5,7 +5,6 @@ import (
 	"encoding"
 	"hash"
 
-	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -52,11 +51,11 @@ func (h *leafHash) finish(headAccounts int, tail rows) Summary {
 }
 
 // readLeaf is [cursor.rows] for a draft. The leaf has no path yet, and its bytes are the arena's.
-func (c *cursor) readLeaf(found *place, address ledger.Address, memory *arena) leaf {
+func (c *cursor) readLeaf(found *place, key Key, memory *arena) leaf {
 	if c.all = c.all[:0]; found.summary.Accounts > 0 {
 		c.all = c.scan(c.all, found.at.Prefix, found.at.last())
 	}
-	cut, _ := c.all.find(address)
+	cut, _ := c.all.find(key)
 	c.key = append(c.key[:0], leafDomain...)
 	c.hash.Reset()
 	c.hash.Write(c.key)

@@ -93,8 +93,8 @@ func crowded(i int) ledger.Address {
 
 // adjacent addresses are consecutive, which makes the deepest tree that there can be.
 func adjacent(i int) ledger.Address {
-	address := ledger.Address(bytes.Repeat([]byte{0x77}, addressBytes))
-	binary.BigEndian.PutUint32(address[addressBytes-4:], uint32(i))
+	address := ledger.Address(bytes.Repeat([]byte{0x77}, keyBytes))
+	binary.BigEndian.PutUint32(address[keyBytes-4:], uint32(i))
 	return address
 }
 
@@ -119,12 +119,15 @@ func must(t tester, err error) {
 	}
 }
 
+// openStore returns a store in which each address is its own key. No payer could find the addresses that
+// make these tests' trees, but the store has to be right for them all the same.
 func openStore(t tester, fs vfs.FS) *Store {
 	t.Helper()
 	db, err := disk.Open(disk.Config{Dir: "store", FS: fs, MemtableBytes: 1 << 20, Fatal: func(error) {}})
 	must(t, err)
 	store, err := OpenWithLog(db, 16<<10) // So that commits meet flushes.
 	must(t, err)
+	store.keyOf = func(address ledger.Address) Key { return Key(address) }
 	return store
 }
 

@@ -10,7 +10,7 @@ import (
 func rehash(from source, changes []Change, leaves []*leaf) (*delta, error) {
 	starts := make([]int, 0, len(changes)+1) // Of each tip's changes.
 	for i := range changes {
-		if i == 0 || tipOf(changes[i].Address[:]) != tipOf(changes[i-1].Address[:]) {
+		if i == 0 || tipOf(changes[i].key[:]) != tipOf(changes[i-1].key[:]) {
 			starts = append(starts, i)
 		}
 	}
@@ -22,7 +22,7 @@ func rehash(from source, changes []Change, leaves []*leaf) (*delta, error) {
 	err := from.inShares(len(tips), func(c *cursor, share, first, end int) {
 		h := hasher{cursor: c, buckets: room[starts[first]:starts[first]:starts[end]]}
 		for i := first; i < end; i++ {
-			at := subtreeOf(changes[starts[i]].Address, residentDepth)
+			at := subtreeOf(changes[starts[i]].key, residentDepth)
 			var before Summary
 			if kept := leaves[starts[i]]; kept != nil {
 				before = kept.tip
@@ -62,7 +62,7 @@ func (h *hasher) update(at Subtree, before Summary, changes []Change, leaves []*
 	} else {
 		was = leaves[0].path[at.Depth-residentDepth]
 	}
-	cut := sort.Search(len(changes), func(i int) bool { return sideOf(changes[i].Address[:], at.Depth) == 1 })
+	cut := sort.Search(len(changes), func(i int) bool { return sideOf(changes[i].key[:], at.Depth) == 1 })
 	is[0] = h.update(at.child(0), was[0], changes[:cut], leaves[:cut])
 	is[1] = h.update(at.child(1), was[1], changes[cut:], leaves[cut:])
 	after := join(is[0], is[1])

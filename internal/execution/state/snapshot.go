@@ -65,7 +65,7 @@ func (p *Snapshot) Root() wire.Hash { return p.root }
 
 // Balance is zero for an unused address.
 func (p *Snapshot) Balance(address ledger.Address) (balance ledger.Amount, err error) {
-	err = p.read(func(c *cursor) { balance = c.balance(address) })
+	err = p.read(func(c *cursor) { balance = c.balance(p.store.keyOf(address)) })
 	return balance, err
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/execution/rowstore"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -31,6 +32,8 @@ var ErrReplaced = errors.New("this state has been replaced by an imported one")
 // Store is the accounts of one engine. It and its views are safe for concurrent use.
 type Store struct {
 	db *disk.DB
+	// keyOf is the function of that name, but for tests that play a payer who can find any key.
+	keyOf func(ledger.Address) Key
 	// recentTrees spares a view the work of deriving its tree from the committed
 	// one. Views do not hold their trees, or each old block would pin megabytes.
 	recentTrees *lru.Cache[wire.Hash, *tree]
@@ -67,7 +70,7 @@ func OpenWithLog(db *disk.DB, logBytes int) (*Store, error) {
 	if len(record) != 1+len(wire.Hash{}) || (slot(record[0]) != slotA && slot(record[0]) != slotB) {
 		return nil, db.Corrupt(fmt.Errorf("the record of the committed state reads %x", record))
 	}
-	s := &Store{db: db, recentTrees: recentTrees, slots: map[slot]*rowstore.Store{}}
+	s := &Store{db: db, keyOf: keyOf, recentTrees: recentTrees, slots: map[slot]*rowstore.Store{}}
 	for _, in := range []slot{slotA, slotB} {
 		if s.slots[in], err = rowstore.Open(db, rowstore.Config{Prefix: byte(in), Kinds: layouts(), LogBytes: logBytes}); err != nil {
 			return nil, err

@@ -119,7 +119,7 @@ func TestViewsMatchAModelThroughForksAndCommitsInAnyOrder(t *testing.T) {
 		if len(allRows(t, reopened, kindBucket)) != bucketRowBytes || len(allRows(t, reopened, kindPart)) > 0 {
 			t.Fatalf("a summary was left behind")
 		}
-		if !bytes.Equal(allRows(t, reopened, kindAccount), rows{}.append(bank, bankBalance)) {
+		if !bytes.Equal(allRows(t, reopened, kindAccount), rows{}.append(Key(bank), bankBalance)) {
 			t.Fatalf("the accounts on disk are not the bank alone")
 		}
 	})
@@ -165,7 +165,7 @@ func TestAStuffedBucketCostsABoundedUpdate(t *testing.T) {
 	child, err := draft.Seal()
 	must(t, err)
 	// The way down is 39 bands long, and is taken twice.
-	if read, written := fs.bytes.Load(), len(child.link.step.parts); read == 0 || read > int64(stuffed*rowBytes/4) || written > addressBits/bandBits {
+	if read, written := fs.bytes.Load(), len(child.link.step.parts); read == 0 || read > int64(stuffed*rowBytes/4) || written > keyBits/bandBits {
 		t.Fatalf("one transfer read %d bytes and wrote %d summaries", read, written)
 	}
 }
@@ -219,8 +219,8 @@ func TestWrongRowsAreFoundByEveryReader(t *testing.T) {
 		return changes
 	}
 	for name, wrong := range map[string]func(at place) [][]byte{
-		"changed account": func(place) [][]byte { return row(kindAccount, rows{}.append(victim, 1)) },
-		"missing account": func(place) [][]byte { return row(kindAccount, rows{}.append(victim, 0)) },
+		"changed account": func(place) [][]byte { return row(kindAccount, rows{}.append(Key(victim), 1)) },
+		"missing account": func(place) [][]byte { return row(kindAccount, rows{}.append(Key(victim), 0)) },
 		"added account":   func(at place) [][]byte { return row(kindAccount, rows{}.append(at.at.Prefix, 1)) },
 		"changed part":    func(at place) [][]byte { return row(kindPart, appendPartRow(nil, &at.at, Summary{Accounts: 1})) },
 		"missing part":    func(at place) [][]byte { return row(kindPart, appendPartRow(nil, &at.at, Summary{})) },
@@ -228,7 +228,7 @@ func TestWrongRowsAreFoundByEveryReader(t *testing.T) {
 			return row(kindPart, appendPartRow(nil, new(at.at.child(1)), at.summary))
 		},
 		"missing bucket": func(place) [][]byte {
-			return row(kindBucket, appendBucketRow(nil, new(subtreeOf(victim, bucketDepth)), Summary{}))
+			return row(kindBucket, appendBucketRow(nil, new(subtreeOf(Key(victim), bucketDepth)), Summary{}))
 		},
 	} {
 		fs := vfs.NewMem()
@@ -238,7 +238,7 @@ func TestWrongRowsAreFoundByEveryReader(t *testing.T) {
 		from, err := view.source(store.tree)
 		must(t, err)
 		must(t, from.read(func(c *cursor) {
-			must(t, store.slots[store.slot].Commit(store.db.NewBatch(), wrong(c.find(victim))))
+			must(t, store.slots[store.slot].Commit(store.db.NewBatch(), wrong(c.find(Key(victim)))))
 		}))
 
 		_, auditErr := view.Audit(context.Background())

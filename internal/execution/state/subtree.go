@@ -5,19 +5,12 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-
-	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
-const (
-	addressBytes = len(ledger.Address{})
-	addressBits  = 8 * addressBytes
-)
-
-// Subtree is the range of addresses that share their first Depth bits with
+// Subtree is the range of keys that share their first Depth bits with
 // Prefix, whose other bits are zero. The zero Subtree is the whole state.
 type Subtree struct {
-	Prefix ledger.Address
+	Prefix Key
 	Depth  uint16
 }
 
@@ -28,9 +21,9 @@ func (s Subtree) Contains(inner Subtree) bool {
 	return s.valid() && s.Depth <= inner.Depth && subtreeOf(inner.Prefix, s.Depth) == s
 }
 
-func subtreeOf(address ledger.Address, depth uint16) Subtree {
+func subtreeOf(key Key, depth uint16) Subtree {
 	s := Subtree{Depth: depth}
-	copy(s.Prefix[:], address[:s.prefixBytes()])
+	copy(s.Prefix[:], key[:s.prefixBytes()])
 	if partial := depth % 8; partial != 0 {
 		s.Prefix[depth/8] &= 0xFF << (8 - partial)
 	}
@@ -44,10 +37,10 @@ func nthSubtree(n uint32, depth uint16) Subtree {
 	return s
 }
 
-func (s Subtree) prefixBytes() int { return min(int(s.Depth+7)/8, addressBytes) }
+func (s Subtree) prefixBytes() int { return min(int(s.Depth+7)/8, keyBytes) }
 
 func (s Subtree) valid() bool {
-	return int(s.Depth) <= addressBits && subtreeOf(s.Prefix, s.Depth) == s
+	return int(s.Depth) <= keyBits && subtreeOf(s.Prefix, s.Depth) == s
 }
 
 // child returns the left half for side 0, and the right half for side 1.
@@ -57,11 +50,11 @@ func (s Subtree) child(side byte) Subtree {
 	return s
 }
 
-// last returns the highest address in the subtree.
-func (s Subtree) last() ledger.Address {
+// last returns the highest key in the subtree.
+func (s Subtree) last() Key {
 	last := s.Prefix
 	mask := byte(0xFF) >> (s.Depth % 8)
-	for i := int(s.Depth / 8); i < addressBytes; i++ {
+	for i := int(s.Depth / 8); i < keyBytes; i++ {
 		last[i] |= mask
 		mask = 0xFF
 	}
@@ -76,7 +69,5 @@ func (s Subtree) compare(other Subtree) int {
 	return bytes.Compare(s.Prefix[:], other.Prefix[:])
 }
 
-// sideOf says which half of its subtree at that depth an address lies in.
-func sideOf(address []byte, depth uint16) byte { return address[depth/8] >> (7 - depth%8) & 1 }
-
-func compareAddresses(a, b ledger.Address) int { return bytes.Compare(a[:], b[:]) }
+// sideOf says which half of its subtree at that depth a key lies in.
+func sideOf(key []byte, depth uint16) byte { return key[depth/8] >> (7 - depth%8) & 1 }

@@ -20,7 +20,7 @@ const (
 
 const (
 	balanceBytes = 8
-	rowBytes     = addressBytes + balanceBytes
+	rowBytes     = keyBytes + balanceBytes
 	summaryBytes = sha256.Size + 8
 )
 
@@ -86,37 +86,37 @@ func summarize(at Subtree, all rows, stored func(Subtree, Summary)) Summary {
 	return join(halves[0], halves[1])
 }
 
-// rows are accounts in address order, each as its address and its little-endian
+// rows are accounts in key order, each as its key and its little-endian
 // balance. They are hashed, stored and sent in this form, so they are never decoded.
 type rows []byte
 
 func (r rows) count() int { return len(r) / rowBytes }
 
-func (r rows) address(i int) []byte { return r[i*rowBytes:][:addressBytes] }
+func (r rows) key(i int) []byte { return r[i*rowBytes:][:keyBytes] }
 
-func (r rows) value(i int) []byte { return r[i*rowBytes+addressBytes:][:balanceBytes] }
+func (r rows) value(i int) []byte { return r[i*rowBytes+keyBytes:][:balanceBytes] }
 
 func (r rows) balance(i int) ledger.Amount {
 	return ledger.Amount(binary.LittleEndian.Uint64(r.value(i)))
 }
 
-func (r rows) append(address ledger.Address, balance ledger.Amount) rows {
-	return binary.LittleEndian.AppendUint64(append(r, address[:]...), uint64(balance))
+func (r rows) append(key Key, balance ledger.Amount) rows {
+	return binary.LittleEndian.AppendUint64(append(r, key[:]...), uint64(balance))
 }
 
-// find returns where address is, or would go.
-func (r rows) find(address ledger.Address) (index int, found bool) {
-	return sort.Find(r.count(), func(i int) int { return bytes.Compare(address[:], r.address(i)) })
+// find returns where key is, or would go.
+func (r rows) find(key Key) (index int, found bool) {
+	return sort.Find(r.count(), func(i int) int { return bytes.Compare(key[:], r.key(i)) })
 }
 
 // halves divides the rows of a subtree between its children.
 func (r rows) halves(at Subtree) [2]rows {
-	cut := rowBytes * sort.Search(r.count(), func(i int) bool { return sideOf(r.address(i), at.Depth) == 1 })
+	cut := rowBytes * sort.Search(r.count(), func(i int) bool { return sideOf(r.key(i), at.Depth) == 1 })
 	return [2]rows{r[:cut], r[cut:]}
 }
 
-func (r rows) balanceOf(address ledger.Address) ledger.Amount {
-	if i, found := r.find(address); found {
+func (r rows) balanceOf(key Key) ledger.Amount {
+	if i, found := r.find(key); found {
 		return r.balance(i)
 	}
 	return 0
@@ -127,14 +127,14 @@ func (r rows) balanceOf(address ledger.Address) ledger.Amount {
 func (r rows) patch(out rows, changes []Change, undo bool) rows {
 	for i := range changes {
 		change := &changes[i]
-		index, found := r.find(change.Address)
+		index, found := r.find(change.key)
 		out = append(out, r[:index*rowBytes]...)
 		if found {
 			index++
 		}
 		r = r[index*rowBytes:]
 		if balance := change.result(undo); balance != 0 {
-			out = out.append(change.Address, balance)
+			out = out.append(change.key, balance)
 		}
 	}
 	return append(out, r...)

@@ -59,7 +59,7 @@ type tipChange struct {
 	before, after Summary
 }
 
-func tipOf(address []byte) uint16 { return binary.BigEndian.Uint16(address) }
+func tipOf(key []byte) uint16 { return binary.BigEndian.Uint16(key) }
 
 // place is [placeOf] for a tip.
 func (c *tipChange) place(depth uint16) byte {

@@ -28,13 +28,13 @@ func (v *View) Root() wire.Hash { return v.summary.Hash }
 // Accounts counts the accounts that hold money.
 func (v *View) Accounts() uint64 { return v.summary.Accounts }
 
-// Changes lists, by address, how v differs from the view that it was made from.
+// Changes lists, in no useful order, how v differs from the view that it was made from.
 // The caller must not modify it.
 func (v *View) Changes() []Change { return v.changes }
 
 // Balance is zero for an unused address.
 func (v *View) Balance(address ledger.Address) (ledger.Amount, error) {
-	s := v.store
+	s, key := v.store, v.store.keyOf(address)
 	s.mu.RLock()
 	steps, err := v.steps()
 	committed := source{db: s.db, disk: s.slots[s.slot].Version(), top: s.tree}
@@ -43,12 +43,12 @@ func (v *View) Balance(address ledger.Address) (ledger.Amount, error) {
 		return 0, err
 	}
 	for _, step := range slices.Backward(steps) {
-		if changes := between(step.accounts, &address, &address); len(changes) > 0 {
+		if changes := between(step.accounts, &key, &key); len(changes) > 0 {
 			return changes[0].result(step.undo), nil
 		}
 	}
 	var balance ledger.Amount
-	err = committed.read(func(c *cursor) { balance = c.balance(address) })
+	err = committed.read(func(c *cursor) { balance = c.balance(key) })
 	return balance, err
 }
 

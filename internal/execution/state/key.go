@@ -1,0 +1,43 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+const (
+	keyBytes = sha256.Size
+	keyBits  = 8 * keyBytes
+
+	// These are rules of the chain, like those of a [Summary]. The domain and an address fit one block of SHA-256.
+	keyDomain = "larchmont/state/key/v1"
+	// keptBytes of an address begin its key. That lets a genesis be sorted a 256th at a time.
+	keptBytes = 1
+)
+
+// Key is an account's place in the tree: a hash of its address, but for the first byte.
+//
+// A payee needs no private key, so a payer can name any addresses that it likes. Were they their own
+// places, 65 neighbours would hang from a path of 250 branches, at no cost but the fees. With a hash,
+// each further level of such a path doubles the work of finding the addresses.
+type Key [keyBytes]byte
+
+func keyOf(address ledger.Address) Key {
+	var input [len(keyDomain) + len(address)]byte
+	copy(input[copy(input[:], keyDomain):], address[:])
+	key := Key(sha256.Sum256(input[:]))
+	copy(key[:keptBytes], address[:])
+	return key
+}
+
+// compareKeys tries the first eight bytes as a number, which nearly always decides.
+func compareKeys(a, b *Key) int {
+	if order := cmp.Compare(binary.BigEndian.Uint64(a[:]), binary.BigEndian.Uint64(b[:])); order != 0 {
+		return order
+	}
+	return bytes.Compare(a[:], b[:])
+}
