@@ -96,7 +96,7 @@ func (c Config) withDefaults() Config {
 
 func (db *DB) pebbleOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                 sparing{orderedMarkers{db.config.FS}},
+		FS:                 sparing{orderedMarkers{watchedBlobs{db.config.FS, db}}},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		Merger:             summing(),
 		Logger:             pebbleLogger{db},

@@ -97,22 +97,24 @@ func TestFailedSyncIsFatalAndTheStoreRecovers(t *testing.T) {
 }
 
 func TestAFullDiskDuringAFlushIsFatal(t *testing.T) {
-	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileWrite && filepath.Ext(op.Path) == ".sst" {
-			return syscall.ENOSPC
+	for _, kind := range []string{".sst", ".blob"} {
+		fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWrite && filepath.Ext(op.Path) == kind {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		stopped := make(chan error, 1)
+		db := open(t, disk.Config{Dir: "d", FS: fs, Replaceable: 'k', Fatal: func(err error) {
+			stopped <- err
+			select {} // Where a node would exit.
+		}})
+		must(t, db.Set([]byte("key"), []byte("value"), pebble.Sync))
+		_, err := db.AsyncFlush()
+		must(t, err)
+		if err := <-stopped; !errors.Is(err, disk.ErrFull) {
+			t.Fatalf("%s: got %v", kind, err)
 		}
-		return nil
-	}))
-	stopped := make(chan error, 1)
-	db := open(t, disk.Config{Dir: "d", FS: fs, Fatal: func(err error) {
-		stopped <- err
-		select {} // Where a node would exit.
-	}})
-	must(t, db.Set([]byte("key"), nil, pebble.Sync))
-	_, err := db.AsyncFlush()
-	must(t, err)
-	if err := <-stopped; !errors.Is(err, disk.ErrFull) {
-		t.Fatalf("got %v", err)
 	}
 }
 
