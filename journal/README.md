@@ -12,6 +12,8 @@ One entry for each decision: the problem, the options, what was measured, and wh
 
 ## The engine
 - [state-layout](state-layout.md): buckets that split, and no undo log.
+- [hashed-keys](hashed-keys.md): why a payer no longer chooses an account's place in the tree.
+- [damaged-disks](damaged-disks.md): finding what a store has lost, and surviving a damaged block.
 - [one-chain-on-disk](one-chain-on-disk.md): the head on disk, and recent forks in memory.
 - [difficulty](difficulty.md): a moving average that needs only the parent.
 - [pool-fairness](pool-fairness.md): fair between payers, without a cap on any.

@@ -65,7 +65,8 @@ func newPast(t *testing.T, payloads int) *past {
 	return p
 }
 
-// grow adds a block that pays the same accounts as the block eight before it.
+// grow adds a block that pays the same accounts as the block eight before it. Later blocks thus write every
+// balance again, and the state root cannot show that a stretch of earlier ones has been lost.
 func (p *past) grow(t *testing.T) {
 	t.Helper()
 	parent, transfers := chaintest.Last(p.blocks), make([]ledger.Transfer, pastTransfers)
@@ -75,9 +76,16 @@ func (p *past) grow(t *testing.T) {
 			Amount: 1, Fee: 1, ExpiresAtMs: parent.Header.TimeMs + ledger.LifetimeMaxMs,
 		})
 	}
-	block := p.Make(ledger.KindStaked, parent, pastBlockMs, transfers...)
+	block, err := p.Build(chain.BuildRequest{
+		Kind: ledger.KindStaked, Parent: parent.Header.Hash(), TimeMs: parent.Header.TimeMs + pastBlockMs,
+		FeeAccount: p.Network.Address(0), Candidates: transfers,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	p.Take(block)
 	p.MustFollow(block, block)
-	if p.blocks = append(p.blocks, block); len(p.blocks)%10 == 0 {
+	if p.blocks = append(p.blocks, block); len(p.blocks)%12 == 0 {
 		if err := p.DB.Flush(); err != nil {
 			t.Fatal(err)
 		}
@@ -189,7 +197,8 @@ func (s *survivor) checkAccounts() error {
 }
 
 func TestWithAnyBitFlippedAnEngineIsRightOrStopsWithTheRemedy(t *testing.T) {
-	p := newPast(t, 56)
+	// Just past a power of two, all that a start reads of the accumulator of ancestors is in the newest log.
+	p := newPast(t, 64)
 	p.Close()
 	if kinds := disktest.Files(t, p.fs, "engine"); len(kinds) != 6 {
 		t.Fatalf("the store should have tables, blobs, rows, logs, a manifest and options, and has %v", kinds)
@@ -221,6 +230,8 @@ func TestATransferThatHasLostItsRowIsNeverTakenForAbsent(t *testing.T) {
 	}
 }
 
+func calledBy(function string) bool { return bytes.Contains(debug.Stack(), []byte(function)) }
+
 func TestOneFailedOperationOfTheDiskLosesNothingFinal(t *testing.T) {
 	p := newPast(t, 24)
 	p.Close()
@@ -232,12 +243,17 @@ func TestOneFailedOperationOfTheDiskLosesNothingFinal(t *testing.T) {
 	// live fails one operation, and returns the disk, how many there were, and the height that it called final.
 	live := func(nth int64) (*vfs.MemFS, int64, uint64) {
 		var count atomic.Int64
+		var wroteTable atomic.Bool
 		var final atomic.Uint64
 		final.Store(height)
 		memory := disktest.Copy(saved)
-		fs := errorfs.Wrap(memory, errorfs.InjectorFunc(func(errorfs.Op) error {
-			// Pebble panics if it cannot move a marker. That ends a node as it should, but would end this test too.
-			if count.Add(1) != nth || bytes.Contains(debug.Stack(), []byte("atomicfs.(*Marker).Move")) {
+		fs := errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") {
+				wroteTable.Store(true)
+			}
+			// Pebble may panic on another goroutine if it cannot move a marker, or if its Open fails after it has
+			// written a table. That ends a node as it should, but would end this test too.
+			if count.Add(1) != nth || calledBy("atomicfs.(*Marker).Move") || wroteTable.Load() && calledBy("pebble/v2.Open(") {
 				return nil
 			}
 			return syscall.EIO
@@ -310,7 +326,7 @@ func TestABlockIsFinalizedWhileAnOldBalanceWaitsForTheDisk(t *testing.T) {
 	var armed atomic.Bool
 	reading, release := make(chan struct{}), make(chan struct{})
 	slow := errorfs.Wrap(p.fs, errorfs.InjectorFunc(func(errorfs.Op) error {
-		if armed.Load() && bytes.Contains(debug.Stack(), []byte(".Touches")) && armed.CompareAndSwap(true, false) {
+		if armed.Load() && calledBy(".Touches") && armed.CompareAndSwap(true, false) {
 			close(reading)
 			<-release
 		}
