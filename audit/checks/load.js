@@ -3,9 +3,9 @@ import { isCrowdedOut, routeOf } from "./facts.js";
 
 // How long a stampede, or the calls that piled up at a paused engine, may keep its line full.
 const CROWD_MS = 15_000;
-// The line has 512 places, which a stampede shares with the day's other clients.
+// A stampede shares its turns with the day's other clients, since all come from one address.
 const CROWD_CALLERS_MIN = 300;
-// docs/api.md gives up after a second only on submissions, status reads and balance reads.
+// docs/api.md lets any call give up after a second. These are the ones common enough to meet such a second by chance.
 const QUEUED_ROUTES = ["post", "transfer", "account"];
 const PATIENCE_MS = 1000;
 const TIMED_OUT_SHARE_MAX = 0.01;

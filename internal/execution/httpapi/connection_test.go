@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"runtime"
 	"strings"
 	"testing"
@@ -46,13 +45,6 @@ func (s *socket) want(method string, status int, last bool) {
 	body, err := io.ReadAll(response.Body)
 	if err != nil || response.StatusCode != status || response.Close != last {
 		s.n.t.Errorf("want %d and last %t; got %d, last %t: %s (%v)", status, last, response.StatusCode, response.Close, body, err)
-	}
-}
-
-func (s *socket) wantClosed() {
-	s.n.t.Helper()
-	if count, err := s.reader.Read(make([]byte, 1)); count > 0 || os.IsTimeout(err) {
-		s.n.t.Errorf("the connection goes on: %v", err)
 	}
 }
 

@@ -127,7 +127,9 @@ func (s *Server) dashboard(w http.ResponseWriter, r *http.Request) error {
 		return document(htmlContentType, renderDocs)(w, r)
 	}
 	r.Header.Del("Range") // One request could ask for thousands of parts, and the files are small.
-	s.Dashboard.ServeHTTP(w, r)
+	get := *r
+	get.Method = http.MethodGet // The answer to HEAD is that to GET, whose body net/http leaves out.
+	s.Dashboard.ServeHTTP(w, &get)
 	return nil
 }
 
