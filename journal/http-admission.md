@@ -29,5 +29,22 @@ one refusal a second. A call waiting in line costs no CPU.
 next call asks for it. The real line would then be the scheduler's, where a block waits with everybody else and no client is
 told from another. Yielding while holding the turn makes the other calls find it taken, and wait in our line.
 
+**The audit's attacks, run again** against real processes, once each:
+
+| Attack | Before | After |
+|---|---|---|
+| 72,000 reads whose bodies never come | 1.4 GB | 91 MB |
+| A `Range` of 2,900 parts on 900 connections, at half of the stake | 1 to 3 blocks finalized in 24 s | 12 |
+| One address asks for 10,000 waits | 138 of another's 1,040 payments settled | All, with the same median wait |
+| Unread streams behind a proxy; unread pages from 67 addresses | Receipts, feeds and metrics went unanswered | Answered within 12 ms |
+| 16 addresses read the costliest pages | One address cost a merchant 85% of its receipts | None lost, at a median of 38 ms |
+
+The costliest page of a feed now takes 14 ms, because it stops after one full block's worth of transfers and not eight.
+One reader went through the feed of all accounts at 51,000 entries a second.
+
+**Wrong guesses.** We first refused a read that announces a body, and our own test client turned out to send one with every GET.
+Others will too, so the body is read and dropped. We also expected far less code. There are two rules where there were eleven limits,
+but package admission has about as many lines as the files that it replaced.
+
 **What it gives up.** The worst case of memory rose by about 80 MB ([memory.md](../docs/memory.md)). A connection that is evicted is
 closed without a word, which is safe, since sending a transfer again always is. Clients behind one address share one allowance.

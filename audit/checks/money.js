@@ -151,11 +151,17 @@ export function finalStaysFinal(facts, expect) {
     if (isCrowdedOut(call)) continue;
     // An id alone says nothing of the expiry, so a GET may have forgotten it.
     if (earlier.body.reason === "expired" && call.body.code === "unknown_transfer") continue;
-    expect(
-      isDeepStrictEqual(call.body, earlier.body),
-      "a node repeats its final answer, whatever has befallen it",
-      call,
-    );
+    // Only a GET carries the transfer's fields, which are held to what was signed and not to the earlier answer.
+    const [now, before] = [call, earlier].map(({ body }) => ({ ...body, transfer: undefined }));
+    const fields = call.body.transfer;
+    const signed = facts.transfers.get(call.id)?.transfer;
+    if (signed && (fields || (call.method === "GET" && now.block)))
+      expect(
+        isDeepStrictEqual({ ...fields, memo: fields?.memo ?? "" }, { ...signed, memo: signed.memo ?? "" }),
+        "a status read by id has the transfer as it was signed",
+        call,
+      );
+    expect(isDeepStrictEqual(now, before), "a node repeats its final answer, whatever has befallen it", call);
   }
 }
 

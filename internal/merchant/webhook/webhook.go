@@ -56,13 +56,7 @@ type Config struct {
 }
 
 // Event is the body of a delivery.
-type Event struct {
-	// Type is transfer.received, transfer.sent, transfer.declined, withdrawal.finalized or fees.earned.
-	Type      string         `json:"type"`
-	Timestamp time.Time      `json:"timestamp"`
-	Account   ledger.Address `json:"account"`
-	Data      rest.FeedEntry `json:"data"`
-}
+type Event = rest.WebhookEvent
 
 // position is the cursor file. It names the chain, since a cursor would silently fit any other.
 type position struct {
