@@ -85,8 +85,10 @@ func (c *Core) holdCertificate(certificate *beacon.Vote, how manner) {
 		return
 	}
 	// A finalization shows as well as a notarization that its block was notarized.
-	cs.notarizedSlot = max(cs.notarizedSlot, statement.Slot)
-	defer c.lease.hear(statement.Slot) // Last, so that what follows can tell if it ends a silence.
+	if c.begun(statement.Slot) {
+		cs.notarizedSlot = max(cs.notarizedSlot, statement.Slot)
+		defer c.lease.hear(statement.Slot) // Last, so that what follows can tell if it ends a silence.
+	}
 
 	root, news := &c.tree.root.header, false
 	switch {
