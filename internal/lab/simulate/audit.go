@@ -10,6 +10,9 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
+// toleranceMs is how far clocks may differ.
+const toleranceMs = 2000
+
 // Violation is a broken promise.
 type Violation struct {
 	Promise string
@@ -87,6 +90,9 @@ func (a *audit) action(n *node, action core.Action) {
 		}
 	case core.Publish:
 		a.inTime(n, "proposes")
+		if a.w.fewAreMisled && n.errorMs > shortErrorMaxMs {
+			a.fail("clocks", "%s proposes %d s ahead of the time that most of the stake keeps", n.name, n.errorMs/1000)
+		}
 		ref := act.Block.Header.Ref()
 		key := proposalKey{host: n.host, slot: ref.Slot}
 		if earlier, proposed := a.proposals[key]; proposed && earlier != ref.Hash {
@@ -103,7 +109,6 @@ func (a *audit) action(n *node, action core.Action) {
 
 // inTime checks that a node whose clock is provably slow does nothing that depends on it.
 func (a *audit) inTime(n *node, verb string) {
-	const toleranceMs = 2000
 	if n.certifiedSlot > 0 && a.w.clock().StartMs(n.certifiedSlot) > n.nowMs()+toleranceMs {
 		a.fail("clocks", "%s %s, though its clock is behind the certified block of slot %d", n.name, verb, n.certifiedSlot)
 	}
@@ -151,6 +156,9 @@ func (a *audit) served(n *node, choice core.ForkChoice) {
 		a.fail("live", "%s halted: %s", n.name, choice.Halt)
 	}
 	if choice.Head != choice.Finalized {
+		if a.w.clock().StartMs(choice.Head.Slot) > n.nowMs()+toleranceMs {
+			a.fail("clocks", "%s takes %s as its head, before its own clock has come to that slot", n.name, choice.Head)
+		}
 		a.executed(n, "takes as its head", choice.HeadPayload)
 	}
 	if choice.LeaseUntilMs == 0 {

@@ -76,7 +76,7 @@ func (w *world) badTime() bool {
 }
 
 func (w *world) putClocksRight() {
-	w.timeIsBad = false
+	w.timeIsBad, w.fewAreMisled = false, false
 	for _, n := range w.nodes {
 		n.setClockError(0)
 	}
@@ -114,8 +114,9 @@ func (w *world) bootWithWrongClocks() {
 	// Over a third of the stake can confirm its own wrong time. The rules keep such a
 	// group from signing anything slashable only if its members have their disks.
 	in, out := w.cast.worstCase(misled)
+	w.fewAreMisled = 2*in <= out
 	for _, n := range w.nodes {
-		if struck[n.host] && n.up() && (n.conduct != forgetful || 2*in <= out) {
+		if struck[n.host] && n.up() && (n.conduct != forgetful || w.fewAreMisled) {
 			n.crash()
 			if n.conduct == forgetful && w.chance(0.7) {
 				w.replaceDisk(n)

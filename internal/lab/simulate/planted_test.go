@@ -61,7 +61,7 @@ func plantedBugs() []plantedBug {
 		},
 		{
 			"proposing on a clock that nobody has confirmed", core + "propose.go",
-			"c.maySign() && c.trust.confirmed &&", "c.maySign() &&", []string{"no_double_vote"},
+			"c.maySign() && c.trust.confirmed &&", "c.maySign() &&", []string{"clocks", "no_double_vote"},
 		},
 		{
 			"going on behind a certified block", core + "clock.go",
@@ -78,7 +78,7 @@ func plantedBugs() []plantedBug {
 		},
 		{
 			"keeping a head from the future", core + "head.go",
-			"n.validated && c.begun(n.header.Slot)", "n.validated", []string{"live"},
+			"n.validated && c.begun(n.header.Slot)", "n.validated", []string{"clocks", "live"},
 		},
 		{"keeping a refund", "internal/consensus/registry/apply.go", "t.owe(request.Payer, request.Amount)", "", []string{"conserved"}},
 	}

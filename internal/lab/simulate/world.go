@@ -50,6 +50,8 @@ type world struct {
 	oneWay    bool
 	attacking bool
 	timeIsBad bool
+	// fewAreMisled says that the wrong time is shared by a third of the stake at most, attackers included.
+	fewAreMisled bool
 	// speakers, from the healing on, holds each era's validators that have not been silenced.
 	speakers map[beacon.Era]beacon.Bitmap
 
