@@ -32,3 +32,7 @@ era before ended, and that is now trusted too.
 | Ask every chosen peer how the era ended, and stop on proof of another ending | Chosen. One honest peer is enough, and only two thirds of a set can cause a stop |
 
 A node with no honest chosen peer can still be misled, and docs/security.md says so.
+
+**Two mistakes of our own,** found on reading the first version as an attacker would. A failed pursuit was held against the peer being
+followed, though others are asked for its ranges; so a liar could answer in an honest peer's place, and have that peer rested and dismissed.
+And a pursuit was cut short after 8 slots, which is less than one large answer takes from a peer whose uplink attackers are sharing.

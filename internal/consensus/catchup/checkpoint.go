@@ -29,18 +29,32 @@ func (s *Syncer) restartAbove(ctx context.Context, lead claim, height uint64) (r
 	if got.err != nil {
 		return false, got.err
 	}
-	offer, walk := got.value, &eraWalk{Syncer: s, sources: order}
+	source := s.claims.find(got.from)
+	if restarted, err = s.takeOffer(ctx, got.from, got.value, order, height); err != nil {
+		if _, owed := errors.AsType[sourceError](err); !owed {
+			err = sourceError{err, source}
+		}
+	}
+	return restarted, err
+}
+
+// takeOffer verifies a checkpoint, with era proofs from some sources, and restarts the chain there if it must.
+func (s *Syncer) takeOffer(
+	ctx context.Context, from p2p.PeerID, offer *peers.Offer, sources []p2p.PeerID, aboveHeight uint64,
+) (restarted bool, err error) {
+	walk := &eraWalk{Syncer: s, sources: sources}
 	committee, err := walk.committeeFor(ctx, &offer.Proof)
 	if err != nil {
 		return false, err
 	}
-	checkpoint, err := s.verify(offer, committee, height)
+	checkpoint, err := s.verify(offer, committee, aboveHeight)
 	if err != nil {
-		s.config.Host.Ban(got.from, fmt.Errorf("it sent a false checkpoint: %w", err))
+		s.config.Host.Ban(from, fmt.Errorf("it sent a false checkpoint: %w", err))
 		return false, err
 	}
 	if committee != nil {
-		if err := walk.crossCheck(ctx, []*beacon.Committee{committee}, []*beacon.FinalityProof{checkpoint.Proof}); err != nil {
+		err := walk.crossCheck(ctx, []*beacon.Committee{committee}, []*beacon.FinalityProof{checkpoint.Proof})
+		if err != nil {
 			return false, err
 		}
 	}

@@ -154,20 +154,32 @@ func (cs *claims) list(passes func(claim) bool) []claim {
 	return slices.DeleteFunc(spoken, func(c claim) bool { return !passes(c) })
 }
 
-// conclude records how the pursuit of a claim ended, and returns its origin's failures in a row.
-// Either way the peer is asked again, since its chain has grown meanwhile.
-func (cs *claims) conclude(lead claim, delivered bool) (failures int) {
-	cs.with(lead.peer, func(c *claim) { c.pursued, c.due = true, true })
+// conclude ends the pursuit of a claim. The peer is asked again, since its chain has grown meanwhile.
+func (cs *claims) conclude(peer p2p.PeerID) {
+	cs.with(peer, func(c *claim) { c.pursued, c.due = true, true })
+}
+
+func (cs *claims) forgive(o origin) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	if delivered {
-		cs.rests.Remove(lead.origin)
-		return 0
-	}
-	last, _ := cs.rests.Get(lead.origin)
+	cs.rests.Remove(o)
+}
+
+// penalize rests an origin, and returns its failures in a row.
+func (cs *claims) penalize(o origin) (failures int) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	last, _ := cs.rests.Get(o)
 	until := time.Now().Add(cs.slot << min(last.failures, restDoublingsMax))
-	cs.rests.Add(lead.origin, penalty{failures: last.failures + 1, until: until})
+	cs.rests.Add(o, penalty{failures: last.failures + 1, until: until})
 	return last.failures + 1
+}
+
+// find returns a peer's claim, whose origin is zero if the peer has gone.
+func (cs *claims) find(peer p2p.PeerID) claim {
+	found := claim{peer: peer}
+	cs.with(peer, func(c *claim) { found = *c })
+	return found
 }
 
 // offsetMs returns how far this node's clock is ahead of those of more than half of its chosen

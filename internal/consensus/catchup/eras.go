@@ -84,8 +84,9 @@ func (w *eraWalk) fetch(ctx context.Context, committee *beacon.Committee) error 
 		proof := &got.value[i]
 		next, err := w.config.Checker.Era(committee, proof)
 		if err = errors.Join(err, checkRound(committee, &proof.Closing)); err != nil {
+			failure := sourceError{err, w.claims.find(got.from)}
 			w.config.Host.Ban(got.from, fmt.Errorf("it sent a false era proof: %w", err))
-			return err
+			return failure
 		}
 		signers, closings, committee = append(signers, committee), append(closings, &proof.Closing), next
 	}
@@ -140,7 +141,9 @@ func (w *eraWalk) awaitWitnesses(ctx context.Context) {
 	w.waited = true
 }
 
-func (w *eraWalk) hear(ctx context.Context, peer p2p.PeerID, signers []*beacon.Committee, ours []*beacon.FinalityProof) error {
+func (w *eraWalk) hear(
+	ctx context.Context, peer p2p.PeerID, signers []*beacon.Committee, ours []*beacon.FinalityProof,
+) error {
 	ctx, cancel := context.WithTimeout(ctx, max(witnessSlots*w.slot, timeoutMin))
 	defer cancel()
 	theirs, err := w.exchange.Closings(ctx, peer, signers[0].Era)

@@ -2,6 +2,7 @@ package catchup_test
 
 import (
 	"context"
+	"encoding/binary"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,15 +18,42 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
+type blocksAnswer struct {
+	Blocks        [][]byte      `ssz-max:"64,7225344"`
+	Finalizations []beacon.Vote `ssz-max:"1"`
+}
+
+// Each liar says that all the heights are final, which has it asked before the peer that is being
+// followed, and answers with a block that hangs from nothing. That is no proof against it.
+func TestLiarsWhoAnswerInAnHonestPeersPlaceDoNotKeepItsChainAway(t *testing.T) {
+	w := newWorld(t)
+	for range 4 {
+		liar := p2ptest.New(t, p2ptest.Config())
+		serve := func(name string, answer func(request []byte) any) {
+			liar.Serve(p2p.ServiceConfig{Name: name, RequestBytesMax: 8 << 10, ResponseBytesMax: 8 << 10, Burst: 1000,
+				Handle: func(_ context.Context, _ p2p.PeerID, request []byte) ([]byte, error) {
+					return wire.Marshal(answer(request))
+				}})
+		}
+		serve("beacon-status/1", func([]byte) any { return &peers.Status{HeadHeight: 1000, FinalizedHeight: 1000} })
+		serve("beacon-range/1", func(request []byte) any {
+			orphan := beacon.Block{Header: beacon.Header{Parent: wire.Hash{1}, Height: binary.LittleEndian.Uint64(request)}}
+			orphan.Header.Position.Era = 9
+			return &blocksAnswer{Blocks: [][]byte{wire.MustMarshal(&orphan)}}
+		})
+		p2ptest.Start(t, liar.Run)
+		w.boot = append(w.boot, liar)
+	}
+	chain := w.chain().GrowFinal(2).Grow(200)
+	w.serve(&server{Chain: chain})
+	w.awaitLevel(w.join(w.chain().GrowFinal(2).Store, nil), chain)
+}
+
 func TestAKnownBlockPaddedWithJunkIsNoProgressAndGetsItsSenderBanned(t *testing.T) {
 	w := newWorld(t)
 	chain := w.chain().Grow(1)
 	padded := *chain.Tip()
 	padded.Payloads = []ledger.Block{{Body: ledger.Body{Transfers: make([]ledger.Transfer, 14000)}}}
-	type blocksAnswer struct {
-		Blocks        [][]byte      `ssz-max:"64,7225344"`
-		Finalizations []beacon.Vote `ssz-max:"1"`
-	}
 	liar := p2ptest.New(t, p2ptest.Config())
 	for name, answer := range map[string]any{
 		"beacon-status/1": &peers.Status{Head: wire.Hash{1}, HeadHeight: 1, HeadPosition: beacon.Position{Era: 9}},

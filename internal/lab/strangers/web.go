@@ -49,9 +49,9 @@ func (s *stranger) besiege(ctx context.Context, connections int, use func(conn n
 	}
 }
 
-// send writes a request with no body. Each header must end with CRLF.
-func send(conn net.Conn, method, path, headers string) bool {
-	_, err := conn.Write([]byte(method + " " + path + " HTTP/1.1\r\nHost: node\r\n" + headers + "\r\n"))
+// get writes a request with no body. Each header must end with CRLF.
+func get(conn net.Conn, path, headers string) bool {
+	_, err := conn.Write([]byte("GET " + path + " HTTP/1.1\r\nHost: node\r\n" + headers + "\r\n"))
 	return err == nil
 }
 
