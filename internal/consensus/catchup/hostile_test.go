@@ -37,7 +37,8 @@ func TestLiarsWhoAnswerInAnHonestPeersPlaceDoNotKeepItsChainAway(t *testing.T) {
 		}
 		serve("beacon-status/1", func([]byte) any { return &peers.Status{HeadHeight: 1000, FinalizedHeight: 1000} })
 		serve("beacon-range/1", func(request []byte) any {
-			orphan := beacon.Block{Header: beacon.Header{Parent: wire.Hash{1}, Height: binary.LittleEndian.Uint64(request)}}
+			height := binary.LittleEndian.Uint64(request)
+			orphan := beacon.Block{Header: beacon.Header{Parent: wire.Hash{1}, Height: height}}
 			orphan.Header.Position.Era = 9
 			return &blocksAnswer{Blocks: [][]byte{wire.MustMarshal(&orphan)}}
 		})

@@ -38,7 +38,8 @@ func TestWhenASurveyEnds(t *testing.T) {
 			}
 		}
 		if s.outcome != test.want || slots != test.afterSlots {
-			t.Errorf("%s: outcome %d after %d slots, want %d after %d", name, s.outcome, slots, test.want, test.afterSlots)
+			t.Errorf("%s: outcome %d after %d slots, want %d after %d",
+				name, s.outcome, slots, test.want, test.afterSlots)
 		}
 	}
 }

@@ -68,8 +68,9 @@ func (s *Syncer) needsTrustedCheckpoint() bool {
 // Obstacle says, with the remedy, why the chain cannot restart from a checkpoint. It is usually empty.
 func (s *Syncer) Obstacle() string {
 	if era := s.conflict.Load(); era != nil {
-		return fmt.Sprintf("peers have shown two histories, both signed by the validators of era %d, so this node takes "+
-			"neither; set consensus.checkpoint to a newer era's proof from a node that you trust, and restart", *era)
+		return fmt.Sprintf("peers have shown two histories, both signed by the validators of era %d, "+
+			"so this node takes neither; set consensus.checkpoint to a newer era's proof "+
+			"from a node that you trust, and restart", *era)
 	}
 	if !s.needsTrustedCheckpoint() {
 		return ""

@@ -71,7 +71,9 @@ func (f *fault) strangersConfig() strangers.Config {
 			return l.multiaddr(l.ips[node], node, p) + "/p2p/" + f.identity(node, part).PeerID().String()
 		}
 		target := strangers.Target{
-			Node: node, Engine: address(home.EnginePart, enginePeerPort), Consensus: address(home.ConsensusPart, consensusPeerPort),
+			Node:      node,
+			Engine:    address(home.EnginePart, enginePeerPort),
+			Consensus: address(home.ConsensusPart, consensusPeerPort),
 		}
 		if f.plan.Nodes[node].Host == f.HostIndex { // Only on loopback can strangers have addresses of their own.
 			target.API = l.private(node, apiPort)

@@ -74,14 +74,18 @@ func newFalseEngine(g *guise, headerDelay, blockDelay time.Duration) *falseEngin
 }
 
 func (e *falseEngine) chainFrom(newest wire.Hash, count uint32) (chain []*ledger.Block) {
-	for block, found := e.forged.Peek(newest); found && len(chain) < int(count); block, found = e.forged.Peek(block.Header.Parent) {
-		chain = append(chain, block)
+	for len(chain) < int(count) {
+		block, found := e.forged.Peek(newest)
+		if !found {
+			break
+		}
+		chain, newest = append(chain, block), block.Header.Parent
 	}
 	return chain
 }
 
 // lie keeps sending each peer its own last status, as change leaves it.
-func (e *falseEngine) lie(ctx context.Context, change func(ctx context.Context, peer p2p.PeerID, status *peers.Status)) {
+func (e *falseEngine) lie(ctx context.Context, change func(context.Context, p2p.PeerID, *peers.Status)) {
 	e.atEachPeer(ctx, beat, func(ctx context.Context, peer p2p.PeerID) {
 		if heard, found := e.heard.Load(peer); found {
 			status := heard.(peers.Status)

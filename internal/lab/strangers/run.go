@@ -17,7 +17,8 @@ func tactics() map[string]func(context.Context, *stranger) {
 		// On both layers.
 		"squat": squat, "fill_streams": fillStreams, "drain": drain, "disagree": disagree, "garbage": garbage,
 		// On the engine.
-		"free_work": freeWork, "false_payloads": falsePayloads, "drip_headers": dripHeaders, "false_snapshot": falseSnapshot,
+		"free_work": freeWork, "false_payloads": falsePayloads, "drip_headers": dripHeaders,
+		"false_snapshot": falseSnapshot,
 		// On the consensus layer.
 		"pad_blocks": padBlocks, "force_checkpoint": forceCheckpoint,
 		// On the HTTP API.
@@ -95,7 +96,8 @@ func Run(ctx context.Context, config Config, report func(Deed)) error {
 			for life := 0; ctx.Err() == nil; life++ {
 				// Both steps keep the seats on different tactics and identities, and move each through all tactics.
 				name := names[(i+life*step(len(config.Seats), len(names)))%len(names)]
-				s := &stranger{Config: config, seat: seat, number: seat.Number + life*config.SeatsInAll, tactic: name, deeds: deeds}
+				number := seat.Number + life*config.SeatsInAll
+				s := &stranger{Config: config, seat: seat, number: number, tactic: name, deeds: deeds}
 				s.live(ctx, lasts, tactics()[name])
 			}
 		})

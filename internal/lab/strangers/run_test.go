@@ -51,11 +51,11 @@ func TestANodeCountsStrangersAsFourSubnetsAndGivesThemPlacesAccordingly(t *testi
 
 func TestStrangersCallTheAPIFromAddressesOfTheirOwn(t *testing.T) {
 	t.Parallel()
-	if probe, err := new(net.ListenConfig).Listen(t.Context(), "tcp", netip.AddrPortFrom(sourceAddress(0), 0).String()); err != nil {
+	probe, err := new(net.ListenConfig).Listen(t.Context(), "tcp", netip.AddrPortFrom(sourceAddress(0), 0).String())
+	if err != nil {
 		t.Skip("this system has only one loopback address")
-	} else {
-		_ = probe.Close()
 	}
+	_ = probe.Close()
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Connection", "close")
 		if !strings.HasPrefix(r.RemoteAddr, sourceAddress(0).String()+":") {

@@ -148,7 +148,8 @@ func (g *guise) atEachPeer(ctx context.Context, interval time.Duration, act func
 // serve answers a protocol with no limits. A nil answer is a refusal.
 func serve[Request any](g *guise, name string, answer func(context.Context, p2p.PeerID, *Request) any) *p2p.Service {
 	return g.host.Serve(p2p.ServiceConfig{
-		Name: name, RequestBytesMax: anyBytesMax, ResponseBytesMax: anyBytesMax, PerSecond: anyPerSecond, Burst: anyPerSecond,
+		Name: name, RequestBytesMax: anyBytesMax, ResponseBytesMax: anyBytesMax,
+		PerSecond: anyPerSecond, Burst: anyPerSecond,
 		Handle: func(ctx context.Context, from p2p.PeerID, encoded []byte) ([]byte, error) {
 			request := new(Request)
 			if answer == nil || wire.Unmarshal(encoded, request) != nil {
@@ -169,7 +170,8 @@ func (g *guise) caller(name string) *p2p.Service { return serve[struct{}](g, nam
 // ask returns a peer's answer, or nil.
 func ask[Answer any](ctx context.Context, service *p2p.Service, peer p2p.PeerID, request any) *Answer {
 	answer := new(Answer)
-	if encoded, err := service.Request(ctx, peer, wire.MustMarshal(request)); err != nil || wire.Unmarshal(encoded, answer) != nil {
+	encoded, err := service.Request(ctx, peer, wire.MustMarshal(request))
+	if err != nil || wire.Unmarshal(encoded, answer) != nil {
 		return nil
 	}
 	return answer

@@ -18,7 +18,9 @@ func costlyReads(ctx context.Context, s *stranger) {
 	s.besiege(ctx, costlyReadsConnections, func(conn net.Conn) bool {
 		return keepAsking(ctx, conn, func() bool {
 			height := rand.N(costlyReadsHeights)
-			paths := []string{s.feedPath(), fmt.Sprint("/v1/blocks/", height), fmt.Sprint("/v1/accounts/", s.Account, "?at=", height)}
+			paths := []string{
+				s.feedPath(), fmt.Sprint("/v1/blocks/", height), fmt.Sprint("/v1/accounts/", s.Account, "?at=", height),
+			}
 			return get(conn, paths[rand.N(len(paths))], "")
 		})
 	})

@@ -30,7 +30,9 @@ func falsePayloads(ctx context.Context, s *stranger) {
 				return
 			}
 			tips, _ := chains.LoadOrStore(status.LastWork.Hash, sync.OnceValue(func() []wire.Hash {
-				return []wire.Hash{e.forgePayloads(last, falsePayloadsCount, last.TimeMs+1), e.forgePayloads(last, blocksMax, 1<<63)}
+				return []wire.Hash{
+					e.forgePayloads(last, falsePayloadsCount, last.TimeMs+1), e.forgePayloads(last, blocksMax, 1<<63),
+				}
 			}))
 			status.Terminals = tips.(func() []wire.Hash)()
 		})

@@ -15,7 +15,7 @@ func forceCheckpoint(ctx context.Context, s *stranger) {
 	s.join(ctx, home.ConsensusPart, func(g *guise) {
 		b := newFalseBeacon(ctx, g, boast(1<<49))
 		var checkpoints *p2p.Service
-		checkpoints = serve(g, "beacon-checkpoint/1", func(ctx context.Context, _ p2p.PeerID, wanted *checkpointRequest) any {
+		answer := func(ctx context.Context, _ p2p.PeerID, wanted *checkpointRequest) any {
 			for sleep(ctx, beat) {
 				if leader, height := b.leader(); height > wanted.AboveHeight {
 					if offer := ask[peers.Offer](ctx, checkpoints, leader, wanted); offer != nil {
@@ -24,6 +24,7 @@ func forceCheckpoint(ctx context.Context, s *stranger) {
 				}
 			}
 			return nil
-		})
+		}
+		checkpoints = serve(g, "beacon-checkpoint/1", answer)
 	})
 }

@@ -124,7 +124,8 @@ func (t *table) worthSaving() []*entry {
 	earlier := t.matching(func(e *entry) bool { return e.saved && !present(e) })
 	slices.SortFunc(earlier, func(a, b *entry) int { return a.failures - b.failures })
 	// No source can push the others out by coming and going under new names.
-	all := append(t.matching(present), fairshare.Order(earlier, maphash.MakeSeed(), func(e *entry) Subnet { return e.subnet })...)
+	earlier = fairshare.Order(earlier, maphash.MakeSeed(), func(e *entry) Subnet { return e.subnet })
+	all := append(t.matching(present), earlier...)
 	for _, e := range all[min(len(all), savedMax):] {
 		e.saved = false
 	}

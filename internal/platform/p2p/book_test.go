@@ -52,7 +52,8 @@ func TestNewcomersDisplaceSquattersFromAFewSubnets(t *testing.T) {
 		}
 		table.admit(sybil(100+n), 0, dawn)
 	}
-	if squatters := sybilsAmong(table.matching((*entry).isPeer)); admitted != 20 || squatters != 4 || len(table.unwanted) != 8 {
+	squatters := sybilsAmong(table.matching((*entry).isPeer))
+	if admitted != 20 || squatters != 4 || len(table.unwanted) != 8 {
 		t.Errorf("%d newcomers got in, and %d squatters stayed", admitted, squatters)
 	}
 }

@@ -128,7 +128,8 @@ type lookUpHost struct {
 }
 
 func newLookUpHost(h *Host) lookUpHost {
-	return lookUpHost{Host: h.libp2p, owner: h, bytes: fairshare.NewRates[Subnet](lookUpBytesPerSecond, lookUpBytesBurst)}
+	bytes := fairshare.NewRates[Subnet](lookUpBytesPerSecond, lookUpBytesBurst)
+	return lookUpHost{Host: h.libp2p, owner: h, bytes: bytes}
 }
 
 func (l lookUpHost) SetStreamHandler(name protocol.ID, handle network.StreamHandler) {

@@ -11,7 +11,9 @@ import (
 )
 
 func newTestHost(t *testing.T, countAs func(PeerID) netip.Addr) *Host {
-	h, err := New(Config{Layer: "test", Identity: NewIdentity(), Listen: "127.0.0.1:0", TestNetwork: true, CountAs: countAs})
+	h, err := New(Config{
+		Layer: "test", Identity: NewIdentity(), Listen: "127.0.0.1:0", TestNetwork: true, CountAs: countAs,
+	})
 	if err != nil {
 		t.Fatal(err)
 	}

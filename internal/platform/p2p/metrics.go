@@ -38,7 +38,8 @@ func newMetrics(registry prometheus.Registerer, h *Host) *metrics {
 			Name: "larchmont_p2p_dials_total", Help: "Attempts to gain a peer.",
 		}, []string{"result"}),
 		refusals: factory.NewCounter(prometheus.CounterOpts{
-			Name: "larchmont_p2p_refused_connections_total", Help: "Connections refused because their subnet had its share.",
+			Name: "larchmont_p2p_refused_connections_total",
+			Help: "Connections refused because their subnet had its share.",
 		}),
 		bans: factory.NewCounter(prometheus.CounterOpts{
 			Name: "larchmont_p2p_bans_total", Help: "Hosts banned for invalid data.",

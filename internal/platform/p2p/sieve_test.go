@@ -14,8 +14,9 @@ import (
 func TestSmallMessagesThatAreSlowToJudgeShutOutOnlyTheirSenders(t *testing.T) {
 	const name, places = "slow", 4
 	topic := &Topic{
-		allowances: fairshare.NewRates[PeerID](20, 100), count: messageCounters{dropped: prometheus.NewCounter(prometheus.CounterOpts{Name: name})},
-		backlog: backlog{bytesOf: map[PeerID]int{}, messageBytesMin: backlogPeerBytes / places},
+		allowances: fairshare.NewRates[PeerID](20, 100),
+		count:      messageCounters{dropped: prometheus.NewCounter(prometheus.CounterOpts{Name: name})},
+		backlog:    backlog{bytesOf: map[PeerID]int{}, messageBytesMin: backlogPeerBytes / places},
 	}
 	h := &Host{topics: map[string]*Topic{name: topic}, protected: map[PeerID]int{}}
 	// send has one packet's messages stay in the judge's hands, and returns how many got there.

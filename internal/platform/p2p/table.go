@@ -227,8 +227,9 @@ func (t *table) evict(e *entry, now time.Time) {
 
 // dismiss gives up a chosen peer, unless there is nobody to take its place.
 func (t *table) dismiss(id PeerID, now time.Time) {
-	if chosen, _ := t.tally((*entry).isChosen); chosen >= t.outboundMin && t.entries[id] != nil && t.entries[id].isChosen() {
-		t.evict(t.entries[id], now)
+	chosen, _ := t.tally((*entry).isChosen)
+	if e := t.entries[id]; e != nil && e.isChosen() && chosen >= t.outboundMin {
+		t.evict(e, now)
 	}
 }
 

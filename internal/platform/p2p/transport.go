@@ -152,15 +152,20 @@ func newResourceManager(testNetwork bool) (network.ResourceManager, error) {
 		PeerDefault: rcmgr.ResourceLimits{Conns: 8, StreamsInbound: 2 * streamsPerConnectionMax},
 	}.Build(rcmgr.InfiniteLimits)
 	// These act before the handshake, on the socket's address. The muxer's act after it.
-	const subnetMax = 2 * subnetConnectionsMax
-	ipv4 := []rcmgr.ConnLimitPerSubnet{{PrefixLength: 32, ConnCount: addressConnectionsMax}, {PrefixLength: 24, ConnCount: subnetMax}}
-	ipv6 := []rcmgr.ConnLimitPerSubnet{{PrefixLength: 56, ConnCount: addressConnectionsMax}, {PrefixLength: 48, ConnCount: subnetMax}}
+	perSubnet := func(addressBits, subnetBits int) []rcmgr.ConnLimitPerSubnet {
+		return []rcmgr.ConnLimitPerSubnet{
+			{PrefixLength: addressBits, ConnCount: addressConnectionsMax},
+			{PrefixLength: subnetBits, ConnCount: 2 * subnetConnectionsMax},
+		}
+	}
+	ipv4, ipv6 := perSubnet(32, 24), perSubnet(56, 48)
 	options := []rcmgr.Option{rcmgr.WithMetricsDisabled()}
 	if testNetwork {
 		ipv4 = []rcmgr.ConnLimitPerSubnet{{PrefixLength: 32, ConnCount: math.MaxInt}}
 		ipv6, options = ipv4, append(options, rcmgr.WithConnRateLimiters(&libp2prate.Limiter{}))
 	}
-	return rcmgr.NewResourceManager(rcmgr.NewFixedLimiter(limits), append(options, rcmgr.WithLimitPerSubnet(ipv4, ipv6))...)
+	options = append(options, rcmgr.WithLimitPerSubnet(ipv4, ipv6))
+	return rcmgr.NewResourceManager(rcmgr.NewFixedLimiter(limits), options...)
 }
 
 // dial returns a connection to id, new only if there is none. It sets aside libp2p's back-off, which
