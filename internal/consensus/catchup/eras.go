@@ -45,7 +45,7 @@ func (w *eraWalk) committeeFor(ctx context.Context, proof *beacon.FinalityProof)
 	if era < committee.Era {
 		return nil, fmt.Errorf("a checkpoint in era %d is older than what this node trusts", era)
 	}
-	w.progress.begin(w.log, "era proofs", uint64(committee.Era), uint64(era))
+	w.progress.begin("era proofs", uint64(committee.Era), uint64(era))
 	for committee.Era < era {
 		held := w.config.Store.Eras(committee.Era, 1)
 		if len(held) == 0 || held[0].Closing.Era() != committee.Era {

@@ -13,7 +13,8 @@ const (
 	tellEvery    = 5 * time.Second
 )
 
-// progress is how far the present pursuit has come.
+// progress is how far the present pursuit has come. Its end is only a peer's claim, so it tells
+// nobody of the pursuit until something has been verified.
 type progress struct {
 	mu           sync.Mutex // Guards the fields below.
 	what         string     // Empty while nothing is pursued.
@@ -21,21 +22,18 @@ type progress struct {
 	began, told  time.Time
 }
 
-func (p *progress) begin(log *slog.Logger, what string, from, to uint64) {
+func (p *progress) begin(what string, from, to uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.what, p.from, p.at, p.to, p.began = what, from, from, to, time.Now()
-	if to > from+worthTelling {
-		p.told = p.began
-		log.Info("catching up", "progress", p.describe())
-	}
+	p.told = time.Time{}
 }
 
 func (p *progress) advance(log *slog.Logger, at uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.at = at
-	if p.to > p.from+worthTelling && (at == p.to || time.Since(p.told) > tellEvery) {
+	if at > p.from+worthTelling && (at == p.to || time.Since(p.told) > tellEvery) {
 		p.told = time.Now()
 		log.Info("catching up", "progress", p.describe())
 	}
@@ -47,10 +45,13 @@ func (p *progress) end() {
 	p.what, p.to = "", 0
 }
 
-// goal returns where the pursuit ends, or zero.
+// goal returns where the pursuit ends, or zero while it has brought nothing.
 func (p *progress) goal() uint64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.at == p.from {
+		return 0
+	}
 	return p.to
 }
 
@@ -61,11 +62,11 @@ func (p *progress) String() string {
 }
 
 func (p *progress) describe() string {
-	if p.what == "" {
+	if p.what == "" || p.at == p.from {
 		return ""
 	}
 	text := fmt.Sprintf("fetched %d of %d %s", p.at-p.from, p.to-p.from, p.what)
-	if p.at > p.from && p.at < p.to {
+	if p.at < p.to {
 		left := time.Since(p.began).Seconds() * float64(p.to-p.at) / float64(p.at-p.from)
 		text += fmt.Sprintf(", about %.0f s left", left)
 	}

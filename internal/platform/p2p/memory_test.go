@@ -2,12 +2,15 @@ package p2p
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	ma "github.com/multiformats/go-multiaddr"
 )
 
 func newTestHost(t *testing.T, countAs func(PeerID) netip.Addr) *Host {
@@ -59,26 +62,31 @@ func TestOneSubnetCanMakeAHostHoldOnlyItsQuotaUnread(t *testing.T) {
 	}
 }
 
+// libp2p looks for a transport for each of a host's addresses, and on one path does so twice and trusts
+// the second look. The many addresses here widen the moment in which closing can fall between the two.
 func TestClosingAHostWhileItDialsDoesNotPanic(t *testing.T) {
 	t.Parallel()
-	gone := newTestHost(t, nil)
-	gone.Close()
-	for range 20 {
+	var locations []ma.Multiaddr
+	for n := range 400 {
+		locations = append(locations, ma.StringCast(fmt.Sprintf("/ip4/127.0.%d.%d/tcp/1", n/200, 1+n%200)))
+	}
+	for range 10 {
 		h := newTestHost(t, nil)
-		h.remember(gone.self)
 		ctx, stop := context.WithCancel(t.Context())
 		var dials sync.WaitGroup
-		dials.Go(func() {
-			for ctx.Err() == nil {
-				h.remember(gone.self)
-				if _, err := h.dial(ctx, gone.ID()); err == nil {
-					t.Error("reached a closed host")
+		for range 8 {
+			gone := NewIdentity().PeerID()
+			h.libp2p.Peerstore().AddAddrs(gone, locations, time.Hour)
+			dials.Go(func() {
+				for ctx.Err() == nil {
+					if _, err := h.dial(ctx, gone); err == nil {
+						t.Error("reached a host that does not exist")
+					}
 				}
-			}
-		})
+			})
+		}
 		time.Sleep(rand.N(time.Millisecond))
 		h.Close()
-		time.Sleep(time.Millisecond)
 		stop()
 		dials.Wait()
 	}
