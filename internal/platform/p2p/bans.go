@@ -47,6 +47,9 @@ func (h *Host) banIfMisbehaved(id PeerID, err error) {
 
 // bans is libp2p's connection gater.
 type bans struct {
+	// onDial is a seam for tests, called in the middle of each dial.
+	onDial func()
+
 	mu    sync.Mutex
 	until *simplelru.LRU[PeerID, time.Time]
 }
@@ -70,8 +73,14 @@ func (b *bans) has(id PeerID) bool {
 }
 
 func (b *bans) InterceptPeerDial(id PeerID) bool            { return !b.has(id) }
-func (b *bans) InterceptAddrDial(PeerID, ma.Multiaddr) bool { return true }
 func (b *bans) InterceptAccept(network.ConnMultiaddrs) bool { return true }
+
+func (b *bans) InterceptAddrDial(PeerID, ma.Multiaddr) bool {
+	if b.onDial != nil {
+		b.onDial()
+	}
+	return true
+}
 
 func (b *bans) InterceptSecured(_ network.Direction, id PeerID, _ network.ConnMultiaddrs) bool {
 	return !b.has(id)

@@ -1,16 +1,11 @@
 package p2p
 
 import (
-	"context"
-	"fmt"
-	"math/rand/v2"
 	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	ma "github.com/multiformats/go-multiaddr"
 )
 
 func newTestHost(t *testing.T, countAs func(PeerID) netip.Addr) *Host {
@@ -62,32 +57,14 @@ func TestOneSubnetCanMakeAHostHoldOnlyItsQuotaUnread(t *testing.T) {
 	}
 }
 
-// libp2p looks for a transport for each of a host's addresses, and on one path does so twice and trusts
-// the second look. The many addresses here widen the moment in which closing can fall between the two.
+// libp2p looks twice for the transport of an address when a dial is forced, and trusts the second
+// look. It asks the gater in between, which is where this test has the host close.
 func TestClosingAHostWhileItDialsDoesNotPanic(t *testing.T) {
 	t.Parallel()
-	var locations []ma.Multiaddr
-	for n := range 400 {
-		locations = append(locations, ma.StringCast(fmt.Sprintf("/ip4/127.0.%d.%d/tcp/1", n/200, 1+n%200)))
-	}
-	for range 10 {
-		h := newTestHost(t, nil)
-		ctx, stop := context.WithCancel(t.Context())
-		var dials sync.WaitGroup
-		for range 8 {
-			gone := NewIdentity().PeerID()
-			h.libp2p.Peerstore().AddAddrs(gone, locations, time.Hour)
-			dials.Go(func() {
-				for ctx.Err() == nil {
-					if _, err := h.dial(ctx, gone); err == nil {
-						t.Error("reached a host that does not exist")
-					}
-				}
-			})
-		}
-		time.Sleep(rand.N(time.Millisecond))
-		h.Close()
-		stop()
-		dials.Wait()
+	h, other := newTestHost(t, nil), newTestHost(t, nil)
+	h.remember(other.self)
+	h.bans.onDial = func() { _ = h.libp2p.Network().Close() }
+	if _, err := h.dial(t.Context(), other.ID()); err == nil {
+		t.Error("a closed host made a connection")
 	}
 }
