@@ -130,8 +130,14 @@ func TestTheOperatorsCheckpointLeadsIntoAnEraThatHasFinalizedNothing(t *testing.
 	for chain.GrowFinal(1); len(chain.Store.Eras(0, 1)) == 0; {
 		chain.GrowFinal(1)
 	}
+	// The second node has the era's last block, but never heard that it was final.
+	held := consensustest.NewStore(t)
+	held.Save(core.Save{Blocks: chain.Blocks})
 	w.serve(&server{Chain: chain.Grow(30)})
 	w.awaitLevel(w.join(consensustest.NewStore(t), w.trust(chain, 0)), chain)
+	if w.awaitLevel(w.join(held, w.trust(chain, 0)), chain); held.Oldest() != 1 {
+		t.Errorf("a node that held the checkpoint's block lost those before %d", held.Oldest())
+	}
 }
 
 // forge serves a block that the set of era 1 has finalized, though its era is long over.
