@@ -98,8 +98,12 @@ func (c *Chain) judgeStored(hash wire.Hash) error {
 	if record == nil || record.Validated || record.Header.Height <= c.floor() {
 		return nil
 	}
-	terminal := c.Rule().Terminal(&record.Header)
-	return c.importChecked(&Checked{Contents: c.contents(record), Hash: hash, builtOn: terminal})
+	block := c.archive.Block(record)
+	if block == nil {
+		return nil // It is damaged, which must not let a proposer end the node.
+	}
+	contents := Contents{Block: block, IDs: block.Body.IDs(c.chainID)}
+	return c.importChecked(&Checked{Contents: contents, Hash: hash, builtOn: c.Rule().Terminal(&record.Header)})
 }
 
 // readmit answers for a block that was validated before, perhaps under other settings.
