@@ -14,7 +14,8 @@ func (n *node) watchNetwork(ctx context.Context) {
 	n.Home.WatchNetwork(ctx, n.stamp, func() {
 		file, err := home.ReadNetwork(n.Home.NetworkFile())
 		if err == nil && file.ChainID() != n.chain.ChainID() {
-			err = fmt.Errorf("it is for chain %s, and this node follows %s", file.ChainID().Short(), n.chain.ChainID().Short())
+			err = fmt.Errorf("it is for chain %s, and this node follows %s",
+				file.ChainID().Short(), n.chain.ChainID().Short())
 		} else if err == nil {
 			if err = n.chain.SetSettings(file.Handoff); err != nil {
 				refusals++

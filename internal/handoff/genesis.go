@@ -44,7 +44,8 @@ func Derive(
 		if n == len(file.Genesis.Deposits) {
 			rule.ChainID = file.ChainID()
 		}
-		if key, admitted := rule.Admit(deposit, len(validators), func(k bls.PublicKey) bool { return used[k] }); admitted {
+		key, admitted := rule.Admit(deposit, len(validators), func(k bls.PublicKey) bool { return used[k] })
+		if admitted {
 			used[key] = true
 			validators = append(validators, network.Validator{Key: key, Owner: deposit.Payer, Stake: deposit.Amount})
 		} else if i, listed := refundOf[deposit.Payer]; listed {

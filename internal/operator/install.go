@@ -60,7 +60,8 @@ func Install(ctx context.Context, dir home.Home, file *network.File) (taken bool
 		return false, errors.Join(refused, home.WriteFile(dir.NetworkFile(), previous, 0o644))
 	case err != nil:
 		// The engine may take the file yet, and putting the other back would then be a second change of plan.
-		return false, fmt.Errorf("the file is in place, but is not known to be taken (%w); see `larchmont handoff status`", err)
+		return false, fmt.Errorf("the file is in place, but is not known to be taken (%w); "+
+			"see `larchmont handoff status`", err)
 	}
 	return true, nil
 }
