@@ -72,3 +72,5 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [chosen-peers](chosen-peers.md): what the consensus layer believes when it catches up, and from whom.
 - [forgeries](forgeries.md): switching off each verification in turn, to see whether a test notices.
 - [clocks](clocks.md): what a wrong clock may not leave behind, and why a jump ahead is waited out.
+- [proof-of-expiry](proof-of-expiry.md): headers commit to the gaps between expired transfers.
+- [lasting-receipts](lasting-receipts.md): whose word a verifier takes, and what a year of eras costs it.
