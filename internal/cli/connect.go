@@ -17,13 +17,7 @@ func urlsFlag(cmd *cobra.Command) *[]string {
 	return cmd.Flags().StringSlice("node", []string{"http://" + home.DefaultSettings().API.Listen}, "a node's URL; name several to fail over")
 }
 
-// nodeFlag adds --node, for a command that checks the answers itself.
-func nodeFlag(cmd *cobra.Command) connector {
-	urls := urlsFlag(cmd)
-	return func() (*client.Client, error) { return client.New(client.Config{URLs: *urls, Logger: logger(cmd)}) }
-}
-
-// pinningFlags adds --network as well, for a command whose answers have no proof.
+// pinningFlags adds --node and --network, for a command whose answers have no proof.
 func pinningFlags(cmd *cobra.Command) connector {
 	urls := urlsFlag(cmd)
 	networkFile := cmd.Flags().String("network", "", "the network file; nodes on any other chain are passed over")
