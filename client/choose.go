@@ -208,7 +208,9 @@ func (c *Client) AnyNode(ctx context.Context, try func(Node) error) error {
 
 // first returns the first attempt that succeeds, and otherwise every node's error. The best node is
 // tried alone, and all the others at once when it fails or [hedgeDelay] has passed.
-func first[Answer any](ctx context.Context, c *Client, try func(context.Context, Node) (Answer, error)) (none Answer, _ error) {
+func first[Answer any](
+	ctx context.Context, c *Client, try func(context.Context, Node) (Answer, error),
+) (none Answer, _ error) {
 	found, errs := c.candidates(ctx)
 	type result struct {
 		index  int

@@ -30,7 +30,8 @@ func (v vectors) liars() []fake {
 	applied, relabelled := v.Valid[0], v.Valid[0]
 	relabelled.Outcome = rest.Expired
 	expired := func(proof *rest.Receipt) fake {
-		return saying(rest.TransferStatus{ID: applied.ID, Status: rest.Rejected, Final: true, Reason: rest.ReasonExpired, Receipt: proof})
+		return saying(rest.TransferStatus{ID: applied.ID, Status: rest.Rejected, Final: true, Reason: rest.ReasonExpired,
+			Receipt: proof})
 	}
 	return []fake{
 		expired(nil), expired(&relabelled), expired(&v.Valid[2]), proving(v.Valid[2]),
@@ -84,7 +85,8 @@ func TestSettleSendsTheSameBytesAndNeverToAnotherChainOrTheOldRules(t *testing.T
 		if status, err := c.Settle(ctx, v.Valid[0].Transfer); err != nil || status.Status != rest.Finalized {
 			t.Errorf("%+v, %v", status, err)
 		}
-		if status, err := c.Status(ctx); err != nil || status.Rules != rest.RulesUpgraded || status.ChainID != v.Network.ChainID() {
+		if status, err := c.Status(ctx); err != nil || status.Rules != rest.RulesUpgraded ||
+			status.ChainID != v.Network.ChainID() {
 			t.Errorf("%+v, %v", status, err)
 		}
 
@@ -114,7 +116,8 @@ func TestAnEmptyWalletIsReportedAtOnceAndIsNotFinal(t *testing.T) {
 	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
 		began := time.Now()
 		status, err := v.connect(t, nil, fake{}, refusing(rest.CodeUnfunded)).Settle(ctx, v.Valid[0].Transfer)
-		if !errors.Is(err, ErrUnknown) || !hasCode(err, rest.CodeUnfunded) || status.Final || time.Since(began) > 2*time.Second {
+		if !errors.Is(err, ErrUnknown) || !hasCode(err, rest.CodeUnfunded) || status.Final ||
+			time.Since(began) > 2*time.Second {
 			t.Errorf("%+v, %v, after %s on the fake clock", status, err, time.Since(began))
 		}
 	})
@@ -122,11 +125,14 @@ func TestAnEmptyWalletIsReportedAtOnceAndIsNotFinal(t *testing.T) {
 
 func TestALegacyNodesBlockIsNeverFinal(t *testing.T) {
 	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
-		c := v.connect(t, nil, saying(rest.TransferStatus{ID: v.Valid[0].ID, Status: rest.Included, Block: &v.Valid[0].Block}).with(legacy))
-		if status, err := c.Include(ctx, v.Valid[0].Transfer); err != nil || status.Final || status.Block.View != rest.ViewHead {
+		c := v.connect(t, nil,
+			saying(rest.TransferStatus{ID: v.Valid[0].ID, Status: rest.Included, Block: &v.Valid[0].Block}).with(legacy))
+		if status, err := c.Include(ctx, v.Valid[0].Transfer); err != nil || status.Final ||
+			status.Block.View != rest.ViewHead {
 			t.Errorf("%+v, %v", status, err)
 		}
-		if status, err := c.Settle(ctx, v.Valid[0].Transfer); !errors.Is(err, ErrUnknown) || status.Status != rest.Included {
+		if status, err := c.Settle(ctx, v.Valid[0].Transfer); !errors.Is(err, ErrUnknown) ||
+			status.Status != rest.Included {
 			t.Errorf("%+v, %v", status, err)
 		}
 	})
@@ -147,7 +153,8 @@ func TestNothingIsSignedThatCouldNotBeProvedOrLooksLikeASlip(t *testing.T) {
 			"over the limit of 300":  {nil, Order{Payee: good.Payee, Amount: 1, Fee: 5e9}},
 			"below the network's":    {nil, Order{Payee: good.Payee, Amount: 1, Fee: 2}},
 		} {
-			if _, err := v.connect(t, c.change, greedy).Sign(ctx, payer, c.order); err == nil || !strings.Contains(err.Error(), complaint) {
+			if _, err := v.connect(t, c.change, greedy).Sign(ctx, payer, c.order); err == nil ||
+				!strings.Contains(err.Error(), complaint) {
 				t.Errorf("got %v, want %q", err, complaint)
 			}
 		}
@@ -157,7 +164,8 @@ func TestNothingIsSignedThatCouldNotBeProvedOrLooksLikeASlip(t *testing.T) {
 			}
 		}
 		good.Fee, good.FeeMax = 5e9, 5e9
-		if transfer, err := SignOffline(ctx, &v.Network, payer, good); err != nil || !transfer.Verify(transfer.ID(v.Network.ChainID())) {
+		if transfer, err := SignOffline(ctx, &v.Network, payer, good); err != nil ||
+			!transfer.Verify(transfer.ID(v.Network.ChainID())) {
 			t.Errorf("a fee that was meant: %v", err)
 		}
 	})
@@ -209,7 +217,8 @@ func TestOneNodesFalseEraProofDoesNotSpoilAReceipt(t *testing.T) {
 
 func TestARequestNamesOneOrderOnOneChain(t *testing.T) {
 	reference, err := ParseReference("123E4567-e89b-12d3-a456-426614174000")
-	order, chainID := Order{Payee: ledger.Address{1}, Amount: 1250, Reference: reference, Memo: []byte("a & b")}, wire.Hash{1}
+	order, chainID := Order{Payee: ledger.Address{1}, Amount: 1250, Reference: reference,
+		Memo: []byte("a & b")}, wire.Hash{1}
 	uri := order.Request(chainID)
 	want := "larchmont:" + order.Payee.String() + "?amount=1250&chain=" + chainID.String() +
 		"&memo=a+%26+b&reference=123e4567e89b12d3a456426614174000"
@@ -219,7 +228,8 @@ func TestARequestNamesOneOrderOnOneChain(t *testing.T) {
 	if got, err := ParseRequest(uri, chainID); err != nil || !reflect.DeepEqual(got, order) {
 		t.Errorf("%+v, %v", got, err)
 	}
-	for _, bad := range []string{uri + "&amount=1", uri + "&fee=9", order.Request(wire.Hash{2}), uri[1:], strings.Replace(uri, "amount=1250&", "", 1)} {
+	for _, bad := range []string{uri + "&amount=1", uri + "&fee=9", order.Request(wire.Hash{2}), uri[1:],
+		strings.Replace(uri, "amount=1250&", "", 1)} {
 		if _, err := ParseRequest(bad, chainID); err == nil {
 			t.Errorf("%s was taken", bad)
 		}

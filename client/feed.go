@@ -75,7 +75,8 @@ func Entries(chainID wire.Hash, block *ledger.Block, from Cursor, wanted func(le
 		add(len(body.Transfers), rest.FeedEntry{Kind: rest.EntryFees, Payee: header.FeeAccount, Amount: fees})
 	}
 	for i, w := range body.Withdrawals {
-		entry := rest.FeedEntry{Kind: rest.EntryWithdrawal, Payer: new(ledger.StakingAccount), Payee: w.Payee, Amount: w.Amount}
+		entry := rest.FeedEntry{Kind: rest.EntryWithdrawal, Payer: new(ledger.StakingAccount), Payee: w.Payee,
+			Amount: w.Amount}
 		add(len(body.Transfers)+1+i, entry)
 	}
 	return entries

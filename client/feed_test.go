@@ -76,7 +76,8 @@ func TestNoNodeCanSilenceAFeedOrLeaveAGapInIt(t *testing.T) {
 
 func TestBlocksThatNoValidatorFinalizedAreNotFollowed(t *testing.T) {
 	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
-		if got, err := follow(ctx, v.connect(t, nil, serving(6, nil)), ""); got != "" || !errors.Is(err, context.DeadlineExceeded) {
+		if got, err := follow(ctx, v.connect(t, nil, serving(6, nil)), ""); got != "" ||
+			!errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("got %q, %v", got, err)
 		}
 	})
@@ -88,7 +89,8 @@ func TestFollowEndsOnlyWhenNoUpgradedNodeCanEverServeTheCursor(t *testing.T) {
 		if _, err := follow(ctx, v.connect(t, nil, old, pruned), ""); !errors.Is(err, ErrHistoryMissing) {
 			t.Errorf("past a gap: %v", err)
 		}
-		if _, err := follow(ctx, v.connect(t, nil, pruned), "x"); err == nil || !strings.Contains(err.Error(), "not a cursor") {
+		if _, err := follow(ctx, v.connect(t, nil, pruned), "x"); err == nil ||
+			!strings.Contains(err.Error(), "not a cursor") {
 			t.Errorf("with a bad cursor: %v", err)
 		}
 		if _, err := follow(ctx, v.connect(t, nil, fake{}, pruned), ""); !errors.Is(err, context.DeadlineExceeded) {

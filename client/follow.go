@@ -29,14 +29,17 @@ var ErrHistoryMissing = errors.New("the history after that cursor is not held; a
 // Follow calls visit with each finalized entry of an account after the cursor, in order and once, and
 // then with each new one. The cursor is an entry's, [CursorNow], or "" for the beginning. It returns as
 // [Client.FollowBlocks] does, which is the call for many accounts, and for saving a cursor in quiet times.
-func (c *Client) Follow(ctx context.Context, address ledger.Address, cursor string, visit func(rest.FeedEntry) error) error {
+func (c *Client) Follow(
+	ctx context.Context, address ledger.Address, cursor string, visit func(rest.FeedEntry) error,
+) error {
 	from, err := c.Resolve(ctx, cursor)
 	if err != nil {
 		return err
 	}
+	wanted := func(a ledger.Address) bool { return a == address }
 	return c.FollowBlocks(ctx, from.Height, func(blocks []ledger.Block) error {
 		for i := range blocks {
-			for _, entry := range Entries(c.ChainID(), &blocks[i], from, func(a ledger.Address) bool { return a == address }) {
+			for _, entry := range Entries(c.ChainID(), &blocks[i], from, wanted) {
 				if err := ctx.Err(); err != nil {
 					return err
 				}

@@ -67,7 +67,9 @@ func (n Node) Submit(ctx context.Context, transfer ledger.Transfer, wait time.Du
 	return n.submit(ctx, "/v1/transfers", transfer, wait)
 }
 
-func (n Node) submit(ctx context.Context, path string, transfer ledger.Transfer, wait time.Duration) (rest.TransferStatus, error) {
+func (n Node) submit(
+	ctx context.Context, path string, transfer ledger.Transfer, wait time.Duration,
+) (rest.TransferStatus, error) {
 	body, err := json.Marshal(transfer)
 	if err != nil {
 		return rest.TransferStatus{}, err
@@ -94,7 +96,9 @@ func get[Answer any](ctx context.Context, n Node, path string) (Answer, error) {
 	return call[Answer](ctx, n, http.MethodGet, path, 0, nil)
 }
 
-func call[Answer any](ctx context.Context, n Node, method, path string, wait time.Duration, body []byte) (answer Answer, err error) {
+func call[Answer any](
+	ctx context.Context, n Node, method, path string, wait time.Duration, body []byte,
+) (answer Answer, err error) {
 	if wait > 0 {
 		separator := "?"
 		if strings.Contains(path, "?") {

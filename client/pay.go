@@ -142,7 +142,9 @@ func (c *Client) offer(ctx context.Context, i int, p *payment, reports chan<- re
 }
 
 // submit makes one call. Of the node's answer it passes on only what is proved, or is labelled not final.
-func (c *Client) submit(ctx context.Context, i int, p *payment, wait time.Duration) (none rest.TransferStatus, _ error) {
+func (c *Client) submit(
+	ctx context.Context, i int, p *payment, wait time.Duration,
+) (none rest.TransferStatus, _ error) {
 	if err := c.usable(ctx, i); err != nil {
 		return none, err
 	}

@@ -53,7 +53,8 @@ func ParseRequest(uri string, chainID wire.Hash) (order Order, err error) {
 	}
 	for name, values := range query {
 		if len(values) > 1 || name != "amount" && name != "chain" && name != "memo" && name != "reference" {
-			return Order{}, fmt.Errorf("the request's parameter %.24q is unknown or repeated; ask the payee for another", name)
+			return Order{}, fmt.Errorf("the request's parameter %.24q is unknown or repeated; ask the payee for another",
+				name)
 		}
 	}
 	if query.Get("chain") != chainID.String() {

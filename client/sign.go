@@ -85,7 +85,9 @@ func SignOffline(ctx context.Context, file *network.File, signer Signer, order O
 	return order.sign(ctx, signer, file.ChainID(), file.Genesis.MinFee, 0)
 }
 
-func (o Order) sign(ctx context.Context, signer Signer, chainID wire.Hash, least, suggested ledger.Amount) (ledger.Transfer, error) {
+func (o Order) sign(
+	ctx context.Context, signer Signer, chainID wire.Hash, least, suggested ledger.Amount,
+) (ledger.Transfer, error) {
 	if o.Payee == (ledger.Address{}) {
 		return ledger.Transfer{}, errors.New("the order has no payee; give the address to be paid")
 	}
@@ -112,7 +114,8 @@ func (o Order) sign(ctx context.Context, signer Signer, chainID wire.Hash, least
 		return ledger.Transfer{}, fmt.Errorf("sign: %w", err)
 	}
 	if !transfer.Verify(id) {
-		return ledger.Transfer{}, fmt.Errorf("%w: the signer's key is not that of %s", ledger.ErrBadSignature, transfer.Payer)
+		return ledger.Transfer{}, fmt.Errorf("%w: the signer's key is not that of %s", ledger.ErrBadSignature,
+			transfer.Payer)
 	}
 	return transfer, nil
 }

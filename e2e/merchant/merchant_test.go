@@ -23,7 +23,6 @@ import (
 
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/devnet"
-	"github.com/larchmont-pay/larchmont/internal/merchant/webhook"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
@@ -71,6 +70,9 @@ func (w *world) minedPayment(t *testing.T) {
 	if block := must(client.Node{URL: w.Nodes[1].URL}.Block(t.Context(), w.mined.Block.Hash))(t); block.Kind != rest.KindWork {
 		t.Fatalf("the payment is in a %s block", block.Kind)
 	}
+	// A deposit takes three epochs to begin an era, which the chapter on receipts needs. They pass meanwhile.
+	w.run(t, 0, "validator", "create", "--home", w.Nodes[1].Home)
+	w.run(t, 0, "validator", "deposit", "--home", w.Nodes[1].Home, "--key", w.path("payer.key"))
 }
 
 func (w *world) racingPays(t *testing.T) {
@@ -146,7 +148,7 @@ func (w *world) webhooks(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, r *http.Request) {
 		secret, _ := os.ReadFile(w.path("secret"))
 		body, _ := io.ReadAll(r.Body)
-		var event webhook.Event
+		var event rest.WebhookEvent
 		verifier, err := standardwebhooks.NewWebhook(string(secret))
 		if err == nil {
 			err = errors.Join(verifier.Verify(body, r.Header), json.Unmarshal(body, &event))
@@ -207,9 +209,7 @@ func (w *world) webhooks(t *testing.T) {
 
 func (w *world) receipts(t *testing.T) {
 	verifier := must(receipt.NewVerifier(receipt.Config{Network: must(home.ReadNetwork(w.path("network.json")))(t)}))(t)
-	first := must(w.nodes.Receipt(t.Context(), w.mined.ID, verifier))(t).Receipt
-	w.run(t, 0, "validator", "create", "--home", w.Nodes[1].Home)
-	w.run(t, 0, "validator", "deposit", "--home", w.Nodes[1].Home, "--key", w.path("payer.key"))
+	first := *w.mined.Receipt
 	var later rest.Receipt
 	await(t, "a receipt of the next era", func() bool {
 		later = must(w.nodes.Receipt(t.Context(), w.mined.ID, verifier))(t).Receipt

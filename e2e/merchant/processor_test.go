@@ -29,6 +29,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/merchant/webhook"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -74,7 +75,7 @@ func (m *merchants) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	number, _ := strconv.Atoi(r.URL.Path[1:])
 	merchant, _ := merchantOf(number, "")
 	verifier, _ := standardwebhooks.NewWebhook(merchant.Secret)
-	var event webhook.Event
+	var event rest.WebhookEvent
 	if err := errors.Join(verifier.Verify(body, r.Header), json.Unmarshal(body, &event)); err != nil {
 		m.b.Errorf("refused %s: %v", body, err)
 		return
@@ -84,8 +85,10 @@ func (m *merchants) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer m.mu.Unlock()
 	n, expected := m.expected[*event.Data.ID]
 	last := m.last[number]
-	if !expected || n%processorAccounts != number || event.Account != merchant.Account || event.Type != "transfer.received" ||
-		event.Data.Amount != ledger.Amount(n+1) || at.Height < last.Height || at.Height == last.Height && at.Index <= last.Index {
+	if !expected || n%processorAccounts != number || event.Account != merchant.Account ||
+		event.Type != "transfer.received" ||
+		event.Data.Amount != ledger.Amount(n+1) || at.Height < last.Height || at.Height == last.Height &&
+		at.Index <= last.Index {
 		m.b.Errorf("merchant %d got an event that is false, repeated or out of order: %s", number, body)
 	}
 	delete(m.expected, *event.Data.ID)
@@ -108,7 +111,8 @@ func BenchmarkOneWebhooksProcessServesAPaymentProcessor(b *testing.B) {
 	if err := os.WriteFile(w.path("accounts"), accounts.Bytes(), 0o600); err != nil {
 		b.Fatal(err)
 	}
-	hooks := exec.CommandContext(b.Context(), w.program, "webhooks", "--accounts", w.path("accounts"), "--cursor", w.path("cursor"))
+	hooks := exec.CommandContext(b.Context(), w.program, "webhooks", "--accounts", w.path("accounts"), "--cursor",
+		w.path("cursor"))
 	hooks.Env = w.environment()
 	if err := hooks.Start(); err != nil {
 		b.Fatal(err)

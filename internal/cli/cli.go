@@ -71,6 +71,7 @@ func rootCommand() *cobra.Command {
 	addGroup(root, "Pay and be paid:",
 		keysCommand(),
 		payCommand(),
+		refundCommand(),
 		balanceCommand(),
 		receiptCommand(),
 		statementCommand(),

@@ -8,13 +8,15 @@ import (
 
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
 // connector makes a client, once the flags are parsed.
 type connector func() (*client.Client, error)
 
 func urlsFlag(cmd *cobra.Command) *[]string {
-	return cmd.Flags().StringSlice("node", []string{"http://" + home.DefaultSettings().API.Listen}, "a node's URL; name several to fail over")
+	return cmd.Flags().StringSlice("node", []string{"http://" + home.DefaultSettings().API.Listen},
+		"a node's URL; name several to fail over")
 }
 
 // pinningFlags adds --node and --network, for a command whose answers have no proof.
@@ -35,13 +37,16 @@ func pinningFlags(cmd *cobra.Command) connector {
 // provingFlags is for a command on whose answers money rests. It needs --network, or else --trust-node.
 func provingFlags(cmd *cobra.Command) connector {
 	urls, flags := urlsFlag(cmd), cmd.Flags()
-	networkFile := flags.String("network", "", "the network file, from a source that you trust; all proof descends from it")
-	checkpoint := flags.String("checkpoint", "", "the file that keeps the latest validators (default: one in your configuration folder)")
+	networkFile := flags.String("network", "",
+		"the network file, from a source that you trust; all proof descends from it")
+	checkpoint := flags.String("checkpoint", "",
+		"the file that keeps the latest validators (default: one in your configuration folder)")
 	trust := flags.Bool("trust-node", false, "take the nodes' word in place of proof; only for nodes that you run")
 	return func() (_ *client.Client, err error) {
 		config := client.Config{URLs: *urls, TrustNodes: *trust, Logger: logger(cmd)}
 		if *networkFile == "" && !*trust {
-			return nil, errors.New("give --network FILE, so that the nodes' answers can be proved; or --trust-node, if the nodes are your own")
+			return nil, errors.New("give --network FILE, so that the nodes' answers can be proved; " +
+				"or --trust-node, if the nodes are your own")
 		}
 		if *networkFile != "" {
 			if config.Network, err = home.ReadNetwork(*networkFile); err != nil {
@@ -55,6 +60,19 @@ func provingFlags(cmd *cobra.Command) connector {
 		}
 		return client.New(config)
 	}
+}
+
+// currencyOf returns the currency of --network, or nil if there is none.
+func currencyOf(cmd *cobra.Command) (*network.Currency, error) {
+	path, err := cmd.Flags().GetString("network")
+	if path == "" {
+		return nil, err
+	}
+	file, err := home.ReadNetwork(path)
+	if err != nil {
+		return nil, err
+	}
+	return file.Currency, nil
 }
 
 func logger(cmd *cobra.Command) *slog.Logger {

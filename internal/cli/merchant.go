@@ -17,14 +17,17 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/merchant/statement"
 	"github.com/larchmont-pay/larchmont/internal/merchant/webhook"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/tuning"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 func statementCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "statement ADDRESS", Short: "Export a period as CSV that reconciles with its opening and closing balances", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "statement ADDRESS",
+		Short: "Export a period as CSV that reconciles with its opening and closing balances", Args: cobra.ExactArgs(1)}
 	connect := provingFlags(cmd)
 	timeout := cmd.Flags().Duration("timeout", time.Minute, "how long each node has to list the period's entries")
-	from := cmd.Flags().String("from", "1970-01-01", "the period's start: a date, a time, or a span from now such as -24h")
+	from := cmd.Flags().String("from", "1970-01-01",
+		"the period's start: a date, a time, or a span from now such as -24h")
 	until := cmd.Flags().String("until", "", "the period's end, which it does not include (default: the finalized block)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		address, err := ledger.ParseAddress(args[0])
@@ -79,9 +82,12 @@ func webhooksCommand() *cobra.Command {
 	flags.StringSliceVar(&given.accounts, "account", nil, "an account to follow; name as many as you like")
 	flags.StringVar(&given.accountsFile, "accounts", "", "a file of accounts, each with its own URL and secret")
 	flags.StringVar(&given.url, "url", "", "where to POST")
-	flags.StringVar(&given.secretFile, "secret", "", "the file of the whsec_ secret that your server verifies with; made if it is missing")
-	flags.StringVar(&config.CursorFile, "cursor", "", "the file that remembers how far the chain has been read; the queue is kept beside it")
-	flags.StringVar(&config.From, "from", "", "on the first run, a cursor to begin after, or now (default: the beginning)")
+	flags.StringVar(&given.secretFile, "secret", "",
+		"the file of the whsec_ secret that your server verifies with; made if it is missing")
+	flags.StringVar(&config.CursorFile, "cursor", "",
+		"the file that remembers how far the chain has been read; the queue is kept beside it")
+	flags.StringVar(&config.From, "from", "",
+		"on the first run, a cursor to begin after, or now (default: the beginning)")
 	require(cmd, "cursor")
 	cmd.MarkFlagsOneRequired("account", "accounts")
 
@@ -93,6 +99,7 @@ func webhooksCommand() *cobra.Command {
 			return err
 		}
 		config.Logger = logger(cmd)
+		go tuning.Run(cmd.Context(), tuning.WebhooksBudget())
 		return webhook.Run(cmd.Context(), config)
 	}
 	return cmd

@@ -33,6 +33,9 @@ func networkInitCommand() *cobra.Command {
 	flags.Uint64Var((*uint64)(&genesis.Difficulty), "difficulty", 10_000, "the first difficulty: all miners' hashes in one block time")
 	flags.Var(textFlag{&genesis.MinFee, "amount"}, "min-fee", "the least fee (default 1)")
 	flags.Uint64Var(&genesis.Filler.Count, "filler", 0, "add this many ownerless accounts, to test with state of real size")
+	var currency network.Currency
+	flags.StringVar(&currency.Unit, "unit", "", "what people call the money, such as LAR")
+	flags.Uint8Var(&currency.Decimals, "decimals", 0, "how many decimals the unit has")
 	require(cmd, "account")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -51,7 +54,11 @@ func networkInitCommand() *cobra.Command {
 			}
 			genesis.Accounts = append(genesis.Accounts, account)
 		}
-		return writeNetwork(cmd, *out, &network.File{Genesis: genesis}, "the old rules")
+		file := &network.File{Genesis: genesis}
+		if currency != (network.Currency{}) {
+			file.Currency = &currency
+		}
+		return writeNetwork(cmd, *out, file, "the old rules")
 	}
 	return cmd
 }

@@ -22,6 +22,7 @@ import (
 
 type payment struct {
 	order    client.Order
+	amount   string
 	request  string
 	keyFile  string
 	saveFile string
@@ -46,10 +47,12 @@ func payCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&p.keyFile, "key", "", "the payer's key file")
 	flags.Var(textFlag{&p.order.Payee, "address"}, "to", "the payee")
-	flags.Var(textFlag{&p.order.Amount, "amount"}, "amount", "how much to pay")
+	flags.StringVar(&p.amount, "amount", "",
+		`how much to pay: a whole amount, or with the network's unit, as in "12.50 LAR"`)
 	flags.StringVar(&p.request, "request", "", "a larchmont: URI, in place of --to, --amount, --reference and --memo")
 	flags.Var(textFlag{&p.order.Fee, "amount"}, "fee", "the fee (default: the lowest that a node suggests)")
-	flags.Var(textFlag{&p.order.FeeMax, "amount"}, "fee-limit", "the most that the fee may be (default: 100 times the network's least)")
+	flags.Var(textFlag{&p.order.FeeMax, "amount"}, "fee-limit",
+		"the most that the fee may be (default: 100 times the network's least)")
 	flags.Func("reference", "a UUID, or 16 bytes in `hex` (default: random)", func(text string) (err error) {
 		p.order.Reference, err = client.ParseReference(text)
 		return err
@@ -59,7 +62,8 @@ func payCommand() *cobra.Command {
 	flags.StringVar(&p.saveFile, "save", "", "keep the signed transfer in this file before sending it")
 	flags.BoolVar(&p.signOnly, "sign-only", false, "sign and save with no node at hand; send the file later with --save")
 	flags.DurationVar(&p.timeout, "timeout", time.Minute, "how long to wait for the outcome")
-	flags.StringVar(&p.until, "until", string(rest.Finalized), "finalized; or included, to exit 0 on a node's word for a block that may be undone")
+	flags.StringVar(&p.until, "until", string(rest.Finalized),
+		"finalized; or included, to exit 0 on a node's word for a block that may be undone")
 	cmd.MarkFlagsRequiredTogether("to", "amount")
 	cmd.MarkFlagsOneRequired("key", "save")
 	for _, flag := range []string{"to", "reference", "memo"} {
@@ -68,11 +72,8 @@ func payCommand() *cobra.Command {
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		p.order.Memo = []byte(*memo)
-		if (p.keyFile != "") != (flags.Changed("to") || p.request != "") {
-			return errors.New("a new payment needs --key, and either --to and --amount or --request; --save alone sends a saved one")
-		}
-		if p.until != string(rest.Finalized) && p.until != string(rest.Included) {
-			return fmt.Errorf("--until is %q; give finalized or included", p.until)
+		if err := p.readFlags(cmd); err != nil {
+			return err
 		}
 		if p.signOnly {
 			return p.signOffline(cmd)
@@ -84,6 +85,25 @@ func payCommand() *cobra.Command {
 		return p.run(cmd, nodes)
 	}
 	return cmd
+}
+
+func (p *payment) readFlags(cmd *cobra.Command) error {
+	described := cmd.Flags().Changed("to")
+	if (p.keyFile != "") != (described || p.request != "") {
+		return errors.New("a new payment needs --key, and either --to and --amount or --request; " +
+			"--save alone sends a saved one")
+	}
+	if p.until != string(rest.Finalized) && p.until != string(rest.Included) {
+		return fmt.Errorf("--until is %q; give finalized or included", p.until)
+	}
+	currency, err := currencyOf(cmd)
+	if err != nil || !described {
+		return err
+	}
+	if p.order.Amount, err = currency.Parse(p.amount); err != nil {
+		return fmt.Errorf("--amount: %w", err)
+	}
+	return nil
 }
 
 func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
@@ -124,13 +144,16 @@ func (p *payment) signOffline(cmd *cobra.Command) error {
 }
 
 // signOnce returns the saved transfer if there is one, and otherwise signs and saves it.
-func (p *payment) signOnce(chainID wire.Hash, sign func(client.Key) (ledger.Transfer, error)) (transfer ledger.Transfer, err error) {
+func (p *payment) signOnce(
+	chainID wire.Hash, sign func(client.Key) (ledger.Transfer, error),
+) (transfer ledger.Transfer, err error) {
 	if p.request != "" {
 		asked, err := client.ParseRequest(p.request, chainID)
 		if err != nil {
 			return transfer, err
 		}
-		p.order.Payee, p.order.Amount, p.order.Reference, p.order.Memo = asked.Payee, asked.Amount, asked.Reference, asked.Memo
+		p.order.Payee, p.order.Amount, p.order.Reference, p.order.Memo =
+			asked.Payee, asked.Amount, asked.Reference, asked.Memo
 	}
 	if transfer, err = p.resume(); p.keyFile == "" || !errors.Is(err, fs.ErrNotExist) {
 		return transfer, err
@@ -162,10 +185,12 @@ func (p *payment) resume() (ledger.Transfer, error) {
 	if problem != nil {
 		return transfer, fmt.Errorf("%s: %w", p.saveFile, problem)
 	}
-	same := transfer.Payee == p.order.Payee && transfer.Amount == p.order.Amount && bytes.Equal(transfer.Memo, p.order.Memo) &&
+	same := transfer.Payee == p.order.Payee && transfer.Amount == p.order.Amount &&
+		bytes.Equal(transfer.Memo, p.order.Memo) &&
 		transfer.Reference == cmp.Or(p.order.Reference, transfer.Reference)
 	if p.keyFile != "" && !same {
-		return transfer, fmt.Errorf("%s holds another payment, of %s to %s; give each payment its own file", p.saveFile, transfer.Amount, transfer.Payee)
+		return transfer, fmt.Errorf("%s holds another payment, of %s to %s; give each payment its own file", p.saveFile,
+			transfer.Amount, transfer.Payee)
 	}
 	return transfer, nil
 }
@@ -179,7 +204,9 @@ const (
 	enoughAlways
 )
 
-func settle(cmd *cobra.Command, nodes *client.Client, transfer ledger.Transfer, timeout time.Duration, enough inclusion) error {
+func settle(
+	cmd *cobra.Command, nodes *client.Client, transfer ledger.Transfer, timeout time.Duration, enough inclusion,
+) error {
 	ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
 	defer cancel()
 	send := nodes.Settle
@@ -212,7 +239,8 @@ func settle(cmd *cobra.Command, nodes *client.Client, transfer ledger.Transfer, 
 
 func notKnown(why error, transfer ledger.Transfer) error {
 	signed, _ := json.Marshal(transfer)
-	return exitError{exitNotKnown, fmt.Errorf("%w\nDo not pay again: put this in a file, and run `larchmont pay --save FILE`\n%s", why, signed)}
+	return exitError{exitNotKnown,
+		fmt.Errorf("%w\nDo not pay again: put this in a file, and run `larchmont pay --save FILE`\n%s", why, signed)}
 }
 
 func describe(block *rest.BlockRef) string {

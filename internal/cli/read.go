@@ -35,7 +35,11 @@ func balanceCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return show(cmd, account, "%s at %s %s", account.Balance, account.Block.View, describe(&account.Block))
+		text := fmt.Sprintf("%s at %s %s", account.Balance, account.Block.View, describe(&account.Block))
+		if currency, _ := currencyOf(cmd); currency != nil { // Connecting has reported any error.
+			text += ", which is " + currency.Format(account.Balance)
+		}
+		return show(cmd, account, "%s", text)
 	}
 	return cmd
 }

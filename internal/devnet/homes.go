@@ -59,7 +59,7 @@ func (d *devnet) makeGenesis() error {
 		seed := randomSeed()
 		d.manifest.Accounts = append(d.manifest.Accounts, Account{Address: fund(seed).Address(), Seed: seed[:]})
 	}
-	d.file = &network.File{Genesis: genesis, Handoff: &network.Handoff{}}
+	d.file = &network.File{Genesis: genesis, Handoff: &network.Handoff{}, Currency: &network.Currency{Unit: "DEV", Decimals: 2}}
 	d.manifest.ChainID = d.file.ChainID()
 	return home.WriteSecret(filepath.Join(d.Dir, payerKeyFile), [32]byte(d.manifest.Accounts[0].Seed))
 }

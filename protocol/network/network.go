@@ -22,6 +22,8 @@ import (
 type File struct {
 	Genesis Genesis  `json:"genesis"`
 	Handoff *Handoff `json:"handoff,omitempty"` // Nil makes a legacy node.
+	// Currency is optional.
+	Currency *Currency `json:"currency,omitempty"`
 	// CheckpointLifetimeMs is for a network whose money is worthless and whose withdrawal delay is
 	// minutes, such as a devnet. It takes the place of the rule in [File.CheckpointLifetime].
 	CheckpointLifetimeMs uint64 `json:"checkpoint_lifetime_ms,omitempty"`
@@ -67,6 +69,9 @@ func (f *File) Encode() ([]byte, error) {
 func (f *File) Check() error {
 	if err := f.Genesis.check(); err != nil {
 		return fmt.Errorf("network file: genesis: %w", err)
+	}
+	if err := f.Currency.check(); err != nil {
+		return fmt.Errorf("network file: currency: %w", err)
 	}
 	if b := f.Beacon(); b != nil {
 		if err := b.check(); err != nil {

@@ -47,7 +47,8 @@ func (s *Server) getRun(w http.ResponseWriter, r *http.Request) (err error) {
 	}
 
 	var run rest.Run
-	for height, size := from, 0; height <= final.Header.Height && len(run.Blocks) < limit && size < runBytesTarget; height++ {
+	for height, size := from, 0; height <= final.Header.Height && len(run.Blocks) < limit &&
+		size < runBytesTarget; height++ {
 		block, _, err := s.Chain.BlockAt(height)
 		if err != nil {
 			return refusal(err)

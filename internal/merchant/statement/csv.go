@@ -26,15 +26,16 @@ func (s *Statement) WriteCSV(out io.Writer) error {
 	}}
 	balance := func(kind string, a rest.Account) {
 		record := make([]string, len(records[0]))
-		record[0], record[1], record[2], record[len(record)-1] = formatTime(a.Block.TimeMs), fmt.Sprint(a.Block.Height), kind, a.Balance.String()
+		record[0], record[1], record[2], record[len(record)-1] =
+			formatTime(a.Block.TimeMs), fmt.Sprint(a.Block.Height), kind, a.Balance.String()
 		records = append(records, record)
 	}
 	balance("opening", s.Opening)
 	for _, r := range s.Rows {
 		records = append(records, []string{
-			formatTime(r.Block.TimeMs), fmt.Sprint(r.Block.Height), r.Kind, optional(r.ID), optional(r.Payer), r.Payee.String(),
-			r.Amount.String(), r.Fee.String(), r.Outcome.String(), hex.EncodeToString(r.Reference), hex.EncodeToString(r.Memo),
-			plainText(r.Memo), r.Credit.String(), r.Debit.String(), r.Balance.String(),
+			formatTime(r.Block.TimeMs), fmt.Sprint(r.Block.Height), r.Kind, optional(r.ID), optional(r.Payer),
+			r.Payee.String(), r.Amount.String(), r.Fee.String(), r.Outcome.String(), hex.EncodeToString(r.Reference),
+			hex.EncodeToString(r.Memo), plainText(r.Memo), r.Credit.String(), r.Debit.String(), r.Balance.String(),
 		})
 	}
 	balance("closing", s.Closing)
@@ -43,7 +44,8 @@ func (s *Statement) WriteCSV(out io.Writer) error {
 
 // plainText returns nothing for a memo by which its payer could attack a terminal or a spreadsheet.
 func plainText(memo []byte) string {
-	if !utf8.Valid(memo) || bytes.ContainsFunc(memo, func(r rune) bool { return !unicode.IsPrint(r) }) || formula.Match(memo) {
+	if !utf8.Valid(memo) || bytes.ContainsFunc(memo, func(r rune) bool { return !unicode.IsPrint(r) }) ||
+		formula.Match(memo) {
 		return ""
 	}
 	return string(memo)

@@ -60,7 +60,9 @@ type Row struct {
 }
 
 // Fetch reads a statement. A node that takes longer than patience over its draft is left out.
-func Fetch(ctx context.Context, source Source, address ledger.Address, period Period, patience time.Duration) (*Statement, error) {
+func Fetch(
+	ctx context.Context, source Source, address ledger.Address, period Period, patience time.Duration,
+) (*Statement, error) {
 	b := books{source: source, address: address, proved: map[uint64][]rest.FeedEntry{}}
 	if err := b.findEnds(ctx, period, patience); err != nil {
 		return nil, err
@@ -133,6 +135,7 @@ func (b *books) choose(ctx context.Context, drafts []draft) (*Statement, error) 
 
 // prove reports whether the rows are, for each block that they name, exactly that block's entries.
 func (b *books) prove(ctx context.Context, rows []Row) (bool, error) {
+	wanted := func(a ledger.Address) bool { return a == b.address }
 	for last := b.opening.Height; len(rows) > 0; {
 		height := rows[0].Block.Height
 		if height <= last {
@@ -143,7 +146,7 @@ func (b *books) prove(ctx context.Context, rows []Row) (bool, error) {
 			if err != nil {
 				return false, fmt.Errorf("prove block %d: %w", height, err)
 			}
-			for _, entry := range client.Entries(b.source.ChainID(), block, client.Cursor{}, func(a ledger.Address) bool { return a == b.address }) {
+			for _, entry := range client.Entries(b.source.ChainID(), block, client.Cursor{}, wanted) {
 				b.proved[height] = append(b.proved[height], entry.FeedEntry)
 			}
 		}
@@ -184,7 +187,7 @@ func (b *books) draft(ctx context.Context, node client.Node, s *Statement) (err 
 		}
 	}
 	if balance != s.Closing.Balance {
-		return fmt.Errorf("its entries lead to a balance of %s, but it says that the closing balance is %s; try another node",
+		return fmt.Errorf("its entries lead to a balance of %s, but its closing balance is %s; try another node",
 			balance, s.Closing.Balance)
 	}
 	return nil
@@ -235,7 +238,8 @@ func (b *books) findEnds(ctx context.Context, period Period, patience time.Durat
 	}
 	if !period.Until.IsZero() {
 		if period.Until.UnixMilli() > int64(b.closing.TimeMs) {
-			return fmt.Errorf("the chain is final only up to %s, so the period may yet gain entries", formatTime(b.closing.TimeMs))
+			return fmt.Errorf("the chain is final only up to %s, so the period may yet gain entries",
+				formatTime(b.closing.TimeMs))
 		}
 		if b.closing, err = b.lastBefore(ctx, period.Until); err != nil {
 			return err
@@ -269,7 +273,8 @@ func (b *books) label(ctx context.Context, height uint64) (rest.BlockRef, error)
 	if err != nil {
 		return rest.BlockRef{}, err
 	}
-	return rest.BlockRef{View: rest.ViewFinalized, Height: height, Hash: block.Header.Hash(), TimeMs: block.Header.TimeMs}, nil
+	return rest.BlockRef{View: rest.ViewFinalized, Height: height, Hash: block.Header.Hash(),
+		TimeMs: block.Header.TimeMs}, nil
 }
 
 func hasCode(err error, code rest.Code) bool {

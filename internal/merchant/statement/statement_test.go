@@ -24,7 +24,8 @@ var (
 	// Block h is timed h seconds after 1970, and leaves the shop with balances[h].
 	blocks = chainOf(
 		paying(ledger.Transfer{Payer: other, Payee: shop, Amount: 100, Fee: 1, Memo: []byte("=A1")}, ledger.Applied),
-		paying(ledger.Transfer{Payer: shop, Payee: other, Amount: 30, Fee: 2, Memo: []byte("seeds, für Mai")}, ledger.Applied),
+		paying(ledger.Transfer{Payer: shop, Payee: other, Amount: 30, Fee: 2, Memo: []byte("seeds, für Mai")},
+			ledger.Applied),
 		paying(ledger.Transfer{Payer: shop, Payee: other, Amount: 999, Fee: 3}, ledger.Declined),
 		paying(ledger.Transfer{Payer: other, Payee: shop, Amount: 999, Fee: 1}, ledger.Declined),
 		paying(ledger.Transfer{Payer: shop, Payee: shop, Amount: 10, Fee: 4}, ledger.Applied),
@@ -61,7 +62,8 @@ func (n node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	page := rest.Feed{NextCursor: fmt.Sprint(height+1, "-0"), HasMore: int(height) < len(blocks)-1}
-	entry := client.Entries(wire.Hash{}, &blocks[height], client.Cursor{}, func(a ledger.Address) bool { return a == shop })[0]
+	entry := client.Entries(wire.Hash{}, &blocks[height], client.Cursor{},
+		func(a ledger.Address) bool { return a == shop })[0]
 	if n.edits != nil {
 		n.edits(&entry.FeedEntry)
 	}
@@ -134,7 +136,8 @@ func TestAStatementThatWouldMisleadIsAnError(t *testing.T) {
 		"may yet gain entries":  {[]node{{}}, seconds(1, 8), 0},
 		"ends before it begins": {[]node{{}}, seconds(5, 4), 0},
 	} {
-		if _, err := fetch(t, c.period, c.prunedBelow, c.nodes...); err == nil || !strings.Contains(err.Error(), complaint) {
+		if _, err := fetch(t, c.period, c.prunedBelow, c.nodes...); err == nil ||
+			!strings.Contains(err.Error(), complaint) {
 			t.Errorf("got %v, want %q", err, complaint)
 		}
 	}
@@ -149,7 +152,8 @@ func TestOneHonestNodeOutweighsLiarsWhoseStatementsReconcile(t *testing.T) {
 		t.Fatal(err)
 	}
 	// Block 4's entry was declined, so the balances reconcile without it.
-	got, err := fetch(t, Period{}, 0, node{loses: 4}, node{edits: func(e *rest.FeedEntry) { e.Reference = []byte{1} }}, node{})
+	got, err := fetch(t, Period{}, 0, node{loses: 4}, node{edits: func(e *rest.FeedEntry) { e.Reference = []byte{1} }},
+		node{})
 	if err != nil || !reflect.DeepEqual(got.Rows, want.Rows) || strings.Count(got.LeftOut.Error(), "http://") != 2 {
 		t.Errorf("%+v, %v", got, err)
 	}
@@ -164,8 +168,10 @@ func TestTheCSVHasBothBalancesAndMemosAsTextButNoFormulas(t *testing.T) {
 	zeros := strings.Repeat("0", 32)
 	want := "time,height,kind,id,payer,payee,amount,fee,outcome,reference,memo,memo_text,credit,debit,balance\n" +
 		"1970-01-01T00:00:00.000Z,0,opening,,,,,,,,,,,,7\n" +
-		fmt.Sprintf("1970-01-01T00:00:01.000Z,1,transfer,%s,%s,%s,100,1,applied,%s,3d4131,,100,0,107\n", s.Rows[0].ID, other, shop, zeros) +
-		fmt.Sprintf("1970-01-01T00:00:02.000Z,2,transfer,%s,%s,%s,30,2,applied,%s,%x,%[5]q,0,32,75\n", s.Rows[1].ID, shop, other, zeros, "seeds, für Mai") +
+		fmt.Sprintf("1970-01-01T00:00:01.000Z,1,transfer,%s,%s,%s,100,1,applied,%s,3d4131,,100,0,107\n", s.Rows[0].ID,
+			other, shop, zeros) +
+		fmt.Sprintf("1970-01-01T00:00:02.000Z,2,transfer,%s,%s,%s,30,2,applied,%s,%x,%[5]q,0,32,75\n", s.Rows[1].ID, shop,
+			other, zeros, "seeds, für Mai") +
 		"1970-01-01T00:00:02.000Z,2,closing,,,,,,,,,,,,75\n"
 	if err := s.WriteCSV(&got); err != nil || got.String() != want {
 		t.Errorf("%v\n%s", err, &got)

@@ -24,9 +24,10 @@ const (
 	retryPauseMin   = 250 * time.Millisecond
 	retryPauseMax   = 5 * time.Minute
 	// complaintInterval is the least time between two warnings about one endpoint.
-	complaintInterval = 10 * time.Second
-	answerBytesMax    = 4 << 10
-	answerHeadersMax  = 16 << 10
+	complaintInterval  = 10 * time.Second
+	idleConnectionsMax = 256
+	answerBytesMax     = 4 << 10
+	answerHeadersMax   = 16 << 10
 )
 
 // dispatcher carries out what its schedule decides. Only the goroutine of run touches the schedule.
@@ -57,7 +58,7 @@ func newDispatcher(subscriptions []Subscription, events *queue, log *slog.Logger
 		accounts: make(map[ledger.Address]*account, len(subscriptions)), events: events, log: log,
 		woken: make(chan []client.Entry), rested: make(chan *account), results: make(chan result),
 		transport: &http.Transport{
-			Proxy: http.ProxyFromEnvironment, MaxIdleConns: healthyAttemptsMax, MaxIdleConnsPerHost: healthyAttemptsMax,
+			Proxy: http.ProxyFromEnvironment, MaxIdleConns: idleConnectionsMax, MaxIdleConnsPerHost: idleConnectionsMax,
 			IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: answerHeadersMax,
 		},
 	}

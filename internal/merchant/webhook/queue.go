@@ -78,7 +78,8 @@ func (q *queue) push(entries []client.Entry) error {
 		}
 		// The id is the same on every attempt and after any restart, so that a server can drop repeats.
 		id := wire.Sum("larchmont/webhook/v1", entry.Account[:], entry.Block.Hash[:], []byte(entry.Cursor))
-		if err := batch.Set(keyOf(entry.Account, q.count), append(id[:messageIDBytes:messageIDBytes], body...), nil); err != nil {
+		value := append(id[:messageIDBytes:messageIDBytes], body...)
+		if err := batch.Set(keyOf(entry.Account, q.count), value, nil); err != nil {
 			return err
 		}
 		q.count++
@@ -102,7 +103,8 @@ func (q *queue) sync() error {
 // peek returns an account's first event, or nil, and whether another follows. The search begins at
 // number from, which spares it a walk over the marks that removed events leave.
 func (q *queue) peek(account ledger.Address, from uint64) (first *message, more bool, _ error) {
-	rows, err := q.db.NewIter(&pebble.IterOptions{LowerBound: keyOf(account, from), UpperBound: keyOf(account, math.MaxUint64)})
+	rows, err := q.db.NewIter(&pebble.IterOptions{LowerBound: keyOf(account, from),
+		UpperBound: keyOf(account, math.MaxUint64)})
 	if err != nil {
 		return nil, false, err
 	}

@@ -11,8 +11,8 @@ import (
 // An attempt at a dead endpoint may hold its place for all of [deliveryTimeout]. So one endpoint gets
 // few of the places, and one whose last attempt failed gets a single place, from a separate pool.
 const (
-	endpointAttemptsMax = 32
-	healthyAttemptsMax  = 1024
+	endpointAttemptsMax = 16
+	healthyAttemptsMax  = 512
 	failingAttemptsMax  = 128
 )
 

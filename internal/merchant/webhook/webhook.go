@@ -55,9 +55,6 @@ type Config struct {
 	Logger     *slog.Logger
 }
 
-// Event is the body of a delivery.
-type Event = rest.WebhookEvent
-
 // position is the cursor file. It names the chain, since a cursor would silently fit any other.
 type position struct {
 	ChainID wire.Hash `json:"chain_id"`
@@ -147,8 +144,9 @@ func (f *follower) save(cursor client.Cursor) error {
 	return home.WriteFile(f.CursorFile, data, 0o600)
 }
 
-func eventOf(entry client.Entry) Event {
-	event := Event{Timestamp: time.UnixMilli(int64(entry.Block.TimeMs)).UTC(), Account: entry.Account, Data: entry.FeedEntry}
+func eventOf(entry client.Entry) rest.WebhookEvent {
+	at := time.UnixMilli(int64(entry.Block.TimeMs)).UTC()
+	event := rest.WebhookEvent{Timestamp: at, Account: entry.Account, Data: entry.FeedEntry}
 	switch {
 	case entry.Kind == rest.EntryFees:
 		event.Type = "fees.earned"

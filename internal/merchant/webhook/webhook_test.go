@@ -18,6 +18,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -57,7 +58,7 @@ func (c chain) FollowBlocks(ctx context.Context, from uint64, visit func([]ledge
 }
 
 type delivery struct {
-	Event
+	rest.WebhookEvent
 	id     string
 	answer chan int
 }
@@ -72,7 +73,7 @@ func receiver(t *testing.T) (string, <-chan delivery) {
 			return
 		}
 		d := delivery{id: r.Header.Get("webhook-id"), answer: make(chan int, 1)}
-		if err := errors.Join(verifier.Verify(body, r.Header), json.Unmarshal(body, &d.Event)); err != nil {
+		if err := errors.Join(verifier.Verify(body, r.Header), json.Unmarshal(body, &d.WebhookEvent)); err != nil {
 			t.Errorf("refused %s: %v", body, err)
 		}
 		deliveries <- d
@@ -105,7 +106,8 @@ func start(t *testing.T, config Config) (stop func()) {
 
 func TestDeliveryIsSignedInOrderAndAtLeastOnceThroughFailures(t *testing.T) {
 	url, deliveries := receiver(t)
-	config := configure(t, chain{payees: slices.Repeat([][]ledger.Address{{rival, shop}}, 6)}, Subscription{shop, url, secret})
+	config := configure(t, chain{payees: slices.Repeat([][]ledger.Address{{rival, shop}}, 6)},
+		Subscription{shop, url, secret})
 
 	var heights []uint64
 	ids := map[string]bool{}
@@ -139,7 +141,7 @@ func TestADeadEndpointDelaysNoOther(t *testing.T) {
 	for _, height := range []uint64{2, 4} {
 		d := <-deliveries
 		if d.answer <- http.StatusOK; d.Data.Block.Height != height || d.Account != shop {
-			t.Errorf("got %+v, want block %d", d.Event, height)
+			t.Errorf("got %+v, want block %d", d.WebhookEvent, height)
 		}
 	}
 }
@@ -186,7 +188,8 @@ func TestAQuietShopsCursorKeepsUpAndFitsOnlyItsChain(t *testing.T) {
 	before, _ := os.ReadFile(config.CursorFile)
 	config.Feed = chain{id: wire.Hash{2}, payees: make([][]ledger.Address, 9)}
 	err := Run(t.Context(), config)
-	if after, _ := os.ReadFile(config.CursorFile); err == nil || !strings.Contains(err.Error(), "cursor of chain") || !slices.Equal(before, after) {
+	if after, _ := os.ReadFile(config.CursorFile); err == nil || !strings.Contains(err.Error(), "cursor of chain") ||
+		!slices.Equal(before, after) {
 		t.Errorf("on another chain: %v, and the cursor became %s", err, after)
 	}
 }

@@ -20,6 +20,9 @@ func EngineBudget() Budget { return Budget{GarbageBytes: 40 << 20, CeilingBytes:
 // ConsensusBudget is smaller, as what is live there is.
 func ConsensusBudget() Budget { return Budget{GarbageBytes: 10 << 20, CeilingBytes: 80 << 20} }
 
+// WebhooksBudget keeps a process that serves 40,000 accounts well within 200 MB.
+func WebhooksBudget() Budget { return Budget{GarbageBytes: 20 << 20, CeilingBytes: 100 << 20} }
+
 const (
 	// scannedPerGarbageMax keeps the collector's share of the work bounded, however large the heap gets.
 	scannedPerGarbageMax = 4

@@ -7,6 +7,7 @@ import { Nodes } from "./nodes.js";
 import { chainIdOf, type NetworkFile } from "./receipt/network.js";
 import type { CheckpointStore } from "./receipt/trust.js";
 import { Verifier } from "./receipt/verifier.js";
+import { refund, type RefundOptions, type RefundOutcome } from "./refund.js";
 import { formatRequest, parseRequest, type PaymentRequest } from "./request.js";
 import { settle, type Outcome, type SettleOptions } from "./settle.js";
 import { signOrder, transferId, type Order, type Signer } from "./transfer.js";
@@ -81,6 +82,17 @@ export class Client {
   async settle(transfer: Transfer, options: SettleOptions = {}): Promise<Outcome> {
     await this.#ready();
     return settle(this.#nodes, this.verifier, transfer, options);
+  }
+
+  /**
+   * Returns the whole of a payment to its payer. It pays at most once, however often and from wherever it is
+   * called. It reads the chain since the payment, so an old one is slow. A declined refund can be tried again
+   * in ten minutes.
+   */
+  async refund(signer: Signer, id: string, options: RefundOptions = {}): Promise<RefundOutcome> {
+    ensure(this.#network, "a refund needs the network file, which fixes its fee");
+    await this.#ready();
+    return refund(this.#nodes, this.verifier, signer, { id, fee: this.#network.genesis.min_fee }, options);
   }
 
   /**

@@ -56,7 +56,8 @@ export async function* follow(
   }
 }
 
-class Follower {
+/** Its calls end with the signal of its options, or when `calls` is ended. */
+export class Follower {
   readonly calls: Deadline;
   /** Why each node's last call failed, if no block has come since. */
   readonly #failures = new Map<Node, unknown>();

@@ -11,6 +11,7 @@
 export { decodeAddress, encodeAddress } from "./address.js";
 export type { Account, BlockRef, FeedEntry, Problem, Receipt, Status, Transfer } from "./api.js";
 export { Client, signOffline, type ClientOptions, type PayOptions } from "./client.js";
+export { formatAmount, parseAmount } from "./currency.js";
 export { HistoryMissingError, InvalidReceiptError, NodeError, UnavailableError } from "./errors.js";
 export type { FollowOptions } from "./feed.js";
 export type { NetworkFile } from "./receipt/network.js";
@@ -18,6 +19,7 @@ export { NoValidatorsError, OtherEraError, StaleCheckpointError } from "./errors
 export { parseReceipt } from "./receipt/shape.js";
 export type { CheckpointStore, VerifierOptions } from "./receipt/trust.js";
 export { Verifier, type Proved, type ProveOptions, type Source } from "./receipt/verifier.js";
+export type { RefundOptions, RefundOutcome } from "./refund.js";
 export { formatRequest, parseRequest, type PaymentRequest } from "./request.js";
 export type { Outcome, SettleOptions } from "./settle.js";
 export { signerFromSeed, transferId, type Order, type Signer } from "./transfer.js";

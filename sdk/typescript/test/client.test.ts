@@ -170,6 +170,16 @@ test("a request names one order on one chain, and can be signed with no node at 
   }
 });
 
+test("money is scaled only when it names the unit, and is never rounded", () => {
+  const file = { ...network, currency: { unit: "LAR", decimals: 2 } };
+  const read = ["12.5 LAR", "12 LAR", "12", "0.05 LAR"].map((text) => sdk.parseAmount(file, text));
+  assert.deepEqual(read, [1250n, 1200n, 12n, 5n]);
+  assert.equal(read.map((amount) => sdk.formatAmount(file, amount)).join(), "12.50 LAR,12.00 LAR,0.12 LAR,0.05 LAR");
+  for (const text of ["12.50", "12.505 LAR", "12 USD", "184467440737095516.16 LAR"]) {
+    assert.throws(() => sdk.parseAmount(file, text), text);
+  }
+});
+
 function timeout(ms: number): AbortSignal {
   const controller = new AbortController();
   setTimeout(() => controller.abort(), ms);

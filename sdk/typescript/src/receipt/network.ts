@@ -18,6 +18,7 @@ export interface NetworkFile {
   };
   handoff?: { beacon?: BeaconGenesis };
   checkpoint_lifetime_ms?: number;
+  currency?: { unit: string; decimals: number };
 }
 
 interface BeaconGenesis {

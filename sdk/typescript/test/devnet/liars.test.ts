@@ -118,6 +118,23 @@ test("no invoice is paid twice, and none is called paid that is not", limit, asy
   assert.deepEqual(new Set((await feedOf(payee)).map(({ fee }) => fee)), new Set([devnet.network.genesis.min_fee]));
 });
 
+test("both libraries refund one payment at once, and again later, and it is paid once", limit, async (t) => {
+  const [customer, seller] = [signerFromSeed(devnet.accounts[2]!.seed), signerFromSeed(devnet.accounts[0]!.seed)];
+  const paid = await connect().pay(customer, { payee: seller.address, amount: 77n });
+  assert.ok(paid.status === "finalized");
+  const bySDK = async () => (await connect().refund(seller, paid.id)).status === "finalized";
+  const byCommand = async () => (await run("refund", paid.id, "--key", inDevnet("payer.key"))).code === 0;
+  for (let round = 0; round < 2; round++) {
+    await Promise.all([bySDK, byCommand, bySDK, byCommand].map((attempt) => until(t.signal, attempt)));
+  }
+  await quiet(t);
+  const moves = (await feedOf(customer.address)).map(({ payee, amount }) => [payee, amount]);
+  assert.deepEqual(moves, [
+    [seller.address, "77"],
+    [customer.address, "77"],
+  ]);
+});
+
 test("an empty wallet is not final until its transfer has provably expired", limit, async () => {
   const client = connect();
   const refused = await client.pay(pauper, { payee: shop.address, amount: 5n, lifetimeMs: 4000 }, { timeoutMs: 2500 });
