@@ -59,6 +59,19 @@ type Entry struct {
 	Outcome  ledger.Outcome
 }
 
+// Transfer returns a transfer that a block of the head's chain holds, or nil.
+func (c *Chain) Transfer(id wire.Hash) *ledger.Transfer {
+	fate, err := c.Fate(id, 0)
+	if err != nil || fate.Block == nil {
+		return nil
+	}
+	record := &archive.Record{Hash: fate.Block.Hash, Header: fate.Block.Header}
+	if transfer, found := c.archive.Transfer(record, fate.Index); found && transfer.ID(c.chainID) == id {
+		return &transfer
+	}
+	return nil
+}
+
 // FeedQuery picks finalized entries.
 type FeedQuery struct {
 	// Accounts are those whose entries are wanted. None means all.

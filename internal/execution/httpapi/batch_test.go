@@ -128,3 +128,23 @@ func TestAStatusReadByIDHasTheTransfersFields(t *testing.T) {
 		}
 	}
 }
+
+// The block is large enough to be stored in several parts, so some transfers lie across two.
+func TestEveryTransferOfALongBlockIsReadWithoutTheRest(t *testing.T) {
+	n := stakedNode(t, nil)
+	var items []any
+	for i := range 200 {
+		transfer, _ := n.sign(func(t *ledger.Transfer) { t.Memo = bytes.Repeat([]byte{byte(i)}, i%ledger.MemoBytesMax) })
+		items = append(items, transfer)
+	}
+	n.do(http.MethodPost, batchPath, batchOf(items...), nil)
+	block := n.propose()
+	for i, id := range block.Body.IDs(n.Chain.ChainID()) {
+		if got := n.Chain.Transfer(id); got == nil || got.Signature != block.Body.Transfers[i].Signature {
+			t.Fatalf("transfer %d: %+v", i, got)
+		}
+	}
+	if len(block.Body.Transfers) != len(items) {
+		t.Errorf("the block has %d transfers", len(block.Body.Transfers))
+	}
+}

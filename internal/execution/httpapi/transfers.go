@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
-	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/pool"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -162,17 +161,7 @@ func (s *Server) fieldsOf(id wire.Hash) *ledger.Transfer {
 	if waiting, found := s.Pool.Get(id); found {
 		return &waiting
 	}
-	fate, err := s.Chain.Fate(id, 0)
-	if err != nil || fate.Block == nil {
-		return nil
-	}
-	block := s.Chain.Block(fate.Block.Hash)
-	if block == nil {
-		return nil
-	}
-	transfer := block.Body.Transfers[fate.Index]
-	transfer.Memo = slices.Clone(transfer.Memo) // It must not keep the block's bytes alive.
-	return &transfer
+	return s.Chain.Transfer(id)
 }
 
 func hasCode(err error, code rest.Code) bool {
