@@ -52,6 +52,8 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [operators-road](operators-road.md): what following the runbook changed.
 - [planning-the-day](planning-the-day.md): turning a date into a threshold.
 - [merchant-libraries](merchant-libraries.md): what a client may believe.
+- [paying-on-proof](paying-on-proof.md): no verdict without a receipt, what that costs, and a refund that pays once.
+- [feeds-from-whole-blocks](feeds-from-whole-blocks.md): a feed that no node can silence, and webhooks for 40,000 accounts.
 
 ## Finding our own mistakes
 - [simulator](simulator.md): planted bugs, and attackers that hurt.

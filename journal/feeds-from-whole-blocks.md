@@ -29,4 +29,22 @@ force an error by giving another opening balance.
 **Webhooks go through a queue on disk.** With only a cursor, one dead endpoint holds back all the others; with a
 cursor for each, its return means reading the chain again from a height that nodes may have pruned.
 
-MEASURED
+An endpoint has 16 places of 512, and one whose last attempt failed has a single place in a separate pool of 128.
+So others are delayed only if 512 attempts begin to hang at once, and then until those time out, after 15 s. An
+endpoint that fails once does wait its turn among the dead ones.
+
+**Measured** by `BenchmarkOneWebhooksProcessServesAPaymentProcessor`: 40,000 accounts, each with its own secret, and
+120,000 transfers at 1,000 a second through a devnet of two nodes, all on three shared cores. A tenth of the accounts
+have dead endpoints, frozen or refusing. Each of the other 108,000 deliveries is checked for its signature, contents and order.
+
+| One run each | Peak memory | From a block's time to a delivery, p50 and p99 | CPU |
+|---|---|---|---|
+| 1,024 places, Go's default collector | 206 MB, which fails | Not printed | |
+| 512 places, 256 idle connections, and a budget for the heap | 140 MB | 0.45 s, 0.72 s | 0.33 cores |
+
+The guess that a queue on disk made memory a non-issue was wrong. The endpoints were plain HTTP on one host; TLS to
+thousands of hosts will cost more, and was not measured. With the audit's 2,000 dust transfers, an order now ships 0.45 s after
+it is final.
+
+**Among liars.** In `sdk/typescript/test/devnet/liars.test.ts` three nodes of four lie at random to both libraries, while
+the shop and the webhooks process are killed 20 times. With the clients told to trust their nodes, it fails.

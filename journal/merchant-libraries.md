@@ -1,5 +1,8 @@
 # What a merchant's library may believe
 
+This is the first design. The audit showed that it still believed too much: see
+[paying-on-proof](paying-on-proof.md) and [feeds-from-whole-blocks](feeds-from-whole-blocks.md).
+
 **The problem.** A client talks to several nodes, of which any may be dead, behind, on the shadow chain
 or lying. Writing the TypeScript SDK meant reading the Go client as a merchant would, and asking of
 each answer what happens if it is wrong. That found these, all with the happy path passing. The
