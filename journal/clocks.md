@@ -46,7 +46,7 @@ clock would have been held back for leaving it. Only a quorum sets it now.
   Dishonest stake counts with the wrong clocks, and the simulator now draws accordingly.
 
 Recovery from the healing, over 200 seeds with exactly two thirds, went from a median of 7.1 s and a 90th percentile of 23 s to
-10.8 s and 35 s. The runs are not alike, since the new ones have many more restarts just before the healing. The worst of
+11.8 s and 31 s. The runs are not alike, since the new ones have many more restarts just before the healing. The worst of
 600 was 93 s. It spent three rounds of rule 6's full patience on rule 12's floors, which is the older weakness.
 
 ## Smaller choices
@@ -56,3 +56,9 @@ Recovery from the healing, over 200 seeds with exactly two thirds, went from a m
 - The lease still crosses the engine API as a time of day. A span would be renewed by a call that had sat in the
   socket of a paused engine. The engine turns it into a span on arrival.
 - The vote router is replaced at a jump, in place of giving each of its twenty deadlines a second clock.
+
+## Shown
+
+`bad-clocks.toml` passes, with a longest wait of 41 s against its ceiling of 60. The simulator catches seven planted clock bugs.
+Two of them, a head from the future and a block on an unconfirmed clock, broke no promise in 200 seeds, so it now checks
+those rules directly.

@@ -58,7 +58,7 @@ func (l *loop) catchUp() {
 	if l.jumps.Jump(now) != 0 {
 		// The router's deadlines are times of day. It may be replaced at any moment, as at a restart,
 		// because the core repeats whatever votes reach no certificate.
-		l.router = route.New(l.router.Config, route.NewRoster(standing.signer.committee, standing.salts, nil), now.WallMs())
+		l.router = route.New(l.router.Config, route.NewRoster(standing.committee, standing.salts, nil), now.WallMs())
 		l.listing = nil
 	}
 	l.router.SetTime(now.WallMs())
