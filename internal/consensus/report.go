@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
-	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -24,7 +24,7 @@ func (n *node) report() engineapi.Report {
 		Era: uint64(view.Position.Era), Round: uint64(view.Position.Round), Syncing: view.Syncing,
 		Validators: committee.Size(), TotalStake: committee.Total(), OnlineStake: votes.OnlineStake, SignalledStake: votes.SignalledStake,
 		Keys: len(n.keys), ActiveKeys: committee.Pick(n.driver.Keys()).Count(),
-		Peers: len(n.host.Peers()), ClockOffsetMs: n.syncer.ClockOffsetMs(), NextProposalMs: n.nextProposalMs(view.HeadState),
+		Peers: len(n.host.Peers()), ClockOffsetMs: n.syncer.ClockOffsetMs(), NextProposalMs: n.nextProposalMs(view.Status),
 		Census: n.validators(),
 	}
 	switch trouble, progress, obstacle := n.feeder.Trouble(), n.syncer.Progress(), n.syncer.Obstacle(); {
@@ -77,12 +77,14 @@ func (n *node) warnOfClockOffset(ctx context.Context) {
 	}
 }
 
-// nextProposalMs returns the start of the next slot that is ours, if that is within an epoch.
-func (n *node) nextProposalMs(head *registry.State) uint64 {
-	now := n.slots.SlotAt(n.Clock.NowMs())
-	for slot := now + 1; slot <= now+beacon.Slot(n.rules.EpochSlots); slot++ {
-		if slices.Contains(n.driver.Keys(), head.Proposer(n.rules, slot)) {
-			return n.slots.StartMs(slot)
+// forecastRounds is half a minute's worth, which leaves the engine time to dial those it gathers from.
+const forecastRounds = 40
+
+// nextProposalMs returns about when this node will next open a round, if that is soon.
+func (n *node) nextProposalMs(chain core.Status) uint64 {
+	for _, opening := range chain.Forecast(n.rules, n.slots.TurnAt(n.Clock.NowMs()), forecastRounds) {
+		if slices.Contains(n.driver.Keys(), opening.Proposer) {
+			return n.slots.TurnStartMs(opening.Turn)
 		}
 	}
 	return 0

@@ -81,7 +81,7 @@ func TestAThousandOfFifteenHundredAreAQuorumAnd501BlockOne(t *testing.T) {
 func TestProposersAreDrawnInProportionToStake(t *testing.T) {
 	committee, turns := committeeOf(t, 1, 3, 6), make([]int, 3)
 	for slot := range Slot(10_000) {
-		turns[committee.Draw(slot).Key[0]]++
+		turns[committee.Draw(Duty{Slot: slot}).Key[0]]++
 	}
 	for i, want := range []int{1000, 3000, 6000} {
 		if turns[i] < want-200 || turns[i] > want+200 {
@@ -212,7 +212,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add(wire.MustMarshal(&vote))
 	f.Add(wire.MustMarshal(&evidence))
 	f.Add(wire.MustMarshal(&EraProof{Closing: FinalityProof{Finalization: vote}, Next: s.committee.Set}))
-	f.Add(wire.MustMarshal(&Block{Body: Body{Certificates: []Vote{vote}, Evidence: []Evidence{evidence}}, Payloads: make([]ledger.Block, 1)}))
+	f.Add(wire.MustMarshal(&Block{Body: Body{Closings: []Vote{vote}, Evidence: []Evidence{evidence}}, Payloads: make([]ledger.Block, 1)}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		decodes := func(v any) bool {
 			if wire.Unmarshal(data, v) != nil {

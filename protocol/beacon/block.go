@@ -31,6 +31,46 @@ type Header struct {
 	Boundary  Boundary  `json:"boundary"`
 	// Signal is the digest of the proposer's handoff settings. No rule reads it: operators count it.
 	Signal wire.Hash `json:"signal"`
+
+	TurnInSlot uint8 `json:"turn_in_slot"`
+	Rank       Rank  `json:"rank"`
+}
+
+// Rank is a proposer's place among those who may open a round. It is zero in a block that opens none.
+type Rank uint8
+
+const (
+	// FirstRank opens the round when all is well. The others are its backups.
+	FirstRank Rank = 1
+	// Ranks is how many proposers are drawn for a round.
+	Ranks = 64
+)
+
+// Duty is what a proposer is drawn for: a rank in a position, or with no rank, a slot.
+type Duty struct {
+	Slot     Slot
+	Position Position
+	Rank     Rank
+}
+
+// Duty returns what the block's proposer claims to have been drawn for.
+func (h *Header) Duty() Duty { return Duty{Slot: h.Slot, Position: h.Position, Rank: h.Rank} }
+
+// Turn returns the block's turn.
+func (h *Header) Turn() Turn { return h.Slot.FirstTurn() + Turn(h.TurnInSlot) }
+
+// Opens reports whether the block is the first of its position on its chain.
+func (h *Header) Opens() bool { return h.Rank != 0 }
+
+// slotsMax keeps the sums that turn a slot into a time far from overflowing. It is 2,000 years of 2 s slots.
+const slotsMax = 1 << 35
+
+// Check reports a turn or rank that no block can have.
+func (h *Header) Check() error {
+	if h.Slot >= slotsMax || h.TurnInSlot >= TurnsPerSlot || h.Rank > Ranks {
+		return fmt.Errorf("no block has slot %d, turn %d and rank %d", h.Slot, h.TurnInSlot, h.Rank)
+	}
+	return nil
 }
 
 // Boundary records the block that ends an era, in that block's header and all later ones of the
@@ -69,29 +109,30 @@ type Ref struct {
 
 func (r Ref) String() string { return fmt.Sprintf("%d:%s", r.Slot, r.Hash.Short()) }
 
-// RevealRoot returns the bytes that a slot's proposer signs to add to the next seed. A key has only
-// one signature for them, so the proposer cannot choose what it adds.
-func RevealRoot(id ID, slot Slot) wire.Hash {
-	return wire.Sum("larchmont/reveal/v1", id[:], binary.LittleEndian.AppendUint64(nil, uint64(slot)))
+// subject is what a duty's draw and its reveal are about. An opener's leaves out the time, so a proposer
+// changes nothing by choosing when to publish.
+func (d Duty) subject() []byte {
+	if d.Rank == 0 {
+		return binary.LittleEndian.AppendUint64(nil, uint64(d.Slot))
+	}
+	return append(wire.MustMarshal(&d.Position), byte(d.Rank))
+}
+
+// RevealRoot returns the bytes that a proposer signs to add to the next seed. A key has only one
+// signature for them, so the proposer cannot choose what it adds.
+func RevealRoot(id ID, duty Duty) wire.Hash {
+	return wire.Sum("larchmont/reveal/v1", id[:], duty.subject())
 }
 
 // Body is the consensus layer's own part of a block.
 type Body struct {
-	Reveal       bls.Signature // Over [RevealRoot].
-	Certificates []Vote        `ssz-max:"1"`
-	Evidence     []Evidence    `ssz-max:"2"`
+	Reveal   bls.Signature // Over [RevealRoot].
+	Closings []Vote        `ssz-max:"1"` // The last era's closing finalization, if the block opens an era.
+	Evidence []Evidence    `ssz-max:"2"`
 }
 
 // Hash is the header's BodyHash.
 func (b *Body) Hash() wire.Hash { return wire.Sum("larchmont/beacon-body/v1", wire.MustMarshal(b)) }
-
-// Certificate returns the certificate with which the block opens its position, or nil.
-func (b *Body) Certificate() *Vote {
-	if len(b.Certificates) == 0 {
-		return nil
-	}
-	return &b.Certificates[0]
-}
 
 // Block is a signed proposal. The payload lies beside the body, since the header names it by its
 // own hash: it can be stored or sent apart.
@@ -100,6 +141,22 @@ type Block struct {
 	Signature bls.Signature // The proposer's, over [Header.Root].
 	Body      Body
 	Payloads  []ledger.Block `ssz-max:"1"`
+	// Notarizations holds that of the round before, if the block opens a later round of its era. No hash
+	// covers it, so the block can be on its way while those votes are still being counted. Each node adds
+	// the notarization when it has it, and only then takes the block into its chain.
+	Notarizations []Vote `ssz-max:"1"`
+}
+
+// Certificate returns the certificate by which the block opens its position. It is nil if the block
+// opens none, or has yet to be given its notarization.
+func (b *Block) Certificate() *Vote {
+	switch {
+	case len(b.Body.Closings) > 0:
+		return &b.Body.Closings[0]
+	case len(b.Notarizations) > 0:
+		return &b.Notarizations[0]
+	}
+	return nil
 }
 
 // Payload returns the ledger block, or nil before the handoff.
@@ -150,7 +207,7 @@ func (c Checker) Header(signed *SignedHeader) error {
 
 // Reveal verifies a block's contribution to the seed.
 func (c Checker) Reveal(block *Block) error {
-	if !c.Scheme.SignedBy(block.Header.Proposer, RevealRoot(c.BeaconID, block.Header.Slot), block.Body.Reveal) {
+	if !c.Scheme.SignedBy(block.Header.Proposer, RevealRoot(c.BeaconID, block.Header.Duty()), block.Body.Reveal) {
 		return fmt.Errorf("the reveal of block %s: %w", block.Header.Ref(), ErrBadSignature)
 	}
 	return nil

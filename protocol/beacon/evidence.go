@@ -9,7 +9,7 @@ import (
 
 // Evidence proves a slashable offence. It holds two headers or two votes, never both.
 type Evidence struct {
-	Headers []SignedHeader `ssz-max:"2"` // Different blocks of one slot and proposer.
+	Headers []SignedHeader `ssz-max:"2"` // Different blocks of one turn and proposer.
 	Votes   []Vote         `ssz-max:"2"` // Conflicting votes; whoever is in both is guilty.
 	// Sets names the votes' signers, when their era is too old for a node to know its set. Nothing
 	// proves it the real set, and nothing need: the signatures show what these keys signed, provided
@@ -18,7 +18,7 @@ type Evidence struct {
 }
 
 // ErrNoOffence marks evidence that convicts nobody.
-var ErrNoOffence = errors.New("the evidence shows neither two blocks in a slot nor two conflicting votes")
+var ErrNoOffence = errors.New("the evidence shows neither two blocks in a turn nor two conflicting votes")
 
 // ErrUnknownSigner marks evidence whose own set counts a key that is not known to have proved possession.
 var ErrUnknownSigner = errors.New("the evidence counts a signer who is not a known validator")
@@ -40,7 +40,7 @@ func (e *Evidence) Offenders(committee *Committee) (offenders []bls.PublicKey) {
 	switch {
 	case len(e.Headers) == 2 && len(e.Votes) == 0 && len(e.Sets) == 0:
 		a, b := &e.Headers[0].Header, &e.Headers[1].Header
-		if a.Slot == b.Slot && a.Proposer == b.Proposer && *a != *b {
+		if a.Slot == b.Slot && a.TurnInSlot == b.TurnInSlot && a.Proposer == b.Proposer && *a != *b {
 			offenders = append(offenders, a.Proposer)
 		}
 	case len(e.Votes) == 2 && len(e.Headers) == 0 && e.Votes[0].Statement.Conflicts(e.Votes[1].Statement):

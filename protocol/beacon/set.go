@@ -138,9 +138,9 @@ func (c *Committee) IsQuorum(picked Bitmap) bool { return c.Stake(picked) >= c.Q
 // Blocks reports whether the picked members hold more than 1/3, so that the rest are no quorum.
 func (c *Committee) Blocks(picked Bitmap) bool { return c.Total()-c.Stake(picked) < c.Quorum() }
 
-// Draw returns the member whom this set's seed gives a slot, with chances in proportion to stake.
-func (c *Committee) Draw(slot Slot) Member {
-	lot := wire.Sum("larchmont/proposer/v1", c.Seed[:], binary.LittleEndian.AppendUint64(nil, uint64(slot)))
+// Draw returns the member whom this set's seed gives a duty, with chances in proportion to stake.
+func (c *Committee) Draw(duty Duty) Member {
+	lot := wire.Sum("larchmont/proposer/v1", c.Seed[:], duty.subject())
 	// The remainder of 128 bits favours no unit of stake by more than 2^-64.
 	unit := bits.Rem64(binary.LittleEndian.Uint64(lot[:]), binary.LittleEndian.Uint64(lot[8:]), uint64(c.Total()))
 	return c.Members[c.Owner(ledger.Amount(unit))]

@@ -5,14 +5,30 @@ import (
 	"fmt"
 )
 
-// Slot counts proposal turns. Genesis has slot 0.
+// Slot is the unit of time that votes, eras and the rules on clocks go by. Genesis has slot 0.
 type Slot uint64
+
+// Turn is the unit of time that blocks go by: an eighth of a slot. Most turns have no block.
+type Turn uint64
+
+// TurnsPerSlot makes a turn 250 ms on the real network.
+const TurnsPerSlot = 8
+
+// FirstTurn returns the turn with which a slot begins.
+func (s Slot) FirstTurn() Turn { return Turn(s) * TurnsPerSlot }
+
+// Slot returns the slot that a turn is in.
+func (t Turn) Slot() Slot { return Slot(t / TurnsPerSlot) }
 
 // Era counts validator sets. Genesis is in era 0.
 type Era uint64
 
 // Round counts notarizations within an era. Rounds advance on certificates, never on time.
 type Round uint64
+
+// NearRounds is how far from a node's position votes and blocks still matter to it. One round's
+// finalize votes are counted while the next round's notarize votes are, and either may be done first.
+const NearRounds = 2
 
 // Position is how far voting has come. Positions are ordered by era, then by round.
 type Position struct {
@@ -50,8 +66,20 @@ func (c Clock) SlotAt(timeMs uint64) Slot {
 	return Slot((timeMs - c.GenesisMs) / c.SlotMs)
 }
 
-// StartMs returns the time at which a slot begins, which is also the time of its payload.
+// StartMs returns the time at which a slot begins.
 func (c Clock) StartMs(slot Slot) uint64 { return c.GenesisMs + uint64(slot)*c.SlotMs }
+
+// TurnAt returns the turn under way at a time, and 0 before genesis.
+func (c Clock) TurnAt(timeMs uint64) Turn {
+	if timeMs < c.GenesisMs {
+		return 0
+	}
+	// Starts are rounded down, so this rounds up to agree with them.
+	return Turn(((timeMs-c.GenesisMs+1)*TurnsPerSlot - 1) / c.SlotMs)
+}
+
+// TurnStartMs returns the time at which a turn begins, which is also the time of its payload.
+func (c Clock) TurnStartMs(turn Turn) uint64 { return c.GenesisMs + uint64(turn)*c.SlotMs/TurnsPerSlot }
 
 // NextStartMs returns the first start of a slot after a time.
 func (c Clock) NextStartMs(timeMs uint64) uint64 {

@@ -21,8 +21,8 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
-// dutySlots is how far ahead proposers are listed. Rule 10 fixes them about that far.
-const dutySlots = 32
+// dutyRounds is how far ahead proposers are listed. Rule 10 fixes them about that far.
+const dutyRounds = 32
 
 const evidenceBytesMax = 16 << 10
 
@@ -56,7 +56,7 @@ type Validator struct {
 type Duties struct {
 	Slot          beacon.Slot     `json:"slot"`
 	FinalizedSlot beacon.Slot     `json:"finalized_slot"`
-	Proposers     []bls.PublicKey `json:"proposers"`   // Of the slots after Slot, in order.
+	Proposers     []bls.PublicKey `json:"proposers"`   // The first rank of each coming round, in order.
 	Aggregators   []bls.PublicKey `json:"aggregators"` // One validator of each node that adds up votes now.
 }
 
@@ -115,8 +115,8 @@ func serveValidator(w http.ResponseWriter, r *http.Request, now *Snapshot) {
 
 func serveDuties(w http.ResponseWriter, _ *http.Request, now *Snapshot) {
 	answer := Duties{Slot: now.Slot, FinalizedSlot: now.Chain.Finalized.Header.Slot, Aggregators: now.Votes.Aggregators}
-	for ahead := range beacon.Slot(dutySlots) {
-		answer.Proposers = append(answer.Proposers, now.Chain.HeadState.Proposer(now.Rules, now.Slot+1+ahead))
+	for _, opening := range now.Chain.Forecast(now.Rules, now.Slot.FirstTurn(), dutyRounds) {
+		answer.Proposers = append(answer.Proposers, opening.Proposer)
 	}
 	writeJSON(w, answer)
 }

@@ -102,11 +102,11 @@ func (s *Syncer) checkFinality(committee *beacon.Committee, proof *beacon.Finali
 	return errors.Join(checkRound(committee, proof), s.config.Checker.Finality(committee, proof))
 }
 
-// checkRound refuses a round that cannot have come. Each is opened by a block, in a slot of its own
+// checkRound refuses a round that cannot have come. Each is opened by a block, in a turn of its own
 // after the era's anchor (rule 2, "Blocks").
 func checkRound(committee *beacon.Committee, proof *beacon.FinalityProof) error {
 	header := &proof.Certified
-	if header.Slot < committee.AnchorSlot || uint64(header.Position.Round) > uint64(header.Slot-committee.AnchorSlot) {
+	if header.Slot < committee.AnchorSlot || uint64(header.Position.Round) > uint64(header.Turn()-committee.AnchorSlot.FirstTurn()) {
 		return fmt.Errorf("era %d began in slot %d, so it cannot have reached round %d by slot %d",
 			committee.Era, committee.AnchorSlot, header.Position.Round, header.Slot)
 	}
@@ -157,7 +157,7 @@ func (w *eraWalk) hear(
 			continue
 		case !closing.Closing() || w.checkFinality(signers[i], &closing) != nil:
 			return nil // It may be on a chain that left ours in an earlier era.
-		case !ours[i].Closing() && final.Height < end.Height && final.Slot < end.Slot:
+		case !ours[i].Closing() && final.Height < end.Height && final.Turn() < end.Turn():
 			return errEraClosed
 		}
 		w.conflict.Store(&signers[i].Era)

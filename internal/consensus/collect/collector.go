@@ -23,9 +23,9 @@ import (
 )
 
 const (
-	// votesPerSlot and votesBurst slow a sender that floods. An honest one sends about ten a slot.
-	votesPerSlot = 100
-	votesBurst   = 200
+	// votesPerSlot and votesBurst slow a sender that floods. An honest one sends about thirty a slot.
+	votesPerSlot = 250
+	votesBurst   = 500
 
 	ordersMax   = 256
 	arrivalsMax = 1024
@@ -44,7 +44,7 @@ type Config struct {
 	Clock  clock.Clock
 	Logger *slog.Logger
 
-	// OnAggregate receives each certificate, and here votes by more than 1/3, once.
+	// OnAggregate receives each certificate, here votes by more than 1/3, and each census.
 	// OnEvidence receives conflicting votes. Both are called by Run, which waits for them.
 	OnAggregate func(beacon.Vote)
 	OnEvidence  func(beacon.Evidence)

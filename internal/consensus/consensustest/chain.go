@@ -167,7 +167,7 @@ func (c *Chain) add() {
 		}
 		c.Parent = &payload.Header
 	}
-	block, err := c.core.Assemble(proposal, Stamp(beacon.RevealRoot(c.Core.Checker.BeaconID, c.Slot)), payload, wire.Hash{})
+	block, err := c.core.Assemble(proposal, Stamp(beacon.RevealRoot(c.Core.Checker.BeaconID, proposal.Duty)), payload, wire.Hash{})
 	if err != nil {
 		c.t.Fatal(err)
 	}

@@ -27,7 +27,10 @@ func (c *Core) attach(parent *node, hash wire.Hash, block *beacon.Block) error {
 		}
 		return err
 	}
-	n := &node{hash: hash, header: header, state: state, parent: parent, arrivedMs: c.awaitedSinceMs()}
+	n := &node{hash: hash, header: header, state: state, parent: parent, arrivedMs: c.awaitedSinceMs(), admittedIn: c.turn}
+	if n.openedIn = parent.openedIn; header.Opens() {
+		n.openedIn = header.Turn()
+	}
 	if payload := block.Payload(); payload != nil && parent.header.Payload.IsZero() {
 		n.extends = payload.Header.Parent
 	}
@@ -50,15 +53,15 @@ func (c *Core) needed(n *node) bool {
 // Proposing and checking both come through here, so they cannot disagree.
 func (c *Core) derive(parent *node, block *beacon.Block) (beacon.Header, *registry.State, error) {
 	header := block.Header
-	if header.Slot <= parent.header.Slot {
-		return header, nil, fmt.Errorf("its slot is not after its parent's, %d", parent.header.Slot)
+	if err := checkTiming(&parent.header, &header); err != nil {
+		return header, nil, err
 	}
-	if header.Proposer != parent.state.Proposer(c.config.Rules, header.Slot) {
-		return header, nil, errors.New("the slot is another validator's")
-	}
-	position, err := c.opened(parent, block.Body.Certificate())
+	position, err := c.opened(parent, block)
 	if err != nil {
 		return header, nil, err
+	}
+	if header.Position = position; header.Proposer != parent.state.Proposer(c.config.Rules, header.Duty()) {
+		return header, nil, errors.New("the turn is another validator's")
 	}
 	if err := c.checkPayload(parent, block); err != nil {
 		return header, nil, err
@@ -67,11 +70,11 @@ func (c *Core) derive(parent *node, block *beacon.Block) (beacon.Header, *regist
 	if err != nil {
 		return header, nil, err
 	}
-	header.Height, header.Position, header.StateRoot = parent.header.Height+1, position, state.Root()
+	header.Height, header.StateRoot = parent.header.Height+1, state.Root()
 	header.Boundary = beacon.Boundary{}
 	if next := state.Next(); next != nil {
 		header.Boundary = beacon.Boundary{Slot: next.AnchorSlot, NextSet: next.Hash()}
-		if next.AnchorSlot != header.Slot {
+		if parent.state.Next() == next {
 			header.Boundary.Block = parent.boundary()
 		}
 	}
@@ -86,21 +89,45 @@ func (n *node) boundary() wire.Hash {
 	return n.header.Boundary.Block
 }
 
-// opened returns the position of a block that carries a certificate, or none (rule 2).
-func (c *Core) opened(parent *node, certificate *beacon.Vote) (beacon.Position, error) {
+// opened returns the position of a block (rule 2, "Blocks"). It does not ask for the notarization that
+// lets a block open the next round, since a proposer need not have that yet: see [Core.certified].
+func (c *Core) opened(parent *node, block *beacon.Block) (beacon.Position, error) {
 	position := parent.header.Position
-	if certificate == nil {
+	switch closings := block.Body.Closings; {
+	case !block.Header.Opens() && len(closings) > 0:
+		return position, errors.New("it closes an era, but has no rank")
+	case !block.Header.Opens():
 		return position, nil
-	}
-	statement := certificate.Statement
-	if statement == parent.opening() {
+	case len(closings) == 0:
 		return position.NextRound(), nil
 	}
+	statement := block.Body.Closings[0].Statement
 	if closed := c.tree.nodes[statement.Block]; closed != nil && statement == closed.header.Statement(beacon.Finalize) &&
 		closed.header.Boundary.Reached() && statement.Position.Era == position.Era && parent.descends(closed) {
 		return position.NextEra(), nil
 	}
 	return position, fmt.Errorf("%s opens nothing on its chain", statement)
+}
+
+// certified returns a block as it may enter the tree: with the notarization of its chain's last opener
+// if it opens the next round, and otherwise with none. It returns nil while we lack that notarization.
+func (c *Core) certified(parent *node, block *beacon.Block) *beacon.Block {
+	var needed []beacon.Vote
+	if block.Header.Opens() && len(block.Body.Closings) == 0 {
+		if carried := block.Certificate(); carried != nil && carried.Statement == parent.opening() {
+			return block
+		}
+		held := c.certificates.notarization(parent.opening())
+		if held == nil {
+			return nil
+		}
+		needed = []beacon.Vote{*held}
+	} else if len(block.Notarizations) == 0 {
+		return block
+	}
+	completed := *block
+	completed.Notarizations = needed
+	return &completed
 }
 
 // checkPayload is the part of rule 14 that needs no engine.
@@ -115,8 +142,8 @@ func (c *Core) checkPayload(parent *node, block *beacon.Block) error {
 		return errors.New("its payload is not a staked block")
 	case handedOff && payload.Header.Parent != parent.header.Payload:
 		return errors.New("its payload does not extend its parent's")
-	case payload.Header.TimeMs != c.config.Clock.StartMs(block.Header.Slot):
-		return errors.New("its payload is not timed at its slot")
+	case payload.Header.TimeMs != c.config.Clock.TurnStartMs(block.Header.Turn()):
+		return errors.New("its payload is not timed at its turn")
 	}
 	return nil
 }

@@ -20,20 +20,23 @@ func TestABlockThatBreaksARuleIsRefusedAndNotSaved(t *testing.T) {
 		spoil func(block, parent, rival *beacon.Block)
 		want  string
 	}{
-		"height":      {func(x, _, _ *beacon.Block) { x.Header.Height++ }, doesNotFollow},
-		"position":    {func(x, _, _ *beacon.Block) { x.Header.Position.Round++ }, doesNotFollow},
-		"state root":  {func(x, _, _ *beacon.Block) { x.Header.StateRoot[0]++ }, doesNotFollow},
-		"boundary":    {func(x, _, _ *beacon.Block) { x.Header.Boundary.NextSet[0]++ }, doesNotFollow},
-		"slot":        {func(x, p, _ *beacon.Block) { x.Header.Slot, x.Header.Proposer = p.Header.Slot, p.Header.Proposer }, "not after"},
-		"no payload":  {func(x, _, _ *beacon.Block) { x.Payloads = nil }, "no payload"},
-		"work block":  {func(x, _, _ *beacon.Block) { x.Payload().Header.Kind = ledger.KindWork }, "not a staked block"},
-		"payload gap": {func(x, _, _ *beacon.Block) { x.Payload().Header.Parent[0]++ }, "does not extend"},
-		"late":        {func(x, _, _ *beacon.Block) { x.Payload().Header.TimeMs++ }, "not timed"},
-		"theft":       {func(x, _, _ *beacon.Block) { x.Payload().Body.Withdrawals = []ledger.Withdrawal{{Amount: 1}} }, "withdrawals"},
+		"height":               {func(x, _, _ *beacon.Block) { x.Header.Height++ }, doesNotFollow},
+		"position":             {func(x, _, _ *beacon.Block) { x.Header.Position.Round++ }, doesNotFollow},
+		"state root":           {func(x, _, _ *beacon.Block) { x.Header.StateRoot[0]++ }, doesNotFollow},
+		"boundary":             {func(x, _, _ *beacon.Block) { x.Header.Boundary.NextSet[0]++ }, doesNotFollow},
+		"too soon":             {func(x, p, _ *beacon.Block) { x.Header.Slot, x.Header.TurnInSlot = p.Header.Slot, 2 }, "less than 3 turns"},
+		"rank":                 {func(x, _, _ *beacon.Block) { x.Header.Rank++ }, "belongs to rank"},
+		"proposer":             {func(x, _, _ *beacon.Block) { x.Header.Proposer[0] = (x.Header.Proposer[0] + 1) % validators }, "another validator's"},
+		"a filler in mid-slot": {func(x, _, _ *beacon.Block) { x.Header.Rank, x.Header.TurnInSlot = 0, 1 }, "must begin a slot"},
+		"no payload":           {func(x, _, _ *beacon.Block) { x.Payloads = nil }, "no payload"},
+		"work block":           {func(x, _, _ *beacon.Block) { x.Payload().Header.Kind = ledger.KindWork }, "not a staked block"},
+		"payload gap":          {func(x, _, _ *beacon.Block) { x.Payload().Header.Parent[0]++ }, "does not extend"},
+		"late":                 {func(x, _, _ *beacon.Block) { x.Payload().Header.TimeMs++ }, "not timed"},
+		"theft":                {func(x, _, _ *beacon.Block) { x.Payload().Body.Withdrawals = []ledger.Withdrawal{{Amount: 1}} }, "withdrawals"},
 
-		"another chain's notarization":       {func(x, _, r *beacon.Block) { carrying(certificate(notarize(r)))(x) }, "opens nothing"},
-		"a finalization that is not closing": {func(x, p, _ *beacon.Block) { carrying(certificate(finalize(p)))(x) }, "opens nothing"},
-		"a here certificate":                 {func(x, p, _ *beacon.Block) { carrying(certificate(here(p.Header.Position, 2)))(x) }, "opens nothing"},
+		"a finalization that is not closing":   {func(x, p, _ *beacon.Block) { x.Body.Closings = []beacon.Vote{*certificate(finalize(p))} }, "opens nothing"},
+		"a closing that is a notarization":     {func(x, p, _ *beacon.Block) { x.Body.Closings = []beacon.Vote{*certificate(notarize(p))} }, "opens nothing"},
+		"a closing that is a here certificate": {func(x, p, _ *beacon.Block) { x.Body.Closings = []beacon.Vote{*certificate(here(p.Header.Position, 2))} }, "opens nothing"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newBench(t)
@@ -43,7 +46,10 @@ func TestABlockThatBreaksARuleIsRefusedAndNotSaved(t *testing.T) {
 			block := b.opener(parent, 3)
 			c.spoil(block, parent, rival)
 			commit(block)
-			if out := b.receive(block); out.Refused == nil || !strings.Contains(out.Refused.Error(), c.want) || len(out.Save.Blocks) > 0 || out.Relay {
+			b.at(4)
+			// Past the verifier, which would refuse some of these itself.
+			out := b.step(BlockReceived{Block: VerifiedBlock{block: block}, Source: Fetched})
+			if out.Refused == nil || !strings.Contains(out.Refused.Error(), c.want) || len(out.Save.Blocks) > 0 || out.Relay {
 				t.Errorf("got %+v, want a refusal saying %q", out, c.want)
 			}
 		})
@@ -53,12 +59,15 @@ func TestABlockThatBreaksARuleIsRefusedAndNotSaved(t *testing.T) {
 func TestTheVerifierPassesNothingForged(t *testing.T) {
 	b := newBench(t)
 	for name, spoil := range map[string]func(*beacon.Block){
-		"signature":   func(x *beacon.Block) { x.Signature[0]++ },
-		"reveal":      func(x *beacon.Block) { x.Body.Reveal[0]++ },
-		"proposer":    func(x *beacon.Block) { x.Header.Proposer[0] = (x.Header.Proposer[0] + 1) % validators },
-		"certificate": func(x *beacon.Block) { x.Body.Certificate().Signature[0]++ },
-		"no quorum":   func(x *beacon.Block) { carrying(signed(notarize(b.genesis), 1, 2, 3))(x) },
-		"evidence":    func(x *beacon.Block) { x.Body.Evidence = []beacon.Evidence{{Headers: make([]beacon.SignedHeader, 2)}} },
+		"signature":                    func(x *beacon.Block) { x.Signature[0]++ },
+		"reveal":                       func(x *beacon.Block) { x.Body.Reveal[0]++ },
+		"proposer":                     func(x *beacon.Block) { x.Header.Proposer[0] = (x.Header.Proposer[0] + 1) % validators },
+		"certificate":                  func(x *beacon.Block) { x.Certificate().Signature[0]++ },
+		"no quorum":                    func(x *beacon.Block) { carrying(signed(notarize(b.genesis), 1, 2, 3))(x) },
+		"a here certificate":           func(x *beacon.Block) { carrying(certificate(here(beacon.Position{}, 2)))(x) },
+		"another round's notarization": func(x *beacon.Block) { x.Certificate().Statement.Position.Round++ },
+		"a ninth turn":                 func(x *beacon.Block) { x.Header.TurnInSlot = beacon.TurnsPerSlot },
+		"evidence":                     func(x *beacon.Block) { x.Body.Evidence = []beacon.Evidence{{Headers: make([]beacon.SignedHeader, 2)}} },
 	} {
 		block := b.opener(b.genesis, 1)
 		spoil(block)
@@ -209,7 +218,7 @@ func TestAFloodOfForksAndOrphansIsBoundedAndSparesWhatWasVotedFor(t *testing.T) 
 	voted, rival := b.opener(b.genesis, 1), b.opener(b.genesis, 2)
 	head := b.block(rival, 3)
 	for _, block := range []*beacon.Block{voted, rival, head} {
-		b.receive(block)
+		b.fetched(block)
 	}
 	for i := range 1000 {
 		b.offer(b.opener(b.genesis, 1, variant(i+1)), Fetched)
@@ -218,7 +227,7 @@ func TestAFloodOfForksAndOrphansIsBoundedAndSparesWhatWasVotedFor(t *testing.T) 
 		b.vote(signed(here(voted.Header.Position, beacon.Slot(i)), 5))
 	}
 	c := b.core
-	if len(c.tree.nodes) > tipsMax+8 || len(c.inbox.held) > heldMax || len(c.inbox.fetching) > 2*heldMax || len(c.watch.ballots) > 3 || len(c.lease.here) > silenceSlots+2 {
+	if len(c.tree.nodes) > tipsMax+8 || len(c.inbox.held) > heldMax || len(c.inbox.fetching) > 2*heldMax || len(c.watch.ballots) > 2*beacon.NearRounds+1 || len(c.lease.here) > silenceSlots+2 {
 		t.Errorf("%d blocks, %d held, %d fetches, %d rounds of votes, %d slots of here votes",
 			len(c.tree.nodes), len(c.inbox.held), len(c.inbox.fetching), len(c.watch.ballots), len(c.lease.here))
 	}
@@ -239,7 +248,7 @@ func TestAMadeUpDepositThatOverflowsTheSetIsRefusedAtTheBoundary(t *testing.T) {
 	b.judge(x, Invalid)
 
 	boundary := b.block(x, 2)
-	boundary.Header.Slot, boundary.Header.Proposer = 49, b.checkpoint.State.Proposer(b.config.Rules, 49)
+	boundary.Header.Slot, boundary.Header.Proposer = 49, b.checkpoint.State.Proposer(b.config.Rules, beacon.Duty{Slot: 49})
 	extending(x.Header.Payload)(boundary)
 	commit(boundary)
 	if out := b.receive(boundary); out.Refused == nil || !strings.Contains(out.Refused.Error(), "2^64") {
@@ -258,7 +267,7 @@ func TestOneProposersOrphansCrowdOutNeitherOthersBlocksNorCertifiedFetches(t *te
 	if fetches := actions[Fetch](b.at(5)); fetches[0].Block != parent.Header.Hash() {
 		t.Error("the notarized block is fetched after the orphans' parents")
 	}
-	child := b.opener(parent, 5)
+	child := b.opener(parent, 4)
 	b.receive(child)
 	b.offer(parent, Fetched)
 	b.wantHead(child)

@@ -67,6 +67,9 @@ func (e VerifiedVote) applyTo(c *Core) error {
 		c.holdCertificate(e.vote, aloud)
 		c.agreeClock(e.vote.Statement.Slot)
 	}
+	if c.begun(e.vote.Statement.Slot) {
+		c.voters.note(e.vote, e.committee)
+	}
 	if e.vote.Statement.Kind == beacon.Here {
 		c.noteHere(e.vote, e.committee)
 	} else {
@@ -97,7 +100,7 @@ func (c *Core) holdCertificate(certificate *beacon.Vote, how manner) {
 			cs.finalizedNext = statement.Position.NextRound()
 			c.lease.finalized.add(statement.Position, c.awaitedSinceMs())
 		}
-		if statement.Position.Era >= root.Position.Era && statement.Slot >= root.Slot {
+		if !passed(root, statement) {
 			file(&cs.finalizations, certificate)
 		}
 	case !statement.Position.Less(root.Position):
@@ -109,6 +112,11 @@ func (c *Core) holdCertificate(certificate *beacon.Vote, how manner) {
 	if news && how == aloud {
 		c.emit(Forward{Certificate: certificate})
 	}
+}
+
+// passed reports whether a statement is about a block that is older than the finalized one.
+func passed(finalized *beacon.Header, statement beacon.Statement) bool {
+	return statement.Position.Less(finalized.Position) || statement.Slot < finalized.Slot
 }
 
 // raise moves the node's position up to one that a certificate opens, if that is higher (rule 3).
@@ -130,7 +138,7 @@ func (c *Core) maybeFinalize() {
 	for _, finalization := range cs.finalizations {
 		statement, root := finalization.Statement, &c.tree.root.header
 		switch n := c.tree.nodes[statement.Block]; {
-		case statement.Position.Era < root.Position.Era || statement.Slot < root.Slot:
+		case passed(root, statement):
 		case n == nil || n.invalid:
 			kept = append(kept, finalization)
 		case n.header.Boundary.Reached():

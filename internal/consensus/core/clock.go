@@ -54,7 +54,7 @@ func (e ClockJumped) applyTo(c *Core) error {
 	c.doubtClock()
 
 	// What was waiting is now of unknown age, and so gets no grace.
-	c.inbox = newInbox()
+	c.inbox, c.voters = newInbox(), nil
 	c.lease.expireGrace()
 	for _, n := range c.tree.nodes {
 		n.arrivedMs = 0

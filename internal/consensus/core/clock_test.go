@@ -166,15 +166,15 @@ func TestBlocksProposedAheadOfTimeBarOnlyTheirOwnSlots(t *testing.T) {
 }
 
 func TestTheRecordOfProposalsStaysBoundedAndForgetsNone(t *testing.T) {
-	var record proposedSlots
-	signedIn := []beacon.Slot{1_000_000}
-	for slot := beacon.Slot(10); slot < 1000; slot += 3 + slot%7 {
-		signedIn = append(signedIn, slot)
+	var record proposedTurns
+	signedIn := []beacon.Turn{1_000_000}
+	for turn := beacon.Turn(10); turn < 1000; turn += 3 + turn%7 {
+		signedIn = append(signedIn, turn)
 	}
-	for _, slot := range signedIn {
-		record = record.with(slot, 0)
+	for _, turn := range signedIn {
+		record = record.with(turn, 0)
 	}
-	forgotten := slices.ContainsFunc(signedIn, func(slot beacon.Slot) bool { return !record.has(slot) })
+	forgotten := slices.ContainsFunc(signedIn, func(turn beacon.Turn) bool { return !record.has(turn) })
 	if len(record) > proposedMax || forgotten || record.has(1010) {
 		t.Errorf("the record is %v", record)
 	}

@@ -26,6 +26,7 @@ type Core struct {
 
 	nowMs uint64
 	slot  beacon.Slot
+	turn  beacon.Turn
 	out   Output
 
 	tree   tree
@@ -39,6 +40,7 @@ type Core struct {
 	lease        lease
 	trust        clockTrust
 	watch        watch
+	voters       recentVoters
 
 	// halt outlasts any change of settings: a block that breaks the beacon chain's own rules was finalized.
 	halt      string
@@ -88,6 +90,7 @@ func Genesis(state *registry.State) Checkpoint {
 // Step takes one event, and returns what must be done about it.
 func (c *Core) Step(nowMs uint64, event Event) Output {
 	c.nowMs, c.out = nowMs, Output{WakeMs: c.config.Clock.NextStartMs(nowMs)}
+	c.turn = c.config.Clock.TurnAt(nowMs)
 	slotBegan := c.config.Clock.SlotAt(nowMs) != c.slot
 	if slotBegan {
 		c.slot = c.config.Clock.SlotAt(nowMs)
@@ -119,6 +122,11 @@ func (c *Core) Step(nowMs uint64, event Event) Output {
 }
 
 func (Tick) applyTo(*Core) error { return nil }
+
+// wakeAt asks for a [Tick] no later than the start of a turn that is yet to come.
+func (c *Core) wakeAt(turn beacon.Turn) {
+	c.out.WakeMs = min(c.out.WakeMs, c.config.Clock.TurnStartMs(turn))
+}
 
 func (c *Core) emit(action Action) { c.out.Then = append(c.out.Then, action) }
 

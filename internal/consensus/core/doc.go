@@ -3,7 +3,7 @@
 // [Core.Step] and carries out the [Output]; the node and the simulator drive the same code.
 //
 // Provided that the driver finishes each [Save] before its actions, the core promises that:
-//   - it never asks for two blocks in a slot or for conflicting votes, and after a start on an old
+//   - it never asks for two blocks in a turn or for conflicting votes, and after a start on an old
 //     or empty disk only in the one case that rule 12 admits;
 //   - it notarizes and builds on only blocks whose payloads its own engine has found valid;
 //   - its finalized block only ever moves to a descendant, with a proof that a client can check;
@@ -19,6 +19,7 @@
 //	inbox.go        2, 15     blocks that wait, fetching, limits on relaying
 //	certificates.go 3, 9      position and finality
 //	head.go         4, 14, 15 fork choice, and what the engine is asked
+//	turns.go        2, 5, 10  when a block may be made, and whose turn is used
 //	propose.go      5
 //	vote.go         6-8, 11, 12
 //	lease.go        13

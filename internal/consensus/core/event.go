@@ -33,7 +33,7 @@ type BlockReceived struct {
 }
 
 // BlockRecalled returns an unfinalized block that an earlier run saved, and therefore verified.
-// After [New], recall them all in order of slot.
+// After [New], recall them all parents first.
 type BlockRecalled struct{ Block *beacon.Block }
 
 // Verdict is how an [Execute] ended.

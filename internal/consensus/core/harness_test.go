@@ -100,10 +100,23 @@ func (b *bench) at(slot beacon.Slot) Output {
 	return b.step(Tick{})
 }
 
-// receive gossips a block, in its slot if that is still to come.
+// atTurn moves the clock to the start of a turn.
+func (b *bench) atTurn(turn beacon.Turn) Output {
+	b.nowMs = b.config.Clock.TurnStartMs(turn)
+	return b.step(Tick{})
+}
+
+// receive gossips a block. If need be it first moves the clock to when the block can be voted for,
+// whatever its rank.
 func (b *bench) receive(block *beacon.Block) Output {
-	b.nowMs = max(b.nowMs, b.config.Clock.StartMs(block.Header.Slot))
+	b.nowMs = max(b.nowMs, b.config.Clock.TurnStartMs(block.Header.Turn()+windowTurns-1))
 	return b.offer(block, Gossiped)
+}
+
+// fetched is receive for a block that gossip would leave out, since it has lost to a sibling already.
+func (b *bench) fetched(block *beacon.Block) Output {
+	b.nowMs = max(b.nowMs, b.config.Clock.TurnStartMs(block.Header.Turn()+windowTurns-1))
+	return b.offer(block, Fetched)
 }
 
 func (b *bench) offer(block *beacon.Block, source Source) Output {
@@ -168,7 +181,7 @@ type blockOption func(*beacon.Block)
 // block makes a valid child of parent. It has a payload if its parent has.
 func (b *bench) block(parent *beacon.Block, slot beacon.Slot, options ...blockOption) *beacon.Block {
 	under := b.maker.tree.nodes[parent.Header.Hash()]
-	block := &beacon.Block{Header: beacon.Header{Parent: under.hash, Slot: slot, Proposer: under.state.Proposer(b.config.Rules, slot)}}
+	block := &beacon.Block{Header: beacon.Header{Parent: under.hash, Slot: slot}}
 	if !parent.Header.Payload.IsZero() {
 		extending(parent.Header.Payload)(block)
 		block.Payload().Body.Withdrawals = under.state.Withdrawals()
@@ -177,6 +190,11 @@ func (b *bench) block(parent *beacon.Block, slot beacon.Slot, options ...blockOp
 		option(block)
 	}
 	commit(block)
+	if block.Header.Opens() {
+		block.Header.Rank = rankAt(&under.header, block.Header.Turn())
+	}
+	block.Header.Position, _ = b.maker.opened(under, block)
+	block.Header.Proposer = under.state.Proposer(b.config.Rules, block.Header.Duty())
 	header, state, err := b.maker.derive(under, block)
 	if err != nil {
 		panic(err)
@@ -202,12 +220,18 @@ func commit(block *beacon.Block) {
 }
 
 func carrying(certificate *beacon.Vote) blockOption {
-	return func(block *beacon.Block) { block.Body.Certificates = []beacon.Vote{*certificate} }
+	return func(block *beacon.Block) {
+		if block.Header.Rank = beacon.FirstRank; certificate.Statement.Kind == beacon.Finalize {
+			block.Body.Closings = []beacon.Vote{*certificate}
+		} else {
+			block.Notarizations = []beacon.Vote{*certificate}
+		}
+	}
 }
 
 func extending(parent wire.Hash) blockOption {
 	return func(block *beacon.Block) {
-		header := ledger.Header{Parent: parent, Kind: ledger.KindStaked, TimeMs: genesisMs + uint64(block.Header.Slot)*slotMs}
+		header := ledger.Header{Parent: parent, Kind: ledger.KindStaked, TimeMs: genesisMs + uint64(block.Header.Turn())*slotMs/beacon.TurnsPerSlot}
 		block.Payloads = []ledger.Block{{Header: header}}
 	}
 }

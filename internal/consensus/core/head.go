@@ -24,14 +24,21 @@ func (c *Core) reach(n *node) (beacon.Position, *beacon.Vote) {
 	return position, nil
 }
 
-// better reports whether a beats b as a head. A block always beats its ancestors.
+// better reports whether a beats b as a head (rule 4, "Head"). A block always beats its ancestors.
 func (c *Core) better(a, b *node) bool {
 	if a == b {
 		return false
 	}
 	reachA, _ := c.reach(a)
 	reachB, _ := c.reach(b)
-	return cmp.Or(reachA.Compare(reachB), cmp.Compare(a.header.Height, b.header.Height)) > 0
+	openerA, openerB := a.opening(), b.opening()
+	return cmp.Or(
+		reachA.Compare(reachB),
+		a.header.Position.Compare(b.header.Position),
+		cmp.Compare(a.header.Height, b.header.Height),
+		cmp.Compare(b.openedIn, a.openedIn), // A proposer beats its backups, in whatever order their blocks come.
+		slices.Compare(openerB.Block[:], openerA.Block[:]),
+	) > 0
 }
 
 // best returns the best block that passes a test, keeping the incumbent on a tie. If none passes,
@@ -124,7 +131,7 @@ func (c *Core) accept(n *node, e Executed) error {
 			n.judge(postponed)
 			return fmt.Errorf("the engine did not show the work block %s that block %s extends", n.extends.Short(), n.ref())
 		}
-		if err := c.config.Handoff.CheckTransition(e.Terminal, c.config.Clock.StartMs(n.header.Slot)); err != nil {
+		if err := c.config.Handoff.CheckTransition(e.Terminal, c.config.Clock.TurnStartMs(n.header.Turn())); err != nil {
 			n.judge(rejected)
 			return fmt.Errorf("block %s: %w", n.ref(), err)
 		}

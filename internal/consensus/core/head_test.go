@@ -24,7 +24,7 @@ func TestReachBeatsHeight(t *testing.T) {
 	b := newBench(t)
 	short, long := b.opener(b.genesis, 1), b.opener(b.genesis, 2)
 	for _, block := range []*beacon.Block{short, long, b.block(long, 3)} {
-		b.receive(block)
+		b.fetched(block)
 	}
 	b.wantHead(b.block(long, 3))
 	b.vote(certificate(notarize(short)))
@@ -36,7 +36,7 @@ func TestAForkIsExecutedOnlyOnceItWouldWin(t *testing.T) {
 	x, y := b.opener(b.genesis, 1, transition), b.opener(b.genesis, 2, transition)
 	b.wantExecuted(b.receive(x), x)
 	b.judge(x, Valid)
-	b.wantExecuted(b.receive(y))
+	b.wantExecuted(b.fetched(y))
 	z := b.block(y, 3)
 	b.wantExecuted(b.receive(z), y, z)
 	b.judge(z, Valid)
@@ -128,7 +128,8 @@ func TestMergeCase17EveryBranchInvalidThenAValidOneArrives(t *testing.T) {
 func TestTheLeaseEndsTwoSlotsAfterABetterBlockCameUnexecuted(t *testing.T) {
 	b := newBench(t)
 	x := b.opener(b.genesis, 1, transition)
-	b.receive(x)
+	b.at(1)
+	b.offer(x, Gossiped)
 	b.at(2)
 	b.wantLeaseUntil(3)
 	b.at(3)

@@ -18,11 +18,14 @@ const (
 	gossipSlots = 32
 	// blocksPerTurnMax is a proposer's block, and one more as evidence (rule 15).
 	blocksPerTurnMax = 2
+	// orphanRanksMax is the lowest rank whose block is taken without its parent, which alone shows whether
+	// that rank's turn has come. A third of the stake has 21 ranks in every round.
+	orphanRanksMax = 8
 )
 
 // inbox holds blocks that cannot enter the tree yet, and remembers recent proposals.
 type inbox struct {
-	held     []heldBlock // By slot, so parents come first.
+	held     []heldBlock // By turn, so parents come first.
 	seen     map[beacon.Slot][]beacon.SignedHeader
 	fetching map[wire.Hash]bool // Asked for in this slot.
 }
@@ -37,8 +40,24 @@ func newInbox() inbox {
 	return inbox{seen: make(map[beacon.Slot][]beacon.SignedHeader), fetching: make(map[wire.Hash]bool)}
 }
 
-func (b *inbox) holds(hash wire.Hash) bool {
-	return slices.ContainsFunc(b.held, func(h heldBlock) bool { return h.hash == hash })
+// find returns a held block, or nil.
+func (b *inbox) find(hash wire.Hash) *beacon.Block {
+	if i := slices.IndexFunc(b.held, func(h heldBlock) bool { return h.hash == hash }); i >= 0 {
+		return b.held[i].block
+	}
+	return nil
+}
+
+// anySeen reports whether a header of the last few slots, or of a slot to come, passes a test.
+func (c *Core) anySeen(passes func(*beacon.Header) bool) bool {
+	for slot := max(c.slot, heldSlots) - heldSlots; slot <= c.slot+heldSlots; slot++ {
+		for i := range c.inbox.seen[slot] {
+			if passes(&c.inbox.seen[slot][i].Header) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (e BlockReceived) applyTo(c *Core) error {
@@ -50,18 +69,19 @@ func (e BlockReceived) applyTo(c *Core) error {
 	if e.Source == Proposed && !c.mayPropose(block.Header.Slot) {
 		return ErrWithheld
 	}
-	news := c.noteProposal(block.SignedHeader())
-	if certificate := block.Body.Certificate(); certificate != nil {
+	if certificate := block.Certificate(); certificate != nil {
 		c.holdCertificate(certificate, quietly) // The block takes it to peers.
 	}
-	if c.inbox.holds(hash) || block.Header.Slot > c.slot+heldSlots || e.Source == Gossiped && !news && !c.inbox.fetching[hash] {
+	news := c.noteProposal(block.SignedHeader())
+	if c.inbox.find(hash) != nil || block.Header.Slot > c.slot+heldSlots || e.Source == Gossiped && !news && !c.inbox.fetching[hash] {
 		return nil
 	}
-	if parent := c.tree.nodes[block.Header.Parent]; parent == nil || block.Header.Slot > c.slot {
-		c.hold(hash, block)
-	} else if err := c.admit(parent, hash, block); err != nil {
+	if admitted, err := c.tryAdmit(hash, block); err != nil {
 		return err
-	} else if e.Source == Proposed {
+	} else if !admitted {
+		c.hold(hash, block)
+	}
+	if e.Source == Proposed {
 		c.saveSafety()
 		c.emit(Publish{Block: block})
 	}
@@ -79,18 +99,30 @@ func (e BlockRecalled) applyTo(c *Core) error {
 	if parent == nil || c.tree.nodes[hash] != nil {
 		return nil
 	}
-	if certificate := e.Block.Body.Certificate(); certificate != nil {
+	if certificate := e.Block.Certificate(); certificate != nil {
 		c.holdCertificate(certificate, quietly)
 	}
 	return c.attach(parent, hash, e.Block)
 }
 
-func (c *Core) admit(parent *node, hash wire.Hash, block *beacon.Block) error {
+// tryAdmit puts a block in the tree if its parent, its turn and its notarization have all come.
+func (c *Core) tryAdmit(hash wire.Hash, block *beacon.Block) (admitted bool, err error) {
+	parent := c.tree.nodes[block.Header.Parent]
+	if parent == nil {
+		return false, nil
+	}
+	if turn := block.Header.Turn(); c.turn < turn {
+		c.wakeAt(turn)
+		return false, nil
+	}
+	if block = c.certified(parent, block); block == nil {
+		return false, nil
+	}
 	if err := c.attach(parent, hash, block); err != nil {
-		return err
+		return false, err
 	}
 	c.out.Save.Blocks = append(c.out.Save.Blocks, block)
-	return nil
+	return true, nil
 }
 
 // Wants reports whether a block with this header might be taken if it were gossiped now.
@@ -99,8 +131,8 @@ func (c *Core) Wants(header *beacon.Header) bool {
 	return news || c.inbox.fetching[header.Hash()]
 }
 
-// rivals returns the blocks seen already of a header's slot and proposer, and whether it is news:
-// recent, and among the first two.
+// rivals returns the blocks seen already of a header's turn and proposer, and whether it is news: recent,
+// and either the first of them and able to win, or the second and so evidence (rule 15, "Limits").
 func (c *Core) rivals(header *beacon.Header) (earlier []beacon.SignedHeader, news bool) {
 	if header.Slot+gossipSlots < c.slot || header.Slot > c.slot+heldSlots {
 		return nil, false
@@ -109,14 +141,53 @@ func (c *Core) rivals(header *beacon.Header) (earlier []beacon.SignedHeader, new
 		if seen.Header == *header {
 			return nil, false
 		}
-		if seen.Header.Proposer == header.Proposer {
+		if seen.Header.Proposer == header.Proposer && seen.Header.TurnInSlot == header.TurnInSlot {
 			earlier = append(earlier, seen)
 		}
+	}
+	if len(earlier) == 0 {
+		return nil, c.contends(header)
 	}
 	return earlier, len(earlier) < blocksPerTurnMax
 }
 
-// noteProposal reports whether a block is news. A second of one slot convicts its proposer.
+// contends reports whether a block could still come to be voted for. A slot has one proposer for a block
+// that opens no round, but many for openers, so those that have lost already are not passed on. If the
+// rest of the network sees it otherwise and notarizes one, it is fetched.
+func (c *Core) contends(header *beacon.Header) bool {
+	if !header.Opens() {
+		return header.TurnInSlot == 0
+	}
+	if c.certificates.notarization(header.Statement(beacon.Notarize)) != nil {
+		return true
+	}
+	ours, theirs := c.certificates.position, header.Position
+	if theirs.Era > ours.Era {
+		ours = beacon.Position{Era: theirs.Era}
+	}
+	if theirs.Less(ours) || theirs.Round > ours.Round+beacon.NearRounds {
+		return false
+	}
+	// One duty can be done in many turns, each on another parent, and that is no offence.
+	done := 0
+	if c.anySeen(func(seen *beacon.Header) bool {
+		if seen.Position == header.Position && seen.Rank == header.Rank {
+			done++
+		}
+		return done == blocksPerTurnMax
+	}) {
+		return false
+	}
+	parent := c.tree.nodes[header.Parent]
+	if parent == nil {
+		return header.Rank <= orphanRanksMax
+	}
+	return checkTiming(&parent.header, header) == nil && !slices.ContainsFunc(parent.children, func(sibling *node) bool {
+		return sibling.validated && sibling.header.Position == header.Position && sibling.header.Turn() < header.Turn()
+	})
+}
+
+// noteProposal reports whether a block is news. A second of one turn convicts its proposer.
 func (c *Core) noteProposal(signed beacon.SignedHeader) (news bool) {
 	earlier, news := c.rivals(&signed.Header)
 	if !news {
@@ -130,14 +201,14 @@ func (c *Core) noteProposal(signed beacon.SignedHeader) (news bool) {
 	return true
 }
 
-// hold keeps a block until its slot and its parent have come. When there are too many, one that
-// shares its slot goes, or a single proposer could fill the room. Failing that the newest goes, so
+// hold keeps a block until it can be admitted. When there are too many, one that
+// shares its turn goes, or a single proposer could fill the room. Failing that the newest goes, so
 // that a walk back through missing ancestors always makes progress.
 func (c *Core) hold(hash wire.Hash, block *beacon.Block) {
 	held := append(c.inbox.held, heldBlock{hash: hash, block: block, untilSlot: max(c.slot, block.Header.Slot) + heldSlots})
-	slices.SortStableFunc(held, func(a, b heldBlock) int { return cmp.Compare(a.block.Header.Slot, b.block.Header.Slot) })
+	slices.SortStableFunc(held, func(a, b heldBlock) int { return cmp.Compare(a.block.Header.Turn(), b.block.Header.Turn()) })
 	for i := len(held) - 1; i > 0 && len(held) > heldMax; i-- {
-		if held[i].block.Header.Slot == held[i-1].block.Header.Slot {
+		if held[i].block.Header.Turn() == held[i-1].block.Header.Turn() {
 			held = slices.Delete(held, i, i+1)
 		}
 	}
@@ -150,16 +221,15 @@ func (c *Core) admitHeld() {
 	root := &c.tree.root.header
 	kept := c.inbox.held[:0]
 	for _, h := range c.inbox.held {
+		if c.tree.nodes[h.hash] != nil {
+			continue
+		}
 		header := &h.block.Header
-		switch parent := c.tree.nodes[header.Parent]; {
-		case c.tree.nodes[h.hash] != nil:
-		case parent != nil && header.Slot <= c.slot:
-			if c.admit(parent, h.hash, h.block) != nil {
-				hopeless = append(hopeless, h.hash)
-			}
-		case parent == nil && (header.Height <= root.Height+1 || header.Slot <= root.Slot || slices.Contains(hopeless, header.Parent)):
+		orphaned := c.tree.nodes[header.Parent] == nil &&
+			(header.Height <= root.Height+1 || header.Turn() <= root.Turn() || slices.Contains(hopeless, header.Parent))
+		if admitted, err := c.tryAdmit(h.hash, h.block); err != nil || orphaned {
 			hopeless = append(hopeless, h.hash)
-		default:
+		} else if !admitted {
 			kept = append(kept, h)
 		}
 	}
@@ -177,19 +247,40 @@ func (c *Core) expireInbox() {
 // the driver drops what it has no room for, and an orphan's parent may not exist.
 func (c *Core) requestMissing() {
 	if highest := c.certificates.highest; highest != nil {
-		c.fetch(highest.Statement.Block, highest.Statement.Slot)
+		c.fetchCertified(highest.Statement)
 	}
 	// The newest will do, since the others are its ancestors.
 	if waiting := c.certificates.finalizations; len(waiting) > 0 {
-		c.fetch(waiting[len(waiting)-1].Statement.Block, waiting[len(waiting)-1].Statement.Slot)
+		c.fetchCertified(waiting[len(waiting)-1].Statement)
 	}
 	for _, h := range c.inbox.held {
-		c.fetch(h.block.Header.Parent, h.block.Header.Slot)
+		if c.inbox.find(h.block.Header.Parent) == nil {
+			c.fetch(h.block.Header.Parent, h.block.Header.Slot)
+		}
 	}
 }
 
+// fetchCertified fetches a certified block, or the first that its chain lacks. That may be a block that we
+// hold, if we missed the notarization that it waits for: whoever serves it sends that too.
+func (c *Core) fetchCertified(statement beacon.Statement) {
+	if passed(&c.tree.root.header, statement) {
+		return
+	}
+	hash, block := statement.Block, c.inbox.find(statement.Block)
+	for block != nil {
+		if parent := c.tree.nodes[block.Header.Parent]; parent != nil {
+			if c.certified(parent, block) != nil {
+				return // It waits only for its turn.
+			}
+			break
+		}
+		hash, block = block.Header.Parent, c.inbox.find(block.Header.Parent)
+	}
+	c.fetch(hash, statement.Slot)
+}
+
 func (c *Core) fetch(hash wire.Hash, slot beacon.Slot) {
-	if slot > c.tree.root.header.Slot && c.tree.nodes[hash] == nil && !c.inbox.fetching[hash] && !c.inbox.holds(hash) {
+	if c.tree.nodes[hash] == nil && !c.inbox.fetching[hash] && !hash.IsZero() {
 		c.inbox.fetching[hash] = true
 		c.emit(Fetch{Block: hash, Slot: slot})
 	}

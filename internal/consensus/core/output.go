@@ -38,7 +38,7 @@ type Save struct {
 // Safety is what a node must remember so as not to contradict itself. It encodes with package wire.
 type Safety struct {
 	Position  beacon.Position
-	Proposed  []SlotRange   `ssz-max:"16"` // Covers each unfinalized slot in which a block may have been signed.
+	Proposed  []TurnRange   `ssz-max:"16"` // Covers each unfinalized turn in which a block may have been signed.
 	Highest   []beacon.Vote `ssz-max:"1"`  // The certificate that gave Position.
 	Notarized []beacon.Ref  `ssz-max:"8"`  // At Position; the newest, if there were more.
 }
@@ -78,9 +78,11 @@ type Forward struct {
 type Accuse struct{ Evidence *beacon.Evidence }
 
 // Propose asks for a block: get a payload, sign the reveal, call [Core.Assemble], sign the header,
-// and offer the result as [Proposed]. It is asked at most once for a slot, and sign at most one.
+// and offer the result as [Proposed]. It is asked at most once for a turn, and sign at most one.
 type Propose struct {
-	Slot     beacon.Slot
+	beacon.Duty
+
+	Turn     beacon.Turn
 	Proposer bls.PublicKey
 	Parent   wire.Hash
 

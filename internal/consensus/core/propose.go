@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -14,26 +15,69 @@ import (
 // ErrWithheld refuses one of the node's own blocks, which is then neither saved nor sent.
 var ErrWithheld = errors.New("the node stopped signing while its block was being built")
 
-// lingerDivisor gives the part of its slot for which a proposer may wait for a better start.
-const lingerDivisor = 4
+const (
+	// lingerTurns is how far into its window or slot a proposer waits for a block that it knows to be coming.
+	lingerTurns = 2
+	// expectTurns is how long an opener's notarization is expected. Only then is the chain extended
+	// without one, since such a block would soon race with the opener that is waiting.
+	expectTurns = 3 * beacon.TurnsPerSlot
+)
 
-// maybePropose is rule 5.
+// maybePropose asks for a block if it is our turn (rule 5, "Proposing").
 func (c *Core) maybePropose() {
+	if len(c.config.Keys) == 0 || !c.head.validated {
+		return
+	}
+	proposal, due := c.dueProposal()
 	v := &c.voter
-	if len(c.config.Keys) == 0 || v.proposed.has(c.slot) || !c.mayPropose(c.slot) ||
-		c.slot <= c.head.header.Slot || !c.head.validated {
+	if !due || !slices.Contains(c.config.Keys, proposal.Proposer) || v.proposed.has(proposal.Turn) || !c.mayPropose(proposal.Slot) {
 		return
 	}
-	proposal, ours := c.Proposal(c.slot)
-	if !ours {
+	if until := c.giveWayUntil(proposal); c.turn < until {
+		c.wakeAt(until)
 		return
 	}
-	if untilMs := proposal.TimeMs + c.config.Clock.SlotMs/lingerDivisor; c.nowMs < untilMs && c.worthLingering() {
-		c.out.WakeMs = untilMs
-		return
-	}
-	v.proposed, proposal.TransfersMax = v.proposed.with(c.slot, c.tree.root.header.Slot), c.room()
+	v.proposed, proposal.TransfersMax = v.proposed.with(proposal.Turn, c.tree.root.header.Turn()), c.room()
 	c.emit(proposal)
+}
+
+// dueProposal returns the block that should be made on the head now, whoever is to make it.
+func (c *Core) dueProposal() (proposal Propose, due bool) {
+	head, ours := &c.head.header, c.certificates.position
+	position, certificate := c.reach(c.head)
+	// An opener is nearly always notarized, so its child need not wait to hear of that.
+	early := certificate == nil && head.Opens() && c.turn < c.head.admittedIn+expectTurns
+	if position.Less(ours) || certificate == nil && !early {
+		turn := c.slot.FirstTurn()
+		return c.proposal(position, 0, turn), turn >= head.Turn()+fillerGapTurns
+	}
+	if early {
+		position = position.NextRound()
+	}
+	w := c.windowAt(c.head, position, c.turn)
+	if c.turn < w.from {
+		c.wakeAt(w.from)
+		return Propose{}, false
+	}
+	c.wakeAt(w.until)
+	return c.proposal(position, rankAt(head, w.from), w.from), true
+}
+
+// giveWayUntil returns the turn until which a proposal should wait for a block that would beat it.
+func (c *Core) giveWayUntil(p Propose) beacon.Turn {
+	earlier := func(other *beacon.Header) bool {
+		return other.Parent == p.Parent && other.Position == p.Position && other.Turn() < p.Turn
+	}
+	executing := c.wanted.first(func(n *node) bool { return !n.validated })
+	switch {
+	case p.Rank != 0 && slices.ContainsFunc(c.inbox.held, func(h heldBlock) bool { return earlier(&h.block.Header) }):
+		return c.turn + windowTurns // It waits for the same notarization that ours would.
+	case p.Rank != 0 && executing != nil && executing.arrivedMs != 0:
+		return c.config.Clock.TurnAt(executing.arrivedMs) + beacon.TurnsPerSlot
+	case executing != nil, c.anySeen(func(h *beacon.Header) bool { return earlier(h) && c.tree.nodes[h.Hash()] == nil }):
+		return p.Turn + lingerTurns
+	}
+	return 0
 }
 
 // mayPropose reports whether rules 12 and 16, "Starting" and "Clocks", allow a block in a slot.
@@ -41,26 +85,51 @@ func (c *Core) mayPropose(slot beacon.Slot) bool {
 	return c.maySign() && c.trust.confirmed && slot >= c.voter.proposeFrom && c.begun(slot)
 }
 
-// worthLingering reports whether a moment's wait may give the block a better parent, or the
-// certificate without which it opens no round and its transfers wait a whole slot more.
-func (c *Core) worthLingering() bool {
-	_, certificate := c.reach(c.head)
-	return c.wanted != c.head || certificate == nil && c.head.opening().Slot+1 == c.slot
-}
-
-// Proposal returns what a [Propose] in a slot would be if the head stayed, and whether its proposer
-// is one of this node's. It lets a driver prepare; it is no permission to sign.
-func (c *Core) Proposal(slot beacon.Slot) (proposal Propose, ours bool) {
-	proposal = Propose{
-		Slot:          slot,
-		Proposer:      c.head.state.Proposer(c.config.Rules, slot),
+func (c *Core) proposal(position beacon.Position, rank beacon.Rank, turn beacon.Turn) Propose {
+	if rank == 0 {
+		position = c.head.header.Position
+	}
+	duty := beacon.Duty{Slot: turn.Slot(), Position: position, Rank: rank}
+	return Propose{
+		Duty:          duty,
+		Turn:          turn,
+		Proposer:      c.head.state.Proposer(c.config.Rules, duty),
 		Parent:        c.head.hash,
 		ParentPayload: c.head.header.Payload,
-		TimeMs:        c.config.Clock.StartMs(slot),
+		TimeMs:        c.config.Clock.TurnStartMs(turn),
 		Withdrawals:   c.head.state.Withdrawals(),
 		rule:          c.config.Handoff,
 	}
+}
+
+// Proposal returns a block that would be valid on the head at the start of a slot, which must be a whole
+// slot after it, and whether its proposer is one of this node's. It is for making a chain by hand, in
+// tests and benchmarks, and is no permission to sign.
+func (c *Core) Proposal(slot beacon.Slot) (proposal Propose, ours bool) {
+	var rank beacon.Rank
+	position, certificate := c.reach(c.head)
+	if certificate != nil {
+		rank = rankAt(&c.head.header, slot.FirstTurn())
+	}
+	proposal = c.proposal(position, rank, slot.FirstTurn())
 	return proposal, slices.Contains(c.config.Keys, proposal.Proposer)
+}
+
+// Forecast lists who would open the next few rounds and when, if each first rank made its block on time.
+func (s Status) Forecast(rules registry.Rules, now beacon.Turn, rounds int) []Opening {
+	openings, position, turn := make([]Opening, rounds), s.Head.Position, s.Head.Turn()
+	for i := range openings {
+		position, turn = position.NextRound(), max(turn+openerGapTurns, now)
+		duty := beacon.Duty{Slot: turn.Slot(), Position: position, Rank: beacon.FirstRank}
+		openings[i] = Opening{Proposer: s.HeadState.Proposer(rules, duty), Turn: turn}
+	}
+	return openings
+}
+
+// Opening is one line of a [Status.Forecast].
+type Opening struct {
+	Proposer bls.PublicKey
+	Turn     beacon.Turn
 }
 
 // Terminal returns the first of the engine's terminal blocks that a transition payload in this slot
@@ -75,8 +144,8 @@ func (p Propose) Terminal(candidates []ledger.Header) (hash wire.Hash, found boo
 }
 
 // Assemble returns the block for a proposal, lacking only its signature. The reveal is the proposer's
-// signature over [beacon.RevealRoot], and the payload is nil before the handoff. It takes the best
-// certificate held by now, and changes nothing. It fails if the payload does not fit the proposal,
+// signature over [beacon.RevealRoot], and the payload is nil before the handoff. It adds the
+// notarization if that is held by now, and changes nothing. It fails if the payload does not fit the proposal,
 // or finality has left the parent behind.
 func (c *Core) Assemble(p Propose, reveal bls.Signature, payload *ledger.Block, signal wire.Hash) (*beacon.Block, error) {
 	parent := c.tree.nodes[p.Parent]
@@ -84,11 +153,16 @@ func (c *Core) Assemble(p Propose, reveal bls.Signature, payload *ledger.Block, 
 		return nil, fmt.Errorf("no block for slot %d: its parent %s was overtaken", p.Slot, p.Parent.Short())
 	}
 	block := &beacon.Block{
-		Header: beacon.Header{Parent: p.Parent, Slot: p.Slot, Proposer: p.Proposer, Signal: signal},
-		Body:   beacon.Body{Reveal: reveal, Evidence: c.watch.pick(parent, p.Slot)},
+		Header: beacon.Header{
+			Parent: p.Parent, Slot: p.Slot, TurnInSlot: uint8(p.Turn - p.Slot.FirstTurn()), Rank: p.Rank,
+			Proposer: p.Proposer, Signal: signal,
+		},
+		Body: beacon.Body{Reveal: reveal, Evidence: c.watch.pick(parent, p.Slot)},
 	}
-	if _, certificate := c.reach(parent); certificate != nil {
-		block.Body.Certificates = []beacon.Vote{*certificate}
+	if closing := c.certificates.closing; closing != nil && p.Position.Era > parent.header.Position.Era {
+		block.Body.Closings = []beacon.Vote{*closing}
+	} else if certified := c.certified(parent, block); certified != nil {
+		block = certified
 	}
 	if payload != nil {
 		block.Payloads, block.Header.Payload = []ledger.Block{*payload}, payload.Header.Hash()

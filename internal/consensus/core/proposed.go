@@ -10,25 +10,25 @@ import (
 // proposedMax bounds [Safety.Proposed].
 const proposedMax = 16
 
-// SlotRange is the slots from First to Last, both included.
-type SlotRange struct{ First, Last beacon.Slot }
+// TurnRange is the turns from First to Last, both included.
+type TurnRange struct{ First, Last beacon.Turn }
 
-// proposedSlots holds every unfinalized slot in which the node may have signed a block, in order.
+// proposedTurns holds every unfinalized turn in which the node may have signed a block, in order.
 //
-// The highest such slot alone would be simpler, but one block signed under a fast clock would then bar
-// every slot before it. Nor can that block be forgotten, since its slot will come again.
-type proposedSlots []SlotRange
+// The highest such turn alone would be simpler, but one block signed under a fast clock would then bar
+// every turn before it. Nor can that block be forgotten, since its turn will come again.
+type proposedTurns []TurnRange
 
-func (p proposedSlots) has(slot beacon.Slot) bool {
-	return slices.ContainsFunc(p, func(r SlotRange) bool { return r.First <= slot && slot <= r.Last })
+func (p proposedTurns) has(turn beacon.Turn) bool {
+	return slices.ContainsFunc(p, func(r TurnRange) bool { return r.First <= turn && turn <= r.Last })
 }
 
-// with adds a slot that p lacks, and drops those that finality has passed. If there are then too many
-// ranges, it joins the two that are closest, which bars the fewest other slots.
-func (p proposedSlots) with(slot, finalized beacon.Slot) proposedSlots {
-	p = slices.DeleteFunc(slices.Clone(p), func(r SlotRange) bool { return r.Last <= finalized })
-	p = append(p, SlotRange{First: slot, Last: slot})
-	slices.SortFunc(p, func(a, b SlotRange) int { return cmp.Compare(a.First, b.First) })
+// with adds a turn that p lacks, and drops those that finality has passed. If there are then too many
+// ranges, it joins the two that are closest, which bars the fewest other turns.
+func (p proposedTurns) with(turn, finalized beacon.Turn) proposedTurns {
+	p = slices.DeleteFunc(slices.Clone(p), func(r TurnRange) bool { return r.Last <= finalized })
+	p = append(p, TurnRange{First: turn, Last: turn})
+	slices.SortFunc(p, func(a, b TurnRange) int { return cmp.Compare(a.First, b.First) })
 	if len(p) <= proposedMax {
 		return p
 	}

@@ -1,10 +1,9 @@
 package core
 
 import (
-	"slices"
-
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const (
@@ -24,21 +23,46 @@ var roomAfter = [...]uint32{ledger.TransfersMax, 8192, 4096, 1024, 64}
 // A backlog makes full blocks. If those take over a slot to spread and execute, proposers build past
 // each other, none is notarized, and the backlog stays for ever. So the room shrinks with each
 // recent block that was proposed and is not on the head's chain. Once a later block is notarized, a loss
-// counts for less. Empty slots, and a chain that only lacks a quorum, lose nothing.
+// counts for less. Empty turns, a backup that was not needed, and a chain that only lacks a quorum, lose nothing.
 func (c *Core) room() uint32 {
+	var recent []*beacon.Header
+	for slot := max(c.slot, lossSlots) - lossSlots; slot <= c.slot; slot++ {
+		for i := range c.inbox.seen[slot] {
+			recent = append(recent, &c.inbox.seen[slot][i].Header)
+		}
+	}
+	chain := c.headTurns(recent)
 	var lost, lostSinceNotarized int
-	next := c.head.hash
-	for slot := c.slot - 1; slot > 0 && slot+lossSlots >= c.slot; slot-- {
-		seen := c.inbox.seen[slot]
-		if n := c.tree.nodes[next]; n != nil && n.header.Slot == slot {
-			next = n.header.Parent
-		} else if i := slices.IndexFunc(seen, func(s beacon.SignedHeader) bool { return s.Header.Hash() == next }); i >= 0 {
-			next = seen[i].Header.Parent // It is under the finalized block, and so has left the tree.
-		} else if len(seen) > 0 && !seen[0].Header.Payload.IsZero() {
-			if lost++; slot > c.certificates.notarizedSlot {
+	counted := map[beacon.Turn]bool{}
+	for _, header := range recent {
+		turn, onChain := chain[header.Height]
+		overtaken := onChain && header.Turn() < turn
+		overdue := header.Height > c.head.header.Height && header.Turn()+beacon.TurnsPerSlot <= c.turn
+		if (overtaken || overdue) && !header.Payload.IsZero() && !counted[header.Turn()] && c.inbox.find(header.Hash()) == nil {
+			counted[header.Turn()] = true
+			if lost++; header.Slot > c.certificates.notarizedSlot {
 				lostSinceNotarized++
 			}
 		}
 	}
 	return roomAfter[max(min(lost, lastingLossesMax), min(lostSinceNotarized, len(roomAfter)-1))]
+}
+
+// headTurns returns the turns of the head chain's recent blocks, by height. Those under the finalized
+// block have left the tree, and are found among the headers given.
+func (c *Core) headTurns(recent []*beacon.Header) map[uint64]beacon.Turn {
+	known := make(map[wire.Hash]*beacon.Header, len(recent))
+	for _, header := range recent {
+		known[header.Hash()] = header
+	}
+	turns := map[uint64]beacon.Turn{}
+	for header := &c.head.header; header != nil && header.Slot+lossSlots >= c.slot; {
+		turns[header.Height] = header.Turn()
+		if parent := c.tree.nodes[header.Parent]; parent != nil {
+			header = &parent.header
+		} else {
+			header = known[header.Parent]
+		}
+	}
+	return turns
 }

@@ -9,7 +9,7 @@ import (
 
 // ForRun returns a verifier for some blocks, parents first, that spends less on each.
 //
-// It takes a quorum's word for the reveals and certificates in a certified block and its ancestors:
+// It takes a quorum's word for the reveals and closing finalizations in a certified block and its ancestors:
 // their hashes cover those, and nobody notarizes a chain unchecked. That word is the vote given, if
 // it certifies the last block, and otherwise the last certificate that the blocks carry. No hash
 // covers a proposer's signature, so those are still verified, all together.
@@ -21,7 +21,7 @@ func (v *Verifier) ForRun(blocks []*beacon.Block, given *VerifiedVote) *Verifier
 		return &changed
 	}
 	for i, block := range slices.Backward(blocks) {
-		certificate := block.Body.Certificate()
+		certificate := block.Certificate()
 		if certificate == nil {
 			continue
 		}

@@ -27,6 +27,8 @@ type node struct {
 	state  *registry.State
 	// arrivedMs is zero for a block that came before the first survey ended: it is overdue at once.
 	arrivedMs uint64
+	// admittedIn is when it entered the tree, and openedIn the turn of the block that opened its position.
+	admittedIn, openedIn beacon.Turn
 
 	parent   *node
 	children []*node

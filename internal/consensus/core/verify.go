@@ -135,10 +135,12 @@ func (v *Verifier) Outline(outline *beacon.Outline) (VerifiedOutline, error) {
 
 // checkProposer returns the set of the era of the block's parent.
 func (v *Verifier) checkProposer(block *beacon.Block) (*beacon.Committee, error) {
-	// A block's certificate is always of its parent's era, even when it opens the next.
+	if err := block.Header.Check(); err != nil {
+		return nil, err
+	}
 	parentEra := block.Header.Position.Era
-	if certificate := block.Body.Certificate(); certificate != nil {
-		parentEra = certificate.Statement.Position.Era
+	if closings := block.Body.Closings; len(closings) > 0 {
+		parentEra = closings[0].Statement.Position.Era
 	}
 	current, err := v.Committee(parentEra)
 	if err != nil {
@@ -148,8 +150,8 @@ func (v *Verifier) checkProposer(block *beacon.Block) (*beacon.Committee, error)
 	if err != nil {
 		return nil, err
 	}
-	if due := v.rules.Proposer(previous, current, block.Header.Slot); block.Header.Proposer != due {
-		return nil, fmt.Errorf("slot %d belongs to validator %s, not %s", block.Header.Slot, due, block.Header.Proposer)
+	if due := v.rules.Proposer(previous, current, block.Header.Duty()); block.Header.Proposer != due {
+		return nil, fmt.Errorf("the turn of block %s belongs to validator %s, not %s", block.Header.Ref(), due, block.Header.Proposer)
 	}
 	signed := block.SignedHeader()
 	return current, v.checker.Header(&signed)
@@ -165,8 +167,18 @@ func (v *Verifier) checkContents(block *beacon.Block, current *beacon.Committee)
 			return err
 		}
 	}
-	if certificate := block.Body.Certificate(); certificate != nil && !vouched {
-		if err := v.checker.Certificate(current, certificate); err != nil {
+	if len(block.Body.Closings) > 0 && !vouched {
+		if err := v.checker.Certificate(current, &block.Body.Closings[0]); err != nil {
+			return err
+		}
+	}
+	// No hash covers the notarization, so nobody has vouched for it.
+	for i := range block.Notarizations {
+		notarization := &block.Notarizations[i]
+		if s := notarization.Statement; s.Kind != beacon.Notarize || s.Position.NextRound() != block.Header.Position || !block.Header.Opens() {
+			return fmt.Errorf("%s cannot be what it opens its round by", s)
+		}
+		if err := v.checker.Certificate(current, notarization); err != nil {
 			return err
 		}
 	}

@@ -17,10 +17,13 @@ func TestOnlyAGenuineQuorumVouchesAndOnlyForWhatItsBlockCovers(t *testing.T) {
 	carrier := func(change func(*beacon.Vote)) *beacon.Block {
 		vote := certificate(notarize(second))
 		change(vote)
-		return &beacon.Block{Body: beacon.Body{Certificates: []beacon.Vote{*vote}}}
+		return &beacon.Block{Notarizations: []beacon.Vote{*vote}}
 	}
 	unsigned := *second
 	unsigned.Signature[0] = 1
+	swapped := *second // No hash covers its notarization, so the block is the same.
+	swapped.Notarizations = []beacon.Vote{second.Notarizations[0]}
+	swapped.Notarizations[0].Signature[0] = 1
 
 	for _, c := range []struct {
 		name  string
@@ -32,6 +35,7 @@ func TestOnlyAGenuineQuorumVouchesAndOnlyForWhatItsBlockCovers(t *testing.T) {
 		{"the carrier itself", []*beacon.Block{first, second, third}, third, beacon.ErrBadSignature},
 		{"a rival", []*beacon.Block{first, rival, second, third}, rival, beacon.ErrBadSignature},
 		{"a proposer's signature", []*beacon.Block{first, &unsigned, third}, &unsigned, beacon.ErrBadSignature},
+		{"a notarization", []*beacon.Block{first, &swapped, third}, &swapped, beacon.ErrBadSignature},
 		{"a broken link", []*beacon.Block{first, third}, first, beacon.ErrBadSignature},
 		{"a forgery", []*beacon.Block{first, second, carrier(func(v *beacon.Vote) { v.Signature[0] = 1 })}, first, beacon.ErrBadSignature},
 		{"a minority", []*beacon.Block{first, second, carrier(func(v *beacon.Vote) { *v = *signed(v.Statement, 1, 2, 3) })}, first, beacon.ErrBadSignature},
@@ -67,11 +71,12 @@ func TestAVoteThatCameWithARunVouchesOnlyIfItCertifiesTheLastBlock(t *testing.T)
 
 func TestAnEarlierErasQuorumDoesNotVouchForALaterErasCertificate(t *testing.T) {
 	b := newBench(t)
-	forged := b.opener(b.closeEras(1), 5000)
-	forged.Body.Certificates[0].Signature[0] = 1
+	boundary := b.opener(b.closeEras(1), 9000)
+	forged := b.block(boundary, 9001, carrying(certificate(finalize(boundary))))
+	forged.Body.Closings[0].Signature[0] = 1
 	commit(forged)
 	byOldSet := certificate(beacon.Statement{Kind: beacon.Notarize, Slot: forged.Header.Slot, Block: forged.Header.Hash()})
-	carrier := &beacon.Block{Body: beacon.Body{Certificates: []beacon.Vote{*byOldSet}}}
+	carrier := &beacon.Block{Notarizations: []beacon.Vote{*byOldSet}}
 	if _, err := b.core.Verifier().ForRun([]*beacon.Block{forged, carrier}, nil).Block(forged); !errors.Is(err, beacon.ErrBadSignature) {
 		t.Errorf("got %v", err)
 	}

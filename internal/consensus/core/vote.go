@@ -11,7 +11,7 @@ const (
 	forgottenRounds = 2
 	// patienceSlotsMax and patienceAfterRounds are rule 6's.
 	patienceSlotsMax    = 8
-	patienceAfterRounds = 2
+	patienceAfterRounds = 3
 	// hereAfterSlots is how old the newest notarized block must be for rule 11.
 	hereAfterSlots = 4
 	// notarizedMax bounds the record. Any two entries forbid a finalize, so older ones can go.
@@ -22,7 +22,7 @@ const (
 type voter struct {
 	signers   beacon.Bitmap // In the era of the node's position.
 	notarized []beacon.Ref  // At the node's position.
-	proposed  proposedSlots
+	proposed  proposedTurns
 
 	// Rule 12.
 	freshSlot   beacon.Slot
@@ -91,12 +91,16 @@ func (c *Core) mayVote(kind beacon.Kind, position beacon.Position) bool {
 	return position.Round >= v.resumed.finalizeFrom
 }
 
-// maybeNotarize is rule 6.
+// maybeNotarize votes for the block that opened our round, once the engine has executed it (rule 6, "Notarizing").
 func (c *Core) maybeNotarize() {
 	v, statement := &c.voter, c.head.opening()
 	opener := beacon.Ref{Slot: statement.Slot, Hash: statement.Block}
 	if statement.Position != c.certificates.position || !c.head.validated || slices.Contains(v.notarized, opener) ||
 		c.slot < opener.Slot+c.patience() || !c.mayVote(beacon.Notarize, statement.Position) {
+		return
+	}
+	if due := c.dueTurn(c.tree.nodes[opener.Hash]); c.turn < due {
+		c.wakeAt(due)
 		return
 	}
 	v.notarized = append(v.notarized[max(len(v.notarized)+1-notarizedMax, 0):], opener)

@@ -34,7 +34,7 @@ func TestAValidatorThatNotarizedARivalDoesNotFinalize(t *testing.T) {
 	b := newBench(t)
 	x, y := b.opener(b.genesis, 1), b.opener(b.genesis, 2)
 	b.receive(x)
-	b.wantSigned(b.receive(y)) // A tie keeps the head.
+	b.wantSigned(b.fetched(y)) // A tie goes to the earlier opener.
 	b.wantSigned(b.receive(b.block(y, 3)), notarize(y))
 	b.wantSigned(b.vote(certificate(notarize(y))))
 }
@@ -51,7 +51,7 @@ func TestNotarizeWaitsForTheEngineButFinalizeDoesNot(t *testing.T) {
 func TestPatienceGrowsWithUnfinalizedRoundsUpToEightSlots(t *testing.T) {
 	b := newBench(t)
 	x := b.genesis
-	for round, wait := range []beacon.Slot{0, 1, 2, 3, 4, 5, 6, 7, 8, 8} {
+	for round, wait := range []beacon.Slot{0, 0, 1, 2, 3, 4, 5, 6, 7, 8, 8} {
 		b.vote(certificate(notarize(x)))
 		x = b.opener(x, b.core.slot+1)
 		out := b.receive(x)
@@ -143,7 +143,7 @@ func TestAProposerUsesOnlyFreshSlotsAndEachOnce(t *testing.T) {
 	}
 	proposal, _ := b.core.Proposal(slot)
 	out := b.offer(must(b.core.Assemble(proposal, bls.Signature{}, nil, wire.Hash{})), Proposed)
-	if len(actions[Publish](out)) != 1 || len(out.Save.Blocks) != 1 || !out.Save.Sync || !proposedSlots(b.safety.Proposed).has(slot) {
+	if len(actions[Publish](out)) != 1 || len(out.Save.Blocks) != 1 || !out.Save.Sync || !proposedTurns(b.safety.Proposed).has(slot.FirstTurn()) {
 		t.Fatalf("the block must be saved and synced, then published: %+v", out)
 	}
 }

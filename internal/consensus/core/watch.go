@@ -14,7 +14,7 @@ type watch struct {
 	// position is the node's, and lastEra the one at which it left the era before. A closing
 	// finalization moves the node to a new era at once, and its rival may come a moment later.
 	position, lastEra beacon.Position
-	// ballots holds each member's votes at the positions within a round of those two (rule 15, "Limits").
+	// ballots holds each member's votes at the positions within [beacon.NearRounds] of those two (rule 15, "Limits").
 	ballots map[beacon.Position][]ballot
 	// charges has those with the most offenders first. Each names a validator whom no other does,
 	// so there are never more than there are validators, and none need be dropped for lack of room.
@@ -62,7 +62,9 @@ func newWatch() watch {
 }
 
 func (w *watch) covers(p beacon.Position) bool {
-	near := func(q beacon.Position) bool { return p == q || p == q.NextRound() || p.NextRound() == q }
+	near := func(q beacon.Position) bool {
+		return p.Era == q.Era && max(p.Round, q.Round)-min(p.Round, q.Round) <= beacon.NearRounds
+	}
 	return near(w.position) || w.position.Era > 0 && near(w.lastEra)
 }
 

@@ -168,7 +168,7 @@ func TestANewcomerWhoVotesBothWaysInItsFirstRoundIsCharged(t *testing.T) {
 		t.Fatalf("%d accusations", accused)
 	}
 	opener := b.block(boundary, 51, carrying(closing))
-	b.receive(opener)
+	b.fetched(opener) // The newcomer is a quorum by itself, so its votes have ended this round.
 	if early, due := b.core.watch.pick(b.core.tree.root, 51), b.core.watch.pick(b.core.tree.nodes[opener.Header.Hash()], 52); len(early) != 0 || len(due) != 1 {
 		t.Errorf("%d would go in the block that opens the era, and %d in the next", len(early), len(due))
 	}

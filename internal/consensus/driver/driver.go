@@ -368,7 +368,7 @@ func (d *Driver) narrate(before, after *View) {
 	case was.Height == 0 && is.Height > 0:
 		d.log.Info("the beacon chain is finalizing", "block", is.Ref())
 	case was.Height != is.Height:
-		d.log.Debug("finalized", "block", is.Ref(), "after", d.sinceSlot(is.Slot))
+		d.log.Debug("finalized", "block", is.Ref(), "after", d.sinceTurn(is.Turn()))
 	}
 	if before.Head.Payload.IsZero() && !after.Head.Payload.IsZero() && is.Payload.IsZero() {
 		d.log.Info("the head has a payload, so the handoff is under way", "block", after.Head.Ref())
@@ -379,8 +379,8 @@ func (d *Driver) slotLength() time.Duration {
 	return time.Duration(d.config.Core.Clock.SlotMs) * time.Millisecond
 }
 
-func (d *Driver) sinceSlot(slot beacon.Slot) time.Duration {
-	return -d.config.Clock.Until(d.config.Core.Clock.StartMs(slot)).Round(time.Millisecond)
+func (d *Driver) sinceTurn(turn beacon.Turn) time.Duration {
+	return -d.config.Clock.Until(d.config.Core.Clock.TurnStartMs(turn)).Round(time.Millisecond)
 }
 
 // View returns the driver's state.

@@ -86,7 +86,7 @@ func (p *powerCut) requireLogged(kind string, block wire.Hash) {
 func (p *powerCut) PublishBlock(block *beacon.Block) {
 	p.requireLogged("block", block.Header.Hash())
 	p.survivor(func(left *store.Store) {
-		recorded := func(r core.SlotRange) bool { return r.First <= block.Header.Slot && block.Header.Slot <= r.Last }
+		recorded := func(r core.TurnRange) bool { return r.First <= block.Header.Turn() && block.Header.Turn() <= r.Last }
 		if left.Block(block.Header.Hash()) == nil || !slices.ContainsFunc(left.Safety().Proposed, recorded) {
 			p.Errorf("block %s left before it was durable", block.Header.Ref())
 		}

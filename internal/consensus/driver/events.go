@@ -45,7 +45,7 @@ func blame(err error) error {
 // signatures are checked, without waiting for the disk or the engine (rule 15). An error that is
 // the sender's fault wraps [p2p.ErrMisbehaved].
 func (d *Driver) Gossiped(ctx context.Context, block *beacon.Block) (relay bool, err error) {
-	delay := d.sinceSlot(block.Header.Slot)
+	delay := d.sinceTurn(block.Header.Turn())
 	verifier, err := d.verifier()
 	if err != nil {
 		return false, err
@@ -85,7 +85,7 @@ func (d *Driver) Outlined(ctx context.Context, outline *beacon.Outline) (relay b
 
 // Filled takes a block that was [Driver.Outlined]. An error is no fault of whoever relayed that.
 func (d *Driver) Filled(ctx context.Context, block *beacon.Block) error {
-	delay := d.sinceSlot(block.Header.Slot)
+	delay := d.sinceTurn(block.Header.Turn())
 	verified, err := d.View().Verifier.Block(block)
 	if err != nil {
 		return err
@@ -152,7 +152,9 @@ func (d *Driver) verifyRun(
 	checkers.SetLimit(min(runtime.GOMAXPROCS(0), checkersMax))
 	for i, block := range blocks {
 		checkers.Go(func() error {
-			results[i], errs[i] = verifier.Block(block)
+			if results[i], errs[i] = verifier.Block(block); errs[i] == nil && block.Header.Opens() && block.Certificate() == nil {
+				errs[i] = fmt.Errorf("block %s was served without its notarization", block.Header.Ref())
+			}
 			return nil
 		})
 	}

@@ -78,8 +78,8 @@ func TestAProposerCannotGetAForgeryStoredInItsBlockByAnyWayIn(t *testing.T) {
 	}
 	for name, forge := range voteForgeries {
 		forgeries["a certificate with "+name] = func(b *beacon.Block) {
-			b.Body.Certificates = []beacon.Vote{*b.Body.Certificate()}
-			forge(&b.Body.Certificates[0])
+			b.Notarizations = []beacon.Vote{*b.Certificate()}
+			forge(&b.Notarizations[0])
 		}
 	}
 	for way, offer := range map[string]func(context.Context, target, *beacon.Block) error{

@@ -10,19 +10,19 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
-// propose makes the block for one of our slots. It runs beside the driver's goroutine, which
+// propose makes the block for one of our turns. It runs beside the driver's goroutine, which
 // must not wait for the engine.
 func (d *Driver) propose(ctx context.Context, proposal core.Propose) {
 	secret := d.keys[proposal.Proposer]
 	beaconID := d.config.Core.Checker.BeaconID
-	revealRoot := beacon.RevealRoot(beaconID, proposal.Slot)
+	revealRoot := beacon.RevealRoot(beaconID, proposal.Duty)
 	reveal := secret.Sign(revealRoot[:])
 
 	payload, err := d.buildPayload(ctx, proposal)
 	if err != nil && proposal.ParentPayload.IsZero() {
 		d.log.Warn("proposing without a first payload", "slot", proposal.Slot, "why", err)
 	} else if err != nil {
-		d.log.Warn("missed our slot", "slot", proposal.Slot, "why", err)
+		d.log.Warn("missed our turn", "slot", proposal.Slot, "why", err)
 		return
 	}
 
@@ -36,14 +36,14 @@ func (d *Driver) propose(ctx context.Context, proposal core.Propose) {
 			verified, err = d.core.Verifier().Block(block)
 		}
 		if err != nil {
-			d.log.Warn("missed our slot", "slot", proposal.Slot, "why", err)
+			d.log.Warn("missed our turn", "slot", proposal.Slot, "why", err)
 			return
 		}
 		if d.step(core.BlockReceived{Block: verified, Source: core.Proposed}).Refused != nil {
 			return
 		}
 		d.config.Metrics.proposed.Inc()
-		d.log.Debug("proposed", "block", block.Header.Ref(), "room", proposal.TransfersMax, "after", d.sinceSlot(proposal.Slot))
+		d.log.Debug("proposed", "block", block.Header.Ref(), "room", proposal.TransfersMax, "after", d.sinceTurn(proposal.Turn))
 	})
 }
 

@@ -23,13 +23,14 @@ type SignatureLog struct {
 }
 
 type signatureLine struct {
-	TimeMs    uint64         `json:"time_ms"`
-	Kind      string         `json:"kind"`
-	Era       beacon.Era     `json:"era"`
-	Round     beacon.Round   `json:"round"`
-	Slot      beacon.Slot    `json:"slot"`
-	Block     wire.Hash      `json:"block"`
-	Validator *bls.PublicKey `json:"validator,omitempty"` // Votes are signed by all alike.
+	TimeMs     uint64         `json:"time_ms"`
+	Kind       string         `json:"kind"`
+	Era        beacon.Era     `json:"era"`
+	Round      beacon.Round   `json:"round"`
+	Slot       beacon.Slot    `json:"slot"`
+	TurnInSlot uint8          `json:"turn_in_slot,omitempty"` // Of a block.
+	Block      wire.Hash      `json:"block"`
+	Validator  *bls.PublicKey `json:"validator,omitempty"` // Votes are signed by all alike.
 }
 
 // OpenSignatureLog opens the log at path for appending, or starts one.
@@ -62,7 +63,8 @@ func (l *SignatureLog) vote(nowMs uint64, s beacon.Statement) error {
 
 func (l *SignatureLog) block(nowMs uint64, h *beacon.Header) error {
 	return l.append(signatureLine{
-		TimeMs: nowMs, Kind: "block", Era: h.Position.Era, Round: h.Position.Round, Slot: h.Slot, Block: h.Hash(), Validator: &h.Proposer,
+		TimeMs: nowMs, Kind: "block", Era: h.Position.Era, Round: h.Position.Round, Slot: h.Slot,
+		TurnInSlot: h.TurnInSlot, Block: h.Hash(), Validator: &h.Proposer,
 	})
 }
 

@@ -21,9 +21,9 @@ const (
 	// outlineBytesMax allows for all that a block can hold beside its payload.
 	outlineBytesMax = beacon.BlockBytesMax - ledger.BlockBytesMax + short.BytesMax
 	// blocksPerSlot and blocksBurst limit what is taken from each peer. An honest one relays at most
-	// two blocks a slot, but a stalled link can deliver many slots' worth at once.
-	blocksPerSlot = 8
-	blocksBurst   = 64
+	// two blocks a turn, but a stalled link can deliver many slots' worth at once.
+	blocksPerSlot = 24
+	blocksBurst   = 128
 	// judgingMax bounds the decoded blocks in memory, and the cores that a flood can take.
 	judgingMax = 4
 	// judgingPerPeerMax keeps a few peers from filling the line of blocks that wait for those places.
@@ -152,7 +152,7 @@ func (g *Gossip) receive(ctx context.Context, from p2p.PeerID, encoded []byte) (
 	if outline.Whole() {
 		return g.config.Receiver.Gossiped(ctx, from, &outline.Block)
 	}
-	if outline.Block.Payload().Header.TimeMs != g.config.Slots.StartMs(outline.Block.Header.Slot) {
+	if outline.Block.Payload().Header.TimeMs != g.config.Slots.TurnStartMs(outline.Block.Header.Turn()) {
 		return false, nil // It is invalid, and its time would let it crowd out newer blocks while it was filled.
 	}
 	if relay, err = g.config.Receiver.Outlined(ctx, from, outline); relay {

@@ -10,12 +10,15 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// Apply returns the state after a block, given its parent's. It reads the block's slot, body and
+// Apply returns the state after a block, given its parent's. It reads the block's duty, body and
 // payload only, so a proposer can call it to fill in the header. The caller has verified the
 // signatures and that the certificate opens a position on this chain.
 func (r Rules) Apply(state *State, parent beacon.Ref, block *beacon.Block) (*State, error) {
 	t := transition{Rules: r, State: *state, slot: block.Header.Slot}
-	t.mix = wire.Sum("larchmont/mix/v1", state.mix[:], block.Body.Reveal[:])
+	// A backup's reveal is left out. Otherwise one owner of several ranks could choose among as many seeds.
+	if block.Header.Rank <= beacon.FirstRank {
+		t.mix = wire.Sum("larchmont/mix/v1", state.mix[:], block.Body.Reveal[:])
+	}
 	t.opener = state.Opener(parent)
 
 	payload := block.Payload()
@@ -33,11 +36,11 @@ func (r Rules) Apply(state *State, parent beacon.Ref, block *beacon.Block) (*Sta
 		}
 		t.slash(offenders)
 	}
-	if certificate := block.Body.Certificate(); certificate != nil {
+	if block.Header.Opens() {
 		t.opener = beacon.Ref{}
-		if certificate.Statement.Kind == beacon.Finalize {
-			t.openEra()
-		}
+	}
+	if len(block.Body.Closings) > 0 {
+		t.openEra()
 	}
 	if payload != nil {
 		for _, request := range payload.Body.Requests {

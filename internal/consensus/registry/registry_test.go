@@ -91,7 +91,7 @@ func (h *history) at(slot beacon.Slot, requests ...ledger.StakeRequest) {
 }
 
 func (h *history) openEra(slot beacon.Slot) {
-	h.add(slot, beacon.Body{Certificates: []beacon.Vote{{Statement: beacon.Statement{Kind: beacon.Finalize}}}})
+	h.add(slot, beacon.Body{Closings: []beacon.Vote{{Statement: beacon.Statement{Kind: beacon.Finalize}}}})
 }
 
 func (h *history) wantStage(t *testing.T, n int, want Stage) {
@@ -213,7 +213,7 @@ func TestAQuietEraEndsAt4096SlotsAndItsScheduleRunsOn32More(t *testing.T) {
 	h.openEra(4097)
 	differ := 0
 	for slot := beacon.Slot(4098); slot < 4096+64; slot++ {
-		if h.state.Proposer(h.rules, slot) != first.Proposer(h.rules, slot) {
+		if h.state.Proposer(h.rules, beacon.Duty{Slot: slot}) != first.Proposer(h.rules, beacon.Duty{Slot: slot}) {
 			if differ++; slot < 4096+32 {
 				t.Fatalf("the schedules part already in slot %d", slot)
 			}
@@ -325,7 +325,7 @@ func FuzzDecode(f *testing.F) {
 		if err != nil {
 			return
 		}
-		state.Proposer(h.rules, 1)
+		state.Proposer(h.rules, beacon.Duty{Slot: 1})
 		if again, err := Decode(state.Summary(), state.Tables()); err != nil || again.Root() != state.Root() {
 			t.Fatalf("it does not survive encoding again: %v", err)
 		}

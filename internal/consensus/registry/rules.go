@@ -39,14 +39,14 @@ func NewRules(chainID wire.Hash, rules network.Rules) Rules {
 
 func (r Rules) epochs(count uint64) beacon.Slot { return beacon.Slot(count * r.EpochSlots) }
 
-// Proposer returns who may propose in a slot on a parent of the current era (rule 10). The previous
+// Proposer returns who has a duty on a parent of the current era (rule 10, "Proposers"). The previous
 // era's schedule runs on for a while, so forks on both sides of the change share one, known well ahead.
 // In era 0 the two sets are the same.
-func (r Rules) Proposer(previous, current *beacon.Committee, slot beacon.Slot) bls.PublicKey {
-	if slot < current.AnchorSlot+r.epochs(eraEpochsMin) {
-		return previous.Draw(slot).Key
+func (r Rules) Proposer(previous, current *beacon.Committee, duty beacon.Duty) bls.PublicKey {
+	if duty.Slot < current.AnchorSlot+r.epochs(eraEpochsMin) {
+		return previous.Draw(duty).Key
 	}
-	return current.Draw(slot).Key
+	return current.Draw(duty).Key
 }
 
 // Deposits returns the requests of a payload, which may be nil, whose proofs [Rules.Apply] may check.

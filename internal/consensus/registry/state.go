@@ -107,9 +107,9 @@ func (s *State) Next() *beacon.Committee { return s.tables.next }
 // Committees returns the sets of the previous, the current and the next era, as far as they exist.
 func (s *State) Committees() []*beacon.Committee { return s.tables.committees() }
 
-// Proposer returns who may propose a child of the block in a slot.
-func (s *State) Proposer(rules Rules, slot beacon.Slot) bls.PublicKey {
-	return rules.Proposer(s.tables.previous, s.tables.current, slot)
+// Proposer returns who has a duty among the block's children.
+func (s *State) Proposer(rules Rules, duty beacon.Duty) bls.PublicKey {
+	return rules.Proposer(s.tables.previous, s.tables.current, duty)
 }
 
 // Withdrawals returns those that the next payload must make. The caller must not change them.

@@ -31,7 +31,7 @@ func TestWithAnyBitFlippedTheStoreIsAsItOnceWasOrStopsWithTheRemedy(t *testing.T
 	}
 	chain := consensustest.NewNetwork(t, 0).NewChain(t, live)
 	for range 300 {
-		live.Save(core.Save{Safety: &core.Safety{Proposed: []core.SlotRange{{Last: chain.GrowFinal(1).Slot}}}})
+		live.Save(core.Save{Safety: &core.Safety{Proposed: []core.TurnRange{{Last: chain.GrowFinal(1).Slot.FirstTurn()}}}})
 		live.Sync()
 	}
 	if err := live.Close(); err != nil {

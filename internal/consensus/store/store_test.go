@@ -51,7 +51,7 @@ func TestACrashKeepsAllThatWasSyncedAndNeverFinalityWithoutItsBlocks(t *testing.
 	chain := consensustest.NewNetwork(t, 0).NewChain(t, live)
 	for round := range 12 {
 		chain.Grow(round % 3).GrowFinal(25)
-		safety := core.Safety{Proposed: []core.SlotRange{{Last: chain.Slot}}}
+		safety := core.Safety{Proposed: []core.TurnRange{{Last: chain.Slot.FirstTurn()}}}
 		live.Save(core.Save{Safety: &safety})
 		live.Sync()
 		synced := live.FinalizedHeight()
@@ -108,12 +108,12 @@ func TestAnAbandonedBlockIsGoneEvenIfTheSameStepAddedIt(t *testing.T) {
 func TestARestartAtACheckpointKeepsTheSigningRecord(t *testing.T) {
 	network, s := consensustest.NewNetwork(t, 0), consensustest.NewStore(t)
 	old := network.NewChain(t, s).GrowFinal(3)
-	s.Save(core.Save{Safety: &core.Safety{Proposed: []core.SlotRange{{Last: 3}}}})
+	s.Save(core.Save{Safety: &core.Safety{Proposed: []core.TurnRange{{Last: 3}}}})
 	ahead := network.NewChain(t, consensustest.NewStore(t)).GrowFinal(300)
 
 	s.Restart(ahead.Status().Finalized, ahead.Tip())
 	requireWhole(t, s)
-	if s.Oldest() != 300 || s.Link(old.Tip().Header.Hash()) != nil || !slices.Equal(s.Safety().Proposed, []core.SlotRange{{Last: 3}}) {
+	if s.Oldest() != 300 || s.Link(old.Tip().Header.Hash()) != nil || !slices.Equal(s.Safety().Proposed, []core.TurnRange{{Last: 3}}) {
 		t.Errorf("the oldest block is %d, and the record is %+v", s.Oldest(), s.Safety())
 	}
 }
@@ -177,7 +177,7 @@ func TestSyncDoesNotReturnOnAFullDisk(t *testing.T) {
 	}
 	full.On()
 	go func() {
-		s.Save(core.Save{Safety: &core.Safety{Proposed: []core.SlotRange{{Last: 1}}}})
+		s.Save(core.Save{Safety: &core.Safety{Proposed: []core.TurnRange{{Last: 1}}}})
 		s.Sync()
 		fatal <- errors.New("the sync returned")
 	}()

@@ -229,7 +229,7 @@ func (l *layers) extend(parent layersTip) layersTip {
 	tip := layersTip{block: block, slot: parent.slot + 1, held: parent.held + deposited(block), known: parent.known}
 	carrier := &beacon.Block{Header: beacon.Header{Slot: tip.slot}, Payloads: []ledger.Block{*block}}
 	if parent.state.Next() != nil && l.random.IntN(2) == 0 {
-		carrier.Body.Certificates = []beacon.Vote{{Statement: beacon.Statement{Kind: beacon.Finalize}}}
+		carrier.Body.Closings = []beacon.Vote{{Statement: beacon.Statement{Kind: beacon.Finalize}}}
 	}
 	offence := beacon.Header{Slot: parent.slot, Proposer: l.keys[l.random.IntN(len(l.keys))]}
 	if v, found := parent.state.Validator(offence.Proposer); found && !v.Slashed && v.Stage == registry.Active && l.random.IntN(8) == 0 {

@@ -185,7 +185,7 @@ func (s scribe) propose(transfers []ledger.Transfer) error {
 	if len(payload.Body.Transfers) != len(transfers) {
 		return fmt.Errorf("the block took %d of %d transfers", len(payload.Body.Transfers), len(transfers))
 	}
-	key, revealRoot := s.keyOf[proposal.Proposer], beacon.RevealRoot(s.beaconID, s.slot)
+	key, revealRoot := s.keyOf[proposal.Proposer], beacon.RevealRoot(s.beaconID, proposal.Duty)
 	block, err := s.core.Assemble(proposal, key.Sign(revealRoot[:]), payload, s.engine.Digest())
 	if err != nil {
 		return err

@@ -113,23 +113,27 @@ func (r *run) checkOneTerminal(p *Promise) {
 	}
 }
 
-// checkNoDoubleVote: no honest validator signed two blocks in a slot, or two votes at one position
+// checkNoDoubleVote: no honest validator signed two blocks in a turn, or two votes at one position
 // for different blocks of which one is a finalize.
 func (r *run) checkNoDoubleVote(p *Promise) {
 	type position struct{ era, round uint64 }
+	type turn struct {
+		slot   uint64
+		inSlot uint8
+	}
 	r.checkSignaturesWereLogged(p)
 	for _, node := range r.Nodes {
 		if r.everStruck(node.Index, func(f record.Fault) bool { return f.Action == "equivocate" }) {
 			continue
 		}
-		proposed := map[uint64]string{}
+		proposed := map[turn]string{}
 		voted := map[position][]record.Signature{}
 		for _, s := range node.Signatures {
 			switch s.Kind {
 			case "block":
-				earlier, again := proposed[s.Slot]
-				p.require(!again || earlier == s.Block, "node %d proposed two blocks in slot %d", node.Index, s.Slot)
-				proposed[s.Slot] = s.Block
+				earlier, again := proposed[turn{s.Slot, s.TurnInSlot}]
+				p.require(!again || earlier == s.Block, "node %d proposed two blocks in one turn of slot %d", node.Index, s.Slot)
+				proposed[turn{s.Slot, s.TurnInSlot}] = s.Block
 			case "notarize", "finalize":
 				at := position{s.Era, s.Round}
 				conflict := slices.ContainsFunc(voted[at], func(e record.Signature) bool {

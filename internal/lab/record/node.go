@@ -146,6 +146,8 @@ type Signature struct {
 	Era   uint64 `json:"era"`
 	Round uint64 `json:"round"`
 	Slot  uint64 `json:"slot"`
+	// TurnInSlot tells apart the blocks of one slot.
+	TurnInSlot uint8 `json:"turn_in_slot,omitempty"`
 	// Block is the hash of a beacon block, not of a ledger block.
 	Block string `json:"block"`
 }

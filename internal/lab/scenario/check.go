@@ -9,7 +9,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/lab/strangers"
 )
 
-// ProposersMax is how many slots ahead a node will say who proposes.
+// ProposersMax is how many rounds ahead a node will say who proposes.
 const ProposersMax = 32
 
 // rules gathers everything that is wrong with one section, so that a file is mended in one go.

@@ -30,7 +30,7 @@ func (n *node) misPropose(p core.Propose) (replaced bool) {
 	switch n.conduct {
 	case equivocator:
 		fork := n.stale
-		fork.Slot, fork.TimeMs, fork.Proposer, n.stale = p.Slot, p.TimeMs, p.Proposer, p
+		fork.Duty, fork.Turn, fork.TimeMs, fork.Proposer, n.stale = p.Duty, p.Turn, p.TimeMs, p.Proposer, p
 		w.counts["double proposals"]++
 		blocks := []*beacon.Block{n.assemble(p, n.engine.build(p), wire.Hash{1}), n.assemble(p, n.engine.build(p), wire.Hash{2})}
 		if rival := n.assemble(fork, n.engine.build(fork), wire.Hash{}); rival != nil && w.chance(0.5) {
@@ -83,7 +83,7 @@ func (n *node) forge(p core.Propose) *ledger.Block {
 
 // misVote has an equivocator sign everything that can be said of a block, for some of the nodes.
 func (n *node) misVote(block *beacon.Block) {
-	if !n.up() || !n.attacking() || n.conduct != equivocator || block.Body.Certificate() == nil {
+	if !n.up() || !n.attacking() || n.conduct != equivocator || !block.Header.Opens() {
 		return
 	}
 	w, header := n.w, &block.Header

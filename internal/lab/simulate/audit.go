@@ -34,6 +34,7 @@ type audit struct {
 
 	votes     map[voteKey][]signing
 	proposals map[proposalKey]wire.Hash
+	notarized map[wire.Hash]bool
 }
 
 type voteKey struct {
@@ -49,7 +50,7 @@ type signing struct {
 
 type proposalKey struct {
 	host int
-	slot beacon.Slot
+	turn beacon.Turn
 }
 
 func newAudit(w *world) audit {
@@ -60,6 +61,7 @@ func newAudit(w *world) audit {
 		sets:      []*beacon.Committee{w.genesis.State.Current()},
 		staked:    w.genesis.State.Current().Total(),
 		votes:     make(map[voteKey][]signing),
+		notarized: make(map[wire.Hash]bool),
 		proposals: make(map[proposalKey]wire.Hash),
 	}
 }
@@ -94,12 +96,14 @@ func (a *audit) action(n *node, action core.Action) {
 			a.fail("clocks", "%s proposes %d s ahead of the time that most of the stake keeps", n.name, n.errorMs/1000)
 		}
 		ref := act.Block.Header.Ref()
-		key := proposalKey{host: n.host, slot: ref.Slot}
+		key := proposalKey{host: n.host, turn: act.Block.Header.Turn()}
 		if earlier, proposed := a.proposals[key]; proposed && earlier != ref.Hash {
-			a.fail("no_double_vote", "%s published two blocks in slot %d", n.name, ref.Slot)
+			a.fail("no_double_vote", "%s published two blocks in one turn of slot %d", n.name, ref.Slot)
 		}
 		a.proposals[key] = ref.Hash
-		if !n.disk.durable(ref) {
+		// A block that awaits its notarization is in no chain yet, so only the record of its turn is saved.
+		recorded := slices.ContainsFunc(n.disk.durableSafety.Proposed, func(r core.TurnRange) bool { return r.First <= key.turn && key.turn <= r.Last })
+		if early := act.Block.Header.Opens() && act.Block.Certificate() == nil; !recorded || !early && !n.disk.durable(ref) {
 			a.fail("durable", "%s published %s before it was synced", n.name, ref)
 		}
 	case core.ForkChoice:
@@ -149,7 +153,7 @@ func (a *audit) executed(n *node, verb string, payload wire.Hash) {
 
 // served checks what a node tells its engine.
 func (a *audit) served(n *node, choice core.ForkChoice) {
-	if choice.Finalized.Slot > n.disk.durableFinal {
+	if choice.Finalized != n.disk.durableFinal {
 		a.fail("durable", "%s called %s final before that was synced", n.name, choice.Finalized)
 	}
 	if choice.Halt != "" && n.rule == networkRule() && n.engine.rule == networkRule() {
@@ -225,9 +229,25 @@ func (a *audit) proved(n *node, checkpoint core.Checkpoint) {
 	}
 }
 
+// checkOpening requires that a final block opened its round on a notarized block. A block is published
+// before that is known, so nothing in its hash shows it.
+func (a *audit) checkOpening(block *beacon.Block) {
+	if !block.Header.Opens() || block.Header.Position.Round == 0 {
+		return
+	}
+	opener := a.blocks[block.Header.Parent]
+	for opener != nil && !opener.Header.Opens() {
+		opener = a.blocks[opener.Header.Parent]
+	}
+	if opener != nil && !a.notarized[opener.Header.Hash()] {
+		a.fail("final", "block %s opened a round on %s, which no quorum notarized", block.Header.Ref(), opener.Header.Ref())
+	}
+}
+
 func (a *audit) extend(hash wire.Hash, block *beacon.Block) {
 	a.chain = append(a.chain, hash)
 	a.w.counts["final blocks"]++
+	a.checkOpening(block)
 	if a.w.clock().StartMs(block.Header.Slot) > a.w.nowMs+shortErrorMaxMs+slotMs {
 		a.fail("clocks", "block %s is final long before its slot", block.Header.Ref())
 	}

@@ -19,7 +19,7 @@ type disk struct {
 	checkpoint core.Checkpoint
 	safety     core.Safety
 	// These are as of the last sync.
-	durableFinal  beacon.Slot
+	durableFinal  beacon.Ref
 	durableSafety core.Safety
 }
 
@@ -61,24 +61,24 @@ func (d *disk) write(save core.Save) {
 }
 
 func (d *disk) sync() {
-	d.synced, d.durableFinal, d.durableSafety = len(d.log), d.checkpoint.Header.Slot, d.safety
+	d.synced, d.durableFinal, d.durableSafety = len(d.log), d.checkpoint.Header.Ref(), d.safety
 }
 
 func (d *disk) durable(block beacon.Ref) bool {
 	saved, found := d.blocks[block.Hash]
-	return block.Slot <= d.durableFinal || found && saved.entry < d.synced
+	return !found && block.Slot <= d.durableFinal.Slot || found && saved.entry < d.synced
 }
 
 // unfinalized returns the blocks past the checkpoint, in order of slot.
 func (d *disk) unfinalized() (blocks []*beacon.Block) {
 	var saved []savedBlock
 	for _, s := range d.blocks {
-		if s.Header.Slot > d.checkpoint.Header.Slot {
+		if s.Header.Height > d.checkpoint.Header.Height {
 			saved = append(saved, s)
 		}
 	}
 	slices.SortFunc(saved, func(a, b savedBlock) int {
-		return cmp.Or(cmp.Compare(a.Header.Slot, b.Header.Slot), slices.Compare(a.Signature[:], b.Signature[:]))
+		return cmp.Or(cmp.Compare(a.Header.Turn(), b.Header.Turn()), slices.Compare(a.Signature[:], b.Signature[:]))
 	})
 	for _, s := range saved {
 		blocks = append(blocks, s.Block)

@@ -153,6 +153,7 @@ func (n *node) step(event core.Event) (out core.Output) {
 	n.disk.write(out.Save)
 	if out.Save.Finality != nil {
 		w.audit.finality(n, out.Save.Finality)
+		w.timings.noteFinal(n, out.Save.Finality.Checkpoint.Header.Height, w.nowMs)
 	}
 	for _, action := range out.Then {
 		w.audit.action(n, action)
@@ -191,6 +192,9 @@ func (n *node) act(action core.Action) {
 		n.after(w.between(10, 80), func() { n.propose(a) })
 	case core.Publish:
 		w.note("%s publishes %s at %s on %s", n.name, a.Block.Header.Ref(), a.Block.Header.Position, a.Block.Header.Parent.Short())
+		if !n.attacking() {
+			w.timings.noteHonest(a.Block.Header.Hash(), w.nowMs)
+		}
 		n.spreadBlock(a.Block)
 	case core.Execute:
 		n.engine.request(a)
@@ -204,7 +208,7 @@ func (n *node) act(action core.Action) {
 	}
 }
 
-// cast sends a vote to every node by two hops, as through an aggregator.
+// cast sends a vote to every node, usually by two hops, as through an aggregator.
 func (n *node) cast(statement beacon.Statement, signers beacon.Bitmap) {
 	if signers = n.w.audible(n, statement.Position.Era, signers); signers.Count() == 0 || n.abstains() {
 		return
@@ -212,7 +216,7 @@ func (n *node) cast(statement beacon.Statement, signers beacon.Bitmap) {
 	n.w.note("%s signs %s", n.name, statement)
 	vote := n.w.vote(statement, signers)
 	n.after(0, func() { n.receiveVote(n, vote) })
-	n.w.broadcast(n, 2, func(to *node) { to.receiveVote(n, vote) })
+	n.w.broadcast(n, n.w.voteHops, func(to *node) { to.receiveVote(n, vote) })
 }
 
 func (n *node) propose(p core.Propose) {
@@ -230,7 +234,7 @@ func (n *node) propose(p core.Propose) {
 // assemble returns the signed block, or nil if the proposal has been overtaken.
 func (n *node) assemble(p core.Propose, payload *ledger.Block, signal wire.Hash) *beacon.Block {
 	beaconID := n.w.checker.BeaconID
-	block, err := n.core.Assemble(p, sign(p.Proposer[:], beacon.RevealRoot(beaconID, p.Slot)), payload, signal)
+	block, err := n.core.Assemble(p, sign(p.Proposer[:], beacon.RevealRoot(beaconID, p.Duty)), payload, signal)
 	if err != nil {
 		return nil
 	}

@@ -31,7 +31,11 @@ func (n *node) verified(from *node, err error) bool {
 // receiveVote shows the core each vote, and the certificate as soon as the votes add up to one.
 func (n *node) receiveVote(from *node, vote *beacon.Vote) {
 	statement := vote.Statement
-	if tally, seen := n.tallies[statement]; !n.up() || seen && tally == nil {
+	if !n.up() {
+		return
+	}
+	if tally, seen := n.tallies[statement]; seen && tally == nil {
+		n.receiveLateVote(vote)
 		return
 	}
 	verified, err := n.core.Verifier().Vote(vote)
@@ -43,6 +47,7 @@ func (n *node) receiveVote(from *node, vote *beacon.Vote) {
 	if committee.IsQuorum(tally) {
 		verified, _ = n.core.Verifier().Vote(n.w.vote(statement, tally))
 		tally = nil
+		n.w.audit.notarized[statement.Block] = n.w.audit.notarized[statement.Block] || statement.Kind == beacon.Notarize
 		if statement.Kind == beacon.Here {
 			n.hereCertified[statement.Position] = true
 		}
@@ -50,7 +55,7 @@ func (n *node) receiveVote(from *node, vote *beacon.Vote) {
 	if len(n.tallies) >= talliesMax {
 		position, slot := n.core.Status().Position, n.w.clock().SlotAt(n.nowMs())
 		maps.DeleteFunc(n.tallies, func(s beacon.Statement, _ beacon.Bitmap) bool {
-			return s.Position.NextRound().Less(position) || s.Kind == beacon.Here && s.Slot+epochSlots < slot
+			return s.Position.NextRound().NextRound().Less(position) || s.Kind == beacon.Here && s.Slot+epochSlots < slot
 		})
 	}
 	n.tallies[statement] = tally
@@ -61,6 +66,17 @@ func (n *node) receiveVote(from *node, vote *beacon.Vote) {
 	n.step(verified)
 	if tally == nil && statement.Slot == n.w.clock().SlotAt(n.nowMs()) && n.errorMs == 0 && n.choice.Syncing == "" {
 		n.keptTime = true
+	}
+}
+
+// receiveLateVote stands in for the census, which tells the core of votes that missed their certificate.
+func (n *node) receiveLateVote(vote *beacon.Vote) {
+	committee := n.core.Verifier().Newest()
+	if vote.Statement.Kind != beacon.Notarize || vote.Statement.Position.Era != committee.Era || committee.IsQuorum(vote.Signers) {
+		return
+	}
+	if verified, err := n.core.Verifier().Vote(vote); err == nil {
+		n.step(verified)
 	}
 }
 

@@ -120,7 +120,7 @@ func TestMergeCase15ATerminalBlockTimedAtOrPastASlotIsTakenByALaterOne(t *testin
 	s.run(epochSlots)
 	s.wantSettledOn("A")
 	for _, hash := range s.audit.chain[1:] {
-		if header := s.audit.blocks[hash].Header; header.Payload.IsZero() != (header.Slot <= terminalSlot) {
+		if header := s.audit.blocks[hash].Header; header.Payload.IsZero() != (header.Turn() <= terminalSlot.FirstTurn()) {
 			t.Errorf("slot %d has payload %s", header.Slot, header.Payload.Short())
 		}
 	}

@@ -45,7 +45,9 @@ type world struct {
 	nodes   []*node
 	ledger  ledgerModel
 
-	weather weather
+	weather  weather
+	voteHops int      // The links between a voter and whoever counts its vote.
+	timings  *timings // Nil but in a steady run.
 	// oneWay lets side 0 hear the others, though they do not hear it.
 	oneWay    bool
 	attacking bool
@@ -70,16 +72,17 @@ func newWorld(r *rand.Rand, c cast) (*world, error) {
 	}
 	chainID := wire.Sum("simulation")
 	w := &world{
-		rand:    r,
-		nowMs:   genesisMs - 4*slotMs,
-		cast:    c,
-		checker: beacon.Checker{BeaconID: beacon.ID(chainID), Scheme: hashScheme{}},
-		rules:   registry.Rules{Rules: rules, ChainID: chainID, ParseDeposit: parseDepositMemo},
-		genesis: core.Genesis(state),
-		ledger:  newLedgerModel(c.requests()),
-		weather: calm(),
-		counts:  make(Counts),
-		digest:  sha256.New(),
+		rand:     r,
+		nowMs:    genesisMs - 4*slotMs,
+		cast:     c,
+		checker:  beacon.Checker{BeaconID: beacon.ID(chainID), Scheme: hashScheme{}},
+		rules:    registry.Rules{Rules: rules, ChainID: chainID, ParseDeposit: parseDepositMemo},
+		genesis:  core.Genesis(state),
+		ledger:   newLedgerModel(c.requests()),
+		weather:  calm(),
+		voteHops: 2,
+		counts:   make(Counts),
+		digest:   sha256.New(),
 	}
 	w.audit = newAudit(w)
 	for host, conduct := range c.hosts {

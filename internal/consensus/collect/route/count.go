@@ -10,9 +10,9 @@ import (
 
 const (
 	// openedMax is rule 15: the statements of one kind that a host may be first to name in one slot.
-	openedMax = 2
-	// heldMax is the tallies that hold pieces of one host. An honest one needs about ten.
-	heldMax = 32
+	openedMax = 2 * beacon.TurnsPerSlot
+	// heldMax is the tallies that hold pieces of one host. An honest one needs about fifteen.
+	heldMax = 48
 	// strangersMax is the votes checked in a slot, and the tallies held, for all peers without a record together.
 	strangersMax = 128
 	// barSlots is how long the validators of a host that forged go unheard, under whatever name.
@@ -58,10 +58,10 @@ func (r *Router) Aggregating() bool { return r.slot() < r.aggregatingUntil }
 
 func (r *Router) relaying() bool { return r.slot() < r.relayingUntil }
 
-// timely is rule 15: votes are kept only within a round of our position.
+// timely reports whether a vote is near enough to our position to be kept (rule 15, "Limits").
 func (r *Router) timely(s beacon.Statement) bool {
 	round := s.Position.Round
-	return max(round, r.round)-min(round, r.round) <= 1 && (s.Kind != beacon.Here || r.fresh(s.Slot))
+	return max(round, r.round)-min(round, r.round) <= beacon.NearRounds && (s.Kind != beacon.Here || r.fresh(s.Slot))
 }
 
 func (r *Router) fresh(slot beacon.Slot) bool {

@@ -15,7 +15,7 @@
 // shares with other hosts directly (exchange.go).
 //
 // The package promises that:
-//   - everything in [Output.Aggregates] and [Output.Evidence] has been verified;
+//   - everything in [Output.Aggregates], [Output.Censuses] and [Output.Evidence] has been verified;
 //   - an aggregator that is sent the shares of a quorum makes the certificate,
 //     whatever else it is sent, and bans whoever sent a bad signature;
 //   - if honest hosts with a quorum can reach each other, they make the certificate even if

@@ -9,15 +9,16 @@ import (
 
 const (
 	// resultRounds is how far behind the newest of its kind a certificate is still news.
-	resultRounds = 4
+	resultRounds = 8
 	// answersMax is the senders that an aggregator tells of a result itself. Gossip tells the rest.
 	answersMax = 256
 	// announcedMax a slot keeps a node that is catching up from gossiping all of history.
-	announcedMax = 4
-	// censusSlots is the period of the census. A certificate leaves at 2/3, so it cannot show who is online.
-	censusSlots = 8
-	// onlineSlots is how lately a validator must have been counted to be called online.
-	onlineSlots = 2*censusSlots + 4
+	announcedMax = 12
+	// censusGainDivisor is the part of the stake that a slot's census must add to those before it. If only
+	// the first were passed on, a hostile root could be first with a thin one, and make most hosts look absent.
+	censusGainDivisor = 8
+	// onlineSlots is how lately a validator must have been counted to be shown to operators as online.
+	onlineSlots = 20
 )
 
 // weight is how much of the stake is known to have signed a statement.
@@ -40,12 +41,13 @@ type gossiping struct {
 	// results is keyed by statement and not by bytes, since each root makes a different certificate.
 	results map[beacon.Statement]result
 	// newest holds the highest certificate of each kind.
-	newest      [beacon.Here + 1]beacon.Vote
-	announced   int
-	announcedIn beacon.Slot
-	nextCensus  beacon.Slot
-	onlineUntil []beacon.Slot // By member.
-	offenders   offenders
+	newest        [beacon.Here + 1]beacon.Vote
+	announced     int
+	announcedIn   beacon.Slot
+	censusSlot    beacon.Slot // The newest that has had a census, of censusSigners.
+	censusSigners beacon.Bitmap
+	onlineUntil   []beacon.Slot // By member.
+	offenders     offenders
 }
 
 // carryOver begins an era, remembering only who was online.
@@ -218,18 +220,25 @@ func (r *Router) gossip(from Peer, fanout int, message Message) {
 	r.send(to, message)
 }
 
-func (r *Router) censusWanted(s beacon.Statement) bool {
-	return s.Kind != beacon.Finalize && s.Slot >= r.nextCensus && r.fresh(s.Slot)
+// censusWanted reports whether the votes of some signers would be news as a census. A certificate leaves at
+// two thirds, so it cannot show who is online. Once a slot, roots therefore gossip a late and full sum.
+func (r *Router) censusWanted(s beacon.Statement, signers beacon.Bitmap) bool {
+	if s.Kind == beacon.Finalize || s.Slot < r.censusSlot || !r.fresh(s.Slot) {
+		return false
+	}
+	gain := r.committee().Stake(r.censusSigners.Union(signers)) - r.committee().Stake(r.censusSigners)
+	return s.Slot > r.censusSlot || gain > r.committee().Total()/censusGainDivisor
 }
 
-// takeCensus publishes all that a root has gathered for one statement, a slot after it began to.
+// takeCensus publishes all that a root has gathered for one statement, half a slot after it began to.
 func (r *Router) takeCensus() {
 	if r.roster.byPeer[r.Self] == nil {
 		return // A listener may hear only some of the hosts.
 	}
 	for _, t := range r.tallies {
-		if t.purpose == ForRoot && r.censusWanted(t.statement) && r.since(t.openedMs) >= r.Clock.SlotMs {
+		if t.purpose == ForRoot && !t.counted && r.since(t.openedMs) >= r.Clock.SlotMs/2 && r.censusWanted(t.statement, t.claimed) {
 			if sum := r.sum(t, r.blockingStake()); sum != nil {
+				t.counted = true
 				r.acceptCensus(r.Self, sum.vote)
 			}
 		}
@@ -237,7 +246,7 @@ func (r *Router) takeCensus() {
 }
 
 func (r *Router) receiveCensus(from Peer, vote *beacon.Vote) error {
-	if !r.censusWanted(vote.Statement) {
+	if !r.censusWanted(vote.Statement, vote.Signers) {
 		return nil
 	}
 	if r.weigh(vote) == light {
@@ -251,7 +260,11 @@ func (r *Router) receiveCensus(from Peer, vote *beacon.Vote) error {
 }
 
 func (r *Router) acceptCensus(from Peer, vote beacon.Vote) {
-	r.nextCensus = (vote.Statement.Slot/censusSlots + 1) * censusSlots
+	if vote.Statement.Slot > r.censusSlot {
+		r.censusSlot, r.censusSigners = vote.Statement.Slot, nil
+	}
+	r.censusSigners = r.censusSigners.Union(vote.Signers)
+	r.out.Censuses = append(r.out.Censuses, vote)
 	r.noteOnline(&vote)
-	r.gossip(from, r.Policy.Fanout/2, single(Census, vote))
+	r.gossip(from, r.Policy.Fanout/4, single(Census, vote))
 }

@@ -83,6 +83,8 @@ type Output struct {
 	Sends []Send
 	// Aggregates are certificates, and here votes by more than 1/3, each the first of its statement.
 	Aggregates []beacon.Vote
+	// Censuses show who has voted, the slow included.
+	Censuses []beacon.Vote
 	// Evidence convicts someone whom this router has not reported in this era.
 	Evidence []beacon.Evidence
 	Bans     []Ban

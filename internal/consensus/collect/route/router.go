@@ -9,10 +9,10 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 )
 
-// An honest peer sends about ten messages a slot at most. One that keeps up forty is dropped.
+// An honest peer sends about thirty messages a slot at most. One that keeps up a hundred is dropped.
 const (
 	floodSlots    = 32
-	floodMessages = 40 * floodSlots
+	floodMessages = 100 * floodSlots
 )
 
 // Policy holds the sizes that trade latency against cost. Nodes need not agree on it.

@@ -219,7 +219,7 @@ func TestFloodsCostBoundedMemoryAndSpareOthersVotes(t *testing.T) {
 	b.shares(notarize, 6)
 	b.wantAggregates(t, b.Take(), 6)
 
-	b.SetRound(3)
+	b.SetRound(2*beacon.NearRounds + 1)
 	if b.pass(testSlotMs); len(b.tallies)+len(b.accounts) > 0 {
 		t.Errorf("%d tallies and %d accounts outlived their round", len(b.tallies), len(b.accounts))
 	}

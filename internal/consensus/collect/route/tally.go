@@ -42,6 +42,9 @@ type tally struct {
 	claimed      beacon.Bitmap
 	claimedStake ledger.Amount
 
+	// counted says that it has been published as a census.
+	counted bool
+
 	// relayed is the aggregate that a relay last passed on, and dueMs when it next will, or zero.
 	relayed *piece
 	dueMs   uint64

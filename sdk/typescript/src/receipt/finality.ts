@@ -3,7 +3,7 @@ import { ensure } from "../errors.js";
 import { HASH_BYTES, list, Struct } from "./ssz.js";
 import type { Validators } from "./validators.js";
 
-const HEADER_BYTES = 312;
+const HEADER_BYTES = 314;
 const STATEMENT_BYTES = 57;
 const FINALIZE = 2;
 const NO_HASH = "00".repeat(HASH_BYTES);

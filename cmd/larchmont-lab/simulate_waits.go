@@ -1,0 +1,50 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/simulate"
+)
+
+func simulateWaitsCommand() *cobra.Command {
+	var (
+		s     simulate.Steady
+		trace bool
+	)
+	cmd := &cobra.Command{
+		Use:   "waits",
+		Short: "Measure how long transfers wait under steady conditions, with the real consensus core",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if s.Slots == 0 || s.Hosts > 250 || min(s.Down, s.Attackers) < 0 || s.Down+s.Attackers >= s.Hosts || s.LinkMinMs > s.LinkMaxMs {
+				return errors.New("a run needs a slot, an honest host that is up, at most 250 hosts, and link delays from low to high")
+			}
+			if trace {
+				s.Trace = cmd.OutOrStdout()
+			}
+			waits, err := simulate.MeasureWaits(s)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "wait p50 %.2f s, p99 %.2f s, max %.2f s; %.2f blocks a second, %.2f of them final\n",
+				float64(waits.P50Ms)/1000, float64(waits.P99Ms)/1000, float64(waits.MaxMs)/1000, waits.BlocksPerSecond, waits.FinalPerSecond)
+			return nil
+		},
+	}
+	flags := cmd.Flags()
+	flags.Uint64Var(&s.Seed, "seed", 1, "draws the schedule and the delays")
+	flags.Uint64Var(&s.Slots, "slots", 300, "how long to measure")
+	flags.IntVar(&s.Hosts, "hosts", 15, "nodes with equal stakes")
+	flags.IntVar(&s.Down, "down", 0, "how many of them never start")
+	flags.IntVar(&s.Attackers, "attackers", 0, "how many of them attack")
+	flags.StringVar(&s.Attack, "attack", "spoil", "how: withhold, spoil, equivocate or forge")
+	flags.Uint64Var(&s.LinkMinMs, "link-min-ms", 300, "the least delay of a link")
+	flags.Uint64Var(&s.LinkMaxMs, "link-max-ms", 800, "the greatest delay of a link")
+	flags.IntVar(&s.VoteHops, "vote-hops", 1, "how many links a vote crosses; a block crosses one")
+	flags.Uint64Var(&s.ClocksApartMs, "clocks-apart-ms", 0, "how far the clocks differ")
+	flags.BoolVar(&trace, "trace", false, "print all that happens")
+	return cmd
+}

@@ -1,0 +1,126 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+)
+
+// This file says when a block may be made, and by whom (rules 2 and 5, "Blocks" and "Proposing").
+//
+// Each round has its own ranking of proposers, as in the Internet Computer's consensus. The first rank's
+// turn comes three turns after the parent block, and each later rank's one turn after that. Any of them
+// makes a valid block. But a block takes longer to spread than a turn lasts, so if each used its turn
+// there would be three rivals in every round. Honest proposers therefore leave a window of four turns
+// to one who has voted lately, and of only one turn to one who has not:
+//
+//	turn    0       1  2  3        4        5  6  7  8
+//	rank    parent        1        2        3  4  5  6
+//	                      silent   online            online
+//	window                [-----)  [--------------)  [---
+//
+// Here rank 2 proposes in turn 4, and rank 6 only if it has seen no block by turn 8. Nodes need not
+// agree on who is online. If they differ, a block is made that was not needed, or comes a little late.
+const (
+	// openerGapTurns is the least time from a block to a child that opens a round.
+	openerGapTurns = 3
+	// fillerGapTurns is the same for a child that opens none.
+	fillerGapTurns = beacon.TurnsPerSlot
+	// windowTurns allows for a block to reach the next candidate.
+	windowTurns = 4
+	// onlineSlots is how many slots' votes show who is online.
+	onlineSlots = 3
+)
+
+// rankAt returns the rank that may open a round on a parent in a turn. When every rank has had its
+// turn, the first has another.
+func rankAt(parent *beacon.Header, turn beacon.Turn) beacon.Rank {
+	return beacon.FirstRank + beacon.Rank((turn-parent.Turn()-openerGapTurns)%beacon.Ranks)
+}
+
+// checkTiming holds a header's turn and rank against its parent's turn.
+//
+// A block that opens no round has no backups: it takes the first turn of a slot. Otherwise a third of
+// the stake, which would find a turn of its own almost at once, could grow a fork nearly as fast as
+// the rest, and the longest chain would no longer settle a split vote.
+func checkTiming(parent, header *beacon.Header) error {
+	switch turn := header.Turn(); {
+	case !header.Opens() && (header.TurnInSlot != 0 || turn < parent.Turn()+fillerGapTurns):
+		return fmt.Errorf("it opens no round, so it must begin a slot, and be a slot after its parent in slot %d", parent.Slot)
+	case !header.Opens():
+		return nil
+	case turn < parent.Turn()+openerGapTurns:
+		return fmt.Errorf("it is less than %d turns after its parent in slot %d", openerGapTurns, parent.Slot)
+	case header.Rank != rankAt(parent, turn):
+		return fmt.Errorf("its turn belongs to rank %d, not %d", rankAt(parent, turn), header.Rank)
+	}
+	return nil
+}
+
+// window is the turns that are left to one candidate: from its own, until the next candidate's.
+type window struct{ from, until beacon.Turn }
+
+// windowAt returns the window that covers a turn, among those to open a position on a parent.
+// For a turn that is too soon, it is the first.
+func (c *Core) windowAt(parent *node, position beacon.Position, turn beacon.Turn) window {
+	first := parent.header.Turn() + openerGapTurns
+	turn = max(turn, first)
+	cycle := turn - (turn-first)%beacon.Ranks
+	for w := (window{until: cycle}); ; {
+		w = window{from: w.until, until: w.until + 1}
+		duty := beacon.Duty{Slot: w.from.Slot(), Position: position, Rank: rankAt(&parent.header, w.from)}
+		if c.voters.has(parent.state.Proposer(c.config.Rules, duty)) {
+			w.until = min(w.from+windowTurns, cycle+beacon.Ranks)
+		}
+		if turn < w.until {
+			return w
+		}
+	}
+}
+
+// dueTurn returns the turn from which an opener is voted for: its own, unless that lies in an earlier
+// candidate's window. A vote for it before then might be followed by one for the earlier candidate's
+// block, and whoever notarizes two blocks may finalize neither.
+func (c *Core) dueTurn(opener *node) beacon.Turn {
+	if opener == nil || opener.parent == nil {
+		return 0
+	}
+	turn := opener.header.Turn()
+	if w := c.windowAt(opener.parent, opener.header.Position, turn); w.from != turn {
+		return w.until
+	}
+	return turn
+}
+
+// recentVoters is who has signed anything for the newest few slots that anyone has signed for. It goes
+// by the votes' slots and not by the clock, so that nobody comes to look absent while voting has stalled.
+type recentVoters []slotVoters
+
+type slotVoters struct {
+	slot      beacon.Slot
+	committee *beacon.Committee
+	signers   beacon.Bitmap
+}
+
+func (r *recentVoters) note(vote *beacon.Vote, committee *beacon.Committee) {
+	slot, newest := vote.Statement.Slot, vote.Statement.Slot
+	i := slices.IndexFunc(*r, func(v slotVoters) bool { return v.slot == slot && v.committee.Era == committee.Era })
+	if i < 0 {
+		i, *r = len(*r), append(*r, slotVoters{slot: slot, committee: committee})
+	}
+	(*r)[i].signers = (*r)[i].signers.Union(vote.Signers)
+	for _, v := range *r {
+		newest = max(newest, v.slot)
+	}
+	*r = slices.DeleteFunc(*r, func(v slotVoters) bool { return v.slot+onlineSlots <= newest })
+}
+
+// has reports whether a validator looks online. Until any votes have been seen, all do.
+func (r recentVoters) has(key bls.PublicKey) bool {
+	return len(r) == 0 || slices.ContainsFunc(r, func(v slotVoters) bool {
+		place, member := v.committee.Index(key)
+		return member && v.signers.Has(place)
+	})
+}

@@ -1,0 +1,141 @@
+package core
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// early makes an opener of some rank that comes without its notarization.
+func (b *bench) early(parent *beacon.Block, rank beacon.Rank) *beacon.Block {
+	turn := parent.Header.Turn() + openerGapTurns + beacon.Turn(rank-beacon.FirstRank)
+	return b.block(parent, turn.Slot(), func(block *beacon.Block) {
+		block.Header.Rank, block.Header.TurnInSlot = rank, uint8(turn%beacon.TurnsPerSlot)
+	})
+}
+
+// opened returns a bench whose head has just opened round 1, and is not notarized yet.
+func opened(t *testing.T) (*bench, *beacon.Block) {
+	b := newBench(t)
+	x := b.opener(b.genesis, 1)
+	b.at(1)
+	b.offer(x, Gossiped)
+	b.wantHead(x)
+	return b, x
+}
+
+// hostAll makes the core the proposer of every turn.
+func (b *bench) hostAll() {
+	b.core.config.Keys = nil
+	for i := range validators {
+		b.core.config.Keys = append(b.core.config.Keys, bls.PublicKey{byte(i)})
+	}
+}
+
+func TestAnEarlyOpenerIsRelayedAtOnceButCountsOnlyWithItsOwnChainsNotarization(t *testing.T) {
+	b, x := opened(t)
+	y, rival := b.early(x, 1), b.opener(b.genesis, 2)
+	if out := b.receive(y); !out.Relay || len(out.Save.Blocks) > 0 {
+		t.Fatalf("got %+v", out)
+	}
+	b.wantSigned(b.vote(certificate(notarize(rival)))) // It voted for x, so it may not finalize either.
+	b.wantHead(x)
+
+	out := b.vote(certificate(notarize(x)))
+	b.wantHead(y)
+	b.wantSigned(out, notarize(y))
+	if saved := out.Save.Blocks; len(saved) != 1 || saved[0].Certificate().Statement != notarize(x) {
+		t.Errorf("it is not saved with its notarization: %v", saved)
+	}
+}
+
+func TestAnEarlyOpenerWhoseNotarizationWeMissedIsFetchedOnceItIsCertified(t *testing.T) {
+	b, x := opened(t)
+	y := b.early(x, 1)
+	if fetches := actions[Fetch](b.receive(y)); len(fetches) > 0 {
+		t.Fatalf("fetching %v", fetches)
+	}
+	if fetches := actions[Fetch](b.vote(certificate(notarize(y)))); len(fetches) != 1 || fetches[0].Block != y.Header.Hash() {
+		t.Fatalf("fetching %v", fetches)
+	}
+	served := *y
+	served.Notarizations = []beacon.Vote{*certificate(notarize(x))}
+	b.offer(&served, Fetched)
+	b.wantHead(y)
+}
+
+func TestABackupIsVotedForOnlyWhenThoseBeforeItHaveHadTheirTime(t *testing.T) {
+	b, x := opened(t)
+	b.vote(signed(notarize(x), 0, 1, 2, 3, 4, 5))
+	first, backup := b.early(x, 1), b.early(x, 2)
+	b.atTurn(backup.Header.Turn())
+	out := b.offer(backup, Gossiped)
+	if b.wantSigned(out); out.WakeMs > b.config.Clock.TurnStartMs(first.Header.Turn()+windowTurns) {
+		t.Error("it sleeps through the end of the window")
+	}
+	b.wantSigned(b.offer(first, Gossiped), notarize(first))
+	b.wantSigned(b.atTurn(first.Header.Turn() + windowTurns))
+	if b.offer(b.early(x, 3), Gossiped).Relay {
+		t.Error("a backup that has lost already was passed on")
+	}
+}
+
+func TestAnAbsentProposerCostsOneTurnAndOneThatHasVotedFour(t *testing.T) {
+	for _, absent := range []bool{true, false} {
+		b, x := opened(t)
+		first := b.early(x, 1)
+		voters := slices.DeleteFunc([]int{0, 1, 2, 3, 4, 5}, func(i int) bool { return absent && first.Header.Proposer[0] == byte(i) })
+		b.vote(signed(notarize(x), voters...))
+		b.hostAll()
+		var ranks []beacon.Rank
+		for turn := x.Header.Turn(); len(ranks) < 2; turn++ {
+			for _, p := range actions[Propose](b.atTurn(turn)) {
+				ranks = append(ranks, p.Rank)
+			}
+		}
+		if want := map[bool]beacon.Rank{true: 2, false: 5}[absent]; ranks[0] != 1 || ranks[1] != want {
+			t.Errorf("absent: %t; ranks %v proposed, want 1 and %d", absent, ranks, want)
+		}
+	}
+}
+
+func TestWithoutAQuorumOneEarlyOpenerIsFollowedByABlockASlot(t *testing.T) {
+	b, x := opened(t)
+	b.hostAll()
+	var turns []beacon.Turn
+	for turn := x.Header.Turn(); turn <= beacon.Slot(6).FirstTurn(); turn++ {
+		for _, p := range actions[Propose](b.atTurn(turn)) {
+			out := b.offer(must(b.core.Assemble(p, bls.Signature{}, nil, wire.Hash{})), Proposed)
+			if len(actions[Publish](out)) != 1 || !out.Save.Sync || !proposedTurns(b.safety.Proposed).has(p.Turn) {
+				t.Fatalf("got %+v", out)
+			}
+			turns = append(turns, p.Turn)
+		}
+	}
+	if want := []beacon.Turn{11, 32, 40, 48}; !slices.Equal(turns, want) {
+		t.Errorf("blocks in turns %v, want %v", turns, want)
+	}
+}
+
+func TestABlockBeforeItsTurnDoesNotKeepTheFirstRankFromProposing(t *testing.T) {
+	b, x := opened(t)
+	b.vote(certificate(notarize(x)))
+	b.hostAll()
+	b.offer(b.early(x, 2), Gossiped)
+	b.wantHead(x)
+	if proposals := actions[Propose](b.atTurn(x.Header.Turn() + openerGapTurns)); len(proposals) != 1 || proposals[0].Rank != 1 {
+		t.Errorf("got %v", proposals)
+	}
+}
+
+func TestWhoOpensARoundDoesNotDependOnWhenItsParentWasMade(t *testing.T) {
+	b, x := opened(t)
+	for rank := beacon.FirstRank; rank < 20; rank++ {
+		if a, z := b.early(b.early(x, 1), 1), b.early(b.early(x, rank), 1); a.Header.Proposer != z.Header.Proposer {
+			t.Fatalf("the next round's proposer changes if rank %d opens this one", rank)
+		}
+	}
+}
