@@ -15,11 +15,11 @@ func TestAnAdminPortAnswersOnlyUnderItsOwnNames(t *testing.T) {
 	}
 	ctx, stop := context.WithCancel(t.Context())
 	var server sync.WaitGroup
-	server.Go(func() { _ = ServeAdmin(ctx, listener, "node1:8422", http.NotFoundHandler()) })
+	server.Go(func() { _ = ServeAdmin(ctx, listener, "admin.example:8422", http.NotFoundHandler()) })
 	defer server.Wait()
 	defer stop()
 	for host, served := range map[string]bool{
-		"127.0.0.1:8422": true, "[::1]:8422": true, "localhost": true, "node1:8422": true,
+		"127.0.0.1:8422": true, "[::1]:8422": true, "localhost": true, "admin.example:8422": true,
 		"evil.example:8422": false, "127.0.0.1.evil.example": false, "localhost.evil.example": false,
 	} {
 		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+listener.Addr().String(), nil)
