@@ -42,6 +42,14 @@ told from another. Yielding while holding the turn makes the other calls find it
 The costliest page of a feed now takes 14 ms, because it stops after one full block's worth of transfers and not eight.
 One reader went through the feed of all accounts at 51,000 entries a second.
 
+**Overload with a hostile crowd.** We ran `overload.toml` on four nodes with a million accounts, and [15,500 hostile clients](../experiments/crowd/main.go)
+on about 1,900 addresses at one of them, on seven cores of a busy machine. Every promise held, and the largest node took 530 MB. The run does not
+count as a pass, because the lab fell short of its own burst. The lab's polls of the crowded node often went unanswered: among so many addresses
+its one address has a very small share.
+
+A first run found a fault of ours. A status read by id decoded the whole block for its `transfer`, so a backlog was answered at 330 a second, and
+the largest node took 588 MB. It now reads only the parts of the body that it needs.
+
 **Wrong guesses.** We first refused a read that announces a body, and our own test client turned out to send one with every GET.
 Others will too, so the body is read and dropped. We also expected far less code. There are two rules where there were eleven limits,
 but package admission has about as many lines as the files that it replaced.
