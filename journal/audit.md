@@ -4,7 +4,7 @@
 
 The rehearsals' checker is written in the node's language and decodes answers with the node's types.
 If both misread a promise, or the documents describe something that the node does not do, both pass.
-So [audit/](../audit/README.md) was written from the documents, `--help` and `/openapi.json` alone, in
+So [audit/](../test/audit/README.md) was written from the documents, `--help` and `/openapi.json` alone, in
 Node, with its own addresses, ids and Merkle proofs. The source was opened only after a breach.
 
 ## Choices
@@ -34,7 +34,7 @@ The first record to be judged failed three checks, and showed a weakness in a fo
 
 | Seen | Whose fault | Done |
 |---|---|---|
-| `receipt verify --json` printed nothing for a false receipt | The node's | It prints `{"verified": false, "reason": …}`; `e2e/merchant` asserts it |
+| `receipt verify --json` printed nothing for a false receipt | The node's | It prints `{"verified": false, "reason": …}`; `test/e2e/merchant` asserts it |
 | Every feed cursor was one more than the transfer's index | The audit's. A cursor is the place *after* an entry, or `H-0` could not start a block | The check expects exactly that |
 | A balance lacked an overdraft's fee | The audit's. It ran both commands at once | They run in order |
 | A transfer waited 111 s, near the limit | The audit's. Its node was killed 0.2 s after taking it, and wiped, and its payer does not retry for 75 s | Such a transfer is timed from the retry. The loss is excused only if the node was killed within 3 s (it had been 10 s), [and lost its disk](known-weaknesses.md#a-transfer-lost-with-its-node) |

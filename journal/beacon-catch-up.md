@@ -11,7 +11,7 @@ block is verified and stepped like a gossiped one, on up to four cores. (Later w
 the same run stand for the reveals and certificates beneath it, and
 verified the proposers' signatures together: see [finalized-runs.md](finalized-runs.md).)
 
-Measured by `e2e/consensus`, from starting the process until the node serves the head. There were
+Measured by `test/e2e/consensus`, from starting the process until the node serves the head. There were
 1,500 validators, nearly empty blocks and no link delay, on a 32-core machine with a load average over 100:
 
 | The node | Seconds |

@@ -73,7 +73,7 @@ The empty node was told to prefer a snapshot, since by default it would replay a
   verifying 503 beacon blocks went from 1.8 s to 1.2.
 - After a start only the newest segment of ids had a filter, so each replay check read the disk: 3% of the CPU.
 
-**Found by damaging real stores** (`e2e/consensus/disk_test.go`). A damaged options file was blamed on the device, a remedy
+**Found by damaging real stores** (`test/e2e/consensus/disk_test.go`). A damaged options file was blamed on the device, a remedy
 that never helps. And Pebble writes a new store's first log in an old format, in which damage passes for a torn end, so
 synced writes vanished without a word; a new store now leaves that log at once. Damage within a log's last 32 KB still
 cannot be told from a crash. The node then has an old disk, which rules 12 and 13 allow for.

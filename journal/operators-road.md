@@ -1,7 +1,7 @@
 # What walking the operators' road changed
 
 The commands were written before anyone had followed them in order. Going through them as a runbook, and then as
-`e2e/operators`, showed these.
+`test/e2e/operators`, showed these.
 
 | What was wrong | What it is now | Why not the other way |
 |---|---|---|

@@ -27,7 +27,7 @@ Options: reshuffle peers at random (heals in minutes, churns always); stay conne
 and may be on one side); or remember the lost. We redial lost peers every second beside the target, and let them
 displace their stand-ins, so the graph returns to what it was. It costs each node up to 16 failed dials a second.
 With seven engine processes and 30–60 ms links, the minority had taken the majority's chain 0.54 s after healing
-(`e2e/engines`, two runs).
+(`test/e2e/engines`, two runs).
 
 ## What went wrong
 - The first gossip test published as soon as hosts knew each other's subscriptions, and lost the message in one

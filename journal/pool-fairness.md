@@ -17,7 +17,7 @@ It is fair between accounts, and accounts are free, so each place must also be c
 a payer's waiting fees may not exceed its balance. One who spends that balance afterwards loses its
 places, but only once the pool is crowded, because after a reorganisation the money is usually on its way back.
 
-**What it costs** (`go test -bench . ./internal/execution/pool`, 120,000 waiting, two runs on an overloaded machine):
+**What it costs** (`go test -bench . ./internal/execution/mempool`, 120,000 waiting, two runs on an overloaded machine):
 
 | | One payer | 40,000 payers |
 |---|---|---|

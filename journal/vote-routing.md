@@ -6,7 +6,7 @@ for a whole node.
 
 ## The three designs
 One level: host, 4 roots, gossip. Two levels: host, 3 relays a group, roots, gossip. Gossiped: the relays' aggregates
-are gossiped and every node adds them up (kept in `internal/lab/votesim/gossiped.go`).
+are gossiped and every node adds them up (kept in `internal/lab/sim/votes/gossiped.go`).
 
 All ran as the real router on simulated nodes, with 1,500 validators, links of 100–400 ms, blocks arriving in
 300–800 ms, 15 slots and seed 1. **These are simulated, one run a row**; the model is in votesim's doc.go. Time is from

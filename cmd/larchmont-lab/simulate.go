@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/larchmont-pay/larchmont/internal/lab/simulate"
+	"github.com/larchmont-pay/larchmont/internal/lab/sim/consensus"
 )
 
 func simulateCommand() *cobra.Command {
@@ -24,7 +24,7 @@ func simulateCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			out := cmd.OutOrStdout()
 			if trace {
-				if broken := simulate.Run(simulate.Options{Seed: seed, AttackersStay: attackersStay, Trace: out}).Broken; broken != nil {
+				if broken := consensus.Run(consensus.Options{Seed: seed, AttackersStay: attackersStay, Trace: out}).Broken; broken != nil {
 					return broken
 				}
 				return nil
@@ -32,7 +32,7 @@ func simulateCommand() *cobra.Command {
 			if runs < 1 {
 				return fmt.Errorf("--runs must be at least 1, not %d", runs)
 			}
-			summary, err := simulate.RunMany(cmd.Context(), seed, runs)
+			summary, err := consensus.RunMany(cmd.Context(), seed, runs)
 			if err != nil {
 				return err
 			}
@@ -53,7 +53,7 @@ func simulateCommand() *cobra.Command {
 	return cmd
 }
 
-func printSimulation(out io.Writer, summary simulate.Summary) {
+func printSimulation(out io.Writer, summary consensus.Summary) {
 	for _, what := range slices.Sorted(maps.Keys(summary.Counts)) {
 		fmt.Fprintf(out, "%12d %s\n", summary.Counts[what], what)
 	}
@@ -74,7 +74,7 @@ func printWaits(out io.Writer, label string, sortedMs []uint64) {
 		return
 	}
 	seconds := func(percent int) float64 { return float64(sortedMs[(len(sortedMs)-1)*percent/100]) / 1000 }
-	inTime, _ := slices.BinarySearch(sortedMs, simulate.LivenessMs+1)
+	inTime, _ := slices.BinarySearch(sortedMs, consensus.LivenessMs+1)
 	fmt.Fprintf(out, "  %-18s %6d runs  p50 %5.1f  p90 %5.1f  p99 %5.1f  max %5.1f  past 3 epochs: %d\n",
 		label, len(sortedMs), seconds(50), seconds(90), seconds(99), seconds(100), len(sortedMs)-inTime)
 }

@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/larchmont-pay/larchmont/internal/lab/relaysim"
+	"github.com/larchmont-pay/larchmont/internal/lab/sim/transfers"
 )
 
 func simulateTransfersCommand() *cobra.Command {
-	config := relaysim.DefaultConfig(400)
+	config := transfers.DefaultConfig(400)
 	var designs []string
 	cmd := &cobra.Command{
 		Use:   "transfers",
@@ -21,7 +21,7 @@ func simulateTransfersCommand() *cobra.Command {
 			"  larchmont-lab simulate transfers --faulty 30 --fault withholding",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			run, usual := config, relaysim.DefaultConfig(config.Nodes)
+			run, usual := config, transfers.DefaultConfig(config.Nodes)
 			run.Origins = cmp.Or(run.Origins, usual.Origins)
 			run.LinkMin, run.LinkMax = cmp.Or(run.LinkMin, usual.LinkMin), cmp.Or(run.LinkMax, usual.LinkMax)
 			return simulateTransfers(cmd.OutOrStdout(), run, designs)
@@ -46,7 +46,7 @@ func simulateTransfersCommand() *cobra.Command {
 	return cmd
 }
 
-func simulateTransfers(out io.Writer, config relaysim.Config, designs []string) error {
+func simulateTransfers(out io.Writer, config transfers.Config, designs []string) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	defer table.Flush()
 	fmt.Fprintln(table, "design\tto a pool, ms\tto a block, ms\tcopies\tmessages/s\tpulled %\tmissed")
@@ -56,7 +56,7 @@ func simulateTransfers(out io.Writer, config relaysim.Config, designs []string) 
 		if err != nil {
 			return err
 		}
-		r, err := relaysim.Run(run)
+		r, err := transfers.Run(run)
 		if err != nil {
 			return err
 		}

@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/larchmont-pay/larchmont/internal/lab/votesim"
+	"github.com/larchmont-pay/larchmont/internal/lab/sim/votes"
 )
 
 func simulateVotesCommand() *cobra.Command {
-	config := votesim.DefaultConfig(3200)
+	config := votes.DefaultConfig(3200)
 	var designs []string
 	var asJSON bool
 	cmd := &cobra.Command{
@@ -23,7 +23,7 @@ func simulateVotesCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if !cmd.Flags().Changed("hosts") {
-				config.Hosts = min(votesim.DefaultConfig(config.Nodes).Hosts, config.Validators)
+				config.Hosts = min(votes.DefaultConfig(config.Nodes).Hosts, config.Validators)
 			}
 			if !cmd.Flags().Changed("online") {
 				config.Online = (config.Validators*92 + 99) / 100
@@ -50,7 +50,7 @@ func simulateVotesCommand() *cobra.Command {
 	return cmd
 }
 
-func simulateVotes(out io.Writer, config votesim.Config, designs []string, asJSON bool) error {
+func simulateVotes(out io.Writer, config votes.Config, designs []string, asJSON bool) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	defer table.Flush()
 	if !asJSON {
@@ -58,8 +58,8 @@ func simulateVotes(out io.Writer, config votesim.Config, designs []string, asJSO
 		fmt.Fprintln(table, "\t\t\tp50/p99\tp50/p99/max\tp50/max\tp50/max\tp50/max\tp50/max\tmax\tmax")
 	}
 	for _, design := range designs {
-		config.Design = votesim.Design(design)
-		r, err := votesim.Run(config)
+		config.Design = votes.Design(design)
+		r, err := votes.Run(config)
 		if err != nil {
 			return err
 		}

@@ -6,12 +6,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/larchmont-pay/larchmont/internal/lab/simulate"
+	"github.com/larchmont-pay/larchmont/internal/lab/sim/consensus"
 )
 
 func simulateWaitsCommand() *cobra.Command {
 	var (
-		s     simulate.Steady
+		s     consensus.Steady
 		trace bool
 	)
 	cmd := &cobra.Command{
@@ -25,7 +25,7 @@ func simulateWaitsCommand() *cobra.Command {
 			if trace {
 				s.Trace = cmd.OutOrStdout()
 			}
-			waits, err := simulate.MeasureWaits(s)
+			waits, err := consensus.MeasureWaits(s)
 			if err != nil {
 				return err
 			}

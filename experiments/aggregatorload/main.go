@@ -22,9 +22,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/larchmont-pay/larchmont/internal/consensus/collect"
-	"github.com/larchmont-pay/larchmont/internal/consensus/collect/directory"
-	"github.com/larchmont-pay/larchmont/internal/consensus/collect/route"
+	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation"
+	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/directory"
+	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/route"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -69,7 +69,7 @@ func measureRoot(hosts int) {
 	}
 	committee, host := must(beacon.NewCommittee(set)), newHost()
 	var certificates atomic.Int64
-	collector := must(collect.New(collect.Config{
+	collector := must(aggregation.New(aggregation.Config{
 		Host: host, Slots: slots, FS: vfs.NewMem(), OnAggregate: func(beacon.Vote) { certificates.Add(1) },
 	}))
 	collector.SetPosition(beacon.Position{}, committee, noSalts)

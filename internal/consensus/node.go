@@ -8,11 +8,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larchmont-pay/larchmont/internal/compactblock"
+	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation"
 	"github.com/larchmont-pay/larchmont/internal/consensus/catchup"
-	"github.com/larchmont-pay/larchmont/internal/consensus/collect"
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/driver"
-	"github.com/larchmont-pay/larchmont/internal/consensus/feeder"
+	"github.com/larchmont-pay/larchmont/internal/consensus/engineclient"
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/internal/consensus/store"
@@ -20,7 +21,6 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
-	"github.com/larchmont-pay/larchmont/internal/short"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -50,9 +50,9 @@ type node struct {
 
 	store     *store.Store
 	driver    *driver.Driver
-	feeder    *feeder.Feeder
+	feeder    *engineclient.Feeder
 	host      *p2p.Host
-	collector *collect.Collector
+	collector *aggregation.Collector
 	syncer    *catchup.Syncer
 	gossip    *peers.Gossip
 	census    census
@@ -142,7 +142,7 @@ func (n *node) openChain(file *network.File, signatures *driver.SignatureLog) (e
 		return err
 	}
 	n.warnIfTrustIsStale()
-	n.feeder = feeder.New(feeder.Config{
+	n.feeder = engineclient.New(engineclient.Config{
 		Engine: n.engine, Store: n.store, Logger: n.Logger, OnResults: n.driver.Executed, Report: n.report,
 	}, n.configuration(file))
 	return nil
@@ -177,11 +177,11 @@ func (n *node) openNetwork(ctx context.Context) error {
 		Slots: n.slots, Trusted: n.trusted, Clock: n.Clock, Logger: n.Logger,
 	})
 	n.gossip, err = peers.JoinGossip(peers.GossipConfig{
-		Short:    short.Config{Host: n.host, ChainID: n.chainID, Find: n.engine.FindTransfers, Clock: n.Clock, Metrics: n.metrics},
+		Short:    compactblock.Config{Host: n.host, ChainID: n.chainID, Find: n.engine.FindTransfers, Clock: n.Clock, Metrics: n.metrics},
 		BeaconID: n.beaconID, Slots: n.slots, Keys: n.keys, Receiver: n.syncer, Logger: n.Logger,
 	})
 	if err == nil {
-		n.collector, err = collect.New(collect.Config{
+		n.collector, err = aggregation.New(aggregation.Config{
 			Host: n.host, BeaconID: n.beaconID, Slots: n.slots, Keys: n.keys,
 			FS: n.FS, Dir: n.Home.DataDir(home.ConsensusPart), Clock: n.Clock, Logger: n.Logger,
 			OnAggregate: func(vote beacon.Vote) { n.driver.Collected(ctx, vote) },
@@ -196,7 +196,7 @@ func (n *node) openNetwork(ctx context.Context) error {
 
 // networkOutbox sends blocks by gossip, and votes to be collected.
 type networkOutbox struct {
-	*collect.Collector
+	*aggregation.Collector
 
 	ctx    context.Context
 	gossip *peers.Gossip

@@ -5,12 +5,12 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/compactblock"
 	"github.com/larchmont-pay/larchmont/internal/consensus"
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
-	"github.com/larchmont-pay/larchmont/internal/short"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -20,7 +20,7 @@ import (
 // fillPools gives each node enough transfers for its blocks to go short, and a few that only it has.
 func (c *cluster) fillPools() {
 	for i, n := range c.nodes {
-		pool := make([]ledger.Transfer, short.CarriedMax+10)
+		pool := make([]ledger.Transfer, compactblock.CarriedMax+10)
 		for j := range pool {
 			pool[j].Amount = ledger.Amount(i + j)
 		}
@@ -86,7 +86,7 @@ func TestAWithheldBlockIsRelayedUnfilledAndIsNeverExecutedWhileOthersAreFinalize
 		payload.Header.BodyHash = payload.Body.Hash()
 		header := &outline.Block.Header
 		header.Payload, header.Signal = payload.Header.Hash(), wire.Hash{mark}
-		payload, outline.Tags = short.Shorten(c.file.ChainID(), &payload)
+		payload, outline.Tags = compactblock.Shorten(c.file.ChainID(), &payload)
 		root := header.Root(id)
 		outline.Block.Payloads, outline.Block.Signature = []ledger.Block{payload}, secret.Sign(root[:])
 		root = outline.Root(id)

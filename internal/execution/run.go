@@ -16,21 +16,21 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larchmont-pay/larchmont/internal/compactblock"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/catchup"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/dashboard"
 	"github.com/larchmont-pay/larchmont/internal/execution/engine"
 	"github.com/larchmont-pay/larchmont/internal/execution/httpapi"
+	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
 	"github.com/larchmont-pay/larchmont/internal/execution/miner"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
-	"github.com/larchmont-pay/larchmont/internal/execution/pool"
-	"github.com/larchmont-pay/larchmont/internal/execution/relay"
+	"github.com/larchmont-pay/larchmont/internal/execution/txgossip"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/localhttp"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
-	"github.com/larchmont-pay/larchmont/internal/short"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -50,9 +50,9 @@ type node struct {
 
 	host   *p2p.Host
 	chain  *chain.Chain
-	pool   *pool.Pool
+	pool   *mempool.Pool
 	engine *engine.Engine
-	relay  *relay.Relay
+	relay  *txgossip.Relay
 	peers  *peers.Set
 	syncer *catchup.Syncer
 	api    *httpapi.Server
@@ -178,7 +178,7 @@ func (n *node) openChain(ctx context.Context) error {
 }
 
 func (n *node) assemble(context.Context) (err error) {
-	n.pool, err = pool.Open(pool.Config{
+	n.pool, err = mempool.Open(mempool.Config{
 		ChainID: n.chain.ChainID(), MinFee: n.network.Genesis.MinFee, TransfersMax: n.Settings.Engine.PoolTransfers,
 		Clock: n.Clock, FS: n.FS, Dir: n.FS.PathJoin(n.Home.DataDir(home.EnginePart), "pool"),
 	}, n.chain)
@@ -193,11 +193,11 @@ func (n *node) assemble(context.Context) (err error) {
 		n.relay.Flush()
 		return n.candidates(timeMs, nil)
 	}, freshPool{n})
-	n.relay = relay.New(relay.Config{
+	n.relay = txgossip.New(txgossip.Config{
 		Host: n.host, Pool: n.pool, Legacy: func() bool { return n.chain.Settings() == nil }, Clock: n.Clock, Metrics: n.metrics,
 		NextProposalMs: n.engine.NextProposalMs, Mined: n.chain.Unsettled,
 	})
-	exchange := short.New(short.Config{Host: n.host, ChainID: n.chain.ChainID(), Find: n.engine.FindTransfers, Clock: n.Clock, Metrics: n.metrics})
+	exchange := compactblock.New(compactblock.Config{Host: n.host, ChainID: n.chain.ChainID(), Find: n.engine.FindTransfers, Clock: n.Clock, Metrics: n.metrics})
 	if n.peers, err = peers.New(peers.Config{Host: n.host, Chain: n.chain, Short: exchange, Logger: n.Logger}); err != nil {
 		return err
 	}

@@ -27,13 +27,13 @@ var rules = []struct {
 	{"the layers meet only in engineapi", []string{"internal/consensus"}, []string{"internal/execution"}},
 	{
 		"what both layers stand on knows neither",
-		[]string{"internal/engineapi", "internal/handoff", "internal/platform", "internal/short"},
+		[]string{"internal/engineapi", "internal/handoff", "internal/platform", "internal/compactblock"},
 		[]string{"internal/consensus", "internal/execution"},
 	},
 	{"merchants import these from outside", []string{"protocol", "client"}, []string{"internal"}},
 	{
 		"the node holds no attacker, load or fault",
-		[]string{"cmd/larchmont", "internal/cli", "internal/consensus", "internal/devnet", "internal/execution", "internal/operator", "internal/platform", "internal/short"},
+		[]string{"cmd/larchmont", "internal/cli", "internal/consensus", "internal/devnet", "internal/execution", "internal/operator", "internal/platform", "internal/compactblock"},
 		[]string{"internal/lab"},
 	},
 	{
@@ -43,7 +43,7 @@ var rules = []struct {
 	},
 	{
 		"a pure core has no clock, socket, disk, randomness or goroutine",
-		[]string{"internal/consensus/core", "internal/consensus/registry", "internal/execution/headers", "internal/execution/relay/spread", "internal/handoff"},
+		[]string{"internal/consensus/core", "internal/consensus/registry", "internal/execution/headers", "internal/execution/txgossip/plumtree", "internal/handoff"},
 		[]string{"time", "net", "os", "context", "sync", "math/rand", "crypto/rand", "log", "internal/platform", "internal/engineapi"},
 	},
 }

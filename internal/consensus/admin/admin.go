@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/larchmont-pay/larchmont/internal/consensus/collect"
+	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation"
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -31,7 +31,7 @@ type Snapshot struct {
 	Slot  beacon.Slot
 	Rules registry.Rules
 	Chain core.Status
-	Votes collect.Status
+	Votes aggregation.Status
 	Keys  []bls.PublicKey // Those held here.
 	// Charge offers two conflicting votes of any era, and reports whether they are kept for a block.
 	Charge func(ctx context.Context, votes []beacon.Vote) (kept bool, err error)

@@ -14,7 +14,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/consensustest"
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/driver"
-	"github.com/larchmont-pay/larchmont/internal/consensus/feeder"
+	"github.com/larchmont-pay/larchmont/internal/consensus/engineclient"
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
 	"github.com/larchmont-pay/larchmont/internal/consensus/store"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
@@ -105,7 +105,7 @@ func (w *world) join(on *store.Store, trusted *catchup.Trusted) *client {
 		w.Fatal(err)
 	}
 	c := &client{Driver: d, store: on, host: p2ptest.New(w, p2ptest.Config(w.boot...)), engine: consensustest.NewEngine(w.Settings, w.Terminal)}
-	feed := feeder.New(feeder.Config{Engine: c.engine, Store: on, Logger: log, OnResults: d.Executed,
+	feed := engineclient.New(engineclient.Config{Engine: c.engine, Store: on, Logger: log, OnResults: d.Executed,
 		Report: func() engineapi.Report { return engineapi.Report{} }}, w.Settings)
 	syncer := catchup.New(catchup.Config{Host: c.host, Store: on, Driver: d, Checker: w.Core.Checker, Slots: w.Core.Clock, Trusted: trusted, Logger: log})
 	c.syncer = syncer

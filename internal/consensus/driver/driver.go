@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
-	"github.com/larchmont-pay/larchmont/internal/consensus/feeder"
+	"github.com/larchmont-pay/larchmont/internal/consensus/engineclient"
 	"github.com/larchmont-pay/larchmont/internal/consensus/store"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
@@ -41,10 +41,10 @@ type Collector interface {
 	Announce(certificate beacon.Vote)
 }
 
-// Engine is the part of [feeder.Feeder] that the driver uses. Only methods with a context block.
+// Engine is the part of [engineclient.Feeder] that the driver uses. Only methods with a context block.
 type Engine interface {
 	Execute(block wire.Hash)
-	Choose(choice feeder.Choice)
+	Choose(choice engineclient.Choice)
 	TerminalBlocks(ctx context.Context) ([]ledger.Header, error)
 	Build(ctx context.Context, request engineapi.PayloadRequest) (*ledger.Block, error)
 }
@@ -282,7 +282,7 @@ func (d *Driver) flush(ctx context.Context) error {
 			return err
 		}
 	}
-	d.world.Engine.Choose(feeder.Choice{
+	d.world.Engine.Choose(engineclient.Choice{
 		Head: d.choice.Head.Hash, FinalizedHeight: view.Finalized.Header.Height,
 		LeaseUntilMs: d.choice.LeaseUntilMs, Halt: d.choice.Halt, EmptySlot: view.emptySlot(),
 		ClockBehind: d.choice.ClockBehind,

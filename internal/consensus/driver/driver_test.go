@@ -17,7 +17,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/consensustest"
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/driver"
-	"github.com/larchmont-pay/larchmont/internal/consensus/feeder"
+	"github.com/larchmont-pay/larchmont/internal/consensus/engineclient"
 	"github.com/larchmont-pay/larchmont/internal/consensus/store"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
@@ -47,7 +47,7 @@ func newDriver(t *testing.T, network *consensustest.Network, config driver.Confi
 
 // run starts a driver, and a feeder for its engine.
 func run(t *testing.T, network *consensustest.Network, d *driver.Driver, on *store.Store, engine engineapi.Engine, outbox driver.Outbox) {
-	feed := feeder.New(feeder.Config{Engine: engine, Store: on, Logger: quiet, OnResults: d.Executed,
+	feed := engineclient.New(engineclient.Config{Engine: engine, Store: on, Logger: quiet, OnResults: d.Executed,
 		Report: func() engineapi.Report { return engineapi.Report{} }}, network.Settings)
 	p2ptest.Start(t, func(ctx context.Context) error { feed.Run(ctx); return nil })
 	p2ptest.Start(t, func(ctx context.Context) error {

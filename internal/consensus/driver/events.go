@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
-	"github.com/larchmont-pay/larchmont/internal/consensus/feeder"
+	"github.com/larchmont-pay/larchmont/internal/consensus/engineclient"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -218,19 +218,19 @@ func (d *Driver) Charge(ctx context.Context, evidence *beacon.Evidence) (kept bo
 }
 
 // Executed takes the engine's verdicts.
-func (d *Driver) Executed(ctx context.Context, results []feeder.Result) {
+func (d *Driver) Executed(ctx context.Context, results []engineclient.Result) {
 	_ = d.do(ctx, func() { // If ctx has ended, the process is stopping or the core asks again.
 		for i, result := range results {
 			event := core.Executed{Block: result.Block, Verdict: core.Syncing, Terminal: result.Terminal}
 			switch result.Outcome {
-			case feeder.Valid:
+			case engineclient.Valid:
 				event.Verdict = core.Valid
-			case feeder.Invalid:
+			case engineclient.Invalid:
 				event.Verdict = core.Invalid
-				if i == 0 || results[i-1].Outcome != feeder.Invalid {
+				if i == 0 || results[i-1].Outcome != engineclient.Invalid {
 					d.log.Warn("a payload is invalid", "block", result.Block.Short(), "height", result.Height, "why", result.Reason)
 				}
-			case feeder.Pending:
+			case engineclient.Pending:
 			}
 			d.step(event)
 		}

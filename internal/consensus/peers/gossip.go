@@ -7,8 +7,8 @@ import (
 	"log/slog"
 	"sync"
 
+	"github.com/larchmont-pay/larchmont/internal/compactblock"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
-	"github.com/larchmont-pay/larchmont/internal/short"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -19,7 +19,7 @@ const (
 	// BlocksTopic carries each beacon block as a [beacon.Outline].
 	BlocksTopic = "beacon-blocks/2"
 	// outlineBytesMax allows for all that a block can hold beside its payload.
-	outlineBytesMax = beacon.BlockBytesMax - ledger.BlockBytesMax + short.BytesMax
+	outlineBytesMax = beacon.BlockBytesMax - ledger.BlockBytesMax + compactblock.BytesMax
 	// blocksPerSlot and blocksBurst limit what is taken from each peer. An honest one relays at most
 	// two blocks a turn, but a stalled link can deliver many slots' worth at once.
 	blocksPerSlot = 24
@@ -47,7 +47,7 @@ type Receiver interface {
 
 // GossipConfig is what gossip works with.
 type GossipConfig struct {
-	Short    short.Config
+	Short    compactblock.Config
 	BeaconID beacon.ID
 	Slots    beacon.Clock
 	Keys     []*bls.SecretKey // They seal the outlines of this node's blocks.
@@ -60,7 +60,7 @@ type Gossip struct {
 	config   GossipConfig
 	keys     map[bls.PublicKey]*bls.SecretKey
 	topic    *p2p.Topic
-	exchange *short.Exchange
+	exchange *compactblock.Exchange
 	judging  chan struct{}
 	tasks    sync.WaitGroup
 
@@ -71,7 +71,7 @@ type Gossip struct {
 // JoinGossip subscribes the host to blocks. Call [Gossip.Wait] once the host has closed.
 func JoinGossip(config GossipConfig) (_ *Gossip, err error) {
 	g := &Gossip{
-		config: config, keys: map[bls.PublicKey]*bls.SecretKey{}, exchange: short.New(config.Short),
+		config: config, keys: map[bls.PublicKey]*bls.SecretKey{}, exchange: compactblock.New(config.Short),
 		judging: make(chan struct{}, judgingMax), filling: map[wire.Hash]wire.Hash{},
 	}
 	for _, secret := range config.Keys {
@@ -97,7 +97,7 @@ func (g *Gossip) publish(ctx context.Context, block *beacon.Block) {
 	outline := beacon.Outline{Block: *block}
 	if payload := block.Payload(); payload != nil {
 		outline.Block.Payloads = make([]ledger.Block, 1)
-		outline.Block.Payloads[0], outline.Tags = short.Shorten(g.config.Short.ChainID, payload)
+		outline.Block.Payloads[0], outline.Tags = compactblock.Shorten(g.config.Short.ChainID, payload)
 	}
 	if !outline.Whole() {
 		payload := outline.Block.Payload()
@@ -171,7 +171,7 @@ func decodeOutline(encoded []byte) (*beacon.Outline, error) {
 	case payload == nil:
 		return outline, nil
 	default:
-		return outline, short.Check(payload, outline.Tags)
+		return outline, compactblock.Check(payload, outline.Tags)
 	}
 }
 
@@ -179,7 +179,7 @@ func decodeOutline(encoded []byte) (*beacon.Outline, error) {
 func (g *Gossip) fill(ctx context.Context, from p2p.PeerID, outline *beacon.Outline) {
 	block, receiver := outline.Block, g.config.Receiver
 	hash := block.Header.Hash()
-	finish := g.exchange.Begin(short.Job{
+	finish := g.exchange.Begin(compactblock.Job{
 		Outline: block.Payload(), Tags: outline.Tags, Sender: from, Needless: func() bool { return receiver.Holds(hash) },
 	})
 	g.mu.Lock()

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/compactblock"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
-	"github.com/larchmont-pay/larchmont/internal/short"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -27,7 +27,7 @@ func (c *fetchCounter) Fetch(wire.Hash)    { c.fetches++ }
 func TestAFillThatKeepsAdvancingPutsOffAFetchOnlyOnce(t *testing.T) {
 	receiver := new(fetchCounter)
 	g, err := JoinGossip(GossipConfig{
-		Short: short.Config{
+		Short: compactblock.Config{
 			Host: p2ptest.New(t, p2ptest.Config()), Patience: time.Hour,
 			Find: func(context.Context, *ledger.Search) ([]ledger.Transfer, error) { return nil, nil },
 		},

@@ -3,8 +3,8 @@ package peers
 import (
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/compactblock"
 	"github.com/larchmont-pay/larchmont/internal/consensus/consensustest"
-	"github.com/larchmont-pay/larchmont/internal/short"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -59,8 +59,8 @@ func FuzzDecodeMessages(f *testing.F) {
 }
 
 func TestAnOutlineMustHaveAShapeThatAProposerSends(t *testing.T) {
-	few, many := []ledger.Block{{}}, []ledger.Block{{Body: ledger.Body{Transfers: make([]ledger.Transfer, short.CarriedMax+1)}}}
-	tags, seal := make([]ledger.Tag, short.CarriedMax+1), bls.Signature{1}
+	few, many := []ledger.Block{{}}, []ledger.Block{{Body: ledger.Body{Transfers: make([]ledger.Transfer, compactblock.CarriedMax+1)}}}
+	tags, seal := make([]ledger.Tag, compactblock.CarriedMax+1), bls.Signature{1}
 	for name, outline := range map[string]*beacon.Outline{
 		"a large block, whole": {Block: beacon.Block{Payloads: many}},
 		"a seal without tags":  {Block: beacon.Block{Payloads: few}, Seal: seal},
@@ -77,7 +77,7 @@ func FuzzDecodeOutline(f *testing.F) {
 	network := consensustest.NewNetwork(f, 0)
 	block := network.NewChain(f, consensustest.NewStore(f)).GrowFinal(2).Tip()
 	f.Add(wire.MustMarshal(&beacon.Outline{Block: *block}))
-	f.Add(wire.MustMarshal(&beacon.Outline{Block: *block, Tags: make([]ledger.Tag, short.CarriedMax+1), Seal: bls.Signature{1}}))
+	f.Add(wire.MustMarshal(&beacon.Outline{Block: *block, Tags: make([]ledger.Tag, compactblock.CarriedMax+1), Seal: bls.Signature{1}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if outline, err := decodeOutline(data); err == nil {
 			_ = network.Core.Checker.Outline(outline)

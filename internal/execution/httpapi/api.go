@@ -14,7 +14,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/engine"
 	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
-	"github.com/larchmont-pay/larchmont/internal/execution/pool"
+	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/process"
@@ -26,7 +26,7 @@ const failureLogInterval = time.Second
 // Config is what the API serves. Only Clock and Dashboard may be nil.
 type Config struct {
 	Chain *chain.Chain
-	Pool  *pool.Pool
+	Pool  *mempool.Pool
 	// Contact returns what the consensus process last said, or nil.
 	Contact func() *engine.Contact
 	// Describe fills in what the chain does not know: peers, fetching, disk and mining.

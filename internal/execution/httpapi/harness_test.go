@@ -22,7 +22,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/engine"
-	"github.com/larchmont-pay/larchmont/internal/execution/pool"
+	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
 	"github.com/larchmont-pay/larchmont/internal/execution/work"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
@@ -100,13 +100,13 @@ func startNode(t *testing.T, change func(*options)) *node {
 	fs := vfs.NewMem()
 	db, err := disk.Open(disk.Config{Dir: "engine", FS: fs, Format: chain.Format, MemtableBytes: 1 << 20})
 	n.check(err)
-	var waiting *pool.Pool
+	var waiting *mempool.Pool
 	ledgerChain, err := chain.Open(t.Context(), chain.Config{
 		DB: db, Network: n.file, Clock: now, Retention: o.retention,
 		OnMove: func(move chain.Move) { waiting.HeadMoved(move.Dropped, move.Added) },
 	})
 	n.check(err)
-	waiting, err = pool.Open(pool.Config{ChainID: ledgerChain.ChainID(), MinFee: 1, TransfersMax: o.poolMax, Clock: now, FS: fs, Dir: "pool"}, ledgerChain)
+	waiting, err = mempool.Open(mempool.Config{ChainID: ledgerChain.ChainID(), MinFee: 1, TransfersMax: o.poolMax, Clock: now, FS: fs, Dir: "pool"}, ledgerChain)
 	n.check(err)
 	n.Server = New(Config{
 		Chain: ledgerChain, Pool: waiting, Contact: n.contact.Load, Describe: func(*rest.Handoff) {},

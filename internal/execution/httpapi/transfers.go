@@ -5,7 +5,7 @@ import (
 	"errors"
 	"net/http"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/pool"
+	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -53,7 +53,7 @@ func (s *Server) optionsOf(r *http.Request) (poll longPoll, wish receiptWish, er
 }
 
 // take submits a transfer, and makes q the inquiry about it.
-func (s *Server) take(q *inquiry, checked *pool.Checked, transfer *ledger.Transfer) {
+func (s *Server) take(q *inquiry, checked *mempool.Checked, transfer *ledger.Transfer) {
 	q.id, q.expiresAtMs = checked.ID(), max(transfer.ExpiresAtMs, 1) // Zero would mean not known.
 	if q.status, q.err = s.submit(checked, q.expiresAtMs); q.err == nil && q.wish.wanted {
 		q.wish.transfer = transfer
@@ -69,7 +69,7 @@ func submittedCode(status rest.TransferStatus) int {
 }
 
 // submit answers from the chain if that can, and otherwise offers the transfer to the pool.
-func (s *Server) submit(checked *pool.Checked, expiresAtMs uint64) (rest.TransferStatus, error) {
+func (s *Server) submit(checked *mempool.Checked, expiresAtMs uint64) (rest.TransferStatus, error) {
 	id := checked.ID()
 	status, err := s.statusOf(id, expiresAtMs)
 	if err != nil || status.Status != rest.Pending {
@@ -80,20 +80,20 @@ func (s *Server) submit(checked *pool.Checked, expiresAtMs uint64) (rest.Transfe
 	}
 	const noVerdict = "this is no verdict, so send the same transfer again"
 	switch err := s.Pool.Submit(checked); {
-	case errors.Is(err, pool.ErrPastExpiry):
+	case errors.Is(err, mempool.ErrPastExpiry):
 		if _, seen := s.Pool.Expiry(id); seen {
 			return status, nil
 		}
 		return status, rest.NewProblem(rest.CodePastExpiry, "the expiry is behind this node's clock, %d, but not yet behind finalized time; %s for one",
 			s.Clock.NowMs(), noVerdict)
-	case errors.Is(err, pool.ErrExpiryTooFar):
+	case errors.Is(err, mempool.ErrExpiryTooFar):
 		return status, rest.NewProblem(rest.CodeExpiryTooFar, "the expiry is more than an hour ahead of this node's clock, %d; %s within its last hour",
 			s.Clock.NowMs(), noVerdict)
-	case errors.Is(err, pool.ErrFeeTooLow):
+	case errors.Is(err, mempool.ErrFeeTooLow):
 		return status, rest.NewProblem(rest.CodeFeeTooLow, "the fee is below the minimum of %s; sign a transfer that pays that", s.Chain.Genesis().MinFee)
-	case errors.Is(err, pool.ErrUnfunded):
+	case errors.Is(err, mempool.ErrUnfunded):
 		return status, rest.NewProblem(rest.CodeUnfunded, "the payer cannot cover this fee and those of its waiting transfers; %s once it is funded", noVerdict)
-	case errors.Is(err, pool.ErrFull):
+	case errors.Is(err, mempool.ErrFull):
 		return status, rest.NewProblem(rest.CodeBusy, "the pool is full, and this payer has its share of it; %s shortly", noVerdict)
 	default:
 		return status, err

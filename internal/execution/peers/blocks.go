@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/compactblock"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/headers"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
-	"github.com/larchmont-pay/larchmont/internal/short"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -33,13 +33,13 @@ type outline struct {
 
 // canonical leaves each block one outline, or a relayer could have it passed on again and again.
 func (o *outline) canonical() bool {
-	return short.Check(&o.Block, o.Tags) == nil && (len(o.Tags) == 0 || len(o.Block.Body.Transfers) == 0)
+	return compactblock.Check(&o.Block, o.Tags) == nil && (len(o.Tags) == 0 || len(o.Block.Body.Transfers) == 0)
 }
 
 // Publish gossips a work block that this node has mined and imported.
 func (s *Set) Publish(ctx context.Context, block *ledger.Block) error {
 	var o outline
-	if o.Block, o.Tags = short.Shorten(s.chain.ChainID(), block); len(o.Tags) > 0 {
+	if o.Block, o.Tags = compactblock.Shorten(s.chain.ChainID(), block); len(o.Tags) > 0 {
 		s.exchange.Offer(block)
 	}
 	return s.blocks.Publish(ctx, wire.MustMarshal(&o))
@@ -86,7 +86,7 @@ func (s *Set) fill(ctx context.Context, from p2p.PeerID, o *outline) (*ledger.Bl
 	}
 	hash := o.Block.Header.Hash()
 	if s.chain.Block(hash) == nil {
-		block, err := s.exchange.Begin(short.Job{
+		block, err := s.exchange.Begin(compactblock.Job{
 			Outline: &o.Block, Tags: o.Tags, Sender: from, Needless: func() bool { return s.chain.Has(hash) },
 		})(ctx)
 		if err == nil {
@@ -96,7 +96,7 @@ func (s *Set) fill(ctx context.Context, from p2p.PeerID, o *outline) (*ledger.Bl
 	// It may have been fetched whole, and those beyond this node still need to hear of it.
 	held, block := s.chain.Block(hash), o.Block
 	if held == nil || !slices.Equal(held.Tags(s.chain.ChainID()), o.Tags) {
-		return nil, short.ErrUnfilled
+		return nil, compactblock.ErrUnfilled
 	}
 	block.Body.Transfers = held.Body.Transfers
 	err := block.CheckBody()

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/compactblock"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
-	"github.com/larchmont-pay/larchmont/internal/short"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -34,7 +34,7 @@ type Config struct {
 	Host  *p2p.Host
 	Chain *chain.Chain
 	// Short fills the blocks that come without their transfers. It is on the same host.
-	Short  *short.Exchange
+	Short  *compactblock.Exchange
 	Logger *slog.Logger
 }
 
@@ -68,7 +68,7 @@ type Set struct {
 	log      *slog.Logger
 	statuses *p2p.Stream
 	blocks   *p2p.Topic
-	exchange *short.Exchange
+	exchange *compactblock.Exchange
 	changed  chan struct{}
 
 	mu    sync.Mutex // Guards the fields below.
@@ -94,7 +94,7 @@ func New(config Config) (*Set, error) {
 	})
 	var err error
 	s.blocks, err = s.host.Join(p2p.TopicConfig{
-		Name: "work-blocks/2", MessageBytesMax: short.BytesMax, PerSecond: 20, Burst: 100,
+		Name: "work-blocks/2", MessageBytesMax: compactblock.BytesMax, PerSecond: 20, Burst: 100,
 		JudgingPerPeerMax: judgingPerPeerMax, Handle: s.receiveBlock,
 	})
 	if err != nil {

@@ -7,17 +7,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/compactblock"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
-	"github.com/larchmont-pay/larchmont/internal/short"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 func newSet(t testing.TB, node *chaintest.Node, pool ...ledger.Transfer) *Set {
 	host := p2ptest.New(t, p2ptest.Config())
-	set, err := New(Config{Host: host, Chain: node.Chain, Short: short.New(short.Config{
+	set, err := New(Config{Host: host, Chain: node.Chain, Short: compactblock.New(compactblock.Config{
 		Host: host, ChainID: node.ChainID(), Patience: 500 * time.Millisecond,
 		Find: func(context.Context, *ledger.Search) ([]ledger.Transfer, error) { return pool, nil },
 	})})
@@ -72,12 +72,12 @@ func TestAGossipedBlockFarBehindTheHeadIsNotStored(t *testing.T) {
 
 // largeBlock mines a block that goes short.
 func largeBlock(network *chaintest.Network, maker *chaintest.Node) (block *ledger.Block, o outline) {
-	transfers := make([]ledger.Transfer, short.CarriedMax+1)
+	transfers := make([]ledger.Transfer, compactblock.CarriedMax+1)
 	for i := range transfers {
 		transfers[i] = network.Pay(0, network.Address(1), 1)
 	}
 	block = maker.Mine(maker.GenesisBlock(), transfers...)
-	o.Block, o.Tags = short.Shorten(maker.ChainID(), block)
+	o.Block, o.Tags = compactblock.Shorten(maker.ChainID(), block)
 	return block, o
 }
 

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
-	"github.com/larchmont-pay/larchmont/internal/consensus/collect/route"
+	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/route"
 	"github.com/larchmont-pay/larchmont/internal/lab/faulty"
 	"github.com/larchmont-pay/larchmont/internal/lab/link"
 	"github.com/larchmont-pay/larchmont/internal/lab/observe"

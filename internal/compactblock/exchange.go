@@ -1,0 +1,238 @@
+package compactblock
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// The streams on which peers ask for transfers, and answer.
+const (
+	QuestionStream = "fill-question/1"
+	AnswerStream   = "fill-answer/1"
+)
+
+const (
+	// patienceDefault is about the longest round trip.
+	patienceDefault = 1500 * time.Millisecond
+	// In units of the patience: how long a block may take to fill, and how long it is kept after its last use.
+	fillsFor  = 6
+	servedFor = 3
+
+	// blocksMax bounds the blocks in memory, at 3 MB for a full one.
+	blocksMax = 10
+	// guestsMax bounds, for each block that was offered, the askers who are not peers.
+	guestsMax = 64
+)
+
+// question asks for a block's transfers by their places in it.
+type question struct {
+	Block  wire.Hash
+	Places []uint16 `ssz-max:"512"`
+}
+
+// answer brings some of them. Their tags say which.
+type answer struct {
+	Block     wire.Hash
+	Transfers []ledger.Transfer `ssz-max:"512"`
+}
+
+// Config is what an [Exchange] works with.
+type Config struct {
+	Host    *p2p.Host // Not yet running.
+	ChainID wire.Hash
+	// Find returns those of the transfers that this node holds, in any order.
+	Find func(ctx context.Context, search *ledger.Search) ([]ledger.Transfer, error)
+	// Patience is how long one peer is waited for before another is asked. Zero is the default.
+	Patience time.Duration
+	Clock    clock.Clock
+	Metrics  prometheus.Registerer
+}
+
+// An Exchange fills short blocks, and helps its peers to. Its methods are safe for concurrent use.
+type Exchange struct {
+	config             Config
+	questions, answers *p2p.Stream
+	metrics            *metrics
+
+	mu   sync.Mutex // Guards held, and all that they point to.
+	held []*entry
+}
+
+// An entry is a block that is being filled, or was lately.
+type entry struct {
+	*draft
+
+	timeMs uint64
+	sender p2p.PeerID // Empty if the block was offered.
+	askers map[p2p.PeerID]*asker
+	expiry *time.Timer
+	// over is closed when the entry is filled, or dropped unfilled.
+	over chan struct{}
+
+	plan    plan
+	movedAt time.Time // When it began, or last gained a transfer.
+}
+
+// An asker is one peer's account for one block.
+type asker struct {
+	owed []uint16 // What is left of its last question.
+	sent int
+}
+
+// New registers the streams with the host.
+func New(config Config) *Exchange {
+	config.Patience = cmp.Or(config.Patience, patienceDefault)
+	x := &Exchange{config: config, metrics: newMetrics(config.Metrics)}
+	x.questions = config.Host.Stream(p2p.StreamConfig{
+		Name: QuestionStream, MessageBytesMax: 64 + 2*pieceMax, PerSecond: 20, Burst: 64, Handle: x.receiveQuestion,
+	})
+	x.answers = config.Host.Stream(p2p.StreamConfig{
+		Name: AnswerStream, MessageBytesMax: 64 + pieceMax*transferBytesMax, PerSecond: 50, Burst: 100, Handle: x.receiveAnswer,
+	})
+	return x
+}
+
+// Offer serves a block's transfers for a while. Call it before gossiping the block's tags.
+func (x *Exchange) Offer(block *ledger.Block) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	close(x.hold(wholeDraft(block), block.Header.TimeMs, servedFor).over)
+}
+
+// hold makes room by dropping the block whose time is furthest from now, since whoever would crowd
+// out the newest has few turns near it. Anyone can copy a work block under false tags, so among
+// equals it drops one from the sender of the most. It requires mu.
+func (x *Exchange) hold(d *draft, timeMs uint64, patiences time.Duration) *entry {
+	if len(x.held) == blocksMax {
+		nowMs := x.config.Clock.NowMs()
+		distance := func(e *entry) uint64 { return max(e.timeMs, nowMs) - min(e.timeMs, nowMs) }
+		sent := map[p2p.PeerID]int{}
+		for _, e := range x.held {
+			sent[e.sender]++
+		}
+		x.drop(slices.MaxFunc(x.held, func(a, b *entry) int {
+			return cmp.Or(cmp.Compare(distance(a), distance(b)), cmp.Compare(sent[a.sender], sent[b.sender]))
+		}))
+	}
+	e := &entry{draft: d, timeMs: timeMs, askers: map[p2p.PeerID]*asker{}, over: make(chan struct{})}
+	e.expiry = time.AfterFunc(patiences*x.config.Patience, func() {
+		x.mu.Lock()
+		defer x.mu.Unlock()
+		x.drop(e)
+	})
+	x.held = append(x.held, e)
+	return e
+}
+
+// drop requires mu.
+func (x *Exchange) drop(e *entry) {
+	if i := slices.Index(x.held, e); i >= 0 {
+		x.held = slices.Delete(x.held, i, i+1)
+		if e.expiry.Stop(); e.missing > 0 {
+			close(e.over)
+		}
+	}
+}
+
+// gain adds transfers to an entry, and passes them to those who wait for them. It requires mu.
+func (x *Exchange) gain(e *entry, transfers []ledger.Transfer, source prometheus.Counter) {
+	if e.missing == 0 || !slices.Contains(x.held, e) {
+		return
+	}
+	filled := e.take(transfers)
+	if filled == 0 {
+		return
+	}
+	source.Add(float64(filled))
+	e.movedAt = time.Now()
+	for peer, a := range e.askers {
+		x.serve(e, peer, a)
+	}
+	if e.missing == 0 {
+		e.expiry.Reset(servedFor * x.config.Patience)
+		close(e.over)
+	}
+}
+
+// serve sends an asker what there is of what it is owed. It requires mu.
+func (x *Exchange) serve(e *entry, peer p2p.PeerID, a *asker) {
+	var found []ledger.Transfer
+	a.owed = slices.DeleteFunc(a.owed, func(place uint16) bool {
+		if e.has(place) {
+			found = append(found, e.transfers[place])
+		}
+		return e.has(place)
+	})
+	if len(found) > 0 {
+		a.sent += len(found)
+		x.answers.Send(peer, wire.MustMarshal(&answer{Block: e.block, Transfers: found}))
+	}
+}
+
+// receiveQuestion says nothing of a block that it does not hold. The asker turns to another peer.
+func (x *Exchange) receiveQuestion(from p2p.PeerID, message []byte) error {
+	var q question
+	if err := wire.Unmarshal(message, &q); err != nil {
+		return fmt.Errorf("%w: %w", p2p.ErrMisbehaved, err)
+	}
+	_, isPeer := x.config.Host.Origin(from)
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	e := x.fullest(q.Block)
+	if e == nil {
+		return nil
+	}
+	a := e.askers[from]
+	if a == nil && (isPeer || e.sender == "" && len(e.askers) < guestsMax) {
+		a = new(asker)
+		e.askers[from] = a
+	}
+	if a != nil && a.sent+len(q.Places) <= 2*len(e.transfers) {
+		sentBefore := a.sent
+		// A place beyond the end is no fault of the asker's: the proposer may have told it other tags.
+		a.owed = slices.DeleteFunc(q.Places, func(place uint16) bool { return int(place) >= len(e.transfers) })
+		if x.serve(e, from, a); e.missing == 0 && a.sent > sentBefore {
+			e.expiry.Reset(servedFor * x.config.Patience)
+		}
+	}
+	return nil
+}
+
+// fullest chooses among the entries of a block, which has several if a relayer has changed its tags.
+// It requires mu.
+func (x *Exchange) fullest(block wire.Hash) (best *entry) {
+	for _, e := range x.held {
+		if e.block == block && (best == nil || e.missing <= best.missing) {
+			best = e
+		}
+	}
+	return best
+}
+
+// receiveAnswer blames nobody for transfers that do not fit, since it may be the tags that are false.
+func (x *Exchange) receiveAnswer(from p2p.PeerID, message []byte) error {
+	var a answer
+	if err := wire.Unmarshal(message, &a); err != nil {
+		return fmt.Errorf("%w: %w", p2p.ErrMisbehaved, err)
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for _, e := range x.held {
+		if asked := e.plan.asked[from]; e.block == a.Block && asked != nil {
+			asked.answered = true
+			x.gain(e, a.Transfers, x.metrics.fromPeers)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,59 @@
+package compactblock
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// beginFalse begins a block under tags that are its own, but in the wrong order.
+func (n *node) beginFalse(block *ledger.Block, sender p2p.PeerID) func(context.Context) (*ledger.Block, error) {
+	outline, tags := Shorten(chainID, block)
+	slices.Reverse(tags)
+	return n.Begin(Job{Outline: &outline, Tags: tags, Sender: sender, Needless: func() bool { return false }})
+}
+
+func TestWhatFalseTagsHaveFilledIsNotServed(t *testing.T) {
+	nodes, block := connected(t, 2, unhurried), blockOf(300)
+	n := nodes[0]
+	n.holds(block.Body.Transfers)
+	n.Offer(block)
+	if _, err := n.beginFalse(block, "liar")(t.Context()); !errors.Is(err, ledger.ErrWrongBody) {
+		t.Errorf("got %v", err)
+	}
+	if served := n.fullest(block.Header.Hash()); served.transfers[0].Amount != 0 {
+		t.Error("peers would be answered from the false block")
+	}
+}
+
+func TestCopiesOfABlockWithFalseTagsCannotCrowdOutTheTrueOne(t *testing.T) {
+	nodes, block := connected(t, 2, unhurried), blockOf(300)
+	nodes[0].Offer(block)
+	finish := nodes[1].begin(block, nodes[0])
+	for i := range 3 * blocksMax {
+		nodes[1].beginFalse(block, p2p.PeerID([]byte{byte(i % 6)}))
+	}
+	mustFill(t, finish, block)
+}
+
+func TestAGuestIsSentOnlyWhatThisNodeHasOffered(t *testing.T) {
+	nodes, relayed, own := connected(t, 2, unhurried), blockOf(300), blockOf(301)
+	n := nodes[0]
+	n.holds(relayed.Body.Transfers)
+	mustFill(t, n.begin(relayed, nodes[1]), relayed)
+	n.Offer(own)
+	for _, block := range []*ledger.Block{relayed, own} {
+		hash := block.Header.Hash()
+		if err := n.receiveQuestion("guest", wire.MustMarshal(&question{Block: hash, Places: []uint16{0}})); err != nil {
+			t.Fatal(err)
+		}
+		if served := n.fullest(hash).askers["guest"] != nil; served != (block == own) {
+			t.Errorf("a block of %d: served %t", len(block.Body.Transfers), served)
+		}
+	}
+}

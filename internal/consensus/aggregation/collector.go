@@ -1,0 +1,212 @@
+package aggregation
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/route"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	// votesPerSlot and votesBurst slow a sender that floods. An honest one sends about thirty a slot.
+	votesPerSlot = 250
+	votesBurst   = 500
+
+	ordersMax   = 256
+	arrivalsMax = 1024
+)
+
+// Config is what a collector needs. The logger and the clock may be nil.
+type Config struct {
+	Host     *p2p.Host // Not yet running.
+	BeaconID beacon.ID
+	Slots    beacon.Clock
+	Keys     []*bls.SecretKey // This node's validators, in the set or not.
+	Policy   route.Policy     // Zero means [route.DefaultPolicy].
+	// FS and Dir, which must exist, are where host records are kept across restarts.
+	FS     vfs.FS
+	Dir    string
+	Clock  clock.Clock
+	Logger *slog.Logger
+
+	// OnAggregate receives each certificate, here votes by more than 1/3, and each census.
+	// OnEvidence receives conflicting votes. Both are called by Run, which waits for them.
+	OnAggregate func(beacon.Vote)
+	OnEvidence  func(beacon.Evidence)
+}
+
+// Status is what a collector knows of the validators.
+type Status struct {
+	// Online are the members of the present set that have voted lately. The caller must not change it.
+	Online      beacon.Bitmap
+	OnlineStake ledger.Amount
+	// SignalledStake has announced the same handoff settings as this node.
+	SignalledStake ledger.Amount
+	Hosts          int  // Nodes known to hold validators.
+	Aggregating    bool // Whether this node is being sent votes to add up.
+	Width          int  // How far delivery has been widened; 0 while votes are being answered.
+	// Aggregators holds one validator's key for each host that this node's votes go to.
+	Aggregators []bls.PublicKey
+
+	signal wire.Hash // What SignalledStake was counted for.
+}
+
+// Collector is a node's part in collecting votes. Its methods are safe for concurrent use.
+type Collector struct {
+	config  Config
+	log     *slog.Logger
+	votes   *p2p.Stream
+	records *records
+
+	standing atomic.Pointer[standing]
+	status   atomic.Pointer[Status]
+	orders   chan func(*loop)
+	arrivals chan arrival
+	stopped  chan struct{}
+}
+
+// standing is the node's position, and what follows from that position's set.
+type standing struct {
+	round beacon.Round
+	salts []wire.Hash
+	*signer
+}
+
+type arrival struct {
+	from    p2p.PeerID
+	message route.Message
+}
+
+// New registers the collector's protocols with the host.
+func New(config Config) (*Collector, error) {
+	c := &Collector{
+		config:   config,
+		log:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		orders:   make(chan func(*loop), ordersMax),
+		arrivals: make(chan arrival, arrivalsMax),
+		stopped:  make(chan struct{}),
+	}
+	if config.Slots.SlotMs == 0 {
+		return nil, errors.New("collecting votes: the slot length is not set")
+	}
+	c.status.Store(&Status{})
+	c.records = newRecords(c)
+	c.votes = config.Host.Stream(p2p.StreamConfig{
+		Name: "votes/1", MessageBytesMax: route.MessageBytesMax, QueueBytesMax: 4 * route.MessageBytesMax,
+		PerSecond: votesPerSlot * 1000 / float64(config.Slots.SlotMs), Burst: votesBurst,
+		Handle: c.receive,
+	})
+	return c, nil
+}
+
+// SetPosition gives the node's position and the set of its era. Nothing is collected before the first
+// call. For each new set it asks for the salts of the draw of aggregators; see [route.NewRoster].
+func (c *Collector) SetPosition(
+	position beacon.Position, committee *beacon.Committee, salts func(*beacon.Committee) []wire.Hash,
+) {
+	next := &standing{round: position.Round}
+	switch last := c.standing.Load(); {
+	case last == nil:
+		next.signer, next.salts = newSigner(c.config.Keys).in(committee), salts(committee)
+	case last.committee.Hash() != committee.Hash():
+		next.signer, next.salts = last.in(committee), salts(committee)
+	default:
+		next.signer, next.salts = last.signer, last.salts
+	}
+	c.standing.Store(next)
+}
+
+// SetSignal gives the digest of the node's handoff settings, to announce and to compare others' with.
+func (c *Collector) SetSignal(digest wire.Hash) { c.records.signal.Store(&digest) }
+
+// Cast signs a statement for all our validators in the present set, and sees to
+// its delivery. The caller has already made it durable. Casting it again sends it again.
+func (c *Collector) Cast(statement beacon.Statement) {
+	c.order(func(l *loop) {
+		if vote, ours := l.signer.vote(c.config.BeaconID, statement); ours {
+			l.router.Cast(vote)
+		}
+	})
+}
+
+// Announce gossips a verified certificate, unless it went out within the last slot.
+func (c *Collector) Announce(certificate beacon.Vote) {
+	c.order(func(l *loop) { l.router.Announce(certificate) })
+}
+
+// Status returns figures that are at most a slot old.
+func (c *Collector) Status() Status {
+	status := *c.status.Load()
+	if status.signal != *c.records.signal.Load() {
+		status.SignalledStake = 0 // Until it is counted again.
+	}
+	return status
+}
+
+// Run collects votes until ctx ends.
+func (c *Collector) Run(ctx context.Context) error {
+	defer close(c.stopped)
+	for c.standing.Load() == nil {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-c.arrivals:
+		case <-time.After(c.tickEvery()):
+		}
+	}
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	c.records.open()
+	tasks.Go(func() { c.records.maintain(ctx) })
+	tasks.Go(func() { c.records.fetch(ctx) })
+
+	first := c.standing.Load()
+	l := &loop{Collector: c, signer: first.signer, held: make(map[route.Peer]func())}
+	l.router = route.New(route.Config{
+		Self: route.Peer(c.config.Host.ID()), Clock: c.config.Slots, Policy: cmp.Or(c.config.Policy, route.DefaultPolicy()),
+		Checker: beacon.NewChecker(c.config.BeaconID), Add: bls.Aggregate, Seed: rand.Uint64(),
+	}, route.NewRoster(first.committee, first.salts, nil), c.config.Clock.NowMs())
+	l.run(ctx)
+	return nil
+}
+
+func (c *Collector) tickEvery() time.Duration {
+	return time.Duration(c.config.Slots.SlotMs) * time.Millisecond / 8
+}
+
+func (c *Collector) order(do func(*loop)) {
+	select {
+	case c.orders <- do:
+	default:
+		// As good as a lost packet, which the rules allow for.
+		c.log.Warn("dropped a vote or certificate: vote collection is not keeping up")
+	}
+}
+
+// receive waits when the router is busy, which slows the senders in turn.
+func (c *Collector) receive(from p2p.PeerID, encoded []byte) error {
+	var message route.Message
+	if err := wire.Unmarshal(encoded, &message); err != nil {
+		return fmt.Errorf("%w: %w", p2p.ErrMisbehaved, err)
+	}
+	select {
+	case c.arrivals <- arrival{from: from, message: message}:
+	case <-c.stopped:
+	}
+	return nil
+}

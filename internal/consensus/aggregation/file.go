@@ -1,0 +1,56 @@
+package aggregation
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/directory"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// The file is a checksum and then a batch. The checksum stands in for checking
+// every signature again, and makes a sync needless: a torn file is just ignored.
+const (
+	fileName   = "host-records"
+	fileDomain = "larchmont/host-records-file/v1"
+)
+
+func store(disk vfs.FS, dir string, records []directory.Record) error {
+	encoded := wire.MustMarshal(&batch{Records: records})
+	sum := wire.Sum(fileDomain, encoded)
+	path := disk.PathJoin(dir, fileName)
+	file, err := disk.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(slices.Concat(sum[:], encoded))
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	return disk.Rename(path+".new", path)
+}
+
+func load(disk vfs.FS, dir string) ([]directory.Record, error) {
+	file, err := disk.Open(disk.PathJoin(dir, fileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(file)
+	if err != nil {
+		return nil, err
+	}
+	const sumBytes = len(wire.Hash{})
+	if len(content) < sumBytes || wire.Sum(fileDomain, content[sumBytes:]) != wire.Hash(content[:sumBytes]) {
+		return nil, errors.New("the file is damaged")
+	}
+	var saved batch
+	err = wire.Unmarshal(content[sumBytes:], &saved)
+	return saved.Records, err
+}

@@ -1,0 +1,136 @@
+package aggregation
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/route"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// loop is the state of the one goroutine that drives the router.
+type loop struct {
+	*Collector
+	router *route.Router
+	jumps  clock.Watch
+	// signer and listing are what the router's roster was made from.
+	signer  *signer
+	listing *listing
+	// held releases each aggregator's connection.
+	held map[route.Peer]func()
+}
+
+func (l *loop) run(ctx context.Context) {
+	ticker := time.NewTicker(l.tickEvery())
+	defer ticker.Stop()
+	defer l.hold(nil)
+	for step := l.tick; ; {
+		l.catchUp()
+		step()
+		l.act(l.router.Take())
+
+		var relayDue <-chan time.Time
+		if dueMs, due := l.router.DueMs(); due {
+			relayDue = time.After(l.config.Clock.Until(dueMs))
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case order := <-l.orders:
+			step = func() { order(l) }
+		case a := <-l.arrivals:
+			step = func() { l.router.Receive(route.Peer(a.from), a.message) }
+		case <-relayDue:
+			step = l.router.Tick
+		case <-ticker.C:
+			step = l.tick
+		}
+	}
+}
+
+// catchUp runs before every step, so that a vote is never handled under an older set than its caster's.
+func (l *loop) catchUp() {
+	standing, listing := l.standing.Load(), l.records.listing.Load()
+	now := l.config.Clock.Read()
+	if l.jumps.Jump(now) != 0 {
+		// The router's deadlines are times of day. It may be replaced at any moment, as at a restart,
+		// because the core repeats whatever votes reach no certificate.
+		l.router = route.New(l.router.Config, route.NewRoster(standing.committee, standing.salts, nil), now.WallMs())
+		l.listing = nil
+	}
+	l.router.SetTime(now.WallMs())
+	if standing.signer != l.signer || listing != l.listing {
+		l.signer, l.listing = standing.signer, listing
+		l.router.SetRoster(route.NewRoster(l.signer.committee, standing.salts, listing.hosts))
+	}
+	l.router.SetRound(standing.round)
+}
+
+func (l *loop) tick() {
+	l.router.Tick()
+
+	wanted := l.router.Wanted()
+	l.hold(wanted)
+	var neighbours []route.Peer
+	for _, id := range l.config.Host.Peers() {
+		neighbours = append(neighbours, route.Peer(id))
+	}
+	l.router.SetPeers(neighbours, slices.DeleteFunc(wanted, func(peer route.Peer) bool {
+		return !l.config.Host.Connected(p2p.PeerID(peer))
+	}))
+
+	status := Status{
+		SignalledStake: l.listing.signalled, signal: l.listing.signal, Hosts: len(l.listing.hosts),
+		Aggregating: l.router.Aggregating(), Width: l.router.Width(), Aggregators: l.router.OnDuty(),
+	}
+	status.Online, status.OnlineStake = l.router.Online()
+	if last := l.status.Swap(&status); status.Width > last.Width {
+		l.log.Info("our votes are reaching no certificate; sending them to more aggregators", "width", status.Width)
+	}
+}
+
+// hold keeps connections to exactly these aggregators.
+func (l *loop) hold(wanted []route.Peer) {
+	for peer, release := range l.held {
+		if !slices.Contains(wanted, peer) {
+			release()
+			delete(l.held, peer)
+		}
+	}
+	for _, peer := range wanted {
+		id := p2p.PeerID(peer)
+		if l.config.Host.Connected(id) && l.held[peer] != nil {
+			continue
+		}
+		// A record proves its peer id, but its address could name any other node.
+		address := l.listing.addresses[peer]
+		if named, err := p2p.AddressPeer(address); err == nil && named == id {
+			_, _ = l.config.Host.Learn(address) // It has just been parsed.
+		}
+		if l.held[peer] == nil {
+			l.held[peer] = l.config.Host.Protect(id)
+		}
+	}
+}
+
+// act sends before it calls back, so that a busy node does not hold up the rest.
+func (l *loop) act(out route.Output) {
+	for _, send := range out.Sends {
+		encoded := wire.MustMarshal(&send.Message)
+		for _, peer := range send.To {
+			l.votes.Send(p2p.PeerID(peer), encoded)
+		}
+	}
+	for _, ban := range out.Bans {
+		l.config.Host.Ban(p2p.PeerID(ban.Peer), ban.Reason)
+	}
+	for _, aggregate := range slices.Concat(out.Aggregates, out.Censuses) {
+		l.config.OnAggregate(aggregate)
+	}
+	for _, evidence := range out.Evidence {
+		l.config.OnEvidence(evidence)
+	}
+}

@@ -1,0 +1,291 @@
+package aggregation
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/directory"
+	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/route"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	// batchBytesMax holds the records of 3,000 hosts, or the largest single one.
+	batchBytesMax = 1 << 20
+	// newsBytesMax is less, because news comes unasked. What does not fit is fetched.
+	newsBytesMax = 128 << 10
+	// newsFanout reaches all but about one node in 400. Those fetch what they missed.
+	newsFanout = 6
+	// fetchSlotsMax is the longest wait between two comparisons with a neighbour.
+	fetchSlotsMax = 4
+	// newsMs is how long after its signing a fetched record is passed on as if it had been
+	// pushed. When a whole network starts at once, the first push finds few links to follow.
+	newsMs = 60_000
+	// reclaimAfter keeps two nodes that were given the same keys from outbidding each other flat out.
+	reclaimAfter = 30 * time.Second
+	saveEvery    = 15 * time.Second
+)
+
+// batch is records as they are pushed, fetched and saved.
+type batch struct {
+	Records []directory.Record `ssz-max:"8192"`
+}
+
+// listing is an immutable copy of the directory, so that votes never wait while records are checked.
+type listing struct {
+	hosts     []route.Host
+	addresses map[route.Peer]string
+	signal    wire.Hash
+	signalled ledger.Amount
+}
+
+// records spreads host records: news is pushed, and gaps are found by comparing summaries.
+type records struct {
+	*Collector
+	push    *p2p.Stream
+	compare *p2p.Service
+	signal  atomic.Pointer[wire.Hash]
+	listing atomic.Pointer[listing]
+
+	mu        sync.Mutex           // Guards the fields below.
+	directory *directory.Directory // Nil until the set is known.
+	news      []directory.Record   // Not yet passed on.
+	changes   int                  // Counts changes to the directory.
+
+	// Only maintain uses these.
+	signer          *signer
+	own             directory.Claim
+	signedAt        time.Time
+	listed, written int // The values of changes when last listed and saved.
+}
+
+func newRecords(c *Collector) *records {
+	r := &records{Collector: c}
+	r.signal.Store(new(wire.Hash))
+	r.push = c.config.Host.Stream(p2p.StreamConfig{
+		Name: "host-news/1", MessageBytesMax: newsBytesMax, PerSecond: 4, Burst: 16,
+		Handle: func(_ p2p.PeerID, encoded []byte) error {
+			_, err := r.take(encoded, true)
+			return err
+		},
+	})
+	r.compare = c.config.Host.Serve(p2p.ServiceConfig{
+		Name: "hosts/1", RequestBytesMax: 1024, ResponseBytesMax: batchBytesMax,
+		PerSecond: 1, Burst: 8, ConcurrentMax: 8, Handle: r.answer,
+	})
+	return r
+}
+
+func (r *records) open() {
+	saved, err := load(r.config.FS, r.config.Dir)
+	if err != nil {
+		r.log.Warn("could not read the saved host records; fetching them from peers", "error", err)
+	}
+	r.signer = r.standing.Load().signer
+	r.mu.Lock()
+	r.directory = directory.New(beacon.NewChecker(r.config.BeaconID), r.signer.committee, saved)
+	r.mu.Unlock()
+	r.refresh()
+}
+
+func (r *records) maintain(ctx context.Context) {
+	refresh, save := time.NewTicker(2*r.tickEvery()), time.NewTicker(saveEvery)
+	defer refresh.Stop()
+	defer save.Stop()
+	defer r.save()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-refresh.C:
+			r.refresh()
+		case <-save.C:
+			r.save()
+		}
+	}
+}
+
+// refresh follows the set and the settings, passes on news, and lists the result for the router.
+func (r *records) refresh() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if signer := r.standing.Load().signer; signer != r.signer {
+		r.signer = signer
+		r.directory.SetCommittee(signer.committee)
+		r.changes++
+	}
+	signal := *r.signal.Load()
+	r.claimKeys(signal)
+	if neighbours := r.config.Host.Peers(); len(r.news) > 0 && len(neighbours) > 0 {
+		encoded := encodeSome(r.news, newsBytesMax)
+		r.news = nil
+		for _, i := range rand.Perm(len(neighbours))[:min(newsFanout, len(neighbours))] {
+			r.push.Send(neighbours[i], encoded)
+		}
+	}
+	if last := r.listing.Load(); last != nil && r.listed == r.changes && last.signal == signal {
+		return
+	}
+	next := &listing{addresses: make(map[route.Peer]string), signal: signal, signalled: r.directory.Signalled(signal)}
+	for _, claim := range r.directory.Hosts() {
+		next.hosts = append(next.hosts, route.Host{Peer: route.Peer(claim.Peer), Keys: claim.Keys})
+		next.addresses[route.Peer(claim.Peer)] = string(claim.Address)
+	}
+	r.listing.Store(next)
+	r.listed = r.changes
+}
+
+// claimKeys signs a new record unless the directory already says what we would.
+func (r *records) claimKeys(signal wire.Hash) {
+	host := r.config.Host
+	claim := directory.Claim{
+		Sequence: r.config.Clock.NowMs(), Signal: signal,
+		Peer: []byte(host.ID()), Address: []byte(host.Address()), Keys: r.signer.keys,
+	}
+	current := true
+	for _, key := range claim.Keys {
+		held := r.directory.Lookup(key)
+		current = current && held != nil && sameNode(held, &claim)
+		if held != nil {
+			claim.Sequence = max(claim.Sequence, held.Sequence+1)
+		}
+	}
+	if current {
+		return
+	}
+	if sameNode(&r.own, &claim) && slices.Equal(r.own.Keys, claim.Keys) {
+		if time.Since(r.signedAt) < reclaimAfter {
+			return
+		}
+		r.log.Warn("a newer record claims our validators; if another node has their keys, stop one of the two or they will be slashed")
+	}
+	record := directory.Sign(r.config.BeaconID, claim, r.signer.sum, host.Sign)
+	r.directory.Put(record)
+	r.own, r.signedAt = claim, time.Now()
+	r.news = append(r.news, record)
+	r.changes++
+}
+
+func sameNode(a, b *directory.Claim) bool {
+	return a.Signal == b.Signal && slices.Equal(a.Peer, b.Peer) && slices.Equal(a.Address, b.Address)
+}
+
+// take adds a peer's records, and reports whether any was news to us.
+func (r *records) take(encoded []byte, pushed bool) (learnt bool, err error) {
+	var received batch
+	if err := wire.Unmarshal(encoded, &received); err != nil {
+		return false, fmt.Errorf("%w: %w", p2p.ErrMisbehaved, err)
+	}
+	for _, record := range received.Records {
+		added, err := r.add(record, pushed || record.Claim.Sequence > r.config.Clock.NowMs()-newsMs)
+		if err != nil {
+			return learnt, fmt.Errorf("%w: %w", p2p.ErrMisbehaved, err)
+		}
+		learnt = learnt || added
+	}
+	return learnt, nil
+}
+
+func (r *records) add(record directory.Record, passOn bool) (added bool, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.directory == nil {
+		return false, nil
+	}
+	if added, err = r.directory.Add(record, r.config.Clock.NowMs()); added {
+		r.changes++
+		if passOn && len(r.news) < beacon.MembersMax {
+			r.news = append(r.news, record)
+		}
+	}
+	return added, err
+}
+
+// fetch compares directories with one neighbour after another, less often while that finds nothing.
+func (r *records) fetch(ctx context.Context) {
+	slot := time.Duration(r.config.Slots.SlotMs) * time.Millisecond
+	for wait := r.tickEvery(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(wait):
+		}
+		neighbours := r.config.Host.Peers()
+		if len(neighbours) == 0 || r.fetchFrom(ctx, neighbours[rand.IntN(len(neighbours))]) {
+			wait = slot / 2
+		} else {
+			wait = min(max(wait*3/2, slot/2), fetchSlotsMax*slot)
+		}
+	}
+}
+
+func (r *records) fetchFrom(ctx context.Context, neighbour p2p.PeerID) (learnt bool) {
+	r.mu.Lock()
+	summary := r.directory.Summarize(rand.Uint64())
+	r.mu.Unlock()
+	encoded, err := r.compare.Request(ctx, neighbour, wire.MustMarshal(&summary))
+	if err != nil {
+		r.log.Debug("could not compare host records", "error", err)
+		return false
+	}
+	if learnt, err = r.take(encoded, false); err != nil {
+		r.config.Host.Ban(neighbour, err)
+	}
+	return learnt
+}
+
+func (r *records) answer(_ context.Context, _ p2p.PeerID, request []byte) ([]byte, error) {
+	var summary directory.Summary
+	if err := wire.Unmarshal(request, &summary); err != nil {
+		return nil, fmt.Errorf("%w: %w", p2p.ErrMisbehaved, err)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.directory == nil {
+		return nil, p2p.ErrBusy
+	}
+	return encodeSome(r.directory.Differing(summary), batchBytesMax), nil
+}
+
+// encodeSome shuffles the records and encodes as many as fit one message, so that asking again gets the rest.
+func encodeSome(records []directory.Record, bytesMax int) []byte {
+	rand.Shuffle(len(records), func(i, j int) { records[i], records[j] = records[j], records[i] })
+	room := bytesMax - 4 // The list's offset.
+	for i, record := range records {
+		claim := &record.Claim
+		const fixedBytes = 160 // Sequence, signal, signature and six offsets.
+		room -= fixedBytes + len(claim.Peer) + len(claim.Address) + len(claim.Keys)*bls.PublicKeySize + len(record.NodeSignature)
+		if room < 0 {
+			records = records[:i]
+			break
+		}
+	}
+	return wire.MustMarshal(&batch{Records: records})
+}
+
+func (r *records) save() {
+	r.mu.Lock()
+	changes := r.changes
+	var all []directory.Record
+	if changes != r.written {
+		all = r.directory.Records()
+	}
+	r.mu.Unlock()
+	if len(all) == 0 {
+		return
+	}
+	if err := store(r.config.FS, r.config.Dir, all); err != nil {
+		r.log.Warn("could not save the host records; the next start will fetch them from peers", "error", err)
+		return
+	}
+	r.written = changes
+}

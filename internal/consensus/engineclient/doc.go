@@ -1,0 +1,15 @@
+// Package engineclient is the consensus layer's side of the engine API. The driver tells it which blocks
+// need a verdict and where the head is; it brings the engine there, from wherever the engine is.
+//
+// It promises that:
+//   - the driver never waits for the engine. Requests are remembered, joined and retried here;
+//   - an error is never taken for a verdict, nor SYNCING for either;
+//   - a transition block is valid only if this layer, too, finds its parent terminal;
+//   - while the two layers' settings differ nothing is executed, built or finalized, and the lease is withheld;
+//   - a payload is called final only if it lies, by hashes, under a finalization in the store;
+//   - an engine that restarted, fell behind or lost its disk is sent what it lacks from the store.
+//     If that is too much, it is handed the newest finality and left to its own peers.
+//
+// One goroutine executes, and another carries the fork choice, so that finality never queues
+// behind a long execution.
+package engineclient

@@ -1,0 +1,245 @@
+package mempool
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// peerClockSlackMs is how far a peer's clock may differ before what it took is refused here.
+const peerClockSlackMs = 30_000
+
+// relayLifeMinMs is the life that a transfer must have left to travel between nodes: two slots, and a
+// second for the way. One that expires before a block can take it would cost every node, and pay nothing.
+const relayLifeMinMs = 5000
+
+func worthRelaying(expiresAtMs, nowMs uint64) bool { return expiresAtMs >= nowMs+relayLifeMinMs }
+
+// Why a transfer was not taken.
+var (
+	// ErrInvalid wraps one of package ledger's errors. No honest peer relays such a transfer.
+	ErrInvalid      = errors.New("invalid transfer")
+	ErrKnown        = errors.New("the transfer is already waiting or included")
+	ErrFeeTooLow    = errors.New("the fee is below the minimum")
+	ErrPastExpiry   = errors.New("the expiry has passed")
+	ErrExpiryTooFar = errors.New("the expiry is more than an hour away")
+	ErrUnfunded     = errors.New("the payer cannot cover the fee")
+	// ErrExpiring is only for a transfer from a peer, who is not to blame: it may have had enough life there.
+	ErrExpiring = errors.New("the transfer is too near its expiry to be passed on")
+	ErrFull     = errors.New("the pool is full")
+)
+
+var errBadSignature = fmt.Errorf("%w: %w", ErrInvalid, ledger.ErrBadSignature)
+
+// Checked is a transfer that is well formed and rightly signed. Only [Pool.Check] makes one.
+type Checked struct {
+	id       wire.Hash
+	transfer ledger.Transfer
+}
+
+// ID is the transfer's id.
+func (c *Checked) ID() wire.Hash { return c.id }
+
+// Check applies the rules that hold everywhere and for ever. Its errors wrap [ErrInvalid].
+func (p *Pool) Check(t *ledger.Transfer) (*Checked, error) {
+	if err := t.Check(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	id := t.ID(p.config.ChainID)
+	if !p.Verified(id, &t.Signature) && !t.Verify(id) {
+		return nil, errBadSignature
+	}
+	return &Checked{id: id, transfer: *t}, nil
+}
+
+// CheckAll is [Pool.Check] for many transfers, at about half the cost.
+func (p *Pool) CheckAll(transfers []*ledger.Transfer) ([]*Checked, []error) {
+	checked, errs := make([]*Checked, len(transfers)), make([]error, len(transfers))
+	var batch ledger.SignatureBatch
+	var unverified []int
+	for i, t := range transfers {
+		if err := t.Check(); err != nil {
+			errs[i] = fmt.Errorf("%w: %w", ErrInvalid, err)
+			continue
+		}
+		checked[i] = &Checked{id: t.ID(p.config.ChainID), transfer: *t}
+		if !p.Verified(checked[i].id, &t.Signature) {
+			batch.Add(t, checked[i].id)
+			unverified = append(unverified, i)
+		}
+	}
+	if len(unverified) == 0 {
+		return checked, errs
+	}
+	allGood, good := batch.Verify()
+	for n, i := range unverified {
+		if !allGood && !good[n] {
+			checked[i], errs[i] = nil, errBadSignature
+		}
+	}
+	return checked, errs
+}
+
+// Submit takes a transfer from a client, and makes this node answerable for spreading it.
+// One that is already waiting or included is no error.
+func (p *Pool) Submit(c *Checked) error {
+	nowMs := p.config.Clock.NowMs()
+	if !p.adopt(c.id) {
+		if err := p.screen(&c.transfer, nowMs, 0); err != nil {
+			return err
+		}
+		if err := p.admit(&item{id: c.id, transfer: c.transfer, schedule: schedule{local: true}}); err != nil && !errors.Is(err, ErrKnown) {
+			return err
+		}
+	}
+	// A known one is written too, since whoever brought it first may not have got this far.
+	p.journal.append([]savedTransfer{{Local: true, Transfer: c.transfer}})
+	return p.journal.failure()
+}
+
+// adopt reports whether the pool knows the transfer. A relayed one counts as local from now on:
+// a client that sends it again may have lost its first node.
+func (p *Pool) adopt(id wire.Hash) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if _, e := p.waiting.find(id); e != nil && !e.local {
+		e.local, e.offers = true, 0
+		e.scheduleOffer(p.uptimeMs())
+	}
+	return p.has(id)
+}
+
+// AddRemote takes transfers from a peer, and says of each why it was not taken; nil marks those
+// that are new, and worth passing on.
+func (p *Pool) AddRemote(transfers []ledger.Transfer) []error {
+	nowMs := p.config.Clock.NowMs()
+	errs := make([]error, len(transfers))
+	ids := make([]wire.Hash, len(transfers))
+	for i := range transfers {
+		ids[i] = transfers[i].ID(p.config.ChainID)
+		if err := transfers[i].Check(); err != nil {
+			errs[i] = fmt.Errorf("%w: %w", ErrInvalid, err)
+		} else {
+			errs[i] = p.screen(&transfers[i], nowMs, peerClockSlackMs)
+		}
+		if errs[i] == nil && !worthRelaying(transfers[i].ExpiresAtMs, nowMs) {
+			errs[i] = ErrExpiring
+		}
+	}
+	fresh := p.claim(transfers, ids, errs)
+	if len(fresh) == 0 {
+		return errs
+	}
+	defer p.release(ids, fresh)
+
+	var batch ledger.SignatureBatch
+	for _, i := range fresh {
+		batch.Add(&transfers[i], ids[i])
+	}
+	allGood, good := batch.Verify()
+	taken := make([]savedTransfer, 0, len(fresh))
+	for n, i := range fresh {
+		if !allGood && !good[n] {
+			errs[i] = errBadSignature
+		} else if errs[i] = p.admit(&item{id: ids[i], transfer: transfers[i]}); errs[i] == nil {
+			taken = append(taken, savedTransfer{Transfer: transfers[i]})
+		}
+	}
+	p.journal.append(taken)
+	return errs
+}
+
+// claim returns the indexes of the transfers that the caller should verify. Copies from several
+// peers arrive together, so those being verified count as known; but only with the same signature,
+// or a forged copy sent first would shut out the real one.
+func (p *Pool) claim(transfers []ledger.Transfer, ids []wire.Hash, errs []error) (fresh []int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i, id := range ids {
+		if errs[i] != nil {
+			continue
+		}
+		fingerprint := p.fingerprint(&transfers[i].Signature)
+		if other, busy := p.checking[id]; p.has(id) || (busy && other == fingerprint) {
+			errs[i] = ErrKnown
+			continue
+		}
+		p.checking[id] = fingerprint
+		fresh = append(fresh, i)
+	}
+	return fresh
+}
+
+func (p *Pool) release(ids []wire.Hash, claimed []int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, i := range claimed {
+		delete(p.checking, ids[i])
+	}
+}
+
+// screen applies the rules that cost nothing.
+func (p *Pool) screen(t *ledger.Transfer, nowMs, slackMs uint64) error {
+	switch {
+	case t.ExpiresAtMs > nowMs+slackMs+ledger.LifetimeMaxMs:
+		return ErrExpiryTooFar
+	case t.ExpiresAtMs+slackMs < nowMs:
+		return ErrPastExpiry
+	case t.Fee < p.config.MinFee:
+		return ErrFeeTooLow
+	}
+	return nil
+}
+
+// admit applies the rules that need the ledger, and inserts e. The head may move between the reads
+// and the lock; p.included then stops a transfer that it took from entering behind it.
+func (p *Pool) admit(e *item) error {
+	if p.ledger.Includes(e.id, e.transfer.ExpiresAtMs) {
+		return ErrKnown
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	balance := p.funds.floor(e.transfer.Payer)
+	if !p.covers(balance, &e.transfer) {
+		balance = p.readBalance(e.transfer.Payer)
+	}
+	if p.has(e.id) {
+		return ErrKnown
+	}
+	if e.transfer.ExpiresAtMs < p.passedMs() {
+		return ErrPastExpiry
+	}
+	if !p.covers(balance, &e.transfer) {
+		return ErrUnfunded
+	}
+	e.scheduleOffer(p.uptimeMs())
+	if err := p.insert(e); err != nil {
+		return err
+	}
+	if p.waiting.doubts(e.transfer.Payer) {
+		p.waiting.requeue(e.transfer.Payer, false)
+	}
+	p.arrivals.add(e.id, &e.transfer)
+	if e.local && worthRelaying(e.transfer.ExpiresAtMs, p.config.Clock.NowMs()) {
+		p.offer(&e.transfer)
+	}
+	return nil
+}
+
+// covers counts the fees already promised, so that each place in the pool costs its holder a fee.
+func (p *Pool) covers(balance ledger.Amount, t *ledger.Transfer) bool {
+	fees, fits := p.waiting.held(t.Payer).fees.Add(t.Fee)
+	return fits && fees <= balance
+}
+
+// readBalance lets go of the lock while it reads.
+func (p *Pool) readBalance(address ledger.Address) ledger.Amount {
+	move := p.funds.moves
+	p.mu.Unlock()
+	balance := p.ledger.TipBalance(address)
+	p.mu.Lock()
+	p.funds.learn(address, balance, move)
+	return balance
+}

@@ -1,0 +1,23 @@
+// Package mempool holds the transfers that wait for a block.
+//
+// It promises:
+//
+//   - Checked once. Whatever it holds is well formed and rightly signed, and [Pool.Verified] lets a
+//     block import skip those signatures. A copy from a second peer costs one hash.
+//   - Bounded, and fair only when it must be. One payer may fill the whole pool while nobody else
+//     wants the room. When it is full, a newcomer displaces the newest transfer of the payer who
+//     holds most, or of an equal who pays half its fee. Blocks are filled a transfer from each
+//     payer in turn, so a backlog delays only the payers who caused it.
+//   - Nothing is dropped silently while there is room. A transfer leaves when the head chain
+//     includes it, and returns if that block is orphaned; or when both chain time and the clock pass its
+//     expiry, and then the expiry is remembered, so that a client can be told so once that time
+//     is final.
+//   - Orphans whose payers may have no money on this chain wait behind everything else.
+//   - A transfer that is about to expire is kept by the node that a client gave it to, and travels no further.
+//   - What it takes is written to a journal before the caller hears so, and so outlives the
+//     process. The journal is synced every second: only a finalized block saves a transfer for good.
+//   - A transfer that stays out of blocks is offered to peers again, ever less often, and only a few
+//     at a time from the front of a backlog.
+//
+// The pool never gives a verdict. Each of its refusals, except [ErrInvalid], holds only here and now.
+package mempool

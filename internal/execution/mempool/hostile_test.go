@@ -1,0 +1,78 @@
+package mempool
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+func TestOrphansThatAreFundedOnlyOnAnotherForkWaitBehindAllElseAndGiveWay(t *testing.T) {
+	b := newBench(t, 12, vfs.NewMem())
+	orphans := []ledger.Transfer{b.unsigned(1), b.unsigned(2), b.unsigned(3), b.unsigned(4)}
+	for _, orphan := range orphans[:3] {
+		b.balances[orphan.Payer] = 0
+	}
+	b.HeadMoved(b.block(orphans...), nil)
+	good := b.fill(9, 1)[0]
+	if first := b.candidates()[0]; b.id(first) != b.id(good) {
+		t.Errorf("payer %x goes before one that has money", first.Payer[0])
+	}
+	b.tick()
+	if line := b.candidates(); len(line) != 5 || b.id(line[1]) != b.id(orphans[3]) {
+		t.Errorf("%d wait, and the funded orphan is not ahead of the others", len(line))
+	}
+	b.wantHeld(append(b.fill(9, 12), good, orphans[3])...)
+}
+
+func TestAPoolFullOfPayersWithOneTransferEachCanBeOutbid(t *testing.T) {
+	b := newBench(t, 3, vfs.NewMem())
+	paying := func(payer byte, fee ledger.Amount) ledger.Transfer {
+		transfer := b.unsigned(payer)
+		transfer.Fee = fee
+		return transfer
+	}
+	dear, cheap, dearer, newcomer := paying(1, 4), paying(2, 2), paying(3, 5), paying(4, 4)
+	if err := errors.Join(b.submit(dear), b.submit(cheap), b.submit(dearer)); err != nil {
+		t.Fatal(err)
+	}
+	if err := b.submit(paying(4, 3)); !errors.Is(err, ErrFull) {
+		t.Errorf("less than twice the lowest fee: %v", err)
+	}
+	if err := b.submit(newcomer); err != nil {
+		t.Fatal(err)
+	}
+	b.wantHeld(dear, dearer, newcomer)
+}
+
+func TestATransferThatIsAboutToExpireDoesNotTravel(t *testing.T) {
+	b := newBench(t, 10, vfs.NewMem())
+	living := func(lifeMs uint64) ledger.Transfer {
+		return b.signed(1, func(t *ledger.Transfer) { t.ExpiresAtMs = b.nowMs + lifeMs })
+	}
+	local, lasting := living(1500), living(relayLifeMinMs)
+	if errs := b.AddRemote([]ledger.Transfer{living(1500), lasting}); !errors.Is(errs[0], ErrExpiring) || errs[1] != nil {
+		t.Errorf("from a peer: %v", errs)
+	}
+	if err := b.submit(local); err != nil || len(b.TakeOutbox()) > 0 {
+		t.Errorf("from a client: %v, or it was offered to peers", err)
+	}
+	b.wantHeld(local, lasting)
+}
+
+func TestABlockDatedFarAheadExpiresNothing(t *testing.T) {
+	b := newBench(t, 10, vfs.NewMem())
+	held := b.fill(1, 2)
+	orphan := b.unsigned(2)
+	early := b.block(orphan)
+	early[0].Block.Header.TimeMs += 1 << 40
+	b.HeadMoved(nil, early)
+	b.tick()
+	b.HeadMoved(early, nil)
+	b.wantHeld(append(held, orphan)...)
+	if len(b.fill(3, 1)) == 0 {
+		t.Error("a new transfer is refused")
+	}
+}

@@ -1,0 +1,105 @@
+package mempool
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	// candidatesMax leaves a builder enough to fill a block after passing over as many again.
+	candidatesMax = 2 * ledger.TransfersMax
+	// copiedAtOnce is how many transfers a reader copies each time that it takes the lock.
+	copiedAtOnce = 128
+)
+
+// Candidates yields the transfers that a block of that time may include, fairest first, so a
+// builder may stop anywhere. It must still pass over any that its parent's chain holds or whose
+// fee is not covered. The pool is not locked while it yields, and each pointer is good until the next.
+func (p *Pool) Candidates(timeMs uint64) iter.Seq2[wire.Hash, *ledger.Transfer] {
+	live := func(e *entry) bool { return e.liveAt(timeMs) }
+	return func(yield func(wire.Hash, *ledger.Transfer) bool) {
+		for it := range p.copies(p.firstInTurn(candidatesMax, live)) {
+			if it.transfer.LiveAt(timeMs) && !yield(it.id, &it.transfer) {
+				return
+			}
+		}
+	}
+}
+
+// All yields every waiting transfer, beginning with those that the next blocks would take.
+// The pool is not locked while it yields, and each pointer is good until the next.
+func (p *Pool) All() iter.Seq2[wire.Hash, *ledger.Transfer] {
+	return func(yield func(wire.Hash, *ledger.Transfer) bool) {
+		yieldAll := func(slots []slot) bool {
+			for it := range p.copies(slots) {
+				if !yield(it.id, &it.transfer) {
+					return false
+				}
+			}
+			return true
+		}
+		if first := p.firstInTurn(candidatesMax, anyEntry); yieldAll(first) && len(first) == candidatesMax {
+			yieldAll(p.besides(first))
+		}
+	}
+}
+
+func anyEntry(*entry) bool { return true }
+
+func (p *Pool) firstInTurn(countMax int, wanted func(*entry) bool) []slot {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	slots := make([]slot, 0, min(p.waiting.len(), countMax))
+	for i, e := range p.waiting.inTurn() {
+		if len(slots) == countMax {
+			break
+		}
+		if wanted(e) {
+			slots = append(slots, i)
+		}
+	}
+	return slots
+}
+
+// besides lists the other slots in the order of memory, which is several times quicker than in turn.
+func (p *Pool) besides(listed []slot) []slot {
+	slices.Sort(listed)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	others := make([]slot, 0, p.waiting.len())
+	for i := range p.waiting.entries.all() {
+		for len(listed) > 0 && listed[0] < i {
+			listed = listed[1:]
+		}
+		if len(listed) == 0 || listed[0] != i {
+			others = append(others, i)
+		}
+	}
+	return others
+}
+
+// copies yields what the slots hold by now. A transfer that has left since they were listed is
+// passed over, and one that has taken its slot stands in for it.
+func (p *Pool) copies(slots []slot) iter.Seq[*item] {
+	return func(yield func(*item) bool) {
+		batch := make([]item, 0, min(len(slots), copiedAtOnce))
+		for some := range slices.Chunk(slots, copiedAtOnce) {
+			batch = batch[:0]
+			p.mu.Lock()
+			for _, i := range some {
+				if p.waiting.entries.holds(i) {
+					batch = append(batch, p.waiting.item(p.waiting.entries.at(i)))
+				}
+			}
+			p.mu.Unlock()
+			for i := range batch {
+				if !yield(&batch[i]) {
+					return
+				}
+			}
+		}
+	}
+}

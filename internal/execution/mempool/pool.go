@@ -1,0 +1,261 @@
+package mempool
+
+import (
+	"hash/maphash"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	// includedGenerationMax is half a minute at the peak: longer than any relayed copy lags.
+	includedGenerationMax = 2 * ledger.TransfersMax
+	expiredGenerationMax  = 1 << 16
+	outboxMax             = ledger.TransfersMax
+)
+
+// Ledger is what the pool asks of the head chain. It never asks while holding its own lock.
+type Ledger interface {
+	TipBalance(ledger.Address) ledger.Amount
+	Includes(id wire.Hash, expiresAtMs uint64) bool
+}
+
+// Config is what a pool needs.
+type Config struct {
+	ChainID      wire.Hash
+	MinFee       ledger.Amount
+	TransfersMax int
+	Clock        clock.Clock
+	FS           vfs.FS
+	Dir          string // For the journal.
+}
+
+// Pool is safe for concurrent use.
+type Pool struct {
+	config  Config
+	ledger  Ledger
+	journal *journal
+	seed    maphash.Seed
+	wake    chan struct{}
+	opened  time.Time // Monotonic.
+
+	mu         sync.Mutex // Guards all below.
+	waiting    *queues
+	checking   map[wire.Hash]uint64 // Fingerprints of the signatures that some caller is verifying now.
+	included   *recent[uint64]      // Fingerprints of the signatures lately included in the head chain, by the ids' keys.
+	expired    *recent[wire.Hash]   // The expiries of transfers that left unincluded.
+	funds      funds
+	outbox     []ledger.Transfer
+	arrivals   arrivals
+	headTimeMs uint64
+}
+
+// Open loads what an earlier run left in the journal. Call [Pool.Run] next.
+func Open(config Config, head Ledger) (*Pool, error) {
+	p := &Pool{
+		config:   config,
+		ledger:   head,
+		opened:   config.Clock.Mono(),
+		seed:     maphash.MakeSeed(),
+		wake:     make(chan struct{}, 1),
+		waiting:  newQueues(),
+		checking: map[wire.Hash]uint64{},
+		included: newRecent[uint64](includedGenerationMax),
+		expired:  newRecent[wire.Hash](expiredGenerationMax),
+	}
+	p.funds = funds{floors: newRecent[uint64](fundsGenerationMax), key: p.waiting.key}
+	var err error
+	if p.journal, err = openJournal(config.FS, config.Dir, p.restore); err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// Close syncs the journal. Nothing may use the pool after it.
+func (p *Pool) Close() error { return p.journal.close() }
+
+// fingerprint stands for a signature in 8 bytes. The seed is secret, so a forger can only guess.
+func (p *Pool) fingerprint(signature *ledger.Signature) uint64 {
+	return maphash.Bytes(p.seed, signature[:])
+}
+
+// Len is the number of transfers waiting.
+func (p *Pool) Len() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.waiting.len()
+}
+
+// SuggestedFee is enough for a transfer to be included soon. Blocks take from each payer in turn,
+// whatever the fees, so more than the minimum would buy nothing.
+func (p *Pool) SuggestedFee() ledger.Amount { return p.config.MinFee }
+
+// Has reports whether the transfer is waiting, or was lately included.
+func (p *Pool) Has(id wire.Hash) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.has(id)
+}
+
+func (p *Pool) has(id wire.Hash) bool {
+	if _, e := p.waiting.find(id); e != nil {
+		return true
+	}
+	_, included := p.included.get(p.waiting.key(id))
+	return included
+}
+
+// Get returns a waiting transfer.
+func (p *Pool) Get(id wire.Hash) (ledger.Transfer, bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if _, e := p.waiting.find(id); e != nil {
+		return p.waiting.item(e).transfer, true
+	}
+	return ledger.Transfer{}, false
+}
+
+// Expiry returns the expiry of a transfer that is waiting, or that expired lately.
+func (p *Pool) Expiry(id wire.Hash) (expiresAtMs uint64, known bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if _, e := p.waiting.find(id); e != nil {
+		return e.expiresAtMs, true
+	}
+	return p.expired.get(id)
+}
+
+// NoteExpired remembers the expiry of a rightly signed transfer that came too late to be taken.
+func (p *Pool) NoteExpired(id wire.Hash, expiresAtMs uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.expired.put(id, expiresAtMs)
+}
+
+// Verified reports whether this very signature is known to be good for id.
+func (p *Pool) Verified(id wire.Hash, signature *ledger.Signature) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if _, e := p.waiting.find(id); e != nil {
+		return e.signature == *signature
+	}
+	fingerprint, ok := p.included.get(p.waiting.key(id))
+	return ok && fingerprint == p.fingerprint(signature)
+}
+
+// Submitted returns up to count of the waiting transfers that this node's own clients gave it, in
+// the order in which blocks would take them.
+func (p *Pool) Submitted(count int) (transfers []ledger.Transfer) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, e := range p.waiting.inTurn() {
+		if len(transfers) == count {
+			break
+		} else if e.local {
+			transfers = append(transfers, p.waiting.item(e).transfer)
+		}
+	}
+	return transfers
+}
+
+// Outbox signals that [Pool.TakeOutbox] has something.
+func (p *Pool) Outbox() <-chan struct{} { return p.wake }
+
+// TakeOutbox returns the transfers that peers should be sent now: those just submitted by clients,
+// and those that have waited so long that they may have been lost on the way.
+func (p *Pool) TakeOutbox() []ledger.Transfer {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	transfers := p.outbox
+	p.outbox = nil
+	return transfers
+}
+
+// HeadMoved follows the head chain: its transfers leave, and those of the blocks that left it
+// return. Removed blocks come highest first. A long reorganisation may come in pieces, as long as all removals come first.
+func (p *Pool) HeadMoved(removed, added []chain.Contents) {
+	var orphans []*item
+	for _, contents := range slices.Backward(removed) {
+		for i, id := range contents.IDs {
+			orphans = append(orphans, &item{id: id, transfer: contents.Block.Body.Transfers[i]})
+		}
+	}
+
+	p.mu.Lock()
+	p.funds.moved(len(removed) > 0)
+	for _, e := range orphans {
+		p.included.delete(p.waiting.key(e.id))
+	}
+	for _, contents := range added {
+		p.include(contents.Block, contents.IDs)
+	}
+	returned := p.takeBack(orphans)
+	p.mu.Unlock()
+	p.journal.append(returned)
+}
+
+func (p *Pool) include(block *ledger.Block, ids []wire.Hash) {
+	p.headTimeMs = block.Header.TimeMs
+	for i, id := range ids {
+		p.included.put(p.waiting.key(id), p.fingerprint(&block.Body.Transfers[i].Signature))
+		p.funds.spend(&block.Body.Transfers[i])
+		if at, e := p.waiting.find(id); e != nil {
+			p.waiting.serve(at)
+		}
+	}
+}
+
+// takeBack asks for no funds: what paid for an orphan may be an orphan too, and on its way back.
+// But the money may also exist only on the fork that was left, so a payer who had nothing else waiting is
+// doubted until its balance has been read, and displaces nobody.
+func (p *Pool) takeBack(orphans []*item) (returned []savedTransfer) {
+	offerMs, passedMs := p.uptimeMs()+orphanOfferDelayMs, p.passedMs()
+	for _, e := range orphans {
+		e.offerMs = offerMs
+		newcomer := p.waiting.held(e.transfer.Payer).count == 0
+		if e.transfer.ExpiresAtMs < passedMs {
+			p.expired.put(e.id, e.transfer.ExpiresAtMs)
+		} else if !p.has(e.id) && (!newcomer || p.waiting.len() < p.config.TransfersMax) && p.insert(e) == nil {
+			if newcomer {
+				p.waiting.requeue(e.transfer.Payer, true)
+			}
+			returned = append(returned, savedTransfer{Transfer: e.transfer})
+		}
+	}
+	return returned
+}
+
+// passedMs is the time that both the chain and the clock have reached. Either alone may be far ahead.
+func (p *Pool) passedMs() uint64 { return min(p.headTimeMs, p.config.Clock.NowMs()) }
+
+func (p *Pool) insert(e *item) error {
+	if p.waiting.len() >= p.config.TransfersMax && !p.waiting.displace(&e.transfer) || !p.waiting.add(e) {
+		return ErrFull
+	}
+	return nil
+}
+
+// restore takes one record of the journal. Its signatures were checked before it was written.
+func (p *Pool) restore(r *record) {
+	for _, gone := range r.Expired {
+		p.expired.put(gone.ID, gone.ExpiresAtMs)
+	}
+	for _, saved := range r.Transfers {
+		e := &item{id: saved.Transfer.ID(p.config.ChainID), transfer: saved.Transfer, schedule: schedule{local: saved.Local}}
+		if _, held := p.waiting.find(e.id); held != nil {
+			held.local = held.local || e.local
+			continue
+		}
+		if !p.ledger.Includes(e.id, e.transfer.ExpiresAtMs) {
+			e.scheduleOffer(p.uptimeMs())
+			_ = p.insert(e) // Full only if the limit was lowered, and then the excess must go.
+		}
+	}
+}

@@ -1,0 +1,454 @@
+package mempool
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"pgregory.net/rapid"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const startMs = 1_800_000_000_000
+
+// bench is a pool with a ledger in which everyone has 1,000,000 unless a test says otherwise.
+type bench struct {
+	*Pool
+	t        testing.TB
+	nowMs    uint64
+	balances map[ledger.Address]ledger.Amount
+	chain    map[wire.Hash]bool
+	serial   uint64
+	reads    atomic.Int64
+}
+
+func newBench(t testing.TB, transfersMax int, fs vfs.FS) *bench {
+	b := &bench{t: t, nowMs: startMs, balances: map[ledger.Address]ledger.Amount{}, chain: map[wire.Hash]bool{}}
+	b.open(Config{
+		ChainID: wire.Hash{1}, MinFee: 1, TransfersMax: transfersMax, Dir: "pool",
+		Clock: clock.Steady(func() time.Time { return time.UnixMilli(int64(b.nowMs)) }),
+	}, fs)
+	return b
+}
+
+func (b *bench) open(config Config, fs vfs.FS) {
+	config.FS = fs
+	var err error
+	if b.Pool, err = Open(config, b); err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+func (b *bench) TipBalance(address ledger.Address) ledger.Amount {
+	b.reads.Add(1)
+	if balance, set := b.balances[address]; set {
+		return balance
+	}
+	return 1_000_000
+}
+
+func (b *bench) Includes(id wire.Hash, _ uint64) bool { return b.chain[id] }
+
+func (b *bench) unsigned(payer byte) ledger.Transfer {
+	b.serial++
+	t := ledger.Transfer{Payer: ledger.Address{payer}, Amount: 5, Fee: 1, ExpiresAtMs: b.nowMs + 120_000}
+	binary.BigEndian.PutUint64(t.Reference[:], b.serial)
+	return t
+}
+
+func (b *bench) signed(payer byte, change func(*ledger.Transfer)) ledger.Transfer {
+	t := b.unsigned(payer)
+	if change != nil {
+		change(&t)
+	}
+	t.Sign(b.config.ChainID, ed25519.NewKeyFromSeed(slices.Repeat([]byte{payer}, ed25519.SeedSize)))
+	return t
+}
+
+func (b *bench) id(t ledger.Transfer) wire.Hash { return t.ID(b.config.ChainID) }
+
+// submit skips the signature, which tests of other things need not pay for.
+func (b *bench) submit(t ledger.Transfer) error { return b.Submit(&Checked{id: b.id(t), transfer: t}) }
+
+func (b *bench) fill(payer byte, count int) (taken []ledger.Transfer) {
+	for range count {
+		if t := b.unsigned(payer); b.submit(t) == nil {
+			taken = append(taken, t)
+		}
+	}
+	return taken
+}
+
+func (b *bench) block(transfers ...ledger.Transfer) []chain.Contents {
+	block := &ledger.Block{Header: ledger.Header{TimeMs: b.nowMs}, Body: ledger.Body{Transfers: transfers}}
+	return []chain.Contents{{Block: block, IDs: block.Body.IDs(b.config.ChainID)}}
+}
+
+func (b *bench) candidates() (transfers []ledger.Transfer) {
+	for _, t := range b.Candidates(b.nowMs) {
+		transfers = append(transfers, *t)
+	}
+	return transfers
+}
+
+func (b *bench) wantHeld(want ...ledger.Transfer) {
+	b.t.Helper()
+	for _, t := range want {
+		if _, held := b.Get(b.id(t)); !held {
+			b.t.Errorf("transfer %x is not waiting", t.Reference[:8])
+		}
+	}
+	if b.Len() != len(want) {
+		b.t.Errorf("%d transfers wait, want %d", b.Len(), len(want))
+	}
+}
+
+func (b *bench) tick() {
+	b.t.Helper()
+	if err := b.upkeep(); err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+func TestEachRefusalHasItsReasonAndChangesNothing(t *testing.T) {
+	b := newBench(t, 10, vfs.NewMem())
+	forged, poor := b.signed(1, nil), b.signed(2, func(t *ledger.Transfer) { t.Fee = 3 })
+	forged.Signature[0]++
+	b.balances[poor.Payer] = 2
+	for want, transfer := range map[error]ledger.Transfer{
+		ledger.ErrBadSignature: forged,
+		ledger.ErrBadAmount:    b.signed(1, func(t *ledger.Transfer) { t.Amount = 0 }),
+		ErrFeeTooLow:           b.signed(1, func(t *ledger.Transfer) { t.Fee = 0 }),
+		ErrPastExpiry:          b.signed(1, func(t *ledger.Transfer) { t.ExpiresAtMs = startMs - 60_000 }),
+		ErrExpiryTooFar:        b.signed(1, func(t *ledger.Transfer) { t.ExpiresAtMs = startMs + 2*ledger.LifetimeMaxMs }),
+		ErrUnfunded:            poor,
+	} {
+		checked, err := b.Check(&transfer)
+		if err == nil {
+			err = b.Submit(checked)
+		}
+		remote := b.AddRemote([]ledger.Transfer{transfer})[0]
+		if !errors.Is(err, want) || !errors.Is(remote, want) {
+			t.Errorf("want %q; a client got %q and a peer %q", want, err, remote)
+		}
+		if blamed := errors.Is(want, ledger.ErrBadSignature) || errors.Is(want, ledger.ErrBadAmount); errors.Is(remote, ErrInvalid) != blamed {
+			t.Errorf("%q: blaming the peer should be %v", want, blamed)
+		}
+	}
+	b.wantHeld()
+}
+
+func TestAnOverdraftIsTakenButEveryFeeMustBeCovered(t *testing.T) {
+	b := newBench(t, 10, vfs.NewMem())
+	b.balances[ledger.Address{1}] = 2
+	if taken := b.fill(1, 3); len(taken) != 2 {
+		t.Errorf("a balance of 2 bought %d places at a fee of 1", len(taken))
+	}
+}
+
+func TestARichPayerIsReadOnceAndAPoorerOneIsNeverTakenOnOldNews(t *testing.T) {
+	b := newBench(t, 10, vfs.NewMem())
+	address := ledger.Address{1}
+	b.balances[address] = 18
+	spent := b.fill(1, 3)
+	if b.reads.Load() != 1 {
+		t.Errorf("%d reads for one payer", b.reads.Load())
+	}
+	wantTaken := func(when string, balance ledger.Amount, want int) {
+		b.balances[address] = balance
+		if taken := b.fill(1, 1); len(taken) != want {
+			t.Errorf("%s, %d were taken", when, len(taken))
+		}
+	}
+	b.HeadMoved(nil, b.block(spent...))
+	wantTaken("after spending all", 0, 0)
+	wantTaken("after being paid", 100, 1)
+	b.HeadMoved(b.block(), nil)
+	wantTaken("after that payment was undone", 0, 0)
+}
+
+func TestAForgedCopyNeitherShutsOutNorPassesForTheRealOne(t *testing.T) {
+	b := newBench(t, 10, vfs.NewMem())
+	genuine := b.signed(1, nil)
+	forged := genuine
+	forged.Signature[0]++
+	errs := b.AddRemote([]ledger.Transfer{forged, genuine, genuine})
+	if !errors.Is(errs[0], ErrInvalid) || errs[1] != nil || !errors.Is(errs[2], ErrKnown) {
+		t.Fatal(errs)
+	}
+	for _, when := range []string{"waiting", "included"} {
+		if !b.Verified(b.id(genuine), &genuine.Signature) || b.Verified(b.id(genuine), &forged.Signature) {
+			t.Errorf("when %s, only the genuine signature may count as verified", when)
+		}
+		b.HeadMoved(nil, b.block(genuine))
+	}
+}
+
+func TestConcurrentCopiesAreTakenOnce(t *testing.T) {
+	b := newBench(t, 100, vfs.NewMem())
+	var batch []ledger.Transfer
+	for payer := range byte(40) {
+		batch = append(batch, b.signed(payer, nil))
+	}
+	results := make([][]error, 8)
+	var peers sync.WaitGroup
+	for i := range results {
+		peers.Go(func() { results[i] = b.AddRemote(batch) })
+	}
+	peers.Wait()
+	fresh := slices.DeleteFunc(slices.Concat(results...), func(err error) bool { return err != nil })
+	if len(fresh) != len(batch) || len(b.checking) != 0 {
+		t.Errorf("%d of %d reported new; %d claims left", len(fresh), len(batch), len(b.checking))
+	}
+}
+
+func TestOnePayerMayFillThePoolButCannotKeepOthersOut(t *testing.T) {
+	b := newBench(t, 100, vfs.NewMem())
+	first := b.fill(1, 150)
+	if len(first) != 100 {
+		t.Fatalf("alone, a payer got %d of 100 places", len(first))
+	}
+	second := b.fill(2, 150)
+	b.wantHeld(slices.Concat(first[:50], second)...)
+	if err := b.submit(b.unsigned(1)); !errors.Is(err, ErrFull) {
+		t.Errorf("a payer displaced its equal: %v", err)
+	}
+}
+
+func TestABacklogDelaysOnlyItsOwnPayer(t *testing.T) {
+	b := newBench(t, 200_000, vfs.NewMem())
+	backlog := b.fill(1, 3*ledger.TransfersMax)
+	late := b.fill(2, 2)
+	got := b.candidates()
+	want := []ledger.Transfer{backlog[0], late[0], backlog[1], late[1], backlog[2], backlog[3]}
+	for i := range want {
+		if got[i].Reference != want[i].Reference {
+			t.Errorf("candidate %d is %x, want %x", i, got[i].Reference, want[i].Reference)
+		}
+	}
+}
+
+func TestAFullPoolIsWithinItsBytesAndGivesThemBack(t *testing.T) {
+	const count, bytesEachMax = 50_000, 510 // The dearest: each has a payer of its own, and the longest memo.
+	b := newBench(t, count, vfs.NewMem())
+	before := heapBytes()
+	for i := range uint32(count) {
+		it := &item{transfer: b.unsigned(1)}
+		binary.BigEndian.PutUint32(it.transfer.Payer[:], i)
+		it.transfer.Memo = slices.Repeat([]byte{byte(i)}, ledger.MemoBytesMax)
+		it.id = b.id(it.transfer)
+		b.waiting.add(it)
+	}
+	full := heapBytes() - before
+	listed := map[wire.Hash]int{}
+	for id, transfer := range b.All() {
+		if listed[id]++; b.id(*transfer) != id || listed[id] > 1 {
+			t.Fatalf("%s came back changed, or twice", id.Short())
+		}
+	}
+	if len(listed) != count {
+		t.Errorf("%d of %d were listed", len(listed), count)
+	}
+	b.nowMs += ledger.LifetimeMaxMs
+	b.HeadMoved(nil, b.block())
+	b.retire()
+	b.expired = nil
+	if left := heapBytes() - before; full > count*bytesEachMax || left > full/4 || b.Len() != 0 {
+		t.Errorf("%.0f bytes for each transfer, of which %.0f stayed", full/count, left/count)
+	}
+}
+
+func TestATransferThatLeavesDuringAListingIsPassedOver(t *testing.T) {
+	b := newBench(t, 10_000, vfs.NewMem())
+	held, listed := b.fill(1, 10_000), 0
+	for range b.Candidates(b.nowMs) {
+		if listed++; listed == 1 {
+			b.HeadMoved(nil, b.block(held[copiedAtOnce+1:]...))
+		}
+	}
+	if listed != copiedAtOnce+1 {
+		t.Errorf("%d were listed", listed)
+	}
+}
+
+func TestOrphanedTransfersReturnUnlessTheNewChainHasThem(t *testing.T) {
+	b := newBench(t, 10, vfs.NewMem())
+	shared, lost := b.signed(1, nil), b.signed(2, nil)
+	orphan := b.block(shared, lost)
+	b.HeadMoved(nil, orphan)
+	if err := b.AddRemote([]ledger.Transfer{lost})[0]; !errors.Is(err, ErrKnown) {
+		t.Errorf("a late copy of an included transfer: %v", err)
+	}
+	b.HeadMoved(orphan, b.block(shared))
+	b.wantHeld(lost)
+}
+
+func TestOnlyChainTimeRetiresATransferAndItsExpiryIsKept(t *testing.T) {
+	fs := vfs.NewMem()
+	b := newBench(t, 10, fs)
+	transfer := b.fill(1, 1)[0]
+	b.nowMs = transfer.ExpiresAtMs + 1
+	b.tick()
+	b.wantHeld(transfer)
+	if len(b.candidates()) != 0 {
+		t.Error("an expired transfer was offered to a builder")
+	}
+	b.HeadMoved(nil, b.block())
+	for range 2 {
+		b.tick()
+		b.open(b.config, fs)
+		b.HeadMoved(nil, b.block())
+	}
+	b.wantHeld()
+	if expiry, known := b.Expiry(b.id(transfer)); !known || expiry != transfer.ExpiresAtMs {
+		t.Errorf("expiry %d, known %v", expiry, known)
+	}
+}
+
+func TestWhatIsNotIncludedIsSentAgainEverLessOften(t *testing.T) {
+	b := newBench(t, 10, vfs.NewMem())
+	local := b.fill(1, 1)[0]
+	b.AddRemote([]ledger.Transfer{b.signed(2, nil)})
+	sentAt := map[bool][]uint64{}
+	for second := range uint64(61) {
+		b.nowMs = startMs + 1000*second
+		b.tick()
+		for _, sent := range b.TakeOutbox() {
+			sentAt[sent.Payer == local.Payer] = append(sentAt[sent.Payer == local.Payer], second)
+		}
+	}
+	if !slices.Equal(sentAt[true], []uint64{0, 5, 15, 35, 55}) || !slices.Equal(sentAt[false], []uint64{20, 60}) {
+		t.Errorf("a client's was sent at %v s, and a peer's at %v s", sentAt[true], sentAt[false])
+	}
+}
+
+func TestADrainedPayerLosesItsPlacesOnlyInACrowd(t *testing.T) {
+	b := newBench(t, 20, vfs.NewMem())
+	drained := b.fill(1, 5)
+	b.balances[drained[0].Payer] = 1
+	b.tick()
+	b.wantHeld(drained...)
+	others := b.fill(2, 5)
+	b.tick()
+	b.wantHeld(append(others, drained[0])...)
+}
+
+func TestThePoolSurvivesAKillAtOnceAndAPowerLossAfterASync(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	b := newBench(t, 10, fs)
+	synced := b.fill(1, 3)
+	b.tick()
+	unsynced := b.fill(2, 1)
+	b.chain[b.id(synced[0])] = true
+	powerLost := fs.CrashClone(vfs.CrashCloneCfg{})
+
+	b.open(b.config, fs)
+	b.wantHeld(slices.Concat(synced[1:], unsynced)...)
+	b.open(b.config, powerLost)
+	b.wantHeld(synced[1:]...)
+}
+
+func TestNoCallerIsToldThatATransferIsTakenBeforeItIsInTheJournal(t *testing.T) {
+	fs := vfs.NewMem()
+	b := newBench(t, 10, fs)
+	transfer := b.unsigned(1)
+	// Another caller has got as far as putting it in the pool, and waits for the disk.
+	if err := errors.Join(b.admit(&item{id: b.id(transfer), transfer: transfer}), b.submit(transfer)); err != nil {
+		t.Fatal(err)
+	}
+	b.open(b.config, fs)
+	b.wantHeld(transfer)
+}
+
+func TestAFailureAtAnyStepOfARewriteIsReportedAndLosesNothing(t *testing.T) {
+	for step := 0; ; step++ {
+		fs := vfs.NewCrashableMem()
+		b := newBench(t, 10, fs)
+		held := b.fill(1, 4)
+		b.tick()
+		remaining := 1 << 30
+		b.open(b.config, errorfs.Wrap(fs, errorfs.InjectorFunc(func(errorfs.Op) error {
+			if remaining--; remaining < 0 {
+				return errorfs.ErrInjected
+			}
+			return nil
+		})))
+		remaining = step
+		err := b.upkeep()
+		if (err != nil) != (remaining < 0) {
+			t.Fatalf("step %d: %v", step, err)
+		}
+		b.open(b.config, fs.CrashClone(vfs.CrashCloneCfg{}))
+		b.wantHeld(held...)
+		if err == nil {
+			if names, _ := fs.List("pool"); len(names) != 1 || step < 4 {
+				t.Errorf("a rewrite of %d steps left %v", step, names)
+			}
+			return
+		}
+	}
+}
+
+func TestTheIndexesAgreeAfterAnyHistory(t *testing.T) {
+	rapid.Check(t, func(r *rapid.T) {
+		b := newBench(t, 12, vfs.NewMem())
+		var mined [][]chain.Contents
+		r.Repeat(map[string]func(*rapid.T){
+			"submit": func(r *rapid.T) { b.fill(rapid.ByteMax(5).Draw(r, "payer"), rapid.IntRange(1, 6).Draw(r, "count")) },
+			"mine": func(r *rapid.T) {
+				waiting := b.candidates()
+				mined = append(mined, b.block(waiting[rapid.IntRange(0, len(waiting)).Draw(r, "skipped"):]...))
+				b.HeadMoved(nil, mined[len(mined)-1])
+			},
+			"orphan": func(*rapid.T) {
+				if last := len(mined) - 1; last >= 0 {
+					b.HeadMoved(mined[last], nil)
+					mined = mined[:last]
+				}
+			},
+			"": func(r *rapid.T) {
+				q, total := b.waiting, 0
+				for i, p := range q.payers.all() {
+					total += int(p.count)
+					if p.fees != ledger.Amount(p.count) || q.largest.slots[p.rank] != i || p.count > q.largest.at(0).count || q.held(p.address) != *p {
+						r.Fatalf("payer %+v", p)
+					}
+				}
+				if total != b.Len() || total != len(b.candidates()) || total > 12 {
+					r.Fatalf("%d by payer, %d by id, %d in turn", total, b.Len(), len(b.candidates()))
+				}
+			},
+		})
+	})
+}
+
+func FuzzAnyJournalOpens(f *testing.F) {
+	fs := vfs.NewMem()
+	newBench(f, 10, fs).fill(1, 3)
+	whole, err := fs.UnsafeGetFileDataBuffer("pool/1.log")
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(whole)
+	f.Add(whole[:len(whole)-9])
+	f.Fuzz(func(t *testing.T, segment []byte) {
+		fs := vfs.NewMem()
+		b := newBench(t, 10, fs)
+		if _, err := b.journal.file.Write(segment); err != nil {
+			t.Fatal(err)
+		}
+		b.open(b.config, fs)
+		b.tick()
+	})
+}

@@ -1,0 +1,203 @@
+package mempool
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+const (
+	upkeepInterval = time.Second
+
+	// A transfer is normally in a block within 4 s. Its own node offers it again soon after that.
+	// Every other node holds it too, so they speak up only when that one seems to be gone.
+	localOfferDelayMs  = 5_000
+	remoteOfferDelayMs = 20_000
+	orphanOfferDelayMs = 2_000
+	offerDoublingsMax  = 2
+	// These keep a backlog, in which everything waits long, from flooding the links.
+	localReoffersMax  = 512
+	remoteReoffersMax = 64
+
+	// auditsMax bounds the balances that one upkeep reads.
+	auditsMax = 1024
+)
+
+// Run keeps the pool tidy and its journal synced, until ctx ends or the disk fails.
+func (p *Pool) Run(ctx context.Context) error {
+	ticker := time.NewTicker(upkeepInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+			if err := p.upkeep(); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (p *Pool) upkeep() error {
+	p.retire()
+	for _, e := range p.overdue(p.config.Clock.NowMs()) {
+		// A snapshot brings transfers into the chain without moving the head through their blocks.
+		p.reoffer(&e, p.ledger.Includes(e.id, e.transfer.ExpiresAtMs))
+	}
+	p.auditDoubted()
+	p.shedUnfunded()
+	if p.journal.outgrew(p.Len()) {
+		return p.journal.rewrite(p.snapshot)
+	}
+	return p.journal.sync()
+}
+
+// retire removes what has expired.
+func (p *Pool) retire() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	passedMs := p.passedMs()
+	for i, e := range p.waiting.entries.all() {
+		if e.expiresAtMs < passedMs {
+			p.expired.put(e.id, e.expiresAtMs)
+			p.waiting.remove(i)
+		}
+	}
+}
+
+// overdue returns what is due to be offered again. It looks only at the front of the line, since
+// nothing behind that would be in a block sooner for reaching another pool.
+func (p *Pool) overdue(nowMs uint64) (due []item) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	uptimeMs := p.uptimeMs()
+	looks, local, remote := candidatesMax, localReoffersMax, remoteReoffersMax
+	for _, e := range p.waiting.inTurn() {
+		if !e.liveAt(nowMs) || !worthRelaying(e.expiresAtMs, nowMs) {
+			continue
+		} else if looks--; looks < 0 {
+			break
+		}
+		left := &remote
+		if e.local {
+			left = &local
+		}
+		if e.offerMs <= uptimeMs && *left > 0 {
+			*left--
+			e.offers = min(e.offers+1, offerDoublingsMax)
+			e.scheduleOffer(uptimeMs)
+			due = append(due, p.waiting.item(e))
+		}
+	}
+	return due
+}
+
+func (p *Pool) reoffer(it *item, included bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch i, e := p.waiting.find(it.id); {
+	case e == nil:
+	case included:
+		p.waiting.remove(i)
+	default:
+		p.offer(&it.transfer)
+	}
+}
+
+// uptimeMs is the clock on which offers are scheduled, so that no step of the time of day can put one off.
+func (p *Pool) uptimeMs() uint64 { return uint64(p.config.Clock.Since(p.opened).Milliseconds()) }
+
+func (s *schedule) scheduleOffer(uptimeMs uint64) {
+	delayMs := uint64(remoteOfferDelayMs)
+	if s.local {
+		delayMs = localOfferDelayMs
+	}
+	s.offerMs = uptimeMs + delayMs<<s.offers
+}
+
+// offer queues t for peers. If the relay has fallen that far behind, t waits for its next turn.
+func (p *Pool) offer(t *ledger.Transfer) {
+	if len(p.outbox) < outboxMax {
+		p.outbox = append(p.outbox, *t)
+	}
+	select {
+	case p.wake <- struct{}{}:
+	default:
+	}
+}
+
+// auditDoubted gives their turns back to the doubted payers who can cover their fees. The rest go to
+// the back of that line, and are looked at again.
+func (p *Pool) auditDoubted() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	var addresses []ledger.Address
+	for i := p.waiting.doubted.first; i != 0 && len(addresses) < auditsMax; i = p.waiting.payers.at(i).next {
+		addresses = append(addresses, p.waiting.payers.at(i).address)
+	}
+	for _, address := range addresses {
+		if balance := p.readBalance(address); p.waiting.doubts(address) {
+			p.waiting.requeue(address, p.waiting.held(address).fees > balance)
+		}
+	}
+}
+
+// shedUnfunded drops the transfers whose payers have since spent their fees, which would otherwise
+// hold their places for an hour at no cost. It waits until they could crowd out others, since after
+// a reorganisation the money is often on its way back.
+func (p *Pool) shedUnfunded() {
+	for _, address := range p.payersToAudit() {
+		p.shed(address, p.ledger.TipBalance(address))
+	}
+}
+
+// payersToAudit returns a sample, different each time since a map is walked from a random place.
+func (p *Pool) payersToAudit() (addresses []ledger.Address) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.waiting.len() < min(p.config.TransfersMax/2, ledger.TransfersMax) {
+		return nil
+	}
+	for _, i := range p.waiting.byPayer {
+		if addresses = append(addresses, p.waiting.payers.at(i).address); len(addresses) == auditsMax {
+			break
+		}
+	}
+	return addresses
+}
+
+func (p *Pool) shed(address ledger.Address, balance ledger.Amount) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for p.waiting.held(address).fees > balance {
+		p.waiting.remove(p.waiting.held(address).entries.last)
+	}
+}
+
+// snapshot writes all that a restart should find, a record at a time.
+func (p *Pool) snapshot(write func(*record)) {
+	var r record
+	for it := range p.copies(p.firstInTurn(p.config.TransfersMax, anyEntry)) {
+		if r.Transfers = append(r.Transfers, savedTransfer{Local: it.local, Transfer: it.transfer}); len(r.Transfers) == recordItemsMax {
+			write(&r)
+			r.Transfers = r.Transfers[:0]
+		}
+	}
+	if len(r.Transfers) > 0 {
+		write(&r)
+	}
+
+	// These come last, so that a transfer which expires meanwhile is in one list or the other.
+	p.mu.Lock()
+	var expired []savedExpiry
+	for id, expiresAtMs := range p.expired.all() {
+		expired = append(expired, savedExpiry{ID: id, ExpiresAtMs: expiresAtMs})
+	}
+	p.mu.Unlock()
+	for chunk := range slices.Chunk(expired, recordItemsMax) {
+		write(&record{Expired: chunk})
+	}
+}

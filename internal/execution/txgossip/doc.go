@@ -1,0 +1,20 @@
+// Package txgossip carries transfers from the node that took them to every pool.
+//
+// Messages cost far more than transfers do, so the relay works in beats: at
+// most once every flushEvery it verifies all that has arrived as one batch, and
+// sends each peer one message at most.
+//
+// Package spread decides what goes over which link. This one gives it sockets, a
+// clock and the pool, and asks around for transfers when the node is about to propose.
+//
+// It promises that:
+//   - Only a transfer that the pool has verified and taken is passed on, and
+//     the peer that first sends one with a bad signature is banned.
+//   - A duplicate costs one hash and one look-up, and a peer that sends many
+//     transfers which the pool refuses goes unheard for a while.
+//   - A peer that joins is sent what the pool holds, so that what was taken
+//     during a partition crosses it when it heals.
+//   - A legacy node also sends a new peer its clients' recent transfers. Its
+//     own pool lets go of them when they enter a shadow block.
+//   - Memory is bounded: when the pool is slow, senders are made to wait.
+package txgossip

@@ -1,0 +1,92 @@
+package txgossip
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/txgossip/plumtree"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+)
+
+// A transfer that is several hops from the proposer misses blocks that it could have made. So a node
+// that is about to propose asks hosts that are not its peers to send it their clients' transfers. In a
+// small network that is every host. In a large one it is a sample, and they and its peers also send what
+// they hear early: some one of them hears nearly every transfer within two hops. Nothing depends on
+// it: whatever is gathered also comes by relay.
+const (
+	// dialAhead allows for a handshake on a slow link, and askAhead for a round trip.
+	dialAhead = 20 * time.Second
+	askAhead  = 4 * time.Second
+	askEvery  = time.Second
+
+	// A request is the time of the proposal, little-endian, or zero if only clients' transfers are wanted.
+	askBytes = 8
+)
+
+// gather asks around before each of this node's proposals, until ctx ends.
+func (r *Relay) gather(ctx context.Context) {
+	held := map[p2p.PeerID]func(){}
+	ticker := time.NewTicker(askEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			r.hold(held, nil)
+			return
+		case <-ticker.C:
+		}
+		proposalMs := r.config.NextProposalMs()
+		ahead := r.config.Clock.Until(proposalMs)
+		if proposalMs == 0 || ahead <= -askEvery || ahead >= dialAhead {
+			r.hold(held, nil)
+			continue
+		}
+		sources := r.config.Host.Strangers(plumtree.SourcesMax)
+		r.hold(held, sources)
+		if ahead < askAhead {
+			r.ask(sources, proposalMs)
+		}
+	}
+}
+
+func (r *Relay) ask(sources []p2p.PeerID, proposalMs uint64) {
+	request := make([]byte, askBytes)
+	if len(sources) > plumtree.SourcesAllMax {
+		binary.LittleEndian.PutUint64(request, proposalMs)
+	}
+	for _, id := range slices.Concat(sources, r.config.Host.Peers()) {
+		if r.config.Host.Connected(id) {
+			r.asks.Send(id, request)
+		}
+	}
+}
+
+// hold keeps connections to exactly these hosts.
+func (r *Relay) hold(held map[p2p.PeerID]func(), wanted []p2p.PeerID) {
+	for id, release := range held {
+		if !slices.Contains(wanted, id) {
+			release()
+			delete(held, id)
+		}
+	}
+	for _, id := range wanted {
+		if held[id] == nil {
+			held[id] = r.config.Host.Protect(id)
+		}
+	}
+}
+
+func (r *Relay) receiveAsk(from p2p.PeerID, request []byte) error {
+	if len(request) != askBytes {
+		return fmt.Errorf("%w: a request for transfers has %d bytes, not %d", p2p.ErrMisbehaved, len(request), askBytes)
+	}
+	proposalMs, clockMs := binary.LittleEndian.Uint64(request), r.config.Clock.NowMs()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	nowMs := r.nowMs()
+	r.router.Asked(nowMs, plumtree.Peer(from), nowMs+min(max(proposalMs, clockMs)-clockMs, uint64(dialAhead.Milliseconds())))
+	return nil
+}

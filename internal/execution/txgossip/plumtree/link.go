@@ -1,0 +1,236 @@
+package plumtree
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// BeatMs is the least time between calls of Beat.
+	BeatMs = 50
+	// restBeats is how often a busy link carries a message, unless it leads to a coming proposer.
+	restBeats = 2
+	// routesWaitMs is how long routes wait for a message that is going their way.
+	routesWaitMs = 2000
+	// mutedMax is several times the origins that there are. Those that restart leave stale ones behind.
+	mutedMax = 1 << 14
+	// creditMax is how many of a link's latest announcements may be pulled.
+	creditMax = 1 << 13
+	// chosenFeedersMin places are kept from callers, who can try new identities until they have the lowest ranks.
+	chosenFeedersMin = 3
+
+	// SourcesMax is how many hosts a coming proposer asks for transfers, beside its peers. If it knows no
+	// more than SourcesAllMax it takes those for the whole network, and asks only for their own.
+	SourcesMax, SourcesAllMax = 64, 16
+	// gatherersMax bounds the links that others can add to a node, or hasten, by asking, which anyone may.
+	gatherersMax = 16
+	askLastsMs   = 3000
+	// youngForMs is how long before a proposal young transfers are sent. Older ones get there by themselves.
+	youngForMs = 2000
+)
+
+// An Envelope is a message to be sent.
+type Envelope struct {
+	To      Peer
+	Message *Message
+}
+
+// A link is a peer, or a guest that gathers transfers for a block.
+type link struct {
+	id     Peer
+	isPeer bool
+	chosen bool // This node picked it.
+	rank   uint64
+	feeds  bool // It is one of our feeders,
+	told   bool // and knows whether it is.
+
+	asksQuiet bool
+	muted     map[Origin]struct{}
+	credit    int // How many transfers it may pull.
+	wants     int // How many of its announcements we are waiting on.
+	owes      int // How many of our pulls it has not answered.
+
+	askLapsesMs, proposalMs uint64
+
+	forwards    []*Transfer // Waiting for its turn.
+	next        Message     // What else is waiting.
+	routesDueMs uint64
+	// The first beats at which it may again carry forwards, and pushes that were urged.
+	turnBeat, urgedBeat int
+}
+
+// Join adds a peer. Those of lowest rank are the feeders, so ranks should be random, but
+// the same each time: then one that returns after a cut has its place back.
+func (r *Router) Join(id Peer, rank uint64, chosen, asksQuiet bool) {
+	r.Leave(id)
+	r.links[id] = &link{id: id, isPeer: true, chosen: chosen, rank: rank, asksQuiet: asksQuiet, muted: map[Origin]struct{}{}}
+	r.peers = append(r.peers, r.links[id])
+	r.chooseFeeders()
+}
+
+// Leave removes a peer or a guest.
+func (r *Router) Leave(id Peer) {
+	l := r.links[id]
+	if l == nil {
+		return
+	}
+	delete(r.links, id)
+	*l = link{id: id} // Offers still point to it.
+	r.peers = slices.DeleteFunc(r.peers, func(other *link) bool { return other == l })
+	r.guests = slices.DeleteFunc(r.guests, func(other *link) bool { return other == l })
+	r.chooseFeeders()
+}
+
+func (r *Router) chooseFeeders() {
+	slices.SortFunc(r.peers, func(a, b *link) int { return cmp.Compare(a.rank, b.rank) })
+	places, kept := r.policy.Feeders, 0
+	for _, l := range r.peers {
+		if l.chosen {
+			kept = min(kept+1, chosenFeedersMin, places)
+		}
+	}
+	for _, l := range r.peers {
+		if l.chosen && kept > 0 {
+			kept--
+		}
+		feeds := places > kept
+		if feeds {
+			places--
+		}
+		if feeds != l.feeds {
+			l.feeds, l.told = feeds, false
+		}
+	}
+}
+
+// Welcome sends a peer transfers that it may have missed.
+func (r *Router) Welcome(id Peer, encoded [][]byte) {
+	if l := r.links[id]; l != nil {
+		for _, e := range encoded {
+			l.next.Pushes = append(l.next.Pushes, Push{Encoded: e, Origin: r.origin, Hops: hopsMax, Extra: true})
+		}
+	}
+}
+
+// Asked notes that a host is about to propose. For a few seconds it is sent this node's own transfers,
+// and just before proposalMs the young ones too.
+func (r *Router) Asked(nowMs uint64, by Peer, proposalMs uint64) {
+	r.dismissGuests(nowMs)
+	gatherers := 0
+	for _, l := range r.links {
+		if l.id != by && nowMs < l.askLapsesMs {
+			gatherers++
+		}
+	}
+	if gatherers >= gatherersMax {
+		return
+	}
+	l := r.links[by]
+	if l == nil {
+		l = &link{id: by, told: true}
+		r.links[by], r.guests = l, append(r.guests, l)
+	}
+	l.askLapsesMs, l.proposalMs = nowMs+askLastsMs, proposalMs
+}
+
+func (r *Router) dismissGuests(nowMs uint64) {
+	r.guests = slices.DeleteFunc(r.guests, func(l *link) bool {
+		if nowMs >= l.askLapsesMs {
+			delete(r.links, l.id)
+		}
+		return nowMs >= l.askLapsesMs
+	})
+}
+
+func (l *link) gathersYoung(nowMs uint64) bool {
+	return nowMs < min(l.askLapsesMs, l.proposalMs) && l.proposalMs <= nowMs+youngForMs
+}
+
+// urge pushes a transfer without waiting for the link's turn, unless it came that way.
+func (l *link) urge(t *Transfer, extra bool) {
+	if t.From != l.id {
+		l.next.Pushes = append(l.next.Pushes, t.push(extra))
+	}
+}
+
+func (t *Transfer) push(extra bool) Push { return Push{t.key, t.Encoded, t.origin, t.hops, extra} }
+
+// answer also unmutes the origin: a peer that has to pull has lost its pushers, or they are slow.
+func (l *link) answer(t *Transfer) {
+	if t != nil && t.accepted && l.credit > 0 {
+		l.credit--
+		delete(l.muted, t.origin)
+		l.urge(t, false)
+	}
+}
+
+func (l *link) follow(route Route) {
+	if !route.Muted {
+		delete(l.muted, route.Origin)
+		return
+	}
+	if len(l.muted) == mutedMax {
+		clear(l.muted) // The peer will mute again those that still matter.
+	}
+	l.muted[route.Origin] = struct{}{}
+}
+
+// route drops what does not fit, since the next lesson would say it again.
+func (l *link) route(nowMs uint64, route Route) {
+	if len(l.next.Routes) == 0 {
+		l.routesDueMs = nowMs + routesWaitMs
+	}
+	if len(l.next.Routes) < listMax {
+		l.next.Routes = append(l.next.Routes, route)
+	}
+}
+
+// Beat returns what is due to be sent, and whether anything is left that a later beat must see to.
+func (r *Router) Beat(nowMs uint64) (out []Envelope, busy bool) {
+	r.beats++
+	r.age(nowMs)
+	r.pull(nowMs)
+	for _, l := range slices.Concat(r.peers, r.guests) {
+		if l.isDue(nowMs, r.beats) {
+			if len(l.next.Pushes) > 0 {
+				l.urgedBeat = r.beats + restBeats
+			}
+			r.load(l)
+			l.turnBeat = r.beats + restBeats
+			for l.next.Quiet = l.isPeer && !l.feeds; !l.told || !l.next.empty(); l.told = true {
+				out = append(out, Envelope{l.id, l.next.cut()})
+			}
+		}
+		busy = busy || len(l.forwards) > 0 || !l.next.empty()
+	}
+	r.dismissGuests(nowMs)
+	return out, busy || len(r.wanted) > 0
+}
+
+// isDue says whether something on the link should wait no longer. All else then goes with it.
+func (l *link) isDue(nowMs uint64, beat int) bool {
+	return !l.told || len(l.next.Pulled) > 0 ||
+		(len(l.forwards) > 0 && beat >= l.turnBeat) ||
+		(len(l.next.Pushes) > 0 && (beat >= l.urgedBeat || nowMs < l.askLapsesMs)) ||
+		(len(l.next.Routes) > 0 && nowMs >= l.routesDueMs)
+}
+
+// load pushes or announces each waiting transfer that the peer has not itself offered.
+func (r *Router) load(l *link) {
+	for _, t := range l.forwards {
+		if t.From == l.id || indexOf(t.offers, l) >= 0 {
+			continue
+		}
+		if _, muted := l.muted[t.origin]; !muted || r.youth.isYoung(t.hops) {
+			l.next.Pushes = append(l.next.Pushes, t.push(muted))
+			continue
+		}
+		if l.next.Announced == nil {
+			l.next.Announced = make([]Key, 0, len(l.forwards))
+		}
+		l.next.Announced = append(l.next.Announced, t.key)
+		l.credit = min(l.credit+1, creditMax)
+	}
+	clear(l.forwards)
+	l.forwards = l.forwards[:0]
+}

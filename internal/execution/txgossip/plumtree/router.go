@@ -1,0 +1,243 @@
+package plumtree
+
+import "slices"
+
+const (
+	// keptMs lets a peer on a slow link pull what it was announced.
+	keptMs  = 6000
+	keptMax = 1 << 15
+	// settleMs after a transfer arrives, its feeders are compared. If the pool refused it, it is forgotten
+	// after refusedMs, which is before its origin sends it again: it gets a second hearing.
+	settleMs  = 1000
+	refusedMs = 2000
+	// offersMax leaves room for every feeder beside the guests of a coming proposer.
+	offersMax = 24
+)
+
+// Peer names a host.
+type Peer string
+
+// Policy holds what the lab varies.
+type Policy struct {
+	// Feeders is how many peers offer a node the transfers of others.
+	Feeders int
+	// Pushers is how many of those push each origin's.
+	Pushers int
+	// YoungPercent is the share of a node's transfers that count as young.
+	YoungPercent int
+}
+
+// DefaultPolicy is what nodes run. journal/transfer-relay.md compares it with others.
+func DefaultPolicy() Policy { return Policy{Feeders: 8, Pushers: 2, YoungPercent: 8} }
+
+// A Router is one node's part in spreading transfers. Its times are milliseconds on any clock that
+// never goes back. It is not safe for concurrent use.
+type Router struct {
+	policy Policy
+	origin Origin
+
+	links  map[Peer]*link
+	peers  []*link // In order of rank.
+	guests []*link // Coming proposers that are not peers.
+	beats  int
+
+	kept     map[Key]*Transfer
+	byAge    []*Transfer // Oldest first.
+	settled  int         // How many of byAge are past settleMs,
+	reheard  int         // and how many past refusedMs.
+	arrivals []*Transfer
+
+	wanted     map[Key]*want
+	pulls      [pullRounds + 1][]*want // By how often they have been pulled, and then by age.
+	forgivesMs uint64
+
+	lessons lessons
+	youth   youth
+}
+
+// A Transfer is one that this node has lately seen. Its exported fields never change.
+type Transfer struct {
+	Encoded []byte
+	// From is who pushed it first.
+	From Peer
+
+	key       Key
+	arrivedMs uint64
+	offers    []offer // In order of arrival. Dropped once it has settled.
+	origin    Origin
+	hops      uint8
+	accepted  bool
+	refused   bool
+	taught    bool // It chose its origin's pushers, and found enough.
+}
+
+// An offer is a peer's first mention of a transfer.
+type offer struct {
+	by   *link
+	atMs uint32 // Wraps, so only differences count.
+	// routed means that it was pushed as every transfer of its origin is.
+	routed    bool
+	delivered bool
+	pulled    bool
+}
+
+// New returns a router without peers. The origin should be drawn at random.
+func New(policy Policy, origin Origin) *Router {
+	return &Router{
+		policy: policy, origin: origin, links: map[Peer]*link{}, kept: map[Key]*Transfer{}, wanted: map[Key]*want{},
+		lessons: lessons{given: map[Origin]struct{}{}},
+	}
+}
+
+// Receive takes a message, and returns how many of its pushes were not needed. A host that is not a peer can only push.
+func (r *Router) Receive(nowMs uint64, from Peer, m *Message) (duplicates int) {
+	r.age(nowMs)
+	l := r.links[from]
+	if l != nil && !l.isPeer {
+		l = nil
+	}
+	for i := range m.Pushes {
+		if !r.takePush(nowMs, from, l, &m.Pushes[i]) {
+			duplicates++
+		}
+	}
+	if l == nil {
+		return duplicates
+	}
+	l.asksQuiet = m.Quiet
+	for _, key := range m.Announced {
+		if t := r.kept[key]; t == nil {
+			r.want(nowMs, l, key)
+		} else if t.offers != nil {
+			t.offers, _ = noteOffer(t.offers, offer{by: l, atMs: uint32(nowMs)})
+		}
+	}
+	for _, key := range m.Pulled {
+		l.answer(r.kept[key])
+	}
+	for _, route := range m.Routes {
+		l.follow(route)
+	}
+	return duplicates
+}
+
+func (r *Router) takePush(nowMs uint64, from Peer, l *link, p *Push) (isNew bool) {
+	t := r.kept[p.Key]
+	if isNew = t == nil; isNew {
+		// A copy, or one transfer would keep a whole message in memory.
+		t = &Transfer{Encoded: slices.Clone(p.Encoded), From: from, key: p.Key, origin: p.Origin, hops: min(p.Hops+1, hopsMax)}
+		t.offers = r.fulfil(p.Key)
+		r.keep(nowMs, t)
+		r.arrivals = append(r.arrivals, t)
+	}
+	// A push under another origin says nothing about who should push this one's.
+	routed := !p.Extra && p.Origin == t.origin
+	switch {
+	case l == nil:
+	case t.offers != nil:
+		var o *offer
+		if t.offers, o = noteOffer(t.offers, offer{by: l, atMs: uint32(nowMs)}); o != nil {
+			if o.pulled && !o.delivered {
+				l.owes = max(0, l.owes-1)
+			}
+			o.delivered, o.routed = true, o.routed || routed
+		}
+	case t.taught && routed:
+		l.route(nowMs, Route{t.origin, true})
+	}
+	return isNew
+}
+
+// noteOffer adds an offer unless its peer has made one, and returns that peer's if there was room.
+func noteOffer(offers []offer, o offer) ([]offer, *offer) {
+	if i := indexOf(offers, o.by); i >= 0 {
+		return offers, &offers[i]
+	}
+	if len(offers) == offersMax {
+		return offers, nil
+	}
+	offers = append(offers, o)
+	return offers, &offers[len(offers)-1]
+}
+
+func indexOf(offers []offer, by *link) int {
+	return slices.IndexFunc(offers, func(o offer) bool { return o.by == by })
+}
+
+// Waiting is how many arrivals have not been taken. The caller bounds it, by holding senders back.
+func (r *Router) Waiting() int { return len(r.arrivals) }
+
+// TakeArrivals returns the transfers that are new since the last call, for the caller to judge.
+func (r *Router) TakeArrivals() []*Transfer { return shift(&r.arrivals, len(r.arrivals)) }
+
+// Accept passes on an arrival that is valid and was new to the pool.
+func (r *Router) Accept(nowMs uint64, t *Transfer) {
+	t.accepted = true
+	r.youth.count(t.hops, r.policy.YoungPercent)
+	early := r.youth.isEarly(t.hops, t.key^Key(r.origin))
+	for _, links := range [][]*link{r.peers, r.guests} {
+		for _, l := range links {
+			if early && l.gathersYoung(nowMs) {
+				l.urge(t, true)
+			} else if l.isPeer && !l.asksQuiet {
+				l.forwards = append(l.forwards, t)
+			}
+		}
+	}
+}
+
+// Refuse notes that the pool did not want an arrival, though it may later.
+func (r *Router) Refuse(t *Transfer) { t.refused = true }
+
+// Publish sends a transfer, with this node as its origin, to every peer and coming proposer.
+func (r *Router) Publish(nowMs uint64, encoded []byte) {
+	t := &Transfer{Encoded: encoded, key: KeyOf(encoded), origin: r.origin, accepted: true}
+	if r.kept[t.key] == nil {
+		r.keep(nowMs, t)
+		r.youth.count(0, r.policy.YoungPercent)
+	}
+	for _, l := range r.peers {
+		l.urge(t, false)
+	}
+	for _, l := range r.guests {
+		l.urge(t, true)
+	}
+}
+
+func (r *Router) keep(nowMs uint64, t *Transfer) {
+	t.arrivedMs = nowMs
+	r.kept[t.key] = t
+	r.byAge = append(r.byAge, t)
+}
+
+// age moves transfers through the stages of their stay, early if there are too many.
+func (r *Router) age(nowMs uint64) {
+	surplus := len(r.byAge) - keptMax
+	past := func(i int, stayMs uint64) bool {
+		return i < len(r.byAge) && (i < surplus || r.byAge[i].arrivedMs+stayMs <= nowMs)
+	}
+	for ; past(r.settled, settleMs); r.settled++ {
+		t := r.byAge[r.settled]
+		if t.accepted && len(t.offers) > 0 && r.lessons.due(nowMs, t.origin) {
+			r.teach(nowMs, t)
+		}
+		t.offers = nil
+	}
+	for ; past(r.reheard, refusedMs); r.reheard++ {
+		if t := r.byAge[r.reheard]; t.refused {
+			r.forget(t)
+		}
+	}
+	gone := 0
+	for ; past(gone, keptMs); gone++ {
+		r.forget(r.byAge[gone])
+	}
+	clear(shift(&r.byAge, gone))
+	r.settled, r.reheard = r.settled-gone, r.reheard-gone
+}
+
+func (r *Router) forget(t *Transfer) {
+	if r.kept[t.key] == t {
+		delete(r.kept, t.key)
+	}
+}

@@ -1,0 +1,41 @@
+package plumtree
+
+// youthSample is how many transfers pass between looks at how far they have come.
+const youthSample = 256
+
+// youth knows how few hops make a transfer young here. That is a share and not a number of hops,
+// so it suits a network of any size, and peers that lie about hops raise its cost only until the next look.
+type youth struct {
+	byHops [hopsMax + 1]int // Halved at each look.
+	since  int
+	// All below this many hops fit in the share, and so many in 256 of those with just this many.
+	hops    uint8
+	partial Key
+}
+
+func (y *youth) count(hops uint8, percent int) {
+	y.byHops[hops]++
+	if y.since++; y.since < youthSample {
+		return
+	}
+	total := 0
+	for _, count := range y.byHops {
+		total += count
+	}
+	room := total * percent / 100
+	for y.hops = 0; y.hops < hopsMax && y.byHops[y.hops] <= room; y.hops++ {
+		room -= y.byHops[y.hops]
+	}
+	y.partial = Key(256 * room / max(1, y.byHops[y.hops]))
+	y.since = 0
+	for i := range y.byHops {
+		y.byHops[i] /= 2
+	}
+}
+
+func (y *youth) isYoung(hops uint8) bool { return hops < y.hops }
+
+// isEarly also fills what is left of the share, by lot, from the next youngest.
+func (y *youth) isEarly(hops uint8, lot Key) bool {
+	return hops < y.hops || (hops == y.hops && lot%256 < y.partial)
+}

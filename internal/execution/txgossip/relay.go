@@ -1,0 +1,376 @@
+package txgossip
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"iter"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
+	"github.com/larchmont-pay/larchmont/internal/execution/txgossip/plumtree"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	streamName = "transfers/2"
+	beatEvery  = plumtree.BeatMs * time.Millisecond
+	sendersMax = 1024
+	// inboxMax new transfers may wait for the pool before senders are slowed.
+	inboxMax = 4096
+	// welcomeMax bounds what a new peer is sent, from the pool and again from a
+	// legacy node's memory.
+	welcomeMax    = 8192
+	queueBytesMax = 4 << 20
+
+	// A transfer that the pool does not take has cost a signature check and paid
+	// no fee. A sender is not heard while it has used up its allowance for those.
+	wastePerSecond = 2000
+	wasteBurst     = 4 * welcomeMax
+	// One that is already included is less suspect than one that is refused.
+	wasteOfKnown, wasteOfRefused = 1, 8
+)
+
+// Pool is what the relay needs of [mempool.Pool].
+type Pool interface {
+	AddRemote([]ledger.Transfer) []error
+	Outbox() <-chan struct{}
+	TakeOutbox() []ledger.Transfer
+	Submitted(count int) []ledger.Transfer
+	Candidates(timeMs uint64) iter.Seq2[wire.Hash, *ledger.Transfer]
+}
+
+// Config is what a relay needs.
+type Config struct {
+	Host *p2p.Host
+	Pool Pool
+	// Legacy reports whether the node is on the old rules.
+	Legacy func() bool
+	// Mined returns the newest transfers on the node's chain. A legacy node that has just started
+	// cannot tell which of them it took while it was cut off. It may be nil.
+	Mined func(count int) []ledger.Transfer
+	// NextProposalMs returns when the node next proposes a block, or zero if not soon.
+	NextProposalMs func() uint64
+	Clock          clock.Clock
+	Metrics        prometheus.Registerer
+}
+
+// Relay connects one pool to its peers' pools.
+type Relay struct {
+	config    Config
+	stream    *p2p.Stream
+	asks      *p2p.Stream
+	count     counters
+	startedAt time.Time
+	rankSeed  maphash.Seed
+
+	wake chan struct{}
+	// hurry asks for arrivals to be judged before the next beat. What is sent is closed when they are.
+	hurry chan chan struct{}
+	done  chan struct{}
+	// own holds a legacy node's recent transfers, oldest first. Only Run uses it.
+	own []ownTransfer
+
+	mu     sync.Mutex // Guards the fields below.
+	router *plumtree.Router
+	// senders are apart from the router's links because a message can arrive before word
+	// that its sender has joined, and because reconnecting must earn no new allowance.
+	senders   *simplelru.LRU[p2p.PeerID, *sender]
+	newcomers map[p2p.PeerID]bool // Peers that are yet to be welcomed.
+	drained   chan struct{}       // Closed, and replaced, when a full inbox is emptied.
+}
+
+type sender struct {
+	asksQuiet bool
+	waste     *rate.Limiter
+}
+
+type ownTransfer struct {
+	encoded     []byte
+	expiresAtMs uint64
+}
+
+// New registers the relay with a host that is not yet running.
+func New(config Config) *Relay {
+	r := &Relay{
+		config: config, count: newCounters(config.Metrics), startedAt: time.Now(), rankSeed: maphash.MakeSeed(),
+		wake: make(chan struct{}, 1), hurry: make(chan chan struct{}), done: make(chan struct{}),
+		router:    plumtree.New(plumtree.DefaultPolicy(), plumtree.Origin(rand.Uint32())),
+		newcomers: map[p2p.PeerID]bool{}, drained: make(chan struct{}),
+	}
+	r.senders, _ = simplelru.NewLRU[p2p.PeerID, *sender](sendersMax, nil) // Fails only on a size below 1.
+	r.stream = config.Host.Stream(p2p.StreamConfig{
+		Name: streamName, MessageBytesMax: plumtree.MessageBytesMax, QueueBytesMax: queueBytesMax,
+		PerSecond: 2 * float64(time.Second/beatEvery), Burst: 400, Handle: r.receive,
+	})
+	r.asks = config.Host.Stream(p2p.StreamConfig{Name: "gather/2", MessageBytesMax: askBytes, PerSecond: 2, Burst: 8, Handle: r.receiveAsk})
+	config.Host.WatchPeers(r.onPeer)
+	if config.Legacy() {
+		if config.Mined != nil {
+			r.remember(config.Mined(welcomeMax))
+		}
+		// The last run may have died before sending these, and this one can mine them before it has a peer.
+		r.remember(config.Pool.Submitted(welcomeMax))
+	}
+	return r
+}
+
+func (r *Relay) remember(transfers []ledger.Transfer) {
+	for i := range transfers {
+		r.own = append(r.own, ownTransfer{wire.MustMarshal(&transfers[i]), transfers[i].ExpiresAtMs})
+	}
+	r.own = r.own[max(0, len(r.own)-welcomeMax):]
+}
+
+// Run relays until ctx ends.
+func (r *Relay) Run(ctx context.Context) error {
+	defer close(r.done)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { r.gather(ctx) })
+	rest := time.NewTimer(beatEvery)
+	defer rest.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case judged := <-r.hurry:
+			r.judgeArrivals()
+			close(judged)
+			continue
+		case <-r.wake:
+		case <-r.config.Pool.Outbox():
+		}
+		rest.Reset(beatEvery)
+		r.beat()
+		for resting := true; resting; {
+			select {
+			case <-rest.C:
+				resting = false
+			case judged := <-r.hurry:
+				r.judgeArrivals()
+				close(judged)
+			}
+		}
+	}
+}
+
+// Flush gives the pool what has arrived since the last beat, for a block that is about to be built or
+// filled. It returns when that is done, or is no longer worth waiting for. It sends nothing.
+func (r *Relay) Flush() {
+	judged, late := make(chan struct{}), time.After(beatEvery/2)
+	select {
+	case r.hurry <- judged:
+	case <-late:
+		return
+	}
+	select {
+	case <-judged:
+	case <-late:
+	}
+}
+
+// nowMs is the router's time. Unlike the node's clock, it never jumps.
+func (r *Relay) nowMs() uint64 { return uint64(time.Since(r.startedAt).Milliseconds()) }
+
+func (r *Relay) nudge() {
+	select {
+	case r.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (r *Relay) onPeer(id p2p.PeerID, joined bool) {
+	chosen := r.config.Host.Chose(id)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if joined {
+		r.router.Join(plumtree.Peer(id), maphash.String(r.rankSeed, string(id)), chosen, r.sender(id).asksQuiet)
+		r.newcomers[id] = true
+	} else {
+		r.router.Leave(plumtree.Peer(id))
+		delete(r.newcomers, id)
+	}
+	r.nudge()
+}
+
+func (r *Relay) receive(from p2p.PeerID, message []byte) error {
+	m, err := plumtree.Decode(message)
+	if err != nil {
+		return fmt.Errorf("%w: %w", p2p.ErrMisbehaved, err)
+	}
+	r.mu.Lock()
+	for r.router.Waiting() >= inboxMax {
+		drained := r.drained
+		r.mu.Unlock()
+		select {
+		case <-drained:
+		case <-r.done:
+			return nil
+		}
+		r.mu.Lock()
+	}
+	defer r.mu.Unlock()
+	s := r.sender(from)
+	if s.asksQuiet = m.Quiet; s.waste.Tokens() < 0 {
+		r.count.refused.Add(float64(len(m.Pushes)))
+		m.Pushes, m.Announced = nil, nil
+	}
+	r.count.duplicates.Add(float64(r.router.Receive(r.nowMs(), plumtree.Peer(from), m)))
+	r.count.announced.Add(float64(len(m.Announced)))
+	r.nudge()
+	return nil
+}
+
+// sender requires mu.
+func (r *Relay) sender(id p2p.PeerID) *sender {
+	s, found := r.senders.Get(id)
+	if !found {
+		s = &sender{waste: rate.NewLimiter(wastePerSecond, wasteBurst)}
+		r.senders.Add(id, s)
+	}
+	return s
+}
+
+func (r *Relay) beat() {
+	r.judgeArrivals()
+	own := r.takeOwn()
+	r.welcomeNewcomers()
+	r.mu.Lock()
+	nowMs := r.nowMs()
+	for _, encoded := range own {
+		r.router.Publish(nowMs, encoded)
+	}
+	out, busy := r.router.Beat(nowMs)
+	r.mu.Unlock()
+	for _, e := range out {
+		r.count.sent(e.Message)
+		r.stream.Send(p2p.PeerID(e.To), e.Message.Encode())
+	}
+	if busy {
+		r.nudge()
+	}
+}
+
+// judgeArrivals offers the pool what is new, as one batch, and tells the router what it said.
+func (r *Relay) judgeArrivals() {
+	arrivals := r.takeArrivals()
+	if len(arrivals) == 0 {
+		return
+	}
+	decoded := arrivals[:0]
+	transfers := make([]ledger.Transfer, len(arrivals))
+	for _, a := range arrivals {
+		if err := wire.Unmarshal(a.Encoded, &transfers[len(decoded)]); err != nil {
+			transfers[len(decoded)] = ledger.Transfer{}
+			r.blame(a, err)
+		} else {
+			decoded = append(decoded, a)
+		}
+	}
+	verdicts := r.config.Pool.AddRemote(transfers[:len(decoded)])
+	for i, err := range verdicts {
+		if errors.Is(err, mempool.ErrInvalid) {
+			r.blame(decoded[i], err)
+		}
+	}
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	nowMs := r.nowMs()
+	for i, a := range decoded {
+		switch err := verdicts[i]; {
+		case err == nil:
+			r.count.taken.Inc()
+			r.router.Accept(nowMs, a)
+		case errors.Is(err, mempool.ErrKnown):
+			r.count.duplicates.Inc()
+			r.charge(a, wasteOfKnown)
+		case errors.Is(err, mempool.ErrExpiring):
+			// It cost one hash. If it were charged, a payer could time its transfers to have honest peers muted.
+			r.count.refused.Inc()
+			r.router.Refuse(a)
+		case !errors.Is(err, mempool.ErrInvalid):
+			r.count.refused.Inc()
+			r.charge(a, wasteOfRefused)
+			r.router.Refuse(a)
+		}
+	}
+}
+
+func (r *Relay) takeArrivals() []*plumtree.Transfer {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.router.Waiting() >= inboxMax {
+		close(r.drained)
+		r.drained = make(chan struct{})
+	}
+	return r.router.TakeArrivals()
+}
+
+// charge requires mu.
+func (r *Relay) charge(a *plumtree.Transfer, waste int) {
+	r.sender(p2p.PeerID(a.From)).waste.ReserveN(time.Now(), waste)
+}
+
+func (r *Relay) blame(a *plumtree.Transfer, err error) {
+	r.count.refused.Inc()
+	r.config.Host.Ban(p2p.PeerID(a.From), fmt.Errorf("it relayed a bad transfer: %w", err))
+}
+
+// takeOwn returns what the pool wants every peer to have.
+func (r *Relay) takeOwn() [][]byte {
+	transfers := r.config.Pool.TakeOutbox()
+	encoded := make([][]byte, len(transfers))
+	for i := range transfers {
+		encoded[i] = wire.MustMarshal(&transfers[i])
+	}
+	if len(transfers) > 0 && r.config.Legacy() {
+		r.remember(transfers)
+	}
+	return encoded
+}
+
+func (r *Relay) welcomeNewcomers() {
+	r.mu.Lock()
+	newcomers := slices.Collect(maps.Keys(r.newcomers))
+	clear(r.newcomers)
+	r.mu.Unlock()
+	if len(newcomers) == 0 {
+		return
+	}
+	encoded := r.welcome()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, id := range newcomers {
+		r.router.Welcome(plumtree.Peer(id), encoded)
+	}
+}
+
+func (r *Relay) welcome() [][]byte {
+	nowMs := r.config.Clock.NowMs()
+	var encoded [][]byte
+	for _, t := range r.config.Pool.Candidates(nowMs) {
+		if encoded = append(encoded, wire.MustMarshal(t)); len(encoded) == welcomeMax {
+			break
+		}
+	}
+	for _, t := range r.own {
+		if t.expiresAtMs >= nowMs {
+			encoded = append(encoded, t.encoded)
+		}
+	}
+	return encoded
+}

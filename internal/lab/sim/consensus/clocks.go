@@ -1,0 +1,176 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+)
+
+const (
+	hourMs = 60 * 60 * 1000
+	yearMs = 365 * 24 * hourMs
+	// shortErrorMaxMs is the largest error that is drawn in seconds.
+	shortErrorMaxMs = 30_000
+	// noticeMs is how long a driver with nothing to do may take to look at its clock.
+	noticeMs = 500
+)
+
+// machineClock is a node's clock, as the amounts by which it differs from the world's.
+type machineClock struct {
+	skewMs  int64 // Within what the rules assume.
+	errorMs int64 // Beyond that.
+	// errorOutlivesProcess is false for an error that only a running machine picks up.
+	errorOutlivesProcess bool
+	// lostMs is how far the monotonic clock has been put back along with the machine's memory.
+	lostMs uint64
+}
+
+func (n *node) nowMs() uint64 { return uint64(max(int64(n.w.nowMs)+n.skewMs+n.errorMs, 0)) }
+
+// noticeJump does what the driver does before each step.
+func (n *node) noticeJump() {
+	now := clock.Reading{Wall: time.UnixMilli(int64(n.nowMs())), Mono: time.UnixMilli(int64(n.w.nowMs - n.lostMs))}
+	if jump := n.jumps.Jump(now); jump != 0 {
+		n.w.counts["clock jumps noticed"]++
+		n.wakeMs = 0
+		n.step(core.ClockJumped{ByMs: jump.Milliseconds()})
+		n.after(slotMs, n.survey) // A node that says syncing asks its peers for their heads.
+	}
+}
+
+func (n *node) setClockError(errorMs int64) {
+	if n.errorMs != errorMs {
+		n.w.note("%s has a clock that is wrong by %d ms", n.name, errorMs)
+		n.errorMs = errorMs
+		n.after(n.w.between(0, noticeMs), func() { n.step(core.Tick{}) })
+	}
+}
+
+// skewClock keeps any two clocks less than a slot apart, as the rules assume.
+func (w *world) skewClock() {
+	w.counts["clock skews"]++
+	n := w.anyNode()
+	n.skewMs = int64(w.between(1, slotMs-1)) - slotMs/2
+	w.note("%s has a clock %d ms ahead", n.name, n.skewMs)
+}
+
+// drawClockError returns an error of seconds, hours or years, either way. A clock that is
+// hours or years slow shows 1970, which is not long before the world's genesis.
+func (w *world) drawClockError() int64 {
+	size := int64([]uint64{w.between(2*slotMs, shortErrorMaxMs), w.between(hourMs, 24*hourMs), w.between(yearMs, 50*yearMs)}[w.rand.IntN(3)])
+	if w.chance(0.5) {
+		return size
+	}
+	return -min(size, int64(w.nowMs)-slotMs)
+}
+
+// badTime lets one bad time source be about for a while. It reports false if another is already.
+func (w *world) badTime() bool {
+	if w.timeIsBad {
+		return false
+	}
+	w.timeIsBad = true
+	w.briefly(w.putClocksRight)
+	return true
+}
+
+func (w *world) putClocksRight() {
+	w.timeIsBad, w.fewAreMisled = false, false
+	for _, n := range w.nodes {
+		n.setClockError(0)
+	}
+}
+
+// stepClocks gives the same wrong time to some or all of the nodes that are running with the network.
+func (w *world) stepClocks() {
+	if !w.badTime() {
+		return
+	}
+	w.counts["steps of running clocks"]++
+	errorMs, share := w.drawClockError(), []float64{0.2, 0.6, 1}[w.rand.IntN(3)]
+	for _, n := range w.nodes {
+		if n.up() && n.keptTime && w.chance(share) {
+			n.errorOutlivesProcess = false
+			n.setClockError(errorMs)
+		}
+	}
+}
+
+// bootWithWrongClocks restarts less than a quorum with one wrong time, some of them on old disks.
+// A quorum that starts with the same fast clock cannot be told from one that has been off for that long.
+func (w *world) bootWithWrongClocks() {
+	if !w.badTime() {
+		return
+	}
+	w.counts["boots with wrong clocks"]++
+	errorMs, struck := w.drawClockError(), make([]bool, len(w.cast.hosts))
+	misled := func(host int) bool { return struck[host] || w.cast.hosts[host].attacks() } // Attackers vote for any time.
+	for _, host := range w.rand.Perm(len(struck))[:1+w.rand.IntN(len(struck))] {
+		struck[host] = true
+		in, out := w.cast.worstCase(misled)
+		struck[host] = in < 2*out
+	}
+	// Over a third of the stake can confirm its own wrong time. The rules keep such a
+	// group from signing anything slashable only if its members have their disks.
+	in, out := w.cast.worstCase(misled)
+	w.fewAreMisled = 2*in <= out
+	for _, n := range w.nodes {
+		if struck[n.host] && n.up() && (n.conduct != forgetful || w.fewAreMisled) {
+			n.crash()
+			if n.conduct == forgetful && w.chance(0.7) {
+				w.replaceDisk(n)
+			}
+			n.errorOutlivesProcess = true
+			n.setClockError(errorMs)
+			w.after(w.between(1, 2*slotMs), n.start)
+		}
+	}
+}
+
+// input is one step of a core. The core is deterministic, so its inputs are as good as its memory.
+type input struct {
+	nowMs uint64
+	event core.Event
+}
+
+// putBack takes a snapshot of a forgetful machine, and later puts the machine back to it, memory and
+// disk, so that no process starts. Its time of day is right afterwards, or nothing could tell.
+func (w *world) putBack() {
+	for _, n := range w.nodes {
+		if n.conduct != forgetful || !n.up() {
+			continue
+		}
+		saved, writes, takenMs, life := n.process, len(n.disk.log), w.nowMs, n.lives
+		n.after(w.between(3*slotMs, epochMs), func() {
+			if w.healed() || w.timeIsBad || n.lives != life {
+				return
+			}
+			w.counts["machines put back with their memory"]++
+			w.note("%s is put back %d ms, with its memory", n.name, w.nowMs-takenMs)
+			n.lives, n.disksLost, n.lostMs = n.lives+1, n.disksLost+1, n.lostMs+w.nowMs-takenMs
+			n.disk, n.doomed = replay(w.genesis, n.disk.log[:writes]), nil
+			n.disk.sync()
+			n.resume(saved)
+		})
+	}
+}
+
+// resume rebuilds the process of a snapshot, whose connections and calls are all dead.
+func (n *node) resume(saved process) {
+	c, _ := saved.newCore()
+	n.process = newProcess(c, saved.newCore, saved.heardMs)
+	n.inputs, n.jumps, n.choice = saved.inputs[:len(saved.inputs):len(saved.inputs)], saved.jumps, saved.choice
+	var executions []core.Execute
+	for _, in := range saved.inputs {
+		for _, action := range c.Step(in.nowMs, in.event).Then {
+			if execution, ok := action.(core.Execute); ok && execution.Block.Slot >= saved.choice.Finalized.Slot {
+				executions = append(executions, execution)
+			}
+		}
+	}
+	for _, execution := range executions {
+		n.engine.request(execution)
+	}
+	n.step(core.Tick{})
+}

@@ -1,0 +1,109 @@
+package consensus
+
+import (
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// engine models an execution engine together with the part of the driver that feeds it.
+type engine struct {
+	n    *node
+	rule handoff.Rule
+	// lax engines accept a transition from any work block, so that only the core's own check is left.
+	lax bool
+	// lagMs delays every answer, and failing turns it into an error.
+	lagMs   uint64
+	failing bool
+
+	work     []*ledger.Header
+	verdicts map[wire.Hash]core.Verdict // Valid or Invalid.
+}
+
+func newEngine(n *node) engine {
+	return engine{n: n, rule: n.rule, lax: n.engine.lax, verdicts: make(map[wire.Hash]core.Verdict)}
+}
+
+func (e *engine) request(a core.Execute) {
+	e.n.after(e.n.w.between(20, 120)+e.lagMs, func() {
+		answer := core.Executed{Block: a.Block.Hash}
+		if !e.failing {
+			answer.Verdict = e.execute(a.Payload)
+		}
+		if l := &e.n.w.ledger; a.Transition && answer.Verdict == core.Valid {
+			answer.Terminal = l.headers[l.headers[a.Payload].Parent]
+		}
+		if e.n.step(answer).Refused != nil {
+			e.n.w.counts["transitions that only the core refused"]++
+		}
+	})
+}
+
+// execute judges a payload, after those of its ancestors that the engine has missed.
+func (e *engine) execute(hash wire.Hash) core.Verdict {
+	if verdict, judged := e.verdicts[hash]; judged {
+		return verdict
+	}
+	l := &e.n.w.ledger
+	header := l.headers[hash]
+	verdict := core.Valid
+	switch parent := l.headers[header.Parent]; {
+	case parent != nil && parent.Kind == ledger.KindStaked:
+		verdict = e.execute(header.Parent)
+	case !slices.Contains(e.work, parent):
+		e.n.w.counts["payloads left pending"]++
+		e.seek(parent)
+		return core.Syncing
+	case !e.lax && e.rule.CheckTransition(parent, header.TimeMs) != nil:
+		verdict = core.Invalid
+	}
+	if verdict == core.Valid && l.corrupt[hash] {
+		verdict = core.Invalid
+	}
+	if verdict != core.Syncing {
+		e.verdicts[hash] = verdict
+	}
+	return verdict
+}
+
+// seek asks the other engines for a work block. Attackers do not answer.
+func (e *engine) seek(header *ledger.Header) {
+	for _, peer := range e.n.w.nodes {
+		if !peer.conduct.attacks() && slices.Contains(peer.engine.work, header) {
+			e.n.ask(peer, func() func() { return func() { e.learn(header) } })
+		}
+	}
+}
+
+// learn takes a work block, and passes it on.
+func (e *engine) learn(header *ledger.Header) {
+	if !slices.Contains(e.work, header) {
+		e.work = append(e.work, header)
+		e.gossip(header)
+	}
+}
+
+func (e *engine) gossip(header *ledger.Header) {
+	if !e.n.conduct.attacks() {
+		e.n.w.broadcast(e.n, 1, func(to *node) { to.engine.learn(header) })
+	}
+}
+
+// build returns the payload for a proposal, or nil if there is no terminal block to extend yet.
+func (e *engine) build(p core.Propose) *ledger.Block {
+	parent := p.ParentPayload
+	if parent.IsZero() {
+		candidates := make([]ledger.Header, len(e.work))
+		for i, header := range e.work {
+			candidates[i] = *header
+		}
+		var found bool
+		if parent, found = p.Terminal(candidates); !found {
+			return nil
+		}
+	}
+	return e.n.w.ledger.build(parent, p.TimeMs, p.Withdrawals)
+}

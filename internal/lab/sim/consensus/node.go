@@ -1,0 +1,244 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// node drives one core as the real driver does: it saves, then acts.
+type node struct {
+	w       *world
+	name    string
+	host    int
+	conduct conduct
+	keys    []bls.PublicKey
+	rule    handoff.Rule
+
+	machineClock
+
+	side int
+	// silenced keeps the node down for the rest of the run.
+	silenced bool
+	// doomed, if set, ends the process as it next signs: the worst moment there is.
+	doomed func()
+
+	disk   *disk
+	engine engine
+	// disksLost and lives count replacements of the disk and starts of the process.
+	disksLost, lives int
+
+	process // Zero while the node is down.
+}
+
+// process is what a crash loses.
+type process struct {
+	core    *core.Core
+	choice  core.ForkChoice
+	wakeMs  uint64
+	heardMs uint64
+	// tallies collect votes. A certified statement stays, as nil, to stop duplicates.
+	tallies   map[beacon.Statement]beacon.Bitmap
+	gossiped  map[*beacon.Block]bool
+	surveying bool
+	// hereCertified holds the positions with a here certificate, for the audit of rule 12.
+	hereCertified map[beacon.Position]bool
+	// stale is a proposal on an earlier head, from which an attacker can fork.
+	stale core.Propose
+
+	jumps clock.Watch
+	// keptTime says that a quorum has agreed with the clock since the process started.
+	keptTime bool
+	// certifiedSlot is that of the newest block whose certificate the core was given.
+	certifiedSlot beacon.Slot
+	// newCore and inputs can make the core again. Only forgetful nodes keep inputs.
+	newCore func() (*core.Core, error)
+	inputs  []input
+}
+
+func newProcess(c *core.Core, newCore func() (*core.Core, error), heardMs uint64) process {
+	return process{
+		core:          c,
+		newCore:       newCore,
+		heardMs:       heardMs,
+		tallies:       make(map[beacon.Statement]beacon.Bitmap),
+		gossiped:      make(map[*beacon.Block]bool),
+		hereCertified: make(map[beacon.Position]bool),
+	}
+}
+
+func newNode(w *world, host int, c conduct) *node {
+	n := &node{w: w, name: fmt.Sprint("n", len(w.nodes)), host: host, conduct: c, keys: w.cast.keys(host), rule: networkRule()}
+	n.disk, n.engine = replay(w.genesis, nil), newEngine(n)
+	return n
+}
+
+func (n *node) up() bool { return n.core != nil }
+
+// after does something later, unless the process has ended by then.
+func (n *node) after(delayMs uint64, do func()) {
+	life := n.lives
+	n.w.after(delayMs, func() {
+		if n.up() && n.lives == life {
+			do()
+		}
+	})
+}
+
+func (n *node) start() {
+	if n.up() || n.silenced {
+		return
+	}
+	w := n.w
+	config := core.Config{Checker: w.checker, Clock: w.clock(), Rules: w.rules, Handoff: n.rule, Keys: n.keys}
+	if !n.errorOutlivesProcess {
+		n.errorMs = 0
+	}
+	nowMs, checkpoint, safety := n.nowMs(), n.disk.checkpoint, n.disk.safety
+	newCore := func() (*core.Core, error) { return core.New(config, nowMs, checkpoint, safety) }
+	c, err := newCore()
+	if err != nil {
+		w.audit.fail("durable", "%s cannot start on its own disk: %v", n.name, err)
+		return
+	}
+	w.note("%s starts on %s at %s", n.name, n.disk.checkpoint.Header.Ref(), c.Status().Position)
+	n.lives++
+	n.process = newProcess(c, newCore, w.nowMs)
+	for _, block := range n.disk.unfinalized() {
+		n.step(core.BlockRecalled{Block: block})
+	}
+	n.step(core.Tick{})
+	n.survey()
+}
+
+// crash ends the process, and loses some of the writes that were not synced.
+func (n *node) crash() {
+	if !n.up() {
+		return
+	}
+	n.w.note("%s crashes", n.name)
+	n.process, n.doomed = process{}, nil
+	if kept := int(n.w.between(uint64(n.disk.synced), uint64(len(n.disk.log)))); kept < len(n.disk.log) {
+		n.w.counts["crashes that lost writes"]++
+		n.disk = replay(n.w.genesis, n.disk.log[:kept])
+	}
+	n.disk.sync()
+}
+
+func (n *node) step(event core.Event) (out core.Output) {
+	if !n.up() {
+		return out
+	}
+	w := n.w
+	n.noticeJump()
+	if n.conduct == forgetful {
+		n.inputs = append(n.inputs, input{nowMs: n.nowMs(), event: event})
+	}
+	out = n.core.Step(n.nowMs(), event)
+	w.counts["steps"]++
+	var summary [24]byte
+	binary.LittleEndian.PutUint64(summary[:], w.nowMs)
+	binary.LittleEndian.PutUint64(summary[8:], uint64(n.host))
+	binary.LittleEndian.PutUint64(summary[16:], uint64(len(out.Then)))
+	w.digest.Write(summary[:])
+	w.digest.Write(n.choice.Head.Hash[:])
+
+	n.disk.write(out.Save)
+	if out.Save.Finality != nil {
+		w.audit.finality(n, out.Save.Finality)
+		w.timings.noteFinal(n, out.Save.Finality.Checkpoint.Header.Height, w.nowMs)
+	}
+	for _, action := range out.Then {
+		w.audit.action(n, action)
+		n.act(action)
+	}
+	if n.wakeMs == 0 || out.WakeMs < n.wakeMs {
+		n.wakeAt(out.WakeMs)
+	}
+	if doom := n.doomed; doom != nil && out.Save.Safety != nil {
+		n.doomed = nil
+		n.after(0, doom)
+	}
+	return out
+}
+
+func (n *node) wakeAt(wakeMs uint64) {
+	n.wakeMs = wakeMs
+	n.after(wakeMs-n.nowMs(), func() {
+		if n.wakeMs == wakeMs {
+			n.wakeMs = 0
+			n.step(core.Tick{})
+		}
+	})
+}
+
+func (n *node) act(action core.Action) {
+	w := n.w
+	switch a := action.(type) {
+	case core.Sign:
+		n.cast(a.Statement, a.Signers)
+	case core.Forward:
+		w.broadcast(n, 1, func(to *node) { to.receiveVote(n, a.Certificate) })
+	case core.Accuse:
+		n.spreadEvidence(a.Evidence)
+	case core.Propose:
+		n.after(w.between(10, 80), func() { n.propose(a) })
+	case core.Publish:
+		w.note("%s publishes %s at %s on %s", n.name, a.Block.Header.Ref(), a.Block.Header.Position, a.Block.Header.Parent.Short())
+		if !n.attacking() {
+			w.timings.noteHonest(a.Block.Header.Hash(), w.nowMs)
+		}
+		n.spreadBlock(a.Block)
+	case core.Execute:
+		n.engine.request(a)
+	case core.Fetch:
+		n.fetch(a.Block)
+	case core.ForkChoice:
+		if a.Finalized != n.choice.Finalized {
+			w.note("%s has finalized %s", n.name, a.Finalized)
+		}
+		n.choice = a
+	}
+}
+
+// cast sends a vote to every node, usually by two hops, as through an aggregator.
+func (n *node) cast(statement beacon.Statement, signers beacon.Bitmap) {
+	if signers = n.w.audible(n, statement.Position.Era, signers); signers.Count() == 0 || n.abstains() {
+		return
+	}
+	n.w.note("%s signs %s", n.name, statement)
+	vote := n.w.vote(statement, signers)
+	n.after(0, func() { n.receiveVote(n, vote) })
+	n.w.broadcast(n, n.w.voteHops, func(to *node) { to.receiveVote(n, vote) })
+}
+
+func (n *node) propose(p core.Propose) {
+	if !n.w.mayPropose(n, p.Proposer) {
+		return
+	}
+	if n.attacking() && n.misPropose(p) {
+		return
+	}
+	if block := n.assemble(p, n.engine.build(p), wire.Hash{}); block != nil {
+		n.receiveBlock(n, block, core.Proposed)
+	}
+}
+
+// assemble returns the signed block, or nil if the proposal has been overtaken.
+func (n *node) assemble(p core.Propose, payload *ledger.Block, signal wire.Hash) *beacon.Block {
+	beaconID := n.w.checker.BeaconID
+	block, err := n.core.Assemble(p, sign(p.Proposer[:], beacon.RevealRoot(beaconID, p.Duty)), payload, signal)
+	if err != nil {
+		return nil
+	}
+	block.Signature = sign(p.Proposer[:], block.Header.Root(beaconID))
+	n.w.audit.made(block)
+	return block
+}

@@ -1,0 +1,194 @@
+package consensus
+
+import (
+	"errors"
+	"maps"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	// surveyMs is how long a node waits for its peers' heads.
+	surveyMs = slotMs
+	// talliesMax is where a node starts to forget the votes of past rounds.
+	talliesMax = 256
+)
+
+// verified reports whether a message passed the verifier. Nothing in this world is forged, so the
+// only excuse is an era that is over, or one that the sender has to teach.
+func (n *node) verified(from *node, err error) bool {
+	switch {
+	case errors.Is(err, core.ErrUnknownEra):
+		n.catchUp(from)
+	case err != nil && !errors.Is(err, core.ErrPastEra):
+		n.w.audit.fail("valid", "%s refused a genuine message from %s: %v", n.name, from.name, err)
+	}
+	return err == nil
+}
+
+// receiveVote shows the core each vote, and the certificate as soon as the votes add up to one.
+func (n *node) receiveVote(from *node, vote *beacon.Vote) {
+	statement := vote.Statement
+	if !n.up() {
+		return
+	}
+	if tally, seen := n.tallies[statement]; seen && tally == nil {
+		n.receiveLateVote(vote)
+		return
+	}
+	verified, err := n.core.Verifier().Vote(vote)
+	if !n.verified(from, err) {
+		return
+	}
+	committee, _ := n.core.Verifier().Committee(statement.Position.Era)
+	tally := n.tallies[statement].Union(vote.Signers)
+	if committee.IsQuorum(tally) {
+		verified, _ = n.core.Verifier().Vote(n.w.vote(statement, tally))
+		tally = nil
+		n.w.audit.notarized[statement.Block] = n.w.audit.notarized[statement.Block] || statement.Kind == beacon.Notarize
+		if statement.Kind == beacon.Here {
+			n.hereCertified[statement.Position] = true
+		}
+	}
+	if len(n.tallies) >= talliesMax {
+		position, slot := n.core.Status().Position, n.w.clock().SlotAt(n.nowMs())
+		maps.DeleteFunc(n.tallies, func(s beacon.Statement, _ beacon.Bitmap) bool {
+			return s.Position.NextRound().NextRound().Less(position) || s.Kind == beacon.Here && s.Slot+epochSlots < slot
+		})
+	}
+	n.tallies[statement] = tally
+	if tally == nil && statement.Kind != beacon.Here && statement.Position.Era == n.core.Verifier().Newest().Era {
+		n.noticeJump()
+		n.certifiedSlot = max(n.certifiedSlot, statement.Slot)
+	}
+	n.step(verified)
+	if tally == nil && statement.Slot == n.w.clock().SlotAt(n.nowMs()) && n.errorMs == 0 && n.choice.Syncing == "" {
+		n.keptTime = true
+	}
+}
+
+// receiveLateVote stands in for the census, which tells the core of votes that missed their certificate.
+func (n *node) receiveLateVote(vote *beacon.Vote) {
+	committee := n.core.Verifier().Newest()
+	if vote.Statement.Kind != beacon.Notarize || vote.Statement.Position.Era != committee.Era || committee.IsQuorum(vote.Signers) {
+		return
+	}
+	if verified, err := n.core.Verifier().Vote(vote); err == nil {
+		n.step(verified)
+	}
+}
+
+func (n *node) spreadBlock(block *beacon.Block) {
+	n.w.broadcast(n, 1, func(to *node) {
+		// Gossip hides the copies of a message that it has delivered.
+		if !to.gossiped[block] || n.w.chance(n.w.weather.duplication) {
+			to.gossiped[block] = true
+			to.receiveBlock(n, block, core.Gossiped)
+		}
+	})
+}
+
+func (n *node) receiveBlock(from *node, block *beacon.Block, source core.Source) {
+	if !n.up() {
+		return
+	}
+	verified, err := n.core.Verifier().Block(block)
+	if !n.verified(from, err) {
+		return
+	}
+	out := n.step(core.BlockReceived{Block: verified, Source: source})
+	if out.Refused != nil && !errors.Is(out.Refused, core.ErrWithheld) {
+		n.w.audit.fail("valid", "%s refused a block that another core made: %v", n.name, out.Refused)
+	}
+	if out.Relay {
+		n.spreadBlock(block)
+	}
+	if source != core.Fetched && len(out.Save.Blocks) > 0 {
+		n.misVote(block)
+	}
+}
+
+func (n *node) spreadEvidence(evidence *beacon.Evidence) {
+	n.w.broadcast(n, 1, func(to *node) {
+		verified, err := to.core.Verifier().Evidence(evidence)
+		if to.verified(n, err) && to.step(verified).Relay {
+			to.spreadEvidence(evidence)
+		}
+	})
+}
+
+// ask makes a round trip: answer runs at the peer, and what it returns runs back here.
+func (n *node) ask(peer *node, answer func() func()) {
+	life := n.lives
+	n.w.send(n, peer, 1, func() {
+		if take := answer(); n.lives == life {
+			n.w.send(peer, n, 1, take)
+		}
+	})
+}
+
+// fetch asks a few peers for a block: mostly for it alone, sometimes for the range that leads to it.
+func (n *node) fetch(hash wire.Hash) {
+	const peersAsked = 3
+	aboveHeight := n.disk.checkpoint.Header.Height
+	for range peersAsked {
+		peer, ranged := n.w.anyNode(), n.w.chance(0.4)
+		n.ask(peer, func() func() {
+			blocks := peer.disk.chain(hash, aboveHeight)
+			if !ranged {
+				blocks = blocks[max(len(blocks)-1, 0):]
+			}
+			return func() { n.receiveRange(peer, blocks) }
+		})
+	}
+}
+
+func (n *node) receiveRange(from *node, blocks []*beacon.Block) {
+	for _, block := range blocks {
+		if _, saved := n.disk.blocks[block.Header.Hash()]; !saved {
+			n.receiveBlock(from, block, core.Fetched)
+		}
+	}
+}
+
+// learnFrom asks a peer for its head chain and highest certificates.
+func (n *node) learnFrom(peer *node) {
+	aboveHeight := n.disk.checkpoint.Header.Height
+	n.ask(peer, func() func() {
+		status := peer.core.Status()
+		blocks := peer.disk.chain(peer.choice.Head.Hash, aboveHeight)
+		return func() {
+			n.receiveRange(peer, blocks)
+			if proof := status.Finalized.Proof; proof != nil {
+				n.receiveVote(peer, &proof.Finalization)
+			}
+			if status.Highest != nil {
+				n.receiveVote(peer, status.Highest)
+			}
+		}
+	})
+}
+
+// survey is rule 13's first condition.
+func (n *node) survey() { n.surveyPeers(n.w.nodes...) }
+
+// catchUp follows a sign that the node is a whole era behind.
+func (n *node) catchUp(peer *node) {
+	if !n.surveying {
+		n.step(core.Disconnected{})
+		n.surveyPeers(peer, n.w.anyNode())
+	}
+}
+
+func (n *node) surveyPeers(peers ...*node) {
+	n.surveying = true
+	for _, peer := range peers {
+		n.learnFrom(peer)
+	}
+	n.after(surveyMs, func() {
+		n.surveying = false
+		n.step(core.Surveyed{})
+	})
+}

@@ -1,0 +1,128 @@
+//go:build planted
+
+package consensus
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// plantedBug is a change to the production source, which the compiler sees through an overlay, so
+// that the node carries no switches for tests.
+type plantedBug struct {
+	name, file, sound, bug string
+	breaks                 []string // The promises, any of which it may be seen to break first.
+}
+
+func plantedBugs() []plantedBug {
+	const core = "internal/consensus/core/"
+	return []plantedBug{
+		{
+			"a quorum one vote short", "protocol/beacon/set.go",
+			"c.Total() - c.Total()/3 }", "c.Total() - c.Total()/3 - 1 }", []string{"final", "no_double_vote"},
+		},
+		{
+			"a quorum one vote long", "protocol/beacon/set.go",
+			"c.Stake(picked) >= c.Quorum()", "c.Stake(picked) > c.Quorum()", []string{"live"},
+		},
+		{"finalizing after mixed votes", core + "vote.go", "if mixed ||", "if mixed && false ||", []string{"no_double_vote"}},
+		{"sending before the sync", core + "vote.go", "= safety, true", "= safety, false", []string{"durable"}},
+		{"calling a block final before the sync", core + "certificates.go", "save.Sync = true", "", []string{"durable"}},
+		{
+			"no restart rule", core + "vote.go",
+			"case kind == beacon.Here || c.verifier.Newest().AnchorSlot >= v.freshSlot:", "case true:", []string{"no_double_vote"},
+		},
+		{
+			"resuming on a stale certificate", core + "vote.go",
+			"|| statement.Slot < v.freshSlot ", "", []string{"no_double_vote"},
+		},
+		{"no here votes", core + "vote.go", "if !c.mayVote(beacon.Here, cs.position) {", "if true {", []string{"live", "labelled"}},
+		{"never sending a notarize again", core + "vote.go", "c.emit(Sign{Statement: opening, Signers: c.voter.signers, Again: true})", "", []string{"live"}},
+		{
+			"notarizing only the first opener", core + "vote.go",
+			"!c.head.validated || slices.Contains(v.notarized, opener) ||", "!c.head.validated || len(v.notarized) > 0 ||", []string{"live"},
+		},
+		{"finalizing past the boundary", core + "certificates.go", "c.finalize(boundary, proof)", "c.finalize(n, proof)\nboundary = n", []string{"final"}},
+		{"reading an engine's error as valid", core + "head.go", "case e.Verdict == Valid:", "case e.Verdict <= Valid:", []string{"validated"}},
+		{
+			"taking the engine's word for a terminal block", core + "head.go",
+			"c.config.Clock.StartMs(n.header.Slot)); err != nil {", "c.config.Clock.StartMs(n.header.Slot)); err != nil && false {", []string{"validated"},
+		},
+		{"holding a pending block invalid", core + "head.go", "n.judge(pending)", "n.judge(rejected)", []string{"live"}},
+		{"serving the head through any silence", core + "lease.go", "silenceSlots = 8", "silenceSlots = 800", []string{"labelled"}},
+		{
+			"not starting afresh after a jump", core + "clock.go",
+			"\t}\n\tc.doubtClock()\n\n", "\t}\n", []string{"no_double_vote", "labelled", "live"},
+		},
+		{
+			"proposing on a clock that nobody has confirmed", core + "propose.go",
+			"c.maySign() && c.trust.confirmed &&", "c.maySign() &&", []string{"clocks", "no_double_vote"},
+		},
+		{
+			"going on behind a certified block", core + "clock.go",
+			"return c.trust.certifiedMs > c.nowMs+ClockToleranceMs", "return false", []string{"clocks"},
+		},
+		{"following a shared jump ahead at once", core + "clock.go", "|| c.nowMs < c.trust.holdUntilMs }", "}", []string{"clocks"}},
+		{
+			"barring every slot before the last one proposed", core + "proposed.go",
+			"r.First <= slot && slot <= r.Last", "slot <= r.Last", []string{"live"},
+		},
+		{
+			"forgetting the slots proposed ahead of time", core + "proposed.go",
+			"r.First <= slot && slot <= r.Last", "r == p[len(p)-1] && slot == r.Last", []string{"no_double_vote"},
+		},
+		{
+			"keeping a head from the future", core + "head.go",
+			"n.validated && c.begun(n.header.Slot)", "n.validated", []string{"clocks", "live"},
+		},
+		{"keeping a refund", "internal/consensus/registry/apply.go", "t.owe(request.Payer, request.Amount)", "", []string{"conserved"}},
+	}
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	for _, planted := range plantedBugs() {
+		t.Run(planted.name, func(t *testing.T) {
+			t.Parallel()
+			output, err := exec.CommandContext(t.Context(), "go", "run", "-overlay", planted.overlay(t), "./testdata/hunt").CombinedOutput()
+			if err != nil {
+				t.Fatalf("%v\n%s", err, output)
+			}
+			if promise, _, _ := strings.Cut(string(output), ":"); !slices.Contains(planted.breaks, promise) {
+				t.Fatalf("want one of %v broken, got: %s", planted.breaks, output)
+			}
+			t.Logf("%s", output)
+		})
+	}
+}
+
+func (p plantedBug) overlay(t *testing.T) (path string) {
+	t.Helper()
+	original, err := filepath.Abs(filepath.Join("../../../..", p.file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	source, err := os.ReadFile(original)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if count := strings.Count(string(source), p.sound); count != 1 {
+		t.Fatalf("%s has %q %d times, not once; plant this bug anew", p.file, p.sound, count)
+	}
+	dir := t.TempDir()
+	patched, path := filepath.Join(dir, "patched.go"), filepath.Join(dir, "overlay.json")
+	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{original: patched}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, content := range map[string][]byte{patched: []byte(strings.Replace(string(source), p.sound, p.bug, 1)), path: overlay} {
+		if err := os.WriteFile(name, content, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return path
+}

@@ -1,0 +1,127 @@
+package consensus
+
+import (
+	"maps"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+)
+
+// CI plays hundreds of seeds through larchmont-lab simulate. These few keep the test quick.
+func TestEveryPromiseHoldsAndASeedReplaysExactly(t *testing.T) {
+	for _, options := range []Options{{Seed: 1}, {Seed: 2, AttackersStay: true}} {
+		first := Run(options)
+		if first.Broken != nil {
+			t.Fatalf("seed %d: %v", options.Seed, first.Broken)
+		}
+		var trace strings.Builder
+		options.Trace = &trace
+		if again := Run(options); again.Digest != first.Digest || again.WaitMs != first.WaitMs || !maps.Equal(again.Counts, first.Counts) {
+			t.Errorf("seed %d played differently the second time", options.Seed)
+		}
+		if first.Counts["final blocks"] == 0 || !strings.Contains(trace.String(), "healing") {
+			t.Errorf("seed %d did nothing: %v", options.Seed, first.Counts)
+		}
+	}
+}
+
+func TestFaultyHostsStayBelowAThirdOfEverySet(t *testing.T) {
+	withFaults := 0
+	for seed := range uint64(500) {
+		c := drawCast(rand.New(rand.NewPCG(seed, 0)), 2*genesisMs)
+		in, out := c.worstCase(func(host int) bool { return c.hosts[host] != honest })
+		if 3*in >= in+out {
+			t.Fatalf("seed %d: faulty hosts can hold %d of %d", seed, in, in+out)
+		}
+		if in > 0 {
+			withFaults++
+		}
+	}
+	if withFaults < 400 {
+		t.Errorf("only %d of 500 casts have a faulty host", withFaults)
+	}
+}
+
+func TestExactlyTwoThirdsFinalizeAndOneFewerOnlyMakeBlocks(t *testing.T) {
+	s := newStage(t, equalCast(9))
+	for _, n := range s.nodes[6:] {
+		n.crash()
+	}
+	s.run(epochSlots)
+	watched := s.nodes[0]
+	if watched.choice.Finalized.Slot < epochSlots/2 {
+		t.Fatalf("six of nine do not finalize:\n%s", s.status())
+	}
+	s.nodes[5].crash()
+	s.run(2)
+	stalled := watched.choice
+	s.run(4 * epochSlots)
+	if watched.choice.Finalized != stalled.Finalized || watched.choice.Head.Slot < stalled.Head.Slot+3*epochSlots || watched.choice.Syncing != "" {
+		t.Fatalf("five of nine must go on making and serving blocks, and finalize none:\n%s", s.status())
+	}
+	returned := s.clock().SlotAt(s.nowMs)
+	s.nodes[5].start()
+	if s.run(3 * epochSlots); watched.choice.Finalized.Slot <= returned {
+		t.Fatalf("finality did not come back with the sixth:\n%s", s.status())
+	}
+}
+
+func TestANetworkWhoseNodesAllStartAfterGenesisFinalizes(t *testing.T) {
+	s := newStage(t, equalCast(4))
+	for _, n := range s.nodes {
+		n.crash()
+		n.disk, n.disksLost = replay(s.genesis, nil), 1
+		s.after(s.between(20*slotMs, 25*slotMs), n.start)
+	}
+	s.run(25 + epochSlots)
+	s.wantSettledOn("no payload")
+}
+
+func TestMergeCase13TheNetworkGoesOnWithoutInvalidOrUnfoundedTransitions(t *testing.T) {
+	c := equalCast(4)
+	c.hosts[0] = forger
+	s := newStage(t, c)
+	s.attacking = true
+	s.nodes[1].engine.lax = true
+	for _, n := range s.nodes {
+		n.engine.learn(s.named["below"])
+	}
+	s.run(6 * epochSlots)
+	s.wantSettledOn("no payload")
+	if s.counts["payloads left pending"] == 0 || s.counts["transitions that only the core refused"] == 0 {
+		t.Fatalf("the forger tried too little: %v", s.counts)
+	}
+	s.mine("A", "below", s.nowMs, s.nodes...)
+	s.run(2 * epochSlots)
+	s.wantSettledOn("A")
+}
+
+func TestMergeCase14AThresholdCrossedBeforeTheBeaconChainIsReadyIsTakenOnceItIs(t *testing.T) {
+	s := newStage(t, equalCast(4))
+	s.mine("A", "below", genesisMs-100*slotMs, s.nodes...)
+	s.nodes[2].crash()
+	s.nodes[3].crash()
+	s.run(2 * epochSlots)
+	if final := s.nodes[0].choice.Finalized; final.Slot != 0 {
+		t.Fatalf("half the stake finalized %s", final)
+	}
+	s.nodes[2].start()
+	s.nodes[3].start()
+	s.run(epochSlots)
+	s.wantSettledOn("A")
+}
+
+func TestMergeCase15ATerminalBlockTimedAtOrPastASlotIsTakenByALaterOne(t *testing.T) {
+	const terminalSlot = beacon.Slot(6)
+	s := newStage(t, equalCast(4))
+	s.mine("A", "below", s.clock().StartMs(terminalSlot), s.nodes...)
+	s.run(epochSlots)
+	s.wantSettledOn("A")
+	for _, hash := range s.audit.chain[1:] {
+		if header := s.audit.blocks[hash].Header; header.Payload.IsZero() != (header.Turn() <= terminalSlot.FirstTurn()) {
+			t.Errorf("slot %d has payload %s", header.Slot, header.Payload.Short())
+		}
+	}
+}

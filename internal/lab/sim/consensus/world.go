@@ -1,0 +1,189 @@
+package consensus
+
+import (
+	"container/heap"
+	"crypto/sha256"
+	"fmt"
+	"hash"
+	"io"
+	"math/rand/v2"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	genesisMs  = 1_000_000
+	slotMs     = 2000
+	epochSlots = 16
+	epochMs    = epochSlots * slotMs
+)
+
+// weather is the state of every link.
+type weather struct {
+	delayMinMs, delayMaxMs uint64
+	// Each is the chance that this befalls a message. A stray arrives up to an epoch late.
+	loss, duplication, stray float64
+}
+
+// calm is the network that the design promises to be live on.
+func calm() weather { return weather{delayMinMs: 300, delayMaxMs: 800} }
+
+type world struct {
+	rand  *rand.Rand
+	nowMs uint64
+	queue queue
+
+	cast    cast
+	checker beacon.Checker
+	rules   registry.Rules
+	genesis core.Checkpoint
+	nodes   []*node
+	ledger  ledgerModel
+
+	weather  weather
+	voteHops int      // The links between a voter and whoever counts its vote.
+	timings  *timings // Nil but in a steady run.
+	// oneWay lets side 0 hear the others, though they do not hear it.
+	oneWay    bool
+	attacking bool
+	timeIsBad bool
+	// fewAreMisled says that the wrong time is shared by a third of the stake at most, attackers included.
+	fewAreMisled bool
+	// speakers, from the healing on, holds each era's validators that have not been silenced.
+	speakers map[beacon.Era]beacon.Bitmap
+
+	audit  audit
+	counts Counts
+	digest hash.Hash
+	trace  io.Writer
+}
+
+func newWorld(r *rand.Rand, c cast) (*world, error) {
+	rules := network.Rules{SlotMs: slotMs, EpochSlots: epochSlots, MinStake: 1, WithdrawalDelaySlots: 3 * epochSlots}
+	depositBlock := ledger.Ref{Height: r.Uint64()} // Gives each run its own schedule.
+	state, err := registry.Genesis(&network.Beacon{TimeMs: genesisMs, Rules: rules, DepositBlock: depositBlock, Validators: c.founders()})
+	if err != nil {
+		return nil, err
+	}
+	chainID := wire.Sum("simulation")
+	w := &world{
+		rand:     r,
+		nowMs:    genesisMs - 4*slotMs,
+		cast:     c,
+		checker:  beacon.Checker{BeaconID: beacon.ID(chainID), Scheme: hashScheme{}},
+		rules:    registry.Rules{Rules: rules, ChainID: chainID, ParseDeposit: parseDepositMemo},
+		genesis:  core.Genesis(state),
+		ledger:   newLedgerModel(c.requests()),
+		weather:  calm(),
+		voteHops: 2,
+		counts:   make(Counts),
+		digest:   sha256.New(),
+	}
+	w.audit = newAudit(w)
+	for host, conduct := range c.hosts {
+		w.nodes = append(w.nodes, newNode(w, host, conduct))
+	}
+	for host, conduct := range c.hosts {
+		if conduct == twin {
+			w.nodes = append(w.nodes, newNode(w, host, conduct))
+		}
+	}
+	return w, nil
+}
+
+func (w *world) clock() beacon.Clock { return beacon.Clock{GenesisMs: genesisMs, SlotMs: slotMs} }
+
+func (w *world) chance(p float64) bool { return p > 0 && w.rand.Float64() < p }
+
+func (w *world) between(low, high uint64) uint64 { return low + w.rand.Uint64N(high-low+1) }
+
+func (w *world) anyNode() *node { return w.nodes[w.rand.IntN(len(w.nodes))] }
+
+// note adds a line to the trace, if one is kept.
+func (w *world) note(format string, args ...any) {
+	if w.trace != nil {
+		fmt.Fprintf(w.trace, "%9.3f %s\n", (float64(w.nowMs)-genesisMs)/slotMs, fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) after(delayMs uint64, do func()) {
+	w.queue.added++
+	heap.Push(&w.queue, task{atMs: w.nowMs + delayMs, order: w.queue.added, do: do})
+}
+
+// runUntil lets time pass until a moment, or until done says so, or a promise is broken.
+func (w *world) runUntil(endMs uint64, done func() bool) (early bool) {
+	for w.audit.broken == nil && len(w.queue.tasks) > 0 && w.queue.tasks[0].atMs <= endMs {
+		next := heap.Pop(&w.queue).(task)
+		w.nowMs = next.atMs
+		next.do()
+		if done != nil && done() {
+			return true
+		}
+	}
+	w.nowMs = endMs
+	return false
+}
+
+func (w *world) connected(from, to *node) bool {
+	return from != to && (from.side == to.side || w.oneWay && to.side == 0)
+}
+
+// send carries one message over some hops. What is sent to a node that is down is lost, as is what
+// was on its way when it went down.
+func (w *world) send(from, to *node, hops int, deliver func()) {
+	if !to.up() || !w.connected(from, to) || w.chance(w.weather.loss) {
+		return
+	}
+	heldMs, shown := from.withhold()
+	for copies := 0; shown && (copies == 0 || copies == 1 && w.chance(w.weather.duplication)); copies++ {
+		delayMs := heldMs
+		for range hops {
+			delayMs += w.between(w.weather.delayMinMs, w.weather.delayMaxMs)
+		}
+		if w.chance(w.weather.stray) {
+			delayMs += w.between(0, epochMs)
+		}
+		to.after(delayMs, func() {
+			to.heardMs = w.nowMs
+			deliver()
+		})
+	}
+}
+
+func (w *world) broadcast(from *node, hops int, deliver func(to *node)) {
+	for _, to := range w.nodes {
+		w.send(from, to, hops, func() { deliver(to) })
+	}
+}
+
+type task struct {
+	atMs, order uint64
+	do          func()
+}
+
+// queue is a heap of tasks by time, and then by the order in which they were added.
+type queue struct {
+	tasks []task
+	added uint64
+}
+
+func (q *queue) Len() int      { return len(q.tasks) }
+func (q *queue) Swap(i, j int) { q.tasks[i], q.tasks[j] = q.tasks[j], q.tasks[i] }
+func (q *queue) Push(t any)    { q.tasks = append(q.tasks, t.(task)) }
+
+func (q *queue) Less(i, j int) bool {
+	a, b := &q.tasks[i], &q.tasks[j]
+	return a.atMs < b.atMs || a.atMs == b.atMs && a.order < b.order
+}
+
+func (q *queue) Pop() any {
+	last := q.tasks[len(q.tasks)-1]
+	q.tasks = q.tasks[:len(q.tasks)-1]
+	return last
+}

@@ -1,0 +1,146 @@
+package transfers
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/txgossip/plumtree"
+)
+
+// An event is a message on its way or, without one, a coming proposer's request.
+type event struct {
+	atMs       uint64
+	from, to   *node
+	message    *plumtree.Message
+	proposalMs uint64
+}
+
+type node struct {
+	*world
+	index  int
+	id     plumtree.Peer
+	router *plumtree.Router
+	random *rand.Rand
+	peers  []*node
+	faulty bool
+
+	clients       []int // The transfers that it is yet to be given.
+	inbox, outbox []event
+	beatMs        uint64 // It beats no sooner than this,
+	busy          bool   // and only if there is a reason.
+
+	pooled                  []bool
+	arrivedMs               []uint64 // Only for proposers.
+	delays                  histogram
+	bytes, messages, pulled int
+}
+
+func (n *node) failed(nowMs uint64) bool { return n.faulty && nowMs >= n.fromMs }
+
+func (n *node) run(untilMs uint64) {
+	slices.SortStableFunc(n.inbox, func(a, b event) int { return cmp.Compare(a.atMs, b.atMs) })
+	handled := 0
+	for {
+		eventMs, clientMs, beatMs := uint64(math.MaxUint64), uint64(math.MaxUint64), uint64(math.MaxUint64)
+		if handled < len(n.inbox) {
+			eventMs = n.inbox[handled].atMs
+		}
+		if len(n.clients) > 0 {
+			clientMs = n.transfers[n.clients[0]].sentMs
+		}
+		if n.busy {
+			beatMs = n.beatMs
+		}
+		nowMs := min(eventMs, clientMs, beatMs)
+		switch {
+		case nowMs >= untilMs:
+			n.inbox = slices.Delete(n.inbox, 0, handled)
+			return
+		case n.failed(nowMs) && n.Fault == Dead:
+			n.inbox, n.clients, n.busy = nil, nil, false
+			return
+		case nowMs == eventMs:
+			n.receive(n.inbox[handled])
+			handled++
+		case nowMs == clientMs:
+			n.router.Publish(nowMs, encode(n.clients[0]))
+			n.pool(nowMs, n.clients[0])
+			n.clients = n.clients[1:]
+		default:
+			n.beat(nowMs)
+			continue
+		}
+		n.busy, n.beatMs = true, max(n.beatMs, nowMs)
+	}
+}
+
+func (n *node) receive(e event) {
+	if e.message == nil {
+		n.router.Asked(e.atMs, e.from.id, e.proposalMs)
+		return
+	}
+	n.router.Receive(e.atMs, e.from.id, e.message)
+	if n.measures(e.atMs) {
+		n.bytes += wireBytes(e.message)
+		n.messages++
+	}
+}
+
+func (n *node) beat(nowMs uint64) {
+	for _, t := range n.router.TakeArrivals() {
+		if n.pool(nowMs, decode(t.Encoded)) {
+			n.router.Accept(nowMs, t)
+		}
+	}
+	var out []plumtree.Envelope
+	out, n.busy = n.router.Beat(nowMs)
+	n.beatMs = nowMs + plumtree.BeatMs + n.random.Uint64N(2) // Timers are late, so nodes drift.
+	for _, e := range out {
+		index, _ := strconv.Atoi(string(e.To))
+		to := n.nodes[index]
+		delayMs := n.delayMs(n, to)
+		if n.failed(nowMs) {
+			n.corrupt(e.Message)
+			delayMs = uint64(n.LinkMin.Milliseconds())
+		}
+		if n.measures(nowMs) {
+			n.pulled += len(e.Message.Pulled)
+		}
+		n.outbox = append(n.outbox, event{atMs: nowMs + delayMs, from: n, to: to, message: e.Message})
+	}
+}
+
+// corrupt makes a liar's message. Liars also have the fastest links.
+func (n *node) corrupt(m *plumtree.Message) {
+	for i := range m.Pushes {
+		p := &m.Pushes[i]
+		p.Origin, p.Hops = plumtree.Origin(n.random.IntN(n.Origins)), 0
+		if n.Fault == Withholding {
+			m.Announced = append(m.Announced, p.Key)
+		}
+	}
+	if n.Fault == Withholding {
+		m.Pushes = nil
+	}
+}
+
+// pool reports whether the transfer is new to the node.
+func (n *node) pool(nowMs uint64, number int) bool {
+	if n.pooled == nil {
+		n.pooled = make([]bool, len(n.transfers))
+	}
+	if n.pooled[number] {
+		return false
+	}
+	n.pooled[number] = true
+	if n.arrivedMs != nil {
+		n.arrivedMs[number] = nowMs
+	}
+	if sentMs := n.transfers[number].sentMs; n.measures(sentMs) {
+		n.delays.add(nowMs - sentMs)
+	}
+	return true
+}

@@ -1,0 +1,101 @@
+package transfers
+
+const bucketMs = 5
+
+// Delays are in milliseconds from a transfer's submission.
+type Delays struct {
+	P50, P99, P999 uint64
+}
+
+// Result is what a run measured, at sound nodes.
+type Result struct {
+	// Pool is the time to reach each pool, and Missed counts the times that a transfer never did.
+	Pool   Delays
+	Missed int
+	// Block is the time until a proposal whose proposer held the transfer. With no delay its p99 would be 1,980.
+	Block Delays
+	// Copies is the bytes that a node received, framing included, over those of the transfers.
+	Copies float64
+	// CopiesMax is the same for the node that received most, which has usually been a proposer.
+	CopiesMax    float64
+	MessagesPerS float64
+	// PulledPercent is a node's pulls, for every hundred transfers.
+	PulledPercent float64
+}
+
+func (w *world) result() Result {
+	var r Result
+	var pools, blocks histogram
+	measured := 0
+	for number, t := range w.transfers {
+		if w.measures(t.sentMs) {
+			measured++
+			blocks.add(w.proposedMs(number) - t.sentMs)
+		}
+	}
+	sound := 0.0
+	for _, n := range w.nodes {
+		if n.faulty {
+			continue
+		}
+		sound++
+		pools.merge(n.delays)
+		copies := float64(n.bytes) / float64(measured*transferBytes)
+		r.Missed += measured - n.delays.total()
+		r.Copies, r.CopiesMax = r.Copies+copies, max(r.CopiesMax, copies)
+		r.MessagesPerS += float64(n.messages) / w.Measure.Seconds()
+		r.PulledPercent += 100 * float64(n.pulled) / float64(measured)
+	}
+	r.Copies, r.MessagesPerS, r.PulledPercent = r.Copies/sound, r.MessagesPerS/sound, r.PulledPercent/sound
+	r.Pool, r.Block = pools.delays(), blocks.delays()
+	return r
+}
+
+// proposedMs returns when a transfer entered a block, or a slot after the run's end if it never did.
+func (w *world) proposedMs(number int) uint64 {
+	for slot, n := range w.proposers {
+		if atMs := uint64(slot) * slotMs; n.pooled != nil && n.pooled[number] && n.arrivedMs[number] <= atMs {
+			return atMs
+		}
+	}
+	return w.endMs + slotMs
+}
+
+// A histogram counts delays, in buckets of bucketMs.
+type histogram []int
+
+func (h *histogram) add(ms uint64) {
+	h.grow(int(ms/bucketMs) + 1)
+	(*h)[ms/bucketMs]++
+}
+
+func (h *histogram) merge(other histogram) {
+	h.grow(len(other))
+	for i, count := range other {
+		(*h)[i] += count
+	}
+}
+
+func (h *histogram) grow(buckets int) {
+	*h = append(*h, make([]int, max(0, buckets-len(*h)))...)
+}
+
+func (h *histogram) total() (total int) {
+	for _, count := range *h {
+		total += count
+	}
+	return total
+}
+
+func (h *histogram) delays() Delays {
+	at := func(thousandths int) uint64 {
+		left := h.total() * thousandths / 1000
+		for i, count := range *h {
+			if left -= count; left < 0 {
+				return uint64(i+1) * bucketMs
+			}
+		}
+		return 0
+	}
+	return Delays{at(500), at(990), at(999)}
+}

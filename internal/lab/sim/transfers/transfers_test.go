@@ -1,0 +1,50 @@
+package transfers
+
+import (
+	"testing"
+	"time"
+)
+
+func play(t *testing.T, design string, change func(*Config)) Result {
+	t.Helper()
+	config := DefaultConfig(100)
+	config.Origins, config.PerSecond, config.Warm, config.Measure = 20, 100, 6*time.Second, 4*time.Second
+	change(&config)
+	config, err := config.WithDesign(design)
+	if err != nil {
+		t.Fatal(err)
+	}
+	result, err := Run(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return result
+}
+
+func TestRoutesCostFarLessThanAFloodAndAreAsQuick(t *testing.T) {
+	t.Parallel()
+	flood, built := play(t, "flood", func(*Config) {}), play(t, "as-built", func(*Config) {})
+	if built.Missed > 0 || built.Copies > flood.Copies/2 || built.Pool.P99 > flood.Pool.P99+50 || built.Block.P99 > flood.Block.P99-100 {
+		t.Fatalf("as built: %+v\nflood: %+v", built, flood)
+	}
+	if again := play(t, "as-built", func(*Config) {}); again != built {
+		t.Fatalf("one seed gave %+v and then %+v", built, again)
+	}
+}
+
+func TestEverySoundPoolGetsEveryTransferWithThreeNodesInTenFaulty(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []Fault{Dead, Withholding, Mislabelling} {
+		result := play(t, "as-built", func(c *Config) { c.Fault, c.FaultyPercent = fault, 30 })
+		if result.Missed > 0 || result.PulledPercent == 0 || result.Pool.P999 > 2500 {
+			t.Errorf("%s: %+v", fault, result)
+		}
+	}
+}
+
+func TestANetworkThatFallsApartIsSeenToMissTransfers(t *testing.T) {
+	t.Parallel()
+	if result := play(t, "as-built", func(c *Config) { c.FaultyPercent = 85 }); result.Missed == 0 {
+		t.Fatalf("%+v", result)
+	}
+}

@@ -1,0 +1,146 @@
+package transfers
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/txgossip/plumtree"
+)
+
+const (
+	slotMs = 2000
+	dials  = 8
+	// drainMs lets the last transfers arrive. Others keep coming, as they would.
+	drainMs       = 4000
+	transferBytes = 172
+	// frameBytes is what TCP, Noise, yamux and our own framing add to a message.
+	frameBytes = 90
+)
+
+type transfer struct {
+	sentMs uint64
+	origin int
+}
+
+type world struct {
+	Config
+	fromMs, untilMs, endMs uint64 // When measuring starts and ends, and when the run does.
+
+	nodes     []*node
+	transfers []transfer
+	proposers []*node // By slot.
+}
+
+// Run plays a network, and measures its sound nodes.
+func Run(config Config) (Result, error) {
+	if err := config.check(); err != nil {
+		return Result{}, err
+	}
+	w := &world{Config: config, fromMs: uint64(config.Warm.Milliseconds())}
+	w.untilMs = w.fromMs + uint64(config.Measure.Milliseconds())
+	w.endMs = w.untilMs + drainMs
+	random := rand.New(rand.NewPCG(config.Seed, 0))
+	w.connect(random)
+	w.planTransfers(random)
+	w.planProposals(random)
+	// Nothing sent in one step can arrive in it, so the nodes can take each step side by side.
+	stepMs := uint64(config.LinkMin.Milliseconds())
+	for nowMs := uint64(0); nowMs < w.endMs; nowMs += stepMs {
+		w.step(nowMs + stepMs)
+	}
+	return w.result(), nil
+}
+
+func (w *world) connect(random *rand.Rand) {
+	for i := range w.Nodes {
+		w.nodes = append(w.nodes, &node{
+			world: w, index: i, id: plumtree.Peer(strconv.Itoa(i)), router: plumtree.New(w.Policy, plumtree.Origin(i)),
+			random: rand.New(rand.NewPCG(w.Seed, uint64(i)+1)), beatMs: random.Uint64N(plumtree.BeatMs), busy: true,
+		})
+	}
+	for _, i := range random.Perm(w.Nodes)[:w.Nodes*w.FaultyPercent/100] {
+		w.nodes[i].faulty = true
+	}
+	for _, n := range w.nodes {
+		for _, other := range w.strangers(random, n, dials) {
+			n.peers, other.peers = append(n.peers, other), append(other.peers, n)
+			n.router.Join(other.id, random.Uint64(), true, false)
+			other.router.Join(n.id, random.Uint64(), false, false)
+		}
+	}
+}
+
+func (w *world) strangers(random *rand.Rand, n *node, count int) (found []*node) {
+	for _, i := range random.Perm(w.Nodes) {
+		if other := w.nodes[i]; len(found) < count && other != n && !slices.Contains(n.peers, other) {
+			found = append(found, other)
+		}
+	}
+	return found
+}
+
+func (w *world) planTransfers(random *rand.Rand) {
+	for atMs := 0.0; atMs < float64(w.endMs); atMs += random.ExpFloat64() * 1000 / float64(w.PerSecond) {
+		t := transfer{uint64(atMs), random.IntN(w.Origins)}
+		if n := w.nodes[t.origin]; !n.failed(t.sentMs) {
+			n.clients = append(n.clients, len(w.transfers))
+			w.transfers = append(w.transfers, t)
+		}
+	}
+}
+
+// planProposals has each slot's proposer, which is a sound node, ask once a second as the relay does.
+func (w *world) planProposals(random *rand.Rand) {
+	sound := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.faulty })
+	for proposalMs := uint64(0); proposalMs <= w.endMs; proposalMs += slotMs {
+		n := sound[random.IntN(len(sound))]
+		n.arrivedMs = make([]uint64, len(w.transfers))
+		w.proposers = append(w.proposers, n)
+		sources, youngMs := w.strangers(random, n, w.Sources), uint64(0)
+		if len(sources) > plumtree.SourcesAllMax {
+			youngMs = proposalMs
+		}
+		for atMs := proposalMs - min(proposalMs, 3500); atMs < proposalMs+1000; atMs += 1000 {
+			for _, source := range slices.Concat(sources, n.peers) {
+				source.inbox = append(source.inbox, event{atMs: atMs + w.delayMs(n, source), from: n, to: source, proposalMs: youngMs})
+			}
+		}
+	}
+}
+
+func (w *world) delayMs(a, b *node) uint64 {
+	pair := rand.NewPCG(w.Seed, uint64(min(a.index, b.index)*w.Nodes+max(a.index, b.index)))
+	return uint64(w.LinkMin.Milliseconds()) + pair.Uint64()%uint64((w.LinkMax-w.LinkMin).Milliseconds()+1)
+}
+
+func (w *world) step(untilMs uint64) {
+	var workers sync.WaitGroup
+	for nodes := range slices.Chunk(w.nodes, 1+w.Nodes/runtime.GOMAXPROCS(0)) {
+		workers.Go(func() {
+			for _, n := range nodes {
+				n.run(untilMs)
+			}
+		})
+	}
+	workers.Wait()
+	for _, n := range w.nodes {
+		for _, e := range n.outbox {
+			e.to.inbox = append(e.to.inbox, e)
+		}
+		n.outbox = nil
+	}
+}
+
+func (w *world) measures(atMs uint64) bool { return w.fromMs <= atMs && atMs < w.untilMs }
+
+// A transfer's encoding is only its number. Its true size is added when bytes are counted.
+func encode(number int) []byte  { return binary.LittleEndian.AppendUint32(nil, uint32(number)) }
+func decode(encoded []byte) int { return int(binary.LittleEndian.Uint32(encoded)) }
+
+func wireBytes(m *plumtree.Message) int {
+	return frameBytes + m.Size() + len(m.Pushes)*(transferBytes-len(encode(0)))
+}
