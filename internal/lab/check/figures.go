@@ -18,6 +18,11 @@ type Figures struct {
 	HandoffGapMs int64 `json:"handoff_gap_ms"`
 	// LongestSilenceMs is the longest time under load, from the terminal block on, in which no client got a receipt.
 	LongestSilenceMs int64 `json:"longest_silence_ms"`
+	// RecoveryMs is the worst of the QuorumReturns, from the undoing of a fault to new finality.
+	RecoveryMs    int64 `json:"recovery_ms"`
+	QuorumReturns int   `json:"quorum_returns"`
+	// WorkRateShare is how much of the miners' hashing went into the winning chain.
+	WorkRateShare float64 `json:"work_rate_share"`
 	// InFlight is the transfers sent before the terminal block, all of which await the first finality.
 	InFlight struct {
 		Count         int   `json:"count"`
@@ -62,6 +67,8 @@ type Waits struct {
 
 // LoadFigures are one load block's, over all its transfers sent after the terminal block.
 type LoadFigures struct {
+	// Timed counts the valid, funded ones, which Wait is over.
+	Timed   int     `json:"timed"`
 	Wait    Waits   `json:"wait_ms"`
 	Backlog Backlog `json:"backlog"`
 }
@@ -90,6 +97,8 @@ func (r *run) measure() (f Figures) {
 			f.ShadowBlocks++
 		}
 	}
+	r.measureRecovery(&f)
+	f.WorkRateShare = r.workRateShare()
 	r.measureCatchUp(&f)
 	f.CatchUp.WorstMs = r.worstCatchUpMs()
 	f.Gossip.P5, f.Gossip.P50, f.Gossip.P95 = r.gossipQuantile(0.05), r.gossipQuantile(0.5), r.gossipQuantile(0.95)
@@ -127,7 +136,7 @@ func (r *run) measureWaits(f *Figures) {
 	}
 	f.Wait = waitsOf(headline)
 	for _, waits := range byLoad {
-		f.Loads = append(f.Loads, LoadFigures{Wait: waitsOf(waits)})
+		f.Loads = append(f.Loads, LoadFigures{Timed: len(waits), Wait: waitsOf(waits)})
 	}
 
 	slices.Sort(receipts)

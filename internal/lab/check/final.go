@@ -155,7 +155,9 @@ func (r *run) checkSignaturesWereLogged(p *Promise) {
 		if total += setup.Stake; len(node.Signatures) > 0 {
 			logged += setup.Stake
 		}
-		silenced := r.everStruck(node.Index, func(f record.Fault) bool { return r.conductUnder(f) != sound || f.Action == "partition" })
+		silenced := r.everStruck(node.Index, func(f record.Fault) bool {
+			return r.conductUnder(f) != sound || f.Action == "partition" || max(f.ByMs, -f.ByMs) > clockToleranceMs
+		})
 		p.require(setup.Validators == 0 || len(node.Signatures) > 0 || silenced,
 			"node %d hosts validators and was never silenced, but logged no signature", node.Index)
 	}

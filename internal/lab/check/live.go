@@ -126,25 +126,36 @@ func (r *run) checkLabelled(p *Promise) {
 }
 
 // checkSyncingHasACause: saying syncing is never a wrong answer, so a node could pass by saying nothing
-// else. One that has no fault of its own, in a network with a quorum, must not say it for 3 epochs.
+// else. An upgraded one that no fault troubles, in a network with a quorum, must not say it for 3 epochs.
 func (r *run) checkSyncingHasACause(p *Promise) {
 	quorums := r.withQuorum(r.eras())
 	for _, node := range r.Nodes {
 		var sinceMs int64
 		for _, s := range node.Statuses {
-			if !s.Syncing {
+			if !s.Syncing || r.legacyAt(node.Index, s.FromMs) {
 				sinceMs = 0
 				continue
 			}
 			sinceMs = cmp.Or(sinceMs, s.FromMs)
 			last := interval{s.LastAskedMs - r.threeEpochsMs(), s.LastAskedMs}
 			hadQuorum := slices.ContainsFunc(quorums, func(q interval) bool { return q.fromMs <= last.fromMs && last.untilMs <= q.untilMs })
-			if !p.require(sinceMs > last.fromMs || !hadQuorum || r.struckDuring(node.Index, last),
+			if !p.require(sinceMs > last.fromMs || !hadQuorum || r.troubledDuring(node.Index, last),
 				"node %d said syncing for the 3 epochs up to %s, with a quorum and no fault", node.Index, r.at(s.LastAskedMs)) {
 				break
 			}
 		}
 	}
+}
+
+// troubledDuring reports whether a fault struck a node in a span, or kept the head from it by striking others:
+// a cut that left it with the lesser side or parted only engines, or before the handoff a fault on any miner.
+func (r *run) troubledDuring(node int, span interval) bool {
+	mines := func(target int) bool { return r.Setup.Nodes[target].Miner }
+	return slices.ContainsFunc(r.Faults, func(f record.Fault) bool {
+		return span.overlaps(f) && (slices.Contains(f.Targets, node) ||
+			f.Action == "partition" && (f.Part == "engine" || r.inMinority(f, node)) ||
+			span.fromMs < r.terminalMs && slices.ContainsFunc(f.Targets, mines))
+	})
 }
 
 func wellLabelled(a record.Answer) bool {

@@ -1,8 +1,6 @@
 package check
 
 import (
-	"slices"
-
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
 )
 
@@ -47,8 +45,9 @@ func (r *run) mayFollowChain(s sighting) bool {
 
 // struckDuring reports whether any fault was on a node at some time in a span.
 func (r *run) struckDuring(node int, span interval) bool {
-	return slices.ContainsFunc(r.Faults, func(f record.Fault) bool {
-		return f.FromMs != 0 && f.FromMs <= span.untilMs && (f.UntilMs == 0 || span.fromMs <= f.UntilMs) &&
-			slices.Contains(f.Targets, node)
-	})
+	return r.everStruck(node, span.overlaps)
+}
+
+func (span interval) overlaps(f record.Fault) bool {
+	return f.FromMs != 0 && f.FromMs <= span.untilMs && (f.UntilMs == 0 || span.fromMs <= f.UntilMs)
 }

@@ -31,8 +31,20 @@ type place struct {
 	*record.Included
 }
 
+// withMends returns a copy of the record in which each mend of a corrupt store is a fault of its own.
+func withMends(rec record.Record) *record.Record {
+	rec.Faults = slices.Clone(rec.Faults)
+	for _, f := range rec.Faults {
+		for _, mend := range f.Mends {
+			f.Targets, f.FromMs, f.UndoneMs, f.UntilMs = []int{mend.Node}, mend.FromMs, mend.UntilMs, mend.UntilMs
+			rec.Faults = append(rec.Faults, f)
+		}
+	}
+	return &rec
+}
+
 func index(rec *record.Record) *run {
-	r := &run{Record: rec, terminalMs: rec.TerminalMs(), blocks: map[string]*record.Block{}, places: map[string]place{}}
+	r := &run{Record: withMends(*rec), terminalMs: rec.TerminalMs(), blocks: map[string]*record.Block{}, places: map[string]place{}}
 	for _, host := range rec.Hosts {
 		r.healedMs, r.endMs = max(r.healedMs, host.HealedMs), max(r.endMs, host.EndMs)
 	}

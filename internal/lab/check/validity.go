@@ -58,6 +58,19 @@ func missed(want record.Expect, f Figures, promisesOnly bool) (misses []string) 
 	atMost("catch_up_time", f.CatchUp.WorstMs, want.CatchUpTimeMs)
 	atMost("handoff_gap", f.HandoffGapMs, want.HandoffGapMs)
 	atMost("longest_silence", f.LongestSilenceMs, want.LongestSilenceMs)
+	atMost("recovery", f.RecoveryMs, want.RecoveryMs)
+	if want.RecoveryMs != 0 && f.QuorumReturns == 0 {
+		misses = append(misses, "recovery has a ceiling, but a lost quorum never returned after the terminal block")
+	}
+	for i, ceilingMs := range want.LoadWaitP99Ms {
+		atMost(fmt.Sprintf("load %d's wait_p99", i), f.Loads[i].Wait.P99, ceilingMs)
+		if ceilingMs != 0 && f.Loads[i].Timed == 0 {
+			misses = append(misses, fmt.Sprintf("load %d sent nothing after the terminal block to hold to its wait_p99", i))
+		}
+	}
+	if !promisesOnly && f.WorkRateShare < want.WorkRateShare {
+		misses = append(misses, fmt.Sprintf("work_rate_share was %.2f; expected at least %v", f.WorkRateShare, want.WorkRateShare))
+	}
 	if want.RSSMB != 0 && f.NodeCost.RSSMBMax > int64(want.RSSMB) {
 		misses = append(misses, fmt.Sprintf("rss_mb was %d; expected at most %d", f.NodeCost.RSSMBMax, want.RSSMB))
 	}

@@ -33,7 +33,7 @@ func Scenario(seed uint64) []byte {
 			wanted--
 		}
 	}
-	return []byte(text)
+	return []byte(text + d.till())
 }
 
 type dice struct{ *rand.Rand }
@@ -80,6 +80,14 @@ lifetime = "15s"
 retry_share = 0.5
 `, seed%(1<<63), nodes, pick(d, 60, 300, 1500), nodes-d.between(2, 4), pick(d, 0, 0, 0.5), d.between(4, 8),
 		pick(d, 0.08, 0.3, 0.55), pick(d, "700ms", "1s", "2s"), pick(d, 30, 104), pick(d, 0, 0.05))
+}
+
+// till draws a load of merchants who may send in batches, keep their nodes, or pay more than they must.
+func (d dice) till() string {
+	return "\n[[load]]\nrate = 20\nconflict_share = 0.02\n" +
+		pick(d, "", "batch = 2\n", "batch = 100\n") +
+		pick(d, "", "nodes_per_merchant = 1\n", "nodes_per_merchant = 3\n") +
+		pick(d, "", "fee = 2\n", "fee = 50\n")
 }
 
 // span draws when a fault begins, mostly within seconds of the terminal block, and how long it lasts.

@@ -37,6 +37,8 @@ type Config struct {
 	Archive *observe.Archive
 	// Terminal and Finality close when the first terminal block, and the first finalized block, is seen.
 	Terminal, Finality <-chan struct{}
+	// TerminalAt says when this host saw the terminal block, if it has.
+	TerminalAt func() (at time.Time, seen bool)
 }
 
 // Merchants are one host's share of the load.

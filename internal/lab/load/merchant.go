@@ -19,6 +19,8 @@ const (
 	// legacyPatience is how long a transfer may take to cross from a legacy node unaided.
 	legacyPatience = 10 * time.Second
 	parkFirst      = 15 * time.Second
+	// noticeLag bounds how much later than the first host this one sees the terminal block.
+	noticeLag = 2 * time.Second
 	// wakeSpacing spreads the questions of parked merchants when finality comes.
 	wakeSpacing = 300 * time.Microsecond
 	// laterWithin is the span over which reads and the later repeat fall.
@@ -87,11 +89,9 @@ func (m *Merchants) pursue(ctx context.Context, p *payment) {
 			return
 		}
 	}
-	for backOff := backOffMin; ctx.Err() == nil; node = m.another(rand.IntN, node) {
-		wait, release := m.hold()
-		a := m.note(ctx, p, record.Submit, m.Client.Submit(ctx, node, p.body, wait))
-		release()
-		switch {
+	for backOff := backOffMin; ctx.Err() == nil; node = m.next(p, node) {
+		a, wait := m.submit(ctx, p, node)
+		switch node = a.Node; {
 		case a.Final:
 			return
 		case a.Code == "past_expiry" || observe.Succeeded(a.Reply) && wait == 0:
@@ -101,6 +101,29 @@ func (m *Merchants) pursue(ctx context.Context, p *payment) {
 			backOff = pause(ctx, backOff)
 		}
 	}
+}
+
+// submit posts a transfer, and returns how long the node was allowed to hold the call. In a load that
+// is sent in batches, a transfer's first call is shared, and the batch decides which node gets it.
+func (m *Merchants) submit(ctx context.Context, p *payment, node int) (a record.Answer, wait time.Duration) {
+	if p.batcher != nil {
+		a, wait = p.batcher.submit(ctx, p)
+		p.batcher = nil
+	} else {
+		var release func()
+		wait, release = m.hold()
+		a = m.Client.Submit(ctx, node, p.body, wait)
+		release()
+	}
+	return m.note(ctx, p, record.Submit, a), wait
+}
+
+// next returns the node to try after one has failed: the till's own in turn, and then any other.
+func (m *Merchants) next(p *payment, failed int) int {
+	if p.failures++; p.failures < len(p.till) {
+		return p.till[p.failures]
+	}
+	return m.another(rand.IntN, failed)
 }
 
 func pause(ctx context.Context, backOff time.Duration) (next time.Duration) {
@@ -113,14 +136,17 @@ func pause(ctx context.Context, backOff time.Duration) (next time.Duration) {
 // and leave room for the transfers that are being timed.
 func (m *Merchants) awaitFinality(ctx context.Context, p *payment) (node int, final bool) {
 	backOff, parkFor := backOffMin, parkFirst
-	for node = p.entry; ctx.Err() == nil && !closed(m.Finality); node = m.another(rand.IntN, node) {
-		a := m.note(ctx, p, record.Submit, m.Client.Submit(ctx, node, p.body, 0))
-		if a.Final {
+	for node = p.entry; ctx.Err() == nil && !closed(m.Finality); node = m.next(p, node) {
+		a, _ := m.submit(ctx, p, node)
+		if node = a.Node; a.Final {
 			return node, true
 		}
 		if !observe.Succeeded(a.Reply) && a.Code != "past_expiry" {
 			backOff = pause(ctx, backOff)
 			continue
+		}
+		if m.mayBeTimed(ctx, p) {
+			return node, false
 		}
 		m.park(ctx, parkFor)
 		if parkFor *= 2; closed(m.Finality) {
@@ -130,6 +156,19 @@ func (m *Merchants) awaitFinality(ctx context.Context, p *payment) (node int, fi
 		}
 	}
 	return node, false
+}
+
+// mayBeTimed reports whether a transfer may have been sent after the terminal block, in the moment before this
+// host knew of that. It then counts in the waits, so its merchant must not queue behind the backlog to ask.
+func (m *Merchants) mayBeTimed(ctx context.Context, p *payment) bool {
+	knownBy := time.UnixMilli(p.ArrivalMs).Add(noticeLag)
+	select {
+	case <-m.Terminal:
+	case <-time.After(time.Until(knownBy)):
+	case <-ctx.Done():
+	}
+	at, seen := m.TerminalAt()
+	return seen && at.Before(knownBy)
 }
 
 // hold returns how long a call may be held. Before the terminal block nothing can
@@ -190,7 +229,7 @@ func (m *Merchants) offerInvalid(ctx context.Context, p *payment) {
 		if judged || !observe.Sleep(ctx, time.Second) {
 			return
 		}
-		node = m.another(rand.IntN, node)
+		node = m.next(p, node)
 	}
 }
 

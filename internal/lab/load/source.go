@@ -43,16 +43,22 @@ type source struct {
 	random         *rand.Rand
 	payers, payees zipf
 	nextFresh      int
+	// batcher is nil in a load whose transfers go one to a call.
+	batcher *batcher
 }
 
 func newSource(m *Merchants, block int) *source {
 	l := m.Plan.Loads[block]
-	return &source{
+	s := &source{
 		Merchants: m, block: block, load: l, nextFresh: m.Host,
 		random: m.Plan.Random("load", block*m.Plan.ClientHosts+m.Host),
 		payers: newZipf(len(m.Accounts.Payers), l.PayerSkew),
 		payees: newZipf(len(m.Accounts.Merchants), l.PayeeSkew),
 	}
+	if l.Batch > 0 {
+		s.batcher = &batcher{Merchants: m, size: l.Batch, byNode: map[int]*batch{}}
+	}
+	return s
 }
 
 func (s *source) gap() time.Duration {
@@ -69,6 +75,12 @@ type payment struct {
 	entry  int
 	repeat bool
 	reads  int
+	// merchant indexes the payee. If it keeps nodes of its own, till lists them, and failures counts those tried in vain.
+	merchant int
+	till     []int
+	failures int
+	// batcher is set until the first call, if that is to be shared.
+	batcher *batcher
 }
 
 // arrive draws what arrives at a time. It leaves the signing to the merchant, so
@@ -89,19 +101,40 @@ func (s *source) arrive(at time.Time) []*payment {
 		s.nextFresh += s.Plan.ClientHosts
 		return pair
 	}
+	s.route(p)
 	return []*payment{p}
 }
 
+// route gives a payment its merchant's own nodes, and a place in a batch, if the load has those. An
+// invalid transfer goes alone, since one that is cut short would spoil the whole call.
+func (s *source) route(p *payment) {
+	if p.ViaLegacy {
+		return
+	}
+	if p.Kind == record.Ordinary {
+		p.batcher = s.batcher
+	}
+	if s.load.NodesPerMerchant == 0 {
+		return
+	}
+	for random := s.Plan.Random("till", p.merchant); len(p.till) < s.load.NodesPerMerchant; {
+		if node := s.upgraded[random.IntN(len(s.upgraded))]; !slices.Contains(p.till, node) {
+			p.till = append(p.till, node)
+		}
+	}
+	p.entry = p.till[0]
+}
+
 func (s *source) draw(at time.Time) *payment {
+	viaLegacy := s.random.Float64() < s.load.ViaLegacyShare
+	merchant := s.payees.draw(s.random)
 	p := &payment{
-		Transfer: &record.Transfer{
-			Kind: record.Ordinary, Load: s.block, ArrivalMs: at.UnixMilli(),
-			ViaLegacy: s.random.Float64() < s.load.ViaLegacyShare,
-		},
+		Transfer: &record.Transfer{Kind: record.Ordinary, Load: s.block, ArrivalMs: at.UnixMilli(), ViaLegacy: viaLegacy},
+		merchant: merchant,
 		draft: ledger.Transfer{
-			Payee:       s.Accounts.Merchants[s.payees.draw(s.random)],
+			Payee:       s.Accounts.Merchants[merchant],
 			Amount:      ledger.Amount(math.Pow(float64(plan.AmountMax), s.random.Float64())),
-			Fee:         plan.Fee,
+			Fee:         plan.FeeOf(s.load),
 			ExpiresAtMs: uint64(at.Add(s.load.Lifetime.Duration).UnixMilli()),
 		},
 		key:    s.Accounts.Payers[s.payers.draw(s.random)],

@@ -108,7 +108,7 @@ func (a *Archive) ReadChain(ctx context.Context, n *record.Node) error {
 			name = block.Hash // Asked for as the head, even a final block is labelled head.
 			continue
 		}
-		if errors.Is(err, errNoHistory) && finalized > 0 {
+		if errors.Is(err, ErrNoHistory) && finalized > 0 {
 			chain = append(chain, make([]record.Link, height)...)
 			break
 		}

@@ -25,7 +25,8 @@ const (
 	briefCallsMax, briefCallsEachMin = 2000, 64
 )
 
-var errNoHistory = errors.New("it began from a snapshot, or has pruned its history")
+// ErrNoHistory is a node's answer `history_unavailable`.
+var ErrNoHistory = errors.New("it began from a snapshot, or has pruned its history")
 
 // Client calls the nodes of one network by their index.
 type Client struct {
@@ -120,7 +121,7 @@ func failure(r record.Reply, what string) error {
 	case Succeeded(r):
 		return nil
 	case r.Code == "history_unavailable":
-		return fmt.Errorf("node %d, asked for %s: %w", r.Node, what, errNoHistory)
+		return fmt.Errorf("node %d, asked for %s: %w", r.Node, what, ErrNoHistory)
 	case r.HTTP == 0:
 		return fmt.Errorf("node %d gave no answer for %s", r.Node, what)
 	default:
@@ -187,14 +188,20 @@ func (c *Client) transferCall(ctx context.Context, node int, path string, transf
 	if wait > 0 {
 		path += "?wait=" + wait.String()
 	}
-	var body struct {
-		Status, Reason string
-		Final          bool
-		Block          record.BlockRef
-	}
+	var body transferStatus
 	reply := c.merchantCall(ctx, node, path, transfer, wait, &body)
-	reply.Block = body.Block
-	return record.Answer{Reply: reply, Status: body.Status, Final: body.Final, Reason: body.Reason}
+	return body.answer(reply)
+}
+
+type transferStatus struct {
+	Status, Reason string
+	Final          bool
+	Block          record.BlockRef
+}
+
+func (s transferStatus) answer(reply record.Reply) record.Answer {
+	reply.Block = s.Block
+	return record.Answer{Reply: reply, Status: s.Status, Final: s.Final, Reason: s.Reason}
 }
 
 // Get decodes the JSON at any other path into answer.

@@ -12,12 +12,15 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
-// What the load pays. A fresh payer can afford ConflictAmount once, and Fee twice.
+// What the load pays. A fresh payer can afford ConflictAmount once, and its load's fee twice. Fee is the minimum.
 const (
 	Fee            ledger.Amount = 1
 	AmountMax      ledger.Amount = 50_000
 	ConflictAmount ledger.Amount = 1000
 )
+
+// FeeOf is what each transfer of a load pays.
+func FeeOf(l scenario.Load) ledger.Amount { return Fee * ledger.Amount(max(l.Fee, 1)) }
 
 const (
 	payersMax     = 4000
@@ -92,8 +95,8 @@ func (p *Plan) NetworkFile(a *Accounts, start time.Time) *network.File {
 	if a.Duster != nil {
 		fund([]ed25519.PrivateKey{a.Duster}, payerBalance)
 	}
-	for _, keys := range a.Fresh {
-		fund(keys, ConflictAmount+2*Fee)
+	for i, keys := range a.Fresh {
+		fund(keys, ConflictAmount+2*FeeOf(p.Loads[i]))
 	}
 
 	beacon := &network.Beacon{TimeMs: genesis.TimeMs, Rules: network.DefaultRules(), Validators: make([]network.Validator, len(p.Stakes))}

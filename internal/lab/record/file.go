@@ -140,6 +140,7 @@ func mergeTraffic(a, b Traffic) Traffic {
 func mergeFault(a, b Fault) Fault {
 	a.FromMs, a.UntilMs = earliest(a.FromMs, b.FromMs), max(a.UntilMs, b.UntilMs)
 	a.Targets = slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Targets, b.Targets))))
+	a.UndoneMs, a.Mends = earliest(a.UndoneMs, b.UndoneMs), slices.Concat(a.Mends, b.Mends)
 	a.Evidence = slices.Concat(a.Evidence, b.Evidence)
 	return a
 }

@@ -69,16 +69,20 @@ type Setup struct {
 
 // Expect is the scenario's [expect] section. Zero means not asked for.
 type Expect struct {
-	WaitP99Ms          int64 `json:"wait_p99_ms"`
-	WaitMaxMs          int64 `json:"wait_max_ms"`
-	HandoffGapMs       int64 `json:"handoff_gap_ms"`
-	TerminalCandidates int   `json:"terminal_candidates"`
-	ShadowBlocks       int   `json:"shadow_blocks"`
-	CatchUpBlocks      int   `json:"catch_up_blocks"`
-	CatchUpTimeMs      int64 `json:"catch_up_time_ms"`
-	LongestSilenceMs   int64 `json:"longest_silence_ms"`
-	RSSMB              int   `json:"rss_mb"`
-	BusyAnswers        int   `json:"busy_answers"`
+	WaitP99Ms          int64   `json:"wait_p99_ms"`
+	WaitMaxMs          int64   `json:"wait_max_ms"`
+	HandoffGapMs       int64   `json:"handoff_gap_ms"`
+	TerminalCandidates int     `json:"terminal_candidates"`
+	ShadowBlocks       int     `json:"shadow_blocks"`
+	CatchUpBlocks      int     `json:"catch_up_blocks"`
+	CatchUpTimeMs      int64   `json:"catch_up_time_ms"`
+	RecoveryMs         int64   `json:"recovery_ms"`
+	WorkRateShare      float64 `json:"work_rate_share"`
+	LongestSilenceMs   int64   `json:"longest_silence_ms"`
+	RSSMB              int     `json:"rss_mb"`
+	BusyAnswers        int     `json:"busy_answers"`
+	// LoadWaitP99Ms has the ceiling of each [[load]] block.
+	LoadWaitP99Ms []int64 `json:"load_wait_p99_ms,omitempty"`
 }
 
 // Genesis is where a replay starts.
@@ -100,6 +104,8 @@ type NodeSetup struct {
 	Miner      bool   `json:"miner,omitempty"`
 	Validators int    `json:"validators,omitempty"`
 	Stake      uint64 `json:"stake,omitempty"`
+	// HashesPerSecond is the rate that a miner is capped at.
+	HashesPerSecond uint64 `json:"hashes_per_second,omitempty"`
 	// FeeAccount receives the fees of the blocks that the node makes, and so tells
 	// who made a block.
 	FeeAccount string `json:"fee_account"`
@@ -137,8 +143,19 @@ type Fault struct {
 	// UntilMs is when the node had been started again.
 	FromMs  int64 `json:"from_ms"`
 	UntilMs int64 `json:"until_ms"`
+	// UndoneMs is when the lab began to undo it. By UntilMs it had started the last process again.
+	UndoneMs int64 `json:"undone_ms,omitempty"`
+	// Mends are the later times at which a target of corrupt was down, having asked to be mended.
+	Mends []Mend `json:"mends,omitempty"`
 	// Evidence is what the fault was seen to do. With none, it never bit.
 	Evidence []Evidence `json:"evidence,omitempty"`
+}
+
+// Mend lasts from when a process stopped over a damaged store until it was started without that store.
+type Mend struct {
+	Node    int   `json:"node"`
+	FromMs  int64 `json:"from_ms"`
+	UntilMs int64 `json:"until_ms"`
 }
 
 // Evidence is one observed effect of a fault, such as 212 "writes refused".

@@ -7,7 +7,9 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/lab/record"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 )
 
@@ -32,6 +34,8 @@ func (f *fault) mend(n *node, dir string, log []byte) bool {
 	if !bytes.Contains(log, []byte(disk.ErrCorrupt.Error()+": delete "+dir+" ")) {
 		return false
 	}
+	stopped := time.Now()
+	defer func() { f.noteMend(n, stopped) }()
 	n.disk.Lock()
 	defer n.disk.Unlock()
 	if err := os.RemoveAll(dir); err != nil {
@@ -39,6 +43,15 @@ func (f *fault) mend(n *node, dir string, log []byte) bool {
 	}
 	f.bit(n.Index, "stores deleted at the node's request", 1)
 	return true
+}
+
+func (f *fault) noteMend(n *node, stopped time.Time) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	mends := &f.record.Faults[f.index].Mends
+	*mends = append(*mends, record.Mend{
+		Node: n.Index, FromMs: stopped.UnixMilli(), UntilMs: time.Now().Add(restartAfter).UnixMilli(),
+	})
 }
 
 // flipBits gives each bit of every file under dirs the same chance. A folder need not exist.

@@ -122,6 +122,7 @@ func (r *run) playFault(ctx, overtime context.Context, index int) {
 	if f.needsTurn() {
 		f.awaitTurn(overtime)
 	}
+	undone := time.Now()
 	undo()
 	strikes.Wait()
 	r.say("%s is over", f.Action)
@@ -129,7 +130,7 @@ func (r *run) playFault(ctx, overtime context.Context, index int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	played := &r.record.Faults[index]
-	played.FromMs, played.UntilMs = from.UnixMilli(), time.Now().UnixMilli()
+	played.FromMs, played.UndoneMs, played.UntilMs = from.UnixMilli(), undone.UnixMilli(), time.Now().UnixMilli()
 	if f.Target.Live() || r.HostIndex == 0 {
 		played.Targets = slices.Sorted(slices.Values(f.targets))
 	}

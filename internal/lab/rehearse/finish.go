@@ -204,16 +204,20 @@ func (r *run) setup(ctx context.Context) *record.Setup {
 		LinkDelayMs:   [2]int64{hop.Min.Milliseconds(), hop.Max.Milliseconds()},
 		Expect: record.Expect{
 			WaitP99Ms: expect.WaitP99.Milliseconds(), WaitMaxMs: expect.WaitMax.Milliseconds(), HandoffGapMs: expect.HandoffGap.Milliseconds(),
-			CatchUpTimeMs:      expect.CatchUpTime.Milliseconds(),
+			CatchUpTimeMs: expect.CatchUpTime.Milliseconds(),
+			RecoveryMs:    expect.Recovery.Milliseconds(), WorkRateShare: expect.WorkRateShare,
 			TerminalCandidates: expect.TerminalCandidates, ShadowBlocks: expect.ShadowBlocks, CatchUpBlocks: expect.CatchUpBlocks,
 			LongestSilenceMs: expect.LongestSilence.Milliseconds(), RSSMB: expect.RSSMB, BusyAnswers: expect.BusyAnswers,
 		},
 		Genesis: r.genesis(),
 	}
+	for _, l := range r.plan.Loads {
+		s.Expect.LoadWaitP99Ms = append(s.Expect.LoadWaitP99Ms, l.WaitP99.Milliseconds())
+	}
 	for _, n := range r.plan.Nodes {
 		s.Nodes = append(s.Nodes, record.NodeSetup{
 			Host: n.Host, Legacy: n.Legacy, Miner: n.HashesPerSecond > 0, Validators: len(n.Validators), Stake: uint64(n.Stake),
-			FeeAccount: r.plan.FeeAccount(n.Index).String(),
+			FeeAccount: r.plan.FeeAccount(n.Index).String(), HashesPerSecond: n.HashesPerSecond,
 		})
 	}
 	return s

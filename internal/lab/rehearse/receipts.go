@@ -2,84 +2,125 @@ package rehearse
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"net/url"
 	"sync"
+	"sync/atomic"
+	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/lab/check/receipts"
+	"github.com/larchmont-pay/larchmont/internal/lab/observe"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
-	"github.com/larchmont-pay/larchmont/protocol/receipt"
-	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
 )
 
-const receiptsChecked = 100
+const (
+	// receiptsOfEach is how many receipts are checked for each outcome: applied, declined and expired.
+	receiptsOfEach = 60
+	// receiptTries, a second apart, outlast a node that is busy, or a moment behind a change of era.
+	receiptTries = 5
+)
 
-// verifyReceipts does as a wary merchant would, for transfers from all through the
-// run: it fetches their receipts, and checks them trusting only the network file.
+// verifyReceipts does as a wary merchant would, for transfers from all through the run: it asks the node
+// that gave the final answer for a receipt, and checks that trusting only the network file.
 func (r *run) verifyReceipts(ctx context.Context) {
-	verifier, err := receipt.NewVerifier(receipt.Config{Network: r.file})
+	verifier, err := receipts.NewVerifier(r.chainID[:], r.fileText)
 	if err != nil {
 		r.problem("receipts cannot be checked: %v", err)
 		return
 	}
-	samples := r.fetchReceipts(ctx)
-	tried, passed := len(samples), 0
-	var failure error
-	for _, s := range samples {
-		// A node that has since lost its disk may no longer have the history.
-		asked := s.outcome.Node
-		if failure = s.err; failure != nil {
+	samples := sampleOutcomes(r.record.Transfers)
+	var passed atomic.Int64
+	var checks sync.WaitGroup
+	for _, t := range samples {
+		// All at once, since each may be a long round trip away.
+		checks.Go(func() {
+			node := t.Outcome().Node
+			err := r.verifyReceipt(ctx, verifier, t)
+			for try := 1; try < receiptTries && mayPassLater(err) && observe.Sleep(ctx, time.Second); try++ {
+				err = r.verifyReceipt(ctx, verifier, t)
+			}
+			switch {
+			case err == nil:
+				passed.Add(1)
+			case errors.Is(err, receipts.ErrFalse):
+				r.problem("node %d gave a false receipt for %s: %v", node, t.ID, err)
+			case !r.mayHaveLostHistory(node, err):
+				r.problem("node %d could not prove its final answer about %s: %v", node, t.ID, err)
+			}
+		})
+	}
+	checks.Wait()
+	if len(samples) > 0 && passed.Load() == 0 {
+		r.problem("none of %d receipts could be checked", len(samples))
+	}
+	r.say("%d of %d receipts were fetched and verified", passed.Load(), len(samples))
+}
+
+func mayPassLater(err error) bool { return err != nil && !errors.Is(err, receipts.ErrFalse) }
+
+// provedAs is what a receipt must say of a transfer that had this final answer.
+func provedAs(a *record.Answer) string {
+	switch {
+	case a.Status == "finalized":
+		return "applied"
+	case a.Reason == "expired":
+		return "expired"
+	default:
+		return "declined"
+	}
+}
+
+// sampleOutcomes takes valid transfers at even steps through those of each outcome, so that a rare one is not missed.
+func sampleOutcomes(transfers []record.Transfer) (samples []*record.Transfer) {
+	byOutcome := map[string][]*record.Transfer{}
+	for i := range transfers {
+		if t := &transfers[i]; t.Outcome() != nil && t.Kind != record.Invalid {
+			outcome := provedAs(t.Outcome())
+			byOutcome[outcome] = append(byOutcome[outcome], t)
+		}
+	}
+	for _, all := range byOutcome {
+		for i := 0; i < len(all); i += 1 + len(all)/receiptsOfEach {
+			samples = append(samples, all[i])
+		}
+	}
+	return samples
+}
+
+func (r *run) verifyReceipt(ctx context.Context, verifier *receipts.Verifier, t *record.Transfer) error {
+	answer := t.Outcome()
+	node := func(path string, into any) error { return r.client.Get(ctx, answer.Node, path, into) }
+	path, expired := "/v1/transfers/"+t.ID+"/receipt", provedAs(answer) == "expired"
+	if expired { // No block holds it, so the node must be given it.
+		path += "?transfer=" + url.QueryEscape(fmt.Sprintf(
+			`{"payer":%q,"payee":%q,"amount":"%d","fee":"%d","expires_at_ms":%d,"reference":%q,"signature":%q}`,
+			t.Payer, t.Payee, t.Amount, t.Fee, t.ExpiresAtMs, t.Reference, t.Signature))
+	}
+	var receipt receipts.Receipt
+	if err := node(path, &receipt); err != nil {
+		return err
+	}
+	if hex.EncodeToString(receipt.ID) != t.ID || receipt.Outcome != provedAs(answer) ||
+		!expired && hex.EncodeToString(receipt.Block.Hash) != answer.Block.Hash {
+		return fmt.Errorf("%w: it differs from the node's final answer", receipts.ErrFalse)
+	}
+	return verifier.Verify(node, &receipt)
+}
+
+// mayHaveLostHistory excuses a node that gave no receipt if a fault took its chain data. A node that a
+// fault only held back may have caught up by a snapshot, and is excused if it says that it lacks the history.
+func (r *run) mayHaveLostHistory(node int, err error) bool {
+	for i, f := range r.plan.Faults {
+		if !r.plan.MayStrike(i, node) || f.Action == scenario.Strangers || f.Action == scenario.Dust {
 			continue
 		}
-		switch _, failure = verifier.Verify(ctx, proofSource{run: r, node: asked}, &s.receipt); {
-		case errors.Is(failure, receipt.ErrInvalid):
-			r.problem("node %d gave a false receipt for %s: %v", asked, s.id, failure)
-		case s.receipt.ID.String() != s.id || s.receipt.Block.Hash.String() != s.outcome.Block.Hash:
-			r.problem("node %d gave a receipt for %s that differs from its final answer", asked, s.id)
-		case failure == nil:
-			passed++
+		if f.Action == scenario.Wipe || f.Action == scenario.Restore || f.Action == scenario.Corrupt ||
+			errors.Is(err, observe.ErrNoHistory) {
+			return true
 		}
 	}
-	if tried > 0 && passed == 0 {
-		r.problem("none of %d receipts could be checked: %v", tried, failure)
-	}
-	r.say("%d of %d receipts were fetched and verified", passed, tried)
-}
-
-// proofSource is a node, as a verifier that has been given a receipt calls on it.
-type proofSource struct {
-	receipt.Source // Is nil: the other calls are never made.
-	run            *run
-	node           int
-}
-
-func (s proofSource) Eras(ctx context.Context, from uint64) (answer rest.Eras, err error) {
-	err = s.run.client.Get(ctx, s.node, fmt.Sprint("/v1/eras?from=", from), &answer)
-	return answer, err
-}
-
-func (s proofSource) Finality(ctx context.Context, height *uint64) (answer rest.Finality, err error) {
-	err = s.run.client.Get(ctx, s.node, fmt.Sprint("/v1/finality?height=", *height), &answer)
-	return answer, err
-}
-
-type sampledReceipt struct {
-	id      string
-	outcome *record.Answer
-	receipt rest.Receipt
-	err     error
-}
-
-// fetchReceipts asks for all at once, since each may be a long round trip away.
-func (r *run) fetchReceipts(ctx context.Context) (samples []*sampledReceipt) {
-	var fetches sync.WaitGroup
-	transfers := r.record.Transfers
-	for i := 0; i < len(transfers); i += 1 + len(transfers)/receiptsChecked {
-		s := &sampledReceipt{id: transfers[i].ID, outcome: transfers[i].Outcome()}
-		if s.outcome != nil && s.outcome.Status == "finalized" {
-			samples = append(samples, s)
-			fetches.Go(func() { s.err = r.client.Get(ctx, s.outcome.Node, "/v1/transfers/"+s.id+"/receipt", &s.receipt) })
-		}
-	}
-	fetches.Wait()
-	return samples
+	return false
 }

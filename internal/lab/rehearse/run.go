@@ -158,8 +158,8 @@ func (r *run) play(ctx context.Context) error {
 	if r.hasClients() {
 		r.merchants = load.New(load.Config{
 			Plan: r.plan, Accounts: r.accounts, Host: r.HostIndex, ChainID: r.chainID, GenesisMs: r.file.Genesis.TimeMs,
-			SlotZeroMs: r.file.Beacon().TimeMs,
-			Client:     r.client, Archive: r.archive, Terminal: r.timeline.terminal.happened, Finality: r.timeline.finality.happened,
+			SlotZeroMs: r.file.Beacon().TimeMs, TerminalAt: r.timeline.terminal.time,
+			Client: r.client, Archive: r.archive, Terminal: r.timeline.terminal.happened, Finality: r.timeline.finality.happened,
 		})
 	}
 	var watchers sync.WaitGroup

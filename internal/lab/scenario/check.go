@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/strangers"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
 // ProposersMax is how many rounds ahead a node will say who proposes.
@@ -98,6 +99,12 @@ func (s *Scenario) checkLoad(r *rules, l *Load) {
 	r.require(l.ViaLegacyShare == 0 || s.Network.LegacyNodes() > 0, "via_legacy_share needs a legacy node")
 	r.require(l.Lifetime.Duration > 0 && l.Lifetime.Duration <= time.Hour, "lifetime must be above 0 and at most 1h")
 	r.require(*l.ReadsPerTransfer >= 0 && *l.ReadsPerTransfer <= 1000, "reads_per_transfer must be from 0 to 1000")
+	r.require(l.Batch >= 0 && l.Batch <= rest.BatchTransfersMax, "batch must be from 1 to %d", rest.BatchTransfersMax)
+	upgraded := s.Network.Nodes - s.Network.LegacyNodes()
+	r.require(l.NodesPerMerchant >= 0 && l.NodesPerMerchant <= upgraded,
+		"nodes_per_merchant must be from 1 to %d, the upgraded nodes", upgraded)
+	r.require(l.Fee >= 0 && l.Fee <= 1e6, "fee must be from 1 to a million")
+	r.require(!l.WaitP99.given || l.WaitP99.Duration >= time.Millisecond, "wait_p99 must be at least 1ms")
 	r.order(l.From, l.Until, s.Network.HandoffAfter.Duration, "until must be after from")
 	r.order(l.From, s.RunUntil, s.Network.HandoffAfter.Duration, "from must be before run_until")
 }

@@ -63,6 +63,11 @@ type Load struct {
 	ConflictShare  float64  `toml:"conflict_share"`
 	InvalidShare   float64  `toml:"invalid_share"`
 	ViaLegacyShare float64  `toml:"via_legacy_share"`
+	// Each of these four is 0 if it was left out.
+	Batch            int      `toml:"batch"`
+	NodesPerMerchant int      `toml:"nodes_per_merchant"`
+	Fee              int      `toml:"fee"`
+	WaitP99          Duration `toml:"wait_p99"`
 	// ReadsPerTransfer is never nil after Parse.
 	ReadsPerTransfer *float64 `toml:"reads_per_transfer"`
 }
@@ -151,6 +156,8 @@ type Expect struct {
 	ShadowBlocks       int      `toml:"shadow_blocks"`
 	CatchUpBlocks      int      `toml:"catch_up_blocks"`
 	CatchUpTime        Duration `toml:"catch_up_time"`
+	Recovery           Duration `toml:"recovery"`
+	WorkRateShare      float64  `toml:"work_rate_share"`
 	LongestSilence     Duration `toml:"longest_silence"`
 	RSSMB              int      `toml:"rss_mb"`
 	BusyAnswers        int      `toml:"busy_answers"`

@@ -1,0 +1,82 @@
+package check
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/record"
+)
+
+func misses(rec *record.Record, promisesOnly bool, what string) bool {
+	return strings.Contains(strings.Join(Run(rec, promisesOnly).Missed, "\n"), what)
+}
+
+func TestRecoveryCountsFromTheUndoingOfTheFault(t *testing.T) {
+	rec := honest()
+	rec.Setup.Expect.RecoveryMs = 4999
+	if !misses(rec, true, "never returned") {
+		t.Error("a run in which the quorum was never lost passed")
+	}
+	rec.Faults = []record.Fault{fault("kill", 20, 40, 0, 1)}
+	rec.Faults[0].UndoneMs = timeOf(39) + 1
+	// The first block proposed since is number 40.
+	if got := Run(rec, false).RecoveryMs; got != slotMs+finalLagMs-1 || misses(rec, false, "recovery") {
+		t.Errorf("recovery took %d ms", got)
+	}
+	if rec.Setup.Expect.RecoveryMs--; !misses(rec, false, "recovery") {
+		t.Error("a slow recovery passed")
+	}
+}
+
+func TestWorkRateCountsAMinerThatIsDownAndNotOneThatHasQuit(t *testing.T) {
+	for action, want := range map[string]float64{"kill": 30.0 / 60, "stop_mining": 30.0 / 40} {
+		rec := honest()
+		rec.Setup.Nodes[0].HashesPerSecond, rec.Setup.Nodes[3].HashesPerSecond = 5, 5
+		rec.Faults, rec.Setup.Expect.WorkRateShare = []record.Fault{fault(action, 1, 9, 3)}, 0.6
+		if got := Run(rec, false).WorkRateShare; got != want || misses(rec, false, "work_rate_share") != (want < 0.6) {
+			t.Errorf("under %s the share was %v, not %v", action, got, want)
+		}
+	}
+}
+
+func TestALoadIsHeldToItsOwnCeiling(t *testing.T) {
+	rec := honest()
+	rec.Loads = append(rec.Loads, rec.Loads[0])
+	rec.Setup.Expect.LoadWaitP99Ms = []int64{3999, 9000}
+	if !misses(rec, false, "load 0's wait_p99") || misses(rec, true, "load 0") || !misses(rec, true, "load 1 sent nothing") {
+		t.Error(Run(rec, false).Missed)
+	}
+}
+
+func TestANodeIsDownWhileItIsMended(t *testing.T) {
+	rec := honest()
+	rec.Faults = []record.Fault{fault("corrupt", 10, 11, 0), fault("kill", 20, 40, 1)}
+	if !Run(rec, true).Passed() {
+		t.Fatal("two thirds were up throughout")
+	}
+	rec.Faults[0].Mends = []record.Mend{{Node: 0, FromMs: timeOf(25), UntilMs: timeOf(35)}}
+	if live := Run(rec, true).Promises["live"]; !strings.Contains(strings.Join(live.Violations, "\n"), "without a quorum") {
+		t.Errorf("%+v", live)
+	}
+}
+
+func TestSyncingIsExcusedByATroubleThatStrikesOthers(t *testing.T) {
+	for name, trouble := range map[string]func(*record.Record){
+		"the rest are cut off from it": func(r *record.Record) { r.Faults = []record.Fault{fault("partition", 1, 60, 0, 2)} },
+		"nobody mines": func(r *record.Record) {
+			r.Setup.Nodes[0].Miner, r.Hosts[0].TerminalMs = true, timeOf(60)
+			r.Faults = []record.Fault{fault("stop_mining", 1, 58, 0)}
+		},
+		"it is on the old rules": func(r *record.Record) { r.Setup.Nodes[1].Legacy = true },
+	} {
+		rec := honest()
+		for i := range 60 {
+			rec.Nodes[1].Statuses[i].View = record.View{Syncing: true}
+		}
+		trouble(rec)
+		var p Promise
+		if index(rec).checkSyncingHasACause(&p); p.Broken > 0 {
+			t.Errorf("%s: %v", name, p.Violations)
+		}
+	}
+}
