@@ -40,6 +40,9 @@ func (m mining) Gaps(cursor ledger.ExpiryKey, timeMs, last uint64) ledger.Gaps {
 	return m.chain.Gaps(cursor, timeMs, last)
 }
 
+// Chain lets an attacker in a rehearsal build what the pool would never offer.
+func (m mining) Chain() *chain.Chain { return m.chain }
+
 func (m mining) Import(_ context.Context, block *ledger.Block) error { return m.chain.Import(block) }
 
 func (m mining) Publish(ctx context.Context, block *ledger.Block) error {

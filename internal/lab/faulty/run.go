@@ -12,6 +12,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/miner"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
 	"github.com/larchmont-pay/larchmont/internal/lab/strangers"
@@ -54,11 +55,16 @@ func Run(ctx context.Context, h home.Home, part home.Part, input io.Reader, evid
 			return err
 		}
 		go tuning.Run(ctx, tuning.EngineBudget())
+		replayer := &replayingEngine{}
 		return execution.Run(ctx, execution.Config{
 			Home: h, Settings: settings, Logger: log, Clock: clock.Skewed(orders.skew), FS: disk, OnNetwork: onNetwork,
-			CountAs: countAs,
-			Mine: func(ctx context.Context, chain miner.Chain) {
-				m := &crookedMiner{Chain: chain, orders: orders, home: h, log: log, blockTimeMs: file.Genesis.BlockTimeMs}
+			CountAs:    countAs,
+			WrapEngine: func(engine engineapi.Engine) engineapi.Engine { replayer.Engine = engine; return replayer },
+			Mine: func(ctx context.Context, mined miner.Chain) {
+				if whole, offered := mined.(interface{ Chain() *chain.Chain }); offered {
+					replayer.chain.Store(whole.Chain())
+				}
+				m := &crookedMiner{Chain: mined, orders: orders, home: h, log: log, blockTimeMs: file.Genesis.BlockTimeMs}
 				m.parentOf = func(ctx context.Context, hash wire.Hash) (wire.Hash, error) {
 					block, err := client.Node{URL: "http://" + settings.API.Listen}.Block(ctx, hash)
 					return block.ParentHash, err
@@ -74,8 +80,11 @@ func Run(ctx context.Context, h home.Home, part home.Part, input io.Reader, evid
 	go tuning.Run(ctx, tuning.ConsensusBudget())
 	return consensus.Run(ctx, consensus.Config{
 		Home: h, Settings: settings, Logger: log, Clock: clock.Skewed(orders.skew), FS: disk, OnNetwork: onNetwork, WrapOutbox: validator.wrap,
-		CountAs:    countAs,
-		WrapEngine: func(engine engineapi.Engine) engineapi.Engine { return accomplice{engine, validator} },
+		CountAs: countAs,
+		WrapEngine: func(engine engineapi.Engine) engineapi.Engine {
+			validator.engine = engine
+			return accomplice{engine, validator}
+		},
 	})
 }
 

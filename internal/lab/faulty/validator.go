@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/driver"
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
@@ -20,6 +21,7 @@ type crookedValidator struct {
 	beaconID beacon.ID
 	keys     map[bls.PublicKey]*bls.SecretKey
 	next     driver.Outbox
+	engine   engineapi.Engine
 }
 
 func newCrookedValidator(h home.Home, orders *orders) (*crookedValidator, error) {
@@ -51,8 +53,7 @@ func (v *crookedValidator) PublishBlock(honest *beacon.Block) {
 	if v.namesWithheld(honest.Payload()) {
 		v.orders.credit(scenario.WithholdTerminal, "proposals on the withheld block", 1)
 	} else if honest.Payload() != nil && v.orders.has(scenario.InvalidPayload) {
-		block = v.withPayload(block, spoiled(*honest.Payload()))
-		v.orders.credit(scenario.InvalidPayload, "invalid payloads proposed", 1)
+		block = v.withPayload(block, v.invalid(honest.Payload()))
 	}
 	v.next.PublishBlock(block)
 	if !v.orders.has(scenario.Equivocate) {
@@ -96,6 +97,18 @@ func (v *crookedValidator) withPayload(block *beacon.Block, payload *ledger.Bloc
 func (v *crookedValidator) namesWithheld(payload *ledger.Block) bool {
 	hidden, found := v.withheld()
 	return found && payload != nil && payload.Header.Parent == hidden.Hash()
+}
+
+// invalid returns a payload to propose in place of an honest one. Half of the time it tries a replay.
+func (v *crookedValidator) invalid(honest *ledger.Block) *ledger.Block {
+	if rand.IntN(2) == 0 {
+		if payload := replaying(v.engine, honest); payload != nil {
+			v.orders.credit(scenario.InvalidPayload, "replays of an earlier transfer proposed", 1)
+			return payload
+		}
+	}
+	v.orders.credit(scenario.InvalidPayload, "invalid payloads proposed", 1)
+	return spoiled(*honest)
 }
 
 // spoiled returns the payload with one flaw that only executing it can find.

@@ -36,9 +36,9 @@ func orderedParts(f *scenario.Fault) (parts scenario.Part, ordered bool) {
 		return f.Part, true
 	case scenario.StopMining, scenario.RivalTerminals:
 		return scenario.Engine, true
-	case scenario.Equivocate, scenario.InvalidPayload:
+	case scenario.Equivocate:
 		return scenario.Consensus, true
-	case scenario.WithholdTerminal:
+	case scenario.WithholdTerminal, scenario.InvalidPayload:
 		return scenario.Both, true
 	default:
 		return f.Part, false
