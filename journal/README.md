@@ -76,3 +76,4 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [clocks](clocks.md): what a wrong clock may not leave behind, and why a jump ahead is waited out.
 - [proof-of-expiry](proof-of-expiry.md): headers commit to the gaps between expired transfers.
 - [lasting-receipts](lasting-receipts.md): whose word a verifier takes, and what a year of eras costs it.
+- [checking-the-checker](checking-the-checker.md): an independent receipt verifier, and a replay that only the guard can catch.

@@ -20,7 +20,7 @@ const (
 	keySize          = 48
 	memberSize       = keySize + 8
 	ledgerHeaderSize = 341
-	beaconHeaderSize = 312
+	beaconHeaderSize = 314
 	statementSize    = 57
 	signatureSize    = 96
 )
