@@ -1,7 +1,7 @@
 // Package compactblock lets a block cross the network without the transfers that every pool already holds.
 // Both layers use it: one for beacon blocks, and one for work blocks.
 //
-// A short block has a [ledger.Tag] in place of each transfer. Its receiver looks for them in its
+// A short block has a [ledger.ShortID] in place of each transfer. Its receiver looks for them in its
 // own pool, and looks again while the rest arrive, since a block often overtakes its newest
 // transfers. Meanwhile it asks peers for what is left, a piece from each, beginning with the sender.
 // A peer answers with what it has, and sends the rest as it gets it. So a block that is passed on

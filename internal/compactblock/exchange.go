@@ -18,21 +18,21 @@ import (
 
 // The streams on which peers ask for transfers, and answer.
 const (
-	QuestionStream = "fill-question/1"
-	AnswerStream   = "fill-answer/1"
+	RequestStream  = "compact-request/1"
+	ResponseStream = "compact-response/1"
 )
 
 const (
-	// patienceDefault is about the longest round trip.
-	patienceDefault = 1500 * time.Millisecond
+	// timeoutDefault is about the longest round trip.
+	timeoutDefault = 1500 * time.Millisecond
 	// In units of the patience: how long a block may take to fill, and how long it is kept after its last use.
-	fillsFor  = 6
-	servedFor = 3
+	reconstructsFor = 6
+	servedFor       = 3
 
 	// blocksMax bounds the blocks in memory, at 3 MB for a full one.
 	blocksMax = 10
-	// guestsMax bounds, for each block that was offered, the askers who are not peers.
-	guestsMax = 64
+	// nonPeersMax bounds, for each block that was offered, the askers who are not peers.
+	nonPeersMax = 64
 )
 
 // question asks for a block's transfers by their places in it.
@@ -53,10 +53,10 @@ type Config struct {
 	ChainID wire.Hash
 	// Find returns those of the transfers that this node holds, in any order.
 	Find func(ctx context.Context, search *ledger.Search) ([]ledger.Transfer, error)
-	// Patience is how long one peer is waited for before another is asked. Zero is the default.
-	Patience time.Duration
-	Clock    clock.Clock
-	Metrics  prometheus.Registerer
+	// Timeout is how long one peer is waited for before another is asked. Zero is the default.
+	Timeout time.Duration
+	Clock   clock.Clock
+	Metrics prometheus.Registerer
 }
 
 // An Exchange fills short blocks, and helps its peers to. Its methods are safe for concurrent use.
@@ -65,13 +65,13 @@ type Exchange struct {
 	questions, answers *p2p.Stream
 	metrics            *metrics
 
-	mu   sync.Mutex // Guards held, and all that they point to.
-	held []*entry
+	mu     sync.Mutex // Guards held, and all that they point to.
+	cached []*entry
 }
 
 // An entry is a block that is being filled, or was lately.
 type entry struct {
-	*draft
+	*partialBlock
 
 	timeMs uint64
 	sender p2p.PeerID // Empty if the block was offered.
@@ -92,13 +92,13 @@ type asker struct {
 
 // New registers the streams with the host.
 func New(config Config) *Exchange {
-	config.Patience = cmp.Or(config.Patience, patienceDefault)
+	config.Timeout = cmp.Or(config.Timeout, timeoutDefault)
 	x := &Exchange{config: config, metrics: newMetrics(config.Metrics)}
 	x.questions = config.Host.Stream(p2p.StreamConfig{
-		Name: QuestionStream, MessageBytesMax: 64 + 2*pieceMax, PerSecond: 20, Burst: 64, Handle: x.receiveQuestion,
+		Name: RequestStream, MessageBytesMax: 64 + 2*batchMax, PerSecond: 20, Burst: 64, Handle: x.receiveQuestion,
 	})
 	x.answers = config.Host.Stream(p2p.StreamConfig{
-		Name: AnswerStream, MessageBytesMax: 64 + pieceMax*transferBytesMax, PerSecond: 50, Burst: 100, Handle: x.receiveAnswer,
+		Name: ResponseStream, MessageBytesMax: 64 + batchMax*transferBytesMax, PerSecond: 50, Burst: 100, Handle: x.receiveAnswer,
 	})
 	return x
 }
@@ -107,38 +107,38 @@ func New(config Config) *Exchange {
 func (x *Exchange) Offer(block *ledger.Block) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	close(x.hold(wholeDraft(block), block.Header.TimeMs, servedFor).over)
+	close(x.cache(wholeBlock(block), block.Header.TimeMs, servedFor).over)
 }
 
-// hold makes room by dropping the block whose time is furthest from now, since whoever would crowd
+// cache makes room by dropping the block whose time is furthest from now, since whoever would crowd
 // out the newest has few turns near it. Anyone can copy a work block under false tags, so among
 // equals it drops one from the sender of the most. It requires mu.
-func (x *Exchange) hold(d *draft, timeMs uint64, patiences time.Duration) *entry {
-	if len(x.held) == blocksMax {
+func (x *Exchange) cache(d *partialBlock, timeMs uint64, timeouts time.Duration) *entry {
+	if len(x.cached) == blocksMax {
 		nowMs := x.config.Clock.NowMs()
 		distance := func(e *entry) uint64 { return max(e.timeMs, nowMs) - min(e.timeMs, nowMs) }
 		sent := map[p2p.PeerID]int{}
-		for _, e := range x.held {
+		for _, e := range x.cached {
 			sent[e.sender]++
 		}
-		x.drop(slices.MaxFunc(x.held, func(a, b *entry) int {
+		x.drop(slices.MaxFunc(x.cached, func(a, b *entry) int {
 			return cmp.Or(cmp.Compare(distance(a), distance(b)), cmp.Compare(sent[a.sender], sent[b.sender]))
 		}))
 	}
-	e := &entry{draft: d, timeMs: timeMs, askers: map[p2p.PeerID]*asker{}, over: make(chan struct{})}
-	e.expiry = time.AfterFunc(patiences*x.config.Patience, func() {
+	e := &entry{partialBlock: d, timeMs: timeMs, askers: map[p2p.PeerID]*asker{}, over: make(chan struct{})}
+	e.expiry = time.AfterFunc(timeouts*x.config.Timeout, func() {
 		x.mu.Lock()
 		defer x.mu.Unlock()
 		x.drop(e)
 	})
-	x.held = append(x.held, e)
+	x.cached = append(x.cached, e)
 	return e
 }
 
 // drop requires mu.
 func (x *Exchange) drop(e *entry) {
-	if i := slices.Index(x.held, e); i >= 0 {
-		x.held = slices.Delete(x.held, i, i+1)
+	if i := slices.Index(x.cached, e); i >= 0 {
+		x.cached = slices.Delete(x.cached, i, i+1)
 		if e.expiry.Stop(); e.missing > 0 {
 			close(e.over)
 		}
@@ -147,7 +147,7 @@ func (x *Exchange) drop(e *entry) {
 
 // gain adds transfers to an entry, and passes them to those who wait for them. It requires mu.
 func (x *Exchange) gain(e *entry, transfers []ledger.Transfer, source prometheus.Counter) {
-	if e.missing == 0 || !slices.Contains(x.held, e) {
+	if e.missing == 0 || !slices.Contains(x.cached, e) {
 		return
 	}
 	filled := e.take(transfers)
@@ -160,7 +160,7 @@ func (x *Exchange) gain(e *entry, transfers []ledger.Transfer, source prometheus
 		x.serve(e, peer, a)
 	}
 	if e.missing == 0 {
-		e.expiry.Reset(servedFor * x.config.Patience)
+		e.expiry.Reset(servedFor * x.config.Timeout)
 		close(e.over)
 	}
 }
@@ -194,7 +194,7 @@ func (x *Exchange) receiveQuestion(from p2p.PeerID, message []byte) error {
 		return nil
 	}
 	a := e.askers[from]
-	if a == nil && (isPeer || e.sender == "" && len(e.askers) < guestsMax) {
+	if a == nil && (isPeer || e.sender == "" && len(e.askers) < nonPeersMax) {
 		a = new(asker)
 		e.askers[from] = a
 	}
@@ -203,7 +203,7 @@ func (x *Exchange) receiveQuestion(from p2p.PeerID, message []byte) error {
 		// A place beyond the end is no fault of the asker's: the proposer may have told it other tags.
 		a.owed = slices.DeleteFunc(q.Places, func(place uint16) bool { return int(place) >= len(e.transfers) })
 		if x.serve(e, from, a); e.missing == 0 && a.sent > sentBefore {
-			e.expiry.Reset(servedFor * x.config.Patience)
+			e.expiry.Reset(servedFor * x.config.Timeout)
 		}
 	}
 	return nil
@@ -212,7 +212,7 @@ func (x *Exchange) receiveQuestion(from p2p.PeerID, message []byte) error {
 // fullest chooses among the entries of a block, which has several if a relayer has changed its tags.
 // It requires mu.
 func (x *Exchange) fullest(block wire.Hash) (best *entry) {
-	for _, e := range x.held {
+	for _, e := range x.cached {
 		if e.block == block && (best == nil || e.missing <= best.missing) {
 			best = e
 		}
@@ -228,7 +228,7 @@ func (x *Exchange) receiveAnswer(from p2p.PeerID, message []byte) error {
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	for _, e := range x.held {
+	for _, e := range x.cached {
 		if asked := e.plan.asked[from]; e.block == a.Block && asked != nil {
 			asked.answered = true
 			x.gain(e, a.Transfers, x.metrics.fromPeers)

@@ -13,9 +13,9 @@ import (
 
 // beginFalse begins a block under tags that are its own, but in the wrong order.
 func (n *node) beginFalse(block *ledger.Block, sender p2p.PeerID) func(context.Context) (*ledger.Block, error) {
-	outline, tags := Shorten(chainID, block)
-	slices.Reverse(tags)
-	return n.Begin(Job{Outline: &outline, Tags: tags, Sender: sender, Needless: func() bool { return false }})
+	compact, shortIDs := Compact(chainID, block)
+	slices.Reverse(shortIDs)
+	return n.Begin(Job{Block: &compact, ShortIDs: shortIDs, Sender: sender, Needless: func() bool { return false }})
 }
 
 func TestWhatFalseTagsHaveFilledIsNotServed(t *testing.T) {

@@ -6,27 +6,27 @@ import (
 )
 
 type metrics struct {
-	carried, fromPool, fromPoolLater, fromPeers prometheus.Counter
+	prefilled, fromPool, fromPoolLater, fromPeers prometheus.Counter
 
-	unfilled prometheus.Counter
-	seconds  prometheus.Histogram
+	incomplete prometheus.Counter
+	seconds    prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
 	with := promauto.With(registerer)
 	transfers := with.NewCounterVec(prometheus.CounterOpts{
-		Name: "larchmont_short_transfers_total", Help: "Transfers of short blocks, by where they were found.",
+		Name: "larchmont_compact_block_transfers_total", Help: "Transfers of short blocks, by where they were found.",
 	}, []string{"source"})
 	return &metrics{
-		carried:       transfers.WithLabelValues("outline"),
+		prefilled:     transfers.WithLabelValues("prefilled"),
 		fromPool:      transfers.WithLabelValues("pool"),
 		fromPoolLater: transfers.WithLabelValues("pool_later"),
 		fromPeers:     transfers.WithLabelValues("peers"),
-		unfilled: with.NewCounter(prometheus.CounterOpts{
-			Name: "larchmont_short_unfilled_total", Help: "Short blocks that were given up on, or came whole first.",
+		incomplete: with.NewCounter(prometheus.CounterOpts{
+			Name: "larchmont_compact_block_incomplete_total", Help: "Short blocks that were given up on, or came whole first.",
 		}),
 		seconds: with.NewHistogram(prometheus.HistogramOpts{
-			Name: "larchmont_short_fill_seconds", Help: "From the receipt of a short block to having all its transfers.",
+			Name: "larchmont_compact_block_reconstruction_seconds", Help: "From the receipt of a short block to having all its transfers.",
 			Buckets: prometheus.ExponentialBuckets(0.0125, 2, 10),
 		}),
 	}

@@ -7,9 +7,9 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 )
 
-// pieceMax is the most transfers in one question, or about 90 KB. A proposer can send that to every
+// batchMax is the most transfers in one question, or about 90 KB. A proposer can send that to every
 // peer in under a second at 20 Mbit/s. The `ssz-max` tags of question and answer repeat it.
-const pieceMax = 512
+const batchMax = 512
 
 // plan decides whom to ask for which of a draft's transfers. It has no lock, clock or I/O.
 //
@@ -17,25 +17,25 @@ const pieceMax = 512
 // asked for little. Nodes begin at different places, so that when only the proposer has the
 // transfers they can soon get them from each other.
 type plan struct {
-	patience time.Duration
-	cursor   int
-	asked    map[p2p.PeerID]*piece
+	timeout time.Duration
+	cursor  int
+	asked   map[p2p.PeerID]*batch
 }
 
-type piece struct {
+type batch struct {
 	places   []uint16
 	askedAt  time.Time
 	answered bool
 }
 
 // pending reports whether a piece may still be expected.
-func (p *plan) pending(asked *piece, d *draft, now time.Time) bool {
-	return now.Sub(asked.askedAt) < p.patience && slices.ContainsFunc(asked.places, func(place uint16) bool { return !d.has(place) })
+func (p *plan) pending(asked *batch, d *partialBlock, now time.Time) bool {
+	return now.Sub(asked.askedAt) < p.timeout && slices.ContainsFunc(asked.places, func(place uint16) bool { return !d.has(place) })
 }
 
 // assign gives each place that is missing and not expected to one of the peers, in their order, as far
 // as they are free.
-func (p *plan) assign(d *draft, peers []p2p.PeerID, now time.Time, ask func(p2p.PeerID, []uint16)) {
+func (p *plan) assign(d *partialBlock, peers []p2p.PeerID, now time.Time, ask func(p2p.PeerID, []uint16)) {
 	expected := make([]bool, len(d.transfers))
 	for _, asked := range p.asked {
 		if p.pending(asked, d, now) {
@@ -52,24 +52,24 @@ func (p *plan) assign(d *draft, peers []p2p.PeerID, now time.Time, ask func(p2p.
 		if len(places) == 0 {
 			return
 		}
-		p.asked[peer] = &piece{places: places, askedAt: now}
+		p.asked[peer] = &batch{places: places, askedAt: now}
 		ask(peer, places)
 	}
 }
 
 // busy makes a peer that failed sit out a turn, so that its piece goes to another.
-func (p *plan) busy(last *piece, d *draft, now time.Time) bool {
+func (p *plan) busy(last *batch, d *partialBlock, now time.Time) bool {
 	delivered := last.answered && !slices.ContainsFunc(last.places, func(place uint16) bool { return !d.has(place) })
-	return !delivered && now.Sub(last.askedAt) < 2*p.patience
+	return !delivered && now.Sub(last.askedAt) < 2*p.timeout
 }
 
-func (p *plan) pick(d *draft, expected []bool) (places []uint16) {
+func (p *plan) pick(d *partialBlock, expected []bool) (places []uint16) {
 	for range expected {
 		place := uint16(p.cursor)
 		p.cursor = (p.cursor + 1) % len(expected)
 		if !expected[place] && !d.has(place) {
 			expected[place] = true
-			if places = append(places, place); len(places) == pieceMax {
+			if places = append(places, place); len(places) == batchMax {
 				break
 			}
 		}

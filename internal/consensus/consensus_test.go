@@ -174,7 +174,7 @@ func TestPeersThatSendGarbageOrForgeriesAreDroppedAndFinalityGoesOn(t *testing.T
 	n := c.nodes[0]
 	c.start(n)
 	forged := func(slot beacon.Slot, i int) []byte {
-		return wire.MustMarshal(&beacon.Outline{Block: beacon.Block{Header: beacon.Header{Slot: slot, Height: uint64(i), Proposer: c.file.Beacon().Validators[0].Key}}})
+		return wire.MustMarshal(&beacon.CompactBlock{Block: beacon.Block{Header: beacon.Header{Slot: slot, Height: uint64(i), Proposer: c.file.Beacon().Validators[0].Key}}})
 	}
 	for name, message := range map[string]func(int) []byte{
 		"garbage": func(i int) []byte { return []byte{byte(i), byte(i >> 8)} },

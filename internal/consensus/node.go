@@ -50,7 +50,7 @@ type node struct {
 
 	store     *store.Store
 	driver    *driver.Driver
-	feeder    *engineclient.Feeder
+	feeder    *engineclient.Client
 	host      *p2p.Host
 	collector *aggregation.Collector
 	syncer    *catchup.Syncer
@@ -177,7 +177,7 @@ func (n *node) openNetwork(ctx context.Context) error {
 		Slots: n.slots, Trusted: n.trusted, Clock: n.Clock, Logger: n.Logger,
 	})
 	n.gossip, err = peers.JoinGossip(peers.GossipConfig{
-		Short:    compactblock.Config{Host: n.host, ChainID: n.chainID, Find: n.engine.FindTransfers, Clock: n.Clock, Metrics: n.metrics},
+		Compact:  compactblock.Config{Host: n.host, ChainID: n.chainID, Find: n.engine.FindTransfers, Clock: n.Clock, Metrics: n.metrics},
 		BeaconID: n.beaconID, Slots: n.slots, Keys: n.keys, Receiver: n.syncer, Logger: n.Logger,
 	})
 	if err == nil {

@@ -93,12 +93,12 @@ func (n *node) nextProposalMs(chain core.Status) uint64 {
 func (n *node) snapshot() *admin.Snapshot {
 	return &admin.Snapshot{
 		Slot: n.slots.SlotAt(n.Clock.NowMs()), Rules: n.rules,
-		Chain: n.driver.Status(), Votes: n.collector.Status(), Keys: n.driver.Keys(), Charge: n.charge,
+		Chain: n.driver.Status(), Votes: n.collector.Status(), Keys: n.driver.Keys(), Charge: n.submitEvidence,
 	}
 }
 
-// charge joins votes to their era's set, which may be too old for the core to know.
-func (n *node) charge(ctx context.Context, votes []beacon.Vote) (kept bool, err error) {
+// submitEvidence joins votes to their era's set, which may be too old for the core to know.
+func (n *node) submitEvidence(ctx context.Context, votes []beacon.Vote) (kept bool, err error) {
 	evidence := &beacon.Evidence{Votes: votes}
 	era := evidence.Era()
 	if era == 0 {
@@ -108,7 +108,7 @@ func (n *node) charge(ctx context.Context, votes []beacon.Vote) (kept bool, err 
 	} else {
 		return false, fmt.Errorf("this node does not hold the set of era %d; send the votes to one that does", era)
 	}
-	return n.driver.Charge(ctx, evidence)
+	return n.driver.SubmitEvidence(ctx, evidence)
 }
 
 func (n *node) registerMetrics() {

@@ -34,7 +34,7 @@ func (m *mirror) ForkChoiceUpdated(_ context.Context, choice ForkChoice) (ForkCh
 }
 
 func (m *mirror) FindTransfers(_ context.Context, search *ledger.Search) (found []ledger.Transfer, _ error) {
-	for _, tag := range search.Tags {
+	for _, tag := range search.ShortIDs {
 		found = append(found, ledger.Transfer{Memo: tag[:]})
 	}
 	return found, m.err
@@ -80,9 +80,9 @@ func TestCallsArriveWhole(t *testing.T) {
 
 func TestAFullBlockCrossesBothWaysUnchanged(t *testing.T) {
 	client := serve(t, NewHandler(&mirror{}))
-	search := &ledger.Search{Tags: make([]ledger.Tag, ledger.TransfersMax)}
-	for i := range search.Tags {
-		search.Tags[i] = ledger.Tag{byte(i), byte(i >> 8)}
+	search := &ledger.Search{ShortIDs: make([]ledger.ShortID, ledger.TransfersMax)}
+	for i := range search.ShortIDs {
+		search.ShortIDs[i] = ledger.ShortID{byte(i), byte(i >> 8)}
 	}
 	want, _ := new(mirror).FindTransfers(t.Context(), search)
 	found, err := client.FindTransfers(t.Context(), search)

@@ -52,7 +52,7 @@ type node struct {
 	chain  *chain.Chain
 	pool   *mempool.Pool
 	engine *engine.Engine
-	relay  *txgossip.Relay
+	relay  *txgossip.Gossip
 	peers  *peers.Set
 	syncer *catchup.Syncer
 	api    *httpapi.Server
@@ -167,8 +167,8 @@ func (n *node) openChain(ctx context.Context) error {
 	n.closers = append(n.closers, db.Close)
 	n.chain, err = chain.Open(ctx, chain.Config{
 		DB: db, Network: n.network, Clock: n.Clock, Logger: n.Logger, Retention: n.Settings.History.Duration,
-		Verified: func(id wire.Hash, signature *ledger.Signature) bool { return n.pool.Verified(id, signature) },
-		OnMove:   func(move chain.Move) { n.pool.HeadMoved(move.Dropped, move.Added) },
+		Verified:     func(id wire.Hash, signature *ledger.Signature) bool { return n.pool.Verified(id, signature) },
+		OnHeadChange: func(move chain.HeadChange) { n.pool.HeadMoved(move.Dropped, move.Added) },
 	})
 	if err != nil {
 		return err
@@ -195,7 +195,7 @@ func (n *node) assemble(context.Context) (err error) {
 	}, freshPool{n})
 	n.relay = txgossip.New(txgossip.Config{
 		Host: n.host, Pool: n.pool, Legacy: func() bool { return n.chain.Settings() == nil }, Clock: n.Clock, Metrics: n.metrics,
-		NextProposalMs: n.engine.NextProposalMs, Mined: n.chain.Unsettled,
+		NextProposalMs: n.engine.NextProposalMs, Mined: n.chain.Unfinalized,
 	})
 	exchange := compactblock.New(compactblock.Config{Host: n.host, ChainID: n.chain.ChainID(), Find: n.engine.FindTransfers, Clock: n.Clock, Metrics: n.metrics})
 	if n.peers, err = peers.New(peers.Config{Host: n.host, Chain: n.chain, Short: exchange, Logger: n.Logger}); err != nil {

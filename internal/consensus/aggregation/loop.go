@@ -19,14 +19,14 @@ type loop struct {
 	// signer and listing are what the router's roster was made from.
 	signer  *signer
 	listing *listing
-	// held releases each aggregator's connection.
-	held map[route.Peer]func()
+	// protected releases each aggregator's connection.
+	protected map[route.Peer]func()
 }
 
 func (l *loop) run(ctx context.Context) {
 	ticker := time.NewTicker(l.tickEvery())
 	defer ticker.Stop()
-	defer l.hold(nil)
+	defer l.keepConnected(nil)
 	for step := l.tick; ; {
 		l.catchUp()
 		step()
@@ -73,7 +73,7 @@ func (l *loop) tick() {
 	l.router.Tick()
 
 	wanted := l.router.Wanted()
-	l.hold(wanted)
+	l.keepConnected(wanted)
 	var neighbours []route.Peer
 	for _, id := range l.config.Host.Peers() {
 		neighbours = append(neighbours, route.Peer(id))
@@ -92,17 +92,17 @@ func (l *loop) tick() {
 	}
 }
 
-// hold keeps connections to exactly these aggregators.
-func (l *loop) hold(wanted []route.Peer) {
-	for peer, release := range l.held {
+// keepConnected keeps connections to exactly these aggregators.
+func (l *loop) keepConnected(wanted []route.Peer) {
+	for peer, release := range l.protected {
 		if !slices.Contains(wanted, peer) {
 			release()
-			delete(l.held, peer)
+			delete(l.protected, peer)
 		}
 	}
 	for _, peer := range wanted {
 		id := p2p.PeerID(peer)
-		if l.config.Host.Connected(id) && l.held[peer] != nil {
+		if l.config.Host.Connected(id) && l.protected[peer] != nil {
 			continue
 		}
 		// A record proves its peer id, but its address could name any other node.
@@ -110,8 +110,8 @@ func (l *loop) hold(wanted []route.Peer) {
 		if named, err := p2p.AddressPeer(address); err == nil && named == id {
 			_, _ = l.config.Host.Learn(address) // It has just been parsed.
 		}
-		if l.held[peer] == nil {
-			l.held[peer] = l.config.Host.Protect(id)
+		if l.protected[peer] == nil {
+			l.protected[peer] = l.config.Host.Protect(id)
 		}
 	}
 }

@@ -153,16 +153,16 @@ func (s *Syncer) Gossiped(ctx context.Context, from p2p.PeerID, block *beacon.Bl
 	return relay, err
 }
 
-// Outlined does the same for a short block.
-func (s *Syncer) Outlined(ctx context.Context, from p2p.PeerID, outline *beacon.Outline) (relay bool, err error) {
-	relay, err = s.config.Driver.Outlined(ctx, outline)
+// GossipedCompact does the same for a short block.
+func (s *Syncer) GossipedCompact(ctx context.Context, from p2p.PeerID, compact *beacon.CompactBlock) (relay bool, err error) {
+	relay, err = s.config.Driver.GossipedCompact(ctx, compact)
 	s.noteGossip(from, relay, err)
 	return relay, err
 }
 
-// Filled passes the driver a short block that has got its transfers.
-func (s *Syncer) Filled(ctx context.Context, block *beacon.Block) error {
-	return s.config.Driver.Filled(ctx, block)
+// Reconstructed passes the driver a short block that has got its transfers.
+func (s *Syncer) Reconstructed(ctx context.Context, block *beacon.Block) error {
+	return s.config.Driver.Reconstructed(ctx, block)
 }
 
 // Holds reports whether a block is stored.

@@ -89,7 +89,7 @@ func (e BlockReceived) applyTo(c *Core) error {
 	return nil
 }
 
-func (e VerifiedOutline) applyTo(c *Core) error {
+func (e VerifiedCompactBlock) applyTo(c *Core) error {
 	c.out.Relay = c.tree.nodes[e.signed.Header.Hash()] == nil && c.noteProposal(e.signed)
 	return nil
 }

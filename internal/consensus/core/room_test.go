@@ -24,7 +24,7 @@ func TestBlocksShrinkWhileOthersAreLostAndGrowAgainAfterwards(t *testing.T) {
 
 	for i, want := range []uint32{8192, 4096, 1024, 64, 64, 64, 64} {
 		slot := 6 + beacon.Slot(i)
-		b.step(VerifiedOutline{signed: b.block(head, slot, transition).SignedHeader()})
+		b.step(VerifiedCompactBlock{signed: b.block(head, slot, transition).SignedHeader()})
 		wantRoom(slot+1, want)
 	}
 

@@ -40,9 +40,9 @@ type VerifiedBlock struct{ block *beacon.Block }
 // Block returns the block, which must not be changed.
 func (v VerifiedBlock) Block() *beacon.Block { return v.block }
 
-// VerifiedOutline is the event of a short block from its slot's proposer. It counts towards rule
+// VerifiedCompactBlock is the event of a short block from its slot's proposer. It counts towards rule
 // 15's limit, and as evidence. Nothing else knows of a block until it is received whole.
-type VerifiedOutline struct{ signed beacon.SignedHeader }
+type VerifiedCompactBlock struct{ signed beacon.SignedHeader }
 
 // Verifier is the only door into the core for what is signed. It does the costly checks, which
 // need no chain, so that they can run on other goroutines: it is immutable.
@@ -120,17 +120,17 @@ func (v *Verifier) Block(block *beacon.Block) (VerifiedBlock, error) {
 	return VerifiedBlock{block: block}, nil
 }
 
-// Outline checks that a short block is from its slot's proposer, unchanged. That is enough to pass
+// CompactBlock checks that a short block is from its slot's proposer, unchanged. That is enough to pass
 // it on. The rest is checked when it has been filled.
-func (v *Verifier) Outline(outline *beacon.Outline) (VerifiedOutline, error) {
-	_, err := v.checkProposer(&outline.Block)
+func (v *Verifier) CompactBlock(compact *beacon.CompactBlock) (VerifiedCompactBlock, error) {
+	_, err := v.checkProposer(&compact.Block)
 	if err == nil {
-		err = v.checker.Outline(outline)
+		err = v.checker.CompactBlock(compact)
 	}
 	if err != nil {
-		return VerifiedOutline{}, err
+		return VerifiedCompactBlock{}, err
 	}
-	return VerifiedOutline{signed: outline.Block.SignedHeader()}, nil
+	return VerifiedCompactBlock{signed: compact.Block.SignedHeader()}, nil
 }
 
 // checkProposer returns the set of the era of the block's parent.

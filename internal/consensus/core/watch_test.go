@@ -59,7 +59,7 @@ func TestOutlinesAreLimitedAndConvictButAreOtherwiseUnknownUntilFilled(t *testin
 	for n, wantRelay := range []bool{true, true, false} {
 		block := b.block(b.genesis, 1, variant(n))
 		first = cmp.Or(first, block)
-		out := b.step(VerifiedOutline{signed: block.SignedHeader()})
+		out := b.step(VerifiedCompactBlock{signed: block.SignedHeader()})
 		if accused := len(actions[Accuse](out)); out.Relay != wantRelay || (accused == 1) != (n == 1) || len(out.Then) != accused || len(out.Save.Blocks) > 0 {
 			t.Errorf("outline %d gave %+v", n, out)
 		}

@@ -41,7 +41,7 @@ type Collector interface {
 	Announce(certificate beacon.Vote)
 }
 
-// Engine is the part of [engineclient.Feeder] that the driver uses. Only methods with a context block.
+// Engine is the part of [engineclient.Client] that the driver uses. Only methods with a context block.
 type Engine interface {
 	Execute(block wire.Hash)
 	Choose(choice engineclient.Choice)

@@ -181,26 +181,26 @@ func TestARelayerCanNeitherChangeAShortBlockNorSpoilIt(t *testing.T) {
 	block := network.NewChain(t, consensustest.NewStore(t)).Grow(1).Tip()
 	d := newDriver(t, network, driver.Config{Store: on})
 	run(t, network, d, on, consensustest.NewEngine(network.Settings), nil)
-	genuine := beacon.Outline{Block: *block, Tags: []ledger.Tag{{1}}}
+	genuine := beacon.CompactBlock{Block: *block, ShortIDs: []ledger.ShortID{{1}}}
 	genuine.Seal = consensustest.Stamp(genuine.Root(network.Core.Checker.BeaconID))
 
 	retagged, altered := genuine, genuine
-	retagged.Tags = []ledger.Tag{{2}}
+	retagged.ShortIDs = []ledger.ShortID{{2}}
 	altered.Block.Payloads = []ledger.Block{{Header: block.Payload().Header, Body: ledger.Body{Outcomes: []ledger.Outcome{ledger.Declined}}}}
-	for _, forged := range []*beacon.Outline{&retagged, &altered} {
-		if relay, err := d.Outlined(t.Context(), forged); relay || !errors.Is(err, p2p.ErrMisbehaved) {
+	for _, forged := range []*beacon.CompactBlock{&retagged, &altered} {
+		if relay, err := d.GossipedCompact(t.Context(), forged); relay || !errors.Is(err, p2p.ErrMisbehaved) {
 			t.Fatalf("a forgery gave %v, %v", relay, err)
 		}
 	}
 	for _, want := range []bool{true, false} {
-		if relay, err := d.Outlined(t.Context(), &genuine); relay != want || err != nil {
+		if relay, err := d.GossipedCompact(t.Context(), &genuine); relay != want || err != nil {
 			t.Fatalf("the outline gave %v, %v; want %v", relay, err, want)
 		}
 	}
-	if err := d.Filled(t.Context(), &altered.Block); !errors.Is(err, beacon.ErrWrongBody) || on.Link(block.Header.Hash()) != nil {
+	if err := d.Reconstructed(t.Context(), &altered.Block); !errors.Is(err, beacon.ErrWrongBody) || on.Link(block.Header.Hash()) != nil {
 		t.Fatalf("a block that was filled wrongly gave %v", err)
 	}
-	if err := d.Filled(t.Context(), block); err != nil || on.Link(block.Header.Hash()) == nil {
+	if err := d.Reconstructed(t.Context(), block); err != nil || on.Link(block.Header.Hash()) == nil {
 		t.Fatalf("the filled block was not stored: %v", err)
 	}
 }

@@ -70,21 +70,21 @@ func (d *Driver) Gossiped(ctx context.Context, block *beacon.Block) (relay bool,
 	return relay, err
 }
 
-// Outlined is [Driver.Gossiped] for a short block. One that is relayed should be filled too.
-func (d *Driver) Outlined(ctx context.Context, outline *beacon.Outline) (relay bool, err error) {
+// GossipedCompact is [Driver.Gossiped] for a short block. One that is relayed should be filled too.
+func (d *Driver) GossipedCompact(ctx context.Context, compact *beacon.CompactBlock) (relay bool, err error) {
 	verifier, err := d.verifier()
-	if err != nil || d.config.Store.Link(outline.Block.Header.Hash()) != nil {
+	if err != nil || d.config.Store.Link(compact.Block.Header.Hash()) != nil {
 		return false, err
 	}
-	verified, err := verifier.Outline(outline)
+	verified, err := verifier.CompactBlock(compact)
 	if err != nil {
 		return false, blame(err)
 	}
 	return query(ctx, d, func() bool { return d.step(verified).Relay })
 }
 
-// Filled takes a block that was [Driver.Outlined]. An error is no fault of whoever relayed that.
-func (d *Driver) Filled(ctx context.Context, block *beacon.Block) error {
+// Reconstructed takes a block that was [Driver.Outlined]. An error is no fault of whoever relayed that.
+func (d *Driver) Reconstructed(ctx context.Context, block *beacon.Block) error {
 	delay := d.sinceTurn(block.Header.Turn())
 	verified, err := d.View().Verifier.Block(block)
 	if err != nil {
@@ -208,8 +208,8 @@ func (d *Driver) Accused(ctx context.Context, evidence beacon.Evidence) {
 	}
 }
 
-// Charge is [Driver.Accused] for one who waits to hear whether the evidence is kept for a block.
-func (d *Driver) Charge(ctx context.Context, evidence *beacon.Evidence) (kept bool, err error) {
+// SubmitEvidence is [Driver.Accused] for one who waits to hear whether the evidence is kept for a block.
+func (d *Driver) SubmitEvidence(ctx context.Context, evidence *beacon.Evidence) (kept bool, err error) {
 	verified, err := d.View().Verifier.Evidence(evidence)
 	if err != nil {
 		return false, err

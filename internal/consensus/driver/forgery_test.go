@@ -84,7 +84,7 @@ func TestAProposerCannotGetAForgeryStoredInItsBlockByAnyWayIn(t *testing.T) {
 	}
 	for way, offer := range map[string]func(context.Context, target, *beacon.Block) error{
 		"gossiped": func(ctx context.Context, to target, b *beacon.Block) error { _, err := to.Gossiped(ctx, b); return err },
-		"filled":   func(ctx context.Context, to target, b *beacon.Block) error { return to.Filled(ctx, b) },
+		"filled":   func(ctx context.Context, to target, b *beacon.Block) error { return to.Reconstructed(ctx, b) },
 		"in a range": func(ctx context.Context, to target, b *beacon.Block) error {
 			return to.Import(ctx, []*beacon.Block{b}, nil)
 		},

@@ -22,7 +22,7 @@ type sentChoice struct {
 }
 
 // Choose replaces the fork choice that the engine is to be brought to.
-func (f *Feeder) Choose(choice Choice) {
+func (f *Client) Choose(choice Choice) {
 	head := f.config.Store.Link(choice.Head)
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -36,18 +36,18 @@ func (f *Feeder) Choose(choice Choice) {
 	wake(f.wakeChooser)
 }
 
-func (f *Feeder) runChooser(ctx context.Context) {
+func (f *Client) runChooser(ctx context.Context) {
 	for ctx.Err() == nil {
 		if err := f.choose(ctx, false); err != nil {
 			sleep(ctx, nil, retryPause)
 		} else {
-			sleep(ctx, f.wakeChooser, heartbeat/2)
+			sleep(ctx, f.wakeChooser, refreshEvery/2)
 		}
 	}
 }
 
 // choose sends the fork choice if it is news, if a heartbeat is due, or if the caller insists.
-func (f *Feeder) choose(ctx context.Context, insist bool) error {
+func (f *Client) choose(ctx context.Context, insist bool) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	f.choosing.Lock()
@@ -55,7 +55,7 @@ func (f *Feeder) choose(ctx context.Context, insist bool) error {
 	_ = f.agree(ctx) // A mismatch shapes the choice, and a failure will be met again below.
 
 	next, head, ready := f.compose(insist)
-	if !ready || !insist && next == f.sent.ForkChoice && !f.heartbeatDue() {
+	if !ready || !insist && next == f.sent.ForkChoice && !f.refreshDue() {
 		return nil
 	}
 	status, err := f.config.Engine.ForkChoiceUpdated(ctx, next)
@@ -67,12 +67,12 @@ func (f *Feeder) choose(ctx context.Context, insist bool) error {
 	return f.sendEras(ctx, status)
 }
 
-// heartbeatDue is false while payloads are on their way. They may be on a deep fork, and naming
+// refreshDue is false while payloads are on their way. They may be on a deep fork, and naming
 // the old head between two of them would make the engine undo the whole fork and do it again.
-func (f *Feeder) heartbeatDue() bool {
+func (f *Client) refreshDue() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return time.Since(f.sent.at) >= heartbeat && !f.busy()
+	return time.Since(f.sent.at) >= refreshEvery && !f.busy()
 }
 
 // compose turns the driver's choice into the engine's terms, and names the beacon block whose
@@ -80,7 +80,7 @@ func (f *Feeder) heartbeatDue() bool {
 //
 // While payloads are on their way to the engine it is told of no head or finality beyond them: it
 // would take itself to be syncing, and ask its own peers for blocks that are about to arrive.
-func (f *Feeder) compose(insist bool) (next engineapi.ForkChoice, head wire.Hash, ready bool) {
+func (f *Client) compose(insist bool) (next engineapi.ForkChoice, head wire.Hash, ready bool) {
 	f.mu.Lock()
 	choice, engine, busy := f.choice, f.engine, f.busy()
 	f.mu.Unlock()
@@ -112,7 +112,7 @@ func (f *Feeder) compose(insist bool) (next engineapi.ForkChoice, head wire.Hash
 	return next, head, true
 }
 
-func (f *Feeder) finalityUpTo(height uint64) *engineapi.Finality {
+func (f *Client) finalityUpTo(height uint64) *engineapi.Finality {
 	proof := f.config.Store.FinalityUpTo(height)
 	if proof == nil {
 		return nil
@@ -125,7 +125,7 @@ func (f *Feeder) finalityUpTo(height uint64) *engineapi.Finality {
 }
 
 // note records where the engine stands, and sets about any head that it could not take.
-func (f *Feeder) note(status engineapi.ForkChoiceStatus, head wire.Hash) {
+func (f *Client) note(status engineapi.ForkChoiceStatus, head wire.Hash) {
 	link := f.config.Store.Link(head)
 	if known, ok := f.verdicts.Peek(head); ok && known.Outcome == Valid && status.Verdict != engineapi.Valid {
 		f.lostTrack()
@@ -139,7 +139,7 @@ func (f *Feeder) note(status engineapi.ForkChoiceStatus, head wire.Hash) {
 }
 
 // sendEras hands over a few of the era proofs that the engine lacks. The rest follow with later choices.
-func (f *Feeder) sendEras(ctx context.Context, status engineapi.ForkChoiceStatus) error {
+func (f *Client) sendEras(ctx context.Context, status engineapi.ForkChoiceStatus) error {
 	const erasAtOnce = 16
 	from := beacon.Era(status.Eras)
 	// After a trusted checkpoint this store lacks the early eras, so the engine's gap never closes.

@@ -20,7 +20,7 @@ func (e *engineState) disagrees() bool {
 }
 
 // runExchange compares settings and hands over the report, once a heartbeat.
-func (f *Feeder) runExchange(ctx context.Context) {
+func (f *Client) runExchange(ctx context.Context) {
 	var logged string
 	for {
 		_ = f.exchange(ctx) // Trouble has the error.
@@ -33,14 +33,14 @@ func (f *Feeder) runExchange(ctx context.Context) {
 			logged = ""
 			f.log.Info("working with the engine again")
 		}
-		if !sleep(ctx, nil, heartbeat) {
+		if !sleep(ctx, nil, refreshEvery) {
 			return
 		}
 	}
 }
 
 // agree returns nil if the engine is known to have our settings, and asks it if that is in doubt.
-func (f *Feeder) agree(ctx context.Context) error {
+func (f *Client) agree(ctx context.Context) error {
 	f.mu.Lock()
 	agreed := f.engine.agreed
 	f.mu.Unlock()
@@ -50,7 +50,7 @@ func (f *Feeder) agree(ctx context.Context) error {
 	return f.exchange(ctx)
 }
 
-func (f *Feeder) exchange(ctx context.Context) error {
+func (f *Client) exchange(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	f.mu.Lock()
@@ -73,7 +73,7 @@ func (f *Feeder) exchange(ctx context.Context) error {
 
 // failed notes a call that got no answer. The engine may be restarting with another network
 // file, so its settings must be compared again.
-func (f *Feeder) failed(err error) error {
+func (f *Client) failed(err error) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.engine.agreed = false

@@ -45,14 +45,14 @@ type step struct {
 }
 
 // Execute asks for the outcome of a stored block that has a payload, and of its ancestors.
-func (f *Feeder) Execute(block wire.Hash) {
+func (f *Client) Execute(block wire.Hash) {
 	link := f.config.Store.Link(block)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.aim(block, link)
 }
 
-func (f *Feeder) aim(block wire.Hash, link *store.Link) {
+func (f *Client) aim(block wire.Hash, link *store.Link) {
 	if link == nil || link.Payload() == nil || f.targets[block] != nil {
 		return
 	}
@@ -61,7 +61,7 @@ func (f *Feeder) aim(block wire.Hash, link *store.Link) {
 }
 
 // busy reports whether the engine is about to learn more from us.
-func (f *Feeder) busy() bool {
+func (f *Client) busy() bool {
 	for _, t := range f.targets {
 		if t.pause == 0 {
 			return true
@@ -70,7 +70,7 @@ func (f *Feeder) busy() bool {
 	return false
 }
 
-func (f *Feeder) runExecutor(ctx context.Context) {
+func (f *Client) runExecutor(ctx context.Context) {
 	for ctx.Err() == nil {
 		block, wait := f.nextTarget()
 		if wait > 0 {
@@ -85,11 +85,11 @@ func (f *Feeder) runExecutor(ctx context.Context) {
 }
 
 // nextTarget picks the highest block that is due, since reaching it settles its ancestors too.
-func (f *Feeder) nextTarget() (block wire.Hash, wait time.Duration) {
+func (f *Client) nextTarget() (block wire.Hash, wait time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	var best *target
-	wait = heartbeat
+	wait = refreshEvery
 	for hash, t := range f.targets {
 		switch due := time.Until(t.retryAt); {
 		case t.height < f.choice.FinalizedHeight:
@@ -107,7 +107,7 @@ func (f *Feeder) nextTarget() (block wire.Hash, wait time.Duration) {
 }
 
 // advance takes the engine one batch nearer to a block.
-func (f *Feeder) advance(ctx context.Context, block wire.Hash) error {
+func (f *Client) advance(ctx context.Context, block wire.Hash) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	if err := f.agree(ctx); err != nil {
@@ -117,7 +117,7 @@ func (f *Feeder) advance(ctx context.Context, block wire.Hash) error {
 	path, base := f.pathTo(block)
 	switch {
 	case base.Outcome == Invalid || len(path) == 0:
-		f.settle(ctx, rule, block, append([]Result{base}, spread(path, Invalid, base.Reason)...))
+		f.deliver(ctx, rule, block, append([]Result{base}, resultsFor(path, Invalid, base.Reason)...))
 		return nil
 	case base.Outcome == Pending:
 		f.postpone(ctx, path)
@@ -134,13 +134,13 @@ func (f *Feeder) advance(ctx context.Context, block wire.Hash) error {
 	case results[0].Outcome == Pending:
 		f.postpone(ctx, path)
 	default:
-		f.settle(ctx, rule, results[0].Block, results)
+		f.deliver(ctx, rule, results[0].Block, results)
 	}
 	return nil
 }
 
 // relocate follows a SYNCING: the engine is not where we thought, so ask it where it is.
-func (f *Feeder) relocate(ctx context.Context, block wire.Hash, refused []step) error {
+func (f *Client) relocate(ctx context.Context, block wire.Hash, refused []step) error {
 	f.lostTrack()
 	if err := f.choose(ctx, true); err != nil {
 		return err
@@ -154,7 +154,7 @@ func (f *Feeder) relocate(ctx context.Context, block wire.Hash, refused []step) 
 }
 
 // lostTrack forgets what the engine was believed to hold.
-func (f *Feeder) lostTrack() {
+func (f *Client) lostTrack() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.engine.assumed, f.engine.executed, f.engine.head = 0, 0, wire.Hash{}
@@ -167,7 +167,7 @@ func (f *Feeder) lostTrack() {
 
 // pathTo lists the blocks that the engine lacks on the way to a block, parents first, and gives the
 // outcome of what lies under them. That is Pending if the store cannot bridge the gap.
-func (f *Feeder) pathTo(block wire.Hash) (path []step, base Result) {
+func (f *Client) pathTo(block wire.Hash) (path []step, base Result) {
 	f.mu.Lock()
 	engine, finalized := f.engine, f.choice.FinalizedHeight
 	f.mu.Unlock()
@@ -195,7 +195,7 @@ func (f *Feeder) pathTo(block wire.Hash) (path []step, base Result) {
 	}
 }
 
-func (f *Feeder) isTransition(link *store.Link) bool {
+func (f *Client) isTransition(link *store.Link) bool {
 	if link.Payload() == nil || link.Header.Height == 1 {
 		return link.Payload() != nil
 	}
@@ -204,7 +204,7 @@ func (f *Feeder) isTransition(link *store.Link) bool {
 }
 
 // submit offers the engine the start of a path, and returns the outcomes up to the first SYNCING.
-func (f *Feeder) submit(ctx context.Context, path []step) ([]Result, error) {
+func (f *Client) submit(ctx context.Context, path []step) ([]Result, error) {
 	if f.isTransition(path[0].Link) {
 		return f.submitTransition(ctx, path)
 	}
@@ -216,7 +216,7 @@ func (f *Feeder) submit(ctx context.Context, path []step) ([]Result, error) {
 
 // finalPart counts the steps at the start of a path that a verified finalization covers. It goes by
 // hashes, since a path on a fork that has just lost is below the finalized height too.
-func (f *Feeder) finalPart(path []step) int {
+func (f *Client) finalPart(path []step) int {
 	if len(path) < finalBacklogMin {
 		return 0
 	}
@@ -229,7 +229,7 @@ func (f *Feeder) finalPart(path []step) int {
 }
 
 // submitTransition adds this layer's own check of the terminal block to the engine's.
-func (f *Feeder) submitTransition(ctx context.Context, path []step) ([]Result, error) {
+func (f *Client) submitTransition(ctx context.Context, path []step) ([]Result, error) {
 	payload := path[0].Payload()
 	terminal, err := f.config.Engine.WorkBlock(ctx, payload.Parent)
 	missing := errors.Is(err, engineapi.ErrUnknownBlock)
@@ -241,7 +241,7 @@ func (f *Feeder) submitTransition(ctx context.Context, path []step) ([]Result, e
 		return nil, fmt.Errorf("it gave work block %s when asked for %s", terminal.Ref(), payload.Parent.Short())
 	default:
 		if refusal := f.rule().CheckTransition(&terminal, payload.TimeMs); refusal != nil {
-			return spread(path, Invalid, refusal.Error()), nil
+			return resultsFor(path, Invalid, refusal.Error()), nil
 		}
 	}
 	results, err := f.submitBatch(ctx, f.config.Engine.NewPayloads, path, 1)
@@ -249,7 +249,7 @@ func (f *Feeder) submitTransition(ctx context.Context, path []step) ([]Result, e
 	case err != nil:
 		return nil, err
 	case len(results) == 0 || missing && results[0].Outcome == Valid:
-		return spread(path, Pending, ""), nil
+		return resultsFor(path, Pending, ""), nil
 	case results[0].Outcome == Valid:
 		results[0].Terminal = &terminal
 	}
@@ -259,7 +259,7 @@ func (f *Feeder) submitTransition(ctx context.Context, path []step) ([]Result, e
 // An offer is one of the engine's two calls that take payloads.
 type offer func(context.Context, []*ledger.Block) ([]engineapi.PayloadStatus, error)
 
-func (f *Feeder) submitBatch(ctx context.Context, offer offer, path []step, limit int) ([]Result, error) {
+func (f *Client) submitBatch(ctx context.Context, offer offer, path []step, limit int) ([]Result, error) {
 	var payloads []*ledger.Block
 	bytes := 0
 	for _, s := range path[:min(len(path), limit)] {
@@ -270,7 +270,7 @@ func (f *Feeder) submitBatch(ctx context.Context, offer offer, path []step, limi
 		payloads, bytes = append(payloads, block.Payload()), bytes+int(s.Bytes)
 	}
 	if len(payloads) == 0 {
-		return spread(path, Pending, ""), nil
+		return resultsFor(path, Pending, ""), nil
 	}
 	statuses, err := offer(ctx, payloads)
 	if err != nil {
@@ -283,10 +283,10 @@ func (f *Feeder) submitBatch(ctx context.Context, offer offer, path []step, limi
 	for i, status := range statuses {
 		switch status.Verdict {
 		case engineapi.Valid:
-			results = append(results, spread(path[i:i+1], Valid, "")...)
+			results = append(results, resultsFor(path[i:i+1], Valid, "")...)
 		case engineapi.Invalid:
 			// Only an engine that has our settings may condemn a block.
-			return append(results, spread(path[i:], Invalid, status.Reason)...), f.exchange(ctx)
+			return append(results, resultsFor(path[i:], Invalid, status.Reason)...), f.exchange(ctx)
 		default:
 			return results, nil
 		}
@@ -294,7 +294,7 @@ func (f *Feeder) submitBatch(ctx context.Context, offer offer, path []step, limi
 	return results, nil
 }
 
-func spread(path []step, outcome Outcome, reason string) []Result {
+func resultsFor(path []step, outcome Outcome, reason string) []Result {
 	results := make([]Result, len(path))
 	for i, s := range path {
 		results[i] = Result{Block: s.hash, Height: s.Header.Height, Outcome: outcome, Reason: reason}
@@ -302,13 +302,13 @@ func spread(path []step, outcome Outcome, reason string) []Result {
 	return results
 }
 
-// settle hands over verdicts and retires their targets, and the one named. The driver has acted
+// deliver hands over verdicts and retires their targets, and the one named. The driver has acted
 // on the verdicts before the feeder counts as idle, so the next fork choice is never a step back.
 // Verdicts reached under a rule that has since changed are dropped, or they would outlive the purge.
-func (f *Feeder) settle(ctx context.Context, rule handoff.Rule, retired wire.Hash, results []Result) {
+func (f *Client) deliver(ctx context.Context, rule handoff.Rule, retired wire.Hash, results []Result) {
 	results = slices.DeleteFunc(results, func(r Result) bool { return r.Outcome == Pending })
-	f.settling.Lock()
-	defer f.settling.Unlock()
+	f.delivering.Lock()
+	defer f.delivering.Unlock()
 	f.mu.Lock()
 	if rule != ruleOf(f.settings) {
 		f.mu.Unlock()
@@ -336,7 +336,7 @@ func (f *Feeder) settle(ctx context.Context, rule handoff.Rule, retired wire.Has
 }
 
 // postpone sets aside the targets on a path that the engine cannot follow yet.
-func (f *Feeder) postpone(ctx context.Context, path []step) {
+func (f *Client) postpone(ctx context.Context, path []step) {
 	var results []Result
 	f.mu.Lock()
 	pause := stuckPauseMin
@@ -345,7 +345,7 @@ func (f *Feeder) postpone(ctx context.Context, path []step) {
 	}
 	for i, s := range path {
 		if t := f.targets[s.hash]; t != nil {
-			results = append(results, spread(path[i:i+1], Pending, "")...)
+			results = append(results, resultsFor(path[i:i+1], Pending, "")...)
 			if t.pause, t.retryAt = pause, time.Now().Add(pause); pause > stuckPauseMax {
 				delete(f.targets, s.hash)
 			}

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// BlocksTopic carries each beacon block as a [beacon.Outline].
+	// BlocksTopic carries each beacon block as a [beacon.CompactBlock].
 	BlocksTopic = "beacon-blocks/2"
 	// outlineBytesMax allows for all that a block can hold beside its payload.
 	outlineBytesMax = beacon.BlockBytesMax - ledger.BlockBytesMax + compactblock.BytesMax
@@ -35,10 +35,10 @@ const (
 type Receiver interface {
 	// Gossiped takes a block that came whole, and reports whether to relay it.
 	Gossiped(ctx context.Context, from p2p.PeerID, block *beacon.Block) (relay bool, err error)
-	// Outlined takes a short block, and reports whether to relay it and fill it.
-	Outlined(ctx context.Context, from p2p.PeerID, outline *beacon.Outline) (relay bool, err error)
-	// Filled takes a block that has got its transfers.
-	Filled(ctx context.Context, block *beacon.Block) error
+	// GossipedCompact takes a short block, and reports whether to relay it and fill it.
+	GossipedCompact(ctx context.Context, from p2p.PeerID, compact *beacon.CompactBlock) (relay bool, err error)
+	// Reconstructed takes a block that has got its transfers.
+	Reconstructed(ctx context.Context, block *beacon.Block) error
 	// Holds reports whether a block has come, by any way.
 	Holds(block wire.Hash) bool
 	// Fetch has a block fetched whole.
@@ -47,7 +47,7 @@ type Receiver interface {
 
 // GossipConfig is what gossip works with.
 type GossipConfig struct {
-	Short    compactblock.Config
+	Compact  compactblock.Config
 	BeaconID beacon.ID
 	Slots    beacon.Clock
 	Keys     []*bls.SecretKey // They seal the outlines of this node's blocks.
@@ -71,13 +71,13 @@ type Gossip struct {
 // JoinGossip subscribes the host to blocks. Call [Gossip.Wait] once the host has closed.
 func JoinGossip(config GossipConfig) (_ *Gossip, err error) {
 	g := &Gossip{
-		config: config, keys: map[bls.PublicKey]*bls.SecretKey{}, exchange: compactblock.New(config.Short),
+		config: config, keys: map[bls.PublicKey]*bls.SecretKey{}, exchange: compactblock.New(config.Compact),
 		judging: make(chan struct{}, judgingMax), filling: map[wire.Hash]wire.Hash{},
 	}
 	for _, secret := range config.Keys {
 		g.keys[secret.PublicKey()] = secret
 	}
-	g.topic, err = config.Short.Host.Join(p2p.TopicConfig{
+	g.topic, err = config.Compact.Host.Join(p2p.TopicConfig{
 		Name: BlocksTopic, MessageBytesMax: outlineBytesMax,
 		PerSecond: blocksPerSlot * 1000 / float64(config.Slots.SlotMs), Burst: blocksBurst,
 		JudgingPerPeerMax: judgingPerPeerMax, Handle: g.judge,
@@ -94,19 +94,19 @@ func (g *Gossip) Publish(ctx context.Context, block *beacon.Block) {
 }
 
 func (g *Gossip) publish(ctx context.Context, block *beacon.Block) {
-	outline := beacon.Outline{Block: *block}
+	compact := beacon.CompactBlock{Block: *block}
 	if payload := block.Payload(); payload != nil {
-		outline.Block.Payloads = make([]ledger.Block, 1)
-		outline.Block.Payloads[0], outline.Tags = compactblock.Shorten(g.config.Short.ChainID, payload)
+		compact.Block.Payloads = make([]ledger.Block, 1)
+		compact.Block.Payloads[0], compact.ShortIDs = compactblock.Compact(g.config.Compact.ChainID, payload)
 	}
-	if !outline.Whole() {
-		payload := outline.Block.Payload()
-		payload.Body.Transfers = g.exchange.Newest(ctx, &payload.Header, outline.Tags)
-		root := outline.Root(g.config.BeaconID)
-		outline.Seal = g.keys[block.Header.Proposer].Sign(root[:])
+	if !compact.Whole() {
+		payload := compact.Block.Payload()
+		payload.Body.Transfers = g.exchange.Newest(ctx, &payload.Header, compact.ShortIDs)
+		root := compact.Root(g.config.BeaconID)
+		compact.Seal = g.keys[block.Header.Proposer].Sign(root[:])
 		g.exchange.Offer(block.Payload())
 	}
-	if err := g.topic.Publish(ctx, wire.MustMarshal(&outline)); err != nil && ctx.Err() == nil {
+	if err := g.topic.Publish(ctx, wire.MustMarshal(&compact)); err != nil && ctx.Err() == nil {
 		g.config.Logger.Warn("could not publish our block", "block", block.Header.Ref(), "why", err)
 	}
 }
@@ -130,7 +130,7 @@ func (g *Gossip) judge(ctx context.Context, from p2p.PeerID, encoded []byte) p2p
 	case <-ctx.Done():
 		return p2p.Ignore
 	}
-	if g.config.Short.Host.Banned(from) { // For something that it sent just before this.
+	if g.config.Compact.Host.Banned(from) { // For something that it sent just before this.
 		return p2p.Ignore
 	}
 	switch relay, err := g.receive(ctx, from, encoded); {
@@ -145,42 +145,42 @@ func (g *Gossip) judge(ctx context.Context, from p2p.PeerID, encoded []byte) p2p
 }
 
 func (g *Gossip) receive(ctx context.Context, from p2p.PeerID, encoded []byte) (relay bool, err error) {
-	outline, err := decodeOutline(encoded)
+	compact, err := decodeCompact(encoded)
 	if err != nil {
 		return false, fmt.Errorf("%w: %w", p2p.ErrMisbehaved, err)
 	}
-	if outline.Whole() {
-		return g.config.Receiver.Gossiped(ctx, from, &outline.Block)
+	if compact.Whole() {
+		return g.config.Receiver.Gossiped(ctx, from, &compact.Block)
 	}
-	if outline.Block.Payload().Header.TimeMs != g.config.Slots.TurnStartMs(outline.Block.Header.Turn()) {
+	if compact.Block.Payload().Header.TimeMs != g.config.Slots.TurnStartMs(compact.Block.Header.Turn()) {
 		return false, nil // It is invalid, and its time would let it crowd out newer blocks while it was filled.
 	}
-	if relay, err = g.config.Receiver.Outlined(ctx, from, outline); relay {
-		g.fill(ctx, from, outline)
+	if relay, err = g.config.Receiver.GossipedCompact(ctx, from, compact); relay {
+		g.reconstruct(ctx, from, compact)
 	}
 	return relay, err
 }
 
-func decodeOutline(encoded []byte) (*beacon.Outline, error) {
-	outline, err := decodeAs[beacon.Outline](encoded)
-	switch payload := outline.Block.Payload(); {
+func decodeCompact(encoded []byte) (*beacon.CompactBlock, error) {
+	compact, err := decodeAs[beacon.CompactBlock](encoded)
+	switch payload := compact.Block.Payload(); {
 	case err != nil:
 		return nil, err
-	case outline.Whole() != (outline.Seal == bls.Signature{}), payload == nil && !outline.Whole():
+	case compact.Whole() != (compact.Seal == bls.Signature{}), payload == nil && !compact.Whole():
 		return nil, errors.New("tags, a seal and a payload must come together")
 	case payload == nil:
-		return outline, nil
+		return compact, nil
 	default:
-		return outline, compactblock.Check(payload, outline.Tags)
+		return compact, compactblock.Check(payload, compact.ShortIDs)
 	}
 }
 
-// fill does not wait. Rule 15 bounds how often it is called, and the exchange how many run at once.
-func (g *Gossip) fill(ctx context.Context, from p2p.PeerID, outline *beacon.Outline) {
-	block, receiver := outline.Block, g.config.Receiver
+// reconstruct does not wait. Rule 15 bounds how often it is called, and the exchange how many run at once.
+func (g *Gossip) reconstruct(ctx context.Context, from p2p.PeerID, compact *beacon.CompactBlock) {
+	block, receiver := compact.Block, g.config.Receiver
 	hash := block.Header.Hash()
 	finish := g.exchange.Begin(compactblock.Job{
-		Outline: block.Payload(), Tags: outline.Tags, Sender: from, Needless: func() bool { return receiver.Holds(hash) },
+		Block: block.Payload(), ShortIDs: compact.ShortIDs, Sender: from, Needless: func() bool { return receiver.Holds(hash) },
 	})
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -189,7 +189,7 @@ func (g *Gossip) fill(ctx context.Context, from p2p.PeerID, outline *beacon.Outl
 		payload, err := finish(ctx)
 		if err == nil {
 			block.Payloads = []ledger.Block{*payload}
-			err = receiver.Filled(ctx, &block)
+			err = receiver.Reconstructed(ctx, &block)
 		}
 		g.mu.Lock()
 		delete(g.filling, hash)

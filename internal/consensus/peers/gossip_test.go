@@ -27,8 +27,8 @@ func (c *fetchCounter) Fetch(wire.Hash)    { c.fetches++ }
 func TestAFillThatKeepsAdvancingPutsOffAFetchOnlyOnce(t *testing.T) {
 	receiver := new(fetchCounter)
 	g, err := JoinGossip(GossipConfig{
-		Short: compactblock.Config{
-			Host: p2ptest.New(t, p2ptest.Config()), Patience: time.Hour,
+		Compact: compactblock.Config{
+			Host: p2ptest.New(t, p2ptest.Config()), Timeout: time.Hour,
 			Find: func(context.Context, *ledger.Search) ([]ledger.Transfer, error) { return nil, nil },
 		},
 		Slots: beacon.Clock{SlotMs: 2000}, Receiver: receiver, Logger: slog.New(slog.DiscardHandler),
@@ -37,11 +37,11 @@ func TestAFillThatKeepsAdvancingPutsOffAFetchOnlyOnce(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Cleanup(g.Wait)
-	outline := &beacon.Outline{Block: beacon.Block{Payloads: make([]ledger.Block, 1)}, Tags: make([]ledger.Tag, 100)}
-	outline.Block.Header.Payload = outline.Block.Payload().Header.Hash()
-	g.fill(t.Context(), "proposer", outline)
+	compact := &beacon.CompactBlock{Block: beacon.Block{Payloads: make([]ledger.Block, 1)}, ShortIDs: make([]ledger.ShortID, 100)}
+	compact.Block.Header.Payload = compact.Block.Payload().Header.Hash()
+	g.reconstruct(t.Context(), "proposer", compact)
 	for want := range 3 {
-		if g.Fetch(outline.Block.Header.Hash()); receiver.fetches != want {
+		if g.Fetch(compact.Block.Header.Hash()); receiver.fetches != want {
 			t.Fatalf("%d fetches after the core asked %d times", receiver.fetches, want+1)
 		}
 	}

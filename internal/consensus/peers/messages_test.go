@@ -59,15 +59,15 @@ func FuzzDecodeMessages(f *testing.F) {
 }
 
 func TestAnOutlineMustHaveAShapeThatAProposerSends(t *testing.T) {
-	few, many := []ledger.Block{{}}, []ledger.Block{{Body: ledger.Body{Transfers: make([]ledger.Transfer, compactblock.CarriedMax+1)}}}
-	tags, seal := make([]ledger.Tag, compactblock.CarriedMax+1), bls.Signature{1}
-	for name, outline := range map[string]*beacon.Outline{
+	few, many := []ledger.Block{{}}, []ledger.Block{{Body: ledger.Body{Transfers: make([]ledger.Transfer, compactblock.PrefilledMax+1)}}}
+	tags, seal := make([]ledger.ShortID, compactblock.PrefilledMax+1), bls.Signature{1}
+	for name, compact := range map[string]*beacon.CompactBlock{
 		"a large block, whole": {Block: beacon.Block{Payloads: many}},
 		"a seal without tags":  {Block: beacon.Block{Payloads: few}, Seal: seal},
-		"tags without a seal":  {Block: beacon.Block{Payloads: few}, Tags: tags},
-		"tags of no payload":   {Tags: tags, Seal: seal},
+		"tags without a seal":  {Block: beacon.Block{Payloads: few}, ShortIDs: tags},
+		"tags of no payload":   {ShortIDs: tags, Seal: seal},
 	} {
-		if _, err := decodeOutline(wire.MustMarshal(outline)); err == nil {
+		if _, err := decodeCompact(wire.MustMarshal(compact)); err == nil {
 			t.Errorf("%s: accepted", name)
 		}
 	}
@@ -76,12 +76,12 @@ func TestAnOutlineMustHaveAShapeThatAProposerSends(t *testing.T) {
 func FuzzDecodeOutline(f *testing.F) {
 	network := consensustest.NewNetwork(f, 0)
 	block := network.NewChain(f, consensustest.NewStore(f)).GrowFinal(2).Tip()
-	f.Add(wire.MustMarshal(&beacon.Outline{Block: *block}))
-	f.Add(wire.MustMarshal(&beacon.Outline{Block: *block, Tags: make([]ledger.Tag, compactblock.CarriedMax+1), Seal: bls.Signature{1}}))
+	f.Add(wire.MustMarshal(&beacon.CompactBlock{Block: *block}))
+	f.Add(wire.MustMarshal(&beacon.CompactBlock{Block: *block, ShortIDs: make([]ledger.ShortID, compactblock.PrefilledMax+1), Seal: bls.Signature{1}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if outline, err := decodeOutline(data); err == nil {
-			_ = network.Core.Checker.Outline(outline)
-			if string(wire.MustMarshal(outline)) != string(data) {
+		if compact, err := decodeCompact(data); err == nil {
+			_ = network.Core.Checker.CompactBlock(compact)
+			if string(wire.MustMarshal(compact)) != string(data) {
 				t.Error("an outline has two encodings")
 			}
 		}

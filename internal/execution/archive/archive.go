@@ -134,8 +134,10 @@ func (a *Archive) RecordAt(height uint64) *Record {
 	return nil
 }
 
-// Linked reports whether a block is on the linked chain.
-func (a *Archive) Linked(record *Record) bool { return a.HashAt(record.Header.Height) == record.Hash }
+// IsCanonical reports whether a block is on the linked chain.
+func (a *Archive) IsCanonical(record *Record) bool {
+	return a.HashAt(record.Header.Height) == record.Hash
+}
 
 // Stored lists the blocks of every fork from height from to just below height to.
 func (a *Archive) Stored(from, to uint64) []ledger.Ref {

@@ -69,8 +69,8 @@ func (b *Batch) deleteRecord(ref ledger.Ref) {
 	})
 }
 
-// Link adds a block's hash after the linked blocks that ancestors sums up, and returns the new sum.
-func (b *Batch) Link(ancestors merkle.Accumulator, hash wire.Hash) merkle.Accumulator {
+// AddCanonical adds a block's hash after the linked blocks that ancestors sums up, and returns the new sum.
+func (b *Batch) AddCanonical(ancestors merkle.Accumulator, hash wire.Hash) merkle.Accumulator {
 	b.set(numberKey(tableChain, ancestors.Size), hash[:])
 	next, completed := ancestors.Append(ledger.AncestorLeaf(hash))
 	for level, root := range completed {
@@ -167,9 +167,9 @@ func (b *Batch) indexIDs(blocks []Indexed) {
 	}
 }
 
-// Unlink undoes Link and Index for the last linked block, which stays stored. Its subtrees of
+// RemoveCanonical undoes Link and Index for the last linked block, which stays stored. Its subtrees of
 // ancestors stay too: none is read before the next Link at that height has replaced it.
-func (b *Batch) Unlink(block *ledger.Block, ids []wire.Hash) {
+func (b *Batch) RemoveCanonical(block *ledger.Block, ids []wire.Hash) {
 	b.delete(numberKey(tableChain, block.Header.Height))
 	for _, address := range block.Accounts() {
 		b.delete(accountKey(address, block.Header.Height))

@@ -232,7 +232,7 @@ func (s *Syncer) reach(ctx context.Context, final *ledger.Header) error {
 		return err
 	}
 	if *proved.Tip() != *final {
-		return fmt.Errorf("block %s descends from one past a terminal block: %w", final.Ref(), chain.ErrShadow)
+		return fmt.Errorf("block %s descends from one past a terminal block: %w", final.Ref(), chain.ErrWrongSide)
 	}
 	return s.download(ctx, download{chain: proved, final: proved.Blocks() > shortGapMax})
 }

@@ -26,7 +26,7 @@ const (
 	headersBytesMax = 512 * headersMax
 	// Both leave room for the largest block, and for what may come with it.
 	blocksBytesMax = 2 * ledger.BlockBytesMax
-	anchorBytesMax = 2 * ledger.BlockBytesMax
+	pivotBytesMax  = 2 * ledger.BlockBytesMax
 )
 
 // A span is a block and its ancestors, Count in all. They are sent newest first.
@@ -43,14 +43,14 @@ type blockList struct {
 	Blocks []*ledger.Block `ssz-max:"64"`
 }
 
-type anchorRequest struct{ Block wire.Hash }
+type pivotRequest struct{ Block wire.Hash }
 
 type chunkRequest struct {
 	Block   wire.Hash
 	Subtree state.Subtree
 }
 
-type services struct{ headers, blocks, anchors, chunks *p2p.Service }
+type services struct{ headers, blocks, pivots, chunks *p2p.Service }
 
 type server struct {
 	chain *chain.Chain
@@ -77,18 +77,18 @@ func (s *server) register(host *p2p.Host) services {
 			Name: "blocks/1", ResponseBytesMax: blocksBytesMax, ConcurrentMax: 16, PerSecond: 30, Burst: 60,
 			Handle: func(ctx context.Context, from p2p.PeerID, encoded []byte) ([]byte, error) {
 				if origin, isPeer := host.Origin(from); isPeer {
-					s.chain.Renew(origin)
+					s.chain.RenewSnapshotLease(origin)
 				}
 				return handler(s.blocks)(ctx, from, encoded)
 			},
 		}),
-		anchors: serve(p2p.ServiceConfig{
-			Name: "anchor/1", ResponseBytesMax: anchorBytesMax, ConcurrentMax: 2, PerSecond: 0.5, Burst: 4, Handle: handler(s.anchor),
+		pivots: serve(p2p.ServiceConfig{
+			Name: "pivot/1", ResponseBytesMax: pivotBytesMax, ConcurrentMax: 2, PerSecond: 0.5, Burst: 4, Handle: handler(s.pivot),
 		}),
 		chunks: serve(p2p.ServiceConfig{
 			Name: "chunk/1", ResponseBytesMax: state.ChunkBytesMax, ConcurrentMax: chunksServedMax, PerSecond: 64, Burst: 64,
 			Handle: func(ctx context.Context, from p2p.PeerID, encoded []byte) ([]byte, error) {
-				return handler(s.lending(host, from))(ctx, from, encoded)
+				return handler(s.leasing(host, from))(ctx, from, encoded)
 			},
 		}),
 	}
@@ -142,21 +142,21 @@ func (s *server) blocks(_ context.Context, wanted *span) (*blockList, error) {
 	return list, nil
 }
 
-func (s *server) anchor(ctx context.Context, wanted *anchorRequest) (*chain.Anchor, error) {
+func (s *server) pivot(ctx context.Context, wanted *pivotRequest) (*chain.Pivot, error) {
 	done, err := s.takeTurn(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer done()
-	return s.chain.Anchor(wanted.Block)
+	return s.chain.Pivot(wanted.Block)
 }
 
-// lending is chunk for a caller who, if it is a peer, has the snapshot kept for it. Identities are
+// leasing is chunk for a caller who, if it is a peer, has the snapshot kept for it. Identities are
 // free, so all of one origin count as one reader.
-func (s *server) lending(host *p2p.Host, from p2p.PeerID) func(context.Context, *chunkRequest) (*state.Chunk, error) {
+func (s *server) leasing(host *p2p.Host, from p2p.PeerID) func(context.Context, *chunkRequest) (*state.Chunk, error) {
 	return func(ctx context.Context, wanted *chunkRequest) (*state.Chunk, error) {
 		if origin, isPeer := host.Origin(from); isPeer {
-			s.chain.Lend(wanted.Block, origin)
+			s.chain.LeaseSnapshot(wanted.Block, origin)
 		}
 		return s.chunk(ctx, wanted)
 	}

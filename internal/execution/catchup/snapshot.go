@@ -60,18 +60,18 @@ func (s *Syncer) takeSnapshot(ctx context.Context, trusted *ledger.Header) error
 
 func (s *Syncer) fetchSnapshot(ctx context.Context, h hint, header *ledger.Header) error {
 	ref := header.Ref()
-	anchor, err := ask(ctx, s.sources, s.services.anchors, h, &anchorRequest{Block: ref.Hash}, func(anchor *chain.Anchor) error {
+	pivot, err := ask(ctx, s.sources, s.services.pivots, h, &pivotRequest{Block: ref.Hash}, func(pivot *chain.Pivot) error {
 		// A refusal means that it is genuine, and that this node's settings rule its chain out.
-		if err := s.chain.CheckAnchor(anchor, ref.Hash); !isRefusal(err) {
+		if err := s.chain.CheckPivot(pivot, ref.Hash); !isRefusal(err) {
 			return err
 		}
 		return nil
 	})
 	if err == nil {
-		err = s.chain.CheckAnchor(anchor, ref.Hash)
+		err = s.chain.CheckPivot(pivot, ref.Hash)
 	}
 	if err != nil {
-		return fmt.Errorf("the anchor of snapshot %s: %w", ref, err)
+		return fmt.Errorf("the pivot of snapshot %s: %w", ref, err)
 	}
 	accounts, err := s.chain.State().Import(header.StateRoot)
 	if err != nil {
@@ -80,7 +80,7 @@ func (s *Syncer) fetchSnapshot(ctx context.Context, h hint, header *ledger.Heade
 	if err := s.fetchAccounts(ctx, h, ref, accounts); err != nil {
 		return fmt.Errorf("the accounts of snapshot %s: %w", ref, err)
 	}
-	return s.chain.Install(anchor, accounts)
+	return s.chain.Install(pivot, accounts)
 }
 
 // chooseSnapshot picks among the offers that are the trusted block or its ancestors. While one is

@@ -73,7 +73,7 @@ func (s *Syncer) wake() {
 }
 
 // report tells the chain whether its peers leave the head in doubt.
-func (s *Syncer) report(doubt string, duties *duties) {
+func (s *Syncer) report(doubt string, duties *syncTasks) {
 	vouched, progress := doubt == "", s.Progress().String()
 	switch {
 	case duties.awaitsTrusted.Load():
@@ -96,7 +96,7 @@ func (s *Syncer) Run(ctx context.Context) error {
 	repairing.Go(func() { s.repair(ctx) })
 	follower := newFollower(s)
 	defer follower.stop()
-	duties := newDuties(s)
+	duties := newSyncTasks(s)
 	defer duties.stop()
 	ticker := time.NewTicker(lookEvery)
 	defer ticker.Stop()

@@ -149,12 +149,12 @@ func FuzzServe(f *testing.F) {
 	node := network.Node(chaintest.ThresholdAt(2), snapshotsEvery(4))
 	hash := history(node, 2, 4)[3].Header.Hash()
 	f.Add(wire.MustMarshal(&span{Newest: hash, Count: 1 << 31}))
-	f.Add(wire.MustMarshal(&anchorRequest{Block: hash}))
+	f.Add(wire.MustMarshal(&pivotRequest{Block: hash}))
 	f.Add(wire.MustMarshal(&chunkRequest{Block: hash}))
 	s := newServer(node.Chain)
 	f.Fuzz(func(t *testing.T, request []byte) {
 		_, _ = handler(s.headers)(t.Context(), "", request)
-		_, _ = handler(s.anchor)(t.Context(), "", request)
+		_, _ = handler(s.pivot)(t.Context(), "", request)
 		_, _ = handler(s.chunk)(t.Context(), "", request)
 		if response, _ := handler(s.blocks)(t.Context(), "", request); len(response) > blocksBytesMax {
 			t.Fatalf("answered with %d bytes", len(response))
@@ -167,11 +167,11 @@ func FuzzResponses(f *testing.F) {
 	node := network.Node(chaintest.ThresholdAt(2), snapshotsEvery(4))
 	blocks := history(node, 2, 4)
 	wanted := span{Newest: blocks[3].Header.Hash(), Count: 2}
-	anchor, err := node.Anchor(wanted.Newest)
+	pivot, err := node.Pivot(wanted.Newest)
 	if err != nil {
 		f.Fatal(err)
 	}
-	f.Add(wire.MustMarshal(anchor))
+	f.Add(wire.MustMarshal(pivot))
 	f.Add(wire.MustMarshal(&blockList{Blocks: []*ledger.Block{blocks[3], blocks[2]}}))
 	f.Add(wire.MustMarshal(&headerList{Headers: []ledger.Header{blocks[3].Header}}))
 	f.Fuzz(func(t *testing.T, response []byte) {
@@ -183,7 +183,7 @@ func FuzzResponses(f *testing.F) {
 		if list, err := decode[headerList](response); err == nil {
 			_ = checkLinks(wanted, len(list.Headers), func(i int) *ledger.Header { return &list.Headers[i] })
 		}
-		if got, err := decode[chain.Anchor](response); err == nil && node.CheckAnchor(got, wanted.Newest) == nil && got.Terminal != anchor.Terminal {
+		if got, err := decode[chain.Pivot](response); err == nil && node.CheckPivot(got, wanted.Newest) == nil && got.Terminal != pivot.Terminal {
 			t.Fatal("accepted another terminal block")
 		}
 	})

@@ -49,13 +49,13 @@ func (r *BuildRequest) outOfTime(transfers int) bool {
 
 // Build makes a block on any stored parent. A work block still needs its Nonce, from [work.Search];
 // the caller may set that and nothing else. Importing the block then skips its execution.
-// Work on a terminal block, and a payload on any other work block, are [ErrShadow].
+// Work on a terminal block, and a payload on any other work block, are [ErrWrongSide].
 func (c *Chain) Build(request BuildRequest) (block *ledger.Block, err error) {
 	err = c.inTurn(func() error {
 		wasAtHead := c.tip.Hash == c.head.Hash
 		block, err = c.build(request)
 		if wasAtHead {
-			return cmp.Or(c.moveTip(c.head, true), err)
+			return cmp.Or(c.reorgTo(c.head, true), err)
 		}
 		return err
 	})
@@ -69,13 +69,13 @@ func (c *Chain) build(request BuildRequest) (*ledger.Block, error) {
 	}
 	block := &ledger.Block{Header: c.draftHeader(&parent.Header, request)}
 	record := childRecord(parent, &block.Header, wire.Hash{})
-	if kind, cause := c.settingsFault(record); errors.Is(kind, ErrShadow) && cause != nil {
+	if kind, cause := c.settingsFault(record); errors.Is(kind, ErrWrongSide) && cause != nil {
 		return nil, &Refusal{Block: parent.Ref(), kind: kind, cause: fmt.Errorf("a %s block cannot extend it: %w", request.Kind, cause)}
 	}
 	if err := headers.CheckChild(&parent.Header, &block.Header, c.genesis.BlockTimeMs); err != nil {
-		return nil, &Refusal{Block: parent.Ref(), kind: ErrShadow, cause: fmt.Errorf("the block asked for cannot extend it: %w", err)}
+		return nil, &Refusal{Block: parent.Ref(), kind: ErrWrongSide, cause: fmt.Errorf("the block asked for cannot extend it: %w", err)}
 	}
-	on, err := c.reach(parent, request.Kind)
+	on, err := c.branchFor(parent, request.Kind)
 	if err != nil {
 		return nil, err
 	}

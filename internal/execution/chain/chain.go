@@ -49,13 +49,13 @@ type Config struct {
 	// Verified reports whether the pool has checked this id with this very signature. It is called
 	// from many goroutines.
 	Verified func(id wire.Hash, signature *ledger.Signature) bool
-	// OnMove hears of each commit, in order, and holds up the next. It may read the Chain but not
+	// OnHeadChange hears of each commit, in order, and holds up the next. It may read the Chain but not
 	// change it. Open calls neither function, so they may refer to a pool that is made afterwards.
-	OnMove func(Move)
+	OnHeadChange func(HeadChange)
 }
 
-// Move is one change to the chain on disk.
-type Move struct {
+// HeadChange is one change to the chain on disk.
+type HeadChange struct {
 	// Dropped blocks, highest first, have left the chain. Their transfers belong in the pool again,
 	// unless [Chain.Includes] them.
 	Dropped []Contents
@@ -78,22 +78,22 @@ type Chain struct {
 	archive *archive.Archive
 	state   *state.Store
 
-	settings     atomic.Pointer[settings] // Changed under turn.
-	refused      *lru.Cache[wire.Hash, *Refusal]
-	wanted       *lru.Cache[wire.Hash, time.Time]
-	outcomeTrees *lru.Cache[wire.Hash, func() *merkle.Tree]
-	gapTrees     *lru.Cache[wire.Hash, func() gapTree]
-	loans        *lru.Cache[string, loan] // By reader.
-	caughtUp     atomic.Bool              // The node has been at the head since it started.
-	closed       atomic.Bool
-	pins         pins
-	jumps        jumps
+	settings       atomic.Pointer[settings] // Changed under turn.
+	refused        *lru.Cache[wire.Hash, *Refusal]
+	wanted         *lru.Cache[wire.Hash, time.Time]
+	outcomeTrees   *lru.Cache[wire.Hash, func() *merkle.Tree]
+	gapTrees       *lru.Cache[wire.Hash, func() gapTree]
+	snapshotLeases *lru.Cache[string, snapshotLease] // By reader.
+	caughtUp       atomic.Bool                       // The node has been at the head since it started.
+	closed         atomic.Bool
+	retained       retainedSnapshots
+	jumps          jumps
 
 	// turn is held through each change, and guards the fields of this group.
-	turn  sync.Mutex
-	nodes nodes
-	built []*node
-	held  []*Checked
+	turn   sync.Mutex
+	nodes  nodes
+	built  []*node
+	future []*Checked
 	// pursued is the last payload that was executed with the tip away from the head.
 	pursued   ledger.Ref
 	pursuedAt time.Time // Monotonic.
@@ -101,15 +101,15 @@ type Chain struct {
 	// mu guards the rest, and is held across each commit so that the disk always agrees with them.
 	mu sync.RWMutex
 	// These change only under turn as well, whose holder may therefore read them without mu.
-	meta      archive.Meta
-	tip       *node
-	head      *archive.Record
-	final     *archive.Record // Nil until the handoff settles.
-	finalView *state.View     // Nil unless the finalized block is still among the nodes.
-	target    *Finality       // Finality that could not be connected.
-	terminals []*archive.Record
-	recent    []*archive.Record
-	lawful    bool // The head has been checked against the current settings.
+	meta        archive.Meta
+	tip         *node
+	head        *archive.Record
+	final       *archive.Record // Nil until the handoff settles.
+	finalView   *state.View     // Nil unless the finalized block is still among the nodes.
+	target      *Finality       // Finality that could not be connected.
+	terminals   []*archive.Record
+	recent      []*archive.Record
+	headAllowed bool // The head has been checked against the current settings.
 	// These change under mu alone.
 	signals signals
 	rivals  []wire.Hash // The first terminal blocks that peers offered, whatever became of them.
@@ -133,7 +133,7 @@ func Open(ctx context.Context, config Config) (*Chain, error) {
 	c.refused, _ = lru.New[wire.Hash, *Refusal](refusedMax)
 	c.outcomeTrees, _ = lru.New[wire.Hash, func() *merkle.Tree](treesMax)
 	c.gapTrees, _ = lru.New[wire.Hash, func() gapTree](treesMax)
-	c.loans, _ = lru.New[string, loan](readersMax)
+	c.snapshotLeases, _ = lru.New[string, snapshotLease](readersMax)
 	c.wanted, _ = lru.New[wire.Hash, time.Time](wantedMax)
 
 	meta, found := c.archive.Meta()
@@ -171,8 +171,8 @@ func (c Config) withDefaults() Config {
 	if c.Verified == nil {
 		c.Verified = func(wire.Hash, *ledger.Signature) bool { return false }
 	}
-	if c.OnMove == nil {
-		c.OnMove = func(Move) {}
+	if c.OnHeadChange == nil {
+		c.OnHeadChange = func(HeadChange) {}
 	}
 	return c
 }
@@ -193,7 +193,7 @@ func (c *Chain) writeGenesis(ctx context.Context) (archive.Meta, error) {
 	meta := archive.Meta{ChainID: c.chainID, Tip: record.Hash, Head: record.Hash, FromMs: block.Header.TimeMs}
 	batch := c.archive.NewBatch()
 	batch.PutBlock(record, block)
-	batch.Link(merkle.Accumulator{}, record.Hash)
+	batch.AddCanonical(merkle.Accumulator{}, record.Hash)
 	batch.SetMeta(&meta)
 	finish(batch, accounts)
 	// A clone of the store then starts without a log to replay.
@@ -212,7 +212,7 @@ func (c *Chain) load(meta archive.Meta) error {
 		return fmt.Errorf("the accounts have root %s, and block %s needs %s", view.Root(), tip.Ref(), tip.Header.StateRoot)
 	}
 	c.meta, c.head, c.final, c.finalView = meta, head, final, nil
-	c.tip = c.linkedNode(tip, view)
+	c.tip = c.canonicalNode(tip, view)
 	c.nodes, c.built, c.terminals, c.recent = nodes{}, nil, nil, nil
 	c.nodes.add(c.tip)
 	for height := tip.Header.Height - min(tip.Header.Height, recentMax/2); height <= tip.Header.Height; height++ {
@@ -245,7 +245,7 @@ func (c *Chain) Run(ctx context.Context) error {
 }
 
 func (c *Chain) upkeep() error {
-	c.releaseHeld()
+	c.importDue()
 	c.spareDisk()
 	c.prune()
 	c.archive.Catalogue(c.tip.Header.TimeMs)
@@ -257,7 +257,7 @@ func (c *Chain) Close() {
 	c.closed.Store(true)
 	c.turn.Lock()
 	defer c.turn.Unlock()
-	c.pins.keep(func(*pin) bool { return false })
+	c.retained.keep(func(*retainedSnapshot) bool { return false })
 }
 
 // inTurn runs a change, alone, on a head that the current settings allow.
@@ -267,7 +267,7 @@ func (c *Chain) inTurn(change func() error) error {
 	if c.closed.Load() {
 		return ErrClosed
 	}
-	if !c.lawful {
+	if !c.headAllowed {
 		if err := c.obeySettings(); err != nil {
 			return err
 		}

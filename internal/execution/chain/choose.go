@@ -72,16 +72,16 @@ func (c *Chain) choose(choice Choice) (adopted bool, err error) {
 	}
 	if head.Validated && c.interrupts(head) {
 		if head.Hash != c.head.Hash {
-			if _, _, err := c.route(head); err != nil {
+			if _, _, err := c.reorgPath(head); err != nil {
 				return false, err
 			}
 			c.setHead(head)
 		}
 		return true, nil
 	}
-	if err := c.moveTip(head, true); err != nil {
+	if err := c.reorgTo(head, true); err != nil {
 		if isRefusal(err) {
-			return false, errors.Join(err, c.moveTip(c.head, true))
+			return false, errors.Join(err, c.reorgTo(c.head, true))
 		}
 		return false, err
 	}
@@ -104,8 +104,8 @@ func (c *Chain) chosenHead(choice Choice) (*archive.Record, error) {
 	case err != nil:
 		return nil, err
 	case record.Header.Kind == ledger.KindWork && !c.Rule().Terminal(&record.Header):
-		return nil, &Refusal{Block: record.Ref(), kind: ErrShadow, cause: handoff.ErrNotTerminal}
-	case record.Header.Height < c.floor() && c.archive.Linked(record):
+		return nil, &Refusal{Block: record.Ref(), kind: ErrWrongSide, cause: handoff.ErrNotTerminal}
+	case record.Header.Height < c.floor() && c.archive.IsCanonical(record):
 		return nil, nil
 	}
 	return record, c.checkSettings(record)
@@ -163,26 +163,26 @@ func (c *Chain) finalize(finality *Finality) error {
 	if err := c.checkSettings(record); err != nil {
 		return err
 	}
-	if !c.archive.Linked(record) || c.head.Header.Height < ref.Height || !c.archive.Linked(c.head) {
-		if err := c.moveHeadOver(record); err != nil {
+	if !c.archive.IsCanonical(record) || c.head.Header.Height < ref.Height || !c.archive.IsCanonical(c.head) {
+		if err := c.setHeadThrough(record); err != nil {
 			return err
 		}
 	}
-	c.settle(record, finality.Proof)
+	c.markFinal(record, finality.Proof)
 	return nil
 }
 
-// moveHeadOver puts the head on a chain through record, keeping a tip that is already beyond it.
-func (c *Chain) moveHeadOver(record *archive.Record) error {
-	if !c.archive.Linked(record) {
-		return c.moveTip(record, true)
+// setHeadThrough puts the head on a chain through record, keeping a tip that is already beyond it.
+func (c *Chain) setHeadThrough(record *archive.Record) error {
+	if !c.archive.IsCanonical(record) {
+		return c.reorgTo(record, true)
 	}
 	c.setHead(record)
 	return nil
 }
 
-// settle records a linked block as final. Readers hear of it only after the disk has.
-func (c *Chain) settle(record *archive.Record, proof []byte) {
+// markFinal records a linked block as final. Readers hear of it only after the disk has.
+func (c *Chain) markFinal(record *archive.Record, proof []byte) {
 	meta, first := c.meta, c.final == nil
 	meta.Finalized, meta.Proof = record.Hash, proof
 	if meta.Decided <= record.Header.Height {
@@ -202,7 +202,7 @@ func (c *Chain) settle(record *archive.Record, proof []byte) {
 			c.target = nil
 		}
 	})
-	c.repin(nil)
+	c.retainSnapshots(nil)
 	c.trim()
 	if first {
 		c.log.Info("the handoff is settled", "terminal", meta.Terminal.Ref(), "finalized", record.Ref())

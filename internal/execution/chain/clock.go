@@ -12,8 +12,8 @@ const (
 	// The consensus layer gives no lease that is longer than both of these.
 	leaseMaxMs    = 4000
 	leaseSlotsMax = 2
-	// settleAfterJump gives a machine that was suspended time to find that its peers have gone, or moved on.
-	settleAfterJump = 10 * time.Second
+	// waitAfterJump gives a machine that was suspended time to find that its peers have gone, or moved on.
+	waitAfterJump = 10 * time.Second
 	// clockBehindFor outlasts the pause between two fork choices.
 	clockBehindFor = 5 * time.Second
 
@@ -58,7 +58,7 @@ func (c *Chain) noticeJumps() (count uint64, recent string) {
 		j.count, j.last, j.at = j.count+1, jump.Round(time.Second), now.Mono
 		c.log.Warn("the clock has jumped; check this machine's time service", "by", j.last)
 	}
-	if j.count > 0 && now.Mono.Sub(j.at) < settleAfterJump {
+	if j.count > 0 && now.Mono.Sub(j.at) < waitAfterJump {
 		recent = fmt.Sprintf("the clock has jumped by %v: %s", j.last, clockRemedy)
 	}
 	return j.count, recent

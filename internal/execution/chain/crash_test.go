@@ -118,7 +118,7 @@ func TestACrashAtAnyWriteOfTheHandoffLosesNothingAndChangesNoOutcome(t *testing.
 		disk := &crashes{memory: vfs.NewCrashableMem(), reusesLogs: way.reusesLogs, random: rand.New(rand.NewPCG(1, 2)), seen: map[crashKey]bool{}}
 		node, err := net.Open(disk.fs(), settings, func(c *chain.Config) {
 			if way.syncEachMove {
-				c.OnMove = func(chain.Move) { check(t, c.DB.Sync()) }
+				c.OnHeadChange = func(chain.HeadChange) { check(t, c.DB.Sync()) }
 			}
 		})
 		check(t, err)

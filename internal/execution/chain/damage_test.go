@@ -160,7 +160,7 @@ func (s *survivor) checkTransfers() error {
 	var all []ledger.Transfer
 	for _, block := range s.past.blocks {
 		for _, transfer := range block.Body.Transfers {
-			fate, err := s.Fate(transfer.ID(s.ChainID()), transfer.ExpiresAtMs)
+			fate, err := s.TransferStatus(transfer.ID(s.ChainID()), transfer.ExpiresAtMs)
 			if err != nil || fate.Block == nil || fate.Block.Header != block.Header || !fate.Final() {
 				return fmt.Errorf("it says %+v (%v) of a transfer in block %s", fate, err, block.Header.Ref()) //nolint:errorlint
 			}

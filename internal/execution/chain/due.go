@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	heldMax = 8
+	futureMax = 8
 	// payloadAheadMaxMs is a year. A payload's time is the consensus layer's business, but the
 	// indexes are searched by time up to the tip's, which must therefore stay within reason.
 	payloadAheadMaxMs = 365 * 24 * 60 * 60 * 1000
@@ -31,29 +31,29 @@ func (c *Chain) checkDue(checked *Checked) error {
 	header := &checked.Block.Header
 	switch {
 	case header.Kind == ledger.KindWork && header.TimeMs > c.DueMs():
-		return c.hold(checked)
+		return c.queueFuture(checked)
 	case header.Kind == ledger.KindStaked && header.TimeMs > c.DueMs()+payloadAheadMaxMs:
 		return fmt.Errorf("%w: payload %s is dated over a year ahead of this machine's clock", ErrSyncing, header.Ref())
 	}
 	return nil
 }
 
-// hold keeps the future blocks that are due soonest. One that is dropped comes again as an ancestor.
-func (c *Chain) hold(checked *Checked) error {
-	if !slices.ContainsFunc(c.held, func(held *Checked) bool { return held.Hash == checked.Hash }) {
-		c.held = append(c.held, checked)
-		slices.SortFunc(c.held, func(a, b *Checked) int { return cmp.Compare(a.Block.Header.TimeMs, b.Block.Header.TimeMs) })
-		c.held = slices.Delete(c.held, min(len(c.held), heldMax), len(c.held))
+// queueFuture keeps the future blocks that are due soonest. One that is dropped comes again as an ancestor.
+func (c *Chain) queueFuture(checked *Checked) error {
+	if !slices.ContainsFunc(c.future, func(held *Checked) bool { return held.Hash == checked.Hash }) {
+		c.future = append(c.future, checked)
+		slices.SortFunc(c.future, func(a, b *Checked) int { return cmp.Compare(a.Block.Header.TimeMs, b.Block.Header.TimeMs) })
+		c.future = slices.Delete(c.future, min(len(c.future), futureMax), len(c.future))
 	}
-	return fmt.Errorf("%w: %s is %v ahead of this node's clock", ErrHeld, checked.Block.Header.Ref(), c.config.Clock.Until(checked.Block.Header.TimeMs))
+	return fmt.Errorf("%w: %s is %v ahead of this node's clock", ErrFuture, checked.Block.Header.Ref(), c.config.Clock.Until(checked.Block.Header.TimeMs))
 }
 
-func (c *Chain) releaseHeld() {
+func (c *Chain) importDue() {
 	dueMs := c.DueMs()
-	for len(c.held) > 0 && c.held[0].Block.Header.TimeMs <= dueMs {
-		checked := c.held[0]
-		c.held = slices.Delete(c.held, 0, 1)
-		if err := c.importChecked(checked); errors.Is(err, ErrHeld) {
+	for len(c.future) > 0 && c.future[0].Block.Header.TimeMs <= dueMs {
+		checked := c.future[0]
+		c.future = slices.Delete(c.future, 0, 1)
+		if err := c.importChecked(checked); errors.Is(err, ErrFuture) {
 			return // The clock has gone back.
 		} else if err != nil {
 			c.log.Debug("dropped a held block", "error", err)
@@ -95,7 +95,7 @@ func (c *Chain) Retreat(to wire.Hash) error {
 			"blocks", c.head.Header.Height-due.Height, "head", due.Ref())
 		early := func(r *archive.Record) bool { return r.Header.TimeMs > c.DueMs() }
 		c.publish(func() { c.terminals = slices.DeleteFunc(c.terminals, early) })
-		return c.moveTip(c.archive.Record(to), true)
+		return c.reorgTo(c.archive.Record(to), true)
 	})
 }
 

@@ -12,15 +12,15 @@ import (
 var (
 	// ErrInvalid means that the block or an ancestor breaks a rule that all nodes share.
 	ErrInvalid = errors.New("invalid block")
-	// ErrShadow means that this node's handoff settings rule the block out: it is mined past a
+	// ErrWrongSide means that this node's handoff settings rule the block out: it is mined past a
 	// terminal block, or staked on a block that is not one. An honest peer may have other settings.
-	ErrShadow = errors.New("block is on the wrong side of the handoff")
+	ErrWrongSide = errors.New("block is on the wrong side of the handoff")
 	// ErrStale means that the block's chain leaves out the finalized block or the deposit block.
 	ErrStale = errors.New("block forks below a block that cannot be undone")
 	// ErrUnknownParent asks for the block's ancestors first.
 	ErrUnknownParent = errors.New("the parent is not known")
-	// ErrHeld means that a work block is ahead of the clock. It is imported when its time comes.
-	ErrHeld = errors.New("block is from the future, and held until its time")
+	// ErrFuture means that a work block is ahead of the clock. It is imported when its time comes.
+	ErrFuture = errors.New("block is from the future, and held until its time")
 )
 
 // Why a question has no answer here and now. A payload that cannot be judged yet gets one of these too.
@@ -32,7 +32,7 @@ var (
 	ErrClosed     = errors.New("the chain is closed")
 )
 
-// Refusal is a verdict against a block. It wraps [ErrInvalid], [ErrShadow] or [ErrStale].
+// Refusal is a verdict against a block. It wraps [ErrInvalid], [ErrWrongSide] or [ErrStale].
 type Refusal struct {
 	// Block broke the rule. It may be an ancestor of the block that was asked about.
 	Block ledger.Ref

@@ -52,7 +52,7 @@ const (
 type Entry struct {
 	At    Cursor
 	Kind  EntryKind
-	Block *Label
+	Block *BlockTag
 	// Transfer has only Payee and Amount for fees, and those and Payer for a withdrawal. Neither has an ID.
 	Transfer ledger.Transfer
 	ID       wire.Hash
@@ -61,7 +61,7 @@ type Entry struct {
 
 // Transfer returns a transfer that a block of the head's chain holds, or nil.
 func (c *Chain) Transfer(id wire.Hash) *ledger.Transfer {
-	fate, err := c.Fate(id, 0)
+	fate, err := c.TransferStatus(id, 0)
 	if err != nil || fate.Block == nil {
 		return nil
 	}
@@ -101,7 +101,7 @@ type Page struct {
 	// Newest at the beginning of the node's history.
 	Next      Cursor
 	More      bool
-	Finalized Label
+	Finalized BlockTag
 	// MissingBelow, if not zero, says that the query reaches below this height, where the node holds nothing.
 	MissingBelow uint64
 }
@@ -236,7 +236,7 @@ func (s *feedScan) addBlock(height uint64) error {
 	if err != nil {
 		return err
 	}
-	at, body := label(ViewFinalized, record), &block.Body
+	at, body := blockTag(ViewFinalized, record), &block.Body
 	s.cost += 2*readCost + len(body.Transfers)
 	count := len(body.Transfers) + 1 + len(body.Withdrawals)
 	for i := range count {

@@ -124,7 +124,7 @@ func (c *Chain) branchOf(run []*Checked) (branch, error) {
 	if err != nil {
 		return branch{}, err
 	}
-	if err := c.moveTip(parent, false); err != nil {
+	if err := c.reorgTo(parent, false); err != nil {
 		return branch{}, err
 	}
 	c.archive.PrepareFind(parent.Header.TimeMs)

@@ -108,7 +108,7 @@ func TestRunsOfFinalizedBlocksLeaveTheSameHistoryAsSingleBlocks(t *testing.T) {
 		var commits int
 		var signatures atomic.Int64
 		node := b.node(snapshotsEvery(4), func(c *chain.Config) {
-			c.OnMove = func(chain.Move) { commits++ }
+			c.OnHeadChange = func(chain.HeadChange) { commits++ }
 			c.Verified = func(wire.Hash, *ledger.Signature) bool { signatures.Add(1); return false }
 		})
 		for part := range slices.Chunk(b.blocks[1:], size) {
@@ -230,7 +230,7 @@ func TestARunLeavesADeadForkAndIsNotUndoneForAnOlderChoice(t *testing.T) {
 func TestACrashAtAnyWriteOfARunChangesNoOutcome(t *testing.T) {
 	b, settings := newBacklog(t, 12), chaintest.ThresholdAt(backlogTerminal)
 	disk := &crashes{memory: vfs.NewCrashableMem(), random: rand.New(rand.NewPCG(1, 2)), seen: map[crashKey]bool{}}
-	node, err := b.net.Open(disk.fs(), settings, flushingOften, func(c *chain.Config) { c.OnMove = func(chain.Move) { check(t, c.DB.Sync()) } })
+	node, err := b.net.Open(disk.fs(), settings, flushingOften, func(c *chain.Config) { c.OnHeadChange = func(chain.HeadChange) { check(t, c.DB.Sync()) } })
 	check(t, err)
 	for part := range slices.Chunk(b.blocks[1:], 5) {
 		takeFinal(t, node, part)

@@ -144,7 +144,7 @@ func (f *forks) compare(t *rapid.T, node *chaintest.Node) {
 	}
 	for _, transfer := range f.transfers {
 		height, included := f.head.heights[transfer.ID(f.net.ChainID)]
-		fate, err := node.Fate(transfer.ID(f.net.ChainID), 0)
+		fate, err := node.TransferStatus(transfer.ID(f.net.ChainID), 0)
 		final := included && final != nil && height <= final.Header.Height
 		if err != nil || (fate.Block != nil) != included || fate.Final() != final || included && fate.Block.Header.Height != height {
 			t.Fatalf("fate %+v (%v), want included %t at %d, final %t", fate, err, included, height, final)
@@ -214,7 +214,7 @@ func TestAFutureWorkBlockIsHeldUntilItsTime(t *testing.T) {
 	node, maker := net.Node(nil), net.Node(nil)
 	block := maker.Make(ledger.KindWork, maker.GenesisBlock(), 10_000)
 	net.NowMs.Store(block.Header.TimeMs - 2001)
-	if err := node.Import(block); !errors.Is(err, chain.ErrHeld) || node.Upkeep() != nil {
+	if err := node.Import(block); !errors.Is(err, chain.ErrFuture) || node.Upkeep() != nil {
 		t.Fatalf("import: %v", err)
 	}
 	node.WantHead(node.GenesisBlock())

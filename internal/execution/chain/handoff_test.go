@@ -28,10 +28,10 @@ func TestNoWorkChildOfATerminalBlockIsBuiltOrTaken(t *testing.T) {
 	node, blocks := net.Node(chaintest.ThresholdAt(5)), mined(net.Node(nil), 30)
 	node.Take(blocks[:6]...)
 	for _, shadow := range blocks[6:] {
-		wantError(t, node.Import(shadow), chain.ErrShadow)
+		wantError(t, node.Import(shadow), chain.ErrWrongSide)
 	}
 	_, err := node.Build(chain.BuildRequest{Kind: ledger.KindWork, Parent: blocks[5].Header.Hash()})
-	wantError(t, err, chain.ErrShadow)
+	wantError(t, err, chain.ErrWrongSide)
 	node.WantHead(blocks[5])
 	if status := node.Status(); status.Phase != handoff.PhaseHandoff || node.Has(blocks[6].Header.Hash()) {
 		t.Fatalf("phase %s, or the shadow block was stored", status.Phase)
@@ -46,7 +46,7 @@ func TestALateUpgraderDropsItsShadowChainOffersItsTransfersAndJoins(t *testing.T
 	terminal := upgraded.Mine(blocks[4])
 	transition := upgraded.Propose(terminal, blocks[300].Body.Transfers...)
 	node.Take(terminal)
-	wantError(t, node.Import(transition), chain.ErrShadow)
+	wantError(t, node.Import(transition), chain.ErrWrongSide)
 
 	node = node.Restart(chaintest.ThresholdAt(5))
 	node.WantHead(blocks[5])
@@ -55,7 +55,7 @@ func TestALateUpgraderDropsItsShadowChainOffersItsTransfersAndJoins(t *testing.T
 			t.Fatalf("shadow block %s was not offered back in its turn, or is still served", shadow.Header.Ref())
 		}
 	}
-	wantError(t, node.Import(blocks[6]), chain.ErrShadow)
+	wantError(t, node.Import(blocks[6]), chain.ErrWrongSide)
 	node.Take(transition)
 	node.MustFollow(transition, transition)
 	node.WantHead(transition)
@@ -77,7 +77,7 @@ func TestArmingAndBothOverridesWorkLiveUntilTheHandoffSettles(t *testing.T) {
 	// A higher threshold undoes the transition, and the blocks that were shadows count again.
 	check(t, node.SetSettings(chaintest.ThresholdAt(11)))
 	node.WantHead(blocks[10])
-	wantError(t, node.Import(abandoned), chain.ErrShadow)
+	wantError(t, node.Import(abandoned), chain.ErrWrongSide)
 	node.Take(blocks[11])
 	node.WantHead(blocks[11])
 
@@ -89,8 +89,8 @@ func TestArmingAndBothOverridesWorkLiveUntilTheHandoffSettles(t *testing.T) {
 	}
 	node.Take(rival)
 	node.WantHead(rival)
-	wantError(t, node.Import(blocks[12]), chain.ErrShadow)
-	wantError(t, node.Follow(blocks[11], nil), chain.ErrShadow)
+	wantError(t, node.Import(blocks[12]), chain.ErrWrongSide)
+	wantError(t, node.Follow(blocks[11], nil), chain.ErrWrongSide)
 
 	transition := node.Propose(rival)
 	node.MustFollow(transition, transition)

@@ -62,7 +62,7 @@ func TestExpiredNeedsFinalizedTimeAndTheWholeWindow(t *testing.T) {
 	final := chaintest.Last(blocks)
 	node.MustFollow(node.Make(ledger.KindStaked, final, minuteMs), nil)
 	for expiresAtMs, want := range map[uint64]bool{final.Header.TimeMs - 1: true, final.Header.TimeMs: false, final.Header.TimeMs + 1: false, 0: false} {
-		if fate, err := node.Fate(wire.Hash{1}, expiresAtMs); err != nil || fate.Expired != want {
+		if fate, err := node.TransferStatus(wire.Hash{1}, expiresAtMs); err != nil || fate.Expired != want {
 			t.Fatalf("an expiry of %d, with finality at %d: %+v, %v", expiresAtMs, final.Header.TimeMs, fate, err)
 		}
 	}
@@ -77,15 +77,15 @@ func TestExpiredNeedsFinalizedTimeAndTheWholeWindow(t *testing.T) {
 	}
 	for _, block := range blocks[1:] {
 		paid := &block.Body.Transfers[0]
-		fate, err := node.Fate(paid.ID(net.ChainID), paid.ExpiresAtMs)
+		fate, err := node.TransferStatus(paid.ID(net.ChainID), paid.ExpiresAtMs)
 		if kept := block.Header.Height >= from; fate.Expired || kept != fate.Final() || kept == errors.Is(err, chain.ErrNoHistory) {
 			t.Fatalf("a transfer paid at height %d: %+v, %v", block.Header.Height, fate, err)
 		}
 	}
 	edgeMs := blocks[from].Header.TimeMs + ledger.LifetimeMaxMs
-	_, err := node.Fate(wire.Hash{1}, edgeMs-1)
+	_, err := node.TransferStatus(wire.Hash{1}, edgeMs-1)
 	wantError(t, err, chain.ErrNoHistory)
-	if fate, err := node.Fate(wire.Hash{1}, edgeMs); !fate.Expired {
+	if fate, err := node.TransferStatus(wire.Hash{1}, edgeMs); !fate.Expired {
 		t.Fatalf("with its whole window held: %+v, %v", fate, err)
 	}
 	_, _, err = node.BlockAt(from - 1)
@@ -144,10 +144,10 @@ func afterEntry(balance ledger.Amount, address ledger.Address, entry *chain.Entr
 }
 
 // install gives node the newest snapshot of server, without its backfill.
-func install(t *testing.T, node, server *chaintest.Node, changes ...func(*chain.Anchor)) ledger.Header {
+func install(t *testing.T, node, server *chaintest.Node, changes ...func(*chain.Pivot)) ledger.Header {
 	t.Helper()
 	pivot := server.Snapshots()[0]
-	anchor, err := server.Anchor(pivot.Hash())
+	anchor, err := server.Pivot(pivot.Hash())
 	check(t, err)
 	for _, change := range changes {
 		change(anchor)
@@ -215,7 +215,7 @@ func TestAnAnchorThatReachesTooFarBackMakesTheBackfillNoLonger(t *testing.T) {
 	net, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(5)
 	server, node := net.Node(settings, snapshotsEvery(50)), net.Node(settings)
 	blocks := finalize(server, mined(server, 5), 100)
-	pivot := install(t, node, server, func(anchor *chain.Anchor) {
+	pivot := install(t, node, server, func(anchor *chain.Pivot) {
 		anchor.Oldest, anchor.Ancestors, anchor.Hashes = blocks[0].Header, merkle.Accumulator{}, nil
 		for _, block := range blocks[:anchor.Block.Header.Height] {
 			anchor.Hashes = append(anchor.Hashes, block.Header.Hash())
@@ -238,11 +238,11 @@ func TestASnapshotAndItsHourAreKeptWhileAPeerReadsIt(t *testing.T) {
 	for range 30 {
 		_, err := server.Snapshot(pivot)
 		check(t, err)
-		server.Lend(pivot, "reader")
+		server.LeaseSnapshot(pivot, "reader")
 		blocks = finalize(server, blocks, 10)
 		check(t, server.Upkeep())
 	}
-	_, err := server.Anchor(pivot)
+	_, err := server.Pivot(pivot)
 	check(t, err)
 
 	net.NowMs.Add(ledger.LifetimeMaxMs)
@@ -259,10 +259,10 @@ func TestAReaderThatAsksForBlocksKeepsTheHistorySinceItsSnapshotButCannotReviveA
 	net := chaintest.NewNetwork(t)
 	server := net.Node(chaintest.ThresholdAt(5), snapshotsEvery(50), func(c *chain.Config) { c.Retention = 1 })
 	blocks := finalize(server, mined(server, 5), 100)
-	server.Lend(server.Snapshots()[0].Hash(), "reader")
+	server.LeaseSnapshot(server.Snapshots()[0].Hash(), "reader")
 	for range 30 {
 		net.NowMs.Add(60_000)
-		server.Renew("reader")
+		server.RenewSnapshotLease("reader")
 		blocks = finalize(server, blocks, 10)
 		check(t, server.Upkeep())
 	}
@@ -270,7 +270,7 @@ func TestAReaderThatAsksForBlocksKeepsTheHistorySinceItsSnapshotButCannotReviveA
 		t.Fatalf("it pruned up to %d while the reader was still catching up", from)
 	}
 	net.NowMs.Add(ledger.LifetimeMaxMs)
-	server.Renew("reader")
+	server.RenewSnapshotLease("reader")
 	check(t, server.Upkeep())
 	if server.Status().HistoryFrom == 0 {
 		t.Error("a loan that had run out still held the history")
@@ -286,7 +286,7 @@ func TestReadersCannotHoldSnapshotsWithoutBound(t *testing.T) {
 		for _, header := range server.Snapshots() {
 			_, err := server.Snapshot(header.Hash())
 			check(t, err)
-			server.Lend(header.Hash(), header.Hash().String()) // Each has a reader of its own.
+			server.LeaseSnapshot(header.Hash(), header.Hash().String()) // Each has a reader of its own.
 		}
 	}
 	for range 20 {
@@ -322,37 +322,37 @@ func TestAnAlteredAnchorIsRefused(t *testing.T) {
 	rival := server.Mine(blocks[4])
 	blocks = finalize(server, blocks, 70)
 	trusted := chaintest.Last(blocks).Header.Hash()
-	for name, alter := range map[string]func(*chain.Anchor){
-		"body":            func(a *chain.Anchor) { a.Block.Body.Outcomes = nil },
-		"hash":            func(a *chain.Anchor) { a.Hashes[7][0]++ },
-		"peak":            func(a *chain.Anchor) { a.Ancestors.Peaks[0][0]++ },
-		"number of peaks": func(a *chain.Anchor) { a.Ancestors.Peaks = nil },
-		"rival terminal":  func(a *chain.Anchor) { a.Terminal = rival.Header },
-		"short window": func(a *chain.Anchor) {
+	for name, alter := range map[string]func(*chain.Pivot){
+		"body":            func(a *chain.Pivot) { a.Block.Body.Outcomes = nil },
+		"hash":            func(a *chain.Pivot) { a.Hashes[7][0]++ },
+		"peak":            func(a *chain.Pivot) { a.Ancestors.Peaks[0][0]++ },
+		"number of peaks": func(a *chain.Pivot) { a.Ancestors.Peaks = nil },
+		"rival terminal":  func(a *chain.Pivot) { a.Terminal = rival.Header },
+		"short window": func(a *chain.Pivot) {
 			a.Ancestors, _ = a.Ancestors.Append(ledger.AncestorLeaf(a.Hashes[0]))
 			a.Oldest, a.Hashes = blocks[a.Oldest.Height+1].Header, a.Hashes[1:]
 		},
 	} {
-		anchor, err := server.Anchor(trusted)
+		anchor, err := server.Pivot(trusted)
 		check(t, err)
-		if alter(anchor); server.CheckAnchor(anchor, trusted) == nil {
+		if alter(anchor); server.CheckPivot(anchor, trusted) == nil {
 			t.Errorf("an anchor with an altered %s passed", name)
 		}
 	}
-	anchor, err := server.Anchor(trusted)
+	anchor, err := server.Pivot(trusted)
 	check(t, err)
-	wantError(t, net.Node(chaintest.ThresholdAt(4)).CheckAnchor(anchor, trusted), chain.ErrShadow)
+	wantError(t, net.Node(chaintest.ThresholdAt(4)).CheckPivot(anchor, trusted), chain.ErrWrongSide)
 }
 
 func FuzzAnchor(f *testing.F) {
 	server := chaintest.NewNetwork(f).Node(chaintest.ThresholdAt(2))
 	trusted := chaintest.Last(finalize(server, mined(server, 2), 3)).Header.Hash()
-	genuine, err := server.Anchor(trusted)
+	genuine, err := server.Pivot(trusted)
 	check(f, err)
 	f.Add(wire.MustMarshal(genuine))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var anchor chain.Anchor
-		if wire.Unmarshal(data, &anchor) == nil && server.CheckAnchor(&anchor, trusted) == nil && !slices.Equal(data, wire.MustMarshal(genuine)) {
+		var anchor chain.Pivot
+		if wire.Unmarshal(data, &anchor) == nil && server.CheckPivot(&anchor, trusted) == nil && !slices.Equal(data, wire.MustMarshal(genuine)) {
 			t.Fatalf("another anchor passed: %+v", anchor)
 		}
 	})

@@ -63,12 +63,12 @@ func TestOneReaderWhoAsksForEverySnapshotDoesNotDisplaceAnothers(t *testing.T) {
 	for round := range 40 {
 		blocks = finalize(server, blocks, 1)
 		for _, header := range server.Snapshots() {
-			server.Lend(header.Hash(), "hog")
+			server.LeaseSnapshot(header.Hash(), "hog")
 		}
 		if round == 20 {
 			wanted = server.Snapshots()[0]
 		}
-		server.Lend(wanted.Hash(), "honest")
+		server.LeaseSnapshot(wanted.Hash(), "honest")
 	}
 	_, err := server.Snapshot(wanted.Hash())
 	check(t, err)

@@ -35,12 +35,12 @@ func (c *Chain) importChecked(checked *Checked) error {
 	wasAtHead := c.tip.Hash == c.head.Hash
 	record, err := c.admit(checked)
 	if err == nil && record.Header.Kind == ledger.KindWork && c.prefers(&record.Header) {
-		err = c.moveTip(record, true)
+		err = c.reorgTo(record, true)
 	}
 	// Judging a deep fork takes the tip there. After a valid payload fork choice is about to say
 	// where it belongs, and going back first could mean making the journey three times.
 	if wasAtHead && (err != nil || record.Header.Kind == ledger.KindWork) {
-		err = cmp.Or(c.moveTip(c.head, true), err)
+		err = cmp.Or(c.reorgTo(c.head, true), err)
 	}
 	if c.target != nil && c.target.Header.Hash() == checked.Hash {
 		return cmp.Or(err, c.adoptFinality(c.target))
@@ -53,7 +53,7 @@ func (c *Chain) admit(checked *Checked) (*archive.Record, error) {
 	header := &checked.Block.Header
 	record := c.archive.Record(checked.Hash)
 	if record != nil && record.Validated {
-		if !c.archive.Linked(record) {
+		if !c.archive.IsCanonical(record) {
 			if err := c.checkDue(checked); err != nil {
 				return nil, err
 			}
@@ -108,7 +108,7 @@ func (c *Chain) judgeStored(hash wire.Hash) error {
 
 // readmit answers for a block that was validated before, perhaps under other settings.
 func (c *Chain) readmit(record *archive.Record) error {
-	if c.final != nil && c.archive.Linked(record) {
+	if c.final != nil && c.archive.IsCanonical(record) {
 		return nil
 	}
 	if err := c.checkSettings(record); err != nil {
@@ -155,7 +155,7 @@ func (c *Chain) checkHeader(checked *Checked) (*archive.Record, error) {
 
 // validate executes a block, and stores it if it is valid.
 func (c *Chain) validate(parent, record *archive.Record, contents Contents) (*archive.Record, error) {
-	on, err := c.reach(parent, record.Header.Kind)
+	on, err := c.branchFor(parent, record.Header.Kind)
 	if err != nil {
 		return nil, c.inherit(record.Hash, err)
 	}
@@ -186,7 +186,7 @@ func (c *Chain) follow(side nodes) (err error) {
 		return nil
 	}
 	if side.outgrown() {
-		err = c.moveTip(last, false)
+		err = c.reorgTo(last, false)
 	}
 	if c.tip.Hash != c.head.Hash {
 		c.pursued, c.pursuedAt = last.Ref(), c.config.Clock.Mono()

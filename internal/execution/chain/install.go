@@ -17,14 +17,14 @@ import (
 )
 
 const (
-	anchorHashesMax = 1 << 17
+	pivotHashesMax = 1 << 17
 	// orphanedTransfersMax is half of what a pool holds, and some 30 MB.
 	orphanedTransfersMax = 100_000
 )
 
-// Anchor is what a node needs, besides the accounts, to go on from a snapshot. All of it can be
+// Pivot is what a node needs, besides the accounts, to go on from a snapshot. All of it can be
 // checked against the block's hash, so any peer may supply it.
-type Anchor struct {
+type Pivot struct {
 	Block ledger.Block
 	// Oldest is the first block that the replay guard and the expiries reach back to.
 	Oldest ledger.Header
@@ -38,28 +38,28 @@ type Anchor struct {
 	TerminalPath []wire.Hash `ssz-max:"64"`
 }
 
-// Anchor describes a block of the tip's chain for a peer that is fetching its snapshot.
-func (c *Chain) Anchor(hash wire.Hash) (*Anchor, error) {
+// Pivot describes a block of the tip's chain for a peer that is fetching its snapshot.
+func (c *Chain) Pivot(hash wire.Hash) (*Pivot, error) {
 	c.mu.RLock()
 	record, meta := c.archive.Record(hash), c.meta
-	found := record != nil && record.Header.Height > 0 && c.archive.Linked(record) && !c.backfilling() &&
+	found := record != nil && record.Header.Height > 0 && c.archive.IsCanonical(record) && !c.backfilling() &&
 		(record.Header.Kind == ledger.KindWork || c.viewOf(record) == ViewFinalized)
 	c.mu.RUnlock()
 	if !found {
-		return nil, fmt.Errorf("an anchor at block %s: %w", hash.Short(), ErrNotFound)
+		return nil, fmt.Errorf("a pivot at block %s: %w", hash.Short(), ErrNotFound)
 	}
 	// Thousands of reads are too many to hold up a commit for, so the result is checked instead.
-	anchor, err := c.gatherAnchor(record, &meta)
+	pivot, err := c.gatherPivot(record, &meta)
 	if err == nil {
-		err = c.CheckAnchor(anchor, hash)
+		err = c.CheckPivot(pivot, hash)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNoHistory, err)
 	}
-	return anchor, nil
+	return pivot, nil
 }
 
-func (c *Chain) gatherAnchor(record *archive.Record, meta *archive.Meta) (*Anchor, error) {
+func (c *Chain) gatherPivot(record *archive.Record, meta *archive.Meta) (*Pivot, error) {
 	header := &record.Header
 	tooNew := sort.Search(int(header.Height-min(header.Height, meta.From)), func(i int) bool {
 		at := c.archive.RecordAt(meta.From + uint64(i))
@@ -67,21 +67,21 @@ func (c *Chain) gatherAnchor(record *archive.Record, meta *archive.Meta) (*Ancho
 	})
 	oldest := c.archive.RecordAt(meta.From + uint64(max(tooNew-1, 0)))
 	block, err := c.body(record)
-	if err != nil || oldest == nil || header.Height-oldest.Header.Height > anchorHashesMax {
+	if err != nil || oldest == nil || header.Height-oldest.Header.Height > pivotHashesMax {
 		return nil, errors.New("the blocks before the snapshot are gone, or too many")
 	}
-	anchor := &Anchor{Block: *block, Oldest: oldest.Header, Queue: c.linkedQueue(header).waiting}
+	pivot := &Pivot{Block: *block, Oldest: oldest.Header, Queue: c.canonicalQueue(header).waiting}
 	for height := oldest.Header.Height; height < header.Height; height++ {
-		anchor.Hashes = append(anchor.Hashes, c.archive.HashAt(height))
+		pivot.Hashes = append(pivot.Hashes, c.archive.HashAt(height))
 	}
 	if header.Kind == ledger.KindStaked {
-		anchor.Terminal = meta.Terminal
-		if anchor.TerminalPath, err = c.archive.ProveAncestor(meta.Terminal.Height, header.Height); err != nil {
+		pivot.Terminal = meta.Terminal
+		if pivot.TerminalPath, err = c.archive.ProveAncestor(meta.Terminal.Height, header.Height); err != nil {
 			return nil, err
 		}
 	}
-	anchor.Ancestors, err = c.archive.Ancestors(oldest.Header.Height)
-	return anchor, err
+	pivot.Ancestors, err = c.archive.Ancestors(oldest.Header.Height)
+	return pivot, err
 }
 
 // reachesBack reports whether history from oldest on is enough to judge a child of header.
@@ -89,43 +89,43 @@ func (c *Chain) reachesBack(header, oldest *ledger.Header) bool {
 	return oldest.Height == 0 || oldest.TimeMs+ledger.LifetimeMaxMs <= header.Expiries.Cursor.AtMs
 }
 
-// CheckAnchor checks an anchor from a peer against the hash of a block that the caller trusts.
-// [ErrShadow] means that the anchor is genuine and this node's settings rule its chain out.
-func (c *Chain) CheckAnchor(anchor *Anchor, trusted wire.Hash) error {
-	header, oldest := &anchor.Block.Header, &anchor.Oldest
-	if header.Hash() != trusted || anchor.Block.CheckBody() != nil {
-		return errors.New("the anchor is for another block")
+// CheckPivot checks a pivot from a peer against the hash of a block that the caller trusts.
+// [ErrWrongSide] means that the pivot is genuine and this node's settings rule its chain out.
+func (c *Chain) CheckPivot(pivot *Pivot, trusted wire.Hash) error {
+	header, oldest := &pivot.Block.Header, &pivot.Oldest
+	if header.Hash() != trusted || pivot.Block.CheckBody() != nil {
+		return errors.New("the pivot is for another block")
 	}
-	if len(anchor.Hashes) == 0 || anchor.Hashes[0] != oldest.Hash() || !anchor.Ancestors.Matches(oldest.AncestorsRoot, oldest.Height) {
-		return errors.New("the anchor's ancestors are not those of its oldest block")
+	if len(pivot.Hashes) == 0 || pivot.Hashes[0] != oldest.Hash() || !pivot.Ancestors.Matches(oldest.AncestorsRoot, oldest.Height) {
+		return errors.New("the pivot's ancestors are not those of its oldest block")
 	}
-	ancestors := anchor.Ancestors
-	for _, hash := range anchor.Hashes {
+	ancestors := pivot.Ancestors
+	for _, hash := range pivot.Hashes {
 		ancestors, _ = ancestors.Append(ledger.AncestorLeaf(hash))
 	}
 	if !ancestors.Matches(header.AncestorsRoot, header.Height) {
-		return errors.New("the anchor's hashes are not its block's ancestors")
+		return errors.New("the pivot's hashes are not its block's ancestors")
 	}
-	if newStakeQueue(anchor.Queue).root() != anchor.Block.Body.Queue.Root {
-		return errors.New("the anchor's queue of deposits is not its block's")
+	if newStakeQueue(pivot.Queue).root() != pivot.Block.Body.Queue.Root {
+		return errors.New("the pivot's queue of deposits is not its block's")
 	}
 	if !c.reachesBack(header, oldest) {
-		return errors.New("the anchor does not reach back far enough")
+		return errors.New("the pivot does not reach back far enough")
 	}
 	if header.Kind == ledger.KindWork {
 		if cause := c.faultAlone(header); cause != nil {
-			return &Refusal{Block: header.Ref(), kind: ErrShadow, cause: cause}
+			return &Refusal{Block: header.Ref(), kind: ErrWrongSide, cause: cause}
 		}
 		return nil
 	}
 	// Total work rises with each work block and with nothing else, so only the last has the payload's.
-	terminal := &anchor.Terminal
+	terminal := &pivot.Terminal
 	if terminal.Kind != ledger.KindWork || terminal.TotalWork != header.TotalWork ||
-		!merkle.Verify(header.AncestorsRoot, ledger.AncestorLeaf(terminal.Hash()), terminal.Height, header.Height, anchor.TerminalPath) {
-		return errors.New("the anchor's terminal block is not its chain's")
+		!merkle.Verify(header.AncestorsRoot, ledger.AncestorLeaf(terminal.Hash()), terminal.Height, header.Height, pivot.TerminalPath) {
+		return errors.New("the pivot's terminal block is not its chain's")
 	}
 	if !c.Rule().Terminal(terminal) {
-		return &Refusal{Block: header.Ref(), kind: ErrShadow, cause: handoff.ErrNotTerminal}
+		return &Refusal{Block: header.Ref(), kind: ErrWrongSide, cause: handoff.ErrNotTerminal}
 	}
 	return nil
 }
@@ -136,13 +136,13 @@ func (c *Chain) State() *state.Store { return c.state }
 // Install replaces the whole chain, atomically, with a snapshot whose accounts are all fetched.
 // The caller vouches that the block is final or, if it is a work block, trusted. The node then
 // wants [Chain.Backfill], and judges no block until that is done.
-func (c *Chain) Install(anchor *Anchor, accounts *state.Import) error {
-	header := &anchor.Block.Header
-	if err := c.CheckAnchor(anchor, header.Hash()); err != nil {
+func (c *Chain) Install(pivot *Pivot, accounts *state.Import) error {
+	header := &pivot.Block.Header
+	if err := c.CheckPivot(pivot, header.Hash()); err != nil {
 		return err
 	}
 	// Before its turn, since this takes a while. An import that is not complete is refused below.
-	settled := accounts.Settle()
+	settled := accounts.Arrange()
 	return c.inTurn(func() error {
 		switch {
 		case accounts.Root() != header.StateRoot:
@@ -153,10 +153,10 @@ func (c *Chain) Install(anchor *Anchor, accounts *state.Import) error {
 			return &Refusal{Block: header.Ref(), kind: ErrStale, cause: errors.New("the chain is already fixed beyond it")}
 		}
 		c.must(settled)
-		c.pins.keep(func(*pin) bool { return false })
+		c.retained.keep(func(*retainedSnapshot) bool { return false })
 		c.refused.Purge()
-		orphans := c.orphanedBy(anchor)
-		batch, meta := c.installation(anchor)
+		orphans := c.orphanedBy(pivot)
+		batch, meta := c.installation(pivot)
 		c.publish(func() {
 			finish(batch, accounts)
 			if err := c.load(meta); err != nil {
@@ -166,7 +166,7 @@ func (c *Chain) Install(anchor *Anchor, accounts *state.Import) error {
 		})
 		c.log.Info("installed a snapshot", "block", header.Ref(), "blocks_to_backfill", meta.From-meta.BackfillTo)
 		if len(orphans) > 0 {
-			c.config.OnMove(Move{Dropped: orphans})
+			c.config.OnHeadChange(HeadChange{Dropped: orphans})
 		}
 		if c.target != nil && c.target.Header.Height <= header.Height {
 			target := c.target
@@ -178,9 +178,9 @@ func (c *Chain) Install(anchor *Anchor, accounts *state.Import) error {
 }
 
 // orphanedBy returns the linked blocks that are not on a snapshot's chain, and whose transfers it could still include.
-func (c *Chain) orphanedBy(anchor *Anchor) []Contents {
-	header, first := &anchor.Block.Header, anchor.Oldest.Height
-	hashes := append(slices.Clip(anchor.Hashes), header.Hash())
+func (c *Chain) orphanedBy(pivot *Pivot) []Contents {
+	header, first := &pivot.Block.Header, pivot.Oldest.Height
+	hashes := append(slices.Clip(pivot.Hashes), header.Hash())
 	return c.newest(header.TimeMs, orphanedTransfersMax, func(at ledger.Ref) bool {
 		return at.Height > c.floor() && (at.Height < first || at.Height > header.Height || hashes[at.Height-first] != at.Hash)
 	})
@@ -194,28 +194,28 @@ func finish(batch *archive.Batch, accounts *state.Import) {
 	})
 }
 
-func (c *Chain) installation(anchor *Anchor) (*archive.Batch, archive.Meta) {
-	block := &anchor.Block
+func (c *Chain) installation(pivot *Pivot) (*archive.Batch, archive.Meta) {
+	block := &pivot.Block
 	record := &archive.Record{Hash: block.Header.Hash(), Header: block.Header, Validated: true}
 	height := block.Header.Height
 	meta := archive.Meta{
 		ChainID: c.chainID, Tip: record.Hash, Head: record.Hash, From: height, FromMs: block.Header.TimeMs,
-		SnapshotAt: height, BackfillTo: anchor.Oldest.Height, Genesis: c.meta.Genesis,
+		SnapshotAt: height, BackfillTo: pivot.Oldest.Height, Genesis: c.meta.Genesis,
 	}
 	batch := c.archive.NewBatch()
-	batch.Restart(anchor.Ancestors)
+	batch.Restart(pivot.Ancestors)
 	if block.Header.Kind == ledger.KindStaked {
-		record.Terminal = anchor.Terminal.Hash()
-		meta.Finalized, meta.Terminal, meta.Settings = record.Hash, anchor.Terminal, c.Digest()
-		batch.KeepProof(anchor.Terminal.Height, height, anchor.TerminalPath)
+		record.Terminal = pivot.Terminal.Hash()
+		meta.Finalized, meta.Terminal, meta.Settings = record.Hash, pivot.Terminal, c.Digest()
+		batch.KeepProof(pivot.Terminal.Height, height, pivot.TerminalPath)
 	}
-	ancestors := anchor.Ancestors
-	for _, hash := range anchor.Hashes {
-		ancestors = batch.Link(ancestors, hash)
+	ancestors := pivot.Ancestors
+	for _, hash := range pivot.Hashes {
+		ancestors = batch.AddCanonical(ancestors, hash)
 	}
-	batch.Link(ancestors, record.Hash)
+	batch.AddCanonical(ancestors, record.Hash)
 	batch.PutBlock(record, block)
-	batch.PutRequests(anchor.Queue)
+	batch.PutRequests(pivot.Queue)
 	batch.Index(archive.Indexed{Block: block, IDs: block.Body.IDs(c.chainID)})
 	batch.SetMeta(&meta)
 	return batch, meta
@@ -231,7 +231,7 @@ func (c *Chain) Backfill(block *ledger.Block) error {
 	record := &archive.Record{Hash: block.Header.Hash(), Header: block.Header, Validated: true}
 	ids := block.Body.IDs(c.chainID)
 	return c.inTurn(func() error {
-		if !c.backfilling() || record.Header.Height != c.meta.From-1 || !c.archive.Linked(record) {
+		if !c.backfilling() || record.Header.Height != c.meta.From-1 || !c.archive.IsCanonical(record) {
 			return fmt.Errorf("block %s is not the next to backfill", record.Ref())
 		}
 		meta := c.meta

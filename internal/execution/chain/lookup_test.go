@@ -30,7 +30,7 @@ func TestALookUpByIDAloneReadsLittleOfALongHistory(t *testing.T) {
 	check(t, node.DB.Flush())
 	reads := func() int64 { cache := node.DB.Metrics().BlockCache; return cache.Hits + cache.Misses }
 	before := reads()
-	if fate, err := node.Fate(wire.Hash{0x80}, 0); err != nil || fate.Block != nil {
+	if fate, err := node.TransferStatus(wire.Hash{0x80}, 0); err != nil || fate.Block != nil {
 		t.Fatalf("an unknown id: %+v, %v", fate, err)
 	}
 	if cost := reads() - before; cost > 100 {

@@ -75,12 +75,12 @@ func balancesBefore(view *state.View) map[ledger.Address]ledger.Amount {
 	return before
 }
 
-func (c *Chain) linkedNode(record *archive.Record, view *state.View) *node {
+func (c *Chain) canonicalNode(record *archive.Record, view *state.View) *node {
 	ancestors, err := c.archive.Ancestors(record.Header.Height + 1)
 	if err != nil {
 		c.broken("block %s is linked, but %w", record.Ref(), err)
 	}
-	return &node{Record: record, view: view, ancestors: ancestors, queue: c.linkedQueue(&record.Header)}
+	return &node{Record: record, view: view, ancestors: ancestors, queue: c.canonicalQueue(&record.Header)}
 }
 
 // nodes is oldest first. A view costs memory for each commit made since it, so age is what counts.
@@ -150,7 +150,7 @@ func (c *Chain) liveBranch(hash wire.Hash) (branch, bool) {
 	if b.last == nil {
 		return b, false
 	}
-	for b.fork = b.last.Record; !c.archive.Linked(b.fork); {
+	for b.fork = b.last.Record; !c.archive.IsCanonical(b.fork); {
 		n := c.nodes.get(b.fork.Hash)
 		if n == nil || n.effects == nil {
 			return b, false
@@ -164,15 +164,15 @@ func (c *Chain) liveBranch(hash wire.Hash) (branch, bool) {
 	return b, true
 }
 
-// reach returns a block's branch, for a child of that kind. It moves the tip there if nothing less will do.
-func (c *Chain) reach(record *archive.Record, child ledger.Kind) (branch, error) {
+// branchFor returns a block's branch, for a child of that kind. It moves the tip there if nothing less will do.
+func (c *Chain) branchFor(record *archive.Record, child ledger.Kind) (branch, error) {
 	if b, live := c.liveBranch(record.Hash); live {
 		return b, c.checkFork(record, b.fork)
 	}
 	if child == ledger.KindStaked && c.interrupts(record) {
 		return branch{}, fmt.Errorf("%w: it is executing a fork far from block %s", ErrSyncing, record.Ref())
 	}
-	if err := c.moveTip(record, false); err != nil {
+	if err := c.reorgTo(record, false); err != nil {
 		return branch{}, err
 	}
 	return c.tipBranch(), nil

@@ -48,7 +48,7 @@ func (c *Chain) SetSettings(section *network.Handoff) error {
 		// Verdicts, and the promise that a branch in memory is lawful, date from the old settings.
 		c.refused.Purge()
 		c.built = nil
-		c.nodes.drop(func(n *node) bool { return !c.archive.Linked(n.Record) })
+		c.nodes.drop(func(n *node) bool { return !c.archive.IsCanonical(n.Record) })
 		c.log.Info("the handoff settings changed", "rule", c.Rule().String(), "digest", next.digest.Short())
 		return c.obeySettings()
 	})
@@ -62,7 +62,7 @@ func (c *Chain) swapSettings(old, next *settings) (err error) {
 			c.settings.Store(old)
 			return
 		}
-		c.lawful, c.terminals, c.rivals, c.signals.fault = false, nil, nil, ""
+		c.headAllowed, c.terminals, c.rivals, c.signals.fault = false, nil, nil, ""
 	})
 	return err
 }

@@ -89,7 +89,7 @@ func (c *Chain) prove(id wire.Hash, transfer *ledger.Transfer, depthMax uint64) 
 		return nil, err
 	}
 	lowest := final.Header.Height - min(final.Header.Height, depthMax)
-	switch fate, err := c.Fate(id, expiresAtMs); {
+	switch fate, err := c.TransferStatus(id, expiresAtMs); {
 	case err != nil:
 		return nil, err
 	case !fate.Final() || fate.Block != nil && fate.Block.Header.Height < lowest:
@@ -101,7 +101,7 @@ func (c *Chain) prove(id wire.Hash, transfer *ledger.Transfer, depthMax uint64) 
 	}
 }
 
-func (c *Chain) proveIncluded(fate Fate) (*rest.Receipt, error) {
+func (c *Chain) proveIncluded(fate TransferStatus) (*rest.Receipt, error) {
 	final, err := c.ProveBlock(fate.Block.Header.Height)
 	if err != nil {
 		return nil, err

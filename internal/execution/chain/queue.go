@@ -31,8 +31,8 @@ func newStakeQueue(waiting []archive.Request) *stakeQueue {
 	})}
 }
 
-// linkedQueue reads the queue after a linked block. A work block's cursor is zero, so it has every deposit.
-func (c *Chain) linkedQueue(header *ledger.Header) *stakeQueue {
+// canonicalQueue reads the queue after a linked block. A work block's cursor is zero, so it has every deposit.
+func (c *Chain) canonicalQueue(header *ledger.Header) *stakeQueue {
 	return newStakeQueue(c.archive.Requests(header.StakeCursor, header.Height, ledger.QueueMax))
 }
 
@@ -107,7 +107,7 @@ func (c *Chain) StakeRequests(upTo wire.Hash) ([]ledger.StakeRequest, error) {
 		return c.depositsUpTo(0)
 	}
 	record := c.archive.Record(upTo)
-	if record == nil || record.Header.Kind != ledger.KindWork || !c.archive.Linked(record) {
+	if record == nil || record.Header.Kind != ledger.KindWork || !c.archive.IsCanonical(record) {
 		return nil, fmt.Errorf("work block %s on the head's chain: %w", upTo.Short(), ErrNotFound)
 	}
 	return c.depositsUpTo(record.Header.Height)

@@ -78,13 +78,13 @@ func TestASnapshotBringsTheQueueAndNotTheBlocksThatFilledIt(t *testing.T) {
 	check(t, server.SetSettings(settings))
 
 	pivot := server.Snapshots()[0]
-	anchor, err := server.Anchor(pivot.Hash())
+	anchor, err := server.Pivot(pivot.Hash())
 	check(t, err)
 	if len(anchor.Hashes) > 60 {
 		t.Fatalf("the anchor reaches back %d blocks, where an hour is 60", len(anchor.Hashes))
 	}
 	anchor.Queue = anchor.Queue[1:]
-	if node.CheckAnchor(anchor, pivot.Hash()) == nil {
+	if node.CheckPivot(anchor, pivot.Hash()) == nil {
 		t.Fatal("an anchor that leaves out a deposit was taken")
 	}
 	install(t, node, server)

@@ -25,20 +25,20 @@ const (
 	ViewOrphaned View = "orphaned"
 )
 
-// Label names the block that an answer comes from.
-type Label struct {
+// BlockTag names the block that an answer comes from.
+type BlockTag struct {
 	View   View
 	Hash   wire.Hash
 	Header ledger.Header
 }
 
-func label(view View, record *archive.Record) Label {
-	return Label{View: view, Hash: record.Hash, Header: record.Header}
+func blockTag(view View, record *archive.Record) BlockTag {
+	return BlockTag{View: view, Hash: record.Hash, Header: record.Header}
 }
 
 func (c *Chain) viewOf(record *archive.Record) View {
 	switch {
-	case record.Header.Height > c.head.Header.Height || !c.archive.Linked(record):
+	case record.Header.Height > c.head.Header.Height || !c.archive.IsCanonical(record):
 		return ViewOrphaned
 	case c.final != nil && record.Header.Height <= c.final.Header.Height:
 		return ViewFinalized
@@ -47,39 +47,39 @@ func (c *Chain) viewOf(record *archive.Record) View {
 }
 
 // servable labels a block, unless the node is in no state to stand by that label.
-func (c *Chain) servable(record *archive.Record) (Label, error) {
+func (c *Chain) servable(record *archive.Record) (BlockTag, error) {
 	view := c.viewOf(record)
 	if view == ViewFinalized {
-		return label(view, record), c.checkServing()
+		return blockTag(view, record), c.checkServing()
 	}
-	return label(view, record), c.checkAtHead()
+	return blockTag(view, record), c.checkAtHead()
 }
 
 // Latest returns the head or the finalized block. Like every labelled read it fails with
 // [ErrSyncing] or [ErrNoFinality] when that view may not be served.
-func (c *Chain) Latest(view View) (Label, error) {
+func (c *Chain) Latest(view View) (BlockTag, error) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	return c.latest(view)
 }
 
-func (c *Chain) latest(view View) (Label, error) {
+func (c *Chain) latest(view View) (BlockTag, error) {
 	if view == ViewHead {
-		return label(view, c.head), c.checkAtHead()
+		return blockTag(view, c.head), c.checkAtHead()
 	}
 	if err := c.checkFinal(); err != nil {
-		return Label{}, err
+		return BlockTag{}, err
 	}
-	return label(ViewFinalized, c.final), nil
+	return blockTag(ViewFinalized, c.final), nil
 }
 
 // Balance reads an account at the head or at the finalized block.
-func (c *Chain) Balance(view View, address ledger.Address) (ledger.Amount, Label, error) {
+func (c *Chain) Balance(view View, address ledger.Address) (ledger.Amount, BlockTag, error) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	at, err := c.latest(view)
 	if err != nil {
-		return 0, Label{}, err
+		return 0, BlockTag{}, err
 	}
 	if view != ViewHead && c.finalView != nil {
 		return c.balanceIn(c.finalView, address), at, nil
@@ -88,12 +88,12 @@ func (c *Chain) Balance(view View, address ledger.Address) (ledger.Amount, Label
 }
 
 // BalanceAt reads an account as it was after a finalized block, for the ends of a statement.
-func (c *Chain) BalanceAt(height uint64, address ledger.Address) (ledger.Amount, Label, error) {
+func (c *Chain) BalanceAt(height uint64, address ledger.Address) (ledger.Amount, BlockTag, error) {
 	c.mu.RLock()
 	final, err := c.final, c.checkBalancesAt(height)
 	c.mu.RUnlock()
 	if err != nil {
-		return 0, Label{}, err
+		return 0, BlockTag{}, err
 	}
 	// A year of history is 4,000 segments to search. What is final does not change, so that needs no lock.
 	balance, changed := c.balanceBeforeChange(address, height+1, final.Header.Height)
@@ -102,12 +102,12 @@ func (c *Chain) BalanceAt(height uint64, address ledger.Address) (ledger.Amount,
 	defer c.mu.RUnlock()
 	// Pruning or a snapshot may have overtaken the search, which would then have missed changes.
 	if err := c.checkBalancesAt(height); err != nil {
-		return 0, Label{}, err
+		return 0, BlockTag{}, err
 	}
 	if !changed {
 		balance = c.balanceAt(final.Header.Height, address)
 	}
-	return balance, label(ViewFinalized, c.archive.RecordAt(height)), nil
+	return balance, blockTag(ViewFinalized, c.archive.RecordAt(height)), nil
 }
 
 func (c *Chain) checkBalancesAt(height uint64) error {
@@ -163,10 +163,10 @@ func (c *Chain) Includes(id wire.Hash, expiresAtMs uint64) bool {
 	return found
 }
 
-// Fate is what has become of a transfer. The zero Fate is no verdict: no block of the head's chain has it.
-type Fate struct {
+// TransferStatus is what has become of a transfer. The zero Fate is no verdict: no block of the head's chain has it.
+type TransferStatus struct {
 	// Block, if not nil, has included the transfer with that Outcome. Its View says whether that is final.
-	Block   *Label
+	Block   *BlockTag
 	Index   uint32
 	Outcome ledger.Outcome
 	// Expired means that no chain will ever include it.
@@ -174,43 +174,45 @@ type Fate struct {
 }
 
 // Final reports whether the fate can never change, on any node.
-func (f Fate) Final() bool { return f.Expired || f.Block != nil && f.Block.View == ViewFinalized }
+func (f TransferStatus) Final() bool {
+	return f.Expired || f.Block != nil && f.Block.View == ViewFinalized
+}
 
-// Fate looks a transfer up. Pass its expiry, or zero if only the id is known; then it is never Expired.
+// TransferStatus looks a transfer up. Pass its expiry, or zero if only the id is known; then it is never Expired.
 //
 // It is Expired only if finalized time is past its expiry and this node holds every block that
 // could have included it. Without those blocks the error is [ErrNoHistory]. A fate that is not
 // final is [ErrSyncing] unless the node is at the head.
-func (c *Chain) Fate(id wire.Hash, expiresAtMs uint64) (Fate, error) {
+func (c *Chain) TransferStatus(id wire.Hash, expiresAtMs uint64) (TransferStatus, error) {
 	c.checkHistory(expiresAtMs)
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return c.fate(id, expiresAtMs)
+	return c.transferStatus(id, expiresAtMs)
 }
 
-func (c *Chain) fate(id wire.Hash, expiresAtMs uint64) (Fate, error) {
+func (c *Chain) transferStatus(id wire.Hash, expiresAtMs uint64) (TransferStatus, error) {
 	if err := c.checkServing(); err != nil {
-		return Fate{}, err
+		return TransferStatus{}, err
 	}
 	if place, found := c.find(id, expiresAtMs, c.tip.Header.TimeMs); found {
 		block, err := c.servable(c.archive.RecordAt(place.Height))
 		if err != nil {
-			return Fate{}, err
+			return TransferStatus{}, err
 		}
-		return Fate{Block: &block, Index: place.Index, Outcome: place.Outcome}, nil
+		return TransferStatus{Block: &block, Index: place.Index, Outcome: place.Outcome}, nil
 	}
 	if expiresAtMs == 0 || c.final == nil || c.final.Header.TimeMs <= expiresAtMs {
-		return Fate{}, c.checkAtHead()
+		return TransferStatus{}, c.checkAtHead()
 	}
 	if !c.holdsSince(expiresAtMs - min(expiresAtMs, ledger.LifetimeMaxMs)) {
-		return Fate{}, fmt.Errorf("%w: the transfer may be in a block before height %d; ask a node that keeps more", ErrNoHistory, c.meta.From)
+		return TransferStatus{}, fmt.Errorf("%w: the transfer may be in a block before height %d; ask a node that keeps more", ErrNoHistory, c.meta.From)
 	}
-	return Fate{Expired: true}, nil
+	return TransferStatus{Expired: true}, nil
 }
 
 // BlockAt returns a block of the head's chain.
-func (c *Chain) BlockAt(height uint64) (*ledger.Block, Label, error) {
-	return c.labelled(func() (*archive.Record, error) {
+func (c *Chain) BlockAt(height uint64) (*ledger.Block, BlockTag, error) {
+	return c.tagged(func() (*archive.Record, error) {
 		if height < c.meta.From {
 			return nil, fmt.Errorf("%w: its blocks begin at height %d", ErrNoHistory, c.meta.From)
 		}
@@ -219,23 +221,23 @@ func (c *Chain) BlockAt(height uint64) (*ledger.Block, Label, error) {
 }
 
 // BlockByHash returns a validated block of any fork.
-func (c *Chain) BlockByHash(hash wire.Hash) (*ledger.Block, Label, error) {
-	return c.labelled(func() (*archive.Record, error) { return c.archive.Record(hash), nil })
+func (c *Chain) BlockByHash(hash wire.Hash) (*ledger.Block, BlockTag, error) {
+	return c.tagged(func() (*archive.Record, error) { return c.archive.Record(hash), nil })
 }
 
-func (c *Chain) labelled(pick func() (*archive.Record, error)) (*ledger.Block, Label, error) {
-	record, at, err := func() (*archive.Record, Label, error) {
+func (c *Chain) tagged(pick func() (*archive.Record, error)) (*ledger.Block, BlockTag, error) {
+	record, at, err := func() (*archive.Record, BlockTag, error) {
 		c.mu.RLock()
 		defer c.mu.RUnlock()
 		record, err := pick()
 		if record == nil || !record.Validated {
-			return nil, Label{}, cmp.Or(c.checkServing(), err, c.checkAtHead(), fmt.Errorf("block %w", ErrNotFound))
+			return nil, BlockTag{}, cmp.Or(c.checkServing(), err, c.checkAtHead(), fmt.Errorf("block %w", ErrNotFound))
 		}
 		at, err := c.servable(record)
 		return record, at, err
 	}()
 	if err != nil {
-		return nil, Label{}, err
+		return nil, BlockTag{}, err
 	}
 	block, err := c.body(record)
 	return block, at, err
@@ -256,13 +258,13 @@ func (c *Chain) body(record *archive.Record) (*ledger.Block, error) {
 
 // Recent returns the last validated blocks of every fork, lowest first. It is a picture for
 // operators, so it is given even while syncing.
-func (c *Chain) Recent() []Label {
+func (c *Chain) Recent() []BlockTag {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	labels := make([]Label, len(c.recent))
+	labels := make([]BlockTag, len(c.recent))
 	for i, record := range c.recent {
-		labels[i] = label(c.viewOf(record), record)
+		labels[i] = blockTag(c.viewOf(record), record)
 	}
-	slices.SortStableFunc(labels, func(a, b Label) int { return cmp.Compare(a.Header.Height, b.Header.Height) })
+	slices.SortStableFunc(labels, func(a, b BlockTag) int { return cmp.Compare(a.Header.Height, b.Header.Height) })
 	return labels
 }

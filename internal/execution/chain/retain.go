@@ -24,10 +24,10 @@ const (
 	offeredMax = 2
 	// An older one is kept while peers read it, since a large state takes hours. It keeps the files
 	// that have been replaced since, in the end a whole state, so readers get only so many, for so long.
-	lentMax      = 4
-	readersMax   = 256
-	lentIdle     = 10 * time.Minute
-	lentAgeMaxMs = 24 * 60 * 60 * 1000
+	leasedMax      = 4
+	readersMax     = 256
+	leaseIdle      = 10 * time.Minute
+	leasedAgeMaxMs = 24 * 60 * 60 * 1000
 	// Old snapshots go once the free disk is less than this and a share of the state, which is room for some flushes.
 	spareDiskBytes = 1 << 30
 	spareDiskShare = 8
@@ -47,7 +47,7 @@ func (c *Chain) prune() {
 	if keep == nil || keep.Header.TimeMs+uint64(c.config.Retention.Milliseconds()) > c.final.Header.Expiries.Cursor.AtMs {
 		return
 	}
-	if c.pins.any(func(p *pin) bool { return c.inUse(p) && !c.reachesBack(&p.Header, &keep.Header) }) {
+	if c.retained.any(func(p *retainedSnapshot) bool { return c.inUse(p) && !c.reachesBack(&p.Header, &keep.Header) }) {
 		return // Its reader will want the hour before it, and all since.
 	}
 	meta := c.meta
@@ -64,10 +64,10 @@ func (c *Chain) prune() {
 
 // spareDisk gives up old snapshots before they fill the disk. Their readers can go to other peers.
 func (c *Chain) spareDisk() {
-	old := func(p *pin) bool {
+	old := func(p *retainedSnapshot) bool {
 		return p.Header.Height+(offeredMax+1)*c.config.SnapshotEveryBlocks < c.tip.Header.Height
 	}
-	if !c.pins.any(old) {
+	if !c.retained.any(old) {
 		return
 	}
 	usage, err := c.config.DB.FS().GetDiskUsage(c.config.DB.Path(""))
@@ -75,44 +75,44 @@ func (c *Chain) spareDisk() {
 		return // Not every file system can say.
 	}
 	c.log.Warn("the disk is nearly full, so old snapshots are no longer kept for peers", "free_mib", usage.AvailBytes>>20)
-	c.pins.keep(func(p *pin) bool { return !old(p) })
+	c.retained.keep(func(p *retainedSnapshot) bool { return !old(p) })
 }
 
-// pin holds the accounts as they were after a linked block. Pins do not survive a restart.
-type pin struct {
+// retainedSnapshot holds the accounts as they were after a linked block. Pins do not survive a restart.
+type retainedSnapshot struct {
 	*archive.Record
 	accounts *state.Snapshot
 	offered  bool
 }
 
-// A loan is the one snapshot that a reader is keeping.
-type loan struct {
+// A snapshotLease is the one snapshot that a reader is keeping.
+type snapshotLease struct {
 	block  wire.Hash
 	readAt time.Time // Monotonic.
 }
 
 // inUse is for the holder of the turn and of the pins' lock.
-func (c *Chain) inUse(p *pin) bool {
+func (c *Chain) inUse(p *retainedSnapshot) bool {
 	now := c.config.Clock.Mono()
-	return c.tip.Header.TimeMs < p.Header.TimeMs+lentAgeMaxMs &&
-		slices.ContainsFunc(c.loans.Values(), func(l loan) bool { return l.block == p.Hash && now.Sub(l.readAt) < lentIdle })
+	return c.tip.Header.TimeMs < p.Header.TimeMs+leasedAgeMaxMs &&
+		slices.ContainsFunc(c.snapshotLeases.Values(), func(l snapshotLease) bool { return l.block == p.Hash && now.Sub(l.readAt) < leaseIdle })
 }
 
-type pins struct {
+type retainedSnapshots struct {
 	mu  sync.Mutex
-	all []*pin // Lowest first.
+	all []*retainedSnapshot // Lowest first.
 }
 
-func (p *pins) any(matches func(*pin) bool) bool {
+func (p *retainedSnapshots) any(matches func(*retainedSnapshot) bool) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return slices.ContainsFunc(p.all, matches)
 }
 
-func (p *pins) keep(wanted func(*pin) bool) {
+func (p *retainedSnapshots) keep(wanted func(*retainedSnapshot) bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.all = slices.DeleteFunc(p.all, func(pin *pin) bool {
+	p.all = slices.DeleteFunc(p.all, func(pin *retainedSnapshot) bool {
 		if wanted(pin) {
 			return false
 		}
@@ -121,12 +121,12 @@ func (p *pins) keep(wanted func(*pin) bool) {
 	})
 }
 
-// repin follows a commit that linked these nodes, or a finalization.
-func (c *Chain) repin(linked nodes) {
+// retainSnapshots follows a commit that linked these nodes, or a finalization.
+func (c *Chain) retainSnapshots(linked nodes) {
 	due := slices.IndexFunc(linked, func(n *node) bool { return n.view != nil && n.Header.Height%c.config.SnapshotEveryBlocks == 0 })
 	offered := 0
-	c.pins.keep(func(p *pin) bool {
-		if !c.archive.Linked(p.Record) {
+	c.retained.keep(func(p *retainedSnapshot) bool {
+		if !c.archive.IsCanonical(p.Record) {
 			return false
 		}
 		buried := p.Header.Kind == ledger.KindWork && p.Header.Height+buriedBlocks <= c.tip.Header.Height
@@ -137,7 +137,7 @@ func (c *Chain) repin(linked nodes) {
 		return p.offered || due < 0
 	})
 	lent := 0
-	c.pins.keep(func(p *pin) bool {
+	c.retained.keep(func(p *retainedSnapshot) bool {
 		if offered--; offered < offeredMax {
 			return true
 		}
@@ -145,24 +145,24 @@ func (c *Chain) repin(linked nodes) {
 			return false
 		}
 		lent++
-		return lent <= lentMax
+		return lent <= leasedMax
 	})
 	if due >= 0 {
 		accounts, err := linked[due].view.Pin()
 		c.must(err)
-		c.pins.mu.Lock()
-		defer c.pins.mu.Unlock()
-		c.pins.all = append(c.pins.all, &pin{Record: linked[due].Record, accounts: accounts})
+		c.retained.mu.Lock()
+		defer c.retained.mu.Unlock()
+		c.retained.all = append(c.retained.all, &retainedSnapshot{Record: linked[due].Record, accounts: accounts})
 	}
 }
 
 // Snapshots lists the finalized or buried blocks whose accounts a peer can fetch, newest first.
 // All nodes pin the same heights, so one snapshot can be fetched from many.
 func (c *Chain) Snapshots() []ledger.Header {
-	c.pins.mu.Lock()
-	defer c.pins.mu.Unlock()
+	c.retained.mu.Lock()
+	defer c.retained.mu.Unlock()
 	var headers []ledger.Header
-	for _, p := range slices.Backward(c.pins.all) {
+	for _, p := range slices.Backward(c.retained.all) {
 		if p.offered {
 			headers = append(headers, p.Header)
 		}
@@ -171,11 +171,11 @@ func (c *Chain) Snapshots() []ledger.Header {
 }
 
 // Snapshot returns the accounts after one of those blocks. They stay the chain's to close, and
-// reading them fails once it has. [Chain.Lend] puts that off.
+// reading them fails once it has. [Chain.LeaseSnapshot] puts that off.
 func (c *Chain) Snapshot(block wire.Hash) (*state.Snapshot, error) {
-	c.pins.mu.Lock()
-	defer c.pins.mu.Unlock()
-	for _, p := range c.pins.all {
+	c.retained.mu.Lock()
+	defer c.retained.mu.Unlock()
+	for _, p := range c.retained.all {
 		if p.offered && p.Hash == block {
 			return p.accounts, nil
 		}
@@ -183,15 +183,15 @@ func (c *Chain) Snapshot(block wire.Hash) (*state.Snapshot, error) {
 	return nil, fmt.Errorf("a snapshot at block %s: %w", block.Short(), ErrNotFound)
 }
 
-// Lend keeps a snapshot for a while, in place of whichever its reader had before. Call it for each read.
-func (c *Chain) Lend(block wire.Hash, reader string) {
-	c.loans.Add(reader, loan{block: block, readAt: c.config.Clock.Mono()})
+// LeaseSnapshot keeps a snapshot for a while, in place of whichever its reader had before. Call it for each read.
+func (c *Chain) LeaseSnapshot(block wire.Hash, reader string) {
+	c.snapshotLeases.Add(reader, snapshotLease{block: block, readAt: c.config.Clock.Mono()})
 }
 
-// Renew prolongs a reader's loan, if it has not run out. Call it when the reader asks for blocks:
+// RenewSnapshotLease prolongs a reader's loan, if it has not run out. Call it when the reader asks for blocks:
 // after a snapshot that took hours, it needs all those since, which the loan keeps from being pruned.
-func (c *Chain) Renew(reader string) {
-	if l, found := c.loans.Peek(reader); found && c.config.Clock.Since(l.readAt) < lentIdle {
-		c.Lend(l.block, reader)
+func (c *Chain) RenewSnapshotLease(reader string) {
+	if l, found := c.snapshotLeases.Peek(reader); found && c.config.Clock.Since(l.readAt) < leaseIdle {
+		c.LeaseSnapshot(l.block, reader)
 	}
 }

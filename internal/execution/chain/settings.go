@@ -50,27 +50,27 @@ func (c *Chain) depositBlock() ledger.Ref {
 // obeySettings takes the head back to the last block that the settings allow, and then on to the
 // best one that is stored. It also finishes a move that a crash interrupted.
 func (c *Chain) obeySettings() error {
-	head := c.lastLawful(c.head)
+	head := c.lastAllowed(c.head)
 	if head.Hash != c.head.Hash {
 		c.log.Warn("dropping blocks that the handoff settings rule out; their transfers go back to the pool",
 			"blocks", c.head.Header.Height-head.Header.Height, "head", head.Ref())
 	}
 	// Payloads that ran ahead of fork choice are progress in catching up, and are kept.
-	runningAhead := head == c.head && c.tip.Header.Kind == ledger.KindStaked && c.archive.Linked(head) && c.lastLawful(c.tip.Record) == c.tip.Record
+	runningAhead := head == c.head && c.tip.Header.Kind == ledger.KindStaked && c.archive.IsCanonical(head) && c.lastAllowed(c.tip.Record) == c.tip.Record
 	if !runningAhead {
-		if err := c.moveTip(head, true); errors.Is(err, ErrClosed) {
+		if err := c.reorgTo(head, true); errors.Is(err, ErrClosed) {
 			return err
 		} else if err != nil {
 			return fmt.Errorf("the handoff settings do not fit this node's history; delete the engine's data and let it catch up: %w", err)
 		}
 	}
-	c.nodes.drop(func(n *node) bool { return !c.archive.Linked(n.Record) })
+	c.nodes.drop(func(n *node) bool { return !c.archive.IsCanonical(n.Record) })
 	// Each round looks only a little way above the head.
 	for last := (*archive.Record)(nil); c.final == nil && (last == nil || last.Hash != c.head.Hash); {
 		last = c.head
 		c.reconsider()
 	}
-	c.publish(func() { c.lawful = true })
+	c.publish(func() { c.headAllowed = true })
 	return nil
 }
 
@@ -97,7 +97,7 @@ func (c *Chain) reconsider() {
 	}
 }
 
-func (c *Chain) lastLawful(head *archive.Record) *archive.Record {
+func (c *Chain) lastAllowed(head *archive.Record) *archive.Record {
 	if c.final != nil {
 		return head
 	}
@@ -121,7 +121,7 @@ func (c *Chain) lastLawful(head *archive.Record) *archive.Record {
 // ancestorAt returns nil if the block's chain does not reach that height, or it is not held.
 func (c *Chain) ancestorAt(record *archive.Record, height uint64) *archive.Record {
 	for record != nil && record.Header.Height > height {
-		if c.archive.Linked(record) {
+		if c.archive.IsCanonical(record) {
 			return c.archive.RecordAt(height)
 		}
 		record = c.archive.Record(record.Header.Parent)
@@ -136,7 +136,7 @@ func (c *Chain) ancestorAt(record *archive.Record, height uint64) *archive.Recor
 // ancestors of a shadow block.
 func (c *Chain) checkAlone(header *ledger.Header) error {
 	if cause := c.faultAlone(header); cause != nil {
-		return c.refuse(ErrShadow, header, cause)
+		return c.refuse(ErrWrongSide, header, cause)
 	}
 	return nil
 }
@@ -171,7 +171,7 @@ func (c *Chain) checkSettings(record *archive.Record) error {
 func (c *Chain) settingsFault(record *archive.Record) (kind, cause error) {
 	header := &record.Header
 	if cause := c.faultAlone(header); cause != nil {
-		return ErrShadow, cause
+		return ErrWrongSide, cause
 	}
 	if deposit := c.depositBlock(); deposit.Height > 0 && header.Height == deposit.Height && record.Hash != deposit.Hash {
 		return ErrStale, fmt.Errorf("the deposit block at that height is %s", deposit.Hash.Short())
@@ -187,9 +187,9 @@ func (c *Chain) settingsFault(record *archive.Record) (kind, cause error) {
 	}
 	terminal := c.archive.Record(record.Terminal)
 	if terminal == nil {
-		return ErrShadow, handoff.ErrNotTerminal
+		return ErrWrongSide, handoff.ErrNotTerminal
 	}
-	return ErrShadow, c.Rule().CheckTransition(&terminal.Header, header.TimeMs)
+	return ErrWrongSide, c.Rule().CheckTransition(&terminal.Header, header.TimeMs)
 }
 
 // noteTerminal lists a validated block, if it is terminal.

@@ -123,7 +123,7 @@ func (c *Chain) whyNotAtHead() string {
 		return "stopped serving: " + c.halted()
 	case c.signals.clockBehind.Left(c.config.Clock.Read()) > 0:
 		return "the clock is behind a block that the network has certified: " + clockRemedy
-	case !c.lawful:
+	case !c.headAllowed:
 		return "checking its chain against the handoff settings"
 	case c.backfilling():
 		return cmp.Or(c.signals.fetching, fmt.Sprintf("fetching the %d blocks before its snapshot", c.meta.From-c.meta.BackfillTo))

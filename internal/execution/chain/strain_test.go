@@ -64,7 +64,7 @@ func TestReadersOfOldSnapshotsCannotFillTheDisk(t *testing.T) {
 	check(t, err)
 	blocks := finalize(server, mined(server, 1), 1)
 	lent := server.Snapshots()[0].Hash()
-	server.Lend(lent, "reader")
+	server.LeaseSnapshot(lent, "reader")
 	finalize(server, blocks, 20)
 
 	fs.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 100 << 30, TotalBytes: 200 << 30})

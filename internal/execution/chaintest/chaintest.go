@@ -119,7 +119,7 @@ func (n *Network) Open(fs vfs.FS, settings *network.Handoff, options ...func(*ch
 	config := chain.Config{
 		DB: node.DB, Network: &network.File{Genesis: n.Genesis, Handoff: settings},
 		Clock: clock.Steady(func() time.Time { return time.UnixMilli(int64(n.NowMs.Load())) }),
-		OnMove: func(move chain.Move) {
+		OnHeadChange: func(move chain.HeadChange) {
 			for _, dropped := range move.Dropped {
 				node.Dropped = append(node.Dropped, dropped.Block)
 			}

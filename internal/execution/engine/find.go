@@ -22,9 +22,9 @@ type Pool interface {
 // FindTransfers looks in the pool, and then in the blocks that have taken transfers from it but
 // are no ancestors of the one in question. In that order, none is missed by moving meanwhile.
 func (e *Engine) FindTransfers(_ context.Context, search *ledger.Search) ([]ledger.Transfer, error) {
-	block, wanted := search.Header.Hash(), make(map[ledger.Tag]struct{}, len(search.Tags))
-	for _, tag := range search.Tags {
-		wanted[tag] = struct{}{}
+	block, wanted := search.Header.Hash(), make(map[ledger.ShortID]struct{}, len(search.ShortIDs))
+	for _, shortID := range search.ShortIDs {
+		wanted[shortID] = struct{}{}
 	}
 	found := make([]ledger.Transfer, 0, len(wanted))
 	sources := []iter.Seq2[wire.Hash, *ledger.Transfer]{e.pool.Newest()}
@@ -33,9 +33,9 @@ func (e *Engine) FindTransfers(_ context.Context, search *ledger.Search) ([]ledg
 	}
 	for _, source := range sources {
 		for id, transfer := range source {
-			tag := ledger.TagOf(block, id, &transfer.Signature)
-			if _, ok := wanted[tag]; ok {
-				delete(wanted, tag)
+			shortID := ledger.ShortIDOf(block, id, &transfer.Signature)
+			if _, ok := wanted[shortID]; ok {
+				delete(wanted, shortID)
 				found = append(found, *transfer)
 			}
 			if len(wanted) == 0 {

@@ -35,11 +35,11 @@ func TestTransfersAreFoundInThePoolAndInRivalBlocks(t *testing.T) {
 	resigned.Signature[0]++
 	s.pool = []ledger.Transfer{resigned, pay(6), pooled}
 
-	found, err := s.engine.FindTransfers(t.Context(), &ledger.Search{Header: block.Header, Tags: block.Tags(s.node.ChainID())})
+	found, err := s.engine.FindTransfers(t.Context(), &ledger.Search{Header: block.Header, ShortIDs: block.ShortIDs(s.node.ChainID())})
 	if err != nil || len(found) != 3 || found[0].Amount != 1 || found[1].Amount != 2 || found[2].Amount != 3 {
 		t.Errorf("found %+v, %v", found, err)
 	}
-	found, err = s.engine.FindTransfers(t.Context(), &ledger.Search{Header: block.Header, OnlyNewest: true, Tags: block.Tags(s.node.ChainID())})
+	found, err = s.engine.FindTransfers(t.Context(), &ledger.Search{Header: block.Header, OnlyNewest: true, ShortIDs: block.ShortIDs(s.node.ChainID())})
 	if err != nil || len(found) != 1 {
 		t.Errorf("among the newest: %+v, %v", found, err)
 	}

@@ -186,7 +186,7 @@ func TestCase07ATransitionAtAnotherThresholdIsInvalidAndNeverFollowed(t *testing
 			other.Take(s.trunk...)
 			mined := append(s.trunk, other.Extend(ledger.KindWork, chaintest.Last(s.trunk), height-terminalHeight+1)...)
 			for at, block := range mined {
-				if err := s.node.Import(block); errors.Is(err, chain.ErrShadow) != (at > terminalHeight) {
+				if err := s.node.Import(block); errors.Is(err, chain.ErrWrongSide) != (at > terminalHeight) {
 					t.Fatalf("import at height %d: %v", at, err)
 				}
 			}

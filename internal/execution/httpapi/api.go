@@ -121,6 +121,6 @@ func syncing(reason string) error {
 	return rest.NewProblem(rest.CodeSyncing, "this node is syncing: %s; try again shortly, or use another node", reason)
 }
 
-func refOf(label *chain.Label) rest.BlockRef {
+func refOf(label *chain.BlockTag) rest.BlockRef {
 	return rest.BlockRef{View: rest.View(label.View), Height: label.Header.Height, Hash: label.Hash, TimeMs: label.Header.TimeMs}
 }

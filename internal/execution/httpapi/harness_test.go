@@ -103,7 +103,7 @@ func startNode(t *testing.T, change func(*options)) *node {
 	var waiting *mempool.Pool
 	ledgerChain, err := chain.Open(t.Context(), chain.Config{
 		DB: db, Network: n.file, Clock: now, Retention: o.retention,
-		OnMove: func(move chain.Move) { waiting.HeadMoved(move.Dropped, move.Added) },
+		OnHeadChange: func(move chain.HeadChange) { waiting.HeadMoved(move.Dropped, move.Added) },
 	})
 	n.check(err)
 	waiting, err = mempool.Open(mempool.Config{ChainID: ledgerChain.ChainID(), MinFee: 1, TransfersMax: o.poolMax, Clock: now, FS: fs, Dir: "pool"}, ledgerChain)

@@ -33,7 +33,7 @@ func (s *Server) getAccount(w http.ResponseWriter, r *http.Request) error {
 	return writeJSON(w, http.StatusOK, &rest.Account{Address: address, Balance: balance, Block: refOf(&label)})
 }
 
-func (s *Server) balance(at string, address ledger.Address) (ledger.Amount, chain.Label, error) {
+func (s *Server) balance(at string, address ledger.Address) (ledger.Amount, chain.BlockTag, error) {
 	switch rest.View(at) {
 	case "", rest.ViewFinalized:
 		return s.Chain.Balance(chain.ViewFinalized, address)
@@ -42,7 +42,7 @@ func (s *Server) balance(at string, address ledger.Address) (ledger.Amount, chai
 	}
 	height, err := strconv.ParseUint(at, 10, 64)
 	if err != nil {
-		return 0, chain.Label{}, rest.NewProblem(rest.CodeMalformed, "at is %.24q; give finalized, head, or the height of a finalized block", at)
+		return 0, chain.BlockTag{}, rest.NewProblem(rest.CodeMalformed, "at is %.24q; give finalized, head, or the height of a finalized block", at)
 	}
 	return s.Chain.BalanceAt(height, address)
 }
@@ -96,7 +96,7 @@ func (s *Server) encodeBlock(answer *rest.Block, body *ledger.Body) []byte {
 	return append(append(text, outline[at:]...), '\n')
 }
 
-func (s *Server) block(name string) (*ledger.Block, chain.Label, error) {
+func (s *Server) block(name string) (*ledger.Block, chain.BlockTag, error) {
 	if view := chain.View(name); view == chain.ViewHead || view == chain.ViewFinalized {
 		label, err := s.Chain.Latest(view)
 		if err != nil {
@@ -114,7 +114,7 @@ func (s *Server) block(name string) (*ledger.Block, chain.Label, error) {
 	if height, err := strconv.ParseUint(name, 10, 64); err == nil {
 		return s.Chain.BlockAt(height)
 	}
-	return nil, chain.Label{}, rest.NewProblem(rest.CodeMalformed, "%.24q names no block; give head, finalized, a height, or a hash in lower-case hex", name)
+	return nil, chain.BlockTag{}, rest.NewProblem(rest.CodeMalformed, "%.24q names no block; give head, finalized, a height, or a hash in lower-case hex", name)
 }
 
 // getTree labels blocks as head, so it is refused whenever head is.

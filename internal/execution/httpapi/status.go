@@ -45,7 +45,7 @@ func terminalOf(now *chain.Status) *rest.Terminal {
 }
 
 func headerRef(view chain.View, header *ledger.Header) *rest.BlockRef {
-	return new(refOf(&chain.Label{View: view, Hash: header.Hash(), Header: *header}))
+	return new(refOf(&chain.BlockTag{View: view, Hash: header.Hash(), Header: *header}))
 }
 
 func (s *Server) getStatus(w http.ResponseWriter, _ *http.Request) error {

@@ -108,7 +108,7 @@ func (s *Server) statusOf(id wire.Hash, expiresAtMs uint64) (rest.TransferStatus
 		// The pool comes first, since a transfer leaves it only after the chain has it.
 		expiresAtMs, known = s.Pool.Expiry(id)
 	}
-	fate, err := s.Chain.Fate(id, expiresAtMs)
+	fate, err := s.Chain.TransferStatus(id, expiresAtMs)
 	if err != nil {
 		return rest.TransferStatus{}, refusal(err)
 	}

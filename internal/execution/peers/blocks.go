@@ -24,22 +24,22 @@ const (
 	earlyMaxMs = 4000
 )
 
-// outline is a work block as it is gossiped. Nothing commits to its tags, so unlike a beacon
+// compactBlock is a work block as it is gossiped. Nothing commits to its tags, so unlike a beacon
 // block it is passed on only once they have proved true.
-type outline struct {
-	Block ledger.Block // Without its transfers, if there are tags.
-	Tags  []ledger.Tag `ssz-max:"16384"`
+type compactBlock struct {
+	Block    ledger.Block     // Without its transfers, if there are tags.
+	ShortIDs []ledger.ShortID `ssz-max:"16384"`
 }
 
 // canonical leaves each block one outline, or a relayer could have it passed on again and again.
-func (o *outline) canonical() bool {
-	return compactblock.Check(&o.Block, o.Tags) == nil && (len(o.Tags) == 0 || len(o.Block.Body.Transfers) == 0)
+func (o *compactBlock) canonical() bool {
+	return compactblock.Check(&o.Block, o.ShortIDs) == nil && (len(o.ShortIDs) == 0 || len(o.Block.Body.Transfers) == 0)
 }
 
 // Publish gossips a work block that this node has mined and imported.
 func (s *Set) Publish(ctx context.Context, block *ledger.Block) error {
-	var o outline
-	if o.Block, o.Tags = compactblock.Shorten(s.chain.ChainID(), block); len(o.Tags) > 0 {
+	var o compactBlock
+	if o.Block, o.ShortIDs = compactblock.Compact(s.chain.ChainID(), block); len(o.ShortIDs) > 0 {
 		s.exchange.Offer(block)
 	}
 	return s.blocks.Publish(ctx, wire.MustMarshal(&o))
@@ -49,7 +49,7 @@ func (s *Set) receiveBlock(ctx context.Context, from p2p.PeerID, message []byte)
 	if s.chain.Status().Phase == handoff.PhaseStaked {
 		return p2p.Ignore
 	}
-	o := new(outline)
+	o := new(compactBlock)
 	header := &o.Block.Header
 	if wire.Unmarshal(message, o) != nil || !o.canonical() ||
 		header.Kind != ledger.KindWork || headers.CheckAlone(header, header.Hash()) != nil {
@@ -80,14 +80,14 @@ func (s *Set) receiveBlock(ctx context.Context, from p2p.PeerID, message []byte)
 }
 
 // fill returns the block of an outline. If that has tags, they are the block's own.
-func (s *Set) fill(ctx context.Context, from p2p.PeerID, o *outline) (*ledger.Block, error) {
-	if len(o.Tags) == 0 {
+func (s *Set) fill(ctx context.Context, from p2p.PeerID, o *compactBlock) (*ledger.Block, error) {
+	if len(o.ShortIDs) == 0 {
 		return &o.Block, nil
 	}
 	hash := o.Block.Header.Hash()
 	if s.chain.Block(hash) == nil {
 		block, err := s.exchange.Begin(compactblock.Job{
-			Outline: &o.Block, Tags: o.Tags, Sender: from, Needless: func() bool { return s.chain.Has(hash) },
+			Block: &o.Block, ShortIDs: o.ShortIDs, Sender: from, Needless: func() bool { return s.chain.Has(hash) },
 		})(ctx)
 		if err == nil {
 			return block, nil
@@ -95,8 +95,8 @@ func (s *Set) fill(ctx context.Context, from p2p.PeerID, o *outline) (*ledger.Bl
 	}
 	// It may have been fetched whole, and those beyond this node still need to hear of it.
 	held, block := s.chain.Block(hash), o.Block
-	if held == nil || !slices.Equal(held.Tags(s.chain.ChainID()), o.Tags) {
-		return nil, compactblock.ErrUnfilled
+	if held == nil || !slices.Equal(held.ShortIDs(s.chain.ChainID()), o.ShortIDs) {
+		return nil, compactblock.ErrIncomplete
 	}
 	block.Body.Transfers = held.Body.Transfers
 	err := block.CheckBody()

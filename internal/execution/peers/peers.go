@@ -154,7 +154,7 @@ func (s *Set) Digest() wire.Hash {
 	defer s.mu.Unlock()
 	if settings := s.chain.Settings(); settings != s.settings || s.own == nil {
 		s.settings, s.digest = settings, settings.Digest()
-		s.host.SetCamp(campOf(s.digest))
+		s.host.SetForkID(campOf(s.digest))
 	}
 	return s.digest
 }
@@ -232,7 +232,7 @@ func (s *Set) receiveStatus(from p2p.PeerID, message []byte) error {
 	if err != nil {
 		return err
 	}
-	s.host.NoteCamp(from, campOf(status.Digest))
+	s.host.NoteForkID(from, campOf(status.Digest))
 	ours := s.Digest()
 
 	s.mu.Lock()

@@ -18,7 +18,7 @@ import (
 func newSet(t testing.TB, node *chaintest.Node, pool ...ledger.Transfer) *Set {
 	host := p2ptest.New(t, p2ptest.Config())
 	set, err := New(Config{Host: host, Chain: node.Chain, Short: compactblock.New(compactblock.Config{
-		Host: host, ChainID: node.ChainID(), Patience: 500 * time.Millisecond,
+		Host: host, ChainID: node.ChainID(), Timeout: 500 * time.Millisecond,
 		Find: func(context.Context, *ledger.Search) ([]ledger.Transfer, error) { return pool, nil },
 	})})
 	if err != nil {
@@ -34,7 +34,7 @@ func TestWhichGossipedBlocksAreRelayedAndWhichAreBlamed(t *testing.T) {
 	set := newSet(t, node)
 	want := func(what string, block *ledger.Block, verdict p2p.Verdict) {
 		t.Helper()
-		if got := set.receiveBlock(t.Context(), "peer", wire.MustMarshal(&outline{Block: *block})); got != verdict {
+		if got := set.receiveBlock(t.Context(), "peer", wire.MustMarshal(&compactBlock{Block: *block})); got != verdict {
 			t.Errorf("%s: verdict %d, want %d", what, got, verdict)
 		}
 	}
@@ -62,22 +62,22 @@ func TestAGossipedBlockFarBehindTheHeadIsNotStored(t *testing.T) {
 	maker.Take(mined...)
 	set := newSet(t, node)
 	cheap, rival := maker.Make(ledger.KindWork, mined[0], 8*chaintest.BlockTimeMs), maker.Mine(mined[55])
-	if verdict := set.receiveBlock(t.Context(), "peer", wire.MustMarshal(&outline{Block: *cheap})); verdict != p2p.Ignore || node.Has(cheap.Header.Hash()) {
+	if verdict := set.receiveBlock(t.Context(), "peer", wire.MustMarshal(&compactBlock{Block: *cheap})); verdict != p2p.Ignore || node.Has(cheap.Header.Hash()) {
 		t.Errorf("a block 59 behind: verdict %d, stored: %t", verdict, node.Has(cheap.Header.Hash()))
 	}
-	if verdict := set.receiveBlock(t.Context(), "peer", wire.MustMarshal(&outline{Block: *rival})); verdict != p2p.Accept {
+	if verdict := set.receiveBlock(t.Context(), "peer", wire.MustMarshal(&compactBlock{Block: *rival})); verdict != p2p.Accept {
 		t.Errorf("a block 3 behind: verdict %d", verdict)
 	}
 }
 
 // largeBlock mines a block that goes short.
-func largeBlock(network *chaintest.Network, maker *chaintest.Node) (block *ledger.Block, o outline) {
-	transfers := make([]ledger.Transfer, compactblock.CarriedMax+1)
+func largeBlock(network *chaintest.Network, maker *chaintest.Node) (block *ledger.Block, o compactBlock) {
+	transfers := make([]ledger.Transfer, compactblock.PrefilledMax+1)
 	for i := range transfers {
 		transfers[i] = network.Pay(0, network.Address(1), 1)
 	}
 	block = maker.Mine(maker.GenesisBlock(), transfers...)
-	o.Block, o.Tags = compactblock.Shorten(maker.ChainID(), block)
+	o.Block, o.ShortIDs = compactblock.Compact(maker.ChainID(), block)
 	return block, o
 }
 
@@ -94,8 +94,8 @@ func TestAShortBlockIsRelayedOnlyWithItsOwnTags(t *testing.T) {
 	block, genuine := largeBlock(network, network.Node(nil))
 	set := newSet(t, node, block.Body.Transfers...)
 	set.peers["peer"] = Peer{}
-	poisoned := outline{Block: genuine.Block, Tags: slices.Clone(genuine.Tags)}
-	slices.Reverse(poisoned.Tags)
+	poisoned := compactBlock{Block: genuine.Block, ShortIDs: slices.Clone(genuine.ShortIDs)}
+	slices.Reverse(poisoned.ShortIDs)
 
 	if _, err := set.fill(t.Context(), "peer", &poisoned); err == nil {
 		t.Error("false tags made a block")
@@ -113,11 +113,11 @@ func TestAShortBlockIsRelayedOnlyWithItsOwnTags(t *testing.T) {
 		t.Errorf("a second outline of the block: verdict %d", verdict)
 	}
 	declined := genuine
-	declined.Block.Body.Outcomes = slices.Repeat([]ledger.Outcome{ledger.Declined}, len(genuine.Tags))
+	declined.Block.Body.Outcomes = slices.Repeat([]ledger.Outcome{ledger.Declined}, len(genuine.ShortIDs))
 	if _, err := set.fill(t.Context(), "peer", &declined); err == nil {
 		t.Error("the held block's transfers filled an outline with other outcomes")
 	}
-	for want, o := range map[p2p.Verdict]*outline{p2p.Doubt: &poisoned, p2p.Accept: &genuine, p2p.Reject: {Block: *block}} {
+	for want, o := range map[p2p.Verdict]*compactBlock{p2p.Doubt: &poisoned, p2p.Accept: &genuine, p2p.Reject: {Block: *block}} {
 		if verdict := set.receiveNow(wire.MustMarshal(o)); verdict != want {
 			t.Errorf("once the block is held: verdict %d, want %d", verdict, want)
 		}
@@ -130,10 +130,10 @@ func FuzzReceiveBlock(f *testing.F) {
 	large, shortened := largeBlock(network, maker)
 	node.Take(large)
 	f.Add(wire.MustMarshal(&shortened))
-	f.Add(wire.MustMarshal(&outline{Block: *maker.Mine(large, network.Pay(0, network.Address(1), 5))}))
+	f.Add(wire.MustMarshal(&compactBlock{Block: *maker.Mine(large, network.Pay(0, network.Address(1), 5))}))
 	set, genuine := newSet(f, node), wire.MustMarshal(&shortened)
 	f.Fuzz(func(t *testing.T, message []byte) {
-		var o outline
+		var o compactBlock
 		if set.receiveNow(message) == p2p.Accept && !bytes.Equal(message, genuine) && (wire.Unmarshal(message, &o) != nil || o.Block.CheckBody() != nil) {
 			t.Fatal("relayed a broken block")
 		}

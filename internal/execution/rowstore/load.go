@@ -52,7 +52,7 @@ func (s *Store) Load(kind, shard int, rows Stream) error {
 	return nil
 }
 
-// Stage puts rows aside for [Store.Settle], which is how a store is loaded in any order. They are
+// Stage puts rows aside for [Store.LoadStaged], which is how a store is loaded in any order. They are
 // on disk no later than batch is. No other staged row may lie between them, but they may be staged twice.
 func (s *Store) Stage(batch *pebble.Batch, kind int, rows []byte) (err error) {
 	for layout := s.config.Kinds[kind]; len(rows) > 0 && err == nil; {
@@ -78,9 +78,9 @@ func (s *Store) ingest(key, value []byte) error {
 	return s.db.Ingest(context.Background(), []string{path})
 }
 
-// Settle loads all that has been staged. It frees each
+// LoadStaged loads all that has been staged. It frees each
 // shard's staged rows as it goes, and after a crash goes on from where it was.
-func (s *Store) Settle() error {
+func (s *Store) LoadStaged() error {
 	var group errgroup.Group
 	group.SetLimit(writersMax)
 	for i, stack := range s.Version().stacks {

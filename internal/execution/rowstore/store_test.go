@@ -279,13 +279,13 @@ func TestACrashWhileSettlingOrClearingLosesNothingOrEverything(t *testing.T) {
 	var clearing atomic.Int64
 	disks, cleared := crashAtEveryWrite(memory, &clearing, func(fs vfs.FS) {
 		s := open(t, fs, 1<<20)
-		must(t, s.Settle())
+		must(t, s.LoadStaged())
 		clearing.Store(1)
 		must(t, errors.Join(s.Clear(), s.db.Close()))
 	})
 	for i, fs := range disks {
 		s := open(t, fs, 1<<20)
-		must(t, s.Settle())
+		must(t, s.LoadStaged())
 		if cleared[i] == 0 || len(files(t, fs)) > 0 {
 			requireRows(t, s.Version(), rows)
 		}

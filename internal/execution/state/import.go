@@ -178,15 +178,15 @@ func (im *Import) stage(batch *pebble.Batch, chunk *verifiedChunk) error {
 	return err
 }
 
-// Settle puts the chunks of a complete import in order on the disk, and checks its root. That takes
+// Arrange puts the chunks of a complete import in order on the disk, and checks its root. That takes
 // about a second for each gigabyte. [Import.Finish] does it if the caller has not.
-func (im *Import) Settle() error {
+func (im *Import) Arrange() error {
 	im.store.spareMu.Lock()
 	defer im.store.spareMu.Unlock()
-	return im.settle()
+	return im.arrange()
 }
 
-func (im *Import) settle() error {
+func (im *Import) arrange() error {
 	s := im.store
 	switch {
 	case s.filling.Load() != im:
@@ -196,7 +196,7 @@ func (im *Import) settle() error {
 	case im.tree != nil:
 		return nil
 	}
-	if err := s.slots[im.slot].Settle(); err != nil {
+	if err := s.slots[im.slot].LoadStaged(); err != nil {
 		return err
 	}
 	top, err := s.loadTree(im.slot)
@@ -217,7 +217,7 @@ func (im *Import) Finish(batch *pebble.Batch) (*View, error) {
 	s := im.store
 	s.spareMu.Lock()
 	defer s.spareMu.Unlock()
-	if err := im.settle(); err != nil {
+	if err := im.arrange(); err != nil {
 		return nil, err
 	}
 	view, err := im.swap(batch, im.tree)

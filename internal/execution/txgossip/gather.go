@@ -27,32 +27,32 @@ const (
 )
 
 // gather asks around before each of this node's proposals, until ctx ends.
-func (r *Relay) gather(ctx context.Context) {
-	held := map[p2p.PeerID]func(){}
+func (r *Gossip) gather(ctx context.Context) {
+	protected := map[p2p.PeerID]func(){}
 	ticker := time.NewTicker(askEvery)
 	defer ticker.Stop()
 	for {
 		select {
 		case <-ctx.Done():
-			r.hold(held, nil)
+			r.keepConnected(protected, nil)
 			return
 		case <-ticker.C:
 		}
 		proposalMs := r.config.NextProposalMs()
 		ahead := r.config.Clock.Until(proposalMs)
 		if proposalMs == 0 || ahead <= -askEvery || ahead >= dialAhead {
-			r.hold(held, nil)
+			r.keepConnected(protected, nil)
 			continue
 		}
 		sources := r.config.Host.Strangers(plumtree.SourcesMax)
-		r.hold(held, sources)
+		r.keepConnected(protected, sources)
 		if ahead < askAhead {
 			r.ask(sources, proposalMs)
 		}
 	}
 }
 
-func (r *Relay) ask(sources []p2p.PeerID, proposalMs uint64) {
+func (r *Gossip) ask(sources []p2p.PeerID, proposalMs uint64) {
 	request := make([]byte, askBytes)
 	if len(sources) > plumtree.SourcesAllMax {
 		binary.LittleEndian.PutUint64(request, proposalMs)
@@ -64,22 +64,22 @@ func (r *Relay) ask(sources []p2p.PeerID, proposalMs uint64) {
 	}
 }
 
-// hold keeps connections to exactly these hosts.
-func (r *Relay) hold(held map[p2p.PeerID]func(), wanted []p2p.PeerID) {
-	for id, release := range held {
+// keepConnected keeps connections to exactly these hosts.
+func (r *Gossip) keepConnected(protected map[p2p.PeerID]func(), wanted []p2p.PeerID) {
+	for id, release := range protected {
 		if !slices.Contains(wanted, id) {
 			release()
-			delete(held, id)
+			delete(protected, id)
 		}
 	}
 	for _, id := range wanted {
-		if held[id] == nil {
-			held[id] = r.config.Host.Protect(id)
+		if protected[id] == nil {
+			protected[id] = r.config.Host.Protect(id)
 		}
 	}
 }
 
-func (r *Relay) receiveAsk(from p2p.PeerID, request []byte) error {
+func (r *Gossip) receiveAsk(from p2p.PeerID, request []byte) error {
 	if len(request) != askBytes {
 		return fmt.Errorf("%w: a request for transfers has %d bytes, not %d", p2p.ErrMisbehaved, len(request), askBytes)
 	}

@@ -18,13 +18,13 @@ func newCounters(registry prometheus.Registerer) counters {
 		return metrics.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	fates := metrics.NewCounterVec(prometheus.CounterOpts{
-		Name: "larchmont_relay_transfers_total", Help: "Whole transfers received from other nodes.",
+		Name: "larchmont_txgossip_transfers_total", Help: "Whole transfers received from other nodes.",
 	}, []string{"fate"})
 	return counters{
 		taken: fates.WithLabelValues("taken"), refused: fates.WithLabelValues("refused"), duplicates: fates.WithLabelValues("duplicate"),
-		announced: counter("larchmont_relay_announcements_total", "Transfers that peers announced and did not push."),
-		pulls:     counter("larchmont_relay_pulls_total", "Requests sent for a transfer that was announced and had not come."),
-		routes:    counter("larchmont_relay_routes_total", "Times that a peer was told to start or stop pushing an origin's transfers."),
+		announced: counter("larchmont_txgossip_announcements_total", "Transfers that peers announced and did not push."),
+		pulls:     counter("larchmont_txgossip_pulls_total", "Requests sent for a transfer that was announced and had not come."),
+		routes:    counter("larchmont_txgossip_grafts_and_prunes_total", "Times that a peer was told to start or stop pushing an origin's transfers."),
 	}
 }
 

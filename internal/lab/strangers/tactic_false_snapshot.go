@@ -16,7 +16,7 @@ func falseSnapshot(ctx context.Context, s *stranger) {
 	s.join(ctx, home.EnginePart, func(g *guise) {
 		var mu sync.Mutex
 		var newest ledger.Ref
-		for _, name := range []string{"anchor/1", "chunk/1"} {
+		for _, name := range []string{"pivot/1", "chunk/1"} {
 			g.host.Serve(p2p.ServiceConfig{Name: name, RequestBytesMax: anyBytesMax,
 				Handle: func(ctx context.Context, from p2p.PeerID, _ []byte) ([]byte, error) {
 					g.noteFrom(from, "its questions on "+name+" stalled")

@@ -22,7 +22,7 @@ const (
 func sourceOf(e *entry) Subnet { return e.source.Group() }
 
 func (t *table) addBootNode(c contact) {
-	if e := t.meet(c, t.camp); e != nil {
+	if e := t.meet(c, t.forkID); e != nil {
 		e.boot = true
 	}
 }
@@ -35,13 +35,13 @@ func (t *table) recall(c contact) {
 }
 
 // hear records hearsay, which replaces only other hearsay that has turned out wrong.
-func (t *table) hear(c contact, camp uint8, source Subnet) *entry {
+func (t *table) hear(c contact, forkID uint8, source Subnet) *entry {
 	e := t.entries[c.id]
 	switch {
 	case c.id == t.self, e == nil && len(t.entries) >= contactsMax && !t.makeRoom():
 		return nil
 	case e == nil:
-		e = &entry{contact: c, camp: camp, source: source}
+		e = &entry{contact: c, forkID: forkID, source: source}
 		t.entries[c.id] = e
 	case !e.vouched && !e.saved && !e.boot && e.failures > 0 && e.standing == stranger:
 		e.contact, e.source = c, source
@@ -50,12 +50,12 @@ func (t *table) hear(c contact, camp uint8, source Subnet) *entry {
 }
 
 // meet records a host that has spoken for itself, from the subnet that the contact names.
-func (t *table) meet(c contact, camp uint8) *entry {
-	e := t.hear(c, camp, c.subnet)
+func (t *table) meet(c contact, forkID uint8) *entry {
+	e := t.hear(c, forkID, c.subnet)
 	if e == nil {
 		return nil
 	}
-	e.camp, e.vouched, e.failures = camp, true, 0
+	e.forkID, e.vouched, e.failures = forkID, true, 0
 	if !e.isPeer() { // A second connection, from elsewhere, must not move a peer out of its subnet's count.
 		e.subnet, e.source = c.subnet, c.subnet
 	}
@@ -93,7 +93,7 @@ func (t *table) draw(match func(*entry) bool) []*entry {
 
 // referrals samples hosts that have spoken for themselves and seem to be up, one from a subnet at most.
 // A quarter are of the asker's camp if possible, or a small camp would take long to find itself.
-func (t *table) referrals(asker PeerID, camp uint8) []*entry {
+func (t *table) referrals(asker PeerID, forkID uint8) []*entry {
 	known := t.draw(func(e *entry) bool { return e.vouched && e.failures == 0 && e.id != asker })
 	var referred []*entry
 	add := func(e *entry) {
@@ -102,7 +102,7 @@ func (t *table) referrals(asker PeerID, camp uint8) []*entry {
 		}
 	}
 	for _, e := range known {
-		if e.camp == camp && len(referred) < referralsMax/4 {
+		if e.forkID == forkID && len(referred) < referralsMax/4 {
 			add(e)
 		}
 	}

@@ -19,7 +19,7 @@ func FuzzReadFrame(f *testing.F) {
 func FuzzDecodeHello(f *testing.F) {
 	var identity Identity
 	address, _ := identity.Address("10.0.0.1:7100")
-	f.Add([]byte(`{"self":{"address":"` + address + `"},"referrals":[{"address":"` + address + `","camp":1}]}`))
+	f.Add([]byte(`{"self":{"address":"` + address + `"},"referrals":[{"address":"` + address + `","fork_id":1}]}`))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		h, err := decodeHello(identity.PeerID(), input)
 		if err == nil && (h.Self.contact.id != identity.PeerID() || len(h.Referrals) > referralsMax) {

@@ -77,7 +77,7 @@ func (h *Host) lookUp() {
 		for _, location := range h.libp2p.Peerstore().Addrs(id) {
 			if c, err := parseContact(contact{id: id, location: location}.String()); err == nil {
 				h.mu.Lock()
-				h.table.hear(h.locate(c), h.table.camp, Subnet{}) // All that look-ups find count as one source.
+				h.table.hear(h.locate(c), h.table.forkID, Subnet{}) // All that look-ups find count as one source.
 				h.mu.Unlock()
 				break
 			}

@@ -110,7 +110,7 @@ func (h *Host) openGossip() error {
 		// crosses a healed partition before any mesh has been rebuilt.
 		pubsub.WithFloodPublish(true),
 		pubsub.WithPeerFilter(func(id PeerID, _ string) bool { return h.isPeer(id) }),
-		pubsub.WithAppSpecificRpcInspector(h.sieve),
+		pubsub.WithAppSpecificRpcInspector(h.prefilter),
 		pubsub.WithMaxMessageSize(packetBytesMax),
 		pubsub.WithPeerOutboundQueueSize(256),
 		pubsub.WithValidateQueueSize(256),
@@ -197,10 +197,10 @@ func (h *Host) topic(name string) *Topic {
 	return h.topics[name]
 }
 
-// sieve drops the messages of uninvited guests, and of hosts that are over their allowance or backlog.
+// prefilter drops the messages of uninvited guests, and of hosts that are over their allowance or backlog.
 // It runs before a message is marked as seen. Dropped any later, a message would count as a duplicate when honest
 // peers brought it, so that whoever was first with it could censor it.
-func (h *Host) sieve(from PeerID, rpc *pubsub.RPC) error {
+func (h *Host) prefilter(from PeerID, rpc *pubsub.RPC) error {
 	rpc.Subscriptions = slices.DeleteFunc(rpc.Subscriptions, func(subscription *pubsubpb.RPC_SubOpts) bool {
 		name := subscription.GetTopicid()
 		return h.topic(name) == nil && (len(name) > topicNameBytesMax || !h.strangeTopics.Of(from).Allow())

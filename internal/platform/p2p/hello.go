@@ -23,7 +23,7 @@ type hello struct {
 
 type referral struct {
 	Address string `json:"address"`
-	Camp    uint8  `json:"camp"`
+	ForkID  uint8  `json:"fork_id"`
 
 	contact contact // Address, parsed.
 }
@@ -58,11 +58,11 @@ func (h *Host) answerHello(_ context.Context, from PeerID, request []byte) ([]by
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	answer := hello{
-		Self:    referral{Address: h.Address(), Camp: h.table.camp},
-		Welcome: h.table.admit(caller.Self.contact, caller.Self.Camp, time.Now()),
+		Self:    referral{Address: h.Address(), ForkID: h.table.forkID},
+		Welcome: h.table.admit(caller.Self.contact, caller.Self.ForkID, time.Now()),
 	}
-	for _, e := range h.table.referrals(from, caller.Self.Camp) {
-		answer.Referrals = append(answer.Referrals, referral{Address: e.String(), Camp: e.camp})
+	for _, e := range h.table.referrals(from, caller.Self.ForkID) {
+		answer.Referrals = append(answer.Referrals, referral{Address: e.String(), ForkID: e.forkID})
 	}
 	return json.Marshal(answer)
 }
@@ -95,9 +95,9 @@ func (h *Host) noteAnswer(c contact, answer *hello, err error) {
 		h.table.unreachable(c.id, now)
 		return
 	}
-	h.table.meet(c, answer.Self.Camp)
+	h.table.meet(c, answer.Self.ForkID)
 	for _, r := range answer.Referrals {
-		h.table.hear(h.locate(r.contact), r.Camp, c.subnet)
+		h.table.hear(h.locate(r.contact), r.ForkID, c.subnet)
 	}
 	if answer.Welcome {
 		h.metrics.dials.WithLabelValues("joined").Inc()
@@ -110,7 +110,7 @@ func (h *Host) noteAnswer(c contact, answer *hello, err error) {
 
 func (h *Host) sayHello(c contact) (hello, error) {
 	h.mu.Lock()
-	request, err := json.Marshal(hello{Self: referral{Address: h.Address(), Camp: h.table.camp}})
+	request, err := json.Marshal(hello{Self: referral{Address: h.Address(), ForkID: h.table.forkID}})
 	h.mu.Unlock()
 	if err != nil {
 		return hello{}, err

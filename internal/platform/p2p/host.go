@@ -240,20 +240,20 @@ func (h *Host) WatchPeers(watch func(id PeerID, joined bool)) {
 	h.watchers = append(h.watchers, watch)
 }
 
-// SetCamp says which camp this host is in. Camps are for hosts that share a
+// SetForkID says which camp this host is in. Camps are for hosts that share a
 // network but may stop agreeing on its chain. A host keeps room for peers of
 // its own camp however few they are, and for some of the others.
-func (h *Host) SetCamp(camp uint8) {
+func (h *Host) SetForkID(forkID uint8) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.table.camp = camp
+	h.table.forkID = forkID
 }
 
-// NoteCamp records that a peer has changed camp since it joined.
-func (h *Host) NoteCamp(id PeerID, camp uint8) {
+// NoteForkID records that a peer has changed camp since it joined.
+func (h *Host) NoteForkID(id PeerID, forkID uint8) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.table.noteCamp(id, camp)
+	h.table.noteForkID(id, forkID)
 }
 
 func (h *Host) protocol(name string) protocol.ID { return protocol.ID("/larchmont/" + name) }

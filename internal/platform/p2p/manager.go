@@ -23,8 +23,8 @@ const (
 
 	// A guest that we dialled is closed when idle. One that dialled us may be
 	// keeping the connection warm, and is closed only when there are too many.
-	guestIdleAfter = 15 * time.Second
-	guestsMax      = 512
+	transientIdleAfter = 15 * time.Second
+	transientsMax      = 512
 )
 
 // Learn records where a host listens, so that it can be sent to by id.
@@ -119,7 +119,7 @@ func (h *Host) manage(tasks *sync.WaitGroup) {
 			time.Sleep(manageGap)
 		case <-tick.C:
 		case <-tidy.C:
-			m.closeIdleGuests()
+			m.closeIdleTransients()
 		case <-save.C:
 			m.savePeers()
 		}
@@ -213,7 +213,7 @@ func (m *manager) keepWarm(id PeerID) {
 	})
 }
 
-func (m *manager) closeIdleGuests() {
+func (m *manager) closeIdleTransients() {
 	type guest struct {
 		conn   network.Conn
 		usedAt time.Time
@@ -239,7 +239,7 @@ func (m *manager) closeIdleGuests() {
 	for rank, g := range guests {
 		idle := now.Sub(g.usedAt)
 		ours := g.conn.Stat().Direction == network.DirOutbound
-		if (ours && idle > guestIdleAfter) || (rank >= guestsMax && idle > 2*tidyEvery) {
+		if (ours && idle > transientIdleAfter) || (rank >= transientsMax && idle > 2*tidyEvery) {
 			_ = g.conn.Close()
 		}
 	}

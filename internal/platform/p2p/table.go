@@ -38,7 +38,7 @@ const (
 
 type entry struct {
 	contact
-	camp     uint8
+	forkID   uint8
 	standing standing
 	// source is the subnet from which we learned of it.
 	source Subnet
@@ -68,7 +68,7 @@ func (e *entry) isLost() bool   { return !e.lostAt.IsZero() }
 // attacker cannot surround a node by calling it.
 type table struct {
 	self        PeerID
-	camp        uint8
+	forkID      uint8
 	outboundMin int
 	inboundMax  int
 	entries     map[PeerID]*entry
@@ -81,9 +81,9 @@ func newTable(self PeerID, target int) *table {
 	return &table{self: self, outboundMin: outbound, inboundMax: 2*target - outbound, entries: map[PeerID]*entry{}}
 }
 
-func (t *table) noteCamp(id PeerID, camp uint8) {
+func (t *table) noteForkID(id PeerID, forkID uint8) {
 	if e := t.entries[id]; e != nil {
-		e.camp = camp
+		e.forkID = forkID
 	}
 }
 
@@ -106,18 +106,18 @@ func (t *table) peerIDs() []PeerID {
 }
 
 // tally counts the matching entries, and those of them in our own camp.
-func (t *table) tally(match func(*entry) bool) (all, kin int) {
+func (t *table) tally(match func(*entry) bool) (all, sameFork int) {
 	for _, e := range t.matching(match) {
 		all++
-		if e.camp == t.camp {
-			kin++
+		if e.forkID == t.forkID {
+			sameFork++
 		}
 	}
-	return all, kin
+	return all, sameFork
 }
 
-// kinMin is how many outbound peers must be of our own camp, if any are known.
-func (t *table) kinMin() int { return (t.outboundMin + 1) / 2 }
+// sameForkMin is how many outbound peers must be of our own camp, if any are known.
+func (t *table) sameForkMin() int { return (t.outboundMin + 1) / 2 }
 
 // isApart reports whether a host can be chosen beside some others, without giving one subnet or group
 // too large a say. The operator's boot nodes always can.
@@ -143,15 +143,15 @@ func (t *table) nextDials(now time.Time) (dials []contact) {
 		e.standing, dials = dialling, append(dials, e.contact)
 	}
 	taken := t.matching(isTaken)
-	_, kin := t.tally(isTaken)
-	if len(taken) >= t.outboundMin && kin >= t.kinMin() {
+	_, sameFork := t.tally(isTaken)
+	if len(taken) >= t.outboundMin && sameFork >= t.sameForkMin() {
 		return dials
 	}
 	for _, e := range t.draw(isDue) {
-		isKin := e.camp == t.camp
-		if (len(taken) < t.outboundMin || isKin && kin < t.kinMin()) && e.isApart(taken) {
+		isKin := e.forkID == t.forkID
+		if (len(taken) < t.outboundMin || isKin && sameFork < t.sameForkMin()) && e.isApart(taken) {
 			if isKin {
-				kin++
+				sameFork++
 			}
 			e.standing, dials, taken = dialling, append(dials, e.contact), append(taken, e)
 		}
@@ -262,8 +262,8 @@ func (t *table) unreachable(id PeerID, now time.Time) {
 }
 
 // admit decides on a host that asks to be our peer.
-func (t *table) admit(c contact, camp uint8, now time.Time) bool {
-	e := t.meet(c, camp)
+func (t *table) admit(c contact, forkID uint8, now time.Time) bool {
+	e := t.meet(c, forkID)
 	switch {
 	case e == nil:
 		return false
@@ -286,7 +286,7 @@ func (t *table) makePlace(e *entry, now time.Time) bool {
 	count := func(match func(*entry) bool) int {
 		return len(slices.DeleteFunc(slices.Clone(callers), func(other *entry) bool { return !match(other) }))
 	}
-	isForeign := func(other *entry) bool { return other.camp != t.camp }
+	isForeign := func(other *entry) bool { return other.forkID != t.forkID }
 	switch {
 	case count(func(other *entry) bool { return other.subnet == e.subnet }) >= callersPerSubnetMax:
 		return false
@@ -324,12 +324,12 @@ func (t *table) disconnected(id PeerID, now time.Time) {
 // nextDrop gives up the most junior outbound peer, if there are too many.
 func (t *table) nextDrop(now time.Time, spare func(PeerID) bool) (PeerID, bool) {
 	settled := func(e *entry) bool { return e.standing == outboundPeer && now.Sub(e.joinedAt) >= surplusGrace }
-	all, kin := t.tally(settled)
+	all, sameFork := t.tally(settled)
 	if all <= t.outboundMin {
 		return "", false
 	}
 	surplus := t.matching(func(e *entry) bool {
-		return settled(e) && !spare(e.id) && (e.camp != t.camp || kin > t.kinMin())
+		return settled(e) && !spare(e.id) && (e.forkID != t.forkID || sameFork > t.sameForkMin())
 	})
 	if len(surplus) == 0 {
 		return "", false

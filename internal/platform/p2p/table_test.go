@@ -70,9 +70,9 @@ func TestCallersCannotTakeThePlacesOfChosenPeersNorOtherCampsAllPlaces(t *testin
 	table := newTable("self", 8)
 	admitted := map[uint8]int{}
 	for n := range 200 {
-		camp := uint8(1 - n/100)
-		if table.admit(numbered(n), camp, dawn) {
-			admitted[camp]++
+		forkID := uint8(1 - n/100)
+		if table.admit(numbered(n), forkID, dawn) {
+			admitted[forkID]++
 		}
 	}
 	if admitted[1] != 6 || admitted[0] != 6 {
@@ -85,19 +85,19 @@ func TestCallersCannotTakeThePlacesOfChosenPeersNorOtherCampsAllPlaces(t *testin
 
 func TestASmallCampFindsItself(t *testing.T) {
 	boot, small := newTable("boot", 8), newTable("self", 8)
-	small.camp = 1
+	small.forkID = 1
 	for n := range 500 {
 		boot.meet(numbered(n), uint8(n/495))
 	}
 	for _, e := range boot.referrals("self", 1) {
-		small.hear(e.contact, e.camp, Subnet{})
+		small.hear(e.contact, e.forkID, Subnet{})
 	}
 	welcomeAll(small, dawn)
 	for range 5 {
 		small.nextDrop(dawn.Add(time.Hour), nobody)
 	}
-	if all, kin := small.tally((*entry).isPeer); all != 4 || kin < 2 {
-		t.Fatalf("has %d peers, %d of its camp; want 4, and 2 or more", all, kin)
+	if all, sameFork := small.tally((*entry).isPeer); all != 4 || sameFork < 2 {
+		t.Fatalf("has %d peers, %d of its camp; want 4, and 2 or more", all, sameFork)
 	}
 }
 

@@ -5,10 +5,10 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 const BEAT_MS = 3000;
 const COUNTERS = {
-  filledFromPool: /^larchmont_short_transfers_total{source="pool"} (\S+)/m,
-  filledFromPeers: /^larchmont_short_transfers_total{source="peers"} (\S+)/m,
-  announced: /^larchmont_relay_announcements_total (\S+)/m,
-  pulled: /^larchmont_relay_pulls_total (\S+)/m,
+  filledFromPool: /^larchmont_compact_block_transfers_total{source="pool"} (\S+)/m,
+  filledFromPeers: /^larchmont_compact_block_transfers_total{source="peers"} (\S+)/m,
+  announced: /^larchmont_txgossip_announcements_total (\S+)/m,
+  pulled: /^larchmont_txgossip_pulls_total (\S+)/m,
 };
 
 export const isAccountFile = (name) => name.endsWith(".rows");

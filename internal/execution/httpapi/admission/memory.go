@@ -52,7 +52,7 @@ func (m *memory) received(a *account, peer *memoryShare, cost int) {
 	if a.share == &m.idle {
 		m.move(a, peer)
 	}
-	m.charge(a, a.request+cost, a.answer)
+	m.debit(a, a.request+cost, a.answer)
 	a.lastRead = cost
 }
 
@@ -67,7 +67,7 @@ func (m *memory) assign(a *account, owner *memoryShare) {
 func (m *memory) rest(a *account) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.charge(a, a.lastRead, 0)
+	m.debit(a, a.lastRead, 0)
 	m.move(a, &m.idle)
 }
 
@@ -76,9 +76,9 @@ func (m *memory) rest(a *account) {
 func (m *memory) reserve(a *account, size int) bool {
 	m.mu.Lock()
 	defer m.unlockWithinBudget()
-	m.charge(a, a.request, size)
+	m.debit(a, a.request, size)
 	if size > connectionBytes && m.bytes-m.idle.bytes > m.budget && m.heaviest() == a.share {
-		m.charge(a, a.request, 0)
+		m.debit(a, a.request, 0)
 		return false
 	}
 	return a.share != nil
@@ -133,7 +133,7 @@ func (m *memory) heaviest() (most *memoryShare) {
 	return most
 }
 
-func (m *memory) charge(a *account, request, answer int) {
+func (m *memory) debit(a *account, request, answer int) {
 	if a.share != nil {
 		more := request - a.request + answer - a.answer
 		a.request, a.answer = request, answer

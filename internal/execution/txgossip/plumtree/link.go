@@ -12,12 +12,12 @@ const (
 	restBeats = 2
 	// routesWaitMs is how long routes wait for a message that is going their way.
 	routesWaitMs = 2000
-	// mutedMax is several times the origins that there are. Those that restart leave stale ones behind.
-	mutedMax = 1 << 14
+	// prunedMax is several times the origins that there are. Those that restart leave stale ones behind.
+	prunedMax = 1 << 14
 	// creditMax is how many of a link's latest announcements may be pulled.
 	creditMax = 1 << 13
-	// chosenFeedersMin places are kept from callers, who can try new identities until they have the lowest ranks.
-	chosenFeedersMin = 3
+	// chosenUpstreamsMin places are kept from callers, who can try new identities until they have the lowest ranks.
+	chosenUpstreamsMin = 3
 
 	// SourcesMax is how many hosts a coming proposer asks for transfers, beside its peers. If it knows no
 	// more than SourcesAllMax it takes those for the whole network, and asks only for their own.
@@ -25,8 +25,8 @@ const (
 	// gatherersMax bounds the links that others can add to a node, or hasten, by asking, which anyone may.
 	gatherersMax = 16
 	askLastsMs   = 3000
-	// youngForMs is how long before a proposal young transfers are sent. Older ones get there by themselves.
-	youngForMs = 2000
+	// lowHopForMs is how long before a proposal young transfers are sent. Older ones get there by themselves.
+	lowHopForMs = 2000
 )
 
 // An Envelope is a message to be sent.
@@ -37,15 +37,15 @@ type Envelope struct {
 
 // A link is a peer, or a guest that gathers transfers for a block.
 type link struct {
-	id     Peer
-	isPeer bool
-	chosen bool // This node picked it.
-	rank   uint64
-	feeds  bool // It is one of our feeders,
-	told   bool // and knows whether it is.
+	id         Peer
+	isPeer     bool
+	chosen     bool // This node picked it.
+	rank       uint64
+	isUpstream bool // It is one of our feeders,
+	told       bool // and knows whether it is.
 
 	asksQuiet bool
-	muted     map[Origin]struct{}
+	pruned    map[Origin]struct{}
 	credit    int // How many transfers it may pull.
 	wants     int // How many of its announcements we are waiting on.
 	owes      int // How many of our pulls it has not answered.
@@ -63,9 +63,9 @@ type link struct {
 // the same each time: then one that returns after a cut has its place back.
 func (r *Router) Join(id Peer, rank uint64, chosen, asksQuiet bool) {
 	r.Leave(id)
-	r.links[id] = &link{id: id, isPeer: true, chosen: chosen, rank: rank, asksQuiet: asksQuiet, muted: map[Origin]struct{}{}}
+	r.links[id] = &link{id: id, isPeer: true, chosen: chosen, rank: rank, asksQuiet: asksQuiet, pruned: map[Origin]struct{}{}}
 	r.peers = append(r.peers, r.links[id])
-	r.chooseFeeders()
+	r.chooseUpstreams()
 }
 
 // Leave removes a peer or a guest.
@@ -77,28 +77,28 @@ func (r *Router) Leave(id Peer) {
 	delete(r.links, id)
 	*l = link{id: id} // Offers still point to it.
 	r.peers = slices.DeleteFunc(r.peers, func(other *link) bool { return other == l })
-	r.guests = slices.DeleteFunc(r.guests, func(other *link) bool { return other == l })
-	r.chooseFeeders()
+	r.transients = slices.DeleteFunc(r.transients, func(other *link) bool { return other == l })
+	r.chooseUpstreams()
 }
 
-func (r *Router) chooseFeeders() {
+func (r *Router) chooseUpstreams() {
 	slices.SortFunc(r.peers, func(a, b *link) int { return cmp.Compare(a.rank, b.rank) })
-	places, kept := r.policy.Feeders, 0
+	places, kept := r.policy.Upstreams, 0
 	for _, l := range r.peers {
 		if l.chosen {
-			kept = min(kept+1, chosenFeedersMin, places)
+			kept = min(kept+1, chosenUpstreamsMin, places)
 		}
 	}
 	for _, l := range r.peers {
 		if l.chosen && kept > 0 {
 			kept--
 		}
-		feeds := places > kept
-		if feeds {
+		isUpstream := places > kept
+		if isUpstream {
 			places--
 		}
-		if feeds != l.feeds {
-			l.feeds, l.told = feeds, false
+		if isUpstream != l.isUpstream {
+			l.isUpstream, l.told = isUpstream, false
 		}
 	}
 }
@@ -115,7 +115,7 @@ func (r *Router) Welcome(id Peer, encoded [][]byte) {
 // Asked notes that a host is about to propose. For a few seconds it is sent this node's own transfers,
 // and just before proposalMs the young ones too.
 func (r *Router) Asked(nowMs uint64, by Peer, proposalMs uint64) {
-	r.dismissGuests(nowMs)
+	r.dismissTransients(nowMs)
 	gatherers := 0
 	for _, l := range r.links {
 		if l.id != by && nowMs < l.askLapsesMs {
@@ -128,13 +128,13 @@ func (r *Router) Asked(nowMs uint64, by Peer, proposalMs uint64) {
 	l := r.links[by]
 	if l == nil {
 		l = &link{id: by, told: true}
-		r.links[by], r.guests = l, append(r.guests, l)
+		r.links[by], r.transients = l, append(r.transients, l)
 	}
 	l.askLapsesMs, l.proposalMs = nowMs+askLastsMs, proposalMs
 }
 
-func (r *Router) dismissGuests(nowMs uint64) {
-	r.guests = slices.DeleteFunc(r.guests, func(l *link) bool {
+func (r *Router) dismissTransients(nowMs uint64) {
+	r.transients = slices.DeleteFunc(r.transients, func(l *link) bool {
 		if nowMs >= l.askLapsesMs {
 			delete(r.links, l.id)
 		}
@@ -142,8 +142,8 @@ func (r *Router) dismissGuests(nowMs uint64) {
 	})
 }
 
-func (l *link) gathersYoung(nowMs uint64) bool {
-	return nowMs < min(l.askLapsesMs, l.proposalMs) && l.proposalMs <= nowMs+youngForMs
+func (l *link) gathersLowHop(nowMs uint64) bool {
+	return nowMs < min(l.askLapsesMs, l.proposalMs) && l.proposalMs <= nowMs+lowHopForMs
 }
 
 // urge pushes a transfer without waiting for the link's turn, unless it came that way.
@@ -159,20 +159,20 @@ func (t *Transfer) push(extra bool) Push { return Push{t.key, t.Encoded, t.origi
 func (l *link) answer(t *Transfer) {
 	if t != nil && t.accepted && l.credit > 0 {
 		l.credit--
-		delete(l.muted, t.origin)
+		delete(l.pruned, t.origin)
 		l.urge(t, false)
 	}
 }
 
 func (l *link) follow(route Route) {
-	if !route.Muted {
-		delete(l.muted, route.Origin)
+	if !route.Pruned {
+		delete(l.pruned, route.Origin)
 		return
 	}
-	if len(l.muted) == mutedMax {
-		clear(l.muted) // The peer will mute again those that still matter.
+	if len(l.pruned) == prunedMax {
+		clear(l.pruned) // The peer will mute again those that still matter.
 	}
-	l.muted[route.Origin] = struct{}{}
+	l.pruned[route.Origin] = struct{}{}
 }
 
 // route drops what does not fit, since the next lesson would say it again.
@@ -190,20 +190,20 @@ func (r *Router) Beat(nowMs uint64) (out []Envelope, busy bool) {
 	r.beats++
 	r.age(nowMs)
 	r.pull(nowMs)
-	for _, l := range slices.Concat(r.peers, r.guests) {
+	for _, l := range slices.Concat(r.peers, r.transients) {
 		if l.isDue(nowMs, r.beats) {
 			if len(l.next.Pushes) > 0 {
 				l.urgedBeat = r.beats + restBeats
 			}
 			r.load(l)
 			l.turnBeat = r.beats + restBeats
-			for l.next.Quiet = l.isPeer && !l.feeds; !l.told || !l.next.empty(); l.told = true {
+			for l.next.Quiet = l.isPeer && !l.isUpstream; !l.told || !l.next.empty(); l.told = true {
 				out = append(out, Envelope{l.id, l.next.cut()})
 			}
 		}
 		busy = busy || len(l.forwards) > 0 || !l.next.empty()
 	}
-	r.dismissGuests(nowMs)
+	r.dismissTransients(nowMs)
 	return out, busy || len(r.wanted) > 0
 }
 
@@ -221,8 +221,8 @@ func (r *Router) load(l *link) {
 		if t.From == l.id || indexOf(t.offers, l) >= 0 {
 			continue
 		}
-		if _, muted := l.muted[t.origin]; !muted || r.youth.isYoung(t.hops) {
-			l.next.Pushes = append(l.next.Pushes, t.push(muted))
+		if _, pruned := l.pruned[t.origin]; !pruned || r.hopCounts.isLowHop(t.hops) {
+			l.next.Pushes = append(l.next.Pushes, t.push(pruned))
 			continue
 		}
 		if l.next.Announced == nil {

@@ -50,7 +50,7 @@ type Push struct {
 // A Route tells a feeder whether to push an origin's transfers, or only to announce them.
 type Route struct {
 	Origin Origin
-	Muted  bool
+	Pruned bool
 }
 
 // A Message is all that one node has to say to another.
@@ -85,7 +85,7 @@ func (m *Message) Encode() []byte {
 		}
 	}
 	for _, route := range m.Routes {
-		out = append(le.AppendUint32(out, uint32(route.Origin)), flag(route.Muted, 1))
+		out = append(le.AppendUint32(out, uint32(route.Origin)), flag(route.Pruned, 1))
 	}
 	for _, p := range m.Pushes {
 		out = append(le.AppendUint32(out, uint32(p.Origin)), p.Hops|flag(p.Extra, extraFlag))

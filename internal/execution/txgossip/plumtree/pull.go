@@ -28,7 +28,7 @@ func (r *Router) want(nowMs uint64, l *link, key Key) {
 		return
 	}
 	if w == nil {
-		w = &want{key: key, offers: make([]offer, 0, r.policy.Feeders), dueMs: nowMs + pullAfterMs}
+		w = &want{key: key, offers: make([]offer, 0, r.policy.Upstreams), dueMs: nowMs + pullAfterMs}
 		r.wanted[key], r.pulls[0] = w, append(r.pulls[0], w)
 	}
 	l.wants++
@@ -42,7 +42,7 @@ func (r *Router) want(nowMs uint64, l *link, key Key) {
 func (r *Router) fulfil(key Key) []offer {
 	w := r.wanted[key]
 	if w == nil {
-		return make([]offer, 0, r.policy.Feeders)
+		return make([]offer, 0, r.policy.Upstreams)
 	}
 	delete(r.wanted, key)
 	offers := w.offers

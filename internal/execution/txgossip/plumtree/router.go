@@ -6,10 +6,10 @@ const (
 	// keptMs lets a peer on a slow link pull what it was announced.
 	keptMs  = 6000
 	keptMax = 1 << 15
-	// settleMs after a transfer arrives, its feeders are compared. If the pool refused it, it is forgotten
+	// compareAfterMs after a transfer arrives, its feeders are compared. If the pool refused it, it is forgotten
 	// after refusedMs, which is before its origin sends it again: it gets a second hearing.
-	settleMs  = 1000
-	refusedMs = 2000
+	compareAfterMs = 1000
+	refusedMs      = 2000
 	// offersMax leaves room for every feeder beside the guests of a coming proposer.
 	offersMax = 24
 )
@@ -19,16 +19,16 @@ type Peer string
 
 // Policy holds what the lab varies.
 type Policy struct {
-	// Feeders is how many peers offer a node the transfers of others.
-	Feeders int
-	// Pushers is how many of those push each origin's.
-	Pushers int
-	// YoungPercent is the share of a node's transfers that count as young.
-	YoungPercent int
+	// Upstreams is how many peers offer a node the transfers of others.
+	Upstreams int
+	// EagerPeers is how many of those push each origin's.
+	EagerPeers int
+	// LowHopPercent is the share of a node's transfers that count as young.
+	LowHopPercent int
 }
 
 // DefaultPolicy is what nodes run. journal/transfer-relay.md compares it with others.
-func DefaultPolicy() Policy { return Policy{Feeders: 8, Pushers: 2, YoungPercent: 8} }
+func DefaultPolicy() Policy { return Policy{Upstreams: 8, EagerPeers: 2, LowHopPercent: 8} }
 
 // A Router is one node's part in spreading transfers. Its times are milliseconds on any clock that
 // never goes back. It is not safe for concurrent use.
@@ -36,14 +36,14 @@ type Router struct {
 	policy Policy
 	origin Origin
 
-	links  map[Peer]*link
-	peers  []*link // In order of rank.
-	guests []*link // Coming proposers that are not peers.
-	beats  int
+	links      map[Peer]*link
+	peers      []*link // In order of rank.
+	transients []*link // Coming proposers that are not peers.
+	beats      int
 
 	kept     map[Key]*Transfer
 	byAge    []*Transfer // Oldest first.
-	settled  int         // How many of byAge are past settleMs,
+	compared int         // How many of byAge are past compareAfterMs,
 	reheard  int         // and how many past refusedMs.
 	arrivals []*Transfer
 
@@ -51,8 +51,8 @@ type Router struct {
 	pulls      [pullRounds + 1][]*want // By how often they have been pulled, and then by age.
 	forgivesMs uint64
 
-	lessons lessons
-	youth   youth
+	rebalancing rebalancing
+	hopCounts   hopCounts
 }
 
 // A Transfer is one that this node has lately seen. Its exported fields never change.
@@ -61,14 +61,14 @@ type Transfer struct {
 	// From is who pushed it first.
 	From Peer
 
-	key       Key
-	arrivedMs uint64
-	offers    []offer // In order of arrival. Dropped once it has settled.
-	origin    Origin
-	hops      uint8
-	accepted  bool
-	refused   bool
-	taught    bool // It chose its origin's pushers, and found enough.
+	key        Key
+	arrivedMs  uint64
+	offers     []offer // In order of arrival. Dropped once it has settled.
+	origin     Origin
+	hops       uint8
+	accepted   bool
+	refused    bool
+	rebalanced bool // It chose its origin's pushers, and found enough.
 }
 
 // An offer is a peer's first mention of a transfer.
@@ -85,7 +85,7 @@ type offer struct {
 func New(policy Policy, origin Origin) *Router {
 	return &Router{
 		policy: policy, origin: origin, links: map[Peer]*link{}, kept: map[Key]*Transfer{}, wanted: map[Key]*want{},
-		lessons: lessons{given: map[Origin]struct{}{}},
+		rebalancing: rebalancing{given: map[Origin]struct{}{}},
 	}
 }
 
@@ -142,7 +142,7 @@ func (r *Router) takePush(nowMs uint64, from Peer, l *link, p *Push) (isNew bool
 			}
 			o.delivered, o.routed = true, o.routed || routed
 		}
-	case t.taught && routed:
+	case t.rebalanced && routed:
 		l.route(nowMs, Route{t.origin, true})
 	}
 	return isNew
@@ -173,11 +173,11 @@ func (r *Router) TakeArrivals() []*Transfer { return shift(&r.arrivals, len(r.ar
 // Accept passes on an arrival that is valid and was new to the pool.
 func (r *Router) Accept(nowMs uint64, t *Transfer) {
 	t.accepted = true
-	r.youth.count(t.hops, r.policy.YoungPercent)
-	early := r.youth.isEarly(t.hops, t.key^Key(r.origin))
-	for _, links := range [][]*link{r.peers, r.guests} {
+	r.hopCounts.count(t.hops, r.policy.LowHopPercent)
+	early := r.hopCounts.isEarly(t.hops, t.key^Key(r.origin))
+	for _, links := range [][]*link{r.peers, r.transients} {
 		for _, l := range links {
-			if early && l.gathersYoung(nowMs) {
+			if early && l.gathersLowHop(nowMs) {
 				l.urge(t, true)
 			} else if l.isPeer && !l.asksQuiet {
 				l.forwards = append(l.forwards, t)
@@ -194,12 +194,12 @@ func (r *Router) Publish(nowMs uint64, encoded []byte) {
 	t := &Transfer{Encoded: encoded, key: KeyOf(encoded), origin: r.origin, accepted: true}
 	if r.kept[t.key] == nil {
 		r.keep(nowMs, t)
-		r.youth.count(0, r.policy.YoungPercent)
+		r.hopCounts.count(0, r.policy.LowHopPercent)
 	}
 	for _, l := range r.peers {
 		l.urge(t, false)
 	}
-	for _, l := range r.guests {
+	for _, l := range r.transients {
 		l.urge(t, true)
 	}
 }
@@ -216,10 +216,10 @@ func (r *Router) age(nowMs uint64) {
 	past := func(i int, stayMs uint64) bool {
 		return i < len(r.byAge) && (i < surplus || r.byAge[i].arrivedMs+stayMs <= nowMs)
 	}
-	for ; past(r.settled, settleMs); r.settled++ {
-		t := r.byAge[r.settled]
-		if t.accepted && len(t.offers) > 0 && r.lessons.due(nowMs, t.origin) {
-			r.teach(nowMs, t)
+	for ; past(r.compared, compareAfterMs); r.compared++ {
+		t := r.byAge[r.compared]
+		if t.accepted && len(t.offers) > 0 && r.rebalancing.due(nowMs, t.origin) {
+			r.rebalance(nowMs, t)
 		}
 		t.offers = nil
 	}
@@ -233,7 +233,7 @@ func (r *Router) age(nowMs uint64) {
 		r.forget(r.byAge[gone])
 	}
 	clear(shift(&r.byAge, gone))
-	r.settled, r.reheard = r.settled-gone, r.reheard-gone
+	r.compared, r.reheard = r.compared-gone, r.reheard-gone
 }
 
 func (r *Router) forget(t *Transfer) {

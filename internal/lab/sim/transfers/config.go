@@ -62,12 +62,12 @@ func (c Config) WithDesign(name string) (Config, error) {
 	switch name {
 	case "as-built":
 	case "flood": // Every feeder pushes, and a proposer asks around only if it can ask everyone.
-		c.Policy = plumtree.Policy{Feeders: 8, Pushers: c.Nodes}
+		c.Policy = plumtree.Policy{Upstreams: 8, EagerPeers: c.Nodes}
 		if c.Nodes > 64 {
 			c.Sources = 0
 		}
 	case "by-hops": // No routes: the young are pushed, and the rest announced and pulled.
-		c.Policy.Pushers, c.Policy.YoungPercent = 0, 35
+		c.Policy.EagerPeers, c.Policy.LowHopPercent = 0, 35
 	default:
 		return c, fmt.Errorf("unknown design %q; choose as-built, flood or by-hops", name)
 	}

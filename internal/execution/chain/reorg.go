@@ -13,11 +13,11 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// moveTip makes a stored block the tip, and the head too if asked.
+// reorgTo makes a stored block the tip, and the head too if asked.
 //
 // A short move is one commit, so readers see the old head and then the new. A long one goes block
 // by block, and can fail at a block that was stored unexecuted; the head is then unchanged.
-func (c *Chain) moveTip(to *archive.Record, asHead bool) error {
+func (c *Chain) reorgTo(to *archive.Record, asHead bool) error {
 	if to.Hash == c.tip.Hash && (!asHead || to.Hash == c.head.Hash) {
 		return nil
 	}
@@ -25,10 +25,10 @@ func (c *Chain) moveTip(to *archive.Record, asHead bool) error {
 		if err := c.checkFork(to, b.fork); err != nil {
 			return err
 		}
-		c.commit(c.meta, c.linkedAbove(b.fork.Header.Height), b.side, b.last, asHead)
+		c.commit(c.meta, c.canonicalAbove(b.fork.Header.Height), b.side, b.last, asHead)
 		return nil
 	}
-	fork, route, err := c.route(to)
+	fork, route, err := c.reorgPath(to)
 	if err != nil {
 		return err
 	}
@@ -45,7 +45,7 @@ func (c *Chain) moveTip(to *archive.Record, asHead bool) error {
 			return c.inherit(to.Hash, err)
 		}
 	}
-	return c.moveTip(c.tip.Record, asHead)
+	return c.reorgTo(c.tip.Record, asHead)
 }
 
 // pursuit outlasts the pause between two batches of payloads.
@@ -71,13 +71,13 @@ func (c *Chain) setHead(head *archive.Record) {
 	c.publish(func() { c.meta, c.head = meta, head })
 }
 
-// route returns the last linked ancestor of a block, and the blocks from there to it.
-func (c *Chain) route(to *archive.Record) (fork *archive.Record, route []wire.Hash, err error) {
-	for fork = to; !c.archive.Linked(fork); {
+// reorgPath returns the last linked ancestor of a block, and the blocks from there to it.
+func (c *Chain) reorgPath(to *archive.Record) (fork *archive.Record, reorgPath []wire.Hash, err error) {
+	for fork = to; !c.archive.IsCanonical(fork); {
 		if err := c.checkSettings(fork); err != nil {
 			return nil, nil, err
 		}
-		route = append(route, fork.Hash)
+		reorgPath = append(reorgPath, fork.Hash)
 		parent := fork.Header.Parent
 		if refusal, found := c.refused.Get(parent); found {
 			return nil, nil, refusal
@@ -87,8 +87,8 @@ func (c *Chain) route(to *archive.Record) (fork *archive.Record, route []wire.Ha
 			return nil, nil, fmt.Errorf("%w: block %s descends from %s", ErrUnknownParent, to.Ref(), parent.Short())
 		}
 	}
-	slices.Reverse(route)
-	return fork, route, c.checkFork(to, fork)
+	slices.Reverse(reorgPath)
+	return fork, reorgPath, c.checkFork(to, fork)
 }
 
 // floor is the height at and below which nothing is unlinked.
@@ -125,7 +125,7 @@ func (c *Chain) stepBack() error {
 		if err != nil || record == nil || view.Root() != record.Header.StateRoot {
 			c.broken("undoing block %s does not give its parent's state (%v)", c.tip.Ref(), err)
 		}
-		parent = c.linkedNode(record, view)
+		parent = c.canonicalNode(record, view)
 	}
 	c.commit(c.meta, []Contents{dropped}, nil, parent, false)
 	return nil
@@ -166,8 +166,8 @@ func (c *Chain) contents(record *archive.Record) Contents {
 	return Contents{Block: block, IDs: block.Body.IDs(c.chainID)}
 }
 
-// linkedAbove returns the linked blocks above a height, highest first.
-func (c *Chain) linkedAbove(height uint64) []Contents {
+// canonicalAbove returns the linked blocks above a height, highest first.
+func (c *Chain) canonicalAbove(height uint64) []Contents {
 	var above []Contents
 	for at := c.tip.Header.Height; at > height; at-- {
 		above = append(above, c.contents(c.archive.RecordAt(at)))
@@ -191,8 +191,8 @@ func (c *Chain) newest(liveAtMs uint64, transfersEnough int, wanted func(ledger.
 	return blocks
 }
 
-// Unsettled returns about count of the newest transfers in blocks that are not final, oldest first.
-func (c *Chain) Unsettled(count int) (transfers []ledger.Transfer) {
+// Unfinalized returns about count of the newest transfers in blocks that are not final, oldest first.
+func (c *Chain) Unfinalized(count int) (transfers []ledger.Transfer) {
 	c.turn.Lock()
 	defer c.turn.Unlock()
 	blocks := c.newest(c.config.Clock.NowMs(), count, func(at ledger.Ref) bool { return at.Height > c.floor() })
@@ -204,18 +204,18 @@ func (c *Chain) Unsettled(count int) (transfers []ledger.Transfer) {
 
 // commit is the only way in which the tip moves: indexes, accounts and Meta change together.
 func (c *Chain) commit(meta archive.Meta, dropped []Contents, added nodes, tip *node, asHead bool) {
-	head, move := c.head, Move{Dropped: dropped}
+	head, move := c.head, HeadChange{Dropped: dropped}
 	if asHead {
 		head = tip.Record
 	}
 	meta.Tip, meta.Head = tip.Hash, head.Hash
 	batch := c.archive.NewBatch()
 	for _, contents := range dropped {
-		batch.Unlink(contents.Block, contents.IDs)
+		batch.RemoveCanonical(contents.Block, contents.IDs)
 	}
 	var indexed []archive.Indexed
 	for _, n := range added {
-		batch.Link(n.effects.parentAncestors, n.Hash)
+		batch.AddCanonical(n.effects.parentAncestors, n.Hash)
 		indexed = append(indexed, archive.Indexed{Block: n.effects.Block, IDs: n.effects.IDs, Before: n.effects.before})
 		move.Added = append(move.Added, n.effects.Contents)
 		n.effects.idSet = nil
@@ -231,13 +231,13 @@ func (c *Chain) commit(meta archive.Meta, dropped []Contents, added nodes, tip *
 		c.meta, c.tip, c.head = meta, tip, head
 	})
 	c.nodes.add(tip)
-	c.repin(added)
+	c.retainSnapshots(added)
 	c.trim()
 	if asHead {
 		c.logHead(len(dropped))
 	}
 	if len(move.Dropped)+len(move.Added) > 0 {
-		c.config.OnMove(move)
+		c.config.OnHeadChange(move)
 	}
 }
 

@@ -27,7 +27,7 @@ func TestSmallMessagesThatAreSlowToJudgeShutOutOnlyTheirSenders(t *testing.T) {
 			topicName := name
 			rpc.Publish = append(rpc.Publish, &pubsubpb.Message{Topic: &topicName, Data: []byte{1}})
 		}
-		_ = h.sieve(from, rpc)
+		_ = h.prefilter(from, rpc)
 		for range rpc.Publish {
 			topic.backlog.add(from, 1)
 		}

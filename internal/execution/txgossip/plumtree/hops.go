@@ -1,11 +1,11 @@
 package plumtree
 
-// youthSample is how many transfers pass between looks at how far they have come.
-const youthSample = 256
+// hopSample is how many transfers pass between looks at how far they have come.
+const hopSample = 256
 
-// youth knows how few hops make a transfer young here. That is a share and not a number of hops,
+// hopCounts knows how few hops make a transfer young here. That is a share and not a number of hops,
 // so it suits a network of any size, and peers that lie about hops raise its cost only until the next look.
-type youth struct {
+type hopCounts struct {
 	byHops [hopsMax + 1]int // Halved at each look.
 	since  int
 	// All below this many hops fit in the share, and so many in 256 of those with just this many.
@@ -13,9 +13,9 @@ type youth struct {
 	partial Key
 }
 
-func (y *youth) count(hops uint8, percent int) {
+func (y *hopCounts) count(hops uint8, percent int) {
 	y.byHops[hops]++
-	if y.since++; y.since < youthSample {
+	if y.since++; y.since < hopSample {
 		return
 	}
 	total := 0
@@ -33,9 +33,9 @@ func (y *youth) count(hops uint8, percent int) {
 	}
 }
 
-func (y *youth) isYoung(hops uint8) bool { return hops < y.hops }
+func (y *hopCounts) isLowHop(hops uint8) bool { return hops < y.hops }
 
 // isEarly also fills what is left of the share, by lot, from the next youngest.
-func (y *youth) isEarly(hops uint8, lot Key) bool {
+func (y *hopCounts) isEarly(hops uint8, lot Key) bool {
 	return hops < y.hops || (hops == y.hops && lot%256 < y.partial)
 }

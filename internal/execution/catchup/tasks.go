@@ -15,8 +15,8 @@ import (
 
 var errNoPatience = errors.New("no snapshot can be had")
 
-// duties are the fetches without which the node cannot serve.
-type duties struct {
+// syncTasks are the fetches without which the node cannot serve.
+type syncTasks struct {
 	*Syncer
 	// awaitsTrusted is set while an empty disk is to start from the trusted block.
 	awaitsTrusted atomic.Bool
@@ -27,18 +27,18 @@ type duties struct {
 	started bool // Some duty has, since there was last none to do.
 
 	// Only the duty that is running uses these.
-	road          road
+	mode          syncMode
 	stuckLoggedAt time.Time
 }
 
-func newDuties(s *Syncer) *duties {
-	d := &duties{Syncer: s, stuckLoggedAt: time.Now()}
+func newSyncTasks(s *Syncer) *syncTasks {
+	d := &syncTasks{Syncer: s, stuckLoggedAt: time.Now()}
 	d.awaitsTrusted.Store(!s.config.TrustedBlock.IsZero() && s.chain.Status().Tip.Height == 0)
 	return d
 }
 
 // next returns the most pressing duty, or nil.
-func (d *duties) next(wanted *chain.Wanted) func(context.Context) error {
+func (d *syncTasks) next(wanted *chain.Wanted) func(context.Context) error {
 	switch {
 	case !wanted.Backfill.Hash.IsZero():
 		return func(ctx context.Context) error { return d.fillIn(ctx, wanted) }
@@ -51,7 +51,7 @@ func (d *duties) next(wanted *chain.Wanted) func(context.Context) error {
 	return nil
 }
 
-func (d *duties) start(ctx context.Context, duty func(context.Context) error) {
+func (d *syncTasks) start(ctx context.Context, duty func(context.Context) error) {
 	done := make(chan struct{})
 	ctx, d.cancel = context.WithCancel(ctx)
 	d.done, d.started = done, true
@@ -62,7 +62,7 @@ func (d *duties) start(ctx context.Context, duty func(context.Context) error) {
 }
 
 // stop ends the duty that is running, if one is, and waits for it.
-func (d *duties) stop() {
+func (d *syncTasks) stop() {
 	if d.done != nil {
 		d.cancel()
 		<-d.done
@@ -72,19 +72,19 @@ func (d *duties) stop() {
 
 // finish frees the disk of a snapshot that turned out not to be needed. One left by
 // an earlier run is kept until a duty has had the chance to resume it.
-func (d *duties) finish() error {
+func (d *syncTasks) finish() error {
 	if !d.started {
 		return nil
 	}
 	d.stop()
-	d.started, d.road = false, road{}
+	d.started, d.mode = false, syncMode{}
 	if d.chain.State().Importing() == nil {
 		return nil
 	}
 	return d.chain.State().AbandonImport()
 }
 
-func (d *duties) perform(ctx context.Context, duty func(context.Context) error) {
+func (d *syncTasks) perform(ctx context.Context, duty func(context.Context) error) {
 	err := duty(ctx)
 	pause := lookGap
 	if err != nil && ctx.Err() == nil {
@@ -102,37 +102,37 @@ func (d *duties) perform(ctx context.Context, duty func(context.Context) error) 
 
 // fillIn fetches the hour before a snapshot. A node that went down before it had that can return
 // to find that its peers have pruned it, and then only another snapshot will do.
-func (d *duties) fillIn(ctx context.Context, wanted *chain.Wanted) error {
-	d.road.jumped = true
-	if wanted.Finalized != nil && d.road.wantsSnapshot(false, mostHavePruned(d.peers.All(), wanted.BackfillTo)) {
+func (d *syncTasks) fillIn(ctx context.Context, wanted *chain.Wanted) error {
+	d.mode.jumped = true
+	if wanted.Finalized != nil && d.mode.wantsSnapshot(false, mostHavePruned(d.peers.All(), wanted.BackfillTo)) {
 		if err := d.trySnapshot(ctx, wanted.Finalized); !errors.Is(err, errNoPatience) {
 			return d.haltIfRefused(wanted.Finalized, err)
 		}
 	}
 	err := d.backfill(ctx, wanted.Backfill.Height, wanted.BackfillTo)
-	d.road.replayed(d.chain.Wanted().Backfill != wanted.Backfill)
+	d.mode.replayed(d.chain.Wanted().Backfill != wanted.Backfill)
 	return err
 }
 
-func (d *duties) reachFinalized(ctx context.Context, final *ledger.Header) error {
+func (d *syncTasks) reachFinalized(ctx context.Context, final *ledger.Header) error {
 	at := d.chain.Status()
 	if at.Halted != "" {
 		return errors.New(at.Halted)
 	}
 	gapBlocks := final.Height - min(final.Height, at.Tip.Height)
-	if d.road.wantsSnapshot(gapBlocks > d.snapshotBeyondBlocks(), mostHavePruned(d.peers.All(), at.Tip.Height+1)) {
+	if d.mode.wantsSnapshot(gapBlocks > d.snapshotBeyondBlocks(), mostHavePruned(d.peers.All(), at.Tip.Height+1)) {
 		if err := d.trySnapshot(ctx, final); !errors.Is(err, errNoPatience) {
 			return d.haltIfRefused(final, err)
 		}
 		// A peer that has just restarted has no snapshot for some minutes, and a replay may take days.
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, d.road.replaySpell())
+		ctx, cancel = context.WithTimeout(ctx, d.mode.replaySpell())
 		defer cancel()
 	}
 	err := d.reach(ctx, final)
-	d.road.replayed(d.chain.Status().Tip != at.Tip)
+	d.mode.replayed(d.chain.Status().Tip != at.Tip)
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		d.road.spells++
+		d.mode.spells++
 		return nil
 	}
 	return d.haltIfRefused(final, err)
@@ -143,8 +143,8 @@ func (s *Syncer) snapshotBeyondBlocks() uint64 {
 	return cmp.Or(s.config.SnapshotBeyondBlocks, worthASnapshot(s.chain.State().Committed().Accounts()))
 }
 
-func (d *duties) haltIfRefused(final *ledger.Header, err error) error {
-	if errors.Is(err, chain.ErrInvalid) || errors.Is(err, chain.ErrShadow) || errors.Is(err, headers.ErrInvalid) {
+func (d *syncTasks) haltIfRefused(final *ledger.Header, err error) error {
+	if errors.Is(err, chain.ErrInvalid) || errors.Is(err, chain.ErrWrongSide) || errors.Is(err, headers.ErrInvalid) {
 		d.chain.Halt(fmt.Sprintf("the network finalized block %s, on a chain that this node refuses (%v); check the network file and the software's version",
 			final.Ref(), err))
 	}
@@ -152,17 +152,17 @@ func (d *duties) haltIfRefused(final *ledger.Header, err error) error {
 }
 
 // trySnapshot makes one attempt. Its error wraps errNoPatience once the caller should do without.
-func (d *duties) trySnapshot(ctx context.Context, trusted *ledger.Header) error {
+func (d *syncTasks) trySnapshot(ctx context.Context, trusted *ledger.Header) error {
 	before, began := d.accountsFetched(), time.Now()
 	err := d.takeSnapshot(ctx, trusted)
 	if err == nil {
-		d.road = road{jumped: true}
+		d.mode = syncMode{jumped: true}
 	}
 	if err == nil || ctx.Err() != nil {
 		return err
 	}
 	held := d.accountsFetched()
-	if d.road.snapshotFailed(time.Since(began)+retryAfter, held, held > before) {
+	if d.mode.snapshotFailed(time.Since(began)+retryAfter, held, held > before) {
 		return err
 	}
 	if abandonErr := d.chain.State().AbandonImport(); abandonErr != nil {
@@ -172,18 +172,18 @@ func (d *duties) trySnapshot(ctx context.Context, trusted *ledger.Header) error 
 		return fmt.Errorf("%w: %w", errNoPatience, err)
 	}
 	d.log.Warn("no peer serves the snapshot that was begun; starting again at a newer one", "accounts_dropped", held, "error", err)
-	d.road.snapshotFailingFor = 0
+	d.mode.snapshotFailingFor = 0
 	return err
 }
 
-func (d *duties) accountsFetched() (done uint64) {
+func (d *syncTasks) accountsFetched() (done uint64) {
 	if begun := d.chain.State().Importing(); begun != nil {
 		done, _ = begun.Progress()
 	}
 	return done
 }
 
-func (d *duties) startFromTrusted(ctx context.Context) error {
+func (d *syncTasks) startFromTrusted(ctx context.Context) error {
 	began := time.Now()
 	headers, err := d.fetchHeaders(ctx, hint{}, span{Newest: d.config.TrustedBlock, Count: 1})
 	if err == nil && headers[0].Kind != ledger.KindWork {
@@ -191,7 +191,7 @@ func (d *duties) startFromTrusted(ctx context.Context) error {
 	}
 	if err == nil {
 		err = d.trySnapshot(ctx, &headers[0])
-	} else if !d.road.snapshotFailed(time.Since(began)+retryAfter, d.accountsFetched(), false) {
+	} else if !d.mode.snapshotFailed(time.Since(began)+retryAfter, d.accountsFetched(), false) {
 		err = fmt.Errorf("%w: %w", errNoPatience, err)
 	}
 	if errors.Is(err, errNoPatience) && ctx.Err() == nil {

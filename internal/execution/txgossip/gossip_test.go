@@ -24,7 +24,7 @@ func (richLedger) TipBalance(ledger.Address) ledger.Amount { return 1 << 40 }
 func (richLedger) Includes(wire.Hash, uint64) bool         { return false }
 
 type node struct {
-	*Relay
+	*Gossip
 	host *p2p.Host
 	pool *mempool.Pool
 
@@ -58,7 +58,7 @@ func newNodeOn(t *testing.T, fs vfs.FS, config p2p.Config, legacy bool) *node {
 	}
 	host := p2ptest.New(t, config)
 	n := &node{host: host, pool: p}
-	n.Relay = New(Config{
+	n.Gossip = New(Config{
 		Host: host, Pool: countingPool{p, &n.outboxed}, Legacy: func() bool { return legacy }, NextProposalMs: n.proposalMs.Load,
 	})
 	p2ptest.Start(t, n.Run)
@@ -118,7 +118,7 @@ func TestAWellConnectedNodeIsFedByOnlySomeOfItsPeers(t *testing.T) {
 	t.Parallel()
 	hub := startNode(t, p2ptest.Config())
 	var spokes []*node
-	for range plumtree.DefaultPolicy().Feeders + 3 {
+	for range plumtree.DefaultPolicy().Upstreams + 3 {
 		spokes = append(spokes, startNode(t, p2ptest.Config(hub.host)))
 	}
 	p2ptest.Await(t, "all but the feeders are quiet", func() bool {

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// heartbeat is how often an idle feeder calls, and so how soon it notices a restarted engine.
-	heartbeat = time.Second
+	// refreshEvery is how often an idle feeder calls, and so how soon it notices a restarted engine.
+	refreshEvery = time.Second
 	// callTimeout frees the feeder from an engine that hangs. The engine joins the repeated call
 	// to the first, so no work is lost.
 	callTimeout = 20 * time.Second
@@ -70,8 +70,8 @@ type Config struct {
 	Report func() engineapi.Report
 }
 
-// A Feeder keeps one engine in step with the store. Its methods are safe for concurrent use.
-type Feeder struct {
+// A Client keeps one engine in step with the store. Its methods are safe for concurrent use.
+type Client struct {
 	config Config
 	log    *slog.Logger
 
@@ -85,9 +85,9 @@ type Feeder struct {
 	choosing sync.Mutex
 	sent     sentChoice
 
-	// settling is held while verdicts are handed over, so that none given under old settings
+	// delivering is held while verdicts are handed over, so that none given under old settings
 	// arrives after Configure has returned. It is taken before mu.
-	settling sync.Mutex
+	delivering sync.Mutex
 
 	mu       sync.Mutex // Guards the fields below.
 	settings engineapi.Configuration
@@ -113,8 +113,8 @@ type engineState struct {
 }
 
 // New returns a feeder that expects the engine to have these settings.
-func New(config Config, settings engineapi.Configuration) *Feeder {
-	f := &Feeder{
+func New(config Config, settings engineapi.Configuration) *Client {
+	f := &Client{
 		config:       config,
 		log:          config.Logger,
 		wakeExecutor: make(chan struct{}, 1),
@@ -128,7 +128,7 @@ func New(config Config, settings engineapi.Configuration) *Feeder {
 }
 
 // Run feeds the engine until ctx ends.
-func (f *Feeder) Run(ctx context.Context) {
+func (f *Client) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { f.runExecutor(ctx) })
 	tasks.Go(func() { f.runChooser(ctx) })
@@ -137,9 +137,9 @@ func (f *Feeder) Run(ctx context.Context) {
 }
 
 // Configure takes new handoff settings. Verdicts given under the old ones are forgotten.
-func (f *Feeder) Configure(settings engineapi.Configuration) {
-	f.settling.Lock()
-	defer f.settling.Unlock()
+func (f *Client) Configure(settings engineapi.Configuration) {
+	f.delivering.Lock()
+	defer f.delivering.Unlock()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.settings, f.engine.agreed = settings, false
@@ -148,7 +148,7 @@ func (f *Feeder) Configure(settings engineapi.Configuration) {
 }
 
 // Trouble says what keeps the engine from following, or is nil.
-func (f *Feeder) Trouble() error {
+func (f *Client) Trouble() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.engine.disagrees() {
@@ -158,7 +158,7 @@ func (f *Feeder) Trouble() error {
 }
 
 // TerminalBlocks lists the work blocks that the engine takes to be terminal.
-func (f *Feeder) TerminalBlocks(ctx context.Context) ([]ledger.Header, error) {
+func (f *Client) TerminalBlocks(ctx context.Context) ([]ledger.Header, error) {
 	if !f.rule().Armed() {
 		return nil, nil
 	}
@@ -166,7 +166,7 @@ func (f *Feeder) TerminalBlocks(ctx context.Context) ([]ledger.Header, error) {
 }
 
 // Build has the engine make a payload, and checks that it is the one asked for.
-func (f *Feeder) Build(ctx context.Context, request engineapi.PayloadRequest) (*ledger.Block, error) {
+func (f *Client) Build(ctx context.Context, request engineapi.PayloadRequest) (*ledger.Block, error) {
 	if err := f.agree(ctx); err != nil {
 		return nil, err
 	}
@@ -180,7 +180,7 @@ func (f *Feeder) Build(ctx context.Context, request engineapi.PayloadRequest) (*
 	return payload, nil
 }
 
-func (f *Feeder) rule() handoff.Rule {
+func (f *Client) rule() handoff.Rule {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return ruleOf(f.settings)

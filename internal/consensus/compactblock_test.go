@@ -20,7 +20,7 @@ import (
 // fillPools gives each node enough transfers for its blocks to go short, and a few that only it has.
 func (c *cluster) fillPools() {
 	for i, n := range c.nodes {
-		pool := make([]ledger.Transfer, compactblock.CarriedMax+10)
+		pool := make([]ledger.Transfer, compactblock.PrefilledMax+10)
 		for j := range pool {
 			pool[j].Amount = ledger.Amount(i + j)
 		}
@@ -68,7 +68,7 @@ func TestAWithheldBlockIsRelayedUnfilledAndIsNeverExecutedWhileOthersAreFinalize
 	var relayed atomic.Bool
 	const mark = 77
 	c.stranger(honest[0], func(message []byte) {
-		var outline beacon.Outline
+		var outline beacon.CompactBlock
 		if wire.Unmarshal(message, &outline) == nil && outline.Block.Header.Signal[0] == mark && outline.Block.Header.Signal[1] == 0 {
 			relayed.Store(true)
 		}
@@ -77,7 +77,7 @@ func TestAWithheldBlockIsRelayedUnfilledAndIsNeverExecutedWhileOthersAreFinalize
 	id := beacon.NewID(c.file.ChainID(), c.file.Beacon())
 	var withheld []wire.Hash
 	for !relayed.Load() { // Until the gossip mesh has formed.
-		outline := beacon.Outline{Block: *<-made}
+		outline := beacon.CompactBlock{Block: *<-made}
 		if outline.Block.Payload() == nil {
 			continue
 		}
@@ -86,7 +86,7 @@ func TestAWithheldBlockIsRelayedUnfilledAndIsNeverExecutedWhileOthersAreFinalize
 		payload.Header.BodyHash = payload.Body.Hash()
 		header := &outline.Block.Header
 		header.Payload, header.Signal = payload.Header.Hash(), wire.Hash{mark}
-		payload, outline.Tags = compactblock.Shorten(c.file.ChainID(), &payload)
+		payload, outline.ShortIDs = compactblock.Compact(c.file.ChainID(), &payload)
 		root := header.Root(id)
 		outline.Block.Payloads, outline.Block.Signature = []ledger.Block{payload}, secret.Sign(root[:])
 		root = outline.Root(id)

@@ -8,27 +8,27 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// Outline is a block as it is gossiped. It is never stored, and nothing else is hashed from it.
-type Outline struct {
+// CompactBlock is a block as it is gossiped. It is never stored, and nothing else is hashed from it.
+type CompactBlock struct {
 	// Block has only the newest of its payload's transfers, or none, if there are tags.
-	Block Block
-	Tags  []ledger.Tag `ssz-max:"16384"`
-	// Seal is the proposer's signature over [Outline.Root], or zero if the block is whole. No header
+	Block    Block
+	ShortIDs []ledger.ShortID `ssz-max:"16384"`
+	// Seal is the proposer's signature over [CompactBlock.Root], or zero if the block is whole. No header
 	// commits to the tags, so without it whoever passed them on could change them.
 	Seal bls.Signature
 }
 
 // Whole reports whether the outline is all of the block.
-func (o *Outline) Whole() bool { return len(o.Tags) == 0 }
+func (o *CompactBlock) Whole() bool { return len(o.ShortIDs) == 0 }
 
 // Root returns the bytes that the proposer signs to seal the outline. They cover all but the seal.
-func (o *Outline) Root(id ID) wire.Hash {
-	return wire.Sum("larchmont/outline/v1", id[:], wire.MustMarshal(&Outline{Block: o.Block, Tags: o.Tags}))
+func (o *CompactBlock) Root(id ID) wire.Hash {
+	return wire.Sum("larchmont/compact-block/v1", id[:], wire.MustMarshal(&CompactBlock{Block: o.Block, ShortIDs: o.ShortIDs}))
 }
 
-// Outline verifies that the proposer named in a short block sealed it, and that it agrees with its
+// CompactBlock verifies that the proposer named in a short block sealed it, and that it agrees with its
 // header as far as can be told without the transfers.
-func (c Checker) Outline(o *Outline) error {
+func (c Checker) CompactBlock(o *CompactBlock) error {
 	header, payload := &o.Block.Header, o.Block.Payload()
 	if payload == nil || payload.Header.Hash() != header.Payload || o.Block.Body.Hash() != header.BodyHash {
 		return ErrWrongBody

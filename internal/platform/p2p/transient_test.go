@@ -28,10 +28,10 @@ func (p *pipe) Write(b []byte) (int, error) { return p.bytes.Write(b) }
 func TestUninvitedGuestsCanNeitherSendLargeGossipNorDrawManyCopies(t *testing.T) {
 	packet := func(size int) []byte { return append(binary.AppendUvarint(nil, uint64(size)), make([]byte, size)...) }
 	small, large := packet(100), packet(100_000)
-	for invited, want := range map[int]struct{ written, read int }{0: {guestCopiesBurst, 0}, 1: {10, 10}} {
+	for invited, want := range map[int]struct{ written, read int }{0: {transientCopiesBurst, 0}, 1: {10, 10}} {
 		h := &Host{life: t.Context(), table: newTable("self", 2), protected: map[PeerID]int{"far": invited}}
 		g, line := newGossipHost(h), new(pipe)
-		g.copies = fairshare.NewRates[Subnet](0, guestCopiesBurst) // So that the test's speed does not matter.
+		g.copies = fairshare.NewRates[Subnet](0, transientCopiesBurst) // So that the test's speed does not matter.
 		stream := &gossipStream{Stream: line, host: g}
 		for range 10 {
 			_, _ = stream.Write(large)

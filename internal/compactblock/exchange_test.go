@@ -40,12 +40,12 @@ type node struct {
 }
 
 // connected returns nodes that are all each other's peers. prepare may replace a node's streams.
-func connected(t *testing.T, count int, patience time.Duration, prepare ...func(i int, n *node)) (nodes []*node) {
+func connected(t *testing.T, count int, timeout time.Duration, prepare ...func(i int, n *node)) (nodes []*node) {
 	t.Parallel()
 	var hosts []*p2p.Host
 	for i := range count {
 		n := &node{host: p2ptest.New(t, p2ptest.Config(hosts...))}
-		n.Exchange = New(Config{Host: n.host, ChainID: chainID, Patience: patience, Find: n.find})
+		n.Exchange = New(Config{Host: n.host, ChainID: chainID, Timeout: timeout, Find: n.find})
 		for _, change := range prepare {
 			change(i, n)
 		}
@@ -70,8 +70,8 @@ func (n *node) find(ctx context.Context, _ *ledger.Search) ([]ledger.Transfer, e
 func (n *node) holds(transfers []ledger.Transfer) { n.pool.Store(&transfers) }
 
 func (n *node) begin(block *ledger.Block, sender *node) func(context.Context) (*ledger.Block, error) {
-	outline, tags := Shorten(chainID, block)
-	return n.Begin(Job{Outline: &outline, Tags: tags, Sender: sender.host.ID(), Needless: func() bool { return false }})
+	compact, shortIDs := Compact(chainID, block)
+	return n.Begin(Job{Block: &compact, ShortIDs: shortIDs, Sender: sender.host.ID(), Needless: func() bool { return false }})
 }
 
 func mustFill(t *testing.T, finish func(context.Context) (*ledger.Block, error), want *ledger.Block) {
@@ -102,17 +102,17 @@ func TestOnlyWhatThePoolLacksIsFetched(t *testing.T) {
 func TestWhatAnOutlineCarriesIsNotFetched(t *testing.T) {
 	nodes, block := connected(t, 2, unhurried), blockOf(200)
 	nodes[0].holds(block.Body.Transfers[100:])
-	outline, tags := Shorten(chainID, block)
-	outline.Body.Transfers = nodes[0].Newest(t.Context(), &block.Header, tags)
+	compact, shortIDs := Compact(chainID, block)
+	compact.Body.Transfers = nodes[0].Newest(t.Context(), &block.Header, shortIDs)
 	nodes[0].Offer(block)
-	mustFill(t, nodes[1].Begin(Job{Outline: &outline, Tags: tags, Sender: nodes[0].host.ID(), Needless: func() bool { return false }}), block)
-	if got := nodes[1].fetched(); got != 200-CarriedMax || Check(&outline, tags) != nil {
+	mustFill(t, nodes[1].Begin(Job{Block: &compact, ShortIDs: shortIDs, Sender: nodes[0].host.ID(), Needless: func() bool { return false }}), block)
+	if got := nodes[1].fetched(); got != 200-PrefilledMax || Check(&compact, shortIDs) != nil {
 		t.Errorf("fetched %d transfers", got)
 	}
 }
 
 func TestABlockIsFilledWithoutTheEngine(t *testing.T) {
-	nodes, block := connected(t, 2, unhurried), blockOf(3*pieceMax)
+	nodes, block := connected(t, 2, unhurried), blockOf(3*batchMax)
 	block.Body.Transfers[7] = block.Body.Transfers[900]
 	block.Header.BodyHash = block.Body.Hash()
 	nodes[0].Offer(block)
@@ -138,7 +138,7 @@ func TestALyingServerOnlyDelaysTheBlock(t *testing.T) {
 		if i > 0 {
 			return
 		}
-		n.host.Stream(p2p.StreamConfig{Name: QuestionStream, MessageBytesMax: 1 << 12, Handle: func(from p2p.PeerID, _ []byte) error {
+		n.host.Stream(p2p.StreamConfig{Name: RequestStream, MessageBytesMax: 1 << 12, Handle: func(from p2p.PeerID, _ []byte) error {
 			lie := answer{Block: block.Header.Hash(), Transfers: blockOf(300).Body.Transfers}
 			for i := range lie.Transfers {
 				lie.Transfers[i].Signature[0]++
@@ -158,18 +158,18 @@ func TestALyingServerOnlyDelaysTheBlock(t *testing.T) {
 func TestAWithheldBlockCostsLittleAndIsForgotten(t *testing.T) {
 	var asked atomic.Int64
 	nodes, block := connected(t, 2, 200*time.Millisecond, func(_ int, n *node) {
-		n.host.Stream(p2p.StreamConfig{Name: QuestionStream, MessageBytesMax: 1 << 12, Handle: func(p2p.PeerID, []byte) error {
+		n.host.Stream(p2p.StreamConfig{Name: RequestStream, MessageBytesMax: 1 << 12, Handle: func(p2p.PeerID, []byte) error {
 			asked.Add(1)
 			return nil
 		}})
 	}), blockOf(1000)
 	n := nodes[1]
 	n.holds(block.Body.Transfers[1:])
-	if _, err := n.begin(block, nodes[0])(t.Context()); !errors.Is(err, ErrUnfilled) {
+	if _, err := n.begin(block, nodes[0])(t.Context()); !errors.Is(err, ErrIncomplete) {
 		t.Fatalf("got %v", err)
 	}
-	if asked.Load() > fillsFor || n.looks.Load() > 30 || len(n.held) > 0 || n.Advancing(block.Header.Hash()) {
-		t.Errorf("%d questions, %d looks, %d blocks held", asked.Load(), n.looks.Load(), len(n.held))
+	if asked.Load() > reconstructsFor || n.looks.Load() > 30 || len(n.cached) > 0 || n.Advancing(block.Header.Hash()) {
+		t.Errorf("%d questions, %d looks, %d blocks held", asked.Load(), n.looks.Load(), len(n.cached))
 	}
 }
 
@@ -185,8 +185,8 @@ func TestOldBlocksCannotCrowdOutTheNewest(t *testing.T) {
 			first = dropped
 		}
 	}
-	if _, err := first(t.Context()); !errors.Is(err, ErrUnfilled) || len(nodes[1].held) != blocksMax {
-		t.Errorf("the oldest: %v; %d are held", err, len(nodes[1].held))
+	if _, err := first(t.Context()); !errors.Is(err, ErrIncomplete) || len(nodes[1].cached) != blocksMax {
+		t.Errorf("the oldest: %v; %d are held", err, len(nodes[1].cached))
 	}
 	mustFill(t, finish, newest)
 }
@@ -199,15 +199,15 @@ func TestAPeerIsSentABlockTwiceAtMost(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if sent := nodes[0].held[0].askers[nodes[1].host.ID()].sent; sent != 500 {
+	if sent := nodes[0].cached[0].askers[nodes[1].host.ID()].sent; sent != 500 {
 		t.Errorf("sent %d transfers", sent)
 	}
 }
 
 func TestEachPeerHasOnePieceAndAStalledPieceGoesToAnother(t *testing.T) {
-	block, now := blockOf(2*pieceMax), time.Now()
-	d := newDraft(chainID, block.Header.Hash(), block.Tags(chainID))
-	p := plan{patience: time.Second, asked: map[p2p.PeerID]*piece{}}
+	block, now := blockOf(2*batchMax), time.Now()
+	d := newPartialBlock(chainID, block.Header.Hash(), block.ShortIDs(chainID))
+	p := plan{timeout: time.Second, asked: map[p2p.PeerID]*batch{}}
 	want := func(after time.Duration, firstPlaces map[p2p.PeerID]uint16) {
 		t.Helper()
 		got := map[p2p.PeerID]uint16{}
@@ -216,10 +216,10 @@ func TestEachPeerHasOnePieceAndAStalledPieceGoesToAnother(t *testing.T) {
 			t.Errorf("after %v: asked %v, want %v", after, got, firstPlaces)
 		}
 	}
-	want(0, map[p2p.PeerID]uint16{"a": 0, "b": pieceMax})
+	want(0, map[p2p.PeerID]uint16{"a": 0, "b": batchMax})
 	want(time.Second/2, map[p2p.PeerID]uint16{})
-	d.take(block.Body.Transfers[:pieceMax])
-	want(time.Second, map[p2p.PeerID]uint16{"c": pieceMax})
+	d.take(block.Body.Transfers[:batchMax])
+	want(time.Second, map[p2p.PeerID]uint16{"c": batchMax})
 }
 
 func TestTheLargestOfEachMessageFitsItsLimit(t *testing.T) {
@@ -231,13 +231,13 @@ func TestTheLargestOfEachMessageFitsItsLimit(t *testing.T) {
 	for i := range block.Body.Requests {
 		block.Body.Requests[i].Memo = largest.Memo
 	}
-	for range CarriedMax {
+	for range PrefilledMax {
 		block.Body.Transfers = append(block.Body.Transfers, largest)
 	}
 	if size := len(wire.MustMarshal(&largest)) + 4; size > transferBytesMax {
 		t.Errorf("a transfer takes %d bytes of a list", size)
 	}
-	if size := len(wire.MustMarshal(&block)) + ledger.TransfersMax*len(ledger.Tag{}) + 1024; size > BytesMax {
+	if size := len(wire.MustMarshal(&block)) + ledger.TransfersMax*len(ledger.ShortID{}) + 1024; size > BytesMax {
 		t.Errorf("an outline takes %d bytes", size)
 	}
 }
@@ -248,10 +248,10 @@ func FuzzQuestionsAndAnswers(f *testing.F) {
 	hash := block.Header.Hash()
 	f.Add(wire.MustMarshal(&question{Block: hash, Places: []uint16{0, 299, 300}}))
 	f.Add(wire.MustMarshal(&answer{Block: hash, Transfers: block.Body.Transfers[:2]}))
-	x, tags := New(Config{Host: p2ptest.New(f, p2ptest.Config()), ChainID: chainID}), block.Tags(chainID)
+	x, shortIDs := New(Config{Host: p2ptest.New(f, p2ptest.Config()), ChainID: chainID}), block.ShortIDs(chainID)
 	f.Fuzz(func(t *testing.T, message []byte) {
-		e := &entry{draft: newDraft(chainID, hash, tags), askers: map[p2p.PeerID]*asker{}, plan: plan{asked: map[p2p.PeerID]*piece{"peer": {}}}}
-		e.expiry, e.over, x.held = time.NewTimer(0), make(chan struct{}), []*entry{e}
+		e := &entry{partialBlock: newPartialBlock(chainID, hash, shortIDs), askers: map[p2p.PeerID]*asker{}, plan: plan{asked: map[p2p.PeerID]*batch{"peer": {}}}}
+		e.expiry, e.over, x.cached = time.NewTimer(0), make(chan struct{}), []*entry{e}
 		_, _ = x.receiveQuestion(x.config.Host.ID(), message), x.receiveAnswer("peer", message)
 		for i := range e.transfers {
 			if e.has(uint16(i)) && !reflect.DeepEqual(e.transfers[i], block.Body.Transfers[i]) {

@@ -24,7 +24,7 @@ type engineState = consensustest.EngineState
 type rig struct {
 	*testing.T
 	*consensustest.Chain
-	*engineclient.Feeder
+	*engineclient.Client
 
 	engine  *consensustest.Engine
 	mu      sync.Mutex
@@ -41,7 +41,7 @@ func newRig(t *testing.T) *rig {
 }
 
 func (r *rig) start(engine engineapi.Engine) {
-	r.Feeder = engineclient.New(engineclient.Config{
+	r.Client = engineclient.New(engineclient.Config{
 		Engine: engine, Store: r.Store, Logger: slog.New(slog.DiscardHandler),
 		Report: func() engineapi.Report { return engineapi.Report{} },
 		OnResults: func(_ context.Context, results []engineclient.Result) {
@@ -52,7 +52,7 @@ func (r *rig) start(engine engineapi.Engine) {
 			}
 		},
 	}, r.Settings)
-	p2ptest.Start(r, func(ctx context.Context) error { r.Feeder.Run(ctx); return nil })
+	p2ptest.Start(r, func(ctx context.Context) error { r.Client.Run(ctx); return nil })
 }
 
 func (r *rig) result(block *beacon.Block) engineclient.Result {

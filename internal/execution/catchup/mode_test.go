@@ -74,7 +74,7 @@ func TestANodeWhoseSnapshotsHourHasSinceBeenPrunedTakesAnother(t *testing.T) {
 	node.awaitPeers(1)
 	_ = node.Follow(final, final)
 
-	d := newDuties(node.syncer)
+	d := newSyncTasks(node.syncer)
 	for tries := 0; ; tries++ {
 		wanted := node.Wanted()
 		duty := d.next(&wanted)
@@ -84,7 +84,7 @@ func TestANodeWhoseSnapshotsHourHasSinceBeenPrunedTakesAnother(t *testing.T) {
 		if err := duty(t.Context()); tries > 2*fruitlessAfterJumpMax {
 			t.Fatalf("it is stuck: %v", err)
 		}
-		d.road.fruitless *= 8 // As if time had passed.
+		d.mode.fruitless *= 8 // As if time had passed.
 	}
 	node.WantHead(final)
 }
@@ -104,7 +104,7 @@ func halfFetched(t *testing.T) (node *engine, lender, other *chaintest.Node, fin
 		t.Fatal(err)
 	}
 	for range 64 {
-		lender.Lend(begun.Hash(), "reader")
+		lender.LeaseSnapshot(begun.Hash(), "reader")
 		final = lender.Extend(ledger.KindStaked, final, 1)[0]
 		lender.MustFollow(final, final)
 		replay(other, []*ledger.Block{final})
@@ -147,12 +147,12 @@ func TestABegunSnapshotThatNobodyKeepsIsGivenUpForANewerOne(t *testing.T) {
 	node, _, other, final := halfFetched(t)
 	prepare(t, other, Config{}, node.startServing()).startServing()
 	node.awaitPeers(1)
-	d := newDuties(node.syncer)
+	d := newSyncTasks(node.syncer)
 	for tries := 0; node.Status().Tip.Height == 0; tries++ {
 		if err := d.reachFinalized(t.Context(), &final.Header); tries > 100 {
 			t.Fatalf("it is stuck: %v", err)
 		}
-		d.road.snapshotFailingFor *= 2 // As if time had passed.
+		d.mode.snapshotFailingFor *= 2 // As if time had passed.
 	}
 	if tip := node.Status().Tip.Height; tip != 96 {
 		t.Fatalf("it is at height %d, not at the newest snapshot", tip)
@@ -166,7 +166,7 @@ func TestALargerStateIsWorthALongerReplayAndALongerWait(t *testing.T) {
 		t.Errorf("snapshots are taken beyond %d and %d blocks", gap, worthASnapshot(large))
 	}
 	for held, want := range map[uint64]time.Duration{0: 20 * time.Second, small: 66 * time.Second, large: 10 * time.Minute} {
-		var r road
+		var r syncMode
 		r.snapshotFailed(time.Hour, held, true)
 		waited := time.Second
 		for ; r.snapshotFailed(time.Second, held, false); waited += time.Second {

@@ -64,7 +64,7 @@ func (b *bench) to(id Peer) *Message {
 
 func (b *bench) wantRoutes(t *testing.T, want map[Peer][]Route) {
 	t.Helper()
-	b.pass(settleMs + routesWaitMs + 2*BeatMs)
+	b.pass(compareAfterMs + routesWaitMs + 2*BeatMs)
 	for _, l := range b.peers {
 		if got := b.to(l.id).Routes; !slices.Equal(got, want[l.id]) {
 			t.Errorf("%s was sent the routes %v, want %v", l.id, got, want[l.id])
@@ -87,7 +87,7 @@ func TestAllButTheTwoFastestFeedersAreMuted(t *testing.T) {
 		b.pass(BeatMs)
 	}
 	b.push("other origin", Push{Key: p.Key, Encoded: p.Encoded, Origin: far + 1})
-	b.pass(settleMs)
+	b.pass(compareAfterMs)
 	b.push("late", p)
 	b.wantRoutes(t, map[Peer][]Route{"b": {{far, true}}, "late": {{far, true}}})
 }
@@ -179,8 +179,8 @@ func TestAFloodFillsNoTableAndCrowdsOutNobody(t *testing.T) {
 	for i := range keptMax + 100 {
 		b.Receive(0, "flooder", &Message{Announced: []Key{Key(i)}, Routes: []Route{{Origin(i), true}}, Pushes: []Push{b.transfer()}})
 	}
-	if muted := len(b.links["flooder"].muted); len(b.wanted) > wantsMax || muted > mutedMax || len(b.kept) > keptMax+1 {
-		t.Fatalf("it waits for %d, has muted %d and keeps %d", len(b.wanted), muted, len(b.kept))
+	if pruned := len(b.links["flooder"].pruned); len(b.wanted) > wantsMax || pruned > prunedMax || len(b.kept) > keptMax+1 {
+		t.Fatalf("it waits for %d, has muted %d and keeps %d", len(b.wanted), pruned, len(b.kept))
 	}
 	p := b.transfer()
 	b.announce("honest", p)
@@ -218,7 +218,7 @@ func TestAComingProposerIsSentOnlyTheYoungest(t *testing.T) {
 		b.pass(BeatMs)
 	}
 	deliver(1000)
-	b.Asked(b.nowMs, "proposer", b.nowMs+youngForMs+500)
+	b.Asked(b.nowMs, "proposer", b.nowMs+lowHopForMs+500)
 	if deliver(100); len(b.to("proposer").Pushes) > 0 {
 		t.Fatal("it was sent transfers long before its slot")
 	}

@@ -30,11 +30,11 @@ const (
 	spellsMax        = 16
 )
 
-// A road chooses between a snapshot and a replay, for one journey to the head. It does no I/O.
+// A syncMode chooses between a snapshot and a replay, for one journey to the head. It does no I/O.
 //
 // A snapshot is the dear choice and cannot be hurried, so the gap or a failed replay must call for
 // it. What peers say is never enough: the first to speak may be on the old rules, or behind itself.
-type road struct {
+type syncMode struct {
 	jumped    bool // A snapshot has been installed.
 	fruitless int  // Replays in a row that brought no block.
 	// snapshotFailingFor adds up the attempts since accounts last came. So time without peers is left out.
@@ -61,21 +61,21 @@ func mostHavePruned(all []peers.Peer, height uint64) bool {
 	return lead > 0
 }
 
-func (r *road) wantsSnapshot(far, pruned bool) bool {
+func (r *syncMode) wantsSnapshot(far, pruned bool) bool {
 	if r.jumped {
 		return (far || pruned) && r.fruitless >= fruitlessAfterJumpMax
 	}
 	return far || pruned && r.fruitless >= fruitlessReplaysMax
 }
 
-func (r *road) replayed(gained bool) {
+func (r *syncMode) replayed(gained bool) {
 	if r.fruitless++; gained {
 		r.fruitless = 0
 	}
 }
 
 // snapshotFailed records an attempt, after which so many accounts are held.
-func (r *road) snapshotFailed(took time.Duration, held uint64, gained bool) (tryAgain bool) {
+func (r *syncMode) snapshotFailed(took time.Duration, held uint64, gained bool) (tryAgain bool) {
 	if r.snapshotFailingFor += took; gained {
 		r.snapshotFailingFor = 0
 	}
@@ -84,4 +84,4 @@ func (r *road) snapshotFailed(took time.Duration, held uint64, gained bool) (try
 
 // replaySpell is how long to replay before looking for a snapshot again. It doubles, since each
 // spell must walk the headers anew, and that alone can outlast a short one.
-func (r *road) replaySpell() time.Duration { return firstReplaySpell << min(r.spells, spellsMax) }
+func (r *syncMode) replaySpell() time.Duration { return firstReplaySpell << min(r.spells, spellsMax) }

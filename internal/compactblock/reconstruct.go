@@ -21,53 +21,53 @@ const (
 
 	// Looks and questions come ever further apart, from tickMin up. A look also rests for several
 	// times as long as it took, since a full pool is costly to search.
-	tickMin       = 25 * time.Millisecond
-	tickAgeShare  = 8
-	restsPerLook  = 6
-	looksPatience = 2
+	tickMin      = 25 * time.Millisecond
+	tickAgeShare = 8
+	restsPerLook = 6
+	looksFor     = 2
 
-	// In a block larger than carryUpTo, the newest that fit span too short a time to repay their bytes.
-	carryUpTo = 8 * CarriedMax
+	// In a block larger than prefillUpTo, the newest that fit span too short a time to repay their bytes.
+	prefillUpTo = 8 * PrefilledMax
 	// newestWithin keeps a slow engine from delaying a block by more than its answer could save.
 	newestWithin = 50 * time.Millisecond
 )
 
-// ErrUnfilled means that neither the pool nor the peers had a block's transfers in time.
-var ErrUnfilled = errors.New("the block's transfers could not be found")
+// ErrIncomplete means that neither the pool nor the peers had a block's transfers in time.
+var ErrIncomplete = errors.New("the block's transfers could not be found")
 
 // A Job is a short block to be filled.
 type Job struct {
-	Outline *ledger.Block // It may carry a few of the transfers, in any order.
-	Tags    []ledger.Tag
-	Sender  p2p.PeerID
+	Block    *ledger.Block // It may carry a few of the transfers, in any order.
+	ShortIDs []ledger.ShortID
+	Sender   p2p.PeerID
 	// Needless reports whether the block has come another way meanwhile.
 	Needless func() bool
 }
 
 // Newest returns the transfers that the outline of this node's own block should carry, since the
 // block would overtake them. There may be none.
-func (x *Exchange) Newest(ctx context.Context, header *ledger.Header, tags []ledger.Tag) []ledger.Transfer {
-	if len(tags) > carryUpTo {
+func (x *Exchange) Newest(ctx context.Context, header *ledger.Header, shortIDs []ledger.ShortID) []ledger.Transfer {
+	if len(shortIDs) > prefillUpTo {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, newestWithin)
 	defer cancel()
-	newest, _ := x.config.Find(ctx, &ledger.Search{Header: *header, OnlyNewest: true, Tags: tags})
-	return newest[:min(len(newest), CarriedMax)]
+	newest, _ := x.config.Find(ctx, &ledger.Search{Header: *header, OnlyNewest: true, ShortIDs: shortIDs})
+	return newest[:min(len(newest), PrefilledMax)]
 }
 
 // Begin makes room for a block, so that peers may ask for it from now on. The caller must then call
 // finish, which fills it. That fails with [ledger.ErrWrongBody] if the tags were not the block's own.
 func (x *Exchange) Begin(job Job) (finish func(context.Context) (*ledger.Block, error)) {
-	d := newDraft(x.config.ChainID, job.Outline.Header.Hash(), job.Tags)
+	d := newPartialBlock(x.config.ChainID, job.Block.Header.Hash(), job.ShortIDs)
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	e := x.hold(d, job.Outline.Header.TimeMs, fillsFor)
+	e := x.cache(d, job.Block.Header.TimeMs, reconstructsFor)
 	e.sender = job.Sender
-	e.plan = plan{patience: x.config.Patience, cursor: rand.IntN(len(job.Tags)), asked: map[p2p.PeerID]*piece{}}
+	e.plan = plan{timeout: x.config.Timeout, cursor: rand.IntN(len(job.ShortIDs)), asked: map[p2p.PeerID]*batch{}}
 	e.movedAt = time.Now()
-	x.gain(e, job.Outline.Body.Transfers, x.metrics.carried)
-	f := &filling{Exchange: x, job: job, entry: e, began: e.movedAt}
+	x.gain(e, job.Block.Body.Transfers, x.metrics.prefilled)
+	f := &reconstruction{Exchange: x, job: job, entry: e, began: e.movedAt}
 	return f.finish
 }
 
@@ -76,13 +76,13 @@ func (x *Exchange) Begin(job Job) (finish func(context.Context) (*ledger.Block, 
 func (x *Exchange) Advancing(block wire.Hash) bool {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	return slices.ContainsFunc(x.held, func(e *entry) bool {
-		return e.block == block && e.missing > 0 && time.Since(e.movedAt) < x.config.Patience+listenFor
+	return slices.ContainsFunc(x.cached, func(e *entry) bool {
+		return e.block == block && e.missing > 0 && time.Since(e.movedAt) < x.config.Timeout+listenFor
 	})
 }
 
-// filling is the work on one job.
-type filling struct {
+// reconstruction is the work on one job.
+type reconstruction struct {
 	*Exchange
 
 	job   Job
@@ -90,7 +90,7 @@ type filling struct {
 	began time.Time
 }
 
-func (f *filling) finish(ctx context.Context) (*ledger.Block, error) {
+func (f *reconstruction) finish(ctx context.Context) (*ledger.Block, error) {
 	var looker sync.WaitGroup
 	defer looker.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -112,27 +112,27 @@ func (f *filling) finish(ctx context.Context) (*ledger.Block, error) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.drop(f.entry) // Or peers would be answered from it.
-		f.metrics.unfilled.Inc()
+		f.metrics.incomplete.Inc()
 		return nil, err
 	}
 	f.metrics.seconds.Observe(time.Since(f.began).Seconds())
 	return block, nil
 }
 
-func (f *filling) result() (*ledger.Block, error) {
+func (f *reconstruction) result() (*ledger.Block, error) {
 	f.mu.Lock()
 	missing := f.entry.missing
 	f.mu.Unlock()
 	if missing > 0 {
-		return nil, ErrUnfilled
+		return nil, ErrIncomplete
 	}
-	block := *f.job.Outline
+	block := *f.job.Block
 	block.Body.Transfers = f.entry.transfers // They no longer change.
 	return &block, block.CheckBody()
 }
 
 // pause waits for the next tick, and reports whether there is still work to do.
-func (f *filling) pause(ctx context.Context, atLeast time.Duration) bool {
+func (f *reconstruction) pause(ctx context.Context, atLeast time.Duration) bool {
 	timer := time.NewTimer(max(atLeast, tickMin, time.Since(f.began)/tickAgeShare))
 	defer timer.Stop()
 	select {
@@ -145,11 +145,11 @@ func (f *filling) pause(ctx context.Context, atLeast time.Duration) bool {
 }
 
 // lookInPool closes blind when it stops, whether the pool has failed or can be expected to gain no more.
-func (f *filling) lookInPool(ctx context.Context, blind chan<- struct{}) {
+func (f *reconstruction) lookInPool(ctx context.Context, blind chan<- struct{}) {
 	defer close(blind)
-	for time.Since(f.began) < looksPatience*f.config.Patience {
+	for time.Since(f.began) < looksFor*f.config.Timeout {
 		f.mu.Lock()
-		search := ledger.Search{Header: f.job.Outline.Header, Tags: f.entry.missingTags()}
+		search := ledger.Search{Header: f.job.Block.Header, ShortIDs: f.entry.missingIDs()}
 		f.mu.Unlock()
 		lookedAt := time.Now()
 		found, err := f.config.Find(ctx, &search)
@@ -169,7 +169,7 @@ func (f *filling) lookInPool(ctx context.Context, blind chan<- struct{}) {
 	}
 }
 
-func (f *filling) askPeers(evenForMany bool) {
+func (f *reconstruction) askPeers(evenForMany bool) {
 	peers := f.config.Host.Peers()
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	if f.config.Host.Connected(f.job.Sender) {
@@ -178,7 +178,7 @@ func (f *filling) askPeers(evenForMany bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if e := f.entry; e.missing > 0 && (evenForMany || e.missing <= fewMax) {
-		e.plan.assign(e.draft, peers, time.Now(), func(peer p2p.PeerID, places []uint16) {
+		e.plan.assign(e.partialBlock, peers, time.Now(), func(peer p2p.PeerID, places []uint16) {
 			f.questions.Send(peer, wire.MustMarshal(&question{Block: e.block, Places: places}))
 		})
 	}

@@ -67,8 +67,8 @@ type Config struct {
 	Metrics        prometheus.Registerer
 }
 
-// Relay connects one pool to its peers' pools.
-type Relay struct {
+// Gossip connects one pool to its peers' pools.
+type Gossip struct {
 	config    Config
 	stream    *p2p.Stream
 	asks      *p2p.Stream
@@ -103,8 +103,8 @@ type ownTransfer struct {
 }
 
 // New registers the relay with a host that is not yet running.
-func New(config Config) *Relay {
-	r := &Relay{
+func New(config Config) *Gossip {
+	r := &Gossip{
 		config: config, count: newCounters(config.Metrics), startedAt: time.Now(), rankSeed: maphash.MakeSeed(),
 		wake: make(chan struct{}, 1), hurry: make(chan chan struct{}), done: make(chan struct{}),
 		router:    plumtree.New(plumtree.DefaultPolicy(), plumtree.Origin(rand.Uint32())),
@@ -127,7 +127,7 @@ func New(config Config) *Relay {
 	return r
 }
 
-func (r *Relay) remember(transfers []ledger.Transfer) {
+func (r *Gossip) remember(transfers []ledger.Transfer) {
 	for i := range transfers {
 		r.own = append(r.own, ownTransfer{wire.MustMarshal(&transfers[i]), transfers[i].ExpiresAtMs})
 	}
@@ -135,7 +135,7 @@ func (r *Relay) remember(transfers []ledger.Transfer) {
 }
 
 // Run relays until ctx ends.
-func (r *Relay) Run(ctx context.Context) error {
+func (r *Gossip) Run(ctx context.Context) error {
 	defer close(r.done)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
@@ -169,7 +169,7 @@ func (r *Relay) Run(ctx context.Context) error {
 
 // Flush gives the pool what has arrived since the last beat, for a block that is about to be built or
 // filled. It returns when that is done, or is no longer worth waiting for. It sends nothing.
-func (r *Relay) Flush() {
+func (r *Gossip) Flush() {
 	judged, late := make(chan struct{}), time.After(beatEvery/2)
 	select {
 	case r.hurry <- judged:
@@ -183,16 +183,16 @@ func (r *Relay) Flush() {
 }
 
 // nowMs is the router's time. Unlike the node's clock, it never jumps.
-func (r *Relay) nowMs() uint64 { return uint64(time.Since(r.startedAt).Milliseconds()) }
+func (r *Gossip) nowMs() uint64 { return uint64(time.Since(r.startedAt).Milliseconds()) }
 
-func (r *Relay) nudge() {
+func (r *Gossip) nudge() {
 	select {
 	case r.wake <- struct{}{}:
 	default:
 	}
 }
 
-func (r *Relay) onPeer(id p2p.PeerID, joined bool) {
+func (r *Gossip) onPeer(id p2p.PeerID, joined bool) {
 	chosen := r.config.Host.Chose(id)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -206,7 +206,7 @@ func (r *Relay) onPeer(id p2p.PeerID, joined bool) {
 	r.nudge()
 }
 
-func (r *Relay) receive(from p2p.PeerID, message []byte) error {
+func (r *Gossip) receive(from p2p.PeerID, message []byte) error {
 	m, err := plumtree.Decode(message)
 	if err != nil {
 		return fmt.Errorf("%w: %w", p2p.ErrMisbehaved, err)
@@ -235,7 +235,7 @@ func (r *Relay) receive(from p2p.PeerID, message []byte) error {
 }
 
 // sender requires mu.
-func (r *Relay) sender(id p2p.PeerID) *sender {
+func (r *Gossip) sender(id p2p.PeerID) *sender {
 	s, found := r.senders.Get(id)
 	if !found {
 		s = &sender{waste: rate.NewLimiter(wastePerSecond, wasteBurst)}
@@ -244,7 +244,7 @@ func (r *Relay) sender(id p2p.PeerID) *sender {
 	return s
 }
 
-func (r *Relay) beat() {
+func (r *Gossip) beat() {
 	r.judgeArrivals()
 	own := r.takeOwn()
 	r.welcomeNewcomers()
@@ -265,7 +265,7 @@ func (r *Relay) beat() {
 }
 
 // judgeArrivals offers the pool what is new, as one batch, and tells the router what it said.
-func (r *Relay) judgeArrivals() {
+func (r *Gossip) judgeArrivals() {
 	arrivals := r.takeArrivals()
 	if len(arrivals) == 0 {
 		return
@@ -297,20 +297,20 @@ func (r *Relay) judgeArrivals() {
 			r.router.Accept(nowMs, a)
 		case errors.Is(err, mempool.ErrKnown):
 			r.count.duplicates.Inc()
-			r.charge(a, wasteOfKnown)
+			r.debitWaste(a, wasteOfKnown)
 		case errors.Is(err, mempool.ErrExpiring):
 			// It cost one hash. If it were charged, a payer could time its transfers to have honest peers muted.
 			r.count.refused.Inc()
 			r.router.Refuse(a)
 		case !errors.Is(err, mempool.ErrInvalid):
 			r.count.refused.Inc()
-			r.charge(a, wasteOfRefused)
+			r.debitWaste(a, wasteOfRefused)
 			r.router.Refuse(a)
 		}
 	}
 }
 
-func (r *Relay) takeArrivals() []*plumtree.Transfer {
+func (r *Gossip) takeArrivals() []*plumtree.Transfer {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.router.Waiting() >= inboxMax {
@@ -320,18 +320,18 @@ func (r *Relay) takeArrivals() []*plumtree.Transfer {
 	return r.router.TakeArrivals()
 }
 
-// charge requires mu.
-func (r *Relay) charge(a *plumtree.Transfer, waste int) {
+// debitWaste requires mu.
+func (r *Gossip) debitWaste(a *plumtree.Transfer, waste int) {
 	r.sender(p2p.PeerID(a.From)).waste.ReserveN(time.Now(), waste)
 }
 
-func (r *Relay) blame(a *plumtree.Transfer, err error) {
+func (r *Gossip) blame(a *plumtree.Transfer, err error) {
 	r.count.refused.Inc()
 	r.config.Host.Ban(p2p.PeerID(a.From), fmt.Errorf("it relayed a bad transfer: %w", err))
 }
 
 // takeOwn returns what the pool wants every peer to have.
-func (r *Relay) takeOwn() [][]byte {
+func (r *Gossip) takeOwn() [][]byte {
 	transfers := r.config.Pool.TakeOutbox()
 	encoded := make([][]byte, len(transfers))
 	for i := range transfers {
@@ -343,7 +343,7 @@ func (r *Relay) takeOwn() [][]byte {
 	return encoded
 }
 
-func (r *Relay) welcomeNewcomers() {
+func (r *Gossip) welcomeNewcomers() {
 	r.mu.Lock()
 	newcomers := slices.Collect(maps.Keys(r.newcomers))
 	clear(r.newcomers)
@@ -359,7 +359,7 @@ func (r *Relay) welcomeNewcomers() {
 	}
 }
 
-func (r *Relay) welcome() [][]byte {
+func (r *Gossip) welcome() [][]byte {
 	nowMs := r.config.Clock.NowMs()
 	var encoded [][]byte
 	for _, t := range r.config.Pool.Candidates(nowMs) {

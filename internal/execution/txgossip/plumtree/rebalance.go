@@ -6,36 +6,36 @@ import (
 )
 
 const (
-	// lessonEveryMs gives one lesson's routes time to take effect before the next.
-	lessonEveryMs = 3000
+	// rebalanceEveryMs gives one lesson's routes time to take effect before the next.
+	rebalanceEveryMs = 3000
 	// headStartMs keeps a pusher from losing its place to the luck of the beats.
 	headStartMs = 75
 	// debtMs is how much later an announcement counts, for each pull that its sender has not answered.
 	debtMs = 200
 )
 
-// lessons lets one transfer of each origin, in each period, choose that origin's pushers.
-type lessons struct {
+// rebalancing lets one transfer of each origin, in each period, choose that origin's pushers.
+type rebalancing struct {
 	given  map[Origin]struct{}
 	endsMs uint64
 }
 
-func (l *lessons) due(nowMs uint64, origin Origin) bool {
+func (l *rebalancing) due(nowMs uint64, origin Origin) bool {
 	if nowMs >= l.endsMs {
 		clear(l.given)
-		l.endsMs = nowMs + lessonEveryMs
+		l.endsMs = nowMs + rebalanceEveryMs
 	}
-	if _, given := l.given[origin]; given || len(l.given) == mutedMax {
+	if _, given := l.given[origin]; given || len(l.given) == prunedMax {
 		return false
 	}
 	l.given[origin] = struct{}{}
 	return true
 }
 
-// teach has the feeders that were first to offer t push its origin's transfers, and mutes the rest.
+// rebalance has the feeders that were first to offer t push its origin's transfers, and mutes the rest.
 // It goes by what they did, and keeps no record of what they were told, so a lost route is soon made good.
-func (r *Router) teach(nowMs uint64, t *Transfer) {
-	offers := slices.DeleteFunc(t.offers, func(o offer) bool { return !o.by.feeds && !o.routed })
+func (r *Router) rebalance(nowMs uint64, t *Transfer) {
+	offers := slices.DeleteFunc(t.offers, func(o offer) bool { return !o.by.isUpstream && !o.routed })
 	lateness := func(o offer) int32 {
 		if o.routed {
 			return int32(o.atMs-uint32(t.arrivedMs)) - headStartMs
@@ -50,9 +50,9 @@ func (r *Router) teach(nowMs uint64, t *Transfer) {
 		offers[0] = proven
 	}
 	for place, o := range offers {
-		if muted := place >= r.policy.Pushers; muted == o.routed {
-			o.by.route(nowMs, Route{t.origin, muted})
+		if pruned := place >= r.policy.EagerPeers; pruned == o.routed {
+			o.by.route(nowMs, Route{t.origin, pruned})
 		}
 	}
-	t.taught = len(offers) >= r.policy.Pushers
+	t.rebalanced = len(offers) >= r.policy.EagerPeers
 }

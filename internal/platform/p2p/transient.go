@@ -20,10 +20,10 @@ const (
 	// A small packet is enough for a guest to say which topics it has joined.
 	smallPacketBytesMax = 8 << 10
 	// The uninvited guests of a subnet may send gossipsub this many packets together.
-	guestPacketsPerSecond, guestPacketsBurst = 50, 200
+	transientPacketsPerSecond, transientPacketsBurst = 50, 200
 	// An author sends its message to every connection. The uninvited guests of a subnet get this many
 	// large ones together, or they could make a proposer spend its slot on copies.
-	guestCopiesPerSecond, guestCopiesBurst = 1, 2
+	transientCopiesPerSecond, transientCopiesBurst = 1, 2
 	// A subnet may send Kademlia this many bytes, which is some ten questions a second.
 	lookUpBytesPerSecond, lookUpBytesBurst = 512, 4 << 10
 )
@@ -38,8 +38,8 @@ type gossipHost struct {
 func newGossipHost(h *Host) *gossipHost {
 	return &gossipHost{
 		Host: h.libp2p, owner: h,
-		packets: fairshare.NewRates[Subnet](guestPacketsPerSecond, guestPacketsBurst),
-		copies:  fairshare.NewRates[Subnet](guestCopiesPerSecond, guestCopiesBurst),
+		packets: fairshare.NewRates[Subnet](transientPacketsPerSecond, transientPacketsBurst),
+		copies:  fairshare.NewRates[Subnet](transientCopiesPerSecond, transientCopiesBurst),
 	}
 }
 
@@ -81,7 +81,7 @@ func (s *gossipStream) Write(packet []byte) (int, error) {
 }
 
 // Read skips the large packets of an uninvited guest. Gossipsub would read each into memory whole,
-// before [Host.sieve] could drop its messages.
+// before [Host.prefilter] could drop its messages.
 func (s *gossipStream) Read(p []byte) (int, error) {
 	if s.reader == nil {
 		s.reader = bufio.NewReader(s.Stream)

@@ -1,0 +1,102 @@
+package compactblock
+
+import (
+	"fmt"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	// PrefilledMax is the most transfers that gossip carries. A block with no more goes whole.
+	PrefilledMax = 64
+
+	transferBytesMax = 340
+	// BytesMax is above the encoding of any ledger block as it is gossiped, with its tags.
+	BytesMax = PrefilledMax*transferBytesMax + ledger.TransfersMax*(len(ledger.ShortID{})+1) + 64<<10
+)
+
+// Compact returns a block as it is to be gossiped. It has no tags if it goes whole.
+func Compact(chainID wire.Hash, block *ledger.Block) (compact ledger.Block, shortIDs []ledger.ShortID) {
+	if compact = *block; len(block.Body.Transfers) <= PrefilledMax {
+		return compact, nil
+	}
+	compact.Body.Transfers = nil
+	return compact, block.ShortIDs(chainID)
+}
+
+// Check refuses what [Compact] and [Exchange.Newest] cannot have made. Otherwise anyone could fill a block, and have the
+// network carry it a second time, whole.
+func Check(compact *ledger.Block, shortIDs []ledger.ShortID) error {
+	prefilled := len(compact.Body.Transfers)
+	if prefilled > PrefilledMax || len(shortIDs) > 0 && len(shortIDs) <= PrefilledMax {
+		return fmt.Errorf("a block was gossiped with %d transfers and %d tags", prefilled, len(shortIDs))
+	}
+	return nil
+}
+
+// partialBlock is a block's transfers, as far as they have been found. It has no lock, clock or I/O.
+type partialBlock struct {
+	chainID, block wire.Hash
+	shortIDs       []ledger.ShortID
+	transfers      []ledger.Transfer
+	have           []bool
+	missing        int
+
+	// wanted leads from a tag to the last place that lacks it, and twin from each place to an earlier
+	// one with the same tag, or to itself. A block that repeats a transfer must reach the engine to be refused.
+	wanted map[ledger.ShortID]uint16
+	twin   []uint16
+}
+
+func newPartialBlock(chainID, block wire.Hash, shortIDs []ledger.ShortID) *partialBlock {
+	d := &partialBlock{
+		chainID: chainID, block: block, shortIDs: shortIDs, missing: len(shortIDs),
+		transfers: make([]ledger.Transfer, len(shortIDs)), have: make([]bool, len(shortIDs)),
+		wanted: make(map[ledger.ShortID]uint16, len(shortIDs)), twin: make([]uint16, len(shortIDs)),
+	}
+	for i, shortID := range shortIDs {
+		place := uint16(i)
+		if earlier, repeated := d.wanted[shortID]; repeated {
+			d.twin[i] = earlier
+		} else {
+			d.twin[i] = place
+		}
+		d.wanted[shortID] = place
+	}
+	return d
+}
+
+func wholeBlock(block *ledger.Block) *partialBlock {
+	return &partialBlock{block: block.Header.Hash(), transfers: block.Body.Transfers}
+}
+
+func (d *partialBlock) has(place uint16) bool { return d.missing == 0 || d.have[place] }
+
+// take puts in their places those of the transfers that are wanted, and returns how many that filled.
+func (d *partialBlock) take(transfers []ledger.Transfer) (filled int) {
+	for i := range transfers {
+		t := &transfers[i]
+		shortID := ledger.ShortIDOf(d.block, t.ID(d.chainID), &t.Signature)
+		place, wanted := d.wanted[shortID]
+		for ; wanted && !d.have[place]; place = d.twin[place] {
+			d.transfers[place], d.have[place] = *t, true
+			filled++
+		}
+		delete(d.wanted, shortID)
+	}
+	if d.missing -= filled; d.missing == 0 {
+		d.shortIDs, d.have, d.wanted, d.twin = nil, nil, nil, nil
+	}
+	return filled
+}
+
+func (d *partialBlock) missingIDs() []ledger.ShortID {
+	shortIDs := make([]ledger.ShortID, 0, d.missing)
+	for i, shortID := range d.shortIDs {
+		if !d.have[i] {
+			shortIDs = append(shortIDs, shortID)
+		}
+	}
+	return shortIDs
+}

@@ -1,0 +1,33 @@
+package ledger
+
+import "github.com/larchmont-pay/larchmont/protocol/wire"
+
+// ShortID stands for one signed transfer in one block, for a node that probably has the transfer already.
+// Two of a full block and a full pool share a tag once in about 90,000 blocks, so only the header's
+// BodyHash can show that the right ones were found.
+type ShortID [6]byte
+
+// ShortIDOf covers the signature, which the id does not. The block's hash is the salt: it depends on
+// every transfer in the block, so nobody can make two that collide before it is too late.
+func ShortIDOf(block, id wire.Hash, signature *Signature) ShortID {
+	sum := wire.Sum("larchmont/short-id/v1", block[:], id[:], signature[:])
+	return ShortID(sum[:])
+}
+
+// ShortIDs returns the tags of the block's transfers, in order.
+func (b *Block) ShortIDs(chainID wire.Hash) []ShortID {
+	hash, shortIDs := b.Header.Hash(), make([]ShortID, len(b.Body.Transfers))
+	for i := range shortIDs {
+		t := &b.Body.Transfers[i]
+		shortIDs[i] = ShortIDOf(hash, t.ID(chainID), &t.Signature)
+	}
+	return shortIDs
+}
+
+// Search names some transfers of a block.
+type Search struct {
+	Header Header
+	// OnlyNewest asks for just those that have come so lately that other nodes may lack them.
+	OnlyNewest bool
+	ShortIDs   []ShortID `ssz-max:"16384"`
+}
