@@ -42,9 +42,9 @@ func simulateVotesCommand() *cobra.Command {
 	flags.IntVar(&config.Slots, "slots", config.Slots, "slots to measure")
 	flags.DurationVar(&config.LinkMin, "link-min", config.LinkMin, "the shortest one-way delay of a link")
 	flags.DurationVar(&config.LinkMax, "link-max", config.LinkMax, "the longest")
-	flags.IntVar(&config.Policy.Roots, "roots", config.Policy.Roots, "aggregators at the top level")
-	flags.IntVar(&config.Policy.Relays, "relays", config.Policy.Relays, "aggregators in each group")
-	flags.Uint64Var(&config.Policy.RelayGapMs, "relay-gap-ms", config.Policy.RelayGapMs, "how long a relay gathers shares")
+	flags.IntVar(&config.Policy.FinalAggregators, "final-aggregators", config.Policy.FinalAggregators, "aggregators at the top level")
+	flags.IntVar(&config.Policy.GroupAggregators, "group-aggregators", config.Policy.GroupAggregators, "aggregators in each group")
+	flags.Uint64Var(&config.Policy.GroupGapMs, "group-gap-ms", config.Policy.GroupGapMs, "how long a group aggregator gathers shares")
 	flags.IntVar(&config.Policy.Fanout, "fanout", config.Policy.Fanout, "neighbours to which a certificate is passed")
 	flags.BoolVar(&asJSON, "json", false, "print a line of JSON for each design")
 	return cmd

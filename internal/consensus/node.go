@@ -185,7 +185,7 @@ func (n *node) openNetwork(ctx context.Context) error {
 			Host: n.host, BeaconID: n.beaconID, Slots: n.slots, Keys: n.keys,
 			FS: n.FS, Dir: n.Home.DataDir(home.ConsensusPart), Clock: n.Clock, Logger: n.Logger,
 			OnAggregate: func(vote beacon.Vote) { n.driver.Collected(ctx, vote) },
-			OnEvidence:  func(evidence beacon.Evidence) { n.driver.Accused(ctx, evidence) },
+			OnEvidence:  func(evidence beacon.Evidence) { n.driver.FoundEvidence(ctx, evidence) },
 		})
 	}
 	if err != nil {

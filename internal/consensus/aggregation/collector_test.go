@@ -136,7 +136,7 @@ func TestExactlyTwoThirdsReachEveryNodeAcrossAChangeOfSet(t *testing.T) {
 func TestRelaysAndRootsThatAreNotNeighboursCarryExactlyTwoThirds(t *testing.T) {
 	n := newTestNetwork(t, 36)
 	n.slots.SlotMs, n.peers = 2000, 4
-	n.policy = route.Policy{Roots: 2, Relays: 1, RelayGapMs: 20, Fanout: 16}
+	n.policy = route.Policy{FinalAggregators: 2, GroupAggregators: 1, GroupGapMs: 20, Fanout: 16}
 	var nodes []*testNode
 	for i := range 24 {
 		nodes = append(nodes, n.start(n.secrets[i:i+1], vfs.NewMem()))

@@ -127,7 +127,7 @@ func (l *loop) act(out route.Output) {
 	for _, ban := range out.Bans {
 		l.config.Host.Ban(p2p.PeerID(ban.Peer), ban.Reason)
 	}
-	for _, aggregate := range slices.Concat(out.Aggregates, out.Censuses) {
+	for _, aggregate := range slices.Concat(out.Aggregates, out.Samples) {
 		l.config.OnAggregate(aggregate)
 	}
 	for _, evidence := range out.Evidence {

@@ -110,7 +110,7 @@ func TestAFutureBlockWaitsForItsSlotAndAnOrphanForItsParent(t *testing.T) {
 func TestTwoBlocksOfASlotAreRelayedAndAThirdIsTakenOnlyWhenCertified(t *testing.T) {
 	b := newBench(t)
 	first, second := b.receive(b.opener(b.genesis, 1, variant(1))), b.receive(b.opener(b.genesis, 1, variant(2)))
-	if !first.Relay || !second.Relay || len(actions[Accuse](first)) != 0 || len(actions[Accuse](second)) != 1 {
+	if !first.Relay || !second.Relay || len(actions[FoundEvidence](first)) != 0 || len(actions[FoundEvidence](second)) != 1 {
 		t.Fatal("the first block must be relayed, and the second too as evidence")
 	}
 	third := b.opener(b.genesis, 1, variant(3))
@@ -227,9 +227,9 @@ func TestAFloodOfForksAndOrphansIsBoundedAndSparesWhatWasVotedFor(t *testing.T) 
 		b.vote(signed(here(voted.Header.Position, beacon.Slot(i)), 5))
 	}
 	c := b.core
-	if len(c.tree.nodes) > tipsMax+8 || len(c.inbox.held) > heldMax || len(c.inbox.fetching) > 2*heldMax || len(c.watch.ballots) > 2*beacon.NearRounds+1 || len(c.lease.here) > silenceSlots+2 {
+	if len(c.tree.nodes) > tipsMax+8 || len(c.inbox.held) > heldMax || len(c.inbox.fetching) > 2*heldMax || len(c.slasher.ballots) > 2*beacon.NearRounds+1 || len(c.lease.here) > silenceSlots+2 {
 		t.Errorf("%d blocks, %d held, %d fetches, %d rounds of votes, %d slots of here votes",
-			len(c.tree.nodes), len(c.inbox.held), len(c.inbox.fetching), len(c.watch.ballots), len(c.lease.here))
+			len(c.tree.nodes), len(c.inbox.held), len(c.inbox.fetching), len(c.slasher.ballots), len(c.lease.here))
 	}
 	if c.tree.nodes[voted.Header.Hash()] == nil {
 		t.Error("a block that the node notarized was dropped")

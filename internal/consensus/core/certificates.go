@@ -64,7 +64,7 @@ const (
 
 func (e VerifiedVote) applyTo(c *Core) error {
 	if e.committee.IsQuorum(e.vote.Signers) {
-		c.holdCertificate(e.vote, aloud)
+		c.keepCertificate(e.vote, aloud)
 		c.agreeClock(e.vote.Statement.Slot)
 	}
 	if c.begun(e.vote.Statement.Slot) {
@@ -78,7 +78,7 @@ func (e VerifiedVote) applyTo(c *Core) error {
 	return nil
 }
 
-func (c *Core) holdCertificate(certificate *beacon.Vote, how manner) {
+func (c *Core) keepCertificate(certificate *beacon.Vote, how manner) {
 	cs, statement := &c.certificates, certificate.Statement
 	if statement.Kind != beacon.Here {
 		c.noteCertified(statement)
@@ -127,7 +127,7 @@ func (c *Core) raise(position beacon.Position, certificate *beacon.Vote) {
 	c.certificates.position, c.certificates.highest = position, certificate
 	c.voter.notarized = nil
 	c.lease.noteRaise(position, c.awaitedSinceMs())
-	c.watch.moveTo(position)
+	c.slasher.moveTo(position)
 }
 
 // maybeFinalize acts on the finalizations whose blocks have come. It does not wait for the engine,

@@ -39,7 +39,7 @@ type Core struct {
 	voter        voter
 	lease        lease
 	trust        clockTrust
-	watch        watch
+	slasher      slasher
 	voters       recentVoters
 
 	// halt outlasts any change of settings: a block that breaks the beacon chain's own rules was finalized.
@@ -64,13 +64,13 @@ func New(config Config, nowMs uint64, from Checkpoint, safety Safety) (*Core, er
 		proof:        from.Proof,
 		inbox:        newInbox(),
 		certificates: newCertificates(from.Header),
-		watch:        newWatch(),
+		slasher:      newSlasher(),
 	}
 	c.head, c.wanted = c.tree.root, c.tree.root
 	c.doubtClock()
 	c.learnSets()
 	if from.Proof != nil {
-		c.holdCertificate(&from.Proof.Finalization, quietly)
+		c.keepCertificate(&from.Proof.Finalization, quietly)
 		if from.Proof.Closing() {
 			c.raise(from.Header.Position.NextEra(), &from.Proof.Finalization)
 		}

@@ -24,5 +24,5 @@
 //	vote.go         6-8, 11, 12
 //	lease.go        13
 //	clock.go        16        what a wrong clock may and may not do
-//	watch.go        8, 15     evidence
+//	slasher.go      8, 15     evidence
 package core

@@ -70,7 +70,7 @@ func (e BlockReceived) applyTo(c *Core) error {
 		return ErrWithheld
 	}
 	if certificate := block.Certificate(); certificate != nil {
-		c.holdCertificate(certificate, quietly) // The block takes it to peers.
+		c.keepCertificate(certificate, quietly) // The block takes it to peers.
 	}
 	news := c.noteProposal(block.SignedHeader())
 	if c.inbox.find(hash) != nil || block.Header.Slot > c.slot+heldSlots || e.Source == Gossiped && !news && !c.inbox.fetching[hash] {
@@ -100,7 +100,7 @@ func (e BlockRecalled) applyTo(c *Core) error {
 		return nil
 	}
 	if certificate := e.Block.Certificate(); certificate != nil {
-		c.holdCertificate(certificate, quietly)
+		c.keepCertificate(certificate, quietly)
 	}
 	return c.attach(parent, hash, e.Block)
 }
@@ -196,7 +196,7 @@ func (c *Core) noteProposal(signed beacon.SignedHeader) (news bool) {
 	slot := signed.Header.Slot
 	c.inbox.seen[slot] = append(c.inbox.seen[slot], signed)
 	if len(earlier) > 0 {
-		c.accuse(&beacon.Evidence{Headers: append(earlier, signed)}, nil)
+		c.reportEvidence(&beacon.Evidence{Headers: append(earlier, signed)}, nil)
 	}
 	return true
 }

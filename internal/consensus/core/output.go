@@ -74,8 +74,8 @@ type Forward struct {
 	Again       bool // As in [Sign].
 }
 
-// Accuse asks for evidence that this node found to be gossiped.
-type Accuse struct{ Evidence *beacon.Evidence }
+// FoundEvidence asks for evidence that this node found to be gossiped.
+type FoundEvidence struct{ Evidence *beacon.Evidence }
 
 // Propose asks for a block: get a payload, sign the reveal, call [Core.Assemble], sign the header,
 // and offer the result as [Proposed]. It is asked at most once for a turn, and sign at most one.
@@ -133,11 +133,11 @@ type ForkChoice struct {
 	Halt string
 }
 
-func (Sign) action()       {}
-func (Forward) action()    {}
-func (Accuse) action()     {}
-func (Propose) action()    {}
-func (Publish) action()    {}
-func (Execute) action()    {}
-func (Fetch) action()      {}
-func (ForkChoice) action() {}
+func (Sign) action()          {}
+func (Forward) action()       {}
+func (FoundEvidence) action() {}
+func (Propose) action()       {}
+func (Publish) action()       {}
+func (Execute) action()       {}
+func (Fetch) action()         {}
+func (ForkChoice) action()    {}

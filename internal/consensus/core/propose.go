@@ -37,7 +37,7 @@ func (c *Core) maybePropose() {
 		c.wakeAt(until)
 		return
 	}
-	v.proposed, proposal.TransfersMax = v.proposed.with(proposal.Turn, c.tree.root.header.Turn()), c.room()
+	v.proposed, proposal.TransfersMax = v.proposed.with(proposal.Turn, c.tree.root.header.Turn()), c.sizeLimit()
 	c.emit(proposal)
 }
 
@@ -157,7 +157,7 @@ func (c *Core) Assemble(p Propose, reveal bls.Signature, payload *ledger.Block, 
 			Parent: p.Parent, Slot: p.Slot, TurnInSlot: uint8(p.Turn - p.Slot.FirstTurn()), Rank: p.Rank,
 			Proposer: p.Proposer, Signal: signal,
 		},
-		Body: beacon.Body{Reveal: reveal, Evidence: c.watch.pick(parent, p.Slot)},
+		Body: beacon.Body{Reveal: reveal, Evidence: c.slasher.pick(parent, p.Slot)},
 	}
 	if closing := c.certificates.closing; closing != nil && p.Position.Era > parent.header.Position.Era {
 		block.Body.Closings = []beacon.Vote{*closing}

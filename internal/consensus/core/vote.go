@@ -41,7 +41,7 @@ type resumption struct {
 func (c *Core) restore(safety Safety) {
 	c.voter.proposed = safety.Proposed
 	for i := range safety.Highest {
-		c.holdCertificate(&safety.Highest[i], quietly)
+		c.keepCertificate(&safety.Highest[i], quietly)
 		c.raise(safety.Position, &safety.Highest[i])
 	}
 	if safety.Position == c.certificates.position {

@@ -154,10 +154,10 @@ func TestConflictingVotesAreFoundAndCostTheStakeOfThoseInBoth(t *testing.T) {
 	b.receive(x)
 	b.judge(x, Valid)
 	b.vote(signed(notarize(x), 4, 5))
-	if accused := actions[Accuse](b.vote(signed(notarize(y), 4, 5))); len(accused) != 0 {
+	if accused := actions[FoundEvidence](b.vote(signed(notarize(y), 4, 5))); len(accused) != 0 {
 		t.Fatal("notarizing two blocks is no offence")
 	}
-	accused := actions[Accuse](b.vote(signed(finalize(x), 3, 5)))
+	accused := actions[FoundEvidence](b.vote(signed(finalize(x), 3, 5)))
 	if len(accused) != 1 || b.step(must(b.core.Verifier().Evidence(accused[0].Evidence))).Relay {
 		t.Fatalf("want one accusation, and no second relay of it; got %v", accused)
 	}

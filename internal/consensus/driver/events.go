@@ -201,14 +201,14 @@ func (d *Driver) Collected(ctx context.Context, vote beacon.Vote) {
 	}
 }
 
-// Accused takes evidence of conflicting votes. It is rare, so it is verified in full.
-func (d *Driver) Accused(ctx context.Context, evidence beacon.Evidence) {
+// FoundEvidence takes evidence of conflicting votes. It is rare, so it is verified in full.
+func (d *Driver) FoundEvidence(ctx context.Context, evidence beacon.Evidence) {
 	if verified, err := d.View().Verifier.Evidence(&evidence); err == nil {
 		d.submit(ctx, func() { d.step(verified) })
 	}
 }
 
-// SubmitEvidence is [Driver.Accused] for one who waits to hear whether the evidence is kept for a block.
+// SubmitEvidence is [Driver.FoundEvidence] for one who waits to hear whether the evidence is kept for a block.
 func (d *Driver) SubmitEvidence(ctx context.Context, evidence *beacon.Evidence) (kept bool, err error) {
 	verified, err := d.View().Verifier.Evidence(evidence)
 	if err != nil {

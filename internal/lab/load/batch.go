@@ -68,7 +68,7 @@ func (b *batcher) send(ctx context.Context, key int, next *batch) {
 	}
 	b.gathering.Unlock()
 
-	wait, release := b.hold()
+	wait, release := b.longPoll()
 	defer release()
 	next.wait = wait
 	b.Client.SubmitBatch(ctx, next.node, next.bodies, wait, func(i int, a record.Answer) { next.answers[i] <- a })

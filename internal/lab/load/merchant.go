@@ -111,7 +111,7 @@ func (m *Merchants) submit(ctx context.Context, p *payment, node int) (a record.
 		p.batcher = nil
 	} else {
 		var release func()
-		wait, release = m.hold()
+		wait, release = m.longPoll()
 		a = m.Client.Submit(ctx, node, p.body, wait)
 		release()
 	}
@@ -171,9 +171,9 @@ func (m *Merchants) mayBeTimed(ctx context.Context, p *payment) bool {
 	return seen && at.Before(knownBy)
 }
 
-// hold returns how long a call may be held. Before the terminal block nothing can
+// longPoll returns how long a call may be held. Before the terminal block nothing can
 // be final, and minutes of transfers would each keep a connection open for nothing.
-func (m *Merchants) hold() (wait time.Duration, release func()) {
+func (m *Merchants) longPoll() (wait time.Duration, release func()) {
 	if closed(m.Terminal) {
 		select {
 		case m.heldCalls <- struct{}{}:
@@ -207,7 +207,7 @@ func (m *Merchants) payViaLegacy(ctx context.Context, p *payment) bool {
 	}
 	deadline := time.Now().Add(legacyPatience)
 	for node := p.entry; time.Now().Before(deadline) && observe.Sleep(ctx, time.Second); {
-		wait, release := m.hold()
+		wait, release := m.longPoll()
 		a = m.note(ctx, p, record.Await, m.Client.Lookup(ctx, node, p.ID, wait))
 		release()
 		if observe.Succeeded(a.Reply) {

@@ -83,12 +83,12 @@ func (r *Router) Wanted() []Peer {
 		wanted = r.allHosts()
 	default:
 		for _, rank := range r.terms(dialAheadSlots) {
-			relays := r.candidates(rank.relays, r.Policy.Relays)
+			relays := r.candidates(rank.group, r.Policy.GroupAggregators)
 			if r.twoLevels() {
 				wanted = append(wanted, relays...)
 			}
-			if !r.twoLevels() || r.relaying() || slices.Contains(relays, r.Self) {
-				wanted = append(wanted, r.candidates(rank.roots, r.Policy.Roots)...)
+			if !r.twoLevels() || r.aggregatingGroup() || slices.Contains(relays, r.Self) {
+				wanted = append(wanted, r.candidates(rank.final, r.Policy.FinalAggregators)...)
 			}
 		}
 		wanted = append(wanted, r.partners...)
@@ -102,8 +102,8 @@ func (r *Router) OnDuty() (keys []bls.PublicKey) {
 	if !r.everyoneAggregates() {
 		onDuty = nil
 		for _, rank := range r.terms(0) {
-			if onDuty = append(onDuty, head(rank.roots, r.Policy.Roots)...); r.twoLevels() {
-				onDuty = append(onDuty, head(rank.relays, r.Policy.Relays)...)
+			if onDuty = append(onDuty, head(rank.final, r.Policy.FinalAggregators)...); r.twoLevels() {
+				onDuty = append(onDuty, head(rank.group, r.Policy.GroupAggregators)...)
 			}
 		}
 	}
@@ -181,9 +181,9 @@ func (r *Router) terms(aheadSlots beacon.Slot) []ranking {
 // over the dead costs no agreement: every sender passes over the same ones.
 func (r *Router) aggregators(purpose Purpose) (chosen []Peer) {
 	for _, rank := range r.terms(overlapSlots) {
-		candidates, usual := rank.roots, r.Policy.Roots
-		if purpose == ForRelay {
-			candidates, usual = rank.relays, r.Policy.Relays
+		candidates, usual := rank.final, r.Policy.FinalAggregators
+		if purpose == ForGroup {
+			candidates, usual = rank.group, r.Policy.GroupAggregators
 		}
 		count := r.widened(usual)
 		chosen = append(chosen, head(r.reachable(head(candidates, count+usual)), count)...)
@@ -200,11 +200,11 @@ func (r *Router) reachable(peers []Peer) []Peer {
 func (r *Router) destination() ([]Peer, Purpose) {
 	switch {
 	case r.everyoneAggregates():
-		return r.everyone(), ForRoot
+		return r.everyone(), ForFinal
 	case r.twoLevels():
-		return r.aggregators(ForRelay), ForRelay
+		return r.aggregators(ForGroup), ForGroup
 	}
-	return r.aggregators(ForRoot), ForRoot
+	return r.aggregators(ForFinal), ForFinal
 }
 
 func (r *Router) sendPending() {
@@ -225,8 +225,8 @@ func (r *Router) sendOwn(own *ownVote) {
 	r.send(to, single(purpose, own.vote))
 }
 
-// settle forgets the votes that a certificate has made needless.
-func (r *Router) settle(certified beacon.Statement) {
+// forgetCertified forgets the votes that a certificate has made needless.
+func (r *Router) forgetCertified(certified beacon.Statement) {
 	r.pending = slices.DeleteFunc(r.pending, func(own *ownVote) bool {
 		cast := own.vote.Statement
 		if cast.Kind == beacon.Here {
@@ -244,18 +244,18 @@ func (r *Router) maybeWiden() {
 		cast := own.vote.Statement
 		return cast.Kind != beacon.Finalize && !r.timely(cast) || cast.Kind == beacon.Notarize && cast.Position.Round < r.round
 	})
-	patienceMs := r.patienceMs()
-	if len(r.pending) == 0 || r.since(r.pending[0].castMs) < patienceMs {
+	timeoutMs := r.timeoutMs()
+	if len(r.pending) == 0 || r.since(r.pending[0].castMs) < timeoutMs {
 		if r.width > 0 && r.since(max(r.retriedMs, r.narrowedMs)) >= calmSlots*r.Clock.SlotMs {
 			r.width, r.narrowedMs = r.width-1, r.nowMs
 		}
 		return
 	}
-	if r.since(r.retriedMs) < patienceMs {
+	if r.since(r.retriedMs) < timeoutMs {
 		return
 	}
 	r.retriedMs = r.nowMs
-	trialMs := 2 * patienceMs // A step is given time to make its links before it is judged.
+	trialMs := 2 * timeoutMs // A step is given time to make its links before it is judged.
 	if r.width < widthMax && r.since(r.widenedMs) >= trialMs {
 		r.width, r.widenedMs = r.width+1, r.nowMs
 	}
@@ -267,8 +267,8 @@ func (r *Router) maybeWiden() {
 	r.sendPending()
 }
 
-// patienceMs is how long a vote may go unanswered before more is tried.
-func (r *Router) patienceMs() uint64 { return r.Clock.SlotMs * 3 / 2 }
+// timeoutMs is how long a vote may go unanswered before more is tried.
+func (r *Router) timeoutMs() uint64 { return r.Clock.SlotMs * 3 / 2 }
 
 // since measures either way, so that a clock set back does not stop the timers.
 func (r *Router) since(timeMs uint64) uint64 { return max(r.nowMs, timeMs) - min(r.nowMs, timeMs) }

@@ -33,7 +33,7 @@ type counting struct {
 	accounts    map[Peer]*account
 	barredUntil []beacon.Slot // By member.
 
-	aggregatingUntil, relayingUntil beacon.Slot
+	aggregatingUntil, groupUntil beacon.Slot
 }
 
 // account bounds what one sender can make us hold and check.
@@ -56,7 +56,7 @@ func newCounting(committee *beacon.Committee) counting {
 // Aggregating reports whether others have lately sent this node votes to add up.
 func (r *Router) Aggregating() bool { return r.slot() < r.aggregatingUntil }
 
-func (r *Router) relaying() bool { return r.slot() < r.relayingUntil }
+func (r *Router) aggregatingGroup() bool { return r.slot() < r.groupUntil }
 
 // timely reports whether a vote is near enough to our position to be kept (rule 15, "Limits").
 func (r *Router) timely(s beacon.Statement) bool {
@@ -68,15 +68,15 @@ func (r *Router) fresh(slot beacon.Slot) bool {
 	return slot <= r.slot()+1 && r.slot() <= slot+freshSlots
 }
 
-// receivePiece takes a host's word for its signature until the sum matters. A
+// receivePartial takes a host's word for its signature until the sum matters. A
 // stranger has nothing to lose by lying, so its signature is checked at once.
-func (r *Router) receivePiece(from Peer, purpose Purpose, vote *beacon.Vote) error {
+func (r *Router) receivePartial(from Peer, purpose Purpose, vote *beacon.Vote) error {
 	r.answerLateSender(from, vote.Statement)
 	sender := r.roster.byPeer[from]
-	if !r.timely(vote.Statement) || r.barred(sender) || purpose == ForRelay && !r.ofOurGroup(vote.Signers) {
+	if !r.timely(vote.Statement) || r.barred(sender) || purpose == ForGroup && !r.ofOurGroup(vote.Signers) {
 		return nil
 	}
-	p := &piece{
+	p := &partial{
 		source:    source{peer: from, ownShare: sender != nil && sender.members.Covers(vote.Signers)},
 		vote:      *vote,
 		stake:     r.committee().Stake(vote.Signers),
@@ -85,7 +85,7 @@ func (r *Router) receivePiece(from Peer, purpose Purpose, vote *beacon.Vote) err
 	key := tallyKey{statement: vote.Statement, purpose: purpose}
 	t := r.byKey[key]
 	if t != nil && t.bySource[p.source] != nil && t.bySource[p.source].stake >= p.stake {
-		if t.relayed != nil {
+		if t.sentUp != nil {
 			t.schedule(r.nowMs + r.Clock.SlotMs/4) // Its sender saw no result, so the roots may have changed.
 		}
 		return nil
@@ -98,7 +98,7 @@ func (r *Router) receivePiece(from Peer, purpose Purpose, vote *beacon.Vote) err
 	}
 	t.put(r.committee(), p)
 	t.changedMs = r.nowMs
-	r.charge(from, t)
+	r.noteHolder(from, t)
 	r.aggregatingUntil = r.slot() + dutySlots
 	r.advance(t)
 	r.lookForOffence(t, p)
@@ -108,20 +108,20 @@ func (r *Router) receivePiece(from Peer, purpose Purpose, vote *beacon.Vote) err
 func (r *Router) openTally(key tallyKey) *tally {
 	t := &tally{
 		tallyKey: key, openedMs: r.nowMs,
-		bySource: make(map[source]*piece), claimed: beacon.NewBitmap(r.committee().Size()),
+		bySource: make(map[source]*partial), claimed: beacon.NewBitmap(r.committee().Size()),
 	}
 	r.tallies, r.byKey[key] = append(r.tallies, t), t
 	return t
 }
 
 // admit applies the sender's limits. The tally is nil if the piece would open one.
-func (r *Router) admit(p *piece, t *tally) (bool, error) {
+func (r *Router) admit(p *partial, t *tally) (bool, error) {
 	switch name, account := r.accountOf(p.peer); {
 	case p.peer == r.Self:
 		return true, nil
 	case name == strangers:
-		repeats := func(held *piece) bool { return held.verified && held.vote.Signers.Covers(p.vote.Signers) }
-		if account.checked >= strangersMax || t != nil && (len(t.pieces) >= r.committee().Size()+strangersMax || slices.ContainsFunc(t.pieces, repeats)) {
+		repeats := func(held *partial) bool { return held.verified && held.vote.Signers.Covers(p.vote.Signers) }
+		if account.checked >= strangersMax || t != nil && (len(t.partials) >= r.committee().Size()+strangersMax || slices.ContainsFunc(t.partials, repeats)) {
 			return false, nil
 		}
 		account.checked++
@@ -150,16 +150,16 @@ func (r *Router) accountOf(peer Peer) (Peer, *account) {
 	return peer, a
 }
 
-// charge notes that a tally holds a peer's piece. A peer over its limit loses its own oldest.
-func (r *Router) charge(peer Peer, t *tally) {
+// noteHolder notes that a tally holds a peer's piece. A peer over its limit loses its own oldest.
+func (r *Router) noteHolder(peer Peer, t *tally) {
 	name, a := r.accountOf(peer)
-	a.held = append(slices.DeleteFunc(a.held, func(held *tally) bool { return held == t || held.pieces == nil }), t)
+	a.held = append(slices.DeleteFunc(a.held, func(held *tally) bool { return held == t || held.partials == nil }), t)
 	if len(a.held) <= heldMax || name == strangers && len(a.held) <= strangersMax {
 		return
 	}
 	oldest := a.held[0]
 	a.held = slices.Delete(a.held, 0, 1)
-	for _, p := range slices.Clone(oldest.pieces) {
+	for _, p := range slices.Clone(oldest.partials) {
 		if owner, _ := r.accountOf(p.peer); owner == name {
 			oldest.remove(r.committee(), p)
 		}
@@ -170,7 +170,7 @@ func (r *Router) charge(peer Peer, t *tally) {
 func (r *Router) prune() {
 	before := len(r.tallies)
 	r.tallies = slices.DeleteFunc(r.tallies, func(t *tally) bool {
-		if len(t.pieces) > 0 && r.timely(t.statement) && (t.purpose != Shares || r.awaited(t.statement) != nil) {
+		if len(t.partials) > 0 && r.timely(t.statement) && (t.purpose != Shares || r.awaited(t.statement) != nil) {
 			return false
 		}
 		delete(r.byKey, t.tallyKey)
@@ -179,7 +179,7 @@ func (r *Router) prune() {
 	})
 	if len(r.tallies) < before {
 		for peer, a := range r.accounts {
-			if a.slot < r.slot() && !slices.ContainsFunc(a.held, func(t *tally) bool { return t.pieces != nil }) {
+			if a.slot < r.slot() && !slices.ContainsFunc(a.held, func(t *tally) bool { return t.partials != nil }) {
 				delete(r.accounts, peer)
 			}
 		}
@@ -189,8 +189,8 @@ func (r *Router) prune() {
 
 // advance acts on a tally that has just been sent something.
 func (r *Router) advance(t *tally) {
-	if t.purpose == ForRelay {
-		r.scheduleRelay(t)
+	if t.purpose == ForGroup {
+		r.scheduleGroup(t)
 		return
 	}
 	if needed, open := r.stakeNeeded(t.statement); open {
@@ -218,17 +218,17 @@ func (r *Router) stakeNeeded(s beacon.Statement) (needed ledger.Amount, open boo
 func (r *Router) unblock() {
 	for _, t := range slices.Clone(r.tallies) {
 		needed, open := r.stakeNeeded(t.statement)
-		if t.purpose == ForRelay {
+		if t.purpose == ForGroup {
 			needed = r.groupStake()/3 + 1 // Less than that is not passed on.
 		}
 		if !open || t.claimedStake < needed || r.since(t.changedMs) < r.Clock.SlotMs/8 && r.since(t.openedMs) < r.Clock.SlotMs/2 {
 			continue
 		}
-		before := len(t.pieces)
+		before := len(t.partials)
 		for _, p := range t.displacers() {
 			r.genuine(t, p)
 		}
-		if len(t.pieces) < before {
+		if len(t.partials) < before {
 			r.advance(t)
 		}
 	}
@@ -241,50 +241,50 @@ func (r *Router) blockingStake() ledger.Amount {
 
 // sum returns the largest verified aggregate of a tally, or nil if that is short
 // of the needed stake. It costs one check unless some piece is bad.
-func (r *Router) sum(t *tally, needed ledger.Amount) *piece {
+func (r *Router) sum(t *tally, needed ledger.Amount) *partial {
 	for t.claimedStake >= needed {
 		picked, stake := t.pack()
 		if stake < needed {
 			break
 		}
 		if vote, valid := r.addAndVerify(picked); valid {
-			return &piece{vote: vote, stake: stake, verified: true}
+			return &partial{vote: vote, stake: stake, verified: true}
 		}
-		before := len(t.pieces)
-		if r.expel(t, picked); len(t.pieces) == before {
+		before := len(t.partials)
+		if r.expel(t, picked); len(t.partials) == before {
 			break // Each is good, but their keys cancel. Any honest share will mend that.
 		}
 	}
 	return nil
 }
 
-func (r *Router) addAndVerify(pieces []*piece) (vote beacon.Vote, valid bool) {
-	if len(pieces) == 1 && pieces[0].verified {
-		return pieces[0].vote, true
+func (r *Router) addAndVerify(partials []*partial) (vote beacon.Vote, valid bool) {
+	if len(partials) == 1 && partials[0].verified {
+		return partials[0].vote, true
 	}
-	vote = beacon.Vote{Statement: pieces[0].vote.Statement, Signers: beacon.NewBitmap(r.committee().Size())}
-	signatures := make([]bls.Signature, len(pieces))
-	for i, p := range pieces {
+	vote = beacon.Vote{Statement: partials[0].vote.Statement, Signers: beacon.NewBitmap(r.committee().Size())}
+	signatures := make([]bls.Signature, len(partials))
+	for i, p := range partials {
 		signatures[i] = p.vote.Signature
 		merge(vote.Signers, p.vote.Signers)
 	}
 	var err error
 	vote.Signature, err = r.Add(signatures)
 	valid = err == nil && r.Checker.Vote(r.committee(), &vote) == nil
-	if len(pieces) == 1 {
-		pieces[0].verified = valid
+	if len(partials) == 1 {
+		partials[0].verified = valid
 	}
 	return vote, valid
 }
 
 // expel bisects pieces whose sum is bad. It removes only those that are bad alone.
-func (r *Router) expel(t *tally, pieces []*piece) {
-	if len(pieces) == 1 {
-		t.remove(r.committee(), pieces[0])
-		r.ban(pieces[0].peer, beacon.ErrBadSignature)
+func (r *Router) expel(t *tally, partials []*partial) {
+	if len(partials) == 1 {
+		t.remove(r.committee(), partials[0])
+		r.ban(partials[0].peer, beacon.ErrBadSignature)
 		return
 	}
-	for half := range slices.Chunk(pieces, (len(pieces)+1)/2) {
+	for half := range slices.Chunk(partials, (len(partials)+1)/2) {
 		if _, valid := r.addAndVerify(half); !valid {
 			r.expel(t, half)
 		}

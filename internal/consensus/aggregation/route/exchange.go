@@ -52,7 +52,7 @@ func (r *Router) exchange() {
 	}
 	r.offeredMs = r.nowMs
 	for _, own := range slices.Clone(r.pending) {
-		if r.since(own.castMs) < r.patienceMs() {
+		if r.since(own.castMs) < r.timeoutMs() {
 			continue // The reserves may yet answer it.
 		}
 		if pool := r.pool(own.vote.Statement); pool != nil {
@@ -99,8 +99,8 @@ func (t *tally) holdings() beacon.Vote {
 	return beacon.Vote{Statement: t.statement, Signers: slices.Clone(t.claimed)}
 }
 
-func (r *Router) addShare(pool *tally, signer Peer, share beacon.Vote) *piece {
-	p := &piece{source: source{peer: signer, ownShare: true}, vote: share, stake: r.committee().Stake(share.Signers), verified: true}
+func (r *Router) addShare(pool *tally, signer Peer, share beacon.Vote) *partial {
+	p := &partial{source: source{peer: signer, ownShare: true}, vote: share, stake: r.committee().Stake(share.Signers), verified: true}
 	pool.put(r.committee(), p)
 	return p
 }
@@ -120,7 +120,7 @@ func (r *Router) receiveOffer(from Peer, purpose Purpose, theirs *beacon.Vote) {
 		return
 	}
 	var lacking []beacon.Vote
-	for _, p := range pool.pieces {
+	for _, p := range pool.partials {
 		if !theirs.Signers.Overlaps(p.vote.Signers) {
 			lacking = append(lacking, p.vote)
 		}

@@ -84,9 +84,9 @@ func TestAForgeryThatDisplacesSharesIsFoundThoughItsSumIsTooSmallToCheck(t *test
 	roster := NewRoster(b.committee(), b.roster.salts, hosts)
 	roster.groups = [groupCount]beacon.Bitmap{} // No piece straddles groups, so that defence does not apply.
 	b.SetRoster(roster)
-	b.Receive("forger", single(ForRoot, beacon.Vote{Statement: finalize, Signers: beacon.NewBitmap(25, 0, 4, 8, 12, 16, 20)}))
+	b.Receive("forger", single(ForFinal, beacon.Vote{Statement: finalize, Signers: beacon.NewBitmap(25, 0, 4, 8, 12, 16, 20)}))
 	for i := 0; i < 24; i += 4 {
-		b.Receive(peer(i+1), single(ForRoot, b.sign(finalize, i, i+1, i+2, i+3)))
+		b.Receive(peer(i+1), single(ForFinal, b.sign(finalize, i, i+1, i+2, i+3)))
 	}
 	b.pass(testSlotMs / 8)
 	out := b.Take()
@@ -98,9 +98,9 @@ func TestAForgeryThatDisplacesSharesIsFoundThoughItsSumIsTooSmallToCheck(t *test
 // A depositor knows everything else that goes into the draw, so it could choose keys that win.
 func TestWhoAggregatesDependsOnSaltsDrawnAfterTheKeys(t *testing.T) {
 	b := newBench(t, 30, DefaultPolicy())
-	before := b.roster.rank(beacon.ID{}, 7, 0).roots
+	before := b.roster.rank(beacon.ID{}, 7, 0).final
 	b.roster.salts = slices.Repeat([]wire.Hash{{1}}, 30)
-	if after := b.roster.rank(beacon.ID{}, 7, 0).roots; slices.Equal(before[:4], after[:4]) {
+	if after := b.roster.rank(beacon.ID{}, 7, 0).final; slices.Equal(before[:4], after[:4]) {
 		t.Errorf("the roots are %v whatever the salts", before[:4])
 	}
 }

@@ -14,9 +14,9 @@ const (
 	answersMax = 256
 	// announcedMax a slot keeps a node that is catching up from gossiping all of history.
 	announcedMax = 12
-	// censusGainDivisor is the part of the stake that a slot's census must add to those before it. If only
+	// sampleGainDivisor is the part of the stake that a slot's census must add to those before it. If only
 	// the first were passed on, a hostile root could be first with a thin one, and make most hosts look absent.
-	censusGainDivisor = 8
+	sampleGainDivisor = 8
 	// onlineSlots is how lately a validator must have been counted to be shown to operators as online.
 	onlineSlots = 20
 )
@@ -44,8 +44,8 @@ type gossiping struct {
 	newest        [beacon.Here + 1]beacon.Vote
 	announced     int
 	announcedIn   beacon.Slot
-	censusSlot    beacon.Slot // The newest that has had a census, of censusSigners.
-	censusSigners beacon.Bitmap
+	sampleSlot    beacon.Slot // The newest that has had a census, of sampleSigners.
+	sampleSigners beacon.Bitmap
 	onlineUntil   []beacon.Slot // By member.
 	offenders     offenders
 }
@@ -153,9 +153,9 @@ func (r *Router) acceptResult(from Peer, vote beacon.Vote) {
 // reaches the voters in fewer hops than gossip and starts that in many places.
 func (r *Router) answerSenders(from Peer, vote beacon.Vote) {
 	var senders []Peer
-	for _, purpose := range []Purpose{ForRoot, ForRelay} {
+	for _, purpose := range []Purpose{ForFinal, ForGroup} {
 		if t := r.byKey[tallyKey{statement: vote.Statement, purpose: purpose}]; t != nil {
-			for _, p := range t.pieces {
+			for _, p := range t.partials {
 				if p.peer != from && p.peer != r.Self && len(senders) < answersMax {
 					senders = append(senders, p.peer)
 				}
@@ -196,7 +196,7 @@ func (r *Router) noteResult(vote beacon.Vote) {
 	if s.Kind == beacon.Notarize {
 		r.SetRound(s.Position.Round + 1)
 	}
-	r.settle(s)
+	r.forgetCertified(s)
 }
 
 // noteOnline goes by the statement's slot, so that replaying old votes brings nobody back to life.
@@ -220,33 +220,33 @@ func (r *Router) gossip(from Peer, fanout int, message Message) {
 	r.send(to, message)
 }
 
-// censusWanted reports whether the votes of some signers would be news as a census. A certificate leaves at
+// sampleWanted reports whether the votes of some signers would be news as a census. A certificate leaves at
 // two thirds, so it cannot show who is online. Once a slot, roots therefore gossip a late and full sum.
-func (r *Router) censusWanted(s beacon.Statement, signers beacon.Bitmap) bool {
-	if s.Kind == beacon.Finalize || s.Slot < r.censusSlot || !r.fresh(s.Slot) {
+func (r *Router) sampleWanted(s beacon.Statement, signers beacon.Bitmap) bool {
+	if s.Kind == beacon.Finalize || s.Slot < r.sampleSlot || !r.fresh(s.Slot) {
 		return false
 	}
-	gain := r.committee().Stake(r.censusSigners.Union(signers)) - r.committee().Stake(r.censusSigners)
-	return s.Slot > r.censusSlot || gain > r.committee().Total()/censusGainDivisor
+	gain := r.committee().Stake(r.sampleSigners.Union(signers)) - r.committee().Stake(r.sampleSigners)
+	return s.Slot > r.sampleSlot || gain > r.committee().Total()/sampleGainDivisor
 }
 
-// takeCensus publishes all that a root has gathered for one statement, half a slot after it began to.
-func (r *Router) takeCensus() {
+// takeSample publishes all that a root has gathered for one statement, half a slot after it began to.
+func (r *Router) takeSample() {
 	if r.roster.byPeer[r.Self] == nil {
 		return // A listener may hear only some of the hosts.
 	}
 	for _, t := range r.tallies {
-		if t.purpose == ForRoot && !t.counted && r.since(t.openedMs) >= r.Clock.SlotMs/2 && r.censusWanted(t.statement, t.claimed) {
+		if t.purpose == ForFinal && !t.counted && r.since(t.openedMs) >= r.Clock.SlotMs/2 && r.sampleWanted(t.statement, t.claimed) {
 			if sum := r.sum(t, r.blockingStake()); sum != nil {
 				t.counted = true
-				r.acceptCensus(r.Self, sum.vote)
+				r.acceptSample(r.Self, sum.vote)
 			}
 		}
 	}
 }
 
-func (r *Router) receiveCensus(from Peer, vote *beacon.Vote) error {
-	if !r.censusWanted(vote.Statement, vote.Signers) {
+func (r *Router) receiveSample(from Peer, vote *beacon.Vote) error {
+	if !r.sampleWanted(vote.Statement, vote.Signers) {
 		return nil
 	}
 	if r.weigh(vote) == light {
@@ -255,16 +255,16 @@ func (r *Router) receiveCensus(from Peer, vote *beacon.Vote) error {
 	if err := r.Checker.Vote(r.committee(), vote); err != nil {
 		return err
 	}
-	r.acceptCensus(from, *vote)
+	r.acceptSample(from, *vote)
 	return nil
 }
 
-func (r *Router) acceptCensus(from Peer, vote beacon.Vote) {
-	if vote.Statement.Slot > r.censusSlot {
-		r.censusSlot, r.censusSigners = vote.Statement.Slot, nil
+func (r *Router) acceptSample(from Peer, vote beacon.Vote) {
+	if vote.Statement.Slot > r.sampleSlot {
+		r.sampleSlot, r.sampleSigners = vote.Statement.Slot, nil
 	}
-	r.censusSigners = r.censusSigners.Union(vote.Signers)
-	r.out.Censuses = append(r.out.Censuses, vote)
+	r.sampleSigners = r.sampleSigners.Union(vote.Signers)
+	r.out.Samples = append(r.out.Samples, vote)
 	r.noteOnline(&vote)
-	r.gossip(from, r.Policy.Fanout/4, single(Census, vote))
+	r.gossip(from, r.Policy.Fanout/4, single(Participation, vote))
 }

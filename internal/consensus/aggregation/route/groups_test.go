@@ -26,9 +26,9 @@ func TestARelayLeavesOutAShareFromOutsideItsGroup(t *testing.T) {
 		outsider++
 	}
 	for _, i := range append(own, outsider) {
-		b.Receive(peer(i), single(ForRelay, b.sign(notarize, i)))
+		b.Receive(peer(i), single(ForGroup, b.sign(notarize, i)))
 	}
-	b.Receive("stranger", single(ForRelay, b.sign(notarize, outsider)))
+	b.Receive("stranger", single(ForGroup, b.sign(notarize, outsider)))
 	b.pass(testSlotMs / 2)
 	sends := b.Take().Sends
 	if len(sends) != 1 || !slices.Equal(sends[0].Message.Votes[0].Signers, beacon.NewBitmap(64, own...)) {
@@ -43,10 +43,10 @@ func TestAnAggregateAcrossGroupsCannotHideTheirSumsFromARoot(t *testing.T) {
 	for _, members := range groups {
 		attackers = append(attackers, members[:min(len(members), 1)]...)
 	}
-	b.Receive(peer(attackers[1]), single(ForRoot, b.sign(notarize, attackers...)))
+	b.Receive(peer(attackers[1]), single(ForFinal, b.sign(notarize, attackers...)))
 	for _, members := range groups {
 		if len(members) > 0 {
-			b.Receive(peer(members[len(members)-1]), single(ForRoot, b.sign(notarize, members...)))
+			b.Receive(peer(members[len(members)-1]), single(ForFinal, b.sign(notarize, members...)))
 		}
 	}
 	if got := b.Take().Aggregates; len(got) != 1 || !b.committee().IsQuorum(got[0].Signers) {

@@ -14,14 +14,14 @@ type Peer string
 type Purpose uint8
 
 const (
-	// ForRoot is a share or a group's aggregate, to be counted toward a certificate.
-	ForRoot Purpose = iota + 1
-	// ForRelay is a share, to be added to its group's and passed to the roots.
-	ForRelay
+	// ForFinal is a share or a group's aggregate, to be counted toward a certificate.
+	ForFinal Purpose = iota + 1
+	// ForGroup is a share, to be added to its group's and passed to the roots.
+	ForGroup
 	// Result is a certificate, or here votes by more than 1/3. It is gossiped.
 	Result
-	// Census is a late, full aggregate that shows who is online. It is gossiped.
-	Census
+	// Participation is a late, full aggregate that shows who is online. It is gossiped.
+	Participation
 	// Offence is two conflicting votes. It is gossiped.
 	Offence
 	// Listen asks a host for its shares.
@@ -55,7 +55,7 @@ func (m *Message) checkShape() error {
 	case Shares:
 		votes = max(len(m.Votes), 1)
 	}
-	if m.Purpose < ForRoot || m.Purpose > Shares || len(m.Votes) != votes {
+	if m.Purpose < ForFinal || m.Purpose > Shares || len(m.Votes) != votes {
 		return fmt.Errorf("no vote message has purpose %d and %d votes", m.Purpose, len(m.Votes))
 	}
 	return nil
@@ -83,8 +83,8 @@ type Output struct {
 	Sends []Send
 	// Aggregates are certificates, and here votes by more than 1/3, each the first of its statement.
 	Aggregates []beacon.Vote
-	// Censuses show who has voted, the slow included.
-	Censuses []beacon.Vote
+	// Samples show who has voted, the slow included.
+	Samples []beacon.Vote
 	// Evidence convicts someone whom this router has not reported in this era.
 	Evidence []beacon.Evidence
 	Bans     []Ban

@@ -65,12 +65,12 @@ func (r *Router) receiveOfLastEra(from Peer, message Message) error {
 }
 
 // lookForOffence compares a new piece with the votes that would conflict with it.
-func (r *Router) lookForOffence(t *tally, p *piece) {
+func (r *Router) lookForOffence(t *tally, p *partial) {
 	for _, rival := range r.tallies {
 		if !rival.statement.Conflicts(t.statement) || !rival.claimed.Overlaps(p.vote.Signers) {
 			continue
 		}
-		for _, other := range slices.Clone(rival.pieces) {
+		for _, other := range slices.Clone(rival.partials) {
 			if r.offenders.wouldGrow(&p.vote, &other.vote) && r.genuine(t, p) && r.genuine(rival, other) {
 				r.acceptOffence(r.Self, &r.offenders, beacon.Evidence{Votes: []beacon.Vote{other.vote, p.vote}})
 			}
@@ -79,13 +79,13 @@ func (r *Router) lookForOffence(t *tally, p *piece) {
 }
 
 // genuine checks one piece alone, and expels it if it is bad.
-func (r *Router) genuine(t *tally, p *piece) bool {
+func (r *Router) genuine(t *tally, p *partial) bool {
 	if t.bySource[p.source] != p {
 		return false // Expelled already.
 	}
-	_, valid := r.addAndVerify([]*piece{p})
+	_, valid := r.addAndVerify([]*partial{p})
 	if !valid {
-		r.expel(t, []*piece{p})
+		r.expel(t, []*partial{p})
 	}
 	return valid
 }

@@ -89,15 +89,15 @@ func (r *Roster) expectedHosts() int {
 
 // ranking orders the candidates for aggregator in one term, best first.
 type ranking struct {
-	roots  []Peer
-	relays []Peer // Of one group.
+	final []Peer
+	group []Peer // Of one group.
 }
 
 func (r *Roster) rank(beaconID beacon.ID, term uint64, group int) ranking {
 	inGroup := slices.DeleteFunc(slices.Clone(r.hosts), func(h *host) bool { return h.group != group })
 	return ranking{
-		roots:  r.race("larchmont/roots/v1", beaconID, term, r.hosts),
-		relays: r.race("larchmont/relays/v1", beaconID, term, inGroup),
+		final: r.race("larchmont/roots/v1", beaconID, term, r.hosts),
+		group: r.race("larchmont/relays/v1", beaconID, term, inGroup),
 	}
 }
 

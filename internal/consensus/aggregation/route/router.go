@@ -21,17 +21,17 @@ type Policy struct {
 	EveryoneHostsMax int
 	// OneLevelHostsMax is the most hosts that send straight to the roots while all is well.
 	OneLevelHostsMax int
-	// Roots and Relays are the aggregators that a sender uses at each level. As many again stand by.
-	Roots, Relays int
-	// RelayGapMs is how long a relay gathers shares before it passes on a group that is not complete.
-	RelayGapMs uint64
+	// FinalAggregators and Relays are the aggregators that a sender uses at each level. As many again stand by.
+	FinalAggregators, GroupAggregators int
+	// GroupGapMs is how long a relay gathers shares before it passes on a group that is not complete.
+	GroupGapMs uint64
 	// Fanout is the neighbours to which a node passes gossip.
 	Fanout int
 }
 
 // DefaultPolicy returns the sizes chosen in journal/vote-routing.md.
 func DefaultPolicy() Policy {
-	return Policy{EveryoneHostsMax: 32, OneLevelHostsMax: 256, Roots: 4, Relays: 3, RelayGapMs: 80, Fanout: 16}
+	return Policy{EveryoneHostsMax: 32, OneLevelHostsMax: 256, FinalAggregators: 4, GroupAggregators: 3, GroupGapMs: 80, Fanout: 16}
 }
 
 // Config is what a router needs from outside.
@@ -89,8 +89,8 @@ func (r *Router) SetTime(nowMs uint64) { r.nowMs = nowMs }
 // Tick does what has fallen due. Call it every tenth of a slot or so, and at [Router.DueMs].
 func (r *Router) Tick() {
 	r.prune()
-	r.relayDue()
-	r.takeCensus()
+	r.sendGroupsDue()
+	r.takeSample()
 	r.maybeWiden()
 	r.keepListening()
 	r.unblock()
@@ -163,8 +163,8 @@ func (r *Router) receive(from Peer, message Message) error {
 	switch message.Purpose {
 	case Result:
 		return r.receiveResult(from, vote)
-	case Census:
-		return r.receiveCensus(from, vote)
+	case Participation:
+		return r.receiveSample(from, vote)
 	case Offence:
 		return r.receiveOffence(from, &r.offenders, beacon.Evidence{Votes: message.Votes})
 	case Offer, Ask:
@@ -173,7 +173,7 @@ func (r *Router) receive(from Peer, message Message) error {
 	case Shares:
 		return r.receiveShares(from, message.Votes)
 	default:
-		return r.receivePiece(from, message.Purpose, vote)
+		return r.receivePartial(from, message.Purpose, vote)
 	}
 }
 
@@ -184,7 +184,7 @@ func (r *Router) floods(from Peer, purpose Purpose) bool {
 	if window := r.nowMs / (floodSlots * r.Clock.SlotMs); r.heard == nil || window != r.heardWindow {
 		r.heard, r.heardWindow = make(map[Peer]int), window
 	}
-	if from == r.Self || purpose == Offence || (purpose == ForRoot || purpose >= Offer) && r.roster.byPeer[from] != nil {
+	if from == r.Self || purpose == Offence || (purpose == ForFinal || purpose >= Offer) && r.roster.byPeer[from] != nil {
 		return false
 	}
 	r.heard[from]++

@@ -62,7 +62,7 @@ func (b *bench) sign(statement beacon.Statement, signers ...int) beacon.Vote {
 // shares has each host send its own share to the router as a root.
 func (b *bench) shares(statement beacon.Statement, hosts ...int) {
 	for _, i := range hosts {
-		b.Receive(peer(i), single(ForRoot, b.sign(statement, i)))
+		b.Receive(peer(i), single(ForFinal, b.sign(statement, i)))
 	}
 }
 
@@ -128,10 +128,10 @@ func TestBadSignaturesCannotSpoilOrDisplace(t *testing.T) {
 	b := newBench(t, 12, DefaultPolicy())
 	wrongMessage, notAPoint, othersVotes := b.sign(finalize, 9), b.sign(notarize, 10), b.sign(notarize, 11)
 	wrongMessage.Statement, notAPoint.Signature, othersVotes.Signers = notarize, bls.Signature{1}, beacon.NewBitmap(12, 1, 2, 3)
-	b.Receive(peer(9), single(ForRoot, wrongMessage))
-	b.Receive(peer(10), single(ForRoot, notAPoint))
-	b.Receive(peer(11), single(ForRoot, othersVotes))
-	b.Receive("stranger", single(ForRoot, othersVotes))
+	b.Receive(peer(9), single(ForFinal, wrongMessage))
+	b.Receive(peer(10), single(ForFinal, notAPoint))
+	b.Receive(peer(11), single(ForFinal, othersVotes))
+	b.Receive("stranger", single(ForFinal, othersVotes))
 	b.shares(notarize, 0, 1, 2, 3, 4, 5, 6, 7)
 	out := b.Take()
 	b.wantAggregates(t, out, 8)
@@ -142,8 +142,8 @@ func TestBadSignaturesCannotSpoilOrDisplace(t *testing.T) {
 
 func TestOverlappingAggregatesCannotHideAShare(t *testing.T) {
 	b := newBench(t, 9, DefaultPolicy())
-	b.Receive(peer(7), single(ForRoot, b.sign(notarize, 1, 2, 3)))
-	b.Receive(peer(8), single(ForRoot, b.sign(notarize, 3, 4, 5, 6)))
+	b.Receive(peer(7), single(ForFinal, b.sign(notarize, 1, 2, 3)))
+	b.Receive(peer(8), single(ForFinal, b.sign(notarize, 3, 4, 5, 6)))
 	b.wantAggregates(t, b.Take())
 	b.shares(notarize, 1, 2)
 	b.wantAggregates(t, b.Take(), 6)
@@ -164,7 +164,7 @@ func TestGossipThatIsForgedOrTooLightIsNotPassedOn(t *testing.T) {
 	forged.Signers.Add(6)
 	b.Receive("a", single(Result, forged))
 	b.Receive("b", single(Result, b.sign(notarize, 1, 2, 3, 4, 5)))
-	b.Receive("c", single(Census, forged))
+	b.Receive("c", single(Participation, forged))
 	b.Receive("d", Message{Purpose: Offence, Votes: []beacon.Vote{b.sign(notarize, 1), b.sign(finalize, 1)}})
 	b.Receive("e", Message{Purpose: Result})
 	if out := b.Take(); len(out.Sends)+len(out.Aggregates)+len(out.Evidence) > 0 || len(banned(out)) != 5 {
@@ -182,7 +182,7 @@ func TestOnlyGenuineConflictsAreEvidenceAndOnlyOnce(t *testing.T) {
 	b.shares(finalize, 1, 2)
 	b.shares(notarize, 1, 2, 3)
 	b.shares(rival, 3) // Two notarizes are no offence.
-	b.Receive(peer(8), single(ForRoot, framed))
+	b.Receive(peer(8), single(ForFinal, framed))
 	b.shares(rival, 1)
 	b.shares(statement(beacon.Finalize, 0, 3), 1)
 	out := b.Take()
@@ -201,7 +201,7 @@ func TestFloodsCostBoundedMemoryAndSpareOthersVotes(t *testing.T) {
 	for i := range 20_000 {
 		junk.Statement = statement(beacon.Notarize, beacon.Round(i%5), 2)
 		junk.Statement.Slot = beacon.Slot(1000 + i)
-		b.Receive(peer(8), single(ForRoot, junk))
+		b.Receive(peer(8), single(ForFinal, junk))
 		if i%100 == 0 {
 			b.SetTime(b.nowMs + testSlotMs)
 			b.prune()
@@ -211,7 +211,7 @@ func TestFloodsCostBoundedMemoryAndSpareOthersVotes(t *testing.T) {
 		t.Errorf("%d tallies and %d checks", len(b.tallies), b.checks)
 	}
 	for i := range 1000 {
-		b.Receive(Peer("stranger"+strconv.Itoa(i)), single(ForRoot, beacon.Vote{Statement: finalize, Signers: junk.Signers}))
+		b.Receive(Peer("stranger"+strconv.Itoa(i)), single(ForFinal, beacon.Vote{Statement: finalize, Signers: junk.Signers}))
 	}
 	if b.checks != strangersMax {
 		t.Errorf("strangers cost %d checks in a slot", b.checks)
@@ -279,7 +279,7 @@ func TestKeysThatCancelNeitherHangARelayNorSpoilItsGroup(t *testing.T) {
 	}
 	b.SetRoster(NewRoster(committee, b.roster.salts, []Host{{Peer: b.Self, Keys: []bls.PublicKey{set.Members[0].Key, set.Members[1].Key, set.Members[2].Key}}}))
 	for _, i := range []int{1, 2, 0} {
-		b.Receive(peer(i), single(ForRelay, b.sign(notarize, i)))
+		b.Receive(peer(i), single(ForGroup, b.sign(notarize, i)))
 		if i != 1 {
 			b.pass(testSlotMs / 2)
 		}
@@ -295,8 +295,8 @@ func TestAnUnansweredFinalizeIsResentEverWiderUntilCertified(t *testing.T) {
 	b.Cast(b.sign(finalize, 0))
 	var counts []int
 	for range 5 {
-		to := receivers(b.Take(), ForRoot)
-		counts = append(counts, len(distinct(append(to, b.aggregators(ForRoot)...))))
+		to := receivers(b.Take(), ForFinal)
+		counts = append(counts, len(distinct(append(to, b.aggregators(ForFinal)...))))
 		if len(to) < counts[len(counts)-1]-1 { // We may be a root ourselves.
 			t.Fatalf("sent to only %v", to)
 		}
@@ -310,7 +310,7 @@ func TestAnUnansweredFinalizeIsResentEverWiderUntilCertified(t *testing.T) {
 	for range widthMax {
 		b.pass(calmSlots * testSlotMs)
 	}
-	if to := receivers(b.Take(), ForRoot); len(to) > 0 || b.Width() != 0 {
+	if to := receivers(b.Take(), ForFinal); len(to) > 0 || b.Width() != 0 {
 		t.Errorf("still at width %d, and sending to %v", b.Width(), to)
 	}
 }
@@ -319,14 +319,14 @@ func TestSilencingTheLeadingHostsDoesNotSilenceASender(t *testing.T) {
 	policy := DefaultPolicy()
 	policy.EveryoneHostsMax = 0
 	b := newBench(t, 60, policy)
-	silenced := append(slices.Clone(head(b.terms(0)[0].roots, 40)), b.Self)
+	silenced := append(slices.Clone(head(b.terms(0)[0].final, 40)), b.Self)
 	b.Cast(b.sign(finalize, 0))
 	for range 8 * shiftSlots {
 		b.pass(testSlotMs)
 		b.SetPeers(nil, slices.DeleteFunc(b.Wanted(), func(p Peer) bool { return slices.Contains(silenced, p) }))
 	}
 	out := b.Take()
-	if to := receivers(out, ForRoot); len(to) < 19 {
+	if to := receivers(out, ForFinal); len(to) < 19 {
 		t.Errorf("the vote reached only %v", to)
 	}
 	if to := receivers(out, Offer); len(to) < partnersMax {
@@ -339,11 +339,11 @@ func TestTheNextTermsAggregatorsAreDialledBeforeTheyServe(t *testing.T) {
 	policy.EveryoneHostsMax = 0
 	b := newBench(t, 60, policy)
 	b.SetPeers(nil, b.allHosts())
-	before := b.aggregators(ForRoot)
+	before := b.aggregators(ForFinal)
 	b.SetTime((termSlots - dialAheadSlots) * testSlotMs)
 	wanted := append(b.Wanted(), b.Self)
 	b.SetTime((termSlots + overlapSlots) * testSlotMs)
-	after := b.aggregators(ForRoot)
+	after := b.aggregators(ForFinal)
 	if slices.Equal(before, after) || slices.ContainsFunc(slices.Concat(before, after), func(p Peer) bool { return !slices.Contains(wanted, p) }) {
 		t.Errorf("roots went from %v to %v, with %v dialled", before, after, wanted)
 	}
@@ -378,7 +378,7 @@ func TestAListenerIsSentSharesUntilItStopsAsking(t *testing.T) {
 	host.Receive(listener.Self, request.Message)
 	for _, want := range []bool{true, false} {
 		host.Cast(host.sign(notarize, 0))
-		if got := slices.Contains(receivers(host.Take(), ForRoot), listener.Self); got != want {
+		if got := slices.Contains(receivers(host.Take(), ForFinal), listener.Self); got != want {
 			t.Errorf("sent is %v, want %v", got, want)
 		}
 		host.pass(3 * listenSlots * testSlotMs)
@@ -404,7 +404,7 @@ func TestTheCensusCountsVotesThatCameAfterTheQuorum(t *testing.T) {
 
 func FuzzReceive(f *testing.F) {
 	b := newBench(f, 3, DefaultPolicy())
-	for purpose := ForRoot; purpose < Offence; purpose++ {
+	for purpose := ForFinal; purpose < Offence; purpose++ {
 		f.Add(wire.MustMarshal(new(single(purpose, b.sign(notarize, 1, 2)))))
 	}
 	f.Add(wire.MustMarshal(&Message{Purpose: Offence, Votes: []beacon.Vote{b.sign(finalize, 1), b.sign(statement(beacon.Finalize, 0, 2), 1)}}))

@@ -8,8 +8,8 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
-// piece is a share or an aggregate as one peer sent it.
-type piece struct {
+// partial is a share or an aggregate as one peer sent it.
+type partial struct {
 	source
 	vote  beacon.Vote
 	stake ledger.Amount
@@ -27,7 +27,7 @@ type source struct {
 
 type tallyKey struct {
 	statement beacon.Statement
-	purpose   Purpose // ForRoot, ForRelay or Shares.
+	purpose   Purpose // ForFinal, ForGroup or Shares.
 }
 
 // tally holds what an aggregator has been sent for one statement. No piece
@@ -35,8 +35,8 @@ type tallyKey struct {
 type tally struct {
 	tallyKey
 	openedMs, changedMs uint64
-	pieces              []*piece
-	bySource            map[source]*piece
+	partials            []*partial
+	bySource            map[source]*partial
 
 	// claimed is the union of the pieces' signers. Nothing is verified until its stake could matter.
 	claimed      beacon.Bitmap
@@ -45,17 +45,17 @@ type tally struct {
 	// counted says that it has been published as a census.
 	counted bool
 
-	// relayed is the aggregate that a relay last passed on, and dueMs when it next will, or zero.
-	relayed *piece
-	dueMs   uint64
+	// sentUp is the aggregate that a relay last passed on, and dueMs when it next will, or zero.
+	sentUp *partial
+	dueMs  uint64
 }
 
 // put adds a piece, in place of any earlier one from its source.
-func (t *tally) put(committee *beacon.Committee, p *piece) {
+func (t *tally) put(committee *beacon.Committee, p *partial) {
 	if earlier := t.bySource[p.source]; earlier != nil {
 		t.remove(committee, earlier)
 	}
-	t.pieces, t.bySource[p.source] = append(t.pieces, p), p
+	t.partials, t.bySource[p.source] = append(t.partials, p), p
 	for i := range p.vote.Signers.All() {
 		if !t.claimed.Has(i) {
 			t.claimed.Add(i)
@@ -64,11 +64,11 @@ func (t *tally) put(committee *beacon.Committee, p *piece) {
 	}
 }
 
-func (t *tally) remove(committee *beacon.Committee, p *piece) {
-	t.pieces = slices.DeleteFunc(t.pieces, func(other *piece) bool { return other == p })
+func (t *tally) remove(committee *beacon.Committee, p *partial) {
+	t.partials = slices.DeleteFunc(t.partials, func(other *partial) bool { return other == p })
 	delete(t.bySource, p.source)
 	clear(t.claimed)
-	for _, kept := range t.pieces {
+	for _, kept := range t.partials {
 		merge(t.claimed, kept.vote.Signers)
 	}
 	t.claimedStake = committee.Stake(t.claimed)
@@ -81,20 +81,20 @@ func (t *tally) remove(committee *beacon.Committee, p *piece) {
 // A relay's sum is different, since another valid aggregate can hold a part of it. One piece with a
 // signer from every group would overlap all the sums. So the pieces are also packed without those that
 // straddle groups, and then each displaces at most one sum, and a smaller one.
-func (t *tally) pack() (picked []*piece, stake ledger.Amount) {
-	picked, stake = t.packFrom(slices.Clone(t.pieces))
-	if straddles := func(p *piece) bool { return p.straddles }; slices.ContainsFunc(picked, straddles) {
-		if others, more := t.packFrom(slices.DeleteFunc(slices.Clone(t.pieces), straddles)); more > stake {
+func (t *tally) pack() (picked []*partial, stake ledger.Amount) {
+	picked, stake = t.packFrom(slices.Clone(t.partials))
+	if straddles := func(p *partial) bool { return p.straddles }; slices.ContainsFunc(picked, straddles) {
+		if others, more := t.packFrom(slices.DeleteFunc(slices.Clone(t.partials), straddles)); more > stake {
 			return others, more
 		}
 	}
 	return picked, stake
 }
 
-func (t *tally) packFrom(candidates []*piece) (picked []*piece, stake ledger.Amount) {
+func (t *tally) packFrom(candidates []*partial) (picked []*partial, stake ledger.Amount) {
 	slices.SortStableFunc(candidates, largestFirst)
-	if t.relayed != nil {
-		candidates = slices.Insert(candidates, 0, t.relayed) // Saves adding its shares again.
+	if t.sentUp != nil {
+		candidates = slices.Insert(candidates, 0, t.sentUp) // Saves adding its shares again.
 	}
 	signers := make(beacon.Bitmap, len(t.claimed))
 	for _, p := range candidates {
@@ -106,12 +106,12 @@ func (t *tally) packFrom(candidates []*piece) (picked []*piece, stake ledger.Amo
 	return picked, stake
 }
 
-func largestFirst(a, b *piece) int { return cmp.Compare(b.stake, a.stake) }
+func largestFirst(a, b *partial) int { return cmp.Compare(b.stake, a.stake) }
 
 // displacers returns the unchecked pieces that overlap one which [tally.pack] would come to later.
-func (t *tally) displacers() (found []*piece) {
+func (t *tally) displacers() (found []*partial) {
 	later := make(beacon.Bitmap, len(t.claimed))
-	for _, p := range slices.Backward(slices.SortedStableFunc(slices.Values(t.pieces), largestFirst)) {
+	for _, p := range slices.Backward(slices.SortedStableFunc(slices.Values(t.partials), largestFirst)) {
 		if !p.verified && later.Overlaps(p.vote.Signers) {
 			found = append(found, p)
 		}

@@ -186,7 +186,7 @@ func (n *node) act(action core.Action) {
 		n.cast(a.Statement, a.Signers)
 	case core.Forward:
 		w.broadcast(n, 1, func(to *node) { to.receiveVote(n, a.Certificate) })
-	case core.Accuse:
+	case core.FoundEvidence:
 		n.spreadEvidence(a.Evidence)
 	case core.Propose:
 		n.after(w.between(10, 80), func() { n.propose(a) })

@@ -26,7 +26,7 @@ func newGroupAggregate(w *world, message route.Message) groupAggregate {
 
 // isGroupAggregate relies on a host's own shares going to relays until it has widened twice.
 func (n *node) isGroupAggregate(message route.Message) bool {
-	return message.Purpose == route.ForRoot && (n.router.Width() < 2 || !n.members.Covers(message.Votes[0].Signers))
+	return message.Purpose == route.ForFinal && (n.router.Width() < 2 || !n.members.Covers(message.Votes[0].Signers))
 }
 
 // gossipGroup passes an aggregate on if it is the best yet for its group. It has

@@ -90,7 +90,7 @@ func (n *node) send(peer route.Peer, message route.Message, receive func(to *nod
 	n.spend(sendPrice)
 	n.cost.messages++
 	n.cost.bytes += size
-	jammed := n.world.Rest == Jammed && (message.Purpose == route.ForRoot || message.Purpose == route.ForRelay)
+	jammed := n.world.Rest == Jammed && (message.Purpose == route.ForFinal || message.Purpose == route.ForGroup)
 	if !to.honest() || n.banned[peer] || jammed {
 		return
 	}
@@ -145,7 +145,7 @@ func (n *node) vote(kind beacon.Kind, round int) {
 	}
 	vote := beacon.Vote{Statement: n.world.statement(kind, round), Signers: n.members}
 	if n.forges {
-		for _, purpose := range []route.Purpose{route.ForRoot, route.ForRelay} {
+		for _, purpose := range []route.Purpose{route.ForFinal, route.ForGroup} {
 			forged := route.Message{Purpose: purpose, Votes: []beacon.Vote{vote}}
 			for _, peer := range n.router.Wanted() {
 				n.send(peer, forged, func(to *node) { to.router.Receive(n.peer, forged) })

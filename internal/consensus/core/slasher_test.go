@@ -60,7 +60,7 @@ func TestOutlinesAreLimitedAndConvictButAreOtherwiseUnknownUntilFilled(t *testin
 		block := b.block(b.genesis, 1, variant(n))
 		first = cmp.Or(first, block)
 		out := b.step(VerifiedCompactBlock{signed: block.SignedHeader()})
-		if accused := len(actions[Accuse](out)); out.Relay != wantRelay || (accused == 1) != (n == 1) || len(out.Then) != accused || len(out.Save.Blocks) > 0 {
+		if accused := len(actions[FoundEvidence](out)); out.Relay != wantRelay || (accused == 1) != (n == 1) || len(out.Then) != accused || len(out.Save.Blocks) > 0 {
 			t.Errorf("outline %d gave %+v", n, out)
 		}
 	}
@@ -162,14 +162,14 @@ func TestANewcomerWhoVotesBothWaysInItsFirstRoundIsCharged(t *testing.T) {
 	accused := 0
 	for _, vote := range doubleVote() {
 		vote.Statement.Position.Era, vote.Signers = 1, beacon.NewBitmap(validators+1, validators)
-		accused += len(actions[Accuse](b.vote(&vote)))
+		accused += len(actions[FoundEvidence](b.vote(&vote)))
 	}
 	if b.core.dropSpentEvidence(); accused != 1 {
 		t.Fatalf("%d accusations", accused)
 	}
 	opener := b.block(boundary, 51, carrying(closing))
 	b.fetched(opener) // The newcomer is a quorum by itself, so its votes have ended this round.
-	if early, due := b.core.watch.pick(b.core.tree.root, 51), b.core.watch.pick(b.core.tree.nodes[opener.Header.Hash()], 52); len(early) != 0 || len(due) != 1 {
+	if early, due := b.core.slasher.pick(b.core.tree.root, 51), b.core.slasher.pick(b.core.tree.nodes[opener.Header.Hash()], 52); len(early) != 0 || len(due) != 1 {
 		t.Errorf("%d would go in the block that opens the era, and %d in the next", len(early), len(due))
 	}
 }
@@ -184,7 +184,7 @@ func TestARivalToAnErasClosingFinalizationIsNoticed(t *testing.T) {
 	}
 	rival := finalize(boundary)
 	rival.Block = wire.Hash{1}
-	if len(actions[Accuse](b.vote(certificate(rival)))) != 1 {
+	if len(actions[FoundEvidence](b.vote(certificate(rival)))) != 1 {
 		t.Error("nobody is accused")
 	}
 }
@@ -207,7 +207,7 @@ func TestEveryOffenderIsChargedHoweverManyCameBefore(t *testing.T) {
 		offend(i)
 	}
 	offend(alone, alone+1, alone+2)
-	if picked := c.watch.pick(c.tree.root, 1); len(picked) == 0 || picked[0].Votes[0].Signers.Count() != 3 {
+	if picked := c.slasher.pick(c.tree.root, 1); len(picked) == 0 || picked[0].Votes[0].Signers.Count() != 3 {
 		t.Error("the largest offence waits behind the small ones")
 	}
 }

@@ -9,17 +9,17 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 )
 
-// watch looks for slashable votes, and keeps evidence until it has been finalized.
-type watch struct {
+// slasher looks for slashable votes, and keeps evidence until it has been finalized.
+type slasher struct {
 	// position is the node's, and lastEra the one at which it left the era before. A closing
 	// finalization moves the node to a new era at once, and its rival may come a moment later.
 	position, lastEra beacon.Position
 	// ballots holds each member's votes at the positions within [beacon.NearRounds] of those two (rule 15, "Limits").
 	ballots map[beacon.Position][]ballot
-	// charges has those with the most offenders first. Each names a validator whom no other does,
+	// pending has those with the most offenders first. Each names a validator whom no other does,
 	// so there are never more than there are validators, and none need be dropped for lack of room.
-	charges []charge
-	charged map[bls.PublicKey]bool // The offenders of all charges.
+	pending   []pendingEvidence
+	offenders map[bls.PublicKey]bool // The offenders of all charges.
 }
 
 // ballot is enough of one validator's votes at one position to catch any conflict among them all:
@@ -29,14 +29,14 @@ type ballot struct {
 	notarizes [2]*beacon.Vote
 }
 
-type charge struct {
+type pendingEvidence struct {
 	evidence  *beacon.Evidence
 	offenders []bls.PublicKey
 	sets      []beacon.Set // That of the votes, for when the registry has forgotten it.
 }
 
 // carried returns the evidence as a child of parent must carry it.
-func (ch *charge) carried(parent *node) *beacon.Evidence {
+func (ch *pendingEvidence) carried(parent *node) *beacon.Evidence {
 	evidence := *ch.evidence
 	if !admissible(&evidence, parent.header.Position.Era) {
 		evidence.Sets = ch.sets
@@ -44,10 +44,10 @@ func (ch *charge) carried(parent *node) *beacon.Evidence {
 	return &evidence
 }
 
-// lives reports whether a descendant of the finalized block may yet carry a charge, whose offenders it
+// stillUsable reports whether a descendant of the finalized block may yet carry a charge, whose offenders it
 // narrows to those who would lose by it. Evidence that is early is kept only if its time is about to
 // come, or it would stand in the way of evidence against the same validator that can be used now.
-func (c *Core) lives(ch *charge, slashing registry.Slashing) bool {
+func (c *Core) stillUsable(ch *pendingEvidence, slashing registry.Slashing) bool {
 	if ch.offenders = slashing.Liable(ch.evidence, ch.offenders); len(ch.offenders) == 0 {
 		return false
 	}
@@ -57,18 +57,18 @@ func (c *Core) lives(ch *charge, slashing registry.Slashing) bool {
 	return slashing.Admits(ch.carried(c.tree.root))
 }
 
-func newWatch() watch {
-	return watch{ballots: make(map[beacon.Position][]ballot), charged: make(map[bls.PublicKey]bool)}
+func newSlasher() slasher {
+	return slasher{ballots: make(map[beacon.Position][]ballot), offenders: make(map[bls.PublicKey]bool)}
 }
 
-func (w *watch) covers(p beacon.Position) bool {
+func (w *slasher) covers(p beacon.Position) bool {
 	near := func(q beacon.Position) bool {
 		return p.Era == q.Era && max(p.Round, q.Round)-min(p.Round, q.Round) <= beacon.NearRounds
 	}
 	return near(w.position) || w.position.Era > 0 && near(w.lastEra)
 }
 
-func (w *watch) moveTo(position beacon.Position) {
+func (w *slasher) moveTo(position beacon.Position) {
 	if position.Era != w.position.Era {
 		w.lastEra = w.position
 	}
@@ -95,7 +95,7 @@ func (b *ballot) cast(vote *beacon.Vote) *beacon.Vote {
 }
 
 func (c *Core) noteVote(vote *beacon.Vote, committee *beacon.Committee) {
-	w, position := &c.watch, vote.Statement.Position
+	w, position := &c.slasher, vote.Statement.Position
 	if !w.covers(position) {
 		return
 	}
@@ -106,70 +106,70 @@ func (c *Core) noteVote(vote *beacon.Vote, committee *beacon.Committee) {
 	}
 	var tried []*beacon.Vote
 	for i := range vote.Signers.All() {
-		if earlier := ballots[i].cast(vote); earlier != nil && !w.charged[committee.Members[i].Key] && !slices.Contains(tried, earlier) {
+		if earlier := ballots[i].cast(vote); earlier != nil && !w.offenders[committee.Members[i].Key] && !slices.Contains(tried, earlier) {
 			tried = append(tried, earlier)
-			c.accuse(&beacon.Evidence{Votes: []beacon.Vote{*earlier, *vote}}, committee)
+			c.reportEvidence(&beacon.Evidence{Votes: []beacon.Vote{*earlier, *vote}}, committee)
 		}
 	}
 }
 
-func (c *Core) accuse(evidence *beacon.Evidence, committee *beacon.Committee) {
-	if c.charge(evidence, committee) {
-		c.emit(Accuse{Evidence: evidence})
+func (c *Core) reportEvidence(evidence *beacon.Evidence, committee *beacon.Committee) {
+	if c.keepEvidence(evidence, committee) {
+		c.emit(FoundEvidence{Evidence: evidence})
 	}
 }
 
 func (e VerifiedEvidence) applyTo(c *Core) error {
-	c.out.Relay = c.charge(e.evidence, e.committee)
+	c.out.Relay = c.keepEvidence(e.evidence, e.committee)
 	return nil
 }
 
-// charge keeps evidence if it would cost stake that no other evidence does. That also bounds how
+// keepEvidence keeps evidence if it would cost stake that no other evidence does. That also bounds how
 // much of it any offender can make the network relay.
-func (c *Core) charge(evidence *beacon.Evidence, committee *beacon.Committee) (kept bool) {
-	w := &c.watch
-	offenders := slices.DeleteFunc(evidence.Offenders(committee), func(key bls.PublicKey) bool { return w.charged[key] })
-	ch := charge{evidence: evidence, offenders: offenders}
+func (c *Core) keepEvidence(evidence *beacon.Evidence, committee *beacon.Committee) (kept bool) {
+	w := &c.slasher
+	offenders := slices.DeleteFunc(evidence.Offenders(committee), func(key bls.PublicKey) bool { return w.offenders[key] })
+	ch := pendingEvidence{evidence: evidence, offenders: offenders}
 	if committee != nil {
 		ch.sets = []beacon.Set{committee.Set}
 	}
-	if len(offenders) == 0 || !c.lives(&ch, c.tree.root.state.Slashing()) {
+	if len(offenders) == 0 || !c.stillUsable(&ch, c.tree.root.state.Slashing()) {
 		return false
 	}
 	for _, key := range ch.offenders {
-		w.charged[key] = true
+		w.offenders[key] = true
 	}
-	w.charges = append(w.charges, ch)
-	slices.SortStableFunc(w.charges, func(a, b charge) int { return len(b.offenders) - len(a.offenders) })
+	w.pending = append(w.pending, ch)
+	slices.SortStableFunc(w.pending, func(a, b pendingEvidence) int { return len(b.offenders) - len(a.offenders) })
 	return true
 }
 
 // dropSpentEvidence forgets charges that the finalized chain has acted on, or no longer can.
 func (c *Core) dropSpentEvidence() {
-	w := &c.watch
-	if len(w.charges) == 0 {
+	w := &c.slasher
+	if len(w.pending) == 0 {
 		return
 	}
-	slashing, before := c.tree.root.state.Slashing(), w.charges
-	w.charges = nil
-	clear(w.charged)
+	slashing, before := c.tree.root.state.Slashing(), w.pending
+	w.pending = nil
+	clear(w.offenders)
 	for _, ch := range before {
-		if c.lives(&ch, slashing) {
-			w.charges = append(w.charges, ch)
+		if c.stillUsable(&ch, slashing) {
+			w.pending = append(w.pending, ch)
 			for _, key := range ch.offenders {
-				w.charged[key] = true
+				w.offenders[key] = true
 			}
 		}
 	}
 }
 
 // pick returns the evidence for a child of parent in a slot.
-func (w *watch) pick(parent *node, slot beacon.Slot) (picked []beacon.Evidence) {
-	if len(w.charges) == 0 {
+func (w *slasher) pick(parent *node, slot beacon.Slot) (picked []beacon.Evidence) {
+	if len(w.pending) == 0 {
 		return nil
 	}
 	slashing := parent.state.Slashing()
-	for _, ch := range w.charges {
+	for _, ch := range w.pending {
 		evidence := ch.carried(parent)
 		if slashing.Early(evidence, slot) || len(slashing.Liable(evidence, ch.offenders)) == 0 || !slashing.Admits(evidence) {
 			continue

@@ -11,8 +11,8 @@ func TestBlocksShrinkWhileOthersAreLostAndGrowAgainAfterwards(t *testing.T) {
 	b := newBench(t)
 	wantRoom := func(slot beacon.Slot, want uint32) {
 		t.Helper()
-		if b.at(slot); b.core.room() != want {
-			t.Fatalf("in slot %d there is room for %d transfers, want %d", slot, b.core.room(), want)
+		if b.at(slot); b.core.sizeLimit() != want {
+			t.Fatalf("in slot %d there is room for %d transfers, want %d", slot, b.core.sizeLimit(), want)
 		}
 	}
 	head := b.genesis

@@ -15,22 +15,22 @@ func (r *Router) DueMs() (dueMs uint64, due bool) {
 	return dueMs, due
 }
 
-// scheduleRelay passes on a group at once when it becomes complete, and otherwise
+// scheduleGroup passes on a group at once when it becomes complete, and otherwise
 // after a short gap: it cannot know which members are dead, so it never waits for them.
-func (r *Router) scheduleRelay(t *tally) {
-	r.relayingUntil = r.slot() + dutySlots
+func (r *Router) scheduleGroup(t *tally) {
+	r.groupUntil = r.slot() + dutySlots
 	switch whole := r.groupStake(); {
 	case t.claimedStake <= whole/3:
 		// The rest are probably on their way. If not, these few go late, and only if we signed the same.
 		if r.awaited(t.statement) != nil {
 			t.schedule(r.nowMs + r.Clock.SlotMs/4)
 		}
-	case t.claimedStake >= whole && (t.relayed == nil || t.relayed.stake < whole):
+	case t.claimedStake >= whole && (t.sentUp == nil || t.sentUp.stake < whole):
 		t.schedule(r.nowMs)
 	case r.certified(t.statement):
 		t.schedule(r.nowMs + r.Clock.SlotMs/4) // Only the census is waiting.
 	default:
-		t.schedule(r.nowMs + r.Policy.RelayGapMs)
+		t.schedule(r.nowMs + r.Policy.GroupGapMs)
 	}
 }
 
@@ -54,15 +54,15 @@ func (r *Router) groupStake() ledger.Amount {
 	return 0
 }
 
-func (r *Router) relayDue() {
+func (r *Router) sendGroupsDue() {
 	for _, t := range r.tallies {
 		if t.dueMs == 0 || r.nowMs < t.dueMs {
 			continue
 		}
 		t.dueMs = 0
 		if sum := r.sum(t, 1); sum != nil {
-			t.relayed = sum
-			r.send(r.aggregators(ForRoot), single(ForRoot, sum.vote))
+			t.sentUp = sum
+			r.send(r.aggregators(ForFinal), single(ForFinal, sum.vote))
 		}
 	}
 }

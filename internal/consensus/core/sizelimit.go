@@ -14,17 +14,17 @@ const (
 	lastingLossesMax = 2
 )
 
-// roomAfter is the room after so many losses. The last is small enough to be gossiped whole: while pools
+// sizeLimitAfter is the room after so many losses. The last is small enough to be gossiped whole: while pools
 // differ any larger block needs a round trip more, and may be late however small it is.
-var roomAfter = [...]uint32{ledger.TransfersMax, 8192, 4096, 1024, 64}
+var sizeLimitAfter = [...]uint32{ledger.TransfersMax, 8192, 4096, 1024, 64}
 
-// room is how many transfers this node's next block should hold. It is no rule: nobody checks it.
+// sizeLimit is how many transfers this node's next block should hold. It is no rule: nobody checks it.
 //
 // A backlog makes full blocks. If those take over a slot to spread and execute, proposers build past
 // each other, none is notarized, and the backlog stays for ever. So the room shrinks with each
 // recent block that was proposed and is not on the head's chain. Once a later block is notarized, a loss
 // counts for less. Empty turns, a backup that was not needed, and a chain that only lacks a quorum, lose nothing.
-func (c *Core) room() uint32 {
+func (c *Core) sizeLimit() uint32 {
 	var recent []*beacon.Header
 	for slot := max(c.slot, lossSlots) - lossSlots; slot <= c.slot; slot++ {
 		for i := range c.inbox.seen[slot] {
@@ -45,7 +45,7 @@ func (c *Core) room() uint32 {
 			}
 		}
 	}
-	return roomAfter[max(min(lost, lastingLossesMax), min(lostSinceNotarized, len(roomAfter)-1))]
+	return sizeLimitAfter[max(min(lost, lastingLossesMax), min(lostSinceNotarized, len(sizeLimitAfter)-1))]
 }
 
 // headTurns returns the turns of the head chain's recent blocks, by height. Those under the finalized
