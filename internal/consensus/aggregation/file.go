@@ -13,7 +13,8 @@ import (
 )
 
 // The file is a checksum and then a batch. The checksum stands in for checking
-// every signature again, and makes a sync needless: a torn file is just ignored.
+// every signature again. A torn file is ignored, but the file is synced all the same: after a power cut
+// that strikes every host, no peer has the records either.
 const (
 	fileName   = "host-records"
 	fileDomain = "larchmont/host-records-file/v1"
@@ -28,7 +29,7 @@ func store(disk vfs.FS, dir string, records []directory.Record) error {
 		return err
 	}
 	_, err = file.Write(slices.Concat(sum[:], encoded))
-	if err = errors.Join(err, file.Close()); err != nil {
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	return disk.Rename(path+".new", path)

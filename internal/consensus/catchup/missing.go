@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
@@ -15,6 +16,9 @@ const (
 	// missingMax bounds the hashes that wait. One that is dropped is asked for again in the next slot.
 	missingMax = 16
 	fetchers   = 4
+	// forkLastsSlots is how long after an answer that did not connect we ask for ancestors down to the finalized
+	// block. After a cut heals, the other side's chain is as high as ours, and would otherwise come a block a round trip.
+	forkLastsSlots = 2
 )
 
 var errLacks = errors.New("the peer lacks the blocks")
@@ -61,7 +65,11 @@ func (s *Syncer) fetch(ctx context.Context, block wire.Hash) {
 		first = *relayer
 	}
 	// While ranges are on their way, the block's ancestors would only come twice.
-	aboveHeight := max(s.config.Driver.View().TopHeight, s.progress.goal())
+	view := s.config.Driver.View()
+	aboveHeight := max(view.TopHeight, s.progress.goal())
+	if forked := s.forkedAt.Load(); forked != nil && time.Since(*forked) < forkLastsSlots*s.slot {
+		aboveHeight = max(view.Finalized.Header.Height, s.progress.goal())
+	}
 	got := hedge(ctx, leading(first, others), s.slot, urgentSlots*s.slot, func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) (peers.Run, error) {
 		run, err := s.exchange.Block(ctx, peer, block, aboveHeight, arrived)
 		if err == nil && len(run.Blocks) == 0 {
@@ -72,6 +80,9 @@ func (s *Syncer) fetch(ctx context.Context, block wire.Hash) {
 	if got.err != nil {
 		s.log.Debug("could not fetch a block", "block", block.Short(), "why", got.err)
 		return
+	}
+	if oldest := got.value.Blocks[0].Header; s.config.Store.Link(oldest.Parent) == nil {
+		s.forkedAt.Store(new(time.Now()))
 	}
 	s.blame(got.from, s.config.Driver.Import(ctx, got.value.Blocks, nil))
 	if s.config.Store.Link(block) == nil { // The gap is deeper than one answer.

@@ -34,8 +34,8 @@ func (s *Syncer) follow(ctx context.Context, lead claim) (err error) {
 	view := s.config.Driver.View()
 	lowest := view.Finalized.Header.Height + 1
 	highest := max(min(view.TopHeight+1, lead.status.HeadHeight), lowest)
-	// No chain has more blocks than there have been slots.
-	goal := min(lead.status.HeadHeight, uint64(s.config.Slots.SlotAt(s.config.Clock.NowMs())))
+	// No chain has more blocks than there have been turns.
+	goal := min(lead.status.HeadHeight, uint64(s.config.Slots.TurnAt(s.config.Clock.NowMs())))
 	for _, from := range slices.Compact([]uint64{highest, max(highest, lowest+shallowFork) - shallowFork, lowest}) {
 		s.progress.begin("beacon blocks", from-1, max(from, goal))
 		pull := rangePull{Syncer: s, lead: lead, next: from, size: rangeFirst, inFlight: rangesInFlightMin}

@@ -10,8 +10,8 @@ const (
 	patienceSlots = 8
 )
 
-// patience runs out unless the verified chain keeps growing fast. Each block buys half a slot, and
-// the network makes at most one in a slot. So a node that is really catching up keeps its patience,
+// patience runs out unless the verified chain keeps growing fast. Each block buys a sixth of a slot, and
+// the network makes fewer than three in a slot. So a node that is really catching up keeps its patience,
 // and one that is only being handed each new block as it appears does not.
 type patience struct {
 	slot   time.Duration
@@ -26,7 +26,7 @@ func newPatience(now time.Time, slot time.Duration, height uint64) patience {
 // lapsed is told the height of the highest verified block.
 func (p *patience) lapsed(now time.Time, height uint64) bool {
 	if height > p.height {
-		earned := time.Duration(min(height-p.height, 2*patienceSlots)) * p.slot / 2
+		earned := time.Duration(min(height-p.height, 6*patienceSlots)) * p.slot / 6
 		p.until, p.height = now.Add(min(p.until.Sub(now)+earned, patienceSlots*p.slot)), height
 	}
 	return now.After(p.until)

@@ -26,8 +26,8 @@ func TestWhenASurveyEnds(t *testing.T) {
 		"a silent peer beside the rest": {tally: tally{level: 3, silent: 1}, want: confirmed, afterSlots: 1},
 		"half of the peers boast":       {tally: tally{level: 4, ahead: 4}, want: confirmed},
 		"most are ahead, and stall":     {tally: tally{level: 3, ahead: 4}, want: timedOut, afterSlots: 9},
-		"each new block is dripped":     {tally: tally{ahead: 1}, blocksPerSlot: 1, want: timedOut, afterSlots: 17},
-		"the node is catching up":       {tally: tally{ahead: 1}, blocksPerSlot: 2, want: open, afterSlots: 1000},
+		"each new block is dripped":     {tally: tally{ahead: 1}, blocksPerSlot: 3, want: timedOut, afterSlots: 17},
+		"the node is catching up":       {tally: tally{ahead: 1}, blocksPerSlot: 6, want: open, afterSlots: 1000},
 	} {
 		began := time.Unix(0, 0)
 		s, slots := survey{patience: newPatience(began, testSlot, 0)}, 0

@@ -57,6 +57,8 @@ type Syncer struct {
 	fetching sync.Map
 	// relayer brought the last new block, so it is the likeliest to have that block's parent.
 	relayer atomic.Pointer[p2p.PeerID]
+	// forkedAt is when a block that was fetched by its hash last came without its parent.
+	forkedAt atomic.Pointer[time.Time]
 
 	// confirmedAt is when the last survey ended on peers' answers, and nil if it has not.
 	confirmedAt  atomic.Pointer[time.Time]

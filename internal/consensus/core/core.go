@@ -111,9 +111,7 @@ func (c *Core) Step(nowMs uint64, event Event) Output {
 	c.requestMissing()
 	c.announce()
 	c.maybeNotarize()
-	if slotBegan {
-		c.maybeSayHere()
-	}
+	c.maybeRepeat()
 	c.maybePropose()
 
 	out := c.out

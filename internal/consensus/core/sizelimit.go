@@ -66,3 +66,11 @@ func (c *Core) headTurns(recent []*beacon.Header) map[uint64]beacon.Turn {
 	}
 	return turns
 }
+
+// stalled reports whether nothing has been finalized for a while. Openers are then kept small enough to be
+// gossiped whole. After a cut or a power loss mempools differ, so a full one would take seconds to spread,
+// and all the transfers of the stall wait for it. Fillers go on taking transfers meanwhile.
+func (c *Core) stalled() bool {
+	finalized := &c.tree.root.header
+	return !finalized.Payload.IsZero() && c.slot >= finalized.Slot+lossSlots
+}

@@ -29,6 +29,9 @@ type voter struct {
 	proposeFrom beacon.Slot
 	caughtUp    bool
 	resumed     *resumption
+
+	// Rule 11, "Here". What was last sent in a stall, so that each is sent once a slot.
+	forwardedIn, hereIn, repeatedIn beacon.Slot
 }
 
 // resumption is the proof that no quorum had passed a round when the node started.
@@ -104,6 +107,7 @@ func (c *Core) maybeNotarize() {
 		return
 	}
 	v.notarized = append(v.notarized[max(len(v.notarized)+1-notarizedMax, 0):], opener)
+	v.repeatedIn = c.slot
 	c.saveSafety()
 	c.emit(Sign{Statement: statement, Signers: v.signers})
 }
@@ -117,6 +121,10 @@ func (c *Core) patience() beacon.Slot {
 	unfinalized := int64(position.Round) + 1 // r - f, where f is -1 until this era finalizes.
 	if finalizedNext.Era == position.Era {
 		unfinalized -= int64(finalizedNext.Round)
+	}
+	// The rounds in which a restart barred a finalize say nothing about forks.
+	if resumed := c.voter.resumed; resumed != nil && resumed.era == position.Era {
+		unfinalized = min(unfinalized, int64(position.Round)-int64(resumed.notarizeFrom)+1)
 	}
 	return beacon.Slot(min(max(unfinalized-patienceAfterRounds, 0), patienceSlotsMax))
 }
@@ -137,24 +145,28 @@ func (c *Core) leaveRound(notarization *beacon.Vote) {
 	c.emit(Sign{Statement: statement, Signers: c.voter.signers})
 }
 
-// maybeSayHere is rule 11.
-func (c *Core) maybeSayHere() {
-	cs := &c.certificates
-	if c.slot%2 != 0 || c.slot < cs.notarizedSlot+hereAfterSlots {
+// maybeRepeat is rule 11, "Here". While voting has stalled, a validator says once a slot where it stands,
+// and repeats what others may have missed. Each is sent as soon as it may be, and not as a slot begins,
+// since after a restart the whole network waits for these.
+func (c *Core) maybeRepeat() {
+	cs, v := &c.certificates, &c.voter
+	if c.slot < cs.notarizedSlot+hereAfterSlots {
 		return
 	}
 	// A validator that may not sign yet can still be the only one to hold the highest certificate.
-	if cs.highest != nil && len(c.config.Keys) > 0 {
+	if v.forwardedIn != c.slot && cs.highest != nil && len(c.config.Keys) > 0 {
+		v.forwardedIn = c.slot
 		c.emit(Forward{Certificate: cs.highest, Again: true})
-	}
-	if !c.mayVote(beacon.Here, cs.position) {
-		return
 	}
 	// The head may have left an opener and come back, so the vote to repeat is not always the latest.
 	opening := c.head.opening()
-	if opening.Position == cs.position && c.mayVote(beacon.Notarize, cs.position) &&
-		slices.Contains(c.voter.notarized, beacon.Ref{Slot: opening.Slot, Hash: opening.Block}) {
+	if v.repeatedIn != c.slot && opening.Position == cs.position && c.mayVote(beacon.Notarize, cs.position) &&
+		slices.Contains(v.notarized, beacon.Ref{Slot: opening.Slot, Hash: opening.Block}) {
+		v.repeatedIn = c.slot
 		c.emit(Sign{Statement: opening, Signers: c.voter.signers, Again: true})
 	}
-	c.emit(Sign{Statement: beacon.Statement{Kind: beacon.Here, Position: cs.position, Slot: c.slot}, Signers: c.voter.signers})
+	if v.hereIn != c.slot && c.mayVote(beacon.Here, cs.position) {
+		v.hereIn = c.slot
+		c.emit(Sign{Statement: beacon.Statement{Kind: beacon.Here, Position: cs.position, Slot: c.slot}, Signers: c.voter.signers})
+	}
 }

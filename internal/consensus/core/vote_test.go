@@ -82,8 +82,8 @@ func TestAStalledNodeRepeatsTheVoteForItsHeadEvenIfThatWasNotItsLatest(t *testin
 	if len(forwards) != 1 || forwards[0].Certificate.Statement != notarize(b.genesis) || !forwards[0].Again {
 		t.Errorf("forwarded %v", forwards)
 	}
-	if signs := actions[Sign](b.at(7)); len(signs) != 0 {
-		t.Errorf("signed %v in an odd slot", signs)
+	if signs := actions[Sign](b.atTurn(beacon.Slot(6).FirstTurn() + 1)); len(signs) != 0 {
+		t.Errorf("signed %v a second time in one slot", signs)
 	}
 }
 

@@ -28,7 +28,7 @@ const (
 	offersPerSlot = 8
 	// offersAnsweredMax is how many offers of one host are answered in a slot.
 	offersAnsweredMax = 4 * offersPerSlot
-	// exchangedHereSlots thins out the here votes that are exchanged. They are cast every other slot for
+	// exchangedHereSlots thins out the here votes that are exchanged. They are cast every slot for
 	// as long as there is no quorum, which may be for days.
 	exchangedHereSlots = 8
 )

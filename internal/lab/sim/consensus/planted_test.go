@@ -41,7 +41,7 @@ func plantedBugs() []plantedBug {
 			"resuming on a stale certificate", core + "vote.go",
 			"|| statement.Slot < v.freshSlot ", "", []string{"no_double_vote"},
 		},
-		{"no here votes", core + "vote.go", "if !c.mayVote(beacon.Here, cs.position) {", "if true {", []string{"live", "labelled"}},
+		{"no here votes", core + "vote.go", "c.mayVote(beacon.Here, cs.position) {", "false {", []string{"live", "labelled"}},
 		{"never sending a notarize again", core + "vote.go", "c.emit(Sign{Statement: opening, Signers: c.voter.signers, Again: true})", "", []string{"live"}},
 		{
 			"notarizing only the first opener", core + "vote.go",
