@@ -141,7 +141,8 @@ export function catchesUpFirst(facts, expect) {
 
 export function noDoubleVotes(facts, expect) {
   for (const { node, lines } of facts.all("signatures")) {
-    const placeOf = (line) => (line.kind === "block" ? `${line.slot} ${line.validator}` : `${line.era}/${line.round}`);
+    const turnOf = (line) => `${line.slot}.${line.turn_in_slot ?? 0} ${line.validator}`;
+    const placeOf = (line) => (line.kind === "block" ? turnOf(line) : `${line.era}/${line.round}`);
     for (const signed of groupBy(lines, placeOf).values()) {
       const binds = signed.some(({ kind }) => kind !== "notarize");
       if (binds)

@@ -174,20 +174,22 @@ func (c *cluster) finish() {
 func (c *cluster) requireUnslashable(n *node) {
 	type signature struct {
 		beacon.Position
-		Kind  string
-		Slot  beacon.Slot
-		Block wire.Hash
+		Kind       string
+		Slot       beacon.Slot
+		TurnInSlot beacon.Turn `json:"turn_in_slot"`
+		Block      wire.Hash
 	}
 	text, _ := os.ReadFile(n.home.SignatureLog())
-	blocks, votes := map[beacon.Slot]wire.Hash{}, map[beacon.Position][]signature{}
+	blocks, votes := map[beacon.Turn]wire.Hash{}, map[beacon.Position][]signature{}
 	for line := range strings.Lines(string(text)) {
 		var s signature
 		c.must(json.Unmarshal([]byte(line), &s))
 		if s.Kind == "block" {
-			if other, signed := blocks[s.Slot]; signed && other != s.Block {
-				c.Errorf("%s signed two blocks in slot %d", n.home, s.Slot)
+			turn := s.Slot.FirstTurn() + s.TurnInSlot
+			if other, signed := blocks[turn]; signed && other != s.Block {
+				c.Errorf("%s signed two blocks in one turn of slot %d", n.home, s.Slot)
 			}
-			blocks[s.Slot] = s.Block
+			blocks[turn] = s.Block
 			continue
 		}
 		for _, other := range votes[s.Position] {

@@ -138,7 +138,7 @@ func TestDevnetKeepsItsContract(t *testing.T) {
 	if line, _ := json.Marshal(manifest); !strings.Contains(story, string(line)+"\n") {
 		t.Error("--json did not print the manifest")
 	}
-	if paid := s.run("%s", regexp.MustCompile(`pay --node.*`).FindString(story)); !strings.HasPrefix(paid, "finalized") {
+	if paid := s.run("%s", regexp.MustCompile(`pay --network.*`).FindString(story)); !strings.HasPrefix(paid, "finalized") {
 		t.Errorf("the command to paste said %q", paid)
 	}
 
