@@ -11,6 +11,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -167,6 +168,39 @@ func TestNothingIsSignedThatCouldNotBeProvedOrLooksLikeASlip(t *testing.T) {
 		if transfer, err := SignOffline(ctx, &v.Network, payer, good); err != nil ||
 			!transfer.Verify(transfer.ID(v.Network.ChainID())) {
 			t.Errorf("a fee that was meant: %v", err)
+		}
+	})
+}
+
+func TestANodeThatLiesAboutFeesCostsAtMostTheLimitAndNeverASecondSignature(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		v.Network.Genesis.MinFee = 3
+		for _, c := range []struct {
+			lie, want ledger.Amount
+			urgent    bool
+		}{{5e9, 7, false}, {0, 3, false}, {0, 7, true}, {5e9, 20, true}} {
+			var sent sync.Map
+			suggesting := func(fee ledger.Amount) fake {
+				return fake{status: func(s *rest.Status) { s.SuggestedFee = fee }, answer: func(r *http.Request) any {
+					body, _ := io.ReadAll(r.Body)
+					sent.Store(string(body), true)
+					return rest.NewProblem(rest.CodeFeeTooLow, "sign again, and pay more")
+				}}
+			}
+			nodes := v.connect(t, nil, suggesting(c.lie), suggesting(7))
+			transfer, err := nodes.Sign(ctx, payer, Order{Payee: ledger.Address{1}, Amount: 1, FeeMax: 20, Urgent: c.urgent})
+			if err != nil || transfer.Fee != c.want {
+				t.Errorf("%+v: a fee of %s, %v", c, transfer.Fee, err)
+			}
+			if status, err := nodes.Settle(ctx, transfer); status.Final || !errors.Is(err, ErrUnknown) {
+				t.Errorf("%+v: %+v, %v", c, status, err)
+			}
+			want, _ := json.Marshal(transfer)
+			for body := range sent.Range {
+				if body != string(want) {
+					t.Errorf("%+v: another transfer was sent: %s", c, body)
+				}
+			}
 		}
 	})
 }

@@ -49,6 +49,9 @@ type Order struct {
 	Memo   []byte
 	// Fee defaults to the lowest that any node suggests, so that no single node can raise it.
 	Fee ledger.Amount
+	// Urgent takes the highest suggestion instead, so that no single node can hold the fee down while
+	// blocks are full. A lying node can then cost the payer up to FeeMax.
+	Urgent bool
 	// FeeMax catches a slip of the hand. It defaults to 100 times the network's least fee.
 	FeeMax ledger.Amount
 	// Reference defaults to random bytes.
@@ -72,7 +75,9 @@ func (c *Client) Sign(ctx context.Context, signer Signer, order Order) (ledger.T
 		least = c.network.Genesis.MinFee
 	}
 	for _, node := range found {
-		if node.answered {
+		if node.answered && order.Urgent {
+			suggested = max(suggested, node.status.SuggestedFee)
+		} else if node.answered {
 			suggested = min(suggested, node.status.SuggestedFee)
 		}
 	}

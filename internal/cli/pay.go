@@ -51,6 +51,7 @@ func payCommand() *cobra.Command {
 		`how much to pay: a whole amount, or with the network's unit, as in "12.50 LAR"`)
 	flags.StringVar(&p.request, "request", "", "a larchmont: URI, in place of --to, --amount, --reference and --memo")
 	flags.Var(textFlag{&p.order.Fee, "amount"}, "fee", "the fee (default: the lowest that a node suggests)")
+	flags.BoolVar(&p.order.Urgent, "urgent", false, "pay the highest fee that a node suggests, within the limit")
 	flags.Var(textFlag{&p.order.FeeMax, "amount"}, "fee-limit",
 		"the most that the fee may be (default: 100 times the network's least)")
 	flags.Func("reference", "a UUID, or 16 bytes in `hex` (default: random)", func(text string) (err error) {

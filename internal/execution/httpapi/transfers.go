@@ -94,7 +94,8 @@ func (s *Server) submit(checked *mempool.Checked, expiresAtMs uint64) (rest.Tran
 	case errors.Is(err, mempool.ErrUnfunded):
 		return status, rest.NewProblem(rest.CodeUnfunded, "the payer cannot cover this fee and those of its waiting transfers; %s once it is funded", noVerdict)
 	case errors.Is(err, mempool.ErrFull):
-		return status, rest.NewProblem(rest.CodeBusy, "the pool is full, and this payer has its share of it; %s shortly", noVerdict)
+		return status, rest.NewProblem(rest.CodeBusy,
+			"the mempool is full of transfers that pay as much, and this payer has its share; %s shortly", noVerdict)
 	default:
 		return status, err
 	}

@@ -202,7 +202,7 @@ func (p *Pool) admit(e *item) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	balance := p.funds.floor(e.transfer.Payer)
-	if !p.covers(balance, &e.transfer) {
+	if !p.covers(balance, &e.transfer) || p.waiting.bucketFor(&e.transfer, balance) < bucketOf(e.transfer.Fee) {
 		balance = p.readBalance(e.transfer.Payer)
 	}
 	if p.has(e.id) {
@@ -215,10 +215,11 @@ func (p *Pool) admit(e *item) error {
 		return ErrUnfunded
 	}
 	e.scheduleOffer(p.uptimeMs())
+	e.bucket = p.waiting.bucketFor(&e.transfer, balance)
 	if err := p.insert(e); err != nil {
 		return err
 	}
-	if p.waiting.doubts(e.transfer.Payer) {
+	if p.waiting.doubts(e.transfer.Payer) && p.waiting.held(e.transfer.Payer).backedBy(balance) {
 		p.waiting.requeue(e.transfer.Payer, false)
 	}
 	p.arrivals.add(e.id, &e.transfer)

@@ -24,7 +24,7 @@ func BenchmarkBacklog(b *testing.B) {
 		p := newBench(b, 2*backlog, vfs.NewMem())
 		before := heapBytes()
 		for i := range uint32(backlog) {
-			e := &item{transfer: p.unsigned(1), schedule: schedule{offerMs: startMs + localOfferDelayMs}}
+			e := &item{transfer: p.unsigned(1), schedule: schedule{offerAt: tenthsOf(localOfferDelayMs)}}
 			binary.BigEndian.PutUint32(e.transfer.Payer[1:], i%payers)
 			e.id = p.id(e.transfer)
 			p.waiting.add(e)

@@ -4,10 +4,11 @@
 //
 //   - Checked once. Whatever it holds is well formed and rightly signed, and [Pool.Verified] lets a
 //     block import skip those signatures. A copy from a second peer costs one hash.
+//   - A higher fee goes first, if the payer's balance backs it (fees.go). Among equal fees blocks are
+//     filled a transfer from each payer in turn, so a backlog delays only the payers who caused it.
 //   - Bounded, and fair only when it must be. One payer may fill the whole pool while nobody else
-//     wants the room. When it is full, a newcomer displaces the newest transfer of the payer who
-//     holds most, or of an equal who pays half its fee. Blocks are filled a transfer from each
-//     payer in turn, so a backlog delays only the payers who caused it.
+//     wants the room. When it is full, room is taken from the lowest fee, and there from the payer
+//     who holds most: for twice that fee, or for a payer who holds less.
 //   - Nothing is dropped silently while there is room. A transfer leaves when the head chain
 //     includes it, and returns if that block is orphaned; or when both chain time and the clock pass its
 //     expiry, and then the expiry is remembered, so that a client can be told so once that time

@@ -15,7 +15,7 @@ const (
 	copiedAtOnce = 128
 )
 
-// Candidates yields the transfers that a block of that time may include, fairest first, so a
+// Candidates yields the transfers that a block of that time may include, best first, so a
 // builder may stop anywhere. It must still pass over any that its parent's chain holds or whose
 // fee is not covered. The pool is not locked while it yields, and each pointer is good until the next.
 func (p *Pool) Candidates(timeMs uint64) iter.Seq2[wire.Hash, *ledger.Transfer] {

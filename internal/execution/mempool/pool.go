@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"hash/maphash"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -55,6 +56,8 @@ type Pool struct {
 	outbox     []ledger.Transfer
 	arrivals   arrivals
 	headTimeMs uint64
+	blockSizes [soonBlocks]int // The transfers in the last blocks, by height.
+	suggested  ledger.Amount
 }
 
 // Open loads what an earlier run left in the journal. Call [Pool.Run] next.
@@ -65,7 +68,7 @@ func Open(config Config, head Ledger) (*Pool, error) {
 		opened:   config.Clock.Mono(),
 		seed:     maphash.MakeSeed(),
 		wake:     make(chan struct{}, 1),
-		waiting:  newQueues(),
+		waiting:  newQueues(config.MinFee),
 		checking: map[wire.Hash]uint64{},
 		included: newRecent[uint64](includedGenerationMax),
 		expired:  newRecent[wire.Hash](expiredGenerationMax),
@@ -92,10 +95,6 @@ func (p *Pool) Len() int {
 	defer p.mu.Unlock()
 	return p.waiting.len()
 }
-
-// SuggestedFee is enough for a transfer to be included soon. Blocks take from each payer in turn,
-// whatever the fees, so more than the minimum would buy nothing.
-func (p *Pool) SuggestedFee() ledger.Amount { return p.config.MinFee }
 
 // Has reports whether the transfer is waiting, or was lately included.
 func (p *Pool) Has(id wire.Hash) bool {
@@ -202,12 +201,16 @@ func (p *Pool) HeadMoved(removed, added []chain.Contents) {
 }
 
 func (p *Pool) include(block *ledger.Block, ids []wire.Hash) {
-	p.headTimeMs = block.Header.TimeMs
+	p.headTimeMs, p.blockSizes[block.Header.Height%soonBlocks] = block.Header.TimeMs, len(ids)
 	for i, id := range ids {
 		p.included.put(p.waiting.key(id), p.fingerprint(&block.Body.Transfers[i].Signature))
 		p.funds.spend(&block.Body.Transfers[i])
 		if at, e := p.waiting.find(id); e != nil {
 			p.waiting.serve(at)
+		}
+		payer := block.Body.Transfers[i].Payer
+		if held := p.waiting.held(payer); held.amounts > 0 && !held.backedBy(p.funds.floor(payer)) {
+			p.waiting.requeue(payer, true)
 		}
 	}
 }
@@ -218,11 +221,11 @@ func (p *Pool) include(block *ledger.Block, ids []wire.Hash) {
 func (p *Pool) takeBack(orphans []*item) (returned []savedTransfer) {
 	offerMs, passedMs := p.uptimeMs()+orphanOfferDelayMs, p.passedMs()
 	for _, e := range orphans {
-		e.offerMs = offerMs
+		e.offerAt = tenthsOf(offerMs)
 		newcomer := p.waiting.held(e.transfer.Payer).count == 0
 		if e.transfer.ExpiresAtMs < passedMs {
 			p.expired.put(e.id, e.transfer.ExpiresAtMs)
-		} else if !p.has(e.id) && (!newcomer || p.waiting.len() < p.config.TransfersMax) && p.insert(e) == nil {
+		} else if !p.has(e.id) && (!newcomer || p.waiting.len() < p.config.TransfersMax) && p.reinsert(e) {
 			if newcomer {
 				p.waiting.requeue(e.transfer.Payer, true)
 			}
@@ -236,10 +239,32 @@ func (p *Pool) takeBack(orphans []*item) (returned []savedTransfer) {
 func (p *Pool) passedMs() uint64 { return min(p.headTimeMs, p.config.Clock.NowMs()) }
 
 func (p *Pool) insert(e *item) error {
-	if p.waiting.len() >= p.config.TransfersMax && !p.waiting.displace(&e.transfer) || !p.waiting.add(e) {
+	if p.waiting.len() >= p.config.TransfersMax {
+		victim := p.waiting.victim(e)
+		if victim == 0 {
+			return ErrFull
+		}
+		p.waiting.remove(victim)
+	}
+	if !p.waiting.add(e) {
 		return ErrFull
 	}
 	return nil
+}
+
+// reinsert takes a transfer whose payer's balance has not been read. So its fee displaces nobody,
+// and puts it ahead of others only once the next audit has found the money.
+func (p *Pool) reinsert(e *item) bool {
+	if e.bucket = p.waiting.lowest; p.waiting.len() < p.config.TransfersMax {
+		e.bucket = p.waiting.bucketFor(&e.transfer, math.MaxUint64)
+	}
+	if p.insert(e) != nil {
+		return false
+	}
+	if e.bucket > p.waiting.lowest {
+		p.waiting.requeue(e.transfer.Payer, true)
+	}
+	return true
 }
 
 // restore takes one record of the journal. Its signatures were checked before it was written.
@@ -255,7 +280,7 @@ func (p *Pool) restore(r *record) {
 		}
 		if !p.ledger.Includes(e.id, e.transfer.ExpiresAtMs) {
 			e.scheduleOffer(p.uptimeMs())
-			_ = p.insert(e) // Full only if the limit was lowered, and then the excess must go.
+			p.reinsert(e) // It fails only if the limit was lowered, and then the excess must go.
 		}
 	}
 }

@@ -406,6 +406,10 @@ func TestTheIndexesAgreeAfterAnyHistory(t *testing.T) {
 		var mined [][]chain.Contents
 		r.Repeat(map[string]func(*rapid.T){
 			"submit": func(r *rapid.T) { b.fill(rapid.ByteMax(5).Draw(r, "payer"), rapid.IntRange(1, 6).Draw(r, "count")) },
+			"bid": func(r *rapid.T) {
+				_ = b.submit(b.bidding(rapid.ByteMax(5).Draw(r, "payer"), ledger.Amount(rapid.IntRange(2, 4).Draw(r, "fee"))))
+			},
+			"tick": func(*rapid.T) { b.tick() },
 			"mine": func(r *rapid.T) {
 				waiting := b.candidates()
 				mined = append(mined, b.block(waiting[rapid.IntRange(0, len(waiting)).Draw(r, "skipped"):]...))
@@ -419,10 +423,16 @@ func TestTheIndexesAgreeAfterAnyHistory(t *testing.T) {
 			},
 			"": func(r *rapid.T) {
 				q, total := b.waiting, 0
-				for i, p := range q.payers.all() {
-					total += int(p.count)
-					if p.fees != ledger.Amount(p.count) || q.largest.slots[p.rank] != i || p.count > q.largest.at(0).count || q.held(p.address) != *p {
-						r.Fatalf("payer %+v", p)
+				for i, l := range q.lanes.all() {
+					total += int(l.count)
+					var fees ledger.Amount
+					for e := l.entries.first; e != 0; e = q.entries.at(e).next {
+						fees += q.entries.at(e).fee
+					}
+					if l.fees != fees || l.bucket > q.lowest && l.amounts != 5*ledger.Amount(l.count) ||
+						q.weakest.slots[l.rank] != i || q.weakest.Less(int(l.rank), 0) ||
+						q.laneIn(l.address, l.bucket) != i || q.isDoubted[i] != q.doubts(l.address) {
+						r.Fatalf("lane %+v", l)
 					}
 				}
 				if total != b.Len() || total != len(b.candidates()) || total > 12 {

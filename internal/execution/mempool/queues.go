@@ -14,12 +14,18 @@ import (
 type item struct {
 	id       wire.Hash
 	transfer ledger.Transfer
+	bucket   bucket
 	schedule
 }
 
+// tenths is an uptime in tenths of a second. Four bytes of them last thirteen years.
+type tenths uint32
+
+func tenthsOf(ms uint64) tenths { return tenths(ms / 100) }
+
 // schedule says when a transfer is next offered to peers.
 type schedule struct {
-	offerMs uint64
+	offerAt tenths
 	offers  uint8
 	local   bool // A client gave it to this node, which may be the only one that has it.
 }
@@ -28,8 +34,8 @@ type schedule struct {
 type entry struct {
 	expiresAtMs uint64
 	schedule
-	links       // Among its payer's.
-	payer, memo slot
+	links      // In its lane.
+	lane, memo slot
 
 	id          wire.Hash
 	payee       ledger.Address
@@ -47,67 +53,90 @@ type memo struct {
 	bytes  [ledger.MemoBytesMax]byte
 }
 
-// payer is one account's waiting transfers, oldest first.
-type payer struct {
-	address ledger.Address
-	fees    ledger.Amount // What the entries will cost, whatever their outcomes.
-	entries list
-	count   int32
-	rank    int32 // The index in queues.largest.
-	links         // In its line.
+// lane is one account's waiting transfers in one fee bucket, oldest first.
+type lane struct {
+	address       ledger.Address
+	fees, amounts ledger.Amount // As in a holding.
+	entries       list
+	count         int32
+	rank          int32 // The index in queues.weakest.
+	links               // In its line.
+	sibling       slot  // The account's next lane.
+	bucket        bucket
 }
 
-// queues indexes the waiting transfers by id, by payer in turn, and by who holds most.
-// It has no lock, clock or I/O.
+// queues indexes the waiting transfers by id, by the order in which blocks take them, and by which
+// gives way first. It has no lock, clock or I/O.
 type queues struct {
 	entries slab[entry]
 	memos   slab[memo]
-	payers  slab[payer]
+	lanes   slab[lane]
 
 	// The keys are hashes under a secret seed, at a third of the memory. Each look-up compares the
 	// whole id or address, and the rare newcomer whose key is taken is turned away.
 	seed          maphash.Seed
 	byID, byPayer map[uint64]slot
-	turns         list // Whoever was served longest ago is first.
-	largest       payerHeap
+	lines         [buckets]list // Of lanes. In each, the one that was served longest ago is first.
+	lowest        bucket        // That of the minimum fee.
+	weakest       laneHeap
 
-	// doubted is the line of payers whose transfers came back from orphaned blocks, and who are not
-	// known to have money on this chain. They are served last, and displaced first.
+	// doubted is the line of the payers who are not known to have the money: their transfers came
+	// back from orphaned blocks, or they have since spent it. They are served last, and displaced first.
 	doubted   list
 	isDoubted map[slot]bool
 }
 
-func newQueues() *queues {
+func newQueues(minFee ledger.Amount) *queues {
 	q := &queues{
 		seed: maphash.MakeSeed(), byID: map[uint64]slot{}, byPayer: map[uint64]slot{}, isDoubted: map[slot]bool{},
+		lowest: bucketOf(minFee),
 	}
-	q.largest.payers = &q.payers
+	q.weakest.lanes = &q.lanes
 	return q
 }
 
 func (q *queues) key(name [32]byte) uint64 { return maphash.Comparable(q.seed, name) }
 func (q *queues) len() int                 { return len(q.byID) }
 func (q *queues) entryLinks(i slot) *links { return &q.entries.at(i).links }
-func (q *queues) payerLinks(i slot) *links { return &q.payers.at(i).links }
+func (q *queues) laneLinks(i slot) *links  { return &q.lanes.at(i).links }
 
-func (q *queues) lineOf(owner slot) *list {
-	if q.isDoubted[owner] {
+func (q *queues) lineOf(i slot) *list {
+	if q.isDoubted[i] {
 		return &q.doubted
 	}
-	return &q.turns
+	return &q.lines[q.lanes.at(i).bucket]
 }
 
-// requeue sends an account, if it has anything waiting, to the back of the line that it now belongs in.
+// lanesOf yields an account's lanes. It nearly always has one at most.
+func (q *queues) lanesOf(address ledger.Address) iter.Seq2[slot, *lane] {
+	return func(yield func(slot, *lane) bool) {
+		for i := q.byPayer[q.key(address)]; i != 0 && q.lanes.at(i).address == address; i = q.lanes.at(i).sibling {
+			if !yield(i, q.lanes.at(i)) {
+				return
+			}
+		}
+	}
+}
+
+// laneIn returns zero if the account has nothing waiting in that bucket.
+func (q *queues) laneIn(address ledger.Address, b bucket) slot {
+	for i, l := range q.lanesOf(address) {
+		if l.bucket == b {
+			return i
+		}
+	}
+	return 0
+}
+
+// requeue sends an account, if it has anything waiting, to the back of the lines that it now belongs in.
 func (q *queues) requeue(address ledger.Address, doubted bool) {
-	if q.held(address).count == 0 {
-		return
+	for i := range q.lanesOf(address) {
+		q.lineOf(i).remove(i, q.laneLinks)
+		if delete(q.isDoubted, i); doubted {
+			q.isDoubted[i] = true
+		}
+		q.lineOf(i).pushBack(i, q.laneLinks)
 	}
-	owner := q.byPayer[q.key(address)]
-	q.lineOf(owner).remove(owner, q.payerLinks)
-	if delete(q.isDoubted, owner); doubted {
-		q.isDoubted[owner] = true
-	}
-	q.lineOf(owner).pushBack(owner, q.payerLinks)
 }
 
 func (q *queues) doubts(address ledger.Address) bool { return q.isDoubted[q.byPayer[q.key(address)]] }
@@ -120,18 +149,17 @@ func (q *queues) find(id wire.Hash) (slot, *entry) {
 	return 0, nil
 }
 
-// held returns what an account has waiting, which is the zero payer if nothing.
-func (q *queues) held(address ledger.Address) payer {
-	if i := q.byPayer[q.key(address)]; i != 0 && q.payers.at(i).address == address {
-		return *q.payers.at(i)
+func (q *queues) held(address ledger.Address) (h holding) {
+	for _, l := range q.lanesOf(address) {
+		h.count, h.fees, h.amounts = h.count+int(l.count), h.fees+l.fees, h.amounts+l.amounts
 	}
-	return payer{}
+	return h
 }
 
 // item returns a copy that shares no memory with the queues.
 func (q *queues) item(e *entry) item {
 	it := item{id: e.id, schedule: e.schedule, transfer: ledger.Transfer{
-		Payer: q.payers.at(e.payer).address, Payee: e.payee, Amount: e.amount, Fee: e.fee,
+		Payer: q.lanes.at(e.lane).address, Payee: e.payee, Amount: e.amount, Fee: e.fee,
 		ExpiresAtMs: e.expiresAtMs, Reference: e.reference, Signature: e.signature,
 	}}
 	if e.memo != 0 {
@@ -145,18 +173,21 @@ func (q *queues) item(e *entry) item {
 func (q *queues) add(it *item) bool {
 	t := &it.transfer
 	idKey, payerKey := q.key(it.id), q.key(t.Payer)
-	owner := q.byPayer[payerKey]
-	if q.byID[idKey] != 0 || owner != 0 && q.payers.at(owner).address != t.Payer {
+	first := q.byPayer[payerKey]
+	if q.byID[idKey] != 0 || first != 0 && q.lanes.at(first).address != t.Payer {
 		return false
 	}
+	owner := q.laneIn(t.Payer, it.bucket)
 	if owner == 0 {
-		owner = q.payers.put(payer{address: t.Payer})
-		q.byPayer[payerKey] = owner
-		q.turns.pushBack(owner, q.payerLinks)
-		heap.Push(&q.largest, owner)
+		owner = q.lanes.put(lane{address: t.Payer, bucket: it.bucket, sibling: first})
+		if q.byPayer[payerKey] = owner; q.isDoubted[first] {
+			q.isDoubted[owner] = true
+		}
+		q.lineOf(owner).pushBack(owner, q.laneLinks)
+		heap.Push(&q.weakest, owner)
 	}
 	e := entry{
-		id: it.id, schedule: it.schedule, payer: owner, payee: t.Payee, amount: t.Amount, fee: t.Fee,
+		id: it.id, schedule: it.schedule, lane: owner, payee: t.Payee, amount: t.Amount, fee: t.Fee,
 		expiresAtMs: t.ExpiresAtMs, reference: t.Reference, signature: t.Signature,
 	}
 	if len(t.Memo) > 0 {
@@ -164,67 +195,108 @@ func (q *queues) add(it *item) bool {
 		copy(m.bytes[:], t.Memo)
 		e.memo = q.memos.put(m)
 	}
-	i, p := q.entries.put(e), q.payers.at(owner)
+	i, l := q.entries.put(e), q.lanes.at(owner)
 	q.byID[idKey] = i
-	p.entries.pushBack(i, q.entryLinks)
-	p.count++
-	p.fees += t.Fee
-	heap.Fix(&q.largest, int(p.rank))
+	l.entries.pushBack(i, q.entryLinks)
+	l.count++
+	if l.fees += t.Fee; l.bucket > q.lowest {
+		l.amounts += t.Amount
+	}
+	heap.Fix(&q.weakest, int(l.rank))
 	return true
 }
 
 func (q *queues) remove(i slot) {
 	e := *q.entries.at(i)
-	p := q.payers.at(e.payer)
+	l := q.lanes.at(e.lane)
 	delete(q.byID, q.key(e.id))
-	p.entries.remove(i, q.entryLinks)
+	l.entries.remove(i, q.entryLinks)
 	q.entries.free(i)
 	if e.memo != 0 {
 		q.memos.free(e.memo)
 	}
-	p.count--
-	p.fees -= e.fee
-	if p.count > 0 {
-		heap.Fix(&q.largest, int(p.rank))
-		return
+	if l.fees -= e.fee; l.bucket > q.lowest {
+		l.amounts -= e.amount
 	}
-	delete(q.byPayer, q.key(p.address))
-	q.lineOf(e.payer).remove(e.payer, q.payerLinks)
-	delete(q.isDoubted, e.payer)
-	heap.Remove(&q.largest, int(p.rank))
-	q.payers.free(e.payer)
+	if l.count--; l.count > 0 {
+		heap.Fix(&q.weakest, int(l.rank))
+	} else {
+		q.removeLane(e.lane)
+	}
+}
+
+func (q *queues) removeLane(i slot) {
+	l := q.lanes.at(i)
+	switch key := q.key(l.address); {
+	case q.byPayer[key] != i:
+		for _, other := range q.lanesOf(l.address) {
+			if other.sibling == i {
+				other.sibling = l.sibling
+			}
+		}
+	case l.sibling != 0:
+		q.byPayer[key] = l.sibling
+	default:
+		delete(q.byPayer, key)
+	}
+	q.lineOf(i).remove(i, q.laneLinks)
+	delete(q.isDoubted, i)
+	heap.Remove(&q.weakest, int(l.rank))
+	q.lanes.free(i)
 }
 
 // serve removes an entry that a block included, and sends its payer to the back of the line.
 func (q *queues) serve(i slot) {
-	q.requeue(q.payers.at(q.entries.at(i).payer).address, false)
+	address := q.lanes.at(q.entries.at(i).lane).address
 	q.remove(i)
+	q.requeue(address, false)
 }
 
-// displace makes room for t by removing the newest entry of a doubted payer, or else of the largest, if
-// that would still leave it holding as many as t's payer will. Between equals it takes twice the fee.
-// One who is displaced pays nothing, so a smaller step would let a place be relayed for free many times.
-func (q *queues) displace(t *ledger.Transfer) bool {
+// bid is the fee that the newest entry of a lane counts as paying.
+func (q *queues) bid(l *lane) ledger.Amount {
+	return q.counted(q.entries.at(l.entries.last).fee, l.bucket)
+}
+
+// counted is less than the fee for a transfer that waits below its fee's own bucket.
+func (q *queues) counted(fee ledger.Amount, in bucket) ledger.Amount {
+	if bucketOf(fee) > in {
+		return (in + 1).leastFee() - 1
+	}
+	return fee
+}
+
+// victim returns the entry that must give way to a newcomer, or zero if none must. That is the newest
+// of a doubted payer, or else of the longest lane in the lowest bucket. The latter gives way to twice
+// its fee; or to an equal fee, if its lane would still be as long as the newcomer's. One who is
+// displaced pays nothing, so a smaller step would let a place be relayed for free many times.
+func (q *queues) victim(it *item) slot {
 	if q.doubted.last != 0 {
-		q.remove(q.payers.at(q.doubted.last).entries.last)
-		return true
+		return q.lanes.at(q.doubted.last).entries.last
 	}
-	if q.largest.Len() == 0 {
-		return false
+	if q.weakest.Len() == 0 || q.weakest.at(0).bucket > it.bucket {
+		return 0
 	}
-	top, count := q.largest.at(0), q.held(t.Payer).count+1
-	outbid := top.count == count && t.Fee/2 >= q.entries.at(top.entries.last).fee
-	if top.count <= count && !outbid {
-		return false
+	weakest, count := q.weakest.at(0), int32(1)
+	if own := q.laneIn(it.transfer.Payer, it.bucket); own != 0 {
+		count += q.lanes.at(own).count
 	}
-	q.remove(top.entries.last)
-	return true
+	if weakest.count > count || it.bucket > weakest.bucket && it.transfer.Fee/2 >= q.bid(weakest) {
+		return weakest.entries.last
+	}
+	return 0
 }
 
-// inTurn yields every payer's oldest entry, then every payer's second, and so on. Then it does the
-// same for the payers who are doubted.
+// inTurn yields the highest bucket first. Of each it yields every payer's oldest entry, then every
+// payer's second, and so on. Last it does the same for the payers who are doubted.
 func (q *queues) inTurn() iter.Seq2[slot, *entry] {
-	return func(yield func(slot, *entry) bool) { _ = q.inRounds(&q.turns, yield) && q.inRounds(&q.doubted, yield) }
+	return func(yield func(slot, *entry) bool) {
+		for b := len(q.lines) - 1; b >= 0; b-- {
+			if q.lines[b].first != 0 && !q.inRounds(&q.lines[b], yield) {
+				return
+			}
+		}
+		q.inRounds(&q.doubted, yield)
+	}
 }
 
 func (q *queues) inRounds(line *list, yield func(slot, *entry) bool) (more bool) {
@@ -236,8 +308,8 @@ func (q *queues) inRounds(line *list, yield func(slot, *entry) bool) (more bool)
 		}
 		return yield(i, e)
 	}
-	for p := line.first; p != 0; p = q.payers.at(p).next {
-		if !visit(q.payers.at(p).entries.first) {
+	for p := line.first; p != 0; p = q.lanes.at(p).next {
+		if !visit(q.lanes.at(p).entries.first) {
 			return false
 		}
 	}
@@ -253,32 +325,32 @@ func (q *queues) inRounds(line *list, yield func(slot, *entry) bool) (more bool)
 	return true
 }
 
-// payerHeap implements heap.Interface, with the payer who holds most on top, and of equals the one who pays least.
-type payerHeap struct {
-	payers *slab[payer]
-	slots  []slot
+// laneHeap implements heap.Interface. On top is the longest lane of the lowest bucket.
+type laneHeap struct {
+	lanes *slab[lane]
+	slots []slot
 }
 
-func (h *payerHeap) at(rank int) *payer { return h.payers.at(h.slots[rank]) }
-func (h *payerHeap) Len() int           { return len(h.slots) }
+func (h *laneHeap) at(rank int) *lane { return h.lanes.at(h.slots[rank]) }
+func (h *laneHeap) Len() int          { return len(h.slots) }
 
-func (h *payerHeap) Less(i, j int) bool {
+func (h *laneHeap) Less(i, j int) bool {
 	a, b := h.at(i), h.at(j)
-	return a.count > b.count || a.count == b.count && a.fees < b.fees
+	return a.bucket < b.bucket || a.bucket == b.bucket && a.count > b.count
 }
 
-func (h *payerHeap) Swap(i, j int) {
+func (h *laneHeap) Swap(i, j int) {
 	h.slots[i], h.slots[j] = h.slots[j], h.slots[i]
 	h.at(i).rank, h.at(j).rank = int32(i), int32(j)
 }
 
-func (h *payerHeap) Push(x any) {
+func (h *laneHeap) Push(x any) {
 	owner, _ := x.(slot)
-	h.payers.at(owner).rank = int32(len(h.slots))
+	h.lanes.at(owner).rank = int32(len(h.slots))
 	h.slots = append(h.slots, owner)
 }
 
-func (h *payerHeap) Pop() any {
+func (h *laneHeap) Pop() any {
 	h.slots = h.slots[:len(h.slots)-1]
-	return nil // Whoever removes a payer has it already.
+	return nil // Whoever removes a lane has it already.
 }

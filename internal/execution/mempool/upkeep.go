@@ -49,6 +49,7 @@ func (p *Pool) upkeep() error {
 	}
 	p.auditDoubted()
 	p.shedUnfunded()
+	p.suggest()
 	if p.journal.outgrew(p.Len()) {
 		return p.journal.rewrite(p.snapshot)
 	}
@@ -85,7 +86,7 @@ func (p *Pool) overdue(nowMs uint64) (due []item) {
 		if e.local {
 			left = &local
 		}
-		if e.offerMs <= uptimeMs && *left > 0 {
+		if e.offerAt <= tenthsOf(uptimeMs) && *left > 0 {
 			*left--
 			e.offers = min(e.offers+1, offerDoublingsMax)
 			e.scheduleOffer(uptimeMs)
@@ -115,7 +116,7 @@ func (s *schedule) scheduleOffer(uptimeMs uint64) {
 	if s.local {
 		delayMs = localOfferDelayMs
 	}
-	s.offerMs = uptimeMs + delayMs<<s.offers
+	s.offerAt = tenthsOf(uptimeMs + delayMs<<s.offers)
 }
 
 // offer queues t for peers. If the relay has fallen that far behind, t waits for its next turn.
@@ -135,12 +136,12 @@ func (p *Pool) auditDoubted() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	var addresses []ledger.Address
-	for i := p.waiting.doubted.first; i != 0 && len(addresses) < auditsMax; i = p.waiting.payers.at(i).next {
-		addresses = append(addresses, p.waiting.payers.at(i).address)
+	for i := p.waiting.doubted.first; i != 0 && len(addresses) < auditsMax; i = p.waiting.lanes.at(i).next {
+		addresses = append(addresses, p.waiting.lanes.at(i).address)
 	}
 	for _, address := range addresses {
 		if balance := p.readBalance(address); p.waiting.doubts(address) {
-			p.waiting.requeue(address, p.waiting.held(address).fees > balance)
+			p.waiting.requeue(address, !p.waiting.held(address).backedBy(balance))
 		}
 	}
 }
@@ -162,7 +163,7 @@ func (p *Pool) payersToAudit() (addresses []ledger.Address) {
 		return nil
 	}
 	for _, i := range p.waiting.byPayer {
-		if addresses = append(addresses, p.waiting.payers.at(i).address); len(addresses) == auditsMax {
+		if addresses = append(addresses, p.waiting.lanes.at(i).address); len(addresses) == auditsMax {
 			break
 		}
 	}
@@ -173,7 +174,7 @@ func (p *Pool) shed(address ledger.Address, balance ledger.Amount) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for p.waiting.held(address).fees > balance {
-		p.waiting.remove(p.waiting.held(address).entries.last)
+		p.waiting.remove(p.waiting.lanes.at(p.waiting.byPayer[p.waiting.key(address)]).entries.last)
 	}
 }
 

@@ -69,9 +69,10 @@ export class Client {
     const best = await this.status(signal);
     const least = fromDecimal("the least fee", this.#network?.genesis.min_fee ?? best.min_fee);
     const statuses = [best, ...(await this.#nodes.ranked(signal)).map(({ status }) => status ?? best)];
-    const suggested = statuses.map((status) => suggestionOf(status, least)).reduce((a, b) => (a < b ? a : b));
     const chainId = this.#nodes.chainId!;
-    const asked = typeof order === "string" ? parseRequest(chainId, order) : order;
+    const asked: Order = typeof order === "string" ? parseRequest(chainId, order) : order;
+    const suggestions = statuses.map((status) => suggestionOf(status, least)).sort((a, b) => Number(a - b));
+    const suggested = suggestions.at(asked.urgent ? -1 : 0)!;
     return signOrder(chainId, { least, suggested }, signer, asked);
   }
 

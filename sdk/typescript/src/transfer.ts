@@ -33,6 +33,8 @@ export interface Order {
   amount: bigint | string;
   /** Defaults to the lowest that any node suggests, so that no single node can raise it. */
   fee?: bigint | string;
+  /** Takes the highest suggestion instead, so that no node can hold the fee down. A liar can then cost `feeMax`. */
+  urgent?: boolean;
   /** Catches a slip of the hand. Defaults to 100 times the network's least fee. */
   feeMax?: bigint | string;
   /** A UUID or 16 bytes in hex, by which the payee can tell what is being paid for. Defaults to random bytes. */

@@ -119,6 +119,22 @@ test("nothing is signed that could not be proved, or looks like a slip", async (
   assert.equal((await sign({})).fee, `${least}`);
 });
 
+test("a node that lies about fees costs at most the limit, and never a second signature", async () => {
+  const suggesting = (fee: bigint) => ({ status: { suggested_fee: `${fee}` }, answer: refuse("fee_too_low") });
+  const [low, honest, high] = [suggesting(0n), suggesting(7n * least), suggesting(5_000_000_000n)];
+  for (const [liar, change, want] of [
+    [high, {}, 7n * least],
+    [low, {}, least],
+    [low, { urgent: true }, 7n * least],
+    [high, { urgent: true, feeMax: 20n * least }, 20n * least],
+  ] as const) {
+    const { client, posts } = connect({ liar, honest });
+    const outcome = await client.pay(signer, { ...order, ...change });
+    assert.deepEqual([outcome.status, outcome.transfer.fee], ["unknown", `${want}`]);
+    assert.deepEqual(new Set(posts.map(([, body]) => body)), new Set([JSON.stringify(outcome.transfer)]));
+  }
+});
+
 test("an empty wallet is reported without waiting, and is not final", async () => {
   const { client } = connect({ node: { answer: refuse("unfunded") } });
   const refused = await client.pay(signer, order, { timeoutMs: Infinity });

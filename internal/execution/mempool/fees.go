@@ -1,0 +1,92 @@
+package mempool
+
+import (
+	"math"
+	"math/bits"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+// A bucket is a range of fees that count as equal. Each fee below 16 has its own, and above that
+// each doubling is cut into eight. So there are few lines to keep, and a bid must rise by up to an eighth to count.
+type bucket uint16
+
+const (
+	bucketsPerDoubling = 8
+	buckets            = 62 * bucketsPerDoubling
+
+	// soonBlocks is how many blocks a transfer that pays the suggested fee may have to wait for.
+	soonBlocks = 4
+	// soonTransfersMin stands in for the size of those blocks when the last ones were far from full.
+	soonTransfersMin = 2048
+)
+
+func bucketOf(fee ledger.Amount) bucket {
+	shift := max(bits.Len64(uint64(fee))-bits.Len(bucketsPerDoubling), 0)
+	return bucket(shift*bucketsPerDoubling + int(fee>>shift))
+}
+
+// leastFee is the lowest fee in the bucket.
+func (b bucket) leastFee() ledger.Amount {
+	shift := max(int(b)/bucketsPerDoubling-1, 0)
+	return ledger.Amount(int(b)-shift*bucketsPerDoubling) << shift
+}
+
+// holding is what one account has waiting.
+type holding struct {
+	count int
+	// fees is what its transfers will cost, whatever their outcomes.
+	fees ledger.Amount
+	// amounts is what would be moved by those that are above the lowest bucket.
+	amounts ledger.Amount
+}
+
+// backedBy reports whether every fee would be paid, even if all the transfers that go first were applied.
+func (h holding) backedBy(balance ledger.Amount) bool {
+	total, fits := h.fees.Add(h.amounts)
+	return fits && total <= balance
+}
+
+// bucketFor lets a fee count only if the payer's balance backs it. Otherwise a payer could promise
+// thousands of high fees, empty its account with the first transfer, and so fill a builder's
+// candidates with transfers that pay nothing. What is not backed waits with those that pay the minimum.
+func (q *queues) bucketFor(t *ledger.Transfer, balance ledger.Amount) bucket {
+	own := bucketOf(t.Fee)
+	if own <= q.lowest {
+		return q.lowest
+	}
+	if cost, fits := t.Amount.Add(t.Fee); !fits || cost > balance || !q.held(t.Payer).backedBy(balance-cost) {
+		return q.lowest
+	}
+	return own
+}
+
+// SuggestedFee is enough for a transfer to be in one of the next few blocks, as of the last second.
+func (p *Pool) SuggestedFee() ledger.Amount {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return max(p.suggested, p.config.MinFee)
+}
+
+// suggest supposes that the next few blocks will hold as many transfers as the last few did. If more
+// than that are waiting, a newcomer must outbid the first that would be left out.
+func (p *Pool) suggest() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	q, room := p.waiting, 0
+	for _, size := range p.blockSizes {
+		room += size
+	}
+	room, p.suggested = max(room, soonTransfersMin), 0
+	for _, e := range q.inTurn() {
+		if q.isDoubted[e.lane] {
+			break
+		} else if room--; room < 0 {
+			p.suggested = min(q.lanes.at(e.lane).bucket+1, buckets-1).leastFee()
+			break
+		}
+	}
+	if q.len() >= p.config.TransfersMax && q.doubted.last == 0 && q.len() > 0 {
+		p.suggested = max(p.suggested, 2*min(q.bid(q.weakest.at(0)), math.MaxUint64/2))
+	}
+}

@@ -1,0 +1,120 @@
+package mempool
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"pgregory.net/rapid"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+func (b *bench) bidding(payer byte, fee ledger.Amount) ledger.Transfer {
+	t := b.unsigned(payer)
+	t.Fee = fee
+	return t
+}
+
+func (b *bench) mustSubmit(transfers ...ledger.Transfer) {
+	b.t.Helper()
+	for _, t := range transfers {
+		if err := b.submit(t); err != nil {
+			b.t.Fatal(err)
+		}
+	}
+}
+
+// wantLine checks the payers of the first candidates.
+func (b *bench) wantLine(when string, want ...byte) {
+	b.t.Helper()
+	var got []byte
+	for _, t := range b.candidates()[:len(want)] {
+		got = append(got, t.Payer[0])
+	}
+	if !slices.Equal(got, want) {
+		b.t.Errorf("%s, the line is %v, want %v", when, got, want)
+	}
+}
+
+func TestEveryFeeIsInOneNarrowBucket(t *testing.T) {
+	rapid.Check(t, func(r *rapid.T) {
+		fee := ledger.Amount(rapid.Uint64().Draw(r, "fee"))
+		b := bucketOf(fee)
+		if b.leastFee() > fee || fee-b.leastFee() > fee/8 || b+1 < buckets && (b+1).leastFee() <= fee {
+			r.Fatalf("%d is in the bucket that begins at %d", fee, b.leastFee())
+		}
+	})
+	if bucketOf(math.MaxUint64) != buckets-1 {
+		t.Errorf("the last bucket is %d", bucketOf(math.MaxUint64))
+	}
+}
+
+func TestAHigherFeeGoesFirstAndEqualFeesTakeTurns(t *testing.T) {
+	b := newBench(t, 100, vfs.NewMem())
+	b.fill(1, 3)
+	b.fill(2, 2)
+	b.mustSubmit(b.bidding(3, 2), b.bidding(3, 2), b.bidding(4, 2), b.bidding(2, 3))
+	b.wantLine("at first", 2, 3, 4, 3, 1, 2, 1, 2, 1)
+	b.HeadMoved(nil, b.block(b.candidates()[:2]...))
+	b.wantLine("after a block of two", 4, 3, 1, 2)
+	b.open(b.config, b.config.FS)
+	b.tick()
+	b.wantLine("after a restart that finds the same block undone", 2, 3, 4, 3)
+}
+
+func TestAFeeThatWillNotBePaidBuysNothing(t *testing.T) {
+	b := newBench(t, 100, vfs.NewMem())
+	b.fill(1, 1)
+	b.balances[ledger.Address{2}] = 1000
+	drain := b.bidding(2, 10)
+	drain.Amount = 990
+	b.mustSubmit(drain, b.bidding(2, 10), b.bidding(2, 10))
+	b.wantLine("behind a transfer that empties the account", 2, 1, 2, 2)
+
+	b = newBench(t, 100, vfs.NewMem())
+	b.fill(1, 1)
+	b.balances[ledger.Address{2}] = 1000
+	b.mustSubmit(b.bidding(2, 10), b.bidding(2, 10))
+	b.balances[ledger.Address{2}] = 0
+	b.HeadMoved(nil, b.block(drain))
+	b.wantLine("once another node's block has emptied the account", 1, 2, 2)
+	b.tick()
+	b.wantLine("after an audit", 1, 2, 2)
+	b.balances[ledger.Address{2}] = 30
+	b.tick()
+	b.wantLine("when the money is back", 2, 2, 1)
+}
+
+func TestTheSuggestedFeeGetsPastAFloodAndFallsWhenItEnds(t *testing.T) {
+	const size = 2 * soonTransfersMin
+	b := newBench(t, size, vfs.NewMem())
+	flood := func(count int) {
+		for i := range count {
+			b.mustSubmit(b.bidding(byte(i%100), 20))
+		}
+	}
+	wantSuggested := func(when string, want ledger.Amount) {
+		if b.tick(); b.SuggestedFee() != want {
+			t.Errorf("%s, the suggestion is %d, want %d", when, b.SuggestedFee(), want)
+		}
+	}
+	flood(soonTransfersMin)
+	wantSuggested("while all fit in the next blocks", 1)
+	flood(1)
+	wantSuggested("in a flood", 22)
+	b.mustSubmit(b.bidding(200, b.SuggestedFee()))
+	b.wantLine("in a flood", 200)
+
+	flood(size - b.Len())
+	wantSuggested("in a full pool", 40)
+	if err := b.submit(b.bidding(201, 19)); !errors.Is(err, ErrFull) {
+		t.Errorf("a lower fee took a place: %v", err)
+	}
+	b.mustSubmit(b.bidding(201, b.SuggestedFee()))
+	b.wantLine("in a full pool", 201, 200)
+	b.HeadMoved(nil, b.block(b.candidates()[:size/2]...))
+	wantSuggested("afterwards", 1)
+}
