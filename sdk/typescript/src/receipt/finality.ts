@@ -34,8 +34,8 @@ export class Finality {
   readonly #vote: Struct;
 
   constructor(readonly bytes: Uint8Array) {
-    const proof = new Struct(bytes, 320);
-    const [finalization, boundaries] = proof.variable(0, 316);
+    const proof = new Struct(bytes, HEADER_BYTES + 8);
+    const [finalization, boundaries] = proof.variable(0, HEADER_BYTES + 4);
     const certified = beaconHeader(proof.slice(4, HEADER_BYTES));
     const vote = new Struct(finalization, 157);
     ensure(
