@@ -38,19 +38,21 @@ type BatchEvent struct {
 // SplitBatch cuts the body of a batch into its transfers, each for [DecodeTransfer]. So a transfer
 // that cannot be read does not spoil the others.
 func SplitBatch(body []byte) ([]json.RawMessage, *Problem) {
-	// Package json skips what an array has no room for, so a body of countless items allocates nothing for them.
-	var fields struct {
-		Transfers *[BatchTransfersMax + 1]json.RawMessage `json:"transfers"`
-	}
+	// The object is read a token at a time, since package json would let its key repeat, and clear the
+	// whole array for each repeat. It skips what an array has no room for, so countless items allocate nothing.
+	var texts *[BatchTransfersMax + 1]json.RawMessage
 	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(&fields)
-	if err != nil || fields.Transfers == nil || len(bytes.TrimSpace(body[decoder.InputOffset():])) > 0 {
+	next := func(want json.Token) bool {
+		token, err := decoder.Token()
+		return err == nil && token == want
+	}
+	whole := next(json.Delim('{')) && next("transfers") && decoder.Decode(&texts) == nil && next(json.Delim('}'))
+	if !whole || texts == nil || len(bytes.TrimSpace(body[decoder.InputOffset():])) > 0 {
 		return nil, NewProblem(CodeMalformed, `the body is not a batch; send one JSON object, {"transfers": [...]}`)
 	}
-	count := slices.IndexFunc(fields.Transfers[:], func(text json.RawMessage) bool { return text == nil })
+	count := slices.IndexFunc(texts[:], func(text json.RawMessage) bool { return text == nil })
 	if count < 0 {
 		return nil, NewProblem(CodeMalformed, "the batch has over %d transfers; send them in several", BatchTransfersMax)
 	}
-	return fields.Transfers[:count], nil
+	return texts[:count], nil
 }

@@ -7,6 +7,7 @@ import (
 	"sort"
 	"sync"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/archive"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/merkle"
@@ -97,27 +98,37 @@ func (c *Chain) prove(id wire.Hash, transfer *ledger.Transfer, depthMax uint64) 
 	case fate.Expired:
 		return c.proveExpired(id, transfer, lowest)
 	default:
-		return c.proveIncluded(fate)
+		return c.proveIncluded(id, fate)
 	}
 }
 
-func (c *Chain) proveIncluded(fate TransferStatus) (*rest.Receipt, error) {
+func (c *Chain) proveIncluded(id wire.Hash, fate TransferStatus) (*rest.Receipt, error) {
 	final, err := c.ProveBlock(fate.Block.Header.Height)
 	if err != nil {
 		return nil, err
 	}
-	block, err := c.body(c.archive.Record(fate.Block.Hash))
+	record := &archive.Record{Hash: fate.Block.Hash, Header: fate.Block.Header}
+	prove := func(tree *merkle.Tree, transfer *ledger.Transfer) *rest.Receipt {
+		proof := &receipt.Proof{Index: fate.Index, Path: tree.Prove(int(fate.Index)), BlockProof: *final}
+		return receipt.New(c.chainID, transfer, rest.OutcomeOf(fate.Outcome), proof)
+	}
+	// Fewer full blocks are kept than trees, so a receipt whose tree is at hand reads only its own transfer.
+	if tree, built := c.outcomeTrees.Peek(record.Hash); built {
+		if transfer, found := c.archive.Transfer(record, fate.Index); found && transfer.ID(c.chainID) == id {
+			return prove(tree(), &transfer), nil
+		}
+	}
+	block, err := c.body(c.archive.Record(record.Hash))
 	if err != nil {
 		return nil, err
 	}
 	tree := sync.OnceValue(func() *merkle.Tree {
 		return merkle.NewTree(ledger.OutcomeLeaves(block.Body.IDs(c.chainID), block.Body.Outcomes))
 	})
-	if earlier, found, _ := c.outcomeTrees.PeekOrAdd(fate.Block.Hash, tree); found {
+	if earlier, found, _ := c.outcomeTrees.PeekOrAdd(record.Hash, tree); found {
 		tree = earlier
 	}
-	proof := &receipt.Proof{Index: fate.Index, Path: tree().Prove(int(fate.Index)), BlockProof: *final}
-	return receipt.New(c.chainID, &block.Body.Transfers[fate.Index], rest.OutcomeOf(fate.Outcome), proof), nil
+	return prove(tree(), &block.Body.Transfers[fate.Index]), nil
 }
 
 // gapTree is a header's gaps, ready to be proved.

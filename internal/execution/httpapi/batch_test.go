@@ -4,12 +4,15 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/json"
+	"math"
 	"net/http"
+	"runtime"
 	"strings"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const batchPath = "/v1/transfers/batch"
@@ -146,5 +149,51 @@ func TestEveryTransferOfALongBlockIsReadWithoutTheRest(t *testing.T) {
 	}
 	if len(block.Body.Transfers) != len(items) {
 		t.Errorf("the block has %d transfers", len(block.Body.Transfers))
+	}
+}
+
+// The node keeps few blocks decoded. A batch that took its transfers from more than those in turn
+// would otherwise have a whole block decoded for each receipt, and all within one turn.
+func TestARecentReceiptCostsNoReadingOfItsWholeBlock(t *testing.T) {
+	const transfers = 600
+	n := stakedNode(t, nil)
+	var items []any
+	for range transfers {
+		transfer, _ := n.sign(nil)
+		items = append(items, transfer)
+	}
+	n.do(http.MethodPost, batchPath, batchOf(items...), nil)
+	var others []uint64
+	block := n.propose()
+	for range 16 {
+		others = append(others, n.propose().Header.Height)
+	}
+	n.finalize(block)
+	id := block.Body.Transfers[transfers/2].ID(n.Chain.ChainID())
+	readOthers := func() {
+		for _, height := range others {
+			_, _, err := n.Chain.BlockAt(height)
+			n.check(err)
+		}
+	}
+	prove := func() {
+		_, err := n.Chain.ProveRecent(id, nil)
+		n.check(err)
+	}
+	allocated := func(work func()) uint64 {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		work()
+		runtime.ReadMemStats(&after)
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	prove()
+	least := uint64(math.MaxUint64) // The node's other goroutines allocate too, now and then.
+	for range 5 {
+		readOthers()
+		least = min(least, allocated(prove))
+	}
+	if size := wire.MustSize(block); least > uint64(size) {
+		t.Errorf("a receipt took %d bytes, and its block has %d", least, size)
 	}
 }

@@ -131,3 +131,18 @@ func TestACallTakesNoMoreMemoryThanItIsCharged(t *testing.T) {
 		}
 	}
 }
+
+// A client may close only its own half of a connection. Its call is then cancelled, but writes to it still succeed.
+func TestAStreamEndsWhenItsClientStopsSendingButReadsOn(t *testing.T) {
+	const bytesMax = 64 << 10
+	n := stakedNode(t, nil)
+	s := n.dial().send(requestText("GET", feedPath(shop), "Accept: "+eventStream+"\r\n"))
+	response, err := http.ReadResponse(s.reader, nil)
+	n.check(err)
+	defer response.Body.Close()
+	defer s.Close()
+	n.check(s.Conn.(*net.TCPConn).CloseWrite())
+	if count, _ := io.CopyN(io.Discard, response.Body, bytesMax); count == bytesMax {
+		t.Errorf("a feed with no entries has sent %d bytes, and goes on", count)
+	}
+}

@@ -172,7 +172,7 @@ func TestACallIsRefusedOnlyAfterItsPatienceAndAnUrgentOneGoesFirst(t *testing.T)
 			_ = urgent.UrgentTurn(t.Context(), func() error { order = append(order, "urgent"); return nil })
 		}()
 		synctest.Wait()
-		g.turns.finish(new(timeShare), 0)
+		g.turns.finish(&timeShare{subnet: new(subnetTime)}, 0)
 		if synctest.Wait(); !slices.Equal(order, []string{"urgent", "ordinary"}) {
 			t.Error(order)
 		}

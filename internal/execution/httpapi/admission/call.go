@@ -52,7 +52,14 @@ func (g *Gate) Begin(w http.ResponseWriter, r *http.Request) *Call {
 
 // Turn runs work when the client's turn comes, and returns its error, or else why it was not run.
 // The work must wait neither for the client nor for the chain.
+//
+// Once ctx has ended it is [ErrGone]. That is never [ErrNoTurn], after which a caller may ask again,
+// since asking would then take no time: a client that closes only its own half can still be written to.
 func (c *Call) Turn(ctx context.Context, work func() error) error {
+	if ctx.Err() != nil {
+		c.metered = true
+		return ErrGone
+	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if c.standAside(ctx) {
@@ -81,7 +88,7 @@ func (c *Call) Turn(ctx context.Context, work func() error) error {
 // for finishing what has been accepted, so the work must be brief.
 func (c *Call) UrgentTurn(ctx context.Context, work func() error) error {
 	if c.standAside(ctx); !c.take(ctx, true) {
-		return ErrNoTurn
+		return ErrGone
 	}
 	return c.run(work)
 }

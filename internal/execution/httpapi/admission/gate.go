@@ -28,6 +28,8 @@ const (
 	burstSeconds = 2
 	// ipv6SiteBits is the prefix that one customer of a provider can get for nothing.
 	ipv6SiteBits = 48
+	// ipv4SubnetBits is the smallest block that can be routed, and so the usual one to own or rent.
+	ipv4SubnetBits = 24
 )
 
 // Config is the operator's choices.
@@ -45,6 +47,7 @@ type Config struct {
 type Gate struct {
 	config  Config
 	clients *lru.Cache[netip.Addr, *client]
+	subnets *lru.Cache[netip.Addr, *subnet]
 	memory  *memory
 	turns   *turns
 	way     *rightOfWay
@@ -57,11 +60,18 @@ type client struct {
 	time     timeShare
 }
 
+// subnet is what the clients of one subnet are using together. An IPv6 client is a subnet of its own.
+type subnet struct {
+	memory subnetMemory
+	time   subnetTime
+}
+
 // New returns a gate with no clients.
 func New(config Config) *Gate {
 	clients, _ := lru.New[netip.Addr, *client](clientsMax) // It fails only on a size below 1.
+	subnets, _ := lru.New[netip.Addr, *subnet](clientsMax)
 	return &Gate{
-		config: config, clients: clients,
+		config: config, clients: clients, subnets: subnets,
 		memory: newMemory(config.MemoryBytes), turns: newTurns(turnsMax), way: newRightOfWay(),
 	}
 }
@@ -111,12 +121,24 @@ func (g *Gate) clientAt(address netip.Addr) *client {
 	if known, found := g.clients.Get(address); found {
 		return known
 	}
-	fresh := &client{requests: rate.NewLimiter(rate.Inf, 0)}
+	fresh, around := &client{requests: rate.NewLimiter(rate.Inf, 0)}, g.subnetAt(address)
+	fresh.memory.subnet, fresh.time.subnet = &around.memory, &around.time
 	if perSecond := g.config.RequestsPerSecond; perSecond > 0 {
 		fresh.requests = rate.NewLimiter(rate.Limit(perSecond), burstSeconds*perSecond)
 	}
 	if rival, found, _ := g.clients.PeekOrAdd(address, fresh); found {
 		return rival
+	}
+	return fresh
+}
+
+func (g *Gate) subnetAt(address netip.Addr) *subnet {
+	if address.Is4() {
+		address = netip.PrefixFrom(address, ipv4SubnetBits).Masked().Addr()
+	}
+	fresh := new(subnet)
+	if known, found, _ := g.subnets.PeekOrAdd(address, fresh); found {
+		return known
 	}
 	return fresh
 }

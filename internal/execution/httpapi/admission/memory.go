@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"container/list"
 	"sync"
 )
@@ -14,12 +15,22 @@ type memory struct {
 	bytes       int // Of all connections.
 	idle        memoryShare
 	holders     map[*memoryShare]struct{} // The clients that have a connection which is not idle.
+	subnets     int                       // How many subnets those are in.
 }
 
 // memoryShare is the connections of one client, or all the idle ones, in the order in which they joined.
 type memoryShare struct {
 	bytes    int
 	accounts list.List
+	subnet   *subnetMemory
+}
+
+// subnetMemory sums the shares of one subnet's clients.
+type subnetMemory struct{ bytes, holders int }
+
+func (s *memoryShare) add(bytes int) {
+	s.bytes += bytes
+	s.subnet.bytes += bytes
 }
 
 // account is what one connection is charged.
@@ -35,7 +46,7 @@ type account struct {
 func (a *account) bytes() int { return connectionBytes + a.request + a.answer }
 
 func newMemory(budget int) *memory {
-	return &memory{budget: budget, holders: map[*memoryShare]struct{}{}}
+	return &memory{budget: budget, idle: memoryShare{subnet: new(subnetMemory)}, holders: map[*memoryShare]struct{}{}}
 }
 
 func (m *memory) open(a *account, owner *memoryShare) {
@@ -91,7 +102,7 @@ func (m *memory) roomy(a *account) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	room := m.budget - m.budget/4
-	return a.share != nil && (m.bytes-m.idle.bytes <= room || a.share.bytes*len(m.holders) <= room)
+	return a.share != nil && (m.bytes-m.idle.bytes <= room || a.share.bytes*a.share.subnet.holders*m.subnets <= room)
 }
 
 func (m *memory) close(a *account) {
@@ -124,9 +135,10 @@ func (m *memory) unlockWithinBudget() {
 	}
 }
 
+// heaviest returns the client that holds most, in the subnet that holds most.
 func (m *memory) heaviest() (most *memoryShare) {
 	for share := range m.holders {
-		if most == nil || share.bytes > most.bytes {
+		if most == nil || cmp.Or(share.subnet.bytes-most.subnet.bytes, share.bytes-most.bytes) > 0 {
 			most = share
 		}
 	}
@@ -137,7 +149,7 @@ func (m *memory) debit(a *account, request, answer int) {
 	if a.share != nil {
 		more := request - a.request + answer - a.answer
 		a.request, a.answer = request, answer
-		a.share.bytes += more
+		a.share.add(more)
 		m.bytes += more
 	}
 }
@@ -158,18 +170,24 @@ func (m *memory) remove(a *account) {
 
 func (m *memory) join(a *account, share *memoryShare) {
 	a.share, a.entry = share, share.accounts.PushBack(a)
-	share.bytes += a.bytes()
+	share.add(a.bytes())
 	m.bytes += a.bytes()
-	if share != &m.idle {
+	if share != &m.idle && share.accounts.Len() == 1 {
 		m.holders[share] = struct{}{}
+		if share.subnet.holders++; share.subnet.holders == 1 {
+			m.subnets++
+		}
 	}
 }
 
 func (m *memory) leave(a *account) {
 	a.share.accounts.Remove(a.entry)
 	m.bytes -= a.bytes()
-	if a.share.bytes -= a.bytes(); a.share.bytes == 0 {
+	if a.share.add(-a.bytes()); a.share != &m.idle && a.share.accounts.Len() == 0 {
 		delete(m.holders, a.share)
+		if a.share.subnet.holders--; a.share.subnet.holders == 0 {
+			m.subnets--
+		}
 	}
 	a.share, a.entry = nil, nil
 }

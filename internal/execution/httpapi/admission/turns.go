@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"sync"
@@ -22,7 +23,7 @@ type turns struct {
 	mu      sync.Mutex
 	free    int // It is zero while anyone waits.
 	waiting map[*timeShare]struct{}
-	// level is the time used by the client that was served last. One that returns from a rest begins
+	// level is the time used by the subnet that was served last. One that returns from a rest begins
 	// there, so that nobody saves up time.
 	level time.Duration
 }
@@ -31,7 +32,11 @@ type turns struct {
 type timeShare struct {
 	used             time.Duration
 	urgent, ordinary list.List
+	subnet           *subnetTime
 }
+
+// subnetTime is what a subnet's clients have used together. Its level is to them what [turns.level] is to subnets.
+type subnetTime struct{ used, level time.Duration }
 
 func (s *timeShare) len() int { return s.urgent.Len() + s.ordinary.Len() }
 
@@ -43,10 +48,10 @@ func newTurns(count int) *turns {
 // calls of its own client, but before nobody else's.
 func (t *turns) take(ctx context.Context, s *timeShare, urgent bool) bool {
 	t.mu.Lock()
-	s.used = max(s.used, t.level)
+	s.used, s.subnet.used = max(s.used, s.subnet.level), max(s.subnet.used, t.level)
 	if t.free > 0 {
 		t.free--
-		t.level = s.used
+		t.serve(s)
 		t.mu.Unlock()
 		return true
 	}
@@ -79,13 +84,14 @@ func (t *turns) finish(s *timeShare, spent time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	s.used += spent + callOverhead
+	s.subnet.used += spent + callOverhead
 	t.pass()
 }
 
 func (t *turns) pass() {
 	var next *timeShare
 	for s := range t.waiting {
-		if next == nil || s.used < next.used {
+		if next == nil || cmp.Or(s.subnet.used-next.subnet.used, s.used-next.used) < 0 {
 			next = s
 		}
 	}
@@ -97,8 +103,12 @@ func (t *turns) pass() {
 	if line.Len() == 0 {
 		line = &next.ordinary
 	}
-	t.level = max(t.level, next.used)
+	t.serve(next)
 	close(t.drop(next, line, line.Front()))
+}
+
+func (t *turns) serve(s *timeShare) {
+	t.level, s.subnet.level = max(t.level, s.subnet.used), max(s.subnet.level, s.used)
 }
 
 func (t *turns) drop(s *timeShare, line *list.List, entry *list.Element) chan struct{} {
@@ -118,6 +128,6 @@ func (t *turns) queued(s *timeShare) int {
 // takeAll waits for the calls that are working, and lets no other begin.
 func (t *turns) takeAll(ctx context.Context) {
 	for range t.count {
-		t.take(ctx, new(timeShare), true)
+		t.take(ctx, &timeShare{subnet: new(subnetTime)}, true)
 	}
 }

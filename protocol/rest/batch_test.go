@@ -1,0 +1,18 @@
+package rest
+
+import (
+	"strings"
+	"testing"
+)
+
+// Package json lets a key repeat, and would clear or allocate the whole list for each repeat.
+func TestABatchHasOneKeyAndCostsNothingForRepeatsOfIt(t *testing.T) {
+	if texts, problem := SplitBatch([]byte(` { "transfers" : [1, null, {}] } `)); problem != nil || len(texts) != 3 {
+		t.Fatalf("a plain batch: %d transfers, %v", len(texts), problem)
+	}
+	body := []byte("{" + strings.Repeat(`"transfers":null,"transfers":[],`, 1000) + `"transfers":[]}`)
+	var problem *Problem
+	if count := testing.AllocsPerRun(1, func() { _, problem = SplitBatch(body) }); problem == nil || count > 100 {
+		t.Errorf("repeated keys made %v allocations, and the answer was %v", count, problem)
+	}
+}
