@@ -70,7 +70,7 @@ func measureRoot(hosts int) {
 	committee, host := must(beacon.NewCommittee(set)), newHost()
 	var certificates atomic.Int64
 	collector := must(aggregation.New(aggregation.Config{
-		Host: host, Slots: slots, FS: vfs.NewMem(), OnAggregate: func(beacon.Vote) { certificates.Add(1) },
+		Host: host, Slots: slots, FS: vfs.NewMem(), OnAggregate: func(beacon.CheckedVote) { certificates.Add(1) },
 	}))
 	collector.SetPosition(beacon.Position{}, committee, noSalts)
 	go host.Run(context.Background())      //nolint:errcheck // It ends with the process.

@@ -43,8 +43,16 @@ var rules = []struct {
 	},
 	{
 		"a pure core has no clock, socket, disk, randomness or goroutine",
-		[]string{"internal/consensus/core", "internal/consensus/registry", "internal/execution/headers", "internal/execution/txgossip/plumtree", "internal/handoff"},
+		[]string{
+			"internal/consensus/core", "internal/consensus/registry", "internal/consensus/aggregation/directory",
+			"internal/execution/headers", "internal/execution/txgossip/plumtree", "internal/handoff",
+		},
 		[]string{"time", "net", "os", "context", "sync", "math/rand", "crypto/rand", "log", "internal/platform", "internal/engineapi"},
+	},
+	{
+		"the vote router is pure too, but draws lots from a seed that it is given",
+		[]string{"internal/consensus/aggregation/route"},
+		[]string{"time", "net", "os", "context", "sync", "crypto/rand", "log", "internal/platform", "internal/engineapi"},
 	},
 }
 

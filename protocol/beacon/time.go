@@ -30,6 +30,10 @@ type Round uint64
 // finalize votes are counted while the next round's notarize votes are, and either may be done first.
 const NearRounds = 2
 
+// FreshSlots is how long a vote shows where the network is (rule 13, "Head or syncing"). A node that
+// has heard nothing newer stops serving its head, so vote aggregation need not carry older here votes.
+const FreshSlots = 8
+
 // Position is how far voting has come. Positions are ordered by era, then by round.
 type Position struct {
 	Era   Era   `json:"era"`

@@ -103,6 +103,30 @@ func (c Checker) Vote(committee *Committee, v *Vote) error {
 	return nil
 }
 
+// CheckedVote is a vote whose signature has been verified, with the chain and the set that it was
+// verified for. Only [Checker.Checked] makes one, so whoever is handed one need not verify it again.
+type CheckedVote struct {
+	vote     Vote
+	beaconID ID
+	set      wire.Hash
+}
+
+// Vote returns the vote, whose bitmap must not be changed.
+func (v CheckedVote) Vote() Vote { return v.vote }
+
+// IsFor reports whether the vote was verified for this chain and this set. The zero value is for none.
+func (v CheckedVote) IsFor(id ID, committee *Committee) bool {
+	return v.beaconID == id && v.set == committee.Hash()
+}
+
+// Checked is [Checker.Vote] for a caller that will pass the vote on.
+func (c Checker) Checked(committee *Committee, v Vote) (CheckedVote, error) {
+	if err := c.Vote(committee, &v); err != nil {
+		return CheckedVote{}, err
+	}
+	return CheckedVote{vote: v, beaconID: c.BeaconID, set: committee.Hash()}, nil
+}
+
 // Certificate verifies that a quorum signed a vote.
 func (c Checker) Certificate(committee *Committee, v *Vote) error {
 	if v.Statement.Position.Era == committee.Era && !committee.IsQuorum(v.Signers) {

@@ -46,7 +46,7 @@ type Config struct {
 
 	// OnAggregate receives each certificate, here votes by more than 1/3, and each census.
 	// OnEvidence receives conflicting votes. Both are called by Run, which waits for them.
-	OnAggregate func(beacon.Vote)
+	OnAggregate func(beacon.CheckedVote)
 	OnEvidence  func(beacon.Evidence)
 }
 

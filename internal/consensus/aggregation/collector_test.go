@@ -70,8 +70,10 @@ func (n *testNetwork) start(keys []*bls.SecretKey, disk vfs.FS) *testNode {
 	var err error
 	node.Collector, err = New(Config{
 		Host: host, BeaconID: testChain, Slots: n.slots, Keys: keys, FS: disk, Policy: n.policy,
-		OnAggregate: func(v beacon.Vote) { node.locked(func() { node.aggregates = append(node.aggregates, v) }) },
-		OnEvidence:  func(e beacon.Evidence) { node.locked(func() { node.evidence = append(node.evidence, e) }) },
+		OnAggregate: func(v beacon.CheckedVote) {
+			node.locked(func() { node.aggregates = append(node.aggregates, v.Vote()) })
+		},
+		OnEvidence: func(e beacon.Evidence) { node.locked(func() { node.evidence = append(node.evidence, e) }) },
 	})
 	if err != nil {
 		n.Fatal(err)

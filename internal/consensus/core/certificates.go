@@ -173,6 +173,7 @@ func (c *Core) finalize(n *node, proof *beacon.FinalityProof) {
 	if n == c.tree.root {
 		return
 	}
+	assert(n.descends(c.tree.root), "the block to finalize descends from the finalized one")
 	tablesRoot := c.tree.root.state.TablesRoot()
 	// The new root stands for the unexecuted blocks before it, or steady finality would hide a stuck engine.
 	if oldest := n.first(func(m *node) bool { return !m.validated }); oldest != nil {

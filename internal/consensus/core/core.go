@@ -90,6 +90,7 @@ func Genesis(state *registry.State) Checkpoint {
 // Step takes one event, and returns what must be done about it.
 func (c *Core) Step(nowMs uint64, event Event) Output {
 	c.nowMs, c.out = nowMs, Output{WakeMs: c.config.Clock.NextStartMs(nowMs)}
+	position, finalized := c.certificates.position, c.tree.root
 	c.turn = c.config.Clock.TurnAt(nowMs)
 	slotBegan := c.config.Clock.SlotAt(nowMs) != c.slot
 	if slotBegan {
@@ -114,6 +115,7 @@ func (c *Core) Step(nowMs uint64, event Event) Output {
 	c.maybeRepeat()
 	c.maybePropose()
 
+	c.assertStep(position, finalized)
 	out := c.out
 	c.out = Output{}
 	return out

@@ -25,4 +25,5 @@
 //	lease.go        13
 //	clock.go        16        what a wrong clock may and may not do
 //	slasher.go      8, 15     evidence
+//	assert.go                 what must hold after every step
 package core

@@ -11,7 +11,7 @@ import (
 const (
 	leaseSlots   = 2 // At most this far ahead, so that the lease lapses soon after the process dies.
 	overdueSlots = 2
-	silenceSlots = 8
+	silenceSlots = beacon.FreshSlots
 	raisesMax    = 16
 )
 

@@ -60,21 +60,20 @@ type Finality struct {
 // Action is one of the types below.
 type Action interface{ action() }
 
-// Sign asks for a statement to be signed by those of the node's validators that Signers picks, and
-// sent to be collected. The vote counts here only when it comes back as a [VerifiedVote].
+// Sign asks for a statement to be signed by all of the node's validators that are in the set of its
+// era, and sent to be aggregated. The vote counts here only when it comes back as a [VerifiedVote].
 type Sign struct {
 	Statement beacon.Statement
-	Signers   beacon.Bitmap
-	Again     bool // It was sent before: get it past any deduplication (rule 11).
+	// Again says that the vote was saved and signed before, and is only being repeated (rule 11, "Here").
+	Again bool
 }
 
-// Forward asks for a certificate to be gossiped.
-type Forward struct {
-	Certificate *beacon.Vote
-	Again       bool // As in [Sign].
-}
+// Forward asks for a certificate to be gossiped. It may be dropped if it went out within the last slot.
+type Forward struct{ Certificate *beacon.Vote }
 
-// FoundEvidence asks for evidence that this node found to be gossiped.
+// FoundEvidence tells the operator that a validator signed two things that conflict. The core keeps
+// the evidence for its own blocks, and nothing need be sent: both votes, or both blocks, are gossiped
+// anyway, so other proposers find the same.
 type FoundEvidence struct{ Evidence *beacon.Evidence }
 
 // Propose asks for a block: get a payload, sign the reveal, call [Core.Assemble], sign the header,

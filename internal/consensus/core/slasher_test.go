@@ -97,7 +97,8 @@ func TestEvidenceThatCountsAnUnregisteredKeyConvictsNobody(t *testing.T) {
 	block.Body.Evidence = []beacon.Evidence{evidence}
 	commit(block)
 	// It is refused at the door, before any of its keys is parsed: a set can list thousands.
-	verifier := b.core.Verifier().WithScheme(wary{t: t, key: set.Members[4].Key})
+	verifier := *b.core.Verifier()
+	verifier.checker.Scheme = wary{t: t, key: set.Members[4].Key}
 	if _, err := verifier.Evidence(&evidence); !errors.Is(err, beacon.ErrUnknownSigner) {
 		t.Errorf("by itself: got %v", err)
 	}

@@ -59,14 +59,6 @@ type Verifier struct {
 	vouchingEra beacon.Era
 }
 
-// WithScheme returns a verifier that checks signatures another way, as through a cache of those
-// that have been checked already.
-func (v *Verifier) WithScheme(scheme beacon.Scheme) *Verifier {
-	changed := *v
-	changed.checker.Scheme = scheme
-	return &changed
-}
-
 // Newest returns the set of the newest era known, which is that of the node's position.
 func (v *Verifier) Newest() *beacon.Committee { return v.committees[len(v.committees)-1] }
 
@@ -92,6 +84,20 @@ func (v *Verifier) Vote(vote *beacon.Vote) (VerifiedVote, error) {
 		return VerifiedVote{}, err
 	}
 	return VerifiedVote{vote: vote, committee: committee}, nil
+}
+
+// CheckedVote takes a vote that vote aggregation has verified, and spares it a second pairing, which
+// would delay our next vote. It must have been verified against the set that we hold for its era.
+func (v *Verifier) CheckedVote(checked beacon.CheckedVote) (VerifiedVote, error) {
+	vote := checked.Vote()
+	committee, err := v.Committee(vote.Statement.Position.Era)
+	if err != nil {
+		return VerifiedVote{}, err
+	}
+	if !checked.IsFor(v.checker.BeaconID, committee) {
+		return VerifiedVote{}, fmt.Errorf("%s was not verified for this chain's validators", vote.Statement)
+	}
+	return VerifiedVote{vote: &vote, committee: committee}, nil
 }
 
 // Evidence checks that evidence convicts someone.

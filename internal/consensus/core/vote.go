@@ -109,7 +109,7 @@ func (c *Core) maybeNotarize() {
 	v.notarized = append(v.notarized[max(len(v.notarized)+1-notarizedMax, 0):], opener)
 	v.repeatedIn = c.slot
 	c.saveSafety()
-	c.emit(Sign{Statement: statement, Signers: v.signers})
+	c.emit(Sign{Statement: statement})
 }
 
 // patience grows with each round that ends unfinalized, so that forks settle before the votes are cast.
@@ -142,7 +142,7 @@ func (c *Core) leaveRound(notarization *beacon.Vote) {
 	}
 	statement.Kind = beacon.Finalize
 	c.saveSafety()
-	c.emit(Sign{Statement: statement, Signers: c.voter.signers})
+	c.emit(Sign{Statement: statement})
 }
 
 // maybeRepeat is rule 11, "Here". While voting has stalled, a validator says once a slot where it stands,
@@ -156,17 +156,17 @@ func (c *Core) maybeRepeat() {
 	// A validator that may not sign yet can still be the only one to hold the highest certificate.
 	if v.forwardedIn != c.slot && cs.highest != nil && len(c.config.Keys) > 0 {
 		v.forwardedIn = c.slot
-		c.emit(Forward{Certificate: cs.highest, Again: true})
+		c.emit(Forward{Certificate: cs.highest})
 	}
 	// The head may have left an opener and come back, so the vote to repeat is not always the latest.
 	opening := c.head.opening()
 	if v.repeatedIn != c.slot && opening.Position == cs.position && c.mayVote(beacon.Notarize, cs.position) &&
 		slices.Contains(v.notarized, beacon.Ref{Slot: opening.Slot, Hash: opening.Block}) {
 		v.repeatedIn = c.slot
-		c.emit(Sign{Statement: opening, Signers: c.voter.signers, Again: true})
+		c.emit(Sign{Statement: opening, Again: true})
 	}
 	if v.hereIn != c.slot && c.mayVote(beacon.Here, cs.position) {
 		v.hereIn = c.slot
-		c.emit(Sign{Statement: beacon.Statement{Kind: beacon.Here, Position: cs.position, Slot: c.slot}, Signers: c.voter.signers})
+		c.emit(Sign{Statement: beacon.Statement{Kind: beacon.Here, Position: cs.position, Slot: c.slot}})
 	}
 }

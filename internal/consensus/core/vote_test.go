@@ -79,7 +79,7 @@ func TestAStalledNodeRepeatsTheVoteForItsHeadEvenIfThatWasNotItsLatest(t *testin
 	if len(signs) != 2 || signs[0].Statement != notarize(x) || !signs[0].Again || signs[1].Statement != here(x.Header.Position, 6) {
 		t.Errorf("signed %v", signs)
 	}
-	if len(forwards) != 1 || forwards[0].Certificate.Statement != notarize(b.genesis) || !forwards[0].Again {
+	if len(forwards) != 1 || forwards[0].Certificate.Statement != notarize(b.genesis) {
 		t.Errorf("forwarded %v", forwards)
 	}
 	if signs := actions[Sign](b.atTurn(beacon.Slot(6).FirstTurn() + 1)); len(signs) != 0 {

@@ -316,8 +316,6 @@ func (d *Driver) act(ctx context.Context, action core.Action) error {
 	case core.Fetch:
 		d.world.Fetch(action.Block)
 	case core.FoundEvidence:
-		// Nothing is sent: the collector gossips conflicting votes, and rule 15 relays the second
-		// block of a slot, so every proposer comes to hold the same evidence.
 		d.log.Warn("a validator signed both ways; the evidence will go into a block", "era", action.Evidence.Era())
 	case core.ForkChoice: // Only the last one counts, and flush has it.
 	default:

@@ -107,7 +107,12 @@ func (p *powerCut) Cast(statement beacon.Statement) {
 		})
 		p.votes.Add(1)
 	}
-	go p.driver.Collected(p.Context(), *p.Certificate(p.driver.View().Verifier.Newest(), statement))
+	committee := p.driver.View().Verifier.Newest()
+	checked, err := p.Core.Checker.Checked(committee, *p.Certificate(committee, statement))
+	if err != nil {
+		p.Error(err)
+	}
+	go p.driver.Collected(p.Context(), checked)
 }
 
 func (p *powerCut) ForkChoiceUpdated(ctx context.Context, choice engineapi.ForkChoice) (engineapi.ForkChoiceStatus, error) {

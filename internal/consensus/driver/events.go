@@ -14,7 +14,6 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
-	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -182,21 +181,13 @@ func (d *Driver) Certified(ctx context.Context, certificate *beacon.Vote) error 
 	return d.do(ctx, func() { d.step(verified) })
 }
 
-// collected is the scheme for what the collector hands over. It has checked those signatures
-// against the set that we gave it, and a second pairing would only delay the next vote.
-type collected struct{ beacon.BLS }
-
-func (collected) SignedByAll(*beacon.Committee, beacon.Bitmap, wire.Hash, bls.Signature) bool {
-	return true
-}
-
 // Collected takes an aggregate that the collector has verified.
-func (d *Driver) Collected(ctx context.Context, vote beacon.Vote) {
+func (d *Driver) Collected(ctx context.Context, vote beacon.CheckedVote) {
 	verifier, err := d.verifier()
 	if err != nil {
 		return
 	}
-	if verified, err := verifier.WithScheme(collected{}).Vote(&vote); err == nil {
+	if verified, err := verifier.CheckedVote(vote); err == nil {
 		d.submit(ctx, func() { d.step(verified) })
 	}
 }

@@ -1,5 +1,6 @@
 // Package tuning fits the Go runtime to a process that is mostly idle and holds a large, steady heap.
 //
 // What it sets holds for the whole process, so only the code that starts a program may import it.
-// Nothing here can change an answer.
+// Nothing here can change an answer. LARCHMONT_TUNING=off in the environment turns all of it off, and
+// package disk's settings for the C allocator too. It cannot be a flag, since some of it precedes main.
 package tuning

@@ -6,8 +6,12 @@ package tuning
 // Threads inherit the setting, so it must be made before the runtime starts, hence the constructor.
 
 /*
+#include <stdlib.h>
+#include <string.h>
 #include <sys/prctl.h>
 __attribute__((constructor)) static void larchmont_relax_timers(void) {
+	const char *tuning = getenv("LARCHMONT_TUNING");
+	if (tuning != NULL && strcmp(tuning, "off") == 0) return;
 	prctl(PR_SET_TIMERSLACK, 4000000UL, 0, 0, 0);
 }
 */

@@ -2,6 +2,7 @@ package tuning
 
 import (
 	"context"
+	"os"
 	"runtime"
 	"syscall"
 	"time"
@@ -10,8 +11,11 @@ import (
 const lookEvery = time.Second
 
 // Run adjusts the runtime until ctx ends: the heap keeps to its budget, and an idle process uses
-// only one of the cores that it was given.
+// only one of the cores that it was given. If tuning is turned off, it returns at once.
 func Run(ctx context.Context, budget Budget) {
+	if os.Getenv("LARCHMONT_TUNING") == "off" {
+		return
+	}
 	ticker := time.NewTicker(lookEvery)
 	defer ticker.Stop()
 	cores := coreChooser{given: runtime.GOMAXPROCS(0)}

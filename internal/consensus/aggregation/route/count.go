@@ -17,8 +17,6 @@ const (
 	strangersMax = 128
 	// barSlots is how long the validators of a host that forged go unheard, under whatever name.
 	barSlots = 256
-	// freshSlots is rule 13's window, outside which a here vote means nothing.
-	freshSlots = 8
 	// dutySlots is how long after its last piece a node still counts as aggregating.
 	dutySlots = 4
 )
@@ -65,7 +63,7 @@ func (r *Router) timely(s beacon.Statement) bool {
 }
 
 func (r *Router) fresh(slot beacon.Slot) bool {
-	return slot <= r.slot()+1 && r.slot() <= slot+freshSlots
+	return slot <= r.slot()+1 && r.slot() <= slot+beacon.FreshSlots
 }
 
 // receivePartial takes a host's word for its signature until the sum matters. A
@@ -125,8 +123,10 @@ func (r *Router) admit(p *partial, t *tally) (bool, error) {
 			return false, nil
 		}
 		account.checked++
-		err := r.Checker.Vote(r.committee(), &p.vote)
-		p.verified = err == nil
+		checked, err := r.Checker.Checked(r.committee(), p.vote)
+		if err == nil {
+			p.verified, p.checked = true, &checked
+		}
 		return p.verified, err
 	case t == nil:
 		account.opened[p.vote.Statement.Kind]++
@@ -195,7 +195,7 @@ func (r *Router) advance(t *tally) {
 	}
 	if needed, open := r.stakeNeeded(t.statement); open {
 		if sum := r.sum(t, needed); sum != nil {
-			r.acceptResult(r.Self, sum.vote)
+			r.acceptResult(r.Self, *sum.checked)
 		}
 	}
 }
@@ -247,8 +247,8 @@ func (r *Router) sum(t *tally, needed ledger.Amount) *partial {
 		if stake < needed {
 			break
 		}
-		if vote, valid := r.addAndVerify(picked); valid {
-			return &partial{vote: vote, stake: stake, verified: true}
+		if checked := r.addAndVerify(picked); checked != nil {
+			return &partial{vote: checked.Vote(), stake: stake, verified: true, checked: checked}
 		}
 		before := len(t.partials)
 		if r.expel(t, picked); len(t.partials) == before {
@@ -258,23 +258,29 @@ func (r *Router) sum(t *tally, needed ledger.Amount) *partial {
 	return nil
 }
 
-func (r *Router) addAndVerify(partials []*partial) (vote beacon.Vote, valid bool) {
-	if len(partials) == 1 && partials[0].verified {
-		return partials[0].vote, true
+// addAndVerify returns the sum of some partial aggregates, or nil if its signature is bad.
+func (r *Router) addAndVerify(partials []*partial) *beacon.CheckedVote {
+	if len(partials) == 1 && partials[0].checked != nil {
+		return partials[0].checked
 	}
-	vote = beacon.Vote{Statement: partials[0].vote.Statement, Signers: beacon.NewBitmap(r.committee().Size())}
+	vote := beacon.Vote{Statement: partials[0].vote.Statement, Signers: beacon.NewBitmap(r.committee().Size())}
 	signatures := make([]bls.Signature, len(partials))
 	for i, p := range partials {
 		signatures[i] = p.vote.Signature
 		merge(vote.Signers, p.vote.Signers)
 	}
 	var err error
-	vote.Signature, err = r.Add(signatures)
-	valid = err == nil && r.Checker.Vote(r.committee(), &vote) == nil
-	if len(partials) == 1 {
-		partials[0].verified = valid
+	if vote.Signature, err = r.Add(signatures); err != nil {
+		return nil
 	}
-	return vote, valid
+	checked, err := r.Checker.Checked(r.committee(), vote)
+	if err != nil {
+		return nil
+	}
+	if len(partials) == 1 {
+		partials[0].verified, partials[0].checked = true, &checked
+	}
+	return &checked
 }
 
 // expel bisects pieces whose sum is bad. It removes only those that are bad alone.
@@ -285,7 +291,7 @@ func (r *Router) expel(t *tally, partials []*partial) {
 		return
 	}
 	for half := range slices.Chunk(partials, (len(partials)+1)/2) {
-		if _, valid := r.addAndVerify(half); !valid {
+		if r.addAndVerify(half) == nil {
 			r.expel(t, half)
 		}
 	}

@@ -133,16 +133,18 @@ func (r *Router) receiveResult(from Peer, vote *beacon.Vote) error {
 	if weight <= r.results[vote.Statement].weight {
 		return nil
 	}
-	if err := r.Checker.Vote(r.committee(), vote); err != nil {
+	checked, err := r.Checker.Checked(r.committee(), *vote)
+	if err != nil {
 		return err
 	}
-	r.acceptResult(from, *vote)
+	r.acceptResult(from, checked)
 	return nil
 }
 
-func (r *Router) acceptResult(from Peer, vote beacon.Vote) {
+func (r *Router) acceptResult(from Peer, checked beacon.CheckedVote) {
+	vote := checked.Vote()
 	r.noteResult(vote)
-	r.out.Aggregates = append(r.out.Aggregates, vote)
+	r.out.Aggregates = append(r.out.Aggregates, checked)
 	r.gossip(from, r.Policy.Fanout, single(Result, vote))
 	if !r.everyoneAggregates() {
 		r.answerSenders(from, vote)
@@ -239,7 +241,7 @@ func (r *Router) takeSample() {
 		if t.purpose == ForFinal && !t.counted && r.since(t.openedMs) >= r.Clock.SlotMs/2 && r.sampleWanted(t.statement, t.claimed) {
 			if sum := r.sum(t, r.blockingStake()); sum != nil {
 				t.counted = true
-				r.acceptSample(r.Self, sum.vote)
+				r.acceptSample(r.Self, *sum.checked)
 			}
 		}
 	}
@@ -252,19 +254,21 @@ func (r *Router) receiveSample(from Peer, vote *beacon.Vote) error {
 	if r.weigh(vote) == light {
 		return errTooFewSigners
 	}
-	if err := r.Checker.Vote(r.committee(), vote); err != nil {
+	checked, err := r.Checker.Checked(r.committee(), *vote)
+	if err != nil {
 		return err
 	}
-	r.acceptSample(from, *vote)
+	r.acceptSample(from, checked)
 	return nil
 }
 
-func (r *Router) acceptSample(from Peer, vote beacon.Vote) {
+func (r *Router) acceptSample(from Peer, checked beacon.CheckedVote) {
+	vote := checked.Vote()
 	if vote.Statement.Slot > r.sampleSlot {
 		r.sampleSlot, r.sampleSigners = vote.Statement.Slot, nil
 	}
 	r.sampleSigners = r.sampleSigners.Union(vote.Signers)
-	r.out.Samples = append(r.out.Samples, vote)
+	r.out.Samples = append(r.out.Samples, checked)
 	r.noteOnline(&vote)
 	r.gossip(from, r.Policy.Fanout/4, single(Participation, vote))
 }

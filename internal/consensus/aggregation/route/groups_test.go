@@ -49,7 +49,7 @@ func TestAnAggregateAcrossGroupsCannotHideTheirSumsFromARoot(t *testing.T) {
 			b.Receive(peer(members[len(members)-1]), single(ForFinal, b.sign(notarize, members...)))
 		}
 	}
-	if got := b.Take().Aggregates; len(got) != 1 || !b.committee().IsQuorum(got[0].Signers) {
+	if got := b.Take().Aggregates; len(got) != 1 || !b.committee().IsQuorum(got[0].Vote().Signers) {
 		t.Errorf("every validator voted, and the root made %v", got)
 	}
 }

@@ -82,9 +82,9 @@ type Ban struct {
 type Output struct {
 	Sends []Send
 	// Aggregates are certificates, and here votes by more than 1/3, each the first of its statement.
-	Aggregates []beacon.Vote
+	Aggregates []beacon.CheckedVote
 	// Samples show who has voted, the slow included.
-	Samples []beacon.Vote
+	Samples []beacon.CheckedVote
 	// Evidence convicts someone whom this router has not reported in this era.
 	Evidence []beacon.Evidence
 	Bans     []Ban

@@ -83,7 +83,7 @@ func (r *Router) genuine(t *tally, p *partial) bool {
 	if t.bySource[p.source] != p {
 		return false // Expelled already.
 	}
-	_, valid := r.addAndVerify([]*partial{p})
+	valid := p.verified || r.addAndVerify([]*partial{p}) != nil
 	if !valid {
 		r.expel(t, []*partial{p})
 	}

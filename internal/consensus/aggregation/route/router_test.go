@@ -74,7 +74,8 @@ func (b *bench) pass(ms uint64) {
 func (b *bench) wantAggregates(t *testing.T, out Output, stakes ...ledger.Amount) {
 	t.Helper()
 	var got []ledger.Amount
-	for _, vote := range out.Aggregates {
+	for _, checked := range out.Aggregates {
+		vote := checked.Vote()
 		if err := beacon.NewChecker(beacon.ID{}).Vote(b.committee(), &vote); err != nil {
 			t.Fatal(err)
 		}
@@ -153,7 +154,7 @@ func TestHereVotesAreReportedAboveAThirdAndAtAQuorum(t *testing.T) {
 	b := newBench(t, 9, DefaultPolicy())
 	b.shares(here, 1, 2, 3, 4, 5, 6, 7)
 	b.wantAggregates(t, b.Take(), 4, 6)
-	b.pass((freshSlots + 1) * testSlotMs)
+	b.pass((beacon.FreshSlots + 1) * testSlotMs)
 	b.Receive("late", single(Result, b.sign(here, 0, 1, 2, 3, 4, 5, 6)))
 	b.wantAggregates(t, b.Take())
 }
@@ -418,7 +419,8 @@ func FuzzReceive(f *testing.F) {
 		r.Receive("stranger", message)
 		r.SetTime(b.nowMs + testSlotMs)
 		r.Tick()
-		for _, vote := range r.Take().Aggregates {
+		for _, checked := range r.Take().Aggregates {
+			vote := checked.Vote()
 			if err := beacon.NewChecker(beacon.ID{}).Certificate(b.committee(), &vote); err != nil {
 				t.Fatal(err)
 			}

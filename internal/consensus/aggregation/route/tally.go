@@ -15,6 +15,8 @@ type partial struct {
 	stake ledger.Amount
 	// verified is set only by a check of this piece alone: two bad signatures can cancel in a sum.
 	verified bool
+	// checked is the result of that check. A share that came by exchange has none.
+	checked *beacon.CheckedVote
 	// straddles says that its signers are of more than one group.
 	straddles bool
 }

@@ -183,11 +183,12 @@ func (n *node) act(action core.Action) {
 	w := n.w
 	switch a := action.(type) {
 	case core.Sign:
-		n.cast(a.Statement, a.Signers)
+		if committee, err := n.core.Verifier().Committee(a.Statement.Position.Era); err == nil {
+			n.cast(a.Statement, committee.Pick(n.keys))
+		}
 	case core.Forward:
 		w.broadcast(n, 1, func(to *node) { to.receiveVote(n, a.Certificate) })
-	case core.FoundEvidence:
-		n.spreadEvidence(a.Evidence)
+	case core.FoundEvidence: // A node only logs it.
 	case core.Propose:
 		n.after(w.between(10, 80), func() { n.propose(a) })
 	case core.Publish:

@@ -110,15 +110,6 @@ func (n *node) receiveBlock(from *node, block *beacon.Block, source core.Source)
 	}
 }
 
-func (n *node) spreadEvidence(evidence *beacon.Evidence) {
-	n.w.broadcast(n, 1, func(to *node) {
-		verified, err := to.core.Verifier().Evidence(evidence)
-		if to.verified(n, err) && to.step(verified).Relay {
-			to.spreadEvidence(evidence)
-		}
-	})
-}
-
 // ask makes a round trip: answer runs at the peer, and what it returns runs back here.
 func (n *node) ask(peer *node, answer func() func()) {
 	life := n.lives

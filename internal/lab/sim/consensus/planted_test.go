@@ -42,7 +42,7 @@ func plantedBugs() []plantedBug {
 			"|| statement.Slot < v.freshSlot ", "", []string{"no_double_vote"},
 		},
 		{"no here votes", core + "vote.go", "c.mayVote(beacon.Here, cs.position) {", "false {", []string{"live", "labelled"}},
-		{"never sending a notarize again", core + "vote.go", "c.emit(Sign{Statement: opening, Signers: c.voter.signers, Again: true})", "", []string{"live"}},
+		{"never sending a notarize again", core + "vote.go", "c.emit(Sign{Statement: opening, Again: true})", "", []string{"live"}},
 		{
 			"notarizing only the first opener", core + "vote.go",
 			"!c.head.validated || slices.Contains(v.notarized, opener) ||", "!c.head.validated || len(v.notarized) > 0 ||", []string{"live"},
@@ -54,7 +54,7 @@ func plantedBugs() []plantedBug {
 			"c.config.Clock.StartMs(n.header.Slot)); err != nil {", "c.config.Clock.StartMs(n.header.Slot)); err != nil && false {", []string{"validated"},
 		},
 		{"holding a pending block invalid", core + "head.go", "n.judge(pending)", "n.judge(rejected)", []string{"live"}},
-		{"serving the head through any silence", core + "lease.go", "silenceSlots = 8", "silenceSlots = 800", []string{"labelled"}},
+		{"serving the head through any silence", core + "lease.go", "silenceSlots = beacon.FreshSlots", "silenceSlots = 800", []string{"labelled"}},
 		{
 			"not starting afresh after a jump", core + "clock.go",
 			"\t}\n\tc.doubtClock()\n\n", "\t}\n", []string{"no_double_vote", "labelled", "live"},
@@ -100,29 +100,36 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 }
 
+// overlay plants the bug, and turns off the core's own assertions, so that the simulator must catch it unaided.
 func (p plantedBug) overlay(t *testing.T) (path string) {
 	t.Helper()
-	original, err := filepath.Abs(filepath.Join("../../../..", p.file))
-	if err != nil {
-		t.Fatal(err)
-	}
-	source, err := os.ReadFile(original)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if count := strings.Count(string(source), p.sound); count != 1 {
-		t.Fatalf("%s has %q %d times, not once; plant this bug anew", p.file, p.sound, count)
-	}
-	dir := t.TempDir()
-	patched, path := filepath.Join(dir, "patched.go"), filepath.Join(dir, "overlay.json")
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{original: patched}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	for name, content := range map[string][]byte{patched: []byte(strings.Replace(string(source), p.sound, p.bug, 1)), path: overlay} {
-		if err := os.WriteFile(name, content, 0o600); err != nil {
+	dir, replace := t.TempDir(), map[string]string{}
+	silence := plantedBug{file: "internal/consensus/core/assert.go", sound: "if !holds {", bug: "if false {"}
+	for _, change := range []plantedBug{p, silence} {
+		original, err := filepath.Abs(filepath.Join("../../../..", change.file))
+		if err != nil {
 			t.Fatal(err)
 		}
+		source, err := os.ReadFile(original)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if count := strings.Count(string(source), change.sound); count != 1 {
+			t.Fatalf("%s has %q %d times, not once; plant this bug anew", change.file, change.sound, count)
+		}
+		replace[original] = filepath.Join(dir, filepath.Base(original))
+		patched := strings.Replace(string(source), change.sound, change.bug, 1)
+		if err := os.WriteFile(replace[original], []byte(patched), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replace})
+	if err != nil {
+		t.Fatal(err)
+	}
+	path = filepath.Join(dir, "overlay.json")
+	if err := os.WriteFile(path, overlay, 0o600); err != nil {
+		t.Fatal(err)
 	}
 	return path
 }

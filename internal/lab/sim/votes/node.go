@@ -76,7 +76,7 @@ func (n *node) act(out route.Output) bool {
 		n.banned[ban.Peer], banned.banned[n.peer] = true, true
 	}
 	for _, certificate := range out.Aggregates {
-		n.learn(certificate)
+		n.learn(certificate.Vote())
 	}
 	return len(out.Sends)+len(out.Aggregates) > 0
 }
