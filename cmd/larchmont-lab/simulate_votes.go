@@ -32,6 +32,7 @@ func simulateVotesCommand() *cobra.Command {
 		},
 	}
 	flags := cmd.Flags()
+	flags.BoolVar(&config.Policy.Lanes, "lanes", config.Policy.Lanes, "have group aggregators exchange their sums")
 	flags.Uint64Var(&config.Seed, "seed", config.Seed, "draws the keys, links and faults")
 	flags.IntVar(&config.Nodes, "nodes", config.Nodes, "nodes in all")
 	flags.IntVar(&config.Hosts, "hosts", 0, "nodes that hold validators (default 47% of nodes)")

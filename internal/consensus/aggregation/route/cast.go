@@ -90,6 +90,11 @@ func (r *Router) Wanted() []Peer {
 			if !r.twoLevels() || r.aggregatingGroup() || slices.Contains(relays, r.Self) {
 				wanted = append(wanted, r.candidates(rank.final, r.Policy.FinalAggregators)...)
 			}
+			if r.twoLevels() && r.Policy.Lanes && (r.aggregatingGroup() || slices.Contains(head(rank.group, r.Policy.GroupAggregators), r.Self)) {
+				for _, group := range rank.groups {
+					wanted = append(wanted, head(group, 2*r.Policy.GroupAggregators)...)
+				}
+			}
 		}
 		wanted = append(wanted, r.partners...)
 	}

@@ -1,6 +1,8 @@
 package route
 
 import (
+	"slices"
+
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -62,7 +64,31 @@ func (r *Router) sendGroupsDue() {
 		t.dueMs = 0
 		if sum := r.sum(t, 1); sum != nil {
 			t.sentUp = sum
-			r.send(r.aggregators(ForFinal), single(ForFinal, sum.vote))
+			r.send(distinct(append(r.aggregators(ForFinal), r.lane()...)), single(ForFinal, sum.vote))
 		}
 	}
+}
+
+// lane returns those with whom we exchange group sums: ourselves, and in every other group the aggregator
+// who stands where we stand in ours. Each of them can then make the certificate and hand it straight to its
+// own group, so a vote takes three hops and not four.
+//
+// One hostile aggregator costs its lane a whole group. The final aggregators, who hear from every lane,
+// are there for when no lane has enough.
+func (r *Router) lane() (lane []Peer) {
+	if !r.Policy.Lanes {
+		return nil
+	}
+	serving := func(group []Peer) []Peer {
+		return head(r.reachable(head(group, 2*r.Policy.GroupAggregators)), r.Policy.GroupAggregators)
+	}
+	for _, rank := range r.terms(0) {
+		place := slices.Index(serving(rank.group), r.Self)
+		for _, group := range rank.groups {
+			if others := serving(group); place >= 0 && len(others) > 0 {
+				lane = append(lane, others[place%len(others)])
+			}
+		}
+	}
+	return lane
 }

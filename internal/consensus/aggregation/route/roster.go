@@ -89,16 +89,19 @@ func (r *Roster) expectedHosts() int {
 
 // ranking orders the candidates for aggregator in one term, best first.
 type ranking struct {
-	final []Peer
-	group []Peer // Of one group.
+	final  []Peer
+	groups [groupCount][]Peer
+	group  []Peer // Our own, among those.
 }
 
-func (r *Roster) rank(beaconID beacon.ID, term uint64, group int) ranking {
-	inGroup := slices.DeleteFunc(slices.Clone(r.hosts), func(h *host) bool { return h.group != group })
-	return ranking{
-		final: r.race("larchmont/roots/v1", beaconID, term, r.hosts),
-		group: r.race("larchmont/relays/v1", beaconID, term, inGroup),
+func (r *Roster) rank(beaconID beacon.ID, term uint64, ours int) ranking {
+	rank := ranking{final: r.race("larchmont/roots/v1", beaconID, term, r.hosts)}
+	for group := range rank.groups {
+		inGroup := slices.DeleteFunc(slices.Clone(r.hosts), func(h *host) bool { return h.group != group })
+		rank.groups[group] = r.race("larchmont/relays/v1", beaconID, term, inGroup)
 	}
+	rank.group = rank.groups[ours]
+	return rank
 }
 
 // race is weighted rendezvous hashing. Each validator draws a finishing time for the term, so a host

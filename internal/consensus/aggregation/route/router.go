@@ -25,13 +25,18 @@ type Policy struct {
 	FinalAggregators, GroupAggregators int
 	// GroupGapMs is how long a relay gathers shares before it passes on a group that is not complete.
 	GroupGapMs uint64
+	// Lanes has group aggregators exchange their sums, which saves a hop. See [Router.lane].
+	Lanes bool
 	// Fanout is the neighbours to which a node passes gossip.
 	Fanout int
 }
 
 // DefaultPolicy returns the sizes chosen in journal/vote-routing.md.
 func DefaultPolicy() Policy {
-	return Policy{EveryoneHostsMax: 32, OneLevelHostsMax: 256, FinalAggregators: 4, GroupAggregators: 3, GroupGapMs: 80, Fanout: 16}
+	return Policy{
+		EveryoneHostsMax: 32, OneLevelHostsMax: 256, FinalAggregators: 4, GroupAggregators: 3, GroupGapMs: 80,
+		Lanes: true, Fanout: 16,
+	}
 }
 
 // Config is what a router needs from outside.
