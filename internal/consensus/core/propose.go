@@ -38,7 +38,7 @@ func (c *Core) maybePropose() {
 		return
 	}
 	v.proposed, proposal.TransfersMax = v.proposed.with(proposal.Turn, c.tree.root.header.Turn()), c.sizeLimit()
-	if proposal.Rank != 0 && c.stalled() {
+	if proposal.Rank != 0 && c.stalled() || proposal.Rank == 0 && c.outnumbered() {
 		proposal.TransfersMax = sizeLimitAfter[len(sizeLimitAfter)-1]
 	}
 	c.emit(proposal)

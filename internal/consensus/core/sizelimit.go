@@ -69,8 +69,22 @@ func (c *Core) headTurns(recent []*beacon.Header) map[uint64]beacon.Turn {
 
 // stalled reports whether nothing has been finalized for a while. Openers are then kept small enough to be
 // gossiped whole. After a cut or a power loss mempools differ, so a full one would take seconds to spread,
-// and all the transfers of the stall wait for it. Fillers go on taking transfers meanwhile.
+// and all the transfers of the stall wait for it.
 func (c *Core) stalled() bool {
 	finalized := &c.tree.root.header
 	return !finalized.Payload.IsZero() && c.slot >= finalized.Slot+lossSlots
+}
+
+// outnumbered reports whether at most half of the stake has been heard from lately. The rest may be growing
+// a longer chain behind a cut, and whatever our fillers hold would then have to be fetched by them and undone
+// by us before anything became final. So they are kept small too, and transfers wait in the mempool.
+func (c *Core) outnumbered() bool {
+	committee := c.verifier.Newest()
+	var heard beacon.Bitmap
+	for _, v := range c.voters {
+		if v.committee.Era == committee.Era {
+			heard = heard.Union(v.signers)
+		}
+	}
+	return c.slot >= c.lease.quietSlot || committee.Stake(heard) <= committee.Total()/2
 }

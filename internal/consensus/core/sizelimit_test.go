@@ -3,8 +3,11 @@ package core
 import (
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
 func TestBlocksShrinkWhileOthersAreLostAndGrowAgainAfterwards(t *testing.T) {
@@ -38,4 +41,24 @@ func TestBlocksShrinkWhileOthersAreLostAndGrowAgainAfterwards(t *testing.T) {
 		b.vote(certificate(finalize(head)))
 	}
 	wantRoom(21, ledger.TransfersMax)
+}
+
+func TestWithoutAQuorumOnlyAMajoritysFillersAreFull(t *testing.T) {
+	for heard, want := range map[int]uint32{3: 64, 4: ledger.TransfersMax} {
+		genesis := &network.Beacon{TimeMs: genesisMs, Rules: network.DefaultRules()}
+		for i := range 7 {
+			genesis.Validators = append(genesis.Validators, network.Validator{Key: bls.PublicKey{byte(i)}, Stake: 10})
+		}
+		b := newBench(t)
+		b.checkpoint, b.nowMs = Genesis(must(registry.Genesis(genesis))), genesisMs-2*slotMs
+		b.restart()
+		b.step(Surveyed{})
+		b.at(5)
+		b.vote(&beacon.Vote{Statement: here(beacon.Position{}, 5), Signers: beacon.NewBitmap(7, []int{0, 1, 2, 3}[:heard]...)})
+		b.hostAll()
+		b.core.config.Keys = append(b.core.config.Keys, bls.PublicKey{6})
+		if proposals := actions[Propose](b.at(6)); len(proposals) != 1 || proposals[0].TransfersMax != want {
+			t.Errorf("with %d of 7 heard, got %+v", heard, proposals)
+		}
+	}
 }
