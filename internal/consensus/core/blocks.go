@@ -28,8 +28,9 @@ func (c *Core) attach(parent *node, hash wire.Hash, block *beacon.Block) error {
 		return err
 	}
 	n := &node{hash: hash, header: header, state: state, parent: parent, arrivedMs: c.awaitedSinceMs(), admittedIn: c.turn}
-	if n.openedIn = parent.openedIn; header.Opens() {
-		n.openedIn = header.Turn()
+	n.readyIn, n.openedIn, n.openerRank = c.turn, parent.openedIn, parent.openerRank
+	if header.Opens() {
+		n.openedIn, n.openerRank = header.Turn(), header.Rank
 	}
 	if payload := block.Payload(); payload != nil && parent.header.Payload.IsZero() {
 		n.extends = payload.Header.Parent

@@ -25,7 +25,7 @@ func TestABlockThatBreaksARuleIsRefusedAndNotSaved(t *testing.T) {
 		"state root":           {func(x, _, _ *beacon.Block) { x.Header.StateRoot[0]++ }, doesNotFollow},
 		"boundary":             {func(x, _, _ *beacon.Block) { x.Header.Boundary.NextSet[0]++ }, doesNotFollow},
 		"too soon":             {func(x, p, _ *beacon.Block) { x.Header.Slot, x.Header.TurnInSlot = p.Header.Slot, 2 }, "less than 3 turns"},
-		"rank":                 {func(x, _, _ *beacon.Block) { x.Header.Rank++ }, "belongs to rank"},
+		"rank":                 {func(x, _, _ *beacon.Block) { x.Header.Rank = 64 }, "less than 66 turns"},
 		"proposer":             {func(x, _, _ *beacon.Block) { x.Header.Proposer[0] = (x.Header.Proposer[0] + 1) % validators }, "another validator's"},
 		"a filler in mid-slot": {func(x, _, _ *beacon.Block) { x.Header.Rank, x.Header.TurnInSlot = 0, 1 }, "must begin a slot"},
 		"no payload":           {func(x, _, _ *beacon.Block) { x.Payloads = nil }, "no payload"},

@@ -190,9 +190,6 @@ func (b *bench) block(parent *beacon.Block, slot beacon.Slot, options ...blockOp
 		option(block)
 	}
 	commit(block)
-	if block.Header.Opens() {
-		block.Header.Rank = rankAt(&under.header, block.Header.Turn())
-	}
 	block.Header.Position, _ = b.maker.opened(under, block)
 	block.Header.Proposer = under.state.Proposer(b.config.Rules, block.Header.Duty())
 	header, state, err := b.maker.derive(under, block)
@@ -206,7 +203,7 @@ func (b *bench) block(parent *beacon.Block, slot beacon.Slot, options ...blockOp
 
 // opener makes a child that carries the notarization of its parent, which must itself be an opener.
 func (b *bench) opener(parent *beacon.Block, slot beacon.Slot, options ...blockOption) *beacon.Block {
-	return b.block(parent, slot, append(options, carrying(certificate(notarize(parent))))...)
+	return b.block(parent, slot, append([]blockOption{carrying(certificate(notarize(parent)))}, options...)...)
 }
 
 // commit makes a header agree with its block's contents.
@@ -234,6 +231,11 @@ func extending(parent wire.Hash) blockOption {
 		header := ledger.Header{Parent: parent, Kind: ledger.KindStaked, TimeMs: genesisMs + uint64(block.Header.Turn())*slotMs/beacon.TurnsPerSlot}
 		block.Payloads = []ledger.Block{{Header: header}}
 	}
+}
+
+// ranked sets an opener's rank, which is otherwise the first.
+func ranked(rank beacon.Rank) blockOption {
+	return func(block *beacon.Block) { block.Header.Rank = rank }
 }
 
 // variant tells apart blocks that are otherwise the same.

@@ -8,8 +8,12 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
 
-// executingMax is how many blocks the engine is asked for ahead of its answers.
-const executingMax = 64
+const (
+	// executingMax is how many blocks the engine is asked for ahead of its answers.
+	executingMax = 64
+	// blocksPerRank is the lead that a chain needs to beat one whose opener ranks one place before its own.
+	blocksPerRank = 4
+)
 
 // reach returns the highest position that a child of n could have, and the certificate that the
 // child would need, if any (rule 4).
@@ -35,11 +39,17 @@ func (c *Core) better(a, b *node) bool {
 	return cmp.Or(
 		reachA.Compare(reachB),
 		a.header.Position.Compare(b.header.Position),
-		cmp.Compare(a.header.Height, b.header.Height),
-		cmp.Compare(b.openedIn, a.openedIn), // A proposer beats its backups, in whatever order their blocks come.
+		cmp.Compare(a.weight(), b.weight()),
+		cmp.Compare(b.openerRank, a.openerRank), // A proposer beats its backups, in whatever order their blocks come.
+		cmp.Compare(b.openedIn, a.openedIn),
 		slices.Compare(openerB.Block[:], openerA.Block[:]),
 	) > 0
 }
+
+// weight is a chain's height, less a few blocks for each rank of its latest opener. By height alone, a backup
+// could beat the first rank with one filler, since honest proposers add none while they expect a notarization.
+// By rank alone, a first rank could undo any length of chain by publishing late.
+func (n *node) weight() int64 { return int64(n.header.Height) - blocksPerRank*int64(n.openerRank) }
 
 // best returns the best block that passes a test, keeping the incumbent on a tie. If none passes,
 // it is the finalized block. Every ancestor of a block that passes must pass.
@@ -59,6 +69,7 @@ func (c *Core) best(incumbent *node, passes func(*node) bool) *node {
 // branch is left out of both, so that a made-up terminal block cannot hide a real one (rule 14).
 // So are blocks that were taken under a fast clock and whose slots have yet to begin (rule 16).
 func (c *Core) chooseHead() {
+	defer c.startWindows(c.head)
 	c.head = c.best(c.head, func(n *node) bool { return n.validated && c.begun(n.header.Slot) })
 	c.wanted = c.best(c.wanted, func(n *node) bool { return !n.waiting && !n.invalid && c.begun(n.header.Slot) })
 	if !c.better(c.wanted, c.head) {

@@ -119,7 +119,7 @@ func TestMergeCase17EveryBranchInvalidThenAValidOneArrives(t *testing.T) {
 		b.wantSigned(b.judge(x, Invalid))
 		b.wantHead(b.genesis)
 	}
-	valid := b.opener(b.genesis, 5, transition)
+	valid := b.opener(b.genesis, 5, transition, ranked(2))
 	b.wantExecuted(b.receive(valid), valid)
 	b.wantSigned(b.judge(valid, Valid), notarize(valid))
 	b.wantHead(valid)

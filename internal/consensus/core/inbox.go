@@ -168,14 +168,7 @@ func (c *Core) contends(header *beacon.Header) bool {
 	if theirs.Less(ours) || theirs.Round > ours.Round+beacon.NearRounds {
 		return false
 	}
-	// One duty can be done in many turns, each on another parent, and that is no offence.
-	done := 0
-	if c.anySeen(func(seen *beacon.Header) bool {
-		if seen.Position == header.Position && seen.Rank == header.Rank {
-			done++
-		}
-		return done == blocksPerTurnMax
-	}) {
+	if c.overdone(header) {
 		return false
 	}
 	parent := c.tree.nodes[header.Parent]
@@ -183,7 +176,19 @@ func (c *Core) contends(header *beacon.Header) bool {
 		return header.Rank <= orphanRanksMax
 	}
 	return checkTiming(&parent.header, header) == nil && !slices.ContainsFunc(parent.children, func(sibling *node) bool {
-		return sibling.validated && sibling.header.Position == header.Position && sibling.header.Turn() < header.Turn()
+		return sibling.validated && sibling.header.Position == header.Position && sibling.header.Rank < header.Rank
+	})
+}
+
+// overdone reports whether as many blocks as are relayed have been seen for an opener's position and rank.
+// One duty can be done in many turns, and that is no offence: an honest proposer does so when its head moves.
+func (c *Core) overdone(header *beacon.Header) bool {
+	done := 0
+	return c.anySeen(func(seen *beacon.Header) bool {
+		if seen.Position == header.Position && seen.Rank == header.Rank {
+			done++
+		}
+		return done == blocksPerTurnMax
 	})
 }
 

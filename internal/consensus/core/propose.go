@@ -46,16 +46,10 @@ func (c *Core) maybePropose() {
 
 // dueProposal returns the block that should be made on the head now, whoever is to make it.
 func (c *Core) dueProposal() (proposal Propose, due bool) {
-	head, ours := &c.head.header, c.certificates.position
-	position, certificate := c.reach(c.head)
-	// An opener is nearly always notarized, so its child need not wait to hear of that.
-	early := certificate == nil && head.Opens() && c.turn < c.head.admittedIn+expectTurns
-	if position.Less(ours) || certificate == nil && !early {
+	position, opens, _ := c.nextPosition()
+	if !opens {
 		turn := c.slot.FirstTurn()
-		return c.proposal(position, 0, turn), turn >= head.Turn()+fillerGapTurns
-	}
-	if early {
-		position = position.NextRound()
+		return c.proposal(position, 0, turn), turn >= c.head.header.Turn()+fillerGapTurns
 	}
 	w := c.windowAt(c.head, position, c.turn)
 	if c.turn < w.from {
@@ -63,19 +57,22 @@ func (c *Core) dueProposal() (proposal Propose, due bool) {
 		return Propose{}, false
 	}
 	c.wakeAt(w.until)
-	return c.proposal(position, rankAt(head, w.from), w.from), true
+	return c.proposal(position, w.rank, w.from), true
 }
 
 // giveWayUntil returns the turn until which a proposal should wait for a block that would beat it.
 func (c *Core) giveWayUntil(p Propose) beacon.Turn {
 	earlier := func(other *beacon.Header) bool {
-		return other.Parent == p.Parent && other.Position == p.Position && other.Turn() < p.Turn
+		return other.Parent == p.Parent && other.Position == p.Position && other.Rank < p.Rank
 	}
+	_, opens, early := c.nextPosition()
+	// Nobody has found these blocks valid yet, and a series of invalid ones must not hold the round up for long.
+	patient := opens && c.turn < c.head.firstTurn()+expectTurns
 	executing := c.wanted.first(func(n *node) bool { return !n.validated })
 	switch {
-	case p.Rank != 0 && slices.ContainsFunc(c.inbox.held, func(h heldBlock) bool { return earlier(&h.block.Header) }):
+	case early && slices.ContainsFunc(c.inbox.held, func(h heldBlock) bool { return earlier(&h.block.Header) }):
 		return c.turn + windowTurns // It waits for the same notarization that ours would.
-	case p.Rank != 0 && executing != nil && executing.arrivedMs != 0:
+	case patient && executing != nil && executing.arrivedMs != 0:
 		return c.config.Clock.TurnAt(executing.arrivedMs) + beacon.TurnsPerSlot
 	case executing != nil, c.anySeen(func(h *beacon.Header) bool { return earlier(h) && c.tree.nodes[h.Hash()] == nil }):
 		return p.Turn + lingerTurns
@@ -112,10 +109,15 @@ func (c *Core) Proposal(slot beacon.Slot) (proposal Propose, ours bool) {
 	var rank beacon.Rank
 	position, certificate := c.reach(c.head)
 	if certificate != nil {
-		rank = rankAt(&c.head.header, slot.FirstTurn())
+		rank = lastRank(&c.head.header, slot.FirstTurn())
 	}
 	proposal = c.proposal(position, rank, slot.FirstTurn())
 	return proposal, slices.Contains(c.config.Keys, proposal.Proposer)
+}
+
+// lastRank returns the lowest-placed rank that may open a round on a parent in a turn, going round again after the last.
+func lastRank(parent *beacon.Header, turn beacon.Turn) beacon.Rank {
+	return beacon.FirstRank + beacon.Rank((turn-parent.Turn()-openerGapTurns)%beacon.Ranks)
 }
 
 // Forecast lists who would open the next few rounds and when, if each first rank made its block on time.
@@ -174,6 +176,9 @@ func (c *Core) Assemble(p Propose, reveal bls.Signature, payload *ledger.Block, 
 	var err error
 	if block.Header, _, err = c.derive(parent, block); err != nil {
 		return nil, fmt.Errorf("no block for slot %d: %w", p.Slot, err)
+	}
+	if block.Header.Position != p.Position {
+		return nil, fmt.Errorf("no block for slot %d: its parent does not lead to position %s", p.Slot, p.Position)
 	}
 	return block, nil
 }

@@ -29,6 +29,10 @@ type node struct {
 	arrivedMs uint64
 	// admittedIn is when it entered the tree, and openedIn the turn of the block that opened its position.
 	admittedIn, openedIn beacon.Turn
+	openerRank           beacon.Rank
+	// next is the position that a child would have had when this was last the head, and readyIn since when.
+	next    beacon.Position
+	readyIn beacon.Turn
 
 	parent   *node
 	children []*node

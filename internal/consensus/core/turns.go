@@ -23,6 +23,10 @@ import (
 //
 // Here rank 2 proposes in turn 4, and rank 6 only if it has seen no block by turn 8. Nodes need not
 // agree on who is online. If they differ, a block is made that was not needed, or comes a little late.
+//
+// If the parent comes late, all the windows move with it, and the lowest rank wins whatever its turn. Were
+// they fixed by the parent's date, a proposer could skip the honest ranks of the next round by publishing
+// late, fill one of its own among them, and do so again for ever (journal/turns-attacked.md).
 const (
 	// openerGapTurns is the least time from a block to a child that opens a round.
 	openerGapTurns = 3
@@ -34,10 +38,9 @@ const (
 	onlineSlots = 3
 )
 
-// rankAt returns the rank that may open a round on a parent in a turn. When every rank has had its
-// turn, the first has another.
-func rankAt(parent *beacon.Header, turn beacon.Turn) beacon.Rank {
-	return beacon.FirstRank + beacon.Rank((turn-parent.Turn()-openerGapTurns)%beacon.Ranks)
+// gapTurns returns the least time from a block to a child of some rank that opens a round.
+func gapTurns(rank beacon.Rank) beacon.Turn {
+	return openerGapTurns + beacon.Turn(rank-beacon.FirstRank)
 }
 
 // checkTiming holds a header's turn and rank against its parent's turn.
@@ -51,26 +54,62 @@ func checkTiming(parent, header *beacon.Header) error {
 		return fmt.Errorf("it opens no round, so it must begin a slot, and be a slot after its parent in slot %d", parent.Slot)
 	case !header.Opens():
 		return nil
-	case turn < parent.Turn()+openerGapTurns:
-		return fmt.Errorf("it is less than %d turns after its parent in slot %d", openerGapTurns, parent.Slot)
-	case header.Rank != rankAt(parent, turn):
-		return fmt.Errorf("its turn belongs to rank %d, not %d", rankAt(parent, turn), header.Rank)
+	case turn < parent.Turn()+gapTurns(header.Rank):
+		return fmt.Errorf("it has rank %d, but is less than %d turns after its parent in slot %d",
+			header.Rank, gapTurns(header.Rank), parent.Slot)
 	}
 	return nil
 }
 
 // window is the turns that are left to one candidate: from its own, until the next candidate's.
-type window struct{ from, until beacon.Turn }
+type window struct {
+	rank        beacon.Rank
+	from, until beacon.Turn
+}
+
+// nextPosition returns the position that a block on the head could open now, if there is one. An opener is
+// nearly always notarized, so for a while its child need not wait to hear of that, and is early.
+func (c *Core) nextPosition() (position beacon.Position, opens, early bool) {
+	position, certificate := c.reach(c.head)
+	switch {
+	case position.Less(c.certificates.position):
+	case certificate != nil:
+		return position, true, false
+	case c.head.header.Opens() && c.expectsNotarization():
+		return position.NextRound(), true, true
+	}
+	return c.head.header.Position, false, false
+}
+
+// expectsNotarization reports whether the head, an opener, is still likely to be notarized without the help of
+// a filler. One whose proposer has made two for the round gets only a slot: there may be more, which gossip
+// leaves out, and then only the longest chain can settle which to vote for.
+func (c *Core) expectsNotarization() bool {
+	head := c.head
+	return c.turn < head.admittedIn+fillerGapTurns || c.turn < head.admittedIn+expectTurns && !c.overdone(&head.header)
+}
+
+// startWindows begins the first rank's window whenever there is a new head, or a new position to open on it.
+func (c *Core) startWindows(previous *node) {
+	position, _, _ := c.nextPosition()
+	if head := c.head; head != previous || position != head.next {
+		if head.next, head.readyIn = position, c.turn; c.voter.proposed.has(c.turn) {
+			head.readyIn++ // A second block in this turn would be an offence.
+		}
+	}
+}
+
+// firstTurn returns the first rank's turn to open a position on n.
+func (n *node) firstTurn() beacon.Turn { return max(n.header.Turn()+openerGapTurns, n.readyIn) }
 
 // windowAt returns the window that covers a turn, among those to open a position on a parent.
-// For a turn that is too soon, it is the first.
+// For a turn that is too soon, it is the first. When every rank has had its turn, the first has another.
 func (c *Core) windowAt(parent *node, position beacon.Position, turn beacon.Turn) window {
-	first := parent.header.Turn() + openerGapTurns
-	turn = max(turn, first)
-	cycle := turn - (turn-first)%beacon.Ranks
+	turn = max(turn, parent.firstTurn())
+	cycle := turn - (turn-parent.firstTurn())%beacon.Ranks
 	for w := (window{until: cycle}); ; {
-		w = window{from: w.until, until: w.until + 1}
-		duty := beacon.Duty{Slot: w.from.Slot(), Position: position, Rank: rankAt(&parent.header, w.from)}
+		w = window{rank: beacon.FirstRank + beacon.Rank(w.until-cycle), from: w.until, until: w.until + 1}
+		duty := beacon.Duty{Slot: w.from.Slot(), Position: position, Rank: w.rank}
 		if c.voters.has(parent.state.Proposer(c.config.Rules, duty)) {
 			w.until = min(w.from+windowTurns, cycle+beacon.Ranks)
 		}
@@ -80,14 +119,14 @@ func (c *Core) windowAt(parent *node, position beacon.Position, turn beacon.Turn
 	}
 }
 
-// dueTurn returns the turn from which an opener is voted for: its own, unless that lies in an earlier
-// candidate's window. A vote for it before then might be followed by one for the earlier candidate's
-// block, and whoever notarizes two blocks may finalize neither.
+// dueTurn returns the turn from which an opener is voted for: when the windows of all earlier candidates
+// have ended. A vote for it before then might be followed by one for an earlier candidate's block, and
+// whoever notarizes two blocks may finalize neither.
 func (c *Core) dueTurn(opener *node) beacon.Turn {
 	if opener == nil || opener.parent == nil {
 		return 0
 	}
-	turn := opener.header.Turn()
+	turn := opener.parent.firstTurn() + beacon.Turn(opener.header.Rank-beacon.FirstRank)
 	if w := c.windowAt(opener.parent, opener.header.Position, turn); w.from != turn {
 		return w.until
 	}

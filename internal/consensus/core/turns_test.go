@@ -139,3 +139,84 @@ func TestWhoOpensARoundDoesNotDependOnWhenItsParentWasMade(t *testing.T) {
 		}
 	}
 }
+
+// proposalsUntil lets every turn pass up to one, and returns the blocks that the core asks for.
+func (b *bench) proposalsUntil(last beacon.Turn) (proposals []Propose) {
+	for turn := b.core.turn; turn <= last; turn++ {
+		proposals = append(proposals, actions[Propose](b.atTurn(turn))...)
+	}
+	return proposals
+}
+
+func TestAParentThatComesLateSkipsNoRankAndABackdatedBackupGainsNothing(t *testing.T) {
+	b := newBench(t)
+	x := b.opener(b.genesis, 1)
+	b.at(5)
+	b.offer(x, Gossiped)
+	b.vote(signed(notarize(x), 0, 1, 2, 3, 4, 5))
+	backdated := b.early(x, 2)
+	b.wantSigned(b.offer(backdated, Gossiped))
+	first := b.opener(x, 5)
+	b.wantSigned(b.offer(first, Gossiped), notarize(first))
+
+	b = newBench(t)
+	b.at(5)
+	b.hostAll()
+	if got := actions[Propose](b.offer(x, Gossiped)); len(got) != 1 || got[0].Rank != beacon.FirstRank {
+		t.Errorf("on a late parent it proposes %v, want the first rank", got)
+	}
+}
+
+func TestABackupsChainNeedsALeadOfFourBlocksToBeatTheRankBefore(t *testing.T) {
+	b := newBench(t)
+	first, tip := b.opener(b.genesis, 1), b.opener(b.genesis, 1, ranked(2))
+	b.receive(first)
+	for range blocksPerRank + 1 {
+		b.fetched(tip)
+		b.wantHead(first)
+		tip = b.block(tip, tip.Header.Slot+1)
+	}
+	b.fetched(tip)
+	b.wantHead(tip)
+}
+
+// The block claims the next era but lacks the closing, so it waits for a notarization that nobody will sign.
+func TestABlockThatCanNeverBeAdmittedDoesNotKeepAnEraFromOpening(t *testing.T) {
+	b := newBench(t)
+	boundary := b.opener(b.genesis, 4096)
+	b.receive(boundary)
+	closing := certificate(finalize(boundary))
+	b.vote(closing)
+	fake := *b.block(boundary, 4097, carrying(closing))
+	fake.Body.Closings = nil
+	commit(&fake)
+	b.at(4097)
+	if b.offer(&fake, Gossiped); b.core.inbox.find(fake.Header.Hash()) == nil {
+		t.Fatal("the block is not held, so this shows nothing")
+	}
+	b.hostAll()
+	if len(b.proposalsUntil(b.core.turn+2*windowTurns)) == 0 {
+		t.Error("every backup gives way to it")
+	}
+}
+
+func TestASeriesOfInvalidBlocksHoldsUpARoundForThreeSlotsAtMost(t *testing.T) {
+	b, x := opened(t)
+	b.vote(certificate(notarize(x)))
+	junk := b.opener(x, 2, transition)
+	b.at(2)
+	b.offer(junk, Fetched)
+	b.hostAll()
+	for slot := beacon.Slot(3); slot < 6; slot++ {
+		if len(b.proposalsUntil(slot.FirstTurn()-1)) > 0 {
+			return
+		}
+		next := b.opener(x, 2, transition, variant(int(slot)))
+		b.offer(next, Fetched)
+		if len(actions[Propose](b.judge(junk, Invalid))) > 0 {
+			return
+		}
+		junk = next
+	}
+	t.Error("nobody proposes while the engine is kept busy")
+}

@@ -99,10 +99,12 @@ func (c *Core) maybeNotarize() {
 	v, statement := &c.voter, c.head.opening()
 	opener := beacon.Ref{Slot: statement.Slot, Hash: statement.Block}
 	if statement.Position != c.certificates.position || !c.head.validated || slices.Contains(v.notarized, opener) ||
-		c.slot < opener.Slot+c.patience() || !c.mayVote(beacon.Notarize, statement.Position) {
+		!c.mayVote(beacon.Notarize, statement.Position) {
 		return
 	}
-	if due := c.dueTurn(c.tree.nodes[opener.Hash]); c.turn < due {
+	// Patience runs from when the opener is due here, since its proposer may date it long before that.
+	due := c.dueTurn(c.tree.nodes[opener.Hash])
+	if due = max(due, (max(due.Slot(), opener.Slot) + c.patience()).FirstTurn()); c.turn < due {
 		c.wakeAt(due)
 		return
 	}

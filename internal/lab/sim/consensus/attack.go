@@ -13,7 +13,9 @@ func (n *node) attacking() bool { return n.w.attacking && n.conduct.attacks() }
 
 // abstains reports whether a node keeps back the votes that an honest one would cast. After the
 // healing every attacker does, since the honest stake is then just a quorum and any vote would help it.
-func (n *node) abstains() bool { return n.attacking() && (n.conduct == spoiler || n.w.healed()) }
+func (n *node) abstains() bool {
+	return n.attacking() && (n.conduct == spoiler || n.plots() || n.w.healed())
+}
 
 // withhold decides, for one message and one receiver, whether it is sent and how late.
 func (n *node) withhold() (heldMs uint64, shown bool) {
@@ -49,6 +51,8 @@ func (n *node) misPropose(p core.Propose) (replaced bool) {
 			n.receiveBlock(n, block, core.Fetched)
 			n.after(p.TimeMs+slotMs+w.between(100, 700)-min(n.nowMs(), p.TimeMs+slotMs), func() { n.deal([]*beacon.Block{block, nil}) })
 		}
+		return true
+	case ambusher, forker, crowder, scatterer:
 		return true
 	case honest, forgetful, twin, withholder:
 	}

@@ -23,6 +23,10 @@ const (
 	spoiler             // Never votes, and times its blocks to split the others' votes. Nothing that it does is slashable.
 	equivocator         // Proposes two blocks, and signs every vote there is.
 	forger              // Proposes invalid payloads, and transitions from anything.
+	ambusher            // Hides its best opener until honest votes are being cast for a rival; see ambush.go.
+	forker              // An ambusher that also hides fillers, to make its chain the longest.
+	crowder             // Sends a block for every rank that it has, ahead of time, to split votes at a window's edge.
+	scatterer           // Opens a round three times over, and shows one node a block that the rest have no room for.
 )
 
 func (c conduct) attacks() bool { return c >= twin }
@@ -78,7 +82,11 @@ func drawCast(r *rand.Rand, changesUntilMs uint64) cast {
 		c.add(r.IntN(len(c.hosts)), stake()).joinsMs = someTime()
 	}
 
-	kinds := [][]conduct{{forgetful}, {forgetful}, {twin}, {withholder}, {equivocator}, {forger}, {spoiler}, {forgetful, twin, withholder, spoiler, equivocator, forger}}
+	kinds := [][]conduct{
+		{forgetful}, {forgetful}, {twin}, {withholder}, {equivocator}, {forger}, {spoiler},
+		{ambusher, forker}, {crowder, scatterer},
+		{forgetful, twin, withholder, spoiler, equivocator, forger, ambusher, forker, crowder, scatterer},
+	}
 	faults := kinds[r.IntN(len(kinds))]
 	for _, host := range r.Perm(len(c.hosts)) {
 		c.hosts[host] = faults[r.IntN(len(faults))]

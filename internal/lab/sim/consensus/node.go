@@ -155,6 +155,11 @@ func (n *node) step(event core.Event) (out core.Output) {
 		w.audit.finality(n, out.Save.Finality)
 		w.timings.noteFinal(n, out.Save.Finality.Checkpoint.Header.Height, w.nowMs)
 	}
+	if n.plots() {
+		for _, block := range out.Save.Blocks {
+			n.after(0, func() { n.plot(block) })
+		}
+	}
 	for _, action := range out.Then {
 		w.audit.action(n, action)
 		n.act(action)
@@ -215,6 +220,7 @@ func (n *node) cast(statement beacon.Statement, signers beacon.Bitmap) {
 		return
 	}
 	n.w.note("%s signs %s", n.name, statement)
+	n.w.spring(n, statement)
 	vote := n.w.vote(statement, signers)
 	n.after(0, func() { n.receiveVote(n, vote) })
 	n.w.broadcast(n, n.w.voteHops, func(to *node) { to.receiveVote(n, vote) })

@@ -125,3 +125,13 @@ func TestMergeCase15ATerminalBlockTimedAtOrPastASlotIsTakenByALaterOne(t *testin
 		}
 	}
 }
+
+// When a round went to the opener with the earliest date, this median was over 20 s.
+func TestAttackersWhoBackdateTheirBlocksDoNotShutOutHonestProposers(t *testing.T) {
+	waits, err := MeasureWaits(Steady{
+		Seed: 1, Slots: 60, Hosts: 10, Attackers: 3, Attack: "fork", LinkMinMs: 300, LinkMaxMs: 800, VoteHops: 1,
+	})
+	if err != nil || waits.P50Ms > 4*slotMs {
+		t.Errorf("got %+v, %v", waits, err)
+	}
+}

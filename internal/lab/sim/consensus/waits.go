@@ -35,7 +35,10 @@ type Waits struct {
 
 // attacks returns the conducts that [Steady.Attack] can name.
 func attacks() map[string]conduct {
-	return map[string]conduct{"withhold": withholder, "spoil": spoiler, "equivocate": equivocator, "forge": forger}
+	return map[string]conduct{
+		"withhold": withholder, "spoil": spoiler, "equivocate": equivocator, "forge": forger,
+		"ambush": ambusher, "fork": forker, "crowd": crowder, "scatter": scatterer,
+	}
 }
 
 // timings is what a steady run records.

@@ -52,6 +52,10 @@ type world struct {
 	oneWay    bool
 	attacking bool
 	timeIsBad bool
+	// ambushes wait for an honest vote at a position after sprung. plotted is the turns that their makers have used.
+	ambushes []ambush
+	sprung   beacon.Position
+	plotted  map[proposalKey]bool
 	// fewAreMisled says that the wrong time is shared by a third of the stake at most, attackers included.
 	fewAreMisled bool
 	// speakers, from the healing on, holds each era's validators that have not been silenced.
@@ -81,6 +85,7 @@ func newWorld(r *rand.Rand, c cast) (*world, error) {
 		ledger:   newLedgerModel(c.requests()),
 		weather:  calm(),
 		voteHops: 2,
+		plotted:  make(map[proposalKey]bool),
 		counts:   make(Counts),
 		digest:   sha256.New(),
 	}
