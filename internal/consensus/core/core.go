@@ -91,7 +91,7 @@ func Genesis(state *registry.State) Checkpoint {
 func (c *Core) Step(nowMs uint64, event Event) Output {
 	c.nowMs, c.out = nowMs, Output{WakeMs: c.config.Clock.NextStartMs(nowMs)}
 	position, finalized := c.certificates.position, c.tree.root
-	c.turn = c.config.Clock.TurnAt(nowMs)
+	c.setTurn(c.config.Clock.TurnAt(nowMs))
 	slotBegan := c.config.Clock.SlotAt(nowMs) != c.slot
 	if slotBegan {
 		c.slot = c.config.Clock.SlotAt(nowMs)

@@ -99,6 +99,16 @@ func (c *Core) startWindows(previous *node) {
 	}
 }
 
+// setTurn follows the clock. If that went back, so do the waits that began under it (rule 16, "Clocks").
+func (c *Core) setTurn(turn beacon.Turn) {
+	if turn < c.turn {
+		for _, n := range c.tree.nodes {
+			n.admittedIn, n.readyIn = min(n.admittedIn, turn), min(n.readyIn, turn)
+		}
+	}
+	c.turn = turn
+}
+
 // firstTurn returns the first rank's turn to open a position on n.
 func (n *node) firstTurn() beacon.Turn { return max(n.header.Turn()+openerGapTurns, n.readyIn) }
 

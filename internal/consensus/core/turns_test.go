@@ -220,3 +220,14 @@ func TestASeriesOfInvalidBlocksHoldsUpARoundForThreeSlotsAtMost(t *testing.T) {
 	}
 	t.Error("nobody proposes while the engine is kept busy")
 }
+
+func TestWindowsThatBeganUnderAFastClockBeginAgainWhenItIsPutBack(t *testing.T) {
+	b := newBench(t)
+	x := b.opener(b.genesis, 1)
+	b.at(1000)
+	b.offer(x, Fetched)
+	b.vote(certificate(notarize(x)))
+	b.at(2)
+	y := b.opener(x, 2)
+	b.wantSigned(b.offer(y, Gossiped), notarize(y))
+}
