@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -74,7 +75,8 @@ func TestTheDashboardShowsTheHandoffAndLooksUpTransfersAndAccounts(t *testing.T)
 	b.lookUp(account, "^The balance is 1,000,000,000,000,000, at head block")
 	b.lookUp(account[:20], "^bad address")
 	b.lookUp(strings.Repeat("ab", 32), "(?i)no verdict")
-	paid := ask[rest.TransferStatus](b.shell, "pay --node %s --key devnet/payer.key --to %s --amount 1250", url, account)
+	paid := ask[rest.TransferStatus](b.shell, "pay --network %s --until included --node %s --key devnet/payer.key --to %s --amount 1250",
+		filepath.Join(manifest.Nodes[0].Home, "network.json"), url, account)
 
 	b.awaitText("#phases [aria-current]", "^Staked$")
 	status, err := client.Node{URL: url}.Status(t.Context())
