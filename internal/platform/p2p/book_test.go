@@ -67,7 +67,7 @@ func TestASubnetGetsOneChosenPlaceWhateverItSaysOfItsAddresses(t *testing.T) {
 		table.hear(named(sybil(100+n).id), 0, sybil(n).subnet)
 	}
 	step := func() {
-		table.appointStandIns()
+		table.appointStandIns(dawn)
 		for _, c := range table.nextDials(dawn) {
 			if actual, found := truth[c.id]; found {
 				c = actual
@@ -75,7 +75,7 @@ func TestASubnetGetsOneChosenPlaceWhateverItSaysOfItsAddresses(t *testing.T) {
 			table.meet(c, 0)
 			table.joined(c.id, dawn)
 		}
-		table.appointStandIns()
+		table.appointStandIns(dawn)
 	}
 	for range 5 {
 		step()
@@ -95,12 +95,12 @@ func TestACallerIsChosenOnlyWhileThereIsNobodyToDial(t *testing.T) {
 	table := newTable("self", 2)
 	table.admit(numbered(0), 0, dawn)
 	caller := table.entries[numbered(0).id]
-	if table.appointStandIns(); !caller.isChosen() {
+	if table.appointStandIns(dawn); !caller.isChosen() {
 		t.Error("the only peer was not chosen")
 	}
 	table.hear(numbered(1), 0, Subnet{})
 	welcomeAll(table, dawn)
-	if table.appointStandIns(); caller.isChosen() || !caller.isPeer() {
+	if table.appointStandIns(dawn); caller.isChosen() || !caller.isPeer() {
 		t.Error("the caller did not give way to a host that was dialled")
 	}
 }
@@ -130,5 +130,30 @@ func TestSavedPeersOutlastAnOutageAtTheStart(t *testing.T) {
 	}
 	if !slices.Contains(welcomeAll(table, now.Add(redialSlowlyEvery)), numbered(1).id) {
 		t.Error("the peer is no longer dialled")
+	}
+}
+
+// Everyone has called this host first, as they do a network's first node. The attacker's subnets
+// give it addresses at which a dial hangs, and a new one before each has ended.
+func TestDialsThatNeverEndDoNotKeepHonestCallersFromStandingIn(t *testing.T) {
+	for _, hanging := range []bool{false, true} {
+		table, now := newTable("self", 16), dawn
+		table.hear(named("hostile"), 0, Subnet{})
+		welcomeAll(table, now)
+		for n := range 3 {
+			table.admit(numbered(n), 0, now)
+		}
+		for round := range 20 {
+			if hanging {
+				table.hear(numbered(100+round), 0, Subnet{})
+			}
+			table.nextDials(now)
+			table.turnedAway(numbered(99+round).id, now)
+			table.appointStandIns(now)
+			now = now.Add(time.Second)
+		}
+		if chosen, _ := table.tally((*entry).isChosen); chosen != 4 {
+			t.Errorf("with dials hanging (%t), %d peers count as chosen, want the hostile one and 3 more", hanging, chosen)
+		}
 	}
 }

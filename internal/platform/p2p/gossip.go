@@ -22,6 +22,10 @@ const GossipBytesMax = 4 << 20
 // packetBytesMax allows for what gossipsub puts around a message.
 const packetBytesMax = GossipBytesMax + 1024
 
+// controlBytesMax bounds all of a packet but its messages' data. Decoded, such bytes can take a hundred
+// times the room. Gossipsub splits its own packets to fit.
+const controlBytesMax = 16 << 10
+
 // A host may subscribe to this many topics that we have not joined, with names this long.
 const (
 	strangeTopicsMax  = 16
@@ -112,6 +116,7 @@ func (h *Host) openGossip() error {
 		pubsub.WithPeerFilter(func(id PeerID, _ string) bool { return h.isPeer(id) }),
 		pubsub.WithAppSpecificRpcInspector(h.prefilter),
 		pubsub.WithMaxMessageSize(packetBytesMax),
+		pubsub.WithMaxControlMessageSize(controlBytesMax),
 		pubsub.WithPeerOutboundQueueSize(256),
 		pubsub.WithValidateQueueSize(256),
 		pubsub.WithValidateWorkers(2),
@@ -221,6 +226,11 @@ func (h *Host) prefilter(from PeerID, rpc *pubsub.RPC) error {
 		t.count.dropped.Inc()
 		return true
 	})
+	// Gossipsub passes a message on with any fields that it does not know. Nothing judges those, so a
+	// relayer could add some to a genuine block, and have every host after it carry them.
+	for i, message := range rpc.Publish {
+		rpc.Publish[i] = &pubsubpb.Message{Topic: message.Topic, Data: message.GetData()}
+	}
 	return nil
 }
 

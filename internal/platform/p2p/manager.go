@@ -134,7 +134,7 @@ func (m *manager) step() {
 		peers[e.id] = e.joinedAt
 	}
 	dials := m.table.nextDials(now)
-	m.table.appointStandIns()
+	m.table.appointStandIns(now)
 	unwanted := m.table.unwanted
 	m.table.unwanted = nil
 	if surplus, drop := m.table.nextDrop(now, func(id PeerID) bool { return m.protected[id] > 0 }); drop {

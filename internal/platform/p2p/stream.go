@@ -222,11 +222,9 @@ func (s *Stream) receive(stream network.Stream) {
 		}
 		s.count.received.Inc()
 		s.host.touch(from)
-		if err := s.config.Handle(from, message); err != nil {
-			s.host.banIfMisbehaved(from, err)
-			if s.host.Banned(from) {
-				return
-			}
+		s.host.banIfMisbehaved(from, s.config.Handle(from, message))
+		if s.host.Banned(from) { // Perhaps for an earlier message, which its handler had only queued.
+			return
 		}
 	}
 }

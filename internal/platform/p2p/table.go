@@ -23,6 +23,8 @@ const (
 	fullRetryAfter = 30 * time.Second
 	// surplusGrace lets a returning peer rejoin gossip before its stand-in goes.
 	surplusGrace = 15 * time.Second
+	// standInAfter is long enough for a round of dials, and then for those to the hosts that they refer us to.
+	standInAfter = 5 * time.Second
 	// failuresMax failed dials make the table forget a host that it never had.
 	failuresMax = 6
 )
@@ -74,6 +76,8 @@ type table struct {
 	entries     map[PeerID]*entry
 	// unwanted have lost their places, and are yet to be hung up on.
 	unwanted []PeerID
+	// shortSince is when the hosts that we dialled last filled the chosen places, or when we began to dial.
+	shortSince time.Time
 }
 
 func newTable(self PeerID, target int) *table {
@@ -162,10 +166,17 @@ func (t *table) nextDials(now time.Time) (dials []contact) {
 // appointStandIns fills the chosen places that dialling cannot with the longest-standing callers. In a
 // small network everybody may have called us first, and we would otherwise choose nobody, or only
 // attackers. A stand-in is as far apart as a dialled peer must be, and gives way to one.
-func (t *table) appointStandIns() {
+//
+// Dials that are under way are waited for, but only for standInAfter: anyone can supply addresses at
+// which a dial hangs, and so keep the honest callers from ever counting.
+func (t *table) appointStandIns(now time.Time) {
 	chosen := t.matching(func(e *entry) bool { return e.standing == outboundPeer })
 	hopeful, _ := t.tally(func(e *entry) bool { return e.standing == dialling && e.failures == 0 && !e.isLost() })
-	callers := t.matching(func(e *entry) bool { return e.standing == inboundPeer && (e.standIn || hopeful == 0) })
+	if len(chosen) >= t.outboundMin || t.shortSince.IsZero() {
+		t.shortSince = now
+	}
+	due := hopeful == 0 || now.Sub(t.shortSince) >= standInAfter
+	callers := t.matching(func(e *entry) bool { return e.standing == inboundPeer && (e.standIn || due) })
 	slices.SortFunc(callers, func(a, b *entry) int { return a.joinedAt.Compare(b.joinedAt) })
 	for _, e := range callers {
 		if e.standIn = len(chosen) < t.outboundMin && e.isApart(chosen); e.standIn {

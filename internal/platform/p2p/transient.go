@@ -1,10 +1,7 @@
 package p2p
 
 import (
-	"bufio"
 	"context"
-	"encoding/binary"
-	"io"
 
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/network"
@@ -26,6 +23,10 @@ const (
 	transientCopiesPerSecond, transientCopiesBurst = 1, 2
 	// A subnet may send Kademlia this many bytes, which is some ten questions a second.
 	lookUpBytesPerSecond, lookUpBytesBurst = 512, 4 << 10
+	// Kademlia's own limit is 4 MiB either way. A question names one key, and an answer lists a bucket of
+	// hosts, each of which Kademlia cuts to 8 KiB.
+	lookUpQuestionBytesMax = 1 << 10
+	lookUpAnswerBytesMax   = (kademliaBucketSize + 2) * 8 << 10
 )
 
 type gossipHost struct {
@@ -63,11 +64,9 @@ func (g *gossipHost) NewStream(ctx context.Context, id PeerID, names ...protocol
 type gossipStream struct {
 	network.Stream
 
-	host   *gossipHost
-	subnet Subnet
-	reader *bufio.Reader
-	length []byte // The part of the present packet's length that has yet to be passed on.
-	left   uint64 // And of the packet.
+	host    *gossipHost
+	subnet  Subnet
+	packets packetReader
 }
 
 func (s *gossipStream) isUninvited() bool { return !s.host.owner.heeds(s.Conn().RemotePeer()) }
@@ -83,40 +82,12 @@ func (s *gossipStream) Write(packet []byte) (int, error) {
 // Read skips the large packets of an uninvited guest. Gossipsub would read each into memory whole,
 // before [Host.prefilter] could drop its messages.
 func (s *gossipStream) Read(p []byte) (int, error) {
-	if s.reader == nil {
-		s.reader = bufio.NewReader(s.Stream)
-	}
-	for len(s.length) == 0 && s.left == 0 {
-		if err := s.nextPacket(); err != nil {
-			return 0, err
+	return s.packets.read(s.Stream, p, func(bytes uint64) (keep bool, err error) {
+		if !s.isUninvited() || bytes > packetBytesMax { // Gossipsub refuses a longer one by itself.
+			return true, nil
 		}
-	}
-	if len(s.length) > 0 {
-		n := copy(p, s.length)
-		s.length = s.length[n:]
-		return n, nil
-	}
-	n, err := s.reader.Read(p[:min(uint64(len(p)), s.left)])
-	s.left -= uint64(n)
-	return n, err
-}
-
-func (s *gossipStream) nextPacket() error {
-	bytes, err := binary.ReadUvarint(s.reader)
-	if err != nil {
-		return err
-	}
-	if s.isUninvited() && bytes <= packetBytesMax { // Gossipsub refuses a longer one by itself.
-		if err := s.host.packets.Of(s.subnet).Wait(s.host.owner.life); err != nil {
-			return err
-		}
-		if bytes > smallPacketBytesMax {
-			_, err := io.CopyN(io.Discard, s.reader, int64(bytes))
-			return err
-		}
-	}
-	s.length, s.left = binary.AppendUvarint(nil, bytes), bytes
-	return nil
+		return bytes <= smallPacketBytesMax, s.host.packets.Of(s.subnet).Wait(s.host.owner.life)
+	})
 }
 
 // lookUpHost reads Kademlia's questions slowly, since each answer is twenty times their size.
@@ -134,8 +105,17 @@ func newLookUpHost(h *Host) lookUpHost {
 
 func (l lookUpHost) SetStreamHandler(name protocol.ID, handle network.StreamHandler) {
 	l.Host.SetStreamHandler(name, func(stream network.Stream) {
-		handle(lookUpStream{Stream: stream, host: l, subnet: l.owner.subnetOn(stream.Conn())})
+		paced := lookUpStream{Stream: stream, host: l, subnet: l.owner.subnetOn(stream.Conn())}
+		handle(&boundedStream{Stream: paced, bytesMax: lookUpQuestionBytesMax})
 	})
+}
+
+func (l lookUpHost) NewStream(ctx context.Context, id PeerID, names ...protocol.ID) (network.Stream, error) {
+	stream, err := l.Host.NewStream(ctx, id, names...)
+	if err != nil {
+		return nil, err
+	}
+	return &boundedStream{Stream: stream, bytesMax: lookUpAnswerBytesMax}, nil
 }
 
 type lookUpStream struct {
