@@ -270,3 +270,29 @@ func TestADamagedFileYieldsNoRecords(t *testing.T) {
 }
 
 func noSalts(c *beacon.Committee) []wire.Hash { return make([]wire.Hash, c.Size()) }
+
+// A peer can have hundreds of messages waiting by the time that its first is found to be forged.
+func TestWhatABannedPeerLeftWaitingIsNotChecked(t *testing.T) {
+	n := newTestNetwork(t, 4)
+	node := n.start(nil, vfs.NewMem())
+	send := func(from p2p.PeerID, round beacon.Round, signers []*bls.SecretKey) beacon.Statement {
+		statement := beacon.Statement{Kind: beacon.Notarize, Position: beacon.Position{Round: round}, Slot: 1, Block: wire.Hash{1}}
+		root := statement.Root(testChain)
+		vote := beacon.Vote{
+			Statement: statement, Signers: beacon.NewBitmap(4, 0, 1, 2, 3), Signature: bls.SumSecretKeys(signers).Sign(root[:]),
+		}
+		if err := node.receive(from, wire.MustMarshal(&route.Message{Purpose: route.Result, Votes: []beacon.Vote{vote}})); err != nil {
+			t.Fatal(err)
+		}
+		return statement
+	}
+	n.awaitCertificate(n.committee, send("forger", 0, n.secrets), node)
+	send("forger", 1, n.secrets[:1])
+	send("forger", 2, n.secrets) // It is genuine, so that checking it would show.
+	n.awaitCertificate(n.committee, send("honest", 3, n.secrets), node)
+	node.locked(func() {
+		if len(node.aggregates) != 2 {
+			t.Errorf("%d certificates were taken, want 2", len(node.aggregates))
+		}
+	})
+}

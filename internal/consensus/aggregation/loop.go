@@ -42,12 +42,20 @@ func (l *loop) run(ctx context.Context) {
 		case order := <-l.orders:
 			step = func() { order(l) }
 		case a := <-l.arrivals:
-			step = func() { l.router.Receive(route.Peer(a.from), a.message) }
+			step = func() { l.receive(a) }
 		case <-relayDue:
 			step = l.router.Tick
 		case <-ticker.C:
 			step = l.tick
 		}
+	}
+}
+
+// receive drops what a peer queued before it was banned. A new identity can send hundreds of forgeries
+// at once, and each would cost a signature check while honest votes wait behind them.
+func (l *loop) receive(a arrival) {
+	if !l.config.Host.Banned(a.from) {
+		l.router.Receive(route.Peer(a.from), a.message)
 	}
 }
 
