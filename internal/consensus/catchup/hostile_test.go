@@ -3,6 +3,7 @@ package catchup_test
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -183,5 +184,91 @@ func TestAPastSetIsNotBelievedAgainstAChosenPeersProofOfHowItsEraEnded(t *testin
 	})
 	if height := c.View().TopHeight; height > 0 || c.host.Banned(witness.host.ID()) {
 		t.Errorf("the node restarted at height %d, or banned the witness", height)
+	}
+}
+
+// ask fetches a block from a node by its hash and by its height, and returns all that it is sent.
+func (w *world) ask(c *client, header *beacon.Header) (blocks []*beacon.Block) {
+	host := p2ptest.New(w, p2ptest.Config())
+	exchange := peers.New(peers.Config{Host: host})
+	if _, err := host.Learn(c.host.Address()); err != nil {
+		w.Fatal(err)
+	}
+	byHash, err := exchange.Block(w.Context(), c.host.ID(), header.Hash(), 0, new(atomic.Int64))
+	if err != nil {
+		w.Fatal(err)
+	}
+	byHeight, err := exchange.Range(w.Context(), c.host.ID(), header.Height, 1, new(atomic.Int64))
+	if err != nil {
+		w.Fatal(err)
+	}
+	return append(byHash.Blocks, byHeight.Blocks...)
+}
+
+// No hash covers a block's notarization, so whoever serves a checkpoint can leave it out.
+func TestANodeIsNotBlamedForTheBlockThatCameWithItsCheckpoint(t *testing.T) {
+	for name, strips := range map[string]bool{"whole": false, "stripped": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			chain := w.chain().GrowFinal(40)
+			block := *chain.Tip()
+			if strips {
+				block.Notarizations = nil
+			}
+			final, supplier := chain.Status().Finalized, p2ptest.New(t, p2ptest.Config())
+			for name, answer := range map[string]any{
+				"beacon-status/1": &peers.Status{
+					Head: block.Header.Hash(), HeadHeight: 40, HeadPosition: block.Header.Position, FinalizedHeight: 40, OldestHeight: 40,
+				},
+				"beacon-checkpoint/1": &peers.Offer{
+					Proof: *final.Proof, Block: block, Summary: final.State.Summary(), Tables: final.State.Tables(),
+				},
+			} {
+				supplier.Serve(p2p.ServiceConfig{Name: name, RequestBytesMax: 8 << 10, ResponseBytesMax: 8 << 20,
+					Handle: func(context.Context, p2p.PeerID, []byte) ([]byte, error) { return wire.Marshal(answer) }})
+			}
+			p2ptest.Start(t, supplier.Run)
+			w.boot = append(w.boot, supplier)
+			restarted := w.join(consensustest.NewStore(t), nil)
+			w.awaitLevel(restarted, chain)
+
+			w.boot = nil
+			behind := w.join(w.chain().GrowFinal(39).Store, nil)
+			for _, served := range w.ask(restarted, &block.Header) {
+				if err := behind.Import(t.Context(), []*beacon.Block{served}, nil); errors.Is(err, p2p.ErrMisbehaved) {
+					t.Error("it would be banned:", err)
+				}
+			}
+		})
+	}
+}
+
+// The liar has relayed the last block, so it is asked first. It answers with the right header and a
+// body that names an unknown era, which is no proof against it.
+func TestAMissingBlockIsAskedOfAnotherPeerAfterAnAnswerThatCannotBeTaken(t *testing.T) {
+	for name, spoils := range map[string]bool{"honest": false, "spoilt": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			chain := w.chain().Grow(2)
+			block := *chain.Tip()
+			if spoils {
+				block.Body.Closings = []beacon.Vote{{Statement: beacon.Statement{Position: beacon.Position{Era: 9}}}}
+			}
+			liar := p2ptest.New(t, p2ptest.Config())
+			liar.Serve(p2p.ServiceConfig{Name: "beacon-block/1", RequestBytesMax: 8 << 10, ResponseBytesMax: 8 << 20, Burst: 1 << 20,
+				Handle: func(context.Context, p2p.PeerID, []byte) ([]byte, error) {
+					return wire.Marshal(&blocksAnswer{Blocks: [][]byte{wire.MustMarshal(&block)}})
+				}})
+			p2ptest.Start(t, liar.Run)
+			w.boot = append(w.boot, liar)
+			w.serve(&server{Chain: chain, claim: func(s *core.Status) { *s = core.Status{} }})
+			c := w.join(w.chain().Grow(1).Store, nil)
+			p2ptest.Await(t, "it has both peers", func() bool { return len(c.host.Peers()) == 2 })
+			c.syncer.SetRelayer(liar.ID())
+			p2ptest.Await(t, "it has the block", func() bool {
+				c.syncer.Fetch(block.Header.Hash())
+				return c.syncer.Holds(block.Header.Hash())
+			})
+		})
 	}
 }

@@ -3,6 +3,7 @@ package catchup
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,22 +71,29 @@ func (s *Syncer) fetch(ctx context.Context, block wire.Hash) {
 	if forked := s.forkedAt.Load(); forked != nil && time.Since(*forked) < forkLastsSlots*s.slot {
 		aboveHeight = max(view.Finalized.Header.Height, s.progress.goal())
 	}
-	got := hedge(ctx, leading(first, others), s.slot, urgentSlots*s.slot, func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) (peers.Run, error) {
+	ask := func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) (peers.Run, error) {
 		run, err := s.exchange.Block(ctx, peer, block, aboveHeight, arrived)
 		if err == nil && len(run.Blocks) == 0 {
 			err = errLacks
 		}
 		return run, err
-	})
-	if got.err != nil {
-		s.log.Debug("could not fetch a block", "block", block.Short(), "why", got.err)
-		return
 	}
-	if oldest := got.value.Blocks[0].Header; s.config.Store.Link(oldest.Parent) == nil {
-		s.forkedAt.Store(new(time.Now()))
-	}
-	s.blame(got.from, s.config.Driver.Import(ctx, got.value.Blocks, nil))
-	if s.config.Store.Link(block) == nil { // The gap is deeper than one answer.
-		s.suspectAhead(got.from)
+	// Not every spoilt answer is proof against its sender, who may well be first again next time.
+	order := leading(first, others)
+	for range askedMax {
+		got := hedge(ctx, order, s.slot, urgentSlots*s.slot, ask)
+		if got.err != nil {
+			s.log.Debug("could not fetch a block", "block", block.Short(), "why", got.err)
+			return
+		}
+		err := s.config.Driver.Import(ctx, got.value.Blocks, nil)
+		s.blame(got.from, err)
+		if s.config.Store.Link(block) == nil { // The gap may be deeper than one answer.
+			s.suspectAhead(got.from)
+		}
+		if err == nil {
+			return
+		}
+		order = slices.DeleteFunc(order, func(peer p2p.PeerID) bool { return peer == got.from })
 	}
 }

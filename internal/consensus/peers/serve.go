@@ -84,7 +84,7 @@ func (e *Exchange) ownStatus() *Status {
 	status := &Status{
 		TimeMs: e.config.Clock.NowMs(),
 		Head:   view.Head.Hash(), HeadHeight: view.Head.Height, HeadPosition: view.Head.Position,
-		FinalizedHeight: view.Finalized.Header.Height, OldestHeight: e.config.Store.Oldest(),
+		FinalizedHeight: view.Finalized.Header.Height, OldestHeight: e.oldestServed(),
 		Vouches: e.config.Vouches(),
 	}
 	// The finalization goes first: one who has it does not sign for the rounds that it has ended.
@@ -97,6 +97,16 @@ func (e *Exchange) ownStatus() *Status {
 	return status
 }
 
+// oldestServed leaves out the oldest block of a chain that does not begin at genesis. That one may have come
+// with a checkpoint, and then nothing has checked its notarization, which no hash covers. Whoever we sent
+// a false one would ban us.
+func (e *Exchange) oldestServed() (height uint64) {
+	if oldest := e.config.Store.Oldest(); oldest > 1 {
+		return oldest + 1
+	}
+	return 1
+}
+
 func (e *Exchange) answerStatus(_ context.Context, from p2p.PeerID, theirs *Status) (*Status, error) {
 	e.config.OnStatus(from, theirs)
 	return e.ownStatus(), nil
@@ -104,9 +114,10 @@ func (e *Exchange) answerStatus(_ context.Context, from p2p.PeerID, theirs *Stat
 
 func (e *Exchange) answerHash(_ context.Context, _ p2p.PeerID, request *hashRequest) (*blocksAnswer, error) {
 	answer, bytes := new(blocksAnswer), 0
+	oldest := e.oldestServed()
 	for hash := request.Block; len(answer.Blocks) < ancestorsMax && bytes < AnswerBytesEnough; {
 		link := e.config.Store.Link(hash)
-		if link == nil || hash != request.Block && link.Header.Height <= request.AboveHeight {
+		if link == nil || link.Header.Height < oldest || hash != request.Block && link.Header.Height <= request.AboveHeight {
 			break
 		}
 		encoded := e.config.Store.Encoded(hash)
@@ -141,7 +152,7 @@ func (e *Exchange) answerRange(ctx context.Context, _ p2p.PeerID, request *range
 
 // span lists up to count blocks of the head chain from a height on.
 func (e *Exchange) span(ctx context.Context, fromHeight uint64, count int) (hashes []wire.Hash) {
-	if count == 0 || fromHeight > e.config.Chain.Status().Head.Height {
+	if count == 0 || fromHeight < e.oldestServed() || fromHeight > e.config.Chain.Status().Head.Height {
 		return nil
 	}
 	finalized := e.config.Store.FinalizedHeight()
