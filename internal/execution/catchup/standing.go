@@ -31,7 +31,11 @@ const (
 
 	// examineWithin is the longest that unproved claims delay a node's start, however many there are.
 	examineWithin = 10 * time.Second
-	// dialWithin is how long a node gives its own dials before it makes do with callers.
+	// chosenWithin is the same for the claims of peers that the node chose, while those have not failed.
+	// A claim may never be put to the proof, and a liar can draw the proof out.
+	chosenWithin = time.Minute
+	// dialWithin is how long a node gives its own dials before it makes do with callers, or with
+	// the word of whoever answered first.
 	dialWithin = 3 * time.Second
 )
 
@@ -154,14 +158,19 @@ func (s *standing) unvouched(v *survey, heard []peers.Peer) string {
 		return ""
 	}
 	// In a small network strangers may be most of the witnesses, and must not keep a fresh head from being served.
-	if most(heard, func(p *peers.Peer) bool { return v.ahead(p) && (!fresh || !v.unproved[p.ID]) }) {
+	pending := func(p *peers.Peer) bool {
+		return v.ahead(p) && !v.unproved[p.ID] && v.now.Sub(s.heardSince) < chosenWithin
+	}
+	if most(heard, pending) || !fresh && most(heard, v.ahead) {
 		return "most of its peers say that they are ahead of it"
 	}
 	s.levelSince = cmp.Or(s.levelSince, v.now)
 	switch {
 	case !heard[0].Chosen && v.now.Sub(s.heardSince) < dialWithin:
 		return "it has only callers for peers, and is still dialling"
-	case count(v.peers, v.ahead) > 0 && v.now.Sub(s.levelSince) < examineWithin:
+	case !fresh && v.now.Sub(s.heardSince) < dialWithin:
+		return "its head is old, and it is still dialling"
+	case count(v.peers, v.ahead) > 0 && v.now.Sub(s.levelSince) < examineWithin, !fresh && count(heard, pending) > 0:
 		return "looking into a peer's claim of more work"
 	}
 	return ""

@@ -86,8 +86,9 @@ func TestWhenANodeBeginsToServeAMinedHead(t *testing.T) {
 		"callers flatter a stale node":        {freshSurvey().aged(time.Hour).add(50, false, 0), never},
 		"one subnet flatters a stale node":    {oneSubnet, never},
 		"empty nodes do not vouch for it":     {freshSurvey().aged(time.Hour).add(8, true, -1000), never},
-		"the miners have quit":                {freshSurvey().aged(time.Hour).add(3, true, 0), 0},
-		"callers outvote the chosen":          {freshSurvey().add(2, true, 3).add(50, false, 0), never},
+		"the miners have quit":                {freshSurvey().aged(time.Hour).add(3, true, 0), dialWithin},
+		"half say that its old head lags":     {freshSurvey().aged(time.Hour).add(4, true, 0).add(4, true, 9999), chosenWithin},
+		"callers outvote the chosen":          {freshSurvey().add(2, true, 3).add(50, false, 0), chosenWithin + examineWithin},
 		"a chosen peer and callers boast":     {freshSurvey().add(2, true, 0).add(1, true, 99).add(50, false, 99), examineWithin},
 		"most that it chose failed to prove":  {freshSurvey().add(5, true, 99).failing().add(3, true, 0), examineWithin},
 		"they failed, but its head is old":    {freshSurvey().aged(time.Hour).add(5, true, 99).failing().add(3, true, 0), never},
@@ -139,6 +140,39 @@ func TestAStreamOfBoastersDelaysANodesStartOnlyForAWhile(t *testing.T) {
 		v.now = v.now.Add(waited)
 		if serves := s.doubt(v) == ""; serves != (waited >= examineWithin) {
 			t.Fatalf("serving after %v: %t", waited, serves)
+		}
+	}
+}
+
+// Hostile hosts are among those that a returning node dials, and they can be the quickest to answer.
+func TestAStaleNodeWaitsForItsOtherDialsBeforeItBelievesThreeLevelPeers(t *testing.T) {
+	for _, honestAfter := range []time.Duration{0, time.Second} {
+		var s standing
+		for waited := time.Duration(0); waited < examineWithin; waited += 100 * time.Millisecond {
+			v := freshSurvey().aged(24*time.Hour).add(levelChosenMin, true, 0)
+			if v.now = v.now.Add(waited); waited >= honestAfter {
+				v.add(5, true, 40_000)
+			}
+			if s.doubt(v) == "" {
+				t.Errorf("with honest peers %v later, a head that is a day old was served after %v", honestAfter, waited)
+				break
+			}
+		}
+	}
+}
+
+// A peer that claims more work for a block that the node holds is never pursued, so its claim never fails.
+func TestClaimsThatAreNeverPutToTheProofKeepAFreshHeadBackOnlyForAWhile(t *testing.T) {
+	for name, v := range map[string]*survey{
+		"failed":   freshSurvey().add(4, true, 99).failing().add(3, true, 0),
+		"untested": freshSurvey().add(4, true, 99).add(3, true, 0),
+	} {
+		var s standing
+		s.doubt(v)
+		v.now = v.now.Add(chosenWithin)
+		s.doubt(v)
+		if v.now = v.now.Add(examineWithin); s.doubt(v) != "" {
+			t.Errorf("%s: %s", name, s.doubt(v))
 		}
 	}
 }
