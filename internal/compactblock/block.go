@@ -12,11 +12,11 @@ const (
 	PrefilledMax = 64
 
 	transferBytesMax = 340
-	// BytesMax is above the encoding of any ledger block as it is gossiped, with its tags.
+	// BytesMax is above the encoding of any ledger block as it is gossiped, with its short ids.
 	BytesMax = PrefilledMax*transferBytesMax + ledger.TransfersMax*(len(ledger.ShortID{})+1) + 64<<10
 )
 
-// Compact returns a block as it is to be gossiped. It has no tags if it goes whole.
+// Compact returns a block as it is to be gossiped. It has no short ids if it goes whole.
 func Compact(chainID wire.Hash, block *ledger.Block) (compact ledger.Block, shortIDs []ledger.ShortID) {
 	if compact = *block; len(block.Body.Transfers) <= PrefilledMax {
 		return compact, nil
@@ -30,7 +30,7 @@ func Compact(chainID wire.Hash, block *ledger.Block) (compact ledger.Block, shor
 func Check(compact *ledger.Block, shortIDs []ledger.ShortID) error {
 	prefilled := len(compact.Body.Transfers)
 	if prefilled > PrefilledMax || len(shortIDs) > 0 && len(shortIDs) <= PrefilledMax {
-		return fmt.Errorf("a block was gossiped with %d transfers and %d tags", prefilled, len(shortIDs))
+		return fmt.Errorf("a block was gossiped with %d transfers and %d short ids", prefilled, len(shortIDs))
 	}
 	return nil
 }
@@ -43,8 +43,8 @@ type partialBlock struct {
 	have           []bool
 	missing        int
 
-	// wanted leads from a tag to the last place that lacks it, and twin from each place to an earlier
-	// one with the same tag, or to itself. A block that repeats a transfer must reach the engine to be refused.
+	// wanted leads from a short id to the last place that lacks it, and twin from each place to an earlier
+	// one with the same short id, or to itself. A block that repeats a transfer must reach the engine to be refused.
 	wanted map[ledger.ShortID]uint16
 	twin   []uint16
 }

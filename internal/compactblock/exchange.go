@@ -25,7 +25,7 @@ const (
 const (
 	// timeoutDefault is about the longest round trip.
 	timeoutDefault = 1500 * time.Millisecond
-	// In units of the patience: how long a block may take to fill, and how long it is kept after its last use.
+	// In units of the timeout: how long a block may take to reconstruct, and how long it is kept after its last use.
 	reconstructsFor = 6
 	servedFor       = 3
 
@@ -41,7 +41,7 @@ type question struct {
 	Places []uint16 `ssz-max:"512"`
 }
 
-// answer brings some of them. Their tags say which.
+// answer brings some of them. Their short ids say which.
 type answer struct {
 	Block     wire.Hash
 	Transfers []ledger.Transfer `ssz-max:"512"`
@@ -59,7 +59,7 @@ type Config struct {
 	Metrics prometheus.Registerer
 }
 
-// An Exchange fills short blocks, and helps its peers to. Its methods are safe for concurrent use.
+// An Exchange reconstructs compact blocks, and helps its peers to. Its methods are safe for concurrent use.
 type Exchange struct {
 	config             Config
 	questions, answers *p2p.Stream
@@ -69,7 +69,7 @@ type Exchange struct {
 	cached []*entry
 }
 
-// An entry is a block that is being filled, or was lately.
+// An entry is a block that is being reconstructed, or was lately.
 type entry struct {
 	*partialBlock
 
@@ -77,7 +77,7 @@ type entry struct {
 	sender p2p.PeerID // Empty if the block was offered.
 	askers map[p2p.PeerID]*asker
 	expiry *time.Timer
-	// over is closed when the entry is filled, or dropped unfilled.
+	// over is closed when the entry is reconstructed, or dropped incomplete.
 	over chan struct{}
 
 	plan    plan
@@ -103,16 +103,17 @@ func New(config Config) *Exchange {
 	return x
 }
 
-// Offer serves a block's transfers for a while. Call it before gossiping the block's tags.
+// Offer serves a block's transfers for a while. Call it before gossiping the block's short ids.
 func (x *Exchange) Offer(block *ledger.Block) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	close(x.cache(wholeBlock(block), block.Header.TimeMs, servedFor).over)
 }
 
-// cache makes room by dropping the block whose time is furthest from now, since whoever would crowd
-// out the newest has few turns near it. Anyone can copy a work block under false tags, so among
-// equals it drops one from the sender of the most. It requires mu.
+// cache adds an entry. If there are too many, it drops the block whose time is furthest from now. A
+// proposer can sign blocks only for its own turns, and few of those are near the present, so it cannot
+// crowd out the honest block that is. Anyone can copy a work block under false short ids, so among
+// equals it drops one from the peer that has sent the most. It requires mu.
 func (x *Exchange) cache(d *partialBlock, timeMs uint64, timeouts time.Duration) *entry {
 	if len(x.cached) == blocksMax {
 		nowMs := x.config.Clock.NowMs()
@@ -200,7 +201,7 @@ func (x *Exchange) receiveQuestion(from p2p.PeerID, message []byte) error {
 	}
 	if a != nil && a.sent+len(q.Places) <= 2*len(e.transfers) {
 		sentBefore := a.sent
-		// A place beyond the end is no fault of the asker's: the proposer may have told it other tags.
+		// A place beyond the end is no fault of the asker's: the proposer may have told it other short ids.
 		a.owed = slices.DeleteFunc(q.Places, func(place uint16) bool { return int(place) >= len(e.transfers) })
 		if x.serve(e, from, a); e.missing == 0 && a.sent > sentBefore {
 			e.expiry.Reset(servedFor * x.config.Timeout)
@@ -209,7 +210,7 @@ func (x *Exchange) receiveQuestion(from p2p.PeerID, message []byte) error {
 	return nil
 }
 
-// fullest chooses among the entries of a block, which has several if a relayer has changed its tags.
+// fullest chooses among the entries of a block, which has several if a relayer has changed its short ids.
 // It requires mu.
 func (x *Exchange) fullest(block wire.Hash) (best *entry) {
 	for _, e := range x.cached {
@@ -220,7 +221,7 @@ func (x *Exchange) fullest(block wire.Hash) (best *entry) {
 	return best
 }
 
-// receiveAnswer blames nobody for transfers that do not fit, since it may be the tags that are false.
+// receiveAnswer blames nobody for transfers that do not fit, since it may be the short ids that are false.
 func (x *Exchange) receiveAnswer(from p2p.PeerID, message []byte) error {
 	var a answer
 	if err := wire.Unmarshal(message, &a); err != nil {

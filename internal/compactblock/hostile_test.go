@@ -11,7 +11,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// beginFalse begins a block under tags that are its own, but in the wrong order.
+// beginFalse begins a block under short ids that are its own, but in the wrong order.
 func (n *node) beginFalse(block *ledger.Block, sender p2p.PeerID) func(context.Context) (*ledger.Block, error) {
 	compact, shortIDs := Compact(chainID, block)
 	slices.Reverse(shortIDs)

@@ -15,7 +15,8 @@ type metrics struct {
 func newMetrics(registerer prometheus.Registerer) *metrics {
 	with := promauto.With(registerer)
 	transfers := with.NewCounterVec(prometheus.CounterOpts{
-		Name: "larchmont_compact_block_transfers_total", Help: "Transfers of short blocks, by where they were found.",
+		Name: "larchmont_compact_block_transfers_total",
+		Help: "Transfers of compact blocks, by where they were found.",
 	}, []string{"source"})
 	return &metrics{
 		prefilled:     transfers.WithLabelValues("prefilled"),
@@ -23,10 +24,12 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		fromPoolLater: transfers.WithLabelValues("pool_later"),
 		fromPeers:     transfers.WithLabelValues("peers"),
 		incomplete: with.NewCounter(prometheus.CounterOpts{
-			Name: "larchmont_compact_block_incomplete_total", Help: "Short blocks that were given up on, or came whole first.",
+			Name: "larchmont_compact_block_incomplete_total",
+			Help: "Compact blocks that were given up on, or came whole first.",
 		}),
 		seconds: with.NewHistogram(prometheus.HistogramOpts{
-			Name: "larchmont_compact_block_reconstruction_seconds", Help: "From the receipt of a short block to having all its transfers.",
+			Name:    "larchmont_compact_block_reconstruction_seconds",
+			Help:    "From the receipt of a compact block to having all its transfers.",
 			Buckets: prometheus.ExponentialBuckets(0.0125, 2, 10),
 		}),
 	}

@@ -13,7 +13,7 @@ const batchMax = 512
 
 // plan decides whom to ask for which of a draft's transfers. It has no lock, clock or I/O.
 //
-// Each peer has one piece at a time, and gets another only when it has answered, so a slow link is
+// Each peer has one batch at a time, and gets another only when it has answered, so a slow link is
 // asked for little. Nodes begin at different places, so that when only the proposer has the
 // transfers they can soon get them from each other.
 type plan struct {
@@ -28,7 +28,7 @@ type batch struct {
 	answered bool
 }
 
-// pending reports whether a piece may still be expected.
+// pending reports whether a batch may still be expected.
 func (p *plan) pending(asked *batch, d *partialBlock, now time.Time) bool {
 	return now.Sub(asked.askedAt) < p.timeout && slices.ContainsFunc(asked.places, func(place uint16) bool { return !d.has(place) })
 }
@@ -57,7 +57,7 @@ func (p *plan) assign(d *partialBlock, peers []p2p.PeerID, now time.Time, ask fu
 	}
 }
 
-// busy makes a peer that failed sit out a turn, so that its piece goes to another.
+// busy makes a peer that failed sit out a turn, so that its batch goes to another.
 func (p *plan) busy(last *batch, d *partialBlock, now time.Time) bool {
 	delivered := last.answered && !slices.ContainsFunc(last.places, func(place uint16) bool { return !d.has(place) })
 	return !delivered && now.Sub(last.askedAt) < 2*p.timeout

@@ -26,7 +26,9 @@ const (
 	restsPerLook = 6
 	looksFor     = 2
 
-	// In a block larger than prefillUpTo, the newest that fit span too short a time to repay their bytes.
+	// Prefilling saves a round trip only if it covers every transfer that the block overtakes on its way.
+	// In a block larger than prefillUpTo, transfers are arriving so fast that PrefilledMax of them cover
+	// only a few milliseconds. The receiver must ask anyway, so such a block is not prefilled.
 	prefillUpTo = 8 * PrefilledMax
 	// newestWithin keeps a slow engine from delaying a block by more than its answer could save.
 	newestWithin = 50 * time.Millisecond
@@ -35,7 +37,7 @@ const (
 // ErrIncomplete means that neither the pool nor the peers had a block's transfers in time.
 var ErrIncomplete = errors.New("the block's transfers could not be found")
 
-// A Job is a short block to be filled.
+// A Job is a compact block to be reconstructed.
 type Job struct {
 	Block    *ledger.Block // It may carry a few of the transfers, in any order.
 	ShortIDs []ledger.ShortID
@@ -44,7 +46,7 @@ type Job struct {
 	Needless func() bool
 }
 
-// Newest returns the transfers that the outline of this node's own block should carry, since the
+// Newest returns the transfers that the compact form of this node's own block should carry, since the
 // block would overtake them. There may be none.
 func (x *Exchange) Newest(ctx context.Context, header *ledger.Header, shortIDs []ledger.ShortID) []ledger.Transfer {
 	if len(shortIDs) > prefillUpTo {
@@ -57,7 +59,7 @@ func (x *Exchange) Newest(ctx context.Context, header *ledger.Header, shortIDs [
 }
 
 // Begin makes room for a block, so that peers may ask for it from now on. The caller must then call
-// finish, which fills it. That fails with [ledger.ErrWrongBody] if the tags were not the block's own.
+// finish, which reconstructs it. That fails with [ledger.ErrWrongBody] if the short ids were not the block's own.
 func (x *Exchange) Begin(job Job) (finish func(context.Context) (*ledger.Block, error)) {
 	d := newPartialBlock(x.config.ChainID, job.Block.Header.Hash(), job.ShortIDs)
 	x.mu.Lock()
@@ -71,7 +73,7 @@ func (x *Exchange) Begin(job Job) (finish func(context.Context) (*ledger.Block, 
 	return f.finish
 }
 
-// Advancing reports whether a block is being filled, and has not stalled. Fetching it whole would
+// Advancing reports whether a block is being reconstructed, and has not stalled. Fetching it whole would
 // then take longer, and the room on the link that it needs.
 func (x *Exchange) Advancing(block wire.Hash) bool {
 	x.mu.Lock()

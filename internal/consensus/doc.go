@@ -1,10 +1,10 @@
 // Package consensus assembles the consensus process: the beacon chain, and through it the handoff.
 //
-//	core      decides; pure            registry  the validators; pure
-//	driver    saves, syncs, then acts  store     the chain on disk
-//	feeder    talks to the engine      collect   gathers votes into certificates
-//	peers     gossip and requests      catchup   fetches what gossip did not bring
-//	admin     the operator's listener
+//	core          decides; pure             registry     the validators; pure
+//	driver        saves, syncs, then acts   store        the chain on disk
+//	engineclient  talks to the engine       aggregation  adds votes up into certificates
+//	peers         gossip and requests       catchup      fetches what gossip did not bring
+//	admin         the operator's listener
 //
 // This package only wires those together, and follows the network file. It holds no rule.
 package consensus

@@ -15,7 +15,7 @@ const keysPollInterval = time.Second
 
 // runBeacon runs the node, and starts it afresh whenever the home's validator keys change. Handing
 // a key to the running node would be quicker, but that key may have signed elsewhere a moment ago,
-// and only a start waits as rule 12 demands.
+// and only a start waits as rule 12 ("Starting") demands.
 func (p *process) runBeacon(ctx context.Context, file *network.File) error {
 	loadedAt := p.keysChangedAt()
 	keys, err := p.loadKeys()

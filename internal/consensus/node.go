@@ -48,14 +48,14 @@ type node struct {
 	trusted  *catchup.Trusted
 	firstSet beacon.Set
 
-	store     *store.Store
-	driver    *driver.Driver
-	feeder    *engineclient.Client
-	host      *p2p.Host
-	collector *aggregation.Collector
-	syncer    *catchup.Syncer
-	gossip    *peers.Gossip
-	census    census
+	store        *store.Store
+	driver       *driver.Driver
+	engineClient *engineclient.Client
+	host         *p2p.Host
+	collector    *aggregation.Collector
+	syncer       *catchup.Syncer
+	gossip       *peers.Gossip
+	census       census
 }
 
 func (p *process) newNode(file *network.File, keys []*bls.SecretKey) *node {
@@ -99,11 +99,11 @@ func (n *node) run(ctx context.Context) (err error) {
 		outbox = p.WrapOutbox(outbox)
 	}
 	tasks.Go(func() error {
-		return n.driver.Run(ctx, driver.World{Outbox: outbox, Collector: n.collector, Engine: n.feeder, Fetch: n.gossip.Fetch})
+		return n.driver.Run(ctx, driver.World{Outbox: outbox, Collector: n.collector, Engine: n.engineClient, Fetch: n.gossip.Fetch})
 	})
 	tasks.Go(func() error { return n.host.Run(ctx) })
 	tasks.Go(func() error { return n.collector.Run(ctx) })
-	tasks.Go(func() error { n.feeder.Run(ctx); return nil })
+	tasks.Go(func() error { n.engineClient.Run(ctx); return nil })
 	tasks.Go(func() error { n.warnOfClockOffset(ctx); return nil })
 	tasks.Go(func() error { n.syncer.Run(ctx); return nil })
 	tasks.Go(func() error { return n.followEngine(ctx) })
@@ -142,7 +142,7 @@ func (n *node) openChain(file *network.File, signatures *driver.SignatureLog) (e
 		return err
 	}
 	n.warnIfTrustIsStale()
-	n.feeder = engineclient.New(engineclient.Config{
+	n.engineClient = engineclient.New(engineclient.Config{
 		Engine: n.engine, Store: n.store, Logger: n.Logger, OnResults: n.driver.Executed, Report: n.report,
 	}, n.configuration(file))
 	return nil

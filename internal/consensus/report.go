@@ -27,7 +27,7 @@ func (n *node) report() engineapi.Report {
 		Peers: len(n.host.Peers()), ClockOffsetMs: n.syncer.ClockOffsetMs(), NextProposalMs: n.nextProposalMs(view.Status),
 		Census: n.validators(),
 	}
-	switch trouble, progress, obstacle := n.feeder.Trouble(), n.syncer.Progress(), n.syncer.Obstacle(); {
+	switch trouble, progress, obstacle := n.engineClient.Trouble(), n.syncer.Progress(), n.syncer.Obstacle(); {
 	case view.Halt != "":
 		report.Syncing = view.Halt
 	case view.ClockFault != "":
@@ -136,5 +136,5 @@ func (n *node) registerMetrics() {
 	flag("halted", "1 if the network is bound to a block that this node holds invalid.", func() bool { return view().Halt != "" })
 	flag("clock_fault", "1 while a wrong clock stops signing and serving.", func() bool { return view().ClockFault != "" })
 	flag("voting", "1 while this node's validators may vote.", func() bool { return view().Voting })
-	flag("engine_up", "1 while the engine answers and has the same settings.", func() bool { return n.feeder.Trouble() == nil })
+	flag("engine_up", "1 while the engine answers and has the same settings.", func() bool { return n.engineClient.Trouble() == nil })
 }

@@ -84,7 +84,7 @@ func (n *node) followEngine(ctx context.Context) error {
 		}
 		n.file, digest = next, next.Handoff.Digest()
 		n.collector.SetSignal(digest) // First, so that no report pairs the new settings with the old count.
-		n.feeder.Configure(n.configuration(next))
+		n.engineClient.Configure(n.configuration(next))
 		n.driver.Configure(ctx, handoff.RuleOf(next.Handoff), digest)
 		n.Logger.Info("took the engine's new handoff settings", "digest", digest.Short())
 	}

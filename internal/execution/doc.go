@@ -1,6 +1,6 @@
 // Package execution assembles the execution engine: the process that keeps the ledger and serves clients.
 //
-//	clients ── httpapi ──┬── pool ───── relay ───────────┐
+//	clients ── httpapi ──┬── mempool ── txgossip ────────┐
 //	                     │    │                          ├── p2p ── other engines
 //	consensus ─ engine ──┴── chain ──── peers, catchup ──┘
 //	                   miner ─┘└─ state, archive

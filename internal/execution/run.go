@@ -48,14 +48,14 @@ type node struct {
 
 	public, local, admin net.Listener // admin may be nil.
 
-	host   *p2p.Host
-	chain  *chain.Chain
-	pool   *mempool.Pool
-	engine *engine.Engine
-	relay  *txgossip.Gossip
-	peers  *peers.Set
-	syncer *catchup.Syncer
-	api    *httpapi.Server
+	host     *p2p.Host
+	chain    *chain.Chain
+	pool     *mempool.Pool
+	engine   *engine.Engine
+	txGossip *txgossip.Gossip
+	peers    *peers.Set
+	syncer   *catchup.Syncer
+	api      *httpapi.Server
 }
 
 // Run is the engine process. It returns nil once ctx has ended and all is closed.
@@ -190,10 +190,10 @@ func (n *node) assemble(context.Context) (err error) {
 		return n.pool.Close()
 	})
 	n.engine = engine.New(n.chain, func(timeMs uint64) []ledger.Transfer {
-		n.relay.Flush()
+		n.txGossip.Flush()
 		return n.candidates(timeMs, nil)
 	}, freshPool{n})
-	n.relay = txgossip.New(txgossip.Config{
+	n.txGossip = txgossip.New(txgossip.Config{
 		Host: n.host, Pool: n.pool, Legacy: func() bool { return n.chain.Settings() == nil }, Clock: n.Clock, Metrics: n.metrics,
 		NextProposalMs: n.engine.NextProposalMs, Mined: n.chain.Unfinalized,
 	})
@@ -214,11 +214,11 @@ func (n *node) assemble(context.Context) (err error) {
 	return nil
 }
 
-// freshPool is the pool as one who fills a block sees it: with what the relay has yet to hand over.
+// freshPool is the pool as one who fills a block sees it: with what the gossip has yet to hand over.
 type freshPool struct{ *node }
 
 func (p freshPool) All() iter.Seq2[wire.Hash, *ledger.Transfer] {
-	p.relay.Flush()
+	p.txGossip.Flush()
 	return p.pool.All()
 }
 
@@ -237,7 +237,7 @@ func (n *node) run(ctx context.Context) error {
 	}
 
 	parts, ctx := errgroup.WithContext(ctx)
-	for _, run := range []func(context.Context) error{n.chain.Run, n.pool.Run, n.host.Run, n.relay.Run, n.peers.Run, n.syncer.Run} {
+	for _, run := range []func(context.Context) error{n.chain.Run, n.pool.Run, n.host.Run, n.txGossip.Run, n.peers.Run, n.syncer.Run} {
 		parts.Go(func() error { return run(ctx) })
 	}
 	for _, run := range []func(context.Context){n.mine, n.watchNetwork, n.narrate} {

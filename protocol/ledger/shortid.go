@@ -3,7 +3,7 @@ package ledger
 import "github.com/larchmont-pay/larchmont/protocol/wire"
 
 // ShortID stands for one signed transfer in one block, for a node that probably has the transfer already.
-// Two of a full block and a full pool share a tag once in about 90,000 blocks, so only the header's
+// Two of a full block and a full pool share a short id once in about 90,000 blocks, so only the header's
 // BodyHash can show that the right ones were found.
 type ShortID [6]byte
 
@@ -14,7 +14,7 @@ func ShortIDOf(block, id wire.Hash, signature *Signature) ShortID {
 	return ShortID(sum[:])
 }
 
-// ShortIDs returns the tags of the block's transfers, in order.
+// ShortIDs returns the short ids of the block's transfers, in order.
 func (b *Block) ShortIDs(chainID wire.Hash) []ShortID {
 	hash, shortIDs := b.Header.Hash(), make([]ShortID, len(b.Body.Transfers))
 	for i := range shortIDs {

@@ -21,7 +21,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
-// dutyRounds is how far ahead proposers are listed. Rule 10 fixes them about that far.
+// dutyRounds is how far ahead proposers are listed. Rule 10 ("Proposers") fixes them about that far.
 const dutyRounds = 32
 
 const evidenceBytesMax = 16 << 10

@@ -44,7 +44,7 @@ type Config struct {
 	Clock  clock.Clock
 	Logger *slog.Logger
 
-	// OnAggregate receives each certificate, here votes by more than 1/3, and each census.
+	// OnAggregate receives each certificate, here votes by more than 1/3, and each participation sample.
 	// OnEvidence receives conflicting votes. Both are called by Run, which waits for them.
 	OnAggregate func(beacon.CheckedVote)
 	OnEvidence  func(beacon.Evidence)

@@ -32,9 +32,9 @@ func (l *loop) run(ctx context.Context) {
 		step()
 		l.act(l.router.Take())
 
-		var relayDue <-chan time.Time
+		var groupDue <-chan time.Time
 		if dueMs, due := l.router.DueMs(); due {
-			relayDue = time.After(l.config.Clock.Until(dueMs))
+			groupDue = time.After(l.config.Clock.Until(dueMs))
 		}
 		select {
 		case <-ctx.Done():
@@ -43,7 +43,7 @@ func (l *loop) run(ctx context.Context) {
 			step = func() { order(l) }
 		case a := <-l.arrivals:
 			step = func() { l.receive(a) }
-		case <-relayDue:
+		case <-groupDue:
 			step = l.router.Tick
 		case <-ticker.C:
 			step = l.tick

@@ -132,7 +132,7 @@ func (s *Syncer) Run(ctx context.Context) {
 		case <-ctx.Done():
 		case <-s.wake:
 		case <-pursued:
-			if s.pursuit.restarted { // That counts as a start, for rule 12, "Every start".
+			if s.pursuit.restarted { // That counts as a start, for rule 12, "Starting".
 				s.config.Driver.Disconnected(ctx)
 				s.beginSurvey()
 				s.claims.reread()
@@ -155,14 +155,14 @@ func (s *Syncer) Gossiped(ctx context.Context, from p2p.PeerID, block *beacon.Bl
 	return relay, err
 }
 
-// GossipedCompact does the same for a short block.
+// GossipedCompact does the same for a compact block.
 func (s *Syncer) GossipedCompact(ctx context.Context, from p2p.PeerID, compact *beacon.CompactBlock) (relay bool, err error) {
 	relay, err = s.config.Driver.GossipedCompact(ctx, compact)
 	s.noteGossip(from, relay, err)
 	return relay, err
 }
 
-// Reconstructed passes the driver a short block that has got its transfers.
+// Reconstructed passes the driver a compact block that has got its transfers.
 func (s *Syncer) Reconstructed(ctx context.Context, block *beacon.Block) error {
 	return s.config.Driver.Reconstructed(ctx, block)
 }

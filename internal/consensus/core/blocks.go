@@ -44,7 +44,7 @@ func (c *Core) attach(parent *node, hash wire.Hash, block *beacon.Block) error {
 }
 
 // needed reports whether a block must stay however many forks there are: others may depend on this
-// node to serve what it voted for (rule 8).
+// node to serve what it voted for (rule 8, "The disk comes first").
 func (c *Core) needed(n *node) bool {
 	return n == c.head || n == c.wanted || n == c.certificates.closed ||
 		slices.Contains(c.voter.notarized, n.ref()) || c.certificates.notarization(n.header.Statement(beacon.Notarize)) != nil
@@ -131,7 +131,7 @@ func (c *Core) certified(parent *node, block *beacon.Block) *beacon.Block {
 	return &completed
 }
 
-// checkPayload is the part of rule 14 that needs no engine.
+// checkPayload is the part of rule 14 ("Handoff") that needs no engine.
 func (c *Core) checkPayload(parent *node, block *beacon.Block) error {
 	payload, handedOff := block.Payload(), !parent.header.Payload.IsZero()
 	switch {

@@ -12,7 +12,7 @@ const certificatesMax = 64
 
 // certificates is what the node knows that quorums have signed.
 type certificates struct {
-	position beacon.Position // Rule 3.
+	position beacon.Position // Rule 3 ("Position").
 	highest  *beacon.Vote    // Gave the position.
 
 	notarizations []*beacon.Vote // By position.
@@ -23,9 +23,9 @@ type certificates struct {
 	closed  *node
 	closing *beacon.Vote
 
-	// finalizedNext is the position after the highest finalized one, for patience (rule 6).
+	// finalizedNext is the position after the highest finalized one, for patience (rule 6, "Notarizing").
 	finalizedNext beacon.Position
-	// notarizedSlot is that of the newest block known to be notarized (rule 11).
+	// notarizedSlot is that of the newest block known to be notarized (rule 11, "Here").
 	notarizedSlot beacon.Slot
 }
 
@@ -119,7 +119,7 @@ func passed(finalized *beacon.Header, statement beacon.Statement) bool {
 	return statement.Position.Less(finalized.Position) || statement.Slot < finalized.Slot
 }
 
-// raise moves the node's position up to one that a certificate opens, if that is higher (rule 3).
+// raise moves the node's position up to one that a certificate opens, if that is higher (rule 3, "Position").
 func (c *Core) raise(position beacon.Position, certificate *beacon.Vote) {
 	if !c.certificates.position.Less(position) {
 		return
@@ -151,7 +151,7 @@ func (c *Core) maybeFinalize() {
 	cs.finalizations = kept
 }
 
-// closeEra makes only the boundary final (rule 9): past it, the next set decides.
+// closeEra makes only the boundary final (rule 9, "Eras"): past it, the next set decides.
 func (c *Core) closeEra(n *node, finalization *beacon.Vote) {
 	cs, boundary := &c.certificates, c.tree.nodes[n.boundary()]
 	if boundary != c.tree.root {

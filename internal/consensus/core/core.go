@@ -48,7 +48,7 @@ type Core struct {
 }
 
 // New starts a core on a finalized block, which the caller has verified or trusts. The safety
-// record is the last one saved, or zero; since it may be old or lost, rule 12 applies either way.
+// record is the last one saved, or zero; since it may be old or lost, rule 12 ("Starting") applies either way.
 func New(config Config, nowMs uint64, from Checkpoint, safety Safety) (*Core, error) {
 	if from.State.Root() != from.Header.StateRoot {
 		return nil, fmt.Errorf("the validator registry is not that of block %s", from.Header.Ref())
@@ -151,7 +151,7 @@ type Status struct {
 	Head      beacon.Header
 	HeadState *registry.State
 	Finalized Checkpoint
-	// Voting is false while rule 12 holds back this node's notarize votes.
+	// Voting is false while rule 12 ("Starting") holds back this node's notarize votes.
 	Voting bool
 	// ClockFault says what is wrong with the clock, and what to do. It is usually empty.
 	ClockFault string

@@ -2,9 +2,15 @@
 // It has no goroutine, clock, socket, disk or secret key. A driver feeds it events through
 // [Core.Step] and carries out the [Output]; the node and the simulator drive the same code.
 //
+// The two votes on each block, notarize and finalize, are those of Simplex (Chan and Pass, 2023) and of
+// the Internet Computer's consensus, from which the ranked proposers also come. It departs from Simplex
+// in having no skip votes: blocks go on being made, and fork choice settles which one a round notarizes.
+// Changes of the validator set follow GRANDPA. The shape of Step follows etcd's raft library.
+// docs/glossary.md defines the words.
+//
 // Provided that the driver finishes each [Save] before its actions, the core promises that:
 //   - it never asks for two blocks in a turn or for conflicting votes, and after a start on an old
-//     or empty disk only in the one case that rule 12 admits;
+//     or empty disk only in the one case that rule 12 ("Starting") admits;
 //   - it notarizes and builds on only blocks whose payloads its own engine has found valid;
 //   - its finalized block only ever moves to a descendant, with a proof that a client can check;
 //   - the same events at the same times give the same outputs;
@@ -14,16 +20,17 @@
 //
 // Where the rules live:
 //
-//	verify.go       1, 10     signatures and proposers, checked before the core
-//	blocks.go       2, 9, 14  what makes a block valid
-//	inbox.go        2, 15     blocks that wait, fetching, limits on relaying
-//	certificates.go 3, 9      position and finality
-//	head.go         4, 14, 15 fork choice, and what the engine is asked
-//	turns.go        2, 5, 10  when a block may be made, and whose turn is used
-//	propose.go      5
-//	vote.go         6-8, 11, 12
-//	lease.go        13
-//	clock.go        16        what a wrong clock may and may not do
-//	slasher.go      8, 15     evidence
-//	assert.go                 what must hold after every step
+//	verify.go        1 Votes, 10 Proposers: signatures and proposers, checked before the core
+//	blocks.go        2 Blocks, 9 Eras, 14 Handoff: what makes a block valid
+//	inbox.go         2 Blocks, 15 Limits: blocks that wait, fetching, limits on relaying
+//	certificates.go  3 Position, 9 Eras: position and finality
+//	head.go          4 Head, 14 Handoff: fork choice, and what the engine is asked
+//	turns.go         2 Blocks, 5 Proposing: when a block may be made, and whose turn is used
+//	propose.go       5 Proposing
+//	vote.go          6 Notarizing, 7 Finalizing, 8 The disk comes first, 11 Here, 12 Starting
+//	lease.go         13 Head or syncing
+//	clock.go         16 Clocks: what a wrong clock may and may not do
+//	slasher.go       evidence of what rule 8 makes slashable
+//	sizelimit.go     how many transfers our own blocks take
+//	assert.go        what must hold after every step
 package core

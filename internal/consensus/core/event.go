@@ -18,9 +18,10 @@ type Tick struct{}
 type Source uint8
 
 const (
-	// Gossiped blocks came unasked, and are subject to rule 15's limits.
+	// Gossiped blocks came unasked, and are subject to rule 15, "Limits".
 	Gossiped Source = iota
-	// Fetched blocks were asked for, or filled from an outline. Given parents first, a run of them causes no [Fetch].
+	// Fetched blocks were asked for, or reconstructed from a compact block. Given parents first, a run of them causes
+	// no [Fetch].
 	Fetched
 	// Proposed blocks are this node's own, from [Core.Assemble].
 	Proposed
@@ -48,7 +49,7 @@ const (
 	// Invalid means that the payload or an ancestor breaks a rule.
 	Invalid
 	// Syncing means that the engine lacks an ancestor. For a transition block that makes it
-	// pending (rule 14); otherwise the engine is behind. Either is asked for again in the next slot.
+	// pending (rule 14, "Handoff"); otherwise the engine is behind. Either is asked for again in the next slot.
 	Syncing
 )
 
@@ -62,7 +63,7 @@ type Executed struct {
 }
 
 // Surveyed says that peers have been asked for their heads and highest finalizations, and that
-// what they named has been fetched or has timed out (rule 13). A node that expects no peers says
+// what they named has been fetched or has timed out (rule 13, "Head or syncing"). A node that expects no peers says
 // so at once. Nothing is signed before the first.
 type Surveyed struct{}
 

@@ -47,7 +47,7 @@ type bench struct {
 	choice     ForkChoice
 }
 
-// newBench starts the core before genesis, so that rule 12 holds nothing back.
+// newBench starts the core before genesis, so that rule 12 ("Starting") holds nothing back.
 func newBench(t *testing.T) *bench {
 	t.Helper()
 	genesis := &network.Beacon{TimeMs: genesisMs, Rules: network.DefaultRules()}

@@ -7,7 +7,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
 
-// Rule 13's spans.
+// The spans of rule 13, "Head or syncing".
 const (
 	leaseSlots   = 2 // At most this far ahead, so that the lease lapses soon after the process dies.
 	overdueSlots = 2
@@ -140,7 +140,7 @@ func (c *Core) overdueMs() uint64 {
 	return sinceMs + overdueSlots*c.config.Clock.SlotMs
 }
 
-// announce applies rule 13, and tells the engine of any change.
+// announce applies rule 13 ("Head or syncing"), and tells the engine of any change.
 func (c *Core) announce() {
 	root, clock := c.tree.root, c.config.Clock
 	choice := ForkChoice{

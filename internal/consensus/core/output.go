@@ -9,7 +9,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// Output is the work that one [Core.Step] leaves for the driver, in two stages (rule 8): Save,
+// Output is the work that one [Core.Step] leaves for the driver, in two stages (rule 8, "The disk comes first"): Save,
 // and only once that is done, Then. Outputs are carried out in the order of their steps; several
 // may be saved together, under one sync, before the actions of any.
 type Output struct {
@@ -122,7 +122,8 @@ type ForkChoice struct {
 	FinalizedPayload wire.Hash
 	Proof            *beacon.FinalityProof // Of Finalized; nil for genesis.
 
-	// LeaseUntilMs is when Head must stop being served as the head (rule 13); zero if it already has.
+	// LeaseUntilMs is when Head must stop being served as the head (rule 13, "Head or syncing"); zero if it already
+	// has.
 	LeaseUntilMs uint64
 	// Syncing says why there is no lease.
 	Syncing string

@@ -40,8 +40,9 @@ type VerifiedBlock struct{ block *beacon.Block }
 // Block returns the block, which must not be changed.
 func (v VerifiedBlock) Block() *beacon.Block { return v.block }
 
-// VerifiedCompactBlock is the event of a short block from its slot's proposer. It counts towards rule
-// 15's limit, and as evidence. Nothing else knows of a block until it is received whole.
+// VerifiedCompactBlock is the event of a compact block from its turn's proposer. It counts towards
+// the two blocks that are relayed for a turn (rule 15, "Limits"), and as evidence. Nothing else knows of
+// a block until it is received whole.
 type VerifiedCompactBlock struct{ signed beacon.SignedHeader }
 
 // Verifier is the only door into the core for what is signed. It does the costly checks, which
@@ -126,8 +127,8 @@ func (v *Verifier) Block(block *beacon.Block) (VerifiedBlock, error) {
 	return VerifiedBlock{block: block}, nil
 }
 
-// CompactBlock checks that a short block is from its slot's proposer, unchanged. That is enough to pass
-// it on. The rest is checked when it has been filled.
+// CompactBlock checks that a compact block is from its slot's proposer, unchanged. That is enough to pass
+// it on. The rest is checked when it has been reconstructed.
 func (v *Verifier) CompactBlock(compact *beacon.CompactBlock) (VerifiedCompactBlock, error) {
 	_, err := v.checkProposer(&compact.Block)
 	if err == nil {

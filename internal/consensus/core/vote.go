@@ -9,7 +9,7 @@ import (
 const (
 	// forgottenRounds is how far past a fresh certificate a forgotten notarize can lie, plus one.
 	forgottenRounds = 2
-	// patienceSlotsMax and patienceAfterRounds are rule 6's.
+	// patienceSlotsMax and patienceAfterRounds belong to rule 6, "Notarizing".
 	patienceSlotsMax    = 8
 	patienceAfterRounds = 3
 	// hereAfterSlots is how old the newest notarized block must be for rule 11.
@@ -24,7 +24,7 @@ type voter struct {
 	notarized []beacon.Ref  // At the node's position.
 	proposed  proposedTurns
 
-	// Rule 12.
+	// Rule 12 ("Starting").
 	freshSlot   beacon.Slot
 	proposeFrom beacon.Slot
 	caughtUp    bool
@@ -52,7 +52,8 @@ func (c *Core) restore(safety Safety) {
 	}
 }
 
-// saveSafety makes the record durable, and with it every block saved so far, before any action of this step (rule 8).
+// saveSafety makes the record durable, and with it every block saved so far, before any action of this step (rule 8,
+// "The disk comes first").
 func (c *Core) saveSafety() {
 	safety := &Safety{Position: c.certificates.position, Proposed: c.voter.proposed, Notarized: slices.Clone(c.voter.notarized)}
 	if highest := c.certificates.highest; highest != nil {
@@ -61,7 +62,7 @@ func (c *Core) saveSafety() {
 	c.out.Save.Safety, c.out.Save.Sync = safety, true
 }
 
-// maybeResume looks at a certificate for rule 12.
+// maybeResume looks at a certificate for rule 12 ("Starting").
 func (c *Core) maybeResume(statement beacon.Statement) {
 	v, position := &c.voter, statement.Position
 	if !c.begun(statement.Slot) {
@@ -73,12 +74,12 @@ func (c *Core) maybeResume(statement beacon.Statement) {
 	v.resumed = &resumption{era: position.Era, notarizeFrom: position.Round, finalizeFrom: position.Round + forgottenRounds}
 }
 
-// maySign is the part of rule 12 that covers blocks and here votes too.
+// maySign is the part of rule 12 ("Starting") that covers blocks and here votes too.
 func (c *Core) maySign() bool {
 	return c.voter.caughtUp && c.nowMs >= c.config.Clock.GenesisMs && c.announced.Halt == "" && !c.clockSilences()
 }
 
-// mayVote reports whether rule 12 lets the node cast a vote at a position of its own era.
+// mayVote reports whether rule 12 ("Starting") lets the node cast a vote at a position of its own era.
 func (c *Core) mayVote(kind beacon.Kind, position beacon.Position) bool {
 	v := &c.voter
 	switch {
@@ -118,7 +119,7 @@ func (c *Core) maybeNotarize() {
 func (c *Core) patience() beacon.Slot {
 	position, finalizedNext := c.certificates.position, c.certificates.finalizedNext
 	if !c.mayVote(beacon.Finalize, position) {
-		return 0 // Waiting only keeps a finalize possible, and rule 12 forbids one in this round anyway.
+		return 0 // Waiting only keeps a finalize possible, and rule 12 ("Starting") forbids one in this round anyway.
 	}
 	unfinalized := int64(position.Round) + 1 // r - f, where f is -1 until this era finalizes.
 	if finalizedNext.Era == position.Era {
@@ -131,7 +132,7 @@ func (c *Core) patience() beacon.Slot {
 	return beacon.Slot(min(max(unfinalized-patienceAfterRounds, 0), patienceSlotsMax))
 }
 
-// leaveRound raises the position past a notarization, and finalizes its block if it may (rule 7).
+// leaveRound raises the position past a notarization, and finalizes its block if it may (rule 7, "Finalizing").
 func (c *Core) leaveRound(notarization *beacon.Vote) {
 	statement := notarization.Statement
 	mixed := statement.Position == c.certificates.position &&

@@ -262,7 +262,7 @@ func (d *Driver) stepAt(nowMs uint64, event core.Event) core.Output {
 	return out
 }
 
-// flush is the second half of rule 8: sync, and only then act.
+// flush is the second half of rule 8 ("The disk comes first"): sync, and only then act.
 func (d *Driver) flush(ctx context.Context) error {
 	if d.needSync {
 		began := time.Now()

@@ -45,7 +45,7 @@ func newDriver(t *testing.T, network *consensustest.Network, config driver.Confi
 	return d
 }
 
-// run starts a driver, and a feeder for its engine.
+// run starts a driver, and an engine client for its engine.
 func run(t *testing.T, network *consensustest.Network, d *driver.Driver, on *store.Store, engine engineapi.Engine, outbox driver.Outbox) {
 	feed := engineclient.New(engineclient.Config{Engine: engine, Store: on, Logger: quiet, OnResults: d.Executed,
 		Report: func() engineapi.Report { return engineapi.Report{} }}, network.Settings)

@@ -41,7 +41,7 @@ func blame(err error) error {
 }
 
 // Gossiped takes a block that came unasked, and reports whether to relay it. That is known once its
-// signatures are checked, without waiting for the disk or the engine (rule 15). An error that is
+// signatures are checked, without waiting for the disk or the engine (rule 15, "Limits"). An error that is
 // the sender's fault wraps [p2p.ErrMisbehaved].
 func (d *Driver) Gossiped(ctx context.Context, block *beacon.Block) (relay bool, err error) {
 	delay := d.sinceTurn(block.Header.Turn())
@@ -69,7 +69,7 @@ func (d *Driver) Gossiped(ctx context.Context, block *beacon.Block) (relay bool,
 	return relay, err
 }
 
-// GossipedCompact is [Driver.Gossiped] for a short block. One that is relayed should be filled too.
+// GossipedCompact is [Driver.Gossiped] for a compact block. One that is relayed should be reconstructed too.
 func (d *Driver) GossipedCompact(ctx context.Context, compact *beacon.CompactBlock) (relay bool, err error) {
 	verifier, err := d.verifier()
 	if err != nil || d.config.Store.Link(compact.Block.Header.Hash()) != nil {
@@ -82,7 +82,7 @@ func (d *Driver) GossipedCompact(ctx context.Context, compact *beacon.CompactBlo
 	return query(ctx, d, func() bool { return d.step(verified).Relay })
 }
 
-// Reconstructed takes a block that was [Driver.Outlined]. An error is no fault of whoever relayed that.
+// Reconstructed takes a block that was [Driver.GossipedCompact]. An error is no fault of whoever relayed that.
 func (d *Driver) Reconstructed(ctx context.Context, block *beacon.Block) error {
 	delay := d.sinceTurn(block.Header.Turn())
 	verified, err := d.View().Verifier.Block(block)
@@ -228,7 +228,8 @@ func (d *Driver) Executed(ctx context.Context, results []engineclient.Result) {
 	})
 }
 
-// Surveyed says that peers have been asked for their heads, and those fetched or given up on (rule 13).
+// Surveyed says that peers have been asked for their heads, and those fetched or given up on (rule 13, "Head or
+// syncing").
 func (d *Driver) Surveyed(ctx context.Context) {
 	if _, err := d.verifier(); err == nil {
 		d.submit(ctx, func() { d.step(core.Surveyed{}) })
@@ -249,7 +250,7 @@ func (d *Driver) Configure(ctx context.Context, rule handoff.Rule, signal wire.H
 }
 
 // Restart moves the chain to a verified checkpoint and its block. That counts as a start for rule 12,
-// "Every start", so a new survey must follow if it reports true. A chain that holds the block already
+// "Starting", so a new survey must follow if it reports true. A chain that holds the block already
 // needs only the finalization, and its validators go on voting.
 func (d *Driver) Restart(ctx context.Context, checkpoint core.Checkpoint, block *beacon.Block) (bool, error) {
 	var restarted bool

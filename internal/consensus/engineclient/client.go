@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// refreshEvery is how often an idle feeder calls, and so how soon it notices a restarted engine.
+	// refreshEvery is how often an idle engine client calls, and so how soon it notices a restarted engine.
 	refreshEvery = time.Second
-	// callTimeout frees the feeder from an engine that hangs. The engine joins the repeated call
+	// callTimeout frees the engine client from an engine that hangs. The engine joins the repeated call
 	// to the first, so no work is lost.
 	callTimeout = 20 * time.Second
 	// verdictsKept need only outlast the forks that are still growing.
@@ -59,7 +59,7 @@ type Choice struct {
 	Halt            string
 }
 
-// Config is what a feeder works with.
+// Config is what an engine client works with.
 type Config struct {
 	Engine engineapi.Engine
 	Store  *store.Store
@@ -112,7 +112,7 @@ type engineState struct {
 	failure    error     // Why the last call failed.
 }
 
-// New returns a feeder that expects the engine to have these settings.
+// New returns an engine client that expects the engine to have these settings.
 func New(config Config, settings engineapi.Configuration) *Client {
 	f := &Client{
 		config:       config,

@@ -20,7 +20,7 @@ import (
 
 type engineState = consensustest.EngineState
 
-// rig is a feeder between a chain and an engine that holds its terminal block.
+// rig is an engine client between a chain and an engine that holds its terminal block.
 type rig struct {
 	*testing.T
 	*consensustest.Chain

@@ -1,5 +1,6 @@
 // Package engineclient is the consensus layer's side of the engine API. The driver tells it which blocks
 // need a verdict and where the head is; it brings the engine there, from wherever the engine is.
+// The split into two processes, and the verdicts VALID, INVALID and SYNCING, come from Ethereum's engine API.
 //
 // It promises that:
 //   - the driver never waits for the engine. Requests are remembered, joined and retried here;

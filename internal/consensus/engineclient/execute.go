@@ -303,7 +303,7 @@ func resultsFor(path []step, outcome Outcome, reason string) []Result {
 }
 
 // deliver hands over verdicts and retires their targets, and the one named. The driver has acted
-// on the verdicts before the feeder counts as idle, so the next fork choice is never a step back.
+// on the verdicts before the engine client counts as idle, so the next fork choice is never a step back.
 // Verdicts reached under a rule that has since changed are dropped, or they would outlive the purge.
 func (f *Client) deliver(ctx context.Context, rule handoff.Rule, retired wire.Hash, results []Result) {
 	results = slices.DeleteFunc(results, func(r Result) bool { return r.Outcome == Pending })

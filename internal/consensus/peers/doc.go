@@ -2,7 +2,7 @@
 // and requests for a status, blocks by hash or range, era proofs and checkpoints.
 //
 // It promises that:
-//   - a short block is relayed without waiting for the engine, and only as its proposer sealed it;
+//   - a compact block is relayed without waiting for the engine, and only as its proposer sealed it;
 //   - answering costs a bounded number of reads from the store and no signature check, so serving
 //     others cannot hold up this node's votes;
 //   - an answer is handed to the caller only if it has the shape that was asked for. A peer that

@@ -35,7 +35,7 @@ const (
 type Receiver interface {
 	// Gossiped takes a block that came whole, and reports whether to relay it.
 	Gossiped(ctx context.Context, from p2p.PeerID, block *beacon.Block) (relay bool, err error)
-	// GossipedCompact takes a short block, and reports whether to relay it and fill it.
+	// GossipedCompact takes a compact block, and reports whether to relay it and reconstruct it.
 	GossipedCompact(ctx context.Context, from p2p.PeerID, compact *beacon.CompactBlock) (relay bool, err error)
 	// Reconstructed takes a block that has got its transfers.
 	Reconstructed(ctx context.Context, block *beacon.Block) error
@@ -50,12 +50,12 @@ type GossipConfig struct {
 	Compact  compactblock.Config
 	BeaconID beacon.ID
 	Slots    beacon.Clock
-	Keys     []*bls.SecretKey // They seal the outlines of this node's blocks.
+	Keys     []*bls.SecretKey // They seal the compact forms of this node's blocks.
 	Receiver Receiver
 	Logger   *slog.Logger
 }
 
-// Gossip spreads blocks. One with more than a few transfers goes short, and is passed on before it is filled.
+// Gossip spreads blocks. One with more than a few transfers goes compact, and is passed on before it is reconstructed.
 type Gossip struct {
 	config   GossipConfig
 	keys     map[bls.PublicKey]*bls.SecretKey
@@ -64,15 +64,15 @@ type Gossip struct {
 	judging  chan struct{}
 	tasks    sync.WaitGroup
 
-	mu      sync.Mutex
-	filling map[wire.Hash]wire.Hash // The payload of each block being filled, until a fetch has waited for it.
+	mu             sync.Mutex
+	reconstructing map[wire.Hash]wire.Hash // The payload of each block being reconstructed, until a fetch has waited for it.
 }
 
 // JoinGossip subscribes the host to blocks. Call [Gossip.Wait] once the host has closed.
 func JoinGossip(config GossipConfig) (_ *Gossip, err error) {
 	g := &Gossip{
 		config: config, keys: map[bls.PublicKey]*bls.SecretKey{}, exchange: compactblock.New(config.Compact),
-		judging: make(chan struct{}, judgingMax), filling: map[wire.Hash]wire.Hash{},
+		judging: make(chan struct{}, judgingMax), reconstructing: map[wire.Hash]wire.Hash{},
 	}
 	for _, secret := range config.Keys {
 		g.keys[secret.PublicKey()] = secret
@@ -85,7 +85,7 @@ func JoinGossip(config GossipConfig) (_ *Gossip, err error) {
 	return g, err
 }
 
-// Wait returns once no block is being published or filled.
+// Wait returns once no block is being published or reconstructed.
 func (g *Gossip) Wait() { g.tasks.Wait() }
 
 // Publish sends every peer a block of one of this node's validators. It does not block.
@@ -111,12 +111,12 @@ func (g *Gossip) publish(ctx context.Context, block *beacon.Block) {
 	}
 }
 
-// Fetch has a block fetched whole, unless filling it should be quicker. The core asks again in each
-// slot, and is put off only once: a proposer can keep a fill advancing that it will never let end.
+// Fetch has a block fetched whole, unless reconstructing it should be quicker. The core asks again in each
+// slot, and is put off only once: a proposer can keep a reconstruction advancing that it will never let end.
 func (g *Gossip) Fetch(block wire.Hash) {
 	g.mu.Lock()
-	payload, filling := g.filling[block]
-	delete(g.filling, block)
+	payload, filling := g.reconstructing[block]
+	delete(g.reconstructing, block)
 	g.mu.Unlock()
 	if !filling || !g.exchange.Advancing(payload) {
 		g.config.Receiver.Fetch(block)
@@ -167,7 +167,7 @@ func decodeCompact(encoded []byte) (*beacon.CompactBlock, error) {
 	case err != nil:
 		return nil, err
 	case compact.Whole() != (compact.Seal == bls.Signature{}), payload == nil && !compact.Whole():
-		return nil, errors.New("tags, a seal and a payload must come together")
+		return nil, errors.New("short ids, a seal and a payload must come together")
 	case payload == nil:
 		return compact, nil
 	default:
@@ -175,7 +175,7 @@ func decodeCompact(encoded []byte) (*beacon.CompactBlock, error) {
 	}
 }
 
-// reconstruct does not wait. Rule 15 bounds how often it is called, and the exchange how many run at once.
+// reconstruct does not wait. Rule 15 ("Limits") bounds how often it is called, and the exchange how many run at once.
 func (g *Gossip) reconstruct(ctx context.Context, from p2p.PeerID, compact *beacon.CompactBlock) {
 	block, receiver := compact.Block, g.config.Receiver
 	hash := block.Header.Hash()
@@ -184,7 +184,7 @@ func (g *Gossip) reconstruct(ctx context.Context, from p2p.PeerID, compact *beac
 	})
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.filling[hash] = block.Header.Payload
+	g.reconstructing[hash] = block.Header.Payload
 	g.tasks.Go(func() {
 		payload, err := finish(ctx)
 		if err == nil {
@@ -192,13 +192,14 @@ func (g *Gossip) reconstruct(ctx context.Context, from p2p.PeerID, compact *beac
 			err = receiver.Reconstructed(ctx, &block)
 		}
 		g.mu.Lock()
-		delete(g.filling, hash)
+		delete(g.reconstructing, hash)
 		g.mu.Unlock()
-		if errors.Is(err, ledger.ErrWrongBody) { // Two transfers share a tag, or the proposer lied.
+		if errors.Is(err, ledger.ErrWrongBody) { // Two transfers share a short id, or the proposer lied.
 			receiver.Fetch(hash)
 		}
 		if err != nil && ctx.Err() == nil && !receiver.Holds(hash) {
-			g.config.Logger.Info("could not fill a short block; it will be fetched if it is needed", "block", block.Header.Ref(), "why", err)
+			g.config.Logger.Info("could not reconstruct a compact block; it will be fetched if it is needed",
+				"block", block.Header.Ref(), "why", err)
 		}
 	})
 }

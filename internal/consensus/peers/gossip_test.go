@@ -23,7 +23,7 @@ type fetchCounter struct {
 func (*fetchCounter) Holds(wire.Hash) bool { return false }
 func (c *fetchCounter) Fetch(wire.Hash)    { c.fetches++ }
 
-// A proposer can seal false tags for some nodes, and feed them one transfer at a time.
+// A proposer can seal false short ids for some nodes, and feed them one transfer at a time.
 func TestAFillThatKeepsAdvancingPutsOffAFetchOnlyOnce(t *testing.T) {
 	receiver := new(fetchCounter)
 	g, err := JoinGossip(GossipConfig{

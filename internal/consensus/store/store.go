@@ -48,7 +48,7 @@ var (
 )
 
 const (
-	// linksCached covers the walks that the feeder makes while an engine catches up.
+	// linksCached covers the walks that the engine client makes while an engine catches up.
 	linksCached = 2048
 	// blocksCached spares the newest blocks a second decoding on their way to the engine.
 	blocksCached = 2

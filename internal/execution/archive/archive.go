@@ -53,16 +53,17 @@ func (r *Record) Ref() ledger.Ref { return ledger.Ref{Height: r.Header.Height, H
 // Meta says where the store stands.
 type Meta struct {
 	ChainID wire.Hash
-	// Tip is the last linked block, whose state the accounts on disk are. Head is the block that
+	// Tip is the last canonical block, whose state the accounts on disk are. Head is the block that
 	// fork choice wants; they differ only during a long move.
 	Tip, Head wire.Hash
 
-	// From is the lowest linked height, and FromMs the time of the first block after genesis from there.
+	// From is the lowest canonical height, and FromMs the time of the first block after genesis from there.
 	From, FromMs uint64
 	// SnapshotAt is the height at which the state was installed rather than executed, and
 	// BackfillTo how low From must then come before the next block can be judged.
 	SnapshotAt, BackfillTo uint64
-	// Decided, unless zero, is the height of a linked block that is known to be final, and whose proof is yet to come.
+	// Decided, unless zero, is the height of a canonical block that is known to be final, and whose proof is yet to
+	// come.
 	Decided uint64
 
 	// Genesis is the hash of the beacon genesis that has been found to follow from the deposits, or zero.
@@ -120,13 +121,13 @@ func transfersIn(blocks []*ledger.Block) (count int) {
 	return count
 }
 
-// HashAt returns the linked block at a height, or zero.
+// HashAt returns the canonical block at a height, or zero.
 func (a *Archive) HashAt(height uint64) (hash wire.Hash) {
 	copy(hash[:], a.read(numberKey(tableChain, height)))
 	return hash
 }
 
-// RecordAt returns the linked block at a height, or nil.
+// RecordAt returns the canonical block at a height, or nil.
 func (a *Archive) RecordAt(height uint64) *Record {
 	if hash := a.HashAt(height); !hash.IsZero() {
 		return a.Record(hash)
@@ -134,7 +135,7 @@ func (a *Archive) RecordAt(height uint64) *Record {
 	return nil
 }
 
-// IsCanonical reports whether a block is on the linked chain.
+// IsCanonical reports whether a block is on the canonical chain.
 func (a *Archive) IsCanonical(record *Record) bool {
 	return a.HashAt(record.Header.Height) == record.Hash
 }
@@ -149,17 +150,17 @@ func (a *Archive) Stored(from, to uint64) []ledger.Ref {
 	return slices.Compact(refs) // A body may have several parts.
 }
 
-// ProveAncestor proves the linked block at height to the one at under. It fails only below a snapshot.
+// ProveAncestor proves the canonical block at height to the one at under. It fails only below a snapshot.
 func (a *Archive) ProveAncestor(height, under uint64) ([]wire.Hash, error) {
 	return merkle.ProveFrom(a.subtree, height, under)
 }
 
-// AncestorLeaf returns the leaf of the linked block at height, pruned or not. It fails only below a snapshot.
+// AncestorLeaf returns the leaf of the canonical block at height, pruned or not. It fails only below a snapshot.
 func (a *Archive) AncestorLeaf(height uint64) (wire.Hash, error) {
 	return a.subtree(merkle.Subtree{Index: height})
 }
 
-// Ancestors returns the accumulator of the first size linked blocks. It fails only below a snapshot.
+// Ancestors returns the accumulator of the first size canonical blocks. It fails only below a snapshot.
 func (a *Archive) Ancestors(size uint64) (merkle.Accumulator, error) {
 	ancestors := merkle.Accumulator{Size: size}
 	for _, at := range peaksOf(size) {

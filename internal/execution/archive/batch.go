@@ -54,7 +54,7 @@ func (b *Batch) PutRecord(record *Record) {
 	b.afterCommit = append(b.afterCommit, func() { b.archive.records.Add(record.Hash, record) })
 }
 
-// DeleteBlock forgets a block that is not linked.
+// DeleteBlock forgets a block that is not canonical.
 func (b *Batch) DeleteBlock(ref ledger.Ref) {
 	b.deleteBody(ref)
 	b.deleteRecord(ref)
@@ -69,7 +69,7 @@ func (b *Batch) deleteRecord(ref ledger.Ref) {
 	})
 }
 
-// AddCanonical adds a block's hash after the linked blocks that ancestors sums up, and returns the new sum.
+// AddCanonical adds a block's hash after the canonical blocks that ancestors sums up, and returns the new sum.
 func (b *Batch) AddCanonical(ancestors merkle.Accumulator, hash wire.Hash) merkle.Accumulator {
 	b.set(numberKey(tableChain, ancestors.Size), hash[:])
 	next, completed := ancestors.Append(ledger.AncestorLeaf(hash))
@@ -79,14 +79,14 @@ func (b *Batch) AddCanonical(ancestors merkle.Accumulator, hash wire.Hash) merkl
 	return next
 }
 
-// Indexed is a linked block with the ids of its transfers, and the old balances that it changed.
+// Indexed is a canonical block with the ids of its transfers, and the old balances that it changed.
 type Indexed struct {
 	Block  *ledger.Block
 	IDs    []wire.Hash
 	Before map[ledger.Address]ledger.Amount
 }
 
-// Index makes the contents of linked blocks findable. Their rows are sorted together, since the
+// Index makes the contents of canonical blocks findable. Their rows are sorted together, since the
 // write buffer takes a key the faster the nearer it is to the last.
 func (b *Batch) Index(blocks ...Indexed) {
 	b.indexAccounts(blocks)
@@ -97,7 +97,7 @@ func (b *Batch) Index(blocks ...Indexed) {
 	}
 }
 
-// PutRequests adds deposits of the linked chain to the stake queue.
+// PutRequests adds deposits of the canonical chain to the stake queue.
 func (b *Batch) PutRequests(requests []Request) {
 	for _, request := range requests {
 		b.set(requestKey(request.At), wire.MustMarshal(&request.StakeRequest))
@@ -167,7 +167,7 @@ func (b *Batch) indexIDs(blocks []Indexed) {
 	}
 }
 
-// RemoveCanonical undoes Link and Index for the last linked block, which stays stored. Its subtrees of
+// RemoveCanonical undoes AddCanonical and Index for the last canonical block, which stays stored. Its subtrees of
 // ancestors stay too: none is read before the next Link at that height has replaced it.
 func (b *Batch) RemoveCanonical(block *ledger.Block, ids []wire.Hash) {
 	b.delete(numberKey(tableChain, block.Header.Height))
@@ -198,7 +198,7 @@ func (b *Batch) Prune(from uint64, keep *ledger.Header) {
 	b.deleteBelow(tableAccounts, keep.Height>>accountSegmentBits)
 }
 
-// Restart drops all blocks and indexes, for a chain that will be linked on from these ancestors.
+// Restart drops all blocks and indexes, for a chain that will be continued from these ancestors.
 func (b *Batch) Restart(ancestors merkle.Accumulator) {
 	b.archive.must(b.writes.DeleteRange([]byte{tableAccounts}, []byte{tableRequests + 1}, nil))
 	b.afterCommit = append(b.afterCommit, b.archive.records.Purge, b.archive.blocks.Purge, b.archive.damaged.Purge)

@@ -12,7 +12,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// CheckIDs stops the node unless the index of ids has a row for every transfer that the linked headers
+// CheckIDs stops the node unless the index of ids has a row for every transfer that the canonical headers
 // count from time fromMs to toMs, and no other. The replay guard and the verdict "expired" both rest on a
 // row being absent, which a checksum cannot vouch for.
 //
@@ -48,7 +48,7 @@ type moment struct {
 func (m moment) checkSegment(segment uint64) error {
 	var meta Meta
 	if !m.load([]byte{tableMeta}, &meta) {
-		return nil // No block has been linked yet.
+		return nil // No block has been made canonical yet.
 	}
 	first, lacking, err := m.transferCounts(&meta, segment)
 	if err != nil {
@@ -74,7 +74,7 @@ func (m moment) checkSegment(segment uint64) error {
 	return err
 }
 
-// transferCounts returns how many transfers each linked block of a segment has, from height first on.
+// transferCounts returns how many transfers each canonical block of a segment has, from height first on.
 func (m moment) transferCounts(meta *Meta, segment uint64) (first uint64, counts []int64, err error) {
 	var tip Record
 	if !m.load(headerKey(meta.Tip), &tip) {

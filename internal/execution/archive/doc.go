@@ -1,7 +1,7 @@
 // Package archive is the ledger's history on disk. It knows the layout and none of the rules.
 //
-// It stores the blocks of every fork, and indexes one chain of them, the linked chain: by height,
-// by transfer id, by expiry, by account, and by stake request. A [Batch] links and unlinks whole blocks, and
+// It stores the blocks of every fork, and indexes one chain of them, the canonical chain: by height,
+// by transfer id, by expiry, by account, and by stake request. A [Batch] adds and removes whole blocks, and
 // is committed together with the change of state, so after any crash the indexes, the accounts and
 // [Meta] describe the same block.
 //

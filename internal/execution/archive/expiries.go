@@ -52,7 +52,7 @@ func eachExpiryKey(blocks []Indexed, visit func(key []byte)) {
 }
 
 // Expiring returns in order, and without repeats, up to countMax keys that lie above after and
-// expire before untilMs, of the transfers in the linked blocks up to height last.
+// expire before untilMs, of the transfers in the canonical blocks up to height last.
 func (a *Archive) Expiring(after ledger.ExpiryKey, untilMs, last uint64, countMax int) (keys []ledger.ExpiryKey) {
 	if after.AtMs >= untilMs {
 		return nil

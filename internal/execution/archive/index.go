@@ -8,7 +8,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// Place is where the linked chain included a transfer, and to what effect.
+// Place is where the canonical chain included a transfer, and to what effect.
 type Place struct {
 	Height  uint64
 	Index   uint32
@@ -23,7 +23,7 @@ func (p Place) appendTo(b []byte) []byte {
 
 func heightOfPlace(encoded []byte) uint64 { return binary.LittleEndian.Uint64(encoded) }
 
-// Find looks for a transfer in the linked blocks from time fromMs to toMs. It may look a little wider.
+// Find looks for a transfer in the canonical blocks from time fromMs to toMs. It may look a little wider.
 // Not finding one is proof that it is absent only if the span is at most a transfer's longest life.
 func (a *Archive) Find(id wire.Hash, fromMs, toMs uint64) (place Place, found bool) {
 	holds := func(segment uint64) bool {
@@ -47,7 +47,7 @@ func (a *Archive) Find(id wire.Hash, fromMs, toMs uint64) (place Place, found bo
 	return place, found
 }
 
-// Touch is a linked block that names an account.
+// Touch is a canonical block that names an account.
 type Touch struct {
 	Height uint64
 	// Changed says that the block is known to have moved the balance away from Before.
@@ -92,7 +92,7 @@ func RequestsIn(block *ledger.Block) []Request {
 	return requests
 }
 
-// Requests returns up to countMax requests of the linked chain, from a cursor to the end of height last.
+// Requests returns up to countMax requests of the canonical chain, from a cursor to the end of height last.
 func (a *Archive) Requests(from ledger.StakeCursor, last uint64, countMax int) []Request {
 	if from.Height > last {
 		return nil

@@ -181,7 +181,7 @@ func (c *Chain) setHeadThrough(record *archive.Record) error {
 	return nil
 }
 
-// markFinal records a linked block as final. Readers hear of it only after the disk has.
+// markFinal records a canonical block as final. Readers hear of it only after the disk has.
 func (c *Chain) markFinal(record *archive.Record, proof []byte) {
 	meta, first := c.meta, c.final == nil
 	meta.Finalized, meta.Proof = record.Hash, proof

@@ -3,11 +3,12 @@
 //
 // # Shape
 //
-// The disk holds one chain, from the oldest kept block to the tip, with its accounts and indexes.
-// Recent blocks of any fork also have a state in memory, so rivals execute side by side without
-// touching the disk's chain. Moving the tip unlinks and links whole blocks in atomic commits; a block
-// is its own undo record, so a move of any depth needs no more memory than a short one. The tip is
-// the head except during a long move, and then the node says that it is syncing.
+// The disk holds one chain, the canonical one, from the oldest kept block to the tip, with its accounts
+// and indexes. Recent blocks of any fork also have a state in memory, so rivals execute side by side
+// without touching the canonical chain. A reorg removes and adds whole blocks in atomic commits. A block
+// is its own undo record, so a reorg of any depth needs no more memory than a short one. The tip is the
+// block that the disk has reached, and the head is the one that fork choice has picked. They differ only
+// during a long reorg, and then the node says that it is syncing.
 //
 // # Promises
 //
@@ -18,7 +19,7 @@
 //   - A transition block is valid, and a block is final, only after the disk has been synced.
 //   - Only blocks that the caller knows to be final skip a check, and the tip is always a block
 //     whose root was computed here: see [Chain.ImportFinal].
-//   - Nothing is unlinked at or below the finalized block or the deposit block.
+//   - Nothing leaves the canonical chain at or below the finalized block or the deposit block.
 //   - Every answer names its block. None is called head unless [Status].Syncing is empty, and a
 //     transfer is called expired only by a node that holds every block that could have included it.
 //

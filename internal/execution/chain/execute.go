@@ -41,7 +41,7 @@ func (c *Chain) checkHistoryHeld(on branch) error {
 	return nil
 }
 
-// holdsSince reports whether every linked block from that time on is indexed.
+// holdsSince reports whether every canonical block from that time on is indexed.
 func (c *Chain) holdsSince(timeMs uint64) bool { return c.meta.From <= 1 || c.meta.FromMs <= timeMs }
 
 func (c *Chain) checkAgainstHistory(on branch, contents Contents, included guard) error {
@@ -79,13 +79,13 @@ func (c *Chain) replayGuard(on branch) guard {
 				return true
 			}
 		}
-		// What the linked chain included above the fork is no part of this branch.
+		// What the canonical chain included above the fork is no part of this branch.
 		place, found := c.find(id, expiresAtMs, on.fork.Header.TimeMs)
 		return found && place.Height <= on.fork.Header.Height
 	}
 }
 
-// find looks for a transfer among the linked blocks up to time untilMs. Its expiry, unless that is
+// find looks for a transfer among the canonical blocks up to time untilMs. Its expiry, unless that is
 // unknown and so zero, narrows the search to an hour.
 func (c *Chain) find(id wire.Hash, expiresAtMs, untilMs uint64) (archive.Place, bool) {
 	fromMs := c.meta.FromMs

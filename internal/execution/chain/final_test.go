@@ -238,7 +238,7 @@ func TestACrashAtAnyWriteOfARunChangesNoOutcome(t *testing.T) {
 	b.wantAsMade(t, node)
 	node.Close()
 
-	// A run's blocks are stored before they are linked, and the log can end between any two.
+	// A run's blocks are stored before they are canonical, and the log can end between any two.
 	for stored := 5; stored < 9; stored++ {
 		halfway := b.node()
 		takeFinal(t, halfway, b.blocks[1:5])

@@ -210,7 +210,7 @@ func TestASnapshotAndItsBackfilledHourMakeAWholeNode(t *testing.T) {
 	wantProof(t, third, blocks[pivot.Height-1])
 }
 
-// Such an anchor is true, and would have the node wait for blocks that every honest peer has pruned.
+// Such a pivot is true, and would have the node wait for blocks that every honest peer has pruned.
 func TestAnAnchorThatReachesTooFarBackMakesTheBackfillNoLonger(t *testing.T) {
 	net, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(5)
 	server, node := net.Node(settings, snapshotsEvery(50)), net.Node(settings)

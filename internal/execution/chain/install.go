@@ -177,7 +177,8 @@ func (c *Chain) Install(pivot *Pivot, accounts *state.Import) error {
 	})
 }
 
-// orphanedBy returns the linked blocks that are not on a snapshot's chain, and whose transfers it could still include.
+// orphanedBy returns the canonical blocks that are not on a snapshot's chain, and whose transfers it could still
+// include.
 func (c *Chain) orphanedBy(pivot *Pivot) []Contents {
 	header, first := &pivot.Block.Header, pivot.Oldest.Height
 	hashes := append(slices.Clip(pivot.Hashes), header.Hash())
@@ -239,7 +240,7 @@ func (c *Chain) Backfill(block *ledger.Block) error {
 		if record.Header.Height > 0 {
 			meta.FromMs = record.Header.TimeMs
 		}
-		// An anchor may reach back further than it must, even to blocks that no peer keeps.
+		// A pivot may reach back further than it must, even to blocks that no peer keeps.
 		if c.reachesBack(&c.archive.RecordAt(meta.SnapshotAt).Header, &record.Header) {
 			meta.BackfillTo = meta.From
 		}

@@ -24,13 +24,13 @@ const (
 // node is a validated block with its state in memory.
 type node struct {
 	*archive.Record
-	// view is nil inside a run of finalized blocks. Such a node is linked at once, and not kept.
+	// view is nil inside a run of finalized blocks. Such a node is made canonical at once, and not kept.
 	view *state.View
 	// ancestors includes the block itself, so it is what a child commits to.
 	ancestors merkle.Accumulator
 	queue     *stakeQueue
 	// effects is nil for a state that was read from the disk or reached by undoing a child. Such a
-	// node can be built on while it is linked, but cannot be linked again.
+	// node can be built on while it is canonical, but cannot be made canonical again.
 	effects *effects
 }
 
@@ -39,7 +39,7 @@ type effects struct {
 	Contents
 	parentAncestors merkle.Accumulator
 	before          map[ledger.Address]ledger.Amount
-	// idSet is made only for the few blocks that get a child before they are linked.
+	// idSet is made only for the few blocks that get a child before they are canonical.
 	idSet map[wire.Hash]struct{}
 }
 
@@ -109,7 +109,7 @@ func (ns nodes) transfers() (count int) {
 	return count
 }
 
-// outgrown reports whether a branch is too much to go on keeping beside the linked chain.
+// outgrown reports whether a branch is too much to go on keeping beside the canonical chain.
 func (ns nodes) outgrown() bool {
 	return len(ns) > branchBlocksMax || len(ns) > 2 && ns.transfers() > branchTransfersMax
 }
@@ -136,12 +136,12 @@ func (c *Chain) trim() {
 	}
 }
 
-// branch is a block that can be built on without moving the tip: its chain is the linked one up
+// branch is a block that can be built on without moving the tip: its chain is the canonical one up
 // to a fork, and then nodes in memory.
 type branch struct {
 	last *node
 	fork *archive.Record
-	side nodes // Lowest first. Empty if last is linked.
+	side nodes // Lowest first. Empty if last is canonical.
 }
 
 // liveBranch returns false if some of the block's branch is not in memory.

@@ -45,7 +45,7 @@ func (c *Chain) SetSettings(section *network.Handoff) error {
 		if checked {
 			c.noteGenesisChecked()
 		}
-		// Verdicts, and the promise that a branch in memory is lawful, date from the old settings.
+		// Verdicts, and the promise that a branch in memory is allowed, date from the old settings.
 		c.refused.Purge()
 		c.built = nil
 		c.nodes.drop(func(n *node) bool { return !c.archive.IsCanonical(n.Record) })

@@ -31,7 +31,7 @@ func newStakeQueue(waiting []archive.Request) *stakeQueue {
 	})}
 }
 
-// canonicalQueue reads the queue after a linked block. A work block's cursor is zero, so it has every deposit.
+// canonicalQueue reads the queue after a canonical block. A work block's cursor is zero, so it has every deposit.
 func (c *Chain) canonicalQueue(header *ledger.Header) *stakeQueue {
 	return newStakeQueue(c.archive.Requests(header.StakeCursor, header.Height, ledger.QueueMax))
 }

@@ -163,7 +163,7 @@ func (c *Chain) Includes(id wire.Hash, expiresAtMs uint64) bool {
 	return found
 }
 
-// TransferStatus is what has become of a transfer. The zero Fate is no verdict: no block of the head's chain has it.
+// TransferStatus is what has become of a transfer. The zero value is no verdict: no block of the head's chain has it.
 type TransferStatus struct {
 	// Block, if not nil, has included the transfer with that Outcome. Its View says whether that is final.
 	Block   *BlockTag
@@ -173,7 +173,7 @@ type TransferStatus struct {
 	Expired bool
 }
 
-// Final reports whether the fate can never change, on any node.
+// Final reports whether the status can never change, on any node.
 func (f TransferStatus) Final() bool {
 	return f.Expired || f.Block != nil && f.Block.View == ViewFinalized
 }
@@ -181,7 +181,7 @@ func (f TransferStatus) Final() bool {
 // TransferStatus looks a transfer up. Pass its expiry, or zero if only the id is known; then it is never Expired.
 //
 // It is Expired only if finalized time is past its expiry and this node holds every block that
-// could have included it. Without those blocks the error is [ErrNoHistory]. A fate that is not
+// could have included it. Without those blocks the error is [ErrNoHistory]. A status that is not
 // final is [ErrSyncing] unless the node is at the head.
 func (c *Chain) TransferStatus(id wire.Hash, expiresAtMs uint64) (TransferStatus, error) {
 	c.checkHistory(expiresAtMs)

@@ -71,7 +71,7 @@ func (c *Chain) setHead(head *archive.Record) {
 	c.publish(func() { c.meta, c.head = meta, head })
 }
 
-// reorgPath returns the last linked ancestor of a block, and the blocks from there to it.
+// reorgPath returns the last canonical ancestor of a block, and the blocks from there to it.
 func (c *Chain) reorgPath(to *archive.Record) (fork *archive.Record, reorgPath []wire.Hash, err error) {
 	for fork = to; !c.archive.IsCanonical(fork); {
 		if err := c.checkSettings(fork); err != nil {
@@ -91,7 +91,7 @@ func (c *Chain) reorgPath(to *archive.Record) (fork *archive.Record, reorgPath [
 	return fork, reorgPath, c.checkFork(to, fork)
 }
 
-// floor is the height at and below which nothing is unlinked.
+// floor is the height at and below which nothing leaves the canonical chain.
 func (c *Chain) floor() uint64 {
 	floor := max(c.meta.SnapshotAt, c.meta.Decided)
 	if c.final != nil {
@@ -103,8 +103,8 @@ func (c *Chain) floor() uint64 {
 	return floor
 }
 
-// checkFork refuses a block whose chain leaves the linked one too low. The verdict is not
-// remembered, since the block may be a linked one whose descendants are fine.
+// checkFork refuses a block whose chain leaves the canonical one too low. The verdict is not
+// remembered, since the block may be a canonical one whose descendants are fine.
 func (c *Chain) checkFork(record, fork *archive.Record) error {
 	if floor := c.floor(); fork.Header.Height < floor {
 		cause := fmt.Errorf("it leaves the chain at height %d, and the chain is fixed up to %d", fork.Header.Height, floor)
@@ -166,7 +166,7 @@ func (c *Chain) contents(record *archive.Record) Contents {
 	return Contents{Block: block, IDs: block.Body.IDs(c.chainID)}
 }
 
-// canonicalAbove returns the linked blocks above a height, highest first.
+// canonicalAbove returns the canonical blocks above a height, highest first.
 func (c *Chain) canonicalAbove(height uint64) []Contents {
 	var above []Contents
 	for at := c.tip.Header.Height; at > height; at-- {
@@ -175,7 +175,7 @@ func (c *Chain) canonicalAbove(height uint64) []Contents {
 	return above
 }
 
-// newest returns linked blocks from the tip down, while they are wanted, could hold a transfer that
+// newest returns canonical blocks from the tip down, while they are wanted, could hold a transfer that
 // is live at a time, and have not yet brought enough transfers. Each must be above the floor.
 func (c *Chain) newest(liveAtMs uint64, transfersEnough int, wanted func(ledger.Ref) bool) (blocks []Contents) {
 	for record := c.tip.Record; transfersEnough > 0 && wanted(record.Ref()); record = c.archive.Record(record.Header.Parent) {

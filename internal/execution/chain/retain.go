@@ -78,7 +78,7 @@ func (c *Chain) spareDisk() {
 	c.retained.keep(func(p *retainedSnapshot) bool { return !old(p) })
 }
 
-// retainedSnapshot holds the accounts as they were after a linked block. Pins do not survive a restart.
+// retainedSnapshot holds the accounts as they were after a canonical block. None survives a restart.
 type retainedSnapshot struct {
 	*archive.Record
 	accounts *state.Snapshot
@@ -121,7 +121,7 @@ func (p *retainedSnapshots) keep(wanted func(*retainedSnapshot) bool) {
 	})
 }
 
-// retainSnapshots follows a commit that linked these nodes, or a finalization.
+// retainSnapshots follows a commit that made these nodes canonical, or a finalization.
 func (c *Chain) retainSnapshots(linked nodes) {
 	due := slices.IndexFunc(linked, func(n *node) bool { return n.view != nil && n.Header.Height%c.config.SnapshotEveryBlocks == 0 })
 	offered := 0
@@ -188,8 +188,8 @@ func (c *Chain) LeaseSnapshot(block wire.Hash, reader string) {
 	c.snapshotLeases.Add(reader, snapshotLease{block: block, readAt: c.config.Clock.Mono()})
 }
 
-// RenewSnapshotLease prolongs a reader's loan, if it has not run out. Call it when the reader asks for blocks:
-// after a snapshot that took hours, it needs all those since, which the loan keeps from being pruned.
+// RenewSnapshotLease prolongs a reader's lease, if it has not run out. Call it when the reader asks for blocks:
+// after a snapshot that took hours, it needs all those since, which the lease keeps from being pruned.
 func (c *Chain) RenewSnapshotLease(reader string) {
 	if l, found := c.snapshotLeases.Peek(reader); found && c.config.Clock.Since(l.readAt) < leaseIdle {
 		c.LeaseSnapshot(l.block, reader)

@@ -119,7 +119,7 @@ func (s *schedule) scheduleOffer(uptimeMs uint64) {
 	s.offerAt = tenthsOf(uptimeMs + delayMs<<s.offers)
 }
 
-// offer queues t for peers. If the relay has fallen that far behind, t waits for its next turn.
+// offer queues t for peers. If the gossip has fallen that far behind, t waits for its next turn.
 func (p *Pool) offer(t *ledger.Transfer) {
 	if len(p.outbox) < outboxMax {
 		p.outbox = append(p.outbox, *t)

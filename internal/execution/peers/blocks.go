@@ -24,14 +24,14 @@ const (
 	earlyMaxMs = 4000
 )
 
-// compactBlock is a work block as it is gossiped. Nothing commits to its tags, so unlike a beacon
+// compactBlock is a work block as it is gossiped. Nothing commits to its short ids, so unlike a beacon
 // block it is passed on only once they have proved true.
 type compactBlock struct {
-	Block    ledger.Block     // Without its transfers, if there are tags.
+	Block    ledger.Block     // Without its transfers, if there are short ids.
 	ShortIDs []ledger.ShortID `ssz-max:"16384"`
 }
 
-// canonical leaves each block one outline, or a relayer could have it passed on again and again.
+// canonical leaves each block one compact form, or a relayer could have it passed on again and again.
 func (o *compactBlock) canonical() bool {
 	return compactblock.Check(&o.Block, o.ShortIDs) == nil && (len(o.ShortIDs) == 0 || len(o.Block.Body.Transfers) == 0)
 }
@@ -79,7 +79,7 @@ func (s *Set) receiveBlock(ctx context.Context, from p2p.PeerID, message []byte)
 	return s.importGossiped(from, block)
 }
 
-// fill returns the block of an outline. If that has tags, they are the block's own.
+// fill returns the whole of a compact block. If it has short ids, they are the block's own.
 func (s *Set) fill(ctx context.Context, from p2p.PeerID, o *compactBlock) (*ledger.Block, error) {
 	if len(o.ShortIDs) == 0 {
 		return &o.Block, nil

@@ -7,11 +7,11 @@
 // It promises that:
 //   - A work block is passed on only after this node has taken it. So every valid terminal
 //     block on a shallow fork is relayed, short of a flood, and nothing mined past one is.
-//     A large one travels as package short describes, and only with its true tags.
+//     A large one travels as package compactblock describes, and only with its true short ids.
 //   - A peer is banned only for a block that is invalid under every rule. One
 //     that mines on past the threshold is out of date, not dishonest.
 //   - A peer whose handoff settings differ is logged and counted, and kept.
 //   - Work-block gossip ends when the handoff is settled.
-//   - Legacy and upgraded nodes are separate camps, so that neither crowds out
+//   - Legacy and upgraded nodes have different fork ids, so that neither crowds out
 //     the other and each stays connected.
 package peers

@@ -1,10 +1,10 @@
-// Package txgossip carries transfers from the node that took them to every pool.
+// Package txgossip carries transfers from the node that took them to every mempool.
 //
-// Messages cost far more than transfers do, so the relay works in beats: at
-// most once every flushEvery it verifies all that has arrived as one batch, and
+// Messages cost far more than transfers do, so it works in beats: at
+// most once every beatEvery it verifies all that has arrived as one batch, and
 // sends each peer one message at most.
 //
-// Package spread decides what goes over which link. This one gives it sockets, a
+// Package plumtree decides what goes over which link. This one gives it sockets, a
 // clock and the pool, and asks around for transfers when the node is about to propose.
 //
 // It promises that:

@@ -15,7 +15,7 @@ import (
 // that is about to propose asks hosts that are not its peers to send it their clients' transfers. In a
 // small network that is every host. In a large one it is a sample, and they and its peers also send what
 // they hear early: some one of them hears nearly every transfer within two hops. Nothing depends on
-// it: whatever is gathered also comes by relay.
+// it: whatever is gathered also comes by gossip.
 const (
 	// dialAhead allows for a handshake on a slow link, and askAhead for a round trip.
 	dialAhead = 20 * time.Second

@@ -43,7 +43,7 @@ const (
 	wasteOfKnown, wasteOfRefused = 1, 8
 )
 
-// Pool is what the relay needs of [mempool.Pool].
+// Pool is what the gossip needs of [mempool.Pool].
 type Pool interface {
 	AddRemote([]ledger.Transfer) []error
 	Outbox() <-chan struct{}
@@ -52,7 +52,7 @@ type Pool interface {
 	Candidates(timeMs uint64) iter.Seq2[wire.Hash, *ledger.Transfer]
 }
 
-// Config is what a relay needs.
+// Config is what a Gossip needs.
 type Config struct {
 	Host *p2p.Host
 	Pool Pool
@@ -102,7 +102,7 @@ type ownTransfer struct {
 	expiresAtMs uint64
 }
 
-// New registers the relay with a host that is not yet running.
+// New registers the gossip with a host that is not yet running.
 func New(config Config) *Gossip {
 	r := &Gossip{
 		config: config, count: newCounters(config.Metrics), startedAt: time.Now(), rankSeed: maphash.MakeSeed(),
@@ -299,7 +299,8 @@ func (r *Gossip) judgeArrivals() {
 			r.count.duplicates.Inc()
 			r.debitWaste(a, wasteOfKnown)
 		case errors.Is(err, mempool.ErrExpiring):
-			// It cost one hash. If it were charged, a payer could time its transfers to have honest peers muted.
+			// It cost one hash. If that counted as waste, a payer could time its transfers so that honest
+			// peers ran out of allowance and went unheard.
 			r.count.refused.Inc()
 			r.router.Refuse(a)
 		case !errors.Is(err, mempool.ErrInvalid):

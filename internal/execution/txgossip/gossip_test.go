@@ -32,7 +32,7 @@ type node struct {
 	outboxed   atomic.Int64
 }
 
-// countingPool notes how many transfers the relay has taken to send.
+// countingPool notes how many transfers the gossip has taken to send.
 type countingPool struct {
 	*mempool.Pool
 	outboxed *atomic.Int64

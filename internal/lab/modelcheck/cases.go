@@ -19,7 +19,7 @@ const (
 	NoRestartRule               Weakening = "there is no restart rule"
 	StaleCertificate            Weakening = "an old certificate ends a restart"
 	FinalizeARoundEarly         Weakening = "after a restart, finalizing resumes a round early"
-	// NotarizationStaysHidden breaks no rule. It is the one risk that rule 12 admits.
+	// NotarizationStaysHidden breaks no rule. It is the one risk that rule 12 ("Starting") admits.
 	NotarizationStaysHidden Weakening = "a notarization stays hidden from a whole quorum"
 )
 

@@ -2,7 +2,7 @@ package modelcheck
 
 func (c *Case) isAmnesiac(voter int) bool { return c.LostDisk && voter == 0 }
 
-// forgetOrResume is rule 12. It reports whether the amnesiac is barred from voting.
+// forgetOrResume is rule 12 ("Starting"). It reports whether the amnesiac is barred from voting.
 func (c *Case) forgetOrResume(w *world, visit visitor) (barred bool) {
 	switch w.amnesiac.recovery {
 	case intact:

@@ -39,7 +39,7 @@ func (c *Case) inSet(voter int, position int8) bool {
 	return voter != 0
 }
 
-// quorum is rule 1.
+// quorum is rule 1 ("Votes").
 func (c *Case) quorum() int {
 	switch c.Weakening {
 	case QuorumOneShort:
@@ -67,7 +67,7 @@ func (c *Case) left(w *world, position int8) bool {
 	return c.certifies(w.openers[rivals[0]].notarizes) || c.certifies(w.openers[rivals[1]].notarizes)
 }
 
-// mayOpen is rule 2: whether a child of parent can carry a certificate that opens the position.
+// mayOpen is rule 2 ("Blocks"): whether a child of parent can carry a certificate that opens the position.
 func (c *Case) mayOpen(w *world, parent block, position int8) bool {
 	switch {
 	case parent == genesis:
@@ -82,7 +82,7 @@ func (c *Case) mayOpen(w *world, parent block, position int8) bool {
 	return parent.position() == position-1 && c.certifies(w.openers[parent].notarizes)
 }
 
-// closesEra is rule 9: whether a chain holds a finalized block at or past its boundary.
+// closesEra is rule 9 ("Eras"): whether a chain holds a finalized block at or past its boundary.
 func (c *Case) closesEra(w *world, tip block) bool {
 	for b := tip; b != genesis; b = w.openers[b].parent {
 		o := w.openers[b]
@@ -144,7 +144,7 @@ func (c *Case) propose(w *world, b block, visit func(world)) {
 	}
 }
 
-// notarize is rule 6. Heads move freely here, so a validator may notarize both rivals.
+// notarize is rule 6 ("Notarizing"). Heads move freely here, so a validator may notarize both rivals.
 func (c *Case) notarize(w world, i int, b block, visit visitor) {
 	v := w.voters[i].at(b.position())
 	if v.notarized.has(b) {
@@ -155,7 +155,7 @@ func (c *Case) notarize(w world, i int, b block, visit visitor) {
 	visit(step{"notarizes", b, c.isAmnesiac(i)}, w)
 }
 
-// finalize is rule 7. It moves the validator on, which is what stops it notarizing the rival.
+// finalize is rule 7 ("Finalizing"). It moves the validator on, which is what stops it notarizing the rival.
 func (c *Case) finalize(w world, i int, b block, visit visitor) {
 	v := w.voters[i].at(b.position())
 	switch {

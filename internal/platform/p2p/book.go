@@ -92,7 +92,7 @@ func (t *table) draw(match func(*entry) bool) []*entry {
 }
 
 // referrals samples hosts that have spoken for themselves and seem to be up, one from a subnet at most.
-// A quarter are of the asker's camp if possible, or a small camp would take long to find itself.
+// A quarter are on the asker's fork if possible, or a small fork would take long to find itself.
 func (t *table) referrals(asker PeerID, forkID uint8) []*entry {
 	known := t.draw(func(e *entry) bool { return e.vouched && e.failures == 0 && e.id != asker })
 	var referred []*entry

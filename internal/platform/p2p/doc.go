@@ -3,7 +3,7 @@
 // its own, and the two layers form separate networks.
 //
 // A host has two kinds of connection. Peers are the neighbours that it chose or
-// accepted, and keeps: gossip is relayed only to them. Guests are all others,
+// accepted, and keeps: gossip is relayed only to them. Transient hosts are all others,
 // such as a Kademlia look-up or a validator sending votes to an aggregator.
 // Services and streams work on both.
 //

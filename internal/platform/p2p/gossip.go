@@ -187,7 +187,7 @@ func (t *Topic) Peers() []PeerID {
 // Leave ends the subscription for good.
 func (t *Topic) Leave() { t.stopRelay() }
 
-// heeds reports whether gossip is taken from a host: a peer, or a guest of our own choosing. An
+// heeds reports whether gossip is taken from a host: a peer, or a transient host of our own choosing. An
 // author sends to all its connections, so in a small network each validator has a block in one hop.
 func (h *Host) heeds(id PeerID) bool {
 	h.mu.Lock()
@@ -202,7 +202,7 @@ func (h *Host) topic(name string) *Topic {
 	return h.topics[name]
 }
 
-// prefilter drops the messages of uninvited guests, and of hosts that are over their allowance or backlog.
+// prefilter drops the messages of uninvited transient hosts, and of hosts that are over their allowance or backlog.
 // It runs before a message is marked as seen. Dropped any later, a message would count as a duplicate when honest
 // peers brought it, so that whoever was first with it could censor it.
 func (h *Host) prefilter(from PeerID, rpc *pubsub.RPC) error {
@@ -264,7 +264,7 @@ func (t *Topic) judge(ctx context.Context, from PeerID, message *pubsub.Message)
 	}
 }
 
-// backlog counts the bytes that are being judged. It can overshoot by what has passed the sieve and
+// backlog counts the bytes that are being judged. It can overshoot by what has passed the prefilter and
 // is still in the library's queue, but that queue only starts goroutines, and never waits for one.
 type backlog struct {
 	messageBytesMin int // What a message counts for at least, against its sender alone.

@@ -227,7 +227,7 @@ func (h *Host) Chose(id PeerID) bool {
 	return e != nil && e.isChosen()
 }
 
-// Connected reports whether there is a connection to id, as peer or as guest.
+// Connected reports whether there is a connection to id, as peer or as a transient host.
 func (h *Host) Connected(id PeerID) bool {
 	return h.libp2p.Network().Connectedness(id) == network.Connected
 }
@@ -240,16 +240,16 @@ func (h *Host) WatchPeers(watch func(id PeerID, joined bool)) {
 	h.watchers = append(h.watchers, watch)
 }
 
-// SetForkID says which camp this host is in. Camps are for hosts that share a
-// network but may stop agreeing on its chain. A host keeps room for peers of
-// its own camp however few they are, and for some of the others.
+// SetForkID says which rules this host follows, as Ethereum's fork id (EIP-2124) does. Hosts with
+// different ids share a network but may stop agreeing on its chain. Unlike in Ethereum they stay
+// connected: a host keeps room for peers with its own id however few they are, and for some of the others.
 func (h *Host) SetForkID(forkID uint8) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.table.forkID = forkID
 }
 
-// NoteForkID records that a peer has changed camp since it joined.
+// NoteForkID records that a peer has changed its fork id since it joined.
 func (h *Host) NoteForkID(id PeerID, forkID uint8) {
 	h.mu.Lock()
 	defer h.mu.Unlock()

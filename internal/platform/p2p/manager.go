@@ -21,7 +21,7 @@ const (
 	// addressLasts is how long libp2p is told to keep an address.
 	addressLasts = 24 * time.Hour
 
-	// A guest that we dialled is closed when idle. One that dialled us may be
+	// A transient host that we dialled is closed when idle. One that dialled us may be
 	// keeping the connection warm, and is closed only when there are too many.
 	transientIdleAfter = 15 * time.Second
 	transientsMax      = 512
@@ -214,18 +214,18 @@ func (m *manager) keepWarm(id PeerID) {
 }
 
 func (m *manager) closeIdleTransients() {
-	type guest struct {
+	type transient struct {
 		conn   network.Conn
 		usedAt time.Time
 	}
 	now := time.Now()
 	conns := m.libp2p.Network().Conns()
-	var guests []guest
+	var transients []transient
 	m.mu.Lock()
 	for _, conn := range conns {
 		id := conn.RemotePeer()
 		if e := m.table.entries[id]; m.protected[id] == 0 && (e == nil || e.standing == stranger) {
-			guests = append(guests, guest{conn, latest(m.usedAt[id], conn.Stat().Opened)})
+			transients = append(transients, transient{conn, latest(m.usedAt[id], conn.Stat().Opened)})
 		}
 	}
 	for id, usedAt := range m.usedAt {
@@ -235,8 +235,8 @@ func (m *manager) closeIdleTransients() {
 	}
 	m.mu.Unlock()
 
-	slices.SortFunc(guests, func(a, b guest) int { return b.usedAt.Compare(a.usedAt) })
-	for rank, g := range guests {
+	slices.SortFunc(transients, func(a, b transient) int { return b.usedAt.Compare(a.usedAt) })
+	for rank, g := range transients {
 		idle := now.Sub(g.usedAt)
 		ours := g.conn.Stat().Direction == network.DirOutbound
 		if (ours && idle > transientIdleAfter) || (rank >= transientsMax && idle > 2*tidyEvery) {

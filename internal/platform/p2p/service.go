@@ -43,7 +43,8 @@ type ServiceConfig struct {
 	Name             string // With a version, such as "blocks/1".
 	RequestBytesMax  int
 	ResponseBytesMax int
-	// PerSecond and Burst limit the requests of each peer, and of each subnet's guests together. Defaults: 20, 40.
+	// PerSecond and Burst limit the requests of each peer, and of each subnet's transient hosts together. Defaults:
+	// 20, 40.
 	PerSecond float64
 	Burst     int
 	// ConcurrentMax limits the requests being answered, from all callers

@@ -30,7 +30,7 @@ type StreamConfig struct {
 	// QueueBytesMax bounds what waits for each destination; beyond it the
 	// oldest messages are dropped. Default: four of the largest, or 256 KiB.
 	QueueBytesMax int
-	// PerSecond and Burst limit the messages of each peer, and of each subnet's guests together.
+	// PerSecond and Burst limit the messages of each peer, and of each subnet's transient hosts together.
 	// Senders are slowed to that pace. Defaults: 200, 400.
 	PerSecond float64
 	Burst     int

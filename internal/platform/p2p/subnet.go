@@ -33,7 +33,7 @@ func mask(address netip.Addr, ipv4Bits, ipv6Bits int) netip.Prefix {
 type Remote struct {
 	ID     PeerID
 	Subnet Subnet
-	// IsPeer is false for a guest, and for a host that is not connected.
+	// IsPeer is false for a transient host, and for a host that is not connected.
 	IsPeer bool
 	// Chosen means that this host picked the peer and dialled it. Anyone can become a peer by calling,
 	// so a decision that rests on what most peers say must count only the chosen ones. No two are of
@@ -77,7 +77,7 @@ func (h *Host) Origin(id PeerID) (origin string, isPeer bool) {
 }
 
 // A payer is whom a rate limit is kept for. A peer has its own, since few of a subnet can be peers,
-// and the guests of a subnet share one.
+// and the transient hosts of a subnet share one.
 type payer struct {
 	id     PeerID
 	subnet Subnet

@@ -109,7 +109,7 @@ func (t *table) peerIDs() []PeerID {
 	return ids
 }
 
-// tally counts the matching entries, and those of them in our own camp.
+// tally counts the matching entries, and those of them on our own fork.
 func (t *table) tally(match func(*entry) bool) (all, sameFork int) {
 	for _, e := range t.matching(match) {
 		all++
@@ -120,7 +120,7 @@ func (t *table) tally(match func(*entry) bool) (all, sameFork int) {
 	return all, sameFork
 }
 
-// sameForkMin is how many outbound peers must be of our own camp, if any are known.
+// sameForkMin is how many outbound peers must be on our own fork, if any are known.
 func (t *table) sameForkMin() int { return (t.outboundMin + 1) / 2 }
 
 // isApart reports whether a host can be chosen beside some others, without giving one subnet or group
@@ -142,7 +142,9 @@ func (e *entry) isApart(others []*entry) bool {
 func (t *table) nextDials(now time.Time) (dials []contact) {
 	isDue := func(e *entry) bool { return e.standing == stranger && !now.Before(e.retryAt) }
 	isTaken := func(e *entry) bool { return e.standing == outboundPeer || e.standing == dialling && !e.isLost() }
-	// The lost are dialled beside the target: their places may have been filled on our side of a cut.
+	// During a partition a host replaces the peers that it lost with hosts on its own side, and so is back
+	// at its target. If it then stopped dialling, the two sides would never rejoin. So lost peers are
+	// dialled again however many others there are.
 	for _, e := range t.matching(func(e *entry) bool { return isDue(e) && e.isLost() }) {
 		e.standing, dials = dialling, append(dials, e.contact)
 	}
@@ -290,7 +292,7 @@ func (t *table) admit(c contact, forkID uint8, now time.Time) bool {
 	return true
 }
 
-// makePlace finds a caller a place. Other camps get half of them at most. When there is none, the
+// makePlace finds a caller a place. Other forks get half of them at most. When there is none, the
 // newest caller of the most crowded group goes, if that leaves the groups more even.
 func (t *table) makePlace(e *entry, now time.Time) bool {
 	callers := t.matching(func(other *entry) bool { return other.standing == inboundPeer })

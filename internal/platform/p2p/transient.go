@@ -14,11 +14,11 @@ import (
 // therefore given a view of the host whose streams hold strangers to their subnet's share.
 
 const (
-	// A small packet is enough for a guest to say which topics it has joined.
+	// A small packet is enough for a transient host to say which topics it has joined.
 	smallPacketBytesMax = 8 << 10
-	// The uninvited guests of a subnet may send gossipsub this many packets together.
+	// The uninvited transient hosts of a subnet may send gossipsub this many packets together.
 	transientPacketsPerSecond, transientPacketsBurst = 50, 200
-	// An author sends its message to every connection. The uninvited guests of a subnet get this many
+	// An author sends its message to every connection. The uninvited transient hosts of a subnet get this many
 	// large ones together, or they could make a proposer spend its slot on copies.
 	transientCopiesPerSecond, transientCopiesBurst = 1, 2
 	// A subnet may send Kademlia this many bytes, which is some ten questions a second.
@@ -79,7 +79,7 @@ func (s *gossipStream) Write(packet []byte) (int, error) {
 	return s.Stream.Write(packet)
 }
 
-// Read skips the large packets of an uninvited guest. Gossipsub would read each into memory whole,
+// Read skips the large packets of an uninvited transient host. Gossipsub would read each into memory whole,
 // before [Host.prefilter] could drop its messages.
 func (s *gossipStream) Read(p []byte) (int, error) {
 	return s.packets.read(s.Stream, p, func(bytes uint64) (keep bool, err error) {

@@ -57,7 +57,7 @@ func (r *Router) Cast(vote beacon.Vote) {
 		return
 	}
 	own := &ownVote{vote: vote, castMs: r.nowMs, sentTo: make(map[Peer]bool)}
-	// A slow voter's share is still sent, since it counts in the census, but nothing more is awaited.
+	// A slow voter's share is still sent, since it counts in the participation sample, but nothing more is awaited.
 	if !r.certified(vote.Statement) {
 		r.pending = append(r.pending[max(len(r.pending)-pendingMax+1, 0):], own)
 	}
@@ -182,7 +182,7 @@ func (r *Router) terms(aheadSlots beacon.Slot) []ranking {
 	return terms
 }
 
-// aggregators returns the best relays or roots that we can reach now. Passing
+// aggregators returns the best group aggregators or final aggregators that we can reach now. Passing
 // over the dead costs no agreement: every sender passes over the same ones.
 func (r *Router) aggregators(purpose Purpose) (chosen []Peer) {
 	for _, rank := range r.terms(overlapSlots) {

@@ -9,15 +9,15 @@ import (
 )
 
 const (
-	// openedMax is rule 15: the statements of one kind that a host may be first to name in one slot.
+	// openedMax is rule 15 ("Limits"): the statements of one kind that a host may be first to name in one slot.
 	openedMax = 2 * beacon.TurnsPerSlot
-	// heldMax is the tallies that hold pieces of one host. An honest one needs about fifteen.
+	// heldMax is the tallies that hold partials of one host. An honest one needs about fifteen.
 	heldMax = 48
 	// strangersMax is the votes checked in a slot, and the tallies held, for all peers without a record together.
 	strangersMax = 128
 	// barSlots is how long the validators of a host that forged go unheard, under whatever name.
 	barSlots = 256
-	// dutySlots is how long after its last piece a node still counts as aggregating.
+	// dutySlots is how long after its last partial a node still counts as aggregating.
 	dutySlots = 4
 )
 
@@ -84,7 +84,7 @@ func (r *Router) receivePartial(from Peer, purpose Purpose, vote *beacon.Vote) e
 	t := r.byKey[key]
 	if t != nil && t.bySource[p.source] != nil && t.bySource[p.source].stake >= p.stake {
 		if t.sentUp != nil {
-			t.schedule(r.nowMs + r.Clock.SlotMs/4) // Its sender saw no result, so the roots may have changed.
+			t.schedule(r.nowMs + r.Clock.SlotMs/4) // Its sender saw no result, so the final aggregators may have changed.
 		}
 		return nil
 	}
@@ -112,7 +112,7 @@ func (r *Router) openTally(key tallyKey) *tally {
 	return t
 }
 
-// admit applies the sender's limits. The tally is nil if the piece would open one.
+// admit applies the sender's limits. The tally is nil if the partial would open one.
 func (r *Router) admit(p *partial, t *tally) (bool, error) {
 	switch name, account := r.accountOf(p.peer); {
 	case p.peer == r.Self:
@@ -150,7 +150,7 @@ func (r *Router) accountOf(peer Peer) (Peer, *account) {
 	return peer, a
 }
 
-// noteHolder notes that a tally holds a peer's piece. A peer over its limit loses its own oldest.
+// noteHolder notes that a tally holds a peer's partial. A peer over its limit loses its own oldest.
 func (r *Router) noteHolder(peer Peer, t *tally) {
 	name, a := r.accountOf(peer)
 	a.held = append(slices.DeleteFunc(a.held, func(held *tally) bool { return held == t || held.partials == nil }), t)
@@ -209,12 +209,12 @@ func (r *Router) stakeNeeded(s beacon.Statement) (needed ledger.Amount, open boo
 	return r.committee().Quorum(), known < quorum
 }
 
-// unblock deals with tallies whose pieces name enough stake, but overlap so that too few can be added.
+// unblock deals with tallies whose partials name enough stake, but overlap so that too few can be added.
 //
-// Signatures are checked only when a sum is large enough to matter. So a forged piece that names one
+// Signatures are checked only when a sum is large enough to matter. So a forged partial that names one
 // key of each of many hosts would displace all their shares, keep the sum too small, and never be found
-// out. Honest relays' sums overlap too, but only until the next one comes a moment later, and so the
-// pieces that could displace another are checked on a tick and not as they arrive.
+// out. Honest group aggregators' sums overlap too, but only until the next one comes a moment later, and so the
+// partials that could displace another are checked on a tick and not as they arrive.
 func (r *Router) unblock() {
 	for _, t := range slices.Clone(r.tallies) {
 		needed, open := r.stakeNeeded(t.statement)
@@ -240,7 +240,7 @@ func (r *Router) blockingStake() ledger.Amount {
 }
 
 // sum returns the largest verified aggregate of a tally, or nil if that is short
-// of the needed stake. It costs one check unless some piece is bad.
+// of the needed stake. It costs one check unless some partial is bad.
 func (r *Router) sum(t *tally, needed ledger.Amount) *partial {
 	for t.claimedStake >= needed {
 		picked, stake := t.pack()
@@ -283,7 +283,7 @@ func (r *Router) addAndVerify(partials []*partial) *beacon.CheckedVote {
 	return &checked
 }
 
-// expel bisects pieces whose sum is bad. It removes only those that are bad alone.
+// expel bisects partials whose sum is bad. It removes only those that are bad alone.
 func (r *Router) expel(t *tally, partials []*partial) {
 	if len(partials) == 1 {
 		t.remove(r.committee(), partials[0])

@@ -6,8 +6,12 @@
 // aggregators. Their number and depth follow from the number of hosts:
 //
 //	few hosts:   host ─▶ every host, neighbour and listener
-//	hundreds:    host ─▶ roots ─▶ gossip
-//	thousands:   host ─▶ relays of its group ─▶ roots ─▶ gossip
+//	hundreds:    host ─▶ final aggregators ─▶ gossip
+//	thousands:   host ─▶ its group's aggregators ─▶ final aggregators ─▶ gossip
+//
+// Adding up BLS votes at a few nodes is how Ethereum's beacon chain carries its attestations. There
+// the partial aggregates are gossiped to everyone; here only the finished certificate is. A "partial"
+// is one host's share, or a group's sum of shares.
 //
 // Nodes need not agree on who aggregates. Senders pick by a public ranking, and
 // any node adds up whatever it is sent. When its votes go unanswered a sender
@@ -15,7 +19,7 @@
 // shares with other hosts directly (exchange.go).
 //
 // The package promises that:
-//   - everything in [Output.Aggregates], [Output.Censuses] and [Output.Evidence] has been verified;
+//   - everything in [Output.Aggregates], [Output.Samples] and [Output.Evidence] has been verified;
 //   - an aggregator that is sent the shares of a quorum makes the certificate,
 //     whatever else it is sent, and bans whoever sent a bad signature;
 //   - if honest hosts with a quorum can reach each other, they make the certificate even if

@@ -70,7 +70,7 @@ func TestTheLargestMessageFitsItsLimit(t *testing.T) {
 	}
 }
 
-// The forged piece is larger than any one share, so it is packed first and the sum stays under a quorum.
+// The forged partial is larger than any one share, so it is packed first and the sum stays under a quorum.
 func TestAForgeryThatDisplacesSharesIsFoundThoughItsSumIsTooSmallToCheck(t *testing.T) {
 	b := newBench(t, 25, DefaultPolicy())
 	hosts := []Host{{Peer: "forger", Keys: []bls.PublicKey{b.committee().Members[24].Key}}}
@@ -82,7 +82,7 @@ func TestAForgeryThatDisplacesSharesIsFoundThoughItsSumIsTooSmallToCheck(t *test
 		hosts = append(hosts, h)
 	}
 	roster := NewRoster(b.committee(), b.roster.salts, hosts)
-	roster.groups = [groupCount]beacon.Bitmap{} // No piece straddles groups, so that defence does not apply.
+	roster.groups = [groupCount]beacon.Bitmap{} // No partial straddles groups, so that defence does not apply.
 	b.SetRoster(roster)
 	b.Receive("forger", single(ForFinal, beacon.Vote{Statement: finalize, Signers: beacon.NewBitmap(25, 0, 4, 8, 12, 16, 20)}))
 	for i := 0; i < 24; i += 4 {

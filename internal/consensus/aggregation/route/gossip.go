@@ -14,8 +14,9 @@ const (
 	answersMax = 256
 	// announcedMax a slot keeps a node that is catching up from gossiping all of history.
 	announcedMax = 12
-	// sampleGainDivisor is the part of the stake that a slot's census must add to those before it. If only
-	// the first were passed on, a hostile root could be first with a thin one, and make most hosts look absent.
+	// sampleGainDivisor is the part of the stake that a slot's participation sample must add to those before it. If
+	// only the first were passed on, a hostile final aggregator could be first with a thin one, and make most hosts
+	// look absent.
 	sampleGainDivisor = 8
 	// onlineSlots is how lately a validator must have been counted to be shown to operators as online.
 	onlineSlots = 20
@@ -38,13 +39,13 @@ type result struct {
 
 // gossiping is the router's state as an ordinary node, for one era.
 type gossiping struct {
-	// results is keyed by statement and not by bytes, since each root makes a different certificate.
+	// results is keyed by statement and not by bytes, since each final aggregator makes a different certificate.
 	results map[beacon.Statement]result
 	// newest holds the highest certificate of each kind.
 	newest        [beacon.Here + 1]beacon.Vote
 	announced     int
 	announcedIn   beacon.Slot
-	sampleSlot    beacon.Slot // The newest that has had a census, of sampleSigners.
+	sampleSlot    beacon.Slot // The newest that has had a participation sample, of sampleSigners.
 	sampleSigners beacon.Bitmap
 	onlineUntil   []beacon.Slot // By member.
 	offenders     offenders
@@ -151,7 +152,7 @@ func (r *Router) acceptResult(from Peer, checked beacon.CheckedVote) {
 	}
 }
 
-// answerSenders returns a result down the links that its pieces came up, which
+// answerSenders returns a result down the links that its partials came up, which
 // reaches the voters in fewer hops than gossip and starts that in many places.
 func (r *Router) answerSenders(from Peer, vote beacon.Vote) {
 	var senders []Peer
@@ -222,8 +223,9 @@ func (r *Router) gossip(from Peer, fanout int, message Message) {
 	r.send(to, message)
 }
 
-// sampleWanted reports whether the votes of some signers would be news as a census. A certificate leaves at
-// two thirds, so it cannot show who is online. Once a slot, roots therefore gossip a late and full sum.
+// sampleWanted reports whether the votes of some signers would be news as a participation sample. A certificate
+// leaves at two thirds, so it cannot show who is online. Once a slot, final aggregators therefore gossip a late and
+// full sum.
 func (r *Router) sampleWanted(s beacon.Statement, signers beacon.Bitmap) bool {
 	if s.Kind == beacon.Finalize || s.Slot < r.sampleSlot || !r.fresh(s.Slot) {
 		return false
@@ -232,7 +234,7 @@ func (r *Router) sampleWanted(s beacon.Statement, signers beacon.Bitmap) bool {
 	return s.Slot > r.sampleSlot || gain > r.committee().Total()/sampleGainDivisor
 }
 
-// takeSample publishes all that a root has gathered for one statement, half a slot after it began to.
+// takeSample publishes all that a final aggregator has gathered for one statement, half a slot after it began to.
 func (r *Router) takeSample() {
 	if r.roster.byPeer[r.Self] == nil {
 		return // A listener may hear only some of the hosts.

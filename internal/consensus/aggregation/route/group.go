@@ -7,7 +7,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
-// DueMs returns when a relay next has an aggregate to pass on, if it has one.
+// DueMs returns when a group aggregator next has an aggregate to pass on, if it has one.
 func (r *Router) DueMs() (dueMs uint64, due bool) {
 	for _, t := range r.tallies {
 		if t.dueMs != 0 && (!due || t.dueMs < dueMs) {
@@ -30,7 +30,7 @@ func (r *Router) scheduleGroup(t *tally) {
 	case t.claimedStake >= whole && (t.sentUp == nil || t.sentUp.stake < whole):
 		t.schedule(r.nowMs)
 	case r.certified(t.statement):
-		t.schedule(r.nowMs + r.Clock.SlotMs/4) // Only the census is waiting.
+		t.schedule(r.nowMs + r.Clock.SlotMs/4) // Only the participation sample is waiting.
 	default:
 		t.schedule(r.nowMs + r.Policy.GroupGapMs)
 	}
@@ -42,8 +42,8 @@ func (t *tally) schedule(byMs uint64) {
 	}
 }
 
-// ofOurGroup reports whether a relay may add these signers to its sum. One share in the sums
-// of two groups would keep the roots from adding those together.
+// ofOurGroup reports whether a group aggregator may add these signers to its sum. One share in the sums
+// of two groups would keep the final aggregators from adding those together.
 func (r *Router) ofOurGroup(signers beacon.Bitmap) bool {
 	self := r.roster.byPeer[r.Self]
 	return self != nil && r.roster.groups[self.group].Covers(signers)

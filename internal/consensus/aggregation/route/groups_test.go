@@ -16,7 +16,8 @@ func (b *bench) groups() (groups [groupCount][]int) {
 	return groups
 }
 
-// If every relay took it, all the groups' sums would overlap, and a root could add no two of them.
+// If every group aggregator took it, all the groups' sums would overlap, and a final aggregator could add no two of
+// them.
 func TestARelayLeavesOutAShareFromOutsideItsGroup(t *testing.T) {
 	b := newBench(t, 64, DefaultPolicy())
 	b.SetPeers(nil, b.allHosts())

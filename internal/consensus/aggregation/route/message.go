@@ -16,7 +16,7 @@ type Purpose uint8
 const (
 	// ForFinal is a share or a group's aggregate, to be counted toward a certificate.
 	ForFinal Purpose = iota + 1
-	// ForGroup is a share, to be added to its group's and passed to the roots.
+	// ForGroup is a share, to be added to its group's and passed to the final aggregators.
 	ForGroup
 	// Result is a certificate, or here votes by more than 1/3. It is gossiped.
 	Result

@@ -64,7 +64,7 @@ func (r *Router) receiveOfLastEra(from Peer, message Message) error {
 	return nil
 }
 
-// lookForOffence compares a new piece with the votes that would conflict with it.
+// lookForOffence compares a new partial with the votes that would conflict with it.
 func (r *Router) lookForOffence(t *tally, p *partial) {
 	for _, rival := range r.tallies {
 		if !rival.statement.Conflicts(t.statement) || !rival.claimed.Overlaps(p.vote.Signers) {
@@ -78,7 +78,7 @@ func (r *Router) lookForOffence(t *tally, p *partial) {
 	}
 }
 
-// genuine checks one piece alone, and expels it if it is bad.
+// genuine checks one partial alone, and expels it if it is bad.
 func (r *Router) genuine(t *tally, p *partial) bool {
 	if t.bySource[p.source] != p {
 		return false // Expelled already.

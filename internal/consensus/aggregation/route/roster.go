@@ -13,7 +13,7 @@ import (
 )
 
 // groupCount is fixed, and a group follows from a key, so that neither a change
-// of set nor a half-learnt directory moves a host to other relays.
+// of set nor a half-learnt directory moves a host to other group aggregators.
 const groupCount = 16
 
 // Host is a node that has proved which validators it signs for.
@@ -75,7 +75,7 @@ func (r *Roster) hostOf(signers beacon.Bitmap) *host {
 	return nil
 }
 
-// straddles reports whether signers are of more than one group, as no honest share or relay's sum is.
+// straddles reports whether signers are of more than one group, as no honest share or group aggregator's sum is.
 func (r *Roster) straddles(signers beacon.Bitmap) bool {
 	first := slices.IndexFunc(r.groups[:], signers.Overlaps)
 	return first >= 0 && slices.ContainsFunc(r.groups[first+1:], signers.Overlaps)

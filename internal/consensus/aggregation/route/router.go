@@ -19,11 +19,11 @@ const (
 type Policy struct {
 	// EveryoneHostsMax is the most hosts at which shares go to all of them, which saves a hop.
 	EveryoneHostsMax int
-	// OneLevelHostsMax is the most hosts that send straight to the roots while all is well.
+	// OneLevelHostsMax is the most hosts that send straight to the final aggregators while all is well.
 	OneLevelHostsMax int
-	// FinalAggregators and Relays are the aggregators that a sender uses at each level. As many again stand by.
+	// FinalAggregators and GroupAggregators are how many a sender uses at each level. As many again stand by.
 	FinalAggregators, GroupAggregators int
-	// GroupGapMs is how long a relay gathers shares before it passes on a group that is not complete.
+	// GroupGapMs is how long a group aggregator gathers shares before it passes on a group that is not complete.
 	GroupGapMs uint64
 	// Lanes has group aggregators exchange their sums, which saves a hop. See [Router.lane].
 	Lanes bool
@@ -182,7 +182,7 @@ func (r *Router) receive(from Peer, message Message) error {
 	}
 }
 
-// floods counts a message against its sender. Evidence, and a host's pieces and exchanges, are
+// floods counts a message against its sender. Evidence, and a host's partials and exchanges, are
 // exempt, since attackers can make an honest node pass on many of those.
 func (r *Router) floods(from Peer, purpose Purpose) bool {
 	// Not counted in slots, because a clock that is set before genesis stays in slot 0.

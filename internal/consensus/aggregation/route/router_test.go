@@ -59,7 +59,7 @@ func (b *bench) sign(statement beacon.Statement, signers ...int) beacon.Vote {
 	return beacon.Vote{Statement: statement, Signers: beacon.NewBitmap(len(b.secrets), signers...), Signature: bls.SumSecretKeys(secrets).Sign(root[:])}
 }
 
-// shares has each host send its own share to the router as a root.
+// shares has each host send its own share to the router as a final aggregator.
 func (b *bench) shares(statement beacon.Statement, hosts ...int) {
 	for _, i := range hosts {
 		b.Receive(peer(i), single(ForFinal, b.sign(statement, i)))
@@ -298,7 +298,7 @@ func TestAnUnansweredFinalizeIsResentEverWiderUntilCertified(t *testing.T) {
 	for range 5 {
 		to := receivers(b.Take(), ForFinal)
 		counts = append(counts, len(distinct(append(to, b.aggregators(ForFinal)...))))
-		if len(to) < counts[len(counts)-1]-1 { // We may be a root ourselves.
+		if len(to) < counts[len(counts)-1]-1 { // We may be a final aggregator ourselves.
 			t.Fatalf("sent to only %v", to)
 		}
 		b.pass(testSlotMs * 3 / 2)

@@ -13,7 +13,7 @@ type partial struct {
 	source
 	vote  beacon.Vote
 	stake ledger.Amount
-	// verified is set only by a check of this piece alone: two bad signatures can cancel in a sum.
+	// verified is set only by a check of this partial alone: two bad signatures can cancel in a sum.
 	verified bool
 	// checked is the result of that check. A share that came by exchange has none.
 	checked *beacon.CheckedVote
@@ -32,7 +32,7 @@ type tallyKey struct {
 	purpose   Purpose // ForFinal, ForGroup or Shares.
 }
 
-// tally holds what an aggregator has been sent for one statement. No piece
+// tally holds what an aggregator has been sent for one statement. No partial
 // displaces another peer's, so a forgery cannot keep out the real thing.
 type tally struct {
 	tallyKey
@@ -40,19 +40,19 @@ type tally struct {
 	partials            []*partial
 	bySource            map[source]*partial
 
-	// claimed is the union of the pieces' signers. Nothing is verified until its stake could matter.
+	// claimed is the union of the partials' signers. Nothing is verified until its stake could matter.
 	claimed      beacon.Bitmap
 	claimedStake ledger.Amount
 
-	// counted says that it has been published as a census.
+	// counted says that it has been published as a participation sample.
 	counted bool
 
-	// sentUp is the aggregate that a relay last passed on, and dueMs when it next will, or zero.
+	// sentUp is the aggregate that a group aggregator last passed on, and dueMs when it next will, or zero.
 	sentUp *partial
 	dueMs  uint64
 }
 
-// put adds a piece, in place of any earlier one from its source.
+// put adds a partial, in place of any earlier one from its source.
 func (t *tally) put(committee *beacon.Committee, p *partial) {
 	if earlier := t.bySource[p.source]; earlier != nil {
 		t.remove(committee, earlier)
@@ -76,12 +76,12 @@ func (t *tally) remove(committee *beacon.Committee, p *partial) {
 	t.claimedStake = committee.Stake(t.claimed)
 }
 
-// pack picks pieces that can be added, largest first. An honest host signs only
+// pack picks partials that can be added, largest first. An honest host signs only
 // its whole share, so a valid aggregate holds all of that share or none of it:
 // whatever is picked first, every honest share that is here ends up counted.
 //
-// A relay's sum is different, since another valid aggregate can hold a part of it. One piece with a
-// signer from every group would overlap all the sums. So the pieces are also packed without those that
+// A group aggregator's sum is different, since another valid aggregate can hold a part of it. One partial with a
+// signer from every group would overlap all the sums. So the partials are also packed without those that
 // straddle groups, and then each displaces at most one sum, and a smaller one.
 func (t *tally) pack() (picked []*partial, stake ledger.Amount) {
 	picked, stake = t.packFrom(slices.Clone(t.partials))
@@ -110,7 +110,7 @@ func (t *tally) packFrom(candidates []*partial) (picked []*partial, stake ledger
 
 func largestFirst(a, b *partial) int { return cmp.Compare(b.stake, a.stake) }
 
-// displacers returns the unchecked pieces that overlap one which [tally.pack] would come to later.
+// displacers returns the unchecked partials that overlap one which [tally.pack] would come to later.
 func (t *tally) displacers() (found []*partial) {
 	later := make(beacon.Bitmap, len(t.claimed))
 	for _, p := range slices.Backward(slices.SortedStableFunc(slices.Values(t.partials), largestFirst)) {

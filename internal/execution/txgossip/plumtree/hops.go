@@ -3,7 +3,7 @@ package plumtree
 // hopSample is how many transfers pass between looks at how far they have come.
 const hopSample = 256
 
-// hopCounts knows how few hops make a transfer young here. That is a share and not a number of hops,
+// hopCounts knows how few hops make a transfer low-hop here. That is a share and not a number of hops,
 // so it suits a network of any size, and peers that lie about hops raise its cost only until the next look.
 type hopCounts struct {
 	byHops [hopsMax + 1]int // Halved at each look.
@@ -35,7 +35,7 @@ func (y *hopCounts) count(hops uint8, percent int) {
 
 func (y *hopCounts) isLowHop(hops uint8) bool { return hops < y.hops }
 
-// isEarly also fills what is left of the share, by lot, from the next youngest.
+// isEarly also fills what is left of the share, by lot, from those with one hop more.
 func (y *hopCounts) isEarly(hops uint8, lot Key) bool {
 	return hops < y.hops || (hops == y.hops && lot%256 < y.partial)
 }

@@ -25,7 +25,7 @@ const (
 	// gatherersMax bounds the links that others can add to a node, or hasten, by asking, which anyone may.
 	gatherersMax = 16
 	askLastsMs   = 3000
-	// lowHopForMs is how long before a proposal young transfers are sent. Older ones get there by themselves.
+	// lowHopForMs is how long before a proposal low-hop transfers are sent. Older ones get there by themselves.
 	lowHopForMs = 2000
 )
 
@@ -35,13 +35,13 @@ type Envelope struct {
 	Message *Message
 }
 
-// A link is a peer, or a guest that gathers transfers for a block.
+// A link is a peer, or a transient host that gathers transfers for a block.
 type link struct {
 	id         Peer
 	isPeer     bool
 	chosen     bool // This node picked it.
 	rank       uint64
-	isUpstream bool // It is one of our feeders,
+	isUpstream bool // It is one of our upstream peers,
 	told       bool // and knows whether it is.
 
 	asksQuiet bool
@@ -59,7 +59,7 @@ type link struct {
 	turnBeat, urgedBeat int
 }
 
-// Join adds a peer. Those of lowest rank are the feeders, so ranks should be random, but
+// Join adds a peer. Those of lowest rank are the upstream peers, so ranks should be random, but
 // the same each time: then one that returns after a cut has its place back.
 func (r *Router) Join(id Peer, rank uint64, chosen, asksQuiet bool) {
 	r.Leave(id)
@@ -68,7 +68,7 @@ func (r *Router) Join(id Peer, rank uint64, chosen, asksQuiet bool) {
 	r.chooseUpstreams()
 }
 
-// Leave removes a peer or a guest.
+// Leave removes a peer or a transient host.
 func (r *Router) Leave(id Peer) {
 	l := r.links[id]
 	if l == nil {
@@ -113,7 +113,7 @@ func (r *Router) Welcome(id Peer, encoded [][]byte) {
 }
 
 // Asked notes that a host is about to propose. For a few seconds it is sent this node's own transfers,
-// and just before proposalMs the young ones too.
+// and just before proposalMs the low-hop ones too.
 func (r *Router) Asked(nowMs uint64, by Peer, proposalMs uint64) {
 	r.dismissTransients(nowMs)
 	gatherers := 0
@@ -155,7 +155,8 @@ func (l *link) urge(t *Transfer, extra bool) {
 
 func (t *Transfer) push(extra bool) Push { return Push{t.key, t.Encoded, t.origin, t.hops, extra} }
 
-// answer also unmutes the origin: a peer that has to pull has lost its pushers, or they are slow.
+// answer serves a pull, and grafts the link for that origin. A peer pulls only what nobody pushed to it
+// in time, so its eager peers for the origin have gone or are slow.
 func (l *link) answer(t *Transfer) {
 	if t != nil && t.accepted && l.credit > 0 {
 		l.credit--
@@ -170,12 +171,12 @@ func (l *link) follow(route Route) {
 		return
 	}
 	if len(l.pruned) == prunedMax {
-		clear(l.pruned) // The peer will mute again those that still matter.
+		clear(l.pruned) // The peer will prune again those that still matter.
 	}
 	l.pruned[route.Origin] = struct{}{}
 }
 
-// route drops what does not fit, since the next lesson would say it again.
+// route drops what does not fit, since the next rebalancing would say it again.
 func (l *link) route(nowMs uint64, route Route) {
 	if len(l.next.Routes) == 0 {
 		l.routesDueMs = nowMs + routesWaitMs

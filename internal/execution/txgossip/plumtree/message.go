@@ -43,11 +43,11 @@ type Push struct {
 	Origin  Origin
 	// Hops is how many links it had crossed to reach the sender.
 	Hops uint8
-	// Extra says that the next of this origin may not be pushed: this one is young, or is a welcome.
+	// Extra says that the next of this origin may not be pushed: this one is low-hop, or is a welcome.
 	Extra bool
 }
 
-// A Route tells a feeder whether to push an origin's transfers, or only to announce them.
+// A Route tells an upstream peer whether to push an origin's transfers, or only to announce them.
 type Route struct {
 	Origin Origin
 	Pruned bool
@@ -55,7 +55,7 @@ type Route struct {
 
 // A Message is all that one node has to say to another.
 type Message struct {
-	// Quiet says that the receiver is not a feeder, and should send only its own clients' transfers.
+	// Quiet says that the receiver is not an upstream peer, and should send only its own clients' transfers.
 	Quiet     bool
 	Announced []Key
 	Pulled    []Key

@@ -6,15 +6,15 @@ import (
 )
 
 const (
-	// rebalanceEveryMs gives one lesson's routes time to take effect before the next.
+	// rebalanceEveryMs gives one rebalancing's routes time to take effect before the next.
 	rebalanceEveryMs = 3000
-	// headStartMs keeps a pusher from losing its place to the luck of the beats.
+	// headStartMs keeps an eager peer from losing its place to the luck of the beats.
 	headStartMs = 75
 	// debtMs is how much later an announcement counts, for each pull that its sender has not answered.
 	debtMs = 200
 )
 
-// rebalancing lets one transfer of each origin, in each period, choose that origin's pushers.
+// rebalancing lets one transfer of each origin, in each period, choose that origin's eager peers.
 type rebalancing struct {
 	given  map[Origin]struct{}
 	endsMs uint64
@@ -32,7 +32,7 @@ func (l *rebalancing) due(nowMs uint64, origin Origin) bool {
 	return true
 }
 
-// rebalance has the feeders that were first to offer t push its origin's transfers, and mutes the rest.
+// rebalance has the upstream peers that were first to offer t push its origin's transfers, and prunes the rest.
 // It goes by what they did, and keeps no record of what they were told, so a lost route is soon made good.
 func (r *Router) rebalance(nowMs uint64, t *Transfer) {
 	offers := slices.DeleteFunc(t.offers, func(o offer) bool { return !o.by.isUpstream && !o.routed })

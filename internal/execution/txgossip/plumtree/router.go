@@ -6,11 +6,11 @@ const (
 	// keptMs lets a peer on a slow link pull what it was announced.
 	keptMs  = 6000
 	keptMax = 1 << 15
-	// compareAfterMs after a transfer arrives, its feeders are compared. If the pool refused it, it is forgotten
+	// compareAfterMs after a transfer arrives, its upstream peers are compared. If the pool refused it, it is forgotten
 	// after refusedMs, which is before its origin sends it again: it gets a second hearing.
 	compareAfterMs = 1000
 	refusedMs      = 2000
-	// offersMax leaves room for every feeder beside the guests of a coming proposer.
+	// offersMax leaves room for every upstream peer beside the transient hosts of a coming proposer.
 	offersMax = 24
 )
 
@@ -23,7 +23,7 @@ type Policy struct {
 	Upstreams int
 	// EagerPeers is how many of those push each origin's.
 	EagerPeers int
-	// LowHopPercent is the share of a node's transfers that count as young.
+	// LowHopPercent is the share of a node's transfers that count as low-hop.
 	LowHopPercent int
 }
 
@@ -68,7 +68,7 @@ type Transfer struct {
 	hops       uint8
 	accepted   bool
 	refused    bool
-	rebalanced bool // It chose its origin's pushers, and found enough.
+	rebalanced bool // It chose its origin's eager peers, and found enough.
 }
 
 // An offer is a peer's first mention of a transfer.

@@ -283,7 +283,7 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
-// A caller is told whether it is a feeder, so it can try new identities until its ranks are the lowest.
+// A caller is told whether it is an upstream peer, so it can try new identities until its ranks are the lowest.
 func TestCallersCannotBeAllTheFeeders(t *testing.T) {
 	b := newBench(names(24)...)
 	for i, id := range []Peer{"a", "b", "c", "d"} {

@@ -118,7 +118,7 @@ func (a *audit) inTime(n *node, verb string) {
 	}
 }
 
-// recorded checks that no crash can make a node forget a vote that has left it (rule 8).
+// recorded checks that no crash can make a node forget a vote that has left it (rule 8, "The disk comes first").
 func (a *audit) recorded(n *node, s beacon.Statement) {
 	safety, block := n.disk.durableSafety, beacon.Ref{Slot: s.Slot, Hash: s.Block}
 	if s.Kind == beacon.Finalize && !s.Position.Less(safety.Position) ||
@@ -133,7 +133,7 @@ func (a *audit) unslashable(n *node, s beacon.Statement) {
 		switch {
 		case earlier.Block == s.Block || earlier.Kind == beacon.Notarize && s.Kind == beacon.Notarize:
 		case s.Kind == beacon.Notarize && earlier.disksLost < n.disksLost && n.hereCertified[s.Position]:
-			// The one risk that rule 12 leaves: the notarization behind a forgotten finalize stayed
+			// The one risk that rule 12 ("Starting") leaves: the notarization behind a forgotten finalize stayed
 			// hidden from a whole here quorum.
 			a.w.counts["slashable votes that rule 12 admits"]++
 		default:

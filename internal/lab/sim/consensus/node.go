@@ -48,7 +48,7 @@ type process struct {
 	tallies   map[beacon.Statement]beacon.Bitmap
 	gossiped  map[*beacon.Block]bool
 	surveying bool
-	// hereCertified holds the positions with a here certificate, for the audit of rule 12.
+	// hereCertified holds the positions with a here certificate, for the audit of rule 12 ("Starting").
 	hereCertified map[beacon.Position]bool
 	// stale is a proposal on an earlier head, from which an attacker can fork.
 	stale core.Propose

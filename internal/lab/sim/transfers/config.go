@@ -17,7 +17,7 @@ const (
 	Dead Fault = "dead"
 	// Withholding nodes announce all that they hear of, at once, and deliver nothing.
 	Withholding Fault = "withholding"
-	// Mislabelling nodes pass transfers on as young ones of other origins.
+	// Mislabelling nodes pass transfers on as low-hop ones of other origins.
 	Mislabelling Fault = "mislabelling"
 )
 
@@ -61,12 +61,12 @@ func DefaultConfig(nodes int) Config {
 func (c Config) WithDesign(name string) (Config, error) {
 	switch name {
 	case "as-built":
-	case "flood": // Every feeder pushes, and a proposer asks around only if it can ask everyone.
+	case "flood": // Every upstream peer pushes, and a proposer asks around only if it can ask everyone.
 		c.Policy = plumtree.Policy{Upstreams: 8, EagerPeers: c.Nodes}
 		if c.Nodes > 64 {
 			c.Sources = 0
 		}
-	case "by-hops": // No routes: the young are pushed, and the rest announced and pulled.
+	case "by-hops": // No routes: low-hop transfers are pushed, and the rest announced and pulled.
 		c.Policy.EagerPeers, c.Policy.LowHopPercent = 0, 35
 	default:
 		return c, fmt.Errorf("unknown design %q; choose as-built, flood or by-hops", name)

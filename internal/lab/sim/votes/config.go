@@ -15,9 +15,9 @@ type Design string
 // The designs. All fall back to the exchange of shares when votes go unanswered.
 const (
 	AsBuilt   Design = "as-built"   // Depth follows from the number of hosts.
-	OneLevel  Design = "one-level"  // Host, roots, gossip.
-	TwoLevels Design = "two-levels" // Host, relays, roots, gossip.
-	Gossiped  Design = "gossiped"   // Host, relays, and gossip of group aggregates that every node adds up.
+	OneLevel  Design = "one-level"  // Host, final aggregators, gossip.
+	TwoLevels Design = "two-levels" // Host, group aggregators, final aggregators, gossip.
+	Gossiped  Design = "gossiped"   // Host, group aggregators, and gossip of group aggregates that every node adds up.
 )
 
 // Conduct is what the hosts do that are not honest and online.

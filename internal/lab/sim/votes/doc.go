@@ -8,6 +8,6 @@
 //     Signatures are fakes that add and fail as real ones do.
 //   - In each slot, a block opens the next round if its proposer holds the last
 //     notarization, and reaches each host 300 to 800 ms later. No proposer is absent
-//     and there are no forks or here votes: package simulate covers the voting rules.
+//     and there are no forks or here votes: package sim/consensus covers the voting rules.
 //   - Every node starts with all host records. Bandwidth is unlimited.
 package votes

@@ -8,8 +8,8 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 )
 
-// This file is the design that lost. Relays are the real ones, but what they
-// would send to the roots is gossiped, and every node makes its own certificate.
+// This file is the design that lost. Group aggregators are the real ones, but what they
+// would send to the final aggregators is gossiped, and every node makes its own certificate.
 
 // groupFanout is gossipsub's mesh size. With many aggregates in flight, the usual 16 only doubles the cost.
 const groupFanout = 8
@@ -24,7 +24,7 @@ func newGroupAggregate(w *world, message route.Message) groupAggregate {
 	return groupAggregate{Message: message, signers: message.Votes[0].Signers.Count(), seenBy: make([]bool, w.Nodes)}
 }
 
-// isGroupAggregate relies on a host's own shares going to relays until it has widened twice.
+// isGroupAggregate relies on a host's own shares going to group aggregators until it has widened twice.
 func (n *node) isGroupAggregate(message route.Message) bool {
 	return message.Purpose == route.ForFinal && (n.router.Width() < 2 || !n.members.Covers(message.Votes[0].Signers))
 }

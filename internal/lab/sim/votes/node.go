@@ -9,7 +9,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
 
-// node stands in for package collect's loop and for the consensus core.
+// node stands in for package aggregation's loop and for the consensus core.
 type node struct {
 	world   *world
 	index   int
@@ -24,7 +24,7 @@ type node struct {
 	banned     map[route.Peer]bool
 
 	clock    duration // Runs ahead of the world's while the node is busy.
-	wakeMs   uint64   // The relay deadline for which an event exists.
+	wakeMs   uint64   // The group aggregator deadline for which an event exists.
 	cost     cost
 	widthMax int
 
