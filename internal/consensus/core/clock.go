@@ -34,6 +34,11 @@ type clockTrust struct {
 	driftMs int64
 	// holdUntilMs ends the silence that follows a jump ahead of the agreed time.
 	holdUntilMs uint64
+
+	// heardSlot is the newest slot for which votes have been heard.
+	heardSlot beacon.Slot
+	// timelyUntil and lateUntil are when the last votes that came on time, and the last that came late, stop counting.
+	timelyUntil, lateUntil beacon.Slot
 }
 
 func (e ClockJumped) applyTo(c *Core) error {
@@ -73,6 +78,7 @@ func (c *Core) doubtClock() {
 	}
 	v.proposeFrom, v.caughtUp, v.resumed = v.freshSlot, false, nil
 	c.lease.quietSlot, c.lease.here = 0, nil
+	c.trust.heardSlot, c.trust.timelyUntil, c.trust.lateUntil = 0, 0, 0
 	// Before genesis there is nobody to hear from, and nothing to have forgotten.
 	c.trust.confirmed = v.freshSlot == 0
 }
@@ -117,6 +123,31 @@ func (c *Core) agreeClock(slot beacon.Slot) {
 	if t := &c.trust; c.confirmClock(slot) {
 		t.agreedSinceMs, t.driftMs = cmp.Or(t.agreedSinceMs, c.nowMs), 0
 	}
+}
+
+// noteLag is told that more than a third of the stake has just been heard making a statement, and notes
+// how long after its slot began that is by our clock. Here votes never count as late: they go on while
+// no block is made, so on a slow network they would keep every proposer waiting for ever.
+func (c *Core) noteLag(kind beacon.Kind, slot beacon.Slot) {
+	t, clock := &c.trust, c.config.Clock
+	if !c.begun(slot) {
+		return
+	}
+	if c.nowMs <= clock.StartMs(slot+1)+ClockToleranceMs {
+		t.timelyUntil = c.slot + silenceSlots
+	} else if kind != beacon.Here && slot > t.heardSlot {
+		t.lateUntil = c.slot + silenceSlots
+	}
+	t.heardSlot = max(t.heardSlot, slot)
+}
+
+// clockSeemsFast reports whether the network goes on certifying blocks, and all word of that comes late.
+//
+// Such a node must not propose. A start bars only the slots that a right clock could have reached, so a
+// block that is signed further ahead may be signed again if the disk is then lost or the key is moved.
+// If it is the network that is slow, blocks pause until here votes come on time, or for 8 slots at most.
+func (c *Core) clockSeemsFast() bool {
+	return c.slot < c.trust.lateUntil && c.slot >= c.trust.timelyUntil
 }
 
 // clockSilences reports whether the clock forbids even here votes.

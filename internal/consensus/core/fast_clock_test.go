@@ -1,0 +1,56 @@
+package core
+
+import (
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+)
+
+// proposalsBeside starts the node on an empty disk, beside a network that notarizes a block in each slot,
+// and returns what it proposes in some slots. Its clock is fast by so many slots.
+func (b *bench) proposalsBeside(chain []*beacon.Block, from, until, fastBy beacon.Slot) map[beacon.Turn]Propose {
+	b.nowMs, b.safety = b.config.Clock.StartMs(from+fastBy), Safety{}
+	b.restart()
+	for _, block := range chain[1:from] {
+		b.offer(block, Fetched)
+	}
+	b.step(Surveyed{})
+	proposals := map[beacon.Turn]Propose{}
+	note := func(out Output) {
+		for _, proposal := range actions[Propose](out) {
+			proposals[proposal.Turn] = proposal
+		}
+	}
+	for turn := from.FirstTurn(); turn < until.FirstTurn(); turn++ {
+		note(b.atTurn(turn + fastBy.FirstTurn()))
+		if block := chain[turn.Slot()]; turn == block.Header.Turn()+2 {
+			note(b.offer(block, Fetched))
+			note(b.vote(certificate(notarize(block))))
+		}
+	}
+	return proposals
+}
+
+func TestAValidatorThatLeavesAMachineWithAFastClockNeverProposesTwiceInATurn(t *testing.T) {
+	const slots, later = 60, 8
+	b := newBench(t)
+	chain := []*beacon.Block{b.genesis}
+	for slot := beacon.Slot(1); slot < slots+later; slot++ {
+		chain = append(chain, b.opener(chain[slot-1], slot))
+	}
+	for fastBy := range beacon.Slot(silenceSlots) {
+		proposed := 0
+		for moved := beacon.Slot(20); moved < slots; moved += 2 {
+			before := b.proposalsBeside(chain, moved-12, moved, fastBy)
+			for turn, again := range b.proposalsBeside(chain, moved, moved+later, 0) {
+				if first, found := before[turn]; found && first.Parent != again.Parent {
+					t.Errorf("fast by %d slots and moved in slot %d, it made two blocks in turn %d", fastBy, moved, turn)
+				}
+			}
+			proposed += len(before)
+		}
+		if fastBy <= 1 && proposed == 0 {
+			t.Errorf("a clock that is fast by %d slots is within the tolerance, and it proposed nothing", fastBy)
+		}
+	}
+}
