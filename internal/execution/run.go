@@ -169,6 +169,8 @@ func (n *node) openChain(ctx context.Context) error {
 		DB: db, Network: n.network, Clock: n.Clock, Logger: n.Logger, Retention: n.Settings.History.Duration,
 		Verified:     func(id wire.Hash, signature *ledger.Signature) bool { return n.pool.Verified(id, signature) },
 		OnHeadChange: func(move chain.HeadChange) { n.pool.HeadMoved(move.Dropped, move.Added) },
+
+		PeeringRenewed: true,
 	})
 	if err != nil {
 		return err

@@ -198,6 +198,20 @@ func (a *Archive) PutEra(era uint64, proof []byte) {
 	a.must(a.db.Set(numberKey(tableEras, era), proof, pebble.NoSync))
 }
 
+// HaltedUnder returns the digest that [Archive.PutHaltedUnder] last stored, or nil.
+func (a *Archive) HaltedUnder() *wire.Hash {
+	if digest := a.read([]byte{tableHalt}); len(digest) == len(wire.Hash{}) {
+		return (*wire.Hash)(digest)
+	}
+	return nil
+}
+
+// PutHaltedUnder stores the digest of some handoff settings, and syncs.
+func (a *Archive) PutHaltedUnder(digest wire.Hash) {
+	a.must(a.db.Set([]byte{tableHalt}, digest[:], pebble.NoSync))
+	a.Sync()
+}
+
 // Sync returns once everything committed so far is on disk.
 func (a *Archive) Sync() { a.must(a.db.Sync()) }
 

@@ -19,6 +19,7 @@ const (
 	tableIDs       = 'I' // segment, id -> Place
 	tableSubtrees  = 'N' // level, index -> root of that subtree of ancestors
 	tableRequests  = 'Q' // height, index -> ledger.StakeRequest
+	tableHalt      = 'W' // -> the digest of the last settings under which the node halted
 	tableEras      = 'X' // era -> proof
 	tableMark      = 'Y' // -> how far the catalogue has come
 	tableMeta      = 'Z' // -> Meta

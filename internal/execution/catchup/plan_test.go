@@ -30,3 +30,29 @@ func TestANodeOnAHeavierForkBelowTheDepositBlockFetchesTheLighterChainThroughIt(
 	node := start(t, misled, start(t, source))
 	p2ptest.Await(t, "it has the honest chain", func() bool { return node.Head() == tip })
 }
+
+func TestANodeThatMissedThePlanNeedsTheLeaseOnceItsChosenPeersHaveSettled(t *testing.T) {
+	t.Parallel()
+	net := chaintest.NewNetwork(t)
+	unarmed := &network.Handoff{Beacon: &network.Beacon{Rules: network.DefaultRules()}}
+	source := net.Node(&network.Handoff{})
+	deposit := source.Mine(source.GenesisBlock())
+	unarmed.Beacon.DepositBlock = deposit.Header.Ref()
+	armed := chaintest.ThresholdAt(3)
+	armed.Beacon = unarmed.Beacon
+	if err := source.SetSettings(armed); err != nil {
+		t.Fatal(err)
+	}
+	terminal := source.Mine(source.Mine(deposit))
+	payload := source.Propose(terminal)
+	justMined(net, terminal)
+	missed := start(t, net.Node(unarmed), start(t, source))
+	missed.awaitHead(terminal)
+	missed.awaitServing()
+
+	source.MustFollow(payload, payload)
+	missed.awaitSyncing("larchmont network install")
+	// That was only its peers' word, and the consensus layer overrules it.
+	missed.MustFollow(nil, nil)
+	missed.awaitServing()
+}

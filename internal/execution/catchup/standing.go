@@ -69,6 +69,9 @@ func witnesses(all []peers.Peer) []peers.Peer {
 	return slices.Collect(maps.Values(bySubnet))
 }
 
+// saysSettled reports whether a peer that the node chose says that the handoff is settled.
+func saysSettled(p *peers.Peer) bool { return p.Chosen && p.Finalized.Height > 0 }
+
 func count(all []peers.Peer, is func(*peers.Peer) bool) (n int) {
 	for i := range all {
 		if is(&all[i]) {

@@ -117,6 +117,7 @@ func (s *Syncer) Run(ctx context.Context) error {
 		if err := follower.mendHead(all); err != nil && !errors.Is(err, chain.ErrClosed) {
 			return err
 		}
+		s.chain.SetSaidSettled(most(witnesses(all), saysSettled))
 		s.report(follower.doubt(all), duties)
 		select {
 		case <-ctx.Done():

@@ -45,6 +45,9 @@ type Config struct {
 	SnapshotEveryBlocks uint64
 	// StateLogBytes is how much may change before the accounts are flushed. Zero means 12 MiB.
 	StateLogBytes int
+	// PeeringRenewed promises a call of [Chain.SetPeering] every second or so. A longer silence then
+	// shows that the process was paused.
+	PeeringRenewed bool
 
 	// Verified reports whether the pool has checked this id with this very signature. It is called
 	// from many goroutines.
@@ -88,6 +91,8 @@ type Chain struct {
 	closed         atomic.Bool
 	retained       retainedSnapshots
 	jumps          jumps
+	pauses         pauses
+	haltedUnder    atomic.Pointer[wire.Hash] // The digest of the last settings under which the node halted.
 
 	// turn is held through each change, and guards the fields of this group.
 	turn   sync.Mutex
@@ -129,6 +134,7 @@ func Open(ctx context.Context, config Config) (*Chain, error) {
 		archive: archive.New(config.DB), state: store, changed: make(chan struct{}),
 	}
 	c.settings.Store(settingsOf(config.Network.Handoff))
+	c.haltedUnder.Store(c.archive.HaltedUnder())
 	// Only a size below one is refused.
 	c.refused, _ = lru.New[wire.Hash, *Refusal](refusedMax)
 	c.outcomeTrees, _ = lru.New[wire.Hash, func() *merkle.Tree](treesMax)

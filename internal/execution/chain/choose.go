@@ -45,6 +45,9 @@ func (c *Chain) Choose(ctx context.Context, choice Choice) error {
 		if !adopted {
 			choice.LeaseUntilMs = 0
 		}
+		if choice.Halt != "" {
+			c.rememberHalt()
+		}
 		c.publish(func() {
 			c.signals.lease, c.signals.halt = c.leaseUntil(choice.LeaseUntilMs), choice.Halt
 			c.signals.emptySlot, c.signals.clockBehind = choice.EmptySlot, c.markClockBehind(choice.ClockBehind)

@@ -12,8 +12,11 @@ const (
 	// The consensus layer gives no lease that is longer than both of these.
 	leaseMaxMs    = 4000
 	leaseSlotsMax = 2
-	// waitAfterJump gives a machine that was suspended time to find that its peers have gone, or moved on.
-	waitAfterJump = 10 * time.Second
+	// waitAfterJump gives a node that was suspended or paused time to find that its peers have moved on,
+	// or have gone. It outlasts the 12 s after which a silent connection is closed.
+	waitAfterJump = 14 * time.Second
+	// pausedAfter is a silence in the reports on peers that shows the process to have stood still.
+	pausedAfter = 5 * time.Second
 	// clockBehindFor outlasts the pause between two fork choices.
 	clockBehindFor = 5 * time.Second
 
@@ -37,6 +40,35 @@ func (c *Chain) leaseUntil(untilMs uint64) clock.Lease {
 		return clock.Lease{} // The clock has been set back since it was given.
 	}
 	return now.Lease(time.Duration(min(leftMs, longestMs)) * time.Millisecond)
+}
+
+// pauses notices that the process has stood still, as under SIGSTOP or in a frozen container. Both clocks
+// go on meanwhile, so there is no jump, yet all that the node knows of its peers is old. It has a lock of
+// its own, so that a report which changes nothing need not wait for readers.
+type pauses struct {
+	mu                   sync.Mutex
+	reportedAt, resumeAt time.Time // Monotonic.
+}
+
+// report is told of each report on peers.
+func (p *pauses) report(now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.overdue(now) {
+		p.resumeAt = now.Add(waitAfterJump)
+	}
+	p.reportedAt = now
+}
+
+// recent reports whether the process has only just come out of a pause.
+func (p *pauses) recent(now time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.overdue(now) || now.Before(p.resumeAt)
+}
+
+func (p *pauses) overdue(now time.Time) bool {
+	return !p.reportedAt.IsZero() && now.Sub(p.reportedAt) > pausedAfter
 }
 
 // jumps remembers the last jump of the clock. It has a lock of its own, because any reader may be the first to notice.

@@ -18,6 +18,8 @@ const (
 	// payloadAheadMaxMs is a year. A payload's time is the consensus layer's business, but the
 	// indexes are searched by time up to the tip's, which must therefore stay within reason.
 	payloadAheadMaxMs = 365 * 24 * 60 * 60 * 1000
+	// genesisAheadMaxMs lets a network's first nodes serve a day before it begins, but not one that has booted in 1970.
+	genesisAheadMaxMs = 24 * 60 * 60 * 1000
 )
 
 // Clock is the one that the chain goes by.
@@ -65,7 +67,10 @@ func (c *Chain) importDue() {
 func (c *Chain) headIsEarly() bool {
 	head := &c.head.Header
 	latestMs := c.DueMs() + uint64(clock.Tolerance.Milliseconds())
-	return head.Kind == ledger.KindWork && head.Height > 0 && head.TimeMs > latestMs
+	if head.Height == 0 {
+		latestMs += genesisAheadMaxMs
+	}
+	return head.Kind == ledger.KindWork && head.TimeMs > latestMs
 }
 
 // LastDue returns the newest block of the tip's chain that is not dated ahead, unless that is below the floor.

@@ -175,6 +175,26 @@ func (c *Chain) noteGenesisChecked() {
 // this block is deeply buried, so such a head is not the network's, whatever its work.
 func (c *Chain) lacksDepositBlock() bool { return c.head.Header.Height < c.depositBlock().Height }
 
+// rememberHalt keeps on disk that the node has halted under the settings in force. The reason itself is
+// lost when either process restarts, and the consensus layer may take minutes to find it again.
+func (c *Chain) rememberHalt() {
+	digest := c.Digest()
+	if last := c.haltedUnder.Swap(&digest); last == nil || *last != digest {
+		c.archive.PutHaltedUnder(digest)
+	}
+}
+
+// mayHaveMissedHandoff reports whether a mined head needs the lease, however far it is from the threshold
+// in this node's file. What peers say is not proved, so it counts only where the beacon chain has begun and
+// can overrule them. The caller holds mu.
+func (c *Chain) mayHaveMissedHandoff() bool {
+	settings := c.settings.Load()
+	if halted := c.haltedUnder.Load(); halted != nil && *halted == settings.digest {
+		return true
+	}
+	return c.signals.saidSettled && !settings.genesis.IsZero() && settings.section.Beacon.TimeMs <= c.config.Clock.NowMs()
+}
+
 // whyPlanIsNotFollowed returns a reason not to serve the head, if the chain that is held or the beacon
 // chain shows that the network is not where this node's file says. The caller holds mu.
 func (c *Chain) whyPlanIsNotFollowed() string {

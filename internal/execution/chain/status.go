@@ -26,6 +26,7 @@ const (
 type signals struct {
 	hasPeers    bool
 	fetching    string
+	saidSettled bool // Most of the peers that the node chose say that the handoff is settled.
 	lease       clock.Lease
 	clockBehind clock.Lease
 	emptySlot   uint64
@@ -87,6 +88,9 @@ func (c *Chain) Head() ledger.Header {
 // SetPeering tells the chain whether the node has peers, and what it is fetching or why else its peers
 // leave the head in doubt, if they do. Until the first call it has no peers. Both count only in the work era.
 func (c *Chain) SetPeering(hasPeers bool, fetching string) {
+	if c.config.PeeringRenewed {
+		c.pauses.report(c.config.Clock.Mono())
+	}
 	c.mu.RLock()
 	same := c.signals.hasPeers == hasPeers && c.signals.fetching == fetching
 	c.mu.RUnlock()
@@ -95,9 +99,20 @@ func (c *Chain) SetPeering(hasPeers bool, fetching string) {
 	}
 }
 
+// SetSaidSettled tells the chain whether most of the peers that the node chose say that the handoff is settled.
+func (c *Chain) SetSaidSettled(said bool) {
+	c.mu.RLock()
+	same := c.signals.saidSettled == said
+	c.mu.RUnlock()
+	if !same {
+		c.publish(func() { c.signals.saidSettled = said })
+	}
+}
+
 // Halt stops all answers until a restart or new settings. It is for whoever finds that the
 // finalized chain holds a block which this node refuses.
 func (c *Chain) Halt(reason string) {
+	c.rememberHalt()
 	c.publish(func() {
 		if c.signals.fault == "" {
 			c.signals.fault = reason
@@ -136,22 +151,30 @@ func (c *Chain) whyNotAtHead() string {
 		return reason
 	}
 	_, jumped := c.noticeJumps()
+	if c.headIsEarly() {
+		return cmp.Or(jumped, "the head is dated ahead of this machine's clock, which is slow or was fast; "+
+			"check it (NTP), and the node will recover by itself")
+	}
+	leased := c.signals.lease.Left(c.config.Clock.Read()) > 0
 	if !c.pastWork() {
 		switch {
 		case jumped != "":
 			return jumped
-		case c.headIsEarly():
-			return "the head is dated ahead of this machine's clock, which is slow or was fast; " +
-				"check it (NTP), and the node will recover by itself"
+		case c.pauses.recent(c.config.Clock.Mono()):
+			return "the process was paused, and is finding out what its peers have mined since"
 		case c.signals.fetching != "":
 			return c.signals.fetching
 		case !c.signals.hasPeers:
 			return "no peers"
+		case !leased && c.mayHaveMissedHandoff():
+			return "the network may have switched to stake, and the consensus layer does not vouch for this mined " +
+				"head: check that it runs, and if this node has missed a plan, get the current network file and " +
+				"run `larchmont network install` with it"
 		case !c.nearHandoff():
 			return ""
 		}
 	}
-	if c.signals.lease.Left(c.config.Clock.Read()) == 0 {
+	if !leased {
 		return cmp.Or(jumped, "the consensus layer does not vouch for the head: it is down, catching up or cut off")
 	}
 	return ""

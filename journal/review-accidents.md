@@ -1,0 +1,45 @@
+# A review of accidents
+
+The reviewer read the promises, the docs and the code, but not this journal, and played only bad luck: clocks, pauses,
+network files and disks. Each finding below has a test that failed before its fix, beside a control that passed.
+
+## What broke
+
+| Accident | What happened | The fix | Test |
+|---|---|---|---|
+| One validator's clock is 8 to 14 s fast, and its key is then moved or its disk lost | Two blocks in one turn, in 6 of 80 moves. Votes up to 8 slots old confirm a clock, but a start bars only about 2 slots. The docs excused this only if a third of the stake shared the error | It makes no block while all word of new certificates comes late | `TestAValidatorThatLeavesAMachineWithAFastClockNeverProposesTwiceInATurn` |
+| The engine is paused, as by SIGSTOP, while blocks are mined | Both clocks go on, so there was no jump, and what it knew of its peers never lapsed. It served a head of any age | A silence of 5 s in the reports on peers counts as a jump does | `TestAnEngineThatWasPausedDoesNotServeItsOldMinedHead` |
+| A node that missed the plan halts, and either process then restarts | The halt was only in memory, so the shadow chain was served again until consensus had found the fault anew | The settings' digest is stored, and under those settings the head needs the lease | `TestANodeThatWasToldItHasMissedAPlanDoesNotForgetThatAtARestart` |
+| It missed the plan, and consensus is down or still catching up | It served its mined head among peers that had settled. The docs excused this | If most chosen peers say that they have settled, the head needs the lease | `TestANodeThatMissedThePlanNeedsTheLeaseOnceItsChosenPeersHaveSettled` |
+| A terminal block is taken under a fast clock, which is then put right | The check for a head that is dated ahead ran only before a terminal block, so it was served | The check runs for every mined head | `TestATerminalBlockThatWasMinedUnderAFastClockIsNotServedAsTheHead` |
+| An empty disk boots in 1970, and meets no peer that is ahead | Genesis was exempt from that check, and counted as fresh, so the genesis balances were served | The exemption is for a day | `TestAnEmptyDiskWithAClockIn1970DoesNotServeTheGenesisBalances` |
+
+By reading only: after a suspension the engine waited 10 s, but a silent connection lasts 12 s, so dead peers could vouch
+for an old head in between. It now waits 14 s.
+
+## Choices
+
+**The fast clock.** Barring 8 slots after every start would be simpler, but it adds 16 s without blocks to any restart of the whole
+network, and does nothing for a clock that has been slewed further. Confirming a clock only on timely votes would keep a slow network
+from ever starting. Counting late `here` votes would stop all blocks for as long as a network is slow. So only late certificates
+count, and they lapse unless blocks go on. The price is a hole: a clock that is fast while nothing is being notarized is not noticed.
+
+**The missed plan.** Asking for the lease from the beacon genesis on would close this wholly, but for weeks it would make every
+payment depend on a chain that is only on trial. Stopping on the word of peers would let strangers stop a node. Their word
+now only makes the lease necessary, and a healthy consensus process overrules it.
+
+## What held, by reading
+
+- The lease between the processes, under steps either way, suspension, delayed calls, and either store being old or empty.
+- Votes after a start with a slow clock: fetched history moves the fresh slots on, and never confirms the clock.
+- `rejected`: the window of the replay guard against pruning, snapshots and backfill, and the count of each segment of ids.
+- Another node's consensus store, a half-installed file, and a changed file on a settled node. Each is safe, or refused with a remedy.
+
+## Still open
+
+These are wrong answers or slashings that [security.md](../docs/security.md) excuses.
+
+- A node on the old rules, or with no beacon genesis, serves a shadow chain as its head.
+- A stale node among three stale chosen peers serves an old mined head. So does one that missed the plan, with consensus down and such peers.
+- A fast clock that a third of the stake shares, or that nothing is notarized under, can still cost a second block after a lost disk.
+- A quorum that starts with one fast clock halts the chain until that time, and each node then blames its own right clock.
