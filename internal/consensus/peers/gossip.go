@@ -130,9 +130,7 @@ func (g *Gossip) judge(ctx context.Context, from p2p.PeerID, encoded []byte) p2p
 	case <-ctx.Done():
 		return p2p.Ignore
 	}
-	if g.config.Compact.Host.Banned(from) { // For something that it sent just before this.
-		return p2p.Ignore
-	}
+	// A block is judged even if its sender has just been banned: any later copy will count as a duplicate.
 	switch relay, err := g.receive(ctx, from, encoded); {
 	case errors.Is(err, p2p.ErrMisbehaved):
 		g.config.Logger.Debug("a peer gossiped a forged block", "peer", from, "why", err)

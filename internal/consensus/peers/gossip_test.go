@@ -2,11 +2,13 @@ package peers
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/compactblock"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -43,6 +45,28 @@ func TestAFillThatKeepsAdvancingPutsOffAFetchOnlyOnce(t *testing.T) {
 	for want := range 3 {
 		if g.Fetch(compact.Block.Header.Hash()); receiver.fetches != want {
 			t.Fatalf("%d fetches after the core asked %d times", receiver.fetches, want+1)
+		}
+	}
+}
+
+// acceptor is a receiver to which every block is news.
+type acceptor struct{ Receiver }
+
+func (acceptor) Gossiped(context.Context, p2p.PeerID, *beacon.Block) (bool, error) { return true, nil }
+
+// Only the first copy of a block is judged. A peer that is first with one can send a forgery just ahead of it.
+func TestAPeerCannotSuppressABlockByGettingBannedAsItDeliversIt(t *testing.T) {
+	host := p2ptest.New(t, p2ptest.Config())
+	g, err := JoinGossip(GossipConfig{
+		Compact: compactblock.Config{Host: host}, Slots: beacon.Clock{SlotMs: 2000}, Receiver: acceptor{},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	host.Ban("banned", errors.New("a forgery"))
+	for _, from := range []p2p.PeerID{"honest", "banned"} {
+		if g.judge(t.Context(), from, wire.MustMarshal(new(beacon.CompactBlock))) != p2p.Accept {
+			t.Errorf("the block from the %s peer was dropped", string(from))
 		}
 	}
 }

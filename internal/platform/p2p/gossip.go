@@ -35,6 +35,14 @@ const (
 // gossipRemembers is how long a message id marks later copies as duplicates.
 const gossipRemembers = time.Minute
 
+// judgingMax is out of reach of the limits on each peer. Beyond it gossipsub drops messages that it has
+// already marked as seen, so whoever filled it could suppress any message.
+const judgingMax = 4096
+
+// queuedLasts is how long a message that has passed the prefilter counts against its sender, if it does not
+// reach the judge. Duplicates never do.
+const queuedLasts = 100 * time.Millisecond
+
 // doubtLasts is how long a doubted message still counts against its sender.
 const doubtLasts = 10 * time.Second
 
@@ -144,7 +152,7 @@ func (h *Host) Join(config TopicConfig) (*Topic, error) {
 	h.mu.Lock()
 	h.topics[config.Name] = t
 	h.mu.Unlock()
-	err := h.gossip.RegisterTopicValidator(config.Name, t.judge, pubsub.WithValidatorConcurrency(256))
+	err := h.gossip.RegisterTopicValidator(config.Name, t.judge, pubsub.WithValidatorConcurrency(judgingMax))
 	if err == nil {
 		t.topic, err = h.gossip.Join(config.Name, pubsub.WithTopicMessageIdFn(func(m *pubsubpb.Message) string {
 			id := config.ID(m.GetData())
@@ -230,6 +238,7 @@ func (h *Host) prefilter(from PeerID, rpc *pubsub.RPC) error {
 	// relayer could add some to a genuine block, and have every host after it carry them.
 	for i, message := range rpc.Publish {
 		rpc.Publish[i] = &pubsubpb.Message{Topic: message.Topic, Data: message.GetData()}
+		h.topic(message.GetTopic()).backlog.enqueue(from, rpc.Publish[i])
 	}
 	return nil
 }
@@ -240,6 +249,7 @@ func (t *Topic) judge(ctx context.Context, from PeerID, message *pubsub.Message)
 	}
 	t.allowances.Of(from).Reserve() // Only news is charged. What got past the sieve meanwhile becomes a debt.
 	defer t.backlog.add(from, len(message.GetData()))()
+	t.backlog.dequeue(message.Message)
 	if !t.host.handlers.enter(ctx) {
 		t.count.dropped.Inc()
 		return pubsub.ValidationIgnore
@@ -264,14 +274,16 @@ func (t *Topic) judge(ctx context.Context, from PeerID, message *pubsub.Message)
 	}
 }
 
-// backlog counts the bytes that are being judged. It can overshoot by what has passed the prefilter and
-// is still in the library's queue, but that queue only starts goroutines, and never waits for one.
+// backlog counts the bytes that are being judged. A message that has passed the prefilter, and is still
+// in the library's queue, counts for messageBytesMin.
 type backlog struct {
 	messageBytesMin int // What a message counts for at least, against its sender alone.
 
 	mu         sync.Mutex
 	bytesOf    map[PeerID]int
 	totalBytes int
+
+	queued sync.Map // From each message in the queue to the function that removes it from the count.
 }
 
 // hasRoom is told how many of the peer's messages are ahead of this one, and not yet added.
@@ -293,4 +305,15 @@ func (b *backlog) add(from PeerID, bytes int) (remove func()) {
 	}
 	count(1)
 	return func() { count(-1) }
+}
+
+func (b *backlog) enqueue(from PeerID, message *pubsubpb.Message) {
+	b.queued.Store(message, b.add(from, 0))
+	time.AfterFunc(queuedLasts, func() { b.dequeue(message) })
+}
+
+func (b *backlog) dequeue(message *pubsubpb.Message) {
+	if remove, found := b.queued.LoadAndDelete(message); found {
+		remove.(func())()
+	}
 }

@@ -79,10 +79,27 @@ func (c contact) String() string { return c.location.String() + "/p2p/" + c.id.S
 
 func parseContact(address string) (contact, error) {
 	info, err := peer.AddrInfoFromString(address)
-	if err != nil || len(info.Addrs) != 1 || len(info.Addrs[0]) != 2 || info.Addrs[0][1].Code() != ma.P_TCP {
+	if err != nil || len(info.Addrs) != 1 || len(info.Addrs[0]) != 2 || info.Addrs[0][1].Code() != ma.P_TCP ||
+		!isMachine(info.Addrs[0][0]) {
 		return contact{}, fmt.Errorf("%.200q is not a peer address; write it like /ip4/10.0.0.1/tcp/7100/p2p/12D3Koo…", address)
 	}
 	return contact{id: info.ID, location: info.Addrs[0]}, nil
+}
+
+// isMachine reports whether the first part of an address is an IP address or a host name. A multiaddress
+// can hold any text of any length, and a host passes its callers' addresses on in answers of limited size.
+func isMachine(part ma.Component) bool {
+	const (
+		nameBytesMax = 253
+		nameLetters  = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789.-_"
+	)
+	switch part.Code() {
+	case ma.P_IP4, ma.P_IP6:
+		return true
+	case ma.P_DNS, ma.P_DNS4, ma.P_DNS6:
+		return len(part.Value()) <= nameBytesMax && strings.Trim(part.Value(), nameLetters) == ""
+	}
+	return false
 }
 
 // parseLocation reads host:port, or the same as a multiaddress.

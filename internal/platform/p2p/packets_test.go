@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -182,6 +183,25 @@ func TestAQuestionToKademliaCostsNoMemoryForTheLengthThatItClaims(t *testing.T) 
 		})
 		if t.Logf("%d: %d MiB", claimed, mebibytes); mebibytes > 16 {
 			t.Errorf("25 claims of %d bytes cost %d MiB", claimed, mebibytes)
+		}
+	}
+}
+
+// A host passes its callers' addresses on to every newcomer, in an answer of limited size.
+func TestACallersAddressCannotKeepOthersFromJoining(t *testing.T) {
+	t.Parallel()
+	for name, location := range map[string]string{
+		"an ordinary name":          "/dns/node-1.example.org/tcp/1",
+		"the longest name":          "/dns/" + strings.Repeat("a", 253) + "/tcp/1",
+		"a name as long as a hello": "/dns/" + strings.Repeat("a", helloBytesMax-150) + "/tcp/1",
+		"a name that JSON swells":   "/dns/" + strings.Repeat("<", 3000) + "/tcp/1",
+	} {
+		victim, attacker := newGossiper(t), newTestHost(t, nil)
+		attacker.remember(victim.self)
+		request := fmt.Appendf(nil, `{"self":{"address":"%s/p2p/%s"}}`, location, attacker.ID())
+		_, _ = attacker.greeter.Request(t.Context(), victim.ID(), request)
+		if answer, err := newTestHost(t, nil).sayHello(victim.self); err != nil || !answer.Welcome {
+			t.Errorf("after %s, a newcomer was turned away: %v", name, err)
 		}
 	}
 }

@@ -3,6 +3,8 @@ package p2p
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
 	pubsubpb "github.com/libp2p/go-libp2p-pubsub/pb"
@@ -41,4 +43,30 @@ func TestSmallMessagesThatAreSlowToJudgeShutOutOnlyTheirSenders(t *testing.T) {
 	if send("honest", 1) != 1 {
 		t.Error("an honest peer is not heard")
 	}
+}
+
+// Gossipsub queues a message between the prefilter and the judge, and a peer can send many packets meanwhile.
+func TestMessagesOnTheirWayToBeJudgedCountAgainstTheirSender(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const name, places = "slow", 4
+		topic := &Topic{
+			allowances: fairshare.NewRates[PeerID](20, 100),
+			count:      messageCounters{dropped: prometheus.NewCounter(prometheus.CounterOpts{Name: name})},
+			backlog:    backlog{bytesOf: map[PeerID]int{}, messageBytesMin: backlogPeerBytes / places},
+		}
+		h := &Host{topics: map[string]*Topic{name: topic}, protected: map[PeerID]int{"far": 1}}
+		for range 2 { // The first lot are never judged, as duplicates are not.
+			passed := 0
+			for range 100 {
+				rpc := new(pubsub.RPC)
+				rpc.Publish = []*pubsubpb.Message{{Topic: new(name), Data: []byte{1}}}
+				_ = h.prefilter("far", rpc)
+				passed += len(rpc.Publish)
+			}
+			if passed != places {
+				t.Errorf("%d packets got through, want %d", passed, places)
+			}
+			time.Sleep(time.Second)
+		}
+	})
 }
