@@ -1,0 +1,60 @@
+# A review as a hostile peer
+
+The attacker has no stake and no hash rate, and any number of identities from four subnets. The review read the
+promises, the docs and then the code of `p2p`, `fairshare`, both `catchup` and `peers` packages, `aggregation`,
+`txgossip` and `compactblock`. Each finding below has a test that failed before its fix. They are tests of one or two
+nodes, or of a pure core: what each would do to a whole network is argued, and was not rehearsed.
+
+## What broke
+
+| Attack | Seen | Fix |
+|---|---|---|
+| One `hello` whose address has a 16 KB host name, or 3,000 `<` | The node referred newcomers to it, the answer passed its limit, and so every later `hello` was refused. One for each node would stop all new peering | An address is an IP address or a host name of up to 253 letters |
+| Open Kademlia streams, and send only a length | 100 MiB allocated for 25 streams of four bytes each. A subnet may open 160 | Lengths are judged before the library sees them, in both directions |
+| Queue 500 forged certificates under each new identity | All were checked, though the first earned the ban. Four identities (330 KB) held an honest certificate for 1.3 to 1.6 s, against 12 ms; after the fix, 12 ms | What a banned peer left waiting is dropped |
+| Add unknown protobuf fields to a genuine gossiped message | 500,000 bytes went on to the next hop with it, and each node sends some eight copies | Only the topic and the data are passed on |
+| Gossip a packet of empty entries | 488 KiB decoded into 31 to 53 MiB, and gossipsub queues 32 packets | All but the data is limited to 16 KiB |
+| Be the first three chosen peers to answer a returning engine | A day-old head was served at once, though honest peers came a second later | An old head waits 3 s for the other dials, and up to a minute for a chosen peer's proof |
+| Be first with a beacon block, and get banned as it arrives | The block was dropped, after gossipsub had marked it as seen | It is judged all the same |
+| Send many packets of gossip at once | 57 to 213 messages of one peer were being judged, where the limit is 8. At 256 in all, gossipsub drops news that it has marked as seen | A message counts from the prefilter on (8 were then judged), and the library's limit is 4,096 |
+| Keep giving a node addresses at which a dial hangs | No caller ever stood in, so at a network's first node the attacker was the only chosen peer, and could restart its survey at will | Dials are waited for only 5 s |
+| As most of a small network's chosen peers, claim more work for a block that the engine holds | It is never pursued, so it never fails, and the engine never began to serve | Such claims hold a fresh head back for 70 s at most |
+| Strip the notarization from a checkpoint's block | The node stored it and served it, which is grounds for a ban | A chain's oldest block is not served, unless it follows genesis |
+| Relay blocks first, then answer each fetch with a body that names an unknown era | That is no proof against the sender, so it was asked first again, and the fetch never brought the block | After a spoilt answer the next peer is asked |
+
+Four of these lie between our limits and a library's. The limits were right for the messages that we define, and the
+libraries read, decode and forward more than those.
+
+## Choices
+
+- **The checkpoint's notarization** could have been verified instead. But a node that starts from the operator's checkpoint
+  does not have the set that signed it. Not serving one block needs no second path.
+- **Unproved claims** could have been marked as failed when they name a block that is held. But a liar can also drip invented
+  headers for hours, so only a limit in time covers the kind. The price is that a node with a fresh head of its own serves
+  it after 70 s if its honest peers' better chain is still not proved. One case of `TestWhenANodeBeginsToServeAMinedHead` said
+  "never" for that, and now says 70 s.
+- **Messages in gossipsub's queue** could be counted exactly with a tracer, which has some fifteen methods. A count that lapses
+  after 100 ms is enough, since the queue waits for nothing but the processor.
+
+## What held, by reading
+
+- Stripping or swapping the notarization of a gossiped block. A compact block's seal covers it. In a whole block a false one is
+  a ban, and the true copy has another message id.
+- The exchange of shares, which ignores hosts without a record. Censuses and replayed certificates, each of which is checked once.
+  Host records, which need both signatures.
+- Getting an honest peer banned for flooding: nothing that a stranger sends makes one node send much to another.
+- Filling the 4,096 lanes of a stream: new connections allow some 700.
+- Holding the consensus layer's one pursuit, since ranges are also asked of the other peers.
+- Muting honest senders of transfers, which takes transfers that some pool accepts, and so funds.
+
+A wrong guess: a 4 MiB packet of empty messages was expected to cost over 300 MB. Gossipsub already limits such bytes to 512 KiB.
+
+## Left open, by reading only
+
+- Each new peer of an engine is sent up to 8,192 transfers, some 1.4 MB, outside `serve_mbit_s`. Four subnets can join four
+  times a second. The attacker must download as much, but uploads nothing.
+- A returning consensus process can end its survey on the first chosen peer that vouches. With replayed certificates that
+  peer can have a head up to 8 slots old served, until an honest peer is heard.
+- Four of eight chosen peers can still have an old mined head served, if the honest ones' headers take over a minute to prove.
+- Behind `proxy`, a dialled peer's subnet is taken from the peer store, to which that peer can add addresses.
+- Sixteen transient connections can take all of a node's places for `gather/2`, which only delays transfers.
