@@ -99,7 +99,7 @@ func TestOnlyWhatThePoolLacksIsFetched(t *testing.T) {
 	}
 }
 
-func TestWhatAnOutlineCarriesIsNotFetched(t *testing.T) {
+func TestWhatACompactBlockCarriesIsNotFetched(t *testing.T) {
 	nodes, block := connected(t, 2, unhurried), blockOf(200)
 	nodes[0].holds(block.Body.Transfers[100:])
 	compact, shortIDs := Compact(chainID, block)
@@ -111,7 +111,7 @@ func TestWhatAnOutlineCarriesIsNotFetched(t *testing.T) {
 	}
 }
 
-func TestABlockIsFilledWithoutTheEngine(t *testing.T) {
+func TestABlockIsReconstructedWithoutTheEngine(t *testing.T) {
 	nodes, block := connected(t, 2, unhurried), blockOf(3*batchMax)
 	block.Body.Transfers[7] = block.Body.Transfers[900]
 	block.Header.BodyHash = block.Body.Hash()
@@ -204,7 +204,7 @@ func TestAPeerIsSentABlockTwiceAtMost(t *testing.T) {
 	}
 }
 
-func TestEachPeerHasOnePieceAndAStalledPieceGoesToAnother(t *testing.T) {
+func TestEachPeerHasOneBatchAndAStalledBatchGoesToAnother(t *testing.T) {
 	block, now := blockOf(2*batchMax), time.Now()
 	d := newPartialBlock(chainID, block.Header.Hash(), block.ShortIDs(chainID))
 	p := plan{timeout: time.Second, asked: map[p2p.PeerID]*batch{}}
@@ -238,7 +238,7 @@ func TestTheLargestOfEachMessageFitsItsLimit(t *testing.T) {
 		t.Errorf("a transfer takes %d bytes of a list", size)
 	}
 	if size := len(wire.MustMarshal(&block)) + ledger.TransfersMax*len(ledger.ShortID{}) + 1024; size > BytesMax {
-		t.Errorf("an outline takes %d bytes", size)
+		t.Errorf("a compact block takes %d bytes", size)
 	}
 }
 

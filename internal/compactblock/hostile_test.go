@@ -18,7 +18,7 @@ func (n *node) beginFalse(block *ledger.Block, sender p2p.PeerID) func(context.C
 	return n.Begin(Job{Block: &compact, ShortIDs: shortIDs, Sender: sender, Needless: func() bool { return false }})
 }
 
-func TestWhatFalseTagsHaveFilledIsNotServed(t *testing.T) {
+func TestWhatFalseShortIDsHaveReconstructedIsNotServed(t *testing.T) {
 	nodes, block := connected(t, 2, unhurried), blockOf(300)
 	n := nodes[0]
 	n.holds(block.Body.Transfers)
@@ -31,7 +31,7 @@ func TestWhatFalseTagsHaveFilledIsNotServed(t *testing.T) {
 	}
 }
 
-func TestCopiesOfABlockWithFalseTagsCannotCrowdOutTheTrueOne(t *testing.T) {
+func TestCopiesOfABlockWithFalseShortIDsCannotCrowdOutTheTrueOne(t *testing.T) {
 	nodes, block := connected(t, 2, unhurried), blockOf(300)
 	nodes[0].Offer(block)
 	finish := nodes[1].begin(block, nodes[0])
@@ -41,7 +41,7 @@ func TestCopiesOfABlockWithFalseTagsCannotCrowdOutTheTrueOne(t *testing.T) {
 	mustFill(t, finish, block)
 }
 
-func TestAGuestIsSentOnlyWhatThisNodeHasOffered(t *testing.T) {
+func TestANonPeerIsSentOnlyWhatThisNodeHasOffered(t *testing.T) {
 	nodes, relayed, own := connected(t, 2, unhurried), blockOf(300), blockOf(301)
 	n := nodes[0]
 	n.holds(relayed.Body.Transfers)

@@ -57,7 +57,7 @@ func (c *cluster) stranger(n *node, hear func(message []byte)) *p2p.Topic {
 	return topic
 }
 
-func TestAWithheldBlockIsRelayedUnfilledAndIsNeverExecutedWhileOthersAreFinalized(t *testing.T) {
+func TestAWithheldBlockIsRelayedIncompleteAndIsNeverExecutedWhileOthersAreFinalized(t *testing.T) {
 	c := newCluster(t, 3)
 	c.fillPools()
 	honest, cheat, made := c.nodes[:2], c.nodes[2], make(chan *beacon.Block, 1)

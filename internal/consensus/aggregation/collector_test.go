@@ -135,7 +135,7 @@ func TestExactlyTwoThirdsReachEveryNodeAcrossAChangeOfSet(t *testing.T) {
 	})
 }
 
-func TestRelaysAndRootsThatAreNotNeighboursCarryExactlyTwoThirds(t *testing.T) {
+func TestAggregatorsThatAreNotNeighboursCarryExactlyTwoThirds(t *testing.T) {
 	n := newTestNetwork(t, 36)
 	n.slots.SlotMs, n.peers = 2000, 4
 	n.policy = route.Policy{FinalAggregators: 2, GroupAggregators: 1, GroupGapMs: 20, Fanout: 16}
@@ -153,7 +153,7 @@ func TestRelaysAndRootsThatAreNotNeighboursCarryExactlyTwoThirds(t *testing.T) {
 	n.awaitCertificate(n.committee, statement, nodes...)
 	for _, node := range nodes {
 		if node.Status().Width > 1 {
-			t.Error("a host had to go round its relays")
+			t.Error("a host had to go round its group aggregators")
 		}
 	}
 }

@@ -52,7 +52,7 @@ func (b *bench) wantNextBlockToSlash(offender int) {
 	}
 }
 
-func TestOutlinesAreLimitedAndConvictButAreOtherwiseUnknownUntilFilled(t *testing.T) {
+func TestCompactBlocksAreLimitedAndConvictButAreOtherwiseUnknownUntilReconstructed(t *testing.T) {
 	b := newBench(t)
 	b.at(1)
 	var first *beacon.Block
@@ -61,7 +61,7 @@ func TestOutlinesAreLimitedAndConvictButAreOtherwiseUnknownUntilFilled(t *testin
 		first = cmp.Or(first, block)
 		out := b.step(VerifiedCompactBlock{signed: block.SignedHeader()})
 		if accused := len(actions[FoundEvidence](out)); out.Relay != wantRelay || (accused == 1) != (n == 1) || len(out.Then) != accused || len(out.Save.Blocks) > 0 {
-			t.Errorf("outline %d gave %+v", n, out)
+			t.Errorf("compact block %d gave %+v", n, out)
 		}
 	}
 	b.wantHead(b.genesis)
@@ -145,7 +145,7 @@ func TestEvidenceCannotBeRepeatedOnceItHasBeenActedOn(t *testing.T) {
 }
 
 // Until its era has a final block, the finalized registry has the newcomer in no set.
-func TestANewcomerWhoVotesBothWaysInItsFirstRoundIsCharged(t *testing.T) {
+func TestANewcomerWhoVotesBothWaysInItsFirstRoundIsConvicted(t *testing.T) {
 	b := newBench(t)
 	secret := bls.KeyFromSeed([32]byte{1})
 	deposit := b.opener(b.genesis, 1, transition, func(block *beacon.Block) {
@@ -190,7 +190,7 @@ func TestARivalToAnErasClosingFinalizationIsNoticed(t *testing.T) {
 	}
 }
 
-func TestEveryOffenderIsChargedHoweverManyCameBefore(t *testing.T) {
+func TestEveryOffenderIsConvictedHoweverManyCameBefore(t *testing.T) {
 	const members, alone = 300, 100
 	genesis := &network.Beacon{Rules: network.DefaultRules()}
 	for i := range members {

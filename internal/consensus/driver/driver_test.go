@@ -180,7 +180,7 @@ func TestAGossipedBlockIsRelayedWithoutTheEngineAndAForgeryIsBlamed(t *testing.T
 	}
 }
 
-func TestARelayerCanNeitherChangeAShortBlockNorSpoilIt(t *testing.T) {
+func TestARelayerCanNeitherChangeACompactBlockNorSpoilIt(t *testing.T) {
 	t.Parallel()
 	network, on := consensustest.NewNetwork(t, 2), consensustest.NewStore(t)
 	block := network.NewChain(t, consensustest.NewStore(t)).Grow(1).Tip()
@@ -199,7 +199,7 @@ func TestARelayerCanNeitherChangeAShortBlockNorSpoilIt(t *testing.T) {
 	}
 	for _, want := range []bool{true, false} {
 		if relay, err := d.GossipedCompact(t.Context(), &genuine); relay != want || err != nil {
-			t.Fatalf("the outline gave %v, %v; want %v", relay, err, want)
+			t.Fatalf("the compact block gave %v, %v; want %v", relay, err, want)
 		}
 	}
 	if err := d.Reconstructed(t.Context(), &altered.Block); !errors.Is(err, beacon.ErrWrongBody) || on.Link(block.Header.Hash()) != nil {

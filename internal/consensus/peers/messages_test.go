@@ -58,7 +58,7 @@ func FuzzDecodeMessages(f *testing.F) {
 	})
 }
 
-func TestAnOutlineMustHaveAShapeThatAProposerSends(t *testing.T) {
+func TestACompactBlockMustHaveAShapeThatAProposerSends(t *testing.T) {
 	few, many := []ledger.Block{{}}, []ledger.Block{{Body: ledger.Body{Transfers: make([]ledger.Transfer, compactblock.PrefilledMax+1)}}}
 	tags, seal := make([]ledger.ShortID, compactblock.PrefilledMax+1), bls.Signature{1}
 	for name, compact := range map[string]*beacon.CompactBlock{
@@ -73,7 +73,7 @@ func TestAnOutlineMustHaveAShapeThatAProposerSends(t *testing.T) {
 	}
 }
 
-func FuzzDecodeOutline(f *testing.F) {
+func FuzzDecodeCompactBlock(f *testing.F) {
 	network := consensustest.NewNetwork(f, 0)
 	block := network.NewChain(f, consensustest.NewStore(f)).GrowFinal(2).Tip()
 	f.Add(wire.MustMarshal(&beacon.CompactBlock{Block: *block}))
@@ -82,7 +82,7 @@ func FuzzDecodeOutline(f *testing.F) {
 		if compact, err := decodeCompact(data); err == nil {
 			_ = network.Core.Checker.CompactBlock(compact)
 			if string(wire.MustMarshal(compact)) != string(data) {
-				t.Error("an outline has two encodings")
+				t.Error("a compact block has two encodings")
 			}
 		}
 	})

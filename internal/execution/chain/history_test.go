@@ -211,7 +211,7 @@ func TestASnapshotAndItsBackfilledHourMakeAWholeNode(t *testing.T) {
 }
 
 // Such a pivot is true, and would have the node wait for blocks that every honest peer has pruned.
-func TestAnAnchorThatReachesTooFarBackMakesTheBackfillNoLonger(t *testing.T) {
+func TestAPivotThatReachesTooFarBackMakesTheBackfillNoLonger(t *testing.T) {
 	net, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(5)
 	server, node := net.Node(settings, snapshotsEvery(50)), net.Node(settings)
 	blocks := finalize(server, mined(server, 5), 100)
@@ -255,7 +255,7 @@ func TestASnapshotAndItsHourAreKeptWhileAPeerReadsIt(t *testing.T) {
 	}
 }
 
-func TestAReaderThatAsksForBlocksKeepsTheHistorySinceItsSnapshotButCannotReviveALoan(t *testing.T) {
+func TestAReaderThatAsksForBlocksKeepsTheHistorySinceItsSnapshotButCannotReviveALease(t *testing.T) {
 	net := chaintest.NewNetwork(t)
 	server := net.Node(chaintest.ThresholdAt(5), snapshotsEvery(50), func(c *chain.Config) { c.Retention = 1 })
 	blocks := finalize(server, mined(server, 5), 100)
@@ -315,7 +315,7 @@ func TestASnapshotAtABuriedWorkBlockLeadsThroughTheHandoff(t *testing.T) {
 	wantProof(t, node, blocks[1])
 }
 
-func TestAnAlteredAnchorIsRefused(t *testing.T) {
+func TestAnAlteredPivotIsRefused(t *testing.T) {
 	net := chaintest.NewNetwork(t)
 	server := net.Node(chaintest.ThresholdAt(5))
 	blocks := mined(server, 5)
@@ -336,7 +336,7 @@ func TestAnAlteredAnchorIsRefused(t *testing.T) {
 		anchor, err := server.Pivot(trusted)
 		check(t, err)
 		if alter(anchor); server.CheckPivot(anchor, trusted) == nil {
-			t.Errorf("an anchor with an altered %s passed", name)
+			t.Errorf("a pivot with an altered %s passed", name)
 		}
 	}
 	anchor, err := server.Pivot(trusted)
@@ -344,7 +344,7 @@ func TestAnAlteredAnchorIsRefused(t *testing.T) {
 	wantError(t, net.Node(chaintest.ThresholdAt(4)).CheckPivot(anchor, trusted), chain.ErrWrongSide)
 }
 
-func FuzzAnchor(f *testing.F) {
+func FuzzPivot(f *testing.F) {
 	server := chaintest.NewNetwork(f).Node(chaintest.ThresholdAt(2))
 	trusted := chaintest.Last(finalize(server, mined(server, 2), 3)).Header.Hash()
 	genuine, err := server.Pivot(trusted)

@@ -85,7 +85,7 @@ func TestASnapshotBringsTheQueueAndNotTheBlocksThatFilledIt(t *testing.T) {
 	}
 	anchor.Queue = anchor.Queue[1:]
 	if node.CheckPivot(anchor, pivot.Hash()) == nil {
-		t.Fatal("an anchor that leaves out a deposit was taken")
+		t.Fatal("a pivot that leaves out a deposit was taken")
 	}
 	install(t, node, server)
 	backfill(t, node, server)

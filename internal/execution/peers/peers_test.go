@@ -88,7 +88,7 @@ func (s *Set) receiveNow(message []byte) p2p.Verdict {
 	return s.receiveBlock(ctx, "peer", message)
 }
 
-func TestAShortBlockIsRelayedOnlyWithItsOwnTags(t *testing.T) {
+func TestACompactBlockIsRelayedOnlyWithItsOwnShortIDs(t *testing.T) {
 	network := chaintest.NewNetwork(t)
 	node := network.Node(nil)
 	block, genuine := largeBlock(network, network.Node(nil))
@@ -110,12 +110,12 @@ func TestAShortBlockIsRelayedOnlyWithItsOwnTags(t *testing.T) {
 	padded := genuine
 	padded.Block.Body.Transfers = block.Body.Transfers[:1]
 	if verdict := set.receiveNow(wire.MustMarshal(&padded)); verdict != p2p.Reject {
-		t.Errorf("a second outline of the block: verdict %d", verdict)
+		t.Errorf("a second compact block of the block: verdict %d", verdict)
 	}
 	declined := genuine
 	declined.Block.Body.Outcomes = slices.Repeat([]ledger.Outcome{ledger.Declined}, len(genuine.ShortIDs))
 	if _, err := set.fill(t.Context(), "peer", &declined); err == nil {
-		t.Error("the held block's transfers filled an outline with other outcomes")
+		t.Error("the held block's transfers filled a compact block with other outcomes")
 	}
 	for want, o := range map[p2p.Verdict]*compactBlock{p2p.Doubt: &poisoned, p2p.Accept: &genuine, p2p.Reject: {Block: *block}} {
 		if verdict := set.receiveNow(wire.MustMarshal(o)); verdict != want {
@@ -154,7 +154,7 @@ func FuzzDecodeStatus(f *testing.F) {
 }
 
 // Such a header is free, and can claim any time, so ten would put every honest block out of the exchange.
-func TestAShortBlockWithoutItsParentsDifficultyIsNotFilled(t *testing.T) {
+func TestACompactBlockWithoutItsParentsDifficultyIsNotReconstructed(t *testing.T) {
 	network := chaintest.NewNetwork(t)
 	_, free := largeBlock(network, network.Node(nil))
 	free.Block.Header.Difficulty = 1

@@ -121,7 +121,7 @@ func TestAWellConnectedNodeIsFedByOnlySomeOfItsPeers(t *testing.T) {
 	for range plumtree.DefaultPolicy().Upstreams + 3 {
 		spokes = append(spokes, startNode(t, p2ptest.Config(hub.host)))
 	}
-	p2ptest.Await(t, "all but the feeders are quiet", func() bool {
+	p2ptest.Await(t, "all but the upstream peers are quiet", func() bool {
 		quiet := slices.DeleteFunc(slices.Clone(spokes), func(n *node) bool {
 			n.mu.Lock()
 			defer n.mu.Unlock()
@@ -237,7 +237,7 @@ func TestTheLargestTransferCanBePushed(t *testing.T) {
 	}
 }
 
-func TestAPeerIsNotMutedForTransfersThatCameTooNearTheirExpiryOnTheWay(t *testing.T) {
+func TestAPeerIsNotSilencedForTransfersThatCameTooNearTheirExpiryOnTheWay(t *testing.T) {
 	t.Parallel()
 	n := newNode(t, p2ptest.Config(), false)
 	deliver := func(transfer ledger.Transfer) {

@@ -235,7 +235,7 @@ func TestPeersAreRememberedWithoutABootNode(t *testing.T) {
 	}
 }
 
-func TestAProtectedHostIsDialledThroughTheProxyAndStaysAGuest(t *testing.T) {
+func TestAProtectedHostIsDialledThroughTheProxyAndStaysATransientHost(t *testing.T) {
 	t.Parallel()
 	config := p2ptest.Config()
 	var proxied atomic.Int32
@@ -249,7 +249,7 @@ func TestAProtectedHostIsDialledThroughTheProxyAndStaysAGuest(t *testing.T) {
 	}
 }
 
-func TestAGuestsGossipIsHeededOnlyIfWeChoseThatGuest(t *testing.T) {
+func TestATransientHostsGossipIsHeededOnlyIfWeChoseThatTransientHost(t *testing.T) {
 	t.Parallel()
 	var heard sync.Map
 	join := func() (*p2p.Host, *p2p.Topic) {
@@ -268,7 +268,7 @@ func TestAGuestsGossipIsHeededOnlyIfWeChoseThatGuest(t *testing.T) {
 	acquaint(t, chooser, chosen)
 	defer chooser.Protect(chosen.ID())()
 	sent := 0
-	p2ptest.Await(t, "the chosen guest is heard", func() bool {
+	p2ptest.Await(t, "the chosen transient host is heard", func() bool {
 		for _, topic := range []*p2p.Topic{chooserTopic, chosenTopic} {
 			sent++
 			if err := topic.Publish(t.Context(), fmt.Append(nil, sent)); err != nil {
@@ -279,7 +279,7 @@ func TestAGuestsGossipIsHeededOnlyIfWeChoseThatGuest(t *testing.T) {
 		return isHeard && sent > 40
 	})
 	if _, isHeard := heard.Load(chooser.ID()); isHeard {
-		t.Fatal("an uninvited guest was heard")
+		t.Fatal("an uninvited transient host was heard")
 	}
 }
 

@@ -22,7 +22,7 @@ func TestAddressesFallIntoSubnetsAndGroups(t *testing.T) {
 	}
 }
 
-func TestTheGuestsOfOneSubnetShareItsConnectionsAndOneAllowance(t *testing.T) {
+func TestTheTransientHostsOfOneSubnetShareItsConnectionsAndOneAllowance(t *testing.T) {
 	t.Parallel()
 	address := netip.MustParseAddr("203.0.113.9")
 	config := p2ptest.Config()
@@ -45,7 +45,7 @@ func TestTheGuestsOfOneSubnetShareItsConnectionsAndOneAllowance(t *testing.T) {
 		}
 	}
 	if connected != 24 || answered != 3 {
-		t.Errorf("%d guests of one subnet connected, and %d were answered within an allowance of 3", connected, answered)
+		t.Errorf("%d transient hosts of one subnet connected, and %d were answered within an allowance of 3", connected, answered)
 	}
 }
 

@@ -66,7 +66,7 @@ func TestLostPeersAreRedialledAfterBeingReplacedAndDisplaceTheirStandIns(t *test
 	}
 }
 
-func TestCallersCannotTakeThePlacesOfChosenPeersNorOtherCampsAllPlaces(t *testing.T) {
+func TestCallersCannotTakeThePlacesOfChosenPeersNorOtherForksAllPlaces(t *testing.T) {
 	table := newTable("self", 8)
 	admitted := map[uint8]int{}
 	for n := range 200 {
@@ -76,14 +76,14 @@ func TestCallersCannotTakeThePlacesOfChosenPeersNorOtherCampsAllPlaces(t *testin
 		}
 	}
 	if admitted[1] != 6 || admitted[0] != 6 {
-		t.Fatalf("admitted %v by camp, want 6 of each", admitted)
+		t.Fatalf("admitted %v by fork, want 6 of each", admitted)
 	}
 	if dials := table.nextDials(dawn); len(dials) < 4 {
 		t.Fatalf("dials %d hosts of its own choice, want 4 or more", len(dials))
 	}
 }
 
-func TestASmallCampFindsItself(t *testing.T) {
+func TestASmallForkFindsItself(t *testing.T) {
 	boot, small := newTable("boot", 8), newTable("self", 8)
 	small.forkID = 1
 	for n := range 500 {
@@ -97,7 +97,7 @@ func TestASmallCampFindsItself(t *testing.T) {
 		small.nextDrop(dawn.Add(time.Hour), nobody)
 	}
 	if all, sameFork := small.tally((*entry).isPeer); all != 4 || sameFork < 2 {
-		t.Fatalf("has %d peers, %d of its camp; want 4, and 2 or more", all, sameFork)
+		t.Fatalf("has %d peers, %d of its fork; want 4, and 2 or more", all, sameFork)
 	}
 }
 

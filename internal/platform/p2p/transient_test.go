@@ -25,7 +25,7 @@ func (*pipe) Conn() network.Conn            { return farConn{} }
 func (p *pipe) Read(b []byte) (int, error)  { return p.bytes.Read(b) }
 func (p *pipe) Write(b []byte) (int, error) { return p.bytes.Write(b) }
 
-func TestUninvitedGuestsCanNeitherSendLargeGossipNorDrawManyCopies(t *testing.T) {
+func TestUninvitedTransientHostsCanNeitherSendLargeGossipNorDrawManyCopies(t *testing.T) {
 	packet := func(size int) []byte { return append(binary.AppendUvarint(nil, uint64(size)), make([]byte, size)...) }
 	small, large := packet(100), packet(100_000)
 	for invited, want := range map[int]struct{ written, read int }{0: {transientCopiesBurst, 0}, 1: {10, 10}} {

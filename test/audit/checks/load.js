@@ -39,7 +39,7 @@ export function busyHasACause(facts, expect) {
 export function loadReaches(facts, expect) {
   const [probed] = facts.all("probed");
   const afterFlush = facts.all("fault").filter(({ flushed }) => flushed);
-  expect(probed.filledFromPool > 0, "short blocks were filled from pools", probed);
+  expect(probed.filledFromPool > 0, "compact blocks were reconstructed from mempools", probed);
   expect(probed.announced > 0, "the relay announced transfers", probed);
   expect(afterFlush.length > 0, "an engine was killed after its store had flushed");
   if (!facts.plan.heavy) return;

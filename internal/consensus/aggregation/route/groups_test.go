@@ -18,7 +18,7 @@ func (b *bench) groups() (groups [groupCount][]int) {
 
 // If every group aggregator took it, all the groups' sums would overlap, and a final aggregator could add no two of
 // them.
-func TestARelayLeavesOutAShareFromOutsideItsGroup(t *testing.T) {
+func TestAGroupAggregatorLeavesOutAShareFromOutsideItsGroup(t *testing.T) {
 	b := newBench(t, 64, DefaultPolicy())
 	b.SetPeers(nil, b.allHosts())
 	own := b.groups()[b.roster.byPeer[b.Self].group]
@@ -33,11 +33,11 @@ func TestARelayLeavesOutAShareFromOutsideItsGroup(t *testing.T) {
 	b.pass(testSlotMs / 2)
 	sends := b.Take().Sends
 	if len(sends) != 1 || !slices.Equal(sends[0].Message.Votes[0].Signers, beacon.NewBitmap(64, own...)) {
-		t.Errorf("the relay of %v sent %+v", own, sends)
+		t.Errorf("the group aggregator of %v sent %+v", own, sends)
 	}
 }
 
-func TestAnAggregateAcrossGroupsCannotHideTheirSumsFromARoot(t *testing.T) {
+func TestAnAggregateAcrossGroupsCannotHideTheirSumsFromAFinalAggregator(t *testing.T) {
 	b := newBench(t, 64, DefaultPolicy())
 	groups := b.groups()
 	var attackers []int

@@ -264,7 +264,7 @@ func TestCatchingUpDoesNotGossipHistory(t *testing.T) {
 }
 
 // Both of a key and its negation can prove possession, and their sum verifies nothing.
-func TestKeysThatCancelNeitherHangARelayNorSpoilItsGroup(t *testing.T) {
+func TestKeysThatCancelNeitherHangAGroupAggregatorNorSpoilItsGroup(t *testing.T) {
 	b := newBench(t, 3, DefaultPolicy())
 	order, _ := new(big.Int).SetString("73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001", 16)
 	secret := b.secrets[1].Bytes()
@@ -387,7 +387,7 @@ func TestAListenerIsSentSharesUntilItStopsAsking(t *testing.T) {
 	}
 }
 
-func TestTheCensusCountsVotesThatCameAfterTheQuorum(t *testing.T) {
+func TestTheParticipationSampleCountsVotesThatCameAfterTheQuorum(t *testing.T) {
 	root, other := newBench(t, 9, DefaultPolicy()), newBench(t, 9, DefaultPolicy())
 	root.shares(notarize, 1, 2, 3, 4, 5, 6, 7, 8)
 	root.pass(testSlotMs)

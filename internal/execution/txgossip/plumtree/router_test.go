@@ -79,7 +79,7 @@ func names(count int) (ids []Peer) {
 	return ids
 }
 
-func TestAllButTheTwoFastestFeedersAreMuted(t *testing.T) {
+func TestAllButTheTwoFastestUpstreamPeersArePruned(t *testing.T) {
 	b := newBench("a", "b", "c", "late", "other origin")
 	p := b.transfer()
 	for _, id := range []Peer{"c", "a", "b"} {
@@ -104,7 +104,7 @@ func TestEarlyAnnouncersNeverDisplaceTheFirstToDeliver(t *testing.T) {
 	b.wantRoutes(t, map[Peer][]Route{"earlier": {{far, false}}, "second": {{far, true}}})
 }
 
-func TestAMutedOriginIsAnnouncedAndCanBePulledOnce(t *testing.T) {
+func TestAPrunedOriginIsAnnouncedAndCanBePulledOnce(t *testing.T) {
 	b := newBench("source", "muter", "other")
 	b.Receive(0, "muter", &Message{Routes: []Route{{far, true}}})
 	p := b.transfer()
@@ -155,7 +155,7 @@ func TestLiarsDelayAPullOnlySoLong(t *testing.T) {
 		}
 		b.pass(limitMs)
 		if !slices.Contains(b.to("honest").Pulled, p.Key) {
-			t.Fatalf("the honest feeder was not asked within %d ms", limitMs)
+			t.Fatalf("the honest upstream peer was not asked within %d ms", limitMs)
 		}
 		b.push("honest", p)
 	}
@@ -169,7 +169,7 @@ func TestALiarWhoAnnouncesLongBeforeCannotSuppressATransfer(t *testing.T) {
 		b.pass(leadMs)
 		b.announce("honest", p)
 		if b.pass(pullAfterMs + pullEveryMs); len(b.to("honest").Pulled) != 1 {
-			t.Fatalf("with a lead of %d ms, the honest feeder was asked %d times", leadMs, len(b.to("honest").Pulled))
+			t.Fatalf("with a lead of %d ms, the honest upstream peer was asked %d times", leadMs, len(b.to("honest").Pulled))
 		}
 	}
 }
@@ -193,7 +193,7 @@ func TestAFloodFillsNoTableAndCrowdsOutNobody(t *testing.T) {
 	}
 }
 
-func TestALostFeederIsReplaced(t *testing.T) {
+func TestALostUpstreamPeerIsReplaced(t *testing.T) {
 	peers := names(9)
 	b := newBench(peers...)
 	if b.pass(BeatMs); !b.to(peers[8]).Quiet || b.to(peers[7]).Quiet {
@@ -205,7 +205,7 @@ func TestALostFeederIsReplaced(t *testing.T) {
 	}
 }
 
-func TestAComingProposerIsSentOnlyTheYoungest(t *testing.T) {
+func TestAComingProposerIsSentOnlyLowHopTransfers(t *testing.T) {
 	b := newBench("source")
 	deliver := func(count int) {
 		for i := range count {
@@ -227,7 +227,7 @@ func TestAComingProposerIsSentOnlyTheYoungest(t *testing.T) {
 	got := b.to("proposer").Pushes
 	older := len(slices.DeleteFunc(slices.Clone(got), func(p Push) bool { return p.Hops == 1 }))
 	if len(got)-older != 50 || len(got) > 100 {
-		t.Fatalf("of 50 young transfers and 950 others it was sent %d and %d", len(got)-older, older)
+		t.Fatalf("of 50 low-hop transfers and 950 others it was sent %d and %d", len(got)-older, older)
 	}
 }
 
@@ -284,7 +284,7 @@ func FuzzDecode(f *testing.F) {
 }
 
 // A caller is told whether it is an upstream peer, so it can try new identities until its ranks are the lowest.
-func TestCallersCannotBeAllTheFeeders(t *testing.T) {
+func TestCallersCannotBeAllTheUpstreamPeers(t *testing.T) {
 	b := newBench(names(24)...)
 	for i, id := range []Peer{"a", "b", "c", "d"} {
 		b.Join(id, uint64(100+i), true, false)
@@ -297,6 +297,6 @@ func TestCallersCannotBeAllTheFeeders(t *testing.T) {
 		}
 	}
 	if want := append(names(5), "a", "b", "c"); !slices.Equal(feeders, want) {
-		t.Errorf("the feeders are %v, want %v", feeders, want)
+		t.Errorf("the upstream peers are %v, want %v", feeders, want)
 	}
 }
