@@ -25,8 +25,9 @@ func Compact(chainID wire.Hash, block *ledger.Block) (compact ledger.Block, shor
 	return compact, block.ShortIDs(chainID)
 }
 
-// Check refuses what [Compact] and [Exchange.Newest] cannot have made. Otherwise anyone could fill a block, and have the
-// network carry it a second time, whole.
+// Check refuses what [Compact] and [Exchange.Newest] cannot have made. Gossip tells messages apart by their bytes.
+// If a large block could also be gossiped whole, anyone could reconstruct one and have the network carry it a
+// second time.
 func Check(compact *ledger.Block, shortIDs []ledger.ShortID) error {
 	prefilled := len(compact.Body.Transfers)
 	if prefilled > PrefilledMax || len(shortIDs) > 0 && len(shortIDs) <= PrefilledMax {

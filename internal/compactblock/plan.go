@@ -11,7 +11,7 @@ import (
 // peer in under a second at 20 Mbit/s. The `ssz-max` tags of question and answer repeat it.
 const batchMax = 512
 
-// plan decides whom to ask for which of a draft's transfers. It has no lock, clock or I/O.
+// plan decides whom to ask for which of a block's missing transfers. It has no lock, clock or I/O.
 //
 // Each peer has one batch at a time, and gets another only when it has answered, so a slow link is
 // asked for little. Nodes begin at different places, so that when only the proposer has the

@@ -176,7 +176,9 @@ func (c *Core) finalize(n *node, proof *beacon.FinalityProof) {
 	}
 	assert(n.descends(c.tree.root), "the block to finalize descends from the finalized one")
 	tablesRoot := c.tree.root.state.TablesRoot()
-	// The new root stands for the unexecuted blocks before it, or steady finality would hide a stuck engine.
+	// The lease ends when a block has waited too long for the engine. Finality removes blocks from the tree
+	// whether or not they were executed, so while it is steady no block would ever seem to have waited long, even
+	// for an engine that is stuck. The new root therefore takes the arrival time of the oldest of them.
 	if oldest := n.first(func(m *node) bool { return !m.validated }); oldest != nil {
 		n.arrivedMs = oldest.arrivedMs
 	}

@@ -46,7 +46,7 @@ func (f *Client) runChooser(ctx context.Context) {
 	}
 }
 
-// choose sends the fork choice if it is news, if a heartbeat is due, or if the caller insists.
+// choose sends the fork choice if it is news, if a refresh is due, or if the caller insists.
 func (f *Client) choose(ctx context.Context, insist bool) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -124,7 +124,7 @@ func (f *Client) finalityUpTo(height uint64) *engineapi.Finality {
 	return &engineapi.Finality{Header: *link.Payload(), Proof: wire.MustMarshal(proof)}
 }
 
-// note records where the engine stands, and sets about any head that it could not take.
+// note records where the engine stands. If it could not take the head, it must be sent the payloads up to that.
 func (f *Client) note(status engineapi.ForkChoiceStatus, head wire.Hash) {
 	link := f.config.Store.Link(head)
 	if known, ok := f.verdicts.Peek(head); ok && known.Outcome == Valid && status.Verdict != engineapi.Valid {

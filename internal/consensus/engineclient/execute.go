@@ -84,7 +84,7 @@ func (f *Client) runExecutor(ctx context.Context) {
 	}
 }
 
-// nextTarget picks the highest block that is due, since reaching it settles its ancestors too.
+// nextTarget picks the highest block that is due, since reaching it gives verdicts on its ancestors too.
 func (f *Client) nextTarget() (block wire.Hash, wait time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -285,7 +285,7 @@ func (f *Client) submitBatch(ctx context.Context, offer offer, path []step, limi
 		case engineapi.Valid:
 			results = append(results, resultsFor(path[i:i+1], Valid, "")...)
 		case engineapi.Invalid:
-			// Only an engine that has our settings may condemn a block.
+			// An engine with other handoff settings may call a good block invalid, so this counts only if they match.
 			return append(results, resultsFor(path[i:], Invalid, status.Reason)...), f.exchange(ctx)
 		default:
 			return results, nil
@@ -304,7 +304,8 @@ func resultsFor(path []step, outcome Outcome, reason string) []Result {
 
 // deliver hands over verdicts and retires their targets, and the one named. The driver has acted
 // on the verdicts before the engine client counts as idle, so the next fork choice is never a step back.
-// Verdicts reached under a rule that has since changed are dropped, or they would outlive the purge.
+// When the handoff rule changes, the core judges blocks afresh. A verdict that was reached under the old rule and
+// delivered after that would never be questioned, so it is dropped.
 func (f *Client) deliver(ctx context.Context, rule handoff.Rule, retired wire.Hash, results []Result) {
 	results = slices.DeleteFunc(results, func(r Result) bool { return r.Outcome == Pending })
 	f.delivering.Lock()

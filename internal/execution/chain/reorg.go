@@ -15,7 +15,7 @@ import (
 
 // reorgTo makes a stored block the tip, and the head too if asked.
 //
-// A short move is one commit, so readers see the old head and then the new. A long one goes block
+// A short reorg is one commit, so readers see the old head and then the new. A long one goes block
 // by block, and can fail at a block that was stored unexecuted; the head is then unchanged.
 func (c *Chain) reorgTo(to *archive.Record, asHead bool) error {
 	if to.Hash == c.tip.Hash && (!asHead || to.Hash == c.head.Hash) {
@@ -53,8 +53,9 @@ const pursuit = 2 * time.Second
 
 // interrupts reports whether moving the tip to a block would leave a run of payloads that is still arriving.
 //
-// Consensus keeps to its old head until a better chain has been executed. If the disk went back each
-// time that it said so, a deep rival would cost two journeys a block, and never be caught up with.
+// Executing a payload on a deep fork needs a reorg to that fork. Meanwhile consensus goes on naming its old head,
+// since it changes only once the better chain has been executed. If we obeyed each time, every payload would cost
+// a reorg there and another back, and the fork would grow faster than we could follow it.
 func (c *Chain) interrupts(to *archive.Record) bool {
 	if c.tip.Hash == c.head.Hash || c.config.Clock.Since(c.pursuedAt) >= pursuit {
 		return false

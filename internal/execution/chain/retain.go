@@ -22,8 +22,9 @@ const (
 	DefaultSnapshotEveryBlocks = 128
 	// offeredMax of the newest snapshots are kept whether or not anyone reads them.
 	offeredMax = 2
-	// An older one is kept while peers read it, since a large state takes hours. It keeps the files
-	// that have been replaced since, in the end a whole state, so readers get only so many, for so long.
+	// An older snapshot is kept while peers read it, since fetching a large state takes hours. Keeping it keeps
+	// every file that has been replaced since, which in the end is a second copy of the whole state. So readers
+	// may keep only so many snapshots, and only for so long.
 	leasedMax      = 4
 	readersMax     = 256
 	leaseIdle      = 10 * time.Minute
@@ -91,7 +92,7 @@ type snapshotLease struct {
 	readAt time.Time // Monotonic.
 }
 
-// inUse is for the holder of the turn and of the pins' lock.
+// inUse requires both c.turn and c.retained.mu.
 func (c *Chain) inUse(p *retainedSnapshot) bool {
 	now := c.config.Clock.Mono()
 	return c.tip.Header.TimeMs < p.Header.TimeMs+leasedAgeMaxMs &&
@@ -133,7 +134,7 @@ func (c *Chain) retainSnapshots(linked nodes) {
 		if p.offered = p.offered || buried || c.final != nil && p.Header.Height <= c.final.Header.Height; p.offered {
 			offered++
 		}
-		// Without finality, a new pin replaces the one that is waiting for it.
+		// While nothing is being finalized, a new snapshot replaces the one that is waiting to become final.
 		return p.offered || due < 0
 	})
 	lent := 0
@@ -157,7 +158,7 @@ func (c *Chain) retainSnapshots(linked nodes) {
 }
 
 // Snapshots lists the finalized or buried blocks whose accounts a peer can fetch, newest first.
-// All nodes pin the same heights, so one snapshot can be fetched from many.
+// All nodes keep the same heights, so one snapshot can be fetched from many.
 func (c *Chain) Snapshots() []ledger.Header {
 	c.retained.mu.Lock()
 	defer c.retained.mu.Unlock()

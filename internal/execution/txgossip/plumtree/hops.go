@@ -8,7 +8,7 @@ const hopSample = 256
 type hopCounts struct {
 	byHops [hopsMax + 1]int // Halved at each look.
 	since  int
-	// All below this many hops fit in the share, and so many in 256 of those with just this many.
+	// Every transfer with fewer than hops fits in the share. Of those with exactly hops, partial in 256 do.
 	hops    uint8
 	partial Key
 }

@@ -91,7 +91,7 @@ func (r *Router) advance(nowMs uint64, w *want) {
 	r.pulls[w.round] = append(r.pulls[w.round], w)
 }
 
-// ask turns to those that owe least, and among equals to the first that announced it.
+// ask turns to the announcers with the fewest unanswered pulls, and among equals to the earliest.
 func (w *want) ask(count int) {
 	for range count {
 		var best *offer

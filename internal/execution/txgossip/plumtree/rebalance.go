@@ -8,7 +8,8 @@ import (
 const (
 	// rebalanceEveryMs gives one rebalancing's routes time to take effect before the next.
 	rebalanceEveryMs = 3000
-	// headStartMs keeps an eager peer from losing its place to the luck of the beats.
+	// headStartMs is how much sooner an eager peer's offer counts. Peers send only once a beat, so a lazy one is
+	// often first by chance, and would otherwise keep displacing one that is just as fast.
 	headStartMs = 75
 	// debtMs is how much later an announcement counts, for each pull that its sender has not answered.
 	debtMs = 200
@@ -43,7 +44,8 @@ func (r *Router) rebalance(nowMs uint64, t *Transfer) {
 		return int32(o.atMs-uint32(t.arrivedMs)) + int32(min(o.by.owes, wantsMax))*debtMs
 	}
 	slices.SortStableFunc(offers, func(a, b offer) int { return cmp.Compare(lateness(a), lateness(b)) })
-	// Anyone can announce early. One place is for a peer that has shown that it delivers.
+	// A hostile peer can announce early and never send the transfer. If such peers held every eager place, all
+	// would have to be pulled. So the first place goes to a peer that did deliver this one.
 	if first := slices.IndexFunc(offers, func(o offer) bool { return o.delivered }); first > 0 {
 		proven := offers[first]
 		copy(offers[1:], offers[:first])
