@@ -35,6 +35,25 @@ So 32 was within one slot of what a third of the stake reaches, and the span is 
 **What is left.** A third of the stake can hold transfers back for about 38 s once an era, and for a minute once a century. An attacker
 who can also silence every honest proposer for 96 s, by flooding them one after another, can foresee a seed and steer again.
 
+## With turns, the span is counted in reveals
+The figures above are for one proposer a slot. With [turns](turns-attacked.md) an era has 10,900 rounds, and a first rank can keep its round
+open until the votes for a backup begin: 2.5 s, plus the patience that unfinalized rounds bring. `experiments/grinding` now gives:
+
+| Stake | Longest run of an era without withholding, in rounds (seconds): median, 99th percentile, most in a century | With up to 2^40 seeds tried |
+|---|---|---|
+| 10% | 4 (16), 5 (22), 11 (66) | 5 (22), 7 (36), 11 (66) |
+| 20% | 5 (22), 8 (42), 14 (91) | 10 (57), 12 (74), 18 (127) |
+| 30% | 7 (36), 11 (66), 18 (127) | 17 (116), 21 (158), 26 (213) |
+| A third | 8 (42), 12 (74), 19 (138) | 22 (169), 26 (213), 35 (330) |
+
+So 96 s would be passed in every era. What makes a seed a surprise is an honest reveal, not time, and a change now also waits for 64 reveals,
+against the 35 that a third reaches. The state keeps the slots in which the last five batches of 16 ended, so the wait is 64 to 80 reveals:
+60 s at most when all is well, which the 48 slots cover. Fillers no longer add to the seed, since each would double an attacker's choice.
+The count assumes that honest first ranks' blocks are not all orphaned; an attacker who can silence them can still foresee a seed.
+
+**This is worse than without turns:** 169 s an era against 38 s. The seconds are arithmetic, and have not been played out. Tying boundaries to every
+32nd round would, by our estimate, leave a run of about 17 rounds in place of 22, and was not built.
+
 ## One offence, one stake
 A slashed key is forgotten after the withdrawal delay and may be staked again, and the old evidence then burned the new stake (E4).
 Keeping every slashed key for ever would let the state grow without bound. Instead a stake answers only from its first set on,

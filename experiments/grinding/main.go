@@ -1,6 +1,6 @@
 // Grinding measures what an attacker gains by withholding blocks before an era's boundary.
 //
-// The attacker times the boundary to end its longest run of slots. Each block of a run of k may be
+// The attacker times the boundary to end its longest run of first ranks. Each block of a run of k may be
 // made or withheld, which gives it 2^k seeds, and it takes the one with the longest run in the next
 // era. Then it does so again.
 package main
@@ -13,14 +13,14 @@ import (
 )
 
 const (
-	eraSlots = 4096
-	eras     = 400_000 // About a century.
+	eraRounds = 4096 * 8 / 3 // A round takes three turns, and a slot has eight.
+	eras      = 400_000      // About a century.
 )
 
 // longestRun plays one schedule.
 func longestRun(random *rand.Rand, share float64) (longest int) {
 	run := 0
-	for range eraSlots {
+	for range eraRounds {
 		if run++; random.Float64() >= share {
 			run = 0
 		}
@@ -29,10 +29,21 @@ func longestRun(random *rand.Rand, share float64) (longest int) {
 	return longest
 }
 
-// bestRun draws the longest run in so many schedules without playing them. Runs of at least n slots
-// are rare and independent, so their number is Poisson, with mean schedules·slots·(1−share)·share^n.
+// bestRun draws the longest run in so many schedules without playing them. Runs of at least n rounds
+// are rare and independent, so their number is Poisson, with mean schedules·rounds·(1−share)·share^n.
 func bestRun(random *rand.Rand, share, schedules float64) int {
-	return int(math.Log(random.ExpFloat64()/(schedules*eraSlots*(1-share))) / math.Log(share))
+	return int(math.Log(random.ExpFloat64()/(schedules*eraRounds*(1-share))) / math.Log(share))
+}
+
+// seconds is how long the attacker can make a run last. It shows each block as the votes for an honest backup
+// begin: after the gap, its own window, the backup's trip, and the patience that unfinalized rounds bring
+// (rule 6 of docs/consensus.md).
+func seconds(rounds int) (total float64) {
+	for round := range rounds {
+		excess := max(round-1, 0) // Finality trails by two rounds when the run begins.
+		total += 0.75 + 1 + 0.75 + 2*float64(min(min(excess, 2)+excess/8, 8))
+	}
+	return total
 }
 
 func main() {
@@ -45,9 +56,9 @@ func main() {
 		}
 		played, drawn = played+best, drawn+bestRun(random, 0.3, 256)
 	}
-	fmt.Printf("mean best of 256 schedules at 30%%: %.2f slots played, %.2f by the formula\n\n", float64(played)/200, float64(drawn)/200)
+	fmt.Printf("mean best of 256 schedules at 30%%: %.2f rounds played, %.2f by the formula\n\n", float64(played)/200, float64(drawn)/200)
 
-	fmt.Println("stake  seeds tried  longest run of an era, in slots: median, 99th percentile, most in a century")
+	fmt.Println("stake  seeds tried  longest run of an era, in rounds (seconds): median, 99th percentile, most in a century")
 	for _, share := range []float64{0.1, 0.2, 0.3, 1.0 / 3} {
 		for _, bitsMax := range []int{0, 20, 40} {
 			runs := make([]int, eras)
@@ -55,7 +66,11 @@ func main() {
 				runs[era] = bestRun(random, share, math.Exp2(float64(min(runs[era-1], bitsMax))))
 			}
 			slices.Sort(runs)
-			fmt.Printf("%4.0f%%  up to 2^%-3d  %d, %d, %d\n", 100*share, bitsMax, runs[eras/2], runs[eras*99/100], runs[eras-1])
+			fmt.Printf("%4.0f%%  up to 2^%-3d", 100*share, bitsMax)
+			for _, run := range []int{runs[eras/2], runs[eras*99/100], runs[eras-1]} {
+				fmt.Printf("  %d (%.0f)", run, seconds(run))
+			}
+			fmt.Println()
 		}
 	}
 }

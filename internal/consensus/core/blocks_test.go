@@ -48,6 +48,9 @@ func TestABlockThatBreaksARuleIsRefusedAndNotSaved(t *testing.T) {
 			commit(block)
 			b.at(4)
 			// Past the verifier, which would refuse some of these itself.
+			if out := b.step(BlockReceived{Block: VerifiedBlock{block: block}, Source: Gossiped}); out.Relay || len(out.Save.Blocks) > 0 {
+				t.Errorf("gossiped, it is relayed or saved: %+v", out)
+			}
 			out := b.step(BlockReceived{Block: VerifiedBlock{block: block}, Source: Fetched})
 			if out.Refused == nil || !strings.Contains(out.Refused.Error(), c.want) || len(out.Save.Blocks) > 0 || out.Relay {
 				t.Errorf("got %+v, want a refusal saying %q", out, c.want)
@@ -127,10 +130,12 @@ func (b *bench) pastBoundary() (boundary, later *beacon.Block) {
 	x := b.opener(b.genesis, 1, transition, func(x *beacon.Block) {
 		x.Payload().Body.Transfers = []ledger.Transfer{registry.Exit(ledger.Address{}, bls.PublicKey{})}
 	})
-	before := b.opener(x, 48)
+	b.receive(x)
+	b.judge(x, Valid)
+	before := b.opener(b.aged(x, Valid), 48)
 	boundary = b.block(before, 49)
 	later = b.block(boundary, 50, carrying(certificate(notarize(before))))
-	for _, block := range []*beacon.Block{x, before, boundary, later} {
+	for _, block := range []*beacon.Block{before, boundary, later} {
 		b.receive(block)
 		b.judge(block, Valid)
 	}
@@ -247,7 +252,8 @@ func TestAMadeUpDepositThatOverflowsTheSetIsRefusedAtTheBoundary(t *testing.T) {
 	b.receive(x)
 	b.judge(x, Invalid)
 
-	boundary := b.block(x, 2)
+	x = b.aged(x, Invalid)
+	boundary := b.block(x, 40)
 	boundary.Header.Slot, boundary.Header.Proposer = 49, b.checkpoint.State.Proposer(b.config.Rules, beacon.Duty{Slot: 49})
 	extending(x.Header.Payload)(boundary)
 	commit(boundary)

@@ -206,6 +206,20 @@ func (b *bench) opener(parent *beacon.Block, slot beacon.Slot, options ...blockO
 	return b.block(parent, slot, append([]blockOption{carrying(certificate(notarize(parent)))}, options...)...)
 }
 
+// aged adds the rounds after which any change in an opener is old enough by its reveals. They take 30 slots.
+func (b *bench) aged(parent *beacon.Block, verdict Verdict) *beacon.Block {
+	for range 5 * b.config.Rules.EpochSlots {
+		turn := parent.Header.Turn() + openerGapTurns
+		parent = b.opener(parent, turn.Slot(), func(block *beacon.Block) {
+			block.Header.TurnInSlot = uint8(turn % beacon.TurnsPerSlot)
+			extending(parent.Header.Payload)(block)
+		})
+		b.receive(parent)
+		b.judge(parent, verdict)
+	}
+	return parent
+}
+
 // commit makes a header agree with its block's contents.
 func commit(block *beacon.Block) {
 	block.Header.Payload = wire.Hash{}

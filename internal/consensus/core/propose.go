@@ -109,15 +109,10 @@ func (c *Core) Proposal(slot beacon.Slot) (proposal Propose, ours bool) {
 	var rank beacon.Rank
 	position, certificate := c.reach(c.head)
 	if certificate != nil {
-		rank = lastRank(&c.head.header, slot.FirstTurn())
+		rank = beacon.FirstRank
 	}
 	proposal = c.proposal(position, rank, slot.FirstTurn())
 	return proposal, slices.Contains(c.config.Keys, proposal.Proposer)
-}
-
-// lastRank returns the lowest-placed rank that may open a round on a parent in a turn, going round again after the last.
-func lastRank(parent *beacon.Header, turn beacon.Turn) beacon.Rank {
-	return beacon.FirstRank + beacon.Rank((turn-parent.Turn()-openerGapTurns)%beacon.Ranks)
 }
 
 // Forecast lists who would open the next few rounds and when, if each first rank made its block on time.

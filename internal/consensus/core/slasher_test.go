@@ -152,11 +152,11 @@ func TestANewcomerWhoVotesBothWaysInItsFirstRoundIsConvicted(t *testing.T) {
 		memo := bls.DepositMemo(secret, wire.Hash{}, ledger.Address{})
 		block.Payload().Body.Requests = []ledger.StakeRequest{{Amount: b.config.Rules.MinStake, Memo: memo}}
 	})
-	boundary := b.opener(deposit, 50)
-	for _, block := range []*beacon.Block{deposit, boundary} {
-		b.receive(block)
-		b.judge(block, Valid)
-	}
+	b.receive(deposit)
+	b.judge(deposit, Valid)
+	boundary := b.opener(b.aged(deposit, Valid), 50)
+	b.receive(boundary)
+	b.judge(boundary, Valid)
 	closing := certificate(finalize(boundary))
 	b.vote(closing)
 

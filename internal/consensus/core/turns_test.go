@@ -231,3 +231,12 @@ func TestWindowsThatBeganUnderAFastClockBeginAgainWhenItIsPutBack(t *testing.T) 
 	y := b.opener(x, 2)
 	b.wantSigned(b.offer(y, Gossiped), notarize(y))
 }
+
+func TestAnOpenerThatCarriesAnotherChainsNotarizationIsNotAdmitted(t *testing.T) {
+	b, x := opened(t)
+	y := b.block(x, 2, carrying(certificate(notarize(b.opener(b.genesis, 2)))))
+	if out := b.fetched(y); len(out.Save.Blocks) > 0 {
+		t.Errorf("saved %v", out.Save.Blocks)
+	}
+	b.wantHead(x)
+}

@@ -12,6 +12,10 @@ const (
 	// patienceSlotsMax and patienceAfterRounds belong to rule 6, "Notarizing".
 	patienceSlotsMax    = 8
 	patienceAfterRounds = 3
+	// Past patienceSlotsSoon, patience grows by a slot only every patienceRoundsPerSlot rounds. A first rank
+	// can keep its round open for as long as others are patient, and may have twenty rounds in a row.
+	patienceSlotsSoon     = 2
+	patienceRoundsPerSlot = 8
 	// hereAfterSlots is how old the newest notarized block must be for rule 11.
 	hereAfterSlots = 4
 	// notarizedMax bounds the record. Any two entries forbid a finalize, so older ones can go.
@@ -129,7 +133,8 @@ func (c *Core) patience() beacon.Slot {
 	if resumed := c.voter.resumed; resumed != nil && resumed.era == position.Era {
 		unfinalized = min(unfinalized, int64(position.Round)-int64(resumed.notarizeFrom)+1)
 	}
-	return beacon.Slot(min(max(unfinalized-patienceAfterRounds, 0), patienceSlotsMax))
+	excess := max(unfinalized-patienceAfterRounds, 0)
+	return beacon.Slot(min(min(excess, patienceSlotsSoon)+excess/patienceRoundsPerSlot, patienceSlotsMax))
 }
 
 // leaveRound raises the position past a notarization, and finalizes its block if it may (rule 7, "Finalizing").

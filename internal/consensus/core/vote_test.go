@@ -51,7 +51,11 @@ func TestNotarizeWaitsForTheEngineButFinalizeDoesNot(t *testing.T) {
 func TestPatienceGrowsWithUnfinalizedRoundsUpToEightSlots(t *testing.T) {
 	b := newBench(t)
 	x := b.genesis
-	for round, wait := range []beacon.Slot{0, 0, 1, 2, 3, 4, 5, 6, 7, 8, 8} {
+	waits := []beacon.Slot{0, 0, 1, 2, 2, 2, 2, 2, 2}
+	for _, wait := range []beacon.Slot{3, 4, 5, 6, 7, 8, 8} {
+		waits = append(waits, slices.Repeat([]beacon.Slot{wait}, 8)...)
+	}
+	for round, wait := range waits {
 		b.vote(certificate(notarize(x)))
 		x = b.opener(x, b.core.slot+1)
 		out := b.receive(x)

@@ -15,8 +15,9 @@ import (
 // signatures and that the certificate opens a position on this chain.
 func (r Rules) Apply(state *State, parent beacon.Ref, block *beacon.Block) (*State, error) {
 	t := transition{Rules: r, State: *state, slot: block.Header.Slot}
-	// A backup's reveal is left out. Otherwise one owner of several ranks could choose among as many seeds.
-	if block.Header.Rank <= beacon.FirstRank {
+	// Only first ranks add to the seed. Every other block that could would double an attacker's choice of seeds.
+	if block.Header.Rank == beacon.FirstRank {
+		t.reveals.count(t.slot, r.EpochSlots)
 		t.mix = wire.Sum("larchmont/mix/v1", state.mix[:], block.Body.Reveal[:])
 	}
 	t.opener = state.Opener(parent)

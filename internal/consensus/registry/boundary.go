@@ -13,13 +13,31 @@ import (
 // the set, even by one unit of stake, each change would give it another schedule, and it could try
 // millions until one had only its own validators for minutes on end.
 //
-// So a set depends on nothing that is younger than changeAgeEpochs: no deposit, exit or slashing.
-// One honest block in that span makes the seed a surprise to everyone who had a say in the set.
-// journal/steering-the-draw.md says why the span is this long.
+// So a set depends on no deposit, exit or slashing until 64 reveals have been added to the seed since.
+// One honest reveal among them makes the seed a surprise to everyone who had a say in the set. Time
+// alone would not do, since a proposer can make its round last for many slots; but a change also waits
+// changeAgeEpochs. journal/steering-the-draw.md says why the spans are this long.
+
+// changeAgeBatches is the age in reveals, in batches of as many as an epoch has slots.
+const changeAgeBatches = 4
+
+// revealAges tells which slots are changeAgeBatches whole batches of reveals old.
+type revealAges struct {
+	InBatch uint64 // The reveals of the batch under way.
+	// Ends has the slots in which the last few batches ended, oldest first.
+	Ends [changeAgeBatches + 1]beacon.Slot
+}
+
+func (a *revealAges) count(slot beacon.Slot, batch uint64) {
+	if a.InBatch++; a.InBatch >= batch {
+		copy(a.Ends[:], a.Ends[1:])
+		a.InBatch, a.Ends[changeAgeBatches] = 0, slot
+	}
+}
 
 // oldEnough reports whether something that happened in a slot may have a say in a set fixed now.
 func (t *transition) oldEnough(slot beacon.Slot) bool {
-	return t.slot >= slot+t.epochs(changeAgeEpochs)
+	return t.slot >= slot+t.epochs(changeAgeEpochs) && slot < t.reveals.Ends[0]
 }
 
 // atBoundary reports whether this block ends its era.

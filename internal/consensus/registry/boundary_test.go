@@ -104,3 +104,31 @@ func TestAKeyThatIsStakedAgainAnswersOnlyForNewOffences(t *testing.T) {
 		t.Error("a new offence went unpunished")
 	}
 }
+
+func TestAChangeWaitsForSixtyFourRevealsOfFirstRanksHoweverLongTheyTake(t *testing.T) {
+	for phase := range 16 {
+		h := newHistory(3)
+		h.stalled = true
+		open := func(rank beacon.Rank) {
+			h.slot += 3
+			state, err := h.rules.Apply(h.state, beacon.Ref{}, &beacon.Block{Header: beacon.Header{Slot: h.slot, Rank: rank}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			h.state = state
+		}
+		for range phase {
+			open(beacon.FirstRank)
+		}
+		h.at(h.slot, deposit(7, stake))
+		reveals := 0
+		for ; h.state.Next() == nil; reveals++ {
+			open(0)
+			open(beacon.FirstRank + 1)
+			open(beacon.FirstRank)
+		}
+		if h.wantStage(t, 7, Joining); reveals < 64 || reveals > 80 {
+			t.Errorf("the deposit counted after %d reveals", reveals)
+		}
+	}
+}

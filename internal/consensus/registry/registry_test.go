@@ -46,6 +46,8 @@ type history struct {
 	state *State
 	slot  beacon.Slot
 	paid  map[ledger.Address]ledger.Amount
+	// stalled says that no round is opened but by the blocks that a test adds.
+	stalled bool
 }
 
 func newHistory(validators int) *history {
@@ -78,8 +80,14 @@ func (h *history) add(slot beacon.Slot, body beacon.Body, requests ...ledger.Sta
 	for _, w := range payload.Body.Withdrawals {
 		h.paid[w.Payee] += w.Amount
 	}
+	// These tests leave out the blocks in which nothing happens, two to a slot, but their reveals count.
+	before := *h.state
+	for skipped := 2 * h.slot; skipped < 2*slot && !h.stalled; skipped++ {
+		before.reveals.count(skipped/2+1, h.rules.EpochSlots)
+		before.mix = wire.Sum("", before.mix[:])
+	}
 	block := &beacon.Block{Header: beacon.Header{Slot: slot}, Body: body, Payloads: []ledger.Block{payload}}
-	state, err := h.rules.Apply(h.state, beacon.Ref{Slot: h.slot, Hash: wire.Hash{1}}, block)
+	state, err := h.rules.Apply(&before, beacon.Ref{Slot: h.slot, Hash: wire.Hash{1}}, block)
 	if err != nil {
 		panic(err)
 	}

@@ -14,7 +14,8 @@ import (
 
 // State is the registry after one block.
 type State struct {
-	mix wire.Hash // Of every reveal so far.
+	mix     wire.Hash // Of every first rank's reveal so far.
+	reveals revealAges
 	// opener opened the block's position. Its hash is zero if it is the block itself, which a state
 	// that is hashed into the block cannot name.
 	opener beacon.Ref
@@ -87,7 +88,8 @@ func (t *tables) committees() []*beacon.Committee {
 
 // Root is the header's StateRoot.
 func (s *State) Root() wire.Hash {
-	return wire.Sum("larchmont/registry/v1", s.mix[:], wire.MustMarshal(&s.opener), s.owed.root[:], s.tables.root[:])
+	small := wire.MustMarshal(&encodedSummary{Mix: s.mix, Reveals: s.reveals, Opener: s.opener})
+	return wire.Sum("larchmont/registry/v1", small, s.owed.root[:], s.tables.root[:])
 }
 
 // Opener returns the block that opened the position of self, the block whose state this is.
@@ -163,9 +165,10 @@ func (s *State) Keyring() beacon.Keyring {
 }
 
 type encodedSummary struct {
-	Mix    wire.Hash
-	Opener beacon.Ref
-	Owed   []ledger.Withdrawal `ssz-max:"8388608"`
+	Mix     wire.Hash
+	Reveals revealAges
+	Opener  beacon.Ref
+	Owed    []ledger.Withdrawal `ssz-max:"8388608"`
 }
 
 type encodedTables struct {
@@ -177,7 +180,7 @@ type encodedTables struct {
 
 // Summary encodes the small part of the state, which every block changes.
 func (s *State) Summary() []byte {
-	return wire.MustMarshal(&encodedSummary{Mix: s.mix, Opener: s.opener, Owed: s.owed.queue})
+	return wire.MustMarshal(&encodedSummary{Mix: s.mix, Reveals: s.reveals, Opener: s.opener, Owed: s.owed.queue})
 }
 
 // Tables encodes the rest, some 200 to 300 bytes for each validator.
@@ -204,7 +207,7 @@ func Decode(summary, encoded []byte) (*State, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decode the validator registry: %w", err)
 	}
-	return &State{mix: small.Mix, opener: small.Opener, owed: newPayouts(small.Owed), tables: t}, nil
+	return &State{mix: small.Mix, reveals: small.Reveals, opener: small.Opener, owed: newPayouts(small.Owed), tables: t}, nil
 }
 
 func decodeTables(encoded encodedTables) (*tables, error) {

@@ -66,7 +66,7 @@ func (d *disk) sync() {
 
 func (d *disk) durable(block beacon.Ref) bool {
 	saved, found := d.blocks[block.Hash]
-	return !found && block.Slot <= d.durableFinal.Slot || found && saved.entry < d.synced
+	return block == d.durableFinal || !found && block.Slot < d.durableFinal.Slot || found && saved.entry < d.synced
 }
 
 // unfinalized returns the blocks past the checkpoint, in order of slot.

@@ -51,7 +51,7 @@ func plantedBugs() []plantedBug {
 		{"reading an engine's error as valid", core + "head.go", "case e.Verdict == Valid:", "case e.Verdict <= Valid:", []string{"validated"}},
 		{
 			"taking the engine's word for a terminal block", core + "head.go",
-			"c.config.Clock.StartMs(n.header.Slot)); err != nil {", "c.config.Clock.StartMs(n.header.Slot)); err != nil && false {", []string{"validated"},
+			"c.config.Clock.TurnStartMs(n.header.Turn())); err != nil {", "c.config.Clock.TurnStartMs(n.header.Turn())); err != nil && false {", []string{"validated"},
 		},
 		{"holding a pending block invalid", core + "head.go", "n.judge(pending)", "n.judge(rejected)", []string{"live"}},
 		{"serving the head through any silence", core + "lease.go", "silenceSlots = beacon.FreshSlots", "silenceSlots = 800", []string{"labelled"}},
@@ -70,16 +70,26 @@ func plantedBugs() []plantedBug {
 		{"following a shared jump ahead at once", core + "clock.go", "|| c.nowMs < c.trust.holdUntilMs }", "}", []string{"clocks"}},
 		{
 			"barring every slot before the last one proposed", core + "proposed.go",
-			"r.First <= slot && slot <= r.Last", "slot <= r.Last", []string{"live"},
+			"r.First <= turn && turn <= r.Last", "turn <= r.Last", []string{"live"},
 		},
 		{
 			"forgetting the slots proposed ahead of time", core + "proposed.go",
-			"r.First <= slot && slot <= r.Last", "r == p[len(p)-1] && slot == r.Last", []string{"no_double_vote"},
+			"r.First <= turn && turn <= r.Last", "r == p[len(p)-1] && turn == r.Last", []string{"no_double_vote"},
 		},
 		{
 			"keeping a head from the future", core + "head.go",
 			"n.validated && c.begun(n.header.Slot)", "n.validated", []string{"clocks", "live"},
 		},
+		{
+			"admitting an opener without its notarization", core + "blocks.go",
+			"if held == nil {\n\t\t\treturn nil", "if held == nil {\n\t\t\treturn block", []string{"final", "no_double_vote"},
+		},
+		{
+			"two blocks in one turn", core + "propose.go",
+			"v.proposed.has(proposal.Turn) ||", "v.proposed.has(proposal.Turn) && proposal.Turn != c.head.readyIn ||",
+			[]string{"no_double_vote"},
+		},
+		{"keeping windows from a fast clock", core + "turns.go", "if turn < c.turn {", "if false {", []string{"live"}},
 		{"keeping a refund", "internal/consensus/registry/apply.go", "t.owe(request.Payer, request.Amount)", "", []string{"conserved"}},
 	}
 }

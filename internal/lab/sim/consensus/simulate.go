@@ -58,7 +58,7 @@ func Run(options Options) (result Result) {
 		}
 	}()
 	r := rand.New(rand.NewPCG(options.Seed, 0))
-	healMs := genesisMs + (60+r.Uint64N(1000))*slotMs + r.Uint64N(slotMs)
+	healMs := genesisMs + (60+r.Uint64N(400))*slotMs + r.Uint64N(slotMs)
 	w, err := newWorld(r, drawCast(r, healMs))
 	if err != nil {
 		panic(err)
