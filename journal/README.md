@@ -42,6 +42,8 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [baseline](baseline.md): the commit that later versions are timed against.
 - [where-the-wait-goes](where-the-wait-goes.md): a slot and four trips across the network.
 - [slot-length](slot-length.md): 2 s, or 1.
+- [turns](turns.md): a block every 750 ms, backups a turn apart, and notarizations that travel beside the block.
+- [return-of-the-quorum](return-of-the-quorum.md): from a blackout or a cut back to finality.
 - [proposer-schedule](proposer-schedule.md): why absent proposers are not passed over.
 - [node-cost](node-cost.md): cores and memory, also under overload.
 - [short-of-cpu](short-of-cpu.md): what a starved network does, and what it still cannot.
