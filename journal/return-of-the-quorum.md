@@ -1,0 +1,31 @@
+# From the quorum's return to finality
+
+**The problem.** In `blackout.toml` every node loses power for 15 s, and later the network is cut in half for a minute, at 400 transfers a
+second on links of 316 to 791 ms. Finality took 17 s to return after the first, and 28 to 37 s after the second. Shorter rounds
+([turns](turns.md)) did not help by themselves: the worst return was 22.4 and 29.7 s in two runs. The signature logs showed where the time went.
+
+## After a power loss: 19.4 s, then 10.6
+| Seconds | What happened | Mend |
+|---|---|---|
+| 0 to 6 | Processes start, dial and survey their peers | None. Host records are now synced, since all nodes had lost them at once |
+| 6 to 10 | Here votes waited for an even slot to begin | They go out in every slot, as soon as they may |
+| 10 to 14 | The vote for the open round was repeated only at the next even slot | Likewise |
+| 14 to 18 | The first opener held the whole backlog, which others' mempools lacked. Its backup won half the votes | Openers hold 64 transfers until something is final again |
+
+The restart rule is untouched: a node still notarizes only after a fresh certificate, and finalizes two rounds later.
+
+## After a cut: 22 to 30 s, then under 10.3
+Each side had put its own half of the transfers into its own fillers. Before anything could be final, one side had to fetch 3 MB, undo 17
+blocks and execute 18. Meanwhile both chains grew, so some nodes changed sides three times.
+
+| Option | Result |
+|---|---|
+| Fetch the other side's fork 16 blocks at a time, and not one a round trip | Kept, but our guess that this was the cause was wrong: over 26 s |
+| Fillers never hold transfers | Not tried. Every transfer with a short life would expire in any long stall, even with 60% of the stake online on one chain |
+| **Fillers stay small unless over half of the stake is heard from** | 10.3 s for the worse of the two returns, one run |
+
+At most one side of a cut has a majority, and its chain grows faster, so only the chain that is likely to win is worth filling.
+
+**What it costs.** With half of the stake or less online, transfers wait in the mempool and not in unfinalized blocks. They stay `pending`, and
+expire if the stall outlasts them; the payer is then told so with a proof. The backlog is not gone when finality returns: in that run its 27,000
+transfers took about 12 s more. After an uneven cut the minority must still fetch the majority's chain.
