@@ -10,7 +10,8 @@
 //
 // [Client.Settle] sends the same bytes until some node proves the outcome, and never signs. Call it
 // as often as you like: a transfer applies at most once. Without proof the error is [ErrUnknown],
-// which is not failure. Sign a new transfer only after [rest.Rejected].
+// which is not failure. Sign a new transfer only after [rest.Rejected]. [Client.SettleAll] does the same
+// for thousands at once, and [Client.Lookup] and [Client.Search] find old payments.
 //
 // [Client.Follow] reads whole finalized blocks and picks out an account's entries itself, so a node
 // can neither invent a payment nor hide one.

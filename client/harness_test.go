@@ -37,7 +37,7 @@ func readVectors(t *testing.T) (v vectors) {
 // fake is a node in memory.
 type fake struct {
 	status func(*rest.Status) // Optional.
-	// answer returns a problem, a run, or anything else to be sent as JSON. If it is nil, the node is frozen.
+	// answer returns a problem, a run, events, or anything else to be sent as JSON. If it is nil, the node is frozen.
 	answer func(*http.Request) any
 }
 
@@ -74,6 +74,11 @@ func (f fakes) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	if run, ok := answer.(*rest.Run); ok {
 		_, _ = w.Write(wire.MustMarshal(run))
+	} else if events, ok := answer.([]rest.BatchEvent); ok {
+		for _, event := range events {
+			data, _ := json.Marshal(event)
+			_, _ = fmt.Fprintf(w, "data: %s\n\n", data)
+		}
 	} else {
 		_ = json.NewEncoder(w).Encode(answer)
 	}

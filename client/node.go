@@ -121,25 +121,36 @@ func call[Answer any](
 func (n Node) fetch(ctx context.Context, method, path string, body []byte, timeout time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	answer, err := n.open(ctx, method, path, body, "*/*")
+	if err != nil {
+		return nil, err
+	}
+	defer answer.Close()
+	data, err := io.ReadAll(io.LimitReader(answer, answerBytesMax))
+	if err != nil {
+		return nil, fmt.Errorf("unreadable answer from %s: %w", n.URL, err)
+	}
+	return data, nil
+}
+
+// open returns the body of a successful answer, unread.
+func (n Node) open(ctx context.Context, method, path string, body []byte, accept string) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(n.URL, "/")+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
-	if body != nil {
+	if request.Header.Set("Accept", accept); body != nil {
 		request.Header.Set("Content-Type", "application/json")
 	}
 	response, err := cmp.Or(n.HTTP, http.DefaultClient).Do(request)
 	if err != nil {
 		return nil, fmt.Errorf("no answer from the node: %w", err)
 	}
-	defer response.Body.Close()
-	data, err := io.ReadAll(io.LimitReader(response.Body, answerBytesMax))
-	if err != nil {
-		return nil, fmt.Errorf("unreadable answer from %s: %w", n.URL, err)
-	}
 	if response.StatusCode < http.StatusMultipleChoices {
-		return data, nil
+		return response.Body, nil
 	}
+	defer response.Body.Close()
+	data, _ := io.ReadAll(io.LimitReader(response.Body, answerBytesMax)) // What is cut short does not decode.
 	var problem rest.Problem
 	if json.Unmarshal(data, &problem) != nil || problem.Code == "" {
 		return nil, fmt.Errorf("%s answered %d, and not as a Larchmont node would", n.URL, response.StatusCode)

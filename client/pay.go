@@ -73,7 +73,7 @@ func (c *Client) send(ctx context.Context, p *payment) (rest.TransferStatus, err
 		}
 	}
 
-	heard := tally{last: make([]*report, len(order)), status: rest.TransferStatus{ID: p.id, Status: rest.Pending}}
+	heard := newTally(p.id, len(order))
 	hedge, patience := time.After(hedgeDelay), time.After(refusalPatience)
 	for start(1); !heard.refused(patience == nil); {
 		select {
@@ -93,11 +93,10 @@ func (c *Client) send(ctx context.Context, p *payment) (rest.TransferStatus, err
 		case <-patience:
 			patience = nil
 		case <-ctx.Done():
-			return heard.status, fmt.Errorf("%w: %w", ErrUnknown, heard.reasons(c))
+			return heard.status, heard.unknown(c)
 		}
 	}
-	return heard.status, fmt.Errorf("%w: no node takes the transfer for now. Fund the payer if it is unfunded, and send "+
-		"this same transfer again. Sign another only once this one is rejected: %w", ErrUnknown, heard.reasons(c))
+	return heard.status, heard.refusal(c)
 }
 
 // identify checks a transfer. A node's word that the bytes are bad is no verdict, but our own check is.
@@ -141,7 +140,7 @@ func (c *Client) offer(ctx context.Context, i int, p *payment, reports chan<- re
 	}
 }
 
-// submit makes one call. Of the node's answer it passes on only what is proved, or is labelled not final.
+// submit makes one call.
 func (c *Client) submit(
 	ctx context.Context, i int, p *payment, wait time.Duration,
 ) (none rest.TransferStatus, _ error) {
@@ -153,10 +152,18 @@ func (c *Client) submit(
 		path = "/v1/transfers"
 	}
 	claim, err := c.nodes[i].submit(ctx, path, p.transfer, wait)
+	if err != nil {
+		return none, err
+	}
+	return c.judge(ctx, c.nodes[i], p, claim)
+}
+
+// judge passes on only what is proved of a node's answer, or is labelled not final.
+func (c *Client) judge(
+	ctx context.Context, node Node, p *payment, claim rest.TransferStatus,
+) (none rest.TransferStatus, _ error) {
 	verdict := claim.Status == rest.Finalized && claim.Block != nil || claim.Status == rest.Rejected
 	switch {
-	case err != nil:
-		return none, err
 	case claim.ID != p.id:
 		return none, fmt.Errorf("it answered for transfer %s", claim.ID.Short())
 	case claim.Final != verdict:
@@ -164,7 +171,7 @@ func (c *Client) submit(
 	case claim.Final && c.trusting:
 		return claim, nil
 	case claim.Final:
-		proved, err := c.verifier.Prove(ctx, c.nodes[i], &p.transfer, claim.Receipt)
+		proved, err := c.verifier.Prove(ctx, node, &p.transfer, claim.Receipt)
 		if err != nil {
 			return none, fmt.Errorf("it calls the transfer %s, and has not proved it: %w", claim.Status, err)
 		}
@@ -197,6 +204,10 @@ type tally struct {
 	status rest.TransferStatus
 }
 
+func newTally(id wire.Hash, nodes int) tally {
+	return tally{last: make([]*report, nodes), status: rest.TransferStatus{ID: id, Status: rest.Pending}}
+}
+
 func (t *tally) add(r report) {
 	if t.last[r.index] = &r; r.err == nil {
 		t.taken, t.status = true, r.status
@@ -212,6 +223,13 @@ func (t *tally) refused(patienceOver bool) bool {
 	return slices.ContainsFunc(t.last, func(r *report) bool {
 		return r != nil && hasCode(r.err, rest.CodeUnfunded, rest.CodeFeeTooLow)
 	})
+}
+
+func (t *tally) unknown(c *Client) error { return fmt.Errorf("%w: %w", ErrUnknown, t.reasons(c)) }
+
+func (t *tally) refusal(c *Client) error {
+	return fmt.Errorf("%w: no node takes the transfer for now. Fund the payer if it is unfunded, and send "+
+		"this same transfer again. Sign another only once this one is rejected: %w", ErrUnknown, t.reasons(c))
 }
 
 func (t *tally) reasons(c *Client) (all error) {

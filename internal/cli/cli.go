@@ -73,6 +73,7 @@ func rootCommand() *cobra.Command {
 		payCommand(),
 		refundCommand(),
 		balanceCommand(),
+		findCommand(),
 		receiptCommand(),
 		statementCommand(),
 		webhooksCommand(),

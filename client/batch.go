@@ -1,0 +1,222 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+)
+
+const (
+	batchTransfers = 500
+	// batchesMax are under way at once. With a wait of 3 s that is over 2,500 payments a second.
+	batchesMax = 16
+	// batchHedgeDelay is how long a node that has taken a batch has it to itself. It is longer than
+	// the usual wait, so that the other nodes are not given every batch as well.
+	batchHedgeDelay = 6 * time.Second
+	// batchPause is the least time between two calls to one node about one batch, as a busy node asks.
+	batchPause    = time.Second
+	eventBytesMax = 1 << 20
+)
+
+// Result is what [Client.Settle] would have returned for one of many transfers.
+type Result struct {
+	Status rest.TransferStatus
+	Err    error
+}
+
+// SettleAll is [Client.Settle] for any number of transfers, which it sends in batches. It calls done
+// once for each, as soon as it has its result, and never twice at a time. It returns when all have one.
+// An error means that nothing was sent.
+func (c *Client) SettleAll(ctx context.Context, transfers []ledger.Transfer, done func(index int, _ Result)) error {
+	members := make([]*member, len(transfers))
+	for i, transfer := range transfers {
+		members[i] = &member{index: i, payment: payment{transfer: transfer}}
+		if err := c.identify(ctx, &members[i].payment); err != nil {
+			return fmt.Errorf("transfer %d: %w", i, err)
+		}
+		members[i].heard = newTally(members[i].id, len(c.nodes))
+	}
+	var batches sync.WaitGroup
+	var reporting sync.Mutex
+	places := make(chan struct{}, batchesMax)
+	for batch := range slices.Chunk(members, batchTransfers) {
+		places <- struct{}{}
+		batches.Go(func() {
+			defer func() { <-places }()
+			c.sendBatch(ctx, batch, func(m *member, result Result) {
+				reporting.Lock()
+				defer reporting.Unlock()
+				done(m.index, result)
+			})
+		})
+	}
+	batches.Wait()
+	return nil
+}
+
+// member is a payment in a batch. Only the batch's own goroutine touches heard, or sets closed.
+type member struct {
+	payment
+	index  int
+	heard  tally
+	closed atomic.Bool
+}
+
+type memberReport struct {
+	*member
+	report
+}
+
+// sendBatch offers a batch to the preferred node, and what is left of it to all the others once
+// that node has failed, refused any of it, stayed silent or had its time.
+func (c *Client) sendBatch(ctx context.Context, batch []*member, done func(*member, Result)) {
+	calls, release := outlast(ctx)
+	defer release()
+	reports, over := make(chan memberReport), make(chan struct{})
+	defer close(over)
+	order, started, open := c.order(), 0, len(batch)
+	start := func(count int) {
+		for ; started < count; started++ {
+			go c.offerBatch(calls, order[started], batch, reports, over)
+		}
+	}
+	finish := func(m *member, result Result) {
+		if !m.closed.Swap(true) {
+			open--
+			done(m, result)
+		}
+	}
+
+	silence, hedge, patience := time.After(hedgeDelay), time.After(batchHedgeDelay), time.After(refusalPatience)
+	for start(1); open > 0 && ctx.Err() == nil; {
+		var changed []*member
+		select {
+		case r := <-reports:
+			if silence = nil; r.status.Final {
+				c.prefer(r.report.index)
+				finish(r.member, Result{Status: r.status})
+			} else if ctx.Err() == nil { // A call that we cut short would hide what the node really said.
+				r.heard.add(r.report)
+				changed = append(changed, r.member)
+			}
+			if r.err != nil {
+				start(len(order))
+			}
+		case <-silence:
+			start(len(order))
+		case <-hedge:
+			start(len(order))
+		case <-patience:
+			patience, changed = nil, batch
+		case <-ctx.Done():
+		}
+		for _, m := range changed {
+			if m.heard.refused(patience == nil) {
+				finish(m, Result{m.heard.status, m.heard.refusal(c)})
+			}
+		}
+	}
+	for _, m := range batch {
+		if !m.closed.Load() {
+			finish(m, Result{m.heard.status, m.heard.unknown(c)})
+		}
+	}
+}
+
+// offerBatch keeps sending one node the members that have no result yet.
+func (c *Client) offerBatch(
+	ctx context.Context, i int, batch []*member, reports chan<- memberReport, over <-chan struct{},
+) {
+	tell := func(m *member, status rest.TransferStatus, err error) {
+		select {
+		case reports <- memberReport{m, report{i, status, err}}:
+		case <-over:
+		}
+	}
+	for open := slices.Clone(batch); ; {
+		pause := time.After(batchPause)
+		if open = slices.DeleteFunc(open, func(m *member) bool { return m.closed.Load() }); len(open) == 0 {
+			return
+		}
+		if err := c.submitBatch(ctx, i, open, tell); err != nil {
+			for _, m := range open {
+				tell(m, rest.TransferStatus{}, err)
+			}
+		}
+		select {
+		case <-pause:
+		case <-over:
+			return
+		}
+	}
+}
+
+// submitBatch makes one call, and judges each event of its stream as if it answered a single call.
+func (c *Client) submitBatch(
+	ctx context.Context, i int, open []*member, tell func(*member, rest.TransferStatus, error),
+) error {
+	if err := c.usable(ctx, i); err != nil {
+		return err
+	}
+	transfers := make([]ledger.Transfer, len(open))
+	for n, m := range open {
+		transfers[n] = m.transfer
+	}
+	return c.nodes[i].SubmitBatch(ctx, transfers, pollWait, !c.trusting, func(event rest.BatchEvent) {
+		switch m := open[event.Index]; {
+		case m.closed.Load():
+		case event.Problem != nil:
+			tell(m, rest.TransferStatus{}, event.Problem)
+		default:
+			status, err := c.judge(ctx, c.nodes[i], &m.payment, *event.Status)
+			tell(m, status, err)
+		}
+	})
+}
+
+// SubmitBatch sends up to [rest.BatchTransfersMax] transfers, and passes on the events of the next
+// wait. Each is the node's word, but its index is in range and it has a status or a problem.
+func (n Node) SubmitBatch(
+	ctx context.Context, transfers []ledger.Transfer, wait time.Duration, receipts bool, each func(rest.BatchEvent),
+) error {
+	body, err := json.Marshal(rest.Batch{Transfers: transfers})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait+answerTimeout)
+	defer cancel()
+	path := fmt.Sprintf("/v1/transfers/batch?wait=%dms&receipt=%t", wait.Milliseconds(), receipts)
+	stream, err := n.open(ctx, http.MethodPost, path, body, "text/event-stream")
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	lines := bufio.NewScanner(io.LimitReader(stream, answerBytesMax))
+	lines.Buffer(nil, eventBytesMax)
+	for left := 2 * len(transfers); lines.Scan(); {
+		if lines.Text() == "event: "+rest.EventProblem {
+			return errors.New("it ended the stream early")
+		}
+		if data, found := bytes.CutPrefix(lines.Bytes(), []byte("data:")); found {
+			var e rest.BatchEvent
+			if left--; left < 0 || json.Unmarshal(data, &e) != nil || e.Index < 0 || e.Index >= len(transfers) ||
+				e.Status == nil && e.Problem == nil {
+				return errors.New("its stream is not that of this batch")
+			}
+			each(e)
+		}
+	}
+	return lines.Err()
+}

@@ -1,0 +1,159 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+)
+
+// batching answers each transfer of a batch with what answer gives for it: a status or a problem.
+func batching(answer func(ledger.Transfer) any) fake {
+	return fake{answer: func(r *http.Request) any {
+		var batch rest.Batch
+		if r.Method != http.MethodPost || json.NewDecoder(r.Body).Decode(&batch) != nil {
+			return rest.NewProblem(rest.CodeNoReceipt, "")
+		}
+		events := make([]rest.BatchEvent, len(batch.Transfers))
+		for i, transfer := range batch.Transfers {
+			switch events[i].Index = i; given := answer(transfer).(type) {
+			case rest.TransferStatus:
+				events[i].Status = &given
+			case *rest.Problem:
+				events[i].Problem = given
+			}
+		}
+		return events
+	}}
+}
+
+func (v vectors) provingAll() fake {
+	return batching(func(t ledger.Transfer) any {
+		for _, r := range v.Valid {
+			if r.Transfer.Signature == t.Signature {
+				return statusOf(&r)
+			}
+		}
+		return rest.NewProblem(rest.CodeUnfunded, "")
+	})
+}
+
+func settleAll(ctx context.Context, t *testing.T, c *Client, transfers ...ledger.Transfer) []Result {
+	t.Helper()
+	results, calls := make([]Result, len(transfers)), 0
+	err := c.SettleAll(ctx, transfers, func(i int, result Result) { results[i], calls = result, calls+1 })
+	if err != nil || calls != len(transfers) {
+		t.Fatalf("%d results for %d transfers: %v", calls, len(transfers), err)
+	}
+	return results
+}
+
+func TestABatchIsFinalOnlyOnProofAndOneHonestNodeIsEnough(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		liars := []fake{saying([]rest.BatchEvent{{Index: 9}}), saying([]rest.BatchEvent{{}}), saying("nonsense")}
+		for _, liar := range v.liars() {
+			liars = append(liars, batching(func(ledger.Transfer) any { return liar.answer(nil) }))
+		}
+		for i, liar := range liars {
+			brief, cancel := context.WithTimeout(ctx, 1500*time.Millisecond)
+			r := settleAll(brief, t, v.connect(t, nil, liar), v.Valid[0].Transfer)[0]
+			if cancel(); r.Status.Final || !errors.Is(r.Err, ErrUnknown) {
+				t.Errorf("liar %d: %+v", i, r)
+			}
+		}
+
+		holding := batching(func(t ledger.Transfer) any {
+			return rest.TransferStatus{ID: t.ID(v.Network.ChainID()), Status: rest.Pending}
+		})
+		for cost, others := range map[time.Duration][]fake{0: liars[:2], hedgeDelay: {{}}, batchHedgeDelay: {holding}} {
+			c, began := v.connect(t, nil, append(slices.Clone(others), v.provingAll())...), time.Now()
+			results := settleAll(ctx, t, c, v.Valid[0].Transfer, v.Valid[1].Transfer, v.Valid[2].Transfer)
+			for i, r := range results {
+				if r.Err != nil || r.Status.Receipt == nil || r.Status.Receipt.Outcome != v.Valid[i].Outcome {
+					t.Errorf("transfer %d: %+v", i, r)
+				}
+			}
+			if time.Since(began) > cost {
+				t.Errorf("it took %s on the fake clock, and should take %s", time.Since(began), cost)
+			}
+		}
+	})
+}
+
+func TestOnlyWhatIsOpenIsSentAgainAndOneEmptyWalletHoldsUpNoOther(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		transfers := make([]ledger.Transfer, batchTransfers+2)
+		for i := range transfers {
+			transfers[i], _ = SignOffline(ctx, &v.Network, payer, Order{Payee: ledger.Address{1}, Amount: ledger.Amount(i + 1)})
+		}
+		var sent atomic.Int64
+		began := time.Now()
+		c := v.connect(t, trusting, batching(func(t ledger.Transfer) any {
+			if sent.Add(1); t.Amount == 1 {
+				return rest.NewProblem(rest.CodeUnfunded, "")
+			} else if t.Amount == 2 && time.Since(began) < batchPause {
+				return rest.NewProblem(rest.CodeBusy, "")
+			}
+			return rest.TransferStatus{
+				ID: t.ID(v.Network.ChainID()), Status: rest.Finalized, Final: true, Block: &v.Valid[0].Block,
+			}
+		}))
+		for i, r := range settleAll(ctx, t, c, transfers...) {
+			if r.Status.Final != (i > 0) || hasCode(r.Err, rest.CodeUnfunded) != (i == 0) {
+				t.Errorf("transfer %d: %+v", i, r)
+			}
+		}
+		transfers[1].Amount++
+		if err := c.SettleAll(ctx, transfers[:2], nil); !errors.Is(err, ledger.ErrBadSignature) {
+			t.Errorf("an altered transfer: %v", err)
+		}
+		if sent.Load() != int64(len(transfers))+1 {
+			t.Errorf("%d were sent, for %d transfers of which one was told busy", sent.Load(), len(transfers))
+		}
+	})
+}
+
+func TestASupportDeskIsShownOnlyWhatIsTrue(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		r := v.Valid[0]
+		desk := func(amount ledger.Amount) fake {
+			sent := r.Transfer
+			sent.Amount = amount
+			return fake{answer: func(request *http.Request) any {
+				switch query := request.URL.Query(); {
+				case query.Get("order") == "newest" && !query.Has("cursor"):
+					return rest.Feed{HasMore: true, NextCursor: "7-0"}
+				case query.Has("cursor"):
+					return rest.Feed{Transfers: []rest.FeedEntry{{
+						Kind: rest.EntryTransfer, ID: &r.ID, Payer: &sent.Payer, Payee: sent.Payee, Amount: sent.Amount,
+						Fee: sent.Fee, Outcome: ledger.Applied, Reference: sent.Reference[:], Memo: sent.Memo, Block: r.Block,
+					}}}
+				case request.URL.Path == "/v1/transfers/"+r.ID.String():
+					return rest.TransferStatus{ID: r.ID, Status: rest.Finalized, Final: true, Block: &r.Block, Transfer: &sent}
+				}
+				return r
+			}}
+		}
+		nodes := []fake{desk(r.Transfer.Amount + 1), desk(r.Transfer.Amount)}
+		status, err := v.connect(t, nil, nodes...).Lookup(ctx, r.ID)
+		if err != nil || status.Receipt == nil || status.Transfer.Amount != r.Transfer.Amount {
+			t.Errorf("by id: %+v, %v", status, err)
+		}
+		query := Query{Account: r.Transfer.Payee, Reference: &r.Transfer.Reference, Newest: true}
+		found, err := v.connect(t, nil, nodes...).Search(ctx, query)
+		if err != nil || len(found) != 1 || found[0].Amount != r.Transfer.Amount {
+			t.Errorf("by reference: %+v, %v", found, err)
+		}
+		query.Reference = &ledger.Reference{9, 9}
+		if found, err := v.connect(t, nil, nodes...).Search(ctx, query); err == nil {
+			t.Errorf("a true payment with another reference was listed: %+v", found)
+		}
+	})
+}
