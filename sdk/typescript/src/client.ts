@@ -1,5 +1,6 @@
 import { decodeAddress } from "./address.js";
 import type { Account, FeedEntry, Receipt, Status, Transfer } from "./api.js";
+import { settleAll, type SettleAllOptions } from "./batch.js";
 import { fromDecimal, fromHex } from "./bytes.js";
 import { ensure, NoValidatorsError } from "./errors.js";
 import { follow, type FollowOptions } from "./feed.js";
@@ -9,6 +10,7 @@ import type { CheckpointStore } from "./receipt/trust.js";
 import { Verifier } from "./receipt/verifier.js";
 import { refund, type RefundOptions, type RefundOutcome } from "./refund.js";
 import { formatRequest, parseRequest, type PaymentRequest } from "./request.js";
+import { lookup, search, type Found, type SearchOptions } from "./search.js";
 import { settle, type Outcome, type SettleOptions } from "./settle.js";
 import { signOrder, transferId, type Order, type Signer } from "./transfer.js";
 
@@ -83,6 +85,33 @@ export class Client {
   async settle(transfer: Transfer, options: SettleOptions = {}): Promise<Outcome> {
     await this.#ready();
     return settle(this.#nodes, this.verifier, transfer, options);
+  }
+
+  /**
+   * Is {@link settle} for any number of transfers, which it sends in batches. The outcomes are in the same
+   * order. It throws only if it has sent nothing.
+   */
+  async settleAll(transfers: readonly Transfer[], options: SettleAllOptions = {}): Promise<Outcome[]> {
+    await this.#ready();
+    return settleAll(this.#nodes, this.verifier, transfers, options);
+  }
+
+  /**
+   * Returns a transfer's fields, checked against its id, and a status that is final only on proof. No node
+   * keeps the fields of a transfer that expired.
+   */
+  async lookup(id: string, signal?: AbortSignal): Promise<Found> {
+    await this.#ready();
+    return lookup(this.#nodes, this.verifier, id, signal);
+  }
+
+  /**
+   * Returns finalized transfers to or from an account, each of them proved. That none was left out is one
+   * node's word; {@link follow} leaves out none.
+   */
+  async search(account: string, options: SearchOptions = {}): Promise<FeedEntry[]> {
+    await this.#ready();
+    return search(this.#nodes, this.verifier, account, options);
   }
 
   /**

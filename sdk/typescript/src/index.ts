@@ -10,6 +10,7 @@
  */
 export { decodeAddress, encodeAddress } from "./address.js";
 export type { Account, BlockRef, FeedEntry, Problem, Receipt, Status, Transfer } from "./api.js";
+export type { SettleAllOptions } from "./batch.js";
 export { Client, signOffline, type ClientOptions, type PayOptions } from "./client.js";
 export { formatAmount, parseAmount } from "./currency.js";
 export { HistoryMissingError, InvalidReceiptError, NodeError, UnavailableError } from "./errors.js";
@@ -21,5 +22,6 @@ export type { CheckpointStore, VerifierOptions } from "./receipt/trust.js";
 export { Verifier, type Proved, type ProveOptions, type Source } from "./receipt/verifier.js";
 export type { RefundOptions, RefundOutcome } from "./refund.js";
 export { formatRequest, parseRequest, type PaymentRequest } from "./request.js";
+export type { Found, SearchOptions } from "./search.js";
 export type { Outcome, SettleOptions } from "./settle.js";
 export { signerFromSeed, transferId, type Order, type Signer } from "./transfer.js";

@@ -4,7 +4,7 @@ import { ensure, NodeError } from "./errors.js";
 import { Deadline } from "./time.js";
 
 /** How long a node has to answer, beyond any wait that it was asked for. */
-const ANSWER_TIMEOUT_MS = 5000;
+export const ANSWER_TIMEOUT_MS = 5000;
 const ANSWER_BYTES_MAX = 16 << 20;
 /** A status is kept briefly, so that payments do not each ask for it. */
 const SURVEY_LIFE_MS = 2000;
@@ -63,18 +63,37 @@ export class Node {
   async fetch(path: string, timeoutMs: number, signal?: AbortSignal, body?: string): Promise<Uint8Array> {
     const deadline = new Deadline(timeoutMs, signal);
     try {
-      const response = await this.#fetch.call(globalThis, this.url + path, {
-        signal: deadline.signal,
-        // A node never redirects, and a hostile one must not aim our calls at the merchant's own network.
-        redirect: "error",
-        ...(body !== undefined && { method: "POST", headers: { "Content-Type": "application/json" }, body }),
-      });
-      const bytes = await readBounded(response);
-      if (response.ok) return bytes;
-      throw refusalOf(response.status, bytes);
+      return await readBounded(await this.#open(path, "*/*", deadline.signal, body));
     } finally {
       deadline.end();
     }
+  }
+
+  /** Posts a body, and yields the text of the server-sent events that answer it, as it comes. */
+  async *stream(path: string, timeoutMs: number, signal: AbortSignal, body: string): AsyncGenerator<string, void> {
+    const deadline = new Deadline(timeoutMs, signal);
+    try {
+      const reader = (await this.#open(path, "text/event-stream", deadline.signal, body)).body?.getReader();
+      const decoder = new TextDecoder();
+      for (let chunk, size = 0; (chunk = (await reader?.read())?.value);) {
+        ensure((size += chunk.length) <= ANSWER_BYTES_MAX, "its answer is too long");
+        yield decoder.decode(chunk, { stream: true });
+      }
+    } finally {
+      deadline.end();
+    }
+  }
+
+  async #open(path: string, accept: string, signal: AbortSignal, body?: string): Promise<Response> {
+    const headers = { Accept: accept, "Content-Type": "application/json" };
+    const response = await this.#fetch.call(globalThis, this.url + path, {
+      signal,
+      // A node never redirects, and a hostile one must not aim our calls at the merchant's own network.
+      redirect: "error",
+      ...(body !== undefined && { method: "POST", headers, body }),
+    });
+    if (response.ok) return response;
+    throw refusalOf(response.status, await readBounded(response));
   }
 }
 

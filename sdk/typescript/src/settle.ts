@@ -6,11 +6,11 @@ import type { Verifier } from "./receipt/verifier.js";
 import { Deadline, pause, RETRY_PAUSE_MS } from "./time.js";
 import { checkTransfer } from "./transfer.js";
 
-const TIMEOUT_MS_DEFAULT = 60_000;
+export const TIMEOUT_MS_DEFAULT = 60_000;
 /** How long a node is asked to hold a call while the transfer is not final. */
-const POLL_WAIT_MS = 8000;
+export const POLL_WAIT_MS = 8000;
 /** How long a silent node is waited for, when the others have refused the transfer. */
-const REFUSAL_PATIENCE_MS = 2000;
+export const REFUSAL_PATIENCE_MS = 2000;
 
 export interface SettleOptions {
   /** How long to try before the outcome is `unknown`. Defaults to a minute, and may be `Infinity`. */
@@ -61,12 +61,10 @@ export async function settle(
 
 /** One transfer on its way. The first proof ends it, so no node can hold it up for long. */
 class Payment {
-  /** Why each node that has answered, or failed, has not ended the payment. */
-  readonly #heard = new Map<Node, unknown>();
+  readonly #tally: Tally;
   readonly #calls = new Deadline(Infinity);
   /** The preferred node's time to itself. */
   readonly #head = new Deadline(HEDGE_DELAY_MS);
-  #taken = false;
   #patient = true;
   #over = false;
   #finish: (outcome: Outcome) => void = () => {};
@@ -77,7 +75,9 @@ class Payment {
     readonly transfer: Transfer,
     readonly id: string,
     readonly untilIncluded: boolean,
-  ) {}
+  ) {
+    this.#tally = new Tally(nodes.all);
+  }
 
   async send(deadline: Deadline): Promise<Outcome> {
     const outcome = await new Promise<Outcome>((resolve) => {
@@ -86,7 +86,7 @@ class Payment {
       void deadline.passed.then(() => this.#giveUp());
       void pause(REFUSAL_PATIENCE_MS, deadline.signal).then(() => {
         this.#patient = false;
-        if (this.#refused) this.#giveUp();
+        if (this.#tally.refused(this.#patient)) this.#giveUp();
       });
       this.nodes.inOrder.forEach((node, place) => void this.#offer(node, place));
     });
@@ -103,53 +103,84 @@ class Payment {
       const againMs = performance.now() + RETRY_PAUSE_MS;
       try {
         const outcome = await this.#submit(node, waitMs);
-        if (typeof outcome !== "string") {
+        if (outcome && (outcome.final || this.untilIncluded)) {
           if (!this.#over) this.nodes.prefer(node);
           return this.#finish(outcome);
         }
-        this.#taken = true;
-        this.#heard.set(node, new Error(`the transfer is ${outcome}`));
+        this.#tally.take(node, outcome?.status ?? "pending");
         if (waitMs === 0) continue;
       } catch (error) {
-        this.#heard.set(node, error);
+        this.#tally.fail(node, error);
         this.#head.end();
-        if (this.#refused) this.#giveUp();
+        if (this.#tally.refused(this.#patient)) this.#giveUp();
       }
       await pause(Math.max(0, againMs - performance.now()));
     }
   }
 
-  /** Makes one call. Of the node's answer it passes on only what is proved, or is labelled not final. */
-  async #submit(node: Node, waitMs: number): Promise<Outcome | "pending" | "included"> {
-    const { id, transfer, verifier } = this;
+  async #submit(node: Node, waitMs: number): Promise<Outcome | undefined> {
     const { signal } = this.#calls;
     await this.nodes.usable(node, signal);
-    const path = verifier ? "/v1/transfers?receipt=true" : "/v1/transfers";
-    const claim = await node.call<TransferStatus>(path, { body: JSON.stringify(transfer), waitMs, signal });
-    const { status, final, block, reason } = claim;
-    ensure(claim.id === id, "it answered for another transfer");
-    ensure(final === (status === "finalized" || status === "rejected"), "its answer contradicts itself");
-    if (final && verifier) {
-      return outcomeOf(transfer, await verifier.prove(node, transfer, { given: claim.receipt, signal }));
-    }
-    if (status === "finalized" && block) return { status, final: true, id, transfer, block };
-    if (status === "rejected" && reason) return { status, final: true, id, transfer, reason };
-    if (status !== "included" || !block) return "pending";
-    return this.untilIncluded ? { status, final: false, id, transfer, block: { ...block, view: "head" } } : status;
-  }
-
-  /** No node has taken the transfer, and one has refused it for a reason that only the payer can mend. */
-  get #refused(): boolean {
-    if (this.#taken || (this.#patient && this.#heard.size < this.nodes.all.length)) return false;
-    return [...this.#heard.values()].some((error) => hasCode(error, "unfunded") || hasCode(error, "fee_too_low"));
+    const path = this.verifier ? "/v1/transfers?receipt=true" : "/v1/transfers";
+    const claim = await node.call<TransferStatus>(path, { body: JSON.stringify(this.transfer), waitMs, signal });
+    return judge(node, this.verifier, this, claim, signal);
   }
 
   #giveUp(): void {
-    if (this.#over) return;
-    const why = (node: Node) => ({ url: node.url, error: this.#heard.get(node) ?? new Error("it has not answered") });
-    const cause = new UnavailableError(this.nodes.all.map(why));
-    this.#finish({ status: "unknown", final: false, id: this.id, transfer: this.transfer, cause });
+    if (!this.#over) this.#finish(this.#tally.unknown(this.id, this.transfer));
   }
+}
+
+/** What the nodes have said of a payment that is not final. */
+export class Tally {
+  /** Why each node that has answered, or failed, has not ended the payment. */
+  readonly #heard = new Map<Node, unknown>();
+  #taken = false;
+
+  constructor(readonly nodes: readonly Node[]) {}
+
+  take(node: Node, status: string): void {
+    this.#taken = true;
+    this.#heard.set(node, `the transfer is ${status}`);
+  }
+
+  fail(node: Node, error: unknown): void {
+    this.#heard.set(node, error);
+  }
+
+  /** No node has taken the transfer, and one has refused it for a reason that only the payer can mend. */
+  refused(patient: boolean): boolean {
+    if (this.#taken || (patient && this.#heard.size < this.nodes.length)) return false;
+    return [...this.#heard.values()].some((error) => hasCode(error, "unfunded") || hasCode(error, "fee_too_low"));
+  }
+
+  unknown(id: string, transfer: Transfer): Outcome {
+    const failures = this.nodes.map((node) => {
+      const why = this.#heard.get(node) ?? "it has not answered";
+      return { url: node.url, error: typeof why === "string" ? new Error(why) : why };
+    });
+    return { status: "unknown", final: false, id, transfer, cause: new UnavailableError(failures) };
+  }
+}
+
+/** Passes on only what is proved of a node's answer, or is labelled not final. For `pending` that is nothing. */
+export async function judge(
+  node: Node,
+  verifier: Verifier | undefined,
+  { id, transfer }: { id: string; transfer: Transfer },
+  claim: TransferStatus,
+  signal: AbortSignal,
+): Promise<Outcome | undefined> {
+  const { status, final, block, reason } = claim;
+  ensure(claim.id === id, "it answered for another transfer");
+  ensure(final === (status === "finalized" || status === "rejected"), "its answer contradicts itself");
+  if (final && verifier) {
+    return outcomeOf(transfer, await verifier.prove(node, transfer, { given: claim.receipt, signal }));
+  }
+  if (status === "finalized" && block) return { status, final: true, id, transfer, block };
+  if (status === "rejected" && reason) return { status, final: true, id, transfer, reason };
+  if (status !== "included" || !block) return undefined;
+  return { status, final: false, id, transfer, block: { ...block, view: "head" } };
 }
 
 /** Reads the outcome from a proved receipt, and so takes nothing from the node's own verdict. */

@@ -135,6 +135,65 @@ test("a node that lies about fees costs at most the limit, and never a second si
   }
 });
 
+/** Answers each transfer of a batch as a node would answer it alone. */
+const batching = ({ answer }: Script): Script => ({
+  answer: async (url, request) => {
+    if (!request.body) return refuse("no_receipt")();
+    let text = "";
+    for (const [index, transfer] of JSON.parse(request.body as string).transfers.entries()) {
+      const single = await answer!(url, { body: JSON.stringify(transfer) });
+      text += `data: ${JSON.stringify({ index, [single.ok ? "status" : "problem"]: await single.json() })}\n\n`;
+    }
+    return new Response(text);
+  },
+});
+
+test("a batch is final only on proof, one honest node is enough, and an empty wallet holds up no other", async () => {
+  const lying = Object.fromEntries(Object.entries(liars).map(([name, liar]) => [name, batching(liar)]));
+  lying["stray"] = { answer: () => new Response('data: {"index": "length"}\n\n') };
+  for (const [name, liar] of Object.entries(lying)) {
+    const [outcome] = await connect({ liar }).client.settleAll([applied.transfer], { timeoutMs: 100 });
+    assert.equal(outcome?.status, "unknown", name);
+  }
+
+  const honest = batching({
+    answer: (url, request) => {
+      const receipt = [applied, declined, expired].find(({ transfer }) => JSON.stringify(transfer) === request.body);
+      return (receipt ? reject(receipt) : refuse("unfunded"))(url, request);
+    },
+  });
+  const { client } = connect({ frozen: {}, flatterer: lying["flatterer"]!, stray: lying["stray"], honest });
+  const transfers = [applied.transfer, await client.sign(signer, order), declined.transfer, expired.transfer];
+  const told: number[] = [];
+  const outcomes = await client.settleAll(transfers, { timeoutMs: Infinity, onOutcome: (_, i) => told.push(i) });
+  const ends = outcomes.map((outcome) => (outcome.status === "rejected" ? outcome.reason : outcome.status));
+  assert.deepEqual(ends, ["finalized", "unknown", "insufficient_funds", "expired"]);
+  assert.deepEqual(told, [0, 2, 3, 1]);
+});
+
+test("a support desk is shown only what is true", async () => {
+  const { id, block } = applied;
+  const desk = (transfer: sdk.Transfer): Script => ({
+    answer: ({ pathname, searchParams }) => {
+      const entry = { ...transfer, kind: "transfer", id, block, outcome: "applied" };
+      if (searchParams.has("cursor")) return Response.json({ transfers: [entry], has_more: false });
+      if (searchParams.has("order")) return Response.json({ transfers: [], has_more: true, next_cursor: "7-0" });
+      return Response.json(pathname.endsWith(id) ? { id, status: "finalized", final: true, block, transfer } : applied);
+    },
+  });
+  const client = () =>
+    connect({ liar: desk({ ...applied.transfer, amount: "999" }), honest: desk(applied.transfer) }).client;
+  const { payee, reference, amount } = applied.transfer;
+  const found = await client().lookup(id);
+  assert.deepEqual([found.status, found.transfer.amount], ["finalized", amount]);
+  const entries = await client().search(payee, { reference, order: "newest" });
+  assert.deepEqual(
+    entries.map((entry) => entry.amount),
+    [amount],
+  );
+  await assert.rejects(client().search(payee, { reference: "09".repeat(16) }), /not asked for/);
+});
+
 test("an empty wallet is reported without waiting, and is not final", async () => {
   const { client } = connect({ node: { answer: refuse("unfunded") } });
   const refused = await client.pay(signer, order, { timeoutMs: Infinity });

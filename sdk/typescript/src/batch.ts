@@ -1,0 +1,168 @@
+import { createParser } from "eventsource-parser";
+import type { BatchEvent, Transfer } from "./api.js";
+import { ensure, NodeError } from "./errors.js";
+import { ANSWER_TIMEOUT_MS, type Node } from "./node.js";
+import { HEDGE_DELAY_MS, type Nodes } from "./nodes.js";
+import type { Verifier } from "./receipt/verifier.js";
+import { judge, POLL_WAIT_MS, REFUSAL_PATIENCE_MS, Tally, TIMEOUT_MS_DEFAULT, type Outcome } from "./settle.js";
+import { Deadline, pause } from "./time.js";
+import { checkTransfer } from "./transfer.js";
+
+const BATCH_TRANSFERS = 500;
+/** How many batches are under way at once. */
+const BATCHES_MAX = 16;
+/** How long a node that has taken a batch has it to itself: longer than the usual wait, to spare the others. */
+const BATCH_HEDGE_DELAY_MS = 6000;
+/** The least time between two calls to one node about one batch, as a busy node asks. */
+const BATCH_PAUSE_MS = 1000;
+
+export interface SettleAllOptions {
+  /** How long to try, for all of them together. Defaults to a minute, and may be `Infinity`. */
+  timeoutMs?: number;
+  /** Aborting makes the outcomes that are left `unknown`. */
+  signal?: AbortSignal;
+  /** Is told each outcome as soon as there is one. */
+  onOutcome?: (outcome: Outcome, index: number) => void;
+}
+
+/** A transfer in a batch. */
+interface Member {
+  index: number;
+  id: string;
+  transfer: Transfer;
+  tally: Tally;
+}
+
+/** Without a verifier, the nodes' word is taken. */
+export async function settleAll(
+  nodes: Nodes,
+  verifier: Verifier | undefined,
+  transfers: readonly Transfer[],
+  { timeoutMs = TIMEOUT_MS_DEFAULT, signal, onOutcome }: SettleAllOptions,
+): Promise<Outcome[]> {
+  if (nodes.chainId === undefined) await nodes.any(async () => {}, signal);
+  const unsent = transfers.map((transfer, index) => {
+    return { index, transfer, id: checkTransfer(nodes.chainId!, transfer), tally: new Tally(nodes.all) };
+  });
+  const outcomes: Outcome[] = [];
+  const deadline = new Deadline(timeoutMs, signal);
+  const done = (outcome: Outcome, index: number) => {
+    outcomes[index] = outcome;
+    // What the callback throws is the caller's own error, and must not be blamed on a node.
+    if (onOutcome) queueMicrotask(() => onOutcome(outcome, index));
+  };
+  const work = async () => {
+    while (unsent.length > 0) await new Batch(nodes, verifier, unsent.splice(0, BATCH_TRANSFERS), done).send(deadline);
+  };
+  const workers = Math.min(BATCHES_MAX, Math.ceil(unsent.length / BATCH_TRANSFERS));
+  await Promise.all(Array.from({ length: workers }, work)).finally(() => deadline.end());
+  return outcomes;
+}
+
+/**
+ * Goes to the preferred node, and what is left of it to all the others once that node has failed,
+ * refused any of it, stayed silent or had its time.
+ */
+class Batch {
+  readonly #open: Set<Member>;
+  readonly #calls = new Deadline(Infinity);
+  /** The preferred node's time to itself. */
+  readonly #head = new Deadline(HEDGE_DELAY_MS);
+  readonly #over = new Deadline(Infinity);
+  #silent = true;
+  #patient = true;
+
+  constructor(
+    readonly nodes: Nodes,
+    readonly verifier: Verifier | undefined,
+    members: Member[],
+    readonly done: (outcome: Outcome, index: number) => void,
+  ) {
+    this.#open = new Set(members);
+  }
+
+  async send(deadline: Deadline): Promise<void> {
+    const wait = new Deadline(Infinity, deadline.signal);
+    void this.#over.passed.then(() => wait.end());
+    void pause(REFUSAL_PATIENCE_MS, this.#over.signal).then(() => {
+      this.#patient = false;
+      for (const member of this.#open) this.#giveUpIfRefused(member);
+    });
+    if (!wait.signal.aborted) this.nodes.inOrder.forEach((node, place) => void this.#offer(node, place));
+    await wait.passed;
+    for (const member of this.#open) this.#finish(member, member.tally.unknown(member.id, member.transfer));
+    this.#head.end();
+    this.#calls.linger();
+  }
+
+  async #offer(node: Node, place: number): Promise<void> {
+    if (place > 0) await this.#head.passed;
+    while (this.#open.size > 0) {
+      const [members, againMs] = [[...this.#open], performance.now() + BATCH_PAUSE_MS];
+      try {
+        await this.nodes.usable(node, this.#calls.signal);
+        for await (const event of submit(node, members, this.verifier !== undefined, this.#calls.signal)) {
+          if (this.#silent && !this.#head.signal.aborted) this.#head.reset(BATCH_HEDGE_DELAY_MS);
+          this.#silent = false;
+          await this.#hear(node, members[event.index]!, event);
+        }
+      } catch (error) {
+        for (const member of members) this.#fail(node, member, error);
+      }
+      await pause(Math.max(0, againMs - performance.now()), this.#over.signal);
+    }
+  }
+
+  /** Judges an event as if it answered a single call. */
+  async #hear(node: Node, member: Member, { status, problem }: BatchEvent): Promise<void> {
+    if (!this.#open.has(member)) return;
+    try {
+      if (problem) throw new NodeError(problem);
+      const outcome = await judge(node, this.verifier, member, status!, this.#calls.signal);
+      if (outcome?.final) {
+        this.nodes.prefer(node);
+        this.#finish(member, outcome);
+      } else {
+        member.tally.take(node, outcome?.status ?? "pending");
+      }
+    } catch (error) {
+      this.#fail(node, member, error);
+    }
+  }
+
+  #fail(node: Node, member: Member, error: unknown): void {
+    member.tally.fail(node, error);
+    this.#head.end();
+    this.#giveUpIfRefused(member);
+  }
+
+  #giveUpIfRefused(member: Member): void {
+    if (member.tally.refused(this.#patient)) this.#finish(member, member.tally.unknown(member.id, member.transfer));
+  }
+
+  #finish(member: Member, outcome: Outcome): void {
+    if (this.#open.delete(member)) this.done(outcome, member.index);
+    if (this.#open.size === 0) this.#over.end();
+  }
+}
+
+/** Makes one call, and yields its events. Each is the node's word, but its index is in range. */
+async function* submit(node: Node, members: Member[], receipts: boolean, signal: AbortSignal) {
+  const path = `/v1/transfers/batch?wait=${POLL_WAIT_MS}ms&receipt=${receipts}`;
+  const body = JSON.stringify({ transfers: members.map(({ transfer }) => transfer) });
+  const arrived: { event?: string | undefined; data: string }[] = [];
+  const parser = createParser({ onEvent: (message) => arrived.push(message) });
+  let left = 2 * members.length;
+  for await (const text of node.stream(path, POLL_WAIT_MS + ANSWER_TIMEOUT_MS, signal, body)) {
+    parser.feed(text);
+    for (const message of arrived.splice(0)) {
+      ensure(message.event !== "problem", "it ended the stream early");
+      const event = JSON.parse(message.data) as BatchEvent;
+      ensure(
+        left-- > 0 && Number.isInteger(event.index) && members[event.index],
+        "its stream is not that of this batch",
+      );
+      yield event;
+    }
+  }
+}

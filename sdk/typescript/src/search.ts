@@ -1,0 +1,66 @@
+import { decodeAddress } from "./address.js";
+import type { Feed, FeedEntry, Transfer, TransferStatus } from "./api.js";
+import { fromHex } from "./bytes.js";
+import { ensure, HistoryMissingError } from "./errors.js";
+import type { Nodes } from "./nodes.js";
+import type { Verifier } from "./receipt/verifier.js";
+import { judge, type Outcome } from "./settle.js";
+import { checkTransfer, referenceOf } from "./transfer.js";
+
+/** A screenful. Each transfer that is found costs a call for its receipt. */
+const LIMIT_DEFAULT = 20;
+
+/** A transfer's fields, and how it stands. */
+export type Found = Outcome | { status: "pending"; final: false; id: string; transfer: Transfer };
+
+export interface SearchOptions {
+  /** Only the transfers that carry this UUID, or these 16 bytes in hex. */
+  reference?: string;
+  order?: "oldest" | "newest";
+  /** That of the last entry of an earlier search, which this one goes on from. */
+  cursor?: string;
+  /** At most 1,000. Defaults to 20. */
+  limit?: number;
+  signal?: AbortSignal;
+}
+
+export function lookup(nodes: Nodes, verifier: Verifier | undefined, id: string, signal?: AbortSignal): Promise<Found> {
+  fromHex("a transfer's id", id, 32);
+  return nodes.any(async (node, signal) => {
+    const claim = await node.call<TransferStatus>(`/v1/transfers/${id}`, { signal });
+    const { transfer } = claim;
+    ensure(transfer, "it does not hold the transfer");
+    ensure(checkTransfer(nodes.chainId!, transfer) === id, "the fields that it gave are not those of that transfer");
+    const outcome = await judge(node, verifier, { id, transfer }, claim, signal);
+    return outcome ?? { status: "pending", final: false, id, transfer };
+  }, signal);
+}
+
+export function search(
+  nodes: Nodes,
+  verifier: Verifier | undefined,
+  account: string,
+  { order = "oldest", limit = LIMIT_DEFAULT, ...options }: SearchOptions,
+): Promise<FeedEntry[]> {
+  decodeAddress(account);
+  const reference = options.reference === undefined ? undefined : referenceOf(options.reference);
+  const matches = (entry: FeedEntry) =>
+    (entry.payer === account || entry.payee === account) && entry.reference === (reference ?? entry.reference);
+  return nodes.any(async (node, signal) => {
+    const found = new Map<string | undefined, FeedEntry>();
+    for (let cursor = options.cursor; ;) {
+      const query = { order, limit: `${limit}`, ...(reference && { reference }), ...(cursor && { cursor }) };
+      const page = await node.call<Feed>(`/v1/accounts/${account}/transfers?${new URLSearchParams(query)}`, { signal });
+      if (page.history_missing && order === "oldest") throw new HistoryMissingError();
+      // Fees and withdrawals have no receipts.
+      for (const entry of page.transfers.filter(({ kind }) => kind === "transfer")) {
+        ensure(matches(entry) && !found.has(entry.id), "it listed a transfer that was not asked for, or one twice");
+        await verifier?.proveEntry(node, entry, { signal });
+        if (found.set(entry.id, entry).size === limit) return [...found.values()];
+      }
+      if (!page.has_more && page.history_missing && found.size === 0) throw new HistoryMissingError();
+      if (!page.has_more) return [...found.values()];
+      cursor = page.next_cursor;
+    }
+  }, options.signal);
+}
