@@ -84,7 +84,7 @@ type Chain struct {
 	settings       atomic.Pointer[settings] // Changed under turn.
 	refused        *lru.Cache[wire.Hash, *Refusal]
 	wanted         *lru.Cache[wire.Hash, time.Time]
-	outcomeTrees   *lru.Cache[wire.Hash, func() *merkle.Tree]
+	outcomeTrees   *lru.Cache[wire.Hash, outcomeTree]
 	gapTrees       *lru.Cache[wire.Hash, func() gapTree]
 	snapshotLeases *lru.Cache[string, snapshotLease] // By reader.
 	caughtUp       atomic.Bool                       // The node has been at the head since it started.
@@ -137,7 +137,7 @@ func Open(ctx context.Context, config Config) (*Chain, error) {
 	c.haltedUnder.Store(c.archive.HaltedUnder())
 	// Only a size below one is refused.
 	c.refused, _ = lru.New[wire.Hash, *Refusal](refusedMax)
-	c.outcomeTrees, _ = lru.New[wire.Hash, func() *merkle.Tree](treesMax)
+	c.outcomeTrees, _ = lru.New[wire.Hash, outcomeTree](smallTreesMax)
 	c.gapTrees, _ = lru.New[wire.Hash, func() gapTree](treesMax)
 	c.snapshotLeases, _ = lru.New[string, snapshotLease](readersMax)
 	c.wanted, _ = lru.New[wire.Hash, time.Time](wantedMax)

@@ -16,9 +16,13 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// treesMax is how many blocks' trees of each kind are kept. Merchants ask for their receipts
-// together, as a block becomes final, so each tree is built about once.
-const treesMax = 8
+const (
+	// treesMax is how many full blocks' trees of each kind are kept. Merchants ask for their receipts
+	// together, as a block becomes final, so each tree is built about once.
+	treesMax = 8
+	// smallTreesMax trees of outcomes are kept if they fit in the same room, for a merchant who proves a backlog.
+	smallTreesMax = 256
+)
 
 // ProveAncestry ties the finalized block at a height to the newest finalization, and also returns
 // that block's [ledger.AncestorLeaf]. It reads no block, so pruning does not hinder it. Below the
@@ -113,22 +117,40 @@ func (c *Chain) proveIncluded(id wire.Hash, fate TransferStatus) (*rest.Receipt,
 		return receipt.New(c.chainID, transfer, rest.OutcomeOf(fate.Outcome), proof)
 	}
 	// Fewer full blocks are kept than trees, so a receipt whose tree is at hand reads only its own transfer.
-	if tree, built := c.outcomeTrees.Peek(record.Hash); built {
+	if tree, built := c.outcomeTrees.Get(record.Hash); built {
 		if transfer, found := c.archive.Transfer(record, fate.Index); found && transfer.ID(c.chainID) == id {
-			return prove(tree(), &transfer), nil
+			return prove(tree.get(), &transfer), nil
 		}
 	}
 	block, err := c.body(c.archive.Record(record.Hash))
 	if err != nil {
 		return nil, err
 	}
-	tree := sync.OnceValue(func() *merkle.Tree {
+	tree := outcomeTree{leaves: len(block.Body.Transfers), get: sync.OnceValue(func() *merkle.Tree {
 		return merkle.NewTree(ledger.OutcomeLeaves(block.Body.IDs(c.chainID), block.Body.Outcomes))
-	})
-	if earlier, found, _ := c.outcomeTrees.PeekOrAdd(record.Hash, tree); found {
-		tree = earlier
+	})}
+	return prove(c.keepTree(record.Hash, tree).get(), &block.Body.Transfers[fate.Index]), nil
+}
+
+// outcomeTree is built by the first caller who needs it, while the others wait.
+type outcomeTree struct {
+	leaves int
+	get    func() *merkle.Tree
+}
+
+// keepTree returns the block's tree that is kept already, if there is one.
+func (c *Chain) keepTree(block wire.Hash, tree outcomeTree) outcomeTree {
+	if earlier, found, _ := c.outcomeTrees.PeekOrAdd(block, tree); found {
+		return earlier
 	}
-	return prove(tree(), &block.Body.Transfers[fate.Index]), nil
+	room := treesMax * ledger.TransfersMax
+	for _, hash := range slices.Backward(c.outcomeTrees.Keys()) {
+		kept, _ := c.outcomeTrees.Peek(hash)
+		if room -= kept.leaves; room < 0 {
+			c.outcomeTrees.Remove(hash)
+		}
+	}
+	return tree
 }
 
 // gapTree is a header's gaps, ready to be proved.
