@@ -15,14 +15,21 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/lab/check"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
 
-// A slot holds the times, from its start, at which things happened to its block.
-type slot struct {
+// A turn holds the times, from its start, at which things happened to its block.
+type turn struct {
+	proposer                                  int
+	round                                     uint64
 	published, notarizes, finalizes, receipts []int64
-	// ages are how long before the slot each of its transfers was sent.
+	// ages are how long before the turn each of its transfers was sent.
 	ages []int64
 }
+
+// A stage ends when two thirds of the nodes have got that far, or the median client has its answer.
+// "interval" is the time since the last block that became final.
+var stageNames = []string{"youngest", "interval", "build", "spread", "notarize", "finalize", "oldest"}
 
 func main() {
 	perBlock := flag.Bool("blocks", false, "print a line for each block too")
@@ -32,44 +39,56 @@ func main() {
 		if err != nil {
 			log.Fatal(err)
 		}
-		slots := gather(r)
-		stages := map[string][]int64{}
-		for _, startMs := range slices.Sorted(maps.Keys(slots)) {
-			s := slots[startMs]
-			if len(s.ages) == 0 || len(s.finalizes) == 0 {
-				continue
-			}
-			published, voted := check.Quantile(s.published, 0), check.Quantile(s.notarizes, 2.0/3)
-			certified := check.Quantile(s.finalizes, 2.0/3)
-			row := []int64{
-				check.Quantile(s.ages, 0.01), published, voted - published, certified - voted,
-				check.Quantile(s.receipts, 0.5) - certified, check.Quantile(s.ages, 0.99),
-			}
-			for i, name := range stageNames {
-				stages[name] = append(stages[name], row[i])
-			}
-			if *perBlock {
-				fmt.Printf("terminal%+6.1fs %5d transfers %5d last receipt %d\n", float64(startMs-r.TerminalMs())/1000, len(s.ages), row, check.Quantile(s.receipts, 1))
-			}
-		}
-		fmt.Printf("%s, ms p50/p90:", filepath.Base(dir))
-		for _, name := range stageNames {
-			fmt.Printf(" %s %d/%d", name, check.Quantile(stages[name], 0.5), check.Quantile(stages[name], 0.9))
-		}
-		fmt.Println()
+		report(filepath.Base(dir), r, *perBlock)
 	}
 }
 
-var stageNames = []string{"youngest", "build", "spread", "notarize", "finalize", "oldest"}
-
-// gather files what followed the terminal block under the start of its slot.
-func gather(r *record.Record) map[int64]*slot {
-	slots, terminalMs := map[int64]*slot{}, r.TerminalMs()
-	at := func(startMs int64) *slot {
-		if slots[startMs] == nil {
-			slots[startMs] = new(slot)
+func report(name string, r *record.Record, perBlock bool) {
+	turns, stages := gather(r), map[string][]int64{}
+	var lastMs int64
+	var kept, lost int
+	for _, startMs := range slices.Sorted(maps.Keys(turns)) {
+		t := turns[startMs]
+		if len(t.published) == 0 || lastMs == 0 && len(t.ages) == 0 {
+			continue
 		}
-		return slots[startMs]
+		published, voted := check.Quantile(t.published, 0), check.Quantile(t.notarizes, 2.0/3)
+		certified := check.Quantile(t.finalizes, 2.0/3)
+		row := []int64{
+			check.Quantile(t.ages, 0.01), startMs - lastMs, published, voted - published, certified - voted,
+			check.Quantile(t.receipts, 0.5) - certified, check.Quantile(t.ages, 0.99),
+		}
+		if len(t.ages) == 0 {
+			lost, row = lost+1, row[1:3]
+		} else {
+			for i, name := range stageNames {
+				if lastMs != 0 && len(t.finalizes) > 0 {
+					stages[name] = append(stages[name], row[i])
+				}
+			}
+			kept, lastMs = kept+1, startMs
+		}
+		if perBlock {
+			fmt.Printf("%+7.2fs round %d node %2d %4d transfers %5d votes %d/%d\n", float64(startMs-r.TerminalMs())/1000,
+				t.round, t.proposer, len(t.ages), row, len(t.notarizes), len(t.finalizes))
+		}
+	}
+	fmt.Printf("%s, %d blocks and %d lost or empty, ms p50/p90/p99:", name, kept, lost)
+	for _, name := range stageNames {
+		s := stages[name]
+		fmt.Printf(" %s %d/%d/%d", name, check.Quantile(s, 0.5), check.Quantile(s, 0.9), check.Quantile(s, 0.99))
+	}
+	fmt.Println()
+}
+
+// gather files what followed the terminal block under the start of its block's turn.
+func gather(r *record.Record) map[int64]*turn {
+	turns, terminalMs := map[int64]*turn{}, r.TerminalMs()
+	at := func(startMs int64) *turn {
+		if turns[startMs] == nil {
+			turns[startMs] = new(turn)
+		}
+		return turns[startMs]
 	}
 	var someStartMs int64
 	for i := range r.Transfers {
@@ -80,26 +99,41 @@ func gather(r *record.Record) map[int64]*slot {
 			someStartMs = a.Block.TimeMs
 		}
 	}
-	genesisMs := findGenesis(r, someStartMs)
+	genesisMs, startOf := findGenesis(r, someStartMs), map[string]int64{}
 	for i := range r.Nodes {
-		for _, signature := range r.Nodes[i].Signatures {
-			startMs := genesisMs + int64(signature.Slot)*r.Setup.SlotMs
-			s := at(startMs)
-			times := map[string]*[]int64{"block": &s.published, "notarize": &s.notarizes, "finalize": &s.finalizes}[signature.Kind]
-			*times = append(*times, signature.TimeMs-startMs)
+		for _, s := range r.Nodes[i].Signatures {
+			if startMs := genesisMs + sinceGenesisMs(r, s); s.Kind == "block" {
+				t := at(startMs)
+				startOf[s.Block], t.proposer, t.round = startMs, i, s.Round
+				t.published = append(t.published, s.TimeMs-startMs)
+			}
 		}
 	}
-	return slots
+	for i := range r.Nodes {
+		for _, s := range r.Nodes[i].Signatures {
+			switch startMs := startOf[s.Block]; s.Kind {
+			case "notarize":
+				at(startMs).notarizes = append(at(startMs).notarizes, s.TimeMs-startMs)
+			case "finalize":
+				at(startMs).finalizes = append(at(startMs).finalizes, s.TimeMs-startMs)
+			}
+		}
+	}
+	return turns
 }
 
-// findGenesis rounds the promptest block down to the grid that one known slot gives.
+func sinceGenesisMs(r *record.Record, s record.Signature) int64 {
+	return int64(s.Slot)*r.Setup.SlotMs + int64(s.TurnInSlot)*r.Setup.SlotMs/beacon.TurnsPerSlot
+}
+
+// findGenesis rounds the promptest block down to the grid that one known turn gives.
 func findGenesis(r *record.Record, someStartMs int64) int64 {
 	var guesses []int64
 	for i := range r.Nodes {
 		for _, signature := range r.Nodes[i].Signatures {
-			guesses = append(guesses, signature.TimeMs-int64(signature.Slot)*r.Setup.SlotMs)
+			guesses = append(guesses, signature.TimeMs-sinceGenesisMs(r, signature))
 		}
 	}
-	earliestMs := slices.Min(guesses)
-	return someStartMs - (someStartMs-earliestMs+r.Setup.SlotMs-1)/r.Setup.SlotMs*r.Setup.SlotMs
+	earliestMs, turnMs := slices.Min(guesses), r.Setup.SlotMs/beacon.TurnsPerSlot
+	return someStartMs - (someStartMs-earliestMs+turnMs-1)/turnMs*turnMs
 }
