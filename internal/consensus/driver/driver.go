@@ -44,6 +44,7 @@ type Collector interface {
 // Engine is the part of [engineclient.Client] that the driver uses. Only methods with a context block.
 type Engine interface {
 	Execute(block wire.Hash)
+	Anticipate(block *beacon.Block)
 	Choose(choice engineclient.Choice)
 	TerminalBlocks(ctx context.Context) ([]ledger.Header, error)
 	Build(ctx context.Context, request engineapi.PayloadRequest) (*ledger.Block, error)
@@ -287,6 +288,7 @@ func (d *Driver) flush(ctx context.Context) error {
 		LeaseUntilMs: d.choice.LeaseUntilMs, Halt: d.choice.Halt, EmptySlot: view.emptySlot(),
 		ClockBehind: d.choice.ClockBehind,
 	})
+	d.world.Engine.Anticipate(d.core.Upcoming())
 	d.narrate(before, view)
 	clear(d.actions)
 	d.actions, d.needSync = d.actions[:0], false

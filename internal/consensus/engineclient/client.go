@@ -93,6 +93,7 @@ type Client struct {
 	settings engineapi.Configuration
 	choice   Choice
 	targets  map[wire.Hash]*target
+	upcoming upcoming
 	engine   engineState
 }
 

@@ -74,7 +74,9 @@ func (f *Client) runExecutor(ctx context.Context) {
 	for ctx.Err() == nil {
 		block, wait := f.nextTarget()
 		if wait > 0 {
-			sleep(ctx, f.wakeExecutor, wait)
+			if !f.executeUpcoming(ctx) {
+				sleep(ctx, f.wakeExecutor, wait)
+			}
 			continue
 		}
 		if err := f.advance(ctx, block); err != nil {
