@@ -37,10 +37,8 @@ func (c *Core) maybePropose() {
 		c.wakeAt(until)
 		return
 	}
-	v.proposed, proposal.TransfersMax = v.proposed.with(proposal.Turn, c.tree.root.header.Turn()), c.sizeLimit()
-	if proposal.Rank != 0 && c.stalled() || proposal.Rank == 0 && c.outnumbered() {
-		proposal.TransfersMax = sizeLimitAfter[len(sizeLimitAfter)-1]
-	}
+	v.proposed = v.proposed.with(proposal.Turn, c.tree.root.header.Turn())
+	proposal.TransfersMax = min(c.sizeLimit(), c.stalledSizeLimit(proposal.Rank))
 	c.emit(proposal)
 }
 

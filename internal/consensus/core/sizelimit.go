@@ -12,6 +12,8 @@ const (
 	// lastingLossesMax leaves room for twice the peak, so validators who lose their own blocks on
 	// purpose cannot hold the others below it.
 	lastingLossesMax = 2
+	// stalledFillerTransfersMax is 128 transfers a second if only half the slots have a block.
+	stalledFillerTransfersMax = 512
 )
 
 // sizeLimitAfter is the room after so many losses. The last is small enough to be gossiped whole: while pools
@@ -67,12 +69,23 @@ func (c *Core) headTurns(recent []*beacon.Header) map[uint64]beacon.Turn {
 	return turns
 }
 
-// stalled reports whether nothing has been finalized for a while. Openers are then kept small enough to be
-// gossiped whole. After a cut or a power loss mempools differ, so a full one would take seconds to spread,
-// and all the transfers of the stall wait for it.
-func (c *Core) stalled() bool {
+// stalledSizeLimit keeps blocks small while nothing is being finalized.
+//
+// An opener is then small enough to be gossiped whole. After a cut or a power loss mempools differ, so a
+// full one would take seconds to spread, and all the transfers of the stall wait for it.
+//
+// A filler has room for an ordinary day's load, and the rest stays in the mempools. The network may be cut
+// in two, and then nothing can be final until the lesser side has fetched all of these blocks. Peers serve
+// them at a limited pace, so at the peak a chain of full ones would grow nearly as fast as it came.
+func (c *Core) stalledSizeLimit(rank beacon.Rank) uint32 {
 	finalized := &c.tree.root.header
-	return !finalized.Payload.IsZero() && c.slot >= finalized.Slot+lossSlots
+	switch stalled := c.slot >= finalized.Slot+lossSlots; {
+	case rank == 0 && c.outnumbered(), rank != 0 && stalled && !finalized.Payload.IsZero():
+		return sizeLimitAfter[len(sizeLimitAfter)-1]
+	case rank == 0 && stalled:
+		return stalledFillerTransfersMax
+	}
+	return ledger.TransfersMax
 }
 
 // outnumbered reports whether at most half of the stake has been heard from lately. The rest may be growing

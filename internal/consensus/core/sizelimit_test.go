@@ -43,7 +43,7 @@ func TestBlocksShrinkWhileOthersAreLostAndGrowAgainAfterwards(t *testing.T) {
 	wantRoom(21, ledger.TransfersMax)
 }
 
-func TestWithoutAQuorumOnlyAMajoritysFillersAreFull(t *testing.T) {
+func TestWithoutAQuorumOnlyAMajoritysFillersAreFullAndNotForLong(t *testing.T) {
 	for heard, want := range map[int]uint32{3: 64, 4: ledger.TransfersMax} {
 		genesis := &network.Beacon{TimeMs: genesisMs, Rules: network.DefaultRules()}
 		for i := range 7 {
@@ -59,6 +59,10 @@ func TestWithoutAQuorumOnlyAMajoritysFillersAreFull(t *testing.T) {
 		b.core.config.Keys = append(b.core.config.Keys, bls.PublicKey{6})
 		if proposals := actions[Propose](b.at(6)); len(proposals) != 1 || proposals[0].TransfersMax != want {
 			t.Errorf("with %d of 7 heard, got %+v", heard, proposals)
+		}
+		b.at(lossSlots)
+		if got := b.core.stalledSizeLimit(0); got != min(want, 512) {
+			t.Errorf("with %d of 7 heard and nothing final for long, a filler has room for %d", heard, got)
 		}
 	}
 }

@@ -20,8 +20,6 @@ const (
 	builtMax = 3
 	// fillStep is how many candidates are tried between looks at the time.
 	fillStep = 512
-	// fillEnough is twice what a slot brings at the peak, so a builder who gets that far gains on a backlog.
-	fillEnough = 4096
 )
 
 // BuildRequest is what a miner or a proposer decides about a block.
@@ -34,17 +32,14 @@ type BuildRequest struct {
 	Withdrawals []ledger.Withdrawal
 	// Candidates have good signatures, and come best first. Those that cannot be included are passed over.
 	Candidates []ledger.Transfer
-	// FillUntil, unless zero, is when to make do with a block that gains on a backlog. Overtime
-	// after that, any block will do that is not empty.
+	// FillUntil, unless zero, is when to make do with what has been taken, if that is a step's worth.
 	FillUntil time.Time
-	Overtime  time.Duration
 	// TransfersMax, unless zero, lowers the ledger's limit.
 	TransfersMax int
 }
 
 func (r *BuildRequest) outOfTime(transfers int) bool {
-	late := time.Since(r.FillUntil)
-	return !r.FillUntil.IsZero() && (late > 0 && transfers >= fillEnough || late > r.Overtime && transfers >= fillStep)
+	return !r.FillUntil.IsZero() && transfers >= fillStep && time.Now().After(r.FillUntil)
 }
 
 // Build makes a block on any stored parent. A work block still needs its Nonce, from [work.Search];

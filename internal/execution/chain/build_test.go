@@ -11,7 +11,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
-func TestALateBuilderStopsAtTwoSlotsOfThePeakAndAStarvedOneSooner(t *testing.T) {
+func TestALateBuilderStopsButNotWithAnEmptyBlock(t *testing.T) {
 	network := chaintest.NewNetwork(t)
 	node := network.Node(nil)
 	// Building trusts the pool for signatures, so one will do for all.
@@ -26,14 +26,12 @@ func TestALateBuilderStopsAtTwoSlotsOfThePeakAndAStarvedOneSooner(t *testing.T) 
 		want       uint32
 	}{
 		"in time":                         {backlog, time.Now().Add(time.Hour), ledger.TransfersMax},
-		"late":                            {backlog, time.Now(), 4096},
-		"past its overtime":               {backlog, time.Unix(1, 0), 512},
-		"late, behind some it cannot use": {slices.Concat(expired, backlog), time.Now(), 4096},
-		"starved, behind the same":        {slices.Concat(expired, backlog), time.Unix(1, 0), 512},
+		"late":                            {backlog, time.Now(), 512},
+		"late, behind some it cannot use": {slices.Concat(expired, backlog), time.Now(), 512},
 	} {
 		block, err := node.Build(chain.BuildRequest{
 			Kind: ledger.KindWork, Parent: node.HashAt(0), TimeMs: chaintest.GenesisMs + 1,
-			FeeAccount: ledger.BurnAccount, Candidates: c.candidates, FillUntil: c.until, Overtime: time.Hour,
+			FeeAccount: ledger.BurnAccount, Candidates: c.candidates, FillUntil: c.until,
 		})
 		if err != nil {
 			t.Fatalf("%s: %v", name, err)

@@ -23,12 +23,10 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// fillFor is enough for a healthy engine to fill a payload. A slow one stops short, since a part of a
-// backlog now is better than a missed slot, and what is slow to build is slow for voters to execute.
-const fillFor = 300 * time.Millisecond
-
-// fillOvertime is for an engine that is short of CPU. It leaves as long again for sealing the payload.
-const fillOvertime = 300 * time.Millisecond
+// fillFor is the time in a payload's budget; the proposer sets the count. A healthy engine fills a payload
+// in less. A slow one stops short, since a part of a backlog now is better than a missed turn, and what is
+// slow to build is slow for voters to execute.
+const fillFor = 400 * time.Millisecond
 
 // Candidates returns transfers with good signatures, best first, for a block at timeMs.
 type Candidates func(timeMs uint64) []ledger.Transfer
@@ -232,14 +230,11 @@ func (e *Engine) ForkChoiceUpdated(ctx context.Context, choice engineapi.ForkCho
 
 // GetPayload builds on the parent with what the pool holds now.
 func (e *Engine) GetPayload(ctx context.Context, request engineapi.PayloadRequest) (*ledger.Block, error) {
-	fillUntil, overtime := time.Now().Add(fillFor), fillOvertime
-	if parent, _ := e.chain.Header(request.Parent); parent.Kind != ledger.KindStaked {
-		overtime = 0 // A first payload has half the time, and nothing is final until one is.
-	}
+	fillUntil := time.Now().Add(fillFor)
 	return join(ctx, e, buildKey(request), func() (*ledger.Block, error) {
 		payload, err := e.chain.Build(chain.BuildRequest{
 			Kind: ledger.KindStaked, Parent: request.Parent, TimeMs: request.TimeMs, FeeAccount: request.FeeAccount,
-			Withdrawals: request.Withdrawals, Candidates: e.candidates(request.TimeMs), FillUntil: fillUntil, Overtime: overtime,
+			Withdrawals: request.Withdrawals, Candidates: e.candidates(request.TimeMs), FillUntil: fillUntil,
 			TransfersMax: int(request.TransfersMax),
 		})
 		if err != nil && !errors.Is(err, chain.ErrClosed) {
