@@ -48,6 +48,7 @@ type server struct {
 	claim  func(*core.Status)
 	stalls bool
 	ranges atomic.Int32
+	served atomic.Int32 // Blocks.
 }
 
 func (s *server) Status() core.Status {
@@ -67,6 +68,7 @@ func (s *server) Unfinalized(ctx context.Context, fromHeight uint64, limit int) 
 			refs = append(refs, block.Header.Ref())
 		}
 	}
+	s.served.Add(int32(len(refs)))
 	return refs
 }
 
@@ -168,6 +170,21 @@ func TestANodeOnADeepDeadForkFindsTheLiveChain(t *testing.T) {
 	w.awaitLevel(c, live)
 	if c.store.Link(stale.Tip().Header.Hash()) != nil {
 		t.Error("the dead fork is still on disk")
+	}
+}
+
+func TestWhatIsStoredOfARivalChainIsNotFetchedAgain(t *testing.T) {
+	w := newWorld(t)
+	stale := w.chain().GrowFinal(10).Grow(300)
+	live := w.chain().GrowFinal(10)
+	live.Slot++
+	live.Grow(310)
+	stale.Store.Save(core.Save{Blocks: live.Blocks[10:210]}) // As a pursuit that was cut short leaves it.
+	s := w.serve(&server{Chain: live})
+	c := w.join(stale.Store, nil)
+	p2ptest.Await(t, "the node has the chain", func() bool { return c.store.Link(live.Tip().Header.Hash()) != nil })
+	if served := s.served.Load(); served > 200 {
+		t.Errorf("%d blocks were sent, where 110 were lacking", served)
 	}
 }
 

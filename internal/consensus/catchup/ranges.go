@@ -22,9 +22,8 @@ const (
 	// rangeBytes is the size aimed at for one answer, and rangeFirst the count before any size is known.
 	rangeBytes = 1 << 20
 	rangeFirst = 24
-	// shallowFork is how far back a peer's chain is looked for before going back to the finalized block.
-	// Each look costs a round trip, which is worth more than one range of blocks fetched twice.
-	shallowFork = peers.RangeMax
+	// refetchedMax is how many blocks are worth fetching twice, rather than a round trip to find a fork more exactly.
+	refetchedMax = 8
 )
 
 var errUnconnected = errors.New("the peer's chain leaves ours further back")
@@ -36,17 +35,41 @@ func (s *Syncer) follow(ctx context.Context, lead claim) (err error) {
 	highest := max(min(view.TopHeight+1, lead.status.HeadHeight), lowest)
 	// No chain has more blocks than there have been turns.
 	goal := min(lead.status.HeadHeight, uint64(s.config.Slots.TurnAt(s.config.Clock.NowMs())))
-	for _, from := range slices.Compact([]uint64{highest, max(highest, lowest+shallowFork) - shallowFork, lowest}) {
+	pull := func(from uint64) error {
 		s.progress.begin("beacon blocks", from-1, max(from, goal))
 		pull := rangePull{Syncer: s, lead: lead, next: from, size: rangeFirst, inFlight: rangesInFlightMin}
-		if err = pull.run(ctx); !errors.Is(err, errUnconnected) {
-			break
+		return pull.run(ctx)
+	}
+	if err = pull(highest); errors.Is(err, errUnconnected) && lowest < highest {
+		if lowest, err = s.findFork(ctx, lead, lowest, highest); err == nil {
+			err = pull(lowest)
 		}
 	}
 	if err == nil && s.config.Store.Link(lead.status.Head) == nil && s.config.Driver.View().TopHeight <= view.TopHeight {
 		return errLacks // Others served those heights, but the head that it named is not among them.
 	}
 	return err
+}
+
+// findFork returns about the greatest height, between two, at which a peer's block has a parent that is stored.
+//
+// A pursuit can be cut short, so the next one must find what it had stored: starting from the finalized block
+// each time, a long rival chain would never be had. The first look is low, since a cut forks there.
+func (s *Syncer) findFork(ctx context.Context, lead claim, connected, unconnected uint64) (uint64, error) {
+	for height := connected + refetchedMax; unconnected-connected > refetchedMax; height = (connected + unconnected) / 2 {
+		ask := func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) (peers.Run, error) {
+			return s.exchange.Range(ctx, peer, height, 1, arrived)
+		}
+		switch got := hedge(ctx, []p2p.PeerID{lead.peer}, s.slot, timeoutFor(s.slot), ask); {
+		case got.err != nil:
+			return 0, got.err
+		case len(got.value.Blocks) > 0 && s.config.Store.Link(got.value.Blocks[0].Header.Parent) != nil:
+			connected = height
+		default:
+			unconnected = height
+		}
+	}
+	return connected, nil
 }
 
 // rangePull is one pass up a peer's chain.
