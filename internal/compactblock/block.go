@@ -8,30 +8,29 @@ import (
 )
 
 const (
-	// PrefilledMax is the most transfers that gossip carries. A block with no more goes whole.
-	PrefilledMax = 64
+	// WholeMax is the most transfers in a block that is gossiped whole. Nearly all of an ordinary day's have fewer.
+	WholeMax = 128
 
 	transferBytesMax = 340
 	// BytesMax is above the encoding of any ledger block as it is gossiped, with its short ids.
-	BytesMax = PrefilledMax*transferBytesMax + ledger.TransfersMax*(len(ledger.ShortID{})+1) + 64<<10
+	BytesMax = WholeMax*transferBytesMax + ledger.TransfersMax*(len(ledger.ShortID{})+1) + 64<<10
 )
 
 // Compact returns a block as it is to be gossiped. It has no short ids if it goes whole.
 func Compact(chainID wire.Hash, block *ledger.Block) (compact ledger.Block, shortIDs []ledger.ShortID) {
-	if compact = *block; len(block.Body.Transfers) <= PrefilledMax {
+	if compact = *block; len(block.Body.Transfers) <= WholeMax {
 		return compact, nil
 	}
 	compact.Body.Transfers = nil
 	return compact, block.ShortIDs(chainID)
 }
 
-// Check refuses what [Compact] and [Exchange.Newest] cannot have made. Gossip tells messages apart by their bytes.
-// If a large block could also be gossiped whole, anyone could reconstruct one and have the network carry it a
-// second time.
+// Check refuses what [Compact] cannot have made. Otherwise anyone could reconstruct a block, and have the
+// network carry it a second time, whole.
 func Check(compact *ledger.Block, shortIDs []ledger.ShortID) error {
-	prefilled := len(compact.Body.Transfers)
-	if prefilled > PrefilledMax || len(shortIDs) > 0 && len(shortIDs) <= PrefilledMax {
-		return fmt.Errorf("a block was gossiped with %d transfers and %d short ids", prefilled, len(shortIDs))
+	whole := len(compact.Body.Transfers)
+	if whole > WholeMax || len(shortIDs) > 0 && (whole > 0 || len(shortIDs) <= WholeMax) {
+		return fmt.Errorf("a block was gossiped with %d transfers and %d short ids", whole, len(shortIDs))
 	}
 	return nil
 }

@@ -28,6 +28,8 @@ const (
 	// In units of the timeout: how long a block may take to reconstruct, and how long it is kept after its last use.
 	reconstructsFor = 6
 	servedFor       = 3
+	// In the same units, how far from now a block may be dated and still be of the present rounds.
+	currentFor = 2
 
 	// blocksMax bounds the blocks in memory, at 3 MB for a full one.
 	blocksMax = 10
@@ -74,6 +76,7 @@ type entry struct {
 	*partialBlock
 
 	timeMs uint64
+	backup int
 	sender p2p.PeerID // Empty if the block was offered.
 	askers map[p2p.PeerID]*asker
 	expiry *time.Timer
@@ -110,21 +113,10 @@ func (x *Exchange) Offer(block *ledger.Block) {
 	close(x.cache(wholeBlock(block), block.Header.TimeMs, servedFor).over)
 }
 
-// cache adds an entry. If there are too many, it drops the block whose time is furthest from now. A
-// proposer can sign blocks only for its own turns, and few of those are near the present, so it cannot
-// crowd out the honest block that is. Anyone can copy a work block under false short ids, so among
-// equals it drops one from the peer that has sent the most. It requires mu.
+// cache makes room if it must, by dropping the block that matters least. It requires mu.
 func (x *Exchange) cache(d *partialBlock, timeMs uint64, timeouts time.Duration) *entry {
 	if len(x.cached) == blocksMax {
-		nowMs := x.config.Clock.NowMs()
-		distance := func(e *entry) uint64 { return max(e.timeMs, nowMs) - min(e.timeMs, nowMs) }
-		sent := map[p2p.PeerID]int{}
-		for _, e := range x.cached {
-			sent[e.sender]++
-		}
-		x.drop(slices.MaxFunc(x.cached, func(a, b *entry) int {
-			return cmp.Or(cmp.Compare(distance(a), distance(b)), cmp.Compare(sent[a.sender], sent[b.sender]))
-		}))
+		x.drop(x.leastNeeded())
 	}
 	e := &entry{partialBlock: d, timeMs: timeMs, askers: map[p2p.PeerID]*asker{}, over: make(chan struct{})}
 	e.expiry = time.AfterFunc(timeouts*x.config.Timeout, func() {
@@ -134,6 +126,27 @@ func (x *Exchange) cache(d *partialBlock, timeMs uint64, timeouts time.Duration)
 	})
 	x.cached = append(x.cached, e)
 	return e
+}
+
+// leastNeeded returns a block whose time is long past or far ahead, if there is one. Among the others it returns
+// one of the worst rank, since a third of the stake has many backups in each round, and can date their blocks
+// nearer to now than the first rank's. Then it goes by the distance from now. Anyone can copy a work block
+// under false short ids, so among equals it picks one from the sender of the most. It requires mu.
+func (x *Exchange) leastNeeded() *entry {
+	nowMs, currentMs := x.config.Clock.NowMs(), uint64((currentFor * x.config.Timeout).Milliseconds())
+	distance := func(e *entry) uint64 { return max(e.timeMs, nowMs) - min(e.timeMs, nowMs) }
+	sent := map[p2p.PeerID]int{}
+	for _, e := range x.cached {
+		sent[e.sender]++
+	}
+	return slices.MaxFunc(x.cached, func(a, b *entry) int {
+		return cmp.Or(
+			cmp.Compare(max(distance(a), currentMs), max(distance(b), currentMs)),
+			cmp.Compare(a.backup, b.backup),
+			cmp.Compare(distance(a), distance(b)),
+			cmp.Compare(sent[a.sender], sent[b.sender]),
+		)
+	})
 }
 
 // drop requires mu.

@@ -99,18 +99,6 @@ func TestOnlyWhatThePoolLacksIsFetched(t *testing.T) {
 	}
 }
 
-func TestWhatACompactBlockCarriesIsNotFetched(t *testing.T) {
-	nodes, block := connected(t, 2, unhurried), blockOf(200)
-	nodes[0].holds(block.Body.Transfers[100:])
-	compact, shortIDs := Compact(chainID, block)
-	compact.Body.Transfers = nodes[0].Newest(t.Context(), &block.Header, shortIDs)
-	nodes[0].Offer(block)
-	mustFill(t, nodes[1].Begin(Job{Block: &compact, ShortIDs: shortIDs, Sender: nodes[0].host.ID(), Needless: func() bool { return false }}), block)
-	if got := nodes[1].fetched(); got != 200-PrefilledMax || Check(&compact, shortIDs) != nil {
-		t.Errorf("fetched %d transfers", got)
-	}
-}
-
 func TestABlockIsReconstructedWithoutTheEngine(t *testing.T) {
 	nodes, block := connected(t, 2, unhurried), blockOf(3*batchMax)
 	block.Body.Transfers[7] = block.Body.Transfers[900]
@@ -191,6 +179,20 @@ func TestOldBlocksCannotCrowdOutTheNewest(t *testing.T) {
 	mustFill(t, finish, newest)
 }
 
+func TestBackupsDatedNearerToNowCannotCrowdOutTheFirstRank(t *testing.T) {
+	nodes, first := connected(t, 2, unhurried), blockOf(300)
+	first.Header.TimeMs -= 30_000
+	nodes[0].Offer(first)
+	finish := nodes[1].begin(first, nodes[0])
+	for i := range 3 * blocksMax {
+		backup := blockOf(300)
+		backup.Header.TimeMs += uint64(i)
+		compact, shortIDs := Compact(chainID, backup)
+		nodes[1].Begin(Job{Block: &compact, ShortIDs: shortIDs, Sender: nodes[0].host.ID(), Backup: 1 + i})
+	}
+	mustFill(t, finish, first)
+}
+
 func TestAPeerIsSentABlockTwiceAtMost(t *testing.T) {
 	nodes, block := connected(t, 2, unhurried), blockOf(300)
 	nodes[0].Offer(block)
@@ -231,7 +233,7 @@ func TestTheLargestOfEachMessageFitsItsLimit(t *testing.T) {
 	for i := range block.Body.Requests {
 		block.Body.Requests[i].Memo = largest.Memo
 	}
-	for range PrefilledMax {
+	for range WholeMax {
 		block.Body.Transfers = append(block.Body.Transfers, largest)
 	}
 	if size := len(wire.MustMarshal(&largest)) + 4; size > transferBytesMax {

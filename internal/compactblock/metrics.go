@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	prefilled, fromPool, fromPoolLater, fromPeers prometheus.Counter
+	fromPool, fromPoolLater, fromPeers prometheus.Counter
 
 	incomplete prometheus.Counter
 	seconds    prometheus.Histogram
@@ -19,7 +19,6 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		Help: "Transfers of compact blocks, by where they were found.",
 	}, []string{"source"})
 	return &metrics{
-		prefilled:     transfers.WithLabelValues("prefilled"),
 		fromPool:      transfers.WithLabelValues("pool"),
 		fromPoolLater: transfers.WithLabelValues("pool_later"),
 		fromPeers:     transfers.WithLabelValues("peers"),

@@ -25,13 +25,6 @@ const (
 	tickAgeShare = 8
 	restsPerLook = 6
 	looksFor     = 2
-
-	// Prefilling saves a round trip only if it covers every transfer that the block overtakes on its way.
-	// In a block larger than prefillUpTo, transfers are arriving so fast that PrefilledMax of them cover
-	// only a few milliseconds. The receiver must ask anyway, so such a block is not prefilled.
-	prefillUpTo = 8 * PrefilledMax
-	// newestWithin keeps a slow engine from delaying a block by more than its answer could save.
-	newestWithin = 50 * time.Millisecond
 )
 
 // ErrIncomplete means that neither the pool nor the peers had a block's transfers in time.
@@ -39,23 +32,13 @@ var ErrIncomplete = errors.New("the block's transfers could not be found")
 
 // A Job is a compact block to be reconstructed.
 type Job struct {
-	Block    *ledger.Block // It may carry a few of the transfers, in any order.
+	Block    *ledger.Block // Without its transfers.
 	ShortIDs []ledger.ShortID
 	Sender   p2p.PeerID
-	// Needless reports whether the block has come another way meanwhile.
+	// Backup is how many proposers rank before this block's.
+	Backup int
+	// Needless reports whether the block has come another way meanwhile, or can no longer win.
 	Needless func() bool
-}
-
-// Newest returns the transfers that the compact form of this node's own block should carry, since the
-// block would overtake them. There may be none.
-func (x *Exchange) Newest(ctx context.Context, header *ledger.Header, shortIDs []ledger.ShortID) []ledger.Transfer {
-	if len(shortIDs) > prefillUpTo {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, newestWithin)
-	defer cancel()
-	newest, _ := x.config.Find(ctx, &ledger.Search{Header: *header, OnlyNewest: true, ShortIDs: shortIDs})
-	return newest[:min(len(newest), PrefilledMax)]
 }
 
 // Begin makes room for a block, so that peers may ask for it from now on. The caller must then call
@@ -65,10 +48,9 @@ func (x *Exchange) Begin(job Job) (finish func(context.Context) (*ledger.Block, 
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	e := x.cache(d, job.Block.Header.TimeMs, reconstructsFor)
-	e.sender = job.Sender
+	e.sender, e.backup = job.Sender, job.Backup
 	e.plan = plan{timeout: x.config.Timeout, cursor: rand.IntN(len(job.ShortIDs)), asked: map[p2p.PeerID]*batch{}}
 	e.movedAt = time.Now()
-	x.gain(e, job.Block.Body.Transfers, x.metrics.prefilled)
 	f := &reconstruction{Exchange: x, job: job, entry: e, began: e.movedAt}
 	return f.finish
 }

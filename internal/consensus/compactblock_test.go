@@ -20,7 +20,7 @@ import (
 // fillPools gives each node enough transfers for its blocks to go short, and a few that only it has.
 func (c *cluster) fillPools() {
 	for i, n := range c.nodes {
-		pool := make([]ledger.Transfer, compactblock.PrefilledMax+10)
+		pool := make([]ledger.Transfer, compactblock.WholeMax+10)
 		for j := range pool {
 			pool[j].Amount = ledger.Amount(i + j)
 		}

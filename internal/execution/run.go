@@ -224,8 +224,6 @@ func (p freshPool) All() iter.Seq2[wire.Hash, *ledger.Transfer] {
 	return p.pool.All()
 }
 
-func (p freshPool) Newest() iter.Seq2[wire.Hash, *ledger.Transfer] { return p.pool.Newest() }
-
 func (n *node) run(ctx context.Context) error {
 	head := n.chain.Head()
 	n.Logger.Info("engine started", "url", "http://"+n.public.Addr().String(), "chain", n.chain.ChainID().Short(),

@@ -10,7 +10,7 @@ import (
 
 // CompactBlock is a block as it is gossiped. It is never stored, and nothing else is hashed from it.
 type CompactBlock struct {
-	// Block has only the newest of its payload's transfers, or none, if there are short ids.
+	// Block has none of its payload's transfers if there are short ids.
 	Block    Block
 	ShortIDs []ledger.ShortID `ssz-max:"16384"`
 	// Seal is the proposer's signature over [CompactBlock.Root], or zero if the block is whole. No header

@@ -26,8 +26,6 @@ func (b *Block) ShortIDs(chainID wire.Hash) []ShortID {
 
 // Search names some transfers of a block.
 type Search struct {
-	Header Header
-	// OnlyNewest asks for just those that have come so lately that other nodes may lack them.
-	OnlyNewest bool
-	ShortIDs   []ShortID `ssz-max:"16384"`
+	Header   Header
+	ShortIDs []ShortID `ssz-max:"16384"`
 }

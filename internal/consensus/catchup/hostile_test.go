@@ -267,7 +267,7 @@ func TestAMissingBlockIsAskedOfAnotherPeerAfterAnAnswerThatCannotBeTaken(t *test
 			c.syncer.SetRelayer(liar.ID())
 			p2ptest.Await(t, "it has the block", func() bool {
 				c.syncer.Fetch(block.Header.Hash())
-				return c.syncer.Holds(block.Header.Hash())
+				return c.store.Link(block.Header.Hash()) != nil
 			})
 		})
 	}

@@ -167,8 +167,10 @@ func (s *Syncer) Reconstructed(ctx context.Context, block *beacon.Block) error {
 	return s.config.Driver.Reconstructed(ctx, block)
 }
 
-// Holds reports whether a block is stored.
-func (s *Syncer) Holds(block wire.Hash) bool { return s.config.Store.Link(block) != nil }
+// Needless reports whether a block is stored, or has lost already.
+func (s *Syncer) Needless(header *beacon.Header) bool {
+	return s.config.Store.Link(header.Hash()) != nil || s.config.Driver.View().Outruns(header)
+}
 
 func (s *Syncer) noteGossip(from p2p.PeerID, relay bool, err error) {
 	if relay { // Or anyone could be asked first for every block, and stall, by repeating an old one.

@@ -14,6 +14,9 @@ func (b *bench) early(parent *beacon.Block, rank beacon.Rank) *beacon.Block {
 	turn := parent.Header.Turn() + openerGapTurns + beacon.Turn(rank-beacon.FirstRank)
 	return b.block(parent, turn.Slot(), func(block *beacon.Block) {
 		block.Header.Rank, block.Header.TurnInSlot = rank, uint8(turn%beacon.TurnsPerSlot)
+		if payload := block.Payload(); payload != nil {
+			extending(payload.Header.Parent)(block) // It bears the time of its turn.
+		}
 	})
 }
 

@@ -102,6 +102,35 @@ func TestAChainIsSentInBatchesAndEachPayloadOnce(t *testing.T) {
 	}
 }
 
+func TestAnAnticipatedBlockIsExecutedOnceAndItsVerdictKeptUntilItIsAskedFor(t *testing.T) {
+	r := newRig(t)
+	r.Grow(3)
+	r.start(r.engine)
+	r.awaitOutcome(r.Blocks[1], engineclient.Valid)
+	r.Anticipate(r.Tip())
+	r.awaitEngine("the block has been executed", func(s engineState) bool { return s.Offered == 3 })
+	if r.result(r.Tip()).Outcome != 0 {
+		t.Error("a verdict was handed over unasked")
+	}
+	r.Anticipate(r.Tip())
+	r.awaitOutcome(r.Tip(), engineclient.Valid)
+	if offered := r.engine.State().Offered; offered != 3 {
+		t.Errorf("%d payloads were offered, of 3", offered)
+	}
+}
+
+func TestAnAnticipatedBlockThatIsInvalidIsStillCalledSo(t *testing.T) {
+	r := newRig(t)
+	r.Grow(2)
+	r.Alter = func(payload *ledger.Block) { payload.Header.Nonce = consensustest.BadNonce }
+	r.Grow(1)
+	r.start(r.engine)
+	r.awaitOutcome(r.Blocks[1], engineclient.Valid)
+	r.Anticipate(r.Tip())
+	r.awaitEngine("the block has been offered", func(s engineState) bool { return s.Offered == 3 })
+	r.awaitOutcome(r.Tip(), engineclient.Invalid)
+}
+
 func TestAnErrorIsNoVerdictAndIsRetried(t *testing.T) {
 	r := newRig(t)
 	r.Grow(2)

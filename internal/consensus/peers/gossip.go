@@ -39,8 +39,8 @@ type Receiver interface {
 	GossipedCompact(ctx context.Context, from p2p.PeerID, compact *beacon.CompactBlock) (relay bool, err error)
 	// Reconstructed takes a block that has got its transfers.
 	Reconstructed(ctx context.Context, block *beacon.Block) error
-	// Holds reports whether a block has come, by any way.
-	Holds(block wire.Hash) bool
+	// Needless reports whether a block has come, by any way, or has lost already.
+	Needless(header *beacon.Header) bool
 	// Fetch has a block fetched whole.
 	Fetch(block wire.Hash)
 }
@@ -100,8 +100,6 @@ func (g *Gossip) publish(ctx context.Context, block *beacon.Block) {
 		compact.Block.Payloads[0], compact.ShortIDs = compactblock.Compact(g.config.Compact.ChainID, payload)
 	}
 	if !compact.Whole() {
-		payload := compact.Block.Payload()
-		payload.Body.Transfers = g.exchange.Newest(ctx, &payload.Header, compact.ShortIDs)
 		root := compact.Root(g.config.BeaconID)
 		compact.Seal = g.keys[block.Header.Proposer].Sign(root[:])
 		g.exchange.Offer(block.Payload())
@@ -177,8 +175,10 @@ func decodeCompact(encoded []byte) (*beacon.CompactBlock, error) {
 func (g *Gossip) reconstruct(ctx context.Context, from p2p.PeerID, compact *beacon.CompactBlock) {
 	block, receiver := compact.Block, g.config.Receiver
 	hash := block.Header.Hash()
+	needless := func() bool { return receiver.Needless(&block.Header) }
 	finish := g.exchange.Begin(compactblock.Job{
-		Block: block.Payload(), ShortIDs: compact.ShortIDs, Sender: from, Needless: func() bool { return receiver.Holds(hash) },
+		Block: block.Payload(), ShortIDs: compact.ShortIDs, Sender: from,
+		Backup: max(int(block.Header.Rank)-int(beacon.FirstRank), 0), Needless: needless,
 	})
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -195,7 +195,7 @@ func (g *Gossip) reconstruct(ctx context.Context, from p2p.PeerID, compact *beac
 		if errors.Is(err, ledger.ErrWrongBody) { // Two transfers share a short id, or the proposer lied.
 			receiver.Fetch(hash)
 		}
-		if err != nil && ctx.Err() == nil && !receiver.Holds(hash) {
+		if err != nil && ctx.Err() == nil && !needless() {
 			g.config.Logger.Info("could not reconstruct a compact block; it will be fetched if it is needed",
 				"block", block.Header.Ref(), "why", err)
 		}

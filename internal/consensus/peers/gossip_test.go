@@ -22,8 +22,8 @@ type fetchCounter struct {
 	fetches int
 }
 
-func (*fetchCounter) Holds(wire.Hash) bool { return false }
-func (c *fetchCounter) Fetch(wire.Hash)    { c.fetches++ }
+func (*fetchCounter) Needless(*beacon.Header) bool { return false }
+func (c *fetchCounter) Fetch(wire.Hash)            { c.fetches++ }
 
 // A proposer can seal false short ids for some nodes, and feed them one transfer at a time.
 func TestAFillThatKeepsAdvancingPutsOffAFetchOnlyOnce(t *testing.T) {

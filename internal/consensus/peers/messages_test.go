@@ -59,13 +59,17 @@ func FuzzDecodeMessages(f *testing.F) {
 }
 
 func TestACompactBlockMustHaveAShapeThatAProposerSends(t *testing.T) {
-	few, many := []ledger.Block{{}}, []ledger.Block{{Body: ledger.Body{Transfers: make([]ledger.Transfer, compactblock.PrefilledMax+1)}}}
-	tags, seal := make([]ledger.ShortID, compactblock.PrefilledMax+1), bls.Signature{1}
+	few, many := []ledger.Block{{}}, []ledger.Block{{Body: ledger.Body{Transfers: make([]ledger.Transfer, compactblock.WholeMax+1)}}}
+	tags, seal := make([]ledger.ShortID, compactblock.WholeMax+1), bls.Signature{1}
 	for name, compact := range map[string]*beacon.CompactBlock{
 		"a large block, whole": {Block: beacon.Block{Payloads: many}},
 		"a seal without tags":  {Block: beacon.Block{Payloads: few}, Seal: seal},
 		"tags without a seal":  {Block: beacon.Block{Payloads: few}, ShortIDs: tags},
-		"tags of no payload":   {ShortIDs: tags, Seal: seal},
+		"both transfers and short ids": {
+			Block:    beacon.Block{Payloads: []ledger.Block{{Body: ledger.Body{Transfers: make([]ledger.Transfer, 1)}}}},
+			ShortIDs: tags, Seal: seal,
+		},
+		"tags of no payload": {ShortIDs: tags, Seal: seal},
 	} {
 		if _, err := decodeCompact(wire.MustMarshal(compact)); err == nil {
 			t.Errorf("%s: accepted", name)
@@ -77,7 +81,7 @@ func FuzzDecodeCompactBlock(f *testing.F) {
 	network := consensustest.NewNetwork(f, 0)
 	block := network.NewChain(f, consensustest.NewStore(f)).GrowFinal(2).Tip()
 	f.Add(wire.MustMarshal(&beacon.CompactBlock{Block: *block}))
-	f.Add(wire.MustMarshal(&beacon.CompactBlock{Block: *block, ShortIDs: make([]ledger.ShortID, compactblock.PrefilledMax+1), Seal: bls.Signature{1}}))
+	f.Add(wire.MustMarshal(&beacon.CompactBlock{Block: *block, ShortIDs: make([]ledger.ShortID, compactblock.WholeMax+1), Seal: bls.Signature{1}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if compact, err := decodeCompact(data); err == nil {
 			_ = network.Core.Checker.CompactBlock(compact)

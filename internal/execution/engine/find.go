@@ -15,8 +15,6 @@ const rivalsMax = 4
 type Pool interface {
 	// All yields those that wait, the likeliest to be in a block first.
 	All() iter.Seq2[wire.Hash, *ledger.Transfer]
-	// Newest yields the few that came last.
-	Newest() iter.Seq2[wire.Hash, *ledger.Transfer]
 }
 
 // FindTransfers looks in the pool, and then in the blocks that have taken transfers from it but
@@ -27,11 +25,7 @@ func (e *Engine) FindTransfers(_ context.Context, search *ledger.Search) ([]ledg
 		wanted[shortID] = struct{}{}
 	}
 	found := make([]ledger.Transfer, 0, len(wanted))
-	sources := []iter.Seq2[wire.Hash, *ledger.Transfer]{e.pool.Newest()}
-	if !search.OnlyNewest {
-		sources = append(sources[:0], e.pool.All(), e.inRivalsOf(&search.Header))
-	}
-	for _, source := range sources {
+	for _, source := range []iter.Seq2[wire.Hash, *ledger.Transfer]{e.pool.All(), e.inRivalsOf(&search.Header)} {
 		for id, transfer := range source {
 			shortID := ledger.ShortIDOf(block, id, &transfer.Signature)
 			if _, ok := wanted[shortID]; ok {

@@ -10,8 +10,6 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-func (s *scene) Newest() iter.Seq2[wire.Hash, *ledger.Transfer] { return s.All() }
-
 func (s *scene) All() iter.Seq2[wire.Hash, *ledger.Transfer] {
 	return func(yield func(wire.Hash, *ledger.Transfer) bool) {
 		for i := range s.pool {
@@ -38,10 +36,6 @@ func TestTransfersAreFoundInThePoolAndInRivalBlocks(t *testing.T) {
 	found, err := s.engine.FindTransfers(t.Context(), &ledger.Search{Header: block.Header, ShortIDs: block.ShortIDs(s.node.ChainID())})
 	if err != nil || len(found) != 3 || found[0].Amount != 1 || found[1].Amount != 2 || found[2].Amount != 3 {
 		t.Errorf("found %+v, %v", found, err)
-	}
-	found, err = s.engine.FindTransfers(t.Context(), &ledger.Search{Header: block.Header, OnlyNewest: true, ShortIDs: block.ShortIDs(s.node.ChainID())})
-	if err != nil || len(found) != 1 {
-		t.Errorf("among the newest: %+v, %v", found, err)
 	}
 }
 

@@ -222,7 +222,6 @@ func (p *Pool) admit(e *item) error {
 	if p.waiting.doubts(e.transfer.Payer) && p.waiting.held(e.transfer.Payer).backedBy(balance) {
 		p.waiting.requeue(e.transfer.Payer, false)
 	}
-	p.arrivals.add(e.id, &e.transfer)
 	if e.local && worthRelaying(e.transfer.ExpiresAtMs, p.config.Clock.NowMs()) {
 		p.offer(&e.transfer)
 	}

@@ -54,7 +54,6 @@ type Pool struct {
 	expired    *recent[wire.Hash]   // The expiries of transfers that left unincluded.
 	funds      funds
 	outbox     []ledger.Transfer
-	arrivals   arrivals
 	headTimeMs uint64
 	blockSizes [soonBlocks]int // The transfers in the last blocks, by height.
 	suggested  ledger.Amount

@@ -72,7 +72,7 @@ func TestAGossipedBlockFarBehindTheHeadIsNotStored(t *testing.T) {
 
 // largeBlock mines a block that goes short.
 func largeBlock(network *chaintest.Network, maker *chaintest.Node) (block *ledger.Block, o compactBlock) {
-	transfers := make([]ledger.Transfer, compactblock.PrefilledMax+1)
+	transfers := make([]ledger.Transfer, compactblock.WholeMax+1)
 	for i := range transfers {
 		transfers[i] = network.Pay(0, network.Address(1), 1)
 	}
