@@ -25,8 +25,8 @@ func Compact(chainID wire.Hash, block *ledger.Block) (compact ledger.Block, shor
 	return compact, block.ShortIDs(chainID)
 }
 
-// Check refuses what [Compact] cannot have made. Otherwise anyone could reconstruct a block, and have the
-// network carry it a second time, whole.
+// Check refuses what [Compact] cannot have made. Gossip tells messages apart by their bytes. If a block had
+// a second form, anyone could reconstruct it and have the network carry it again.
 func Check(compact *ledger.Block, shortIDs []ledger.ShortID) error {
 	whole := len(compact.Body.Transfers)
 	if whole > WholeMax || len(shortIDs) > 0 && (whole > 0 || len(shortIDs) <= WholeMax) {
