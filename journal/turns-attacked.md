@@ -48,7 +48,7 @@ Without turns is 8daf8ec, where the attackers hide and show the one block that t
 A p99 over a few hundred slots is one or two bad stretches, and moves by a third between seeds.
 
 ## What is left
-- `crowd` on slow links is no better than without turns, and in this run worse.
+- `crowd` on slow links is no better than without turns, and in this run worse. Seeds 2 and 3 gave 55 and 22 s, against 36 and 28.
 - A third of the stake may make 21 blocks a round. Nodes stop relaying them once a better rank is validated, but those sent ahead are held and filled. That cost was not measured.
 - The longest run of an attacker's blocks is [four times longer](steering-the-draw.md) than without turns.
 - A hostile aggregator can leave an eighth of the stake out of its count of who voted. By our reading that costs those validators their window, not their rank. It was not played.

@@ -89,6 +89,7 @@ func (a *audit) action(n *node, action core.Action) {
 		}
 		if block := a.blocks[act.Statement.Block]; block != nil && act.Statement.Kind == beacon.Notarize {
 			a.executed(n, "notarizes", block.Header.Payload)
+			a.checkOpening(block)
 		}
 	case core.Publish:
 		a.inTime(n, "proposes")
@@ -229,7 +230,7 @@ func (a *audit) proved(n *node, checkpoint core.Checkpoint) {
 	}
 }
 
-// checkOpening requires that a final block opened its round on a notarized block. A block is published
+// checkOpening requires that a block which is voted for or final opened its round on a notarized block. A block is published
 // before that is known, so nothing in its hash shows it.
 func (a *audit) checkOpening(block *beacon.Block) {
 	if !block.Header.Opens() || block.Header.Position.Round == 0 {

@@ -83,7 +83,7 @@ func drawCast(r *rand.Rand, changesUntilMs uint64) cast {
 	}
 
 	kinds := [][]conduct{
-		{forgetful}, {forgetful}, {twin}, {withholder}, {equivocator}, {forger}, {spoiler},
+		{forgetful}, {forgetful}, {forgetful}, {forgetful}, {twin}, {withholder}, {equivocator}, {forger}, {spoiler},
 		{ambusher, forker}, {crowder, scatterer},
 		{forgetful, twin, withholder, spoiler, equivocator, forger, ambusher, forker, crowder, scatterer},
 	}

@@ -82,7 +82,12 @@ func plantedBugs() []plantedBug {
 		},
 		{
 			"admitting an opener without its notarization", core + "blocks.go",
-			"if held == nil {\n\t\t\treturn nil", "if held == nil {\n\t\t\treturn block", []string{"final", "no_double_vote"},
+			"if held == nil {\n\t\t\treturn nil", "if held == nil {\n\t\t\treturn block", []string{"final", "live"},
+		},
+		{
+			"admitting an opener on a rival's notarization", core + "blocks.go", "if held == nil {",
+			"if held == nil && parent.header.Position.Less(c.certificates.position) {\nreturn block\n}\nif held == nil {",
+			[]string{"final"},
 		},
 		{
 			"two blocks in one turn", core + "propose.go",
