@@ -2,6 +2,8 @@ package execution
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/miner"
@@ -10,18 +12,23 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
+// fillsPerBlockTime limits a template to what can be executed in a small part of a block time. Every other
+// engine will need about as long, so a backlog that went into one block would hold up the whole network.
+const fillsPerBlockTime = 8
+
 // mining is the node as its miner sees it.
 type mining struct{ *node }
 
 // Tip does not ask for peers or the lease: a miner that is cut off mines on, as it always has. Nor does
 // it rest while a heavier chain is being fetched, or whoever sent one slowly could stop every miner.
+// It rests only for blocks that are here whole, and wait for this node's own engine.
 func (m mining) Tip() miner.Tip {
 	changed := m.chain.Changed()
 	now := m.chain.Status()
 	minable := now.Phase == handoff.PhaseWork && now.Halted == "" && now.Tip == now.Head &&
 		m.Clock.NowMs() >= m.network.Genesis.TimeMs && m.chain.Wanted().Finalized == nil &&
-		now.Head.TimeMs < m.chain.DueMs()
-	return miner.Tip{Header: now.Head, Minable: minable, Changed: changed}
+		now.Head.TimeMs < m.chain.DueMs() && !m.peers.Superseding(&now.Head)
+	return miner.Tip{Header: now.Head, BlockTimeMs: m.network.Genesis.BlockTimeMs, Minable: minable, Changed: changed}
 }
 
 func (m mining) Template(_ context.Context, parent wire.Hash, keep func(wire.Hash) bool) (*ledger.Block, error) {
@@ -30,8 +37,10 @@ func (m mining) Template(_ context.Context, parent wire.Hash, keep func(wire.Has
 		feeAccount = ledger.BurnAccount // Anyone can sign for the zero address.
 	}
 	nowMs := m.Clock.NowMs()
+	fillFor := time.Duration(m.network.Genesis.BlockTimeMs) * time.Millisecond / fillsPerBlockTime
 	return m.chain.Build(chain.BuildRequest{
 		Kind: ledger.KindWork, Parent: parent, TimeMs: nowMs, FeeAccount: feeAccount, Candidates: m.candidates(nowMs, keep),
+		FillUntil: time.Now().Add(fillFor), Overtime: fillFor,
 	})
 }
 
@@ -45,7 +54,11 @@ func (m mining) Chain() *chain.Chain { return m.chain }
 
 func (m mining) Import(_ context.Context, block *ledger.Block) error { return m.chain.Import(block) }
 
+// Publish sends a child of the head before committing it, since its template has been executed.
 func (m mining) Publish(ctx context.Context, block *ledger.Block) error {
+	if head := m.chain.Head(); block.Header.Parent == head.Hash() && !m.chain.Rule().Terminal(&block.Header) {
+		return errors.Join(m.peers.Publish(ctx, block), m.Import(ctx, block))
+	}
 	if err := m.Import(ctx, block); err != nil {
 		return err
 	}

@@ -19,7 +19,8 @@ type Genesis struct {
 	TimeMs uint64 `json:"time_ms"`
 	// Difficulty is block 0's difficulty and total work, and where adjustment starts.
 	Difficulty ledger.Work `json:"difficulty"`
-	// BlockTimeMs is the mean time between blocks on the heaviest chain that adjustment aims at.
+	// BlockTimeMs is the mean time that the miners together should take to find a block. The chain's
+	// blocks are further apart, by the time that each takes to reach the other miners.
 	BlockTimeMs uint64        `json:"block_time_ms"`
 	MinFee      ledger.Amount `json:"min_fee"`
 

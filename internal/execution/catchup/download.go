@@ -109,6 +109,9 @@ func (s *Syncer) fetchLeg(ctx context.Context, d *download, l leg) (checkedLeg, 
 	if d.chain.Blocks() <= shortGapMax {
 		// Few peers may have a new block yet, and nothing else is waiting for the processors.
 		l.holders.peer, check = d.claimant, s.chain.Check
+		if s.peers.AwaitGossip(ctx, l.Newest); s.chain.Has(l.Newest) {
+			return fetched, nil
+		}
 	}
 	blocks, err := s.fetchSpan(ctx, l.holders, l.span)
 	if err != nil {

@@ -60,8 +60,10 @@ type follower struct {
 type pursuit struct {
 	lead
 	source source
-	cancel context.CancelFunc
-	err    error // Set before it is sent on ended.
+	// relayed says that the claimant only passed the block on, which it may do without having executed it.
+	relayed bool
+	cancel  context.CancelFunc
+	err     error // Set before it is sent on ended.
 }
 
 func (p *pursuit) quarry() quarry { return quarry{p.Hash, p.claimant != ""} }
@@ -94,7 +96,7 @@ func (f *follower) leads(all []peers.Peer, wanted []wire.Hash) (leads []pursuit)
 			}
 		}
 		if !p.Orphan.Hash.IsZero() {
-			add(p.Orphan)
+			leads = append(leads, pursuit{lead: lead{p.Orphan, p.ID}, source: sourceOf(&p), relayed: true})
 		}
 	}
 	return leads
@@ -162,7 +164,7 @@ func (f *follower) conclude(p *pursuit) {
 		errors.Is(err, errDearRival) || errors.Is(err, errUnsigned):
 		f.retryAt[p.quarry()] = now.Add(refusedRetryAfter)
 	}
-	if invalid && p.claimant != "" {
+	if invalid && p.claimant != "" && (!p.relayed || errors.Is(err, headers.ErrInvalid)) {
 		f.config.Host.Ban(p.claimant, fmt.Errorf("it vouched for an invalid chain: %w", err))
 	}
 }

@@ -132,7 +132,7 @@ func (s *server) blocks(_ context.Context, wanted *span) (*blockList, error) {
 	list := new(blockList)
 	transfers := 0
 	for hash := wanted.Newest; len(list.Blocks) < int(min(wanted.Count, blocksMax)) && transfers < answerTransfers; {
-		block := s.chain.Block(hash)
+		block := s.chain.Stored(hash)
 		if block == nil {
 			break
 		}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/execution/peers"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -105,16 +107,34 @@ func TestARangeOutlastsPeersThatLieOrStall(t *testing.T) {
 	}
 }
 
-func TestAPeerThatGossipsAnInvalidBlockIsBanned(t *testing.T) {
+func TestAPeerThatGossipsABlockWithoutItsWorkIsBanned(t *testing.T) {
 	t.Parallel()
 	network := chaintest.NewNetwork(t)
 	victim, maker := start(t, network.Node(nil)), network.Node(nil)
 	forger := start(t, network.Node(nil), victim)
 	p2ptest.Await(t, "the forger is banned", func() bool {
-		inflated := chaintest.Altered(maker.Mine(maker.GenesisBlock()), func(b *ledger.Block) { b.Header.StateRoot[0]++ })
-		return forger.peers.Publish(t.Context(), inflated) == nil && victim.host.Banned(forger.host.ID())
+		cheap := chaintest.Altered(maker.Mine(maker.GenesisBlock()), func(b *ledger.Block) { b.Header.Difficulty = 1 })
+		return forger.peers.Publish(t.Context(), cheap) == nil && victim.host.Banned(forger.host.ID())
 	})
 	victim.WantHead(victim.GenesisBlock())
+}
+
+// Blocks are passed on before they are executed, so one invalid block must not set honest nodes against each other.
+func TestAPeerIsBannedForAnInvalidChainOnlyIfItsStatusNamedIt(t *testing.T) {
+	t.Parallel()
+	network := chaintest.NewNetwork(t)
+	f := newFollower(prepare(t, network.Node(nil), Config{}).syncer)
+	for peer, relayed := range map[p2p.PeerID]bool{"relayer": true, "voucher": false} {
+		all := []peers.Peer{{Remote: p2p.Remote{ID: peer}, Orphan: ledger.Ref{Height: 1, Hash: f.chain.ChainID()}}}
+		if !relayed {
+			all[0].LastWork, all[0].Work, all[0].Orphan = all[0].Orphan, 1<<40, ledger.Ref{}
+		}
+		p := f.leads(all, nil)[0]
+		p.cancel, p.err = func() {}, chain.ErrInvalid
+		if f.conclude(&p); f.config.Host.Banned(peer) == relayed {
+			t.Errorf("the %s is banned: %t", string(peer), relayed)
+		}
+	}
 }
 
 func TestATerminalBlockThatOnlyALegacyPeerHoldsIsFetchedByHash(t *testing.T) {

@@ -43,8 +43,8 @@ func (r *BuildRequest) outOfTime(transfers int) bool {
 }
 
 // Build makes a block on any stored parent. A work block still needs its Nonce, from [work.Search];
-// the caller may set that and nothing else. Importing the block then skips its execution.
-// Work on a terminal block, and a payload on any other work block, are [ErrWrongSide].
+// the caller may set that, call [work.Charge], and change nothing else. Importing the block then skips
+// its execution. Work on a terminal block, and a payload on any other work block, are [ErrWrongSide].
 func (c *Chain) Build(request BuildRequest) (block *ledger.Block, err error) {
 	err = c.inTurn(func() error {
 		wasAtHead := c.tip.Hash == c.head.Hash
@@ -171,11 +171,11 @@ func (c *Chain) screen(candidates []ledger.Transfer, timeMs uint64, included fun
 }
 
 // takeBuilt returns the execution of a block that was built here, or nil. The header commits to
-// everything that went into it, and the caller has checked the body against the header.
+// everything that went into it, and the caller has checked the body and the work against the header.
 func (c *Chain) takeBuilt(header *ledger.Header) *node {
 	unsealed := *header
-	unsealed.Nonce = 0
 	for i, n := range c.built {
+		unsealed.Nonce, unsealed.Difficulty, unsealed.TotalWork = 0, n.Header.Difficulty, n.Header.TotalWork
 		if n.Header == unsealed {
 			c.built = slices.Delete(c.built, i, i+1)
 			return n

@@ -13,11 +13,15 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
+// smallTransfersMax take about as long to execute as a block takes to store.
+const smallTransfersMax = 64
+
 // Import takes a block of either era, from anyone. Doing so again is harmless.
 //
-// A work block becomes the head if its chain is the best. One that is deep in a losing fork is
-// stored unexecuted until it is, or, if it is a rival terminal block, until a payload extends it. A staked
-// block is always executed and never becomes the head by itself. errors.go lists the reasons for not taking one.
+// A work block becomes the head if its chain is the best. Otherwise it is stored unexecuted until it is,
+// unless it is small or terminal and on a shallow fork. A terminal block on a deep one waits until a
+// payload extends it. A staked block is always executed and never becomes the head by itself.
+// errors.go lists the reasons for not taking one.
 func (c *Chain) Import(block *ledger.Block) error {
 	checked, err := c.Check(block)
 	if err != nil {
@@ -79,16 +83,45 @@ func (c *Chain) admit(checked *Checked) (*archive.Record, error) {
 	return c.validate(parent, record, checked.Contents)
 }
 
-// worthExecuting is false for a work block that would not win and cannot be judged cheaply.
+// worthExecuting is false for a work block that would not win and cannot be judged cheaply. Under load
+// each rival holds much the same transfers as the winner, so executing them all would multiply the load.
 //
-// That goes for rival terminal blocks too. Judging one on a deep fork means undoing the chain and doing
-// it again, while payloads wait, and false timestamps make its siblings nearly free.
+// A rival terminal block may yet be built on, whatever its size. But judging one on a deep fork means undoing
+// the chain and doing it again, while payloads wait, and false timestamps make its siblings nearly free.
 func (c *Chain) worthExecuting(header *ledger.Header) bool {
 	if header.Kind == ledger.KindStaked || c.prefers(header) {
 		return true
 	}
-	on, live := c.liveBranch(header.Parent)
-	return live && !on.side.outgrown()
+	blocks, shallow := c.unexecuted(header.Parent)
+	small := blocks == 0 && header.TransferCount <= smallTransfersMax
+	return shallow && (small || c.Rule().Terminal(header))
+}
+
+// unexecuted counts the blocks that were only stored, from a given one back. They are shallow if they can
+// be executed in memory, beside the linked chain.
+func (c *Chain) unexecuted(hash wire.Hash) (blocks int, shallow bool) {
+	for transfers := 0; blocks <= branchBlocksMax && transfers <= branchTransfersMax; blocks++ {
+		record := c.archive.Record(hash)
+		if record == nil || record.Validated {
+			on, live := c.liveBranch(hash)
+			return blocks, live && !on.side.outgrown()
+		}
+		hash, transfers = record.Header.Parent, transfers+int(record.Header.TransferCount)
+	}
+	return blocks, false
+}
+
+// executeShallow executes a stored block and its stored ancestors, if they are shallow. The tip can then
+// change forks in one commit, and never leaves the head for a fork that turns out invalid.
+func (c *Chain) executeShallow(record *archive.Record) error {
+	if blocks, shallow := c.unexecuted(record.Hash); blocks == 0 || !shallow {
+		return nil
+	}
+	if err := c.checkSettings(record); err != nil {
+		return err
+	}
+	_, err := c.validate(c.archive.Record(record.Header.Parent), record, c.contents(record))
+	return err
 }
 
 // judgeStored executes a work block that was only stored, if it is terminal or that is cheap. Consensus

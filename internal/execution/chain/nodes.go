@@ -166,6 +166,9 @@ func (c *Chain) liveBranch(hash wire.Hash) (branch, bool) {
 
 // branchFor returns a block's branch, for a child of that kind. It moves the tip there if nothing less will do.
 func (c *Chain) branchFor(record *archive.Record, child ledger.Kind) (branch, error) {
+	if err := c.executeShallow(record); err != nil {
+		return branch{}, err
+	}
 	if b, live := c.liveBranch(record.Hash); live {
 		return b, c.checkFork(record, b.fork)
 	}

@@ -77,6 +77,15 @@ func (c *Chain) Block(hash wire.Hash) *ledger.Block {
 	return nil
 }
 
+// Stored is [Chain.Block] for a block that may not have been executed. A node passes such blocks on, so
+// it must serve them too.
+func (c *Chain) Stored(hash wire.Hash) *ledger.Block {
+	if record := c.archive.Record(hash); record != nil && c.faultAlone(&record.Header) == nil {
+		return c.archive.Block(record)
+	}
+	return nil
+}
+
 // ProveAncestor proves the block at height of the tip's chain to the AncestorsRoot of the one at under.
 func (c *Chain) ProveAncestor(height, under uint64) ([]wire.Hash, error) {
 	c.mu.RLock()

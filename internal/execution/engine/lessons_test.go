@@ -204,7 +204,7 @@ func TestCase07ATransitionAtAnotherThresholdIsInvalidAndNeverFollowed(t *testing
 func TestCase08ABadTerminalBlockIsNotFollowedAndAPayloadOnItIsInvalid(t *testing.T) {
 	for name, spoil := range map[string]func(*scene, *ledger.Block) *ledger.Block{
 		"wrong difficulty": func(_ *scene, good *ledger.Block) *ledger.Block {
-			return chaintest.Altered(good, func(b *ledger.Block) { b.Header.Difficulty++; b.Header.TotalWork++ })
+			return chaintest.Altered(good, func(b *ledger.Block) { b.Header.Difficulty--; b.Header.TotalWork-- })
 		},
 		"bad seal": func(_ *scene, good *ledger.Block) *ledger.Block {
 			bad := *good

@@ -30,9 +30,10 @@ const (
 
 // Tip is where the chain stands.
 type Tip struct {
-	Header ledger.Header
-	// Minable is false before genesis time, while the chain is changing forks or its head is
-	// dated ahead, and from a terminal block on.
+	Header      ledger.Header
+	BlockTimeMs uint64
+	// Minable is false before genesis time, while the chain is changing forks or its head is dated
+	// ahead, while the engine is executing the head's successor, and from a terminal block on.
 	Minable bool
 	// Changed is closed once this Tip may be out of date.
 	Changed <-chan struct{}
@@ -46,7 +47,7 @@ type Chain interface {
 	Template(ctx context.Context, parent wire.Hash, keep func(id wire.Hash) bool) (*ledger.Block, error)
 	// Import executes a sealed block, and announces it to nobody.
 	Import(ctx context.Context, block *ledger.Block) error
-	// Publish imports a sealed block, if that is still to do, and sends it to peers.
+	// Publish sends a sealed block to peers, and imports it if that is still to do.
 	Publish(ctx context.Context, block *ledger.Block) error
 }
 
@@ -77,6 +78,9 @@ type miner struct {
 	chain  Chain
 	log    *slog.Logger
 	budget budget
+	// height is that of the block being looked for, and spentBefore what the budget had spent on lower ones.
+	height      uint64
+	spentBefore time.Duration
 }
 
 // mineOn hashes one template until it is sealed, stale, or on the wrong parent.
@@ -86,7 +90,9 @@ func (m *miner) mineOn(ctx context.Context, tip Tip) error {
 	if err != nil {
 		return err
 	}
-	staleAt := time.Now().Add(min(max(templateLifeFactor*time.Since(began), templateLifeMin), templateLifeMax))
+	life := min(max(templateLifeFactor*time.Since(began), templateLifeMin), templateLifeMax)
+	staleAt := time.Now().Add(life)
+	work.Charge(&tip.Header, &block.Header, m.hashedMs(block.Header.Height, life), tip.BlockTimeMs)
 	// Miners with one fee account and one pool would otherwise repeat each other's hashes.
 	block.Header.Nonce = rand.Uint64()
 
@@ -109,12 +115,22 @@ func (m *miner) mineOn(ctx context.Context, tip Tip) error {
 	return nil
 }
 
+// hashedMs is how long the miner will have hashed at a height, if it seals the template that it now takes up.
+// A seal that comes within the template's life comes, on average, a little before the middle of it.
+func (m *miner) hashedMs(height uint64, life time.Duration) uint64 {
+	if height != m.height {
+		m.height, m.spentBefore = height, m.budget.spent
+	}
+	return uint64((m.budget.spent - m.spentBefore + 2*life/5).Milliseconds())
+}
+
 // budget turns time into hashes. Time spent building a template counts, so that a busy pool does
 // not lower the hash rate and move the day of the handoff.
 type budget struct {
 	perSecond float64
 	drawnAt   time.Time
 	fraction  float64
+	spent     time.Duration // All the time that has been turned into hashes.
 }
 
 func (b *budget) reset(now time.Time) { b.drawnAt = now }
@@ -123,7 +139,9 @@ func (b *budget) draw(now time.Time) uint64 {
 	if b.drawnAt.IsZero() {
 		b.drawnAt = now.Add(-batchInterval)
 	}
-	earned := b.fraction + b.perSecond*min(now.Sub(b.drawnAt), creditMax).Seconds()
+	credit := min(now.Sub(b.drawnAt), creditMax)
+	earned := b.fraction + b.perSecond*credit.Seconds()
+	b.spent += credit
 	hashes := uint64(earned)
 	b.drawnAt, b.fraction = now, earned-float64(hashes)
 	return hashes

@@ -14,7 +14,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// fakeChain takes every block at a fixed difficulty. The tests run on synctest's clock, so an hour
+// fakeChain takes every block at height 0, so at a fixed difficulty. The tests run on synctest's clock, so an hour
 // of mining takes only as long as its hashes.
 type fakeChain struct {
 	t         *testing.T
@@ -68,7 +68,7 @@ func TestBlockTimesAreExponentialAtTheCappedRateHoweverSlowTemplatesAre(t *testi
 	const expected = 2500
 	for _, buildTime := range []time.Duration{0, 100 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
-			c := &fakeChain{t: t, buildTime: buildTime}
+			c := &fakeChain{t: t, buildTime: buildTime, head: ledger.Header{Difficulty: difficulty}}
 			c.mineFor(expected * blockTime)
 			long := 0
 			for i := 1; i < len(c.foundAt); i++ {
@@ -90,7 +90,7 @@ func TestBlockTimesAreExponentialAtTheCappedRateHoweverSlowTemplatesAre(t *testi
 
 func TestMiningStopsWhenTheChainSaysSoAndResumes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &fakeChain{t: t}
+		c := &fakeChain{t: t, head: ledger.Header{Difficulty: difficulty}}
 		var miner sync.WaitGroup
 		miner.Go(func() { c.mineFor(400 * blockTime) })
 		found := 0
@@ -116,5 +116,21 @@ func TestAPauseIsNotMadeUpFor(t *testing.T) {
 	b.reset(start)
 	if hashes := b.draw(start.Add(time.Hour)); hashes != 500 {
 		t.Errorf("%d hashes at once after an hour's pause", hashes)
+	}
+}
+
+func TestAMinerChargesOnlyTheTimeThatItHashedAtAHeight(t *testing.T) {
+	m, now := &miner{budget: budget{perSecond: 1000}}, time.Now()
+	hashFor := func(span time.Duration) {
+		now = now.Add(time.Minute) // It was waiting for its engine.
+		m.budget.reset(now)
+		m.budget.draw(now.Add(span))
+	}
+	hashFor(creditMax)
+	for _, step := range []struct{ height, wantMs uint64 }{{1, 0}, {1, 300}, {1, 600}, {2, 0}} {
+		if got := m.hashedMs(step.height, 0); got != step.wantMs {
+			t.Errorf("at height %d: %d ms, want %d", step.height, got, step.wantMs)
+		}
+		hashFor(300 * time.Millisecond)
 	}
 }

@@ -2,12 +2,10 @@ package peers
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/compactblock"
-	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/headers"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
@@ -18,8 +16,11 @@ import (
 const (
 	// judgingPerPeerMax leaves room for a few rivals. It bounds the searches of the pool that one peer can cause.
 	judgingPerPeerMax = 4
-	// judgingWaitMax is how long anything waits for a block that is still being filled.
-	judgingWaitMax = 2 * time.Second
+	// orphansMax blocks may wait for their parents. Anyone can invent them, and the rest are fetched whole.
+	orphansMax = 16
+	// orphanWaitMax is enough to fetch a parent on a slow line, and less than a pool remembers a signature.
+	orphanWaitMax   = 10 * time.Second
+	orphanLookEvery = 20 * time.Millisecond
 	// earlyMaxMs is how long before it is due a block is worth filling, checking and holding.
 	earlyMaxMs = 4000
 )
@@ -36,7 +37,7 @@ func (o *compactBlock) canonical() bool {
 	return compactblock.Check(&o.Block, o.ShortIDs) == nil && (len(o.ShortIDs) == 0 || len(o.Block.Body.Transfers) == 0)
 }
 
-// Publish gossips a work block that this node has mined and imported.
+// Publish gossips a work block that this node has mined.
 func (s *Set) Publish(ctx context.Context, block *ledger.Block) error {
 	var o compactBlock
 	if o.Block, o.ShortIDs = compactblock.Compact(s.chain.ChainID(), block); len(o.ShortIDs) > 0 {
@@ -45,47 +46,112 @@ func (s *Set) Publish(ctx context.Context, block *ledger.Block) error {
 	return s.blocks.Publish(ctx, wire.MustMarshal(&o))
 }
 
-func (s *Set) receiveBlock(ctx context.Context, from p2p.PeerID, message []byte) p2p.Verdict {
+// screenBlock passes a block on as soon as its work is proved and its body is whole, and executes it
+// afterwards, as Bitcoin's BIP 152 allows. Otherwise every hop would add the time that executing takes.
+// An invalid block therefore reaches everyone, but costs its miner as much as a valid one.
+func (s *Set) screenBlock(ctx context.Context, from p2p.PeerID, message []byte) (_ p2p.Verdict, execute func()) {
 	if s.chain.Status().Phase == handoff.PhaseStaked {
-		return p2p.Ignore
+		return p2p.Ignore, nil
 	}
 	o := new(compactBlock)
 	header := &o.Block.Header
 	if wire.Unmarshal(message, o) != nil || !o.canonical() ||
 		header.Kind != ledger.KindWork || headers.CheckAlone(header, header.Hash()) != nil {
-		return p2p.Reject
+		return p2p.Reject, nil
 	}
 	if s.chain.Rule().Shadow(header) || !s.chain.Contends(header) {
-		return p2p.Ignore // Before its signatures are checked: a chain that cannot win must cost us nothing.
+		return p2p.Ignore, nil // Before its signatures are checked: a chain that cannot win must cost us nothing.
 	}
-	parent, known := s.header(header.Parent)
+	a := s.arrivals.add(header)
+	block, verdict := s.assemble(ctx, from, o, a)
+	if block == nil {
+		s.arrivals.remove(a)
+		return verdict, nil
+	}
+	return verdict, func() {
+		defer s.arrivals.remove(a)
+		s.awaitEngine(ctx, header.Parent)
+		if err := s.chain.Import(block); err != nil {
+			s.log.Debug("did not take a gossiped block", "block", header.Ref(), "peer", from, "reason", err)
+		}
+	}
+}
+
+// assemble takes an arrival through its stages. It returns the block if that is fit to be imported.
+func (s *Set) assemble(ctx context.Context, from p2p.PeerID, o *compactBlock, a *arrival) (*ledger.Block, p2p.Verdict) {
+	header := &o.Block.Header
+	parent, known := s.awaitParent(ctx, from, header, proved)
 	if !known {
-		s.noteOrphan(from, header)
-		return p2p.Ignore
+		return nil, p2p.Ignore
 	}
 	if headers.CheckChild(&parent, header, s.chain.Genesis().BlockTimeMs) != nil {
-		return p2p.Reject // Before it is filled: a header that names its own difficulty costs nothing to make.
+		return nil, p2p.Reject // Before it is filled: a header that names its own difficulty costs nothing to make.
 	}
 	if header.TimeMs > s.chain.DueMs()+earlyMaxMs {
-		return p2p.Ignore // If it ever counts, peers' statuses will name it or a descendant.
+		return nil, p2p.Ignore // If it ever counts, peers' statuses will name it or a descendant.
 	}
-	defer s.beginJudging(header)()
+	s.arrivals.advance(a, proved)
 	block, err := s.fill(ctx, from, o)
-	if err != nil {
-		s.noteOrphan(from, header)
-		return p2p.Doubt // False tags are no proof against the peer, since two transfers can share one.
+	switch {
+	case err != nil && len(o.ShortIDs) == 0:
+		return nil, p2p.Reject
+	case err != nil:
+		s.noteOrphan(from, header, header.Ref())
+		return nil, p2p.Doubt // False short ids are no proof against the peer, since two transfers can share one.
 	}
-	s.AwaitGossip(ctx, header.Parent)
-	return s.importGossiped(from, block)
+	if _, known := s.awaitParent(ctx, from, header, whole); !known {
+		return nil, p2p.Ignore
+	}
+	if header.TimeMs > s.chain.DueMs() {
+		return block, p2p.Ignore // The chain holds it until it is due.
+	}
+	s.chain.CountRival(header)
+	s.arrivals.advance(a, whole)
+	return block, p2p.Accept
+}
+
+// awaitParent returns a header's parent once that is stored, or has reached a stage in gossip.
+//
+// A block that overtakes its parent, or follows one that was missed, waits while the parent alone is
+// fetched. If it were dropped it would have to be fetched whole, and the next would arrive meanwhile.
+func (s *Set) awaitParent(
+	ctx context.Context, from p2p.PeerID, header *ledger.Header, reached stage,
+) (parent ledger.Header, known bool) {
+	look := func() bool {
+		// The chain comes last, so that a block cannot be missed on its way there.
+		if a := s.arrivals.find(header.Parent, reached); a != nil {
+			parent, known = a.header, true
+		} else {
+			parent, known = s.chain.Header(header.Parent)
+		}
+		return known
+	}
+	if look() {
+		return parent, true
+	}
+	if s.arrivals.count(heard) <= orphansMax {
+		s.noteOrphan(from, header, ledger.Ref{Height: header.Height - 1, Hash: header.Parent})
+		ctx, cancel := context.WithTimeout(ctx, orphanWaitMax)
+		defer cancel()
+		ticker := time.NewTicker(orphanLookEvery)
+		defer ticker.Stop()
+		for ctx.Err() == nil && !look() {
+			<-ticker.C
+		}
+	}
+	if !known {
+		s.noteOrphan(from, header, header.Ref())
+	}
+	return parent, known
 }
 
 // fill returns the whole of a compact block. If it has short ids, they are the block's own.
 func (s *Set) fill(ctx context.Context, from p2p.PeerID, o *compactBlock) (*ledger.Block, error) {
 	if len(o.ShortIDs) == 0 {
-		return &o.Block, nil
+		return &o.Block, o.Block.CheckBody()
 	}
 	hash := o.Block.Header.Hash()
-	if s.chain.Block(hash) == nil {
+	if !s.chain.Has(hash) {
 		block, err := s.exchange.Begin(compactblock.Job{
 			Block: &o.Block, ShortIDs: o.ShortIDs, Sender: from, Needless: func() bool { return s.chain.Has(hash) },
 		})(ctx)
@@ -94,7 +160,7 @@ func (s *Set) fill(ctx context.Context, from p2p.PeerID, o *compactBlock) (*ledg
 		}
 	}
 	// It may have been fetched whole, and those beyond this node still need to hear of it.
-	held, block := s.chain.Block(hash), o.Block
+	held, block := s.chain.Stored(hash), o.Block
 	if held == nil || !slices.Equal(held.ShortIDs(s.chain.ChainID()), o.ShortIDs) {
 		return nil, compactblock.ErrIncomplete
 	}
@@ -106,80 +172,15 @@ func (s *Set) fill(ctx context.Context, from p2p.PeerID, o *compactBlock) (*ledg
 	return &block, err
 }
 
-func (s *Set) importGossiped(from p2p.PeerID, block *ledger.Block) p2p.Verdict {
-	header := &block.Header
-	if !s.chain.Has(header.Parent) {
-		s.noteOrphan(from, header)
-		return p2p.Ignore
-	}
-	switch err := s.chain.Import(block); {
-	case err == nil && s.chain.Block(header.Hash()) != nil:
-		return p2p.Accept
-	case errors.Is(err, chain.ErrInvalid), errors.Is(err, ledger.ErrWrongBody):
-		s.host.Ban(from, err)
-		return p2p.Reject
-	default:
-		// That includes a block stored unexecuted, which we could be banned for relaying.
-		s.log.Debug("did not relay a work block", "block", header.Ref(), "peer", from, "reason", err)
-		return p2p.Ignore
-	}
-}
-
-// AwaitGossip gives a block that gossip has in hand a moment to be filled and executed, so that it
-// is not also fetched whole.
-func (s *Set) AwaitGossip(ctx context.Context, block wire.Hash) {
-	if held := s.inHand(block); held != nil {
-		select {
-		case <-ctx.Done():
-		case <-held.judged:
-		case <-time.After(judgingWaitMax):
-		}
-	}
-}
-
-// inHand is a gossiped block that is being filled or executed.
-type inHand struct {
-	header ledger.Header
-	judged chan struct{} // Closed when it has been dealt with.
-}
-
-// header looks in the chain last, so that it cannot miss a block on its way there.
-func (s *Set) header(block wire.Hash) (_ ledger.Header, known bool) {
-	if held := s.inHand(block); held != nil {
-		return held.header, true
-	}
-	return s.chain.Header(block)
-}
-
-func (s *Set) inHand(block wire.Hash) *inHand {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.judging[block]
-}
-
-func (s *Set) beginJudging(header *ledger.Header) (done func()) {
-	block, held := header.Hash(), &inHand{header: *header, judged: make(chan struct{})}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.judging[block] = held
-	return func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if close(held.judged); s.judging[block] == held {
-			delete(s.judging, block)
-		}
-	}
-}
-
-// noteOrphan has a block that gossip could not deliver fetched whole, if it matters.
-func (s *Set) noteOrphan(from p2p.PeerID, header *ledger.Header) {
+// noteOrphan has a block fetched whole, if the gossiped header that needs it matters.
+func (s *Set) noteOrphan(from p2p.PeerID, header *ledger.Header, needed ledger.Ref) {
 	if !s.chain.Rule().Terminal(header) && header.TotalWork <= s.chain.Head().TotalWork {
 		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if peer, found := s.peers[from]; found {
-		peer.Orphan = header.Ref()
+		peer.Orphan = needed
 		s.peers[from] = peer
 		s.signal()
 	}

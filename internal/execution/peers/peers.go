@@ -43,7 +43,8 @@ type Peer struct {
 	// Remote is filled in by [Set.All].
 	p2p.Remote
 	Status
-	// Orphan is the last block that it gossiped which mattered, and whose parent or transfers were unknown.
+	// Orphan is the last block that this node lacked, and needed, to take one that the peer gossiped: that
+	// block's parent, or the block itself. The peer may not have executed it.
 	Orphan ledger.Ref
 }
 
@@ -70,12 +71,11 @@ type Set struct {
 	blocks   *p2p.Topic
 	exchange *compactblock.Exchange
 	changed  chan struct{}
+	arrivals arrivals
 
 	mu    sync.Mutex // Guards the fields below.
 	peers map[p2p.PeerID]Peer
-	// judging holds the gossiped blocks in hand, as many as the topic allows.
-	judging map[wire.Hash]*inHand
-	own     []byte // Our status as last announced.
+	own   []byte // Our status as last announced.
 	// digest is that of settings. Working it out hashes every validator.
 	digest           wire.Hash
 	settings         *network.Handoff
@@ -86,7 +86,7 @@ type Set struct {
 func New(config Config) (*Set, error) {
 	s := &Set{
 		host: config.Host, chain: config.Chain, log: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		exchange: config.Short, changed: make(chan struct{}, 1), peers: map[p2p.PeerID]Peer{}, judging: map[wire.Hash]*inHand{},
+		exchange: config.Short, changed: make(chan struct{}, 1), peers: map[p2p.PeerID]Peer{},
 	}
 	s.statuses = s.host.Stream(p2p.StreamConfig{
 		Name: "status/1", MessageBytesMax: statusBytesMax, QueueBytesMax: statusBytesMax,
@@ -94,8 +94,8 @@ func New(config Config) (*Set, error) {
 	})
 	var err error
 	s.blocks, err = s.host.Join(p2p.TopicConfig{
-		Name: "work-blocks/2", MessageBytesMax: compactblock.BytesMax, PerSecond: 20, Burst: 100,
-		JudgingPerPeerMax: judgingPerPeerMax, Handle: s.receiveBlock,
+		Name: "work-blocks/3", MessageBytesMax: compactblock.BytesMax, PerSecond: 20, Burst: 100,
+		JudgingPerPeerMax: judgingPerPeerMax, Screen: s.screenBlock,
 	})
 	if err != nil {
 		return nil, err

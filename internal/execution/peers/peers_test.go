@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -38,13 +39,18 @@ func TestWhichGossipedBlocksAreRelayedAndWhichAreBlamed(t *testing.T) {
 			t.Errorf("%s: verdict %d, want %d", what, got, verdict)
 		}
 	}
-	want("a block before its parent", mined[1], p2p.Ignore)
+	if verdict := set.receiveNow(wire.MustMarshal(&compactBlock{Block: *mined[1]})); verdict != p2p.Ignore {
+		t.Errorf("a block whose parent never comes: verdict %d", verdict)
+	}
 	want("a block with another body", &ledger.Block{Header: mined[0].Header}, p2p.Reject)
 	want("the real one after that", mined[0], p2p.Accept)
 	want("a terminal block", mined[1], p2p.Accept)
 	want("its rival", legacy.Mine(mined[0]), p2p.Accept)
 	want("a shadow block", mined[2], p2p.Ignore)
-	want("an inflated terminal block", chaintest.Altered(mined[1], func(b *ledger.Block) { b.Header.StateRoot[0]++ }), p2p.Reject)
+	inflated := chaintest.Altered(mined[1], func(b *ledger.Block) { b.Header.StateRoot[0]++ })
+	if want("an inflated terminal block", inflated, p2p.Accept); node.Has(inflated.Header.Hash()) {
+		t.Error("the inflated block was taken, as well as passed on")
+	}
 	unsealed := *mined[1]
 	unsealed.Header.Difficulty = 1 << 60
 	want("a block without its work", &unsealed, p2p.Reject)
@@ -161,4 +167,67 @@ func TestACompactBlockWithoutItsParentsDifficultyIsNotReconstructed(t *testing.T
 	if verdict := newSet(t, network.Node(nil)).receiveNow(wire.MustMarshal(&free)); verdict != p2p.Reject {
 		t.Errorf("verdict %d", verdict)
 	}
+}
+
+// receiveBlock does all that the topic does with a message.
+func (s *Set) receiveBlock(ctx context.Context, from p2p.PeerID, message []byte) p2p.Verdict {
+	verdict, execute := s.screenBlock(ctx, from, message)
+	if execute != nil {
+		execute()
+	}
+	return verdict
+}
+
+func TestBlocksArePassedOnBeforeTheyAreExecutedAndMinersRestOnlyMeanwhile(t *testing.T) {
+	network := chaintest.NewNetwork(t)
+	node, maker := network.Node(nil), network.Node(nil)
+	first, withheld := largeBlock(network, maker)
+	second := maker.Mine(first)
+	set, genesis := newSet(t, node), node.Head()
+
+	// The pool lacks the first block's transfers, so that one waits for peers, and its child for it.
+	ctx, cancel := context.WithCancel(t.Context())
+	var waiting sync.WaitGroup
+	waiting.Go(func() { set.receiveBlock(ctx, "peer", wire.MustMarshal(&withheld)) })
+	p2ptest.Await(t, "it is being filled", func() bool { return set.arrivals.count(proved) == 1 })
+	waiting.Go(func() { set.receiveBlock(ctx, "peer", wire.MustMarshal(&compactBlock{Block: *second})) })
+	p2ptest.Await(t, "its child has come", func() bool { return set.arrivals.count(proved) == 2 })
+	if set.Superseding(&genesis) {
+		t.Error("miners rest for a body that a peer can withhold")
+	}
+	cancel()
+	waiting.Wait()
+
+	set = newSet(t, node, first.Body.Transfers...)
+	var executions sync.WaitGroup
+	verdict, executeFirst := set.screenBlock(t.Context(), "peer", wire.MustMarshal(&withheld))
+	childVerdict, executeSecond := set.screenBlock(t.Context(), "peer", wire.MustMarshal(&compactBlock{Block: *second}))
+	if verdict != p2p.Accept || childVerdict != p2p.Accept || node.Head() != genesis || !set.Superseding(&genesis) {
+		t.Fatalf("verdicts %d and %d, with the head at height %d", verdict, childVerdict, node.Head().Height)
+	}
+	executions.Go(executeSecond)
+	executions.Go(executeFirst)
+	executions.Wait()
+	if node.WantHead(second); set.Superseding(&genesis) {
+		t.Error("miners rest when nothing waits for the engine")
+	}
+}
+
+func TestABlockThatOvertakesItsParentWaitsWhileOnlyTheParentIsFetched(t *testing.T) {
+	network := chaintest.NewNetwork(t)
+	node, maker := network.Node(nil), network.Node(nil)
+	mined := maker.Extend(ledger.KindWork, maker.GenesisBlock(), 2)
+	set, verdict := newSet(t, node), make(chan p2p.Verdict)
+	set.peers["peer"] = Peer{}
+	go func() {
+		verdict <- set.receiveBlock(t.Context(), "peer", wire.MustMarshal(&compactBlock{Block: *mined[1]}))
+	}()
+	<-set.Changed()
+	if needed := set.peers["peer"].Orphan; needed != mined[0].Header.Ref() {
+		t.Errorf("%s is to be fetched", needed)
+	}
+	if node.Take(mined[0]); <-verdict != p2p.Accept {
+		t.Error("the block was not passed on")
+	}
+	node.WantHead(mined[1])
 }

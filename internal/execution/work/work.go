@@ -1,9 +1,9 @@
 // Package work holds the old chain's rules for who may make a block: a SHA-256 puzzle, and the
-// adjustment that keeps its solutions a block time apart. It reads no clock and keeps no state.
+// adjustment that makes one take a block time to find. It reads no clock and keeps no state.
 //
 // A header is sealed if its hash, read as a fraction of one, is below 1/Difficulty. Difficulty is
-// therefore the expected number of hashes, and total work grows at the network's hash rate whatever
-// the adjustment does, which is what lets operators predict when a threshold will be crossed.
+// therefore the expected number of hashes, and total work grows at the network's hash rate, less what
+// is lost while blocks travel. That is what lets operators predict when a threshold will be crossed.
 package work
 
 import (
@@ -52,7 +52,7 @@ func Search(h *ledger.Header, tries uint64) (sealed bool) {
 	return false
 }
 
-// Difficulty is what a child of parent made at timeMs, which is after the parent's time, must meet.
+// Difficulty is the least that a child of parent made at timeMs, which is after the parent's time, may claim.
 //
 // With T the block time, t the child's interval and N the smoothing, it is the parent's difficulty
 // times NT/(NT+t-T). That is a moving average of the target, which settles where intervals average
@@ -84,11 +84,24 @@ func Difficulty(parent *ledger.Header, timeMs, blockTimeMs uint64) ledger.Work {
 	return ledger.Work(max(next.Uint64(), 1))
 }
 
-// Check reports whether h claims the difficulty and total work that follow from its parent.
+// Charge gives an unsealed child of parent the difficulty of a block whose interval was only hashedMs: the
+// time that its miner has spent hashing at this height.
+//
+// The rest of the interval went on carrying and executing the parent. An easier puzzle would not shorten
+// that. It would only have more rivals found meanwhile, and once the delay passed the block time the
+// difficulty would fall for ever. The figure needs no proof, since it can only make the miner's own block
+// harder, and no harder than a false timestamp could.
+func Charge(parent, h *ledger.Header, hashedMs, blockTimeMs uint64) {
+	h.Difficulty = Difficulty(parent, parent.TimeMs+min(max(hashedMs, 1), h.TimeMs-parent.TimeMs), blockTimeMs)
+	h.TotalWork = parent.TotalWork + h.Difficulty
+}
+
+// Check reports whether h claims a difficulty that [Charge] could give it, and the total work that follows.
 // The caller has checked that its time is after the parent's.
 func Check(parent, h *ledger.Header, blockTimeMs uint64) error {
-	if want := Difficulty(parent, h.TimeMs, blockTimeMs); h.Difficulty != want {
-		return fmt.Errorf("its difficulty is %d, and the rule gives %d", h.Difficulty, want)
+	least := Difficulty(parent, h.TimeMs, blockTimeMs)
+	if most := Difficulty(parent, parent.TimeMs+1, blockTimeMs); h.Difficulty < least || h.Difficulty > most {
+		return fmt.Errorf("its difficulty is %d, and the rule gives %d to %d", h.Difficulty, least, most)
 	}
 	if total := parent.TotalWork + h.Difficulty; total < parent.TotalWork || h.TotalWork != total {
 		return fmt.Errorf("its total work is %d, not its parent's %d plus %d", h.TotalWork, parent.TotalWork, h.Difficulty)
@@ -96,7 +109,7 @@ func Check(parent, h *ledger.Header, blockTimeMs uint64) error {
 	return nil
 }
 
-// Within reports whether total work will reach goal in spanMs or less, at the rate that head shows.
+// Within reports whether total work will reach goal in spanMs or less, at the hash rate that head shows.
 func Within(head *ledger.Header, goal ledger.Work, spanMs, blockTimeMs uint64) bool {
 	overflow, expected := bits.Mul64(uint64(head.Difficulty), max(spanMs/blockTimeMs, 1))
 	return goal <= head.TotalWork || overflow != 0 || uint64(goal-head.TotalWork) <= expected

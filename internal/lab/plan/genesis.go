@@ -81,7 +81,7 @@ func (p *Plan) NetworkFile(a *Accounts, start time.Time) *network.File {
 	genesis := network.Genesis{
 		TimeMs:      uint64(start.UnixMilli()),
 		Difficulty:  p.Mining.Difficulty,
-		BlockTimeMs: uint64(p.Mining.Interval.Milliseconds()),
+		BlockTimeMs: uint64(p.Network.WorkBlockTime.Milliseconds()),
 		MinFee:      Fee,
 		Deposits:    make([]ledger.StakeRequest, len(p.Stakes)),
 		Filler:      a.Filler,

@@ -87,6 +87,10 @@ type TopicConfig struct {
 	// message travels on only when Handle returns Accept. Calls are concurrent.
 	// Its context lasts until the host closes.
 	Handle func(ctx context.Context, from PeerID, message []byte) Verdict
+	// Screen replaces Handle for messages that should travel on before all their work is done. The verdict
+	// takes effect at once, and finish, unless it is nil, runs meanwhile. Until that has returned, the
+	// message counts as being judged.
+	Screen func(ctx context.Context, from PeerID, message []byte) (verdict Verdict, finish func())
 }
 
 // A Topic spreads messages to every host that has joined it. A host can miss one
@@ -141,6 +145,11 @@ func (h *Host) Join(config TopicConfig) (*Topic, error) {
 	config.MessageBytesMax = min(cmp.Or(config.MessageBytesMax, GossipBytesMax), GossipBytesMax)
 	if config.ID == nil {
 		config.ID = sha256.Sum256
+	}
+	if handle := config.Handle; handle != nil {
+		config.Screen = func(ctx context.Context, from PeerID, message []byte) (Verdict, func()) {
+			return handle(ctx, from, message), nil
+		}
 	}
 	t := &Topic{
 		host:       h,
@@ -248,17 +257,23 @@ func (t *Topic) judge(ctx context.Context, from PeerID, message *pubsub.Message)
 		return pubsub.ValidationAccept
 	}
 	t.allowances.Of(from).Reserve() // Only news is charged. What got past the sieve meanwhile becomes a debt.
-	defer t.backlog.add(from, len(message.GetData()))()
+	judged := t.backlog.add(from, len(message.GetData()))
 	t.backlog.dequeue(message.Message)
 	if !t.host.handlers.enter(ctx) {
+		judged()
 		t.count.dropped.Inc()
 		return pubsub.ValidationIgnore
 	}
-	defer t.host.handlers.leave()
 	t.count.received.Inc()
-	verdict := Reject
+	verdict, finish := Reject, (func())(nil)
 	if len(message.GetData()) <= t.config.MessageBytesMax {
-		verdict = t.config.Handle(t.host.life, from, message.GetData())
+		verdict, finish = t.config.Screen(t.host.life, from, message.GetData())
+	}
+	leave := func() { t.host.handlers.leave(); judged() }
+	if finish == nil {
+		defer leave()
+	} else {
+		go func() { defer leave(); finish() }()
 	}
 	switch verdict {
 	case Accept:
