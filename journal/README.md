@@ -21,6 +21,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [catching-up](catching-up.md): fetching backwards from a hash, and how long it takes.
 - [finalized-runs](finalized-runs.md): catching up on a quarter of a core, by taking the quorum's word.
 - [headers-first](headers-first.md): what a peer or a miner must prove before an engine fetches, waits or says `syncing`.
+- [mining-at-the-peak](mining-at-the-peak.md): why the mined chain collapsed at 1,000 transfers a second, and what each remedy is worth.
 - [coming-back](coming-back.md): why five engines took 90 s, and what a narrow link does to catching up.
 
 ## Consensus and the handoff

@@ -29,7 +29,7 @@ func networkInitCommand() *cobra.Command {
 	flags := cmd.Flags()
 	out := flags.String("out", "network.json", "the file to write")
 	accounts := flags.StringArray("account", nil, "an opening balance, as ADDRESS=BALANCE")
-	blockTime := flags.Duration("block-time", 2*time.Second, "the mean time between work blocks")
+	blockTime := flags.Duration("block-time", 2*time.Second, "the mean time that the miners take to find a block")
 	flags.Uint64Var((*uint64)(&genesis.Difficulty), "difficulty", 10_000, "the first difficulty: all miners' hashes in one block time")
 	flags.Var(textFlag{&genesis.MinFee, "amount"}, "min-fee", "the least fee (default 1)")
 	flags.Uint64Var(&genesis.Filler.Count, "filler", 0, "add this many ownerless accounts, to test with state of real size")

@@ -22,6 +22,16 @@ type download struct {
 	final bool
 }
 
+// legTransfers is how many transfers end a leg. A fetch that competes for turns must show a gain within
+// stalledAfter, while its legs share the line. If it did not, every new head would displace it, and the
+// node would never get further. So its legs are small: a pipeline of them takes 2 s at 20 Mbit/s.
+func (d *download) legTransfers() int {
+	if d.bid == nil {
+		return answerTransfers
+	}
+	return answerTransfers / pipelineDepth
+}
+
 func (s *Syncer) download(ctx context.Context, d download) error {
 	if err := s.arbiter.awaitFetch(ctx, d.bid); err != nil {
 		return err
@@ -40,7 +50,7 @@ func (s *Syncer) download(ctx context.Context, d download) error {
 				return err
 			}
 		}
-		legs := legsOf(batch, s.chain.Has)
+		legs := legsOf(batch, d.legTransfers(), s.chain.Has)
 		report.advance(uint64(segment.Count) - blocksIn(legs))
 		err = pipeline(ctx, len(legs), func(ctx context.Context, i int) (checkedLeg, error) {
 			return s.fetchLeg(ctx, &d, legs[i])
@@ -70,14 +80,14 @@ type leg struct {
 }
 
 // legsOf divides headers, which come newest first, down to one that is held. The legs are oldest first.
-func legsOf(batch []ledger.Header, held func(wire.Hash) bool) (legs []leg) {
+func legsOf(batch []ledger.Header, transfersEnough int, held func(wire.Hash) bool) (legs []leg) {
 	transfers := 0
 	for i := range batch {
 		header, hash := &batch[i], batch[i].Hash()
 		if held(hash) {
 			break
 		}
-		if n := len(legs); n == 0 || legs[n-1].Count == blocksMax || transfers >= answerTransfers {
+		if n := len(legs); n == 0 || legs[n-1].Count == blocksMax || transfers >= transfersEnough {
 			legs, transfers = append(legs, leg{span: span{Newest: hash}, holders: holders(header)}), 0
 		}
 		legs[len(legs)-1].Count++
@@ -117,6 +127,7 @@ func (s *Syncer) fetchLeg(ctx context.Context, d *download, l leg) (checkedLeg, 
 	if err != nil {
 		return fetched, err
 	}
+	s.arbiter.gained(d.bid)
 	for _, block := range slices.Backward(blocks) {
 		if d.final && block.Header.Kind == ledger.KindStaked {
 			fetched.final = append(fetched.final, block)

@@ -5,11 +5,12 @@
 // joining and on every change, and package catchup fetches what it names.
 //
 // It promises that:
-//   - A work block is passed on only after this node has taken it. So every valid terminal
-//     block on a shallow fork is relayed, short of a flood, and nothing mined past one is.
-//     A large one travels as package compactblock describes, and only with its true short ids.
-//   - A peer is banned only for a block that is invalid under every rule. One
-//     that mines on past the threshold is out of date, not dishonest.
+//   - A work block is passed on once its work is proved, its time has come, and its body and its parent's
+//     are whole. It is executed afterwards. So every terminal block is relayed, short of a flood, and nothing
+//     mined past one is. A large one travels as package compactblock describes, and only with its true short ids.
+//   - A peer is banned only for what it must have checked before relaying. One that mines on past the
+//     threshold is out of date, not dishonest.
+//   - No miner rests for a block that still needs anything from a peer.
 //   - A peer whose handoff settings differ is logged and counted, and kept.
 //   - Work-block gossip ends when the handoff is settled.
 //   - Legacy and upgraded nodes have different fork ids, so that neither crowds out

@@ -61,6 +61,8 @@ type Config struct {
 	// Mined returns the newest transfers on the node's chain. A legacy node that has just started
 	// cannot tell which of them it took while it was cut off. It may be nil.
 	Mined func(count int) []ledger.Transfer
+	// Stale reports whether the node has yet to reach the head since it started. It may be nil.
+	Stale func() bool
 	// NextProposalMs returns when the node next proposes a block, or zero if not soon.
 	NextProposalMs func() uint64
 	Clock          clock.Clock
@@ -363,9 +365,16 @@ func (r *Gossip) welcomeNewcomers() {
 func (r *Gossip) welcome() [][]byte {
 	nowMs := r.config.Clock.NowMs()
 	var encoded [][]byte
-	for _, t := range r.config.Pool.Candidates(nowMs) {
-		if encoded = append(encoded, wire.MustMarshal(t)); len(encoded) == welcomeMax {
-			break
+	if r.config.Stale != nil && r.config.Stale() {
+		// Most of its pool was included while it was down, and would fill the line that it needs for blocks.
+		for _, t := range r.config.Pool.Submitted(welcomeMax) {
+			encoded = append(encoded, wire.MustMarshal(&t))
+		}
+	} else {
+		for _, t := range r.config.Pool.Candidates(nowMs) {
+			if encoded = append(encoded, wire.MustMarshal(t)); len(encoded) == welcomeMax {
+				break
+			}
 		}
 	}
 	for _, t := range r.own {

@@ -260,3 +260,20 @@ func TestAPeerIsNotSilencedForTransfersThatCameTooNearTheirExpiryOnTheWay(t *tes
 		t.Fatalf("it was charged %.0f, and %d transfers wait", spent, n.pool.Len())
 	}
 }
+
+func TestANodeThatIsStillBehindWelcomesPeersOnlyWithItsOwnClientsTransfers(t *testing.T) {
+	t.Parallel()
+	n := newNode(t, p2ptest.Config(), false)
+	own, _ := signed(1)
+	heard, _ := signed(2)
+	n.submit(t, own)
+	if err := n.pool.AddRemote([]ledger.Transfer{heard})[0]; err != nil {
+		t.Fatal(err)
+	}
+	for stale, want := range map[bool]int{true: 1, false: 2} {
+		g := &Gossip{config: Config{Pool: n.pool, Stale: func() bool { return stale }}}
+		if got := len(g.welcome()); got != want {
+			t.Errorf("stale %t: %d transfers, want %d", stale, got, want)
+		}
+	}
+}
