@@ -14,7 +14,7 @@ import (
 
 // fillsPerBlockTime limits a template to what can be executed in a small part of a block time. Every other
 // engine will need about as long, so a backlog that went into one block would hold up the whole network.
-const fillsPerBlockTime = 8
+const fillsPerBlockTime = 4
 
 // mining is the node as its miner sees it.
 type mining struct{ *node }
@@ -40,7 +40,7 @@ func (m mining) Template(_ context.Context, parent wire.Hash, keep func(wire.Has
 	fillFor := time.Duration(m.network.Genesis.BlockTimeMs) * time.Millisecond / fillsPerBlockTime
 	return m.chain.Build(chain.BuildRequest{
 		Kind: ledger.KindWork, Parent: parent, TimeMs: nowMs, FeeAccount: feeAccount, Candidates: m.candidates(nowMs, keep),
-		FillUntil: time.Now().Add(fillFor), Overtime: fillFor,
+		FillUntil: time.Now().Add(fillFor),
 	})
 }
 
