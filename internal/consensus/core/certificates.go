@@ -66,7 +66,7 @@ func (e VerifiedVote) applyTo(c *Core) error {
 	if e.committee.IsQuorum(e.vote.Signers) {
 		c.keepCertificate(e.vote, aloud)
 		c.agreeClock(e.vote.Statement.Slot)
-		c.noteLag(e.vote.Statement.Kind, e.vote.Statement.Slot)
+		c.noteLag(e.vote.Statement)
 	}
 	if c.begun(e.vote.Statement.Slot) {
 		c.voters.note(e.vote, e.committee)

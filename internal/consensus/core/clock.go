@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
@@ -128,12 +129,19 @@ func (c *Core) agreeClock(slot beacon.Slot) {
 // noteLag is told that more than a third of the stake has just been heard making a statement, and notes
 // how long after its slot began that is by our clock. Here votes never count as late: they go on while
 // no block is made, so on a slow network they would keep every proposer waiting for ever.
-func (c *Core) noteLag(kind beacon.Kind, slot beacon.Slot) {
-	t, clock := &c.trust, c.config.Clock
+//
+// Where links are slow every certificate is late, and yet the block that it names came on time. So for
+// another's block, what counts is when that entered the chain.
+func (c *Core) noteLag(statement beacon.Statement) {
+	t, clock, kind, slot := &c.trust, c.config.Clock, statement.Kind, statement.Slot
 	if !c.begun(slot) {
 		return
 	}
-	if c.nowMs <= clock.StartMs(slot+1)+ClockToleranceMs {
+	heardMs := c.nowMs
+	if n := c.tree.nodes[statement.Block]; n != nil && n.parent != nil && n.arrivedMs != 0 && !slices.Contains(c.config.Keys, n.header.Proposer) {
+		heardMs = n.arrivedMs
+	}
+	if heardMs <= clock.StartMs(slot+1)+ClockToleranceMs {
 		t.timelyUntil = c.slot + silenceSlots
 	} else if kind != beacon.Here && slot > t.heardSlot {
 		t.lateUntil = c.slot + silenceSlots

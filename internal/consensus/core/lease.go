@@ -106,7 +106,7 @@ func (c *Core) noteHere(vote *beacon.Vote, committee *beacon.Committee) {
 		if since = since.Union(h.signers); committee.Blocks(since) {
 			l.hear(h.slot)
 			c.confirmClock(h.slot)
-			c.noteLag(beacon.Here, h.slot)
+			c.noteLag(beacon.Statement{Kind: beacon.Here, Slot: h.slot})
 			return
 		}
 	}
