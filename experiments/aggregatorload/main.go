@@ -1,7 +1,7 @@
 //go:build unix
 
 // Command aggregatorload measures what one real root aggregator costs when every
-// host sends to it directly, on loopback. It checks the prices that package votesim
+// host sends to it directly, on loopback. It checks the prices that package sim/votes
 // assumes; journal/vote-routing.md has the results.
 //
 //	go run -C experiments/aggregatorload . -hosts 1500
@@ -129,7 +129,7 @@ func vote(key *bls.SecretKey, signers beacon.Bitmap, send func([]byte)) {
 			statement := beacon.Statement{Kind: kind, Slot: slots.SlotAt(uint64(start.UnixMilli())), Block: wire.Hash{1}}
 			root := statement.Root(beacon.ID{})
 			share := beacon.Vote{Statement: statement, Signers: signers, Signature: key.Sign(root[:])}
-			send(wire.MustMarshal(&route.Message{Purpose: route.ForRoot, Votes: []beacon.Vote{share}}))
+			send(wire.MustMarshal(&route.Message{Purpose: route.ForFinal, Votes: []beacon.Vote{share}}))
 		}
 	}
 }
