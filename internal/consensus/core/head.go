@@ -16,7 +16,7 @@ const (
 )
 
 // reach returns the highest position that a child of n could have, and the certificate that the
-// child would need, if any (rule 4).
+// child would need, if any (rule 4, "Head").
 func (c *Core) reach(n *node) (beacon.Position, *beacon.Vote) {
 	cs, position := &c.certificates, n.header.Position
 	if cs.closed != nil && cs.closed.header.Position.Era == position.Era && n.descends(cs.closed) {
@@ -65,9 +65,9 @@ func (c *Core) best(incumbent *node, passes func(*node) bool) *node {
 	return incumbent
 }
 
-// chooseHead applies rule 4 twice: to what is validated, and to what might still be. A pending
-// branch is left out of both, so that a made-up terminal block cannot hide a real one (rule 14).
-// So are blocks that were taken under a fast clock and whose slots have yet to begin (rule 16).
+// chooseHead applies rule 4 ("Head") twice: to what is validated, and to what might still be. A pending
+// branch is left out of both, so that a made-up terminal block cannot hide a real one (rule 14, "Handoff").
+// So are blocks that were taken under a fast clock and whose slots have yet to begin (rule 16, "Clocks").
 func (c *Core) chooseHead() {
 	defer c.startWindows(c.head)
 	c.head = c.best(c.head, func(n *node) bool { return n.validated && c.begun(n.header.Slot) })
@@ -78,7 +78,7 @@ func (c *Core) chooseHead() {
 }
 
 // unvalidated returns the next blocks of the wanted chain that the engine has to judge. No other
-// fork is executed, since none would win (rule 15).
+// fork is executed, since none would win (rule 15, "Limits").
 func (c *Core) unvalidated() []*node {
 	first := c.wanted.first(func(n *node) bool { return !n.validated })
 	if first == nil {

@@ -16,7 +16,7 @@ const (
 	heldSlots = 8
 	// gossipSlots is how long a block is news. Older ones are fetched if they are needed.
 	gossipSlots = 32
-	// blocksPerTurnMax is a proposer's block, and one more as evidence (rule 15).
+	// blocksPerTurnMax is a proposer's block, and one more as evidence (rule 15, "Limits").
 	blocksPerTurnMax = 2
 	// orphanRanksMax is the lowest rank whose block is taken without its parent, which alone shows whether
 	// that rank's turn has come. A third of the stake has 21 ranks in every round.
@@ -248,7 +248,7 @@ func (c *Core) expireInbox() {
 	clear(c.inbox.fetching)
 }
 
-// requestMissing fetches only ancestors and certified blocks (rule 15). The certified come first:
+// requestMissing fetches only ancestors and certified blocks (rule 15, "Limits"). The certified come first:
 // the driver drops what it has no room for, and an orphan's parent may not exist.
 func (c *Core) requestMissing() {
 	if highest := c.certificates.highest; highest != nil {

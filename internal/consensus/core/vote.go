@@ -16,7 +16,7 @@ const (
 	// can keep its round open for as long as others are patient, and may have twenty rounds in a row.
 	patienceSlotsSoon     = 2
 	patienceRoundsPerSlot = 8
-	// hereAfterSlots is how old the newest notarized block must be for rule 11.
+	// hereAfterSlots is how old the newest notarized block must be for rule 11 ("Here").
 	hereAfterSlots = 4
 	// notarizedMax bounds the record. Any two entries forbid a finalize, so older ones can go.
 	notarizedMax = 8

@@ -98,7 +98,7 @@ func (c *Chain) worthExecuting(header *ledger.Header) bool {
 }
 
 // unexecuted counts the blocks that were only stored, from a given one back. They are shallow if they can
-// be executed in memory, beside the linked chain.
+// be executed in memory, beside the canonical chain.
 func (c *Chain) unexecuted(hash wire.Hash) (blocks int, shallow bool) {
 	for transfers := 0; blocks <= branchBlocksMax && transfers <= branchTransfersMax; blocks++ {
 		record := c.archive.Record(hash)

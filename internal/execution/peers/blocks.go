@@ -85,7 +85,7 @@ func (s *Set) assemble(ctx context.Context, from p2p.PeerID, o *compactBlock, a 
 		return nil, p2p.Ignore
 	}
 	if headers.CheckChild(&parent, header, s.chain.Genesis().BlockTimeMs) != nil {
-		return nil, p2p.Reject // Before it is filled: a header that names its own difficulty costs nothing to make.
+		return nil, p2p.Reject // Before it is reconstructed: a header that names its own difficulty costs nothing to make.
 	}
 	if header.TimeMs > s.chain.DueMs()+earlyMaxMs {
 		return nil, p2p.Ignore // If it ever counts, peers' statuses will name it or a descendant.

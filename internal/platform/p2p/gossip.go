@@ -256,7 +256,7 @@ func (t *Topic) judge(ctx context.Context, from PeerID, message *pubsub.Message)
 	if from == t.host.ID() {
 		return pubsub.ValidationAccept
 	}
-	t.allowances.Of(from).Reserve() // Only news is charged. What got past the sieve meanwhile becomes a debt.
+	t.allowances.Of(from).Reserve() // Only news is charged. What got past the prefilter meanwhile becomes a debt.
 	judged := t.backlog.add(from, len(message.GetData()))
 	t.backlog.dequeue(message.Message)
 	if !t.host.handlers.enter(ctx) {
