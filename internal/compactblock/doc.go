@@ -1,8 +1,8 @@
 // Package compactblock lets a block cross the network without the transfers that every pool already holds.
 // Both layers use it: one for beacon blocks, and one for work blocks.
 //
-// The idea is Bitcoin's compact block relay (BIP 152): short ids salted by the block, and a few prefilled
-// transfers. It departs from that in asking several peers for what is missing, and in letting a beacon
+// The idea is Bitcoin's compact block relay (BIP 152), with its short ids salted by the block. It departs
+// from that in prefilling no transfers, in asking several peers for what is missing, and in letting a
 // block be passed on before it is reconstructed.
 //
 // A compact block has a [ledger.ShortID] in place of each transfer. Its receiver looks for them in its
