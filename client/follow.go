@@ -113,8 +113,12 @@ func (c *Client) FollowBlocks(ctx context.Context, height uint64, visit func([]l
 	if err := c.ready(); err != nil {
 		return err
 	}
+	var keeping sync.WaitGroup
+	defer keeping.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	// Each proved block renews the checkpoint. While none comes, as for weeks before the handoff, the eras must.
+	keepUp := sync.OnceFunc(func() { keeping.Go(func() { c.KeepUp(ctx) }) })
 	f := follower{
 		Client: c, next: max(height, 1), runs: make(chan fetched, len(c.nodes)),
 		busy: make([]bool, len(c.nodes)), errs: make([]error, len(c.nodes)),
@@ -141,6 +145,7 @@ func (c *Client) FollowBlocks(ctx context.Context, height uint64, visit func([]l
 			turn.Reset(0) // There may be more.
 			stall.Reset(stallAfter)
 		case <-stall.C:
+			keepUp()
 			c.log.Warn("no node proves a new finalized block; trying on", "height", f.next, "why", errors.Join(f.errs...))
 		case <-ctx.Done():
 			return ctx.Err()

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -23,6 +24,9 @@ const (
 	// answerTimeout is how long a node has to answer, beyond any wait that it was asked for.
 	answerTimeout  = 5 * time.Second
 	answerBytesMax = 16 << 20
+	// answerItemsMax is twice what a full block has. An item of two bytes can become a structure of hundreds.
+	answerItemsMax = 1 << 18
+	remarkRunesMax = 300
 )
 
 // Node makes single calls to one node. A refusal is a [*rest.Problem].
@@ -110,6 +114,9 @@ func call[Answer any](
 	if err != nil {
 		return answer, err
 	}
+	if bytes.Count(data, []byte(",")) > answerItemsMax {
+		return answer, fmt.Errorf("unreadable answer from %s: it has too many items", n.URL)
+	}
 	if err := json.Unmarshal(data, &answer); err != nil {
 		return answer, fmt.Errorf("unreadable answer from %s: %w", n.URL, err)
 	}
@@ -155,7 +162,19 @@ func (n Node) open(ctx context.Context, method, path string, body []byte, accept
 	if json.Unmarshal(data, &problem) != nil || problem.Code == "" {
 		return nil, fmt.Errorf("%s answered %d, and not as a Larchmont node would", n.URL, response.StatusCode)
 	}
+	problem.Code, problem.Detail = rest.Code(printable(string(problem.Code))), printable(problem.Detail)
 	return nil, &problem
+}
+
+// printable makes a node's words one short line. They reach terminals and logs, where a liar could
+// otherwise erase what we have said, and write a verdict of its own.
+func printable(remark string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsPrint(r) {
+			return r
+		}
+		return '?'
+	}, fmt.Sprintf("%.*s", remarkRunesMax, remark))
 }
 
 func hasCode(err error, codes ...rest.Code) bool {

@@ -84,3 +84,4 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [names-and-contracts](names-and-contracts.md): the field's words, with the old ones that earlier entries use; and what the core may ask of its driver.
 - [review-peer](review-peer.md): twelve things that a peer without stake could do, and what held.
 - [turns-attacked](turns-attacked.md): backdated blocks broke the first rules for turns, and why the best rank now wins.
+- [review-http](review-http.md): what a hostile client and a lying node could still do, and what held.

@@ -54,7 +54,7 @@ async function hear({ type, data }) {
       store(orderFile(order.reference), order);
     }
   }
-  if (order?.receipt?.id !== data.id) {
+  if (order?.state !== "paid" || order.receipt.id !== data.id) {
     console.log(`transfer ${data.id} of ${data.amount} pays for no open order`);
   } else if (!order.shipped) {
     ship(order);

@@ -33,7 +33,7 @@ type Archive struct {
 	blocks     *lru.Cache[wire.Hash, *ledger.Block]
 	damaged    *lru.Cache[wire.Hash, *Record]
 	filters    idFilters
-	checked    sync.Map               // See CheckIDs. It has an entry for each segment that has been read.
+	checked    sync.Map               // See CheckIDs. For each segment that has been read: its check, and then true.
 	catalogued atomic.Pointer[[]byte] // See mark.
 }
 

@@ -25,8 +25,21 @@ func (a *Archive) CheckIDs(fromMs, toMs uint64) {
 		if !found {
 			check, _ = a.checked.LoadOrStore(segment, a.checkOnce(segment))
 		}
-		check.(func())() //nolint:errcheck,forcetypeassert // Nothing else is stored there.
+		if run, pending := check.(func()); pending {
+			run()
+			a.checked.Store(segment, true)
+		}
 	}
+}
+
+// IDsChecked reports whether [Archive.CheckIDs] would return at once.
+func (a *Archive) IDsChecked(fromMs, toMs uint64) bool {
+	for segment := fromMs >> idSegmentBits; segment <= toMs>>idSegmentBits; segment++ {
+		if check, _ := a.checked.Load(segment); check != true {
+			return false
+		}
+	}
+	return true
 }
 
 func (a *Archive) checkOnce(segment uint64) func() {

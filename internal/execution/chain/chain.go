@@ -158,7 +158,7 @@ func Open(ctx context.Context, config Config) (*Chain, error) {
 	if err := c.checkStartingSettings(); err != nil {
 		return nil, err
 	}
-	c.checkHistory(c.tip.Header.TimeMs)
+	c.CheckHistory(c.tip.Header.TimeMs)
 	// After a crash of the process, what was read above may still be only in the kernel's cache.
 	c.archive.Sync()
 	return c, nil

@@ -184,7 +184,7 @@ func (f TransferStatus) Final() bool {
 // could have included it. Without those blocks the error is [ErrNoHistory]. A status that is not
 // final is [ErrSyncing] unless the node is at the head.
 func (c *Chain) TransferStatus(id wire.Hash, expiresAtMs uint64) (TransferStatus, error) {
-	c.checkHistory(expiresAtMs)
+	c.CheckHistory(expiresAtMs)
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	return c.transferStatus(id, expiresAtMs)

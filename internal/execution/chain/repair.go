@@ -38,12 +38,18 @@ func errDamaged(block ledger.Ref) error {
 	return fmt.Errorf("%w: its copy of block %s is damaged, and is being fetched again", ErrSyncing, block)
 }
 
-// checkHistory has the archive check what [Chain.find] will read for a transfer of that expiry. That can
-// take a while, so it is done before the lock is taken.
-func (c *Chain) checkHistory(expiresAtMs uint64) {
+// CheckHistory has the archive check what [Chain.find] will read for a transfer of that expiry. The first
+// time, that can take seconds. [Chain.TransferStatus] does it unasked, before it takes the lock.
+func (c *Chain) CheckHistory(expiresAtMs uint64) { c.archive.CheckIDs(c.lifeOf(expiresAtMs)) }
+
+// HistoryChecked reports whether [Chain.CheckHistory] would return at once.
+func (c *Chain) HistoryChecked(expiresAtMs uint64) bool {
+	return c.archive.IDsChecked(c.lifeOf(expiresAtMs))
+}
+
+// lifeOf returns the times of the blocks held here that could include a transfer of that expiry.
+func (c *Chain) lifeOf(expiresAtMs uint64) (fromMs, toMs uint64) {
 	c.mu.RLock()
-	fromMs := max(c.meta.FromMs, expiresAtMs-min(expiresAtMs, ledger.LifetimeMaxMs))
-	toMs := min(c.tip.Header.TimeMs, expiresAtMs)
-	c.mu.RUnlock()
-	c.archive.CheckIDs(fromMs, toMs)
+	defer c.mu.RUnlock()
+	return max(c.meta.FromMs, expiresAtMs-min(expiresAtMs, ledger.LifetimeMaxMs)), min(c.tip.Header.TimeMs, expiresAtMs)
 }

@@ -68,7 +68,7 @@ func (s *Server) submitBatch(c *call, wish receiptWish) ([]*inquiry, error) {
 	inquiries := make([]*inquiry, 0, len(texts))
 	for some := range slices.Chunk(texts, transfersPerTurn) {
 		err = c.Turn(c.r.Context(), func() error {
-			inquiries = append(inquiries, s.submitAll(some, wish)...)
+			inquiries = append(inquiries, s.submitAll(c, some, wish)...)
 			return nil
 		})
 		if err != nil {
@@ -85,7 +85,7 @@ func (s *Server) submitBatch(c *call, wish receiptWish) ([]*inquiry, error) {
 }
 
 // submitAll checks the signatures together, which halves their cost.
-func (s *Server) submitAll(texts []json.RawMessage, wish receiptWish) []*inquiry {
+func (s *Server) submitAll(c *call, texts []json.RawMessage, wish receiptWish) []*inquiry {
 	var all, decoded []*inquiry
 	var transfers []*ledger.Transfer
 	for _, text := range texts {
@@ -102,7 +102,7 @@ func (s *Server) submitAll(texts []json.RawMessage, wish receiptWish) []*inquiry
 		if errs[i] != nil {
 			q.err = rest.InvalidTransfer(errs[i])
 		} else {
-			s.take(q, checked[i], transfers[i])
+			s.take(c, q, checked[i], transfers[i])
 		}
 	}
 	return all

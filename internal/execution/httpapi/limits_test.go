@@ -5,10 +5,13 @@ import (
 	"encoding/json"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/dashboard"
+	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -110,4 +113,29 @@ func TestBrowsersMayCallFromAnyPage(t *testing.T) {
 			t.Errorf("%s: %v", r.call, r.header)
 		}
 	}
+}
+
+func TestAnOldExpiryWaitsForItsHistoryToBeCheckedWithoutHoldingATurn(t *testing.T) {
+	const hourMs = 3_600_000
+	// The dashboard stands in for another client's check of an hour that was full.
+	var gate atomic.Pointer[admission.Gate]
+	begun, finish := make(chan struct{}), make(chan struct{})
+	slow := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		c := gate.Load().Begin(w, r)
+		_ = c.Turn(r.Context(), func() error { return c.Chore(r.Context(), func() { close(begun); <-finish }) })
+	})
+	n := stakedNode(t, func(o *options) { o.dashboard = slow })
+	gate.Store(n.gate)
+	n.nowMs.Add(10 * hourMs)
+	n.finalize(n.propose())
+	old, _ := n.sign(func(t *ledger.Transfer) { t.ExpiresAtMs -= 5 * hourMs })
+	live, _ := n.sign(nil)
+
+	n.dial().send(requestText("GET", "/", ""))
+	<-begun
+	refused, taken := n.post(old, ""), n.post(live, "")
+	close(finish)
+	refused.wantProblem(429, rest.CodeBusy)
+	taken.wantStatus(202, "pending")
+	n.post(old, "").wantStatus(200, "rejected expired")
 }

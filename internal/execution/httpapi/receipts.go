@@ -22,7 +22,7 @@ var receiptParameter = parameter{
 
 func (s *Server) receiptRoutes() []route {
 	return []route{{
-		id: "getReceipt", method: http.MethodGet, path: "/v1/transfers/{id}/receipt", handle: s.getReceipt,
+		id: "getReceipt", method: http.MethodGet, path: "/v1/transfers/{id}/receipt", serve: s.getReceipt,
 		summary: "Prove a final outcome",
 		details: "The receipt proves that the transfer was applied, was declined, or expired without being included.",
 		parameters: []parameter{idParameter, {
@@ -86,31 +86,38 @@ func (s *Server) attachReceipt(status *rest.TransferStatus, wish receiptWish) {
 	}
 }
 
-func (s *Server) getReceipt(w http.ResponseWriter, r *http.Request) error {
-	id, err := parseID(r)
+func (s *Server) getReceipt(c *call) error {
+	return c.answer(c.Turn, func(w http.ResponseWriter) error { return s.writeReceipt(c, w) })
+}
+
+func (s *Server) writeReceipt(c *call, w http.ResponseWriter) error {
+	id, err := parseID(c.r)
 	if err != nil {
 		return err
 	}
 	var transfer *ledger.Transfer
 	var expiresAtMs uint64
-	if text := query(r, "transfer"); text != "" {
+	if text := query(c.r, "transfer"); text != "" {
 		given, problem := rest.DecodeTransfer([]byte(text))
 		if problem != nil || given.ID(s.Chain.ChainID()) != id || !given.Verify(id) {
 			return rest.NewProblem(rest.CodeMalformed, "transfer is not the signed transfer with that id; give the JSON that was sent")
 		}
 		transfer, expiresAtMs = &given, max(given.ExpiresAtMs, 1)
 	}
+	if err := s.checkHistory(c, expiresAtMs); err != nil {
+		return err
+	}
 	found, err := s.Chain.Prove(id, transfer)
 	if errors.Is(err, chain.ErrNotFound) {
-		return s.whyNoReceipt(id, expiresAtMs)
+		return s.whyNoReceipt(c, id, expiresAtMs)
 	} else if err != nil {
 		return refusal(err)
 	}
 	return writeJSON(w, http.StatusOK, found)
 }
 
-func (s *Server) whyNoReceipt(id wire.Hash, expiresAtMs uint64) error {
-	status, err := s.statusOf(id, expiresAtMs)
+func (s *Server) whyNoReceipt(c *call, id wire.Hash, expiresAtMs uint64) error {
+	status, err := s.statusOf(c, id, expiresAtMs)
 	switch {
 	case err != nil:
 		return err

@@ -33,7 +33,7 @@ func (s *Server) sendTransfer(c *call) error {
 		if err != nil {
 			return rest.InvalidTransfer(err)
 		}
-		s.take(q, checked, &transfer)
+		s.take(c, q, checked, &transfer)
 		return q.err
 	})
 	if err == nil && !q.status.Final {
@@ -53,9 +53,9 @@ func (s *Server) optionsOf(r *http.Request) (poll longPoll, wish receiptWish, er
 }
 
 // take submits a transfer, and makes q the inquiry about it.
-func (s *Server) take(q *inquiry, checked *mempool.Checked, transfer *ledger.Transfer) {
+func (s *Server) take(c *call, q *inquiry, checked *mempool.Checked, transfer *ledger.Transfer) {
 	q.id, q.expiresAtMs = checked.ID(), max(transfer.ExpiresAtMs, 1) // Zero would mean not known.
-	if q.status, q.err = s.submit(checked, q.expiresAtMs); q.err == nil && q.wish.wanted {
+	if q.status, q.err = s.submit(c, checked, q.expiresAtMs); q.err == nil && q.wish.wanted {
 		q.wish.transfer = transfer
 		s.attachReceipt(&q.status, q.wish)
 	}
@@ -69,9 +69,9 @@ func submittedCode(status rest.TransferStatus) int {
 }
 
 // submit answers from the chain if that can, and otherwise offers the transfer to the pool.
-func (s *Server) submit(checked *mempool.Checked, expiresAtMs uint64) (rest.TransferStatus, error) {
+func (s *Server) submit(c *call, checked *mempool.Checked, expiresAtMs uint64) (rest.TransferStatus, error) {
 	id := checked.ID()
-	status, err := s.statusOf(id, expiresAtMs)
+	status, err := s.statusOf(c, id, expiresAtMs)
 	if err != nil || status.Status != rest.Pending {
 		if status.Reason == rest.ReasonExpired {
 			s.Pool.NoteExpired(id, expiresAtMs) // So that asking by id gives the same verdict.
@@ -103,11 +103,14 @@ func (s *Server) submit(checked *mempool.Checked, expiresAtMs uint64) (rest.Tran
 
 // statusOf is the one place where a status is decided. expiresAtMs is 0 for a caller who has only
 // the id, and then a transfer that neither chain nor pool knows is an error.
-func (s *Server) statusOf(id wire.Hash, expiresAtMs uint64) (rest.TransferStatus, error) {
+func (s *Server) statusOf(c *call, id wire.Hash, expiresAtMs uint64) (rest.TransferStatus, error) {
 	known := expiresAtMs != 0
 	if !known {
 		// The pool comes first, since a transfer leaves it only after the chain has it.
 		expiresAtMs, known = s.Pool.Expiry(id)
+	}
+	if err := s.checkHistory(c, expiresAtMs); err != nil {
+		return rest.TransferStatus{}, err
 	}
 	fate, err := s.Chain.TransferStatus(id, expiresAtMs)
 	if err != nil {
@@ -134,6 +137,15 @@ func (s *Server) statusOf(id wire.Hash, expiresAtMs uint64) (rest.TransferStatus
 	return status, nil
 }
 
+// checkHistory comes before a look-up. After a start, the first in each hour of history reads all the ids
+// of that hour. Anyone can sign a transfer with any expiry, so that must not be done in a turn.
+func (s *Server) checkHistory(c *call, expiresAtMs uint64) error {
+	if expiresAtMs == 0 || expiresAtMs >= s.Clock.NowMs() || s.Chain.HistoryChecked(expiresAtMs) {
+		return nil
+	}
+	return c.Chore(c.r.Context(), func() { s.Chain.CheckHistory(expiresAtMs) })
+}
+
 func (s *Server) getTransfer(c *call) error {
 	id, err := parseID(c.r)
 	if err != nil {
@@ -144,7 +156,7 @@ func (s *Server) getTransfer(c *call) error {
 		return err
 	}
 	q := &inquiry{id: id, wish: wish, wantsFields: true}
-	if err := c.Turn(c.r.Context(), func() error { s.read(q); return nil }); err != nil {
+	if err := c.Turn(c.r.Context(), func() error { s.read(c, q); return nil }); err != nil {
 		return err
 	}
 	// An unknown transfer may be on its way from another node. A syncing node sends the client on at once.

@@ -39,8 +39,8 @@ func (q *inquiry) settled() bool {
 }
 
 // read takes the status from the chain, so a mistake in waking can delay an answer but not falsify one.
-func (s *Server) read(q *inquiry) {
-	q.status, q.err = s.statusOf(q.id, q.expiresAtMs)
+func (s *Server) read(c *call, q *inquiry) {
+	q.status, q.err = s.statusOf(c, q.id, q.expiresAtMs)
 	s.attachReceipt(&q.status, q.wish)
 	if q.wantsFields && q.err == nil {
 		q.status.Transfer = s.fieldsOf(q.id)
@@ -108,7 +108,7 @@ func (s *Server) readAll(c *call, inquiries []*inquiry) error {
 	for some := range slices.Chunk(inquiries, transfersPerTurn) {
 		err := c.UrgentTurn(c.r.Context(), func() error {
 			for _, q := range some {
-				s.read(q)
+				s.read(c, q)
 			}
 			return nil
 		})

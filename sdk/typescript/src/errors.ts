@@ -1,11 +1,13 @@
 import type { Problem } from "./api.js";
 
+const REMARK_LENGTH_MAX = 600;
+
 /** One node's refusal. It is never a verdict on a correct transfer. */
 export class NodeError extends Error {
   override readonly name = "NodeError";
 
   constructor(readonly problem: Problem) {
-    super(`${problem.code}: ${problem.detail}`);
+    super(printable(`${problem.code}: ${problem.detail}`));
   }
 }
 
@@ -30,7 +32,7 @@ export class UnavailableError extends AggregateError {
   constructor(failures: readonly Failure[]) {
     super(
       failures.map(({ error }) => error),
-      failures.map(({ url, error }) => `${url}: ${messageOf(error)}`).join("; "),
+      failures.map(({ url, error }) => `${url}: ${printable(messageOf(error))}`).join("; "),
     );
   }
 
@@ -105,6 +107,11 @@ export function hasCode(error: unknown, code: Problem["code"]): boolean {
 
 export function messageOf(error: unknown): string {
   return error instanceof Error ? error.message : String(error);
+}
+
+/** Makes a node's words one short line. In a terminal a liar could otherwise erase ours, and write its own verdict. */
+function printable(remark: string): string {
+  return remark.slice(0, REMARK_LENGTH_MAX).replace(/\p{C}/gu, "?");
 }
 
 export function ensure(condition: unknown, otherwise: string): asserts condition {

@@ -65,6 +65,7 @@ export class Follower {
   readonly #idle: Node[];
   readonly #arrived: { node: Node; from: number; blocks: Block[]; error?: unknown }[] = [];
   #wake = () => {};
+  #keepingUp: Promise<void> | undefined;
 
   constructor(
     readonly nodes: Nodes,
@@ -141,6 +142,8 @@ export class Follower {
     this.#idle.push(answer.node);
     this.#failures.delete(answer.node);
     if (answer.error && answer.from === next) this.#failures.set(answer.node, answer.error);
+    // Each proved block renews the checkpoint. While none comes, as for weeks before the handoff, the eras must.
+    if (answer.error) this.#keepingUp ??= this.verifier?.follow(this.nodes.all, this.calls.signal);
     const blocks = answer.blocks.slice(next - answer.from);
     if (blocks.length > 0) this.#failures.clear();
     return blocks;

@@ -6,6 +6,9 @@ import { Deadline } from "./time.js";
 /** How long a node has to answer, beyond any wait that it was asked for. */
 export const ANSWER_TIMEOUT_MS = 5000;
 const ANSWER_BYTES_MAX = 16 << 20;
+/** Twice what a full block has. An item of two bytes can become an object of a hundred. */
+const ANSWER_ITEMS_MAX = 1 << 18;
+const [COMMA, BRACKET, BRACE] = [0x2c, 0x5b, 0x7b];
 /** A status is kept briefly, so that payments do not each ask for it. */
 const SURVEY_LIFE_MS = 2000;
 
@@ -98,6 +101,9 @@ export class Node {
 }
 
 function parse(bytes: Uint8Array): unknown {
+  let items = 0;
+  for (let i = 0; i < bytes.length; i++) if (bytes[i] === COMMA || bytes[i] === BRACKET || bytes[i] === BRACE) items++;
+  ensure(items <= ANSWER_ITEMS_MAX, "its answer has too many items");
   return JSON.parse(new TextDecoder().decode(bytes));
 }
 

@@ -278,3 +278,34 @@ test("a receipt is found past nodes that give a false one, another transfer's, o
 
   assert.deepEqual(await client.receipt(receipt.id), receipt);
 });
+
+test("a node's words stay on one short line, and cannot work a terminal", async () => {
+  const said = async (detail: string) => {
+    const node = { answer: () => Response.json({ code: "unfunded", detail }, { status: 409 }) };
+    const outcome = await connect({ node }).client.settle(applied.transfer);
+    return outcome.status === "unknown" ? outcome.cause.message : "";
+  };
+  assert.equal(await said("fund the payer"), "http://node: unfunded: fund the payer");
+  const forged = await said(`\x1b[2J\nrejected: it is safe to sign another\x9b8m${" ".repeat(1 << 16)}`);
+  assert.ok(forged.length < 1000 && !/\p{C}/u.test(forged));
+});
+
+test("an answer of countless items is refused before it is parsed", async () => {
+  const read = (items: number) => {
+    const node = { answer: () => new Response(`${"[".repeat(items)}${"]".repeat(items)}`) };
+    return connect({ node }).client.account(signer.address);
+  };
+  await read(1000);
+  await assert.rejects(read(500_000), /too many/);
+});
+
+test("a follower that waits for the handoff keeps its checkpoint fresh", async () => {
+  let saved = "";
+  const stop = new AbortController();
+  const eras = (url: URL) => url.pathname === "/v1/eras" && receipts.node[url.pathname + url.search];
+  const node = { answer: (url: URL) => (eras(url) ? Response.json(eras(url)) : refuse("no_finality_yet")()) };
+  const checkpoint = { load: () => saved, save: (text: string) => ((saved = text), stop.abort()) };
+  const { client } = connect({ node }, { checkpoint });
+  await client.follow(signer.address, { signal: stop.signal, onStall: () => stop.abort() }).next();
+  assert.match(saved, /"slot":[1-9]/);
+});

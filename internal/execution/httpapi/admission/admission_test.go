@@ -224,3 +224,23 @@ func TestNewCallsGiveWayToALateBlockAndAcceptedOnesDoNot(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowChoresKeepNobodyFromATurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := gateFor(100)
+		var calls sync.WaitGroup
+		for range 2 * turnsMax {
+			c := g.connect(hog)
+			calls.Go(func() {
+				_ = c.Turn(t.Context(), func() error { return c.Chore(t.Context(), func() { time.Sleep(time.Minute) }) })
+			})
+		}
+		synctest.Wait()
+		if err := g.connect(shop).Turn(t.Context(), nothing); err != nil {
+			t.Error(err)
+		}
+		if calls.Wait(); g.turns.free != turnsMax || g.chores.free != 1 {
+			t.Errorf("%d turns are free, and %d places for a chore", g.turns.free, g.chores.free)
+		}
+	})
+}

@@ -37,6 +37,7 @@ type Call struct {
 	overRate bool
 	metered  bool
 	kept     int
+	began    time.Time // When its turn did.
 }
 
 // Begin counts a request of [Gate.Serve] against its client.
@@ -144,7 +145,26 @@ func (c *Call) take(ctx context.Context, urgent bool) bool {
 }
 
 func (c *Call) run(work func() error) error {
-	began := time.Now()
-	defer func() { c.gate.turns.finish(&c.client.time, time.Since(began)) }()
+	c.began = time.Now()
+	defer func() { c.gate.turns.finish(&c.client.time, time.Since(c.began)) }()
 	return work()
+}
+
+// Chore is for work that a turn finds it needs, and that may take seconds. Chores are done one at a
+// time, fairly between clients. The turn is given up meanwhile, and is held again when Chore returns.
+func (c *Call) Chore(ctx context.Context, chore func()) error {
+	c.gate.turns.finish(&c.client.time, time.Since(c.began))
+	defer func() {
+		c.gate.turns.take(context.WithoutCancel(ctx), &c.client.time, true)
+		c.began = time.Now()
+	}()
+	patient, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if ctx.Err() != nil || !c.gate.chores.take(patient, &c.client.chores, false) {
+		return ErrNoTurn
+	}
+	began := time.Now()
+	defer func() { c.gate.chores.finish(&c.client.chores, time.Since(began)) }()
+	chore()
+	return nil
 }

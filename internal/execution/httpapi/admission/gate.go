@@ -50,6 +50,7 @@ type Gate struct {
 	subnets *lru.Cache[netip.Addr, *subnet]
 	memory  *memory
 	turns   *turns
+	chores  *turns
 	way     *rightOfWay
 }
 
@@ -58,12 +59,14 @@ type client struct {
 	requests *rate.Limiter
 	memory   memoryShare
 	time     timeShare
+	chores   timeShare
 }
 
 // subnet is what the clients of one subnet are using together. An IPv6 client is a subnet of its own.
 type subnet struct {
 	memory subnetMemory
 	time   subnetTime
+	chores subnetTime
 }
 
 // New returns a gate with no clients.
@@ -72,7 +75,7 @@ func New(config Config) *Gate {
 	subnets, _ := lru.New[netip.Addr, *subnet](clientsMax)
 	return &Gate{
 		config: config, clients: clients, subnets: subnets,
-		memory: newMemory(config.MemoryBytes), turns: newTurns(turnsMax), way: newRightOfWay(),
+		memory: newMemory(config.MemoryBytes), turns: newTurns(turnsMax), chores: newTurns(1), way: newRightOfWay(),
 	}
 }
 
@@ -104,6 +107,7 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, handler http.Ha
 	if errors.Is(server.Shutdown(grace), context.DeadlineExceeded) {
 		_ = server.Close()
 	}
+	g.chores.takeAll(context.WithoutCancel(ctx))
 	g.turns.takeAll(context.WithoutCancel(ctx))
 	return err
 }
@@ -122,7 +126,7 @@ func (g *Gate) clientAt(address netip.Addr) *client {
 		return known
 	}
 	fresh, around := &client{requests: rate.NewLimiter(rate.Inf, 0)}, g.subnetAt(address)
-	fresh.memory.subnet, fresh.time.subnet = &around.memory, &around.time
+	fresh.memory.subnet, fresh.time.subnet, fresh.chores.subnet = &around.memory, &around.time, &around.chores
 	if perSecond := g.config.RequestsPerSecond; perSecond > 0 {
 		fresh.requests = rate.NewLimiter(rate.Limit(perSecond), burstSeconds*perSecond)
 	}

@@ -1,0 +1,45 @@
+# A review across HTTP
+
+A reader who had not seen the earlier audit attacked both ends of the API: as a client with a few subnets and little
+money, and as a lying node beside one honest node. All the code was read, and what looked weak was then tried. Nothing
+was run against a loaded network, so the times below are of one call on a busy machine.
+
+## What broke in the node
+
+| Attack | Before | Mend |
+|---|---|---|
+| Open a feed's stream, close only the sending half, and read on | The call was cancelled, each turn was refused at once, and the stream took that for a busy moment. It wrote heartbeats without pause, outside any turn | A call that has ended is told `ErrGone`, which nobody retries |
+| Repeat the key `transfers` through 1.2 MB | One turn took 0.7 s and up to 882 MB of garbage, against 13 ms for a plain body. Four of them hold every turn | The object is read by tokens, and has one key |
+| Ask for 64 receipts from three recent blocks in turn, of 12,000 transfers each | Only two such blocks stay decoded, so one turn took 0.9 s and 820 MB of garbage. It now takes 17 ms | A receipt whose tree is built reads only its own transfer |
+| Use the 256 addresses of one /24 | They had 256 shares. A shop was refused 2 MB of blocks and ten batches a second, and had room for 16 long polls | Memory and turns are shared between subnets first |
+| Send 64 transfers that expired in different hours, after a restart | By reading only: one turn checks 128 segments of the index, which is 13 s at the archive's figure for 100 transfers a second | Such checks are chores, done one at a time and outside the turns |
+
+Making the /24 the client would have been shorter, but then one busy merchant could starve its neighbours, which on
+a private network are all the others. Checking all history at the start would have needed no chores, but it leaves the
+same hole for as long as it runs.
+
+## What broke at the merchant
+
+| Attack | Before | Mend |
+|---|---|---|
+| None: wait for the handoff with a feed or `larchmont webhooks` | No block came to renew the checkpoint, and nothing followed the eras. After two thirds of the withdrawal delay it was stale, and no payment would ever be heard of | A follower keeps up by itself |
+| Post the example shop an event with a reference and no id, under a stolen secret | It compared two missing ids, found them equal, and shipped | It ships only an order that is `paid` |
+| Put escape codes and new lines in a refusal | They reached the terminal, where they could erase "do not pay again" and print a false `rejected` | A node's words are cut to one short, printable line |
+| Answer with countless empty items | 1.5 MB made the Go client allocate 625 MB. Parsing 16 MB of brackets held Node for 3 s and 517 MB | Items are counted before parsing |
+| None | The SDK's offsets had not followed the beacon header's growth, so it verified nothing. Its own tests failed, but `go test` does not run them | The offsets come from the header's size |
+
+## What held, by reading
+
+No false `finalized` or `rejected` was found in either verifier. We looked at the bounds of a gap, an outcome passed off
+as a gap, a finalization past an era's boundary, the shortcut for an era's opening, differences of sets that add or move
+a key, and steps that race between two nodes. A run of blocks cannot skip or repeat a height. A refund signs for one window
+only after reading all those before it. A saved payment is never signed again, and a payment request has one reading.
+In the node we found no crash, no wrong answer, and no memory that is held without being charged.
+
+## What is left
+
+- If no honest node answers while `now` is being fixed, a liar can fix it at the beginning of the chain. On pruned nodes
+  that cursor then fails at every start, loudly, until its file is deleted. Waiting for every node would instead let a dead
+  one make `now` late, which skips payments in silence. So it is only documented.
+- A liar's draft of a statement may have a million rows, whose memos have no bound, and so can still exhaust the command's memory.
+- Whoever has hundreds of subnets, as with an IPv6 /40, still has hundreds of shares.
