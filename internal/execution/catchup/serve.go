@@ -22,6 +22,11 @@ const (
 	// chunksServedMax share the host's pace, and at the slowest still end before a request times out.
 	chunksServedMax = 8
 
+	// The chain's growth is measured over growthBlocks, at transferBytes for a transfer with a short memo.
+	growthBlocks    = 16
+	growthSpanMinMs = 8000
+	transferBytes   = 200
+
 	requestBytesMax = 128
 	headersBytesMax = 512 * headersMax
 	// Both leave room for the largest block, and for what may come with it.
@@ -185,4 +190,20 @@ func (s *server) takeTurn(ctx context.Context) (done func(), err error) {
 	}
 	began := time.Now()
 	return func() { time.AfterFunc(time.Since(began), func() { s.turn <- struct{}{} }) }, nil
+}
+
+// growth is about how many bytes a second the chain has lately gained. A node serves that much on top of
+// its setting, so that however busy the chain is, whoever fetches from this node alone gains on it.
+func growth(c *chain.Chain) float64 {
+	header, transfers := c.Head(), 0
+	untilMs := max(header.TimeMs, c.Clock().NowMs())
+	for range growthBlocks {
+		parent, held := c.Header(header.Parent)
+		if !held {
+			break
+		}
+		header, transfers = parent, transfers+int(header.TransferCount)
+	}
+	// Miners choose the times, so the blocks are taken to have needed a few seconds at least.
+	return float64(transfers*transferBytes) / (float64(max(untilMs-header.TimeMs, growthSpanMinMs)) / 1000)
 }

@@ -129,6 +129,7 @@ func (s *Syncer) Run(ctx context.Context) error {
 		case <-s.peers.Changed():
 		case <-s.woken:
 		case <-ticker.C:
+			s.config.Host.RaiseBulkPace(growth(s.chain))
 		case <-changed:
 			time.Sleep(lookGap)
 		}

@@ -59,6 +59,9 @@ func NewPacer[Party comparable](perSecond float64, burst int) *Pacer[Party] {
 	return &Pacer[Party]{bucket: rate.NewLimiter(rate.Limit(perSecond), burst), lines: map[Party]*line{}}
 }
 
+// SetPace changes how many tokens a second are shared.
+func (p *Pacer[Party]) SetPace(perSecond float64) { p.bucket.SetLimit(rate.Limit(perSecond)) }
+
 // Wait returns once the party has been given the tokens, or with an error if ctx would end first.
 func (p *Pacer[Party]) Wait(ctx context.Context, party Party, tokens int) error {
 	l := p.count(party, 1)

@@ -42,6 +42,11 @@ func (h *Host) writeAnswer(ctx context.Context, stream network.Stream, to Remote
 	return nil
 }
 
+// RaiseBulkPace lets answers go that much faster than [Config.BulkBytesPerSecond], until the next call.
+func (h *Host) RaiseBulkPace(bytesPerSecond float64) {
+	h.bulk.SetPace(float64(h.config.BulkBytesPerSecond) + bytesPerSecond)
+}
+
 // isLocal reports whether a connection stays inside this machine. Behind a proxy all seem to.
 func (h *Host) isLocal(conn network.Conn) bool {
 	return h.config.Proxy == "" && manet.IsIPLoopback(conn.RemoteMultiaddr())
