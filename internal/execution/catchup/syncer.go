@@ -46,6 +46,7 @@ type Syncer struct {
 	sources  *sources
 	progress *tracker
 	arbiter  arbiter
+	inFlight inFlight
 	// woken has Run look again at once.
 	woken chan struct{}
 }

@@ -61,8 +61,9 @@ type Config struct {
 	// Mined returns the newest transfers on the node's chain. A legacy node that has just started
 	// cannot tell which of them it took while it was cut off. It may be nil.
 	Mined func(count int) []ledger.Transfer
-	// Stale reports whether the node has yet to reach the head since it started. It may be nil.
-	Stale func() bool
+	// Behind reports whether the node is fetching a long chain, or has yet to reach the head since it
+	// started. Its line is then kept for blocks. It may be nil.
+	Behind func() bool
 	// NextProposalMs returns when the node next proposes a block, or zero if not soon.
 	NextProposalMs func() uint64
 	Clock          clock.Clock
@@ -250,7 +251,9 @@ func (r *Gossip) beat() {
 	r.judgeArrivals()
 	own := r.takeOwn()
 	r.welcomeNewcomers()
+	behind := r.behind()
 	r.mu.Lock()
+	r.router.Narrow(behind)
 	nowMs := r.nowMs()
 	for _, encoded := range own {
 		r.router.Publish(nowMs, encoded)
@@ -346,6 +349,8 @@ func (r *Gossip) takeOwn() [][]byte {
 	return encoded
 }
 
+func (r *Gossip) behind() bool { return r.config.Behind != nil && r.config.Behind() }
+
 func (r *Gossip) welcomeNewcomers() {
 	r.mu.Lock()
 	newcomers := slices.Collect(maps.Keys(r.newcomers))
@@ -365,7 +370,7 @@ func (r *Gossip) welcomeNewcomers() {
 func (r *Gossip) welcome() [][]byte {
 	nowMs := r.config.Clock.NowMs()
 	var encoded [][]byte
-	if r.config.Stale != nil && r.config.Stale() {
+	if r.behind() {
 		// Most of its pool was included while it was down, and would fill the line that it needs for blocks.
 		for _, t := range r.config.Pool.Submitted(welcomeMax) {
 			encoded = append(encoded, wire.MustMarshal(&t))

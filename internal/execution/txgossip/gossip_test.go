@@ -271,7 +271,7 @@ func TestANodeThatIsStillBehindWelcomesPeersOnlyWithItsOwnClientsTransfers(t *te
 		t.Fatal(err)
 	}
 	for stale, want := range map[bool]int{true: 1, false: 2} {
-		g := &Gossip{config: Config{Pool: n.pool, Stale: func() bool { return stale }}}
+		g := &Gossip{config: Config{Pool: n.pool, Behind: func() bool { return stale }}}
 		if got := len(g.welcome()); got != want {
 			t.Errorf("stale %t: %d transfers, want %d", stale, got, want)
 		}

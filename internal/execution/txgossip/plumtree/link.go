@@ -16,6 +16,8 @@ const (
 	prunedMax = 1 << 14
 	// creditMax is how many of a link's latest announcements may be pulled.
 	creditMax = 1 << 13
+	// narrowUpstreams are enough for a node that is fetching blocks, and neither votes nor answers clients.
+	narrowUpstreams = 2
 	// chosenUpstreamsMin places are kept from callers, who can try new identities until they have the lowest ranks.
 	chosenUpstreamsMin = 3
 
@@ -81,9 +83,21 @@ func (r *Router) Leave(id Peer) {
 	r.chooseUpstreams()
 }
 
+// Narrow makes do with few upstream peers, or goes back to the usual number. Each pushes everything until it
+// is pruned, and on a line that is full of blocks the pruning takes so long that the copies keep it full.
+func (r *Router) Narrow(narrow bool) {
+	if narrow != r.narrow {
+		r.narrow = narrow
+		r.chooseUpstreams()
+	}
+}
+
 func (r *Router) chooseUpstreams() {
 	slices.SortFunc(r.peers, func(a, b *link) int { return cmp.Compare(a.rank, b.rank) })
 	places, kept := r.policy.Upstreams, 0
+	if r.narrow {
+		places = min(places, narrowUpstreams)
+	}
 	for _, l := range r.peers {
 		if l.chosen {
 			kept = min(kept+1, chosenUpstreamsMin, places)

@@ -40,6 +40,7 @@ type Router struct {
 	peers      []*link // In order of rank.
 	transients []*link // Coming proposers that are not peers.
 	beats      int
+	narrow     bool
 
 	kept     map[Key]*Transfer
 	byAge    []*Transfer // Oldest first.
