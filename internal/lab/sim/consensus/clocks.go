@@ -1,10 +1,12 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const (
@@ -126,6 +128,39 @@ func (w *world) bootWithWrongClocks() {
 			w.after(w.between(1, 2*slotMs), n.start)
 		}
 	}
+}
+
+// awaitProposals is the last act, for the nodes that signed a block under a fast clock, in a turn that has
+// still not come. Each must use its turns as first rank all the same. Finality does not show whether it does,
+// since its backups cover for it. It may miss a turn or two while it waits for the engine.
+func (w *world) awaitProposals() {
+	const missesMax = 2
+	for _, n := range w.nodes {
+		signed := n.disk.safety.Proposed
+		if !n.up() || n.conduct.attacks() || len(signed) == 0 || signed[len(signed)-1].Last <= w.clock().TurnAt(n.nowMs()) {
+			continue
+		}
+		w.counts["healed nodes with a block signed ahead"]++
+		w.runUntil(w.nowMs+2*slotMs, nil) // It proposes only in slots after the one that confirmed its clock.
+		before, missed := n.proposals, map[wire.Hash]bool{}
+		w.runUntil(w.nowMs+2*epochMs, func() bool {
+			if n.proposals == before && n.isDue() {
+				missed[n.choice.Head.Hash] = true
+			}
+			return n.proposals > before || len(missed) > missesMax
+		})
+		if len(missed) > missesMax {
+			w.audit.fail("live", "%s let %d turns as first rank pass, though its clock is right again", n.name, len(missed))
+		}
+	}
+}
+
+// isDue reports whether a node serves a head on which it should have opened the next round by now.
+func (n *node) isDue() bool {
+	status, now := n.core.Status(), n.w.clock().TurnAt(n.nowMs())
+	next := status.Forecast(n.w.rules, now, 1)[0]
+	return n.choice.LeaseUntilMs > n.nowMs() && status.Position == status.Head.Position.NextRound() &&
+		next.Turn == now && slices.Contains(n.keys, next.Proposer)
 }
 
 // input is one step of a core. The core is deterministic, so its inputs are as good as its memory.

@@ -52,6 +52,8 @@ type process struct {
 	hereCertified map[beacon.Position]bool
 	// stale is a proposal on an earlier head, from which an attacker can fork.
 	stale core.Propose
+	// proposals counts the blocks that the core has asked for.
+	proposals int
 
 	jumps clock.Watch
 	// keptTime says that a quorum has agreed with the clock since the process started.
@@ -195,6 +197,7 @@ func (n *node) act(action core.Action) {
 		w.broadcast(n, 1, func(to *node) { to.receiveVote(n, a.Certificate) })
 	case core.FoundEvidence: // A node only logs it.
 	case core.Propose:
+		n.proposals++
 		n.after(w.between(10, 80), func() { n.propose(a) })
 	case core.Publish:
 		w.note("%s publishes %s at %s on %s", n.name, a.Block.Header.Ref(), a.Block.Header.Position, a.Block.Header.Parent.Short())

@@ -68,6 +68,7 @@ func Run(options Options) (result Result) {
 	w.runUntil(healMs, nil)
 	w.heal(options.AttackersStay)
 	result.WaitMs = w.awaitFinality(max(healMs, terminalMs), options.AttackersStay)
+	w.awaitProposals()
 	result.Attackers = slices.ContainsFunc(w.cast.hosts, conduct.attacks)
 	result.Broken, result.Counts, result.Digest = w.audit.broken, w.counts, wire.Hash(w.digest.Sum(nil))
 	return result
