@@ -26,6 +26,7 @@ same hole for as long as it runs.
 | Post the example shop an event with a reference and no id, under a stolen secret | It compared two missing ids, found them equal, and shipped | It ships only an order that is `paid` |
 | Put escape codes and new lines in a refusal | They reached the terminal, where they could erase "do not pay again" and print a false `rejected` | A node's words are cut to one short, printable line |
 | Answer with countless empty items | 1.5 MB made the Go client allocate 625 MB. Parsing 16 MB of brackets held Node for 3 s and 517 MB | Items are counted before parsing |
+| Answer a statement's first balance with `{}` | The balance was right if it was 0, but the hash of genesis differed, so the nodes "disagreed" and there was no statement. The test with random liars found this | That hash is the parent of block 1, and a node that gives another is left out |
 | None | The SDK's offsets had not followed the beacon header's growth, so it verified nothing. Its own tests failed, but `go test` does not run them | The offsets come from the header's size |
 
 ## What held, by reading

@@ -193,15 +193,17 @@ func (b *books) draft(ctx context.Context, node client.Node, s *Statement) (err 
 	return nil
 }
 
-// balance takes only the amount from the node, and the label of genesis, which no run of blocks proves.
+// balance takes only the amount from the node, and the time of genesis, which no run of blocks proves.
 func (b *books) balance(ctx context.Context, node client.Node, at rest.BlockRef) (rest.Account, error) {
 	account, err := node.AccountAt(ctx, b.address, at.Height)
 	for pauses := 0; hasCode(err, rest.CodeUnknownBlock) && pauses < lagPausesMax; pauses++ {
 		time.Sleep(lagPause)
 		account, err = node.AccountAt(ctx, b.address, at.Height)
 	}
-	if at.Height == 0 {
-		at.Hash, at.TimeMs = account.Block.Hash, account.Block.TimeMs
+	if at.Height == 0 && err == nil {
+		if at.TimeMs = account.Block.TimeMs; account.Block.Hash != at.Hash {
+			err = errors.New("its first balance is not that of this chain's genesis")
+		}
 	}
 	return rest.Account{Address: b.address, Balance: account.Balance, Block: at}, err
 }
@@ -264,6 +266,13 @@ func (b *books) lastBefore(ctx context.Context, at time.Time) (rest.BlockRef, er
 		default:
 			high = middle - 1
 		}
+	}
+	if found.Height == 0 && pruned == nil {
+		first, err := b.source.FinalBlock(ctx, 1)
+		if err != nil {
+			return found, err
+		}
+		found.Hash = first.Header.Parent
 	}
 	return found, pruned
 }

@@ -52,13 +52,14 @@ type node struct {
 	loses uint64                // The height of an entry that it leaves out.
 	adds  ledger.Amount         // To every balance.
 	edits func(*rest.FeedEntry) // Optional.
+	label wire.Hash             // The block that it gives with every balance.
 }
 
 func (n node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	cursor, _, _ := strings.Cut(r.FormValue("cursor"), "-")
 	height, _ := strconv.ParseUint(cursor+r.FormValue("at"), 10, 64)
 	if cursor == "" {
-		_ = json.NewEncoder(w).Encode(rest.Account{Balance: balances[height] + n.adds})
+		_ = json.NewEncoder(w).Encode(rest.Account{Balance: balances[height] + n.adds, Block: rest.BlockRef{Hash: n.label}})
 		return
 	}
 	page := rest.Feed{NextCursor: fmt.Sprint(height+1, "-0"), HasMore: int(height) < len(blocks)-1}
@@ -155,6 +156,13 @@ func TestOneHonestNodeOutweighsLiarsWhoseStatementsReconcile(t *testing.T) {
 	got, err := fetch(t, Period{}, 0, node{loses: 4}, node{edits: func(e *rest.FeedEntry) { e.Reference = []byte{1} }},
 		node{})
 	if err != nil || !reflect.DeepEqual(got.Rows, want.Rows) || strings.Count(got.LeftOut.Error(), "http://") != 2 {
+		t.Errorf("%+v, %v", got, err)
+	}
+}
+
+func TestANodeThatMislabelsGenesisIsLeftOut(t *testing.T) {
+	got, err := fetch(t, Period{}, 0, node{label: wire.Hash{1}}, node{})
+	if err != nil || got.Opening.Block.Hash != blocks[1].Header.Parent || got.LeftOut == nil {
 		t.Errorf("%+v, %v", got, err)
 	}
 }
