@@ -7,11 +7,11 @@ import (
 )
 
 const (
-	// snapshotGapMin is over two hours of slots. A snapshot needs the hour of blocks before it
-	// anyway, so for a shorter gap it saves little.
-	snapshotGapMin = 4096
+	// snapshotGapMin is two and a half hours of blocks, at one in 750 ms.
+	// A snapshot needs the hour of blocks before it anyway, so for a shorter gap it saves little.
+	snapshotGapMin = 12_000
 	// accountsPerBlock take about as long to fetch as an ordinary block takes a small node to replay.
-	accountsPerBlock = 10_000
+	accountsPerBlock = 4000
 
 	// fruitlessReplaysMax take five seconds at least, in which a node's peers have all spoken.
 	fruitlessReplaysMax = 10

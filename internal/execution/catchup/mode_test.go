@@ -161,7 +161,10 @@ func TestABegunSnapshotThatNobodyKeepsIsGivenUpForANewerOne(t *testing.T) {
 
 func TestALargerStateIsWorthALongerReplayAndALongerWait(t *testing.T) {
 	const small, large = 46_000_000, 1_500_000_000 // 2 GB and 60.
-	const dayBlocks = 43_200
+	const dayBlocks = 115_200
+	if hourBlocks := uint64(dayBlocks / 24); worthASnapshot(0) < 2*hourBlocks {
+		t.Error("a snapshot is taken to save less than the hour of blocks that it needs")
+	}
 	if gap := worthASnapshot(small); gap < snapshotGapMin || gap > dayBlocks/8 || worthASnapshot(large) < 3*dayBlocks {
 		t.Errorf("snapshots are taken beyond %d and %d blocks", gap, worthASnapshot(large))
 	}

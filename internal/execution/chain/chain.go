@@ -41,7 +41,7 @@ type Config struct {
 	// Retention is how much finalized history to keep, in chain time. Zero keeps it all, and
 	// anything else is raised to the two hours that verdicts and snapshots need.
 	Retention time.Duration
-	// SnapshotEveryBlocks spaces the snapshots that peers can fetch. Zero means 128.
+	// SnapshotEveryBlocks spaces the snapshots that peers can fetch. Zero means the default.
 	SnapshotEveryBlocks uint64
 	// StateLogBytes is how much may change before the accounts are flushed. Zero means 12 MiB.
 	StateLogBytes int

@@ -18,8 +18,9 @@ const (
 	// pruneBlocks is how many heights go at once. Each round leaves range deletions for reads to step over.
 	pruneBlocks = 256
 
-	// DefaultSnapshotEveryBlocks divides the heights at which nodes keep snapshots.
-	DefaultSnapshotEveryBlocks = 128
+	// DefaultSnapshotEveryBlocks divides the heights at which nodes keep snapshots. It is four minutes of
+	// staked blocks, so that a snapshot stays on offer for long enough to be chosen, and its fetch begun.
+	DefaultSnapshotEveryBlocks = 320
 	// offeredMax of the newest snapshots are kept whether or not anyone reads them.
 	offeredMax = 2
 	// An older snapshot is kept while peers read it, since fetching a large state takes hours. Keeping it keeps

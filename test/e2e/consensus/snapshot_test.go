@@ -28,7 +28,7 @@ import (
 
 func TestASnapshotFromATrustedBlockOutlastsBadPeersAndItsOwnCrashAndShowsItsProgress(t *testing.T) {
 	t.Parallel()
-	const pinned, pastBlocks = chain.DefaultSnapshotEveryBlocks, 125
+	const pinned, pastBlocks = chain.DefaultSnapshotEveryBlocks, chain.DefaultSnapshotEveryBlocks - 3
 	c := newCluster(t, quickRules(), 3, 0, 0, 0)
 	servers, taker := c.nodes[:3], c.nodes[3]
 	miner, staller, leaver := servers[0], servers[1], servers[2]
@@ -61,7 +61,7 @@ func TestASnapshotFromATrustedBlockOutlastsBadPeersAndItsOwnCrashAndShowsItsProg
 		return share
 	}
 	awaitShare(0.1)
-	progress := regexp.MustCompile(`fetching the snapshot at height 128: \d+ of \d+ accounts, about \S+ left`)
+	progress := regexp.MustCompile(`fetching the snapshot at height 320: \d+ of \d+ accounts, about \S+ left`)
 	c.await("`status` shows the progress and the time left", func(n *node) bool {
 		shown, _ := exec.CommandContext(t.Context(), harness.Program(), "status", "--node", n.URL).Output()
 		return progress.Match(shown)
@@ -82,7 +82,7 @@ func TestASnapshotFromATrustedBlockOutlastsBadPeersAndItsOwnCrashAndShowsItsProg
 		t.Errorf("it had %.2f of the snapshot when it was killed, and went on from %.2f", before, after)
 	}
 	c.await("it serves", func(n *node) bool { _, err := n.Block(t.Context(), "head"); return err == nil }, taker)
-	if log := c.log(taker); !progress.MatchString(log) || !strings.Contains(log, `msg="installed a snapshot" part=engine block=128:`) {
+	if log := c.log(taker); !progress.MatchString(log) || !strings.Contains(log, `msg="installed a snapshot" part=engine block=320:`) {
 		t.Error("its log lacks the progress, or the snapshot that it began")
 	}
 
