@@ -20,6 +20,9 @@ mean interval was 2.5% to 3.5% long at every block time (700, 2,000 and 3,000 ms
 to 10^12 a second) tried. I left the bias: total work grows at the hash rate whatever the difficulty,
 so the date of the handoff does not depend on it.
 
+**Later.** `t` is now the time that the miner spent hashing, since at the peak the whole interval dragged the difficulty down
+([mining at the peak](mining-at-the-peak.md)).
+
 **Two special cases.** Block 1 keeps the difficulty of genesis, because its interval only says when the
 miners were started. And a difficulty under 8 would round to itself for ever, so a very fast block adds one.
 

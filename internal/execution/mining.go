@@ -12,9 +12,9 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// fillsPerBlockTime limits a template to what can be executed in a small part of a block time. Every other
+// fillsPerBlockTime limits a template to what can be executed in half a block time. Every other
 // engine will need about as long, so a backlog that went into one block would hold up the whole network.
-const fillsPerBlockTime = 4
+const fillsPerBlockTime = 2
 
 // mining is the node as its miner sees it.
 type mining struct{ *node }

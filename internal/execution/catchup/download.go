@@ -59,7 +59,7 @@ func (s *Syncer) download(ctx context.Context, d download) error {
 				return err
 			}
 			s.arbiter.gained(d.bid)
-			report.advance(uint64(fetched.Count))
+			report.advance(uint64(fetched.count))
 			return nil
 		})
 		if err != nil {
@@ -105,28 +105,28 @@ func blocksIn(legs []leg) (count uint64) {
 }
 
 type checkedLeg struct {
-	span
+	count  uint32
 	blocks []*chain.Checked // Oldest first; none if they came some other way meanwhile.
 	final  []*ledger.Block  // Finalized payloads, which follow those.
 }
 
 func (s *Syncer) fetchLeg(ctx context.Context, d *download, l leg) (checkedLeg, error) {
-	fetched := checkedLeg{span: l.span}
+	fetched := checkedLeg{count: l.Count}
 	if err := s.arbiter.awaitFetch(ctx, d.bid); err != nil || s.chain.Has(l.Newest) {
 		return fetched, err
 	}
-	check, fetch := s.chain.CheckAhead, s.inFlight.share(s.fetchSpan)
+	check := s.chain.CheckAhead
 	if d.chain.Blocks() <= shortGapMax {
 		check = s.chain.Check // Nothing else is waiting for the processors.
 		if d.chain.Transfers() <= answerTransfers || l.Newest == d.chain.Tip().Hash() {
-			// Few peers may have a new block yet. The claimant can be slow on purpose, so nobody else waits for this.
-			l.holders.peer, fetch = d.claimant, s.fetchSpan
+			// Few peers may have a new block yet. But one alone would be slow to send many that are full.
+			l.holders.peer = d.claimant
 		}
 		if s.peers.AwaitGossip(ctx, l.Newest); s.chain.Has(l.Newest) {
 			return fetched, nil
 		}
 	}
-	blocks, err := fetch(ctx, l.holders, l.span)
+	blocks, err := s.fetchSpan(ctx, l.holders, l.span)
 	if err != nil {
 		return fetched, err
 	}
@@ -146,7 +146,6 @@ func (s *Syncer) fetchLeg(ctx context.Context, d *download, l leg) (checkedLeg, 
 }
 
 func (s *Syncer) importLeg(ctx context.Context, fetched checkedLeg) error {
-	defer s.inFlight.forget(fetched.span)
 	for _, checked := range fetched.blocks {
 		if err := s.chain.ImportChecked(checked); err != nil {
 			return err

@@ -46,7 +46,6 @@ type Syncer struct {
 	sources  *sources
 	progress *tracker
 	arbiter  arbiter
-	inFlight inFlight
 	// woken has Run look again at once.
 	woken chan struct{}
 }

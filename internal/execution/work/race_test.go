@@ -1,7 +1,6 @@
 package work
 
 import (
-	"cmp"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -165,7 +164,8 @@ func TestAThirdOfTheMinersNeitherGainFromChargingNorUpsetTheDifficulty(t *testin
 			got := (&race{tactic: tactic, delayMs: delayMs}).run(t)
 			without := (&race{tactic: tactic, delayMs: delayMs, wholeIntervals: true}).run(t)
 			t.Logf("%+v, delay %.0f ms: %.2f, and with whole intervals %.2f", tactic, delayMs, got, without)
-			if cmp.Or(got.difficulty < 0.3, got.difficulty > 3, got.attackers > without.attackers+0.03, got.share < without.share) {
+			upset := got.difficulty < 0.3 || got.difficulty > 3
+			if upset || got.attackers > without.attackers+0.03 || got.share < without.share {
 				t.Errorf("%+v, delay %.0f ms: %+v, and with whole intervals %+v", tactic, delayMs, got, without)
 			}
 		}
