@@ -8,7 +8,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// peerClockSlackMs is how far a peer's clock may differ before what it took is refused here.
+// peerClockSlackMs is how long after its expiry a transfer may come from a peer, who may have a slow clock.
 const peerClockSlackMs = 30_000
 
 // relayLifeMinMs is the life that a transfer must have left to travel between nodes: two slots, and a
@@ -180,10 +180,11 @@ func (p *Pool) release(ids []wire.Hash, claimed []int) {
 	}
 }
 
-// screen applies the rules that cost nothing.
+// screen applies the rules that cost nothing. There is no slack for an expiry that is too far: until a block
+// may include a transfer its payer risks nothing, so it could outbid everyone and then move its money away.
 func (p *Pool) screen(t *ledger.Transfer, nowMs, slackMs uint64) error {
 	switch {
-	case t.ExpiresAtMs > nowMs+slackMs+ledger.LifetimeMaxMs:
+	case t.ExpiresAtMs > nowMs+ledger.LifetimeMaxMs:
 		return ErrExpiryTooFar
 	case t.ExpiresAtMs+slackMs < nowMs:
 		return ErrPastExpiry

@@ -76,3 +76,21 @@ func TestABlockDatedFarAheadExpiresNothing(t *testing.T) {
 		t.Error("a new transfer is refused")
 	}
 }
+
+// Until a block may include a transfer its payer risks nothing, and has time to move the money away.
+func TestFeesThatNoBlockCanTakeYetDisplaceNobodyAndRaiseNoSuggestion(t *testing.T) {
+	for lifeMs, outbids := range map[uint64]bool{ledger.LifetimeMaxMs: true, ledger.LifetimeMaxMs + 25_000: false} {
+		b := newBench(t, 8, vfs.NewMem())
+		honest, bids := b.fill(9, 4), make([]ledger.Transfer, 8)
+		for i := range bids {
+			bids[i] = b.signed(1, func(t *ledger.Transfer) { t.Fee, t.ExpiresAtMs = 1000, b.nowMs+lifeMs })
+		}
+		b.AddRemote(bids)
+		b.tick()
+		fee, displaced, refused := b.SuggestedFee(), !b.Has(b.id(honest[0])), len(b.fill(8, 1)) == 0
+		if fee > 1 != outbids || displaced != outbids || refused != outbids || len(b.candidates()) == 0 {
+			t.Errorf("bids that live %d ms: suggests %d, displaced %t, refuses %t, and a block would take %d",
+				lifeMs, fee, displaced, refused, len(b.candidates()))
+		}
+	}
+}

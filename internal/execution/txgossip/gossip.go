@@ -303,7 +303,7 @@ func (r *Gossip) judgeArrivals() {
 		case errors.Is(err, mempool.ErrKnown):
 			r.count.duplicates.Inc()
 			r.debitWaste(a, wasteOfKnown)
-		case errors.Is(err, mempool.ErrExpiring):
+		case errors.Is(err, mempool.ErrExpiring), errors.Is(err, mempool.ErrExpiryTooFar):
 			// It cost one hash. If that counted as waste, a payer could time its transfers so that honest
 			// peers ran out of allowance and went unheard.
 			r.count.refused.Inc()
