@@ -78,6 +78,7 @@ type entry struct {
 	timeMs uint64
 	backup int
 	sender p2p.PeerID // Empty if the block was offered.
+	origin string     // The sender's subnet.
 	askers map[p2p.PeerID]*asker
 	expiry *time.Timer
 	// over is closed when the entry is reconstructed, or dropped incomplete.
@@ -131,20 +132,20 @@ func (x *Exchange) cache(d *partialBlock, timeMs uint64, timeouts time.Duration)
 // leastNeeded returns a block whose time is long past or far ahead, if there is one. Among the others it returns
 // one of the worst rank, since a third of the stake has many backups in each round, and can date their blocks
 // nearer to now than the first rank's. Then it goes by the distance from now. Anyone can copy a work block
-// under false short ids, so among equals it picks one from the sender of the most. It requires mu.
+// under false short ids, so among equals it picks one from the subnet that sent the most. It requires mu.
 func (x *Exchange) leastNeeded() *entry {
 	nowMs, currentMs := x.config.Clock.NowMs(), uint64((currentFor * x.config.Timeout).Milliseconds())
 	distance := func(e *entry) uint64 { return max(e.timeMs, nowMs) - min(e.timeMs, nowMs) }
-	sent := map[p2p.PeerID]int{}
+	sent := map[string]int{}
 	for _, e := range x.cached {
-		sent[e.sender]++
+		sent[e.origin]++
 	}
 	return slices.MaxFunc(x.cached, func(a, b *entry) int {
 		return cmp.Or(
 			cmp.Compare(max(distance(a), currentMs), max(distance(b), currentMs)),
 			cmp.Compare(a.backup, b.backup),
 			cmp.Compare(distance(a), distance(b)),
-			cmp.Compare(sent[a.sender], sent[b.sender]),
+			cmp.Compare(sent[a.origin], sent[b.origin]),
 		)
 	})
 }

@@ -57,3 +57,14 @@ func TestANonPeerIsSentOnlyWhatThisNodeHasOffered(t *testing.T) {
 		}
 	}
 }
+
+// Four subnets can be more of a node's peers than it has places for blocks.
+func TestOneFalseCopyFromEachOfManyIdentitiesCannotCrowdOutTheTrueOne(t *testing.T) {
+	nodes, block := connected(t, 2, unhurried), blockOf(300)
+	nodes[0].Offer(block)
+	finish := nodes[1].begin(block, nodes[0])
+	for i := range blocksMax + 2 {
+		nodes[1].beginFalse(block, p2p.PeerID([]byte{byte(i)})) // Hosts that are not connected share a subnet.
+	}
+	mustFill(t, finish, block)
+}

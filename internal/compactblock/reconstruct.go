@@ -45,10 +45,11 @@ type Job struct {
 // finish, which reconstructs it. That fails with [ledger.ErrWrongBody] if the short ids were not the block's own.
 func (x *Exchange) Begin(job Job) (finish func(context.Context) (*ledger.Block, error)) {
 	d := newPartialBlock(x.config.ChainID, job.Block.Header.Hash(), job.ShortIDs)
+	origin, _ := x.config.Host.Origin(job.Sender)
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	e := x.cache(d, job.Block.Header.TimeMs, reconstructsFor)
-	e.sender, e.backup = job.Sender, job.Backup
+	e.sender, e.origin, e.backup = job.Sender, origin, job.Backup
 	e.plan = plan{timeout: x.config.Timeout, cursor: rand.IntN(len(job.ShortIDs)), asked: map[p2p.PeerID]*batch{}}
 	e.movedAt = time.Now()
 	f := &reconstruction{Exchange: x, job: job, entry: e, began: e.movedAt}
