@@ -117,7 +117,8 @@ type Chain struct {
 	headAllowed bool // The head has been checked against the current settings.
 	// These change under mu alone.
 	signals signals
-	rivals  []wire.Hash // The first terminal blocks that peers offered, whatever became of them.
+	rivals  quota // Terminal blocks.
+	late    quota // Other work blocks, from when the head was past mining.
 	eras    uint64
 	changed chan struct{}
 }

@@ -158,3 +158,31 @@ func TestBlocksCanBeUndoneWhoeverTheirFeesWentTo(t *testing.T) {
 	node.Take(rival[1:]...)
 	node.WantHead(chaintest.Last(rival))
 }
+
+// While the beacon chain is awaited, time passes and the head gains no work. That lets a fork bring its
+// difficulty down and stay near the head, so its blocks, whatever their size, cost a fraction of a real one.
+func TestWhileTheHeadIsTerminalOnlySoManyBlocksBelowTheThresholdAreTaken(t *testing.T) {
+	for height, want := range map[uint64]int{6: 128, 60: 150} {
+		net, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(height)
+		maker, node := net.Node(settings), net.Node(settings)
+		blocks := mined(node, 6)
+		maker.Take(blocks[1])
+		fork := blocks[1]
+		for range 6 {
+			fork = maker.Make(ledger.KindWork, fork, 8*chaintest.BlockTimeMs)
+			node.Take(fork)
+		}
+		taken := 6
+		for cheap := maker.Mine(fork); taken < 150; taken++ {
+			cheap = chaintest.Altered(cheap, func(b *ledger.Block) { b.Header.Signal[0]++ })
+			if !node.Contends(&cheap.Header) {
+				break
+			}
+			node.Take(cheap)
+		}
+		if taken != want {
+			t.Errorf("with the threshold at height %d, %d blocks were taken, of difficulty %d where the head's is %d",
+				height, taken, fork.Header.Difficulty, node.Head().Difficulty)
+		}
+	}
+}

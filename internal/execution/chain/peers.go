@@ -19,7 +19,24 @@ const (
 	contendingBlocks = 16
 	// unaskedTerminalsMax is far more rivals than honest miners make.
 	unaskedTerminalsMax = 32
+	// unaskedLateMax is likewise for the other work blocks that come once the head is past mining.
+	unaskedLateMax = 128
 )
+
+// A quota is the first so many blocks of some kind that peers offered, whatever became of them.
+type quota []wire.Hash
+
+func (q quota) shutsOut(block wire.Hash, limit int) bool {
+	return len(q) == limit && !slices.Contains(q, block)
+}
+
+// quotaFor returns the quota that a work block counts against, and its limit. The caller holds mu.
+func (c *Chain) quotaFor(header *ledger.Header) (_ *quota, limit int) {
+	if c.Rule().Terminal(header) {
+		return &c.rivals, unaskedTerminalsMax
+	}
+	return &c.late, unaskedLateMax
+}
 
 // Contends reports whether a block's claim of work is enough for it to be taken from a peer, with
 // its ancestors. On an old fork false timestamps bring the difficulty down to nothing, and the
@@ -28,13 +45,16 @@ const (
 //
 // A handoff that stalls gives them that room, just under the threshold. So terminal blocks are
 // counted, valid or not, and past a limit a node that has one takes another only when a payload extends it.
+// The blocks just below them are as cheap, so those are counted too, and then taken only as ancestors.
 func (c *Chain) Contends(header *ledger.Header) bool {
 	c.mu.RLock()
 	rule, head := c.Rule(), c.head.Header
-	flooded := c.pastWork() && len(c.rivals) == unaskedTerminalsMax && !slices.Contains(c.rivals, header.Hash())
+	own, limit := c.quotaFor(header)
+	hash := header.Hash()
+	flooded := c.pastWork() && (c.rivals.shutsOut(hash, unaskedTerminalsMax) || own.shutsOut(hash, limit))
 	c.mu.RUnlock()
 	if flooded {
-		return c.wanted.Contains(header.Hash())
+		return c.wanted.Contains(hash)
 	}
 	ours, theirs := rule.Counted(head.TotalWork), rule.Counted(header.TotalWork)
 	if theirs >= ours || rule.Terminal(header) {
@@ -46,15 +66,18 @@ func (c *Chain) Contends(header *ledger.Header) bool {
 	return (ours-theirs)/contendingBlocks < head.Difficulty && header.Difficulty >= head.Difficulty/contendingBlocks
 }
 
-// CountRival counts a block, whose header has been checked, against the limit on terminal blocks if it is one.
+// CountRival counts a block, whose header has been checked, against the limits of [Chain.Contends].
 func (c *Chain) CountRival(header *ledger.Header) {
-	if !c.Rule().Terminal(header) {
+	c.mu.RLock()
+	counts := c.Rule().Terminal(header) || header.Kind == ledger.KindWork && c.pastWork()
+	c.mu.RUnlock()
+	if !counts {
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if hash := header.Hash(); len(c.rivals) < unaskedTerminalsMax && !slices.Contains(c.rivals, hash) {
-		c.rivals = append(c.rivals, hash)
+	if q, limit := c.quotaFor(header); len(*q) < limit && !slices.Contains(*q, header.Hash()) {
+		*q = append(*q, header.Hash())
 	}
 }
 

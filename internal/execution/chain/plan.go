@@ -62,7 +62,7 @@ func (c *Chain) swapSettings(old, next *settings) (err error) {
 			c.settings.Store(old)
 			return
 		}
-		c.headAllowed, c.terminals, c.rivals, c.signals.fault = false, nil, nil, ""
+		c.headAllowed, c.terminals, c.rivals, c.late, c.signals.fault = false, nil, nil, nil, ""
 	})
 	return err
 }
