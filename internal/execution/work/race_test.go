@@ -25,6 +25,8 @@ const (
 // A tactic is how the attacker departs from honest mining.
 type tactic struct {
 	backdates, postdates, withholds bool
+	// replaces has it mine a sibling of an honest tip, with just enough difficulty to outweigh that.
+	replaces bool
 }
 
 type raceBlock struct {
@@ -74,6 +76,13 @@ func (r *race) tip(miner int) (best *raceBlock, sinceMs float64) {
 
 func (r *race) template(miner int) *raceBlock {
 	parent, sinceMs := r.tip(miner)
+	if miner == attacker && r.replaces && parent.miner != attacker && parent.parent != nil {
+		b := &raceBlock{Header: parent.Header, parent: parent.parent, miner: miner, sentMs: r.nowMs}
+		b.Difficulty, b.TotalWork = b.Difficulty+1, b.TotalWork+1
+		if Check(&b.parent.Header, &b.Header, raceBlockTimeMs) == nil {
+			return b
+		}
+	}
 	b := &raceBlock{parent: parent, miner: miner, sentMs: r.nowMs}
 	b.Height, b.TimeMs = parent.Height+1, uint64(r.nowMs)
 	hashedMs := uint64(r.nowMs - sinceMs)
@@ -183,6 +192,18 @@ func TestAChargeIsNeverEasierThanTheWholeIntervalNorHarderThanAnInstant(t *testi
 	for _, difficulty := range []ledger.Work{1279, 1708} {
 		if Check(&parent, &ledger.Header{TimeMs: 5000, Difficulty: difficulty, TotalWork: 1600 + difficulty}, 1000) == nil {
 			t.Errorf("difficulty %d passed", difficulty)
+		}
+	}
+}
+
+// The heavier of two siblings wins, and a miner chooses its own block's weight. So it can undo an honest block
+// with each of its own, but no more than that.
+func TestAMinerThatOutweighsItsSiblingsGainsNoMoreThanTheBlocksThatItReplaces(t *testing.T) {
+	for _, delayMs := range []float64{0, 500, 1500} {
+		got := (&race{tactic: tactic{replaces: true}, delayMs: delayMs}).run(t)
+		t.Logf("delay %.0f ms: %.2f", delayMs, got)
+		if got.attackers > attackerShare/(1-attackerShare) {
+			t.Errorf("delay %.0f ms: the attacker has %.2f of the chain", delayMs, got.attackers)
 		}
 	}
 }
