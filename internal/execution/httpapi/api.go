@@ -62,8 +62,9 @@ func New(config Config) *Server {
 	s := &Server{
 		Config: config,
 		gate: admission.New(admission.Config{
-			MemoryBytes: config.Limits.MemoryMB << 20, RequestsPerSecond: config.Limits.RequestsPerSecond,
-			TrustedProxies: proxies, Logger: config.Logger,
+			MemoryBytes: config.Limits.MemoryMB << 20, Backlog: config.Pool.Bytes,
+			RequestsPerSecond: config.Limits.RequestsPerSecond,
+			TrustedProxies:    proxies, Logger: config.Logger,
 		}),
 		watches:  newWatches(),
 		version:  process.Version(),

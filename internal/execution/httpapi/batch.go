@@ -81,6 +81,7 @@ func (s *Server) submitBatch(c *call, wish receiptWish) ([]*inquiry, error) {
 	for i, q := range inquiries {
 		q.index = i
 	}
+	c.DropBody(body)
 	return inquiries, nil
 }
 
@@ -92,6 +93,8 @@ func (s *Server) submitAll(c *call, texts []json.RawMessage, wish receiptWish) [
 		q := &inquiry{wish: wish}
 		if transfer, problem := rest.DecodeTransfer(text); problem != nil {
 			q.err = problem
+		} else if s.outbid(&transfer) {
+			q.err = mempoolFull()
 		} else {
 			decoded, transfers = append(decoded, q), append(transfers, &transfer)
 		}

@@ -28,6 +28,8 @@ func (s *Server) sendTransfer(c *call) error {
 		transfer, problem := rest.DecodeTransfer(body)
 		if problem != nil {
 			return problem
+		} else if s.outbid(&transfer) {
+			return mempoolFull()
 		}
 		checked, err := s.Pool.Check(&transfer)
 		if err != nil {
@@ -50,6 +52,21 @@ func (s *Server) optionsOf(r *http.Request) (poll longPoll, wish receiptWish, er
 		wish, err = receiptWishOf(r)
 	}
 	return poll, wish, err
+}
+
+// outbid reports whether a transfer can be refused unchecked. One that is in a block, or has expired,
+// is not: its sender is asking for an outcome, and work that was accepted comes first.
+func (s *Server) outbid(transfer *ledger.Transfer) bool {
+	if !s.Pool.Outbid(transfer) {
+		return false
+	}
+	status, err := s.statusOf(transfer.ID(s.Chain.ChainID()), max(transfer.ExpiresAtMs, 1))
+	return err == nil && status.Status == rest.Pending
+}
+
+func mempoolFull() *rest.Problem {
+	return rest.NewProblem(rest.CodeBusy,
+		"the mempool is full of transfers that go before this one; this is no verdict, so send it again shortly")
 }
 
 // take submits a transfer, and makes q the inquiry about it.
@@ -94,8 +111,7 @@ func (s *Server) submit(c *call, checked *mempool.Checked, expiresAtMs uint64) (
 	case errors.Is(err, mempool.ErrUnfunded):
 		return status, rest.NewProblem(rest.CodeUnfunded, "the payer cannot cover this fee and those of its waiting transfers; %s once it is funded", noVerdict)
 	case errors.Is(err, mempool.ErrFull):
-		return status, rest.NewProblem(rest.CodeBusy,
-			"the mempool is full of transfers that pay as much, and this payer has its share; %s shortly", noVerdict)
+		return status, mempoolFull()
 	default:
 		return status, err
 	}

@@ -31,6 +31,9 @@ var (
 	ErrFull     = errors.New("the pool is full")
 )
 
+// ErrOutbid is an [ErrFull] that was found before any work was done. See [Pool.Outbid].
+var ErrOutbid = fmt.Errorf("%w of transfers that go before this one", ErrFull)
+
 var errBadSignature = fmt.Errorf("%w: %w", ErrInvalid, ledger.ErrBadSignature)
 
 // Checked is a transfer that is well formed and rightly signed. Only [Pool.Check] makes one.
@@ -164,6 +167,9 @@ func (p *Pool) claim(transfers []ledger.Transfer, ids []wire.Hash, errs []error)
 		fingerprint := p.fingerprint(&transfers[i].Signature)
 		if other, busy := p.checking[id]; p.has(id) || (busy && other == fingerprint) {
 			errs[i] = ErrKnown
+			continue
+		} else if p.outbid(&transfers[i]) {
+			errs[i] = ErrOutbid
 			continue
 		}
 		p.checking[id] = fingerprint

@@ -61,6 +61,19 @@ func (q *queues) bucketFor(t *ledger.Transfer, balance ledger.Amount) bucket {
 	return own
 }
 
+// Outbid reports whether the pool is full, does not know the transfer, and would have no place for
+// it even if it were rightly signed and funded. That costs a few hashes, so under a flood it is asked
+// before the signature is checked or the ledger read.
+func (p *Pool) Outbid(t *ledger.Transfer) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.outbid(t) && !p.has(t.ID(p.config.ChainID))
+}
+
+func (p *Pool) outbid(t *ledger.Transfer) bool {
+	return p.full() && p.waiting.victim(&item{transfer: *t, bucket: max(bucketOf(t.Fee), p.waiting.lowest)}) == 0
+}
+
 // SuggestedFee is enough for a transfer to be in one of the next few blocks, as of the last second.
 func (p *Pool) SuggestedFee() ledger.Amount {
 	p.mu.Lock()
@@ -86,7 +99,7 @@ func (p *Pool) suggest() {
 			break
 		}
 	}
-	if q.len() >= p.config.TransfersMax && q.doubted.last == 0 && q.len() > 0 {
+	if p.full() && q.doubted.last == 0 && q.len() > 0 {
 		p.suggested = max(p.suggested, 2*min(q.bid(q.weakest.at(0)), math.MaxUint64/2))
 	}
 }

@@ -118,3 +118,24 @@ func TestTheSuggestedFeeGetsPastAFloodAndFallsWhenItEnds(t *testing.T) {
 	b.HeadMoved(nil, b.block(b.candidates()[:size/2]...))
 	wantSuggested("afterwards", 1)
 }
+
+func TestAFullPoolRefusesBeforeItChecksASignatureOrReadsABalance(t *testing.T) {
+	b := newBench(t, 4, vfs.NewMem())
+	for range 4 {
+		long := b.unsigned(1)
+		long.Memo = []byte{1}
+		_ = b.submit(long)
+	}
+	if b.Len() != 2 {
+		t.Errorf("%d transfers with memos fit in four places", b.Len())
+	}
+	held, reads := b.candidates()[0], b.reads.Load()
+	forged, dearer := b.unsigned(1), b.signed(1, func(t *ledger.Transfer) { t.Fee = 2 })
+	if !b.Outbid(&forged) || b.Outbid(&held) || b.Outbid(&dearer) {
+		t.Error("only the new transfer that pays no more is outbid")
+	}
+	if errs := b.AddRemote([]ledger.Transfer{forged, held}); !errors.Is(errs[0], ErrOutbid) ||
+		!errors.Is(errs[1], ErrKnown) || b.reads.Load() != reads {
+		t.Errorf("from a peer: %v, after %d reads", errs, b.reads.Load()-reads)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -32,7 +33,7 @@ type Ledger interface {
 type Config struct {
 	ChainID      wire.Hash
 	MinFee       ledger.Amount
-	TransfersMax int
+	TransfersMax int // One with a memo counts as two.
 	Clock        clock.Clock
 	FS           vfs.FS
 	Dir          string // For the journal.
@@ -45,7 +46,8 @@ type Pool struct {
 	journal *journal
 	seed    maphash.Seed
 	wake    chan struct{}
-	opened  time.Time // Monotonic.
+	opened  time.Time    // Monotonic.
+	bytes   atomic.Int64 // As of the last insertion or upkeep.
 
 	mu         sync.Mutex // Guards all below.
 	waiting    *queues
@@ -94,6 +96,9 @@ func (p *Pool) Len() int {
 	defer p.mu.Unlock()
 	return p.waiting.len()
 }
+
+// Bytes is about the memory that the waiting transfers take. It takes no lock.
+func (p *Pool) Bytes() int { return int(p.bytes.Load()) }
 
 // Has reports whether the transfer is waiting, or was lately included.
 func (p *Pool) Has(id wire.Hash) bool {
@@ -224,7 +229,7 @@ func (p *Pool) takeBack(orphans []*item) (returned []savedTransfer) {
 		newcomer := p.waiting.held(e.transfer.Payer).count == 0
 		if e.transfer.ExpiresAtMs < passedMs {
 			p.expired.put(e.id, e.transfer.ExpiresAtMs)
-		} else if !p.has(e.id) && (!newcomer || p.waiting.len() < p.config.TransfersMax) && p.reinsert(e) {
+		} else if !p.has(e.id) && (!newcomer || !p.full()) && p.reinsert(e) {
 			if newcomer {
 				p.waiting.requeue(e.transfer.Payer, true)
 			}
@@ -237,8 +242,10 @@ func (p *Pool) takeBack(orphans []*item) (returned []savedTransfer) {
 // passedMs is the time that both the chain and the clock have reached. Either alone may be far ahead.
 func (p *Pool) passedMs() uint64 { return min(p.headTimeMs, p.config.Clock.NowMs()) }
 
+func (p *Pool) full() bool { return p.waiting.places() >= p.config.TransfersMax }
+
 func (p *Pool) insert(e *item) error {
-	if p.waiting.len() >= p.config.TransfersMax {
+	for p.full() {
 		victim := p.waiting.victim(e)
 		if victim == 0 {
 			return ErrFull
@@ -248,13 +255,14 @@ func (p *Pool) insert(e *item) error {
 	if !p.waiting.add(e) {
 		return ErrFull
 	}
+	p.bytes.Store(int64(p.waiting.bytes()))
 	return nil
 }
 
 // reinsert takes a transfer whose payer's balance has not been read. So its fee displaces nobody,
 // and puts it ahead of others only once the next audit has found the money.
 func (p *Pool) reinsert(e *item) bool {
-	if e.bucket = p.waiting.lowest; p.waiting.len() < p.config.TransfersMax {
+	if e.bucket = p.waiting.lowest; !p.full() {
 		e.bucket = p.waiting.bucketFor(&e.transfer, math.MaxUint64)
 	}
 	if p.insert(e) != nil {

@@ -251,6 +251,9 @@ func TestAFullPoolIsWithinItsBytesAndGivesThemBack(t *testing.T) {
 		b.waiting.add(it)
 	}
 	full := heapBytes() - before
+	if counted := float64(b.waiting.bytes()); counted < full || counted > 1.1*full {
+		t.Errorf("the pool counts %.0f bytes, and takes %.0f", counted, full)
+	}
 	listed := map[wire.Hash]int{}
 	for id, transfer := range b.All() {
 		if listed[id]++; b.id(*transfer) != id || listed[id] > 1 {

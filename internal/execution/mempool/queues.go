@@ -71,6 +71,8 @@ type queues struct {
 	entries slab[entry]
 	memos   slab[memo]
 	lanes   slab[lane]
+	// memoCount is how many entries have a memo.
+	memoCount int
 
 	// The keys are hashes under a secret seed, at a third of the memory. Each look-up compares the
 	// whole id or address, and the rare newcomer whose key is taken is turned away.
@@ -99,6 +101,12 @@ func (q *queues) key(name [32]byte) uint64 { return maphash.Comparable(q.seed, n
 func (q *queues) len() int                 { return len(q.byID) }
 func (q *queues) entryLinks(i slot) *links { return &q.entries.at(i).links }
 func (q *queues) laneLinks(i slot) *links  { return &q.lanes.at(i).links }
+
+// places counts a transfer with a memo twice, because it takes nearly twice the memory.
+func (q *queues) places() int { return q.len() + q.memoCount }
+
+// bytes is the memory in use, indexes included. A test holds the figures to the heap.
+func (q *queues) bytes() int { return 220*q.len() + 125*q.weakest.Len() + 165*q.memoCount }
 
 func (q *queues) lineOf(i slot) *list {
 	if q.isDoubted[i] {
@@ -194,6 +202,7 @@ func (q *queues) add(it *item) bool {
 		m := memo{length: uint8(len(t.Memo))}
 		copy(m.bytes[:], t.Memo)
 		e.memo = q.memos.put(m)
+		q.memoCount++
 	}
 	i, l := q.entries.put(e), q.lanes.at(owner)
 	q.byID[idKey] = i
@@ -214,6 +223,7 @@ func (q *queues) remove(i slot) {
 	q.entries.free(i)
 	if e.memo != 0 {
 		q.memos.free(e.memo)
+		q.memoCount--
 	}
 	if l.fees -= e.fee; l.bucket > q.lowest {
 		l.amounts -= e.amount

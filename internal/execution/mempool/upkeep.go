@@ -67,6 +67,7 @@ func (p *Pool) retire() {
 			p.waiting.remove(i)
 		}
 	}
+	p.bytes.Store(int64(p.waiting.bytes()))
 }
 
 // overdue returns what is due to be offered again. It looks only at the front of the line, since
@@ -159,7 +160,7 @@ func (p *Pool) shedUnfunded() {
 func (p *Pool) payersToAudit() (addresses []ledger.Address) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.waiting.len() < min(p.config.TransfersMax/2, ledger.TransfersMax) {
+	if p.waiting.places() < min(p.config.TransfersMax/2, ledger.TransfersMax) {
 		return nil
 	}
 	for _, i := range p.waiting.byPayer {

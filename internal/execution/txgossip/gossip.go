@@ -303,9 +303,10 @@ func (r *Gossip) judgeArrivals() {
 		case errors.Is(err, mempool.ErrKnown):
 			r.count.duplicates.Inc()
 			r.debitWaste(a, wasteOfKnown)
-		case errors.Is(err, mempool.ErrExpiring), errors.Is(err, mempool.ErrExpiryTooFar):
-			// It cost one hash. If that counted as waste, a payer could time its transfers so that honest
-			// peers ran out of allowance and went unheard.
+		case errors.Is(err, mempool.ErrExpiring), errors.Is(err, mempool.ErrExpiryTooFar),
+			errors.Is(err, mempool.ErrOutbid):
+			// It cost one hash. If that counted as waste, a flood, or transfers timed for it, would make
+			// honest peers run out of allowance and go unheard.
 			r.count.refused.Inc()
 			r.router.Refuse(a)
 		case !errors.Is(err, mempool.ErrInvalid):

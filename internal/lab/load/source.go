@@ -56,7 +56,7 @@ func newSource(m *Merchants, block int) *source {
 		payees: newZipf(len(m.Accounts.Merchants), l.PayeeSkew),
 	}
 	if l.Batch > 0 {
-		s.batcher = &batcher{Merchants: m, size: l.Batch, byNode: map[int]*batch{}}
+		s.batcher = &batcher{Merchants: m, size: l.Batch, resends: l.BatchResends, byNode: map[int]*batch{}}
 	}
 	return s
 }
@@ -79,7 +79,7 @@ type payment struct {
 	merchant int
 	till     []int
 	failures int
-	// batcher is set until the first call, if that is to be shared.
+	// batcher is set while the next call is to be shared.
 	batcher *batcher
 }
 

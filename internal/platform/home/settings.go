@@ -37,7 +37,7 @@ type Settings struct {
 type API struct {
 	Listen            string   `toml:"listen" comment:"Address of the public HTTP API."`
 	RequestsPerSecond int      `toml:"requests_per_second" comment:"Requests a second from each client address; 0 is no limit."`
-	MemoryMB          int      `toml:"memory_mb" comment:"Memory for all clients together. A connection or a long poll takes about 27 kB."`
+	MemoryMB          int      `toml:"memory_mb" comment:"Memory for all clients together, less what waiting transfers take, down to a third. A connection or a long poll takes about 27 kB."`
 	TrustedProxies    []string `toml:"trusted_proxies,omitempty" comment:"Addresses or prefixes of reverse proxies whose X-Forwarded-For is believed."`
 }
 
@@ -63,7 +63,7 @@ func (a API) Proxies() (prefixes []netip.Prefix, _ error) {
 type Engine struct {
 	AdminListen     string    `toml:"admin_listen" comment:"Address for profiling; empty is off. Keep it on loopback."`
 	HashesPerSecond uint64    `toml:"hashes_per_second" comment:"Cap on mining; 0 does not mine."`
-	PoolTransfers   int       `toml:"pool_transfers" comment:"Most transfers that may wait for a block, at 250 to 510 bytes each."`
+	PoolTransfers   int       `toml:"pool_transfers" comment:"Most transfers that may wait for a block, at up to 345 bytes each. One with a memo counts twice."`
 	CacheMB         int       `toml:"cache_mb" comment:"Memory for caching the store."`
 	TrustedBlock    wire.Hash `toml:"trusted_block,omitempty" comment:"A buried work block from whose snapshot an empty disk may start."`
 	SnapshotBeyond  uint64    `toml:"snapshot_beyond" comment:"Blocks behind finality beyond which to fetch a snapshot, not replay; 0 goes by the size of the state."`
@@ -92,7 +92,7 @@ type P2P struct {
 func DefaultSettings() Settings {
 	return Settings{
 		LogLevel: "info",
-		API:      API{Listen: "127.0.0.1:8420", RequestsPerSecond: 2000, MemoryMB: 144},
+		API:      API{Listen: "127.0.0.1:8420", RequestsPerSecond: 2000, MemoryMB: 100},
 		Engine: Engine{
 			PoolTransfers: 200_000, CacheMB: 16, ServeMbitS: 5,
 			P2P: P2P{Listen: "/ip4/0.0.0.0/tcp/8430", Peers: 16},

@@ -109,7 +109,7 @@ func TestTheBudgetHoldsWhateverClientsDo(t *testing.T) {
 						open.Connections, open.Bytes = open.Connections+1, open.Bytes+c.account.bytes()
 					}
 				}
-				if open != g.Usage() || open.Bytes > g.memory.budget || len(g.memory.holders) > open.Connections {
+				if open != g.Usage() || open.Bytes > g.memory.budget() || len(g.memory.holders) > open.Connections {
 					t.Fatalf("%+v is open, and %+v is counted", open, g.Usage())
 				}
 			},
@@ -243,4 +243,19 @@ func TestSlowChoresKeepNobodyFromATurn(t *testing.T) {
 			t.Errorf("%d turns are free, and %d places for a chore", g.turns.free, g.chores.free)
 		}
 	})
+}
+
+func TestABacklogTakesItsMemoryFromClientsButLeavesThemAThird(t *testing.T) {
+	backlog := 0
+	g := New(Config{MemoryBytes: 12 * connectionBytes, Backlog: func() int { return backlog }})
+	owner := &g.clientAt(netip.MustParseAddr("192.0.2.1")).memory
+	for _, c := range []struct{ backlog, want int }{{0, 12}, {5, 7}, {100, 4}, {0, 12}} {
+		backlog = c.backlog * connectionBytes
+		for range 20 {
+			g.memory.open(&account{evict: func() {}}, owner)
+		}
+		if open := g.Usage().Connections; open != c.want {
+			t.Errorf("%+v: %d connections are open", c, open)
+		}
+	}
 }

@@ -117,6 +117,10 @@ func (c *Call) Keep(bytes int) error {
 	return err
 }
 
+// DropBody ends the charge for a request's body, when the call holds neither it nor anything decoded
+// from it that [Call.Keep] has not charged for. Otherwise a batch would pay for its text while it waits.
+func (c *Call) DropBody(body []byte) { c.gate.memory.forget(c.account, len(body)*bytesPerByte) }
+
 // standAside delays a call that is over its client's rate, and reports whether it was. If there is
 // no room for it to wait, the client must connect again instead.
 func (c *Call) standAside(ctx context.Context) bool {

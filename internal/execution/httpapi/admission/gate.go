@@ -36,11 +36,21 @@ const (
 type Config struct {
 	// MemoryBytes is the budget of all clients together.
 	MemoryBytes int
+	// Backlog is optional, and must not block. It gives the bytes of accepted work that the node still
+	// holds. They come out of the same budget, but leave clients at least a third of it.
+	Backlog func() int
 	// RequestsPerSecond limits each client. Zero is no limit.
 	RequestsPerSecond int
 	// TrustedProxies are believed when they say, in X-Forwarded-For, whose call they pass on.
 	TrustedProxies []netip.Prefix
 	Logger         *slog.Logger
+}
+
+func (c Config) budget() int {
+	if c.Backlog == nil {
+		return c.MemoryBytes
+	}
+	return max(c.MemoryBytes-c.Backlog(), c.MemoryBytes/3)
 }
 
 // Gate admits the connections and calls of one HTTP server.
@@ -75,7 +85,7 @@ func New(config Config) *Gate {
 	subnets, _ := lru.New[netip.Addr, *subnet](clientsMax)
 	return &Gate{
 		config: config, clients: clients, subnets: subnets,
-		memory: newMemory(config.MemoryBytes), turns: newTurns(turnsMax), chores: newTurns(1), way: newRightOfWay(),
+		memory: newMemory(config.budget), turns: newTurns(turnsMax), chores: newTurns(1), way: newRightOfWay(),
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 
 // memory is the budget of all connections. It does no I/O, except to call evict, outside its lock.
 type memory struct {
-	budget int
+	budget func() int
 
 	mu          sync.Mutex
 	connections int
@@ -45,7 +45,7 @@ type account struct {
 
 func (a *account) bytes() int { return connectionBytes + a.request + a.answer }
 
-func newMemory(budget int) *memory {
+func newMemory(budget func() int) *memory {
 	return &memory{budget: budget, idle: memoryShare{subnet: new(subnetMemory)}, holders: map[*memoryShare]struct{}{}}
 }
 
@@ -82,13 +82,20 @@ func (m *memory) rest(a *account) {
 	m.move(a, &m.idle)
 }
 
+// forget ends the charge for bytes that were received, and are no longer held.
+func (m *memory) forget(a *account, cost int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.debit(a, max(a.request-cost, a.lastRead), a.answer)
+}
+
 // reserve charges for an answer, in place of the last one. It refuses one that does not fit, if
 // room for it could only come from the same client's other calls.
 func (m *memory) reserve(a *account, size int) bool {
 	m.mu.Lock()
 	defer m.unlockWithinBudget()
 	m.debit(a, a.request, size)
-	if size > connectionBytes && m.bytes-m.idle.bytes > m.budget && m.heaviest() == a.share {
+	if size > connectionBytes && m.bytes-m.idle.bytes > m.budget() && m.heaviest() == a.share {
 		m.debit(a, a.request, 0)
 		return false
 	}
@@ -101,7 +108,7 @@ func (m *memory) reserve(a *account, size int) bool {
 func (m *memory) roomy(a *account) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	room := m.budget - m.budget/4
+	room := m.budget() * 3 / 4
 	return a.share != nil && (m.bytes-m.idle.bytes <= room || a.share.bytes*a.share.subnet.holders*m.subnets <= room)
 }
 
@@ -121,7 +128,7 @@ func (m *memory) usage() Usage {
 // client that holds most, since work that has been accepted comes first.
 func (m *memory) unlockWithinBudget() {
 	var victims []*account
-	for m.bytes > m.budget {
+	for m.bytes > m.budget() {
 		entry := m.idle.accounts.Front()
 		if entry == nil {
 			entry = m.heaviest().accounts.Back()

@@ -13,7 +13,7 @@ func TestAllTheAddressesOfASubnetHaveOneShareOfMemory(t *testing.T) {
 	const run = 2 << 20 // An answer of /v1/ledger, without which a shop hears of no payment.
 	for _, addresses := range []int{1, 256} {
 		g := New(Config{MemoryBytes: 144 << 20})
-		for i := range g.memory.budget / connectionBytes {
+		for i := range g.memory.budget() / connectionBytes {
 			g.connect(fmt.Sprint("10.0.0.", i%addresses))
 		}
 		if err := g.connect(shop).Reserve(run); err != nil {
