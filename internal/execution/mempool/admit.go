@@ -223,6 +223,9 @@ func (p *Pool) admit(e *item) error {
 	}
 	e.scheduleOffer(p.uptimeMs())
 	e.bucket = p.waiting.bucketFor(&e.transfer, balance)
+	if e.local && p.paced(e.transfer.Payer, e.bucket) {
+		return ErrFull
+	}
 	if err := p.insert(e); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@
 //   - Bounded, and fair only when it must be. One payer may fill the whole pool while nobody else
 //     wants the room. When it is full, room is taken from the lowest fee, and there from the payer
 //     who holds most: for twice that fee, or for a payer who holds less.
+//   - While blocks are being made, clients may lengthen a long backlog only slowly (pace.go).
 //   - Nothing is dropped silently while there is room. A transfer leaves when the head chain
 //     includes it, and returns if that block is orphaned; or when both chain time and the clock pass its
 //     expiry, and then the expiry is remembered, so that a client can be told so once that time

@@ -61,13 +61,13 @@ func (q *queues) bucketFor(t *ledger.Transfer, balance ledger.Amount) bucket {
 	return own
 }
 
-// Outbid reports whether the pool is full, does not know the transfer, and would have no place for
-// it even if it were rightly signed and funded. That costs a few hashes, so under a flood it is asked
+// Outbid reports whether the pool does not know a client's transfer, and would have no place for it
+// now even if it were rightly signed and funded. That costs a few hashes, so under a flood it is asked
 // before the signature is checked or the ledger read.
 func (p *Pool) Outbid(t *ledger.Transfer) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.outbid(t) && !p.has(t.ID(p.config.ChainID))
+	return (p.outbid(t) || p.paced(t.Payer, bucketOf(t.Fee))) && !p.has(t.ID(p.config.ChainID))
 }
 
 func (p *Pool) outbid(t *ledger.Transfer) bool {
@@ -90,7 +90,7 @@ func (p *Pool) suggest() {
 	for _, size := range p.blockSizes {
 		room += size
 	}
-	room, p.suggested = max(room, soonTransfersMin), 0
+	room, p.suggested = min(max(room, soonTransfersMin), backlogFree), 0
 	for _, e := range q.inTurn() {
 		if q.isDoubted[e.lane] {
 			break

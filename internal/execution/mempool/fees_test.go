@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 func (b *bench) bidding(payer byte, fee ledger.Amount) ledger.Transfer {
@@ -137,5 +138,34 @@ func TestAFullPoolRefusesBeforeItChecksASignatureOrReadsABalance(t *testing.T) {
 	if errs := b.AddRemote([]ledger.Transfer{forged, held}); !errors.Is(errs[0], ErrOutbid) ||
 		!errors.Is(errs[1], ErrKnown) || b.reads.Load() != reads {
 		t.Errorf("from a peer: %v, after %d reads", errs, b.reads.Load()-reads)
+	}
+}
+
+func TestWhileBlocksComeALongBacklogGrowsSlowlyButShutsOutNobodyElse(t *testing.T) {
+	b := newBench(t, 200_000, vfs.NewMem())
+	wantTaken := func(when string, want int) {
+		if taken := len(b.fill(1, want+10)); taken != want {
+			t.Errorf("%s, %d were taken, want %d", when, taken, want)
+		}
+	}
+	b.HeadMoved(nil, b.block())
+	wantTaken("at first", backlogFree)
+	b.tick()
+	wantTaken("a second later", growthPerUpkeep)
+	b.HeadMoved(nil, b.block(b.candidates()[:500]...))
+	wantTaken("after a block", 500)
+
+	b.mustSubmit(b.bidding(2, 1), b.bidding(1, b.SuggestedFee()))
+	if err := b.admit(&item{id: wire.Hash{7}, transfer: b.unsigned(1)}); err != nil {
+		t.Errorf("from a peer: %v", err)
+	}
+	unbacked := b.bidding(1, 50)
+	unbacked.Amount = 1 << 40
+	if err := b.submit(unbacked); !errors.Is(err, ErrFull) {
+		t.Errorf("a fee that is not backed: %v", err)
+	}
+	b.nowMs += 2 * uint64(stallAfter.Milliseconds())
+	if taken := len(b.fill(1, 3*growthPerUpkeep)); taken != 3*growthPerUpkeep {
+		t.Errorf("in an outage, %d were taken", taken)
 	}
 }

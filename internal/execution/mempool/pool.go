@@ -57,6 +57,8 @@ type Pool struct {
 	funds      funds
 	outbox     []ledger.Transfer
 	headTimeMs uint64
+	movedAt    time.Time       // When the last block came, on the monotonic clock.
+	ceiling    int             // See pace.go.
 	blockSizes [soonBlocks]int // The transfers in the last blocks, by height.
 	suggested  ledger.Amount
 }
@@ -205,6 +207,7 @@ func (p *Pool) HeadMoved(removed, added []chain.Contents) {
 }
 
 func (p *Pool) include(block *ledger.Block, ids []wire.Hash) {
+	p.movedAt = p.config.Clock.Mono()
 	p.headTimeMs, p.blockSizes[block.Header.Height%soonBlocks] = block.Header.TimeMs, len(ids)
 	for i, id := range ids {
 		p.included.put(p.waiting.key(id), p.fingerprint(&block.Body.Transfers[i].Signature))

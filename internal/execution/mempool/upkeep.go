@@ -50,6 +50,7 @@ func (p *Pool) upkeep() error {
 	p.auditDoubted()
 	p.shedUnfunded()
 	p.suggest()
+	p.raiseCeiling()
 	if p.journal.outgrew(p.Len()) {
 		return p.journal.rewrite(p.snapshot)
 	}
