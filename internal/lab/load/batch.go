@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
@@ -22,7 +21,7 @@ type batcher struct {
 	// resends says that a transfer which is sent again shares its call too.
 	resends bool
 
-	gathering sync.Mutex
+	gathering *crowdLock
 	byNode    map[int]*batch
 }
 

@@ -55,7 +55,7 @@ type Merchants struct {
 	parked     atomic.Int64
 	lastWaitMs atomic.Int64
 
-	mu        sync.Mutex // Guards what follows, and each transfer's Answers.
+	mu        *crowdLock // Guards what follows, and each transfer's Answers.
 	transfers []*record.Transfer
 	reads     []record.BalanceRead
 	traffic   []record.Traffic
@@ -66,7 +66,7 @@ func New(config Config) *Merchants {
 	m := &Merchants{
 		Config: config, upgraded: config.Plan.Upgraded(), legacy: config.Plan.Legacy(),
 		heldCalls: make(chan struct{}, heldCallsMax), backlogCalls: make(chan struct{}, backlogCallsMax),
-		traffic: make([]record.Traffic, len(config.Plan.Loads)),
+		mu: newCrowdLock(), traffic: make([]record.Traffic, len(config.Plan.Loads)),
 	}
 	m.closing, m.close = context.WithCancel(context.Background())
 	return m

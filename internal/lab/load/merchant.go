@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/observe"
@@ -31,7 +32,10 @@ const (
 // pay sees one transfer through, from its signing to its outcome.
 func (m *Merchants) pay(ctx context.Context, p *payment) {
 	defer m.open.Add(-1)
-	p.sign(m.ChainID, m.GenesisMs)
+	// Signing needs a large stack, which a merchant should not keep while it waits.
+	var signing sync.WaitGroup
+	signing.Go(func() { p.sign(m.ChainID, m.GenesisMs) })
+	signing.Wait()
 	m.mu.Lock()
 	m.transfers = append(m.transfers, p.Transfer)
 	if time.Since(time.UnixMilli(p.ArrivalMs)) > lateAfter {
@@ -70,12 +74,12 @@ func (m *Merchants) later(ctx context.Context, delay time.Duration, call func())
 
 func (m *Merchants) note(ctx context.Context, p *payment, call string, a record.Answer) record.Answer {
 	a.Call = call
-	m.Archive.Want(ctx, a.Node, a.Block.Hash)
 	if a.Status == "finalized" && (call == record.Submit || call == record.Await) {
 		m.lastWaitMs.Store(a.AtMs - p.ArrivalMs)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.Archive.Want(ctx, a.Node, a.Block.Hash) // Under our lock, so that the crowd does not queue at its own.
 	p.Answers = append(p.Answers, a)
 	return a
 }

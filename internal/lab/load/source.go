@@ -56,7 +56,10 @@ func newSource(m *Merchants, block int) *source {
 		payees: newZipf(len(m.Accounts.Merchants), l.PayeeSkew),
 	}
 	if l.Batch > 0 {
-		s.batcher = &batcher{Merchants: m, size: l.Batch, resends: l.BatchResends, byNode: map[int]*batch{}}
+		s.batcher = &batcher{
+			Merchants: m, size: l.Batch, resends: l.BatchResends,
+			gathering: newCrowdLock(), byNode: map[int]*batch{},
+		}
 	}
 	return s
 }
