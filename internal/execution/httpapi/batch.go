@@ -93,7 +93,7 @@ func (s *Server) submitAll(c *call, texts []json.RawMessage, wish receiptWish) [
 		q := &inquiry{wish: wish}
 		if transfer, problem := rest.DecodeTransfer(text); problem != nil {
 			q.err = problem
-		} else if s.outbid(&transfer) {
+		} else if s.outbid(c, &transfer) {
 			q.err = mempoolFull()
 		} else {
 			decoded, transfers = append(decoded, q), append(transfers, &transfer)

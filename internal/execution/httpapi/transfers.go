@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"net/http"
 
@@ -23,12 +24,15 @@ func (s *Server) sendTransfer(c *call) error {
 	if err != nil {
 		return err
 	}
+	if s.offersEnough(body) {
+		c.Favor()
+	}
 	q := &inquiry{wish: wish}
 	err = c.Turn(c.r.Context(), func() error {
 		transfer, problem := rest.DecodeTransfer(body)
 		if problem != nil {
 			return problem
-		} else if s.outbid(&transfer) {
+		} else if s.outbid(c, &transfer) {
 			return mempoolFull()
 		}
 		checked, err := s.Pool.Check(&transfer)
@@ -54,13 +58,23 @@ func (s *Server) optionsOf(r *http.Request) (poll longPoll, wish receiptWish, er
 	return poll, wish, err
 }
 
+// offersEnough reports whether there is a backlog, and the body names a fee that would go before it.
+// Such a payer may share an address with the flood, as behind a processor or a proxy.
+func (s *Server) offersEnough(body []byte) bool {
+	var offer struct {
+		Fee ledger.Amount `json:"fee"`
+	}
+	suggested := s.Pool.SuggestedFee()
+	return suggested > s.Chain.Genesis().MinFee && json.Unmarshal(body, &offer) == nil && offer.Fee >= suggested
+}
+
 // outbid reports whether a transfer can be refused unchecked. One that is in a block, or has expired,
 // is not: its sender is asking for an outcome, and work that was accepted comes first.
-func (s *Server) outbid(transfer *ledger.Transfer) bool {
-	if !s.Pool.Outbid(transfer) {
+func (s *Server) outbid(c *call, transfer *ledger.Transfer) bool {
+	if transfer.ExpiresAtMs <= s.Clock.NowMs() || !s.Pool.Outbid(transfer) {
 		return false
 	}
-	status, err := s.statusOf(transfer.ID(s.Chain.ChainID()), max(transfer.ExpiresAtMs, 1))
+	status, err := s.statusOf(c, transfer.ID(s.Chain.ChainID()), transfer.ExpiresAtMs)
 	return err == nil && status.Status == rest.Pending
 }
 

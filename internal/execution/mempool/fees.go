@@ -76,9 +76,7 @@ func (p *Pool) outbid(t *ledger.Transfer) bool {
 
 // SuggestedFee is enough for a transfer to be in one of the next few blocks, as of the last second.
 func (p *Pool) SuggestedFee() ledger.Amount {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return max(p.suggested, p.config.MinFee)
+	return max(ledger.Amount(p.suggested.Load()), p.config.MinFee)
 }
 
 // suggest supposes that the next few blocks will hold as many transfers as the last few did. If more
@@ -90,16 +88,18 @@ func (p *Pool) suggest() {
 	for _, size := range p.blockSizes {
 		room += size
 	}
-	room, p.suggested = min(max(room, soonTransfersMin), backlogFree), 0
+	room = min(max(room, soonTransfersMin), backlogFree)
+	var fee ledger.Amount
 	for _, e := range q.inTurn() {
 		if q.isDoubted[e.lane] {
 			break
 		} else if room--; room < 0 {
-			p.suggested = min(q.lanes.at(e.lane).bucket+1, buckets-1).leastFee()
+			fee = min(q.lanes.at(e.lane).bucket+1, buckets-1).leastFee()
 			break
 		}
 	}
 	if p.full() && q.doubted.last == 0 && q.len() > 0 {
-		p.suggested = max(p.suggested, 2*min(q.bid(q.weakest.at(0)), math.MaxUint64/2))
+		fee = max(fee, 2*min(q.bid(q.weakest.at(0)), math.MaxUint64/2))
 	}
+	p.suggested.Store(uint64(fee))
 }

@@ -39,7 +39,7 @@ func (p *Pool) stalled() bool {
 // later. One that outbids the backlog never must.
 func (p *Pool) paced(payer ledger.Address, in bucket) bool {
 	over := p.waiting.len() - max(p.ceiling, backlogFree)
-	if over < 0 || p.stalled() || in > p.waiting.lowest && in >= bucketOf(p.suggested) {
+	if over < 0 || p.stalled() || in > p.waiting.lowest && in >= bucketOf(p.SuggestedFee()) {
 		return false
 	}
 	return over >= lightReserve || p.waiting.held(payer).count >= lightPayerMax

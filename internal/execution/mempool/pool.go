@@ -41,13 +41,14 @@ type Config struct {
 
 // Pool is safe for concurrent use.
 type Pool struct {
-	config  Config
-	ledger  Ledger
-	journal *journal
-	seed    maphash.Seed
-	wake    chan struct{}
-	opened  time.Time    // Monotonic.
-	bytes   atomic.Int64 // As of the last insertion or upkeep.
+	config    Config
+	ledger    Ledger
+	journal   *journal
+	seed      maphash.Seed
+	wake      chan struct{}
+	opened    time.Time    // Monotonic.
+	bytes     atomic.Int64 // As of the last insertion or upkeep.
+	suggested atomic.Uint64
 
 	mu         sync.Mutex // Guards all below.
 	waiting    *queues
@@ -60,7 +61,6 @@ type Pool struct {
 	movedAt    time.Time       // When the last block came, on the monotonic clock.
 	ceiling    int             // See pace.go.
 	blockSizes [soonBlocks]int // The transfers in the last blocks, by height.
-	suggested  ledger.Amount
 }
 
 // Open loads what an earlier run left in the journal. Call [Pool.Run] next.

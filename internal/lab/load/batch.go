@@ -17,7 +17,7 @@ const (
 // batcher gathers the arrivals of one load block into calls.
 type batcher struct {
 	*Merchants
-	size int
+	load, size int
 	// resends says that a transfer which is sent again shares its call too.
 	resends bool
 
@@ -69,7 +69,7 @@ func (b *batcher) send(ctx context.Context, key int, next *batch) {
 	}
 	b.gathering.Unlock()
 
-	wait, release := b.longPoll()
+	wait, release := b.longPoll(b.load)
 	defer release()
 	next.wait = wait
 	b.Client.SubmitBatch(ctx, next.node, next.bodies, wait, func(i int, a record.Answer) { next.answers[i] <- a })

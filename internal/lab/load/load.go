@@ -17,6 +17,8 @@ const (
 	openMax = 500_000
 	// heldCallsMax keeps within a common limit on open files. Merchants beyond it poll.
 	heldCallsMax = 10_000
+	// ownCallsMax more are each load's own, so that the lab does not itself shut one load out for another's flood.
+	ownCallsMax = 500
 	// backlogCallsMax is enough that a few dead nodes do not hold up the rest.
 	backlogCallsMax = 256
 	lateAfter       = time.Second
@@ -46,6 +48,7 @@ type Merchants struct {
 	Config
 	upgraded, legacy        []int
 	heldCalls, backlogCalls chan struct{}
+	ownCalls                []chan struct{}
 	// calls counts goroutines that may still write to the record.
 	calls sync.WaitGroup
 	// closing ends the waits of reads and repeats that are not yet due.
@@ -67,6 +70,9 @@ func New(config Config) *Merchants {
 		Config: config, upgraded: config.Plan.Upgraded(), legacy: config.Plan.Legacy(),
 		heldCalls: make(chan struct{}, heldCallsMax), backlogCalls: make(chan struct{}, backlogCallsMax),
 		mu: newCrowdLock(), traffic: make([]record.Traffic, len(config.Plan.Loads)),
+	}
+	for range config.Plan.Loads {
+		m.ownCalls = append(m.ownCalls, make(chan struct{}, ownCallsMax))
 	}
 	m.closing, m.close = context.WithCancel(context.Background())
 	return m

@@ -117,7 +117,7 @@ func (m *Merchants) submit(ctx context.Context, p *payment, node int) (a record.
 		}
 	} else {
 		var release func()
-		wait, release = m.longPoll()
+		wait, release = m.longPoll(p.Load)
 		a = m.Client.Submit(ctx, node, p.body, wait)
 		release()
 	}
@@ -179,11 +179,14 @@ func (m *Merchants) mayBeTimed(ctx context.Context, p *payment) bool {
 
 // longPoll returns how long a call may be held. Before the terminal block nothing can
 // be final, and minutes of transfers would each keep a connection open for nothing.
-func (m *Merchants) longPoll() (wait time.Duration, release func()) {
-	if closed(m.Terminal) {
+func (m *Merchants) longPoll(load int) (wait time.Duration, release func()) {
+	if !closed(m.Terminal) {
+		return 0, func() {}
+	}
+	for _, places := range []chan struct{}{m.ownCalls[load], m.heldCalls} {
 		select {
-		case m.heldCalls <- struct{}{}:
-			return holdFor, func() { <-m.heldCalls }
+		case places <- struct{}{}:
+			return holdFor, func() { <-places }
 		default:
 		}
 	}
@@ -213,7 +216,7 @@ func (m *Merchants) payViaLegacy(ctx context.Context, p *payment) bool {
 	}
 	deadline := time.Now().Add(legacyPatience)
 	for node := p.entry; time.Now().Before(deadline) && observe.Sleep(ctx, time.Second); {
-		wait, release := m.longPoll()
+		wait, release := m.longPoll(p.Load)
 		a = m.note(ctx, p, record.Await, m.Client.Lookup(ctx, node, p.ID, wait))
 		release()
 		if observe.Succeeded(a.Reply) {

@@ -57,7 +57,7 @@ func newSource(m *Merchants, block int) *source {
 	}
 	if l.Batch > 0 {
 		s.batcher = &batcher{
-			Merchants: m, size: l.Batch, resends: l.BatchResends,
+			Merchants: m, load: block, size: l.Batch, resends: l.BatchResends,
 			gathering: newCrowdLock(), byNode: map[int]*batch{},
 		}
 	}

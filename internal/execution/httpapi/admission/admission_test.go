@@ -259,3 +259,22 @@ func TestABacklogTakesItsMemoryFromClientsButLeavesThemAThird(t *testing.T) {
 		}
 	}
 }
+
+func TestAFavoredCallPassesItsOwnClientsOtherCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := gateFor(1000)
+		var calls sync.WaitGroup
+		for range 40 * turnsMax {
+			c := g.connect(hog)
+			calls.Go(func() {
+				_ = c.Turn(t.Context(), func() error { time.Sleep(patience / 10); return nil })
+			})
+		}
+		synctest.Wait()
+		c, began := g.connect(hog), time.Now()
+		if c.Favor(); c.Turn(t.Context(), nothing) != nil || time.Since(began) > patience/10 {
+			t.Errorf("it waited %s behind its own client's flood", time.Since(began))
+		}
+		calls.Wait()
+	})
+}

@@ -36,6 +36,7 @@ type Call struct {
 	// overRate is set if the client had made too many requests, until the call has stood aside for that.
 	overRate bool
 	metered  bool
+	favored  bool
 	kept     int
 	began    time.Time // When its turn did.
 }
@@ -66,11 +67,11 @@ func (c *Call) Turn(ctx context.Context, work func() error) error {
 	if c.standAside(ctx) {
 		return ErrTooFast
 	}
-	if c.gate.turns.queued(&c.client.time) >= crowdedLineMax && !c.MayWait() {
+	if !c.favored && c.gate.turns.queued(&c.client.time) >= crowdedLineMax && !c.MayWait() {
 		c.header.Set("Connection", "close")
 		return ErrNoRoom
 	}
-	for c.take(ctx, false) {
+	for c.take(ctx, c.favored) {
 		block := c.gate.way.blocked()
 		if block == nil {
 			return c.run(work)
@@ -84,6 +85,10 @@ func (c *Call) Turn(ctx context.Context, work func() error) error {
 	}
 	return ErrNoTurn
 }
+
+// Favor puts the call's turns ahead of its own client's other calls. It gains nothing on other
+// clients or on blocks, so it may rest on a claim that has not been checked.
+func (c *Call) Favor() { c.favored = true }
 
 // UrgentTurn is a [Call.Turn] that is never refused while ctx lasts. It is for health checks, and
 // for finishing what has been accepted, so the work must be brief.
