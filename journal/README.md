@@ -72,6 +72,9 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [engine-socket](engine-socket.md): why the engine API has no port and no token.
 - [change-of-plan](change-of-plan.md): the engine alone judges a network file, and how a node learns that it missed one.
 - [stake-queue](stake-queue.md): no dust, no exits, and a root by which snapshots bring the queue.
+- [fees](fees.md): a higher fee goes first, if a balance backs it; and whose suggestion a library takes.
+- [overload-that-ends](overload-that-ends.md): why a flood cut throughput to a third, and one budget for clients and the backlog.
+- [batches-in-the-libraries](batches-in-the-libraries.md): when a batch goes to a second node, and receipts for a backlog.
 - [http-admission](http-admission.md): eleven limiters become a budget of memory and fair turns.
 - [subnets](subnets.md): sharing a node's connections, memory and address book out by what is costly to fake.
 - [chosen-peers](chosen-peers.md): what the consensus layer believes when it catches up, and from whom.
