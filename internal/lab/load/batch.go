@@ -18,8 +18,6 @@ const (
 type batcher struct {
 	*Merchants
 	load, size int
-	// resends says that a transfer which is sent again shares its call too.
-	resends bool
 
 	gathering *crowdLock
 	byNode    map[int]*batch
@@ -35,16 +33,16 @@ type batch struct {
 }
 
 // submit sends a transfer with the next batch, and returns as soon as it has its own answer.
-func (b *batcher) submit(ctx context.Context, p *payment, node int) (record.Answer, time.Duration) {
+func (b *batcher) submit(ctx context.Context, p *payment) (record.Answer, time.Duration) {
 	key := anyNode
-	if p.till != nil || p.failures > 0 {
-		key = node
+	if p.till != nil {
+		key = p.entry
 	}
 	answer := make(chan record.Answer, 1)
 	b.gathering.Lock()
 	next := b.byNode[key]
 	if next == nil {
-		next = &batch{node: node, full: make(chan struct{})}
+		next = &batch{node: p.entry, full: make(chan struct{})}
 		b.byNode[key] = next
 		b.calls.Go(func() { b.send(ctx, key, next) })
 	}

@@ -111,10 +111,8 @@ func (m *Merchants) pursue(ctx context.Context, p *payment) {
 // is sent in batches, a transfer's first call is shared, and the batch decides which node gets it.
 func (m *Merchants) submit(ctx context.Context, p *payment, node int) (a record.Answer, wait time.Duration) {
 	if p.batcher != nil {
-		a, wait = p.batcher.submit(ctx, p, node)
-		if !p.batcher.resends {
-			p.batcher = nil
-		}
+		a, wait = p.batcher.submit(ctx, p)
+		p.batcher = nil
 	} else {
 		var release func()
 		wait, release = m.longPoll(p.Load)

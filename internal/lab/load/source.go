@@ -57,7 +57,7 @@ func newSource(m *Merchants, block int) *source {
 	}
 	if l.Batch > 0 {
 		s.batcher = &batcher{
-			Merchants: m, load: block, size: l.Batch, resends: l.BatchResends,
+			Merchants: m, load: block, size: l.Batch,
 			gathering: newCrowdLock(), byNode: map[int]*batch{},
 		}
 	}
@@ -82,7 +82,7 @@ type payment struct {
 	merchant int
 	till     []int
 	failures int
-	// batcher is set while the next call is to be shared.
+	// batcher is set until the first call, if that is to be shared.
 	batcher *batcher
 }
 

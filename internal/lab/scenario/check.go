@@ -101,7 +101,6 @@ func (s *Scenario) checkLoad(r *rules, l *Load) {
 	r.require(l.ViaLegacyShare == 0 || s.Network.LegacyNodes() > 0, "via_legacy_share needs a legacy node")
 	r.require(l.Lifetime.Duration > 0 && l.Lifetime.Duration <= time.Hour, "lifetime must be above 0 and at most 1h")
 	r.require(*l.ReadsPerTransfer >= 0 && *l.ReadsPerTransfer <= 1000, "reads_per_transfer must be from 0 to 1000")
-	r.require(l.Batch > 0 || !l.BatchResends, "batch_resends needs batch")
 	r.require(l.Batch >= 0 && l.Batch <= rest.BatchTransfersMax, "batch must be from 1 to %d", rest.BatchTransfersMax)
 	upgraded := s.Network.Nodes - s.Network.LegacyNodes()
 	r.require(l.NodesPerMerchant >= 0 && l.NodesPerMerchant <= upgraded,

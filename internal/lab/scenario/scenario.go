@@ -68,7 +68,6 @@ type Load struct {
 	NodesPerMerchant int      `toml:"nodes_per_merchant"`
 	Fee              int      `toml:"fee"`
 	WaitP99          Duration `toml:"wait_p99"`
-	BatchResends     bool     `toml:"batch_resends"`
 	// ReadsPerTransfer is never nil after Parse.
 	ReadsPerTransfer *float64 `toml:"reads_per_transfer"`
 }
