@@ -23,7 +23,7 @@ transfer that pays the suggested fee is never paced, and passes its own address'
 | Fees, early refusal and one budget | 36.0 s | 12.6 s | 69 s | 499 MB |
 | And pacing | 34.8 s | under 6 s | 41 s | 497 MB |
 | And 2 and 3 mended | 8.0 s | 3.0 s | 36 s | 490 MB |
-@@ROWS@@
+
 Consensus changed between the rows too. Every run is void by the lab's own rule, because on eight cores it sends part of the flood late.
 
 **A wrong guess.** Half of an engine went on merchants who asked again one by one, so we let the lab resend in batches, as the libraries do.
@@ -33,4 +33,3 @@ The flood's p99 was 52 s against 69 before pacing, and 38 against 36 after it. T
 at all times. Instead the two share 100 MB, so clients give way only during a backlog; a transfer with a memo takes two places; and a batch that waits is no
 longer charged for its text. The worst case is 595 MB. The price is 2,800 long polls on a quiet node where there were 4,000.
 
-@@END@@
