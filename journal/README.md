@@ -88,3 +88,4 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [review-peer](review-peer.md): twelve things that a peer without stake could do, and what held.
 - [turns-attacked](turns-attacked.md): backdated blocks broke the first rules for turns, and why the best rank now wins.
 - [review-http](review-http.md): what a hostile client and a lying node could still do, and what held.
+- [review-miner](review-miner.md): what a third of the hash rate could still do, and what held.

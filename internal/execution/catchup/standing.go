@@ -15,8 +15,12 @@ import (
 )
 
 const (
-	// farBlocks is a lead that a miner with 30% of the hash rate has under 1% of the time, (3/7)^6.
+	// farBlocks is a lead that a miner with 30% of the hash rate has about 1% of the time, (3/7)^6, if blocks
+	// travel quickly. journal/review-miner.md has the figures for when they do not.
 	farBlocks = 6
+	// For waryFor after such a lead has stopped a node, it takes waryBlocks to stop it against the word of its peers.
+	waryBlocks = 4 * farBlocks
+	waryFor    = time.Hour
 	// A head is fresh if it is at most freshBlocks block times old, and the first of its last
 	// freshRunBlocks at most freshRunAge. One block is not enough, since a stale node may have mined it.
 	freshBlocks    = 5
@@ -94,6 +98,11 @@ func (v *survey) lead(total ledger.Work) float64 {
 
 func (v *survey) ahead(p *peers.Peer) bool { return v.lead(p.Work) > 0 }
 
+// level reports whether a peer that the node chose stands with it.
+func (v *survey) level(p *peers.Peer) bool {
+	return p.Chosen && !v.ahead(p) && v.lead(p.Work) > -farBlocks
+}
+
 // within reports whether a time is at most so many block times ago.
 func (v *survey) within(timeMs, blocks uint64) bool {
 	return timeMs+blocks*max(v.blockTimeMs, blockTimeMinMs) >= v.nowMs
@@ -111,13 +120,13 @@ func (v *survey) onEarlyChain(p *peers.Peer) bool {
 //
 // Proved headers alone must be far ahead, or any miner could stop a node by showing a block or two and
 // withholding their bodies. A claim that is not proved counts for nothing here.
-func (v *survey) behind(heard []peers.Peer) string {
+func (v *survey) behind(heard []peers.Peer, farLead float64) string {
 	if most(heard, v.onEarlyChain) {
 		return "most of its peers are on a heavier chain that is dated ahead of this machine's clock; " +
 			"the clock may be slow, so set it right (check NTP), and the node will catch up by itself"
 	}
 	if v.proved != nil {
-		if lead := v.lead(v.proved.TotalWork); lead >= farBlocks || lead > 2 && most(heard, v.ahead) {
+		if lead := v.lead(v.proved.TotalWork); lead >= farLead || lead > 2 && most(heard, v.ahead) {
 			return fetchingUpTo(v.proved)
 		}
 	}
@@ -132,6 +141,27 @@ type standing struct {
 	serving bool
 	// heardSince is when there came to be peers, and levelSince when the node could first have served.
 	heardSince, levelSince time.Time
+	// contradicted says that a proof is stopping the node against the word of its peers. waryUntil is from
+	// the last time that one did.
+	contradicted bool
+	waryUntil    time.Time
+}
+
+// behind is [survey.behind] for a node that remembers false alarms.
+//
+// A miner's private chain is farBlocks ahead every few minutes, and showing its headers costs nothing more. If
+// the head is fresh and most chosen peers stand with it, such a lead therefore stops the node only once in a
+// while, for as long as it lasts. The chain is fetched all the same.
+func (s *standing) behind(v *survey, heard []peers.Peer) string {
+	vouched := v.within(v.head.TimeMs, freshBlocks) && most(heard, v.level) && count(heard, v.level) >= levelChosenMin
+	if vouched && !s.contradicted && v.now.Before(s.waryUntil) {
+		return v.behind(heard, waryBlocks)
+	}
+	reason := v.behind(heard, farBlocks)
+	if s.contradicted = reason != "" && (vouched || s.contradicted); s.contradicted {
+		s.waryUntil = v.now.Add(waryFor)
+	}
+	return reason
 }
 
 // doubt returns why the head may not be served, or nothing.
@@ -142,13 +172,13 @@ func (s *standing) doubt(v *survey) string {
 		return "no peers"
 	}
 	s.heardSince = cmp.Or(s.heardSince, v.now)
-	reason := cmp.Or(v.behind(heard), s.unvouched(v, heard))
+	reason := cmp.Or(s.behind(v, heard), s.unvouched(v, heard))
 	s.serving = reason == ""
 	return reason
 }
 
 func (s *standing) unvouched(v *survey, heard []peers.Peer) string {
-	level := count(heard, func(p *peers.Peer) bool { return p.Chosen && !v.ahead(p) && v.lead(p.Work) > -farBlocks })
+	level := count(heard, v.level)
 	fresh := v.within(v.head.TimeMs, freshBlocks) && v.within(v.runMs, freshRunAge)
 	if s.serving {
 		fresh = v.within(v.head.TimeMs, quietBlocks)

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"strings"
 	"testing"
@@ -173,6 +174,54 @@ func TestClaimsThatAreNeverPutToTheProofKeepAFreshHeadBackOnlyForAWhile(t *testi
 		s.doubt(v)
 		if v.now = v.now.Add(examineWithin); s.doubt(v) != "" {
 			t.Errorf("%s: %s", name, s.doubt(v))
+		}
+	}
+}
+
+// The miner has a third of the hash rate, proves its private chain by headers, and begins again whenever it
+// falls behind. Honest blocks take half a block time to travel, which it is spared.
+func TestAMinerThatShowsItsLuckyRunsKeepsANodeFromServingOnlyRarely(t *testing.T) {
+	const blockTime, step, span = 2 * time.Second, 200 * time.Millisecond, 6 * time.Hour
+	random := rand.New(rand.NewPCG(1, 2))
+	wait := func(mean time.Duration) time.Duration { return time.Duration(random.ExpFloat64() * float64(mean)) }
+	s, v := standing{serving: true}, freshSurvey().add(8, true, 0)
+	var honestAt, minedAt, ownAt, stopped time.Duration
+	for at, lead := time.Duration(0), 0; at < span; at += step {
+		for ; honestAt <= at; honestAt += blockTime/2 + wait(blockTime) {
+			lead, minedAt = max(lead-1, 0), honestAt
+		}
+		for ; ownAt <= at; ownAt += wait(2 * blockTime) {
+			lead++
+		}
+		v.now, v.head.TimeMs = v.now.Add(step), v.nowMs-uint64((at-minedAt).Milliseconds())
+		if s.doubt(v.proving(lead)) != "" {
+			stopped += step
+		}
+	}
+	share := 100 * stopped.Seconds() / span.Seconds()
+	if t.Logf("it said syncing %.2f%% of the time", share); share > 1 {
+		t.Fail()
+	}
+}
+
+func TestANodeThatWasLatelyStoppedByOneProofStillStopsOnBetterEvidence(t *testing.T) {
+	for name, c := range map[string]struct {
+		*survey
+		later time.Duration
+		stops bool
+	}{
+		"the same again":           {freshSurvey().add(8, true, 0).proving(farBlocks), time.Minute, false},
+		"the same, an hour later":  {freshSurvey().add(8, true, 0).proving(farBlocks), time.Hour, true},
+		"a lead beyond luck":       {freshSurvey().add(8, true, 0).proving(4 * farBlocks), time.Minute, true},
+		"its head is old":          {freshSurvey().aged(11*time.Second).add(8, true, 0).proving(farBlocks), time.Minute, true},
+		"half its peers are ahead": {freshSurvey().add(4, true, 0).add(4, true, 6).proving(farBlocks), time.Minute, true},
+		"only callers are level":   {freshSurvey().add(8, false, 0).proving(farBlocks), time.Minute, true},
+	} {
+		s := standing{serving: true}
+		s.doubt(freshSurvey().add(8, true, 0).proving(farBlocks))
+		s.doubt(freshSurvey().add(8, true, 0))
+		if c.now = c.now.Add(c.later); s.doubt(c.survey) != "" != c.stops {
+			t.Errorf("%s: it should stop: %t", name, c.stops)
 		}
 	}
 }

@@ -1,0 +1,54 @@
+# A review by a miner with a third of the hash rate
+
+The reviewer had not seen the audit. It played a miner that loses its income at the handoff, with any number of identities in four
+subnets and an ordinary payer's money. Everything below was done in unit tests and models; no network of processes was run.
+
+## What broke, and was mended
+
+**A lucky private chain made nodes say `syncing`, and so refuse transfers.** Headers that proved a lead of 6 blocks stopped a node, and
+their bodies could be withheld. We had put that at under 1% of the time, which forgot that honest blocks lose time in travel and
+private ones do not. In a model of two million block times, the miner had that lead for this share of the time:
+
+| Delay, in block times | 0 | 0.25 | 0.5 | 0.75 |
+|---|---|---|---|---|
+| At the honest difficulty | 1.5% | 3.3% | 9.1% | 27% |
+| Raising its own difficulty | 2.1% | 5.3% | 15% | 38% |
+
+A deadline for the bodies would not help, since at small delays a lead lasts only two or three block times, and comes often. Ignoring
+such proofs would let a minority that has been cut off serve its own chain while it fetches the real one. So the first still stops the
+node. For the next hour it takes 24 blocks, but only while the head is fresh and most chosen peers are level with it. The price is that
+a second cut within the hour, of under 24 blocks, is not noticed until the fetch ends or those peers move.
+A miner that is half of a node's chosen peers gets the old figures there. `TestAMinerThatShowsItsLuckyRunsKeepsANodeFromServingOnlyRarely`
+drives the real rule at a delay of 0.5: 8.8% before, and 0.7% now.
+
+**Mempools could be filled with fees that nobody could collect.** A peer's transfer could expire up to 30 s beyond the hour, to allow for
+clocks. No block may include it during those 30 s, yet it displaced honest transfers, had new ones refused and raised the suggested fee.
+Meanwhile the payer could move its money away. The allowance is gone. An honest transfer that lives for the whole hour may now be refused by
+a peer with a slower clock, until its node offers it again.
+
+**Twelve identities crowded out an honest compact block,** with one false copy each, since places were shared by identity. They are now
+shared by subnet.
+
+**While the head stood at a terminal block, cheap blocks were taken without limit.** Terminal rivals were counted, but the blocks just below
+them were not. The test had 150 taken, at about a ninth of the head's difficulty, and each could have been full. Now 128 are, in all.
+
+## What broke, and is only published
+
+**A sibling can always outweigh the tip,** since the heavier wins and a miner chooses its difficulty. Doing so whenever the tip is honest
+gives a third of the hash rate 41 to 46% of the chain (`work/race_test.go`). Selfish mining already gives about as much. A margin in fork choice
+would stop it, but then honest siblings would stay tied until the next block. Only fees are at stake, so we left it.
+
+**Depth is worth less than it seems.** Each private block may be a fifteenth harder than the last, so a fork's work rests on its last few
+dozen blocks however long it is. In a model without delay, a miner that gave up when 20 behind found a block that would undo 60 or more
+1,266 times in three million block times, against 35 at a steady difficulty. Nothing calls depth final, but the deposit block should be buried deep.
+
+By reading only: a miner that holds back a block which empties its account can flood mempools with high fees for a moment, and pays them only
+if it loses the race.
+
+## What held
+
+- A gossiped block has one encoding: 800,000 paddings and shifted offsets gave no second.
+- By reading: an honest relayer of an invalid block is not banned, by gossip or by a later fetch; miners rest only for a block that took real
+  work, and every path ends the rest; a stored fork whose first block turns out invalid cannot be executed or crash the node; a backlog of
+  expiries costs a header at most 32,768 gaps; filling the stake queue costs what is published.
+- We found no way to have an invalid block served, or two terminal blocks settled.
