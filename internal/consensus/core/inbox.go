@@ -19,8 +19,11 @@ const (
 	// blocksPerTurnMax is a proposer's block, and one more as evidence (rule 15, "Limits").
 	blocksPerTurnMax = 2
 	// orphanRanksMax is the lowest rank whose block is taken without its parent, which alone shows whether
-	// that rank's turn has come. A third of the stake has 21 ranks in every round.
+	// that rank's turn has come. With the parent, it is how many ranks may come before their turns, which
+	// allows for clocks that differ by a slot. A third of the stake has 21 ranks in every round.
 	orphanRanksMax = 8
+	// successorsKept is how many held openers of the next round are never pushed out by other blocks.
+	successorsKept = 4
 )
 
 // inbox holds blocks that cannot enter the tree yet, and remembers recent proposals.
@@ -175,6 +178,10 @@ func (c *Core) contends(header *beacon.Header) bool {
 	if parent == nil {
 		return header.Rank <= orphanRanksMax
 	}
+	firstTurn := max(parent.header.Turn()+openerGapTurns, parent.admittedIn)
+	if beacon.Turn(header.Rank) > orphanRanksMax+c.turn-min(firstTurn, c.turn) {
+		return false
+	}
 	return checkTiming(&parent.header, header) == nil && !slices.ContainsFunc(parent.children, func(sibling *node) bool {
 		return sibling.validated && sibling.header.Position == header.Position && sibling.header.Rank < header.Rank
 	})
@@ -182,10 +189,11 @@ func (c *Core) contends(header *beacon.Header) bool {
 
 // overdone reports whether as many blocks as are relayed have been seen for an opener's position and rank.
 // One duty can be done in many turns, and that is no offence: an honest proposer does so when its head moves.
+// Around a change of schedule a duty has two proposers, and neither may use up the other's allowance.
 func (c *Core) overdone(header *beacon.Header) bool {
 	done := 0
 	return c.anySeen(func(seen *beacon.Header) bool {
-		if seen.Position == header.Position && seen.Rank == header.Rank {
+		if seen.Position == header.Position && seen.Rank == header.Rank && seen.Proposer == header.Proposer {
 			done++
 		}
 		return done == blocksPerTurnMax
@@ -206,18 +214,40 @@ func (c *Core) noteProposal(signed beacon.SignedHeader) (news bool) {
 	return true
 }
 
-// hold keeps a block until it can be admitted. When there are too many, one that
-// shares its turn goes, or a single proposer could fill the room. Failing that the newest goes, so
-// that a walk back through missing ancestors always makes progress.
+// hold keeps a block until it can be admitted.
 func (c *Core) hold(hash wire.Hash, block *beacon.Block) {
 	held := append(c.inbox.held, heldBlock{hash: hash, block: block, untilSlot: max(c.slot, block.Header.Slot) + heldSlots})
 	slices.SortStableFunc(held, func(a, b heldBlock) int { return cmp.Compare(a.block.Header.Turn(), b.block.Header.Turn()) })
-	for i := len(held) - 1; i > 0 && len(held) > heldMax; i-- {
-		if held[i].block.Header.Turn() == held[i-1].block.Header.Turn() {
-			held = slices.Delete(held, i, i+1)
-		}
+	if len(held) > heldMax {
+		i := c.leastNeeded(held)
+		held = slices.Delete(held, i, i+1)
 	}
-	c.inbox.held = slices.Delete(held, min(len(held), heldMax), len(held))
+	c.inbox.held = held
+}
+
+// leastNeeded picks the block to drop from a full inbox. That is one that shares its turn, or a single
+// proposer could fill the room. Failing that it is the newest, so that a walk back through missing
+// ancestors always makes progress.
+//
+// But any proposer can fill the inbox with blocks on made-up parents, dated as it likes, and gossip offers
+// a block only once. So the best few that would open the next round on our own chain always stay.
+func (c *Core) leastNeeded(held []heldBlock) (place int) {
+	successors := slices.DeleteFunc(slices.Clone(held), func(h heldBlock) bool {
+		header := &h.block.Header
+		return header.Parent != c.wanted.hash || !header.Opens() || header.Position != c.wanted.header.Position.NextRound()
+	})
+	slices.SortStableFunc(successors, func(a, b heldBlock) int { return cmp.Compare(a.block.Header.Rank, b.block.Header.Rank) })
+	kept := successors[:min(len(successors), successorsKept)]
+	for i, h := range slices.Backward(held) {
+		if slices.Contains(kept, h) {
+			continue
+		}
+		if i > 0 && h.block.Header.Turn() == held[i-1].block.Header.Turn() {
+			return i
+		}
+		place = max(place, i)
+	}
+	return place
 }
 
 // admitHeld moves into the tree what can now enter it, and drops what never can.
