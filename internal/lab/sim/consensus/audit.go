@@ -35,6 +35,8 @@ type audit struct {
 	votes     map[voteKey][]signing
 	proposals map[proposalKey]wire.Hash
 	notarized map[wire.Hash]bool
+	// freshest is the newest slot of any notarization or here certificate in each era.
+	freshest map[beacon.Era]beacon.Slot
 }
 
 type voteKey struct {
@@ -62,6 +64,7 @@ func newAudit(w *world) audit {
 		staked:    w.genesis.State.Current().Total(),
 		votes:     make(map[voteKey][]signing),
 		notarized: make(map[wire.Hash]bool),
+		freshest:  make(map[beacon.Era]beacon.Slot),
 		proposals: make(map[proposalKey]wire.Hash),
 	}
 }
@@ -86,6 +89,7 @@ func (a *audit) action(n *node, action core.Action) {
 		if act.Statement.Kind != beacon.Here {
 			a.recorded(n, act.Statement)
 			a.unslashable(n, act.Statement)
+			a.resumed(n, act.Statement)
 		}
 		if block := a.blocks[act.Statement.Block]; block != nil && act.Statement.Kind == beacon.Notarize {
 			a.executed(n, "notarizes", block.Header.Payload)
@@ -125,6 +129,14 @@ func (a *audit) recorded(n *node, s beacon.Statement) {
 	if s.Kind == beacon.Finalize && !s.Position.Less(safety.Position) ||
 		s.Kind == beacon.Notarize && (safety.Position != s.Position || !slices.Contains(safety.Notarized, block) || !n.disk.durable(block)) {
 		a.fail("durable", "%s sent %s before its record was synced", n.name, s)
+	}
+}
+
+// resumed checks that a node votes only once a quorum has shown where it stands, since the node started
+// (rule 12, "Starting"). A breach rarely ends in a double vote, which also needs a lost disk and a rival block.
+func (a *audit) resumed(n *node, s beacon.Statement) {
+	if era := s.Position.Era; max(a.sets[era].AnchorSlot, a.freshest[era]) < n.startedIn {
+		a.fail("no_double_vote", "%s signed %s, though nothing is certified since it started", n.name, s)
 	}
 }
 

@@ -35,7 +35,7 @@ func (n *node) noticeJump() {
 	now := clock.Reading{Wall: time.UnixMilli(int64(n.nowMs())), Mono: time.UnixMilli(int64(n.w.nowMs - n.lostMs))}
 	if jump := n.jumps.Jump(now); jump != 0 {
 		n.w.counts["clock jumps noticed"]++
-		n.wakeMs = 0
+		n.wakeMs, n.startedIn = 0, 0
 		n.step(core.ClockJumped{ByMs: jump.Milliseconds()})
 		n.after(slotMs, n.survey) // A node that says syncing asks its peers for their heads.
 	}

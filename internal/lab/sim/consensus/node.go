@@ -55,7 +55,9 @@ type process struct {
 	// proposals counts the blocks that the core has asked for.
 	proposals int
 
-	jumps clock.Watch
+	// startedIn is the slot in which the process started, by its clock, or zero if that has jumped since.
+	startedIn beacon.Slot
+	jumps     clock.Watch
 	// keptTime says that a quorum has agreed with the clock since the process started.
 	keptTime bool
 	// certifiedSlot is that of the newest block whose certificate the core was given.
@@ -113,6 +115,7 @@ func (n *node) start() {
 	w.note("%s starts on %s at %s", n.name, n.disk.checkpoint.Header.Ref(), c.Status().Position)
 	n.lives++
 	n.process = newProcess(c, newCore, w.nowMs)
+	n.startedIn = w.clock().SlotAt(nowMs)
 	for _, block := range n.disk.unfinalized() {
 		n.step(core.BlockRecalled{Block: block})
 	}

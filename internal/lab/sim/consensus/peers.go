@@ -48,6 +48,9 @@ func (n *node) receiveVote(from *node, vote *beacon.Vote) {
 		verified, _ = n.core.Verifier().Vote(n.w.vote(statement, tally))
 		tally = nil
 		n.w.audit.notarized[statement.Block] = n.w.audit.notarized[statement.Block] || statement.Kind == beacon.Notarize
+		if era := statement.Position.Era; statement.Kind != beacon.Finalize {
+			n.w.audit.freshest[era] = max(n.w.audit.freshest[era], statement.Slot)
+		}
 		if statement.Kind == beacon.Here {
 			n.hereCertified[statement.Position] = true
 		}
