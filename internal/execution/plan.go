@@ -29,7 +29,7 @@ func (n *node) watchNetwork(ctx context.Context) {
 }
 
 // planWarning says what peers claim about a plan that this node has missed. Anyone can make such a
-// claim, so it changes nothing that the node does. But a node whose file has no beacon genesis can
+// claim, so it changes nothing that the node does. But a node on the old rules can
 // verify no finality, and this is all that it will ever hear.
 func (n *node) planWarning() string {
 	if n.chain.Status().Finalized != nil {

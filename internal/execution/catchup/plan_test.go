@@ -56,3 +56,19 @@ func TestANodeThatMissedThePlanNeedsTheLeaseOnceItsChosenPeersHaveSettled(t *tes
 	missed.MustFollow(nil, nil)
 	missed.awaitServing()
 }
+
+// Settled peers stand level with its terminal block for ever, and must not be taken to vouch for it.
+func TestANodeWithNoBeaconGenesisStopsServingOnceItsChosenPeersHaveSettled(t *testing.T) {
+	t.Parallel()
+	net := chaintest.NewNetwork(t)
+	source := net.Node(chaintest.ThresholdAt(3))
+	terminal := source.Mine(source.Mine(source.Mine(source.GenesisBlock())))
+	payload := source.Propose(terminal)
+	justMined(net, terminal)
+	missed := start(t, net.Node(&network.Handoff{}), start(t, source))
+	missed.awaitHead(terminal)
+	missed.awaitServing()
+
+	source.MustFollow(payload, payload)
+	missed.awaitSyncing("larchmont network install")
+}

@@ -185,14 +185,18 @@ func (c *Chain) rememberHalt() {
 }
 
 // mayHaveMissedHandoff reports whether a mined head needs the lease, however far it is from the threshold
-// in this node's file. What peers say is not proved, so it counts only where the beacon chain has begun and
-// can overrule them. The caller holds mu.
+// in this node's file. What peers say is not proved, but the beacon chain overrules them once it has begun. A file
+// with no beacon genesis can neither prove them right nor wrong, and then stopping is the smaller harm: most of a
+// node's chosen peers could starve it of blocks in any case. The caller holds mu.
 func (c *Chain) mayHaveMissedHandoff() bool {
 	settings := c.settings.Load()
 	if halted := c.haltedUnder.Load(); halted != nil && *halted == settings.digest {
 		return true
 	}
-	return c.signals.saidSettled && !settings.genesis.IsZero() && settings.section.Beacon.TimeMs <= c.config.Clock.NowMs()
+	if !c.signals.saidSettled || settings.section == nil {
+		return false
+	}
+	return settings.genesis.IsZero() || settings.section.Beacon.TimeMs <= c.config.Clock.NowMs()
 }
 
 // whyPlanIsNotFollowed returns a reason not to serve the head, if the chain that is held or the beacon
