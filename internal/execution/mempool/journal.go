@@ -27,6 +27,8 @@ const (
 
 // record is the unit of the journal, which is written whole or not at all.
 type record struct {
+	// ChainID is that for which the signatures were checked. They are not checked again.
+	ChainID   wire.Hash
 	Transfers []savedTransfer `ssz-max:"1024"`
 	Expired   []savedExpiry   `ssz-max:"1024"`
 }
@@ -50,6 +52,7 @@ type savedExpiry struct {
 type journal struct {
 	fs       vfs.FS
 	dir      string
+	chainID  wire.Hash
 	segments []uint64 // Rising; the last is open.
 
 	mu        sync.Mutex // Guards all below.
@@ -60,10 +63,10 @@ type journal struct {
 	err       error // The first failure. Nothing is written after it.
 }
 
-// openJournal passes every whole record in dir to restore, oldest first. It fails if the disk reports an
+// openJournal passes a chain's whole records in dir to restore, oldest first. It fails if the disk reports an
 // error, since the records that were not read would be deleted by the next rewrite.
-func openJournal(fs vfs.FS, dir string, restore func(*record)) (*journal, error) {
-	j := &journal{fs: fs, dir: dir}
+func openJournal(fs vfs.FS, dir string, chainID wire.Hash, restore func(*record)) (*journal, error) {
+	j := &journal{fs: fs, dir: dir, chainID: chainID}
 	if err := errors.Join(fs.MkdirAll(dir, 0o700), j.syncDir(fs.PathDir(dir))); err != nil {
 		return nil, j.fail(err)
 	}
@@ -130,7 +133,7 @@ func (j *journal) restoreAll(reader *wal.Reader, restore func(*record)) (soundBy
 			return soundBytes, err
 		}
 		// A record that passes its checksum and does not decode is of another release.
-		if r := new(record); wire.Unmarshal(data, r) == nil {
+		if r := new(record); wire.Unmarshal(data, r) == nil && r.ChainID == j.chainID {
 			j.transfers += len(r.Transfers)
 			restore(r)
 		}
@@ -177,6 +180,7 @@ func (j *journal) append(transfers []savedTransfer) {
 }
 
 func (j *journal) write(r *record) {
+	r.ChainID = j.chainID
 	data := wire.MustMarshal(r)
 	j.mu.Lock()
 	defer j.mu.Unlock()

@@ -78,7 +78,7 @@ func Open(config Config, head Ledger) (*Pool, error) {
 	}
 	p.funds = funds{floors: newRecent[uint64](fundsGenerationMax), key: p.waiting.key}
 	var err error
-	if p.journal, err = openJournal(config.FS, config.Dir, p.restore); err != nil {
+	if p.journal, err = openJournal(config.FS, config.Dir, config.ChainID, p.restore); err != nil {
 		return nil, err
 	}
 	return p, nil
