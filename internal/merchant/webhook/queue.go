@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -43,6 +44,10 @@ type quietLogger struct{ pebble.Logger }
 func (quietLogger) Infof(string, ...any) {}
 
 func openQueue(dir string) (*queue, error) {
+	// Pebble would let other users in, who could then hold its lock file.
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
 	db, err := pebble.Open(dir, &pebble.Options{Logger: quietLogger{pebble.DefaultLogger}})
 	if err != nil {
 		return nil, fmt.Errorf("cannot open %s; is another `larchmont webhooks` using it? %w", dir, err)

@@ -59,6 +59,8 @@ type Config struct {
 type position struct {
 	ChainID wire.Hash `json:"chain_id"`
 	Cursor  string    `json:"cursor"`
+	// Queued is how many events had ever been queued. A queue that counts fewer has lost some.
+	Queued uint64 `json:"queued"`
 }
 
 // Run delivers until ctx ends.
@@ -133,11 +135,16 @@ func (f *follower) resume(ctx context.Context) (from client.Cursor, chainID wire
 	if err != nil {
 		return from, chainID, fmt.Errorf("read the cursor in %s: %w", f.CursorFile, err)
 	}
+	if f.events.count < saved.Queued {
+		return from, chainID, fmt.Errorf("%[1]s.queue is missing, or older than its cursor, so events would be skipped; "+
+			"restore both from one backup, or delete %[1]s and give --from the cursor of the last event that every "+
+			"server has taken", f.CursorFile)
+	}
 	return from, saved.ChainID, nil
 }
 
 func (f *follower) save(cursor client.Cursor) error {
-	data, err := json.Marshal(position{ChainID: f.Feed.ChainID(), Cursor: cursor.String()})
+	data, err := json.Marshal(position{ChainID: f.Feed.ChainID(), Cursor: cursor.String(), Queued: f.events.count})
 	if err != nil {
 		return err
 	}

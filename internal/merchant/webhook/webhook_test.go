@@ -193,3 +193,30 @@ func TestAQuietShopsCursorKeepsUpAndFitsOnlyItsChain(t *testing.T) {
 		t.Errorf("on another chain: %v, and the cursor became %s", err, after)
 	}
 }
+
+func TestAQueueThatIsOlderThanItsCursorIsRefusedAndNoEventIsSkipped(t *testing.T) {
+	feed := chain{payees: [][]ledger.Address{{shop}}, read: make(chan uint64, 1)}
+	config := configure(t, feed, Subscription{shop, "http://127.0.0.1:1", secret})
+	for range 2 { // With its queue, it starts again.
+		stop := start(t, config)
+		<-feed.read
+		stop()
+	}
+	if err := os.RemoveAll(config.CursorFile + ".queue"); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	ended := make(chan error, 1)
+	go func() { ended <- Run(ctx, config) }()
+	select {
+	case from := <-feed.read:
+		t.Errorf("it went on from block %d, though block 1's event was never delivered", from)
+		cancel()
+		<-ended
+	case err := <-ended:
+		if err == nil || !strings.Contains(err.Error(), "--from") {
+			t.Errorf("it ended with %v", err)
+		}
+	}
+}
