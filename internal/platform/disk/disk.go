@@ -96,7 +96,7 @@ func (c Config) withDefaults() Config {
 
 func (db *DB) pebbleOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                 sparing{orderedMarkers{watchedBlobs{db.config.FS, db}}},
+		FS:                 private{sparing{orderedMarkers{watchedBlobs{db.config.FS, db}}}},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		Merger:             summing(),
 		Logger:             pebbleLogger{db},
@@ -130,6 +130,14 @@ func (db *DB) pebbleOptions() *pebble.Options {
 	options.EnsureDefaults()
 	return options
 }
+
+// private keeps other users out of a new store. One who could read Pebble's lock file could also lock it,
+// and the node would not start.
+type private struct{ vfs.FS }
+
+func (p private) MkdirAll(dir string, _ os.FileMode) error { return p.FS.MkdirAll(dir, 0o700) }
+
+func (p private) Unwrap() vfs.FS { return p.FS }
 
 func (db *DB) clearStaging() error {
 	dir := db.config.FS.PathJoin(db.config.Dir, stagingDir)

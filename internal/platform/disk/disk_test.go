@@ -168,3 +168,25 @@ func TestDamageBeforeSyncedWritesInTheLogIsNotTakenForATornEnd(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 }
+
+func TestAStoreThatLacksAFileIsCorruptAndNotAFailedDevice(t *testing.T) {
+	dir, _ := storeWithTable(t)
+	manifests, err := filepath.Glob(filepath.Join(dir, "MANIFEST-*"))
+	must(t, err)
+	for _, manifest := range manifests {
+		must(t, os.Remove(manifest))
+	}
+	if _, err := disk.Open(disk.Config{Dir: dir}); !errors.Is(err, disk.ErrCorrupt) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+// Whoever can read Pebble's lock file can hold a lock on it, and so keep the node from starting.
+func TestOtherUsersCannotEnterAStore(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "store")
+	must(t, open(t, disk.Config{Dir: dir}).Close())
+	info, err := os.Stat(dir)
+	if must(t, err); info.Mode().Perm() != 0o700 {
+		t.Fatalf("it has mode %o", info.Mode().Perm())
+	}
+}

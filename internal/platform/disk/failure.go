@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"syscall"
 
@@ -28,7 +29,7 @@ func (db *DB) Explain(err error) error {
 		return err
 	case is(syscall.ENOSPC) || is(syscall.EDQUOT):
 		return fmt.Errorf("%w: free some space for %s and start the node again (%w)", ErrFull, dir, err)
-	case pebble.IsCorruptionError(err):
+	case pebble.IsCorruptionError(err) || is(fs.ErrNotExist): // A store opens only files that it has made.
 		return db.Corrupt(err)
 	case is(syscall.EAGAIN):
 		return fmt.Errorf("%w: stop the other process that has %s open (%w)", ErrInUse, dir, err)
