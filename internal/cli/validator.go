@@ -152,7 +152,7 @@ func stakingCommand(use, short string, orders func(staking) ([]client.Order, err
 }
 
 func (s staking) send(cmd *cobra.Command, node client.Node, orders []client.Order) error {
-	nodes, err := client.New(client.Config{URLs: []string{node.URL}, Network: s.file, TrustNodes: true})
+	nodes, err := client.New(client.Config{URLs: []string{node.URL}, HTTP: node.HTTP, Network: s.file, TrustNodes: true})
 	if err != nil {
 		return err
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -20,10 +19,9 @@ var _ Engine = (*Client)(nil)
 
 // NewClient returns a client of the engine at that socket. It connects on first use.
 func NewClient(socket Socket) *Client {
-	return &Client{http: &http.Client{Transport: &http.Transport{
-		DialContext:         func(ctx context.Context, _, _ string) (net.Conn, error) { return socket.dial(ctx) },
-		MaxIdleConnsPerHost: 16, DisableCompression: true,
-	}}}
+	transport := socket.Transport()
+	transport.MaxIdleConnsPerHost = 16
+	return &Client{http: &http.Client{Transport: transport}}
 }
 
 // Close drops idle connections.

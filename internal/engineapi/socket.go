@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -54,6 +55,14 @@ func (l *socketListener) Close() error {
 		return err
 	}
 	return os.Remove(l.path)
+}
+
+// Transport sends every request to the socket, whatever its URL.
+func (s Socket) Transport() *http.Transport {
+	return &http.Transport{
+		DialContext:        func(ctx context.Context, _, _ string) (net.Conn, error) { return s.dial(ctx) },
+		DisableCompression: true,
+	}
 }
 
 // dial checks the folder at every connection, since the engine's answers decide how this node votes.

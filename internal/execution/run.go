@@ -46,7 +46,7 @@ type node struct {
 	metrics *prometheus.Registry
 	closers []func() error // Run last first.
 
-	public, local, admin net.Listener // admin may be nil.
+	public, operator, local, admin net.Listener // admin may be nil.
 
 	host     *p2p.Host
 	chain    *chain.Chain
@@ -125,6 +125,10 @@ func (n *node) listen(ctx context.Context) (err error) {
 		return err
 	}
 	n.onClose(func() { _ = n.local.Close() })
+	if n.operator, err = engineapi.Socket(n.Home.APISocket()).Listen(ctx); err != nil {
+		return err
+	}
+	n.onClose(func() { _ = n.operator.Close() })
 	if address := n.Settings.Engine.AdminListen; address != "" {
 		if n.admin, err = n.listenOn(ctx, "engine.admin_listen", address); err != nil {
 			return err
@@ -244,7 +248,7 @@ func (n *node) run(ctx context.Context) error {
 	for _, run := range []func(context.Context){n.mine, n.watchNetwork, n.narrate} {
 		parts.Go(func() error { run(ctx); return nil })
 	}
-	parts.Go(func() error { return n.api.Serve(ctx, n.public) })
+	parts.Go(func() error { return n.api.Serve(ctx, n.public, n.operator) })
 	parts.Go(func() error {
 		return localhttp.Serve(ctx, n.local, n.api.Prefer(engineapi.NewHandler(served)))
 	})

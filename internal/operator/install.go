@@ -30,7 +30,7 @@ func Install(ctx context.Context, dir home.Home, file *network.File) (taken bool
 	}
 	before, err := node.Handoff(ctx)
 	switch digest := file.Handoff.Digest(); {
-	case errors.Is(err, syscall.ECONNREFUSED):
+	case errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, os.ErrNotExist):
 		return false, leaveForNextStart(dir, file)
 	case err != nil:
 		return false, fmt.Errorf("%w; try again, or stop the node first", err)

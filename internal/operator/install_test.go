@@ -1,8 +1,15 @@
 package operator
 
 import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -25,6 +32,28 @@ func TestAFileCountsAsTakenOnlyWhenEveryRunningProcessHasIt(t *testing.T) {
 		refusal, err := verdict(&rest.Handoff{Digest: old, Refusal: earlier}, &c.now, next)
 		if (refusal != nil) != c.refused || (refusal == nil && err == nil) != c.taken {
 			t.Errorf("%s: got %v and %v", name, refusal, err)
+		}
+	}
+}
+
+// Another node of the machine, or another user, can take the port while this home's node is stopped.
+func TestWhoeverHoldsTheAPIPortIsNotTakenForTheHomesNode(t *testing.T) {
+	file := &network.File{Handoff: &network.Handoff{}, Genesis: network.Genesis{
+		TimeMs: 1, Difficulty: 100, BlockTimeMs: 100, MinFee: 1,
+		Accounts: []network.Account{{Address: ledger.Address{1}, Balance: 1000}},
+	}}
+	other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(rest.Handoff{ChainID: file.ChainID(), Digest: file.Handoff.Digest()})
+	}))
+	defer other.Close()
+	for _, address := range []string{"127.0.0.1:1", other.Listener.Addr().String()} {
+		dir, settings := home.Home(t.TempDir()), home.DefaultSettings()
+		settings.API.Listen = address
+		if err := errors.Join(dir.WriteSettings(settings), home.WriteNetwork(dir.NetworkFile(), file)); err != nil {
+			t.Fatal(err)
+		}
+		if taken, err := Install(t.Context(), dir, file); taken || err != nil {
+			t.Errorf("with api.listen %s, a stopped node took the file: %t, %v", address, taken, err)
 		}
 	}
 }

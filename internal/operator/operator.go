@@ -3,10 +3,10 @@
 package operator
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/client"
@@ -17,10 +17,12 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
-// PublicAPI returns a client of the node that runs in dir.
+// PublicAPI returns a client of the node that runs in dir. It calls the socket in that home, where
+// nothing else can answer.
 func PublicAPI(dir home.Home) (client.Node, error) {
-	settings, err := dir.ReadSettings()
-	return client.Node{URL: "http://" + settings.API.Listen}, cmp.Or(dir.Find(), err)
+	transport := engineapi.Socket(dir.APISocket()).Transport()
+	transport.DisableKeepAlives = true // Nobody closes this client.
+	return client.Node{URL: "http://localhost", HTTP: &http.Client{Transport: transport}}, dir.Find()
 }
 
 // BeaconPlan is what people choose about the beacon genesis. The rest follows from the chain.
@@ -66,11 +68,10 @@ func WithBeaconGenesis(ctx context.Context, dir home.Home, plan BeaconPlan) (fil
 
 // stakeRequests lists the transfers to the staking account, up to the block that far below the head.
 func stakeRequests(ctx context.Context, dir home.Home, depth uint64) (ledger.Ref, []ledger.StakeRequest, error) {
-	settings, err := dir.ReadSettings()
+	node, err := PublicAPI(dir)
 	if err != nil {
 		return ledger.Ref{}, nil, err
 	}
-	node := client.Node{URL: "http://" + settings.API.Listen}
 	block, err := node.Block(ctx, "head")
 	if err == nil && block.Height < depth {
 		err = fmt.Errorf("the chain has %d blocks, so none is %d deep; wait, or lower --depth", block.Height, depth)

@@ -19,11 +19,11 @@ import (
 )
 
 // Serve answers clients until ctx ends. Long polls are then given their status as it stands.
-func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+func (s *Server) Serve(ctx context.Context, listeners ...net.Listener) error {
 	parts, ctx := errgroup.WithContext(ctx)
 	s.stopping = ctx.Done()
 	parts.Go(func() error { s.followFinality(ctx); return nil })
-	parts.Go(func() error { return s.gate.Serve(ctx, listener, s.router()) })
+	parts.Go(func() error { return s.gate.Serve(ctx, s.router(), listeners...) })
 	return parts.Wait()
 }
 

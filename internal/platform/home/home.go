@@ -3,7 +3,7 @@
 //	network.json    what the whole network agrees on; a running node takes changes to it
 //	node.toml       this operator's settings
 //	keys/           readable by the owner alone
-//	run/            the socket of the engine API
+//	run/            the sockets of the engine API, and of the public API for the operator
 //	signatures.log  what the validators have signed, for audit
 //	engine/         chain data, which may be deleted
 //	consensus/      chain data, which may be deleted
@@ -26,6 +26,8 @@ const (
 	publicMode  = 0o644
 	privateMode = 0o600
 )
+
+var errNoSecret = errors.New("does not hold a 32-byte secret in hex")
 
 // Home is the path of a node's folder.
 type Home string
@@ -67,9 +69,13 @@ func (h Home) ValidatorDir() string { return h.path("keys", "validators") }
 // PasswordFile holds the password of the keystores.
 func (h Home) PasswordFile() string { return h.path("keys", "password") }
 
-// Password returns the password of the keystores. If the operator has put none there, it makes one.
+// Password returns the password of the keystores. If there is none, and no keystore that needs it, it makes one.
 func (h Home) Password() (string, error) {
 	if _, err := os.Stat(h.PasswordFile()); errors.Is(err, fs.ErrNotExist) {
+		if keystores, _ := os.ReadDir(h.ValidatorDir()); len(keystores) > 0 {
+			return "", fmt.Errorf("%s is missing, and the keys in %s need it; restore it from a backup",
+				h.PasswordFile(), h.ValidatorDir())
+		}
 		if _, err := readOrMakeSecret(h.PasswordFile()); err != nil {
 			return "", err
 		}
@@ -79,17 +85,28 @@ func (h Home) Password() (string, error) {
 }
 
 // PeerSeed returns the seed of a part's identity, and makes it on first use.
-func (h Home) PeerSeed(part Part) ([32]byte, error) { return readOrMakeSecret(h.PeerKeyFile(part)) }
+func (h Home) PeerSeed(part Part) ([32]byte, error) {
+	seed, err := readOrMakeSecret(h.PeerKeyFile(part))
+	if errors.Is(err, errNoSecret) {
+		err = fmt.Errorf("%w; restore it from a backup, or delete it and the node will take a new address", err)
+	}
+	return seed, err
+}
 
 // EngineSocket is where the engine serves the consensus process. Its folder holds nothing else, so
 // that it can be opened to a second user who has no business with the keys.
 func (h Home) EngineSocket() string { return h.path("run", "engine.sock") }
 
+// APISocket is where the engine serves its public API to the operator's commands. Whoever answers on the
+// API's port may be another node of the machine, or another user.
+func (h Home) APISocket() string { return h.path("run", "api.sock") }
+
 // Find reports whether there is a home here. Without it a mistyped path would stand for the default
 // settings, and so for some other node.
 func (h Home) Find() error {
 	if _, err := os.Stat(h.NetworkFile()); errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("there is no home at %s, or it has no network.json; make one with `larchmont node init`", h)
+		return fmt.Errorf("there is no home at %s, or it has no network.json; make one with `larchmont node init`, "+
+			"or copy the current network file to %s", h, h.NetworkFile())
 	}
 	return nil
 }
@@ -131,7 +148,7 @@ func ReadSecret(path string) (secret [32]byte, err error) {
 		return secret, err
 	}
 	if err := wire.DecodeHex(secret[:], text); err != nil {
-		return secret, fmt.Errorf("%s does not hold a 32-byte secret in hex", path)
+		return secret, fmt.Errorf("%s %w", path, errNoSecret)
 	}
 	return secret, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -84,4 +85,19 @@ func TestEachChangeOfTheNetworkFileIsReportedOnce(t *testing.T) {
 			write()
 		}
 	})
+}
+
+// A new one would open none of them, and keys that were made later would need another password than the rest.
+func TestALostPasswordIsNotReplacedWhileThereAreKeystores(t *testing.T) {
+	h := Home(t.TempDir())
+	_, err := h.Password()
+	must(t, err)
+	must(t, WriteFile(filepath.Join(h.ValidatorDir(), "key.json"), nil, 0o600))
+	must(t, os.Remove(h.PasswordFile()))
+	if _, err := h.Password(); err == nil || !strings.Contains(err.Error(), "backup") {
+		t.Errorf("got %v", err)
+	}
+	if _, err := os.Stat(h.PasswordFile()); err == nil {
+		t.Error("it made another password")
+	}
 }

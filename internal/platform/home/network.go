@@ -24,7 +24,7 @@ func ReadNetwork(path string) (*network.File, error) {
 	}
 	file, err := network.Parse(data)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w; if it is damaged, copy the current file from its publisher over it", path, err)
 	}
 	return file, nil
 }

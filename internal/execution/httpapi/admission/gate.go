@@ -92,7 +92,7 @@ func New(config Config) *Gate {
 // Serve gives calls to the handler until ctx ends, and then gives them a moment to finish. The
 // handler must [Gate.Begin] each. When Serve returns no turn is being taken, and none will be,
 // so whatever the calls read may be closed.
-func (g *Gate) Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+func (g *Gate) Serve(ctx context.Context, handler http.Handler, listeners ...net.Listener) error {
 	server := &http.Server{
 		Handler:        handler,
 		ConnContext:    withConnection,
@@ -104,8 +104,10 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, handler http.Ha
 
 		DisableGeneralOptionsHandler: true, // It would answer "OPTIONS *" without a turn.
 	}
-	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(entrance{listener, g}) }()
+	failed := make(chan error, len(listeners))
+	for _, listener := range listeners {
+		go func() { failed <- server.Serve(entrance{listener, g}) }()
+	}
 	var err error
 	select {
 	case err = <-failed:
