@@ -35,4 +35,4 @@ nothing, since an empty beacon block is always valid. The evidence is the absenc
 - The span runs from the terminal block's date, not its arrival, or each restart would grant it again. The price is that an
   override of an old block makes a node say `syncing` until the first payload is final.
 
-A node with no beacon genesis has no keys to check anything against. It only warns, on its peers' word.
+A node with no beacon genesis has no keys to check anything against. At first it only warned, on its peers' word; a [later review](review-accidents.md) made it stop.

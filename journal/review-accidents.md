@@ -39,7 +39,34 @@ now only makes the lease necessary, and a healthy consensus process overrules it
 
 These are wrong answers or slashings that [security.md](../docs/security.md) excuses.
 
-- A node on the old rules, or with no beacon genesis, serves a shadow chain as its head.
+- A node on the old rules serves a shadow chain as its head. So did one with no beacon genesis, until the second round.
 - A stale node among three stale chosen peers serves an old mined head. So does one that missed the plan, with consensus down and such peers.
 - A fast clock that a third of the stake shares, or that nothing is notarized under, can still cost a second block after a lost disk.
 - A quorum that starts with one fast clock halts the chain until that time, and each node then blames its own right clock.
+
+## A second round: missing files, and the other user
+
+Another reviewer, again without this journal, began with the disk. Each file of a stopped devnet node's engine and `keys/` was
+deleted, and then emptied, and the engine started on what was left. Each test below failed before its fix.
+
+| Accident | What happened | The fix | Test |
+|---|---|---|---|
+| An upgraded node's file has no beacon genesis, as after a restore from an early backup | It went on serving its mined head among peers that had settled, and those peers, being level in work, even vouched for it | It stops when most chosen peers say that they have settled | `TestANodeWithNoBeaconGenesisStopsServingOnceItsChosenPeersHaveSettled` |
+| Another node or user holds the API's port while this node is stopped | Commands with `--home` believed it. `status` showed its chain, and `install` said that the stopped node had taken the file. `beacon-genesis` and `override` read from the same port | They call a socket in the home | `TestWhoeverHoldsTheAPIPortIsNotTakenForTheHomesNode` |
+| The webhooks' queue is missing, or older than its cursor | Undelivered events were skipped without a word | The cursor counts the events queued, and a queue with fewer is refused | `TestAQueueThatIsOlderThanItsCursorIsRefusedAndNoEventIsSkipped` |
+| The mempool's journal is of another chain, as `rm engine/*` leaves it | Its signatures counted as checked on this chain, which then skips them in a block | Each record names its chain | `TestAJournalOfAnotherChainVouchesForNoSignature` |
+| Pebble's manifest is missing | The message said to check the device and start again, which never helps | A missing file is corruption, with that remedy | `TestAStoreThatLacksAFileIsCorruptAndNotAFailedDevice` |
+| `keys/password` is missing | A new one was made, and the keystores were blamed | None is made while there are keystores | `TestALostPasswordIsNotReplacedWhileThereAreKeystores` |
+| Another user takes a read lock on a store's `LOCK` | The node could not start | A new store's folder has mode 700 | `TestOtherUsersCannotEnterAStore` |
+
+An empty peer key or network file gave no remedy, and a missing network file gave one that `node init` refuses. Those messages are mended.
+
+**Stopping on the word of peers.** The first round declined this. But a node with no beacon genesis can have no better evidence, and the
+promise allows it to stop, and not to be wrong. The price is that whoever holds most of such a node's chosen peers, one for each subnet, can
+make it say `syncing` in the weeks before the beacon genesis. Anyone who can do that is already close to surrounding it.
+
+**What held.** A missing or empty table, marker, log or journal gave an older store, or a stop with the right remedy. With all of its blob
+files deleted, the node said `syncing` for the blocks that were asked for, and fetched them again.
+
+**Still open.** `validator status` asks the consensus process on its port, which another user can take while that process is stopped.
+A missing `node.toml` silently stands for the default settings. The stale peers and the fast clock listed above are as they were.
