@@ -67,7 +67,7 @@ func TestAJournalOfAnotherChainVouchesForNoSignature(t *testing.T) {
 		config.ChainID = chainID
 		b.open(config, fs)
 		if got := b.Verified(b.id(transfer), &transfer.Signature); got != want || (b.Len() == 1) != want {
-			t.Errorf("on chain %s the signature counts as good: %t, and %d transfers wait", chainID.Short(), got, b.Len())
+			t.Errorf("on chain %s it counts as verified: %t, and %d wait", chainID.Short(), got, b.Len())
 		}
 	}
 }

@@ -136,9 +136,9 @@ func (f *follower) resume(ctx context.Context) (from client.Cursor, chainID wire
 		return from, chainID, fmt.Errorf("read the cursor in %s: %w", f.CursorFile, err)
 	}
 	if f.events.count < saved.Queued {
-		return from, chainID, fmt.Errorf("%[1]s.queue is missing, or older than its cursor, so events would be skipped; "+
-			"restore both from one backup, or delete %[1]s and give --from the cursor of the last event that every "+
-			"server has taken", f.CursorFile)
+		return from, chainID, fmt.Errorf("%[1]s.queue is missing, or older than its cursor, so events would be "+
+			"skipped; restore both from one backup, or delete %[1]s and give --from the cursor of the last event "+
+			"that every server has taken", f.CursorFile)
 	}
 	return from, saved.ChainID, nil
 }

@@ -211,9 +211,8 @@ func TestAQueueThatIsOlderThanItsCursorIsRefusedAndNoEventIsSkipped(t *testing.T
 	go func() { ended <- Run(ctx, config) }()
 	select {
 	case from := <-feed.read:
-		t.Errorf("it went on from block %d, though block 1's event was never delivered", from)
 		cancel()
-		<-ended
+		t.Errorf("it went on from block %d, past an undelivered event, and ended with %v", from, <-ended)
 	case err := <-ended:
 		if err == nil || !strings.Contains(err.Error(), "--from") {
 			t.Errorf("it ended with %v", err)
