@@ -89,3 +89,4 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [turns-attacked](turns-attacked.md): backdated blocks broke the first rules for turns, and why the best rank now wins.
 - [review-http](review-http.md): what a hostile client and a lying node could still do, and what held.
 - [review-miner](review-miner.md): what a third of the hash rate could still do, and what held.
+- [peak-with-turns](peak-with-turns.md): lateness that added up, executing ahead, and a cut at the peak that took 90 s to heal.

@@ -20,8 +20,10 @@ const (
 	rangesInFlightMin = 2
 	rangesInFlightMax = 8
 	// rangeBytes is the size aimed at for one answer, and rangeFirst the count before any size is known.
-	rangeBytes = 1 << 20
-	rangeFirst = 24
+	// A new stream carries 256 KiB in its first round trip, and twice that in the next. On a long link a
+	// larger answer would take so many that the link would pass for a narrow one.
+	rangeBytes = 512 << 10
+	rangeFirst = 12
 	// refetchedMax is how many blocks are worth fetching twice, rather than a round trip to find a fork more exactly.
 	refetchedMax = 8
 )
