@@ -42,3 +42,24 @@ can be made only by a check, and remembers the chain and the set that it was che
 block leaves without a synced record. Our first version required the record when the core *asks* for a block, and failed at once:
 the turn is recorded when the block comes back signed, just before it is published. The planted bugs are compiled with
 assertions off, so the simulator must still catch each by the promise that it breaks.
+
+## A first reading
+
+A reader who had not seen the code was given the list of files and [the architecture page](../docs/architecture.md), and named
+the file for each of seven changes before opening any code. The page listed the first five, and not the last two.
+The reader had also read the glossary before settling on the answers.
+
+| To change | The answer | Was it right? |
+|---|---|---|
+| The beacon chain's fork choice | `core/head.go` | Yes, though the row said "after the handoff", and the beacon chain starts before it |
+| How many transfers a proposer puts in a block | `core/sizelimit.go` | Yes |
+| A new reason to say `syncing` | `chain/status.go` | Yes |
+| The limit on peers from one subnet | `p2p/table.go` | Yes, but the page never said "subnet", and `subnet.go` was tempting. Connections have another limit, in `muxer.go` |
+| The order in which fees put transfers into a block | `mempool/queues.go` | Yes, but half of the rule, which fees count as equal, is in `fees.go` |
+| How long a backup proposer waits | `core/turns.go` | Yes, from the row on when a validator proposes |
+| What a receipt for an expired transfer must prove | `receipt/verifier.go` | No. It is `ShowsExpired` in `receipt/receipt.go`, which rests on `ledger/expiry.go` |
+
+The page also said "syncs" for a write to disk and "syncing" for a node that is behind, and did not explain *overtaken*,
+*labelled* or *counted* commits. The glossary lacked *fork choice* (step 7 uses it for a message), *network file*, *genesis*, *era proof*,
+*quorum*, *range*, *pure*, *Pebble*, *seam*, *devnet* and *tactic*. The code added *gap*, and a second meaning of *group*.
+Both pages have been mended. No second reader has tried them.
