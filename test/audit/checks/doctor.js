@@ -15,6 +15,8 @@ const lateIn = (spells) => (e) => spells.some(({ from, to }) => e.sent > from + 
 const stakedStatus = (also = () => true) => served("status", (e) => e.body.finalized && also(e));
 const claimHead = (e) => Object.assign(e.body, { syncing: false, head: { ...e.body.finalized, view: "head" } });
 const busyAfter = (ms) => (e) => Object.assign(e, { status: 429, body: { code: "busy" }, sent: e.at - ms });
+const expiryReceipt = served("receipt", (e) => e.body.outcome === "expired");
+const flip = (text, at) => text.slice(0, at) + (text[at] === "1" ? "2" : "1") + text.slice(at + 1);
 // No stampede goes to the late upgrader.
 const uncrowded = (facts, route) => served(route, (e) => e.node === `${facts.legacy}-upgraded`);
 
@@ -57,6 +59,17 @@ const LIES = {
   feeds: () => [served("feed", (e) => e.body.transfers.length > 1), (e) => e.body.transfers.shift()],
   receipts: () => [served("receipt", (e) => e.body.outcome === "applied"), (e) => (e.body.outcome = "declined")],
 
+  batches: () => [served("batch", (e) => e.body.results), (e) => e.body.results.reverse()],
+  statusesEcho: () => [served("transfer", (e) => e.body.transfer), (e) => (e.body.transfer.amount += "0")],
+  searches: () => [
+    served("search", (e) => e.search.newest && e.body.transfers[1]?.kind === "transfer" && e.body.transfers[0].id),
+    (e) => e.body.transfers.shift(),
+  ],
+  provedBlocks: () => [served("ledger", (e) => e.body.base64.length > 20_000), (e) => e.from--],
+  payExits: () => [(e) => e.type === "payment" && e.exit === 0, (e) => (e.exit = 1)],
+  validators: () => [served("validators"), (e) => (e.body.validators[0].slashed = true)],
+  engineSocket: () => [ofType("socketFolder"), (e) => (e.mode = "755")],
+
   everyoneIsPaid: () => [(e) => e.kind === "ordinary", (e) => (e.due -= 120_000)],
   // The loss that is nearest to being excused: its node was killed at once, but kept its disk.
   poolsCarry: (facts) => {
@@ -92,6 +105,56 @@ const LIES = {
 
 // Each of these must break the rule that it is named for, so that another rule of the check cannot stand in.
 const LIES_BY_RULE = {
+  receipts: {
+    "its gap is in its block": () => [expiryReceipt, (e) => (e.body.proof = flip(e.body.proof, 2 * 20))],
+    "its outcome is the chain's": () => [
+      (e) => finalFate(e) && e.body.receipt,
+      (e) => (e.body.receipt.outcome = "expired"),
+    ],
+    // A paid transfer is given an expiry inside the gap of a true receipt, which would then prove that it never paid.
+    "no included transfer is inside the gap": (facts) => {
+      const { transfer } = facts.served("receipt").findLast(expiryReceipt).body;
+      return [
+        (e) => e.kind === "ordinary" && facts.included.has(e.id),
+        (e) => (e.transfer.expires_at_ms = transfer.expires_at_ms),
+        { everywhere: true },
+      ];
+    },
+  },
+  verdicts: {
+    "an expired transfer is in no block": () => [
+      served("batch", (e) => e.body.events?.at(-1).status?.status === "finalized"),
+      (e) => Object.assign(e.body.events.at(-1).status, { status: "rejected", reason: "expired" }),
+    ],
+  },
+  batches: {
+    "a second event comes only to make a transfer final": () => [
+      served("batch", (e) => e.body.events?.at(-1).status?.final),
+      (e) => e.body.events.push(e.body.events.at(-1)),
+    ],
+  },
+  searches: {
+    "pages from several nodes skip and repeat nothing": () => [
+      served("search", (e) => e.search.reference && !e.body.has_more && e.body.transfers.length > 0),
+      (e) => (e.body.transfers = []),
+    ],
+  },
+  provedBlocks: {
+    "a body is its header's": () => [
+      served("ledger", (e) => e.body.base64.length > 20_000),
+      (e) => (e.body.base64 = flip(e.body.base64, 1000)),
+    ],
+  },
+  payExits: {
+    "exit 0 means that the money moved": () => [
+      (e) => e.type === "payment" && e.exit === 3 && e.until === "finalized",
+      (e) => (e.exit = 0),
+    ],
+    "exit 2 means that the money never moves": () => [
+      (e) => e.type === "payment" && e.exit === 0 && e.until === "finalized",
+      (e) => (e.exit = 2),
+    ],
+  },
   catchesUpFirst: {
     "until it has caught up it says syncing, and not busy": (facts) => [
       (e) =>

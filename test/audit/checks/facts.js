@@ -2,6 +2,10 @@
 
 const ROUTES = [
   ["post", /^\/v1\/transfers$/],
+  ["batch", /^\/v1\/transfers\/batch$/],
+  ["ledger", /^\/v1\/ledger$/],
+  ["validators", /^\/v1\/validators$/],
+  ["search", /^\/v1\/(feed|accounts\/\w+\/transfers)$/],
   ["receipt", /^\/v1\/transfers\/\w+\/receipt$/],
   ["transfer", /^\/v1\/transfers\/\w+$/],
   ["feed", /^\/v1\/accounts\/\w+\/transfers/],
@@ -50,7 +54,9 @@ export class Facts {
     this.slotMs = this.network.handoff.beacon.slot_ms;
     this.epochMs = this.slotMs * this.network.handoff.beacon.epoch_slots;
     this.legacy = this.description.nodes.find((node) => node.rules === "legacy").name;
-    this.answers = this.all("call").filter((call) => call.status);
+    this.answers = this.all("call")
+      .filter((call) => call.status)
+      .flatMap((call) => (call.items && succeeded(call) ? [call, ...this.#asSingleCalls(call)] : [call]));
     this.fates = this.answers.filter(isFateOf);
     this.#routes = groupBy(this.answers.filter(succeeded), routeOf);
     this.#faults = groupBy(this.all("fault"), ({ node, part }) => `${node} ${part}`);
@@ -68,6 +74,27 @@ export class Facts {
     return (this.#included ??= new Map(
       this.chain.flatMap((block) => block.transfers.map(({ id, outcome }) => [id, { block, outcome }])),
     ));
+  }
+
+  // resultsOf lists a batch's results, whole or streamed, each with its transfer's index.
+  resultsOf({ body }) {
+    return body.events ?? body.results.map((result, index) => ({ index, ...result }));
+  }
+
+  // A batch promises the answers that single calls would get. Its final ones are judged as if they had been such.
+  #asSingleCalls(call) {
+    const { node, sent, at, method, items } = call;
+    const single = { node, sent, at, method, path: "/v1/transfers", status: 200, mediaType: "application/json" };
+    return this.resultsOf(call)
+      .filter(({ status }) => status?.final)
+      .map(({ index, status }) => ({ ...single, id: items[index].id, body: status }));
+  }
+
+  // isBlackout is true if every engine was killed within a slot of that time, so that none may have been asked since.
+  isBlackout(timeMs) {
+    return this.description.nodes.every(({ name }) =>
+      this.faultsOf(name, "engine", "kill").some(({ at }) => Math.abs(at - timeMs) < this.slotMs),
+    );
   }
 
   all(type) {

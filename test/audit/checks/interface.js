@@ -97,6 +97,7 @@ export function nodeStatuses(facts, expect) {
     expect(call.status === 200, "status is always 200", call);
     const { chain_id: chainId, rules, phase, syncing, head, finalized, terminal, threshold } = call.body;
     expect(chainId === facts.description.chain_id, "it names the chain", call);
+    expect(BigInt(call.body.suggested_fee) >= BigInt(call.body.min_fee), "it suggests a fee that it takes", call);
     expect(syncing === (head === null), "head is null exactly while syncing", call);
     if (call.node === facts.legacy) {
       expect(

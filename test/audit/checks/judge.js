@@ -4,9 +4,10 @@ import { Facts, groupBy } from "./facts.js";
 import * as faults from "./faults.js";
 import * as letter from "./interface.js";
 import * as load from "./load.js";
+import * as merchants from "./merchants.js";
 import * as money from "./money.js";
 
-const CHECKS = [letter, money, faults, load].flatMap(Object.values);
+const CHECKS = [letter, money, merchants, faults, load].flatMap(Object.values);
 const EXAMPLES_MAX = 2;
 const EXAMPLE_CHARS_MAX = 900;
 

@@ -6,7 +6,7 @@ const CROWD_MS = 15_000;
 // A stampede shares its turns with the day's other clients, since all come from one address.
 const CROWD_CALLERS_MIN = 300;
 // docs/api.md lets any call give up after a second. These are the ones common enough to meet such a second by chance.
-const QUEUED_ROUTES = ["post", "transfer", "account"];
+const QUEUED_ROUTES = ["post", "batch", "transfer", "account", "search"];
 const PATIENCE_MS = 1000;
 const TIMED_OUT_SHARE_MAX = 0.01;
 
@@ -42,6 +42,10 @@ export function loadReaches(facts, expect) {
   expect(probed.filledFromPool > 0, "compact blocks were reconstructed from mempools", probed);
   expect(probed.announced > 0, "the relay announced transfers", probed);
   expect(afterFlush.length > 0, "an engine was killed after its store had flushed");
+  const slots = facts.chain
+    .filter(({ kind }) => kind === "staked")
+    .map((block) => Math.floor((block.time_ms - facts.network.handoff.beacon.time_ms) / facts.slotMs));
+  expect(new Set(slots).size < slots.length, "some slots had several blocks");
   if (!facts.plan.heavy) return;
   expect(probed.filledFromPeers > 0 && probed.pulled > 0, "what had not come was asked for", probed);
   expect(probed.snapshots > 0, "an engine came back by a snapshot", probed);

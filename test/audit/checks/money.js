@@ -1,7 +1,8 @@
 // Final, One terminal block and Once: every answer against the chain that the nodes hold at the end.
 import { isDeepStrictEqual } from "node:util";
-import { bytes, sha256, transferId } from "../protocol.js";
+import { bytes, transferId } from "../protocol.js";
 import { blocksIn, groupBy, isCrowdedOut } from "./facts.js";
+import { checkBlockProof, hashOfHeader, HEADER_BYTES, part, rootOf } from "./proofs.js";
 
 const HOUR_MS = 3600_000;
 
@@ -151,16 +152,8 @@ export function finalStaysFinal(facts, expect) {
     if (isCrowdedOut(call)) continue;
     // An id alone says nothing of the expiry, so a GET may have forgotten it.
     if (earlier.body.reason === "expired" && call.body.code === "unknown_transfer") continue;
-    // Only a GET carries the transfer's fields, which are held to what was signed and not to the earlier answer.
-    const [now, before] = [call, earlier].map(({ body }) => ({ ...body, transfer: undefined }));
-    const fields = call.body.transfer;
-    const signed = facts.transfers.get(call.id)?.transfer;
-    if (signed && (fields || (call.method === "GET" && now.block)))
-      expect(
-        isDeepStrictEqual({ ...fields, memo: fields?.memo ?? "" }, { ...signed, memo: signed.memo ?? "" }),
-        "a status read by id has the transfer as it was signed",
-        call,
-      );
+    // These two come only with some calls, and statusesEcho and receipts judge them.
+    const [now, before] = [call, earlier].map(({ body }) => ({ ...body, transfer: undefined, receipt: undefined }));
     expect(isDeepStrictEqual(now, before), "a node repeats its final answer, whatever has befallen it", call);
   }
 }
@@ -194,65 +187,57 @@ export function feeds(facts, expect) {
   );
 }
 
-// rootOf follows a path as RFC 9162, section 2.1.3.2, does.
-function rootOf(item, index, size, path) {
-  let [root, at, last] = [sha256("\0", item), index, size - 1];
-  for (let i = 0; i < path.length; i += 32, at >>= 1, last >>= 1) {
-    const sibling = path.subarray(i, i + 32);
-    const isRight = at & 1 || at === last;
-    root = isRight ? sha256("\x01", sibling, root) : sha256("\x01", root, sibling);
-    while (isRight && at && !(at & 1)) [at, last] = [at >> 1, last >> 1];
+// Keys are written so that they sort as text: the expiry, and then the first 16 bytes of the id.
+const keyOf = (expiryMs, idHex) => BigInt(expiryMs).toString(16).padStart(16, "0") + idHex.slice(0, 32);
+
+function firstAbove(sorted, key) {
+  let [low, high] = [0, sorted.length];
+  while (low < high) {
+    const middle = (low + high) >> 1;
+    if (sorted[middle] > key) high = middle;
+    else low = middle + 1;
   }
-  return last === 0 ? root : Buffer.alloc(0);
+  return sorted[low];
 }
 
-// receipts follows docs/receipts.md up to the BLS signature, which Node cannot check. `commands` has one checked in full.
-export function receipts(facts, expect) {
-  for (const call of facts.served("receipt")) {
-    const { id, transfer, outcome, block, proof: hex } = call.body;
-    const proof = bytes(hex);
-    const from = (struct, at, next) => struct.subarray(struct.readUInt32LE(at), next && struct.readUInt32LE(next));
-    const [outcomePath, blockProof] = [from(proof, 52, 56), from(proof, 56)];
-    const ancestry = from(blockProof, 341);
-    const [header, final] = [blockProof.subarray(0, 341), ancestry.subarray(0, 341)];
-    const [ancestorPath, finality] = [from(ancestry, 341, 345), from(ancestry, 345)];
-    const hashOf = (ledgerHeader) => sha256("larchmont/header/v1", ledgerHeader);
-    const leaf = bytes(id + (outcome === "applied" ? "00" : "01"));
-    expect(
-      id === call.id && id === transferId(facts.description.chain_id, transfer),
-      "a receipt is for the transfer asked about",
-      call,
-    );
-    expect(
-      rootOf(leaf, proof.readUInt32LE(0), header.readUInt32LE(113), outcomePath).equals(header.subarray(117, 149)),
-      "its outcome is in its block",
-      call,
-    );
-    expect(hashOf(header).toString("hex") === block.hash, "its block is the one it names", call);
-    const isAncestor = rootOf(hashOf(header), block.height, final.readUInt32LE(32), ancestorPath).equals(
-      final.subarray(181, 213),
-    );
-    expect(header.equals(final) || isAncestor, "its block is under the final one", call);
+// A receipt's gap would prove the expiry of any transfer inside it, so it is held against every one in the chain.
+function checkExpiry({ id, transfer, block }, proof, header, includedKeys, expect) {
+  const [after, before] = [4, 28].map((at) => keyOf(proof.readBigUInt64LE(at), proof.toString("hex", at + 8, at + 24)));
+  const key = keyOf(transfer.expires_at_ms, id);
+  const root = rootOf(proof.subarray(4, 52), proof.readUInt32LE(0), header.readUInt32LE(265), part(proof, 52, 56));
+  expect(root.equals(header.subarray(269, 301)), "its gap is in its block");
+  expect(after < key && key < before, "the transfer is inside the gap");
+  expect(before <= keyOf(block.time_ms, "0".repeat(32)), "the gap is in its block's past");
+  expect(!(firstAbove(includedKeys, after) < before), "no included transfer is inside the gap");
+}
 
-    const certified = finality.subarray(4, 316);
-    const [vote, boundary] = [
-      finality.subarray(finality.readUInt32LE(0), finality.readUInt32LE(316)),
-      finality.subarray(finality.readUInt32LE(316)),
-    ];
-    const signers = [...vote.subarray(157)]
-      .map((byte) => byte.toString(2))
-      .join("")
-      .replaceAll("0", "").length;
-    expect(
-      (boundary.length ? boundary : certified).subarray(144, 176).equals(hashOf(final)),
-      "the final block is the certified payload",
-      call,
-    );
-    expect(
-      vote[0] === 2 && vote.subarray(25, 57).equals(sha256("larchmont/beacon-header/v1", certified)),
-      "the vote finalizes that header",
-      call,
-    );
-    expect(3 * signers >= 2 * facts.asked.validators, "two thirds signed it", call);
+export function receipts(facts, expect) {
+  const asked = facts.served("receipt").map((call) => ({ call, receipt: call.body }));
+  const attached = facts.fates.filter(({ body }) => body.receipt).map((call) => ({ call, receipt: call.body.receipt }));
+  const includedKeys = [...facts.transfers.values()]
+    .filter(({ id }) => facts.included.has(id))
+    .map(({ id, transfer }) => keyOf(transfer.expires_at_ms, id))
+    .sort();
+  for (const [how, list] of Object.entries({ asked, attached })) {
+    for (const outcome of ["applied", "declined", "expired"])
+      expect(list.some(({ receipt }) => receipt.outcome === outcome), `some ${how} receipt says ${outcome}`);
+  }
+  for (const { call, receipt } of [...asked, ...attached]) {
+    const holds = (isTrue, rule) => expect(isTrue, rule, call);
+    const { id, transfer, outcome, block } = receipt;
+    const proof = bytes(receipt.proof);
+    const blockProof = part(proof, 56);
+    const header = blockProof.subarray(0, HEADER_BYTES);
+    holds(id === call.id && id === transferId(facts.description.chain_id, transfer), "it is for the transfer asked about");
+    holds(outcome === (facts.included.get(id)?.outcome ?? "expired"), "its outcome is the chain's");
+    holds(hashOfHeader(header).toString("hex") === block.hash && facts.isCanonical(block), "it names its block");
+    checkBlockProof(blockProof, facts, holds);
+    if (outcome === "expired") {
+      checkExpiry(receipt, proof, header, includedKeys, holds);
+      continue;
+    }
+    const leaf = bytes(id + (outcome === "applied" ? "00" : "01"));
+    const root = rootOf(leaf, proof.readUInt32LE(0), header.readUInt32LE(113), part(proof, 52, 56));
+    holds(root.equals(header.subarray(117, 149)), "its outcome is in its block");
   }
 }

@@ -64,6 +64,9 @@ export const SHAPES = {
     total_work: orNull(decimal),
     threshold: orNull(decimal),
     min_fee: decimal,
+    suggested_fee: decimal,
+    version: text,
+    protocol_version: count,
     slot_ms: orNull(count),
     epoch_slots: orNull(count),
   },
@@ -79,7 +82,7 @@ export const SHAPES = {
   receipt: {
     chain_id: hash,
     id: hash,
-    outcome,
+    outcome: oneOf("applied", "declined", "expired"),
     block: blockWith("finalized"),
     era: count,
     proof: hex,

@@ -115,6 +115,11 @@ export async function readBooks(devnet, network) {
     }),
   );
   for (const node of upgraded.filter(({ validators }) => validators > 0)) {
+    await insist(recorder, node, "/v1/validators");
+    const folder = join(node.home, "run");
+    const mode = (fs.statSync(folder).mode & 0o777).toString(8);
+    const hasSocket = fs.statSync(join(folder, "engine.sock")).isSocket();
+    recorder.note("socketFolder", { node: node.name, mode, hasSocket });
     const lines = fs.readFileSync(join(node.home, "signatures.log"), "utf8").split("\n");
     recorder.note("signatures", { node: node.name, lines: lines.map(parseJson).filter(Boolean) });
   }

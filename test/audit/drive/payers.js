@@ -8,11 +8,14 @@ const LIFETIME_MS = 15 * 60_000;
 const HOLD_MS = 10_000;
 const GIVE_UP_MS = 150_000;
 const RESCUE_AFTER_MS = 75_000;
+const BATCH_SIZE = 8;
+const WITH_RECEIPT = [["receipt", "true"]];
 const UINT64_MAX = 2n ** 64n - 1n;
 
-// How many arrivals in a hundred play each part.
+// In what proportion arrivals play each part.
 const MIX = {
   ordinary: 74,
+  batched: 2,
   sentOnce: 4,
   throughLegacy: 5,
   broadcast: 2,
@@ -84,6 +87,26 @@ export class Payers {
 
   ordinary(arrival) {
     return this.#settle(this.#sign(arrival), arrival);
+  }
+
+  // A batch has an overdraft, a repeat, and a forged copy ahead of the real one. It is sent until all is final.
+  async batched(arrival) {
+    const good = Array.from({ length: BATCH_SIZE }, () => this.#sign(arrival));
+    good.push(this.#sign(arrival, { fields: { amount: String(UINT64_MAX / 2n) } }));
+    const forged = { ...good[0].transfer, signature: flipLast(good[0].transfer.signature) };
+    const batch = [{ transfer: forged, expectedCode: "bad_signature" }, ...good, good[1]];
+    const options = {
+      method: "POST",
+      payload: JSON.stringify({ transfers: batch.map(({ transfer }) => transfer) }),
+      items: batch.map(({ id, expectedCode }) => ({ id, expectedCode })),
+      waitMs: HOLD_MS,
+      accept: arrival.random.pick([undefined, "text/event-stream"]),
+      query: arrival.random.pick([[], [], WITH_RECEIPT]),
+    };
+    const ask = (node) => this.recorder.call(node, "/v1/transfers/batch", options);
+    const isFinal = ({ body }) =>
+      (body?.results ?? body?.events)?.filter(({ status }) => status?.final).length === batch.length - 1;
+    await this.#retry(arrival, this.devnet.upgraded, arrival.due + GIVE_UP_MS, ask, isFinal);
   }
 
   sentOnce(arrival) {
@@ -177,7 +200,8 @@ export class Payers {
   }
 
   async #settle(signed, arrival) {
-    const ask = (node) => this.#post(node, signed, { waitMs: HOLD_MS });
+    const query = arrival.random.pick([[], [], [], WITH_RECEIPT]);
+    const ask = (node) => this.#post(node, signed, { waitMs: HOLD_MS, query });
     const call = await this.#retry(arrival, this.devnet.upgraded, arrival.due + GIVE_UP_MS, ask, (c) => c.body?.final);
     if (!call) return;
     this.settled.push(signed);
@@ -187,6 +211,10 @@ export class Payers {
       "/v1/status",
       { groundsFor: signed.id },
     );
+    await this.recorder.call(arrival.random.pick(this.devnet.upgraded), `/v1/transfers/${signed.id}/receipt`, {
+      id: signed.id,
+      query: [["transfer", JSON.stringify(signed.transfer)]],
+    });
   }
 
   // entrust hands a transfer to one node and then only watches, so the network alone must carry it.

@@ -37,7 +37,7 @@ export class Readers {
   #draw(random) {
     const { address } = random.pick(this.payers.accounts);
     const { height, hash } = random.pick(this.#blocks);
-    const { id } = random.pick(this.payers.settled) ?? { id: random.hex(32) };
+    const { id, transfer } = random.pick(this.payers.settled) ?? { id: random.hex(32) };
     return random.pick([
       ["/readyz"],
       [`/v1/accounts/${address}`],
@@ -50,7 +50,13 @@ export class Readers {
       [`/v1/blocks/${random.pick([height, hash])}`],
       [`/v1/transfers/${id}`, { id }],
       [`/v1/transfers/${id}/receipt`, { id }],
+      // Offered a transfer that was paid, a node must not prove that it expired.
+      [`/v1/transfers/${id}/receipt`, { id, query: transfer && [["transfer", JSON.stringify(transfer)]] }],
       random.pick([
+        [`/v1/accounts/${address}?att=head`, { expectedCode: "malformed" }],
+        [`/v1/accounts/${address}?at=head&at=finalized`, { expectedCode: "malformed" }],
+        [`/v1/transfers/${id}?reciept=true`, { expectedCode: "malformed" }],
+        [`/v1/feed?acount=${address}`, { expectedCode: "malformed" }],
         [`/v1/transfers/${random.hex(32)}`, { expectedCode: "unknown_transfer" }],
         ["/v1/transfers/xyz", { expectedCode: "malformed" }],
         [`/v1/accounts/${address.slice(0, -1)}b`, { expectedCode: "bad_address" }],

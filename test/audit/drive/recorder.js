@@ -41,10 +41,11 @@ export class Recorder {
   }
 
   // call never throws: a call with no answer has no status. The node judged it between sent and at.
-  call(node, path, { method = "GET", payload, waitMs = 0, ...labels } = {}) {
+  call(node, path, { method = "GET", payload, waitMs = 0, accept, ...labels } = {}) {
     const sent = Date.now();
-    const url = node.url + path + (waitMs ? `?wait=${waitMs}ms` : "");
-    const headers = payload === undefined ? {} : { "content-type": "application/json" };
+    const query = [...(labels.query ?? []), ...(waitMs ? [["wait", `${waitMs}ms`]] : [])];
+    const url = node.url + path + (query.length > 0 ? `?${new URLSearchParams(query)}` : "");
+    const headers = { ...(payload !== undefined && { "content-type": "application/json" }), ...(accept && { accept }) };
     return new Promise((resolve) => {
       const signal = AbortSignal.timeout(waitMs + ANSWER_TIMEOUT_MS);
       const request = http.request(url, { method, headers, signal, agent: this.#agent }, (response) => {
@@ -78,31 +79,47 @@ export class Recorder {
       });
       request.on("error", resolve);
     });
-    for (const message of text.split("\n\n").slice(0, -1)) {
-      const fields = Object.fromEntries(message.split("\n").map((line) => line.split(/: ?(.*)/, 2)));
+    for (const fields of messagesIn(text)) {
       lastId = fields.id ?? lastId;
       if (fields.data && !fields.event) this.note("streamed", { node: node.name, path, entry: parseJson(fields.data) });
     }
     return lastId;
   }
 
-  command(args, expectedExit = 0) {
+  async command(args, expectedExit = 0) {
+    return this.note("command", { args, expectedExit, ...(await this.execute(args)) });
+  }
+
+  execute(args) {
     return new Promise((resolve) => {
       execFile(this.binary, [...args, "--json"], { timeout: 90_000, maxBuffer: 1 << 26 }, (error, stdout, stderr) => {
-        const exit = error ? error.code : 0;
-        resolve(this.note("command", { args, expectedExit, exit, stderr, output: parseJson(stdout) }));
+        resolve({ exit: error ? error.code : 0, stderr, output: parseJson(stdout) });
       });
     });
   }
 }
 
+function messagesIn(stream) {
+  const messages = stream.split("\n\n").slice(0, -1);
+  return messages.map((message) => Object.fromEntries(message.split("\n").map((line) => line.split(/: ?(.*)/, 2))));
+}
+
+function bodyOf(mediaType, content, parse) {
+  if (mediaType === "application/octet-stream") return { base64: content.toString("base64") };
+  const text = content.toString();
+  if (mediaType !== "text/event-stream") return parse(text) ?? text.slice(0, PAGE_EXCERPT_CHARS);
+  const unnamed = messagesIn(text).filter(({ data, event }) => data && !event);
+  return { events: unnamed.map(({ data }) => parseJson(data)) };
+}
+
 async function readAnswer(response, parse) {
-  let text = "";
-  for await (const chunk of response.setEncoding("utf8")) text += chunk;
+  const chunks = [];
+  for await (const chunk of response) chunks.push(chunk);
+  const mediaType = response.headers["content-type"]?.split(";")[0];
   return {
     status: response.statusCode,
-    mediaType: response.headers["content-type"]?.split(";")[0],
+    mediaType,
     retryAfter: response.headers["retry-after"],
-    body: parse(text) ?? text.slice(0, PAGE_EXCERPT_CHARS),
+    body: bodyOf(mediaType, Buffer.concat(chunks), parse),
   };
 }
