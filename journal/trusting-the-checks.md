@@ -87,3 +87,47 @@ our first version had reversed the order of every kill, which is undone. A `paus
 
 That was half of it: two of the next 54 runs were still short. In both, the first terminal blocks passed the threshold by under 130 of a block's 4,000 work. Difficulty falls with time,
 so a maker that heard of the parent later built a block that did not cross. It now dates its block like the sibling that did. The next 84 runs all had their five.
+
+## The changes made for the hostile audit, read afresh
+
+Mending its 66 findings changed about a hundred existing test files. Someone who had written none of the changes read the
+removed lines, and asked of each whether a check had become easier without a change of rule to require it.
+
+**Strictness that was lost without need, and is back**
+
+| Change | Why it mattered | Now |
+|---|---|---|
+| The simulator's storms were cut from 1,060 slots to 460, as a slot has more blocks | Eras and withdrawals are counted in slots, and a change of the set now takes more of them | Every fourth seed has the old range. All 50 such seeds up to 200 pass |
+| The network file's watcher moved to the engine, and its test kept only the watching | Nothing showed that a running engine refuses a broken file, or another chain's | `TestARunningEngineTakesOnlyASoundFileForTheSameChain`, which fails without the comparison of chain ids |
+| The test of a clock's jump waits 14 s, and not 10 | The rule did change, to outlast a silent connection. But the test passed under the old rule too | It also requires `syncing` at 13 s |
+| The SDK flipped each byte of two receipts, and no longer of a declined one | One outcome went untested | It flips all three outcomes |
+
+**Looser, and left so**
+
+| Change | Why it stands |
+|---|---|
+| A long poll had to take under 4 kB. It may now take a quarter more than it is charged, which is 26 kB for a payment | Held calls are ordinary `net/http` calls again, under one budget. We measured 23 to 30 kB, the test's own sockets included, so the quarter is in use |
+| The test that a node with no place left still gives its status is gone | There are no places, only that budget, and a full node closes connections. `nodeStatuses` in the outside audit still requires 200 of every answer |
+| A rehearsal excuses `history_unavailable` for a receipt from any node that a fault may have held back | Such a node may have taken a snapshot, and the record does not say whether it did. A node that lost history without cause would pass there. A false receipt is never excused |
+| The webhook chapter ignores a repeat of a delivery that was taken, and not only after a kill | Delivery is promised at least once. The package's own test still requires the exact sequence |
+| A late builder must take 512 transfers, and not 4,096 | There is now one deadline for a build, and no overtime |
+| A mined block with a false state root is relayed, and its relayer is not banned | Blocks are relayed before they are executed. The tests require that it is not taken, and that a peer who vouches for it is banned |
+| `apply` has no case of a deposit that succeeds | Its accounts hold less than the least deposit. The chain's test of the stake queue checks the staking account after each block |
+| The simulator's wrong clocks leave out a quorum that starts with one error, and over a third that does so on lost disks | It had no wrong clocks before, so nothing was lost. Both are [published limits](../docs/security.md) |
+
+**As strict, or stricter**
+
+| Change | Verdict |
+|---|---|
+| `mayBeTimed` in the load | The same transfers are timed, from their scheduled arrival to their first final answer. A merchant only stops queueing in the lab behind the untimed backlog, so a figure may fall by the lab's own delay, and never by the node's |
+| Double proposals are judged by turn | That is the slashing rule now, and two blocks in one turn is a planted bug |
+| The simulator no longer gossips evidence | Nodes do not either, and it asks no less of them |
+| The core's tests of clocks and fresh slots | They follow the new rule, with exact values. A proposer must wait a slot longer |
+| Engine catch-up | `Gaining` went with what it tested. The test of boasters moved to `standing_test.go`. Payloads without finality are now refused, where they had only to be checked |
+| A survey's patience | Both rows were scaled to three blocks a slot, and still require exact counts |
+| Receipts of old eras no longer pass offline | The reverse of the old test, and the safer rule |
+| `finalStaysFinal` leaves out `transfer` and `receipt` | `statusesEcho` and `receipts` judge them, in every answer that has them |
+| The pace of bulk answers | Stricter: answers of 128 kB must now be paced |
+| One refusal of a late override, and not two | Only the engine reads the file. `TestTheSettingsAreTheEnginesWhateverTheFileSays` covers the other part |
+| `TestTheDepositBlockIsNeverReorganisedPast` | It adds a refusal, and reaches the old assertions through a restart |
+| The lab's checker, and the scenarios' ceilings | Stricter. Only dust and the stores that a fault corrupts, both new, are excused |

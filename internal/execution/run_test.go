@@ -201,3 +201,35 @@ func TestALegacyNodeRestartedWhileCutOffStillPassesOnWhatItMined(t *testing.T) {
 	node := start(t, upgradedConfig)
 	node.await("the real chain's pool has the transfer", func() bool { return node.report().PoolTransfers == 1 })
 }
+
+func TestARunningEngineTakesOnlyASoundFileForTheSameChain(t *testing.T) {
+	t.Parallel()
+	file := testNetwork()
+	config := testConfig(t, file)
+	node, path := start(t, config), config.Home.NetworkFile()
+	foreign := *file
+	foreign.Genesis.MinFee, foreign.Handoff = 2, &network.Handoff{Threshold: 50_000}
+	for _, bad := range []struct {
+		write func() error
+		why   string
+	}{
+		{func() error { return home.WriteFile(path, []byte("{"), 0o600) }, ""},
+		{func() error { return home.WriteNetwork(path, &foreign) }, ".*it is for chain"},
+	} {
+		if err := bad.write(); err != nil {
+			t.Fatal(err)
+		}
+		node.awaitLog("refused the changed network file" + bad.why)
+		if threshold := node.report().Threshold; threshold != nil {
+			t.Fatalf("it took a threshold of %d", *threshold)
+		}
+	}
+	file.Handoff = &network.Handoff{Threshold: 90_000}
+	if err := home.WriteNetwork(path, file); err != nil {
+		t.Fatal(err)
+	}
+	node.await("it takes the sound file", func() bool {
+		threshold := node.report().Threshold
+		return threshold != nil && *threshold == 90_000
+	})
+}

@@ -59,7 +59,10 @@ func TestWhileBlocksAreMinedAJumpStopsTheHeadBeingServedForAMoment(t *testing.T)
 	if status := node.Status(); before.Syncing != "" || !strings.Contains(status.Syncing, "jumped by 8h") || status.ClockJumps != 1 {
 		t.Fatalf("it said %q, and after the jump %q", before.Syncing, status.Syncing)
 	}
-	if fake.Advance(14 * time.Second); node.Status().Syncing != "" {
+	if fake.Advance(13 * time.Second); node.Status().Syncing == "" {
+		t.Error("it served its head before silent connections could have been closed")
+	}
+	if fake.Advance(time.Second); node.Status().Syncing != "" {
 		t.Errorf("it still says %q", node.Status().Syncing)
 	}
 }

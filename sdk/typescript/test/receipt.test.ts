@@ -63,7 +63,7 @@ test("true receipts of every outcome pass, and no forgery does", async () => {
 
 test("no receipt passes with any one byte of its proof altered", async () => {
   const verifier = start();
-  for (const receipt of [oldest, expired]) {
+  for (const receipt of valid.slice(0, 3)) {
     await verifier.verify(undefined, receipt); // What it remembers of this must not help a forgery.
     for (let byte = 0; byte < receipt.proof.length / 2; byte++) {
       const altered = { ...receipt, proof: flip(receipt.proof, byte) };

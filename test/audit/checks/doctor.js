@@ -16,6 +16,11 @@ const stakedStatus = (also = () => true) => served("status", (e) => e.body.final
 const claimHead = (e) => Object.assign(e.body, { syncing: false, head: { ...e.body.finalized, view: "head" } });
 const busyAfter = (ms) => (e) => Object.assign(e, { status: 429, body: { code: "busy" }, sent: e.at - ms });
 const expiryReceipt = served("receipt", (e) => e.body.outcome === "expired");
+// The head is put one block below what was known to be final that long before.
+const staleBy = (facts, ms) => [
+  stakedStatus((e) => e.body.head),
+  (e) => (e.body.head.height = facts.finalizedBy(e.sent - ms) - 1),
+];
 const flip = (text, at) => text.slice(0, at) + (text[at] === "1" ? "2" : "1") + text.slice(at + 1);
 // No stampede goes to the late upgrader.
 const uncrowded = (facts, route) => served(route, (e) => e.node === `${facts.legacy}-upgraded`);
@@ -88,7 +93,7 @@ const LIES = {
     stakedStatus(lateIn(facts.spellsBelow(2 / 3))),
     (e) => (e.body.finalized.time_ms = e.sent),
   ],
-  headIsFresh: () => [stakedStatus((e) => e.body.head), (e) => (e.body.head.height -= 20)],
+  headIsFresh: (facts) => staleBy(facts, 16_000),
   leaseLapses: (facts) => [stakedStatus((e) => facts.downSince(e.node, "consensus", e.sent - 4000, e.at)), claimHead],
   cutOffIsSyncing: (facts) => [stakedStatus(lateIn(facts.spellsBelow(1 / 3))), claimHead],
   finalIsStillServed: (facts) => [stakedStatus(lateIn(facts.spellsBelow(1 / 3))), (e) => (e.body.finalized = null)],
@@ -105,6 +110,7 @@ const LIES = {
 
 // Each of these must break the rule that it is named for, so that another rule of the check cannot stand in.
 const LIES_BY_RULE = {
+  headIsFresh: { "nor 4 s before, if its consensus could hear": (facts) => staleBy(facts, 4000) },
   receipts: {
     "its gap is in its block": () => [expiryReceipt, (e) => (e.body.proof = flip(e.body.proof, 2 * 20))],
     "its outcome is the chain's": () => [

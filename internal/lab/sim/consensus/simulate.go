@@ -57,8 +57,14 @@ func Run(options Options) (result Result) {
 			result.Broken = &Violation{Promise: "no_crash", Detail: fmt.Sprintf("%v\n%s", p, debug.Stack())}
 		}
 	}()
+	const longStormEvery = 4
 	r := rand.New(rand.NewPCG(options.Seed, 0))
-	healMs := genesisMs + (60+r.Uint64N(400))*slotMs + r.Uint64N(slotMs)
+	// Eras and withdrawals take as many slots however many blocks those hold, so some storms must be long.
+	stormSlotsMax := uint64(400)
+	if options.Seed%longStormEvery == 0 {
+		stormSlotsMax = 1000
+	}
+	healMs := genesisMs + (60+r.Uint64N(stormSlotsMax))*slotMs + r.Uint64N(slotMs)
 	w, err := newWorld(r, drawCast(r, healMs))
 	if err != nil {
 		panic(err)
