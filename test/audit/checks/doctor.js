@@ -148,7 +148,12 @@ const LIES_BY_RULE = {
   provedBlocks: {
     "a body is its header's": () => [
       served("ledger", (e) => e.body.base64.length > 20_000),
-      (e) => (e.body.base64 = flip(e.body.base64, 1000)),
+      (e) => {
+        const answer = Buffer.from(e.body.base64, "base64");
+        // The blocks end where the proof begins, with the last byte of a body.
+        answer[answer.readUInt32LE(4) - 1] ^= 1;
+        e.body.base64 = answer.toString("base64");
+      },
     ],
   },
   payExits: {

@@ -42,7 +42,7 @@ export function statusesEcho(facts, expect) {
 // Only the entries that are transfers are compared. A cursor places each exactly, fees and withdrawals included.
 export function searches(facts, expect) {
   const entries = facts.chain.flatMap(({ height, transfers }) =>
-    transfers.map((entry, index) => ({ ...entry, height, cursor: `${height}-${index + 1}` })),
+    transfers.map((entry, index) => ({ ...entry, height, index })),
   );
   const byParty = new Map(facts.description.accounts.map(({ address }) => [address, []]));
   entries.forEach(({ payer, payee }, place) => [payer, payee].forEach((party) => byParty.get(party)?.push(place)));
@@ -62,12 +62,14 @@ export function searches(facts, expect) {
       (entry) => entry.height >= from && entry.height <= to && (search.accounts.length === 0 || isNamed(entry)),
     );
     if (search.newest) due.reverse();
+    // An entry's cursor is the place from which to go on, which is before it when reading backwards.
+    const placed = (entry) => ({ ...entry, cursor: `${entry.height}-${entry.index + (search.newest ? 0 : 1)}` });
     const got = pages.flatMap(({ body }) => body.transfers).filter(({ kind }) => kind === "transfer");
     // A last page from a node that lags, or whose history is short, rightly ends before the list does.
     const isWhole = !last.has_more && !last.history_missing && (search.newest || last.block.height === to);
     if (!search.newest && pages.some(({ body }) => body.history_missing)) continue;
     expect(
-      summary(got) === summary(isWhole ? due : due.slice(0, got.length)),
+      summary(got) === summary((isWhole ? due : due.slice(0, got.length)).map(placed)),
       "pages from several nodes skip and repeat nothing",
       { search, pages: pages.map(({ node, query, body }) => [node, query.at(-2), body.block.height, body.next_cursor]) },
     );
