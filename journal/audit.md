@@ -88,7 +88,7 @@ chain until its payer tried again. No answer was wrong. It is now seeded from bo
 
 **Then it caught a change made the same hour.** A full node had just been taught to say `busy` to a connection for which it has no place,
 and said so to `/v1/status` too, which is always 200. Seeds 1 and 16 both failed `nodeStatuses`, on 4 and 2 answers. Such a connection now gets the
-status or readiness if it asks for them, and `syncing` from a node that has not caught up: `TestANodeWithNoPlaceLeftStillGivesItsStatus`.
+status or readiness if it asks for them, and `syncing` from a node that has not caught up: `TestANodeWithNoPlaceLeftStillGivesItsStatus`. (Places have since given way to one budget of memory, and that test went with them.)
 
 Two earlier failures were the audit's own.
 
@@ -137,3 +137,36 @@ Not tested: a state of more than a megabyte, so no large file was rewritten; a t
 ## After the last fixes
 Seeds 1 and 52 passed all 31 checks, and so did 12 and 77 with `--heavy`, just before the rules for `busy` were tightened. Heavy seed 53 failed one, by the audit's
 own mistake: it asked for a statement since genesis of a node that had come back by a snapshot, which said `history_unavailable`, as it should. It now asks a node that has the history, and that seed passes.
+
+## The third audit: what was promised since
+
+The interface had grown, and a third auditor, who had written none of it, listed what the day did not check.
+
+| Promised | Now |
+|---|---|
+| Receipts of an expiry, and `?receipt=true` | `receipts`. Each gap is held against every transfer in the chain, and nodes are offered paid transfers to prove expired |
+| Batches, whole and streamed | `batches`. Their final results are also judged as single calls, by every other check |
+| `/v1/feed`, `reference=`, `order=newest` | `searches`, with each page from another node |
+| `/v1/ledger` | `provedBlocks` |
+| A status's `transfer` | `statusesEcho`, for every read, where it had been only repeats |
+| `pay`'s exit codes | `payExits`, all day and from before the handoff |
+| `/v1/validators`; the engine's socket | `validators` and `engineSocket`, once the faults are over |
+| Unknown parameters; several blocks a slot; `suggested_fee` | Rules in `refusals`, `loadReaches` and `nodeStatuses`. Blocks are never full, so only the fee's floor is checked |
+
+The checks were written from the documents. The names of JSON fields that those leave to `/openapi.json` were read from `protocol/rest`.
+
+**The audit as it stood failed seed 1, twice by its own fault.** It had the beacon header's old size. And its lie for `headIsFresh`,
+a head 20 blocks back, no longer failed now that blocks come faster. The lie is now one block below each of the two bounds.
+
+**One breach was the documents'.** With `order=newest` an entry's cursor is one less than it is in the other order, though the documents
+gave an entry one cursor. The node is right to go on in the order that was asked for. But a merchant who takes the newest entry's cursor
+and follows forwards gets that entry again, and might count it twice. docs/api.md now says so, and the check requires exactly that cursor.
+No answer about money was wrong.
+
+| Seed | Transfers | Answers | Longest wait | Checks that failed |
+|---|---|---|---|---|
+| 1, the day as it was | 211,982 | 86,225 | 80.6 s | 2 of 31, as above |
+| 101 | 216,112 | 97,420 | 74.6 s | That cursor, and two weak lies. Judged again, 0 of 38 |
+
+Seed 1's longest wait was a payer's whose transfer was in a block after 12 s. A blackout was followed at once by the spell without a quorum,
+and its retries went to nodes that were syncing or gave no answer.

@@ -71,7 +71,10 @@ export function searches(facts, expect) {
     expect(
       summary(got) === summary((isWhole ? due : due.slice(0, got.length)).map(placed)),
       "pages from several nodes skip and repeat nothing",
-      { search, pages: pages.map(({ node, query, body }) => [node, query.at(-2), body.block.height, body.next_cursor]) },
+      {
+        search,
+        pages: pages.map(({ node, query, body }) => [node, query.at(-2), body.block.height, body.next_cursor]),
+      },
     );
   }
 }
@@ -112,18 +115,27 @@ export function provedBlocks(facts, expect) {
 
 export function payExits(facts, expect) {
   const payments = facts.all("payment");
-  for (const exit of [0, 3]) expect(payments.some((payment) => payment.exit === exit), `some payment exits ${exit}`);
+  for (const exit of [0, 3])
+    expect(
+      payments.some((payment) => payment.exit === exit),
+      `some payment exits ${exit}`,
+    );
   for (const payment of payments) {
     const { exit, output, signed, until } = payment;
     expect(signed ? [0, 2, 3].includes(exit) : exit === 1, "once it has signed, pay reports an outcome", payment);
     const outcome = facts.included.get(output?.id)?.outcome;
     if (exit === 2) expect(outcome !== "applied", "exit 2 means that the money never moves", payment);
-    if (exit === 0 && until === "included") expect(/^(included|finalized)/.test(output.status), "it is included", payment);
+    if (exit === 0 && until === "included")
+      expect(/^(included|finalized)/.test(output.status), "it is included", payment);
     if (exit !== 0 || until === "included") continue;
     const height = facts.included.get(output.id)?.block.height;
     expect(outcome === "applied" && output.status === "finalized", "exit 0 means that the money moved", payment);
     // Readers ask each node eight times a second, so a slot is ample for one of them to hear of it.
-    expect(facts.finalizedBy(payment.at + facts.slotMs) >= height || facts.isBlackout(payment.at), "and is final", payment);
+    expect(
+      facts.finalizedBy(payment.at + facts.slotMs) >= height || facts.isBlackout(payment.at),
+      "and is final",
+      payment,
+    );
   }
 }
 

@@ -220,7 +220,10 @@ export function receipts(facts, expect) {
     .sort();
   for (const [how, list] of Object.entries({ asked, attached })) {
     for (const outcome of ["applied", "declined", "expired"])
-      expect(list.some(({ receipt }) => receipt.outcome === outcome), `some ${how} receipt says ${outcome}`);
+      expect(
+        list.some(({ receipt }) => receipt.outcome === outcome),
+        `some ${how} receipt says ${outcome}`,
+      );
   }
   for (const { call, receipt } of [...asked, ...attached]) {
     const holds = (isTrue, rule) => expect(isTrue, rule, call);
@@ -228,7 +231,10 @@ export function receipts(facts, expect) {
     const proof = bytes(receipt.proof);
     const blockProof = part(proof, 56);
     const header = blockProof.subarray(0, HEADER_BYTES);
-    holds(id === call.id && id === transferId(facts.description.chain_id, transfer), "it is for the transfer asked about");
+    holds(
+      id === call.id && id === transferId(facts.description.chain_id, transfer),
+      "it is for the transfer asked about",
+    );
     holds(outcome === (facts.included.get(id)?.outcome ?? "expired"), "its outcome is the chain's");
     holds(hashOfHeader(header).toString("hex") === block.hash && facts.isCanonical(block), "it names its block");
     checkBlockProof(blockProof, facts, holds);
