@@ -102,6 +102,8 @@ removed lines, and asked of each whether a check had become easier without a cha
 | The test of a clock's jump waits 14 s, and not 10 | The rule did change, to outlast a silent connection. But the test passed under the old rule too | It also requires `syncing` at 13 s |
 | The SDK flipped each byte of two receipts, and no longer of a declined one | One outcome went untested | It flips all three outcomes |
 
+Two planted bugs had also slipped past the simulator's 200 seeds as the rules changed. It now checks their rules directly.
+
 **Looser, and left so**
 
 | Change | Why it stands |
@@ -131,3 +133,9 @@ removed lines, and asked of each whether a check had become easier without a cha
 | One refusal of a late override, and not two | Only the engine reads the file. `TestTheSettingsAreTheEnginesWhateverTheFileSays` covers the other part |
 | `TestTheDepositBlockIsNeverReorganisedPast` | It adds a refusal, and reaches the old assertions through a restart |
 | The lab's checker, and the scenarios' ceilings | Stricter. Only dust and the stores that a fault corrupts, both new, are excused |
+
+## A named block that the lab never got
+
+An honest run failed `labelled`: a node named a block that it had mined, and then said `syncing` for 25 s. The lab asked for the block
+for only 10 s. Excusing such a node would let any node hide an invented block behind `syncing`, so the check is unchanged.
+The lab now goes on asking for as long as the node says `syncing` or `busy`, until the run ends. A fake node shows this; the run was not repeated.

@@ -4,7 +4,8 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
 )
 
-// fetchWithinMs is how long the lab goes on asking a node for a block that it has named.
+// fetchWithinMs is how long the lab goes on asking a node for a block that it has named,
+// not counting any time for which the node says syncing or busy.
 const fetchWithinMs = 10_000
 
 // checkNamedBlocks requires every block that a node names to exist, and to be what the node said of it.

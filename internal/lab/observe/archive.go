@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
@@ -26,6 +27,8 @@ type Archive struct {
 	full     bool
 	fetchers sync.WaitGroup
 	turns    chan struct{}
+	// closing is set once the run is over, so that a node that never catches up cannot hold up the record.
+	closing atomic.Bool
 
 	mu     sync.Mutex
 	blocks map[string]*record.Block
@@ -56,13 +59,14 @@ func (a *Archive) Want(ctx context.Context, node int, hash string) {
 	}
 }
 
+// fetch gives up after fetchTries failures in a row. A node that says syncing or busy has not failed.
 func (a *Archive) fetch(ctx context.Context, hash string) {
 	defer func() {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		delete(a.sources, hash)
 	}()
-	for try := 0; try < fetchTries && ctx.Err() == nil; try++ {
+	for try, failures := 0, 0; failures < fetchTries && ctx.Err() == nil; try++ {
 		a.mu.Lock()
 		node := a.sources[hash][try%len(a.sources[hash])]
 		a.mu.Unlock()
@@ -76,6 +80,9 @@ func (a *Archive) fetch(ctx context.Context, hash string) {
 				a.Want(ctx, node, block.ParentHash)
 			}
 			return
+		}
+		if failures++; errors.Is(err, errDeferred) && !a.closing.Load() {
+			failures = 0
 		}
 		Sleep(ctx, fetchRetryWait)
 	}
@@ -135,6 +142,7 @@ func (a *Archive) ReadChain(ctx context.Context, n *record.Node) error {
 
 // Blocks waits for the fetches under way, and returns the blocks by height.
 func (a *Archive) Blocks() []record.Block {
+	a.closing.Store(true)
 	a.fetchers.Wait()
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -6,6 +6,8 @@ import (
 	"net/http/httptest"
 	"path"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
 )
@@ -29,5 +31,41 @@ func TestAHeadThatIsFinalAlreadyIsReadAsFinal(t *testing.T) {
 	}
 	if len(read.Chain) != 2 || read.FinalizedCount != 2 {
 		t.Errorf("%d of %d blocks were read as final, want both of two", read.FinalizedCount, len(read.Chain))
+	}
+}
+
+// answering is a node with no socket, so that it can be asked on a fake clock.
+type answering http.HandlerFunc
+
+func (a answering) RoundTrip(r *http.Request) (*http.Response, error) {
+	answer := httptest.NewRecorder()
+	a(answer, r)
+	return answer.Result(), nil
+}
+
+func TestANamedBlockIsAskedForAsLongAsItsNodeDefersAndTheRunLasts(t *testing.T) {
+	for _, c := range []struct {
+		code      string
+		refuseFor time.Duration
+		want      int
+	}{
+		{"syncing", time.Minute, 1}, {"busy", time.Minute, 1}, {"syncing", time.Hour, 0}, {"unknown_block", time.Minute, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began, client := time.Now(), NewClient([]string{"http://node"})
+			client.http.Transport = answering(func(w http.ResponseWriter, _ *http.Request) {
+				if time.Since(began) < c.refuseFor {
+					http.Error(w, `{"code": "`+c.code+`"}`, http.StatusServiceUnavailable)
+					return
+				}
+				_, _ = w.Write([]byte(`{"hash": "ab"}`))
+			})
+			archive := NewArchive(client, true)
+			archive.Want(t.Context(), 0, "ab")
+			time.Sleep(2 * time.Minute)
+			if got := len(archive.Blocks()); got != c.want {
+				t.Errorf("after %s for %s, the archive has %d blocks", c.code, c.refuseFor, got)
+			}
+		})
 	}
 }

@@ -28,6 +28,9 @@ const (
 // ErrNoHistory is a node's answer `history_unavailable`.
 var ErrNoHistory = errors.New("it began from a snapshot, or has pruned its history")
 
+// errDeferred is a node's answer `syncing` or `busy`, which says nothing of what it holds.
+var errDeferred = errors.New("it may answer later")
+
 // Client calls the nodes of one network by their index.
 type Client struct {
 	urls []string
@@ -122,6 +125,8 @@ func failure(r record.Reply, what string) error {
 		return nil
 	case r.Code == "history_unavailable":
 		return fmt.Errorf("node %d, asked for %s: %w", r.Node, what, ErrNoHistory)
+	case r.Code == "syncing" || r.Code == "busy":
+		return fmt.Errorf("node %d answered %s for %s: %w", r.Node, r.Code, what, errDeferred)
 	case r.HTTP == 0:
 		return fmt.Errorf("node %d gave no answer for %s", r.Node, what)
 	default:
