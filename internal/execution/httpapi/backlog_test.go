@@ -37,3 +37,19 @@ func TestABacklogIsProvedInAnyOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullMempoolRefusesUncheckedButStillGivesOutcomesAndTakesAHigherFee(t *testing.T) {
+	n := stakedNode(t, func(o *options) { o.poolMax = 2 })
+	old := n.backlog(1, 1)[0][0]
+	first, _ := n.sign(nil)
+	second, _ := n.sign(nil)
+	n.do(http.MethodPost, batchPath, batchOf(first, second), nil)
+
+	forged, _ := n.sign(nil)
+	forged.Signature[0]++
+	n.post(forged, "").wantProblem(http.StatusTooManyRequests, rest.CodeBusy)
+	n.post(old, "").wantStatus(http.StatusOK, "finalized")
+	n.post(first, "").wantStatus(http.StatusAccepted, "pending")
+	dearer, _ := n.sign(func(t *ledger.Transfer) { t.Fee = 2 })
+	n.post(dearer, "").wantStatus(http.StatusAccepted, "pending")
+}

@@ -169,3 +169,20 @@ func TestWhileBlocksComeALongBacklogGrowsSlowlyButShutsOutNobodyElse(t *testing.
 		t.Errorf("in an outage, %d were taken", taken)
 	}
 }
+
+func TestAnHonestBacklogIsOnlySampledAndADrainedOneIsShed(t *testing.T) {
+	b := newBench(t, 250, vfs.NewMem())
+	for payer := range byte(250) {
+		b.fill(payer, 1)
+	}
+	reads := b.reads.Load()
+	if b.tick(); b.reads.Load()-reads > auditsMin {
+		t.Errorf("%d balances were read", b.reads.Load()-reads)
+	}
+	for payer := range byte(200) {
+		b.balances[ledger.Address{payer}] = 0
+	}
+	if b.tick(); b.Len() != 50 {
+		t.Errorf("%d are left, of which 50 can pay", b.Len())
+	}
+}

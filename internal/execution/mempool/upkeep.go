@@ -23,6 +23,8 @@ const (
 
 	// auditsMax bounds the balances that one upkeep reads.
 	auditsMax = 1024
+	// auditsMin payers are a large enough sample to notice a crowd that cannot pay. An honest backlog costs no more.
+	auditsMin = 64
 )
 
 // Run keeps the pool tidy and its journal synced, until ctx ends or the disk fails.
@@ -152,8 +154,12 @@ func (p *Pool) auditDoubted() {
 // hold their places for an hour at no cost. It waits until they could crowd out others, since after
 // a reorganisation the money is often on its way back.
 func (p *Pool) shedUnfunded() {
-	for _, address := range p.payersToAudit() {
-		p.shed(address, p.ledger.TipBalance(address))
+	found := false
+	for i, address := range p.payersToAudit() {
+		if i == auditsMin && !found {
+			return
+		}
+		found = p.shed(address, p.ledger.TipBalance(address)) || found
 	}
 }
 
@@ -172,12 +178,13 @@ func (p *Pool) payersToAudit() (addresses []ledger.Address) {
 	return addresses
 }
 
-func (p *Pool) shed(address ledger.Address, balance ledger.Amount) {
+func (p *Pool) shed(address ledger.Address, balance ledger.Amount) (dropped bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for p.waiting.held(address).fees > balance {
+	for ; p.waiting.held(address).fees > balance; dropped = true {
 		p.waiting.remove(p.waiting.lanes.at(p.waiting.byPayer[p.waiting.key(address)]).entries.last)
 	}
+	return dropped
 }
 
 // snapshot writes all that a restart should find, a record at a time.
