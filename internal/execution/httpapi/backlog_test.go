@@ -48,7 +48,7 @@ func TestAFullMempoolRefusesUncheckedButStillGivesOutcomesAndTakesAHigherFee(t *
 	forged, _ := n.sign(nil)
 	forged.Signature[0]++
 	n.post(forged, "").wantProblem(http.StatusTooManyRequests, rest.CodeBusy)
-	n.post(old, "").wantStatus(http.StatusOK, "finalized")
+	n.post(old, "").wantStatus(http.StatusOK, "finalized finalized")
 	n.post(first, "").wantStatus(http.StatusAccepted, "pending")
 	dearer, _ := n.sign(func(t *ledger.Transfer) { t.Fee = 2 })
 	n.post(dearer, "").wantStatus(http.StatusAccepted, "pending")

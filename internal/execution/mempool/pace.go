@@ -11,8 +11,8 @@ import (
 // the backlog grows the faster. So while blocks are being made, a long backlog may grow only slowly.
 // What peers relay is not paced, because the aim is that all hold the same.
 const (
-	// backlogFree is the backlog that is never paced: over 3 s of 10,000 transfers a second.
-	backlogFree = 2 * ledger.TransfersMax
+	// backlogFree is the backlog that is never paced: over 6 s of 10,000 transfers a second.
+	backlogFree = 4 * ledger.TransfersMax
 	// growthPerUpkeep is twice the peak, so that no ordinary load is refused however small blocks are.
 	growthPerUpkeep = 2000
 	// stallAfter is how long without a block means an outage, through which transfers should be kept.
