@@ -40,3 +40,62 @@ harder than a false timestamp could already make it. We attacked it in a simulat
 
 No tactic that we tried does better than it did. What is new is that a third of the miners can make blocks about twice as hard, which
 costs the day nothing, since the threshold counts work. Selfish mining still pays, as on any mined chain with a delay this long.
+
+The rule is a little generous when miners hear of a block at different times, since those who hear first have hashed longest. In
+rehearsals the median difficulty stood between 0.8 and 1.1 of its aim.
+
+## What each remedy is worth
+
+The stand-in for crowded machines has 24 nodes with four peers each, whose engines run for a sixth of the time. Each figure is one run of
+two or three minutes, so a share is good to about 0.1. *Delay* is the median time from a block to a miner's template on it.
+
+| | Share | Delay, s | |
+|---|---|---|---|
+| At 104 transfers a second | 0.65, 0.72 | 0.6 | |
+| **At 1,000, with no remedy** | **0.17** | 7.3 | The difficulty fell to a sixth |
+| **With all** | **0.50, 0.44, 0.49** | 1.8, 2.4, 2.1 | |
+| Relaying after executing, and no rest | 0.34 | 3.6 | |
+| The old difficulty rule | 0.41 | 1.9 | The difficulty had fallen to 0.57 |
+| Every rival is executed | 0.47 | 2.1 | A losing block takes 468 ms, against 1 ms |
+| Miners do not rest for their engines | 0.45, 0.45 | 2.7, 2.8 | Weak evidence, since delays vary as much between runs |
+| Templates have no time limit | 0.52 | 1.8 | |
+| A block does not wait for its parent | 0.57 | 1.8 | Only one came before its parent |
+
+Only early relaying and the difficulty rule show in the share. Leaving rivals unexecuted saves processor time, which the stand-in's engines do not take from
+each other as a crowded machine's do. Waiting for a parent is for a node that has missed a block, and was not measured apart there.
+
+The time limit on templates bought nothing at this load. At a quarter of a block time, as in these runs, it left slow engines carrying as few as
+700 transfers a second. It is now a half, and guards only against a backlog, as after an outage.
+
+On `busy-before` the share was 0.21 with no remedy, and no terminal block had come after 325 s. With them it was 0.57, 0.55, 0.66 and 0.55,
+against 0.81 and 0.63 at 104 a second: about four fifths. On the stand-in it is about seven tenths. Two of those four runs passed. One missed
+`wait_p99` (7.4 s), and one missed that (9.6 s) and `catch_up_time` (48 s). In a fifth the machine was overloaded after the terminal block, for a
+reason that we did not find.
+
+## Catching up on 20 Mbit/s
+
+Engines that returned after 50 s never reached the head while blocks were mined. Eight legs of 8,192 transfers shared the line, so none
+arrived in the 5 s after which a fetch counts as stalled, and each new head then started another fetch of the same blocks.
+
+| | Back at the head |
+|---|---|
+| At first | 225 s, well after the handoff |
+| Legs of 1,024 transfers, and no stale mempool sent to new peers | Still after the handoff. Transfers took more of the line than blocks |
+| The same, and 10 s before a fetch has stalled | 164 s |
+| **Small legs, and two upstream peers for transfers while behind** | **32, 29, 32 and 47 s** |
+
+Each upstream peer pushes every transfer until it is pruned, and on a full line the pruning comes too late to empty it.
+
+An engine also serves the chain's recent growth on top of `serve_mbit_s`. That is arithmetic, not a measurement: above about 3,000 transfers a
+second the chain outgrows 5 Mbit/s, and a node with one server would never gain.
+
+## Tried and dropped
+
+- Sharing a leg between fetches that overlap. Engines were back in 32 s with it and in 29 s without.
+- Leaving out of a template what had been in the mempool for under 0.6 s. Blocks were whole no sooner: 0.92 and 0.96 s, against 0.91 and 0.97.
+
+## Not built
+
+A template is still executed from scratch on each new head, which takes 70 to 140 ms on `busy-before`. Extending the last one would help only
+when the head has not changed, and such refreshes are already held to about a thirtieth of the miner's time. What is left of the delay is mostly
+the link, and then one execution and one template. Mining an empty block on a parent that is whole but unexecuted would hide those two.
