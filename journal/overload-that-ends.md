@@ -23,8 +23,9 @@ transfer that pays the suggested fee is never paced, and passes its own address'
 | Fees, early refusal and one budget | 36.0 s | 12.6 s | 69 s | 499 MB |
 | And pacing | 34.8 s | under 6 s | 41 s | 497 MB |
 | And 2 and 3 mended | 8.0 s | 3.0 s | 36 s | 490 MB |
+| Pacing from 65,536, as it now is | 9.1 s | 3.3 s | 40 s | 510 MB |
 
-Pacing began at 32,768 in those runs. Consensus changed between the rows too. Every run is void by the lab's own rule, because on eight cores it sends part of the flood late.
+Pacing began at 32,768 in the two rows before the last. Consensus changed between the rows too. Every run but the last is void by the lab's own rule, because on eight cores it sends part of the flood late.
 
 **A wrong guess.** Half of an engine went on merchants who asked again one by one, so we let the lab resend in batches, as the libraries do.
 The flood's p99 was 52 s against 69 before pacing, and 38 against 36 after it. That was not the bottleneck, so the lab keeps the harsher habit.
