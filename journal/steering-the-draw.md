@@ -37,7 +37,7 @@ who can also silence every honest proposer for 96 s, by flooding them one after 
 
 ## With turns, the span is counted in reveals
 The figures above are for one proposer a slot. With [turns](turns-attacked.md) an era has 10,900 rounds, and a first rank can keep its round
-open until the votes for a backup begin: 2.5 s, plus the patience that unfinalized rounds bring. `experiments/grinding` now gives:
+open until the votes for a backup begin: 2.5 s, plus the patience that unfinalized rounds bring. `experiments/grinding` then gave:
 
 | Stake | Longest run of an era without withholding, in rounds (seconds): median, 99th percentile, most in a century | With up to 2^40 seeds tried |
 |---|---|---|
@@ -51,8 +51,43 @@ against the 35 that a third reaches. The state keeps the slots in which the last
 60 s at most when all is well, which the 48 slots cover. Fillers no longer add to the seed, since each would double an attacker's choice.
 The count assumes that honest first ranks' blocks are not all orphaned; an attacker who can silence them can still foresee a seed.
 
-**This is worse than without turns:** 169 s an era against 38 s. The seconds are arithmetic, and have not been played out. Tying boundaries to every
-32nd round would, by our estimate, leave a run of about 17 rounds in place of 22, and was not built.
+That was worse than without turns, 169 s an era against 38 s, and over the two minutes that a transfer should wait at most.
+
+## Shorter runs, and less patience for them
+A run costs its rounds times the length of each, and we cut both.
+
+**The seed is taken only after every 16th round of an era.** The attacker could time a boundary with a deposit, and so had 10,900 places at which
+its run might end. Now it has 680. Boundaries come when they did, and take the mix as it last stood, so a stall cannot hold one back. A change
+is aged against that moment too, and waits up to 16 rounds longer. The count restarts with each era, or the length of one would shift the next one's places.
+
+| Stake | Longest run of an era, in rounds (median, 99th percentile, most in a century): no withholding | Seed after any round | **Every 16th** | Every 32nd |
+|---|---|---|---|---|
+| 10% | 4, 5, 9 | 5, 7, 11 | 5, 7, 10 | 5, 7, 10 |
+| 20% | 5, 8, 13 | 10, 12, 18 | 8, 11, 17 | 8, 11, 16 |
+| 30% | 7, 11, 18 | 17, 21, 27 | 15, 19, 26 | 14, 18, 25 |
+| A third | 8, 12, 20 | 22, 26, 33 | 18, 23, 30 | 17, 22, 28 |
+
+Every 32nd would save one round more, and double the added wait of each deposit and exit.
+
+**Patience goes in cycles.** One patient round is enough for a finalization, but the attacker is paid the sum of them all. So the wait is counted
+in turns, falls back to nothing every fourth round, and grows only at its peaks. It also no longer runs from the opener's date, which its proposer chooses.
+
+`simulate waits --hosts 16 --attackers 5 --attack linger --vote-hops 2 --slots 16` plays a run of 23. The attackers see every vote as it is cast, and show
+their block once a quorum has voted for the backup. The other columns are the p99 wait on links of 0.9 to 2.4 s, for seeds 1 to 3.
+
+| Patience, in turns | Longest wait in a run | `crowd` | `scatter` |
+|---|---|---|---|
+| As before: up to 8, then 16, and 8 more every 8 rounds | see below | 27, 42, 52 | 35, 27, 34 |
+| Always 6 | 93 s for 26 rounds | 23, 21, 25 | 35, 49, 33 |
+| Always 8 | | 21, 22, 27 | 31, 37, 90 |
+| Cycles of 0, 3, 6, 9 and up | 70 to 90 s | 21, 25, 58 | 41, 34, 34 |
+| **Cycles of 0, 4, 8, 12 and up** | 84 to 102 s | 22, 21, 28 | 41, 32, 33 |
+
+A wait that never grows would never finalize on links slower than it. We also thought of being patient only on evidence that links are slow, and found none
+that would do. An attacker can make any block of its own look early or late, and votes may be quick while large blocks are slow.
+
+**What is not shown.** Against the old patience this attacker lost its run to a backup part way, after 80 s at most, so the 169 s remain arithmetic. It may also lose
+some runs now, and a cleverer one may stretch them further: it does not use its own backups, for one. At these rates the century's 30 rounds take about 135 s.
 
 ## One offence, one stake
 A slashed key is forgotten after the withdrawal delay and may be staked again, and the old evidence then burned the new stake (E4).

@@ -32,7 +32,7 @@ twin was given one slot, not three, before fillers settle the matter.
 `larchmont-lab simulate waits --hosts 16 --attackers 5 --attack NAME --slots 200`, seed 1: the p99 wait in seconds. Ranges are seeds 1 and 2 at 500 slots.
 Without turns is 8daf8ec, where the attackers hide and show the one block that their slot allows.
 
-| Attack | Links of 300 to 800 ms: without turns | first rules | now | Links three times slower: without turns | first rules | now |
+| Attack | Links of 300 to 800 ms: without turns | first rules | mended | Links three times slower: without turns | first rules | mended |
 |---|---|---|---|---|---|---|
 | None | 4.5 | 3.4 | 3.4 | 13.6 | 11.9 | 12.2 |
 | Five hosts down | 10.9 | 5.3 | 4.3 | 28.5 | 17.7 | 16.1 |
@@ -47,10 +47,35 @@ Without turns is 8daf8ec, where the attackers hide and show the one block that t
 
 A p99 over a few hundred slots is one or two bad stretches, and moves by a third between seeds.
 
+## A second review
+It found three ways for a proposer to use the limits of rule 15 against honest blocks, none of them slashable. Each has a test in `core/inbox_test.go`.
+
+1. **A full inbox lost the honest opener.** Blocks on made-up parents filled the 24 places in a few rounds, and one of them took the turn that the next opener
+   would have. Of two blocks in a turn the later was dropped, and gossip does not offer a block twice. The best four that would follow the head now always stay.
+2. **Every rank could be sent ahead.** Until the first rank's block was validated, nodes relayed and rebuilt two blocks for each of the attacker's 21 ranks.
+   Now only 8 ranks may come before their turns, which leaves it about 5 blocks as a round begins.
+3. **Two blocks for a rank, from anyone.** Where one set's schedule gives way to the next, a block's date picks between two proposers, and one could use up the
+   other's allowance. It is now counted for each proposer.
+
+It read the exchange of shares, the lanes and the core's assertions, and found nothing. Junk headers can hold the size limit at 4,096 transfers, as intended, and by our
+reading take it lower for a block that follows a late one of the attacker's.
+
+Patience has also [changed](steering-the-draw.md#shorter-runs-and-less-patience-for-them) since the figures above. These are the means of the p99 for seeds 1 to 3:
+
+| Attack | Links of 300 to 800 ms: before | in cycles | Links three times slower: before | in cycles |
+|---|---|---|---|---|
+| `ambush` | 18.6 | 14.0 | 28.9 | 27.2 |
+| `fork` | 13.9 | 14.9 | 30.8 | 28.6 |
+| `crowd` | 6.9 | 7.2 | 40.2 | 23.7 |
+| `scatter` | 17.8 | 18.0 | 32.2 | 35.3 |
+
+On slow links `crowd` is now under the 28 to 36 s that it gave without turns. The other differences are within what seeds differ by.
+
+`withhold` gave 24 s for seed 1, against 10 s before. Over seeds 2 to 7 it gave 9.1 s against 9.6 s.
+
 ## What is left
-- `crowd` on slow links is no better than without turns, and in this run worse. Seeds 2 and 3 gave 55 and 22 s, against 36 and 28.
-- A third of the stake may make 21 blocks a round. Nodes stop relaying them once a better rank is validated, but those sent ahead are held and filled. That cost was not measured.
-- The longest run of an attacker's blocks is [four times longer](steering-the-draw.md) than without turns.
+- The longest run of an attacker's blocks is [still longer](steering-the-draw.md) than without turns.
+- An orphan's parent is fetched, and a fetched block is under no limit for its rank. So by our reading a proposer can have its peers fetch a chain of junk, block by block. It was not played.
 - A hostile aggregator can leave an eighth of the stake out of its count of who voted. By our reading that costs those validators their window, not their rank. It was not played.
 
 ## The model checker still applies

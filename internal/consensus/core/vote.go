@@ -9,13 +9,11 @@ import (
 const (
 	// forgottenRounds is how far past a fresh certificate a forgotten notarize can lie, plus one.
 	forgottenRounds = 2
-	// patienceSlotsMax and patienceAfterRounds belong to rule 6, "Notarizing".
-	patienceSlotsMax    = 8
+	// These belong to rule 6, "Notarizing", and [Core.patience] explains them.
 	patienceAfterRounds = 3
-	// Past patienceSlotsSoon, patience grows by a slot only every patienceRoundsPerSlot rounds. A first rank
-	// can keep its round open for as long as others are patient, and may have twenty rounds in a row.
-	patienceSlotsSoon     = 2
-	patienceRoundsPerSlot = 8
+	patienceCycleRounds = 4
+	patienceStepTurns   = 4
+	patienceTurnsMax    = 8 * beacon.TurnsPerSlot
 	// hereAfterSlots is how old the newest notarized block must be for rule 11 ("Here").
 	hereAfterSlots = 4
 	// notarizedMax bounds the record. Any two entries forbid a finalize, so older ones can go.
@@ -107,9 +105,8 @@ func (c *Core) maybeNotarize() {
 		!c.mayVote(beacon.Notarize, statement.Position) {
 		return
 	}
-	// Patience runs from when the opener is due here, since its proposer may date it long before that.
-	due := c.dueTurn(c.tree.nodes[opener.Hash])
-	if due = max(due, (max(due.Slot(), opener.Slot) + c.patience()).FirstTurn()); c.turn < due {
+	// Patience runs from when the opener is due here, and not from its date, which its proposer chooses.
+	if due := c.dueTurn(c.tree.nodes[opener.Hash]) + c.patience(); c.turn < due {
 		c.wakeAt(due)
 		return
 	}
@@ -119,8 +116,13 @@ func (c *Core) maybeNotarize() {
 	c.emit(Sign{Statement: statement})
 }
 
-// patience grows with each round that ends unfinalized, so that forks settle before the votes are cast.
-func (c *Core) patience() beacon.Slot {
+// patience is the extra wait before a notarize while rounds end unfinalized. It lets a slow block arrive, and
+// forks settle, before the votes are cast.
+//
+// But a hostile first rank can hold its round open for as long as the others are patient, and may have twenty
+// rounds in a row. One patient round is enough for a finalization, so the wait goes in cycles, of which only
+// the last round grows: 0, 4, 8, 12, then 0, 4, 8, 16, then 0, 4, 8, 20 turns, and so on.
+func (c *Core) patience() beacon.Turn {
 	position, finalizedNext := c.certificates.position, c.certificates.finalizedNext
 	if !c.mayVote(beacon.Finalize, position) {
 		return 0 // Waiting only keeps a finalize possible, and rule 12 ("Starting") forbids one in this round anyway.
@@ -134,7 +136,11 @@ func (c *Core) patience() beacon.Slot {
 		unfinalized = min(unfinalized, int64(position.Round)-int64(resumed.notarizeFrom)+1)
 	}
 	excess := max(unfinalized-patienceAfterRounds, 0)
-	return beacon.Slot(min(min(excess, patienceSlotsSoon)+excess/patienceRoundsPerSlot, patienceSlotsMax))
+	steps := excess % patienceCycleRounds
+	if steps == patienceCycleRounds-1 {
+		steps += excess / patienceCycleRounds
+	}
+	return min(beacon.Turn(steps)*patienceStepTurns, patienceTurnsMax)
 }
 
 // leaveRound raises the position past a notarization, and finalizes its block if it may (rule 7, "Finalizing").

@@ -48,20 +48,22 @@ func TestNotarizeWaitsForTheEngineButFinalizeDoesNot(t *testing.T) {
 	b.wantSigned(b.vote(certificate(notarize(x))), finalize(x))
 }
 
-func TestPatienceGrowsWithUnfinalizedRoundsUpToEightSlots(t *testing.T) {
+func TestPatienceGoesInCyclesWhosePeaksGrowToEightSlots(t *testing.T) {
 	b := newBench(t)
 	x := b.genesis
-	waits := []beacon.Slot{0, 0, 1, 2, 2, 2, 2, 2, 2}
-	for _, wait := range []beacon.Slot{3, 4, 5, 6, 7, 8, 8} {
-		waits = append(waits, slices.Repeat([]beacon.Slot{wait}, 8)...)
+	waits := []beacon.Turn{0, 0, 4, 8, 12}
+	for _, peak := range []beacon.Turn{16, 20, 24, 28, 32, 36, 40, 44, 48, 52, 56, 60, 64, 64} {
+		waits = append(waits, 0, 4, 8, peak)
 	}
 	for round, wait := range waits {
+		b.atTurn(max(b.core.turn, x.Header.Turn()+openerGapTurns))
 		b.vote(certificate(notarize(x)))
-		x = b.opener(x, b.core.slot+1)
-		out := b.receive(x)
-		for waited := range wait {
+		x = b.early(x, beacon.FirstRank)
+		due := b.core.head.firstTurn() + wait
+		out := b.offer(x, Fetched)
+		for b.core.turn < due {
 			b.wantSigned(out)
-			out = b.at(x.Header.Slot + waited + 1)
+			out = b.atTurn(b.core.turn + 1)
 		}
 		t.Logf("round %d", round+1)
 		b.wantSigned(out, notarize(x))

@@ -39,6 +39,7 @@ func (r Rules) Apply(state *State, parent beacon.Ref, block *beacon.Block) (*Sta
 	}
 	if block.Header.Opens() {
 		t.opener = beacon.Ref{}
+		t.countRound(len(block.Body.Closings) > 0)
 	}
 	if len(block.Body.Closings) > 0 {
 		t.openEra()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // A boundary fixes the next era's set, and the seed that draws proposers from it (rule 9, "Eras").
@@ -35,9 +36,31 @@ func (a *revealAges) count(slot beacon.Slot, batch uint64) {
 	}
 }
 
+// nextSeed is what a boundary takes as the next era's seed: the mix as it stood after the last 16th round
+// of an era (or as many as an epoch has slots).
+//
+// A first rank may withhold its reveal, so whoever has the last k rounds before the seed is taken picks among
+// 2^k seeds. Anyone can time a boundary with a deposit. If the boundary took the mix as it is, an attacker
+// would put it at the end of its longest run of rounds, wherever that lay.
+type nextSeed struct {
+	Rounds uint64 // Those opened since, or since the era began.
+	Mix    wire.Hash
+	// ChangesBefore is the slot before which a change was old enough, in reveals, when Mix was taken.
+	ChangesBefore beacon.Slot
+}
+
+func (t *transition) countRound(opensEra bool) {
+	if opensEra {
+		t.seed.Rounds = 0 // Or the length of one era would choose the rounds that count in the next.
+	}
+	if t.seed.Rounds++; t.seed.Rounds >= t.EpochSlots {
+		t.seed = nextSeed{Mix: t.mix, ChangesBefore: t.reveals.Ends[0]}
+	}
+}
+
 // oldEnough reports whether something that happened in a slot may have a say in a set fixed now.
 func (t *transition) oldEnough(slot beacon.Slot) bool {
-	return t.slot >= slot+t.epochs(changeAgeEpochs) && slot < t.reveals.Ends[0]
+	return t.slot >= slot+t.epochs(changeAgeEpochs) && slot < t.seed.ChangesBefore
 }
 
 // atBoundary reports whether this block ends its era.
@@ -56,7 +79,7 @@ func (t *transition) fixNextSet() error {
 	validators := slices.Clone(before)
 	joins := churn{limit: current.Total() / churnDivisor}
 	exits := joins
-	set := beacon.Set{Era: current.Era + 1, AnchorSlot: t.slot, Seed: t.mix}
+	set := beacon.Set{Era: current.Era + 1, AnchorSlot: t.slot, Seed: t.seed.Mix}
 	for i := range validators {
 		v := &validators[i]
 		weight := v.Stake

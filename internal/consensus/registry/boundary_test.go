@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // act adds a block in which some validator deposits, exits, or is slashed if it can be.
@@ -129,6 +130,43 @@ func TestAChangeWaitsForSixtyFourRevealsOfFirstRanksHoweverLongTheyTake(t *testi
 		}
 		if h.wantStage(t, 7, Joining); reveals < 64 || reveals > 80 {
 			t.Errorf("the deposit counted after %d reveals", reveals)
+		}
+	}
+}
+
+// Two chains differ in one reveal, as if it had been withheld. If that always changed the seed, a
+// proposer could time the boundary to follow its longest run of rounds.
+func TestOnlyRevealsUpToTheLastSixteenthRoundOfAnEraChooseTheSeed(t *testing.T) {
+	seed := func(lastEra, rounds, changed int) wire.Hash {
+		h := newHistory(3)
+		h.stalled = true
+		add := func(slot beacon.Slot, rank beacon.Rank, body beacon.Body) {
+			block := &beacon.Block{Header: beacon.Header{Slot: slot, Rank: rank}, Body: body}
+			state, err := h.rules.Apply(h.state, beacon.Ref{}, block)
+			if err != nil {
+				t.Fatal(err)
+			}
+			h.state = state
+		}
+		for range lastEra {
+			add(4096, beacon.FirstRank, beacon.Body{})
+		}
+		add(4097, beacon.FirstRank, beacon.Body{Closings: make([]beacon.Vote, 1)})
+		for round := 2; round <= rounds; round++ {
+			var body beacon.Body
+			if round == changed {
+				body.Reveal[0] = 1
+			}
+			add(4098, beacon.FirstRank, body)
+		}
+		add(2*4096, 0, beacon.Body{})
+		return h.state.Next().Seed
+	}
+	for _, lastEra := range []int{1, 7} {
+		for changed := 2; changed <= 40; changed++ {
+			if counts := seed(lastEra, 40, changed) != seed(lastEra, 40, 0); counts != (changed <= 32) {
+				t.Errorf("after an era of %d rounds, reveal %d of 40 changes the seed: %t", lastEra, changed, counts)
+			}
 		}
 	}
 }

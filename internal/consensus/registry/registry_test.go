@@ -81,13 +81,14 @@ func (h *history) add(slot beacon.Slot, body beacon.Body, requests ...ledger.Sta
 		h.paid[w.Payee] += w.Amount
 	}
 	// These tests leave out the blocks in which nothing happens, two to a slot, but their reveals count.
-	before := *h.state
+	before := transition{Rules: h.rules, State: *h.state}
 	for skipped := 2 * h.slot; skipped < 2*slot && !h.stalled; skipped++ {
 		before.reveals.count(skipped/2+1, h.rules.EpochSlots)
 		before.mix = wire.Sum("", before.mix[:])
+		before.countRound(false)
 	}
 	block := &beacon.Block{Header: beacon.Header{Slot: slot}, Body: body, Payloads: []ledger.Block{payload}}
-	state, err := h.rules.Apply(&before, beacon.Ref{Slot: h.slot, Hash: wire.Hash{1}}, block)
+	state, err := h.rules.Apply(&before.State, beacon.Ref{Slot: h.slot, Hash: wire.Hash{1}}, block)
 	if err != nil {
 		panic(err)
 	}

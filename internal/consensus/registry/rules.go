@@ -80,5 +80,8 @@ func Genesis(genesis *network.Beacon) (*State, error) {
 		return nil, fmt.Errorf("beacon genesis: %w", err)
 	}
 	t := &tables{previous: committee, current: committee}
-	return &State{mix: set.Seed, owed: newPayouts(slices.Clone(genesis.Refunds)), tables: t.seal(validators)}, nil
+	return &State{
+		mix: set.Seed, seed: nextSeed{Mix: set.Seed}, owed: newPayouts(slices.Clone(genesis.Refunds)),
+		tables: t.seal(validators),
+	}, nil
 }

@@ -16,6 +16,7 @@ import (
 type State struct {
 	mix     wire.Hash // Of every first rank's reveal so far.
 	reveals revealAges
+	seed    nextSeed
 	// opener opened the block's position. Its hash is zero if it is the block itself, which a state
 	// that is hashed into the block cannot name.
 	opener beacon.Ref
@@ -88,7 +89,7 @@ func (t *tables) committees() []*beacon.Committee {
 
 // Root is the header's StateRoot.
 func (s *State) Root() wire.Hash {
-	small := wire.MustMarshal(&encodedSummary{Mix: s.mix, Reveals: s.reveals, Opener: s.opener})
+	small := wire.MustMarshal(&encodedSummary{Mix: s.mix, Reveals: s.reveals, Seed: s.seed, Opener: s.opener})
 	return wire.Sum("larchmont/registry/v1", small, s.owed.root[:], s.tables.root[:])
 }
 
@@ -167,6 +168,7 @@ func (s *State) Keyring() beacon.Keyring {
 type encodedSummary struct {
 	Mix     wire.Hash
 	Reveals revealAges
+	Seed    nextSeed
 	Opener  beacon.Ref
 	Owed    []ledger.Withdrawal `ssz-max:"8388608"`
 }
@@ -180,7 +182,9 @@ type encodedTables struct {
 
 // Summary encodes the small part of the state, which every block changes.
 func (s *State) Summary() []byte {
-	return wire.MustMarshal(&encodedSummary{Mix: s.mix, Reveals: s.reveals, Opener: s.opener, Owed: s.owed.queue})
+	return wire.MustMarshal(&encodedSummary{
+		Mix: s.mix, Reveals: s.reveals, Seed: s.seed, Opener: s.opener, Owed: s.owed.queue,
+	})
 }
 
 // Tables encodes the rest, some 200 to 300 bytes for each validator.
@@ -207,7 +211,10 @@ func Decode(summary, encoded []byte) (*State, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decode the validator registry: %w", err)
 	}
-	return &State{mix: small.Mix, reveals: small.Reveals, opener: small.Opener, owed: newPayouts(small.Owed), tables: t}, nil
+	return &State{
+		mix: small.Mix, reveals: small.Reveals, seed: small.Seed, opener: small.Opener,
+		owed: newPayouts(small.Owed), tables: t,
+	}, nil
 }
 
 func decodeTables(encoded encodedTables) (*tables, error) {

@@ -32,7 +32,7 @@ func (n *node) plots() bool { return n.attacking() && n.conduct >= ambusher }
 // plot makes this attacker's children of a block that has just entered its tree.
 func (n *node) plot(parent *beacon.Block) {
 	status, header := n.core.Status(), &parent.Header
-	if header.Payload.IsZero() || header.Position.NextRound().Less(status.Position) {
+	if n.conduct == lingerer || header.Payload.IsZero() || header.Position.NextRound().Less(status.Position) {
 		return
 	}
 	for rank := beacon.FirstRank; rank <= plottedRanks; rank++ {
@@ -68,7 +68,7 @@ func (n *node) child(parent *beacon.Block, duty beacon.Duty, turn beacon.Turn) *
 	w, key := n.w, proposalKey{host: n.host, turn: turn}
 	duty.Slot = turn.Slot()
 	proposer := n.core.Status().HeadState.Proposer(w.rules, duty)
-	if !slices.Contains(n.keys, proposer) || w.plotted[key] {
+	if !slices.Contains(n.keys, proposer) && !w.run.takes(duty) || w.plotted[key] {
 		return nil
 	}
 	p := core.Propose{

@@ -27,6 +27,7 @@ const (
 	forker              // An ambusher that also hides fillers, to make its chain the longest.
 	crowder             // Sends a block for every rank that it has, ahead of time, to split votes at a window's edge.
 	scatterer           // Opens a round three times over, and shows one node a block that the rest have no room for.
+	lingerer            // Has every first rank of a long run of rounds, and makes each last; see linger.go.
 )
 
 func (c conduct) attacks() bool { return c >= twin }

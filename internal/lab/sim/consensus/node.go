@@ -227,13 +227,14 @@ func (n *node) cast(statement beacon.Statement, signers beacon.Bitmap) {
 	}
 	n.w.note("%s signs %s", n.name, statement)
 	n.w.spring(n, statement)
+	n.w.run.noteVote(n, statement)
 	vote := n.w.vote(statement, signers)
 	n.after(0, func() { n.receiveVote(n, vote) })
 	n.w.broadcast(n, n.w.voteHops, func(to *node) { to.receiveVote(n, vote) })
 }
 
 func (n *node) propose(p core.Propose) {
-	if !n.w.mayPropose(n, p.Proposer) {
+	if !n.w.mayPropose(n, p.Proposer) || n.w.run.takes(p.Duty) {
 		return
 	}
 	if n.attacking() && n.misPropose(p) {

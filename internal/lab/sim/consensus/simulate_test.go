@@ -135,3 +135,15 @@ func TestAttackersWhoBackdateTheirBlocksDoNotShutOutHonestProposers(t *testing.T
 		t.Errorf("got %+v, %v", waits, err)
 	}
 }
+
+func TestTheLongestRunThatGrindingBuysHoldsTransfersBackForWellUnderTwoMinutes(t *testing.T) {
+	waits, err := MeasureWaits(Steady{
+		Seed: 1, Slots: 16, Hosts: 10, Attackers: 3, Attack: "linger", LinkMinMs: 300, LinkMaxMs: 800, VoteHops: 2,
+	})
+	if err != nil || waits.MaxMs > 105_000 {
+		t.Errorf("got %+v, %v", waits, err)
+	}
+	if waits.MaxMs < stolenRounds*slotMs {
+		t.Errorf("the run lasted only %d ms, so the attack has failed and this shows nothing", waits.MaxMs)
+	}
+}

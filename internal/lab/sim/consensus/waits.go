@@ -37,7 +37,7 @@ type Waits struct {
 func attacks() map[string]conduct {
 	return map[string]conduct{
 		"withhold": withholder, "spoil": spoiler, "equivocate": equivocator, "forge": forger,
-		"ambush": ambusher, "fork": forker, "crowd": crowder, "scatter": scatterer,
+		"ambush": ambusher, "fork": forker, "crowd": crowder, "scatter": scatterer, "linger": lingerer,
 	}
 }
 
@@ -78,6 +78,9 @@ func MeasureWaits(s Steady) (Waits, error) {
 	untilMs := fromMs + s.Slots*slotMs
 	w.runUntil(fromMs, nil)
 	w.attacking = true
+	if s.Attackers > 0 && attack == lingerer {
+		w.run = newStolenRun(w)
+	}
 	if w.runUntil(untilMs+drainSlots*slotMs, nil); w.audit.broken != nil {
 		return Waits{}, w.audit.broken
 	}

@@ -56,6 +56,7 @@ type world struct {
 	ambushes []ambush
 	sprung   beacon.Position
 	plotted  map[proposalKey]bool
+	run      *stolenRun // Nil unless the attackers linger.
 	// fewAreMisled says that the wrong time is shared by a third of the stake at most, attackers included.
 	fewAreMisled bool
 	// speakers, from the healing on, holds each era's validators that have not been silenced.
