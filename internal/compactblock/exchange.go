@@ -102,7 +102,8 @@ func New(config Config) *Exchange {
 		Name: RequestStream, MessageBytesMax: 64 + 2*batchMax, PerSecond: 20, Burst: 64, Handle: x.receiveQuestion,
 	})
 	x.answers = config.Host.Stream(p2p.StreamConfig{
-		Name: ResponseStream, MessageBytesMax: 64 + batchMax*transferBytesMax, PerSecond: 50, Burst: 100, Handle: x.receiveAnswer,
+		Name: ResponseStream, MessageBytesMax: 64 + batchMax*transferBytesMax, PerSecond: 50, Burst: 100,
+		Answers: true, Handle: x.receiveAnswer,
 	})
 	return x
 }

@@ -84,9 +84,11 @@ func (r *Gossip) receiveAsk(from p2p.PeerID, request []byte) error {
 		return fmt.Errorf("%w: a request for transfers has %d bytes, not %d", p2p.ErrMisbehaved, len(request), askBytes)
 	}
 	proposalMs, clockMs := binary.LittleEndian.Uint64(request), r.config.Clock.NowMs()
+	aheadMs := min(max(proposalMs, clockMs)-clockMs, uint64(dialAhead.Milliseconds()))
+	subnet, _ := r.config.Host.Origin(from)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	nowMs := r.nowMs()
-	r.router.Asked(nowMs, plumtree.Peer(from), nowMs+min(max(proposalMs, clockMs)-clockMs, uint64(dialAhead.Milliseconds())))
+	r.router.Asked(nowMs, plumtree.Peer(from), subnet, nowMs+aheadMs)
 	return nil
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"hash/maphash"
 	"iter"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -34,6 +33,8 @@ const (
 	// legacy node's memory.
 	welcomeMax    = 8192
 	queueBytesMax = 4 << 20
+	// welcomeRetryMs is how soon a newcomer is thought of again, if its subnet has had its share of the uplink.
+	welcomeRetryMs = 1000
 
 	// A transfer that the pool does not take has cost a signature check and paid
 	// no fee. A sender is not heard while it has used up its allowance for those.
@@ -91,8 +92,8 @@ type Gossip struct {
 	// senders are apart from the router's links because a message can arrive before word
 	// that its sender has joined, and because reconnecting must earn no new allowance.
 	senders   *simplelru.LRU[p2p.PeerID, *sender]
-	newcomers map[p2p.PeerID]bool // Peers that are yet to be welcomed.
-	drained   chan struct{}       // Closed, and replaced, when a full inbox is emptied.
+	newcomers map[p2p.PeerID]uint64 // Peers that are yet to be welcomed, and when each is next due.
+	drained   chan struct{}         // Closed, and replaced, when a full inbox is emptied.
 }
 
 type sender struct {
@@ -111,7 +112,7 @@ func New(config Config) *Gossip {
 		config: config, count: newCounters(config.Metrics), startedAt: time.Now(), rankSeed: maphash.MakeSeed(),
 		wake: make(chan struct{}, 1), hurry: make(chan chan struct{}), done: make(chan struct{}),
 		router:    plumtree.New(plumtree.DefaultPolicy(), plumtree.Origin(rand.Uint32())),
-		newcomers: map[p2p.PeerID]bool{}, drained: make(chan struct{}),
+		newcomers: map[p2p.PeerID]uint64{}, drained: make(chan struct{}),
 	}
 	r.senders, _ = simplelru.NewLRU[p2p.PeerID, *sender](sendersMax, nil) // Fails only on a size below 1.
 	r.stream = config.Host.Stream(p2p.StreamConfig{
@@ -201,7 +202,7 @@ func (r *Gossip) onPeer(id p2p.PeerID, joined bool) {
 	defer r.mu.Unlock()
 	if joined {
 		r.router.Join(plumtree.Peer(id), maphash.String(r.rankSeed, string(id)), chosen, r.sender(id).asksQuiet)
-		r.newcomers[id] = true
+		r.newcomers[id] = 0
 	} else {
 		r.router.Leave(plumtree.Peer(id))
 		delete(r.newcomers, id)
@@ -259,6 +260,7 @@ func (r *Gossip) beat() {
 		r.router.Publish(nowMs, encoded)
 	}
 	out, busy := r.router.Beat(nowMs)
+	busy = busy || len(r.newcomers) > 0
 	r.mu.Unlock()
 	for _, e := range out {
 		r.count.sent(e.Message)
@@ -352,20 +354,36 @@ func (r *Gossip) takeOwn() [][]byte {
 
 func (r *Gossip) behind() bool { return r.config.Behind != nil && r.config.Behind() }
 
+// welcomeNewcomers charges each welcome to the newcomer's subnet, since anyone can join under a new name every
+// second. One that cannot be afforded waits, because nothing else would bring a legacy node's buried transfers.
 func (r *Gossip) welcomeNewcomers() {
-	r.mu.Lock()
-	newcomers := slices.Collect(maps.Keys(r.newcomers))
-	clear(r.newcomers)
-	r.mu.Unlock()
-	if len(newcomers) == 0 {
+	due := r.takeNewcomersDue()
+	if len(due) == 0 {
 		return
 	}
-	encoded := r.welcome()
+	encoded, bytes := r.welcome(), 0
+	for _, transfer := range encoded {
+		bytes += len(transfer)
+	}
+	due = slices.DeleteFunc(due, func(id p2p.PeerID) bool { return !r.config.Host.AllowBurst(id, bytes) })
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, id := range newcomers {
+	for _, id := range due {
 		r.router.Welcome(plumtree.Peer(id), encoded)
+		delete(r.newcomers, id)
 	}
+}
+
+func (r *Gossip) takeNewcomersDue() (due []p2p.PeerID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	nowMs := r.nowMs()
+	for id, dueMs := range r.newcomers {
+		if dueMs <= nowMs {
+			due, r.newcomers[id] = append(due, id), nowMs+welcomeRetryMs
+		}
+	}
+	return due
 }
 
 func (r *Gossip) welcome() [][]byte {

@@ -16,7 +16,7 @@ const (
 	unpacedBytesMax = 1 << 10
 	// bulkSliceBytes is the most that a vote can find ahead of it: 7 ms of a 20 Mbit/s link.
 	bulkSliceBytes = 16 << 10
-	// The peers of one subnet may have urgentBurstBytes of urgent answers at once, which is the largest
+	// The hosts of one subnet may have urgentBurstBytes of urgent answers at once, which is the largest
 	// block. They earn that back at one urgentShare of the host's pace.
 	urgentBurstBytes = 8 << 20
 	urgentShare      = 4
@@ -25,14 +25,13 @@ const (
 // writeAnswer paces an answer, and the subnets that are being answered take turns. Written at once, answers
 // would fill the queue of the uplink, which the node's other process shares, and TCP would keep that
 // queue full for as long as anybody asked.
-func (h *Host) writeAnswer(ctx context.Context, stream network.Stream, to Remote, answer []byte, urgent bool) error {
-	if len(answer) <= unpacedBytesMax || h.config.BulkBytesPerSecond == 0 || h.isLocal(stream.Conn()) ||
-		urgent && to.IsPeer && h.urgent.Of(to.Subnet).AllowN(time.Now(), len(answer)) {
+func (h *Host) writeAnswer(ctx context.Context, stream network.Stream, to Subnet, answer []byte, urgent bool) error {
+	if h.isUnpaced(stream.Conn(), len(answer)) || urgent && h.urgent.Of(to).AllowN(time.Now(), len(answer)) {
 		_, err := stream.Write(answer)
 		return err
 	}
 	for slice := range slices.Chunk(answer, bulkSliceBytes) {
-		if err := h.bulk.Wait(ctx, to.Subnet, len(slice)); err != nil {
+		if err := h.bulk.Wait(ctx, to, len(slice)); err != nil {
 			return err
 		}
 		if _, err := stream.Write(slice); err != nil {
@@ -40,6 +39,17 @@ func (h *Host) writeAnswer(ctx context.Context, stream network.Stream, to Remote
 		}
 	}
 	return nil
+}
+
+// AllowBurst reports whether a host may now be sent so many bytes at once, and if so charges them to its
+// subnet like an urgent answer. It is for what a host can draw at no cost to itself, and can wait.
+func (h *Host) AllowBurst(to PeerID, bytes int) bool {
+	conns := h.libp2p.Network().ConnsToPeer(to)
+	return len(conns) > 0 && (h.isUnpaced(conns[0], bytes) || h.urgent.Of(h.subnetOn(conns[0])).AllowN(time.Now(), bytes))
+}
+
+func (h *Host) isUnpaced(conn network.Conn, bytes int) bool {
+	return bytes <= unpacedBytesMax || h.config.BulkBytesPerSecond == 0 || h.isLocal(conn)
 }
 
 // RaiseBulkPace lets answers go that much faster than [Config.BulkBytesPerSecond], until the next call.

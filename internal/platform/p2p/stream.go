@@ -3,6 +3,7 @@ package p2p
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"io"
 	"sync"
 	"time"
@@ -34,6 +35,9 @@ type StreamConfig struct {
 	// Senders are slowed to that pace. Defaults: 200, 400.
 	PerSecond float64
 	Burst     int
+	// Answers says that the receiver draws these messages by asking. They are then paced like the answers of an
+	// urgent [Service], since a short question must not buy much of the uplink.
+	Answers bool
 	// Handle receives one message, which it may keep. Calls are in order for
 	// one sender, and concurrent between senders. Blocking slows the sender.
 	Handle func(from PeerID, message []byte) error
@@ -144,8 +148,7 @@ func (s *Stream) runLane(to PeerID, l *lane) {
 		messages, frames := s.take(l)
 		if stream != nil && messages > 0 {
 			s.host.touch(to)
-			_ = stream.SetWriteDeadline(time.Now().Add(deadAfter))
-			if _, err := stream.Write(frames); err == nil {
+			if s.write(stream, frames) == nil {
 				pool.Put(frames)
 				s.count.sent.Add(float64(messages))
 				continue
@@ -155,6 +158,18 @@ func (s *Stream) runLane(to PeerID, l *lane) {
 		}
 		s.count.dropped.Add(float64(messages))
 	}
+}
+
+func (s *Stream) write(stream *outbound, frames []byte) error {
+	deadline := time.Now().Add(deadAfter)
+	_ = stream.SetWriteDeadline(deadline)
+	if !s.config.Answers {
+		_, err := stream.Write(frames)
+		return err
+	}
+	ctx, cancel := context.WithDeadline(s.host.life, deadline)
+	defer cancel()
+	return s.host.writeAnswer(ctx, stream, s.host.subnetOn(stream.Conn()), frames, true)
 }
 
 // reopen returns a stream and a channel that closes when the far end drops it,

@@ -25,8 +25,9 @@ const (
 	// more than SourcesAllMax it takes those for the whole network, and asks only for their own.
 	SourcesMax, SourcesAllMax = 64, 16
 	// gatherersMax bounds the links that others can add to a node, or hasten, by asking, which anyone may.
-	gatherersMax = 16
-	askLastsMs   = 3000
+	// One subnet may have subnetGatherersMax of them, so that a few cannot shut the real proposers out.
+	gatherersMax, subnetGatherersMax = 16, 2
+	askLastsMs                       = 3000
 	// lowHopForMs is how long before a proposal low-hop transfers are sent. Older ones get there by themselves.
 	lowHopForMs = 2000
 )
@@ -53,6 +54,7 @@ type link struct {
 	owes      int // How many of our pulls it has not answered.
 
 	askLapsesMs, proposalMs uint64
+	askedFrom               string // The subnet of its last request.
 
 	forwards    []*Transfer // Waiting for its turn.
 	next        Message     // What else is waiting.
@@ -128,15 +130,17 @@ func (r *Router) Welcome(id Peer, encoded [][]byte) {
 
 // Asked notes that a host is about to propose. For a few seconds it is sent this node's own transfers,
 // and just before proposalMs the low-hop ones too.
-func (r *Router) Asked(nowMs uint64, by Peer, proposalMs uint64) {
+func (r *Router) Asked(nowMs uint64, by Peer, subnet string, proposalMs uint64) {
 	r.dismissTransients(nowMs)
-	gatherers := 0
+	gatherers, ofSubnet := 0, 0
 	for _, l := range r.links {
 		if l.id != by && nowMs < l.askLapsesMs {
-			gatherers++
+			if gatherers++; l.askedFrom == subnet {
+				ofSubnet++
+			}
 		}
 	}
-	if gatherers >= gatherersMax {
+	if gatherers >= gatherersMax || ofSubnet >= subnetGatherersMax {
 		return
 	}
 	l := r.links[by]
@@ -144,7 +148,7 @@ func (r *Router) Asked(nowMs uint64, by Peer, proposalMs uint64) {
 		l = &link{id: by, told: true}
 		r.links[by], r.transients = l, append(r.transients, l)
 	}
-	l.askLapsesMs, l.proposalMs = nowMs+askLastsMs, proposalMs
+	l.askLapsesMs, l.proposalMs, l.askedFrom = nowMs+askLastsMs, proposalMs, subnet
 }
 
 func (r *Router) dismissTransients(nowMs uint64) {

@@ -218,7 +218,7 @@ func TestAComingProposerIsSentOnlyLowHopTransfers(t *testing.T) {
 		b.pass(BeatMs)
 	}
 	deliver(1000)
-	b.Asked(b.nowMs, "proposer", b.nowMs+lowHopForMs+500)
+	b.Asked(b.nowMs, "proposer", "its subnet", b.nowMs+lowHopForMs+500)
 	if deliver(100); len(b.to("proposer").Pushes) > 0 {
 		t.Fatal("it was sent transfers long before its slot")
 	}
@@ -234,7 +234,7 @@ func TestAComingProposerIsSentOnlyLowHopTransfers(t *testing.T) {
 func TestRequestsOfProposersAreBoundedAndLapse(t *testing.T) {
 	b := newBench()
 	for _, id := range names(3 * gatherersMax) {
-		b.Asked(0, id, 0)
+		b.Asked(0, id, string(id), 0)
 	}
 	b.Publish(0, b.transfer().Encoded)
 	if b.pass(askLastsMs); len(b.sent) != gatherersMax || len(b.links) > 0 {

@@ -79,7 +79,7 @@ func (n *node) run(untilMs uint64) {
 
 func (n *node) receive(e event) {
 	if e.message == nil {
-		n.router.Asked(e.atMs, e.from.id, e.proposalMs)
+		n.router.Asked(e.atMs, e.from.id, string(e.from.id), e.proposalMs)
 		return
 	}
 	n.router.Receive(e.atMs, e.from.id, e.message)
