@@ -52,9 +52,35 @@ A wrong guess: a 4 MiB packet of empty messages was expected to cost over 300 MB
 ## Left open, by reading only
 
 - Each new peer of an engine is sent up to 8,192 transfers, some 1.4 MB, outside `serve_mbit_s`. Four subnets can join four
-  times a second. The attacker must download as much, but uploads nothing.
+  times a second. The attacker must download as much, but uploads nothing. (Mended below.)
 - A returning consensus process can end its survey on the first chosen peer that vouches. With replayed certificates that
   peer can have a head up to 8 slots old served, until an honest peer is heard.
 - Four of eight chosen peers can still have an old mined head served, if the honest ones' headers take over a minute to prove.
 - Behind `proxy`, a dialled peer's subnet is taken from the peer store, to which that peer can add addresses.
-- Sixteen transient connections can take all of a node's places for `gather/2`, which only delays transfers.
+- Sixteen transient connections can take all of a node's places for `gather/2`, which only delays transfers. (Mended below.)
+
+## A second round: what a stranger can draw
+
+Another review took the same part, and asked of each thing that a node sends who can cause it, and at what cost. Limits had been
+put on subnets for what comes in, and for the answers of services. What goes out on one-way streams was still limited only for each identity.
+
+| Finding | Seen | Mended by |
+|---|---|---|
+| Each identity could ask for twice a compact block's transfers, unpaced, and 64 transient hosts could do so of a proposer | Four names in one subnet drew 15.8 MB in 4 s from a host whose pace was 20 KB/s | Such a stream is marked as carrying answers, which are charged to the subnet's 8 MB and then paced |
+| Each new name was sent the mempool | The fifth name of a subnet was sent 2.9 MB like the first | The same 8 MB. A welcome that cannot be afforded waits |
+| Gossipsub resends a message three times to whoever asks | Three copies | Once |
+| Sixteen connections took every place for `gather/2` | The real proposer was sent nothing | Two places for a subnet |
+
+Answers about a compact block could have been refused once the allowance is spent. But after a cut honest peers need whole blocks
+for a while, so they are only slowed. A welcome could not be slowed in that way, since it shares its stream with fresh transfers;
+nor dropped, since nothing else brings a legacy node's buried ones.
+
+Left open, and listed in [security.md](../docs/security.md#the-network):
+
+- Abandoned answers. A caller that hung up after 20 ms had 60 answers of 1 MiB made in 1.5 s, where the pace would deliver one. Holding
+  its place for as long as the answer would have taken mends that, but honest nodes abandon ranges too, and would then be told `busy`.
+- By reading only: sixteen peers can each have every transfer pushed. A limit for each subnet would starve a network that lies in one.
+  Answers of under 1 KB are not paced, and strangers can take every listener's place.
+
+Nothing was found, by reading, that stops finality or the handoff other than by filling an uplink, gives a wrong answer, crashes
+a node or has an honest peer banned.
