@@ -167,6 +167,8 @@ No answer about money was wrong.
 |---|---|---|---|---|
 | 1, the day as it was | 211,982 | 86,225 | 80.6 s | 2 of 31, as above |
 | 101 | 216,112 | 97,420 | 74.6 s | That cursor, and two weak lies. Judged again, 0 of 38 |
+| 102, begun before those were mended | 217,301 | 89,235 | 69.9 s | Judged again, 0 of 38 |
+| 1, in 348 s with the judging | 200,870 | 82,465 | 82.4 s | 0 of 38 |
 
-Seed 1's longest wait was a payer's whose transfer was in a block after 12 s. A blackout was followed at once by the spell without a quorum,
+The first run's longest wait was a payer's whose transfer was in a block after 12 s. A blackout was followed at once by the spell without a quorum,
 and its retries went to nodes that were syncing or gave no answer.
