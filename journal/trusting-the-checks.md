@@ -122,6 +122,8 @@ Two planted bugs had also slipped past the simulator's 200 seeds as the rules ch
 | Change | Verdict |
 |---|---|
 | `mayBeTimed` in the load | The same transfers are timed, from their scheduled arrival to their first final answer. A merchant only stops queueing in the lab behind the untimed backlog, so a figure may fall by the lab's own delay, and never by the node's |
+| Each load has 500 long polls of its own, and merchants queue on a channel | The nodes get more held calls, and never fewer. Only the lab's own delay leaves the figures |
+| `TestTheIndexesAgreeAfterAnyHistory` | Each old invariant has its counterpart for lanes, and the histories gain bids and ticks |
 | Double proposals are judged by turn | That is the slashing rule now, and two blocks in one turn is a planted bug |
 | The simulator no longer gossips evidence | Nodes do not either, and it asks no less of them |
 | The core's tests of clocks and fresh slots | They follow the new rule, with exact values. A proposer must wait a slot longer |
