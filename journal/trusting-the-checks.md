@@ -141,3 +141,10 @@ Two planted bugs had also slipped past the simulator's 200 seeds as the rules ch
 An honest run failed `labelled`: a node named a block that it had mined, and then said `syncing` for 25 s. The lab asked for the block
 for only 10 s. Excusing such a node would let any node hide an invented block behind `syncing`, so the check is unchanged.
 The lab now goes on asking for as long as the node says `syncing` or `busy`, until the run ends. A fake node shows this; the run was not repeated.
+
+## A carried transfer that its payer never saw
+
+The audit's `poolsCarry` failed for one transfer in 1,745. The record shows that it was finalized 9 s after a legacy node took it, and 70 s before any retry.
+Its payer had asked 13 nodes at random in 75 s, and each was dead, frozen or syncing. The check had taken "the payer saw it" for "it was paid".
+It now also accepts that some node had called the transfer's block finalized before the retry was sent. The window, the faults and the seed are the same, such a
+transfer is timed from its arrival and not from the retry, and the doctored record has its retry at the very moment of finality. The failing record was judged again, not recorded again.

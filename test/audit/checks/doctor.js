@@ -76,13 +76,15 @@ const LIES = {
   engineSocket: () => [ofType("socketFolder"), (e) => (e.mode = "755")],
 
   everyoneIsPaid: () => [(e) => e.kind === "ordinary", (e) => (e.due -= 120_000)],
-  // The loss that is nearest to being excused: its node was killed at once, but kept its disk.
+  // The loss that is nearest to being excused: its node was killed at once, but kept its disk,
+  // and it was sent again just as its block was first called final.
   poolsCarry: (facts) => {
     const { name: node } = facts.description.nodes.find(({ rules }) => rules === "legacy");
     const [kill] = facts.faultsOf(node, "engine", "kill");
+    const finalAt = ({ id }) => facts.finality.find(({ height }) => height >= facts.included.get(id).block.height).at;
     return [
       (e) => e.type === "entrusted" && e.carried,
-      (e) => Object.assign(e, { carried: false, node, takenAt: kill.at - 100 }),
+      (e) => Object.assign(e, { carried: false, node, takenAt: kill.at - 100, at: finalAt(e) }),
     ];
   },
   finalityResumes: (facts) => [

@@ -121,6 +121,12 @@ export class Facts {
     return this.finality.findLast(({ at }) => at <= timeMs)?.height ?? -1;
   }
 
+  // wasCarried is true if an entrusted transfer was final before its payer sent it again. The payer asks nodes at
+  // random, and may have met only those that were down, so what any node had called finalized by then counts too.
+  wasCarried({ id, at, carried }) {
+    return carried || this.included.get(id)?.block.height <= this.finalizedBy(at - 1);
+  }
+
   #finalityTimeline() {
     const rises = [];
     for (const {
@@ -143,7 +149,7 @@ export class Facts {
     const sent = [...this.transfers.values()].filter(({ kind }) => kind !== "unacceptable");
     const resent = new Map(
       this.all("entrusted")
-        .filter(({ carried }) => !carried)
+        .filter((event) => !this.wasCarried(event))
         .map(({ id, at }) => [id, at]),
     );
     const sighted = new Map(this.all("sighted").map((block) => [block.hash, block]));

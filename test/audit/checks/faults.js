@@ -32,7 +32,7 @@ export function poolsCarry(facts, expect) {
     const lostWithDisk =
       first?.action === "kill" && first.at < event.takenAt + HANDOVER_MS && ["wipe", "restore"].includes(next?.action);
     if (!lostWithDisk)
-      expect(event.carried, "a transfer that one node took, even a legacy one, is paid without a retry", event);
+      expect(facts.wasCarried(event), "a transfer that one node took, even a legacy one, needs no retry", event);
   }
 }
 
