@@ -145,6 +145,7 @@ The lab now goes on asking for as long as the node says `syncing` or `busy`, unt
 ## A carried transfer that its payer never saw
 
 The audit's `poolsCarry` failed for one transfer in 1,745. The record shows that it was finalized 9 s after a legacy node took it, and 70 s before any retry.
-Its payer had asked 13 nodes at random in 75 s, and each was dead, frozen or syncing. The check had taken "the payer saw it" for "it was paid".
-It now also accepts that some node had called the transfer's block finalized before the retry was sent. The window, the faults and the seed are the same, such a
-transfer is timed from its arrival and not from the retry, and the doctored record has its retry at the very moment of finality. The failing record was judged again, not recorded again.
+Its payer had asked 13 times in 75 s, and each node that it drew was dead, frozen or syncing. The check had taken "the payer saw it" for "it was paid".
+It now also accepts that some node had called the transfer's block finalized before the retry was sent. The faults and the seed are the same, and the window now ends at the retry,
+up to 4 s after the last poll. Such a transfer is timed from its arrival and not from the retry, and the doctored record has its retry at the very moment of finality. The failing record was judged again, not recorded again,
+and a second reader confirmed that a transfer which was lost, or paid only by its retry, still fails.
