@@ -149,3 +149,9 @@ Its payer had asked 13 times in 75 s, and each node that it drew was dead, froze
 It now also accepts that some node had called the transfer's block finalized before the retry was sent. The faults and the seed are the same, and the window now ends at the retry,
 up to 4 s after the last poll. Such a transfer is timed from its arrival and not from the retry, and the doctored record has its retry at the very moment of finality. The failing record was judged again, not recorded again,
 and a second reader confirmed that a transfer which was lost, or paid only by its retry, still fails.
+
+## A limit that counted from the wrong moment
+
+`TestAMerchantThroughTheHandoff` gave up waiting for an era. It allowed 90 s from the start of that chapter, for something that by rule comes 96 s after a deposit
+in an earlier one, so it passed only if the chapters between were slow. We suspected the last change to the seed, wrongly: the era came 97.5 and 95.7 s after the deposit
+with that change, and 96.2 and 97.5 s without. The chapters between took 7 to 11 s, so the old limit stood at 97 to 101 s from the deposit, and later on a slower machine. It is now 102 s from the deposit.

@@ -33,6 +33,8 @@ type world struct {
 	nodes *client.Client
 	// mined was paid before the handoff.
 	mined rest.TransferStatus
+	// deposited is when a new validator was staked.
+	deposited time.Time
 }
 
 func must[T any](value T, err error) func(testing.TB) T {
@@ -53,8 +55,13 @@ func patient(t testing.TB) context.Context {
 
 func await(t testing.TB, what string, done func() bool) {
 	t.Helper()
-	for ctx := patient(t); !done(); time.Sleep(100 * time.Millisecond) {
-		if ctx.Err() != nil {
+	awaitBy(t, time.Now().Add(patience), what, done)
+}
+
+func awaitBy(t testing.TB, deadline time.Time, what string, done func() bool) {
+	t.Helper()
+	for ; !done(); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
 			t.Fatalf("gave up waiting for %s", what)
 		}
 	}

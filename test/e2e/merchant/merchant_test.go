@@ -29,6 +29,9 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
+// A deposit begins an era after three epochs, and three more slots are ample to finalize a block of it.
+const eraAfterDepositMax = (3*16 + 3) * 2 * time.Second
+
 // The shop starts with nothing, and the chapters give it a history.
 var shop = client.KeyFromSeed([32]byte{1})
 
@@ -73,6 +76,7 @@ func (w *world) minedPayment(t *testing.T) {
 	// A deposit takes three epochs to begin an era, which the chapter on receipts needs. They pass meanwhile.
 	w.run(t, 0, "validator", "create", "--home", w.Nodes[1].Home)
 	w.run(t, 0, "validator", "deposit", "--home", w.Nodes[1].Home, "--key", w.path("payer.key"))
+	w.deposited = time.Now()
 }
 
 func (w *world) racingPays(t *testing.T) {
@@ -211,7 +215,7 @@ func (w *world) receipts(t *testing.T) {
 	verifier := must(receipt.NewVerifier(receipt.Config{Network: must(home.ReadNetwork(w.path("network.json")))(t)}))(t)
 	first := *w.mined.Receipt
 	var later rest.Receipt
-	await(t, "a receipt of the next era", func() bool {
+	awaitBy(t, w.deposited.Add(eraAfterDepositMax), "a receipt of the next era", func() bool {
 		later = must(w.nodes.Receipt(t.Context(), w.mined.ID, verifier))(t).Receipt
 		return later.Era > first.Era
 	})
