@@ -152,6 +152,8 @@ and a second reader confirmed that a transfer which was lost, or paid only by it
 
 ## A limit that counted from the wrong moment
 
-`TestAMerchantThroughTheHandoff` gave up waiting for an era. It allowed 90 s from the start of that chapter, for something that by rule comes 96 s after a deposit
-in an earlier one, so it passed only if the chapters between were slow. We suspected the last change to the seed, wrongly: the era came 97.5 and 95.7 s after the deposit
-with that change, and 96.2 and 97.5 s without. The chapters between took 7 to 11 s, so the old limit stood at 97 to 101 s from the deposit, and later on a slower machine. It is now 102 s from the deposit.
+`TestAMerchantThroughTheHandoff` gave up waiting for an era. It allowed 90 s from the start of that chapter, for something that by rule comes no sooner than 48 slots after a deposit
+in an earlier one, so it could pass only if the chapters between were slow. That this caused the failure is an inference, since its log has no time for the deposit.
+We suspected the last change to the seed, wrongly: the era came 97.5 and 95.7 s after the deposit
+with that change, and 96.2 and 97.5 s without. The chapters between took 7 to 11 s, so the old limit stood at 97 to 101 s from the deposit, and later on a slower machine. It is now 102 s from the deposit,
+which is 0.5 to 4.7 s looser than it was in those four runs, and tighter on a slower machine.
