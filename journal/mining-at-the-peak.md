@@ -89,6 +89,20 @@ Each upstream peer pushes every transfer until it is pruned, and on a full line 
 An engine also serves the chain's recent growth on top of `serve_mbit_s`. That is arithmetic, not a measurement: above about 3,000 transfers a
 second the chain outgrows 5 Mbit/s, and a node with one server would never gain.
 
+## Still open: a fetch that never ends
+
+`busy-before` was then run on machines of eight cores, which its 32 nodes and the lab nearly fill. One figure a run:
+
+| Commit | Slowest engine back, s | p99 wait, s | Share |
+|---|---|---|---|
+| `41d327d` | 150, 71 | 5.4, 9.4 | 0.53, 0.50 |
+| `0c6c4c3` | 199, 73, 52 | 20.8, 7.0, 9.1 | 0.49, 0.43, 0.45 |
+| `c96e5b9` | 256, 41, 62 | 13.6, 20.1, 13.8 | 0.47, 0.62, 0.50 |
+
+The runs of the last two rows are void, since the lab sent some transfers late. The slow returns are real all the same, and those of 150 s and more broke `labelled`. One such engine began a new
+fetch every few seconds, as its peers' heads moved, and each said "0 of N blocks". Its mempool meanwhile held 20,000 to 60,000 transfers, most of them presumably mined already, and it mined two
+full blocks on its stale head. We did not find what took its line. The figures of the section above were therefore the lucky side of a cliff.
+
 ## Tried and dropped
 
 - Sharing a leg between fetches that overlap. Engines were back in 32 s with it and in 29 s without.

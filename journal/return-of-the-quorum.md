@@ -29,3 +29,8 @@ At most one side of a cut has a majority, and its chain grows faster, so only th
 **What it costs.** With half of the stake or less online, transfers wait in the mempool and not in unfinalized blocks. They stay `pending`, and
 expire if the stall outlasts them; the payer is then told so with a proof. The backlog is not gone when finality returns: in that run its 27,000
 transfers took about 12 s more. After an uneven cut the minority must still fetch the majority's chain.
+
+## Repeated
+
+One run had flattered it. Three machines gave 11.8, 11.6 and 12.0 s at `0c6c4c3`, and the same three gave 15.0, 12.9 and 12.1 s at `c96e5b9`, against a limit of 12.
+Patience became [cyclic](steering-the-draw.md) between the two, and the inbox and the allowances of subnets changed too. We have not told them apart.
