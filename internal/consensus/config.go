@@ -11,6 +11,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
 )
 
 // Config is what a consensus process is started with. The first three fields are required; the
@@ -23,6 +24,8 @@ type Config struct {
 	Clock clock.Clock
 	// FS carries all the I/O of chain data.
 	FS vfs.FS
+	// Sockets carry all that the process says and hears.
+	Sockets sockets.Network
 	// WrapEngine stands between this process and its client of the engine API.
 	WrapEngine func(engineapi.Engine) engineapi.Engine
 	// WrapOutbox stands between the driver and the network. The outbox that it is given sends

@@ -167,7 +167,7 @@ func (n *node) openNetwork(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	config.Logger, config.Metrics, config.CountAs = n.Logger, n.metrics, n.CountAs
+	config.Logger, config.Metrics, config.CountAs, config.Sockets = n.Logger, n.metrics, n.CountAs, n.Sockets
 	config.BulkBytesPerSecond = n.Settings.Engine.ServeMbitS * 1e6 / 8
 	if n.host, err = p2p.New(config); err != nil {
 		return err

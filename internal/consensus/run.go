@@ -3,7 +3,6 @@ package consensus
 import (
 	"context"
 	"fmt"
-	"net"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/localhttp"
+	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -41,7 +41,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	p := &process{Config: config, chainID: file.ChainID()}
-	if p.engine = engineapi.NewClient(engineapi.Socket(config.Home.EngineSocket())); config.WrapEngine != nil {
+	engine := engineapi.NewClientOver(config.Sockets, engineapi.Socket(config.Home.EngineSocket()))
+	defer engine.Close()
+	if p.engine = engine; config.WrapEngine != nil {
 		p.engine = config.WrapEngine(p.engine)
 	}
 	if p.FS == nil {
@@ -65,7 +67,7 @@ func (p *process) serveAdmin(ctx context.Context) error {
 	if address == "" {
 		return nil
 	}
-	listener, err := net.Listen("tcp", address)
+	listener, err := sockets.OrSystem(p.Sockets).Listen(ctx, "tcp", address)
 	if err != nil {
 		return fmt.Errorf("choose a free address for consensus.admin_listen: %w", err)
 	}

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -18,8 +20,16 @@ type Client struct{ http *http.Client }
 var _ Engine = (*Client)(nil)
 
 // NewClient returns a client of the engine at that socket. It connects on first use.
-func NewClient(socket Socket) *Client {
+func NewClient(socket Socket) *Client { return NewClientOver(nil, socket) }
+
+// NewClientOver is [NewClient] on another network than the system's, if that is not nil.
+func NewClientOver(network sockets.Network, socket Socket) *Client {
 	transport := socket.Transport()
+	if network != nil {
+		transport.DialContext = func(ctx context.Context, _, _ string) (net.Conn, error) {
+			return network.DialContext(ctx, "unix", string(socket))
+		}
+	}
 	transport.MaxIdleConnsPerHost = 16
 	return &Client{http: &http.Client{Transport: transport}}
 }

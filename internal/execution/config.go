@@ -12,6 +12,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
 )
 
 // Config is what an engine is started with. The first three fields are required; the rest are
@@ -24,6 +25,8 @@ type Config struct {
 	Clock clock.Clock
 	// FS carries all the I/O of chain data.
 	FS vfs.FS
+	// Sockets carry all that the process says and hears.
+	Sockets sockets.Network
 	// WrapEngine stands between the engine API's server and the engine.
 	WrapEngine func(engineapi.Engine) engineapi.Engine
 	// Mine runs in place of [miner.Run]. The engine goes on when it returns.

@@ -31,6 +31,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/localhttp"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -121,11 +122,11 @@ func (n *node) listen(ctx context.Context) (err error) {
 	if n.public, err = n.listenOn(ctx, "api.listen", n.Settings.API.Listen); err != nil {
 		return err
 	}
-	if n.local, err = engineapi.Socket(n.Home.EngineSocket()).Listen(ctx); err != nil {
+	if n.local, err = n.listenLocally(ctx, n.Home.EngineSocket()); err != nil {
 		return err
 	}
 	n.onClose(func() { _ = n.local.Close() })
-	if n.operator, err = engineapi.Socket(n.Home.APISocket()).Listen(ctx); err != nil {
+	if n.operator, err = n.listenLocally(ctx, n.Home.APISocket()); err != nil {
 		return err
 	}
 	n.onClose(func() { _ = n.operator.Close() })
@@ -139,6 +140,7 @@ func (n *node) listen(ctx context.Context) (err error) {
 		return err
 	}
 	hostConfig.Logger, hostConfig.Metrics, hostConfig.CountAs = n.Logger, n.metrics, n.CountAs
+	hostConfig.Sockets = n.Sockets
 	hostConfig.BulkBytesPerSecond = n.Settings.Engine.ServeMbitS * 1e6 / 8
 	if n.host, err = p2p.New(hostConfig); err != nil {
 		return err
@@ -147,11 +149,18 @@ func (n *node) listen(ctx context.Context) (err error) {
 	return nil
 }
 
+func (n *node) listenLocally(ctx context.Context, path string) (net.Listener, error) {
+	if n.Sockets != nil {
+		return n.Sockets.Listen(ctx, "unix", path)
+	}
+	return engineapi.Socket(path).Listen(ctx)
+}
+
 func (n *node) listenOn(ctx context.Context, setting, address string) (net.Listener, error) {
 	if address == "" {
 		return nil, fmt.Errorf("%s is empty; give it a host and port in %s", setting, n.Home.SettingsFile())
 	}
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	listener, err := sockets.OrSystem(n.Sockets).Listen(ctx, "tcp", address)
 	if errors.Is(err, syscall.EADDRINUSE) {
 		return nil, fmt.Errorf("%s: the port of %s is in use; stop what holds it, or choose another in %s", setting, address, n.Home.SettingsFile())
 	} else if err != nil {

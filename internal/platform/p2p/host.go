@@ -23,6 +23,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/platform/fairshare"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
 )
 
 // PeersTargetDefault is the number of peers that a host aims at.
@@ -54,6 +55,8 @@ type Config struct {
 	// CountAs is a seam for tests and rehearsals, whose hosts share an address. If it returns a valid
 	// address, the host with that id counts as being there. A real node sets none.
 	CountAs func(PeerID) netip.Addr
+	// Sockets, unless nil, replace the system's. Proxy is then ignored.
+	Sockets sockets.Network
 	// BulkBytesPerSecond is shared by all answers, so that they leave room on the uplink
 	// for votes. Zero is no limit.
 	BulkBytesPerSecond int

@@ -55,6 +55,10 @@ func (h *Host) openTransport() error {
 	if err != nil {
 		return err
 	}
+	carrier := libp2p.Transport(tcp.NewTCPTransport, tcpOptions...)
+	if h.config.Sockets != nil {
+		carrier = TransportOver(h.config.Sockets)
+	}
 	resources, err := newResourceManager(h.config.TestNetwork)
 	if err != nil {
 		return fmt.Errorf("set connection limits: %w", err)
@@ -63,7 +67,7 @@ func (h *Host) openTransport() error {
 		libp2p.Identity(h.config.Identity.key()),
 		libp2p.ListenAddrs(listen),
 		libp2p.AddrsFactory(func(bound []ma.Multiaddr) []ma.Multiaddr { return oneLocation(advertise, bound) }),
-		libp2p.Transport(tcp.NewTCPTransport, tcpOptions...),
+		carrier,
 		libp2p.Security(fmt.Sprintf("/larchmont/%x/%s/noise", h.config.ChainID, h.config.Layer), noise.New),
 		libp2p.Muxer(yamux.ID, newMuxer(h)),
 		libp2p.ResourceManager(resources),
