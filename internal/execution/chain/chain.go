@@ -39,7 +39,7 @@ type Config struct {
 	Logger  *slog.Logger
 
 	// Retention is how much finalized history to keep, in chain time. Zero keeps it all, and
-	// anything else is raised to the two hours that verdicts and snapshots need.
+	// anything else is raised to [RetentionMin].
 	Retention time.Duration
 	// SnapshotEveryBlocks spaces the snapshots that peers can fetch. Zero means the default.
 	SnapshotEveryBlocks uint64
@@ -170,7 +170,7 @@ func (c Config) withDefaults() Config {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
 	if c.Retention != 0 {
-		c.Retention = max(c.Retention, retentionMin)
+		c.Retention = max(c.Retention, RetentionMin)
 	}
 	if c.SnapshotEveryBlocks == 0 {
 		c.SnapshotEveryBlocks = DefaultSnapshotEveryBlocks

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// retentionMin leaves the replay guard's hour behind the oldest snapshot on offer.
-	retentionMin = 2 * time.Hour
+	// RetentionMin is the replay guard's hour, and ten minutes in which a payer can still be told that
+	// a transfer has expired.
+	RetentionMin = ledger.LifetimeMaxMs*time.Millisecond + 10*time.Minute
 	// pruneBlocks is how many heights go at once. Each round leaves range deletions for reads to step over.
 	pruneBlocks = 256
 
@@ -49,8 +50,11 @@ func (c *Chain) prune() {
 	if keep == nil || keep.Header.TimeMs+uint64(c.config.Retention.Milliseconds()) > c.final.Header.Expiries.Cursor.AtMs {
 		return
 	}
-	if c.retained.any(func(p *retainedSnapshot) bool { return c.inUse(p) && !c.reachesBack(&p.Header, &keep.Header) }) {
-		return // Its reader will want the hour before it, and all since.
+	if c.retained.any(func(p *retainedSnapshot) bool {
+		newest := p.Header.Height+c.config.SnapshotEveryBlocks > c.final.Header.Height
+		return (newest || c.inUse(p)) && !c.reachesBack(&p.Header, &keep.Header)
+	}) {
+		return // Whoever fetches that snapshot will want the hour before it, and all since.
 	}
 	meta := c.meta
 	meta.From, meta.FromMs, meta.BackfillTo = keep.Header.Height, keep.Header.TimeMs, keep.Header.Height

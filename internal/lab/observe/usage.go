@@ -23,3 +23,11 @@ func Usage(pid int) (cpu time.Duration, rssBytes int64) {
 	}
 	return time.Duration(number(userTicks)+number(systemTicks)) * tick, number(residentPages) * int64(os.Getpagesize())
 }
+
+// Written returns the bytes that a running process has sent towards the disk, or zero on systems without /proc.
+func Written(pid int) (count int64) {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/io", pid))
+	_, rest, _ := bytes.Cut(text, []byte("\nwrite_bytes:"))
+	_, _ = fmt.Sscan(string(rest), &count)
+	return count
+}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -38,7 +39,19 @@ func Write(dir string, r *Record) error {
 	if err != nil {
 		return errors.Join(err, f.Close())
 	}
-	return errors.Join(json.NewEncoder(z).Encode(pack(r)), z.Close(), f.Close())
+	return errors.Join(encode(json.NewEncoder(z), r), z.Close(), f.Close())
+}
+
+// encode writes the record without its transfers, and then each of those as a JSON value of its own. The
+// encoder holds a whole value in memory, and the transfers of a long run come to gigabytes.
+func encode(out *json.Encoder, r *Record) error {
+	head, rest := pack(r), *r
+	head.Record, rest.Transfers = &rest, nil
+	err := out.Encode(head)
+	for i := 0; i < len(r.Transfers) && err == nil; i++ {
+		err = out.Encode(&r.Transfers[i])
+	}
+	return err
 }
 
 // Load reads and merges every record in or below the directories.
@@ -77,11 +90,19 @@ func read(path string) (*Record, error) {
 		return nil, err
 	}
 	defer z.Close()
-	s := stored{Record: new(Record)}
-	if err := json.NewDecoder(z).Decode(&s); err != nil {
+	s, in := stored{Record: new(Record)}, json.NewDecoder(z)
+	if err := in.Decode(&s); err != nil {
 		return nil, err
 	}
-	return s.unpack()
+	for {
+		var t Transfer
+		if err := in.Decode(&t); errors.Is(err, io.EOF) {
+			return s.unpack()
+		} else if err != nil {
+			return nil, err
+		}
+		s.Transfers = append(s.Transfers, t)
+	}
 }
 
 // Merge joins the records of one run's hosts. The result shares memory with them.

@@ -81,6 +81,11 @@ func (r *run) identity(node int, part home.Part) p2p.Identity {
 func (r *run) settings(n *node) home.Settings {
 	s := home.DefaultSettings()
 	s.FeeAccount = r.plan.FeeAccount(n.Index)
+	if window := r.plan.Network.History.Duration; r.prunes(n.Index) {
+		s.History.Duration = window
+	} else if window > 0 {
+		s.History.Duration = 0
+	}
 	s.API.Listen = r.layout.at(r.layout.listenIP, n.Index, apiPort)
 	s.API.RequestsPerSecond = 0 // All merchants share one address here.
 	s.Engine.AdminListen = r.layout.private(n.Index, engineAdminPort)
@@ -106,6 +111,12 @@ func (r *run) settings(n *node) home.Settings {
 		}
 	}
 	return s
+}
+
+// prunes reports whether a node keeps only the scenario's window of history. The first upgraded node
+// is an archive instead, because the checker reads the whole chain from a node at the end.
+func (r *run) prunes(node int) bool {
+	return r.plan.Network.History.Duration > 0 && node != r.plan.Upgraded()[0]
 }
 
 // publishNetwork gives the network file to the nodes, without its handoff section to legacy ones.

@@ -237,4 +237,14 @@ func (p *process) usage() (cpu time.Duration, rssBytes int64) {
 	return p.pastCPU + cpu, rssBytes
 }
 
+// written returns the bytes that its present life has written to the disk.
+func (p *process) written() int64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.life == nil {
+		return 0
+	}
+	return observe.Written(p.life.cmd.Process.Pid)
+}
+
 func describe(node int, part any) string { return fmt.Sprintf("node%d-%s", node, part) }

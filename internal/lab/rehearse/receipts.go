@@ -112,7 +112,11 @@ func (r *run) verifyReceipt(ctx context.Context, verifier *receipts.Verifier, t 
 
 // mayHaveLostHistory excuses a node that gave no receipt if a fault took its chain data. A node that a
 // fault only held back may have caught up by a snapshot, and is excused if it says that it lacks the history.
+// So is one that the scenario told to prune.
 func (r *run) mayHaveLostHistory(node int, err error) bool {
+	if r.prunes(node) && errors.Is(err, observe.ErrNoHistory) {
+		return true
+	}
 	for i, f := range r.plan.Faults {
 		if !r.plan.MayStrike(i, node) || f.Action == scenario.Strangers || f.Action == scenario.Dust {
 			continue

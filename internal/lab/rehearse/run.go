@@ -168,6 +168,7 @@ func (r *run) play(ctx context.Context) error {
 		watchers.Go(func() { r.watchCost(watching, n) })
 	}
 	watchers.Go(func() { r.showProgress(watching) })
+	watchers.Go(func() { r.showFootprints(watching) })
 	watchers.Go(func() { r.announce(watching) })
 	if r.manyHosts() {
 		watchers.Go(func() { r.watchOthers(watching) })

@@ -87,6 +87,7 @@ func (n *Network) check(r *rules) {
 	r.require(n.WorkBlockTime.Duration >= 10*time.Millisecond, "work_block_time must be at least 10ms")
 	r.require(n.HandoffAfter.Duration > 0, "handoff_after is missing")
 	r.require(n.Slot.Duration >= 100*time.Millisecond, "slot must be at least 100ms")
+	r.require(!n.History.given || n.History.Duration > 0, "history must be above 0; leave it out for the nodes' default")
 }
 
 func (s *Scenario) checkLoad(r *rules, l *Load) {

@@ -44,6 +44,7 @@ type Network struct {
 	WorkBlockTime   Duration   `toml:"work_block_time"`
 	HandoffAfter    Duration   `toml:"handoff_after"`
 	Slot            Duration   `toml:"slot"`
+	History         Duration   `toml:"history"`
 }
 
 // LegacyNodes is how many nodes start on the old rules.
