@@ -1,16 +1,22 @@
 package ledger
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-
-	"github.com/btcsuite/btcd/btcutil/bech32"
+	"strings"
 )
 
+// An address is written as its start, and then the key and a checksum, five bits to a character.
 const (
-	addressPrefix = "larch"
-	addressChars  = 64
+	addressStart            = "larch1"
+	keyChars, checksumChars = 52, 6
+	addressChars            = len(addressStart) + keyChars + checksumChars
+	alphabet                = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
+	// prefixRemainder is the state of the checksum once it has taken in the prefix, "larch".
+	prefixRemainder = 0x2c1f5d2
+	bech32mConstant = 0x2bc830a3
 )
 
 // ErrBadAddress marks text that is not an address.
@@ -30,40 +36,80 @@ var (
 func AddressOf(key ed25519.PrivateKey) Address { return Address(key[ed25519.SeedSize:]) }
 
 // ParseAddress reads the bech32m form, whose checksum catches typing errors.
-func ParseAddress(text string) (Address, error) {
-	if len(text) != addressChars {
-		return Address{}, fmt.Errorf("%w: want %d characters starting %s1, got %d", ErrBadAddress, addressChars, addressPrefix, len(text))
-	}
-	prefix, groups, version, err := bech32.DecodeGeneric(text)
-	if err != nil {
-		// The library's message suggests the checksum that would fit, and a "repaired" typing error loses money.
-		return Address{}, fmt.Errorf("%w: its checksum does not match; look for a typing error", ErrBadAddress)
-	}
-	if prefix != addressPrefix || version != bech32.VersionM {
-		return Address{}, fmt.Errorf("%w: want bech32m with the prefix %q", ErrBadAddress, addressPrefix)
-	}
-	key, err := bech32.ConvertBits(groups, 5, 8, false)
-	if err != nil || len(key) != len(Address{}) {
-		return Address{}, fmt.Errorf("%w: it does not hold a 32-byte key", ErrBadAddress)
-	}
-	return Address(key), nil
+func ParseAddress(text string) (address Address, err error) {
+	err = address.UnmarshalText([]byte(text))
+	return address, err
 }
 
 // Reserved reports whether a is one of the accounts that may never be a payer.
 func (a Address) Reserved() bool { return a == StakingAccount || a == BurnAccount }
 
 func (a Address) String() string {
-	// Neither step can fail on 32 bytes and a fixed prefix.
-	groups, _ := bech32.ConvertBits(a[:], 8, 5, true)
-	text, _ := bech32.EncodeM(addressPrefix, groups)
-	return text
+	text := a.text()
+	return string(text[:])
 }
 
 // MarshalText writes bech32m.
-func (a Address) MarshalText() ([]byte, error) { return []byte(a.String()), nil }
+func (a Address) MarshalText() ([]byte, error) {
+	text := a.text()
+	return text[:], nil
+}
 
-// UnmarshalText reads bech32m.
-func (a *Address) UnmarshalText(text []byte) (err error) {
-	*a, err = ParseAddress(string(text))
-	return err
+// UnmarshalText reads bech32m, in lower case or wholly in upper case. Its error never suggests the checksum
+// that would fit, because a "repaired" typing error loses money.
+func (a *Address) UnmarshalText(text []byte) error {
+	if len(text) != addressChars {
+		return fmt.Errorf("%w: want %d characters starting %s, got %d",
+			ErrBadAddress, addressChars, addressStart, len(text))
+	}
+	if text[0] == 'L' && bytes.Equal(text, bytes.ToUpper(text)) {
+		text = bytes.ToLower(text)
+	}
+	if !bytes.HasPrefix(text, []byte(addressStart)) {
+		return fmt.Errorf("%w: want bech32m starting %s", ErrBadAddress, addressStart)
+	}
+	// Whatever the characters are, they give some key. They are an address only if that key is written so.
+	var key Address
+	var pending, bits, filled uint
+	for _, char := range text[len(addressStart):][:keyChars] {
+		pending = pending<<5 | uint(strings.IndexByte(alphabet, char)&31)
+		if bits += 5; bits >= 8 {
+			bits -= 8
+			key[filled] = byte(pending >> bits)
+			filled++
+		}
+	}
+	if written := key.text(); !bytes.Equal(written[:], text) {
+		return fmt.Errorf("%w: its checksum does not match; look for a typing error", ErrBadAddress)
+	}
+	*a = key
+	return nil
+}
+
+// text is bech32m (BIP 350) for our one prefix and length. A general library took several times as long, and
+// two addresses are read for each transfer that is sent. The tests hold this to that library.
+func (a Address) text() (text [addressChars]byte) {
+	groups := text[copy(text[:], addressStart):]
+	var pending, bits, filled uint
+	for _, b := range a {
+		for pending, bits = pending<<8|uint(b), bits+8; bits >= 5; filled++ {
+			bits -= 5
+			groups[filled] = byte(pending>>bits) & 31
+		}
+	}
+	groups[filled] = byte(pending<<(5-bits)) & 31
+	remainder := uint32(prefixRemainder)
+	for _, group := range groups {
+		top := remainder >> 25
+		remainder = remainder&(1<<25-1)<<5 ^ uint32(group) ^
+			-(top&1)&0x3b6a57b2 ^ -(top>>1&1)&0x26508e6d ^ -(top>>2&1)&0x1ea119fa ^
+			-(top>>3&1)&0x3d4233dd ^ -(top>>4)&0x2a1462b3
+	}
+	for i := range checksumChars {
+		groups[keyChars+i] = byte((remainder^bech32mConstant)>>(5*(checksumChars-1-i))) & 31
+	}
+	for i, group := range groups {
+		groups[i] = alphabet[group]
+	}
+	return text
 }

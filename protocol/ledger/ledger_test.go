@@ -65,11 +65,14 @@ func verifyBothWays(t *testing.T, key, message, signature []byte) bool {
 	var batch SignatureBatch
 	companion := Transfer{Amount: 1}
 	batch.Add(&companion, companion.Sign(wire.Hash{}, ed25519.NewKeyFromSeed(make([]byte, 32))))
-	batch.add(key, message, signature)
-	all, each := batch.Verify()
 	alone := verify(key, message, signature)
-	if all != alone || !each[0] || each[1] != alone {
-		t.Errorf("signature %x: alone %v, in a batch %v %v", signature, alone, all, each)
+	if len(signature) != len(Signature{}) {
+		return alone // No transfer can carry it.
+	}
+	batch.claims = append(batch.claims, claim{key: Address(key), message: message, signature: Signature(signature)})
+	together := allHold(batch.claims)
+	if all, each := batch.Verify(); together != alone || all != alone || !all && (!each[0] || each[1]) {
+		t.Errorf("signature %x: alone %v, in a batch %v %v %v", signature, alone, together, all, each)
 	}
 	return alone
 }
@@ -144,7 +147,7 @@ func TestAddressCatchesEverySingleTypingError(t *testing.T) {
 		}
 	}
 	groups, _ := bech32.ConvertBits(StakingAccount[:], 8, 5, true)
-	oldChecksum, _ := bech32.Encode(addressPrefix, groups)
+	oldChecksum, _ := bech32.Encode("larch", groups)
 	if _, err := ParseAddress(oldChecksum); !errors.Is(err, ErrBadAddress) {
 		t.Errorf("plain bech32 passed: %v", err)
 	}

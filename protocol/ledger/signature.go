@@ -1,6 +1,11 @@
 package ledger
 
 import (
+	"crypto/rand"
+	"crypto/sha512"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -26,29 +31,100 @@ func verify(key, message, signature []byte) bool {
 	return ed25519.VerifyWithOptions(key, message, signature, zip215)
 }
 
-// SignatureBatch checks many transfers for under half the cost of checking each. The zero value is
-// empty. It is not safe for concurrent use.
+// SignatureBatch checks many transfers for under half the cost of checking each, and for about a quarter if
+// they have few payers, as a flood or a processor's batch does. The zero value is empty. It is not safe for
+// concurrent use.
 type SignatureBatch struct {
-	verifier *ed25519.BatchVerifier
+	claims []claim
+}
+
+// A claim is that a key signed a message.
+type claim struct {
+	key       Address
+	message   []byte
+	signature Signature
 }
 
 // Add queues a transfer and its id.
-func (b *SignatureBatch) Add(t *Transfer, id wire.Hash) { b.add(t.Payer[:], id[:], t.Signature[:]) }
-
-func (b *SignatureBatch) add(key, message, signature []byte) {
-	if b.verifier == nil {
-		// Expanding a key pays only when it signs again, and most payers in a batch do not.
-		b.verifier = ed25519.NewBatchVerifier().ForceNoPublicKeyExpansion()
-	}
-	b.verifier.AddWithOptions(key, message, signature, zip215)
+func (b *SignatureBatch) Add(t *Transfer, id wire.Hash) {
+	b.claims = append(b.claims, claim{key: t.Payer, message: id[:], signature: t.Signature})
 }
 
-// Verify empties the batch, and reports whether all and each of its signatures were good.
+// Verify empties the batch, and reports whether all of its signatures were good. If not, each says which were.
 func (b *SignatureBatch) Verify() (all bool, each []bool) {
-	if b.verifier == nil {
+	claims := b.claims
+	if b.claims = nil; len(claims) == 0 || len(claims) > 1 && allHold(claims) {
 		return true, nil
 	}
-	all, each = b.verifier.Verify(nil)
-	b.verifier = nil
+	all, each = true, make([]bool, len(claims))
+	for i := range claims {
+		each[i] = verify(claims[i].key[:], claims[i].message, claims[i].signature[:])
+		all = all && each[i]
+	}
 	return all, each
+}
+
+// weightBytes makes the chance that a bad signature passes in a batch one in 2^128.
+const weightBytes = 16
+
+// allHold is the batch equation of ZIP-215. A signature (R, s) by the key A is good if R + kA - sB is a point of
+// small order, where B is the base point and k is the hash of R, A and the message. We give each signature a
+// random weight z, and test the sum of all z(R + kA - sB) in the same way.
+//
+// The library has this too, but gives each signature its own term for A. Here, as in ed25519-zebra, those of one
+// key share a term. That spares decoding the key again, and the longer of a signature's two multiplications.
+func allHold(claims []claim) bool {
+	weights := make([]byte, weightBytes*len(claims))
+	_, _ = rand.Read(weights) // It never fails.
+	sum, keys := make([]term, 1, 1+2*len(claims)), make(map[Address]int, len(claims))
+	base := &sum[0]
+	for i := range claims {
+		c := &claims[i]
+		var z, s, k scalar.Scalar
+		var weight [scalar.ScalarSize]byte
+		copy(weight[:weightBytes], weights[i*weightBytes:])
+		_, _ = z.SetBits(weight[:]) // This and the hash below fail only on a wrong length.
+		hash := c.hash()
+		_, _ = k.SetBytesModOrderWide(hash[:])
+		if _, err := s.SetCanonicalBytes(c.signature[scalar.ScalarSize:]); err != nil {
+			return false
+		}
+		if sum = append(sum, term{factor: z}); !sum[len(sum)-1].setPoint(c.signature[:]) {
+			return false
+		}
+		if keys[c.key] == 0 {
+			keys[c.key] = len(sum)
+			if sum = append(sum, term{}); !sum[len(sum)-1].setPoint(c.key[:]) {
+				return false
+			}
+		}
+		key := &sum[keys[c.key]]
+		key.factor.Add(&key.factor, k.Mul(&k, &z))
+		base.factor.Sub(&base.factor, s.Mul(&s, &z))
+	}
+	base.point.Set(curve.ED25519_BASEPOINT_POINT)
+	factors, points := make([]*scalar.Scalar, len(sum)), make([]*curve.EdwardsPoint, len(sum))
+	for i := range sum {
+		factors[i], points[i] = &sum[i].factor, &sum[i].point
+	}
+	return curve.NewEdwardsPoint().MultiscalarMulVartime(factors, points).IsSmallOrder()
+}
+
+// hash is over the bytes as they were sent, whether or not they are the points' usual encodings.
+func (c *claim) hash() [sha512.Size]byte {
+	input := make([]byte, 0, 2*curve.CompressedPointSize+len(wire.Hash{}))
+	input = append(append(input, c.signature[:curve.CompressedPointSize]...), c.key[:]...)
+	return sha512.Sum512(append(input, c.message...))
+}
+
+// A term is a multiple of a point.
+type term struct {
+	factor scalar.Scalar
+	point  curve.EdwardsPoint
+}
+
+// setPoint reports whether encoded begins with a point.
+func (t *term) setPoint(encoded []byte) bool {
+	_, err := t.point.SetCompressedY((*curve.CompressedEdwardsY)(encoded))
+	return err == nil
 }
