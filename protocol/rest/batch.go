@@ -3,7 +3,6 @@ package rest
 import (
 	"bytes"
 	"encoding/json"
-	"slices"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -37,22 +36,23 @@ type BatchEvent struct {
 
 // SplitBatch cuts the body of a batch into its transfers, each for [DecodeTransfer]. So a transfer
 // that cannot be read does not spoil the others.
-func SplitBatch(body []byte) ([]json.RawMessage, *Problem) {
-	// The object is read a token at a time, since package json would let its key repeat, and clear the
-	// whole array for each repeat. It skips what an array has no room for, so countless items allocate nothing.
-	var texts *[BatchTransfersMax + 1]json.RawMessage
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	next := func(want json.Token) bool {
-		token, err := decoder.Token()
-		return err == nil && token == want
+func SplitBatch(body []byte) (texts []json.RawMessage, _ *Problem) {
+	decoder := newDecoder(body)
+	defer decoders.Put(decoder)
+	whole := skipped(decoder, '{')
+	name, _ := readString(decoder)
+	whole = whole && string(name) == "transfers" && skipped(decoder, '[')
+	for whole && decoder.PeekKind() != ']' {
+		text, err := decoder.ReadValue()
+		end := int(decoder.InputOffset())
+		if whole, texts = err == nil, append(texts, body[end-len(text):end]); len(texts) > BatchTransfersMax {
+			return nil, NewProblem(CodeMalformed,
+				"the batch has over %d transfers; send them in several", BatchTransfersMax)
+		}
 	}
-	whole := next(json.Delim('{')) && next("transfers") && decoder.Decode(&texts) == nil && next(json.Delim('}'))
-	if !whole || texts == nil || len(bytes.TrimSpace(body[decoder.InputOffset():])) > 0 {
+	if !whole || !skipped(decoder, ']') || !skipped(decoder, '}') ||
+		len(bytes.TrimSpace(body[decoder.InputOffset():])) > 0 {
 		return nil, NewProblem(CodeMalformed, `the body is not a batch; send one JSON object, {"transfers": [...]}`)
 	}
-	count := slices.IndexFunc(texts[:], func(text json.RawMessage) bool { return text == nil })
-	if count < 0 {
-		return nil, NewProblem(CodeMalformed, "the batch has over %d transfers; send them in several", BatchTransfersMax)
-	}
-	return texts[:count], nil
+	return texts, nil
 }

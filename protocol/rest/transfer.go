@@ -1,8 +1,6 @@
 package rest
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"io"
 
@@ -40,36 +38,17 @@ type TransferStatus struct {
 }
 
 // DecodeTransfer reads the body of POST /v1/transfers. Unlike json.Unmarshal into a
-// [ledger.Transfer], it refuses missing and unknown fields, which would otherwise surface as a
+// [ledger.Transfer], it refuses missing, repeated and unknown fields, which would otherwise surface as a
 // puzzling bad signature. It applies [ledger.Transfer.Check], but does not verify the signature.
 func DecodeTransfer(body []byte) (ledger.Transfer, *Problem) {
-	var fields struct {
-		Payer       *ledger.Address   `json:"payer"`
-		Payee       *ledger.Address   `json:"payee"`
-		Amount      *ledger.Amount    `json:"amount"`
-		Fee         *ledger.Amount    `json:"fee"`
-		ExpiresAtMs *uint64           `json:"expires_at_ms"`
-		Reference   *ledger.Reference `json:"reference"`
-		Signature   *ledger.Signature `json:"signature"`
-		Memo        wire.Bytes        `json:"memo"`
-	}
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&fields); err != nil {
+	decoder := newDecoder(body)
+	defer decoders.Put(decoder)
+	var transfer ledger.Transfer
+	if err := readTransfer(decoder, &transfer); err != nil {
 		return ledger.Transfer{}, InvalidTransfer(err)
 	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+	if _, err := decoder.ReadToken(); !errors.Is(err, io.EOF) {
 		return ledger.Transfer{}, NewProblem(CodeMalformed, "the body goes on after the transfer; send one JSON object")
-	}
-	if fields.Payer == nil || fields.Payee == nil || fields.Amount == nil || fields.Fee == nil ||
-		fields.ExpiresAtMs == nil || fields.Reference == nil || fields.Signature == nil {
-		return ledger.Transfer{}, NewProblem(CodeMalformed,
-			"a field is missing; give payer, payee, amount, fee, expires_at_ms, reference and signature")
-	}
-	transfer := ledger.Transfer{
-		Payer: *fields.Payer, Payee: *fields.Payee, Amount: *fields.Amount, Fee: *fields.Fee,
-		ExpiresAtMs: *fields.ExpiresAtMs, Reference: *fields.Reference, Signature: *fields.Signature,
-		Memo: fields.Memo,
 	}
 	if err := transfer.Check(); err != nil {
 		return ledger.Transfer{}, InvalidTransfer(err)

@@ -1,0 +1,116 @@
+package rest
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strconv"
+	"sync"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+// A transfer must be read before it can be refused, so under a flood this file is most of what a refusal costs.
+// Package jsontext, which is to become part of the standard library, checks the syntax in one pass and without
+// reflection. Package json scanned each transfer of a batch four times.
+
+var decoders = sync.Pool{New: func() any { return new(jsontext.Decoder) }}
+
+// newDecoder reads body in place, so the values that it returns are parts of body. Repeated keys are left to
+// its callers, since the decoder would find them by remembering every key of a hostile object.
+func newDecoder(body []byte) *jsontext.Decoder {
+	decoder, _ := decoders.Get().(*jsontext.Decoder)
+	decoder.Reset(bytes.NewBuffer(body), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	return decoder
+}
+
+// skipped reads the next token, and reports whether it was of that kind.
+func skipped(decoder *jsontext.Decoder, kind jsontext.Kind) bool {
+	token, err := decoder.ReadToken()
+	return err == nil && token.Kind() == kind
+}
+
+// readString returns the content of the next value, which must be a string.
+func readString(decoder *jsontext.Decoder) ([]byte, error) {
+	value, err := decoder.ReadValue()
+	switch {
+	case err != nil:
+		return nil, err
+	case value.Kind() != '"':
+		return nil, errors.New("want a string")
+	case bytes.IndexByte(value, '\\') >= 0:
+		return jsontext.AppendUnquote(nil, value)
+	}
+	return value[1 : len(value)-1], nil
+}
+
+// fieldSet has a bit for each field of a transfer.
+type fieldSet uint8
+
+const memoField fieldSet = 1 << 7
+
+func readTransfer(decoder *jsontext.Decoder, t *ledger.Transfer) error {
+	if !skipped(decoder, '{') {
+		return errors.New("a transfer is a JSON object")
+	}
+	var given fieldSet
+	for decoder.PeekKind() != '}' {
+		name, err := readString(decoder)
+		if err != nil {
+			return err
+		}
+		field, err := readField(decoder, name, t)
+		if err != nil {
+			return fmt.Errorf("field %.24q: %w", name, err)
+		} else if given&field != 0 {
+			return fmt.Errorf("field %q is given twice", name)
+		}
+		given |= field
+	}
+	if given|memoField != ^fieldSet(0) {
+		return errors.New("a field is missing; give payer, payee, amount, fee, expires_at_ms, reference and signature")
+	}
+	_, err := decoder.ReadToken()
+	return err
+}
+
+func readField(decoder *jsontext.Decoder, name []byte, t *ledger.Transfer) (fieldSet, error) {
+	asText := func(unmarshal func([]byte) error) error {
+		text, err := readString(decoder)
+		if err != nil {
+			return err
+		}
+		return unmarshal(text)
+	}
+	switch string(name) {
+	case "payer":
+		return 1 << 0, asText(t.Payer.UnmarshalText)
+	case "payee":
+		return 1 << 1, asText(t.Payee.UnmarshalText)
+	case "amount":
+		return 1 << 2, asText(t.Amount.UnmarshalText)
+	case "fee":
+		return 1 << 3, asText(t.Fee.UnmarshalText)
+	case "reference":
+		return 1 << 4, asText(t.Reference.UnmarshalText)
+	case "signature":
+		return 1 << 5, asText(t.Signature.UnmarshalText)
+	case "expires_at_ms":
+		value, err := decoder.ReadValue()
+		if err != nil {
+			return 0, err
+		}
+		if t.ExpiresAtMs, err = strconv.ParseUint(string(value), 10, 64); err != nil {
+			return 0, errors.New("want a whole number below 2^64")
+		}
+		return 1 << 6, nil
+	case "memo":
+		if decoder.PeekKind() == 'n' {
+			return memoField, decoder.SkipValue()
+		}
+		return memoField, asText(t.Memo.UnmarshalText)
+	}
+	return 0, errors.New("a transfer has no such field")
+}
