@@ -24,6 +24,8 @@ type Layout struct {
 	// BitsPerSecond, if not zero, limits each node. LinesFile is then where carriers share their queues.
 	BitsPerSecond uint64
 	LinesFile     string
+	// Remote has the address of a proxy of each limited node that is on another host.
+	Remote map[int]string
 }
 
 // Proxy is where one process of a node dials through.
@@ -55,6 +57,7 @@ func Carry(ctx context.Context, orders io.Reader, receipts io.Writer) error {
 	})
 	if n.bitsPerSecond = layout.BitsPerSecond; n.limited() {
 		var err error
+		n.remote = layout.Remote
 		if n.lines, err = mapLines(layout.LinesFile, len(layout.Nodes)); err != nil {
 			return fmt.Errorf("share the nodes' lines: %w", err)
 		}

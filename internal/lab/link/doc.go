@@ -10,7 +10,8 @@
 //
 // Where bandwidth is limited, bytes queue for the sender's line and again for the
 // receiver's. Busy connections take equal turns on each, queues are bounded, and a
-// full one stops the sender.
+// full one stops the sender. A node's line is kept on its own host, so a connection to
+// another host then goes through the proxies of both ends.
 //
 // A Network lives in one process. A Fleet spreads one over as many as its size needs.
 package link

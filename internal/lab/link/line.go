@@ -51,6 +51,11 @@ func (n *Network) Limit(nodes int, bitsPerSecond uint64) {
 
 func (n *Network) limited() bool { return n.bitsPerSecond > 0 }
 
+// keepsLineOf reports whether a node's bandwidth is limited, and by this host.
+func (n *Network) keepsLineOf(node int) bool {
+	return n.limited() && node != outside && n.remote[node] == ""
+}
+
 // windowBytes is what keeps a limited path busy, with a short queue at its far end.
 func (n *Network) windowBytes(delay time.Duration) int64 {
 	return max(socketBytes, int64((delay+queueMax).Seconds()*float64(n.bitsPerSecond)/8))

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
@@ -127,4 +128,37 @@ func FuzzReadRequest(f *testing.F) {
 			t.Errorf("got %q and %v", address, err)
 		}
 	})
+}
+
+func TestAConnectionBetweenHostsPassesTheLineOfEachEndOnItsOwnHost(t *testing.T) {
+	target := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer target.Close()
+	var hosts [2]*Network
+	var proxies [2]net.Listener
+	for node := range hosts {
+		proxies[node] = must(net.Listen("tcp", "127.0.0.1:0"))
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	var servers sync.WaitGroup
+	defer servers.Wait()
+	defer stop()
+	for node := range hosts {
+		hosts[node] = NewNetwork(1, Range{}, func(address string) (int, bool) { return 1, address == target.Addr().String() })
+		hosts[node].Limit(2, 20e6)
+		hosts[node].remote = map[int]string{1 - node: proxies[1-node].Addr().String()}
+		servers.Go(func() { _ = hosts[node].Serve(ctx, proxies[node], node, Engine) })
+	}
+	near := must(must(proxy.SOCKS5("tcp", proxies[0].Addr().String(), nil, proxy.Direct)).Dial("tcp", target.Addr().String()))
+	far := must(target.Accept())
+	if !arrives(near, far, time.Minute) || !arrives(far, near, time.Minute) {
+		t.Fatal("nothing passes")
+	}
+	for host, n := range hosts {
+		for node := range n.lines {
+			up, down := n.lines[node].up.freeAtNs.Load() != 0, n.lines[node].down.freeAtNs.Load() != 0
+			if up != (host == node) || down != (host == node) {
+				t.Errorf("host %d used the line of node %d: up %t, down %t", host, node, up, down)
+			}
+		}
+	}
 }

@@ -44,6 +44,10 @@ type Rule struct {
 // Bites counts the writes and dials that the rule has held up.
 func (r *Rule) Bites() int64 { return r.bites.Load() }
 
+// outside is the far end of a connection that another host's proxy has opened. That proxy adds the
+// delay and applies the rules, so only the line of the node that was called is left to pass.
+const outside = -1
+
 // path is one direction of a connection.
 type path struct {
 	from, to int
@@ -74,6 +78,8 @@ type Network struct {
 	// lines has each node's, if bitsPerSecond is not zero.
 	lines         []lines
 	bitsPerSecond uint64
+	// remote has, for the nodes whose lines another host keeps, the address of a proxy of theirs.
+	remote map[int]string
 
 	changing sync.Mutex // Serialises writers of inForce.
 	inForce  atomic.Pointer[ruleSet]
@@ -112,6 +118,9 @@ func (n *Network) change(edit func([]*Rule) []*Rule) {
 }
 
 func (n *Network) delay(p path) time.Duration {
+	if p.from == outside || p.to == outside {
+		return 0
+	}
 	pair := uint64(min(p.from, p.to))<<32 | uint64(max(p.from, p.to))
 	draw := rand.New(rand.NewPCG(n.seed, pair*0x9e3779b97f4a7c15)).Float64()
 	return n.delays.Min + time.Duration(draw*float64(n.delays.Max-n.delays.Min))

@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/net/proxy"
 	"golang.org/x/sync/semaphore"
 )
 
@@ -101,6 +103,9 @@ func (n *Network) dial(ctx context.Context, node int, layer Layer, address strin
 		return path{}, nil, errors.New("no node listens there")
 	}
 	out := path{node, to, layer}
+	if to == node {
+		out = path{from: outside, to: node} // It is in no layer, so no rule touches it.
+	}
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	delay := n.delay(out)
@@ -112,9 +117,19 @@ func (n *Network) dial(ctx context.Context, node int, layer Layer, address strin
 	if n.limited() {
 		dialer.Control = func(_, _ string, raw syscall.RawConn) error { return narrowSocket(raw) }
 	}
-	far, err := dialer.DialContext(ctx, "tcp", address)
+	far, err := dialer.DialContext(ctx, "tcp", cmp.Or(n.remote[to], address))
+	if err != nil || n.remote[to] == "" {
+		return out, far, err
+	}
+	onward, _ := proxy.SOCKS5("tcp", n.remote[to], nil, dialled{far}) // It never fails.
+	_, err = onward.(proxy.ContextDialer).DialContext(ctx, "tcp", address)
 	return out, far, err
 }
+
+// dialled hands a SOCKS5 client a connection that is already open.
+type dialled struct{ conn net.Conn }
+
+func (d dialled) Dial(_, _ string) (net.Conn, error) { return d.conn, nil }
 
 // chunk is bytes in flight. Nil data is the end of the stream.
 type chunk struct {
@@ -152,7 +167,8 @@ func (n *Network) launch(ctx context.Context, f flight, from io.Reader) {
 	}
 	for {
 		size, _ := from.Read(buffer) // A connection returns bytes or an error, never both.
-		if n.limited() && (f.window.Acquire(ctx, int64(size)) != nil || !n.pass(ctx, &n.lines[f.from].up, size)) {
+		if n.limited() && f.window.Acquire(ctx, int64(size)) != nil ||
+			n.keepsLineOf(f.from) && !n.pass(ctx, &n.lines[f.from].up, size) {
 			return
 		}
 		c := chunk{due: time.Now()}
@@ -186,7 +202,7 @@ func (n *Network) deliver(ctx context.Context, f flight, to io.Writer) {
 			}
 		}
 		if n.limited() {
-			if !n.pass(ctx, &n.lines[f.to].down, size) {
+			if n.keepsLineOf(f.to) && !n.pass(ctx, &n.lines[f.to].down, size) {
 				return
 			}
 			f.window.Release(int64(size))

@@ -189,10 +189,19 @@ func (r *run) startLinks() error {
 	if !r.RealDelay {
 		layout.Delays, layout.BitsPerSecond = delays, limit
 	}
+	entrance := loopback
+	if layout.BitsPerSecond > 0 {
+		entrance, layout.Remote = r.layout.listenIP, map[int]string{}
+		for i, n := range r.plan.Nodes {
+			if n.Host != r.HostIndex {
+				layout.Remote[i] = r.layout.public(i, engineProxyPort)
+			}
+		}
+	}
 	for _, n := range r.nodes {
 		if r.proxied() {
 			layout.Proxies = append(layout.Proxies,
-				link.Proxy{Listen: r.layout.private(n.Index, engineProxyPort), Node: n.Index, Layer: link.Engine},
+				link.Proxy{Listen: r.layout.at(entrance, n.Index, engineProxyPort), Node: n.Index, Layer: link.Engine},
 				link.Proxy{Listen: r.layout.private(n.Index, consensusProxyPort), Node: n.Index, Layer: link.Consensus})
 		}
 	}

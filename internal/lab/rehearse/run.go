@@ -124,9 +124,6 @@ func newRun(options Options) (*run, error) {
 	if !r.manyHosts() && (r.HostIndex != 0 || !r.StartAt.IsZero()) {
 		return nil, errors.New("--host-index and --start-at need --hosts")
 	}
-	if r.manyHosts() && !r.RealDelay && r.Scenario.Network.Bandwidth.BitsPerSecond > 0 {
-		return nil, errors.New("no one host sees all of a node's links: limit bandwidth in the real network, and give --real-delay")
-	}
 	var err error
 	if r.plan, err = plan.New(r.Scenario, max(1, len(r.Hosts))); err != nil {
 		return nil, err
