@@ -9,24 +9,17 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
+	"github.com/larchmont-pay/larchmont/internal/platform/hedged"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const (
-	// hedgeAfter is when a second peer is asked beside one that has not answered.
-	hedgeAfter = 3 * time.Second
-	hedgesMax  = 3
-	// An answer that is arriving earns more time. When our own link is what is slow, asking
-	// again makes every answer slower still.
-	arrivingBytesPerSecond = 64 << 10
-	hedgeAfterMax          = 15 * time.Second
 	// A peer that has stalled is asked last, for a while.
 	benchLasts = 2 * time.Minute
 	busyRetry  = 200 * time.Millisecond
@@ -90,7 +83,7 @@ func (s *sources) brokeOffer(offerers []peers.Peer) {
 	}
 }
 
-// take picks the best peer that has not been tried. Pass it to release afterwards.
+// take picks the best peer that has not been tried, and adds it to those. Pass it to release afterwards.
 //
 // After one has failed it prefers the peers that this node chose, so callers cannot fill every attempt.
 func (s *sources) take(h hint, tried map[p2p.PeerID]bool) (peers.Peer, bool) {
@@ -120,6 +113,7 @@ func (s *sources) take(h hint, tried map[p2p.PeerID]bool) (peers.Peer, bool) {
 		return cmp.Or(cmp.Compare(tier(&a), tier(&b)), cmp.Compare(s.asked[sourceOf(&a)], s.asked[sourceOf(&b)]))
 	})
 	s.asked[sourceOf(&best)]++
+	tried[best.ID] = true
 	return best, true
 }
 
@@ -134,96 +128,55 @@ func (s *sources) release(from source, stalled bool) {
 	}
 }
 
-// An attempt is one request to one peer.
-type attempt struct {
-	peer    p2p.PeerID
-	source  source
-	began   time.Time
-	arrived atomic.Int64 // Bytes of the answer.
-}
-
-// patience is how much longer it may take, by what has arrived so far, before it counts as stalled.
-func (a *attempt) patience() time.Duration {
-	earned := time.Duration(a.arrived.Load()) * time.Second / arrivingBytesPerSecond
-	return min(hedgeAfter+earned, hedgeAfterMax) - time.Since(a.began)
+// hedging allows for a round trip of over a second before the first byte, and then wants 64 KB a second.
+// The host ends every request after 30 s.
+var hedging = hedged.Policy{
+	Review: 3 * time.Second, FlowingBytes: 192 << 10, Unraced: 15 * time.Second, Timeout: 30 * time.Second, RequestsMax: 3,
 }
 
 // ask returns the first response that passes check, from whichever peer gives it.
 // A peer is banned if check's error wraps [p2p.ErrMisbehaved]. Checks may overlap.
-func ask[Response any](ctx context.Context, s *sources, service *p2p.Service, h hint, request any, check func(*Response) error) (*Response, error) {
-	type outcome struct {
-		peer     p2p.PeerID
-		response *Response
-		err      error
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	var attempts sync.WaitGroup
-	defer attempts.Wait()
-	defer cancel()
-	encoded := wire.MustMarshal(request)
-	outcomes := make(chan outcome, hedgesMax)
-	tried := map[p2p.PeerID]bool{}
-	var busy []p2p.PeerID
-	var newest *attempt // Nil once it has failed.
-	failure := errors.New("there are no peers")
-	for waiting, began := 0, time.Now(); ; {
-		if waiting < hedgesMax && (newest == nil || newest.patience() <= 0) {
-			if p, found := s.take(h, tried); found {
-				next := &attempt{peer: p.ID, source: sourceOf(&p), began: time.Now()}
-				tried[p.ID], newest = true, next
-				waiting++
-				attempts.Go(func() {
-					response, err := askOne(ctx, s, service, next, encoded, check)
-					outcomes <- outcome{p.ID, response, err}
-				})
+func ask[Response any](
+	ctx context.Context, s *sources, service *p2p.Service, h hint, request any, check func(*Response) error,
+) (*Response, error) {
+	encoded, tried := wire.MustMarshal(request), map[p2p.PeerID]bool{}
+	next := func() (peers.Peer, bool) { return s.take(h, tried) }
+	for began := time.Now(); ; {
+		var busy sync.Map
+		one := func(ctx context.Context, p peers.Peer, r *hedged.Request) (*Response, error) {
+			answer, err := service.RequestCounting(ctx, p.ID, encoded, &r.Arrived)
+			if s.release(sourceOf(&p), r.Stalled()); err != nil {
+				if errors.Is(err, p2p.ErrBusy) {
+					busy.Store(p.ID, true)
+				}
+				return nil, err
 			}
+			response, err := decode[Response](answer)
+			if err == nil {
+				err = check(response)
+			}
+			if errors.Is(err, p2p.ErrMisbehaved) {
+				s.host.Ban(p.ID, err)
+			}
+			return response, err
 		}
-		pause := hedgeAfter
-		if newest != nil && newest.patience() > 0 {
-			pause = newest.patience()
+		response, _, err := hedged.Fetch(ctx, hedging, next, one)
+		again := false
+		for id := range busy.Range {
+			again = true
+			delete(tried, id.(p2p.PeerID))
 		}
-		if waiting == 0 {
-			if len(busy) == 0 || time.Since(began) > busyFor {
-				return nil, fmt.Errorf("%w (%s)", errUnavailable, failure.Error())
-			}
-			for _, id := range busy {
-				delete(tried, id)
-			}
-			busy, pause = nil, busyRetry
+		switch {
+		case err == nil || ctx.Err() != nil:
+			return response, err
+		case !again || time.Since(began) > busyFor:
+			return nil, fmt.Errorf("%w (%s)", errUnavailable, err.Error())
 		}
 		select {
 		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-time.After(pause):
-		case o := <-outcomes:
-			if o.err == nil {
-				return o.response, nil
-			}
-			if errors.Is(o.err, p2p.ErrBusy) {
-				busy = append(busy, o.peer)
-			}
-			if newest != nil && newest.peer == o.peer {
-				newest = nil
-			}
-			waiting, failure = waiting-1, o.err
+		case <-time.After(busyRetry):
 		}
 	}
-}
-
-func askOne[Response any](ctx context.Context, s *sources, service *p2p.Service, a *attempt, request []byte, check func(*Response) error) (*Response, error) {
-	encoded, err := service.RequestCounting(ctx, a.peer, request, &a.arrived)
-	s.release(a.source, a.patience() <= 0)
-	if err != nil {
-		return nil, err
-	}
-	response, err := decode[Response](encoded)
-	if err == nil {
-		err = check(response)
-	}
-	if errors.Is(err, p2p.ErrMisbehaved) {
-		s.host.Ban(a.peer, err)
-	}
-	return response, err
 }
 
 // pipelineDepth results may be on their way, or waiting, while one is used.

@@ -179,16 +179,3 @@ func TestALargerStateIsWorthALongerReplayAndALongerWait(t *testing.T) {
 		}
 	}
 }
-
-func TestAnAnswerThatIsArrivingIsNotRacedButADripIs(t *testing.T) {
-	for _, c := range []struct {
-		after   time.Duration
-		bytes   int64
-		stalled bool
-	}{{time.Second, 0, false}, {4 * time.Second, 0, true}, {4 * time.Second, 1000, true}, {8 * time.Second, 1 << 20, false}, {16 * time.Second, 8 << 20, true}} {
-		a := attempt{began: time.Now().Add(-c.after)}
-		if a.arrived.Store(c.bytes); (a.patience() <= 0) != c.stalled {
-			t.Errorf("%d bytes after %v: patience %v", c.bytes, c.after, a.patience())
-		}
-	}
-}

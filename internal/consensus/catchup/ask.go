@@ -1,0 +1,55 @@
+package catchup
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/hedged"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+)
+
+const (
+	// askedMax is the most peers that are put one question. It is more than a few subnets can have among the chosen.
+	askedMax = 6
+	// flowingBytes in a slot show that an answer is coming.
+	flowingBytes = 64 << 10
+	// urgentSlots is how long a flowing answer goes unraced when votes are waiting for it.
+	urgentSlots = 2
+)
+
+// An answer is what came of asking peers.
+type answer[T any] struct {
+	value T
+	from  p2p.PeerID
+	err   error
+}
+
+func timeoutFor(slot time.Duration) time.Duration { return max(timeoutSlots*slot, timeoutMin) }
+
+// hedge asks peers in turn until one answers. It turns to the next as soon as one fails, or has kept silent
+// for a slot. An answer that is flowing has the line to itself for as long as unraced says.
+func hedge[T any](
+	ctx context.Context, order []p2p.PeerID, slot, unraced time.Duration,
+	ask func(context.Context, p2p.PeerID, *atomic.Int64) (T, error),
+) (got answer[T]) {
+	policy := hedged.Policy{
+		Review: slot, FlowingBytes: flowingBytes, Unraced: unraced, Timeout: timeoutFor(slot), RequestsMax: askedMax,
+	}
+	got.value, got.from, got.err = hedged.Fetch(ctx, policy, hedged.InOrder(order[:min(len(order), askedMax)]),
+		func(ctx context.Context, peer p2p.PeerID, r *hedged.Request) (T, error) {
+			return ask(ctx, peer, &r.Arrived)
+		})
+	return got
+}
+
+// leading lists a peer, and then the others that made these claims.
+func leading(first p2p.PeerID, others []claim) []p2p.PeerID {
+	order := []p2p.PeerID{first}
+	for _, c := range others {
+		if c.peer != first {
+			order = append(order, c.peer)
+		}
+	}
+	return order
+}
