@@ -8,15 +8,21 @@ import (
 
 func generateCommand() *cobra.Command {
 	var seed uint64
+	var small bool
 	cmd := &cobra.Command{
 		Use:   "generate --seed N",
 		Short: "Print a scenario with faults drawn at random and crowded around the terminal block",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			_, err := cmd.OutOrStdout().Write(generate.Scenario(seed))
+			draw := generate.Scenario
+			if small {
+				draw = generate.Small
+			}
+			_, err := cmd.OutOrStdout().Write(draw(seed))
 			return err
 		},
 	}
 	cmd.Flags().Uint64Var(&seed, "seed", 1, "one seed always gives one scenario")
+	cmd.Flags().BoolVar(&small, "small", false, "draw a small network, as \"simulate network\" does")
 	return cmd
 }

@@ -49,7 +49,7 @@ func simulateCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&trace, "trace", false, "play only the first seed, and print all that happens")
 	cmd.Flags().BoolVar(&attackersStay, "attackers-stay", false, "with --trace: play the variant in which the attackers are left on")
 	cmd.AddCommand(simulateVotesCommand(), simulateTransfersCommand())
-	cmd.AddCommand(simulateWaitsCommand())
+	cmd.AddCommand(simulateWaitsCommand(), simulateNetworkCommand())
 	return cmd
 }
 

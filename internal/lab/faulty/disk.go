@@ -21,6 +21,10 @@ type badDisk struct {
 	vfs.FS
 	// full is asked before each write, and failing before each sync of a file.
 	full, failing func() bool
+	// beforeChange may copy the disk.
+	beforeChange func()
+	// syncsNothing only notes each sync, for a disk that need not outlive this process.
+	syncsNothing bool
 
 	// power is held for reading by every change, and for good by cutPower.
 	power sync.RWMutex
@@ -36,30 +40,61 @@ type progress struct {
 }
 
 func newBadDisk(full func() bool) *badDisk {
-	return &badDisk{FS: vfs.Default, full: full, failing: func() bool { return false }, files: map[string]*progress{}}
+	return &badDisk{
+		FS: vfs.Default, full: full, failing: func() bool { return false }, beforeChange: func() {},
+		files: map[string]*progress{},
+	}
 }
 
 // cutPower drops all that was not synced, and returns how many bytes that was.
 // Every later change to the disk blocks for ever.
 func (d *badDisk) cutPower() (lostBytes int64, err error) {
 	d.power.Lock()
+	return d.dropUnsynced(func(path string) string { return path })
+}
+
+// dropUnsynced needs d.power. It acts on each file at the path that place gives for it.
+func (d *badDisk) dropUnsynced(place func(path string) string) (lostBytes int64, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for path, p := range d.files {
 		switch {
 		case p.unlisted:
 			lostBytes += p.written
-			err = errors.Join(err, os.Remove(path))
+			err = errors.Join(err, os.Remove(place(path)))
 		case p.written > p.synced:
 			lostBytes += p.written - p.synced
-			err = errors.Join(err, os.Truncate(path, p.synced))
+			err = errors.Join(err, os.Truncate(place(path), p.synced))
 		}
 	}
 	return lostBytes, err
 }
 
+// copyTree copies the folder that holds all the disk's files, as it is at one moment or as a power cut then
+// would leave it. The disk goes on working.
+func (d *badDisk) copyTree(from, to string, powerLost bool) (lostBytes int64, err error) {
+	d.power.Lock()
+	defer d.power.Unlock()
+	if err := errors.Join(os.MkdirAll(from, 0o700), os.Mkdir(to, 0o700)); err != nil {
+		return 0, err
+	}
+	if err := os.CopyFS(to, os.DirFS(from)); err != nil || !powerLost {
+		return 0, err
+	}
+	return d.dropUnsynced(func(path string) string { return to + strings.TrimPrefix(path, from) })
+}
+
+// synced runs a real sync, if any is wanted, and then the note of it.
+func (d *badDisk) synced(sync func() error, note func()) error {
+	if d.syncsNothing {
+		sync = func() error { return nil }
+	}
+	return d.change(sync, note)
+}
+
 // change runs an operation and, if it succeeds, the note of what it did.
 func (d *badDisk) change(operation func() error, note func()) error {
+	d.beforeChange()
 	d.power.RLock()
 	defer d.power.RUnlock()
 	if err := operation(); err != nil {
@@ -187,7 +222,7 @@ func (f *badFile) sync(operation func() error) error {
 	f.disk.mu.Lock()
 	written := f.progress.written
 	f.disk.mu.Unlock()
-	return f.disk.change(operation, func() { f.progress.synced = max(f.progress.synced, written) })
+	return f.disk.synced(operation, func() { f.progress.synced = max(f.progress.synced, written) })
 }
 
 func (f *badFile) Sync() error     { return f.sync(f.File.Sync) }
@@ -203,7 +238,7 @@ type badDir struct {
 }
 
 func (d *badDir) Sync() error {
-	return d.disk.change(d.File.Sync, func() {
+	return d.disk.synced(d.File.Sync, func() {
 		for path, p := range d.disk.files {
 			if filepath.Dir(path) == d.path {
 				p.unlisted = false

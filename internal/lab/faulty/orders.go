@@ -1,9 +1,6 @@
 package faulty
 
 import (
-	"encoding/json"
-	"fmt"
-	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -46,26 +43,16 @@ type Evidence struct {
 // orders are those in force in this process.
 type orders struct {
 	inForce atomic.Pointer[[]Order]
-	input   *json.Decoder
+	report  func(Evidence)
 
 	mu       sync.Mutex
-	output   *json.Encoder
 	reported map[int]bool
 }
 
-// readOrders waits for the first line, so that a process restarted under a fault never runs without it.
-func readOrders(input io.Reader, output io.Writer) (*orders, error) {
-	o := &orders{input: json.NewDecoder(input), output: json.NewEncoder(output), reported: map[int]bool{}}
-	return o, o.readLine()
-}
-
-func (o *orders) readLine() error {
-	var next []Order
-	if err := o.input.Decode(&next); err != nil {
-		return fmt.Errorf("read orders: %w", err)
-	}
-	o.inForce.Store(&next)
-	return nil
+func newOrders(first []Order, report func(Evidence)) *orders {
+	o := &orders{report: report, reported: map[int]bool{}}
+	o.inForce.Store(&first)
+	return o
 }
 
 func (o *orders) all(action scenario.Action) []Order {
@@ -80,12 +67,6 @@ func (o *orders) all(action scenario.Action) []Order {
 
 func (o *orders) has(action scenario.Action) bool {
 	return slices.ContainsFunc(*o.inForce.Load(), func(order Order) bool { return order.Action == action })
-}
-
-func (o *orders) report(e Evidence) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	_ = o.output.Encode(e) // If the lab has gone, this process is about to follow.
 }
 
 // credit reports an effect to every order for the action.

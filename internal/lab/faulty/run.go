@@ -2,10 +2,14 @@ package faulty
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 	"io"
-	"log/slog"
+	"net/http"
 	"net/netip"
 	"os"
+	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/larchmont-pay/larchmont/client"
@@ -19,68 +23,100 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
 	"github.com/larchmont-pay/larchmont/internal/platform/tuning"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// Run is one part of a faulty node, until ctx ends.
+// process is one part of a faulty node.
+type process struct {
+	home    home.Home
+	part    home.Part
+	orders  *orders
+	disk    *badDisk
+	logs    io.Writer
+	sockets sockets.Network
+	countAs func(p2p.PeerID) netip.Addr
+	// returned is set once run has.
+	returned atomic.Bool
+}
+
+// Run is one part of a faulty node, as a process of its own, until ctx ends.
 func Run(ctx context.Context, h home.Home, part home.Part, input io.Reader, evidence, logs io.Writer) error {
-	settings, err := h.ReadSettings()
-	if err != nil {
-		return err
+	// It waits for the first line, so that a process restarted under a fault never runs without it.
+	var first []Order
+	lines := json.NewDecoder(input)
+	if err := lines.Decode(&first); err != nil {
+		return fmt.Errorf("read orders: %w", err)
 	}
-	log, err := settings.NewLogger(logs, part)
-	if err != nil {
-		return err
-	}
-	orders, err := readOrders(input, evidence)
-	if err != nil {
-		return err
-	}
-	disk := newBadDisk(func() bool {
+	var writing sync.Mutex
+	orders := newOrders(first, func(e Evidence) {
+		writing.Lock()
+		defer writing.Unlock()
+		_ = json.NewEncoder(evidence).Encode(e) // If the lab has gone, this process is about to follow.
+	})
+	p := &process{home: h, part: part, orders: orders, logs: logs, disk: newBadDisk(func() bool {
 		orders.credit(scenario.DiskFull, "writes refused", 1)
 		return orders.has(scenario.DiskFull)
-	})
-	disk.failing = func() bool { return orders.has(SyncFails) }
-	go follow(orders, disk, log)
-	onNetwork := func(host *p2p.Host) { go (&flooder{orders: orders}).run(ctx, host) }
-	var countAs func(p2p.PeerID) netip.Addr
+	})}
+	p.disk.failing = func() bool { return orders.has(SyncFails) }
 	if orders.has(scenario.Strangers) {
-		countAs = strangers.CountAs()
+		p.countAs = strangers.CountAs()
 	}
-
+	go p.follow(lines)
 	if part == home.EnginePart {
-		file, err := home.ReadNetwork(h.NetworkFile())
-		if err != nil {
-			return err
-		}
 		go tuning.Run(ctx, tuning.EngineBudget())
-		replayer := &replayingEngine{}
-		return execution.Run(ctx, execution.Config{
-			Home: h, Settings: settings, Logger: log, Clock: clock.Skewed(orders.skew), FS: disk, OnNetwork: onNetwork,
-			CountAs:    countAs,
-			WrapEngine: func(engine engineapi.Engine) engineapi.Engine { replayer.Engine = engine; return replayer },
-			Mine: func(ctx context.Context, mined miner.Chain) {
-				if whole, offered := mined.(interface{ Chain() *chain.Chain }); offered {
-					replayer.chain.Store(whole.Chain())
-				}
-				m := &crookedMiner{Chain: mined, orders: orders, home: h, log: log, blockTimeMs: file.Genesis.BlockTimeMs}
-				m.parentOf = func(ctx context.Context, hash wire.Hash) (wire.Hash, error) {
-					block, err := client.Node{URL: "http://" + settings.API.Listen}.Block(ctx, hash)
-					return block.ParentHash, err
-				}
-				m.run(ctx, float64(settings.Engine.HashesPerSecond))
-			},
-		})
+	} else {
+		go tuning.Run(ctx, tuning.ConsensusBudget())
 	}
-	validator, err := newCrookedValidator(h, orders)
+	return p.run(ctx)
+}
+
+// follow takes orders until there are no more. The power is cut from within,
+// because only this process knows what it has not synced.
+func (p *process) follow(lines *json.Decoder) {
+	for {
+		var next []Order
+		if lines.Decode(&next) != nil {
+			return
+		}
+		if p.orders.inForce.Store(&next); !p.orders.has(scenario.PowerLoss) {
+			continue
+		}
+		lostBytes, err := p.disk.cutPower()
+		if err != nil {
+			_, _ = fmt.Fprintln(p.logs, "could not drop everything that was not synced:", err)
+		}
+		p.orders.credit(scenario.PowerLoss, "power cuts", 1)
+		p.orders.credit(scenario.PowerLoss, "unsynced bytes lost", lostBytes)
+		_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
+	}
+}
+
+func (p *process) run(ctx context.Context) error {
+	defer p.returned.Store(true)
+	settings, err := p.home.ReadSettings()
 	if err != nil {
 		return err
 	}
-	go tuning.Run(ctx, tuning.ConsensusBudget())
+	log, err := settings.NewLogger(p.logs, p.part)
+	if err != nil {
+		return err
+	}
+	onNetwork := func(host *p2p.Host) { go (&flooder{orders: p.orders}).run(ctx, host) }
+	if p.part == home.EnginePart {
+		return p.runEngine(ctx, execution.Config{
+			Home: p.home, Settings: settings, Logger: log, Clock: clock.Skewed(p.orders.skew), FS: p.disk,
+			Sockets: p.sockets, CountAs: p.countAs, OnNetwork: onNetwork,
+		})
+	}
+	validator, err := newCrookedValidator(p.home, p.orders)
+	if err != nil {
+		return err
+	}
 	return consensus.Run(ctx, consensus.Config{
-		Home: h, Settings: settings, Logger: log, Clock: clock.Skewed(orders.skew), FS: disk, OnNetwork: onNetwork, WrapOutbox: validator.wrap,
-		CountAs: countAs,
+		Home: p.home, Settings: settings, Logger: log, Clock: clock.Skewed(p.orders.skew), FS: p.disk,
+		Sockets: p.sockets, CountAs: p.countAs, OnNetwork: onNetwork, WrapOutbox: validator.wrap,
 		WrapEngine: func(engine engineapi.Engine) engineapi.Engine {
 			validator.engine = engine
 			return accomplice{engine, validator}
@@ -88,19 +124,28 @@ func Run(ctx context.Context, h home.Home, part home.Part, input io.Reader, evid
 	})
 }
 
-// follow takes orders until there are no more. The power is cut from within,
-// because only this process knows what it has not synced.
-func follow(orders *orders, disk *badDisk, log *slog.Logger) {
-	for orders.readLine() == nil {
-		if !orders.has(scenario.PowerLoss) {
-			continue
-		}
-		lostBytes, err := disk.cutPower()
-		if err != nil {
-			log.Error("could not drop everything that was not synced", "error", err)
-		}
-		orders.credit(scenario.PowerLoss, "power cuts", 1)
-		orders.credit(scenario.PowerLoss, "unsynced bytes lost", lostBytes)
-		_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
+func (p *process) runEngine(ctx context.Context, config execution.Config) error {
+	file, err := home.ReadNetwork(p.home.NetworkFile())
+	if err != nil {
+		return err
 	}
+	own := client.Node{URL: "http://" + config.Settings.API.Listen, HTTP: &http.Client{
+		Transport: &http.Transport{DialContext: sockets.OrSystem(p.sockets).DialContext},
+	}}
+	replayer := &replayingEngine{}
+	config.WrapEngine = func(engine engineapi.Engine) engineapi.Engine { replayer.Engine = engine; return replayer }
+	config.Mine = func(ctx context.Context, mined miner.Chain) {
+		if whole, offered := mined.(interface{ Chain() *chain.Chain }); offered {
+			replayer.chain.Store(whole.Chain())
+		}
+		m := &crookedMiner{
+			Chain: mined, orders: p.orders, home: p.home, log: config.Logger, blockTimeMs: file.Genesis.BlockTimeMs,
+		}
+		m.parentOf = func(ctx context.Context, hash wire.Hash) (wire.Hash, error) {
+			block, err := own.Block(ctx, hash)
+			return block.ParentHash, err
+		}
+		m.run(ctx, float64(config.Settings.Engine.HashesPerSecond))
+	}
+	return execution.Run(ctx, config)
 }

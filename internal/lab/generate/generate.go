@@ -25,7 +25,17 @@ const (
 // Scenario returns the text of the scenario for a seed.
 func Scenario(seed uint64) []byte {
 	d := dice{rand.New(rand.NewPCG(seed, 0))}
-	text := d.preamble(seed)
+	return []byte(d.addFaults(d.preamble(seed)) + d.till(20))
+}
+
+// Small is [Scenario] with the same kinds of fault, on a network so small and quiet that one core can
+// play it several times faster than real time.
+func Small(seed uint64) []byte {
+	d := dice{rand.New(rand.NewPCG(seed, 1))}
+	return []byte(d.addFaults(d.smallPreamble(seed)) + d.till(1))
+}
+
+func (d dice) addFaults(text string) string {
 	wanted := d.between(faultsMin, faultsMax)
 	for try := 0; try < drawsMax && wanted > 0; try++ {
 		if longer := text + "\n[[fault]]\n" + d.fault(); fair([]byte(longer)) {
@@ -33,7 +43,7 @@ func Scenario(seed uint64) []byte {
 			wanted--
 		}
 	}
-	return []byte(text + d.till())
+	return text
 }
 
 type dice struct{ *rand.Rand }
@@ -82,9 +92,49 @@ retry_share = 0.5
 		pick(d, 0.08, 0.3, 0.55), pick(d, "700ms", "1s", "2s"), pick(d, 30, 104), pick(d, 0, 0.05))
 }
 
+func (d dice) smallPreamble(seed uint64) string {
+	nodes := d.between(6, 9)
+	return fmt.Sprintf(`# Drawn by "larchmont-lab generate --small --seed %[1]d".
+name = "small-%[1]d"
+seed = %[1]d
+run_until = "terminal+80s"
+
+[network]
+nodes = %d
+validators = %d
+validator_nodes = %d
+stake_skew = %.1f
+miners = %d
+legacy_share = 0.15
+legacy_work_share = %.2f
+accounts = 2000
+merchants = 200
+link_delay = %s
+work_block_time = %q
+handoff_after = "30s"
+
+[[load]]
+rate = 3
+payer_skew = 0.8
+payee_skew = 1.1
+retry_share = 0.2
+conflict_share = 0.1
+invalid_share = 0.03
+via_legacy_share = %.2f
+reads_per_transfer = 2
+
+[[load]]
+rate = 1
+lifetime = "15s"
+retry_share = 0.5
+`, seed%(1<<63), nodes, pick(d, 10, 30), nodes-d.between(1, 2), pick(d, 0, 0, 0.5), d.between(2, 5),
+		pick(d, 0.08, 0.3, 0.55), pick(d, `["5ms", "50ms"]`, `["20ms", "300ms"]`, `["300ms", "800ms"]`),
+		pick(d, "700ms", "1s", "2s"), pick(d, 0, 0.05))
+}
+
 // till draws a load of merchants who may send in batches, keep their nodes, or pay more than they must.
-func (d dice) till() string {
-	return "\n[[load]]\nrate = 20\nconflict_share = 0.02\n" +
+func (d dice) till(rate int) string {
+	return fmt.Sprintf("\n[[load]]\nrate = %d\nconflict_share = 0.02\n", rate) +
 		pick(d, "", "batch = 2\n", "batch = 100\n") +
 		pick(d, "", "nodes_per_merchant = 1\n", "nodes_per_merchant = 3\n") +
 		pick(d, "", "fee = 2\n", "fee = 50\n")

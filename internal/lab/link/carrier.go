@@ -28,6 +28,13 @@ type Layout struct {
 	Remote map[int]string
 }
 
+func (l Layout) network() *Network {
+	return NewNetwork(l.Seed, l.Delays, func(address string) (int, bool) {
+		node, known := l.Nodes[address]
+		return node, known
+	})
+}
+
 // Proxy is where one process of a node dials through.
 type Proxy struct {
 	Listen string
@@ -51,10 +58,7 @@ func Carry(ctx context.Context, orders io.Reader, receipts io.Writer) error {
 	if err := in.Decode(&layout); err != nil {
 		return fmt.Errorf("read the links' layout: %w", err)
 	}
-	n := NewNetwork(layout.Seed, layout.Delays, func(address string) (int, bool) {
-		node, known := layout.Nodes[address]
-		return node, known
-	})
+	n := layout.network()
 	if n.bitsPerSecond = layout.BitsPerSecond; n.limited() {
 		var err error
 		n.remote = layout.Remote

@@ -13,5 +13,6 @@
 // full one stops the sender. A node's line is kept on its own host, so a connection to
 // another host then goes through the proxies of both ends.
 //
-// A Network lives in one process. A Fleet spreads one over as many as its size needs.
+// A Network lives in one process. A Fleet spreads one over as many as its size needs. A Memory
+// is one for nodes that share the process, and needs neither sockets nor proxies.
 package link

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"context"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -144,24 +145,32 @@ func (n *Network) retransmission(p path, delay time.Duration, size int) (extra t
 	return extra
 }
 
+// cut returns nil unless a rule cuts the path, and then a channel that closes when the rules change.
+func (n *Network) cut(p path) (changed <-chan struct{}) {
+	set := n.inForce.Load()
+	for _, r := range set.rules {
+		if r.cuts(p) {
+			r.bites.Add(1)
+			changed = set.replaced
+		}
+	}
+	return changed
+}
+
 // awaitOpen waits while any rule cuts the path. It reports false if done came first.
 func (n *Network) awaitOpen(p path, done <-chan struct{}) bool {
-	for {
-		set := n.inForce.Load()
-		open := true
-		for _, r := range set.rules {
-			if r.cuts(p) {
-				r.bites.Add(1)
-				open = false
-			}
-		}
-		if open {
-			return true
-		}
+	for changed := n.cut(p); changed != nil; changed = n.cut(p) {
 		select {
-		case <-set.replaced:
+		case <-changed:
 		case <-done:
 			return false
 		}
 	}
+	return true
+}
+
+// shakeHands takes as long as TCP would to connect. It reports false if ctx ended first.
+func (n *Network) shakeHands(ctx context.Context, out path, delay time.Duration) bool {
+	done := time.Now().Add(min(2*delay, handshakeMax) + n.retransmission(out, delay, 1))
+	return n.awaitOpen(out, ctx.Done()) && n.awaitOpen(out.reversed(), ctx.Done()) && sleepUntil(done, ctx.Done())
 }

@@ -108,9 +108,7 @@ func (n *Network) dial(ctx context.Context, node int, layer Layer, address strin
 	}
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	delay := n.delay(out)
-	handshake := time.Now().Add(min(2*delay, handshakeMax) + n.retransmission(out, delay, 1))
-	if !n.awaitOpen(out, ctx.Done()) || !n.awaitOpen(out.reversed(), ctx.Done()) || !sleepUntil(handshake, ctx.Done()) {
+	if !n.shakeHands(ctx, out, n.delay(out)) {
 		return path{}, nil, ctx.Err()
 	}
 	var dialer net.Dialer

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
+	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
 )
 
 const (
@@ -40,12 +41,16 @@ type Client struct {
 }
 
 // NewClient takes each node's base URL.
-func NewClient(urls []string) *Client {
+func NewClient(urls []string) *Client { return NewClientOver(nil, urls) }
+
+// NewClientOver is [NewClient] on other sockets than the system's, if they are not nil.
+func NewClientOver(network sockets.Network, urls []string) *Client {
 	briefCalls := make([]chan struct{}, len(urls))
 	for node := range briefCalls {
 		briefCalls[node] = make(chan struct{}, max(briefCallsEachMin, briefCallsMax/len(urls)))
 	}
 	return &Client{urls: urls, briefCalls: briefCalls, http: &http.Client{Transport: &http.Transport{
+		DialContext:         sockets.OrSystem(network).DialContext,
 		MaxIdleConns:        idleConnectionsMax,
 		MaxIdleConnsPerHost: max(4, idleConnectionsMax/len(urls)),
 		IdleConnTimeout:     20 * time.Second,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
@@ -62,13 +63,14 @@ func (b *backups) take() (err error) {
 
 // copyNode stops the node for a moment, so that the copy is a state that its disk really had.
 func (b *backups) copyNode(n *node, now time.Time) (err error) {
-	n.disk.Lock()
-	defer n.disk.Unlock()
+	n.holdDisk()
+	defer n.releaseDisk()
 	for _, p := range n.processes(b.fault.Part) {
 		p.pause()
 		defer p.resume()
 	}
-	time.Sleep(stopTakes)
+	// In virtual time nothing is really stopped. But nothing else runs at so odd an instant as this.
+	time.Sleep(stopTakes + rand.N(time.Millisecond))
 	for _, part := range homeParts(b.fault.Part) {
 		err = errors.Join(err, cloneTree(n.home.DataDir(part), b.path(now, describe(n.Index, part))))
 	}

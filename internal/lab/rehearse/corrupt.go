@@ -36,8 +36,8 @@ func (f *fault) mend(n *node, dir string, log []byte) bool {
 	}
 	stopped := time.Now()
 	defer func() { f.noteMend(n, stopped) }()
-	n.disk.Lock()
-	defer n.disk.Unlock()
+	n.holdDisk()
+	defer n.releaseDisk()
 	if err := os.RemoveAll(dir); err != nil {
 		f.problem("node %d could not be mended: %v", n.Index, err)
 	}
@@ -109,10 +109,10 @@ func (p *process) isDamaged() bool {
 }
 
 // explainDeath follows a life that ended unasked. Unless its end was expected or can be mended, that is a problem.
-func (p *process) explainDeath(ended *life, expected bool, mend func(log []byte) bool) {
+func (p *process) explainDeath(ended *life, how string, expected bool, mend func(log []byte) bool) {
 	log, _ := os.ReadFile(p.logPath) // A log that cannot be read asks for nothing.
 	mended := mend != nil && mend(log[min(ended.logFrom, int64(len(log))):])
 	if !mended && !expected {
-		p.onProblem("%s died unasked (%s); see %s", p.name, ended.cmd.ProcessState, p.logPath)
+		p.onProblem("%s died unasked (%s); see %s", p.name, how, p.logPath)
 	}
 }

@@ -267,9 +267,9 @@ func (f *fault) keepDown(ctx context.Context, n *node, parts scenario.Part, mean
 		}
 		defer p.bringUp()
 	}
-	n.disk.Lock()
+	n.holdDisk()
 	err := meanwhile()
-	n.disk.Unlock()
+	n.releaseDisk()
 	if err != nil {
 		f.problem("%s failed on node %d: %v", f.Action, n.Index, err)
 	}

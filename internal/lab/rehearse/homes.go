@@ -101,7 +101,7 @@ func (r *run) settings(n *node) home.Settings {
 	} {
 		p.settings.Listen = r.layout.multiaddr(r.layout.listenIP, n.Index, p.peer)
 		p.settings.Advertise = r.layout.multiaddr(r.layout.ips[n.Index], n.Index, p.peer)
-		p.settings.TestNetwork = true
+		p.settings.TestNetwork = r.Stage == nil // On a stage each node has an address of its own.
 		if r.proxied() {
 			p.settings.Proxy = r.layout.private(n.Index, p.proxy)
 		}

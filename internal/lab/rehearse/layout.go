@@ -85,6 +85,15 @@ func oneHostLayout(nodes int) (*layout, error) {
 	return l, nil
 }
 
+// stageLayout gives each node the address that the stage has for it, and ports that no other has.
+func stageLayout(stage Stage, nodes int) *layout {
+	l := &layout{listenIP: "0.0.0.0", peerNodes: map[string]int{}}
+	for node := range nodes {
+		l.add(stage.Address(node), fixedPortsFrom+node*portsPerNode)
+	}
+	return l
+}
+
 // manyHostsLayout follows from the plan alone. Hosts that are really one machine get different ports.
 func manyHostsLayout(ctx context.Context, p *plan.Plan, names []string) (*layout, error) {
 	ips := make([]netip.Addr, len(names))

@@ -2,6 +2,7 @@ package rehearse
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -39,16 +40,14 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	if r.manyHosts() {
 		genesisAt = r.StartAt
 		r.layout, err = manyHostsLayout(ctx, r.plan, r.Hosts)
+	} else if r.Stage != nil {
+		r.layout = stageLayout(r.Stage, len(r.plan.Nodes)+strangersIn(r.plan.Faults))
 	} else {
 		r.layout, err = oneHostLayout(len(r.plan.Nodes) + strangersIn(r.plan.Faults))
 	}
 	if err != nil {
 		return err
 	}
-	r.client = observe.NewClient(r.layout.urls(r.layout.public, apiPort))
-	r.admin = observe.NewClient(r.layout.urls(r.layout.private, consensusAdminPort))
-	r.engineAdmin = observe.NewClient(r.layout.urls(r.layout.private, engineAdminPort))
-	r.archive = observe.NewArchive(r.client, r.hasClients())
 	r.accounts = r.plan.Accounts()
 	r.file = r.plan.NetworkFile(r.accounts, genesisAt)
 	r.chainID = r.file.ChainID()
@@ -68,14 +67,21 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	return r.publishNetwork()
 }
 
-func (r *run) makeNodes(ctx context.Context) error {
-	lab, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	program, err := FindProgram(ctx, r.DataDir)
-	if err != nil {
-		return err
+func (r *run) makeClients() {
+	r.client = observe.NewClientOver(r.sockets, r.layout.urls(r.layout.public, apiPort))
+	r.admin = observe.NewClientOver(r.sockets, r.layout.urls(r.layout.private, consensusAdminPort))
+	r.engineAdmin = observe.NewClientOver(r.sockets, r.layout.urls(r.layout.private, engineAdminPort))
+	r.archive = observe.NewArchive(r.client, r.hasClients())
+}
+
+func (r *run) makeNodes(ctx context.Context) (err error) {
+	if r.Stage == nil {
+		if r.labProgram, err = os.Executable(); err != nil {
+			return err
+		}
+		if r.nodeProgram, err = FindProgram(ctx, r.DataDir); err != nil {
+			return err
+		}
 	}
 	// The logs of hundreds of hosts would dwarf their records.
 	logDir := filepath.Join(r.OutDir, "logs")
@@ -85,33 +91,51 @@ func (r *run) makeNodes(ctx context.Context) error {
 		return err
 	}
 	for i := range r.plan.Nodes {
-		n := &node{Node: &r.plan.Nodes[i], home: home.Home(filepath.Join(r.DataDir, fmt.Sprint("node", i))), seen: record.Node{Index: i}}
+		n := &node{
+			Node: &r.plan.Nodes[i], home: home.Home(filepath.Join(r.DataDir, fmt.Sprint("node", i))),
+			disk: make(chan struct{}, 1), seen: record.Node{Index: i},
+		}
 		if n.Host != r.HostIndex {
 			continue
 		}
-		newProcess := func(part scenario.Part) *process {
+		newProcess := func(part home.Part) *process {
 			p := &process{
-				name: describe(i, part), command: []string{program}, logPath: filepath.Join(logDir, describe(i, part)+".log"),
-				isFaulty: r.needsOrders(i, part), downs: 1, onProblem: r.problem,
-				onEvidence: func(e faulty.Evidence) {
+				name: describe(i, part), logPath: filepath.Join(logDir, describe(i, part)+".log"),
+				start: r.start, downs: 1, onProblem: r.problem,
+				program: Program{Node: i, Home: n.home, Part: part, OnEvidence: func(e faulty.Evidence) {
 					r.noteEvidence(i, e)
 					r.archive.Want(ctx, i, e.Block)
-				},
+				}},
 			}
 			// Referrals bring strangers to nodes that are not their targets, so all must know their subnets.
 			if strangersIn(r.plan.Faults) > 0 {
-				p.isFaulty, p.orders = true, []faulty.Order{{Fault: -1, Action: scenario.Strangers}}
+				p.orders = []faulty.Order{{Fault: -1, Action: scenario.Strangers}}
 			}
-			if p.isFaulty {
-				p.command = []string{lab, "faulty"}
-			}
-			p.command = append(p.command, string(part), "--home", string(n.home))
 			return p
 		}
-		n.engine, n.consensus = newProcess(scenario.Engine), newProcess(scenario.Consensus)
+		n.engine, n.consensus = newProcess(home.EnginePart), newProcess(home.ConsensusPart)
 		r.nodes = append(r.nodes, n)
 	}
 	return os.MkdirAll(logDir, 0o755)
+}
+
+// start runs a program on the stage, or else as a process.
+func (r *run) start(p Program) (Instance, error) {
+	switch arguments := []string{string(p.Part), "--home", string(p.Home)}; {
+	case r.Stage != nil:
+		return r.Stage.Start(p), nil
+	case p.Strangers != nil:
+		path := filepath.Join(r.DataDir, fmt.Sprint("strangers", p.Strangers.Seats[0].Number, ".json"))
+		text, _ := json.Marshal(p.Strangers) // No field of it can fail to encode.
+		if err := home.WriteFile(path, text, 0o644); err != nil {
+			return nil, err
+		}
+		return startChild([]string{r.labProgram, "strangers", path}, true, p)
+	case len(p.Orders) > 0 || r.needsOrders(p.Node, scenario.Part(p.Part)):
+		return startChild(append([]string{r.labProgram, "faulty"}, arguments...), true, p)
+	default:
+		return startChild(append([]string{r.nodeProgram}, arguments...), false, p)
+	}
 }
 
 func (r *run) needsOrders(node int, part scenario.Part) bool {
@@ -166,9 +190,9 @@ func (r *run) gossipRange() link.Range {
 // proxied is false if there is nothing for the proxies to do.
 func (r *run) proxied() bool {
 	shaped := r.gossipRange().Max > 0 || r.plan.Network.Bandwidth.BitsPerSecond > 0
-	return !r.RealDelay && shaped || slices.ContainsFunc(r.plan.Faults, func(f scenario.Fault) bool {
+	return r.Stage == nil && (!r.RealDelay && shaped || slices.ContainsFunc(r.plan.Faults, func(f scenario.Fault) bool {
 		return f.Action == scenario.Partition || f.Action == scenario.Loss
-	})
+	}))
 }
 
 func (r *run) startLinks() error {
@@ -205,11 +229,14 @@ func (r *run) startLinks() error {
 				link.Proxy{Listen: r.layout.private(n.Index, consensusProxyPort), Node: n.Index, Layer: link.Consensus})
 		}
 	}
-	lab, err := os.Executable()
-	if err != nil {
-		return err
+	if r.Stage != nil {
+		r.links, r.sockets = r.Stage.Connect(layout)
+		return nil
 	}
-	r.links, err = link.StartFleet([]string{lab, "carry"}, layout, func(err error) { r.problem("%v", err) })
+	fleet, err := link.StartFleet([]string{r.labProgram, "carry"}, layout, func(err error) { r.problem("%v", err) })
+	if err == nil {
+		r.links = fleet
+	}
 	return err
 }
 

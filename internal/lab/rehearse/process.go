@@ -1,12 +1,9 @@
 package rehearse
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
-	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -15,7 +12,6 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/lab/faulty"
 	"github.com/larchmont-pay/larchmont/internal/lab/observe"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
-	child "github.com/larchmont-pay/larchmont/internal/platform/process"
 )
 
 const (
@@ -24,20 +20,16 @@ const (
 	powerCutWithin = 5 * time.Second
 	// fullDiskLingers covers a process that met a full disk just before it was emptied.
 	fullDiskLingers = 10 * time.Second
-	// childProcs is what a small machine has. More would make dozens of runtimes fight over one.
-	childProcs = "GOMAXPROCS=2"
 )
 
 // process is one part of a node, across its restarts. Faults overlap, so it counts
 // the reasons to be down and to be paused, and runs when there are none.
 type process struct {
-	name    string
-	command []string
-	logPath string
-	// isFaulty is true if the command takes orders and gives evidence.
-	isFaulty   bool
-	onEvidence func(faulty.Evidence)
-	onProblem  func(format string, args ...any)
+	name      string
+	logPath   string
+	program   Program // But for its orders and its log.
+	start     func(Program) (Instance, error)
+	onProblem func(format string, args ...any)
 
 	mu            sync.Mutex
 	downs, pauses int
@@ -51,8 +43,7 @@ type process struct {
 
 // life is one run of a process.
 type life struct {
-	cmd    *exec.Cmd
-	orders io.Writer
+	Instance
 	// logFrom is the size of the log when it began.
 	logFrom int64
 	// ended closes once the process has gone and all its evidence has been read.
@@ -72,44 +63,35 @@ func (p *process) startIfDue() {
 	if p.downs > 0 || p.life != nil {
 		return
 	}
-	l := &life{cmd: exec.Command(p.command[0], p.command[1:]...), ended: make(chan struct{})}
-	started := make(chan error)
-	go p.live(l, started)
-	if err := <-started; err != nil {
+	log, err := os.OpenFile(p.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	l := &life{ended: make(chan struct{})}
+	if err == nil {
+		l.logFrom, _ = log.Seek(0, io.SeekEnd) // At worst the log is read from its start.
+		program := p.program
+		program.Orders, program.Log = slices.Clone(p.orders), log
+		l.Instance, err = p.start(program)
+	}
+	if err != nil {
+		_ = log.Close()
 		p.onProblem("%s could not start: %v", p.name, err)
 		return
 	}
+	go p.outlive(l, log)
 	p.life = l
 	p.lives++
-	p.sendOrders()
 	if p.pauses > 0 {
 		p.signal(syscall.SIGSTOP)
 	}
 }
 
-func (p *process) live(l *life, started chan<- error) {
-	// The kernel kills the child when the thread that started it ends, not the process.
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	evidence, err := p.launch(l)
-	if started <- err; err != nil {
-		return
-	}
-	for lines := json.NewDecoder(evidence); p.isFaulty; {
-		var e faulty.Evidence
-		if lines.Decode(&e) != nil {
-			break
-		}
-		p.onEvidence(e)
-	}
-	_, _ = io.Copy(io.Discard, evidence)
-	_ = l.cmd.Wait() // Its state says more than its error.
-
+// outlive waits for a life to end, and has the next begin if nobody asked for that.
+func (p *process) outlive(l *life, log io.Closer) {
+	how, cpu := l.Wait()
+	_ = log.Close()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	defer close(l.ended)
-	state := l.cmd.ProcessState
-	p.life, p.pastCPU = nil, p.pastCPU+state.UserTime()+state.SystemTime()
+	p.life, p.pastCPU = nil, p.pastCPU+cpu
 	if p.downs > 0 {
 		return
 	}
@@ -117,33 +99,14 @@ func (p *process) live(l *life, started chan<- error) {
 	expected, mend := p.hasOrder(scenario.DiskFull) || time.Since(p.fullDiskAt) <= fullDiskLingers, p.mend
 	p.downs++
 	go func() {
-		p.explainDeath(l, expected, mend)
+		p.explainDeath(l, how, expected, mend)
 		time.AfterFunc(restartAfter, p.bringUp)
 	}()
 }
 
-func (p *process) launch(l *life) (evidence io.Reader, err error) {
-	log, err := os.OpenFile(p.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = log.Close() }()
-	if l.logFrom, err = log.Seek(0, io.SeekEnd); err != nil {
-		return nil, err
-	}
-	l.cmd.Stderr, l.cmd.Env, l.cmd.SysProcAttr = log, append(os.Environ(), childProcs), child.ChildAttributes()
-	if l.orders, err = l.cmd.StdinPipe(); err != nil {
-		return nil, err
-	}
-	if evidence, err = l.cmd.StdoutPipe(); err != nil {
-		return nil, err
-	}
-	return evidence, l.cmd.Start()
-}
-
 // signal needs p.mu.
 func (p *process) signal(s syscall.Signal) (running bool) {
-	return p.life != nil && p.life.cmd.Process.Signal(s) == nil
+	return p.life != nil && p.life.Signal(s)
 }
 
 // takeDown adds a reason to be down, and returns once the process is dead.
@@ -166,7 +129,7 @@ func (p *process) cutPower(order faulty.Order) {
 	p.mu.Unlock()
 	withdraw := p.give(order)
 	if l != nil {
-		_ = l.cmd.Process.Signal(syscall.SIGCONT)
+		l.Signal(syscall.SIGCONT)
 		select {
 		case <-l.ended:
 		case <-time.After(powerCutWithin):
@@ -215,8 +178,8 @@ func (p *process) hasOrder(action scenario.Action) bool {
 }
 
 func (p *process) sendOrders() {
-	if p.isFaulty && p.life != nil {
-		_ = json.NewEncoder(p.life.orders).Encode(p.orders) // If it has just died, its next life is told.
+	if p.life != nil {
+		p.life.Order(slices.Clone(p.orders))
 	}
 }
 
@@ -232,7 +195,7 @@ func (p *process) usage() (cpu time.Duration, rssBytes int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.life != nil {
-		cpu, rssBytes = observe.Usage(p.life.cmd.Process.Pid)
+		cpu, rssBytes = observe.Usage(p.life.PID())
 	}
 	return p.pastCPU + cpu, rssBytes
 }
@@ -244,7 +207,7 @@ func (p *process) written() int64 {
 	if p.life == nil {
 		return 0
 	}
-	return observe.Written(p.life.cmd.Process.Pid)
+	return observe.Written(p.life.PID())
 }
 
 func describe(node int, part any) string { return fmt.Sprintf("node%d-%s", node, part) }

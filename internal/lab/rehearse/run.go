@@ -11,12 +11,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/lab/link"
 	"github.com/larchmont-pay/larchmont/internal/lab/load"
 	"github.com/larchmont-pay/larchmont/internal/lab/observe"
 	"github.com/larchmont-pay/larchmont/internal/lab/plan"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -45,6 +45,10 @@ type Options struct {
 	RealDelay bool
 	// Progress receives lines for a person to follow.
 	Progress io.Writer
+	// Stage, unless nil, replaces this machine's processes and sockets. It goes with one host.
+	Stage Stage
+	// Meanwhile, unless nil, is called at `start`. Faults and loads go on until it has returned.
+	Meanwhile func(*Live)
 }
 
 // run is one host's part in a rehearsal.
@@ -63,7 +67,9 @@ type run struct {
 
 	client, admin, engineAdmin *observe.Client
 	archive                    *observe.Archive
-	links                      *link.Fleet
+	links                      Links
+	sockets                    sockets.Network // Nil for the system's.
+	labProgram, nodeProgram    string
 	merchants                  *load.Merchants // Nil on a host without clients.
 	timeline                   timeline
 	background                 sync.WaitGroup
@@ -100,6 +106,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err := r.startLinks(); err != nil {
 		return err
 	}
+	r.makeClients()
 	for _, n := range r.nodes {
 		if n.engine.bringUp(); !n.Legacy {
 			n.consensus.bringUp()
@@ -207,6 +214,9 @@ func (r *run) perform(ctx, paying context.Context) {
 			r.merchants.Send(paying, arrivals, i)
 		})
 	}
+	if r.Meanwhile != nil {
+		r.Meanwhile(r.live())
+	}
 	if r.plan.RunUntil.Anchor != scenario.Terminal || r.awaitTerminal(running) {
 		r.timeline.await(running, r.plan.RunUntil)
 	}
@@ -266,6 +276,8 @@ func (r *run) shutDown(stop context.CancelFunc) {
 	}
 	if r.layout != nil {
 		r.layout.release()
+	}
+	if r.client != nil {
 		r.client.Close()
 		r.admin.Close()
 		r.engineAdmin.Close()

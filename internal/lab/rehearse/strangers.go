@@ -2,9 +2,7 @@ package rehearse
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/faulty"
@@ -32,20 +30,12 @@ func (f *fault) unleashStrangers(ctx context.Context) {
 		return
 	}
 	name := fmt.Sprint("strangers", f.index)
-	path := filepath.Join(f.DataDir, name+".json")
-	lab, err := os.Executable()
-	if err == nil {
-		text, _ := json.Marshal(f.strangersConfig()) // No field of it can fail to encode.
-		err = home.WriteFile(path, text, 0o644)
-	}
-	if err != nil {
-		f.problem("the strangers could not start: %v", err)
-		return
-	}
 	p := &process{
-		name: name, command: []string{lab, "strangers", path}, isFaulty: true, downs: 1, onProblem: f.problem,
-		logPath:    filepath.Join(filepath.Dir(f.nodes[0].engine.logPath), name+".log"),
-		onEvidence: func(e faulty.Evidence) { f.bit(e.Node, e.What, e.Count) },
+		name: name, start: f.start, downs: 1, onProblem: f.problem,
+		logPath: filepath.Join(filepath.Dir(f.nodes[0].engine.logPath), name+".log"),
+		program: Program{
+			Strangers: new(f.strangersConfig()), OnEvidence: func(e faulty.Evidence) { f.bit(e.Node, e.What, e.Count) },
+		},
 	}
 	p.bringUp()
 	<-ctx.Done()

@@ -25,14 +25,18 @@ type node struct {
 	*plan.Node
 	home              home.Home
 	engine, consensus *process
-	// disk is held while a fault changes or copies the chain data.
-	disk sync.Mutex
+	// disk is full while a fault changes or copies the chain data. It is not a mutex because its holder
+	// sleeps, and a wait for a mutex stops a virtual clock.
+	disk chan struct{}
 
 	mu     sync.Mutex
 	latest observe.Status
 	// seen is written by the watchers, and read once they have stopped.
 	seen record.Node
 }
+
+func (n *node) holdDisk()    { n.disk <- struct{}{} }
+func (n *node) releaseDisk() { <-n.disk }
 
 func (n *node) status() observe.Status {
 	n.mu.Lock()

@@ -19,12 +19,17 @@ func identity(number int) p2p.Identity {
 	return p2p.Identity(wire.Sum("larchmont/lab/stranger/v1", seed))
 }
 
+// Address is where a stranger is, on a network that can give it an address of its own.
+func Address(number int) netip.Addr {
+	return netip.AddrFrom4([4]byte{byte(11 + number%subnets), 0, 0, byte(1 + number/subnets%250)})
+}
+
 // CountAs returns the seam by which a node learns which subnet a stranger is in; see [p2p.Config].
 // All processes of a rehearsal share an address, but anyone can work out the strangers' identities.
 func CountAs() func(p2p.PeerID) netip.Addr {
 	addresses := make(map[p2p.PeerID]netip.Addr, identitiesMax)
 	for number := range identitiesMax {
-		addresses[identity(number).PeerID()] = netip.AddrFrom4([4]byte{byte(11 + number%subnets), 0, 0, 1})
+		addresses[identity(number).PeerID()] = Address(number % subnets)
 	}
 	return func(id p2p.PeerID) netip.Addr { return addresses[id] }
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -52,6 +53,8 @@ type Config struct {
 	// Seats has one entry for each stranger. SeatsInAll counts those of other faults too.
 	Seats      []Seat
 	SeatsInAll int
+	// SocketsOf, unless nil, gives a seat other sockets than the system's, at its [Address].
+	SocketsOf func(seat int) sockets.Network `json:"-"`
 }
 
 // A Target is a node under attack.
@@ -98,6 +101,9 @@ func Run(ctx context.Context, config Config, report func(Deed)) error {
 				name := names[(i+life*step(len(config.Seats), len(names)))%len(names)]
 				number := seat.Number + life*config.SeatsInAll
 				s := &stranger{Config: config, seat: seat, number: number, tactic: name, deeds: deeds}
+				if config.SocketsOf != nil {
+					s.sockets = config.SocketsOf(seat.Number)
+				}
 				s.live(ctx, lasts, tactics()[name])
 			}
 		})

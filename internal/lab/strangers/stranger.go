@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -25,10 +26,11 @@ const (
 type stranger struct {
 	Config
 
-	seat   Seat
-	number int
-	tactic string
-	deeds  *deeds
+	seat    Seat
+	number  int
+	tactic  string
+	deeds   *deeds
+	sockets sockets.Network // Nil for the system's.
 	// retire ends this identity.
 	retire context.CancelFunc
 	tasks  sync.WaitGroup
@@ -79,7 +81,7 @@ func (s *stranger) join(ctx context.Context, layer home.Part, prepare func(*guis
 	}
 	config := p2p.Config{
 		ChainID: s.ChainID, Layer: string(layer), Identity: identity(s.number), TestNetwork: true,
-		Listen: listener.Bind, Advertise: listener.Advertise, PeersTarget: peersTarget,
+		Listen: listener.Bind, Advertise: listener.Advertise, PeersTarget: peersTarget, Sockets: s.sockets,
 	}
 	g := &guise{stranger: s, nodes: map[p2p.PeerID]int{}}
 	for _, target := range s.Targets {

@@ -16,6 +16,7 @@ import (
 	"github.com/libp2p/go-libp2p/p2p/security/noise"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 )
 
 const (
@@ -67,7 +68,11 @@ func (s *stranger) rawHost(layer home.Part) (host.Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	return libp2p.New(libp2p.Identity(key), libp2p.NoListenAddrs, libp2p.DisableMetrics(),
+	transport := libp2p.DefaultTransports
+	if s.sockets != nil {
+		transport = p2p.TransportOver(s.sockets)
+	}
+	return libp2p.New(libp2p.Identity(key), transport, libp2p.NoListenAddrs, libp2p.DisableMetrics(),
 		libp2p.ResourceManager(&network.NullResourceManager{}),
 		libp2p.Security(fmt.Sprintf("/larchmont/%x/%s/noise", [32]byte(s.ChainID), layer), noise.New))
 }

@@ -15,7 +15,9 @@ const (
 // for an answer until it has been written, a turn or memory, it then holds for as long as we like.
 func neverRead(ctx context.Context, s *stranger) {
 	s.besiege(ctx, neverReadConnections, func(conn net.Conn) bool {
-		_ = conn.(*net.TCPConn).SetReadBuffer(1)
+		if socket, isTCP := conn.(*net.TCPConn); isTCP {
+			_ = socket.SetReadBuffer(1)
+		}
 		path, headers := "/v1/blocks/head", ""
 		if rand.N(2) == 0 {
 			path, headers = s.feedPath(), "Accept: text/event-stream\r\n"

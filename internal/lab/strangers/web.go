@@ -22,7 +22,10 @@ const (
 // reports whether the node was seen to read what it sent.
 func (s *stranger) besiege(ctx context.Context, connections int, use func(conn net.Conn) (read bool)) {
 	targets := slices.DeleteFunc(slices.Clone(s.Targets), func(t Target) bool { return t.API == "" })
-	dialer := net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(sourceAddress(s.number), 0))}
+	dial := (&net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(sourceAddress(s.number), 0))}).DialContext
+	if s.sockets != nil {
+		dial = s.sockets.DialContext
+	}
 	for len(targets) > 0 && ctx.Err() == nil {
 		target := targets[rand.N(len(targets))]
 		siege, lift := context.WithTimeout(ctx, siegeLasts)
@@ -30,11 +33,13 @@ func (s *stranger) besiege(ctx context.Context, connections int, use func(conn n
 		for i := 0; i < connections && sleep(siege, dialGap); i++ {
 			callers.Go(func() {
 				for ok := true; ok; ok = sleep(siege, redialAfter) {
-					conn, err := dialer.DialContext(siege, "tcp", target.API)
+					conn, err := dial(siege, "tcp", target.API)
 					if err != nil {
 						continue
 					}
-					_ = conn.(*net.TCPConn).SetLinger(0) // Or the machine would run out of ports.
+					if socket, isTCP := conn.(*net.TCPConn); isTCP {
+						_ = socket.SetLinger(0) // Or the machine would run out of ports.
+					}
 					stop := context.AfterFunc(siege, func() { _ = conn.Close() })
 					if use(conn) {
 						s.note(target.Node, "connections answered")
