@@ -1,6 +1,6 @@
 // Command waitstages says where the wait of a rehearsal went, from its record alone.
 //
-//	go run -C experiments/waitstages . [-blocks] /ABSOLUTE/OUT...
+//	go run -C experiments/waitstages . [-blocks] [-from 140s -until 170s] /ABSOLUTE/OUT...
 //
 // journal/where-the-wait-goes.md explains the stages.
 package main
@@ -33,12 +33,15 @@ var stageNames = []string{"youngest", "interval", "build", "spread", "notarize",
 
 func main() {
 	perBlock := flag.Bool("blocks", false, "print a line for each block too")
+	from := flag.Duration("from", 0, "see -until")
+	until := flag.Duration("until", 0, "list what was signed between -from and this long after the terminal block")
 	flag.Parse()
 	for _, dir := range flag.Args() {
 		r, err := record.Load(dir)
 		if err != nil {
 			log.Fatal(err)
 		}
+		timeline(r, *from, *until)
 		report(filepath.Base(dir), r, *perBlock)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/driver"
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
 )
@@ -134,7 +135,9 @@ func (s *Syncer) isAhead(view *driver.View, status *peers.Status) bool {
 	case view.Syncing == "" && status.HeadHeight == view.TopHeight+1:
 		return false // Gossip is bringing that block.
 	default:
-		return order > 0 || order == 0 && status.HeadHeight > view.Head.Height
+		// After a cut, the chain that wins is not always the longer.
+		heavier := core.Weight(status.HeadHeight, status.OpenerRank) > core.Weight(view.Head.Height, view.OpenerRank)
+		return order > 0 || order == 0 && heavier
 	}
 }
 

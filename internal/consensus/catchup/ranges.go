@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -41,6 +42,11 @@ func (s *Syncer) follow(ctx context.Context, lead claim) (err error) {
 		s.progress.begin("beacon blocks", from-1, max(from, goal))
 		pull := rangePull{Syncer: s, lead: lead, next: from, size: rangeFirst, inFlight: rangesInFlightMin}
 		return pull.run(ctx)
+	}
+	// If we lack the landmark, the chains part near the finalized block, and two round trips would only show that.
+	landmark := lead.status.Landmark
+	if !landmark.IsZero() && lead.status.FinalizedHeight+core.LandmarkDistance < highest && s.config.Store.Link(landmark) == nil {
+		highest = lowest
 	}
 	if err = pull(highest); errors.Is(err, errUnconnected) && lowest < highest {
 		if lowest, err = s.findFork(ctx, lead, lowest, highest); err == nil {

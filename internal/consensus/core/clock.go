@@ -112,7 +112,8 @@ func (c *Core) confirmClock(slot beacon.Slot) (agrees bool) {
 		return false
 	}
 	if !t.confirmed {
-		c.voter.proposeFrom = slot + 1
+		// After a blackout all nodes get here at about the same time, however far apart they started.
+		c.voter.proposeFrom, c.head.readyIn = slot+1, c.turn
 	}
 	t.confirmed, t.jumpedMs, t.holdUntilMs = true, 0, 0
 	return true

@@ -8,6 +8,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // Config is what a core is told once.
@@ -144,12 +145,20 @@ func (c *Core) learnSets() {
 	c.voter.signers = c.verifier.Newest().Pick(c.config.Keys)
 }
 
+// LandmarkDistance is a few more blocks than are unfinalized while all is well. When the network is cut in two, its
+// chains part below that height.
+const LandmarkDistance = 8
+
 // Status is a view of the core for peers and operators. What it points to is immutable.
 type Status struct {
 	Position  beacon.Position
 	Highest   *beacon.Vote // The certificate that gave Position; nil at first.
 	Head      beacon.Header
 	HeadState *registry.State
+	// OpenerRank is that of the block that opened the head's position.
+	OpenerRank beacon.Rank
+	// Landmark is the head chain's block [LandmarkDistance] above the finalized one, or zero if there is none.
+	Landmark  wire.Hash
 	Finalized Checkpoint
 	// Voting is false while rule 12 ("Starting") holds back this node's notarize votes.
 	Voting bool
@@ -160,7 +169,13 @@ type Status struct {
 
 // Status reports the state that the last step left.
 func (c *Core) Status() Status {
+	var landmark wire.Hash
+	for _, n := range c.head.span(c.tree.root.header.Height+LandmarkDistance, 1) {
+		landmark = n.hash
+	}
 	return Status{
+		OpenerRank: c.head.openerRank, Landmark: landmark,
+
 		Position:  c.certificates.position,
 		Highest:   c.certificates.highest,
 		Head:      c.head.header,

@@ -46,10 +46,14 @@ func (c *Core) better(a, b *node) bool {
 	) > 0
 }
 
-// weight is a chain's height, less a few blocks for each rank of its latest opener. By height alone, a backup
-// could beat the first rank with one filler, since honest proposers add none while they expect a notarization.
-// By rank alone, a first rank could undo any length of chain by publishing late.
-func (n *node) weight() int64 { return int64(n.header.Height) - blocksPerRank*int64(n.openerRank) }
+// Weight orders two chains at one position. It is a chain's height, less a few blocks for each rank of its latest
+// opener. By height alone, a backup could beat the first rank with one filler, since honest proposers add none while
+// they expect a notarization. By rank alone, a first rank could undo any length of chain by publishing late.
+func Weight(height uint64, openerRank beacon.Rank) int64 {
+	return int64(height) - blocksPerRank*int64(openerRank)
+}
+
+func (n *node) weight() int64 { return Weight(n.header.Height, n.openerRank) }
 
 // best returns the best block that passes a test, keeping the incumbent on a tie. If none passes,
 // it is the finalized block. Every ancestor of a block that passes must pass.
@@ -67,11 +71,12 @@ func (c *Core) best(incumbent *node, passes func(*node) bool) *node {
 
 // chooseHead applies rule 4 ("Head") twice: to what is validated, and to what might still be. A pending
 // branch is left out of both, so that a made-up terminal block cannot hide a real one (rule 14, "Handoff").
-// So are blocks that were taken under a fast clock and whose slots have yet to begin (rule 16, "Clocks").
+// So are blocks that were taken under a fast clock and whose slots have yet to begin (rule 16, "Clocks"), and
+// backups' blocks that are not due.
 func (c *Core) chooseHead() {
 	defer c.startWindows(c.head)
-	c.head = c.best(c.head, func(n *node) bool { return n.validated && c.begun(n.header.Slot) })
-	c.wanted = c.best(c.wanted, func(n *node) bool { return !n.waiting && !n.invalid && c.begun(n.header.Slot) })
+	c.head = c.best(c.head, func(n *node) bool { return n.validated && c.begun(n.header.Slot) && c.isDue(n) })
+	c.wanted = c.best(c.wanted, func(n *node) bool { return !n.waiting && !n.invalid && c.begun(n.header.Slot) && c.isDue(n) })
 	if !c.better(c.wanted, c.head) {
 		c.wanted = c.head
 	}

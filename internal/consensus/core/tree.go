@@ -33,6 +33,8 @@ type node struct {
 	// next is the position that a child would have had when this was last the head, and readyIn since when.
 	next    beacon.Position
 	readyIn beacon.Turn
+	// due says that a backup's opener has had its turn. Windows can widen afterwards, and it stays so.
+	due bool
 
 	parent   *node
 	children []*node

@@ -143,6 +143,22 @@ func (c *Core) dueTurn(opener *node) beacon.Turn {
 	return turn
 }
 
+// isDue reports whether the opener of n's position has had its turn here, or is notarized. Until then it must not
+// be the head. Proposers build only on the head, so the ranks before it would make no block, while everyone waited
+// out their windows before voting.
+func (c *Core) isDue(n *node) bool {
+	opening := n.opening()
+	opener := c.tree.nodes[opening.Block]
+	if opener == nil || opener.due || opener.header.Rank <= beacon.FirstRank || c.certificates.notarization(opening) != nil {
+		return true
+	}
+	turn := c.dueTurn(opener)
+	if opener.due = c.turn >= turn; !opener.due {
+		c.wakeAt(turn)
+	}
+	return opener.due
+}
+
 // recentVoters is who has signed anything for the newest few slots that anyone has signed for. It goes
 // by the votes' slots and not by the clock, so that nobody comes to look absent while voting has stalled.
 type recentVoters []slotVoters

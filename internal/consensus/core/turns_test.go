@@ -243,3 +243,26 @@ func TestAnOpenerThatCarriesAnotherChainsNotarizationIsNotAdmitted(t *testing.T)
 	}
 	b.wantHead(x)
 }
+
+// Nodes' windows can be seconds apart, as when they start at different times.
+func TestABackupThatIsNotDueHereDoesNotKeepTheFirstRankFromProposing(t *testing.T) {
+	b := newBench(t)
+	x := b.opener(b.genesis, 1)
+	backup := b.early(x, orphanRanksMax)
+	b.atTurn(backup.Header.Turn())
+	b.offer(x, Gossiped)
+	b.vote(signed(notarize(x), 0, 1, 2, 3, 4, 5))
+	b.offer(backup, Gossiped)
+	b.wantHead(x)
+
+	b.hostAll()
+	proposals := b.proposalsUntil(backup.Header.Turn() + 1)
+	if len(proposals) != 1 || proposals[0].Parent != x.Header.Hash() || proposals[0].Rank != beacon.FirstRank {
+		t.Fatalf("proposed %+v", proposals)
+	}
+
+	// If no better block comes, the backup's is taken in its turn.
+	b.atTurn(backup.Header.Turn() + orphanRanksMax)
+	b.judge(backup, Valid)
+	b.wantHead(backup)
+}

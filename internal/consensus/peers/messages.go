@@ -31,8 +31,11 @@ type Status struct {
 	Head            wire.Hash
 	HeadHeight      uint64
 	HeadPosition    beacon.Position
+	OpenerRank      beacon.Rank // Of the block that opened the head's position.
 	FinalizedHeight uint64
-	OldestHeight    uint64 // The lowest block that it can serve.
+	// Landmark is the head chain's block [core.LandmarkDistance] above the finalized one, or zero.
+	Landmark     wire.Hash
+	OldestHeight uint64 // The lowest block that it can serve.
 	// Vouches says that it serves the head, or that its own chosen peers had nothing newer just now.
 	Vouches bool
 	// Certificates are its highest finalization, and the certificate that gave its position.

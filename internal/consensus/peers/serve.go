@@ -85,7 +85,7 @@ func (e *Exchange) ownStatus() *Status {
 		TimeMs: e.config.Clock.NowMs(),
 		Head:   view.Head.Hash(), HeadHeight: view.Head.Height, HeadPosition: view.Head.Position,
 		FinalizedHeight: view.Finalized.Header.Height, OldestHeight: e.oldestServed(),
-		Vouches: e.config.Vouches(),
+		OpenerRank: view.OpenerRank, Landmark: view.Landmark, Vouches: e.config.Vouches(),
 	}
 	// The finalization goes first: one who has it does not sign for the rounds that it has ended.
 	if proof := view.Finalized.Proof; proof != nil {
