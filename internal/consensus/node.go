@@ -184,8 +184,9 @@ func (n *node) openNetwork(ctx context.Context) error {
 		n.collector, err = aggregation.New(aggregation.Config{
 			Host: n.host, BeaconID: n.beaconID, Slots: n.slots, Keys: n.keys,
 			FS: n.FS, Dir: n.Home.DataDir(home.ConsensusPart), Clock: n.Clock, Logger: n.Logger,
-			OnAggregate: func(vote beacon.CheckedVote) { n.driver.Collected(ctx, vote) },
-			OnEvidence:  func(evidence beacon.Evidence) { n.driver.FoundEvidence(ctx, evidence) },
+			Predecessors: n.predecessors,
+			OnAggregate:  func(vote beacon.CheckedVote) { n.driver.Collected(ctx, vote) },
+			OnEvidence:   func(evidence beacon.Evidence) { n.driver.FoundEvidence(ctx, evidence) },
 		})
 	}
 	if err != nil {

@@ -11,8 +11,8 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
-	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
 )
 
 // report is what the engine shows operators of this process.
@@ -44,11 +44,14 @@ func (n *node) report() engineapi.Report {
 	return report
 }
 
+// offsetWorthWarning is two turns. Long before a clock is wrong enough to stop the node, it makes its blocks late.
+const offsetWorthWarning = 500 * time.Millisecond
+
 // clockOffsetWarning is empty unless most of the peers that this node chose report another time. Their
 // word is unproved, so it changes nothing that the node does. It is the only sign of a fast clock, though.
 func (n *node) clockOffsetWarning() string {
 	offset := time.Duration(n.syncer.ClockOffsetMs()) * time.Millisecond
-	if offset.Abs() <= clock.Tolerance {
+	if offset.Abs() <= offsetWorthWarning {
 		return ""
 	}
 	direction := "ahead of"
@@ -56,7 +59,7 @@ func (n *node) clockOffsetWarning() string {
 		direction = "behind"
 	}
 	return fmt.Sprintf("the clock seems to be %v %s its peers': check this machine's time service "+
-		"(timedatectl, chronyc tracking)", offset.Abs().Round(time.Second), direction)
+		"(timedatectl, chronyc tracking)", offset.Abs().Round(100*time.Millisecond), direction)
 }
 
 // warnOfClockOffset logs the warning once a minute while it stands, until ctx ends.
@@ -79,6 +82,10 @@ func (n *node) warnOfClockOffset(ctx context.Context) {
 
 // forecastRounds is half a minute's worth, which leaves the engine time to dial those it gathers from.
 const forecastRounds = 40
+
+func (n *node) predecessors() []bls.PublicKey {
+	return n.driver.Status().Predecessors(n.rules, n.slots.TurnAt(n.Clock.NowMs()), n.driver.Keys())
+}
 
 // nextProposalMs returns about when this node will next open a round, if that is soon.
 func (n *node) nextProposalMs(chain core.Status) uint64 {

@@ -19,7 +19,7 @@ type loop struct {
 	// signer and listing are what the router's roster was made from.
 	signer  *signer
 	listing *listing
-	// protected releases each aggregator's connection.
+	// protected releases each connection that is being kept.
 	protected map[route.Peer]func()
 }
 
@@ -81,7 +81,11 @@ func (l *loop) tick() {
 	l.router.Tick()
 
 	wanted := l.router.Wanted()
-	l.keepConnected(wanted)
+	var predecessors []route.Peer
+	if l.config.Predecessors != nil {
+		predecessors = l.router.HostsOf(l.config.Predecessors())
+	}
+	l.keepConnected(slices.Concat(wanted, predecessors))
 	var neighbours []route.Peer
 	for _, id := range l.config.Host.Peers() {
 		neighbours = append(neighbours, route.Peer(id))
@@ -100,7 +104,7 @@ func (l *loop) tick() {
 	}
 }
 
-// keepConnected keeps connections to exactly these aggregators.
+// keepConnected keeps connections to exactly these hosts.
 func (l *loop) keepConnected(wanted []route.Peer) {
 	for peer, release := range l.protected {
 		if !slices.Contains(wanted, peer) {

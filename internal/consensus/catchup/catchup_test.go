@@ -173,6 +173,21 @@ func TestANodeOnADeepDeadForkFindsTheLiveChain(t *testing.T) {
 	}
 }
 
+func TestAfterACutAShorterChainWithABetterOpenerIsFetchedWithoutASearchForTheFork(t *testing.T) {
+	w := newWorld(t)
+	ours := w.chain().GrowFinal(10).Grow(12)
+	theirs := w.chain().GrowFinal(10)
+	theirs.Slot++
+	theirs.Grow(11)
+	// The test's chains have only first ranks, so the server claims the one rank that is better.
+	s := w.serve(&server{Chain: theirs, claim: func(status *core.Status) { status.OpenerRank = 0 }})
+	c := w.join(ours.Store, nil)
+	p2ptest.Await(t, "the node has the chain", func() bool { return c.store.Link(theirs.Tip().Header.Hash()) != nil })
+	if served := s.served.Load(); served > 11 {
+		t.Errorf("%d blocks were sent, where 11 were lacking", served)
+	}
+}
+
 func TestWhatIsStoredOfARivalChainIsNotFetchedAgain(t *testing.T) {
 	w := newWorld(t)
 	stale := w.chain().GrowFinal(10).Grow(300)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -111,23 +110,6 @@ func (c *Core) Proposal(slot beacon.Slot) (proposal Propose, ours bool) {
 	}
 	proposal = c.proposal(position, rank, slot.FirstTurn())
 	return proposal, slices.Contains(c.config.Keys, proposal.Proposer)
-}
-
-// Forecast lists who would open the next few rounds and when, if each first rank made its block on time.
-func (s Status) Forecast(rules registry.Rules, now beacon.Turn, rounds int) []Opening {
-	openings, position, turn := make([]Opening, rounds), s.Head.Position, s.Head.Turn()
-	for i := range openings {
-		position, turn = position.NextRound(), max(turn+openerGapTurns, now)
-		duty := beacon.Duty{Slot: turn.Slot(), Position: position, Rank: beacon.FirstRank}
-		openings[i] = Opening{Proposer: s.HeadState.Proposer(rules, duty), Turn: turn}
-	}
-	return openings
-}
-
-// Opening is one line of a [Status.Forecast].
-type Opening struct {
-	Proposer bls.PublicKey
-	Turn     beacon.Turn
 }
 
 // Terminal returns the first of the engine's terminal blocks that a transition payload in this slot
