@@ -22,8 +22,8 @@ const (
 	batchTransfers = 500
 	// batchesMax are under way at once. With a wait of 3 s that is over 2,500 payments a second.
 	batchesMax = 16
-	// batchHedgeDelay is how long a node that has taken a batch has it to itself. It is longer than
-	// the usual wait, so that the other nodes are not given every batch as well.
+	// batchHedgeDelay is how long a node that has taken a batch has it to itself, if it is never silent for
+	// [hedgeDelay]. It is longer than the usual wait, so that the other nodes are not given every batch as well.
 	batchHedgeDelay = 6 * time.Second
 	// batchPause is the least time between two calls to one node about one batch, as a busy node asks.
 	batchPause    = time.Second
@@ -74,6 +74,7 @@ type member struct {
 	closed atomic.Bool
 }
 
+// A memberReport with no member is only a sign of life.
 type memberReport struct {
 	*member
 	report
@@ -99,12 +100,14 @@ func (c *Client) sendBatch(ctx context.Context, batch []*member, done func(*memb
 		}
 	}
 
-	silence, hedge, patience := time.After(hedgeDelay), time.After(batchHedgeDelay), time.After(refusalPatience)
+	silence, hedge, patience := time.NewTimer(hedgeDelay), time.After(batchHedgeDelay), time.After(refusalPatience)
 	for start(1); open > 0 && ctx.Err() == nil; {
 		var changed []*member
 		select {
 		case r := <-reports:
-			if silence = nil; r.status.Final {
+			if silence.Reset(hedgeDelay); r.member == nil {
+				continue
+			} else if r.status.Final {
 				c.prefer(r.report.index)
 				finish(r.member, Result{Status: r.status})
 			} else if ctx.Err() == nil { // A call that we cut short would hide what the node really said.
@@ -114,7 +117,7 @@ func (c *Client) sendBatch(ctx context.Context, batch []*member, done func(*memb
 			if r.err != nil {
 				start(len(order))
 			}
-		case <-silence:
+		case <-silence.C:
 			start(len(order))
 		case <-hedge:
 			start(len(order))
@@ -174,7 +177,8 @@ func (c *Client) submitBatch(
 	for n, m := range open {
 		transfers[n] = m.transfer
 	}
-	return c.nodes[i].SubmitBatch(ctx, transfers, pollWait, !c.trusting, func(event rest.BatchEvent) {
+	alive := func() { tell(nil, rest.TransferStatus{}, nil) }
+	return c.nodes[i].streamBatch(ctx, transfers, pollWait, !c.trusting, alive, func(event rest.BatchEvent) {
 		switch m := open[event.Index]; {
 		case m.closed.Load():
 		case event.Problem != nil:
@@ -190,6 +194,14 @@ func (c *Client) submitBatch(
 // wait. Each is the node's word, but its index is in range and it has a status or a problem.
 func (n Node) SubmitBatch(
 	ctx context.Context, transfers []ledger.Transfer, wait time.Duration, receipts bool, each func(rest.BatchEvent),
+) error {
+	return n.streamBatch(ctx, transfers, wait, receipts, func() {}, each)
+}
+
+// streamBatch also calls alive for each of the comments with which a node fills a silence.
+func (n Node) streamBatch(
+	ctx context.Context, transfers []ledger.Transfer, wait time.Duration, receipts bool,
+	alive func(), each func(rest.BatchEvent),
 ) error {
 	body, err := json.Marshal(rest.Batch{Transfers: transfers})
 	if err != nil {
@@ -208,6 +220,8 @@ func (n Node) SubmitBatch(
 	for left := 2 * len(transfers); lines.Scan(); {
 		if lines.Text() == "event: "+rest.EventProblem {
 			return errors.New("it ended the stream early")
+		} else if lines.Text() == ":" {
+			alive()
 		}
 		if data, found := bytes.CutPrefix(lines.Bytes(), []byte("data:")); found {
 			var e rest.BatchEvent

@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -31,6 +33,28 @@ func batching(answer func(ledger.Transfer) any) fake {
 			}
 		}
 		return events
+	}}
+}
+
+// holding takes a batch, shows signs of life for a while, and then freezes.
+func (v vectors) holding(lively time.Duration) fake {
+	taking := batching(func(t ledger.Transfer) any {
+		return rest.TransferStatus{ID: t.ID(v.Network.ChainID()), Status: rest.Pending}
+	})
+	return fake{answer: func(r *http.Request) any {
+		events, _ := taking.answer(r).([]rest.BatchEvent)
+		stream, w := io.Pipe()
+		context.AfterFunc(r.Context(), func() { _ = w.Close() })
+		go func() {
+			for _, event := range events {
+				data, _ := json.Marshal(event)
+				_, _ = fmt.Fprintf(w, "data: %s\n\n", data)
+			}
+			for ; lively > 0 && sleep(r.Context(), time.Second/2); lively -= time.Second / 2 {
+				_, _ = io.WriteString(w, ":\n\n")
+			}
+		}()
+		return stream
 	}}
 }
 
@@ -69,10 +93,10 @@ func TestABatchIsFinalOnlyOnProofAndOneHonestNodeIsEnough(t *testing.T) {
 			}
 		}
 
-		holding := batching(func(t ledger.Transfer) any {
-			return rest.TransferStatus{ID: t.ID(v.Network.ChainID()), Status: rest.Pending}
-		})
-		for cost, others := range map[time.Duration][]fake{0: liars[:2], hedgeDelay: {{}}, batchHedgeDelay: {holding}} {
+		for cost, others := range map[time.Duration][]fake{
+			0: liars[:2], hedgeDelay: {{}}, time.Second + hedgeDelay: {v.holding(time.Second)},
+			batchHedgeDelay: {v.holding(pollWait)},
+		} {
 			c, began := v.connect(t, nil, append(slices.Clone(others), v.provingAll())...), time.Now()
 			results := settleAll(ctx, t, c, v.Valid[0].Transfer, v.Valid[1].Transfer, v.Valid[2].Transfer)
 			for i, r := range results {
@@ -80,7 +104,7 @@ func TestABatchIsFinalOnlyOnProofAndOneHonestNodeIsEnough(t *testing.T) {
 					t.Errorf("transfer %d: %+v", i, r)
 				}
 			}
-			if time.Since(began) > cost {
+			if time.Since(began) != cost {
 				t.Errorf("it took %s on the fake clock, and should take %s", time.Since(began), cost)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -37,7 +38,7 @@ func readVectors(t *testing.T) (v vectors) {
 // fake is a node in memory.
 type fake struct {
 	status func(*rest.Status) // Optional.
-	// answer returns a problem, a run, events, or anything else to be sent as JSON. If it is nil, the node is frozen.
+	// answer returns a problem, a run, events, a stream, or anything else to be sent as JSON. If it is nil, the node is frozen.
 	answer func(*http.Request) any
 }
 
@@ -74,6 +75,8 @@ func (f fakes) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	if run, ok := answer.(*rest.Run); ok {
 		_, _ = w.Write(wire.MustMarshal(run))
+	} else if stream, ok := answer.(io.ReadCloser); ok {
+		return &http.Response{StatusCode: http.StatusOK, Body: stream}, nil
 	} else if events, ok := answer.([]rest.BatchEvent); ok {
 		for _, event := range events {
 			data, _ := json.Marshal(event)

@@ -120,6 +120,9 @@ func (s *Server) resultOf(q *inquiry) rest.BatchResult {
 
 // streamResults ends with a comment, which is the heartbeat when there are no results.
 func (s *Server) streamResults(c *call, inquiries []*inquiry) error {
+	if len(inquiries) == 0 {
+		return c.sendEvents([]byte(":\n\n"))
+	}
 	var text []byte
 	err := c.UrgentTurn(c.r.Context(), func() error {
 		for _, q := range inquiries {

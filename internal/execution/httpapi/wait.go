@@ -15,6 +15,9 @@ const (
 	waitMax = 5 * time.Minute
 	// heartbeatInterval is well below the time after which proxies drop a silent connection.
 	heartbeatInterval = 15 * time.Second
+	// pulseInterval is how often a batch's stream shows a sign of life. The libraries turn to other nodes
+	// after three times as long a silence.
+	pulseInterval = 500 * time.Millisecond
 	// transfersPerTurn keeps each turn of a batch to a few milliseconds.
 	transfersPerTurn = 64
 )
@@ -75,13 +78,24 @@ func (s *Server) await(c *call, poll longPoll, open []*inquiry, report func([]*i
 	}
 	w := s.watches.add(slices.Clone(open), poll.readAfter)
 	defer s.watches.remove(w)
-	for last := false; !last && len(open) > 0; {
-		left, all := poll.wait-time.Since(poll.arrived), true
+	var pulse <-chan time.Time
+	if report != nil {
+		pulse = time.Tick(pulseInterval)
+	}
+	lookAtAll := time.NewTimer(0)
+	defer lookAtAll.Stop()
+	for last, all := false, true; !last && len(open) > 0; {
+		if all {
+			lookAtAll.Reset(min(poll.wait-time.Since(poll.arrived), heartbeatInterval))
+		}
+		all = true
 		select {
 		case <-w.woken:
 			all = false
-		case <-time.After(min(left, heartbeatInterval)):
-			last = left <= heartbeatInterval
+		case <-pulse:
+			all = false
+		case <-lookAtAll.C:
+			last = time.Since(poll.arrived) >= poll.wait
 		case <-s.stopping:
 			last = true
 		case <-c.r.Context().Done():

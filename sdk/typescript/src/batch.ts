@@ -11,7 +11,7 @@ import { checkTransfer } from "./transfer.js";
 const BATCH_TRANSFERS = 500;
 /** How many batches are under way at once. */
 const BATCHES_MAX = 16;
-/** How long a node that has taken a batch has it to itself: longer than the usual wait, to spare the others. */
+/** How long a node that has taken a batch has it to itself, if it never falls silent: longer than the usual wait. */
 const BATCH_HEDGE_DELAY_MS = 6000;
 /** The least time between two calls to one node about one batch, as a busy node asks. */
 const BATCH_PAUSE_MS = 1000;
@@ -69,7 +69,7 @@ class Batch {
   /** The preferred node's time to itself. */
   readonly #head = new Deadline(HEDGE_DELAY_MS);
   readonly #over = new Deadline(Infinity);
-  #silent = true;
+  readonly #beganMs = performance.now();
   #patient = true;
 
   constructor(
@@ -102,9 +102,9 @@ class Batch {
       try {
         await this.nodes.usable(node, this.#calls.signal);
         for await (const event of submit(node, members, this.verifier !== undefined, this.#calls.signal)) {
-          if (this.#silent && !this.#head.signal.aborted) this.#head.reset(BATCH_HEDGE_DELAY_MS);
-          this.#silent = false;
-          await this.#hear(node, members[event.index]!, event);
+          const leftMs = this.#beganMs + BATCH_HEDGE_DELAY_MS - performance.now();
+          if (!this.#head.signal.aborted) this.#head.reset(Math.max(0, Math.min(HEDGE_DELAY_MS, leftMs)));
+          if (event) await this.#hear(node, members[event.index]!, event);
         }
       } catch (error) {
         for (const member of members) this.#fail(node, member, error);
@@ -146,7 +146,10 @@ class Batch {
   }
 }
 
-/** Makes one call, and yields its events. Each is the node's word, but its index is in range. */
+/**
+ * Makes one call, and yields its events. Each is the node's word, but its index is in range. A node fills a
+ * silence with comments, so it also yields nothing for whatever else arrives, as a sign of life.
+ */
 async function* submit(node: Node, members: Member[], receipts: boolean, signal: AbortSignal) {
   const path = `/v1/transfers/batch?wait=${POLL_WAIT_MS}ms&receipt=${receipts}`;
   const body = JSON.stringify({ transfers: members.map(({ transfer }) => transfer) });
@@ -155,6 +158,7 @@ async function* submit(node: Node, members: Member[], receipts: boolean, signal:
   let left = 2 * members.length;
   for await (const text of node.stream(path, POLL_WAIT_MS + ANSWER_TIMEOUT_MS, signal, body)) {
     parser.feed(text);
+    yield undefined;
     for (const message of arrived.splice(0)) {
       ensure(message.event !== "problem", "it ended the stream early");
       const event = JSON.parse(message.data) as BatchEvent;

@@ -171,6 +171,17 @@ test("a batch is final only on proof, one honest node is enough, and an empty wa
   assert.deepEqual(told, [0, 2, 3, 1]);
 });
 
+test("a node that takes a batch and then freezes has it to itself only until its silence is noticed", async () => {
+  const taken = `data: ${JSON.stringify({ index: 0, status: { id: applied.id, status: "pending", final: false } })}\n\n`;
+  const freezing: Script = {
+    answer: () => new Response(new ReadableStream({ start: (body) => body.enqueue(new TextEncoder().encode(taken)) })),
+  };
+  const { client } = connect({ freezing, honest: batching({ answer: reject(applied) }) });
+  // A node that went on showing signs of life would have it for six seconds.
+  const [outcome] = await client.settleAll([applied.transfer], { timeoutMs: 5500 });
+  assert.equal(outcome?.status, "finalized");
+});
+
 test("a support desk is shown only what is true", async () => {
   const { id, block } = applied;
   const desk = (transfer: sdk.Transfer): Script => ({
