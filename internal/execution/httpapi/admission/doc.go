@@ -3,7 +3,7 @@
 //
 // A client is an IPv4 address or an IPv6 /48. There are two things to share, and one rule for each.
 // Whoever has one IPv4 address often has the 255 beside it, so each rule is applied first between
-// subnets (/24), and then between the clients of the subnet that it picks.
+// subnets (/24, or /32 in IPv6), and then between the clients of the subnet that it picks.
 //
 // Memory (memory.go). Every connection is charged for what it makes the process hold: its buffers,
 // the request that it has sent, and the answer that it has yet to read. When the sum passes the

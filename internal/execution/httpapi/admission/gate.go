@@ -30,6 +30,8 @@ const (
 	ipv6SiteBits = 48
 	// ipv4SubnetBits is the smallest block that can be routed, and so the usual one to own or rent.
 	ipv4SubnetBits = 24
+	// ipv6SubnetBits is what a registry gives a provider, who can then call from 65,536 sites.
+	ipv6SubnetBits = 32
 )
 
 // Config is the operator's choices.
@@ -72,7 +74,7 @@ type client struct {
 	chores   timeShare
 }
 
-// subnet is what the clients of one subnet are using together. An IPv6 client is a subnet of its own.
+// subnet is what the clients of one subnet are using together.
 type subnet struct {
 	memory subnetMemory
 	time   subnetTime
@@ -149,9 +151,11 @@ func (g *Gate) clientAt(address netip.Addr) *client {
 }
 
 func (g *Gate) subnetAt(address netip.Addr) *subnet {
-	if address.Is4() {
-		address = netip.PrefixFrom(address, ipv4SubnetBits).Masked().Addr()
+	bits := ipv4SubnetBits
+	if address.Is6() {
+		bits = ipv6SubnetBits
 	}
+	address = netip.PrefixFrom(address, bits).Masked().Addr()
 	fresh := new(subnet)
 	if known, found, _ := g.subnets.PeekOrAdd(address, fresh); found {
 		return known
