@@ -104,6 +104,32 @@ func (c *Client) FinalBlock(ctx context.Context, height uint64) (*ledger.Block, 
 	})
 }
 
+// FinalBlocks is a source of proved blocks. A [Client] is one.
+type FinalBlocks interface {
+	FinalBlock(ctx context.Context, height uint64) (*ledger.Block, error)
+}
+
+// LastBefore returns the highest block, up to a finalized height, that is timed before at. If there is none it
+// returns height 0 with no hash. If the nodes have pruned that block, the error is their refusal.
+func LastBefore(ctx context.Context, source FinalBlocks, at time.Time, height uint64) (rest.BlockRef, error) {
+	found, pruned := rest.BlockRef{View: rest.ViewFinalized}, error(nil)
+	for low, high := uint64(0), height; low < high; {
+		middle := (low + high + 1) / 2
+		switch block, err := source.FinalBlock(ctx, middle); {
+		case hasCode(err, rest.CodeHistoryUnavailable):
+			low, pruned = middle, err // The answer may yet be among the later blocks.
+		case err != nil:
+			return found, err
+		case int64(block.Header.TimeMs) < at.UnixMilli():
+			low, pruned = middle, nil
+			found.Height, found.Hash, found.TimeMs = middle, block.Header.Hash(), block.Header.TimeMs
+		default:
+			high = middle - 1
+		}
+	}
+	return found, pruned
+}
+
 // FollowBlocks calls visit with every finalized block from a height on, in order and once, a few at a
 // time. It returns when ctx ends, visit fails, or every upgraded node says that it lacks the history.
 //

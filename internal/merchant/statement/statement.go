@@ -11,9 +11,9 @@ package statement
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -75,7 +75,7 @@ func Fetch(
 	for i, node := range nodes {
 		calls.Go(func() {
 			drafts[i].url = node.URL
-			drafts[i].err = b.draft(drafting, node, &drafts[i].Statement)
+			drafts[i].err = b.draft(drafting, node, &drafts[i])
 		})
 	}
 	calls.Wait()
@@ -90,23 +90,35 @@ type books struct {
 	proved           map[uint64][]rest.FeedEntry // By height.
 }
 
-// draft is one node's word for a statement.
+// draft is one node's word for a statement, without its rows. Of those it keeps only a mention each,
+// so a liar's million rows cost 40 MB however large they were. The true rows are in the proved blocks.
 type draft struct {
 	Statement
-	url string
-	err error
+	mentions []mention
+	url      string
+	err      error
+}
+
+type mention struct {
+	height uint64
+	entry  wire.Hash
+}
+
+func mentionOf(entry *rest.FeedEntry) mention {
+	text, _ := json.Marshal(entry) // The shapes of package rest cannot fail.
+	return mention{height: entry.Block.Height, entry: wire.Sum("", text)}
 }
 
 // choose returns the longest draft whose rows are all true. An honest node's has every true row.
 func (b *books) choose(ctx context.Context, drafts []draft) (*Statement, error) {
-	slices.SortStableFunc(drafts, func(x, y draft) int { return cmp.Compare(len(y.Rows), len(x.Rows)) })
+	slices.SortStableFunc(drafts, func(x, y draft) int { return cmp.Compare(len(y.mentions), len(x.mentions)) })
 	var best *draft
 	var leftOut error
 	for i := range drafts {
 		d := &drafts[i]
 		if d.err == nil {
 			// A block that cannot be fetched is no reason to fall back on a shorter draft.
-			if allTrue, err := b.prove(ctx, d.Rows); err != nil {
+			if allTrue, err := b.prove(ctx, d.mentions); err != nil {
 				return nil, err
 			} else if !allTrue {
 				d.err = errors.New("it lists entries that the finalized blocks do not hold")
@@ -116,9 +128,9 @@ func (b *books) choose(ctx context.Context, drafts []draft) (*Statement, error) 
 		case d.err != nil:
 		case best == nil:
 			best = d
-		case len(d.Rows) < len(best.Rows):
+		case len(d.mentions) < len(best.mentions):
 			d.err = errors.New("it omits finalized entries")
-		case d.Opening != best.Opening || !reflect.DeepEqual(d.Rows, best.Rows):
+		case d.Opening != best.Opening || !slices.Equal(d.mentions, best.mentions):
 			return nil, fmt.Errorf("%s and %s disagree, with opening balances of %s and %s; one of them is wrong, "+
 				"so name only nodes that you trust", best.url, d.url, best.Opening.Balance, d.Opening.Balance)
 		}
@@ -129,15 +141,28 @@ func (b *books) choose(ctx context.Context, drafts []draft) (*Statement, error) 
 	if best == nil {
 		return nil, leftOut
 	}
-	best.LeftOut = leftOut
+	best.Rows, best.LeftOut = b.rowsOf(best), leftOut
 	return &best.Statement, nil
 }
 
-// prove reports whether the rows are, for each block that they name, exactly that block's entries.
-func (b *books) prove(ctx context.Context, rows []Row) (bool, error) {
+// rowsOf takes a draft that has been proved.
+func (b *books) rowsOf(d *draft) (rows []Row) {
+	for balance := d.Opening.Balance; len(rows) < len(d.mentions); {
+		for _, entry := range b.proved[d.mentions[len(rows)].height] {
+			row := rowOf(b.address, entry)
+			balance += row.Credit - row.Debit
+			row.Balance = balance
+			rows = append(rows, row)
+		}
+	}
+	return rows
+}
+
+// prove reports whether the mentions are, for each block that they name, exactly that block's entries.
+func (b *books) prove(ctx context.Context, mentions []mention) (bool, error) {
 	wanted := func(a ledger.Address) bool { return a == b.address }
-	for last := b.opening.Height; len(rows) > 0; {
-		height := rows[0].Block.Height
+	for last := b.opening.Height; len(mentions) > 0; {
+		height := mentions[0].height
 		if height <= last {
 			return false, nil
 		}
@@ -151,23 +176,23 @@ func (b *books) prove(ctx context.Context, rows []Row) (bool, error) {
 			}
 		}
 		entries := b.proved[height]
-		same := func(row Row, entry rest.FeedEntry) bool { return reflect.DeepEqual(row.FeedEntry, entry) }
-		if len(entries) == 0 || !slices.EqualFunc(rows[:min(len(entries), len(rows))], entries, same) {
+		same := func(m mention, entry rest.FeedEntry) bool { return m == mentionOf(&entry) }
+		if len(entries) == 0 || !slices.EqualFunc(mentions[:min(len(entries), len(mentions))], entries, same) {
 			return false, nil
 		}
-		rows, last = rows[len(entries):], height
+		mentions, last = mentions[len(entries):], height
 	}
 	return true, nil
 }
 
-func (b *books) draft(ctx context.Context, node client.Node, s *Statement) (err error) {
-	if s.Closing, err = b.balance(ctx, node, b.closing); err != nil {
+func (b *books) draft(ctx context.Context, node client.Node, d *draft) (err error) {
+	if d.Closing, err = b.balance(ctx, node, b.closing); err != nil {
 		return err
 	}
-	if s.Opening, err = b.balance(ctx, node, b.opening); err != nil {
+	if d.Opening, err = b.balance(ctx, node, b.opening); err != nil {
 		return err
 	}
-	balance := s.Opening.Balance
+	balance := d.Opening.Balance
 	page := rest.Feed{NextCursor: client.Cursor{Height: b.opening.Height + 1}.String(), HasMore: b.opening != b.closing}
 	for page.HasMore {
 		if page, err = node.Feed(ctx, b.address, page.NextCursor); err != nil {
@@ -180,15 +205,14 @@ func (b *books) draft(ctx context.Context, node client.Node, s *Statement) (err 
 			}
 			row := rowOf(b.address, entry)
 			balance += row.Credit - row.Debit
-			row.Balance = balance
-			if s.Rows = append(s.Rows, row); len(s.Rows) > rowsMax {
+			if d.mentions = append(d.mentions, mentionOf(&entry)); len(d.mentions) > rowsMax {
 				return fmt.Errorf("it lists over %d entries; ask for a shorter period", rowsMax)
 			}
 		}
 	}
-	if balance != s.Closing.Balance {
+	if balance != d.Closing.Balance {
 		return fmt.Errorf("its entries lead to a balance of %s, but its closing balance is %s; try another node",
-			balance, s.Closing.Balance)
+			balance, d.Closing.Balance)
 	}
 	return nil
 }
@@ -253,28 +277,15 @@ func (b *books) findEnds(ctx context.Context, period Period, patience time.Durat
 
 // lastBefore returns the highest block up to the closing one that is timed before at, or else genesis.
 func (b *books) lastBefore(ctx context.Context, at time.Time) (rest.BlockRef, error) {
-	found, pruned := rest.BlockRef{View: rest.ViewFinalized}, error(nil)
-	for low, high := uint64(0), b.closing.Height; low < high; {
-		middle := (low + high + 1) / 2
-		switch block, err := b.label(ctx, middle); {
-		case hasCode(err, rest.CodeHistoryUnavailable):
-			low, pruned = middle, err // The answer may yet be among the later blocks.
-		case err != nil:
-			return found, err
-		case int64(block.TimeMs) < at.UnixMilli():
-			low, found, pruned = middle, block, nil
-		default:
-			high = middle - 1
-		}
-	}
-	if found.Height == 0 && pruned == nil {
+	found, err := client.LastBefore(ctx, b.source, at, b.closing.Height)
+	if found.Height == 0 && err == nil {
 		first, err := b.source.FinalBlock(ctx, 1)
 		if err != nil {
 			return found, err
 		}
 		found.Hash = first.Header.Parent
 	}
-	return found, pruned
+	return found, err
 }
 
 func (b *books) label(ctx context.Context, height uint64) (rest.BlockRef, error) {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"reflect"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -188,5 +189,24 @@ func TestTheCSVHasBothBalancesAndMemosAsTextButNoFormulas(t *testing.T) {
 		if text := plainText([]byte(memo)); text != "" {
 			t.Errorf("%q was shown as text", text)
 		}
+	}
+}
+
+func TestALiarsRowsAreNotKept(t *testing.T) {
+	server := httptest.NewServer(node{edits: func(e *rest.FeedEntry) { e.Memo = make([]byte, 1<<20) }})
+	defer server.Close()
+	b := books{address: shop, opening: rest.BlockRef{Height: 1}, closing: rest.BlockRef{Height: 7}}
+	var d draft
+	live := func() int64 {
+		var memory runtime.MemStats
+		runtime.GC()
+		runtime.GC() // The second frees what pools held.
+		runtime.ReadMemStats(&memory)
+		return int64(memory.HeapAlloc)
+	}
+	before := live()
+	err := b.draft(t.Context(), client.Node{URL: server.URL}, &d)
+	if kept := live() - before; err != nil || len(d.mentions) != 6 || kept > 3<<20 {
+		t.Errorf("%d rows with a megabyte each take %d bytes: %v", len(d.mentions), kept, err)
 	}
 }

@@ -29,6 +29,9 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
+// clockSlack is how far ahead this machine's clock may be.
+const clockSlack = time.Hour
+
 // Subscription sends one account's events to one URL. Accounts may share a URL.
 type Subscription struct {
 	Account ledger.Address `json:"account"`
@@ -39,6 +42,7 @@ type Subscription struct {
 
 // Feed is where proved blocks come from. A [client.Client] is one.
 type Feed interface {
+	client.FinalBlocks
 	ChainID() wire.Hash
 	Resolve(ctx context.Context, cursor string) (client.Cursor, error)
 	FollowBlocks(ctx context.Context, height uint64, visit func([]ledger.Block) error) error
@@ -61,6 +65,8 @@ type position struct {
 	Cursor  string    `json:"cursor"`
 	// Queued is how many events had ever been queued. A queue that counts fewer has lost some.
 	Queued uint64 `json:"queued"`
+	// NowMs is when the cursor was fixed as "now", until a block after it has been read.
+	NowMs int64 `json:"now_ms,omitempty"`
 }
 
 // Run delivers until ctx ends.
@@ -88,6 +94,7 @@ type follower struct {
 	Config
 	events     *queue
 	dispatcher *dispatcher
+	nowMs      int64 // As in the cursor file.
 }
 
 func (f *follower) run(ctx context.Context) error {
@@ -95,6 +102,20 @@ func (f *follower) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err = f.follow(ctx, from, chainID); !errors.Is(err, client.ErrHistoryMissing) || f.nowMs == 0 {
+		return err
+	}
+	// If no honest node answered when "now" was fixed, a liar may have put it so early that those blocks
+	// are pruned. Nobody asked for them, so we go on from a block that is proved to be older than that moment.
+	end, endErr := f.Feed.Resolve(ctx, client.CursorNow)
+	older, olderErr := client.LastBefore(ctx, f.Feed, time.UnixMilli(f.nowMs).Add(-clockSlack), max(end.Height, 1)-1)
+	if endErr != nil || olderErr != nil || older.Height < from.Height {
+		return errors.Join(err, endErr, olderErr)
+	}
+	return f.follow(ctx, client.Cursor{Height: older.Height + 1}, chainID)
+}
+
+func (f *follower) follow(ctx context.Context, from client.Cursor, chainID wire.Hash) error {
 	f.Logger.Info("following the feed", "accounts", len(f.Subscriptions), "cursor", from.String())
 	return f.Feed.FollowBlocks(ctx, from.Height, func(blocks []ledger.Block) error {
 		if !chainID.IsZero() && chainID != f.Feed.ChainID() {
@@ -111,6 +132,7 @@ func (f *follower) run(ctx context.Context) error {
 		if err := f.events.sync(); err != nil {
 			return err
 		}
+		f.nowMs = 0
 		return f.save(client.Cursor{Height: blocks[len(blocks)-1].Header.Height + 1})
 	})
 }
@@ -120,7 +142,9 @@ func (f *follower) resume(ctx context.Context) (from client.Cursor, chainID wire
 	data, err := os.ReadFile(f.CursorFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		// "Now" is fixed on disk at once, or an early restart would skip what came between.
+		asked := time.Now()
 		if from, err = f.Feed.Resolve(ctx, f.From); err == nil && f.From == client.CursorNow {
+			f.nowMs = asked.UnixMilli()
 			err = f.save(from)
 		}
 		return from, chainID, err
@@ -140,11 +164,14 @@ func (f *follower) resume(ctx context.Context) (from client.Cursor, chainID wire
 			"skipped; restore both from one backup, or delete %[1]s and give --from the cursor of the last event "+
 			"that every server has taken", f.CursorFile)
 	}
+	f.nowMs = saved.NowMs
 	return from, saved.ChainID, nil
 }
 
 func (f *follower) save(cursor client.Cursor) error {
-	data, err := json.Marshal(position{ChainID: f.Feed.ChainID(), Cursor: cursor.String(), Queued: f.events.count})
+	data, err := json.Marshal(position{
+		ChainID: f.Feed.ChainID(), Cursor: cursor.String(), Queued: f.events.count, NowMs: f.nowMs,
+	})
 	if err != nil {
 		return err
 	}

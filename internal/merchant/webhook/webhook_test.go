@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
@@ -31,15 +32,35 @@ type chain struct {
 	id     wire.Hash
 	payees [][]ledger.Address
 	read   chan uint64 // If not nil, it is sent the height at which reading began, once all is read.
+	// Blocks below prunedBelow are not held. A liar puts "now" at the beginning if it is the only one to answer.
+	prunedBelow uint64
+	onlyALiar   bool
 }
 
 func (c chain) ChainID() wire.Hash { return c.id }
 
 func (c chain) Resolve(_ context.Context, cursor string) (client.Cursor, error) {
-	return client.ParseCursor(cursor)
+	if cursor != client.CursorNow {
+		return client.ParseCursor(cursor)
+	} else if c.onlyALiar {
+		return client.Cursor{}, nil
+	}
+	return client.Cursor{Height: uint64(len(c.payees)) + 1}, nil
+}
+
+// FinalBlock dates the last block now, and each other 40 minutes before the next.
+func (c chain) FinalBlock(_ context.Context, height uint64) (*ledger.Block, error) {
+	if height < c.prunedBelow {
+		return nil, rest.NewProblem(rest.CodeHistoryUnavailable, "")
+	}
+	at := time.Now().Add(-time.Duration(len(c.payees)-int(height)) * 40 * time.Minute)
+	return &ledger.Block{Header: ledger.Header{Height: height, TimeMs: uint64(at.UnixMilli())}}, nil
 }
 
 func (c chain) FollowBlocks(ctx context.Context, from uint64, visit func([]ledger.Block) error) error {
+	if from < c.prunedBelow {
+		return client.ErrHistoryMissing
+	}
 	for height := max(from, 1); height <= uint64(len(c.payees)); height++ {
 		block := ledger.Block{Header: ledger.Header{Height: height}}
 		for _, payee := range c.payees[height-1] {
@@ -218,4 +239,25 @@ func TestAQueueThatIsOlderThanItsCursorIsRefusedAndNoEventIsSkipped(t *testing.T
 			t.Errorf("it ended with %v", err)
 		}
 	}
+}
+
+func TestANowThatALiarPutBeforeAllHistoryIsMovedButNeverPastItsMoment(t *testing.T) {
+	read := make(chan uint64)
+	config := configure(t, chain{onlyALiar: true, read: read}, Subscription{shop, "http://127.0.0.1:1", secret})
+	config.From = client.CursorNow
+	stop := start(t, config)
+	<-read
+	stop()
+
+	// Of ten blocks, the eighth is the last that is over an hour old.
+	config.Feed = chain{payees: make([][]ledger.Address, 10), prunedBelow: 9}
+	if err := Run(t.Context(), config); !errors.Is(err, client.ErrHistoryMissing) {
+		t.Errorf("with no block from before that moment: %v", err)
+	}
+	config.Feed = chain{payees: make([][]ledger.Address, 10), prunedBelow: 5, read: read}
+	stop = start(t, config)
+	if from := <-read; from != 9 {
+		t.Errorf("it went on from block %d", from)
+	}
+	stop()
 }
