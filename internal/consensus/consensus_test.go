@@ -166,7 +166,7 @@ func TestANodeThatLosesItsPeersLosesItsLease(t *testing.T) {
 	c.start(c.nodes...)
 	c.awaitSettling(c.nodes...)
 	c.cutPower(c.nodes[1])
-	c.await("the lease has ended", func(s engineState) bool { return s.Choice.LeaseUntilMs == 0 && s.Report.Syncing != "" }, c.nodes[0])
+	c.await("the lease has ended", func(s engineState) bool { return s.Choice.LeaseUntilMs == 0 && !s.Report.Syncing.IsZero() }, c.nodes[0])
 }
 
 func TestPeersThatSendGarbageOrForgeriesAreDroppedAndFinalityGoesOn(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 )
@@ -19,29 +20,30 @@ import (
 func (n *node) report() engineapi.Report {
 	view, votes := n.driver.View(), n.collector.Status()
 	committee := view.Verifier.Newest()
-	report := engineapi.Report{
+	return engineapi.Report{
 		Slot: uint64(n.slots.SlotAt(n.Clock.NowMs())), HeadSlot: uint64(view.Head.Slot), FinalizedSlot: uint64(view.Finalized.Header.Slot),
-		Era: uint64(view.Position.Era), Round: uint64(view.Position.Round), Syncing: view.Syncing,
+		Era: uint64(view.Position.Era), Round: uint64(view.Position.Round), Syncing: n.whySyncing(view.Syncing),
 		Validators: committee.Size(), TotalStake: committee.Total(), OnlineStake: votes.OnlineStake, SignalledStake: votes.SignalledStake,
 		Keys: len(n.keys), ActiveKeys: committee.Pick(n.driver.Keys()).Count(),
 		Peers: len(n.host.Peers()), ClockOffsetMs: n.syncer.ClockOffsetMs(), NextProposalMs: n.nextProposalMs(view.Status),
 		Census: n.validators(),
 	}
+}
+
+// whySyncing adds to the core's reason what the engine client and catch-up know, which is more use to an operator.
+func (n *node) whySyncing(why readiness.Reason) readiness.Reason {
 	switch trouble, progress, obstacle := n.engineClient.Trouble(), n.syncer.Progress(), n.syncer.Obstacle(); {
-	case view.Halt != "":
-		report.Syncing = view.Halt
-	case view.ClockFault != "":
-		report.Syncing = view.ClockFault
+	case why.Cause == readiness.Halted || why.Cause == readiness.Clock:
 	case trouble != nil:
-		report.Syncing = trouble.Error()
-	case view.Syncing != "" && progress != "":
-		report.Syncing = progress
+		return readiness.OtherLayer.Because(trouble.Error())
+	case !why.IsZero() && progress != "":
+		return readiness.Behind.Because(progress)
 	case obstacle != "":
-		report.Syncing = obstacle
-	case view.Syncing != "" && n.clockOffsetWarning() != "":
-		report.Syncing += "; " + n.clockOffsetWarning()
+		return readiness.Peers.Because(obstacle)
+	case !why.IsZero() && n.clockOffsetWarning() != "":
+		why.Text += "; " + n.clockOffsetWarning()
 	}
-	return report
+	return why
 }
 
 // offsetWorthWarning is two turns. Long before a clock is wrong enough to stop the node, it makes its blocks late.
@@ -139,9 +141,9 @@ func (n *node) registerMetrics() {
 	gauge("online_stake_ratio", "The share of stake that has voted lately.", func() float64 {
 		return float64(n.collector.Status().OnlineStake) / float64(view().Verifier.Newest().Total())
 	})
-	flag("syncing", "1 while the head is not served.", func() bool { return view().Syncing != "" })
-	flag("halted", "1 if the network is bound to a block that this node holds invalid.", func() bool { return view().Halt != "" })
-	flag("clock_fault", "1 while a wrong clock stops signing and serving.", func() bool { return view().ClockFault != "" })
+	flag("syncing", "1 while the head is not served.", func() bool { return !view().Syncing.IsZero() })
+	flag("halted", "1 if the network is bound to a block that this node holds invalid.", func() bool { return view().Syncing.Cause == readiness.Halted })
+	flag("clock_fault", "1 while a wrong clock stops signing and serving.", func() bool { return view().Syncing.Cause == readiness.Clock })
 	flag("voting", "1 while this node's validators may vote.", func() bool { return view().Voting })
 	flag("engine_up", "1 while the engine answers and has the same settings.", func() bool { return n.engineClient.Trouble() == nil })
 }

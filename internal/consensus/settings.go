@@ -9,6 +9,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -56,7 +57,7 @@ func (p *process) awaitBeacon(ctx context.Context, genesis network.Genesis) (*ne
 		keys, _ := keystore.List(p.Home.ValidatorDir()) // A fault there is reported when they are loaded.
 		report := engineapi.Report{Keys: len(keys)}
 		if file.Beacon() != nil {
-			report.Syncing = "starting"
+			report.Syncing = readiness.Starting.Because("starting")
 		}
 		_, _ = p.engine.ExchangeConfiguration(ctx, p.configuration(file), report) // The next round repeats it.
 		if file.Beacon() != nil {

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -204,8 +205,8 @@ type Report struct {
 	FinalizedSlot uint64 `json:"finalized_slot"`
 	Era           uint64 `json:"era"`
 	Round         uint64 `json:"round"`
-	// Syncing says why the layer is not at the head. It is empty when it is.
-	Syncing string `json:"syncing,omitempty"`
+	// Syncing says why the layer is not at the head. It is zero when it is.
+	Syncing readiness.Reason `json:"syncing,omitzero"`
 
 	Validators int           `json:"validators"`
 	TotalStake ledger.Amount `json:"total_stake"`

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/miner"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -38,7 +39,7 @@ func (m mining) Template(_ context.Context, parent wire.Hash, keep func(wire.Has
 	}
 	nowMs := m.Clock.NowMs()
 	fillFor := time.Duration(m.network.Genesis.BlockTimeMs) * time.Millisecond / fillsPerBlockTime
-	return m.chain.Build(chain.BuildRequest{
+	return m.chain.Build(builder.Request{
 		Kind: ledger.KindWork, Parent: parent, TimeMs: nowMs, FeeAccount: feeAccount, Candidates: m.candidates(nowMs, keep),
 		FillUntil: time.Now().Add(fillFor),
 	})

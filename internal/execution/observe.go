@@ -56,7 +56,7 @@ func (n *node) narrate(ctx context.Context) {
 		case <-ticker.C:
 		}
 		now := n.chain.Status()
-		if was := serving; was != (now.Syncing == "") {
+		if was := serving; was != (now.Syncing.IsZero()) {
 			if serving = !was; serving {
 				n.Logger.Info("at the head, and serving", "head", now.Head.Ref(), "phase", now.Phase)
 			} else {

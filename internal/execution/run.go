@@ -223,7 +223,7 @@ func (n *node) assemble(context.Context) (err error) {
 	})
 	n.api = httpapi.New(httpapi.Config{
 		Dashboard: dashboard.Handler(),
-		Chain:     n.chain, Pool: n.pool, Contact: n.engine.Contact, Describe: n.describe,
+		Chain:     n.chain.Reader, Pool: n.pool, Contact: n.engine.Contact, Describe: n.describe,
 		Limits: n.Settings.API, Clock: n.Clock, Logger: n.Logger, Metrics: n.metrics,
 	})
 	n.registerMetrics()

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -43,7 +43,7 @@ func (w wired) must(err error) {
 }
 
 func (w wired) block(parent ledger.Header, transfers ...ledger.Transfer) *ledger.Block {
-	block, err := w.chain.Build(chain.BuildRequest{
+	block, err := w.chain.Build(builder.Request{
 		Kind: ledger.KindWork, Parent: parent.Hash(), TimeMs: parent.TimeMs + 100, Candidates: transfers,
 	})
 	w.must(err)

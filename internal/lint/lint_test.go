@@ -27,7 +27,7 @@ var rules = []struct {
 	{"the layers meet only in engineapi", []string{"internal/consensus"}, []string{"internal/execution"}},
 	{
 		"what both layers stand on knows neither",
-		[]string{"internal/engineapi", "internal/handoff", "internal/platform", "internal/compactblock"},
+		[]string{"internal/engineapi", "internal/handoff", "internal/platform", "internal/readiness", "internal/compactblock"},
 		[]string{"internal/consensus", "internal/execution"},
 	},
 	{"merchants import these from outside", []string{"protocol", "client"}, []string{"internal"}},
@@ -46,6 +46,7 @@ var rules = []struct {
 		[]string{
 			"internal/consensus/core", "internal/consensus/registry", "internal/consensus/aggregation/directory",
 			"internal/execution/headers", "internal/execution/txgossip/plumtree", "internal/handoff",
+			"internal/execution/chain/blocktree", "internal/readiness",
 		},
 		[]string{"time", "net", "os", "context", "sync", "math/rand", "crypto/rand", "log", "internal/platform", "internal/engineapi"},
 	},

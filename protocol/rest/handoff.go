@@ -57,6 +57,7 @@ type WorkProgress struct {
 // SyncProgress says how far the engine has come.
 type SyncProgress struct {
 	Syncing         bool    `json:"syncing"`
+	Cause           string  `json:"cause,omitempty" enum:"starting,behind,peers,clock,plan,other_layer,halted" doc:"The kind of reason."`
 	Reason          string  `json:"reason,omitempty"`
 	Height          uint64  `json:"height" doc:"Of the best block executed, which may be stale."`
 	FinalizedHeight uint64  `json:"finalized_height"`
@@ -94,6 +95,7 @@ type Consensus struct {
 	ReportedAtMs uint64 `json:"reported_at_ms"`
 	Mismatch     string `json:"mismatch,omitempty" doc:"How its settings differ from the engine's."`
 	Syncing      string `json:"syncing,omitempty" doc:"Why it is not at the beacon chain's head."`
+	SyncingCause string `json:"syncing_cause,omitempty" doc:"The kind of that reason, as in sync.cause."`
 
 	Slot          uint64 `json:"slot" doc:"By the clock."`
 	HeadSlot      uint64 `json:"head_slot"`

@@ -125,7 +125,7 @@ func (w *world) awaitLevel(c *client, with *consensustest.Chain) {
 	want := with.Status()
 	p2ptest.Await(w, "the node has the chain, and has ended its survey", func() bool {
 		view := c.View()
-		return view.Head == want.Head && view.Finalized.Header == want.Finalized.Header && view.Syncing != "asking peers for their heads"
+		return view.Head == want.Head && view.Finalized.Header == want.Finalized.Header && view.Syncing.Text != "asking peers for their heads"
 	})
 }
 
@@ -290,7 +290,7 @@ func TestAStallerAloneCannotKeepTheSurveyOpen(t *testing.T) {
 	staller := w.serve(&server{Chain: w.chain().Grow(50), stalls: true})
 	c := w.join(consensustest.NewStore(t), nil)
 	p2ptest.Await(t, "the survey ends", func() bool {
-		return staller.ranges.Load() > 0 && c.View().Syncing == "no recent word from more than a third of the stake"
+		return staller.ranges.Load() > 0 && c.View().Syncing.Text == "no recent word from more than a third of the stake"
 	})
 }
 

@@ -132,7 +132,7 @@ func (s *Syncer) isAhead(view *driver.View, status *peers.Status) bool {
 	switch order := status.HeadPosition.Compare(view.Head.Position); {
 	case status.HeadHeight <= view.Finalized.Header.Height || s.config.Store.Link(status.Head) != nil:
 		return false
-	case view.Syncing == "" && status.HeadHeight == view.TopHeight+1:
+	case view.Syncing.IsZero() && status.HeadHeight == view.TopHeight+1:
 		return false // Gossip is bringing that block.
 	default:
 		// After a cut, the chain that wins is not always the longer.

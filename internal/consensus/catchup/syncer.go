@@ -139,7 +139,7 @@ func (s *Syncer) Run(ctx context.Context) {
 			}
 			s.pursuit = nil
 		case <-ticker.C:
-			if ticks++; ticks%ticksPerSlot == 0 && s.config.Driver.View().Syncing != "" {
+			if ticks++; ticks%ticksPerSlot == 0 && !s.config.Driver.View().Syncing.IsZero() {
 				s.claims.poll(surveyAnswers)
 			} else if ticks%(pollEverySlots*ticksPerSlot) == 0 {
 				s.claims.poll(1)
@@ -224,7 +224,7 @@ func (s *Syncer) selfSufficient() bool {
 // well as a lease, or a network that was off could start only where three peers are level.
 func (s *Syncer) vouches() bool {
 	at := s.confirmedAt.Load()
-	return at != nil && time.Since(*at) < patienceSlots*s.slot || s.config.Driver.View().Syncing == ""
+	return at != nil && time.Since(*at) < patienceSlots*s.slot || s.config.Driver.View().Syncing.IsZero()
 }
 
 func (s *Syncer) beginSurvey() {

@@ -2,9 +2,9 @@ package core
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
 
@@ -163,18 +163,17 @@ func (c *Core) clockSeemsFast() bool {
 func (c *Core) clockSilences() bool { return c.clockBehind() || c.nowMs < c.trust.holdUntilMs }
 
 // clockFault says what is known to be wrong with the clock, and what to do. It is usually empty.
-func (c *Core) clockFault() string {
-	const remedy = "check this machine's time service (timedatectl, chronyc tracking); the node resumes by itself"
+func (c *Core) clockFault() readiness.Reason {
 	switch t := &c.trust; {
 	case c.clockBehind():
-		return "the clock is behind a block that the network has certified: " + remedy + " once the clock is right"
+		return readiness.ClockBehind()
 	case c.nowMs < t.holdUntilMs:
-		return fmt.Sprintf("the clock has jumped %.0f s ahead of the network's time: %s once the clock is right; "+
+		return readiness.Clock.Becausef("the clock has jumped %.0f s ahead of the network's time: %s once the clock is right; "+
 			"if the new time is right and most validators jumped together, restart the consensus process",
-			float64(t.driftMs)/1000, remedy)
+			float64(t.driftMs)/1000, readiness.ClockRemedy)
 	case t.jumpedMs != 0 && !t.confirmed:
-		return fmt.Sprintf("the clock has jumped by %+.0f s: %s once a third of the stake agrees with the clock",
-			float64(t.jumpedMs)/1000, remedy)
+		return readiness.Clock.Becausef("the clock has jumped by %+.0f s: %s once a third of the stake agrees with the clock",
+			float64(t.jumpedMs)/1000, readiness.ClockRemedy)
 	}
-	return ""
+	return readiness.Reason{}
 }

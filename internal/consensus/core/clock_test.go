@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -47,7 +48,7 @@ func (b *bench) wantSilence(out Output, reason string) {
 	if b.wantNothingSlashable(out); len(actions[Sign](out)) > 0 {
 		b.Fatalf("it signed %s", actions[Sign](out)[0].Statement)
 	}
-	if b.wantSyncing(); !strings.Contains(b.choice.Syncing, reason) || b.core.Status().ClockFault == "" {
+	if b.wantSyncing(); !strings.Contains(b.choice.Syncing.Text, reason) || b.choice.Syncing.Cause != readiness.Clock {
 		b.Fatalf("it says %q, and not that %s", b.choice.Syncing, reason)
 	}
 }

@@ -162,9 +162,7 @@ type Status struct {
 	Finalized Checkpoint
 	// Voting is false while rule 12 ("Starting") holds back this node's notarize votes.
 	Voting bool
-	// ClockFault says what is wrong with the clock, and what to do. It is usually empty.
-	ClockFault string
-	Blocks     int // In memory, from the finalized one on.
+	Blocks int // In memory, from the finalized one on.
 }
 
 // Status reports the state that the last step left.
@@ -183,8 +181,6 @@ func (c *Core) Status() Status {
 		Finalized: c.checkpoint(),
 		Voting:    c.mayVote(beacon.Notarize, c.certificates.position),
 		Blocks:    len(c.tree.nodes),
-
-		ClockFault: c.clockFault(),
 	}
 }
 

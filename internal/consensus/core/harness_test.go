@@ -145,7 +145,7 @@ func (b *bench) wantLeaseUntil(slot beacon.Slot) {
 
 func (b *bench) wantSyncing() {
 	b.Helper()
-	if b.choice.LeaseUntilMs != 0 || b.choice.Syncing == "" {
+	if b.choice.LeaseUntilMs != 0 || b.choice.Syncing.IsZero() {
 		b.Fatalf("the lease runs to %d, want none and a reason", b.choice.LeaseUntilMs)
 	}
 }

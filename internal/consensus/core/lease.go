@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
 
@@ -155,15 +156,15 @@ func (c *Core) announce() {
 	}
 	switch clockFault := c.clockFault(); {
 	case choice.Halt != "":
-		choice.Syncing = "halted"
-	case clockFault != "":
+		choice.Syncing = readiness.Halted.Because(choice.Halt)
+	case !clockFault.IsZero():
 		choice.Syncing = clockFault
 	case !c.lease.surveyed:
-		choice.Syncing = "asking peers for their heads"
+		choice.Syncing = readiness.Peers.Because("asking peers for their heads")
 	case c.nowMs >= overdueMs:
-		choice.Syncing = "newer blocks are yet to be fetched or executed"
+		choice.Syncing = readiness.Behind.Because("newer blocks are yet to be fetched or executed")
 	case c.nowMs >= quietMs || c.lease.quietSlot == 0 || !c.trust.confirmed || c.nowMs < clock.GenesisMs:
-		choice.Syncing = "no recent word from more than a third of the stake"
+		choice.Syncing = readiness.Peers.Because("no recent word from more than a third of the stake")
 	default:
 		choice.LeaseUntilMs = min(clock.StartMs(c.slot+leaseSlots), overdueMs, quietMs)
 	}

@@ -3,6 +3,7 @@ package core
 import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -126,7 +127,7 @@ type ForkChoice struct {
 	// has.
 	LeaseUntilMs uint64
 	// Syncing says why there is no lease.
-	Syncing string
+	Syncing readiness.Reason
 	// ClockBehind says that a quorum has certified a block from the future of this node's clock.
 	ClockBehind bool
 	// Halt says why the node must not serve at all: the network finalized what it holds invalid.

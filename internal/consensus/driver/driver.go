@@ -13,6 +13,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/store"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -83,8 +84,8 @@ type View struct {
 	core.Status
 
 	Verifier *core.Verifier
-	// Syncing says why the head is not served, and Halt why nothing is. Both are usually empty.
-	Syncing, Halt string
+	// Syncing says why the head is not served. If its cause is Halted, nothing is.
+	Syncing readiness.Reason
 	// TopHeight is that of the highest block saved, which the engine may have yet to judge.
 	TopHeight uint64
 }
@@ -329,10 +330,10 @@ func (d *Driver) act(ctx context.Context, action core.Action) error {
 func (d *Driver) publishView() *View {
 	view := &View{
 		Status: d.core.Status(), Verifier: d.core.Verifier(),
-		Syncing: d.choice.Syncing, Halt: d.choice.Halt, TopHeight: d.topHeight,
+		Syncing: d.choice.Syncing, TopHeight: d.topHeight,
 	}
 	if d.choice == (core.ForkChoice{}) {
-		view.Syncing = "starting"
+		view.Syncing = readiness.Starting.Because("starting")
 	}
 	d.view.Store(view)
 	return view
@@ -351,15 +352,16 @@ func (v *View) emptySlot() uint64 {
 
 // narrate logs the changes that an operator would want to read about.
 func (d *Driver) narrate(before, after *View) {
-	switch {
-	case after.Halt != "" && before.Halt != after.Halt:
-		d.log.Error("halted", "why", after.Halt)
-	case after.ClockFault != "" && before.ClockFault != after.ClockFault:
-		d.log.Warn("not signing or serving the head", "why", after.ClockFault)
-	case after.Syncing == "" && before.Syncing != "":
+	switch why := after.Syncing; {
+	case why == before.Syncing:
+	case why.IsZero():
 		d.log.Info("at the head", "head", after.Head.Ref(), "finalized", after.Finalized.Header.Ref())
-	case after.Syncing != before.Syncing:
-		d.log.Info("syncing", "why", after.Syncing)
+	case why.Cause == readiness.Halted:
+		d.log.Error("halted", "why", why.Text)
+	case why.Cause == readiness.Clock:
+		d.log.Warn("not signing or serving the head", "why", why.Text)
+	default:
+		d.log.Info("syncing", "why", why.Text)
 	}
 	was, is := &before.Finalized.Header, &after.Finalized.Header
 	switch {

@@ -26,14 +26,15 @@ const (
 )
 
 // Archive is safe for many readers and one writer. A reader that needs several answers to agree
-// must keep the writer out itself.
+// reads a [Frozen] copy.
 type Archive struct {
 	db         *disk.DB
+	in         pebble.Reader // The store itself, or a snapshot of it.
 	records    *lru.Cache[wire.Hash, *Record]
 	blocks     *lru.Cache[wire.Hash, *ledger.Block]
 	damaged    *lru.Cache[wire.Hash, *Record]
 	filters    idFilters
-	checked    sync.Map               // See CheckIDs. For each segment that has been read: its check, and then true.
+	checked    *sync.Map              // See CheckIDs. For each segment that has been read: its check, and then true.
 	catalogued atomic.Pointer[[]byte] // See mark.
 }
 
@@ -83,9 +84,53 @@ func New(db *disk.DB) *Archive {
 	records, _ := lru.New[wire.Hash, *Record](cachedRecordsMax)
 	blocks, _ := lru.New[wire.Hash, *ledger.Block](cachedBlocksMax)
 	damaged, _ := lru.New[wire.Hash, *Record](damagedMax)
-	a := &Archive{db: db, records: records, blocks: blocks, damaged: damaged}
+	a := &Archive{db: db, in: db.DB, checked: new(sync.Map), records: records, blocks: blocks, damaged: damaged}
 	a.loadMark()
 	return a
+}
+
+// Frozen reads the indexes as they were when it was made, whatever is committed since. Bodies, and the
+// records of blocks that have come since, are read as they are now. It must not be written to.
+type Frozen struct {
+	Archive
+	users atomic.Int32
+}
+
+// Freeze is for the writer, who becomes the copy's first user.
+func (a *Archive) Freeze() *Frozen {
+	f := &Frozen{Archive: Archive{
+		db: a.db, in: a.db.NewSnapshot(), records: a.records, blocks: a.blocks, damaged: a.damaged, checked: a.checked,
+	}}
+	// A filter that is made later would lack the ids that have been removed by then.
+	f.filters.held = slices.Clone(a.filters.held)
+	f.catalogued.Store(a.catalogued.Load())
+	f.users.Store(1)
+	return f
+}
+
+// Retain adds a user, unless the last one has left.
+func (f *Frozen) Retain() bool {
+	for users := f.users.Load(); users > 0; users = f.users.Load() {
+		if f.users.CompareAndSwap(users, users+1) {
+			return true
+		}
+	}
+	return false
+}
+
+// Release is called by each user that leaves. The last one closes the copy.
+func (f *Frozen) Release() {
+	if f.users.Add(-1) == 0 {
+		f.must(f.Close())
+	}
+}
+
+// Close closes the copy whoever still uses it, as must be done before the store is closed. It accepts nil.
+func (f *Frozen) Close() error {
+	if f == nil {
+		return nil
+	}
+	return f.in.Close()
 }
 
 // Meta returns false for a new store.
@@ -216,7 +261,7 @@ func (a *Archive) PutHaltedUnder(digest wire.Hash) {
 func (a *Archive) Sync() { a.must(a.db.Sync()) }
 
 func (a *Archive) read(key []byte) []byte {
-	value, err := a.db.Read(key)
+	value, err := a.db.ReadIn(a.in, key)
 	a.must(err)
 	return value
 }
@@ -237,7 +282,7 @@ func (a *Archive) decode(value []byte, into any) {
 
 // scan visits the keys in [from, to) until visit returns false.
 func (a *Archive) scan(from, to []byte, visit func(key, value []byte) bool) {
-	a.walk(a.db, from, to, func(row *pebble.Iterator) bool {
+	a.walk(a.in, from, to, func(row *pebble.Iterator) bool {
 		value, err := row.ValueAndErr()
 		a.must(err)
 		return visit(row.Key(), value)

@@ -38,7 +38,7 @@ func (a *Archive) Block(record *Record) *ledger.Block {
 	}
 	if err != nil {
 		// The record is read again, from the disk, because pruning may have run since the caller read it.
-		if a.read(headerKey(record.Hash)) != nil {
+		if held, _ := a.db.Read(headerKey(record.Hash)); held != nil {
 			a.damaged.Add(record.Hash, record)
 			a.db.Logger().Warn("a stored block is damaged, and will be fetched again; check the disk",
 				"block", record.Ref(), "error", err)

@@ -44,12 +44,12 @@ func (a *Archive) loadMark() {
 }
 
 // Catalogue takes one short step towards covering the segments that are old at a chain time.
-// It is for the writer, but need not keep readers out.
-func (a *Archive) Catalogue(tipMs uint64) {
+// It is for the writer, and reports whether there was anything to do.
+func (a *Archive) Catalogue(tipMs uint64) bool {
 	newest := tipMs >> idSegmentBits
 	mark := numberKey(tableIDs, newest+1-min(newest+1, recentSegments))
 	if bytes.Compare(a.mark(), mark) >= 0 {
-		return
+		return false
 	}
 	batch, count := a.NewBatch(), 0
 	a.scan(a.mark(), mark, func(key, _ []byte) bool {
@@ -63,6 +63,7 @@ func (a *Archive) Catalogue(tipMs uint64) {
 	batch.set([]byte{tableMark}, mark)
 	batch.Commit()
 	a.catalogued.Store(&mark)
+	return true
 }
 
 // hinted returns the segments of a volume that may hold an id.

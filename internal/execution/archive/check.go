@@ -18,7 +18,7 @@ import (
 //
 // A segment is checked once in a process's life: Pebble decides which files it has only at a start, and
 // after that its checksums suffice. That takes a tenth of a second at 100 transfers a second, and needs no
-// lock. [Archive.Find] does it unasked, so this is for a caller who is about to take one.
+// lock. [Archive.Find] does it unasked, so this is for a caller who would rather pay sooner.
 func (a *Archive) CheckIDs(fromMs, toMs uint64) {
 	for segment := fromMs >> idSegmentBits; segment <= toMs>>idSegmentBits; segment++ {
 		check, found := a.checked.Load(segment)

@@ -106,3 +106,11 @@ func (a *Archive) Requests(from ledger.StakeCursor, last uint64, countMax int) [
 	})
 	return requests
 }
+
+// WithoutPlaces returns the requests alone.
+func WithoutPlaces(queue []Request) (requests []ledger.StakeRequest) {
+	for _, request := range queue {
+		requests = append(requests, request.StakeRequest)
+	}
+	return requests
+}

@@ -64,7 +64,7 @@ func TestStrangersWithEndlessHeadersNeitherKeepANodeStaleNorMakeItServe(t *testi
 	honest := prepare(t, ahead, Config{}, victim).startServing()
 	p2ptest.Await(t, "it has the real chain", func() bool {
 		at := victim.Status()
-		if at.Syncing == "" && at.Head != best.Header {
+		if at.Syncing.IsZero() && at.Head != best.Header {
 			t.Fatalf("it served height %d as the head", at.Head.Height)
 		}
 		return at.Head == best.Header

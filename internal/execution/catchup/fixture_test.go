@@ -13,6 +13,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -40,7 +41,7 @@ func prepare(t *testing.T, node *chaintest.Node, config Config, boot ...*engine)
 	if e.peers, err = peers.New(peers.Config{Host: e.host, Chain: node.Chain}); err != nil {
 		t.Fatal(err)
 	}
-	node.SetPeering(false, "")
+	node.SetPeering(false, readiness.Reason{})
 	config.Host, config.Chain, config.Peers = e.host, node.Chain, e.peers
 	e.syncer = New(config)
 	return e
@@ -122,12 +123,12 @@ func justMined(network *chaintest.Network, block *ledger.Block) {
 
 func (e *engine) awaitSyncing(reason string) {
 	e.t.Helper()
-	p2ptest.Await(e.t, "it is syncing, because "+reason, func() bool { return strings.Contains(e.Status().Syncing, reason) })
+	p2ptest.Await(e.t, "it is syncing, because "+reason, func() bool { return strings.Contains(e.Status().Syncing.Text, reason) })
 }
 
 func (e *engine) awaitServing() {
 	e.t.Helper()
-	p2ptest.Await(e.t, "it serves", func() bool { return e.Status().Syncing == "" })
+	p2ptest.Await(e.t, "it serves", func() bool { return e.Status().Syncing.IsZero() })
 }
 
 func (e *engine) honest() *server { return newServer(e.Chain) }
@@ -147,7 +148,7 @@ func (e *engine) awaitPeers(count int) {
 func (e *engine) awaitFinal(block *ledger.Block) {
 	e.t.Helper()
 	p2ptest.Await(e.t, "it has reached "+block.Header.Ref().String(), func() bool {
-		return e.Follow(block, block) == nil && e.Status().Syncing == ""
+		return e.Follow(block, block) == nil && e.Status().Syncing.IsZero()
 	})
 	e.WantHead(block)
 }

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/headers"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
@@ -149,7 +149,7 @@ func (f *follower) conclude(p *pursuit) {
 	}
 	f.log.Debug("gave up on a block", "block", p.Hash.Short(), "peer", p.claimant, "reason", err)
 	var early *datedAhead
-	invalid := errors.Is(err, chain.ErrInvalid) || errors.Is(err, headers.ErrInvalid)
+	invalid := errors.Is(err, blocktree.ErrInvalid) || errors.Is(err, headers.ErrInvalid)
 	switch {
 	case errors.As(err, &early) && p.claimant != "":
 		f.early[p.claimant] = *early.chain.Claimed()

@@ -104,7 +104,7 @@ func halfFetched(t *testing.T) (node *engine, lender, other *chaintest.Node, fin
 		t.Fatal(err)
 	}
 	for range 64 {
-		lender.LeaseSnapshot(begun.Hash(), "reader")
+		lender.Snapshots.Lease(begun.Hash(), "reader")
 		final = lender.Extend(ledger.KindStaked, final, 1)[0]
 		lender.MustFollow(final, final)
 		replay(other, []*ledger.Block{final})

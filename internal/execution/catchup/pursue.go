@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/headers"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
@@ -232,7 +232,7 @@ func (s *Syncer) reach(ctx context.Context, final *ledger.Header) error {
 		return err
 	}
 	if *proved.Tip() != *final {
-		return fmt.Errorf("block %s descends from one past a terminal block: %w", final.Ref(), chain.ErrWrongSide)
+		return fmt.Errorf("block %s descends from one past a terminal block: %w", final.Ref(), blocktree.ErrWrongSide)
 	}
 	return s.download(ctx, download{chain: proved, final: proved.Blocks() > shortGapMax})
 }

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk/disktest"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -25,7 +25,7 @@ func TestADamagedOldBlockIsFetchedAgainAndStaysMended(t *testing.T) {
 	disktest.Flip(t, node.FS, blobs[len(blobs)-1], 100)
 
 	node = node.Restart(nil)
-	if _, _, err := node.BlockAt(2); !errors.Is(err, chain.ErrSyncing) || node.Status().Syncing != "" {
+	if _, _, err := node.BlockAt(2); !errors.Is(err, readiness.ErrSyncing) || !node.Status().Syncing.IsZero() {
 		t.Fatalf("only the read of the block should wait, and it gets %v", err)
 	}
 	forged := chaintest.Altered(blocks[1], func(b *ledger.Block) { b.Body.Transfers[0].Amount++ })

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/snapshot"
 	"github.com/larchmont-pay/larchmont/internal/execution/headers"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
@@ -82,7 +83,7 @@ func (s *server) register(host *p2p.Host) services {
 			Name: "blocks/1", ResponseBytesMax: blocksBytesMax, ConcurrentMax: 16, PerSecond: 30, Burst: 60,
 			Handle: func(ctx context.Context, from p2p.PeerID, encoded []byte) ([]byte, error) {
 				if origin, isPeer := host.Origin(from); isPeer {
-					s.chain.RenewSnapshotLease(origin)
+					s.chain.Snapshots.Renew(origin)
 				}
 				return handler(s.blocks)(ctx, from, encoded)
 			},
@@ -147,7 +148,7 @@ func (s *server) blocks(_ context.Context, wanted *span) (*blockList, error) {
 	return list, nil
 }
 
-func (s *server) pivot(ctx context.Context, wanted *pivotRequest) (*chain.Pivot, error) {
+func (s *server) pivot(ctx context.Context, wanted *pivotRequest) (*snapshot.Pivot, error) {
 	done, err := s.takeTurn(ctx)
 	if err != nil {
 		return nil, err
@@ -161,14 +162,14 @@ func (s *server) pivot(ctx context.Context, wanted *pivotRequest) (*chain.Pivot,
 func (s *server) leasing(host *p2p.Host, from p2p.PeerID) func(context.Context, *chunkRequest) (*state.Chunk, error) {
 	return func(ctx context.Context, wanted *chunkRequest) (*state.Chunk, error) {
 		if origin, isPeer := host.Origin(from); isPeer {
-			s.chain.LeaseSnapshot(wanted.Block, origin)
+			s.chain.Snapshots.Lease(wanted.Block, origin)
 		}
 		return s.chunk(ctx, wanted)
 	}
 }
 
 func (s *server) chunk(ctx context.Context, wanted *chunkRequest) (*state.Chunk, error) {
-	snapshot, err := s.chain.Snapshot(wanted.Block)
+	snapshot, err := s.chain.Snapshots.Accounts(wanted.Block)
 	if err != nil {
 		return nil, err
 	}

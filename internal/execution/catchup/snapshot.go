@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/snapshot"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
@@ -60,7 +60,7 @@ func (s *Syncer) takeSnapshot(ctx context.Context, trusted *ledger.Header) error
 
 func (s *Syncer) fetchSnapshot(ctx context.Context, h hint, header *ledger.Header) error {
 	ref := header.Ref()
-	pivot, err := ask(ctx, s.sources, s.services.pivots, h, &pivotRequest{Block: ref.Hash}, func(pivot *chain.Pivot) error {
+	pivot, err := ask(ctx, s.sources, s.services.pivots, h, &pivotRequest{Block: ref.Hash}, func(pivot *snapshot.Pivot) error {
 		// A refusal means that it is genuine, and that this node's settings rule its chain out.
 		if err := s.chain.CheckPivot(pivot, ref.Hash); !isRefusal(err) {
 			return err

@@ -123,7 +123,7 @@ func TestAnEmptyDiskStartsFromATrustedWorkBlock(t *testing.T) {
 	blocks := source.Extend(ledger.KindWork, source.GenesisBlock(), 110)
 	justMined(network, chaintest.Last(blocks))
 	fresh := prepare(t, network.Node(nil), Config{TrustedBlock: blocks[69].Header.Hash()}, start(t, source)).start()
-	p2ptest.Await(t, "it serves", func() bool { return fresh.Status().Syncing == "" })
+	p2ptest.Await(t, "it serves", func() bool { return fresh.Status().Syncing.IsZero() })
 	fresh.WantHead(chaintest.Last(blocks))
 	if len(fresh.Recent()) > 110-64+1 {
 		t.Fatalf("it executed %d blocks, though the snapshot was at height 64", len(fresh.Recent()))
@@ -136,7 +136,7 @@ func TestASnapshotIsKeptForAPeerThatAsksForItsChunks(t *testing.T) {
 	source := network.Node(settings, snapshotsEvery(32))
 	// Far enough for a snapshot even if the ten work blocks arrive before word of finality.
 	final := chaintest.Last(history(source, 10, 40))
-	read, beganMs := source.Snapshots()[0].Hash(), network.NowMs.Load()
+	read, beganMs := source.Snapshots.Offered()[0].Hash(), network.NowMs.Load()
 	fresh := prepare(t, network.Node(settings), Config{SnapshotBeyondBlocks: 32}, prepare(t, source, Config{}).startServing()).start()
 	_ = fresh.Follow(final, final)
 	fresh.awaitFinal(final)
@@ -150,7 +150,7 @@ func TestASnapshotIsKeptForAPeerThatAsksForItsChunks(t *testing.T) {
 		final = source.Extend(ledger.KindStaked, final, 1)[0]
 		source.MustFollow(final, final)
 	}
-	if _, err := source.Snapshot(read); err != nil {
+	if _, err := source.Snapshots.Accounts(read); err != nil {
 		t.Fatalf("three newer snapshots displaced the one that was being read: %v", err)
 	}
 }

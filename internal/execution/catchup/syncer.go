@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -74,16 +76,16 @@ func (s *Syncer) wake() {
 
 // report tells the chain whether its peers leave the head in doubt.
 func (s *Syncer) report(doubt string, duties *syncTasks) {
-	vouched, progress := doubt == "", s.Progress().String()
+	why, progress := readiness.Peers.Because(doubt), readiness.Behind.Because(s.Progress().String())
 	switch {
 	case duties.awaitsTrusted.Load():
-		doubt = cmp.Or(progress, "looking for a snapshot at the trusted block")
+		why = cmp.Or(progress, readiness.Behind.Because("looking for a snapshot at the trusted block"))
 	case duties.started:
-		doubt = progress // The chain knows what it lacks, and says so unless there is more to tell.
+		why = progress // The chain knows what it lacks, and says so unless there is more to tell.
 	case doubt != "":
-		doubt = cmp.Or(progress, doubt)
+		why = cmp.Or(progress, why)
 	}
-	s.chain.SetPeering(vouched, doubt)
+	s.chain.SetPeering(doubt == "", why)
 }
 
 // Run fetches until ctx ends. Duties come one at a time and come first: they are
@@ -137,6 +139,6 @@ func (s *Syncer) Run(ctx context.Context) error {
 }
 
 func isRefusal(err error) bool {
-	var refusal *chain.Refusal
+	var refusal *blocktree.Refusal
 	return errors.As(err, &refusal)
 }

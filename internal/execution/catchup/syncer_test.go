@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/snapshot"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
@@ -25,7 +27,7 @@ func TestTheLighterOfTwoDeepForksGivesWayAndOffersItsTransfers(t *testing.T) {
 	justMined(network, chaintest.Last(won))
 	loser := start(t, light, start(t, heavy))
 	loser.awaitHead(chaintest.Last(won))
-	p2ptest.Await(t, "it serves", func() bool { return loser.Status().Syncing == "" })
+	p2ptest.Await(t, "it serves", func() bool { return loser.Status().Syncing.IsZero() })
 	loser.stop()
 	if len(light.Dropped) != len(lost) {
 		t.Fatalf("offered the transfers of %d blocks, want %d", len(light.Dropped), len(lost))
@@ -47,13 +49,13 @@ func TestANodeSaysSyncingFromItsStartUntilItHasTheHeavierChain(t *testing.T) {
 	})
 	behind := start(t, network.Node(nil), ahead.start())
 	p2ptest.Await(t, "it is fetching", func() bool {
-		if behind.Status().Syncing == "" {
+		if behind.Status().Syncing.IsZero() {
 			t.Error("served a stale head")
 		}
 		return strings.Contains(behind.syncer.Progress().String(), "0 of 100 blocks")
 	})
 	close(release)
-	p2ptest.Await(t, "it serves", func() bool { return behind.Status().Syncing == "" })
+	p2ptest.Await(t, "it serves", func() bool { return behind.Status().Syncing.IsZero() })
 	behind.WantHead(chaintest.Last(blocks))
 }
 
@@ -62,7 +64,7 @@ func TestAnUnprovedClaimOfMoreWorkDoesNotStopANodeServing(t *testing.T) {
 	network := chaintest.NewNetwork(t)
 	network.NowMs.Store(chaintest.GenesisMs)
 	victim := start(t, network.Node(nil), prepare(t, network.Node(nil), Config{}).startServing())
-	p2ptest.Await(t, "it serves", func() bool { return victim.Status().Syncing == "" })
+	p2ptest.Await(t, "it serves", func() bool { return victim.Status().Syncing.IsZero() })
 
 	boaster := prepare(t, chaintest.NewNetwork(t).Node(nil), Config{}, victim)
 	boaster.Extend(ledger.KindWork, boaster.GenesisBlock(), 40)
@@ -73,7 +75,7 @@ func TestAnUnprovedClaimOfMoreWorkDoesNotStopANodeServing(t *testing.T) {
 	})
 	boaster.startServing()
 	p2ptest.Await(t, "the claim has been looked into twice", func() bool {
-		if reason := victim.Status().Syncing; reason != "" {
+		if reason := victim.Status().Syncing.Text; reason != "" {
 			t.Fatalf("stopped serving: %s", reason)
 		}
 		return asked.Load() >= 2
@@ -130,7 +132,7 @@ func TestAPeerIsBannedForAnInvalidChainOnlyIfItsStatusNamedIt(t *testing.T) {
 			all[0].LastWork, all[0].Work, all[0].Orphan = all[0].Orphan, 1<<40, ledger.Ref{}
 		}
 		p := f.leads(all, nil)[0]
-		p.cancel, p.err = func() {}, chain.ErrInvalid
+		p.cancel, p.err = func() {}, blocktree.ErrInvalid
 		if f.conclude(&p); f.config.Host.Banned(peer) == relayed {
 			t.Errorf("the %s is banned: %t", string(peer), relayed)
 		}
@@ -203,7 +205,7 @@ func FuzzResponses(f *testing.F) {
 		if list, err := decode[headerList](response); err == nil {
 			_ = checkLinks(wanted, len(list.Headers), func(i int) *ledger.Header { return &list.Headers[i] })
 		}
-		if got, err := decode[chain.Pivot](response); err == nil && node.CheckPivot(got, wanted.Newest) == nil && got.Terminal != pivot.Terminal {
+		if got, err := decode[snapshot.Pivot](response); err == nil && node.CheckPivot(got, wanted.Newest) == nil && got.Terminal != pivot.Terminal {
 			t.Fatal("accepted another terminal block")
 		}
 	})

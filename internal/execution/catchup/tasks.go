@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/headers"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -144,7 +145,7 @@ func (s *Syncer) snapshotBeyondBlocks() uint64 {
 }
 
 func (d *syncTasks) haltIfRefused(final *ledger.Header, err error) error {
-	if errors.Is(err, chain.ErrInvalid) || errors.Is(err, chain.ErrWrongSide) || errors.Is(err, headers.ErrInvalid) {
+	if errors.Is(err, blocktree.ErrInvalid) || errors.Is(err, blocktree.ErrWrongSide) || errors.Is(err, headers.ErrInvalid) {
 		d.chain.Halt(fmt.Sprintf("the network finalized block %s, on a chain that this node refuses (%v); check the network file and the software's version",
 			final.Ref(), err))
 	}

@@ -6,15 +6,17 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
 // wantServed requires that a balance is given at the head if reason is empty, and otherwise refused for that reason.
 func wantServed(t *testing.T, node *chaintest.Node, story, reason string) {
 	t.Helper()
-	_, _, err := node.Balance(chain.ViewHead, node.Network.Address(0))
+	_, _, err := node.Balance(query.ViewHead, node.Network.Address(0))
 	if (err == nil) != (reason == "") || err != nil && !strings.Contains(err.Error(), reason) {
 		t.Errorf("%s: asking for a balance at the head gave the error %v, want %q", story, err, reason)
 	}
@@ -27,7 +29,7 @@ func TestAnEngineThatWasPausedDoesNotServeItsOldMinedHead(t *testing.T) {
 	report := func(seconds int) {
 		for range seconds {
 			fake.Advance(time.Second)
-			node.SetPeering(true, "")
+			node.SetPeering(true, readiness.Reason{})
 		}
 	}
 	report(60)

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -29,7 +29,7 @@ func TestALateBuilderStopsButNotWithAnEmptyBlock(t *testing.T) {
 		"late":                            {backlog, time.Now(), 512},
 		"late, behind some it cannot use": {slices.Concat(expired, backlog), time.Now(), 512},
 	} {
-		block, err := node.Build(chain.BuildRequest{
+		block, err := node.Build(builder.Request{
 			Kind: ledger.KindWork, Parent: node.HashAt(0), TimeMs: chaintest.GenesisMs + 1,
 			FeeAccount: ledger.BurnAccount, Candidates: c.candidates, FillUntil: c.until,
 		})

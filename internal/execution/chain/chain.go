@@ -13,6 +13,11 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/archive"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/branch"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/snapshot"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
@@ -29,6 +34,9 @@ const (
 	refusedMax     = 4096
 	upkeepInterval = 250 * time.Millisecond
 )
+
+// ErrClosed refuses a change after [Chain.Close].
+var ErrClosed = errors.New("the chain is closed")
 
 // Config is what a Chain is made from. Only DB and Network are required.
 type Config struct {
@@ -60,67 +68,47 @@ type Config struct {
 // HeadChange is one change to the chain on disk.
 type HeadChange struct {
 	// Dropped blocks, highest first, have left the chain. Their transfers belong in the pool again,
-	// unless [Chain.Includes] them.
-	Dropped []Contents
+	// unless [query.Reader.Includes] them.
+	Dropped []blocktree.Contents
 	// Added blocks, lowest first, have joined it.
-	Added []Contents
+	Added []blocktree.Contents
 }
 
-// Contents is a block with the ids of its transfers.
-type Contents struct {
-	Block *ledger.Block
-	IDs   []wire.Hash
-}
-
-// Chain is the ledger of one engine.
+// Chain is the writer of one engine's ledger. Those who only read should be given its Reader alone.
 type Chain struct {
-	config  Config
-	genesis *network.Genesis
-	chainID wire.Hash
-	log     *slog.Logger
-	archive *archive.Archive
-	state   *state.Store
+	*query.Reader
+	// Snapshots are the states that peers can fetch.
+	Snapshots *snapshot.Shelf
 
-	settings       atomic.Pointer[settings] // Changed under turn.
-	refused        *lru.Cache[wire.Hash, *Refusal]
-	wanted         *lru.Cache[wire.Hash, time.Time]
-	outcomeTrees   *lru.Cache[wire.Hash, outcomeTree]
-	gapTrees       *lru.Cache[wire.Hash, func() gapTree]
-	snapshotLeases *lru.Cache[string, snapshotLease] // By reader.
-	caughtUp       atomic.Bool                       // The node has been at the head since it started.
-	closed         atomic.Bool
-	retained       retainedSnapshots
-	jumps          jumps
-	pauses         pauses
-	haltedUnder    atomic.Pointer[wire.Hash] // The digest of the last settings under which the node halted.
+	config    Config
+	chainID   wire.Hash
+	log       *slog.Logger
+	archive   *archive.Archive
+	state     *state.Store
+	publisher *query.Publisher
+	refused   *lru.Cache[wire.Hash, *blocktree.Refusal]
+	wanted    *lru.Cache[wire.Hash, time.Time]
+	offers    offers
+	closed    atomic.Bool
 
-	// turn is held through each change, and guards the fields of this group.
-	turn   sync.Mutex
-	nodes  nodes
-	built  []*node
-	future []*Checked
-	// pursued is the last payload that was executed with the tip away from the head.
-	pursued   ledger.Ref
-	pursuedAt time.Time // Monotonic.
-
-	// mu guards the rest, and is held across each commit so that the disk always agrees with them.
-	mu sync.RWMutex
-	// These change only under turn as well, whose holder may therefore read them without mu.
-	meta        archive.Meta
-	tip         *node
-	head        *archive.Record
-	final       *archive.Record // Nil until the handoff settles.
-	finalView   *state.View     // Nil unless the finalized block is still among the nodes.
-	target      *Finality       // Finality that could not be connected.
+	// turn is held through each change, and guards the rest. Readers see these fields through [Chain.publish].
+	turn        sync.Mutex
+	tree        blocktree.Tree
+	forks       *branch.Forks
+	builder     *builder.Builder
+	future      []*Checked
 	terminals   []*archive.Record
 	recent      []*archive.Record
 	headAllowed bool // The head has been checked against the current settings.
-	// These change under mu alone.
-	signals signals
-	rivals  quota // Terminal blocks.
-	late    quota // Other work blocks, from when the head was past mining.
-	eras    uint64
-	changed chan struct{}
+	// pursued is the last payload that was executed with the tip away from the head.
+	pursued   ledger.Ref
+	pursuedAt time.Time // Monotonic.
+}
+
+// StoreConfig is how an engine opens its store. The benchmarks use it too, so that they
+// measure what a node runs. The caller adds the file system and the logger.
+func StoreConfig(dir string) disk.Config {
+	return disk.Config{Dir: dir, Format: Format, MemtableBytes: 16 << 20, Replaceable: archive.BodiesTable}
 }
 
 // Open loads the chain, or builds genesis in a new store. Call [Chain.Run] next.
@@ -129,20 +117,7 @@ func Open(ctx context.Context, config Config) (*Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	config = config.withDefaults()
-	c := &Chain{
-		config: config, genesis: &config.Network.Genesis, chainID: config.Network.ChainID(), log: config.Logger,
-		archive: archive.New(config.DB), state: store, changed: make(chan struct{}),
-	}
-	c.settings.Store(settingsOf(config.Network.Handoff))
-	c.haltedUnder.Store(c.archive.HaltedUnder())
-	// Only a size below one is refused.
-	c.refused, _ = lru.New[wire.Hash, *Refusal](refusedMax)
-	c.outcomeTrees, _ = lru.New[wire.Hash, outcomeTree](smallTreesMax)
-	c.gapTrees, _ = lru.New[wire.Hash, func() gapTree](treesMax)
-	c.snapshotLeases, _ = lru.New[string, snapshotLease](readersMax)
-	c.wanted, _ = lru.New[wire.Hash, time.Time](wantedMax)
-
+	c := assemble(config.withDefaults(), store)
 	meta, found := c.archive.Meta()
 	if !found {
 		if meta, err = c.writeGenesis(ctx); err != nil {
@@ -156,13 +131,29 @@ func Open(ctx context.Context, config Config) (*Chain, error) {
 	if err := c.load(meta); err != nil {
 		return nil, config.DB.Corrupt(err)
 	}
+	c.publisher.Signal(func(s *query.Signals) { s.HaltedUnder = c.archive.HaltedUnder() })
 	if err := c.checkStartingSettings(); err != nil {
 		return nil, err
 	}
-	c.CheckHistory(c.tip.Header.TimeMs)
+	c.CheckHistory(c.tree.Tip.Header.TimeMs)
 	// After a crash of the process, what was read above may still be only in the kernel's cache.
 	c.archive.Sync()
 	return c, nil
+}
+
+func assemble(config Config, store *state.Store) *Chain {
+	c := &Chain{
+		Snapshots: snapshot.NewShelf(config.SnapshotEveryBlocks, config.Clock),
+		config:    config, chainID: config.Network.ChainID(), log: config.Logger, archive: archive.New(config.DB), state: store,
+	}
+	genesis := &config.Network.Genesis
+	c.publisher = query.NewPublisher(query.Config{DB: config.DB, Archive: c.archive, Genesis: genesis, Clock: config.Clock, Logger: c.log})
+	c.Reader, c.tree = c.publisher.Reader, blocktree.Tree{Store: c.archive, Plan: blocktree.PlanOf(config.Network.Handoff)}
+	c.forks, c.builder = branch.NewForks(&c.tree, c.archive, config.DB, genesis), builder.New(&c.tree, config.DB, config.Network)
+	// Only a size below one is refused.
+	c.refused, _ = lru.New[wire.Hash, *blocktree.Refusal](refusedMax)
+	c.wanted, _ = lru.New[wire.Hash, time.Time](wantedMax)
+	return c
 }
 
 func (c Config) withDefaults() Config {
@@ -171,9 +162,6 @@ func (c Config) withDefaults() Config {
 	}
 	if c.Retention != 0 {
 		c.Retention = max(c.Retention, RetentionMin)
-	}
-	if c.SnapshotEveryBlocks == 0 {
-		c.SnapshotEveryBlocks = DefaultSnapshotEveryBlocks
 	}
 	if c.Verified == nil {
 		c.Verified = func(wire.Hash, *ledger.Signature) bool { return false }
@@ -185,15 +173,16 @@ func (c Config) withDefaults() Config {
 }
 
 func (c *Chain) writeGenesis(ctx context.Context) (archive.Meta, error) {
-	c.log.Info("the store is new; building the genesis state", "accounts", uint64(len(c.genesis.Accounts))+c.genesis.Filler.Count)
-	accounts, err := c.state.BuildGenesis(ctx, c.genesis)
+	genesis := c.Genesis()
+	c.log.Info("the store is new; building the genesis state", "accounts", uint64(len(genesis.Accounts))+genesis.Filler.Count)
+	accounts, err := c.state.BuildGenesis(ctx, genesis)
 	if err != nil {
 		return archive.Meta{}, err
 	}
 	// The chain id is its signal, so that no two networks share a block.
 	block := &ledger.Block{Header: ledger.Header{
-		Signal: c.chainID, TimeMs: c.genesis.TimeMs, StateRoot: accounts.Root(),
-		Difficulty: c.genesis.Difficulty, TotalWork: c.genesis.Difficulty,
+		Signal: c.chainID, TimeMs: genesis.TimeMs, StateRoot: accounts.Root(),
+		Difficulty: genesis.Difficulty, TotalWork: genesis.Difficulty,
 	}}
 	block.CommitBody(nil)
 	record := &archive.Record{Hash: block.Header.Hash(), Header: block.Header, Validated: true}
@@ -207,7 +196,7 @@ func (c *Chain) writeGenesis(ctx context.Context) (archive.Meta, error) {
 	return meta, c.config.DB.Explain(c.config.DB.Flush())
 }
 
-// load sets the fields that follow from the disk.
+// load sets the fields that follow from the disk, and publishes them.
 func (c *Chain) load(meta archive.Meta) error {
 	tip, head := c.archive.Record(meta.Tip), c.archive.Record(meta.Head)
 	final := c.archive.Record(meta.Finalized)
@@ -218,15 +207,15 @@ func (c *Chain) load(meta archive.Meta) error {
 	if view.Root() != tip.Header.StateRoot {
 		return fmt.Errorf("the accounts have root %s, and block %s needs %s", view.Root(), tip.Ref(), tip.Header.StateRoot)
 	}
-	c.meta, c.head, c.final, c.finalView = meta, head, final, nil
-	c.tip = c.canonicalNode(tip, view)
-	c.nodes, c.built, c.terminals, c.recent = nodes{}, nil, nil, nil
-	c.nodes.add(c.tip)
+	c.tree.Meta, c.tree.Tip, c.tree.Head, c.tree.Final = meta, tip, head, final
+	c.forks.Nodes, c.terminals, c.recent = branch.Nodes{c.forks.Canonical(tip, view)}, nil, nil
+	c.builder.Trim(nil)
 	for height := tip.Header.Height - min(tip.Header.Height, recentMax/2); height <= tip.Header.Height; height++ {
 		if record := c.archive.RecordAt(height); record != nil {
 			c.recent = append(c.recent, record)
 		}
 	}
+	c.publish()
 	c.countEras()
 	return nil
 }
@@ -253,18 +242,20 @@ func (c *Chain) Run(ctx context.Context) error {
 
 func (c *Chain) upkeep() error {
 	c.importDue()
-	c.spareDisk()
+	c.Snapshots.SpareDisk(&c.tree, c.config.DB, c.state)
 	c.prune()
-	c.archive.Catalogue(c.tip.Header.TimeMs)
+	if c.archive.Catalogue(c.tree.Tip.Header.TimeMs) {
+		c.publish()
+	}
 	return c.checkGenesisOnce()
 }
 
-// Close interrupts a long move and waits for the current change. Readers must have stopped.
+// Close interrupts a long reorg and waits for the current change. Queries work until the store is closed.
 func (c *Chain) Close() {
 	c.closed.Store(true)
 	c.turn.Lock()
 	defer c.turn.Unlock()
-	c.retained.keep(func(*retainedSnapshot) bool { return false })
+	c.Snapshots.Clear()
 }
 
 // inTurn runs a change, alone, on a head that the current settings allow.
@@ -282,28 +273,35 @@ func (c *Chain) inTurn(change func() error) error {
 	return change()
 }
 
-// publish changes what readers see, and wakes the waiters.
-func (c *Chain) publish(update func()) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	update()
-	close(c.changed)
-	c.changed = make(chan struct{})
+// publish shows readers the chain as it is now, and wakes those who wait for a change.
+func (c *Chain) publish() {
+	next := query.Ledger{
+		Tree: c.tree, TipAccounts: c.forks.Tip().Last.Accounts,
+		Recent: c.recent, Terminals: c.terminals, HeadAllowed: c.headAllowed,
+	}
+	if final := c.forks.Get(c.tree.Meta.Finalized); final != nil {
+		next.FinalAccounts = final.Accounts
+	}
+	c.publisher.Publish(next)
 }
 
-// Changed returns a channel that is closed at the next change to the blocks, the [Status] or what
-// is [Wanted]. Take it before reading, or a change can be missed. A lease that runs out closes nothing.
-func (c *Chain) Changed() <-chan struct{} {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	return c.changed
+// commitMeta commits a batch that does not move the tip, with the tree's Meta, and publishes the result.
+func (c *Chain) commitMeta(batch *archive.Batch) {
+	batch.SetMeta(&c.tree.Meta)
+	batch.Commit()
+	c.publish()
 }
 
-// ChainID is that of the network file.
-func (c *Chain) ChainID() wire.Hash { return c.chainID }
+// trim enforces the bounds on what is kept in memory.
+func (c *Chain) trim() {
+	c.forks.Trim()
+	c.builder.Trim(c.forks.Nodes)
+}
 
-// Genesis is that of the network file. Nobody may change it.
-func (c *Chain) Genesis() *network.Genesis { return c.genesis }
+// Audit recomputes the newest state here from all of its accounts. The chain moves on meanwhile.
+func (c *Chain) Audit(ctx context.Context) (state.Audit, error) {
+	return c.state.Committed().Audit(ctx)
+}
 
 // must stops the node if its accounts cannot be read or written.
 func (c *Chain) must(err error) {

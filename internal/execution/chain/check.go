@@ -5,21 +5,17 @@ import (
 	"fmt"
 	"runtime"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/larchmont-pay/larchmont/internal/execution/archive"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/branch"
 	"github.com/larchmont-pay/larchmont/internal/execution/headers"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/merkle"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// shareMin is the fewest transfers worth a goroutine, and a batch of signatures, of their own.
-const shareMin = 128
-
 // Checked is a block whose body matches its header, and whose checks that need no parent are done.
 type Checked struct {
-	Contents
+	blocktree.Contents
 	Hash wire.Hash
 	// fault is a rule that the block breaks. It waits for the block's turn, when the parent is known
 	// and the verdict can name the latest valid ancestor.
@@ -57,7 +53,7 @@ func (c *Chain) checkBody(block *ledger.Block) (*Checked, error) {
 	if err := block.CheckBody(); err != nil {
 		return nil, err
 	}
-	return &Checked{Contents: Contents{Block: block, IDs: block.Body.IDs(c.chainID)}, Hash: block.Header.Hash()}, nil
+	return &Checked{Contents: blocktree.Contents{Block: block, IDs: block.Body.IDs(c.chainID)}, Hash: block.Header.Hash()}, nil
 }
 
 func checkShape(checked *Checked) error {
@@ -84,8 +80,8 @@ func checkShape(checked *Checked) error {
 	return nil
 }
 
-func (c *Chain) checkSignatures(contents Contents, processors int) error {
-	return inShares(processors, len(contents.IDs), func(from, to int) error {
+func (c *Chain) checkSignatures(contents blocktree.Contents, processors int) error {
+	return branch.InShares(processors, len(contents.IDs), func(from, to int) error {
 		var batch ledger.SignatureBatch
 		for i := from; i < to; i++ {
 			if t := &contents.Block.Body.Transfers[i]; !c.config.Verified(contents.IDs[i], &t.Signature) {
@@ -97,26 +93,4 @@ func (c *Chain) checkSignatures(contents Contents, processors int) error {
 		}
 		return nil
 	})
-}
-
-// inShares divides count items among that many processors.
-func inShares(processors, count int, do func(from, to int) error) error {
-	shares := min(processors, count/shareMin)
-	if shares <= 1 {
-		return do(0, count)
-	}
-	var group errgroup.Group
-	for share := range shares {
-		group.Go(func() error { return do(share*count/shares, (share+1)*count/shares) })
-	}
-	return group.Wait()
-}
-
-// childRecord describes a block that has passed [headers.CheckChild].
-func childRecord(parent *archive.Record, header *ledger.Header, hash wire.Hash) *archive.Record {
-	record := &archive.Record{Hash: hash, Header: *header, Terminal: parent.Terminal}
-	if header.Kind == ledger.KindStaked && parent.Header.Kind == ledger.KindWork {
-		record.Terminal = parent.Hash
-	}
-	return record
 }

@@ -4,11 +4,24 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/archive"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	// The consensus layer gives no lease that is longer than both of these.
+	leaseMaxMs    = 4000
+	leaseSlotsMax = 2
+	// clockBehindFor is how long the consensus layer's word on that is kept, in case its process then stops.
+	// It outlasts the pause between two fork choices.
+	clockBehindFor = 5 * time.Second
 )
 
 // Choice is the consensus layer's word on the ledger.
@@ -16,7 +29,7 @@ type Choice struct {
 	// Head is a payload or a terminal block. Zero leaves the choice to work.
 	Head wire.Hash
 	// Finality may be nil, or older than what the chain holds.
-	Finality *Finality
+	Finality *blocktree.Finality
 	// LeaseUntilMs replaces the lease if Head is adopted. Otherwise the lease ends.
 	LeaseUntilMs uint64
 	// EmptySlot, unless zero, is a slot in which the beacon chain still had no payload.
@@ -27,14 +40,8 @@ type Choice struct {
 	Halt string
 }
 
-// Finality is a finalized payload, with a proof that the chain keeps unread.
-type Finality struct {
-	Header ledger.Header
-	Proof  []byte
-}
-
-// Choose moves finality and the head, and renews the lease. It returns a [Refusal] for a head that
-// is ruled out, and [ErrUnknownParent] or [ErrNoHistory] if blocks must be fetched first. A head below
+// Choose moves finality and the head, and renews the lease. It returns a [blocktree.Refusal] for a head that
+// is ruled out, and [blocktree.ErrUnknownParent] or [blocktree.ErrNoHistory] if blocks must be fetched first. A head below
 // the finalized block, from a consensus layer that is catching up, is no error and moves nothing.
 func (c *Chain) Choose(ctx context.Context, choice Choice) error {
 	return c.inTurn(func() error {
@@ -48,12 +55,25 @@ func (c *Chain) Choose(ctx context.Context, choice Choice) error {
 		if choice.Halt != "" {
 			c.rememberHalt()
 		}
-		c.publish(func() {
-			c.signals.lease, c.signals.halt = c.leaseUntil(choice.LeaseUntilMs), choice.Halt
-			c.signals.emptySlot, c.signals.clockBehind = choice.EmptySlot, c.markClockBehind(choice.ClockBehind)
+		c.publisher.Signal(func(s *query.Signals) {
+			s.Lease, s.Halt, s.EmptySlot, s.ClockBehind = c.leaseUntil(choice.LeaseUntilMs), choice.Halt, choice.EmptySlot, clock.Lease{}
+			if choice.ClockBehind {
+				s.ClockBehind = c.config.Clock.Read().Lease(clockBehindFor)
+			}
 		})
 		return err
 	})
+}
+
+// leaseUntil turns the end of a lease, which crosses the engine API as a time of day so that a call
+// which was delayed gains nothing, into a span on the monotonic clock.
+func (c *Chain) leaseUntil(untilMs uint64) clock.Lease {
+	now, longestMs := c.config.Clock.Read(), max(leaseMaxMs, leaseSlotsMax*c.tree.SlotMs)
+	leftMs := untilMs - min(untilMs, now.WallMs())
+	if leftMs > longestMs+uint64(clock.Tolerance.Milliseconds()) {
+		return clock.Lease{} // The clock has been set back since it was given.
+	}
+	return now.Lease(time.Duration(min(leftMs, longestMs)) * time.Millisecond)
 }
 
 func (c *Chain) choose(choice Choice) (adopted bool, err error) {
@@ -64,8 +84,8 @@ func (c *Chain) choose(choice Choice) (adopted bool, err error) {
 		}
 	}
 	// A consensus layer that has restarted may have forgotten the finality that is being fetched.
-	if c.target != nil {
-		if err := c.adoptFinality(c.target); err != nil {
+	if c.tree.Target != nil {
+		if err := c.adoptFinality(c.tree.Target); err != nil {
 			return false, err
 		}
 	}
@@ -74,7 +94,7 @@ func (c *Chain) choose(choice Choice) (adopted bool, err error) {
 		return false, err
 	}
 	if head.Validated && c.interrupts(head) {
-		if head.Hash != c.head.Hash {
+		if head.Hash != c.tree.Head.Hash {
 			if _, _, err := c.reorgPath(head); err != nil {
 				return false, err
 			}
@@ -83,8 +103,8 @@ func (c *Chain) choose(choice Choice) (adopted bool, err error) {
 		return true, nil
 	}
 	if err := c.reorgTo(head, true); err != nil {
-		if isRefusal(err) {
-			return false, errors.Join(err, c.reorgTo(c.head, true))
+		if blocktree.IsRefusal(err) {
+			return false, errors.Join(err, c.reorgTo(c.tree.Head, true))
 		}
 		return false, err
 	}
@@ -94,24 +114,18 @@ func (c *Chain) choose(choice Choice) (adopted bool, err error) {
 // chosenHead returns nil if the head should stay where it is.
 func (c *Chain) chosenHead(choice Choice) (*archive.Record, error) {
 	if choice.Head.IsZero() {
-		switch {
-		case c.final != nil || c.meta.Decided > 0:
-			return nil, nil
-		case c.head.Header.Kind == ledger.KindStaked:
-			return c.archive.Record(c.head.Terminal), nil
-		}
-		return c.head, nil
+		return c.tree.HeadWithoutPayload(), nil
 	}
 	record, err := c.lookUp(choice.Head)
 	switch {
 	case err != nil:
 		return nil, err
-	case record.Header.Kind == ledger.KindWork && !c.Rule().Terminal(&record.Header):
-		return nil, &Refusal{Block: record.Ref(), kind: ErrWrongSide, cause: handoff.ErrNotTerminal}
-	case record.Header.Height < c.floor() && c.archive.IsCanonical(record):
+	case record.Header.Kind == ledger.KindWork && !c.tree.Rule.Terminal(&record.Header):
+		return nil, &blocktree.Refusal{Block: record.Ref(), Kind: blocktree.ErrWrongSide, Cause: handoff.ErrNotTerminal}
+	case record.Header.Height < c.tree.Floor() && c.archive.IsCanonical(record):
 		return nil, nil
 	}
-	return record, c.checkSettings(record)
+	return record, c.checkPlan(record)
 }
 
 // lookUp returns a stored block that consensus has named, or why there is none.
@@ -122,51 +136,53 @@ func (c *Chain) lookUp(hash wire.Hash) (*archive.Record, error) {
 	record := c.archive.Record(hash)
 	if record == nil {
 		c.want(hash)
-		return nil, fmt.Errorf("%w: block %s has not arrived", ErrUnknownParent, hash.Short())
+		return nil, fmt.Errorf("%w: block %s has not arrived", blocktree.ErrUnknownParent, hash.Short())
 	}
 	return record, nil
 }
 
 // adoptFinality makes a payload final, or else the target of catching up. If the payload is one
 // that this node refuses, the node and the network disagree on the rules, and it stops serving.
-func (c *Chain) adoptFinality(finality *Finality) error {
+func (c *Chain) adoptFinality(finality *blocktree.Finality) error {
 	err := c.finalize(finality)
 	switch {
-	case isRefusal(err):
-		c.publish(func() { c.target = nil })
+	case blocktree.IsRefusal(err):
+		c.tree.Target = nil
+		c.publish()
 		c.Halt(fmt.Sprintf("the network finalized block %s, which this node refuses (%v); if it has missed a plan, "+
 			"get the current network file and run `larchmont network install` with it, and otherwise check the software's version",
 			finality.Header.Ref(), err))
-	case (errors.Is(err, ErrUnknownParent) || errors.Is(err, ErrNoHistory)) && (c.target == nil || c.target.Header.Height < finality.Header.Height):
-		c.publish(func() { c.target = finality })
+	case (errors.Is(err, blocktree.ErrUnknownParent) || errors.Is(err, blocktree.ErrNoHistory)) && (c.tree.Target == nil || c.tree.Target.Header.Height < finality.Header.Height):
+		c.tree.Target = finality
+		c.publish()
 	}
 	return err
 }
 
-func (c *Chain) finalize(finality *Finality) error {
+func (c *Chain) finalize(finality *blocktree.Finality) error {
 	ref := finality.Header.Ref()
-	if c.final != nil && ref.Height <= c.final.Header.Height {
+	if c.tree.Final != nil && ref.Height <= c.tree.Final.Header.Height {
 		if ours := c.archive.HashAt(ref.Height); !ours.IsZero() && ours != ref.Hash {
-			return &Refusal{Block: ref, kind: ErrStale, cause: fmt.Errorf("%s is final at that height", ours.Short())}
+			return &blocktree.Refusal{Block: ref, Kind: blocktree.ErrStale, Cause: fmt.Errorf("%s is final at that height", ours.Short())}
 		}
-		if ref.Hash != c.final.Hash || len(c.meta.Proof) > 0 {
+		if ref.Hash != c.tree.Final.Hash || len(c.tree.Meta.Proof) > 0 {
 			return nil
 		}
 	}
 	if finality.Header.Kind != ledger.KindStaked {
 		return errors.New("only a payload can be finalized")
 	}
-	if err := c.checkAlone(&finality.Header); err != nil {
+	if err := c.remember(c.tree.CheckAlone(&finality.Header)); err != nil {
 		return err
 	}
 	record, err := c.lookUp(ref.Hash)
 	if err != nil {
 		return err
 	}
-	if err := c.checkSettings(record); err != nil {
+	if err := c.checkPlan(record); err != nil {
 		return err
 	}
-	if !c.archive.IsCanonical(record) || c.head.Header.Height < ref.Height || !c.archive.IsCanonical(c.head) {
+	if !c.archive.IsCanonical(record) || c.tree.Head.Header.Height < ref.Height || !c.archive.IsCanonical(c.tree.Head) {
 		if err := c.setHeadThrough(record); err != nil {
 			return err
 		}
@@ -186,55 +202,62 @@ func (c *Chain) setHeadThrough(record *archive.Record) error {
 
 // markFinal records a canonical block as final. Readers hear of it only after the disk has.
 func (c *Chain) markFinal(record *archive.Record, proof []byte) {
-	meta, first := c.meta, c.final == nil
-	meta.Finalized, meta.Proof = record.Hash, proof
-	if meta.Decided <= record.Header.Height {
-		meta.Decided = 0
+	t, first := &c.tree, c.tree.Final == nil
+	t.Final, t.Meta.Finalized, t.Meta.Proof, c.terminals = record, record.Hash, proof, nil
+	if t.Meta.Decided <= record.Header.Height {
+		t.Meta.Decided = 0
+	}
+	if t.Target != nil && t.Target.Header.Height <= record.Header.Height {
+		t.Target = nil
 	}
 	if first {
-		meta.Terminal, meta.Settings = c.archive.Record(record.Terminal).Header, c.Digest()
+		t.Meta.Terminal, t.Meta.Settings = t.Record(record.Terminal).Header, t.Digest
 	}
-	c.saveMeta(&meta)
+	batch := c.archive.NewBatch()
+	batch.SetMeta(&t.Meta)
+	batch.Commit()
 	c.archive.Sync()
-	c.publish(func() {
-		c.meta, c.final, c.finalView, c.terminals = meta, record, nil, nil
-		if n := c.nodes.get(record.Hash); n != nil {
-			c.finalView = n.view
-		}
-		if c.target != nil && c.target.Header.Height <= record.Header.Height {
-			c.target = nil
-		}
-	})
-	c.retainSnapshots(nil)
+	c.publish()
+	c.must(c.Snapshots.Follow(t, nil))
 	c.trim()
 	if first {
-		c.log.Info("the handoff is settled", "terminal", meta.Terminal.Ref(), "finalized", record.Ref())
+		c.log.Info("the handoff is settled", "terminal", t.Meta.Terminal.Ref(), "finalized", record.Ref())
 	}
 	c.log.Debug("finalized", "block", record.Ref(), "transfers", record.Header.TransferCount)
 }
 
-func (c *Chain) saveMeta(meta *archive.Meta) {
-	batch := c.archive.NewBatch()
-	batch.SetMeta(meta)
-	batch.Commit()
+// Halt stops all answers until a restart or new settings. It is for whoever finds that the
+// finalized chain holds a block which this node refuses.
+func (c *Chain) Halt(reason string) {
+	c.rememberHalt()
+	c.publisher.Signal(func(s *query.Signals) {
+		if s.Fault == "" {
+			s.Fault = reason
+			c.log.Error("stopped serving", "reason", reason)
+		}
+	})
+}
+
+// rememberHalt keeps on disk that the node has halted under the settings in force. The reason itself is
+// lost when either process restarts, and the consensus layer may take minutes to find it again.
+func (c *Chain) rememberHalt() {
+	digest := c.Digest()
+	if last := c.publisher.Signals().HaltedUnder; last == nil || *last != digest {
+		c.archive.PutHaltedUnder(digest)
+		c.publisher.Signal(func(s *query.Signals) { s.HaltedUnder = &digest })
+	}
 }
 
 // AddEra keeps the proof that closes an era, for light clients.
 func (c *Chain) AddEra(era uint64, proof []byte) {
 	c.archive.PutEra(era, proof)
-	c.publish(c.countEras)
+	c.countEras()
 }
 
 func (c *Chain) countEras() {
-	for c.archive.Era(c.eras) != nil {
-		c.eras++
-	}
-}
-
-// Era returns the encoded proof that closes an era, or [ErrNotFound].
-func (c *Chain) Era(era uint64) ([]byte, error) {
-	if proof := c.archive.Era(era); proof != nil {
-		return proof, nil
-	}
-	return nil, fmt.Errorf("the proof that closes era %d: %w", era, ErrNotFound)
+	c.publisher.Signal(func(s *query.Signals) {
+		for c.archive.Era(s.Eras) != nil {
+			s.Eras++
+		}
+	})
 }

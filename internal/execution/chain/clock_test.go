@@ -24,7 +24,7 @@ func TestNoStepOfTheClockProlongsALease(t *testing.T) {
 	}
 	for _, step := range []time.Duration{-1900 * time.Millisecond, -time.Hour, 24 * time.Hour} {
 		untilMs := fake.Read().WallMs() + 4000
-		if lease(untilMs); node.Status().Syncing != "" {
+		if lease(untilMs); !node.Status().Syncing.IsZero() {
 			t.Fatalf("with a new lease it says %q", node.Status().Syncing)
 		}
 		if fake.Step(step); step.Abs() <= clock.Tolerance {
@@ -32,7 +32,7 @@ func TestNoStepOfTheClockProlongsALease(t *testing.T) {
 		} else {
 			lease(untilMs) // This call was on its way at the jump.
 		}
-		if node.Status().Syncing == "" {
+		if node.Status().Syncing.IsZero() {
 			t.Errorf("after a step of %v it serves the head on an old lease", step)
 		}
 	}
@@ -42,10 +42,10 @@ func TestWhileBlocksAreMinedAProvablySlowClockStopsTheHeadBeingServed(t *testing
 	net := chaintest.NewNetwork(t)
 	node := net.Node(nil)
 	check(t, node.Choose(t.Context(), chain.Choice{ClockBehind: true}))
-	if reason := node.Status().Syncing; !strings.Contains(reason, "the clock is behind") {
+	if reason := node.Status().Syncing.Text; !strings.Contains(reason, "the clock is behind") {
 		t.Errorf("it says %q", reason)
 	}
-	if net.NowMs.Add(5000); node.Status().Syncing != "" {
+	if net.NowMs.Add(5000); !node.Status().Syncing.IsZero() {
 		t.Errorf("the consensus layer has gone, and it still says %q", node.Status().Syncing)
 	}
 }
@@ -56,13 +56,13 @@ func TestWhileBlocksAreMinedAJumpStopsTheHeadBeingServedForAMoment(t *testing.T)
 	node := net.Node(nil, func(c *chain.Config) { c.Clock = fake.Read })
 	before := node.Status()
 	fake.Step(8 * time.Hour) // The machine wakes up.
-	if status := node.Status(); before.Syncing != "" || !strings.Contains(status.Syncing, "jumped by 8h") || status.ClockJumps != 1 {
+	if status := node.Status(); !before.Syncing.IsZero() || !strings.Contains(status.Syncing.Text, "jumped by 8h") || status.ClockJumps != 1 {
 		t.Fatalf("it said %q, and after the jump %q", before.Syncing, status.Syncing)
 	}
-	if fake.Advance(13 * time.Second); node.Status().Syncing == "" {
+	if fake.Advance(13 * time.Second); node.Status().Syncing.IsZero() {
 		t.Error("it served its head before silent connections could have been closed")
 	}
-	if fake.Advance(time.Second); node.Status().Syncing != "" {
+	if fake.Advance(time.Second); !node.Status().Syncing.IsZero() {
 		t.Errorf("it still says %q", node.Status().Syncing)
 	}
 }

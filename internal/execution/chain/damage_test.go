@@ -20,10 +20,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk/disktest"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -76,7 +79,7 @@ func (p *past) grow(t *testing.T) {
 			Amount: 1, Fee: 1, ExpiresAtMs: parent.Header.TimeMs + ledger.LifetimeMaxMs,
 		})
 	}
-	block, err := p.Build(chain.BuildRequest{
+	block, err := p.Build(builder.Request{
 		Kind: ledger.KindStaked, Parent: parent.Header.Hash(), TimeMs: parent.Header.TimeMs + pastBlockMs,
 		FeeAccount: p.Network.Address(0), Candidates: transfers,
 	})
@@ -146,7 +149,7 @@ func (s *survivor) catchUp() error {
 func (s *survivor) checkBlocks() error {
 	for height, want := range s.past.blocks {
 		got, _, err := s.BlockAt(uint64(height))
-		if errors.Is(err, chain.ErrSyncing) && slices.Contains(s.Damaged(), want.Header) && s.Repair(want) == nil {
+		if errors.Is(err, readiness.ErrSyncing) && slices.Contains(s.Damaged(), want.Header) && s.Repair(want) == nil {
 			got, _, err = s.BlockAt(uint64(height))
 		}
 		if err != nil || !bytes.Equal(wire.MustMarshal(got), wire.MustMarshal(want)) {
@@ -168,7 +171,7 @@ func (s *survivor) checkTransfers() error {
 		}
 	}
 	head := s.Head()
-	next, err := s.Build(chain.BuildRequest{Kind: ledger.KindStaked, Parent: head.Hash(), TimeMs: head.TimeMs + 1, Candidates: all})
+	next, err := s.Build(builder.Request{Kind: ledger.KindStaked, Parent: head.Hash(), TimeMs: head.TimeMs + 1, Candidates: all})
 	if err == nil && len(next.Body.Transfers) > 0 {
 		return fmt.Errorf("it would apply %d transfers again", len(next.Body.Transfers))
 	}
@@ -186,7 +189,7 @@ func (s *survivor) checkAccounts() error {
 			return fmt.Errorf("it gives a balance of %d (%v) at height %d, for %d", balance, err, height, paid) //nolint:errorlint
 		}
 	}
-	if page, err := s.Feed(chain.FeedQuery{Accounts: []ledger.Address{payee}, CountMax: 1000}); err != nil || len(page.Entries) != paid {
+	if page, err := s.Feed(query.FeedQuery{Accounts: []ledger.Address{payee}, CountMax: 1000}); err != nil || len(page.Entries) != paid {
 		return fmt.Errorf("its feed has %d entries (%v), for %d", len(page.Entries), err, paid) //nolint:errorlint
 	}
 	audit, err := s.Audit(context.Background())

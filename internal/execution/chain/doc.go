@@ -1,5 +1,11 @@
-// Package chain is the engine's ledger: the tree of blocks of both eras, the choice of a head among
-// them, and every answer that is read from it.
+// Package chain is the engine's ledger. This package is its one writer, which imports blocks, moves the head
+// and records finality. The other roles have packages of their own, none of which knows this one:
+//
+//	blocktree  decides: what the handoff plan allows, fork choice by work, the floor, the phase. It is pure.
+//	branch     executes a block in memory, on any recent fork
+//	builder    makes a block on such a branch
+//	query      answers questions, from what the writer last published, and says why the node is syncing
+//	snapshot   keeps recent states for peers, and describes and checks the block at which one was taken
 //
 // # Shape
 //
@@ -20,12 +26,9 @@
 //   - Only blocks that the caller knows to be final skip a check, and the tip is always a block
 //     whose root was computed here: see [Chain.ImportFinal].
 //   - Nothing leaves the canonical chain at or below the finalized block or the deposit block.
-//   - Every answer names its block. None is called head unless [Status].Syncing is empty, and a
-//     transfer is called expired only by a node that holds every block that could have included it.
 //
 // # Concurrency
 //
-// All methods are safe for concurrent use. Changes take turns; signatures are checked before the
-// turn. Readers wait only for a commit, never for an execution or for a sync of the disk.
+// All methods are safe for concurrent use. Changes take turns; signatures are checked before the turn.
 // Blocks that are passed in or returned are shared, and nobody may change them.
 package chain

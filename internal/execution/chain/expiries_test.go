@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/merkle"
@@ -86,11 +87,11 @@ func TestABlockThatHidesAnIncludedTransferInAGapIsRefused(t *testing.T) {
 	}
 	node := net.Node(settings)
 	node.Take(blocks[1])
-	wantError(t, node.Import(hiding(2)), chain.ErrInvalid)
+	wantError(t, node.Import(hiding(2)), blocktree.ErrInvalid)
 	node.Take(blocks[2:5]...)
 	// In a run, the hidden transfer is in a block that is not on disk yet.
 	_, err := node.ImportFinal(t.Context(), []*ledger.Block{blocks[5], hiding(6)})
-	wantError(t, err, chain.ErrInvalid)
+	wantError(t, err, blocktree.ErrInvalid)
 }
 
 func TestAnExpiryIsProvedOnceFinalizedTimeHasPassedIt(t *testing.T) {
@@ -102,7 +103,7 @@ func TestAnExpiryIsProvedOnceFinalizedTimeHasPassedIt(t *testing.T) {
 	last := node.Make(ledger.KindStaked, chaintest.Last(blocks), minuteMs, paid)
 	node.MustFollow(last, last)
 	_, err := node.Prove(lost.ID(net.ChainID), &lost)
-	wantError(t, err, chain.ErrNotFound)
+	wantError(t, err, blocktree.ErrNotFound)
 
 	blocks = finalize(node, append(blocks, last), 1)
 	wantOutcome(t, node, paid, rest.Applied)
@@ -117,7 +118,7 @@ func TestAnExpiryIsProvedOnceFinalizedTimeHasPassedIt(t *testing.T) {
 	wantOutcome(t, node, lost, rest.Expired)
 	for _, old := range []ledger.Transfer{paid, lost} {
 		_, err = node.ProveRecent(old.ID(net.ChainID), &old)
-		wantError(t, err, chain.ErrNotFound)
+		wantError(t, err, blocktree.ErrNotFound)
 	}
 }
 
@@ -151,7 +152,7 @@ func TestABacklogOfExpiriesDrainsAndASnapshotBringsWhatItNeeds(t *testing.T) {
 		late = expiring(net, model.ExpiresAtMs)
 	}
 	_, err := server.Prove(late.ID(net.ChainID), &late)
-	wantError(t, err, chain.ErrNotFound)
+	wantError(t, err, blocktree.ErrNotFound)
 
 	if pivot := install(t, node, server); pivot != *behind {
 		t.Fatalf("the snapshot is at height %d", pivot.Height)
@@ -186,7 +187,7 @@ func TestAPrunedNodeStillTiesAnOldBlockToItsNewestFinalization(t *testing.T) {
 	}
 	gone := expiring(net, blocks[from].Header.TimeMs-1)
 	_, err := pruned.Prove(gone.ID(net.ChainID), &gone)
-	wantError(t, err, chain.ErrNoHistory)
+	wantError(t, err, blocktree.ErrNoHistory)
 	wantOutcome(t, pruned, expiring(net, blocks[from+60].Header.TimeMs), rest.Expired)
 
 	// A node that began from a snapshot never had the older hashes, and must say so.
@@ -196,5 +197,5 @@ func TestAPrunedNodeStillTiesAnOldBlockToItsNewestFinalization(t *testing.T) {
 	late.Take(blocks[pivot.Height+1:]...)
 	late.MustFollow(chaintest.Last(blocks), chaintest.Last(blocks))
 	_, _, err = late.ProveAncestry(100)
-	wantError(t, err, chain.ErrNoHistory)
+	wantError(t, err, blocktree.ErrNoHistory)
 }

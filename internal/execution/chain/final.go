@@ -9,6 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/apply"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/branch"
 	"github.com/larchmont-pay/larchmont/internal/execution/headers"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -97,68 +99,65 @@ func (c *Chain) importRun(blocks []*ledger.Block) error {
 		if err != nil {
 			return err
 		}
-		view, before, err := apply.Run(c.tip.view, blocks, c.genesis.MinFee)
+		view, before, err := apply.Run(c.forks.Tip().Last.Accounts, blocks, c.Genesis().MinFee)
 		if errors.Is(err, apply.ErrInvalid) {
 			return err
 		}
 		c.must(err)
-		on.last.view = view
-		for i, n := range on.side {
-			n.effects.before = before[i]
-			c.store(n.Record, n.effects.Block)
+		on.Last.Accounts = view
+		for i, n := range on.Side {
+			n.Before = before[i]
+			c.store(n.Record, n.Block)
 		}
-		meta := c.meta
-		meta.Decided = on.last.Header.Height
-		c.commit(meta, nil, on.side, on.last, true)
-		return c.adoptTargetIn(on.side)
+		c.tree.Meta.Decided = on.Last.Header.Height
+		c.commit(nil, on.Side, on.Last, true)
+		return c.adoptTargetIn(on.Side)
 	})
 }
 
 // branchOf brings the tip under a run, and applies the rules that need no state. The branch's nodes have no views.
-func (c *Chain) branchOf(run []*Checked) (branch, error) {
+func (c *Chain) branchOf(run []*Checked) (branch.Branch, error) {
 	// This comes first, or the header would be refused for lying under the floor.
 	if c.archive.HashAt(run[0].Block.Header.Height) == run[0].Hash {
-		return branch{}, errors.New("they have come another way meanwhile")
+		return branch.Branch{}, errors.New("they have come another way meanwhile")
 	}
 	parent, err := c.checkHeader(run[0])
 	if err != nil {
-		return branch{}, err
+		return branch.Branch{}, err
 	}
 	if err := c.reorgTo(parent, false); err != nil {
-		return branch{}, err
+		return branch.Branch{}, err
 	}
 	c.archive.PrepareFind(parent.Header.TimeMs)
-	on := c.tipBranch()
+	on := c.forks.Tip()
 	// One set for the run, where a branch would search one for each of its blocks.
-	linked, inRun := c.replayGuard(on), map[wire.Hash]bool{}
-	included := func(id wire.Hash, expiresAtMs uint64) bool { return inRun[id] || linked(id, expiresAtMs) }
+	canonical, inRun := on.ReplayGuard(), map[wire.Hash]bool{}
+	included := func(id wire.Hash, expiresAtMs uint64) bool { return inRun[id] || canonical(id, expiresAtMs) }
 	for _, checked := range run {
-		record := childRecord(on.last.Record, &checked.Block.Header, checked.Hash)
-		record.Validated = true
+		record := blocktree.ChildRecord(on.Last.Record, &checked.Block.Header, checked.Hash)
 		if refusal, found := c.refused.Get(checked.Hash); found {
 			return on, refusal
 		}
-		_, ruledOut := c.settingsFault(record)
-		unfit := headers.CheckChild(&on.last.Header, &record.Header, c.genesis.BlockTimeMs)
-		if err := errors.Join(ruledOut, unfit, c.checkHistoryHeld(on)); err != nil {
+		unfit := headers.CheckChild(&on.Last.Header, &record.Header, c.Genesis().BlockTimeMs)
+		if err := errors.Join(c.tree.Check(record), unfit); err != nil {
 			return on, err
 		}
-		if err := c.checkAgainstHistory(on, checked.Contents, included); err != nil {
+		if err := on.CheckChild(checked.Contents, included); err != nil {
 			return on, err
 		}
 		for _, id := range checked.IDs {
 			inRun[id] = true
 		}
-		on.last = on.last.child(record, checked.Contents, nil, nil)
-		on.side = append(on.side, on.last)
+		on.Last = on.Child(record, checked.Contents)
+		on.Side = append(on.Side, on.Last)
 	}
 	return on, nil
 }
 
 // adoptTargetIn records the finality that was being fetched, if its block has just come.
-func (c *Chain) adoptTargetIn(added nodes) error {
-	if c.target == nil || added.get(c.target.Header.Hash()) == nil {
+func (c *Chain) adoptTargetIn(added branch.Nodes) error {
+	if c.tree.Target == nil || added.Get(c.tree.Target.Header.Hash()) == nil {
 		return nil
 	}
-	return c.adoptFinality(c.target)
+	return c.adoptFinality(c.tree.Target)
 }

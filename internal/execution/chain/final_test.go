@@ -14,6 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -36,7 +39,7 @@ func newBacklog(t *testing.T, payloads int) *backlog {
 	random := rand.New(rand.NewPCG(uint64(payloads), 1))
 	for i := range payloads {
 		parent := &chaintest.Last(b.blocks).Header
-		request := chain.BuildRequest{
+		request := builder.Request{
 			Kind: ledger.KindStaked, Parent: parent.Hash(), TimeMs: parent.TimeMs + chaintest.SlotMs, FeeAccount: b.net.Address(i % 3),
 		}
 		if i%6 == 2 {
@@ -119,8 +122,8 @@ func TestRunsOfFinalizedBlocksLeaveTheSameHistoryAsSingleBlocks(t *testing.T) {
 		if commits != wantCommits || signatures.Load() > 20 {
 			t.Errorf("in calls of %d it made %d commits, want %d, and checked %d signatures", size, commits, wantCommits, signatures.Load())
 		}
-		for _, header := range node.Snapshots() {
-			if snapshot, err := node.Snapshot(header.Hash()); err != nil || snapshot.Root() != header.StateRoot {
+		for _, header := range node.Snapshots.Offered() {
+			if snapshot, err := node.Snapshots.Accounts(header.Hash()); err != nil || snapshot.Root() != header.StateRoot {
 				t.Errorf("the snapshot offered at %s is not of that block (%v)", header.Ref(), err)
 			}
 		}
@@ -162,11 +165,11 @@ func TestAFinalizedBlockThatBreaksARuleGetsTheVerdictThatItWouldHaveAlone(t *tes
 		node, bad := b.node(), chaintest.Altered(last, change)
 		takeFinal(t, node, good[:6])
 		taken, err := node.ImportFinal(t.Context(), append(slices.Clone(good), bad))
-		wantError(t, err, chain.ErrInvalid)
+		wantError(t, err, blocktree.ErrInvalid)
 		if taken != len(good) || !strings.Contains(err.Error(), reason) || node.Has(bad.Header.Hash()) {
 			t.Errorf("for %q it took %d of %d good blocks, and said %v", reason, taken, len(good), err)
 		}
-		wantError(t, node.Follow(bad, bad), chain.ErrInvalid)
+		wantError(t, node.Follow(bad, bad), blocktree.ErrInvalid)
 		if halted := node.Status().Halted; !strings.Contains(halted, reason) {
 			t.Errorf("for %q the reason for stopping is %q", reason, halted)
 		}
@@ -177,7 +180,7 @@ func TestFinalityDoesNotExcuseABlockThatWasRefusedOrLiesOffTheChain(t *testing.T
 	b := newBacklog(t, 6)
 	forged := b.net.Pay(0, b.net.Address(1), 1)
 	forged.Signature[0]++
-	bad, err := b.maker.Build(chain.BuildRequest{
+	bad, err := b.maker.Build(builder.Request{
 		Kind: ledger.KindStaked, Parent: b.tip().Header.Hash(), TimeMs: b.tip().Header.TimeMs + 1, Candidates: []ledger.Transfer{forged},
 	})
 	check(t, err)
@@ -207,10 +210,10 @@ func TestARunLeavesADeadForkAndIsNotUndoneForAnOlderChoice(t *testing.T) {
 		t.Errorf("%d blocks went back to the pool, want %d", len(node.Dropped), len(dead))
 	}
 	node.MustFollow(nil, nil)
-	wantError(t, node.Follow(chaintest.Last(dead), nil), chain.ErrStale)
+	wantError(t, node.Follow(chaintest.Last(dead), nil), blocktree.ErrStale)
 	node.MustFollow(b.blocks[10], b.blocks[9])
 	node.WantHead(b.tip())
-	if node.Status().Syncing == "" {
+	if node.Status().Syncing.IsZero() {
 		t.Error("it serves a head that it has no lease for")
 	}
 
@@ -218,7 +221,7 @@ func TestARunLeavesADeadForkAndIsNotUndoneForAnOlderChoice(t *testing.T) {
 	node.MustFollow(b.tip(), b.blocks[20])
 	b.maker.MustFollow(b.tip(), nil)
 	for payer := range chaintest.Payers {
-		got, _, err := node.Balance(chain.ViewFinalized, b.net.Address(payer))
+		got, _, err := node.Balance(query.ViewFinalized, b.net.Address(payer))
 		check(t, err)
 		want, _, err := b.maker.BalanceAt(20, b.net.Address(payer))
 		if check(t, err); got != want {

@@ -9,6 +9,8 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -131,10 +133,10 @@ func (f *forks) compare(t *rapid.T, node *chaintest.Node) {
 	}
 	node.MustFollow(head, final)
 	node.WantHead(f.head.Block)
-	for view, m := range map[chain.View]*modelBlock{chain.ViewHead: f.head, chain.ViewFinalized: f.final} {
+	for view, m := range map[query.View]*modelBlock{query.ViewHead: f.head, query.ViewFinalized: f.final} {
 		for payer := range chaintest.Payers {
 			balance, at, err := node.Balance(view, f.net.Address(payer))
-			if m == nil && errors.Is(err, chain.ErrNoFinality) {
+			if m == nil && errors.Is(err, blocktree.ErrNoFinality) {
 				continue
 			}
 			if err != nil || balance != m.balances[f.net.Address(payer)] || at.Header != m.Header {
@@ -176,7 +178,7 @@ func TestAHeavierChainOfAnyDepthWinsAndOrphansAreOffered(t *testing.T) {
 	ours, theirs := node.Extend(ledger.KindWork, node.GenesisBlock(), 150), rival.Extend(ledger.KindWork, rival.GenesisBlock(), 151)
 	node.Take(theirs[:150]...)
 	node.WantHead(chaintest.Last(ours))
-	if _, _, err := node.BlockByHash(theirs[149].Header.Hash()); len(node.Dropped) > 0 || !errors.Is(err, chain.ErrNotFound) {
+	if _, _, err := node.BlockByHash(theirs[149].Header.Hash()); len(node.Dropped) > 0 || !errors.Is(err, blocktree.ErrNotFound) {
 		t.Fatalf("a tie dropped %d blocks, and an unexecuted block gave %v", len(node.Dropped), err)
 	}
 	node.Take(theirs[150])
@@ -185,7 +187,7 @@ func TestAHeavierChainOfAnyDepthWinsAndOrphansAreOffered(t *testing.T) {
 	if !slices.EqualFunc(node.Dropped, ours, func(a, b *ledger.Block) bool { return a.Header == b.Header }) {
 		t.Fatalf("%d blocks were offered back, want all %d", len(node.Dropped), len(ours))
 	}
-	if _, at, err := node.BlockByHash(ours[149].Header.Hash()); at.View != chain.ViewOrphaned {
+	if _, at, err := node.BlockByHash(ours[149].Header.Hash()); at.View != query.ViewOrphaned {
 		t.Fatalf("the old head is %q (%v)", at.View, err)
 	}
 }
@@ -201,7 +203,7 @@ func TestAHeavierChainThatTurnsOutInvalidLeavesTheHeadAlone(t *testing.T) {
 	}
 	node.Take(theirs[:70]...)
 	for range 2 {
-		var refusal *chain.Refusal
+		var refusal *blocktree.Refusal
 		if err := node.Import(theirs[70]); !errors.As(err, &refusal) || refusal.Block != theirs[60].Header.Ref() {
 			t.Fatalf("import: %v", err)
 		}
@@ -214,7 +216,7 @@ func TestAFutureWorkBlockIsHeldUntilItsTime(t *testing.T) {
 	node, maker := net.Node(nil), net.Node(nil)
 	block := maker.Make(ledger.KindWork, maker.GenesisBlock(), 10_000)
 	net.NowMs.Store(block.Header.TimeMs - 2001)
-	if err := node.Import(block); !errors.Is(err, chain.ErrFuture) || node.Upkeep() != nil {
+	if err := node.Import(block); !errors.Is(err, blocktree.ErrFuture) || node.Upkeep() != nil {
 		t.Fatalf("import: %v", err)
 	}
 	node.WantHead(node.GenesisBlock())

@@ -7,8 +7,12 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
@@ -28,10 +32,10 @@ func TestNoWorkChildOfATerminalBlockIsBuiltOrTaken(t *testing.T) {
 	node, blocks := net.Node(chaintest.ThresholdAt(5)), mined(net.Node(nil), 30)
 	node.Take(blocks[:6]...)
 	for _, shadow := range blocks[6:] {
-		wantError(t, node.Import(shadow), chain.ErrWrongSide)
+		wantError(t, node.Import(shadow), blocktree.ErrWrongSide)
 	}
-	_, err := node.Build(chain.BuildRequest{Kind: ledger.KindWork, Parent: blocks[5].Header.Hash()})
-	wantError(t, err, chain.ErrWrongSide)
+	_, err := node.Build(builder.Request{Kind: ledger.KindWork, Parent: blocks[5].Header.Hash()})
+	wantError(t, err, blocktree.ErrWrongSide)
 	node.WantHead(blocks[5])
 	if status := node.Status(); status.Phase != handoff.PhaseHandoff || node.Has(blocks[6].Header.Hash()) {
 		t.Fatalf("phase %s, or the shadow block was stored", status.Phase)
@@ -46,7 +50,7 @@ func TestALateUpgraderDropsItsShadowChainOffersItsTransfersAndJoins(t *testing.T
 	terminal := upgraded.Mine(blocks[4])
 	transition := upgraded.Propose(terminal, blocks[300].Body.Transfers...)
 	node.Take(terminal)
-	wantError(t, node.Import(transition), chain.ErrWrongSide)
+	wantError(t, node.Import(transition), blocktree.ErrWrongSide)
 
 	node = node.Restart(chaintest.ThresholdAt(5))
 	node.WantHead(blocks[5])
@@ -55,7 +59,7 @@ func TestALateUpgraderDropsItsShadowChainOffersItsTransfersAndJoins(t *testing.T
 			t.Fatalf("shadow block %s was not offered back in its turn, or is still served", shadow.Header.Ref())
 		}
 	}
-	wantError(t, node.Import(blocks[6]), chain.ErrWrongSide)
+	wantError(t, node.Import(blocks[6]), blocktree.ErrWrongSide)
 	node.Take(transition)
 	node.MustFollow(transition, transition)
 	node.WantHead(transition)
@@ -77,7 +81,7 @@ func TestArmingAndBothOverridesWorkLiveUntilTheHandoffSettles(t *testing.T) {
 	// A higher threshold undoes the transition, and the blocks that were shadows count again.
 	check(t, node.SetSettings(chaintest.ThresholdAt(11)))
 	node.WantHead(blocks[10])
-	wantError(t, node.Import(abandoned), chain.ErrWrongSide)
+	wantError(t, node.Import(abandoned), blocktree.ErrWrongSide)
 	node.Take(blocks[11])
 	node.WantHead(blocks[11])
 
@@ -89,8 +93,8 @@ func TestArmingAndBothOverridesWorkLiveUntilTheHandoffSettles(t *testing.T) {
 	}
 	node.Take(rival)
 	node.WantHead(rival)
-	wantError(t, node.Import(blocks[12]), chain.ErrWrongSide)
-	wantError(t, node.Follow(blocks[11], nil), chain.ErrWrongSide)
+	wantError(t, node.Import(blocks[12]), blocktree.ErrWrongSide)
+	wantError(t, node.Follow(blocks[11], nil), blocktree.ErrWrongSide)
 
 	transition := node.Propose(rival)
 	node.MustFollow(transition, transition)
@@ -131,7 +135,7 @@ func TestTheDepositBlockIsNeverReorganisedPast(t *testing.T) {
 	node := net.Node(withDeposit(&network.Handoff{}, ours[3]))
 	node.Take(ours...)
 	for _, block := range heavier[1:] {
-		wantError(t, node.Import(block), chain.ErrStale)
+		wantError(t, node.Import(block), blocktree.ErrStale)
 	}
 	if node.SetSettings(withDeposit(chaintest.ThresholdAt(2), ours[3])) == nil {
 		t.Fatal("a threshold below the deposit block was taken")
@@ -204,11 +208,11 @@ func TestADeepRivalIsExecutedOnceWhileConsensusKeepsToItsOwnFork(t *testing.T) {
 		net.NowMs.Add(100)
 		check(t, node.Import(payload))
 		choose(ours[58+i%2])
-		wantError(t, node.Import(ours[60]), chain.ErrSyncing)
-		_, err := node.Build(chain.BuildRequest{Kind: ledger.KindStaked, Parent: ours[59].Header.Hash(), TimeMs: ours[60].Header.TimeMs})
-		wantError(t, err, chain.ErrSyncing)
-		_, _, err = node.Balance(chain.ViewHead, net.Address(0))
-		wantError(t, err, chain.ErrSyncing)
+		wantError(t, node.Import(ours[60]), readiness.ErrSyncing)
+		_, err := node.Build(builder.Request{Kind: ledger.KindStaked, Parent: ours[59].Header.Hash(), TimeMs: ours[60].Header.TimeMs})
+		wantError(t, err, readiness.ErrSyncing)
+		_, _, err = node.Balance(query.ViewHead, net.Address(0))
+		wantError(t, err, readiness.ErrSyncing)
 	}
 	if len(node.Dropped) != 60 {
 		t.Fatalf("%d blocks were undone, want each of its own once", len(node.Dropped))
@@ -232,11 +236,11 @@ func TestFinalityIsNeverLoweredOrForkedFrom(t *testing.T) {
 	sibling := node.Extend(ledger.KindStaked, payloads[0], 4)
 	node.MustFollow(payloads[3], payloads[2])
 
-	wantError(t, node.Follow(rival[4], nil), chain.ErrStale)
-	wantError(t, node.Follow(sibling[3], nil), chain.ErrStale)
+	wantError(t, node.Follow(rival[4], nil), blocktree.ErrStale)
+	wantError(t, node.Follow(sibling[3], nil), blocktree.ErrStale)
 	for _, behind := range []*ledger.Block{nil, blocks[2], payloads[0]} {
 		node.MustFollow(behind, payloads[0])
-		if status := node.Status(); *status.Finalized != payloads[2].Header || status.Syncing == "" {
+		if status := node.Status(); *status.Finalized != payloads[2].Header || status.Syncing.IsZero() {
 			t.Fatalf("a consensus layer that is behind left %+v", status)
 		}
 		node.WantHead(payloads[3])
@@ -254,16 +258,16 @@ func TestFinalityOnARefusedBlockStopsAllAnswers(t *testing.T) {
 			node.MustFollow(final, final)
 			switch name {
 			case "known invalid":
-				wantError(t, node.Import(bad), chain.ErrInvalid)
-				wantError(t, node.Follow(bad, bad), chain.ErrInvalid)
+				wantError(t, node.Import(bad), blocktree.ErrInvalid)
+				wantError(t, node.Follow(bad, bad), blocktree.ErrInvalid)
 			case "invalid once fetched":
-				wantError(t, node.Follow(bad, bad), chain.ErrUnknownParent)
-				wantError(t, node.Import(bad), chain.ErrInvalid)
+				wantError(t, node.Follow(bad, bad), blocktree.ErrUnknownParent)
+				wantError(t, node.Import(bad), blocktree.ErrInvalid)
 			default:
-				wantError(t, node.Follow(rival, rival), chain.ErrStale)
+				wantError(t, node.Follow(rival, rival), blocktree.ErrStale)
 			}
 			node.MustFollow(final, final)
-			if _, _, err := node.Balance(chain.ViewFinalized, net.Address(0)); !errors.Is(err, chain.ErrSyncing) || !strings.Contains(err.Error(), "refuses") {
+			if _, _, err := node.Balance(query.ViewFinalized, net.Address(0)); !errors.Is(err, readiness.ErrSyncing) || !strings.Contains(err.Error(), "refuses") {
 				t.Fatalf("a finalized read gave %v", err)
 			}
 		})
@@ -276,17 +280,17 @@ func TestFinalityThatCannotBeConnectedIsWantedAndTakesEffectOnArrival(t *testing
 	blocks := mined(peer, 3)
 	blocks = append(blocks, peer.Extend(ledger.KindStaked, blocks[3], 200)...)
 	final := chaintest.Last(blocks)
-	wantError(t, node.Follow(final, final), chain.ErrUnknownParent)
-	if wanted := node.Wanted().Finalized; wanted == nil || *wanted != final.Header || node.Status().Syncing == "" {
+	wantError(t, node.Follow(final, final), blocktree.ErrUnknownParent)
+	if wanted := node.Wanted().Finalized; wanted == nil || *wanted != final.Header || node.Status().Syncing.IsZero() {
 		t.Fatalf("wanted %v", wanted)
 	}
 	// Neither a restart nor a consensus layer that has forgotten its finality undoes the progress.
 	node.Take(blocks[:100]...)
-	wantError(t, node.Follow(nil, nil), chain.ErrUnknownParent)
+	wantError(t, node.Follow(nil, nil), blocktree.ErrUnknownParent)
 	if node = node.Restart(node.Settings()); node.Status().Tip.Height < 80 {
 		t.Fatalf("the tip fell back to %d", node.Status().Tip.Height)
 	}
-	wantError(t, node.Follow(final, final), chain.ErrUnknownParent)
+	wantError(t, node.Follow(final, final), blocktree.ErrUnknownParent)
 	node.Take(blocks[80:]...)
 	node.WantHead(final)
 	if status := node.Status(); *status.Finalized != final.Header || node.Wanted().Finalized != nil || len(node.Dropped) > 0 {
@@ -300,41 +304,41 @@ func TestReadinessFollowsPeersThenTheLease(t *testing.T) {
 	node := net.Node(chaintest.ThresholdAt(hourOfBlocks + 2))
 	want := func(story string, head, final error) {
 		t.Helper()
-		_, _, headErr := node.Balance(chain.ViewHead, net.Address(0))
-		_, _, finalErr := node.Balance(chain.ViewFinalized, net.Address(0))
-		if !errors.Is(headErr, head) || !errors.Is(finalErr, final) || (node.Status().Syncing == "") != (head == nil) {
+		_, _, headErr := node.Balance(query.ViewHead, net.Address(0))
+		_, _, finalErr := node.Balance(query.ViewFinalized, net.Address(0))
+		if !errors.Is(headErr, head) || !errors.Is(finalErr, final) || (node.Status().Syncing.IsZero()) != (head == nil) {
 			t.Fatalf("%s: head gave %v and finalized gave %v", story, headErr, finalErr)
 		}
 	}
-	node.SetPeering(false, "")
-	want("no peers since the start", chain.ErrSyncing, chain.ErrSyncing)
-	node.SetPeering(true, "fetching")
-	want("fetching more work", chain.ErrSyncing, chain.ErrSyncing)
-	node.SetPeering(true, "")
+	node.SetPeering(false, readiness.Reason{})
+	want("no peers since the start", readiness.ErrSyncing, readiness.ErrSyncing)
+	node.SetPeering(true, readiness.Behind.Because("fetching"))
+	want("fetching more work", readiness.ErrSyncing, readiness.ErrSyncing)
+	node.SetPeering(true, readiness.Reason{})
 	blocks := mined(node, 1)
-	want("silence, over an hour from the threshold", nil, chain.ErrNoFinality)
+	want("silence, over an hour from the threshold", nil, blocktree.ErrNoFinality)
 
 	last := node.Mine(blocks[1])
-	want("within the hour, without a lease", chain.ErrSyncing, chain.ErrNoFinality)
+	want("within the hour, without a lease", readiness.ErrSyncing, blocktree.ErrNoFinality)
 	node.MustFollow(nil, nil)
-	want("with one", nil, chain.ErrNoFinality)
-	node.SetPeering(false, "")
-	want("with one, but no peers", chain.ErrSyncing, chain.ErrNoFinality)
+	want("with one", nil, blocktree.ErrNoFinality)
+	node.SetPeering(false, readiness.Reason{})
+	want("with one, but no peers", readiness.ErrSyncing, blocktree.ErrNoFinality)
 
 	check(t, node.SetSettings(chaintest.ThresholdAt(2)))
-	want("with a terminal block, only the lease decides", nil, chain.ErrNoFinality)
+	want("with a terminal block, only the lease decides", nil, blocktree.ErrNoFinality)
 	transition := node.Propose(last)
 	node.MustFollow(transition, transition)
 	want("settled", nil, nil)
 	net.NowMs.Add(4000)
-	want("the lease has lapsed", chain.ErrSyncing, nil)
+	want("the lease has lapsed", readiness.ErrSyncing, nil)
 	next := node.Propose(transition) // Building needs no lease.
 	node.MustFollow(transition, transition)
-	wantError(t, node.Follow(chaintest.Altered(next, func(b *ledger.Block) { b.Header.Signal[0]++ }), nil), chain.ErrUnknownParent)
-	want("consensus has a head that the engine lacks", chain.ErrSyncing, nil)
+	wantError(t, node.Follow(chaintest.Altered(next, func(b *ledger.Block) { b.Header.Signal[0]++ }), nil), blocktree.ErrUnknownParent)
+	want("consensus has a head that the engine lacks", readiness.ErrSyncing, nil)
 
 	node = node.Restart(node.Settings())
-	want("after a start, until it has caught up", chain.ErrSyncing, chain.ErrSyncing)
+	want("after a start, until it has caught up", readiness.ErrSyncing, readiness.ErrSyncing)
 	node.MustFollow(next, transition)
 	want("caught up", nil, nil)
 }

@@ -8,7 +8,12 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/snapshot"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/merkle"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
@@ -51,7 +56,7 @@ func TestOneFinalizedHeaderProvesEveryTransferOfBothEras(t *testing.T) {
 	node.MustFollow(unfinalized, nil)
 	for _, orphan := range orphans[1:3] {
 		_, err := node.Prove(orphan.Body.Transfers[0].ID(node.ChainID()), nil)
-		wantError(t, err, chain.ErrNotFound)
+		wantError(t, err, blocktree.ErrNotFound)
 	}
 }
 
@@ -78,20 +83,20 @@ func TestExpiredNeedsFinalizedTimeAndTheWholeWindow(t *testing.T) {
 	for _, block := range blocks[1:] {
 		paid := &block.Body.Transfers[0]
 		fate, err := node.TransferStatus(paid.ID(net.ChainID), paid.ExpiresAtMs)
-		if kept := block.Header.Height >= from; fate.Expired || kept != fate.Final() || kept == errors.Is(err, chain.ErrNoHistory) {
+		if kept := block.Header.Height >= from; fate.Expired || kept != fate.Final() || kept == errors.Is(err, blocktree.ErrNoHistory) {
 			t.Fatalf("a transfer paid at height %d: %+v, %v", block.Header.Height, fate, err)
 		}
 	}
 	edgeMs := blocks[from].Header.TimeMs + ledger.LifetimeMaxMs
 	_, err := node.TransferStatus(wire.Hash{1}, edgeMs-1)
-	wantError(t, err, chain.ErrNoHistory)
+	wantError(t, err, blocktree.ErrNoHistory)
 	if fate, err := node.TransferStatus(wire.Hash{1}, edgeMs); !fate.Expired {
 		t.Fatalf("with its whole window held: %+v, %v", fate, err)
 	}
 	_, _, err = node.BlockAt(from - 1)
-	wantError(t, err, chain.ErrNoHistory)
+	wantError(t, err, blocktree.ErrNoHistory)
 	wantProof(t, node, blocks[from])
-	if page, err := node.Feed(chain.FeedQuery{Accounts: []ledger.Address{net.Address(1)}, CountMax: 1}); err != nil || page.MissingBelow != from || page.Entries[0].At.Height != from {
+	if page, err := node.Feed(query.FeedQuery{Accounts: []ledger.Address{net.Address(1)}, CountMax: 1}); err != nil || page.MissingBelow != from || page.Entries[0].At.Height != from {
 		t.Fatalf("feed: %+v, %v", page, err)
 	}
 }
@@ -100,7 +105,7 @@ func TestFeedsReconcileWithBalancesAtAnyPageSize(t *testing.T) {
 	net := chaintest.NewNetwork(t)
 	node := net.Node(chaintest.ThresholdAt(3))
 	shop, blocks := net.Address(1), mined(node, 3)
-	busy, err := node.Build(chain.BuildRequest{
+	busy, err := node.Build(builder.Request{
 		Kind: ledger.KindStaked, Parent: blocks[3].Header.Hash(), TimeMs: blocks[3].Header.TimeMs + 1, FeeAccount: shop,
 		Candidates:  []ledger.Transfer{net.Pay(0, ledger.StakingAccount, ledger.DepositMin), net.Pay(1, shop, 7), net.Pay(2, shop, 5*chaintest.Funds), net.Pay(3, shop, 11)},
 		Withdrawals: []ledger.Withdrawal{{Payee: shop, Amount: 200}, {Payee: ledger.BurnAccount, Amount: 30}},
@@ -115,21 +120,21 @@ func TestFeedsReconcileWithBalancesAtAnyPageSize(t *testing.T) {
 		for _, size := range []int{1, 2, 100} {
 			balance, _, err := node.BalanceAt(0, address)
 			check(t, err)
-			for page := (chain.Page{More: true}); page.More; {
-				page, err = node.Feed(chain.FeedQuery{Accounts: []ledger.Address{address}, From: page.Next, CountMax: size})
+			for page := (query.Page{More: true}); page.More; {
+				page, err = node.Feed(query.FeedQuery{Accounts: []ledger.Address{address}, From: page.Next, CountMax: size})
 				check(t, err)
 				for _, entry := range page.Entries {
 					balance = afterEntry(balance, address, &entry)
 				}
 			}
-			if closing, _, err := node.Balance(chain.ViewFinalized, address); closing != balance {
+			if closing, _, err := node.Balance(query.ViewFinalized, address); closing != balance {
 				t.Errorf("%s in pages of %d comes to %d, and its balance is %d (%v)", address, size, balance, closing, err)
 			}
 		}
 	}
 }
 
-func afterEntry(balance ledger.Amount, address ledger.Address, entry *chain.Entry) ledger.Amount {
+func afterEntry(balance ledger.Amount, address ledger.Address, entry *query.Entry) ledger.Amount {
 	moved := entry.Transfer.Amount
 	if entry.Outcome == ledger.Declined {
 		moved = 0
@@ -144,15 +149,15 @@ func afterEntry(balance ledger.Amount, address ledger.Address, entry *chain.Entr
 }
 
 // install gives node the newest snapshot of server, without its backfill.
-func install(t *testing.T, node, server *chaintest.Node, changes ...func(*chain.Pivot)) ledger.Header {
+func install(t *testing.T, node, server *chaintest.Node, changes ...func(*snapshot.Pivot)) ledger.Header {
 	t.Helper()
-	pivot := server.Snapshots()[0]
+	pivot := server.Snapshots.Offered()[0]
 	anchor, err := server.Pivot(pivot.Hash())
 	check(t, err)
 	for _, change := range changes {
 		change(anchor)
 	}
-	snapshot, err := server.Snapshot(pivot.Hash())
+	snapshot, err := server.Snapshots.Accounts(pivot.Hash())
 	check(t, err)
 	accounts, err := node.State().Import(pivot.StateRoot)
 	check(t, err)
@@ -183,9 +188,9 @@ func TestASnapshotAndItsBackfilledHourMakeAWholeNode(t *testing.T) {
 	node.MustFollow(blocks[8], blocks[7])
 
 	pivot := install(t, node, server)
-	wantError(t, node.Import(blocks[pivot.Height+1]), chain.ErrNoHistory)
-	_, _, err := node.Balance(chain.ViewFinalized, net.Address(0))
-	wantError(t, err, chain.ErrSyncing)
+	wantError(t, node.Import(blocks[pivot.Height+1]), blocktree.ErrNoHistory)
+	_, _, err := node.Balance(query.ViewFinalized, net.Address(0))
+	wantError(t, err, readiness.ErrSyncing)
 	if node.Backfill(blocks[pivot.Height-2]) == nil {
 		t.Fatal("a block was backfilled out of turn")
 	}
@@ -215,7 +220,7 @@ func TestAPivotThatReachesTooFarBackMakesTheBackfillNoLonger(t *testing.T) {
 	net, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(5)
 	server, node := net.Node(settings, snapshotsEvery(50)), net.Node(settings)
 	blocks := finalize(server, mined(server, 5), 100)
-	pivot := install(t, node, server, func(anchor *chain.Pivot) {
+	pivot := install(t, node, server, func(anchor *snapshot.Pivot) {
 		anchor.Oldest, anchor.Ancestors, anchor.Hashes = blocks[0].Header, merkle.Accumulator{}, nil
 		for _, block := range blocks[:anchor.Block.Header.Height] {
 			anchor.Hashes = append(anchor.Hashes, block.Header.Hash())
@@ -234,11 +239,11 @@ func TestASnapshotAndItsHourAreKeptWhileAPeerReadsIt(t *testing.T) {
 	net := chaintest.NewNetwork(t)
 	server := net.Node(chaintest.ThresholdAt(5), snapshotsEvery(50), func(c *chain.Config) { c.Retention = 1 })
 	blocks := finalize(server, mined(server, 5), 100)
-	pivot := server.Snapshots()[0].Hash()
+	pivot := server.Snapshots.Offered()[0].Hash()
 	for range 30 {
-		_, err := server.Snapshot(pivot)
+		_, err := server.Snapshots.Accounts(pivot)
 		check(t, err)
-		server.LeaseSnapshot(pivot, "reader")
+		server.Snapshots.Lease(pivot, "reader")
 		blocks = finalize(server, blocks, 10)
 		check(t, server.Upkeep())
 	}
@@ -248,8 +253,8 @@ func TestASnapshotAndItsHourAreKeptWhileAPeerReadsIt(t *testing.T) {
 	net.NowMs.Add(ledger.LifetimeMaxMs)
 	finalize(server, blocks, 1)
 	check(t, server.Upkeep())
-	_, err = server.Snapshot(pivot)
-	wantError(t, err, chain.ErrNotFound)
+	_, err = server.Snapshots.Accounts(pivot)
+	wantError(t, err, blocktree.ErrNotFound)
 	if server.Status().HistoryFrom == 0 {
 		t.Error("pruning did not go on once the reader had left")
 	}
@@ -259,10 +264,10 @@ func TestAReaderThatAsksForBlocksKeepsTheHistorySinceItsSnapshotButCannotReviveA
 	net := chaintest.NewNetwork(t)
 	server := net.Node(chaintest.ThresholdAt(5), snapshotsEvery(50), func(c *chain.Config) { c.Retention = 1 })
 	blocks := finalize(server, mined(server, 5), 100)
-	server.LeaseSnapshot(server.Snapshots()[0].Hash(), "reader")
+	server.Snapshots.Lease(server.Snapshots.Offered()[0].Hash(), "reader")
 	for range 30 {
 		net.NowMs.Add(60_000)
-		server.RenewSnapshotLease("reader")
+		server.Snapshots.Renew("reader")
 		blocks = finalize(server, blocks, 10)
 		check(t, server.Upkeep())
 	}
@@ -270,7 +275,7 @@ func TestAReaderThatAsksForBlocksKeepsTheHistorySinceItsSnapshotButCannotReviveA
 		t.Fatalf("it pruned up to %d while the reader was still catching up", from)
 	}
 	net.NowMs.Add(ledger.LifetimeMaxMs)
-	server.RenewSnapshotLease("reader")
+	server.Snapshots.Renew("reader")
 	check(t, server.Upkeep())
 	if server.Status().HistoryFrom == 0 {
 		t.Error("a loan that had run out still held the history")
@@ -281,25 +286,25 @@ func TestReadersCannotHoldSnapshotsWithoutBound(t *testing.T) {
 	net := chaintest.NewNetwork(t)
 	server := net.Node(chaintest.ThresholdAt(1), snapshotsEvery(2))
 	blocks := finalize(server, mined(server, 1), 1)
-	first := server.Snapshots()[0].Hash()
+	first := server.Snapshots.Offered()[0].Hash()
 	readAll := func() {
-		for _, header := range server.Snapshots() {
-			_, err := server.Snapshot(header.Hash())
+		for _, header := range server.Snapshots.Offered() {
+			_, err := server.Snapshots.Accounts(header.Hash())
 			check(t, err)
-			server.LeaseSnapshot(header.Hash(), header.Hash().String()) // Each has a reader of its own.
+			server.Snapshots.Lease(header.Hash(), header.Hash().String()) // Each has a reader of its own.
 		}
 	}
 	for range 20 {
 		readAll()
 		blocks = finalize(server, blocks, 1)
 	}
-	if held := server.Snapshots(); len(held) != 6 || held[5].Hash() != first {
+	if held := server.Snapshots.Offered(); len(held) != 6 || held[5].Hash() != first {
 		t.Fatalf("it holds %d snapshots, want the two newest and the first four that were read", len(held))
 	}
 	readAll()
 	dayLater := server.Make(ledger.KindStaked, chaintest.Last(blocks), 24*ledger.LifetimeMaxMs)
 	server.MustFollow(dayLater, dayLater)
-	if held := server.Snapshots(); len(held) != 2 {
+	if held := server.Snapshots.Offered(); len(held) != 2 {
 		t.Fatalf("a day later it holds %d snapshots", len(held))
 	}
 }
@@ -322,13 +327,13 @@ func TestAnAlteredPivotIsRefused(t *testing.T) {
 	rival := server.Mine(blocks[4])
 	blocks = finalize(server, blocks, 70)
 	trusted := chaintest.Last(blocks).Header.Hash()
-	for name, alter := range map[string]func(*chain.Pivot){
-		"body":            func(a *chain.Pivot) { a.Block.Body.Outcomes = nil },
-		"hash":            func(a *chain.Pivot) { a.Hashes[7][0]++ },
-		"peak":            func(a *chain.Pivot) { a.Ancestors.Peaks[0][0]++ },
-		"number of peaks": func(a *chain.Pivot) { a.Ancestors.Peaks = nil },
-		"rival terminal":  func(a *chain.Pivot) { a.Terminal = rival.Header },
-		"short window": func(a *chain.Pivot) {
+	for name, alter := range map[string]func(*snapshot.Pivot){
+		"body":            func(a *snapshot.Pivot) { a.Block.Body.Outcomes = nil },
+		"hash":            func(a *snapshot.Pivot) { a.Hashes[7][0]++ },
+		"peak":            func(a *snapshot.Pivot) { a.Ancestors.Peaks[0][0]++ },
+		"number of peaks": func(a *snapshot.Pivot) { a.Ancestors.Peaks = nil },
+		"rival terminal":  func(a *snapshot.Pivot) { a.Terminal = rival.Header },
+		"short window": func(a *snapshot.Pivot) {
 			a.Ancestors, _ = a.Ancestors.Append(ledger.AncestorLeaf(a.Hashes[0]))
 			a.Oldest, a.Hashes = blocks[a.Oldest.Height+1].Header, a.Hashes[1:]
 		},
@@ -341,7 +346,7 @@ func TestAnAlteredPivotIsRefused(t *testing.T) {
 	}
 	anchor, err := server.Pivot(trusted)
 	check(t, err)
-	wantError(t, net.Node(chaintest.ThresholdAt(4)).CheckPivot(anchor, trusted), chain.ErrWrongSide)
+	wantError(t, net.Node(chaintest.ThresholdAt(4)).CheckPivot(anchor, trusted), blocktree.ErrWrongSide)
 }
 
 func FuzzPivot(f *testing.F) {
@@ -351,7 +356,7 @@ func FuzzPivot(f *testing.F) {
 	check(f, err)
 	f.Add(wire.MustMarshal(genuine))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var anchor chain.Pivot
+		var anchor snapshot.Pivot
 		if wire.Unmarshal(data, &anchor) == nil && server.CheckPivot(&anchor, trusted) == nil && !slices.Equal(data, wire.MustMarshal(genuine)) {
 			t.Fatalf("another anchor passed: %+v", anchor)
 		}
@@ -371,7 +376,7 @@ func TestAReadMatchesItsLabelWhileForksChange(t *testing.T) {
 	}
 	node.MustFollow(first, nil) // The lease ran out while the rivals were made.
 	var readers sync.WaitGroup
-	for _, view := range []chain.View{chain.ViewHead, chain.ViewFinalized} {
+	for _, view := range []query.View{query.ViewHead, query.ViewFinalized} {
 		readers.Go(func() {
 			for range 3000 {
 				if balance, at, err := node.Balance(view, payee); err != nil || balance != paid[at.Hash] {

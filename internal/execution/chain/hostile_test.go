@@ -4,8 +4,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -24,7 +26,7 @@ func TestAFloodOfTerminalBlocksIsCutOffButOneThatAPayloadExtendsIsTaken(t *testi
 	if taken != 32 {
 		t.Errorf("%d terminal blocks were taken unasked", taken)
 	}
-	wantError(t, node.Import(miner.Propose(rival)), chain.ErrUnknownParent)
+	wantError(t, node.Import(miner.Propose(rival)), blocktree.ErrUnknownParent)
 	if !node.Contends(&rival.Header) {
 		t.Error("the parent of a transition block is refused")
 	}
@@ -62,15 +64,15 @@ func TestOneReaderWhoAsksForEverySnapshotDoesNotDisplaceAnothers(t *testing.T) {
 	var wanted ledger.Header
 	for round := range 40 {
 		blocks = finalize(server, blocks, 1)
-		for _, header := range server.Snapshots() {
-			server.LeaseSnapshot(header.Hash(), "hog")
+		for _, header := range server.Snapshots.Offered() {
+			server.Snapshots.Lease(header.Hash(), "hog")
 		}
 		if round == 20 {
-			wanted = server.Snapshots()[0]
+			wanted = server.Snapshots.Offered()[0]
 		}
-		server.LeaseSnapshot(wanted.Hash(), "honest")
+		server.Snapshots.Lease(wanted.Hash(), "honest")
 	}
-	_, err := server.Snapshot(wanted.Hash())
+	_, err := server.Snapshots.Accounts(wanted.Hash())
 	check(t, err)
 }
 
@@ -85,7 +87,7 @@ func TestARivalTerminalBlockOnADeepForkIsExecutedOnlyOnceAProposerBuildsOnIt(t *
 		t.Fatalf("it undid %d blocks, and lists %d terminal blocks", len(node.Dropped), len(node.Terminals()))
 	}
 	_, err := node.WorkBlock(spoilt.Header.Hash())
-	wantError(t, err, chain.ErrInvalid)
+	wantError(t, err, blocktree.ErrInvalid)
 	_, err = node.WorkBlock(rival.Header.Hash())
 	check(t, err)
 	node.WantHead(own)
@@ -99,7 +101,7 @@ func TestInvalidTerminalBlocksCountTowardsTheLimitButCannotShutOutTheFirstValidO
 	node.Take(blocks[1:]...)
 	for range 32 {
 		spoilt := chaintest.Altered(maker.Mine(blocks[2]), func(b *ledger.Block) { b.Header.StateRoot[0]++ })
-		wantError(t, node.Import(spoilt), chain.ErrInvalid)
+		wantError(t, node.Import(spoilt), blocktree.ErrInvalid)
 	}
 	first := maker.Mine(blocks[2])
 	if !node.Contends(&first.Header) {
@@ -114,9 +116,9 @@ func TestInvalidTerminalBlocksCountTowardsTheLimitButCannotShutOutTheFirstValidO
 func TestAPayloadDatedAgesAheadIsNotTaken(t *testing.T) {
 	node := chaintest.NewNetwork(t).Node(chaintest.ThresholdAt(2))
 	terminal := chaintest.Last(mined(node, 2))
-	payload, err := node.Build(chain.BuildRequest{Kind: ledger.KindStaked, Parent: terminal.Header.Hash(), TimeMs: 1 << 63})
+	payload, err := node.Build(builder.Request{Kind: ledger.KindStaked, Parent: terminal.Header.Hash(), TimeMs: 1 << 63})
 	check(t, err)
-	if wantError(t, node.Import(payload), chain.ErrSyncing); node.Has(payload.Header.Hash()) {
+	if wantError(t, node.Import(payload), readiness.ErrSyncing); node.Has(payload.Header.Hash()) {
 		t.Error("it is stored")
 	}
 }
@@ -145,7 +147,7 @@ func TestBlocksCanBeUndoneWhoeverTheirFeesWentTo(t *testing.T) {
 	for i := range 60 {
 		payer, payee := i%2, net.Address(i/2%2)
 		all := max(node.TipBalance(net.Address(payer)), 3) - 1
-		block, err := node.Build(chain.BuildRequest{
+		block, err := node.Build(builder.Request{
 			Kind: ledger.KindWork, Parent: parent.Header.Hash(), TimeMs: parent.Header.TimeMs + chaintest.BlockTimeMs,
 			FeeAccount: accounts[i%len(accounts)],
 			Candidates: []ledger.Transfer{net.Pay(payer, payee, all/2), net.Pay(payer, payee, all), net.Pay(2, payee, 5)},

@@ -7,21 +7,29 @@ import (
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/archive"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/branch"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/headers"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
-	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// smallTransfersMax take about as long to execute as a block takes to store.
-const smallTransfersMax = 64
+const (
+	// smallTransfersMax take about as long to execute as a block takes to store.
+	smallTransfersMax = 64
+	recentMax         = 128
+	// terminalsMax bounds only the list. A terminal block that falls off it is still found by hash.
+	terminalsMax = 64
+)
 
 // Import takes a block of either era, from anyone. Doing so again is harmless.
 //
 // A work block becomes the head if its chain is the best. Otherwise it is stored unexecuted until it is,
 // unless it is small or terminal and on a shallow fork. A terminal block on a deep one waits until a
 // payload extends it. A staked block is always executed and never becomes the head by itself.
-// errors.go lists the reasons for not taking one.
+// Package blocktree lists the reasons for not taking one.
 func (c *Chain) Import(block *ledger.Block) error {
 	checked, err := c.Check(block)
 	if err != nil {
@@ -36,18 +44,18 @@ func (c *Chain) ImportChecked(checked *Checked) error {
 }
 
 func (c *Chain) importChecked(checked *Checked) error {
-	wasAtHead := c.tip.Hash == c.head.Hash
+	wasAtHead := c.tree.Tip.Hash == c.tree.Head.Hash
 	record, err := c.admit(checked)
-	if err == nil && record.Header.Kind == ledger.KindWork && c.prefers(&record.Header) {
+	if err == nil && record.Header.Kind == ledger.KindWork && c.tree.Prefers(&record.Header) {
 		err = c.reorgTo(record, true)
 	}
 	// Judging a deep fork takes the tip there. After a valid payload fork choice is about to say
 	// where it belongs, and going back first could mean making the journey three times.
 	if wasAtHead && (err != nil || record.Header.Kind == ledger.KindWork) {
-		err = cmp.Or(c.reorgTo(c.head, true), err)
+		err = cmp.Or(c.reorgTo(c.tree.Head, true), err)
 	}
-	if c.target != nil && c.target.Header.Hash() == checked.Hash {
-		return cmp.Or(err, c.adoptFinality(c.target))
+	if c.tree.Target != nil && c.tree.Target.Header.Hash() == checked.Hash {
+		return cmp.Or(err, c.adoptFinality(c.tree.Target))
 	}
 	return err
 }
@@ -69,8 +77,8 @@ func (c *Chain) admit(checked *Checked) (*archive.Record, error) {
 		return nil, err
 	}
 	c.CountRival(header)
-	record = childRecord(parent, header, checked.Hash)
-	if err := c.checkSettings(record); err != nil {
+	record = blocktree.ChildRecord(parent, header, checked.Hash)
+	if err := c.checkPlan(record); err != nil {
 		return nil, err
 	}
 	if err := c.checkDue(checked); err != nil {
@@ -89,35 +97,21 @@ func (c *Chain) admit(checked *Checked) (*archive.Record, error) {
 // A rival terminal block may yet be built on, whatever its size. But judging one on a deep fork means undoing
 // the chain and doing it again, while payloads wait, and false timestamps make its siblings nearly free.
 func (c *Chain) worthExecuting(header *ledger.Header) bool {
-	if header.Kind == ledger.KindStaked || c.prefers(header) {
+	if header.Kind == ledger.KindStaked || c.tree.Prefers(header) {
 		return true
 	}
-	blocks, shallow := c.unexecuted(header.Parent)
+	blocks, shallow := c.forks.Unexecuted(header.Parent)
 	small := blocks == 0 && header.TransferCount <= smallTransfersMax
-	return shallow && (small || c.Rule().Terminal(header))
-}
-
-// unexecuted counts the blocks that were only stored, from a given one back. They are shallow if they can
-// be executed in memory, beside the canonical chain.
-func (c *Chain) unexecuted(hash wire.Hash) (blocks int, shallow bool) {
-	for transfers := 0; blocks <= branchBlocksMax && transfers <= branchTransfersMax; blocks++ {
-		record := c.archive.Record(hash)
-		if record == nil || record.Validated {
-			on, live := c.liveBranch(hash)
-			return blocks, live && !on.side.outgrown()
-		}
-		hash, transfers = record.Header.Parent, transfers+int(record.Header.TransferCount)
-	}
-	return blocks, false
+	return shallow && (small || c.tree.Rule.Terminal(header))
 }
 
 // executeShallow executes a stored block and its stored ancestors, if they are shallow. The tip can then
 // change forks in one commit, and never leaves the head for a fork that turns out invalid.
 func (c *Chain) executeShallow(record *archive.Record) error {
-	if blocks, shallow := c.unexecuted(record.Hash); blocks == 0 || !shallow {
+	if blocks, shallow := c.forks.Unexecuted(record.Hash); blocks == 0 || !shallow {
 		return nil
 	}
-	if err := c.checkSettings(record); err != nil {
+	if err := c.checkPlan(record); err != nil {
 		return err
 	}
 	_, err := c.validate(c.archive.Record(record.Header.Parent), record, c.contents(record))
@@ -128,23 +122,50 @@ func (c *Chain) executeShallow(record *archive.Record) error {
 // asks for this when a proposer has built on the block, so a hostile one can cause it once in its slot.
 func (c *Chain) judgeStored(hash wire.Hash) error {
 	record := c.archive.Record(hash)
-	if record == nil || record.Validated || record.Header.Height <= c.floor() {
+	if record == nil || record.Validated || record.Header.Height <= c.tree.Floor() {
 		return nil
 	}
 	block := c.archive.Block(record)
 	if block == nil {
 		return nil // It is damaged, which must not let a proposer end the node.
 	}
-	contents := Contents{Block: block, IDs: block.Body.IDs(c.chainID)}
-	return c.importChecked(&Checked{Contents: contents, Hash: hash, builtOn: c.Rule().Terminal(&record.Header)})
+	contents := blocktree.Contents{Block: block, IDs: block.Body.IDs(c.chainID)}
+	return c.importChecked(&Checked{Contents: contents, Hash: hash, builtOn: c.tree.Rule.Terminal(&record.Header)})
+}
+
+// WorkBlock returns the header of a valid work block, executing it if it was only stored.
+// A block that is not stored is [blocktree.ErrNotFound], and becomes [Wanted].
+func (c *Chain) WorkBlock(hash wire.Hash) (ledger.Header, error) {
+	for _, terminal := range c.Terminals() {
+		if terminal.Hash() == hash {
+			return terminal, nil
+		}
+	}
+	record := c.archive.Record(hash)
+	if record == nil && !c.refused.Contains(hash) {
+		c.want(hash)
+	}
+	if record == nil || record.Header.Kind != ledger.KindWork {
+		return ledger.Header{}, fmt.Errorf("work block %s: %w", hash.Short(), blocktree.ErrNotFound)
+	}
+	if !record.Validated {
+		if err := c.inTurn(func() error { return c.judgeStored(hash) }); err != nil {
+			return ledger.Header{}, err
+		}
+		record = c.archive.Record(hash)
+	}
+	if record == nil || !record.Validated {
+		return ledger.Header{}, fmt.Errorf("work block %s is on a losing fork: %w", hash.Short(), blocktree.ErrNotFound)
+	}
+	return record.Header, nil
 }
 
 // readmit answers for a block that was validated before, perhaps under other settings.
 func (c *Chain) readmit(record *archive.Record) error {
-	if c.final != nil && c.archive.IsCanonical(record) {
+	if c.tree.Final != nil && c.archive.IsCanonical(record) {
 		return nil
 	}
-	if err := c.checkSettings(record); err != nil {
+	if err := c.checkPlan(record); err != nil {
 		return err
 	}
 	c.noteTerminal(record)
@@ -162,32 +183,52 @@ func (c *Chain) checkHeader(checked *Checked) (*archive.Record, error) {
 		return nil, refusal
 	}
 	if checked.fault != nil {
-		return nil, c.refuse(ErrInvalid, header, checked.fault)
+		return nil, c.remember(c.tree.Refuse(blocktree.ErrInvalid, header, checked.fault))
 	}
-	if err := c.checkAlone(header); err != nil {
+	if err := c.remember(c.tree.CheckAlone(header)); err != nil {
 		return nil, err
 	}
 	parent := c.archive.Record(header.Parent)
 	if parent == nil {
-		if header.Height > 0 && header.Height <= c.meta.From {
-			return nil, fmt.Errorf("%w: block %s is older than all that it keeps", ErrNoHistory, header.Ref())
+		if header.Height > 0 && header.Height <= c.tree.Meta.From {
+			return nil, fmt.Errorf("%w: block %s is older than all that it keeps", blocktree.ErrNoHistory, header.Ref())
 		}
 		if header.Kind == ledger.KindStaked {
 			c.want(header.Parent)
 		}
-		return nil, fmt.Errorf("%w: block %s extends %s", ErrUnknownParent, header.Ref(), header.Parent.Short())
+		return nil, fmt.Errorf("%w: block %s extends %s", blocktree.ErrUnknownParent, header.Ref(), header.Parent.Short())
 	}
-	if err := headers.CheckChild(&parent.Header, header, c.genesis.BlockTimeMs); err != nil {
-		return nil, c.refuse(ErrInvalid, header, err)
+	if err := headers.CheckChild(&parent.Header, header, c.Genesis().BlockTimeMs); err != nil {
+		return nil, c.remember(c.tree.Refuse(blocktree.ErrInvalid, header, err))
 	}
-	if floor := c.floor(); header.Height <= floor {
-		return nil, c.refuse(ErrStale, header, fmt.Errorf("the chain is fixed up to height %d", floor))
+	if floor := c.tree.Floor(); header.Height <= floor {
+		return nil, c.remember(c.tree.Refuse(blocktree.ErrStale, header, fmt.Errorf("the chain is fixed up to height %d", floor)))
 	}
 	return parent, nil
 }
 
+// checkPlan refuses a block, whose parent is stored, that this node's settings rule out.
+func (c *Chain) checkPlan(record *archive.Record) error { return c.remember(c.tree.Check(record)) }
+
+// branchFor returns a block's branch, for a child of that kind. It moves the tip there if nothing less will do.
+func (c *Chain) branchFor(record *archive.Record, child ledger.Kind) (branch.Branch, error) {
+	if err := c.executeShallow(record); err != nil {
+		return branch.Branch{}, err
+	}
+	if b, live := c.forks.Live(record.Hash); live {
+		return b, c.tree.CheckFork(record, b.Fork)
+	}
+	if child == ledger.KindStaked && c.interrupts(record) {
+		return branch.Branch{}, fmt.Errorf("%w: it is executing a fork far from block %s", readiness.ErrSyncing, record.Ref())
+	}
+	if err := c.reorgTo(record, false); err != nil {
+		return branch.Branch{}, err
+	}
+	return c.forks.Tip(), nil
+}
+
 // validate executes a block, and stores it if it is valid.
-func (c *Chain) validate(parent, record *archive.Record, contents Contents) (*archive.Record, error) {
+func (c *Chain) validate(parent, record *archive.Record, contents blocktree.Contents) (*archive.Record, error) {
 	on, err := c.branchFor(parent, record.Header.Kind)
 	if err != nil {
 		return nil, c.inherit(record.Hash, err)
@@ -198,7 +239,7 @@ func (c *Chain) validate(parent, record *archive.Record, contents Contents) (*ar
 		return nil, err
 	}
 	c.store(n.Record, contents.Block)
-	c.nodes.add(n)
+	c.forks.Add(n)
 	c.noteTerminal(n.Record)
 	if n.Terminal == parent.Hash {
 		// A vote for a transition block vouches for work blocks that no beacon block carries.
@@ -206,30 +247,44 @@ func (c *Chain) validate(parent, record *archive.Record, contents Contents) (*ar
 		c.log.Info("validated a transition block", "block", n.Ref(), "terminal", parent.Ref())
 	}
 	if n.Header.Kind == ledger.KindStaked {
-		err = c.follow(append(on.side, n))
+		err = c.follow(append(on.Side, n))
 	}
 	c.trim()
 	return n.Record, err
 }
 
+// execute runs a block on its parent's branch, unless it was built here. It stores nothing.
+func (c *Chain) execute(on branch.Branch, record *archive.Record, contents blocktree.Contents) (*branch.Node, error) {
+	n, err := on.Execute(record, contents, c.builder.Take(record.Header))
+	return n, c.remember(err)
+}
+
 // follow takes the tip along a branch of payloads that has outgrown memory.
-func (c *Chain) follow(side nodes) (err error) {
+func (c *Chain) follow(side branch.Nodes) (err error) {
 	last := side[len(side)-1].Record
 	if c.interrupts(last) {
 		return nil
 	}
-	if side.outgrown() {
+	if side.Outgrown() {
 		err = c.reorgTo(last, false)
 	}
-	if c.tip.Hash != c.head.Hash {
+	if c.tree.Tip.Hash != c.tree.Head.Hash {
 		c.pursued, c.pursuedAt = last.Ref(), c.config.Clock.Mono()
+	}
+	return err
+}
+
+// remember keeps a refusal, if err is one, against the block that it names. The caller has checked the body.
+func (c *Chain) remember(err error) error {
+	if refusal, is := errors.AsType[*blocktree.Refusal](err); is {
+		c.refused.Add(refusal.Block.Hash, refusal)
 	}
 	return err
 }
 
 // inherit passes an ancestor's refusal, if err is one, down to a block.
 func (c *Chain) inherit(hash wire.Hash, err error) error {
-	if refusal := (*Refusal)(nil); errors.As(err, &refusal) {
+	if refusal := (*blocktree.Refusal)(nil); errors.As(err, &refusal) {
 		c.refused.Add(hash, refusal)
 	}
 	return err
@@ -237,7 +292,7 @@ func (c *Chain) inherit(hash wire.Hash, err error) error {
 
 // discard deletes a block that was stored unexecuted and has turned out invalid.
 func (c *Chain) discard(record *archive.Record, err error) {
-	if !errors.Is(err, ErrInvalid) {
+	if !errors.Is(err, blocktree.ErrInvalid) {
 		return
 	}
 	c.log.Warn("refused a block", "error", err)
@@ -252,36 +307,55 @@ func (c *Chain) store(record *archive.Record, block *ledger.Block) {
 	batch.Commit()
 	c.wanted.Remove(record.Hash)
 	if record.Validated {
-		c.publish(func() { c.recent = appendBounded(c.recent, record, recentMax) })
+		c.recent = appendBounded(c.recent, record, recentMax)
+		c.publish()
 	}
 }
 
+// noteTerminal lists a validated block, if it is terminal.
+func (c *Chain) noteTerminal(record *archive.Record) {
+	listed := func(r *archive.Record) bool { return r.Hash == record.Hash }
+	if c.tree.Final != nil || !c.tree.Rule.Terminal(&record.Header) || slices.ContainsFunc(c.terminals, listed) {
+		return
+	}
+	c.terminals = appendBounded(c.terminals, record, terminalsMax)
+	c.publish()
+	c.log.Info("validated a terminal block; mining is over", "block", record.Ref(),
+		"total_work", record.Header.TotalWork, "rivals", len(c.terminals)-1)
+}
+
+// appendBounded writes to no element of records, which readers may hold.
 func appendBounded(records []*archive.Record, record *archive.Record, countMax int) []*archive.Record {
-	if len(records) == countMax {
-		records = slices.Delete(records, 0, 1)
-	}
-	return append(records, record)
+	return append(records[max(0, len(records)+1-countMax):], record)
 }
 
-// prefers is fork choice in the work era. Rival terminal blocks tie, and a tie keeps the head.
-func (c *Chain) prefers(header *ledger.Header) bool {
-	if c.pastWork() {
-		return false
-	}
-	if c.lacksDepositBlock() && header.Height >= c.depositBlock().Height {
-		return true // Only the deposit block's chain may reach that height, and it beats any amount of work.
-	}
-	return c.Rule().Terminal(header) || header.TotalWork > c.head.Header.TotalWork
+// Build makes a block on any stored parent. A work block still needs its Nonce, from [work.Search];
+// the caller may set that, call [work.Charge], and change nothing else. Importing the block then skips its
+// execution. Work on a terminal block, and a payload on any other work block, are [blocktree.ErrWrongSide].
+func (c *Chain) Build(request builder.Request) (block *ledger.Block, err error) {
+	err = c.inTurn(func() error {
+		wasAtHead := c.tree.Tip.Hash == c.tree.Head.Hash
+		block, err = c.build(request)
+		if wasAtHead {
+			return cmp.Or(c.reorgTo(c.tree.Head, true), err)
+		}
+		return err
+	})
+	return block, err
 }
 
-// pastWork reports whether the head is a terminal block or follows one.
-func (c *Chain) pastWork() bool {
-	return c.head.Header.Kind == ledger.KindStaked || c.Rule().Terminal(&c.head.Header)
-}
-
-func (c *Chain) slotMs() uint64 {
-	if settings := c.Settings(); settings != nil && settings.Beacon != nil {
-		return settings.Beacon.SlotMs
+func (c *Chain) build(request builder.Request) (*ledger.Block, error) {
+	parent, err := c.lookUp(request.Parent)
+	if err != nil {
+		return nil, err
 	}
-	return network.DefaultRules().SlotMs
+	draft, err := c.builder.Draft(parent, request)
+	if err != nil {
+		return nil, err
+	}
+	on, err := c.branchFor(parent, request.Kind)
+	if err != nil {
+		return nil, err
+	}
+	return c.builder.Build(on, draft, request)
 }

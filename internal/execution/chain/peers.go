@@ -1,26 +1,25 @@
 package chain
 
 import (
-	"fmt"
 	"slices"
+	"sync"
+	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// These reads serve peers, who check what they get. They carry no label, and work while syncing.
-
-// Has reports whether a block is stored, so that a child of it could be imported.
-func (c *Chain) Has(hash wire.Hash) bool { return c.archive.Record(hash) != nil }
-
 const (
-	// contendingBlocks is how many blocks' work a rival may lag the head by, and by what factor
-	// its difficulty may have fallen.
-	contendingBlocks = 16
 	// unaskedTerminalsMax is far more rivals than honest miners make.
 	unaskedTerminalsMax = 32
 	// unaskedLateMax is likewise for the other work blocks that come once the head is past mining.
 	unaskedLateMax = 128
+
+	wantedMax = 32
+	// wantedFor outlasts the consensus layer's retries, each of which renews it.
+	wantedFor = 10 * time.Second
 )
 
 // A quota is the first so many blocks of some kind that peers offered, whatever became of them.
@@ -30,95 +29,120 @@ func (q quota) shutsOut(block wire.Hash, limit int) bool {
 	return len(q) == limit && !slices.Contains(q, block)
 }
 
-// quotaFor returns the quota that a work block counts against, and its limit. The caller holds mu.
-func (c *Chain) quotaFor(header *ledger.Header) (_ *quota, limit int) {
-	if c.Rule().Terminal(header) {
-		return &c.rivals, unaskedTerminalsMax
-	}
-	return &c.late, unaskedLateMax
+// offers counts the work blocks that come around the end of mining.
+type offers struct {
+	mu              sync.Mutex
+	terminals, late quota
 }
 
-// Contends reports whether a block's claim of work is enough for it to be taken from a peer, with
-// its ancestors. On an old fork false timestamps bring the difficulty down to nothing, and the
-// disk could be filled for free; this near the head they have no room. A fork that is passed over
-// is fetched if it ever comes near.
+// quotaFor returns the quota that a work block counts against, and its limit. The caller holds mu.
+func (o *offers) quotaFor(terminal bool) (_ *quota, limit int) {
+	if terminal {
+		return &o.terminals, unaskedTerminalsMax
+	}
+	return &o.late, unaskedLateMax
+}
+
+func (o *offers) reset() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.terminals, o.late = nil, nil
+}
+
+// Contends is [blocktree.Tree.Contends], with a limit for a handoff that stalls.
 //
-// A handoff that stalls gives them that room, just under the threshold. So terminal blocks are
+// A stall gives false timestamps room to make blocks cheap, just under the threshold. So terminal blocks are
 // counted, valid or not, and past a limit a node that has one takes another only when a payload extends it.
 // The blocks just below them are as cheap, so those are counted too, and then taken only as ancestors.
 func (c *Chain) Contends(header *ledger.Header) bool {
-	c.mu.RLock()
-	rule, head := c.Rule(), c.head.Header
-	own, limit := c.quotaFor(header)
-	hash := header.Hash()
-	flooded := c.pastWork() && (c.rivals.shutsOut(hash, unaskedTerminalsMax) || own.shutsOut(hash, limit))
-	c.mu.RUnlock()
-	if flooded {
+	now, hash := c.Now(), header.Hash()
+	defer now.Close()
+	c.offers.mu.Lock()
+	defer c.offers.mu.Unlock()
+	own, limit := c.offers.quotaFor(now.Rule.Terminal(header))
+	if now.PastWork() && (c.offers.terminals.shutsOut(hash, unaskedTerminalsMax) || own.shutsOut(hash, limit)) {
 		return c.wanted.Contains(hash)
 	}
-	ours, theirs := rule.Counted(head.TotalWork), rule.Counted(header.TotalWork)
-	if theirs >= ours || rule.Terminal(header) {
-		return true
-	}
-	if deposit := c.depositBlock(); head.Height < deposit.Height && header.Ref() == deposit {
-		return true // It beats any amount of work.
-	}
-	return (ours-theirs)/contendingBlocks < head.Difficulty && header.Difficulty >= head.Difficulty/contendingBlocks
+	return now.Contends(header)
 }
 
 // CountRival counts a block, whose header has been checked, against the limits of [Chain.Contends].
 func (c *Chain) CountRival(header *ledger.Header) {
-	c.mu.RLock()
-	counts := c.Rule().Terminal(header) || header.Kind == ledger.KindWork && c.pastWork()
-	c.mu.RUnlock()
-	if !counts {
+	now := c.Now()
+	defer now.Close()
+	terminal := now.Rule.Terminal(header)
+	if header.Kind != ledger.KindWork || !terminal && !now.PastWork() {
 		return
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if q, limit := c.quotaFor(header); len(*q) < limit && !slices.Contains(*q, header.Hash()) {
+	c.offers.mu.Lock()
+	defer c.offers.mu.Unlock()
+	if q, limit := c.offers.quotaFor(terminal); len(*q) < limit && !slices.Contains(*q, header.Hash()) {
 		*q = append(*q, header.Hash())
 	}
 }
 
-// Header returns the header of a stored block of any fork, which may not have been executed.
-func (c *Chain) Header(hash wire.Hash) (ledger.Header, bool) {
-	if record := c.archive.Record(hash); record != nil {
-		return record.Header, true
+// SetPeering tells the chain whether the node has peers, and what it is fetching or why else its peers
+// leave the head in doubt, if they do. Until the first call it has no peers. Both count only in the work era.
+func (c *Chain) SetPeering(hasPeers bool, doubt readiness.Reason) {
+	if c.config.PeeringRenewed {
+		c.publisher.Awake()
 	}
-	return ledger.Header{}, false
+	if was := c.publisher.Signals(); was.HasPeers != hasPeers || was.Doubt != doubt {
+		c.publisher.Signal(func(s *query.Signals) { s.HasPeers, s.Doubt = hasPeers, doubt })
+	}
 }
 
-// HashAt returns the block at a height of the tip's chain, or zero.
-func (c *Chain) HashAt(height uint64) wire.Hash { return c.archive.HashAt(height) }
-
-// Block returns a validated block of any fork, or nil. It holds back shadow blocks from before an upgrade.
-func (c *Chain) Block(hash wire.Hash) *ledger.Block {
-	if record := c.archive.Record(hash); record != nil && record.Validated && c.faultAlone(&record.Header) == nil {
-		return c.archive.Block(record)
+// SetSaidSettled tells the chain whether most of the peers that the node chose say that the handoff is settled.
+func (c *Chain) SetSaidSettled(said bool) {
+	if c.publisher.Signals().SaidSettled != said {
+		c.publisher.Signal(func(s *query.Signals) { s.SaidSettled = said })
 	}
-	return nil
 }
 
-// Stored is [Chain.Block] for a block that may not have been executed. A node passes such blocks on, so
-// it must serve them too.
-func (c *Chain) Stored(hash wire.Hash) *ledger.Block {
-	if record := c.archive.Record(hash); record != nil && c.faultAlone(&record.Header) == nil {
-		return c.archive.Block(record)
-	}
-	return nil
+// Wanted is what the chain needs from peers, beyond heavier work.
+type Wanted struct {
+	// Blocks are to be fetched by hash, with their missing ancestors: terminal blocks and the
+	// parents of payloads. They may not exist, so they must not count as fetching.
+	Blocks []wire.Hash
+	// Finalized, if set, is final and not connected. It becomes final here when it is imported.
+	Finalized *ledger.Header
+	// Backfill, if its hash is set, is the next block for [Chain.Backfill], which goes on down to BackfillTo.
+	Backfill   ledger.Ref
+	BackfillTo uint64
 }
 
-// ProveAncestor proves the block at height of the tip's chain to the AncestorsRoot of the one at under.
-func (c *Chain) ProveAncestor(height, under uint64) ([]wire.Hash, error) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	if height >= under || under > c.tip.Header.Height+1 {
-		return nil, fmt.Errorf("height %d under height %d: %w", height, under, ErrNotFound)
+// Wanted says what to fetch now.
+func (c *Chain) Wanted() Wanted {
+	now := c.Now()
+	defer now.Close()
+	var wanted Wanted
+	for _, hash := range c.wanted.Keys() {
+		if until, found := c.wanted.Peek(hash); found && c.config.Clock.Mono().Before(until) {
+			wanted.Blocks = append(wanted.Blocks, hash)
+		}
 	}
-	path, err := c.archive.ProveAncestor(height, under)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrNoHistory, err)
+	if pinned := now.Rule.Pinned; !pinned.IsZero() && !now.PastWork() && !c.refused.Contains(pinned) {
+		wanted.Blocks = append(wanted.Blocks, pinned)
 	}
-	return path, nil
+	// A chain that leaves out the deposit block can have more work than any that peers offer.
+	if now.LacksDepositBlock() && now.Target == nil && now.Head.Header.Height > 0 {
+		wanted.Blocks = append(wanted.Blocks, now.Deposit.Hash)
+	}
+	if now.Target != nil {
+		wanted.Finalized = &now.Target.Header
+	}
+	if now.Backfilling() {
+		wanted.Backfill = ledger.Ref{Height: now.Meta.From - 1, Hash: now.HashAt(now.Meta.From - 1)}
+		wanted.BackfillTo = now.Meta.BackfillTo
+	}
+	return wanted
+}
+
+func (c *Chain) want(hash wire.Hash) {
+	now := c.config.Clock.Mono()
+	until, _ := c.wanted.Peek(hash)
+	c.wanted.Add(hash, now.Add(wantedFor))
+	if !now.Before(until) {
+		c.publisher.Signal(func(*query.Signals) {}) // It wakes those who fetch.
+	}
 }

@@ -40,7 +40,7 @@ func TestABeaconGenesisThatTheChainContradictsIsRefusedLiveAtAStartAndOnCatching
 			for _, block := range blocks[1:] {
 				_ = newcomer.Import(block) // Which of them it takes depends on the mistake.
 			}
-			if err := newcomer.Upkeep(); !errors.Is(err, handoff.ErrWrongGenesis) && newcomer.Status().Syncing == "" {
+			if err := newcomer.Upkeep(); !errors.Is(err, handoff.ErrWrongGenesis) && newcomer.Status().Syncing.IsZero() {
 				t.Fatalf("a node that took the file before it had the chain serves the head (%v)", err)
 			}
 		})
@@ -82,7 +82,7 @@ func TestTheDepositBlockBeatsAHeavierForkBelowIt(t *testing.T) {
 
 	misled := net.Node(settings)
 	misled.Take(fork[1:]...)
-	if misled.Status().Syncing == "" || !slices.Contains(misled.Wanted().Blocks, deposit.Header.Hash()) {
+	if misled.Status().Syncing.IsZero() || !slices.Contains(misled.Wanted().Blocks, deposit.Header.Hash()) {
 		t.Fatal("a node that has only the fork serves it, or does not ask for the deposit block")
 	}
 	misled.Take(honest[1 : len(fork)+3]...)
@@ -102,7 +102,7 @@ func TestATerminalBlockThatValidatorsIgnoreIsNotServedAsTheHead(t *testing.T) {
 			choice.Head = head.Header.Hash()
 		}
 		check(t, node.Choose(t.Context(), choice))
-		return node.Status().Syncing
+		return node.Status().Syncing.Text
 	}
 	if reason := syncing(nil, 8); reason != "" {
 		t.Fatalf("eight empty slots can be chance, and it says %q", reason)
@@ -115,7 +115,7 @@ func TestATerminalBlockThatValidatorsIgnoreIsNotServedAsTheHead(t *testing.T) {
 		}
 	}
 	node.MustFollow(transition, transition)
-	if reason := node.Status().Syncing; reason != "" {
+	if reason := node.Status().Syncing.Text; reason != "" {
 		t.Fatalf("the validators were only late, and it still says %q", reason)
 	}
 }

@@ -8,6 +8,9 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -58,7 +61,7 @@ func TestAFullQueueDeclinesDepositsUntilAPayloadMakesRoom(t *testing.T) {
 	wantError(t, node.Import(chaintest.Altered(terminal, func(b *ledger.Block) {
 		b.Body.Outcomes[1] = ledger.Applied
 		b.CommitBody(b.Body.IDs(net.ChainID))
-	})), chain.ErrInvalid)
+	})), blocktree.ErrInvalid)
 	node.Take(terminal, payload)
 }
 
@@ -77,7 +80,7 @@ func TestASnapshotBringsTheQueueAndNotTheBlocksThatFilledIt(t *testing.T) {
 	settings.Beacon.Refunds = []ledger.Withdrawal{{Payee: net.Address(0), Amount: ledger.DepositMin}}
 	check(t, server.SetSettings(settings))
 
-	pivot := server.Snapshots()[0]
+	pivot := server.Snapshots.Offered()[0]
 	anchor, err := server.Pivot(pivot.Hash())
 	check(t, err)
 	if len(anchor.Hashes) > 60 {
@@ -217,7 +220,7 @@ func openLayers(t *testing.T, seed uint64) (*layers, layersTip) {
 // extend makes a payload and its beacon block, and reconciles the layers.
 func (l *layers) extend(parent layersTip) layersTip {
 	count := []int{0, 1, 2, 3, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 65, 80, 150}[l.random.IntN(17)]
-	block, err := l.node.Build(chain.BuildRequest{
+	block, err := l.node.Build(builder.Request{
 		Kind: ledger.KindStaked, Parent: parent.block.Header.Hash(),
 		TimeMs:      parent.block.Header.TimeMs + 3*minuteMs + uint64(l.random.IntN(1000)),
 		FeeAccount:  l.net.Address(l.random.IntN(chaintest.Payers)),
@@ -245,7 +248,7 @@ func (l *layers) extend(parent layersTip) layersTip {
 	for _, w := range block.Body.Withdrawals {
 		tip.held, tip.known = tip.held-w.Amount, tip.known-w.Amount
 	}
-	balance, _, err := l.node.Balance(chain.ViewHead, ledger.StakingAccount)
+	balance, _, err := l.node.Balance(query.ViewHead, ledger.StakingAccount)
 	check(l.t, err)
 	drained := block.Body.Queue.Waiting == 0
 	if balance != tip.held || tip.state.Staked() != tip.known || drained && balance != tip.known+deposited(block) {
@@ -258,7 +261,7 @@ func (l *layers) extend(parent layersTip) layersTip {
 // replaceNode now and then restarts the node, or puts in its place one that starts from its snapshot.
 func (l *layers) replaceNode(final *ledger.Block) {
 	switch {
-	case l.random.IntN(4) == 0 && len(l.node.Snapshots()) > 0:
+	case l.random.IntN(4) == 0 && len(l.node.Snapshots.Offered()) > 0:
 		fresh := l.net.Node(l.settings, snapshotsEvery(16))
 		pivot := install(l.t, fresh, l.node)
 		backfill(l.t, fresh, l.node)

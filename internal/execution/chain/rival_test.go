@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -37,7 +37,7 @@ func TestALargeRivalIsExecutedOnlyWhenItWins(t *testing.T) {
 func TestAnInvalidChildOfAStoredRivalNeverMovesTheTip(t *testing.T) {
 	node, maker, rival := largeRival(t, nil)
 	inflated := chaintest.Altered(maker.Mine(rival), func(b *ledger.Block) { b.Header.StateRoot[0]++ })
-	if err := node.Import(inflated); !errors.Is(err, chain.ErrInvalid) || len(node.Dropped) > 0 {
+	if err := node.Import(inflated); !errors.Is(err, blocktree.ErrInvalid) || len(node.Dropped) > 0 {
 		t.Errorf("import: %v, and %d blocks were undone", err, len(node.Dropped))
 	}
 }

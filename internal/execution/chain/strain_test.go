@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
@@ -63,20 +65,20 @@ func TestReadersOfOldSnapshotsCannotFillTheDisk(t *testing.T) {
 	server, err := chaintest.NewNetwork(t).Open(fs, chaintest.ThresholdAt(1), snapshotsEvery(2))
 	check(t, err)
 	blocks := finalize(server, mined(server, 1), 1)
-	lent := server.Snapshots()[0].Hash()
-	server.LeaseSnapshot(lent, "reader")
+	lent := server.Snapshots.Offered()[0].Hash()
+	server.Snapshots.Lease(lent, "reader")
 	finalize(server, blocks, 20)
 
 	fs.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 100 << 30, TotalBytes: 200 << 30})
 	check(t, server.Upkeep())
-	_, err = server.Snapshot(lent)
+	_, err = server.Snapshots.Accounts(lent)
 	check(t, err)
 
 	fs.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 100 << 20, TotalBytes: 200 << 30})
 	check(t, server.Upkeep())
-	_, err = server.Snapshot(lent)
-	wantError(t, err, chain.ErrNotFound)
-	if held := server.Snapshots(); len(held) != 2 {
+	_, err = server.Snapshots.Accounts(lent)
+	wantError(t, err, blocktree.ErrNotFound)
+	if held := server.Snapshots.Offered(); len(held) != 2 {
 		t.Errorf("it offers %d snapshots, want the two newest", len(held))
 	}
 }
@@ -101,7 +103,7 @@ func TestReadersGoOnWhileTheWriterWaitsForAFlush(t *testing.T) {
 		synctest.Wait()
 
 		// If this waits for the writer, the test never ends.
-		balance, at, err := node.Balance(chain.ViewHead, net.Address(1))
+		balance, at, err := node.Balance(query.ViewHead, net.Address(1))
 		if err != nil || balance != chaintest.Funds+5 || at.Header != first.Header {
 			t.Errorf("read %d at %s (%v), want the balance after the first block", balance, at.Header.Ref(), err)
 		}

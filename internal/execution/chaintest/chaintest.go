@@ -11,9 +11,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/work"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -132,7 +135,7 @@ func (n *Network) Open(fs vfs.FS, settings *network.Handoff, options ...func(*ch
 		node.Close()
 		return node, err
 	}
-	node.SetPeering(true, "")
+	node.SetPeering(true, readiness.Reason{})
 	return node, node.Upkeep()
 }
 
@@ -171,7 +174,7 @@ func (node *Node) Make(kind ledger.Kind, parent *ledger.Block, intervalMs uint64
 	node.Network.t.Helper()
 	node.Network.serial++
 	node.Network.NowMs.Add(SlotMs)
-	block, err := node.Build(chain.BuildRequest{
+	block, err := node.Build(builder.Request{
 		Kind: kind, Parent: parent.Header.Hash(), TimeMs: parent.Header.TimeMs + intervalMs, Candidates: transfers,
 		FeeAccount: ledger.Address(wire.Sum("maker", binary.BigEndian.AppendUint64(nil, node.Network.serial))),
 	})
@@ -222,7 +225,7 @@ func (node *Node) Follow(head, finalized *ledger.Block) error {
 	}
 	if finalized != nil {
 		hash := finalized.Header.Hash()
-		choice.Finality = &chain.Finality{Header: finalized.Header, Proof: wire.MustMarshal(&beacon.FinalityProof{Certified: beacon.Header{Payload: hash}})}
+		choice.Finality = &blocktree.Finality{Header: finalized.Header, Proof: wire.MustMarshal(&beacon.FinalityProof{Certified: beacon.Header{Payload: hash}})}
 	}
 	return node.Choose(context.Background(), choice)
 }

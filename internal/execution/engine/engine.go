@@ -1,6 +1,6 @@
 // Package engine answers the consensus layer's calls from a chain and a pool.
 //
-// It only translates. A [chain.Refusal] is INVALID, missing ancestors or history are SYNCING, and
+// It only translates. A [blocktree.Refusal] is INVALID, missing ancestors or history are SYNCING, and
 // anything else is an error, which says nothing about the block. A caller that gives up and calls
 // again joins the work that is still going on, so no payload is executed or built twice at once.
 package engine
@@ -19,6 +19,9 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -196,7 +199,7 @@ func (e *Engine) check(payload *ledger.Block) checkResult {
 }
 
 func judge(err error) (engineapi.PayloadStatus, error) {
-	var refusal *chain.Refusal
+	var refusal *blocktree.Refusal
 	switch {
 	case err == nil:
 		return engineapi.PayloadStatus{Verdict: engineapi.Valid}, nil
@@ -205,7 +208,7 @@ func judge(err error) (engineapi.PayloadStatus, error) {
 	case errors.Is(err, errNotStaked) || errors.Is(err, ledger.ErrWrongBody):
 		// This judges the bytes that were sent. Nothing is remembered against the hash.
 		return engineapi.PayloadStatus{Verdict: engineapi.Invalid, Reason: err.Error()}, nil
-	case errors.Is(err, chain.ErrUnknownParent) || errors.Is(err, chain.ErrNoHistory) || errors.Is(err, chain.ErrSyncing):
+	case errors.Is(err, blocktree.ErrUnknownParent) || errors.Is(err, blocktree.ErrNoHistory) || errors.Is(err, readiness.ErrSyncing):
 		return engineapi.PayloadStatus{Verdict: engineapi.Syncing, Reason: err.Error()}, nil
 	}
 	return engineapi.PayloadStatus{}, err
@@ -214,7 +217,7 @@ func judge(err error) (engineapi.PayloadStatus, error) {
 // ForkChoiceUpdated is not joined, because the order of choices matters, and a repeat costs nothing.
 func (e *Engine) ForkChoiceUpdated(ctx context.Context, choice engineapi.ForkChoice) (engineapi.ForkChoiceStatus, error) {
 	verdict, err := judge(e.chain.Choose(ctx, chain.Choice{
-		Head: choice.Head, Finality: (*chain.Finality)(choice.Finality), LeaseUntilMs: choice.LeaseUntilMs, Halt: choice.Halt,
+		Head: choice.Head, Finality: (*blocktree.Finality)(choice.Finality), LeaseUntilMs: choice.LeaseUntilMs, Halt: choice.Halt,
 		EmptySlot: choice.EmptySlot, ClockBehind: choice.ClockBehind,
 	}))
 	if err != nil {
@@ -232,7 +235,7 @@ func (e *Engine) ForkChoiceUpdated(ctx context.Context, choice engineapi.ForkCho
 func (e *Engine) GetPayload(ctx context.Context, request engineapi.PayloadRequest) (*ledger.Block, error) {
 	fillUntil := time.Now().Add(fillFor)
 	return join(ctx, e, buildKey(request), func() (*ledger.Block, error) {
-		payload, err := e.chain.Build(chain.BuildRequest{
+		payload, err := e.chain.Build(builder.Request{
 			Kind: ledger.KindStaked, Parent: request.Parent, TimeMs: request.TimeMs, FeeAccount: request.FeeAccount,
 			Withdrawals: request.Withdrawals, Candidates: e.candidates(request.TimeMs), FillUntil: fillUntil,
 			TransfersMax: int(request.TransfersMax),

@@ -10,7 +10,8 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
-	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/execution/work"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -173,7 +174,7 @@ func TestCase03ATransferFromTheLosingTerminalBlockIsIncludedAgainOnce(t *testing
 		s.peer.Take(payload)
 		head = payload
 	}
-	if balance, _, err := s.node.Balance(chain.ViewHead, payee); balance != 120 {
+	if balance, _, err := s.node.Balance(query.ViewHead, payee); balance != 120 {
 		t.Errorf("the payee has %d (%v), want each payment once", balance, err)
 	}
 }
@@ -186,7 +187,7 @@ func TestCase07ATransitionAtAnotherThresholdIsInvalidAndNeverFollowed(t *testing
 			other.Take(s.trunk...)
 			mined := append(s.trunk, other.Extend(ledger.KindWork, chaintest.Last(s.trunk), height-terminalHeight+1)...)
 			for at, block := range mined {
-				if err := s.node.Import(block); errors.Is(err, chain.ErrWrongSide) != (at > terminalHeight) {
+				if err := s.node.Import(block); errors.Is(err, blocktree.ErrWrongSide) != (at > terminalHeight) {
 					t.Fatalf("import at height %d: %v", at, err)
 				}
 			}
@@ -228,7 +229,7 @@ func TestCase08ABadTerminalBlockIsNotFollowedAndAPayloadOnItIsInvalid(t *testing
 						t.Fatalf("the engine wants %v, not the terminal block", wanted)
 					}
 				}
-				if err := s.node.Import(bad); !errors.Is(err, chain.ErrInvalid) {
+				if err := s.node.Import(bad); !errors.Is(err, blocktree.ErrInvalid) {
 					t.Fatalf("import: %v", err)
 				}
 				if status := s.newPayload(bareChild(bad), engineapi.Invalid); !status.LatestValid.IsZero() {
@@ -352,7 +353,7 @@ func TestCase11ANewPayloadAloneDoesNotMoveTheHead(t *testing.T) {
 	if err != nil || slices.ContainsFunc(statuses, func(s engineapi.PayloadStatus) bool { return s.Verdict != engineapi.Valid }) {
 		t.Fatalf("%+v, %v", statuses, err)
 	}
-	if status := s.node.Status(); status.Head != terminal.Header || status.Syncing == "" {
+	if status := s.node.Status(); status.Head != terminal.Header || status.Syncing.IsZero() {
 		t.Fatalf("head is %s, syncing %q", status.Head.Ref(), status.Syncing)
 	}
 	for _, head := range []*ledger.Block{chaintest.Last(payloads), payloads[3], terminal} {

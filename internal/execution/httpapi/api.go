@@ -11,13 +11,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/time/rate"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/engine"
 	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
 	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/process"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
@@ -25,7 +27,7 @@ const failureLogInterval = time.Second
 
 // Config is what the API serves. Only Clock and Dashboard may be nil.
 type Config struct {
-	Chain *chain.Chain
+	Chain *query.Reader
 	Pool  *mempool.Pool
 	// Contact returns what the consensus process last said, or nil.
 	Contact func() *engine.Contact
@@ -87,7 +89,7 @@ func New(config Config) *Server {
 	gauge("larchmont_api_memory_bytes", "What clients are charged against api.memory_mb.",
 		func() int { return s.gate.Usage().Bytes })
 	gauge("larchmont_ready", "1 while /readyz answers 200.", func() int {
-		if s.whyNotReady() != "" {
+		if !s.whyNotReady().IsZero() {
 			return 0
 		}
 		return 1
@@ -98,12 +100,12 @@ func New(config Config) *Server {
 // refusal turns the chain's reasons for not answering into problems. Other errors pass unchanged.
 func refusal(err error) error {
 	switch {
-	case errors.Is(err, chain.ErrSyncing):
+	case errors.Is(err, readiness.ErrSyncing):
 		return rest.NewProblem(rest.CodeSyncing, "this node is %v; try again shortly, or use another node", err)
-	case errors.Is(err, chain.ErrNoFinality):
+	case errors.Is(err, blocktree.ErrNoFinality):
 		return rest.NewProblem(rest.CodeNoFinalityYet,
 			"nothing is final before the handoff is, or on a node with the old rules; read the head, which may be undone, or see /v1/status")
-	case errors.Is(err, chain.ErrNoHistory):
+	case errors.Is(err, blocktree.ErrNoHistory):
 		return rest.NewProblem(rest.CodeHistoryUnavailable, "%v; use a node that keeps more history", err)
 	}
 	return err
@@ -118,10 +120,10 @@ func (s *Server) serving() error {
 	return nil
 }
 
-func syncing(reason string) error {
+func syncing(reason readiness.Reason) error {
 	return rest.NewProblem(rest.CodeSyncing, "this node is syncing: %s; try again shortly, or use another node", reason)
 }
 
-func refOf(label *chain.BlockTag) rest.BlockRef {
+func refOf(label *query.BlockTag) rest.BlockRef {
 	return rest.BlockRef{View: rest.View(label.View), Height: label.Header.Height, Hash: label.Hash, TimeMs: label.Header.TimeMs}
 }

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -53,27 +53,27 @@ func (s *Server) feedRoutes() []route {
 }
 
 // A cursor is written HEIGHT-INDEX, and names the place just before that entry of that block.
-func formatCursor(c chain.Cursor) string { return fmt.Sprintf("%d-%d", c.Height, c.Index) }
+func formatCursor(c query.Cursor) string { return fmt.Sprintf("%d-%d", c.Height, c.Index) }
 
-func (s *Server) parseCursor(text string, newest bool) (chain.Cursor, error) {
+func (s *Server) parseCursor(text string, newest bool) (query.Cursor, error) {
 	switch {
 	case text == "" && !newest:
-		return chain.Cursor{}, nil
+		return query.Cursor{}, nil
 	case text == "" || text == "now":
-		final, err := s.Chain.Latest(chain.ViewFinalized)
-		return chain.Cursor{Height: final.Header.Height + 1}, refusal(err)
+		final, err := s.Chain.Latest(query.ViewFinalized)
+		return query.Cursor{Height: final.Header.Height + 1}, refusal(err)
 	}
 	heightText, indexText, _ := strings.Cut(text, "-")
 	height, heightErr := strconv.ParseUint(heightText, 10, 64)
 	index, indexErr := strconv.ParseUint(indexText, 10, 32)
 	if heightErr != nil || indexErr != nil {
-		return chain.Cursor{}, rest.NewProblem(rest.CodeMalformed,
+		return query.Cursor{}, rest.NewProblem(rest.CodeMalformed,
 			"the cursor is %.40q; give one from an earlier answer, or now, or none", text)
 	}
-	return chain.Cursor{Height: height, Index: uint32(index)}, nil
+	return query.Cursor{Height: height, Index: uint32(index)}, nil
 }
 
-func (s *Server) parseFeedQuery(r *http.Request) (q chain.FeedQuery, err error) {
+func (s *Server) parseFeedQuery(r *http.Request) (q query.FeedQuery, err error) {
 	values := r.URL.Query()
 	accounts := values["account"]
 	if one := r.PathValue("address"); one != "" {
@@ -133,7 +133,7 @@ func (s *Server) getFeed(c *call) error {
 }
 
 // page reads a page, and moves the query on to the next.
-func (s *Server) page(q *chain.FeedQuery) (*rest.Feed, error) {
+func (s *Server) page(q *query.FeedQuery) (*rest.Feed, error) {
 	page, err := s.Chain.Feed(*q)
 	if err != nil {
 		return nil, refusal(err)
@@ -152,16 +152,16 @@ func (s *Server) page(q *chain.FeedQuery) (*rest.Feed, error) {
 	return feed, nil
 }
 
-func feedEntry(from *chain.Entry, past chain.Cursor) rest.FeedEntry {
+func feedEntry(from *query.Entry, past query.Cursor) rest.FeedEntry {
 	t := &from.Transfer
 	entry := rest.FeedEntry{
 		Cursor: formatCursor(past), Kind: string(from.Kind),
 		Payee: t.Payee, Amount: t.Amount, Fee: t.Fee, Outcome: from.Outcome, Block: refOf(from.Block),
 	}
-	if from.Kind != chain.EntryFees {
+	if from.Kind != query.EntryFees {
 		entry.Payer = &t.Payer
 	}
-	if from.Kind == chain.EntryTransfer {
+	if from.Kind == query.EntryTransfer {
 		entry.ID, entry.Reference, entry.Memo = &from.ID, t.Reference[:], t.Memo
 	}
 	return entry
@@ -169,7 +169,7 @@ func feedEntry(from *chain.Entry, past chain.Cursor) rest.FeedEntry {
 
 // streamFeed sends the feed as server-sent events, until it returns why it has ended.
 func (s *Server) streamFeed(c *call) error {
-	var q chain.FeedQuery
+	var q query.FeedQuery
 	err := c.Turn(c.r.Context(), func() (err error) {
 		if q, err = s.parseFeedQuery(c.r); err == nil && q.Newest {
 			return rest.NewProblem(rest.CodeMalformed, "a stream runs oldest first; leave out order")
@@ -213,7 +213,7 @@ func (s *Server) checkFollowing(latest *rest.Feed) error {
 		return rest.NewProblem(rest.CodeBusy, "this node is stopping; use another")
 	default:
 	}
-	if reason := s.Chain.Status().Syncing; reason != "" && len(latest.Transfers) == 0 && !latest.HasMore &&
+	if reason := s.Chain.Status().Syncing; !reason.IsZero() && len(latest.Transfers) == 0 && !latest.HasMore &&
 		s.Clock.Until(latest.Block.TimeMs) < -heartbeatInterval {
 		return syncing(reason)
 	}

@@ -21,12 +21,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/engine"
 	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
 	"github.com/larchmont-pay/larchmont/internal/execution/work"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -55,6 +58,7 @@ var (
 
 // node is a real chain and pool behind a real listener. The test plays miner, consensus layer and clock.
 type node struct {
+	Chain *chain.Chain // The server has only its reader.
 	*Server
 	t       *testing.T
 	url     string
@@ -108,8 +112,9 @@ func startNode(t *testing.T, change func(*options)) *node {
 	n.check(err)
 	waiting, err = mempool.Open(mempool.Config{ChainID: ledgerChain.ChainID(), MinFee: 1, TransfersMax: o.poolMax, Clock: now, FS: fs, Dir: "pool"}, ledgerChain)
 	n.check(err)
+	n.Chain = ledgerChain
 	n.Server = New(Config{
-		Chain: ledgerChain, Pool: waiting, Contact: n.contact.Load, Describe: func(*rest.Handoff) {},
+		Chain: ledgerChain.Reader, Pool: waiting, Contact: n.contact.Load, Describe: func(*rest.Handoff) {},
 		Dashboard: o.dashboard, Limits: o.limits, Clock: now, Logger: slog.New(failOnError{t}), Metrics: prometheus.NewRegistry(),
 	})
 
@@ -148,7 +153,7 @@ func (f failOnError) Handle(_ context.Context, record slog.Record) error {
 // workNode has caught up, and is one block into the work era.
 func workNode(t *testing.T, change func(*options)) *node {
 	n := startNode(t, change)
-	n.Chain.SetPeering(true, "")
+	n.Chain.SetPeering(true, readiness.Reason{})
 	n.mine()
 	return n
 }
@@ -176,7 +181,7 @@ func (n *node) check(err error) {
 
 func (n *node) build(kind ledger.Kind, parent wire.Hash, withdrawals ...ledger.Withdrawal) *ledger.Block {
 	n.t.Helper()
-	request := chain.BuildRequest{Kind: kind, Parent: parent, TimeMs: n.nowMs.Add(blockMs), FeeAccount: maker, Withdrawals: withdrawals}
+	request := builder.Request{Kind: kind, Parent: parent, TimeMs: n.nowMs.Add(blockMs), FeeAccount: maker, Withdrawals: withdrawals}
 	for _, transfer := range n.Pool.Candidates(request.TimeMs) {
 		request.Candidates = append(request.Candidates, *transfer)
 	}
@@ -211,7 +216,7 @@ func (n *node) finalize(block *ledger.Block) {
 	root := vote.Statement.Root(beacon.NewID(n.Chain.ChainID(), n.file.Beacon()))
 	vote.Signature = validatorKey.Sign(root[:])
 	proof := wire.MustMarshal(&beacon.FinalityProof{Finalization: vote, Certified: header})
-	n.choose(chain.Choice{Head: n.head(), Finality: &chain.Finality{Header: block.Header, Proof: proof}})
+	n.choose(chain.Choice{Head: n.head(), Finality: &blocktree.Finality{Header: block.Header, Proof: proof}})
 }
 
 func (n *node) choose(choice chain.Choice) {

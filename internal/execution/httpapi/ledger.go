@@ -7,7 +7,8 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -26,29 +27,29 @@ func (s *Server) getAccount(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	balance, label, err := s.balance(query(r, "at"), address)
+	balance, label, err := s.balance(queryValue(r, "at"), address)
 	if err != nil {
 		return blockRefusal(err)
 	}
 	return writeJSON(w, http.StatusOK, &rest.Account{Address: address, Balance: balance, Block: refOf(&label)})
 }
 
-func (s *Server) balance(at string, address ledger.Address) (ledger.Amount, chain.BlockTag, error) {
+func (s *Server) balance(at string, address ledger.Address) (ledger.Amount, query.BlockTag, error) {
 	switch rest.View(at) {
 	case "", rest.ViewFinalized:
-		return s.Chain.Balance(chain.ViewFinalized, address)
+		return s.Chain.Balance(query.ViewFinalized, address)
 	case rest.ViewHead:
-		return s.Chain.Balance(chain.ViewHead, address)
+		return s.Chain.Balance(query.ViewHead, address)
 	}
 	height, err := strconv.ParseUint(at, 10, 64)
 	if err != nil {
-		return 0, chain.BlockTag{}, rest.NewProblem(rest.CodeMalformed, "at is %.24q; give finalized, head, or the height of a finalized block", at)
+		return 0, query.BlockTag{}, rest.NewProblem(rest.CodeMalformed, "at is %.24q; give finalized, head, or the height of a finalized block", at)
 	}
 	return s.Chain.BalanceAt(height, address)
 }
 
 func blockRefusal(err error) error {
-	if errors.Is(err, chain.ErrNotFound) {
+	if errors.Is(err, blocktree.ErrNotFound) {
 		return rest.NewProblem(rest.CodeUnknownBlock, "this node has no such block; /v1/status shows how far its chain goes")
 	}
 	return refusal(err)
@@ -96,8 +97,8 @@ func (s *Server) encodeBlock(answer *rest.Block, body *ledger.Body) []byte {
 	return append(append(text, outline[at:]...), '\n')
 }
 
-func (s *Server) block(name string) (*ledger.Block, chain.BlockTag, error) {
-	if view := chain.View(name); view == chain.ViewHead || view == chain.ViewFinalized {
+func (s *Server) block(name string) (*ledger.Block, query.BlockTag, error) {
+	if view := query.View(name); view == query.ViewHead || view == query.ViewFinalized {
 		label, err := s.Chain.Latest(view)
 		if err != nil {
 			return nil, label, err
@@ -105,7 +106,7 @@ func (s *Server) block(name string) (*ledger.Block, chain.BlockTag, error) {
 		if block := s.Chain.Block(label.Hash); block != nil {
 			return block, label, nil
 		}
-		return nil, label, chain.ErrNoHistory
+		return nil, label, blocktree.ErrNoHistory
 	}
 	// A hash may be all digits, so it is tried first.
 	if hash, err := wire.ParseHash(name); err == nil {
@@ -114,12 +115,12 @@ func (s *Server) block(name string) (*ledger.Block, chain.BlockTag, error) {
 	if height, err := strconv.ParseUint(name, 10, 64); err == nil {
 		return s.Chain.BlockAt(height)
 	}
-	return nil, chain.BlockTag{}, rest.NewProblem(rest.CodeMalformed, "%.24q names no block; give head, finalized, a height, or a hash in lower-case hex", name)
+	return nil, query.BlockTag{}, rest.NewProblem(rest.CodeMalformed, "%.24q names no block; give head, finalized, a height, or a hash in lower-case hex", name)
 }
 
 // getTree labels blocks as head, so it is refused whenever head is.
 func (s *Server) getTree(w http.ResponseWriter, _ *http.Request) error {
-	if _, err := s.Chain.Latest(chain.ViewHead); err != nil {
+	if _, err := s.Chain.Latest(query.ViewHead); err != nil {
 		return refusal(err)
 	}
 	rule, recent := s.Chain.Rule(), s.Chain.Recent()

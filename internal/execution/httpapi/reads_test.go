@@ -13,6 +13,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/engine"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -105,7 +106,7 @@ func TestReadinessNeedsBothParts(t *testing.T) {
 	for _, contact := range []*engine.Contact{
 		nil,
 		{At: time.Now().Add(-time.Minute)},
-		{At: time.Now().Add(time.Hour), Report: engineapi.Report{Syncing: "behind"}},
+		{At: time.Now().Add(time.Hour), Report: engineapi.Report{Syncing: readiness.Behind.Because("behind")}},
 		{At: time.Now().Add(time.Hour), Mismatch: engineapi.ErrRefused},
 	} {
 		n.contact.Store(contact)

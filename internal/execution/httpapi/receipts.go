@@ -5,7 +5,8 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -71,7 +72,7 @@ type receiptWish struct {
 }
 
 func receiptWishOf(r *http.Request) (receiptWish, error) {
-	text := query(r, "receipt")
+	text := queryValue(r, "receipt")
 	if text != "" && text != "true" && text != "false" {
 		return receiptWish{}, rest.NewProblem(rest.CodeMalformed, "receipt is %.24q; give true or false", text)
 	}
@@ -97,7 +98,7 @@ func (s *Server) writeReceipt(c *call, w http.ResponseWriter) error {
 	}
 	var transfer *ledger.Transfer
 	var expiresAtMs uint64
-	if text := query(c.r, "transfer"); text != "" {
+	if text := queryValue(c.r, "transfer"); text != "" {
 		given, problem := rest.DecodeTransfer([]byte(text))
 		if problem != nil || given.ID(s.Chain.ChainID()) != id || !given.Verify(id) {
 			return rest.NewProblem(rest.CodeMalformed, "transfer is not the signed transfer with that id; give the JSON that was sent")
@@ -108,7 +109,7 @@ func (s *Server) writeReceipt(c *call, w http.ResponseWriter) error {
 		return err
 	}
 	found, err := s.Chain.Prove(id, transfer)
-	if errors.Is(err, chain.ErrNotFound) {
+	if errors.Is(err, blocktree.ErrNotFound) {
 		return s.whyNoReceipt(c, id, expiresAtMs)
 	} else if err != nil {
 		return refusal(err)
@@ -132,7 +133,7 @@ func (s *Server) whyNoReceipt(c *call, id wire.Hash, expiresAtMs uint64) error {
 }
 
 func (s *Server) getFinality(w http.ResponseWriter, r *http.Request) error {
-	height, err := numberIn(r, "height", chain.Newest)
+	height, err := numberIn(r, "height", query.Newest)
 	if err != nil {
 		return err
 	}
@@ -175,14 +176,14 @@ func (s *Server) getEra(w http.ResponseWriter, r *http.Request) error {
 }
 
 func eraRefusal(era uint64, err error) error {
-	if errors.Is(err, chain.ErrNotFound) {
+	if errors.Is(err, blocktree.ErrNotFound) {
 		return rest.NewProblem(rest.CodeUnknownEra, "this node holds no proof that era %d has closed; ask later, or ask another node", era)
 	}
 	return refusal(err)
 }
 
 func numberIn(r *http.Request, name string, otherwise uint64) (uint64, error) {
-	text := query(r, name)
+	text := queryValue(r, name)
 	if text == "" {
 		return otherwise, nil
 	}

@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -30,14 +30,14 @@ func (s *Server) runRoute() route {
 
 func (s *Server) getRun(w http.ResponseWriter, r *http.Request) (err error) {
 	limit := rest.RunBlocksMax
-	if text := query(r, "limit"); text != "" {
+	if text := queryValue(r, "limit"); text != "" {
 		if limit, err = strconv.Atoi(text); err != nil || limit < 1 || limit > 999 {
 			return rest.NewProblem(rest.CodeMalformed, "limit is %.24q; give 1 to 999", text)
 		}
 	}
-	final, unserved := s.Chain.Latest(chain.ViewFinalized)
+	final, unserved := s.Chain.Latest(query.ViewFinalized)
 	from := final.Header.Height
-	if text := query(r, "from"); text != "" && text != string(rest.ViewFinalized) {
+	if text := queryValue(r, "from"); text != "" && text != string(rest.ViewFinalized) {
 		if from, err = strconv.ParseUint(text, 10, 64); err != nil {
 			return rest.NewProblem(rest.CodeMalformed, "from is %.24q; give a height, or finalized", text)
 		}

@@ -148,7 +148,7 @@ func (r *route) checkQuery(text string) error {
 	return nil
 }
 
-func query(r *http.Request, name string) string {
+func queryValue(r *http.Request, name string) string {
 	if r.URL.RawQuery == "" {
 		return ""
 	}

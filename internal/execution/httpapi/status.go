@@ -4,9 +4,10 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/engine"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -37,21 +38,21 @@ func thresholdOf(settings *network.Handoff) *ledger.Work {
 	return &settings.Threshold
 }
 
-func terminalOf(now *chain.Status) *rest.Terminal {
+func terminalOf(now *query.Status) *rest.Terminal {
 	if now.Terminal == nil {
 		return nil
 	}
 	return &rest.Terminal{Height: now.Terminal.Height, Hash: now.Terminal.Hash(), Settled: now.Phase == handoff.PhaseStaked}
 }
 
-func headerRef(view chain.View, header *ledger.Header) *rest.BlockRef {
-	return new(refOf(&chain.BlockTag{View: view, Hash: header.Hash(), Header: *header}))
+func headerRef(view query.View, header *ledger.Header) *rest.BlockRef {
+	return new(refOf(&query.BlockTag{View: view, Hash: header.Hash(), Header: *header}))
 }
 
 func (s *Server) getStatus(w http.ResponseWriter, _ *http.Request) error {
 	now, settings := s.Chain.Status(), s.Chain.Settings()
 	status := rest.Status{
-		ChainID: s.Chain.ChainID(), Rules: rulesOf(settings), Phase: string(now.Phase), Syncing: now.Syncing != "",
+		ChainID: s.Chain.ChainID(), Rules: rulesOf(settings), Phase: string(now.Phase), Syncing: !now.Syncing.IsZero(),
 		Threshold: thresholdOf(settings), MinFee: s.Chain.Genesis().MinFee,
 		Version: s.version, ProtocolVersion: network.ProtocolVersion, SuggestedFee: s.Pool.SuggestedFee(),
 	}
@@ -59,38 +60,35 @@ func (s *Server) getStatus(w http.ResponseWriter, _ *http.Request) error {
 		status.SlotMs, status.EpochSlots = &settings.Beacon.SlotMs, &settings.Beacon.EpochSlots
 	}
 	if !status.Syncing {
-		status.Head, status.TotalWork, status.Terminal = headerRef(chain.ViewHead, &now.Head), &now.Head.TotalWork, terminalOf(&now)
+		status.Head, status.TotalWork, status.Terminal = headerRef(query.ViewHead, &now.Head), &now.Head.TotalWork, terminalOf(&now)
 	}
 	if now.ServesFinal && now.Finalized != nil {
 		// Work ends at the terminal block, so its total is as final as that is.
-		status.Finalized, status.TotalWork, status.Terminal = headerRef(chain.ViewFinalized, now.Finalized), &now.Finalized.TotalWork, terminalOf(&now)
+		status.Finalized, status.TotalWork, status.Terminal = headerRef(query.ViewFinalized, now.Finalized), &now.Finalized.TotalWork, terminalOf(&now)
 	}
 	return writeJSON(w, http.StatusOK, &status)
 }
 
 func (s *Server) getReady(w http.ResponseWriter, _ *http.Request) error {
-	if reason := s.whyNotReady(); reason != "" {
+	if reason := s.whyNotReady(); !reason.IsZero() {
 		return rest.NewProblem(rest.CodeSyncing, "this node is not ready: %s; `larchmont handoff status` gives the remedy", reason)
 	}
 	return writeJSON(w, http.StatusOK, &rest.Ready{Ready: true})
 }
 
-func (s *Server) whyNotReady() string {
-	if reason := s.Chain.Status().Syncing; reason != "" {
-		return reason
+// whyNotReady asks both layers. A legacy node is only an engine.
+func (s *Server) whyNotReady() readiness.Reason {
+	why, contact := s.Chain.Status().Syncing, s.Contact()
+	switch {
+	case !why.IsZero() || s.Chain.Settings() == nil:
+	case contact == nil || !s.consensus(contact).Up:
+		return readiness.OtherLayer.Because("its consensus process is not running")
+	case contact.Mismatch != nil:
+		return readiness.OtherLayer.Because(contact.Mismatch.Error())
+	case !contact.Report.Syncing.IsZero():
+		return contact.Report.Syncing.Cause.Because("its consensus process is syncing: " + contact.Report.Syncing.Text)
 	}
-	if s.Chain.Settings() == nil {
-		return "" // A legacy node is only an engine.
-	}
-	switch consensus := s.consensus(s.Contact()); {
-	case consensus == nil || !consensus.Up:
-		return "its consensus process is not running"
-	case consensus.Mismatch != "":
-		return consensus.Mismatch
-	case consensus.Syncing != "":
-		return "its consensus process is syncing: " + consensus.Syncing
-	}
-	return ""
+	return why
 }
 
 func (s *Server) getMetrics(w http.ResponseWriter, r *http.Request) error {
@@ -109,7 +107,10 @@ func (s *Server) Handoff() *rest.Handoff {
 		ChainID: s.Chain.ChainID(), Rules: rulesOf(settings), Phase: string(now.Phase), TimeMs: s.Clock.NowMs(),
 		Digest: settings.Digest(), Threshold: thresholdOf(settings), Terminal: terminalOf(&now),
 		PoolTransfers: s.Pool.Len(), Consensus: s.consensus(s.Contact()),
-		Sync:  rest.SyncProgress{Syncing: now.Syncing != "", Reason: now.Syncing, Height: now.Tip.Height, OldestHeight: now.HistoryFrom},
+		Sync: rest.SyncProgress{
+			Syncing: !now.Syncing.IsZero(), Cause: string(now.Syncing.Cause), Reason: now.Syncing.Text,
+			Height: now.Tip.Height, OldestHeight: now.HistoryFrom,
+		},
 		Peers: rest.PeerCensus{Differing: []rest.DifferingPeer{}},
 	}
 	if settings != nil && !settings.TerminalHash.IsZero() {
@@ -118,8 +119,8 @@ func (s *Server) Handoff() *rest.Handoff {
 	if now.Finalized != nil {
 		report.Sync.FinalizedHeight = now.Finalized.Height
 	}
-	if target := s.Chain.Wanted().Finalized; target != nil {
-		report.Sync.TargetHeight = target.Height
+	if now.Target != nil {
+		report.Sync.TargetHeight = now.Target.Height
 	}
 	if now.Terminal != nil {
 		report.Work = s.sampleWork(now.Terminal, now.Terminal.TimeMs, report.Digest)
@@ -167,7 +168,8 @@ func (s *Server) consensus(contact *engine.Contact) *rest.Consensus {
 	}
 	age, r := time.Since(contact.At), &contact.Report
 	consensus := &rest.Consensus{
-		Up: age < contactAgeMax, ReportedAtMs: s.Clock.NowMs() - uint64(age.Milliseconds()), Syncing: r.Syncing,
+		Up: age < contactAgeMax, ReportedAtMs: s.Clock.NowMs() - uint64(age.Milliseconds()),
+		Syncing: r.Syncing.Text, SyncingCause: string(r.Syncing.Cause),
 		Slot: r.Slot, HeadSlot: r.HeadSlot, FinalizedSlot: r.FinalizedSlot, Era: r.Era, Round: r.Round,
 		Validators: r.Validators, TotalStake: r.TotalStake, OnlineStake: r.OnlineStake, SignalledStake: r.SignalledStake,
 		Keys: r.Keys, ActiveKeys: r.ActiveKeys, Peers: r.Peers, ClockOffsetMs: r.ClockOffsetMs,

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
@@ -33,8 +34,8 @@ func (s *Server) validators() (*rest.Validators, error) {
 	}
 	switch contact := s.Contact(); {
 	case contact == nil || contact.Report.Census == nil || time.Since(contact.At) >= contactAgeMax:
-		return nil, syncing("its consensus process has not listed the validators")
-	case contact.Report.Syncing != "":
+		return nil, syncing(readiness.OtherLayer.Because("its consensus process has not listed the validators"))
+	case !contact.Report.Syncing.IsZero():
 		return nil, syncing(contact.Report.Syncing)
 	default:
 		return contact.Report.Census, nil

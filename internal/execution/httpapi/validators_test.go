@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/engine"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
@@ -16,7 +17,7 @@ var listedKey = strings.Repeat("00", 48)
 func (n *node) listValidator(at time.Time, syncing string) {
 	one := rest.Validator{Key: make([]byte, 48), Owner: payer, Stake: opening, Stage: "active"}
 	census := &rest.Validators{Validators: []rest.Validator{one}}
-	n.contact.Store(&engine.Contact{At: at, Report: engineapi.Report{Census: census, Syncing: syncing}})
+	n.contact.Store(&engine.Contact{At: at, Report: engineapi.Report{Census: census, Syncing: readiness.Behind.Because(syncing)}})
 }
 
 func TestValidatorsAreServedOnlyWhileTheConsensusProcessKeepsUp(t *testing.T) {

@@ -58,7 +58,7 @@ type longPoll struct {
 }
 
 func (s *Server) longPollOf(r *http.Request) (poll longPoll, err error) {
-	if text := query(r, "wait"); text != "" {
+	if text := queryValue(r, "wait"); text != "" {
 		if poll.wait, err = time.ParseDuration(text); err != nil || poll.wait < 0 {
 			return poll, rest.NewProblem(rest.CodeMalformed, "wait is %.24q; give a time with its unit, such as 30s", text)
 		}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -185,7 +185,7 @@ func (p *Pool) TakeOutbox() []ledger.Transfer {
 
 // HeadMoved follows the head chain: its transfers leave, and those of the blocks that left it
 // return. Removed blocks come highest first. A long reorganisation may come in pieces, as long as all removals come first.
-func (p *Pool) HeadMoved(removed, added []chain.Contents) {
+func (p *Pool) HeadMoved(removed, added []blocktree.Contents) {
 	var orphans []*item
 	for _, contents := range slices.Backward(removed) {
 		for i, id := range contents.IDs {

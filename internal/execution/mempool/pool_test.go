@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"pgregory.net/rapid"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -90,9 +90,9 @@ func (b *bench) fill(payer byte, count int) (taken []ledger.Transfer) {
 	return taken
 }
 
-func (b *bench) block(transfers ...ledger.Transfer) []chain.Contents {
+func (b *bench) block(transfers ...ledger.Transfer) []blocktree.Contents {
 	block := &ledger.Block{Header: ledger.Header{TimeMs: b.nowMs}, Body: ledger.Body{Transfers: transfers}}
-	return []chain.Contents{{Block: block, IDs: block.Body.IDs(b.config.ChainID)}}
+	return []blocktree.Contents{{Block: block, IDs: block.Body.IDs(b.config.ChainID)}}
 }
 
 func (b *bench) candidates() (transfers []ledger.Transfer) {
@@ -406,7 +406,7 @@ func TestAFailureAtAnyStepOfARewriteIsReportedAndLosesNothing(t *testing.T) {
 func TestTheIndexesAgreeAfterAnyHistory(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		b := newBench(t, 12, vfs.NewMem())
-		var mined [][]chain.Contents
+		var mined [][]blocktree.Contents
 		r.Repeat(map[string]func(*rapid.T){
 			"submit": func(r *rapid.T) { b.fill(rapid.ByteMax(5).Draw(r, "payer"), rapid.IntRange(1, 6).Draw(r, "count")) },
 			"bid": func(r *rapid.T) {

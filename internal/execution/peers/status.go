@@ -63,7 +63,7 @@ func statusOf(c *chain.Chain, digest wire.Hash) Status {
 			status.Terminals = append(status.Terminals, header.Hash())
 		}
 	}
-	snapshots := c.Snapshots()
+	snapshots := c.Snapshots.Offered()
 	for _, header := range snapshots[:min(len(snapshots), snapshotsMax)] {
 		status.Snapshots = append(status.Snapshots, header.Ref())
 	}

@@ -145,9 +145,8 @@ func (s *Store) Committed() *View {
 	return s.committed
 }
 
-// AwaitRoom returns once a commit need not wait for a flush, as it must if the disk has fallen behind.
-// [Store.Commit] waits anyway. This is for a sole writer that commits under a lock which its readers need.
-func (s *Store) AwaitRoom() {
+// awaitRoom returns once a commit need not wait for a flush, so that it does not do so under the lock that readers take.
+func (s *Store) awaitRoom() {
 	s.mu.RLock()
 	rows := s.slots[s.slot]
 	s.mu.RUnlock()
@@ -163,7 +162,7 @@ func (s *Store) Commit(batch *pebble.Batch, view *View, sync bool) error {
 	if err != nil {
 		return err
 	}
-	s.AwaitRoom()
+	s.awaitRoom()
 	if err := s.commit(batch, view, top); err != nil || !sync {
 		return err
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
 	"github.com/larchmont-pay/larchmont/internal/execution/txgossip/plumtree"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
@@ -161,7 +161,7 @@ func TestWhatWasTakenWhileCutOffIsSentOnReconnecting(t *testing.T) {
 		p2ptest.Await(t, "it has been sent to nobody", func() bool { return alone.outboxed.Load() > 0 })
 		if legacy {
 			mined := &ledger.Block{Body: ledger.Body{Transfers: []ledger.Transfer{transfer}}}
-			alone.pool.HeadMoved(nil, []chain.Contents{{Block: mined, IDs: mined.Body.IDs(wire.Hash{})}})
+			alone.pool.HeadMoved(nil, []blocktree.Contents{{Block: mined, IDs: mined.Body.IDs(wire.Hash{})}})
 		}
 		p2ptest.Start(t, alone.host.Run)
 		p2ptest.Await(t, "a transfer "+name+" arrives", func() bool { return upgraded.pool.Has(id) })
@@ -177,7 +177,7 @@ func TestALegacyNodeSendsWhatItTookBeforeARestartThoughItMinesItFirst(t *testing
 	upgraded := startNode(t, p2ptest.Config())
 	restarted := newNodeOn(t, fs, p2ptest.Config(upgraded.host), true)
 	mined := &ledger.Block{Body: ledger.Body{Transfers: []ledger.Transfer{transfer}}}
-	restarted.pool.HeadMoved(nil, []chain.Contents{{Block: mined, IDs: mined.Body.IDs(wire.Hash{})}})
+	restarted.pool.HeadMoved(nil, []blocktree.Contents{{Block: mined, IDs: mined.Body.IDs(wire.Hash{})}})
 	p2ptest.Start(t, restarted.host.Run)
 	p2ptest.Await(t, "the buried transfer arrives", func() bool { return upgraded.pool.Has(id) })
 }

@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/snapshot"
 	"github.com/larchmont-pay/larchmont/internal/lab/rehearse"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -138,7 +138,7 @@ func (s *stage) prepare(ctx context.Context) (err error) {
 		return err
 	}
 	// A node offers no snapshot from before its start, so the history ends just short of one.
-	const every, terminal, liveBlocks = chain.DefaultSnapshotEveryBlocks, 1, 2
+	const every, terminal, liveBlocks = snapshot.DefaultEveryBlocks, 1, 2
 	before := s.HistoryBlocks + (every-(terminal+s.HistoryBlocks+s.Blocks+liveBlocks)%every)%every
 	if s.history, err = newHistory(s.CatchupOptions, before+s.Blocks); err != nil {
 		return err

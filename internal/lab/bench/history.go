@@ -14,6 +14,8 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/internal/consensus/store"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/work"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
@@ -163,7 +165,7 @@ func (s scribe) write(ctx context.Context, blocks int, voted bool) error {
 
 func (s scribe) mineTerminal() error {
 	genesis := s.engine.Head()
-	block, err := s.engine.Build(chain.BuildRequest{Parent: genesis.Hash(), TimeMs: s.slots.GenesisMs, FeeAccount: feeAccount})
+	block, err := s.engine.Build(builder.Request{Parent: genesis.Hash(), TimeMs: s.slots.GenesisMs, FeeAccount: feeAccount})
 	if err != nil {
 		return err
 	}
@@ -175,7 +177,7 @@ func (s scribe) mineTerminal() error {
 func (s scribe) propose(transfers []ledger.Transfer) error {
 	s.slot++
 	proposal, _ := s.core.Proposal(s.slot)
-	payload, err := s.engine.Build(chain.BuildRequest{
+	payload, err := s.engine.Build(builder.Request{
 		Kind: ledger.KindStaked, Parent: s.tip.Hash(), TimeMs: proposal.TimeMs, FeeAccount: feeAccount,
 		Withdrawals: proposal.Withdrawals, Candidates: transfers,
 	})
@@ -231,7 +233,7 @@ func (s scribe) step(event core.Event) {
 func (s scribe) choose(ctx context.Context, settle bool) error {
 	choice := chain.Choice{Head: s.tip.Hash()}
 	if finalized := s.core.Status().Finalized; settle && finalized.Header.Payload == choice.Head {
-		choice.Finality = &chain.Finality{Header: s.tip, Proof: wire.MustMarshal(finalized.Proof)}
+		choice.Finality = &blocktree.Finality{Header: s.tip, Proof: wire.MustMarshal(finalized.Proof)}
 	}
 	return s.engine.Choose(ctx, choice)
 }

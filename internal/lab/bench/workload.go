@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/work"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -92,7 +93,7 @@ func (w *workload) make(ctx context.Context, options ImportOptions) error {
 
 func (w *workload) mine(c *chain.Chain, timeMs uint64, transfers []ledger.Transfer) error {
 	head := c.Head()
-	block, err := c.Build(chain.BuildRequest{Parent: head.Hash(), TimeMs: timeMs, FeeAccount: feeAccount, Candidates: transfers})
+	block, err := c.Build(builder.Request{Parent: head.Hash(), TimeMs: timeMs, FeeAccount: feeAccount, Candidates: transfers})
 	if err != nil {
 		return err
 	}

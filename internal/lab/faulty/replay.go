@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -56,7 +57,7 @@ func (e *replayingEngine) GetPayload(ctx context.Context, request engineapi.Payl
 	}
 	standIn := earlier
 	standIn.Reference[0]++
-	built, err := c.Build(chain.BuildRequest{
+	built, err := c.Build(builder.Request{
 		Kind: ledger.KindStaked, Parent: request.Parent, TimeMs: request.TimeMs, FeeAccount: request.FeeAccount,
 		Withdrawals: request.Withdrawals, Candidates: []ledger.Transfer{standIn},
 	})

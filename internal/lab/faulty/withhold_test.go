@@ -4,7 +4,7 @@ import (
 	"context"
 	"testing"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/execution/miner"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -20,7 +20,7 @@ type minedNode struct {
 func (n minedNode) Tip() miner.Tip { return miner.Tip{Header: n.node.Status().Head} }
 
 func (n minedNode) Template(_ context.Context, parent wire.Hash, _ func(wire.Hash) bool) (*ledger.Block, error) {
-	return n.node.Build(chain.BuildRequest{Kind: ledger.KindWork, Parent: parent, FeeAccount: ledger.BurnAccount})
+	return n.node.Build(builder.Request{Kind: ledger.KindWork, Parent: parent, FeeAccount: ledger.BurnAccount})
 }
 
 func (n minedNode) Gaps(cursor ledger.ExpiryKey, timeMs, last uint64) ledger.Gaps {

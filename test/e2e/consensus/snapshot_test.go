@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/snapshot"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
 	"github.com/larchmont-pay/larchmont/internal/lab/link"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
@@ -28,7 +28,7 @@ import (
 
 func TestASnapshotFromATrustedBlockOutlastsBadPeersAndItsOwnCrashAndShowsItsProgress(t *testing.T) {
 	t.Parallel()
-	const pinned, pastBlocks = chain.DefaultSnapshotEveryBlocks, chain.DefaultSnapshotEveryBlocks - 3
+	const pinned, pastBlocks = snapshot.DefaultEveryBlocks, snapshot.DefaultEveryBlocks - 3
 	c := newCluster(t, quickRules(), 3, 0, 0, 0)
 	servers, taker := c.nodes[:3], c.nodes[3]
 	miner, staller, leaver := servers[0], servers[1], servers[2]

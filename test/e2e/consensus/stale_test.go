@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/work"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
@@ -163,7 +164,7 @@ func (c *cluster) minePast(n *node, blocks int) (included, unsent ledger.Transfe
 	stepMs := (c.slots.GenesisMs - genesisMs) / uint64(blocks)
 	for range blocks {
 		head := past.Head()
-		block, err := past.Build(chain.BuildRequest{
+		block, err := past.Build(builder.Request{
 			Parent: head.Hash(), TimeMs: head.TimeMs + stepMs, FeeAccount: n.settings.FeeAccount, Candidates: []ledger.Transfer{included},
 		})
 		c.must(err)

@@ -67,7 +67,7 @@ func (n *node) receiveVote(from *node, vote *beacon.Vote) {
 		n.certifiedSlot = max(n.certifiedSlot, statement.Slot)
 	}
 	n.step(verified)
-	if tally == nil && statement.Slot == n.w.clock().SlotAt(n.nowMs()) && n.errorMs == 0 && n.choice.Syncing == "" {
+	if tally == nil && statement.Slot == n.w.clock().SlotAt(n.nowMs()) && n.errorMs == 0 && n.choice.Syncing.IsZero() {
 		n.keptTime = true
 	}
 }

@@ -58,7 +58,7 @@ func TestExactlyTwoThirdsFinalizeAndOneFewerOnlyMakeBlocks(t *testing.T) {
 	s.run(2)
 	stalled := watched.choice
 	s.run(4 * epochSlots)
-	if watched.choice.Finalized != stalled.Finalized || watched.choice.Head.Slot < stalled.Head.Slot+3*epochSlots || watched.choice.Syncing != "" {
+	if watched.choice.Finalized != stalled.Finalized || watched.choice.Head.Slot < stalled.Head.Slot+3*epochSlots || !watched.choice.Syncing.IsZero() {
 		t.Fatalf("five of nine must go on making and serving blocks, and finalize none:\n%s", s.status())
 	}
 	returned := s.clock().SlotAt(s.nowMs)

@@ -85,8 +85,8 @@ func (s *stage) status() string {
 		if !status.Voting {
 			text.WriteString(", not voting")
 		}
-		if choice.Syncing != "" {
-			text.WriteString(", syncing: " + choice.Syncing)
+		if !choice.Syncing.IsZero() {
+			text.WriteString(", syncing: " + choice.Syncing.Text)
 		}
 		text.WriteString("\n")
 	}

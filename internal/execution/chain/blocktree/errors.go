@@ -1,4 +1,4 @@
-package chain
+package blocktree
 
 import (
 	"errors"
@@ -23,13 +23,11 @@ var (
 	ErrFuture = errors.New("block is from the future, and held until its time")
 )
 
-// Why a question has no answer here and now. A payload that cannot be judged yet gets one of these too.
+// Why a question has no answer here. A payload that cannot be judged yet gets one of these too.
 var (
-	ErrSyncing    = errors.New("syncing")
 	ErrNoFinality = errors.New("nothing is final yet")
 	ErrNoHistory  = errors.New("this node does not hold that history")
 	ErrNotFound   = errors.New("not found")
-	ErrClosed     = errors.New("the chain is closed")
 )
 
 // Refusal is a verdict against a block. It wraps [ErrInvalid], [ErrWrongSide] or [ErrStale].
@@ -38,30 +36,28 @@ type Refusal struct {
 	Block ledger.Ref
 	// LatestValid is the nearest ancestor that a payload could extend, or zero.
 	LatestValid wire.Hash
-	kind, cause error
+	Kind, Cause error
 }
 
-func (r *Refusal) Error() string { return fmt.Sprintf("%v: %s: %v", r.kind, r.Block, r.cause) }
+func (r *Refusal) Error() string { return fmt.Sprintf("%v: %s: %v", r.Kind, r.Block, r.Cause) }
 
-func (r *Refusal) Unwrap() []error { return []error{r.kind, r.cause} }
+func (r *Refusal) Unwrap() []error { return []error{r.Kind, r.Cause} }
 
-// refuse passes a verdict on a block and remembers it. The caller has checked the body.
-func (c *Chain) refuse(kind error, header *ledger.Header, cause error) *Refusal {
-	refusal := &Refusal{Block: header.Ref(), LatestValid: c.extensible(header.Parent), kind: kind, cause: cause}
-	c.refused.Add(refusal.Block.Hash, refusal)
+// Refuse returns a [Refusal] of that kind, or nil if there is no cause.
+func (t *Tree) Refuse(kind error, header *ledger.Header, cause error) error {
+	if cause == nil {
+		return nil
+	}
+	refusal := &Refusal{Block: header.Ref(), Kind: kind, Cause: cause}
+	parent := t.Record(header.Parent)
+	if parent != nil && parent.Validated && (parent.Header.Kind == ledger.KindStaked || t.Rule.Terminal(&parent.Header)) {
+		refusal.LatestValid = parent.Hash
+	}
 	return refusal
 }
 
-// extensible returns hash if a payload could extend that block, and else zero.
-func (c *Chain) extensible(hash wire.Hash) wire.Hash {
-	record := c.archive.Record(hash)
-	if record != nil && record.Validated && (record.Header.Kind == ledger.KindStaked || c.Rule().Terminal(&record.Header)) {
-		return hash
-	}
-	return wire.Hash{}
-}
-
-func isRefusal(err error) bool {
+// IsRefusal reports whether err is a verdict against a block.
+func IsRefusal(err error) bool {
 	var refusal *Refusal
 	return errors.As(err, &refusal)
 }

@@ -1,4 +1,4 @@
-package chain
+package query
 
 import (
 	"cmp"
@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/archive"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -31,7 +32,7 @@ type Cursor struct {
 	Index  uint32
 }
 
-// Next is the place just after c.
+// Next is the place just after m.
 func (c Cursor) Next() Cursor { return Cursor{Height: c.Height, Index: c.Index + 1} }
 
 func (c Cursor) before(other Cursor) bool {
@@ -57,19 +58,6 @@ type Entry struct {
 	Transfer ledger.Transfer
 	ID       wire.Hash
 	Outcome  ledger.Outcome
-}
-
-// Transfer returns a transfer that a block of the head's chain holds, or nil.
-func (c *Chain) Transfer(id wire.Hash) *ledger.Transfer {
-	fate, err := c.TransferStatus(id, 0)
-	if err != nil || fate.Block == nil {
-		return nil
-	}
-	record := &archive.Record{Hash: fate.Block.Hash, Header: fate.Block.Header}
-	if transfer, found := c.archive.Transfer(record, fate.Index); found && transfer.ID(c.chainID) == id {
-		return &transfer
-	}
-	return nil
 }
 
 // FeedQuery picks finalized entries.
@@ -107,20 +95,19 @@ type Page struct {
 }
 
 // Feed reads one page.
-func (c *Chain) Feed(q FeedQuery) (Page, error) {
-	c.mu.RLock()
-	finalized, err := c.latest(ViewFinalized)
-	oldest := max(c.meta.From, 1) // Genesis has no entries.
-	c.mu.RUnlock()
+func (r *Reader) Feed(q FeedQuery) (Page, error) {
+	m := r.Now()
+	defer m.Close()
+	finalized, err := m.latest(ViewFinalized)
+	oldest := max(m.Meta.From, 1) // Genesis has no entries.
 	if err != nil {
 		return Page{}, err
 	}
-	// What is final does not change, so the rest needs no lock.
-	scan := feedScan{FeedQuery: q, chain: c, page: Page{Finalized: finalized, Next: q.From}}
+	scan := feedScan{FeedQuery: q, at: m, page: Page{Finalized: finalized, Next: q.From}}
 	low, high := max(oldest, q.From.Height), finalized.Header.Height
 	if q.Newest {
 		if (Cursor{Height: high + 1}).before(q.From) {
-			return Page{}, fmt.Errorf("%w: the cursor is ahead of what is final here", ErrSyncing)
+			return Page{}, fmt.Errorf("%w: the cursor is ahead of what is final here", readiness.ErrSyncing)
 		}
 		if low, high = oldest, q.From.Height; q.From.Index == 0 {
 			high = max(high, 1) - 1
@@ -135,14 +122,6 @@ func (c *Chain) Feed(q FeedQuery) (Page, error) {
 	if err := scan.run(low, high); err != nil {
 		return Page{}, err
 	}
-	reached := low
-	if q.Newest {
-		reached = scan.page.Next.Height
-	}
-	if now := c.Status().HistoryFrom; now > oldest && now > reached {
-		// Pruning or a snapshot overtook the scan, which may have missed entries without knowing.
-		return c.Feed(q)
-	}
 	if oldest > 1 && (q.Newest && !scan.page.More || !q.Newest && q.From.Height < oldest) {
 		scan.page.MissingBelow = oldest
 	}
@@ -152,7 +131,7 @@ func (c *Chain) Feed(q FeedQuery) (Page, error) {
 // feedScan is a page being read.
 type feedScan struct {
 	FeedQuery
-	chain    *Chain
+	at       *Moment
 	accounts map[ledger.Address]bool // Nil for all.
 	page     Page
 	cost     int
@@ -214,7 +193,7 @@ func (s *feedScan) touched(first, last uint64) (heights []uint64, whole bool) {
 	tooMany := func() bool { return len(heights) > windowTouchesMax && last-first >= windowMin }
 	for address := range s.accounts {
 		s.cost += readCost
-		s.chain.archive.Touches(address, first, last, func(touch archive.Touch) bool {
+		s.at.Archive.Touches(address, first, last, func(touch archive.Touch) bool {
 			heights = append(heights, touch.Height)
 			return !tooMany()
 		})
@@ -231,8 +210,8 @@ func (s *feedScan) touched(first, last uint64) (heights []uint64, whole bool) {
 
 // addBlock adds a block's entries, and sets More if one of them did not fit.
 func (s *feedScan) addBlock(height uint64) error {
-	record := s.chain.archive.RecordAt(height)
-	block, err := s.chain.body(record)
+	record := s.at.Archive.RecordAt(height)
+	block, err := s.at.body(record)
 	if err != nil {
 		return err
 	}
@@ -255,7 +234,7 @@ func (s *feedScan) addBlock(height uint64) error {
 			return nil
 		}
 		if entry.At, entry.Block = place, &at; entry.Kind == EntryTransfer {
-			entry.ID = entry.Transfer.ID(s.chain.chainID)
+			entry.ID = entry.Transfer.ID(s.at.Meta.ChainID)
 		}
 		s.page.Entries, s.page.Next = append(s.page.Entries, entry), s.Past(place)
 	}

@@ -1,0 +1,178 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/archive"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/snapshot"
+	"github.com/larchmont-pay/larchmont/internal/execution/state"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	// RetentionMin is the replay guard's hour, and ten minutes in which a payer can still be told that
+	// a transfer has expired.
+	RetentionMin = ledger.LifetimeMaxMs*time.Millisecond + 10*time.Minute
+	// pruneBlocks is how many heights go at once. Each round leaves range deletions for reads to step over.
+	pruneBlocks = 256
+	// orphanedTransfersMax is half of what a pool holds, and some 30 MB.
+	orphanedTransfersMax = 100_000
+)
+
+// Pivot describes a block of the tip's chain for a peer that is fetching its snapshot.
+func (c *Chain) Pivot(hash wire.Hash) (*snapshot.Pivot, error) {
+	now := c.Now()
+	defer now.Close()
+	return snapshot.Gather(&now.Tree, &now.Archive.Archive, hash)
+}
+
+// CheckPivot is [snapshot.Pivot.Check] under the settings in force.
+func (c *Chain) CheckPivot(pivot *snapshot.Pivot, trusted wire.Hash) error {
+	now := c.Now()
+	defer now.Close()
+	return pivot.Check(&now.Tree, trusted)
+}
+
+// State is the store in which a snapshot's accounts are gathered for [Chain.Install].
+func (c *Chain) State() *state.Store { return c.state }
+
+// Install replaces the whole chain, atomically, with a snapshot whose accounts are all fetched.
+// The caller vouches that the block is final or, if it is a work block, trusted. The node then
+// wants [Chain.Backfill], and judges no block until that is done.
+func (c *Chain) Install(pivot *snapshot.Pivot, accounts *state.Import) error {
+	header := &pivot.Block.Header
+	if err := c.CheckPivot(pivot, header.Hash()); err != nil {
+		return err
+	}
+	// Before its turn, since this takes a while. An import that is not complete is refused below.
+	settled := accounts.Arrange()
+	return c.inTurn(func() error {
+		switch {
+		case accounts.Root() != header.StateRoot:
+			return fmt.Errorf("the accounts have root %s, and block %s needs %s", accounts.Root().Short(), header.Ref(), header.StateRoot.Short())
+		case len(accounts.Wanted()) > 0:
+			return errors.New("the snapshot's accounts are not all fetched")
+		case header.Height <= c.tree.Floor() || c.tree.Final != nil && header.Kind == ledger.KindWork:
+			return &blocktree.Refusal{Block: header.Ref(), Kind: blocktree.ErrStale, Cause: errors.New("the chain is already fixed beyond it")}
+		}
+		c.must(settled)
+		c.Snapshots.Clear()
+		c.refused.Purge()
+		orphans := c.orphanedBy(pivot)
+		batch := c.archive.NewBatch()
+		meta := pivot.Restart(&c.tree, batch)
+		c.publisher.Signal(func(s *query.Signals) { s.Lease = clock.Lease{} })
+		finish(batch, accounts)
+		if err := c.load(meta); err != nil {
+			c.broken("after installing a snapshot: %w", err)
+		}
+		c.log.Info("installed a snapshot", "block", header.Ref(), "blocks_to_backfill", meta.From-meta.BackfillTo)
+		if len(orphans) > 0 {
+			c.config.OnHeadChange(HeadChange{Dropped: orphans})
+		}
+		if c.tree.Target != nil && c.tree.Target.Header.Height <= header.Height {
+			target := c.tree.Target
+			c.tree.Target = nil
+			c.publish()
+			return c.adoptFinality(target)
+		}
+		return nil
+	})
+}
+
+// orphanedBy returns the canonical blocks that are not on a snapshot's chain, and whose transfers it could still
+// include.
+func (c *Chain) orphanedBy(pivot *snapshot.Pivot) (orphans []blocktree.Contents) {
+	now := c.Now()
+	defer now.Close()
+	for _, block := range now.Newest(pivot.Block.Header.TimeMs, orphanedTransfersMax, pivot.Orphans) {
+		orphans = append(orphans, blocktree.Contents{Block: block, IDs: block.Body.IDs(c.chainID)})
+	}
+	return orphans
+}
+
+// finish commits a batch together with a whole new state, and syncs.
+func finish(batch *archive.Batch, accounts *state.Import) {
+	batch.CommitWith(func(writes *pebble.Batch) error {
+		_, err := accounts.Finish(writes)
+		return err
+	})
+}
+
+// Backfill indexes the block that [Wanted] names. Its hash is its proof, so it is not executed.
+func (c *Chain) Backfill(block *ledger.Block) error {
+	if err := block.CheckBody(); err != nil {
+		return err
+	}
+	record := &archive.Record{Hash: block.Header.Hash(), Header: block.Header, Validated: true}
+	ids := block.Body.IDs(c.chainID)
+	return c.inTurn(func() error {
+		if !c.tree.Backfilling() || record.Header.Height != c.tree.Meta.From-1 || !c.archive.IsCanonical(record) {
+			return fmt.Errorf("block %s is not the next to backfill", record.Ref())
+		}
+		meta := &c.tree.Meta
+		meta.From = record.Header.Height
+		if record.Header.Height > 0 {
+			meta.FromMs = record.Header.TimeMs
+		}
+		// A pivot may reach back further than it must, even to blocks that no peer keeps.
+		if snapshot.ReachesBack(&c.archive.RecordAt(meta.SnapshotAt).Header, &record.Header) {
+			meta.BackfillTo = meta.From
+		}
+		if record.Header.Kind == ledger.KindStaked {
+			record.Terminal = c.tree.Final.Terminal
+		}
+		batch := c.archive.NewBatch()
+		batch.PutBlock(record, block)
+		batch.Index(archive.Indexed{Block: block, IDs: ids})
+		c.commitMeta(batch)
+		return nil
+	})
+}
+
+// prune drops finalized history that is older than the retention. What is not final may have to be
+// undone, so it stays, and a node in the work era keeps everything. Age counts back from the cursor
+// of expiries, which is the finalized time unless there is a backlog of them.
+func (c *Chain) prune() {
+	if c.config.Retention == 0 || c.tree.Final == nil || c.tree.Backfilling() {
+		return
+	}
+	keep := c.archive.RecordAt(c.tree.Meta.From + pruneBlocks)
+	if keep == nil || keep.Header.TimeMs+uint64(c.config.Retention.Milliseconds()) > c.tree.Final.Header.Expiries.Cursor.AtMs {
+		return
+	}
+	if c.Snapshots.NeedsBefore(&c.tree, &keep.Header) {
+		return
+	}
+	meta, batch := &c.tree.Meta, c.archive.NewBatch()
+	batch.Prune(meta.From, &keep.Header)
+	meta.From, meta.FromMs, meta.BackfillTo = keep.Header.Height, keep.Header.TimeMs, keep.Header.Height
+	c.commitMeta(batch)
+	c.log.Debug("pruned history", "below", meta.From)
+}
+
+// Repair stores again a block that [query.Reader.Damaged] lists, and ignores any other. The block may come from
+// anyone, since its header is held.
+func (c *Chain) Repair(block *ledger.Block) error {
+	if err := block.CheckBody(); err != nil {
+		return err
+	}
+	hash := block.Header.Hash()
+	return c.inTurn(func() error {
+		if record := c.archive.Record(hash); record != nil && c.archive.IsDamaged(hash) {
+			batch := c.archive.NewBatch()
+			batch.PutBlock(record, block)
+			batch.Commit()
+			c.log.Info("replaced a damaged block", "block", record.Ref())
+		}
+		return nil
+	})
+}

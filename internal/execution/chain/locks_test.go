@@ -1,0 +1,132 @@
+package chain_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
+	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+// stall is a disk that, once armed, holds the next operation of one kind until it is released.
+type stall struct {
+	vfs.FS
+	kind              atomic.Pointer[errorfs.OpKind]
+	reached, released chan struct{}
+}
+
+// ReuseForWrite makes a new file, since errorfs does not wrap one that is reused.
+func (s *stall) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := s.Remove(old); err != nil {
+		return nil, err
+	}
+	return s.Create(name, category)
+}
+
+func (s *stall) String() string { return "stall" }
+
+func (s *stall) MaybeError(op errorfs.Op) error {
+	if kind := s.kind.Load(); kind != nil && *kind == op.Kind && s.kind.CompareAndSwap(kind, nil) {
+		close(s.reached)
+		<-s.released
+	}
+	return nil
+}
+
+// during runs stalled until the disk holds it, then all of meanwhile, and then the rest of stalled.
+func (s *stall) during(t *testing.T, kind errorfs.OpKind, stalled, meanwhile func()) {
+	start := func(do func()) chan struct{} {
+		done := make(chan struct{})
+		go func() { defer close(done); do() }()
+		return done
+	}
+	s.kind.Store(&kind)
+	first := start(stalled)
+	select {
+	case <-s.reached:
+	case <-first:
+		t.Fatal("the first never reached the disk")
+	}
+	second := start(meanwhile)
+	select {
+	case <-second:
+	case <-time.After(20 * time.Second):
+		t.Error("the second waited for the first")
+	}
+	close(s.released)
+	<-first
+	<-second
+}
+
+// stalling returns a node with a settled handoff, whose last block is final, on a disk that can stall.
+func stalling(t *testing.T) (*chaintest.Node, *stall, *ledger.Block) {
+	disk := &stall{reached: make(chan struct{}), released: make(chan struct{})}
+	disk.FS = errorfs.Wrap(vfs.NewMem(), disk)
+	node, err := chaintest.NewNetwork(t).Open(disk, chaintest.ThresholdAt(1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	last := chaintest.Last(node.Extend(ledger.KindStaked, node.Mine(node.GenesisBlock()), 3))
+	node.MustFollow(last, last)
+	return node, disk, last
+}
+
+func TestAQueryStuckInTheStoreHoldsUpNoBlockAndAnswersForItsOwnMoment(t *testing.T) {
+	node, disk, final := stalling(t)
+	// Enough accounts that the one asked about has a page of the index to itself.
+	var payments []ledger.Transfer
+	for i := range 250 {
+		payments = append(payments, node.Network.Pay(0, ledger.Address{byte(i), 1}, 7))
+	}
+	payee, paid := payments[125].Payee, node.Propose(final, payments...)
+	node.MustFollow(paid, nil)
+	rival := node.Propose(final)
+	check(t, node.DB.Flush())
+	node.MustFollow(paid, nil) // The file is open now, and Pebble would have anyone wait for that.
+	before := node.Now()
+	defer before.Close()
+
+	disk.during(t, errorfs.OpFileReadAt, func() {
+		if balance, at, err := node.BalanceAt(final.Header.Height-1, payee); err != nil || balance != 0 {
+			t.Errorf("the balance at %d was %d (%v)", at.Header.Height, balance, err)
+		}
+	}, func() {
+		next := node.Propose(rival)
+		node.MustFollow(next, next)
+	})
+	id := payments[125].ID(node.ChainID())
+	_, stillThere := before.FindTransfer(id, 0, paid.Header.TimeMs)
+	if !stillThere || before.HashAt(paid.Header.Height) != paid.Header.Hash() || node.Includes(id, 0) {
+		t.Error("the reorg must undo the payment, but not for a query that began before it")
+	}
+}
+
+func TestABlockStuckInTheStoreHoldsUpNoQuery(t *testing.T) {
+	node, disk, final := stalling(t)
+	payment := node.Network.Pay(0, ledger.Address{1}, 7)
+	id, next := payment.ID(node.ChainID()), node.Propose(final, payment)
+	node.MustFollow(next, nil)
+
+	check(t, node.DB.Sync())
+
+	disk.during(t, errorfs.OpFileWrite, func() { node.MustFollow(next, next) }, func() {
+		// Finality is on its way to the disk, so nobody may have heard of it yet.
+		if status, err := node.TransferStatus(id, payment.ExpiresAtMs); err != nil || status.Block == nil || status.Final() {
+			t.Errorf("the transfer is %+v (%v)", status, err)
+		}
+		if balance, _, err := node.Balance(query.ViewFinalized, payment.Payee); err != nil || balance != 0 {
+			t.Errorf("the finalized balance is %d (%v)", balance, err)
+		}
+		if receipt, err := node.ProveBlock(final.Header.Height); err != nil || receipt.Ancestry.Final != final.Header {
+			t.Errorf("the last finalized block is not proved by itself (%v)", err)
+		}
+	})
+	if status, err := node.TransferStatus(id, payment.ExpiresAtMs); err != nil || !status.Final() {
+		t.Errorf("afterwards the transfer is %+v (%v)", status, err)
+	}
+}

@@ -1,0 +1,275 @@
+package query
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/archive"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/state"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// View says how far an answer can be relied on.
+type View string
+
+const (
+	// ViewHead is on the best chain now, and may be undone.
+	ViewHead View = "head"
+	// ViewFinalized never reverts.
+	ViewFinalized View = "finalized"
+	// ViewOrphaned is valid, but not on the best chain.
+	ViewOrphaned View = "orphaned"
+)
+
+// BlockTag names the block that an answer comes from.
+type BlockTag struct {
+	View   View
+	Hash   wire.Hash
+	Header ledger.Header
+}
+
+func blockTag(view View, record *archive.Record) BlockTag {
+	return BlockTag{View: view, Hash: record.Hash, Header: record.Header}
+}
+
+func (m *Moment) viewOf(record *archive.Record) View {
+	switch {
+	case record.Header.Height > m.Head.Header.Height || !m.IsCanonical(record):
+		return ViewOrphaned
+	case m.Final != nil && record.Header.Height <= m.Final.Header.Height:
+		return ViewFinalized
+	}
+	return ViewHead
+}
+
+// servable tags a block, unless the node is in no state to stand by that label.
+func (m *Moment) servable(record *archive.Record) (BlockTag, error) {
+	view := m.viewOf(record)
+	if view == ViewFinalized {
+		return blockTag(view, record), m.checkServing()
+	}
+	return blockTag(view, record), m.checkAtHead()
+}
+
+// Latest returns the head or the finalized block. Like every labelled read it fails with
+// [readiness.ErrSyncing] or [blocktree.ErrNoFinality] when that view may not be served.
+func (r *Reader) Latest(view View) (BlockTag, error) { return r.peek().latest(view) }
+
+func (m *Moment) latest(view View) (BlockTag, error) {
+	if view == ViewHead {
+		return blockTag(view, m.Head), m.checkAtHead()
+	}
+	if err := m.checkFinal(); err != nil {
+		return BlockTag{}, err
+	}
+	return blockTag(ViewFinalized, m.Final), nil
+}
+
+// Balance reads an account at the head or at the finalized block.
+func (r *Reader) Balance(view View, address ledger.Address) (ledger.Amount, BlockTag, error) {
+	m := r.Now()
+	defer m.Close()
+	at, err := m.latest(view)
+	if err != nil {
+		return 0, BlockTag{}, err
+	}
+	balance, err := m.balanceAt(at.Header.Height, address)
+	return balance, at, err
+}
+
+// BalanceAt reads an account as it was after a finalized block, for the ends of a statement.
+func (r *Reader) BalanceAt(height uint64, address ledger.Address) (ledger.Amount, BlockTag, error) {
+	m := r.Now()
+	defer m.Close()
+	switch err, oldest := m.checkFinal(), max(m.Meta.From, m.Meta.SnapshotAt); {
+	case err != nil:
+		return 0, BlockTag{}, err
+	case height > m.Final.Header.Height:
+		return 0, BlockTag{}, fmt.Errorf("a finalized block at height %d: %w", height, blocktree.ErrNotFound)
+	case height < oldest:
+		return 0, BlockTag{}, fmt.Errorf("%w: its balances begin at height %d", blocktree.ErrNoHistory, oldest)
+	}
+	balance, err := m.balanceAt(height, address)
+	return balance, blockTag(ViewFinalized, m.RecordAt(height)), err
+}
+
+// balanceAt is what the next block to change the account found there, or else what is there now.
+// So the finalized state needs no memory, however far it lags.
+func (m *Moment) balanceAt(height uint64, address ledger.Address) (balance ledger.Amount, err error) {
+	accounts, changed := m.TipAccounts, false
+	if m.FinalAccounts != nil && height == m.Final.Header.Height {
+		accounts = m.FinalAccounts
+	} else {
+		m.Archive.Touches(address, height+1, m.Tip.Header.Height, func(touch archive.Touch) bool {
+			balance, changed = touch.Before, touch.Changed
+			return !changed
+		})
+	}
+	if changed {
+		return balance, nil
+	}
+	if balance, err = accounts.Balance(address); errors.Is(err, state.ErrReplaced) {
+		return 0, readiness.Behind.Because("it has just installed a snapshot").Err()
+	} else if err != nil {
+		m.reader.config.DB.Fatal(err)
+	}
+	return balance, nil
+}
+
+// TipBalance is the newest balance here, even while syncing. It is for the pool, never for clients.
+func (r *Reader) TipBalance(address ledger.Address) ledger.Amount {
+	for {
+		m := r.Now()
+		balance, err := m.balanceAt(m.Tip.Header.Height, address)
+		if m.Close(); err == nil {
+			return balance
+		}
+		<-m.changed // A snapshot has replaced the accounts, and is about to be published.
+	}
+}
+
+// Includes reports whether the newest chain here has a transfer, even while syncing. It is for the
+// pool, never for clients.
+func (r *Reader) Includes(id wire.Hash, expiresAtMs uint64) bool {
+	m := r.Now()
+	defer m.Close()
+	_, found := m.FindTransfer(id, expiresAtMs, m.Tip.Header.TimeMs)
+	return found
+}
+
+// TransferStatus is what has become of a transfer. The zero value is no verdict: no block of the head's chain has it.
+type TransferStatus struct {
+	// Block, if not nil, has included the transfer with that Outcome. Its View says whether that is final.
+	Block   *BlockTag
+	Index   uint32
+	Outcome ledger.Outcome
+	// Expired means that no chain will ever include it.
+	Expired bool
+}
+
+// Final reports whether the status can never change, on any node.
+func (f TransferStatus) Final() bool {
+	return f.Expired || f.Block != nil && f.Block.View == ViewFinalized
+}
+
+// TransferStatus looks a transfer up. Pass its expiry, or zero if only the id is known; then it is never Expired.
+//
+// It is Expired only if finalized time is past its expiry and this node holds every block that
+// could have included it. Without those blocks the error is [blocktree.ErrNoHistory]. A status that is not
+// final is [readiness.ErrSyncing] unless the node is at the head.
+func (r *Reader) TransferStatus(id wire.Hash, expiresAtMs uint64) (TransferStatus, error) {
+	m := r.Now()
+	defer m.Close()
+	return m.transferStatus(id, expiresAtMs)
+}
+
+func (m *Moment) transferStatus(id wire.Hash, expiresAtMs uint64) (TransferStatus, error) {
+	if err := m.checkServing(); err != nil {
+		return TransferStatus{}, err
+	}
+	if place, found := m.FindTransfer(id, expiresAtMs, m.Tip.Header.TimeMs); found {
+		block, err := m.servable(m.RecordAt(place.Height))
+		if err != nil {
+			return TransferStatus{}, err
+		}
+		return TransferStatus{Block: &block, Index: place.Index, Outcome: place.Outcome}, nil
+	}
+	if expiresAtMs == 0 || m.Final == nil || m.Final.Header.TimeMs <= expiresAtMs {
+		return TransferStatus{}, m.checkAtHead()
+	}
+	if !m.HoldsSince(blocktree.LiveFromMs(expiresAtMs)) {
+		return TransferStatus{}, fmt.Errorf("%w: the transfer may be in a block before height %d; ask a node that keeps more", blocktree.ErrNoHistory, m.Meta.From)
+	}
+	return TransferStatus{Expired: true}, nil
+}
+
+// Transfer returns a transfer that a block of the head's chain holds, or nil.
+func (r *Reader) Transfer(id wire.Hash) *ledger.Transfer {
+	m := r.Now()
+	defer m.Close()
+	status, err := m.transferStatus(id, 0)
+	if err != nil || status.Block == nil {
+		return nil
+	}
+	record := &archive.Record{Hash: status.Block.Hash, Header: status.Block.Header}
+	if transfer, found := m.Archive.Transfer(record, status.Index); found && transfer.ID(m.Meta.ChainID) == id {
+		return &transfer
+	}
+	return nil
+}
+
+// CheckHistory has the archive check what a search for a transfer of that expiry will read. The first
+// time, that can take seconds. [Reader.TransferStatus] does it unasked.
+func (r *Reader) CheckHistory(expiresAtMs uint64) { r.config.Archive.CheckIDs(r.lifeOf(expiresAtMs)) }
+
+// HistoryChecked reports whether [Reader.CheckHistory] would return at once.
+func (r *Reader) HistoryChecked(expiresAtMs uint64) bool {
+	return r.config.Archive.IDsChecked(r.lifeOf(expiresAtMs))
+}
+
+// lifeOf returns the times of the blocks held here that could include a transfer of that expiry.
+func (r *Reader) lifeOf(expiresAtMs uint64) (fromMs, toMs uint64) {
+	m := r.now.Load()
+	return max(m.Meta.FromMs, blocktree.LiveFromMs(expiresAtMs)), min(m.Tip.Header.TimeMs, expiresAtMs)
+}
+
+// BlockAt returns a block of the head's chain.
+func (r *Reader) BlockAt(height uint64) (*ledger.Block, BlockTag, error) {
+	m := r.Now()
+	defer m.Close()
+	if height < m.Meta.From {
+		tooOld := fmt.Errorf("%w: its blocks begin at height %d", blocktree.ErrNoHistory, m.Meta.From)
+		return nil, BlockTag{}, cmp.Or(m.checkServing(), tooOld)
+	}
+	return m.tagged(m.RecordAt(height))
+}
+
+// BlockByHash returns a validated block of any fork.
+func (r *Reader) BlockByHash(hash wire.Hash) (*ledger.Block, BlockTag, error) {
+	m := r.Now()
+	defer m.Close()
+	return m.tagged(m.Record(hash))
+}
+
+func (m *Moment) tagged(record *archive.Record) (*ledger.Block, BlockTag, error) {
+	if record == nil || !record.Validated {
+		return nil, BlockTag{}, cmp.Or(m.checkAtHead(), fmt.Errorf("block %w", blocktree.ErrNotFound))
+	}
+	at, err := m.servable(record)
+	if err != nil {
+		return nil, BlockTag{}, err
+	}
+	block, err := m.body(record)
+	return block, at, err
+}
+
+// body loads a block. Bodies are not frozen, so pruning may just have taken it.
+func (m *Moment) body(record *archive.Record) (*ledger.Block, error) {
+	if record != nil {
+		if block := m.Archive.Block(record); block != nil {
+			return block, nil
+		}
+		if m.Archive.IsDamaged(record.Hash) {
+			return nil, readiness.Behind.Becausef("its copy of block %s is damaged, and is being fetched again", record.Ref()).Err()
+		}
+	}
+	return nil, fmt.Errorf("%w: the block has been pruned", blocktree.ErrNoHistory)
+}
+
+// Recent returns the last validated blocks of every fork, lowest first. It is a picture for
+// operators, so it is given even while syncing.
+func (r *Reader) Recent() []BlockTag {
+	m := r.Now()
+	defer m.Close()
+	tags := make([]BlockTag, len(m.Recent))
+	for i, record := range m.Recent {
+		tags[i] = blockTag(m.viewOf(record), record)
+	}
+	slices.SortStableFunc(tags, func(a, b BlockTag) int { return cmp.Compare(a.Header.Height, b.Header.Height) })
+	return tags
+}

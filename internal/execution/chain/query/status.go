@@ -1,0 +1,229 @@
+package query
+
+import (
+	"cmp"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/work"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	// leaseLeadMs is how long before the threshold head starts to need the lease. From then on, a
+	// node that is cut off cannot tell that the handoff has not happened elsewhere.
+	leaseLeadMs = 60 * 60 * 1000
+	// emptySlotsMax is how long after a terminal block the beacon chain may go on without a payload
+	// before the node stops serving. Any honest proposer who has the node's settings would have added one.
+	emptySlotsMax = 8
+	// genesisAheadMaxMs lets a network's first nodes serve a day before it begins, but not one that has booted in 1970.
+	genesisAheadMaxMs = 24 * 60 * 60 * 1000
+)
+
+// Signals is what the rest of the node has said that bears on readiness.
+type Signals struct {
+	// From catch-up: whether the node has peers, and what it is fetching or why else they leave the head in doubt.
+	HasPeers bool
+	Doubt    readiness.Reason
+	// SaidSettled is whether most of the peers that the node chose say that the handoff is settled.
+	SaidSettled bool
+
+	// From the consensus layer, which can take back each of them. The engine API's ForkChoice describes them.
+	Lease, ClockBehind clock.Lease
+	EmptySlot          uint64
+	Halt               string
+
+	// Fault is the engine's own reason to halt, which only new settings or a restart clear.
+	Fault string
+	// HaltedUnder is the digest of the last settings under which the node halted, or nil.
+	HaltedUnder *wire.Hash
+	// Eras is the lowest era whose closing proof is not held.
+	Eras uint64
+}
+
+// Status is where the chain stands, all read at one moment. Nobody may change its headers.
+type Status struct {
+	// Head is the best block here, whether or not it may be served as the head.
+	Head ledger.Header
+	// Tip is the last block on disk, which a range of blocks should extend. It differs from Head
+	// only in a long reorg, or while payloads run ahead of fork choice.
+	Tip ledger.Header
+	// Finalized is nil until the handoff is settled.
+	Finalized *ledger.Header
+	// Target, if set, is final and still to be fetched.
+	Target *ledger.Header
+	// Terminal is that of the head's chain, or nil.
+	Terminal *ledger.Header
+	Phase    handoff.Phase
+
+	// Syncing says why head may not be served, and is zero if it may.
+	Syncing readiness.Reason
+	// ServesFinal says whether what is final may be served.
+	ServesFinal bool
+	// Halted says why the node has stopped serving altogether, if it has.
+	Halted string
+	// ClockJumps counts the jumps of the clock since the start.
+	ClockJumps uint64
+
+	// HistoryFrom is the lowest height held, and Floor the height up to which no fork is accepted.
+	HistoryFrom, Floor uint64
+	// Eras is the lowest era whose closing proof is not held.
+	Eras uint64
+}
+
+// Status never fails, and reads only memory.
+func (r *Reader) Status() Status {
+	m := r.peek()
+	status := Status{
+		Head: m.Head.Header, Tip: m.Tip.Header, Terminal: m.terminal, Phase: m.Phase(),
+		Syncing: m.syncing(), ServesFinal: m.checkServing() == nil, Halted: m.halted(),
+		HistoryFrom: m.Meta.From, Floor: m.floor, Eras: m.signals.Eras,
+	}
+	status.ClockJumps, _ = r.noticeJumps()
+	if m.Final != nil {
+		status.Finalized = &m.Final.Header
+	}
+	if m.Target != nil {
+		status.Target = &m.Target.Header
+	}
+	return status
+}
+
+// Head is [Status].Head, for callers that need nothing else.
+func (r *Reader) Head() ledger.Header { return r.now.Load().Head.Header }
+
+// DueMs is the latest time that a work block may bear now. One that is dated later counts for nothing yet.
+func (r *Reader) DueMs() uint64 { return r.config.Clock.NowMs() + r.now.Load().SlotMs }
+
+func (m *Moment) halted() string { return cmp.Or(m.signals.Fault, m.signals.Halt) }
+
+// syncing returns why the head may not be served now.
+func (m *Moment) syncing() readiness.Reason {
+	reason := m.whyNotWhole()
+	if reason.IsZero() {
+		reason = m.whyNotAtHead()
+	}
+	if reason.IsZero() && !m.reader.caughtUp.Load() {
+		m.reader.caughtUp.Store(true)
+	}
+	return reason
+}
+
+// whyNotWhole returns what the node can tell is wrong from its own chain, its plan and its faults.
+func (m *Moment) whyNotWhole() readiness.Reason {
+	doubt, tip := m.signals.Doubt, m.Tip.Header.Height
+	switch {
+	case m.halted() != "":
+		return readiness.Halted.Because("stopped serving: " + m.halted())
+	case m.signals.ClockBehind.Left(m.at) > 0:
+		return readiness.ClockBehind()
+	case !m.HeadAllowed:
+		return readiness.Starting.Because("checking its chain against the handoff settings")
+	case m.Backfilling():
+		return cmp.Or(doubt, readiness.Behind.Becausef("fetching the %d blocks before its snapshot", m.Meta.From-m.Meta.BackfillTo))
+	case m.Target != nil:
+		return cmp.Or(doubt, readiness.Behind.Becausef("catching up from height %d to the finalized block at %d", tip, m.Target.Header.Height))
+	case m.Tip.Hash != m.Head.Hash:
+		return readiness.Behind.Becausef("moving between blocks, now at height %d", tip)
+	case m.Final != nil:
+	case m.LacksDepositBlock():
+		return readiness.Behind.Becausef("%s; it has not reached the deposit block, %s, and if it never does, compare "+
+			"the network file with the publisher's", cmp.Or(doubt.Text, "catching up"), m.Deposit)
+	case m.validatorsPassedTerminal():
+		return readiness.Plan.Becausef("this node's network file ends mining at block %d, but the validators have gone on "+
+			"without a handoff; unless they are still installing that file, they have another plan: get the current file, "+
+			"and run `larchmont network install` with it", m.terminal.Height)
+	}
+	return readiness.Reason{}
+}
+
+// whyNotAtHead returns what leaves it in doubt that the network's head is this node's. While blocks are
+// mined the node's peers vouch for that. From shortly before the handoff the consensus layer must, by a lease.
+func (m *Moment) whyNotAtHead() readiness.Reason {
+	_, jumped := m.reader.noticeJumps()
+	leased := m.signals.Lease.Left(m.at) > 0
+	switch {
+	case m.headIsEarly():
+		return cmp.Or(jumped, readiness.Clock.Because("the head is dated ahead of this machine's clock, which is slow "+
+			"or was fast; check it (NTP), and the node will recover by itself"))
+	case m.PastWork(): // Only the lease counts.
+	case !jumped.IsZero():
+		return jumped
+	case m.reader.pauses.recent(m.at.Mono):
+		return readiness.Peers.Because("the process was paused, and is finding out what its peers have mined since")
+	case !m.signals.Doubt.IsZero():
+		return m.signals.Doubt
+	case !m.signals.HasPeers:
+		return readiness.Peers.Because("no peers")
+	case !leased && m.mayHaveMissedHandoff():
+		return readiness.Plan.Because("the network may have switched to stake, and the consensus layer does not vouch " +
+			"for this mined head: check that it runs, and if this node has missed a plan, get the current network " +
+			"file and run `larchmont network install` with it")
+	case !m.nearHandoff():
+		return readiness.Reason{}
+	}
+	if leased {
+		return readiness.Reason{}
+	}
+	return cmp.Or(jumped, readiness.OtherLayer.Because("the consensus layer does not vouch for the head: it is down, catching up or cut off"))
+}
+
+// validatorsPassedTerminal shows a plan that ends mining later than this node's, or never. Validators then go
+// on finalizing empty blocks and renewing the lease, while miners build on a block that is terminal only here.
+func (m *Moment) validatorsPassedTerminal() bool {
+	return m.terminal != nil && !m.Genesis.IsZero() && m.signals.EmptySlot != 0 &&
+		m.Section.Beacon.TimeMs+m.signals.EmptySlot*m.SlotMs > m.terminal.TimeMs+emptySlotsMax*m.SlotMs
+}
+
+// mayHaveMissedHandoff reports whether a mined head needs the lease, however far it is from the threshold
+// in this node's file. What peers say is not proved, but the beacon chain overrules them once it has begun. A file
+// with no beacon genesis can neither prove them right nor wrong, and then stopping is the smaller harm: most of a
+// node's chosen peers could starve it of blocks in any case.
+func (m *Moment) mayHaveMissedHandoff() bool {
+	if halted := m.signals.HaltedUnder; halted != nil && *halted == m.Digest {
+		return true
+	}
+	if !m.signals.SaidSettled || m.Section == nil {
+		return false
+	}
+	return m.Genesis.IsZero() || m.Section.Beacon.TimeMs <= m.at.WallMs()
+}
+
+// headIsEarly reports whether the clock has gone back since a mined head was taken.
+func (m *Moment) headIsEarly() bool {
+	head := &m.Head.Header
+	latestMs := m.at.WallMs() + m.SlotMs + uint64(clock.Tolerance.Milliseconds())
+	if head.Height == 0 {
+		latestMs += genesisAheadMaxMs
+	}
+	return head.Kind == ledger.KindWork && head.TimeMs > latestMs
+}
+
+func (m *Moment) nearHandoff() bool {
+	rule := m.Rule
+	return !rule.Pinned.IsZero() || rule.Armed() && work.Within(&m.Head.Header, rule.Threshold, leaseLeadMs, m.reader.config.Genesis.BlockTimeMs)
+}
+
+func (m *Moment) checkAtHead() error { return m.syncing().Err() }
+
+// checkServing lets what is final be served by a node that has fallen behind, but not by one that
+// has never caught up, whose disk may be old.
+func (m *Moment) checkServing() error {
+	if m.reader.caughtUp.Load() && m.halted() == "" && !m.Backfilling() {
+		return nil
+	}
+	return m.checkAtHead()
+}
+
+func (m *Moment) checkFinal() error {
+	if err := m.checkServing(); err != nil {
+		return err
+	}
+	if m.Final == nil {
+		return blocktree.ErrNoFinality
+	}
+	return nil
+}

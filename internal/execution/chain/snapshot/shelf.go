@@ -1,0 +1,184 @@
+package snapshot
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/archive"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/branch"
+	"github.com/larchmont-pay/larchmont/internal/execution/state"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+	"github.com/larchmont-pay/larchmont/internal/platform/disk"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	// DefaultEveryBlocks divides the heights at which nodes keep snapshots. It is four minutes of
+	// staked blocks, so that a snapshot stays on offer for long enough to be chosen, and its fetch begun.
+	DefaultEveryBlocks = 320
+	// offeredMax of the newest snapshots are kept whether or not anyone reads them.
+	offeredMax = 2
+	// An older snapshot is kept while peers read it, since fetching a large state takes hours. Keeping it keeps
+	// every file that has been replaced since, which in the end is a second copy of the whole state. So readers
+	// may keep only so many snapshots, and only for so long.
+	leasedMax      = 4
+	readersMax     = 256
+	leaseIdle      = 10 * time.Minute
+	leasedAgeMaxMs = 24 * 60 * 60 * 1000
+	// Old snapshots go once the free disk is less than this and a share of the state, which is room for some flushes.
+	spareDiskBytes = 1 << 30
+	spareDiskShare = 8
+	// buriedBlocks is how deep a work block must be before its snapshot is worth offering. That is
+	// no finality: whoever fetches it must have their own reason to trust the block.
+	buriedBlocks = 32
+)
+
+// Shelf holds the accounts as they were after a few canonical blocks. None survives a restart.
+// Offered, Accounts, Lease and Renew serve peers. The other methods are for the chain's one writer.
+type Shelf struct {
+	everyBlocks uint64
+	clock       clock.Clock
+	leases      *lru.Cache[string, lease]  // By reader.
+	held        atomic.Pointer[[]retained] // Lowest first. The writer replaces the list, and never changes one.
+}
+
+type retained struct {
+	*archive.Record
+	accounts *state.Snapshot
+	offered  bool
+}
+
+// A lease is the one snapshot that a reader is keeping.
+type lease struct {
+	block  wire.Hash
+	readAt time.Time // Monotonic.
+}
+
+// NewShelf keeps a snapshot at each multiple of everyBlocks. Zero means the default.
+func NewShelf(everyBlocks uint64, clock clock.Clock) *Shelf {
+	s := &Shelf{everyBlocks: cmp.Or(everyBlocks, DefaultEveryBlocks), clock: clock}
+	s.leases, _ = lru.New[string, lease](readersMax) // Only a size below one is refused.
+	s.held.Store(new([]retained))
+	return s
+}
+
+// Offered lists the finalized or buried blocks whose accounts a peer can fetch, newest first.
+// All nodes keep the same heights, so one snapshot can be fetched from many.
+func (s *Shelf) Offered() (headers []ledger.Header) {
+	for _, r := range slices.Backward(*s.held.Load()) {
+		if r.offered {
+			headers = append(headers, r.Header)
+		}
+	}
+	return headers
+}
+
+// Accounts returns the accounts after one of those blocks. They stay the shelf's to close, and
+// reading them fails once it has. [Shelf.Lease] puts that off.
+func (s *Shelf) Accounts(block wire.Hash) (*state.Snapshot, error) {
+	for _, r := range *s.held.Load() {
+		if r.offered && r.Hash == block {
+			return r.accounts, nil
+		}
+	}
+	return nil, fmt.Errorf("a snapshot at block %s: %w", block.Short(), blocktree.ErrNotFound)
+}
+
+// Lease keeps a snapshot for a while, in place of whichever its reader had before. Call it for each read.
+func (s *Shelf) Lease(block wire.Hash, reader string) {
+	s.leases.Add(reader, lease{block: block, readAt: s.clock.Mono()})
+}
+
+// Renew prolongs a reader's lease, if it has not run out. Call it when the reader asks for blocks:
+// after a snapshot that took hours, it needs all those since, which the lease keeps from being pruned.
+func (s *Shelf) Renew(reader string) {
+	if l, found := s.leases.Peek(reader); found && s.clock.Since(l.readAt) < leaseIdle {
+		s.Lease(l.block, reader)
+	}
+}
+
+func (s *Shelf) inUse(t *blocktree.Tree, r *retained) bool {
+	reads := func(l lease) bool { return l.block == r.Hash && s.clock.Since(l.readAt) < leaseIdle }
+	return t.Tip.Header.TimeMs < r.Header.TimeMs+leasedAgeMaxMs && slices.ContainsFunc(s.leases.Values(), reads)
+}
+
+// Follow is told of each finalization, and of each commit with the nodes that it made canonical.
+func (s *Shelf) Follow(t *blocktree.Tree, added branch.Nodes) error {
+	due := slices.IndexFunc(added, func(n *branch.Node) bool { return n.Accounts != nil && n.Header.Height%s.everyBlocks == 0 })
+	offered, lent := 0, 0
+	s.keep(func(r *retained) bool {
+		if !t.IsCanonical(r.Record) {
+			return false
+		}
+		buried := r.Header.Kind == ledger.KindWork && r.Header.Height+buriedBlocks <= t.Tip.Header.Height
+		if r.offered = r.offered || buried || t.Final != nil && r.Header.Height <= t.Final.Header.Height; r.offered {
+			offered++
+		}
+		// While nothing is being finalized, a new snapshot replaces the one that is waiting to become final.
+		return r.offered || due < 0
+	})
+	s.keep(func(r *retained) bool {
+		if offered--; offered < offeredMax {
+			return true
+		}
+		if !s.inUse(t, r) {
+			return false
+		}
+		lent++
+		return lent <= leasedMax
+	})
+	if due < 0 {
+		return nil
+	}
+	accounts, err := added[due].Accounts.Pin()
+	if err == nil {
+		s.held.Store(new(append(*s.held.Load(), retained{Record: added[due].Record, accounts: accounts})))
+	}
+	return err
+}
+
+// NeedsBefore reports whether whoever fetches the newest snapshot, or one that is in use, will want blocks from
+// before oldest: the hour before the snapshot, and all since. The tree has a finalized block.
+func (s *Shelf) NeedsBefore(t *blocktree.Tree, oldest *ledger.Header) bool {
+	return slices.ContainsFunc(*s.held.Load(), func(r retained) bool {
+		newest := r.Header.Height+s.everyBlocks > t.Final.Header.Height
+		return (newest || s.inUse(t, &r)) && !ReachesBack(&r.Header, oldest)
+	})
+}
+
+// SpareDisk gives up old snapshots before they fill the disk. Their readers can go to other peers.
+func (s *Shelf) SpareDisk(t *blocktree.Tree, db *disk.DB, accounts *state.Store) {
+	old := func(r retained) bool { return r.Header.Height+(offeredMax+1)*s.everyBlocks < t.Tip.Header.Height }
+	if !slices.ContainsFunc(*s.held.Load(), old) {
+		return
+	}
+	usage, err := db.FS().GetDiskUsage(db.Path(""))
+	if err != nil || usage.AvailBytes >= spareDiskBytes+accounts.Bytes()/spareDiskShare {
+		return // Not every file system can say.
+	}
+	db.Logger().Warn("the disk is nearly full, so old snapshots are no longer kept for peers", "free_mib", usage.AvailBytes>>20)
+	s.keep(func(r *retained) bool { return !old(*r) })
+}
+
+// Clear closes every snapshot.
+func (s *Shelf) Clear() { s.keep(func(*retained) bool { return false }) }
+
+// keep passes a copy of each snapshot to wanted, which may change it, and closes those that are not wanted.
+func (s *Shelf) keep(wanted func(*retained) bool) {
+	var kept []retained
+	for _, r := range *s.held.Load() {
+		if wanted(&r) {
+			kept = append(kept, r)
+		} else {
+			_ = r.accounts.Close() // Nothing was written through it.
+		}
+	}
+	s.held.Store(&kept)
+}
