@@ -90,3 +90,5 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [review-http](review-http.md): what a hostile client and a lying node could still do, and what held.
 - [review-miner](review-miner.md): what a third of the hash rate could still do, and what held.
 - [peak-with-turns](peak-with-turns.md): lateness that added up, executing ahead, and a cut at the peak that took 90 s to heal.
+- [suspension](suspension.md): absent stake stops counting, without a way to steer the draw.
+- [losing-a-third](losing-a-third.md): a restart that was designed and not built.

@@ -50,6 +50,7 @@ func simulateCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&attackersStay, "attackers-stay", false, "with --trace: play the variant in which the attackers are left on")
 	cmd.AddCommand(simulateVotesCommand(), simulateTransfersCommand())
 	cmd.AddCommand(simulateWaitsCommand(), simulateNetworkCommand())
+	cmd.AddCommand(simulateYearsCommand())
 	return cmd
 }
 

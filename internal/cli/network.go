@@ -91,6 +91,10 @@ func beaconGenesisCommand() *cobra.Command {
 	flags.Uint64Var(&plan.Rules.EpochSlots, "epoch-slots", plan.Rules.EpochSlots, "slots in an epoch")
 	flags.Uint64Var((*uint64)(&plan.Rules.MinStake), "min-stake", uint64(plan.Rules.MinStake), "the smallest deposit that makes a validator; the ledger takes none below the default")
 	flags.Uint64Var(&plan.Rules.WithdrawalDelaySlots, "withdrawal-delay-slots", plan.Rules.WithdrawalDelaySlots, "slots from leaving to being paid out")
+	flags.Uint64Var(&plan.Rules.SuspensionSlots, "suspension-slots", plan.Rules.SuspensionSlots,
+		"slots of silence before a validator is left out of the set; 0 turns suspension off (see docs/security.md)")
+	flags.Uint64Var(&plan.Rules.NoticeSlots, "notice-slots", plan.Rules.NoticeSlots,
+		"slots from 90% of the stake being ready for new rules until they take effect; 0 keeps the first rules for ever")
 	require(cmd, "out")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

@@ -108,5 +108,11 @@ func describeStatus(status rest.Status, detail rest.Handoff) string {
 	default:
 		line("consensus", "slot %d, finalized slot %d; %d of this node's %d keys are voting", c.HeadSlot, c.FinalizedSlot, c.ActiveKeys, c.Keys)
 	}
+	if c := detail.Consensus; c != nil && c.TotalStake > 0 {
+		line("suspended", "%.1f%% of the stake", 100*c.SuspendedShare())
+		if c.SuspendedShare() >= rest.SuspendedShareAlert {
+			line("WARNING", "so much stake is suspended that less than a third of the whole could break finality; see the runbook")
+		}
+	}
 	return strings.Join(lines, "\n")
 }

@@ -79,6 +79,9 @@ func validatorStatusCommand() *cobra.Command {
 			default:
 				line += fmt.Sprintf(" since slot %d, stake %s, online %t, slashed %t", v.SinceSlot, v.Stake, v.Online, v.Slashed)
 			}
+			if v.Suspended {
+				line += ", SUSPENDED until its node has shown life"
+			}
 			if v.WithdrawalSlot != 0 {
 				line += fmt.Sprintf(", paid out at slot %d", v.WithdrawalSlot)
 			}

@@ -25,6 +25,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const (
@@ -55,6 +56,7 @@ type node struct {
 	collector    *aggregation.Collector
 	syncer       *catchup.Syncer
 	gossip       *peers.Gossip
+	signs        *p2p.Topic
 	census       census
 }
 
@@ -94,7 +96,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	p.node.Store(n)
 	defer p.node.Store(nil)
 
-	var outbox Outbox = networkOutbox{ctx: ctx, gossip: n.gossip, Collector: n.collector}
+	var outbox Outbox = networkOutbox{ctx: ctx, gossip: n.gossip, signs: n.signs, Collector: n.collector}
 	if p.WrapOutbox != nil {
 		outbox = p.WrapOutbox(outbox)
 	}
@@ -181,6 +183,9 @@ func (n *node) openNetwork(ctx context.Context) error {
 		BeaconID: n.beaconID, Slots: n.slots, Keys: n.keys, Receiver: n.syncer, Logger: n.Logger,
 	})
 	if err == nil {
+		n.signs, err = peers.JoinSigns(n.host, n.driver.GossipedSign)
+	}
+	if err == nil {
 		n.collector, err = aggregation.New(aggregation.Config{
 			Host: n.host, BeaconID: n.beaconID, Slots: n.slots, Keys: n.keys,
 			FS: n.FS, Dir: n.Home.DataDir(home.ConsensusPart), Clock: n.Clock, Logger: n.Logger,
@@ -195,12 +200,18 @@ func (n *node) openNetwork(ctx context.Context) error {
 	return err
 }
 
-// networkOutbox sends blocks by gossip, and votes to be collected.
+// networkOutbox sends blocks and signs of life by gossip, and votes to be collected.
 type networkOutbox struct {
 	*aggregation.Collector
 
 	ctx    context.Context
 	gossip *peers.Gossip
+	signs  *p2p.Topic
 }
 
 func (o networkOutbox) PublishBlock(block *beacon.Block) { o.gossip.Publish(o.ctx, block) }
+
+// PublishSign ignores a failure, since the core asks again for as long as the sign is not final.
+func (o networkOutbox) PublishSign(sign *beacon.SignOfLife) {
+	_ = o.signs.Publish(o.ctx, wire.MustMarshal(sign))
+}

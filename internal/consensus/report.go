@@ -26,7 +26,7 @@ func (n *node) report() engineapi.Report {
 		Validators: committee.Size(), TotalStake: committee.Total(), OnlineStake: votes.OnlineStake, SignalledStake: votes.SignalledStake,
 		Keys: len(n.keys), ActiveKeys: committee.Pick(n.driver.Keys()).Count(),
 		Peers: len(n.host.Peers()), ClockOffsetMs: n.syncer.ClockOffsetMs(), NextProposalMs: n.nextProposalMs(view.Status),
-		Census: n.validators(),
+		SuspendedStake: view.Finalized.State.SuspendedStake(), Census: n.validators(),
 	}
 }
 

@@ -3,6 +3,7 @@ package beacon
 import (
 	"iter"
 	"math/bits"
+	"slices"
 
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -77,6 +78,15 @@ func (b Bitmap) Union(other Bitmap) Bitmap {
 		union[i] |= eight
 	}
 	return union
+}
+
+// Without returns a new bitmap of the members of b who are not in other.
+func (b Bitmap) Without(other Bitmap) Bitmap {
+	rest := slices.Clone(b)
+	for i := range min(len(b), len(other)) {
+		rest[i] &^= other[i]
+	}
+	return rest
 }
 
 // Fits reports whether b is the one encoding of some members of a set of that size.

@@ -129,6 +129,7 @@ type Body struct {
 	Reveal   bls.Signature // Over [RevealRoot].
 	Closings []Vote        `ssz-max:"1"` // The last era's closing finalization, if the block opens an era.
 	Evidence []Evidence    `ssz-max:"2"`
+	Signs    []SignOfLife  `ssz-max:"4"`
 }
 
 // Hash is the header's BodyHash.

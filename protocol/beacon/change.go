@@ -3,6 +3,7 @@ package beacon
 import (
 	"errors"
 
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -12,6 +13,7 @@ type EraChange struct {
 	Closing    FinalityProof
 	AnchorSlot Slot
 	Seed       wire.Hash
+	Version    ledger.Version
 	Left       Bitmap   `ssz-max:"1024"` // The members of the old set who are not in the next as they were.
 	Joined     []Joiner `ssz-max:"8192"` // By rising place. The others fill the other places in their old order.
 }
@@ -25,7 +27,8 @@ type Joiner struct {
 // ChangeFrom returns the proof as a difference from the set of the era that it closes.
 func (p *EraProof) ChangeFrom(old *Set) *EraChange {
 	change := &EraChange{
-		Closing: p.Closing, AnchorSlot: p.Next.AnchorSlot, Seed: p.Next.Seed, Left: NewBitmap(len(old.Members)),
+		Closing: p.Closing, AnchorSlot: p.Next.AnchorSlot, Seed: p.Next.Seed, Version: p.Next.Version,
+		Left: NewBitmap(len(old.Members)),
 	}
 	places := make(map[Member]int, len(old.Members))
 	for place, member := range old.Members {
@@ -70,6 +73,6 @@ func (c *EraChange) Apply(old *Set) (*EraProof, error) {
 	if len(joined) > 0 {
 		return nil, errors.New("one who joined has no place in the next set")
 	}
-	next := Set{Era: old.Era + 1, AnchorSlot: c.AnchorSlot, Seed: c.Seed, Members: members}
+	next := Set{Era: old.Era + 1, AnchorSlot: c.AnchorSlot, Seed: c.Seed, Version: c.Version, Members: members}
 	return &EraProof{Closing: c.Closing, Next: next}, nil
 }

@@ -25,10 +25,11 @@ type Member struct {
 
 // Set is who votes in one era, as it is hashed and sent. [NewCommittee] makes it ready for use.
 type Set struct {
-	Era        Era       `json:"era"`
-	AnchorSlot Slot      `json:"anchor_slot"` // Of the last era's boundary, which fixed this set.
-	Seed       wire.Hash `json:"seed"`        // Draws the proposers.
-	Members    []Member  `json:"members" ssz-max:"8192"`
+	Era        Era            `json:"era"`
+	AnchorSlot Slot           `json:"anchor_slot"`  // Of the last era's boundary, which fixed this set.
+	Seed       wire.Hash      `json:"seed"`         // Draws the proposers.
+	Version    ledger.Version `json:"rule_changes"` // Of the rules of the era's blocks.
+	Members    []Member       `json:"members" ssz-max:"8192"`
 }
 
 // GenesisSet returns the set of era 0.

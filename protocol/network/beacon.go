@@ -32,11 +32,22 @@ type Rules struct {
 	MinStake ledger.Amount `json:"min_stake"`
 	// WithdrawalDelaySlots keeps a leaver's stake slashable. A trusted checkpoint must be newer than this.
 	WithdrawalDelaySlots uint64 `json:"withdrawal_delay_slots"`
+	// SuspensionSlots is how long a validator may show no life before it is left out of the set. Zero turns
+	// suspension off: then no flood can raise an attacker's share, but stake that is gone counts for ever.
+	SuspensionSlots uint64 `json:"suspension_slots"`
+	// NoticeSlots is how long the validators must have been ready for a change of the rules before it
+	// takes effect. Zero keeps the first rules for ever.
+	NoticeSlots uint64 `json:"notice_slots"`
 }
 
-// DefaultRules are those of the real network: 2 s slots, and a week before stake leaves.
+// DefaultRules are those of the real network: 2 s slots, three weeks before stake leaves, suspension
+// after a day's silence, and a week's notice of new rules.
 func DefaultRules() Rules {
-	return Rules{SlotMs: 2000, EpochSlots: 16, MinStake: ledger.DepositMin, WithdrawalDelaySlots: 7 * 24 * 1800}
+	const daySlots = 24 * 1800
+	return Rules{
+		SlotMs: 2000, EpochSlots: 16, MinStake: ledger.DepositMin,
+		WithdrawalDelaySlots: 21 * daySlots, SuspensionSlots: daySlots, NoticeSlots: 7 * daySlots,
+	}
 }
 
 // Validator is a member of the first set.
@@ -52,10 +63,19 @@ func (b *Beacon) Hash() wire.Hash {
 }
 
 func (b *Beacon) check() error {
-	const validatorsMax = 65536
+	const (
+		validatorsMax = 65536
+		spanSlotsMax  = 1 << 35 // Far from overflowing when it is added to a slot.
+		// suspensionEpochsMin gives a validator eight of the shortest eras in which to be heard.
+		suspensionEpochsMin = 16
+	)
 	switch {
 	case b.SlotMs == 0 || b.EpochSlots == 0 || b.MinStake == 0:
 		return errors.New("slot_ms, epoch_slots and min_stake must be at least 1")
+	case max(b.SuspensionSlots, b.NoticeSlots) > spanSlotsMax:
+		return fmt.Errorf("suspension_slots and notice_slots must be at most %d; 0 turns either off", uint64(spanSlotsMax))
+	case b.SuspensionSlots != 0 && b.SuspensionSlots/suspensionEpochsMin < b.EpochSlots:
+		return fmt.Errorf("suspension_slots must be at least %d epochs, or 0 to turn suspension off", suspensionEpochsMin)
 	case len(b.Validators) == 0 || len(b.Validators) > validatorsMax:
 		return fmt.Errorf("it needs 1 to %d validators; run `larchmont network beacon-genesis` once the deposits are buried", validatorsMax)
 	case len(b.Refunds) > listedMax:

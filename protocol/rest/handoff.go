@@ -107,9 +107,19 @@ type Consensus struct {
 	TotalStake     ledger.Amount `json:"total_stake"`
 	OnlineStake    ledger.Amount `json:"online_stake"`
 	SignalledStake ledger.Amount `json:"signalled_stake" doc:"Stake that has announced this node's handoff settings."`
+	SuspendedStake ledger.Amount `json:"suspended_stake" doc:"Left out of the set for its silence, and so no part of total_stake."`
 
 	Keys          int   `json:"keys" doc:"Validator keys that the node holds."`
 	ActiveKeys    int   `json:"active_keys"`
 	Peers         int   `json:"peers"`
 	ClockOffsetMs int64 `json:"clock_offset_ms" doc:"How far the node's clock seems to be ahead of its peers'."`
+}
+
+// SuspendedShareAlert is the [Consensus.SuspendedShare] at which an operator should look into it. An attacker
+// with 30% of all stake has a third of the set once 10% is suspended. deploy/prometheus/alerts.yml repeats it.
+const SuspendedShareAlert = 0.05
+
+// SuspendedShare is the part, from 0 to 1, of the set and the suspended together that is suspended.
+func (c *Consensus) SuspendedShare() float64 {
+	return float64(c.SuspendedStake) / max(float64(c.SuspendedStake)+float64(c.TotalStake), 1)
 }

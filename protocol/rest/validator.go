@@ -19,5 +19,6 @@ type Validator struct {
 	Stage      string         `json:"stage" enum:"queued,joining,active,exiting,leaving,left"`
 	SinceSlot  uint64         `json:"since_slot" doc:"When it reached its stage."`
 	Slashed    bool           `json:"slashed"`
+	Suspended  bool           `json:"suspended" doc:"Left out of the set until it shows life again. It loses nothing."`
 	LastSeenMs *uint64        `json:"last_seen_ms" doc:"When this node last found that it had voted lately, if ever since the node started."`
 }

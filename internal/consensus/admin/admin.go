@@ -45,6 +45,7 @@ type Validator struct {
 	Stage     string         `json:"stage"`
 	SinceSlot beacon.Slot    `json:"since_slot"`
 	Slashed   bool           `json:"slashed"`
+	Suspended bool           `json:"suspended"`
 	// WithdrawalSlot is when a validator that has left is paid out.
 	WithdrawalSlot beacon.Slot `json:"withdrawal_slot,omitempty"`
 	Online         bool        `json:"online"` // Its vote has been seen lately.
@@ -105,7 +106,7 @@ func serveValidator(w http.ResponseWriter, r *http.Request, now *Snapshot) {
 	answer := Validator{
 		Key: key, Owner: record.Owner, Stake: record.Stake, Stage: record.Stage.String(), SinceSlot: record.SinceSlot,
 		Slashed: record.Slashed, Online: member && now.Votes.Online.Has(index), Hosted: slices.Contains(now.Keys, key),
-		FinalizedSlot: finalized.Header.Slot,
+		Suspended: record.Suspended, FinalizedSlot: finalized.Header.Slot,
 	}
 	if record.Stage == registry.Left {
 		answer.WithdrawalSlot = record.SinceSlot + beacon.Slot(now.Rules.WithdrawalDelaySlots)

@@ -191,6 +191,7 @@ func (c *Core) finalize(n *node, proof *beacon.FinalityProof) {
 	n.judge(n.judgement)
 	c.certificates.closed, c.certificates.closing = nil, nil
 	c.learnSets()
+	c.signs.dropFinal(n.state.Attendance())
 	if n.state.TablesRoot() != tablesRoot {
 		c.dropSpentEvidence()
 	}

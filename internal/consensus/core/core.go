@@ -8,6 +8,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -18,6 +19,8 @@ type Config struct {
 	Rules   registry.Rules
 	Handoff handoff.Rule    // Until a [RuleChanged].
 	Keys    []bls.PublicKey // The validators that this node hosts, whether or not they are in a set.
+	// KnownVersion is the newest version of the rules that the node may follow.
+	KnownVersion ledger.Version
 }
 
 // Core decides for one node. It is not safe for concurrent use.
@@ -42,6 +45,8 @@ type Core struct {
 	trust        clockTrust
 	slasher      slasher
 	voters       recentVoters
+	signs        signPool
+	heartbeat    heartbeat
 
 	// halt outlasts any change of settings: a block that breaks the beacon chain's own rules was finalized.
 	halt      string
@@ -66,6 +71,7 @@ func New(config Config, nowMs uint64, from Checkpoint, safety Safety) (*Core, er
 		inbox:        newInbox(),
 		certificates: newCertificates(from.Header),
 		slasher:      newSlasher(),
+		heartbeat:    newHeartbeat(config, config.Clock.SlotAt(nowMs)),
 	}
 	c.head, c.wanted = c.tree.root, c.tree.root
 	c.doubtClock()
@@ -115,6 +121,7 @@ func (c *Core) Step(nowMs uint64, event Event) Output {
 	c.maybeNotarize()
 	c.maybeRepeat()
 	c.maybePropose()
+	c.maybeShowLife()
 
 	c.assertStep(position, finalized)
 	out := c.out
@@ -141,7 +148,13 @@ func (c *Core) learnSets() {
 	if old := c.verifier; old != nil && old.committees[0] == committees[0] && len(old.committees) == len(committees) {
 		return
 	}
-	c.verifier = &Verifier{checker: c.config.Checker, rules: c.config.Rules, committees: committees, proved: state.Keyring()}
+	if c.verifier == nil || c.verifier.Newest() != state.List(false) {
+		c.signs = signPool{known: state.Attendance()}
+	}
+	c.verifier = &Verifier{
+		checker: c.config.Checker, rules: c.config.Rules, knownVersion: c.config.KnownVersion,
+		committees: committees, suspended: state.List(true), proved: state.Keyring(),
+	}
 	c.voter.signers = c.verifier.Newest().Pick(c.config.Keys)
 }
 
@@ -163,6 +176,8 @@ type Status struct {
 	// Voting is false while rule 12 ("Starting") holds back this node's notarize votes.
 	Voting bool
 	Blocks int // In memory, from the finalized one on.
+	// Heard is those whose signs of life for the newest era the node needs no more.
+	Heard registry.Attendance
 }
 
 // Status reports the state that the last step left.
@@ -181,6 +196,7 @@ func (c *Core) Status() Status {
 		Finalized: c.checkpoint(),
 		Voting:    c.mayVote(beacon.Notarize, c.certificates.position),
 		Blocks:    len(c.tree.nodes),
+		Heard:     c.signs.known,
 	}
 }
 

@@ -1,4 +1,4 @@
-// Package core decides everything that the consensus layer does: rules 1 to 16 of docs/consensus.md.
+// Package core decides everything that the consensus layer does: rules 1 to 18 of docs/consensus.md.
 // It has no goroutine, clock, socket, disk or secret key. A driver feeds it events through
 // [Core.Step] and carries out the [Output]; the node and the simulator drive the same code.
 //
@@ -30,6 +30,8 @@
 //	vote.go          6 Notarizing, 7 Finalizing, 8 The disk comes first, 11 Here, 12 Starting
 //	lease.go         13 Head or syncing
 //	clock.go         16 Clocks: what a wrong clock may and may not do
+//	life.go          17 Suspension: sending signs of life, and keeping others' for our blocks
+//	version.go       18 Versions: stopping at rules that the program does not know
 //	slasher.go       evidence of what rule 8 makes slashable
 //	sizelimit.go     how many transfers our own blocks take
 //	assert.go        what must hold after every step

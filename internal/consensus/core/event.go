@@ -8,7 +8,7 @@ import (
 )
 
 // Event is something that happened. The events are the types in this file, with [VerifiedVote],
-// [VerifiedCompactBlock] and [VerifiedEvidence].
+// [VerifiedCompactBlock], [VerifiedSign] and [VerifiedEvidence].
 type Event interface{ applyTo(c *Core) error }
 
 // Tick only lets time pass. One is owed at [Output.WakeMs].

@@ -182,6 +182,9 @@ func (e RuleChanged) applyTo(c *Core) error {
 func (c *Core) halted() string {
 	const reason = "the network finalized block %s, whose chain this node holds invalid under the handoff rule %q; " +
 		"if this node has missed a plan, get the current network file and run `larchmont network install` with it"
+	if why := c.tooOld(); why != "" {
+		return why
+	}
 	if root := c.tree.root; root.invalid {
 		return fmt.Sprintf(reason, root.ref(), c.config.Handoff)
 	}

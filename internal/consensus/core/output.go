@@ -17,7 +17,7 @@ type Output struct {
 	Save Save
 	Then []Action
 
-	// Relay says that the block or evidence in the event is new, and should go on to peers.
+	// Relay says that the block, evidence or sign of life in the event is new, and should go on to peers.
 	Relay bool
 	// Refused says which rule the block in the event breaks. An honest peer may have relayed it
 	// before it could tell, so this is for the log and not for scoring.
@@ -97,6 +97,13 @@ type Propose struct {
 	rule handoff.Rule
 }
 
+// ShowLife asks for a sign of life to be signed by its signers, who are places in List, and then
+// both gossiped and offered as a [VerifiedSign].
+type ShowLife struct {
+	Sign beacon.SignOfLife
+	List *beacon.Committee
+}
+
 // Publish asks for this node's own block to be gossiped.
 type Publish struct{ Block *beacon.Block }
 
@@ -130,7 +137,8 @@ type ForkChoice struct {
 	Syncing readiness.Reason
 	// ClockBehind says that a quorum has certified a block from the future of this node's clock.
 	ClockBehind bool
-	// Halt says why the node must not serve at all: the network finalized what it holds invalid.
+	// Halt says why the node must not serve at all: the network finalized what it holds invalid, or
+	// has moved to rules that it does not know.
 	Halt string
 }
 
@@ -138,6 +146,7 @@ func (Sign) action()          {}
 func (Forward) action()       {}
 func (FoundEvidence) action() {}
 func (Propose) action()       {}
+func (ShowLife) action()      {}
 func (Publish) action()       {}
 func (Execute) action()       {}
 func (Fetch) action()         {}

@@ -9,7 +9,7 @@ import (
 
 // ForRun returns a verifier for some blocks, parents first, that spends less on each.
 //
-// It takes a quorum's word for the reveals and closing finalizations in a certified block and its ancestors:
+// It takes a quorum's word for the reveals, signs of life and closings in a certified block and its ancestors:
 // their hashes cover those, and nobody notarizes a chain unchecked. That word is the vote given, if
 // it certifies the last block, and otherwise the last certificate that the blocks carry. No hash
 // covers a proposer's signature, so those are still verified, all together.

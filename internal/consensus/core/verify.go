@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -51,7 +52,9 @@ type Verifier struct {
 	checker beacon.Checker
 	rules   registry.Rules
 	// committees are of consecutive eras, at most three, ending with the newest known.
-	committees []*beacon.Committee
+	committees   []*beacon.Committee
+	suspended    *beacon.Committee // From the newest of them; nil if nobody is.
+	knownVersion ledger.Version
 	// proved holds every key that a later block's evidence may count; see [registry.Slashing.Admits].
 	proved beacon.Keyring
 	// vouched are blocks that a quorum has certified, or has certified a descendant of.
@@ -63,11 +66,13 @@ type Verifier struct {
 // Newest returns the set of the newest era known, which is that of the node's position.
 func (v *Verifier) Newest() *beacon.Committee { return v.committees[len(v.committees)-1] }
 
-// Committee returns an era's set, [ErrUnknownEra] or [ErrPastEra].
+// Committee returns an era's set, [ErrUnknownEra], [ErrPastEra] or [ErrNewerRules].
 func (v *Verifier) Committee(era beacon.Era) (*beacon.Committee, error) {
 	switch oldest := v.committees[0].Era; {
 	case era < oldest:
 		return nil, fmt.Errorf("era %d: %w", era, ErrPastEra)
+	case era >= v.Newest().Era && v.Newest().Version > v.knownVersion:
+		return nil, fmt.Errorf("era %d: %w", era, ErrNewerRules)
 	case era > v.Newest().Era:
 		return nil, fmt.Errorf("era %d: %w", era, ErrUnknownEra)
 	default:
@@ -153,6 +158,10 @@ func (v *Verifier) checkProposer(block *beacon.Block) (*beacon.Committee, error)
 	if err != nil {
 		return nil, err
 	}
+	// An era's first block is drawn from the set before, but is under its own era's rules.
+	if _, err := v.Committee(block.Header.Position.Era); errors.Is(err, ErrNewerRules) {
+		return nil, err
+	}
 	previous, err := v.Committee(max(parentEra, 1) - 1)
 	if err != nil {
 		return nil, err
@@ -171,6 +180,9 @@ func (v *Verifier) checkContents(block *beacon.Block, current *beacon.Committee)
 	vouched := len(v.vouched) > 0 && current.Era <= v.vouchingEra && v.vouched[block.Header.Hash()]
 	if !vouched {
 		if err := v.checker.Reveal(block); err != nil {
+			return err
+		}
+		if err := v.checkSigns(block.Body.Signs, current.Era); err != nil {
 			return err
 		}
 	}

@@ -29,9 +29,10 @@ const (
 	sleepMax = 500 * time.Millisecond
 )
 
-// Outbox is the way out for what this node's validators sign. Its methods do not block.
+// Outbox is the way out for what this node's validators sign. Only PublishSign may block.
 type Outbox interface {
 	PublishBlock(block *beacon.Block)
+	PublishSign(sign *beacon.SignOfLife)
 	// Cast signs a statement for all the node's validators, and sends it to be collected.
 	Cast(statement beacon.Statement)
 }
@@ -314,6 +315,8 @@ func (d *Driver) act(ctx context.Context, action core.Action) error {
 		d.world.Collector.Announce(*action.Certificate)
 	case core.Propose:
 		d.tasks.Go(func() { d.propose(ctx, action) })
+	case core.ShowLife:
+		d.tasks.Go(func() { d.showLife(ctx, action) })
 	case core.Execute:
 		d.world.Engine.Execute(action.Block.Hash)
 	case core.Fetch:

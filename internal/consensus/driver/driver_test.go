@@ -83,6 +83,8 @@ func (p *powerCut) requireLogged(kind string, block wire.Hash) {
 	}
 }
 
+func (*powerCut) PublishSign(*beacon.SignOfLife) {}
+
 func (p *powerCut) PublishBlock(block *beacon.Block) {
 	p.requireLogged("block", block.Header.Hash())
 	p.survivor(func(left *store.Store) {

@@ -34,7 +34,8 @@ func (d *Driver) verifier() (*core.Verifier, error) {
 
 // blame marks a verifier's error as the sender's fault, if it is.
 func blame(err error) error {
-	if err == nil || errors.Is(err, core.ErrUnknownEra) || errors.Is(err, core.ErrPastEra) || errors.Is(err, beacon.ErrUnknownSigner) {
+	innocent := []error{nil, core.ErrUnknownEra, core.ErrPastEra, core.ErrNewerRules, beacon.ErrUnknownSigner}
+	if slices.ContainsFunc(innocent, func(kind error) bool { return errors.Is(err, kind) }) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", p2p.ErrMisbehaved, err)

@@ -23,7 +23,7 @@ func (r Rules) Apply(state *State, parent beacon.Ref, block *beacon.Block) (*Sta
 	t.opener = state.Opener(parent)
 
 	payload := block.Payload()
-	if payload != nil {
+	if t.handedOff = payload != nil; t.handedOff {
 		due := state.Withdrawals()
 		if !slices.Equal(payload.Body.Withdrawals, due) {
 			return nil, fmt.Errorf("its %d withdrawals are not the %d that are due", len(payload.Body.Withdrawals), len(due))
@@ -36,6 +36,11 @@ func (r Rules) Apply(state *State, parent beacon.Ref, block *beacon.Block) (*Sta
 			return nil, err
 		}
 		t.slash(offenders)
+	}
+	for i := range block.Body.Signs {
+		if err := t.hear(&block.Body.Signs[i]); err != nil {
+			return nil, err
+		}
 	}
 	if block.Header.Opens() {
 		t.opener = beacon.Ref{}
@@ -67,6 +72,7 @@ type transition struct {
 	State
 
 	slot       beacon.Slot
+	handedOff  bool        // The block has a payload.
 	validators []Validator // Nil until read is called.
 	edited     bool
 	paid       int                 // By this block's payload.

@@ -14,7 +14,7 @@ import (
 // the set, even by one unit of stake, each change would give it another schedule, and it could try
 // millions until one had only its own validators for minutes on end.
 //
-// So a set depends on no deposit, exit or slashing until 64 reveals have been added to the seed since.
+// So a set depends on no deposit, exit, slashing or silence until 64 reveals have been added to the seed since.
 // One honest reveal among them makes the seed a surprise to everyone who had a say in the set. Time
 // alone would not do, since a proposer can make its round last for many slots; but a change also waits
 // changeAgeEpochs. journal/steering-the-draw.md says why the spans are this long.
@@ -69,45 +69,55 @@ func (t *transition) atBoundary() bool {
 	if t.tables.next != nil || t.slot < anchor+t.epochs(eraEpochsMin) {
 		return false
 	}
-	return t.oldEnough(t.tables.oldestChangeSlot) || t.slot >= anchor+t.epochs(eraEpochsMax)
+	return t.oldEnough(t.tables.oldestChangeSlot) || t.slot >= anchor+t.eraSlotsMax()
 }
 
-// fixNextSet lets in and out, in order of deposit and within the churn limit, the changes that are old enough.
-// It can fail only on a chain whose requests are made up, which no engine need have judged yet.
-func (t *transition) fixNextSet() error {
+// fixNextSet ends an era. It can fail only on a chain whose requests are made up, which no engine need have
+// judged yet.
+func (t *transition) fixNextSet() (err error) {
 	before, current := t.edit(), t.tables.current
+	counted := t.closeAttendance(before)
+	set := beacon.Set{Era: current.Era + 1, AnchorSlot: t.slot, Seed: t.seed.Mix, Version: t.nextVersion(before)}
 	validators := slices.Clone(before)
-	joins := churn{limit: current.Total() / churnDivisor}
-	exits := joins
-	set := beacon.Set{Era: current.Era + 1, AnchorSlot: t.slot, Seed: t.seed.Mix}
-	for i := range validators {
-		v := &validators[i]
-		weight := v.Stake
-		if place, member := current.Index(v.Key); member && v.Slashed {
-			weight = current.Members[place].Stake // The stake is burned, but the set may not know that yet.
-		}
-		switch {
-		case v.Stage == Queued && v.CancelledSlot != 0 && t.oldEnough(v.CancelledSlot):
-			v.become(Left, t.slot)
-		case v.Stage == Queued && t.oldEnough(v.SinceSlot) && joins.admit(weight):
-			v.join(set)
-		case v.Stage != Exiting:
-		case v.Slashed && t.oldEnough(v.SlashedSlot), t.oldEnough(v.SinceSlot) && exits.admit(weight):
-			v.become(Leaving, t.slot)
-		}
-		if v.Stage == Joining || v.Stage == Active || v.Stage == Exiting {
-			set.Members = append(set.Members, beacon.Member{Key: v.Key, Stake: weight})
-		}
-	}
-	if len(set.Members) == 0 { // The last validators stay until others come, or nobody could let those in.
+	if set.Members = t.seat(set, validators); len(set.Members) == 0 {
+		// The last validators stay until others come, or nobody could let those in.
 		set.Members, validators = current.Members, before
 	}
-	next, err := beacon.NewCommittee(set)
+	if t.tables.next, err = beacon.NewCommittee(set); err == nil {
+		t.tables.suspended, err = listSuspended(set, validators)
+	}
 	if err != nil {
 		return fmt.Errorf("its chain's deposits make no validator set: %w", err)
 	}
-	t.tables.next, t.validators = next, validators
+	t.mark(validators, counted)
+	t.validators = validators
 	return nil
+}
+
+// seat lets in and out, in order of deposit and within the churn limit, the changes that are old enough.
+// It returns the members of the next set.
+func (t *transition) seat(set beacon.Set, validators []Validator) (members []beacon.Member) {
+	joins := churn{limit: t.tables.current.Total() / churnDivisor}
+	exits := joins
+	for i := range validators {
+		v := &validators[i]
+		exiting := v.Stage == Exiting
+		switch {
+		case v.Stage == Queued && v.CancelledSlot != 0 && t.oldEnough(v.CancelledSlot):
+			v.become(Left, t.slot)
+		case v.Stage == Queued && t.oldEnough(v.SinceSlot) && joins.admit(v.weight()):
+			v.join(set, t.tables.countedSlots)
+		case exiting && v.Slashed && t.oldEnough(v.SlashedSlot),
+			exiting && t.oldEnough(v.SinceSlot) && (v.Suspended || exits.admit(v.weight())):
+			v.become(Leaving, t.slot)
+		case v.serving():
+			t.actOnMark(v, &joins)
+		}
+		if v.seated() {
+			members = append(members, beacon.Member{Key: v.Key, Stake: v.weight()})
+		}
+	}
+	return members
 }
 
 // churn is one boundary's allowance of stake. It closes at the first validator who does not fit,

@@ -8,7 +8,10 @@
 // The package promises that:
 //   - every unit paid into the staking account is a validator's stake, or is withdrawn once: to its
 //     payer, or to the burn account;
-//   - a set changes only at a boundary, by slashings and requests that are three epochs old, and is never empty;
+//   - a set changes only at a boundary, by slashings, requests and silences that are three epochs old, and is
+//     never empty;
+//   - a validator is suspended only after a whole period without a sign of life, and it loses nothing;
+//   - the rules change only with an era, after nine tenths of the set have been ready for a whole notice period;
 //   - one offence burns at most one stake, however often its key is staked;
 //   - a validator's stake leaves no sooner than the withdrawal delay after the last era it voted in,
 //     and an era's votes can be punished for that long after it.

@@ -57,6 +57,7 @@ func (r *roll) revised(validators []Validator) *roll {
 	if len(next.records) == 0 {
 		return r
 	}
+	next.records = slices.Clone(next.records) // Without the room that appending left spare.
 	if next.layered = r.layered + len(next.records); next.layered >= next.size {
 		return wholeRoll(validators)
 	}

@@ -39,6 +39,16 @@ func NewRules(chainID wire.Hash, rules network.Rules) Rules {
 
 func (r Rules) epochs(count uint64) beacon.Slot { return beacon.Slot(count * r.EpochSlots) }
 
+// eraSlotsMax is how long an era lasts if nothing changes. Silence is noticed only at boundaries, so a
+// network with a short suspension period has shorter eras.
+func (r Rules) eraSlotsMax() beacon.Slot {
+	const erasPerPeriodMin = 8
+	if r.SuspensionSlots == 0 {
+		return r.epochs(eraEpochsMax)
+	}
+	return min(r.epochs(eraEpochsMax), beacon.Slot(r.SuspensionSlots/erasPerPeriodMin))
+}
+
 // Proposer returns who has a duty on a parent of the current era (rule 10, "Proposers"). The previous
 // era's schedule runs on for a while, so forks on both sides of the change share one, known well ahead.
 // In era 0 the two sets are the same.

@@ -61,8 +61,9 @@ func (s Slashing) Early(evidence *beacon.Evidence, slot beacon.Slot) bool {
 }
 
 // Admits reports whether every key that evidence takes on trust has a deposit's proof behind it. It
-// must be in this era's set or the last, or have left before this era's set was fixed. That covers all
-// who ever voted and have yet to be paid out.
+// must be in this era's set or the last, or be registered and have been in an earlier one. That covers all
+// who ever voted and have yet to be paid out. A certificate cannot be split, so leaving out even one of
+// them, such as a validator that has been suspended since, would shield all its other signers.
 //
 // Newcomers are left out so that a verifier can refuse made-up keys without the block's parent: every
 // key admitted here is on the [State.Keyring] of any ancestor that knows this era's set and the last.
@@ -71,8 +72,8 @@ func (s Slashing) Admits(evidence *beacon.Evidence) bool {
 		_, inPrevious := s.tables.previous.Index(key)
 		_, inCurrent := s.tables.current.Index(key)
 		v := s.records[key]
-		left := v != nil && v.Stage == Left && v.SinceSlot <= s.tables.current.AnchorSlot
-		return !inPrevious && !inCurrent && !left
+		inEarlier := v != nil && v.Joined && v.FirstSet.Era <= s.tables.current.Era
+		return !inPrevious && !inCurrent && !inEarlier
 	})
 }
 
@@ -107,7 +108,7 @@ func (t *transition) slash(offenders []bls.PublicKey) {
 		if guilty[t.validators[i].Key] && !t.validators[i].Slashed {
 			v := &t.edit()[i]
 			burned += v.Stake
-			v.Stake, v.Slashed, v.SlashedSlot = 0, true, t.slot
+			v.Stake, v.Burned, v.Slashed, v.SlashedSlot = 0, v.Stake, true, t.slot
 			v.retire(t.slot)
 		}
 	}

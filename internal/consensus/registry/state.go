@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -19,9 +20,10 @@ type State struct {
 	seed    nextSeed
 	// opener opened the block's position. Its hash is zero if it is the block itself, which a state
 	// that is hashed into the block cannot name.
-	opener beacon.Ref
-	owed   payouts
-	tables *tables
+	opener     beacon.Ref
+	owed       payouts
+	attendance Attendance
+	tables     *tables
 }
 
 // payouts are the withdrawals that are due, oldest first. Payloads drain them faster than they can fill.
@@ -40,11 +42,19 @@ type tables struct {
 	previous, current *beacon.Committee // The same in era 0.
 	next              *beacon.Committee // Nil before the boundary.
 	roll              *roll
+	// countedSlots is the clock that silence and notice go by: the lengths of the eras so far, with stalls cut short.
+	countedSlots beacon.Slot
+	// changeAt is the count at which the notice of new rules runs out. It is zero if none has been given.
+	changeAt beacon.Slot
+
+	// suspended follows from the roll, and changes only with the newest set. It is nil if nobody is.
+	suspended *beacon.Committee
 
 	// These follow from the above; seal computes them.
 	root             wire.Hash
 	oldestChangeSlot beacon.Slot
 	oldestLeftSlot   beacon.Slot
+	readyStake       ledger.Amount
 }
 
 // never is far enough below the largest slot for delays to be added to it.
@@ -67,7 +77,8 @@ func (t *tables) seal(validators []Validator) *tables {
 		case Joining, Active, Leaving:
 		}
 	}
-	parts := [][]byte{wire.MustMarshal(&encodedTables{Validators: validators, Closed: t.next != nil})}
+	t.readyStake = readyStake(validators)
+	parts := [][]byte{wire.MustMarshal(t.encoded(validators))}
 	for _, committee := range t.committees() {
 		hash := committee.Hash()
 		parts = append(parts, hash[:])
@@ -75,6 +86,13 @@ func (t *tables) seal(validators []Validator) *tables {
 	t.root = wire.Sum("larchmont/tables/v1", parts...)
 	return t
 }
+
+// encoded leaves out the sets.
+func (t *tables) encoded(validators []Validator) *encodedTables {
+	return &encodedTables{Validators: validators, Closed: t.next != nil, CountedSlots: t.countedSlots, ChangeAt: t.changeAt}
+}
+
+func (t *tables) newest() *beacon.Committee { return cmp.Or(t.next, t.current) }
 
 func (t *tables) committees() []*beacon.Committee {
 	committees := []*beacon.Committee{t.current}
@@ -89,7 +107,9 @@ func (t *tables) committees() []*beacon.Committee {
 
 // Root is the header's StateRoot.
 func (s *State) Root() wire.Hash {
-	small := wire.MustMarshal(&encodedSummary{Mix: s.mix, Reveals: s.reveals, Seed: s.seed, Opener: s.opener})
+	small := wire.MustMarshal(&encodedSummary{
+		Mix: s.mix, Reveals: s.reveals, Seed: s.seed, Opener: s.opener, Attendance: s.attendance,
+	})
 	return wire.Sum("larchmont/registry/v1", small, s.owed.root[:], s.tables.root[:])
 }
 
@@ -166,34 +186,36 @@ func (s *State) Keyring() beacon.Keyring {
 }
 
 type encodedSummary struct {
-	Mix     wire.Hash
-	Reveals revealAges
-	Seed    nextSeed
-	Opener  beacon.Ref
-	Owed    []ledger.Withdrawal `ssz-max:"8388608"`
+	Mix        wire.Hash
+	Reveals    revealAges
+	Seed       nextSeed
+	Opener     beacon.Ref
+	Attendance Attendance
+	Owed       []ledger.Withdrawal `ssz-max:"8388608"`
 }
 
 type encodedTables struct {
 	Sets       []beacon.Set `ssz-max:"3"`
 	Validators []Validator  `ssz-max:"8192"`
 	// Closed says that the last of Sets is the next era's.
-	Closed bool
+	Closed                 bool
+	CountedSlots, ChangeAt beacon.Slot
 }
 
 // Summary encodes the small part of the state, which every block changes.
 func (s *State) Summary() []byte {
 	return wire.MustMarshal(&encodedSummary{
-		Mix: s.mix, Reveals: s.reveals, Seed: s.seed, Opener: s.opener, Owed: s.owed.queue,
+		Mix: s.mix, Reveals: s.reveals, Seed: s.seed, Opener: s.opener, Attendance: s.attendance, Owed: s.owed.queue,
 	})
 }
 
-// Tables encodes the rest, some 200 to 300 bytes for each validator.
+// Tables encodes the rest, some 250 to 350 bytes for each validator.
 func (s *State) Tables() []byte {
-	encoded := encodedTables{Validators: s.tables.roll.list(), Closed: s.tables.next != nil}
+	encoded := s.tables.encoded(s.tables.roll.list())
 	for _, committee := range s.Committees() {
 		encoded.Sets = append(encoded.Sets, committee.Set)
 	}
-	return wire.MustMarshal(&encoded)
+	return wire.MustMarshal(encoded)
 }
 
 // TablesRoot changes exactly when [State.Tables] does, so a store need not write them again.
@@ -213,7 +235,7 @@ func Decode(summary, encoded []byte) (*State, error) {
 	}
 	return &State{
 		mix: small.Mix, reveals: small.Reveals, seed: small.Seed, opener: small.Opener,
-		owed: newPayouts(small.Owed), tables: t,
+		owed: newPayouts(small.Owed), attendance: small.Attendance, tables: t,
 	}, nil
 }
 
@@ -225,7 +247,7 @@ func decodeTables(encoded encodedTables) (*tables, error) {
 			return nil, err
 		}
 	}
-	t := new(tables)
+	t := &tables{countedSlots: encoded.CountedSlots, changeAt: encoded.ChangeAt}
 	if last := len(committees) - 1; encoded.Closed && last >= 0 {
 		t.next, committees = committees[last], committees[:last]
 	}
@@ -236,6 +258,10 @@ func decodeTables(encoded encodedTables) (*tables, error) {
 		t.previous, t.current = committees[0], committees[1]
 	default:
 		return nil, errors.New("it does not hold the sets of its era and the one before")
+	}
+	var err error
+	if t.suspended, err = listSuspended(t.newest().Set, encoded.Validators); err != nil {
+		return nil, err
 	}
 	return t.seal(encoded.Validators), nil
 }

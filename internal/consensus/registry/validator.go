@@ -19,7 +19,7 @@ type Stage uint8
 const (
 	Queued  Stage = iota // Deposited, and waiting for a boundary.
 	Joining              // In the next era's set.
-	Active               // In the set.
+	Active               // In the set, unless it is suspended.
 	Exiting              // Asked to leave, or slashed, and waiting for a boundary.
 	Leaving              // Left out of the next era's set.
 	Left                 // Waiting out the withdrawal delay, and still slashable.
@@ -40,6 +40,10 @@ type Validator struct {
 	SinceSlot beacon.Slot    // When it reached its stage.
 	Stage     Stage
 	Slashed   bool
+	// Suspended leaves it out of the newest set, whatever its stage.
+	Suspended bool
+	// Ready says that by its last sign of life it knows the next version of the rules.
+	Ready bool
 
 	// Joined says that it is or has been in a set. FirstSet is then that set, and zero for those of genesis.
 	Joined   bool
@@ -47,7 +51,27 @@ type Validator struct {
 	// CancelledSlot is when its owner asked for its exit while it was still queued, or zero.
 	CancelledSlot beacon.Slot
 	SlashedSlot   beacon.Slot
+	Burned        ledger.Amount // The stake that it lost by being slashed.
+
+	// MarkedSlot is when a boundary marked it to be suspended, or reinstated if it is. It is usually zero.
+	MarkedSlot beacon.Slot
+	// HeardAt is the count of slots, as [transition.closeAttendance] keeps it, at the end of the last era in
+	// which it showed life, or else when it joined.
+	HeardAt beacon.Slot
+	// Saved is how much of the allowance for suspensions has been put aside for it.
+	Saved ledger.Amount
 }
+
+// weight is its stake as sets count it. A slashed stake is burned at once, but counts until it has left the set.
+func (v *Validator) weight() ledger.Amount { return v.Stake + v.Burned }
+
+// serving reports whether it has joined and not left, so that it is either in the newest set or suspended from it.
+func (v *Validator) serving() bool {
+	return v.Stage == Joining || v.Stage == Active || v.Stage == Exiting
+}
+
+// seated reports whether it is in the newest set.
+func (v *Validator) seated() bool { return v.serving() && !v.Suspended }
 
 // SetRef is a [beacon.Set] without its members.
 type SetRef struct {
@@ -59,7 +83,8 @@ type SetRef struct {
 func (v *Validator) become(stage Stage, slot beacon.Slot) { v.Stage, v.SinceSlot = stage, slot }
 
 // join seats a queued validator. One that was cancelled too late for this set leaves with a later one.
-func (v *Validator) join(set beacon.Set) {
+func (v *Validator) join(set beacon.Set, countedSlots beacon.Slot) {
+	v.HeardAt = countedSlots
 	v.Joined, v.FirstSet = true, SetRef{Era: set.Era, AnchorSlot: set.AnchorSlot, Seed: set.Seed}
 	v.become(Joining, set.AnchorSlot)
 	if v.CancelledSlot != 0 {

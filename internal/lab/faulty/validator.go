@@ -47,6 +47,9 @@ func (v *crookedValidator) wrap(next driver.Outbox) driver.Outbox {
 	return v
 }
 
+// PublishSign leaves signs of life alone.
+func (v *crookedValidator) PublishSign(sign *beacon.SignOfLife) { v.next.PublishSign(sign) }
+
 // PublishBlock publishes what orders say in place of an honest proposal.
 func (v *crookedValidator) PublishBlock(honest *beacon.Block) {
 	block := honest

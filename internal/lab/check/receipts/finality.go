@@ -116,7 +116,7 @@ func signed(key *bls.G1Affine, message, signature []byte) bool {
 
 // next returns the set that an EraChange proves to follow this one.
 func (s *set) next(change []byte) (*set, error) {
-	const anchorAndSeedAt, leftAt, joinedAt, fixedSize = 4, 44, 48, 52
+	const anchorAt, leftAt, joinedAt, fixedSize = 4, 48, 52, 56 // The seed and the version follow the anchor.
 	fields, err := variableFields(change, fixedSize, 0, leftAt, joinedAt)
 	if err != nil {
 		return nil, err
@@ -132,7 +132,7 @@ func (s *set) next(change []byte) (*set, error) {
 	if next.members, err = s.membersAfter(fields[1], fields[2]); err != nil {
 		return nil, err
 	}
-	encoded := le.AppendUint32(append(numbers(next.era), change[anchorAndSeedAt:leftAt]...), fixedSize)
+	encoded := le.AppendUint32(append(numbers(next.era), change[anchorAt:leftAt]...), fixedSize)
 	for _, m := range next.members {
 		encoded = append(encoded, m.encoded...)
 	}

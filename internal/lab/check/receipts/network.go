@@ -13,6 +13,8 @@ type beaconGenesis struct {
 	EpochSlots           uint64 `json:"epoch_slots"`
 	MinStake             uint64 `json:"min_stake,string"`
 	WithdrawalDelaySlots uint64 `json:"withdrawal_delay_slots"`
+	SuspensionSlots      uint64 `json:"suspension_slots"`
+	NoticeSlots          uint64 `json:"notice_slots"`
 	DepositBlock         struct {
 		Height uint64
 		Hash   hexBytes
@@ -29,7 +31,7 @@ type beaconGenesis struct {
 }
 
 func (g *beaconGenesis) encode() []byte {
-	const fixedSize = 88
+	const fixedSize = 104
 	var validators, refunds []byte
 	for _, v := range g.Validators {
 		validators = append(validators, slices.Concat(v.Key, v.Owner[:], numbers(v.Stake))...)
@@ -40,7 +42,8 @@ func (g *beaconGenesis) encode() []byte {
 	depositHash := make([]byte, hashSize)
 	copy(depositHash, g.DepositBlock.Hash)
 	return slices.Concat(
-		numbers(g.TimeMs, g.SlotMs, g.EpochSlots, g.MinStake, g.WithdrawalDelaySlots, g.DepositBlock.Height), depositHash,
+		numbers(g.TimeMs, g.SlotMs, g.EpochSlots, g.MinStake, g.WithdrawalDelaySlots, g.SuspensionSlots, g.NoticeSlots),
+		numbers(g.DepositBlock.Height), depositHash,
 		le.AppendUint32(le.AppendUint32(nil, fixedSize), uint32(fixedSize+len(validators))), validators, refunds)
 }
 

@@ -44,6 +44,8 @@ type validator struct {
 type cast struct {
 	hosts      []conduct
 	validators []validator
+	// These are as in [network.Rules]. Only the stories of years.go set them.
+	suspensionSlots, noticeSlots uint64
 }
 
 // equalCast has honest hosts with one equal validator each.

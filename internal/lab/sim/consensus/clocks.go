@@ -178,7 +178,7 @@ func (w *world) putBack() {
 		}
 		saved, writes, takenMs, life := n.process, len(n.disk.log), w.nowMs, n.lives
 		n.after(w.between(3*slotMs, epochMs), func() {
-			if w.healed() || w.timeIsBad || n.lives != life {
+			if w.stormOver || w.timeIsBad || n.lives != life {
 				return
 			}
 			w.counts["machines put back with their memory"]++

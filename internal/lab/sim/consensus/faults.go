@@ -26,7 +26,7 @@ func (w *world) storm() {
 	gapMaxMs := w.between(2, 24) * slotMs
 	var next func()
 	next = func() {
-		if !w.healed() {
+		if !w.stormOver {
 			faults[w.rand.IntN(len(faults))]()
 			w.after(w.between(0, gapMaxMs), next)
 		}
@@ -80,7 +80,7 @@ func (w *world) strike(n *node, harm func()) {
 		return
 	}
 	blow := func() {
-		if !w.healed() {
+		if !w.stormOver {
 			n.crash()
 			harm()
 			w.briefly(n.start)
@@ -195,7 +195,7 @@ func (w *world) release(header *ledger.Header) {
 // hosts as any set can spare, and then single validators. Attackers stay only if asked.
 func (w *world) heal(attackersStay bool) {
 	w.note("healing")
-	w.speakers = make(map[beacon.Era]beacon.Bitmap)
+	w.speakers, w.stormOver = make(map[beacon.Era]beacon.Bitmap), true
 	w.relent()
 	w.putClocksRight()
 	quiet := make([]bool, len(w.cast.hosts))
@@ -257,5 +257,5 @@ func (w *world) audible(n *node, era beacon.Era, signers beacon.Bitmap) beacon.B
 func (w *world) mayPropose(n *node, proposer bls.PublicKey) bool {
 	committee := n.core.Verifier().Newest()
 	own := committee.Pick([]bls.PublicKey{proposer})
-	return own.Count() == 0 || w.audible(n, committee.Era, own).Count() > 0
+	return !w.vanished[proposer] && (own.Count() == 0 || w.audible(n, committee.Era, own).Count() > 0)
 }

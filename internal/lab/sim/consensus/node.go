@@ -21,6 +21,8 @@ type node struct {
 	conduct conduct
 	keys    []bls.PublicKey
 	rule    handoff.Rule
+	// knownVersion is that of the program which the node next starts.
+	knownVersion ledger.Version
 
 	machineClock
 
@@ -80,7 +82,7 @@ func newProcess(c *core.Core, newCore func() (*core.Core, error), heardMs uint64
 
 func newNode(w *world, host int, c conduct) *node {
 	n := &node{w: w, name: fmt.Sprint("n", len(w.nodes)), host: host, conduct: c, keys: w.cast.keys(host), rule: networkRule()}
-	n.disk, n.engine = replay(w.genesis, nil), newEngine(n)
+	n.disk, n.engine, n.knownVersion = replay(w.genesis, nil), newEngine(n), ledger.NewestVersion
 	return n
 }
 
@@ -102,6 +104,7 @@ func (n *node) start() {
 	}
 	w := n.w
 	config := core.Config{Checker: w.checker, Clock: w.clock(), Rules: w.rules, Handoff: n.rule, Keys: n.keys}
+	config.KnownVersion = n.knownVersion
 	if !n.errorOutlivesProcess {
 		n.errorMs = 0
 	}
@@ -194,7 +197,7 @@ func (n *node) act(action core.Action) {
 	switch a := action.(type) {
 	case core.Sign:
 		if committee, err := n.core.Verifier().Committee(a.Statement.Position.Era); err == nil {
-			n.cast(a.Statement, committee.Pick(n.keys))
+			n.cast(a.Statement, committee.Pick(w.present(n.keys)))
 		}
 	case core.Forward:
 		w.broadcast(n, 1, func(to *node) { to.receiveVote(n, a.Certificate) })
@@ -208,6 +211,8 @@ func (n *node) act(action core.Action) {
 			w.timings.noteHonest(a.Block.Header.Hash(), w.nowMs)
 		}
 		n.spreadBlock(a.Block)
+	case core.ShowLife:
+		n.showLife(a)
 	case core.Execute:
 		n.engine.request(a)
 	case core.Fetch:

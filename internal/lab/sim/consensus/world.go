@@ -11,6 +11,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -62,6 +63,12 @@ type world struct {
 	// speakers, from the healing on, holds each era's validators that have not been silenced.
 	speakers map[beacon.Era]beacon.Bitmap
 
+	// vanished validators sign nothing, though their hosts go on.
+	vanished map[bls.PublicKey]bool
+	// censors, if set, reports whether a node drops the signs of life of an author.
+	censors   func(n, author *node) bool
+	stormOver bool
+
 	audit  audit
 	counts Counts
 	digest hash.Hash
@@ -70,6 +77,7 @@ type world struct {
 
 func newWorld(r *rand.Rand, c cast) (*world, error) {
 	rules := network.Rules{SlotMs: slotMs, EpochSlots: epochSlots, MinStake: 1, WithdrawalDelaySlots: 3 * epochSlots}
+	rules.SuspensionSlots, rules.NoticeSlots = c.suspensionSlots, c.noticeSlots
 	depositBlock := ledger.Ref{Height: r.Uint64()} // Gives each run its own schedule.
 	state, err := registry.Genesis(&network.Beacon{TimeMs: genesisMs, Rules: rules, DepositBlock: depositBlock, Validators: c.founders()})
 	if err != nil {
@@ -86,6 +94,7 @@ func newWorld(r *rand.Rand, c cast) (*world, error) {
 		ledger:   newLedgerModel(c.requests()),
 		weather:  calm(),
 		voteHops: 2,
+		vanished: make(map[bls.PublicKey]bool),
 		plotted:  make(map[proposalKey]bool),
 		counts:   make(Counts),
 		digest:   sha256.New(),

@@ -25,9 +25,9 @@ function openedBy(opening: Finality, validators: Validators): Checkpoint {
 
 /** Checks a change of `GET /v1/eras` against the validators whose era it closes, and returns where it leads. */
 export function nextCheckpoint(beaconId: string, { validators }: Checkpoint, encoded: string): Checkpoint {
-  const change = new Struct(fromHex("an era's change", encoded), 52);
-  const [closing, left, joined] = change.variable(0, 44, 48);
-  const next = openedBy(new Finality(closing), validators.changed(change.slice(4, 40), left, joined));
+  const change = new Struct(fromHex("an era's change", encoded), 56);
+  const [closing, left, joined] = change.variable(0, 48, 52);
+  const next = openedBy(new Finality(closing), validators.changed(change.slice(4, 44), left, joined));
   next.opening!.check(beaconId, validators);
   return next;
 }

@@ -27,6 +27,8 @@ interface BeaconGenesis {
   epoch_slots: number;
   min_stake: string;
   withdrawal_delay_slots: number;
+  suspension_slots?: number;
+  notice_slots?: number;
   deposit_block?: { height: number; hash: string };
   validators: { key: string; owner: string; stake: string }[];
   refunds?: { payee: string; amount: string }[];
@@ -36,7 +38,7 @@ const OFFSET_BYTES = 4;
 const GENESIS_FIXED_BYTES = 56;
 const ACCOUNT_BYTES = 40;
 const DEPOSIT_FIXED_BYTES = 44;
-const BEACON_FIXED_BYTES = 88;
+const BEACON_FIXED_BYTES = 104;
 const VALIDATOR_BYTES = 88;
 
 const decimal = (text: string) => uint64(fromDecimal("an amount in the network file", text));
@@ -86,6 +88,7 @@ function* encodeBeacon(beacon: BeaconGenesis): Generator<Uint8Array> {
   const { deposit_block: block = { height: 0, hash: "00".repeat(HASH_BYTES) }, validators } = beacon;
   yield* [number(beacon.time_ms), number(beacon.slot_ms), number(beacon.epoch_slots)];
   yield* [decimal(beacon.min_stake), number(beacon.withdrawal_delay_slots)];
+  yield* [number(beacon.suspension_slots ?? 0), number(beacon.notice_slots ?? 0)];
   yield* [number(block.height), fromHex("the deposit block's hash", block.hash, HASH_BYTES)];
   yield* [uint32(BEACON_FIXED_BYTES), uint32(BEACON_FIXED_BYTES + VALIDATOR_BYTES * validators.length)];
   for (const { key, owner, stake } of validators) {
@@ -98,6 +101,6 @@ export function firstValidatorsOf(file: NetworkFile): Validators {
   const members = beaconOf(file).validators.map(({ key, stake }) =>
     concatBytes(fromHex("a validator's key", key, KEY_BYTES), decimal(stake)),
   );
-  // No check reads the first set's seed.
-  return Validators.of(0, new Uint8Array(8 + HASH_BYTES), members);
+  // No check reads the first set's seed, and its rules are the first.
+  return Validators.of(0, new Uint8Array(8 + HASH_BYTES + 4), members);
 }

@@ -8,7 +8,7 @@ const CIPHERSUITE = "BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
 const MEMBERS_MAX = 8192;
 export const KEY_BYTES = 48;
 const MEMBER_BYTES = KEY_BYTES + 8;
-const SET_FIXED_BYTES = 52;
+const SET_FIXED_BYTES = 56;
 
 const { G1, longSignatures, fields } = bls12_381;
 type Point = typeof G1.Point.BASE;
@@ -17,6 +17,8 @@ type Point = typeof G1.Point.BASE;
 export class Validators {
   readonly era: number;
   readonly anchorSlot: number;
+  /** Of the rules of their era, from 1. */
+  readonly version: number;
   readonly #members: Uint8Array[];
   #points = new Map<string, Point>();
   /** The sum of all the keys, or how to find it. With it, a certificate needs only the keys of those who did not sign. */
@@ -31,13 +33,14 @@ export class Validators {
     const set = new Struct(bytes, SET_FIXED_BYTES);
     this.era = Number(set.uint64(0));
     this.anchorSlot = Number(set.uint64(8));
-    this.#members = list(set.variable(48)[0], MEMBER_BYTES, MEMBERS_MAX);
+    this.version = set.uint32(48) + 1;
+    this.#members = list(set.variable(52)[0], MEMBER_BYTES, MEMBERS_MAX);
     ensure(this.#members.length > 0, "a set has at least one validator");
   }
 
-  /** `anchorAndSeed` is those two fields, encoded. Each member is a key and then a stake. */
-  static of(era: number, anchorAndSeed: Uint8Array, members: Uint8Array[]): Validators {
-    return new Validators(concatBytes(uint64(BigInt(era)), anchorAndSeed, uint32(SET_FIXED_BYTES), ...members));
+  /** `terms` is the anchor, the seed and the version, encoded. Each member is a key and then a stake. */
+  static of(era: number, terms: Uint8Array, members: Uint8Array[]): Validators {
+    return new Validators(concatBytes(uint64(BigInt(era)), terms, uint32(SET_FIXED_BYTES), ...members));
   }
 
   get hash(): string {
@@ -49,7 +52,7 @@ export class Validators {
   }
 
   /** Returns the next era's set, from a difference. It means nothing until its hash has been vouched for. */
-  changed(anchorAndSeed: Uint8Array, left: Uint8Array, joined: Uint8Array): Validators {
+  changed(terms: Uint8Array, left: Uint8Array, joined: Uint8Array): Validators {
     const hasLeft = this.#bitmap(left, "those who left");
     const members = this.#members.filter((_, i) => !hasLeft(i));
     const joiners = list(joined, 4 + MEMBER_BYTES, MEMBERS_MAX);
@@ -60,7 +63,7 @@ export class Validators {
       members.splice(place, 0, joiner.subarray(4));
       last = place;
     }
-    const next = Validators.of(this.era + 1, anchorAndSeed, members);
+    const next = Validators.of(this.era + 1, terms, members);
     // Reading a key is most of the work, and few keys change, so the sets share what has been read.
     if (this.#points.size <= 2 * members.length) next.#points = this.#points;
     // No key of the next set is read before it has been vouched for.

@@ -1,0 +1,24 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+)
+
+// ErrNewerRules is a [Verifier]'s answer to whatever belongs to an era whose rules this program does not
+// know (rule 18, "Versions"). It is no fault of the sender's.
+var ErrNewerRules = errors.New("the era has newer rules than this program")
+
+// tooOld says why the node has stopped, if the era that it has reached has rules that it does not know.
+//
+// By then it has done all that was asked of it: an era's rules begin with its first block, and the last
+// era's closing finalization is signed under the old ones. It takes no block or vote of the new era, so
+// there is nothing that it could fork from, and a newer program goes on from the same disk.
+func (c *Core) tooOld() string {
+	set := c.verifier.Newest()
+	if set.Version <= c.config.KnownVersion {
+		return ""
+	}
+	return fmt.Sprintf("the network's rules are %s from era %d on, and this program knows only %s; "+
+		"install a newer release and start it on the same home", set.Version, set.Era, c.config.KnownVersion)
+}

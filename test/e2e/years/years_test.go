@@ -1,0 +1,28 @@
+//go:build e2e
+
+// Package years plays the consensus simulator's long stories, which are too slow for the unit tests.
+package years
+
+import (
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/sim/consensus"
+)
+
+func TestEachStoryKeepsEveryPromiseAndItsControlBreaksOne(t *testing.T) {
+	broken := map[string]string{"vanish": "live", "partition": "final", "censor": "present", "storm": "present"}
+	for _, story := range consensus.Stories() {
+		t.Run(story, func(t *testing.T) {
+			t.Parallel()
+			years := consensus.Years{Seed: 1, Story: story, Attack: "fork"}
+			if outcome, err := consensus.PlayYears(years); err != nil || outcome.Broken != nil {
+				t.Fatalf("%v, %v", outcome.Broken, err)
+			}
+			years.Control = true
+			outcome, err := consensus.PlayYears(years)
+			if err != nil || outcome.Broken == nil || outcome.Broken.Promise != broken[story] {
+				t.Errorf("the control must break %q: %v, %v", broken[story], outcome.Broken, err)
+			}
+		})
+	}
+}
