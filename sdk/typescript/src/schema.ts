@@ -565,6 +565,8 @@ export interface components {
              * @description By the clock.
              */
             slot: number;
+            /** @description Left out of the set for its silence, and so no part of total_stake. */
+            suspended_stake: string;
             /** @description Why it is not at the beacon chain's head. */
             syncing?: string;
             total_stake: string;
@@ -927,6 +929,8 @@ export interface components {
             stage: "queued" | "joining" | "active" | "exiting" | "leaving" | "left";
             /** @description 0 once slashed. */
             stake: string;
+            /** @description Left out of the set until it shows life again. It loses nothing. */
+            suspended: boolean;
         } & {
             [key: string]: unknown;
         };
