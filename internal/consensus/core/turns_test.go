@@ -247,6 +247,7 @@ func TestAnOpenerThatCarriesAnotherChainsNotarizationIsNotAdmitted(t *testing.T)
 // Nodes' windows can be seconds apart, as when they start at different times.
 func TestABackupThatIsNotDueHereDoesNotKeepTheFirstRankFromProposing(t *testing.T) {
 	b := newBench(t)
+	b.core.config.Keys = nil // Or, if the first rank is ours, it would propose before the backup has come.
 	x := b.opener(b.genesis, 1)
 	backup := b.early(x, orphanRanksMax)
 	b.atTurn(backup.Header.Turn())
