@@ -46,7 +46,7 @@ var rules = []struct {
 		[]string{
 			"internal/consensus/core", "internal/consensus/registry", "internal/consensus/aggregation/directory",
 			"internal/execution/headers", "internal/execution/txgossip/plumtree", "internal/handoff",
-			"internal/execution/chain/blocktree", "internal/readiness",
+			"internal/execution/chain/blocktree", "internal/execution/catchup/planner", "internal/readiness",
 		},
 		[]string{"time", "net", "os", "context", "sync", "math/rand", "crypto/rand", "log", "internal/platform", "internal/engineapi"},
 	},

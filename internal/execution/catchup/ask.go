@@ -13,6 +13,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/catchup/planner"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
 	"github.com/larchmont-pay/larchmont/internal/platform/hedged"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
@@ -34,7 +35,7 @@ var (
 	// errLacking is one peer's honest failure to supply something.
 	errLacking = errors.New("the peer does not hold it")
 	// errUnavailable means that every peer has been asked in vain.
-	errUnavailable = errors.New("no peer could supply it")
+	errUnavailable = planner.ErrUnavailable
 )
 
 // A hint says whom to ask first.
@@ -45,30 +46,35 @@ type hint struct {
 	only bool
 }
 
+func (h hint) first(peer p2p.PeerID) hint {
+	h.peer = peer
+	return h
+}
+
 // sources spreads requests over peers. It keeps its accounts by subnet, so a new identity gains nothing.
 type sources struct {
 	host  *p2p.Host
 	peers *peers.Set
 
 	mu      sync.Mutex
-	asked   map[source]int // Requests in flight.
-	benched *simplelru.LRU[source, time.Time]
-	broken  *simplelru.LRU[source, int] // Offers of snapshots that nobody then served.
+	asked   map[planner.Source]int // Requests in flight.
+	benched *simplelru.LRU[planner.Source, time.Time]
+	broken  *simplelru.LRU[planner.Source, int] // Offers of snapshots that nobody then served.
 }
 
 func newSources(host *p2p.Host, set *peers.Set) *sources {
-	benched, _ := simplelru.NewLRU[source, time.Time](sourcesMax, nil) // Fails only on a size below 1.
-	broken, _ := simplelru.NewLRU[source, int](sourcesMax, nil)
-	return &sources{host: host, peers: set, asked: map[source]int{}, benched: benched, broken: broken}
+	benched, _ := simplelru.NewLRU[planner.Source, time.Time](sourcesMax, nil) // Fails only on a size below 1.
+	broken, _ := simplelru.NewLRU[planner.Source, int](sourcesMax, nil)
+	return &sources{host: host, peers: set, asked: map[planner.Source]int{}, benched: benched, broken: broken}
 }
 
 // credit is the weight of a source's offer of a snapshot. It halves with each that was not kept, so
 // however many subnets lie, the offer of those that tell the truth is soon the one that is tried.
-func (s *sources) credit(from source) float64 {
+func (s *sources) credit(from planner.Source) float64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	broken, _ := s.broken.Peek(from)
-	if from.chosen {
+	if from.Chosen {
 		broken -= chosenCreditDoublings
 	}
 	return math.Ldexp(1, -min(broken, 1000)) // It never rounds to zero.
@@ -117,7 +123,7 @@ func (s *sources) take(h hint, tried map[p2p.PeerID]bool) (peers.Peer, bool) {
 	return best, true
 }
 
-func (s *sources) release(from source, stalled bool) {
+func (s *sources) release(from planner.Source, stalled bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.asked[from]--; s.asked[from] == 0 {
@@ -177,39 +183,4 @@ func ask[Response any](
 		case <-time.After(busyRetry):
 		}
 	}
-}
-
-// pipelineDepth results may be on their way, or waiting, while one is used.
-const pipelineDepth = 8
-
-// pipeline fetches count items side by side, and uses them in order.
-func pipeline[T any](ctx context.Context, count int, fetch func(context.Context, int) (T, error), use func(T) error) error {
-	type outcome struct {
-		item T
-		err  error
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	var fetchers sync.WaitGroup
-	defer fetchers.Wait()
-	defer cancel()
-	var queue []chan outcome
-	for used := range count {
-		for len(queue) < min(pipelineDepth, count-used) {
-			i, result := used+len(queue), make(chan outcome, 1)
-			queue = append(queue, result)
-			fetchers.Go(func() {
-				item, err := fetch(ctx, i)
-				result <- outcome{item, err}
-			})
-		}
-		next := <-queue[0]
-		queue = queue[1:]
-		if err := cmp.Or(next.err, ctx.Err()); err != nil {
-			return err
-		}
-		if err := use(next.item); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/catchup/planner"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/execution/headers"
@@ -15,6 +16,17 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
+
+// freeHeaders makes a chain of difficulty one on a header, which takes no hashing. It is oldest first.
+func freeHeaders(parent ledger.Header, count int) []ledger.Header {
+	line := make([]ledger.Header, count)
+	for i := range line {
+		parent.Parent, parent.Height, parent.TimeMs = parent.Hash(), parent.Height+1, parent.TimeMs+1000
+		parent.Difficulty, parent.TotalWork = 1, parent.TotalWork+1
+		line[i] = parent
+	}
+	return line
+}
 
 // cheapen spends timestamps on bringing the difficulty down to one, which costs 2.3 blocks' work.
 func cheapen(node *chaintest.Node, parent *ledger.Block) *ledger.Block {
@@ -32,7 +44,7 @@ func clockAt(nowMs *atomic.Uint64) func(*chain.Config) {
 }
 
 func (e *engine) pursueOnce(block *ledger.Block, claimant *engine) error {
-	return e.syncer.pursue(e.t.Context(), lead{Ref: block.Header.Ref(), claimant: claimant.host.ID()})
+	return e.syncer.pursue(e.t.Context(), planner.Lead{Ref: block.Header.Ref(), Claimant: string(claimant.host.ID())})
 }
 
 func TestStrangersWithEndlessHeadersNeitherKeepANodeStaleNorMakeItServe(t *testing.T) {
@@ -40,7 +52,7 @@ func TestStrangersWithEndlessHeadersNeitherKeepANodeStaleNorMakeItServe(t *testi
 	network := chaintest.NewNetwork(t)
 	ahead, victim := network.Node(nil), start(t, network.Node(nil))
 	best := chaintest.Last(history(ahead, headersMax+200, 0))
-	const walkers = 4
+	const walkers, firstWalkStep = 4, 64
 	var asked atomic.Int32
 	for i := range uint64(walkers) {
 		line := freeHeaders(ledger.Header{Height: 1 << 40, TimeMs: i, TotalWork: 1 << 50}, firstWalkStep)
@@ -154,7 +166,7 @@ func TestWorkThatIsDatedAheadCountsForNothingAndBringsNoForkIn(t *testing.T) {
 	nowMs.Store(cheap.Header.TimeMs)
 	victim := prepare(t, replay(network.Node(nil, clockAt(&nowMs)), blocks), Config{}, attacker.startServing()).startServing()
 	victim.awaitPeers(1)
-	var ahead *datedAhead
+	var ahead *planner.DatedAheadError
 	if err := victim.pursueOnce(early, attacker); !errors.As(err, &ahead) || victim.Has(cheap.Header.Hash()) {
 		t.Fatalf("error %v, and the fork is stored: %t", err, victim.Has(cheap.Header.Hash()))
 	}
@@ -175,24 +187,16 @@ func TestALightForkThatIsDrippedDoesNotKeepANodeFromTheRealChain(t *testing.T) {
 		}
 		return new(blockList), nil
 	})
-	source := prepare(t, honest, Config{}).startServing()
-	victim := prepare(t, network.Node(nil), Config{}, attacker.startServing(), source).startServing()
-	victim.awaitPeers(2)
-	ended := make(chan error, 1)
-	go func() { ended <- victim.pursueOnce(cheap, attacker) }()
+	victim := start(t, network.Node(nil), attacker.startServing())
 	p2ptest.Await(t, "it is fetching", func() bool { return victim.syncer.Progress().Doing != "" })
-	if err := victim.pursueOnce(best, source); err != nil {
-		t.Fatal(err)
-	}
-	victim.WantHead(best)
-	if err := <-ended; !errors.Is(err, errOvertaken) {
-		t.Errorf("the fetch of the light fork ended with %v", err)
-	}
+	prepare(t, honest, Config{}, victim).startServing()
+	victim.awaitHead(best)
+	p2ptest.Await(t, "it has given up the light fork", func() bool { return victim.syncer.Progress().Doing == "" })
 }
 
 func TestARivalOnALongForkIsFetchedOnlyOnceAProposerBuildsOnIt(t *testing.T) {
 	t.Parallel()
-	const height = rivalBlocksMax + 2
+	const height = headersMax + 2
 	network, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(height)
 	maker, node := prepare(t, network.Node(settings), Config{}), prepare(t, network.Node(settings), Config{})
 	rival := chaintest.Last(history(maker.Node, height, 0))
@@ -202,10 +206,10 @@ func TestARivalOnALongForkIsFetchedOnlyOnceAProposerBuildsOnIt(t *testing.T) {
 	}
 	victim := prepare(t, node.Node, Config{}, maker.startServing()).startServing()
 	victim.awaitPeers(1)
-	if err := victim.pursueOnce(rival, maker); !errors.Is(err, errDearRival) || victim.Has(maker.HashAt(1)) {
+	if err := victim.pursueOnce(rival, maker); !errors.Is(err, planner.ErrDearRival) || victim.Has(maker.HashAt(1)) {
 		t.Fatalf("unasked: %v", err)
 	}
-	if err := victim.syncer.pursue(t.Context(), lead{Ref: ledger.Ref{Hash: rival.Header.Hash()}}); err != nil {
+	if err := victim.syncer.pursue(t.Context(), planner.Lead{Ref: ledger.Ref{Hash: rival.Header.Hash()}}); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := victim.WorkBlock(rival.Header.Hash()); err != nil {
@@ -228,7 +232,6 @@ func TestAPeerThatNamesAWorkBlockOnAPayloadIsBannedAndNothingIsFetched(t *testin
 	if !errors.Is(err, headers.ErrInvalid) || victim.Has(blocks[2].Header.Hash()) {
 		t.Fatal(err)
 	}
-	newFollower(victim.syncer).conclude(&pursuit{lead: lead{claimant: liar.host.ID()}, cancel: func() {}, err: err})
 	if !victim.host.Banned(liar.host.ID()) {
 		t.Error("it is not banned")
 	}
@@ -277,7 +280,7 @@ func TestTerminalBlocksThatAreDatedAheadOrWithheldBringInNoMoreThanTheLimit(t *t
 	early := maker.Make(ledger.KindWork, maker.Mine(cheapen(maker, blocks[16])), 365*24*ledger.LifetimeMaxMs)
 	server := prepare(t, maker, Config{}, victim).startServing()
 	victim.awaitPeers(2)
-	var ahead *datedAhead
+	var ahead *planner.DatedAheadError
 	if err := victim.pursueOnce(early, server); !errors.As(err, &ahead) || victim.Has(early.Header.Parent) {
 		t.Errorf("a terminal block that is a year ahead: %v", err)
 	}

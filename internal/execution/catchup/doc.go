@@ -10,8 +10,9 @@
 // while earlier ones are executed; that runs through the terminal block like any other. Payloads
 // under a finalized one are applied many at a time: see [chain.Chain.ImportFinal].
 //
-// Two decisions are pure. The type turns says which pursuit may use the line, and the type standing
-// says whether a mined block may be called the head.
+// The decisions are pure. Package planner says which headers and blocks to ask for, and the type pursuer
+// does as it says. The type standing says whether a mined block may be called the head, and the type
+// syncMode when to take a snapshot.
 //
 // Further behind than that, the engine takes a snapshot of the accounts, and the
 // hour of blocks before it.
@@ -23,7 +24,7 @@
 //     payload is fetched unless a finalized one descends from it.
 //   - A node that has just started, or lost all its peers, says syncing until it has evidence
 //     that it is up to date.
-//   - No pursuit keeps a turn that a better one needs, and no miner waits for any.
+//   - No chain that is withheld or dripped stops the fetch of another, and no miner waits for any.
 //   - A peer that lies is banned, and one that stalls or leaves is worked around.
 //   - Blocks and chunks in memory are bounded however far behind the node is, and
 //     what has been stored is not fetched again after a crash.

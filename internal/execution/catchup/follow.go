@@ -3,13 +3,11 @@ package catchup
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
-	"github.com/larchmont-pay/larchmont/internal/execution/headers"
+	"github.com/larchmont-pay/larchmont/internal/execution/catchup/planner"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
@@ -17,39 +15,16 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-const (
-	// pursuitsPerSourceMax keeps one subnet's inventions from displacing the others' leads.
-	pursuitsPerSourceMax = 4
-	// refusedRetryAfter is short enough to notice that the settings have changed.
-	refusedRetryAfter = 10 * time.Second
-	// crowdedRetryAfter spaces the attempts of walks that may be long, and are not needed now.
-	crowdedRetryAfter = 5 * time.Second
-	// forsakenAfter gives peers time to take a head, before its lack is held against it.
-	forsakenAfter = 2 * time.Second
-)
+// forsakenAfter gives peers time to take a head, before its lack is held against it.
+const forsakenAfter = 2 * time.Second
 
-// A source is who a lead comes from, as far as that is costly to fake. The zero source is the node itself.
-type source struct {
-	subnet p2p.Subnet
-	chosen bool
+func sourceOf(p *peers.Peer) planner.Source {
+	return planner.Source{Subnet: p.Subnet.String(), Chosen: p.Chosen}
 }
 
-func sourceOf(p *peers.Peer) source { return source{p.Subnet, p.Chosen} }
-
-// A quarry is what a pursuit is after. A block that the node itself wants is pursued apart from any
-// peer's claim to it, so that no peer can hold it up.
-type quarry struct {
-	block   wire.Hash
-	claimed bool
-}
-
-// A follower decides which leads to pursue. Only [Syncer.Run] uses it.
+// A follower pursues the leads that peers and the chain give, and judges the head by them. Only [Syncer.Run] uses it.
 type follower struct {
-	*Syncer
-	pursuits map[quarry]*pursuit
-	ended    chan *pursuit
-	retryAt  map[quarry]time.Time
-	restAt   map[source]time.Time // When each may name another block.
+	*pursuer
 	early    map[p2p.PeerID]ledger.Header
 	unproved map[p2p.PeerID]bool
 	standing standing
@@ -57,125 +32,49 @@ type follower struct {
 	forsakenSince time.Time
 }
 
-type pursuit struct {
-	lead
-	source source
-	// relayed says that the claimant only passed the block on, which it may do without having executed it.
-	relayed bool
-	cancel  context.CancelFunc
-	err     error // Set before it is sent on ended.
-}
-
-func (p *pursuit) quarry() quarry { return quarry{p.Hash, p.claimant != ""} }
-
 func newFollower(s *Syncer) *follower {
-	return &follower{
-		Syncer: s, pursuits: map[quarry]*pursuit{}, ended: make(chan *pursuit),
-		retryAt: map[quarry]time.Time{}, restAt: map[source]time.Time{},
-		early: map[p2p.PeerID]ledger.Header{}, unproved: map[p2p.PeerID]bool{},
-	}
+	return &follower{pursuer: newPursuer(s), early: map[p2p.PeerID]ledger.Header{}, unproved: map[p2p.PeerID]bool{}}
 }
 
 // leads lists what might be worth fetching.
-func (f *follower) leads(all []peers.Peer, wanted []wire.Hash) (leads []pursuit) {
+func (f *follower) leads(all []peers.Peer, wanted []wire.Hash) (leads planner.Leads) {
 	at, rule, digest := f.chain.Status(), f.chain.Rule(), f.peers.Digest()
 	for _, hash := range wanted {
-		leads = append(leads, pursuit{lead: lead{Ref: ledger.Ref{Hash: hash}}})
+		leads = append(leads, planner.Lead{Ref: ledger.Ref{Hash: hash}})
 	}
 	if at.Phase == handoff.PhaseStaked {
 		return leads
 	}
 	for _, p := range all {
-		add := func(ref ledger.Ref) { leads = append(leads, pursuit{lead: lead{ref, p.ID}, source: sourceOf(&p)}) }
+		add := func(ref ledger.Ref, relayed bool) {
+			leads = append(leads, planner.Lead{Ref: ref, Claimant: string(p.ID), Source: sourceOf(&p), Relayed: relayed})
+		}
 		if at.Phase == handoff.PhaseWork && rule.Counted(p.Work) > rule.Counted(at.Head.TotalWork) {
-			add(p.LastWork)
+			add(p.LastWork, false)
 		}
 		if p.Digest == digest {
 			for _, hash := range p.Terminals {
-				add(ledger.Ref{Hash: hash})
+				add(ledger.Ref{Hash: hash}, false)
 			}
 		}
 		if !p.Orphan.Hash.IsZero() {
-			leads = append(leads, pursuit{lead: lead{p.Orphan, p.ID}, source: sourceOf(&p), relayed: true})
+			add(p.Orphan, true)
 		}
 	}
 	return leads
 }
 
-func (f *follower) follow(ctx context.Context, all []peers.Peer, wanted []wire.Hash) {
-	now := time.Now()
-	maps.DeleteFunc(f.retryAt, func(_ quarry, at time.Time) bool { return now.After(at) })
-	maps.DeleteFunc(f.restAt, func(_ source, at time.Time) bool { return now.After(at) })
-	running := map[source]int{}
-	for _, p := range f.pursuits {
-		running[p.source]++
-		if p.claimant == "" && !slices.Contains(wanted, p.Hash) && !f.arbiter.fetching(p.Hash) {
-			p.cancel() // The chain bounds what is wanted, so this bounds the node's own pursuits.
+// follow takes a step, and notes what each pursuit that has ended showed about its claimant.
+func (f *follower) follow(ctx context.Context, event planner.Event) {
+	for _, end := range f.step(ctx, event) {
+		claimant := p2p.PeerID(end.Claimant)
+		f.unproved[claimant] = errors.Is(end.Err, errUnavailable) || errors.Is(end.Err, planner.ErrTooFar)
+		if early, is := errors.AsType[*planner.DatedAheadError](end.Err); is {
+			f.early[claimant] = *early.Chain.Claimed()
 		}
-	}
-	for _, p := range f.leads(all, wanted) {
-		_, tried := f.retryAt[p.quarry()]
-		_, resting := f.restAt[p.source]
-		full := p.claimant != "" && (resting || running[p.source] >= pursuitsPerSourceMax)
-		if f.pursuits[p.quarry()] != nil || tried || full || !f.lacks(p.Hash) {
-			continue
+		if end.Err != nil {
+			f.log.Debug("gave up on a block", "block", end.Hash.Short(), "peer", claimant, "reason", end.Err)
 		}
-		running[p.source]++
-		ctx, cancel := context.WithCancel(ctx)
-		p.cancel, f.pursuits[p.quarry()] = cancel, &p
-		go func() {
-			if f.peers.AwaitGossip(ctx, p.Hash); f.lacks(p.Hash) {
-				p.err = f.pursue(ctx, p.lead)
-			}
-			f.ended <- &p
-		}()
-	}
-}
-
-// lacks is also true of a block that is stored and should be the head, but was dated ahead when last judged.
-func (f *follower) lacks(block wire.Hash) bool {
-	header, stored := f.chain.Header(block)
-	return !stored || header.Kind == ledger.KindWork && f.outweighsHead(&header)
-}
-
-func (f *follower) conclude(p *pursuit) {
-	p.cancel()
-	delete(f.pursuits, p.quarry())
-	now, err := time.Now(), p.err
-	f.retryAt[p.quarry()] = now.Add(retryAfter)
-	f.unproved[p.claimant] = errors.Is(err, errUnavailable) || errors.Is(err, errTooFar)
-	if err == nil {
-		return
-	}
-	f.log.Debug("gave up on a block", "block", p.Hash.Short(), "peer", p.claimant, "reason", err)
-	var early *datedAhead
-	invalid := errors.Is(err, blocktree.ErrInvalid) || errors.Is(err, headers.ErrInvalid)
-	switch {
-	case errors.As(err, &early) && p.claimant != "":
-		f.early[p.claimant] = *early.chain.Claimed()
-		if early.chain.Claimed().Height > early.chain.Tip().Height+firstWalkStep {
-			f.restAt[p.source] = now.Add(crowdedRetryAfter) // Each new block would have all those walked again.
-		}
-	case errors.Is(err, errCrowded):
-		f.retryAt[p.quarry()] = now.Add(crowdedRetryAfter)
-	case errors.Is(err, errUnavailable):
-		f.restAt[p.source] = now.Add(retryAfter) // Every peer may have been asked for its invention.
-	case invalid || isRefusal(err) || errors.Is(err, errTooFar),
-		errors.Is(err, errDearRival) || errors.Is(err, errUnsigned):
-		f.retryAt[p.quarry()] = now.Add(refusedRetryAfter)
-	}
-	if invalid && p.claimant != "" && (!p.relayed || errors.Is(err, headers.ErrInvalid)) {
-		f.config.Host.Ban(p.claimant, fmt.Errorf("it vouched for an invalid chain: %w", err))
-	}
-}
-
-// stop ends every pursuit, and waits for them.
-func (f *follower) stop() {
-	for _, p := range f.pursuits {
-		p.cancel()
-	}
-	for len(f.pursuits) > 0 {
-		f.conclude(<-f.ended)
 	}
 }
 
@@ -190,7 +89,7 @@ func (f *follower) doubt(all []peers.Peer) string {
 		now: time.Now(), nowMs: f.chain.Clock().NowMs(), dueMs: f.chain.DueMs(), rule: f.chain.Rule(),
 		blockTimeMs: f.chain.Genesis().BlockTimeMs, peers: all, early: f.early, unproved: f.unproved,
 	}
-	if proved := f.arbiter.heaviest(); proved != nil {
+	if proved, _ := f.planner.Leader(); proved != nil {
 		v.proved = proved.Tip()
 	}
 	v.head = f.chain.Head()

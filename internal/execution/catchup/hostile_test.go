@@ -3,13 +3,15 @@ package catchup
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/catchup/planner"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/execution/peers"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 func TestALiarCannotHaveACheapForkStored(t *testing.T) {
@@ -26,7 +28,7 @@ func TestALiarCannotHaveACheapForkStored(t *testing.T) {
 		"as it is":            cheap[2].Header.Ref(),
 		"under a false total": {Height: 63, Hash: boast.Header.Hash()},
 	} {
-		err := victim.syncer.pursue(t.Context(), lead{Ref: ref, claimant: liar.host.ID()})
+		err := victim.syncer.pursue(t.Context(), planner.Lead{Ref: ref, Claimant: string(liar.host.ID())})
 		if stored := victim.Has(cheap[0].Header.Hash()); err == nil || stored {
 			t.Errorf("%s: error %v, stored: %t", name, err, stored)
 		}
@@ -35,31 +37,24 @@ func TestALiarCannotHaveACheapForkStored(t *testing.T) {
 
 func TestOnePeersStalledLeadsDoNotKeepANodeFromAnothersChain(t *testing.T) {
 	t.Parallel()
-	network := chaintest.NewNetwork(t)
-	staller, honest := prepare(t, network.Node(nil), Config{}), prepare(t, network.Node(nil), Config{})
-	bait := staller.Extend(ledger.KindWork, staller.GenesisBlock(), 30)
+	network, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(100)
+	victim, honest := start(t, network.Node(settings)), network.Node(settings)
 	best := chaintest.Last(honest.Extend(ledger.KindWork, honest.GenesisBlock(), 40))
-	var placed atomic.Int32 // Pursuits that are stalled, or were turned away.
-	tamper(staller, "headers/1", func(ctx context.Context, _ *span) (*headerList, error) {
-		placed.Add(1)
-		<-ctx.Done()
-		return nil, ctx.Err()
-	})
-	victim := prepare(t, network.Node(nil), Config{}, staller.startServing(), honest.startServing()).startServing()
-	victim.awaitPeers(2)
-	var pursuits sync.WaitGroup
-	t.Cleanup(pursuits.Wait)
-	for _, block := range bait[len(bait)-pursuitsPerSourceMax:] {
-		pursuits.Go(func() {
-			_ = victim.syncer.pursue(t.Context(), lead{Ref: block.Header.Ref(), claimant: staller.host.ID()})
-			placed.Add(1)
+	bait := peers.Status{Digest: victim.peers.Digest()}
+	for i := range byte(8) {
+		bait.Terminals = append(bait.Terminals, wire.Hash{i + 1})
+	}
+	var stalled atomic.Int32
+	stranger(t, victim, bait, func(e *engine) {
+		tamper(e, "headers/1", func(ctx context.Context, _ *span) (*headerList, error) {
+			stalled.Add(1)
+			<-ctx.Done()
+			return nil, ctx.Err()
 		})
-	}
-	p2ptest.Await(t, "the bait is taken", func() bool { return placed.Load() >= pursuitsPerSourceMax })
-	if err := victim.syncer.pursue(t.Context(), lead{Ref: best.Header.Ref(), claimant: honest.host.ID()}); err != nil {
-		t.Fatal(err)
-	}
-	victim.WantHead(best)
+	})
+	p2ptest.Await(t, "the bait is taken", func() bool { return stalled.Load() >= 4 })
+	prepare(t, honest, Config{}, victim).startServing()
+	victim.awaitHead(best)
 }
 
 func TestAWithheldChainCountsOnlyUntilItIsOvertaken(t *testing.T) {
@@ -77,11 +72,11 @@ func TestAWithheldChainCountsOnlyUntilItIsOvertaken(t *testing.T) {
 	victim.awaitPeers(1)
 	ended := make(chan error, 1)
 	go func() {
-		ended <- victim.syncer.pursue(t.Context(), lead{Ref: hidden.Header.Ref(), claimant: withholder.host.ID()})
+		ended <- victim.syncer.pursue(t.Context(), planner.Lead{Ref: hidden.Header.Ref(), Claimant: string(withholder.host.ID())})
 	}()
 	p2ptest.Await(t, "it is fetching", func() bool { return victim.syncer.Progress().Doing != "" })
 	victim.Extend(ledger.KindWork, victim.GenesisBlock(), 21)
-	if err := <-ended; !errors.Is(err, errOvertaken) || victim.syncer.Progress().Doing != "" {
+	if err := <-ended; !errors.Is(err, planner.ErrOvertaken) || victim.syncer.Progress().Doing != "" {
 		t.Fatalf("the fetch ended with %v", err)
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/catchup/planner"
 )
 
 const progressLogEvery = 5 * time.Second
@@ -56,6 +58,8 @@ type stage struct {
 	// resumedAt was done before this stage began, and says nothing of its pace.
 	resumedAt uint64
 	started   bool
+	// fromHeight is where a fetch of blocks whose tip moves began.
+	fromHeight uint64
 }
 
 func (t *tracker) begin(doing string, unit Unit, total uint64) *stage {
@@ -64,7 +68,7 @@ func (t *tracker) begin(doing string, unit Unit, total uint64) *stage {
 	t.mu.Lock()
 	t.current = s
 	t.mu.Unlock()
-	if total == 0 || total > shortGapMax {
+	if total == 0 || total > planner.ShortGapMax {
 		t.log.Info("catching up", "progress", s.progress.String())
 	}
 	t.onChange()
@@ -87,6 +91,27 @@ func (s *stage) advance(more uint64) {
 	}
 }
 
+// aim moves a fetch of blocks on: it has those up to one height, and is to end at another.
+func (s *stage) aim(doing string, heldHeight, endHeight uint64) {
+	if s == nil {
+		return
+	}
+	if !s.started || heldHeight < s.fromHeight {
+		s.fromHeight = heldHeight
+	}
+	s.tracker.mu.Lock()
+	s.progress.Doing = doing
+	s.tracker.mu.Unlock()
+	s.set(heldHeight-s.fromHeight, endHeight-s.fromHeight)
+}
+
+// reach completes a fetch of blocks, if it was to end at that height or below.
+func (s *stage) reach(height uint64) {
+	if s != nil && height >= s.fromHeight+s.progress.Total {
+		s.set(s.progress.Total, s.progress.Total)
+	}
+}
+
 func (s *stage) set(done, total uint64) {
 	s.tracker.mu.Lock()
 	defer s.tracker.mu.Unlock()
@@ -105,12 +130,15 @@ func (s *stage) set(done, total uint64) {
 }
 
 func (s *stage) end() {
+	if s == nil {
+		return
+	}
 	s.tracker.mu.Lock()
 	if s.tracker.current == s {
 		s.tracker.current = nil
 	}
 	s.tracker.mu.Unlock()
-	if p := s.progress; p.Done == p.Total && p.Total > shortGapMax {
+	if p := s.progress; p.Done == p.Total && p.Total > planner.ShortGapMax {
 		s.tracker.log.Info("finished "+p.Doing, string(p.Unit), p.Total, "took", time.Since(s.began).Round(time.Millisecond))
 	}
 	s.tracker.onChange()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/catchup/planner"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/snapshot"
 	"github.com/larchmont-pay/larchmont/internal/execution/headers"
@@ -16,9 +17,9 @@ import (
 
 const (
 	headersMax = headers.SegmentMax
-	blocksMax  = 64
+	blocksMax  = planner.LegBlocksMax
 	// An answer ends with the block that brings it to answerTransfers.
-	answerTransfers = 8192
+	answerTransfers = planner.LegTransfersMax
 
 	// chunksServedMax share the host's pace, and at the slowest still end before a request times out.
 	chunksServedMax = 8
@@ -36,10 +37,7 @@ const (
 )
 
 // A span is a block and its ancestors, Count in all. They are sent newest first.
-type span struct {
-	Newest wire.Hash
-	Count  uint32
-}
+type span = headers.Segment
 
 type headerList struct {
 	Headers []ledger.Header `ssz-max:"1024"`

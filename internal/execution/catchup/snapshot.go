@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/catchup/planner"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/snapshot"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
@@ -93,7 +95,7 @@ func (s *Syncer) chooseSnapshot(ctx context.Context, trusted *ledger.Header) (*l
 		depthMax = resumeDepthMax
 	}
 	type offerer struct {
-		source
+		planner.Source
 		block ledger.Ref
 	}
 	offers, counted, depth := map[ledger.Ref]float64{}, map[offerer]bool{}, uint64(0)
@@ -103,7 +105,7 @@ func (s *Syncer) chooseSnapshot(ctx context.Context, trusted *ledger.Header) (*l
 			near := tip < offer.Height && offer.Height <= trusted.Height && trusted.Height-offer.Height < depthMax
 			if by := (offerer{sourceOf(&p), offer}); near && !counted[by] {
 				counted[by] = true
-				offers[offer] += s.sources.credit(by.source)
+				offers[offer] += s.sources.credit(by.Source)
 				depth = max(depth, trusted.Height-offer.Height+1)
 			}
 		}
@@ -229,4 +231,39 @@ func (s *Syncer) backfill(ctx context.Context, newest, oldest uint64) error {
 		report.advance(uint64(len(blocks)))
 		return nil
 	})
+}
+
+// pipelineDepth results may be on their way, or waiting, while one is used.
+const pipelineDepth = 8
+
+// pipeline fetches count items side by side, and uses them in order.
+func pipeline[T any](ctx context.Context, count int, fetch func(context.Context, int) (T, error), use func(T) error) error {
+	type outcome struct {
+		item T
+		err  error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var fetchers sync.WaitGroup
+	defer fetchers.Wait()
+	defer cancel()
+	var queue []chan outcome
+	for used := range count {
+		for len(queue) < min(pipelineDepth, count-used) {
+			i, result := used+len(queue), make(chan outcome, 1)
+			queue = append(queue, result)
+			fetchers.Go(func() {
+				item, err := fetch(ctx, i)
+				result <- outcome{item, err}
+			})
+		}
+		next := <-queue[0]
+		queue = queue[1:]
+		if err := cmp.Or(next.err, ctx.Err()); err != nil {
+			return err
+		}
+		if err := use(next.item); err != nil {
+			return err
+		}
+	}
+	return nil
 }

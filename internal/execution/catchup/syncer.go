@@ -47,7 +47,6 @@ type Syncer struct {
 	services services
 	sources  *sources
 	progress *tracker
-	arbiter  arbiter
 	// woken has Run look again at once.
 	woken chan struct{}
 }
@@ -66,6 +65,12 @@ func New(config Config) *Syncer {
 
 // Progress describes the long fetch that is under way, if there is one.
 func (s *Syncer) Progress() Progress { return s.progress.read() }
+
+// Fetching reports whether the node is syncing, and has much to fetch. A peer cannot bring that about by showing
+// headers, unless they are enough to stop the node from serving.
+func (s *Syncer) Fetching() bool {
+	return s.Progress().Doing != "" && !s.chain.Status().Syncing.IsZero()
+}
 
 func (s *Syncer) wake() {
 	select {
@@ -102,8 +107,12 @@ func (s *Syncer) Run(ctx context.Context) error {
 	defer duties.stop()
 	ticker := time.NewTicker(lookEvery)
 	defer ticker.Stop()
+	var resting <-chan time.Time
 	for {
-		changed := s.chain.Changed()
+		var changed <-chan struct{}
+		if resting == nil {
+			changed = s.chain.Changed()
+		}
 		all, wanted := s.peers.All(), s.chain.Wanted()
 		switch duty := duties.next(&wanted); {
 		case duty == nil:
@@ -111,7 +120,7 @@ func (s *Syncer) Run(ctx context.Context) error {
 			if err := duties.finish(); err != nil {
 				return err
 			}
-			follower.follow(ctx, all, wanted.Blocks)
+			follower.follow(ctx, follower.leads(all, wanted.Blocks))
 		case duties.done == nil && len(all) > 0:
 			follower.stop()
 			duties.start(ctx, duty)
@@ -126,14 +135,16 @@ func (s *Syncer) Run(ctx context.Context) error {
 			return nil
 		case <-duties.done:
 			duties.stop()
-		case end := <-follower.ended:
-			follower.conclude(end)
+		case done := <-follower.done:
+			follower.follow(ctx, done)
 		case <-s.peers.Changed():
 		case <-s.woken:
 		case <-ticker.C:
 			s.config.Host.RaiseBulkPace(growth(s.chain))
 		case <-changed:
-			time.Sleep(lookGap)
+			resting = time.After(lookGap)
+		case <-resting:
+			resting = nil
 		}
 	}
 }

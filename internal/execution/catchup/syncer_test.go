@@ -7,12 +7,11 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/catchup/planner"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
-	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/snapshot"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
-	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -122,20 +121,13 @@ func TestAPeerThatGossipsABlockWithoutItsWorkIsBanned(t *testing.T) {
 }
 
 // Blocks are passed on before they are executed, so one invalid block must not set honest nodes against each other.
-func TestAPeerIsBannedForAnInvalidChainOnlyIfItsStatusNamedIt(t *testing.T) {
+func TestOnlyAStatusVouchesForABlock(t *testing.T) {
 	t.Parallel()
-	network := chaintest.NewNetwork(t)
-	f := newFollower(prepare(t, network.Node(nil), Config{}).syncer)
-	for peer, relayed := range map[p2p.PeerID]bool{"relayer": true, "voucher": false} {
-		all := []peers.Peer{{Remote: p2p.Remote{ID: peer}, Orphan: ledger.Ref{Height: 1, Hash: f.chain.ChainID()}}}
-		if !relayed {
-			all[0].LastWork, all[0].Work, all[0].Orphan = all[0].Orphan, 1<<40, ledger.Ref{}
-		}
-		p := f.leads(all, nil)[0]
-		p.cancel, p.err = func() {}, blocktree.ErrInvalid
-		if f.conclude(&p); f.config.Host.Banned(peer) == relayed {
-			t.Errorf("the %s is banned: %t", string(peer), relayed)
-		}
+	f := newFollower(prepare(t, chaintest.NewNetwork(t).Node(nil), Config{}).syncer)
+	block := ledger.Ref{Height: 1, Hash: f.chain.ChainID()}
+	leads := f.leads([]peers.Peer{{Orphan: block}, {Status: peers.Status{LastWork: block, Work: 1 << 40}}}, nil)
+	if len(leads) != 2 || !leads[0].Relayed || leads[1].Relayed {
+		t.Errorf("the leads are %+v", leads)
 	}
 }
 
@@ -227,8 +219,8 @@ func TestPayloadsComeFromPeersOnlyUnderAFinalizedBlockAndAreSparedTheirSignature
 	node.awaitPeers(1)
 
 	// A hostile proposer can name any hash as its terminal block.
-	err := node.syncer.pursue(t.Context(), lead{Ref: ledger.Ref{Hash: last.Header.Hash()}})
-	if stored := node.Has(blocks[3].Header.Hash()); !errors.Is(err, errUnsigned) || stored {
+	err := node.syncer.pursue(t.Context(), planner.Lead{Ref: ledger.Ref{Hash: last.Header.Hash()}})
+	if stored := node.Has(blocks[3].Header.Hash()); !errors.Is(err, planner.ErrUnsigned) || stored {
 		t.Fatalf("without finality: error %v, and stored: %t", err, stored)
 	}
 	node.awaitFinal(last)

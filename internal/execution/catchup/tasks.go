@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/catchup/planner"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/headers"
@@ -130,7 +131,7 @@ func (d *syncTasks) reachFinalized(ctx context.Context, final *ledger.Header) er
 		ctx, cancel = context.WithTimeout(ctx, d.mode.replaySpell())
 		defer cancel()
 	}
-	err := d.reach(ctx, final)
+	err := d.pursue(ctx, planner.Lead{Ref: final.Ref(), Final: final})
 	d.mode.replayed(d.chain.Status().Tip != at.Tip)
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		d.mode.spells++

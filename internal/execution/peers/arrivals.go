@@ -86,9 +86,10 @@ func (as *arrivals) count(at stage) (count int) {
 }
 
 // AwaitGossip lets a block that gossip has in hand reach the chain, so that it is not also fetched whole.
-// It waits a moment for peers, and as long as it takes for this node's own engine.
+// It waits a moment for peers, and as long as it takes for this node's own engine. It does not wait
+// for a block whose parent is unknown, since that block is itself waiting for the fetch.
 func (s *Set) AwaitGossip(ctx context.Context, block wire.Hash) {
-	if a := s.arrivals.find(block, heard); a != nil && s.arrivals.find(block, whole) == nil {
+	if a := s.arrivals.find(block, proved); a != nil && s.arrivals.find(block, whole) == nil {
 		select {
 		case <-ctx.Done():
 		case <-a.over:
