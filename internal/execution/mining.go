@@ -38,9 +38,15 @@ func (m mining) Template(_ context.Context, parent wire.Hash, keep func(wire.Has
 		feeAccount = ledger.BurnAccount // Anyone can sign for the zero address.
 	}
 	nowMs := m.Clock.NowMs()
+	var candidates []ledger.Transfer
+	// A block on a stale head will lose, and the pool is full of what the real chain has mined. An empty one
+	// costs this node and its peers nothing, and still wins if the heavier chain never comes.
+	if !m.syncer.Fetching() {
+		candidates = m.candidates(nowMs, keep)
+	}
 	fillFor := time.Duration(m.network.Genesis.BlockTimeMs) * time.Millisecond / fillsPerBlockTime
 	return m.chain.Build(builder.Request{
-		Kind: ledger.KindWork, Parent: parent, TimeMs: nowMs, FeeAccount: feeAccount, Candidates: m.candidates(nowMs, keep),
+		Kind: ledger.KindWork, Parent: parent, TimeMs: nowMs, FeeAccount: feeAccount, Candidates: candidates,
 		FillUntil: time.Now().Add(fillFor),
 	})
 }

@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	streamName = "transfers/2"
+	streamName = "transfers/3"
 	beatEvery  = plumtree.BeatMs * time.Millisecond
 	sendersMax = 1024
 	// inboxMax new transfers may wait for the pool before senders are slowed.
@@ -33,6 +33,8 @@ const (
 	// legacy node's memory.
 	welcomeMax    = 8192
 	queueBytesMax = 4 << 20
+	// A welcome waits for a newcomer to say whether it is behind, or for welcomeAnywayMs if that word was lost.
+	welcomeAnywayMs = 5000
 	// welcomeRetryMs is how soon a newcomer is thought of again, if its subnet has had its share of the uplink.
 	welcomeRetryMs = 1000
 
@@ -62,7 +64,7 @@ type Config struct {
 	// Mined returns the newest transfers on the node's chain. A legacy node that has just started
 	// cannot tell which of them it took while it was cut off. It may be nil.
 	Mined func(count int) []ledger.Transfer
-	// Behind reports whether the node is fetching a long chain, or has yet to reach the head since it
+	// Behind reports whether the node is syncing and has much to fetch, or has yet to reach the head since it
 	// started. Its line is then kept for blocks. It may be nil.
 	Behind func() bool
 	// NextProposalMs returns when the node next proposes a block, or zero if not soon.
@@ -97,8 +99,9 @@ type Gossip struct {
 }
 
 type sender struct {
-	asksQuiet bool
-	waste     *rate.Limiter
+	// heard is whether it has spoken since it last left. The next two are what it said last.
+	heard, asksQuiet, behind bool
+	waste                    *rate.Limiter
 }
 
 type ownTransfer struct {
@@ -198,12 +201,14 @@ func (r *Gossip) nudge() {
 
 func (r *Gossip) onPeer(id p2p.PeerID, joined bool) {
 	chosen := r.config.Host.Chose(id)
+	subnet, _ := r.config.Host.Origin(id)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if joined {
-		r.router.Join(plumtree.Peer(id), maphash.String(r.rankSeed, string(id)), chosen, r.sender(id).asksQuiet)
-		r.newcomers[id] = 0
+		r.router.Join(plumtree.Peer(id), subnet, maphash.String(r.rankSeed, string(id)), chosen, r.sender(id).asksQuiet)
+		r.newcomers[id] = r.nowMs()
 	} else {
+		r.sender(id).heard = false
 		r.router.Leave(plumtree.Peer(id))
 		delete(r.newcomers, id)
 	}
@@ -228,7 +233,7 @@ func (r *Gossip) receive(from p2p.PeerID, message []byte) error {
 	}
 	defer r.mu.Unlock()
 	s := r.sender(from)
-	if s.asksQuiet = m.Quiet; s.waste.Tokens() < 0 {
+	if s.heard, s.asksQuiet, s.behind = true, m.Quiet, m.Behind; s.waste.Tokens() < 0 {
 		r.count.refused.Add(float64(len(m.Pushes)))
 		m.Pushes, m.Announced = nil, nil
 	}
@@ -250,11 +255,15 @@ func (r *Gossip) sender(id p2p.PeerID) *sender {
 
 func (r *Gossip) beat() {
 	r.judgeArrivals()
-	own := r.takeOwn()
+	behind, own := r.behind(), r.takeOwn()
 	r.welcomeNewcomers()
-	behind := r.behind()
+	if behind {
+		// It takes nothing from clients, so these are offered again for having stayed out of its stale chain.
+		// If they are still waiting when it has caught up, the pool will offer them then.
+		own = nil
+	}
 	r.mu.Lock()
-	r.router.Narrow(behind)
+	r.router.SetBehind(behind)
 	nowMs := r.nowMs()
 	for _, encoded := range own {
 		r.router.Publish(nowMs, encoded)
@@ -357,40 +366,40 @@ func (r *Gossip) behind() bool { return r.config.Behind != nil && r.config.Behin
 // welcomeNewcomers charges each welcome to the newcomer's subnet, since anyone can join under a new name every
 // second. One that cannot be afforded waits, because nothing else would bring a legacy node's buried transfers.
 func (r *Gossip) welcomeNewcomers() {
-	due := r.takeNewcomersDue()
-	if len(due) == 0 {
-		return
-	}
-	encoded, bytes := r.welcome(), 0
-	for _, transfer := range encoded {
-		bytes += len(transfer)
-	}
-	due = slices.DeleteFunc(due, func(id p2p.PeerID) bool { return !r.config.Host.AllowBurst(id, bytes) })
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, id := range due {
-		r.router.Welcome(plumtree.Peer(id), encoded)
-		delete(r.newcomers, id)
+	for theyAreBehind, due := range r.takeNewcomersDue() {
+		encoded, bytes := r.welcome(theyAreBehind || r.behind()), 0
+		for _, transfer := range encoded {
+			bytes += len(transfer)
+		}
+		due = slices.DeleteFunc(due, func(id p2p.PeerID) bool { return !r.config.Host.AllowBurst(id, bytes) })
+		r.mu.Lock()
+		for _, id := range due {
+			r.router.Welcome(plumtree.Peer(id), encoded)
+			delete(r.newcomers, id)
+		}
+		r.mu.Unlock()
 	}
 }
 
-func (r *Gossip) takeNewcomersDue() (due []p2p.PeerID) {
+// takeNewcomersDue sorts them by whether they are behind.
+func (r *Gossip) takeNewcomersDue() (due map[bool][]p2p.PeerID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	nowMs := r.nowMs()
+	nowMs, due := r.nowMs(), map[bool][]p2p.PeerID{}
 	for id, dueMs := range r.newcomers {
-		if dueMs <= nowMs {
-			due, r.newcomers[id] = append(due, id), nowMs+welcomeRetryMs
+		if s := r.sender(id); dueMs <= nowMs && s.heard || dueMs+welcomeAnywayMs <= nowMs {
+			due[s.behind], r.newcomers[id] = append(due[s.behind], id), nowMs+welcomeRetryMs
 		}
 	}
 	return due
 }
 
-func (r *Gossip) welcome() [][]byte {
+// welcome holds only this node's clients' transfers if either end is behind. A node that is behind would be sent
+// much the same pool by every peer, and most of its own has been mined. Both would fill a line that it needs for blocks.
+func (r *Gossip) welcome(eitherIsBehind bool) [][]byte {
 	nowMs := r.config.Clock.NowMs()
 	var encoded [][]byte
-	if r.behind() {
-		// Most of its pool was included while it was down, and would fill the line that it needs for blocks.
+	if eitherIsBehind {
 		for _, t := range r.config.Pool.Submitted(welcomeMax) {
 			encoded = append(encoded, wire.MustMarshal(&t))
 		}

@@ -30,6 +30,7 @@ type node struct {
 
 	proposalMs atomic.Uint64
 	outboxed   atomic.Int64
+	isBehind   atomic.Bool
 }
 
 // countingPool notes how many transfers the gossip has taken to send.
@@ -60,6 +61,7 @@ func newNodeOn(t *testing.T, fs vfs.FS, config p2p.Config, legacy bool) *node {
 	n := &node{host: host, pool: p}
 	n.Gossip = New(Config{
 		Host: host, Pool: countingPool{p, &n.outboxed}, Legacy: func() bool { return legacy }, NextProposalMs: n.proposalMs.Load,
+		Behind: n.isBehind.Load,
 	})
 	p2ptest.Start(t, n.Run)
 	return n
@@ -261,19 +263,49 @@ func TestAPeerIsNotSilencedForTransfersThatCameTooNearTheirExpiryOnTheWay(t *tes
 	}
 }
 
-func TestANodeThatIsStillBehindWelcomesPeersOnlyWithItsOwnClientsTransfers(t *testing.T) {
+func TestOnlyClientsTransfersGoInAWelcomeIfEitherEndIsBehind(t *testing.T) {
 	t.Parallel()
-	n := newNode(t, p2ptest.Config(), false)
-	own, _ := signed(1)
-	heard, _ := signed(2)
-	n.submit(t, own)
-	if err := n.pool.AddRemote([]ledger.Transfer{heard})[0]; err != nil {
-		t.Fatal(err)
-	}
-	for stale, want := range map[bool]int{true: 1, false: 2} {
-		g := &Gossip{config: Config{Pool: n.pool, Behind: func() bool { return stale }}}
-		if got := len(g.welcome()); got != want {
-			t.Errorf("stale %t: %d transfers, want %d", stale, got, want)
+	for _, c := range []struct{ giver, newcomer bool }{{false, false}, {true, false}, {false, true}} {
+		giver := newNode(t, p2ptest.Config(), false)
+		own, ownID := signed(1)
+		heard, heardID := signed(2)
+		giver.submit(t, own)
+		if err := giver.pool.AddRemote([]ledger.Transfer{heard})[0]; err != nil {
+			t.Fatal(err)
 		}
+		p2ptest.Await(t, "it has been sent to nobody", func() bool { return giver.outboxed.Load() > 0 })
+		newcomer := newNode(t, p2ptest.Config(giver.host), false)
+		giver.isBehind.Store(c.giver)
+		newcomer.isBehind.Store(c.newcomer)
+		p2ptest.Start(t, giver.host.Run)
+		p2ptest.Start(t, newcomer.host.Run)
+		p2ptest.Await(t, "the welcome has come", func() bool {
+			return newcomer.pool.Has(ownID) && (c.giver || c.newcomer || newcomer.pool.Has(heardID))
+		})
+		if newcomer.Flush(); (c.giver || c.newcomer) && newcomer.pool.Has(heardID) {
+			t.Errorf("behind %+v: it was sent the whole pool", c)
+		}
+	}
+}
+
+func TestANodeThatIsBehindDoesNotOfferItsStalePoolAgain(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, p2ptest.Config())
+	peer := startNode(t, p2ptest.Config(n.host))
+	p2ptest.Await(t, "the welcome is over", func() bool {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		return n.sender(peer.host.ID()).heard && len(n.host.Peers()) == 1 && len(n.newcomers) == 0
+	})
+	stale, staleID := signed(1)
+	fresh, freshID := signed(2)
+	n.isBehind.Store(true)
+	n.Flush() // No beat that began before is still running.
+	n.submit(t, stale)
+	p2ptest.Await(t, "the pool has offered it", func() bool { return n.outboxed.Load() > 0 })
+	n.isBehind.Store(false)
+	n.submit(t, fresh)
+	if p2ptest.Await(t, "a later one arrives", func() bool { return peer.pool.Has(freshID) }); peer.pool.Has(staleID) {
+		t.Error("the stale transfer was sent")
 	}
 }

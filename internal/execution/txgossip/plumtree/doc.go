@@ -21,6 +21,7 @@
 //   - Callers cannot be all of a node's upstream peers, while it has a peer of its own choosing.
 //   - An upstream peer that only announces never displaces the one that delivers first.
 //   - A peer can pull no more than it was announced, so a link never carries more than one copy.
+//   - Nor do the callers of one subnet get more than one copy between them, of other nodes' transfers.
 //   - Nothing is offered to a peer before the caller has accepted it.
 //   - Every table is bounded, and one peer's announcements cannot crowd out another's.
 package plumtree

@@ -43,6 +43,8 @@ type link struct {
 	id         Peer
 	isPeer     bool
 	chosen     bool // This node picked it.
+	subnet     string
+	allowance  *allowance // It is nil for a transient host, which is sent only what it gathers.
 	rank       uint64
 	isUpstream bool // It is one of our upstream peers,
 	told       bool // and knows whether it is.
@@ -63,12 +65,33 @@ type link struct {
 	turnBeat, urgedBeat int
 }
 
+// An allowance is how many transfers may be relayed whole to the peers of one subnet. It grows by one with each
+// that this node accepts. So one peer can have them all, and a crowd under many names can have no more.
+type allowance struct{ spentUpTo int }
+
+// spend takes one transfer from a link's allowance, if it has any.
+func (r *Router) spend(l *link) bool {
+	a := l.allowance
+	if a.spentUpTo = max(a.spentUpTo, r.accepted-creditMax); a.spentUpTo >= r.accepted {
+		return false
+	}
+	a.spentUpTo++
+	return true
+}
+
 // Join adds a peer. Those of lowest rank are the upstream peers, so ranks should be random, but
 // the same each time: then one that returns after a cut has its place back.
-func (r *Router) Join(id Peer, rank uint64, chosen, asksQuiet bool) {
+func (r *Router) Join(id Peer, subnet string, rank uint64, chosen, asksQuiet bool) {
 	r.Leave(id)
-	r.links[id] = &link{id: id, isPeer: true, chosen: chosen, rank: rank, asksQuiet: asksQuiet, pruned: map[Origin]struct{}{}}
-	r.peers = append(r.peers, r.links[id])
+	l := &link{
+		id: id, isPeer: true, subnet: subnet, chosen: chosen, rank: rank, asksQuiet: asksQuiet,
+		pruned: map[Origin]struct{}{}, allowance: &allowance{spentUpTo: r.accepted},
+	}
+	// Callers cannot use up the allowance of a peer that this node chose.
+	if i := slices.IndexFunc(r.peers, func(o *link) bool { return o.subnet == subnet && o.chosen == chosen }); i >= 0 {
+		l.allowance = r.peers[i].allowance
+	}
+	r.links[id], r.peers = l, append(r.peers, l)
 	r.chooseUpstreams()
 }
 
@@ -85,11 +108,12 @@ func (r *Router) Leave(id Peer) {
 	r.chooseUpstreams()
 }
 
-// Narrow makes do with few upstream peers, or goes back to the usual number. Each pushes everything until it
-// is pruned, and on a line that is full of blocks the pruning takes so long that the copies keep it full.
-func (r *Router) Narrow(narrow bool) {
-	if narrow != r.narrow {
-		r.narrow = narrow
+// SetBehind says whether the node is catching up, and needs its line for blocks. It then makes do with few upstream
+// peers: each pushes everything until it is pruned, and on a full line that takes so long that the copies keep it
+// full. And it only announces what it hears, since it hears late.
+func (r *Router) SetBehind(behind bool) {
+	if behind != r.behind {
+		r.behind = behind
 		r.chooseUpstreams()
 	}
 }
@@ -97,7 +121,7 @@ func (r *Router) Narrow(narrow bool) {
 func (r *Router) chooseUpstreams() {
 	slices.SortFunc(r.peers, func(a, b *link) int { return cmp.Compare(a.rank, b.rank) })
 	places, kept := r.policy.Upstreams, 0
-	if r.narrow {
+	if r.behind {
 		places = min(places, narrowUpstreams)
 	}
 	for _, l := range r.peers {
@@ -175,8 +199,8 @@ func (t *Transfer) push(extra bool) Push { return Push{t.key, t.Encoded, t.origi
 
 // answer serves a pull, and grafts the link for that origin. A peer pulls only what nobody pushed to it
 // in time, so its eager peers for the origin have gone or are slow.
-func (l *link) answer(t *Transfer) {
-	if t != nil && t.accepted && l.credit > 0 {
+func (r *Router) answer(l *link, t *Transfer) {
+	if t != nil && t.accepted && l.credit > 0 && r.spend(l) {
 		l.credit--
 		delete(l.pruned, t.origin)
 		l.urge(t, false)
@@ -216,7 +240,8 @@ func (r *Router) Beat(nowMs uint64) (out []Envelope, busy bool) {
 			}
 			r.load(l)
 			l.turnBeat = r.beats + restBeats
-			for l.next.Quiet = l.isPeer && !l.isUpstream; !l.told || !l.next.empty(); l.told = true {
+			l.next.Quiet, l.next.Behind = l.isPeer && !l.isUpstream, r.behind
+			for ; !l.told || !l.next.empty(); l.told = true {
 				out = append(out, Envelope{l.id, l.next.cut()})
 			}
 		}
@@ -240,7 +265,8 @@ func (r *Router) load(l *link) {
 		if t.From == l.id || indexOf(t.offers, l) >= 0 {
 			continue
 		}
-		if _, pruned := l.pruned[t.origin]; !pruned || r.hopCounts.isLowHop(t.hops) {
+		_, pruned := l.pruned[t.origin]
+		if (!pruned || r.hopCounts.isLowHop(t.hops)) && !r.behind && r.spend(l) {
 			l.next.Pushes = append(l.next.Pushes, t.push(pruned))
 			continue
 		}

@@ -5,16 +5,16 @@ import (
 	"testing"
 )
 
-func TestANarrowedRouterQuietsAllButTwoPeersUntilItIsWidened(t *testing.T) {
+func TestARouterThatIsBehindQuietsAllButTwoPeersUntilItHasCaughtUp(t *testing.T) {
 	r, quiet := New(DefaultPolicy(), 1), map[Peer]bool{}
 	for i := range 12 {
-		r.Join(Peer(fmt.Sprint(i)), uint64(i), true, false)
+		r.Join(Peer(fmt.Sprint(i)), fmt.Sprint(i), uint64(i), true, false)
 	}
 	for _, step := range []struct {
 		narrow bool
 		want   int
 	}{{true, narrowUpstreams}, {false, DefaultPolicy().Upstreams}} {
-		r.Narrow(step.narrow)
+		r.SetBehind(step.narrow)
 		out, _ := r.Beat(0)
 		for _, e := range out {
 			quiet[e.To] = e.Message.Quiet
@@ -28,5 +28,54 @@ func TestANarrowedRouterQuietsAllButTwoPeersUntilItIsWidened(t *testing.T) {
 		if len(quiet) != 12 || heard != step.want {
 			t.Errorf("narrow %t: %d of %d peers are asked for transfers, want %d", step.narrow, heard, len(quiet), step.want)
 		}
+	}
+}
+
+func TestARouterThatIsBehindSaysSoAndPushesOnlyWhatIsPulled(t *testing.T) {
+	b := newBench("source", "downstream")
+	b.SetBehind(true)
+	p := b.transfer()
+	b.push("source", p)
+	b.pass(4 * BeatMs)
+	if m := b.to("downstream"); len(m.Pushes) != 0 || len(m.Announced) != 1 {
+		t.Fatalf("it pushed %d and announced %d", len(m.Pushes), len(m.Announced))
+	}
+	b.Receive(b.nowMs, "downstream", &Message{Pulled: []Key{p.Key}})
+	out, _ := b.Beat(b.nowMs)
+	if len(out) != 1 || len(out[0].Message.Pushes) != 1 {
+		t.Fatalf("the pull was answered with %v", out)
+	}
+	if m, err := Decode(out[0].Message.Encode()); err != nil || !m.Behind {
+		t.Errorf("the message is %+v (%v)", m, err)
+	}
+}
+
+func TestTheCallersOfASubnetDrawOneCopyBetweenThemWhetherPushedOrPulled(t *testing.T) {
+	const subnets, transfers = 4, 3000
+	b, callers := newBench("source", "honest"), names(4*subnets)
+	b.Join("chosen", "0", 50, true, false)
+	for i := range transfers {
+		if i%500 == 0 { // They come back under the same names, which is no different from new ones.
+			for j, id := range callers {
+				b.Join(id, fmt.Sprint(j%subnets), uint64(100+j), false, false)
+			}
+		}
+		b.push("source", b.transfer())
+		if i%100 == 99 {
+			b.pass(4 * BeatMs)
+			for _, id := range callers {
+				b.Receive(b.nowMs, id, &Message{Pulled: b.to(id).Announced})
+				b.to(id).Announced = nil
+			}
+		}
+	}
+	b.pass(4 * BeatMs)
+	drawn := 0
+	for _, id := range callers {
+		drawn += len(b.to(id).Pushes)
+	}
+	if honest, chosen := len(b.to("honest").Pushes), len(b.to("chosen").Pushes); drawn != subnets*transfers ||
+		honest != transfers || chosen != transfers {
+		t.Errorf("of %d transfers the callers drew %d, another subnet %d, and a chosen peer %d", transfers, drawn, honest, chosen)
 	}
 }

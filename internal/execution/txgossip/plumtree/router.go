@@ -40,7 +40,8 @@ type Router struct {
 	peers      []*link // In order of rank.
 	transients []*link // Coming proposers that are not peers.
 	beats      int
-	narrow     bool
+	accepted   int // Counts the transfers of other nodes that the pool has taken.
+	behind     bool
 
 	kept     map[Key]*Transfer
 	byAge    []*Transfer // Oldest first.
@@ -114,7 +115,7 @@ func (r *Router) Receive(nowMs uint64, from Peer, m *Message) (duplicates int) {
 		}
 	}
 	for _, key := range m.Pulled {
-		l.answer(r.kept[key])
+		r.answer(l, r.kept[key])
 	}
 	for _, route := range m.Routes {
 		l.follow(route)
@@ -175,6 +176,7 @@ func (r *Router) TakeArrivals() []*Transfer { return shift(&r.arrivals, len(r.ar
 func (r *Router) Accept(nowMs uint64, t *Transfer) {
 	t.accepted = true
 	r.hopCounts.count(t.hops, r.policy.LowHopPercent)
+	r.accepted++
 	early := r.hopCounts.isEarly(t.hops, t.key^Key(r.origin))
 	for _, links := range [][]*link{r.peers, r.transients} {
 		for _, l := range links {

@@ -22,7 +22,7 @@ type bench struct {
 func newBench(peers ...Peer) *bench {
 	b := &bench{Router: New(DefaultPolicy(), 1), sent: map[Peer]*Message{}}
 	for rank, id := range peers {
-		b.Join(id, uint64(rank), false, false)
+		b.Join(id, string(id), uint64(rank), false, false)
 	}
 	return b
 }
@@ -264,7 +264,7 @@ func TestALongWelcomeIsCutIntoMessagesThatDecode(t *testing.T) {
 // FuzzDecode also shows what it decodes to a router.
 func FuzzDecode(f *testing.F) {
 	p := newBench().transfer()
-	f.Add((&Message{true, []Key{p.Key, 2}, []Key{p.Key}, []Route{{far, true}}, []Push{p, {Extra: true}}}).Encode())
+	f.Add((&Message{true, true, []Key{p.Key, 2}, []Key{p.Key}, []Route{{far, true}}, []Push{p, {Extra: true}}}).Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		m, err := Decode(data)
 		if err != nil {
@@ -287,7 +287,7 @@ func FuzzDecode(f *testing.F) {
 func TestCallersCannotBeAllTheUpstreamPeers(t *testing.T) {
 	b := newBench(names(24)...)
 	for i, id := range []Peer{"a", "b", "c", "d"} {
-		b.Join(id, uint64(100+i), true, false)
+		b.Join(id, string(id), uint64(100+i), true, false)
 	}
 	b.pass(BeatMs)
 	var feeders []Peer

@@ -68,8 +68,8 @@ func (w *world) connect(random *rand.Rand) {
 	for _, n := range w.nodes {
 		for _, other := range w.strangers(random, n, dials) {
 			n.peers, other.peers = append(n.peers, other), append(other.peers, n)
-			n.router.Join(other.id, random.Uint64(), true, false)
-			other.router.Join(n.id, random.Uint64(), false, false)
+			n.router.Join(other.id, string(other.id), random.Uint64(), true, false)
+			other.router.Join(n.id, string(n.id), random.Uint64(), false, false)
 		}
 	}
 }
