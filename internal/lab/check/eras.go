@@ -9,6 +9,7 @@ import (
 // era is a validator set, and the part of the run that was its own.
 type era struct {
 	stakes []uint64 // Of each node.
+	others uint64   // The stake that no node holds, and so never votes.
 	// It makes final the payloads that are timed after afterMs, and up to lastMs.
 	afterMs, lastMs int64
 	// openedMs is when it was first seen to have taken over. That can be long after afterMs, since the
@@ -24,7 +25,7 @@ func (r *run) eras() []era {
 	for last, e := range r.Eras {
 		eras[last].lastMs = e.AfterMs
 		openedMs := min(r.firstFinalPayloadAfter(e.AfterMs), r.firstSignatureIn(last+1))
-		eras = append(eras, era{stakes: e.Stakes, afterMs: e.AfterMs, lastMs: never, openedMs: openedMs})
+		eras = append(eras, era{stakes: e.Stakes, others: e.Others, afterMs: e.AfterMs, lastMs: never, openedMs: openedMs})
 	}
 	return eras
 }
@@ -45,10 +46,18 @@ func (r *run) suffered(node int, action string) bool {
 	return slices.ContainsFunc(r.Faults, func(f record.Fault) bool { return f.Action == action && slices.Contains(f.Targets, node) })
 }
 
-// checkSets keeps the nodes from lowering the quorum that they are held to. Nobody deposits or exits
-// in a rehearsal, so a set can differ from the first only by cheats who have been slashed.
+// checkSets keeps the nodes from changing the quorum that they are held to. No node's validator deposits or
+// exits in a rehearsal, so a set can differ from the first only by cheats who have been slashed, and by
+// strangers' keys for which the chain holds deposits.
 func (r *run) checkSets(p *Promise) {
+	var depositedSince uint64
+	for _, held := range r.places {
+		if held.Payee == r.Setup.Genesis.StakingAccount && held.Outcome == "applied" {
+			depositedSince += held.Amount
+		}
+	}
 	for i, e := range r.Eras {
+		p.require(e.Others <= depositedSince, "era %d has %d of stake that nobody deposited", i+1, e.Others-depositedSince)
 		for node, stake := range e.Stakes {
 			deposited := r.Setup.Nodes[node].Stake
 			guilty := r.suffered(node, "equivocate") || 0 < e.Missing[node] && e.Missing[node] <= r.spoiledProposals(node)

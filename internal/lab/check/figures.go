@@ -35,6 +35,8 @@ type Figures struct {
 		Invalid    int `json:"invalid"`
 		Unresolved int `json:"unresolved"`
 	} `json:"transfers"`
+	// Eras counts those after the first.
+	Eras int `json:"eras"`
 	// BusyAnswers counts the calls about transfers that were answered `busy`.
 	BusyAnswers int           `json:"busy_answers"`
 	Loads       []LoadFigures `json:"loads"`
@@ -87,6 +89,7 @@ func waitsOf(waits []int64) Waits {
 }
 
 func (r *run) measure() (f Figures) {
+	f.Eras = len(r.Eras)
 	r.measureWaits(&f)
 	r.countTransfers(&f)
 	r.measureBacklogs(&f)

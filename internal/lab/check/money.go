@@ -79,13 +79,13 @@ func signedByPayer(chainID string, t *record.Transfer) bool {
 	return hex.EncodeToString(id) == t.ID && len(payer) == ed25519.PublicKeySize && ed25519.Verify(payer, id, unhex(t.Signature))
 }
 
-// transferID follows the public interface's formula, for a transfer without a memo.
+// transferID follows the public interface's formula.
 func transferID(chainID string, t *record.Transfer) []byte {
 	input := slices.Concat([]byte("larchmont/transfer/v1"), unhex(chainID), addressKey(t.Payer), addressKey(t.Payee))
 	for _, n := range []uint64{t.Amount, t.Fee, uint64(t.ExpiresAtMs)} {
 		input = binary.LittleEndian.AppendUint64(input, n)
 	}
-	id := sha256.Sum256(append(input, unhex(t.Reference)...))
+	id := sha256.Sum256(slices.Concat(input, unhex(t.Reference), unhex(t.Memo)))
 	return id[:]
 }
 

@@ -62,7 +62,7 @@ func (r *run) quorumAt(set era, atMs int64) (surely, possibly bool) {
 			}
 		}
 	}
-	var total uint64
+	total := set.others
 	sure, possible := map[string]uint64{}, map[string]uint64{}
 	for i, stake := range set.stakes {
 		if total += stake; conducts[i] == sound && max(skewsMs[i], -skewsMs[i]) <= clockToleranceMs {

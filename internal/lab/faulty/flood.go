@@ -49,7 +49,7 @@ func (f *flooder) watch(message []byte, send func(message []byte)) {
 func (f *flooder) run(ctx context.Context, host *p2p.Host) {
 	host.Tap(f.watch)
 	var flooded time.Duration
-	for observe.Sleep(ctx, floodInterval) {
+	for f.orders.awaitAny(ctx) && observe.Sleep(ctx, floodInterval) {
 		f.mu.Lock()
 		samples := slices.Clone(f.samples)
 		f.mu.Unlock()

@@ -90,7 +90,7 @@ func StartGuest(config GuestConfig) *Guest {
 
 // Order replaces the orders in force.
 func (g *Guest) Order(orders []Order) {
-	if g.orders.inForce.Store(&orders); g.orders.has(scenario.PowerLoss) {
+	if g.orders.replace(orders); g.orders.has(scenario.PowerLoss) {
 		g.Kill()
 	}
 }

@@ -40,7 +40,7 @@ func (m *crookedMiner) run(ctx context.Context, hashesPerSecond float64) {
 	defer plots.Wait()
 	plots.Go(func() { miner.Run(ctx, m, hashesPerSecond, m.log) })
 	begun := map[int]bool{}
-	for observe.Sleep(ctx, watchInterval) {
+	for m.orders.awaitAny(ctx) && observe.Sleep(ctx, watchInterval) {
 		for _, order := range *m.orders.inForce.Load() {
 			if begun[order.Fault] {
 				continue

@@ -1,6 +1,7 @@
 package faulty
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -44,15 +45,34 @@ type Evidence struct {
 type orders struct {
 	inForce atomic.Pointer[[]Order]
 	report  func(Evidence)
+	// given closes once there has been any order.
+	given chan struct{}
+	first sync.Once
 
 	mu       sync.Mutex
 	reported map[int]bool
 }
 
 func newOrders(first []Order, report func(Evidence)) *orders {
-	o := &orders{report: report, reported: map[int]bool{}}
-	o.inForce.Store(&first)
+	o := &orders{report: report, reported: map[int]bool{}, given: make(chan struct{})}
+	o.replace(first)
 	return o
+}
+
+func (o *orders) replace(next []Order) {
+	if o.inForce.Store(&next); len(next) > 0 {
+		o.first.Do(func() { close(o.given) })
+	}
+}
+
+// awaitAny spares a process that is never given an order from polling for one. It reports false if ctx ended first.
+func (o *orders) awaitAny(ctx context.Context) bool {
+	select {
+	case <-o.given:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
 func (o *orders) all(action scenario.Action) []Order {

@@ -80,7 +80,7 @@ func (p *process) follow(lines *json.Decoder) {
 		if lines.Decode(&next) != nil {
 			return
 		}
-		if p.orders.inForce.Store(&next); !p.orders.has(scenario.PowerLoss) {
+		if p.orders.replace(next); !p.orders.has(scenario.PowerLoss) {
 			continue
 		}
 		lostBytes, err := p.disk.cutPower()

@@ -24,14 +24,14 @@ const (
 
 // Scenario returns the text of the scenario for a seed.
 func Scenario(seed uint64) []byte {
-	d := dice{rand.New(rand.NewPCG(seed, 0))}
+	d := dice{Rand: rand.New(rand.NewPCG(seed, 0))}
 	return []byte(d.addFaults(d.preamble(seed)) + d.till(20))
 }
 
-// Small is [Scenario] with the same kinds of fault, on a network so small and quiet that one core can
-// play it several times faster than real time.
+// Small is [Scenario] on a network so small and quiet that one core can play it several times faster
+// than real time. It has a few more kinds of fault, and its crowds are thinner.
 func Small(seed uint64) []byte {
-	d := dice{rand.New(rand.NewPCG(seed, 1))}
+	d := dice{Rand: rand.New(rand.NewPCG(seed, 1)), small: true}
 	return []byte(d.addFaults(d.smallPreamble(seed)) + d.till(1))
 }
 
@@ -46,7 +46,10 @@ func (d dice) addFaults(text string) string {
 	return text
 }
 
-type dice struct{ *rand.Rand }
+type dice struct {
+	*rand.Rand
+	small bool
+}
 
 func (d dice) between(least, most int) int { return least + d.IntN(most-least+1) }
 
@@ -97,7 +100,7 @@ func (d dice) smallPreamble(seed uint64) string {
 	return fmt.Sprintf(`# Drawn by "larchmont-lab generate --small --seed %[1]d".
 name = "small-%[1]d"
 seed = %[1]d
-run_until = "terminal+80s"
+run_until = %q
 
 [network]
 nodes = %d
@@ -127,7 +130,8 @@ reads_per_transfer = 2
 rate = 1
 lifetime = "15s"
 retry_share = 0.5
-`, seed%(1<<63), nodes, pick(d, 10, 30), nodes-d.between(1, 2), pick(d, 0, 0, 0.5), d.between(2, 5),
+`, seed%(1<<63), pick(d, "terminal+80s", "terminal+80s", "terminal+160s"), // Time for an era or two.
+		nodes, pick(d, 10, 30), nodes-d.between(1, 2), pick(d, 0, 0, 0.5), d.between(2, 5),
 		pick(d, 0.08, 0.3, 0.55), pick(d, `["5ms", "50ms"]`, `["20ms", "300ms"]`, `["300ms", "800ms"]`),
 		pick(d, "700ms", "1s", "2s"), pick(d, 0, 0.05))
 }
@@ -166,7 +170,7 @@ func (d dice) fault() string {
 	const early = "at = \"start+0s\"\n"
 	part := fmt.Sprintf("part = %q", pick(d, scenario.Both, scenario.Both, scenario.Engine, scenario.Consensus))
 	minority := pick(d, "stake = 0.13", "stake = 0.2")
-	return pick(d,
+	choices := []string{
 		block(d.span(), scenario.Kill, d.anyTarget(), part),
 		block(d.span(), scenario.Pause, d.anyTarget(), part),
 		block(d.span(), scenario.PowerLoss, pick(d, d.anyTarget(), "nodes = 1.0"), part),
@@ -176,7 +180,7 @@ func (d dice) fault() string {
 		block(d.span(), scenario.Partition, d.anyTarget(), fmt.Sprintf("one_way = %v", d.IntN(3) == 0)),
 		block(d.span(), scenario.Loss, d.anyTarget(), fmt.Sprintf("share = %v", pick(d, 0.02, 0.05, 0.1))),
 		block(d.span(), scenario.ClockSkew, minority, d.clockError()),
-		block("at = \"terminal+10s\"\nfor = \"25s\"\n", scenario.ClockSkew, minority, d.clockError())+"\n[[fault]]\n"+
+		block("at = \"terminal+10s\"\nfor = \"25s\"\n", scenario.ClockSkew, minority, d.clockError()) + "\n[[fault]]\n" +
 			block("at = \"terminal+11s\"\nfor = \"4s\"\n", scenario.Kill, "nodes = 1.0"), // So that they boot with it.
 		block(d.span(), scenario.DiskFull, pick(d, minority, "nodes = 0.3")),
 		block(d.span(), scenario.SlowEngine, d.anyTarget(), fmt.Sprintf("factor = %d", pick(d, 5, 20, 50))),
@@ -185,11 +189,33 @@ func (d dice) fault() string {
 		block(d.span(), scenario.Flood, pick(d, "legacy = 0.5", minority)),
 		block(early, scenario.RivalTerminals, "miners = 1.0", fmt.Sprintf("count = %d", d.between(2, 6))),
 		block(early+"until = \"terminal+20s\"\n", scenario.WithholdTerminal, "miners = 0.3"),
-		block(pick(d, early, d.span()), scenario.Strangers, pick(d, "nodes = 1.0", d.anyTarget()), fmt.Sprintf("count = %d", pick(d, 4, 16))),
-		block(pick(d, early, d.span()), scenario.Dust, pick(d, "nodes = 1.0", d.anyTarget()), fmt.Sprintf("rate = %d", pick(d, 50, 200))),
+		block(pick(d, early, d.span()), scenario.Strangers, pick(d, "nodes = 1.0", d.anyTarget()), d.strangers()),
+		block(pick(d, early, d.span()), scenario.Dust, pick(d, "nodes = 1.0", d.anyTarget()), d.dustRate()),
 		block(early, scenario.Equivocate, minority),
 		block(early, scenario.InvalidPayload, "stake = 0.26"),
-	)
+	}
+	if d.small {
+		choices = append(choices,
+			block(early, scenario.Strangers, "nodes = 1.0", d.strangers()),
+			block(early, scenario.Churn, "nodes = 1.0", "rate = 0.2"))
+	}
+	return pick(d, choices...)
+}
+
+// strangers has a small network's play one tactic, and none that works only by using up a node's CPU or memory.
+func (d dice) strangers() string {
+	if !d.small {
+		return fmt.Sprintf("count = %d", pick(d, 4, 16))
+	}
+	return fmt.Sprintf("count = %d\ntactic = %q", pick(d, 2, 6), pick(d, "squat", "disagree", "garbage", "free_work",
+		"warp_time", "drip_headers", "false_payloads", "false_snapshot", "pad_blocks", "force_checkpoint", "hold_body"))
+}
+
+func (d dice) dustRate() string {
+	if d.small {
+		return "rate = 10"
+	}
+	return fmt.Sprintf("rate = %d", pick(d, 50, 200))
 }
 
 // fair reports whether a scenario is within the assumptions, and each of its faults is sure to bite.

@@ -31,16 +31,21 @@ func (m *Merchants) Dust(ctx context.Context, fault int, targets []int, answered
 		node := targets[random.IntN(len(targets))]
 		m.calls.Go(func() {
 			defer func() { <-calls }()
-			p.sign(m.ChainID, m.GenesisMs)
-			m.mu.Lock()
-			m.transfers = append(m.transfers, p.Transfer)
-			m.mu.Unlock()
-			// The archive's fetch of a block that the answer names must outlive the fault.
-			if m.note(context.WithoutCancel(ctx), p, record.Resubmit, m.Client.Submit(ctx, node, p.body, 0)).HTTP != 0 {
+			if m.sendOnce(ctx, p, node).HTTP != 0 {
 				answered(node, what)
 			}
 		})
 	}
+}
+
+// sendOnce signs and records a transfer that is owed no outcome, and offers it to one node.
+func (m *Merchants) sendOnce(ctx context.Context, p *payment, node int) record.Answer {
+	p.sign(m.ChainID, m.GenesisMs)
+	m.mu.Lock()
+	m.transfers = append(m.transfers, p.Transfer)
+	m.mu.Unlock()
+	// The archive's fetch of a block that the answer names must outlive the fault.
+	return m.note(context.WithoutCancel(ctx), p, record.Resubmit, m.Client.Submit(ctx, node, p.body, 0))
 }
 
 func (m *Merchants) drawDust(random *rand.Rand, now time.Time) (p *payment, what string) {

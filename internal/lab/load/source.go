@@ -180,5 +180,6 @@ func (p *payment) sign(chainID wire.Hash, genesisMs uint64) {
 	}
 	p.ID, p.Payer, p.Payee = t.ID(chainID).String(), t.Payer.String(), t.Payee.String()
 	p.Amount, p.Fee, p.ExpiresAtMs = uint64(t.Amount), uint64(t.Fee), int64(t.ExpiresAtMs)
+	p.Memo = hex.EncodeToString(t.Memo)
 	p.Reference, p.Signature = hex.EncodeToString(t.Reference[:]), hex.EncodeToString(t.Signature[:])
 }

@@ -36,7 +36,7 @@ type Accounts struct {
 	Payers []ed25519.PrivateKey
 	// Fresh holds, for each load block, payers to be used for one conflicting pair.
 	Fresh [][]ed25519.PrivateKey
-	// Duster pays for the fault `dust`, and is nil in a scenario without it.
+	// Duster pays for the faults `dust` and `churn`, and is nil in a scenario without them.
 	Duster ed25519.PrivateKey
 	// Merchants are filler accounts, scattered over the whole state.
 	Merchants []ledger.Address
@@ -63,7 +63,7 @@ func (p *Plan) Accounts() *Accounts {
 			listed++
 		}
 	}
-	if slices.ContainsFunc(p.Faults, func(f scenario.Fault) bool { return f.Action == scenario.Dust }) {
+	if slices.ContainsFunc(p.Faults, func(f scenario.Fault) bool { return f.Action.Pays() }) {
 		a.Duster = p.accountKey("payer", listed)
 		listed++
 	}

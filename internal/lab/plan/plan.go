@@ -91,6 +91,9 @@ func (p *Plan) placeValidators() {
 	n := &p.Network
 	hosts := shuffled(p.Random("validator nodes", 0), p.Upgraded())[:n.ValidatorNodes]
 	least := float64(network.DefaultRules().MinStake)
+	if slices.ContainsFunc(p.Faults, func(f scenario.Fault) bool { return f.Action == scenario.Churn }) {
+		least *= 1000 // So that the keys which come and go, and never vote, hold almost nothing.
+	}
 	top := min(least*math.Pow(float64(n.Validators), n.StakeSkew), stakeMax)
 	for v := range n.Validators {
 		// Rounding coarsely hides the last bits of Pow, which differ between processors.

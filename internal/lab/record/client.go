@@ -24,7 +24,7 @@ const (
 	Conflict = "conflict"
 	// Invalid has a Flaw, and must never be included.
 	Invalid = "invalid"
-	// Dust is sent once, by the fault of that name. It may be included, but is owed no outcome.
+	// Dust is sent once, by the fault of that name or by `churn`. It may be included, but is owed no outcome.
 	Dust = "dust"
 )
 
@@ -54,7 +54,8 @@ type Transfer struct {
 	Amount      uint64 `json:"amount"`
 	Fee         uint64 `json:"fee"`
 	ExpiresAtMs int64  `json:"expires_at_ms"`
-	// Reference and Signature are hex. The lab's transfers have no memo.
+	// Reference, Memo and Signature are hex.
+	Memo      string `json:"memo,omitempty"`
 	Reference string `json:"reference"`
 	Signature string `json:"signature"`
 	// ViaLegacy is true if it went first to a legacy node. Its client then only

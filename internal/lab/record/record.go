@@ -36,6 +36,8 @@ type Era struct {
 	AfterMs int64 `json:"after_ms"`
 	// Stakes has what each node holds in the set.
 	Stakes []uint64 `json:"stakes"`
+	// Others is the stake of the members that no node holds, which the fault `churn` brings.
+	Others uint64 `json:"others,omitempty"`
 	// Missing counts, by node, the validators that are not in the set.
 	Missing map[int]int64 `json:"missing,omitempty"`
 }
@@ -81,6 +83,7 @@ type Expect struct {
 	LongestSilenceMs   int64   `json:"longest_silence_ms"`
 	RSSMB              int     `json:"rss_mb"`
 	BusyAnswers        int     `json:"busy_answers"`
+	Eras               int     `json:"eras,omitempty"`
 	// LoadWaitP99Ms has the ceiling of each [[load]] block.
 	LoadWaitP99Ms []int64 `json:"load_wait_p99_ms,omitempty"`
 }

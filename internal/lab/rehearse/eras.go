@@ -35,6 +35,10 @@ func (r *run) readEras(ctx context.Context) (eras []record.Era) {
 				}
 			}
 		}
+		era.Others = uint64(set.Total())
+		for _, stake := range era.Stakes {
+			era.Others -= stake
+		}
 		eras = append(eras, era)
 	}
 }

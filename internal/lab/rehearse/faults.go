@@ -99,10 +99,8 @@ func (r *run) playFault(ctx, overtime context.Context, index int) {
 	if f.Action == scenario.Strangers {
 		strikes.Go(func() { f.unleashStrangers(lasting) })
 	}
-	if f.Action == scenario.Dust && r.HostIndex == 0 {
-		strikes.Go(func() {
-			r.merchants.Dust(lasting, index, f.targets, func(node int, what string) { f.bit(node, what, 1) })
-		})
+	if f.Action.Pays() && r.HostIndex == 0 {
+		strikes.Go(func() { f.pay(lasting) })
 	}
 	for _, n := range r.nodes {
 		if slices.Contains(f.targets, n.Index) {
@@ -134,6 +132,14 @@ func (r *run) playFault(ctx, overtime context.Context, index int) {
 	if f.Target.Live() || r.HostIndex == 0 {
 		played.Targets = slices.Sorted(slices.Values(f.targets))
 	}
+}
+
+func (f *fault) pay(ctx context.Context) {
+	play := f.merchants.Dust
+	if f.Action == scenario.Churn {
+		play = f.merchants.Churn
+	}
+	play(ctx, f.index, f.targets, func(node int, what string) { f.bit(node, what, 1) })
 }
 
 // needsTurn is true of a fault that has no end of its own, and bites only in a slot that its targets
@@ -220,7 +226,7 @@ func (f *fault) strike(ctx context.Context, n *node) {
 		<-ctx.Done()
 	case scenario.SlowEngine:
 		f.slow(ctx, n)
-	case scenario.Partition, scenario.Loss, scenario.Strangers, scenario.Dust:
+	case scenario.Partition, scenario.Loss, scenario.Strangers, scenario.Dust, scenario.Churn:
 	case scenario.Flood:
 		f.keepOrdered(ctx, n)
 		f.rename(n)

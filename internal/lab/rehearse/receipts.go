@@ -118,7 +118,7 @@ func (r *run) mayHaveLostHistory(node int, err error) bool {
 		return true
 	}
 	for i, f := range r.plan.Faults {
-		if !r.plan.MayStrike(i, node) || f.Action == scenario.Strangers || f.Action == scenario.Dust {
+		if !r.plan.MayStrike(i, node) || f.Action == scenario.Strangers || f.Action.Pays() {
 			continue
 		}
 		if f.Action == scenario.Wipe || f.Action == scenario.Restore || f.Action == scenario.Corrupt ||

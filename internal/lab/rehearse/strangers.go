@@ -46,7 +46,7 @@ func (f *fault) strangersConfig() strangers.Config {
 	l, first := f.layout, strangersBefore(f.plan.Faults, f.index)
 	config := strangers.Config{
 		ChainID: f.chainID, Slot: f.plan.Network.Slot.Duration, Account: f.accounts.Merchants[0].String(),
-		Tactic: f.Tactic, SeatsInAll: strangersIn(f.plan.Faults),
+		WorkBlockTime: f.plan.Network.WorkBlockTime.Duration, Tactic: f.Tactic, SeatsInAll: strangersIn(f.plan.Faults),
 	}
 	for number := first; number < first+f.Count; number++ {
 		listener := func(p port) strangers.Listener {

@@ -18,6 +18,7 @@ const (
 	costInterval   = 2 * time.Second
 	// sparserOnManyHosts stretches both intervals, to keep each host's record small.
 	sparserOnManyHosts = 4
+	usualSlot          = 2 * time.Second
 )
 
 // node is one of this host's nodes.
@@ -48,7 +49,8 @@ func (r *run) interval(onOneHost time.Duration) time.Duration {
 	if r.manyHosts() {
 		return sparserOnManyHosts * onOneHost
 	}
-	return onOneHost
+	// A scenario that spans days has long slots, and nothing happens much faster than those.
+	return onOneHost * max(1, r.plan.Network.Slot.Duration/usualSlot)
 }
 
 func (r *run) watchStatus(ctx, fetching context.Context, n *node) {
@@ -109,7 +111,7 @@ func (r *run) noteEvents(ctx context.Context, node int, s observe.Status) {
 
 func (r *run) showProgress(ctx context.Context) {
 	const interval = 5 * time.Second
-	for observe.Sleep(ctx, interval) {
+	for observe.Sleep(ctx, max(interval, 5*r.plan.Network.Slot.Duration/2)) {
 		var head, finalized uint64
 		var down, syncing int
 		for _, n := range r.nodes {

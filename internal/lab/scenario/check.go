@@ -64,7 +64,7 @@ func (s *Scenario) check() error {
 	r.share("work_rate_share", e.WorkRateShare)
 	r.require(e.Recovery.Duration >= 0, "recovery cannot be negative")
 	r.require(min(e.WaitP99.Duration, e.WaitMax.Duration, e.HandoffGap.Duration, e.LongestSilence.Duration, e.CatchUpTime.Duration) >= 0 &&
-		min(e.TerminalCandidates, e.ShadowBlocks, e.CatchUpBlocks, e.RSSMB, e.BusyAnswers) >= 0, "nothing can be negative")
+		min(e.TerminalCandidates, e.ShadowBlocks, e.CatchUpBlocks, e.RSSMB, e.BusyAnswers, e.Eras) >= 0, "nothing can be negative")
 	return errors.Join(r.broken...)
 }
 
@@ -140,7 +140,11 @@ func (s *Scenario) checkFault(r *rules, f *Fault) {
 	setting("count", counted, f.Count != 0, f.Count >= 1 && f.Count <= 256, "from 1 to 256")
 	setting("tactic", Strangers, f.Tactic != "", f.Tactic == "" || slices.Contains(strangers.Tactics(), f.Tactic),
 		fmt.Sprint("one of ", strangers.Tactics()))
-	setting("rate", Dust, f.Rate != 0, f.Rate > 0 && f.Rate <= 1e5, "above 0 and at most 100000")
+	paced := Dust
+	if f.Action == Churn {
+		paced = Churn
+	}
+	setting("rate", paced, f.Rate != 0, f.Rate > 0 && f.Rate <= 1e5, "above 0 and at most 100000")
 	f.Target.check(r)
 	r.require(f.Target.Legacy == 0 || s.Network.LegacyNodes() > 0, "the network has no legacy node to target")
 	r.require(f.Target.Miners == 0 || s.Network.Miners > 0, "the network has no upgraded miner to target")
@@ -154,7 +158,7 @@ func partsOf(a Action) (parts []Part, known bool) {
 		return []Part{Both, Engine, Consensus}, true
 	case SlowEngine, StopMining, RivalTerminals, Upgrade, WithholdTerminal:
 		return []Part{Both, Engine}, true
-	case Strangers, Dust:
+	case Strangers, Dust, Churn:
 		return []Part{Both}, true
 	case Equivocate, InvalidPayload:
 		return []Part{Both, Consensus}, true

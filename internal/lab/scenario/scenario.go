@@ -98,6 +98,7 @@ const (
 	Flood            Action = "flood"
 	Strangers        Action = "strangers"
 	Dust             Action = "dust"
+	Churn            Action = "churn"
 )
 
 // Part names one of a node's processes, or both.
@@ -132,6 +133,9 @@ type Fault struct {
 	Rate   float64  `toml:"rate"`
 }
 
+// Pays reports whether the action only sends its targets transfers.
+func (a Action) Pays() bool { return a == Dust || a == Churn }
+
 // Timed reports whether the fault has a `for`, which may be zero: a crash and a restart at once.
 func (f *Fault) Timed() bool { return f.For.given }
 
@@ -162,6 +166,7 @@ type Expect struct {
 	LongestSilence     Duration `toml:"longest_silence"`
 	RSSMB              int      `toml:"rss_mb"`
 	BusyAnswers        int      `toml:"busy_answers"`
+	Eras               int      `toml:"eras"`
 }
 
 // Read parses the scenario file at path.

@@ -107,16 +107,21 @@ func (e *falseEngine) header(ctx context.Context, peer p2p.PeerID, block wire.Ha
 
 // forge makes an empty child of a header. A work block has difficulty 1, which every hash meets.
 func (e *falseEngine) forge(parent ledger.Header, kind ledger.Kind, timeMs uint64) ledger.Header {
+	block := emptyChild(parent, kind, timeMs)
+	if kind == ledger.KindWork {
+		block.Header.Difficulty, block.Header.TotalWork = 1, parent.TotalWork+1
+	}
+	e.forged.Add(block.Header.Hash(), block)
+	return block.Header
+}
+
+func emptyChild(parent ledger.Header, kind ledger.Kind, timeMs uint64) *ledger.Block {
 	block := &ledger.Block{Header: ledger.Header{
 		Parent: parent.Hash(), Height: parent.Height + 1, TimeMs: timeMs, Kind: kind,
 		StateRoot: parent.StateRoot, TotalWork: parent.TotalWork,
 	}}
-	if kind == ledger.KindWork {
-		block.Header.Difficulty, block.Header.TotalWork = 1, parent.TotalWork+1
-	}
 	block.CommitBody(nil)
-	e.forged.Add(block.Header.Hash(), block)
-	return block.Header
+	return block
 }
 
 func claimWork(status *peers.Status, tip ledger.Header) {

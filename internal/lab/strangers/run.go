@@ -25,6 +25,8 @@ func tactics() map[string]func(context.Context, *stranger) {
 		// On the HTTP API.
 		"hold_body": holdBody, "byte_ranges": byteRanges, "hold_waits": holdWaits, "costly_reads": costlyReads,
 		"never_read": neverRead,
+		// With hash rate.
+		"warp_time": warpTime,
 	}
 }
 
@@ -43,9 +45,9 @@ const (
 
 // Config describes one fault's strangers.
 type Config struct {
-	ChainID wire.Hash
-	Slot    time.Duration
-	Targets []Target
+	ChainID             wire.Hash
+	Slot, WorkBlockTime time.Duration
+	Targets             []Target
 	// Account is one that is paid often, so that its feed is long.
 	Account string
 	// Tactic is the only one to play, or empty for all.
@@ -82,7 +84,8 @@ type Deed struct {
 
 // Run attacks until ctx ends. It calls report from one goroutine.
 func Run(ctx context.Context, config Config, report func(Deed)) error {
-	names := Tactics()
+	// Mining is not free, so the tactic that needs it is played only when it is asked for.
+	names := slices.DeleteFunc(Tactics(), func(name string) bool { return name == "warp_time" })
 	if config.Tactic != "" {
 		if names = []string{config.Tactic}; tactics()[config.Tactic] == nil {
 			return fmt.Errorf("unknown tactic %q; choose from %v", config.Tactic, Tactics())
