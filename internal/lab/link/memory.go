@@ -91,18 +91,14 @@ func (p *Plug) Thaw() {
 	}
 }
 
-// adopt closes the socket, and reports false, if the process is unplugged.
+// adopt reports false if the process is unplugged.
 func (p *Plug) adopt(socket io.Closer) bool {
 	p.mu.Lock()
-	plugged := p.open != nil
-	if plugged {
+	defer p.mu.Unlock()
+	if p.open != nil {
 		p.open[socket] = true
 	}
-	p.mu.Unlock()
-	if !plugged {
-		_ = socket.Close()
-	}
-	return plugged
+	return p.open != nil
 }
 
 func (p *Plug) forget(socket io.Closer) {
@@ -134,7 +130,7 @@ func (p *Plug) Listen(_ context.Context, kind, address string) (net.Listener, er
 		return nil, &net.OpError{Op: "listen", Net: kind, Addr: at, Err: syscall.EADDRINUSE}
 	}
 	if !p.adopt(l) {
-		return nil, net.ErrClosed
+		l.withdraw() // Its owner is meant to be dead, and need not be told.
 	}
 	return l, nil
 }
