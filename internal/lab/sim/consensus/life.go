@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/lab/sim/kernel"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 )
@@ -22,7 +23,7 @@ func (n *node) showLife(a core.ShowLife) {
 	w, all := n.w, a.List.Pick(n.w.present(n.keys))
 	send := func(signers beacon.Bitmap) {
 		life := a.Sign
-		life.Signers, life.Signature = signers, sign(signers, life.Root(w.checker.BeaconID, a.List))
+		life.Signers, life.Signature = signers, kernel.SignAll(signers, life.Root(w.checker.BeaconID, a.List))
 		w.counts["signs of life"]++
 		n.after(0, func() { n.receiveSign(n, n, &life) })
 	}

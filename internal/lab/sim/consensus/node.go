@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/internal/lab/sim/kernel"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -253,11 +254,11 @@ func (n *node) propose(p core.Propose) {
 // assemble returns the signed block, or nil if the proposal has been overtaken.
 func (n *node) assemble(p core.Propose, payload *ledger.Block, signal wire.Hash) *beacon.Block {
 	beaconID := n.w.checker.BeaconID
-	block, err := n.core.Assemble(p, sign(p.Proposer[:], beacon.RevealRoot(beaconID, p.Duty)), payload, signal)
+	block, err := n.core.Assemble(p, kernel.Sign(p.Proposer, beacon.RevealRoot(beaconID, p.Duty)), payload, signal)
 	if err != nil {
 		return nil
 	}
-	block.Signature = sign(p.Proposer[:], block.Header.Root(beaconID))
+	block.Signature = kernel.Sign(p.Proposer, block.Header.Root(beaconID))
 	n.w.audit.made(block)
 	return block
 }

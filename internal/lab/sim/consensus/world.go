@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"container/heap"
 	"crypto/sha256"
 	"fmt"
 	"hash"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
+	"github.com/larchmont-pay/larchmont/internal/lab/sim/kernel"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -37,7 +37,7 @@ func calm() weather { return weather{delayMinMs: 300, delayMaxMs: 800} }
 type world struct {
 	rand  *rand.Rand
 	nowMs uint64
-	queue queue
+	tasks kernel.Schedule[uint64, func()]
 
 	cast    cast
 	checker beacon.Checker
@@ -88,7 +88,7 @@ func newWorld(r *rand.Rand, c cast) (*world, error) {
 		rand:     r,
 		nowMs:    genesisMs - 4*slotMs,
 		cast:     c,
-		checker:  beacon.Checker{BeaconID: beacon.ID(chainID), Scheme: hashScheme{}},
+		checker:  beacon.Checker{BeaconID: beacon.ID(chainID), Scheme: kernel.Scheme{}},
 		rules:    registry.Rules{Rules: rules, ChainID: chainID, ParseDeposit: parseDepositMemo},
 		genesis:  core.Genesis(state),
 		ledger:   newLedgerModel(c.requests()),
@@ -115,7 +115,7 @@ func (w *world) clock() beacon.Clock { return beacon.Clock{GenesisMs: genesisMs,
 
 func (w *world) chance(p float64) bool { return p > 0 && w.rand.Float64() < p }
 
-func (w *world) between(low, high uint64) uint64 { return low + w.rand.Uint64N(high-low+1) }
+func (w *world) between(low, high uint64) uint64 { return kernel.Between(w.rand, low, high) }
 
 func (w *world) anyNode() *node { return w.nodes[w.rand.IntN(len(w.nodes))] }
 
@@ -126,17 +126,15 @@ func (w *world) note(format string, args ...any) {
 	}
 }
 
-func (w *world) after(delayMs uint64, do func()) {
-	w.queue.added++
-	heap.Push(&w.queue, task{atMs: w.nowMs + delayMs, order: w.queue.added, do: do})
-}
+func (w *world) after(delayMs uint64, do func()) { w.tasks.Add(w.nowMs+delayMs, do) }
 
 // runUntil lets time pass until a moment, or until done says so, or a promise is broken.
 func (w *world) runUntil(endMs uint64, done func() bool) (early bool) {
-	for w.audit.broken == nil && len(w.queue.tasks) > 0 && w.queue.tasks[0].atMs <= endMs {
-		next := heap.Pop(&w.queue).(task)
-		w.nowMs = next.atMs
-		next.do()
+	for do := range w.tasks.Through(endMs, &w.nowMs) {
+		if w.audit.broken != nil {
+			break
+		}
+		do()
 		if done != nil && done() {
 			return true
 		}
@@ -175,30 +173,4 @@ func (w *world) broadcast(from *node, hops int, deliver func(to *node)) {
 	for _, to := range w.nodes {
 		w.send(from, to, hops, func() { deliver(to) })
 	}
-}
-
-type task struct {
-	atMs, order uint64
-	do          func()
-}
-
-// queue is a heap of tasks by time, and then by the order in which they were added.
-type queue struct {
-	tasks []task
-	added uint64
-}
-
-func (q *queue) Len() int      { return len(q.tasks) }
-func (q *queue) Swap(i, j int) { q.tasks[i], q.tasks[j] = q.tasks[j], q.tasks[i] }
-func (q *queue) Push(t any)    { q.tasks = append(q.tasks, t.(task)) }
-
-func (q *queue) Less(i, j int) bool {
-	a, b := &q.tasks[i], &q.tasks[j]
-	return a.atMs < b.atMs || a.atMs == b.atMs && a.order < b.order
-}
-
-func (q *queue) Pop() any {
-	last := q.tasks[len(q.tasks)-1]
-	q.tasks = q.tasks[:len(q.tasks)-1]
-	return last
 }

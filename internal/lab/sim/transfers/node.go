@@ -1,13 +1,12 @@
 package transfers
 
 import (
-	"cmp"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"strconv"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/txgossip/plumtree"
+	"github.com/larchmont-pay/larchmont/internal/lab/sim/kernel"
 )
 
 // An event is a message on its way or, without one, a coming proposer's request.
@@ -27,10 +26,11 @@ type node struct {
 	peers  []*node
 	faulty bool
 
-	clients       []int // The transfers that it is yet to be given.
-	inbox, outbox []event
-	beatMs        uint64 // It beats no sooner than this,
-	busy          bool   // and only if there is a reason.
+	clients []int // The transfers that it is yet to be given.
+	inbox   kernel.Schedule[uint64, event]
+	outbox  []event
+	beatMs  uint64 // It beats no sooner than this,
+	busy    bool   // and only if there is a reason.
 
 	pooled                  []bool
 	arrivedMs               []uint64 // Only for proposers.
@@ -41,12 +41,10 @@ type node struct {
 func (n *node) failed(nowMs uint64) bool { return n.faulty && nowMs >= n.fromMs }
 
 func (n *node) run(untilMs uint64) {
-	slices.SortStableFunc(n.inbox, func(a, b event) int { return cmp.Compare(a.atMs, b.atMs) })
-	handled := 0
 	for {
 		eventMs, clientMs, beatMs := uint64(math.MaxUint64), uint64(math.MaxUint64), uint64(math.MaxUint64)
-		if handled < len(n.inbox) {
-			eventMs = n.inbox[handled].atMs
+		if atMs, found := n.inbox.Next(); found {
+			eventMs = atMs
 		}
 		if len(n.clients) > 0 {
 			clientMs = n.transfers[n.clients[0]].sentMs
@@ -57,14 +55,12 @@ func (n *node) run(untilMs uint64) {
 		nowMs := min(eventMs, clientMs, beatMs)
 		switch {
 		case nowMs >= untilMs:
-			n.inbox = slices.Delete(n.inbox, 0, handled)
 			return
 		case n.failed(nowMs) && n.Fault == Dead:
-			n.inbox, n.clients, n.busy = nil, nil, false
+			n.inbox, n.clients, n.busy = kernel.Schedule[uint64, event]{}, nil, false
 			return
 		case nowMs == eventMs:
-			n.receive(n.inbox[handled])
-			handled++
+			n.receive(n.inbox.Take())
 		case nowMs == clientMs:
 			n.router.Publish(nowMs, encode(n.clients[0]))
 			n.pool(nowMs, n.clients[0])

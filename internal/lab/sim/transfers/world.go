@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/txgossip/plumtree"
+	"github.com/larchmont-pay/larchmont/internal/lab/sim/kernel"
 )
 
 const (
@@ -106,15 +107,15 @@ func (w *world) planProposals(random *rand.Rand) {
 		}
 		for atMs := proposalMs - min(proposalMs, 3500); atMs < proposalMs+1000; atMs += 1000 {
 			for _, source := range slices.Concat(sources, n.peers) {
-				source.inbox = append(source.inbox, event{atMs: atMs + w.delayMs(n, source), from: n, to: source, proposalMs: youngMs})
+				request := event{atMs: atMs + w.delayMs(n, source), from: n, to: source, proposalMs: youngMs}
+				source.inbox.Add(request.atMs, request)
 			}
 		}
 	}
 }
 
 func (w *world) delayMs(a, b *node) uint64 {
-	pair := rand.NewPCG(w.Seed, uint64(min(a.index, b.index)*w.Nodes+max(a.index, b.index)))
-	return uint64(w.LinkMin.Milliseconds()) + pair.Uint64()%uint64((w.LinkMax-w.LinkMin).Milliseconds()+1)
+	return uint64(kernel.Links{Seed: w.Seed, Min: w.LinkMin, Max: w.LinkMax}.Delay(a.index, b.index).Milliseconds())
 }
 
 func (w *world) step(untilMs uint64) {
@@ -129,7 +130,7 @@ func (w *world) step(untilMs uint64) {
 	workers.Wait()
 	for _, n := range w.nodes {
 		for _, e := range n.outbox {
-			e.to.inbox = append(e.to.inbox, e)
+			e.to.inbox.Add(e.atMs, e)
 		}
 		n.outbox = nil
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/route"
+	"github.com/larchmont-pay/larchmont/internal/lab/sim/kernel"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
 
@@ -154,14 +155,14 @@ func (n *node) vote(kind beacon.Kind, round int) {
 		return
 	}
 	n.spend(signPrice)
-	vote.Signature = fakeSign(n.members, vote.Statement.Root(beacon.ID{}))
+	vote.Signature = kernel.SignAll(n.members, vote.Statement.Root(beacon.ID{}))
 	n.router.Cast(vote)
 }
 
 // learn checks a certificate for itself, free of charge, and acts on it by rules 3 and 7.
 func (n *node) learn(certificate beacon.Vote) {
 	if !n.world.committee.IsQuorum(certificate.Signers) ||
-		certificate.Signature != fakeSign(certificate.Signers, certificate.Statement.Root(beacon.ID{})) {
+		certificate.Signature != kernel.SignAll(certificate.Signers, certificate.Statement.Root(beacon.ID{})) {
 		n.fail("was handed an invalid certificate for %s", certificate.Statement)
 	}
 	round := int(certificate.Statement.Position.Round)

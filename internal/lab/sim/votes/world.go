@@ -1,7 +1,6 @@
 package votes
 
 import (
-	"container/heap"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/route"
+	"github.com/larchmont-pay/larchmont/internal/lab/sim/kernel"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -51,8 +51,8 @@ type world struct {
 	nodes     []*node
 	byPeer    map[route.Peer]*node
 
-	now   duration
-	queue queue
+	now    duration
+	events kernel.Schedule[duration, event]
 
 	openers []opener // By round.
 	// measured counts the openers of the first Slots slots.
@@ -192,54 +192,22 @@ func (w *world) allFinal() bool {
 	return !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.honest() && len(n.finalAt) < w.measured })
 }
 
-func (w *world) between(low, high duration) duration {
-	return low + duration(w.random.Int64N(int64(high-low)+1))
-}
+func (w *world) between(low, high duration) duration { return kernel.Between(w.random, low, high) }
 
 func (w *world) delay(a, b *node) duration {
-	pair := uint64(min(a.index, b.index))<<32 | uint64(max(a.index, b.index))
-	return w.LinkMin + duration(mix(pair^mix(w.Seed))%uint64(w.LinkMax-w.LinkMin+1))
+	return kernel.Links{Seed: w.Seed, Min: w.LinkMin, Max: w.LinkMax}.Delay(a.index, b.index)
 }
 
 // at schedules work for a node, which starts on it then or as soon after as it is free.
-func (w *world) at(moment duration, n *node, work func()) {
-	w.queue.added++
-	heap.Push(&w.queue, &event{moment: moment, order: w.queue.added, node: n, work: work})
-}
+func (w *world) at(moment duration, n *node, work func()) { w.events.Add(moment, event{n, work}) }
 
 func (w *world) runUntil(end duration) {
-	for len(w.queue.events) > 0 && w.queue.events[0].moment < end {
-		e := heap.Pop(&w.queue).(*event)
-		w.now = e.moment
+	for e := range w.events.Through(end, &w.now) {
 		e.node.do(e.work)
 	}
-	w.now = end
 }
 
 type event struct {
-	moment duration
-	order  uint64
-	node   *node
-	work   func()
-}
-
-// queue is a heap of events by time, and then by the order of their making.
-type queue struct {
-	events []*event
-	added  uint64
-}
-
-func (q *queue) Len() int      { return len(q.events) }
-func (q *queue) Swap(i, j int) { q.events[i], q.events[j] = q.events[j], q.events[i] }
-func (q *queue) Push(e any)    { q.events = append(q.events, e.(*event)) }
-
-func (q *queue) Less(i, j int) bool {
-	a, b := q.events[i], q.events[j]
-	return a.moment < b.moment || a.moment == b.moment && a.order < b.order
-}
-
-func (q *queue) Pop() any {
-	last := q.events[len(q.events)-1]
-	q.events = q.events[:len(q.events)-1]
-	return last
+	node *node
+	work func()
 }
