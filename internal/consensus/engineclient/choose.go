@@ -50,8 +50,8 @@ func (f *Client) runChooser(ctx context.Context) {
 func (f *Client) choose(ctx context.Context, insist bool) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	f.choosing.Lock()
-	defer f.choosing.Unlock()
+	f.choosing <- struct{}{}
+	defer func() { <-f.choosing }()
 	_ = f.agree(ctx) // A mismatch shapes the choice, and a failure will be met again below.
 
 	next, head, ready := f.compose(insist)

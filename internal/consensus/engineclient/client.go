@@ -81,8 +81,9 @@ type Client struct {
 	verdicts *lru.Cache[wire.Hash, Result]
 
 	// choosing puts fork choices in order, so that an old lease never replaces a new one.
-	// It guards sent, and is taken before mu.
-	choosing sync.Mutex
+	// It guards sent, and is taken before mu. It is full during a call to the engine, and is
+	// not a mutex because a wait for one stops the clock of a simulation.
+	choosing chan struct{}
 	sent     sentChoice
 
 	// delivering is held while verdicts are handed over, so that none given under old settings
@@ -120,6 +121,7 @@ func New(config Config, settings engineapi.Configuration) *Client {
 		log:          config.Logger,
 		wakeExecutor: make(chan struct{}, 1),
 		wakeChooser:  make(chan struct{}, 1),
+		choosing:     make(chan struct{}, 1),
 		settings:     settings,
 		targets:      map[wire.Hash]*target{},
 		engine:       engineState{assumed: max(config.Store.FinalizedHeight(), 1) - 1},
