@@ -71,6 +71,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [real-machines](real-machines.md): what loopback had hidden, on the way to 3,200 nodes.
 - [engine-socket](engine-socket.md): why the engine API has no port and no token.
 - [change-of-plan](change-of-plan.md): the engine alone judges a network file, and how a node learns that it missed one.
+- [signed-network-file](signed-network-file.md): what is signed, how it is passed on, and why a notarized handoff overrules a newer file.
 - [stake-queue](stake-queue.md): no dust, no exits, and a root by which snapshots bring the queue.
 - [fees](fees.md): a higher fee goes first, if a balance backs it; and whose suggestion a library takes.
 - [overload-that-ends](overload-that-ends.md): why a flood cut throughput to a third, and one budget for clients and the backlog.

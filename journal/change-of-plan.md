@@ -21,7 +21,7 @@ Only the engine has the chain, so only it can check the deposit block. The deriv
 `internal/handoff` so that the engine can run it before it takes the file; consensus used to run it afterwards, and die.
 Consensus still checks each terminal block against the rule for itself.
 
-A signed file fits this: the engine would verify it, keep every one, and hand over the list through the same call.
+The file was [signed later](signed-network-file.md), within this design.
 
 ## Knowing that the plan is another
 

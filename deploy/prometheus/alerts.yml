@@ -21,6 +21,18 @@ groups:
         annotations:
           summary: "Peers say that the network has switched to stake under another network file."
           remedy: "Compare yours with the publisher's, and run `larchmont network install` with the current one."
+      - alert: LarchmontNewerNetworkFile
+        expr: larchmont_network_file_newer == 1
+        labels: { severity: page }
+        annotations:
+          summary: "A newer network file is signed, and this node has not installed it."
+          remedy: "Check its name with its publisher, and run `larchmont network install {{ $labels.file }} --home DIR`."
+      - alert: LarchmontTwinNetworkFiles
+        expr: larchmont_network_file_twins > 0
+        labels: { severity: page }
+        annotations:
+          summary: "Different network files are signed with one number."
+          remedy: "Tell the signers, and install nothing until they publish a higher number. `larchmont status` names the files."
       - alert: LarchmontConsensusDown
         expr: larchmont_upgraded == 1 and larchmont_consensus_up == 0
         for: 1m

@@ -70,3 +70,24 @@ tests:
             exp_annotations:
               summary: "Nothing has been mined for two minutes, so the threshold is not coming."
               remedy: "If other nodes see the same, the miners have quit. See the runbook."
+
+  - interval: 5s
+    input_series:
+      - { series: 'larchmont_network_file_newer{instance="behind",file="7-3fa1"}', values: "1x2" }
+      - { series: 'larchmont_network_file_twins{instance="behind"}', values: "0x2" }
+      - { series: 'larchmont_network_file_twins{instance="torn"}', values: "2x2" }
+    alert_rule_test:
+      - eval_time: 5s
+        alertname: LarchmontNewerNetworkFile
+        exp_alerts:
+          - exp_labels: { severity: page, instance: behind, file: 7-3fa1 }
+            exp_annotations:
+              summary: "A newer network file is signed, and this node has not installed it."
+              remedy: "Check its name with its publisher, and run `larchmont network install 7-3fa1 --home DIR`."
+      - eval_time: 5s
+        alertname: LarchmontTwinNetworkFiles
+        exp_alerts:
+          - exp_labels: { severity: page, instance: torn }
+            exp_annotations:
+              summary: "Different network files are signed with one number."
+              remedy: "Tell the signers, and install nothing until they publish a higher number. `larchmont status` names the files."

@@ -118,9 +118,38 @@ func TestAStoppedNodeIsGivenOnlyAFileThatItCouldFollow(t *testing.T) {
 	if output := succeed(t, "network install network.json --home h"); !strings.Contains(output, "not running") {
 		t.Error(output)
 	}
-	refuse(t, "network install old.json --home h", "old rules")
+	refuse(t, "network install old.json --home h", "is older")
 	if file, err := home.ReadNetwork("h/network.json"); err != nil || file.Handoff == nil {
 		t.Errorf("%+v, %v", file, err)
+	}
+}
+
+func TestSignersApartSignAFileAndHandItToOtherKeys(t *testing.T) {
+	account := enterNetwork(t)
+	key := map[string]string{}
+	for _, name := range []string{"a", "b", "c", "d"} {
+		key[name] = " --signer " + strings.TrimSpace(succeed(t, "keys new "+name+".key"))
+	}
+	succeed(t, "network init --out first.json --account "+account+"=1"+key["a"]+key["b"]+key["c"])
+	refuse(t, "network sign first.json --key d.key", "not one of the network file's signers")
+	if err := os.Link("first.json", "copy.json"); err != nil {
+		t.Fatal(err)
+	}
+	succeed(t, "network sign first.json --key a.key")
+	succeed(t, "network sign first.json --key a.key")
+	refuse(t, "node init --home h --network first.json", "needs 2 of 3 keys, and has 1")
+	succeed(t, "network sign copy.json --key b.key")
+	refuse(t, "network sign first.json --from network.json", "not a copy")
+	succeed(t, "network sign first.json --from copy.json")
+	succeed(t, "node init --home h --network first.json --api.listen 127.0.0.1:1")
+
+	succeed(t, "network signers first.json --out second.json --sign d.key"+key["d"])
+	succeed(t, "network sign second.json --key a.key --previous first.json")
+	refuse(t, "network install second.json --home h", "needs 2 of 3 keys, and has 1")
+	succeed(t, "network sign second.json --key c.key --previous first.json")
+	succeed(t, "network install second.json --home h")
+	if shown := succeed(t, "network show h/network.json"); !strings.Contains(shown, "File 2-") {
+		t.Error(shown)
 	}
 }
 

@@ -37,12 +37,13 @@ func scheduleCommand(use, short string, change func(context.Context, schedule) (
 	dir := homeFlag(cmd)
 	out := cmd.Flags().String("out", "", "the file to write (default: install it in the home)")
 	dryRun := cmd.Flags().Bool("dry-run", false, "write nothing")
+	finish := draftFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		var s schedule
 		if s.node, err = operator.PublicAPI(*dir); err != nil {
 			return err
 		}
-		if s.file, err = home.ReadNetwork(dir.NetworkFile()); err != nil {
+		if s.file, err = operator.Draft(*dir); err != nil {
 			return err
 		}
 		if s.file.Beacon() == nil {
@@ -56,9 +57,18 @@ func scheduleCommand(use, short string, change func(context.Context, schedule) (
 			return err
 		}
 		s.file.Handoff.Threshold, s.file.Handoff.TerminalHash = rule.Threshold, rule.Pinned
-		switch {
-		case *dryRun:
+		if *dryRun {
 			return show(cmd, answer, "%s\nNothing was written.", text)
+		}
+		if err := finish(s.file, s.file.Signers, *dir); err != nil {
+			return err
+		}
+		path, revision := cmp.Or(*out, dir.NetworkFile()), s.file.Revision()
+		signed, advice := signingAdvice(revision, s.file.Signers, path)
+		switch {
+		case *out == "" && !signed:
+			err = errors.New("the new file lacks signatures, so it cannot be installed yet; " +
+				"write it with --out, and have its signers run `larchmont network sign`")
 		case *out == "":
 			_, err = operator.Install(cmd.Context(), *dir, s.file)
 		default:
@@ -67,8 +77,7 @@ func scheduleCommand(use, short string, change func(context.Context, schedule) (
 		if err != nil {
 			return err
 		}
-		return show(cmd, answer, "%s\nWrote %s (settings %s). Every operator must now run `larchmont network install` on it.",
-			text, cmp.Or(*out, dir.NetworkFile()), s.file.Handoff.Digest().Short())
+		return show(cmd, answer, "%s\nWrote %s: file %s.\n%s", text, path, revision.Name(), advice)
 	}
 	return cmd
 }

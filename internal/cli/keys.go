@@ -13,10 +13,10 @@ import (
 )
 
 func keysCommand() *cobra.Command {
-	keys := &cobra.Command{Use: "keys", Short: "Make and inspect account keys"}
+	keys := &cobra.Command{Use: "keys", Short: "Make and inspect the keys of accounts, and of those who sign network files"}
 	keys.AddCommand(&cobra.Command{
 		Use:   "new FILE",
-		Short: "Make an account's key, in a file that only you can read",
+		Short: "Make a key, in a file that only you can read",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var seed [32]byte

@@ -14,12 +14,14 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/operator"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/revisions"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
 func networkCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "network", Short: "Make the network file, and take it toward the handoff"}
-	cmd.AddCommand(networkInitCommand(), networkUpgradeCommand(), beaconGenesisCommand(), installCommand())
+	cmd.AddCommand(networkInitCommand(), networkUpgradeCommand(), beaconGenesisCommand(),
+		signersCommand(), signCommand(), showNetworkCommand(), installCommand())
 	return cmd
 }
 
@@ -36,6 +38,7 @@ func networkInitCommand() *cobra.Command {
 	var currency network.Currency
 	flags.StringVar(&currency.Unit, "unit", "", "what people call the money, such as LAR")
 	flags.Uint8Var(&currency.Decimals, "decimals", 0, "how many decimals the unit has")
+	signers := signerFlags(cmd)
 	require(cmd, "account")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -54,29 +57,28 @@ func networkInitCommand() *cobra.Command {
 			}
 			genesis.Accounts = append(genesis.Accounts, account)
 		}
-		file := &network.File{Genesis: genesis}
+		file := &network.File{Sequence: 1, Genesis: genesis}
 		if currency != (network.Currency{}) {
 			file.Currency = &currency
 		}
-		return writeNetwork(cmd, *out, file, "the old rules")
+		what, err := nameFirstSigners(file, signers, *out)
+		if err != nil {
+			return err
+		}
+		return writeNetwork(cmd, *out, file, file.Signers, "the old rules"+what)
 	}
 	return cmd
 }
 
 func networkUpgradeCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "upgrade FILE",
-		Short: "Put a network file on the new rules, with nothing scheduled yet",
-		Args:  cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			file, err := home.ReadNetwork(args[0])
-			if err != nil {
-				return err
+	return reviseCommand("upgrade FILE", "Put a network file on the new rules, with nothing scheduled yet",
+		func(file *network.File) (string, error) {
+			if file.Handoff != nil {
+				return "", errors.New("that file is on the new rules already")
 			}
-			file.Handoff = cmp.Or(file.Handoff, &network.Handoff{})
-			return writeNetwork(cmd, args[0], file, "the new rules")
-		},
-	}
+			file.Handoff = &network.Handoff{}
+			return "the new rules", nil
+		})
 }
 
 func beaconGenesisCommand() *cobra.Command {
@@ -95,6 +97,7 @@ func beaconGenesisCommand() *cobra.Command {
 		"slots of silence before a validator is left out of the set; 0 turns suspension off (see docs/security.md)")
 	flags.Uint64Var(&plan.Rules.NoticeSlots, "notice-slots", plan.Rules.NoticeSlots,
 		"slots from 90% of the stake being ready for new rules until they take effect; 0 keeps the first rules for ever")
+	finish := draftFlags(cmd)
 	require(cmd, "out")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -103,21 +106,28 @@ func beaconGenesisCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := finish(file, file.Signers, *dir); err != nil {
+			return err
+		}
 		beacon := file.Beacon()
 		what := fmt.Sprintf("a beacon chain of %d validators from block %s, starting %s", len(beacon.Validators), beacon.DepositBlock, formatTime(beacon.TimeMs))
 		if late > 0 {
 			what += fmt.Sprintf("\n%d more deposited above that block, and could join only after the handoff. To have them, run this again later.", late)
 		}
-		return writeNetwork(cmd, *out, file, what)
+		return writeNetwork(cmd, *out, file, file.Signers, what)
 	}
 	return cmd
 }
 
 func installCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "install FILE --home DIR", Short: "Give a node a new network file, and see that it takes it", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{
+		Use:   "install (FILE | NAME) --home DIR",
+		Short: "Give a node a newer signed network file, or name one that it has heard of, and see that it takes it",
+		Args:  cobra.ExactArgs(1),
+	}
 	dir := homeFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		file, err := home.ReadNetwork(args[0])
+		file, err := findNetwork(*dir, args[0])
 		if err != nil {
 			return err
 		}
@@ -125,20 +135,35 @@ func installCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		digest, text := file.Handoff.Digest(), "The node has taken settings %s (%s)."
+		name, text := file.Revision().Name(), "The node has taken file %s (%s)."
 		if !taken {
-			text = "The node is not running, so it has not taken settings %s (%s) yet. It will check them when it starts."
+			text = "The node is not running, so it has not taken file %s (%s) yet. It will check it when it starts."
 		}
-		return show(cmd, map[string]any{"handoff_digest": digest, "taken": taken}, text, digest.Short(), handoff.RuleOf(file.Handoff))
+		answer := map[string]any{"name": name, "handoff_digest": file.Handoff.Digest(), "taken": taken}
+		return show(cmd, answer, text, name, handoff.RuleOf(file.Handoff))
 	}
 	return cmd
 }
 
-func writeNetwork(cmd *cobra.Command, path string, file *network.File, what string) error {
+// findNetwork reads a network file by its path, or by its name among those that a home keeps.
+func findNetwork(dir home.Home, pathOrName string) (*network.File, error) {
+	if dir != "" && revisions.IsName(pathOrName) {
+		return operator.Kept(dir, pathOrName)
+	}
+	return home.ReadNetwork(pathOrName)
+}
+
+// writeNetwork saves a revision, and says whether it has the signatures that nodes which hold those keys need.
+func writeNetwork(cmd *cobra.Command, path string, file *network.File, held network.Signers, what string) error {
 	if err := home.WriteNetwork(path, file); err != nil {
 		return err
 	}
-	chainID := file.ChainID()
-	return show(cmd, map[string]any{"file": path, "chain_id": chainID, "handoff_digest": file.Handoff.Digest()},
-		"wrote %s: chain %s, with %s", path, chainID.Short(), what)
+	revision := file.Revision()
+	signed, advice := signingAdvice(revision, held, path)
+	answer := map[string]any{
+		"file": path, "name": revision.Name(), "signed": signed,
+		"chain_id": revision.ChainID(), "handoff_digest": file.Handoff.Digest(),
+	}
+	return show(cmd, answer, "wrote %s: file %s of chain %s, with %s\n%s",
+		path, revision.Name(), revision.ChainID().Short(), what, advice)
 }

@@ -113,6 +113,9 @@ func nodeInitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if err := file.Revision().CheckFirst(); err != nil {
+				return fmt.Errorf("%s: %w; get the signed file from its publisher", networkFile, err)
+			}
 			if err := errors.Join(home.WriteNetwork(dir.NetworkFile(), file), dir.WriteSettings(settings)); err != nil {
 				return err
 			}

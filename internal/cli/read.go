@@ -62,10 +62,11 @@ func statusCommand() *cobra.Command {
 		}
 		answer := struct {
 			rest.Status
-			Sync      rest.SyncProgress `json:"sync"`
-			Consensus *rest.Consensus   `json:"consensus"`
-			Warning   string            `json:"warning,omitempty"`
-		}{status, detail.Sync, detail.Consensus, detail.Warning}
+			Sync        rest.SyncProgress `json:"sync"`
+			Consensus   *rest.Consensus   `json:"consensus"`
+			NetworkFile rest.NetworkFile  `json:"network_file"`
+			Warning     string            `json:"warning,omitempty"`
+		}{status, detail.Sync, detail.Consensus, detail.NetworkFile, detail.Warning}
 		if err := show(cmd, answer, "%s", describeStatus(status, detail)); err != nil || !status.Syncing {
 			return err
 		}
@@ -82,6 +83,10 @@ func describeStatus(status rest.Status, detail rest.Handoff) string {
 	line("chain", "%s, on the %s rules", status.ChainID.Short(), status.Rules)
 	if detail.Warning != "" {
 		line("WARNING", "%s", detail.Warning)
+	}
+	line("file", "%s", detail.NetworkFile.Installed)
+	if advice := detail.NetworkFile.Advice; advice != "" {
+		line("WARNING", "%s", advice)
 	}
 	line("phase", "%s", status.Phase)
 	if sync := detail.Sync; status.Syncing {

@@ -126,7 +126,10 @@ func (n *node) openChain(file *network.File, signatures *driver.SignatureLog) (e
 	}
 	n.firstSet = state.Current().Set
 	config := driver.Config{
-		Core:    core.Config{Checker: beacon.NewChecker(n.beaconID), Clock: n.slots, Rules: n.rules, Handoff: handoff.RuleOf(file.Handoff)},
+		Core: core.Config{
+			Checker: beacon.NewChecker(n.beaconID), Clock: n.slots, Rules: n.rules,
+			Handoff: handoff.RuleOf(file.Handoff), Overruling: n.firstOverruling,
+		},
 		Genesis: core.Genesis(state), Store: n.store, Signatures: signatures,
 		Keys: n.keys, FeeAccount: n.Settings.FeeAccount, Signal: file.Handoff.Digest(),
 		Clock: n.Clock, Logger: n.Logger, Metrics: driver.NewMetrics(n.metrics),
@@ -146,7 +149,7 @@ func (n *node) openChain(file *network.File, signatures *driver.SignatureLog) (e
 	n.warnIfTrustIsStale()
 	n.engineClient = engineclient.New(engineclient.Config{
 		Engine: n.engine, Store: n.store, Logger: n.Logger, OnResults: n.driver.Executed, Report: n.report,
-	}, n.configuration(file))
+	}, n.configuration(file.Handoff, n.firstOverruling))
 	return nil
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/localhttp"
 	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
@@ -27,6 +28,8 @@ type process struct {
 	chainID wire.Hash
 	engine  engineapi.Engine
 	node    atomic.Pointer[node] // Nil unless the beacon chain runs.
+	// firstOverruling is the one that the engine had when the beacon chain started here. It is usually nil.
+	firstOverruling *handoff.Overruling
 }
 
 // Run is the consensus process. It returns nil once ctx has ended and all is closed.

@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/network"
-	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // This process reads only the genesis from the network file. The engine holds the chain, so it is
@@ -23,45 +23,45 @@ const (
 	settingsCallTimeout  = 10 * time.Second
 )
 
-// engineSettings returns the network file that the engine runs, or nil if that has the known
-// digest or the engine does not answer.
-func (p *process) engineSettings(ctx context.Context, genesis network.Genesis, known wire.Hash) (*network.File, error) {
+// engineSettings returns the settings that the engine runs. They are the known ones if it does not answer.
+func (p *process) engineSettings(ctx context.Context, known engineapi.Settings) (engineapi.Settings, error) {
 	ctx, cancel := context.WithTimeout(ctx, settingsCallTimeout)
 	defer cancel()
-	settings, err := p.engine.HandoffSettings(ctx, known)
+	settings, err := p.engine.HandoffSettings(ctx, known.Digest)
 	if err != nil {
-		return nil, nil //nolint:nilerr // It may be starting. Either process can die alone.
+		return known, nil //nolint:nilerr // It may be starting. Either process can die alone.
 	}
 	if settings.ChainID != p.chainID {
-		return nil, fmt.Errorf("the engine follows chain %s, and %s is for %s; put the right file there",
+		return known, fmt.Errorf("the engine follows chain %s, and %s is for %s; put the right file there",
 			settings.ChainID.Short(), p.Home.NetworkFile(), p.chainID.Short())
 	}
-	if settings.Digest == known {
-		return nil, nil
+	if settings.Digest == known.Digest {
+		settings.Handoff = known.Handoff
 	}
-	file := &network.File{Genesis: genesis, Handoff: settings.Handoff}
-	return file, file.Check()
+	return settings, nil
 }
 
 // awaitBeacon returns the engine's network file once that has a beacon genesis, or nil if ctx ends
 // first. Meanwhile it tells the engine that this process is up.
 func (p *process) awaitBeacon(ctx context.Context, genesis network.Genesis) (*network.File, error) {
 	p.Logger.Info("waiting until the engine is up, with a network file that has a beacon genesis")
-	file := &network.File{Genesis: genesis}
+	var settings engineapi.Settings
 	for ok := true; ok; ok = sleep(ctx, settingsPollInterval) {
-		if next, err := p.engineSettings(ctx, genesis, file.Handoff.Digest()); err != nil {
+		var err error
+		if settings, err = p.engineSettings(ctx, settings); err != nil {
 			return nil, err
-		} else if next != nil {
-			file = next
 		}
+		file := &network.File{Genesis: genesis, Handoff: settings.Handoff}
 		keys, _ := keystore.List(p.Home.ValidatorDir()) // A fault there is reported when they are loaded.
 		report := engineapi.Report{Keys: len(keys)}
 		if file.Beacon() != nil {
 			report.Syncing = readiness.Starting.Because("starting")
 		}
-		_, _ = p.engine.ExchangeConfiguration(ctx, p.configuration(file), report) // The next round repeats it.
+		// The next round repeats it.
+		_, _ = p.engine.ExchangeConfiguration(ctx, p.configuration(settings.Handoff, settings.Overruling), report)
 		if file.Beacon() != nil {
-			return file, nil
+			p.firstOverruling = settings.Overruling
+			return file, file.Check()
 		}
 	}
 	return nil, nil
@@ -71,30 +71,37 @@ func (p *process) awaitBeacon(ctx context.Context, genesis network.Genesis) (*ne
 var errOtherBeacon = errors.New("the engine has started with a network file that lacks this beacon genesis; " +
 	"run `larchmont network install` with the current file")
 
-// followEngine takes the engine's new thresholds and pins until ctx ends.
+// followEngine takes the engine's new thresholds, pins and overrulings until ctx ends.
 func (n *node) followEngine(ctx context.Context) error {
-	for digest := n.file.Handoff.Digest(); sleep(ctx, settingsPollInterval); {
-		next, err := n.engineSettings(ctx, n.file.Genesis, digest)
-		switch {
-		case err != nil:
+	known := engineapi.Settings{Digest: n.file.Handoff.Digest(), Handoff: n.file.Handoff, Overruling: n.firstOverruling}
+	for sleep(ctx, settingsPollInterval) {
+		next, err := n.engineSettings(ctx, known)
+		if err != nil {
 			return err
-		case next == nil:
+		}
+		if next.Digest == known.Digest && next.Overruling.Equal(known.Overruling) {
 			continue
-		case next.Beacon() == nil || next.Beacon().Hash() != n.file.Beacon().Hash():
+		}
+		file := &network.File{Genesis: n.file.Genesis, Handoff: next.Handoff}
+		if err := file.Check(); err != nil {
+			return err
+		}
+		if file.Beacon() == nil || file.Beacon().Hash() != n.file.Beacon().Hash() {
 			return errOtherBeacon
 		}
-		n.file, digest = next, next.Handoff.Digest()
-		n.collector.SetSignal(digest) // First, so that no report pairs the new settings with the old count.
-		n.engineClient.Configure(n.configuration(next))
-		n.driver.Configure(ctx, handoff.RuleOf(next.Handoff), digest)
-		n.Logger.Info("took the engine's new handoff settings", "digest", digest.Short())
+		n.file, known = file, next
+		n.collector.SetSignal(next.Digest) // First, so that no report pairs the new settings with the old count.
+		n.engineClient.Configure(n.configuration(next.Handoff, next.Overruling))
+		n.driver.Configure(ctx, core.RuleChanged{Rule: handoff.RuleOf(next.Handoff), Overruling: next.Overruling}, next.Digest)
+		n.Logger.Info("took the engine's new handoff settings", "digest", next.Digest.Short(), "overruled", next.Overruling != nil)
 	}
 	return nil
 }
 
-func (p *process) configuration(file *network.File) engineapi.Configuration {
-	rule := handoff.RuleOf(file.Handoff)
+func (p *process) configuration(section *network.Handoff, overruling *handoff.Overruling) engineapi.Configuration {
+	rule := overruling.InForce(handoff.RuleOf(section))
 	return engineapi.Configuration{
-		ChainID: p.chainID, Threshold: rule.Threshold, TerminalHash: rule.Pinned, HandoffDigest: file.Handoff.Digest(),
+		ChainID: p.chainID, Threshold: rule.Threshold, TerminalHash: rule.Pinned, HandoffDigest: section.Digest(),
+		Overruling: overruling,
 	}
 }

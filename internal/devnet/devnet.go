@@ -63,9 +63,11 @@ type Account struct {
 
 type devnet struct {
 	Config
-	started  time.Time
-	file     *network.File
-	manifest Manifest
+	started    time.Time
+	file       *network.File
+	legacyFile *network.File
+	signerSeed [32]byte // Of the key that signs both files.
+	manifest   Manifest
 	// treasury pays the deposits, and shoppers the background payments.
 	treasury client.Key
 	shoppers []client.Key

@@ -3,6 +3,7 @@ package devnet
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -32,6 +33,8 @@ const (
 	bootNodesMax     = 8
 	// payerKeyFile holds the key of the first account, for the command that people paste.
 	payerKeyFile = "payer.key"
+	// signerKeyFile holds the one key that signs the network file.
+	signerKeyFile = "network.key"
 )
 
 func nodeName(i int) string { return fmt.Sprintf("node-%d", i) }
@@ -59,10 +62,22 @@ func (d *devnet) makeGenesis() error {
 		seed := randomSeed()
 		d.manifest.Accounts = append(d.manifest.Accounts, Account{Address: fund(seed).Address(), Seed: seed[:]})
 	}
-	d.file = &network.File{Genesis: genesis, Handoff: &network.Handoff{}, Currency: &network.Currency{Unit: "DEV", Decimals: 2}}
+	d.signerSeed = randomSeed()
+	d.legacyFile = &network.File{
+		Sequence: 1, Genesis: genesis, Currency: &network.Currency{Unit: "DEV", Decimals: 2},
+		Signers: network.Signers{Needed: 1, Keys: []ledger.Address{client.KeyFromSeed(d.signerSeed).Address()}},
+	}
+	d.sign(d.legacyFile)
+	d.file = d.legacyFile.Next()
+	d.file.Handoff = &network.Handoff{}
+	d.sign(d.file)
 	d.manifest.ChainID = d.file.ChainID()
-	return home.WriteSecret(filepath.Join(d.Dir, payerKeyFile), [32]byte(d.manifest.Accounts[0].Seed))
+	return errors.Join(
+		home.WriteSecret(filepath.Join(d.Dir, signerKeyFile), d.signerSeed),
+		home.WriteSecret(filepath.Join(d.Dir, payerKeyFile), [32]byte(d.manifest.Accounts[0].Seed)))
 }
+
+func (d *devnet) sign(file *network.File) { file.Sign(ed25519.NewKeyFromSeed(d.signerSeed[:])) }
 
 // workIn is how much work all the nodes together do in that time.
 func (d *devnet) workIn(span time.Duration) ledger.Work {
@@ -83,9 +98,10 @@ func (d *devnet) makeHomes() error {
 		settings.Engine.AdminListen, settings.Consensus.AdminListen = ports.Address(port+1), ports.Address(port+2)
 		settings.Engine.HashesPerSecond = hashesPerSecond
 		node := Node{Name: nodeName(i), URL: "http://" + settings.API.Listen, Rules: rest.RulesLegacy, Home: string(dir)}
-		file := &network.File{Genesis: d.file.Genesis}
+		file := d.legacyFile
 
 		errs := []error{joinPeers(dir, home.EnginePart, &settings.Engine.P2P, ports.Address(port+3), &engineBoot)}
+		errs = append(errs, home.WriteSecret(dir.NetworkKeyFile(), d.signerSeed)) // So that people can try overrides.
 		if upgraded := d.Nodes - d.Legacy; i < upgraded {
 			node.Rules, node.Validators, file = rest.RulesUpgraded, (d.Validators+upgraded-1-i)/upgraded, d.file
 			errs = append(errs, d.makeValidators(dir, node.Validators))

@@ -157,8 +157,9 @@ func (d *devnet) startBeacon(ctx context.Context) error {
 	})
 }
 
-// distribute gives the upgraded nodes the network file, which they take as they run.
+// distribute signs the network file and gives it to the upgraded nodes, which take it as they run.
 func (d *devnet) distribute() error {
+	d.sign(d.file)
 	errs := []error{home.WriteNetwork(filepath.Join(d.Dir, "network.json"), d.file)}
 	for _, node := range d.upgradedNodes() {
 		errs = append(errs, home.WriteNetwork(home.Home(node.Home).NetworkFile(), d.file))
@@ -171,6 +172,7 @@ func (d *devnet) arm(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	d.file = d.file.Next()
 	d.file.Handoff.Threshold = state.Work.TotalWork + max(d.workIn(d.HandoffAfter), 1)
 	if err := d.distribute(); err != nil {
 		return err

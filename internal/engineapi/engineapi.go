@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -110,6 +111,9 @@ type ForkChoice struct {
 	// Finality is nil until a payload is final. An engine ignores one that is older than its own,
 	// and fetches from its peers one that it cannot connect.
 	Finality *Finality `json:"finality,omitempty"`
+	// Certified is a payload that a quorum has notarized or finalized, while the engine has none that is final.
+	// It may overrule the installed network file.
+	Certified Certified `json:"certified,omitzero"`
 	// LeaseUntilMs is when the engine must stop calling Head the head. It replaces the last lease,
 	// so zero ends it at once, and it counts only if Head is Valid.
 	LeaseUntilMs uint64 `json:"lease_until_ms"`
@@ -121,6 +125,12 @@ type ForkChoice struct {
 	ClockBehind bool `json:"clock_behind,omitempty"`
 	// Halt, if set, stops the engine serving, and says why.
 	Halt string `json:"halt,omitempty"`
+}
+
+// Certified is the part of a payload's header that says where mining ended.
+type Certified struct {
+	Parent    wire.Hash   `json:"parent"`
+	TotalWork ledger.Work `json:"total_work"`
 }
 
 // Finality names the newest finalized payload.
@@ -172,14 +182,18 @@ type Settings struct {
 	ChainID wire.Hash        `json:"chain_id"`
 	Digest  wire.Hash        `json:"digest"` // Zero on the old rules.
 	Handoff *network.Handoff `json:"handoff,omitempty"`
+	// Overruling is given whenever there is one, since the digest does not cover it.
+	Overruling *handoff.Overruling `json:"overruling,omitempty"`
 }
 
-// Configuration is what the two layers must agree on.
+// Configuration is what the two layers must agree on. Its threshold and pin are those of the rule in force.
 type Configuration struct {
 	ChainID       wire.Hash   `json:"chain_id"`
 	Threshold     ledger.Work `json:"threshold"`
 	TerminalHash  wire.Hash   `json:"terminal_hash"`
 	HandoffDigest wire.Hash   `json:"handoff_digest"` // Zero on the old rules.
+	// Overruling is for the consensus layer's own check of terminal blocks. It came from the engine, and is not sent.
+	Overruling *handoff.Overruling `json:"-"`
 }
 
 // Compare explains how the engine's configuration differs from the consensus layer's, if it does.

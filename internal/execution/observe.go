@@ -32,6 +32,7 @@ func (n *node) describe(report *rest.Handoff) {
 		report.Disk = &rest.Disk{FreeBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes}
 	}
 	report.Refusal, report.Warning = n.refusal.Load(), n.planWarning()
+	report.NetworkFile = n.revisions.Report("DIR") // The report is public, and the home's path is not.
 	census := n.peers.Census()
 	report.Peers.Total = census.Agreeing + census.Legacy + len(census.Differing)
 	report.Peers.Agreeing, report.Peers.OldRules = census.Agreeing, census.Legacy
@@ -109,6 +110,13 @@ func (s standing) Collect(out chan<- prometheus.Metric) {
 	gauge("syncing", "1 while head reads and transfers are refused.", flag(now.Sync.Syncing))
 	gauge("halted", "1 if the node has stopped serving and needs its operator.", flag(status.Halted != ""))
 	gauge("plan_missed", "1 if peers say that the handoff has settled under other settings.", flag(now.Warning != ""))
+	gauge("network_file_sequence", "The number of the installed network file.", float64(now.NetworkFile.Sequence))
+	gauge("network_file_twins", "Signed network files that share the highest number.", float64(len(now.NetworkFile.Twins)))
+	if newer := now.NetworkFile.Newer; newer != "" {
+		desc := prometheus.NewDesc("larchmont_network_file_newer", "1 for the newest signed file, if it is not installed.",
+			nil, prometheus.Labels{"file": newer})
+		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, 1)
+	}
 	gauge("clock_jumps", "Steps of the clock by over 2 s, and suspensions, since the engine started.", float64(status.ClockJumps))
 	gauge("upgraded", "0 on the old rules.", flag(now.Rules == rest.RulesUpgraded))
 	gauge("phase", "0 for work, 1 for handoff, 2 for staked.", flag(status.Phase != handoff.PhaseWork)+flag(status.Phase == handoff.PhaseStaked))

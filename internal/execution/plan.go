@@ -3,29 +3,95 @@ package execution
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/revisions"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
+
+// openNetwork reads the network file, and refuses to start on one that the node would not have installed.
+func (n *node) openNetwork() (err error) {
+	n.stamp = n.Home.StampNetwork()
+	if n.network, err = home.ReadNetwork(n.Home.NetworkFile()); err != nil {
+		return err
+	}
+	if n.revisions, err = revisions.Open(n.Home); err != nil {
+		return err
+	}
+	n.started = n.network.Revision()
+	if err := n.revisions.CheckInstall(n.started); err != nil {
+		return fmt.Errorf("%s: %w; use the right file%s", n.Home.NetworkFile(), err, n.wayBack())
+	}
+	return nil
+}
+
+func (n *node) wayBack() string {
+	installed := n.revisions.Installed()
+	if installed == nil {
+		return ""
+	}
+	return fmt.Sprintf(", or put back the last one with `%s`", revisions.InstallCommand(installed.Name(), n.Home))
+}
 
 // watchNetwork offers the chain each new version of the network file. One that is refused changes nothing.
 func (n *node) watchNetwork(ctx context.Context) {
 	refusals := uint64(0)
 	n.Home.WatchNetwork(ctx, n.stamp, func() {
 		file, err := home.ReadNetwork(n.Home.NetworkFile())
-		if err == nil && file.ChainID() != n.chain.ChainID() {
-			err = fmt.Errorf("it is for chain %s, and this node follows %s",
-				file.ChainID().Short(), n.chain.ChainID().Short())
-		} else if err == nil {
-			if err = n.chain.SetSettings(file.Handoff); err != nil {
+		if err == nil {
+			revision := file.Revision()
+			if err = n.install(revision); err != nil {
 				refusals++
-				n.refusal.Store(&rest.Refusal{Number: refusals, Digest: file.Handoff.Digest(), Reason: err.Error()})
+				n.refusal.Store(&rest.Refusal{Number: refusals, File: revision.Name(), Reason: err.Error()})
 			}
 		}
 		if err != nil {
 			n.Logger.Error("refused the changed network file, and kept the old settings", "why", err)
 		}
 	})
+}
+
+// install is the only way in which a running node changes its network file.
+func (n *node) install(revision *network.Revision) error {
+	_ = n.revisions.Keep(revision) // A signed file is kept even if it is refused, and any other is refused next.
+	if err := n.revisions.CheckInstall(revision); err != nil {
+		return err
+	}
+	if err := n.chain.SetSettings(revision.Handoff()); err != nil {
+		return err
+	}
+	if err := n.revisions.SetInstalled(revision); err != nil {
+		// The file is in force, so this is no refusal. The next start checks it again, and records it.
+		n.Logger.Error("could not record which network file is installed", "why", err)
+	}
+	n.Logger.Info("installed a network file", "file", revision.Name())
+	return nil
+}
+
+// watchRevisions tells the chain the plans of the signed files. It logs a file that needs the operator, at once and
+// then now and again.
+func (n *node) watchRevisions(ctx context.Context) {
+	const remindEvery = 10 * time.Minute
+	for logged := ""; ; {
+		changed := n.revisions.Changed()
+		if err := n.chain.SetKeptPlans(n.revisions.Plans()); err != nil && ctx.Err() == nil {
+			n.Logger.Error("could not follow the handoff that validators have certified", "why", err)
+		}
+		if advice := n.revisions.Report(n.Home).Advice; advice != logged {
+			if logged = advice; advice != "" {
+				n.Logger.Warn(advice)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		case <-time.After(remindEvery):
+			logged = ""
+		}
+	}
 }
 
 // planWarning says what peers claim about a plan that this node has missed. Anyone can make such a

@@ -22,6 +22,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/dashboard"
 	"github.com/larchmont-pay/larchmont/internal/execution/engine"
+	"github.com/larchmont-pay/larchmont/internal/execution/filegossip"
 	"github.com/larchmont-pay/larchmont/internal/execution/httpapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
 	"github.com/larchmont-pay/larchmont/internal/execution/miner"
@@ -32,6 +33,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/localhttp"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
+	"github.com/larchmont-pay/larchmont/internal/revisions"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -41,7 +43,8 @@ import (
 // node is the parts of one engine.
 type node struct {
 	Config
-	network *network.File
+	network *network.File                // The one that the engine started with.
+	started *network.Revision            // Of network.
 	stamp   home.NetworkStamp            // Of network.
 	refusal atomic.Pointer[rest.Refusal] // Of the last network file that was refused.
 	metrics *prometheus.Registry
@@ -49,14 +52,16 @@ type node struct {
 
 	public, operator, local, admin net.Listener // admin may be nil.
 
-	host     *p2p.Host
-	chain    *chain.Chain
-	pool     *mempool.Pool
-	engine   *engine.Engine
-	txGossip *txgossip.Gossip
-	peers    *peers.Set
-	syncer   *catchup.Syncer
-	api      *httpapi.Server
+	revisions  *revisions.Store
+	fileGossip *filegossip.Gossip
+	host       *p2p.Host
+	chain      *chain.Chain
+	pool       *mempool.Pool
+	engine     *engine.Engine
+	txGossip   *txgossip.Gossip
+	peers      *peers.Set
+	syncer     *catchup.Syncer
+	api        *httpapi.Server
 }
 
 // Run is the engine process. It returns nil once ctx has ended and all is closed.
@@ -109,9 +114,7 @@ func (n *node) enterHome(context.Context) error {
 		return err
 	}
 	n.onClose(release)
-	n.stamp = n.Home.StampNetwork()
-	n.network, err = home.ReadNetwork(n.Home.NetworkFile())
-	return err
+	return n.openNetwork()
 }
 
 // listen takes every port before the store is opened, which can take a while.
@@ -135,7 +138,7 @@ func (n *node) listen(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	hostConfig, err := p2p.ConfigFor(n.Home, home.EnginePart, n.Settings.Engine.P2P, n.network.ChainID())
+	hostConfig, err := p2p.ConfigFor(n.Home, home.EnginePart, n.Settings.Engine.P2P, n.started.ChainID())
 	if err != nil {
 		return err
 	}
@@ -189,7 +192,7 @@ func (n *node) openChain(ctx context.Context) error {
 		return err
 	}
 	n.onClose(n.chain.Close)
-	return nil
+	return n.revisions.SetInstalled(n.started) // Only now has the chain accepted it.
 }
 
 func (n *node) assemble(context.Context) (err error) {
@@ -217,6 +220,7 @@ func (n *node) assemble(context.Context) (err error) {
 	if n.peers, err = peers.New(peers.Config{Host: n.host, Chain: n.chain, Short: exchange, Logger: n.Logger}); err != nil {
 		return err
 	}
+	n.fileGossip = filegossip.New(n.host, n.revisions, n.Logger)
 	n.syncer = catchup.New(catchup.Config{
 		Host: n.host, Chain: n.chain, Peers: n.peers, Logger: n.Logger,
 		TrustedBlock: n.Settings.Engine.TrustedBlock, SnapshotBeyondBlocks: n.Settings.Engine.SnapshotBeyond,
@@ -254,7 +258,7 @@ func (n *node) run(ctx context.Context) error {
 	for _, run := range []func(context.Context) error{n.chain.Run, n.pool.Run, n.host.Run, n.txGossip.Run, n.peers.Run, n.syncer.Run} {
 		parts.Go(func() error { return run(ctx) })
 	}
-	for _, run := range []func(context.Context){n.mine, n.watchNetwork, n.narrate} {
+	for _, run := range []func(context.Context){n.mine, n.watchNetwork, n.watchRevisions, n.fileGossip.Run, n.narrate} {
 		parts.Go(func() error { run(ctx); return nil })
 	}
 	parts.Go(func() error { return n.api.Serve(ctx, n.public, n.operator) })

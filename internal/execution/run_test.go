@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -19,16 +20,17 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/network/networktest"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
 var payerKey = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize))
 
 func testNetwork() *network.File {
-	return &network.File{Genesis: network.Genesis{
+	return networktest.Sign(&network.File{Genesis: network.Genesis{
 		TimeMs: uint64(time.Now().UnixMilli()), Difficulty: 100, BlockTimeMs: 100, MinFee: 1,
 		Accounts: []network.Account{{Address: ledger.AddressOf(payerKey), Balance: 1000}},
-	}}
+	}})
 }
 
 func testConfig(t *testing.T, file *network.File) Config {
@@ -173,7 +175,7 @@ func TestATransferOutlivesARestartAndIsMinedElsewhereUntilTheThresholdIsArmed(t 
 	})
 
 	file.Handoff = &network.Handoff{Threshold: miner.report().Work.TotalWork + 1000}
-	if err := home.WriteNetwork(minerConfig.Home.NetworkFile(), file); err != nil {
+	if err := home.WriteNetwork(minerConfig.Home.NetworkFile(), networktest.Sign(file)); err != nil {
 		t.Fatal(err)
 	}
 	miner.await("mining ends", func() bool { now := miner.report(); return now.Terminal != nil && !now.Mining })
@@ -196,7 +198,7 @@ func TestALegacyNodeRestartedWhileCutOffStillPassesOnWhatItMined(t *testing.T) {
 
 	upgraded := *file
 	upgraded.Handoff = &network.Handoff{Threshold: 150}
-	upgradedConfig := testConfig(t, &upgraded)
+	upgradedConfig := testConfig(t, networktest.Sign(&upgraded))
 	upgradedConfig.Settings.Engine.P2P.Boot = []string{start(t, config).peerAddress}
 	node := start(t, upgradedConfig)
 	node.await("the real chain's pool has the transfer", func() bool { return node.report().PoolTransfers == 1 })
@@ -209,12 +211,16 @@ func TestARunningEngineTakesOnlyASoundFileForTheSameChain(t *testing.T) {
 	node, path := start(t, config), config.Home.NetworkFile()
 	foreign := *file
 	foreign.Genesis.MinFee, foreign.Handoff = 2, &network.Handoff{Threshold: 50_000}
+	unsigned, forged := file.Next(), file.Next()
+	unsigned.Handoff, forged.Handoff, forged.Signers = foreign.Handoff, foreign.Handoff, networktest.Signers(1, 9)
 	for _, bad := range []struct {
 		write func() error
 		why   string
 	}{
 		{func() error { return home.WriteFile(path, []byte("{"), 0o600) }, ""},
-		{func() error { return home.WriteNetwork(path, &foreign) }, ".*it is for chain"},
+		{func() error { return home.WriteNetwork(path, &foreign) }, ".*is for chain"},
+		{func() error { return home.WriteNetwork(path, unsigned) }, ".*is not signed"},
+		{func() error { return home.WriteNetwork(path, networktest.SignedBy(forged, 9)) }, "(?s:.*)not signed(?s:.*)not signed"},
 	} {
 		if err := bad.write(); err != nil {
 			t.Fatal(err)
@@ -225,11 +231,32 @@ func TestARunningEngineTakesOnlyASoundFileForTheSameChain(t *testing.T) {
 		}
 	}
 	file.Handoff = &network.Handoff{Threshold: 90_000}
-	if err := home.WriteNetwork(path, file); err != nil {
+	if err := home.WriteNetwork(path, networktest.Sign(file)); err != nil {
 		t.Fatal(err)
 	}
 	node.await("it takes the sound file", func() bool {
 		threshold := node.report().Threshold
 		return threshold != nil && *threshold == 90_000
 	})
+}
+
+// The record of the installed file is outside the chain data, so neither a restart nor a wipe forgets the keys.
+func TestAnEngineDoesNotStartOnAFileThatItWouldNotHaveInstalled(t *testing.T) {
+	older := testNetwork()
+	file := networktest.SignedBy(older.Next(), 0)
+	config := testConfig(t, file)
+	if err := errors.Join(BuildGenesis(t.Context(), config), os.RemoveAll(config.Home.DataDir(home.EnginePart))); err != nil {
+		t.Fatal(err)
+	}
+	forged := file.Next()
+	forged.Signers = networktest.Signers(1, 9)
+	for bad, want := range map[*network.File]error{
+		older: network.ErrOlder, networktest.SignedBy(forged, 9): network.ErrUnsigned,
+		{Sequence: 9, Genesis: file.Genesis}: network.ErrUnsigned,
+	} {
+		err := errors.Join(home.WriteNetwork(config.Home.NetworkFile(), bad), BuildGenesis(t.Context(), config))
+		if !errors.Is(err, want) || !strings.Contains(err.Error(), "larchmont network install "+file.Revision().Name()) {
+			t.Errorf("got %v, want %v and the way back", err, want)
+		}
+	}
 }

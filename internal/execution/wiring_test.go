@@ -9,6 +9,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network/networktest"
 )
 
 // wired is an engine whose parts are joined as in production, and none of them running. Its pool holds one transfer.
@@ -22,7 +23,7 @@ type wired struct {
 func newWired(t *testing.T) wired {
 	file := testNetwork()
 	file.Genesis.TimeMs -= 1000
-	w := wired{node: newNode(testConfig(t, file)), t: t}
+	w := wired{node: newNode(testConfig(t, networktest.Sign(file))), t: t}
 	t.Cleanup(func() { w.must(w.close()) })
 	for _, step := range []func(context.Context) error{w.enterHome, w.listen, w.openChain, w.assemble} {
 		w.must(step(t.Context()))

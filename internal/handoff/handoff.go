@@ -8,7 +8,8 @@
 //   - Rival terminal blocks are equals. None is preferred for being first or heavier.
 //   - Whatever is mined on a terminal block is a shadow block, however heavy its chain grows.
 //   - The first payload of a chain, its transition block, extends a terminal block.
-//   - Finalizing a transition block settles the handoff, and the settings can change no more.
+//   - Finalizing a transition block settles the handoff, whatever the settings say afterwards.
+//   - A transition block that validators have certified stands if any signed file allows it: see [Overruling].
 package handoff
 
 import (
@@ -51,11 +52,11 @@ type Rule struct {
 }
 
 // RuleOf reads the rule from a network file's handoff section, which may be nil.
-func RuleOf(settings *network.Handoff) Rule {
-	if settings == nil {
-		return Rule{}
-	}
-	return Rule{Threshold: settings.Threshold, Pinned: settings.TerminalHash}
+func RuleOf(settings *network.Handoff) Rule { return RuleFor(settings.Plan()) }
+
+// RuleFor is the rule of one plan.
+func RuleFor(plan network.Plan) Rule {
+	return Rule{Threshold: plan.Threshold, Pinned: plan.TerminalHash}
 }
 
 // Armed reports whether any block can be terminal.
@@ -119,12 +120,10 @@ func (r Rule) String() string {
 }
 
 // CheckChange reports whether a node may go from one handoff section to another, whatever its chain holds.
-func CheckChange(from, to *network.Handoff, phase Phase) error {
+func CheckChange(from, to *network.Handoff) error {
 	switch {
 	case from.Digest() == to.Digest():
 		return nil
-	case phase == PhaseStaked:
-		return errors.New("the handoff is settled, so its settings can no longer change; restore the previous network file")
 	case to == nil:
 		return errors.New("the new network file has no handoff section; a running node does not go back to the old rules")
 	case from != nil && from.Beacon != nil && (to.Beacon == nil || to.Beacon.Hash() != from.Beacon.Hash()):

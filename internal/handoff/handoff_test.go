@@ -54,14 +54,38 @@ func TestATransitionNeedsATerminalParentAndALaterTime(t *testing.T) {
 	}
 }
 
-func TestOverridesAreTakenOnlyUntilTheHandoffSettles(t *testing.T) {
+func TestAChangeMayMoveTheEndOfMiningButNotTheBeaconGenesis(t *testing.T) {
 	beacon := &network.Beacon{TimeMs: 1}
 	from, to := &network.Handoff{Beacon: beacon, Threshold: 20}, &network.Handoff{Beacon: beacon, Threshold: 15}
-	if CheckChange(from, to, PhaseWork) != nil || CheckChange(from, to, PhaseHandoff) != nil || CheckChange(from, from, PhaseStaked) != nil {
+	if CheckChange(from, to) != nil || CheckChange(from, from) != nil {
 		t.Error("a harmless change was refused")
 	}
-	if CheckChange(from, to, PhaseStaked) == nil || CheckChange(from, nil, PhaseWork) == nil ||
-		CheckChange(from, &network.Handoff{Beacon: &network.Beacon{TimeMs: 2}}, PhaseWork) == nil {
+	if CheckChange(from, nil) == nil || CheckChange(from, &network.Handoff{Beacon: &network.Beacon{TimeMs: 2}}) == nil {
 		t.Error("a harmful change was taken")
+	}
+}
+
+// The guess is made before the terminal block has come, and without an overruling it may never be fetched.
+func TestTheGuessAtAnOverrulingMissesNoBlockThatAnotherPlanAllows(t *testing.T) {
+	terminal := &ledger.Header{Difficulty: 10, TotalWork: 105}
+	plans := []network.Plan{{}, {TerminalHash: terminal.Hash()}, {TerminalHash: [32]byte{1}, Threshold: 100}}
+	for _, threshold := range []ledger.Work{50, 95, 96, 100, 105, 106} {
+		plans = append(plans, network.Plan{Threshold: threshold})
+	}
+	for _, installed := range plans {
+		for _, other := range plans {
+			rule, kept := RuleFor(installed), []network.Plan{installed, other}
+			needed := !rule.Terminal(terminal) && RuleFor(other).Terminal(terminal)
+			if NeedsOverruling(rule, kept, 105, terminal) != needed || needed && !NeedsOverruling(rule, kept, 105, nil) {
+				t.Errorf("with %+v installed and %+v kept, an overruling is needed: %t", installed, other, needed)
+			}
+			stands := (&Overruling{TotalWork: 105, Plans: kept}).CheckTransition(rule, terminal, 1) == nil
+			if stands != (needed || rule.Terminal(terminal)) {
+				t.Errorf("with %+v installed and %+v kept, the block stands: %t", installed, other, stands)
+			}
+		}
+	}
+	if NeedsOverruling(Rule{Threshold: 100}, []network.Plan{{Threshold: 50}, {Threshold: 100}, {Threshold: 200}}, 105, nil) {
+		t.Error("a day that was planned three times is overruled, though it came as the last plan said")
 	}
 }

@@ -8,11 +8,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/revisions"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
-	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const (
@@ -28,16 +27,21 @@ func Install(ctx context.Context, dir home.Home, file *network.File) (taken bool
 	if err != nil {
 		return false, err
 	}
+	kept, err := revisions.Open(dir)
+	if err != nil {
+		return false, err
+	}
+	revision := file.Revision()
 	before, err := node.Handoff(ctx)
-	switch digest := file.Handoff.Digest(); {
+	switch {
 	case errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, os.ErrNotExist):
-		return false, leaveForNextStart(dir, file)
+		return false, leaveForNextStart(dir, kept, file)
 	case err != nil:
 		return false, fmt.Errorf("%w; try again, or stop the node first", err)
-	case before.ChainID != file.ChainID():
-		return false, otherChain(file, before.ChainID)
-	case before.Phase == rest.PhaseStaked && before.Digest != digest:
-		return false, ErrSettled
+	}
+	// The engine will refuse the twin of its file too, but should see it, so that the whole network is told.
+	if err := kept.CheckInstall(revision); err != nil && !errors.Is(err, network.ErrSameNumber) {
+		return false, err
 	}
 	previous, err := os.ReadFile(dir.NetworkFile())
 	if err != nil {
@@ -50,7 +54,7 @@ func Install(ctx context.Context, dir home.Home, file *network.File) (taken bool
 	poll(ctx, func() bool {
 		var now rest.Handoff
 		if now, err = node.Handoff(ctx); err == nil {
-			refusal, err = verdict(&before, &now, file.Handoff.Digest())
+			refusal, err = verdict(&before, &now, revision.Name())
 		}
 		return refusal != nil || err == nil
 	})
@@ -68,35 +72,74 @@ func Install(ctx context.Context, dir home.Home, file *network.File) (taken bool
 
 // verdict reads from a node's reports, before and since a file was put in its home, whether it has
 // refused the file. If not, an error says why the file does not count as taken yet.
-func verdict(before, now *rest.Handoff, digest wire.Hash) (*rest.Refusal, error) {
+func verdict(before, now *rest.Handoff, name string) (*rest.Refusal, error) {
 	switch refusal := now.Refusal; {
-	case now.Digest != digest && refusal != nil && refusal.Digest == digest &&
+	case now.NetworkFile.Installed != name && refusal != nil && refusal.File == name &&
 		(before.Refusal == nil || *before.Refusal != *refusal):
 		return refusal, nil
-	case now.Digest != digest:
-		return nil, errors.New("the engine still runs other settings")
+	case now.NetworkFile.Installed != name:
+		return nil, errors.New("the engine still runs another file")
 	case now.Consensus != nil && now.Consensus.Up && now.Consensus.Mismatch != "":
 		return nil, errors.New(now.Consensus.Mismatch)
 	}
 	return nil, nil // A consensus process that is down takes the engine's settings when it starts.
 }
 
-// leaveForNextStart refuses only a file that takes a stopped node back to an earlier stage. The file that
-// is there may be one that the engine will not start on, so it cannot be the judge of anything else.
-func leaveForNextStart(dir home.Home, file *network.File) error {
-	if old, err := home.ReadNetwork(dir.NetworkFile()); err == nil {
-		if old.ChainID() != file.ChainID() {
-			return otherChain(file, old.ChainID())
-		}
-		if err := handoff.CheckChange(old.Handoff, file.Handoff, handoff.PhaseWork); err != nil && file.Beacon() == nil {
-			return err
+// leaveForNextStart checks a file's signatures and number. The engine checks the rest when it starts.
+func leaveForNextStart(dir home.Home, kept *revisions.Store, file *network.File) error {
+	revision := file.Revision()
+	if err := kept.CheckInstall(revision); err != nil {
+		return err
+	}
+	// The file that is there may be waiting for the next start too, and then it is not to be undone by an older
+	// one. But the engine may refuse to start on it, so going back to the file that it last ran is always allowed.
+	installed := kept.Installed()
+	if there, err := home.ReadNetwork(dir.NetworkFile()); err == nil {
+		waiting := there.Revision()
+		goesBack := installed != nil && installed.Name() == revision.Name()
+		if !goesBack && kept.CheckInstall(waiting) == nil {
+			if err := revision.CheckReplaces(waiting); err != nil {
+				return err
+			}
 		}
 	}
 	return home.WriteNetwork(dir.NetworkFile(), file)
 }
 
-func otherChain(file *network.File, followed wire.Hash) error {
-	return fmt.Errorf("that file is for chain %s, and this node follows %s", file.ChainID().Short(), followed.Short())
+// Kept returns the file of that name among those that a home keeps.
+func Kept(dir home.Home, name string) (*network.File, error) {
+	current, err := home.ReadNetwork(dir.NetworkFile())
+	if err != nil {
+		return nil, err
+	}
+	revision, err := revisions.Read(dir, name)
+	if err != nil {
+		return nil, err
+	}
+	return revision.File(current.Genesis)
+}
+
+// Draft returns the start of the next network file, from the one that is installed in a home. Its number is above
+// any that the node has heard of, and it lists all their plans.
+func Draft(dir home.Home) (*network.File, error) {
+	current, err := home.ReadNetwork(dir.NetworkFile())
+	if err != nil {
+		return nil, err
+	}
+	kept, err := revisions.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if installed := kept.Installed(); installed != nil && installed.Name() != current.Revision().Name() {
+		return nil, fmt.Errorf("%s is not the file that the node runs; put that back with `%s`",
+			dir.NetworkFile(), revisions.InstallCommand(installed.Name(), dir))
+	}
+	draft := current.Next()
+	draft.Sequence = max(draft.Sequence, kept.Highest()+1)
+	for _, plan := range kept.Plans() {
+		draft.AddEarlierPlan(plan)
+	}
+	return draft, nil
 }
 
 // poll returns once done holds, or nodePatience has passed.

@@ -11,25 +11,24 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
-	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 func TestAFileCountsAsTakenOnlyWhenEveryRunningProcessHasIt(t *testing.T) {
-	old, next := wire.Hash{1}, wire.Hash{2}
-	earlier := &rest.Refusal{Number: 1, Digest: next}
+	old, next := rest.NetworkFile{Installed: "1-a"}, rest.NetworkFile{Installed: "2-b"}
+	earlier := &rest.Refusal{Number: 1, File: "2-b"}
 	for name, c := range map[string]struct {
 		now            rest.Handoff
 		taken, refused bool
 	}{
-		"not yet read":       {now: rest.Handoff{Digest: old}},
-		"an earlier refusal": {now: rest.Handoff{Digest: old, Refusal: earlier}},
-		"another's refusal":  {now: rest.Handoff{Digest: old, Refusal: &rest.Refusal{Number: 2, Digest: wire.Hash{3}}}},
-		"refused":            {now: rest.Handoff{Digest: old, Refusal: &rest.Refusal{Number: 2, Digest: next}}, refused: true},
-		"consensus lags":     {now: rest.Handoff{Digest: next, Consensus: &rest.Consensus{Up: true, Mismatch: "threshold"}}},
-		"consensus is down":  {now: rest.Handoff{Digest: next, Consensus: &rest.Consensus{Mismatch: "threshold"}}, taken: true},
-		"both have it":       {now: rest.Handoff{Digest: next, Refusal: earlier, Consensus: &rest.Consensus{Up: true}}, taken: true},
+		"not yet read":       {now: rest.Handoff{NetworkFile: old}},
+		"an earlier refusal": {now: rest.Handoff{NetworkFile: old, Refusal: earlier}},
+		"another's refusal":  {now: rest.Handoff{NetworkFile: old, Refusal: &rest.Refusal{Number: 2, File: "3-c"}}},
+		"refused":            {now: rest.Handoff{NetworkFile: old, Refusal: &rest.Refusal{Number: 2, File: "2-b"}}, refused: true},
+		"consensus lags":     {now: rest.Handoff{NetworkFile: next, Consensus: &rest.Consensus{Up: true, Mismatch: "threshold"}}},
+		"consensus is down":  {now: rest.Handoff{NetworkFile: next, Consensus: &rest.Consensus{Mismatch: "threshold"}}, taken: true},
+		"both have it":       {now: rest.Handoff{NetworkFile: next, Refusal: earlier, Consensus: &rest.Consensus{Up: true}}, taken: true},
 	} {
-		refusal, err := verdict(&rest.Handoff{Digest: old, Refusal: earlier}, &c.now, next)
+		refusal, err := verdict(&rest.Handoff{NetworkFile: old, Refusal: earlier}, &c.now, next.Installed)
 		if (refusal != nil) != c.refused || (refusal == nil && err == nil) != c.taken {
 			t.Errorf("%s: got %v and %v", name, refusal, err)
 		}

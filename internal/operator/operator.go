@@ -33,11 +33,11 @@ type BeaconPlan struct {
 	Rules   network.Rules
 }
 
-// WithBeaconGenesis returns the network file of the node that runs in dir, with a beacon genesis
+// WithBeaconGenesis returns the next network file for the node that runs in dir, with a beacon genesis
 // derived from the deposits on that node's chain. It also counts the validators who deposited too
 // late for it, and so must wait for the handoff.
 func WithBeaconGenesis(ctx context.Context, dir home.Home, plan BeaconPlan) (file *network.File, late int, err error) {
-	file, err = home.ReadNetwork(dir.NetworkFile())
+	file, err = Draft(dir)
 	switch {
 	case err != nil:
 		return nil, 0, err

@@ -211,7 +211,8 @@ func TestEachFaultFailsItsOwnCheckWithARemedy(t *testing.T) {
 		"engine synced":    func(h *rest.Handoff) { h.Sync.Syncing = true },
 		"engine peers":     func(h *rest.Handoff) { h.Peers.OldRules = h.Peers.Total },
 		"peers agree":      func(h *rest.Handoff) { h.Peers.ChosenAgreeing, h.Peers.ChosenDiffering = 1, 6 },
-		"network file":     func(h *rest.Handoff) { h.Digest[0]++ },
+		"network file":     func(h *rest.Handoff) { h.NetworkFile.Installed += "0" },
+		"newest file":      func(h *rest.Handoff) { h.NetworkFile.Advice = "install it" },
 		"mining":           func(h *rest.Handoff) { h.Work.Stalled = true },
 		"disk":             func(h *rest.Handoff) { h.Disk.FreeBytes = 1 << 20 },
 		"consensus":        func(h *rest.Handoff) { h.Consensus.Up = false },
@@ -226,7 +227,7 @@ func TestEachFaultFailsItsOwnCheckWithARemedy(t *testing.T) {
 		"stake agrees":     func(h *rest.Handoff) { h.Consensus.SignalledStake = 5 },
 	} {
 		node, file := healthy(), &network.File{Handoff: &network.Handoff{}}
-		node.ChainID, node.Digest = file.ChainID(), file.Handoff.Digest()
+		node.NetworkFile.Installed = file.Revision().Name()
 		spoil(&node)
 		r := Assess(node, file)
 		for _, check := range r.Checks {

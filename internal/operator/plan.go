@@ -23,7 +23,7 @@ const (
 	rateChangeDeviations = 3
 )
 
-// ErrSettled refuses any change to the handoff settings once a payload is final.
+// ErrSettled refuses to make a new plan once a payload is final.
 var ErrSettled = errors.New("the handoff is settled, and can no longer be changed")
 
 // Forecast is when a threshold will be crossed.
@@ -105,7 +105,8 @@ func CheckBeacon(node rest.Handoff) error {
 	case node.Phase == rest.PhaseStaked:
 		return ErrSettled
 	case node.Phase == rest.PhaseHandoff:
-		return errors.New("mining has ended, and validators may settle it at any moment, which would halt every node that had changed its settings; see the runbook before you use `override --force`")
+		return errors.New("mining has ended, and validators may settle it at any moment, whatever a new file says; " +
+			"see the runbook before you use `override --force`")
 	case c == nil || !c.Up:
 		return errors.New("this node's consensus process is not running, so it cannot see the beacon chain; start it with `larchmont node`")
 	case c.TotalStake == 0:

@@ -3,6 +3,8 @@
 // Its genesis section never changes, and its hash is the chain id. Its handoff section grows as the
 // day nears: it is absent on the old rules, empty on a node that has just upgraded, and then gains
 // the beacon genesis, a threshold, and perhaps an override.
+//
+// Each change makes a new [Revision], with a higher number, which some of the keys named in the file sign.
 package network
 
 import (
@@ -18,10 +20,20 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// File is network.json.
+// File is network.json. Signatures cover its JSON form, so a field that is added here or below must be left
+// out when it is empty, or the files that were signed before it will no longer verify.
 type File struct {
-	Genesis Genesis  `json:"genesis"`
+	// Sequence rises with each revision.
+	Sequence uint64 `json:"sequence,omitempty"`
+	// Signers may sign this revision and the next. A file that names none can never be replaced.
+	Signers    Signers     `json:"signers,omitzero"`
+	Signatures []Signature `json:"signatures,omitempty"`
+
+	Genesis Genesis  `json:"genesis,omitzero"`
 	Handoff *Handoff `json:"handoff,omitempty"` // Nil makes a legacy node.
+	// EarlierPlans are where earlier revisions ended mining. Validators may have handed off under one of them
+	// just as this revision came out, and a newcomer, who is given only this one, must be able to follow.
+	EarlierPlans []Plan `json:"earlier_plans,omitempty"`
 	// Currency is optional.
 	Currency *Currency `json:"currency,omitempty"`
 	// CheckpointLifetimeMs is for a network whose money is worthless and whose withdrawal delay is
@@ -39,21 +51,42 @@ type Handoff struct {
 	TerminalHash wire.Hash `json:"terminal_hash,omitzero"`
 }
 
+// Plan is where one revision ends mining. Its fields are those of [Handoff].
+type Plan struct {
+	Threshold    ledger.Work `json:"threshold,omitempty"`
+	TerminalHash wire.Hash   `json:"terminal_hash,omitzero"`
+}
+
+// Plan returns the zero plan if mining has no end, or there is no handoff section.
+func (h *Handoff) Plan() Plan {
+	if h == nil {
+		return Plan{}
+	}
+	return Plan{Threshold: h.Threshold, TerminalHash: h.TerminalHash}
+}
+
 // Parse reads and checks a network file. An unknown key is an error: a misspelt threshold must not pass for none.
 func Parse(data []byte) (*File, error) {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
 	var f File
-	if err := decoder.Decode(&f); err != nil {
-		return nil, fmt.Errorf("not a network file: %w", err)
-	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return nil, errors.New("not a network file: text follows the closing brace")
+	if err := decodeStrictly(data, &f); err != nil {
+		return nil, err
 	}
 	if err := f.Check(); err != nil {
 		return nil, err
 	}
 	return &f, nil
+}
+
+func decodeStrictly(data []byte, into any) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(into); err != nil {
+		return fmt.Errorf("not a network file: %w", err)
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return errors.New("not a network file: text follows the closing brace")
+	}
+	return nil
 }
 
 // Encode is the inverse of [Parse].
@@ -65,8 +98,11 @@ func (f *File) Encode() ([]byte, error) {
 	return append(data, '\n'), err
 }
 
-// Check reports the first setting that no network could run with.
+// Check reports the first setting that no network could run with. It verifies no signature: see [Revision].
 func (f *File) Check() error {
+	if err := f.checkSigning(); err != nil {
+		return fmt.Errorf("network file: %w", err)
+	}
 	if err := f.Genesis.check(); err != nil {
 		return fmt.Errorf("network file: genesis: %w", err)
 	}

@@ -20,6 +20,8 @@ type Handoff struct {
 	Refusal      *Refusal     `json:"refusal" doc:"Of the last network file that the running node did not take."`
 	Warning      string       `json:"warning,omitempty" doc:"Set if peers say, without proof, that the network has switched without this node."`
 
+	NetworkFile NetworkFile `json:"network_file"`
+
 	FeeAccount    *ledger.Address `json:"fee_account"`
 	Mining        bool            `json:"mining"`
 	PoolTransfers int             `json:"pool_transfers"`
@@ -31,11 +33,21 @@ type Handoff struct {
 	Consensus *Consensus   `json:"consensus" doc:"Null until the consensus process has reported."`
 }
 
-// Refusal says why a node kept its handoff settings when it was given others.
+// NetworkFile says which signed network file a node runs, and which others it has heard of.
+// A file's name is its sequence number and the start of its hash.
+type NetworkFile struct {
+	Installed string   `json:"installed"`
+	Sequence  uint64   `json:"sequence" doc:"Of the installed file."`
+	Newer     string   `json:"newer,omitempty" doc:"The newest file that is signed and not installed."`
+	Twins     []string `json:"twins,omitempty" doc:"Different signed files that share the highest number."`
+	Advice    string   `json:"advice,omitempty" doc:"What the operator should do about either."`
+}
+
+// Refusal says why a node kept its network file when it was given another.
 type Refusal struct {
-	Number uint64    `json:"number" doc:"Counts the refusals since the engine started."`
-	Digest wire.Hash `json:"digest" doc:"Of the settings that were refused."`
-	Reason string    `json:"reason"`
+	Number uint64 `json:"number" doc:"Counts the refusals since the engine started."`
+	File   string `json:"file" doc:"The name of the file that was refused."`
+	Reason string `json:"reason"`
 }
 
 // WorkProgress describes the latest mined blocks of the node's best chain.

@@ -14,11 +14,12 @@ import (
 
 // Config is what a core is told once.
 type Config struct {
-	Checker beacon.Checker
-	Clock   beacon.Clock
-	Rules   registry.Rules
-	Handoff handoff.Rule    // Until a [RuleChanged].
-	Keys    []bls.PublicKey // The validators that this node hosts, whether or not they are in a set.
+	Checker    beacon.Checker
+	Clock      beacon.Clock
+	Rules      registry.Rules
+	Handoff    handoff.Rule        // The installed network file's, until a [RuleChanged].
+	Overruling *handoff.Overruling // Likewise. It is usually nil.
+	Keys       []bls.PublicKey     // The validators that this node hosts, whether or not they are in a set.
 	// KnownVersion is the newest version of the rules that the node may follow.
 	KnownVersion ledger.Version
 }
@@ -51,6 +52,8 @@ type Core struct {
 	// halt outlasts any change of settings: a block that breaks the beacon chain's own rules was finalized.
 	halt      string
 	announced ForkChoice
+
+	lastCertified *node // See [Core.reconsiderCertified].
 }
 
 // New starts a core on a finalized block, which the caller has verified or trusts. The safety
@@ -113,6 +116,7 @@ func (c *Core) Step(nowMs uint64, event Event) Output {
 
 	// Whatever the event was, the rules are applied afresh to the state that it left.
 	c.admitHeld()
+	c.reconsiderCertified()
 	c.maybeFinalize()
 	c.chooseHead()
 	c.requestExecution()

@@ -25,6 +25,7 @@
 //	inbox.go         2 Blocks, 15 Limits: blocks that wait, fetching, limits on relaying
 //	certificates.go  3 Position, 9 Eras: position and finality
 //	head.go          4 Head, 14 Handoff: fork choice, and what the engine is asked
+//	standing.go      14 Handoff: a certified transition block that the installed network file forbids
 //	turns.go         2 Blocks, 5 Proposing: when a block may be made, and whose turn is used
 //	propose.go       5 Proposing
 //	vote.go          6 Notarizing, 7 Finalizing, 8 The disk comes first, 11 Here, 12 Starting

@@ -75,5 +75,9 @@ type Disconnected struct{}
 // machine has been suspended for that long. It is owed before any other event at the new time.
 type ClockJumped struct{ ByMs int64 }
 
-// RuleChanged brings a new threshold or pin. Every unfinalized payload is judged again.
-type RuleChanged struct{ Rule handoff.Rule }
+// RuleChanged brings a new threshold or pin, or begins or ends an overruling of them. Every unfinalized payload is
+// judged again.
+type RuleChanged struct {
+	Rule       handoff.Rule
+	Overruling *handoff.Overruling
+}

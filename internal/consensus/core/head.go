@@ -147,7 +147,7 @@ func (c *Core) accept(n *node, e Executed) error {
 			n.judge(postponed)
 			return fmt.Errorf("the engine did not show the work block %s that block %s extends", n.extends.Short(), n.ref())
 		}
-		if err := c.config.Handoff.CheckTransition(e.Terminal, c.config.Clock.TurnStartMs(n.header.Turn())); err != nil {
+		if err := c.checkTransition(n, e.Terminal); err != nil {
 			n.judge(rejected)
 			return fmt.Errorf("block %s: %w", n.ref(), err)
 		}
@@ -161,10 +161,10 @@ func (c *Core) accept(n *node, e Executed) error {
 }
 
 func (e RuleChanged) applyTo(c *Core) error {
-	if e.Rule == c.config.Handoff {
+	if e.Rule == c.config.Handoff && e.Overruling.Equal(c.config.Overruling) {
 		return nil
 	}
-	c.config.Handoff = e.Rule
+	c.config.Handoff, c.config.Overruling = e.Rule, e.Overruling
 	root := c.tree.root
 	for todo := []*node{root}; len(todo) > 0; todo = todo[1:] {
 		n := todo[0]
@@ -195,7 +195,8 @@ func (c *Core) halted() string {
 	}
 	if n := c.barredTransition(); n != nil {
 		return fmt.Sprintf("the network notarized a handoff on terminal block %s, which this node holds invalid under the handoff rule %q; "+
-			"unless a valid rival turns up within a few slots, it is too late to override that, so put the earlier network file back, or pin that block", n.extends, c.config.Handoff)
+			"the node goes on by itself if a signed file that it keeps allows that block, and otherwise its operator must "+
+			"get the current network file and run `larchmont network install` with it", n.extends, c.config.Handoff)
 	}
 	return c.halt
 }

@@ -150,6 +150,9 @@ func (c *Core) announce() {
 		Finalized: root.ref(), FinalizedPayload: root.header.Payload, Proof: c.proof,
 		Halt: c.halted(), ClockBehind: c.clockBehind(),
 	}
+	if n := c.certifiedPayload(); n != nil {
+		choice.Certified = n.hash
+	}
 	overdueMs, quietMs := c.overdueMs(), clock.StartMs(c.lease.quietSlot)
 	if c.lease.surveyed && c.nowMs < overdueMs {
 		c.voter.caughtUp = true

@@ -129,6 +129,8 @@ type ForkChoice struct {
 	Finalized        beacon.Ref
 	FinalizedPayload wire.Hash
 	Proof            *beacon.FinalityProof // Of Finalized; nil for genesis.
+	// Certified is a block with a payload that a quorum has notarized or finalized, valid here or not, or else zero.
+	Certified wire.Hash
 
 	// LeaseUntilMs is when Head must stop being served as the head (rule 13, "Head or syncing"); zero if it already
 	// has.

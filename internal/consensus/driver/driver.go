@@ -288,7 +288,7 @@ func (d *Driver) flush(ctx context.Context) error {
 	d.world.Engine.Choose(engineclient.Choice{
 		Head: d.choice.Head.Hash, FinalizedHeight: view.Finalized.Header.Height,
 		LeaseUntilMs: d.choice.LeaseUntilMs, Halt: d.choice.Halt, EmptySlot: view.emptySlot(),
-		ClockBehind: d.choice.ClockBehind,
+		ClockBehind: d.choice.ClockBehind, Certified: d.choice.Certified,
 	})
 	d.world.Engine.Anticipate(d.core.Upcoming())
 	d.narrate(before, view)

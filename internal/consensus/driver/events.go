@@ -11,7 +11,6 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/engineclient"
-	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -243,10 +242,10 @@ func (d *Driver) Disconnected(ctx context.Context) {
 }
 
 // Configure takes new handoff settings, and their digest.
-func (d *Driver) Configure(ctx context.Context, rule handoff.Rule, signal wire.Hash) {
+func (d *Driver) Configure(ctx context.Context, change core.RuleChanged, signal wire.Hash) {
 	d.submit(ctx, func() {
-		d.config.Core.Handoff, d.config.Signal = rule, signal
-		d.step(core.RuleChanged{Rule: rule})
+		d.config.Core.Handoff, d.config.Core.Overruling, d.config.Signal = change.Rule, change.Overruling, signal
+		d.step(change)
 	})
 }
 

@@ -86,6 +86,9 @@ func (f *Client) compose(insist bool) (next engineapi.ForkChoice, head wire.Hash
 	f.mu.Unlock()
 	next = engineapi.ForkChoice{LeaseUntilMs: choice.LeaseUntilMs, EmptySlot: choice.EmptySlot, Halt: choice.Halt}
 	next.ClockBehind = choice.ClockBehind
+	if engine.finalized == 0 {
+		next.Certified = f.certified(choice.Certified)
+	}
 	first := f.sent.at.IsZero()
 	switch {
 	case choice.Head.IsZero() || first && busy && !insist && choice.Halt == "":
@@ -110,6 +113,15 @@ func (f *Client) compose(insist bool) (next engineapi.ForkChoice, head wire.Hash
 	}
 	next.Finality = f.sent.finality
 	return next, head, true
+}
+
+func (f *Client) certified(block wire.Hash) engineapi.Certified {
+	if !block.IsZero() {
+		if link := f.config.Store.Link(block); link != nil && link.Payload() != nil {
+			return engineapi.Certified{Parent: link.Payload().Parent, TotalWork: link.Payload().TotalWork}
+		}
+	}
+	return engineapi.Certified{}
 }
 
 func (f *Client) finalityUpTo(height uint64) *engineapi.Finality {

@@ -57,6 +57,8 @@ type Choice struct {
 	EmptySlot       uint64 // See [engineapi.ForkChoice].
 	ClockBehind     bool   // Likewise.
 	Halt            string
+	// Certified is a beacon block. See [engineapi.ForkChoice].
+	Certified wire.Hash
 }
 
 // Config is what an engine client works with.
@@ -162,7 +164,7 @@ func (f *Client) Trouble() error {
 
 // TerminalBlocks lists the work blocks that the engine takes to be terminal.
 func (f *Client) TerminalBlocks(ctx context.Context) ([]ledger.Header, error) {
-	if !f.rule().Armed() {
+	if !ruleOf(f.configuration()).Armed() {
 		return nil, nil
 	}
 	return f.config.Engine.TerminalBlocks(ctx)
@@ -183,10 +185,10 @@ func (f *Client) Build(ctx context.Context, request engineapi.PayloadRequest) (*
 	return payload, nil
 }
 
-func (f *Client) rule() handoff.Rule {
+func (f *Client) configuration() engineapi.Configuration {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return ruleOf(f.settings)
+	return f.settings
 }
 
 func ruleOf(settings engineapi.Configuration) handoff.Rule {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/store"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
-	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -115,11 +114,11 @@ func (f *Client) advance(ctx context.Context, block wire.Hash) error {
 	if err := f.agree(ctx); err != nil {
 		return err
 	}
-	rule := f.rule() // Before any verdict is read, remembered ones included.
+	settings := f.configuration() // Before any verdict is read, remembered ones included.
 	path, base := f.pathTo(block)
 	switch {
 	case base.Outcome == Invalid || len(path) == 0:
-		f.deliver(ctx, rule, block, append([]Result{base}, resultsFor(path, Invalid, base.Reason)...))
+		f.deliver(ctx, settings, block, append([]Result{base}, resultsFor(path, Invalid, base.Reason)...))
 		return nil
 	case base.Outcome == Pending:
 		f.postpone(ctx, path)
@@ -130,13 +129,13 @@ func (f *Client) advance(ctx context.Context, block wire.Hash) error {
 	switch {
 	case err != nil:
 		return f.failed(err)
-	case rule != f.rule(): // The verdicts are stale.
+	case settings != f.configuration(): // The verdicts are stale.
 	case len(results) == 0:
 		return f.relocate(ctx, block, path)
 	case results[0].Outcome == Pending:
 		f.postpone(ctx, path)
 	default:
-		f.deliver(ctx, rule, results[0].Block, results)
+		f.deliver(ctx, settings, results[0].Block, results)
 	}
 	return nil
 }
@@ -242,7 +241,8 @@ func (f *Client) submitTransition(ctx context.Context, path []step) ([]Result, e
 	case terminal.Hash() != payload.Parent:
 		return nil, fmt.Errorf("it gave work block %s when asked for %s", terminal.Ref(), payload.Parent.Short())
 	default:
-		if refusal := f.rule().CheckTransition(&terminal, payload.TimeMs); refusal != nil {
+		settings := f.configuration()
+		if refusal := settings.Overruling.CheckTransition(ruleOf(settings), &terminal, payload.TimeMs); refusal != nil {
 			return resultsFor(path, Invalid, refusal.Error()), nil
 		}
 	}
@@ -308,12 +308,12 @@ func resultsFor(path []step, outcome Outcome, reason string) []Result {
 // on the verdicts before the engine client counts as idle, so the next fork choice is never a step back.
 // When the handoff rule changes, the core judges blocks afresh. A verdict that was reached under the old rule and
 // delivered after that would never be questioned, so it is dropped.
-func (f *Client) deliver(ctx context.Context, rule handoff.Rule, retired wire.Hash, results []Result) {
+func (f *Client) deliver(ctx context.Context, settings engineapi.Configuration, retired wire.Hash, results []Result) {
 	results = slices.DeleteFunc(results, func(r Result) bool { return r.Outcome == Pending })
 	f.delivering.Lock()
 	defer f.delivering.Unlock()
 	f.mu.Lock()
-	if rule != ruleOf(f.settings) {
+	if settings != f.settings {
 		f.mu.Unlock()
 		return
 	}

@@ -70,8 +70,8 @@ type Meta struct {
 	// Genesis is the hash of the beacon genesis that has been found to follow from the deposits, or zero.
 	Genesis wire.Hash
 
-	// Finalized is zero until the handoff settles, and so are Terminal and Settings, the digest of
-	// the handoff settings that it settled under. Proof is empty just after a snapshot.
+	// Finalized is zero until the handoff settles, and so are Terminal and Settings, a digest of
+	// the beacon genesis that it settled under. Proof is empty just after a snapshot.
 	Finalized wire.Hash
 	Terminal  ledger.Header
 	Settings  wire.Hash

@@ -100,6 +100,9 @@ type Chain struct {
 	terminals   []*archive.Record
 	recent      []*archive.Record
 	headAllowed bool // The head has been checked against the current settings.
+	// These decide whether a certified payload overrules the installed network file.
+	keptPlans []network.Plan
+	certified blocktree.Certified
 	// pursued is the last payload that was executed with the tip away from the head.
 	pursued   ledger.Ref
 	pursuedAt time.Time // Monotonic.

@@ -30,6 +30,8 @@ type Choice struct {
 	Head wire.Hash
 	// Finality may be nil, or older than what the chain holds.
 	Finality *blocktree.Finality
+	// Certified is the transition block that validators have notarized, if any. Finality takes its place.
+	Certified blocktree.Certified
 	// LeaseUntilMs replaces the lease if Head is adopted. Otherwise the lease ends.
 	LeaseUntilMs uint64
 	// EmptySlot, unless zero, is a slot in which the beacon chain still had no payload.
@@ -77,6 +79,9 @@ func (c *Chain) leaseUntil(untilMs uint64) clock.Lease {
 }
 
 func (c *Chain) choose(choice Choice) (adopted bool, err error) {
+	if err := c.noteCertified(choice); err != nil {
+		return false, err
+	}
 	// Finality goes first, so that no head can be adopted against it.
 	if choice.Finality != nil {
 		if err := c.adoptFinality(choice.Finality); err != nil {
@@ -211,7 +216,7 @@ func (c *Chain) markFinal(record *archive.Record, proof []byte) {
 		t.Target = nil
 	}
 	if first {
-		t.Meta.Terminal, t.Meta.Settings = t.Record(record.Terminal).Header, t.Digest
+		t.Meta.Terminal, t.Meta.Settings = t.Record(record.Terminal).Header, t.Lasting()
 	}
 	batch := c.archive.NewBatch()
 	batch.SetMeta(&t.Meta)

@@ -98,16 +98,15 @@ func TestArmingAndBothOverridesWorkLiveUntilTheHandoffSettles(t *testing.T) {
 
 	transition := node.Propose(rival)
 	node.MustFollow(transition, transition)
-	if node.SetSettings(chaintest.ThresholdAt(11)) == nil || node.Digest() != pinned.Digest() {
-		t.Fatal("settled settings were changed")
-	}
+	check(t, node.SetSettings(chaintest.ThresholdAt(11))) // It comes too late, and undoes nothing.
+	node.WantHead(transition)
 	node.Close()
-	for _, other := range []*network.Handoff{nil, chaintest.ThresholdAt(11)} {
+	for _, other := range []*network.Handoff{nil, withDeposit(chaintest.ThresholdAt(11), blocks[2])} {
 		if _, err := net.Open(node.FS, other); err == nil {
 			t.Fatalf("a settled store opened under %+v", other)
 		}
 	}
-	if status := node.Restart(pinned).Status(); status.Phase != handoff.PhaseStaked || *status.Terminal != rival.Header || *status.Finalized != transition.Header {
+	if status := node.Restart(chaintest.ThresholdAt(11)).Status(); status.Phase != handoff.PhaseStaked || *status.Terminal != rival.Header || *status.Finalized != transition.Header {
 		t.Fatalf("after a restart: %+v", status)
 	}
 }

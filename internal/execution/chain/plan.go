@@ -20,7 +20,7 @@ import (
 // settings rule out. If they do not fit the chain that is held, it changes nothing and says why.
 func (c *Chain) SetSettings(section *network.Handoff) error {
 	plan := blocktree.PlanOf(section)
-	if err := handoff.CheckChange(c.Settings(), section, c.Status().Phase); err != nil {
+	if err := handoff.CheckChange(c.Settings(), section); err != nil {
 		return err
 	}
 	// Before its turn, since this verifies a signature for each validator.
@@ -30,10 +30,10 @@ func (c *Chain) SetSettings(section *network.Handoff) error {
 	}
 	return c.inTurn(func() error {
 		old, next := c.tree.Plan, c.tree
-		if err := handoff.CheckChange(old.Section, section, c.tree.Phase()); err != nil || old.Digest == plan.Digest {
+		if err := handoff.CheckChange(old.Section, section); err != nil || old.Digest == plan.Digest {
 			return err
 		}
-		if next.Plan = plan; old.Genesis != plan.Genesis {
+		if next.Plan = c.tree.Overruled(plan, c.certified, c.keptPlans); old.Genesis != plan.Genesis {
 			if err := next.CheckDepositBlockIsKnown(); err != nil {
 				return err
 			}
@@ -41,29 +41,40 @@ func (c *Chain) SetSettings(section *network.Handoff) error {
 		if err := next.CheckPlan(); err != nil {
 			return err
 		}
-		// Verdicts, and the promise that a branch in memory is allowed, date from the old settings.
-		c.tree.Plan, c.headAllowed, c.terminals = plan, false, nil
-		c.refused.Purge()
-		c.builder.Trim(nil)
-		c.forks.DropSides()
-		c.publish()
-		c.offers.reset()
-		c.publisher.Signal(func(s *query.Signals) { s.Fault = "" })
+		c.log.Info("the handoff settings changed", "rule", next.Rule.String(), "digest", plan.Digest.Short())
+		err := c.adoptPlan(next.Plan)
 		if checked {
 			c.noteGenesisChecked()
 		}
-		c.log.Info("the handoff settings changed", "rule", plan.Rule.String(), "digest", plan.Digest.Short())
-		return c.obeySettings()
+		return err
 	})
+}
+
+// adoptPlan puts a plan in force that has passed its checks. Once the handoff is settled, none rules out a block.
+func (c *Chain) adoptPlan(plan *blocktree.Plan) error {
+	if c.tree.Plan = plan; c.tree.Final != nil {
+		c.publish()
+		return nil
+	}
+	// Verdicts, and the promise that a branch in memory is allowed, date from the old settings.
+	c.headAllowed, c.terminals = false, nil
+	c.refused.Purge()
+	c.builder.Trim(nil)
+	c.forks.DropSides()
+	c.publish()
+	c.offers.reset()
+	c.publisher.Signal(func(s *query.Signals) { s.Fault = "" })
+	return c.obeySettings()
 }
 
 // checkStartingSettings applies the checks of [Chain.SetSettings] to the file that the node starts with.
 func (c *Chain) checkStartingSettings() error {
-	if c.tree.Final != nil && c.tree.Meta.Settings != c.tree.Digest {
-		return fmt.Errorf("the handoff settled under other settings (%s) than the network file has (%s); "+
-			"run `larchmont network install` with the file that it settled under",
-			c.tree.Meta.Settings.Short(), c.tree.Digest.Short())
+	if c.tree.Final != nil && c.tree.Meta.Settings != c.tree.Lasting() {
+		return errors.New("the handoff settled under another beacon genesis than the network file has; " +
+			"run `larchmont network install` with the current file")
 	}
+	c.tree.Plan = c.tree.Overruled(c.tree.Plan, blocktree.Certified{}, nil)
+	c.publish()
 	if err := c.tree.CheckPlan(); err != nil {
 		return err
 	}

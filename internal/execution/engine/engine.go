@@ -218,7 +218,7 @@ func judge(err error) (engineapi.PayloadStatus, error) {
 func (e *Engine) ForkChoiceUpdated(ctx context.Context, choice engineapi.ForkChoice) (engineapi.ForkChoiceStatus, error) {
 	verdict, err := judge(e.chain.Choose(ctx, chain.Choice{
 		Head: choice.Head, Finality: (*blocktree.Finality)(choice.Finality), LeaseUntilMs: choice.LeaseUntilMs, Halt: choice.Halt,
-		EmptySlot: choice.EmptySlot, ClockBehind: choice.ClockBehind,
+		EmptySlot: choice.EmptySlot, ClockBehind: choice.ClockBehind, Certified: blocktree.Certified(choice.Certified),
 	}))
 	if err != nil {
 		return engineapi.ForkChoiceStatus{}, err
@@ -251,7 +251,7 @@ func buildKey(request engineapi.PayloadRequest) string { return fmt.Sprintf("bui
 
 // HandoffSettings returns the section that the chain has taken.
 func (e *Engine) HandoffSettings(_ context.Context, known wire.Hash) (engineapi.Settings, error) {
-	settings := engineapi.Settings{ChainID: e.chain.ChainID(), Digest: known}
+	settings := engineapi.Settings{ChainID: e.chain.ChainID(), Digest: known, Overruling: e.chain.Overruling()}
 	if e.chain.Digest() != known {
 		settings.Handoff = e.chain.Settings()
 		settings.Digest = settings.Handoff.Digest() // The settings may have changed between the two reads.

@@ -76,7 +76,7 @@ func (p *Plan) Accounts() *Accounts {
 }
 
 // NetworkFile returns the upgraded nodes' file, with the work chain and the beacon
-// chain both starting at the given time, and the threshold not yet armed.
+// chain both starting at the given time, the threshold not yet armed, and no signature.
 func (p *Plan) NetworkFile(a *Accounts, start time.Time) *network.File {
 	genesis := network.Genesis{
 		TimeMs:      uint64(start.UnixMilli()),
@@ -110,5 +110,9 @@ func (p *Plan) NetworkFile(a *Accounts, start time.Time) *network.File {
 			beacon.Validators[v] = network.Validator{Key: bls.PublicKey(memo[:bls.PublicKeySize]), Owner: owner, Stake: p.Stakes[v]}
 		}
 	}
-	return &network.File{Genesis: genesis, Handoff: &network.Handoff{Beacon: beacon}}
+	signers := network.Signers{Needed: 1, Keys: []ledger.Address{ledger.AddressOf(p.NetworkKey())}}
+	return &network.File{Sequence: 1, Signers: signers, Genesis: genesis, Handoff: &network.Handoff{Beacon: beacon}}
 }
+
+// NetworkKey is the one key that signs the network file.
+func (p *Plan) NetworkKey() ed25519.PrivateKey { return p.accountKey("network file", 0) }

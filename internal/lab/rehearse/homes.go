@@ -119,12 +119,17 @@ func (r *run) prunes(node int) bool {
 	return r.plan.Network.History.Duration > 0 && node != r.plan.Upgraded()[0]
 }
 
-// publishNetwork gives the network file to the nodes, without its handoff section to legacy ones.
+// publishNetwork gives the nodes the next revision of the network file. Legacy ones keep the first, which has no
+// handoff section.
 func (r *run) publishNetwork() (err error) {
+	r.file.Sequence++
+	legacy := &network.File{Sequence: 1, Signers: r.file.Signers, Genesis: r.file.Genesis}
+	r.file.Sign(r.plan.NetworkKey())
+	legacy.Sign(r.plan.NetworkKey())
 	if r.fileText, err = r.file.Encode(); err != nil {
 		return err
 	}
-	legacyText, err := (&network.File{Genesis: r.file.Genesis}).Encode()
+	legacyText, err := legacy.Encode()
 	if err != nil {
 		return err
 	}

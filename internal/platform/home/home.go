@@ -1,6 +1,7 @@
 // Package home lays out a node's folder.
 //
 //	network.json    what the whole network agrees on; a running node takes changes to it
+//	networks/       every signed network file that the node has met, and which is installed
 //	node.toml       this operator's settings
 //	keys/           readable by the owner alone
 //	run/            the sockets of the engine API, and of the public API for the operator
@@ -50,6 +51,12 @@ func (h Home) path(elements ...string) string {
 
 // NetworkFile is the path of network.json.
 func (h Home) NetworkFile() string { return h.path("network.json") }
+
+// NetworksDir lies outside the chain data, so that a wipe does not make a node forget who may sign.
+func (h Home) NetworksDir() string { return h.path("networks") }
+
+// NetworkKeyFile holds a key that signs network files, if the operator is a signer and keeps it there.
+func (h Home) NetworkKeyFile() string { return h.path("keys", "network.key") }
 
 // SettingsFile is the path of node.toml.
 func (h Home) SettingsFile() string { return h.path("node.toml") }

@@ -27,6 +27,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/network/networktest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 	"github.com/larchmont-pay/larchmont/test/e2e/harness"
 )
@@ -58,7 +59,7 @@ type node struct {
 func newCluster(t *testing.T, rules network.Rules, validators ...int) *cluster {
 	dir := t.TempDir()
 	c := &cluster{T: t, payer: client.KeyFromSeed([32]byte{1})}
-	c.file = &network.File{Genesis: network.Genesis{
+	c.file = &network.File{Sequence: 1, Genesis: network.Genesis{
 		TimeMs: uint64(time.Now().UnixMilli()), BlockTimeMs: 500, Difficulty: 1000, MinFee: 1,
 		Accounts: []network.Account{{Address: c.payer.Address(), Balance: 1_000_000}},
 	}}
@@ -119,7 +120,9 @@ func (c *cluster) giveKeys(n *node, keys []*bls.SecretKey) {
 	c.must(errors.Join(err, os.RemoveAll(n.home.ValidatorDir()), keystore.Save(n.home.ValidatorDir(), keys, password, keystore.Cheap)))
 }
 
+// publish signs the file as its next revision, and puts it in every home.
 func (c *cluster) publish() {
+	networktest.Sign(c.file)
 	for _, n := range c.nodes {
 		c.must(home.WriteNetwork(n.home.NetworkFile(), c.file))
 	}

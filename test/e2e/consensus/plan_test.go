@@ -9,19 +9,29 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/operator"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/network/networktest"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// give writes a file with these settings into one node's home.
-func (c *cluster) give(n *node, settings *network.Handoff) {
-	c.must(home.WriteNetwork(n.home.NetworkFile(), &network.File{Genesis: c.file.Genesis, Handoff: settings}))
+// giveFirstFile writes a file that is older than the cluster's into a home, and has it name one signer.
+func (c *cluster) giveFirstFile(n *node, settings *network.Handoff, signer byte) {
+	first := &network.File{Sequence: 1, Signers: networktest.Signers(1, signer), Genesis: c.file.Genesis, Handoff: settings}
+	c.must(home.WriteNetwork(n.home.NetworkFile(), networktest.SignedBy(first, signer)))
 }
 
+// give leaves a node that has not started on other settings. It holds another key than the one that signs the
+// cluster's files, so it does not even hear of them.
+func (c *cluster) give(n *node, settings *network.Handoff) { c.giveFirstFile(n, settings, 1) }
+
 // installCurrent does what the node's messages tell its operator to do.
-func (c *cluster) installCurrent(n *node) {
-	if taken, err := operator.Install(c.Context(), n.home, c.file); err != nil || !taken {
-		c.Fatalf("the current file was not taken: %v", err)
+func (c *cluster) installCurrent(n *node) { c.install(networktest.SignedBy(new(*c.file), 0, 1), n) }
+
+func (c *cluster) install(file *network.File, nodes ...*node) {
+	for _, n := range nodes {
+		if taken, err := operator.Install(c.Context(), n.home, file); err != nil || !taken {
+			c.Fatalf("file %d was not taken: %v", file.Sequence, err)
+		}
 	}
 }
 
@@ -83,7 +93,10 @@ func TestAFileThatTheEngineRefusesReachesNeitherLayerThroughRestarts(t *testing.
 	c.awaitFinality(victim)
 	other := *c.file.Beacon()
 	other.TimeMs++
-	_, err := operator.Install(t.Context(), victim.home, &network.File{Genesis: c.file.Genesis, Handoff: &network.Handoff{Beacon: &other}})
+	wrong := c.file.Next()
+	wrong.Handoff.Beacon = &other
+	_, err := operator.Install(t.Context(), victim.home, networktest.SignedBy(wrong, 0))
+	c.file.Sequence++
 	left, readErr := home.ReadNetwork(victim.home.NetworkFile())
 	if c.must(readErr); err == nil || !strings.Contains(err.Error(), "beacon genesis") || left.Handoff.Digest() != c.file.Handoff.Digest() {
 		t.Fatalf("installing another beacon genesis gave %v, and left settings %s", err, left.Handoff.Digest().Short())
@@ -93,7 +106,7 @@ func TestAFileThatTheEngineRefusesReachesNeitherLayerThroughRestarts(t *testing.
 	c.requirePaidOnce(sent, victim)
 
 	earlier := &network.Handoff{Beacon: c.file.Beacon(), Threshold: 2 * c.file.Handoff.Threshold}
-	c.give(victim, earlier)
+	c.giveFirstFile(victim, earlier, 0)
 	c.kill(home.ConsensusPart, victim)
 	c.start(home.ConsensusPart, victim)
 	c.awaitFinality(victim)

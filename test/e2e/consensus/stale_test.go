@@ -15,7 +15,6 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
-	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -100,7 +99,7 @@ func TestALateUpgraderLeavesItsShadowChainAndItsMerchantIsPaidOnTheRealOne(t *te
 	c := newCluster(t, quickRules(), 3, 0, 0)
 	upgraded, late := c.nodes[:2], c.nodes[2]
 	c.nodes = upgraded
-	c.must(home.WriteNetwork(late.home.NetworkFile(), &network.File{Genesis: c.file.Genesis}))
+	c.giveFirstFile(late, nil, 0)
 	c.startAll()
 	c.arm()
 	c.nodes = append(c.nodes, late)

@@ -50,10 +50,13 @@ func TestMinersQuitAndAnOverrideRescuesTheDay(t *testing.T) {
 			w.awaitEach("has a terminal block", func(h rest.Handoff) bool { return h.Phase == rest.PhaseHandoff }, first)
 			w.refused("mining has ended", "handoff override --home %s --threshold 0", first.home)
 
-			// One operator is asleep until the others have settled.
+			// One operator is asleep until the others have settled. That node has heard of the file, and so follows.
 			w.install(override, validators[1:3]...)
 			w.awaitSettled(validators[:3]...)
-			w.awaitEach("stops serving", func(h rest.Handoff) bool { return h.Sync.Syncing }, late)
+			w.awaitSettled(late)
+			if failed := failedChecks(w.readiness(late)); !slices.Contains(failed, "newest file") {
+				t.Errorf("without the override, the node fails only %q", failed)
+			}
 			w.install(override, late)
 			if terminal := w.awaitSettled(validators...); terminal.Hash != last.Hash {
 				t.Fatalf("mining ended at %+v, and the override named block %d", terminal, last.Height)
@@ -67,14 +70,15 @@ func TestMinersQuitAndAnOverrideRescuesTheDay(t *testing.T) {
 
 // requireChangesRefused tries each way of changing a settled node's settings.
 func (w *network) requireChangesRefused(n *node) {
-	for _, command := range []string{"handoff override --threshold 0 --force", "handoff plan --at 1h", "network install beacon.json"} {
+	for _, command := range []string{"handoff override --threshold 0 --force", "handoff plan --at 1h"} {
 		w.refused("settled", "%s --home %s", command, n.home)
 	}
+	w.refused("is older", "network install beacon.json --home %s", n.home)
 	path := home.Home(n.home).NetworkFile()
 	w.must(os.Rename(path, w.path("settled.json")))
 	w.must(os.Link(w.path("beacon.json"), path))
 	w.await("the engine refuses a file that was put there by hand", func() bool {
-		return strings.Count(w.read(n.log()), "can no longer change") == 1
+		return strings.Count(w.read(n.log()), "is older") == 1
 	})
 	if failed := failedChecks(w.readiness(n)); !slices.Contains(failed, "network file") {
 		w.Errorf("with a refused file in its home, the node fails only %q", failed)
@@ -89,13 +93,13 @@ func TestANodeWithTheWrongThresholdIsNamedBeforeTheDayByItselfAndByItsPeers(t *t
 	w.upgradeAll()
 	w.startBeacon("--slot 1s", 1, 1, 1, 1)
 	w.run("handoff plan --home %s --at 48h --out first-draft.json", right[0].home)
-	w.run("handoff plan --home %s --at 24h --out day.json", right[0].home)
+	w.run("handoff plan --home %s --at 24h --out day.json --sequence 9", right[0].home)
 	w.install("day.json", right...)
 	w.install("first-draft.json", wrong)
 
 	w.await("it names itself", func() bool {
 		r := w.readiness(wrong)
-		return slices.Equal(failedChecks(r), []string{"peers agree", "stake agrees"}) && r.StakeSignalled == 0.25
+		return slices.Equal(failedChecks(r), []string{"newest file", "peers agree", "stake agrees"}) && r.StakeSignalled == 0.25
 	})
 	if stdout, _, code := w.try("handoff status --home %s", wrong.home); code != 2 || !strings.Contains(stdout, "odd one out") {
 		t.Errorf("its status gave exit code %d and\n%s", code, stdout)

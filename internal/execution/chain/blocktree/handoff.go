@@ -16,7 +16,9 @@ type Plan struct {
 	Section *network.Handoff // Nil on the old rules.
 	// Digest is kept because it covers every validator, and so is costly.
 	Digest wire.Hash
-	Rule   handoff.Rule
+	// Rule is the one in force. It is the section's, unless there is an overruling: see [Tree.Overruled].
+	Rule       handoff.Rule
+	Overruling *handoff.Overruling
 	// Genesis is the hash of the beacon genesis, and Deposit its deposit block. Both are zero if there is none.
 	Genesis wire.Hash
 	Deposit ledger.Ref
@@ -30,6 +32,14 @@ func PlanOf(section *network.Handoff) *Plan {
 		p.Genesis, p.Deposit, p.SlotMs = section.Beacon.Hash(), section.Beacon.DepositBlock, section.Beacon.SlotMs
 	}
 	return p
+}
+
+// Lasting sums up what no later file may change. It is zero only on the old rules.
+func (p *Plan) Lasting() wire.Hash {
+	if p.Section == nil {
+		return wire.Hash{}
+	}
+	return wire.Sum("larchmont/settled/v1", p.Genesis[:])
 }
 
 // Phase is how far this node has come through the handoff.
@@ -103,7 +113,7 @@ func (t *Tree) Check(record *archive.Record) error {
 	if terminal == nil {
 		return t.Refuse(ErrWrongSide, header, handoff.ErrNotTerminal)
 	}
-	return t.Refuse(ErrWrongSide, header, t.Rule.CheckTransition(&terminal.Header, header.TimeMs))
+	return t.Refuse(ErrWrongSide, header, t.Overruling.CheckTransition(t.Rule, &terminal.Header, header.TimeMs))
 }
 
 // CheckPlan refuses a plan that replaces a beacon genesis which has passed its check, undoes a block

@@ -121,6 +121,9 @@ func (r *Reader) Digest() wire.Hash { return r.now.Load().Digest }
 // Rule returns the rule for terminal blocks that is in force.
 func (r *Reader) Rule() handoff.Rule { return r.now.Load().Rule }
 
+// Overruling returns nil unless a certified payload has overruled the installed network file.
+func (r *Reader) Overruling() *handoff.Overruling { return r.now.Load().Overruling }
+
 // Publisher is the writing end of a [Reader].
 type Publisher struct {
 	Reader *Reader

@@ -115,7 +115,7 @@ func (pivot *Pivot) Check(t *blocktree.Tree, trusted wire.Hash) error {
 		!merkle.Verify(header.AncestorsRoot, ledger.AncestorLeaf(terminal.Hash()), terminal.Height, header.Height, pivot.TerminalPath) {
 		return errors.New("the pivot's terminal block is not its chain's")
 	}
-	if !t.Rule.Terminal(terminal) {
+	if !t.Rule.Terminal(terminal) || t.Overruling.Check(terminal) != nil {
 		return &blocktree.Refusal{Block: header.Ref(), Kind: blocktree.ErrWrongSide, Cause: handoff.ErrNotTerminal}
 	}
 	return nil
@@ -142,7 +142,7 @@ func (pivot *Pivot) Restart(t *blocktree.Tree, batch *archive.Batch) archive.Met
 	batch.Restart(pivot.Ancestors)
 	if block.Header.Kind == ledger.KindStaked {
 		record.Terminal = pivot.Terminal.Hash()
-		meta.Finalized, meta.Terminal, meta.Settings = record.Hash, pivot.Terminal, t.Digest
+		meta.Finalized, meta.Terminal, meta.Settings = record.Hash, pivot.Terminal, t.Lasting()
 		batch.KeepProof(pivot.Terminal.Height, height, pivot.TerminalPath)
 	}
 	ancestors := pivot.Ancestors

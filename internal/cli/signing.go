@@ -1,0 +1,259 @@
+package cli
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+)
+
+// defaultSigningKey is where `network init` leaves the key of a network that has one signer.
+const defaultSigningKey = "network.key"
+
+// signerFlags adds the flags that name a network's signers, and returns what reads them.
+func signerFlags(cmd *cobra.Command) func() (network.Signers, error) {
+	keys := cmd.Flags().StringArray("signer", nil, "a key that may sign the network file, as `larchmont keys new` prints it")
+	needed := cmd.Flags().Int("needed", 0, "how many of the signers must sign (default: over half)")
+	return func() (network.Signers, error) {
+		signers := network.Signers{Needed: cmp.Or(*needed, len(*keys)/2+1)}
+		for _, text := range *keys {
+			key, err := ledger.ParseAddress(text)
+			if err != nil {
+				return signers, fmt.Errorf("--signer %s: %w", text, err)
+			}
+			signers.Keys = append(signers.Keys, key)
+		}
+		return signers, nil
+	}
+}
+
+// nameFirstSigners completes a chain's first file. If no signer was named, it makes a key beside the file, and signs.
+func nameFirstSigners(file *network.File, named func() (network.Signers, error), out string) (note string, err error) {
+	if file.Signers, err = named(); err != nil || len(file.Signers.Keys) > 0 {
+		return "", err
+	}
+	var seed [32]byte
+	_, _ = rand.Read(seed[:]) // It cannot fail.
+	key, path := ed25519.NewKeyFromSeed(seed[:]), strings.TrimSuffix(out, filepath.Ext(out))+".key"
+	file.Signers.Keys = []ledger.Address{ledger.AddressOf(key)}
+	if err := file.Check(); err != nil {
+		return "", err
+	}
+	if err := home.WriteSecret(path, seed); errors.Is(err, fs.ErrExist) {
+		return "", fmt.Errorf("%s exists, and a key is never replaced; name it with --signer, or choose another --out", path)
+	} else if err != nil {
+		return "", err
+	}
+	file.Sign(key)
+	return fmt.Sprintf("\nIts only signer is the new key in %s. Without that key the file can never change.", path), nil
+}
+
+// draftFlags adds the flags of a command that makes a new revision. It returns what numbers and signs the
+// revision, given the keys that nodes hold and the home, which may be empty.
+func draftFlags(cmd *cobra.Command) func(*network.File, network.Signers, home.Home) error {
+	sequence := cmd.Flags().Uint64("sequence", 0, "the new file's number, if another with the next one has been signed")
+	paths := cmd.Flags().StringArray("sign", nil, "a signer's key file to sign with (default: "+
+		defaultSigningKey+", here or in the home's keys, if it is a signer's)")
+	return func(file *network.File, held network.Signers, dir home.Home) error {
+		if *sequence != 0 && *sequence < file.Sequence {
+			return fmt.Errorf("--sequence must be at least %d", file.Sequence)
+		}
+		file.Sequence = cmp.Or(*sequence, file.Sequence)
+		signers := slices.Concat(held.Keys, file.Signers.Keys)
+		for _, path := range *paths {
+			if err := signWith(file, path, signers); err != nil {
+				return err
+			}
+		}
+		for _, path := range []string{defaultSigningKey, dir.NetworkKeyFile()} {
+			if _, err := os.Stat(path); err == nil && len(*paths) == 0 {
+				if err := signWith(file, path, signers); err != nil && !errors.Is(err, errNoSigner) {
+					return err
+				}
+			}
+		}
+		return nil
+	}
+}
+
+var errNoSigner = errors.New("is not one of the network file's signers")
+
+func signWith(file *network.File, path string, signers []ledger.Address) error {
+	key, err := readKey(path)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(signers, key.Address()) {
+		return fmt.Errorf("the key in %s, %s, %w", path, key.Address(), errNoSigner)
+	}
+	file.Sign(ed25519.PrivateKey(key))
+	return nil
+}
+
+// signingAdvice says whether nodes that hold those keys would take a revision's signatures, and what comes next.
+func signingAdvice(revision *network.Revision, held network.Signers, path string) (signed bool, advice string) {
+	count := func(s network.Signers) int { return s.Count(revision.ChainID(), revision.Notice()) }
+	own := revision.Signers()
+	advice = fmt.Sprintf("Signatures: %d, of %d needed", count(own), own.Needed)
+	if held.Needed != own.Needed || !slices.Equal(held.Keys, own.Keys) {
+		advice += fmt.Sprintf("; from the signers that it replaces: %d, of %d needed", count(held), held.Needed)
+	}
+	if own.Needed == 0 || count(own) < own.Needed || count(held) < held.Needed {
+		return false, advice + fmt.Sprintf(". Pass it to the signers, who each run `larchmont network sign %s --key KEY`.", path)
+	}
+	return true, advice + ". Once one node has it, all hear of it. Every operator must run `larchmont network install` on it."
+}
+
+// reviseCommand is a command that replaces a file with its next revision, and needs no node.
+func reviseCommand(use, short string, change func(*network.File) (what string, err error)) *cobra.Command {
+	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(1)}
+	out := cmd.Flags().String("out", "", "the file to write (default: FILE itself)")
+	finish := draftFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		previous, err := home.ReadNetwork(args[0])
+		if err != nil {
+			return err
+		}
+		file := previous.Next()
+		what, err := change(file)
+		if err != nil {
+			return err
+		}
+		if err := finish(file, previous.Signers, ""); err != nil {
+			return err
+		}
+		return writeNetwork(cmd, cmp.Or(*out, args[0]), file, previous.Signers, what)
+	}
+	return cmd
+}
+
+func signersCommand() *cobra.Command {
+	var named func() (network.Signers, error)
+	cmd := reviseCommand("signers FILE --signer KEY…", "Replace a network file's signers; the old and the new must sign",
+		func(file *network.File) (what string, err error) {
+			file.Signers, err = named()
+			return fmt.Sprintf("%d signers", len(file.Signers.Keys)), err
+		})
+	named = signerFlags(cmd)
+	require(cmd, "signer")
+	return cmd
+}
+
+func signCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "sign FILE --key KEY", Short: "Add your signature to a network file, or gather others'; it needs no node",
+		Args: cobra.ExactArgs(1),
+	}
+	keyFile := cmd.Flags().String("key", "", "a signer's key file")
+	copies := cmd.Flags().StringArray("from", nil, "a copy of the file that others have signed, to take the signatures from")
+	previous := cmd.Flags().String("previous", "", "the file that it replaces, if that names other signers")
+	cmd.MarkFlagsOneRequired("key", "from")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		file, err := home.ReadNetwork(args[0])
+		if err != nil {
+			return err
+		}
+		held := file.Signers
+		if *previous != "" {
+			replaced, err := home.ReadNetwork(*previous)
+			if err != nil {
+				return err
+			}
+			held = replaced.Signers
+		}
+		for _, path := range *copies {
+			if err := gatherSignatures(file, path); err != nil {
+				return err
+			}
+		}
+		if *keyFile != "" {
+			if err := signWith(file, *keyFile, slices.Concat(held.Keys, file.Signers.Keys)); errors.Is(err, errNoSigner) {
+				return fmt.Errorf("%w; if the file replaces it, give the file before with --previous", err)
+			} else if err != nil {
+				return err
+			}
+		}
+		return writeNetwork(cmd, args[0], file, held, "these settings:\n"+describeNetwork(file))
+	}
+	return cmd
+}
+
+// gatherSignatures adds the valid signatures of another copy of the same revision.
+func gatherSignatures(file *network.File, path string) error {
+	other, err := home.ReadNetwork(path)
+	if err != nil {
+		return err
+	}
+	ours, theirs := file.Revision(), other.Revision()
+	if ours.Name() != theirs.Name() {
+		return fmt.Errorf("%s is file %s, and not a copy of %s", path, theirs.Name(), ours.Name())
+	}
+	for _, signature := range other.Signatures {
+		if hasSigned(theirs, signature.Key) {
+			others := slices.DeleteFunc(file.Signatures, func(s network.Signature) bool { return s.Key == signature.Key })
+			file.Signatures = append(others, signature)
+		}
+	}
+	return nil
+}
+
+func hasSigned(revision *network.Revision, key ledger.Address) bool {
+	return network.Signers{Keys: []ledger.Address{key}}.Count(revision.ChainID(), revision.Notice()) == 1
+}
+
+func showNetworkCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "show (FILE | NAME --home DIR)", Short: "Say what a network file settles, and who has signed it",
+		Args: cobra.ExactArgs(1),
+	}
+	dir := cmd.Flags().String("home", "", "the folder of a node that has heard of the file")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		file, err := findNetwork(home.Home(*dir), args[0])
+		if err != nil {
+			return err
+		}
+		revision := file.Revision()
+		answer := map[string]any{"name": revision.Name(), "chain_id": revision.ChainID(), "file": file}
+		return show(cmd, answer, "File %s of chain %s:\n%s", revision.Name(), revision.ChainID().Short(), describeNetwork(file))
+	}
+	return cmd
+}
+
+// describeNetwork is what a signer or an operator should read before agreeing to a file.
+func describeNetwork(file *network.File) string {
+	var text strings.Builder
+	if file.Handoff == nil {
+		text.WriteString("  the old rules\n")
+	} else {
+		fmt.Fprintf(&text, "  the end of mining: %s\n", handoff.RuleOf(file.Handoff))
+	}
+	if beacon := file.Beacon(); beacon != nil {
+		fmt.Fprintf(&text, "  beacon genesis %s: %d validators from block %s, starting %s\n",
+			beacon.Hash().Short(), len(beacon.Validators), beacon.DepositBlock, formatTime(beacon.TimeMs))
+	}
+	for _, plan := range file.EarlierPlans {
+		fmt.Fprintf(&text, "  an earlier end, which stands only if validators notarize it: %s\n", handoff.RuleFor(plan))
+	}
+	fmt.Fprintf(&text, "  %d of these keys must sign it, and the next:", file.Signers.Needed)
+	revision := file.Revision()
+	for _, key := range file.Signers.Keys {
+		fmt.Fprintf(&text, "\n    %s", key)
+		if hasSigned(revision, key) {
+			text.WriteString(" has signed")
+		}
+	}
+	return text.String()
+}

@@ -1,0 +1,104 @@
+package chain_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+)
+
+func notarized(t *testing.T, node *chaintest.Node, payload *ledger.Block) {
+	t.Helper()
+	certified := blocktree.Certified{Parent: payload.Header.Parent, TotalWork: payload.Header.TotalWork}
+	check(t, node.Choose(t.Context(), chain.Choice{Certified: certified}))
+}
+
+func TestANotarizedHandoffStandsUnderEachKindOfLaterFileOnlyIfAKeptFileAllowsIt(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	blocks := mined(net.Node(nil), 9)
+	others := net.Node(chaintest.ThresholdAt(5))
+	others.Take(blocks[:6]...)
+	rival, transition := others.Mine(blocks[4]), others.Propose(blocks[5])
+	next := others.Propose(transition)
+	pin := func(block *ledger.Block) *network.Handoff { return &network.Handoff{TerminalHash: block.Header.Hash()} }
+
+	for name, installed := range map[string]*network.Handoff{
+		"put off": chaintest.ThresholdAt(8), "called off": {}, "sooner": chaintest.ThresholdAt(3), "a rival pinned": pin(rival),
+	} {
+		for kept, stands := range map[*network.Handoff]bool{
+			chaintest.ThresholdAt(5): true, pin(blocks[5]): true, chaintest.ThresholdAt(4): false, pin(blocks[6]): false,
+		} {
+			node := net.Node(installed)
+			check(t, node.SetKeptPlans([]network.Plan{kept.Plan(), installed.Plan()}))
+			offer := func() error {
+				for _, block := range append(blocks[1:len(blocks):len(blocks)], rival) {
+					_ = node.Import(block) // Some are shadow blocks.
+				}
+				return node.Import(transition)
+			}
+			if offer() == nil {
+				t.Fatalf("%s: a payload that the installed file forbids was taken without a certificate", name)
+			}
+			notarized(t, node, transition)
+			if err := offer(); (err == nil) != stands {
+				t.Fatalf("%s, with %+v kept: the notarized payload gave %v", name, kept, err)
+			}
+			if stands {
+				node.MustFollow(transition, transition)
+				node = node.Restart(installed)
+				node.Take(next)
+				node.MustFollow(next, next)
+				node.WantHead(next)
+			}
+			node.Close()
+		}
+	}
+}
+
+func TestMiningResumesUnderTheInstalledFileIfTheNotarizedBlockIsLeftBehind(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	node := net.Node(chaintest.ThresholdAt(5))
+	blocks := mined(node, 5)
+	transition := node.Propose(blocks[5])
+	check(t, errors.Join(node.SetSettings(chaintest.ThresholdAt(9)), node.SetKeptPlans([]network.Plan{chaintest.ThresholdAt(5).Plan()})))
+	sixth := node.Mine(blocks[5])
+
+	notarized(t, node, transition)
+	node.WantHead(blocks[5])
+	node.MustFollow(nil, nil)
+	if node.WantHead(sixth); node.Status().Phase != handoff.PhaseWork {
+		t.Error(node.Status().Phase)
+	}
+}
+
+// It hears only of a later finalized payload, and is restarted when it has taken a run of them but marked none final.
+func TestANewcomerWithOnlyTheNewestFileFollowsAHandoffUnderAnEarlierPlan(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	others := net.Node(chaintest.ThresholdAt(5))
+	blocks := mined(others, 5)
+	payloads := others.Extend(ledger.KindStaked, blocks[5], 8)
+	last := chaintest.Last(payloads)
+
+	node := net.Node(&network.Handoff{})
+	if wantError(t, node.Follow(last, last), blocktree.ErrWrongSide); node.Status().Halted == "" {
+		t.Fatal("with no file that allows the handoff, it did not halt")
+	}
+	check(t, node.SetKeptPlans([]network.Plan{{TerminalHash: blocks[5].Header.Hash()}}))
+	if halted := node.Status().Halted; halted != "" {
+		t.Fatal(halted)
+	}
+	node.Take(blocks[1:]...)
+	node.Take(payloads[0])
+	if taken, err := node.ImportFinal(t.Context(), payloads[1:6]); taken != 5 || err != nil {
+		t.Fatal(taken, err)
+	}
+	node = node.Restart(&network.Handoff{})
+	node.Take(payloads[6:]...)
+	node.MustFollow(last, last)
+	node.WantHead(last)
+}

@@ -1,0 +1,296 @@
+// Package revisions keeps the signed network files that a node has met, and remembers which one is installed.
+//
+// The installed file names the keys that the node holds. Every other file is checked against those, and never
+// against keys that it merely names itself. Keeping a file changes no setting: only the operator installs one.
+//
+//	networks/installed.json    the file that the engine last took
+//	networks/7-3fa1….json      each signed file, under its name
+//
+// Only the engine writes here. The operator's commands read.
+package revisions
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+)
+
+const (
+	// keptMax stops whoever has stolen enough keys from filling the disk. An installed file is kept regardless.
+	keptMax       = 256
+	installedName = "installed"
+)
+
+var namePattern = regexp.MustCompile(`^[0-9]{1,20}-[0-9a-f]{24}$`)
+
+// IsName reports whether text has the form of a revision's name.
+func IsName(text string) bool { return namePattern.MatchString(text) }
+
+// InstallCommand is what an operator types to install a kept file.
+func InstallCommand(name string, dir home.Home) string {
+	return fmt.Sprintf("larchmont network install %s --home %s", name, dir)
+}
+
+// entry is what is remembered of a revision. The rest stays on disk, since it lists every first validator.
+type entry struct {
+	network.Notice
+
+	plan         network.Plan
+	earlierPlans []network.Plan
+	// current says that the keys which are held now have signed it. A file from keys that have since been
+	// replaced, perhaps because they were stolen, is no longer news to anyone.
+	current bool
+}
+
+// Store is the revisions in one home. It is safe for concurrent use.
+type Store struct {
+	dir home.Home
+
+	mu        sync.Mutex // Guards the fields below, and the folder.
+	installed *network.Revision
+	kept      map[string]entry // By name.
+	// unread is the newest revision that is known to be signed, but that no peer has supplied in a readable form.
+	unread  *network.Notice
+	changed chan struct{}
+}
+
+// Open reads a home's revisions. It passes over a kept file that is damaged, since peers will offer it again.
+func Open(dir home.Home) (*Store, error) {
+	s := &Store{dir: dir, kept: map[string]entry{}, changed: make(chan struct{})}
+	var err error
+	if s.installed, err = Read(dir, installedName); errors.Is(err, fs.ErrNotExist) {
+		return s, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("%w; if it is damaged, check network.json against its publisher's, and then delete it", err)
+	}
+	files, err := os.ReadDir(dir.NetworksDir())
+	for _, file := range files {
+		if name := strings.TrimSuffix(file.Name(), ".json"); IsName(name) {
+			if revision, err := Read(dir, name); err == nil {
+				s.remember(revision)
+			}
+		}
+	}
+	return s, err
+}
+
+func path(dir home.Home, name string) string { return filepath.Join(dir.NetworksDir(), name+".json") }
+
+// Read returns the kept revision of that name.
+func Read(dir home.Home, name string) (*network.Revision, error) {
+	data, err := os.ReadFile(path(dir, name))
+	if err != nil {
+		return nil, fmt.Errorf("the node does not have network file %s: %w", name, err)
+	}
+	revision, err := network.ParseRevision(data)
+	if err == nil && name != installedName && name != revision.Name() {
+		err = fmt.Errorf("it holds file %s", revision.Name())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path(dir, name), err)
+	}
+	return revision, nil
+}
+
+// ReadPart returns up to limit bytes of a kept revision's encoding, from an offset on.
+func (s *Store) ReadPart(name string, offset int64, limit int) ([]byte, error) {
+	if !s.Has(name) {
+		return nil, fs.ErrNotExist
+	}
+	file, err := os.Open(path(s.dir, name))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.NewSectionReader(file, offset, int64(limit)))
+}
+
+// Has reports whether the revision of that name is kept.
+func (s *Store) Has(name string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, kept := s.kept[name]
+	return kept
+}
+
+// Installed returns nil if the engine has never started in this home.
+func (s *Store) Installed() *network.Revision {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.installed
+}
+
+// CheckInstall reports whether a revision's signatures and number let the node install it.
+func (s *Store) CheckInstall(revision *network.Revision) error {
+	if installed := s.Installed(); installed != nil {
+		return revision.CheckReplaces(installed)
+	}
+	return revision.CheckFirst()
+}
+
+// SetInstalled records that the engine runs a revision, which has passed [Store.CheckInstall].
+// Its keys are held from now on, even if the record cannot be written.
+func (s *Store) SetInstalled(revision *network.Revision) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, kept := s.kept[revision.Name()]; kept && s.installed.Name() == revision.Name() {
+		return nil
+	}
+	defer s.signal()
+	s.installed, s.unread = revision, nil
+	for name, e := range s.kept {
+		e.current = s.verify(&e.Notice) == nil
+		s.kept[name] = e
+	}
+	s.remember(revision)
+	data := revision.Encode()
+	return errors.Join(
+		home.WriteFile(path(s.dir, revision.Name()), data, 0o644), home.WriteFile(path(s.dir, installedName), data, 0o644))
+}
+
+// Keep saves a revision, if the keys that are held have signed it. The store must have an installed revision.
+func (s *Store) Keep(revision *network.Revision) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.kept[revision.Name()].current {
+		return nil
+	}
+	if err := revision.CheckSigned(s.installed); err != nil {
+		return err
+	}
+	if len(s.standing()) >= keptMax {
+		return fmt.Errorf("%s holds %d files, which is the most", s.dir.NetworksDir(), keptMax)
+	}
+	if err := home.WriteFile(path(s.dir, revision.Name()), revision.Encode(), 0o644); err != nil {
+		return err
+	}
+	s.remember(revision)
+	s.signal()
+	return nil
+}
+
+// NoteUnread records that a revision could not be fetched, read or kept, if the keys that are held have signed
+// its notice. The operator then hears of it even from a program that is too old to read it.
+func (s *Store) NoteUnread(notice *network.Notice) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if (s.unread == nil || s.unread.Sequence < notice.Sequence) && s.verify(notice) == nil {
+		s.unread = notice
+		s.signal()
+	}
+}
+
+func (s *Store) verify(notice *network.Notice) error {
+	return s.installed.Signers().Verify(s.installed.ChainID(), notice)
+}
+
+func (s *Store) remember(revision *network.Revision) {
+	s.kept[revision.Name()] = entry{
+		Notice: *revision.Notice(), current: s.verify(revision.Notice()) == nil,
+		plan: revision.Handoff().Plan(), earlierPlans: revision.EarlierPlans(),
+	}
+}
+
+func (s *Store) signal() {
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+// Changed returns a channel that is closed at the next change.
+func (s *Store) Changed() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.changed
+}
+
+// standing lists, oldest first, the revisions that the node stands by: the installed one and those before it,
+// and later ones that the keys which it holds have signed. The caller holds mu.
+func (s *Store) standing() []entry {
+	entries := slices.DeleteFunc(slices.Collect(maps.Values(s.kept)), func(e entry) bool {
+		return !e.current && e.Sequence >= s.installed.Notice().Sequence && e.Content != s.installed.Notice().Content
+	})
+	slices.SortFunc(entries, func(a, b entry) int {
+		return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), slices.Compare(a.Content[:], b.Content[:]))
+	})
+	return entries
+}
+
+// Notices returns those of the newest revisions, oldest first.
+func (s *Store) Notices(limit int) (notices []network.Notice) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, e := range s.standing() {
+		notices = append(notices, e.Notice)
+	}
+	return notices[max(len(notices)-limit, 0):]
+}
+
+// Highest returns the highest sequence number that is kept, or zero.
+func (s *Store) Highest() uint64 {
+	if newest := s.Notices(1); len(newest) > 0 {
+		return newest[0].Sequence
+	}
+	return 0
+}
+
+// Plans lists each end to mining that a kept revision has or lists, once.
+func (s *Store) Plans() (plans []network.Plan) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	seen := map[network.Plan]bool{{}: true}
+	for _, e := range s.standing() {
+		listed := []network.Plan{e.plan}
+		if e.Sequence >= s.installed.Notice().Sequence { // An older file's list is in a later one's, unless it was false.
+			listed = slices.Concat(e.earlierPlans, listed)
+		}
+		for _, plan := range listed {
+			if !seen[plan] {
+				seen[plan], plans = true, append(plans, plan)
+			}
+		}
+	}
+	return plans
+}
+
+// Report says whether the operator has anything to do. Its advice calls the home by the given name.
+func (s *Store) Report(dir home.Home) rest.NetworkFile {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	report := rest.NetworkFile{Installed: s.installed.Name(), Sequence: s.installed.Notice().Sequence}
+	entries := s.standing()
+	highest, newest := entries[len(entries)-1].Sequence, []string(nil)
+	for _, e := range entries {
+		if e.Sequence == highest {
+			newest = append(newest, e.Name())
+		}
+	}
+	switch {
+	case s.unread != nil && s.unread.Sequence > highest:
+		report.Newer = s.unread.Name()
+		report.Advice = fmt.Sprintf("network file %s has been signed, but this node has not been able to fetch or read it; "+
+			"if that lasts, get it from its publisher, and see whether it needs a newer program", report.Newer)
+	case len(newest) > 1:
+		report.Twins = newest
+		report.Advice = fmt.Sprintf("different network files are signed with one number (%s), so the signers have slipped "+
+			"or their keys are stolen; install none of them until the signers publish a higher number",
+			strings.Join(newest, ", "))
+	case newest[0] != report.Installed:
+		report.Newer = newest[0]
+		report.Advice = fmt.Sprintf("a newer network file is signed; check its name with its publisher, and run `%s`",
+			InstallCommand(report.Newer, dir))
+	}
+	return report
+}
