@@ -22,7 +22,11 @@ for an old head in between. It now waits 14 s.
 **The fast clock.** Barring 8 slots after every start would be simpler, but it adds 16 s without blocks to any restart of the whole
 network, and does nothing for a clock that has been slewed further. Confirming a clock only on timely votes would keep a slow network
 from ever starting. Counting late `here` votes would stop all blocks for as long as a network is slow. So only late certificates
-count, and they lapse unless blocks go on. The price is a hole: a clock that is fast while nothing is being notarized is not noticed.
+count, and they lapse unless blocks go on. The price was a hole: a clock that is fast while nothing is being notarized was not noticed.
+
+That rule has since been replaced by a smaller one without the hole. We had asked how a node could tell a fast clock from slow links, and it need not:
+it dates its blocks back by as much as the votes are late, which is harmless in both cases. So late `here` votes can count after all
+(`TestInAStallANodeThatHearsOnlyLateVotesStillMakesBlocksButDatesThemBack`).
 
 **The missed plan.** Asking for the lease from the beacon genesis on would close this wholly, but for weeks it would make every
 payment depend on a chain that is only on trial. Stopping on the word of peers would let strangers stop a node. Their word
@@ -41,7 +45,7 @@ These are wrong answers or slashings that [security.md](../docs/security.md) exc
 
 - A node on the old rules serves a shadow chain as its head. So did one with no beacon genesis, until the second round.
 - A stale node among three stale chosen peers serves an old mined head. So does one that missed the plan, with consensus down and such peers.
-- A fast clock that a third of the stake shares, or that nothing is notarized under, can still cost a second block after a lost disk.
+- A fast clock that a third of the stake shares can still cost a second block after a lost disk.
 - A quorum that starts with one fast clock halts the chain until that time, and each node then blames its own right clock.
 
 ## A second round: missing files, and the other user

@@ -38,8 +38,9 @@ type clockTrust struct {
 
 	// heardSlot is the newest slot for which votes have been heard.
 	heardSlot beacon.Slot
-	// timelyUntil and lateUntil are when the last votes that came on time, and the last that came late, stop counting.
-	timelyUntil, lateUntil beacon.Slot
+	// timelyUntil is when the last votes that came on time stop counting, and lateMs how late any since then were.
+	timelyUntil beacon.Slot
+	lateMs      uint64
 }
 
 func (e ClockJumped) applyTo(c *Core) error {
@@ -79,7 +80,7 @@ func (c *Core) doubtClock() {
 	}
 	v.proposeFrom, v.caughtUp, v.resumed = v.freshSlot, false, nil
 	c.lease.quietSlot, c.lease.here = 0, nil
-	c.trust.heardSlot, c.trust.timelyUntil, c.trust.lateUntil = 0, 0, 0
+	c.trust.heardSlot, c.trust.timelyUntil, c.trust.lateMs = 0, 0, 0
 	// Before genesis there is nobody to hear from, and nothing to have forgotten.
 	c.trust.confirmed = v.freshSlot == 0
 }
@@ -128,13 +129,12 @@ func (c *Core) agreeClock(slot beacon.Slot) {
 }
 
 // noteLag is told that more than a third of the stake has just been heard making a statement, and notes
-// how long after its slot began that is by our clock. Here votes never count as late: they go on while
-// no block is made, so on a slow network they would keep every proposer waiting for ever.
+// how long after its slot ended that is by our clock.
 //
 // Where links are slow every certificate is late, and yet the block that it names came on time. So for
 // another's block, what counts is when that entered the chain.
 func (c *Core) noteLag(statement beacon.Statement) {
-	t, clock, kind, slot := &c.trust, c.config.Clock, statement.Kind, statement.Slot
+	t, clock, slot := &c.trust, c.config.Clock, statement.Slot
 	if !c.begun(slot) {
 		return
 	}
@@ -142,21 +142,25 @@ func (c *Core) noteLag(statement beacon.Statement) {
 	if n := c.tree.nodes[statement.Block]; n != nil && n.parent != nil && n.arrivedMs != 0 && !slices.Contains(c.config.Keys, n.header.Proposer) {
 		heardMs = n.arrivedMs
 	}
-	if heardMs <= clock.StartMs(slot+1)+ClockToleranceMs {
-		t.timelyUntil = c.slot + silenceSlots
-	} else if kind != beacon.Here && slot > t.heardSlot {
-		t.lateUntil = c.slot + silenceSlots
+	if dueMs := clock.StartMs(slot+1) + ClockToleranceMs; heardMs <= dueMs {
+		t.timelyUntil, t.lateMs = c.slot+silenceSlots, 0
+	} else if slot > t.heardSlot {
+		t.lateMs = heardMs - dueMs
 	}
 	t.heardSlot = max(t.heardSlot, slot)
 }
 
-// clockSeemsFast reports whether the network goes on certifying blocks, and all word of that comes late.
+// leadTurns is how far this node dates its blocks back. It is zero unless all word from the network comes late.
 //
-// Such a node must not propose. A start bars only the slots that a right clock could have reached, so a
-// block that is signed further ahead may be signed again if the disk is then lost or the key is moved.
-// If it is the network that is slow, blocks pause until here votes come on time, or for 8 slots at most.
-func (c *Core) clockSeemsFast() bool {
-	return c.slot < c.trust.lateUntil && c.slot >= c.trust.timelyUntil
+// That means a fast clock or slow links, and the node cannot tell which. A start bars only the slots that a right
+// clock could have reached, so a block that is signed further ahead might be signed again, if the disk were then
+// lost or the key moved. To make no block would stop a slow network for good. An earlier date suits both cases.
+func (c *Core) leadTurns() beacon.Turn {
+	if c.slot < c.trust.timelyUntil {
+		return 0
+	}
+	slotMs := c.config.Clock.SlotMs
+	return min(beacon.Turn((c.trust.lateMs*beacon.TurnsPerSlot+slotMs-1)/slotMs), c.turn)
 }
 
 // clockSilences reports whether the clock forbids even here votes.

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // proposalsBeside starts the node on an empty disk, beside a network that notarizes a block in each slot,
@@ -51,6 +53,32 @@ func TestAValidatorThatLeavesAMachineWithAFastClockNeverProposesTwiceInATurn(t *
 		}
 		if fastBy <= 1 && proposed == 0 {
 			t.Errorf("a clock that is fast by %d slots is within the tolerance, and it proposed nothing", fastBy)
+		}
+	}
+}
+
+// While nothing is notarized only here votes tell the time. They come late if the clock is fast, and also if links are slow.
+func TestInAStallANodeThatHearsOnlyLateVotesStillMakesBlocksButDatesThemBack(t *testing.T) {
+	for lateBy := range beacon.Slot(silenceSlots - 1) {
+		b := newBench(t)
+		b.nowMs = b.config.Clock.StartMs(20 + lateBy)
+		b.restart()
+		b.hostAll()
+		b.step(Surveyed{})
+		proposed := 0
+		for slot := beacon.Slot(20); slot < 40; slot++ {
+			outs := []Output{b.at(slot + lateBy), b.vote(signed(here(b.core.certificates.position, slot), 1, 2, 3))}
+			for _, proposal := range append(actions[Propose](outs[0]), actions[Propose](outs[1])...) {
+				// A start in this slot, with a right clock, bars every turn up to here.
+				if barred := (slot + 3).FirstTurn(); proposal.Turn >= barred {
+					t.Fatalf("%d slots late, it proposed for turn %d in slot %d", lateBy, proposal.Turn, slot)
+				}
+				b.offer(must(b.core.Assemble(proposal, bls.Signature{}, nil, wire.Hash{})), Proposed)
+				proposed++
+			}
+		}
+		if proposed < 5 {
+			t.Errorf("%d slots late, it made %d blocks in 20 slots", lateBy, proposed)
 		}
 	}
 }

@@ -44,8 +44,9 @@ func (c *Core) maybePropose() {
 // dueProposal returns the block that should be made on the head now, whoever is to make it.
 func (c *Core) dueProposal() (proposal Propose, due bool) {
 	position, opens, _ := c.nextPosition()
+	lead := c.leadTurns()
 	if !opens {
-		turn := c.slot.FirstTurn()
+		turn := (c.turn - lead).Slot().FirstTurn()
 		return c.proposal(position, 0, turn), turn >= c.head.header.Turn()+fillerGapTurns
 	}
 	w := c.windowAt(c.head, position, c.turn)
@@ -54,7 +55,12 @@ func (c *Core) dueProposal() (proposal Propose, due bool) {
 		return Propose{}, false
 	}
 	c.wakeAt(w.until)
-	return c.proposal(position, w.rank, w.from), true
+	turn := max(w.from-min(lead, w.from), c.head.header.Turn()+gapTurns(w.rank))
+	if c.turn < turn+lead {
+		c.wakeAt(turn + lead)
+		return Propose{}, false
+	}
+	return c.proposal(position, w.rank, turn), true
 }
 
 // giveWayUntil returns the turn until which a proposal should wait for a block that would beat it.
@@ -79,7 +85,7 @@ func (c *Core) giveWayUntil(p Propose) beacon.Turn {
 
 // mayPropose reports whether rules 12 and 16, "Starting" and "Clocks", allow a block in a slot.
 func (c *Core) mayPropose(slot beacon.Slot) bool {
-	return c.maySign() && c.trust.confirmed && !c.clockSeemsFast() && slot >= c.voter.proposeFrom && c.begun(slot)
+	return c.maySign() && c.trust.confirmed && slot >= c.voter.proposeFrom && c.begun(slot)
 }
 
 func (c *Core) proposal(position beacon.Position, rank beacon.Rank, turn beacon.Turn) Propose {
