@@ -20,6 +20,9 @@ const (
 	// block. They earn that back at one urgentShare of the host's pace.
 	urgentBurstBytes = 8 << 20
 	urgentShare      = 4
+	// A subnet may leave unreadBurstBytes of its answers unread, and earns that back at the host's pace. An honest
+	// node abandons a few ranges when another peer is quicker.
+	unreadBurstBytes = 16 << 20
 )
 
 // writeAnswer paces an answer, and the subnets that are being answered take turns. Written at once, answers
@@ -30,6 +33,8 @@ func (h *Host) writeAnswer(ctx context.Context, stream network.Stream, to Subnet
 		_, err := stream.Write(answer)
 		return err
 	}
+	unsent := len(answer)
+	defer func() { h.unread.Of(to).ReserveN(time.Now(), min(unsent, unreadBurstBytes)) }()
 	for slice := range slices.Chunk(answer, bulkSliceBytes) {
 		if err := h.bulk.Wait(ctx, to, len(slice)); err != nil {
 			return err
@@ -37,9 +42,14 @@ func (h *Host) writeAnswer(ctx context.Context, stream network.Stream, to Subnet
 		if _, err := stream.Write(slice); err != nil {
 			return err
 		}
+		unsent -= len(slice)
 	}
 	return nil
 }
+
+// wastesAnswers reports whether a subnet has abandoned more than its allowance. An answer is read from the disk and
+// encoded before it is paced, so a caller who hangs up could otherwise have far more made than one who reads.
+func (h *Host) wastesAnswers(subnet Subnet) bool { return h.unread.Of(subnet).Tokens() < 0 }
 
 // AllowBurst reports whether a host may now be sent so many bytes at once, and if so charges them to its
 // subnet like an urgent answer. It is for what a host can draw at no cost to itself, and can wait.

@@ -2,6 +2,7 @@ package p2p_test
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -53,4 +54,43 @@ func TestAllButTinyAnswersShareOnePaceUnlessTheyStayOnThisMachine(t *testing.T) 
 	if got := arrived.Load(); float64(got) > bytesPerSecond*(time.Since(began).Seconds()+1) {
 		t.Errorf("%d bytes arrived in %v", got, time.Since(began))
 	}
+}
+
+func TestACallerThatHangsUpOnLargeAnswersSoonHasNoMoreMade(t *testing.T) {
+	t.Parallel()
+	config := p2ptest.Config()
+	config.Proxy, config.BulkBytesPerSecond = startProxy(t, new(atomic.Int32)), 100_000
+	server, caller := p2ptest.New(t, config), p2ptest.New(t, p2ptest.Config())
+	made := make(chan struct{}, 1)
+	service := p2p.ServiceConfig{Name: "large/1", ResponseBytesMax: 4 << 20, PerSecond: 1000,
+		Handle: func(context.Context, p2p.PeerID, []byte) ([]byte, error) {
+			made <- struct{}{}
+			return make([]byte, 4<<20), nil
+		}}
+	server.Serve(service)
+	asker := caller.Serve(service)
+	p2ptest.Start(t, server.Run)
+	if _, err := caller.Learn(server.Address()); err != nil {
+		t.Fatal(err)
+	}
+	for answers := range 30 {
+		ctx, hangUp := context.WithCancel(t.Context())
+		ended := make(chan error, 1)
+		go func() {
+			_, err := asker.Request(ctx, server.ID(), nil)
+			ended <- err
+		}()
+		select {
+		case <-made:
+			hangUp()
+			<-ended
+			time.Sleep(50 * time.Millisecond) // The server learns of it at its next slice.
+		case err := <-ended:
+			if hangUp(); !errors.Is(err, p2p.ErrBusy) || answers < 4 {
+				t.Fatalf("after %d answers: %v", answers, err)
+			}
+			return
+		}
+	}
+	t.Error("120 MB of answers were made, and none was read")
 }

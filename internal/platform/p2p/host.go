@@ -85,6 +85,7 @@ type Host struct {
 	bans    *bans
 	bulk    *fairshare.Pacer[Subnet]
 	urgent  *fairshare.Rates[Subnet]
+	unread  *fairshare.Rates[Subnet]
 	// strangeTopics limits the subscriptions to unknown topics that gossipsub is made to remember.
 	strangeTopics *fairshare.Rates[PeerID]
 	// orderSeed decides which strangers this host prefers.
@@ -121,6 +122,7 @@ func New(config Config) (*Host, error) {
 		bans:          newBans(),
 		bulk:          fairshare.NewPacer[Subnet](float64(config.BulkBytesPerSecond), bulkSliceBytes),
 		urgent:        fairshare.NewRates[Subnet](float64(config.BulkBytesPerSecond)/urgentShare, urgentBurstBytes),
+		unread:        fairshare.NewRates[Subnet](float64(config.BulkBytesPerSecond), unreadBurstBytes),
 		strangeTopics: fairshare.NewRates[PeerID](0, strangeTopicsMax),
 		handlers:      &gate{opened: make(chan struct{})},
 		wake:          make(chan struct{}, 1),

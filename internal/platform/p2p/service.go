@@ -155,7 +155,8 @@ func (s *Service) answer(stream network.Stream) {
 	defer yield()
 	caller := s.host.remoteOn(stream.Conn())
 	var leave func()
-	if s.allowances.Of(caller.payer()).Allow() {
+	wasteful := s.config.ResponseBytesMax > 4*bulkSliceBytes && s.host.wastesAnswers(caller.Subnet)
+	if !wasteful && s.allowances.Of(caller.payer()).Allow() {
 		leave = s.places.Take(fairshare.Claimant[Subnet]{Party: caller.Subnet, Favoured: caller.IsPeer}, yield)
 	}
 	if leave == nil {
