@@ -47,6 +47,39 @@ groups:
         annotations:
           summary: "The node has been refusing transfers for five minutes."
           remedy: "`larchmont status` says why."
+      - alert: LarchmontKeyUnreadable
+        expr: larchmont_validator_key_faults{fault="unreadable"} > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "A validator key cannot be read."
+          remedy: "Give the home's keys/ to the node's user, or restore it. `larchmont status` names the file."
+      - alert: LarchmontKeySilent
+        expr: larchmont_validator_key_faults{fault="silent"} > 0
+        labels: { severity: page }
+        annotations:
+          summary: "Another node is running one of this node's validator keys."
+          remedy: "This node has stopped signing with it. Remove it from one of the two."
+      - alert: LarchmontKeySlashed
+        expr: larchmont_validator_key_faults{fault="slashed"} > 0
+        labels: { severity: page }
+        annotations:
+          summary: "A validator signed twice, and its stake is burned."
+          remedy: "Find the second copy of the key before it costs you others."
+      - alert: LarchmontKeyOffline
+        expr: larchmont_validator_key_faults{fault="offline"} > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "A validator's votes are not being counted."
+          remedy: "`larchmont handoff status` checks the clock, the peers and syncing."
+      - alert: LarchmontKeyExiting
+        expr: larchmont_validator_key_faults{fault="exiting"} > 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A validator is leaving the set, or has left."
+          remedy: "If you did not ask for that, its owner's key is in other hands."
       - alert: LarchmontFinalityLate
         expr: larchmont_finality_lag_slots > 48
         labels: { severity: page }

@@ -91,3 +91,25 @@ tests:
             exp_annotations:
               summary: "Different network files are signed with one number."
               remedy: "Tell the signers, and install nothing until they publish a higher number. `larchmont status` names the files."
+
+  - interval: 1m
+    input_series:
+      - { series: 'larchmont_validator_key_faults{fault="unreadable",instance="healthy"}', values: "0x10" }
+      - { series: 'larchmont_validator_key_faults{fault="unreadable",instance="unreadable"}', values: "1x10" }
+      - { series: 'larchmont_validator_key_faults{fault="silent",instance="healthy"}', values: "0x10" }
+      - { series: 'larchmont_validator_key_faults{fault="silent",instance="silent"}', values: "1x10" }
+      - { series: 'larchmont_validator_key_faults{fault="slashed",instance="healthy"}', values: "0x10" }
+      - { series: 'larchmont_validator_key_faults{fault="slashed",instance="slashed"}', values: "1x10" }
+      - { series: 'larchmont_validator_key_faults{fault="offline",instance="healthy"}', values: "0x10" }
+      - { series: 'larchmont_validator_key_faults{fault="offline",instance="offline"}', values: "1x10" }
+      - { series: 'larchmont_validator_key_faults{fault="exiting",instance="healthy"}', values: "0x10" }
+      - { series: 'larchmont_validator_key_faults{fault="exiting",instance="exiting"}', values: "1x10" }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="LarchmontKeyUnreadable",instance="unreadable"}', value: 1 }
+          - { labels: '{alertname="LarchmontKeySilent",instance="silent"}', value: 1 }
+          - { labels: '{alertname="LarchmontKeySlashed",instance="slashed"}', value: 1 }
+          - { labels: '{alertname="LarchmontKeyOffline",instance="offline"}', value: 1 }
+          - { labels: '{alertname="LarchmontKeyExiting",instance="exiting"}', value: 1 }

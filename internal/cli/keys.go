@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"bytes"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,25 +12,15 @@ import (
 
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
+// An account's key file holds either its seed in hex, or a [keystore.Account] in JSON.
+
 func keysCommand() *cobra.Command {
-	keys := &cobra.Command{Use: "keys", Short: "Make and inspect the keys of accounts, and of those who sign network files"}
-	keys.AddCommand(&cobra.Command{
-		Use:   "new FILE",
-		Short: "Make a key, in a file that only you can read",
-		Args:  cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			var seed [32]byte
-			_, _ = rand.Read(seed[:]) // It cannot fail.
-			if err := home.WriteSecret(args[0], seed); errors.Is(err, fs.ErrExist) {
-				return fmt.Errorf("%s exists, and a key is never replaced; choose another name", args[0])
-			} else if err != nil {
-				return err
-			}
-			return showKey(cmd, args)
-		},
-	}, &cobra.Command{
+	keys := &cobra.Command{Use: "keys", Short: "Make, encrypt and inspect the keys of accounts, and of those who sign network files"}
+	keys.AddCommand(keysNewCommand(), keysEncryptCommand(), &cobra.Command{
 		Use:   "show FILE",
 		Short: "Print the address of a key",
 		Args:  cobra.ExactArgs(1),
@@ -37,18 +29,107 @@ func keysCommand() *cobra.Command {
 	return keys
 }
 
-func showKey(cmd *cobra.Command, args []string) error {
-	key, err := readKey(args[0])
+func keysNewCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "new FILE", Short: "Make a key, in a file that only you can read", Args: cobra.ExactArgs(1),
+	}
+	encrypt := cmd.Flags().Bool("encrypt", false, "lock it with a password")
+	passwordFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		var seed [32]byte
+		_, _ = rand.Read(seed[:]) // It cannot fail.
+		if *encrypt {
+			err = writeEncrypted(cmd, args[0], seed, home.CreateFile)
+		} else {
+			err = home.WriteSecret(args[0], seed)
+		}
+		if errors.Is(err, fs.ErrExist) {
+			return fmt.Errorf("%s exists, and a key is never replaced; choose another name", args[0])
+		} else if err != nil {
+			return err
+		}
+		return showKey(cmd, args)
+	}
+	return cmd
+}
+
+func keysEncryptCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "encrypt FILE", Short: "Lock an existing key with a password", Args: cobra.ExactArgs(1)}
+	passwordFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		seed, locked, err := readKeyFile(args[0])
+		if err == nil && locked != nil {
+			err = fmt.Errorf("%s is encrypted already", args[0])
+		}
+		if err == nil {
+			err = writeEncrypted(cmd, args[0], seed, home.WriteFile)
+		}
+		if err != nil {
+			return err
+		}
+		return showKey(cmd, args)
+	}
+	return cmd
+}
+
+func writeEncrypted(cmd *cobra.Command, path string, seed [32]byte, publish func(string, []byte, fs.FileMode) error) error {
+	chosen, err := newPassword(cmd, path)
 	if err != nil {
 		return err
 	}
-	return show(cmd, map[string]any{"address": key.Address(), "file": args[0]}, "%s", key.Address())
+	account, err := keystore.SealAccount(seed, chosen, keystore.Standard)
+	if err != nil {
+		return err
+	}
+	encoded, err := json.MarshalIndent(account, "", "  ")
+	if err != nil {
+		return err
+	}
+	return publish(path, append(encoded, '\n'), 0o600)
 }
 
-func readKey(path string) (client.Key, error) {
-	seed, err := home.ReadSecret(path)
+func showKey(cmd *cobra.Command, args []string) error {
+	seed, locked, err := readKeyFile(args[0])
 	if err != nil {
-		return nil, fmt.Errorf("read the key: %w", err)
+		return err
+	}
+	var address ledger.Address
+	if locked != nil {
+		address = locked.Address
+	} else {
+		address = client.KeyFromSeed(seed).Address()
+	}
+	return show(cmd, map[string]any{"address": address, "file": args[0], "encrypted": locked != nil}, "%s", address)
+}
+
+// readKeyFile returns the seed if the file is plain, and otherwise what holds it.
+func readKeyFile(path string) (seed [32]byte, locked *keystore.Account, _ error) {
+	text, err := home.ReadPrivate(path)
+	if err == nil && bytes.HasPrefix(text, []byte("{")) {
+		err = json.Unmarshal(text, &locked)
+	} else if err == nil {
+		seed, err = home.ReadSecret(path)
+	}
+	if err != nil {
+		return seed, nil, fmt.Errorf("read the key: %w", err)
+	}
+	return seed, locked, nil
+}
+
+// readKey is for a command that has a [passwordFlag].
+func readKey(cmd *cobra.Command, path string) (client.Key, error) {
+	seed, locked, err := readKeyFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if locked != nil {
+		given, err := password(cmd, "Password of "+path)
+		if err == nil {
+			seed, err = locked.Open(given)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("unlock %s: %w", path, err)
+		}
 	}
 	return client.KeyFromSeed(seed), nil
 }

@@ -34,6 +34,9 @@ func homeCommand(name, short string, run func(*cobra.Command, home.Home, home.Se
 		if err := dir.Find(); err != nil && name != "init" {
 			return err
 		}
+		if err := dir.CheckUser(); err != nil {
+			return err
+		}
 		log, err := settings.NewLogger(cmd.ErrOrStderr(), home.Part(name))
 		if err != nil {
 			return err

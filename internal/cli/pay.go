@@ -46,6 +46,7 @@ func payCommand() *cobra.Command {
 	connect := provingFlags(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&p.keyFile, "key", "", "the payer's key file")
+	passwordFlag(cmd)
 	flags.Var(textFlag{&p.order.Payee, "address"}, "to", "the payee")
 	flags.StringVar(&p.amount, "amount", "",
 		`how much to pay: a whole amount, or with the network's unit, as in "12.50 LAR"`)
@@ -113,7 +114,7 @@ func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
 			return err
 		}
 	}
-	transfer, err := p.signOnce(nodes.ChainID(), func(key client.Key) (ledger.Transfer, error) {
+	transfer, err := p.signOnce(cmd, nodes.ChainID(), func(key client.Key) (ledger.Transfer, error) {
 		return nodes.Sign(cmd.Context(), key, p.order)
 	})
 	if err != nil {
@@ -134,7 +135,7 @@ func (p *payment) signOffline(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	transfer, err := p.signOnce(file.ChainID(), func(key client.Key) (ledger.Transfer, error) {
+	transfer, err := p.signOnce(cmd, file.ChainID(), func(key client.Key) (ledger.Transfer, error) {
 		return client.SignOffline(cmd.Context(), file, key, p.order)
 	})
 	if err != nil {
@@ -146,7 +147,7 @@ func (p *payment) signOffline(cmd *cobra.Command) error {
 
 // signOnce returns the saved transfer if there is one, and otherwise signs and saves it.
 func (p *payment) signOnce(
-	chainID wire.Hash, sign func(client.Key) (ledger.Transfer, error),
+	cmd *cobra.Command, chainID wire.Hash, sign func(client.Key) (ledger.Transfer, error),
 ) (transfer ledger.Transfer, err error) {
 	if p.request != "" {
 		asked, err := client.ParseRequest(p.request, chainID)
@@ -159,7 +160,7 @@ func (p *payment) signOnce(
 	if transfer, err = p.resume(); p.keyFile == "" || !errors.Is(err, fs.ErrNotExist) {
 		return transfer, err
 	}
-	key, err := readKey(p.keyFile)
+	key, err := readKey(cmd, p.keyFile)
 	if err != nil {
 		return transfer, err
 	}

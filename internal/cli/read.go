@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/larchmont-pay/larchmont/internal/operator"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
@@ -45,7 +46,7 @@ func balanceCommand() *cobra.Command {
 }
 
 func statusCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "status", Short: "Show where a node stands; exit code 2 while it is syncing", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "status", Short: "Show where a node stands; exit code 2 if it is syncing, or a key has a fault", Args: cobra.NoArgs}
 	node := operatorNodeFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		node, err := node()
@@ -67,10 +68,18 @@ func statusCommand() *cobra.Command {
 			NetworkFile rest.NetworkFile  `json:"network_file"`
 			Warning     string            `json:"warning,omitempty"`
 		}{status, detail.Sync, detail.Consensus, detail.NetworkFile, detail.Warning}
-		if err := show(cmd, answer, "%s", describeStatus(status, detail)); err != nil || !status.Syncing {
+		if err := show(cmd, answer, "%s", describeStatus(status, detail)); err != nil {
 			return err
 		}
-		return exitError{exitNo, errors.New("the node is syncing")}
+		switch c := detail.Consensus; {
+		case status.Syncing:
+			return exitError{exitNo, errors.New("the node is syncing")}
+		case c != nil && len(c.KeyFaults) > 0:
+			return exitError{exitNo, fmt.Errorf("a validator key is %s", c.KeyFaults[0].Fault)}
+		case c != nil && !c.Up && c.Keys > 0:
+			return exitError{exitNo, errors.New("the validator keys are offline")}
+		}
+		return nil
 	}
 	return cmd
 }
@@ -119,5 +128,12 @@ func describeStatus(status rest.Status, detail rest.Handoff) string {
 			line("WARNING", "so much stake is suspended that less than a third of the whole could break finality; see the runbook")
 		}
 	}
+	if c := detail.Consensus; c != nil {
+		for _, fault := range c.KeyFaults {
+			line(strings.ToUpper(fault.Fault), "%s", operator.DescribeFault(fault))
+			line("", "to do: %s", fault.Remedy)
+		}
+	}
+	line("version", "%s", status.Version)
 	return strings.Join(lines, "\n")
 }

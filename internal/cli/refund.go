@@ -26,12 +26,13 @@ func refundCommand() *cobra.Command {
 	timeout := cmd.Flags().Duration("timeout", time.Hour, "how long to read the chain and wait for the outcome")
 	require(cmd, "key")
 
+	passwordFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		id, err := wire.ParseHash(args[0])
 		if err != nil {
 			return fmt.Errorf("the payment's id: %w", err)
 		}
-		key, err := readKey(*keyFile)
+		key, err := readKey(cmd, *keyFile)
 		if err != nil {
 			return err
 		}

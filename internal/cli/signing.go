@@ -67,6 +67,7 @@ func draftFlags(cmd *cobra.Command) func(*network.File, network.Signers, home.Ho
 	sequence := cmd.Flags().Uint64("sequence", 0, "the new file's number, if another with the next one has been signed")
 	paths := cmd.Flags().StringArray("sign", nil, "a signer's key file to sign with (default: "+
 		defaultSigningKey+", here or in the home's keys, if it is a signer's)")
+	passwordFlag(cmd)
 	return func(file *network.File, held network.Signers, dir home.Home) error {
 		if *sequence != 0 && *sequence < file.Sequence {
 			return fmt.Errorf("--sequence must be at least %d", file.Sequence)
@@ -74,13 +75,13 @@ func draftFlags(cmd *cobra.Command) func(*network.File, network.Signers, home.Ho
 		file.Sequence = cmp.Or(*sequence, file.Sequence)
 		signers := slices.Concat(held.Keys, file.Signers.Keys)
 		for _, path := range *paths {
-			if err := signWith(file, path, signers); err != nil {
+			if err := signWith(cmd, file, path, signers); err != nil {
 				return err
 			}
 		}
 		for _, path := range []string{defaultSigningKey, dir.NetworkKeyFile()} {
 			if _, err := os.Stat(path); err == nil && len(*paths) == 0 {
-				if err := signWith(file, path, signers); err != nil && !errors.Is(err, errNoSigner) {
+				if err := signWith(cmd, file, path, signers); err != nil && !errors.Is(err, errNoSigner) {
 					return err
 				}
 			}
@@ -91,8 +92,8 @@ func draftFlags(cmd *cobra.Command) func(*network.File, network.Signers, home.Ho
 
 var errNoSigner = errors.New("is not one of the network file's signers")
 
-func signWith(file *network.File, path string, signers []ledger.Address) error {
-	key, err := readKey(path)
+func signWith(cmd *cobra.Command, file *network.File, path string, signers []ledger.Address) error {
+	key, err := readKey(cmd, path)
 	if err != nil {
 		return err
 	}
@@ -161,6 +162,7 @@ func signCommand() *cobra.Command {
 	copies := cmd.Flags().StringArray("from", nil, "a copy of the file that others have signed, to take the signatures from")
 	previous := cmd.Flags().String("previous", "", "the file that it replaces, if that names other signers")
 	cmd.MarkFlagsOneRequired("key", "from")
+	passwordFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		file, err := home.ReadNetwork(args[0])
 		if err != nil {
@@ -180,7 +182,7 @@ func signCommand() *cobra.Command {
 			}
 		}
 		if *keyFile != "" {
-			if err := signWith(file, *keyFile, slices.Concat(held.Keys, file.Signers.Keys)); errors.Is(err, errNoSigner) {
+			if err := signWith(cmd, file, *keyFile, slices.Concat(held.Keys, file.Signers.Keys)); errors.Is(err, errNoSigner) {
 				return fmt.Errorf("%w; if the file replaces it, give the file before with --previous", err)
 			} else if err != nil {
 				return err

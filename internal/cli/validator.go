@@ -27,7 +27,8 @@ const stakeRequestTimeout = 2 * time.Minute
 
 func validatorCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "validator", Short: "Create, stake, watch and retire a node's validators"}
-	cmd.AddCommand(validatorCreateCommand(), depositCommand(), validatorStatusCommand(), exitCommand())
+	cmd.AddCommand(validatorCreateCommand(), depositCommand(), validatorStatusCommand(), validatorListCommand(),
+		validatorExportCommand(), validatorImportCommand(), exitCommand())
 	return cmd
 }
 
@@ -36,16 +37,16 @@ func validatorCreateCommand() *cobra.Command {
 	dir := homeFlag(cmd)
 	count := cmd.Flags().Uint16("count", 1, "how many")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if err := dir.Find(); err != nil {
+		if err := cmp.Or(dir.Find(), dir.CheckUser()); err != nil {
 			return err
 		}
 		if *count == 0 {
 			return errors.New("--count must be at least 1")
 		}
-		secrets, keys := make([]*bls.SecretKey, *count), make([]string, *count)
+		secrets, keys := make([]*bls.SecretKey, *count), make([]bls.PublicKey, *count)
 		for i := range secrets {
 			secrets[i] = bls.GenerateKey()
-			keys[i] = secrets[i].PublicKey().String()
+			keys[i] = secrets[i].PublicKey()
 		}
 		password, err := dir.Password()
 		if err == nil {
@@ -55,7 +56,7 @@ func validatorCreateCommand() *cobra.Command {
 			return err
 		}
 		return show(cmd, map[string]any{"validators": keys}, "%s\nBack up the home's keys/, and never run them on two nodes at once.\n"+
-			"A running node loads them by itself. Next, run `larchmont validator deposit`.", strings.Join(keys, "\n"))
+			"A running node loads them by itself. Next, run `larchmont validator deposit`.", lines(keys))
 	}
 	return cmd
 }
@@ -92,12 +93,28 @@ func validatorStatusCommand() *cobra.Command {
 	return cmd
 }
 
-func lookUpValidators(ctx context.Context, dir home.Home, chosen []string) (validators []admin.Validator, err error) {
-	keys := make([]bls.PublicKey, len(chosen))
-	for i, text := range chosen {
+func parseValidators(texts []string) ([]bls.PublicKey, error) {
+	keys := make([]bls.PublicKey, len(texts))
+	for i, text := range texts {
 		if err := keys[i].UnmarshalText([]byte(text)); err != nil {
 			return nil, err
 		}
+	}
+	return keys, nil
+}
+
+func lines(keys []bls.PublicKey) string {
+	texts := make([]string, len(keys))
+	for i, key := range keys {
+		texts[i] = key.String()
+	}
+	return strings.Join(texts, "\n")
+}
+
+func lookUpValidators(ctx context.Context, dir home.Home, chosen []string) (validators []admin.Validator, err error) {
+	keys, err := parseValidators(chosen)
+	if err != nil {
+		return nil, err
 	}
 	if len(chosen) == 0 {
 		if keys, err = keystore.List(dir.ValidatorDir()); err == nil && len(keys) == 0 {
@@ -124,13 +141,14 @@ func stakingCommand(use, short string, orders func(staking) ([]client.Order, err
 	dir := homeFlag(cmd)
 	keyFile := cmd.Flags().String("key", "", "the key file of the owner, who pays the stake and gets it back")
 	chosen := cmd.Flags().StringSlice("validator", nil, "a validator's key")
+	passwordFlag(cmd)
 	require(cmd, "key")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		s := staking{dir: *dir}
 		if s.file, err = home.ReadNetwork(dir.NetworkFile()); err != nil {
 			return err
 		}
-		if s.owner, err = readKey(*keyFile); err != nil {
+		if s.owner, err = readKey(cmd, *keyFile); err != nil {
 			return err
 		}
 		if s.validators, err = lookUpValidators(cmd.Context(), *dir, *chosen); err != nil {

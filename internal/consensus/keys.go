@@ -2,59 +2,117 @@ package consensus
 
 import (
 	"context"
+	"errors"
+	"io/fs"
+	"maps"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/directory"
+	"github.com/larchmont-pay/larchmont/internal/consensus/twin"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
-const keysPollInterval = time.Second
+const (
+	keysPollInterval = 250 * time.Millisecond
+	// A change of a file's owner or content leaves its folder's time as it was, so the keys are also read this often:
+	// soon while some cannot be read, and otherwise so that damage is found before the next start needs them.
+	keysRetryInterval   = 3 * time.Second
+	keysRecheckInterval = time.Minute
+)
 
-// runBeacon runs the node, and starts it afresh whenever the home's validator keys change. Handing
+// keyring is the home's validator keys, as last read.
+type keyring struct {
+	// changed holds a token when the keys are no longer those that the beacon chain was started with.
+	changed chan struct{}
+	reader  keystore.Reader // Only watchKeys uses it.
+
+	mu         sync.Mutex // Guards the fields below.
+	keys       map[bls.PublicKey]*bls.SecretKey
+	unreadable error
+	// silent holds the keys that were left to a twin, each with the proof. Only a restart of the process, or the
+	// removal of its file, takes a key off the list. A twin that has gone quiet may be about to return.
+	silent map[bls.PublicKey]string
+}
+
+// signing returns the keys that may sign.
+func (k *keyring) signing() (secrets []*bls.SecretKey) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, key := range slices.SortedFunc(maps.Keys(k.keys), directory.CompareKeys) {
+		if _, silent := k.silent[key]; !silent {
+			secrets = append(secrets, k.keys[key])
+		}
+	}
+	return secrets
+}
+
+func (k *keyring) silence(found *twin.Error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, key := range found.Keys {
+		k.silent[key] = found.Proof
+	}
+}
+
+// runBeacon runs the node, and starts it afresh whenever the keys that may sign change. Handing
 // a key to the running node would be quicker, but that key may have signed elsewhere a moment ago,
 // and only a start waits as rule 12 ("Starting") demands.
 func (p *process) runBeacon(ctx context.Context, file *network.File) error {
-	loadedAt := p.keysChangedAt()
-	keys, err := p.loadKeys()
-	for err == nil && ctx.Err() == nil {
-		n := p.newNode(file, keys)
-		running, stop := context.WithCancel(ctx)
-		ended := make(chan error)
-		go func() {
-			err := n.run(running)
-			stop()
-			ended <- err
-		}()
-		keys, loadedAt = p.awaitOtherKeys(running, keys, loadedAt)
-		stop()
-		err = <-ended
+	select {
+	case <-p.keyring.changed: // They have been read.
+	case <-ctx.Done():
+	}
+	for anonymous := false; ctx.Err() == nil; {
+		n := p.newNode(file, p.keyring.signing())
+		n.anonymous = anonymous
+		err := n.runUntilKeysChange(ctx)
+		if found, ok := errors.AsType[*twin.Error](err); ok {
+			p.keyring.silence(found)
+			p.Logger.Error("stopped signing with keys that another node is running; "+twinRemedy,
+				"keys", len(found.Keys), "first", found.Keys[0], "proof", found.Proof)
+			// A copy of a home has the original's peer id too, and would take messages that are meant for that.
+			anonymous = anonymous || n.collector.Names(found.Keys[0])
+		} else if err != nil {
+			return err
+		}
 		file = n.file
 	}
-	return err
+	return nil
 }
 
-// awaitOtherKeys returns the home's keys once they differ from held, or held if ctx ends first.
-// A keystore that cannot be opened changes nothing: the validators that are running go on.
-func (p *process) awaitOtherKeys(ctx context.Context, held []*bls.SecretKey, loadedAt time.Time) ([]*bls.SecretKey, time.Time) {
+func (n *node) runUntilKeysChange(ctx context.Context) error {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	watching.Go(func() {
+		select {
+		case <-n.keyring.changed:
+			n.Logger.Info("the validator keys changed; rejoining the beacon chain with them",
+				"keys", len(n.keyring.signing()), "before", len(n.keys))
+			stop()
+		case <-ctx.Done():
+		}
+	})
+	return n.run(ctx)
+}
+
+// watchKeys keeps the keyring up to date until ctx ends.
+func (p *process) watchKeys(ctx context.Context) {
+	loadedAt := p.keysChangedAt()
+	due := time.Now().Add(p.readKeys(true))
 	for seen := loadedAt; sleep(ctx, keysPollInterval); {
 		// A folder that changed since the last look may be half way through a copy.
 		before := seen
-		if seen = p.keysChangedAt(); !seen.Equal(before) || seen.Equal(loadedAt) {
-			continue
-		}
-		loadedAt = seen
-		keys, err := p.loadKeys()
-		if err != nil {
-			p.Logger.Error("refused the changed validator keys, and kept the old ones; the node will not start again like this", "why", err)
-		} else if !slices.EqualFunc(keys, held, func(a, b *bls.SecretKey) bool { return a.PublicKey() == b.PublicKey() }) {
-			p.Logger.Info("the validator keys changed; rejoining the beacon chain with them", "keys", len(keys), "before", len(held))
-			return keys, loadedAt
+		if seen = p.keysChangedAt(); seen.Equal(before) && (!seen.Equal(loadedAt) || time.Now().After(due)) {
+			loadedAt, due = seen, time.Now().Add(p.readKeys(false))
 		}
 	}
-	return held, loadedAt
 }
 
 // keysChangedAt is the zero time if there is no folder of keys.
@@ -65,10 +123,54 @@ func (p *process) keysChangedAt() time.Time {
 	return time.Time{}
 }
 
+// readKeys returns how soon to read again. A keystore that cannot be opened stops no other, and a key that
+// is already in memory goes on for as long as its file exists.
+func (p *process) readKeys(first bool) (next time.Duration) {
+	k := &p.keyring
+	secrets, err := p.loadKeys()
+	keys := byPublicKey(secrets)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for key, secret := range k.keys {
+		if err != nil && keys[key] == nil {
+			if _, err := os.Stat(keystore.Path(p.Home.ValidatorDir(), key)); !errors.Is(err, fs.ErrNotExist) {
+				keys[key] = secret
+			}
+		}
+	}
+	if err != nil && (k.unreadable == nil || k.unreadable.Error() != err.Error()) {
+		p.Logger.Error("cannot read some validator keys; "+unreadableRemedy, "why", err)
+	}
+	same := maps.EqualFunc(keys, k.keys, func(_, _ *bls.SecretKey) bool { return true })
+	k.keys, k.unreadable = keys, err
+	maps.DeleteFunc(k.silent, func(key bls.PublicKey, _ string) bool { return keys[key] == nil })
+	if first || !same {
+		select {
+		case k.changed <- struct{}{}:
+		default:
+		}
+	}
+	if err != nil {
+		return keysRetryInterval
+	}
+	return keysRecheckInterval
+}
+
 func (p *process) loadKeys() ([]*bls.SecretKey, error) {
+	if _, err := os.Stat(p.Home.ValidatorDir()); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
 	password, err := p.Home.Password()
 	if err != nil {
 		return nil, err
 	}
-	return keystore.Load(p.Home.ValidatorDir(), password)
+	return p.keyring.reader.Load(p.Home.ValidatorDir(), password)
+}
+
+func byPublicKey(secrets []*bls.SecretKey) map[bls.PublicKey]*bls.SecretKey {
+	keys := make(map[bls.PublicKey]*bls.SecretKey, len(secrets))
+	for _, secret := range secrets {
+		keys[secret.PublicKey()] = secret
+	}
+	return keys
 }

@@ -3,6 +3,7 @@ package consensus_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
@@ -35,4 +36,18 @@ func TestAKeyMovesBetweenRunningNodes(t *testing.T) {
 		c.awaitSettling(from, to)
 	}
 	c.requireOneChain(from, to)
+}
+
+func TestAKeyThatCannotBeReadIsReportedUntilItIsGoneAndStopsNoOther(t *testing.T) {
+	c := newCluster(t, 1)
+	n := c.nodes[0]
+	damaged := filepath.Join(n.config.Home.ValidatorDir(), "0-damaged.json")
+	c.must(os.WriteFile(damaged, []byte("{"), 0o600))
+	c.start(n)
+	c.await("the fault is reported, and the other key is loaded", func(s engineState) bool {
+		faults := s.Report.KeyFaults
+		return s.Report.ActiveKeys == 1 && len(faults) == 1 && strings.Contains(faults[0].Detail, damaged)
+	}, n)
+	c.must(os.Remove(damaged))
+	c.await("the fault is cleared", func(s engineState) bool { return len(s.Report.KeyFaults) == 0 }, n)
 }

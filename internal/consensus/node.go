@@ -3,7 +3,10 @@ package consensus
 import (
 	"context"
 	"errors"
+	"maps"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -16,6 +19,8 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/engineclient"
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
+	"github.com/larchmont-pay/larchmont/internal/consensus/scorecard"
+	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/consensus/store"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
@@ -48,6 +53,9 @@ type node struct {
 	keys     []*bls.SecretKey
 	trusted  *catchup.Trusted
 	firstSet beacon.Set
+	// anonymous gives the node a new peer id for this run, in place of the home's.
+	anonymous bool
+	startedAt time.Time
 
 	store        *store.Store
 	driver       *driver.Driver
@@ -58,6 +66,7 @@ type node struct {
 	gossip       *peers.Gossip
 	signs        *p2p.Topic
 	census       census
+	scores       *scorecard.Card
 }
 
 func (p *process) newNode(file *network.File, keys []*bls.SecretKey) *node {
@@ -70,6 +79,7 @@ func (p *process) newNode(file *network.File, keys []*bls.SecretKey) *node {
 
 func (n *node) run(ctx context.Context) (err error) {
 	p, file, genesis := n.process, n.file, n.file.Beacon()
+	n.startedAt = time.Now()
 	n.store, err = store.Open(disk.Config{
 		Dir: p.Home.DataDir(home.ConsensusPart), FS: p.FS, Logger: p.Logger, CacheBytes: storeCacheBytes, MemtableBytes: storeMemtableBytes,
 	}, genesis.Hash())
@@ -77,7 +87,7 @@ func (n *node) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.store.Close()) }()
-	signatures, err := driver.OpenSignatureLog(p.Home.SignatureLog())
+	signatures, err := signing.OpenLog(p.Home.SignatureLog())
 	if err != nil {
 		return err
 	}
@@ -108,6 +118,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	tasks.Go(func() error { n.engineClient.Run(ctx); return nil })
 	tasks.Go(func() error { n.warnOfClockOffset(ctx); return nil })
 	tasks.Go(func() error { n.syncer.Run(ctx); return nil })
+	tasks.Go(func() error { n.keepScores(ctx); return nil })
 	tasks.Go(func() error { return n.followEngine(ctx) })
 	if p.OnNetwork != nil {
 		p.OnNetwork(n.host)
@@ -116,7 +127,7 @@ func (n *node) run(ctx context.Context) (err error) {
 }
 
 // openChain makes the parts that need no peers.
-func (n *node) openChain(file *network.File, signatures *driver.SignatureLog) (err error) {
+func (n *node) openChain(file *network.File, signatures *signing.Log) (err error) {
 	if len(n.keys) > 0 && n.Settings.FeeAccount == (ledger.Address{}) {
 		n.Logger.Warn("no fee_account is set, so the fees of this node's blocks will be lost")
 	}
@@ -134,6 +145,11 @@ func (n *node) openChain(file *network.File, signatures *driver.SignatureLog) (e
 		Keys: n.keys, FeeAccount: n.Settings.FeeAccount, Signal: file.Handoff.Digest(),
 		Clock: n.Clock, Logger: n.Logger, Metrics: driver.NewMetrics(n.metrics),
 	}
+	keys := slices.Collect(maps.Keys(byPublicKey(n.keys)))
+	if config.Core.Imported, err = signing.Imported(n.Home, n.beaconID, keys); err != nil {
+		return err
+	}
+	n.scores = scorecard.Open(n.Home.ScorecardFile(), n.beaconID, keys)
 	if path := n.Settings.Consensus.Checkpoint; path != "" {
 		if !filepath.IsAbs(path) {
 			path = filepath.Join(string(n.Home), path)
@@ -172,6 +188,9 @@ func (n *node) openNetwork(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if n.anonymous {
+		config.Identity = p2p.NewIdentity()
+	}
 	config.Logger, config.Metrics, config.CountAs, config.Sockets = n.Logger, n.metrics, n.CountAs, n.Sockets
 	config.BulkBytesPerSecond = n.Settings.Engine.ServeMbitS * 1e6 / 8
 	if n.host, err = p2p.New(config); err != nil {
@@ -190,11 +209,14 @@ func (n *node) openNetwork(ctx context.Context) error {
 	}
 	if err == nil {
 		n.collector, err = aggregation.New(aggregation.Config{
-			Host: n.host, BeaconID: n.beaconID, Slots: n.slots, Keys: n.keys,
+			Host: n.host, BeaconID: n.beaconID, Slots: n.slots, Keys: n.keys, ClaimOnceVoting: true,
 			FS: n.FS, Dir: n.Home.DataDir(home.ConsensusPart), Clock: n.Clock, Logger: n.Logger,
 			Predecessors: n.predecessors,
-			OnAggregate:  func(vote beacon.CheckedVote) { n.driver.Collected(ctx, vote) },
-			OnEvidence:   func(evidence beacon.Evidence) { n.driver.FoundEvidence(ctx, evidence) },
+			OnAggregate: func(vote beacon.CheckedVote) {
+				n.driver.Collected(ctx, vote)
+				n.scores.CountVotes(vote.Vote(), n.driver.View().Verifier.Newest())
+			},
+			OnEvidence: func(evidence beacon.Evidence) { n.driver.FoundEvidence(ctx, evidence) },
 		})
 	}
 	if err != nil {

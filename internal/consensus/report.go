@@ -27,6 +27,7 @@ func (n *node) report() engineapi.Report {
 		Keys: len(n.keys), ActiveKeys: committee.Pick(n.driver.Keys()).Count(),
 		Peers: len(n.host.Peers()), ClockOffsetMs: n.syncer.ClockOffsetMs(), NextProposalMs: n.nextProposalMs(view.Status),
 		SuspendedStake: view.Finalized.State.SuspendedStake(), Census: n.validators(),
+		KeyFaults: n.keyFaults(view.Finalized.State, committee, votes.Online),
 	}
 }
 
@@ -103,6 +104,7 @@ func (n *node) snapshot() *admin.Snapshot {
 	return &admin.Snapshot{
 		Slot: n.slots.SlotAt(n.Clock.NowMs()), Rules: n.rules,
 		Chain: n.driver.Status(), Votes: n.collector.Status(), Keys: n.driver.Keys(), Charge: n.submitEvidence,
+		Score: n.score,
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/localhttp"
 	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -28,6 +29,7 @@ type process struct {
 	chainID wire.Hash
 	engine  engineapi.Engine
 	node    atomic.Pointer[node] // Nil unless the beacon chain runs.
+	keyring keyring
 	// firstOverruling is the one that the engine had when the beacon chain started here. It is usually nil.
 	firstOverruling *handoff.Overruling
 }
@@ -44,6 +46,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	p := &process{Config: config, chainID: file.ChainID()}
+	p.keyring.changed, p.keyring.silent = make(chan struct{}, 1), map[bls.PublicKey]string{}
 	engine := engineapi.NewClientOver(config.Sockets, engineapi.Socket(config.Home.EngineSocket()))
 	defer engine.Close()
 	if p.engine = engine; config.WrapEngine != nil {
@@ -55,6 +58,7 @@ func Run(ctx context.Context, config Config) error {
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return p.serveAdmin(ctx) })
+	tasks.Go(func() error { p.watchKeys(ctx); return nil })
 	tasks.Go(func() error {
 		inForce, err := p.awaitBeacon(ctx, file.Genesis)
 		if inForce == nil {

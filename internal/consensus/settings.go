@@ -9,7 +9,6 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
-	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
@@ -52,8 +51,7 @@ func (p *process) awaitBeacon(ctx context.Context, genesis network.Genesis) (*ne
 			return nil, err
 		}
 		file := &network.File{Genesis: genesis, Handoff: settings.Handoff}
-		keys, _ := keystore.List(p.Home.ValidatorDir()) // A fault there is reported when they are loaded.
-		report := engineapi.Report{Keys: len(keys)}
+		report := engineapi.Report{Keys: len(p.keyring.signing()), KeyFaults: p.keyring.faults()}
 		if file.Beacon() != nil {
 			report.Syncing = readiness.Starting.Because("starting")
 		}

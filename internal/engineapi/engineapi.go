@@ -234,6 +234,8 @@ type Report struct {
 	Keys       int `json:"keys"`
 	ActiveKeys int `json:"active_keys"`
 	Peers      int `json:"peers"`
+	// KeyFaults is empty while all is well with the keys.
+	KeyFaults []rest.KeyFault `json:"key_faults,omitempty"`
 	// NextProposalMs is when the node expects to ask for a payload, or zero if not soon.
 	NextProposalMs uint64 `json:"next_proposal_ms,omitempty"`
 	// ClockOffsetMs estimates how far the clock is ahead of the peers'.

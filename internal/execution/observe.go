@@ -10,6 +10,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/catchup"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/process"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
@@ -107,6 +108,8 @@ func (s standing) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("larchmont_"+name, help, nil, nil), prometheus.GaugeValue, value)
 	}
 	now, status := s.api.Handoff(), s.chain.Status()
+	out <- prometheus.MustNewConstMetric(prometheus.NewDesc("larchmont_build_info", "Always 1; the labels name the build.",
+		nil, prometheus.Labels{"version": process.Version(), "commit": process.Commit()}), prometheus.GaugeValue, 1)
 	gauge("syncing", "1 while head reads and transfers are refused.", flag(now.Sync.Syncing))
 	gauge("halted", "1 if the node has stopped serving and needs its operator.", flag(status.Halted != ""))
 	gauge("plan_missed", "1 if peers say that the handoff has settled under other settings.", flag(now.Warning != ""))
@@ -143,6 +146,9 @@ func (s standing) Collect(out chan<- prometheus.Metric) {
 		gauge("disk_free_bytes", "Free space where the engine's store is.", float64(now.Disk.FreeBytes))
 	}
 	gauge("consensus_up", "1 if the consensus process has reported lately.", flag(now.Consensus != nil && now.Consensus.Up))
+	if c := now.Consensus; c != nil {
+		collectKeyFaults(out, c.KeyFaults)
+	}
 	if c := now.Consensus; c != nil && c.TotalStake > 0 {
 		gauge("consensus_mismatch", "1 if the two processes have different settings.", flag(c.Mismatch != ""))
 		gauge("stake_online_ratio", "The share of stake that has voted lately.", float64(c.OnlineStake)/float64(c.TotalStake))
@@ -150,6 +156,17 @@ func (s standing) Collect(out chan<- prometheus.Metric) {
 		gauge("stake_suspended_ratio", "The share of all stake that is suspended for its silence.", c.SuspendedShare())
 		gauge("finality_lag_slots", "Slots since the finalized beacon block.", float64(c.Slot)-float64(c.FinalizedSlot))
 		gauge("clock_offset_seconds", "How far the clock seems to be ahead of the peers'.", float64(c.ClockOffsetMs)/1000)
+	}
+}
+
+func collectKeyFaults(out chan<- prometheus.Metric, faults []rest.KeyFault) {
+	keys := map[string]int{}
+	for _, fault := range faults {
+		keys[fault.Fault] = fault.Keys
+	}
+	desc := prometheus.NewDesc("larchmont_validator_key_faults", "Validator keys with each fault.", []string{"fault"}, nil)
+	for _, kind := range rest.KeyFaultKinds() {
+		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(keys[kind]), kind)
 	}
 }
 

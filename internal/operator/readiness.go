@@ -108,6 +108,9 @@ func (r *Readiness) checkConsensus(node rest.Handoff, c rest.Consensus) {
 		feeAccount = node.FeeAccount.String()
 	}
 	r.check("fee account", c.Keys == 0 || node.FeeAccount != nil, feeAccount, "set fee_account in node.toml and restart, or the fees of your blocks are lost")
+	for _, fault := range c.KeyFaults {
+		r.check("key "+fault.Fault, false, DescribeFault(fault), fault.Remedy)
+	}
 	if !r.check("beacon chain", c.TotalStake > 0, fmt.Sprintf("%d validators", c.Validators), "install the network file with the beacon genesis, once it is published") {
 		return
 	}
@@ -117,4 +120,12 @@ func (r *Readiness) checkConsensus(node rest.Handoff, c rest.Consensus) {
 	r.check("keys", c.ActiveKeys == c.Keys, fmt.Sprintf("%d of %d validator keys are in the set", c.ActiveKeys, c.Keys), "see `larchmont validator status`: deposit for the rest, wait for their activation or reinstatement, or remove those that have left")
 	r.check("finality", c.FinalizedSlot > 0 && c.Slot <= c.FinalizedSlot+finalityLagSlotsMax, fmt.Sprintf("slot %d is final", c.FinalizedSlot), "2/3 of stake must be online and connected; see the runbook")
 	r.check("stake agrees", 3*r.StakeSignalled >= 2, fmt.Sprintf("%.0f%% of stake has these handoff settings", 100*r.StakeSignalled), "compare network files with other operators; if yours is the new one, wait for them to install it")
+}
+
+// DescribeFault says in a line what is wrong, and with how many keys.
+func DescribeFault(fault rest.KeyFault) string {
+	if fault.Keys > 1 {
+		return fmt.Sprintf("%s (and %d more keys)", fault.Detail, fault.Keys-1)
+	}
+	return fault.Detail
 }

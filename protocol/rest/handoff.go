@@ -125,6 +125,30 @@ type Consensus struct {
 	ActiveKeys    int   `json:"active_keys"`
 	Peers         int   `json:"peers"`
 	ClockOffsetMs int64 `json:"clock_offset_ms" doc:"How far the node's clock seems to be ahead of its peers'."`
+
+	KeyFaults []KeyFault `json:"key_faults,omitempty" nullable:"false" doc:"At most one of each kind."`
+}
+
+// What can be wrong with a validator key.
+const (
+	KeyUnreadable = "unreadable" // its file cannot be opened
+	KeySilent     = "silent"     // another node runs it, so this one does not sign with it
+	KeySlashed    = "slashed"
+	KeyOffline    = "offline" // it is in the set, and its votes are not seen
+	KeyExiting    = "exiting" // it is on its way out of the set, or has left
+)
+
+// KeyFaultKinds lists them all.
+func KeyFaultKinds() []string {
+	return []string{KeyUnreadable, KeySilent, KeySlashed, KeyOffline, KeyExiting}
+}
+
+// KeyFault is one thing that is wrong with some of a node's validator keys.
+type KeyFault struct {
+	Fault  string `json:"fault" enum:"unreadable,silent,slashed,offline,exiting"`
+	Keys   int    `json:"keys" doc:"How many have it; always 1 for unreadable."`
+	Detail string `json:"detail" doc:"About the first of them."`
+	Remedy string `json:"remedy"`
 }
 
 // SuspendedShareAlert is the [Consensus.SuspendedShare] at which an operator should look into it. An attacker

@@ -16,6 +16,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation"
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
+	"github.com/larchmont-pay/larchmont/internal/consensus/scorecard"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -33,6 +34,8 @@ type Snapshot struct {
 	Chain core.Status
 	Votes aggregation.Status
 	Keys  []bls.PublicKey // Those held here.
+	// Score is nil for a key that is not held here.
+	Score func(bls.PublicKey) *scorecard.Score
 	// Charge offers two conflicting votes of any era, and reports whether they are kept for a block.
 	Charge func(ctx context.Context, votes []beacon.Vote) (kept bool, err error)
 }
@@ -51,6 +54,8 @@ type Validator struct {
 	Online         bool        `json:"online"` // Its vote has been seen lately.
 	Hosted         bool        `json:"hosted"` // Its key is on this node.
 	FinalizedSlot  beacon.Slot `json:"finalized_slot"`
+	// Score is given only for a hosted key.
+	Score *scorecard.Score `json:"score,omitempty"`
 }
 
 // Duties answers GET /v1/duties.
@@ -106,7 +111,7 @@ func serveValidator(w http.ResponseWriter, r *http.Request, now *Snapshot) {
 	answer := Validator{
 		Key: key, Owner: record.Owner, Stake: record.Stake, Stage: record.Stage.String(), SinceSlot: record.SinceSlot,
 		Slashed: record.Slashed, Online: member && now.Votes.Online.Has(index), Hosted: slices.Contains(now.Keys, key),
-		Suspended: record.Suspended, FinalizedSlot: finalized.Header.Slot,
+		Suspended: record.Suspended, FinalizedSlot: finalized.Header.Slot, Score: now.Score(key),
 	}
 	if record.Stage == registry.Left {
 		answer.WithdrawalSlot = record.SinceSlot + beacon.Slot(now.Rules.WithdrawalDelaySlots)

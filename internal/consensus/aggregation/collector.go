@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/route"
+	"github.com/larchmont-pay/larchmont/internal/consensus/twin"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -38,6 +39,8 @@ type Config struct {
 	Slots    beacon.Clock
 	Keys     []*bls.SecretKey // This node's validators, in the set or not.
 	Policy   route.Policy     // Zero means [route.DefaultPolicy].
+	// ClaimOnceVoting holds back a record under a new peer id while the node only listens; see claim.go.
+	ClaimOnceVoting bool
 	// FS and Dir, which must exist, are where host records are kept across restarts.
 	FS     vfs.FS
 	Dir    string
@@ -82,6 +85,11 @@ type Collector struct {
 	orders   chan func(*loop)
 	arrivals chan arrival
 	stopped  chan struct{}
+	// voting says that the node has cast a vote, and twin that it must cast no more.
+	voting atomic.Bool
+	twin   chan *twin.Error
+	// heardAt is when the last aggregate of notarize votes came, or the collector was made.
+	heardAt atomic.Pointer[time.Time]
 }
 
 // standing is the node's position, and what follows from that position's set.
@@ -104,11 +112,13 @@ func New(config Config) (*Collector, error) {
 		orders:   make(chan func(*loop), ordersMax),
 		arrivals: make(chan arrival, arrivalsMax),
 		stopped:  make(chan struct{}),
+		twin:     make(chan *twin.Error, 1),
 	}
 	if config.Slots.SlotMs == 0 {
 		return nil, errors.New("collecting votes: the slot length is not set")
 	}
 	c.status.Store(&Status{})
+	c.heardAt.Store(new(time.Now()))
 	c.records = newRecords(c)
 	c.votes = config.Host.Stream(p2p.StreamConfig{
 		Name: "votes/1", MessageBytesMax: route.MessageBytesMax, QueueBytesMax: 4 * route.MessageBytesMax,
@@ -141,6 +151,7 @@ func (c *Collector) SetSignal(digest wire.Hash) { c.records.signal.Store(&digest
 // Cast signs a statement for all our validators in the present set, and sees to
 // its delivery. The caller has already made it durable. Casting it again sends it again.
 func (c *Collector) Cast(statement beacon.Statement) {
+	c.voting.Store(true)
 	c.order(func(l *loop) {
 		if vote, ours := l.signer.vote(c.config.BeaconID, statement); ours {
 			l.router.Cast(vote)
@@ -153,6 +164,14 @@ func (c *Collector) Announce(certificate beacon.Vote) {
 	c.order(func(l *loop) { l.router.Announce(certificate) })
 }
 
+// Names reports whether the newest record for a key has this node's peer id. After a twin is found, that shows
+// whether it has our identity as well as our keys.
+func (c *Collector) Names(key bls.PublicKey) bool {
+	c.records.mu.Lock()
+	defer c.records.mu.Unlock()
+	return c.records.sharesIdentity(key)
+}
+
 // Status returns figures that are at most a slot old.
 func (c *Collector) Status() Status {
 	status := *c.status.Load()
@@ -162,7 +181,7 @@ func (c *Collector) Status() Status {
 	return status
 }
 
-// Run collects votes until ctx ends.
+// Run collects votes until ctx ends, or until it returns a [twin.Error].
 func (c *Collector) Run(ctx context.Context) error {
 	defer close(c.stopped)
 	for c.standing.Load() == nil {
@@ -175,6 +194,8 @@ func (c *Collector) Run(ctx context.Context) error {
 	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	c.records.open()
 	tasks.Go(func() { c.records.maintain(ctx) })
 	tasks.Go(func() { c.records.fetch(ctx) })
@@ -185,8 +206,7 @@ func (c *Collector) Run(ctx context.Context) error {
 		Self: route.Peer(c.config.Host.ID()), Clock: c.config.Slots, Policy: cmp.Or(c.config.Policy, route.DefaultPolicy()),
 		Checker: beacon.NewChecker(c.config.BeaconID), Add: bls.Aggregate, Seed: rand.Uint64(),
 	}, route.NewRoster(first.committee, first.salts, nil), c.config.Clock.NowMs())
-	l.run(ctx)
-	return nil
+	return l.run(ctx)
 }
 
 func (c *Collector) tickEvery() time.Duration {

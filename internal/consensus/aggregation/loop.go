@@ -8,6 +8,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/route"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -23,7 +24,7 @@ type loop struct {
 	protected map[route.Peer]func()
 }
 
-func (l *loop) run(ctx context.Context) {
+func (l *loop) run(ctx context.Context) error {
 	ticker := time.NewTicker(l.tickEvery())
 	defer ticker.Stop()
 	defer l.keepConnected(nil)
@@ -38,7 +39,9 @@ func (l *loop) run(ctx context.Context) {
 		}
 		select {
 		case <-ctx.Done():
-			return
+			return nil
+		case found := <-l.twin:
+			return found
 		case order := <-l.orders:
 			step = func() { order(l) }
 		case a := <-l.arrivals:
@@ -140,6 +143,9 @@ func (l *loop) act(out route.Output) {
 		l.config.Host.Ban(p2p.PeerID(ban.Peer), ban.Reason)
 	}
 	for _, aggregate := range slices.Concat(out.Aggregates, out.Samples) {
+		if aggregate.Vote().Statement.Kind == beacon.Notarize {
+			l.heardAt.Store(new(time.Now()))
+		}
 		l.config.OnAggregate(aggregate)
 	}
 	for _, evidence := range out.Evidence {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,10 +28,8 @@ const (
 	fetchSlotsMax = 4
 	// newsMs is how long after its signing a fetched record is passed on as if it had been
 	// pushed. When a whole network starts at once, the first push finds few links to follow.
-	newsMs = 60_000
-	// reclaimAfter keeps two nodes that were given the same keys from outbidding each other flat out.
-	reclaimAfter = 30 * time.Second
-	saveEvery    = 15 * time.Second
+	newsMs    = 60_000
+	saveEvery = 15 * time.Second
 )
 
 // batch is records as they are pushed, fetched and saved.
@@ -63,13 +60,14 @@ type records struct {
 
 	// Only maintain uses these.
 	signer          *signer
+	run             directory.Run
 	own             directory.Claim
 	signedAt        time.Time
 	listed, written int // The values of changes when last listed and saved.
 }
 
 func newRecords(c *Collector) *records {
-	r := &records{Collector: c}
+	r := &records{Collector: c, run: directory.Run{ID: rand.Uint64() | 1}}
 	r.signal.Store(new(wire.Hash))
 	r.push = c.config.Host.Stream(p2p.StreamConfig{
 		Name: "host-news/1", MessageBytesMax: newsBytesMax, PerSecond: 4, Burst: 16,
@@ -142,41 +140,6 @@ func (r *records) refresh() {
 	}
 	r.listing.Store(next)
 	r.listed = r.changes
-}
-
-// claimKeys signs a new record unless the directory already says what we would.
-func (r *records) claimKeys(signal wire.Hash) {
-	host := r.config.Host
-	claim := directory.Claim{
-		Sequence: r.config.Clock.NowMs(), Signal: signal,
-		Peer: []byte(host.ID()), Address: []byte(host.Address()), Keys: r.signer.keys,
-	}
-	current := true
-	for _, key := range claim.Keys {
-		held := r.directory.Lookup(key)
-		current = current && held != nil && sameNode(held, &claim)
-		if held != nil {
-			claim.Sequence = max(claim.Sequence, held.Sequence+1)
-		}
-	}
-	if current {
-		return
-	}
-	if sameNode(&r.own, &claim) && slices.Equal(r.own.Keys, claim.Keys) {
-		if time.Since(r.signedAt) < reclaimAfter {
-			return
-		}
-		r.log.Warn("a newer record claims our validators; if another node has their keys, stop one of the two or they will be slashed")
-	}
-	record := directory.Sign(r.config.BeaconID, claim, r.signer.sum, host.Sign)
-	r.directory.Put(record)
-	r.own, r.signedAt = claim, time.Now()
-	r.news = append(r.news, record)
-	r.changes++
-}
-
-func sameNode(a, b *directory.Claim) bool {
-	return a.Signal == b.Signal && slices.Equal(a.Peer, b.Peer) && slices.Equal(a.Address, b.Address)
 }
 
 // take adds a peer's records, and reports whether any was news to us.
@@ -262,7 +225,7 @@ func encodeSome(records []directory.Record, bytesMax int) []byte {
 	room := bytesMax - 4 // The list's offset.
 	for i, record := range records {
 		claim := &record.Claim
-		const fixedBytes = 160 // Sequence, signal, signature and six offsets.
+		const fixedBytes = 184 // Sequence, signal, runs, signature and six offsets.
 		room -= fixedBytes + len(claim.Peer) + len(claim.Address) + len(claim.Keys)*bls.PublicKeySize + len(record.NodeSignature)
 		if room < 0 {
 			records = records[:i]

@@ -63,6 +63,7 @@ const (
 )
 
 func (e VerifiedVote) applyTo(c *Core) error {
+	c.listen(e.vote, e.committee)
 	if e.committee.IsQuorum(e.vote.Signers) {
 		c.keepCertificate(e.vote, aloud)
 		c.agreeClock(e.vote.Statement.Slot)

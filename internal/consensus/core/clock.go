@@ -79,6 +79,7 @@ func (c *Core) doubtClock() {
 		v.freshSlot = max(v.freshSlot, clock.SlotAt(c.trust.certifiedMs)+1)
 	}
 	v.proposeFrom, v.caughtUp, v.resumed = v.freshSlot, false, nil
+	v.listener = listener{votedSlot: v.listener.votedSlot}
 	c.lease.quietSlot, c.lease.here = 0, nil
 	c.trust.heardSlot, c.trust.timelyUntil, c.trust.lateMs = 0, 0, 0
 	// Before genesis there is nobody to hear from, and nothing to have forgotten.

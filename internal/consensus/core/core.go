@@ -22,6 +22,8 @@ type Config struct {
 	Keys       []bls.PublicKey     // The validators that this node hosts, whether or not they are in a set.
 	// KnownVersion is the newest version of the rules that the node may follow.
 	KnownVersion ledger.Version
+	// Imported is what some of the keys signed on another node.
+	Imported Imported
 }
 
 // Core decides for one node. It is not safe for concurrent use.
@@ -126,6 +128,9 @@ func (c *Core) Step(nowMs uint64, event Event) Output {
 	c.maybeRepeat()
 	c.maybePropose()
 	c.maybeShowLife()
+	if c.listening() {
+		c.wakeAt(c.voter.listener.until())
+	}
 
 	c.assertStep(position, finalized)
 	out := c.out

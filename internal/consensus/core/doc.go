@@ -29,6 +29,7 @@
 //	turns.go         2 Blocks, 5 Proposing: when a block may be made, and whose turn is used
 //	propose.go       5 Proposing
 //	vote.go          6 Notarizing, 7 Finalizing, 8 The disk comes first, 11 Here, 12 Starting
+//	twin.go          12 Starting: listening for the node's own keys, and records that came with imported ones
 //	lease.go         13 Head or syncing
 //	clock.go         16 Clocks: what a wrong clock may and may not do
 //	life.go          17 Suspension: sending signs of life, and keeping others' for our blocks

@@ -77,6 +77,13 @@ type Forward struct{ Certificate *beacon.Vote }
 // anyway, so other proposers find the same.
 type FoundEvidence struct{ Evidence *beacon.Evidence }
 
+// FoundTwin says that another node is voting with some of this node's keys (rule 12, "Starting"). The driver
+// must carry out no later action, and start again without those keys.
+type FoundTwin struct {
+	Keys      []bls.PublicKey
+	Statement beacon.Statement // What the twin signed.
+}
+
 // Propose asks for a block: get a payload, sign the reveal, call [Core.Assemble], sign the header,
 // and offer the result as [Proposed]. It is asked at most once for a turn, and sign at most one.
 type Propose struct {
@@ -147,6 +154,7 @@ type ForkChoice struct {
 func (Sign) action()          {}
 func (Forward) action()       {}
 func (FoundEvidence) action() {}
+func (FoundTwin) action()     {}
 func (Propose) action()       {}
 func (ShowLife) action()      {}
 func (Publish) action()       {}

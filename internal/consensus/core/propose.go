@@ -32,6 +32,9 @@ func (c *Core) maybePropose() {
 	if !due || !slices.Contains(c.config.Keys, proposal.Proposer) || v.proposed.has(proposal.Turn) || !c.mayPropose(proposal.Slot) {
 		return
 	}
+	if slices.Contains(c.config.Imported.Turns, proposal.Turn) {
+		return
+	}
 	if until := c.giveWayUntil(proposal); c.turn < until {
 		c.wakeAt(until)
 		return
@@ -85,7 +88,7 @@ func (c *Core) giveWayUntil(p Propose) beacon.Turn {
 
 // mayPropose reports whether rules 12 and 16, "Starting" and "Clocks", allow a block in a slot.
 func (c *Core) mayPropose(slot beacon.Slot) bool {
-	return c.maySign() && c.trust.confirmed && slot >= c.voter.proposeFrom && c.begun(slot)
+	return c.maySign() && c.trust.confirmed && !c.listening() && slot >= c.voter.proposeFrom && c.begun(slot)
 }
 
 func (c *Core) proposal(position beacon.Position, rank beacon.Rank, turn beacon.Turn) Propose {

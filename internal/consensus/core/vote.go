@@ -31,6 +31,7 @@ type voter struct {
 	proposeFrom beacon.Slot
 	caughtUp    bool
 	resumed     *resumption
+	listener    listener
 
 	// Rule 11, "Here". What was last sent in a stall, so that each is sent once a slot.
 	forwardedIn, hereIn, repeatedIn beacon.Slot
@@ -45,7 +46,11 @@ type resumption struct {
 // restore takes up a saved record, as far as the checkpoint has not overtaken it.
 func (c *Core) restore(safety Safety) {
 	c.voter.proposed = safety.Proposed
+	for _, own := range safety.Notarized {
+		c.voter.listener.votedSlot = max(c.voter.listener.votedSlot, own.Slot)
+	}
 	for i := range safety.Highest {
+		c.voter.listener.votedSlot = max(c.voter.listener.votedSlot, safety.Highest[i].Statement.Slot)
 		c.keepCertificate(&safety.Highest[i], quietly)
 		c.raise(safety.Position, &safety.Highest[i])
 	}
@@ -87,6 +92,8 @@ func (c *Core) mayVote(kind beacon.Kind, position beacon.Position) bool {
 	switch {
 	case !c.maySign() || v.signers.Count() == 0 || kind != beacon.Here && !c.trust.confirmed:
 		return false
+	case kind != beacon.Here && c.listening() || c.config.Imported.bars(kind, position):
+		return false
 	case kind == beacon.Here || c.verifier.Newest().AnchorSlot >= v.freshSlot:
 		return true
 	case v.resumed == nil || v.resumed.era != position.Era:
@@ -112,8 +119,7 @@ func (c *Core) maybeNotarize() {
 	}
 	v.notarized = append(v.notarized[max(len(v.notarized)+1-notarizedMax, 0):], opener)
 	v.repeatedIn = c.slot
-	c.saveSafety()
-	c.emit(Sign{Statement: statement})
+	c.cast(statement)
 }
 
 // patience is the extra wait before a notarize while rounds end unfinalized. It lets a slow block arrive, and
@@ -155,8 +161,7 @@ func (c *Core) leaveRound(notarization *beacon.Vote) {
 		return
 	}
 	statement.Kind = beacon.Finalize
-	c.saveSafety()
-	c.emit(Sign{Statement: statement})
+	c.cast(statement)
 }
 
 // maybeRepeat is rule 11, "Here". While voting has stalled, a validator says once a slot where it stands,

@@ -10,7 +10,9 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/engineclient"
+	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/consensus/store"
+	"github.com/larchmont-pay/larchmont/internal/consensus/twin"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
@@ -70,7 +72,7 @@ type Config struct {
 	TrustedEra beacon.Era
 
 	Store      *store.Store
-	Signatures *SignatureLog
+	Signatures *signing.Log
 	Keys       []*bls.SecretKey
 	FeeAccount ledger.Address
 	Signal     wire.Hash // The digest of the handoff settings.
@@ -163,7 +165,8 @@ func (d *Driver) startCore(from core.Checkpoint) error {
 	return err
 }
 
-// Run drives the core until ctx ends. It returns an error only if a signature could not be logged.
+// Run drives the core until ctx ends. It returns an error only if a signature could not be logged,
+// or a [twin.Error].
 func (d *Driver) Run(ctx context.Context, world World) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer d.tasks.Wait()
@@ -301,13 +304,13 @@ func (d *Driver) act(ctx context.Context, action core.Action) error {
 	switch action := action.(type) {
 	case core.Sign:
 		if !action.Again {
-			if err := d.config.Signatures.vote(d.config.Clock.NowMs(), action.Statement); err != nil {
+			if err := d.config.Signatures.Vote(d.config.Clock.NowMs(), action.Statement); err != nil {
 				return err
 			}
 		}
 		d.world.Outbox.Cast(action.Statement)
 	case core.Publish:
-		if err := d.config.Signatures.block(d.config.Clock.NowMs(), &action.Block.Header); err != nil {
+		if err := d.config.Signatures.Block(d.config.Clock.NowMs(), &action.Block.Header); err != nil {
 			return err
 		}
 		d.world.Outbox.PublishBlock(action.Block)
@@ -323,6 +326,8 @@ func (d *Driver) act(ctx context.Context, action core.Action) error {
 		d.world.Fetch(action.Block)
 	case core.FoundEvidence:
 		d.log.Warn("a validator signed both ways; the evidence will go into a block", "era", action.Evidence.Era())
+	case core.FoundTwin:
+		return &twin.Error{Keys: action.Keys, Proof: "it signed " + action.Statement.String()}
 	case core.ForkChoice: // Only the last one counts, and flush has it.
 	default:
 		panic(fmt.Sprintf("the core asked for %T, which the driver does not know", action))

@@ -18,6 +18,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/driver"
 	"github.com/larchmont-pay/larchmont/internal/consensus/engineclient"
+	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/consensus/store"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
@@ -139,7 +140,7 @@ func TestNothingLeavesBeforeItWouldSurviveAPowerCut(t *testing.T) {
 		disk: vfs.NewCrashableMem(), logPath: filepath.Join(t.TempDir(), "signatures.log"),
 	}
 	live := consensustest.OpenStore(t, cut.disk)
-	signatures, err := driver.OpenSignatureLog(cut.logPath)
+	signatures, err := signing.OpenLog(cut.logPath)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -173,7 +173,7 @@ func (s *Server) consensus(contact *engine.Contact) *rest.Consensus {
 		Slot: r.Slot, HeadSlot: r.HeadSlot, FinalizedSlot: r.FinalizedSlot, Era: r.Era, Round: r.Round,
 		Validators: r.Validators, TotalStake: r.TotalStake, OnlineStake: r.OnlineStake, SignalledStake: r.SignalledStake,
 		Keys: r.Keys, ActiveKeys: r.ActiveKeys, Peers: r.Peers, ClockOffsetMs: r.ClockOffsetMs,
-		SuspendedStake: r.SuspendedStake,
+		SuspendedStake: r.SuspendedStake, KeyFaults: r.KeyFaults,
 	}
 	if contact.Mismatch != nil {
 		consensus.Mismatch = contact.Mismatch.Error()

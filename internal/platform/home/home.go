@@ -5,7 +5,8 @@
 //	node.toml       this operator's settings
 //	keys/           readable by the owner alone
 //	run/            the sockets of the engine API, and of the public API for the operator
-//	signatures.log  what the validators have signed, for audit
+//	signatures.log  what the validators have signed, for audit and for exports
+//	scorecard.json  their blocks, votes and earnings
 //	engine/         chain data, which may be deleted
 //	consensus/      chain data, which may be deleted
 package home
@@ -66,6 +67,9 @@ func (h Home) DataDir(part Part) string { return h.path(string(part)) }
 
 // SignatureLog lies outside the chain data, so that it outlives a wipe.
 func (h Home) SignatureLog() string { return h.path("signatures.log") }
+
+// ScorecardFile holds the counts that `validator list` shows.
+func (h Home) ScorecardFile() string { return h.path("scorecard.json") }
 
 // PeerKeyFile holds a part's identity among its peers.
 func (h Home) PeerKeyFile(part Part) string { return h.path("keys", string(part)+"-peer.hex") }

@@ -1,5 +1,6 @@
 // Package keystore keeps validators' secret keys in a folder of EIP-2335 files,
-// one a key, which other tools can read and write too.
+// one a key, which other tools can read and write too. It puts the same encryption
+// around keys that are being moved, and around an account's key.
 //
 // The package promises that:
 //   - a file is readable by its owner only, appears whole or not at all, and is

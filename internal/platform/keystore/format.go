@@ -37,15 +37,18 @@ var ErrWrongPassword = errors.New("wrong password, or a damaged file")
 
 // file is the JSON document of EIP-2335.
 type file struct {
-	Crypto struct {
-		KDF      module[kdfParams]    `json:"kdf"`
-		Checksum module[struct{}]     `json:"checksum"`
-		Cipher   module[cipherParams] `json:"cipher"`
-	} `json:"crypto"`
+	Crypto    box           `json:"crypto"`
 	PublicKey bls.PublicKey `json:"pubkey"`
 	Path      string        `json:"path"`
 	UUID      string        `json:"uuid"`
 	Version   int           `json:"version"`
+}
+
+// box is a secret under a password.
+type box struct {
+	KDF      module[kdfParams]    `json:"kdf"`
+	Checksum module[struct{}]     `json:"checksum"`
+	Cipher   module[cipherParams] `json:"cipher"`
 }
 
 type module[Params any] struct {
@@ -100,36 +103,44 @@ func stretch(kdf module[kdfParams], password string) ([]byte, error) {
 }
 
 func seal(key *bls.SecretKey, kdf module[kdfParams], stretched []byte) (*file, error) {
-	secret, iv := key.Bytes(), randomBytes(aes.BlockSize)
-	sealed, err := applyCipher(stretched, iv, secret[:])
-	if err != nil {
-		return nil, err
-	}
-	f := &file{PublicKey: key.PublicKey(), UUID: uuid.NewString(), Version: formatVersion}
-	f.Crypto.KDF = kdf
-	f.Crypto.Checksum = module[struct{}]{Function: checksumName, Message: hex.EncodeToString(checksum(stretched, sealed))}
-	f.Crypto.Cipher = module[cipherParams]{
-		Function: cipherName,
-		Params:   cipherParams{IV: hex.EncodeToString(iv)},
-		Message:  hex.EncodeToString(sealed),
-	}
-	return f, nil
+	secret := key.Bytes()
+	sealed, err := newBox(secret[:], kdf, stretched)
+	return &file{Crypto: sealed, PublicKey: key.PublicKey(), UUID: uuid.NewString(), Version: formatVersion}, err
 }
 
-func (f *file) open(stretched []byte) (*bls.SecretKey, error) {
-	if f.Version != formatVersion || f.Crypto.Cipher.Function != cipherName || f.Crypto.Checksum.Function != checksumName {
-		return nil, fmt.Errorf("it is not a version %d keystore with %s and %s", formatVersion, cipherName, checksumName)
+func newBox(secret []byte, kdf module[kdfParams], stretched []byte) (box, error) {
+	iv := randomBytes(aes.BlockSize)
+	sealed, err := applyCipher(stretched, iv, secret)
+	return box{
+		KDF:      kdf,
+		Checksum: module[struct{}]{Function: checksumName, Message: hex.EncodeToString(checksum(stretched, sealed))},
+		Cipher: module[cipherParams]{
+			Function: cipherName, Params: cipherParams{IV: hex.EncodeToString(iv)}, Message: hex.EncodeToString(sealed),
+		},
+	}, err
+}
+
+func (b *box) open(stretched []byte) ([]byte, error) {
+	if b.Cipher.Function != cipherName || b.Checksum.Function != checksumName {
+		return nil, fmt.Errorf("it is not a keystore with %s and %s", cipherName, checksumName)
 	}
-	sealed, sealedErr := hex.DecodeString(f.Crypto.Cipher.Message)
-	iv, ivErr := hex.DecodeString(f.Crypto.Cipher.Params.IV)
-	sum, sumErr := hex.DecodeString(f.Crypto.Checksum.Message)
+	sealed, sealedErr := hex.DecodeString(b.Cipher.Message)
+	iv, ivErr := hex.DecodeString(b.Cipher.Params.IV)
+	sum, sumErr := hex.DecodeString(b.Checksum.Message)
 	if errors.Join(sealedErr, ivErr, sumErr) != nil || len(iv) != aes.BlockSize {
 		return nil, errors.New("its cipher text, nonce or checksum is malformed")
 	}
 	if subtle.ConstantTimeCompare(sum, checksum(stretched, sealed)) != 1 {
 		return nil, ErrWrongPassword
 	}
-	secret, err := applyCipher(stretched, iv, sealed)
+	return applyCipher(stretched, iv, sealed)
+}
+
+func (f *file) open(stretched []byte) (*bls.SecretKey, error) {
+	if f.Version != formatVersion {
+		return nil, fmt.Errorf("it is not a version %d keystore", formatVersion)
+	}
+	secret, err := f.Crypto.open(stretched)
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -58,34 +59,76 @@ func Save(dir string, keys []*bls.SecretKey, password string, cost Cost) error {
 	return errors.Join(syncDir(dir), syncDir(filepath.Dir(dir)))
 }
 
+// Path is where [Save] puts a key.
+func Path(dir string, key bls.PublicKey) string { return filepath.Join(dir, key.String()+fileSuffix) }
+
 // Load decrypts every key in dir, each once, in the order of their files' names.
 // A missing folder holds no keys.
 func Load(dir, password string) ([]*bls.SecretKey, error) {
-	var keys []*bls.SecretKey
-	stretched := make(map[module[kdfParams]][]byte)
-	// Otherwise scrypt's 256 MiB would stay in the node's resident size for minutes.
-	defer debug.FreeOSMemory()
-	err := visit(dir, func(f *file) (err error) {
-		kdf := f.Crypto.KDF
-		if stretched[kdf] == nil {
-			if stretched[kdf], err = stretch(kdf, password); err != nil {
-				return err
-			}
-		}
-		key, err := f.open(stretched[kdf])
-		keys = append(keys, key)
-		return err
-	})
+	keys, err := new(Reader).Load(dir, password)
 	if err != nil {
 		return nil, err
 	}
 	return keys, nil
 }
 
+// A Reader is for reading a folder again and again. It stretches a password only for salts that are new to it.
+type Reader struct{ stretched map[salted][]byte }
+
+type salted struct {
+	kdf      module[kdfParams]
+	password string
+}
+
+// Load is [Load], except that along with an error it returns the keys that it could read.
+func (r *Reader) Load(dir, password string) (keys []*bls.SecretKey, _ error) {
+	known, worked := r.stretched, false
+	r.stretched = make(map[salted][]byte)
+	err := visit(dir, func(_ string, f *file) (err error) {
+		id := salted{kdf: f.Crypto.KDF, password: password}
+		if r.stretched[id] == nil {
+			r.stretched[id] = known[id]
+		}
+		if r.stretched[id] == nil {
+			worked = true
+			if r.stretched[id], err = stretch(id.kdf, password); err != nil {
+				return err
+			}
+		}
+		key, err := f.open(r.stretched[id])
+		if err == nil {
+			keys = append(keys, key)
+		}
+		return err
+	})
+	if worked { // Otherwise scrypt's 256 MiB would stay in the node's resident size for minutes.
+		debug.FreeOSMemory()
+	}
+	return keys, err
+}
+
+// Remove deletes every file in dir that holds one of these keys, under whatever name.
+func Remove(dir string, keys []bls.PublicKey) error {
+	var paths []string
+	err := visitAll(dir, func(path string, f *file) error {
+		if slices.Contains(keys, f.PublicKey) {
+			paths = append(paths, path)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for _, path := range paths {
+		err = errors.Join(err, os.Remove(path))
+	}
+	return errors.Join(err, syncDir(dir))
+}
+
 // List returns the public keys in dir, in the order of [Load]. It needs no password.
 func List(dir string) ([]bls.PublicKey, error) {
 	var keys []bls.PublicKey
-	err := visit(dir, func(f *file) error {
+	err := visit(dir, func(_ string, f *file) error {
 		keys = append(keys, f.PublicKey)
 		return nil
 	})
@@ -94,12 +137,23 @@ func List(dir string) ([]bls.PublicKey, error) {
 
 // visit passes over a second copy of a key: a host that added one secret twice
 // would sign votes that never verify.
-func visit(dir string, use func(*file) error) error {
+func visit(dir string, use func(path string, f *file) error) error {
+	seen := make(map[bls.PublicKey]bool)
+	return visitAll(dir, func(path string, f *file) error {
+		if seen[f.PublicKey] {
+			return nil
+		}
+		seen[f.PublicKey] = true
+		return use(path, f)
+	})
+}
+
+// visitAll goes on past a file that fails, and returns the first error.
+func visitAll(dir string, use func(path string, f *file) error) (first error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	seen := make(map[bls.PublicKey]bool)
 	for _, entry := range entries {
 		if filepath.Ext(entry.Name()) != fileSuffix {
 			continue
@@ -110,15 +164,14 @@ func visit(dir string, use func(*file) error) error {
 		if err == nil {
 			err = json.Unmarshal(data, &f)
 		}
-		if err == nil && !seen[f.PublicKey] {
-			seen[f.PublicKey] = true
-			err = use(&f)
+		if err == nil {
+			err = use(path, &f)
 		}
-		if err != nil {
-			return fmt.Errorf("keystore %s: %w", path, err)
+		if err != nil && first == nil {
+			first = fmt.Errorf("keystore %s: %w", path, err)
 		}
 	}
-	return nil
+	return first
 }
 
 func write(dir string, f *file) error {
@@ -133,7 +186,7 @@ func write(dir string, f *file) error {
 	_, err = temporary.Write(append(data, '\n'))
 	if err = errors.Join(err, temporary.Sync(), temporary.Close()); err == nil {
 		// Unlike a rename, a link refuses to replace its target.
-		err = os.Link(temporary.Name(), filepath.Join(dir, f.PublicKey.String()+fileSuffix))
+		err = os.Link(temporary.Name(), Path(dir, f.PublicKey))
 		if errors.Is(err, fs.ErrExist) {
 			err = nil
 		}

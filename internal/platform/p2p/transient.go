@@ -34,6 +34,8 @@ type gossipHost struct {
 
 	owner           *Host
 	packets, copies *fairshare.Rates[Subnet]
+
+	speakers speakers
 }
 
 func newGossipHost(h *Host) *gossipHost {
@@ -49,7 +51,15 @@ func (g *gossipHost) wrap(stream network.Stream) *gossipStream {
 }
 
 func (g *gossipHost) SetStreamHandler(name protocol.ID, handle network.StreamHandler) {
-	g.Host.SetStreamHandler(name, func(stream network.Stream) { handle(g.wrap(stream)) })
+	g.Host.SetStreamHandler(name, func(stream network.Stream) {
+		leave, entered := g.speakers.enter(g.owner.life, stream.Conn())
+		if !entered {
+			_ = stream.Reset()
+			return
+		}
+		defer leave()
+		handle(g.wrap(stream))
+	})
 }
 
 func (g *gossipHost) NewStream(ctx context.Context, id PeerID, names ...protocol.ID) (network.Stream, error) {

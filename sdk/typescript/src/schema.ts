@@ -544,6 +544,8 @@ export interface components {
             finalized_slot: number;
             /** Format: int64 */
             head_slot: number;
+            /** @description At most one of each kind. */
+            key_faults?: components["schemas"]["KeyFault"][];
             /**
              * Format: int64
              * @description Validator keys that the node holds.
@@ -569,6 +571,8 @@ export interface components {
             suspended_stake: string;
             /** @description Why it is not at the beacon chain's head. */
             syncing?: string;
+            /** @description The kind of that reason, as in sync.cause. */
+            syncing_cause?: string;
             total_stake: string;
             /** @description It has reported lately. */
             up: boolean;
@@ -667,6 +671,7 @@ export interface components {
             /** @description An Ed25519 public key in bech32m. */
             fee_account: string | null;
             mining: boolean;
+            network_file: components["schemas"]["NetworkFile"];
             peers: components["schemas"]["PeerCensus"];
             /** @enum {string} */
             phase: "work" | "handoff" | "staked";
@@ -695,6 +700,36 @@ export interface components {
         HistoryGap: {
             /** Format: int64 */
             below_height: number;
+        } & {
+            [key: string]: unknown;
+        };
+        KeyFault: {
+            /** @description About the first of them. */
+            detail: string;
+            /** @enum {string} */
+            fault: "unreadable" | "silent" | "slashed" | "offline" | "exiting";
+            /**
+             * Format: int64
+             * @description How many have it; always 1 for unreadable.
+             */
+            keys: number;
+            remedy: string;
+        } & {
+            [key: string]: unknown;
+        };
+        NetworkFile: {
+            /** @description What the operator should do about either. */
+            advice?: string;
+            installed: string;
+            /** @description The newest file that is signed and not installed. */
+            newer?: string;
+            /**
+             * Format: int64
+             * @description Of the installed file.
+             */
+            sequence: number;
+            /** @description Different signed files that share the highest number. */
+            twins?: string[] | null;
         } & {
             [key: string]: unknown;
         };
@@ -766,8 +801,8 @@ export interface components {
             [key: string]: unknown;
         };
         Refusal: {
-            /** @description Of the settings that were refused. */
-            digest: string;
+            /** @description The name of the file that was refused. */
+            file: string;
             /**
              * Format: int64
              * @description Counts the refusals since the engine started.
@@ -809,6 +844,11 @@ export interface components {
             [key: string]: unknown;
         };
         SyncProgress: {
+            /**
+             * @description The kind of reason.
+             * @enum {string}
+             */
+            cause?: "starting" | "behind" | "peers" | "clock" | "plan" | "other_layer" | "halted";
             /** Format: int64 */
             finalized_height: number;
             /**

@@ -4,6 +4,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -49,6 +50,7 @@ type cluster struct {
 type node struct {
 	client.Node
 
+	program  string // If not the one that was built for the tests.
 	home     home.Home
 	settings home.Settings
 	keys     []*bls.SecretKey
@@ -136,7 +138,7 @@ func (c *cluster) start(part home.Part, nodes ...*node) {
 	for _, n := range nodes {
 		log, err := os.OpenFile(n.logPath(part), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 		c.must(err)
-		n.running[part], err = process.Start(context.Background(), process.Spec{Program: harness.Program(), Args: []string{string(part), "--home", string(n.home)}, Output: log})
+		n.running[part], err = process.Start(context.Background(), process.Spec{Program: cmp.Or(n.program, harness.Program()), Args: []string{string(part), "--home", string(n.home)}, Output: log})
 		c.must(errors.Join(err, log.Close()))
 	}
 }

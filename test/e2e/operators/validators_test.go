@@ -3,21 +3,28 @@
 package operators
 
 import (
+	"bytes"
+	"encoding/json"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
+	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/internal/operator"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const stake = 1_000_000
 
-// The cheat is no attacker, but the commonest mistake: one key running on two nodes.
 func TestUnderLoadOneValidatorJoinsOneIsPaidOutAndOneIsSlashed(t *testing.T) {
 	w := newNetwork(t, 0.25, 0.25, 0.25, 0.25, 0)
 	first, careless, spare := w.nodes[0], w.nodes[3], w.nodes[4]
@@ -32,7 +39,9 @@ func TestUnderLoadOneValidatorJoinsOneIsPaidOutAndOneIsSlashed(t *testing.T) {
 	w.run("validator deposit --home %s --key owner.key", first.home)
 	w.refused("can retire", "validator exit --home %s --key shopper.key --validator %s", w.nodes[1].home, leaver)
 	w.run("validator exit --home %s --key owner.key --validator %s", w.nodes[1].home, leaver)
-	w.copyKeys(home.Home(careless.home), home.Home(spare.home))
+	w.awaitFault(w.nodes[1], rest.KeyExiting)
+	w.signBothWays(careless, w.nodes[2])
+	w.awaitFault(careless, rest.KeySlashed)
 
 	status := func(key string) admin.Validator {
 		answer := ask[struct{ Validators []admin.Validator }](w.shell, "validator status --home %s --validator %s", first.home, key)
@@ -41,6 +50,21 @@ func TestUnderLoadOneValidatorJoinsOneIsPaidOutAndOneIsSlashed(t *testing.T) {
 	w.await("the cheat is slashed", func() bool { return status(cheat).Slashed })
 	w.await("the joiner votes", func() bool { v := status(joiner); return v.Stage == "active" && v.Online && v.Hosted })
 	w.run("validator status --home %s", first.home)
+	w.await("the list shows blocks, votes and earnings", func() bool {
+		list := ask[struct{ Validators []admin.Validator }](w.shell, "validator list --home %s", first.home)
+		return slices.ContainsFunc(list.Validators, func(v admin.Validator) bool {
+			return v.Score != nil && v.Score.Blocks > 0 && v.Score.SlotsVoted > 0 && v.Score.Earned > 0
+		})
+	})
+
+	mover := w.nodes[2].validators[0]
+	w.must(os.WriteFile(w.path("move.password"), []byte("for the move"), 0o600))
+	w.run("validator export --home %s --validator %s --out moved.json --password-file move.password", w.nodes[2].home, mover)
+	w.run("validator import moved.json --home %s --password-file move.password", spare.home)
+	w.await("the moved key votes from its new home", func() bool {
+		list := ask[struct{ Validators []admin.Validator }](w.shell, "validator list --home %s", spare.home)
+		return list.Validators[0].Score != nil && list.Validators[0].Score.SlotsVoted > 0 && !list.Validators[0].Slashed
+	})
 	for _, key := range []string{leaver, cheat} {
 		w.await("those who left are forgotten", func() bool { return status(key).Stage == operator.StageUnregistered })
 	}
@@ -73,7 +97,45 @@ func TestUnderLoadOneValidatorJoinsOneIsPaidOutAndOneIsSlashed(t *testing.T) {
 	}
 }
 
-func (w *network) copyKeys(from, to home.Home) {
-	w.must(home.WriteFile(to.PasswordFile(), []byte(w.read(from.PasswordFile())), 0o600))
-	w.must(os.CopyFS(to.ValidatorDir(), os.DirFS(from.ValidatorDir())))
+// signBothWays hands a node two votes that a validator of the first set could not both have cast.
+func (w *network) signBothWays(owner *node, witness *node) {
+	dir := home.Home(owner.home)
+	file, err := home.ReadNetwork(dir.NetworkFile())
+	w.must(err)
+	password, err := dir.Password()
+	w.must(err)
+	secrets, err := keystore.Load(dir.ValidatorDir(), password)
+	w.must(err)
+	state, err := registry.Genesis(file.Beacon())
+	w.must(err)
+	var evidence admin.Evidence
+	for _, block := range []wire.Hash{{1}, {2}} {
+		statement := beacon.Statement{Kind: beacon.Finalize, Position: beacon.Position{Round: 1}, Slot: 1, Block: block}
+		root := statement.Root(beacon.NewID(file.ChainID(), file.Beacon()))
+		evidence.Votes = append(evidence.Votes, beacon.Vote{
+			Statement: statement, Signature: secrets[0].Sign(root[:]),
+			Signers: state.Current().Pick([]bls.PublicKey{secrets[0].PublicKey()}),
+		})
+	}
+	body, err := json.Marshal(evidence)
+	w.must(err)
+	settings, err := home.Home(witness.home).ReadSettings()
+	w.must(err)
+	url := "http://" + settings.Consensus.AdminListen + "/v1/evidence"
+	request, err := http.NewRequestWithContext(w.Context(), http.MethodPost, url, bytes.NewReader(body))
+	w.must(err)
+	response, err := http.DefaultClient.Do(request)
+	w.must(err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusAccepted {
+		w.Fatalf("the evidence was answered with %s", response.Status)
+	}
+}
+
+// awaitFault waits until `status` fails for a fault of a node's keys.
+func (w *network) awaitFault(n *node, fault string) {
+	w.await("status says "+fault, func() bool {
+		stdout, _, code := w.try("status --home %s", n.home)
+		return code == 2 && strings.Contains(stdout, strings.ToUpper(fault))
+	})
 }

@@ -29,6 +29,8 @@ type entry struct {
 	record  Record
 	root    wire.Hash
 	addedMs uint64
+	// prompt says that it was let in before the last one had been held for holdMs.
+	prompt bool
 }
 
 // compare orders the claims on a key the same way on every node.
@@ -73,7 +75,16 @@ func (d *Directory) Add(record Record, nowMs uint64) (added bool, err error) {
 	e := &entry{record: record, root: record.Claim.Root(d.checker.BeaconID), addedMs: nowMs}
 	replaces := func(key bls.PublicKey) bool {
 		held := d.byKey[key]
-		return held == nil || e.compare(held) > 0 && nowMs-held.addedMs >= holdMs
+		if held == nil || e.compare(held) <= 0 {
+			return held == nil
+		}
+		if nowMs-held.addedMs >= holdMs {
+			return true
+		}
+		// A twin must hear the answer to its claim before it has signed much, so one answer skips the wait.
+		answers := !held.prompt && record.Claim.Outbids != 0 && record.Claim.Outbids == held.record.Claim.Run.ID
+		e.prompt = e.prompt || answers
+		return answers
 	}
 	// A key that we do not know may belong to an era that we have not reached.
 	if !slices.ContainsFunc(keys, replaces) || !d.allMembers(keys) {

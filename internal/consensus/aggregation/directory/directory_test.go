@@ -127,3 +127,14 @@ func FuzzAdd(f *testing.F) {
 		}
 	})
 }
+
+func TestOneAnswerToAClaimSkipsTheWaitAndASecondDoesNot(t *testing.T) {
+	d := New(checker, committeeOf(t, 1), nil)
+	for i, want := range []bool{true, true, false} {
+		claim := record(byte(i), uint64(i), 1).Claim
+		claim.Run.ID, claim.Outbids = uint64(i+1), uint64(i)
+		if added, err := d.Add(signAs(byte(i), claim, 1), holdMs); added != want || err != nil {
+			t.Errorf("claim %d: added %t, %v", i, added, err)
+		}
+	}
+}

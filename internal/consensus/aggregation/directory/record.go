@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -19,6 +20,21 @@ type Claim struct {
 	Peer     []byte          `ssz-max:"64"`
 	Address  []byte          `ssz-max:"512"`
 	Keys     []bls.PublicKey `ssz-max:"8192"` // In rising order.
+
+	// Run is the run of the node that signed the claim. Outbids is the id of the run whose claim it displaced, if any.
+	Run     Run
+	Outbids uint64
+}
+
+// Run tells apart two nodes that have the same keys, even if one is a copy of the other.
+type Run struct {
+	ID      uint64 // Drawn afresh at each start, and never zero.
+	SinceMs uint64 // When it began to vote, by its own clock.
+}
+
+// Older reports whether r has the better right to the keys. Both runs reach the same verdict, whatever their clocks.
+func (r Run) Older(other Run) bool {
+	return cmp.Or(cmp.Compare(r.SinceMs, other.SinceMs), cmp.Compare(r.ID, other.ID)) < 0
 }
 
 // Root returns the bytes that are signed.

@@ -1,4 +1,4 @@
-package driver
+package signing
 
 import (
 	"encoding/json"
@@ -11,18 +11,21 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// signatureLogBytesMax is about three weeks of votes. The log before the present one is kept too.
-const signatureLogBytesMax = 256 << 20
+// logBytesMax is about three weeks of votes. The log before the present one is kept too.
+const logBytesMax = 256 << 20
 
-// SignatureLog lists, one JSON line each, the slashable things that the node's validators have
-// signed. It is for audit: no rule reads it, so it is written before a signature leaves but not synced.
-type SignatureLog struct {
+const olderSuffix = ".1"
+
+// Log lists, one JSON line each, the slashable things that the node's validators have
+// signed. It is for audit and for exports. The node's own safety does not rest on it, so it is written before a
+// signature leaves but not synced.
+type Log struct {
 	path  string
 	file  *os.File
 	bytes int64
 }
 
-type signatureLine struct {
+type logLine struct {
 	TimeMs     uint64         `json:"time_ms"`
 	Kind       string         `json:"kind"`
 	Era        beacon.Era     `json:"era"`
@@ -33,13 +36,13 @@ type signatureLine struct {
 	Validator  *bls.PublicKey `json:"validator,omitempty"` // Votes are signed by all alike.
 }
 
-// OpenSignatureLog opens the log at path for appending, or starts one.
-func OpenSignatureLog(path string) (*SignatureLog, error) {
-	l := &SignatureLog{path: path}
+// OpenLog opens the log at path for appending, or starts one.
+func OpenLog(path string) (*Log, error) {
+	l := &Log{path: path}
 	return l, l.open()
 }
 
-func (l *SignatureLog) open() (err error) {
+func (l *Log) open() (err error) {
 	if l.file, err = os.OpenFile(l.path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644); err != nil {
 		return err
 	}
@@ -52,26 +55,28 @@ func (l *SignatureLog) open() (err error) {
 }
 
 // Close closes the file.
-func (l *SignatureLog) Close() error { return l.file.Close() }
+func (l *Log) Close() error { return l.file.Close() }
 
-func (l *SignatureLog) vote(nowMs uint64, s beacon.Statement) error {
+// Vote logs a vote, unless it is only a here.
+func (l *Log) Vote(nowMs uint64, s beacon.Statement) error {
 	if s.Kind == beacon.Here {
 		return nil
 	}
-	return l.append(signatureLine{TimeMs: nowMs, Kind: s.Kind.String(), Era: s.Position.Era, Round: s.Position.Round, Slot: s.Slot, Block: s.Block})
+	return l.append(logLine{TimeMs: nowMs, Kind: s.Kind.String(), Era: s.Position.Era, Round: s.Position.Round, Slot: s.Slot, Block: s.Block})
 }
 
-func (l *SignatureLog) block(nowMs uint64, h *beacon.Header) error {
-	return l.append(signatureLine{
+// Block logs a block.
+func (l *Log) Block(nowMs uint64, h *beacon.Header) error {
+	return l.append(logLine{
 		TimeMs: nowMs, Kind: "block", Era: h.Position.Era, Round: h.Position.Round, Slot: h.Slot,
 		TurnInSlot: h.TurnInSlot, Block: h.Hash(), Validator: &h.Proposer,
 	})
 }
 
-func (l *SignatureLog) append(line signatureLine) error {
+func (l *Log) append(line logLine) error {
 	encoded, err := json.Marshal(line)
-	if err == nil && l.bytes > signatureLogBytesMax {
-		err = errors.Join(l.file.Close(), os.Rename(l.path, l.path+".1"), l.open())
+	if err == nil && l.bytes > logBytesMax {
+		err = errors.Join(l.file.Close(), os.Rename(l.path, l.path+olderSuffix), l.open())
 	}
 	if err == nil {
 		_, err = l.file.Write(append(encoded, '\n'))

@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"cmp"
+
+	"github.com/spf13/cobra"
+
+	"github.com/larchmont-pay/larchmont/internal/operator"
+	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
+)
+
+func validatorExportCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "export --home DIR --out FILE",
+		Short: "Take validator keys out of a home, with their signing record, into a file with a password of its own",
+		Args:  cobra.NoArgs,
+	}
+	dir := homeFlag(cmd)
+	out := cmd.Flags().String("out", "", "the file to make")
+	chosen := cmd.Flags().StringSlice("validator", nil, "a validator's key (default: all in the home)")
+	passwordFlag(cmd)
+	require(cmd, "out")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		keys, err := parseValidators(*chosen)
+		if err := cmp.Or(dir.Find(), dir.CheckUser(), err); err != nil {
+			return err
+		}
+		move := operator.Move{Home: *dir, File: *out, Cost: keystore.Standard}
+		if move.Password, err = newPassword(cmd, *out); err != nil {
+			return err
+		}
+		if keys, err = move.Export(cmd.Context(), keys); err != nil {
+			return err
+		}
+		return show(cmd, map[string]any{"validators": keys, "file": *out},
+			"%s\nThis node no longer has these keys. They are in %s, and do not vote until you run "+
+				"`larchmont validator import` on another.", lines(keys), *out)
+	}
+	return cmd
+}
+
+func validatorImportCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "import FILE --home DIR", Short: "Put exported keys in a home", Args: cobra.ExactArgs(1)}
+	dir := homeFlag(cmd)
+	passwordFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if err := cmp.Or(dir.Find(), dir.CheckUser()); err != nil {
+			return err
+		}
+		move := operator.Move{Home: *dir, File: args[0], Cost: keystore.Standard}
+		if move.Password, err = password(cmd, "Password of "+args[0]); err != nil {
+			return err
+		}
+		keys, err := move.Import()
+		if err != nil {
+			return err
+		}
+		return show(cmd, map[string]any{"validators": keys},
+			"%s\nA running node loads them by itself. Delete %s once `larchmont validator list` shows their votes.",
+			lines(keys), args[0])
+	}
+	return cmd
+}

@@ -1,0 +1,105 @@
+package aggregation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/directory"
+	"github.com/larchmont-pay/larchmont/internal/consensus/twin"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// This file keeps the node's own record up to date, and by that finds twins: other nodes that run its keys. The core
+// finds a twin by its votes, but only before this node has voted. Two nodes that began together, or while they could
+// not hear each other, are found here.
+//
+// Each run of a node has a random id. A claim names the run that it outbids:
+//
+//	newer:  "the keys are mine"   run 7
+//	older:  "the keys are mine"   run 3, outbids 7     so the newer stops
+//
+// Only a holder of the key who has seen this run's claim can sign one that names it. No old record can, so a replay
+// stops nobody, whatever the clocks say. A node that starts again at the same address signs no claim at all.
+
+// reclaimAfter keeps a node from signing claims flat out against a twin that does not stop.
+const reclaimAfter = 30 * time.Second
+
+// claimKeys signs a new record unless the directory already says what we would.
+func (r *records) claimKeys(signal wire.Hash) {
+	host, nowMs := r.config.Host, r.config.Clock.NowMs()
+	voting := r.voting.Load()
+	if voting && r.run.SinceMs == 0 {
+		r.run.SinceMs = nowMs
+	}
+	claim := directory.Claim{
+		Sequence: nowMs, Signal: signal, Peer: []byte(host.ID()), Address: []byte(host.Address()), Keys: r.signer.keys,
+	}
+	current, ownIdentity := true, true
+	for _, key := range claim.Keys {
+		held := r.directory.Lookup(key)
+		if ownIdentity = ownIdentity && r.sharesIdentity(key); held == nil {
+			current = false
+			continue
+		}
+		claim.Sequence = max(claim.Sequence, held.Sequence+1)
+		answered := held.Outbids == r.run.ID
+		if answered && held.Run.Older(r.run) {
+			r.yieldTo(held)
+			return
+		}
+		if answered || !sameNode(held, &claim) {
+			current = false
+			if held.Run.ID != r.run.ID {
+				claim.Outbids = held.Run.ID
+			}
+		}
+	}
+	// A claim under a new peer id turns the aggregators away from a twin, whose votes the core is listening for.
+	// So it waits until the node votes, or until a slot has passed with no votes to listen to.
+	slot := time.Duration(r.config.Slots.SlotMs) * time.Millisecond
+	listening := r.config.ClaimOnceVoting && !voting && time.Since(*r.heardAt.Load()) < slot
+	if current || listening && !ownIdentity {
+		return
+	}
+	repeats := sameNode(&r.own, &claim) && slices.Equal(r.own.Keys, claim.Keys) && r.own.Outbids == claim.Outbids
+	if repeats && time.Since(r.signedAt) < reclaimAfter {
+		return
+	}
+	if r.run.SinceMs == 0 {
+		r.run.SinceMs = nowMs
+	}
+	claim.Run = r.run
+	record := directory.Sign(r.config.BeaconID, claim, r.signer.sum, host.Sign)
+	r.directory.Put(record)
+	r.own, r.signedAt = claim, time.Now()
+	r.news = append(r.news, record)
+	r.changes++
+}
+
+// yieldTo ends [Collector.Run], for the keys that we share with the signer of a claim.
+func (r *records) yieldTo(claim *directory.Claim) {
+	found := &twin.Error{Proof: fmt.Sprintf("it answered this node's host record, from %q", claim.Address)}
+	for _, key := range r.signer.keys {
+		if slices.Contains(claim.Keys, key) {
+			found.Keys = append(found.Keys, key)
+		}
+	}
+	select {
+	case r.twin <- found:
+	default:
+	}
+}
+
+func (r *records) sharesIdentity(key bls.PublicKey) bool {
+	if r.directory == nil {
+		return false
+	}
+	held := r.directory.Lookup(key)
+	return held != nil && string(held.Peer) == string(r.config.Host.ID())
+}
+
+func sameNode(a, b *directory.Claim) bool {
+	return a.Signal == b.Signal && slices.Equal(a.Peer, b.Peer) && slices.Equal(a.Address, b.Address)
+}

@@ -1,0 +1,104 @@
+package core
+
+import (
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+)
+
+// This file is the part of rule 12, "Starting", that guards against a twin: another node that runs the same
+// validator key. Ethereum's clients call this doppelganger protection.
+//
+// A BLS signature is the same whoever makes it, so once two nodes both vote, neither can tell the other's votes
+// from its own. A node can find a twin only before its first vote. Until then, its key among the signers for a
+// fresh slot proves one, since an earlier run of this node ended before that slot began. An old vote proves
+// nothing, so neither a replay nor a lost disk can raise the alarm.
+//
+// A certificate holds only the quickest two thirds, so the node also waits for the late votes, which come in
+// a participation sample:
+//
+//	start     fresh slot   certificate        sample
+//	  |---- 2 to 4 s ---|------|---- 1 to 1.5 s ---|-- may sign
+//
+// It waits only when a quorum is notarizing without it. A network that has stopped is never kept waiting.
+// Twins that start then are found by their host records instead; see package aggregation.
+const (
+	// listenTurnsMin is when an honest sample has come. A hostile peer can send a thin one sooner.
+	listenTurnsMin = 6
+	// listenTurnsMax ends the wait if no sample comes, so that aggregators cannot keep a validator out.
+	listenTurnsMax = 8 * beacon.TurnsPerSlot
+)
+
+// listener is what the node has heard of its own keys since it started.
+type listener struct {
+	// voted says that the node has cast a notarize or a finalize, and so can learn no more by listening.
+	voted bool
+	// votedSlot is the newest slot that it knows it voted for, in this run or the last. It is usually before
+	// the first fresh slot, but not if the clock has been set back.
+	votedSlot beacon.Slot
+
+	waiting bool
+	since   beacon.Turn // When the wait began.
+	sampled bool
+}
+
+// Imported is the signing record that came with keys from another node. The zero value bars nothing.
+type Imported struct {
+	// NotarizeFrom and FinalizeFrom are the lowest positions at which such a vote contradicts none of that node's.
+	NotarizeFrom, FinalizeFrom beacon.Position
+	// Turns are the last in which that node signed blocks.
+	Turns []beacon.Turn
+}
+
+func (i Imported) bars(kind beacon.Kind, position beacon.Position) bool {
+	return kind == beacon.Notarize && position.Less(i.NotarizeFrom) ||
+		kind == beacon.Finalize && position.Less(i.FinalizeFrom)
+}
+
+// listen looks at a vote before anything else does, so that a twin is reported ahead of any vote of ours.
+func (c *Core) listen(vote *beacon.Vote, committee *beacon.Committee) {
+	l, statement := &c.voter.listener, vote.Statement
+	if l.voted || statement.Slot < c.voter.freshSlot || !c.begun(statement.Slot) {
+		return
+	}
+	// Here votes show no twin. We cast them ourselves, and under a fast clock may have done so for any slot.
+	if statement.Kind == beacon.Here {
+		l.waiting = l.waiting && !committee.IsQuorum(vote.Signers)
+		return
+	}
+	var twinned []bls.PublicKey
+	for _, key := range c.config.Keys {
+		if place, member := committee.Index(key); member && vote.Signers.Has(place) {
+			twinned = append(twinned, key)
+		}
+	}
+	if len(twinned) > 0 && statement.Slot > l.votedSlot {
+		c.emit(FoundTwin{Keys: twinned, Statement: statement})
+	}
+	switch {
+	case !c.trust.confirmed && committee.IsQuorum(vote.Signers):
+		l.waiting, l.since, l.sampled = true, c.turn, false
+	case statement.Kind == beacon.Notarize && statement.Position.Less(c.certificates.position):
+		l.sampled = true // The round is over, so these are its late votes.
+	}
+}
+
+// listening reports whether the node must wait to hear if its keys are voting elsewhere.
+func (c *Core) listening() bool {
+	l := &c.voter.listener
+	return l.waiting && c.turn < l.until()
+}
+
+func (l *listener) until() beacon.Turn {
+	if l.sampled {
+		return l.since + listenTurnsMin
+	}
+	return l.since + listenTurnsMax
+}
+
+// cast asks for a notarize or a finalize, once the record of it is on disk.
+func (c *Core) cast(statement beacon.Statement) {
+	l := &c.voter.listener
+	l.voted, l.waiting, l.votedSlot = true, false, max(l.votedSlot, statement.Slot)
+	c.saveSafety()
+	c.emit(Sign{Statement: statement})
+}

@@ -1,0 +1,112 @@
+package core
+
+import (
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+)
+
+// restarted starts the bench's node in slot 10 with an empty disk, so that slot 12 is the first fresh one.
+// The others have gone on without it, and x is their block of that slot.
+func restarted(t *testing.T) (b *bench, old, x *beacon.Block) {
+	b = newBench(t)
+	old = b.opener(b.genesis, 11)
+	x = b.opener(old, 12)
+	b.at(10)
+	b.safety = Safety{}
+	b.restart()
+	b.step(Surveyed{})
+	b.receive(old)
+	b.receive(x)
+	return b, old, x
+}
+
+func foundTwin(out Output) bool { return len(actions[FoundTwin](out)) > 0 }
+
+func TestAStartingNodeFindsATwinThatWasTooSlowForTheCertificate(t *testing.T) {
+	b, _, x := restarted(t)
+	if foundTwin(b.vote(certificate(notarize(x)))) {
+		t.Fatal("found a twin in a certificate without our key")
+	}
+	y := b.opener(x, 13)
+	b.wantSigned(b.receive(y))
+	out := b.vote(signed(notarize(x), 0, 1, 2, 3, 4, 5))
+	if len(out.Then) == 0 || !foundTwin(Output{Then: out.Then[:1]}) {
+		t.Errorf("the twin must be reported before all else, but the actions are %v", out.Then)
+	}
+}
+
+func TestNoReplayOfItsOwnVotesSilencesANodeThatLostItsDisk(t *testing.T) {
+	b, old, x := restarted(t)
+	future := b.opener(x, 40)
+	for _, statement := range []beacon.Statement{
+		notarize(old), finalize(old), here(x.Header.Position, 12), notarize(future),
+	} {
+		if foundTwin(b.vote(signed(statement, 0, 1, 2))) {
+			t.Errorf("took %s for a twin's", statement)
+		}
+	}
+}
+
+func TestANodeWhoseClockWasSetBackDoesNotTakeItsLastVoteForATwins(t *testing.T) {
+	b := newBench(t)
+	b.vote(certificate(notarize(b.genesis)))
+	x := b.opener(b.genesis, 12)
+	b.wantSigned(b.receive(x), notarize(x))
+	b.at(10)
+	b.restart()
+	b.at(12)
+	if foundTwin(b.vote(signed(notarize(x), 0, 1, 2))) {
+		t.Error("took its own vote for a twin's")
+	}
+}
+
+func TestListeningEndsWithTheLateVotesAndANodeThatHasVotedNeverYields(t *testing.T) {
+	b, _, x := restarted(t)
+	b.vote(certificate(notarize(x)))
+	since, y := b.core.turn, b.early(x, beacon.FirstRank)
+	b.atTurn(since + 1)
+	b.wantSigned(b.offer(y, Fetched))
+	b.wantSigned(b.vote(signed(notarize(x), 1, 2, 3))) // A thin sample, too soon to be an honest one.
+	b.wantSigned(b.atTurn(since + listenTurnsMin - 1))
+	b.wantSigned(b.atTurn(since+listenTurnsMin), notarize(y))
+
+	b.at(14)
+	if foundTwin(b.vote(signed(notarize(b.opener(y, 14)), 0, 1, 2))) {
+		t.Error("the older node yielded to a quicker twin")
+	}
+}
+
+func TestListeningEndsWithoutASampleInTimeAndAtOnceIfVotingStalls(t *testing.T) {
+	for _, stalls := range []bool{false, true} {
+		b, _, x := restarted(t)
+		b.vote(certificate(notarize(x)))
+		since, y := b.core.turn, b.opener(x, 13)
+		b.receive(y)
+		b.wantSigned(b.atTurn(since + listenTurnsMax - 1))
+		if b.core.mayPropose(b.core.slot) {
+			t.Error("it may propose while it listens")
+		}
+		if stalls {
+			b.wantSigned(b.vote(certificate(here(y.Header.Position, b.core.slot))), notarize(y))
+		} else {
+			b.wantSigned(b.atTurn(since+listenTurnsMax), notarize(y))
+		}
+	}
+}
+
+func TestAnImportedRecordBarsTheVotesThatCouldContradictIt(t *testing.T) {
+	b := newBench(t)
+	b.config.Imported = Imported{NotarizeFrom: beacon.Position{Round: 2}, FinalizeFrom: beacon.Position{Round: 3}}
+	b.nowMs = genesisMs - 2*slotMs
+	b.restart()
+	b.step(Surveyed{})
+	x1 := b.opener(b.genesis, 1)
+	x2 := b.opener(x1, 2)
+	x3 := b.opener(x2, 3)
+	b.wantSigned(b.receive(x1))
+	b.wantSigned(b.receive(x2), notarize(x2))
+	b.wantSigned(b.vote(certificate(notarize(x2))))
+	b.wantSigned(b.receive(x3), notarize(x3))
+	b.wantSigned(b.vote(certificate(notarize(x3))), finalize(x3))
+}

@@ -1,0 +1,87 @@
+package consensus
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/directory"
+	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+)
+
+const (
+	unreadableRemedy = "give the home's keys/ to the node's user (chown -R), or restore it from a backup; " +
+		"the node reads it again by itself"
+	twinRemedy = "remove the key from this node; or, if it belongs here, stop the other node for good and restart this one"
+
+	// offlineGraceSlots lets a node start, or a key join the set, before its votes are missed.
+	offlineGraceSlots = 10
+)
+
+// faults says what is wrong with the keys themselves, whether or not there is a beacon chain.
+func (k *keyring) faults() (faults []rest.KeyFault) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.unreadable != nil {
+		faults = append(faults, rest.KeyFault{
+			Fault: rest.KeyUnreadable, Keys: 1, Detail: k.unreadable.Error(), Remedy: unreadableRemedy,
+		})
+	}
+	if len(k.silent) > 0 {
+		first := slices.MinFunc(slices.Collect(maps.Keys(k.silent)), directory.CompareKeys)
+		faults = append(faults, rest.KeyFault{
+			Fault: rest.KeySilent, Keys: len(k.silent), Remedy: twinRemedy,
+			Detail: fmt.Sprintf("another node is running %s, so this one does not sign with it: %s", first, k.silent[first]),
+		})
+	}
+	return faults
+}
+
+// faultOf says what is wrong with a key that the registry knows, if anything. missed says that its votes are
+// expected and have not been seen.
+func faultOf(v registry.Validator, missed bool) (fault, detail, remedy string) {
+	switch {
+	case v.Slashed:
+		return rest.KeySlashed, "signed twice, and its stake is burned",
+			"find and stop the second copy before it costs you other keys, and then delete this one's file"
+	case v.Suspended:
+		return rest.KeyOffline, "is suspended, for a long absence",
+			"keep its node running and at the head, and it returns to the set by itself"
+	case missed:
+		return rest.KeyOffline, "is in the set, and its votes are not being counted",
+			"see whether the node is syncing, and check its clock, its peers and its ports"
+	case v.Stage == registry.Exiting || v.Stage == registry.Leaving || v.Stage == registry.Left:
+		return rest.KeyExiting, "is " + v.Stage.String(),
+			"if you asked for that, delete its file once it has left; if not, its owner's key is in other hands"
+	}
+	return "", "", ""
+}
+
+// keyFaults has one entry for each kind of fault, which names the first key that has it.
+func (n *node) keyFaults(state *registry.State, committee *beacon.Committee, online beacon.Bitmap) []rest.KeyFault {
+	faults := n.keyring.faults()
+	settled := time.Since(n.startedAt) > offlineGraceSlots*time.Duration(n.slots.SlotMs)*time.Millisecond
+	slot := n.slots.SlotAt(n.Clock.NowMs())
+	for _, key := range n.driver.Keys() {
+		record, registered := state.Validator(key)
+		place, member := committee.Index(key)
+		missed := member && !online.Has(place) && settled && slot > record.SinceSlot+offlineGraceSlots
+		if fault, detail, remedy := faultOf(record, missed); registered && fault != "" {
+			faults = addFault(faults, key, rest.KeyFault{Fault: fault, Keys: 1, Detail: detail, Remedy: remedy})
+		}
+	}
+	return faults
+}
+
+func addFault(faults []rest.KeyFault, key bls.PublicKey, fault rest.KeyFault) []rest.KeyFault {
+	if i := slices.IndexFunc(faults, func(f rest.KeyFault) bool { return f.Fault == fault.Fault }); i >= 0 {
+		faults[i].Keys++
+		return faults
+	}
+	fault.Detail = key.String() + " " + fault.Detail
+	return append(faults, fault)
+}

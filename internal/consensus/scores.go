@@ -1,0 +1,49 @@
+package consensus
+
+import (
+	"context"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/scorecard"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+// scoresInterval is well within the time for which the store keeps a block.
+const scoresInterval = time.Minute
+
+// keepScores saves the scorecard now and then, and when ctx ends.
+func (n *node) keepScores(ctx context.Context) {
+	for running := len(n.keys) > 0; running; {
+		running = sleep(ctx, scoresInterval)
+		n.countBlocks()
+		if err := n.scores.Save(n.Home.ScorecardFile()); err != nil {
+			n.Logger.Warn("could not save the validators' scores", "why", err)
+		}
+	}
+}
+
+func (n *node) score(key bls.PublicKey) *scorecard.Score {
+	if n.scores.Score(key) == nil {
+		return nil
+	}
+	n.countBlocks()
+	return n.scores.Score(key)
+}
+
+func (n *node) countBlocks() {
+	finalized := n.store.FinalizedHeight()
+	for height, hash := range n.store.From(n.scores.Height() + 1) {
+		if height > finalized {
+			break
+		}
+		if link := n.store.Link(hash); link != nil {
+			n.scores.CountBlock(&link.Header, func() *ledger.Block {
+				if block := n.store.Block(hash); block != nil {
+					return block.Payload()
+				}
+				return nil
+			})
+		}
+	}
+}

@@ -1,0 +1,20 @@
+// Package twin holds the error with which a node stops on finding a twin: another node that runs one of its
+// validator keys. The driver finds twins by their votes, and package aggregation by their host records.
+package twin
+
+import (
+	"fmt"
+
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+)
+
+// Error names the keys that this node must leave to the twin.
+type Error struct {
+	Keys []bls.PublicKey
+	// Proof says what the twin was seen to do.
+	Proof string
+}
+
+func (e *Error) Error() string {
+	return fmt.Sprintf("another node is running %d of this node's validator keys: %s", len(e.Keys), e.Proof)
+}

@@ -1,0 +1,176 @@
+package operator
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
+	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// A Move is one export or import of validator keys.
+type Move struct {
+	Home home.Home
+	// File holds the keys between the two homes, under Password.
+	File, Password string
+	Cost           keystore.Cost
+}
+
+// parcel is the content of a [Move.File].
+type parcel struct {
+	ChainID   wire.Hash         `json:"chain_id"`
+	Keystores []keystore.Sealed `json:"keystores"`
+	// Records has one for each keystore, or none if there is no beacon chain yet.
+	Records []signing.Record `json:"signing_records"`
+}
+
+// Export takes keys out of the home, or all if none is chosen. It returns once the node signs with them no more.
+func (m Move) Export(ctx context.Context, chosen []bls.PublicKey) (keys []bls.PublicKey, err error) {
+	file, err := home.ReadNetwork(m.Home.NetworkFile())
+	if err != nil {
+		return nil, err
+	}
+	secrets, keys, err := m.load(chosen)
+	if err != nil {
+		return nil, err
+	}
+	p := parcel{ChainID: file.ChainID()}
+	if p.Keystores, err = keystore.Seal(secrets, m.Password, m.Cost); err != nil {
+		return nil, err
+	}
+	// The file is written before the keys are removed, so that no crash can lose them. It is written
+	// again afterwards, with what they signed meanwhile.
+	if err := m.write(p, file, keys, home.CreateFile); errors.Is(err, fs.ErrExist) {
+		return nil, fmt.Errorf("%s exists, and may hold other keys; choose another name", m.File)
+	} else if err != nil {
+		return nil, err
+	}
+	err = keystore.Remove(m.Home.ValidatorDir(), keys)
+	if err == nil && file.Beacon() != nil {
+		err = awaitDropped(ctx, m.Home, keys)
+	}
+	if err == nil {
+		err = m.write(p, file, keys, home.WriteFile)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the keys are in %s, but this node may still be signing with them; "+
+			"stop it before you import them: %w", m.File, err)
+	}
+	for _, key := range keys {
+		_ = os.Remove(signing.Path(m.Home, key)) // Most keys have none, and one that is left does no harm.
+	}
+	return keys, nil
+}
+
+func (m Move) load(chosen []bls.PublicKey) (secrets []*bls.SecretKey, keys []bls.PublicKey, _ error) {
+	password, err := m.Home.Password()
+	if err != nil {
+		return nil, nil, err
+	}
+	all, err := keystore.Load(m.Home.ValidatorDir(), password)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, secret := range all {
+		if key := secret.PublicKey(); len(chosen) == 0 || slices.Contains(chosen, key) {
+			secrets, keys = append(secrets, secret), append(keys, key)
+		}
+	}
+	for _, key := range chosen {
+		if !slices.Contains(keys, key) {
+			return nil, nil, fmt.Errorf("%s does not hold validator %s", m.Home, key)
+		}
+	}
+	if len(keys) == 0 {
+		return nil, nil, fmt.Errorf("%s has no validator keys", m.Home)
+	}
+	return secrets, keys, nil
+}
+
+func (m Move) write(
+	p parcel, file *network.File, keys []bls.PublicKey, publish func(string, []byte, fs.FileMode) error,
+) (err error) {
+	if genesis := file.Beacon(); genesis != nil {
+		if p.Records, err = signing.Of(m.Home, beacon.NewID(p.ChainID, genesis), genesis.TimeMs, keys); err != nil {
+			return err
+		}
+	}
+	encoded, err := json.MarshalIndent(p, "", "  ")
+	if err != nil {
+		return err
+	}
+	return publish(m.File, encoded, 0o600)
+}
+
+// awaitDropped returns nil once the consensus process is not running, or runs without these keys.
+func awaitDropped(ctx context.Context, dir home.Home, keys []bls.PublicKey) error {
+	settings, err := dir.ReadSettings()
+	if err != nil {
+		return err
+	}
+	poll(ctx, func() bool {
+		for _, key := range keys {
+			validator := admin.Validator{Key: key}
+			if err = askConsensus(ctx, settings.Consensus.AdminListen, &validator); err == nil && validator.Hosted {
+				err = errors.New("it has not dropped them yet")
+				return false
+			} else if err != nil {
+				break
+			}
+		}
+		if err != nil {
+			if release, lockErr := dir.Lock(home.ConsensusPart); lockErr == nil {
+				release()
+				err = nil
+			}
+		}
+		return err == nil
+	})
+	return err
+}
+
+// Import puts the file's keys in the home, under the home's own password.
+func (m Move) Import() (keys []bls.PublicKey, err error) {
+	file, err := home.ReadNetwork(m.Home.NetworkFile())
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := os.ReadFile(m.File)
+	if err != nil {
+		return nil, err
+	}
+	var p parcel
+	err = json.Unmarshal(encoded, &p)
+	if err != nil || len(p.Keystores) == 0 || len(p.Records) != 0 && len(p.Records) != len(p.Keystores) {
+		return nil, fmt.Errorf("%s was not made by `larchmont validator export`, or is damaged", m.File)
+	}
+	if p.ChainID != file.ChainID() {
+		return nil, fmt.Errorf("those keys are from chain %s, and this node follows %s",
+			p.ChainID.Short(), file.ChainID().Short())
+	}
+	secrets, err := keystore.Open(p.Keystores, m.Password)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", m.File, err)
+	}
+	password, err := m.Home.Password()
+	for i, secret := range secrets {
+		if keys = append(keys, secret.PublicKey()); err == nil && len(p.Records) > 0 {
+			err = p.Records[i].Save(m.Home, keys[i])
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return keys, keystore.Save(m.Home.ValidatorDir(), secrets, password, m.Cost)
+}

@@ -1,0 +1,28 @@
+package home
+
+import (
+	"fmt"
+	"os"
+	"os/user"
+	"strconv"
+	"syscall"
+)
+
+// CheckUser keeps root from writing in another user's home. Root would succeed, and leave keys, locks or stores there
+// that the node could not open. Anyone else is stopped by the file system.
+func (h Home) CheckUser() error {
+	info, err := os.Stat(string(h))
+	if err != nil || os.Geteuid() != 0 {
+		return nil //nolint:nilerr // A home that is missing is reported by whoever needs it.
+	}
+	stat, known := info.Sys().(*syscall.Stat_t)
+	if !known || stat.Uid == 0 {
+		return nil
+	}
+	name := "#" + strconv.Itoa(int(stat.Uid))
+	if owner, err := user.LookupId(name[1:]); err == nil {
+		name = owner.Username
+	}
+	return fmt.Errorf("%s belongs to the user %s, whose node could not read what root writes there; "+
+		"put `sudo -u %s` before this command", h, name, name)
+}
