@@ -245,6 +245,7 @@ func describeNetwork(file *network.File) string {
 	if beacon := file.Beacon(); beacon != nil {
 		fmt.Fprintf(&text, "  beacon genesis %s: %d validators from block %s, starting %s\n",
 			beacon.Hash().Short(), len(beacon.Validators), beacon.DepositBlock, formatTime(beacon.TimeMs))
+		fmt.Fprintf(&text, "  its rules: %+v\n", beacon.Rules)
 	}
 	for _, plan := range file.EarlierPlans {
 		fmt.Fprintf(&text, "  an earlier end, which stands only if validators notarize it: %s\n", handoff.RuleFor(plan))

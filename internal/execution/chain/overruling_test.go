@@ -102,3 +102,25 @@ func TestANewcomerWithOnlyTheNewestFileFollowsAHandoffUnderAnEarlierPlan(t *test
 	node.MustFollow(last, last)
 	node.WantHead(last)
 }
+
+func TestASnapshotPastAnOverrulingIsTakenOnlyIfAKeptFileAllowsItsTerminalBlock(t *testing.T) {
+	net, calledOff := chaintest.NewNetwork(t), &network.Handoff{}
+	server := net.Node(chaintest.ThresholdAt(5), snapshotsEvery(10))
+	blocks := finalize(server, mined(server, 5), 20)
+	last, trusted := chaintest.Last(blocks), server.Snapshots.Offered()[0].Hash()
+	pivot, err := server.Pivot(trusted)
+	check(t, err)
+
+	node := net.Node(calledOff)
+	check(t, node.SetKeptPlans([]network.Plan{chaintest.ThresholdAt(4).Plan()}))
+	wantError(t, node.Follow(last, last), blocktree.ErrUnknownParent)
+	wantError(t, node.CheckPivot(pivot, trusted), blocktree.ErrWrongSide)
+
+	check(t, node.SetKeptPlans([]network.Plan{chaintest.ThresholdAt(5).Plan()}))
+	height := install(t, node, server).Height
+	node = node.Restart(calledOff)
+	backfill(t, node, server)
+	node.Take(blocks[height+1:]...)
+	node.MustFollow(last, last)
+	node.WantHead(last)
+}

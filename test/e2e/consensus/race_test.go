@@ -65,9 +65,9 @@ func TestHalfTheStakeVotesForAHandoffThatTheOtherHalfHasCalledOffAndNothingHalts
 // signers, so the newcomer cannot verify the earlier ones, and has only what that file lists.
 func TestAHandoffThatWasCalledOffTooLateStandsForValidatorsNewcomersAndVerifiers(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, quickRules(), 2, 2, 1, 0, 0)
+	c := newCluster(t, quickRules(), 2, 2, 1, 0)
 	all := c.nodes
-	slow, quick, newcomers := all[:2], all[2], all[3:]
+	slow, quick, newcomer := all[:2], all[2], all[3]
 	c.nodes = all[:3]
 	c.startAll()
 	c.awaitFinality(c.nodes...)
@@ -91,19 +91,15 @@ func TestAHandoffThatWasCalledOffTooLateStandsForValidatorsNewcomersAndVerifiers
 	c.requirePaidOnce(sent, c.nodes...)
 
 	c.nodes = all
-	newcomers[1].settings.Engine.SnapshotBeyond = 1
-	for _, n := range newcomers {
-		c.must(n.home.WriteSettings(n.settings))
-		c.must(home.WriteNetwork(n.home.NetworkFile(), off))
-	}
+	c.must(home.WriteNetwork(newcomer.home.NetworkFile(), off))
 	for _, part := range home.Parts() {
-		c.start(part, newcomers...)
+		c.start(part, newcomer)
 	}
-	c.requirePaidOnce(sent, newcomers...)
+	c.requirePaidOnce(sent, newcomer)
 
 	verifier, err := receipt.NewVerifier(receipt.Config{Network: off})
 	c.must(err)
-	proof := c.receipt(newcomers[0], sent[0])
+	proof := c.receipt(newcomer, sent[0])
 	if _, err := verifier.Verify(t.Context(), quick.Node, &proof); err != nil {
 		t.Error(err)
 	}

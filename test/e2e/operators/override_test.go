@@ -145,9 +145,15 @@ func TestWithStakeMissingTheNetworkGoesBackToMiningAndALaterDayTakesTheStraggler
 
 	w.install(w.schedule("override --threshold 0 --force"), validators[1:]...)
 	w.awaitEach("mines again", func(h rest.Handoff) bool { return h.Phase == rest.PhaseWork && h.Mining }, present...)
+	stalled, err := first.Handoff(t.Context())
+	w.must(err)
 	for _, n := range missing {
 		w.start(n)
 	}
+	// Readiness allows finality to be some slots old, so alone it can pass on what was final before the stall.
+	w.awaitEach("finalizes again", func(h rest.Handoff) bool {
+		return h.Consensus != nil && h.Consensus.FinalizedSlot > stalled.Consensus.Slot
+	}, validators...)
 	w.awaitReady(validators...)
 
 	day := w.schedule("plan --at 10s")

@@ -80,7 +80,7 @@ func TestAMistakeAtStartEndsTheNodeWithItsRemedy(t *testing.T) {
 	w.run("network init --out other.json --account %s=1", w.owner)
 	w.refused("is for chain", "network install other.json --home %s", running.home)
 	path := home.Home(stopped.home).NetworkFile()
-	for why, text := range map[string]string{"not a network file": `{"genesis": {`, "the store holds chain": w.read(w.path("other.json"))} {
+	for why, text := range map[string]string{"not a network file": `{"genesis": {`, "is for chain": w.read(w.path("other.json"))} {
 		w.must(os.WriteFile(path, []byte(text), 0o600))
 		w.refused(why, "node --home %s", stopped.home)
 	}
