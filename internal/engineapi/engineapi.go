@@ -2,7 +2,7 @@
 // makes on its execution engine. docs/engine-api.md describes it for the writer of another engine.
 //
 // Every call is idempotent, so a caller that is unsure calls again. Four answers must never be
-// confused: [Valid], [Invalid], [Syncing], and an error. An error says nothing about any block.
+// confused: [ledger.Valid], [ledger.Invalid], [ledger.Syncing], and an error. An error says nothing about any block.
 package engineapi
 
 import (
@@ -72,31 +72,9 @@ func NewPayload(ctx context.Context, engine Engine, payload *ledger.Block) (Payl
 	return statuses[0], nil
 }
 
-// Verdict is an engine's judgement of a block. The zero value is none of them, so that a
-// forgotten error cannot pass for one.
-type Verdict string
-
-const (
-	// Valid means that the block and all its ancestors have been executed.
-	Valid Verdict = "VALID"
-	// Invalid means that the block or an ancestor breaks a rule.
-	Invalid Verdict = "INVALID"
-	// Syncing means that an ancestor is missing. Send it, or ask again later.
-	Syncing Verdict = "SYNCING"
-)
-
-// UnmarshalText refuses anything but the three verdicts.
-func (v *Verdict) UnmarshalText(text []byte) error {
-	*v = Verdict(text)
-	if *v != Valid && *v != Invalid && *v != Syncing {
-		return fmt.Errorf("unknown verdict %.24q", text)
-	}
-	return nil
-}
-
 // PayloadStatus is the judgement of one block.
 type PayloadStatus struct {
-	Verdict Verdict `json:"verdict"`
+	Verdict ledger.Verdict `json:"verdict"`
 	// LatestValid goes with Invalid: the nearest valid ancestor. It is zero when there is none that
 	// a payload could extend, as under a bad terminal block.
 	LatestValid wire.Hash `json:"latest_valid,omitzero"`
@@ -108,6 +86,9 @@ type ForkChoice struct {
 	// Head is the payload of the beacon head. It is zero while that chain has none, and then the
 	// engine keeps to, or returns to, its own best work block.
 	Head wire.Hash `json:"head,omitzero"`
+	// Wanted is set while payloads that lead to a better head than Head are being sent, and names the first of
+	// them. If executing them takes an engine away from Head, it should stay away, and say that it is syncing.
+	Wanted wire.Hash `json:"wanted,omitzero"`
 	// Finality is nil until a payload is final. An engine ignores one that is older than its own,
 	// and fetches from its peers one that it cannot connect.
 	Finality *Finality `json:"finality,omitempty"`
@@ -194,6 +175,11 @@ type Configuration struct {
 	HandoffDigest wire.Hash   `json:"handoff_digest"` // Zero on the old rules.
 	// Overruling is for the consensus layer's own check of terminal blocks. It came from the engine, and is not sent.
 	Overruling *handoff.Overruling `json:"-"`
+}
+
+// Rule is the rule for terminal blocks under that configuration.
+func (c Configuration) Rule() handoff.Rule {
+	return handoff.Rule{Threshold: c.Threshold, Pinned: c.TerminalHash}
 }
 
 // Compare explains how the engine's configuration differs from the consensus layer's, if it does.

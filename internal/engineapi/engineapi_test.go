@@ -23,14 +23,14 @@ type mirror struct {
 
 func (m *mirror) NewPayloads(_ context.Context, payloads []*ledger.Block) (statuses []PayloadStatus, _ error) {
 	for _, p := range payloads {
-		statuses = append(statuses, PayloadStatus{Verdict: Invalid, LatestValid: p.Body.Hash()})
+		statuses = append(statuses, PayloadStatus{Verdict: ledger.Invalid, LatestValid: p.Body.Hash()})
 	}
 	return statuses, m.err
 }
 
 func (m *mirror) ForkChoiceUpdated(_ context.Context, choice ForkChoice) (ForkChoiceStatus, error) {
 	m.choice = choice
-	return ForkChoiceStatus{PayloadStatus: PayloadStatus{Verdict: Syncing}, Eras: 3}, m.err
+	return ForkChoiceStatus{PayloadStatus: PayloadStatus{Verdict: ledger.Syncing}, Eras: 3}, m.err
 }
 
 func (m *mirror) FindTransfers(_ context.Context, search *ledger.Search) (found []ledger.Transfer, _ error) {
@@ -65,12 +65,12 @@ func TestCallsArriveWhole(t *testing.T) {
 
 	payload := &ledger.Block{Body: ledger.Body{Transfers: []ledger.Transfer{{Amount: 5, Memo: []byte("x")}}, Outcomes: []ledger.Outcome{ledger.Declined}}}
 	status, err := NewPayload(t.Context(), client, payload)
-	if err != nil || status.Verdict != Invalid || status.LatestValid != payload.Body.Hash() {
+	if err != nil || status.Verdict != ledger.Invalid || status.LatestValid != payload.Body.Hash() {
 		t.Errorf("new payload: %+v, %v", status, err)
 	}
 	choice := ForkChoice{Head: wire.Hash{2}, LeaseUntilMs: 9, Finality: &Finality{Header: ledger.Header{Height: 4}, Proof: []byte{1, 2}}}
 	answer, err := client.ForkChoiceUpdated(t.Context(), choice)
-	if err != nil || answer.Verdict != Syncing || answer.Eras != 3 || !reflect.DeepEqual(engine.choice, choice) {
+	if err != nil || answer.Verdict != ledger.Syncing || answer.Eras != 3 || !reflect.DeepEqual(engine.choice, choice) {
 		t.Errorf("fork choice: engine saw %+v, answered %+v, %v", engine.choice, answer, err)
 	}
 	if headers, err := client.TerminalBlocks(t.Context()); err != nil || len(headers) != 1 || headers[0].Height != 7 {

@@ -51,6 +51,11 @@ var rules = []struct {
 		[]string{"time", "net", "os", "context", "sync", "math/rand", "crypto/rand", "log", "internal/platform", "internal/engineapi"},
 	},
 	{
+		"the engine client's planner is pure too, but speaks in the engine API's types",
+		[]string{"internal/consensus/engineclient/planner"},
+		[]string{"time", "net", "os", "context", "sync", "math/rand", "crypto/rand", "log", "internal/platform"},
+	},
+	{
 		"the vote router is pure too, but draws lots from a seed that it is given",
 		[]string{"internal/consensus/aggregation/route"},
 		[]string{"time", "net", "os", "context", "sync", "crypto/rand", "log", "internal/platform", "internal/engineapi"},

@@ -174,7 +174,7 @@ func (c *Chain) add() {
 	block.Signature = Stamp(block.Header.Root(c.Core.Checker.BeaconID))
 	verified, err := c.core.Verifier().Block(block)
 	c.step(core.BlockReceived{Block: verified, Source: core.Fetched}, err)
-	c.step(core.Executed{Block: block.Header.Hash(), Verdict: core.Valid, Terminal: parent}, nil)
+	c.step(core.Executed{Block: block.Header.Hash(), Verdict: ledger.Valid, Terminal: parent}, nil)
 	c.Blocks = append(c.Blocks, block)
 }
 

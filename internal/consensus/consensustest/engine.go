@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
-	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -114,21 +113,17 @@ func (s *EngineState) header(hash wire.Hash) (ledger.Header, bool) {
 	return header, found
 }
 
-func (s *EngineState) rule() handoff.Rule {
-	return handoff.Rule{Threshold: s.Settings.Threshold, Pinned: s.Settings.TerminalHash}
-}
-
 func (s *EngineState) judge(payload *ledger.Header) engineapi.PayloadStatus {
 	switch parent, found := s.header(payload.Parent); {
 	case payload.Nonce == BadNonce:
-		return engineapi.PayloadStatus{Verdict: engineapi.Invalid, Reason: "bad nonce"}
+		return engineapi.PayloadStatus{Verdict: ledger.Invalid, Reason: "bad nonce"}
 	case !found:
-		return engineapi.PayloadStatus{Verdict: engineapi.Syncing}
-	case parent.Kind == ledger.KindWork && !s.Credulous && s.rule().CheckTransition(&parent, payload.TimeMs) != nil:
-		return engineapi.PayloadStatus{Verdict: engineapi.Invalid, Reason: "not on a terminal block"}
+		return engineapi.PayloadStatus{Verdict: ledger.Syncing}
+	case parent.Kind == ledger.KindWork && !s.Credulous && s.Settings.Rule().CheckTransition(&parent, payload.TimeMs) != nil:
+		return engineapi.PayloadStatus{Verdict: ledger.Invalid, Reason: "not on a terminal block"}
 	}
 	s.Payloads[payload.Hash()] = *payload
-	return engineapi.PayloadStatus{Verdict: engineapi.Valid}
+	return engineapi.PayloadStatus{Verdict: ledger.Valid}
 }
 
 // NewPayloads implements [engineapi.Engine].
@@ -155,11 +150,11 @@ func (e *Engine) FinalPayloads(ctx context.Context, payloads []*ledger.Block) ([
 // ForkChoiceUpdated implements [engineapi.Engine].
 func (e *Engine) ForkChoiceUpdated(_ context.Context, choice engineapi.ForkChoice) (engineapi.ForkChoiceStatus, error) {
 	return call(e, func(s *EngineState) (status engineapi.ForkChoiceStatus, _ error) {
-		s.Choice, status.Verdict = choice, engineapi.Valid
+		s.Choice, status.Verdict = choice, ledger.Valid
 		if head, found := s.Payloads[choice.Head]; found {
 			s.Head = head.Ref()
 		} else if !choice.Head.IsZero() {
-			status.Verdict = engineapi.Syncing
+			status.Verdict = ledger.Syncing
 		}
 		if choice.Finality != nil {
 			s.finalize(choice.Finality.Header)
@@ -231,7 +226,7 @@ func (e *Engine) WorkBlock(_ context.Context, hash wire.Hash) (ledger.Header, er
 func (e *Engine) TerminalBlocks(context.Context) ([]ledger.Header, error) {
 	return call(e, func(s *EngineState) (terminals []ledger.Header, _ error) {
 		for _, work := range s.Work {
-			if s.rule().Terminal(&work) {
+			if s.Settings.Rule().Terminal(&work) {
 				terminals = append(terminals, work)
 			}
 		}

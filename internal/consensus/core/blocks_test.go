@@ -131,13 +131,13 @@ func (b *bench) pastBoundary() (boundary, later *beacon.Block) {
 		x.Payload().Body.Transfers = []ledger.Transfer{registry.Exit(ledger.Address{}, bls.PublicKey{})}
 	})
 	b.receive(x)
-	b.judge(x, Valid)
-	before := b.opener(b.aged(x, Valid), 48)
+	b.judge(x, ledger.Valid)
+	before := b.opener(b.aged(x, ledger.Valid), 48)
 	boundary = b.block(before, 49)
 	later = b.block(boundary, 50, carrying(certificate(notarize(before))))
 	for _, block := range []*beacon.Block{before, boundary, later} {
 		b.receive(block)
-		b.judge(block, Valid)
+		b.judge(block, ledger.Valid)
 	}
 	if before.Header.Boundary.Reached() || !boundary.Header.Boundary.Reached() || later.Header.Boundary.Block != boundary.Header.Hash() {
 		b.Fatal("the boundary is not where rule 9 puts it")
@@ -164,7 +164,7 @@ func TestAClosingFinalizationMakesOnlyTheBoundaryFinal(t *testing.T) {
 	b.wantHead(later)
 	opener := b.block(later, 53, carrying(certificate(finalize(later))))
 	b.receive(opener)
-	b.wantSigned(b.judge(opener, Valid)) // Its validator has left.
+	b.wantSigned(b.judge(opener, ledger.Valid)) // Its validator has left.
 	b.wantHead(opener)
 }
 
@@ -179,7 +179,7 @@ func TestANodeStartedOnAClosingCheckpointIsInTheNextEra(t *testing.T) {
 		t.Fatalf("at %s, fetching %v", b.core.Status().Position, fetches)
 	}
 	b.offer(later, Fetched)
-	b.judge(later, Valid)
+	b.judge(later, ledger.Valid)
 	proposal, _ := b.core.Proposal(51)
 	if block := must(b.core.Assemble(proposal, bls.Signature{}, b.block(later, 51).Payload(), wire.Hash{})); block.Header.Position.Era != 1 {
 		t.Errorf("its block is at %s", block.Header.Position)
@@ -199,7 +199,7 @@ func TestAnHourWithoutFinalityKeepsNoTransfersAndThenFinalizes(t *testing.T) {
 	x := b.opener(b.genesis, 1, transition)
 	for slot := beacon.Slot(2); slot <= blocks; slot++ {
 		b.receive(x)
-		b.judge(x, Valid)
+		b.judge(x, ledger.Valid)
 		x = b.opener(x, slot, func(x *beacon.Block) { x.Payload().Body.Transfers = make([]ledger.Transfer, 50) })
 	}
 	b.receive(x)
@@ -250,9 +250,9 @@ func TestAMadeUpDepositThatOverflowsTheSetIsRefusedAtTheBoundary(t *testing.T) {
 		x.Payload().Body.Requests = []ledger.StakeRequest{{Amount: math.MaxUint64, Memo: memo}}
 	})
 	b.receive(x)
-	b.judge(x, Invalid)
+	b.judge(x, ledger.Invalid)
 
-	x = b.aged(x, Invalid)
+	x = b.aged(x, ledger.Invalid)
 	boundary := b.block(x, 40)
 	boundary.Header.Slot, boundary.Header.Proposer = 49, b.checkpoint.State.Proposer(b.config.Rules, beacon.Duty{Slot: 49})
 	extending(x.Header.Payload)(boundary)

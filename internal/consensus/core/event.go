@@ -37,26 +37,11 @@ type BlockReceived struct {
 // After [New], recall them all parents first.
 type BlockRecalled struct{ Block *beacon.Block }
 
-// Verdict is how an [Execute] ended.
-type Verdict uint8
-
-const (
-	// Failed means that the engine did not answer. It says nothing of the block, which is asked for
-	// again in the next slot. It is the zero value so that a forgotten error cannot pass for a verdict.
-	Failed Verdict = iota
-	// Valid means that the engine has executed the payload and all its ancestors.
-	Valid
-	// Invalid means that the payload or an ancestor breaks a rule.
-	Invalid
-	// Syncing means that the engine lacks an ancestor. For a transition block that makes it
-	// pending (rule 14, "Handoff"); otherwise the engine is behind. Either is asked for again in the next slot.
-	Syncing
-)
-
-// Executed reports a verdict. Every [Execute] is owed one, and more may follow unasked.
+// Executed reports a verdict. Every [Execute] is owed one, and more may follow unasked. A block that gets
+// Syncing or no verdict is asked for again in the next slot. Syncing makes a transition block pending (rule 14, "Handoff").
 type Executed struct {
 	Block   wire.Hash // The beacon block.
-	Verdict Verdict
+	Verdict ledger.Verdict
 	// Terminal goes with Valid for a transition block: the work block that its payload extends.
 	// The core checks it against its own rule, and does not take the engine's word.
 	Terminal *ledger.Header

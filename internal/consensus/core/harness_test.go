@@ -125,7 +125,7 @@ func (b *bench) offer(block *beacon.Block, source Source) Output {
 
 func (b *bench) vote(vote *beacon.Vote) Output { return b.step(must(b.core.Verifier().Vote(vote))) }
 
-func (b *bench) judge(block *beacon.Block, verdict Verdict) Output {
+func (b *bench) judge(block *beacon.Block, verdict ledger.Verdict) Output {
 	return b.step(Executed{Block: block.Header.Hash(), Verdict: verdict, Terminal: terminalBlock()})
 }
 
@@ -207,7 +207,7 @@ func (b *bench) opener(parent *beacon.Block, slot beacon.Slot, options ...blockO
 }
 
 // aged adds the rounds after which any change in an opener is old enough by its reveals. They take 30 slots.
-func (b *bench) aged(parent *beacon.Block, verdict Verdict) *beacon.Block {
+func (b *bench) aged(parent *beacon.Block, verdict ledger.Verdict) *beacon.Block {
 	for range 5 * b.config.Rules.EpochSlots {
 		turn := parent.Header.Turn() + openerGapTurns
 		parent = b.opener(parent, turn.Slot(), func(block *beacon.Block) {

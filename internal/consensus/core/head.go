@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 const (
@@ -128,11 +129,11 @@ func (e Executed) applyTo(c *Core) error {
 		return nil
 	}
 	switch {
-	case e.Verdict == Valid:
+	case e.Verdict == ledger.Valid:
 		return c.accept(n, e)
-	case e.Verdict == Invalid:
+	case e.Verdict == ledger.Invalid:
 		n.judge(rejected)
-	case e.Verdict == Syncing && !n.extends.IsZero() && n != c.tree.root:
+	case e.Verdict == ledger.Syncing && !n.extends.IsZero() && n != c.tree.root:
 		n.judge(pending)
 	case n.judgement != pending:
 		n.judge(postponed)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 func (b *bench) wantExecuted(out Output, want ...*beacon.Block) {
@@ -35,13 +36,13 @@ func TestAForkIsExecutedOnlyOnceItWouldWin(t *testing.T) {
 	b := newBench(t)
 	x, y := b.opener(b.genesis, 1, transition), b.opener(b.genesis, 2, transition)
 	b.wantExecuted(b.receive(x), x)
-	b.judge(x, Valid)
+	b.judge(x, ledger.Valid)
 	b.wantExecuted(b.fetched(y))
 	z := b.block(y, 3)
 	b.wantExecuted(b.receive(z), y, z)
-	b.judge(z, Valid)
+	b.judge(z, ledger.Valid)
 	b.wantHead(x) // The word on z does not stand in for the check of y's terminal block.
-	b.judge(y, Valid)
+	b.judge(y, ledger.Valid)
 	b.wantHead(z)
 }
 
@@ -49,10 +50,10 @@ func TestAnEngineErrorIsNoVerdict(t *testing.T) {
 	b := newBench(t)
 	x := b.opener(b.genesis, 1, transition)
 	b.receive(x)
-	b.wantExecuted(b.judge(x, Failed))
+	b.wantExecuted(b.judge(x, ledger.NoVerdict))
 	b.wantHead(b.genesis)
 	b.wantExecuted(b.at(2), x)
-	b.judge(x, Valid)
+	b.judge(x, ledger.Valid)
 	b.wantHead(x)
 }
 
@@ -60,19 +61,19 @@ func TestAPendingBranchNeitherHidesAnotherNorEndsTheLeaseUntilItIsNotarized(t *t
 	b := newBench(t)
 	withheld, known := b.opener(b.genesis, 1, transition), b.opener(b.genesis, 3, transition)
 	b.receive(withheld)
-	b.judge(withheld, Syncing)
+	b.judge(withheld, ledger.Syncing)
 	b.wantExecuted(b.receive(b.block(withheld, 2)), withheld)
 	b.at(3)
 	b.wantExecuted(b.receive(known), known)
-	b.wantSigned(b.judge(known, Valid), notarize(known))
+	b.wantSigned(b.judge(known, ledger.Valid), notarize(known))
 	b.at(4)
 	b.wantLeaseUntil(6)
 
 	b.vote(certificate(notarize(withheld)))
 	b.wantExecuted(b.at(6), withheld)
 	b.wantSyncing()
-	b.judge(withheld, Valid)
-	b.judge(b.block(withheld, 2), Valid)
+	b.judge(withheld, ledger.Valid)
+	b.judge(b.block(withheld, 2), ledger.Valid)
 	b.wantHead(b.block(withheld, 2))
 	b.wantLeaseUntil(8)
 }
@@ -82,7 +83,7 @@ func TestMergeCase16ANodeWithAnotherThresholdSaysSoAndDoesNotFollow(t *testing.T
 	b.step(RuleChanged{Rule: handoff.Rule{Threshold: 200}})
 	x := b.opener(b.genesis, 1, transition)
 	b.receive(x)
-	if out := b.judge(x, Valid); out.Refused == nil {
+	if out := b.judge(x, ledger.Valid); out.Refused == nil {
 		t.Fatal("the core took its engine's word for the terminal block")
 	}
 	b.vote(certificate(finalize(x)))
@@ -92,7 +93,7 @@ func TestMergeCase16ANodeWithAnotherThresholdSaysSoAndDoesNotFollow(t *testing.T
 	b.wantSyncing()
 
 	b.wantExecuted(b.step(RuleChanged{Rule: b.config.Handoff}), x)
-	b.judge(x, Valid)
+	b.judge(x, ledger.Valid)
 	if b.choice.Halt != "" || b.choice.Finalized != x.Header.Ref() {
 		t.Fatalf("with the right threshold: finalized %s, halt %q", b.choice.Finalized, b.choice.Halt)
 	}
@@ -103,9 +104,9 @@ func TestFinalityThatOutrunsTheEngineHaltsIfThePayloadProvesInvalid(t *testing.T
 	x := b.opener(b.genesis, 1, transition)
 	b.receive(x)
 	b.vote(certificate(finalize(x)))
-	b.judge(x, Syncing)
+	b.judge(x, ledger.Syncing)
 	b.wantExecuted(b.at(2), x)
-	if b.judge(x, Invalid); b.choice.Halt == "" {
+	if b.judge(x, ledger.Invalid); b.choice.Halt == "" {
 		t.Fatal("the node goes on serving")
 	}
 }
@@ -116,12 +117,12 @@ func TestMergeCase17EveryBranchInvalidThenAValidOneArrives(t *testing.T) {
 		x := b.opener(b.genesis, slot, transition)
 		b.receive(x)
 		b.receive(b.block(x, slot+1))
-		b.wantSigned(b.judge(x, Invalid))
+		b.wantSigned(b.judge(x, ledger.Invalid))
 		b.wantHead(b.genesis)
 	}
 	valid := b.opener(b.genesis, 5, transition, ranked(2))
 	b.wantExecuted(b.receive(valid), valid)
-	b.wantSigned(b.judge(valid, Valid), notarize(valid))
+	b.wantSigned(b.judge(valid, ledger.Valid), notarize(valid))
 	b.wantHead(valid)
 }
 
@@ -134,7 +135,7 @@ func TestTheLeaseEndsTwoSlotsAfterABetterBlockCameUnexecuted(t *testing.T) {
 	b.wantLeaseUntil(3)
 	b.at(3)
 	b.wantSyncing()
-	b.judge(x, Valid)
+	b.judge(x, ledger.Valid)
 	b.wantLeaseUntil(5)
 	b.step(Disconnected{})
 	b.wantSyncing()
@@ -169,7 +170,7 @@ func TestAfterAStartWhatTheSurveyFoundGetsNoGrace(t *testing.T) {
 	b.vote(signed(here(x.Header.Position, 3), 1, 2, 3))
 	b.step(Surveyed{})
 	b.wantSyncing()
-	b.judge(x, Valid)
+	b.judge(x, ledger.Valid)
 	b.wantLeaseUntil(5)
 }
 

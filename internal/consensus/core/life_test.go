@@ -24,7 +24,7 @@ func (b *bench) hear(sign beacon.SignOfLife) (relayed bool) {
 
 // settle receives, executes and finalizes a block, and returns the signs of life that the core then asks for.
 func (b *bench) settle(block *beacon.Block) (asked []ShowLife) {
-	for _, out := range []Output{b.fetched(block), b.judge(block, Valid), b.vote(certificate(finalize(block)))} {
+	for _, out := range []Output{b.fetched(block), b.judge(block, ledger.Valid), b.vote(certificate(finalize(block)))} {
 		asked = append(asked, actions[ShowLife](out)...)
 	}
 	return asked

@@ -153,10 +153,10 @@ func TestANewcomerWhoVotesBothWaysInItsFirstRoundIsConvicted(t *testing.T) {
 		block.Payload().Body.Requests = []ledger.StakeRequest{{Amount: b.config.Rules.MinStake, Memo: memo}}
 	})
 	b.receive(deposit)
-	b.judge(deposit, Valid)
-	boundary := b.opener(b.aged(deposit, Valid), 50)
+	b.judge(deposit, ledger.Valid)
+	boundary := b.opener(b.aged(deposit, ledger.Valid), 50)
 	b.receive(boundary)
-	b.judge(boundary, Valid)
+	b.judge(boundary, ledger.Valid)
 	closing := certificate(finalize(boundary))
 	b.vote(closing)
 

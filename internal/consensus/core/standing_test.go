@@ -29,11 +29,11 @@ func TestAVoteForATransitionBlockDoesNotBindANodeThatThenInstallsANewerFile(t *t
 	b := newBench(t)
 	x, empty := b.opener(b.genesis, 1, transition), b.opener(b.genesis, 3, ranked(2))
 	b.receive(x)
-	b.wantSigned(b.judge(x, Valid), notarize(x))
+	b.wantSigned(b.judge(x, ledger.Valid), notarize(x))
 	b.vote(signed(notarize(x), 0, 1, 2)) // Half of the stake.
 
 	b.step(RuleChanged{Rule: postponed200})
-	b.judge(x, Valid)
+	b.judge(x, ledger.Valid)
 	b.wantHead(b.genesis)
 	b.wantCertified(nil)
 	b.wantSigned(b.receive(empty), notarize(empty))
@@ -49,18 +49,18 @@ func TestANotarizedTransitionBlockStandsIfAKeptFileAllowsIt(t *testing.T) {
 		b.step(RuleChanged{Rule: postponed200})
 		x := b.opener(b.genesis, 1, transition)
 		b.receive(x)
-		b.wantSigned(b.judge(x, Invalid))
+		b.wantSigned(b.judge(x, ledger.Invalid))
 		b.vote(certificate(notarize(x)))
 		b.wantCertified(x)
 
 		b.wantExecuted(b.step(overruled(earlier)), x)
-		if b.judge(x, Valid); (b.choice.Halt == "") != stands {
+		if b.judge(x, ledger.Valid); (b.choice.Halt == "") != stands {
 			t.Fatalf("with an earlier threshold of %d, the halt is %q", earlier, b.choice.Halt)
 		}
 		if stands {
 			next := b.opener(x, 2)
 			b.receive(next)
-			b.wantSigned(b.judge(next, Valid), notarize(next))
+			b.wantSigned(b.judge(next, ledger.Valid), notarize(next))
 			b.vote(certificate(finalize(next)))
 			b.wantCertified(next)
 		}
@@ -72,13 +72,13 @@ func TestAnOverrulingWinsNoVoteForARivalUntilThatIsNotarizedToo(t *testing.T) {
 	b.step(overruled(100))
 	x := b.opener(b.genesis, 1, transition)
 	b.receive(x)
-	b.wantSigned(b.judge(x, Valid))
+	b.wantSigned(b.judge(x, ledger.Valid))
 	b.wantHead(b.genesis)
 	if p, _ := b.core.Proposal(5); p.rule != postponed200 {
 		t.Fatalf("it would propose under %s", p.rule)
 	}
 	b.wantExecuted(b.vote(certificate(notarize(x))), x)
-	b.judge(x, Valid)
+	b.judge(x, ledger.Valid)
 	b.wantHead(x)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -216,7 +217,7 @@ func TestASeriesOfInvalidBlocksHoldsUpARoundForThreeSlotsAtMost(t *testing.T) {
 		}
 		next := b.opener(x, 2, transition, variant(int(slot)))
 		b.offer(next, Fetched)
-		if len(actions[Propose](b.judge(junk, Invalid))) > 0 {
+		if len(actions[Propose](b.judge(junk, ledger.Invalid))) > 0 {
 			return
 		}
 		junk = next
@@ -264,7 +265,7 @@ func TestABackupThatIsNotDueHereDoesNotKeepTheFirstRankFromProposing(t *testing.
 
 	// If no better block comes, the backup's is taken in its turn.
 	b.atTurn(backup.Header.Turn() + orphanRanksMax)
-	b.judge(backup, Valid)
+	b.judge(backup, ledger.Valid)
 	b.wantHead(backup)
 }
 

@@ -1,13 +1,17 @@
 package core
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
 
 func TestTheBestBlockThatLacksOnlyItsNotarizationIsUpcoming(t *testing.T) {
 	b := newBench(t)
 	x := b.opener(b.genesis, 1, transition)
 	b.at(1)
 	b.offer(x, Gossiped)
-	b.judge(x, Valid)
+	b.judge(x, ledger.Valid)
 	b.wantHead(x)
 	first, backup := b.early(x, 1), b.early(x, 2)
 	if b.offer(backup, Gossiped); b.core.Upcoming() != nil {

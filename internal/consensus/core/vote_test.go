@@ -44,7 +44,7 @@ func TestNotarizeWaitsForTheEngineButFinalizeDoesNot(t *testing.T) {
 	b.vote(certificate(notarize(b.genesis)))
 	x := b.opener(b.genesis, 1, transition)
 	b.wantSigned(b.receive(x))
-	b.wantSigned(b.judge(x, Failed))
+	b.wantSigned(b.judge(x, ledger.NoVerdict))
 	b.wantSigned(b.vote(certificate(notarize(x))), finalize(x))
 }
 
@@ -158,7 +158,7 @@ func TestConflictingVotesAreFoundAndCostTheStakeOfThoseInBoth(t *testing.T) {
 	b := newBench(t)
 	x, y := b.opener(b.genesis, 1, transition), b.opener(b.genesis, 2)
 	b.receive(x)
-	b.judge(x, Valid)
+	b.judge(x, ledger.Valid)
 	b.vote(signed(notarize(x), 4, 5))
 	if accused := actions[FoundEvidence](b.vote(signed(notarize(y), 4, 5))); len(accused) != 0 {
 		t.Fatal("notarizing two blocks is no offence")
@@ -172,7 +172,7 @@ func TestConflictingVotesAreFoundAndCostTheStakeOfThoseInBoth(t *testing.T) {
 	payload := b.block(x, 3).Payload()
 	block := must(b.core.Assemble(proposal, bls.Signature{}, payload, wire.Hash{}))
 	b.receive(block)
-	b.judge(block, Valid)
+	b.judge(block, ledger.Valid)
 	state := b.core.Status().HeadState
 	if v, _ := state.Validator(bls.PublicKey{5}); !v.Slashed {
 		t.Error("the offender was not slashed")

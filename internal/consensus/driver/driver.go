@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
-	"github.com/larchmont-pay/larchmont/internal/consensus/engineclient"
+	"github.com/larchmont-pay/larchmont/internal/consensus/engineclient/planner"
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/consensus/store"
 	"github.com/larchmont-pay/larchmont/internal/consensus/twin"
@@ -49,7 +49,7 @@ type Collector interface {
 type Engine interface {
 	Execute(block wire.Hash)
 	Anticipate(block *beacon.Block)
-	Choose(choice engineclient.Choice)
+	Choose(choice planner.Choice)
 	TerminalBlocks(ctx context.Context) ([]ledger.Header, error)
 	Build(ctx context.Context, request engineapi.PayloadRequest) (*ledger.Block, error)
 }
@@ -288,7 +288,7 @@ func (d *Driver) flush(ctx context.Context) error {
 			return err
 		}
 	}
-	d.world.Engine.Choose(engineclient.Choice{
+	d.world.Engine.Choose(planner.Choice{
 		Head: d.choice.Head.Hash, FinalizedHeight: view.Finalized.Header.Height,
 		LeaseUntilMs: d.choice.LeaseUntilMs, Halt: d.choice.Halt, EmptySlot: view.emptySlot(),
 		ClockBehind: d.choice.ClockBehind, Certified: d.choice.Certified,

@@ -10,9 +10,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
-	"github.com/larchmont-pay/larchmont/internal/consensus/engineclient"
+	"github.com/larchmont-pay/larchmont/internal/consensus/engineclient/planner"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -209,21 +210,13 @@ func (d *Driver) SubmitEvidence(ctx context.Context, evidence *beacon.Evidence) 
 }
 
 // Executed takes the engine's verdicts.
-func (d *Driver) Executed(ctx context.Context, results []engineclient.Result) {
+func (d *Driver) Executed(ctx context.Context, results []planner.Result) {
 	_ = d.do(ctx, func() { // If ctx has ended, the process is stopping or the core asks again.
 		for i, result := range results {
-			event := core.Executed{Block: result.Block, Verdict: core.Syncing, Terminal: result.Terminal}
-			switch result.Outcome {
-			case engineclient.Valid:
-				event.Verdict = core.Valid
-			case engineclient.Invalid:
-				event.Verdict = core.Invalid
-				if i == 0 || results[i-1].Outcome != engineclient.Invalid {
-					d.log.Warn("a payload is invalid", "block", result.Block.Short(), "height", result.Height, "why", result.Reason)
-				}
-			case engineclient.Pending:
+			if result.Verdict == ledger.Invalid && (i == 0 || results[i-1].Verdict != ledger.Invalid) {
+				d.log.Warn("a payload is invalid", "block", result.Block.Short(), "height", result.Height, "why", result.Reason)
 			}
-			d.step(event)
+			d.step(core.Executed{Block: result.Block, Verdict: result.Verdict, Terminal: result.Terminal})
 		}
 	})
 }

@@ -1,181 +1,225 @@
 package engineclient
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
+	"github.com/larchmont-pay/larchmont/internal/consensus/engineclient/planner"
 	"github.com/larchmont-pay/larchmont/internal/consensus/store"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
-	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const (
-	// refreshEvery is how often an idle engine client calls, and so how soon it notices a restarted engine.
-	refreshEvery = time.Second
 	// callTimeout frees the engine client from an engine that hangs. The engine joins the repeated call
 	// to the first, so no work is lost.
 	callTimeout = 20 * time.Second
-	// verdictsKept need only outlast the forks that are still growing.
-	verdictsKept = 4096
+	// eventsMax is a few bursts of the core's requests. The planner waits for nothing but the store, so they drain.
+	eventsMax = 256
 )
-
-// Outcome is what became of a block.
-type Outcome uint8
-
-const (
-	// Valid means that the engine has executed the block and its ancestors.
-	Valid Outcome = iota + 1
-	// Invalid means that the block or an ancestor breaks a rule.
-	Invalid
-	// Pending means that the engine lacks an ancestor which the store cannot supply, such as the
-	// terminal block. The block is offered again for about a slot, so a verdict may yet follow.
-	Pending
-)
-
-// Result is the outcome of one block.
-type Result struct {
-	Block    wire.Hash
-	Height   uint64
-	Outcome  Outcome
-	Reason   string         // Goes with Invalid.
-	Terminal *ledger.Header // Goes with Valid, for a transition block: the work block that it extends.
-}
-
-// Choice is where the consensus layer stands. Finality is read from the store.
-type Choice struct {
-	Head wire.Hash // A beacon block.
-	// FinalizedHeight is a beacon height whose finalization is synced to disk.
-	FinalizedHeight uint64
-	LeaseUntilMs    uint64
-	EmptySlot       uint64 // See [engineapi.ForkChoice].
-	ClockBehind     bool   // Likewise.
-	Halt            string
-	// Certified is a beacon block. See [engineapi.ForkChoice].
-	Certified wire.Hash
-}
 
 // Config is what an engine client works with.
 type Config struct {
 	Engine engineapi.Engine
 	Store  *store.Store
 	Logger *slog.Logger
-	// OnResults receives outcomes, parents first. It may block, and may call any method but Configure.
-	OnResults func(ctx context.Context, results []Result)
+	// OnResults receives verdicts, parents first. It may block, and may call any method but Configure.
+	OnResults func(ctx context.Context, results []planner.Result)
 	// Report describes the consensus layer, for the engine to show operators.
 	Report func() engineapi.Report
 }
 
-// A Client keeps one engine in step with the store. Its methods are safe for concurrent use.
+// A Client keeps one engine in step with the store. Choose and Anticipate are for one goroutine, the
+// driver's. The other methods are safe for concurrent use.
 type Client struct {
-	config Config
-	log    *slog.Logger
-
-	wakeExecutor chan struct{}
-	wakeChooser  chan struct{}
-	// verdicts holds, by beacon block, what the engine has said since it last lost track.
-	verdicts *lru.Cache[wire.Hash, Result]
-
-	// choosing puts fork choices in order, so that an old lease never replaces a new one.
-	// It guards sent, and is taken before mu. It is full during a call to the engine, and is
-	// not a mutex because a wait for one stops the clock of a simulation.
-	choosing chan struct{}
-	sent     sentChoice
-
-	// delivering is held while verdicts are handed over, so that none given under old settings
-	// arrives after Configure has returned. It is taken before mu.
-	delivering sync.Mutex
-
-	mu       sync.Mutex // Guards the fields below.
-	settings engineapi.Configuration
-	choice   Choice
-	targets  map[wire.Hash]*target
-	upcoming upcoming
-	engine   engineState
-}
-
-// engineState is what is known of the engine.
-type engineState struct {
-	head      wire.Hash
-	finalized uint64 // A ledger height.
-	// executed is the highest beacon height that it has found valid.
-	executed uint64
-	// assumed is a beacon height, under the finalized one, that it is taken to hold until it says
-	// otherwise, which spares an ordinary restart any replay.
-	assumed uint64
-
-	agreed     bool      // Its settings have been compared with ours, and are the same.
-	mismatch   error     // How they differ.
-	mismatchAt time.Time // Since when.
-	failure    error     // Why the last call failed.
+	config              Config
+	planner             *planner.Planner // Only Run uses it.
+	events              chan planner.Event
+	configured, stopped chan struct{}
+	settings            atomic.Pointer[engineapi.Configuration]
+	agreed              atomic.Bool
+	trouble             atomic.Pointer[error]
+	// The driver repeats these after every vote, and a repeat is not worth waking the planner for.
+	choice   planner.Choice
+	upcoming *beacon.Block
 }
 
 // New returns an engine client that expects the engine to have these settings.
 func New(config Config, settings engineapi.Configuration) *Client {
-	f := &Client{
-		config:       config,
-		log:          config.Logger,
-		wakeExecutor: make(chan struct{}, 1),
-		wakeChooser:  make(chan struct{}, 1),
-		choosing:     make(chan struct{}, 1),
-		settings:     settings,
-		targets:      map[wire.Hash]*target{},
-		engine:       engineState{assumed: max(config.Store.FinalizedHeight(), 1) - 1},
+	c := &Client{
+		config: config, planner: planner.New(config.Store, settings), events: make(chan planner.Event, eventsMax),
+		configured: make(chan struct{}, 1), stopped: make(chan struct{}),
 	}
-	f.verdicts, _ = lru.New[wire.Hash, Result](verdictsKept) // It fails only for a size below 1.
-	return f
+	c.settings.Store(&settings)
+	c.trouble.Store(new(error))
+	return c
 }
 
-// Run feeds the engine until ctx ends.
-func (f *Client) Run(ctx context.Context) {
-	var tasks sync.WaitGroup
-	tasks.Go(func() { f.runExecutor(ctx) })
-	tasks.Go(func() { f.runChooser(ctx) })
-	tasks.Go(func() { f.runExchange(ctx) })
-	tasks.Wait()
+// Run gives the planner its events and carries out its actions, each on a goroutine of its own, until ctx ends.
+func (c *Client) Run(ctx context.Context) {
+	var acting sync.WaitGroup
+	defer acting.Wait()
+	defer close(c.stopped)
+	began, timer := time.Now(), time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		var events []planner.Event
+		select {
+		case <-ctx.Done():
+			return
+		case event := <-c.events:
+			events = append(events, event)
+		case <-timer.C:
+		}
+		for range len(c.events) {
+			events = append(events, <-c.events)
+		}
+		nowMs := uint64(time.Since(began).Milliseconds())
+		actions, wakeMs := c.planner.Step(nowMs, events...)
+		timer.Reset(time.Duration(wakeMs-nowMs) * time.Millisecond)
+		c.agreed.Store(c.planner.Agreed())
+		c.noteTrouble(ctx, c.planner.Trouble())
+		for _, action := range actions {
+			acting.Go(func() { c.post(c.act(ctx, action)) })
+		}
+	}
 }
 
-// Configure takes new handoff settings. Verdicts given under the old ones are forgotten.
-func (f *Client) Configure(settings engineapi.Configuration) {
-	f.delivering.Lock()
-	defer f.delivering.Unlock()
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.settings, f.engine.agreed = settings, false
-	f.verdicts.Purge()
-	wake(f.wakeChooser) // It compares settings with the engine first.
+func (c *Client) post(event planner.Event) {
+	if event != nil {
+		select {
+		case c.events <- event:
+		case <-c.stopped:
+		}
+	}
+}
+
+// act carries out an action, and returns the event that ends it, if there is one.
+func (c *Client) act(running context.Context, action planner.Action) planner.Event {
+	ctx, cancel := context.WithTimeout(running, callTimeout)
+	defer cancel()
+	switch engine := c.config.Engine; a := action.(type) {
+	case planner.Compare:
+		theirs, err := engine.ExchangeConfiguration(ctx, a.Ours, c.config.Report())
+		return planner.Compared{Theirs: theirs, Err: err}
+	case planner.AskWorkBlock:
+		header, err := engine.WorkBlock(ctx, a.Hash)
+		return planner.WorkBlock{Header: header, Err: err}
+	case planner.Offer:
+		statuses, err := c.offer(ctx, a)
+		return planner.Judged{Statuses: statuses, Err: err}
+	case planner.Deliver:
+		c.config.OnResults(running, a.Results)
+		return planner.Delivered{}
+	case planner.Choose:
+		status, err := engine.ForkChoiceUpdated(ctx, a.ForkChoice)
+		return planner.Chosen{Status: status, Err: err}
+	case planner.AddEras:
+		for _, proof := range a.Proofs {
+			if err := engine.AddEra(ctx, uint64(proof.Closing.Era()), wire.MustMarshal(proof)); err != nil {
+				return planner.ErasAdded{Err: err}
+			}
+		}
+		return planner.ErasAdded{}
+	case planner.Configured:
+		c.configured <- struct{}{}
+		return nil
+	}
+	panic(fmt.Sprintf("the planner asked for %T, which the engine client does not know", action))
+}
+
+func (c *Client) offer(ctx context.Context, offer planner.Offer) ([]engineapi.PayloadStatus, error) {
+	var payloads []*ledger.Block
+	if offer.Unstored != nil {
+		payloads = append(payloads, offer.Unstored.Payload())
+	}
+	for _, hash := range offer.Stored {
+		block := c.config.Store.Block(hash)
+		if block == nil { // Finality has just orphaned it.
+			break
+		}
+		payloads = append(payloads, block.Payload())
+	}
+	if len(payloads) == 0 {
+		return nil, nil
+	}
+	send := c.config.Engine.NewPayloads
+	if offer.Final {
+		send = c.config.Engine.FinalPayloads
+	}
+	statuses, err := send(ctx, payloads)
+	if err == nil && len(statuses) != len(payloads) {
+		return nil, fmt.Errorf("%d verdicts for %d payloads", len(statuses), len(payloads))
+	}
+	return statuses, err
+}
+
+func (c *Client) noteTrouble(ctx context.Context, trouble error) {
+	switch was := *c.trouble.Swap(&trouble); {
+	case ctx.Err() != nil:
+	case trouble != nil && (was == nil || was.Error() != trouble.Error()):
+		c.config.Logger.Error("cannot work with the engine", "why", trouble)
+	case trouble == nil && was != nil:
+		c.config.Logger.Info("working with the engine again")
+	}
 }
 
 // Trouble says what keeps the engine from following, or is nil.
-func (f *Client) Trouble() error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.engine.disagrees() {
-		return f.engine.mismatch
+func (c *Client) Trouble() error { return *c.trouble.Load() }
+
+// Execute is [planner.Execute].
+func (c *Client) Execute(block wire.Hash) { c.post(planner.Execute{Block: block}) }
+
+// Anticipate is [planner.Anticipate].
+func (c *Client) Anticipate(block *beacon.Block) {
+	if block != c.upcoming {
+		c.upcoming = block
+		c.post(planner.Anticipate{Block: block})
 	}
-	return f.engine.failure
+}
+
+// Choose replaces the fork choice that the engine is to be brought to.
+func (c *Client) Choose(choice planner.Choice) {
+	if choice != c.choice {
+		c.choice = choice
+		c.post(choice)
+	}
+}
+
+// Configure takes new handoff settings, one call at a time. No verdict given under the old ones arrives after it.
+func (c *Client) Configure(settings engineapi.Configuration) {
+	c.settings.Store(&settings)
+	c.post(planner.Configure{Settings: settings})
+	select {
+	case <-c.configured:
+	case <-c.stopped:
+	}
 }
 
 // TerminalBlocks lists the work blocks that the engine takes to be terminal.
-func (f *Client) TerminalBlocks(ctx context.Context) ([]ledger.Header, error) {
-	if !ruleOf(f.configuration()).Armed() {
+func (c *Client) TerminalBlocks(ctx context.Context) ([]ledger.Header, error) {
+	if !c.settings.Load().Rule().Armed() {
 		return nil, nil
 	}
-	return f.config.Engine.TerminalBlocks(ctx)
+	return c.config.Engine.TerminalBlocks(ctx)
 }
 
 // Build has the engine make a payload, and checks that it is the one asked for.
-func (f *Client) Build(ctx context.Context, request engineapi.PayloadRequest) (*ledger.Block, error) {
-	if err := f.agree(ctx); err != nil {
-		return nil, err
+func (c *Client) Build(ctx context.Context, request engineapi.PayloadRequest) (*ledger.Block, error) {
+	if ours := *c.settings.Load(); !c.agreed.Load() {
+		theirs, err := c.config.Engine.ExchangeConfiguration(ctx, ours, c.config.Report())
+		if err = cmp.Or(err, engineapi.Compare(ours, theirs)); err != nil {
+			return nil, err
+		}
 	}
-	payload, err := f.config.Engine.GetPayload(ctx, request)
+	payload, err := c.config.Engine.GetPayload(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -183,33 +227,4 @@ func (f *Client) Build(ctx context.Context, request engineapi.PayloadRequest) (*
 		return nil, fmt.Errorf("the engine built payload %s, which is not the one asked for", h.Ref())
 	}
 	return payload, nil
-}
-
-func (f *Client) configuration() engineapi.Configuration {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.settings
-}
-
-func ruleOf(settings engineapi.Configuration) handoff.Rule {
-	return handoff.Rule{Threshold: settings.Threshold, Pinned: settings.TerminalHash}
-}
-
-func wake(sleeper chan<- struct{}) {
-	select {
-	case sleeper <- struct{}{}:
-	default:
-	}
-}
-
-// sleep waits for a wake-up or a pause to pass, and reports whether ctx is still alive.
-func sleep(ctx context.Context, wakeUp <-chan struct{}, pause time.Duration) bool {
-	timer := time.NewTimer(pause)
-	defer timer.Stop()
-	select {
-	case <-ctx.Done():
-	case <-wakeUp:
-	case <-timer.C:
-	}
-	return ctx.Err() == nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/consensustest"
 	"github.com/larchmont-pay/larchmont/internal/consensus/engineclient"
+	"github.com/larchmont-pay/larchmont/internal/consensus/engineclient/planner"
 	"github.com/larchmont-pay/larchmont/internal/consensus/store"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
@@ -28,7 +29,7 @@ type rig struct {
 
 	engine  *consensustest.Engine
 	mu      sync.Mutex
-	results map[wire.Hash]engineclient.Result
+	results map[wire.Hash]planner.Result
 }
 
 func newRig(t *testing.T) *rig {
@@ -36,7 +37,7 @@ func newRig(t *testing.T) *rig {
 	network := consensustest.NewNetwork(t, 0)
 	return &rig{
 		T: t, Chain: network.NewChain(t, consensustest.NewStore(t)),
-		engine: consensustest.NewEngine(network.Settings, network.Terminal), results: map[wire.Hash]engineclient.Result{},
+		engine: consensustest.NewEngine(network.Settings, network.Terminal), results: map[wire.Hash]planner.Result{},
 	}
 }
 
@@ -44,7 +45,7 @@ func (r *rig) start(engine engineapi.Engine) {
 	r.Client = engineclient.New(engineclient.Config{
 		Engine: engine, Store: r.Store, Logger: slog.New(slog.DiscardHandler),
 		Report: func() engineapi.Report { return engineapi.Report{} },
-		OnResults: func(_ context.Context, results []engineclient.Result) {
+		OnResults: func(_ context.Context, results []planner.Result) {
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			for _, result := range results {
@@ -55,23 +56,23 @@ func (r *rig) start(engine engineapi.Engine) {
 	p2ptest.Start(r, func(ctx context.Context) error { r.Client.Run(ctx); return nil })
 }
 
-func (r *rig) result(block *beacon.Block) engineclient.Result {
+func (r *rig) result(block *beacon.Block) planner.Result {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.results[block.Header.Hash()]
 }
 
 // awaitOutcome keeps asking, as the core does in each slot.
-func (r *rig) awaitOutcome(block *beacon.Block, want engineclient.Outcome) {
+func (r *rig) awaitOutcome(block *beacon.Block, want ledger.Verdict) {
 	r.Helper()
 	p2ptest.Await(r, "the block has its outcome", func() bool {
 		r.Execute(block.Header.Hash())
-		return r.result(block).Outcome == want
+		return r.result(block).Verdict == want
 	})
 }
 
 func (r *rig) chooseTip(leaseUntilMs uint64) {
-	r.Choose(engineclient.Choice{Head: r.Tip().Header.Hash(), FinalizedHeight: r.Store.FinalizedHeight(), LeaseUntilMs: leaseUntilMs})
+	r.Choose(planner.Choice{Head: r.Tip().Header.Hash(), FinalizedHeight: r.Store.FinalizedHeight(), LeaseUntilMs: leaseUntilMs})
 }
 
 func (r *rig) awaitEngine(what string, holds func(engineState) bool) {
@@ -90,9 +91,9 @@ func TestAChainIsSentInBatchesAndEachPayloadOnce(t *testing.T) {
 	r.Grow(200)
 	r.start(r.engine)
 	r.Execute(r.Tip().Header.Hash())
-	p2ptest.Await(t, "the tip is valid", func() bool { return r.result(r.Tip()).Outcome == engineclient.Valid })
+	p2ptest.Await(t, "the tip is valid", func() bool { return r.result(r.Tip()).Verdict == ledger.Valid })
 	for _, block := range r.Blocks {
-		r.awaitOutcome(block, engineclient.Valid)
+		r.awaitOutcome(block, ledger.Valid)
 	}
 	if s := r.engine.State(); s.Offered != 200 || s.Calls != 5 {
 		t.Errorf("%d payloads went in %d calls; want the transition block, and then four batches", s.Offered, s.Calls)
@@ -106,14 +107,14 @@ func TestAnAnticipatedBlockIsExecutedOnceAndItsVerdictKeptUntilItIsAskedFor(t *t
 	r := newRig(t)
 	r.Grow(3)
 	r.start(r.engine)
-	r.awaitOutcome(r.Blocks[1], engineclient.Valid)
+	r.awaitOutcome(r.Blocks[1], ledger.Valid)
 	r.Anticipate(r.Tip())
 	r.awaitEngine("the block has been executed", func(s engineState) bool { return s.Offered == 3 })
-	if r.result(r.Tip()).Outcome != 0 {
+	if r.result(r.Tip()).Verdict != ledger.NoVerdict {
 		t.Error("a verdict was handed over unasked")
 	}
 	r.Anticipate(r.Tip())
-	r.awaitOutcome(r.Tip(), engineclient.Valid)
+	r.awaitOutcome(r.Tip(), ledger.Valid)
 	if offered := r.engine.State().Offered; offered != 3 {
 		t.Errorf("%d payloads were offered, of 3", offered)
 	}
@@ -125,10 +126,10 @@ func TestAnAnticipatedBlockThatIsInvalidIsStillCalledSo(t *testing.T) {
 	r.Alter = func(payload *ledger.Block) { payload.Header.Nonce = consensustest.BadNonce }
 	r.Grow(1)
 	r.start(r.engine)
-	r.awaitOutcome(r.Blocks[1], engineclient.Valid)
+	r.awaitOutcome(r.Blocks[1], ledger.Valid)
 	r.Anticipate(r.Tip())
 	r.awaitEngine("the block has been offered", func(s engineState) bool { return s.Offered == 3 })
-	r.awaitOutcome(r.Tip(), engineclient.Invalid)
+	r.awaitOutcome(r.Tip(), ledger.Invalid)
 }
 
 func TestAnErrorIsNoVerdictAndIsRetried(t *testing.T) {
@@ -138,11 +139,11 @@ func TestAnErrorIsNoVerdictAndIsRetried(t *testing.T) {
 	r.start(r.engine)
 	r.Execute(r.Tip().Header.Hash())
 	r.awaitEngine("several calls have failed", func(s engineState) bool { return s.Failed > 6 })
-	if result := r.result(r.Tip()); result.Outcome != 0 || r.Trouble() == nil {
-		t.Fatalf("with the engine down, the outcome is %d and the trouble is %v", result.Outcome, r.Trouble())
+	if result := r.result(r.Tip()); result.Verdict != ledger.NoVerdict || r.Trouble() == nil {
+		t.Fatalf("with the engine down, the verdict is %q and the trouble is %v", result.Verdict, r.Trouble())
 	}
 	r.engine.Change(func(s *engineState) { s.Down = false })
-	p2ptest.Await(t, "the verdict comes unasked", func() bool { return r.result(r.Tip()).Outcome == engineclient.Valid })
+	p2ptest.Await(t, "the verdict comes unasked", func() bool { return r.result(r.Tip()).Verdict == ledger.Valid })
 }
 
 func TestAnInvalidPayloadCondemnsItsDescendantsAndNoAncestor(t *testing.T) {
@@ -151,8 +152,8 @@ func TestAnInvalidPayloadCondemnsItsDescendantsAndNoAncestor(t *testing.T) {
 	r.Alter = func(payload *ledger.Block) { payload.Header.Nonce, r.Alter = consensustest.BadNonce, nil }
 	r.Grow(3)
 	r.start(r.engine)
-	r.awaitOutcome(r.Tip(), engineclient.Invalid)
-	for i, want := range []engineclient.Outcome{engineclient.Valid, engineclient.Valid, engineclient.Valid, engineclient.Invalid, engineclient.Invalid} {
+	r.awaitOutcome(r.Tip(), ledger.Invalid)
+	for i, want := range []ledger.Verdict{ledger.Valid, ledger.Valid, ledger.Valid, ledger.Invalid, ledger.Invalid} {
 		r.awaitOutcome(r.Blocks[i], want)
 	}
 }
@@ -162,9 +163,9 @@ func TestATransitionBlockIsPendingUntilItsTerminalBlockComes(t *testing.T) {
 	r.Grow(2)
 	r.engine.Change(func(s *engineState) { s.Work = nil })
 	r.start(r.engine)
-	r.awaitOutcome(r.Blocks[0], engineclient.Pending)
+	r.awaitOutcome(r.Blocks[0], ledger.Syncing)
 	r.engine.Change(func(s *engineState) { s.Work = []ledger.Header{r.Terminal} })
-	r.awaitOutcome(r.Tip(), engineclient.Valid)
+	r.awaitOutcome(r.Tip(), ledger.Valid)
 }
 
 func TestThisLayerChecksTheTerminalBlockWhateverTheEngineSays(t *testing.T) {
@@ -173,7 +174,7 @@ func TestThisLayerChecksTheTerminalBlockWhateverTheEngineSays(t *testing.T) {
 	r.Settings.Threshold = 2 * consensustest.Threshold
 	r.engine.Change(func(s *engineState) { s.Settings, s.Credulous = r.Settings, true })
 	r.start(r.engine)
-	r.awaitOutcome(r.Tip(), engineclient.Invalid)
+	r.awaitOutcome(r.Tip(), ledger.Invalid)
 	if reason := r.result(r.Blocks[0]).Reason; !strings.Contains(reason, "threshold 2000") {
 		t.Errorf("the reason is %q", reason)
 	}
@@ -181,7 +182,7 @@ func TestThisLayerChecksTheTerminalBlockWhateverTheEngineSays(t *testing.T) {
 	r.Settings.Threshold = consensustest.Threshold
 	r.engine.Change(func(s *engineState) { s.Settings = r.Settings })
 	r.Configure(r.Settings)
-	r.awaitOutcome(r.Tip(), engineclient.Valid)
+	r.awaitOutcome(r.Tip(), ledger.Valid)
 }
 
 func TestAnEngineThatLostItsDiskIsReplayedTo(t *testing.T) {
@@ -279,7 +280,7 @@ func TestCase16LayersThatDifferSaySoAndDoNotFollowUntilMended(t *testing.T) {
 	r.chooseTip(100)
 	p2ptest.Await(t, "the mismatch is reported", func() bool { return r.Trouble() != nil })
 	if s := r.engine.State(); !strings.Contains(r.Trouble().Error(), "consensus has 1000, engine has 1001") ||
-		s.Offered > 0 || s.Choice.LeaseUntilMs != 0 || s.Choice.Finality != nil || r.result(r.Tip()).Outcome != 0 {
+		s.Offered > 0 || s.Choice.LeaseUntilMs != 0 || s.Choice.Finality != nil || r.result(r.Tip()).Verdict != ledger.NoVerdict {
 		t.Fatalf("the trouble is %q, and the engine has %+v", r.Trouble(), s)
 	}
 	if _, err := r.Build(t.Context(), engineapi.PayloadRequest{Parent: r.Terminal.Hash(), TimeMs: 1}); err == nil {
@@ -295,11 +296,11 @@ func TestOnlyABacklogUnderAFinalizationIsCalledFinal(t *testing.T) {
 	final := len(r.Blocks)
 	r.Grow(20)
 	r.start(r.engine)
-	r.awaitOutcome(r.Tip(), engineclient.Valid)
+	r.awaitOutcome(r.Tip(), ledger.Valid)
 	// An engine that keeps up is left to check everything, final or not.
 	for range 5 {
 		r.GrowFinal(1)
-		r.awaitOutcome(r.Tip(), engineclient.Valid)
+		r.awaitOutcome(r.Tip(), ledger.Valid)
 	}
 	var want []wire.Hash
 	for _, block := range r.Blocks[1:final] {

@@ -11,6 +11,5 @@
 //   - an engine that restarted, fell behind or lost its disk is sent what it lacks from the store.
 //     If that is too much, it is handed the newest finality and left to its own peers.
 //
-// One goroutine executes, and another carries the fork choice, so that finality never queues
-// behind a long execution.
+// Its package planner decides all of that, and is pure. This package only makes the calls.
 package engineclient

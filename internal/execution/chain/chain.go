@@ -103,9 +103,6 @@ type Chain struct {
 	// These decide whether a certified payload overrules the installed network file.
 	keptPlans []network.Plan
 	certified blocktree.Certified
-	// pursued is the last payload that was executed with the tip away from the head.
-	pursued   ledger.Ref
-	pursuedAt time.Time // Monotonic.
 }
 
 // StoreConfig is how an engine opens its store. The benchmarks use it too, so that they

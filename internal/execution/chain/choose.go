@@ -28,6 +28,8 @@ const (
 type Choice struct {
 	// Head is a payload or a terminal block. Zero leaves the choice to work.
 	Head wire.Hash
+	// Wanted replaces [blocktree.Tree].Wanted.
+	Wanted wire.Hash
 	// Finality may be nil, or older than what the chain holds.
 	Finality *blocktree.Finality
 	// Certified is the transition block that validators have notarized, if any. Finality takes its place.
@@ -50,6 +52,7 @@ func (c *Chain) Choose(ctx context.Context, choice Choice) error {
 		if err := ctx.Err(); err != nil {
 			return err // The caller gave up while this waited, and may have sent a newer choice.
 		}
+		c.tree.Wanted = choice.Wanted
 		adopted, err := c.choose(choice)
 		if !adopted {
 			choice.LeaseUntilMs = 0
@@ -98,7 +101,7 @@ func (c *Chain) choose(choice Choice) (adopted bool, err error) {
 	if head == nil {
 		return false, err
 	}
-	if head.Validated && c.interrupts(head) {
+	if head.Validated && c.tree.LeavesWanted(head) {
 		if head.Hash != c.tree.Head.Hash {
 			if _, _, err := c.reorgPath(head); err != nil {
 				return false, err

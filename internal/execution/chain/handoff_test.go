@@ -15,6 +15,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // mined returns a node's new blocks by height, genesis included.
@@ -198,14 +199,15 @@ func TestADeepRivalIsExecutedOnceWhileConsensusKeepsToItsOwnFork(t *testing.T) {
 	ours, theirs := minority.Extend(ledger.KindStaked, terminal, 61), majority.Extend(ledger.KindStaked, terminal, 100)
 	node.Take(ours[:60]...)
 	node.MustFollow(ours[59], nil)
+	wanted := theirs[0].Header.Hash()
 	choose := func(head *ledger.Block) {
 		t.Helper()
-		check(t, node.Choose(t.Context(), chain.Choice{Head: head.Header.Hash(), LeaseUntilMs: net.NowMs.Load() + 4000}))
+		check(t, node.Choose(t.Context(), chain.Choice{Head: head.Header.Hash(), Wanted: wanted, LeaseUntilMs: net.NowMs.Load() + 4000}))
 	}
 
 	for i, payload := range theirs {
-		net.NowMs.Add(100)
 		check(t, node.Import(payload))
+		net.NowMs.Add(5000) // However slowly they come.
 		choose(ours[58+i%2])
 		wantError(t, node.Import(ours[60]), readiness.ErrSyncing)
 		_, err := node.Build(builder.Request{Kind: ledger.KindStaked, Parent: ours[59].Header.Hash(), TimeMs: ours[60].Header.TimeMs})
@@ -217,8 +219,8 @@ func TestADeepRivalIsExecutedOnceWhileConsensusKeepsToItsOwnFork(t *testing.T) {
 		t.Fatalf("%d blocks were undone, want each of its own once", len(node.Dropped))
 	}
 
-	// If the rival is not chosen after all, the head is served again as soon as its payloads stop.
-	net.NowMs.Add(2000)
+	// If the rival is not chosen after all, the head is served again at once.
+	wanted = wire.Hash{}
 	choose(ours[59])
 	node.WantHead(ours[59])
 	check(t, node.Import(ours[60]))

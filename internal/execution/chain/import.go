@@ -218,7 +218,7 @@ func (c *Chain) branchFor(record *archive.Record, child ledger.Kind) (branch.Bra
 	if b, live := c.forks.Live(record.Hash); live {
 		return b, c.tree.CheckFork(record, b.Fork)
 	}
-	if child == ledger.KindStaked && c.interrupts(record) {
+	if child == ledger.KindStaked && c.tree.LeavesWanted(record) {
 		return branch.Branch{}, fmt.Errorf("%w: it is executing a fork far from block %s", readiness.ErrSyncing, record.Ref())
 	}
 	if err := c.reorgTo(record, false); err != nil {
@@ -246,8 +246,9 @@ func (c *Chain) validate(parent, record *archive.Record, contents blocktree.Cont
 		c.archive.Sync()
 		c.log.Info("validated a transition block", "block", n.Ref(), "terminal", parent.Ref())
 	}
-	if n.Header.Kind == ledger.KindStaked {
-		err = c.follow(append(on.Side, n))
+	// A branch of payloads that has outgrown memory takes the tip with it.
+	if n.Header.Kind == ledger.KindStaked && append(on.Side, n).Outgrown() && !c.tree.LeavesWanted(n.Record) {
+		err = c.reorgTo(n.Record, false)
 	}
 	c.trim()
 	return n.Record, err
@@ -257,21 +258,6 @@ func (c *Chain) validate(parent, record *archive.Record, contents blocktree.Cont
 func (c *Chain) execute(on branch.Branch, record *archive.Record, contents blocktree.Contents) (*branch.Node, error) {
 	n, err := on.Execute(record, contents, c.builder.Take(record.Header))
 	return n, c.remember(err)
-}
-
-// follow takes the tip along a branch of payloads that has outgrown memory.
-func (c *Chain) follow(side branch.Nodes) (err error) {
-	last := side[len(side)-1].Record
-	if c.interrupts(last) {
-		return nil
-	}
-	if side.Outgrown() {
-		err = c.reorgTo(last, false)
-	}
-	if c.tree.Tip.Hash != c.tree.Head.Hash {
-		c.pursued, c.pursuedAt = last.Ref(), c.config.Clock.Mono()
-	}
-	return err
 }
 
 // remember keeps a refusal, if err is one, against the block that it names. The caller has checked the body.

@@ -3,7 +3,6 @@ package chain
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -48,22 +47,6 @@ func (c *Chain) reorgTo(to *archive.Record, asHead bool) error {
 		}
 	}
 	return c.reorgTo(c.tree.Tip, asHead)
-}
-
-// pursuit outlasts the pause between two batches of payloads.
-const pursuit = 2 * time.Second
-
-// interrupts reports whether moving the tip to a block would leave a run of payloads that is still arriving.
-//
-// Executing a payload on a deep fork needs a reorg to that fork. Meanwhile consensus goes on naming its old head,
-// since it changes only once the better chain has been executed. If we obeyed each time, every payload would cost
-// a reorg there and another back, and the fork would grow faster than we could follow it.
-func (c *Chain) interrupts(to *archive.Record) bool {
-	if c.tree.Tip.Hash == c.tree.Head.Hash || c.config.Clock.Since(c.pursuedAt) >= pursuit {
-		return false
-	}
-	ancestor := c.tree.AncestorAt(to, c.pursued.Height)
-	return ancestor == nil || ancestor.Hash != c.pursued.Hash
 }
 
 // setHead names a head without moving the tip, so the node is syncing until the tip follows.

@@ -144,7 +144,7 @@ func (e *Engine) FinalPayloads(ctx context.Context, payloads []*ledger.Block) ([
 	if err != nil {
 		return nil, err
 	}
-	return append(slices.Repeat([]engineapi.PayloadStatus{{Verdict: engineapi.Valid}}, taken), rest...), nil
+	return append(slices.Repeat([]engineapi.PayloadStatus{{Verdict: ledger.Valid}}, taken), rest...), nil
 }
 
 func checkCount(payloads []*ledger.Block) error {
@@ -202,14 +202,14 @@ func judge(err error) (engineapi.PayloadStatus, error) {
 	var refusal *blocktree.Refusal
 	switch {
 	case err == nil:
-		return engineapi.PayloadStatus{Verdict: engineapi.Valid}, nil
+		return engineapi.PayloadStatus{Verdict: ledger.Valid}, nil
 	case errors.As(err, &refusal):
-		return engineapi.PayloadStatus{Verdict: engineapi.Invalid, LatestValid: refusal.LatestValid, Reason: err.Error()}, nil
+		return engineapi.PayloadStatus{Verdict: ledger.Invalid, LatestValid: refusal.LatestValid, Reason: err.Error()}, nil
 	case errors.Is(err, errNotStaked) || errors.Is(err, ledger.ErrWrongBody):
 		// This judges the bytes that were sent. Nothing is remembered against the hash.
-		return engineapi.PayloadStatus{Verdict: engineapi.Invalid, Reason: err.Error()}, nil
+		return engineapi.PayloadStatus{Verdict: ledger.Invalid, Reason: err.Error()}, nil
 	case errors.Is(err, blocktree.ErrUnknownParent) || errors.Is(err, blocktree.ErrNoHistory) || errors.Is(err, readiness.ErrSyncing):
-		return engineapi.PayloadStatus{Verdict: engineapi.Syncing, Reason: err.Error()}, nil
+		return engineapi.PayloadStatus{Verdict: ledger.Syncing, Reason: err.Error()}, nil
 	}
 	return engineapi.PayloadStatus{}, err
 }
@@ -219,6 +219,7 @@ func (e *Engine) ForkChoiceUpdated(ctx context.Context, choice engineapi.ForkCho
 	verdict, err := judge(e.chain.Choose(ctx, chain.Choice{
 		Head: choice.Head, Finality: (*blocktree.Finality)(choice.Finality), LeaseUntilMs: choice.LeaseUntilMs, Halt: choice.Halt,
 		EmptySlot: choice.EmptySlot, ClockBehind: choice.ClockBehind, Certified: blocktree.Certified(choice.Certified),
+Wanted: choice.Wanted,
 	}))
 	if err != nil {
 		return engineapi.ForkChoiceStatus{}, err

@@ -56,7 +56,7 @@ func (s *scene) terminal(transfers ...ledger.Transfer) *ledger.Block {
 	return block
 }
 
-func (s *scene) newPayload(payload *ledger.Block, want engineapi.Verdict) engineapi.PayloadStatus {
+func (s *scene) newPayload(payload *ledger.Block, want ledger.Verdict) engineapi.PayloadStatus {
 	s.Helper()
 	status, err := engineapi.NewPayload(s.Context(), s.engine, payload)
 	if err != nil || status.Verdict != want {
@@ -65,7 +65,7 @@ func (s *scene) newPayload(payload *ledger.Block, want engineapi.Verdict) engine
 	return status
 }
 
-func (s *scene) forkChoice(head *ledger.Block, want engineapi.Verdict) engineapi.ForkChoiceStatus {
+func (s *scene) forkChoice(head *ledger.Block, want ledger.Verdict) engineapi.ForkChoiceStatus {
 	s.Helper()
 	status, err := s.engine.ForkChoiceUpdated(s.Context(), engineapi.ForkChoice{Head: head.Header.Hash(), LeaseUntilMs: s.net.NowMs.Add(chaintest.SlotMs) + 2*chaintest.SlotMs})
 	if err != nil || status.Verdict != want {
@@ -80,8 +80,8 @@ func (s *scene) getPayload(parent *ledger.Block) (*ledger.Block, error) {
 
 func (s *scene) adopt(payload *ledger.Block) {
 	s.Helper()
-	s.newPayload(payload, engineapi.Valid)
-	s.forkChoice(payload, engineapi.Valid)
+	s.newPayload(payload, ledger.Valid)
+	s.forkChoice(payload, ledger.Valid)
 	s.node.WantHead(payload)
 }
 
@@ -192,10 +192,10 @@ func TestCase07ATransitionAtAnotherThresholdIsInvalidAndNeverFollowed(t *testing
 				}
 			}
 			for _, payload := range other.Extend(ledger.KindStaked, chaintest.Last(mined), 2) {
-				if status := s.newPayload(payload, engineapi.Invalid); !status.LatestValid.IsZero() && status.LatestValid != mined[terminalHeight].Header.Hash() {
+				if status := s.newPayload(payload, ledger.Invalid); !status.LatestValid.IsZero() && status.LatestValid != mined[terminalHeight].Header.Hash() {
 					t.Errorf("latest valid is %s", status.LatestValid)
 				}
-				s.forkChoice(payload, engineapi.Invalid)
+				s.forkChoice(payload, ledger.Invalid)
 			}
 			s.node.WantHead(mined[min(height, terminalHeight)])
 		})
@@ -224,7 +224,7 @@ func TestCase08ABadTerminalBlockIsNotFollowedAndAPayloadOnItIsInvalid(t *testing
 				s := newScene(t)
 				bad := spoil(s, s.peer.Mine(chaintest.Last(s.trunk)))
 				if payloadFirst {
-					s.newPayload(bareChild(bad), engineapi.Syncing)
+					s.newPayload(bareChild(bad), ledger.Syncing)
 					if wanted := s.node.Wanted().Blocks; !slices.Contains(wanted, bad.Header.Hash()) {
 						t.Fatalf("the engine wants %v, not the terminal block", wanted)
 					}
@@ -232,7 +232,7 @@ func TestCase08ABadTerminalBlockIsNotFollowedAndAPayloadOnItIsInvalid(t *testing
 				if err := s.node.Import(bad); !errors.Is(err, blocktree.ErrInvalid) {
 					t.Fatalf("import: %v", err)
 				}
-				if status := s.newPayload(bareChild(bad), engineapi.Invalid); !status.LatestValid.IsZero() {
+				if status := s.newPayload(bareChild(bad), ledger.Invalid); !status.LatestValid.IsZero() {
 					t.Errorf("latest valid is %s, want none", status.LatestValid)
 				}
 				s.node.WantHead(chaintest.Last(s.trunk))
@@ -244,8 +244,8 @@ func TestCase08ABadTerminalBlockIsNotFollowedAndAPayloadOnItIsInvalid(t *testing
 		s := newScene(t)
 		terminal := s.terminal()
 		early := chaintest.Altered(s.peer.Propose(terminal), func(b *ledger.Block) { b.Header.TimeMs = terminal.Header.TimeMs })
-		s.newPayload(early, engineapi.Invalid)
-		s.forkChoice(early, engineapi.Invalid)
+		s.newPayload(early, ledger.Invalid)
+		s.forkChoice(early, ledger.Invalid)
 	})
 }
 
@@ -254,8 +254,8 @@ func TestCase09ABlockBelowTheThresholdIsRefusedBeforeAndAfterTheSwitch(t *testin
 	below := chaintest.Last(s.trunk)
 	refuses := func(head *ledger.Block) {
 		t.Helper()
-		s.forkChoice(below, engineapi.Invalid)
-		s.newPayload(bareChild(below), engineapi.Invalid)
+		s.forkChoice(below, ledger.Invalid)
+		s.newPayload(bareChild(below), ledger.Invalid)
 		if _, err := s.getPayload(below); !errors.Is(err, engineapi.ErrRefused) {
 			t.Fatalf("build: %v", err)
 		}
@@ -314,19 +314,19 @@ func TestCase10APayloadWithOneFieldCorruptedIsInvalidWithItsLatestValidAncestor(
 	for name, corrupt := range corruptions(s, replayed) {
 		bad := chaintest.Altered(good, corrupt)
 		child := bareChild(bad)
-		s.newPayload(child, engineapi.Syncing)
+		s.newPayload(child, ledger.Syncing)
 		for _, status := range []engineapi.PayloadStatus{
-			s.newPayload(bad, engineapi.Invalid), s.newPayload(child, engineapi.Invalid), s.newPayload(bareChild(child), engineapi.Invalid),
-			s.forkChoice(child, engineapi.Invalid).PayloadStatus,
+			s.newPayload(bad, ledger.Invalid), s.newPayload(child, ledger.Invalid), s.newPayload(bareChild(child), ledger.Invalid),
+			s.forkChoice(child, ledger.Invalid).PayloadStatus,
 		} {
 			if status.LatestValid != parent.Header.Hash() {
 				t.Errorf("%s: latest valid is %s, want the parent (%s)", name, status.LatestValid, status.Reason)
 			}
 		}
 	}
-	s.newPayload(chaintest.Altered(good, func(b *ledger.Block) { b.Header.Parent[0]++ }), engineapi.Syncing)
-	s.newPayload(chaintest.Altered(good, func(b *ledger.Block) { b.Header.Kind = 7 }), engineapi.Invalid)
-	s.newPayload(chaintest.Altered(good, func(b *ledger.Block) { b.Header.BodyHash[0]++ }), engineapi.Invalid)
+	s.newPayload(chaintest.Altered(good, func(b *ledger.Block) { b.Header.Parent[0]++ }), ledger.Syncing)
+	s.newPayload(chaintest.Altered(good, func(b *ledger.Block) { b.Header.Kind = 7 }), ledger.Invalid)
+	s.newPayload(chaintest.Altered(good, func(b *ledger.Block) { b.Header.BodyHash[0]++ }), ledger.Invalid)
 	s.node.WantHead(parent)
 	s.adopt(good)
 }
@@ -335,9 +335,9 @@ func TestAWrongBodyNeitherPoisonsNorBorrowsTheVerdictOnItsHash(t *testing.T) {
 	s := newScene(t)
 	good := s.peer.Propose(s.terminal(), s.net.Pay(0, s.net.Address(1), 9))
 	forged := chaintest.Altered(good, func(b *ledger.Block) { b.Body.Transfers[0].Amount++ })
-	s.newPayload(forged, engineapi.Invalid)
-	s.newPayload(good, engineapi.Valid)
-	s.newPayload(forged, engineapi.Invalid)
+	s.newPayload(forged, ledger.Invalid)
+	s.newPayload(good, ledger.Valid)
+	s.newPayload(forged, ledger.Invalid)
 	s.adopt(good)
 }
 
@@ -345,19 +345,19 @@ func TestCase11ANewPayloadAloneDoesNotMoveTheHead(t *testing.T) {
 	s := newScene(t)
 	terminal := s.terminal()
 	payloads := s.peer.Extend(ledger.KindStaked, terminal, engineapi.PayloadsMax)
-	s.newPayload(payloads[0], engineapi.Valid)
+	s.newPayload(payloads[0], ledger.Valid)
 	s.node.WantHead(terminal)
 
 	// So many that the disk has to follow them. The head still does not, and nothing is served as head.
 	statuses, err := s.engine.NewPayloads(s.Context(), payloads)
-	if err != nil || slices.ContainsFunc(statuses, func(s engineapi.PayloadStatus) bool { return s.Verdict != engineapi.Valid }) {
+	if err != nil || slices.ContainsFunc(statuses, func(s engineapi.PayloadStatus) bool { return s.Verdict != ledger.Valid }) {
 		t.Fatalf("%+v, %v", statuses, err)
 	}
 	if status := s.node.Status(); status.Head != terminal.Header || status.Syncing.IsZero() {
 		t.Fatalf("head is %s, syncing %q", status.Head.Ref(), status.Syncing)
 	}
 	for _, head := range []*ledger.Block{chaintest.Last(payloads), payloads[3], terminal} {
-		s.forkChoice(head, engineapi.Valid)
+		s.forkChoice(head, ledger.Valid)
 		s.node.WantHead(head)
 	}
 }

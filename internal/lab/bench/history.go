@@ -200,7 +200,7 @@ func (s scribe) propose(transfers []ledger.Transfer) error {
 	}
 	parent := s.tip
 	s.step(core.BlockReceived{Block: verified, Source: core.Fetched})
-	s.step(core.Executed{Block: block.Header.Hash(), Verdict: core.Valid, Terminal: &parent})
+	s.step(core.Executed{Block: block.Header.Hash(), Verdict: ledger.Valid, Terminal: &parent})
 	s.tip, s.sample = payload.Header, transfers[0]
 	return nil
 }

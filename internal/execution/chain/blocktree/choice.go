@@ -35,6 +35,28 @@ func (t *Tree) HeadWithoutPayload() *archive.Record {
 	return t.Head
 }
 
+// LeavesWanted reports whether moving the tip to a block would undo progress along the Wanted chain.
+//
+// Executing a payload on a deep fork needs a reorg to that fork. Meanwhile consensus goes on naming its old head,
+// since it changes only once the better chain has been executed. If we obeyed each time, every payload would cost
+// a reorg there and another back, and the fork would grow faster than we could follow it.
+func (t *Tree) LeavesWanted(to *archive.Record) bool {
+	if t.Tip.Hash == t.Head.Hash || t.Wanted.IsZero() {
+		return false
+	}
+	reached := t.Record(t.Wanted)
+	switch {
+	case reached == nil:
+		return false
+	case t.IsCanonical(reached):
+		reached = t.Tip
+	case reached.Header.Parent != t.Tip.Hash:
+		return false // The tip is away for some other reason.
+	}
+	ancestor := t.AncestorAt(to, reached.Header.Height)
+	return ancestor == nil || ancestor.Hash != reached.Hash
+}
+
 // Contends reports whether a block's claim of work is enough for it to be taken from a peer, with
 // its ancestors. On an old fork false timestamps bring the difficulty down to nothing, and the
 // disk could be filled for free; this near the head they have no room. A fork that is passed over

@@ -36,6 +36,8 @@ type Tree struct {
 	Final *archive.Record
 	// Target, if set, is final and not yet connected to the stored blocks.
 	Target *Finality
+	// Wanted, unless zero, is the first of the payloads that the consensus layer is sending towards a better head.
+	Wanted wire.Hash
 }
 
 // Finality is a finalized payload, with a proof that the chain keeps unread.

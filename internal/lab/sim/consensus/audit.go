@@ -159,7 +159,7 @@ func (a *audit) unslashable(n *node, s beacon.Statement) {
 }
 
 func (a *audit) executed(n *node, verb string, payload wire.Hash) {
-	if !payload.IsZero() && (n.engine.verdicts[payload] != core.Valid || !a.w.ledger.sound(payload)) {
+	if !payload.IsZero() && (n.engine.verdicts[payload] != ledger.Valid || !a.w.ledger.sound(payload)) {
 		a.fail("validated", "%s %s payload %s, which it has not validated or is invalid", n.name, verb, payload.Short())
 	}
 }

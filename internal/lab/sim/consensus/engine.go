@@ -20,11 +20,11 @@ type engine struct {
 	failing bool
 
 	work     []*ledger.Header
-	verdicts map[wire.Hash]core.Verdict // Valid or Invalid.
+	verdicts map[wire.Hash]ledger.Verdict // Valid or Invalid.
 }
 
 func newEngine(n *node) engine {
-	return engine{n: n, rule: n.rule, lax: n.engine.lax, verdicts: make(map[wire.Hash]core.Verdict)}
+	return engine{n: n, rule: n.rule, lax: n.engine.lax, verdicts: make(map[wire.Hash]ledger.Verdict)}
 }
 
 func (e *engine) request(a core.Execute) {
@@ -33,7 +33,7 @@ func (e *engine) request(a core.Execute) {
 		if !e.failing {
 			answer.Verdict = e.execute(a.Payload)
 		}
-		if l := &e.n.w.ledger; a.Transition && answer.Verdict == core.Valid {
+		if l := &e.n.w.ledger; a.Transition && answer.Verdict == ledger.Valid {
 			answer.Terminal = l.headers[l.headers[a.Payload].Parent]
 		}
 		if e.n.step(answer).Refused != nil {
@@ -43,27 +43,27 @@ func (e *engine) request(a core.Execute) {
 }
 
 // execute judges a payload, after those of its ancestors that the engine has missed.
-func (e *engine) execute(hash wire.Hash) core.Verdict {
+func (e *engine) execute(hash wire.Hash) ledger.Verdict {
 	if verdict, judged := e.verdicts[hash]; judged {
 		return verdict
 	}
 	l := &e.n.w.ledger
 	header := l.headers[hash]
-	verdict := core.Valid
+	verdict := ledger.Valid
 	switch parent := l.headers[header.Parent]; {
 	case parent != nil && parent.Kind == ledger.KindStaked:
 		verdict = e.execute(header.Parent)
 	case !slices.Contains(e.work, parent):
 		e.n.w.counts["payloads left pending"]++
 		e.seek(parent)
-		return core.Syncing
+		return ledger.Syncing
 	case !e.lax && e.rule.CheckTransition(parent, header.TimeMs) != nil:
-		verdict = core.Invalid
+		verdict = ledger.Invalid
 	}
-	if verdict == core.Valid && l.corrupt[hash] {
-		verdict = core.Invalid
+	if verdict == ledger.Valid && l.corrupt[hash] {
+		verdict = ledger.Invalid
 	}
-	if verdict != core.Syncing {
+	if verdict != ledger.Syncing {
 		e.verdicts[hash] = verdict
 	}
 	return verdict

@@ -48,7 +48,7 @@ func plantedBugs() []plantedBug {
 			"!c.head.validated || slices.Contains(v.notarized, opener) ||", "!c.head.validated || len(v.notarized) > 0 ||", []string{"live"},
 		},
 		{"finalizing past the boundary", core + "certificates.go", "c.finalize(boundary, proof)", "c.finalize(n, proof)\nboundary = n", []string{"final"}},
-		{"reading an engine's error as valid", core + "head.go", "case e.Verdict == Valid:", "case e.Verdict <= Valid:", []string{"validated"}},
+		{"reading an engine's error as valid", core + "head.go", "case e.Verdict == ledger.Valid:", "case e.Verdict == ledger.Valid, e.Verdict == ledger.NoVerdict:", []string{"validated"}},
 		{
 			"taking the engine's word for a terminal block", core + "head.go",
 			"c.config.Clock.TurnStartMs(n.header.Turn())); err != nil {", "c.config.Clock.TurnStartMs(n.header.Turn())); err != nil && false {", []string{"validated"},

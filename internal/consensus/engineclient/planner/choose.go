@@ -1,0 +1,202 @@
+package planner
+
+import (
+	"cmp"
+
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// erasAtOnce proofs follow one fork choice. The rest follow later ones.
+const erasAtOnce = 16
+
+type (
+	// Choice is the event that says where the consensus layer stands. Finality is read from the store.
+	Choice struct {
+		Head wire.Hash // A beacon block.
+		// FinalizedHeight is a beacon height whose finalization is synced to disk.
+		FinalizedHeight uint64
+		LeaseUntilMs    uint64
+		EmptySlot       uint64 // See [engineapi.ForkChoice].
+		ClockBehind     bool   // Likewise.
+		Halt            string
+		Certified wire.Hash // A beacon block. See [engineapi.ForkChoice].
+	}
+
+	// Choose is to send a fork choice. It ends with [Chosen].
+	Choose struct{ engineapi.ForkChoice }
+	// Chosen is the engine's answer.
+	Chosen struct {
+		Status engineapi.ForkChoiceStatus
+		Err    error
+	}
+
+	// AddEras is to send era proofs, in order. It ends with [ErasAdded].
+	AddEras struct{ Proofs []*beacon.EraProof }
+	// ErasAdded ends an [AddEras].
+	ErasAdded struct{ Err error }
+)
+
+type choosing struct {
+	choice Choice
+	// sent is the last fork choice that the engine answered, and sending the one whose calls are under way.
+	sent    engineapi.ForkChoice
+	sending *sending
+	// Nothing is sent before chooseAtMs. At refreshAtMs, which is zero until the first answer, even a repeat is.
+	chooseAtMs, refreshAtMs uint64
+	// insist asks for the real head to be named at once, to learn where the engine is.
+	insist bool
+	// finality is the newest that was due at finalizedHeight. It is repeated in every choice.
+	finality        *engineapi.Finality
+	finalizedHeight uint64
+	erasSent        beacon.Era // The era after the last whose proof was sent.
+	// wanted is for [engineapi.ForkChoice], and lastOffered is the beacon block that its chain has reached.
+	wanted, lastOffered wire.Hash
+}
+
+type sending struct {
+	engineapi.ForkChoice
+	head     wire.Hash // The beacon block whose payload is Head, unless that is only the one sent before.
+	insisted bool
+	erasEnd  beacon.Era
+}
+
+func (e Choice) applyTo(p *Planner) {
+	if p.choice = e; !p.verdicts.Contains(e.Head) {
+		p.aim(e.Head)
+	}
+}
+
+// want notes that the engine is about to be sent a path. One block on the engine's head, which is nearly
+// every path, cannot take the engine away from that head, and so needs no word.
+func (p *Planner) want(path []step) {
+	switch first := path[0]; {
+	case !p.wanted.IsZero() && first.Header.Parent == p.lastOffered: // It is more of the same chain.
+	case len(path) == 1 && first.Payload().Parent == p.sent.Head:
+		p.wanted = wire.Hash{}
+	default:
+		p.wanted = first.Header.Payload
+	}
+}
+
+// choose sends the fork choice if it is news, or if a refresh is due.
+func (p *Planner) choose() {
+	if !p.busy() && p.job == nil {
+		p.wanted = wire.Hash{}
+	}
+	if p.sending != nil || p.nowMs < p.chooseAtMs {
+		return
+	}
+	next := p.compose()
+	if p.insist && next == nil { // There is no head to name, so the engine cannot be asked.
+		p.insist = false
+		p.located()
+		p.execute()
+	}
+	if next != nil && (p.insist || next.ForkChoice != p.sent || p.nowMs >= p.refreshAtMs) {
+		p.sending, next.insisted, p.insist = next, p.insist, false
+		p.do(Choose{next.ForkChoice})
+	}
+}
+
+// compose turns the consensus layer's choice into the engine's terms. It returns nil if nothing may be said yet.
+//
+// While payloads are on their way to the engine it is told of no head or finality beyond them: it
+// would take itself to be syncing, and ask its own peers for blocks that are about to arrive.
+func (p *Planner) compose() *sending {
+	choice, busy, first := p.choice, p.busy(), p.refreshAtMs == 0
+	next := &sending{ForkChoice: engineapi.ForkChoice{
+		Head: p.sent.Head, Wanted: p.wanted, EmptySlot: choice.EmptySlot, ClockBehind: choice.ClockBehind, Halt: choice.Halt,
+	}}
+	if p.engine.finalized == 0 && !choice.Certified.IsZero() {
+		if link := p.store.Link(choice.Certified); link != nil && link.Payload() != nil {
+			next.Certified = engineapi.Certified{Parent: link.Payload().Parent, TotalWork: link.Payload().TotalWork}
+		}
+	}
+	switch {
+	case choice.Head.IsZero():
+		return nil
+	case choice.Halt != "" || !p.agreed && p.disagrees() && !first:
+		return next // It ends the lease, and moves nothing.
+	case !p.agreed || first && busy && !p.insist:
+		return nil
+	}
+
+	next.LeaseUntilMs = choice.LeaseUntilMs
+	switch link := p.store.Link(choice.Head); {
+	case link == nil:
+		next.Head = wire.Hash{}
+	case link.Payload() != nil && busy && !p.insist && !p.verdicts.Contains(choice.Head):
+		next.LeaseUntilMs = min(p.sent.LeaseUntilMs, choice.LeaseUntilMs)
+	default:
+		next.Head, next.head = link.Header.Payload, choice.Head
+	}
+	if busy {
+		choice.FinalizedHeight = min(choice.FinalizedHeight, p.engine.executed)
+	}
+	if choice.FinalizedHeight > p.finalizedHeight {
+		p.finalizedHeight, p.finality = choice.FinalizedHeight, cmp.Or(p.finalityUpTo(choice.FinalizedHeight), p.finality)
+	}
+	next.Finality = p.finality
+	return next
+}
+
+func (p *Planner) finalityUpTo(height uint64) *engineapi.Finality {
+	proof := p.store.FinalityUpTo(height)
+	if proof == nil {
+		return nil
+	}
+	link := p.store.Link(proof.Final().Hash())
+	if link == nil || link.Payload() == nil {
+		return nil
+	}
+	return &engineapi.Finality{Header: *link.Payload(), Proof: wire.MustMarshal(proof)}
+}
+
+// The answer says where the engine stands. If it could not take the head, it must be sent the payloads up to that.
+func (e Chosen) applyTo(p *Planner) {
+	sent, taken := p.sending, e.Status.Verdict == ledger.Valid
+	if p.sending = nil; e.Err != nil {
+		p.fail(e.Err)
+		if p.chooseAtMs = p.nowMs + retryMs; sent.insisted {
+			p.job = nil
+		}
+		return
+	}
+	if known, _ := p.verdicts.Peek(sent.head); known.Verdict == ledger.Valid && !taken {
+		p.loseTrack()
+	}
+	p.sent, p.refreshAtMs = sent.ForkChoice, p.nowMs+refreshMs
+	p.engine.head, p.engine.finalized = e.Status.Head.Hash, e.Status.Finalized.Height
+	if !taken && !sent.head.IsZero() && !p.verdicts.Contains(sent.head) {
+		p.aim(sent.head)
+	}
+	if sent.insisted {
+		p.located()
+	}
+
+	from := beacon.Era(e.Status.Eras)
+	proofs := p.store.Eras(from, 1)
+	// After a trusted checkpoint this store lacks the early eras, so the engine's gap never closes.
+	if len(proofs) > 0 && proofs[0].Closing.Era() != from && e.Status.Finalized.Height > 0 {
+		from = max(from, p.erasSent)
+	}
+	if len(proofs) > 0 {
+		proofs = p.store.Eras(from, erasAtOnce)
+	}
+	if len(proofs) > 0 {
+		p.sending, sent.erasEnd = sent, proofs[len(proofs)-1].Next.Era
+		p.do(AddEras{Proofs: proofs})
+	}
+}
+
+func (e ErasAdded) applyTo(p *Planner) {
+	if e.Err != nil {
+		p.fail(e.Err)
+	} else {
+		p.erasSent = p.sending.erasEnd
+	}
+	p.sending = nil
+}
