@@ -29,6 +29,8 @@ type Config struct {
 	FS vfs.FS
 	// Format names the layout of the keys and its version, such as "engine/1".
 	Format string
+	// Migrations bring stores of earlier formats to Format when they are opened. Any other is refused.
+	Migrations []Migration
 	// Logger may be nil.
 	Logger *slog.Logger
 	// CacheBytes bounds the block cache. Zero means 16 MiB.
@@ -54,6 +56,7 @@ type DB struct {
 
 	committing sync.Mutex // Guards commits, and keeps their numbers in order.
 	commits    uint64
+	removing   sync.RWMutex // See [DB.Checkpoint].
 }
 
 // Open opens the store in config.Dir, or makes an empty one.
@@ -166,7 +169,7 @@ func (db *DB) ReadIn(snapshot pebble.Reader, key []byte) ([]byte, error) {
 func (db *DB) Logger() *slog.Logger { return db.config.Logger }
 
 // FS is the file system of the store, for files that are kept beside Pebble's.
-func (db *DB) FS() vfs.FS { return db.config.FS }
+func (db *DB) FS() vfs.FS { return heldRemovals{db.config.FS, &db.removing} }
 
 // Path is that of a file in the store's directory.
 func (db *DB) Path(name string) string { return db.config.FS.PathJoin(db.config.Dir, name) }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -25,22 +27,42 @@ func (db *DB) checkFormat() error {
 		// A new store's first log is in an old format of Pebble's, in which damage passes for a
 		// torn end. Flushing starts the next.
 		return db.Explain(errors.Join(db.Flush(), db.Set([]byte(formatKey), []byte(db.config.Format), pebble.Sync)))
-	case string(found) != db.config.Format:
-		return db.otherFormat(fmt.Sprintf("holds %q", found))
 	}
-	return nil
+	return db.migrate(string(found))
 }
 
-func (db *DB) otherFormat(evidence string) error {
-	return fmt.Errorf("%w: %s %s, and this program reads %q; run the release that wrote it, "+
-		"or delete the directory and let the node catch up", ErrFormat, db.config.Dir, evidence, db.config.Format)
+// otherFormat refuses a store whose format cannot be migrated to ours, with the remedy that fits.
+func (db *DB) otherFormat(found string) error {
+	evidence := fmt.Sprintf("holds %q", found)
+	theirName, theirs := splitFormat(found)
+	ourName, ours := splitFormat(db.config.Format)
+	switch {
+	case theirName != ourName:
+		return db.refuseFormat(evidence, "run the release that wrote it, and check that no folder has been renamed")
+	case theirs > ours:
+		return db.refuseFormat(evidence, "a newer release wrote it and stores never migrate back, "+
+			"so run that release, or restore a backup from before it")
+	default:
+		return db.refuseFormat(evidence, "it is too old for this release to migrate, so run an earlier release on it first")
+	}
+}
+
+func splitFormat(format string) (name string, version int) {
+	name, number, _ := strings.Cut(format, "/")
+	version, _ = strconv.Atoi(number)
+	return name, version
+}
+
+func (db *DB) refuseFormat(evidence, remedy string) error {
+	return fmt.Errorf("%w: %s %s, and this program reads %q; %s; or delete the directory and let the node catch up",
+		ErrFormat, db.config.Dir, evidence, db.config.Format, remedy)
 }
 
 // foreign returns an error if Pebble refused the store because another release wrote it. That matters:
 // the remedy for corruption is to delete a store which the right release could still use.
 func (db *DB) foreign(refusal error) error {
 	if version := otherPebble.FindString(refusal.Error()); version != "" {
-		return db.otherFormat("was " + version + " of Pebble")
+		return db.refuseFormat("was "+version+" of Pebble", "run the release that wrote it")
 	}
 	merger := otherMerger.FindStringSubmatch(refusal.Error())
 	if merger == nil {
@@ -56,7 +78,7 @@ func (db *DB) foreign(refusal error) error {
 	}
 	found, err := peek.Read([]byte(formatKey))
 	if errors.Join(err, peek.Close()) == nil && found != nil && string(found) != db.config.Format {
-		return db.otherFormat(fmt.Sprintf("holds %q", found))
+		return db.otherFormat(string(found))
 	}
 	return nil
 }

@@ -1,0 +1,57 @@
+package disk
+
+import (
+	"errors"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Checkpoint makes a copy of the open store, as it was at one moment, and returns the copy's directory.
+// Tables are shared by hard links, so it is quick, but it keeps their space until remove is called or
+// the store is next opened. Only one checkpoint may exist at a time.
+//
+// Pebble copies its own files, and among their rows is the list of the files of rows. Those are added
+// afterwards, and none may be removed in between, so every file that the copy lists is there. So are
+// some that it does not list, which its first start clears away as it would after a crash.
+func (db *DB) Checkpoint() (dir string, remove func() error, err error) {
+	fs := db.config.FS
+	dir = fs.PathJoin(db.config.Dir, stagingDir, "checkpoint")
+	remove = func() error { return db.Explain(fs.RemoveAll(dir)) }
+	if err := db.checkpoint(dir); err != nil {
+		return "", nil, errors.Join(db.Explain(err), remove())
+	}
+	return dir, remove, nil
+}
+
+func (db *DB) checkpoint(dir string) error {
+	fs := db.config.FS
+	db.removing.Lock()
+	defer db.removing.Unlock()
+	if err := db.DB.Checkpoint(dir, pebble.WithFlushedWAL()); err != nil {
+		return err
+	}
+	names, err := fs.List(db.config.Dir)
+	for _, name := range names {
+		if err == nil && strings.HasSuffix(name, RowsSuffix) {
+			err = vfs.LinkOrCopy(fs, db.Path(name), fs.PathJoin(dir, name))
+		}
+	}
+	return err
+}
+
+// heldRemovals makes the removal of a file wait for a checkpoint that is being made.
+type heldRemovals struct {
+	vfs.FS
+	removing *sync.RWMutex
+}
+
+func (h heldRemovals) Remove(name string) error {
+	h.removing.RLock()
+	defer h.removing.RUnlock()
+	return h.FS.Remove(name)
+}
+
+func (h heldRemovals) Unwrap() vfs.FS { return h.FS }
