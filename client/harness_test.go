@@ -25,6 +25,7 @@ type vectors struct {
 	Node    map[string]json.RawMessage
 	False   map[string]string `json:"false_changes"`
 	Valid   []rest.Receipt
+	Retired *rest.Receipt `json:"retired_forgery"`
 }
 
 func readVectors(t *testing.T) (v vectors) {

@@ -18,12 +18,28 @@ import (
 
 // Receipt returns the first receipt for id that the verifier accepts, so no node need be trusted.
 // Look at its Outcome: a receipt can also prove that a transfer was declined.
+//
+// Most nodes keep a week of history. An older receipt is found if one of the nodes is an archive.
 func (c *Client) Receipt(ctx context.Context, id wire.Hash, verifier *receipt.Verifier) (proved *receipt.Proved, err error) {
 	err = c.AnyNode(ctx, func(node Node) (err error) {
 		proved, err = verifier.ProveID(ctx, node, id, nil)
 		return err
 	})
 	return proved, err
+}
+
+// Verify checks a receipt that was kept. If its signers have been replaced, it returns the receipt renewed
+// by the first node that can do so. A false receipt is [receipt.ErrInvalid]; any other error is no verdict.
+func (c *Client) Verify(ctx context.Context, kept *rest.Receipt) (*receipt.Proved, error) {
+	if c.verifier == nil {
+		return nil, errors.New("give the client the network file, so that it can check a receipt")
+	}
+	if proved, err := c.verifier.Verify(ctx, nil, kept); !errors.Is(err, receipt.ErrOtherEra) {
+		return proved, err
+	}
+	return first(ctx, c, func(ctx context.Context, node Node) (*receipt.Proved, error) {
+		return c.verifier.Verify(ctx, node, kept)
+	})
 }
 
 // Receipt fetches the proof of a transfer's final outcome, unchecked. The transfer may be nil, but

@@ -2,7 +2,7 @@ import { decodeAddress } from "./address.js";
 import type { Account, FeedEntry, Receipt, Status, Transfer } from "./api.js";
 import { settleAll, type SettleAllOptions } from "./batch.js";
 import { fromDecimal, fromHex } from "./bytes.js";
-import { ensure, NoValidatorsError } from "./errors.js";
+import { ensure, InvalidReceiptError, NoValidatorsError, OtherEraError, UnavailableError } from "./errors.js";
 import { follow, type FollowOptions } from "./feed.js";
 import { Nodes } from "./nodes.js";
 import { chainIdOf, type NetworkFile } from "./receipt/network.js";
@@ -134,11 +134,34 @@ export class Client {
     yield* follow(this.#nodes, this.verifier, [accounts].flat(), options);
   }
 
-  /** Returns the first receipt for a transfer that is true. Look at its `outcome`, which may be `declined`. */
+  /**
+   * Returns the first receipt for a transfer that is true. Look at its `outcome`, which may be `declined`.
+   * Most nodes keep a week of history. An older receipt is found if one of the nodes is an archive.
+   */
   async receipt(id: string, verifier = this.verifier, signal?: AbortSignal): Promise<Receipt> {
     fromHex("a transfer's id", id, 32);
     ensure(verifier, "give the client the network file, so that it can check a receipt");
     return this.#nodes.any((node, signal) => verifier.proveId(node, id, { signal }), signal);
+  }
+
+  /**
+   * Checks a receipt that was kept. If its signers have been replaced, it returns the receipt renewed by the
+   * first node that can do so. A false receipt is an `InvalidReceiptError`; any other error is no verdict.
+   */
+  async verify(kept: Receipt, signal?: AbortSignal): Promise<Receipt> {
+    const { verifier } = this;
+    ensure(verifier, "give the client the network file, so that it can check a receipt");
+    try {
+      return await verifier.verify(undefined, kept, signal);
+    } catch (error) {
+      if (!(error instanceof OtherEraError)) throw error;
+    }
+    try {
+      return await this.#nodes.any((node, signal) => verifier.verify(node, kept, signal), signal);
+    } catch (error) {
+      const causes: unknown[] = error instanceof UnavailableError ? error.errors : [];
+      throw causes.find((cause) => cause instanceof InvalidReceiptError) ?? error;
+    }
   }
 
   /** Follows the validators until the signal aborts, so that a client which is long idle can still prove payments. */

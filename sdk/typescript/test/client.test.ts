@@ -320,3 +320,20 @@ test("a follower that waits for the handoff keeps its checkpoint fresh", async (
   await client.follow(signer.address, { signal: stop.signal, onStall: () => stop.abort() }).next();
   assert.match(saved, /"slot":[1-9]/);
 });
+
+test("an archive among the nodes gives an old receipt, and renews one that was kept", async () => {
+  const pruned: Script = {
+    answer: ({ pathname }) => refuse(pathname.endsWith("/receipt") ? "unknown_transfer" : "history_unavailable")(),
+  };
+  const archive: Script = {
+    answer: ({ pathname, search }) =>
+      Response.json(pathname.endsWith("/receipt") ? applied : receipts.node[pathname + search]),
+  };
+  const later = { now: () => receipts.now_ms, checkpoint: { load: () => receipts.checkpoint, save: () => {} } };
+  const client = (scripts: Record<string, Script>) => connect(scripts, later).client;
+  const { era } = receipts.valid.at(-1)!;
+  assert.equal((await client({ pruned, other: pruned, archive }).receipt(applied.id)).era, era);
+  assert.equal((await client({ pruned, other: pruned, archive }).verify(applied)).era, era);
+  await assert.rejects(client({ pruned }).verify(applied), sdk.UnavailableError);
+  await assert.rejects(client({ pruned, archive }).verify(receipts.retired_forgery), sdk.InvalidReceiptError);
+});
