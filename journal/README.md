@@ -93,3 +93,4 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [peak-with-turns](peak-with-turns.md): lateness that added up, executing ahead, and a cut at the peak that took 90 s to heal.
 - [suspension](suspension.md): absent stake stops counting, without a way to steer the draw.
 - [losing-a-third](losing-a-third.md): a restart that was designed and not built.
+- [history-with-a-budget](history-with-a-budget.md): a week of history by default, archives that rebuild, and backups without keys.

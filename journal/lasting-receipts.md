@@ -42,5 +42,5 @@ start from a checkpoint that Go wrote still reads them all.
 **Without cgo** the client uses gnark-crypto, and only to verify. Its newest version needs a newer Go than ours. CIRCL was not tried.
 
 **Left open.** A node that began from a snapshot cannot renew a receipt from before it, since it never had
-those blocks' hashes. Fetching them all would be 500 MB for each year. And if nothing is finalized for
+those blocks' hashes. Fetching them all would be 500 MB for each year. (It now [borrows the path](history-with-a-budget.md) from a peer.) And if nothing is finalized for
 two thirds of the withdrawal delay, every checkpoint goes stale, and none can be taken until finality returns.

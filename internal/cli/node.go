@@ -64,7 +64,7 @@ func consensusCommand() *cobra.Command {
 
 func nodeCommand() *cobra.Command {
 	node := homeCommand("node", "Run both parts as processes, and restart one that dies", superviseParts)
-	node.AddCommand(nodeInitCommand(), nodeAddressCommand())
+	node.AddCommand(nodeInitCommand(), nodeAddressCommand(), nodeBackupCommand(), nodeRestoreCommand())
 	return node
 }
 

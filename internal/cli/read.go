@@ -66,8 +66,9 @@ func statusCommand() *cobra.Command {
 			Sync        rest.SyncProgress `json:"sync"`
 			Consensus   *rest.Consensus   `json:"consensus"`
 			NetworkFile rest.NetworkFile  `json:"network_file"`
+			Storage     *rest.Storage     `json:"storage,omitempty"`
 			Warning     string            `json:"warning,omitempty"`
-		}{status, detail.Sync, detail.Consensus, detail.NetworkFile, detail.Warning}
+		}{status, detail.Sync, detail.Consensus, detail.NetworkFile, detail.Storage, detail.Warning}
 		if err := show(cmd, answer, "%s", describeStatus(status, detail)); err != nil {
 			return err
 		}
@@ -110,6 +111,12 @@ func describeStatus(status rest.Status, detail rest.Handoff) string {
 		line("work", "%s of %s", detail.Work.TotalWork, status.Threshold)
 	}
 	line("peers", "%d, of which %d on the old rules", detail.Peers.Total, detail.Peers.OldRules)
+	if s := detail.Storage; s != nil {
+		line("disk", "%s", s)
+		if s.Archive && detail.Sync.OldestHeight > 0 {
+			line("archive", "still lacks the blocks below height %d", detail.Sync.OldestHeight)
+		}
+	}
 
 	switch c := detail.Consensus; {
 	case status.Rules == rest.RulesLegacy:

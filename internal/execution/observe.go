@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/catchup"
+	"github.com/larchmont-pay/larchmont/internal/execution/history"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/process"
@@ -32,6 +33,7 @@ func (n *node) describe(report *rest.Handoff) {
 	if usage, err := n.FS.GetDiskUsage(n.Home.DataDir(home.EnginePart)); err == nil {
 		report.Disk = &rest.Disk{FreeBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes}
 	}
+	report.Storage = new(history.Forecast(n.chain.Footprint()))
 	report.Refusal, report.Warning = n.refusal.Load(), n.planWarning()
 	report.NetworkFile = n.revisions.Report("DIR") // The report is public, and the home's path is not.
 	census := n.peers.Census()
@@ -145,6 +147,8 @@ func (s standing) Collect(out chan<- prometheus.Metric) {
 	if now.Disk != nil {
 		gauge("disk_free_bytes", "Free space where the engine's store is.", float64(now.Disk.FreeBytes))
 	}
+	gauge("history_bytes", "The disk that the blocks held take, with their indexes.", float64(now.Storage.HistoryBytes))
+	gauge("history_from_height", "The oldest block held. On an archive it falls to 0.", float64(status.HistoryFrom))
 	gauge("consensus_up", "1 if the consensus process has reported lately.", flag(now.Consensus != nil && now.Consensus.Up))
 	if c := now.Consensus; c != nil {
 		collectKeyFaults(out, c.KeyFaults)

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larchmont-pay/larchmont/internal/backup"
 	"github.com/larchmont-pay/larchmont/internal/compactblock"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/catchup"
@@ -23,6 +24,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/dashboard"
 	"github.com/larchmont-pay/larchmont/internal/execution/engine"
 	"github.com/larchmont-pay/larchmont/internal/execution/filegossip"
+	"github.com/larchmont-pay/larchmont/internal/execution/history"
 	"github.com/larchmont-pay/larchmont/internal/execution/httpapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
 	"github.com/larchmont-pay/larchmont/internal/execution/miner"
@@ -62,6 +64,8 @@ type node struct {
 	peers      *peers.Set
 	syncer     *catchup.Syncer
 	api        *httpapi.Server
+	db         *disk.DB
+	history    *history.Exchange
 }
 
 // Run is the engine process. It returns nil once ctx has ended and all is closed.
@@ -180,13 +184,13 @@ func (n *node) openChain(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	n.closers = append(n.closers, db.Close)
+	n.db, n.closers = db, append(n.closers, db.Close)
 	n.chain, err = chain.Open(ctx, chain.Config{
 		DB: db, Network: n.network, Clock: n.Clock, Logger: n.Logger, Retention: n.Settings.History.Duration,
 		Verified:     func(id wire.Hash, signature *ledger.Signature) bool { return n.pool.Verified(id, signature) },
 		OnHeadChange: func(move chain.HeadChange) { n.pool.HeadMoved(move.Dropped, move.Added) },
 
-		PeeringRenewed: true,
+		PeeringRenewed: true, RetentionBytes: uint64(n.Settings.HistoryGB) * 1e9,
 	})
 	if err != nil {
 		return err
@@ -223,11 +227,12 @@ func (n *node) assemble(context.Context) (err error) {
 	n.fileGossip = filegossip.New(n.host, n.revisions, n.Logger)
 	n.syncer = catchup.New(catchup.Config{
 		Host: n.host, Chain: n.chain, Peers: n.peers, Logger: n.Logger,
-		TrustedBlock: n.Settings.Engine.TrustedBlock, SnapshotBeyondBlocks: n.Settings.Engine.SnapshotBeyond,
+		TrustedBlock: n.Settings.Engine.TrustedBlock, SnapshotBeyondBlocks: n.snapshotBeyond(),
 	})
+	n.history = history.New(history.Config{Host: n.host, Chain: n.chain, Peers: n.peers.All, Logger: n.Logger})
 	n.api = httpapi.New(httpapi.Config{
-		Dashboard: dashboard.Handler(),
-		Chain:     n.chain.Reader, Pool: n.pool, Contact: n.engine.Contact, Describe: n.describe,
+		Dashboard: dashboard.Handler(), BorrowAncestry: n.history.BorrowAncestry,
+		Chain: n.chain.Reader, Pool: n.pool, Contact: n.engine.Contact, Describe: n.describe,
 		Limits: n.Settings.API, Clock: n.Clock, Logger: n.Logger, Metrics: n.metrics,
 	})
 	n.registerMetrics()
@@ -258,12 +263,12 @@ func (n *node) run(ctx context.Context) error {
 	for _, run := range []func(context.Context) error{n.chain.Run, n.pool.Run, n.host.Run, n.txGossip.Run, n.peers.Run, n.syncer.Run} {
 		parts.Go(func() error { return run(ctx) })
 	}
-	for _, run := range []func(context.Context){n.mine, n.watchNetwork, n.watchRevisions, n.fileGossip.Run, n.narrate} {
+	for _, run := range []func(context.Context){n.mine, n.watchNetwork, n.watchRevisions, n.fileGossip.Run, n.narrate, n.tendHistory} {
 		parts.Go(func() error { run(ctx); return nil })
 	}
 	parts.Go(func() error { return n.api.Serve(ctx, n.public, n.operator) })
 	parts.Go(func() error {
-		return localhttp.Serve(ctx, n.local, n.api.Prefer(engineapi.NewHandler(served)))
+		return localhttp.Serve(ctx, n.local, backup.Handler(n.db, n.api.Prefer(engineapi.NewHandler(served))))
 	})
 	if n.admin != nil {
 		parts.Go(func() error {

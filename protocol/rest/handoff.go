@@ -30,6 +30,7 @@ type Handoff struct {
 	Sync      SyncProgress `json:"sync"`
 	Peers     PeerCensus   `json:"peers"`
 	Disk      *Disk        `json:"disk" doc:"Null if the file system does not say."`
+	Storage   *Storage     `json:"storage,omitempty"`
 	Consensus *Consensus   `json:"consensus" doc:"Null until the consensus process has reported."`
 }
 

@@ -36,6 +36,7 @@ type Archive struct {
 	filters    idFilters
 	checked    *sync.Map              // See CheckIDs. For each segment that has been read: its check, and then true.
 	catalogued atomic.Pointer[[]byte] // See mark.
+	measured   atomic.Pointer[measure]
 }
 
 // Record is a stored header. It is shared, so nobody may change it.
@@ -61,7 +62,8 @@ type Meta struct {
 	// From is the lowest canonical height, and FromMs the time of the first block after genesis from there.
 	From, FromMs uint64
 	// SnapshotAt is the height at which the state was installed rather than executed, and
-	// BackfillTo how low From must then come before the next block can be judged.
+	// BackfillTo how low From must then come before the next block can be judged. Blocks that were pruned
+	// and then fetched again raise SnapshotAt too, since no past balances are known below it.
 	SnapshotAt, BackfillTo uint64
 	// Decided, unless zero, is the height of a canonical block that is known to be final, and whose proof is yet to
 	// come.

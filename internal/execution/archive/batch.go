@@ -74,10 +74,12 @@ func (b *Batch) AddCanonical(ancestors merkle.Accumulator, hash wire.Hash) merkl
 	b.set(numberKey(tableChain, ancestors.Size), hash[:])
 	next, completed := ancestors.Append(ledger.AncestorLeaf(hash))
 	for level, root := range completed {
-		b.set(subtreeKey(merkle.Subtree{Level: uint8(level), Index: ancestors.Size >> level}), root[:])
+		b.putSubtree(merkle.Subtree{Level: uint8(level), Index: ancestors.Size >> level}, root)
 	}
 	return next
 }
+
+func (b *Batch) putSubtree(at merkle.Subtree, root wire.Hash) { b.set(subtreeKey(at), root[:]) }
 
 // Indexed is a canonical block with the ids of its transfers, and the old balances that it changed.
 type Indexed struct {
@@ -88,9 +90,12 @@ type Indexed struct {
 
 // Index makes the contents of canonical blocks findable. Their rows are sorted together, since the
 // write buffer takes a key the faster the nearer it is to the last.
-func (b *Batch) Index(blocks ...Indexed) {
+func (b *Batch) Index(blocks ...Indexed) { b.index(blocks, b.archive.filterFor) }
+
+// index keeps up to date the filter that filterOf gives for each segment, unless that is nil.
+func (b *Batch) index(blocks []Indexed, filterOf func(segment uint64) *idFilter) {
 	b.indexAccounts(blocks)
-	b.indexIDs(blocks)
+	b.indexIDs(blocks, filterOf)
 	eachExpiryKey(blocks, func(key []byte) { b.set(key, nil) })
 	for _, indexed := range blocks {
 		b.PutRequests(RequestsIn(indexed.Block))
@@ -144,11 +149,11 @@ func (b *Batch) indexAccounts(blocks []Indexed) {
 	}
 }
 
-func (b *Batch) indexIDs(blocks []Indexed) {
+func (b *Batch) indexIDs(blocks []Indexed, filterOf func(segment uint64) *idFilter) {
 	var mentions []mention
 	filters := make([]*idFilter, len(blocks))
 	for block, indexed := range blocks {
-		filters[block] = b.archive.filterFor(indexed.Block.Header.TimeMs >> idSegmentBits)
+		filters[block] = filterOf(indexed.Block.Header.TimeMs >> idSegmentBits)
 		mentions = slices.Grow(mentions, len(indexed.IDs))
 		for i := range indexed.IDs {
 			mentions = append(mentions, mentionOf((*[32]byte)(&indexed.IDs[i]), block, i))
@@ -158,11 +163,14 @@ func (b *Batch) indexIDs(blocks []Indexed) {
 	value, catalogued := make([]byte, 0, 16), numberAt(b.archive.mark())
 	for _, m := range mentions {
 		block, filter, id := blocks[m.block].Block, filters[m.block], (*wire.Hash)(m.name)
-		filter.add(id)
+		if filter != nil {
+			filter.add(id)
+		}
+		segment := block.Header.TimeMs >> idSegmentBits
 		place := Place{Height: block.Header.Height, Index: m.index, Outcome: block.Body.Outcomes[m.index]}
-		b.set(idKey(filter.segment, *id), place.appendTo(value[:0]))
-		if filter.segment <= catalogued {
-			b.set(hintKey(filter.segment, id), nil)
+		b.set(idKey(segment, *id), place.appendTo(value[:0]))
+		if segment <= catalogued {
+			b.set(hintKey(segment, id), nil)
 		}
 	}
 }

@@ -49,6 +49,9 @@ type Config struct {
 	// Retention is how much finalized history to keep, in chain time. Zero keeps it all, and
 	// anything else is raised to [RetentionMin].
 	Retention time.Duration
+	// RetentionBytes, unless it or Retention is zero, cuts history shorter while it takes more disk than
+	// this, though never below [RetentionMin].
+	RetentionBytes uint64
 	// SnapshotEveryBlocks spaces the snapshots that peers can fetch. Zero means the default.
 	SnapshotEveryBlocks uint64
 	// StateLogBytes is how much may change before the accounts are flushed. Zero means 12 MiB.

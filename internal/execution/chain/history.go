@@ -138,15 +138,18 @@ func (c *Chain) Backfill(block *ledger.Block) error {
 	})
 }
 
-// prune drops finalized history that is older than the retention. What is not final may have to be
-// undone, so it stays, and a node in the work era keeps everything. Age counts back from the cursor
+// prune drops finalized history that is older than the retention, or beyond its budget. What is not final may
+// have to be undone, so it stays, and a node in the work era keeps everything. Age counts back from the cursor
 // of expiries, which is the finalized time unless there is a backlog of them.
 func (c *Chain) prune() {
 	if c.config.Retention == 0 || c.tree.Final == nil || c.tree.Backfilling() {
 		return
 	}
 	keep := c.archive.RecordAt(c.tree.Meta.From + pruneBlocks)
-	if keep == nil || keep.Header.TimeMs+uint64(c.config.Retention.Milliseconds()) > c.tree.Final.Header.Expiries.Cursor.AtMs {
+	olderThan := func(age time.Duration) bool {
+		return keep.Header.TimeMs+uint64(age.Milliseconds()) <= c.tree.Final.Header.Expiries.Cursor.AtMs
+	}
+	if keep == nil || !olderThan(RetentionMin) || !olderThan(c.config.Retention) && !c.overBudget() {
 		return
 	}
 	if c.Snapshots.NeedsBefore(&c.tree, &keep.Header) {
@@ -157,6 +160,33 @@ func (c *Chain) prune() {
 	meta.From, meta.FromMs, meta.BackfillTo = keep.Header.Height, keep.Header.TimeMs, keep.Header.Height
 	c.commitMeta(batch)
 	c.log.Debug("pruned history", "below", meta.From)
+}
+
+// overBudget matters because anyone who pays the fees can fill blocks, at some 200 times the ordinary load.
+func (c *Chain) overBudget() bool {
+	return c.config.RetentionBytes > 0 && c.Footprint().HistoryBytes > c.config.RetentionBytes
+}
+
+// Footprint is what a chain holds on disk, and how much it is to keep.
+type Footprint struct {
+	StateBytes, HistoryBytes uint64
+	// HistorySpan is the chain time from the oldest block held to the tip.
+	HistorySpan time.Duration
+	// Retention and RetentionBytes are those of the [Config], as they are applied.
+	Retention      time.Duration
+	RetentionBytes uint64
+}
+
+// Footprint estimates the sizes. It leaves out the last few minutes, which are still in the store's log.
+func (c *Chain) Footprint() Footprint {
+	now := c.Now()
+	defer now.Close()
+	oldest, tip := &now.Archive.RecordAt(now.Meta.From).Header, &now.Tip.Header
+	return Footprint{
+		StateBytes: c.state.Bytes(), HistoryBytes: c.archive.Bytes(oldest, tip.Height),
+		HistorySpan: time.Duration(tip.TimeMs-min(tip.TimeMs, now.Meta.FromMs)) * time.Millisecond,
+		Retention:   c.config.Retention, RetentionBytes: c.config.RetentionBytes,
+	}
 }
 
 // Repair stores again a block that [query.Reader.Damaged] lists, and ignores any other. The block may come from

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"net/http"
@@ -20,7 +21,9 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/process"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
+	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const failureLogInterval = time.Second
@@ -33,6 +36,8 @@ type Config struct {
 	Contact func() *engine.Contact
 	// Describe fills in what the chain does not know: peers, fetching, disk and mining.
 	Describe func(*rest.Handoff)
+	// BorrowAncestry, if set, gets from peers the proofs that Chain.ProveAncestry lacks the history for.
+	BorrowAncestry func(ctx context.Context, height uint64) (wire.Hash, *receipt.Ancestry, error)
 	// Dashboard is given the requests for / and for all under /dashboard/. Without one, / shows /docs.
 	Dashboard http.Handler
 

@@ -9,6 +9,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -36,9 +37,10 @@ func (s *Server) receiptRoutes() []route {
 			rest.CodeHistoryUnavailable, rest.CodeSyncing,
 		},
 	}, {
-		id: "getFinality", method: http.MethodGet, path: "/v1/finality", handle: s.getFinality,
+		id: "getFinality", method: http.MethodGet, path: "/v1/finality", serve: s.getFinality,
 		summary: "Tie a block to the newest finalization",
-		details: "This renews an old receipt, whose signers have been replaced. A node that has pruned the block can still answer.",
+		details: "This renews an old receipt, whose signers have been replaced. " +
+			"A node that has pruned the block can still answer, and one that never had it asks its peers.",
 		parameters: []parameter{
 			{name: "height", in: "query", details: "The block. By default, the finalized one.", pattern: numberPattern, example: "0"},
 		},
@@ -132,16 +134,30 @@ func (s *Server) whyNoReceipt(c *call, id wire.Hash, expiresAtMs uint64) error {
 	return problem
 }
 
-func (s *Server) getFinality(w http.ResponseWriter, r *http.Request) error {
-	height, err := numberIn(r, "height", query.Newest)
+func (s *Server) getFinality(c *call) error {
+	height, err := numberIn(c.r, "height", query.Newest)
 	if err != nil {
 		return err
 	}
-	leaf, ancestry, err := s.Chain.ProveAncestry(height)
+	var leaf wire.Hash
+	var ancestry *receipt.Ancestry
+	var lacking error
+	err = c.Turn(c.r.Context(), func() error {
+		leaf, ancestry, lacking = s.Chain.ProveAncestry(height)
+		return nil
+	})
 	if err != nil {
-		return blockRefusal(err)
+		return err
 	}
-	return writeJSON(w, http.StatusOK, &rest.Finality{Leaf: leaf, Proof: wire.MustMarshal(ancestry)})
+	if errors.Is(lacking, blocktree.ErrNoHistory) && s.BorrowAncestry != nil {
+		leaf, ancestry, lacking = s.BorrowAncestry(c.r.Context(), height) // Between turns, since it waits for peers.
+	}
+	if lacking != nil {
+		return blockRefusal(lacking)
+	}
+	return c.answer(c.Turn, func(w http.ResponseWriter) error {
+		return writeJSON(w, http.StatusOK, &rest.Finality{Leaf: leaf, Proof: wire.MustMarshal(ancestry)})
+	})
 }
 
 func (s *Server) getEras(w http.ResponseWriter, r *http.Request) error {

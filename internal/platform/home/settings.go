@@ -24,7 +24,8 @@ const serveMbitSMin = 4
 // Settings are one operator's choices, kept in node.toml. Nothing here affects which blocks are valid.
 type Settings struct {
 	FeeAccount ledger.Address `toml:"fee_account,omitempty" comment:"Receives the fees of blocks that this node mines or proposes."`
-	History    Duration       `toml:"history" comment:"How much of the finalized ledger to keep; 0s keeps all of it."`
+	History    Duration       `toml:"history" comment:"How much of the finalized ledger to keep, from 70m up. 0s makes an archive, which keeps all of it and fetches what it lacks."`
+	HistoryGB  int            `toml:"history_gb" comment:"Keep less than that while history takes more disk than this; 0 is no limit. An archive ignores it."`
 	LogLevel   string         `toml:"log_level" comment:"debug, info, warn or error."`
 	LogJSON    bool           `toml:"log_json" comment:"Log JSON lines, not text."`
 
@@ -32,6 +33,9 @@ type Settings struct {
 	Engine    Engine    `toml:"engine"`
 	Consensus Consensus `toml:"consensus"`
 }
+
+// IsArchive reports whether the node is to hold all history.
+func (s Settings) IsArchive() bool { return s.History.Duration == 0 }
 
 // API is the public HTTP interface.
 type API struct {
@@ -91,6 +95,9 @@ type P2P struct {
 // DefaultSettings listen on loopback only, except for peers.
 func DefaultSettings() Settings {
 	return Settings{
+		// A week of ordinary load is 21 GB. The budget leaves room for busy days, and keeps a node with
+		// 60 GB of accounts within a disk of 200.
+		History: Duration{7 * 24 * time.Hour}, HistoryGB: 60,
 		LogLevel: "info",
 		API:      API{Listen: "127.0.0.1:8420", RequestsPerSecond: 2000, MemoryMB: 100},
 		Engine: Engine{
@@ -149,6 +156,7 @@ func (s Settings) Check() error {
 	listen("api.listen", s.API.Listen, false)
 	listen("engine.admin_listen", s.Engine.AdminListen, true)
 	listen("consensus.admin_listen", s.Consensus.AdminListen, true)
+	atLeast("history_gb", s.HistoryGB, 0)
 	atLeast("api.requests_per_second", s.API.RequestsPerSecond, 0)
 	atLeast("api.memory_mb", s.API.MemoryMB, apiMemoryMBMin)
 	atLeast("engine.pool_transfers", s.Engine.PoolTransfers, 1)

@@ -218,7 +218,7 @@ export interface paths {
         };
         /**
          * Tie a block to the newest finalization
-         * @description This renews an old receipt, whose signers have been replaced. A node that has pruned the block can still answer.
+         * @description This renews an old receipt, whose signers have been replaced. A node that has pruned the block can still answer, and one that never had it asks its peers.
          */
         get: operations["getFinality"];
         put?: never;
@@ -681,6 +681,7 @@ export interface components {
             refusal: components["schemas"]["Refusal"] | null;
             /** @enum {string} */
             rules: "upgraded" | "legacy";
+            storage?: components["schemas"]["Storage"];
             sync: components["schemas"]["SyncProgress"];
             terminal: components["schemas"]["Terminal"] | null;
             /** @description The override that pins the terminal block. */
@@ -840,6 +841,39 @@ export interface components {
             total_work: string | null;
             /** @description The program's. */
             version: string;
+        } & {
+            [key: string]: unknown;
+        };
+        Storage: {
+            /** @description It keeps all history, and fetches what it lacks. */
+            archive: boolean;
+            /**
+             * Format: int64
+             * @description The history that a day adds.
+             */
+            bytes_per_day: number;
+            /** Format: int64 */
+            history_bytes: number;
+            /**
+             * Format: int64
+             * @description How much it holds.
+             */
+            history_ms: number;
+            /**
+             * Format: int64
+             * @description The disk that the whole node needs for the next year, at that rate.
+             */
+            needed_bytes: number;
+            /**
+             * Format: int64
+             * @description The accounts.
+             */
+            state_bytes: number;
+            /**
+             * Format: int64
+             * @description How much history it is to keep, or 0 for all.
+             */
+            window_ms: number;
         } & {
             [key: string]: unknown;
         };

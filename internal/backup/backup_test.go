@@ -1,0 +1,184 @@
+package backup_test
+
+import (
+	"archive/tar"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larchmont-pay/larchmont/internal/backup"
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/execution/rowstore"
+	"github.com/larchmont-pay/larchmont/internal/platform/disk"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/localhttp"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// counter is a store that keeps one number twice, in Pebble and in a file of rows that is often replaced.
+type counter struct {
+	db   *disk.DB
+	rows *rowstore.Store
+}
+
+func openCounter(t *testing.T, dir home.Home) counter {
+	t.Helper()
+	db, err := disk.Open(disk.Config{Dir: dir.DataDir(home.EnginePart), MemtableBytes: 256 << 10})
+	must(t, err)
+	rows, err := rowstore.Open(db, rowstore.Config{Prefix: 'r', Kinds: []rowstore.Layout{{KeyBytes: 1, RowBytes: 9}}, LogBytes: 1})
+	must(t, err)
+	return counter{db, rows}
+}
+
+func (c counter) set(n uint64) error {
+	batch, row := c.db.NewBatch(), binary.BigEndian.AppendUint64([]byte{1}, n)
+	return errors.Join(batch.Set([]byte("n"), row, pebble.NoSync), c.rows.Commit(batch, [][]byte{row}), batch.Close())
+}
+
+func (c counter) get(t *testing.T) uint64 {
+	t.Helper()
+	inPebble, err := c.db.Read([]byte("n"))
+	must(t, err)
+	inRows, err := c.rows.Version().Range(nil, 0, []byte{1}, []byte{1}, new(rowstore.Buffer))
+	if must(t, err); !bytes.Equal(inPebble, inRows) {
+		t.Fatalf("Pebble has %x, and the rows %x", inPebble, inRows)
+	}
+	return binary.BigEndian.Uint64(inRows[1:])
+}
+
+func newHome(t *testing.T) home.Home {
+	dir := home.Home(t.TempDir())
+	for _, file := range []string{
+		dir.NetworkFile(), dir.SettingsFile(), dir.SignatureLog(), dir.PasswordFile(),
+		filepath.Join(dir.NetworksDir(), "installed.json"),
+		filepath.Join(dir.ValidatorDir(), "key"), filepath.Join(dir.DataDir(home.ConsensusPart), "record"),
+	} {
+		must(t, home.WriteFile(file, []byte(dir), 0o600))
+	}
+	return dir
+}
+
+func TestEveryBackupOfABusyStoreHoldsOneMomentAndNoSecret(t *testing.T) {
+	dir := newHome(t)
+	release, err := dir.Lock(home.EnginePart)
+	must(t, err)
+	t.Cleanup(release)
+	store := openCounter(t, dir)
+	t.Cleanup(func() { must(t, store.db.Close()) })
+	socket, err := engineapi.Socket(dir.EngineSocket()).Listen(t.Context())
+	must(t, err)
+	p2ptest.Start(t, func(ctx context.Context) error {
+		return localhttp.Serve(ctx, socket, backup.Handler(store.db, http.NotFoundHandler()))
+	})
+	var committed atomic.Uint64
+	must(t, store.set(committed.Add(1)))
+	p2ptest.Start(t, func(ctx context.Context) (err error) {
+		for err == nil && ctx.Err() == nil {
+			err = store.set(committed.Load() + 1)
+			committed.Add(1)
+		}
+		return err
+	})
+
+	for range 8 {
+		var file bytes.Buffer
+		var before uint64
+		p2ptest.Await(t, "the last checkpoint is released", func() bool {
+			before = committed.Load()
+			_, err := backup.Write(t.Context(), dir, &file)
+			if err != nil && !strings.Contains(err.Error(), "another backup") {
+				t.Fatal(err)
+			}
+			return err == nil
+		})
+		copied := home.Home(filepath.Join(t.TempDir(), "new"))
+		must(t, backup.Restore(copied, &file))
+		restored := openCounter(t, copied)
+		if n := restored.get(t); n < before {
+			t.Fatalf("the backup holds %d, and was begun at %d", n, before)
+		}
+		must(t, restored.db.Close())
+		if names := namesIn(t, copied); names != "engine engine.lock network.json networks node.toml" {
+			t.Fatalf("the restored home holds %s", names)
+		}
+	}
+	p2ptest.Await(t, "no checkpoint is left", func() bool {
+		return namesIn(t, home.Home(filepath.Join(dir.DataDir(home.EnginePart), "staging"))) == ""
+	})
+	if err := backup.Restore(dir, nil); err == nil || !strings.Contains(err.Error(), "in use") {
+		t.Fatalf("restoring under a running engine: %v", err)
+	}
+}
+
+func namesIn(t *testing.T, dir home.Home) string {
+	entries, err := os.ReadDir(string(dir))
+	must(t, err)
+	var names []string
+	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	return strings.Join(names, " ")
+}
+
+func TestARestoreTakesOnlyAWholeBackupAndReplacesNothing(t *testing.T) {
+	dir := newHome(t)
+	store := openCounter(t, dir)
+	must(t, errors.Join(store.set(7), store.db.Close()))
+	var file bytes.Buffer
+	_, err := backup.Write(t.Context(), dir, &file)
+	must(t, err)
+	whole := file.Bytes()
+	if err := backup.Restore(dir, bytes.NewReader(whole)); err == nil || !strings.Contains(err.Error(), "exists") {
+		t.Fatalf("restoring over a store: %v", err)
+	}
+
+	flipped := bytes.Clone(whole)
+	flipped[bytes.Index(whole, []byte("[Options]"))] ^= 1
+	bad := map[string][]byte{
+		"a flipped bit": flipped, "cut within a file": whole[:520],
+		"cut between files": whole[:bytes.Index(whole, []byte("SHA256SUMS"))],
+	}
+	for _, name := range []string{"keys/password", "../escaped", "engine/../../escaped", "consensus/record"} {
+		var forged bytes.Buffer
+		w := tar.NewWriter(&forged)
+		must(t, errors.Join(w.WriteHeader(&tar.Header{Name: name}), w.Flush()))
+		bad[name] = append(forged.Bytes(), whole...)
+	}
+	other := newHome(t)
+	before := namesIn(t, other)
+	for name, content := range bad {
+		err := backup.Restore(other, bytes.NewReader(content))
+		if left := strings.Replace(namesIn(t, other), " engine.lock", "", 1); !errors.Is(err, backup.ErrDamaged) || left != before {
+			t.Fatalf("%s: %v, and the home holds %s", name, err, left)
+		}
+	}
+
+	must(t, backup.Restore(other, bytes.NewReader(whole)))
+	restored := openCounter(t, other)
+	if n := restored.get(t); n != 7 {
+		t.Errorf("the store holds %d", n)
+	}
+	must(t, restored.db.Close())
+	for _, name := range []string{"network.json", "networks/installed.json", "node.toml", "signatures.log", "consensus/record"} {
+		if text, _ := fs.ReadFile(os.DirFS(string(other)), name); string(text) != string(other) {
+			t.Errorf("%s was changed", name)
+		}
+	}
+}

@@ -1,0 +1,113 @@
+package backup
+
+import (
+	"archive/tar"
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+)
+
+// ErrDamaged means that a file is not a whole backup.
+var ErrDamaged = errors.New("the backup is damaged or cut short; use another")
+
+// Restore puts a backup into a home, which it makes if need be. The engine must be stopped, and must
+// have no store. Settings that the home already has are kept, since they are likely to be newer.
+func Restore(dir home.Home, in io.Reader) error {
+	if err := os.MkdirAll(string(dir), 0o755); err != nil {
+		return err
+	}
+	release, err := dir.Lock(home.EnginePart)
+	if err != nil {
+		return err
+	}
+	defer release()
+	store := dir.DataDir(home.EnginePart)
+	if _, err := os.Stat(store); !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s exists, and a restore replaces nothing; move it away or delete it first", store)
+	}
+	// Nothing has its real name until all has been checked and synced.
+	draft := store + ".restoring"
+	defer func() { _ = os.RemoveAll(draft) }()
+	if err := os.RemoveAll(draft); err != nil {
+		return err
+	}
+	if err := unpack(tar.NewReader(in), draft); err != nil {
+		return err
+	}
+	for _, name := range settingsIn(draft) {
+		text, err := os.ReadFile(filepath.Join(draft, name))
+		if err == nil {
+			err = home.CreateFile(filepath.Join(string(dir), name), text, 0o644)
+		}
+		if err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	if err := syncFolder(filepath.Join(draft, storeFolder)); err != nil {
+		return err
+	}
+	if err := os.Rename(filepath.Join(draft, storeFolder), store); err != nil {
+		return err
+	}
+	return syncFolder(string(dir))
+}
+
+// unpack takes only the names that [Write] gives, so a forged backup can put no file anywhere else.
+func unpack(in *tar.Reader, draft string) error {
+	var sums []byte
+	for {
+		header, err := in.Next()
+		if err != nil {
+			return fmt.Errorf("%w (%w)", ErrDamaged, err)
+		}
+		if header.Name == sumsName {
+			if listed, _ := io.ReadAll(io.LimitReader(in, int64(len(sums))+1)); !bytes.Equal(listed, sums) {
+				return fmt.Errorf("%w (its checksums differ)", ErrDamaged)
+			}
+			return nil
+		}
+		known := slices.ContainsFunc(append(settingsNames(), storeFolder+"/*"), func(pattern string) bool {
+			matches, _ := path.Match(pattern, header.Name)
+			return matches
+		})
+		if !known || header.Typeflag != tar.TypeReg || !fs.ValidPath(header.Name) {
+			return fmt.Errorf("%w (it holds %q)", ErrDamaged, header.Name)
+		}
+		sum := sha256.New()
+		if err := create(filepath.Join(draft, header.Name), io.TeeReader(in, sum)); errors.Is(err, io.ErrUnexpectedEOF) {
+			return fmt.Errorf("%w (%w)", ErrDamaged, err)
+		} else if err != nil {
+			return err
+		}
+		sums = appendSum(sums, sum.Sum(nil), header.Name)
+	}
+}
+
+func create(name string, content io.Reader) error {
+	if err := os.MkdirAll(filepath.Dir(name), 0o700); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileMode)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, content)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+func syncFolder(name string) error {
+	folder, err := os.Open(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}

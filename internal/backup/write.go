@@ -1,0 +1,103 @@
+package backup
+
+import (
+	"archive/tar"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+)
+
+const (
+	storeFolder = string(home.EnginePart)
+	// sumsName is the last file of a backup. It lists the others as sha256sum does, so that can check them too.
+	sumsName = "SHA256SUMS"
+	fileMode = 0o600
+)
+
+// settingsNames are the patterns of the files in a home that a backup holds beside the store.
+func settingsNames() []string {
+	const within = home.Home("")
+	return []string{path.Join(within.NetworksDir(), "*.json"), within.NetworkFile(), within.SettingsFile()}
+}
+
+// settingsIn lists those files, by their names within the home.
+func settingsIn(dir string) (names []string) {
+	for _, pattern := range settingsNames() {
+		matches, _ := fs.Glob(os.DirFS(dir), pattern) // Only a malformed pattern is an error.
+		names = append(names, matches...)
+	}
+	return names
+}
+
+// Write writes a backup of a home to out, and returns the size of the files in it.
+func Write(ctx context.Context, dir home.Home, out io.Writer) (bytes int64, err error) {
+	held, err := holdStore(ctx, dir)
+	if err != nil {
+		return 0, err
+	}
+	defer held.release()
+	entries, err := os.ReadDir(held.dir)
+	if err != nil {
+		return 0, fmt.Errorf("there is no store to back up: %w", err)
+	}
+	w := writer{Writer: tar.NewWriter(out)}
+	for _, name := range settingsIn(string(dir)) {
+		if err := w.add(name, filepath.Join(string(dir), name)); err != nil {
+			return 0, err
+		}
+	}
+	// The folders in a store hold only waiting transfers and unfinished work.
+	for _, entry := range slices.DeleteFunc(entries, fs.DirEntry.IsDir) {
+		err := w.add(path.Join(storeFolder, entry.Name()), filepath.Join(held.dir, entry.Name()))
+		if held.lost.Err() != nil {
+			return 0, errors.New("the backup was interrupted, or the engine stopped meanwhile; make it again")
+		} else if err != nil {
+			return 0, err
+		}
+	}
+	if err := w.WriteHeader(&tar.Header{Name: sumsName, Size: int64(len(w.sums)), Mode: fileMode}); err != nil {
+		return 0, err
+	}
+	_, err = w.Write(w.sums)
+	return w.bytes, errors.Join(err, w.Close())
+}
+
+type writer struct {
+	*tar.Writer
+	sums  []byte
+	bytes int64
+}
+
+func (w *writer) add(name, from string) error {
+	file, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	header := &tar.Header{Name: name, Size: info.Size(), Mode: fileMode, ModTime: info.ModTime()}
+	if err := w.WriteHeader(header); err != nil {
+		return err
+	}
+	sum := sha256.New()
+	// A file that the store has not yet listed may still be growing.
+	if _, err := io.CopyN(io.MultiWriter(w, sum), file, info.Size()); err != nil {
+		return fmt.Errorf("copy %s: %w", from, err)
+	}
+	w.sums, w.bytes = appendSum(w.sums, sum.Sum(nil), name), w.bytes+info.Size()
+	return nil
+}
+
+func appendSum(sums, sum []byte, name string) []byte { return fmt.Appendf(sums, "%x  %s\n", sum, name) }

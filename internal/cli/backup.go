@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/larchmont-pay/larchmont/internal/backup"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+)
+
+// standardStream names standard input or output in place of a file.
+const standardStream = "-"
+
+func nodeBackupCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "backup FILE --home DIR",
+		Short: "Write the node's ledger and settings to a new tar file, or to -, while it runs; keys are left out",
+		Args:  cobra.ExactArgs(1),
+	}
+	dir := homeFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := dir.Find(); err != nil {
+			return err
+		}
+		if args[0] == standardStream {
+			_, err := backup.Write(cmd.Context(), *dir, cmd.OutOrStdout())
+			return err
+		}
+		bytes, err := backUpTo(cmd.Context(), *dir, args[0])
+		if err != nil {
+			return err
+		}
+		return show(cmd, map[string]any{"file": args[0], "bytes": bytes},
+			"wrote %.2f GB to %s. It holds no keys: back those up apart, and never run one on two nodes",
+			float64(bytes)/1e9, args[0])
+	}
+	return cmd
+}
+
+// backUpTo never replaces a file, so a backup that fails cannot cost the one before it.
+func backUpTo(ctx context.Context, dir home.Home, path string) (int64, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return 0, fmt.Errorf("name a new file for the backup: %w", err)
+	}
+	bytes, err := backup.Write(ctx, dir, file)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return 0, errors.Join(err, os.Remove(path))
+	}
+	return bytes, nil
+}
+
+func nodeRestoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore FILE --home DIR",
+		Short: "Put a backup, from a file or from -, into a home whose engine is stopped and has no store",
+		Args:  cobra.ExactArgs(1),
+	}
+	dir := homeFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		in := cmd.InOrStdin()
+		if args[0] != standardStream {
+			file, err := os.Open(args[0])
+			if err != nil {
+				return err
+			}
+			defer func() { _ = file.Close() }()
+			in = file
+		}
+		if err := backup.Restore(*dir, in); err != nil {
+			return err
+		}
+		return show(cmd, map[string]any{"home": *dir},
+			"restored %s; start the node, and it will catch up. Give it validator keys only once no other node has them", *dir)
+	}
+	return cmd
+}

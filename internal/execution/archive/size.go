@@ -1,0 +1,41 @@
+package archive
+
+import (
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+const (
+	// recordBytes is what a block's header and height take. Headers are keyed by hash, so they have no range to measure.
+	recordBytes = 560
+	// remeasureBlocks is how far the tip moves before history is measured again.
+	remeasureBlocks = 64
+)
+
+// A measure is the size of history between two heights.
+type measure struct{ from, tip, bytes uint64 }
+
+// Bytes estimates the disk that the blocks from oldest up to height tip take, with their indexes.
+//
+// It measures only the ranges of keys that are live. The files of pruned blocks linger until a compaction
+// comes by, and if those counted, a budget would go on pruning long after it had been met.
+func (a *Archive) Bytes(oldest *ledger.Header, tip uint64) uint64 {
+	last := a.measured.Load()
+	if last != nil && last.from == oldest.Height && last.tip/remeasureBlocks == tip/remeasureBlocks {
+		return last.bytes
+	}
+	total := (tip + 1 - min(tip, oldest.Height)) * recordBytes
+	segment := oldest.TimeMs >> idSegmentBits
+	for _, from := range [][]byte{
+		numberKey(tableAccounts, oldest.Height>>accountSegmentBits), numberKey(tableBodies, oldest.Height),
+		numberKey(tableCatalogue, segment>>volumeBits), numberKey(tableExpiries, oldest.TimeMs),
+		numberKey(tableIDs, segment),
+	} {
+		bytes, err := a.db.EstimateDiskUsage(from, slices.Concat(from[:1], []byte{0xFF}))
+		a.must(err)
+		total += bytes
+	}
+	a.measured.Store(&measure{from: oldest.Height, tip: tip, bytes: total})
+	return total
+}

@@ -1,0 +1,45 @@
+package history
+
+import (
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+)
+
+const (
+	day  = 24 * time.Hour
+	year = 365 * day
+	// ordinaryBytesPerDay is the history of 104 transfers a second. It is assumed until a node holds
+	// sampleMin of history to measure.
+	ordinaryBytesPerDay = 3e9
+	sampleMin           = time.Hour
+	// lastingBytesPerYear is what is never pruned: the hashes that renew old receipts, and the eras' proofs.
+	lastingBytesPerYear = 5e9
+	// otherBytes covers the consensus store, the logs of signatures, and files that are being rewritten.
+	otherBytes = 3e9
+)
+
+// Forecast says what a node's folder holds, and how much disk it will need in a year at its present load.
+//
+// The accounts count twice, because a node that takes a snapshot, or keeps one for a peer, holds two copies.
+func Forecast(held chain.Footprint) rest.Storage {
+	perDay := ordinaryBytesPerDay
+	if held.HistorySpan >= sampleMin {
+		perDay = float64(held.HistoryBytes) / (float64(held.HistorySpan) / float64(day))
+	}
+	over := func(span time.Duration) uint64 { return uint64(perDay * (float64(span) / float64(day))) }
+	history := held.HistoryBytes + over(year)
+	if held.Retention > 0 {
+		history = over(held.Retention)
+		if held.RetentionBytes > 0 {
+			history = max(min(history, held.RetentionBytes), over(chain.RetentionMin))
+		}
+		history = max(history, held.HistoryBytes) + lastingBytesPerYear
+	}
+	return rest.Storage{
+		Archive: held.Retention == 0, WindowMs: uint64(held.Retention.Milliseconds()),
+		HistoryMs: uint64(held.HistorySpan.Milliseconds()), HistoryBytes: held.HistoryBytes, BytesPerDay: uint64(perDay),
+		StateBytes: held.StateBytes, NeededBytes: 2*held.StateBytes + history + otherBytes,
+	}
+}

@@ -1,0 +1,254 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
+	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/execution/peers"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/merkle"
+	"github.com/larchmont-pay/larchmont/protocol/receipt"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	terminalHeight = 5
+	minuteMs       = 60_000
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// grow finalizes payloads a minute apart, each with one transfer.
+func grow(node *chaintest.Node, blocks []*ledger.Block, count int) []*ledger.Block {
+	for range count {
+		parent := chaintest.Last(blocks)
+		paid := ledger.Transfer{Payee: node.Network.Address(1), Amount: 3, Fee: 1, ExpiresAtMs: parent.Header.TimeMs + 30*minuteMs}
+		block := node.Make(ledger.KindStaked, parent, minuteMs, node.Network.Sign(0, paid))
+		node.MustFollow(block, block)
+		blocks = append(blocks, block)
+	}
+	return blocks
+}
+
+// newArchive returns a node that holds a whole chain, through the handoff, and offers a snapshot.
+func newArchive(t *testing.T, payloads int) (*chaintest.Node, []*ledger.Block) {
+	node := chaintest.NewNetwork(t).Node(chaintest.ThresholdAt(terminalHeight),
+		func(c *chain.Config) { c.SnapshotEveryBlocks = 50 })
+	blocks := []*ledger.Block{node.GenesisBlock()}
+	return node, grow(node, append(blocks, node.Extend(ledger.KindWork, blocks[0], terminalHeight)...), payloads)
+}
+
+// fromSnapshot returns a node at the head that holds only the hour before the archive's newest snapshot.
+func fromSnapshot(t *testing.T, archive *chaintest.Node, blocks []*ledger.Block) *chaintest.Node {
+	node, at := archive.Network.Node(archive.Settings()), archive.Snapshots.Offered()[0]
+	pivot, err := archive.Pivot(at.Hash())
+	must(t, err)
+	snapshot, err := archive.Snapshots.Accounts(at.Hash())
+	must(t, err)
+	accounts, err := node.State().Import(at.StateRoot)
+	must(t, err)
+	for wanted := accounts.Wanted(); len(wanted) > 0; wanted = accounts.Wanted() {
+		chunk, err := snapshot.Chunk(wanted[0])
+		must(t, errors.Join(err, accounts.Add(chunk)))
+	}
+	must(t, node.Install(pivot, accounts))
+	for next := node.Wanted().Backfill; !next.Hash.IsZero(); next = node.Wanted().Backfill {
+		must(t, node.Backfill(blocks[next.Height]))
+	}
+	node.Take(blocks[at.Height+1:]...)
+	node.MustFollow(chaintest.Last(blocks), chaintest.Last(blocks))
+	return node
+}
+
+// join gives a node an exchange whose peers are those hosts, in that order. Each claims to hold everything.
+func join(t *testing.T, node *chaintest.Node, hosts ...*p2p.Host) *Exchange {
+	host := p2ptest.New(t, p2ptest.Config(hosts...))
+	all := ledger.Ref{Height: 1 << 30}
+	exchange := New(Config{Host: host, Chain: node.Chain, Peers: func() (claims []peers.Peer) {
+		for i, other := range hosts {
+			claims = append(claims, peers.Peer{
+				Remote: p2p.Remote{ID: other.ID(), Chosen: i == 0}, Status: peers.Status{Head: all, Finalized: all},
+			})
+		}
+		return claims
+	}})
+	p2ptest.Start(t, host.Run)
+	p2ptest.Await(t, "it is connected", func() bool {
+		return !slices.ContainsFunc(hosts, func(other *p2p.Host) bool { return !host.Connected(other.ID()) })
+	})
+	return exchange
+}
+
+// liar gives the same answer to every request of a service.
+func liar(t *testing.T, service string, answer any) *p2p.Host {
+	host := p2ptest.New(t, p2ptest.Config())
+	host.Serve(p2p.ServiceConfig{
+		Name: service, RequestBytesMax: requestBytesMax, ResponseBytesMax: answerBytesMax,
+		Handle: func(context.Context, p2p.PeerID, []byte) ([]byte, error) { return wire.Marshal(answer) },
+	})
+	p2ptest.Start(t, host.Run)
+	return host
+}
+
+func wantEveryReceipt(t *testing.T, node *chaintest.Node, blocks []*ledger.Block) {
+	t.Helper()
+	for _, block := range blocks[1:] {
+		id := block.Body.Transfers[0].ID(node.ChainID())
+		proof, err := node.Prove(id, nil)
+		if err != nil || proof.Block.Hash != block.Header.Hash() || receipt.CheckUnsigned(id, proof) != nil {
+			t.Fatalf("no true receipt for the transfer in block %s: %v", block.Header.Ref(), err)
+		}
+	}
+}
+
+func TestAnArchiveRebuildsBackToGenesisAndBansThoseWhoSendOtherBlocks(t *testing.T) {
+	t.Parallel()
+	source, blocks := newArchive(t, 400)
+	node := fromSnapshot(t, source, blocks)
+	wanted, _ := node.OlderBlock()
+	wrongBody := *blocks[wanted.Height]
+	wrongBody.Body = blocks[wanted.Height-1].Body
+	for name, answer := range map[string][]*ledger.Block{
+		"another block": {blocks[wanted.Height-1]},
+		"another body":  {&wrongBody},
+		"a gap":         {blocks[wanted.Height], blocks[wanted.Height-2]},
+	} {
+		host := liar(t, "old-blocks/1", &blockList{Blocks: answer})
+		exchange := join(t, node, host)
+		exchange.round(t.Context(), wanted.Height, nil)
+		if now, _ := node.OlderBlock(); now != wanted || !exchange.Host.Banned(host.ID()) {
+			t.Fatalf("after %s it wants %s, or has not banned the sender", name, now)
+		}
+	}
+
+	exchange := join(t, node, liar(t, "old-blocks/1", &blockList{}), join(t, source).Host)
+	stop := p2ptest.Start(t, func(ctx context.Context) error { exchange.Rebuild(ctx); return nil })
+	p2ptest.Await(t, "it holds genesis", func() bool { return node.Status().HistoryFrom == 0 })
+	stop()
+	node = node.Restart(node.Settings())
+	blocks = grow(node, blocks, 130) // New subtrees of ancestors now stand on the rebuilt ones.
+	wantEveryReceipt(t, node, blocks)
+	never := node.Network.Pay(2, node.Network.Address(3), 1)
+	if proof, err := node.Prove(never.ID(node.ChainID()), &never); err != nil || proof.Outcome != "expired" {
+		t.Fatalf("no proof that a transfer of the first hour expired: %v", err)
+	}
+	page, err := node.Feed(query.FeedQuery{Accounts: []ledger.Address{node.Network.Address(0)}, CountMax: 1})
+	if err != nil || page.MissingBelow != 0 || page.Entries[0].At.Height > terminalHeight {
+		t.Fatalf("the feed from the beginning: %+v, %v", page, err)
+	}
+}
+
+func TestAPrunedNodeThatBecomesAnArchiveNeverGivesAWrongAnswerOnTheWay(t *testing.T) {
+	t.Parallel()
+	net := chaintest.NewNetwork(t)
+	node := net.Node(chaintest.ThresholdAt(1), func(c *chain.Config) { c.Retention = 1 })
+	blocks := grow(node, append([]*ledger.Block{node.GenesisBlock()}, node.Extend(ledger.KindWork, node.GenesisBlock(), 1)...), 340)
+	must(t, node.Upkeep())
+	prunedTo := node.Status().HistoryFrom
+	if prunedTo == 0 {
+		t.Fatal("nothing was pruned")
+	}
+	for wanted, lacks := node.OlderBlock(); lacks; wanted, lacks = node.OlderBlock() {
+		leg := slices.Clone(blocks[wanted.Height-min(wanted.Height, 90) : wanted.Height+1])
+		slices.Reverse(leg)
+		older, err := node.CheckOlder(wanted, leg)
+		must(t, errors.Join(err, node.AddOlder(older)))
+		if node.AddOlder(older) == nil {
+			t.Fatal("the same blocks were added twice")
+		}
+		node = node.Restart(node.Settings())
+		node.MustFollow(chaintest.Last(blocks), nil)
+		for _, block := range blocks[1:] {
+			paid, held := &block.Body.Transfers[0], block.Header.Height >= node.Status().HistoryFrom
+			fate, err := node.TransferStatus(paid.ID(net.ChainID), paid.ExpiresAtMs)
+			if fate.Expired || held != fate.Final() || held == errors.Is(err, blocktree.ErrNoHistory) {
+				t.Fatalf("a transfer paid at height %d: %+v, %v", block.Header.Height, fate, err)
+			}
+		}
+	}
+	wantEveryReceipt(t, node, blocks)
+	// Blocks that were not executed do not say what the balances were.
+	if balance, _, err := node.BalanceAt(prunedTo-10, net.Address(1)); !errors.Is(err, blocktree.ErrNoHistory) {
+		t.Fatalf("a balance from before its own history: %d, %v", balance, err)
+	}
+}
+
+func TestANodeRenewsAReceiptFromBeforeItsSnapshotAndBelievesNoFalsePath(t *testing.T) {
+	t.Parallel()
+	source, blocks := newArchive(t, 150)
+	node := fromSnapshot(t, source, blocks)
+	source.MustFollow(chaintest.Last(blocks), nil) // Its lease has run out meanwhile.
+	const height = 2
+	if _, _, err := node.ProveAncestry(height); !errors.Is(err, blocktree.ErrNoHistory) {
+		t.Fatalf("it needs no help: %v", err)
+	}
+	_, genuine, err := source.ProveAncestry(height)
+	must(t, err)
+	forger := liar(t, "ancestor-path/1", &ancestorPath{Leaf: ledger.AncestorLeaf(wire.Hash{1}), Path: genuine.Path})
+	if _, _, err := join(t, node, forger).BorrowAncestry(t.Context(), height); !errors.Is(err, blocktree.ErrNoHistory) {
+		t.Fatalf("with only a forger to ask: %v", err)
+	}
+	leaf, ancestry, err := join(t, node, forger, join(t, source).Host).BorrowAncestry(t.Context(), height)
+	must(t, err)
+	if final := &ancestry.Final; leaf != ledger.AncestorLeaf(blocks[height].Header.Hash()) ||
+		!merkle.Verify(final.AncestorsRoot, leaf, height, final.Height, ancestry.Path) {
+		t.Fatal("the borrowed proof does not hold")
+	}
+}
+
+func TestHistoryOverItsBudgetIsCutShortButNeverBelowWhatVerdictsNeed(t *testing.T) {
+	t.Parallel()
+	net := chaintest.NewNetwork(t)
+	budget := func(bytes uint64) func(*chain.Config) {
+		return func(c *chain.Config) { c.Retention, c.RetentionBytes = 7*day, bytes }
+	}
+	node := net.Node(chaintest.ThresholdAt(1), budget(1<<30))
+	blocks := grow(node, append([]*ledger.Block{node.GenesisBlock()}, node.Extend(ledger.KindWork, node.GenesisBlock(), 1)...), 800)
+	must(t, node.DB.Flush())
+	node = node.Restart(node.Settings(), budget(1<<30))
+	whole := node.Footprint().HistoryBytes
+	// The third round of pruning, to height 768, would leave only half an hour.
+	for _, step := range []struct{ budget, wantFrom uint64 }{{whole * 11 / 10, 0}, {whole * 9 / 10, 256}, {1, 512}} {
+		node = node.Restart(node.Settings(), budget(step.budget))
+		for range 3 {
+			must(t, node.Upkeep())
+		}
+		if from := node.Status().HistoryFrom; from != step.wantFrom {
+			t.Fatalf("with a budget of %d of %d bytes, history begins at %d; want %d", step.budget, whole, from, step.wantFrom)
+		}
+	}
+	node.MustFollow(chaintest.Last(blocks), nil)
+	wantEveryReceipt(t, node, blocks[511:])
+}
+
+func TestTheForecastOfDisk(t *testing.T) {
+	const gb = 1_000_000_000
+	for name, c := range map[string]struct {
+		held   chain.Footprint
+		wantGB uint64
+	}{
+		"a new node assumes ordinary load": {chain.Footprint{StateBytes: 60 * gb, Retention: 7 * day, RetentionBytes: 60 * gb}, 149},
+		"the budget caps a busy week": {chain.Footprint{
+			StateBytes: 60 * gb, HistoryBytes: 15 * gb, HistorySpan: 12 * time.Hour, Retention: 7 * day, RetentionBytes: 60 * gb,
+		}, 188},
+		"an archive grows all year": {chain.Footprint{StateBytes: 60 * gb, HistoryBytes: 30 * gb, HistorySpan: 10 * day}, 1248},
+	} {
+		if got := Forecast(c.held).NeededBytes / gb; got != c.wantGB {
+			t.Errorf("%s: %d GB, want %d", name, got, c.wantGB)
+		}
+	}
+}

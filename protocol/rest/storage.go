@@ -1,0 +1,35 @@
+package rest
+
+import (
+	"fmt"
+	"time"
+)
+
+// Storage is what a node keeps, and the disk that it needs. The sizes are estimates.
+type Storage struct {
+	Archive      bool   `json:"archive" doc:"It keeps all history, and fetches what it lacks."`
+	WindowMs     uint64 `json:"window_ms" doc:"How much history it is to keep, or 0 for all."`
+	HistoryMs    uint64 `json:"history_ms" doc:"How much it holds."`
+	HistoryBytes uint64 `json:"history_bytes"`
+	BytesPerDay  uint64 `json:"bytes_per_day" doc:"The history that a day adds."`
+	StateBytes   uint64 `json:"state_bytes" doc:"The accounts."`
+	NeededBytes  uint64 `json:"needed_bytes" doc:"The disk that the whole node needs for the next year, at that rate."`
+}
+
+// String is one line for an operator.
+func (s Storage) String() string {
+	span := func(ms uint64) string {
+		if hours := (time.Duration(ms) * time.Millisecond).Hours(); hours < 48 {
+			return fmt.Sprintf("%.1f hours", hours)
+		}
+		return fmt.Sprintf("%.0f days", (time.Duration(ms)*time.Millisecond).Hours()/24)
+	}
+	keeps := "keeps up to " + span(s.WindowMs)
+	if s.Archive {
+		keeps = "is an archive"
+	}
+	gb := func(bytes uint64) float64 { return float64(bytes) / 1e9 }
+	return fmt.Sprintf("holds %.1f GB of accounts and %.1f GB of history (%s); it %s, so at %.1f GB a day "+
+		"it needs %.0f GB for the next year", gb(s.StateBytes), gb(s.HistoryBytes), span(s.HistoryMs), keeps,
+		gb(s.BytesPerDay), gb(s.NeededBytes))
+}
