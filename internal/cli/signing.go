@@ -25,7 +25,7 @@ const defaultSigningKey = "network.key"
 
 // signerFlags adds the flags that name a network's signers, and returns what reads them.
 func signerFlags(cmd *cobra.Command) func() (network.Signers, error) {
-	keys := cmd.Flags().StringArray("signer", nil, "a key that may sign the network file, as `larchmont keys new` prints it")
+	keys := cmd.Flags().StringArray("signer", nil, "the address of a key that may sign the network file")
 	needed := cmd.Flags().Int("needed", 0, "how many of the signers must sign (default: over half)")
 	return func() (network.Signers, error) {
 		signers := network.Signers{Needed: cmp.Or(*needed, len(*keys)/2+1)}
@@ -113,9 +113,10 @@ func signingAdvice(revision *network.Revision, held network.Signers, path string
 		advice += fmt.Sprintf("; from the signers that it replaces: %d, of %d needed", count(held), held.Needed)
 	}
 	if own.Needed == 0 || count(own) < own.Needed || count(held) < held.Needed {
-		return false, advice + fmt.Sprintf(". Pass it to the signers, who each run `larchmont network sign %s --key KEY`.", path)
+		return false, advice + ". Pass it to the signers, who each run `larchmont network sign " + path + " --key KEY`."
 	}
-	return true, advice + ". Once one node has it, all hear of it. Every operator must run `larchmont network install` on it."
+	return true, advice + ". Once one node has it, all hear of it. " +
+		"Every operator must run `larchmont network install` on it."
 }
 
 // reviseCommand is a command that replaces a file with its next revision, and needs no node.
@@ -159,7 +160,7 @@ func signCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	keyFile := cmd.Flags().String("key", "", "a signer's key file")
-	copies := cmd.Flags().StringArray("from", nil, "a copy of the file that others have signed, to take the signatures from")
+	copies := cmd.Flags().StringArray("from", nil, "a copy that others have signed, to take signatures from")
 	previous := cmd.Flags().String("previous", "", "the file that it replaces, if that names other signers")
 	cmd.MarkFlagsOneRequired("key", "from")
 	passwordFlag(cmd)
@@ -229,7 +230,8 @@ func showNetworkCommand() *cobra.Command {
 		}
 		revision := file.Revision()
 		answer := map[string]any{"name": revision.Name(), "chain_id": revision.ChainID(), "file": file}
-		return show(cmd, answer, "File %s of chain %s:\n%s", revision.Name(), revision.ChainID().Short(), describeNetwork(file))
+		return show(cmd, answer, "File %s of chain %s:\n%s",
+			revision.Name(), revision.ChainID().Short(), describeNetwork(file))
 	}
 	return cmd
 }

@@ -90,8 +90,10 @@ func (n *node) followEngine(ctx context.Context) error {
 		n.file, known = file, next
 		n.collector.SetSignal(next.Digest) // First, so that no report pairs the new settings with the old count.
 		n.engineClient.Configure(n.configuration(next.Handoff, next.Overruling))
-		n.driver.Configure(ctx, core.RuleChanged{Rule: handoff.RuleOf(next.Handoff), Overruling: next.Overruling}, next.Digest)
-		n.Logger.Info("took the engine's new handoff settings", "digest", next.Digest.Short(), "overruled", next.Overruling != nil)
+		change := core.RuleChanged{Rule: handoff.RuleOf(next.Handoff), Overruling: next.Overruling}
+		n.driver.Configure(ctx, change, next.Digest)
+		n.Logger.Info("took the engine's new handoff settings",
+			"digest", next.Digest.Short(), "overruled", next.Overruling != nil)
 	}
 	return nil
 }

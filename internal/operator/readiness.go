@@ -64,7 +64,8 @@ func Assess(node rest.Handoff, file *network.File) Readiness {
 		r.check("network file", name == installed, fmt.Sprintf("it is %s, and the node runs %s", name, installed),
 			"the node refused the file, and its log says why; install the right one before any restart")
 	}
-	r.check("newest file", node.NetworkFile.Advice == "", node.NetworkFile.Installed+" is installed", node.NetworkFile.Advice)
+	r.check("newest file", node.NetworkFile.Advice == "", node.NetworkFile.Installed+" is installed",
+		node.NetworkFile.Advice)
 	r.checkEngine(node)
 	if r.check("consensus", c.Up, map[bool]string{true: "it is running", false: "it has not reported to the engine"}[c.Up], "run `larchmont node`, which starts both; if it is running, read its log") {
 		r.checkConsensus(node, c)

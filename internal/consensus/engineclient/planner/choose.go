@@ -22,7 +22,7 @@ type (
 		EmptySlot       uint64 // See [engineapi.ForkChoice].
 		ClockBehind     bool   // Likewise.
 		Halt            string
-		Certified wire.Hash // A beacon block. See [engineapi.ForkChoice].
+		Certified       wire.Hash // A beacon block. See [engineapi.ForkChoice].
 	}
 
 	// Choose is to send a fork choice. It ends with [Chosen].
