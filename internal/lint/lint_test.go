@@ -56,6 +56,11 @@ var rules = []struct {
 		[]string{"time", "net", "os", "context", "sync", "math/rand", "crypto/rand", "log", "internal/platform"},
 	},
 	{
+		"so is the planner of the consensus layer's catch-up, which speaks of peers and draws lots from a given source",
+		[]string{"internal/consensus/catchup/planner"},
+		[]string{"time", "net", "os", "context", "sync", "crypto/rand", "log", "internal/consensus/driver"},
+	},
+	{
 		"the vote router is pure too, but draws lots from a seed that it is given",
 		[]string{"internal/consensus/aggregation/route"},
 		[]string{"time", "net", "os", "context", "sync", "crypto/rand", "log", "internal/platform", "internal/engineapi"},

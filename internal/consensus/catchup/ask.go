@@ -22,6 +22,7 @@ const (
 type answer[T any] struct {
 	value T
 	from  p2p.PeerID
+	took  time.Duration
 	err   error
 }
 
@@ -36,20 +37,11 @@ func hedge[T any](
 	policy := hedged.Policy{
 		Review: slot, FlowingBytes: flowingBytes, Unraced: unraced, Timeout: timeoutFor(slot), RequestsMax: askedMax,
 	}
+	began := time.Now()
 	got.value, got.from, got.err = hedged.Fetch(ctx, policy, hedged.InOrder(order[:min(len(order), askedMax)]),
 		func(ctx context.Context, peer p2p.PeerID, r *hedged.Request) (T, error) {
 			return ask(ctx, peer, &r.Arrived)
 		})
+	got.took = time.Since(began)
 	return got
-}
-
-// leading lists a peer, and then the others that made these claims.
-func leading(first p2p.PeerID, others []claim) []p2p.PeerID {
-	order := []p2p.PeerID{first}
-	for _, c := range others {
-		if c.peer != first {
-			order = append(order, c.peer)
-		}
-	}
-	return order
 }

@@ -304,7 +304,7 @@ func TestRepeatingAnOldBlockDoesNotMakeAPeerTheFirstToBeAsked(t *testing.T) {
 		if _, err := c.syncer.Gossiped(t.Context(), from, block); err != nil {
 			t.Fatal(err)
 		}
-		if first := c.syncer.Relayer(); first == nil || *first != "the relayer" {
+		if first := c.syncer.Relayer(); first != p2p.PeerID("the relayer") {
 			t.Fatalf("after the block came from %s, another is asked first", string(from))
 		}
 	}

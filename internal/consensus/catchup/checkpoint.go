@@ -6,22 +6,29 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/catchup/planner"
+
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
-	"github.com/larchmont-pay/larchmont/internal/consensus/store"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
 
-// checkpointGap is how many finalized blocks a node will fetch one by one. It is well inside what peers keep.
-const checkpointGap = store.BlocksKept / 2
-
 var errNeedless = errors.New("blocks are coming, so no checkpoint is needed")
 
+// A sourceError is a failure that is owed to the peer that answered, who may not be the one being pursued.
+type sourceError struct {
+	error
+
+	source planner.Claim
+}
+
 // restartAbove moves the chain to a peer's finalized block, which must be above a height.
-func (s *Syncer) restartAbove(ctx context.Context, lead claim, height uint64) (restarted bool, err error) {
-	order := leading(lead.peer, s.claims.list(func(c claim) bool { return c.status.FinalizedHeight > height }))
+func (s *Syncer) restartAbove(ctx context.Context, lead planner.Claim, height uint64) (restarted bool, err error) {
+	p, done := s.plan()
+	order := p.CheckpointSources(lead.Peer, height)
+	done()
 	ask := func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) (*peers.Offer, error) {
 		return s.exchange.Checkpoint(ctx, peer, height, arrived)
 	}
@@ -29,7 +36,7 @@ func (s *Syncer) restartAbove(ctx context.Context, lead claim, height uint64) (r
 	if got.err != nil {
 		return false, got.err
 	}
-	source := s.claims.find(got.from)
+	source := s.claim(got.from)
 	if restarted, err = s.takeOffer(ctx, got.from, got.value, order, height); err != nil {
 		if _, owed := errors.AsType[sourceError](err); !owed {
 			err = sourceError{err, source}
@@ -58,10 +65,9 @@ func (s *Syncer) takeOffer(
 			return false, err
 		}
 	}
-	// The peer may have sat on the question, and then answered with a block that gossip is about to
-	// bring. A restart would leave a hole in the chain, and the engine without those payloads.
-	near := checkpoint.Header.Height <= s.config.Driver.View().TopHeight+checkpointGap/2
-	if near && !s.needsTrustedCheckpoint() && !s.stranded() {
+	p, done := s.plan()
+	needed := p.NeedsCheckpoint(s.view(), checkpoint.Header.Height)
+	if done(); !needed {
 		return false, errNeedless
 	}
 	if checkpoint.Proof.Closing() {

@@ -12,8 +12,8 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
 
-// witnessSlots is how long a walk waits for peers to be chosen, and then for each to answer.
-const witnessSlots = 2
+// witnessSlots is how long a walk waits for witnessesMin peers to be chosen, and then for each to answer.
+const witnessSlots, witnessesMin = 2, 3
 
 var errEraClosed = errors.New("the checkpoint's era has closed since, so a newer one is needed")
 
@@ -84,7 +84,7 @@ func (w *eraWalk) fetch(ctx context.Context, committee *beacon.Committee) error 
 		proof := &got.value[i]
 		next, err := w.config.Checker.Era(committee, proof)
 		if err = errors.Join(err, checkRound(committee, &proof.Closing)); err != nil {
-			failure := sourceError{err, w.claims.find(got.from)}
+			failure := sourceError{err, w.claim(got.from)}
 			w.config.Host.Ban(got.from, fmt.Errorf("it sent a false era proof: %w", err))
 			return failure
 		}
@@ -117,12 +117,12 @@ func checkRound(committee *beacon.Committee, proof *beacon.FinalityProof) error 
 // did not end on the block that our proof makes final. Silence, or a mere claim, changes nothing.
 func (w *eraWalk) crossCheck(ctx context.Context, signers []*beacon.Committee, ours []*beacon.FinalityProof) error {
 	w.awaitWitnesses(ctx)
-	witnesses := w.claims.chosen()
+	witnesses := w.chosen()
 	verdicts := make([]error, len(witnesses))
 	var asking sync.WaitGroup
 	for i, witness := range witnesses {
-		if _, mute := w.mute.Load(witness.peer); !mute {
-			asking.Go(func() { verdicts[i] = w.hear(ctx, witness.peer, signers, ours) })
+		if _, mute := w.mute.Load(witness); !mute {
+			asking.Go(func() { verdicts[i] = w.hear(ctx, witness, signers, ours) })
 		}
 	}
 	asking.Wait()
@@ -132,7 +132,7 @@ func (w *eraWalk) crossCheck(ctx context.Context, signers []*beacon.Committee, o
 // awaitWitnesses keeps a node that has just started from deciding on the word of its first peer.
 func (w *eraWalk) awaitWitnesses(ctx context.Context) {
 	const looksPerSlot = 10
-	for looks := 0; !w.waited && looks < witnessSlots*looksPerSlot && len(w.claims.chosen()) < surveyAnswers; looks++ {
+	for looks := 0; !w.waited && looks < witnessSlots*looksPerSlot && len(w.chosen()) < witnessesMin; looks++ {
 		select {
 		case <-ctx.Done():
 		case <-time.After(w.slot / looksPerSlot):

@@ -3,7 +3,7 @@ package catchup
 import "github.com/larchmont-pay/larchmont/internal/platform/p2p"
 
 // Relayer is who would be asked first for a missing block.
-func (s *Syncer) Relayer() *p2p.PeerID { return s.relayer.Load() }
+func (s *Syncer) Relayer() any { return s.relayer.Load() }
 
 // SetRelayer stands in for a peer's being first with a block.
-func (s *Syncer) SetRelayer(peer p2p.PeerID) { s.relayer.Store(&peer) }
+func (s *Syncer) SetRelayer(peer p2p.PeerID) { s.relayer.Store(peer) }

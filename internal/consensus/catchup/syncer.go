@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/catchup/planner"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/driver"
@@ -19,8 +22,6 @@ import (
 )
 
 const (
-	// pollEverySlots is how often a node at the head asks one peer whether it has missed anything.
-	pollEverySlots = 4
 	// ticksPerSlot is how often a node looks at its survey and its pursuit when nothing else wakes it.
 	ticksPerSlot = 4
 	// timeoutSlots is enough for the largest answer on a line that it has to itself.
@@ -48,104 +49,142 @@ type Syncer struct {
 	log      *slog.Logger
 	slot     time.Duration
 	exchange *peers.Exchange
-	claims   *claims
 	progress progress
+	began    time.Time
+
+	mu      sync.Mutex // Guards planner. See [Syncer.plan].
+	planner *planner.Planner
 
 	wake    chan struct{}
 	missing chan wire.Hash
 	// fetching holds the hash that each fetcher is at.
 	fetching sync.Map
-	// relayer brought the last new block, so it is the likeliest to have that block's parent.
-	relayer atomic.Pointer[p2p.PeerID]
-	// forkedAt is when a block that was fetched by its hash last came without its parent.
-	forkedAt atomic.Pointer[time.Time]
-
-	// confirmedAt is when the last survey ended on peers' answers, and nil if it has not.
-	confirmedAt  atomic.Pointer[time.Time]
+	// relayer holds the peer that brought the last new block.
+	relayer      atomic.Value
 	erasVerified atomic.Uint64
 	// conflict is an era whose set has been shown to have finalized two histories, or nil.
 	conflict atomic.Pointer[beacon.Era]
-	// growth is the height of the top block, and when that was first seen.
-	growth struct {
-		sync.Mutex
-		height uint64
-		at     time.Time
-	}
-	// life is the context of Run.
-	life context.Context
-
-	// These belong to the goroutine of Run.
-	survey   survey
-	pursuit  *pursuit // Nil while there is none.
-	isolated bool     // It had no chosen peer when it last looked.
-	warned   bool
+	// life is the context of Run, and warned belongs to its goroutine.
+	life   context.Context
+	warned bool
 }
 
 // New registers the syncer's services with the host.
 func New(config Config) *Syncer {
 	s := &Syncer{
-		config: config, log: config.Logger, slot: time.Duration(config.Slots.SlotMs) * time.Millisecond,
+		config: config, log: config.Logger, slot: time.Duration(config.Slots.SlotMs) * time.Millisecond, began: time.Now(),
 		wake: make(chan struct{}, 1), missing: make(chan wire.Hash, missingMax),
 	}
-	s.claims = newClaims(s.slot, config.Host.Remote)
-	s.growth.at = time.Now()
-	s.exchange = peers.New(peers.Config{
-		Host: config.Host, Store: config.Store, Chain: config.Driver, Clock: config.Clock,
-		Vouches: s.vouches,
-		OnStatus: func(from p2p.PeerID, status *peers.Status) {
-			s.claims.record(from, status)
-			s.nudge()
+	s.planner = planner.New(planner.Config{
+		SlotMs: config.Slots.SlotMs, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Describe: config.Host.Remote,
+		Stored: func(block wire.Hash) bool { return config.Store.Link(block) != nil },
+		SelfSufficient: func() bool {
+			committee := config.Driver.View().Verifier.Newest()
+			return committee.IsQuorum(committee.Pick(config.Driver.Keys()))
 		},
 	})
-	config.Host.WatchPeers(func(id p2p.PeerID, joined bool) {
-		s.claims.watch(id, joined)
-		s.nudge()
+	s.exchange = peers.New(peers.Config{
+		Host: config.Host, Store: config.Store, Chain: config.Driver, Clock: config.Clock, Vouches: s.vouches,
+		OnStatus: func(from p2p.PeerID, status *peers.Status) {
+			s.tell(func(p *planner.Planner) { p.Heard(from, status) })
+		},
 	})
+	config.Host.WatchPeers(func(id p2p.PeerID, joined bool) { s.tell(func(p *planner.Planner) { p.Watch(id, joined) }) })
 	return s
 }
 
-// Run follows the peers until ctx ends.
+// plan lends the planner until done is called. The borrower must not wait for anything meanwhile.
+func (s *Syncer) plan() (p *planner.Planner, done func()) {
+	s.mu.Lock()
+	s.planner.NowMs = uint64(time.Since(s.began).Milliseconds())
+	return s.planner, s.mu.Unlock
+}
+
+// tell reports something to the planner, and has Run act on it.
+func (s *Syncer) tell(report func(*planner.Planner)) {
+	p, done := s.plan()
+	report(p)
+	done()
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Syncer) view() planner.View {
+	now := s.config.Driver.View()
+	view := planner.View{
+		Status: &now.Status, Syncing: !now.Syncing.IsZero(), TopHeight: now.TopHeight,
+		Verified: now.TopHeight + s.erasVerified.Load(), Conflict: s.conflict.Load() != nil,
+	}
+	if s.needsTrustedCheckpoint() {
+		view.TrustedHeight = s.config.Trusted.Closing.Final().Height
+	}
+	return view
+}
+
+// Run carries out what the planner decides, until ctx ends.
 func (s *Syncer) Run(ctx context.Context) {
+	s.life = ctx
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	tasks.Go(func() { s.fetchMissing(ctx) })
+	for range fetchers {
+		tasks.Go(func() { s.fetchMissing(ctx) })
+	}
 	ticker := time.NewTicker(s.slot / ticksPerSlot)
 	defer ticker.Stop()
-	began := time.Now()
-	s.life, s.isolated = ctx, true
-	s.beginSurvey()
-	for ticks := 0; ctx.Err() == nil; {
-		for _, peer := range s.claims.takeDue() {
+	for cutShort := func() {}; ctx.Err() == nil; {
+		s.takeCertificates(ctx)
+		p, done := s.plan()
+		actions := p.Step(s.view())
+		done()
+		for _, peer := range actions.Ask {
 			tasks.Go(func() { s.ask(ctx, peer) })
 		}
-		s.stranded() // It must see each block come.
-		s.noteConnection(ctx)
-		s.takeCertificates(ctx)
-		s.pursue(ctx, &tasks)
-		s.maybeEndSurvey(ctx)
-		s.warnIfObstructed(began)
-		var pursued chan struct{}
-		if s.pursuit != nil {
-			pursued = s.pursuit.ended
+		for _, peer := range actions.Dismiss {
+			s.config.Host.Dismiss(peer)
 		}
+		if actions.Disconnected {
+			s.config.Driver.Disconnected(ctx)
+		}
+		if actions.Surveyed {
+			s.config.Driver.Surveyed(ctx)
+		}
+		if actions.CutShort {
+			cutShort()
+		}
+		if actions.Pursue != nil {
+			pursuing, cancel := context.WithCancel(ctx)
+			cutShort = cancel
+			tasks.Go(func() { defer cancel(); s.pursue(pursuing, actions.Pursue) })
+		}
+		s.warnIfObstructed()
 		select {
 		case <-ctx.Done():
 		case <-s.wake:
-		case <-pursued:
-			if s.pursuit.restarted { // That counts as a start, for rule 12, "Starting".
-				s.config.Driver.Disconnected(ctx)
-				s.beginSurvey()
-				s.claims.reread()
-			}
-			s.pursuit = nil
 		case <-ticker.C:
-			if ticks++; ticks%ticksPerSlot == 0 && !s.config.Driver.View().Syncing.IsZero() {
-				s.claims.poll(surveyAnswers)
-			} else if ticks%(pollEverySlots*ticksPerSlot) == 0 {
-				s.claims.poll(1)
-			}
 		}
 	}
+}
+
+func (s *Syncer) pursue(ctx context.Context, pursuit *planner.Pursuit) {
+	var restarted bool
+	var err error
+	if pursuit.Restart {
+		restarted, err = s.restartAbove(ctx, pursuit.Lead, pursuit.AboveHeight)
+	} else {
+		err = s.follow(ctx, pursuit.Lead)
+	}
+	s.progress.end()
+	var culprit *planner.Claim
+	if err != nil {
+		s.log.Debug("gave up on a peer's chain", "peer", pursuit.Lead.Peer, "why", err)
+		culprit = &pursuit.Lead
+	}
+	if failure, owed := errors.AsType[sourceError](err); owed {
+		culprit = &failure.source
+	}
+	s.tell(func(p *planner.Planner) { p.Pursued(culprit, restarted) })
 }
 
 // Gossiped passes a block to the driver, and notes what it shows about the peer that brought it.
@@ -174,7 +213,7 @@ func (s *Syncer) Needless(header *beacon.Header) bool {
 
 func (s *Syncer) noteGossip(from p2p.PeerID, relay bool, err error) {
 	if relay { // Or anyone could be asked first for every block, and stall, by repeating an old one.
-		s.relayer.Store(&from)
+		s.relayer.Store(from)
 	}
 	if errors.Is(err, core.ErrUnknownEra) {
 		s.suspectAhead(from)
@@ -185,96 +224,59 @@ func (s *Syncer) noteGossip(from p2p.PeerID, relay bool, err error) {
 func (s *Syncer) Progress() string { return s.progress.String() }
 
 // ClockOffsetMs estimates how far this node's clock is ahead of its chosen peers'.
-func (s *Syncer) ClockOffsetMs() int64 { return s.claims.offsetMs() }
+func (s *Syncer) ClockOffsetMs() int64 {
+	p, done := s.plan()
+	defer done()
+	return p.ClockOffsetMs()
+}
 
-func (s *Syncer) nudge() {
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
+// vouches reports whether a peer may end its survey on this node's word.
+func (s *Syncer) vouches() bool {
+	p, done := s.plan()
+	defer done()
+	return p.JustSurveyed() || s.config.Driver.View().Syncing.IsZero()
+}
+
+func (s *Syncer) claim(peer p2p.PeerID) planner.Claim {
+	p, done := s.plan()
+	defer done()
+	return p.Claim(peer)
+}
+
+func (s *Syncer) chosen() []p2p.PeerID {
+	p, done := s.plan()
+	defer done()
+	return p.Chosen()
 }
 
 func (s *Syncer) suspectAhead(peer p2p.PeerID) {
-	s.claims.makeDue(peer)
-	s.nudge()
+	s.tell(func(p *planner.Planner) { p.SuspectAhead(peer) })
 }
 
 func (s *Syncer) ask(ctx context.Context, peer p2p.PeerID) {
-	defer s.nudge()
 	ctx, cancel := context.WithTimeout(ctx, timeoutFor(s.slot))
 	defer cancel()
-	sentMs := s.config.Clock.NowMs()
+	sentMs, offsetMs := s.config.Clock.NowMs(), int64(0)
 	status, err := s.exchange.Status(ctx, peer)
 	if err != nil {
 		s.log.Debug("a peer gave no status", "peer", peer, "why", err)
-		s.claims.answered(peer, nil, 0)
-		return
+		status = nil
+	} else {
+		offsetMs = int64((sentMs+s.config.Clock.NowMs())/2 - status.TimeMs)
 	}
-	s.claims.answered(peer, status, int64((sentMs+s.config.Clock.NowMs())/2-status.TimeMs))
-}
-
-// selfSufficient reports whether this node's validators are a quorum, so that nothing can have
-// been certified without them and there is nobody to wait for.
-func (s *Syncer) selfSufficient() bool {
-	committee := s.config.Driver.View().Verifier.Newest()
-	return committee.IsQuorum(committee.Pick(s.config.Driver.Keys()))
-}
-
-// vouches reports whether a peer may end its survey on this node's word. A recent survey counts as
-// well as a lease, or a network that was off could start only where three peers are level.
-func (s *Syncer) vouches() bool {
-	at := s.confirmedAt.Load()
-	return at != nil && time.Since(*at) < patienceSlots*s.slot || s.config.Driver.View().Syncing.IsZero()
-}
-
-func (s *Syncer) beginSurvey() {
-	s.survey = survey{patience: s.newPatience()}
-	s.confirmedAt.Store(nil)
-}
-
-// noteConnection starts a new survey when the last chosen peer has gone, or the first has come.
-func (s *Syncer) noteConnection(ctx context.Context) {
-	isolated := len(s.claims.chosen()) == 0
-	if isolated != s.isolated && !s.selfSufficient() {
-		s.config.Driver.Disconnected(ctx)
-		s.beginSurvey()
-	}
-	s.isolated = isolated
-}
-
-func (s *Syncer) maybeEndSurvey(ctx context.Context) {
-	if s.survey.outcome != open || s.needsTrustedCheckpoint() {
-		return
-	}
-	var t tally
-	view := s.config.Driver.View()
-	for _, c := range s.claims.chosen() {
-		switch {
-		case c.status == nil || !c.read:
-			t.silent++
-		case !s.isAhead(view, c.status):
-			if t.level++; c.status.Vouches {
-				t.vouching++
-			}
-		case !c.resting:
-			t.ahead++
-		}
-	}
-	if outcome := s.survey.review(time.Now(), s.verifiedCount(), t, s.selfSufficient()); outcome != open {
-		if outcome == confirmed {
-			s.confirmedAt.Store(new(time.Now()))
-		}
-		s.config.Driver.Surveyed(ctx)
-	}
+	s.tell(func(p *planner.Planner) { p.Answered(peer, status, offsetMs) })
 }
 
 // takeCertificates hands the driver what is new in the statuses that have come.
 func (s *Syncer) takeCertificates(ctx context.Context) {
-	for _, c := range s.claims.takeUnread() {
-		for i := range c.status.Certificates {
-			certificate := &c.status.Certificates[i]
+	p, done := s.plan()
+	unread := p.TakeUnread()
+	done()
+	for _, c := range unread {
+		for i := range c.Status.Certificates {
+			certificate := &c.Status.Certificates[i]
 			if isNews(s.config.Driver.View(), certificate.Statement) {
-				s.blame(c.peer, s.config.Driver.Certified(ctx, certificate))
+				s.blame(c.Peer, s.config.Driver.Certified(ctx, certificate))
 			}
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"os"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/catchup/planner"
+
 	"github.com/larchmont-pay/larchmont/internal/consensus/store"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -82,8 +84,8 @@ func (s *Syncer) Obstacle() string {
 }
 
 // warnIfObstructed logs the obstacle once, when it has outlasted what a survey may take.
-func (s *Syncer) warnIfObstructed(began time.Time) {
-	if obstacle := s.Obstacle(); obstacle != "" && !s.warned && time.Since(began) > patienceSlots*s.slot {
+func (s *Syncer) warnIfObstructed() {
+	if obstacle := s.Obstacle(); obstacle != "" && !s.warned && time.Since(s.began) > planner.PatienceSlots*s.slot {
 		s.warned = true
 		s.log.Warn("not serving the head", "why", obstacle)
 	}

@@ -1,35 +1,31 @@
-package catchup
-
-import "time"
+package planner
 
 const (
 	// surveyAnswers is how many chosen peers must be level with this node, if none vouches for its head.
 	surveyAnswers = 3
-	// patienceSlots is how long the node waits on something that brings no block. It is the span of
+	// PatienceSlots is how long the node waits on something that brings no block. It is the span of
 	// silence in rule 13, "Head or syncing", so by then nothing from its own disk can earn it a lease.
-	patienceSlots = 8
+	PatienceSlots = 8
 )
 
 // patience runs out unless the verified chain keeps growing fast. Each block buys a sixth of a slot, and
 // the network makes fewer than three in a slot. So a node that is really catching up keeps its patience,
 // and one that is only being handed each new block as it appears does not.
 type patience struct {
-	slot   time.Duration
-	until  time.Time
-	height uint64
+	slotMs, untilMs, height uint64
 }
 
-func newPatience(now time.Time, slot time.Duration, height uint64) patience {
-	return patience{slot: slot, until: now.Add(patienceSlots * slot), height: height}
+func newPatience(nowMs, slotMs, height uint64) patience {
+	return patience{slotMs: slotMs, untilMs: nowMs + PatienceSlots*slotMs, height: height}
 }
 
 // lapsed is told the height of the highest verified block.
-func (p *patience) lapsed(now time.Time, height uint64) bool {
+func (p *patience) lapsed(nowMs, height uint64) bool {
 	if height > p.height {
-		earned := time.Duration(min(height-p.height, 6*patienceSlots)) * p.slot / 6
-		p.until, p.height = now.Add(min(p.until.Sub(now)+earned, patienceSlots*p.slot)), height
+		earnedMs := min(height-p.height, 6*PatienceSlots) * p.slotMs / 6
+		p.untilMs, p.height = min(p.untilMs+earnedMs, nowMs+PatienceSlots*p.slotMs), height
 	}
-	return now.After(p.until)
+	return nowMs > p.untilMs
 }
 
 // A tally counts the peers that this node chose, by what they say. Callers are left out, since
@@ -42,12 +38,12 @@ type tally struct {
 	vouching int
 }
 
-// A survey decides when a node that has just started, or reconnected, has asked around enough. It
-// does no I/O and reads no clock.
+// A survey decides when a node that has just started, or reconnected, has asked around enough.
 type survey struct {
-	patience   patience
-	answeredAt time.Time // When the first chosen peer answered.
-	outcome    outcome
+	patience  patience
+	heardByMs uint64 // When to stop waiting for silent peers. It is zero until one chosen peer has answered.
+	endedMs   uint64
+	outcome   outcome
 }
 
 type outcome uint8
@@ -58,24 +54,20 @@ const (
 	timedOut
 )
 
-// review returns the survey's outcome, which is final once it is not open. selfSufficient says that
-// the node's own validators are a quorum, so that nothing can have been certified without them.
+// review returns the survey's outcome, and is called only while that is open.
 //
 // A peer or two that are level with us prove little, since they may have been away as long as we
 // have. It takes three, or one that vouches for its head.
-func (s *survey) review(now time.Time, height uint64, t tally, selfSufficient bool) outcome {
-	if s.outcome != open {
-		return s.outcome
+func (s *survey) review(nowMs, height uint64, t tally, selfSufficient bool) outcome {
+	if s.heardByMs == 0 && t.ahead+t.level > 0 {
+		s.heardByMs = nowMs + s.patience.slotMs/2
 	}
-	if s.answeredAt.IsZero() && t.ahead+t.level > 0 {
-		s.answeredAt = now
-	}
-	heard := t.silent == 0 || !s.answeredAt.IsZero() && now.Sub(s.answeredAt) > s.patience.slot/2
+	heard := t.silent == 0 || s.heardByMs != 0 && nowMs > s.heardByMs
 	enough := t.level >= surveyAnswers || t.vouching > 0 || selfSufficient
 	switch {
 	case heard && enough && t.level >= t.ahead:
-		s.outcome = confirmed
-	case s.patience.lapsed(now, height):
+		s.outcome, s.endedMs = confirmed, nowMs
+	case s.patience.lapsed(nowMs, height):
 		s.outcome = timedOut
 	}
 	return s.outcome

@@ -1,0 +1,239 @@
+// Package planner decides for the consensus layer's catch-up: whom to ask for a status, whose chain to pursue
+// and by which route, when to give up on it, whom to ask for each range, and when the survey of peers is over.
+// It has no clock, socket or goroutine. It is told what has happened, and [Planner.Step] says what to do.
+package planner
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
+	"github.com/larchmont-pay/larchmont/internal/consensus/store"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	// pollEverySlots is how often a node at the head asks one peer whether it has missed anything.
+	pollEverySlots = 4
+	// pursuitLastsMinMs is longer than any request may take, so that one large answer on a slow line is never cut short.
+	pursuitLastsMinMs = 45_000
+	// checkpointGap is how many finalized blocks a node will fetch one by one. It is well inside what peers keep.
+	checkpointGap = store.BlocksKept / 2
+)
+
+// Config is what a planner works with. Its functions only look things up.
+type Config struct {
+	SlotMs   uint64
+	Random   *rand.Rand
+	Describe func(p2p.PeerID) p2p.Remote
+	Stored   func(block wire.Hash) bool
+	// SelfSufficient reports whether this node's validators are a quorum, so that nothing can have
+	// been certified without them and there is nobody to wait for.
+	SelfSufficient func() bool
+}
+
+// View is where the node stands.
+type View struct {
+	*core.Status
+	Syncing   bool
+	TopHeight uint64 // Of the highest stored block.
+	// Verified grows by one with each block on top of the chain, and each era proof, that is verified.
+	Verified uint64
+	// TrustedHeight is that of the operator's checkpoint while the chain has yet to reach it, and otherwise zero.
+	TrustedHeight uint64
+	// Conflict says that an era's set has been shown to have finalized two histories.
+	Conflict bool
+}
+
+// Actions are to be carried out in the order of their fields.
+type Actions struct {
+	Ask, Dismiss []p2p.PeerID
+	// Disconnected and Surveyed are the core's events of those names.
+	Disconnected, Surveyed bool
+	// CutShort cancels the pursuit, and Pursue begins one. Either way it ends with [Planner.Pursued].
+	CutShort bool
+	Pursue   *Pursuit
+}
+
+// A Pursuit is the fetching of one peer's chain. There is one at a time, so that no block comes
+// twice, and it keeps that place from other claims only for as long as its patience lasts.
+type Pursuit struct {
+	Lead Claim
+	// Restart says to take a checkpoint above AboveHeight, and not to fetch blocks.
+	Restart     bool
+	AboveHeight uint64
+
+	beganMs  uint64
+	patience patience
+}
+
+// A Planner is not safe for concurrent use.
+type Planner struct {
+	// NowMs is the time since the planner was made, on the monotonic clock. Set it before each call.
+	NowMs   uint64
+	config  Config
+	actions Actions
+	claims  []*Claim // One for each connected peer.
+	rests   *simplelru.LRU[origin, penalty]
+
+	survey    *survey  // Nil if a new one is due.
+	pursuit   *Pursuit // Nil while there is none.
+	connected bool     // It had a chosen peer when it last looked.
+	// The top block's height, and when that was first seen.
+	topHeight, topSinceMs uint64
+	polledSlot            uint64
+}
+
+// New returns a planner that knows no peers.
+func New(config Config) *Planner {
+	rests, _ := simplelru.NewLRU[origin, penalty](restsMax, nil) // It fails only for a size below 1.
+	return &Planner{config: config, rests: rests}
+}
+
+// Step is due after anything has been reported, and a few times a slot besides.
+func (p *Planner) Step(v View) (actions Actions) {
+	p.stranded(v) // It must see each block come.
+	p.poll(v)
+	// A new survey begins when the last chosen peer has gone, or the first has come.
+	if connected := len(p.pick(isChosen)) > 0; connected != p.connected {
+		if p.connected = connected; !p.config.SelfSufficient() {
+			p.survey, p.actions.Disconnected = nil, true
+		}
+	}
+	if p.survey == nil {
+		p.survey = &survey{patience: newPatience(p.NowMs, p.config.SlotMs, v.Verified)}
+	}
+	p.pursue(v)
+	if p.survey.outcome == open && v.TrustedHeight == 0 {
+		p.actions.Surveyed = p.survey.review(p.NowMs, v.Verified, p.tally(v), p.config.SelfSufficient()) != open
+	}
+	actions, p.actions = p.actions, Actions{}
+	return actions
+}
+
+// poll asks the peers that are due: each at most twice a slot, whatever it provokes.
+func (p *Planner) poll(v View) {
+	if slot := p.NowMs / p.config.SlotMs; slot != p.polledSlot && (v.Syncing || slot%pollEverySlots == 0) {
+		idle, count := p.pick(func(c *Claim) bool { return !c.asking }), 1
+		if p.polledSlot = slot; v.Syncing {
+			count = surveyAnswers
+		}
+		for _, c := range idle[:min(len(idle), count)] {
+			c.due = true
+		}
+	}
+	for _, c := range p.claims {
+		if c.due && !c.asking && p.NowMs >= c.askAgainMs {
+			c.due, c.asking, c.askAgainMs = false, true, p.NowMs+p.config.SlotMs/2
+			p.actions.Ask = append(p.actions.Ask, c.Peer)
+		}
+	}
+}
+
+func (p *Planner) tally(v View) (t tally) {
+	for _, c := range p.pick(isChosen) {
+		switch {
+		case c.Status == nil || !c.read:
+			t.silent++
+		case !p.isAhead(v, c.Status):
+			if t.level++; c.Status.Vouches {
+				t.vouching++
+			}
+		case p.able(c):
+			t.ahead++
+		}
+	}
+	return t
+}
+
+// JustSurveyed reports whether peers confirmed this node's head a moment ago. Other peers may then end their own
+// surveys on its word, as if it had a lease. Otherwise a network that was off could start only where three are level.
+func (p *Planner) JustSurveyed() bool {
+	return p.survey != nil && p.survey.outcome == confirmed && p.NowMs < p.survey.endedMs+PatienceSlots*p.config.SlotMs
+}
+
+// pursue starts a pursuit if there is none and a peer claims to be ahead, or cuts a fruitless one short.
+func (p *Planner) pursue(v View) {
+	ahead := p.pick(func(c *Claim) bool { return p.able(c) && !c.pursued && p.isAhead(v, c.Status) })
+	if own := p.pursuit; own != nil {
+		lapsed := own.patience.lapsed(p.NowMs, v.Verified) && p.NowMs > own.beganMs+pursuitLastsMinMs
+		p.actions.CutShort = lapsed && slices.ContainsFunc(ahead, func(c *Claim) bool { return c.Peer != own.Lead.Peer })
+		return
+	}
+	// The first that will do, and not the best: it costs a liar nothing to claim the best.
+	for _, lead := range ahead {
+		next := &Pursuit{Lead: *lead, Restart: true, beganMs: p.NowMs, patience: newPatience(p.NowMs, p.config.SlotMs, v.Verified)}
+		switch {
+		case v.TrustedHeight > 0:
+			next.AboveHeight = v.Finalized.Header.Height
+		case lead.Status.FinalizedHeight > v.TopHeight+checkpointGap:
+			next.AboveHeight = v.TopHeight + checkpointGap
+		case lead.Status.OldestHeight <= v.Finalized.Header.Height+1:
+			next.Restart = false
+		case p.stranded(v):
+			next.AboveHeight = v.TopHeight
+		default:
+			continue // It says that it has pruned what we need, but others may yet bring that.
+		}
+		if !next.Restart || !v.Conflict {
+			p.pursuit, p.actions.Pursue = next, next
+			return
+		}
+	}
+}
+
+// Pursued ends the pursuit. A failure is held against its culprit, who need not be the lead: or an attacker,
+// by answering in an honest peer's place, could have that peer rested and dismissed. culprit is nil for a success.
+func (p *Planner) Pursued(culprit *Claim, restarted bool) {
+	lead := p.pursuit.Lead
+	entry := p.entry(lead.Peer)
+	p.pursuit, entry.pursued, entry.due = nil, true, true // It is asked again, since its chain has grown meanwhile.
+	switch {
+	case culprit == nil:
+		p.rests.Remove(lead.origin)
+	case culprit.Peer == lead.Peer:
+		p.penalize(lead)
+	default:
+		p.penalize(*culprit)
+	}
+	if restarted { // That counts as a start, for rule 12, "Starting", so every status is dealt with again.
+		p.survey, p.actions.Disconnected = nil, true
+		for _, c := range p.claims {
+			c.read, c.pursued, c.due = false, false, true
+		}
+	}
+}
+
+// NeedsCheckpoint reports whether to restart from a verified checkpoint at a height. A peer may have sat on the
+// question, and then answered with a block that gossip is about to bring. A restart would then leave a hole in
+// the chain, and the engine without those payloads.
+func (p *Planner) NeedsCheckpoint(v View, height uint64) bool {
+	return height > v.TopHeight+checkpointGap/2 || v.TrustedHeight > 0 || p.stranded(v)
+}
+
+// stranded reports whether no block has come, from anyone, for as long as the node's patience lasts.
+func (p *Planner) stranded(v View) bool {
+	if v.TopHeight != p.topHeight {
+		p.topHeight, p.topSinceMs = v.TopHeight, p.NowMs
+	}
+	return p.NowMs > p.topSinceMs+PatienceSlots*p.config.SlotMs
+}
+
+func (p *Planner) isAhead(v View, status *peers.Status) bool {
+	switch order := status.HeadPosition.Compare(v.Head.Position); {
+	case v.TrustedHeight > 0:
+		return status.FinalizedHeight >= v.TrustedHeight
+	case status.HeadHeight <= v.Finalized.Header.Height || p.config.Stored(status.Head):
+		return false
+	case !v.Syncing && status.HeadHeight == v.TopHeight+1:
+		return false // Gossip is bringing that block.
+	default:
+		// After a cut, the chain that wins is not always the longer.
+		heavier := core.Weight(status.HeadHeight, status.OpenerRank) > core.Weight(v.Head.Height, v.OpenerRank)
+		return order > 0 || order == 0 && heavier
+	}
+}

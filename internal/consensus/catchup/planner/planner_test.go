@@ -1,0 +1,137 @@
+package planner
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// plannerOf has a peer for each name. Those that begin with "chosen" are, and all share one subnet.
+func plannerOf(status peers.Status, names ...p2p.PeerID) *Planner {
+	p := New(Config{
+		SlotMs: testSlotMs, Random: rand.New(rand.NewPCG(1, 2)), Stored: func(wire.Hash) bool { return false },
+		Describe:       func(id p2p.PeerID) p2p.Remote { return p2p.Remote{Chosen: strings.HasPrefix(string(id), "chosen")} },
+		SelfSufficient: func() bool { return false },
+	})
+	for _, id := range names {
+		p.Watch(id, true)
+		p.Heard(id, &status)
+	}
+	p.TakeUnread()
+	return p
+}
+
+func atGenesis() View { return View{Status: new(core.Status), Syncing: true} }
+
+func TestOnlyMostOfTheChosenPeersCanCallTheClockWrong(t *testing.T) {
+	for want, offsets := range map[int64]map[p2p.PeerID]int64{
+		1:    {"chosen 1": 1, "caller 1": 900, "caller 2": 900},
+		2:    {"chosen 1": 2, "chosen 2": 900},
+		-3:   {"chosen 1": -3, "chosen 2": -900},
+		-800: {"chosen 1": 0, "chosen 2": -800, "chosen 3": -900},
+	} {
+		p := plannerOf(peers.Status{})
+		for id, offsetMs := range offsets {
+			p.Watch(id, true)
+			p.Answered(id, new(peers.Status), offsetMs)
+		}
+		if got := p.ClockOffsetMs(); got != want {
+			t.Errorf("%v gave %d, want %d", offsets, got, want)
+		}
+	}
+}
+
+func TestAFailureRestsTheCallersOfASubnetAndNotItsChosenPeer(t *testing.T) {
+	p := plannerOf(peers.Status{}, "chosen 1", "caller 1")
+	p.penalize(p.Claim("caller 1"))
+	p.Watch("caller 2", true)
+	p.Heard("caller 2", new(peers.Status))
+	if listed := p.pick(p.able); len(listed) != 1 || listed[0].Peer != "chosen 1" {
+		t.Errorf("%d peers would be asked", len(listed))
+	}
+}
+
+func TestAPeerIsAskedAtMostTwiceASlotWhateverItProvokes(t *testing.T) {
+	p, asked := plannerOf(peers.Status{}, "caller"), 0
+	for ; p.NowMs < 5*testSlotMs; p.NowMs += 10 {
+		p.SuspectAhead("caller")
+		asked += len(p.Step(atGenesis()).Ask)
+		p.Answered("caller", nil, 0)
+	}
+	if asked != 10 {
+		t.Errorf("it was asked %d times in five slots", asked)
+	}
+}
+
+func TestWhichRouteAPursuitTakes(t *testing.T) {
+	const blocks, checkpoint, none = "blocks", "checkpoint", "none"
+	far := peers.Status{HeadHeight: 9000, FinalizedHeight: 9000}
+	pruned := peers.Status{HeadHeight: 50, FinalizedHeight: 50, OldestHeight: 20}
+	for name, test := range map[string]struct {
+		status   peers.Status
+		waitedMs uint64
+		conflict bool
+		want     string
+	}{
+		"level":                       {want: none},
+		"a little ahead":              {status: peers.Status{HeadHeight: 50}, want: blocks},
+		"far ahead":                   {status: far, want: checkpoint},
+		"far ahead, after a conflict": {status: far, conflict: true, want: none},
+		"pruned, but others may come": {status: pruned, want: none},
+		"pruned, and nothing came":    {status: pruned, waitedMs: 9 * testSlotMs, want: checkpoint},
+	} {
+		p, view, got := plannerOf(test.status, "chosen"), atGenesis(), none
+		p.NowMs, view.Conflict = test.waitedMs, test.conflict
+		if pursuit := p.Step(view).Pursue; pursuit != nil {
+			got = map[bool]string{false: blocks, true: checkpoint}[pursuit.Restart]
+		}
+		if got != test.want {
+			t.Errorf("%s: %s, want %s", name, got, test.want)
+		}
+	}
+}
+
+func TestAFruitlessPursuitMakesWayForAnotherClaimAndItsLeadIsRested(t *testing.T) {
+	p := plannerOf(peers.Status{HeadHeight: 50}, "chosen staller")
+	first := p.Step(atGenesis()).Pursue
+	if p.NowMs = pursuitLastsMinMs + 1; p.Step(atGenesis()).CutShort {
+		t.Error("it was cut short with nobody else to ask")
+	}
+	p.Watch("caller", true)
+	p.Heard("caller", first.Lead.Status)
+	if !p.Step(atGenesis()).CutShort {
+		t.Fatal("it kept its place")
+	}
+	p.Pursued(&first.Lead, false)
+	p.Heard("chosen staller", first.Lead.Status)
+	if next := p.Step(atGenesis()).Pursue; next == nil || next.Lead.Peer != "caller" {
+		t.Errorf("the next pursuit is %+v", next)
+	}
+}
+
+func TestARangeThatCannotBeTakenIsHeldAgainstItsSenderOnlyIfTheLeadDoesBetter(t *testing.T) {
+	refused := errors.New("refused")
+	for _, leadErr := range []error{nil, refused} {
+		p := plannerOf(peers.Status{HeadHeight: 50}, "chosen lead", "caller")
+		pull := NewPull(p.Claim("chosen lead"), 1)
+		p.Orders(pull)
+		if stand, err := p.Took(pull, Taken{Source: p.Claim("caller"), Err: refused}); stand || err != nil {
+			t.Fatalf("after a bad answer from another, the orders stand: %t (%v)", stand, err)
+		}
+		again := p.Orders(pull)[0]
+		if again.From != 1 || !slices.Equal(again.Sources, []p2p.PeerID{"chosen lead"}) {
+			t.Fatalf("it then ordered %+v", again)
+		}
+		_, err := p.Took(pull, Taken{Source: p.Claim("chosen lead"), Err: leadErr, LastHeight: 12, Count: 12, Bytes: 1})
+		if rested := !p.able(p.entry("caller")); !errors.Is(err, leadErr) || rested != (leadErr == nil) {
+			t.Errorf("the lead's answer had error %v, the pull %v, and the sender is rested: %t", leadErr, err, rested)
+		}
+	}
+}

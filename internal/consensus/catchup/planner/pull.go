@@ -1,0 +1,142 @@
+package planner
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+)
+
+const (
+	// Ranges in flight hide the round trips of a long link behind the checking of earlier ones. On a
+	// narrow link they only share it, so there are no more than arrive within half of their timeout.
+	rangesInFlightMin = 2
+	rangesInFlightMax = 8
+	// rangeBytes is the size aimed at for one answer, and rangeFirst the count before any size is known.
+	// A new stream carries 256 KiB in its first round trip, and twice that in the next. On a long link a
+	// larger answer would take so many that the link would pass for a narrow one.
+	rangeBytes = 512 << 10
+	rangeFirst = 12
+	// RefetchedMax is how many blocks are worth fetching twice, rather than a round trip to find a fork more exactly.
+	RefetchedMax = 8
+)
+
+// ErrLacks is the failure of a peer that does not have what it was asked for.
+var ErrLacks = errors.New("the peer lacks the blocks")
+
+// ForkSpan returns the heights between which the first block to fetch from a peer lies. Try the highest first.
+func (p *Planner) ForkSpan(v View, status *peers.Status) (lowest, highest uint64) {
+	lowest = v.Finalized.Header.Height + 1
+	highest = max(min(v.TopHeight+1, status.HeadHeight), lowest)
+	// If we lack the landmark, the chains part near the finalized block, and two round trips would only show that.
+	if !status.Landmark.IsZero() && status.FinalizedHeight+core.LandmarkDistance < highest && !p.config.Stored(status.Landmark) {
+		return lowest, lowest
+	}
+	return lowest, highest
+}
+
+// A Pull is one pass up the lead's chain. Ranges are imported in order, while later ones are on their way.
+type Pull struct {
+	lead Claim
+	// next is the first height not yet imported, and unordered the first not yet asked for.
+	next, unordered uint64
+	size            int // Blocks to ask for at once.
+	inFlight        int // Ranges to ask for at once.
+	ordered         []Order
+	// shunned have let this pass down, and are not asked again.
+	shunned []p2p.PeerID
+	// doubted have sent what could not be taken. The lead is asked next: if it does better they were at
+	// fault, and if not it is our chain that differs.
+	doubted []Claim
+}
+
+// NewPull begins at a height.
+func NewPull(lead Claim, from uint64) *Pull {
+	return &Pull{lead: lead, next: from, unordered: from, size: rangeFirst, inFlight: rangesInFlightMin}
+}
+
+// Done reports whether the pull has reached the head that the lead claimed.
+func (pull *Pull) Done() bool { return pull.next > pull.lead.Status.HeadHeight }
+
+// An Order is a range to ask for, from each of some peers in turn.
+type Order struct {
+	From    uint64
+	Count   int
+	Sources []p2p.PeerID
+}
+
+// Orders returns the further ranges to ask for now.
+func (p *Planner) Orders(pull *Pull) []Order {
+	before := len(pull.ordered)
+	for last := pull.lead.Status.HeadHeight; len(pull.ordered) < pull.inFlight && pull.unordered <= last; {
+		count := min(uint64(pull.size), last-pull.unordered+1)
+		pull.ordered = append(pull.ordered, Order{From: pull.unordered, Count: int(count), Sources: p.sources(pull, count)})
+		pull.unordered += count
+	}
+	return pull.ordered[before:]
+}
+
+// sources lists whom to ask for the next range: two of those that must have the lead's blocks at those
+// heights, then the lead, then anyone with blocks that high, in case the lead is only stalling.
+func (p *Planner) sources(pull *Pull, count uint64) (order []p2p.PeerID) {
+	from := pull.unordered
+	able := p.pick(func(c *Claim) bool {
+		return p.able(c) && c.Status.OldestHeight <= from && from <= c.Status.HeadHeight && !slices.Contains(pull.shunned, c.Peer)
+	})
+	if len(pull.doubted) > 0 {
+		order = listAfter(order, &pull.lead)
+	}
+	for _, c := range able {
+		if len(order) < 2 && (c.Status.FinalizedHeight >= from+count-1 || c.Status.Head == pull.lead.Status.Head) {
+			order = listAfter(order, c)
+		}
+	}
+	return listAfter(listAfter(order, &pull.lead), able...)
+}
+
+// Taken is what became of the answer to the oldest order.
+type Taken struct {
+	Source Claim
+	Slow   bool // It took over half of its timeout.
+	// Err says why it could not be imported. Otherwise the rest is measured on the store's verified copies.
+	Err          error
+	LastHeight   uint64
+	Count, Bytes int
+}
+
+// Took reports whether the other orders still stand. They do not after a short answer, since they would
+// leave a gap. An error ends the pull, and is the lead's failure.
+func (p *Planner) Took(pull *Pull, taken Taken) (stand bool, err error) {
+	order, from := pull.ordered[0], taken.Source.Peer
+	if taken.Slow {
+		pull.inFlight = max(pull.inFlight-1, rangesInFlightMin)
+	} else {
+		pull.inFlight = min(pull.inFlight+1, rangesInFlightMax)
+	}
+	if from != order.Sources[0] {
+		pull.shunned = append(pull.shunned, order.Sources[0])
+	}
+	if err = taken.Err; err == nil {
+		for _, c := range pull.doubted {
+			p.penalize(c)
+		}
+		pull.doubted, pull.next = nil, taken.LastHeight+1
+		pull.size = min(max(taken.Count*rangeBytes/taken.Bytes, 1), peers.RangeMax)
+		if taken.Count >= order.Count {
+			pull.ordered = pull.ordered[1:]
+			return true, nil
+		}
+		if taken.Bytes < peers.AnswerBytesEnough { // An honest peer cuts short only a larger answer.
+			err = ErrLacks
+		}
+	}
+	if pull.ordered, pull.unordered = nil, pull.next; err == nil || from == pull.lead.Peer {
+		return false, err
+	}
+	if pull.shunned = append(pull.shunned, from); taken.Err != nil {
+		pull.doubted = append(pull.doubted, taken.Source)
+	}
+	return false, nil
+}
