@@ -35,6 +35,8 @@ func (c *Client) Refund(ctx context.Context, signer Signer, id wire.Hash) (statu
 		return status, fmt.Errorf("find the payment: %w", err)
 	}
 	reference := wire.Sum("larchmont/refund/v1", id[:])
+	// The fee is part of the id, so it stays the genesis's when the minimum falls. Otherwise two callers on
+	// either side of the change would sign different refunds, and both would be paid.
 	refund := ledger.Transfer{
 		Payer: paid.Payee, Payee: *paid.Payer, Amount: paid.Amount, Fee: c.network.Genesis.MinFee,
 		Reference: ledger.Reference(reference[:]),

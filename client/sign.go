@@ -72,7 +72,7 @@ func (c *Client) Sign(ctx context.Context, signer Signer, order Order) (ledger.T
 	}
 	least, suggested := found[0].status.MinFee, found[0].status.SuggestedFee
 	if c.network != nil {
-		least = c.network.Genesis.MinFee
+		least = c.leastFee(ctx, found[0], order.Fee)
 	}
 	for _, node := range found {
 		if node.answered && order.Urgent {
@@ -84,8 +84,20 @@ func (c *Client) Sign(ctx context.Context, signer Signer, order Order) (ledger.T
 	return order.sign(ctx, signer, c.ChainID(), least, suggested)
 }
 
-// SignOffline is [Client.Sign] for a machine with no node at hand. The fee defaults to the network's
-// least. Carry the transfer to [Client.Settle] before it expires.
+// leastFee takes no node's word that the minimum has fallen. If the payer asks for less than it has proof
+// of, it looks for newer proof first.
+func (c *Client) leastFee(ctx context.Context, best candidate, asked ledger.Amount) ledger.Amount {
+	if c.verifier == nil {
+		return c.network.Genesis.MinFee
+	}
+	if asked != 0 && asked < c.verifier.MinFee() && asked >= best.status.MinFee {
+		_ = c.verifier.CatchUp(ctx, c.nodes[best.index]) // If it fails, the fee is refused.
+	}
+	return c.verifier.MinFee()
+}
+
+// SignOffline is [Client.Sign] for a machine with no node at hand. The fee defaults to the network file's
+// least, which is enough under any rules. Carry the transfer to [Client.Settle] before it expires.
 func SignOffline(ctx context.Context, file *network.File, signer Signer, order Order) (ledger.Transfer, error) {
 	return order.sign(ctx, signer, file.ChainID(), file.Genesis.MinFee, 0)
 }

@@ -94,3 +94,4 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [suspension](suspension.md): absent stake stops counting, without a way to steer the draw.
 - [losing-a-third](losing-a-third.md): a restart that was designed and not built.
 - [history-with-a-budget](history-with-a-budget.md): a week of history by default, archives that rebuild, and backups without keys.
+- [rule-versions](rule-versions.md): signalling, notice and old programs; and what a falling minimum fee could have paid twice.

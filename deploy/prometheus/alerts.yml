@@ -12,8 +12,15 @@ groups:
         expr: larchmont_halted == 1
         labels: { severity: page }
         annotations:
-          summary: "The node has stopped serving: the network finalized what it holds invalid."
-          remedy: "Compare the network file with other operators. See the runbook."
+          summary: "The node has stopped serving: the network finalized what it holds invalid, or has newer rules."
+          remedy: "`larchmont status` says which. Compare the network file with other operators. See the runbook."
+      - alert: LarchmontProgramTooOld
+        expr: larchmont_program_too_old == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Notice has been given of rules that this program does not know. It stops when they take effect."
+          remedy: "Install a newer release, and restart. `larchmont status` says by when."
       - alert: LarchmontPlanMissed
         expr: larchmont_plan_missed == 1
         for: 1m

@@ -6,6 +6,7 @@ tests:
     input_series:
       - { series: 'up{job="larchmont",instance="healthy"}', values: "1+0x70" }
       - { series: 'larchmont_halted{job="larchmont",instance="healthy"}', values: "0+0x70" }
+      - { series: 'larchmont_program_too_old{job="larchmont",instance="healthy"}', values: "0+0x70" }
       - { series: 'larchmont_upgraded{job="larchmont",instance="healthy"}', values: "1+0x70" }
       - { series: 'larchmont_consensus_up{job="larchmont",instance="healthy"}', values: "1+0x70" }
       - { series: 'larchmont_syncing{job="larchmont",instance="healthy"}', values: "0+0x70" }
@@ -20,6 +21,7 @@ tests:
       - { series: 'larchmont_pool_transfers_max{job="larchmont",instance="healthy"}', values: "1000+0x70" }
       - { series: 'up{job="larchmont",instance="sick"}', values: "0+0x70" }
       - { series: 'larchmont_halted{job="larchmont",instance="sick"}', values: "1+0x70" }
+      - { series: 'larchmont_program_too_old{job="larchmont",instance="sick"}', values: "1+0x70" }
       - { series: 'larchmont_upgraded{job="larchmont",instance="sick"}', values: "1+0x70" }
       - { series: 'larchmont_consensus_up{job="larchmont",instance="sick"}', values: "0+0x70" }
       - { series: 'larchmont_syncing{job="larchmont",instance="sick"}', values: "1+0x70" }
@@ -43,6 +45,7 @@ tests:
           - { labels: '{alertname="LarchmontSyncing",instance="sick"}', value: 1 }
           - { labels: '{alertname="LarchmontFinalityLate",instance="sick"}', value: 1 }
           - { labels: '{alertname="LarchmontStakeSuspended",instance="sick"}', value: 1 }
+          - { labels: '{alertname="LarchmontProgramTooOld",instance="sick"}', value: 1 }
           - { labels: '{alertname="LarchmontStakeThin",instance="sick"}', value: 1 }
           - { labels: '{alertname="LarchmontSettingsDiffer",instance="sick"}', value: 1 }
           - { labels: '{alertname="LarchmontOldRules",instance="legacy"}', value: 1 }

@@ -134,6 +134,10 @@ func describeStatus(status rest.Status, detail rest.Handoff) string {
 		if c.SuspendedShare() >= rest.SuspendedShareAlert {
 			line("WARNING", "so much stake is suspended that less than a third of the whole could break finality; see the runbook")
 		}
+		line("rules", "%s", describeVersions(c))
+		if warning := c.Versions.Warning(); warning != "" {
+			line("WARNING", "%s", warning)
+		}
 	}
 	if c := detail.Consensus; c != nil {
 		for _, fault := range c.KeyFaults {
@@ -143,4 +147,16 @@ func describeStatus(status rest.Status, detail rest.Handoff) string {
 	}
 	line("version", "%s", status.Version)
 	return strings.Join(lines, "\n")
+}
+
+func describeVersions(c *rest.Consensus) string {
+	v := c.Versions
+	text := fmt.Sprintf("version %d", v.InForce)
+	if v.ReadyStake > 0 {
+		text += fmt.Sprintf("; %.1f%% of the stake is ready for the next", 100*float64(v.ReadyStake)/float64(c.TotalStake))
+	}
+	if v.ChangeAtMs != nil {
+		text += ", which takes effect as soon as " + formatTime(*v.ChangeAtMs)
+	}
+	return text
 }

@@ -12,10 +12,11 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 // Config is what a consensus process is started with. The first three fields are required; the
-// rest are seams for tests and rehearsals, and nil leaves each as it is on a real node.
+// rest are seams for tests and rehearsals, and zero leaves each as it is on a real node.
 type Config struct {
 	Home     home.Home
 	Settings home.Settings
@@ -33,9 +34,15 @@ type Config struct {
 	WrapOutbox func(Outbox) Outbox
 	// CountAs says at which address a peer is to count as being; see [p2p.Config].
 	CountAs func(p2p.PeerID) netip.Addr
+	// VersionsBehind makes the process know that many fewer versions of the rules, as an older release would.
+	VersionsBehind uint32
 	// OnNetwork is given the peer-to-peer host once that has started. It must not block.
 	OnNetwork func(*p2p.Host)
 }
 
 // Outbox is the way out for what the node's validators sign.
 type Outbox = driver.Outbox
+
+func (c *Config) knownVersion() ledger.Version {
+	return ledger.NewestVersion - min(ledger.Version(c.VersionsBehind), ledger.NewestVersion)
+}

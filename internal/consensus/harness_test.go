@@ -94,6 +94,7 @@ func (c *cluster) configure(settings network.Handoff, nodes ...*node) {
 		n.Change(func(s *engineState) {
 			s.Handoff = &settings
 			s.Settings = engineapi.Configuration{ChainID: file.ChainID(), Threshold: rule.Threshold, TerminalHash: rule.Pinned, HandoffDigest: settings.Digest()}
+			s.Settings.KnownVersion = ledger.NewestVersion
 		})
 	}
 }

@@ -116,7 +116,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	tasks.Go(func() error { return n.host.Run(ctx) })
 	tasks.Go(func() error { return n.collector.Run(ctx) })
 	tasks.Go(func() error { n.engineClient.Run(ctx); return nil })
-	tasks.Go(func() error { n.warnOfClockOffset(ctx); return nil })
+	tasks.Go(func() error { n.repeatWarnings(ctx); return nil })
 	tasks.Go(func() error { n.syncer.Run(ctx); return nil })
 	tasks.Go(func() error { n.keepScores(ctx); return nil })
 	tasks.Go(func() error { return n.followEngine(ctx) })
@@ -145,6 +145,7 @@ func (n *node) openChain(file *network.File, signatures *signing.Log) (err error
 		Keys: n.keys, FeeAccount: n.Settings.FeeAccount, Signal: file.Handoff.Digest(),
 		Clock: n.Clock, Logger: n.Logger, Metrics: driver.NewMetrics(n.metrics),
 	}
+	config.Core.KnownVersion = n.knownVersion()
 	keys := slices.Collect(maps.Keys(byPublicKey(n.keys)))
 	if config.Core.Imported, err = signing.Imported(n.Home, n.beaconID, keys); err != nil {
 		return err

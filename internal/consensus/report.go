@@ -10,10 +10,12 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
 // report is what the engine shows operators of this process.
@@ -27,8 +29,20 @@ func (n *node) report() engineapi.Report {
 		Keys: len(n.keys), ActiveKeys: committee.Pick(n.driver.Keys()).Count(),
 		Peers: len(n.host.Peers()), ClockOffsetMs: n.syncer.ClockOffsetMs(), NextProposalMs: n.nextProposalMs(view.Status),
 		SuspendedStake: view.Finalized.State.SuspendedStake(), Census: n.validators(),
-		KeyFaults: n.keyFaults(view.Finalized.State, committee, votes.Online),
+		KeyFaults: n.keyFaults(view.Finalized.State, committee, votes.Online), Versions: n.versions(view.Finalized.State),
 	}
+}
+
+// versions says how the next change of the rules stands, by the finalized block.
+func (n *node) versions(final *registry.State) rest.Versions {
+	change := final.RuleChange()
+	versions := rest.Versions{
+		InForce: final.List(false).Version.Number(), Known: n.knownVersion().Number(), ReadyStake: change.ReadyStake,
+	}
+	if change.DueSlot != 0 {
+		versions.ChangeAtMs = new(n.slots.StartMs(change.DueSlot))
+	}
+	return versions
 }
 
 // whySyncing adds to the core's reason what the engine client and catch-up know, which is more use to an operator.
@@ -65,20 +79,23 @@ func (n *node) clockOffsetWarning() string {
 		"(timedatectl, chronyc tracking)", offset.Abs().Round(100*time.Millisecond), direction)
 }
 
-// warnOfClockOffset logs the warning once a minute while it stands, until ctx ends.
-func (n *node) warnOfClockOffset(ctx context.Context) {
+// repeatWarnings logs each warning once a minute while it stands, until ctx ends.
+func (n *node) repeatWarnings(ctx context.Context) {
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
-	var warnedAt time.Time
+	var warnedAt [2]time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
-		if warning := n.clockOffsetWarning(); warning != "" && time.Since(warnedAt) > time.Minute {
-			n.Logger.Warn(warning)
-			warnedAt = time.Now()
+		tooOld := n.versions(n.driver.View().Finalized.State).Warning()
+		for i, warning := range [len(warnedAt)]string{n.clockOffsetWarning(), tooOld} {
+			if warning != "" && time.Since(warnedAt[i]) > time.Minute {
+				n.Logger.Warn(warning)
+				warnedAt[i] = time.Now()
+			}
 		}
 	}
 }
@@ -144,7 +161,7 @@ func (n *node) registerMetrics() {
 		return float64(n.collector.Status().OnlineStake) / float64(view().Verifier.Newest().Total())
 	})
 	flag("syncing", "1 while the head is not served.", func() bool { return !view().Syncing.IsZero() })
-	flag("halted", "1 if the network is bound to a block that this node holds invalid.", func() bool { return view().Syncing.Cause == readiness.Halted })
+	flag("halted", "1 if the network is bound to a block that this node holds invalid, or to newer rules.", func() bool { return view().Syncing.Cause == readiness.Halted })
 	flag("clock_fault", "1 while a wrong clock stops signing and serving.", func() bool { return view().Syncing.Cause == readiness.Clock })
 	flag("voting", "1 while this node's validators may vote.", func() bool { return view().Voting })
 	flag("engine_up", "1 while the engine answers and has the same settings.", func() bool { return n.engineClient.Trouble() == nil })

@@ -102,6 +102,6 @@ func (p *process) configuration(section *network.Handoff, overruling *handoff.Ov
 	rule := overruling.InForce(handoff.RuleOf(section))
 	return engineapi.Configuration{
 		ChainID: p.chainID, Threshold: rule.Threshold, TerminalHash: rule.Pinned, HandoffDigest: section.Digest(),
-		Overruling: overruling,
+		Overruling: overruling, KnownVersion: p.knownVersion(),
 	}
 }

@@ -154,6 +154,7 @@ type PayloadRequest struct {
 	TimeMs      uint64              `json:"time_ms"`
 	FeeAccount  ledger.Address      `json:"fee_account"`
 	Withdrawals []ledger.Withdrawal `json:"withdrawals,omitempty"`
+	Version     ledger.Version      `json:"rule_changes,omitempty"`
 	// TransfersMax, unless zero, asks for a smaller payload than the ledger allows.
 	TransfersMax uint32 `json:"transfers_max,omitempty"`
 }
@@ -173,6 +174,8 @@ type Configuration struct {
 	Threshold     ledger.Work `json:"threshold"`
 	TerminalHash  wire.Hash   `json:"terminal_hash"`
 	HandoffDigest wire.Hash   `json:"handoff_digest"` // Zero on the old rules.
+	// KnownVersion is the newest version of the rules that the process knows.
+	KnownVersion ledger.Version `json:"known_rule_changes"`
 	// Overruling is for the consensus layer's own check of terminal blocks. It came from the engine, and is not sent.
 	Overruling *handoff.Overruling `json:"-"`
 }
@@ -194,6 +197,9 @@ func Compare(consensus, engine Configuration) error {
 		return fmt.Errorf("pinned terminal block mismatch: consensus has %s, engine has %s; %s", consensus.TerminalHash.Short(), engine.TerminalHash.Short(), remedy)
 	case consensus.HandoffDigest != engine.HandoffDigest:
 		return fmt.Errorf("beacon genesis mismatch between consensus and engine; %s", remedy)
+	case consensus.KnownVersion > engine.KnownVersion: // Or the node would say that it is ready for rules, and not be.
+		return fmt.Errorf("the engine is an older program: it knows %s of the rules, and consensus knows %s; "+
+			"restart it on the same release", engine.KnownVersion, consensus.KnownVersion)
 	}
 	return nil
 }
@@ -215,6 +221,7 @@ type Report struct {
 	SignalledStake ledger.Amount `json:"signalled_stake"`
 	// SuspendedStake is left out of the set for its silence, and so is no part of TotalStake.
 	SuspendedStake ledger.Amount `json:"suspended_stake"`
+	Versions       rest.Versions `json:"versions"`
 
 	// Keys is how many validator keys the node holds, and ActiveKeys how many of them are in the set.
 	Keys       int `json:"keys"`

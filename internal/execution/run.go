@@ -203,6 +203,7 @@ func (n *node) assemble(context.Context) (err error) {
 	n.pool, err = mempool.Open(mempool.Config{
 		ChainID: n.chain.ChainID(), MinFee: n.network.Genesis.MinFee, TransfersMax: n.Settings.Engine.PoolTransfers,
 		Clock: n.Clock, FS: n.FS, Dir: n.FS.PathJoin(n.Home.DataDir(home.EnginePart), "pool"),
+		Version: n.chain.Status().Head.Version,
 	}, n.chain)
 	if err != nil {
 		return err

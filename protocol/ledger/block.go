@@ -53,6 +53,7 @@ type Header struct {
 	TotalWork   Work        // The parent's plus Difficulty.
 	StakeCursor StakeCursor // Zero in a work block.
 	Expiries    Expiries    // Zero in the genesis block.
+	Version     Version     // Of the rules that the block keeps. It is never below its parent's.
 	// Signal is the maker's to choose. Upgraded nodes put the digest of their handoff settings
 	// here, so operators can count the blocks still made on old rules.
 	Signal wire.Hash

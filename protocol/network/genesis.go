@@ -21,8 +21,9 @@ type Genesis struct {
 	Difficulty ledger.Work `json:"difficulty"`
 	// BlockTimeMs is the mean time that the miners together should take to find a block. The chain's
 	// blocks are further apart, by the time that each takes to reach the other miners.
-	BlockTimeMs uint64        `json:"block_time_ms"`
-	MinFee      ledger.Amount `json:"min_fee"`
+	BlockTimeMs uint64 `json:"block_time_ms"`
+	// MinFee is the least fee under the first rules; see [ledger.Version.MinFee].
+	MinFee ledger.Amount `json:"min_fee"`
 
 	Accounts []Account `json:"accounts" ssz-max:"4194304"`
 	// Deposits count as made in block 0: their amounts start in the staking account.

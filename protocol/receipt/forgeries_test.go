@@ -156,6 +156,8 @@ func TestVectorsAreCurrent(t *testing.T) {
 	if err := h.verifier(store).CatchUp(t.Context(), h); err != nil {
 		t.Fatal(err)
 	}
+	later, laterStore := newHistoryOfUnknownRules(t), new(memory)
+	_ = later.verifier(laterStore).CatchUp(t.Context(), later) // It saves how far it came, and then refuses.
 	vectors := struct {
 		Network         *network.File            `json:"network"`
 		ChainID         wire.Hash                `json:"chain_id"`
@@ -169,10 +171,11 @@ func TestVectorsAreCurrent(t *testing.T) {
 		FalseFinalities map[string]rest.Finality `json:"false_finalities"`
 		FalseChanges    map[string]wire.Bytes    `json:"false_changes"`
 		Ambiguities     [][2]string              `json:"ambiguities"`
+		UnknownRules    string                   `json:"unknown_rules_checkpoint"`
 	}{
 		h.file, h.chainID, h.now.UnixMilli(), h.answers(), string(store.text), h.trueReceipts(), h.falseReceipts(),
 		h.receiptUnder(h.blocks[1], 0, h.closing(h.sets[lastEra], 0, 2)),
-		h.retiredForgery(), h.falseFinalities(), h.falseChanges(), ambiguities(),
+		h.retiredForgery(), h.falseFinalities(), h.falseChanges(), ambiguities(), string(laterStore.text),
 	}
 	want := append(must[[]byte](t)(json.MarshalIndent(vectors, "", " ")), '\n')
 	if *rewrite {

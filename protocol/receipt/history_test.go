@@ -47,7 +47,7 @@ type history struct {
 
 func newHistory(t testing.TB) *history {
 	h := &history{t: t, keys: map[bls.PublicKey]*bls.SecretKey{}, now: time.UnixMilli(1_000_000), file: &network.File{
-		Genesis: network.Genesis{Difficulty: 1, BlockTimeMs: blockMs},
+		Genesis: network.Genesis{Difficulty: 1, BlockTimeMs: blockMs, MinFee: 25},
 		Handoff: &network.Handoff{Beacon: &network.Beacon{Rules: network.DefaultRules()}},
 	}}
 	h.chainID = h.file.ChainID()
@@ -63,12 +63,22 @@ func newHistory(t testing.TB) *history {
 	for era := range byte(eras) {
 		h.sets = append(h.sets, must[*beacon.Committee](t)(beacon.NewCommittee(set)))
 		set = beacon.Set{Era: set.Era + 1, AnchorSlot: set.AnchorSlot + eraSlots, Members: slices.Clone(set.Members)}
+		set.Version = ledger.Version(min(era, 1)) // The rules change with era 2.
 		set.Members[era] = member(10+era, set.Members[era].Stake/1_000_000)
 	}
 	h.beaconID = beacon.NewID(h.chainID, h.file.Beacon())
 	for height := range 2 * workBlocks {
 		h.blocks = append(h.blocks, h.block(height, 0))
 	}
+	return h
+}
+
+// newHistoryOfUnknownRules has, in its last era, rules that this program does not know.
+func newHistoryOfUnknownRules(t testing.TB) *history {
+	h := newHistory(t)
+	set := h.sets[lastEra].Set
+	set.Version = ledger.NewestVersion + 1
+	h.sets[lastEra] = must[*beacon.Committee](t)(beacon.NewCommittee(set))
 	return h
 }
 

@@ -332,3 +332,16 @@ func TestAnotherTransfersReceiptFailsEvenTheCheckThatNeedsNoNetworkFile(t *testi
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAVerifierProvesThatTheFeeHasFallenAndStopsAtRulesThatItDoesNotKnow(t *testing.T) {
+	h := newHistory(t)
+	if before, after := h.verifier(nil).MinFee(), h.caughtUp(new(memory)).MinFee(); before != 25 || after != 3 {
+		t.Errorf("the least fee goes from %s to %s", before, after)
+	}
+	h = newHistoryOfUnknownRules(t)
+	v := h.verifier(nil)
+	_, err := v.Verify(t.Context(), h, h.receipt(1, 0, lastEra))
+	if !errors.Is(err, ErrNewerRules) || isInvalid(err) || !errors.Is(v.Ready(), ErrNewerRules) {
+		t.Errorf("got %v, and then %v", err, v.Ready())
+	}
+}

@@ -29,6 +29,9 @@ var (
 	// ErrStale means that the validators whom the verifier knows may have withdrawn their stake, and
 	// so could sign anything at no cost. Only a source that the user trusts can say who has replaced them.
 	ErrStale = errors.New("the checkpoint is too old to trust")
+	// ErrNewerRules means that the chain has moved to rules that this program does not know, under which a
+	// proof may mean something else.
+	ErrNewerRules = errors.New("the chain has newer rules than this program")
 	// ErrOtherEra means that a proof is not signed by the validators in office, and that no node gave what would mend that.
 	ErrOtherEra = errors.New("the proof is from another era")
 	// ErrUnprovable is for an entry of a feed that is not a transfer. Receipts prove only transfers.
@@ -103,7 +106,7 @@ func NewVerifier(config Config) (*Verifier, error) {
 func (v *Verifier) ChainID() wire.Hash { return v.chainID }
 
 // Ready reports whether the verifier can prove anything: ask before signing. It calls no node, and
-// fails with [ErrNoValidators] or [ErrStale].
+// fails with [ErrNoValidators], [ErrStale] or [ErrNewerRules].
 func (v *Verifier) Ready() error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -115,14 +118,32 @@ func (v *Verifier) ready() error {
 		return errNoBeacon
 	}
 	if v.checkAge() == nil {
-		return nil
+		return v.checkVersion()
 	}
 	// The user may have taken a new checkpoint while this process ran.
 	unreadable := v.load()
 	if err := v.checkAge(); err != nil {
 		return errors.Join(err, unreadable)
 	}
+	return v.checkVersion()
+}
+
+func (v *Verifier) checkVersion() error {
+	if version := v.at.validators.Version; version > ledger.NewestVersion {
+		return fmt.Errorf("%w: they are %s; install a newer release", ErrNewerRules, version)
+	}
 	return nil
+}
+
+// MinFee returns the least fee under the newest rules that the verifier has proof of. It calls no node. The
+// minimum has only ever fallen, so a verifier that is behind names one that is still enough.
+func (v *Verifier) MinFee() ledger.Amount {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.genesis == nil {
+		return v.config.Network.Genesis.MinFee
+	}
+	return v.at.validators.Version.MinFee(v.config.Network.Genesis.MinFee)
 }
 
 // Prove returns the final outcome of a signed transfer: applied, declined or expired. If given is

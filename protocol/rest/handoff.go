@@ -1,6 +1,9 @@
 package rest
 
 import (
+	"fmt"
+	"time"
+
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -122,6 +125,8 @@ type Consensus struct {
 	SignalledStake ledger.Amount `json:"signalled_stake" doc:"Stake that has announced this node's handoff settings."`
 	SuspendedStake ledger.Amount `json:"suspended_stake" doc:"Left out of the set for its silence, and so no part of total_stake."`
 
+	Versions Versions `json:"versions"`
+
 	Keys          int   `json:"keys" doc:"Validator keys that the node holds."`
 	ActiveKeys    int   `json:"active_keys"`
 	Peers         int   `json:"peers"`
@@ -150,6 +155,28 @@ type KeyFault struct {
 	Keys   int    `json:"keys" doc:"How many have it; always 1 for unreadable."`
 	Detail string `json:"detail" doc:"About the first of them."`
 	Remedy string `json:"remedy"`
+}
+
+// Versions says how the next change of the rules stands. The numbers are zero until the beacon chain runs.
+type Versions struct {
+	InForce    uint32        `json:"in_force" doc:"The version of the rules of the newest era."`
+	Known      uint32        `json:"known" doc:"The newest version that this node's program knows."`
+	ReadyStake ledger.Amount `json:"ready_stake" doc:"Stake that is ready for the version after in_force. 90% gives notice."`
+	ChangeAtMs *uint64       `json:"change_at_ms" doc:"The soonest that that version takes effect; null unless notice is given."`
+}
+
+// Warning is empty unless the rules have changed, or are about to, to a version that the program does not know.
+func (v Versions) Warning() string {
+	const remedy = "; install a newer release and restart the node"
+	switch {
+	case v.InForce > v.Known:
+		return fmt.Sprintf("this program is too old for version %d of the rules, and has stopped", v.InForce) + remedy
+	case v.ChangeAtMs != nil && v.InForce == v.Known:
+		at := time.UnixMilli(int64(*v.ChangeAtMs)).UTC().Format(time.RFC3339)
+		return fmt.Sprintf("this program is too old for version %d of the rules, and will stop when they take effect, "+
+			"as soon as %s", v.InForce+1, at) + remedy
+	}
+	return ""
 }
 
 // SuspendedShareAlert is the [Consensus.SuspendedShare] at which an operator should look into it. An attacker

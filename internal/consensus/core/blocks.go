@@ -133,6 +133,7 @@ func (c *Core) certified(parent *node, block *beacon.Block) *beacon.Block {
 
 // checkPayload is the part of rule 14 ("Handoff") that needs no engine.
 func (c *Core) checkPayload(parent *node, block *beacon.Block) error {
+	version := parent.childVersion(len(block.Body.Closings) > 0)
 	payload, handedOff := block.Payload(), !parent.header.Payload.IsZero()
 	switch {
 	case payload == nil && handedOff:
@@ -145,6 +146,8 @@ func (c *Core) checkPayload(parent *node, block *beacon.Block) error {
 		return errors.New("its payload does not extend its parent's")
 	case payload.Header.TimeMs != c.config.Clock.TurnStartMs(block.Header.Turn()):
 		return errors.New("its payload is not timed at its turn")
+	case payload.Header.Version != version:
+		return fmt.Errorf("its payload has %s of the rules, and its era has %s", payload.Header.Version, version)
 	}
 	return nil
 }

@@ -97,6 +97,7 @@ type Propose struct {
 	// then see [Propose.Terminal].
 	ParentPayload wire.Hash
 	TimeMs        uint64
+	Version       ledger.Version
 	Withdrawals   []ledger.Withdrawal
 	// TransfersMax is below the ledger's limit while blocks are being lost.
 	TransfersMax uint32

@@ -103,6 +103,7 @@ func (c *Core) proposal(position beacon.Position, rank beacon.Rank, turn beacon.
 		Parent:        c.head.hash,
 		ParentPayload: c.head.header.Payload,
 		TimeMs:        c.config.Clock.TurnStartMs(turn),
+		Version:       c.head.childVersion(position.Era > c.head.header.Position.Era),
 		Withdrawals:   c.head.state.Withdrawals(),
 		rule:          c.config.Handoff,
 	}

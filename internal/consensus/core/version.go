@@ -3,6 +3,8 @@ package core
 import (
 	"errors"
 	"fmt"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 // ErrNewerRules is a [Verifier]'s answer to whatever belongs to an era whose rules this program does not
@@ -21,4 +23,12 @@ func (c *Core) tooOld() string {
 	}
 	return fmt.Sprintf("the network's rules are %s from era %d on, and this program knows only %s; "+
 		"install a newer release and start it on the same home", set.Version, set.Era, c.config.KnownVersion)
+}
+
+// childVersion returns the rules of a child of n.
+func (n *node) childVersion(opensEra bool) ledger.Version {
+	if next := n.state.Next(); next != nil && opensEra {
+		return next.Version
+	}
+	return n.state.Current().Version
 }

@@ -252,6 +252,11 @@ func (d *Driver) Restart(ctx context.Context, checkpoint core.Checkpoint, block 
 		if checkpoint.Header.Height <= d.config.Store.FinalizedHeight() {
 			return
 		}
+		// A program that has stopped for new rules leaves its chain where a newer one can go on from it.
+		if d.core.Verifier().Newest().Version > d.config.Core.KnownVersion {
+			refusal = core.ErrNewerRules
+			return
+		}
 		if verifier, err := d.verifier(); err == nil && d.config.Store.Link(block.Header.Hash()) != nil {
 			var finalization core.VerifiedVote
 			if finalization, refusal = verifier.Vote(&checkpoint.Proof.Finalization); refusal == nil {

@@ -58,7 +58,7 @@ func (d *Driver) buildPayload(ctx context.Context, proposal core.Propose) (*ledg
 	defer cancel()
 
 	request := engineapi.PayloadRequest{
-		Parent: proposal.ParentPayload, TimeMs: proposal.TimeMs,
+		Parent: proposal.ParentPayload, TimeMs: proposal.TimeMs, Version: proposal.Version,
 		FeeAccount: d.config.FeeAccount, Withdrawals: proposal.Withdrawals, TransfersMax: proposal.TransfersMax,
 	}
 	if request.Parent.IsZero() {

@@ -103,8 +103,8 @@ func (e *Executor) Seal() (*state.View, error) { return e.draft.Seal() }
 
 // Block executes a block on its parent's state, and checks the outcomes and the
 // state root that it claims.
-func Block(parent *state.View, block *ledger.Block, minFee ledger.Amount) (*state.View, error) {
-	e := New(parent, termsOf(block, minFee))
+func Block(parent *state.View, block *ledger.Block, genesisFee ledger.Amount) (*state.View, error) {
+	e := New(parent, TermsOf(block, genesisFee))
 	if err := e.Prefetch(block.Body.Transfers); err != nil {
 		return nil, err
 	}
@@ -117,7 +117,7 @@ func Block(parent *state.View, block *ledger.Block, minFee ledger.Amount) (*stat
 // Run is [Block] for a chain of blocks, of which only the last has its state root
 // checked, so that an account which many of them touch is read and hashed once. It
 // also returns, for each block, the old balances of the accounts that it changed.
-func Run(parent *state.View, blocks []*ledger.Block, minFee ledger.Amount) (*state.View, []map[ledger.Address]ledger.Amount, error) {
+func Run(parent *state.View, blocks []*ledger.Block, genesisFee ledger.Amount) (*state.View, []map[ledger.Address]ledger.Amount, error) {
 	named := make([][]ledger.Address, len(blocks))
 	for i, block := range blocks {
 		named[i] = block.Accounts()
@@ -128,7 +128,7 @@ func Run(parent *state.View, blocks []*ledger.Block, minFee ledger.Amount) (*sta
 	}
 	before := make([]map[ledger.Address]ledger.Amount, len(blocks))
 	for i, block := range blocks {
-		e.terms = termsOf(block, minFee)
+		e.terms = TermsOf(block, genesisFee)
 		var err error
 		if before[i], err = e.watching(named[i], func() error { return e.body(block) }); err != nil {
 			return nil, nil, fmt.Errorf("block %s: %w", block.Header.Ref(), err)
@@ -138,9 +138,13 @@ func Run(parent *state.View, blocks []*ledger.Block, minFee ledger.Amount) (*sta
 	return view, before, err
 }
 
-func termsOf(block *ledger.Block, minFee ledger.Amount) Terms {
+// TermsOf returns the terms of a block, given the minimum fee of its chain's genesis.
+func TermsOf(block *ledger.Block, genesisFee ledger.Amount) Terms {
 	header := &block.Header
-	return Terms{TimeMs: header.TimeMs, FeeAccount: header.FeeAccount, MinFee: minFee, Queued: block.Body.Queue.Waiting}
+	return Terms{
+		TimeMs: header.TimeMs, FeeAccount: header.FeeAccount, MinFee: header.Version.MinFee(genesisFee),
+		Queued: block.Body.Queue.Waiting,
+	}
 }
 
 // watching returns the old balances of those of the accounts that change alters.

@@ -211,3 +211,23 @@ func TestBuiltBlocksImportAndRevertToAnyDepth(t *testing.T) {
 		}
 	})
 }
+
+func TestABlockIsHeldToTheMinimumFeeOfItsOwnVersion(t *testing.T) {
+	genesis, transfer := genesisView(t), pay(alice, bob, 1, 1)
+	e := apply.New(genesis, terms)
+	outcome, err := e.Transfer(&transfer)
+	must(t, err)
+	after, err := e.Seal()
+	must(t, err)
+	block := &ledger.Block{
+		Header: ledger.Header{TimeMs: terms.TimeMs, FeeAccount: maker, StateRoot: after.Root()},
+		Body:   ledger.Body{Transfers: []ledger.Transfer{transfer}, Outcomes: []ledger.Outcome{outcome}},
+	}
+	for version, want := range map[ledger.Version]error{ledger.Version1: apply.ErrFeeTooLow, ledger.Version2: nil} {
+		block.Header.Version = version
+		_, alone := apply.Block(genesis, block, 10)
+		if _, _, inRun := apply.Run(genesis, []*ledger.Block{block}, 10); !errors.Is(alone, want) || !errors.Is(inRun, want) {
+			t.Errorf("under %s: %v, and in a run: %v", version, alone, inRun)
+		}
+	}
+}

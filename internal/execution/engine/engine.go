@@ -239,7 +239,7 @@ func (e *Engine) GetPayload(ctx context.Context, request engineapi.PayloadReques
 		payload, err := e.chain.Build(builder.Request{
 			Kind: ledger.KindStaked, Parent: request.Parent, TimeMs: request.TimeMs, FeeAccount: request.FeeAccount,
 			Withdrawals: request.Withdrawals, Candidates: e.candidates(request.TimeMs), FillUntil: fillUntil,
-			TransfersMax: int(request.TransfersMax),
+			TransfersMax: int(request.TransfersMax), Version: request.Version,
 		})
 		if err != nil && !errors.Is(err, chain.ErrClosed) {
 			return nil, fmt.Errorf("%w: %w", engineapi.ErrRefused, err)
@@ -266,6 +266,7 @@ func (e *Engine) ExchangeConfiguration(_ context.Context, theirs engineapi.Confi
 	ours := engineapi.Configuration{
 		ChainID: e.chain.ChainID(), Threshold: rule.Threshold, TerminalHash: rule.Pinned, HandoffDigest: e.chain.Digest(),
 	}
+	ours.KnownVersion = ledger.NewestVersion
 	if last := e.contact.Load(); last != nil && report.Census == nil {
 		report.Census = last.Report.Census
 	}

@@ -26,9 +26,16 @@ func CheckAlone(header *ledger.Header, hash wire.Hash) error {
 		if header.StakeCursor != (ledger.StakeCursor{}) {
 			return errors.New("a work block has no stake cursor")
 		}
+		if header.Version != ledger.Version1 {
+			return errors.New("a work block keeps the first rules")
+		}
 	case ledger.KindStaked:
 		if header.Difficulty != 0 || header.Nonce != 0 {
 			return errors.New("a staked block has no difficulty or nonce")
+		}
+		// The consensus layer stops before such a block, and so offers none.
+		if header.Version > ledger.NewestVersion {
+			return fmt.Errorf("its rules are %s, and this program knows only %s", header.Version, ledger.NewestVersion)
 		}
 	default:
 		return fmt.Errorf("unknown kind of block %d", header.Kind)
@@ -47,6 +54,8 @@ func CheckChild(parent, child *ledger.Header, blockTimeMs uint64) error {
 		return errors.New("a work block cannot follow a staked one")
 	case child.Kind == ledger.KindWork:
 		return work.Check(parent, child, blockTimeMs)
+	case child.Version < parent.Version:
+		return fmt.Errorf("its rules are %s, and its parent's are %s", child.Version, parent.Version)
 	case child.TotalWork != parent.TotalWork:
 		return fmt.Errorf("its total work is %d, and its parent's is %d", child.TotalWork, parent.TotalWork)
 	}

@@ -53,8 +53,8 @@ func (s *Server) getStatus(w http.ResponseWriter, _ *http.Request) error {
 	now, settings := s.Chain.Status(), s.Chain.Settings()
 	status := rest.Status{
 		ChainID: s.Chain.ChainID(), Rules: rulesOf(settings), Phase: string(now.Phase), Syncing: !now.Syncing.IsZero(),
-		Threshold: thresholdOf(settings), MinFee: s.Chain.Genesis().MinFee,
-		Version: s.version, ProtocolVersion: network.ProtocolVersion, SuggestedFee: s.Pool.SuggestedFee(),
+		Threshold: thresholdOf(settings), MinFee: s.Pool.MinFee(),
+		Version: s.version, ProtocolVersion: now.Head.Version.Number(), SuggestedFee: s.Pool.SuggestedFee(),
 	}
 	if settings != nil && settings.Beacon != nil {
 		status.SlotMs, status.EpochSlots = &settings.Beacon.SlotMs, &settings.Beacon.EpochSlots
@@ -173,7 +173,7 @@ func (s *Server) consensus(contact *engine.Contact) *rest.Consensus {
 		Slot: r.Slot, HeadSlot: r.HeadSlot, FinalizedSlot: r.FinalizedSlot, Era: r.Era, Round: r.Round,
 		Validators: r.Validators, TotalStake: r.TotalStake, OnlineStake: r.OnlineStake, SignalledStake: r.SignalledStake,
 		Keys: r.Keys, ActiveKeys: r.ActiveKeys, Peers: r.Peers, ClockOffsetMs: r.ClockOffsetMs,
-		SuspendedStake: r.SuspendedStake, KeyFaults: r.KeyFaults,
+		SuspendedStake: r.SuspendedStake, KeyFaults: r.KeyFaults, Versions: r.Versions,
 	}
 	if contact.Mismatch != nil {
 		consensus.Mismatch = contact.Mismatch.Error()

@@ -65,7 +65,7 @@ func (s *Server) offersEnough(body []byte) bool {
 		Fee ledger.Amount `json:"fee"`
 	}
 	suggested := s.Pool.SuggestedFee()
-	return suggested > s.Chain.Genesis().MinFee && json.Unmarshal(body, &offer) == nil && offer.Fee >= suggested
+	return suggested > s.Pool.MinFee() && json.Unmarshal(body, &offer) == nil && offer.Fee >= suggested
 }
 
 // outbid reports whether a transfer can be refused unchecked. One that is in a block, or has expired,
@@ -121,7 +121,8 @@ func (s *Server) submit(c *call, checked *mempool.Checked, expiresAtMs uint64) (
 		return status, rest.NewProblem(rest.CodeExpiryTooFar, "the expiry is more than an hour ahead of this node's clock, %d; %s within its last hour",
 			s.Clock.NowMs(), noVerdict)
 	case errors.Is(err, mempool.ErrFeeTooLow):
-		return status, rest.NewProblem(rest.CodeFeeTooLow, "the fee is below the minimum of %s; sign a transfer that pays that", s.Chain.Genesis().MinFee)
+		return status, rest.NewProblem(rest.CodeFeeTooLow, "the fee is below this node's minimum of %s. The minimum can "+
+			"fall, and this transfer could then be paid, so sign another only once this one has expired", s.Pool.MinFee())
 	case errors.Is(err, mempool.ErrUnfunded):
 		return status, rest.NewProblem(rest.CodeUnfunded, "the payer cannot cover this fee and those of its waiting transfers; %s once it is funded", noVerdict)
 	case errors.Is(err, mempool.ErrFull):

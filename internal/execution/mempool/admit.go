@@ -194,7 +194,7 @@ func (p *Pool) screen(t *ledger.Transfer, nowMs, slackMs uint64) error {
 		return ErrExpiryTooFar
 	case t.ExpiresAtMs+slackMs < nowMs:
 		return ErrPastExpiry
-	case t.Fee < p.config.MinFee:
+	case t.Fee < p.MinFee():
 		return ErrFeeTooLow
 	}
 	return nil

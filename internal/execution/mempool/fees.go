@@ -74,9 +74,33 @@ func (p *Pool) outbid(t *ledger.Transfer) bool {
 	return p.full() && p.waiting.victim(&item{transfer: *t, bucket: max(bucketOf(t.Fee), p.waiting.lowest)}) == 0
 }
 
+// MinFee is the least that the pool takes. It takes no lock.
+func (p *Pool) MinFee() ledger.Amount { return ledger.Amount(p.minFee.Load()) }
+
+// followVersion lowers the minimum with the first block under rules that do. A reorg never raises it again,
+// since no block has new rules until it is final that they will come.
+func (p *Pool) followVersion(version ledger.Version) {
+	if fee := version.MinFee(p.config.MinFee); fee < p.MinFee() {
+		p.minFee.Store(uint64(fee))
+		p.waiting.lowerMinFee(fee)
+	}
+}
+
+// lowerMinFee moves the lowest bucket down, with all that wait in it. Nothing has shown that their fees are
+// backed, so they must not come to stand above it.
+func (q *queues) lowerMinFee(fee ledger.Amount) {
+	was, lowest := q.lowest, bucketOf(fee)
+	for _, l := range q.lanes.all() {
+		if l.bucket == was {
+			l.bucket = lowest
+		}
+	}
+	q.lowest, q.lines[lowest], q.lines[was] = lowest, q.lines[was], q.lines[lowest]
+}
+
 // SuggestedFee is enough for a transfer to be in one of the next few blocks, as of the last second.
 func (p *Pool) SuggestedFee() ledger.Amount {
-	return max(ledger.Amount(p.suggested.Load()), p.config.MinFee)
+	return max(ledger.Amount(p.suggested.Load()), p.MinFee())
 }
 
 // suggest supposes that the next few blocks will hold as many transfers as the last few did. If more

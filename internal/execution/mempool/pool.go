@@ -32,8 +32,9 @@ type Ledger interface {
 // Config is what a pool needs.
 type Config struct {
 	ChainID      wire.Hash
-	MinFee       ledger.Amount
-	TransfersMax int // One with a memo counts as two.
+	MinFee       ledger.Amount  // The genesis's.
+	Version      ledger.Version // The head's, as the pool opens.
+	TransfersMax int            // One with a memo counts as two.
 	Clock        clock.Clock
 	FS           vfs.FS
 	Dir          string // For the journal.
@@ -49,6 +50,7 @@ type Pool struct {
 	opened    time.Time    // Monotonic.
 	bytes     atomic.Int64 // As of the last insertion or upkeep.
 	suggested atomic.Uint64
+	minFee    atomic.Uint64 // Written under mu.
 
 	mu         sync.Mutex // Guards all below.
 	waiting    *queues
@@ -76,6 +78,8 @@ func Open(config Config, head Ledger) (*Pool, error) {
 		included: newRecent[uint64](includedGenerationMax),
 		expired:  newRecent[wire.Hash](expiredGenerationMax),
 	}
+	p.minFee.Store(uint64(config.MinFee))
+	p.followVersion(config.Version)
 	p.funds = funds{floors: newRecent[uint64](fundsGenerationMax), key: p.waiting.key}
 	var err error
 	if p.journal, err = openJournal(config.FS, config.Dir, config.ChainID, p.restore); err != nil {
@@ -207,6 +211,7 @@ func (p *Pool) HeadMoved(removed, added []blocktree.Contents) {
 }
 
 func (p *Pool) include(block *ledger.Block, ids []wire.Hash) {
+	p.followVersion(block.Header.Version)
 	p.movedAt = p.config.Clock.Mono()
 	p.headTimeMs, p.blockSizes[block.Header.Height%soonBlocks] = block.Header.TimeMs, len(ids)
 	for i, id := range ids {

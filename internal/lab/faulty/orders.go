@@ -14,6 +14,9 @@ import (
 // SyncFails is an order for the end-to-end tests, which no scenario gives: every fsync fails.
 const SyncFails scenario.Action = "sync_fails"
 
+// OldProgram is another. A consensus process that starts under it does not know the newest version of the rules.
+const OldProgram scenario.Action = "old_program"
+
 // Order is one fault, as it applies to one process.
 type Order struct {
 	// Fault indexes the scenario's faults.

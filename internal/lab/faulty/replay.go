@@ -29,7 +29,7 @@ func replaying(engine engineapi.Engine, honest *ledger.Block) *ledger.Block {
 	defer cancel()
 	payload, err := engine.GetPayload(ctx, engineapi.PayloadRequest{
 		Parent: honest.Header.Parent, TimeMs: honest.Header.TimeMs, FeeAccount: honest.Header.FeeAccount,
-		Withdrawals: honest.Body.Withdrawals, TransfersMax: askForReplay,
+		Withdrawals: honest.Body.Withdrawals, TransfersMax: askForReplay, Version: honest.Header.Version,
 	})
 	if err != nil {
 		return nil
@@ -59,7 +59,7 @@ func (e *replayingEngine) GetPayload(ctx context.Context, request engineapi.Payl
 	standIn.Reference[0]++
 	built, err := c.Build(builder.Request{
 		Kind: ledger.KindStaked, Parent: request.Parent, TimeMs: request.TimeMs, FeeAccount: request.FeeAccount,
-		Withdrawals: request.Withdrawals, Candidates: []ledger.Transfer{standIn},
+		Withdrawals: request.Withdrawals, Candidates: []ledger.Transfer{standIn}, Version: request.Version,
 	})
 	if err != nil || len(built.Body.Transfers) != 1 {
 		return nil, errors.Join(engineapi.ErrRefused, errors.New("the transfer cannot be paid again"), err)

@@ -117,6 +117,7 @@ func (p *process) run(ctx context.Context) error {
 	return consensus.Run(ctx, consensus.Config{
 		Home: p.home, Settings: settings, Logger: log, Clock: clock.Skewed(p.orders.skew), FS: p.disk,
 		Sockets: p.sockets, CountAs: p.countAs, OnNetwork: onNetwork, WrapOutbox: validator.wrap,
+		VersionsBehind: uint32(len(p.orders.all(OldProgram))),
 		WrapEngine: func(engine engineapi.Engine) engineapi.Engine {
 			validator.engine = engine
 			return accomplice{engine, validator}

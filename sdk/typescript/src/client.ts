@@ -69,10 +69,10 @@ export class Client {
   async sign(signer: Signer, order: Order | string, signal?: AbortSignal): Promise<Transfer> {
     await this.#ready();
     const best = await this.status(signal);
-    const least = fromDecimal("the least fee", this.#network?.genesis.min_fee ?? best.min_fee);
     const statuses = [best, ...(await this.#nodes.ranked(signal)).map(({ status }) => status ?? best)];
     const chainId = this.#nodes.chainId!;
     const asked: Order = typeof order === "string" ? parseRequest(chainId, order) : order;
+    const least = await this.#leastFee(best, asked, signal);
     const suggestions = statuses.map((status) => suggestionOf(status, least)).sort((a, b) => Number(a - b));
     const suggested = suggestions.at(asked.urgent ? -1 : 0)!;
     return signOrder(chainId, { least, suggested }, signer, asked);
@@ -122,6 +122,7 @@ export class Client {
   async refund(signer: Signer, id: string, options: RefundOptions = {}): Promise<RefundOutcome> {
     ensure(this.#network, "a refund needs the network file, which fixes its fee");
     await this.#ready();
+    // The fee is part of the id. If it fell with the minimum, two callers could sign two refunds, and both be paid.
     return refund(this.#nodes, this.verifier, signer, { id, fee: this.#network.genesis.min_fee }, options);
   }
 
@@ -190,6 +191,17 @@ export class Client {
   }
 
   /** A network file from before the validators were known passes: transfers can be mined, and none is called final. */
+  /** Takes no node's word that the minimum has fallen. If the payer asks for less, it looks for newer proof first. */
+  async #leastFee(best: Status, { fee }: Order, signal?: AbortSignal): Promise<bigint> {
+    const { verifier } = this;
+    if (!verifier) return fromDecimal("the least fee", this.#network?.genesis.min_fee ?? best.min_fee);
+    if (fee !== undefined && BigInt(fee) < verifier.minFee && best.protocol_version > 1) {
+      // If that fails, the fee is refused.
+      await this.#nodes.any((node, signal) => verifier.catchUp(node, signal), signal).catch(() => {});
+    }
+    return verifier.minFee;
+  }
+
   async #ready(): Promise<void> {
     ensure(
       this.verifier || this.#trusting,

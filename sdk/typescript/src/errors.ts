@@ -78,6 +78,15 @@ export class StaleCheckpointError extends Error {
   }
 }
 
+/** The chain has moved to rules that this library does not know, under which a proof may mean something else. */
+export class NewerRulesError extends Error {
+  override readonly name = "NewerRulesError";
+
+  constructor(version: number) {
+    super(`the chain has newer rules than this library: they are version ${version}; install a newer release`);
+  }
+}
+
 /** A proof is not signed by the validators in office, and no node gave what would mend that. */
 export class OtherEraError extends Error {
   override readonly name = "OtherEraError";

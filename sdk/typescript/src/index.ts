@@ -16,7 +16,7 @@ export { formatAmount, parseAmount } from "./currency.js";
 export { HistoryMissingError, InvalidReceiptError, NodeError, UnavailableError } from "./errors.js";
 export type { FollowOptions } from "./feed.js";
 export type { NetworkFile } from "./receipt/network.js";
-export { NoValidatorsError, OtherEraError, StaleCheckpointError } from "./errors.js";
+export { NewerRulesError, NoValidatorsError, OtherEraError, StaleCheckpointError } from "./errors.js";
 export { parseReceipt } from "./receipt/shape.js";
 export type { CheckpointStore, VerifierOptions } from "./receipt/trust.js";
 export { Verifier, type Proved, type ProveOptions, type Source } from "./receipt/verifier.js";

@@ -578,6 +578,7 @@ export interface components {
             up: boolean;
             /** Format: int64 */
             validators: number;
+            versions: components["schemas"]["Versions"];
         } & {
             [key: string]: unknown;
         };
@@ -1016,6 +1017,27 @@ export interface components {
             finalized_slot: number;
             /** @description Everyone between a final deposit and its payout. */
             validators: components["schemas"]["Validator"][];
+        } & {
+            [key: string]: unknown;
+        };
+        Versions: {
+            /**
+             * Format: int64
+             * @description The soonest that that version takes effect; null unless notice is given.
+             */
+            change_at_ms: number | null;
+            /**
+             * Format: int32
+             * @description The version of the rules of the newest era.
+             */
+            in_force: number;
+            /**
+             * Format: int32
+             * @description The newest version that this node's program knows.
+             */
+            known: number;
+            /** @description Stake that is ready for the version after in_force. 90% gives notice. */
+            ready_stake: string;
         } & {
             [key: string]: unknown;
         };

@@ -195,3 +195,14 @@ test("following goes on past a frozen node, and ends with its signal", async () 
   await verifier.follow([frozen, nodeWith()], stop.signal);
   await verifier.verify(undefined, newest);
 });
+
+test("a verifier proves that the fee has fallen, and stops at rules that it does not know", async () => {
+  const verifier = start();
+  assert.equal(verifier.minFee, 25n);
+  await verifier.catchUp(nodeWith());
+  assert.equal(verifier.minFee, 3n);
+
+  const later = start({ store: storeOf(receipts.unknown_rules_checkpoint) });
+  await assert.rejects(later.ready(), { name: "NewerRulesError", message: /version 3/ });
+  await assert.rejects(later.verify(nodeWith(), newest), { name: "NewerRulesError" });
+});

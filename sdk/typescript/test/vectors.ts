@@ -22,6 +22,7 @@ export const receipts = readJSON<{
   now_ms: number;
   node: Record<string, unknown>;
   checkpoint: string;
+  unknown_rules_checkpoint: string;
   valid: Receipt[];
   invalid: Record<string, Receipt>;
   closing: Receipt;

@@ -1,7 +1,7 @@
 // docs/receipts.md, up to the BLS signature, which Node cannot check. `commands` has one receipt checked in full.
 import { sha256 } from "../protocol.js";
 
-export const HEADER_BYTES = 341;
+export const HEADER_BYTES = 345;
 const BEACON_HEADER_BYTES = 314;
 
 export const hashOfHeader = (header) => sha256("larchmont/header/v1", header);

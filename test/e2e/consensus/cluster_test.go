@@ -59,10 +59,14 @@ type node struct {
 
 // newCluster lays out a home for each count of validators, all deposited in genesis. The first node mines.
 func newCluster(t *testing.T, rules network.Rules, validators ...int) *cluster {
+	return newClusterWithFee(t, rules, 1, validators...)
+}
+
+func newClusterWithFee(t *testing.T, rules network.Rules, minFee ledger.Amount, validators ...int) *cluster {
 	dir := t.TempDir()
 	c := &cluster{T: t, payer: client.KeyFromSeed([32]byte{1})}
 	c.file = &network.File{Sequence: 1, Genesis: network.Genesis{
-		TimeMs: uint64(time.Now().UnixMilli()), BlockTimeMs: 500, Difficulty: 1000, MinFee: 1,
+		TimeMs: uint64(time.Now().UnixMilli()), BlockTimeMs: 500, Difficulty: 1000, MinFee: minFee,
 		Accounts: []network.Account{{Address: c.payer.Address(), Balance: 1_000_000}},
 	}}
 	for i, count := range validators {

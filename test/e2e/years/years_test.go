@@ -10,7 +10,9 @@ import (
 )
 
 func TestEachStoryKeepsEveryPromiseAndItsControlBreaksOne(t *testing.T) {
-	broken := map[string]string{"vanish": "live", "partition": "final", "censor": "present", "storm": "present"}
+	broken := map[string]string{
+		"vanish": "live", "partition": "final", "censor": "present", "storm": "present", "upgrade": "live",
+	}
 	for _, story := range consensus.Stories() {
 		t.Run(story, func(t *testing.T) {
 			t.Parallel()

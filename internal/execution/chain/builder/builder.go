@@ -32,8 +32,9 @@ const (
 
 // Request is what a miner or a proposer decides about a block.
 type Request struct {
-	Kind   ledger.Kind
-	Parent wire.Hash
+	Kind    ledger.Kind
+	Version ledger.Version
+	Parent  wire.Hash
 	// TimeMs is raised, for a work block, to just after the parent's.
 	TimeMs      uint64
 	FeeAccount  ledger.Address
@@ -74,7 +75,7 @@ func New(tree *blocktree.Tree, db *disk.DB, file *network.File) *Builder {
 func (b *Builder) Draft(parent *archive.Record, request Request) (ledger.Header, error) {
 	header := ledger.Header{
 		Parent: request.Parent, Height: parent.Header.Height + 1, TimeMs: request.TimeMs, Kind: request.Kind,
-		FeeAccount: request.FeeAccount, TotalWork: parent.Header.TotalWork, Signal: b.tree.Digest,
+		FeeAccount: request.FeeAccount, TotalWork: parent.Header.TotalWork, Version: request.Version, Signal: b.tree.Digest,
 	}
 	if header.Kind == ledger.KindWork {
 		header.TimeMs = max(header.TimeMs, parent.Header.TimeMs+1)
@@ -102,9 +103,7 @@ func (b *Builder) Build(on branch.Branch, draft ledger.Header, request Request) 
 	if request.Kind == ledger.KindStaked {
 		block.Body.Withdrawals = request.Withdrawals
 	}
-	executor := apply.New(on.Last.Accounts, apply.Terms{
-		TimeMs: draft.TimeMs, FeeAccount: draft.FeeAccount, MinFee: b.genesis.MinFee, Queued: block.Body.Queue.Waiting,
-	})
+	executor := apply.New(on.Last.Accounts, apply.TermsOf(block, b.genesis.MinFee))
 	ids, err := b.fill(block, executor, on.ReplayGuard(), request)
 	if err != nil {
 		return nil, &blocktree.Refusal{Block: on.Last.Ref(), Kind: blocktree.ErrInvalid, Cause: err}

@@ -19,7 +19,7 @@ const (
 	offsetSize       = 4
 	keySize          = 48
 	memberSize       = keySize + 8
-	ledgerHeaderSize = 341
+	ledgerHeaderSize = 345
 	beaconHeaderSize = 314
 	statementSize    = 57
 	signatureSize    = 96

@@ -82,7 +82,7 @@ func (n *node) forge(p core.Propose) *ledger.Block {
 	if l.lastBelow(); w.chance(0.8) {
 		parent = l.work[w.rand.IntN(len(l.work))].Hash()
 	}
-	return l.build(parent, p.TimeMs, p.Withdrawals)
+	return l.build(parent, p)
 }
 
 // misVote has an equivocator sign everything that can be said of a block, for some of the nodes.

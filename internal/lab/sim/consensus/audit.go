@@ -86,6 +86,9 @@ func (a *audit) action(n *node, action core.Action) {
 	switch act := action.(type) {
 	case core.Sign:
 		a.inTime(n, "signs")
+		if set := a.sets[act.Statement.Position.Era]; set.Version > n.knownVersion {
+			a.fail("upgraded", "%s signed %s, though it does not know %s", n.name, act.Statement, set.Version)
+		}
 		if act.Statement.Kind != beacon.Here {
 			a.recorded(n, act.Statement)
 			a.unslashable(n, act.Statement)
@@ -169,7 +172,8 @@ func (a *audit) served(n *node, choice core.ForkChoice) {
 	if choice.Finalized != n.disk.durableFinal {
 		a.fail("durable", "%s called %s final before that was synced", n.name, choice.Finalized)
 	}
-	if choice.Halt != "" && n.rule == networkRule() && n.engine.rule == networkRule() {
+	tooOld := n.disk.checkpoint.State.List(false).Version > n.knownVersion
+	if choice.Halt != "" && !tooOld && n.rule == networkRule() && n.engine.rule == networkRule() {
 		a.fail("live", "%s halted: %s", n.name, choice.Halt)
 	}
 	if choice.Head != choice.Finalized {
@@ -271,6 +275,9 @@ func (a *audit) extend(hash wire.Hash, block *beacon.Block) {
 	}
 	if !a.w.ledger.sound(block.Header.Payload) {
 		a.fail("one_terminal", "the payload of final block %s is corrupt, or extends no terminal block", block.Header.Ref())
+	}
+	if set := a.sets[block.Header.Position.Era]; payload.Header.Version != set.Version {
+		a.fail("upgraded", "final block %s has %s, and its era %s", block.Header.Ref(), payload.Header.Version, set.Version)
 	}
 	for _, request := range payload.Body.Requests {
 		a.staked += request.Amount

@@ -105,5 +105,5 @@ func (e *engine) build(p core.Propose) *ledger.Block {
 			return nil
 		}
 	}
-	return e.n.w.ledger.build(parent, p.TimeMs, p.Withdrawals)
+	return e.n.w.ledger.build(parent, p)
 }

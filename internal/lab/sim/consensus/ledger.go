@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -55,10 +56,11 @@ func (l *ledgerModel) lastBelow() *ledger.Header {
 }
 
 // build returns a payload with the requests that are due. The parent need not exist.
-func (l *ledgerModel) build(parent wire.Hash, timeMs uint64, withdrawals []ledger.Withdrawal) *ledger.Block {
+func (l *ledgerModel) build(parent wire.Hash, p core.Propose) *ledger.Block {
+	timeMs := p.TimeMs
 	payload := &ledger.Block{
-		Header: ledger.Header{Parent: parent, TimeMs: timeMs, Kind: ledger.KindStaked},
-		Body:   ledger.Body{Withdrawals: withdrawals},
+		Header: ledger.Header{Parent: parent, TimeMs: timeMs, Kind: ledger.KindStaked, Version: p.Version},
+		Body:   ledger.Body{Withdrawals: p.Withdrawals},
 	}
 	cursor := &payload.Header.StakeCursor.Index
 	if header := l.headers[parent]; header != nil {

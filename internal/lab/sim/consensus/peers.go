@@ -17,12 +17,12 @@ const (
 )
 
 // verified reports whether a message passed the verifier. Nothing in this world is forged, so the
-// only excuse is an era that is over, or one that the sender has to teach.
+// only excuse is an era that is over, one with newer rules, or one that the sender has to teach.
 func (n *node) verified(from *node, err error) bool {
 	switch {
 	case errors.Is(err, core.ErrUnknownEra):
 		n.catchUp(from)
-	case err != nil && !errors.Is(err, core.ErrPastEra):
+	case err != nil && !errors.Is(err, core.ErrPastEra) && !errors.Is(err, core.ErrNewerRules):
 		n.w.audit.fail("valid", "%s refused a genuine message from %s: %v", n.name, from.name, err)
 	}
 	return err == nil

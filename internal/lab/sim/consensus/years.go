@@ -57,6 +57,7 @@ func stories(control bool) map[string]story {
 		"vanish":    {[]int{5, 19, 19, 19, 19, 19}, 1, (*saga).vanish},
 		"partition": partition,
 		"censor":    {[]int{15, 15, 23, 23, 23, 1}, 2, (*saga).censor},
+		"upgrade":   {[]int{10, 8, 22, 20, 20, 20}, 1, (*saga).upgrade},
 		"storm":     {[]int{15, 17, 17, 17, 17, 17}, 1, (*saga).storm},
 	}
 }
@@ -112,6 +113,9 @@ func PlayYears(y Years) (Outcome, error) {
 	terminal := w.ledger.mine(w.ledger.lastBelow(), w.nowMs)
 	for i, n := range w.nodes {
 		n.engine.learn(terminal)
+		if y.Story == "upgrade" {
+			n.knownVersion = ledger.Version1
+		}
 		n.silenced = i >= len(c.hosts) // A second twin, until its story wakes it.
 		n.start()
 	}
@@ -124,8 +128,10 @@ func PlayYears(y Years) (Outcome, error) {
 }
 
 // pass lets days go by, and calls check after each slot. It returns early if a promise is broken.
-func (s *saga) pass(days uint64, check func()) {
-	for untilMs := s.nowMs + days*dayMs; s.nowMs < untilMs && s.audit.broken == nil; {
+func (s *saga) pass(days uint64, check func()) { s.passSlots(days*daySlots, check) }
+
+func (s *saga) passSlots(slots uint64, check func()) {
+	for untilMs := s.nowMs + slots*slotMs; s.nowMs < untilMs && s.audit.broken == nil; {
 		s.runUntil(s.nowMs+slotMs, nil)
 		s.outcome.Days = float64(s.nowMs-genesisMs) / dayMs
 		if final := s.final(); final.Header.Slot > s.finalSlot {
@@ -264,7 +270,51 @@ func (s *saga) storm() {
 	s.pass(3, func() {})
 	s.wantPresent()
 	s.wantAllFinalizing()
-	if version := s.final().State.Current().Version; version != ledger.NewestVersion {
-		s.counts["runs that kept the first rules"]++
+	s.wantVersion(ledger.NewestVersion)
+}
+
+func (s *saga) wantVersion(want ledger.Version) {
+	if version := s.final().State.Current().Version; version != want {
+		s.audit.fail("upgraded", "on day %.1f the rules are %s, not %s", s.outcome.Days, version, want)
 	}
+}
+
+// upgrade restarts the hosts on a new program one by one, but for one with 8%. The attacker says that it is
+// ready. The rules must change a day after 90% are ready, with finality never lost. The host that is left must see
+// the notice throughout, stop at the change having finalized nothing of the new rules, and recover once it is
+// upgraded too. In the control, 20% more say that they are ready and then are not, which is more than a change bears.
+func (s *saga) upgrade() {
+	old := s.nodes[1]
+	restart := func(n *node, version ledger.Version) {
+		n.crash()
+		n.knownVersion = version
+		n.start()
+	}
+	s.witness = s.nodes[2]
+	for _, n := range slices.Concat(s.nodes[:1], s.nodes[2:]) {
+		s.passSlots(daySlots/2, s.wantLive)
+		s.wantVersion(ledger.Version1)
+		restart(n, ledger.Version2)
+	}
+	var warnedSlots uint64
+	liar := s.nodes[3]
+	s.pass(2, func() {
+		s.wantLive()
+		if old.disk.checkpoint.State.RuleChange().DueSlot != 0 {
+			warnedSlots++
+		}
+		if s.Control && liar.knownVersion > ledger.Version1 && s.final().State.List(false).Version > ledger.Version1 {
+			restart(liar, ledger.Version1)
+		}
+	})
+	s.wantVersion(ledger.Version2)
+	// It learns of the notice and of the change when each is final, and the two lags may differ.
+	if stopped := old.disk.checkpoint; warnedSlots < daySlots-epochSlots || old.choice.Halt == "" ||
+		stopped.State.Current().Version != ledger.Version1 || !stopped.Header.Boundary.Reached() {
+		s.audit.fail("upgraded", "the old node had %d slots' notice, and stands at %s: %q", warnedSlots,
+			stopped.Header.Ref(), old.choice.Halt)
+	}
+	restart(old, ledger.Version2)
+	s.pass(1, s.wantLive)
+	s.wantAllFinalizing()
 }

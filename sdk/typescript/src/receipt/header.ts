@@ -1,7 +1,7 @@
 import { hash } from "../bytes.js";
 import { Struct } from "./ssz.js";
 
-export const LEDGER_HEADER_BYTES = 341;
+export const LEDGER_HEADER_BYTES = 345;
 
 export type LedgerHeader = ReturnType<typeof ledgerHeader>;
 

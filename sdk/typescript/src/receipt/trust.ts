@@ -1,5 +1,6 @@
 import { toHex } from "../bytes.js";
 import { messageOf, NoValidatorsError, OtherEraError, orInvalid, StaleCheckpointError } from "../errors.js";
+import { NewerRulesError } from "../errors.js";
 import { decodeCheckpoint, encodeCheckpoint, isAfter, nextCheckpoint, type Checkpoint } from "./checkpoint.js";
 import type { Finality } from "./finality.js";
 import { beaconIdOf, beaconOf, firstValidatorsOf, type NetworkFile } from "./network.js";
@@ -8,6 +9,8 @@ const REMEDY =
   "take a new one with `larchmont receipt checkpoint --network FILE --node URL`, from a node that you trust";
 /** How many checked finalizations are remembered, so that a block's receipts cost one pairing. */
 const FINALIZATIONS_MAX = 64;
+/** The last version of the rules that this library knows. */
+const NEWEST_VERSION = 2;
 const SAVES_PER_LIFETIME = 64;
 
 /** Keeps a verifier's checkpoint between runs. Whoever can write to it can make the verifier believe anything. */
@@ -54,12 +57,16 @@ export class Trust {
     return this.#at.validators.era;
   }
 
+  get version(): number {
+    return this.#at.validators.version;
+  }
+
   /** Throws unless the checkpoint is recent. A clock that is far behind it would call any recent, so that is refused too. */
   async ready(): Promise<void> {
     const ageMs = () => (this.#options.now ?? Date.now)() - this.#timeOf(this.#at.slot);
     // The user may have taken a new checkpoint while this process ran.
     if (!this.#loaded || Math.abs(ageMs()) > this.lifetimeMs) await this.#load();
-    if (Math.abs(ageMs()) <= this.lifetimeMs) return;
+    if (Math.abs(ageMs()) <= this.lifetimeMs) return this.#checkVersion();
     const dated = new Date(this.#timeOf(this.#at.slot)).toISOString();
     if (ageMs() < 0 && this.#at.slot === 0) throw new NoValidatorsError(`by this clock they begin only at ${dated}`);
     throw new StaleCheckpointError(`it is dated ${dated}; if this machine's clock is right, ${REMEDY}`);
@@ -67,6 +74,7 @@ export class Trust {
 
   /** Returns a true finalization of the same block: this one, or one that is already believed. */
   check(finality: Finality): Finality {
+    this.#checkVersion();
     const { validators, opening, slot } = this.#at;
     if (finality.era > validators.era) throw new OtherEraError("later");
     // Until the new validators have finalized a block, the newest is the one that put them in office.
@@ -99,6 +107,10 @@ export class Trust {
       this.#saved = at;
     };
     return (this.#saving = this.#saving.then(write).catch((error: unknown) => onError?.(error)));
+  }
+
+  #checkVersion(): void {
+    if (this.version > NEWEST_VERSION) throw new NewerRulesError(this.version);
   }
 
   async #load(): Promise<void> {

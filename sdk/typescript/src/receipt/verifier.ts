@@ -1,5 +1,5 @@
 import type { Eras, FeedEntry, FinalityAnswer, Receipt, Transfer } from "../api.js";
-import { fromHex, toHex } from "../bytes.js";
+import { fromDecimal, fromHex, toHex } from "../bytes.js";
 import { ensure, hasCode, InvalidReceiptError, messageOf, NoValidatorsError, orInvalid } from "../errors.js";
 import { OtherEraError } from "../errors.js";
 import { transferId } from "../transfer.js";
@@ -38,6 +38,7 @@ export type Proved = Receipt & { readonly index: number };
  */
 export class Verifier {
   readonly chainId: string;
+  readonly #genesisFee: bigint;
   readonly #options: VerifierOptions;
   /** Undefined if the network file has no validators. */
   readonly #trust: Trust | undefined;
@@ -45,6 +46,7 @@ export class Verifier {
   /** Get the network file from a source that you trust, and not from a node. */
   constructor(file: NetworkFile, options: VerifierOptions = {}) {
     this.chainId = chainIdOf(file);
+    this.#genesisFee = fromDecimal("the least fee", file.genesis.min_fee);
     this.#options = options;
     this.#trust = file.handoff?.beacon && new Trust(this.chainId, file, options);
   }
@@ -52,10 +54,18 @@ export class Verifier {
   /**
    * Resolves if the verifier can prove anything: ask before signing. It calls no node.
    *
-   * @throws `NoValidatorsError` if nothing can be final yet, or `StaleCheckpointError`.
+   * @throws `NoValidatorsError` if nothing can be final yet, `StaleCheckpointError` or `NewerRulesError`.
    */
   async ready(): Promise<void> {
     await this.#trusted();
+  }
+
+  /**
+   * The least fee under the newest rules that the verifier has proof of. Version 2 made it a tenth of the
+   * network file's. It has only ever fallen, so a verifier that is behind names one that is still enough.
+   */
+  get minFee(): bigint {
+    return (this.#trust?.version ?? 1) < 2 ? this.#genesisFee : (this.#genesisFee + 9n) / 10n;
   }
 
   /** Returns the final outcome of a signed transfer: applied, declined or expired. */
