@@ -16,10 +16,9 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// Format names the layout of the store. In the first, signatures did not cover the beacon genesis;
-// in the second, a block was one row; in the third, commits were not counted; in the fourth, the
-// signing record kept only the last slot proposed.
-const Format = "consensus/5"
+// Format names the layout of the store. Earlier ones held blocks of other rules, so none is migrated. A change
+// of layout alone should come with a [disk.Migration].
+const Format = "consensus/6"
 
 // A table is the first byte of a key. Numbers in keys are big-endian, so that they sort.
 type table byte

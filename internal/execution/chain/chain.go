@@ -28,7 +28,7 @@ import (
 )
 
 // Format is the [disk.Config] format of the store that a Chain expects.
-const Format = "engine/6"
+const Format = "engine/7"
 
 const (
 	refusedMax     = 4096
