@@ -51,3 +51,12 @@ is open, and the command does the reading.
 
 We weighed backing up the keys with an old record of what was signed, and relying on the wait at each start. That is safe only if the old
 machine is dead, which is just what an operator in a hurry gets wrong. So a backup has no keys and nothing of the consensus process.
+
+## Formats
+
+A migration is a function that makes one batch and returns a cursor. The batch, the cursor and the new format's name are committed together, so there
+is no state between steps to get wrong, and an old release refuses a store from the first step on. Copying into a new folder and renaming it
+would be simpler still, but needs an archive's disk twice over.
+
+The first real one packs the tree of ancestors, which is the only part of a pruning node's ledger that grows for ever. It had two rows for each
+block, about 4 GB a year, and pruned blocks now leave 32 bytes each, 1.3 GB a year (both by arithmetic). The eras' proofs add 0.4 GB a year to each store, with 1,500 validators and a quiet set.

@@ -231,10 +231,13 @@ func peaksOf(size uint64) []merkle.Subtree {
 }
 
 func (a *Archive) subtree(at merkle.Subtree) (root wire.Hash, err error) {
-	if copy(root[:], a.read(subtreeKey(at))) == 0 {
-		return root, fmt.Errorf("the ancestors around height %d are not held", at.Index<<at.Level)
+	if copy(root[:], a.read(subtreeKey(at))) > 0 {
+		return root, nil
 	}
-	return root, nil
+	if root, found := a.packedSubtree(at); found {
+		return root, nil
+	}
+	return root, fmt.Errorf("the ancestors around height %d are not held", at.Index<<at.Level)
 }
 
 // Era returns the proof that closes an era, or nil.

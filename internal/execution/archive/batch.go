@@ -192,10 +192,13 @@ func (b *Batch) RemoveCanonical(block *ledger.Block, ids []wire.Hash) {
 }
 
 // Prune drops the blocks of every fork from height from to just below keep, and the index segments
-// that hold nothing newer. Deposits that are still queued stay, and so do subtrees of ancestors.
+// that hold nothing newer. Deposits that are still queued stay, and the tree of ancestors is packed.
 func (b *Batch) Prune(from uint64, keep *ledger.Header) {
 	for _, ref := range b.archive.Stored(from, keep.Height) {
 		b.deleteRecord(ref)
+	}
+	for group := from / groupLeaves; group < keep.Height/groupLeaves; group++ {
+		b.archive.must(packGroup(b.archive.db, b.writes, group))
 	}
 	b.deleteBelow(tableBodies, keep.Height)
 	b.deleteBelow(tableChain, keep.Height)

@@ -17,6 +17,7 @@ const (
 	tableExpiries  = 'E' // expiry, start of id, height -> nothing
 	tableHeaders   = 'H' // hash -> Record
 	tableIDs       = 'I' // segment, id -> Place
+	tableLeaves    = 'L' // group -> the leaves of 256 pruned ancestors
 	tableSubtrees  = 'N' // level, index -> root of that subtree of ancestors
 	tableRequests  = 'Q' // height, index -> ledger.StakeRequest
 	tableHalt      = 'W' // -> the digest of the last settings under which the node halted

@@ -27,8 +27,9 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// Format is the [disk.Config] format of the store that a Chain expects.
-const Format = "engine/7"
+// Format is the [disk.Config] format of the store that a Chain expects. A change to it should come with a
+// migration in [StoreConfig], or every archive must fetch its history again.
+const Format = "engine/8"
 
 const (
 	refusedMax     = 4096
@@ -111,7 +112,10 @@ type Chain struct {
 // StoreConfig is how an engine opens its store. The benchmarks use it too, so that they
 // measure what a node runs. The caller adds the file system and the logger.
 func StoreConfig(dir string) disk.Config {
-	return disk.Config{Dir: dir, Format: Format, MemtableBytes: 16 << 20, Replaceable: archive.BodiesTable}
+	return disk.Config{
+		Dir: dir, Format: Format, MemtableBytes: 16 << 20, Replaceable: archive.BodiesTable,
+		Migrations: []disk.Migration{{From: "engine/7", To: "engine/8", Step: archive.PackPrunedLeaves}},
+	}
 }
 
 // Open loads the chain, or builds genesis in a new store. Call [Chain.Run] next.

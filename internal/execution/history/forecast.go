@@ -15,9 +15,9 @@ const (
 	ordinaryBytesPerDay = 3e9
 	sampleMin           = time.Hour
 	// lastingBytesPerYear is what is never pruned: the hashes that renew old receipts, and the eras' proofs.
-	lastingBytesPerYear = 5e9
+	lastingBytesPerYear = 3e9
 	// otherBytes covers the consensus store, the logs of signatures, and files that are being rewritten.
-	otherBytes = 3e9
+	otherBytes = 5e9
 )
 
 // Forecast says what a node's folder holds, and how much disk it will need in a year at its present load.

@@ -7,11 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
+	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -245,10 +248,19 @@ func TestTheForecastOfDisk(t *testing.T) {
 		"the budget caps a busy week": {chain.Footprint{
 			StateBytes: 60 * gb, HistoryBytes: 15 * gb, HistorySpan: 12 * time.Hour, Retention: 7 * day, RetentionBytes: 60 * gb,
 		}, 188},
-		"an archive grows all year": {chain.Footprint{StateBytes: 60 * gb, HistoryBytes: 30 * gb, HistorySpan: 10 * day}, 1248},
+		"an archive grows all year": {chain.Footprint{StateBytes: 60 * gb, HistoryBytes: 30 * gb, HistorySpan: 10 * day}, 1250},
 	} {
 		if got := Forecast(c.held).NeededBytes / gb; got != c.wantGB {
 			t.Errorf("%s: %d GB, want %d", name, got, c.wantGB)
 		}
 	}
+}
+
+func TestAStoreOfThePreviousFormatOpensByItself(t *testing.T) {
+	fs, store := vfs.NewMem(), chain.StoreConfig("engine")
+	store.FS, store.Format, store.Migrations = fs, store.Migrations[0].From, nil
+	db, err := disk.Open(store)
+	must(t, errors.Join(err, db.Close()))
+	_, err = chaintest.NewNetwork(t).Open(fs, nil)
+	must(t, err)
 }
