@@ -189,6 +189,18 @@ func TestEachDoctoredRecordBreaksItsPromise(t *testing.T) {
 				r.Nodes[1].Statuses[i].View = record.View{Syncing: true}
 			}
 		},
+		"labelled: with a quorum and no fault": func(r *record.Record) {
+			r.Faults = []record.Fault{fault("strangers", 0, 140, 0, 1, 2)}
+			for i := range 60 {
+				r.Nodes[1].Statuses[i].View = record.View{Syncing: true}
+			}
+		},
+		"labelled: served mined block 1 ": func(r *record.Record) {
+			for i := range r.Blocks {
+				r.Blocks[i].Kind, r.Blocks[i].SeenMs = "work", start
+			}
+			r.Nodes[1].Statuses[130].Head = ref("head", 1)
+		},
 		"labelled: served block 30": func(r *record.Record) {
 			r.Faults = []record.Fault{fault("partition", 20, 140, 3), fault("equivocate", 20, 140, 0)}
 			r.Nodes[1].Statuses[130].Head = ref("head", 30)

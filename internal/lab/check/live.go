@@ -106,6 +106,7 @@ func (r *run) checkLabelled(p *Promise) {
 	for s := range r.sightings() {
 		if s.isHead && !s.legacy {
 			r.checkFresh(p, s)
+			r.checkMinedHead(p, s)
 		}
 	}
 
@@ -149,13 +150,19 @@ func (r *run) checkSyncingHasACause(p *Promise) {
 
 // troubledDuring reports whether a fault struck a node in a span, or kept the head from it by striking others:
 // a cut that left it with the lesser side or parted only engines, or before the handoff a fault on any miner.
+// Attackers who hold no node are no excuse, since keeping a node from serving is just what they are after.
 func (r *run) troubledDuring(node int, span interval) bool {
 	mines := func(target int) bool { return r.Setup.Nodes[target].Miner }
 	return slices.ContainsFunc(r.Faults, func(f record.Fault) bool {
-		return span.overlaps(f) && (slices.Contains(f.Targets, node) ||
+		return span.overlaps(f) && !fromOutside(f) && (slices.Contains(f.Targets, node) ||
 			f.Action == "partition" && (f.Part == "engine" || r.inMinority(f, node)) ||
 			span.fromMs < r.terminalMs && slices.ContainsFunc(f.Targets, mines))
 	})
+}
+
+// fromOutside reports whether a fault is attackers who hold no node.
+func fromOutside(f record.Fault) bool {
+	return f.Action == "strangers" || f.Action == "dust" || f.Action == "churn"
 }
 
 func wellLabelled(a record.Answer) bool {
@@ -192,6 +199,24 @@ func (r *run) checkFresh(p *Promise, s sighting) {
 	} else {
 		p.Checked++
 	}
+}
+
+// checkMinedHead is [run.checkFresh] for the time before anything is final. Nothing bounds how stale a mined head
+// may be on a node that is cut off, so this looks only for the gross case on one that is not.
+func (r *run) checkMinedHead(p *Promise, s sighting) {
+	const staleBlocks, staleMs = 100, 120_000
+	later := s.Height + staleBlocks
+	if later >= uint64(len(r.chain)) || r.chain[later].Kind != "work" {
+		return
+	}
+	lately := interval{s.lastMs - staleMs, s.lastMs}
+	cut := slices.ContainsFunc(r.Faults, func(f record.Fault) bool {
+		return lately.overlaps(f) && (f.Action == "partition" || f.Action == "loss")
+	})
+	seenMs := r.chain[later].SeenMs
+	p.require(cut || seenMs == 0 || seenMs > lately.fromMs,
+		"node %d served mined block %d as head at %s, though others had served block %d at %s",
+		s.node, s.Height, r.at(s.lastMs), later, r.at(seenMs))
 }
 
 // inMinority reports whether a node's side of a cut holds less than two thirds of the stake.

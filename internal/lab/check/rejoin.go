@@ -13,8 +13,7 @@ func (r *run) worstCatchUpMs() (worst int64) {
 	quorum := r.withQuorum(r.eras())
 	for _, node := range r.Nodes {
 		faults := slices.DeleteFunc(slices.Clone(r.Faults), func(f record.Fault) bool {
-			return f.UntilMs == 0 || slices.Contains([]string{"strangers", "dust", "churn"}, f.Action) ||
-				!slices.Contains(f.Targets, node.Index)
+			return f.UntilMs == 0 || fromOutside(f) || !slices.Contains(f.Targets, node.Index)
 		})
 		for _, f := range faults {
 			backMs, legacy := r.firstHeadAfter(node, f.UntilMs)

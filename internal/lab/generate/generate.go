@@ -197,6 +197,7 @@ func (d dice) fault() string {
 	if d.small {
 		choices = append(choices,
 			block(early, scenario.Strangers, "nodes = 1.0", d.strangers()),
+			block(early+fmt.Sprintf("until = \"terminal+%ds\"\n", d.between(0, 60)), scenario.Postpone, minority, `by = "12s"`),
 			block(early, scenario.Churn, "nodes = 1.0", "rate = 0.2"))
 	}
 	return pick(d, choices...)
@@ -248,7 +249,7 @@ func fair(text []byte) bool {
 func makesUnsound(a scenario.Action) bool {
 	return slices.Contains([]scenario.Action{
 		scenario.Wipe, scenario.Restore, scenario.Corrupt, scenario.ClockSkew,
-		scenario.Equivocate, scenario.InvalidPayload, scenario.WithholdTerminal, scenario.Flood,
+		scenario.Equivocate, scenario.InvalidPayload, scenario.WithholdTerminal, scenario.Flood, scenario.Postpone,
 	}, a)
 }
 

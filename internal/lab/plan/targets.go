@@ -41,6 +41,8 @@ func (p *Plan) drawTargets() error {
 
 func (p *Plan) draw(random *rand.Rand, t scenario.Target) []int {
 	switch {
+	case t.Fault > 0:
+		return slices.Clone(p.Targets[t.Fault-1])
 	case t.Stake > 0:
 		return p.nearestStake(random, t.Stake)
 	case t.Miners > 0:

@@ -99,6 +99,9 @@ func (r *run) playFault(ctx, overtime context.Context, index int) {
 	if f.Action == scenario.Strangers {
 		strikes.Go(func() { f.unleashStrangers(lasting) })
 	}
+	if f.Action == scenario.Postpone {
+		strikes.Go(func() { f.postpone(lasting) })
+	}
 	if f.Action.Pays() && r.HostIndex == 0 {
 		strikes.Go(func() { f.pay(lasting) })
 	}
@@ -226,7 +229,7 @@ func (f *fault) strike(ctx context.Context, n *node) {
 		<-ctx.Done()
 	case scenario.SlowEngine:
 		f.slow(ctx, n)
-	case scenario.Partition, scenario.Loss, scenario.Strangers, scenario.Dust, scenario.Churn:
+	case scenario.Partition, scenario.Loss, scenario.Strangers, scenario.Dust, scenario.Churn, scenario.Postpone:
 	case scenario.Flood:
 		f.keepOrdered(ctx, n)
 		f.rename(n)

@@ -121,14 +121,12 @@ func (r *run) prunes(node int) bool {
 
 // publishNetwork gives the nodes the next revision of the network file. Legacy ones keep the first, which has no
 // handoff section.
-func (r *run) publishNetwork() (err error) {
-	r.file.Sequence++
-	legacy := &network.File{Sequence: 1, Signers: r.file.Signers, Genesis: r.file.Genesis}
-	r.file.Sign(r.plan.NetworkKey())
-	legacy.Sign(r.plan.NetworkKey())
-	if r.fileText, err = r.file.Encode(); err != nil {
+func (r *run) publishNetwork() error {
+	if err := r.reviseNetwork(); err != nil {
 		return err
 	}
+	legacy := &network.File{Sequence: 1, Signers: r.file.Signers, Genesis: r.file.Genesis}
+	legacy.Sign(r.plan.NetworkKey())
 	legacyText, err := legacy.Encode()
 	if err != nil {
 		return err
@@ -143,6 +141,14 @@ func (r *run) publishNetwork() (err error) {
 		}
 	}
 	return nil
+}
+
+// reviseNetwork numbers and signs the upgraded nodes' file as it now stands.
+func (r *run) reviseNetwork() (err error) {
+	r.file.Sequence++
+	r.file.Sign(r.plan.NetworkKey())
+	r.fileText, err = r.file.Encode()
+	return err
 }
 
 // cloneTree copies a directory that nothing is writing to. Tables never change, so

@@ -255,9 +255,8 @@ func (r *run) awaitStart(ctx context.Context) (time.Time, error) {
 	for observe.Sleep(ctx, statusInterval) {
 		totalWork, err := r.allReady(ctx)
 		if err == nil {
-			r.file.Handoff.Threshold = r.plan.Mining.Threshold(totalWork, r.plan.Network.HandoffAfter.Duration)
 			start := time.Now()
-			return start, r.publishNetwork()
+			return start, r.arm(totalWork)
 		}
 		if problems := r.problems(); len(problems) > 0 {
 			return time.Time{}, errors.New(problems[0])

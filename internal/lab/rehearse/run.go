@@ -64,6 +64,8 @@ type run struct {
 	chainID  wire.Hash
 	// late is true of a host that joined after `start`, as one does after losing its power or its disk.
 	late bool
+	// postponed is true if the nodes were first given an earlier threshold than the run's.
+	postponed bool
 
 	client, admin, engineAdmin *observe.Client
 	archive                    *observe.Archive
@@ -130,6 +132,9 @@ func newRun(options Options) (*run, error) {
 	}
 	if !r.manyHosts() && (r.HostIndex != 0 || !r.StartAt.IsZero()) {
 		return nil, errors.New("--host-index and --start-at need --hosts")
+	}
+	if r.manyHosts() && slices.ContainsFunc(r.Scenario.Faults, func(f scenario.Fault) bool { return f.Action == scenario.Postpone }) {
+		return nil, errors.New("the fault postpone can be played only on one host")
 	}
 	var err error
 	if r.plan, err = plan.New(r.Scenario, max(1, len(r.Hosts))); err != nil {

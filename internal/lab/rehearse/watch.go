@@ -101,7 +101,8 @@ func (r *run) noteEvents(ctx context.Context, node int, s observe.Status) {
 		}
 	}
 	// A late host's own nodes pass the terminal block as they catch up, long after it appeared.
-	if !r.late && (s.Terminal.Hash != "" || s.TotalWork >= r.threshold()) {
+	// And a node that has missed a postponement has a terminal block of its own.
+	if !r.late && (s.Terminal.Hash != "" && !r.postponed || s.TotalWork >= r.threshold()) {
 		r.timeline.terminal.mark(at)
 	}
 	if s.Finalized.Hash != "" {

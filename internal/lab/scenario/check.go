@@ -131,7 +131,12 @@ func (s *Scenario) checkFault(r *rules, f *Fault) {
 	setting("age", Restore, f.Age.Duration != 0, f.Age.Duration > 0, "a duration above 0")
 	setting("one_way", Partition, f.OneWay, true, "")
 	setting("share", Loss, f.Share != 0, f.Share > 0 && f.Share <= 1, "above 0 and at most 1")
-	setting("by", ClockSkew, f.By.Duration != 0, f.By.Duration != 0, "a duration other than 0")
+	shifted := ClockSkew
+	if f.Action == Postpone {
+		shifted = Postpone
+		s.checkPostponement(r, f)
+	}
+	setting("by", shifted, f.By.Duration != 0, f.By.Duration != 0, "a duration other than 0")
 	setting("factor", SlowEngine, f.Factor != 0, f.Factor > 1 && f.Factor <= 1e4, "above 1 and at most 10000")
 	counted := RivalTerminals
 	if f.Action == Strangers {
@@ -146,9 +151,23 @@ func (s *Scenario) checkFault(r *rules, f *Fault) {
 	}
 	setting("rate", paced, f.Rate != 0, f.Rate > 0 && f.Rate <= 1e5, "above 0 and at most 100000")
 	f.Target.check(r)
+	if same := f.Target.Fault; same != 0 {
+		earlier := s.Faults[:slices.IndexFunc(s.Faults, func(other Fault) bool { return other == *f })]
+		r.require(same > 0 && same <= len(earlier) && !earlier[same-1].Target.Live(),
+			"a target's fault must be the number of an earlier one, from 1, that does not go by duties")
+	}
 	r.require(f.Target.Legacy == 0 || s.Network.LegacyNodes() > 0, "the network has no legacy node to target")
 	r.require(f.Target.Miners == 0 || s.Network.Miners > 0, "the network has no upgraded miner to target")
 	r.require(f.Action != Upgrade || f.Target.Legacy > 0 || f.Target.Nodes > 0, "only legacy nodes can upgrade: target legacy")
+}
+
+// checkPostponement makes sure that most nodes have the new plan well before the old one would end mining.
+func (s *Scenario) checkPostponement(r *rules, f *Fault) {
+	earlier := s.Network.HandoffAfter.Duration - f.By.Duration
+	r.require(f.By.Duration > 0 && earlier > 0, "by must be above 0 and below handoff_after")
+	r.require(f.At.Anchor == Start && f.At.Offset <= earlier/4, "at must be from start to start+%v", earlier/4)
+	first := slices.IndexFunc(s.Faults, func(other Fault) bool { return other.Action == Postpone })
+	r.require(f == &s.Faults[first], "there can be only one")
 }
 
 // partsOf lists the values of `part` that mean something for an action.
@@ -158,7 +177,7 @@ func partsOf(a Action) (parts []Part, known bool) {
 		return []Part{Both, Engine, Consensus}, true
 	case SlowEngine, StopMining, RivalTerminals, Upgrade, WithholdTerminal:
 		return []Part{Both, Engine}, true
-	case Strangers, Dust, Churn:
+	case Strangers, Dust, Churn, Postpone:
 		return []Part{Both}, true
 	case Equivocate, InvalidPayload:
 		return []Part{Both, Consensus}, true
@@ -174,9 +193,11 @@ func (t Target) check(r *rules) {
 			given++
 		}
 	}
-	if t.Proposers != 0 {
-		given++
+	for _, count := range []int{t.Proposers, t.Fault} {
+		if count != 0 {
+			given++
+		}
 	}
 	r.require(t.Proposers >= 0 && t.Proposers <= ProposersMax, "proposers must be from 1 to %d", ProposersMax)
-	r.require(given == 1, "target needs exactly one of stake, nodes, miners, legacy, proposers and aggregators, above 0")
+	r.require(given == 1, "target needs exactly one of stake, nodes, miners, legacy, proposers, aggregators and fault, above 0")
 }

@@ -99,6 +99,7 @@ const (
 	Strangers        Action = "strangers"
 	Dust             Action = "dust"
 	Churn            Action = "churn"
+	Postpone         Action = "postpone"
 )
 
 // Part names one of a node's processes, or both.
@@ -147,6 +148,8 @@ type Target struct {
 	Legacy      float64 `toml:"legacy"`
 	Proposers   int     `toml:"proposers"`
 	Aggregators float64 `toml:"aggregators"`
+	// Fault, counted from 1, is an earlier one whose nodes this strikes too.
+	Fault int `toml:"fault"`
 }
 
 // Live reports whether the target depends on duties at the moment of the fault.

@@ -35,8 +35,8 @@ type Options struct {
 	Meanwhile func(*rehearse.Live)
 }
 
-// Play plays a scenario in a bubble of its own, and returns its record and the checker's report. It leaves
-// out the scenario's expected waits, since computing takes no time here. An error means that there is no record.
+// Play plays a scenario in a bubble of its own, and returns its record and the checker's report.
+// An error means that there is no record.
 func Play(t *testing.T, options Options) (*record.Record, *check.Report, error) {
 	t.Helper()
 	played := *options.Scenario
@@ -66,5 +66,5 @@ func Play(t *testing.T, options Options) (*record.Record, *check.Report, error) 
 	if err != nil {
 		return nil, nil, err
 	}
-	return rec, check.Run(rec, true), nil
+	return rec, check.Run(rec, false), nil
 }

@@ -1,0 +1,49 @@
+package rehearse
+
+import (
+	"context"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+)
+
+// arm gives the nodes a threshold, for a chain that now has so much work. If a fault is to postpone the handoff,
+// they get an earlier one first, and the run's own waits in the next revision of the file.
+func (r *run) arm(totalWork ledger.Work) error {
+	after := r.plan.Network.HandoffAfter.Duration
+	threshold := r.plan.Mining.Threshold(totalWork, after)
+	i := slices.IndexFunc(r.plan.Faults, func(f scenario.Fault) bool { return f.Action == scenario.Postpone })
+	if i < 0 {
+		r.file.Handoff.Threshold = threshold
+		return r.publishNetwork()
+	}
+	earlier := min(r.plan.Mining.Threshold(totalWork, after-r.plan.Faults[i].By.Duration), threshold-1)
+	r.file.Handoff.Threshold = earlier
+	if err := r.publishNetwork(); err != nil {
+		return err
+	}
+	r.file.AddEarlierPlan(network.Plan{Threshold: earlier})
+	r.file.Handoff.Threshold, r.postponed = threshold, true
+	return r.reviseNetwork()
+}
+
+// postpone gives the postponement to all upgraded nodes but the targets, and to those once ctx has ended.
+func (f *fault) postpone(ctx context.Context) {
+	for _, missers := range []bool{false, true} {
+		for _, n := range f.nodes {
+			if n.Legacy || slices.Contains(f.targets, n.Index) != missers {
+				continue
+			}
+			if err := home.WriteFile(n.home.NetworkFile(), f.fileText, 0o644); err != nil {
+				f.problem("node %d could not be given the postponement: %v", n.Index, err)
+			}
+			if missers {
+				f.bit(n.Index, "postponements that came late", 1)
+			}
+		}
+		<-ctx.Done()
+	}
+}
