@@ -15,6 +15,8 @@ import (
 const (
 	root   = "../.."
 	module = "github.com/larchmont-pay/larchmont/"
+	// testHosts counts as a test. The node may not import it, and it may use the lab's sockets in memory.
+	testHosts = "internal/platform/p2p/p2ptest"
 )
 
 // rules say that nothing under a folder may import what begins with any of the prefixes.
@@ -34,7 +36,7 @@ var rules = []struct {
 	{
 		"the node holds no attacker, load or fault",
 		[]string{"cmd/larchmont", "internal/cli", "internal/consensus", "internal/devnet", "internal/execution", "internal/operator", "internal/platform", "internal/compactblock"},
-		[]string{"internal/lab"},
+		[]string{"internal/lab", testHosts},
 	},
 	{
 		"the checker must not inherit the node's mistakes",
@@ -93,7 +95,8 @@ func importsUnder(t *testing.T, folder string) map[string][]string {
 	t.Helper()
 	imports := map[string][]string{}
 	err := filepath.WalkDir(filepath.Join(root, folder), func(path string, _ fs.DirEntry, err error) error {
-		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
+		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") ||
+			filepath.Dir(path) == filepath.Join(root, testHosts) {
 			return err
 		}
 		file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.ImportsOnly)

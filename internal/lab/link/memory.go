@@ -26,8 +26,8 @@ const (
 type Memory struct {
 	*Network
 
-	calls     atomic.Uint32
-	listeners sync.Map // Of *listener, by key.
+	calls, picked atomic.Uint32 // The ports given to callers, and to listeners that asked for any.
+	listeners     sync.Map      // Of *listener, by key.
 }
 
 // NewMemory delays and limits the connections to the layout's nodes. It has no use for the proxies.
@@ -116,14 +116,17 @@ func resolve(kind, address string) (_ net.Addr, key string, _ error) {
 	return net.TCPAddrFromAddrPort(parsed), fmt.Sprint(parsed.Port()), err
 }
 
-// Listen listens at the process's own address, whatever host is named.
+// Listen listens at the process's own address, whatever host is named. Port 0 takes the next of 1, 2, 3…
 func (p *Plug) Listen(_ context.Context, kind, address string) (net.Listener, error) {
 	at, key, err := resolve(kind, address)
 	if err != nil {
 		return nil, err
 	}
 	if tcp, isTCP := at.(*net.TCPAddr); isTCP {
-		tcp.IP = p.owner.Address.AsSlice()
+		if tcp.IP = p.owner.Address.AsSlice(); tcp.Port == 0 {
+			tcp.Port = int(p.memory.picked.Add(1))
+			key = fmt.Sprint(tcp.Port)
+		}
 	}
 	l := &listener{plug: p, at: at, key: key, waiting: make(chan net.Conn, backlog), closed: make(chan struct{})}
 	if _, taken := p.memory.listeners.LoadOrStore(key, l); taken {

@@ -29,6 +29,9 @@ const (
 // ErrNoHistory is a node's answer `history_unavailable`.
 var ErrNoHistory = errors.New("it began from a snapshot, or has pruned its history")
 
+// ErrUnknownTransfer is a node's answer `unknown_transfer`.
+var ErrUnknownTransfer = errors.New("it does not know the transfer")
+
 // errDeferred is a node's answer `syncing` or `busy`, which says nothing of what it holds.
 var errDeferred = errors.New("it may answer later")
 
@@ -130,6 +133,8 @@ func failure(r record.Reply, what string) error {
 		return nil
 	case r.Code == "history_unavailable":
 		return fmt.Errorf("node %d, asked for %s: %w", r.Node, what, ErrNoHistory)
+	case r.Code == "unknown_transfer":
+		return fmt.Errorf("node %d, asked for %s: %w", r.Node, what, ErrUnknownTransfer)
 	case r.Code == "syncing" || r.Code == "busy":
 		return fmt.Errorf("node %d answered %s for %s: %w", r.Node, r.Code, what, errDeferred)
 	case r.HTTP == 0:

@@ -47,6 +47,7 @@ func (r *run) verifyReceipts(ctx context.Context) {
 				passed.Add(1)
 			case errors.Is(err, receipts.ErrFalse):
 				r.problem("node %d gave a false receipt for %s: %v", node, t.ID, err)
+			case r.hasPruned(node, t.Outcome()) && errors.Is(err, observe.ErrUnknownTransfer):
 			case !r.mayHaveLostHistory(node, err):
 				r.problem("node %d could not prove its final answer about %s: %v", node, t.ID, err)
 			}
@@ -108,6 +109,13 @@ func (r *run) verifyReceipt(ctx context.Context, verifier *receipts.Verifier, t 
 		return fmt.Errorf("%w: it differs from the node's final answer", receipts.ErrFalse)
 	}
 	return verifier.Verify(node, &receipt)
+}
+
+// hasPruned reports whether an answer's block has left the node's window of history. An id alone says nothing
+// of a transfer's age, so the node then cannot tell it from one that never was.
+func (r *run) hasPruned(node int, answer *record.Answer) bool {
+	return r.prunes(node) && answer.Block.Hash != "" &&
+		time.Since(time.UnixMilli(answer.Block.TimeMs)) > r.plan.Network.History.Duration
 }
 
 // mayHaveLostHistory excuses a node that gave no receipt if a fault took its chain data. A node that a

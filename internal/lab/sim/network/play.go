@@ -3,12 +3,14 @@ package network
 import (
 	"errors"
 	"io"
+	"runtime"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/check"
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
 	"github.com/larchmont-pay/larchmont/internal/lab/rehearse"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
@@ -49,6 +51,9 @@ func Play(t *testing.T, options Options) (*record.Record, *check.Report, error) 
 	}
 	if options.Progress == nil {
 		options.Progress = io.Discard
+	}
+	if race.Detector {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // Package race says why.
 	}
 	err := errors.New("the run was cut short")
 	synctest.Test(t, func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"runtime/debug"
 	"slices"
@@ -83,6 +84,7 @@ func gist(output []byte) []byte {
 // bubble can only be had from a test, and package testing ends the process that runs one.
 func PlayAndExit(dir string, out io.Writer) {
 	debug.SetTraceback("all")
+	signal.Reset() // The program catches those that ask it to end, and nothing here would hear of that.
 	progress := &watchedWriter{Writer: out}
 	go progress.panicIfSilent()
 	testing.Init()

@@ -1,4 +1,4 @@
-// Package p2ptest makes hosts on loopback for tests.
+// Package p2ptest makes hosts for tests: on loopback, or in memory and on a virtual clock.
 package p2ptest
 
 import (
@@ -15,6 +15,7 @@ const patience = 45 * time.Second
 // Config returns the configuration of a new host that boots from the given ones.
 func Config(bootNodes ...*p2p.Host) p2p.Config {
 	config := p2p.Config{Layer: "test", Identity: p2p.NewIdentity(), Listen: "127.0.0.1:0", TestNetwork: true}
+	config.Sockets = Sockets()
 	for _, boot := range bootNodes {
 		config.BootNodes = append(config.BootNodes, boot.Address())
 	}

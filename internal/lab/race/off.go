@@ -1,0 +1,6 @@
+//go:build !race
+
+package race
+
+// Detector is true under -race.
+const Detector = false
