@@ -41,7 +41,6 @@ type node struct {
 
 // connected returns nodes that are all each other's peers. prepare may replace a node's streams.
 func connected(t *testing.T, count int, timeout time.Duration, prepare ...func(i int, n *node)) (nodes []*node) {
-	t.Parallel()
 	var hosts []*p2p.Host
 	for i := range count {
 		n := &node{host: p2ptest.New(t, p2ptest.Config(hosts...))}
@@ -88,122 +87,138 @@ func (n *node) fetched() int {
 }
 
 func TestOnlyWhatThePoolLacksIsFetched(t *testing.T) {
-	nodes, block := connected(t, 2, unhurried), blockOf(1000)
-	resigned := block.Body.Transfers[0]
-	resigned.Signature[0]++
-	nodes[0].Offer(block)
-	nodes[1].holds(append([]ledger.Transfer{resigned}, block.Body.Transfers[10:]...))
-	mustFill(t, nodes[1].begin(block, nodes[0]), block)
-	if got := nodes[1].fetched(); got != 10 {
-		t.Errorf("fetched %d transfers, want 10", got)
-	}
+	p2ptest.Bubble(t, func(t *testing.T) {
+		nodes, block := connected(t, 2, unhurried), blockOf(1000)
+		resigned := block.Body.Transfers[0]
+		resigned.Signature[0]++
+		nodes[0].Offer(block)
+		nodes[1].holds(append([]ledger.Transfer{resigned}, block.Body.Transfers[10:]...))
+		mustFill(t, nodes[1].begin(block, nodes[0]), block)
+		if got := nodes[1].fetched(); got != 10 {
+			t.Errorf("fetched %d transfers, want 10", got)
+		}
+	})
 }
 
 func TestABlockIsReconstructedWithoutTheEngine(t *testing.T) {
-	nodes, block := connected(t, 2, unhurried), blockOf(3*batchMax)
-	block.Body.Transfers[7] = block.Body.Transfers[900]
-	block.Header.BodyHash = block.Body.Hash()
-	nodes[0].Offer(block)
-	mustFill(t, nodes[1].begin(block, nodes[0]), block)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		nodes, block := connected(t, 2, unhurried), blockOf(3*batchMax)
+		block.Body.Transfers[7] = block.Body.Transfers[900]
+		block.Header.BodyHash = block.Body.Hash()
+		nodes[0].Offer(block)
+		mustFill(t, nodes[1].begin(block, nodes[0]), block)
+	})
 }
 
 func TestTransfersThatArriveLateAreFoundAndPassedOnToThoseWhoAsked(t *testing.T) {
-	nodes, block := connected(t, 3, unhurried), blockOf(300)
-	silent, first, second := nodes[0], nodes[1], nodes[2]
-	first.holds(block.Body.Transfers[:100])
-	var fills sync.WaitGroup
-	finish := first.begin(block, silent)
-	fills.Go(func() { mustFill(t, finish, block) })
-	fills.Go(func() { mustFill(t, second.begin(block, first), block) })
-	p2ptest.Await(t, "a peer that is filling has sent what it has", func() bool { return second.fetched() == 100 })
-	first.holds(block.Body.Transfers)
-	fills.Wait()
+	p2ptest.Bubble(t, func(t *testing.T) {
+		nodes, block := connected(t, 3, unhurried), blockOf(300)
+		silent, first, second := nodes[0], nodes[1], nodes[2]
+		first.holds(block.Body.Transfers[:100])
+		var fills sync.WaitGroup
+		finish := first.begin(block, silent)
+		fills.Go(func() { mustFill(t, finish, block) })
+		fills.Go(func() { mustFill(t, second.begin(block, first), block) })
+		p2ptest.Await(t, "a peer that is filling has sent what it has", func() bool { return second.fetched() == 100 })
+		first.holds(block.Body.Transfers)
+		fills.Wait()
+	})
 }
 
 func TestALyingServerOnlyDelaysTheBlock(t *testing.T) {
-	block, lies := blockOf(300), atomic.Int64{}
-	nodes := connected(t, 3, time.Second, func(i int, n *node) {
-		if i > 0 {
-			return
-		}
-		n.host.Stream(p2p.StreamConfig{Name: RequestStream, MessageBytesMax: 1 << 12, Handle: func(from p2p.PeerID, _ []byte) error {
-			lie := answer{Block: block.Header.Hash(), Transfers: blockOf(300).Body.Transfers}
-			for i := range lie.Transfers {
-				lie.Transfers[i].Signature[0]++
+	p2ptest.Bubble(t, func(t *testing.T) {
+		block, lies := blockOf(300), atomic.Int64{}
+		nodes := connected(t, 3, time.Second, func(i int, n *node) {
+			if i > 0 {
+				return
 			}
-			lies.Add(1)
-			n.answers.Send(from, wire.MustMarshal(&lie))
-			return nil
-		}})
+			n.host.Stream(p2p.StreamConfig{Name: RequestStream, MessageBytesMax: 1 << 12, Handle: func(from p2p.PeerID, _ []byte) error {
+				lie := answer{Block: block.Header.Hash(), Transfers: blockOf(300).Body.Transfers}
+				for i := range lie.Transfers {
+					lie.Transfers[i].Signature[0]++
+				}
+				lies.Add(1)
+				n.answers.Send(from, wire.MustMarshal(&lie))
+				return nil
+			}})
+		})
+		nodes[1].Offer(block)
+		mustFill(t, nodes[2].begin(block, nodes[0]), block)
+		if lies.Load() == 0 {
+			t.Error("the liar was never asked")
+		}
 	})
-	nodes[1].Offer(block)
-	mustFill(t, nodes[2].begin(block, nodes[0]), block)
-	if lies.Load() == 0 {
-		t.Error("the liar was never asked")
-	}
 }
 
 func TestAWithheldBlockCostsLittleAndIsForgotten(t *testing.T) {
-	var asked atomic.Int64
-	nodes, block := connected(t, 2, 200*time.Millisecond, func(_ int, n *node) {
-		n.host.Stream(p2p.StreamConfig{Name: RequestStream, MessageBytesMax: 1 << 12, Handle: func(p2p.PeerID, []byte) error {
-			asked.Add(1)
-			return nil
-		}})
-	}), blockOf(1000)
-	n := nodes[1]
-	n.holds(block.Body.Transfers[1:])
-	if _, err := n.begin(block, nodes[0])(t.Context()); !errors.Is(err, ErrIncomplete) {
-		t.Fatalf("got %v", err)
-	}
-	if asked.Load() > reconstructsFor || n.looks.Load() > 30 || len(n.cached) > 0 || n.Advancing(block.Header.Hash()) {
-		t.Errorf("%d questions, %d looks, %d blocks held", asked.Load(), n.looks.Load(), len(n.cached))
-	}
+	p2ptest.Bubble(t, func(t *testing.T) {
+		var asked atomic.Int64
+		nodes, block := connected(t, 2, 200*time.Millisecond, func(_ int, n *node) {
+			n.host.Stream(p2p.StreamConfig{Name: RequestStream, MessageBytesMax: 1 << 12, Handle: func(p2p.PeerID, []byte) error {
+				asked.Add(1)
+				return nil
+			}})
+		}), blockOf(1000)
+		n := nodes[1]
+		n.holds(block.Body.Transfers[1:])
+		if _, err := n.begin(block, nodes[0])(t.Context()); !errors.Is(err, ErrIncomplete) {
+			t.Fatalf("got %v", err)
+		}
+		if asked.Load() > reconstructsFor || n.looks.Load() > 30 || len(n.cached) > 0 || n.Advancing(block.Header.Hash()) {
+			t.Errorf("%d questions, %d looks, %d blocks held", asked.Load(), n.looks.Load(), len(n.cached))
+		}
+	})
 }
 
 func TestOldBlocksCannotCrowdOutTheNewest(t *testing.T) {
-	nodes, newest := connected(t, 2, unhurried), blockOf(300)
-	nodes[0].Offer(newest)
-	finish := nodes[1].begin(newest, nodes[0])
-	var first func(context.Context) (*ledger.Block, error)
-	for i := range 3 * blocksMax {
-		old := blockOf(300)
-		old.Header.TimeMs = uint64(i)
-		if dropped := nodes[1].begin(old, nodes[0]); i == 0 {
-			first = dropped
+	p2ptest.Bubble(t, func(t *testing.T) {
+		nodes, newest := connected(t, 2, unhurried), blockOf(300)
+		nodes[0].Offer(newest)
+		finish := nodes[1].begin(newest, nodes[0])
+		var first func(context.Context) (*ledger.Block, error)
+		for i := range 3 * blocksMax {
+			old := blockOf(300)
+			old.Header.TimeMs = uint64(i)
+			if dropped := nodes[1].begin(old, nodes[0]); i == 0 {
+				first = dropped
+			}
 		}
-	}
-	if _, err := first(t.Context()); !errors.Is(err, ErrIncomplete) || len(nodes[1].cached) != blocksMax {
-		t.Errorf("the oldest: %v; %d are held", err, len(nodes[1].cached))
-	}
-	mustFill(t, finish, newest)
+		if _, err := first(t.Context()); !errors.Is(err, ErrIncomplete) || len(nodes[1].cached) != blocksMax {
+			t.Errorf("the oldest: %v; %d are held", err, len(nodes[1].cached))
+		}
+		mustFill(t, finish, newest)
+	})
 }
 
 func TestBackupsDatedNearerToNowCannotCrowdOutTheFirstRank(t *testing.T) {
-	nodes, first := connected(t, 2, unhurried), blockOf(300)
-	first.Header.TimeMs -= 30_000
-	nodes[0].Offer(first)
-	finish := nodes[1].begin(first, nodes[0])
-	for i := range 3 * blocksMax {
-		backup := blockOf(300)
-		backup.Header.TimeMs += uint64(i)
-		compact, shortIDs := Compact(chainID, backup)
-		nodes[1].Begin(Job{Block: &compact, ShortIDs: shortIDs, Sender: nodes[0].host.ID(), Backup: 1 + i})
-	}
-	mustFill(t, finish, first)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		nodes, first := connected(t, 2, unhurried), blockOf(300)
+		first.Header.TimeMs -= 30_000
+		nodes[0].Offer(first)
+		finish := nodes[1].begin(first, nodes[0])
+		for i := range 3 * blocksMax {
+			backup := blockOf(300)
+			backup.Header.TimeMs += uint64(i)
+			compact, shortIDs := Compact(chainID, backup)
+			nodes[1].Begin(Job{Block: &compact, ShortIDs: shortIDs, Sender: nodes[0].host.ID(), Backup: 1 + i})
+		}
+		mustFill(t, finish, first)
+	})
 }
 
 func TestAPeerIsSentABlockTwiceAtMost(t *testing.T) {
-	nodes, block := connected(t, 2, unhurried), blockOf(300)
-	nodes[0].Offer(block)
-	for range 10 {
-		if err := nodes[0].receiveQuestion(nodes[1].host.ID(), wire.MustMarshal(&question{Block: block.Header.Hash(), Places: make([]uint16, 250)})); err != nil {
-			t.Fatal(err)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		nodes, block := connected(t, 2, unhurried), blockOf(300)
+		nodes[0].Offer(block)
+		for range 10 {
+			if err := nodes[0].receiveQuestion(nodes[1].host.ID(), wire.MustMarshal(&question{Block: block.Header.Hash(), Places: make([]uint16, 250)})); err != nil {
+				t.Fatal(err)
+			}
 		}
-	}
-	if sent := nodes[0].cached[0].askers[nodes[1].host.ID()].sent; sent != 500 {
-		t.Errorf("sent %d transfers", sent)
-	}
+		if sent := nodes[0].cached[0].askers[nodes[1].host.ID()].sent; sent != 500 {
+			t.Errorf("sent %d transfers", sent)
+		}
+	})
 }
 
 func TestEachPeerHasOneBatchAndAStalledBatchGoesToAnother(t *testing.T) {

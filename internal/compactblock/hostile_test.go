@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -19,52 +20,60 @@ func (n *node) beginFalse(block *ledger.Block, sender p2p.PeerID) func(context.C
 }
 
 func TestWhatFalseShortIDsHaveReconstructedIsNotServed(t *testing.T) {
-	nodes, block := connected(t, 2, unhurried), blockOf(300)
-	n := nodes[0]
-	n.holds(block.Body.Transfers)
-	n.Offer(block)
-	if _, err := n.beginFalse(block, "liar")(t.Context()); !errors.Is(err, ledger.ErrWrongBody) {
-		t.Errorf("got %v", err)
-	}
-	if served := n.fullest(block.Header.Hash()); served.transfers[0].Amount != 0 {
-		t.Error("peers would be answered from the false block")
-	}
+	p2ptest.Bubble(t, func(t *testing.T) {
+		nodes, block := connected(t, 2, unhurried), blockOf(300)
+		n := nodes[0]
+		n.holds(block.Body.Transfers)
+		n.Offer(block)
+		if _, err := n.beginFalse(block, "liar")(t.Context()); !errors.Is(err, ledger.ErrWrongBody) {
+			t.Errorf("got %v", err)
+		}
+		if served := n.fullest(block.Header.Hash()); served.transfers[0].Amount != 0 {
+			t.Error("peers would be answered from the false block")
+		}
+	})
 }
 
 func TestCopiesOfABlockWithFalseShortIDsCannotCrowdOutTheTrueOne(t *testing.T) {
-	nodes, block := connected(t, 2, unhurried), blockOf(300)
-	nodes[0].Offer(block)
-	finish := nodes[1].begin(block, nodes[0])
-	for i := range 3 * blocksMax {
-		nodes[1].beginFalse(block, p2p.PeerID([]byte{byte(i % 6)}))
-	}
-	mustFill(t, finish, block)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		nodes, block := connected(t, 2, unhurried), blockOf(300)
+		nodes[0].Offer(block)
+		finish := nodes[1].begin(block, nodes[0])
+		for i := range 3 * blocksMax {
+			nodes[1].beginFalse(block, p2p.PeerID([]byte{byte(i % 6)}))
+		}
+		mustFill(t, finish, block)
+	})
 }
 
 func TestANonPeerIsSentOnlyWhatThisNodeHasOffered(t *testing.T) {
-	nodes, relayed, own := connected(t, 2, unhurried), blockOf(300), blockOf(301)
-	n := nodes[0]
-	n.holds(relayed.Body.Transfers)
-	mustFill(t, n.begin(relayed, nodes[1]), relayed)
-	n.Offer(own)
-	for _, block := range []*ledger.Block{relayed, own} {
-		hash := block.Header.Hash()
-		if err := n.receiveQuestion("guest", wire.MustMarshal(&question{Block: hash, Places: []uint16{0}})); err != nil {
-			t.Fatal(err)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		nodes, relayed, own := connected(t, 2, unhurried), blockOf(300), blockOf(301)
+		n := nodes[0]
+		n.holds(relayed.Body.Transfers)
+		mustFill(t, n.begin(relayed, nodes[1]), relayed)
+		n.Offer(own)
+		for _, block := range []*ledger.Block{relayed, own} {
+			hash := block.Header.Hash()
+			if err := n.receiveQuestion("guest", wire.MustMarshal(&question{Block: hash, Places: []uint16{0}})); err != nil {
+				t.Fatal(err)
+			}
+			if served := n.fullest(hash).askers["guest"] != nil; served != (block == own) {
+				t.Errorf("a block of %d: served %t", len(block.Body.Transfers), served)
+			}
 		}
-		if served := n.fullest(hash).askers["guest"] != nil; served != (block == own) {
-			t.Errorf("a block of %d: served %t", len(block.Body.Transfers), served)
-		}
-	}
+	})
 }
 
 // Four subnets can be more of a node's peers than it has places for blocks.
 func TestOneFalseCopyFromEachOfManyIdentitiesCannotCrowdOutTheTrueOne(t *testing.T) {
-	nodes, block := connected(t, 2, unhurried), blockOf(300)
-	nodes[0].Offer(block)
-	finish := nodes[1].begin(block, nodes[0])
-	for i := range blocksMax + 2 {
-		nodes[1].beginFalse(block, p2p.PeerID([]byte{byte(i)})) // Hosts that are not connected share a subnet.
-	}
-	mustFill(t, finish, block)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		nodes, block := connected(t, 2, unhurried), blockOf(300)
+		nodes[0].Offer(block)
+		finish := nodes[1].begin(block, nodes[0])
+		for i := range blocksMax + 2 {
+			nodes[1].beginFalse(block, p2p.PeerID([]byte{byte(i)})) // Hosts that are not connected share a subnet.
+		}
+		mustFill(t, finish, block)
+	})
 }

@@ -27,7 +27,7 @@ const slotMs = 300
 
 type engineState = consensustest.EngineState
 
-// cluster is consensus processes in this one, with real signatures and sockets, and fake engines.
+// cluster is consensus processes in this one, with real signatures and fake engines.
 // Each node has one validator, so any two of three are exactly a quorum.
 type cluster struct {
 	*testing.T
@@ -49,7 +49,6 @@ type node struct {
 var terminal = consensustest.WorkBlock(1, consensustest.Threshold, 1)
 
 func newCluster(t *testing.T, size int) *cluster {
-	t.Parallel()
 	c := &cluster{T: t, file: network.File{
 		Genesis: network.Genesis{TimeMs: 1, Difficulty: 100, BlockTimeMs: 1000, MinFee: 1, Accounts: []network.Account{{Address: ledger.Address{1}, Balance: 1}}},
 		Handoff: &network.Handoff{Threshold: consensustest.Threshold, Beacon: &network.Beacon{
@@ -63,6 +62,7 @@ func newCluster(t *testing.T, size int) *cluster {
 		n := &node{Engine: consensustest.NewEngine(engineapi.Configuration{}, terminal), disk: vfs.NewCrashableMem()}
 		n.config = consensus.Config{
 			Home: home.Home(t.TempDir()), Settings: home.DefaultSettings(), Logger: slog.New(slog.DiscardHandler),
+			Sockets:    p2ptest.Sockets(),
 			WrapEngine: func(engineapi.Engine) engineapi.Engine { return n.Engine }, OnNetwork: n.host.Store,
 		}
 		if os.Getenv("LARCHMONT_TEST_LOG") != "" {

@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/network/networktest"
@@ -35,6 +37,7 @@ func testNetwork() *network.File {
 
 func testConfig(t *testing.T, file *network.File) Config {
 	config := Config{Home: home.Home(t.TempDir()), Settings: home.DefaultSettings(), Logger: slog.New(slog.DiscardHandler)}
+	config.Sockets = p2ptest.Sockets()
 	config.Settings.API.Listen = "127.0.0.1:0"
 	config.Settings.Engine.P2P = home.P2P{Listen: "/ip4/127.0.0.1/tcp/0", Peers: 4, TestNetwork: true}
 	if err := home.WriteNetwork(config.Home.NetworkFile(), file); err != nil {
@@ -101,7 +104,8 @@ func call[T any](r *running, method, path string, body any) (answer T) {
 	encoded, _ := json.Marshal(body)
 	request, _ := http.NewRequestWithContext(r.t.Context(), method, r.url+path, bytes.NewReader(encoded))
 	request.Close = true
-	response, err := http.DefaultClient.Do(request)
+	transport := &http.Transport{DialContext: sockets.OrSystem(p2ptest.Sockets()).DialContext}
+	response, err := transport.RoundTrip(request)
 	if err != nil {
 		r.t.Fatal(err)
 	}
@@ -154,89 +158,94 @@ func TestAStoreRefusesAnotherChainsFile(t *testing.T) {
 }
 
 func TestATransferOutlivesARestartAndIsMinedElsewhereUntilTheThresholdIsArmed(t *testing.T) {
-	file := testNetwork()
-	tillConfig, minerConfig := testConfig(t, file), testConfig(t, file)
-	idle := start(t, testConfig(t, file))
-	tillConfig.Settings.Engine.P2P.Boot = []string{idle.peerAddress}
-	till := start(t, tillConfig)
-	transfer := ledger.Transfer{Payee: ledger.Address{1}, Amount: 5, Fee: 1, ExpiresAtMs: file.Genesis.TimeMs + 600_000}
-	id := transfer.Sign(file.ChainID(), payerKey)
-	till.await("the transfer is taken", func() bool {
-		return call[rest.TransferStatus](till, http.MethodPost, "/v1/transfers", transfer).Status == rest.Pending
-	})
-	idle.stop()
-	till.stop()
+	p2ptest.Bubble(t, func(t *testing.T) {
+		file := testNetwork()
+		tillConfig, minerConfig := testConfig(t, file), testConfig(t, file)
+		idle := start(t, testConfig(t, file))
+		tillConfig.Settings.Engine.P2P.Boot = []string{idle.peerAddress}
+		till := start(t, tillConfig)
+		transfer := ledger.Transfer{Payee: ledger.Address{1}, Amount: 5, Fee: 1, ExpiresAtMs: file.Genesis.TimeMs + 600_000}
+		id := transfer.Sign(file.ChainID(), payerKey)
+		till.await("the transfer is taken", func() bool {
+			return call[rest.TransferStatus](till, http.MethodPost, "/v1/transfers", transfer).Status == rest.Pending
+		})
+		idle.stop()
+		till.stop()
 
-	till = start(t, tillConfig)
-	minerConfig.Settings.Engine.HashesPerSecond, minerConfig.Settings.Engine.P2P.Boot = 1000, []string{till.peerAddress}
-	miner := start(t, minerConfig)
-	till.await("the transfer is included", func() bool {
-		return call[rest.TransferStatus](till, http.MethodGet, "/v1/transfers/"+id.String(), nil).Status == rest.Included
-	})
+		till = start(t, tillConfig)
+		minerConfig.Settings.Engine.HashesPerSecond, minerConfig.Settings.Engine.P2P.Boot = 1000, []string{till.peerAddress}
+		miner := start(t, minerConfig)
+		till.await("the transfer is included", func() bool {
+			return call[rest.TransferStatus](till, http.MethodGet, "/v1/transfers/"+id.String(), nil).Status == rest.Included
+		})
 
-	file.Handoff = &network.Handoff{Threshold: miner.report().Work.TotalWork + 1000}
-	if err := home.WriteNetwork(minerConfig.Home.NetworkFile(), networktest.Sign(file)); err != nil {
-		t.Fatal(err)
-	}
-	miner.await("mining ends", func() bool { now := miner.report(); return now.Terminal != nil && !now.Mining })
+		file.Handoff = &network.Handoff{Threshold: miner.report().Work.TotalWork + 1000}
+		if err := home.WriteNetwork(minerConfig.Home.NetworkFile(), networktest.Sign(file)); err != nil {
+			t.Fatal(err)
+		}
+		miner.await("mining ends", func() bool { now := miner.report(); return now.Terminal != nil && !now.Mining })
+	})
 }
 
 func TestALegacyNodeRestartedWhileCutOffStillPassesOnWhatItMined(t *testing.T) {
-	file := testNetwork()
-	config := testConfig(t, file)
-	config.Settings.Engine.HashesPerSecond = 1000
-	neighbour := start(t, testConfig(t, file))
-	config.Settings.Engine.P2P.Boot = []string{neighbour.peerAddress}
-	legacy := start(t, config)
-	transfer := ledger.Transfer{Payee: ledger.Address{1}, Amount: 5, Fee: 1, ExpiresAtMs: file.Genesis.TimeMs + 600_000}
-	transfer.Sign(file.ChainID(), payerKey)
-	legacy.await("a shadow block has the transfer", func() bool {
-		return legacy.report().Work.TotalWork > 1000 && call[rest.TransferStatus](legacy, http.MethodPost, "/v1/transfers", transfer).Status == rest.Included
-	})
-	neighbour.stop()
-	legacy.stop()
+	p2ptest.Bubble(t, func(t *testing.T) {
+		file := testNetwork()
+		config := testConfig(t, file)
+		config.Settings.Engine.HashesPerSecond = 1000
+		neighbour := start(t, testConfig(t, file))
+		config.Settings.Engine.P2P.Boot = []string{neighbour.peerAddress}
+		legacy := start(t, config)
+		transfer := ledger.Transfer{Payee: ledger.Address{1}, Amount: 5, Fee: 1, ExpiresAtMs: file.Genesis.TimeMs + 600_000}
+		transfer.Sign(file.ChainID(), payerKey)
+		legacy.await("a shadow block has the transfer", func() bool {
+			return legacy.report().Work.TotalWork > 1000 && call[rest.TransferStatus](legacy, http.MethodPost, "/v1/transfers", transfer).Status == rest.Included
+		})
+		neighbour.stop()
+		legacy.stop()
 
-	upgraded := *file
-	upgraded.Handoff = &network.Handoff{Threshold: 150}
-	upgradedConfig := testConfig(t, networktest.Sign(&upgraded))
-	upgradedConfig.Settings.Engine.P2P.Boot = []string{start(t, config).peerAddress}
-	node := start(t, upgradedConfig)
-	node.await("the real chain's pool has the transfer", func() bool { return node.report().PoolTransfers == 1 })
+		upgraded := *file
+		upgraded.Handoff = &network.Handoff{Threshold: 150}
+		upgradedConfig := testConfig(t, networktest.Sign(&upgraded))
+		upgradedConfig.Settings.Engine.P2P.Boot = []string{start(t, config).peerAddress}
+		node := start(t, upgradedConfig)
+		node.await("the real chain's pool has the transfer", func() bool { return node.report().PoolTransfers == 1 })
+	})
 }
 
 func TestARunningEngineTakesOnlyASoundFileForTheSameChain(t *testing.T) {
-	t.Parallel()
-	file := testNetwork()
-	config := testConfig(t, file)
-	node, path := start(t, config), config.Home.NetworkFile()
-	foreign := *file
-	foreign.Genesis.MinFee, foreign.Handoff = 2, &network.Handoff{Threshold: 50_000}
-	unsigned, forged := file.Next(), file.Next()
-	unsigned.Handoff, forged.Handoff, forged.Signers = foreign.Handoff, foreign.Handoff, networktest.Signers(1, 9)
-	for _, bad := range []struct {
-		write func() error
-		why   string
-	}{
-		{func() error { return home.WriteFile(path, []byte("{"), 0o600) }, ""},
-		{func() error { return home.WriteNetwork(path, &foreign) }, ".*is for chain"},
-		{func() error { return home.WriteNetwork(path, unsigned) }, ".*is not signed"},
-		{func() error { return home.WriteNetwork(path, networktest.SignedBy(forged, 9)) }, "(?s:.*)not signed(?s:.*)not signed"},
-	} {
-		if err := bad.write(); err != nil {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		file := testNetwork()
+		config := testConfig(t, file)
+		node, path := start(t, config), config.Home.NetworkFile()
+		foreign := *file
+		foreign.Genesis.MinFee, foreign.Handoff = 2, &network.Handoff{Threshold: 50_000}
+		unsigned, forged := file.Next(), file.Next()
+		unsigned.Handoff, forged.Handoff, forged.Signers = foreign.Handoff, foreign.Handoff, networktest.Signers(1, 9)
+		for _, bad := range []struct {
+			write func() error
+			why   string
+		}{
+			{func() error { return home.WriteFile(path, []byte("{"), 0o600) }, ""},
+			{func() error { return home.WriteNetwork(path, &foreign) }, ".*is for chain"},
+			{func() error { return home.WriteNetwork(path, unsigned) }, ".*is not signed"},
+			{func() error { return home.WriteNetwork(path, networktest.SignedBy(forged, 9)) }, "(?s:.*)not signed(?s:.*)not signed"},
+		} {
+			if err := bad.write(); err != nil {
+				t.Fatal(err)
+			}
+			node.awaitLog("refused the changed network file" + bad.why)
+			if threshold := node.report().Threshold; threshold != nil {
+				t.Fatalf("it took a threshold of %d", *threshold)
+			}
+		}
+		file.Handoff = &network.Handoff{Threshold: 90_000}
+		if err := home.WriteNetwork(path, networktest.Sign(file)); err != nil {
 			t.Fatal(err)
 		}
-		node.awaitLog("refused the changed network file" + bad.why)
-		if threshold := node.report().Threshold; threshold != nil {
-			t.Fatalf("it took a threshold of %d", *threshold)
-		}
-	}
-	file.Handoff = &network.Handoff{Threshold: 90_000}
-	if err := home.WriteNetwork(path, networktest.Sign(file)); err != nil {
-		t.Fatal(err)
-	}
-	node.await("it takes the sound file", func() bool {
-		threshold := node.report().Threshold
-		return threshold != nil && *threshold == 90_000
+		node.await("it takes the sound file", func() bool {
+			threshold := node.report().Threshold
+			return threshold != nil && *threshold == 90_000
+		})
 	})
 }
 

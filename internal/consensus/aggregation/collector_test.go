@@ -107,55 +107,59 @@ func (n *testNetwork) awaitCertificate(committee *beacon.Committee, statement be
 }
 
 func TestExactlyTwoThirdsReachEveryNodeAcrossAChangeOfSet(t *testing.T) {
-	n := newTestNetwork(t, 9)
-	first := beacon.Statement{Kind: beacon.Notarize, Slot: 1, Block: wire.Hash{1}}
-	// Each votes before it knows of any other, and the last host never appears.
-	a := n.start(n.secrets[:3], vfs.NewMem())
-	a.Cast(first)
-	listener := n.start(nil, vfs.NewMem())
-	p2ptest.Await(t, "the listener joins", func() bool { return listener.Status().Hosts == 1 })
-	b := n.start(n.secrets[3:6], vfs.NewMem())
-	b.Cast(first)
-	nodes := []*testNode{a, b, listener}
-	n.awaitCertificate(n.committee, first, nodes...)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := newTestNetwork(t, 9)
+		first := beacon.Statement{Kind: beacon.Notarize, Slot: 1, Block: wire.Hash{1}}
+		// Each votes before it knows of any other, and the last host never appears.
+		a := n.start(n.secrets[:3], vfs.NewMem())
+		a.Cast(first)
+		listener := n.start(nil, vfs.NewMem())
+		p2ptest.Await(t, "the listener joins", func() bool { return listener.Status().Hosts == 1 })
+		b := n.start(n.secrets[3:6], vfs.NewMem())
+		b.Cast(first)
+		nodes := []*testNode{a, b, listener}
+		n.awaitCertificate(n.committee, first, nodes...)
 
-	// One of each host's validators leaves, which moves every index and voids both records.
-	next := n.era(1, slices.Concat(n.secrets[7:], n.secrets[1:5]))
-	second := beacon.Statement{Kind: beacon.Finalize, Position: beacon.Position{Era: 1}, Slot: 2, Block: wire.Hash{2}}
-	for _, node := range nodes {
-		node.SetPosition(second.Position, next, noSalts)
-	}
-	for _, node := range nodes {
-		node.Cast(second)
-	}
-	n.awaitCertificate(next, second, nodes...)
-	p2ptest.Await(t, "the listener has the new records", func() bool {
-		status := listener.Status()
-		return status.Hosts == 2 && status.SignalledStake == 4
+		// One of each host's validators leaves, which moves every index and voids both records.
+		next := n.era(1, slices.Concat(n.secrets[7:], n.secrets[1:5]))
+		second := beacon.Statement{Kind: beacon.Finalize, Position: beacon.Position{Era: 1}, Slot: 2, Block: wire.Hash{2}}
+		for _, node := range nodes {
+			node.SetPosition(second.Position, next, noSalts)
+		}
+		for _, node := range nodes {
+			node.Cast(second)
+		}
+		n.awaitCertificate(next, second, nodes...)
+		p2ptest.Await(t, "the listener has the new records", func() bool {
+			status := listener.Status()
+			return status.Hosts == 2 && status.SignalledStake == 4
+		})
 	})
 }
 
 func TestAggregatorsThatAreNotNeighboursCarryExactlyTwoThirds(t *testing.T) {
-	n := newTestNetwork(t, 36)
-	n.slots.SlotMs, n.peers = 2000, 4
-	n.policy = route.Policy{FinalAggregators: 2, GroupAggregators: 1, GroupGapMs: 20, Fanout: 16}
-	var nodes []*testNode
-	for i := range 24 {
-		nodes = append(nodes, n.start(n.secrets[i:i+1], vfs.NewMem()))
-	}
-	p2ptest.Await(t, "each host has every record", func() bool {
-		return !slices.ContainsFunc(nodes, func(node *testNode) bool { return node.Status().Hosts < len(nodes) })
-	})
-	statement := beacon.Statement{Kind: beacon.Finalize, Slot: 1, Block: wire.Hash{1}}
-	for _, node := range nodes {
-		node.Cast(statement)
-	}
-	n.awaitCertificate(n.committee, statement, nodes...)
-	for _, node := range nodes {
-		if node.Status().Width > 1 {
-			t.Error("a host had to go round its group aggregators")
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := newTestNetwork(t, 36)
+		n.slots.SlotMs, n.peers = 2000, 4
+		n.policy = route.Policy{FinalAggregators: 2, GroupAggregators: 1, GroupGapMs: 20, Fanout: 16}
+		var nodes []*testNode
+		for i := range 24 {
+			nodes = append(nodes, n.start(n.secrets[i:i+1], vfs.NewMem()))
 		}
-	}
+		p2ptest.Await(t, "each host has every record", func() bool {
+			return !slices.ContainsFunc(nodes, func(node *testNode) bool { return node.Status().Hosts < len(nodes) })
+		})
+		statement := beacon.Statement{Kind: beacon.Finalize, Slot: 1, Block: wire.Hash{1}}
+		for _, node := range nodes {
+			node.Cast(statement)
+		}
+		n.awaitCertificate(n.committee, statement, nodes...)
+		for _, node := range nodes {
+			if node.Status().Width > 1 {
+				t.Error("a host had to go round its group aggregators")
+			}
+		}
+	})
 }
 
 func TestALoneHostCertifiesItself(t *testing.T) {
@@ -167,81 +171,89 @@ func TestALoneHostCertifiesItself(t *testing.T) {
 }
 
 func TestStakeBehindOldSettingsIsNeverCountedForNewOnes(t *testing.T) {
-	n := newTestNetwork(t, 4)
-	a := n.start(n.secrets[:1], vfs.NewMem())
-	n.start(n.secrets[1:], vfs.NewMem())
-	p2ptest.Await(t, "all stake agrees", func() bool { return a.Status().SignalledStake == 4 })
-	a.SetSignal(wire.Hash{1})
-	if stake := a.Status().SignalledStake; stake > 1 {
-		t.Fatalf("a stake of %d is said to have settings that only 1 has", stake)
-	}
-	p2ptest.Await(t, "its own stake is counted", func() bool { return a.Status().SignalledStake == 1 })
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := newTestNetwork(t, 4)
+		a := n.start(n.secrets[:1], vfs.NewMem())
+		n.start(n.secrets[1:], vfs.NewMem())
+		p2ptest.Await(t, "all stake agrees", func() bool { return a.Status().SignalledStake == 4 })
+		a.SetSignal(wire.Hash{1})
+		if stake := a.Status().SignalledStake; stake > 1 {
+			t.Fatalf("a stake of %d is said to have settings that only 1 has", stake)
+		}
+		p2ptest.Await(t, "its own stake is counted", func() bool { return a.Status().SignalledStake == 1 })
+	})
 }
 
 func TestLateJoinerFetchesRecordsAndKeepsThemAcrossARestart(t *testing.T) {
-	n := newTestNetwork(t, 4)
-	a, b := n.start(n.secrets[:2], vfs.NewMem()), n.start(n.secrets[2:], vfs.NewMem())
-	b.SetSignal(wire.Hash{1})
-	p2ptest.Await(t, "the hosts meet", func() bool { return a.Status().Hosts == 2 && b.Status().Hosts == 2 })
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := newTestNetwork(t, 4)
+		a, b := n.start(n.secrets[:2], vfs.NewMem()), n.start(n.secrets[2:], vfs.NewMem())
+		b.SetSignal(wire.Hash{1})
+		p2ptest.Await(t, "the hosts meet", func() bool { return a.Status().Hosts == 2 && b.Status().Hosts == 2 })
 
-	disk := vfs.NewMem()
-	knowsAll := func(node *testNode) func() bool {
-		return func() bool { return node.Status().Hosts == 2 && node.Status().SignalledStake == 2 }
-	}
-	late := n.start(nil, disk)
-	p2ptest.Await(t, "the late node has both records", knowsAll(late))
-	for _, node := range []*testNode{late, a, b} {
-		node.stop()
-	}
-	n.boot = nil
-	p2ptest.Await(t, "it has them again with nobody to ask", knowsAll(n.start(nil, disk)))
+		disk := vfs.NewMem()
+		knowsAll := func(node *testNode) func() bool {
+			return func() bool { return node.Status().Hosts == 2 && node.Status().SignalledStake == 2 }
+		}
+		late := n.start(nil, disk)
+		p2ptest.Await(t, "the late node has both records", knowsAll(late))
+		for _, node := range []*testNode{late, a, b} {
+			node.stop()
+		}
+		n.boot = nil
+		p2ptest.Await(t, "it has them again with nobody to ask", knowsAll(n.start(nil, disk)))
+	})
 }
 
 func TestTwinsThatSignBothWaysAreReported(t *testing.T) {
-	n := newTestNetwork(t, 4)
-	witness := n.start(n.secrets[1:], vfs.NewMem())
-	n.start(n.secrets[:1], vfs.NewMem()).Cast(beacon.Statement{Kind: beacon.Finalize, Block: wire.Hash{1}})
-	n.start(n.secrets[:1], vfs.NewMem()).Cast(beacon.Statement{Kind: beacon.Notarize, Block: wire.Hash{2}})
-	p2ptest.Await(t, "the witness has evidence", func() (has bool) {
-		witness.locked(func() { has = len(witness.evidence) > 0 })
-		return has
-	})
-	witness.locked(func() {
-		if got := witness.evidence[0].Offenders(n.committee); !slices.Equal(got, []bls.PublicKey{n.secrets[0].PublicKey()}) {
-			t.Errorf("the offenders are %v", got)
-		}
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := newTestNetwork(t, 4)
+		witness := n.start(n.secrets[1:], vfs.NewMem())
+		n.start(n.secrets[:1], vfs.NewMem()).Cast(beacon.Statement{Kind: beacon.Finalize, Block: wire.Hash{1}})
+		n.start(n.secrets[:1], vfs.NewMem()).Cast(beacon.Statement{Kind: beacon.Notarize, Block: wire.Hash{2}})
+		p2ptest.Await(t, "the witness has evidence", func() (has bool) {
+			witness.locked(func() { has = len(witness.evidence) > 0 })
+			return has
+		})
+		witness.locked(func() {
+			if got := witness.evidence[0].Offenders(n.committee); !slices.Equal(got, []bls.PublicKey{n.secrets[0].PublicKey()}) {
+				t.Errorf("the offenders are %v", got)
+			}
+		})
 	})
 }
 
 func TestSendersOfForgeriesAndGarbageAreBanned(t *testing.T) {
-	n := newTestNetwork(t, 3)
-	node := n.start(n.secrets[:1], vfs.NewMem())
-	p2ptest.Await(t, "the node runs", func() bool { return node.Status().Hosts == 1 })
-	forged := beacon.Vote{
-		Statement: beacon.Statement{Kind: beacon.Notarize, Block: wire.Hash{1}},
-		Signers:   beacon.NewBitmap(3, 1, 2), Signature: n.secrets[1].Sign([]byte("something else")),
-	}
-	unsigned := directory.Record{Claim: directory.Claim{Keys: []bls.PublicKey{n.secrets[1].PublicKey()}}}
-	for _, attack := range []struct {
-		protocol string
-		message  []byte
-	}{
-		{"votes/1", []byte("garbage")},
-		{"votes/1", wire.MustMarshal(&route.Message{Purpose: route.Result, Votes: []beacon.Vote{forged}})},
-		{"host-news/1", encodeSome([]directory.Record{unsigned}, newsBytesMax)},
-	} {
-		attacker := p2ptest.New(t, p2ptest.Config())
-		stream := attacker.Stream(p2p.StreamConfig{
-			Name: attack.protocol, MessageBytesMax: 4096, Handle: func(p2p.PeerID, []byte) error { return nil },
-		})
-		p2ptest.Start(t, attacker.Run)
-		victim, err := attacker.Learn(node.config.Host.Address())
-		if err != nil {
-			t.Fatal(err)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := newTestNetwork(t, 3)
+		node := n.start(n.secrets[:1], vfs.NewMem())
+		p2ptest.Await(t, "the node runs", func() bool { return node.Status().Hosts == 1 })
+		forged := beacon.Vote{
+			Statement: beacon.Statement{Kind: beacon.Notarize, Block: wire.Hash{1}},
+			Signers:   beacon.NewBitmap(3, 1, 2), Signature: n.secrets[1].Sign([]byte("something else")),
 		}
-		stream.Send(victim, attack.message)
-		p2ptest.Await(t, "the attacker on "+attack.protocol+" is banned", func() bool { return node.config.Host.Banned(attacker.ID()) })
-	}
+		unsigned := directory.Record{Claim: directory.Claim{Keys: []bls.PublicKey{n.secrets[1].PublicKey()}}}
+		for _, attack := range []struct {
+			protocol string
+			message  []byte
+		}{
+			{"votes/1", []byte("garbage")},
+			{"votes/1", wire.MustMarshal(&route.Message{Purpose: route.Result, Votes: []beacon.Vote{forged}})},
+			{"host-news/1", encodeSome([]directory.Record{unsigned}, newsBytesMax)},
+		} {
+			attacker := p2ptest.New(t, p2ptest.Config())
+			stream := attacker.Stream(p2p.StreamConfig{
+				Name: attack.protocol, MessageBytesMax: 4096, Handle: func(p2p.PeerID, []byte) error { return nil },
+			})
+			p2ptest.Start(t, attacker.Run)
+			victim, err := attacker.Learn(node.config.Host.Address())
+			if err != nil {
+				t.Fatal(err)
+			}
+			stream.Send(victim, attack.message)
+			p2ptest.Await(t, "the attacker on "+attack.protocol+" is banned", func() bool { return node.config.Host.Banned(attacker.ID()) })
+		}
+	})
 }
 
 func TestABatchNeverOutgrowsItsMessage(t *testing.T) {

@@ -34,7 +34,6 @@ type world struct {
 }
 
 func newWorld(t *testing.T) *world {
-	t.Parallel()
 	return &world{T: t, Network: consensustest.NewNetwork(t, 5000)}
 }
 
@@ -130,182 +129,204 @@ func (w *world) awaitLevel(c *client, with *consensustest.Chain) {
 }
 
 func TestRangesBringAChainThroughTheTransitionAndAcrossEras(t *testing.T) {
-	w := newWorld(t)
-	chain := w.chain()
-	chain.Parent = nil
-	chain.GrowFinal(20).Parent = &w.Terminal
-	chain.GrowFinal(300).Grow(100).GrowFinal(200).Grow(70)
-	for range 3 {
-		w.serve(&server{Chain: chain})
-	}
-	c := w.join(consensustest.NewStore(t), nil)
-	w.awaitLevel(c, chain)
-	p2ptest.Await(t, "the engine is there too", func() bool {
-		s := c.engine.State()
-		return s.Head.Hash == chain.Tip().Header.Payload && s.Finalized.Hash == chain.Status().Finalized.Header.Payload && s.Eras == 2
+	p2ptest.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		chain := w.chain()
+		chain.Parent = nil
+		chain.GrowFinal(20).Parent = &w.Terminal
+		chain.GrowFinal(300).Grow(100).GrowFinal(200).Grow(70)
+		for range 3 {
+			w.serve(&server{Chain: chain})
+		}
+		c := w.join(consensustest.NewStore(t), nil)
+		w.awaitLevel(c, chain)
+		p2ptest.Await(t, "the engine is there too", func() bool {
+			s := c.engine.State()
+			return s.Head.Hash == chain.Tip().Header.Payload && s.Finalized.Hash == chain.Status().Finalized.Header.Payload && s.Eras == 2
+		})
+		if c.store.Oldest() != 1 {
+			t.Errorf("the node skipped to height %d", c.store.Oldest())
+		}
 	})
-	if c.store.Oldest() != 1 {
-		t.Errorf("the node skipped to height %d", c.store.Oldest())
-	}
 }
 
 func TestBlocksTooLargeForOneAnswerStillCome(t *testing.T) {
-	w := newWorld(t)
-	chain := w.chain()
-	chain.Alter = func(payload *ledger.Block) {
-		payload.Body.Transfers = make([]ledger.Transfer, 1500)
-		payload.Header.BodyHash = payload.Body.Hash()
-	}
-	w.serve(&server{Chain: chain.GrowFinal(20)})
-	w.awaitLevel(w.join(consensustest.NewStore(t), nil), chain)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		chain := w.chain()
+		chain.Alter = func(payload *ledger.Block) {
+			payload.Body.Transfers = make([]ledger.Transfer, 1500)
+			payload.Header.BodyHash = payload.Body.Hash()
+		}
+		w.serve(&server{Chain: chain.GrowFinal(20)})
+		w.awaitLevel(w.join(consensustest.NewStore(t), nil), chain)
+	})
 }
 
 func TestANodeOnADeepDeadForkFindsTheLiveChain(t *testing.T) {
-	w := newWorld(t)
-	stale := w.chain().GrowFinal(10).Grow(150)
-	live := w.chain().GrowFinal(10)
-	live.Slot++
-	w.serve(&server{Chain: live.GrowFinal(90)})
-	c := w.join(stale.Store, nil)
-	w.awaitLevel(c, live)
-	if c.store.Link(stale.Tip().Header.Hash()) != nil {
-		t.Error("the dead fork is still on disk")
-	}
+	p2ptest.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		stale := w.chain().GrowFinal(10).Grow(150)
+		live := w.chain().GrowFinal(10)
+		live.Slot++
+		w.serve(&server{Chain: live.GrowFinal(90)})
+		c := w.join(stale.Store, nil)
+		w.awaitLevel(c, live)
+		if c.store.Link(stale.Tip().Header.Hash()) != nil {
+			t.Error("the dead fork is still on disk")
+		}
+	})
 }
 
 func TestAfterACutAShorterChainWithABetterOpenerIsFetchedWithoutASearchForTheFork(t *testing.T) {
-	w := newWorld(t)
-	ours := w.chain().GrowFinal(10).Grow(12)
-	theirs := w.chain().GrowFinal(10)
-	theirs.Slot++
-	theirs.Grow(11)
-	// The test's chains have only first ranks, so the server claims the one rank that is better.
-	s := w.serve(&server{Chain: theirs, claim: func(status *core.Status) { status.OpenerRank = 0 }})
-	c := w.join(ours.Store, nil)
-	p2ptest.Await(t, "the node has the chain", func() bool { return c.store.Link(theirs.Tip().Header.Hash()) != nil })
-	if served := s.served.Load(); served > 11 {
-		t.Errorf("%d blocks were sent, where 11 were lacking", served)
-	}
+	p2ptest.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		ours := w.chain().GrowFinal(10).Grow(12)
+		theirs := w.chain().GrowFinal(10)
+		theirs.Slot++
+		theirs.Grow(11)
+		// The test's chains have only first ranks, so the server claims the one rank that is better.
+		s := w.serve(&server{Chain: theirs, claim: func(status *core.Status) { status.OpenerRank = 0 }})
+		c := w.join(ours.Store, nil)
+		p2ptest.Await(t, "the node has the chain", func() bool { return c.store.Link(theirs.Tip().Header.Hash()) != nil })
+		if served := s.served.Load(); served > 11 {
+			t.Errorf("%d blocks were sent, where 11 were lacking", served)
+		}
+	})
 }
 
 func TestWhatIsStoredOfARivalChainIsNotFetchedAgain(t *testing.T) {
-	w := newWorld(t)
-	stale := w.chain().GrowFinal(10).Grow(300)
-	live := w.chain().GrowFinal(10)
-	live.Slot++
-	live.Grow(310)
-	stale.Store.Save(core.Save{Blocks: live.Blocks[10:210]}) // As a pursuit that was cut short leaves it.
-	s := w.serve(&server{Chain: live})
-	c := w.join(stale.Store, nil)
-	p2ptest.Await(t, "the node has the chain", func() bool { return c.store.Link(live.Tip().Header.Hash()) != nil })
-	if served := s.served.Load(); served > 200 {
-		t.Errorf("%d blocks were sent, where 110 were lacking", served)
-	}
+	p2ptest.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		stale := w.chain().GrowFinal(10).Grow(300)
+		live := w.chain().GrowFinal(10)
+		live.Slot++
+		live.Grow(310)
+		stale.Store.Save(core.Save{Blocks: live.Blocks[10:210]}) // As a pursuit that was cut short leaves it.
+		s := w.serve(&server{Chain: live})
+		c := w.join(stale.Store, nil)
+		p2ptest.Await(t, "the node has the chain", func() bool { return c.store.Link(live.Tip().Header.Hash()) != nil })
+		if served := s.served.Load(); served > 200 {
+			t.Errorf("%d blocks were sent, where 110 were lacking", served)
+		}
+	})
 }
 
 func TestAnEmptyDiskRestartsFromACheckpointAndKeepsEveryEraProof(t *testing.T) {
-	w := newWorld(t)
-	chain := w.chain()
-	chain.Parent = nil
-	w.serve(&server{Chain: chain.GrowFinal(2600).Grow(5)})
-	c := w.join(consensustest.NewStore(t), nil)
-	w.awaitLevel(c, chain)
-	if oldest, eras := c.store.Oldest(), len(c.store.Eras(0, 100)); oldest != 2600 || eras != 10 {
-		t.Errorf("the node holds blocks from height %d, and %d era proofs", oldest, eras)
-	}
+	p2ptest.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		chain := w.chain()
+		chain.Parent = nil
+		w.serve(&server{Chain: chain.GrowFinal(2600).Grow(5)})
+		c := w.join(consensustest.NewStore(t), nil)
+		w.awaitLevel(c, chain)
+		if oldest, eras := c.store.Oldest(), len(c.store.Eras(0, 100)); oldest != 2600 || eras != 10 {
+			t.Errorf("the node holds blocks from height %d, and %d era proofs", oldest, eras)
+		}
+	})
 }
 
 func TestATrustedCheckpointOutranksALongerChainFromOldKeys(t *testing.T) {
-	w := newWorld(t)
-	honest, forged := w.chain(), w.chain()
-	honest.Parent, forged.Parent, forged.Slot = nil, nil, 1
-	honest.GrowFinal(600)
-	w.serve(&server{Chain: forged.GrowFinal(900)})
+	p2ptest.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		honest, forged := w.chain(), w.chain()
+		honest.Parent, forged.Parent, forged.Slot = nil, nil, 1
+		honest.GrowFinal(600)
+		w.serve(&server{Chain: forged.GrowFinal(900)})
 
-	path := filepath.Join(t.TempDir(), "checkpoint.json")
-	data, _ := json.Marshal(rest.Era{Era: 1, Proof: wire.MustMarshal(honest.Store.Eras(1, 1)[0])})
-	if err := os.WriteFile(path, data, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := catchup.ReadTrusted(path, forged.Store); err == nil {
-		t.Error("a store on the other chain took the checkpoint")
-	}
-	empty := consensustest.NewStore(t)
-	trusted, err := catchup.ReadTrusted(path, empty)
-	if err != nil {
-		t.Fatal(err)
-	}
-	w.serve(&server{Chain: honest})
-	c := w.join(empty, trusted)
-	w.awaitLevel(c, honest)
-	if c.store.Oldest() != 600 {
-		t.Errorf("the node took blocks from height %d, before the checkpoint", c.store.Oldest())
-	}
+		path := filepath.Join(t.TempDir(), "checkpoint.json")
+		data, _ := json.Marshal(rest.Era{Era: 1, Proof: wire.MustMarshal(honest.Store.Eras(1, 1)[0])})
+		if err := os.WriteFile(path, data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := catchup.ReadTrusted(path, forged.Store); err == nil {
+			t.Error("a store on the other chain took the checkpoint")
+		}
+		empty := consensustest.NewStore(t)
+		trusted, err := catchup.ReadTrusted(path, empty)
+		if err != nil {
+			t.Fatal(err)
+		}
+		w.serve(&server{Chain: honest})
+		c := w.join(empty, trusted)
+		w.awaitLevel(c, honest)
+		if c.store.Oldest() != 600 {
+			t.Errorf("the node took blocks from height %d, before the checkpoint", c.store.Oldest())
+		}
+	})
 }
 
 func TestAFalseCheckpointIsRefusedAndItsSenderBanned(t *testing.T) {
-	w := newWorld(t)
-	chain := w.chain()
-	chain.Parent = nil
-	chain.GrowFinal(1100)
-	otherState := w.chain().GrowFinal(1).Status().Finalized.State
-	liars := []*server{
-		w.serve(&server{Chain: chain, claim: func(s *core.Status) { s.Finalized.State = otherState }}),
-		w.serve(&server{Chain: chain, claim: func(s *core.Status) {
-			proof := *s.Finalized.Proof
-			proof.Finalization.Signature[0]++
-			s.Finalized.Proof = &proof
-		}}),
-	}
-	c := w.join(consensustest.NewStore(t), nil)
-	for _, liar := range liars {
-		p2ptest.Await(t, "the liar is banned", func() bool { return c.host.Banned(liar.host.ID()) })
-	}
-	if height := c.View().Finalized.Header.Height; height != 0 {
-		t.Errorf("the node restarted at height %d", height)
-	}
+	p2ptest.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		chain := w.chain()
+		chain.Parent = nil
+		chain.GrowFinal(1100)
+		otherState := w.chain().GrowFinal(1).Status().Finalized.State
+		liars := []*server{
+			w.serve(&server{Chain: chain, claim: func(s *core.Status) { s.Finalized.State = otherState }}),
+			w.serve(&server{Chain: chain, claim: func(s *core.Status) {
+				proof := *s.Finalized.Proof
+				proof.Finalization.Signature[0]++
+				s.Finalized.Proof = &proof
+			}}),
+		}
+		c := w.join(consensustest.NewStore(t), nil)
+		for _, liar := range liars {
+			p2ptest.Await(t, "the liar is banned", func() bool { return c.host.Banned(liar.host.ID()) })
+		}
+		if height := c.View().Finalized.Header.Height; height != 0 {
+			t.Errorf("the node restarted at height %d", height)
+		}
+	})
 }
 
 func TestOneHonestPeerOutlastsStallersBoastersAndForgers(t *testing.T) {
-	w := newWorld(t)
-	chain := w.chain().Grow(300)
-	forged := w.chain().Grow(301)
-	forged.Tip().Signature[0]++
-	forged.Store.Save(core.Save{Blocks: forged.Blocks[300:]})
+	p2ptest.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		chain := w.chain().Grow(300)
+		forged := w.chain().Grow(301)
+		forged.Tip().Signature[0]++
+		forged.Store.Save(core.Save{Blocks: forged.Blocks[300:]})
 
-	staller := w.serve(&server{Chain: chain, stalls: true})
-	w.serve(&server{Chain: w.chain().Grow(1), claim: func(s *core.Status) { s.Head.Height = 900 }})
-	w.serve(&server{Chain: w.chain(), claim: func(s *core.Status) { s.Head.Height, s.Finalized.Header.Height = 1e9, 1e9 }})
-	forger, honest := w.serve(&server{Chain: forged}), w.serve(&server{Chain: chain})
-	c := w.join(consensustest.NewStore(t), nil)
-	w.awaitLevel(c, chain)
-	p2ptest.Await(t, "the forger is banned", func() bool { return c.host.Banned(forger.host.ID()) })
-	if c.host.Banned(honest.host.ID()) || c.host.Banned(staller.host.ID()) {
-		t.Error("a peer was banned without proof")
-	}
+		staller := w.serve(&server{Chain: chain, stalls: true})
+		w.serve(&server{Chain: w.chain().Grow(1), claim: func(s *core.Status) { s.Head.Height = 900 }})
+		w.serve(&server{Chain: w.chain(), claim: func(s *core.Status) { s.Head.Height, s.Finalized.Header.Height = 1e9, 1e9 }})
+		forger, honest := w.serve(&server{Chain: forged}), w.serve(&server{Chain: chain})
+		c := w.join(consensustest.NewStore(t), nil)
+		w.awaitLevel(c, chain)
+		p2ptest.Await(t, "the forger is banned", func() bool { return c.host.Banned(forger.host.ID()) })
+		if c.host.Banned(honest.host.ID()) || c.host.Banned(staller.host.ID()) {
+			t.Error("a peer was banned without proof")
+		}
+	})
 }
 
 func TestAStallerAloneCannotKeepTheSurveyOpen(t *testing.T) {
-	w := newWorld(t)
-	staller := w.serve(&server{Chain: w.chain().Grow(50), stalls: true})
-	c := w.join(consensustest.NewStore(t), nil)
-	p2ptest.Await(t, "the survey ends", func() bool {
-		return staller.ranges.Load() > 0 && c.View().Syncing.Text == "no recent word from more than a third of the stake"
+	p2ptest.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		staller := w.serve(&server{Chain: w.chain().Grow(50), stalls: true})
+		c := w.join(consensustest.NewStore(t), nil)
+		p2ptest.Await(t, "the survey ends", func() bool {
+			return staller.ranges.Load() > 0 && c.View().Syncing.Text == "no recent word from more than a third of the stake"
+		})
 	})
 }
 
 func TestRepeatingAnOldBlockDoesNotMakeAPeerTheFirstToBeAsked(t *testing.T) {
-	w := newWorld(t)
-	chain := w.chain()
-	chain.Slot = w.Core.Clock.SlotAt(uint64(time.Now().UnixMilli())) - 1
-	block := chain.Grow(1).Tip()
-	c := w.join(consensustest.NewStore(t), nil)
-	for _, from := range []p2p.PeerID{"the relayer", "a stranger"} {
-		if _, err := c.syncer.Gossiped(t.Context(), from, block); err != nil {
-			t.Fatal(err)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		chain := w.chain()
+		chain.Slot = w.Core.Clock.SlotAt(uint64(time.Now().UnixMilli())) - 1
+		block := chain.Grow(1).Tip()
+		c := w.join(consensustest.NewStore(t), nil)
+		for _, from := range []p2p.PeerID{"the relayer", "a stranger"} {
+			if _, err := c.syncer.Gossiped(t.Context(), from, block); err != nil {
+				t.Fatal(err)
+			}
+			if first := c.syncer.Relayer(); first != p2p.PeerID("the relayer") {
+				t.Fatalf("after the block came from %s, another is asked first", string(from))
+			}
 		}
-		if first := c.syncer.Relayer(); first != p2p.PeerID("the relayer") {
-			t.Fatalf("after the block came from %s, another is asked first", string(from))
-		}
-	}
+	})
 }

@@ -132,23 +132,24 @@ func (p *powerCut) ForkChoiceUpdated(ctx context.Context, choice engineapi.ForkC
 }
 
 func TestNothingLeavesBeforeItWouldSurviveAPowerCut(t *testing.T) {
-	t.Parallel()
-	network := consensustest.NewNetwork(t, 0)
-	network.Core.Checker.Scheme = ownBlocks{}
-	cut := &powerCut{
-		T: t, Network: network, Engine: consensustest.NewEngine(network.Settings, network.Terminal),
-		disk: vfs.NewCrashableMem(), logPath: filepath.Join(t.TempDir(), "signatures.log"),
-	}
-	live := consensustest.OpenStore(t, cut.disk)
-	signatures, err := signing.OpenLog(cut.logPath)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = errors.Join(live.Close(), signatures.Close()) })
-	cut.driver = newDriver(t, network, driver.Config{Store: live, Signatures: signatures, Keys: network.Secrets})
-	run(t, network, cut.driver, live, cut, cut)
-	cut.driver.Surveyed(t.Context())
-	p2ptest.Await(t, "a few of each have left", func() bool { return cut.votes.Load() > 10 && cut.blocks.Load() > 5 && cut.finals.Load() > 3 })
+	p2ptest.Bubble(t, func(t *testing.T) {
+		network := consensustest.NewNetwork(t, 0)
+		network.Core.Checker.Scheme = ownBlocks{}
+		cut := &powerCut{
+			T: t, Network: network, Engine: consensustest.NewEngine(network.Settings, network.Terminal),
+			disk: vfs.NewCrashableMem(), logPath: filepath.Join(t.TempDir(), "signatures.log"),
+		}
+		live := consensustest.OpenStore(t, cut.disk)
+		signatures, err := signing.OpenLog(cut.logPath)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = errors.Join(live.Close(), signatures.Close()) })
+		cut.driver = newDriver(t, network, driver.Config{Store: live, Signatures: signatures, Keys: network.Secrets})
+		run(t, network, cut.driver, live, cut, cut)
+		cut.driver.Surveyed(t.Context())
+		p2ptest.Await(t, "a few of each have left", func() bool { return cut.votes.Load() > 10 && cut.blocks.Load() > 5 && cut.finals.Load() > 3 })
+	})
 }
 
 // ownBlocks checks real signatures on blocks, and stamps on votes.
@@ -159,58 +160,60 @@ func (ownBlocks) SignedBy(key bls.PublicKey, root wire.Hash, signature bls.Signa
 }
 
 func TestAGossipedBlockIsRelayedWithoutTheEngineAndAForgeryIsBlamed(t *testing.T) {
-	t.Parallel()
-	network, on := consensustest.NewNetwork(t, 2), consensustest.NewStore(t)
-	genuine := network.NewChain(t, consensustest.NewStore(t)).Grow(1).Tip()
-	engine := consensustest.NewEngine(network.Settings)
-	engine.Change(func(s *consensustest.EngineState) { s.Down = true })
-	d := newDriver(t, network, driver.Config{Store: on})
-	run(t, network, d, on, engine, nil)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		network, on := consensustest.NewNetwork(t, 2), consensustest.NewStore(t)
+		genuine := network.NewChain(t, consensustest.NewStore(t)).Grow(1).Tip()
+		engine := consensustest.NewEngine(network.Settings)
+		engine.Change(func(s *consensustest.EngineState) { s.Down = true })
+		d := newDriver(t, network, driver.Config{Store: on})
+		run(t, network, d, on, engine, nil)
 
-	unsigned, swapped := *genuine, *genuine
-	unsigned.Signature[0]++
-	swapped.Payloads = []ledger.Block{{Header: genuine.Payload().Header, Body: ledger.Body{Withdrawals: make([]ledger.Withdrawal, 1)}}}
-	for _, forged := range []*beacon.Block{&unsigned, &swapped} {
-		if relay, err := d.Gossiped(t.Context(), forged); relay || !errors.Is(err, p2p.ErrMisbehaved) {
-			t.Fatalf("a forgery gave %v, %v", relay, err)
+		unsigned, swapped := *genuine, *genuine
+		unsigned.Signature[0]++
+		swapped.Payloads = []ledger.Block{{Header: genuine.Payload().Header, Body: ledger.Body{Withdrawals: make([]ledger.Withdrawal, 1)}}}
+		for _, forged := range []*beacon.Block{&unsigned, &swapped} {
+			if relay, err := d.Gossiped(t.Context(), forged); relay || !errors.Is(err, p2p.ErrMisbehaved) {
+				t.Fatalf("a forgery gave %v, %v", relay, err)
+			}
 		}
-	}
-	// The forgeries had its hash, and must not have spoiled it.
-	for _, want := range []bool{true, false} {
-		if relay, err := d.Gossiped(t.Context(), genuine); relay != want || err != nil {
-			t.Fatalf("the block gave %v, %v; want %v", relay, err, want)
+		// The forgeries had its hash, and must not have spoiled it.
+		for _, want := range []bool{true, false} {
+			if relay, err := d.Gossiped(t.Context(), genuine); relay != want || err != nil {
+				t.Fatalf("the block gave %v, %v; want %v", relay, err, want)
+			}
 		}
-	}
+	})
 }
 
 func TestARelayerCanNeitherChangeACompactBlockNorSpoilIt(t *testing.T) {
-	t.Parallel()
-	network, on := consensustest.NewNetwork(t, 2), consensustest.NewStore(t)
-	block := network.NewChain(t, consensustest.NewStore(t)).Grow(1).Tip()
-	d := newDriver(t, network, driver.Config{Store: on})
-	run(t, network, d, on, consensustest.NewEngine(network.Settings), nil)
-	genuine := beacon.CompactBlock{Block: *block, ShortIDs: []ledger.ShortID{{1}}}
-	genuine.Seal = consensustest.Stamp(genuine.Root(network.Core.Checker.BeaconID))
+	p2ptest.Bubble(t, func(t *testing.T) {
+		network, on := consensustest.NewNetwork(t, 2), consensustest.NewStore(t)
+		block := network.NewChain(t, consensustest.NewStore(t)).Grow(1).Tip()
+		d := newDriver(t, network, driver.Config{Store: on})
+		run(t, network, d, on, consensustest.NewEngine(network.Settings), nil)
+		genuine := beacon.CompactBlock{Block: *block, ShortIDs: []ledger.ShortID{{1}}}
+		genuine.Seal = consensustest.Stamp(genuine.Root(network.Core.Checker.BeaconID))
 
-	retagged, altered := genuine, genuine
-	retagged.ShortIDs = []ledger.ShortID{{2}}
-	altered.Block.Payloads = []ledger.Block{{Header: block.Payload().Header, Body: ledger.Body{Outcomes: []ledger.Outcome{ledger.Declined}}}}
-	for _, forged := range []*beacon.CompactBlock{&retagged, &altered} {
-		if relay, err := d.GossipedCompact(t.Context(), forged); relay || !errors.Is(err, p2p.ErrMisbehaved) {
-			t.Fatalf("a forgery gave %v, %v", relay, err)
+		retagged, altered := genuine, genuine
+		retagged.ShortIDs = []ledger.ShortID{{2}}
+		altered.Block.Payloads = []ledger.Block{{Header: block.Payload().Header, Body: ledger.Body{Outcomes: []ledger.Outcome{ledger.Declined}}}}
+		for _, forged := range []*beacon.CompactBlock{&retagged, &altered} {
+			if relay, err := d.GossipedCompact(t.Context(), forged); relay || !errors.Is(err, p2p.ErrMisbehaved) {
+				t.Fatalf("a forgery gave %v, %v", relay, err)
+			}
 		}
-	}
-	for _, want := range []bool{true, false} {
-		if relay, err := d.GossipedCompact(t.Context(), &genuine); relay != want || err != nil {
-			t.Fatalf("the compact block gave %v, %v; want %v", relay, err, want)
+		for _, want := range []bool{true, false} {
+			if relay, err := d.GossipedCompact(t.Context(), &genuine); relay != want || err != nil {
+				t.Fatalf("the compact block gave %v, %v; want %v", relay, err, want)
+			}
 		}
-	}
-	if err := d.Reconstructed(t.Context(), &altered.Block); !errors.Is(err, beacon.ErrWrongBody) || on.Link(block.Header.Hash()) != nil {
-		t.Fatalf("a block that was filled wrongly gave %v", err)
-	}
-	if err := d.Reconstructed(t.Context(), block); err != nil || on.Link(block.Header.Hash()) == nil {
-		t.Fatalf("the filled block was not stored: %v", err)
-	}
+		if err := d.Reconstructed(t.Context(), &altered.Block); !errors.Is(err, beacon.ErrWrongBody) || on.Link(block.Header.Hash()) != nil {
+			t.Fatalf("a block that was filled wrongly gave %v", err)
+		}
+		if err := d.Reconstructed(t.Context(), block); err != nil || on.Link(block.Header.Hash()) == nil {
+			t.Fatalf("the filled block was not stored: %v", err)
+		}
+	})
 }
 
 func heapBytes() int64 {
@@ -221,30 +224,32 @@ func heapBytes() int64 {
 }
 
 func TestAnHourWithoutFinalityStaysOnDiskAndAllOfItFinalizes(t *testing.T) {
-	const hour, transfers = 1800, 104
-	network := consensustest.NewNetwork(t, 2*hour)
-	network.Core.Rules.EpochSlots = 16
-	source := network.NewChain(t, consensustest.NewStore(t))
-	source.Alter = func(payload *ledger.Block) {
-		payload.Body.Transfers = make([]ledger.Transfer, transfers)
-		payload.Header.BodyHash = payload.Body.Hash()
-	}
-	source.Grow(hour)
-	on, engine := source.Store, consensustest.NewEngine(network.Settings, network.Terminal)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		const hour, transfers = 1800, 104
+		network := consensustest.NewNetwork(t, 2*hour)
+		network.Core.Rules.EpochSlots = 16
+		source := network.NewChain(t, consensustest.NewStore(t))
+		source.Alter = func(payload *ledger.Block) {
+			payload.Body.Transfers = make([]ledger.Transfer, transfers)
+			payload.Header.BodyHash = payload.Body.Hash()
+		}
+		source.Grow(hour)
+		on, engine := source.Store, consensustest.NewEngine(network.Settings, network.Terminal)
 
-	before := heapBytes()
-	d := newDriver(t, network, driver.Config{Store: on})
-	run(t, network, d, on, engine, nil)
-	p2ptest.Await(t, "the hour has been executed again", func() bool { return d.View().Head.Height == hour })
-	onDisk := int64(hour * on.Link(source.Tip().Header.Hash()).Bytes)
-	if grown := heapBytes() - before; grown > onDisk/4 {
-		t.Errorf("%d bytes of blocks cost %d of memory", onDisk, grown)
-	}
+		before := heapBytes()
+		d := newDriver(t, network, driver.Config{Store: on})
+		run(t, network, d, on, engine, nil)
+		p2ptest.Await(t, "the hour has been executed again", func() bool { return d.View().Head.Height == hour })
+		onDisk := int64(hour * on.Link(source.Tip().Header.Hash()).Bytes)
+		if grown := heapBytes() - before; grown > onDisk/4 {
+			t.Errorf("%d bytes of blocks cost %d of memory", onDisk, grown)
+		}
 
-	source.Store = consensustest.NewStore(t)
-	source.GrowFinal(2)
-	if err := d.Import(t.Context(), source.Blocks[hour:], &source.Status().Finalized.Proof.Finalization); err != nil {
-		t.Fatal(err)
-	}
-	p2ptest.Await(t, "the engine has finalized it all", func() bool { return engine.State().Finalized.Hash == source.Tip().Header.Payload })
+		source.Store = consensustest.NewStore(t)
+		source.GrowFinal(2)
+		if err := d.Import(t.Context(), source.Blocks[hour:], &source.Status().Finalized.Proof.Finalization); err != nil {
+			t.Fatal(err)
+		}
+		p2ptest.Await(t, "the engine has finalized it all", func() bool { return engine.State().Finalized.Hash == source.Tip().Header.Payload })
+	})
 }

@@ -48,249 +48,259 @@ func (e *engine) pursueOnce(block *ledger.Block, claimant *engine) error {
 }
 
 func TestStrangersWithEndlessHeadersNeitherKeepANodeStaleNorMakeItServe(t *testing.T) {
-	t.Parallel()
-	network := chaintest.NewNetwork(t)
-	ahead, victim := network.Node(nil), start(t, network.Node(nil))
-	best := chaintest.Last(history(ahead, headersMax+200, 0))
-	const walkers, firstWalkStep = 4, 64
-	var asked atomic.Int32
-	for i := range uint64(walkers) {
-		line := freeHeaders(ledger.Header{Height: 1 << 40, TimeMs: i, TotalWork: 1 << 50}, firstWalkStep)
-		tip := line[len(line)-1]
-		stranger(t, victim, peers.Status{Work: tip.TotalWork, LastWork: tip.Ref()}, func(e *engine) {
-			tamper(e, "headers/1", func(ctx context.Context, wanted *span) (*headerList, error) {
-				list := new(headerList)
-				if wanted.Newest != tip.Hash() {
-					<-ctx.Done()
-				}
-				for i := range line {
-					list.Headers = append(list.Headers, line[len(line)-1-i])
-				}
-				asked.Add(1)
-				return list, ctx.Err()
+	p2ptest.Bubble(t, func(t *testing.T) {
+		network := chaintest.NewNetwork(t)
+		ahead, victim := network.Node(nil), start(t, network.Node(nil))
+		best := chaintest.Last(history(ahead, headersMax+200, 0))
+		const walkers, firstWalkStep = 4, 64
+		var asked atomic.Int32
+		for i := range uint64(walkers) {
+			line := freeHeaders(ledger.Header{Height: 1 << 40, TimeMs: i, TotalWork: 1 << 50}, firstWalkStep)
+			tip := line[len(line)-1]
+			stranger(t, victim, peers.Status{Work: tip.TotalWork, LastWork: tip.Ref()}, func(e *engine) {
+				tamper(e, "headers/1", func(ctx context.Context, wanted *span) (*headerList, error) {
+					list := new(headerList)
+					if wanted.Newest != tip.Hash() {
+						<-ctx.Done()
+					}
+					for i := range line {
+						list.Headers = append(list.Headers, line[len(line)-1-i])
+					}
+					asked.Add(1)
+					return list, ctx.Err()
+				})
 			})
-		})
-	}
-	stranger(t, victim, peers.Status{}, func(*engine) {})
-	p2ptest.Await(t, "the bait is taken", func() bool { return asked.Load() >= walkers })
-	honest := prepare(t, ahead, Config{}, victim).startServing()
-	p2ptest.Await(t, "it has the real chain", func() bool {
-		at := victim.Status()
-		if at.Syncing.IsZero() && at.Head != best.Header {
-			t.Fatalf("it served height %d as the head", at.Head.Height)
 		}
-		return at.Head == best.Header
+		stranger(t, victim, peers.Status{}, func(*engine) {})
+		p2ptest.Await(t, "the bait is taken", func() bool { return asked.Load() >= walkers })
+		honest := prepare(t, ahead, Config{}, victim).startServing()
+		p2ptest.Await(t, "it has the real chain", func() bool {
+			at := victim.Status()
+			if at.Syncing.IsZero() && at.Head != best.Header {
+				t.Fatalf("it served height %d as the head", at.Head.Height)
+			}
+			return at.Head == best.Header
+		})
+		if victim.host.Banned(honest.host.ID()) {
+			t.Error("it banned the honest peer")
+		}
 	})
-	if victim.host.Banned(honest.host.ID()) {
-		t.Error("it banned the honest peer")
-	}
 }
 
 func TestTwoStaleNodesServeOnlyOnceBlocksAreMinedAgain(t *testing.T) {
-	t.Parallel()
-	network := chaintest.NewNetwork(t)
-	miner := start(t, network.Node(nil))
-	last := chaintest.Last(miner.Extend(ledger.KindWork, miner.GenesisBlock(), 5))
-	other := start(t, network.Node(nil), miner)
-	other.awaitHead(last)
-	other.awaitSyncing("too few blocks have been mined lately")
+	p2ptest.Bubble(t, func(t *testing.T) {
+		network := chaintest.NewNetwork(t)
+		miner := start(t, network.Node(nil))
+		last := chaintest.Last(miner.Extend(ledger.KindWork, miner.GenesisBlock(), 5))
+		other := start(t, network.Node(nil), miner)
+		other.awaitHead(last)
+		other.awaitSyncing("too few blocks have been mined lately")
 
-	last = miner.Make(ledger.KindWork, last, network.NowMs.Load()-last.Header.TimeMs)
-	last = chaintest.Last(miner.Extend(ledger.KindWork, last, freshRunBlocks-1))
-	justMined(network, last)
-	other.awaitServing()
-	miner.awaitServing() // It has only a caller.
-	other.WantHead(last)
+		last = miner.Make(ledger.KindWork, last, network.NowMs.Load()-last.Header.TimeMs)
+		last = chaintest.Last(miner.Extend(ledger.KindWork, last, freshRunBlocks-1))
+		justMined(network, last)
+		other.awaitServing()
+		miner.awaitServing() // It has only a caller.
+		other.WantHead(last)
+	})
 }
 
 func TestANodeWithASlowClockSaysSoAndRecoversOnceItIsRight(t *testing.T) {
-	t.Parallel()
-	network := chaintest.NewNetwork(t)
-	ahead := start(t, network.Node(nil))
-	var nowMs atomic.Uint64
-	nowMs.Store(chaintest.GenesisMs)
-	slow := start(t, network.Node(nil, clockAt(&nowMs)), ahead)
-	slow.awaitServing()
-	last := chaintest.Last(ahead.Extend(ledger.KindWork, ahead.GenesisBlock(), 20))
-	slow.awaitSyncing("clock may be slow")
-	nowMs.Store(last.Header.TimeMs)
-	slow.awaitHead(last)
-	slow.awaitServing()
+	p2ptest.Bubble(t, func(t *testing.T) {
+		network := chaintest.NewNetwork(t)
+		ahead := start(t, network.Node(nil))
+		var nowMs atomic.Uint64
+		nowMs.Store(chaintest.GenesisMs)
+		slow := start(t, network.Node(nil, clockAt(&nowMs)), ahead)
+		slow.awaitServing()
+		last := chaintest.Last(ahead.Extend(ledger.KindWork, ahead.GenesisBlock(), 20))
+		slow.awaitSyncing("clock may be slow")
+		nowMs.Store(last.Header.TimeMs)
+		slow.awaitHead(last)
+		slow.awaitServing()
 
-	// Its peer is on the blocks that are now dated ahead, so it keeps them.
-	nowMs.Store(chaintest.GenesisMs)
-	slow.awaitSyncing("dated ahead of this machine's clock")
-	f := newFollower(slow.syncer)
-	f.forsakenSince = time.Now().Add(-forsakenAfter)
-	if err := f.mendHead(slow.peers.All()); err != nil {
-		t.Fatal(err)
-	}
-	slow.WantHead(last)
+		// Its peer is on the blocks that are now dated ahead, so it keeps them.
+		nowMs.Store(chaintest.GenesisMs)
+		slow.awaitSyncing("dated ahead of this machine's clock")
+		f := newFollower(slow.syncer)
+		f.forsakenSince = time.Now().Add(-forsakenAfter)
+		if err := f.mendHead(slow.peers.All()); err != nil {
+			t.Fatal(err)
+		}
+		slow.WantHead(last)
+	})
 }
 
 func TestAMinerWhoseClockWasFastGivesUpTheBlocksThatNobodyTook(t *testing.T) {
-	t.Parallel()
-	network := chaintest.NewNetwork(t)
-	var nowMs atomic.Uint64
-	nowMs.Store(network.NowMs.Load() + 240*ledger.LifetimeMaxMs)
-	miner := start(t, network.Node(nil, clockAt(&nowMs)))
-	shared := chaintest.Last(miner.Extend(ledger.KindWork, miner.GenesisBlock(), 5))
-	early := miner.Mine(miner.Make(ledger.KindWork, shared, 48*ledger.LifetimeMaxMs))
-	start(t, network.Node(nil), miner).awaitHead(shared)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		network := chaintest.NewNetwork(t)
+		var nowMs atomic.Uint64
+		nowMs.Store(network.NowMs.Load() + 240*ledger.LifetimeMaxMs)
+		miner := start(t, network.Node(nil, clockAt(&nowMs)))
+		shared := chaintest.Last(miner.Extend(ledger.KindWork, miner.GenesisBlock(), 5))
+		early := miner.Mine(miner.Make(ledger.KindWork, shared, 48*ledger.LifetimeMaxMs))
+		start(t, network.Node(nil), miner).awaitHead(shared)
 
-	nowMs.Store(network.NowMs.Load())
-	miner.awaitHead(shared)
-	miner.stop()
-	restarted := miner.Restart(nil, clockAt(&nowMs))
-	restarted.WantHead(restarted.Mine(shared))
+		nowMs.Store(network.NowMs.Load())
+		miner.awaitHead(shared)
+		miner.stop()
+		restarted := miner.Restart(nil, clockAt(&nowMs))
+		restarted.WantHead(restarted.Mine(shared))
 
-	// Nothing was deleted on the clock's word.
-	nowMs.Store(early.Header.TimeMs)
-	if err := restarted.Reconsider(early.Header.Hash()); err != nil {
-		t.Fatal(err)
-	}
-	restarted.WantHead(early)
+		// Nothing was deleted on the clock's word.
+		nowMs.Store(early.Header.TimeMs)
+		if err := restarted.Reconsider(early.Header.Hash()); err != nil {
+			t.Fatal(err)
+		}
+		restarted.WantHead(early)
+	})
 }
 
 func TestWorkThatIsDatedAheadCountsForNothingAndBringsNoForkIn(t *testing.T) {
-	t.Parallel()
-	network := chaintest.NewNetwork(t)
-	attacker := prepare(t, network.Node(nil), Config{})
-	blocks := attacker.Extend(ledger.KindWork, attacker.GenesisBlock(), 20)
-	cheap := attacker.Mine(cheapen(attacker.Node, blocks[15]))
-	early := attacker.Make(ledger.KindWork, cheap, ledger.LifetimeMaxMs)
-	for early.Header.TotalWork <= blocks[19].Header.TotalWork {
-		early = attacker.Mine(early)
-	}
-	var nowMs atomic.Uint64
-	nowMs.Store(cheap.Header.TimeMs)
-	victim := prepare(t, replay(network.Node(nil, clockAt(&nowMs)), blocks), Config{}, attacker.startServing()).startServing()
-	victim.awaitPeers(1)
-	var ahead *planner.DatedAheadError
-	if err := victim.pursueOnce(early, attacker); !errors.As(err, &ahead) || victim.Has(cheap.Header.Hash()) {
-		t.Fatalf("error %v, and the fork is stored: %t", err, victim.Has(cheap.Header.Hash()))
-	}
+	p2ptest.Bubble(t, func(t *testing.T) {
+		network := chaintest.NewNetwork(t)
+		attacker := prepare(t, network.Node(nil), Config{})
+		blocks := attacker.Extend(ledger.KindWork, attacker.GenesisBlock(), 20)
+		cheap := attacker.Mine(cheapen(attacker.Node, blocks[15]))
+		early := attacker.Make(ledger.KindWork, cheap, ledger.LifetimeMaxMs)
+		for early.Header.TotalWork <= blocks[19].Header.TotalWork {
+			early = attacker.Mine(early)
+		}
+		var nowMs atomic.Uint64
+		nowMs.Store(cheap.Header.TimeMs)
+		victim := prepare(t, replay(network.Node(nil, clockAt(&nowMs)), blocks), Config{}, attacker.startServing()).startServing()
+		victim.awaitPeers(1)
+		var ahead *planner.DatedAheadError
+		if err := victim.pursueOnce(early, attacker); !errors.As(err, &ahead) || victim.Has(cheap.Header.Hash()) {
+			t.Fatalf("error %v, and the fork is stored: %t", err, victim.Has(cheap.Header.Hash()))
+		}
+	})
 }
 
 func TestALightForkThatIsDrippedDoesNotKeepANodeFromTheRealChain(t *testing.T) {
-	t.Parallel()
-	network := chaintest.NewNetwork(t)
-	honest, attacker := network.Node(nil), prepare(t, network.Node(nil), Config{})
-	best := chaintest.Last(history(honest, 100, 0))
-	cheap := cheapen(attacker.Node, attacker.Mine(attacker.GenesisBlock()))
-	for range 2 * blocksMax {
-		cheap = attacker.Mine(cheap)
-	}
-	tamper(attacker, "blocks/1", func(ctx context.Context, wanted *span) (*blockList, error) {
-		if attacker.Has(wanted.Newest) {
-			<-ctx.Done()
+	p2ptest.Bubble(t, func(t *testing.T) {
+		network := chaintest.NewNetwork(t)
+		honest, attacker := network.Node(nil), prepare(t, network.Node(nil), Config{})
+		best := chaintest.Last(history(honest, 100, 0))
+		cheap := cheapen(attacker.Node, attacker.Mine(attacker.GenesisBlock()))
+		for range 2 * blocksMax {
+			cheap = attacker.Mine(cheap)
 		}
-		return new(blockList), nil
+		tamper(attacker, "blocks/1", func(ctx context.Context, wanted *span) (*blockList, error) {
+			if attacker.Has(wanted.Newest) {
+				<-ctx.Done()
+			}
+			return new(blockList), nil
+		})
+		victim := start(t, network.Node(nil), attacker.startServing())
+		p2ptest.Await(t, "it is fetching", func() bool { return victim.syncer.Progress().Doing != "" })
+		prepare(t, honest, Config{}, victim).startServing()
+		victim.awaitHead(best)
+		p2ptest.Await(t, "it has given up the light fork", func() bool { return victim.syncer.Progress().Doing == "" })
 	})
-	victim := start(t, network.Node(nil), attacker.startServing())
-	p2ptest.Await(t, "it is fetching", func() bool { return victim.syncer.Progress().Doing != "" })
-	prepare(t, honest, Config{}, victim).startServing()
-	victim.awaitHead(best)
-	p2ptest.Await(t, "it has given up the light fork", func() bool { return victim.syncer.Progress().Doing == "" })
 }
 
 func TestARivalOnALongForkIsFetchedOnlyOnceAProposerBuildsOnIt(t *testing.T) {
-	t.Parallel()
-	const height = headersMax + 2
-	network, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(height)
-	maker, node := prepare(t, network.Node(settings), Config{}), prepare(t, network.Node(settings), Config{})
-	rival := chaintest.Last(history(maker.Node, height, 0))
-	own := node.Make(ledger.KindWork, node.GenesisBlock(), 1)
-	for node.Status().Terminal == nil {
-		own = node.Make(ledger.KindWork, own, 1) // Its difficulty climbs, so it needs few blocks.
-	}
-	victim := prepare(t, node.Node, Config{}, maker.startServing()).startServing()
-	victim.awaitPeers(1)
-	if err := victim.pursueOnce(rival, maker); !errors.Is(err, planner.ErrDearRival) || victim.Has(maker.HashAt(1)) {
-		t.Fatalf("unasked: %v", err)
-	}
-	if err := victim.syncer.pursue(t.Context(), planner.Lead{Ref: ledger.Ref{Hash: rival.Header.Hash()}}); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := victim.WorkBlock(rival.Header.Hash()); err != nil {
-		t.Fatal(err)
-	}
-	victim.WantHead(own)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		const height = headersMax + 2
+		network, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(height)
+		maker, node := prepare(t, network.Node(settings), Config{}), prepare(t, network.Node(settings), Config{})
+		rival := chaintest.Last(history(maker.Node, height, 0))
+		own := node.Make(ledger.KindWork, node.GenesisBlock(), 1)
+		for node.Status().Terminal == nil {
+			own = node.Make(ledger.KindWork, own, 1) // Its difficulty climbs, so it needs few blocks.
+		}
+		victim := prepare(t, node.Node, Config{}, maker.startServing()).startServing()
+		victim.awaitPeers(1)
+		if err := victim.pursueOnce(rival, maker); !errors.Is(err, planner.ErrDearRival) || victim.Has(maker.HashAt(1)) {
+			t.Fatalf("unasked: %v", err)
+		}
+		if err := victim.syncer.pursue(t.Context(), planner.Lead{Ref: ledger.Ref{Hash: rival.Header.Hash()}}); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := victim.WorkBlock(rival.Header.Hash()); err != nil {
+			t.Fatal(err)
+		}
+		victim.WantHead(own)
+	})
 }
 
 func TestAPeerThatNamesAWorkBlockOnAPayloadIsBannedAndNothingIsFetched(t *testing.T) {
-	t.Parallel()
-	network, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(2)
-	liar := prepare(t, network.Node(settings), Config{})
-	blocks := history(liar.Node, 2, 1)
-	free := &ledger.Block{Header: freeHeaders(blocks[2].Header, 1)[0]}
-	free.Header.Kind, free.Header.StakeCursor = ledger.KindWork, ledger.StakeCursor{}
-	liar.invent(free)
-	victim := prepare(t, replay(network.Node(settings), blocks[:2]), Config{}, liar.startServing()).startServing()
-	victim.awaitPeers(1)
-	err := victim.pursueOnce(free, liar)
-	if !errors.Is(err, headers.ErrInvalid) || victim.Has(blocks[2].Header.Hash()) {
-		t.Fatal(err)
-	}
-	if !victim.host.Banned(liar.host.ID()) {
-		t.Error("it is not banned")
-	}
+	p2ptest.Bubble(t, func(t *testing.T) {
+		network, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(2)
+		liar := prepare(t, network.Node(settings), Config{})
+		blocks := history(liar.Node, 2, 1)
+		free := &ledger.Block{Header: freeHeaders(blocks[2].Header, 1)[0]}
+		free.Header.Kind, free.Header.StakeCursor = ledger.KindWork, ledger.StakeCursor{}
+		liar.invent(free)
+		victim := prepare(t, replay(network.Node(settings), blocks[:2]), Config{}, liar.startServing()).startServing()
+		victim.awaitPeers(1)
+		err := victim.pursueOnce(free, liar)
+		if !errors.Is(err, headers.ErrInvalid) || victim.Has(blocks[2].Header.Hash()) {
+			t.Fatal(err)
+		}
+		if !victim.host.Banned(liar.host.ID()) {
+			t.Error("it is not banned")
+		}
+	})
 }
 
 func TestStrangersWhoOfferASnapshotThatNobodyHasDoNotHideARealOne(t *testing.T) {
-	t.Parallel()
-	network, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(4)
-	full := network.Node(settings, snapshotsEvery(16))
-	blocks := history(full, 4, 20)
-	victim := prepare(t, network.Node(settings), Config{}).startServing()
-	prepare(t, full, Config{}, victim).startServing()
-	const liars = 5
-	for range liars {
-		stranger(t, victim, peers.Status{Snapshots: []ledger.Ref{blocks[22].Header.Ref()}}, func(*engine) {})
-	}
-	victim.awaitPeers(1 + liars)
-	var err error
-	for range 10 {
-		if err = victim.syncer.takeSnapshot(t.Context(), &chaintest.Last(blocks).Header); err == nil {
-			return
+	p2ptest.Bubble(t, func(t *testing.T) {
+		network, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(4)
+		full := network.Node(settings, snapshotsEvery(16))
+		blocks := history(full, 4, 20)
+		victim := prepare(t, network.Node(settings), Config{}).startServing()
+		prepare(t, full, Config{}, victim).startServing()
+		const liars = 5
+		for range liars {
+			stranger(t, victim, peers.Status{Snapshots: []ledger.Ref{blocks[22].Header.Ref()}}, func(*engine) {})
 		}
-	}
-	t.Fatal(err)
+		victim.awaitPeers(1 + liars)
+		var err error
+		for range 10 {
+			if err = victim.syncer.takeSnapshot(t.Context(), &chaintest.Last(blocks).Header); err == nil {
+				return
+			}
+		}
+		t.Fatal(err)
+	})
 }
 
 // A terminal block's ancestors are stored for its sake, so it must be due, and is counted even if it never comes.
 func TestTerminalBlocksThatAreDatedAheadOrWithheldBringInNoMoreThanTheLimit(t *testing.T) {
-	t.Parallel()
-	network := chaintest.NewNetwork(t)
-	attacker := prepare(t, network.Node(nil), Config{})
-	blocks := attacker.Extend(ledger.KindWork, attacker.GenesisBlock(), 20)
-	cheap := cheapen(attacker.Node, blocks[16])
-	settings := chaintest.ThresholdAt(20)
-	settings.Threshold = cheap.Header.TotalWork + 2
-	tamper(attacker, "blocks/1", func(context.Context, *span) (*blockList, error) { return new(blockList), nil })
-	victim := prepare(t, network.Node(settings), Config{}, attacker.startServing())
-	for i := 0; victim.Status().Terminal == nil; i++ {
-		victim.Take(blocks[i])
-	}
-	victim.startServing().awaitPeers(1)
-
-	var nowMs atomic.Uint64
-	nowMs.Store(1 << 50)
-	maker := replay(network.Node(nil, clockAt(&nowMs)), blocks[:17])
-	early := maker.Make(ledger.KindWork, maker.Mine(cheapen(maker, blocks[16])), 365*24*ledger.LifetimeMaxMs)
-	server := prepare(t, maker, Config{}, victim).startServing()
-	victim.awaitPeers(2)
-	var ahead *planner.DatedAheadError
-	if err := victim.pursueOnce(early, server); !errors.As(err, &ahead) || victim.Has(early.Header.Parent) {
-		t.Errorf("a terminal block that is a year ahead: %v", err)
-	}
-	asked := 0
-	for range 34 {
-		if err := victim.pursueOnce(attacker.Mine(attacker.Mine(cheap)), attacker); errors.Is(err, errUnavailable) {
-			asked++
+	p2ptest.Bubble(t, func(t *testing.T) {
+		network := chaintest.NewNetwork(t)
+		attacker := prepare(t, network.Node(nil), Config{})
+		blocks := attacker.Extend(ledger.KindWork, attacker.GenesisBlock(), 20)
+		cheap := cheapen(attacker.Node, blocks[16])
+		settings := chaintest.ThresholdAt(20)
+		settings.Threshold = cheap.Header.TotalWork + 2
+		tamper(attacker, "blocks/1", func(context.Context, *span) (*blockList, error) { return new(blockList), nil })
+		victim := prepare(t, network.Node(settings), Config{}, attacker.startServing())
+		for i := 0; victim.Status().Terminal == nil; i++ {
+			victim.Take(blocks[i])
 		}
-	}
-	if asked != 31 {
-		t.Errorf("it asked for the blocks of %d rivals", asked)
-	}
+		victim.startServing().awaitPeers(1)
+
+		var nowMs atomic.Uint64
+		nowMs.Store(1 << 50)
+		maker := replay(network.Node(nil, clockAt(&nowMs)), blocks[:17])
+		early := maker.Make(ledger.KindWork, maker.Mine(cheapen(maker, blocks[16])), 365*24*ledger.LifetimeMaxMs)
+		server := prepare(t, maker, Config{}, victim).startServing()
+		victim.awaitPeers(2)
+		var ahead *planner.DatedAheadError
+		if err := victim.pursueOnce(early, server); !errors.As(err, &ahead) || victim.Has(early.Header.Parent) {
+			t.Errorf("a terminal block that is a year ahead: %v", err)
+		}
+		asked := 0
+		for range 34 {
+			if err := victim.pursueOnce(attacker.Mine(attacker.Mine(cheap)), attacker); errors.Is(err, errUnavailable) {
+				asked++
+			}
+		}
+		if asked != 31 {
+			t.Errorf("it asked for the blocks of %d rivals", asked)
+		}
+	})
 }

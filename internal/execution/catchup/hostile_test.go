@@ -15,68 +15,71 @@ import (
 )
 
 func TestALiarCannotHaveACheapForkStored(t *testing.T) {
-	t.Parallel()
-	network := chaintest.NewNetwork(t)
-	liar := prepare(t, network.Node(nil), Config{})
-	cheap := liar.Extend(ledger.KindWork, liar.GenesisBlock(), 3)
-	boast := chaintest.Altered(cheap[2], func(b *ledger.Block) { b.Header.TotalWork = 1 << 40 })
-	liar.invent(boast)
-	victim := prepare(t, network.Node(nil), Config{}, liar.startServing())
-	victim.Extend(ledger.KindWork, victim.GenesisBlock(), 60)
-	victim.startServing().awaitPeers(1)
-	for name, ref := range map[string]ledger.Ref{
-		"as it is":            cheap[2].Header.Ref(),
-		"under a false total": {Height: 63, Hash: boast.Header.Hash()},
-	} {
-		err := victim.syncer.pursue(t.Context(), planner.Lead{Ref: ref, Claimant: string(liar.host.ID())})
-		if stored := victim.Has(cheap[0].Header.Hash()); err == nil || stored {
-			t.Errorf("%s: error %v, stored: %t", name, err, stored)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		network := chaintest.NewNetwork(t)
+		liar := prepare(t, network.Node(nil), Config{})
+		cheap := liar.Extend(ledger.KindWork, liar.GenesisBlock(), 3)
+		boast := chaintest.Altered(cheap[2], func(b *ledger.Block) { b.Header.TotalWork = 1 << 40 })
+		liar.invent(boast)
+		victim := prepare(t, network.Node(nil), Config{}, liar.startServing())
+		victim.Extend(ledger.KindWork, victim.GenesisBlock(), 60)
+		victim.startServing().awaitPeers(1)
+		for name, ref := range map[string]ledger.Ref{
+			"as it is":            cheap[2].Header.Ref(),
+			"under a false total": {Height: 63, Hash: boast.Header.Hash()},
+		} {
+			err := victim.syncer.pursue(t.Context(), planner.Lead{Ref: ref, Claimant: string(liar.host.ID())})
+			if stored := victim.Has(cheap[0].Header.Hash()); err == nil || stored {
+				t.Errorf("%s: error %v, stored: %t", name, err, stored)
+			}
 		}
-	}
+	})
 }
 
 func TestOnePeersStalledLeadsDoNotKeepANodeFromAnothersChain(t *testing.T) {
-	t.Parallel()
-	network, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(100)
-	victim, honest := start(t, network.Node(settings)), network.Node(settings)
-	best := chaintest.Last(honest.Extend(ledger.KindWork, honest.GenesisBlock(), 40))
-	bait := peers.Status{Digest: victim.peers.Digest()}
-	for i := range byte(8) {
-		bait.Terminals = append(bait.Terminals, wire.Hash{i + 1})
-	}
-	var stalled atomic.Int32
-	stranger(t, victim, bait, func(e *engine) {
-		tamper(e, "headers/1", func(ctx context.Context, _ *span) (*headerList, error) {
-			stalled.Add(1)
-			<-ctx.Done()
-			return nil, ctx.Err()
+	p2ptest.Bubble(t, func(t *testing.T) {
+		network, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(100)
+		victim, honest := start(t, network.Node(settings)), network.Node(settings)
+		best := chaintest.Last(honest.Extend(ledger.KindWork, honest.GenesisBlock(), 40))
+		bait := peers.Status{Digest: victim.peers.Digest()}
+		for i := range byte(8) {
+			bait.Terminals = append(bait.Terminals, wire.Hash{i + 1})
+		}
+		var stalled atomic.Int32
+		stranger(t, victim, bait, func(e *engine) {
+			tamper(e, "headers/1", func(ctx context.Context, _ *span) (*headerList, error) {
+				stalled.Add(1)
+				<-ctx.Done()
+				return nil, ctx.Err()
+			})
 		})
+		p2ptest.Await(t, "the bait is taken", func() bool { return stalled.Load() >= 4 })
+		prepare(t, honest, Config{}, victim).startServing()
+		victim.awaitHead(best)
 	})
-	p2ptest.Await(t, "the bait is taken", func() bool { return stalled.Load() >= 4 })
-	prepare(t, honest, Config{}, victim).startServing()
-	victim.awaitHead(best)
 }
 
 func TestAWithheldChainCountsOnlyUntilItIsOvertaken(t *testing.T) {
-	t.Parallel()
-	network := chaintest.NewNetwork(t)
-	withholder := prepare(t, network.Node(nil), Config{})
-	hidden := chaintest.Last(withholder.Extend(ledger.KindWork, withholder.GenesisBlock(), 20))
-	tamper(withholder, "blocks/1", func(ctx context.Context, wanted *span) (*blockList, error) {
-		if wanted.Count > 1 {
-			<-ctx.Done()
+	p2ptest.Bubble(t, func(t *testing.T) {
+		network := chaintest.NewNetwork(t)
+		withholder := prepare(t, network.Node(nil), Config{})
+		hidden := chaintest.Last(withholder.Extend(ledger.KindWork, withholder.GenesisBlock(), 20))
+		tamper(withholder, "blocks/1", func(ctx context.Context, wanted *span) (*blockList, error) {
+			if wanted.Count > 1 {
+				<-ctx.Done()
+			}
+			return withholder.honest().blocks(ctx, wanted)
+		})
+		victim := prepare(t, network.Node(nil), Config{}, withholder.startServing()).startServing()
+		victim.awaitPeers(1)
+		ended := make(chan error, 1)
+		go func() {
+			ended <- victim.syncer.pursue(t.Context(), planner.Lead{Ref: hidden.Header.Ref(), Claimant: string(withholder.host.ID())})
+		}()
+		p2ptest.Await(t, "it is fetching", func() bool { return victim.syncer.Progress().Doing != "" })
+		victim.Extend(ledger.KindWork, victim.GenesisBlock(), 21)
+		if err := <-ended; !errors.Is(err, planner.ErrOvertaken) || victim.syncer.Progress().Doing != "" {
+			t.Fatalf("the fetch ended with %v", err)
 		}
-		return withholder.honest().blocks(ctx, wanted)
 	})
-	victim := prepare(t, network.Node(nil), Config{}, withholder.startServing()).startServing()
-	victim.awaitPeers(1)
-	ended := make(chan error, 1)
-	go func() {
-		ended <- victim.syncer.pursue(t.Context(), planner.Lead{Ref: hidden.Header.Ref(), Claimant: string(withholder.host.ID())})
-	}()
-	p2ptest.Await(t, "it is fetching", func() bool { return victim.syncer.Progress().Doing != "" })
-	victim.Extend(ledger.KindWork, victim.GenesisBlock(), 21)
-	if err := <-ended; !errors.Is(err, planner.ErrOvertaken) || victim.syncer.Progress().Doing != "" {
-		t.Fatalf("the fetch ended with %v", err)
-	}
 }

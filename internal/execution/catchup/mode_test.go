@@ -16,20 +16,21 @@ import (
 
 // At 3,200 nodes a few engines took a snapshot of 2 GB to cross 300 blocks.
 func TestANodeThatIsNearReplaysThoughNoPeerHasYetSaidThatItIsPastTheHandoff(t *testing.T) {
-	t.Parallel()
-	network, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(70)
-	source := network.Node(settings, snapshotsEvery(32))
-	terminal := chaintest.Last(history(source, 70, 0))
-	peer := prepare(t, source, Config{}) // Its status stays as it is now, and offers the snapshot at 32.
-	final := source.Propose(terminal)
-	source.MustFollow(final, final)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		network, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(70)
+		source := network.Node(settings, snapshotsEvery(32))
+		terminal := chaintest.Last(history(source, 70, 0))
+		peer := prepare(t, source, Config{}) // Its status stays as it is now, and offers the snapshot at 32.
+		final := source.Propose(terminal)
+		source.MustFollow(final, final)
 
-	node := prepare(t, network.Node(settings), Config{}, peer.run(peer.host.Run))
-	_ = node.Follow(final, final)
-	node.start().awaitFinal(final)
-	if _, _, err := node.BalanceAt(1, network.Address(0)); err != nil || len(node.peers.All()[0].Snapshots) == 0 {
-		t.Fatalf("it did not execute the first block (%v), or no snapshot was on offer", err)
-	}
+		node := prepare(t, network.Node(settings), Config{}, peer.run(peer.host.Run))
+		_ = node.Follow(final, final)
+		node.start().awaitFinal(final)
+		if _, _, err := node.BalanceAt(1, network.Address(0)); err != nil || len(node.peers.All()[0].Snapshots) == 0 {
+			t.Fatalf("it did not execute the first block (%v), or no snapshot was on offer", err)
+		}
+	})
 }
 
 // prunedSource has seven hours of payloads, of which it keeps the last three or so.
@@ -49,44 +50,46 @@ func prunedSource(t *testing.T, network *chaintest.Network, midway func(*chainte
 }
 
 func TestANodeThatIsNearTakesASnapshotOnceItsPeersHavePrunedWhatItNeeds(t *testing.T) {
-	t.Parallel()
-	network := chaintest.NewNetwork(t)
-	source, final := prunedSource(t, network, func(*chaintest.Node, *ledger.Block) {})
-	node := prepare(t, network.Node(chaintest.ThresholdAt(2)), Config{}, prepare(t, source, Config{}).startServing())
-	_ = node.Follow(final, final)
-	node.start().awaitFinal(final)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		network := chaintest.NewNetwork(t)
+		source, final := prunedSource(t, network, func(*chaintest.Node, *ledger.Block) {})
+		node := prepare(t, network.Node(chaintest.ThresholdAt(2)), Config{}, prepare(t, source, Config{}).startServing())
+		_ = node.Follow(final, final)
+		node.start().awaitFinal(final)
+	})
 }
 
 func TestANodeWhoseSnapshotsHourHasSinceBeenPrunedTakesAnother(t *testing.T) {
-	t.Parallel()
-	network := chaintest.NewNetwork(t)
-	node := prepare(t, network.Node(chaintest.ThresholdAt(2)), Config{})
-	source, final := prunedSource(t, network, func(source *chaintest.Node, final *ledger.Block) {
-		early := prepare(t, source, Config{}, node.startServing()).startServing()
-		defer early.stop()
+	p2ptest.Bubble(t, func(t *testing.T) {
+		network := chaintest.NewNetwork(t)
+		node := prepare(t, network.Node(chaintest.ThresholdAt(2)), Config{})
+		source, final := prunedSource(t, network, func(source *chaintest.Node, final *ledger.Block) {
+			early := prepare(t, source, Config{}, node.startServing()).startServing()
+			defer early.stop()
+			node.awaitPeers(1)
+			if err := node.syncer.takeSnapshot(t.Context(), &final.Header); err != nil {
+				t.Fatal(err)
+			}
+		})
+		node.awaitPeers(0)
+		prepare(t, source, Config{}, node).startServing()
 		node.awaitPeers(1)
-		if err := node.syncer.takeSnapshot(t.Context(), &final.Header); err != nil {
-			t.Fatal(err)
-		}
-	})
-	node.awaitPeers(0)
-	prepare(t, source, Config{}, node).startServing()
-	node.awaitPeers(1)
-	_ = node.Follow(final, final)
+		_ = node.Follow(final, final)
 
-	d := newSyncTasks(node.syncer)
-	for tries := 0; ; tries++ {
-		wanted := node.Wanted()
-		duty := d.next(&wanted)
-		if duty == nil {
-			break
+		d := newSyncTasks(node.syncer)
+		for tries := 0; ; tries++ {
+			wanted := node.Wanted()
+			duty := d.next(&wanted)
+			if duty == nil {
+				break
+			}
+			if err := duty(t.Context()); tries > 2*fruitlessAfterJumpMax {
+				t.Fatalf("it is stuck: %v", err)
+			}
+			d.mode.fruitless *= 8 // As if time had passed.
 		}
-		if err := duty(t.Context()); tries > 2*fruitlessAfterJumpMax {
-			t.Fatalf("it is stuck: %v", err)
-		}
-		d.mode.fruitless *= 8 // As if time had passed.
-	}
-	node.WantHead(final)
+		node.WantHead(final)
+	})
 }
 
 // halfFetched returns a node that holds one chunk of the snapshot at 32, the peer that lent it, and a
@@ -114,49 +117,51 @@ func halfFetched(t *testing.T) (node *engine, lender, other *chaintest.Node, fin
 }
 
 func TestABegunSnapshotIsKeptWhileThePeersThatLentItAreAwayOrFew(t *testing.T) {
-	t.Parallel()
-	node, lender, other, final := halfFetched(t)
-	var asked, served atomic.Int32
-	node.start()
-	for range 3 {
-		restarted := prepare(t, other, Config{}, node)
-		tamper(restarted, "headers/1", func(ctx context.Context, wanted *span) (*headerList, error) {
-			asked.Add(1)
-			return restarted.honest().headers(ctx, wanted)
-		})
-		restarted.startServing()
-	}
-	p2ptest.Await(t, "it has looked at their offers a few times", func() bool { return asked.Load() >= 3 })
-
-	last := prepare(t, lender, Config{}, node)
-	tamper(last, "chunk/1", func(ctx context.Context, wanted *chunkRequest) (*state.Chunk, error) {
-		if wanted.Block == lender.HashAt(32) {
-			served.Add(1)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		node, lender, other, final := halfFetched(t)
+		var asked, served atomic.Int32
+		node.start()
+		for range 3 {
+			restarted := prepare(t, other, Config{}, node)
+			tamper(restarted, "headers/1", func(ctx context.Context, wanted *span) (*headerList, error) {
+				asked.Add(1)
+				return restarted.honest().headers(ctx, wanted)
+			})
+			restarted.startServing()
 		}
-		return last.honest().chunk(ctx, wanted)
+		p2ptest.Await(t, "it has looked at their offers a few times", func() bool { return asked.Load() >= 3 })
+
+		last := prepare(t, lender, Config{}, node)
+		tamper(last, "chunk/1", func(ctx context.Context, wanted *chunkRequest) (*state.Chunk, error) {
+			if wanted.Block == lender.HashAt(32) {
+				served.Add(1)
+			}
+			return last.honest().chunk(ctx, wanted)
+		})
+		last.startServing()
+		node.awaitFinal(final)
+		if served.Load() != 3 {
+			t.Fatalf("it fetched %d more chunks of its snapshot, of which it lacked 3", served.Load())
+		}
 	})
-	last.startServing()
-	node.awaitFinal(final)
-	if served.Load() != 3 {
-		t.Fatalf("it fetched %d more chunks of its snapshot, of which it lacked 3", served.Load())
-	}
 }
 
 func TestABegunSnapshotThatNobodyKeepsIsGivenUpForANewerOne(t *testing.T) {
-	t.Parallel()
-	node, _, other, final := halfFetched(t)
-	prepare(t, other, Config{}, node.startServing()).startServing()
-	node.awaitPeers(1)
-	d := newSyncTasks(node.syncer)
-	for tries := 0; node.Status().Tip.Height == 0; tries++ {
-		if err := d.reachFinalized(t.Context(), &final.Header); tries > 100 {
-			t.Fatalf("it is stuck: %v", err)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		node, _, other, final := halfFetched(t)
+		prepare(t, other, Config{}, node.startServing()).startServing()
+		node.awaitPeers(1)
+		d := newSyncTasks(node.syncer)
+		for tries := 0; node.Status().Tip.Height == 0; tries++ {
+			if err := d.reachFinalized(t.Context(), &final.Header); tries > 100 {
+				t.Fatalf("it is stuck: %v", err)
+			}
+			d.mode.snapshotFailingFor *= 2 // As if time had passed.
 		}
-		d.mode.snapshotFailingFor *= 2 // As if time had passed.
-	}
-	if tip := node.Status().Tip.Height; tip != 96 {
-		t.Fatalf("it is at height %d, not at the newest snapshot", tip)
-	}
+		if tip := node.Status().Tip.Height; tip != 96 {
+			t.Fatalf("it is at height %d, not at the newest snapshot", tip)
+		}
+	})
 }
 
 func TestALargerStateIsWorthALongerReplayAndALongerWait(t *testing.T) {

@@ -10,65 +10,68 @@ import (
 )
 
 func TestANodeOnAHeavierForkBelowTheDepositBlockFetchesTheLighterChainThroughIt(t *testing.T) {
-	t.Parallel()
-	net := chaintest.NewNetwork(t)
-	source := net.Node(&network.Handoff{})
-	honest := source.Extend(ledger.KindWork, source.GenesisBlock(), 120)
-	settings := &network.Handoff{Beacon: &network.Beacon{Rules: network.DefaultRules(), DepositBlock: honest[99].Header.Ref()}}
-	if err := source.SetSettings(settings); err != nil {
-		t.Fatal(err)
-	}
-	// Blocks that come at once raise the difficulty, so the fork is far the heavier while it is still short.
-	misled := net.Node(settings)
-	for fork := misled.GenesisBlock(); fork.Header.Height < 70; {
-		fork = misled.Make(ledger.KindWork, fork, 1)
-	}
-	tip := chaintest.Last(honest).Header
-	if misled.Head().TotalWork < 2*tip.TotalWork {
-		t.Fatal("the fork is too light to show anything")
-	}
-	node := start(t, misled, start(t, source))
-	p2ptest.Await(t, "it has the honest chain", func() bool { return node.Head() == tip })
+	p2ptest.Bubble(t, func(t *testing.T) {
+		net := chaintest.NewNetwork(t)
+		source := net.Node(&network.Handoff{})
+		honest := source.Extend(ledger.KindWork, source.GenesisBlock(), 120)
+		settings := &network.Handoff{Beacon: &network.Beacon{Rules: network.DefaultRules(), DepositBlock: honest[99].Header.Ref()}}
+		if err := source.SetSettings(settings); err != nil {
+			t.Fatal(err)
+		}
+		// Blocks that come at once raise the difficulty, so the fork is far the heavier while it is still short.
+		misled := net.Node(settings)
+		for fork := misled.GenesisBlock(); fork.Header.Height < 70; {
+			fork = misled.Make(ledger.KindWork, fork, 1)
+		}
+		tip := chaintest.Last(honest).Header
+		if misled.Head().TotalWork < 2*tip.TotalWork {
+			t.Fatal("the fork is too light to show anything")
+		}
+		node := start(t, misled, start(t, source))
+		p2ptest.Await(t, "it has the honest chain", func() bool { return node.Head() == tip })
+	})
 }
 
 func TestANodeThatMissedThePlanNeedsTheLeaseOnceItsChosenPeersHaveSettled(t *testing.T) {
-	t.Parallel()
-	net := chaintest.NewNetwork(t)
-	unarmed := &network.Handoff{Beacon: &network.Beacon{Rules: network.DefaultRules()}}
-	source := net.Node(&network.Handoff{})
-	deposit := source.Mine(source.GenesisBlock())
-	unarmed.Beacon.DepositBlock = deposit.Header.Ref()
-	armed := chaintest.ThresholdAt(3)
-	armed.Beacon = unarmed.Beacon
-	if err := source.SetSettings(armed); err != nil {
-		t.Fatal(err)
-	}
-	terminal := source.Mine(source.Mine(deposit))
-	payload := source.Propose(terminal)
-	justMined(net, terminal)
-	missed := start(t, net.Node(unarmed), start(t, source))
-	missed.awaitHead(terminal)
-	missed.awaitServing()
+	p2ptest.Bubble(t, func(t *testing.T) {
+		net := chaintest.NewNetwork(t)
+		unarmed := &network.Handoff{Beacon: &network.Beacon{Rules: network.DefaultRules()}}
+		source := net.Node(&network.Handoff{})
+		deposit := source.Mine(source.GenesisBlock())
+		unarmed.Beacon.DepositBlock = deposit.Header.Ref()
+		armed := chaintest.ThresholdAt(3)
+		armed.Beacon = unarmed.Beacon
+		if err := source.SetSettings(armed); err != nil {
+			t.Fatal(err)
+		}
+		terminal := source.Mine(source.Mine(deposit))
+		payload := source.Propose(terminal)
+		justMined(net, terminal)
+		missed := start(t, net.Node(unarmed), start(t, source))
+		missed.awaitHead(terminal)
+		missed.awaitServing()
 
-	source.MustFollow(payload, payload)
-	missed.awaitSyncing("larchmont network install")
-	// That was only its peers' word, and the consensus layer overrules it.
-	missed.MustFollow(nil, nil)
-	missed.awaitServing()
+		source.MustFollow(payload, payload)
+		missed.awaitSyncing("larchmont network install")
+		// That was only its peers' word, and the consensus layer overrules it.
+		missed.MustFollow(nil, nil)
+		missed.awaitServing()
+	})
 }
 
 // Settled peers stand level with its terminal block for ever, and must not be taken to vouch for it.
 func TestANodeWithNoBeaconGenesisStopsServingOnceItsChosenPeersHaveSettled(t *testing.T) {
-	t.Parallel()
-	net := chaintest.NewNetwork(t)
-	source := net.Node(chaintest.ThresholdAt(3))
-	terminal := source.Mine(source.Mine(source.Mine(source.GenesisBlock())))
-	payload := source.Propose(terminal)
-	justMined(net, terminal)
-	missed := start(t, net.Node(&network.Handoff{}), start(t, source))
-	missed.awaitHead(terminal)
-	missed.awaitServing()
+	p2ptest.Bubble(t, func(t *testing.T) {
+		net := chaintest.NewNetwork(t)
+		source := net.Node(chaintest.ThresholdAt(3))
+		terminal := source.Mine(source.Mine(source.Mine(source.GenesisBlock())))
+		payload := source.Propose(terminal)
+		justMined(net, terminal)
+		missed := start(t, net.Node(&network.Handoff{}), start(t, source))
+		missed.awaitHead(terminal)
+		missed.awaitServing()
 
-	source.MustFollow(payload, payload)
-	missed.awaitSyncing("larchmont network install")
+		source.MustFollow(payload, payload)
+		missed.awaitSyncing("larchmont network install")
+	})
 }

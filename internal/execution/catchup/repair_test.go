@@ -12,30 +12,31 @@ import (
 )
 
 func TestADamagedOldBlockIsFetchedAgainAndStaysMended(t *testing.T) {
-	t.Parallel()
-	network := chaintest.NewNetwork(t)
-	sound, node := network.Node(nil), network.Node(nil)
-	blocks := sound.Extend(ledger.KindWork, sound.GenesisBlock(), 5)
-	node.Take(blocks...)
-	if err := node.DB.Flush(); err != nil {
-		t.Fatal(err)
-	}
-	node.Close()
-	blobs := disktest.Files(t, node.FS, "engine")[".blob"]
-	disktest.Flip(t, node.FS, blobs[len(blobs)-1], 100)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		network := chaintest.NewNetwork(t)
+		sound, node := network.Node(nil), network.Node(nil)
+		blocks := sound.Extend(ledger.KindWork, sound.GenesisBlock(), 5)
+		node.Take(blocks...)
+		if err := node.DB.Flush(); err != nil {
+			t.Fatal(err)
+		}
+		node.Close()
+		blobs := disktest.Files(t, node.FS, "engine")[".blob"]
+		disktest.Flip(t, node.FS, blobs[len(blobs)-1], 100)
 
-	node = node.Restart(nil)
-	if _, _, err := node.BlockAt(2); !errors.Is(err, readiness.ErrSyncing) || !node.Status().Syncing.IsZero() {
-		t.Fatalf("only the read of the block should wait, and it gets %v", err)
-	}
-	forged := chaintest.Altered(blocks[1], func(b *ledger.Block) { b.Body.Transfers[0].Amount++ })
-	if forged.Header = blocks[1].Header; !errors.Is(node.Repair(forged), ledger.ErrWrongBody) {
-		t.Fatal("it took another body")
-	}
-	mending := start(t, node, start(t, sound))
-	p2ptest.Await(t, "it has the block again", func() bool { return len(node.Damaged()) == 0 })
-	mending.stop()
-	if block, _, err := node.Restart(nil).BlockAt(2); err != nil || block.Header != blocks[1].Header {
-		t.Fatalf("after a restart: %v", err)
-	}
+		node = node.Restart(nil)
+		if _, _, err := node.BlockAt(2); !errors.Is(err, readiness.ErrSyncing) || !node.Status().Syncing.IsZero() {
+			t.Fatalf("only the read of the block should wait, and it gets %v", err)
+		}
+		forged := chaintest.Altered(blocks[1], func(b *ledger.Block) { b.Body.Transfers[0].Amount++ })
+		if forged.Header = blocks[1].Header; !errors.Is(node.Repair(forged), ledger.ErrWrongBody) {
+			t.Fatal("it took another body")
+		}
+		mending := start(t, node, start(t, sound))
+		p2ptest.Await(t, "it has the block again", func() bool { return len(node.Damaged()) == 0 })
+		mending.stop()
+		if block, _, err := node.Restart(nil).BlockAt(2); err != nil || block.Header != blocks[1].Header {
+			t.Fatalf("after a restart: %v", err)
+		}
+	})
 }

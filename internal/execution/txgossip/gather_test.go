@@ -13,54 +13,57 @@ import (
 )
 
 func TestAComingProposerGetsTransfersThatNoPeerRelays(t *testing.T) {
-	t.Parallel()
-	// The hub introduces the two and carries nothing. Wanting one peer each, they never join.
-	hub := p2ptest.New(t, p2ptest.Config())
-	p2ptest.Start(t, hub.Run)
-	join := func() *node {
-		config := p2ptest.Config(hub)
-		config.PeersTarget = 2
-		n := startNode(t, config)
-		p2ptest.Await(t, "the node has joined", func() bool { return len(n.host.Peers()) > 0 })
-		return n
-	}
-	source, proposer := join(), join()
-	sent := 0
-	p2ptest.Await(t, "the proposer has a transfer", func() bool {
-		proposer.proposalMs.Store(uint64(time.Now().Add(time.Second).UnixMilli()))
-		sent++
-		transfer, _ := signed(sent)
-		source.submit(t, transfer)
-		return proposer.pool.Len() > 0
+	p2ptest.Bubble(t, func(t *testing.T) {
+		// The hub introduces the two and carries nothing. Wanting one peer each, they never join.
+		hub := p2ptest.New(t, p2ptest.Config())
+		p2ptest.Start(t, hub.Run)
+		join := func() *node {
+			config := p2ptest.Config(hub)
+			config.PeersTarget = 2
+			n := startNode(t, config)
+			p2ptest.Await(t, "the node has joined", func() bool { return len(n.host.Peers()) > 0 })
+			return n
+		}
+		source, proposer := join(), join()
+		sent := 0
+		p2ptest.Await(t, "the proposer has a transfer", func() bool {
+			proposer.proposalMs.Store(uint64(time.Now().Add(time.Second).UnixMilli()))
+			sent++
+			transfer, _ := signed(sent)
+			source.submit(t, transfer)
+			return proposer.pool.Len() > 0
+		})
+		if slices.Contains(proposer.host.Peers(), source.host.ID()) {
+			t.Fatal("the two became peers, so the test shows nothing")
+		}
+		if got := proposer.host.Strangers(0); len(got) > 0 {
+			t.Fatalf("a host would ask %v, which is over the limit", got)
+		}
 	})
-	if slices.Contains(proposer.host.Peers(), source.host.ID()) {
-		t.Fatal("the two became peers, so the test shows nothing")
-	}
-	if got := proposer.host.Strangers(0); len(got) > 0 {
-		t.Fatalf("a host would ask %v, which is over the limit", got)
-	}
 }
 
 func TestMalformedMessagesAreMisbehaviour(t *testing.T) {
-	t.Parallel()
-	n := newNode(t, p2ptest.Config(), false)
-	for _, handle := range []func(p2p.PeerID, []byte) error{n.receive, n.receiveAsk} {
-		if err := handle("noisy", []byte{1}); !errors.Is(err, p2p.ErrMisbehaved) {
-			t.Fatalf("one byte gave %v", err)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := newNode(t, p2ptest.Config(), false)
+		for _, handle := range []func(p2p.PeerID, []byte) error{n.receive, n.receiveAsk} {
+			if err := handle("noisy", []byte{1}); !errors.Is(err, p2p.ErrMisbehaved) {
+				t.Fatalf("one byte gave %v", err)
+			}
 		}
-	}
+	})
 }
 
 func TestFlushGivesThePoolWhatNoBeatHasTaken(t *testing.T) {
-	t.Parallel()
-	n := newNode(t, p2ptest.Config(), false)
-	transfer, id := signed(1)
-	// Put there without a nudge, it is found only because of Flush.
-	n.mu.Lock()
-	n.router.Receive(n.nowMs(), "peer", &plumtree.Message{Pushes: []plumtree.Push{{Encoded: wire.MustMarshal(&transfer)}}})
-	n.mu.Unlock()
-	p2ptest.Await(t, "the pool has the transfer", func() bool {
-		n.Flush()
-		return n.pool.Has(id)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := newNode(t, p2ptest.Config(), false)
+		transfer, id := signed(1)
+		// Put there without a nudge, it is found only because of Flush.
+		n.mu.Lock()
+		n.router.Receive(n.nowMs(), "peer", &plumtree.Message{Pushes: []plumtree.Push{{Encoded: wire.MustMarshal(&transfer)}}})
+		n.mu.Unlock()
+		p2ptest.Await(t, "the pool has the transfer", func() bool {
+			n.Flush()
+			return n.pool.Has(id)
+		})
 	})
 }

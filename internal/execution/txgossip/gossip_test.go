@@ -96,141 +96,148 @@ func pushing(encoded []byte) []byte {
 }
 
 func TestTransfersTakenAnywhereReachEveryPool(t *testing.T) {
-	t.Parallel()
-	var nodes []*node
-	for i := range 10 {
-		config := p2ptest.Config()
-		if config.PeersTarget = 4; i > 0 {
-			config.BootNodes = []string{nodes[i-1].host.Address()}
+	p2ptest.Bubble(t, func(t *testing.T) {
+		var nodes []*node
+		for i := range 10 {
+			config := p2ptest.Config()
+			if config.PeersTarget = 4; i > 0 {
+				config.BootNodes = []string{nodes[i-1].host.Address()}
+			}
+			n := startNode(t, config)
+			p2ptest.Await(t, "the node has joined", func() bool { return i == 0 || len(n.host.Peers()) > 0 })
+			nodes = append(nodes, n)
 		}
-		n := startNode(t, config)
-		p2ptest.Await(t, "the node has joined", func() bool { return i == 0 || len(n.host.Peers()) > 0 })
-		nodes = append(nodes, n)
-	}
-	for i := range 300 {
-		transfer, _ := signed(i + 1)
-		nodes[i%len(nodes)].submit(t, transfer)
-	}
-	for _, n := range nodes {
-		p2ptest.Await(t, "every pool has every transfer", func() bool { return n.pool.Len() == 300 })
-	}
+		for i := range 300 {
+			transfer, _ := signed(i + 1)
+			nodes[i%len(nodes)].submit(t, transfer)
+		}
+		for _, n := range nodes {
+			p2ptest.Await(t, "every pool has every transfer", func() bool { return n.pool.Len() == 300 })
+		}
+	})
 }
 
 func TestAWellConnectedNodeIsFedByOnlySomeOfItsPeers(t *testing.T) {
-	t.Parallel()
-	hub := startNode(t, p2ptest.Config())
-	var spokes []*node
-	for range plumtree.DefaultPolicy().Upstreams + 3 {
-		spokes = append(spokes, startNode(t, p2ptest.Config(hub.host)))
-	}
-	p2ptest.Await(t, "all but the upstream peers are quiet", func() bool {
-		quiet := slices.DeleteFunc(slices.Clone(spokes), func(n *node) bool {
-			n.mu.Lock()
-			defer n.mu.Unlock()
-			return !n.sender(hub.host.ID()).asksQuiet
+	p2ptest.Bubble(t, func(t *testing.T) {
+		hub := startNode(t, p2ptest.Config())
+		var spokes []*node
+		for range plumtree.DefaultPolicy().Upstreams + 3 {
+			spokes = append(spokes, startNode(t, p2ptest.Config(hub.host)))
+		}
+		p2ptest.Await(t, "all but the upstream peers are quiet", func() bool {
+			quiet := slices.DeleteFunc(slices.Clone(spokes), func(n *node) bool {
+				n.mu.Lock()
+				defer n.mu.Unlock()
+				return !n.sender(hub.host.ID()).asksQuiet
+			})
+			return len(quiet) == 3
 		})
-		return len(quiet) == 3
 	})
 }
 
 func TestAForgedCopyBansItsSenderAndDoesNotShutOutTheRealOne(t *testing.T) {
-	t.Parallel()
-	victim := startNode(t, p2ptest.Config())
-	forger, honest := startNode(t, p2ptest.Config(victim.host)), startNode(t, p2ptest.Config(victim.host))
-	p2ptest.Await(t, "both have joined", func() bool { return len(victim.host.Peers()) == 2 })
-	transfer, id := signed(1)
-	forged := transfer
-	forged.Signature[0] ^= 1
-	forger.stream.Send(victim.host.ID(), pushing(wire.MustMarshal(&forged)))
-	p2ptest.Await(t, "the forger is banned", func() bool { return victim.host.Banned(forger.host.ID()) })
-	if victim.pool.Has(id) {
-		t.Fatal("the pool took a forgery")
-	}
-	honest.submit(t, transfer)
-	p2ptest.Await(t, "the real transfer arrives", func() bool { return victim.pool.Has(id) })
-	if victim.host.Banned(honest.host.ID()) {
-		t.Fatal("an honest peer was banned")
-	}
+	p2ptest.Bubble(t, func(t *testing.T) {
+		victim := startNode(t, p2ptest.Config())
+		forger, honest := startNode(t, p2ptest.Config(victim.host)), startNode(t, p2ptest.Config(victim.host))
+		p2ptest.Await(t, "both have joined", func() bool { return len(victim.host.Peers()) == 2 })
+		transfer, id := signed(1)
+		forged := transfer
+		forged.Signature[0] ^= 1
+		forger.stream.Send(victim.host.ID(), pushing(wire.MustMarshal(&forged)))
+		p2ptest.Await(t, "the forger is banned", func() bool { return victim.host.Banned(forger.host.ID()) })
+		if victim.pool.Has(id) {
+			t.Fatal("the pool took a forgery")
+		}
+		honest.submit(t, transfer)
+		p2ptest.Await(t, "the real transfer arrives", func() bool { return victim.pool.Has(id) })
+		if victim.host.Banned(honest.host.ID()) {
+			t.Fatal("an honest peer was banned")
+		}
+	})
 }
 
 func TestWhatWasTakenWhileCutOffIsSentOnReconnecting(t *testing.T) {
-	t.Parallel()
-	for name, legacy := range map[string]bool{"waiting in the pool": false, "buried in a shadow block": true} {
-		upgraded := startNode(t, p2ptest.Config())
-		alone := newNode(t, p2ptest.Config(upgraded.host), legacy)
-		transfer, id := signed(1)
-		alone.submit(t, transfer)
-		p2ptest.Await(t, "it has been sent to nobody", func() bool { return alone.outboxed.Load() > 0 })
-		if legacy {
-			mined := &ledger.Block{Body: ledger.Body{Transfers: []ledger.Transfer{transfer}}}
-			alone.pool.HeadMoved(nil, []blocktree.Contents{{Block: mined, IDs: mined.Body.IDs(wire.Hash{})}})
+	p2ptest.Bubble(t, func(t *testing.T) {
+		for name, legacy := range map[string]bool{"waiting in the pool": false, "buried in a shadow block": true} {
+			upgraded := startNode(t, p2ptest.Config())
+			alone := newNode(t, p2ptest.Config(upgraded.host), legacy)
+			transfer, id := signed(1)
+			alone.submit(t, transfer)
+			p2ptest.Await(t, "it has been sent to nobody", func() bool { return alone.outboxed.Load() > 0 })
+			if legacy {
+				mined := &ledger.Block{Body: ledger.Body{Transfers: []ledger.Transfer{transfer}}}
+				alone.pool.HeadMoved(nil, []blocktree.Contents{{Block: mined, IDs: mined.Body.IDs(wire.Hash{})}})
+			}
+			p2ptest.Start(t, alone.host.Run)
+			p2ptest.Await(t, "a transfer "+name+" arrives", func() bool { return upgraded.pool.Has(id) })
 		}
-		p2ptest.Start(t, alone.host.Run)
-		p2ptest.Await(t, "a transfer "+name+" arrives", func() bool { return upgraded.pool.Has(id) })
-	}
+	})
 }
 
 func TestALegacyNodeSendsWhatItTookBeforeARestartThoughItMinesItFirst(t *testing.T) {
-	t.Parallel()
-	fs := vfs.NewMem()
-	transfer, id := signed(1)
-	newNodeOn(t, fs, p2ptest.Config(), true).submit(t, transfer)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		fs := vfs.NewMem()
+		transfer, id := signed(1)
+		newNodeOn(t, fs, p2ptest.Config(), true).submit(t, transfer)
 
-	upgraded := startNode(t, p2ptest.Config())
-	restarted := newNodeOn(t, fs, p2ptest.Config(upgraded.host), true)
-	mined := &ledger.Block{Body: ledger.Body{Transfers: []ledger.Transfer{transfer}}}
-	restarted.pool.HeadMoved(nil, []blocktree.Contents{{Block: mined, IDs: mined.Body.IDs(wire.Hash{})}})
-	p2ptest.Start(t, restarted.host.Run)
-	p2ptest.Await(t, "the buried transfer arrives", func() bool { return upgraded.pool.Has(id) })
+		upgraded := startNode(t, p2ptest.Config())
+		restarted := newNodeOn(t, fs, p2ptest.Config(upgraded.host), true)
+		mined := &ledger.Block{Body: ledger.Body{Transfers: []ledger.Transfer{transfer}}}
+		restarted.pool.HeadMoved(nil, []blocktree.Contents{{Block: mined, IDs: mined.Body.IDs(wire.Hash{})}})
+		p2ptest.Start(t, restarted.host.Run)
+		p2ptest.Await(t, "the buried transfer arrives", func() bool { return upgraded.pool.Has(id) })
+	})
 }
 
 func TestASenderOfUselessTransfersIsNotHeardWhileOthersAre(t *testing.T) {
-	t.Parallel()
-	n := newNode(t, p2ptest.Config(), false)
-	deliver := func(from p2p.PeerID, encoded []byte) {
-		if err := n.receive(from, pushing(encoded)); err != nil {
-			t.Fatal(err)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := newNode(t, p2ptest.Config(), false)
+		deliver := func(from p2p.PeerID, encoded []byte) {
+			if err := n.receive(from, pushing(encoded)); err != nil {
+				t.Fatal(err)
+			}
 		}
-	}
-	n.mu.Lock()
-	waste := n.sender("spammer").waste
-	waste.SetLimit(0.001)
-	n.mu.Unlock()
-	for amount := range wasteBurst/wasteOfRefused + 1 {
-		deliver("spammer", wire.MustMarshal(&ledger.Transfer{Amount: ledger.Amount(amount + 1), ExpiresAtMs: 1}))
-	}
-	p2ptest.Await(t, "its allowance is spent", func() bool { return waste.Tokens() < 0 })
-	unheard, unheardID := signed(1)
-	heard, heardID := signed(2)
-	deliver("spammer", wire.MustMarshal(&unheard))
-	deliver("honest", wire.MustMarshal(&heard))
-	p2ptest.Await(t, "the honest one is taken", func() bool { return n.pool.Has(heardID) })
-	if n.pool.Has(unheardID) {
-		t.Fatal("the spammer was heard")
-	}
+		n.mu.Lock()
+		waste := n.sender("spammer").waste
+		waste.SetLimit(0.001)
+		n.mu.Unlock()
+		for amount := range wasteBurst/wasteOfRefused + 1 {
+			deliver("spammer", wire.MustMarshal(&ledger.Transfer{Amount: ledger.Amount(amount + 1), ExpiresAtMs: 1}))
+		}
+		p2ptest.Await(t, "its allowance is spent", func() bool { return waste.Tokens() < 0 })
+		unheard, unheardID := signed(1)
+		heard, heardID := signed(2)
+		deliver("spammer", wire.MustMarshal(&unheard))
+		deliver("honest", wire.MustMarshal(&heard))
+		p2ptest.Await(t, "the honest one is taken", func() bool { return n.pool.Has(heardID) })
+		if n.pool.Has(unheardID) {
+			t.Fatal("the spammer was heard")
+		}
+	})
 }
 
 func TestATransferThatIsOnlyAnnouncedIsPulled(t *testing.T) {
-	t.Parallel()
-	n := startNode(t, p2ptest.Config())
-	transfer, id := signed(1)
-	encoded := wire.MustMarshal(&transfer)
-	feeder := p2ptest.New(t, p2ptest.Config(n.host))
-	var stream *p2p.Stream
-	stream = feeder.Stream(p2p.StreamConfig{
-		Name: streamName, MessageBytesMax: plumtree.MessageBytesMax,
-		Handle: func(from p2p.PeerID, message []byte) error {
-			m, err := plumtree.Decode(message)
-			if err == nil && slices.Contains(m.Pulled, plumtree.KeyOf(encoded)) {
-				stream.Send(from, pushing(encoded))
-			} else {
-				stream.Send(from, (&plumtree.Message{Announced: []plumtree.Key{plumtree.KeyOf(encoded)}}).Encode())
-			}
-			return err
-		},
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := startNode(t, p2ptest.Config())
+		transfer, id := signed(1)
+		encoded := wire.MustMarshal(&transfer)
+		feeder := p2ptest.New(t, p2ptest.Config(n.host))
+		var stream *p2p.Stream
+		stream = feeder.Stream(p2p.StreamConfig{
+			Name: streamName, MessageBytesMax: plumtree.MessageBytesMax,
+			Handle: func(from p2p.PeerID, message []byte) error {
+				m, err := plumtree.Decode(message)
+				if err == nil && slices.Contains(m.Pulled, plumtree.KeyOf(encoded)) {
+					stream.Send(from, pushing(encoded))
+				} else {
+					stream.Send(from, (&plumtree.Message{Announced: []plumtree.Key{plumtree.KeyOf(encoded)}}).Encode())
+				}
+				return err
+			},
+		})
+		p2ptest.Start(t, feeder.Run)
+		p2ptest.Await(t, "the pool has the transfer", func() bool { return n.pool.Has(id) })
 	})
-	p2ptest.Start(t, feeder.Run)
-	p2ptest.Await(t, "the pool has the transfer", func() bool { return n.pool.Has(id) })
 }
 
 func TestTheLargestTransferCanBePushed(t *testing.T) {
@@ -240,72 +247,75 @@ func TestTheLargestTransferCanBePushed(t *testing.T) {
 }
 
 func TestAPeerIsNotSilencedForTransfersThatCameTooNearTheirExpiryOnTheWay(t *testing.T) {
-	t.Parallel()
-	n := newNode(t, p2ptest.Config(), false)
-	deliver := func(transfer ledger.Transfer) {
-		if err := n.receive("honest", pushing(wire.MustMarshal(&transfer))); err != nil {
-			t.Fatal(err)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := newNode(t, p2ptest.Config(), false)
+		deliver := func(transfer ledger.Transfer) {
+			if err := n.receive("honest", pushing(wire.MustMarshal(&transfer))); err != nil {
+				t.Fatal(err)
+			}
 		}
-	}
-	n.mu.Lock()
-	waste := n.sender("honest").waste
-	waste.SetLimit(0.001)
-	n.mu.Unlock()
-	dying, _ := signed(1)
-	dying.ExpiresAtMs = uint64(time.Now().Add(4 * time.Second).UnixMilli())
-	deliver(dying)
-	lasting, id := signed(2)
-	deliver(lasting)
-	p2ptest.Await(t, "the second is taken", func() bool { return n.pool.Has(id) })
-	n.Flush()
-	if spent := wasteBurst - waste.Tokens(); spent > 0.5 || n.pool.Len() != 1 {
-		t.Fatalf("it was charged %.0f, and %d transfers wait", spent, n.pool.Len())
-	}
+		n.mu.Lock()
+		waste := n.sender("honest").waste
+		waste.SetLimit(0.001)
+		n.mu.Unlock()
+		dying, _ := signed(1)
+		dying.ExpiresAtMs = uint64(time.Now().Add(4 * time.Second).UnixMilli())
+		deliver(dying)
+		lasting, id := signed(2)
+		deliver(lasting)
+		p2ptest.Await(t, "the second is taken", func() bool { return n.pool.Has(id) })
+		n.Flush()
+		if spent := wasteBurst - waste.Tokens(); spent > 0.5 || n.pool.Len() != 1 {
+			t.Fatalf("it was charged %.0f, and %d transfers wait", spent, n.pool.Len())
+		}
+	})
 }
 
 func TestOnlyClientsTransfersGoInAWelcomeIfEitherEndIsBehind(t *testing.T) {
-	t.Parallel()
-	for _, c := range []struct{ giver, newcomer bool }{{false, false}, {true, false}, {false, true}} {
-		giver := newNode(t, p2ptest.Config(), false)
-		own, ownID := signed(1)
-		heard, heardID := signed(2)
-		giver.submit(t, own)
-		if err := giver.pool.AddRemote([]ledger.Transfer{heard})[0]; err != nil {
-			t.Fatal(err)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		for _, c := range []struct{ giver, newcomer bool }{{false, false}, {true, false}, {false, true}} {
+			giver := newNode(t, p2ptest.Config(), false)
+			own, ownID := signed(1)
+			heard, heardID := signed(2)
+			giver.submit(t, own)
+			if err := giver.pool.AddRemote([]ledger.Transfer{heard})[0]; err != nil {
+				t.Fatal(err)
+			}
+			p2ptest.Await(t, "it has been sent to nobody", func() bool { return giver.outboxed.Load() > 0 })
+			newcomer := newNode(t, p2ptest.Config(giver.host), false)
+			giver.isBehind.Store(c.giver)
+			newcomer.isBehind.Store(c.newcomer)
+			p2ptest.Start(t, giver.host.Run)
+			p2ptest.Start(t, newcomer.host.Run)
+			p2ptest.Await(t, "the welcome has come", func() bool {
+				return newcomer.pool.Has(ownID) && (c.giver || c.newcomer || newcomer.pool.Has(heardID))
+			})
+			if newcomer.Flush(); (c.giver || c.newcomer) && newcomer.pool.Has(heardID) {
+				t.Errorf("behind %+v: it was sent the whole pool", c)
+			}
 		}
-		p2ptest.Await(t, "it has been sent to nobody", func() bool { return giver.outboxed.Load() > 0 })
-		newcomer := newNode(t, p2ptest.Config(giver.host), false)
-		giver.isBehind.Store(c.giver)
-		newcomer.isBehind.Store(c.newcomer)
-		p2ptest.Start(t, giver.host.Run)
-		p2ptest.Start(t, newcomer.host.Run)
-		p2ptest.Await(t, "the welcome has come", func() bool {
-			return newcomer.pool.Has(ownID) && (c.giver || c.newcomer || newcomer.pool.Has(heardID))
-		})
-		if newcomer.Flush(); (c.giver || c.newcomer) && newcomer.pool.Has(heardID) {
-			t.Errorf("behind %+v: it was sent the whole pool", c)
-		}
-	}
+	})
 }
 
 func TestANodeThatIsBehindDoesNotOfferItsStalePoolAgain(t *testing.T) {
-	t.Parallel()
-	n := startNode(t, p2ptest.Config())
-	peer := startNode(t, p2ptest.Config(n.host))
-	p2ptest.Await(t, "the welcome is over", func() bool {
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		return n.sender(peer.host.ID()).heard && len(n.host.Peers()) == 1 && len(n.newcomers) == 0
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := startNode(t, p2ptest.Config())
+		peer := startNode(t, p2ptest.Config(n.host))
+		p2ptest.Await(t, "the welcome is over", func() bool {
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			return n.sender(peer.host.ID()).heard && len(n.host.Peers()) == 1 && len(n.newcomers) == 0
+		})
+		stale, staleID := signed(1)
+		fresh, freshID := signed(2)
+		n.isBehind.Store(true)
+		n.Flush() // No beat that began before is still running.
+		n.submit(t, stale)
+		p2ptest.Await(t, "the pool has offered it", func() bool { return n.outboxed.Load() > 0 })
+		n.isBehind.Store(false)
+		n.submit(t, fresh)
+		if p2ptest.Await(t, "a later one arrives", func() bool { return peer.pool.Has(freshID) }); peer.pool.Has(staleID) {
+			t.Error("the stale transfer was sent")
+		}
 	})
-	stale, staleID := signed(1)
-	fresh, freshID := signed(2)
-	n.isBehind.Store(true)
-	n.Flush() // No beat that began before is still running.
-	n.submit(t, stale)
-	p2ptest.Await(t, "the pool has offered it", func() bool { return n.outboxed.Load() > 0 })
-	n.isBehind.Store(false)
-	n.submit(t, fresh)
-	if p2ptest.Await(t, "a later one arrives", func() bool { return peer.pool.Has(freshID) }); peer.pool.Has(staleID) {
-		t.Error("the stale transfer was sent")
-	}
 }

@@ -15,91 +15,93 @@ import (
 )
 
 func TestASubnetThatJoinsUnderEverNewNamesIsWelcomedOnlySoOften(t *testing.T) {
-	t.Parallel()
-	outsider := p2p.NewIdentity()
-	config := p2ptest.Config()
-	// With a proxy, which it never dials, the node does not take its callers to be on its own machine.
-	config.Proxy, config.BulkBytesPerSecond = "127.0.0.1:1", 1000
-	config.CountAs = func(id p2p.PeerID) (address netip.Addr) {
-		if id != outsider.PeerID() {
-			return netip.MustParseAddr("203.0.113.1")
+	p2ptest.Bubble(t, func(t *testing.T) {
+		outsider := p2p.NewIdentity()
+		config := p2ptest.Config()
+		// With a proxy, which it never dials, the node does not take its callers to be on its own machine.
+		config.Proxy, config.BulkBytesPerSecond = "127.0.0.1:1", 1000
+		config.CountAs = func(id p2p.PeerID) (address netip.Addr) {
+			if id != outsider.PeerID() {
+				return netip.MustParseAddr("203.0.113.1")
+			}
+			return address
 		}
-		return address
-	}
-	n := newNode(t, config, true)
-	// A welcome of these is 2.9 MB, so a subnet's 8 MiB pay for two.
-	large := wire.MustMarshal(&ledger.Transfer{Memo: make([]byte, ledger.MemoBytesMax)})
-	for range welcomeMax + 512 {
-		n.own = append(n.own, ownTransfer{large, 1 << 62})
-	}
-	p2ptest.Start(t, n.host.Run)
+		n := newNode(t, config, true)
+		// A welcome of these is 2.9 MB, so a subnet's 8 MiB pay for two.
+		large := wire.MustMarshal(&ledger.Transfer{Memo: make([]byte, ledger.MemoBytesMax)})
+		for range welcomeMax + 512 {
+			n.own = append(n.own, ownTransfer{large, 1 << 62})
+		}
+		p2ptest.Start(t, n.host.Run)
 
-	// join returns once the node has told the newcomer whether it is an upstream peer.
-	join := func(identity p2p.Identity) (welcomed *atomic.Bool, leave func()) {
-		config := p2ptest.Config(n.host)
-		config.Identity = identity
-		host, welcomed, told := p2ptest.New(t, config), new(atomic.Bool), new(atomic.Bool)
-		var stream *p2p.Stream
-		stream = host.Stream(p2p.StreamConfig{Name: streamName, MessageBytesMax: plumtree.MessageBytesMax,
-			Handle: func(from p2p.PeerID, message []byte) error {
-				stream.Send(from, new(plumtree.Message).Encode())
-				welcomed.CompareAndSwap(false, len(message) > len(large))
-				told.Store(true)
-				return nil
-			}})
-		leave = p2ptest.Start(t, host.Run)
-		p2ptest.Await(t, "the newcomer has joined", told.Load)
-		return welcomed, leave
-	}
-	for range 2 {
-		welcomed, leave := join(p2p.NewIdentity())
-		p2ptest.Await(t, "it is welcomed", welcomed.Load)
-		leave()
-	}
-	for range 2 {
-		_, leave := join(p2p.NewIdentity())
-		leave()
-	}
-	last, _ := join(p2p.NewIdentity())
-	other, _ := join(outsider)
-	p2ptest.Await(t, "a peer of another subnet is welcomed", other.Load)
-	time.Sleep(4 * beatEvery)
-	if last.Load() {
-		t.Error("the subnet's fifth name was sent the pool again")
-	}
+		// join returns once the node has told the newcomer whether it is an upstream peer.
+		join := func(identity p2p.Identity) (welcomed *atomic.Bool, leave func()) {
+			config := p2ptest.Config(n.host)
+			config.Identity = identity
+			host, welcomed, told := p2ptest.New(t, config), new(atomic.Bool), new(atomic.Bool)
+			var stream *p2p.Stream
+			stream = host.Stream(p2p.StreamConfig{Name: streamName, MessageBytesMax: plumtree.MessageBytesMax,
+				Handle: func(from p2p.PeerID, message []byte) error {
+					stream.Send(from, new(plumtree.Message).Encode())
+					welcomed.CompareAndSwap(false, len(message) > len(large))
+					told.Store(true)
+					return nil
+				}})
+			leave = p2ptest.Start(t, host.Run)
+			p2ptest.Await(t, "the newcomer has joined", told.Load)
+			return welcomed, leave
+		}
+		for range 2 {
+			welcomed, leave := join(p2p.NewIdentity())
+			p2ptest.Await(t, "it is welcomed", welcomed.Load)
+			leave()
+		}
+		for range 2 {
+			_, leave := join(p2p.NewIdentity())
+			leave()
+		}
+		last, _ := join(p2p.NewIdentity())
+		other, _ := join(outsider)
+		p2ptest.Await(t, "a peer of another subnet is welcomed", other.Load)
+		time.Sleep(4 * beatEvery)
+		if last.Load() {
+			t.Error("the subnet's fifth name was sent the pool again")
+		}
+	})
 }
 
 func TestFourSubnetsCannotTakeEveryPlaceForComingProposers(t *testing.T) {
-	t.Parallel()
-	subnets := map[p2p.PeerID]netip.Addr{}
-	var askers []*p2p.Host
-	for i := range 17 { // Four in each of four subnets, and then the proposer.
-		askers = append(askers, p2ptest.New(t, p2ptest.Config()))
-		subnets[askers[i].ID()] = netip.AddrFrom4([4]byte{203, byte(i / 4), 0, 1})
-	}
-	config := p2ptest.Config()
-	config.CountAs = func(id p2p.PeerID) netip.Addr { return subnets[id] }
-	host := p2ptest.New(t, config)
-	g := New(Config{Host: host, Legacy: func() bool { return false }})
-	for _, asker := range askers {
-		id, err := host.Learn(asker.Address())
-		if err != nil {
-			t.Fatal(err)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		subnets := map[p2p.PeerID]netip.Addr{}
+		var askers []*p2p.Host
+		for i := range 17 { // Four in each of four subnets, and then the proposer.
+			askers = append(askers, p2ptest.New(t, p2ptest.Config()))
+			subnets[askers[i].ID()] = netip.AddrFrom4([4]byte{203, byte(i / 4), 0, 1})
 		}
-		host.Protect(id)
-	}
-	p2ptest.Start(t, host.Run)
-	for _, asker := range askers {
-		p2ptest.Await(t, "it is connected", func() bool { return host.Connected(asker.ID()) })
-	}
-	for _, asker := range askers {
-		if err := g.receiveAsk(asker.ID(), make([]byte, askBytes)); err != nil {
-			t.Fatal(err)
+		config := p2ptest.Config()
+		config.CountAs = func(id p2p.PeerID) netip.Addr { return subnets[id] }
+		host := p2ptest.New(t, config)
+		g := New(Config{Host: host, Legacy: func() bool { return false }})
+		for _, asker := range askers {
+			id, err := host.Learn(asker.Address())
+			if err != nil {
+				t.Fatal(err)
+			}
+			host.Protect(id)
 		}
-	}
-	g.router.Publish(0, []byte{1})
-	out, _ := g.router.Beat(0)
-	if !slices.ContainsFunc(out, func(e plumtree.Envelope) bool { return p2p.PeerID(e.To) == askers[16].ID() }) {
-		t.Errorf("%d hosts were sent the transfer, and the proposer was not among them", len(out))
-	}
+		p2ptest.Start(t, host.Run)
+		for _, asker := range askers {
+			p2ptest.Await(t, "it is connected", func() bool { return host.Connected(asker.ID()) })
+		}
+		for _, asker := range askers {
+			if err := g.receiveAsk(asker.ID(), make([]byte, askBytes)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		g.router.Publish(0, []byte{1})
+		out, _ := g.router.Beat(0)
+		if !slices.ContainsFunc(out, func(e plumtree.Envelope) bool { return p2p.PeerID(e.To) == askers[16].ID() }) {
+			t.Errorf("%d hosts were sent the transfer, and the proposer was not among them", len(out))
+		}
+	})
 }

@@ -13,102 +13,104 @@ import (
 )
 
 func TestACallerWhoSitsInEveryPlaceMustGiveOneUp(t *testing.T) {
-	t.Parallel()
-	const places = 4
-	var sitting atomic.Int32
-	serve := func(boot ...*p2p.Host) (*p2p.Host, *p2p.Service) {
-		host := p2ptest.New(t, p2ptest.Config(boot...))
-		service := host.Serve(p2p.ServiceConfig{
-			Name: "sit/1", RequestBytesMax: 8, ResponseBytesMax: 8, ConcurrentMax: places,
-			Handle: func(ctx context.Context, _ p2p.PeerID, request []byte) ([]byte, error) {
-				if string(request) == "sit" {
-					sitting.Add(1)
-					<-ctx.Done()
-				}
-				return nil, ctx.Err()
-			},
-		})
-		p2ptest.Start(t, host.Run)
-		return host, service
-	}
-	victim, _ := serve()
-	hog, hogs := serve(victim)
-	honest, asks := serve(victim)
-	p2ptest.Await(t, "both are peers", func() bool { return arePeers(hog, victim)() && arePeers(honest, victim)() })
-	ended := make(chan error, places)
-	for range places {
-		go func() {
-			_, err := hogs.Request(t.Context(), victim.ID(), []byte("sit"))
-			ended <- err
-		}()
-	}
-	p2ptest.Await(t, "every place is taken", func() bool { return sitting.Load() == places })
-	if _, err := hogs.Request(t.Context(), victim.ID(), nil); !errors.Is(err, p2p.ErrBusy) {
-		t.Errorf("one more from the hog: got %v", err)
-	}
-	if _, err := asks.Request(t.Context(), victim.ID(), nil); err != nil {
-		t.Fatalf("another caller: got %v", err)
-	}
-	if err := <-ended; !errors.Is(err, p2p.ErrBusy) {
-		t.Errorf("the request that lost its place: got %v", err)
-	}
+	p2ptest.Bubble(t, func(t *testing.T) {
+		const places = 4
+		var sitting atomic.Int32
+		serve := func(boot ...*p2p.Host) (*p2p.Host, *p2p.Service) {
+			host := p2ptest.New(t, p2ptest.Config(boot...))
+			service := host.Serve(p2p.ServiceConfig{
+				Name: "sit/1", RequestBytesMax: 8, ResponseBytesMax: 8, ConcurrentMax: places,
+				Handle: func(ctx context.Context, _ p2p.PeerID, request []byte) ([]byte, error) {
+					if string(request) == "sit" {
+						sitting.Add(1)
+						<-ctx.Done()
+					}
+					return nil, ctx.Err()
+				},
+			})
+			p2ptest.Start(t, host.Run)
+			return host, service
+		}
+		victim, _ := serve()
+		hog, hogs := serve(victim)
+		honest, asks := serve(victim)
+		p2ptest.Await(t, "both are peers", func() bool { return arePeers(hog, victim)() && arePeers(honest, victim)() })
+		ended := make(chan error, places)
+		for range places {
+			go func() {
+				_, err := hogs.Request(t.Context(), victim.ID(), []byte("sit"))
+				ended <- err
+			}()
+		}
+		p2ptest.Await(t, "every place is taken", func() bool { return sitting.Load() == places })
+		if _, err := hogs.Request(t.Context(), victim.ID(), nil); !errors.Is(err, p2p.ErrBusy) {
+			t.Errorf("one more from the hog: got %v", err)
+		}
+		if _, err := asks.Request(t.Context(), victim.ID(), nil); err != nil {
+			t.Fatalf("another caller: got %v", err)
+		}
+		if err := <-ended; !errors.Is(err, p2p.ErrBusy) {
+			t.Errorf("the request that lost its place: got %v", err)
+		}
+	})
 }
 
 func TestGossipThatWaitsToBeJudgedIsBoundedInBytesAndOthersStillPass(t *testing.T) {
-	t.Parallel()
-	const messageBytes, messages = 2 << 20, 24
-	var waitingBytes atomic.Int64
-	var heard sync.Map
-	join := func(boot ...*p2p.Host) (publish func(message []byte), _ *p2p.Host) {
-		host := p2ptest.New(t, p2ptest.Config(boot...))
-		topic, err := host.Join(p2p.TopicConfig{Name: "blocks", Handle: func(ctx context.Context, _ p2p.PeerID, got []byte) p2p.Verdict {
-			if len(boot) == 0 && len(got) == messageBytes {
-				waitingBytes.Add(messageBytes)
-				<-ctx.Done()
-			} else if len(boot) == 0 {
-				heard.Store(string(got), true)
-			}
-			return p2p.Ignore
-		}})
-		if err != nil {
-			t.Fatal(err)
-		}
-		p2ptest.Start(t, host.Run)
-		return func(message []byte) {
-			p2ptest.Await(t, "the victim has joined", func() bool { return arePeers(host, boot[0])() && slices.Contains(topic.Peers(), boot[0].ID()) })
-			if err := topic.Publish(t.Context(), message); err != nil {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		const messageBytes, messages = 2 << 20, 24
+		var waitingBytes atomic.Int64
+		var heard sync.Map
+		join := func(boot ...*p2p.Host) (publish func(message []byte), _ *p2p.Host) {
+			host := p2ptest.New(t, p2ptest.Config(boot...))
+			topic, err := host.Join(p2p.TopicConfig{Name: "blocks", Handle: func(ctx context.Context, _ p2p.PeerID, got []byte) p2p.Verdict {
+				if len(boot) == 0 && len(got) == messageBytes {
+					waitingBytes.Add(messageBytes)
+					<-ctx.Done()
+				} else if len(boot) == 0 {
+					heard.Store(string(got), true)
+				}
+				return p2p.Ignore
+			}})
+			if err != nil {
 				t.Fatal(err)
 			}
-		}, host
-	}
-	_, victim := join()
-	flood, flooder := join(victim)
-	var marker *p2p.Topic
-	for _, host := range []*p2p.Host{victim, flooder} {
-		var err error
-		marker, err = host.Join(p2p.TopicConfig{Name: "marker", Handle: func(context.Context, p2p.PeerID, []byte) p2p.Verdict {
-			heard.Store("marker", true)
-			return p2p.Ignore
-		}})
-		if err != nil {
+			p2ptest.Start(t, host.Run)
+			return func(message []byte) {
+				p2ptest.Await(t, "the victim has joined", func() bool { return arePeers(host, boot[0])() && slices.Contains(topic.Peers(), boot[0].ID()) })
+				if err := topic.Publish(t.Context(), message); err != nil {
+					t.Fatal(err)
+				}
+			}, host
+		}
+		_, victim := join()
+		flood, flooder := join(victim)
+		var marker *p2p.Topic
+		for _, host := range []*p2p.Host{victim, flooder} {
+			var err error
+			marker, err = host.Join(p2p.TopicConfig{Name: "marker", Handle: func(context.Context, p2p.PeerID, []byte) p2p.Verdict {
+				heard.Store("marker", true)
+				return p2p.Ignore
+			}})
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		await := func(message string) {
+			p2ptest.Await(t, "the victim hears "+message, func() bool { _, found := heard.Load(message); return found })
+		}
+		for n := range byte(messages) {
+			flood(append(make([]byte, messageBytes-1), n))
+		}
+		p2ptest.Await(t, "the marker can be sent", func() bool { return len(marker.Peers()) > 0 })
+		if err := marker.Publish(t.Context(), []byte("behind the flood")); err != nil {
 			t.Fatal(err)
 		}
-	}
-	await := func(message string) {
-		p2ptest.Await(t, "the victim hears "+message, func() bool { _, found := heard.Load(message); return found })
-	}
-	for n := range byte(messages) {
-		flood(append(make([]byte, messageBytes-1), n))
-	}
-	p2ptest.Await(t, "the marker can be sent", func() bool { return len(marker.Peers()) > 0 })
-	if err := marker.Publish(t.Context(), []byte("behind the flood")); err != nil {
-		t.Fatal(err)
-	}
-	await("marker")
-	if waiting := waitingBytes.Load(); waiting > messages*messageBytes/2 {
-		t.Errorf("%d MiB from one peer wait to be judged", waiting>>20)
-	}
-	publish, _ := join(victim)
-	publish([]byte("an honest block"))
-	await("an honest block")
+		await("marker")
+		if waiting := waitingBytes.Load(); waiting > messages*messageBytes/2 {
+			t.Errorf("%d MiB from one peer wait to be judged", waiting>>20)
+		}
+		publish, _ := join(victim)
+		publish([]byte("an honest block"))
+		await("an honest block")
+	})
 }

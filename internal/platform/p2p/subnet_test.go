@@ -23,39 +23,41 @@ func TestAddressesFallIntoSubnetsAndGroups(t *testing.T) {
 }
 
 func TestTheTransientHostsOfOneSubnetShareItsConnectionsAndOneAllowance(t *testing.T) {
-	t.Parallel()
-	address := netip.MustParseAddr("203.0.113.9")
-	config := p2ptest.Config()
-	config.CountAs = func(p2p.PeerID) netip.Addr { return address }
-	victim := p2ptest.New(t, config)
-	serveEcho(victim)
-	p2ptest.Start(t, victim.Run)
-	connected, answered := 0, 0
-	for range 30 {
-		guest := p2ptest.New(t, p2ptest.Config())
-		if _, err := guest.Learn(victim.Address()); err != nil {
-			t.Fatal(err)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		address := netip.MustParseAddr("203.0.113.9")
+		config := p2ptest.Config()
+		config.CountAs = func(p2p.PeerID) netip.Addr { return address }
+		victim := p2ptest.New(t, config)
+		serveEcho(victim)
+		p2ptest.Start(t, victim.Run)
+		connected, answered := 0, 0
+		for range 30 {
+			guest := p2ptest.New(t, p2ptest.Config())
+			if _, err := guest.Learn(victim.Address()); err != nil {
+				t.Fatal(err)
+			}
+			_, err := serveEcho(guest).Request(t.Context(), victim.ID(), nil)
+			if err == nil {
+				answered++
+			}
+			if err == nil || errors.Is(err, p2p.ErrBusy) {
+				connected++
+			}
 		}
-		_, err := serveEcho(guest).Request(t.Context(), victim.ID(), nil)
-		if err == nil {
-			answered++
+		if connected != 24 || answered != 3 {
+			t.Errorf("%d transient hosts of one subnet connected, and %d were answered within an allowance of 3", connected, answered)
 		}
-		if err == nil || errors.Is(err, p2p.ErrBusy) {
-			connected++
-		}
-	}
-	if connected != 24 || answered != 3 {
-		t.Errorf("%d transient hosts of one subnet connected, and %d were answered within an allowance of 3", connected, answered)
-	}
+	})
 }
 
 func TestAHostThatWasOnlyCalledChoosesItsCaller(t *testing.T) {
-	t.Parallel()
-	called := p2ptest.New(t, p2ptest.Config())
-	caller := p2ptest.New(t, p2ptest.Config(called))
-	p2ptest.Start(t, called.Run)
-	p2ptest.Start(t, caller.Run)
-	p2ptest.Await(t, "each has chosen the other", func() bool {
-		return caller.Remote(called.ID()).Chosen && called.Remote(caller.ID()).Chosen
+	p2ptest.Bubble(t, func(t *testing.T) {
+		called := p2ptest.New(t, p2ptest.Config())
+		caller := p2ptest.New(t, p2ptest.Config(called))
+		p2ptest.Start(t, called.Run)
+		p2ptest.Start(t, caller.Run)
+		p2ptest.Await(t, "each has chosen the other", func() bool {
+			return caller.Remote(called.ID()).Chosen && called.Remote(caller.ID()).Chosen
+		})
 	})
 }
