@@ -12,6 +12,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/directory"
 	"github.com/larchmont-pay/larchmont/internal/consensus/twin"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -106,7 +107,7 @@ func (n *node) runUntilKeysChange(ctx context.Context) error {
 func (p *process) watchKeys(ctx context.Context) {
 	loadedAt := p.keysChangedAt()
 	due := time.Now().Add(p.readKeys(true))
-	for seen := loadedAt; sleep(ctx, keysPollInterval); {
+	for seen := loadedAt; await.Sleep(ctx, keysPollInterval); {
 		// A folder that changed since the last look may be half way through a copy.
 		before := seen
 		if seen = p.keysChangedAt(); seen.Equal(before) && (!seen.Equal(loadedAt) || time.Now().After(due)) {
@@ -145,10 +146,7 @@ func (p *process) readKeys(first bool) (next time.Duration) {
 	k.keys, k.unreadable = keys, err
 	maps.DeleteFunc(k.silent, func(key bls.PublicKey, _ string) bool { return keys[key] == nil })
 	if first || !same {
-		select {
-		case k.changed <- struct{}{}:
-		default:
-		}
+		await.Nudge(k.changed)
 	}
 	if err != nil {
 		return keysRetryInterval

@@ -12,6 +12,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -81,15 +82,8 @@ func (n *node) clockOffsetWarning() string {
 
 // repeatWarnings logs each warning once a minute while it stands, until ctx ends.
 func (n *node) repeatWarnings(ctx context.Context) {
-	ticker := time.NewTicker(time.Second)
-	defer ticker.Stop()
 	var warnedAt [2]time.Time
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for range await.Ticks(ctx, time.Second) {
 		tooOld := n.versions(n.driver.View().Finalized.State).Warning()
 		for i, warning := range [len(warnedAt)]string{n.clockOffsetWarning(), tooOld} {
 			if warning != "" && time.Since(warnedAt[i]) > time.Minute {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/scorecard"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -15,7 +16,7 @@ const scoresInterval = time.Minute
 // keepScores saves the scorecard now and then, and when ctx ends.
 func (n *node) keepScores(ctx context.Context) {
 	for running := len(n.keys) > 0; running; {
-		running = sleep(ctx, scoresInterval)
+		running = await.Sleep(ctx, scoresInterval)
 		n.countBlocks()
 		if err := n.scores.Save(n.Home.ScorecardFile()); err != nil {
 			n.Logger.Warn("could not save the validators' scores", "why", err)

@@ -9,6 +9,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
@@ -45,7 +46,7 @@ func (p *process) engineSettings(ctx context.Context, known engineapi.Settings) 
 func (p *process) awaitBeacon(ctx context.Context, genesis network.Genesis) (*network.File, error) {
 	p.Logger.Info("waiting until the engine is up, with a network file that has a beacon genesis")
 	var settings engineapi.Settings
-	for ok := true; ok; ok = sleep(ctx, settingsPollInterval) {
+	for ok := true; ok; ok = await.Sleep(ctx, settingsPollInterval) {
 		var err error
 		if settings, err = p.engineSettings(ctx, settings); err != nil {
 			return nil, err
@@ -72,7 +73,7 @@ var errOtherBeacon = errors.New("the engine has started with a network file that
 // followEngine takes the engine's new thresholds, pins and overrulings until ctx ends.
 func (n *node) followEngine(ctx context.Context) error {
 	known := engineapi.Settings{Digest: n.file.Handoff.Digest(), Handoff: n.file.Handoff, Overruling: n.firstOverruling}
-	for sleep(ctx, settingsPollInterval) {
+	for await.Sleep(ctx, settingsPollInterval) {
 		next, err := n.engineSettings(ctx, known)
 		if err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
@@ -35,10 +36,7 @@ func (d *devnet) watch(ctx context.Context, done func(rest.Handoff) bool) error 
 
 // shop makes background payments between the shoppers, at any node.
 func (d *devnet) shop(ctx context.Context) {
-	ticker := time.NewTicker(shopInterval)
-	defer ticker.Stop()
-	for ctx.Err() == nil {
-		<-ticker.C
+	for range await.Ticks(ctx, shopInterval) {
 		if transfer, err := d.purchase(ctx); err == nil {
 			node := client.Node{URL: d.manifest.Nodes[rand.IntN(d.Nodes)].URL}
 			_, _ = node.Submit(ctx, transfer, 0) // The node may have been killed on purpose.

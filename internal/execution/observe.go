@@ -10,6 +10,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/catchup"
 	"github.com/larchmont-pay/larchmont/internal/execution/history"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/process"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -50,15 +51,8 @@ func (n *node) describe(report *rest.Handoff) {
 
 // narrate logs each change between syncing and serving, and now and then where the node stands.
 func (n *node) narrate(ctx context.Context) {
-	ticker := time.NewTicker(narrateInterval)
-	defer ticker.Stop()
 	serving, rule, progressAt := false, n.chain.Rule(), time.Now().Add(progressIntervalMin)
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for range await.Ticks(ctx, narrateInterval) {
 		now := n.chain.Status()
 		if was := serving; was != (now.Syncing.IsZero()) {
 			if serving = !was; serving {

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/revisions"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -147,10 +148,8 @@ func poll(ctx context.Context, done func() bool) {
 	ctx, cancel := context.WithTimeout(ctx, nodePatience)
 	defer cancel()
 	for !done() {
-		select {
-		case <-ctx.Done():
+		if !await.Sleep(ctx, pollInterval) {
 			return
-		case <-time.After(pollInterval):
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/directory"
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/route"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -177,10 +178,8 @@ func (r *records) add(record directory.Record, passOn bool) (added bool, err err
 func (r *records) fetch(ctx context.Context) {
 	slot := time.Duration(r.config.Slots.SlotMs) * time.Millisecond
 	for wait := r.tickEvery(); ; {
-		select {
-		case <-ctx.Done():
+		if !await.Sleep(ctx, wait) {
 			return
-		case <-time.After(wait):
 		}
 		neighbours := r.config.Host.Peers()
 		if len(neighbours) == 0 || r.fetchFrom(ctx, neighbours[rand.IntN(len(neighbours))]) {

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
@@ -133,10 +133,7 @@ func (w *eraWalk) crossCheck(ctx context.Context, signers []*beacon.Committee, o
 func (w *eraWalk) awaitWitnesses(ctx context.Context) {
 	const looksPerSlot = 10
 	for looks := 0; !w.waited && looks < witnessSlots*looksPerSlot && len(w.chosen()) < witnessesMin; looks++ {
-		select {
-		case <-ctx.Done():
-		case <-time.After(w.slot / looksPerSlot):
-		}
+		await.Sleep(ctx, w.slot/looksPerSlot)
 	}
 	w.waited = true
 }

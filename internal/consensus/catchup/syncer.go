@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/catchup/planner"
-
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/driver"
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
 	"github.com/larchmont-pay/larchmont/internal/consensus/store"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -105,10 +105,7 @@ func (s *Syncer) tell(report func(*planner.Planner)) {
 	p, done := s.plan()
 	report(p)
 	done()
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
+	await.Nudge(s.wake)
 }
 
 func (s *Syncer) view() planner.View {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/execution/catchup/planner"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/hedged"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -178,9 +179,6 @@ func ask[Response any](
 		case !again || time.Since(began) > busyFor:
 			return nil, fmt.Errorf("%w (%s)", errUnavailable, err.Error())
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(busyRetry):
-		}
+		await.Sleep(ctx, busyRetry)
 	}
 }

@@ -3,6 +3,8 @@ package catchup
 import (
 	"context"
 	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 )
 
 const (
@@ -15,10 +17,8 @@ const (
 // reports no progress, because the node is not behind for lack of an old block.
 func (s *Syncer) repair(ctx context.Context) {
 	for pause := repairEvery; ; {
-		select {
-		case <-ctx.Done():
+		if !await.Sleep(ctx, pause) {
 			return
-		case <-time.After(pause):
 		}
 		pause = repairEvery
 		for _, header := range s.chain.Damaged() {

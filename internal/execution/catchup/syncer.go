@@ -11,6 +11,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -72,12 +73,7 @@ func (s *Syncer) Fetching() bool {
 	return s.Progress().Doing != "" && !s.chain.Status().Syncing.IsZero()
 }
 
-func (s *Syncer) wake() {
-	select {
-	case s.woken <- struct{}{}:
-	default:
-	}
-}
+func (s *Syncer) wake() { await.Nudge(s.woken) }
 
 // report tells the chain whether its peers leave the head in doubt.
 func (s *Syncer) report(doubt string, duties *syncTasks) {

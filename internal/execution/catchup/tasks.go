@@ -12,6 +12,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/headers"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -96,10 +97,7 @@ func (d *syncTasks) perform(ctx context.Context, duty func(context.Context) erro
 			d.log.Warn("catching up is held up; trying again", "peers", len(d.peers.All()), "error", err)
 		}
 	}
-	select {
-	case <-ctx.Done():
-	case <-time.After(pause):
-	}
+	await.Sleep(ctx, pause)
 }
 
 // fillIn fetches the hour before a snapshot. A node that went down before it had that can return

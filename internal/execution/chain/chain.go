@@ -19,6 +19,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/snapshot"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -230,21 +231,14 @@ func (c *Chain) load(meta archive.Meta) error {
 // Run brings the head in line with the handoff settings, which for a late upgrader means dropping
 // its shadow blocks. It then imports held blocks and tends history, until ctx ends.
 func (c *Chain) Run(ctx context.Context) error {
-	ticker := time.NewTicker(upkeepInterval)
-	defer ticker.Stop()
-	for {
-		if err := c.inTurn(c.upkeep); err != nil {
-			if errors.Is(err, ErrClosed) {
-				return nil
-			}
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticker.C:
-		}
+	err := c.inTurn(c.upkeep)
+	for err == nil && await.Sleep(ctx, upkeepInterval) {
+		err = c.inTurn(c.upkeep)
 	}
+	if errors.Is(err, ErrClosed) {
+		return nil
+	}
+	return err
 }
 
 func (c *Chain) upkeep() error {

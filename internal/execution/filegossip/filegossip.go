@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/revisions"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -86,11 +87,8 @@ func (g *Gossip) Run(ctx context.Context) {
 		for _, id := range g.host.Peers() {
 			g.announcements.Send(id, message)
 		}
-		select {
-		case <-ctx.Done():
+		if !await.Signal(ctx, changed, repeatEvery) {
 			return
-		case <-changed:
-		case <-time.After(repeatEvery):
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 )
 
@@ -27,7 +28,7 @@ const (
 // Rebuild fetches whatever history the chain lacks, until ctx ends. Only an archive should run it.
 func (e *Exchange) Rebuild(ctx context.Context) {
 	var helpful []p2p.PeerID // The strangers that gave blocks in the last round.
-	for pause := pauseMin; sleep(ctx, pause); {
+	for pause := pauseMin; await.Sleep(ctx, pause); {
 		before, lacks := e.Chain.OlderBlock()
 		if !lacks {
 			pause = pauseMin // A snapshot may yet make a new gap.
@@ -78,7 +79,7 @@ func (e *Exchange) fetchFrom(ctx context.Context, from p2p.PeerID) (gave bool) {
 		}
 		var list blockList
 		err := e.ask(ctx, e.blocks, from, &blocksRequest{Newest: wanted.Hash}, &list)
-		if errors.Is(err, p2p.ErrBusy) && gave && sleep(ctx, pauseMin) {
+		if errors.Is(err, p2p.ErrBusy) && gave && await.Sleep(ctx, pauseMin) {
 			continue // We have only outrun its limit on requests.
 		}
 		if err != nil || len(list.Blocks) == 0 {
@@ -97,16 +98,7 @@ func (e *Exchange) fetchFrom(ctx context.Context, from p2p.PeerID) (gave bool) {
 			break
 		}
 		gave = true
-		sleep(ctx, restsPerStore*time.Since(storing))
+		await.Sleep(ctx, restsPerStore*time.Since(storing))
 	}
 	return gave
-}
-
-// sleep reports false if ctx has ended.
-func sleep(ctx context.Context, span time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(span):
-	}
-	return ctx.Err() == nil
 }

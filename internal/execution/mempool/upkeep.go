@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -29,18 +30,12 @@ const (
 
 // Run keeps the pool tidy and its journal synced, until ctx ends or the disk fails.
 func (p *Pool) Run(ctx context.Context) error {
-	ticker := time.NewTicker(upkeepInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticker.C:
-			if err := p.upkeep(); err != nil {
-				return err
-			}
+	for range await.Ticks(ctx, upkeepInterval) {
+		if err := p.upkeep(); err != nil {
+			return err
 		}
 	}
+	return nil
 }
 
 func (p *Pool) upkeep() error {
@@ -128,10 +123,7 @@ func (p *Pool) offer(t *ledger.Transfer) {
 	if len(p.outbox) < outboxMax {
 		p.outbox = append(p.outbox, *t)
 	}
-	select {
-	case p.wake <- struct{}{}:
-	default:
-	}
+	await.Nudge(p.wake)
 }
 
 // auditDoubted gives their turns back to the doubted payers who can cover their fees. The rest go to

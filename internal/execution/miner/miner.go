@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/work"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -57,20 +58,12 @@ func Run(ctx context.Context, chain Chain, hashesPerSecond float64, log *slog.Lo
 	for hashesPerSecond > 0 && ctx.Err() == nil {
 		tip := chain.Tip()
 		if !tip.Minable {
-			pause(ctx, tip.Changed, templateLifeMin)
+			await.Signal(ctx, tip.Changed, templateLifeMin)
 			m.budget.reset(time.Now())
 		} else if err := m.mineOn(ctx, tip); err != nil && ctx.Err() == nil {
 			log.Warn("could not mine", "parent", tip.Header.Ref(), "error", err)
-			pause(ctx, tip.Changed, templateLifeMax)
+			await.Signal(ctx, tip.Changed, templateLifeMax)
 		}
-	}
-}
-
-func pause(ctx context.Context, changed <-chan struct{}, longest time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-changed:
-	case <-time.After(longest):
 	}
 }
 

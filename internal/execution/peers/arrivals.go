@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -90,11 +91,7 @@ func (as *arrivals) count(at stage) (count int) {
 // for a block whose parent is unknown, since that block is itself waiting for the fetch.
 func (s *Set) AwaitGossip(ctx context.Context, block wire.Hash) {
 	if a := s.arrivals.find(block, proved); a != nil && s.arrivals.find(block, whole) == nil {
-		select {
-		case <-ctx.Done():
-		case <-a.over:
-		case <-time.After(peerWaitMax):
-		}
+		await.Signal(ctx, a.over, peerWaitMax)
 	}
 	s.awaitEngine(ctx, block)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/compactblock"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -121,15 +122,9 @@ func (s *Set) Run(ctx context.Context) error {
 			leaveGossip()
 			pause = announceSettledEvery
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		case <-time.After(repeatEvery):
-		}
-		select {
-		case <-ctx.Done():
+		await.Signal(ctx, changed, repeatEvery)
+		if !await.Sleep(ctx, pause) {
 			return nil
-		case <-time.After(pause):
 		}
 	}
 }
@@ -200,12 +195,7 @@ func (s *Set) Census() Census {
 	return census
 }
 
-func (s *Set) signal() {
-	select {
-	case s.changed <- struct{}{}:
-	default:
-	}
-}
+func (s *Set) signal() { await.Nudge(s.changed) }
 
 func (s *Set) onPeer(id p2p.PeerID, joined bool) {
 	s.mu.Lock()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/txgossip/plumtree"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 )
 
@@ -29,15 +30,7 @@ const (
 // gather asks around before each of this node's proposals, until ctx ends.
 func (r *Gossip) gather(ctx context.Context) {
 	protected := map[p2p.PeerID]func(){}
-	ticker := time.NewTicker(askEvery)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			r.keepConnected(protected, nil)
-			return
-		case <-ticker.C:
-		}
+	for range await.Ticks(ctx, askEvery) {
 		proposalMs := r.config.NextProposalMs()
 		ahead := r.config.Clock.Until(proposalMs)
 		if proposalMs == 0 || ahead <= -askEvery || ahead >= dialAhead {
@@ -50,6 +43,7 @@ func (r *Gossip) gather(ctx context.Context) {
 			r.ask(sources, proposalMs)
 		}
 	}
+	r.keepConnected(protected, nil)
 }
 
 func (r *Gossip) ask(sources []p2p.PeerID, proposalMs uint64) {

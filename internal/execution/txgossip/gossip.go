@@ -17,6 +17,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
 	"github.com/larchmont-pay/larchmont/internal/execution/txgossip/plumtree"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -192,12 +193,7 @@ func (r *Gossip) Flush() {
 // nowMs is the router's time. Unlike the node's clock, it never jumps.
 func (r *Gossip) nowMs() uint64 { return uint64(time.Since(r.startedAt).Milliseconds()) }
 
-func (r *Gossip) nudge() {
-	select {
-	case r.wake <- struct{}{}:
-	default:
-	}
-}
+func (r *Gossip) nudge() { await.Nudge(r.wake) }
 
 func (r *Gossip) onPeer(id p2p.PeerID, joined bool) {
 	chosen := r.config.Host.Chose(id)

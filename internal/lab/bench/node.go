@@ -16,6 +16,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/lab/observe"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
@@ -144,10 +145,10 @@ func (n *node) confine(spec process.Spec) process.Spec {
 
 // giveShare lets the processes run for only a part of each period, until ctx ends.
 func (n *node) giveShare(ctx context.Context) {
-	for began := time.Now(); observe.Sleep(ctx, time.Duration(n.cores*float64(dutyPeriod))); began = time.Now() {
+	for began := time.Now(); await.Sleep(ctx, time.Duration(n.cores*float64(dutyPeriod))); began = time.Now() {
 		n.signal(syscall.SIGSTOP)
 		// A late wake-up has given them extra, so the rest is in proportion to the run.
-		observe.Sleep(ctx, time.Duration(float64(time.Since(began))*(1-n.cores)/n.cores))
+		await.Sleep(ctx, time.Duration(float64(time.Since(began))*(1-n.cores)/n.cores))
 		n.signal(syscall.SIGCONT)
 	}
 }

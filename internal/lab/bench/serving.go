@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/link"
-	"github.com/larchmont-pay/larchmont/internal/lab/observe"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -126,7 +126,7 @@ type spell struct {
 func (t *trial) watchFor(ctx context.Context, slots int) spell {
 	before, _ := t.subject.usage()
 	from := time.Now()
-	observe.Sleep(ctx, time.Duration(slots)*blockTimeMs*time.Millisecond)
+	await.Sleep(ctx, time.Duration(slots)*blockTimeMs*time.Millisecond)
 	after, _ := t.subject.usage()
 	return spell{from, time.Now(), after - before}
 }
@@ -140,7 +140,7 @@ func (t *trial) inCompany(ctx context.Context, nodes []*node, slots int, ready f
 		defer n.kill()
 	}
 	for !ready() {
-		if !observe.Sleep(ctx, pollEvery) || slices.ContainsFunc(t.nodes(), (*node).hasEnded) {
+		if !await.Sleep(ctx, pollEvery) || slices.ContainsFunc(t.nodes(), (*node).hasEnded) {
 			return spell{}, errors.Join(errors.New("a process has ended, or the nodes never got ready"), ctx.Err())
 		}
 	}

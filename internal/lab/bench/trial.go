@@ -15,7 +15,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
-	"github.com/larchmont-pay/larchmont/internal/lab/observe"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/ports"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
@@ -133,9 +133,9 @@ func (t *trial) pay(ctx context.Context) {
 	}
 }
 
-// await returns a node's first status that serves the head and passes a test.
-func await(ctx context.Context, n *node, passes func(rest.Status) bool) (rest.Status, error) {
-	for ok := true; ok; ok = observe.Sleep(ctx, pollEvery) {
+// awaitStatus returns a node's first status that serves the head and passes a test.
+func awaitStatus(ctx context.Context, n *node, passes func(rest.Status) bool) (rest.Status, error) {
+	for ok := true; ok; ok = await.Sleep(ctx, pollEvery) {
 		ask, cancel := context.WithTimeout(ctx, time.Second)
 		status, err := n.Status(ask)
 		if cancel(); err == nil && !status.Syncing && passes(status) {
@@ -162,7 +162,7 @@ func (t *trial) startPeers(ctx context.Context, blocks uint64) error {
 		}
 	}
 	for _, peer := range t.peers {
-		if _, err := await(ctx, peer, finalizedAbove(t.history.tip.Height+blocks)); err != nil {
+		if _, err := awaitStatus(ctx, peer, finalizedAbove(t.history.tip.Height+blocks)); err != nil {
 			return err
 		}
 	}
@@ -171,7 +171,7 @@ func (t *trial) startPeers(ctx context.Context, blocks uint64) error {
 
 // comeBack times the subject from its start to its first head, which must not be a stale one.
 func (t *trial) comeBack(ctx context.Context, fromHeight uint64) error {
-	network, err := await(ctx, t.peers[0], serving)
+	network, err := awaitStatus(ctx, t.peers[0], serving)
 	if err != nil {
 		return err
 	}
@@ -179,7 +179,7 @@ func (t *trial) comeBack(ctx context.Context, fromHeight uint64) error {
 	if err := t.subject.start(ctx); err != nil {
 		return err
 	}
-	status, err := await(ctx, t.subject, serving)
+	status, err := awaitStatus(ctx, t.subject, serving)
 	if err != nil {
 		return err
 	}
@@ -203,7 +203,7 @@ func (t *trial) restart(ctx context.Context) error {
 	if err := t.behind(ctx); err != nil {
 		return err
 	}
-	status, err := await(ctx, t.subject, finalizedAbove(t.oldHeight+t.result.Blocks))
+	status, err := awaitStatus(ctx, t.subject, finalizedAbove(t.oldHeight+t.result.Blocks))
 	if err != nil {
 		return err
 	}
@@ -232,7 +232,7 @@ func (t *trial) stalled(ctx context.Context) error {
 		return err
 	}
 	t.Logger.Info("the node holds the blocks that lack finality", "blocks", t.result.Blocks, "seconds", t.result.Seconds)
-	before, err := await(ctx, t.subject, serving)
+	before, err := awaitStatus(ctx, t.subject, serving)
 	if err != nil {
 		return err
 	}
@@ -243,7 +243,7 @@ func (t *trial) stalled(ctx context.Context) error {
 	if err := t.peers[1].start(ctx); err != nil {
 		return err
 	}
-	after, err := await(ctx, t.subject, finalizedAbove(before.Head.Height))
+	after, err := awaitStatus(ctx, t.subject, finalizedAbove(before.Head.Height))
 	if err != nil {
 		return err
 	}
@@ -258,12 +258,12 @@ func (t *trial) stalled(ctx context.Context) error {
 
 // checkAnswers has the subject follow on, and prove a transfer of the history from the network file.
 func (t *trial) checkAnswers(ctx context.Context) error {
-	status, err := await(ctx, t.subject, finalizedAbove(t.history.tip.Height))
+	status, err := awaitStatus(ctx, t.subject, finalizedAbove(t.history.tip.Height))
 	if err == nil {
-		status, err = await(ctx, t.subject, finalizedAbove(status.Head.Height))
+		status, err = awaitStatus(ctx, t.subject, finalizedAbove(status.Head.Height))
 	}
 	if err == nil {
-		_, err = await(ctx, t.peers[0], finalizedAbove(status.Finalized.Height-1))
+		_, err = awaitStatus(ctx, t.peers[0], finalizedAbove(status.Finalized.Height-1))
 	}
 	if err != nil {
 		return err

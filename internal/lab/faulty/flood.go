@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/lab/observe"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 )
 
@@ -49,7 +49,7 @@ func (f *flooder) watch(message []byte, send func(message []byte)) {
 func (f *flooder) run(ctx context.Context, host *p2p.Host) {
 	host.Tap(f.watch)
 	var flooded time.Duration
-	for f.orders.awaitAny(ctx) && observe.Sleep(ctx, floodInterval) {
+	for f.orders.awaitAny(ctx) && await.Sleep(ctx, floodInterval) {
 		f.mu.Lock()
 		samples := slices.Clone(f.samples)
 		f.mu.Unlock()

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/miner"
-	"github.com/larchmont-pay/larchmont/internal/lab/observe"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -40,7 +40,7 @@ func (m *crookedMiner) run(ctx context.Context, hashesPerSecond float64) {
 	defer plots.Wait()
 	plots.Go(func() { miner.Run(ctx, m, hashesPerSecond, m.log) })
 	begun := map[int]bool{}
-	for m.orders.awaitAny(ctx) && observe.Sleep(ctx, watchInterval) {
+	for m.orders.awaitAny(ctx) && await.Sleep(ctx, watchInterval) {
 		for _, order := range *m.orders.inForce.Load() {
 			if begun[order.Fault] {
 				continue
@@ -98,7 +98,7 @@ func (m *crookedMiner) inForce(order Order) bool {
 // is zero. It returns nil if the order is lifted first.
 func (m *crookedMiner) mineTerminal(ctx context.Context, order Order, keep func(wire.Hash) bool) (block *ledger.Block, parentTime time.Time) {
 	var tried ledger.Header
-	for m.inForce(order) && observe.Sleep(ctx, watchInterval) {
+	for m.inForce(order) && await.Sleep(ctx, watchInterval) {
 		tip := m.Chain.Tip().Header
 		if tip == tried || tip.Kind != ledger.KindWork || tip.TotalWork+2*tip.Difficulty < order.Threshold {
 			continue
@@ -110,7 +110,7 @@ func (m *crookedMiner) mineTerminal(ctx context.Context, order Order, keep func(
 		block, err := m.Template(ctx, parent, keep)
 		if err != nil {
 			m.log.Warn("could not build a terminal block", "error", err)
-			observe.Sleep(ctx, 10*watchInterval)
+			await.Sleep(ctx, 10*watchInterval)
 			continue
 		}
 		if h := &block.Header; crosses(&tip, order.Threshold) && !crosses(h, order.Threshold) {
@@ -143,7 +143,7 @@ func (m *crookedMiner) makeRival(ctx context.Context, order Order, number int) {
 		return
 	}
 	for time.Since(parentTime) < order.ReleaseAfter && m.Chain.Tip().Header.TotalWork < order.Threshold {
-		if !observe.Sleep(ctx, watchInterval) {
+		if !await.Sleep(ctx, watchInterval) {
 			return
 		}
 	}

@@ -10,8 +10,8 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/work"
-	"github.com/larchmont-pay/larchmont/internal/lab/observe"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/merkle"
@@ -53,7 +53,7 @@ func (m *crookedMiner) withhold(ctx context.Context, order Order) {
 		hide(block)
 	}
 	for m.inForce(order) {
-		if !observe.Sleep(ctx, watchInterval) {
+		if !await.Sleep(ctx, watchInterval) {
 			return
 		}
 	}

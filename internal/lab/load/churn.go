@@ -8,6 +8,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/lab/observe"
 	"github.com/larchmont-pay/larchmont/internal/lab/plan"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -34,10 +35,10 @@ func (m *Merchants) Churn(ctx context.Context, fault int, targets []int, answere
 		m.calls.Go(func() {
 			memo := bls.DepositMemo(key, m.ChainID, owner)
 			send(ledger.Transfer{Payee: ledger.StakingAccount, Amount: ledger.DepositMin, Memo: memo}, node, "deposits taken")
-			if observe.Sleep(ctx, churnStaysSlots*m.Plan.Network.Slot.Duration) {
+			if await.Sleep(ctx, churnStaysSlots*m.Plan.Network.Slot.Duration) {
 				send(registry.Exit(owner, key.PublicKey()), node, "exits taken")
 			}
 		})
-		observe.Sleep(ctx, gap)
+		await.Sleep(ctx, gap)
 	}
 }

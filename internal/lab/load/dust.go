@@ -6,9 +6,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/lab/observe"
 	"github.com/larchmont-pay/larchmont/internal/lab/plan"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -25,7 +25,7 @@ const (
 func (m *Merchants) Dust(ctx context.Context, fault int, targets []int, answered func(node int, what string)) {
 	random, calls := m.Plan.Random("dust", fault), make(chan struct{}, dustCallsMax)
 	gap := time.Duration(float64(time.Second) / m.Plan.Faults[fault].Rate)
-	for at := time.Now(); len(targets) > 0 && observe.Sleep(ctx, time.Until(at)); at = at.Add(gap) {
+	for at := time.Now(); len(targets) > 0 && await.Sleep(ctx, time.Until(at)); at = at.Add(gap) {
 		calls <- struct{}{}
 		p, what := m.drawDust(random, time.Now())
 		node := targets[random.IntN(len(targets))]

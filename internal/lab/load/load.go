@@ -9,6 +9,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/lab/observe"
 	"github.com/larchmont-pay/larchmont/internal/lab/plan"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -85,7 +86,7 @@ func (m *Merchants) Send(ctx, arrivals context.Context, block int) {
 	traffic := record.Traffic{FromMs: time.Now().UnixMilli()}
 	for at := time.Now(); ; {
 		at = at.Add(source.gap())
-		if !observe.Sleep(arrivals, time.Until(at)) {
+		if !await.Sleep(arrivals, time.Until(at)) {
 			break
 		}
 		traffic.Arrivals++

@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/lab/observe"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 )
 
 const (
@@ -66,7 +67,7 @@ func (m *Merchants) pay(ctx context.Context, p *payment) {
 // later runs a call after a delay, unless the run has drained by then.
 func (m *Merchants) later(ctx context.Context, delay time.Duration, call func()) {
 	m.calls.Go(func() {
-		if observe.Sleep(m.closing, delay) && ctx.Err() == nil {
+		if await.Sleep(m.closing, delay) && ctx.Err() == nil {
 			call()
 		}
 	})
@@ -100,7 +101,7 @@ func (m *Merchants) pursue(ctx context.Context, p *payment) {
 			return
 		case a.Code == "past_expiry" || observe.Succeeded(a.Reply) && wait == 0:
 			// Polling in proportion to the wait keeps a long stall from becoming a storm of calls.
-			observe.Sleep(ctx, max(time.Second, time.Since(time.UnixMilli(p.ArrivalMs))/4))
+			await.Sleep(ctx, max(time.Second, time.Since(time.UnixMilli(p.ArrivalMs))/4))
 		case a.AtMs-a.AskedMs < holdFor.Milliseconds():
 			backOff = pause(ctx, backOff)
 		}
@@ -131,7 +132,7 @@ func (m *Merchants) next(p *payment, failed int) int {
 }
 
 func pause(ctx context.Context, backOff time.Duration) (next time.Duration) {
-	observe.Sleep(ctx, backOff/2+rand.N(backOff/2))
+	await.Sleep(ctx, backOff/2+rand.N(backOff/2))
 	return min(2*backOff, backOffMax)
 }
 
@@ -199,7 +200,7 @@ func (m *Merchants) park(ctx context.Context, span time.Duration) {
 	defer timer.Stop()
 	select {
 	case <-m.Finality:
-		observe.Sleep(ctx, rand.N(wakeSpacing*time.Duration(max(parked, m.parked.Load()))))
+		await.Sleep(ctx, rand.N(wakeSpacing*time.Duration(max(parked, m.parked.Load()))))
 	case <-timer.C:
 	case <-ctx.Done():
 	}
@@ -213,7 +214,7 @@ func (m *Merchants) payViaLegacy(ctx context.Context, p *payment) bool {
 		return a.Final
 	}
 	deadline := time.Now().Add(legacyPatience)
-	for node := p.entry; time.Now().Before(deadline) && observe.Sleep(ctx, time.Second); {
+	for node := p.entry; time.Now().Before(deadline) && await.Sleep(ctx, time.Second); {
 		wait, release := m.longPoll(p.Load)
 		a = m.note(ctx, p, record.Await, m.Client.Lookup(ctx, node, p.ID, wait))
 		release()
@@ -233,7 +234,7 @@ func (m *Merchants) offerInvalid(ctx context.Context, p *payment) {
 	for range invalidTries {
 		a := m.note(ctx, p, record.Submit, m.Client.Submit(ctx, node, p.body, 0))
 		judged := a.HTTP != 0 && a.HTTP != http.StatusServiceUnavailable && a.HTTP != http.StatusTooManyRequests
-		if judged || !observe.Sleep(ctx, time.Second) {
+		if judged || !await.Sleep(ctx, time.Second) {
 			return
 		}
 		node = m.next(p, node)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 )
 
 const (
@@ -84,7 +85,7 @@ func (a *Archive) fetch(ctx context.Context, hash string) {
 		if failures++; errors.Is(err, errDeferred) && !a.closing.Load() {
 			failures = 0
 		}
-		Sleep(ctx, fetchRetryWait)
+		await.Sleep(ctx, fetchRetryWait)
 	}
 }
 
@@ -154,16 +155,4 @@ func (a *Archive) Blocks() []record.Block {
 		return cmp.Or(cmp.Compare(x.Height, y.Height), cmp.Compare(x.Hash, y.Hash))
 	})
 	return blocks
-}
-
-// Sleep waits, and reports false if ctx ended first.
-func Sleep(ctx context.Context, span time.Duration) bool {
-	timer := time.NewTimer(span)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
 }

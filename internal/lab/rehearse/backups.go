@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/lab/observe"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 )
 
 const (
@@ -35,7 +35,7 @@ func (f *fault) keepBackups(ctx context.Context) *backups {
 	b := &backups{fault: f, dir: filepath.Join(f.DataDir, fmt.Sprint("backups", f.index)), cancel: cancel, stopped: make(chan struct{})}
 	go func() {
 		defer close(b.stopped)
-		for more := true; more; more = observe.Sleep(ctx, max(f.Age.Duration/backupsPerAge, backupIntervalMin)) {
+		for more := true; more; more = await.Sleep(ctx, max(f.Age.Duration/backupsPerAge, backupIntervalMin)) {
 			if err := b.take(); err != nil {
 				f.problem("could not take a backup: %v", err)
 			}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/lab/observe"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 )
 
 const (
@@ -32,7 +33,7 @@ func (r *run) watchCost(ctx context.Context, n *node) {
 	var delays delayReader
 	engine, consensus := peerReader{layer: "engine"}, peerReader{layer: "consensus"}
 	var metricsDue time.Time
-	for running := true; ; running = observe.Sleep(ctx, r.interval(costInterval)) {
+	for running := true; ; running = await.Sleep(ctx, r.interval(costInterval)) {
 		now := time.Now()
 		engineCPU, engineRSS := n.engine.usage()
 		consensusCPU, consensusRSS := n.consensus.usage()

@@ -10,10 +10,10 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
 	"github.com/larchmont-pay/larchmont/internal/lab/faulty"
 	"github.com/larchmont-pay/larchmont/internal/lab/link"
-	"github.com/larchmont-pay/larchmont/internal/lab/observe"
 	"github.com/larchmont-pay/larchmont/internal/lab/plan"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -114,7 +114,7 @@ func (r *run) playFault(ctx, overtime context.Context, index int) {
 	case f.Timed():
 		// Counted from the scheduled time, so that a host which comes late ends it with the rest.
 		due, _ := r.timeline.resolve(f.At)
-		observe.Sleep(ctx, min(f.For.Duration, time.Until(due.Add(f.For.Duration))))
+		await.Sleep(ctx, min(f.For.Duration, time.Until(due.Add(f.For.Duration))))
 	case f.Until.Anchor != scenario.Unset:
 		r.timeline.await(ctx, f.Until)
 	case f.Action != scenario.Upgrade:
@@ -172,7 +172,7 @@ func (f *fault) awaitBeginning(ctx context.Context) bool {
 	defer begin()
 	if f.At.Anchor == scenario.Forecast && (f.Action == scenario.RivalTerminals || f.Action == scenario.WithholdTerminal) {
 		f.background.Go(func() {
-			for f.totalWork()+blocksAhead*uint64(f.plan.Mining.Difficulty) < f.threshold() && observe.Sleep(waiting, statusInterval) {
+			for f.totalWork()+blocksAhead*uint64(f.plan.Mining.Difficulty) < f.threshold() && await.Sleep(waiting, statusInterval) {
 			}
 			begin()
 		})
@@ -291,7 +291,7 @@ func (r *run) awaitRivalsOf(ctx context.Context, n *node) {
 	for {
 		_, owed := r.rivalsOf(n)
 		// The last sleep gives the block time to leave.
-		if !observe.Sleep(ctx, rivalPoll) || owed <= 0 {
+		if !await.Sleep(ctx, rivalPoll) || owed <= 0 {
 			return
 		}
 	}
@@ -348,11 +348,11 @@ func (f *fault) upgrade(ctx context.Context, n *node) {
 // slow lets the real engine run for only a share of the time, which slows all that it does.
 func (f *fault) slow(ctx context.Context, n *node) {
 	var stalls int64
-	for observe.Sleep(ctx, slowSlice) {
+	for await.Sleep(ctx, slowSlice) {
 		if n.engine.pause() {
 			stalls++
 		}
-		observe.Sleep(ctx, time.Duration((f.Factor-1)*float64(slowSlice)))
+		await.Sleep(ctx, time.Duration((f.Factor-1)*float64(slowSlice)))
 		n.engine.resume()
 	}
 	f.bit(n.Index, "stalls", stalls)

@@ -15,9 +15,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/larchmont-pay/larchmont/internal/lab/observe"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -39,7 +39,7 @@ const (
 // It only stops waiting if they do not: the checker says what that means.
 func (r *run) drain(ctx context.Context) {
 	if r.manyHosts() {
-		observe.Sleep(ctx, r.Drain)
+		await.Sleep(ctx, r.Drain)
 		return
 	}
 	// A run may end before its terminal block, or with nothing open, and must still see the handoff through.
@@ -66,7 +66,7 @@ func (r *run) drain(ctx context.Context) {
 }
 
 func waitFor(ctx context.Context, limit time.Duration, done func() bool) {
-	for deadline := time.Now().Add(limit); !done() && time.Now().Before(deadline) && observe.Sleep(ctx, statusInterval); {
+	for deadline := time.Now().Add(limit); !done() && time.Now().Before(deadline) && await.Sleep(ctx, statusInterval); {
 	}
 }
 
@@ -127,7 +127,7 @@ func (r *run) finish(ctx context.Context, healed time.Time) error {
 	r.mu.Unlock()
 	if err == nil && r.manyHosts() {
 		r.say("wrote the record; staying up while the other hosts finish")
-		observe.Sleep(ctx, lingerFor)
+		await.Sleep(ctx, lingerFor)
 	}
 	return err
 }
@@ -163,7 +163,7 @@ func (r *run) readNode(ctx context.Context, n *node) {
 		// This may be the first read of the damage, and the node then has to fetch what it has lost.
 		tries = int(catchUpWithin / time.Second)
 	}
-	for try := 1; err != nil && try < tries && observe.Sleep(ctx, time.Second); try++ {
+	for try := 1; err != nil && try < tries && await.Sleep(ctx, time.Second); try++ {
 		err = r.archive.ReadChain(ctx, &n.seen)
 	}
 	if err != nil {

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/lab/observe"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 )
 
@@ -36,7 +36,7 @@ func (r *run) writeFootprints(ctx context.Context) error {
 	}
 	rows := [][]string{{"seconds", "node", "part", "rss_mb", "disk_mb", "written_mb"}}
 	megabytes := func(bytes int64) string { return strconv.FormatInt(bytes/1e6, 10) }
-	for began := time.Now(); err == nil && observe.Sleep(ctx, footprintInterval); rows = nil {
+	for began := time.Now(); err == nil && await.Sleep(ctx, footprintInterval); rows = nil {
 		seconds := strconv.Itoa(int(time.Since(began).Seconds()))
 		for _, n := range r.nodes {
 			add := func(part home.Part, p *process) {

@@ -18,6 +18,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/lab/observe"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -247,12 +248,12 @@ func (r *run) awaitStart(ctx context.Context) (time.Time, error) {
 			r.late = true
 			r.say("this host is %v late for --start-at", late.Round(time.Second))
 		}
-		observe.Sleep(ctx, time.Until(r.StartAt))
+		await.Sleep(ctx, time.Until(r.StartAt))
 		return r.StartAt, ctx.Err()
 	}
 	r.say("waiting for every node to be up, and the beacon chain to finalize")
 	deadline := time.Now().Add(startWithin)
-	for observe.Sleep(ctx, statusInterval) {
+	for await.Sleep(ctx, statusInterval) {
 		totalWork, err := r.allReady(ctx)
 		if err == nil {
 			start := time.Now()

@@ -14,6 +14,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/lab/observe"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 )
 
 const (
@@ -39,7 +40,7 @@ func (r *run) verifyReceipts(ctx context.Context) {
 		checks.Go(func() {
 			node := t.Outcome().Node
 			err := r.verifyReceipt(ctx, verifier, t)
-			for try := 1; try < receiptTries && mayPassLater(err) && observe.Sleep(ctx, time.Second); try++ {
+			for try := 1; try < receiptTries && mayPassLater(err) && await.Sleep(ctx, time.Second); try++ {
 				err = r.verifyReceipt(ctx, verifier, t)
 			}
 			switch {

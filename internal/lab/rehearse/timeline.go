@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/lab/observe"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 )
 
 // event is something that happens once.
@@ -66,7 +66,7 @@ func (t *timeline) await(ctx context.Context, when scenario.Time) bool {
 		}
 	}
 	at, _ := t.resolve(when)
-	return observe.Sleep(ctx, time.Until(at))
+	return await.Sleep(ctx, time.Until(at))
 }
 
 // awaitTerminal reports false if ctx ended first, or if past the forecast the total

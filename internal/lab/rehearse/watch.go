@@ -10,6 +10,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/lab/observe"
 	"github.com/larchmont-pay/larchmont/internal/lab/plan"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 )
 
@@ -57,7 +58,7 @@ func (r *run) watchStatus(ctx, fetching context.Context, n *node) {
 	var syncs syncWatch
 	defer func() { syncs.see(n, observe.Status{AtMs: time.Now().UnixMilli()}) }()
 	// Nodes are asked out of step, so that together they notice an event sooner.
-	for pause := rand.N(r.interval(statusInterval)); observe.Sleep(ctx, pause); pause = r.interval(statusInterval) {
+	for pause := rand.N(r.interval(statusInterval)); await.Sleep(ctx, pause); pause = r.interval(statusInterval) {
 		s := r.client.Status(fetching, n.Index)
 		if fetching.Err() != nil {
 			return
@@ -83,7 +84,7 @@ func (r *run) watchStatus(ctx, fetching context.Context, n *node) {
 // watchOthers asks nodes of any host until finality has begun, since all of this
 // host's own may be down or cut off until a time that counts from the terminal block.
 func (r *run) watchOthers(ctx context.Context) {
-	for observe.Sleep(ctx, r.interval(statusInterval)) {
+	for await.Sleep(ctx, r.interval(statusInterval)) {
 		if _, final := r.timeline.finality.time(); final {
 			return
 		}
@@ -112,7 +113,7 @@ func (r *run) noteEvents(ctx context.Context, node int, s observe.Status) {
 
 func (r *run) showProgress(ctx context.Context) {
 	const interval = 5 * time.Second
-	for observe.Sleep(ctx, max(interval, 5*r.plan.Network.Slot.Duration/2)) {
+	for await.Sleep(ctx, max(interval, 5*r.plan.Network.Slot.Duration/2)) {
 		var head, finalized uint64
 		var down, syncing int
 		for _, n := range r.nodes {

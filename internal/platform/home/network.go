@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
@@ -55,14 +56,7 @@ func (s NetworkStamp) matches(other NetworkStamp) bool {
 // WatchNetwork calls changed each time that the network file is replaced or edited, until ctx ends.
 // The version that the caller already has was stamped seen.
 func (h Home) WatchNetwork(ctx context.Context, seen NetworkStamp, changed func()) {
-	ticker := time.NewTicker(networkPollInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for range await.Ticks(ctx, networkPollInterval) {
 		if now := h.StampNetwork(); now.info != nil && !now.matches(seen) {
 			seen = now
 			changed()

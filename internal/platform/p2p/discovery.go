@@ -7,6 +7,8 @@ import (
 	"time"
 
 	dht "github.com/libp2p/go-libp2p-kad-dht"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 )
 
 const (
@@ -43,10 +45,8 @@ func (h *Host) discover() {
 	patience := starvedLookUpAfter
 	routineAt := time.Now().Add(lookUpEvery/2 + rand.N(lookUpEvery))
 	for {
-		select {
-		case <-h.life.Done():
+		if !await.Sleep(h.life, patience/2+rand.N(patience)) {
 			return
-		case <-time.After(patience/2 + rand.N(patience)):
 		}
 		now := time.Now()
 		h.mu.Lock()

@@ -21,6 +21,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/fairshare"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
@@ -263,12 +264,7 @@ func (h *Host) NoteForkID(id PeerID, forkID uint8) {
 
 func (h *Host) protocol(name string) protocol.ID { return protocol.ID("/larchmont/" + name) }
 
-func (h *Host) nudge() {
-	select {
-	case h.wake <- struct{}{}:
-	default:
-	}
-}
+func (h *Host) nudge() { await.Nudge(h.wake) }
 
 // A Tap is shown each message that a host sends, with the means to send others the same way.
 type Tap func(message []byte, send func(other []byte))

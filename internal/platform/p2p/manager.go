@@ -9,6 +9,7 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/network"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 )
 
@@ -206,10 +207,7 @@ func (m *manager) keepWarm(id PeerID) {
 	m.tasks.Go(func() {
 		defer m.warming.Delete(id)
 		_, _ = m.dial(m.life, id) // A failure shows as not connected at the next step.
-		select {
-		case <-m.life.Done():
-		case <-time.After(redialEvery):
-		}
+		await.Sleep(m.life, redialEvery)
 	})
 }
 

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 )
 
 // closedPollEvery is how soon a waiting stream notices that its own connection has closed.
@@ -34,11 +36,7 @@ func (s *speakers) enter(ctx context.Context, conn network.Conn) (leave func(), 
 		if current.conn == conn {
 			return func() { s.leave(current) }, true
 		}
-		select {
-		case <-current.done:
-		case <-ctx.Done():
-		case <-time.After(closedPollEvery):
-		}
+		await.Signal(ctx, current.done, closedPollEvery)
 	}
 	return nil, false
 }

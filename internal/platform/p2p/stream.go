@@ -11,6 +11,7 @@ import (
 	pool "github.com/libp2p/go-buffer-pool"
 	"github.com/libp2p/go-libp2p/core/network"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/fairshare"
 )
 
@@ -110,10 +111,7 @@ func (s *Stream) send(to PeerID, message []byte) bool {
 	}
 	l.queue = append(l.queue, message)
 	l.bytes += frameHeaderBytes + len(message)
-	select {
-	case l.ready <- struct{}{}:
-	default:
-	}
+	await.Nudge(l.ready)
 	return kept
 }
 
@@ -185,10 +183,8 @@ func (s *Stream) reopen(to PeerID) (*outbound, <-chan struct{}) {
 			}()
 			return stream, broken
 		}
-		select {
-		case <-s.host.life.Done():
+		if !await.Sleep(s.host.life, laneRetryEvery) {
 			return nil, nil
-		case <-time.After(laneRetryEvery):
 		}
 	}
 	return nil, nil

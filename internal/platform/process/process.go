@@ -11,6 +11,8 @@ import (
 	"os/exec"
 	"syscall"
 	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 )
 
 const (
@@ -66,10 +68,7 @@ func Supervise(ctx context.Context, spec Spec, log *slog.Logger) error {
 			return ErrCannotStart
 		}
 		log.Error("the process ended, and will be started again", "how", cmp.Or(err, errors.New("cleanly")), "in", pause)
-		select {
-		case <-ctx.Done():
-		case <-time.After(pause):
-		}
+		await.Sleep(ctx, pause)
 		pause = min(2*pause, restartPauseMax)
 	}
 	return nil

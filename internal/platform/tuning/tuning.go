@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"syscall"
 	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 )
 
 const lookEvery = time.Second
@@ -16,16 +18,9 @@ func Run(ctx context.Context, budget Budget) {
 	if os.Getenv("LARCHMONT_TUNING") == "off" {
 		return
 	}
-	ticker := time.NewTicker(lookEvery)
-	defer ticker.Stop()
 	cores := coreChooser{given: runtime.GOMAXPROCS(0)}
 	lookedAt, used := time.Now(), cpuTime()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for range await.Ticks(ctx, lookEvery) {
 		budget.pace()
 		now, total := time.Now(), cpuTime()
 		if count := cores.choose(float64(total-used) / float64(now.Sub(lookedAt))); count != runtime.GOMAXPROCS(0) {
