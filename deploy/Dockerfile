@@ -1,4 +1,5 @@
 # From the repository's root: docker build -f deploy/Dockerfile -t larchmont .
+# This file has never been built, for want of a Docker daemon. The package and the archive are tested.
 FROM golang:1.26-bookworm AS build
 WORKDIR /src
 COPY go.mod go.sum ./

@@ -95,3 +95,5 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [losing-a-third](losing-a-third.md): a restart that was designed and not built.
 - [history-with-a-budget](history-with-a-budget.md): a week of history by default, archives that rebuild, and backups without keys.
 - [rule-versions](rule-versions.md): signalling, notice and old programs; and what a falling minimum fee could have paid twice.
+- [twins](twins.md): how a node finds its key running elsewhere, and how a copy muted its original.
+- [releases](releases.md): a static program, and units that keep the keys from the engine.

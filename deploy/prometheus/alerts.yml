@@ -94,7 +94,7 @@ groups:
           summary: "Nothing has been finalized for three epochs."
           remedy: "Two thirds of stake must be online and connected. See the runbook."
       - alert: LarchmontMiningStopped
-        expr: larchmont_phase == 0 and time() - larchmont_head_time_seconds > 120
+        expr: larchmont_phase == 0 and time() - larchmont_head_time_seconds > 120 unless larchmont_plan_missed == 1
         labels: { severity: page }
         annotations:
           summary: "Nothing has been mined for two minutes, so the threshold is not coming."

@@ -65,6 +65,10 @@ tests:
       - { series: 'larchmont_phase{instance="stopped"}', values: "0x10" }
       - { series: 'larchmont_head_time_seconds{instance="mining"}', values: "0+60x10" }
       - { series: 'larchmont_head_time_seconds{instance="stopped"}', values: "0 60x9" }
+      # A node that missed the day sees no mining either, and has an alert of its own.
+      - { series: 'larchmont_phase{instance="left behind"}', values: "0x10" }
+      - { series: 'larchmont_head_time_seconds{instance="left behind"}', values: "0 60x9" }
+      - { series: 'larchmont_plan_missed{instance="left behind"}', values: "1x10" }
     alert_rule_test:
       - eval_time: 5m
         alertname: LarchmontMiningStopped

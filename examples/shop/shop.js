@@ -12,7 +12,7 @@ const PRICE = "1250";
 const BODY_BYTES_MAX = 8192;
 
 const [address, secretFile, ordersFolder] = process.argv.slice(2);
-const { LARCHMONT_NODE, LARCHMONT_NETWORK, PORT = 8421 } = process.env;
+const { LARCHMONT_NODE, LARCHMONT_NETWORK, PORT = 3000 } = process.env;
 
 const client = new Client({
   nodes: LARCHMONT_NODE.split(","),

@@ -62,6 +62,9 @@ func nodeRestoreCommand() *cobra.Command {
 	}
 	dir := homeFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := dir.CheckUser(); err != nil {
+			return err
+		}
 		in := cmd.InOrStdin()
 		if args[0] != standardStream {
 			file, err := os.Open(args[0])

@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/duration"
 	"github.com/larchmont-pay/larchmont/internal/platform/process"
 )
 
@@ -85,6 +86,9 @@ func rootCommand() *cobra.Command {
 		handoffCommand(),
 	)
 	root.AddCommand(versionCommand())
+	root.Version = versionLine()
+	root.SetVersionTemplate("{{.Version}}\n")
+	duration.AcceptDays(root)
 	return root
 }
 
@@ -143,15 +147,19 @@ func require(cmd *cobra.Command, flags ...string) {
 	}
 }
 
+func versionLine() string {
+	return fmt.Sprintf("larchmont %s (commit %s, %s, %s/%s)",
+		process.Version(), process.Commit(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+}
+
 func versionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",
 		Short: "Print the version of this program",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			version := process.Version()
-			return show(cmd, map[string]string{"version": version, "go": runtime.Version()},
-				"larchmont %s, built with %s for %s/%s", version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			build := map[string]string{"version": process.Version(), "commit": process.Commit(), "go": runtime.Version()}
+			return show(cmd, build, "%s", versionLine())
 		},
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/operator"
+	"github.com/larchmont-pay/larchmont/internal/platform/duration"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -98,7 +99,7 @@ func planCommand() *cobra.Command {
 			}
 			return handoff.Rule{Threshold: f.Threshold}, f, text, err
 		})
-	cmd.Flags().StringVar(&at, "at", "", "a time such as 2027-03-01T09:00:00Z, or a span from now such as 48h")
+	cmd.Flags().StringVar(&at, "at", "", "a time such as 2027-03-01T09:00:00Z, or a span from now such as 48h or 21d")
 	require(cmd, "at")
 	return cmd
 }
@@ -161,6 +162,8 @@ func readinessCommand() *cobra.Command {
 func describeReadiness(r operator.Readiness) string {
 	var text strings.Builder
 	switch {
+	case r.Warning != "":
+		fmt.Fprintf(&text, "LEFT BEHIND: %s.\n", r.Warning)
 	case r.Phase == rest.PhaseStaked:
 		text.WriteString("The handoff is settled.\n")
 	case r.Phase == rest.PhaseHandoff:
@@ -172,9 +175,6 @@ func describeReadiness(r operator.Readiness) string {
 	}
 	fmt.Fprintf(&text, "Stake: %.0f%% online, %.0f%% with these settings. On the old rules: %.0f%% of peers, %.0f%% of recent mined blocks.\n",
 		100*r.StakeOnline, 100*r.StakeSignalled, 100*r.PeersOnOldRules, 100*r.BlocksOnOldRules)
-	if r.Warning != "" {
-		fmt.Fprintf(&text, "WARNING: %s.\n", r.Warning)
-	}
 	for _, peer := range r.DifferingPeers {
 		fmt.Fprintf(&text, "Peer %s has other handoff settings (%s).\n", peer.ID, peer.Digest.Short())
 	}
@@ -190,7 +190,7 @@ func describeReadiness(r operator.Readiness) string {
 
 // parseTime reads a time, a date, or a span from now.
 func parseTime(text string) (time.Time, error) {
-	if span, err := time.ParseDuration(text); err == nil {
+	if span, err := duration.Parse(text); err == nil {
 		return time.Now().Add(span), nil
 	}
 	for _, layout := range []string{time.RFC3339, time.DateOnly} {
@@ -198,7 +198,7 @@ func parseTime(text string) (time.Time, error) {
 			return at, nil
 		}
 	}
-	return time.Time{}, fmt.Errorf("%q is not a time such as 2027-03-01T09:00:00Z, a date, or a span from now such as 48h", text)
+	return time.Time{}, fmt.Errorf("%q is not a time such as 2027-03-01T09:00:00Z, a date, or a span from now such as 48h or 21d", text)
 }
 
 func formatTime(timeMs uint64) string {

@@ -30,7 +30,19 @@ func TestRootIsToldToActAsTheOwnerOfAServicesHome(t *testing.T) {
 	if os.Geteuid() != 0 || os.Chown("h", 54321, 54321) != nil {
 		t.Skip("only root can give a home away")
 	}
-	for _, command := range []string{"validator create", "validator import keys.json", "validator export --out x", "engine"} {
+	for _, command := range []string{"validator create", "validator import keys.json", "validator export --out x", "engine",
+		"node restore x", "network install network.json"} {
 		refuse(t, command+" --home h", "sudo -u #54321")
+	}
+}
+
+func TestFlagsAndSettingsTakeDays(t *testing.T) {
+	account := enterNetwork(t)
+	succeed(t, "network init --out slow.json --block-time 1d --account "+account+"=1")
+	succeed(t, "node init --home h --network slow.json --history 21d")
+	file, err := home.ReadNetwork("slow.json")
+	settings, settingsErr := home.Home("h").ReadSettings()
+	if err != nil || settingsErr != nil || file.Genesis.BlockTimeMs != 86_400_000 || settings.History.Hours() != 504 {
+		t.Errorf("%+v (%v), %v (%v)", file, err, settings.History, settingsErr)
 	}
 }

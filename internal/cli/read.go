@@ -73,6 +73,8 @@ func statusCommand() *cobra.Command {
 			return err
 		}
 		switch c := detail.Consensus; {
+		case detail.Warning != "" && detail.NetworkFile.Newer != "": // The signed file is proof; peers alone are not.
+			return exitError{exitNo, errors.New("the node has missed a network file")}
 		case status.Syncing:
 			return exitError{exitNo, errors.New("the node is syncing")}
 		case c != nil && len(c.KeyFaults) > 0:
@@ -90,10 +92,10 @@ func describeStatus(status rest.Status, detail rest.Handoff) string {
 	line := func(name, format string, args ...any) {
 		lines = append(lines, fmt.Sprintf("%-10s %s", name, fmt.Sprintf(format, args...)))
 	}
-	line("chain", "%s, on the %s rules", status.ChainID.Short(), status.Rules)
 	if detail.Warning != "" {
-		line("WARNING", "%s", detail.Warning)
+		lines = append(lines, "LEFT BEHIND: "+detail.Warning+".")
 	}
+	line("chain", "%s, on the %s rules", status.ChainID.Short(), status.Rules)
 	line("file", "%s", detail.NetworkFile.Installed)
 	if advice := detail.NetworkFile.Advice; advice != "" {
 		line("WARNING", "%s", advice)

@@ -23,7 +23,10 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
-const stakeRequestTimeout = 2 * time.Minute
+const (
+	stakeRequestTimeout = 2 * time.Minute
+	syncingPollInterval = 250 * time.Millisecond
+)
 
 func validatorCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "validator", Short: "Create, stake, watch and retire a node's validators"}
@@ -198,10 +201,8 @@ func (s staking) send(cmd *cobra.Command, node client.Node, orders []client.Orde
 
 // checkFunds is needed because a mined block declines a transfer without a word: no outcome is final yet.
 func (s staking) checkFunds(ctx context.Context, nodes *client.Client, orders []client.Order) error {
-	account, err := nodes.Account(ctx, s.owner.Address(), rest.ViewHead)
-	if problem, ok := errors.AsType[*rest.Problem](err); ok && problem.Code == rest.CodeSyncing {
-		return nil // Sending waits that out.
-	} else if err != nil {
+	account, err := awaitAccount(ctx, nodes, s.owner.Address())
+	if err != nil {
 		return err
 	}
 	left := account.Balance
@@ -213,6 +214,23 @@ func (s staking) checkFunds(ctx context.Context, nodes *client.Client, orders []
 		left -= cost
 	}
 	return nil
+}
+
+// awaitAccount waits while the node is syncing, as it is for a few seconds after `validator create`.
+func awaitAccount(ctx context.Context, nodes *client.Client, address ledger.Address) (rest.Account, error) {
+	ctx, cancel := context.WithTimeout(ctx, stakeRequestTimeout)
+	defer cancel()
+	for {
+		account, err := nodes.Account(ctx, address, rest.ViewHead)
+		if problem, ok := errors.AsType[*rest.Problem](err); !ok || problem.Code != rest.CodeSyncing {
+			return account, err
+		}
+		select {
+		case <-ctx.Done():
+			return account, err
+		case <-time.After(syncingPollInterval):
+		}
+	}
 }
 
 func depositCommand() *cobra.Command {

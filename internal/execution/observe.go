@@ -69,10 +69,10 @@ func (n *node) narrate(ctx context.Context) {
 
 func (n *node) logProgress(now *rest.Handoff) (next time.Duration) {
 	log := n.Logger.With("height", now.Sync.Height, "peers", now.Peers.Total, "waiting_transfers", now.PoolTransfers)
-	if now.Warning != "" {
-		log.Warn(now.Warning)
-	}
 	switch {
+	case now.Warning != "": // It explains the rest, which would each point at another cause.
+		log.Warn(now.Warning)
+		return progressIntervalMin
 	case now.Sync.Syncing:
 		log.Info("still syncing", "reason", now.Sync.Reason)
 		return progressIntervalMin

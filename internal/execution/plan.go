@@ -112,7 +112,12 @@ func (n *node) planWarning() string {
 	if settled == 0 || settled*shareMin < len(all) {
 		return ""
 	}
-	return fmt.Sprintf("%d of %d peers say that the network has switched to stake under another network file than "+
-		"this node's. If so, this node is not on the real chain: get the current file from its publisher, and run "+
-		"`larchmont network install` with it", settled, len(all))
+	remedy := fmt.Sprintf("get the current network file from its publisher, and run `%s`",
+		revisions.InstallCommand("FILE", n.Home))
+	if file := n.revisions.Report(n.Home); file.Newer != "" {
+		remedy = fmt.Sprintf("check with its publisher that %s is the current network file, and run `%s`",
+			file.Newer, revisions.InstallCommand(file.Newer, n.Home))
+	}
+	return fmt.Sprintf("the network has switched to stake without this node, say %d of its %d peers. "+
+		"If so, what it has seen mined since is not the real chain: %s", settled, len(all), remedy)
 }

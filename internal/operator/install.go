@@ -109,6 +109,9 @@ func leaveForNextStart(dir home.Home, kept *revisions.Store, file *network.File)
 
 // Kept returns the file of that name among those that a home keeps.
 func Kept(dir home.Home, name string) (*network.File, error) {
+	if err := dir.CheckUser(); err != nil {
+		return nil, err
+	}
 	current, err := home.ReadNetwork(dir.NetworkFile())
 	if err != nil {
 		return nil, err

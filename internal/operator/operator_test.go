@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"strings"
@@ -237,6 +238,38 @@ func TestEachFaultFailsItsOwnCheckWithARemedy(t *testing.T) {
 		}
 		if r.Ready {
 			t.Errorf("ready with %s spoilt", name)
+		}
+	}
+}
+
+func TestThreeQuartersOfTheStakeAreTooFewToAgree(t *testing.T) {
+	for signalled, want := range map[ledger.Amount]bool{75: false, 80: true} {
+		node := healthy()
+		node.Consensus.TotalStake, node.Consensus.OnlineStake, node.Consensus.SignalledStake = 100, 100, signalled
+		if r := Assess(node, nil); r.Ready != want {
+			t.Errorf("with %d%%: %+v", signalled, r)
+		}
+	}
+}
+
+func TestANodeThatMissedTheDayIsNotToldThatTheMinersQuit(t *testing.T) {
+	node := healthy()
+	node.Work.Stalled, node.Warning = true, "the network has switched"
+	_, err := Plan(t.Context(), node, nil, time.UnixMilli(60_000))
+	if said := fmt.Sprint(Assess(node, nil).Checks); strings.Contains(said, "quit") || !strings.Contains(said, "switched") {
+		t.Errorf("its checks say %s", said)
+	}
+	if err == nil || !strings.Contains(err.Error(), "switched") {
+		t.Errorf("a plan is refused with %v", err)
+	}
+}
+
+func TestEachFaultOfAKeyFailsTheChecks(t *testing.T) {
+	for _, kind := range rest.KeyFaultKinds() {
+		node := healthy()
+		node.Consensus.KeyFaults = []rest.KeyFault{{Fault: kind, Keys: 1}}
+		if Assess(node, nil).Ready {
+			t.Errorf("ready with a key that is %s", kind)
 		}
 	}
 }

@@ -62,6 +62,8 @@ func Plan(ctx context.Context, node rest.Handoff, history History, at time.Time)
 		return Forecast{}, errors.New("that time has passed; to end mining at once, use `larchmont handoff override --now`")
 	case work.SampleBlocks < sampleBlocksMin || work.PerSecond <= 0:
 		return Forecast{}, fmt.Errorf("%d blocks are too few to tell the hash rate by; wait for %d", work.SampleBlocks, sampleBlocksMin)
+	case node.Work.Stalled && node.Warning != "":
+		return Forecast{}, errors.New(node.Warning)
 	case node.Work.Stalled:
 		return Forecast{}, fmt.Errorf("nothing has been mined for %s, so there is no hash rate to plan by; use `larchmont handoff override --now`", sinceLastBlock(node))
 	}
@@ -104,6 +106,8 @@ func CheckBeacon(node rest.Handoff) error {
 	switch {
 	case node.Phase == rest.PhaseStaked:
 		return ErrSettled
+	case node.Warning != "" && node.Sync.Syncing:
+		return errors.New(node.Warning)
 	case node.Phase == rest.PhaseHandoff:
 		return errors.New("mining has ended, and validators may settle it at any moment, whatever a new file says; " +
 			"see the runbook before you use `override --force`")

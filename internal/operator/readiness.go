@@ -56,7 +56,7 @@ func Assess(node rest.Handoff, file *network.File) Readiness {
 		PeersOnOldRules: share(node.Peers.OldRules, node.Peers.Total), BlocksOnOldRules: share(node.Work.OldRulesBlocks, node.Work.SampleBlocks),
 		DifferingPeers: node.Peers.Differing, Warning: node.Warning,
 	}
-	if at := node.Work.ExpectedAtMs; at != nil {
+	if at := node.Work.ExpectedAtMs; at != nil && node.Warning == "" {
 		r.TimeLeftMs = new(max(*at, node.TimeMs) - node.TimeMs)
 	}
 	if file != nil {
@@ -94,8 +94,9 @@ func (r *Readiness) checkEngine(node rest.Handoff) {
 			node.Peers.ChosenAgreeing, node.Digest.Short(), node.Peers.ChosenDiffering),
 		"this node is the odd one out: install the current network file, and remove any old override")
 	if node.Phase == rest.PhaseWork {
+		remedy := "if other nodes see the same, the miners have quit and no threshold will come; see the runbook on overrides"
 		r.check("mining", !node.Work.Stalled, fmt.Sprintf("the last block was %s ago", sinceLastBlock(node)),
-			"if other nodes see the same, the miners have quit and no threshold will come; see the runbook on overrides")
+			cmp.Or(node.Warning, remedy))
 	}
 	if disk := node.Disk; disk != nil {
 		r.check("disk", disk.FreeBytes >= diskFreeMinBytes, fmt.Sprintf("%.1f GB free", float64(disk.FreeBytes)/1e9), "free some space, or keep less history")
@@ -122,7 +123,9 @@ func (r *Readiness) checkConsensus(node rest.Handoff, c rest.Consensus) {
 	r.check("clock", max(c.ClockOffsetMs, -c.ClockOffsetMs) <= clockOffsetMaxMs, fmt.Sprintf("%+d ms from the peers'", c.ClockOffsetMs), "turn on time synchronisation, such as chrony")
 	r.check("keys", c.ActiveKeys == c.Keys, fmt.Sprintf("%d of %d validator keys are in the set", c.ActiveKeys, c.Keys), "see `larchmont validator status`: deposit for the rest, wait for their activation or reinstatement, or remove those that have left")
 	r.check("finality", c.FinalizedSlot > 0 && c.Slot <= c.FinalizedSlot+finalityLagSlotsMax, fmt.Sprintf("slot %d is final", c.FinalizedSlot), "2/3 of stake must be online and connected; see the runbook")
-	r.check("stake agrees", 3*r.StakeSignalled >= 2, fmt.Sprintf("%.0f%% of stake has these handoff settings", 100*r.StakeSignalled), "compare network files with other operators; if yours is the new one, wait for them to install it")
+	r.check("stake agrees", r.StakeSignalled >= safeOnlineShare,
+		fmt.Sprintf("%.1f%% of stake has these handoff settings; %.0f%% is wanted", 100*r.StakeSignalled, 100*safeOnlineShare),
+		"compare network files with other operators; if yours is the new one, wait for them to install it")
 }
 
 // DescribeFault says in a line what is wrong, and with how many keys.

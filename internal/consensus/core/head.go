@@ -181,17 +181,18 @@ func (e RuleChanged) applyTo(c *Core) error {
 // halted says why the node must neither serve nor sign, if it must not. A change of the handoff
 // settings can end that.
 func (c *Core) halted() string {
-	const reason = "the network finalized block %s, whose chain this node holds invalid under the handoff rule %q; " +
-		"if this node has missed a plan, get the current network file and run `larchmont network install` with it"
+	const reason = "the network has switched to stake on a chain that this node holds invalid, most likely because it " +
+		"has missed a plan: get the current network file and run `larchmont network install` with it " +
+		"(the beacon block of slot %d is final, and this node's handoff rule is %q)"
 	if why := c.tooOld(); why != "" {
 		return why
 	}
 	if root := c.tree.root; root.invalid {
-		return fmt.Sprintf(reason, root.ref(), c.config.Handoff)
+		return fmt.Sprintf(reason, root.header.Slot, c.config.Handoff)
 	}
 	for _, finalization := range c.certificates.finalizations {
 		if n := c.tree.nodes[finalization.Statement.Block]; n != nil && n.invalid {
-			return fmt.Sprintf(reason, n.first(func(n *node) bool { return n.invalid }).ref(), c.config.Handoff)
+			return fmt.Sprintf(reason, n.first(func(n *node) bool { return n.invalid }).header.Slot, c.config.Handoff)
 		}
 	}
 	if n := c.barredTransition(); n != nil {

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"os/exec"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -19,6 +18,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	system "github.com/larchmont-pay/larchmont/internal/platform/process"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -196,7 +196,7 @@ func readSignatures(path string) (signatures []record.Signature, err error) {
 func (r *run) setup(ctx context.Context) *record.Setup {
 	expect, gossip, hop := r.plan.Expect, span(r.plan.Network.GossipDelay), span(r.plan.Network.LinkDelay)
 	s := &record.Setup{
-		Name: r.plan.Name, Seed: r.plan.Seed, Scenario: r.plan.Text, Network: r.fileText, Commit: commit(ctx),
+		Name: r.plan.Name, Seed: r.plan.Seed, Scenario: r.plan.Text, Network: r.fileText, Commit: commit(ctx, r.nodeProgram),
 		HostCount: r.plan.Hosts, ChainID: r.chainID.String(), Threshold: r.threshold(),
 		SlotMs: int64(r.file.Beacon().SlotMs), EpochSlots: int64(r.file.Beacon().EpochSlots),
 		StartMs: r.timeline.start.UnixMilli(), ForecastMs: r.timeline.forecast.UnixMilli(),
@@ -240,18 +240,19 @@ func (r *run) genesis() record.Genesis {
 	}
 }
 
-// commit names the source of this program. `go run` stamps none, so it asks git.
-func commit(ctx context.Context) string {
-	if info, ok := debug.ReadBuildInfo(); ok {
-		for _, setting := range info.Settings {
-			if setting.Key == "vcs.revision" {
-				return setting.Value
-			}
-		}
+// commit names the source of the nodes' program, which need not be this one's. A build that has no stamp, as
+// under `go run`, was most likely made from the checkout that the lab runs in.
+func commit(ctx context.Context, nodeProgram string) string {
+	build := struct{ Commit string }{system.Commit()} // Simulated nodes are part of this program.
+	if output, err := exec.CommandContext(ctx, nodeProgram, "version", "--json").Output(); err == nil {
+		_ = json.Unmarshal(output, &build) // It is only a label.
 	}
-	head, err := exec.CommandContext(ctx, "git", "rev-parse", "HEAD").Output()
+	if build.Commit != system.Unknown {
+		return build.Commit
+	}
+	head, err := exec.CommandContext(ctx, "git", "describe", "--always", "--dirty=+dirty", "--abbrev=40", "--exclude=*").Output()
 	if err != nil {
-		return "unknown"
+		return system.Unknown
 	}
 	return strings.TrimSpace(string(head))
 }

@@ -73,12 +73,18 @@ func (t timeline) catchUp() chart {
 	return t.chart("Nodes away from the head", series{"catching up", syncing, flagged}, series{"not answering", down, flagged})
 }
 
+// costs counts each sample in every bin since the node's last. A large run samples less often than once a bin,
+// so a bin would otherwise show only the few nodes that happened to be sampled in it. A node that is stopped is left out.
 func (t timeline) costs(title string, sample func(before, now record.Cost) float64) chart {
 	costs := t.newBins()
 	for _, node := range t.Nodes {
 		for i := 1; i < len(node.Costs); i++ {
-			if before, now := node.Costs[i-1], node.Costs[i]; before.AtMs >= t.fromMs && now.AtMs > before.AtMs {
-				t.add(costs, now.AtMs, sample(before, now))
+			before, now := node.Costs[i-1], node.Costs[i]
+			if before.AtMs < t.fromMs || now.AtMs <= before.AtMs || now.RSSMB == 0 {
+				continue
+			}
+			for bin := min(t.bin(before.AtMs)+1, t.bin(now.AtMs)); bin <= t.bin(now.AtMs); bin++ {
+				costs[bin] = append(costs[bin], sample(before, now))
 			}
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/duration"
 )
 
 // Duration is a span written as in "700ms" or "2m".
@@ -18,7 +20,7 @@ type Duration struct {
 // UnmarshalText reads a span with its unit.
 func (d *Duration) UnmarshalText(text []byte) (err error) {
 	d.given = true
-	d.Duration, err = time.ParseDuration(string(text))
+	d.Duration, err = duration.Parse(string(text))
 	return err
 }
 
@@ -62,7 +64,7 @@ func (t *Time) UnmarshalText(text []byte) error {
 		return bad
 	}
 	var err error
-	if t.Offset, err = time.ParseDuration(offset); err != nil {
+	if t.Offset, err = duration.Parse(offset); err != nil {
 		return bad
 	}
 	return nil

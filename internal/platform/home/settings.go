@@ -14,6 +14,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/duration"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -177,7 +178,7 @@ func (h Home) WriteSettings(settings Settings) error {
 	return WriteFile(h.SettingsFile(), data, publicMode)
 }
 
-// Duration reads and writes as "90s" or "24h".
+// Duration reads and writes as "90s" or "24h", and also reads "21d".
 type Duration struct{ time.Duration }
 
 // MarshalText writes the duration with its units.
@@ -185,6 +186,6 @@ func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil
 
 // UnmarshalText reads a duration with units.
 func (d *Duration) UnmarshalText(text []byte) (err error) {
-	d.Duration, err = time.ParseDuration(string(text))
+	d.Duration, err = duration.Parse(string(text))
 	return err
 }

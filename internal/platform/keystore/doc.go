@@ -9,7 +9,7 @@
 //   - Load returns every key in the folder or an error that names the file, so a
 //     validator never goes missing in silence.
 //
-// Stretching a password takes most of a second, on purpose. The keys of one Save
+// Stretching a password takes most of a second, on purpose. The keys of one folder
 // therefore share a salt (each has its own cipher nonce), and Load stretches once
 // for each salt. That costs no strength, since they share the password anyway.
 package keystore

@@ -37,7 +37,7 @@ func Save(dir string, keys []*bls.SecretKey, password string, cost Cost) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	kdf := newKDF(cost)
+	kdf := folderKDF(dir, cost)
 	stretched, err := stretch(kdf, password)
 	if err != nil {
 		return err
@@ -57,6 +57,19 @@ func Save(dir string, keys []*bls.SecretKey, password string, cost Cost) error {
 		return fmt.Errorf("saving validator keys: %w", err)
 	}
 	return errors.Join(syncDir(dir), syncDir(filepath.Dir(dir)))
+}
+
+// folderKDF takes over the salt of a key that is in dir already and has this cost, if there is one.
+func folderKDF(dir string, cost Cost) module[kdfParams] {
+	kdf := newKDF(cost)
+	_ = visitAll(dir, func(_ string, f *file) error { // A file that cannot be read has no salt to offer.
+		theirs := f.Crypto.KDF
+		if theirs.Params.Salt = kdf.Params.Salt; theirs == kdf && len(f.Crypto.KDF.Params.Salt) == len(kdf.Params.Salt) {
+			kdf = f.Crypto.KDF
+		}
+		return nil
+	})
+	return kdf
 }
 
 // Path is where [Save] puts a key.

@@ -110,3 +110,16 @@ func FuzzOpen(f *testing.F) {
 		}
 	})
 }
+
+func TestAKeyThatIsAddedLaterCostsAReaderNoSecondStretching(t *testing.T) {
+	dir := t.TempDir()
+	for range 2 {
+		if err := Save(dir, []*bls.SecretKey{bls.GenerateKey()}, "password", Cheap); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var reader Reader
+	if keys, err := reader.Load(dir, "password"); len(keys) != 2 || len(reader.stretched) != 1 {
+		t.Errorf("%d keys took %d stretchings (%v)", len(keys), len(reader.stretched), err)
+	}
+}

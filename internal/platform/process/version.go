@@ -5,39 +5,35 @@ import (
 	"runtime/debug"
 )
 
-// The Go toolchain stamps a build with what it was made from, so that no flag is needed: a module's version
-// under `go install`, and in a checkout the commit, with its tag if it has one.
+// A release sets these with the linker's -X. Other builds have what the Go toolchain recorded: a module's
+// version under `go install`, and in a clone of the repository the commit, with its tag if it has one.
+var version, commit string
 
-// Version is this program's, such as v0.1.0. Between releases it ends with the time and the commit.
+// Unknown is the commit of a test, and of a build from a module or an archive.
+const Unknown = "unknown"
+
+// Version is this program's, such as v0.1.0.
 func Version() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
+	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
+		return cmp.Or(info.Main.Version, Unknown)
 	}
-	return "(unknown)"
+	return cmp.Or(version, Unknown)
 }
 
 // Commit is the one that this program was built from, with "+dirty" if the checkout had changes.
 func Commit() string {
 	info, ok := debug.ReadBuildInfo()
-	if !ok {
-		return unknownCommit
+	if !ok || commit != "" {
+		return cmp.Or(commit, Unknown)
 	}
-	return CommitOf(info)
-}
-
-// unknownCommit is that of a test, or of a build from a module or an archive.
-const unknownCommit = "unknown"
-
-// CommitOf is [Commit] for any program.
-func CommitOf(info *debug.BuildInfo) string {
-	var commit, dirty string
+	revision, dirty := Unknown, ""
 	for _, setting := range info.Settings {
 		switch {
 		case setting.Key == "vcs.revision":
-			commit = setting.Value[:min(len(setting.Value), 12)]
+			revision = setting.Value
 		case setting.Key == "vcs.modified" && setting.Value == "true":
 			dirty = "+dirty"
 		}
 	}
-	return cmp.Or(commit, unknownCommit) + dirty
+	return revision + dirty
 }

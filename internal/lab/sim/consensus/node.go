@@ -203,6 +203,10 @@ func (n *node) act(action core.Action) {
 	case core.Forward:
 		w.broadcast(n, 1, func(to *node) { to.receiveVote(n, a.Certificate) })
 	case core.FoundEvidence: // A node only logs it.
+	case core.FoundTwin: // Attackers ignore it.
+		if !n.conduct.attacks() {
+			w.audit.fail("live", "%s has no twin, but gives up its keys on seeing %s", n.name, a.Statement)
+		}
 	case core.Propose:
 		n.proposals++
 		n.after(w.between(10, 80), func() { n.propose(a) })
