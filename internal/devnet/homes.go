@@ -7,7 +7,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -161,12 +160,7 @@ func (d *devnet) startNodes(ctx context.Context) error {
 }
 
 func (d *devnet) startPart(ctx context.Context, node Node, part home.Part) (pid int, err error) {
-	log, err := os.Create(filepath.Join(node.Home, string(part)+".log"))
-	if err != nil {
-		return 0, err
-	}
-	defer log.Close()
-	child, err := process.Start(ctx, process.Spec{Program: d.Program, Args: []string{string(part), "--home", node.Home}, Output: log})
+	child, err := process.Start(ctx, home.Home(node.Home).Spec(d.Program, part))
 	if err != nil {
 		return 0, err
 	}

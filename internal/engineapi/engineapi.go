@@ -63,15 +63,6 @@ var (
 	ErrRefused      = errors.New("refused")
 )
 
-// NewPayload is NewPayloads for one block.
-func NewPayload(ctx context.Context, engine Engine, payload *ledger.Block) (PayloadStatus, error) {
-	statuses, err := engine.NewPayloads(ctx, []*ledger.Block{payload})
-	if err != nil {
-		return PayloadStatus{}, err
-	}
-	return statuses[0], nil
-}
-
 // PayloadStatus is the judgement of one block.
 type PayloadStatus struct {
 	Verdict ledger.Verdict `json:"verdict"`
@@ -91,10 +82,10 @@ type ForkChoice struct {
 	Wanted wire.Hash `json:"wanted,omitzero"`
 	// Finality is nil until a payload is final. An engine ignores one that is older than its own,
 	// and fetches from its peers one that it cannot connect.
-	Finality *Finality `json:"finality,omitempty"`
+	Finality *ledger.Finality `json:"finality,omitempty"`
 	// Certified is a payload that a quorum has notarized or finalized, while the engine has none that is final.
 	// It may overrule the installed network file.
-	Certified Certified `json:"certified,omitzero"`
+	Certified handoff.Certified `json:"certified,omitzero"`
 	// LeaseUntilMs is when the engine must stop calling Head the head. It replaces the last lease,
 	// so zero ends it at once, and it counts only if Head is Valid.
 	LeaseUntilMs uint64 `json:"lease_until_ms"`
@@ -106,37 +97,6 @@ type ForkChoice struct {
 	ClockBehind bool `json:"clock_behind,omitempty"`
 	// Halt, if set, stops the engine serving, and says why.
 	Halt string `json:"halt,omitempty"`
-}
-
-// Certified is the part of a payload's header that says where mining ended.
-type Certified struct {
-	Parent    wire.Hash   `json:"parent"`
-	TotalWork ledger.Work `json:"total_work"`
-}
-
-// Finality names the newest finalized payload.
-type Finality struct {
-	Header ledger.Header
-	// Proof is an encoded beacon.FinalityProof, which the engine puts in receipts unread.
-	Proof []byte `ssz-max:"65536"`
-}
-
-// MarshalText writes the SSZ encoding as hex, so that the header's bytes have one form everywhere.
-func (f *Finality) MarshalText() ([]byte, error) {
-	data, err := wire.Marshal(f)
-	if err != nil {
-		return nil, err
-	}
-	return wire.EncodeHex(data)
-}
-
-// UnmarshalText is the inverse of MarshalText.
-func (f *Finality) UnmarshalText(text []byte) error {
-	var data wire.Bytes
-	if err := data.UnmarshalText(text); err != nil {
-		return err
-	}
-	return wire.Unmarshal(data, f)
 }
 
 // ForkChoiceStatus judges the head, and says where the engine stands so that the caller knows what to send.
@@ -157,6 +117,8 @@ type PayloadRequest struct {
 	Version     ledger.Version      `json:"rule_changes,omitempty"`
 	// TransfersMax, unless zero, asks for a smaller payload than the ledger allows.
 	TransfersMax uint32 `json:"transfers_max,omitempty"`
+	// FillForMs, unless zero, is how long the engine may go on adding transfers, once it has a few hundred.
+	FillForMs uint32 `json:"fill_for_ms,omitempty"`
 }
 
 // Settings are the handoff settings in force.

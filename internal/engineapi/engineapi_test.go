@@ -64,11 +64,11 @@ func TestCallsArriveWhole(t *testing.T) {
 	client := serve(t, NewHandler(engine))
 
 	payload := &ledger.Block{Body: ledger.Body{Transfers: []ledger.Transfer{{Amount: 5, Memo: []byte("x")}}, Outcomes: []ledger.Outcome{ledger.Declined}}}
-	status, err := NewPayload(t.Context(), client, payload)
+	status, err := newPayload(t.Context(), client, payload)
 	if err != nil || status.Verdict != ledger.Invalid || status.LatestValid != payload.Body.Hash() {
 		t.Errorf("new payload: %+v, %v", status, err)
 	}
-	choice := ForkChoice{Head: wire.Hash{2}, LeaseUntilMs: 9, Finality: &Finality{Header: ledger.Header{Height: 4}, Proof: []byte{1, 2}}}
+	choice := ForkChoice{Head: wire.Hash{2}, LeaseUntilMs: 9, Finality: &ledger.Finality{Header: ledger.Header{Height: 4}, Proof: []byte{1, 2}}}
 	answer, err := client.ForkChoiceUpdated(t.Context(), choice)
 	if err != nil || answer.Verdict != ledger.Syncing || answer.Eras != 3 || !reflect.DeepEqual(engine.choice, choice) {
 		t.Errorf("fork choice: engine saw %+v, answered %+v, %v", engine.choice, answer, err)
@@ -90,7 +90,7 @@ func TestAFullBlockCrossesBothWaysUnchanged(t *testing.T) {
 		t.Fatalf("found %d transfers, %v", len(found), err)
 	}
 	payload := &ledger.Block{Body: ledger.Body{Transfers: found}}
-	status, err := NewPayload(t.Context(), client, payload)
+	status, err := newPayload(t.Context(), client, payload)
 	if err != nil || status.LatestValid != wire.Sum("larchmont/body/v1", wire.MustMarshal(&payload.Body)) {
 		t.Errorf("new payload: %+v, %v", status, err)
 	}
@@ -99,7 +99,7 @@ func TestAFullBlockCrossesBothWaysUnchanged(t *testing.T) {
 func TestAnErrorIsNeverAVerdict(t *testing.T) {
 	for _, failure := range []error{ErrUnknownBlock, ErrRefused, errors.New("disk on fire")} {
 		client := serve(t, NewHandler(&mirror{err: fmt.Errorf("wrapped: %w", failure)}))
-		status, err := NewPayload(t.Context(), client, &ledger.Block{})
+		status, err := newPayload(t.Context(), client, &ledger.Block{})
 		if err == nil || status.Verdict != "" || !strings.Contains(err.Error(), failure.Error()) {
 			t.Errorf("%v came back as %+v, %v", failure, status, err)
 		}
@@ -111,7 +111,7 @@ func TestAnErrorIsNeverAVerdict(t *testing.T) {
 	}
 	for _, answer := range []string{`[]`, `[{}]`, `[{"verdict":"ACCEPTED"}]`, `<html>`} {
 		client := serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte(answer)) }))
-		if status, err := NewPayload(t.Context(), client, &ledger.Block{}); err == nil {
+		if status, err := newPayload(t.Context(), client, &ledger.Block{}); err == nil {
 			t.Errorf("%s passed for %+v", answer, status)
 		}
 	}
@@ -130,4 +130,12 @@ func FuzzDecodeMessage(f *testing.F) {
 			}
 		}
 	})
+}
+
+func newPayload(ctx context.Context, engine Engine, payload *ledger.Block) (PayloadStatus, error) {
+	statuses, err := engine.NewPayloads(ctx, []*ledger.Block{payload})
+	if err != nil {
+		return PayloadStatus{}, err
+	}
+	return statuses[0], nil
 }

@@ -131,3 +131,9 @@ func CheckChange(from, to *network.Handoff) error {
 	}
 	return nil
 }
+
+// Certified says where mining ended, for a payload that a quorum has notarized or finalized. The zero value is none.
+type Certified struct {
+	Parent    wire.Hash   `json:"parent"`
+	TotalWork ledger.Work `json:"total_work"`
+}

@@ -1,6 +1,10 @@
 package ledger
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
 
 // Verdict is an engine's judgement of a block, from the engine API to the consensus core.
 type Verdict string
@@ -24,4 +28,29 @@ func (v *Verdict) UnmarshalText(text []byte) error {
 		return fmt.Errorf("unknown verdict %.24q", text)
 	}
 	return nil
+}
+
+// Finality names the newest finalized payload.
+type Finality struct {
+	Header Header
+	// Proof is an encoded beacon.FinalityProof, which the engine puts in receipts unread.
+	Proof []byte `ssz-max:"65536"`
+}
+
+// MarshalText writes the SSZ encoding as hex, so that the header's bytes have one form everywhere.
+func (f *Finality) MarshalText() ([]byte, error) {
+	data, err := wire.Marshal(f)
+	if err != nil {
+		return nil, err
+	}
+	return wire.EncodeHex(data)
+}
+
+// UnmarshalText is the inverse of MarshalText.
+func (f *Finality) UnmarshalText(text []byte) error {
+	var data wire.Bytes
+	if err := data.UnmarshalText(text); err != nil {
+		return err
+	}
+	return wire.Unmarshal(data, f)
 }

@@ -6,6 +6,13 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
+// A block's budget is a count of transfers and a time, and both are decided in this file. The engine only obeys.
+
+// FillForMs is how long the engine may go on adding transfers to a payload. A healthy one needs less. A slow one
+// stops short, since a part of a backlog now is better than a missed turn, and what is slow to build is slow for
+// voters to execute.
+const FillForMs = 400
+
 const (
 	// lossSlots is how far back lost blocks are counted.
 	lossSlots = 8

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
@@ -51,8 +52,8 @@ func TestANodeThatWasToldItHasMissedAPlanDoesNotForgetThatAtARestart(t *testing.
 	node = node.Restart(unarmed)
 	wantServed(t, node, "never told", "")
 
-	check(t, node.Choose(t.Context(), chain.Choice{Halt: "the network finalized a payload"}))
-	check(t, node.Choose(t.Context(), chain.Choice{}))
+	check(t, node.Choose(t.Context(), engineapi.ForkChoice{Halt: "the network finalized a payload"}))
+	check(t, node.Choose(t.Context(), engineapi.ForkChoice{}))
 	wantServed(t, node, "the consensus process has restarted", "larchmont network install")
 	node = node.Restart(unarmed)
 	wantServed(t, node, "the engine has restarted", "larchmont network install")

@@ -19,6 +19,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/snapshot"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
@@ -107,7 +108,7 @@ type Chain struct {
 	headAllowed bool // The head has been checked against the current settings.
 	// These decide whether a certified payload overrules the installed network file.
 	keptPlans []network.Plan
-	certified blocktree.Certified
+	certified handoff.Certified
 }
 
 // StoreConfig is how an engine opens its store. The benchmarks use it too, so that they

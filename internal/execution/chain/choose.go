@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/archive"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
@@ -24,30 +25,10 @@ const (
 	clockBehindFor = 5 * time.Second
 )
 
-// Choice is the consensus layer's word on the ledger.
-type Choice struct {
-	// Head is a payload or a terminal block. Zero leaves the choice to work.
-	Head wire.Hash
-	// Wanted replaces [blocktree.Tree].Wanted.
-	Wanted wire.Hash
-	// Finality may be nil, or older than what the chain holds.
-	Finality *blocktree.Finality
-	// Certified is the transition block that validators have notarized, if any. Finality takes its place.
-	Certified blocktree.Certified
-	// LeaseUntilMs replaces the lease if Head is adopted. Otherwise the lease ends.
-	LeaseUntilMs uint64
-	// EmptySlot, unless zero, is a slot in which the beacon chain still had no payload.
-	EmptySlot uint64
-	// ClockBehind says that the clock is behind a block that a quorum has certified.
-	ClockBehind bool
-	// Halt, while it is set, stops all answers.
-	Halt string
-}
-
 // Choose moves finality and the head, and renews the lease. It returns a [blocktree.Refusal] for a head that
 // is ruled out, and [blocktree.ErrUnknownParent] or [blocktree.ErrNoHistory] if blocks must be fetched first. A head below
 // the finalized block, from a consensus layer that is catching up, is no error and moves nothing.
-func (c *Chain) Choose(ctx context.Context, choice Choice) error {
+func (c *Chain) Choose(ctx context.Context, choice engineapi.ForkChoice) error {
 	return c.inTurn(func() error {
 		if err := ctx.Err(); err != nil {
 			return err // The caller gave up while this waited, and may have sent a newer choice.
@@ -81,7 +62,7 @@ func (c *Chain) leaseUntil(untilMs uint64) clock.Lease {
 	return now.Lease(time.Duration(min(leftMs, longestMs)) * time.Millisecond)
 }
 
-func (c *Chain) choose(choice Choice) (adopted bool, err error) {
+func (c *Chain) choose(choice engineapi.ForkChoice) (adopted bool, err error) {
 	if err := c.noteCertified(choice); err != nil {
 		return false, err
 	}
@@ -120,7 +101,7 @@ func (c *Chain) choose(choice Choice) (adopted bool, err error) {
 }
 
 // chosenHead returns nil if the head should stay where it is.
-func (c *Chain) chosenHead(choice Choice) (*archive.Record, error) {
+func (c *Chain) chosenHead(choice engineapi.ForkChoice) (*archive.Record, error) {
 	if choice.Head.IsZero() {
 		return c.tree.HeadWithoutPayload(), nil
 	}
@@ -151,7 +132,7 @@ func (c *Chain) lookUp(hash wire.Hash) (*archive.Record, error) {
 
 // adoptFinality makes a payload final, or else the target of catching up. If the payload is one
 // that this node refuses, the node and the network disagree on the rules, and it stops serving.
-func (c *Chain) adoptFinality(finality *blocktree.Finality) error {
+func (c *Chain) adoptFinality(finality *ledger.Finality) error {
 	err := c.finalize(finality)
 	switch {
 	case blocktree.IsRefusal(err):
@@ -167,7 +148,7 @@ func (c *Chain) adoptFinality(finality *blocktree.Finality) error {
 	return err
 }
 
-func (c *Chain) finalize(finality *blocktree.Finality) error {
+func (c *Chain) finalize(finality *ledger.Finality) error {
 	ref := finality.Header.Ref()
 	if c.tree.Final != nil && ref.Height <= c.tree.Final.Header.Height {
 		if ours := c.archive.HashAt(ref.Height); !ours.IsZero() && ours != ref.Hash {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
@@ -20,7 +21,7 @@ func TestNoStepOfTheClockProlongsALease(t *testing.T) {
 	node := net.Node(maker.Settings(), func(c *chain.Config) { c.Clock = fake.Read })
 	node.Take(terminal, payload)
 	lease := func(untilMs uint64) {
-		check(t, node.Choose(t.Context(), chain.Choice{Head: payload.Header.Hash(), LeaseUntilMs: untilMs}))
+		check(t, node.Choose(t.Context(), engineapi.ForkChoice{Head: payload.Header.Hash(), LeaseUntilMs: untilMs}))
 	}
 	for _, step := range []time.Duration{-1900 * time.Millisecond, -time.Hour, 24 * time.Hour} {
 		untilMs := fake.Read().WallMs() + 4000
@@ -41,7 +42,7 @@ func TestNoStepOfTheClockProlongsALease(t *testing.T) {
 func TestWhileBlocksAreMinedAProvablySlowClockStopsTheHeadBeingServed(t *testing.T) {
 	net := chaintest.NewNetwork(t)
 	node := net.Node(nil)
-	check(t, node.Choose(t.Context(), chain.Choice{ClockBehind: true}))
+	check(t, node.Choose(t.Context(), engineapi.ForkChoice{ClockBehind: true}))
 	if reason := node.Status().Syncing.Text; !strings.Contains(reason, "the clock is behind") {
 		t.Errorf("it says %q", reason)
 	}

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
@@ -202,7 +202,7 @@ func TestADeepRivalIsExecutedOnceWhileConsensusKeepsToItsOwnFork(t *testing.T) {
 	wanted := theirs[0].Header.Hash()
 	choose := func(head *ledger.Block) {
 		t.Helper()
-		check(t, node.Choose(t.Context(), chain.Choice{Head: head.Header.Hash(), Wanted: wanted, LeaseUntilMs: net.NowMs.Load() + 4000}))
+		check(t, node.Choose(t.Context(), engineapi.ForkChoice{Head: head.Header.Hash(), Wanted: wanted, LeaseUntilMs: net.NowMs.Load() + 4000}))
 	}
 
 	for i, payload := range theirs {

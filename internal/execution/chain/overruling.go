@@ -1,7 +1,9 @@
 package chain
 
 import (
-	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
@@ -16,14 +18,14 @@ func (c *Chain) SetKeptPlans(plans []network.Plan) error {
 
 // noteCertified is given each fork choice before it is followed. A notarized block can still lose to another that
 // was notarized in the same round, and then the installed file governs again.
-func (c *Chain) noteCertified(choice Choice) error {
+func (c *Chain) noteCertified(choice engineapi.ForkChoice) error {
 	if c.tree.Final != nil {
 		return nil
 	}
 	c.certified = choice.Certified
-	for _, finality := range []*blocktree.Finality{c.tree.Target, choice.Finality} {
+	for _, finality := range []*ledger.Finality{c.tree.Target, choice.Finality} {
 		if finality != nil {
-			c.certified = blocktree.Certified{Parent: finality.Header.Parent, TotalWork: finality.Header.TotalWork}
+			c.certified = handoff.Certified{Parent: finality.Header.Parent, TotalWork: finality.Header.TotalWork}
 		}
 	}
 	return c.reviewOverruling()

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
@@ -14,8 +14,8 @@ import (
 
 func notarized(t *testing.T, node *chaintest.Node, payload *ledger.Block) {
 	t.Helper()
-	certified := blocktree.Certified{Parent: payload.Header.Parent, TotalWork: payload.Header.TotalWork}
-	check(t, node.Choose(t.Context(), chain.Choice{Certified: certified}))
+	certified := handoff.Certified{Parent: payload.Header.Parent, TotalWork: payload.Header.TotalWork}
+	check(t, node.Choose(t.Context(), engineapi.ForkChoice{Certified: certified}))
 }
 
 func TestANotarizedHandoffStandsUnderEachKindOfLaterFileOnlyIfAKeptFileAllowsIt(t *testing.T) {

@@ -73,7 +73,7 @@ func (c *Chain) checkStartingSettings() error {
 		return errors.New("the handoff settled under another beacon genesis than the network file has; " +
 			"run `larchmont network install` with the current file")
 	}
-	c.tree.Plan = c.tree.Overruled(c.tree.Plan, blocktree.Certified{}, nil)
+	c.tree.Plan = c.tree.Overruled(c.tree.Plan, handoff.Certified{}, nil)
 	c.publish()
 	if err := c.tree.CheckPlan(); err != nil {
 		return err

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -97,7 +97,7 @@ func TestATerminalBlockThatValidatorsIgnoreIsNotServedAsTheHead(t *testing.T) {
 	settings.Beacon.TimeMs = blocks[3].Header.TimeMs
 	check(t, node.SetSettings(settings))
 	syncing := func(head *ledger.Block, emptySlot uint64) string {
-		choice := chain.Choice{LeaseUntilMs: net.NowMs.Load() + chaintest.SlotMs, EmptySlot: emptySlot}
+		choice := engineapi.ForkChoice{LeaseUntilMs: net.NowMs.Load() + chaintest.SlotMs, EmptySlot: emptySlot}
 		if head != nil {
 			choice.Head = head.Header.Hash()
 		}

@@ -10,8 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
-	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/work"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
@@ -219,13 +219,13 @@ func (node *Node) Take(blocks ...*ledger.Block) {
 // Follow plays the consensus layer: it names the head, and finalizes a block unless that is nil.
 // The lease is two slots, and the proof of finality is signed by nobody.
 func (node *Node) Follow(head, finalized *ledger.Block) error {
-	choice := chain.Choice{LeaseUntilMs: node.Network.NowMs.Add(SlotMs) + 2*SlotMs}
+	choice := engineapi.ForkChoice{LeaseUntilMs: node.Network.NowMs.Add(SlotMs) + 2*SlotMs}
 	if head != nil {
 		choice.Head = head.Header.Hash()
 	}
 	if finalized != nil {
 		hash := finalized.Header.Hash()
-		choice.Finality = &blocktree.Finality{Header: finalized.Header, Proof: wire.MustMarshal(&beacon.FinalityProof{Certified: beacon.Header{Payload: hash}})}
+		choice.Finality = &ledger.Finality{Header: finalized.Header, Proof: wire.MustMarshal(&beacon.FinalityProof{Certified: beacon.Header{Payload: hash}})}
 	}
 	return node.Choose(context.Background(), choice)
 }

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,11 +24,6 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
-
-// fillFor is the time in a payload's budget; the proposer sets the count. A healthy engine fills a payload
-// in less. A slow one stops short, since a part of a backlog now is better than a missed turn, and what is
-// slow to build is slow for voters to execute.
-const fillFor = 400 * time.Millisecond
 
 // Candidates returns transfers with good signatures, best first, for a block at timeMs.
 type Candidates func(timeMs uint64) []ledger.Transfer
@@ -104,11 +98,13 @@ func (e *Engine) NewPayloads(ctx context.Context, payloads []*ledger.Block) ([]e
 	checks := e.checkAhead(ctx, payloads)
 	defer func() {
 		cancel()
-		for range checks { //nolint:revive // A check reads the store, so none may outlive the call.
+		for check := range checks {
+			<-check // A check reads the store, so none may outlive the call.
 		}
 	}()
 	statuses := make([]engineapi.PayloadStatus, 0, len(payloads))
-	for next := range checks {
+	for check := range checks {
+		next := <-check
 		err := next.err
 		if err == nil {
 			_, err = join(ctx, e, "import "+next.checked.Hash.String(), func() (struct{}, error) {
@@ -164,29 +160,22 @@ type checkResult struct {
 
 var errNotStaked = errors.New("a payload must be a staked block")
 
-// checkAhead delivers results in order, and closes the channel once no check is running.
-func (e *Engine) checkAhead(ctx context.Context, payloads []*ledger.Block) <-chan checkResult {
-	results := make(chan checkResult, 1)
-	ahead := min(runtime.GOMAXPROCS(0), checksAheadMax)
+// checkAhead starts a few checks at a time, and delivers in order the channels on which their results will come.
+func (e *Engine) checkAhead(ctx context.Context, payloads []*ledger.Block) <-chan chan checkResult {
+	checks := make(chan chan checkResult, min(runtime.GOMAXPROCS(0), checksAheadMax))
 	go func() {
-		defer close(results)
-		var checks sync.WaitGroup
-		defer checks.Wait()
-		var pending []chan checkResult
-		for i := range payloads {
-			for next := len(pending); next < min(i+ahead, len(payloads)); next++ {
-				done := make(chan checkResult, 1)
-				pending = append(pending, done)
-				checks.Go(func() { done <- e.check(payloads[next]) })
-			}
+		defer close(checks)
+		for _, payload := range payloads {
+			check := make(chan checkResult, 1)
 			select {
-			case results <- <-pending[i]:
 			case <-ctx.Done():
 				return
+			case checks <- check:
+				go func() { check <- e.check(payload) }()
 			}
 		}
 	}()
-	return results
+	return checks
 }
 
 func (e *Engine) check(payload *ledger.Block) checkResult {
@@ -216,11 +205,7 @@ func judge(err error) (engineapi.PayloadStatus, error) {
 
 // ForkChoiceUpdated is not joined, because the order of choices matters, and a repeat costs nothing.
 func (e *Engine) ForkChoiceUpdated(ctx context.Context, choice engineapi.ForkChoice) (engineapi.ForkChoiceStatus, error) {
-	verdict, err := judge(e.chain.Choose(ctx, chain.Choice{
-		Head: choice.Head, Finality: (*blocktree.Finality)(choice.Finality), LeaseUntilMs: choice.LeaseUntilMs, Halt: choice.Halt,
-		EmptySlot: choice.EmptySlot, ClockBehind: choice.ClockBehind, Certified: blocktree.Certified(choice.Certified),
-Wanted: choice.Wanted,
-	}))
+	verdict, err := judge(e.chain.Choose(ctx, choice))
 	if err != nil {
 		return engineapi.ForkChoiceStatus{}, err
 	}
@@ -234,7 +219,10 @@ Wanted: choice.Wanted,
 
 // GetPayload builds on the parent with what the pool holds now.
 func (e *Engine) GetPayload(ctx context.Context, request engineapi.PayloadRequest) (*ledger.Block, error) {
-	fillUntil := time.Now().Add(fillFor)
+	var fillUntil time.Time
+	if request.FillForMs > 0 {
+		fillUntil = time.Now().Add(time.Duration(request.FillForMs) * time.Millisecond)
+	}
 	return join(ctx, e, buildKey(request), func() (*ledger.Block, error) {
 		payload, err := e.chain.Build(builder.Request{
 			Kind: ledger.KindStaked, Parent: request.Parent, TimeMs: request.TimeMs, FeeAccount: request.FeeAccount,

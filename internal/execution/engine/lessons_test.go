@@ -58,11 +58,11 @@ func (s *scene) terminal(transfers ...ledger.Transfer) *ledger.Block {
 
 func (s *scene) newPayload(payload *ledger.Block, want ledger.Verdict) engineapi.PayloadStatus {
 	s.Helper()
-	status, err := engineapi.NewPayload(s.Context(), s.engine, payload)
-	if err != nil || status.Verdict != want {
-		s.Fatalf("new payload %s: %+v, %v; want %s", payload.Header.Ref(), status, err, want)
+	statuses, err := s.engine.NewPayloads(s.Context(), []*ledger.Block{payload})
+	if err != nil || statuses[0].Verdict != want {
+		s.Fatalf("new payload %s: %+v, %v; want %s", payload.Header.Ref(), statuses, err, want)
 	}
-	return status
+	return statuses[0]
 }
 
 func (s *scene) forkChoice(head *ledger.Block, want ledger.Verdict) engineapi.ForkChoiceStatus {

@@ -20,8 +20,8 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
-	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/engine"
 	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
@@ -199,14 +199,14 @@ func (n *node) head() wire.Hash { return new(n.Chain.Head()).Hash() }
 func (n *node) mine() *ledger.Block {
 	block := n.build(ledger.KindWork, n.head())
 	if n.file.Handoff != nil {
-		n.choose(chain.Choice{})
+		n.choose(engineapi.ForkChoice{})
 	}
 	return block
 }
 
 func (n *node) propose(withdrawals ...ledger.Withdrawal) *ledger.Block {
 	block := n.build(ledger.KindStaked, n.head(), withdrawals...)
-	n.choose(chain.Choice{Head: block.Header.Hash()})
+	n.choose(engineapi.ForkChoice{Head: block.Header.Hash()})
 	return block
 }
 
@@ -216,10 +216,10 @@ func (n *node) finalize(block *ledger.Block) {
 	root := vote.Statement.Root(beacon.NewID(n.Chain.ChainID(), n.file.Beacon()))
 	vote.Signature = validatorKey.Sign(root[:])
 	proof := wire.MustMarshal(&beacon.FinalityProof{Finalization: vote, Certified: header})
-	n.choose(chain.Choice{Head: n.head(), Finality: &blocktree.Finality{Header: block.Header, Proof: proof}})
+	n.choose(engineapi.ForkChoice{Head: n.head(), Finality: &ledger.Finality{Header: block.Header, Proof: proof}})
 }
 
-func (n *node) choose(choice chain.Choice) {
+func (n *node) choose(choice engineapi.ForkChoice) {
 	n.t.Helper()
 	choice.LeaseUntilMs = n.nowMs.Load() + 2*blockMs
 	n.check(n.Chain.Choose(n.t.Context(), choice))

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
-	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/engine"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -126,7 +125,7 @@ func TestOperatorsSeeTheHandoffComing(t *testing.T) {
 	parent := n.head()
 	n.mine()
 	n.build(ledger.KindWork, parent)
-	n.choose(chain.Choice{})
+	n.choose(engineapi.ForkChoice{})
 	terminals := 0
 	for _, block := range decode[rest.Tree](n.get("/v1/tree"), 200).Blocks {
 		if block.Terminal {

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -211,7 +211,7 @@ func TestAnOrphanedTransferIsPendingAgain(t *testing.T) {
 	orphan := n.propose()
 	n.get(byID(id)).wantStatus(200, "included head")
 
-	n.choose(chain.Choice{Head: rival.Header.Hash()})
+	n.choose(engineapi.ForkChoice{Head: rival.Header.Hash()})
 	n.get(byID(id)).wantStatus(200, "pending")
 	if block := decode[rest.Block](n.get("/v1/blocks/"+orphan.Header.Hash().String()), 200); block.View != rest.ViewOrphaned {
 		t.Errorf("the orphan is labelled %s", block.View)

@@ -13,8 +13,8 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/internal/consensus/store"
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
-	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/work"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
@@ -231,9 +231,9 @@ func (s scribe) step(event core.Event) {
 
 // choose makes the newest block the engine's head, and if asked passes on its finality.
 func (s scribe) choose(ctx context.Context, settle bool) error {
-	choice := chain.Choice{Head: s.tip.Hash()}
+	choice := engineapi.ForkChoice{Head: s.tip.Hash()}
 	if finalized := s.core.Status().Finalized; settle && finalized.Header.Payload == choice.Head {
-		choice.Finality = &blocktree.Finality{Header: s.tip, Proof: wire.MustMarshal(finalized.Proof)}
+		choice.Finality = &ledger.Finality{Header: s.tip, Proof: wire.MustMarshal(finalized.Proof)}
 	}
 	return s.engine.Choose(ctx, choice)
 }

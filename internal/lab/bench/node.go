@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -103,20 +101,11 @@ func cloneStores(from, to home.Home) (err error) {
 	return err
 }
 
-func (n *node) logPath(part home.Part) string {
-	return filepath.Join(string(n.home), string(part)+".log")
-}
-
 func (n *node) start(ctx context.Context) error {
 	ctx, n.cancel = context.WithCancel(ctx)
 	for _, part := range home.Parts() {
-		log, err := os.OpenFile(n.logPath(part), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+		child, err := process.Start(ctx, n.confine(n.home.Spec(n.program, part)))
 		if err != nil {
-			return err
-		}
-		spec := process.Spec{Program: n.program, Args: []string{string(part), "--home", string(n.home)}, Output: log}
-		child, err := process.Start(ctx, n.confine(spec))
-		if err := errors.Join(err, log.Close()); err != nil {
 			return err
 		}
 		n.children = append(n.children, child)

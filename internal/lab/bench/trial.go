@@ -218,7 +218,7 @@ func (t *trial) empty(ctx context.Context) error {
 	if err := t.comeBack(ctx, 0); err != nil {
 		return err
 	}
-	if log, _ := os.ReadFile(t.subject.logPath(home.EnginePart)); !strings.Contains(string(log), "installed a snapshot") {
+	if log, _ := os.ReadFile(t.subject.home.LogFile(home.EnginePart)); !strings.Contains(string(log), "installed a snapshot") {
 		return errors.New("the node replayed the chain, and took no snapshot; ask for a longer history")
 	}
 	return nil

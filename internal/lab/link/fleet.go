@@ -1,14 +1,16 @@
 package link
 
 import (
+	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"slices"
 	"sync"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/process"
 )
 
 // proxiesPerCarrier keeps a carrier far below the usual limits on open files, at about a
@@ -48,15 +50,17 @@ func StartFleet(command []string, layout Layout, onLoss func(error)) (*Fleet, er
 }
 
 func (f *Fleet) start(command []string, layout Layout) error {
-	cmd := exec.Command(command[0], command[1:]...)
-	// With more threads, each small message would wake one to look for work that is not there.
-	cmd.Env, cmd.Stderr = append(os.Environ(), "GOMAXPROCS=1"), os.Stderr
-	orders, ordersErr := cmd.StdinPipe()
-	receipts, receiptsErr := cmd.StdoutPipe()
-	if err := errors.Join(ordersErr, receiptsErr); err != nil {
-		return err
-	}
-	if err := cmd.Start(); err != nil {
+	var orders io.WriteCloser
+	var receipts io.Reader
+	cmd, err := process.Start(context.Background(), process.Spec{
+		// With more threads, each small message would wake one to look for work that is not there.
+		Program: command[0], Args: command[1:], Env: []string{"GOMAXPROCS=1"}, Output: os.Stderr,
+		Prepare: func(cmd *exec.Cmd) (err error) {
+			orders, receipts, err = process.Pipes(cmd)
+			return err
+		},
+	})
+	if err != nil {
 		return err
 	}
 	c := &carrier{pid: cmd.Process.Pid, orders: orders, receipts: json.NewDecoder(receipts)}
@@ -69,7 +73,7 @@ func (f *Fleet) start(command []string, layout Layout) error {
 			f.onLoss(fmt.Errorf("a carrier of links ended (%s)", cmd.ProcessState))
 		}
 	})
-	_, err := c.ask(layout)
+	_, err = c.ask(layout)
 	return err
 }
 

@@ -1,10 +1,9 @@
 package rehearse
 
 import (
+	"context"
 	"encoding/json"
-	"errors"
 	"io"
-	"os"
 	"os/exec"
 	"runtime"
 	"syscall"
@@ -26,19 +25,21 @@ type child struct {
 
 // startChild runs a command. A faulty one takes orders and gives evidence.
 func startChild(command []string, isFaulty bool, program Program) (Instance, error) {
-	c := &child{cmd: exec.Command(command[0], command[1:]...), ended: make(chan struct{})}
-	c.cmd.Stderr, c.cmd.Env, c.cmd.SysProcAttr = program.Log, append(os.Environ(), childProcs), system.ChildAttributes()
-	orders, ordersErr := c.cmd.StdinPipe()
-	evidence, evidenceErr := c.cmd.StdoutPipe()
-	if err := errors.Join(ordersErr, evidenceErr); err != nil {
-		return nil, err
+	var orders io.Writer
+	var evidence io.Reader
+	spec := system.Spec{Program: command[0], Args: command[1:], Env: []string{childProcs}, Output: program.Log}
+	spec.Prepare = func(cmd *exec.Cmd) (err error) {
+		orders, evidence, err = system.Pipes(cmd)
+		return err
 	}
+	c := &child{ended: make(chan struct{})}
 	started := make(chan error)
 	go func() {
 		// The kernel kills the child when the thread that started it ends, not the process.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		err := c.cmd.Start()
+		var err error
+		c.cmd, err = system.Start(context.Background(), spec)
 		if started <- err; err != nil {
 			return
 		}

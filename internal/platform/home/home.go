@@ -21,6 +21,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/process"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -64,6 +65,14 @@ func (h Home) SettingsFile() string { return h.path("node.toml") }
 
 // DataDir holds a part's chain data.
 func (h Home) DataDir(part Part) string { return h.path(string(part)) }
+
+// LogFile is where a part that was started by [Home.Spec] prints.
+func (h Home) LogFile(part Part) string { return h.path(string(part) + ".log") }
+
+// Spec says how a program runs one part of the node in this home.
+func (h Home) Spec(program string, part Part) process.Spec {
+	return process.Spec{Program: program, Args: []string{string(part), "--home", string(h)}, LogFile: h.LogFile(part)}
+}
 
 // SignatureLog lies outside the chain data, so that it outlives a wipe.
 func (h Home) SignatureLog() string { return h.path("signatures.log") }

@@ -1,4 +1,5 @@
-// Package process runs child processes that do not outlive their parent.
+// Package process runs child processes that do not outlive their parent. The node, the devnet, the lab and the
+// end-to-end tests all start theirs here.
 package process
 
 import (
@@ -30,18 +31,43 @@ type Spec struct {
 	Program string
 	Args    []string
 	Env     []string // Added to the parent's.
+	// What the child prints is appended to LogFile if that is set, and otherwise goes to Output.
+	LogFile string
 	Output  io.Writer
+	// Prepare, if set, may change the command before it starts, say to take a pipe.
+	Prepare func(*exec.Cmd) error
 }
 
 // Start runs the child until it exits or ctx ends, which stops it gently. The caller must Wait.
 func Start(ctx context.Context, spec Spec) (*exec.Cmd, error) {
+	if spec.LogFile != "" {
+		log, err := os.OpenFile(spec.LogFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+		if err != nil {
+			return nil, err
+		}
+		defer log.Close() // The child has its own copy.
+		spec.Output = log
+	}
 	child := exec.CommandContext(ctx, spec.Program, spec.Args...)
 	child.Env = append(os.Environ(), spec.Env...)
 	child.Stdout, child.Stderr = spec.Output, spec.Output
 	child.SysProcAttr = ChildAttributes()
 	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
 	child.WaitDelay = stopGrace
+	if spec.Prepare != nil {
+		if err := spec.Prepare(child); err != nil {
+			return nil, err
+		}
+	}
 	return child, child.Start()
+}
+
+// Pipes takes a command's input and standard output, for [Spec].Prepare.
+func Pipes(cmd *exec.Cmd) (in io.WriteCloser, out io.Reader, err error) {
+	cmd.Stdout = nil
+	in, inErr := cmd.StdinPipe()
+	out, outErr := cmd.StdoutPipe()
+	return in, out, errors.Join(inErr, outErr)
 }
 
 // ErrCannotStart means that a supervised child gave up at its first attempt, and has said why.
@@ -64,7 +90,7 @@ func Supervise(ctx context.Context, spec Spec, log *slog.Logger) error {
 			continue
 		case time.Since(started) > healthyRun:
 			pause = restartPauseMin
-		case first && child.ProcessState.ExitCode() == 1:
+		case first && child != nil && child.ProcessState.ExitCode() == 1:
 			return ErrCannotStart
 		}
 		log.Error("the process ended, and will be started again", "how", cmp.Or(err, errors.New("cleanly")), "in", pause)

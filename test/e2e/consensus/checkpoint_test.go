@@ -103,7 +103,7 @@ func (c *cluster) startFrom(checkpoint []byte, n *node) {
 }
 
 func (c *cluster) consensusLogHas(n *node, text string) bool {
-	log, err := os.ReadFile(n.logPath(home.ConsensusPart))
+	log, err := os.ReadFile(n.home.LogFile(home.ConsensusPart))
 	c.must(err)
 	return strings.Contains(string(log), text)
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
-	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
@@ -15,7 +14,6 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/lab/faulty"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
-	"github.com/larchmont-pay/larchmont/internal/platform/process"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 	"github.com/larchmont-pay/larchmont/test/e2e/harness"
@@ -39,13 +37,7 @@ func (c *cluster) bootWithClock(wrongBy time.Duration, nodes ...*node) (setClock
 	var inputs []*json.Encoder
 	for _, n := range nodes {
 		for _, part := range home.Parts() {
-			log, err := os.OpenFile(n.logPath(part), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-			c.must(err)
-			child := exec.Command(harness.Lab(), "faulty", string(part), "--home", string(n.home))
-			child.Stderr, child.SysProcAttr = log, process.ChildAttributes()
-			input, err := child.StdinPipe()
-			c.must(errors.Join(err, child.Start(), log.Close()))
-			n.running[part], inputs = child, append(inputs, json.NewEncoder(input))
+			inputs = append(inputs, json.NewEncoder(c.startFaulty(part, n)))
 		}
 	}
 	setClock = func(wrongBy time.Duration) {

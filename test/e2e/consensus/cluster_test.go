@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -134,17 +135,29 @@ func (c *cluster) publish() {
 	}
 }
 
-func (n *node) logPath(part home.Part) string {
-	return filepath.Join(string(n.home), string(part)+".log")
-}
-
 func (c *cluster) start(part home.Part, nodes ...*node) {
 	for _, n := range nodes {
-		log, err := os.OpenFile(n.logPath(part), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-		c.must(err)
-		n.running[part], err = process.Start(context.Background(), process.Spec{Program: cmp.Or(n.program, harness.Program()), Args: []string{string(part), "--home", string(n.home)}, Output: log})
-		c.must(errors.Join(err, log.Close()))
+		c.launch(part, n, n.home.Spec(cmp.Or(n.program, harness.Program()), part))
 	}
+}
+
+// startFaulty runs a part under the lab, which reads a list of orders from each line of its input.
+func (c *cluster) startFaulty(part home.Part, n *node) (orders io.Writer) {
+	spec := n.home.Spec(harness.Lab(), part)
+	spec.Args = append([]string{"faulty"}, spec.Args...)
+	spec.Prepare = func(child *exec.Cmd) (err error) {
+		child.Stdout = nil // Its evidence is not for the log.
+		orders, err = child.StdinPipe()
+		return err
+	}
+	c.launch(part, n, spec)
+	return orders
+}
+
+func (c *cluster) launch(part home.Part, n *node, spec process.Spec) {
+	child, err := process.Start(context.Background(), spec)
+	c.must(err)
+	n.running[part] = child
 }
 
 func (c *cluster) kill(part home.Part, nodes ...*node) {
@@ -175,7 +188,7 @@ func (c *cluster) finish() {
 	for _, n := range c.nodes {
 		c.requireUnslashable(n)
 		for _, part := range home.Parts() {
-			harness.ShowIfFailed(c.T, n.logPath(part))
+			harness.ShowIfFailed(c.T, n.home.LogFile(part))
 		}
 	}
 }

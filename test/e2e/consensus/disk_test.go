@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"reflect"
 	"strings"
@@ -20,12 +19,10 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
-	"github.com/larchmont-pay/larchmont/internal/platform/process"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
-	"github.com/larchmont-pay/larchmont/test/e2e/harness"
 )
 
 func quickRules() network.Rules {
@@ -42,14 +39,8 @@ func (c *cluster) fillState() {
 
 // startOnBadDisk runs a part under the lab, and returns a function that makes its disk fail in some way.
 func (c *cluster) startOnBadDisk(part home.Part, n *node) (order func(action string)) {
-	log, err := os.OpenFile(n.logPath(part), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	c.must(err)
-	child := exec.Command(harness.Lab(), "faulty", string(part), "--home", string(n.home))
-	child.Stderr, child.SysProcAttr = log, process.ChildAttributes()
-	orders, err := child.StdinPipe()
-	c.must(errors.Join(err, child.Start(), log.Close()))
-	n.running[part] = child
-	_, err = io.WriteString(orders, "[]\n")
+	orders := c.startFaulty(part, n)
+	_, err := io.WriteString(orders, "[]\n")
 	c.must(err)
 	return func(action string) {
 		_, err := fmt.Fprintf(orders, "[{\"Action\": %q}]\n", action)
@@ -72,7 +63,7 @@ func (c *cluster) awaitEnd(part home.Part, n *node) (exitCode int) {
 func (c *cluster) requireStop(part home.Part, n *node, phrases ...string) {
 	c.Helper()
 	code := c.awaitEnd(part, n)
-	log, err := os.ReadFile(n.logPath(part))
+	log, err := os.ReadFile(n.home.LogFile(part))
 	c.must(err)
 	lines := strings.Split(strings.TrimSpace(string(log)), "\n")
 	last := strings.Join(lines[max(len(lines)-3, 0):], "\n")

@@ -59,7 +59,7 @@ func TestEitherLayerReturnsFromAnOldOrEmptyDisk(t *testing.T) {
 	absence("the engine wiped, beyond replay", store.BlocksKept/4, true, home.EnginePart)
 	absence("both wiped", 20, true, home.Parts()...)
 
-	if log, _ := os.ReadFile(returning.logPath(home.ConsensusPart)); strings.Count(string(log), "from a checkpoint") < 2 {
+	if log, _ := os.ReadFile(returning.home.LogFile(home.ConsensusPart)); strings.Count(string(log), "from a checkpoint") < 2 {
 		t.Error("the long absences did not take the road of a checkpoint")
 	}
 }

@@ -92,7 +92,7 @@ func TestASnapshotFromATrustedBlockOutlastsBadPeersAndItsOwnCrashAndShowsItsProg
 }
 
 func (c *cluster) log(n *node) string {
-	text, err := os.ReadFile(n.logPath(home.EnginePart))
+	text, err := os.ReadFile(n.home.LogFile(home.EnginePart))
 	c.must(err)
 	return string(text)
 }

@@ -214,7 +214,7 @@ func TestAValidatorThatRestartsOrChangesItsKeysDoesNotTakeItselfForATwin(t *test
 }
 
 func (c *cluster) starts(n *node) int {
-	log, err := os.ReadFile(n.logPath(home.ConsensusPart))
+	log, err := os.ReadFile(n.home.LogFile(home.ConsensusPart))
 	c.must(err)
 	return bytes.Count(log, []byte("opened the beacon chain"))
 }

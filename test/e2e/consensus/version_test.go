@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -17,7 +16,6 @@ import (
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/lab/faulty"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
-	"github.com/larchmont-pay/larchmont/internal/platform/process"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -96,13 +94,7 @@ func TestARollingUpgradeLowersTheFeeWithNoLongWaitAndStopsTheNodeThatIsLeftOld(t
 func (c *cluster) startOld(nodes ...*node) {
 	for _, n := range nodes {
 		c.start(home.EnginePart, n)
-		log, err := os.Create(n.logPath(home.ConsensusPart))
-		c.must(err)
-		child := exec.Command(harness.Lab(), "faulty", string(home.ConsensusPart), "--home", string(n.home))
-		child.Stderr, child.SysProcAttr = log, process.ChildAttributes()
-		orders, err := child.StdinPipe()
-		c.must(errors.Join(err, child.Start(), log.Close()))
-		n.running[home.ConsensusPart] = child
+		orders := c.startFaulty(home.ConsensusPart, n)
 		c.must(json.NewEncoder(orders).Encode([]faulty.Order{{Action: faulty.OldProgram}}))
 	}
 }
@@ -128,7 +120,7 @@ func (c *cluster) requireStoppedForNewRules(n *node) {
 	if status := c.status(n); !status.Syncing || status.Head != nil || status.ProtocolVersion != 1 {
 		c.Errorf("the old node says %+v", status)
 	}
-	if log, _ := os.ReadFile(n.logPath(home.ConsensusPart)); !strings.Contains(string(log), "this program is too old") {
+	if log, _ := os.ReadFile(n.home.LogFile(home.ConsensusPart)); !strings.Contains(string(log), "this program is too old") {
 		c.Error("the old node's log has no warning")
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -141,17 +140,13 @@ func startCluster(t *testing.T) *cluster {
 }
 
 func startEngine(t *testing.T, dir home.Home) {
-	log, err := os.Create(filepath.Join(string(dir), "engine.log"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	child, err := process.Start(t.Context(), process.Spec{Program: harness.Program(), Args: []string{"engine", "--home", string(dir)}, Output: log})
+	child, err := process.Start(t.Context(), dir.Spec(harness.Program(), home.EnginePart))
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
-		_, _ = child.Wait(), log.Close()
-		harness.ShowIfFailed(t, log.Name())
+		_ = child.Wait()
+		harness.ShowIfFailed(t, dir.LogFile(home.EnginePart))
 	})
 }
 

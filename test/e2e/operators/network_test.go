@@ -101,10 +101,7 @@ func (s shell) await(what string, holds func() bool) {
 
 // daemon starts a command that runs until it is signalled, or the test ends.
 func (s shell) daemon(logPath string, args ...string) *exec.Cmd {
-	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	s.must(err)
-	defer log.Close()
-	child, err := process.Start(s.Context(), process.Spec{Program: harness.Program(), Args: args, Output: log})
+	child, err := process.Start(s.Context(), process.Spec{Program: harness.Program(), Args: args, LogFile: logPath})
 	s.must(err)
 	s.Cleanup(func() {
 		_ = child.Wait()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -49,7 +50,7 @@ type choosing struct {
 	// insist asks for the real head to be named at once, to learn where the engine is.
 	insist bool
 	// finality is the newest that was due at finalizedHeight. It is repeated in every choice.
-	finality        *engineapi.Finality
+	finality        *ledger.Finality
 	finalizedHeight uint64
 	erasSent        beacon.Era // The era after the last whose proof was sent.
 	// wanted is for [engineapi.ForkChoice], and lastOffered is the beacon block that its chain has reached.
@@ -112,7 +113,7 @@ func (p *Planner) compose() *sending {
 	}}
 	if p.engine.finalized == 0 && !choice.Certified.IsZero() {
 		if link := p.store.Link(choice.Certified); link != nil && link.Payload() != nil {
-			next.Certified = engineapi.Certified{Parent: link.Payload().Parent, TotalWork: link.Payload().TotalWork}
+			next.Certified = handoff.Certified{Parent: link.Payload().Parent, TotalWork: link.Payload().TotalWork}
 		}
 	}
 	switch {
@@ -143,7 +144,7 @@ func (p *Planner) compose() *sending {
 	return next
 }
 
-func (p *Planner) finalityUpTo(height uint64) *engineapi.Finality {
+func (p *Planner) finalityUpTo(height uint64) *ledger.Finality {
 	proof := p.store.FinalityUpTo(height)
 	if proof == nil {
 		return nil
@@ -152,7 +153,7 @@ func (p *Planner) finalityUpTo(height uint64) *engineapi.Finality {
 	if link == nil || link.Payload() == nil {
 		return nil
 	}
-	return &engineapi.Finality{Header: *link.Payload(), Proof: wire.MustMarshal(proof)}
+	return &ledger.Finality{Header: *link.Payload(), Proof: wire.MustMarshal(proof)}
 }
 
 // The answer says where the engine stands. If it could not take the head, it must be sent the payloads up to that.

@@ -9,15 +9,9 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// Certified is what matters of a payload that a quorum has notarized or finalized. The zero value is none.
-type Certified struct {
-	Parent    wire.Hash
-	TotalWork ledger.Work
-}
-
 // Overruled returns the plan as it must be in force, given a certified payload and the plans of all the signed files
 // that the node keeps. [handoff.Overruling] says why. It returns the same plan if nothing changes.
-func (t *Tree) Overruled(plan *Plan, certified Certified, kept []network.Plan) *Plan {
+func (t *Tree) Overruled(plan *Plan, certified handoff.Certified, kept []network.Plan) *Plan {
 	installed := handoff.RuleOf(plan.Section)
 	overruling := t.overrulingFor(plan.Section, certified, kept)
 	if overruling.Equal(plan.Overruling) {
@@ -28,7 +22,7 @@ func (t *Tree) Overruled(plan *Plan, certified Certified, kept []network.Plan) *
 	return &overruled
 }
 
-func (t *Tree) overrulingFor(section *network.Handoff, certified Certified, kept []network.Plan) *handoff.Overruling {
+func (t *Tree) overrulingFor(section *network.Handoff, certified handoff.Certified, kept []network.Plan) *handoff.Overruling {
 	installed := handoff.RuleOf(section)
 	// What is settled stays so, whichever files come later, and through a restart.
 	if terminal := t.fixedTerminal(); terminal != nil {
@@ -37,7 +31,7 @@ func (t *Tree) overrulingFor(section *network.Handoff, certified Certified, kept
 		}
 		return t.Overruling
 	}
-	if certified == (Certified{}) || section == nil {
+	if certified == (handoff.Certified{}) || section == nil {
 		return nil
 	}
 	// One that was made on a guess is harmless if the guess was wrong, and ending it would disturb catching up.

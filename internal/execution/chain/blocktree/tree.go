@@ -35,15 +35,9 @@ type Tree struct {
 	// Final is nil until the handoff settles.
 	Final *archive.Record
 	// Target, if set, is final and not yet connected to the stored blocks.
-	Target *Finality
+	Target *ledger.Finality
 	// Wanted, unless zero, is the first of the payloads that the consensus layer is sending towards a better head.
 	Wanted wire.Hash
-}
-
-// Finality is a finalized payload, with a proof that the chain keeps unread.
-type Finality struct {
-	Header ledger.Header
-	Proof  []byte
 }
 
 // Contents is a block with the ids of its transfers.
