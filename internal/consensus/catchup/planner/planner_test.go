@@ -135,3 +135,28 @@ func TestARangeThatCannotBeTakenIsHeldAgainstItsSenderOnlyIfTheLeadDoesBetter(t 
 		}
 	}
 }
+
+// A stream carries 256 KiB in a round trip, so the pace of a pull is set by how many small ranges are out at once.
+func TestAPullOfThePeaksBlocksGainsManyInEachRoundTripFromItsFirst(t *testing.T) {
+	const blockBytes, windowBytes, blocks = 125_000, 256 << 10, 60
+	p := plannerOf(peers.Status{HeadHeight: blocks}, "chosen lead")
+	pull, trip := NewPull(p.Claim("chosen lead"), 1), 0
+	type request struct {
+		Order
+		began, ends int
+	}
+	for out := []request(nil); !pull.Done(); out = out[1:] {
+		for _, o := range p.Orders(pull) {
+			out = append(out, request{o, trip, trip + (o.Count*blockBytes+windowBytes-1)/windowBytes})
+		}
+		r := out[0]
+		trip = max(trip, r.ends)
+		_, _ = p.Took(pull, Taken{
+			Source: p.Claim("chosen lead"), Slow: r.ends-r.began > 3,
+			LastHeight: r.From + uint64(r.Count) - 1, Count: r.Count, Bytes: r.Count * blockBytes,
+		})
+	}
+	if trip > 5 {
+		t.Errorf("%d blocks took %d round trips", blocks, trip)
+	}
+}

@@ -12,13 +12,14 @@ import (
 const (
 	// Ranges in flight hide the round trips of a long link behind the checking of earlier ones. On a
 	// narrow link they only share it, so there are no more than arrive within half of their timeout.
-	rangesInFlightMin = 2
-	rangesInFlightMax = 8
+	rangesInFlightMin   = 2
+	rangesInFlightFirst = 8
+	rangesInFlightMax   = 12
 	// rangeBytes is the size aimed at for one answer, and rangeFirst the count before any size is known.
-	// A new stream carries 256 KiB in its first round trip, and twice that in the next. On a long link a
-	// larger answer would take so many that the link would pass for a narrow one.
-	rangeBytes = 512 << 10
-	rangeFirst = 12
+	// A new stream carries 256 KiB in a round trip. On a long link a larger answer would take so many that
+	// the link would pass for a narrow one. Two blocks of the peak are about that size.
+	rangeBytes = 240 << 10
+	rangeFirst = 2
 	// RefetchedMax is how many blocks are worth fetching twice, rather than a round trip to find a fork more exactly.
 	RefetchedMax = 8
 )
@@ -54,7 +55,7 @@ type Pull struct {
 
 // NewPull begins at a height.
 func NewPull(lead Claim, from uint64) *Pull {
-	return &Pull{lead: lead, next: from, unordered: from, size: rangeFirst, inFlight: rangesInFlightMin}
+	return &Pull{lead: lead, next: from, unordered: from, size: rangeFirst, inFlight: rangesInFlightFirst}
 }
 
 // Done reports whether the pull has reached the head that the lead claimed.
