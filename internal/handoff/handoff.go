@@ -94,6 +94,22 @@ func (r Rule) Counted(total ledger.Work) ledger.Work {
 	return total
 }
 
+// Luck is a number below luckSteps, and each step adds one luckStepShare of a block's difficulty to its weight. The
+// most is about as much as honest siblings differ by. journal/siblings-and-private-forks.md compares other sizes.
+const luckSteps, luckStepShare = 16, 512
+
+// Weight is what fork choice compares, among mined blocks: the counted work, and a little luck that is drawn from
+// the block's hash. A miner chooses its block's difficulty within a few percent, so by work alone it could undo
+// any head with a sibling. It cannot choose the hash. Luck is not handed down, and never reaches the threshold.
+func (r Rule) Weight(h *ledger.Header) ledger.Work {
+	counted, hash := r.Counted(h.TotalWork), h.Hash()
+	lucky := counted + ledger.Work(hash[len(hash)-1]%luckSteps)*(h.Difficulty/luckStepShare)
+	if r.Terminal(h) || lucky < counted {
+		return counted
+	}
+	return max(counted, r.Counted(lucky+1)-1)
+}
+
 // ErrNotTerminal means that a payload extends a work block which does not end mining.
 var ErrNotTerminal = errors.New("a first payload must extend a terminal block")
 

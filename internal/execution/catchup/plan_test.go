@@ -13,14 +13,14 @@ func TestANodeOnAHeavierForkBelowTheDepositBlockFetchesTheLighterChainThroughIt(
 	p2ptest.Bubble(t, func(t *testing.T) {
 		net := chaintest.NewNetwork(t)
 		source := net.Node(&network.Handoff{})
-		honest := source.Extend(ledger.KindWork, source.GenesisBlock(), 120)
-		settings := &network.Handoff{Beacon: &network.Beacon{Rules: network.DefaultRules(), DepositBlock: honest[99].Header.Ref()}}
+		honest := source.Extend(ledger.KindWork, source.GenesisBlock(), 240)
+		settings := &network.Handoff{Beacon: &network.Beacon{Rules: network.DefaultRules(), DepositBlock: honest[199].Header.Ref()}}
 		if err := source.SetSettings(settings); err != nil {
 			t.Fatal(err)
 		}
 		// Blocks that come at once raise the difficulty, so the fork is far the heavier while it is still short.
 		misled := net.Node(settings)
-		for fork := misled.GenesisBlock(); fork.Header.Height < 70; {
+		for fork := misled.GenesisBlock(); fork.Header.Height < 150; {
 			fork = misled.Make(ledger.KindWork, fork, 1)
 		}
 		tip := chaintest.Last(honest).Header

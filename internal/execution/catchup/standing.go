@@ -96,7 +96,11 @@ func (v *survey) lead(total ledger.Work) float64 {
 	return float64(theirs-ours) / float64(max(v.head.Difficulty, 1))
 }
 
-func (v *survey) ahead(p *peers.Peer) bool { return v.lead(p.Work) > 0 }
+// ahead is false of a peer on a sibling of the head, which may have a little more work and still lose to it.
+func (v *survey) ahead(p *peers.Peer) bool {
+	lead := v.lead(p.Work)
+	return lead > 0.5 || lead > 0 && v.rule.Counted(p.Work) == v.rule.Threshold
+}
 
 // level reports whether a peer that the node chose stands with it.
 func (v *survey) level(p *peers.Peer) bool {

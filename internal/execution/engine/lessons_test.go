@@ -107,10 +107,10 @@ func forEachRival(t *testing.T, test func(s *scene, first, rival *ledger.Block))
 	taller := func(a, b *ledger.Header) bool { return b.Height > a.Height }
 	shorter := func(a, b *ledger.Header) bool { return b.Height < a.Height }
 	for _, c := range []shape{
-		{1, 1000, 1, "heavier", heavier}, {2, 1000, 1, "heavier", heavier}, {5, 1000, 700, "heavier", heavier},
-		{1, 1, 1000, "lighter", lighter}, {2, 1, 1000, "lighter", lighter}, {5, 700, 1000, "lighter", lighter},
-		{2, 1000, 8000, "taller", taller}, {5, 1000, 2000, "taller", taller},
-		{2, 8000, 1000, "shorter", shorter}, {5, 2000, 1000, "shorter", shorter},
+		{1, 1000, 1, "heavier", heavier}, {2, 1000, 1, "heavier", heavier}, {5, 1000, 1, "heavier", heavier},
+		{1, 1, 1000, "lighter", lighter}, {2, 1, 1000, "lighter", lighter}, {5, 1, 1000, "lighter", lighter},
+		{2, 1000, 8000, "taller", taller}, {5, 1000, 5500, "taller", taller},
+		{2, 8000, 1000, "shorter", shorter}, {5, 5500, 1000, "shorter", shorter},
 	} {
 		t.Run(fmt.Sprintf("%s, %d deep", c.description, c.depth), func(t *testing.T) {
 			s := newScene(t)

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -25,14 +26,17 @@ const (
 // A tactic is how the attacker departs from honest mining.
 type tactic struct {
 	backdates, postdates, withholds bool
-	// replaces has it mine a sibling of an honest tip, with just enough difficulty to outweigh that.
+	// replaces has it mine a sibling of an honest tip, with the most difficulty that it may, if that would probably win.
 	replaces bool
+	// plain has it mine like the rest, but for hearing of blocks at once.
+	plain bool
 }
 
 type raceBlock struct {
 	ledger.Header
 	parent *raceBlock
 	miner  int
+	weight ledger.Work
 	sentMs float64 // Infinite while it is withheld.
 }
 
@@ -47,7 +51,7 @@ type race struct {
 	blocks []*raceBlock
 }
 
-// tip returns the heaviest block that a miner knows, and when it first knew one of that height.
+// tip returns the best block that a miner knows, and when it first knew one of that height.
 func (r *race) tip(miner int) (best *raceBlock, sinceMs float64) {
 	heardMs := func(b *raceBlock) float64 {
 		switch {
@@ -60,7 +64,7 @@ func (r *race) tip(miner int) (best *raceBlock, sinceMs float64) {
 	}
 	for first := max(len(r.blocks)-inViewMax, 0); best == nil; first = max(first-inViewMax, 0) {
 		for _, b := range r.blocks[first:] {
-			if heardMs(b) <= r.nowMs && (best == nil || b.TotalWork > best.TotalWork) {
+			if heardMs(b) <= r.nowMs && (best == nil || b.weight > best.weight) {
 				best = b
 			}
 		}
@@ -78,8 +82,8 @@ func (r *race) template(miner int) *raceBlock {
 	parent, sinceMs := r.tip(miner)
 	if miner == attacker && r.replaces && parent.miner != attacker && parent.parent != nil {
 		b := &raceBlock{Header: parent.Header, parent: parent.parent, miner: miner, sentMs: r.nowMs}
-		b.Difficulty, b.TotalWork = b.Difficulty+1, b.TotalWork+1
-		if Check(&b.parent.Header, &b.Header, raceBlockTimeMs) == nil {
+		Charge(&b.parent.Header, &b.Header, 1, raceBlockTimeMs)
+		if b.TotalWork+b.Difficulty/100 > parent.weight {
 			return b
 		}
 	}
@@ -134,6 +138,8 @@ func (r *race) run(t *testing.T) (o outcome) {
 			if err := Check(&b.parent.Header, &b.Header, raceBlockTimeMs); err != nil {
 				t.Fatal(err)
 			}
+			b.Nonce = uint64(len(r.blocks))
+			b.weight = handoff.Rule{}.Weight(&b.Header)
 			if r.blocks = append(r.blocks, b); miner != attacker {
 				r.answer(b)
 			}
@@ -183,27 +189,56 @@ func TestAThirdOfTheMinersNeitherGainFromChargingNorUpsetTheDifficulty(t *testin
 
 func TestAChargeIsNeverEasierThanTheWholeIntervalNorHarderThanAnInstant(t *testing.T) {
 	parent := ledger.Header{Height: 1, Difficulty: 1600, TotalWork: 1600}
-	for hashedMs, want := range map[uint64]ledger.Work{0: 1707, 1000: 1600, 5000: 1280, math.MaxUint64: 1280} {
+	for hashedMs, want := range map[uint64]ledger.Work{0: 1625, 1066: 1600, 6000: 1506, math.MaxUint64: 1506} {
 		h := ledger.Header{TimeMs: 5000}
 		if Charge(&parent, &h, hashedMs, 1000); h.Difficulty != want || Check(&parent, &h, 1000) != nil {
 			t.Errorf("after %d ms: difficulty %d, want %d", hashedMs, h.Difficulty, want)
 		}
 	}
-	for _, difficulty := range []ledger.Work{1279, 1708} {
+	for _, difficulty := range []ledger.Work{1505, 1626} {
 		if Check(&parent, &ledger.Header{TimeMs: 5000, Difficulty: difficulty, TotalWork: 1600 + difficulty}, 1000) == nil {
 			t.Errorf("difficulty %d passed", difficulty)
 		}
 	}
 }
 
-// The heavier of two siblings wins, and a miner chooses its own block's weight. So it can undo an honest block
-// with each of its own, but no more than that.
-func TestAMinerThatOutweighsItsSiblingsGainsNoMoreThanTheBlocksThatItReplaces(t *testing.T) {
+// A miner chooses its own block's weight. If work alone decided between siblings, a third of the miners could undo an
+// honest block with each of their own, and make 41 to 46% of the chain.
+func TestAMinerThatOutweighsItsSiblingsGainsLittle(t *testing.T) {
 	for _, delayMs := range []float64{0, 500, 1500} {
 		got := (&race{tactic: tactic{replaces: true}, delayMs: delayMs}).run(t)
-		t.Logf("delay %.0f ms: %.2f", delayMs, got)
-		if got.attackers > attackerShare/(1-attackerShare) {
-			t.Errorf("delay %.0f ms: the attacker has %.2f of the chain", delayMs, got.attackers)
+		plain := (&race{tactic: tactic{plain: true}, delayMs: delayMs}).run(t)
+		t.Logf("delay %.0f ms: %.2f, and without the tactic %.2f", delayMs, got, plain)
+		if got.attackers > plain.attackers+0.06 {
+			t.Errorf("delay %.0f ms: the attacker has %.2f of the chain, not %.2f", delayMs, got.attackers, plain.attackers)
 		}
+	}
+}
+
+// deepUndoings counts how often a third of the miners overtake 60 honest blocks or more, if each of their own is
+// harder than the last by a factor, and they begin again when 20 behind. Bahack described it in 2013.
+func deepUndoings(factor float64, blockTimes int) (count int) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for passed := 0.0; passed < float64(blockTimes); {
+		for honest, private, difficulty := 0.0, 0.0, factor; honest-private <= 20; {
+			rate := attackerShare/difficulty + 1 - attackerShare
+			if passed += 1 / rate; random.Float64()*rate >= attackerShare/difficulty {
+				honest++
+			} else if private, difficulty = private+difficulty, difficulty*factor; private > honest && honest >= 60 {
+				count++
+				break
+			}
+		}
+	}
+	return count
+}
+
+func TestRaisingTheDifficultyOfAPrivateForkSeldomUndoesDeepBlocks(t *testing.T) {
+	const blockTimes = 10_000_000
+	factor := float64(Difficulty(&ledger.Header{Height: 1, Difficulty: raceDifficulty}, 1, raceBlockTimeMs)) / raceDifficulty
+	got, steady, before := deepUndoings(factor, blockTimes), deepUndoings(1, blockTimes), deepUndoings(16.0/15, blockTimes)
+	t.Logf("%d times, against %d at a steady difficulty, and %d if each block may be a fifteenth harder", got, steady, before)
+	if got > before/8 {
+		t.Errorf("%d times, against %d if each block may be a fifteenth harder", got, before)
 	}
 }

@@ -21,8 +21,12 @@ import (
 
 const (
 	// smoothingBlocks is roughly how many blocks the adjustment remembers. journal/difficulty.md
-	// weighs its noise against its speed.
-	smoothingBlocks = 16
+	// weighs its noise against its speed. It also bounds how fast a miner can make a private fork harder, and so
+	// stake that fork's whole weight on a few lucky blocks.
+	smoothingBlocks = 64
+	// Chance seldom brings an interval of lateBlocks, and the loss of most miners does. So the time beyond that
+	// counts lateFactor times, and the chain gets over such a loss as soon as it would with less smoothing.
+	lateBlocks, lateFactor = 6, 9
 	// intervalMaxBlocks caps the delay that one block can claim, so that neither an outage nor a
 	// false timestamp makes the next blocks cheap.
 	intervalMaxBlocks = 8
@@ -56,7 +60,7 @@ func Search(h *ledger.Header, tries uint64) (sealed bool) {
 //
 // With T the block time, t the child's interval and N the smoothing, it is the parent's difficulty
 // times NT/(NT+t-T). That is a moving average of the target, which settles where intervals average
-// T. Using the child's own interval means that one parent header is enough to check it.
+// about T. Using the child's own interval means that one parent header is enough to check it.
 func Difficulty(parent *ledger.Header, timeMs, blockTimeMs uint64) ledger.Work {
 	if parent.Height == 0 {
 		// The wait for the first block measures when the miners were started, not how fast they are.
@@ -68,6 +72,9 @@ func Difficulty(parent *ledger.Header, timeMs, blockTimeMs uint64) ledger.Work {
 	interval := number(timeMs - parent.TimeMs)
 	if longest := times(intervalMaxBlocks, blockTimeMs); interval.Cmp(longest) > 0 {
 		interval = longest
+	}
+	if late := new(big.Int).Sub(interval, times(lateBlocks, blockTimeMs)); late.Sign() > 0 {
+		interval.Add(interval, late.Mul(late, number(lateFactor-1)))
 	}
 	divisor := interval.Add(interval, times(smoothingBlocks-1, blockTimeMs))
 	next := times(smoothingBlocks, blockTimeMs)
@@ -91,8 +98,11 @@ func Difficulty(parent *ledger.Header, timeMs, blockTimeMs uint64) ledger.Work {
 // that. It would only have more rivals found meanwhile, and once the delay passed the block time the
 // difficulty would fall for ever. The figure needs no proof, since it can only make the miner's own block
 // harder, and no harder than a false timestamp could.
+//
+// A sixteenth of the figure is left out. The miners who hear of a block first have hashed longest, and late
+// intervals count extra, so the whole of it would leave the difficulty about that much too low.
 func Charge(parent, h *ledger.Header, hashedMs, blockTimeMs uint64) {
-	h.Difficulty = Difficulty(parent, parent.TimeMs+min(max(hashedMs, 1), h.TimeMs-parent.TimeMs), blockTimeMs)
+	h.Difficulty = Difficulty(parent, parent.TimeMs+min(max(hashedMs-hashedMs/16, 1), h.TimeMs-parent.TimeMs), blockTimeMs)
 	h.TotalWork = parent.TotalWork + h.Difficulty
 }
 

@@ -51,9 +51,12 @@ func TestBlockTimeSettlesAndRecoversFromAChangeOfHashRate(t *testing.T) {
 			for _, factor := range []float64{1, 25, 1.0 / 25} {
 				random := rand.New(rand.NewPCG(blockTimeMs, uint64(hashesPerS)))
 				head := ledger.Header{Height: 1, Difficulty: ledger.Work(max(hashesPerS/factor*float64(blockTimeMs)/1000, 1))}
-				head, _ = mine(random, head, blockTimeMs, hashesPerS, 120)
+				// After a rise the blocks come quickly, so more of them fit in the time of 120.
+				for blocks := 0; blocks < 120 || head.TimeMs < 120*blockTimeMs; blocks++ {
+					head, _ = mine(random, head, blockTimeMs, hashesPerS, 1)
+				}
 				if ratio := float64(head.Difficulty) / hashesPerS * 1000 / float64(blockTimeMs); ratio < 0.5 || ratio > 2 {
-					t.Errorf("%d ms, %g H/s after a change by %g: difficulty is off by %.2f after 120 blocks", blockTimeMs, hashesPerS, factor, ratio)
+					t.Errorf("%d ms, %g H/s after a change by %g: difficulty is off by %.2f after 120 block times", blockTimeMs, hashesPerS, factor, ratio)
 				}
 				_, meanMs := mine(random, head, blockTimeMs, hashesPerS, 2000)
 				t.Logf("%d ms, %g H/s, change %g: mean interval %.0f ms", blockTimeMs, hashesPerS, factor, meanMs)

@@ -19,7 +19,7 @@ func (t *Tree) Prefers(header *ledger.Header) bool {
 	if t.LacksDepositBlock() && header.Height >= t.Deposit.Height {
 		return true // Only the deposit block's chain may reach that height, and it beats any amount of work.
 	}
-	return t.Rule.Terminal(header) || header.TotalWork > t.Head.Header.TotalWork
+	return t.Rule.Terminal(header) || t.Rule.Weight(header) > t.Rule.Weight(&t.Head.Header)
 }
 
 // HeadWithoutPayload returns the head to keep while the beacon chain has no payload: the head itself if it
