@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -22,33 +23,42 @@ type mining struct{ *node }
 
 // Tip does not ask for peers or the lease: a miner that is cut off mines on, as it always has. Nor does
 // it rest while a heavier chain is being fetched, or whoever sent one slowly could stop every miner.
-// It rests only for blocks that are here whole, and wait for this node's own engine.
+// It moves on to a block as soon as that is here whole, and waits only for this node's own engine.
 func (m mining) Tip() miner.Tip {
-	changed := m.chain.Changed()
-	now := m.chain.Status()
-	minable := now.Phase == handoff.PhaseWork && now.Halted == "" && now.Tip == now.Head &&
+	// A block leaves those that wait only after it has become the head, so in this order it cannot be missed.
+	changed, waiting := m.chain.Changed(), m.peers.Waiting()
+	now, rule := m.chain.Status(), m.chain.Rule()
+	tip := miner.Tip{Header: now.Head, BlockTimeMs: m.network.Genesis.BlockTimeMs, Changed: changed}
+	for _, block := range waiting {
+		if rule.Weight(&block.Header) > rule.Weight(&tip.Header) {
+			tip.Header, tip.Unexecuted = block.Header, true
+		}
+	}
+	tip.Minable = now.Phase == handoff.PhaseWork && now.Halted == "" && now.Tip == now.Head &&
 		m.Clock.NowMs() >= m.network.Genesis.TimeMs && m.chain.Wanted().Finalized == nil &&
-		now.Head.TimeMs < m.chain.DueMs() && !m.peers.Superseding(&now.Head)
-	return miner.Tip{Header: now.Head, BlockTimeMs: m.network.Genesis.BlockTimeMs, Minable: minable, Changed: changed}
+		tip.Header.TimeMs < m.chain.DueMs() && !rule.Terminal(&tip.Header)
+	return tip
+}
+
+func (m mining) request(parent wire.Hash) builder.Request {
+	// Anyone can sign for the zero address.
+	feeAccount := cmp.Or(m.Settings.FeeAccount, ledger.BurnAccount)
+	return builder.Request{Kind: ledger.KindWork, Parent: parent, TimeMs: m.Clock.NowMs(), FeeAccount: feeAccount}
 }
 
 func (m mining) Template(_ context.Context, parent wire.Hash, keep func(wire.Hash) bool) (*ledger.Block, error) {
-	feeAccount := m.Settings.FeeAccount
-	if feeAccount == (ledger.Address{}) {
-		feeAccount = ledger.BurnAccount // Anyone can sign for the zero address.
-	}
-	nowMs := m.Clock.NowMs()
-	var candidates []ledger.Transfer
+	request := m.request(parent)
 	// A block on a stale head will lose, and the pool is full of what the real chain has mined. An empty one
 	// costs this node and its peers nothing, and still wins if the heavier chain never comes.
 	if !m.syncer.Fetching() {
-		candidates = m.candidates(nowMs, keep)
+		request.Candidates = m.candidates(request.TimeMs, keep)
 	}
-	fillFor := time.Duration(m.network.Genesis.BlockTimeMs) * time.Millisecond / fillsPerBlockTime
-	return m.chain.Build(builder.Request{
-		Kind: ledger.KindWork, Parent: parent, TimeMs: nowMs, FeeAccount: feeAccount, Candidates: candidates,
-		FillUntil: time.Now().Add(fillFor),
-	})
+	request.FillUntil = time.Now().Add(time.Duration(m.network.Genesis.BlockTimeMs) * time.Millisecond / fillsPerBlockTime)
+	return m.chain.Build(request)
+}
+
+func (m mining) Stopgap(parent wire.Hash, earlier *ledger.Block) (*ledger.Block, error) {
+	return builder.Stopgap(m.chain.Reader, m.request(parent), m.peers.Waiting(), earlier)
 }
 
 // Gaps lets a miner commit to the expiries of a block that it does not have built here.
@@ -61,12 +71,14 @@ func (m mining) Chain() *chain.Chain { return m.chain }
 
 func (m mining) Import(_ context.Context, block *ledger.Block) error { return m.chain.Import(block) }
 
-// Publish sends a child of the head before committing it, since its template has been executed.
+// Publish sends a block before executing it, as every relayer will. Nodes take only so many terminal blocks,
+// valid or not, so one of those is executed first.
 func (m mining) Publish(ctx context.Context, block *ledger.Block) error {
-	if head := m.chain.Head(); block.Header.Parent == head.Hash() && !m.chain.Rule().Terminal(&block.Header) {
-		return errors.Join(m.peers.Publish(ctx, block), m.Import(ctx, block))
+	execute := m.peers.Hold(block)
+	if !m.chain.Rule().Terminal(&block.Header) {
+		return errors.Join(m.peers.Publish(ctx, block), execute(ctx))
 	}
-	if err := m.Import(ctx, block); err != nil {
+	if err := execute(ctx); err != nil {
 		return err
 	}
 	return m.peers.Publish(ctx, block)

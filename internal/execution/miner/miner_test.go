@@ -17,14 +17,16 @@ import (
 // fakeChain takes every block at height 0, so at a fixed difficulty. The tests run on synctest's clock, so an hour
 // of mining takes only as long as its hashes.
 type fakeChain struct {
-	t         *testing.T
-	buildTime time.Duration
+	t                      *testing.T
+	buildTime, executeTime time.Duration
 
-	mu        sync.Mutex
-	head      ledger.Header
-	stopped   bool
-	foundAt   []time.Time
-	oldestAge time.Duration // Of a template, when it was sealed.
+	mu         sync.Mutex
+	head       ledger.Header
+	stopped    bool
+	executedAt time.Time // When the head will have been.
+	empty      int
+	foundAt    []time.Time
+	oldestAge  time.Duration // Of a template, when it was sealed.
 }
 
 const (
@@ -36,20 +38,31 @@ const (
 func (c *fakeChain) Tip() Tip {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return Tip{Header: c.head, Minable: !c.stopped}
+	return Tip{Header: c.head, Minable: !c.stopped, Unexecuted: time.Now().Before(c.executedAt)}
 }
 
 func (c *fakeChain) Template(_ context.Context, parent wire.Hash, _ func(wire.Hash) bool) (*ledger.Block, error) {
 	header := ledger.Header{Parent: parent, TimeMs: uint64(time.Now().UnixMilli()), Difficulty: difficulty}
+	if tip := c.Tip(); tip.Unexecuted && tip.Header.Hash() == parent {
+		c.t.Error("a template was asked for on a block that has not been executed")
+	}
 	time.Sleep(c.buildTime)
-	return &ledger.Block{Header: header}, nil
+	return &ledger.Block{Header: header, Body: ledger.Body{Transfers: make([]ledger.Transfer, 1)}}, nil
+}
+
+func (c *fakeChain) Stopgap(parent wire.Hash, _ *ledger.Block) (*ledger.Block, error) {
+	return &ledger.Block{Header: ledger.Header{Parent: parent, TimeMs: uint64(time.Now().UnixMilli()), Difficulty: difficulty}}, nil
 }
 
 func (c *fakeChain) Import(context.Context, *ledger.Block) error { return nil }
 
 func (c *fakeChain) Publish(_ context.Context, block *ledger.Block) error {
+	defer time.Sleep(c.executeTime)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.executedAt = time.Now().Add(c.executeTime); len(block.Body.Transfers) == 0 {
+		c.empty++
+	}
 	if c.stopped || block.Header.Parent != c.head.Hash() || !work.Sealed(block.Header.Hash(), difficulty) {
 		c.t.Errorf("published %+v while stopped was %v", block.Header, c.stopped)
 	}
@@ -64,11 +77,11 @@ func (c *fakeChain) mineFor(span time.Duration) {
 	Run(ctx, c, hashesPerSecond, slog.New(slog.DiscardHandler))
 }
 
-func TestBlockTimesAreExponentialAtTheCappedRateHoweverSlowTemplatesAre(t *testing.T) {
+func TestBlockTimesAreExponentialAtTheCappedRateHoweverSlowTheEngineIs(t *testing.T) {
 	const expected = 2500
-	for _, buildTime := range []time.Duration{0, 100 * time.Millisecond} {
+	for _, buildTime := range []time.Duration{0, 100 * time.Millisecond, time.Second} {
 		synctest.Test(t, func(t *testing.T) {
-			c := &fakeChain{t: t, buildTime: buildTime, head: ledger.Header{Difficulty: difficulty}}
+			c := &fakeChain{t: t, buildTime: buildTime, executeTime: buildTime, head: ledger.Header{Difficulty: difficulty}}
 			c.mineFor(expected * blockTime)
 			long := 0
 			for i := 1; i < len(c.foundAt); i++ {
@@ -81,7 +94,12 @@ func TestBlockTimesAreExponentialAtTheCappedRateHoweverSlowTemplatesAre(t *testi
 			if math.Abs(found-expected) > 250 || math.Abs(float64(long)/found-1/math.E) > 0.05 {
 				t.Errorf("%v blocks, of which %d took longer than the mean", found, long)
 			}
-			if c.oldestAge > buildTime+templateLifeMax+batchInterval {
+			// Only the blocks that are found before a template can be ready are empty.
+			if want := 1 - math.Exp(-float64(2*buildTime)/float64(blockTime)); math.Abs(float64(c.empty)/found-want) > 0.06 {
+				t.Errorf("with an engine that takes %v, %d of %v blocks were empty", buildTime, c.empty, found)
+			}
+			// It is hashed while the next is built.
+			if c.oldestAge > 2*buildTime+templateLifeMax+2*batchInterval {
 				t.Errorf("sealed a template that was %v old", c.oldestAge)
 			}
 		})
@@ -128,7 +146,7 @@ func TestAMinerChargesOnlyTheTimeThatItHashedAtAHeight(t *testing.T) {
 	}
 	hashFor(creditMax)
 	for _, step := range []struct{ height, wantMs uint64 }{{1, 0}, {1, 300}, {1, 600}, {2, 0}} {
-		if got := m.hashedMs(step.height, 0); got != step.wantMs {
+		if got := m.hashedMs(step.height); got != step.wantMs {
 			t.Errorf("at height %d: %d ms, want %d", step.height, got, step.wantMs)
 		}
 		hashFor(300 * time.Millisecond)

@@ -30,7 +30,8 @@ const (
 type arrival struct {
 	hash   wire.Hash
 	header ledger.Header
-	stage  stage         // Guarded by the list's lock.
+	stage  stage         // Guarded by the list's lock, as is block.
+	block  *ledger.Block // Nil until it is whole.
 	over   chan struct{} // Closed when the block has been imported or dropped.
 }
 
@@ -54,6 +55,12 @@ func (as *arrivals) advance(a *arrival, to stage) {
 	a.stage = to
 }
 
+func (as *arrivals) complete(a *arrival, block *ledger.Block) {
+	as.mu.Lock()
+	defer as.mu.Unlock()
+	a.stage, a.block = whole, block
+}
+
 func (as *arrivals) remove(a *arrival) {
 	as.mu.Lock()
 	defer as.mu.Unlock()
@@ -61,18 +68,14 @@ func (as *arrivals) remove(a *arrival) {
 	close(a.over)
 }
 
-func (as *arrivals) first(wanted func(*arrival) bool) *arrival {
+// find returns an arrival of a block that has reached a stage, or nil.
+func (as *arrivals) find(block wire.Hash, reached stage) *arrival {
 	as.mu.Lock()
 	defer as.mu.Unlock()
-	if i := slices.IndexFunc(as.list, wanted); i >= 0 {
+	if i := slices.IndexFunc(as.list, func(a *arrival) bool { return a.hash == block && a.stage >= reached }); i >= 0 {
 		return as.list[i]
 	}
 	return nil
-}
-
-// find returns an arrival of a block that has reached a stage, or nil.
-func (as *arrivals) find(block wire.Hash, reached stage) *arrival {
-	return as.first(func(a *arrival) bool { return a.hash == block && a.stage >= reached })
 }
 
 func (as *arrivals) count(at stage) (count int) {
@@ -106,10 +109,14 @@ func (s *Set) awaitEngine(ctx context.Context, block wire.Hash) {
 	}
 }
 
-// Superseding reports whether a higher and heavier block than head waits only for this node's own engine.
-// Whatever was mined on head meanwhile would be a rival that has already lost.
-func (s *Set) Superseding(head *ledger.Header) bool {
-	return s.arrivals.first(func(a *arrival) bool {
-		return a.stage == whole && a.header.Height > head.Height && a.header.TotalWork > head.TotalWork
-	}) != nil
+// Waiting returns the blocks that are whole, and wait only for this node's own engine. Nobody may change them.
+func (s *Set) Waiting() (blocks []*ledger.Block) {
+	s.arrivals.mu.Lock()
+	defer s.arrivals.mu.Unlock()
+	for _, a := range s.arrivals.list {
+		if a.stage == whole {
+			blocks = append(blocks, a.block)
+		}
+	}
+	return blocks
 }

@@ -69,12 +69,24 @@ func (s *Set) screenBlock(ctx context.Context, from p2p.PeerID, message []byte) 
 		return verdict, nil
 	}
 	return verdict, func() {
-		defer s.arrivals.remove(a)
-		s.awaitEngine(ctx, header.Parent)
-		if err := s.chain.Import(block); err != nil {
+		if err := s.execute(ctx, a, block); err != nil {
 			s.log.Debug("did not take a gossiped block", "block", header.Ref(), "peer", from, "reason", err)
 		}
 	}
+}
+
+// execute imports an arrival's block once its parent has been.
+func (s *Set) execute(ctx context.Context, a *arrival, block *ledger.Block) error {
+	defer s.arrivals.remove(a)
+	s.awaitEngine(ctx, block.Header.Parent)
+	return s.chain.Import(block)
+}
+
+// Hold puts a block that this node has mined among those that are [Set.Waiting], until execute has imported it.
+func (s *Set) Hold(block *ledger.Block) (execute func(context.Context) error) {
+	a := s.arrivals.add(&block.Header)
+	s.arrivals.complete(a, block)
+	return func(ctx context.Context) error { return s.execute(ctx, a, block) }
 }
 
 // assemble takes an arrival through its stages. It returns the block if that is fit to be imported.
@@ -106,7 +118,7 @@ func (s *Set) assemble(ctx context.Context, from p2p.PeerID, o *compactBlock, a 
 		return block, p2p.Ignore // The chain holds it until it is due.
 	}
 	s.chain.CountRival(header)
-	s.arrivals.advance(a, whole)
+	s.arrivals.complete(a, block)
 	return block, p2p.Accept
 }
 

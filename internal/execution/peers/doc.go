@@ -10,7 +10,7 @@
 //     mined past one is. A large one travels as package compactblock describes, and only with its true short ids.
 //   - A peer is banned only for what it must have checked before relaying. One that mines on past the
 //     threshold is out of date, not dishonest.
-//   - No miner rests for a block that still needs anything from a peer.
+//   - No miner is shown a block that still needs anything from a peer.
 //   - A peer whose handoff settings differ is logged and counted, and kept.
 //   - Work-block gossip ends when the handoff is settled.
 //   - Legacy and upgraded nodes have different fork ids, so that neither crowds out

@@ -178,7 +178,7 @@ func (s *Set) receiveBlock(ctx context.Context, from p2p.PeerID, message []byte)
 	return verdict
 }
 
-func TestBlocksArePassedOnBeforeTheyAreExecutedAndMinersRestOnlyMeanwhile(t *testing.T) {
+func TestBlocksArePassedOnBeforeTheyAreExecutedAndMinersAreShownThemOnlyWhole(t *testing.T) {
 	network := chaintest.NewNetwork(t)
 	node, maker := network.Node(nil), network.Node(nil)
 	first, withheld := largeBlock(network, maker)
@@ -192,8 +192,8 @@ func TestBlocksArePassedOnBeforeTheyAreExecutedAndMinersRestOnlyMeanwhile(t *tes
 	p2ptest.Await(t, "it is being filled", func() bool { return set.arrivals.count(proved) == 1 })
 	waiting.Go(func() { set.receiveBlock(ctx, "peer", wire.MustMarshal(&compactBlock{Block: *second})) })
 	p2ptest.Await(t, "its child has come", func() bool { return set.arrivals.count(proved) == 2 })
-	if set.Superseding(&genesis) {
-		t.Error("miners rest for a body that a peer can withhold")
+	if len(set.Waiting()) > 0 {
+		t.Error("miners are shown a body that a peer can withhold")
 	}
 	cancel()
 	waiting.Wait()
@@ -202,14 +202,14 @@ func TestBlocksArePassedOnBeforeTheyAreExecutedAndMinersRestOnlyMeanwhile(t *tes
 	var executions sync.WaitGroup
 	verdict, executeFirst := set.screenBlock(t.Context(), "peer", wire.MustMarshal(&withheld))
 	childVerdict, executeSecond := set.screenBlock(t.Context(), "peer", wire.MustMarshal(&compactBlock{Block: *second}))
-	if verdict != p2p.Accept || childVerdict != p2p.Accept || node.Head() != genesis || !set.Superseding(&genesis) {
+	if verdict != p2p.Accept || childVerdict != p2p.Accept || node.Head() != genesis || len(set.Waiting()) != 2 {
 		t.Fatalf("verdicts %d and %d, with the head at height %d", verdict, childVerdict, node.Head().Height)
 	}
 	executions.Go(executeSecond)
 	executions.Go(executeFirst)
 	executions.Wait()
-	if node.WantHead(second); set.Superseding(&genesis) {
-		t.Error("miners rest when nothing waits for the engine")
+	if node.WantHead(second); len(set.Waiting()) > 0 {
+		t.Error("executed blocks still wait for the engine")
 	}
 }
 

@@ -70,6 +70,15 @@ func (m *crookedMiner) Tip() miner.Tip {
 	return tip
 }
 
+// executedTip waits for a tip that a template can be built on.
+func (m *crookedMiner) executedTip(ctx context.Context) ledger.Header {
+	for {
+		if tip := m.Chain.Tip(); !tip.Unexecuted || !await.Sleep(ctx, watchInterval) {
+			return tip.Header
+		}
+	}
+}
+
 // Publish swallows a terminal block that the honest miner finds while there are plans for that height.
 func (m *crookedMiner) Publish(ctx context.Context, block *ledger.Block) error {
 	for _, order := range append(m.orders.all(scenario.RivalTerminals), m.orders.all(scenario.WithholdTerminal)...) {
@@ -99,7 +108,7 @@ func (m *crookedMiner) inForce(order Order) bool {
 func (m *crookedMiner) mineTerminal(ctx context.Context, order Order, keep func(wire.Hash) bool) (block *ledger.Block, parentTime time.Time) {
 	var tried ledger.Header
 	for m.inForce(order) && await.Sleep(ctx, watchInterval) {
-		tip := m.Chain.Tip().Header
+		tip := m.executedTip(ctx)
 		if tip == tried || tip.Kind != ledger.KindWork || tip.TotalWork+2*tip.Difficulty < order.Threshold {
 			continue
 		}

@@ -74,7 +74,7 @@ type expirer interface {
 
 // mineAhead mines empty blocks, uncapped, from the head up to a terminal one.
 func (m *crookedMiner) mineAhead(ctx context.Context, order Order) ([]*ledger.Block, error) {
-	parent := m.Chain.Tip().Header
+	parent := m.executedTip(ctx)
 	if parent.TotalWork >= order.Threshold {
 		return nil, errors.New("the head has crossed the threshold")
 	}

@@ -63,17 +63,35 @@ func (b Branch) Child(record *archive.Record, contents blocktree.Contents) *Node
 
 // Prescribe fills in all that a child's ancestors decide, given its kind and time: the ancestors root, the
 // expiries, and the deposits that it hands to the consensus layer.
-//
-// That needs the hour of blocks before the parent's cursor of expiries: the child's gaps begin at that
-// cursor, and a transfer that expires there may have been included an hour earlier. The cursor is never
-// after the parent's time, so this covers the replay guard too.
-func (b Branch) Prescribe(child *ledger.Block) error {
-	if !b.forks.tree.HoldsSince(blocktree.LiveFromMs(b.Last.Header.Expiries.Cursor.AtMs)) {
-		return fmt.Errorf("%w: the replay guard and the expiries need the hour before block %s", blocktree.ErrNoHistory, b.Last.Ref())
+func (b Branch) Prescribe(child *ledger.Block) (err error) {
+	side := make([]*ledger.Block, len(b.Side))
+	for i, n := range b.Side {
+		side[i] = n.Block
 	}
-	child.Header.AncestorsRoot, child.Header.Expiries = b.Last.ancestors.Root(), b.nextExpiries(child.Header.TimeMs)
+	child.Header.AncestorsRoot = b.Last.ancestors.Root()
+	child.Header.Expiries, err = nextExpiries(b.forks.tree, b.forks.archive, &b.Last.Header, side, child.Header.TimeMs)
 	b.handOver(child)
-	return nil
+	return err
+}
+
+// PrescribeUnexecuted is [Branch.Prescribe] for an empty work block, on a parent that is taken at its word. It also
+// fills in the balances and the queue, which such a block leaves as they were. side is the parent's chain above the
+// canonical one, lowest first. Unlike the rest of the package, this may be called with a frozen tree and archive.
+func PrescribeUnexecuted(
+	tree *blocktree.Tree, history *archive.Archive, parent *ledger.Block, side []*ledger.Block, child *ledger.Block,
+) error {
+	ancestors, err := history.Ancestors(parent.Header.Height + 1 - uint64(len(side)))
+	if err != nil {
+		return fmt.Errorf("%w: %w", blocktree.ErrNoHistory, err)
+	}
+	for _, block := range side {
+		ancestors, _ = ancestors.Append(ledger.AncestorLeaf(block.Header.Hash()))
+	}
+	child.Header.AncestorsRoot, child.Header.StateRoot = ancestors.Root(), parent.Header.StateRoot
+	child.Body.Queue = parent.Body.Queue
+	child.Body.Queue.Waiting += uint32(len(archive.RequestsIn(parent)))
+	child.Header.Expiries, err = nextExpiries(tree, history, &parent.Header, side, child.Header.TimeMs)
+	return err
 }
 
 // CheckChild applies the rules that need a child's ancestors, but not their state.
@@ -133,16 +151,25 @@ func (b Branch) ReplayGuard() Guard {
 	}
 }
 
-// nextExpiries returns what a header of that time on the branch must commit to.
-func (b Branch) nextExpiries(timeMs uint64) ledger.Expiries {
-	cursor := b.Last.Header.Expiries.Cursor
-	keys := b.forks.archive.Expiring(cursor, timeMs, b.Fork.Header.Height, ledger.GapsMax)
+// nextExpiries returns what a child of that time must commit to. side is its ancestors above the canonical chain.
+//
+// That needs the hour of blocks before the parent's cursor of expiries: the child's gaps begin at that
+// cursor, and a transfer that expires there may have been included an hour earlier. The cursor is never
+// after the parent's time, so this covers the replay guard too.
+func nextExpiries(
+	tree *blocktree.Tree, history *archive.Archive, parent *ledger.Header, side []*ledger.Block, timeMs uint64,
+) (ledger.Expiries, error) {
+	cursor := parent.Expiries.Cursor
+	if !tree.HoldsSince(blocktree.LiveFromMs(cursor.AtMs)) {
+		return ledger.Expiries{}, fmt.Errorf("%w: the replay guard and the expiries need the hour before block %s",
+			blocktree.ErrNoHistory, parent.Ref())
+	}
+	keys := history.Expiring(cursor, timeMs, parent.Height-uint64(len(side)), ledger.GapsMax)
 	canonical := len(keys)
-	for _, n := range b.Side {
-		transfers := n.Block.Body.Transfers
-		for i := range transfers {
-			if atMs := transfers[i].ExpiresAtMs; cursor.AtMs <= atMs && atMs < timeMs {
-				if key := ledger.ExpiryKeyOf(atMs, n.IDs[i]); key.Compare(cursor) > 0 {
+	for _, block := range side {
+		for i := range block.Body.Transfers {
+			if t := &block.Body.Transfers[i]; cursor.AtMs <= t.ExpiresAtMs && t.ExpiresAtMs < timeMs {
+				if key := ledger.ExpiryKeyOf(t.ExpiresAtMs, t.ID(tree.Meta.ChainID)); key.Compare(cursor) > 0 {
 					keys = append(keys, key)
 				}
 			}
@@ -152,7 +179,7 @@ func (b Branch) nextExpiries(timeMs uint64) ledger.Expiries {
 		slices.SortFunc(keys, ledger.ExpiryKey.Compare)
 		keys = slices.Compact(keys)
 	}
-	return ledger.NextGaps(cursor, keys, timeMs).Commit()
+	return ledger.NextGaps(cursor, keys, timeMs).Commit(), nil
 }
 
 // shareMin is the fewest transfers worth a goroutine, and a batch of signatures, of their own.

@@ -1,5 +1,5 @@
-// Package builder makes blocks, for miners and proposers alike. It stores nothing, and is for the
-// chain's one writer.
+// Package builder makes blocks, for miners and proposers alike. It stores nothing. A [Builder] is for the
+// chain's one writer, and anyone may ask for a [Stopgap].
 package builder
 
 import (
@@ -73,19 +73,23 @@ func New(tree *blocktree.Tree, db *disk.DB, file *network.File) *Builder {
 // Draft returns the start of the header that was asked for, or [blocktree.ErrWrongSide] if no such block
 // may extend the parent. It comes apart from [Builder.Build] because reaching the parent may take a reorg.
 func (b *Builder) Draft(parent *archive.Record, request Request) (ledger.Header, error) {
+	return draft(b.tree, parent, request, b.genesis)
+}
+
+func draft(tree *blocktree.Tree, parent *archive.Record, request Request, genesis *network.Genesis) (ledger.Header, error) {
 	header := ledger.Header{
 		Parent: request.Parent, Height: parent.Header.Height + 1, TimeMs: request.TimeMs, Kind: request.Kind,
-		FeeAccount: request.FeeAccount, TotalWork: parent.Header.TotalWork, Version: request.Version, Signal: b.tree.Digest,
+		FeeAccount: request.FeeAccount, TotalWork: parent.Header.TotalWork, Version: request.Version, Signal: tree.Digest,
 	}
 	if header.Kind == ledger.KindWork {
 		header.TimeMs = max(header.TimeMs, parent.Header.TimeMs+1)
-		header.Difficulty = work.Difficulty(&parent.Header, header.TimeMs, b.genesis.BlockTimeMs)
+		header.Difficulty = work.Difficulty(&parent.Header, header.TimeMs, genesis.BlockTimeMs)
 		header.TotalWork += header.Difficulty
 	}
 	// The draft has no hash yet, so whether it is the deposit block cannot be asked.
-	err := b.tree.Check(blocktree.ChildRecord(parent, &header, wire.Hash{}))
+	err := tree.Check(blocktree.ChildRecord(parent, &header, wire.Hash{}))
 	if !errors.Is(err, blocktree.ErrWrongSide) {
-		err = headers.CheckChild(&parent.Header, &header, b.genesis.BlockTimeMs)
+		err = headers.CheckChild(&parent.Header, &header, genesis.BlockTimeMs)
 	}
 	if err != nil {
 		cause := fmt.Errorf("a %s block cannot extend it: %w", request.Kind, err)
