@@ -27,6 +27,9 @@ var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 // Verify reports whether the payer signed id, which must be the transfer's own.
 func (t *Transfer) Verify(id wire.Hash) bool { return verify(t.Payer[:], id[:], t.Signature[:]) }
 
+// sign does not use the standard library, whose cache of keys costs as much as signing once there are thousands.
+func sign(key, message []byte) Signature { return Signature(ed25519.Sign(key, message)) }
+
 func verify(key, message, signature []byte) bool {
 	return ed25519.VerifyWithOptions(key, message, signature, zip215)
 }

@@ -48,7 +48,7 @@ func (t *Transfer) ID(chainID wire.Hash) wire.Hash {
 func (t *Transfer) Sign(chainID wire.Hash, key ed25519.PrivateKey) wire.Hash {
 	t.Payer = AddressOf(key)
 	id := t.ID(chainID)
-	t.Signature = Signature(ed25519.Sign(key, id[:]))
+	t.Signature = sign(key, id[:])
 	return id
 }
 

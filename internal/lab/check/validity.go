@@ -22,7 +22,7 @@ func (r *run) problems(f Figures) (problems []string) {
 	}
 	for i, load := range r.Loads {
 		// Four standard deviations of a Poisson count, and a hundredth for the edges of the span.
-		expected := load.Rate * float64(load.UntilMs-load.FromMs) / 1000
+		expected := load.Rate * float64(load.SpanMs()) / 1000
 		if load.Arrivals == 0 || float64(load.Arrivals) < 0.99*expected-4*math.Sqrt(expected) || load.Dropped > 0 || load.Late*100 > load.Arrivals {
 			add("load %d fell short: %d of %.0f arrivals, %d late, %d dropped", i, load.Arrivals, expected, load.Late, load.Dropped)
 		}

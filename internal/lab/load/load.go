@@ -84,9 +84,15 @@ func New(config Config) *Merchants {
 func (m *Merchants) Send(ctx, arrivals context.Context, block int) {
 	source := newSource(m, block)
 	traffic := record.Traffic{FromMs: time.Now().UnixMilli()}
+	ended := make(chan time.Time, 1)
+	context.AfterFunc(arrivals, func() { ended <- time.Now() })
+	end := sync.OnceValue(func() time.Time { return <-ended })
 	for at := time.Now(); ; {
-		at = at.Add(source.gap())
-		if !await.Sleep(arrivals, time.Until(at)) {
+		// In a flood this loop can fall behind. What was due before the end is then still sent, and timed.
+		if at = at.Add(source.gap()); time.Until(at) > 0 {
+			await.Sleep(arrivals, time.Until(at))
+		}
+		if arrivals.Err() != nil && at.After(end()) {
 			break
 		}
 		traffic.Arrivals++
@@ -100,7 +106,7 @@ func (m *Merchants) Send(ctx, arrivals context.Context, block int) {
 			m.calls.Go(func() { m.pay(ctx, p) })
 		}
 	}
-	traffic.UntilMs = time.Now().UnixMilli()
+	traffic.UntilMs = end().UnixMilli()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	traffic.Late = m.traffic[block].Late

@@ -13,6 +13,24 @@ type Traffic struct {
 	// those never sent because too many were open. Both mean that load fell short.
 	Late    int64 `json:"late"`
 	Dropped int64 `json:"dropped"`
+	// spansMs, in a merged record, is how long the load lasted on each host.
+	spansMs []int64
+}
+
+// hostsApartMsMax is how far apart two hosts may see the terminal block.
+const hostsApartMsMax = 1000
+
+// SpanMs is for how long the load should have had its whole rate. Each host begins and ends its share by its
+// own sight of the terminal block, so that is a little less than from the first beginning to the last end.
+func (t Traffic) SpanMs() int64 {
+	whole, sum := t.UntilMs-t.FromMs, int64(0)
+	if len(t.spansMs) == 0 {
+		return whole
+	}
+	for _, spanMs := range t.spansMs {
+		sum += spanMs
+	}
+	return max(sum/int64(len(t.spansMs)), whole-hostsApartMsMax)
 }
 
 // Kinds of transfer.

@@ -151,6 +151,12 @@ func mergeByIndex[T any](into, from []T, merge func(a, b T) T) []T {
 }
 
 func mergeTraffic(a, b Traffic) Traffic {
+	if a.spansMs == nil && a.FromMs != 0 {
+		a.spansMs = []int64{a.SpanMs()}
+	}
+	if b.FromMs != 0 { // Not every host has merchants.
+		a.spansMs = append(a.spansMs, b.SpanMs())
+	}
 	a.FromMs, a.UntilMs = earliest(a.FromMs, b.FromMs), max(a.UntilMs, b.UntilMs)
 	a.Arrivals += b.Arrivals
 	a.Late += b.Late
