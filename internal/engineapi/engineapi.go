@@ -118,6 +118,7 @@ type PayloadRequest struct {
 	// TransfersMax, unless zero, asks for a smaller payload than the ledger allows.
 	TransfersMax uint32 `json:"transfers_max,omitempty"`
 	// FillForMs, unless zero, is how long the engine may go on adding transfers, once it has a few hundred.
+	// An engine that could not begin in time still takes a moment for that.
 	FillForMs uint32 `json:"fill_for_ms,omitempty"`
 }
 

@@ -212,9 +212,9 @@ func (n *node) assemble(context.Context) (err error) {
 		n.chain.Close() // A move that is still going on writes to the pool.
 		return n.pool.Close()
 	})
-	n.engine = engine.New(n.chain, func(timeMs uint64) []ledger.Transfer {
+	n.engine = engine.New(n.chain, func(timeMs uint64) iter.Seq2[wire.Hash, *ledger.Transfer] {
 		n.txGossip.Flush()
-		return n.candidates(timeMs, nil)
+		return n.pool.Candidates(timeMs)
 	}, freshPool{n})
 	n.txGossip = txgossip.New(txgossip.Config{
 		Host: n.host, Pool: n.pool, Legacy: func() bool { return n.chain.Settings() == nil }, Clock: n.Clock, Metrics: n.metrics,

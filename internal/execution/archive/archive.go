@@ -19,6 +19,7 @@ import (
 
 const (
 	cachedRecordsMax = 1024
+	cachedHeightsMax = 128
 	// cachedBlocksMax covers the blocks that peers and receipts are asking for at any moment.
 	cachedBlocksMax = 8
 	// cachedTransfersMax keeps those within 12 MB when they are full.
@@ -37,6 +38,8 @@ type Archive struct {
 	checked    *sync.Map              // See CheckIDs. For each segment that has been read: its check, and then true.
 	catalogued atomic.Pointer[[]byte] // See mark.
 	measured   atomic.Pointer[measure]
+	// heights is nil unless the archive is frozen. Each status asks it for its block several times.
+	heights *[cachedHeightsMax]atomic.Pointer[ledger.Ref]
 }
 
 // Record is a stored header. It is shared, so nobody may change it.
@@ -102,6 +105,7 @@ type Frozen struct {
 func (a *Archive) Freeze() *Frozen {
 	f := &Frozen{Archive: Archive{
 		db: a.db, in: a.db.NewSnapshot(), records: a.records, blocks: a.blocks, damaged: a.damaged, checked: a.checked,
+		heights: new([cachedHeightsMax]atomic.Pointer[ledger.Ref]),
 	}}
 	// A filter that is made later would lack the ids that have been removed by then.
 	f.filters.held = slices.Clone(a.filters.held)
@@ -170,7 +174,14 @@ func transfersIn(blocks []*ledger.Block) (count int) {
 
 // HashAt returns the canonical block at a height, or zero.
 func (a *Archive) HashAt(height uint64) (hash wire.Hash) {
-	copy(hash[:], a.read(numberKey(tableChain, height)))
+	if a.heights != nil {
+		if known := a.heights[height%cachedHeightsMax].Load(); known != nil && known.Height == height {
+			return known.Hash
+		}
+	}
+	if copy(hash[:], a.read(numberKey(tableChain, height))); a.heights != nil {
+		a.heights[height%cachedHeightsMax].Store(&ledger.Ref{Height: height, Hash: hash})
+	}
 	return hash
 }
 

@@ -20,6 +20,9 @@ const offsetBytes = 4
 // In SSZ a body begins with the offsets of its lists, transfers first. That list begins in turn
 // with the offset of each transfer, counted from the list's own start.
 func (a *Archive) Transfer(record *Record, index uint32) (transfer ledger.Transfer, found bool) {
+	if block, cached := a.blocks.Peek(record.Hash); cached && int(index) < len(block.Body.Transfers) {
+		return block.Body.Transfers[index], true
+	}
 	ref, count := record.Ref(), record.Header.TransferCount
 	start, end, found := a.offsetPair(ref, 0)
 	if !found || index >= count {

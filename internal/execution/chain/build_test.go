@@ -23,15 +23,17 @@ func TestALateBuilderStopsButNotWithAnEmptyBlock(t *testing.T) {
 	for name, c := range map[string]struct {
 		candidates []ledger.Transfer
 		until      time.Time
+		atLeast    time.Duration
 		want       uint32
 	}{
-		"in time":                         {backlog, time.Now().Add(time.Hour), ledger.TransfersMax},
-		"late":                            {backlog, time.Now(), 512},
-		"late, behind some it cannot use": {slices.Concat(expired, backlog), time.Now(), 512},
+		"in time":                         {backlog, time.Now().Add(time.Hour), 0, ledger.TransfersMax},
+		"late":                            {backlog, time.Now(), 0, 512},
+		"late, behind some it cannot use": {slices.Concat(expired, backlog), time.Now(), 0, 512},
+		"late, but with time of its own":  {backlog, time.Now(), time.Hour, ledger.TransfersMax},
 	} {
 		block, err := node.Build(builder.Request{
 			Kind: ledger.KindWork, Parent: node.HashAt(0), TimeMs: chaintest.GenesisMs + 1,
-			FeeAccount: ledger.BurnAccount, Candidates: c.candidates, FillUntil: c.until,
+			FeeAccount: ledger.BurnAccount, Candidates: c.candidates, FillUntil: c.until, FillAtLeast: c.atLeast,
 		})
 		if err != nil {
 			t.Fatalf("%s: %v", name, err)

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -25,8 +26,12 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// Candidates returns transfers with good signatures, best first, for a block at timeMs.
-type Candidates func(timeMs uint64) []ledger.Transfer
+// fillAtLeast is for a builder that has spent its time waiting for a large parent to be committed. Without
+// it, every second block of a backlog was nearly empty.
+const fillAtLeast = 150 * time.Millisecond
+
+// Candidates yields transfers with good signatures, best first, for a block at timeMs.
+type Candidates func(timeMs uint64) iter.Seq2[wire.Hash, *ledger.Transfer]
 
 // Engine implements [engineapi.Engine].
 type Engine struct {
@@ -226,8 +231,8 @@ func (e *Engine) GetPayload(ctx context.Context, request engineapi.PayloadReques
 	return join(ctx, e, buildKey(request), func() (*ledger.Block, error) {
 		payload, err := e.chain.Build(builder.Request{
 			Kind: ledger.KindStaked, Parent: request.Parent, TimeMs: request.TimeMs, FeeAccount: request.FeeAccount,
-			Withdrawals: request.Withdrawals, Candidates: e.candidates(request.TimeMs), FillUntil: fillUntil,
-			TransfersMax: int(request.TransfersMax), Version: request.Version,
+			Withdrawals: request.Withdrawals, Waiting: e.candidates(request.TimeMs), FillUntil: fillUntil,
+			FillAtLeast: fillAtLeast, TransfersMax: int(request.TransfersMax), Version: request.Version,
 		})
 		if err != nil && !errors.Is(err, chain.ErrClosed) {
 			return nil, fmt.Errorf("%w: %w", engineapi.ErrRefused, err)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"testing"
 
@@ -34,7 +35,7 @@ type scene struct {
 func newScene(t *testing.T) *scene {
 	s := &scene{T: t, net: chaintest.NewNetwork(t)}
 	s.node, s.peer = s.net.Node(chaintest.ThresholdAt(terminalHeight)), s.net.Node(chaintest.ThresholdAt(terminalHeight))
-	s.engine = New(s.node.Chain, func(uint64) []ledger.Transfer { return s.pool }, s)
+	s.engine = New(s.node.Chain, func(uint64) iter.Seq2[wire.Hash, *ledger.Transfer] { return s.All() }, s)
 	genesis := s.peer.GenesisBlock()
 	s.trunk = append([]*ledger.Block{genesis}, s.peer.Extend(ledger.KindWork, genesis, terminalHeight-1)...)
 	s.node.Take(s.trunk...)
@@ -366,7 +367,7 @@ func TestCallsInFlightAreJoined(t *testing.T) {
 	s := newScene(t)
 	terminal := s.terminal()
 	entered, release := make(chan struct{}, 2), make(chan struct{})
-	s.engine.candidates = func(uint64) []ledger.Transfer {
+	s.engine.candidates = func(uint64) iter.Seq2[wire.Hash, *ledger.Transfer] {
 		entered <- struct{}{}
 		<-release
 		return nil

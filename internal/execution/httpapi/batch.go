@@ -1,19 +1,21 @@
 package httpapi
 
 import (
-	"encoding/json"
 	"net/http"
 	"slices"
 
-	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
 // batchBytesMax has room for a full batch of the largest transfers, indented.
 const batchBytesMax = 1200 * rest.BatchTransfersMax
 
-// What a batch is charged for each transfer: its inquiry, and the receipt that it may come to hold.
-const inquiryBytes, receiptBytes = 512, 4 << 10
+// What a batch is charged for each transfer: its inquiry and itself, and the receipt that it may come to hold.
+const inquiryBytes, receiptBytes = 640, 4 << 10
+
+// priorityTransfersMin make a batch worth more room than a single call: if it cannot wait, each asks again by itself.
+const priorityTransfersMin = 8
 
 func (s *Server) sendBatch(c *call) error {
 	poll, wish, err := s.optionsOf(c.r)
@@ -24,13 +26,12 @@ func (s *Server) sendBatch(c *call) error {
 	if err != nil {
 		return err
 	}
-	open := slices.DeleteFunc(slices.Clone(inquiries), func(q *inquiry) bool { return q.err != nil || q.status.Final })
+	open := those(inquiries, (*inquiry).open)
+	if len(open) >= priorityTransfersMin {
+		poll.stay = admission.Priority
+	}
 	if c.wantsStream() {
-		report := func(some []*inquiry) error { return s.streamResults(c, some) }
-		if err := report(inquiries); err != nil {
-			return err
-		}
-		return s.await(c, poll, open, report)
+		return s.streamBatch(c, poll, inquiries, open)
 	}
 	if err := s.await(c, poll, open, nil); err != nil {
 		return err
@@ -44,18 +45,39 @@ func (s *Server) sendBatch(c *call) error {
 	})
 }
 
-// submitBatch takes a turn for every few transfers, so that other clients are served in between. If
-// one is refused, the transfers from there on are told busy, and those before keep their answers.
-func (s *Server) submitBatch(c *call, wish receiptWish) ([]*inquiry, error) {
+// streamBatch tells of each transfer when it is taken or refused, and again when it is final.
+func (s *Server) streamBatch(c *call, poll longPoll, inquiries, open []*inquiry) error {
+	report := func(news []*inquiry) error { return s.streamResults(c, news) }
+	if err := report(those(inquiries, func(q *inquiry) bool { return q.unsent == nil })); err != nil {
+		return err
+	}
+	if err := s.await(c, poll, open, report); err != nil {
+		return err
+	}
+	if refused := those(inquiries, func(q *inquiry) bool { return q.unsent != nil }); len(refused) > 0 {
+		return report(refused)
+	}
+	return nil
+}
+
+func (s *Server) submitBatch(c *call, wish receiptWish) (inquiries []*inquiry, _ error) {
 	body, err := c.readBody(batchBytesMax, "send fewer transfers")
 	if err != nil {
 		return nil, err
 	}
-	var texts []json.RawMessage
 	err = c.Turn(c.r.Context(), func() error {
-		var problem *rest.Problem
-		if texts, problem = rest.SplitBatch(body); problem != nil {
+		texts, problem := rest.SplitBatch(body)
+		if problem != nil {
 			return problem
+		}
+		for i, text := range texts {
+			q := &inquiry{index: i, wish: wish}
+			if transfer, problem := rest.DecodeTransfer(text); problem != nil {
+				q.err = problem
+			} else {
+				q.unsent = &transfer
+			}
+			inquiries = append(inquiries, q)
 		}
 		if wish.wanted {
 			return c.Keep(len(texts) * (inquiryBytes + receiptBytes))
@@ -65,50 +87,36 @@ func (s *Server) submitBatch(c *call, wish receiptWish) ([]*inquiry, error) {
 	if err != nil {
 		return nil, err
 	}
-	inquiries := make([]*inquiry, 0, len(texts))
-	for some := range slices.Chunk(texts, transfersPerTurn) {
-		err = c.Turn(c.r.Context(), func() error {
-			inquiries = append(inquiries, s.submitAll(c, some, wish)...)
-			return nil
-		})
-		if err != nil {
-			break
+	c.DropBody(body)
+	for _, q := range those(inquiries, func(q *inquiry) bool { return q.unsent != nil }) {
+		// After one refusal the others do not wait for theirs, or a batch could wait a thousand seconds.
+		if s.needsHistory(q.unsent.ExpiresAtMs) {
+			if err == nil {
+				err = s.checkHistory(c, q.unsent.ExpiresAtMs)
+			}
+			if err != nil {
+				q.unsent, q.err = nil, err
+			}
 		}
 	}
-	for len(inquiries) < len(texts) {
-		inquiries = append(inquiries, &inquiry{err: err})
-	}
-	for i, q := range inquiries {
-		q.index = i
-	}
-	c.DropBody(body)
+	s.offerAll(c, inquiries)
 	return inquiries, nil
 }
 
-// submitAll checks the signatures together, which halves their cost.
-func (s *Server) submitAll(c *call, texts []json.RawMessage, wish receiptWish) []*inquiry {
-	var all, decoded []*inquiry
-	var transfers []*ledger.Transfer
-	for _, text := range texts {
-		q := &inquiry{wish: wish}
-		if transfer, problem := rest.DecodeTransfer(text); problem != nil {
-			q.err = problem
-		} else if s.outbid(c, &transfer) {
-			q.err = mempoolFull()
-		} else {
-			decoded, transfers = append(decoded, q), append(transfers, &transfer)
+// offerAll takes a turn for every few unsent transfers, so that other clients are served in between. If one
+// is refused, the transfers from there on stay unsent. It returns the inquiries that are no longer so.
+func (s *Server) offerAll(c *call, inquiries []*inquiry) (sent []*inquiry) {
+	unsent := those(inquiries, func(q *inquiry) bool { return q.unsent != nil })
+	var err error
+	for some := range slices.Chunk(unsent, transfersPerTurn) {
+		if err == nil {
+			err = c.Turn(c.r.Context(), func() error { s.offer(some); return nil })
 		}
-		all = append(all, q)
-	}
-	checked, errs := s.Pool.CheckAll(transfers)
-	for i, q := range decoded {
-		if errs[i] != nil {
-			q.err = rest.InvalidTransfer(errs[i])
-		} else {
-			s.take(c, q, checked[i], transfers[i])
+		for i := 0; err != nil && i < len(some); i++ {
+			some[i].err = err
 		}
 	}
-	return all
+	return those(unsent, func(q *inquiry) bool { return q.unsent == nil })
 }
 
 func (s *Server) resultOf(q *inquiry) rest.BatchResult {

@@ -80,6 +80,69 @@ func TestABatchThatIsTooLongOrIsNoBatchTakesNothing(t *testing.T) {
 	}
 }
 
+// streamBatch sends a batch. Its second result fails the test unless the next event is the one described.
+func (n *node) streamBatch(wait string, items ...any) (stream, func(index int, want string)) {
+	url, body := n.url+batchPath+"?wait="+wait, bytes.NewReader(batchOf(items...))
+	request, err := http.NewRequestWithContext(n.t.Context(), http.MethodPost, url, body)
+	n.check(err)
+	request.Header.Set("Accept", eventStream)
+	response, err := n.client.Do(request) //nolint:bodyclose // The cleanup does.
+	n.check(err)
+	n.t.Cleanup(func() { _ = response.Body.Close() })
+	events := stream{t: n.t, lines: bufio.NewScanner(response.Body)}
+	return events, func(index int, want string) {
+		n.t.Helper()
+		var event rest.BatchEvent
+		n.check(json.Unmarshal([]byte(events.next().data), &event))
+		if got := summary(event.Status, event.Problem); event.Index != index || got != want {
+			n.t.Fatalf("want %s for %d, got %s for %d", want, index, got, event.Index)
+		}
+	}
+}
+
+func TestAWaitingCallHoldsWhatTheMempoolHasNoRoomForAndIsBusyOnlyAtItsEnd(t *testing.T) {
+	t.Parallel()
+	n := stakedNode(t, func(o *options) { o.poolMax = 1 })
+	first, _ := n.sign(nil)
+	second, _ := n.sign(nil)
+	forged, _ := n.sign(nil)
+	forged.Signature[0]++
+	_, expect := n.streamBatch("5m", first, second, forged)
+	expect(0, "pending")
+	expect(2, "bad_signature")
+	third, _ := n.sign(nil)
+	_, expectOfOther := n.streamBatch("10ms", third)
+	expectOfOther(0, "busy")
+
+	block := n.propose()
+	expect(1, "pending")
+	n.finalize(block)
+	expect(0, "finalized")
+	single := make(chan reply)
+	go func() { single <- n.post(third, "?wait=5m") }()
+	n.eventually("it is held", func() bool { return n.watches.len() == 2 })
+	n.finalize(n.propose())
+	expect(1, "finalized")
+	n.eventually("it is taken", func() bool { return n.Pool.Len() == 1 })
+	n.finalize(n.propose())
+	(<-single).wantStatus(200, "finalized finalized")
+}
+
+func TestABatchsStreamShowsSignsOfLifeWhileItWaits(t *testing.T) {
+	t.Parallel()
+	n := stakedNode(t, nil)
+	transfer, _ := n.sign(nil)
+	events, expect := n.streamBatch("10s", transfer) // That is less than the interval of other streams' heartbeats.
+	expect(0, "pending")
+	for comments := 0; comments < 3; {
+		if !events.lines.Scan() {
+			t.Fatalf("the stream ended after %d comments", comments)
+		} else if events.lines.Text() == ":" {
+			comments++
+		}
+	}
+}
+
 func TestABatchsStreamGivesEachOutcomeAsItComes(t *testing.T) {
 	n := stakedNode(t, nil)
 	first, _ := n.sign(nil)
@@ -87,22 +150,7 @@ func TestABatchsStreamGivesEachOutcomeAsItComes(t *testing.T) {
 	n.post(first, "")
 	firstBlock := n.propose()
 
-	body := bytes.NewReader(batchOf(first, 7, second))
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, n.url+batchPath+"?wait=5m", body)
-	n.check(err)
-	request.Header.Set("Accept", eventStream)
-	response, err := n.client.Do(request)
-	n.check(err)
-	defer response.Body.Close()
-	events := stream{t: t, lines: bufio.NewScanner(response.Body)}
-	expect := func(index int, want string) {
-		t.Helper()
-		var event rest.BatchEvent
-		n.check(json.Unmarshal([]byte(events.next().data), &event))
-		if got := summary(event.Status, event.Problem); event.Index != index || got != want {
-			t.Fatalf("want %s for %d, got %s for %d", want, index, got, event.Index)
-		}
-	}
+	events, expect := n.streamBatch("5m", first, 7, second)
 	expect(0, "included")
 	expect(1, "malformed")
 	expect(2, "pending")
@@ -142,8 +190,11 @@ func TestEveryTransferOfALongBlockIsReadWithoutTheRest(t *testing.T) {
 	}
 	n.do(http.MethodPost, batchPath, batchOf(items...), nil)
 	block := n.propose()
+	for range 16 {
+		n.propose() // So that it is no longer among the blocks that are kept decoded.
+	}
 	for i, id := range block.Body.IDs(n.Chain.ChainID()) {
-		if got := n.Chain.Transfer(id); got == nil || got.Signature != block.Body.Transfers[i].Signature {
+		if got := decode[rest.TransferStatus](n.get(byID(id)), 200).Transfer; got == nil || got.Signature != block.Body.Transfers[i].Signature {
 			t.Fatalf("transfer %d: %+v", i, got)
 		}
 	}

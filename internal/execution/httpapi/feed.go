@@ -176,7 +176,7 @@ func (s *Server) streamFeed(c *call) error {
 		}
 		return err
 	})
-	if err == nil && !c.MayWait() {
+	if err == nil && !c.MayWait(admission.Poll) {
 		err = admission.ErrNoRoom
 	}
 	for q.CountMax = pageEntriesMax; err == nil; {

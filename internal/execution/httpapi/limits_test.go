@@ -122,7 +122,7 @@ func TestAnOldExpiryWaitsForItsHistoryToBeCheckedWithoutHoldingATurn(t *testing.
 	begun, finish := make(chan struct{}), make(chan struct{})
 	slow := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := gate.Load().Begin(w, r)
-		_ = c.Turn(r.Context(), func() error { return c.Chore(r.Context(), func() { close(begun); <-finish }) })
+		_ = c.Chore(r.Context(), func() { close(begun); <-finish })
 	})
 	n := stakedNode(t, func(o *options) { o.dashboard = slow })
 	gate.Store(n.gate)

@@ -90,37 +90,42 @@ func (s *Server) attachReceipt(status *rest.TransferStatus, wish receiptWish) {
 }
 
 func (s *Server) getReceipt(c *call) error {
-	return c.answer(c.Turn, func(w http.ResponseWriter) error { return s.writeReceipt(c, w) })
-}
-
-func (s *Server) writeReceipt(c *call, w http.ResponseWriter) error {
 	id, err := parseID(c.r)
 	if err != nil {
 		return err
 	}
+	notIt := rest.NewProblem(rest.CodeMalformed,
+		"transfer is not the signed transfer with that id; give the JSON that was sent")
 	var transfer *ledger.Transfer
-	var expiresAtMs uint64
+	expiresAtMs, _ := s.Pool.Expiry(id)
 	if text := queryValue(c.r, "transfer"); text != "" {
 		given, problem := rest.DecodeTransfer([]byte(text))
-		if problem != nil || given.ID(s.Chain.ChainID()) != id || !given.Verify(id) {
-			return rest.NewProblem(rest.CodeMalformed, "transfer is not the signed transfer with that id; give the JSON that was sent")
+		if problem != nil || given.ID(s.Chain.ChainID()) != id {
+			return notIt
 		}
 		transfer, expiresAtMs = &given, max(given.ExpiresAtMs, 1)
 	}
 	if err := s.checkHistory(c, expiresAtMs); err != nil {
 		return err
 	}
-	found, err := s.Chain.Prove(id, transfer)
-	if errors.Is(err, blocktree.ErrNotFound) {
-		return s.whyNoReceipt(c, id, expiresAtMs)
-	} else if err != nil {
-		return refusal(err)
-	}
-	return writeJSON(w, http.StatusOK, found)
+	return c.answer(c.Turn, func(w http.ResponseWriter) error {
+		if transfer == nil {
+			expiresAtMs = 0
+		} else if !transfer.Verify(id) {
+			return notIt
+		}
+		found, err := s.Chain.Prove(id, transfer)
+		if errors.Is(err, blocktree.ErrNotFound) {
+			return s.whyNoReceipt(id, expiresAtMs)
+		} else if err != nil {
+			return refusal(err)
+		}
+		return writeJSON(w, http.StatusOK, found)
+	})
 }
 
-func (s *Server) whyNoReceipt(c *call, id wire.Hash, expiresAtMs uint64) error {
-	status, err := s.statusOf(c, id, expiresAtMs)
+func (s *Server) whyNoReceipt(id wire.Hash, expiresAtMs uint64) error {
+	status, err := s.statusOf(id, expiresAtMs, false)
 	switch {
 	case err != nil:
 		return err

@@ -11,10 +11,12 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
+	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
@@ -28,7 +30,18 @@ func (s *Server) Serve(ctx context.Context, listeners ...net.Listener) error {
 }
 
 // Prefer wraps the handler of the consensus layer's calls, which then go before those of clients.
-func (s *Server) Prefer(blocks http.Handler) http.Handler { return s.gate.Prefer(blocks) }
+// If one of them is slow after the handoff, the mempool takes less from clients for a while.
+func (s *Server) Prefer(blocks http.Handler) http.Handler {
+	return s.gate.Prefer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		began := time.Now()
+		if blocks.ServeHTTP(w, r); time.Since(began) > strainedAfter && s.Chain.Status().Finalized != nil {
+			s.Pool.Strain()
+		}
+	}))
+}
+
+// strainedAfter is twice what a full block takes on a node that has a core to itself.
+const strainedAfter = 500 * time.Millisecond
 
 func (s *Server) router() http.Handler {
 	mux := http.NewServeMux()
@@ -159,6 +172,10 @@ func queryValue(r *http.Request, name string) string {
 func (s *Server) problemOf(call string, err error) *rest.Problem {
 	if problem, ok := errors.AsType[*rest.Problem](err); ok {
 		return problem
+	}
+	if errors.Is(err, mempool.ErrFull) {
+		return rest.NewProblem(rest.CodeBusy,
+			"the mempool is full of transfers that go before this one; this is no verdict, so send it again shortly")
 	}
 	if refused, ok := errors.AsType[admission.Refusal](err); ok {
 		return rest.NewProblem(rest.CodeBusy, "%v; try again shortly, or use another node", refused)

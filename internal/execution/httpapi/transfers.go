@@ -2,10 +2,11 @@ package httpapi
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"net/http"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
+	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
 	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -24,25 +25,30 @@ func (s *Server) sendTransfer(c *call) error {
 	if err != nil {
 		return err
 	}
-	if s.offersEnough(body) {
-		c.Favor()
+	transfer, problem := rest.DecodeTransfer(body)
+	if problem != nil {
+		return problem
 	}
-	q := &inquiry{wish: wish}
-	err = c.Turn(c.r.Context(), func() error {
-		transfer, problem := rest.DecodeTransfer(body)
-		if problem != nil {
-			return problem
-		} else if s.outbid(c, &transfer) {
-			return mempoolFull()
-		}
-		checked, err := s.Pool.Check(&transfer)
-		if err != nil {
-			return rest.InvalidTransfer(err)
-		}
-		s.take(c, q, checked, &transfer)
-		return q.err
-	})
-	if err == nil && !q.status.Final {
+	q, backlogged := &inquiry{wish: wish, unsent: &transfer}, s.Pool.Backlogged()
+	// A payer who outbids a backlog may share an address with the flood, as behind a processor or a proxy.
+	if suggested := s.Pool.SuggestedFee(); suggested > s.Pool.MinFee() && transfer.Fee >= suggested {
+		c.Favor()
+		poll.stay = admission.Priority
+	}
+	if err := s.checkHistory(c, transfer.ExpiresAtMs); err != nil {
+		return err
+	}
+	repeated := backlogged && s.Pool.Has(transfer.ID(s.Chain.ChainID()))
+	if err := c.Turn(c.r.Context(), func() error { s.offer([]*inquiry{q}); return nil }); err != nil {
+		return err
+	}
+	// A client who is told no news comes straight back, and a flood of those takes the processor from the
+	// blocks that would end it. So that answer takes a second, even if the client cannot wait or did not ask to.
+	if backlogged && (q.unsent != nil || repeated && q.status.Status == rest.Pending) &&
+		(poll.wait < pauseFor || !c.MayWait(poll.stay)) && s.Chain.Status().Finalized != nil {
+		poll.wait, poll.stay = pauseFor, max(poll.stay, admission.Pause)
+	}
+	if q.open() {
 		err = s.await(c, poll, []*inquiry{q}, nil)
 	}
 	if err = cmp.Or(err, q.err); err != nil {
@@ -58,37 +64,48 @@ func (s *Server) optionsOf(r *http.Request) (poll longPoll, wish receiptWish, er
 	return poll, wish, err
 }
 
-// offersEnough reports whether there is a backlog, and the body names a fee that would go before it.
-// Such a payer may share an address with the flood, as behind a processor or a proxy.
-func (s *Server) offersEnough(body []byte) bool {
-	var offer struct {
-		Fee ledger.Amount `json:"fee"`
-	}
-	suggested := s.Pool.SuggestedFee()
-	return suggested > s.Pool.MinFee() && json.Unmarshal(body, &offer) == nil && offer.Fee >= suggested
-}
-
 // outbid reports whether a transfer can be refused unchecked. One that is in a block, or has expired,
 // is not: its sender is asking for an outcome, and work that was accepted comes first.
-func (s *Server) outbid(c *call, transfer *ledger.Transfer) bool {
+func (s *Server) outbid(transfer *ledger.Transfer) bool {
 	if transfer.ExpiresAtMs <= s.Clock.NowMs() || !s.Pool.Outbid(transfer) {
 		return false
 	}
-	status, err := s.statusOf(c, transfer.ID(s.Chain.ChainID()), transfer.ExpiresAtMs)
+	status, err := s.statusOf(transfer.ID(s.Chain.ChainID()), transfer.ExpiresAtMs, false)
 	return err == nil && status.Status == rest.Pending
 }
 
-func mempoolFull() *rest.Problem {
-	return rest.NewProblem(rest.CodeBusy,
-		"the mempool is full of transfers that go before this one; this is no verdict, so send it again shortly")
-}
-
-// take submits a transfer, and makes q the inquiry about it.
-func (s *Server) take(c *call, q *inquiry, checked *mempool.Checked, transfer *ledger.Transfer) {
-	q.id, q.expiresAtMs = checked.ID(), max(transfer.ExpiresAtMs, 1) // Zero would mean not known.
-	if q.status, q.err = s.submit(c, checked, q.expiresAtMs); q.err == nil && q.wish.wanted {
-		q.wish.transfer = transfer
-		s.attachReceipt(&q.status, q.wish)
+// offer submits the inquiries' unsent transfers. Those that the mempool has no room for stay unsent. It checks
+// their signatures together, which halves the cost.
+func (s *Server) offer(inquiries []*inquiry) {
+	var unchecked, fresh []*inquiry
+	var transfers []*ledger.Transfer
+	for _, q := range inquiries {
+		if q.err = mempool.ErrFull; !s.outbid(q.unsent) {
+			unchecked, transfers = append(unchecked, q), append(transfers, q.unsent)
+		}
+	}
+	checked, errs := s.Pool.CheckAll(transfers)
+	var submitted []*mempool.Checked
+	for i, q := range unchecked {
+		if errs[i] != nil {
+			q.unsent, q.err = nil, rest.InvalidTransfer(errs[i])
+			continue
+		}
+		q.id, q.expiresAtMs = checked[i].ID(), max(q.unsent.ExpiresAtMs, 1) // Zero would mean not known.
+		if q.wish.wanted {
+			q.wish.transfer = q.unsent
+		}
+		// The chain answers if it can.
+		if s.read(q); q.err == nil && q.status.Status == rest.Pending {
+			fresh, submitted = append(fresh, q), append(submitted, checked[i])
+		} else if q.unsent = nil; q.status.Reason == rest.ReasonExpired {
+			s.Pool.NoteExpired(q.id, q.expiresAtMs) // So that asking by id gives the same verdict.
+		}
+	}
+	for i, err := range s.Pool.SubmitAll(submitted) {
+		if fresh[i].err = s.poolRefusal(fresh[i].id, err); !errors.Is(err, mempool.ErrFull) {
+			fresh[i].unsent = nil
+		}
 	}
 }
 
@@ -99,55 +116,48 @@ func submittedCode(status rest.TransferStatus) int {
 	return http.StatusAccepted
 }
 
-// submit answers from the chain if that can, and otherwise offers the transfer to the pool.
-func (s *Server) submit(c *call, checked *mempool.Checked, expiresAtMs uint64) (rest.TransferStatus, error) {
-	id := checked.ID()
-	status, err := s.statusOf(c, id, expiresAtMs)
-	if err != nil || status.Status != rest.Pending {
-		if status.Reason == rest.ReasonExpired {
-			s.Pool.NoteExpired(id, expiresAtMs) // So that asking by id gives the same verdict.
-		}
-		return status, err
-	}
+// poolRefusal says what a client can do about the pool's answer, if that was a refusal.
+func (s *Server) poolRefusal(id wire.Hash, err error) error {
 	const noVerdict = "this is no verdict, so send the same transfer again"
-	switch err := s.Pool.Submit(checked); {
+	switch {
 	case errors.Is(err, mempool.ErrPastExpiry):
 		if _, seen := s.Pool.Expiry(id); seen {
-			return status, nil
+			return nil
 		}
-		return status, rest.NewProblem(rest.CodePastExpiry, "the expiry is behind this node's clock, %d, but not yet behind finalized time; %s for one",
+		return rest.NewProblem(rest.CodePastExpiry,
+			"the expiry is behind this node's clock, %d, but not yet behind finalized time; %s for one",
 			s.Clock.NowMs(), noVerdict)
 	case errors.Is(err, mempool.ErrExpiryTooFar):
-		return status, rest.NewProblem(rest.CodeExpiryTooFar, "the expiry is more than an hour ahead of this node's clock, %d; %s within its last hour",
+		return rest.NewProblem(rest.CodeExpiryTooFar,
+			"the expiry is more than an hour ahead of this node's clock, %d; %s within its last hour",
 			s.Clock.NowMs(), noVerdict)
 	case errors.Is(err, mempool.ErrFeeTooLow):
-		return status, rest.NewProblem(rest.CodeFeeTooLow, "the fee is below this node's minimum of %s. The minimum can "+
-			"fall, and this transfer could then be paid, so sign another only once this one has expired", s.Pool.MinFee())
+		return rest.NewProblem(rest.CodeFeeTooLow,
+			"the fee is below this node's minimum of %s. The minimum can fall, and this transfer could then be "+
+				"paid, so sign another only once this one has expired", s.Pool.MinFee())
 	case errors.Is(err, mempool.ErrUnfunded):
-		return status, rest.NewProblem(rest.CodeUnfunded, "the payer cannot cover this fee and those of its waiting transfers; %s once it is funded", noVerdict)
-	case errors.Is(err, mempool.ErrFull):
-		return status, mempoolFull()
-	default:
-		return status, err
+		return rest.NewProblem(rest.CodeUnfunded,
+			"the payer cannot cover this fee and those of its waiting transfers; %s once it is funded", noVerdict)
 	}
+	return err
 }
 
 // statusOf is the one place where a status is decided. expiresAtMs is 0 for a caller who has only
 // the id, and then a transfer that neither chain nor pool knows is an error.
-func (s *Server) statusOf(c *call, id wire.Hash, expiresAtMs uint64) (rest.TransferStatus, error) {
+func (s *Server) statusOf(id wire.Hash, expiresAtMs uint64, wantsFields bool) (rest.TransferStatus, error) {
 	known := expiresAtMs != 0
 	if !known {
 		// The pool comes first, since a transfer leaves it only after the chain has it.
 		expiresAtMs, known = s.Pool.Expiry(id)
-	}
-	if err := s.checkHistory(c, expiresAtMs); err != nil {
-		return rest.TransferStatus{}, err
 	}
 	fate, err := s.Chain.TransferStatus(id, expiresAtMs)
 	if err != nil {
 		return rest.TransferStatus{}, refusal(err)
 	}
 	status := rest.TransferStatus{ID: id, Final: fate.Final()}
+	if wantsFields {
+		status.Transfer = s.fieldsOf(id, fate)
+	}
 	if fate.Block != nil {
 		status.Block = new(refOf(fate.Block))
 	}
@@ -169,13 +179,17 @@ func (s *Server) statusOf(c *call, id wire.Hash, expiresAtMs uint64) (rest.Trans
 	return status, nil
 }
 
-// checkHistory comes before a look-up. After a start, the first in each hour of history reads all the ids
+// checkHistory comes before the turn of a look-up. After a start, the first in each hour of history reads all the ids
 // of that hour. Anyone can sign a transfer with any expiry, so that must not be done in a turn.
 func (s *Server) checkHistory(c *call, expiresAtMs uint64) error {
-	if expiresAtMs == 0 || expiresAtMs >= s.Clock.NowMs() || s.Chain.HistoryChecked(expiresAtMs) {
+	if !s.needsHistory(expiresAtMs) {
 		return nil
 	}
 	return c.Chore(c.r.Context(), func() { s.Chain.CheckHistory(expiresAtMs) })
+}
+
+func (s *Server) needsHistory(expiresAtMs uint64) bool {
+	return expiresAtMs != 0 && expiresAtMs < s.Clock.NowMs() && !s.Chain.HistoryChecked(expiresAtMs)
 }
 
 func (s *Server) getTransfer(c *call) error {
@@ -187,8 +201,12 @@ func (s *Server) getTransfer(c *call) error {
 	if err != nil {
 		return err
 	}
+	expiresAtMs, _ := s.Pool.Expiry(id)
+	if err := s.checkHistory(c, expiresAtMs); err != nil {
+		return err
+	}
 	q := &inquiry{id: id, wish: wish, wantsFields: true}
-	if err := c.Turn(c.r.Context(), func() error { s.read(c, q); return nil }); err != nil {
+	if err := c.Turn(c.r.Context(), func() error { s.read(q); return nil }); err != nil {
 		return err
 	}
 	// An unknown transfer may be on its way from another node. A syncing node sends the client on at once.
@@ -202,11 +220,17 @@ func (s *Server) getTransfer(c *call) error {
 }
 
 // fieldsOf returns a transfer that is waiting or in a block, or nil.
-func (s *Server) fieldsOf(id wire.Hash) *ledger.Transfer {
+func (s *Server) fieldsOf(id wire.Hash, fate query.TransferStatus) *ledger.Transfer {
+	if fate.Block != nil {
+		return s.Chain.TransferAt(id, fate)
+	}
 	if waiting, found := s.Pool.Get(id); found {
 		return &waiting
 	}
-	return s.Chain.Transfer(id)
+	if fate, err := s.Chain.TransferStatus(id, 0); err == nil && fate.Block != nil {
+		return s.Chain.TransferAt(id, fate) // It has just left the pool for a block.
+	}
+	return nil
 }
 
 func hasCode(err error, code rest.Code) bool {

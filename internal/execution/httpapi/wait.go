@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -18,8 +19,10 @@ const (
 	// pulseInterval is how often a batch's stream shows a sign of life. The libraries turn to other nodes
 	// after three times as long a silence.
 	pulseInterval = 500 * time.Millisecond
+	// pauseFor is the least that an answer with no news takes during a backlog.
+	pauseFor = time.Second
 	// transfersPerTurn keeps each turn of a batch to a few milliseconds.
-	transfersPerTurn = 64
+	transfersPerTurn = 128
 )
 
 // inquiry is a call's question about one transfer, with the latest answer.
@@ -29,6 +32,8 @@ type inquiry struct {
 	expiresAtMs uint64 // Zero for a caller who gave only the id.
 	wish        receiptWish
 	wantsFields bool
+	// unsent is the caller's transfer, until it has been taken or refused for another reason than a lack of room.
+	unsent *ledger.Transfer
 
 	status rest.TransferStatus
 	err    error
@@ -36,24 +41,35 @@ type inquiry struct {
 	due atomic.Bool
 }
 
+// those returns a new list of the inquiries that pass a test.
+func those(inquiries []*inquiry, test func(*inquiry) bool) (passed []*inquiry) {
+	for _, q := range inquiries {
+		if test(q) {
+			passed = append(passed, q)
+		}
+	}
+	return passed
+}
+
+// open reports whether a transfer that has just been offered is worth waiting for.
+func (q *inquiry) open() bool { return q.unsent != nil || q.err == nil && !q.status.Final }
+
 // settled is false in a spell of syncing, which is usually over sooner than the client could start again elsewhere.
 func (q *inquiry) settled() bool {
 	return q.status.Final || hasCode(q.err, rest.CodeHistoryUnavailable)
 }
 
 // read takes the status from the chain, so a mistake in waking can delay an answer but not falsify one.
-func (s *Server) read(c *call, q *inquiry) {
-	q.status, q.err = s.statusOf(c, q.id, q.expiresAtMs)
+func (s *Server) read(q *inquiry) {
+	q.status, q.err = s.statusOf(q.id, q.expiresAtMs, q.wantsFields)
 	s.attachReceipt(&q.status, q.wish)
-	if q.wantsFields && q.err == nil {
-		q.status.Transfer = s.fieldsOf(q.id)
-	}
 }
 
 // longPoll is a call's ?wait=. It must be made before the statuses are first read.
 type longPoll struct {
 	arrived   time.Time
 	wait      time.Duration
+	stay      admission.Stay
 	readAfter uint64
 }
 
@@ -63,7 +79,7 @@ func (s *Server) longPollOf(r *http.Request) (poll longPoll, err error) {
 			return poll, rest.NewProblem(rest.CodeMalformed, "wait is %.24q; give a time with its unit, such as 30s", text)
 		}
 	}
-	poll.arrived, poll.wait = time.Now(), min(poll.wait, waitMax)
+	poll.arrived, poll.wait, poll.stay = time.Now(), min(poll.wait, waitMax), admission.Poll
 	poll.readAfter, _ = s.watches.latest()
 	return poll, nil
 }
@@ -71,15 +87,19 @@ func (s *Server) longPollOf(r *http.Request) (poll longPoll, err error) {
 // await returns when all the inquiries are settled, the time is up, or the node stops. If there is
 // no room to wait it returns at once, so that a lack of room never refuses a transfer.
 //
-// After each look it calls report, if there is one, with the inquiries that have become settled.
+// A transfer that is unsent is offered again at each pulse. That costs a few hashes, where a client who is
+// refused would come back with a call of its own for each transfer.
+//
+// After each look it calls report, if there is one, with the inquiries that have been sent or become settled.
 func (s *Server) await(c *call, poll longPoll, open []*inquiry, report func([]*inquiry) error) error {
-	if poll.wait == 0 || len(open) == 0 || !c.MayWait() {
+	if poll.wait == 0 || len(open) == 0 || !c.MayWait(poll.stay) {
 		return nil
 	}
-	w := s.watches.add(slices.Clone(open), poll.readAfter)
+	sent := func(q *inquiry) bool { return q.unsent == nil }
+	w := s.watches.add(those(open, sent), poll.readAfter)
 	defer s.watches.remove(w)
 	var pulse <-chan time.Time
-	if report != nil {
+	if report != nil || slices.ContainsFunc(open, func(q *inquiry) bool { return !sent(q) }) {
 		pulse = time.Tick(pulseInterval)
 	}
 	lookAtAll := time.NewTimer(0)
@@ -88,26 +108,31 @@ func (s *Server) await(c *call, poll longPoll, open []*inquiry, report func([]*i
 		if all {
 			lookAtAll.Reset(min(poll.wait-time.Since(poll.arrived), heartbeatInterval))
 		}
-		all = true
+		var news []*inquiry
 		select {
 		case <-w.woken:
 			all = false
 		case <-pulse:
-			all = false
+			readAfter, _ := s.watches.latest()
+			watched, unsent := those(open, sent), those(open, func(q *inquiry) bool { return !sent(q) })
+			all, news = false, s.offerAll(c, unsent)
+			open = append(watched, those(unsent, (*inquiry).open)...)
+			s.watches.extend(w, those(news, (*inquiry).open), readAfter)
 		case <-lookAtAll.C:
-			last = time.Since(poll.arrived) >= poll.wait
+			all, last = true, time.Since(poll.arrived) >= poll.wait
 		case <-s.stopping:
-			last = true
+			all, last = true, true
 		case <-c.r.Context().Done():
 			return admission.ErrGone
 		}
-		due := slices.DeleteFunc(slices.Clone(open), func(q *inquiry) bool { return !q.due.Swap(false) && !all })
+		// What is due after news has woken the watch, and is read next time, so that nothing is told twice.
+		due := those(open, func(q *inquiry) bool { return len(news) == 0 && sent(q) && (q.due.Swap(false) || all) })
 		if err := s.readAll(c, due); err != nil {
 			return err
 		}
 		open = slices.DeleteFunc(open, (*inquiry).settled)
 		if report != nil {
-			if err := report(slices.DeleteFunc(due, func(q *inquiry) bool { return !q.settled() })); err != nil {
+			if err := report(append(news, those(due, (*inquiry).settled)...)); err != nil {
 				return err
 			}
 		}
@@ -122,7 +147,7 @@ func (s *Server) readAll(c *call, inquiries []*inquiry) error {
 	for some := range slices.Chunk(inquiries, transfersPerTurn) {
 		err := c.UrgentTurn(c.r.Context(), func() error {
 			for _, q := range some {
-				s.read(c, q)
+				s.read(q)
 			}
 			return nil
 		})

@@ -2,8 +2,6 @@ package httpapi
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"sync"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -15,6 +13,7 @@ const finalizedBlocksMax = 32
 
 // watch is a long poll's interest in some transfers.
 type watch struct {
+	// inquiries is guarded by the lock of the watches. It is only ever appended to.
 	inquiries []*inquiry
 	// woken signals that one of them has become due.
 	woken chan struct{}
@@ -39,16 +38,21 @@ func (ws *watches) latest() (height uint64, advanced <-chan struct{}) {
 	return ws.height, ws.advanced
 }
 
-// add takes inquiries whose statuses were read after latest gave that height. If it has risen
-// since, a finalization may have slipped between, so they are all due at once.
 func (ws *watches) add(inquiries []*inquiry, readAfter uint64) *watch {
-	w := &watch{inquiries: inquiries, woken: make(chan struct{}, 1)}
+	w := &watch{woken: make(chan struct{}, 1)}
+	ws.extend(w, inquiries, readAfter)
+	return w
+}
+
+// extend takes inquiries whose statuses were read after latest gave that height. If it has risen
+// since, a finalization may have slipped between, so they are all due at once.
+func (ws *watches) extend(w *watch, inquiries []*inquiry, readAfter uint64) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
+	w.inquiries = append(w.inquiries, inquiries...)
 	if ws.open[w] = struct{}{}; ws.height != readAfter {
-		w.wake(func(*inquiry) bool { return true })
+		watch{inquiries, w.woken}.wake(func(*inquiry) bool { return true })
 	}
-	return w
 }
 
 func (ws *watches) remove(w *watch) {
@@ -57,12 +61,17 @@ func (ws *watches) remove(w *watch) {
 	delete(ws.open, w)
 }
 
-func (ws *watches) advance(height uint64) []*watch {
+// advance returns copies of the open watches.
+func (ws *watches) advance(height uint64) []watch {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	close(ws.advanced)
 	ws.height, ws.advanced = height, make(chan struct{})
-	return slices.Collect(maps.Keys(ws.open))
+	open := make([]watch, 0, len(ws.open))
+	for w := range ws.open {
+		open = append(open, *w)
+	}
+	return open
 }
 
 func (ws *watches) len() int {
@@ -71,7 +80,7 @@ func (ws *watches) len() int {
 	return len(ws.open)
 }
 
-func (w *watch) wake(concerned func(*inquiry) bool) {
+func (w watch) wake(concerned func(*inquiry) bool) {
 	woken := false
 	for _, q := range w.inquiries {
 		if concerned(q) {
@@ -111,7 +120,7 @@ func (s *Server) followFinality(ctx context.Context) {
 
 // concernedBy tells which transfers may have got their outcome from the blocks after previous, up to final.
 func (s *Server) concernedBy(previous uint64, final *ledger.Header) func(*inquiry) bool {
-	included := map[wire.Hash]struct{}{}
+	included := make(map[wire.Hash]struct{}, final.TransferCount)
 	for height := previous + 1; height <= final.Height; height++ {
 		block := s.Chain.Block(s.Chain.HashAt(height))
 		if block == nil || final.Height-previous > finalizedBlocksMax || len(included) > 2*ledger.TransfersMax {

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -87,19 +88,27 @@ func (p *Pool) CheckAll(transfers []*ledger.Transfer) ([]*Checked, []error) {
 
 // Submit takes a transfer from a client, and makes this node answerable for spreading it.
 // One that is already waiting or included is no error.
-func (p *Pool) Submit(c *Checked) error {
-	nowMs := p.config.Clock.NowMs()
-	if !p.adopt(c.id) {
-		if err := p.screen(&c.transfer, nowMs, 0); err != nil {
-			return err
+func (p *Pool) Submit(c *Checked) error { return p.SubmitAll([]*Checked{c})[0] }
+
+// SubmitAll is [Pool.Submit] for many transfers, with one write to the journal.
+func (p *Pool) SubmitAll(all []*Checked) []error {
+	nowMs, errs, taken := p.config.Clock.NowMs(), make([]error, len(all)), make([]savedTransfer, 0, len(all))
+	for i, c := range all {
+		if !p.adopt(c.id) {
+			if errs[i] = p.screen(&c.transfer, nowMs, 0); errs[i] == nil {
+				errs[i] = p.admit(&item{id: c.id, transfer: c.transfer, schedule: schedule{local: true}})
+			}
 		}
-		if err := p.admit(&item{id: c.id, transfer: c.transfer, schedule: schedule{local: true}}); err != nil && !errors.Is(err, ErrKnown) {
-			return err
+		// A known one is written too, since whoever brought it first may not have got this far.
+		if errs[i] == nil || errors.Is(errs[i], ErrKnown) {
+			errs[i], taken = nil, append(taken, savedTransfer{Local: true, Transfer: c.transfer})
 		}
 	}
-	// A known one is written too, since whoever brought it first may not have got this far.
-	p.journal.append([]savedTransfer{{Local: true, Transfer: c.transfer}})
-	return p.journal.failure()
+	p.journal.append(taken)
+	for i, failure := 0, p.journal.failure(); i < len(errs); i++ {
+		errs[i] = cmp.Or(errs[i], failure)
+	}
+	return errs
 }
 
 // adopt reports whether the pool knows the transfer. A relayed one counts as local from now on:

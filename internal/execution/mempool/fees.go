@@ -108,11 +108,7 @@ func (p *Pool) SuggestedFee() ledger.Amount {
 func (p *Pool) suggest() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	q, room := p.waiting, 0
-	for _, size := range p.blockSizes {
-		room += size
-	}
-	room = min(max(room, soonTransfersMin), backlogFree)
+	q, room := p.waiting, min(max(p.lastBlocksTransfers(), soonTransfersMin), backlogFree)
 	var fee ledger.Amount
 	for _, e := range q.inTurn() {
 		if q.isDoubted[e.lane] {
@@ -121,6 +117,9 @@ func (p *Pool) suggest() {
 			fee = min(q.lanes.at(e.lane).bucket+1, buckets-1).leastFee()
 			break
 		}
+	}
+	if p.heldBack { // The backlog goes on in clients' calls.
+		fee, p.heldBack = max(fee, min(q.lowest+1, buckets-1).leastFee()), false
 	}
 	if p.full() && q.doubted.last == 0 && q.len() > 0 {
 		fee = max(fee, 2*min(q.bid(q.weakest.at(0)), math.MaxUint64/2))

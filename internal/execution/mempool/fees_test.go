@@ -66,6 +66,17 @@ func TestAHigherFeeGoesFirstAndEqualFeesTakeTurns(t *testing.T) {
 	b.wantLine("after a restart that finds the same block undone", 2, 3, 4, 3)
 }
 
+func TestATransferGoesFirstOnlyOnceItHasHadTimeToSpread(t *testing.T) {
+	b := newBench(t, 100, vfs.NewMem())
+	b.fill(1, 2)
+	b.nowMs += spreadAfterMs
+	b.mustSubmit(b.unsigned(2), b.bidding(3, 2))
+	b.nowMs += spreadAfterMs - 100
+	b.wantLine("while the others are new", 1, 1, 3, 2)
+	b.nowMs += 100
+	b.wantLine("a second after they came", 3, 1, 2, 1)
+}
+
 func TestAFeeThatWillNotBePaidBuysNothing(t *testing.T) {
 	b := newBench(t, 100, vfs.NewMem())
 	b.fill(1, 1)
@@ -167,6 +178,29 @@ func TestWhileBlocksComeALongBacklogGrowsSlowlyButShutsOutNobodyElse(t *testing.
 	b.nowMs += 2 * uint64(stallAfter.Milliseconds())
 	if taken := len(b.fill(1, 3*growthPerUpkeep)); taken != 3*growthPerUpkeep {
 		t.Errorf("in an outage, %d were taken", taken)
+	}
+}
+
+func TestAStrainedNodeKeepsOnlyAFewBlocksWorthAndSuggestsAFeeThatGetsIn(t *testing.T) {
+	b := newBench(t, 200_000, vfs.NewMem())
+	for height := range uint64(soonBlocks) {
+		block := b.block(b.fill(1, 1500)...)
+		block[0].Block.Header.Height = height
+		b.HeadMoved(nil, block)
+	}
+	b.Strain()
+	b.tick()
+	if taken := len(b.fill(1, 7000)); taken != 1500*soonBlocks {
+		t.Errorf("%d were taken", taken)
+	}
+	if b.tick(); !b.Backlogged() || len(b.fill(1, 1)) > 0 {
+		t.Errorf("a second later the backlog may grow, or the suggested fee is only %d", b.SuggestedFee())
+	}
+	b.mustSubmit(b.bidding(1, b.SuggestedFee()), b.unsigned(2))
+	b.nowMs += uint64(strainLasts.Milliseconds())
+	b.HeadMoved(nil, b.block())
+	if b.tick(); len(b.fill(1, 7000)) != 7000 {
+		t.Error("the strain has not ended")
 	}
 }
 

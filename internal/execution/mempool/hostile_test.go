@@ -20,6 +20,7 @@ func TestOrphansThatAreFundedOnlyOnAnotherForkWaitBehindAllElseAndGiveWay(t *tes
 	if first := b.candidates()[0]; b.id(first) != b.id(good) {
 		t.Errorf("payer %x goes before one that has money", first.Payer[0])
 	}
+	b.nowMs += spreadAfterMs
 	b.tick()
 	if line := b.candidates(); len(line) != 5 || b.id(line[1]) != b.id(orphans[3]) {
 		t.Errorf("%d wait, and the funded orphan is not ahead of the others", len(line))

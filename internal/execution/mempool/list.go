@@ -13,15 +13,20 @@ const (
 	candidatesMax = 2 * ledger.TransfersMax
 	// copiedAtOnce is how many transfers a reader copies each time that it takes the lock.
 	copiedAtOnce = 128
+	// spreadAfterMs is how long after its arrival here a transfer can be expected in the other mempools.
+	spreadAfterMs = 1000
 )
 
 // Candidates yields the transfers that a block of that time may include, best first, so a
 // builder may stop anywhere. It must still pass over any that its parent's chain holds or whose
 // fee is not covered. The pool is not locked while it yields, and each pointer is good until the next.
+//
+// Those that have had time to spread come before those that have not, whatever their fees. That matters only
+// if a block cannot take both. Otherwise a backlog's blocks would begin with the newest transfers of light payers,
+// and a busy node that lacks even one of them needs a round trip to fill the block, in which its backup is made.
 func (p *Pool) Candidates(timeMs uint64) iter.Seq2[wire.Hash, *ledger.Transfer] {
-	live := func(e *entry) bool { return e.liveAt(timeMs) }
 	return func(yield func(wire.Hash, *ledger.Transfer) bool) {
-		for it := range p.copies(p.firstInTurn(candidatesMax, live)) {
+		for it := range p.copies(p.spreadFirst(timeMs)) {
 			if it.transfer.LiveAt(timeMs) && !yield(it.id, &it.transfer) {
 				return
 			}
@@ -29,7 +34,26 @@ func (p *Pool) Candidates(timeMs uint64) iter.Seq2[wire.Hash, *ledger.Transfer] 
 	}
 }
 
-// All yields every waiting transfer, beginning with those that the next blocks would take.
+func (p *Pool) spreadFirst(timeMs uint64) []slot {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	uptimeMs := p.uptimeMs()
+	var spread, fresh []slot
+	for i, e := range p.waiting.inTurn() {
+		switch {
+		case len(spread) == candidatesMax:
+			return spread
+		case !e.liveAt(timeMs):
+		case e.hasSpread(uptimeMs) && !p.waiting.isDoubted[e.lane]:
+			spread = append(spread, i)
+		case len(fresh) < candidatesMax:
+			fresh = append(fresh, i)
+		}
+	}
+	return append(spread, fresh[:min(len(fresh), candidatesMax-len(spread))]...)
+}
+
+// All yields every waiting transfer. If they are many, it begins with those that the next blocks would take.
 // The pool is not locked while it yields, and each pointer is good until the next.
 func (p *Pool) All() iter.Seq2[wire.Hash, *ledger.Transfer] {
 	return func(yield func(wire.Hash, *ledger.Transfer) bool) {
@@ -41,25 +65,23 @@ func (p *Pool) All() iter.Seq2[wire.Hash, *ledger.Transfer] {
 			}
 			return true
 		}
-		if first := p.firstInTurn(candidatesMax, anyEntry); yieldAll(first) && len(first) == candidatesMax {
+		if p.Len() <= backlogFree {
+			yieldAll(p.besides(nil))
+		} else if first := p.firstInTurn(candidatesMax); yieldAll(first) && len(first) == candidatesMax {
 			yieldAll(p.besides(first))
 		}
 	}
 }
 
-func anyEntry(*entry) bool { return true }
-
-func (p *Pool) firstInTurn(countMax int, wanted func(*entry) bool) []slot {
+func (p *Pool) firstInTurn(countMax int) []slot {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	slots := make([]slot, 0, min(p.waiting.len(), countMax))
-	for i, e := range p.waiting.inTurn() {
+	for i := range p.waiting.inTurn() {
 		if len(slots) == countMax {
 			break
 		}
-		if wanted(e) {
-			slots = append(slots, i)
-		}
+		slots = append(slots, i)
 	}
 	return slots
 }

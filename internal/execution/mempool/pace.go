@@ -11,36 +11,77 @@ import (
 // the backlog grows the faster. So while blocks are being made, a long backlog may grow only slowly.
 // What peers relay is not paced, because the aim is that all hold the same.
 const (
-	// backlogFree is the backlog that is never paced: over 6 s of 10,000 transfers a second.
-	backlogFree = 4 * ledger.TransfersMax
-	// growthPerUpkeep is twice the peak, so that no ordinary load is refused however small blocks are.
+	// backlogFree is the backlog that is never paced: 4 s of 10,000 transfers a second.
+	backlogFree = 5 * ledger.TransfersMax / 2
+	// growthPerUpkeep is twice the peak, so that no ordinary load is held back however small blocks are.
 	growthPerUpkeep = 2000
 	// stallAfter is how long without a block means an outage, through which transfers should be kept.
 	stallAfter = 8 * time.Second
-	// A payer with under lightPayerMax waiting has lightReserve more room, which heavy payers cannot use up.
-	lightPayerMax, lightReserve = 16, ledger.TransfersMax / 2
+	// A payer with under lightPayerMax waiting has a fifth more room, which heavy payers cannot use up.
+	lightPayerMax, lightShare = 16, 5
+
+	// A node that is short of processor time keeps only as much as its last few blocks held, for strainLasts
+	// after it was last slow. Whatever it takes beyond that is checked and relayed at the expense of those
+	// blocks, and makes each search of the pool longer.
+	strainLasts        = 10 * time.Second
+	strainedBacklogMin = 4096
 )
 
-// raiseCeiling sets how many transfers may wait until the next upkeep.
-func (p *Pool) raiseCeiling() {
+// Strain tells the pool that the engine has just been slow at a block.
+func (p *Pool) Strain() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.strainedAt = p.config.Clock.Mono()
+}
+
+// setCeiling sets how many transfers may wait until the next upkeep.
+func (p *Pool) setCeiling() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.ceiling = min(p.ceiling, p.waiting.len()); p.stalled() {
 		p.ceiling = p.waiting.len()
 	}
-	p.ceiling = max(p.ceiling, backlogFree) + growthPerUpkeep
+	if p.ceiling = max(p.ceiling, backlogFree) + growthPerUpkeep; p.strained() {
+		p.ceiling = min(max(p.lastBlocksTransfers(), strainedBacklogMin), backlogFree)
+	}
 }
 
-func (p *Pool) stalled() bool {
-	return p.movedAt.IsZero() || p.config.Clock.Since(p.movedAt) > stallAfter
+func (p *Pool) lastBlocksTransfers() (sum int) {
+	for _, size := range p.blockSizes {
+		sum += size
+	}
+	return sum
 }
+
+func (p *Pool) strained() bool {
+	return !p.strainedAt.IsZero() && p.config.Clock.Since(p.strainedAt) < strainLasts
+}
+
+// stalled is false on a strained node, whose blocks may be far apart just because it has too much to do.
+func (p *Pool) stalled() bool {
+	return (p.movedAt.IsZero() || p.config.Clock.Since(p.movedAt) > stallAfter) && !p.strained()
+}
+
+// Backlogged reports whether blocks are being made, and the next few will not take all that clients have.
+func (p *Pool) Backlogged() bool {
+	if p.SuggestedFee() == p.MinFee() {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.backlogged()
+}
+
+func (p *Pool) backlogged() bool { return p.SuggestedFee() > p.MinFee() && !p.stalled() }
 
 // paced reports whether a client's transfer, which would wait in that bucket, must be sent again
 // later. One that outbids the backlog never must.
 func (p *Pool) paced(payer ledger.Address, in bucket) bool {
-	over := p.waiting.len() - max(p.ceiling, backlogFree)
-	if over < 0 || p.stalled() || in > p.waiting.lowest && in >= bucketOf(p.SuggestedFee()) {
+	over := p.waiting.len() - p.ceiling
+	if over < 0 || p.stalled() || in > p.waiting.lowest && in >= bucketOf(p.SuggestedFee()) ||
+		over < p.ceiling/lightShare && p.waiting.held(payer).count < lightPayerMax {
 		return false
 	}
-	return over >= lightReserve || p.waiting.held(payer).count >= lightPayerMax
+	p.heldBack = true
+	return true
 }

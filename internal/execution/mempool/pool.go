@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// includedGenerationMax is half a minute at the peak: longer than any relayed copy lags.
-	includedGenerationMax = 2 * ledger.TransfersMax
+	// includedGenerationMax is a minute at the peak, and several seconds of full blocks. That is longer than a
+	// relayed copy lags, and a client who asks again within it costs no check of a signature.
+	includedGenerationMax = 4 * ledger.TransfersMax
 	expiredGenerationMax  = 1 << 16
 	outboxMax             = ledger.TransfersMax
 )
@@ -60,8 +61,10 @@ type Pool struct {
 	funds      funds
 	outbox     []ledger.Transfer
 	headTimeMs uint64
-	movedAt    time.Time       // When the last block came, on the monotonic clock.
-	ceiling    int             // See pace.go.
+	movedAt    time.Time // When the last block came, on the monotonic clock.
+	ceiling    int       // See pace.go, for this and the next two.
+	strainedAt time.Time
+	heldBack   bool            // Whether a transfer has been paced since the last upkeep.
 	blockSizes [soonBlocks]int // The transfers in the last blocks, by height.
 }
 
@@ -74,6 +77,7 @@ func Open(config Config, head Ledger) (*Pool, error) {
 		seed:     maphash.MakeSeed(),
 		wake:     make(chan struct{}, 1),
 		waiting:  newQueues(config.MinFee),
+		ceiling:  backlogFree,
 		checking: map[wire.Hash]uint64{},
 		included: newRecent[uint64](includedGenerationMax),
 		expired:  newRecent[wire.Hash](expiredGenerationMax),

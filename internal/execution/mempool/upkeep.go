@@ -47,7 +47,7 @@ func (p *Pool) upkeep() error {
 	p.auditDoubted()
 	p.shedUnfunded()
 	p.suggest()
-	p.raiseCeiling()
+	p.setCeiling()
 	if p.journal.outgrew(p.Len()) {
 		return p.journal.rewrite(p.snapshot)
 	}
@@ -75,6 +75,10 @@ func (p *Pool) overdue(nowMs uint64) (due []item) {
 	defer p.mu.Unlock()
 	uptimeMs := p.uptimeMs()
 	looks, local, remote := candidatesMax, localReoffersMax, remoteReoffersMax
+	if p.backlogged() {
+		// Blocks come and are full, so a long wait is no sign that a transfer was lost on the way.
+		looks, local, remote = soonTransfersMin, remoteReoffersMax, 0
+	}
 	for _, e := range p.waiting.inTurn() {
 		if !e.liveAt(nowMs) || !worthRelaying(e.expiresAtMs, nowMs) {
 			continue
@@ -111,11 +115,19 @@ func (p *Pool) reoffer(it *item, included bool) {
 func (p *Pool) uptimeMs() uint64 { return uint64(p.config.Clock.Since(p.opened).Milliseconds()) }
 
 func (s *schedule) scheduleOffer(uptimeMs uint64) {
-	delayMs := uint64(remoteOfferDelayMs)
+	s.offerAt = tenthsOf(uptimeMs + s.firstDelayMs()<<s.offers)
+}
+
+func (s *schedule) firstDelayMs() uint64 {
 	if s.local {
-		delayMs = localOfferDelayMs
+		return localOfferDelayMs
 	}
-	s.offerAt = tenthsOf(uptimeMs + delayMs<<s.offers)
+	return remoteOfferDelayMs
+}
+
+// hasSpread works out the transfer's age from its first offer, which is due a fixed time after it came.
+func (s *schedule) hasSpread(uptimeMs uint64) bool {
+	return s.offers > 0 || s.offerAt <= tenthsOf(uptimeMs+s.firstDelayMs()-spreadAfterMs)
 }
 
 // offer queues t for peers. If the gossip has fallen that far behind, t waits for its next turn.
@@ -182,7 +194,7 @@ func (p *Pool) shed(address ledger.Address, balance ledger.Amount) (dropped bool
 // snapshot writes all that a restart should find, a record at a time.
 func (p *Pool) snapshot(write func(*record)) {
 	var r record
-	for it := range p.copies(p.firstInTurn(p.config.TransfersMax, anyEntry)) {
+	for it := range p.copies(p.firstInTurn(p.config.TransfersMax)) {
 		if r.Transfers = append(r.Transfers, savedTransfer{Local: it.local, Transfer: it.transfer}); len(r.Transfers) == recordItemsMax {
 			write(&r)
 			r.Transfers = r.Transfers[:0]

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"runtime"
 	"slices"
 	"time"
@@ -41,10 +42,39 @@ type Request struct {
 	Withdrawals []ledger.Withdrawal
 	// Candidates have good signatures, and come best first. Those that cannot be included are passed over.
 	Candidates []ledger.Transfer
-	// FillUntil, unless zero, is when to make do with what has been taken, if that is a step's worth.
-	FillUntil time.Time
+	// Waiting, unless nil, yields more of them. It is read only once the builder has begun, and only as far as it
+	// gets. A list made beforehand would begin with the parent's transfers, if that is still being committed.
+	Waiting iter.Seq2[wire.Hash, *ledger.Transfer]
+	// FillUntil, unless zero, is when to make do with what has been taken, if that is a step's worth. But the
+	// builder has FillAtLeast from when it begins, however long the parent's commit has kept it waiting.
+	FillUntil   time.Time
+	FillAtLeast time.Duration
 	// TransfersMax, unless zero, lowers the ledger's limit.
 	TransfersMax int
+}
+
+// steps yields all the candidates, that many at a time. Each list is good until the next.
+func (r *Request) steps(size int) iter.Seq[[]ledger.Transfer] {
+	return func(yield func([]ledger.Transfer) bool) {
+		for step := range slices.Chunk(r.Candidates, size) {
+			if !yield(step) {
+				return
+			}
+		}
+		if r.Waiting == nil {
+			return
+		}
+		var step []ledger.Transfer
+		for _, transfer := range r.Waiting {
+			if step = append(step, *transfer); len(step) == size {
+				if !yield(step) {
+					return
+				}
+				step = step[:0]
+			}
+		}
+		yield(step)
+	}
 }
 
 func (r *Request) outOfTime(transfers int) bool {
@@ -128,14 +158,17 @@ func (b *Builder) fill(block *ledger.Block, executor *apply.Executor, included b
 	var ids []wire.Hash
 	room := min(cmp.Or(request.TransfersMax, ledger.TransfersMax), ledger.TransfersMax)
 	taken := make(map[wire.Hash]bool, min(len(request.Candidates), room))
-	for candidates := range slices.Chunk(request.Candidates, min(fillStep, room)) {
+	if soonest := time.Now().Add(request.FillAtLeast); !request.FillUntil.IsZero() && request.FillUntil.Before(soonest) {
+		request.FillUntil = soonest
+	}
+	for step := range request.steps(min(fillStep, room)) {
 		if len(ids) == room || request.outOfTime(len(ids)) {
 			break
 		}
-		candidateIDs, usable := b.screen(candidates, block.Header.TimeMs, included)
+		candidateIDs, candidates := b.screen(step, block.Header.TimeMs, included)
 		b.must(executor.Prefetch(candidates))
 		for i, id := range candidateIDs {
-			if !usable[i] || taken[id] || len(ids) == room {
+			if taken[id] || len(ids) == room {
 				continue
 			}
 			outcome, err := executor.Transfer(&candidates[i])
@@ -160,17 +193,27 @@ func (b *Builder) fill(block *ledger.Block, executor *apply.Executor, included b
 	return ids, nil
 }
 
-// screen returns the candidates' ids, and which of them a block of that time may include.
-func (b *Builder) screen(candidates []ledger.Transfer, timeMs uint64, included branch.Guard) (ids []wire.Hash, usable []bool) {
-	ids, usable = make([]wire.Hash, len(candidates)), make([]bool, len(candidates))
+// screen returns those of the candidates that a block of that time may include, and their ids. Until the
+// parent has become the head, the first candidates are its own transfers.
+func (b *Builder) screen(
+	candidates []ledger.Transfer, timeMs uint64, included branch.Guard,
+) (ids []wire.Hash, usable []ledger.Transfer) {
+	all := make([]wire.Hash, len(candidates)) // Zero for those that it may not.
 	_ = branch.InShares(runtime.GOMAXPROCS(0), len(candidates), func(from, to int) error {
 		for i := from; i < to; i++ {
 			t := &candidates[i]
-			ids[i] = t.ID(b.chainID)
-			usable[i] = t.LiveAt(timeMs) && !included(ids[i], t.ExpiresAtMs)
+			if id := t.ID(b.chainID); t.LiveAt(timeMs) && !included(id, t.ExpiresAtMs) {
+				all[i] = id
+			}
 		}
 		return nil
 	})
+	ids, usable = all[:0], make([]ledger.Transfer, 0, len(candidates))
+	for i, id := range all {
+		if !id.IsZero() {
+			ids, usable = append(ids, id), append(usable, candidates[i])
+		}
+	}
 	return ids, usable
 }
 

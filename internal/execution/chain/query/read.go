@@ -188,14 +188,10 @@ func (m *Moment) transferStatus(id wire.Hash, expiresAtMs uint64) (TransferStatu
 	return TransferStatus{Expired: true}, nil
 }
 
-// Transfer returns a transfer that a block of the head's chain holds, or nil.
-func (r *Reader) Transfer(id wire.Hash) *ledger.Transfer {
+// TransferAt returns the transfer whose status names a block, or nil if that block is no longer held.
+func (r *Reader) TransferAt(id wire.Hash, status TransferStatus) *ledger.Transfer {
 	m := r.Now()
 	defer m.Close()
-	status, err := m.transferStatus(id, 0)
-	if err != nil || status.Block == nil {
-		return nil
-	}
 	record := &archive.Record{Hash: status.Block.Hash, Header: status.Block.Header}
 	if transfer, found := m.Archive.Transfer(record, status.Index); found && transfer.ID(m.Meta.ChainID) == id {
 		return &transfer

@@ -23,7 +23,7 @@ type caller struct {
 func (g *Gate) connect(address string) *caller {
 	c, owner := &caller{}, g.clientAt(netip.MustParseAddr(address))
 	a := &account{evict: func() { c.evicted = true }}
-	c.Call = &Call{gate: g, client: owner, account: a, header: http.Header{}, overRate: !owner.requests.Allow()}
+	c.Call = &Call{gate: g, client: owner, account: a, header: http.Header{}, overRate: !owner.requests.Allow(), rank: ordinary}
 	g.memory.open(a, &owner.memory)
 	return c
 }
@@ -67,11 +67,11 @@ func TestRoomIsTakenFromTheIdleAndThenFromTheNewestOfWhoeverHoldsMost(t *testing
 	}
 	g.memory.rest(hogs[2].account)
 	for _, victim := range []int{2, 5} {
-		if newcomer := g.connect(shop); newcomer.evicted || !hogs[victim].evicted || !newcomer.MayWait() {
+		if newcomer := g.connect(shop); newcomer.evicted || !hogs[victim].evicted || !newcomer.MayWait(Poll) {
 			t.Fatalf("connection %d did not make room", victim)
 		}
 	}
-	if hogs[0].MayWait() || !g.connect(hog).evicted || hogs[0].evicted {
+	if hogs[0].MayWait(Poll) || !g.connect(hog).evicted || hogs[0].evicted {
 		t.Error("the client that holds most gained by asking for more")
 	}
 }
@@ -97,7 +97,10 @@ func TestTheBudgetHoldsWhateverClientsDo(t *testing.T) {
 		pick := func(t *rapid.T) *caller { return callers[rapid.IntRange(0, len(callers)-1).Draw(t, "caller")] }
 		t.Repeat(map[string]func(*rapid.T){
 			"connect": func(t *rapid.T) { callers = append(callers, g.connect(addresses.Draw(t, "address"))) },
-			"send":    func(t *rapid.T) { c := pick(t); g.memory.received(c.account, &c.client.memory, size.Draw(t, "cost")) },
+			"send": func(t *rapid.T) {
+				c := pick(t)
+				g.memory.received(c.account, &c.client.memory, size.Draw(t, "cost"), true)
+			},
 			"forward": func(t *rapid.T) { g.memory.assign(pick(t).account, &pick(t).client.memory) },
 			"answer":  func(t *rapid.T) { _ = pick(t).Reserve(size.Draw(t, "size")) },
 			"rest":    func(t *rapid.T) { g.memory.rest(pick(t).account) },
@@ -150,8 +153,8 @@ func TestCostlyCallsDelayOnlyTheirOwnClients(t *testing.T) {
 		}
 		stop()
 		calls.Wait()
-		if g.turns.free != turnsMax || len(g.turns.waiting) > 0 {
-			t.Errorf("%d turns are free, and %d clients wait", g.turns.free, len(g.turns.waiting))
+		if synctest.Wait(); g.turns.workers != 0 || len(g.turns.waiting) > 0 {
+			t.Errorf("%d turns are taken, and %d clients wait", g.turns.workers, len(g.turns.waiting))
 		}
 	})
 }
@@ -159,7 +162,10 @@ func TestCostlyCallsDelayOnlyTheirOwnClients(t *testing.T) {
 func TestACallIsRefusedOnlyAfterItsPatienceAndAnUrgentOneGoesFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := gateFor(100)
-		g.turns.takeAll(t.Context())
+		g.turns.workersMax = 1
+		finish := make(chan error)
+		go func() { _ = g.connect(hog).Turn(t.Context(), func() error { return <-finish }) }()
+		synctest.Wait()
 		began := time.Now()
 		if err := g.connect(shop).Turn(t.Context(), nothing); !errors.Is(err, ErrNoTurn) || time.Since(began) != patience {
 			t.Errorf("after %v: %v", time.Since(began), err)
@@ -172,7 +178,7 @@ func TestACallIsRefusedOnlyAfterItsPatienceAndAnUrgentOneGoesFirst(t *testing.T)
 			_ = urgent.UrgentTurn(t.Context(), func() error { order = append(order, "urgent"); return nil })
 		}()
 		synctest.Wait()
-		g.turns.finish(&timeShare{subnet: new(subnetTime)}, 0)
+		close(finish)
 		if synctest.Wait(); !slices.Equal(order, []string{"urgent", "ordinary"}) {
 			t.Error(order)
 		}
@@ -232,15 +238,16 @@ func TestSlowChoresKeepNobodyFromATurn(t *testing.T) {
 		for range 2 * turnsMax {
 			c := g.connect(hog)
 			calls.Go(func() {
-				_ = c.Turn(t.Context(), func() error { return c.Chore(t.Context(), func() { time.Sleep(time.Minute) }) })
+				_ = c.Chore(t.Context(), func() { time.Sleep(time.Minute) })
 			})
 		}
 		synctest.Wait()
 		if err := g.connect(shop).Turn(t.Context(), nothing); err != nil {
 			t.Error(err)
 		}
-		if calls.Wait(); g.turns.free != turnsMax || g.chores.free != 1 {
-			t.Errorf("%d turns are free, and %d places for a chore", g.turns.free, g.chores.free)
+		calls.Wait()
+		if synctest.Wait(); g.turns.workers != 0 || g.chores.workers != 0 {
+			t.Errorf("%d turns are taken, and %d places for a chore", g.turns.workers, g.chores.workers)
 		}
 	})
 }
@@ -277,4 +284,26 @@ func TestAFavoredCallPassesItsOwnClientsOtherCalls(t *testing.T) {
 		}
 		calls.Wait()
 	})
+}
+
+func TestAClientsLongPollsLeaveRoomForItsPausesAndThoseForItsBatches(t *testing.T) {
+	g := gateFor(160)
+	for _, stay := range []Stay{Poll, Pause, Priority} {
+		stayed := 0
+		for g.connect(hog).MayWait(stay) {
+			stayed++
+		}
+		if stayed == 0 || g.Usage().Connections >= 160 {
+			t.Errorf("%d calls stayed for reason %d, and %+v is in use", stayed, stay, g.Usage())
+		}
+	}
+}
+
+func TestWorkThatPanicsIsAnErrorAndTheNextIsDone(t *testing.T) {
+	c := gateFor(10).connect(shop)
+	for range 2 * turnsMax {
+		if err := c.Turn(t.Context(), func() error { panic("a bug") }); err == nil || errors.Is(err, ErrNoTurn) {
+			t.Fatal(err)
+		}
+	}
 }

@@ -2,8 +2,8 @@ package admission
 
 import (
 	"context"
+	"errors"
 	"net/http"
-	"runtime"
 	"time"
 )
 
@@ -27,7 +27,8 @@ const (
 	ErrGone    Refusal = "the connection has ended"
 )
 
-// Call is one request's standing with the gate. Only the request's own goroutine may use it.
+// Call is one request's standing with the gate. Only the request's own goroutine, and the work that it is
+// waiting for, may use it.
 type Call struct {
 	gate    *Gate
 	client  *client
@@ -36,9 +37,8 @@ type Call struct {
 	// overRate is set if the client had made too many requests, until the call has stood aside for that.
 	overRate bool
 	metered  bool
-	favored  bool
+	rank     rank
 	kept     int
-	began    time.Time // When its turn did.
 }
 
 // Begin counts a request of [Gate.Serve] against its client.
@@ -49,7 +49,9 @@ func (g *Gate) Begin(w http.ResponseWriter, r *http.Request) *Call {
 		c = g.clientAt(origin)
 	}
 	g.memory.assign(conn.account, &c.memory)
-	return &Call{gate: g, client: c, account: conn.account, header: w.Header(), overRate: !c.requests.Allow()}
+	return &Call{
+		gate: g, client: c, account: conn.account, header: w.Header(), overRate: !c.requests.Allow(), rank: ordinary,
+	}
 }
 
 // Turn runs work when the client's turn comes, and returns its error, or else why it was not run.
@@ -67,43 +69,56 @@ func (c *Call) Turn(ctx context.Context, work func() error) error {
 	if c.standAside(ctx) {
 		return ErrTooFast
 	}
-	if !c.favored && c.gate.turns.queued(&c.client.time) >= crowdedLineMax && !c.MayWait() {
+	if c.rank == ordinary && c.gate.turns.queued(&c.client.time) >= crowdedLineMax && !c.MayWait(Pause) {
 		c.header.Set("Connection", "close")
 		return ErrNoRoom
 	}
-	for c.take(ctx, c.favored) {
-		block := c.gate.way.blocked()
-		if block == nil {
-			return c.run(work)
-		}
-		c.gate.turns.finish(&c.client.time, 0)
-		select {
-		case <-block:
-		case <-ctx.Done():
-			return ErrNoTurn
-		}
-	}
-	return ErrNoTurn
+	return c.gate.turns.do(ctx, &c.client.time, c.rank, work)
 }
 
 // Favor puts the call's turns ahead of its own client's other calls. It gains nothing on other
 // clients or on blocks, so it may rest on a claim that has not been checked.
-func (c *Call) Favor() { c.favored = true }
+func (c *Call) Favor() { c.rank = favored }
 
 // UrgentTurn is a [Call.Turn] that is never refused while ctx lasts. It is for health checks, and
 // for finishing what has been accepted, so the work must be brief.
 func (c *Call) UrgentTurn(ctx context.Context, work func() error) error {
-	if c.standAside(ctx); !c.take(ctx, true) {
+	if c.standAside(ctx); ctx.Err() != nil {
 		return ErrGone
 	}
-	return c.run(work)
+	err := c.gate.turns.do(ctx, &c.client.time, urgent, work)
+	if errors.Is(err, ErrNoTurn) {
+		return ErrGone
+	}
+	return err
+}
+
+// Chore is for work that may take seconds, and so must not be done in a turn. Chores are done one at a
+// time, fairly between clients.
+func (c *Call) Chore(ctx context.Context, chore func()) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return c.gate.chores.do(ctx, &c.client.chores, ordinary, func() error { chore(); return nil })
 }
 
 // Metered reports whether the call has asked for a turn. No call may be answered before it has.
 func (c *Call) Metered() bool { return c.metered }
 
-// MayWait reports whether there is room for the call to stay open, as a long poll or a stream.
-func (c *Call) MayWait() bool { return c.gate.memory.roomy(c.account) }
+// A Stay is a reason for a call to stay open without working. Its value is how many 32nds of the budget
+// may be in use for that to be allowed, so a client's many long polls leave room for its better reasons.
+type Stay int
+
+const (
+	// Poll is a long poll for one transfer, or a stream.
+	Poll Stay = 26
+	// Pause is a second's delay before an answer that would only bring its client straight back.
+	Pause Stay = 29
+	// Priority is a wait for many transfers, or for one that outbids a backlog.
+	Priority Stay = 30
+)
+
+// MayWait reports whether there is room for the call to stay open.
+func (c *Call) MayWait(stay Stay) bool { return c.gate.memory.roomy(c.account, stay) }
 
 // Reserve charges for an answer of that size until the call ends, or reserves again.
 func (c *Call) Reserve(bytes int) error {
@@ -132,7 +147,7 @@ func (c *Call) standAside(ctx context.Context) bool {
 	if c.metered = true; !c.overRate {
 		return false
 	}
-	if c.overRate = false; !c.MayWait() {
+	if c.overRate = false; !c.MayWait(Poll) {
 		c.header.Set("Connection", "close")
 		return true
 	}
@@ -141,39 +156,4 @@ func (c *Call) standAside(ctx context.Context) bool {
 	case <-ctx.Done():
 	}
 	return true
-}
-
-// take lets every other goroutine that is ready run before the turn's work does. So a block goes
-// first, and the calls that arrive meanwhile wait in our line, which is fair, and not in the scheduler's.
-func (c *Call) take(ctx context.Context, urgent bool) bool {
-	if ctx.Err() != nil || !c.gate.turns.take(ctx, &c.client.time, urgent) {
-		return false
-	}
-	runtime.Gosched()
-	return true
-}
-
-func (c *Call) run(work func() error) error {
-	c.began = time.Now()
-	defer func() { c.gate.turns.finish(&c.client.time, time.Since(c.began)) }()
-	return work()
-}
-
-// Chore is for work that a turn finds it needs, and that may take seconds. Chores are done one at a
-// time, fairly between clients. The turn is given up meanwhile, and is held again when Chore returns.
-func (c *Call) Chore(ctx context.Context, chore func()) error {
-	c.gate.turns.finish(&c.client.time, time.Since(c.began))
-	defer func() {
-		c.gate.turns.take(context.WithoutCancel(ctx), &c.client.time, true)
-		c.began = time.Now()
-	}()
-	patient, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	if ctx.Err() != nil || !c.gate.chores.take(patient, &c.client.chores, false) {
-		return ErrNoTurn
-	}
-	began := time.Now()
-	defer func() { c.gate.chores.finish(&c.client.chores, time.Since(began)) }()
-	chore()
-	return nil
 }

@@ -13,6 +13,8 @@ import (
 const (
 	// connectionBytes covers net/http's two goroutines and three buffers.
 	connectionBytes = 24 << 10
+	// readBufferBytes is the size of one of those. A larger read goes straight into a body.
+	readBufferBytes = 4 << 10
 	// bytesPerByte is for a request's text, and for what it is decoded into.
 	bytesPerByte = 3
 	// bytesPerLine is for a header's entry in a map, which is far larger than a short header.
@@ -38,7 +40,7 @@ func (c *connection) Read(into []byte) (int, error) {
 	count, err := c.Conn.Read(into)
 	if count > 0 {
 		cost := count*bytesPerByte + bytes.Count(into[:count], []byte{'\n'})*bytesPerLine
-		c.gate.memory.received(c.account, &c.peer.memory, cost)
+		c.gate.memory.received(c.account, &c.peer.memory, cost, len(into) <= readBufferBytes)
 	}
 	return count, err
 }

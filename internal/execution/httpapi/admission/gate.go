@@ -63,7 +63,6 @@ type Gate struct {
 	memory  *memory
 	turns   *turns
 	chores  *turns
-	way     *rightOfWay
 }
 
 // client is what one address is using. Each share is guarded by the lock of what it is a share of.
@@ -87,7 +86,7 @@ func New(config Config) *Gate {
 	subnets, _ := lru.New[netip.Addr, *subnet](clientsMax)
 	return &Gate{
 		config: config, clients: clients, subnets: subnets,
-		memory: newMemory(config.budget), turns: newTurns(turnsMax), chores: newTurns(1), way: newRightOfWay(),
+		memory: newMemory(config.budget), turns: newTurns(turnsMax), chores: newTurns(1),
 	}
 }
 
@@ -121,9 +120,19 @@ func (g *Gate) Serve(ctx context.Context, handler http.Handler, listeners ...net
 	if errors.Is(server.Shutdown(grace), context.DeadlineExceeded) {
 		_ = server.Close()
 	}
-	g.chores.takeAll(context.WithoutCancel(ctx))
-	g.turns.takeAll(context.WithoutCancel(ctx))
+	g.chores.stop()
+	g.turns.stop()
 	return err
+}
+
+// Prefer wraps the handler of the consensus layer's calls. While those run long, clients' new calls
+// wait for them, and the ones that wait too long are refused.
+func (g *Gate) Prefer(blocks http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		g.turns.countBlocks(+1)
+		defer g.turns.countBlocks(-1)
+		blocks.ServeHTTP(w, r)
+	})
 }
 
 // Usage is what clients hold.

@@ -57,14 +57,17 @@ func (m *memory) open(a *account, owner *memoryShare) {
 }
 
 // received charges for bytes that have been read. If the connection was idle, it is its peer's again.
-func (m *memory) received(a *account, peer *memoryShare, cost int) {
+// Only bytes that went into net/http's buffer can belong to the next request.
+func (m *memory) received(a *account, peer *memoryShare, cost int, buffered bool) {
 	m.mu.Lock()
 	defer m.unlockWithinBudget()
 	if a.share == &m.idle {
 		m.move(a, peer)
 	}
 	m.debit(a, a.request+cost, a.answer)
-	a.lastRead = cost
+	if a.lastRead = 0; buffered {
+		a.lastRead = cost
+	}
 }
 
 // assign gives a connection to the client whose call it now carries.
@@ -102,13 +105,13 @@ func (m *memory) reserve(a *account, size int) bool {
 	return a.share != nil
 }
 
-// roomy reports whether a call may stay without working. Such calls leave a quarter of the budget
+// roomy reports whether a call may stay without working. Such calls leave some of the budget
 // for the others, so that a client's long polls do not shut out its own transfers. A client with
 // less than an equal share may always stay, and its room is taken from whoever has most.
-func (m *memory) roomy(a *account) bool {
+func (m *memory) roomy(a *account, stay Stay) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	room := m.budget() * 3 / 4
+	room := m.budget() * int(stay) / 32
 	return a.share != nil && (m.bytes-m.idle.bytes <= room || a.share.bytes*a.share.subnet.holders*m.subnets <= room)
 }
 

@@ -30,7 +30,7 @@ func TestAllTheAddressesOfASubnetHaveOneShareOfMemory(t *testing.T) {
 			t.Errorf("beside %v: %v", addresses, err)
 		}
 		for i := range 1000 {
-			if poll := g.connect(shop); !poll.MayWait() {
+			if poll := g.connect(shop); !poll.MayWait(Poll) {
 				t.Fatalf("beside %v, a shop has room for %d long polls", addresses, i)
 			}
 		}

@@ -4,8 +4,13 @@ import (
 	"cmp"
 	"container/list"
 	"context"
+	"fmt"
+	"runtime"
+	"runtime/debug"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -13,110 +18,160 @@ const (
 	turnsMax = 4
 	// callOverhead is about what net/http spends on a call outside its turn.
 	callOverhead = 50 * time.Microsecond
+	// blockLateAfter is longer than a healthy node spends on a block at the peak.
+	blockLateAfter = 100 * time.Millisecond
+	// lateCallsPerSecond are let through even so, in case it is the disk that holds the block up.
+	lateCallsPerSecond = 50
 )
 
-// turns lets only a few calls work at once. Go has no priorities: with hundreds of calls ready to
-// run, a block would wait behind all of them after each 10 ms of its own execution.
+// turns is a fair queue of work, and the few goroutines that do it. Go has no priorities: with hundreds of
+// calls ready to run, a block would wait behind all of them after each 10 ms of its own execution.
+//
+// The work does not run on the calls' own goroutines, because checking a signature or reading the store
+// takes a large stack, which each long poll would then keep.
 type turns struct {
-	count int
+	workersMax int
+	trickle    *rate.Limiter
+	working    sync.WaitGroup
 
 	mu      sync.Mutex
-	free    int // It is zero while anyone waits.
+	workers int
 	waiting map[*timeShare]struct{}
 	// level is the time used by the subnet that was served last. One that returns from a rest begins
 	// there, so that nobody saves up time.
 	level time.Duration
+	// blocks counts the consensus layer's calls that are under way. There has been one since blocksSince.
+	blocks      int
+	blocksSince time.Time
 }
 
-// timeShare is one client's place in line. The lists hold channels, each closed to give a turn.
+// A rank orders the work of one client. It gains nothing on other clients.
+type rank int
+
+const (
+	urgent rank = iota // It alone does not give way to a late block.
+	favored
+	ordinary
+	ranks
+)
+
+// timeShare is one client's jobs, by rank, and the time that it has used.
 type timeShare struct {
-	used             time.Duration
-	urgent, ordinary list.List
-	subnet           *subnetTime
+	used   time.Duration
+	lines  [ranks]list.List
+	subnet *subnetTime
 }
 
 // subnetTime is what a subnet's clients have used together. Its level is to them what [turns.level] is to subnets.
 type subnetTime struct{ used, level time.Duration }
 
-func (s *timeShare) len() int { return s.urgent.Len() + s.ordinary.Len() }
-
-func newTurns(count int) *turns {
-	return &turns{count: count, free: count, waiting: map[*timeShare]struct{}{}}
+func (s *timeShare) len() int {
+	return s.lines[urgent].Len() + s.lines[favored].Len() + s.lines[ordinary].Len()
 }
 
-// take waits for a turn, and reports false if ctx ends first. An urgent call goes before the other
-// calls of its own client, but before nobody else's.
-func (t *turns) take(ctx context.Context, s *timeShare, urgent bool) bool {
+type job struct {
+	work  func() error
+	done  chan error
+	share *timeShare
+	line  *list.List
+	entry *list.Element // Nil once it has left the line.
+}
+
+func newTurns(workersMax int) *turns {
+	return &turns{
+		workersMax: workersMax, trickle: rate.NewLimiter(lateCallsPerSecond, 1), waiting: map[*timeShare]struct{}{},
+	}
+}
+
+// do returns the error of work, or [ErrNoTurn] if ctx ended before that began.
+func (t *turns) do(ctx context.Context, s *timeShare, r rank, work func() error) error {
+	j := &job{work: work, done: make(chan error, 1), share: s, line: &s.lines[r]}
 	t.mu.Lock()
 	s.used, s.subnet.used = max(s.used, s.subnet.level), max(s.subnet.used, t.level)
-	if t.free > 0 {
-		t.free--
-		t.serve(s)
-		t.mu.Unlock()
-		return true
-	}
-	line, given := &s.ordinary, make(chan struct{})
-	if urgent {
-		line = &s.urgent
-	}
-	entry := line.PushBack(given)
-	t.waiting[s] = struct{}{}
+	j.entry, t.waiting[s] = j.line.PushBack(j), struct{}{}
+	t.hire()
 	t.mu.Unlock()
-
 	select {
-	case <-given:
-		return true
+	case err := <-j.done:
+		return err
 	case <-ctx.Done():
 	}
 	t.mu.Lock()
-	defer t.mu.Unlock()
-	select {
-	case <-given:
-		t.pass()
-	default:
-		t.drop(s, line, entry)
+	if j.entry != nil {
+		t.remove(j)
+		j.done <- ErrNoTurn
 	}
-	return false
+	t.mu.Unlock()
+	return <-j.done
 }
 
-// finish ends a turn, and charges its client for the time spent.
-func (t *turns) finish(s *timeShare, spent time.Duration) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	s.used += spent + callOverhead
-	s.subnet.used += spent + callOverhead
-	t.pass()
+// hire starts workers while there are places and jobs for them. It requires mu, as do next and remove.
+func (t *turns) hire() {
+	for t.workers < t.workersMax {
+		first := t.next()
+		if first == nil {
+			return
+		}
+		t.workers++
+		t.working.Go(func() { t.work(first) })
+	}
 }
 
-func (t *turns) pass() {
-	var next *timeShare
+func (t *turns) work(j *job) {
+	for j != nil {
+		// Whatever else is ready runs first. So a block does, and the calls that arrive meanwhile wait
+		// in our lines, which are fair, and not in the scheduler's.
+		runtime.Gosched()
+		began := time.Now()
+		j.done <- j.run()
+		spent := time.Since(began) + callOverhead
+		t.mu.Lock()
+		j.share.used, j.share.subnet.used = j.share.used+spent, j.share.subnet.used+spent
+		if j = t.next(); j == nil {
+			t.workers--
+		}
+		t.mu.Unlock()
+	}
+}
+
+func (j *job) run() (err error) {
+	defer func() {
+		if failure := recover(); failure != nil {
+			err = fmt.Errorf("panic: %v\n%s", failure, debug.Stack())
+		}
+	}()
+	return j.work()
+}
+
+// next takes the first job of the client that has used least time, in the subnet that has used least.
+func (t *turns) next() *job {
+	late := t.blocks > 0 && time.Since(t.blocksSince) >= blockLateAfter
+	onlyUrgent := late && t.trickle.Tokens() < 1
+	var least *timeShare
 	for s := range t.waiting {
-		if next == nil || cmp.Or(s.subnet.used-next.subnet.used, s.used-next.used) < 0 {
-			next = s
+		if (!onlyUrgent || s.lines[urgent].Len() > 0) &&
+			(least == nil || cmp.Or(s.subnet.used-least.subnet.used, s.used-least.used) < 0) {
+			least = s
 		}
 	}
-	if next == nil {
-		t.free++
-		return
+	if least == nil || t.workersMax == 0 {
+		return nil
 	}
-	line := &next.urgent
-	if line.Len() == 0 {
-		line = &next.ordinary
+	t.level, least.subnet.level = max(t.level, least.subnet.used), max(least.subnet.level, least.used)
+	if late && least.lines[urgent].Len() == 0 {
+		t.trickle.Allow()
 	}
-	t.serve(next)
-	close(t.drop(next, line, line.Front()))
+	first := cmp.Or(least.lines[urgent].Front(), least.lines[favored].Front(), least.lines[ordinary].Front())
+	j, _ := first.Value.(*job)
+	t.remove(j)
+	return j
 }
 
-func (t *turns) serve(s *timeShare) {
-	t.level, s.subnet.level = max(t.level, s.subnet.used), max(s.subnet.level, s.used)
-}
-
-func (t *turns) drop(s *timeShare, line *list.List, entry *list.Element) chan struct{} {
-	given := line.Remove(entry).(chan struct{})
-	if s.len() == 0 {
-		delete(t.waiting, s)
+func (t *turns) remove(j *job) {
+	j.line.Remove(j.entry)
+	if j.entry = nil; j.share.len() == 0 {
+		delete(t.waiting, j.share)
 	}
-	return given
 }
 
 func (t *turns) queued(s *timeShare) int {
@@ -125,9 +180,21 @@ func (t *turns) queued(s *timeShare) int {
 	return s.len()
 }
 
-// takeAll waits for the calls that are working, and lets no other begin.
-func (t *turns) takeAll(ctx context.Context) {
-	for range t.count {
-		t.take(ctx, &timeShare{subnet: new(subnetTime)}, true)
+// countBlocks is told when a call of the consensus layer's begins, or ends.
+func (t *turns) countBlocks(more int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.blocks == 0 {
+		t.blocksSince = time.Now()
 	}
+	t.blocks += more
+	t.hire()
+}
+
+// stop waits for the work that has begun, and lets no other begin.
+func (t *turns) stop() {
+	t.mu.Lock()
+	t.workersMax = 0
+	t.mu.Unlock()
+	t.working.Wait()
 }
