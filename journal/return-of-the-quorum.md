@@ -33,4 +33,27 @@ transfers took about 12 s more. After an uneven cut the minority must still fetc
 ## Repeated
 
 One run had flattered it. Three machines gave 11.8, 11.6 and 12.0 s at `0c6c4c3`, and the same three gave 15.0, 12.9 and 12.1 s at `c96e5b9`, against a limit of 12.
-Patience became [cyclic](steering-the-draw.md) between the two, and the inbox and the allowances of subnets changed too. We have not told them apart.
+Patience became [cyclic](steering-the-draw.md) between the two, and the inbox and the allowances of subnets changed too. We suspected the patience, and were wrong.
+
+## Two stalls that came by chance
+Two more runs gave 15.0 and 28.3 s. `experiments/waitstages -from 30s -until 48s` lists who signed what and when, and showed one cause in each.
+
+**After the power loss, all waited 5 s to vote for a block that they held.** A node's windows began when it started, so by the time that anyone could
+propose, one node had reached a late rank, while others, whose heads had just moved, were at the first. The late rank's block became everyone's head.
+Proposers build only on the head, so no earlier rank made a block, and yet everyone waited out those ranks' windows before voting.
+
+| Option | |
+|---|---|
+| Vote for a backup as soon as it is the head | Then any attacker's backup takes the round by arriving first |
+| Let a proposer build beside its head | A second notion of the head, in every rule that reads it |
+| **A backup's block is not the head until it is due** | One more test in fork choice. Earlier ranks go on proposing, and the best wins |
+| **Windows begin again when the clock is confirmed** | After a blackout all nodes get there within about half a second |
+
+**After the cut, one side took 21 s to look at the other's chain.** Fork choice goes by weight, in which a rank counts for four blocks, but
+catching up went by height. The side with the longer and lighter chain saw nobody ahead, and got the winning chain only by asking for the parents of
+gossiped blocks. A status now gives the opener's rank. It also names the block eight above the finalized one: a node that lacks it knows that the chains
+part near there, which saves two round trips of 1.1 s.
+
+With both mended, eight runs on four machines gave **10.7 to 11.3 s**. Of that, 2 s go to starting 24 engines on eight cores, 2.7 s to
+connecting, 1.7 s to the survey and the here votes, and 4.5 s to the restart rule's three rounds. The aim of 8 s would need the connections to be made while the engine
+starts, and a round fewer, which the restart rule does not allow. The simulated attacks were played before and after, on three seeds, and differed by no more than seeds do.
