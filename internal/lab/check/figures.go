@@ -35,6 +35,8 @@ type Figures struct {
 		Invalid    int `json:"invalid"`
 		Unresolved int `json:"unresolved"`
 	} `json:"transfers"`
+	// IdleSyncingMs is the most time for which a node said syncing with no fault to explain it.
+	IdleSyncingMs int64 `json:"idle_syncing_ms"`
 	// Eras counts those after the first.
 	Eras int `json:"eras"`
 	// BusyAnswers counts the calls about transfers that were answered `busy`.
@@ -89,7 +91,7 @@ func waitsOf(waits []int64) Waits {
 }
 
 func (r *run) measure() (f Figures) {
-	f.Eras = len(r.Eras)
+	f.Eras, f.IdleSyncingMs = len(r.Eras), r.idleSyncingMs()
 	r.measureWaits(&f)
 	r.countTransfers(&f)
 	r.measureBacklogs(&f)

@@ -204,7 +204,7 @@ func (r *run) checkFresh(p *Promise, s sighting) {
 // checkMinedHead is [run.checkFresh] for the time before anything is final. Nothing bounds how stale a mined head
 // may be on a node that is cut off, so this looks only for the gross case on one that is not.
 func (r *run) checkMinedHead(p *Promise, s sighting) {
-	const staleBlocks, staleMs = 100, 120_000
+	const staleBlocks, staleMs = 100, 30_000
 	later := s.Height + staleBlocks
 	if later >= uint64(len(r.chain)) || r.chain[later].Kind != "work" {
 		return

@@ -80,3 +80,17 @@ func TestSyncingIsExcusedByATroubleThatStrikesOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestSpellsOfSyncingAddUpUnlessAFaultOnANodeExplainsThem(t *testing.T) {
+	for action, want := range map[string]bool{"strangers": true, "kill": false} {
+		rec := honest()
+		rec.Setup.Expect.IdleSyncingMs, rec.Faults = 5000, []record.Fault{fault(action, 20, 60, 0)}
+		for i := 30; i < 60; i += 2 {
+			s := &rec.Nodes[1].Statuses[i]
+			s.View, s.LastAskedMs = record.View{Syncing: true}, s.FromMs+1000
+		}
+		if got := misses(rec, false, "idle_syncing"); got != want {
+			t.Errorf("beside a fault %s, missed is %t", action, got)
+		}
+	}
+}

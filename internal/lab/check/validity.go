@@ -58,6 +58,7 @@ func missed(want record.Expect, f Figures, promisesOnly bool) (misses []string) 
 	atMost("catch_up_time", f.CatchUp.WorstMs, want.CatchUpTimeMs)
 	atMost("handoff_gap", f.HandoffGapMs, want.HandoffGapMs)
 	atMost("longest_silence", f.LongestSilenceMs, want.LongestSilenceMs)
+	atMost("idle_syncing", f.IdleSyncingMs, want.IdleSyncingMs)
 	atMost("recovery", f.RecoveryMs, want.RecoveryMs)
 	if want.RecoveryMs != 0 && f.QuorumReturns == 0 {
 		misses = append(misses, "recovery has a ceiling, but a lost quorum never returned after the terminal block")

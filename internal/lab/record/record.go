@@ -84,6 +84,7 @@ type Expect struct {
 	RSSMB              int     `json:"rss_mb"`
 	BusyAnswers        int     `json:"busy_answers"`
 	Eras               int     `json:"eras,omitempty"`
+	IdleSyncingMs      int64   `json:"idle_syncing_ms,omitempty"`
 	// LoadWaitP99Ms has the ceiling of each [[load]] block.
 	LoadWaitP99Ms []int64 `json:"load_wait_p99_ms,omitempty"`
 }

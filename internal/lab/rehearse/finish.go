@@ -208,7 +208,7 @@ func (r *run) setup(ctx context.Context) *record.Setup {
 			RecoveryMs:    expect.Recovery.Milliseconds(), WorkRateShare: expect.WorkRateShare,
 			TerminalCandidates: expect.TerminalCandidates, ShadowBlocks: expect.ShadowBlocks, CatchUpBlocks: expect.CatchUpBlocks,
 			LongestSilenceMs: expect.LongestSilence.Milliseconds(), RSSMB: expect.RSSMB, BusyAnswers: expect.BusyAnswers,
-			Eras: expect.Eras,
+			Eras: expect.Eras, IdleSyncingMs: expect.IdleSyncing.Milliseconds(),
 		},
 		Genesis: r.genesis(),
 	}

@@ -167,6 +167,7 @@ type Expect struct {
 	Recovery           Duration `toml:"recovery"`
 	WorkRateShare      float64  `toml:"work_rate_share"`
 	LongestSilence     Duration `toml:"longest_silence"`
+	IdleSyncing        Duration `toml:"idle_syncing"`
 	RSSMB              int      `toml:"rss_mb"`
 	BusyAnswers        int      `toml:"busy_answers"`
 	Eras               int      `toml:"eras"`
