@@ -69,7 +69,7 @@ CASES = {
            None, ("execution/chain", "TheDepositBlockBeatsAHeavierForkBelowIt")),
     "D5": ([("execution/catchup/planner/planner.go", "return cmp.Or(cmp.Compare(b.work, a.work), cmp.Compare(a.left(), b.left()))", "return cmp.Or(0)"),
             ("execution/catchup/planner/fetch.go", "\t\twindow := 1\n", "\t\twindow := 0\n")],
-           None, ("execution/catchup", "ALightForkThatIsDrippedDoesNotKeepANodeFromTheRealChain")),
+           None, ("execution/catchup/planner", "AWithheldForkDoesNotStopTheRealChainThoughItIsHeavierAndSharesBlocks")),
     "D6": ([EARLY_WORK_COUNTS], "warped-time", ("execution/catchup", "WorkThatIsDatedAheadCountsForNothingAndBringsNoForkIn")),
     "G1": ([("execution/chain/query/status.go", "case m.validatorsPassedTerminal():", "case false:")],
            "missed-postponement", ("execution/chain", "ATerminalBlockThatValidatorsIgnoreIsNotServedAsTheHead")),

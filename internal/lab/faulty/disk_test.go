@@ -54,3 +54,24 @@ func TestAFullDiskRefusesWrites(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestACopyAtACrashLosesUnsyncedBytesOnlyWithThePowerAndLeavesTheDiskWorking(t *testing.T) {
+	dir, copies := t.TempDir(), t.TempDir()
+	disk := newBadDisk(func() bool { return false })
+	f := must(disk.Create(filepath.Join(dir, "log"), vfs.WriteCategoryUnspecified))
+	defer f.Close()
+	listing := must(disk.OpenDir(dir))
+	must(f.Write([]byte("synced")))
+	must(0, errors.Join(f.Sync(), listing.Sync(), listing.Close()))
+	must(f.Write([]byte(", written")))
+	must(disk.copyTree(dir, filepath.Join(copies, "killed"), false))
+	must(disk.copyTree(dir, filepath.Join(copies, "cut"), true))
+	must(f.Write([]byte(", later")))
+	for folder, want := range map[string]string{
+		filepath.Join(copies, "killed"): "synced, written", filepath.Join(copies, "cut"): "synced", dir: "synced, written, later",
+	} {
+		if got := must(os.ReadFile(filepath.Join(folder, "log"))); string(got) != want {
+			t.Errorf("%s holds %q, not %q", folder, got, want)
+		}
+	}
+}

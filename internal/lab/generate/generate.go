@@ -114,6 +114,7 @@ accounts = 2000
 merchants = 200
 link_delay = %s
 work_block_time = %q
+deposit_block = %d
 handoff_after = "30s"
 
 [[load]]
@@ -133,7 +134,7 @@ retry_share = 0.5
 `, seed%(1<<63), pick(d, "terminal+80s", "terminal+80s", "terminal+160s"), // Time for an era or two.
 		nodes, pick(d, 10, 30), nodes-d.between(1, 2), pick(d, 0, 0, 0.5), d.between(2, 5),
 		pick(d, 0.08, 0.3, 0.55), pick(d, `["5ms", "50ms"]`, `["20ms", "300ms"]`, `["300ms", "800ms"]`),
-		pick(d, "700ms", "1s", "2s"), pick(d, 0, 0.05))
+		pick(d, "700ms", "1s", "2s"), pick(d, 0, 0, 3), pick(d, 0, 0.05))
 }
 
 // till draws a load of merchants who may send in batches, keep their nodes, or pay more than they must.

@@ -65,6 +65,9 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	} else {
 		r.file.Beacon().TimeMs = uint64(time.Now().Add(meshForms).UnixMilli())
 	}
+	if r.plan.Network.DepositBlock > 0 {
+		r.heldBeacon, r.file.Handoff.Beacon = r.file.Handoff.Beacon, nil
+	}
 	return r.publishNetwork()
 }
 
@@ -250,6 +253,11 @@ func (r *run) awaitStart(ctx context.Context) (time.Time, error) {
 		}
 		await.Sleep(ctx, time.Until(r.StartAt))
 		return r.StartAt, ctx.Err()
+	}
+	if r.heldBeacon != nil {
+		if err := r.nameDepositBlock(ctx); err != nil {
+			return time.Time{}, err
+		}
 	}
 	r.say("waiting for every node to be up, and the beacon chain to finalize")
 	deadline := time.Now().Add(startWithin)

@@ -61,7 +61,9 @@ type run struct {
 	// file and fileText are the upgraded nodes' network file. Neither changes after start.
 	file     *network.File
 	fileText []byte
-	chainID  wire.Hash
+	// heldBeacon is the beacon genesis for as long as the file must lack it.
+	heldBeacon *network.Beacon
+	chainID    wire.Hash
 	// late is true of a host that joined after `start`, as one does after losing its power or its disk.
 	late bool
 	// postponed is true if the nodes were first given an earlier threshold than the run's.
@@ -133,8 +135,9 @@ func newRun(options Options) (*run, error) {
 	if !r.manyHosts() && (r.HostIndex != 0 || !r.StartAt.IsZero()) {
 		return nil, errors.New("--host-index and --start-at need --hosts")
 	}
-	if r.manyHosts() && slices.ContainsFunc(r.Scenario.Faults, func(f scenario.Fault) bool { return f.Action == scenario.Postpone }) {
-		return nil, errors.New("the fault postpone can be played only on one host")
+	postpones := slices.ContainsFunc(r.Scenario.Faults, func(f scenario.Fault) bool { return f.Action == scenario.Postpone })
+	if r.manyHosts() && (postpones || r.Scenario.Network.DepositBlock > 0) {
+		return nil, errors.New("deposit_block, and the fault postpone, can be played only on one host")
 	}
 	var err error
 	if r.plan, err = plan.New(r.Scenario, max(1, len(r.Hosts))); err != nil {

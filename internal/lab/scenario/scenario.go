@@ -45,6 +45,7 @@ type Network struct {
 	HandoffAfter    Duration   `toml:"handoff_after"`
 	Slot            Duration   `toml:"slot"`
 	History         Duration   `toml:"history"`
+	DepositBlock    uint64     `toml:"deposit_block"`
 }
 
 // LegacyNodes is how many nodes start on the old rules.
