@@ -29,6 +29,9 @@ func (c *Core) attach(parent *node, hash wire.Hash, block *beacon.Block) error {
 	}
 	n := &node{hash: hash, header: header, state: state, parent: parent, arrivedMs: c.awaitedSinceMs(), admittedIn: c.turn}
 	n.readyIn, n.openedIn, n.openerRank = c.turn, parent.openedIn, parent.openerRank
+	if payload := block.Payload(); payload != nil {
+		n.transfers = payload.Header.TransferCount
+	}
 	if header.Opens() {
 		n.openedIn, n.openerRank = header.Turn(), header.Rank
 	}

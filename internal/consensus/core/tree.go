@@ -30,6 +30,8 @@ type node struct {
 	// admittedIn is when it entered the tree, and openedIn the turn of the block that opened its position.
 	admittedIn, openedIn beacon.Turn
 	openerRank           beacon.Rank
+	// transfers is how many its payload has.
+	transfers uint32
 	// next is the position that a child would have had when this was last the head, and readyIn since when.
 	next    beacon.Position
 	readyIn beacon.Turn

@@ -34,6 +34,8 @@ const (
 	fillerGapTurns = beacon.TurnsPerSlot
 	// windowTurns allows for a block to reach the next candidate.
 	windowTurns = 4
+	// The window after a large block has a turn more for each transfersPerTurn in that, up to twice its length.
+	transfersPerTurn = 2048
 	// onlineSlots is how many slots' votes show who is online.
 	onlineSlots = 3
 )
@@ -121,12 +123,23 @@ func (c *Core) windowAt(parent *node, position beacon.Position, turn beacon.Turn
 		w = window{rank: beacon.FirstRank + beacon.Rank(w.until-cycle), from: w.until, until: w.until + 1}
 		duty := beacon.Duty{Slot: w.from.Slot(), Position: position, Rank: w.rank}
 		if c.voters.has(parent.state.Proposer(c.config.Rules, duty)) {
-			w.until = min(w.from+windowTurns, cycle+beacon.Ranks)
+			w.until = min(w.from+c.windowAfter(parent), cycle+beacon.Ranks)
 		}
 		if turn < w.until {
 			return w
 		}
 	}
+}
+
+// windowAfter returns the length of an online candidate's window. A large parent takes a while to commit, and
+// its child is likely to be large too, so that child comes late. A backup would then race with it in most rounds,
+// and double everyone's work. The window does not widen while rounds end unfinalized, or an attacker with a run
+// of them could make each a second longer.
+func (c *Core) windowAfter(parent *node) beacon.Turn {
+	if c.unfinalizedRounds() > patienceAfterRounds {
+		return windowTurns
+	}
+	return windowTurns + min(beacon.Turn(parent.transfers/transfersPerTurn), windowTurns)
 }
 
 // dueTurn returns the turn from which an opener is voted for: when the windows of all earlier candidates

@@ -106,6 +106,23 @@ func TestAnAbsentProposerCostsOneTurnAndOneThatHasVotedFour(t *testing.T) {
 	}
 }
 
+func TestABackupWaitsLongerAfterALargeBlockButOnlyWhileRoundsAreFinalized(t *testing.T) {
+	for _, c := range []struct {
+		transfers   uint32
+		unfinalized beacon.Round
+		want        beacon.Turn
+	}{{2047, 0, 4}, {4096, 0, 6}, {ledger.TransfersMax, 0, 8}, {ledger.TransfersMax, patienceAfterRounds, 4}} {
+		b, x := opened(t)
+		b.vote(signed(notarize(x), 0, 1, 2, 3, 4, 5))
+		head := b.core.head
+		head.transfers = c.transfers
+		b.core.certificates.position.Round += c.unfinalized
+		if w := b.core.windowAt(head, x.Header.Position.NextRound(), 0); w.until-w.from != c.want {
+			t.Errorf("%+v: the window is %+v", c, w)
+		}
+	}
+}
+
 func TestWithoutAQuorumOneEarlyOpenerIsFollowedByABlockASlot(t *testing.T) {
 	b, x := opened(t)
 	b.hostAll()

@@ -129,14 +129,11 @@ func (c *Core) maybeNotarize() {
 // rounds in a row. One patient round is enough for a finalization, so the wait goes in cycles, of which only
 // the last round grows: 0, 4, 8, 12, then 0, 4, 8, 16, then 0, 4, 8, 20 turns, and so on.
 func (c *Core) patience() beacon.Turn {
-	position, finalizedNext := c.certificates.position, c.certificates.finalizedNext
+	position := c.certificates.position
 	if !c.mayVote(beacon.Finalize, position) {
 		return 0 // Waiting only keeps a finalize possible, and rule 12 ("Starting") forbids one in this round anyway.
 	}
-	unfinalized := int64(position.Round) + 1 // r - f, where f is -1 until this era finalizes.
-	if finalizedNext.Era == position.Era {
-		unfinalized -= int64(finalizedNext.Round)
-	}
+	unfinalized := c.unfinalizedRounds()
 	// The rounds in which a restart barred a finalize say nothing about forks.
 	if resumed := c.voter.resumed; resumed != nil && resumed.era == position.Era {
 		unfinalized = min(unfinalized, int64(position.Round)-int64(resumed.notarizeFrom)+1)
@@ -147,6 +144,15 @@ func (c *Core) patience() beacon.Turn {
 		steps += excess / patienceCycleRounds
 	}
 	return min(beacon.Turn(steps)*patienceStepTurns, patienceTurnsMax)
+}
+
+// unfinalizedRounds is the current round less the last that this era finalized, which is -1 until it has one.
+func (c *Core) unfinalizedRounds() int64 {
+	position, finalizedNext := c.certificates.position, c.certificates.finalizedNext
+	if finalizedNext.Era != position.Era {
+		return int64(position.Round) + 1
+	}
+	return int64(position.Round) + 1 - int64(finalizedNext.Round)
 }
 
 // leaveRound raises the position past a notarization, and finalizes its block if it may (rule 7, "Finalizing").
