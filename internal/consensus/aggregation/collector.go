@@ -201,7 +201,7 @@ func (c *Collector) Run(ctx context.Context) error {
 	tasks.Go(func() { c.records.fetch(ctx) })
 
 	first := c.standing.Load()
-	l := &loop{Collector: c, signer: first.signer, protected: make(map[route.Peer]func())}
+	l := &loop{Collector: c, signer: first.signer, protected: make(map[p2p.PeerID]func())}
 	l.router = route.New(route.Config{
 		Self: route.Peer(c.config.Host.ID()), Clock: c.config.Slots, Policy: cmp.Or(c.config.Policy, route.DefaultPolicy()),
 		Checker: beacon.NewChecker(c.config.BeaconID), Add: bls.Aggregate, Seed: rand.Uint64(),

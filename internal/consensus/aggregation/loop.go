@@ -21,7 +21,7 @@ type loop struct {
 	signer  *signer
 	listing *listing
 	// protected releases each connection that is being kept.
-	protected map[route.Peer]func()
+	protected map[p2p.PeerID]func()
 }
 
 func (l *loop) run(ctx context.Context) error {
@@ -109,15 +109,10 @@ func (l *loop) tick() {
 
 // keepConnected keeps connections to exactly these hosts.
 func (l *loop) keepConnected(wanted []route.Peer) {
-	for peer, release := range l.protected {
-		if !slices.Contains(wanted, peer) {
-			release()
-			delete(l.protected, peer)
-		}
-	}
-	for _, peer := range wanted {
+	ids := make([]p2p.PeerID, len(wanted))
+	for i, peer := range wanted {
 		id := p2p.PeerID(peer)
-		if l.config.Host.Connected(id) && l.protected[peer] != nil {
+		if ids[i] = id; l.protected[id] != nil && l.config.Host.Connected(id) {
 			continue
 		}
 		// A record proves its peer id, but its address could name any other node.
@@ -125,10 +120,8 @@ func (l *loop) keepConnected(wanted []route.Peer) {
 		if named, err := p2p.AddressPeer(address); err == nil && named == id {
 			_, _ = l.config.Host.Learn(address) // It has just been parsed.
 		}
-		if l.protected[peer] == nil {
-			l.protected[peer] = l.config.Host.Protect(id)
-		}
 	}
+	l.config.Host.ProtectOnly(l.protected, ids)
 }
 
 // act sends before it calls back, so that a busy node does not hold up the rest.

@@ -343,3 +343,21 @@ func TestReadinessFollowsPeersThenTheLease(t *testing.T) {
 	node.MustFollow(next, transition)
 	want("caught up", nil, nil)
 }
+
+// An engine that is catching up executes batches ahead of the consensus layer's head, which follows behind.
+func TestPayloadsThatRunAheadOfTheHeadAreNotUndoneWhileTheirChainIsWanted(t *testing.T) {
+	net, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(1)
+	node, maker := net.Node(settings), net.Node(settings)
+	terminal := mined(node, 1)[1]
+	maker.Take(terminal)
+	payloads := maker.Extend(ledger.KindStaked, terminal, 60)
+	for i, payload := range payloads {
+		node.Take(payload)
+		choice := engineapi.ForkChoice{Head: payloads[i/10].Header.Hash(), Wanted: payloads[0].Header.Hash()}
+		check(t, node.Choose(t.Context(), choice))
+	}
+	node.MustFollow(payloads[59], nil)
+	if node.WantHead(payloads[59]); len(node.Dropped) > 0 {
+		t.Errorf("%d blocks were undone", len(node.Dropped))
+	}
+}

@@ -3,6 +3,7 @@ package engine
 import (
 	"iter"
 	"testing"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
@@ -51,6 +52,26 @@ func TestAPayloadHasNoMoreTransfersThanWereAskedFor(t *testing.T) {
 		payload, err := s.engine.GetPayload(t.Context(), engineapi.PayloadRequest{Parent: terminal.Hash(), TimeMs: terminal.TimeMs + 1, TransfersMax: limit})
 		if err != nil || len(payload.Body.Transfers) != want {
 			t.Errorf("with a limit of %d: %+v, %v", limit, payload, err)
+		}
+	}
+}
+
+func TestAPayloadIsFilledForNoLongerThanTheProposerAllows(t *testing.T) {
+	s := newScene(t)
+	blocks := s.mineOut(chaintest.Last(s.trunk), chaintest.BlockTimeMs)
+	s.node.Take(blocks...)
+	for range 600 {
+		s.pool = append(s.pool, s.net.Pay(0, s.net.Address(1), 1))
+	}
+	slow := New(s.node.Chain, func(uint64) []ledger.Transfer {
+		time.Sleep(5 * time.Millisecond)
+		return s.pool
+	}, nil)
+	terminal := chaintest.Last(blocks).Header
+	for fillForMs, want := range map[uint32]int{0: 600, 1: 512} {
+		request := engineapi.PayloadRequest{Parent: terminal.Hash(), TimeMs: terminal.TimeMs + 1, FillForMs: fillForMs}
+		if payload, err := slow.GetPayload(t.Context(), request); err != nil || len(payload.Body.Transfers) != want {
+			t.Errorf("given %d ms, it did not take %d transfers (%v)", fillForMs, want, err)
 		}
 	}
 }

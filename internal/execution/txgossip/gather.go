@@ -34,16 +34,16 @@ func (r *Gossip) gather(ctx context.Context) {
 		proposalMs := r.config.NextProposalMs()
 		ahead := r.config.Clock.Until(proposalMs)
 		if proposalMs == 0 || ahead <= -askEvery || ahead >= dialAhead {
-			r.keepConnected(protected, nil)
+			r.config.Host.ProtectOnly(protected, nil)
 			continue
 		}
 		sources := r.config.Host.Strangers(plumtree.SourcesMax)
-		r.keepConnected(protected, sources)
+		r.config.Host.ProtectOnly(protected, sources)
 		if ahead < askAhead {
 			r.ask(sources, proposalMs)
 		}
 	}
-	r.keepConnected(protected, nil)
+	r.config.Host.ProtectOnly(protected, nil)
 }
 
 func (r *Gossip) ask(sources []p2p.PeerID, proposalMs uint64) {
@@ -54,21 +54,6 @@ func (r *Gossip) ask(sources []p2p.PeerID, proposalMs uint64) {
 	for _, id := range slices.Concat(sources, r.config.Host.Peers()) {
 		if r.config.Host.Connected(id) {
 			r.asks.Send(id, request)
-		}
-	}
-}
-
-// keepConnected keeps connections to exactly these hosts.
-func (r *Gossip) keepConnected(protected map[p2p.PeerID]func(), wanted []p2p.PeerID) {
-	for id, release := range protected {
-		if !slices.Contains(wanted, id) {
-			release()
-			delete(protected, id)
-		}
-	}
-	for _, id := range wanted {
-		if protected[id] == nil {
-			protected[id] = r.config.Host.Protect(id)
 		}
 	}
 }

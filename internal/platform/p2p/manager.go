@@ -54,6 +54,21 @@ func (h *Host) Protect(id PeerID) (release func()) {
 	})
 }
 
+// ProtectOnly is [Host.Protect] for a set that changes. releases is the caller's record of that set, at first empty.
+func (h *Host) ProtectOnly(releases map[PeerID]func(), wanted []PeerID) {
+	for id, release := range releases {
+		if !slices.Contains(wanted, id) {
+			release()
+			delete(releases, id)
+		}
+	}
+	for _, id := range wanted {
+		if releases[id] == nil {
+			releases[id] = h.Protect(id)
+		}
+	}
+}
+
 // Dismiss gives up a chosen peer that has been of no use, if another can take its place. It is no ban,
 // and needs no proof. Call it when a peer has failed several times to deliver what it claimed to have.
 func (h *Host) Dismiss(id PeerID) {
