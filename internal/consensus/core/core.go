@@ -177,6 +177,8 @@ type Status struct {
 	Highest   *beacon.Vote // The certificate that gave Position; nil at first.
 	Head      beacon.Header
 	HeadState *registry.State
+	// Wanted would be the head, if the engine were to find valid all that it has yet to judge.
+	Wanted wire.Hash
 	// OpenerRank is that of the block that opened the head's position.
 	OpenerRank beacon.Rank
 	// Landmark is the head chain's block [LandmarkDistance] above the finalized one, or zero if there is none.
@@ -196,7 +198,7 @@ func (c *Core) Status() Status {
 		landmark = n.hash
 	}
 	return Status{
-		OpenerRank: c.head.openerRank, Landmark: landmark,
+		OpenerRank: c.head.openerRank, Landmark: landmark, Wanted: c.wanted.hash,
 
 		Position:  c.certificates.position,
 		Highest:   c.certificates.highest,

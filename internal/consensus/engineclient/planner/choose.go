@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
@@ -16,7 +17,8 @@ const erasAtOnce = 16
 type (
 	// Choice is the event that says where the consensus layer stands. Finality is read from the store.
 	Choice struct {
-		Head wire.Hash // A beacon block.
+		// Head is a beacon block, and Wanted the one that would replace it if the engine found it valid.
+		Head, Wanted wire.Hash
 		// FinalizedHeight is a beacon height whose finalization is synced to disk.
 		FinalizedHeight uint64
 		LeaseUntilMs    uint64
@@ -65,8 +67,34 @@ type sending struct {
 }
 
 func (e Choice) applyTo(p *Planner) {
-	if p.choice = e; !p.verdicts.Contains(e.Head) {
+	before := p.choice.Wanted
+	if p.choice = e; e.Wanted != before && len(p.targets) > 0 {
+		// Nearly always the wanted chain has only grown by a block, which shelves nothing.
+		link, t := p.store.Link(e.Wanted), p.targets[e.Wanted]
+		if link != nil && (link.Header.Parent != before || t != nil && t.shelved) {
+			p.sift()
+		}
+	}
+	if !p.verdicts.Contains(e.Head) {
 		p.aim(e.Head)
+	}
+}
+
+// sift follows a change of the wanted fork, and shelves the targets that are not on it. Executing one might take
+// the engine through a deep reorg and back, for nothing. A transition block is spared, since the core wants no
+// chain until it has had the verdict on that.
+func (p *Planner) sift() {
+	lowest := uint64(math.MaxUint64)
+	for hash, t := range p.targets {
+		link := p.store.Link(hash)
+		t.shelved, lowest = link != nil && !p.isTransition(link), min(lowest, t.height)
+	}
+	hash := p.choice.Wanted
+	for link := p.store.Link(hash); link != nil && link.Header.Height >= lowest; link = p.store.Link(hash) {
+		if t := p.targets[hash]; t != nil {
+			t.shelved = false
+		}
+		hash = link.Header.Parent
 	}
 }
 

@@ -85,6 +85,7 @@ type executing struct {
 type target struct {
 	height             uint64
 	pauseMs, retryAtMs uint64 // Zero until the engine has failed to judge it.
+	shelved            bool   // Its fork is not wanted at present.
 }
 
 // A job takes the engine one batch nearer to a target.
@@ -118,10 +119,9 @@ func (e Execute) applyTo(p *Planner) { p.aim(e.Block) }
 func (e Anticipate) applyTo(p *Planner) { p.upcoming = e.Block }
 
 func (p *Planner) aim(block wire.Hash) {
-	if p.targets[block] != nil {
-		return
-	}
-	if link := p.store.Link(block); link != nil && link.Payload() != nil {
+	if t := p.targets[block]; t != nil {
+		t.shelved = false
+	} else if link := p.store.Link(block); link != nil && link.Payload() != nil {
 		p.targets[block] = &target{height: link.Header.Height}
 	}
 }
@@ -129,7 +129,7 @@ func (p *Planner) aim(block wire.Hash) {
 // busy reports whether the engine is about to learn more from us.
 func (p *Planner) busy() bool {
 	for _, t := range p.targets {
-		if t.pauseMs == 0 {
+		if t.pauseMs == 0 && !t.shelved {
 			return true
 		}
 	}
@@ -168,9 +168,10 @@ func (p *Planner) execute() {
 func (p *Planner) nextTarget() (block wire.Hash) {
 	var height uint64
 	for hash, t := range p.targets {
+		higher := cmp.Or(cmp.Compare(t.height, height), bytes.Compare(hash[:], block[:])) > 0
 		if t.height < p.choice.FinalizedHeight {
 			delete(p.targets, hash) // If it is final, it is on the way to the head.
-		} else if t.retryAtMs <= p.nowMs && cmp.Or(cmp.Compare(t.height, height), bytes.Compare(hash[:], block[:])) > 0 {
+		} else if higher && !t.shelved && t.retryAtMs <= p.nowMs {
 			block, height = hash, t.height
 		}
 	}

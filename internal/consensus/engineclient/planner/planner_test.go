@@ -19,6 +19,7 @@ import (
 )
 
 // TestTranscripts plays the files of testdata, in which each command is one step and blocks go by their heights.
+// Those of a rival chain are numbered on from the last of the first chain.
 // Run it with -rewrite to regenerate the answers, and read the difference.
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -68,6 +69,11 @@ func (s *stage) events(t *testing.T, d *datadriven.TestData) []planner.Event {
 	case "grow":
 		s.GrowFinal(int(number("final"))).Grow(int(number("more")))
 		return nil
+	case "rival":
+		rival := s.NewChain(t, s.Store)
+		rival.Slot = s.Slot + 1
+		s.Blocks = append(s.Blocks, rival.Grow(int(number("more"))).Blocks...)
+		return nil
 	case "wait":
 		s.nowMs += number("ms")
 		return nil
@@ -76,7 +82,11 @@ func (s *stage) events(t *testing.T, d *datadriven.TestData) []planner.Event {
 	case "execute":
 		event = planner.Execute{Block: block("block").Header.Hash()}
 	case "choice":
-		event = planner.Choice{Head: block("head").Header.Hash(), FinalizedHeight: number("final"), LeaseUntilMs: number("lease")}
+		choice := planner.Choice{Head: block("head").Header.Hash(), FinalizedHeight: number("final"), LeaseUntilMs: number("lease")}
+		if d.HasArg("wanted") {
+			choice.Wanted = block("wanted").Header.Hash()
+		}
+		event = choice
 	case "compared":
 		event = planner.Compared{Theirs: settings, Err: err}
 	case "work-block":
@@ -110,7 +120,7 @@ func (s *stage) describe(action planner.Action) string {
 		return fmt.Sprintf("offer %d to %d final=%t", s.height(a.Stored[0]), s.height(a.Stored[s.offered-1]), a.Final)
 	case planner.Deliver:
 		first, last := a.Results[0], a.Results[len(a.Results)-1]
-		return fmt.Sprintf("deliver %d %s to %d %s", first.Height, first.Verdict, last.Height, last.Verdict)
+		return fmt.Sprintf("deliver %d %s to %d %s", s.height(first.Block), first.Verdict, s.height(last.Block), last.Verdict)
 	case planner.Choose:
 		final := 0
 		if a.Finality != nil {

@@ -51,7 +51,7 @@ func plantedBugs() []plantedBug {
 		{"reading an engine's error as valid", core + "head.go", "case e.Verdict == ledger.Valid:", "case e.Verdict == ledger.Valid, e.Verdict == ledger.NoVerdict:", []string{"validated"}},
 		{
 			"taking the engine's word for a terminal block", core + "head.go",
-			"c.config.Clock.TurnStartMs(n.header.Turn())); err != nil {", "c.config.Clock.TurnStartMs(n.header.Turn())); err != nil && false {", []string{"validated"},
+			"c.checkTransition(n, e.Terminal); err != nil {", "c.checkTransition(n, e.Terminal); err != nil && false {", []string{"validated"},
 		},
 		{"holding a pending block invalid", core + "head.go", "n.judge(pending)", "n.judge(rejected)", []string{"live"}},
 		{"serving the head through any silence", core + "lease.go", "silenceSlots = beacon.FreshSlots", "silenceSlots = 800", []string{"labelled"}},
