@@ -26,10 +26,6 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// fillAtLeast is for a builder that has spent its time waiting for a large parent to be committed. Without
-// it, every second block of a backlog was nearly empty.
-const fillAtLeast = 150 * time.Millisecond
-
 // Candidates yields transfers with good signatures, best first, for a block at timeMs.
 type Candidates func(timeMs uint64) iter.Seq2[wire.Hash, *ledger.Transfer]
 
@@ -224,15 +220,16 @@ func (e *Engine) ForkChoiceUpdated(ctx context.Context, choice engineapi.ForkCho
 
 // GetPayload builds on the parent with what the pool holds now.
 func (e *Engine) GetPayload(ctx context.Context, request engineapi.PayloadRequest) (*ledger.Block, error) {
-	var fillUntil time.Time
-	if request.FillForMs > 0 {
-		fillUntil = time.Now().Add(time.Duration(request.FillForMs) * time.Millisecond)
+	fillFor, fillUntil := time.Duration(request.FillForMs)*time.Millisecond, time.Time{}
+	if fillFor > 0 {
+		fillUntil = time.Now().Add(fillFor)
 	}
 	return join(ctx, e, buildKey(request), func() (*ledger.Block, error) {
 		payload, err := e.chain.Build(builder.Request{
 			Kind: ledger.KindStaked, Parent: request.Parent, TimeMs: request.TimeMs, FeeAccount: request.FeeAccount,
 			Withdrawals: request.Withdrawals, Waiting: e.candidates(request.TimeMs), FillUntil: fillUntil,
-			FillAtLeast: fillAtLeast, TransfersMax: int(request.TransfersMax), Version: request.Version,
+			// If the parent's commit has used up the budget, a part of it is given again, or blocks would stay small.
+			FillAtLeast: fillFor * 3 / 8, TransfersMax: int(request.TransfersMax), Version: request.Version,
 		})
 		if err != nil && !errors.Is(err, chain.ErrClosed) {
 			return nil, fmt.Errorf("%w: %w", engineapi.ErrRefused, err)

@@ -63,9 +63,13 @@ func TestAPayloadIsFilledForNoLongerThanTheProposerAllows(t *testing.T) {
 	for range 600 {
 		s.pool = append(s.pool, s.net.Pay(0, s.net.Address(1), 1))
 	}
-	slow := New(s.node.Chain, func(uint64) []ledger.Transfer {
-		time.Sleep(5 * time.Millisecond)
-		return s.pool
+	slow := New(s.node.Chain, func(uint64) iter.Seq2[wire.Hash, *ledger.Transfer] {
+		return func(yield func(wire.Hash, *ledger.Transfer) bool) {
+			time.Sleep(5 * time.Millisecond)
+			for i := 0; i < len(s.pool) && yield(wire.Hash{}, &s.pool[i]); {
+				i++
+			}
+		}
 	}, nil)
 	terminal := chaintest.Last(blocks).Header
 	for fillForMs, want := range map[uint32]int{0: 600, 1: 512} {
