@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
@@ -23,6 +26,26 @@ func TestAKeyIsReportedForItsWorstFault(t *testing.T) {
 	} {
 		if got, _, _ := faultOf(c.validator, c.missed); got != c.want {
 			t.Errorf("%+v: got %q", c, got)
+		}
+	}
+}
+
+func TestOnlyTheFirstRunWithTheFirstKeysHasAHeadStart(t *testing.T) {
+	for _, keyAdded := range []bool{false, true} {
+		p := &process{Config: Config{Home: home.Home(t.TempDir())}}
+		addKey := func() {
+			password, err := p.Home.Password()
+			if err != nil || keystore.Save(p.Home.ValidatorDir(), []*bls.SecretKey{bls.GenerateKey()}, password, keystore.Cheap) != nil {
+				t.Fatal("could not save a key", err)
+			}
+		}
+		addKey()
+		if p.readKeys(true); keyAdded {
+			addKey()
+		}
+		p.readKeys(false)
+		if first, second := p.keyring.headStart(), p.keyring.headStart(); (first == 0) != keyAdded || second != 0 {
+			t.Errorf("with a key added (%t), the head starts are %v and %v", keyAdded, first, second)
 		}
 	}
 }

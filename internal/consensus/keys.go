@@ -24,6 +24,8 @@ const (
 	// soon while some cannot be read, and otherwise so that damage is found before the next start needs them.
 	keysRetryInterval   = 3 * time.Second
 	keysRecheckInterval = time.Minute
+	// headStartMax leaves a node that was slow to start a second at least in which a twin can answer its host record.
+	headStartMax = time.Second
 )
 
 // keyring is the home's validator keys, as last read.
@@ -35,6 +37,8 @@ type keyring struct {
 	mu         sync.Mutex // Guards the fields below.
 	keys       map[bls.PublicKey]*bls.SecretKey
 	unreadable error
+	// heldSince is set while the keys are those that the process began with: it is when it began to read them.
+	heldSince time.Time
 	// silent holds the keys that were left to a twin, each with the proof. Only a restart of the process, or the
 	// removal of its file, takes a key off the list. A twin that has gone quiet may be about to return.
 	silent map[bls.PublicKey]string
@@ -50,6 +54,19 @@ func (k *keyring) signing() (secrets []*bls.SecretKey) {
 		}
 	}
 	return secrets
+}
+
+// headStart is how long ago the first run of the beacon chain counts as having started, for rule 12 ("Starting").
+// Opening a keystore takes about a second. All that time the process has held the home's lock and the keys have lain
+// in the home, so the wait for a fresh slot can run meanwhile.
+func (k *keyring) headStart() (span time.Duration) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if !k.heldSince.IsZero() {
+		span = min(time.Since(k.heldSince), headStartMax)
+	}
+	k.heldSince = time.Time{}
+	return span
 }
 
 func (k *keyring) silence(found *twin.Error) {
@@ -70,7 +87,7 @@ func (p *process) runBeacon(ctx context.Context, file *network.File) error {
 	}
 	for anonymous := false; ctx.Err() == nil; {
 		n := p.newNode(file, p.keyring.signing())
-		n.anonymous = anonymous
+		n.anonymous, n.headStart = anonymous, p.keyring.headStart() // After the keys, so that it covers them.
 		err := n.runUntilKeysChange(ctx)
 		if found, ok := errors.AsType[*twin.Error](err); ok {
 			p.keyring.silence(found)
@@ -128,6 +145,7 @@ func (p *process) keysChangedAt() time.Time {
 // is already in memory goes on for as long as its file exists.
 func (p *process) readKeys(first bool) (next time.Duration) {
 	k := &p.keyring
+	folderAt, began := p.keysChangedAt(), time.Now()
 	secrets, err := p.loadKeys()
 	keys := byPublicKey(secrets)
 	k.mu.Lock()
@@ -146,6 +164,9 @@ func (p *process) readKeys(first bool) (next time.Duration) {
 	k.keys, k.unreadable = keys, err
 	maps.DeleteFunc(k.silent, func(key bls.PublicKey, _ string) bool { return keys[key] == nil })
 	if first || !same {
+		if k.heldSince = (time.Time{}); first && len(keys) > 0 && p.keysChangedAt().Equal(folderAt) {
+			k.heldSince = began
+		}
 		await.Nudge(k.changed)
 	}
 	if err != nil {

@@ -56,6 +56,7 @@ type node struct {
 	// anonymous gives the node a new peer id for this run, in place of the home's.
 	anonymous bool
 	startedAt time.Time
+	headStart time.Duration
 
 	store        *store.Store
 	driver       *driver.Driver
@@ -142,7 +143,7 @@ func (n *node) openChain(file *network.File, signatures *signing.Log) (err error
 			Handoff: handoff.RuleOf(file.Handoff), Overruling: n.firstOverruling,
 		},
 		Genesis: core.Genesis(state), Store: n.store, Signatures: signatures,
-		Keys: n.keys, FeeAccount: n.Settings.FeeAccount, Signal: file.Handoff.Digest(),
+		HeadStart: n.headStart, Keys: n.keys, FeeAccount: n.Settings.FeeAccount, Signal: file.Handoff.Digest(),
 		Clock: n.Clock, Logger: n.Logger, Metrics: driver.NewMetrics(n.metrics),
 	}
 	config.Core.KnownVersion = n.knownVersion()

@@ -70,6 +70,9 @@ type Config struct {
 	// TrustedEra is that of the operator's checkpoint, if any. Until the chain has been restarted
 	// there, nothing is taken from peers: older keys may have been sold.
 	TrustedEra beacon.Era
+	// HeadStart is how long before [New] the node's start was, for rule 12 ("Starting"). Nothing else may have
+	// signed with its keys since then.
+	HeadStart time.Duration
 
 	Store      *store.Store
 	Signatures *signing.Log
@@ -134,7 +137,7 @@ func New(config Config) (*Driver, error) {
 	if !found {
 		from = config.Genesis
 	}
-	if err := d.startCore(from); err != nil {
+	if err := d.startCore(from, config.HeadStart); err != nil {
 		return nil, fmt.Errorf("%w; delete the consensus directory, and the node will catch up from its peers", err)
 	}
 	d.recallAbove(from.Header.Height)
@@ -157,8 +160,9 @@ func (d *Driver) recallAbove(height uint64) {
 	d.step(core.Tick{})
 }
 
-func (d *Driver) startCore(from core.Checkpoint) error {
-	started, err := core.New(d.config.Core, d.readClock(), from, d.config.Store.Safety())
+func (d *Driver) startCore(from core.Checkpoint, ago time.Duration) error {
+	nowMs := d.readClock()
+	started, err := core.New(d.config.Core, nowMs-min(nowMs, uint64(ago.Milliseconds())), from, d.config.Store.Safety())
 	if err == nil {
 		d.core, d.topHeight = started, from.Header.Height
 	}

@@ -264,7 +264,7 @@ func (d *Driver) Restart(ctx context.Context, checkpoint core.Checkpoint, block 
 			}
 			return
 		}
-		if refusal = d.startCore(checkpoint); refusal == nil {
+		if refusal = d.startCore(checkpoint, 0); refusal == nil {
 			d.config.Store.Restart(checkpoint, block)
 			d.needSync, restarted = true, true
 			d.recallAbove(checkpoint.Header.Height)
