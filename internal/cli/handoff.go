@@ -198,7 +198,8 @@ func parseTime(text string) (time.Time, error) {
 			return at, nil
 		}
 	}
-	return time.Time{}, fmt.Errorf("%q is not a time such as 2027-03-01T09:00:00Z, a date, or a span from now such as 48h or 21d", text)
+	return time.Time{}, fmt.Errorf("%q is not a time such as 2027-03-01T09:00:00Z, a date, "+
+		"or a span from now such as 48h or 21d", text)
 }
 
 func formatTime(timeMs uint64) string {

@@ -19,7 +19,9 @@ import (
 // An account's key file holds either its seed in hex, or a [keystore.Account] in JSON.
 
 func keysCommand() *cobra.Command {
-	keys := &cobra.Command{Use: "keys", Short: "Make, encrypt and inspect the keys of accounts, and of those who sign network files"}
+	keys := &cobra.Command{
+		Use: "keys", Short: "Make, encrypt and inspect the keys of accounts, and of those who sign network files",
+	}
 	keys.AddCommand(keysNewCommand(), keysEncryptCommand(), &cobra.Command{
 		Use:   "show FILE",
 		Short: "Print the address of a key",
@@ -72,7 +74,9 @@ func keysEncryptCommand() *cobra.Command {
 	return cmd
 }
 
-func writeEncrypted(cmd *cobra.Command, path string, seed [32]byte, publish func(string, []byte, fs.FileMode) error) error {
+func writeEncrypted(
+	cmd *cobra.Command, path string, seed [32]byte, publish func(string, []byte, fs.FileMode) error,
+) error {
 	chosen, err := newPassword(cmd, path)
 	if err != nil {
 		return err

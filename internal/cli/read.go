@@ -46,7 +46,10 @@ func balanceCommand() *cobra.Command {
 }
 
 func statusCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "status", Short: "Show where a node stands; exit code 2 if it is syncing, or a key has a fault", Args: cobra.NoArgs}
+	cmd := &cobra.Command{
+		Use: "status", Short: "Show where a node stands; exit code 2 if it is syncing, or a key has a fault",
+		Args: cobra.NoArgs,
+	}
 	node := operatorNodeFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		node, err := node()

@@ -16,7 +16,8 @@ import (
 const (
 	unreadableRemedy = "give the home's keys/ to the node's user (chown -R), or restore it from a backup; " +
 		"the node reads it again by itself"
-	twinRemedy = "remove the key from this node; or, if it belongs here, stop the other node for good and restart this one"
+	twinRemedy = "remove the key from this node; or, if it belongs here, " +
+		"stop the other node for good and restart this one"
 
 	// offlineGraceSlots lets a node start, or a key join the set, before its votes are missed.
 	offlineGraceSlots = 10
@@ -35,7 +36,8 @@ func (k *keyring) faults() (faults []rest.KeyFault) {
 		first := slices.MinFunc(slices.Collect(maps.Keys(k.silent)), directory.CompareKeys)
 		faults = append(faults, rest.KeyFault{
 			Fault: rest.KeySilent, Keys: len(k.silent), Remedy: twinRemedy,
-			Detail: fmt.Sprintf("another node is running %s, so this one does not sign with it: %s", first, k.silent[first]),
+			Detail: fmt.Sprintf("another node is running %s, so this one does not sign with it: %s",
+				first, k.silent[first]),
 		})
 	}
 	return faults

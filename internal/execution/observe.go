@@ -104,8 +104,9 @@ func (s standing) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("larchmont_"+name, help, nil, nil), prometheus.GaugeValue, value)
 	}
 	now, status := s.api.Handoff(), s.chain.Status()
-	out <- prometheus.MustNewConstMetric(prometheus.NewDesc("larchmont_build_info", "Always 1; the labels name the build.",
-		nil, prometheus.Labels{"version": process.Version(), "commit": process.Commit()}), prometheus.GaugeValue, 1)
+	build := prometheus.NewDesc("larchmont_build_info", "Always 1; the labels name the build.",
+		nil, prometheus.Labels{"version": process.Version(), "commit": process.Commit()})
+	out <- prometheus.MustNewConstMetric(build, prometheus.GaugeValue, 1)
 	gauge("syncing", "1 while head reads and transfers are refused.", flag(now.Sync.Syncing))
 	gauge("halted", "1 if the node has stopped serving and needs its operator.", flag(status.Halted != ""))
 	gauge("plan_missed", "1 if peers say that the handoff has settled under other settings.", flag(now.Warning != ""))
@@ -166,7 +167,8 @@ func collectKeyFaults(out chan<- prometheus.Metric, faults []rest.KeyFault) {
 	for _, fault := range faults {
 		keys[fault.Fault] = fault.Keys
 	}
-	desc := prometheus.NewDesc("larchmont_validator_key_faults", "Validator keys with each fault.", []string{"fault"}, nil)
+	desc := prometheus.NewDesc("larchmont_validator_key_faults", "Validator keys with each fault.",
+		[]string{"fault"}, nil)
 	for _, kind := range rest.KeyFaultKinds() {
 		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(keys[kind]), kind)
 	}

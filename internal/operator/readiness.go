@@ -94,7 +94,8 @@ func (r *Readiness) checkEngine(node rest.Handoff) {
 			node.Peers.ChosenAgreeing, node.Digest.Short(), node.Peers.ChosenDiffering),
 		"this node is the odd one out: install the current network file, and remove any old override")
 	if node.Phase == rest.PhaseWork {
-		remedy := "if other nodes see the same, the miners have quit and no threshold will come; see the runbook on overrides"
+		remedy := "if other nodes see the same, the miners have quit and no threshold will come; " +
+			"see the runbook on overrides"
 		r.check("mining", !node.Work.Stalled, fmt.Sprintf("the last block was %s ago", sinceLastBlock(node)),
 			cmp.Or(node.Warning, remedy))
 	}
@@ -124,7 +125,8 @@ func (r *Readiness) checkConsensus(node rest.Handoff, c rest.Consensus) {
 	r.check("keys", c.ActiveKeys == c.Keys, fmt.Sprintf("%d of %d validator keys are in the set", c.ActiveKeys, c.Keys), "see `larchmont validator status`: deposit for the rest, wait for their activation or reinstatement, or remove those that have left")
 	r.check("finality", c.FinalizedSlot > 0 && c.Slot <= c.FinalizedSlot+finalityLagSlotsMax, fmt.Sprintf("slot %d is final", c.FinalizedSlot), "2/3 of stake must be online and connected; see the runbook")
 	r.check("stake agrees", r.StakeSignalled >= safeOnlineShare,
-		fmt.Sprintf("%.1f%% of stake has these handoff settings; %.0f%% is wanted", 100*r.StakeSignalled, 100*safeOnlineShare),
+		fmt.Sprintf("%.1f%% of stake has these handoff settings; %.0f%% is wanted",
+			100*r.StakeSignalled, 100*safeOnlineShare),
 		"compare network files with other operators; if yours is the new one, wait for them to install it")
 }
 

@@ -62,7 +62,10 @@ func (l *Log) Vote(nowMs uint64, s beacon.Statement) error {
 	if s.Kind == beacon.Here {
 		return nil
 	}
-	return l.append(logLine{TimeMs: nowMs, Kind: s.Kind.String(), Era: s.Position.Era, Round: s.Position.Round, Slot: s.Slot, Block: s.Block})
+	return l.append(logLine{
+		TimeMs: nowMs, Kind: s.Kind.String(), Era: s.Position.Era, Round: s.Position.Round,
+		Slot: s.Slot, Block: s.Block,
+	})
 }
 
 // Block logs a block.

@@ -196,7 +196,8 @@ func readSignatures(path string) (signatures []record.Signature, err error) {
 func (r *run) setup(ctx context.Context) *record.Setup {
 	expect, gossip, hop := r.plan.Expect, span(r.plan.Network.GossipDelay), span(r.plan.Network.LinkDelay)
 	s := &record.Setup{
-		Name: r.plan.Name, Seed: r.plan.Seed, Scenario: r.plan.Text, Network: r.fileText, Commit: commit(ctx, r.nodeProgram),
+		Name: r.plan.Name, Seed: r.plan.Seed, Scenario: r.plan.Text, Network: r.fileText,
+		Commit:    commit(ctx, r.nodeProgram),
 		HostCount: r.plan.Hosts, ChainID: r.chainID.String(), Threshold: r.threshold(),
 		SlotMs: int64(r.file.Beacon().SlotMs), EpochSlots: int64(r.file.Beacon().EpochSlots),
 		StartMs: r.timeline.start.UnixMilli(), ForecastMs: r.timeline.forecast.UnixMilli(),
@@ -250,7 +251,8 @@ func commit(ctx context.Context, nodeProgram string) string {
 	if build.Commit != system.Unknown {
 		return build.Commit
 	}
-	head, err := exec.CommandContext(ctx, "git", "describe", "--always", "--dirty=+dirty", "--abbrev=40", "--exclude=*").Output()
+	git := exec.CommandContext(ctx, "git", "describe", "--always", "--dirty=+dirty", "--abbrev=40", "--exclude=*")
+	head, err := git.Output()
 	if err != nil {
 		return system.Unknown
 	}

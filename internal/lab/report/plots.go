@@ -74,7 +74,8 @@ func (t timeline) catchUp() chart {
 }
 
 // costs counts each sample in every bin since the node's last. A large run samples less often than once a bin,
-// so a bin would otherwise show only the few nodes that happened to be sampled in it. A node that is stopped is left out.
+// so a bin would otherwise show only the few nodes that happened to be sampled in it.
+// A node that is stopped is left out.
 func (t timeline) costs(title string, sample func(before, now record.Cost) float64) chart {
 	costs := t.newBins()
 	for _, node := range t.Nodes {
