@@ -31,9 +31,23 @@ for the second reason. Both mechanisms only withhold signatures, so rule 12's fl
 ## Numbers
 
 On real processes, four nodes and 25 transfers a second (`go test -tags e2e ./test/e2e/consensus -run SecondNode -twin-tries 52`). The twins were, in equal numbers, a copied home,
-a copy that advertised the original's address, a copy without chain data, and an import. All 52 fell silent within 5.3 s of starting, none had signed anything, and every original went on.
+a copy that advertised the original's address, a copy without chain data, and an import. All 52 fell silent within 6.4 s of starting, in each of two runs. None had signed anything, and every original went on.
 The same test on the commit before (`-twin-program`) lost a key in 3 runs of 3, after 7, 18 and 30 s.
 In 200 runs of the simulator, with lost disks and wrong clocks, no honest node saw a twin.
+
+Eight tries of each, on a crowded machine, with keystores of the real cost (`-run ChangesItsKeys -restarts 8`). The node has a quarter of the stake.
+
+| Seconds: median (range) | Before | Listening | And with a head start |
+|---|---|---|---|
+| From a start to its first notarize | 6.0 (4.5 to 6.7) | 6.6 (5.1 to 7.9) | 5.6 (4.4 to 6.3) |
+| From a new key file to the next notarize | 7.5 (5.8 to 9.1) | 5.6 (3.9 to 7.8) | 5.8 (4.2 to 10.3) |
+| From a blackout to a new final block | 9.7 (8.1 to 10.3) | 8.9 (7.8 to 10.6) | 9.1 (8.3 to 10.3) |
+
+7.9 s was too near the limit of 8, so a process's start is now counted from before it opens its keystores, by a second at most. It holds the home's lock throughout,
+so this is the same as a node that opened them at once and was slow to connect.
+
+The 10.3 s is over the limit. In that try nobody proposed for 5.75 s, which is what five absent candidates in a row would cost, and the node notarized 2 s after the first fresh certificate.
+A start waits for one, so it cannot be quicker than the network.
 
 ## Left as it is
 
