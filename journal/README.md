@@ -93,6 +93,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [peak-with-turns](peak-with-turns.md): lateness that added up, executing ahead, and a cut at the peak that took 90 s to heal.
 - [suspension](suspension.md): absent stake stops counting, without a way to steer the draw.
 - [losing-a-third](losing-a-third.md): a restart that was designed and not built.
+- [bytes-written](bytes-written.md): what a node writes in a day, and the reads that cutting it would cost.
 - [history-with-a-budget](history-with-a-budget.md): a week of history by default, archives that rebuild, and backups without keys.
 - [rule-versions](rule-versions.md): signalling, notice and old programs; and what a falling minimum fee could have paid twice.
 - [twins](twins.md): how a node finds its key running elsewhere, and how a copy muted its original.

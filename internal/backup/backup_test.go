@@ -42,7 +42,8 @@ func openCounter(t *testing.T, dir home.Home) counter {
 	t.Helper()
 	db, err := disk.Open(disk.Config{Dir: dir.DataDir(home.EnginePart), MemtableBytes: 256 << 10})
 	must(t, err)
-	rows, err := rowstore.Open(db, rowstore.Config{Prefix: 'r', Kinds: []rowstore.Layout{{KeyBytes: 1, RowBytes: 9}}, LogBytes: 1})
+	kinds := []rowstore.Layout{{KeyBytes: 1, RowBytes: 9}}
+	rows, err := rowstore.Open(db, rowstore.Config{Prefix: 'r', Kinds: kinds, LogBytes: 1})
 	must(t, err)
 	return counter{db, rows}
 }
@@ -165,7 +166,8 @@ func TestARestoreTakesOnlyAWholeBackupAndReplacesNothing(t *testing.T) {
 	before := namesIn(t, other)
 	for name, content := range bad {
 		err := backup.Restore(other, bytes.NewReader(content))
-		if left := strings.Replace(namesIn(t, other), " engine.lock", "", 1); !errors.Is(err, backup.ErrDamaged) || left != before {
+		left := strings.Replace(namesIn(t, other), " engine.lock", "", 1)
+		if !errors.Is(err, backup.ErrDamaged) || left != before {
 			t.Fatalf("%s: %v, and the home holds %s", name, err, left)
 		}
 	}
@@ -176,7 +178,9 @@ func TestARestoreTakesOnlyAWholeBackupAndReplacesNothing(t *testing.T) {
 		t.Errorf("the store holds %d", n)
 	}
 	must(t, restored.db.Close())
-	for _, name := range []string{"network.json", "networks/installed.json", "node.toml", "signatures.log", "consensus/record"} {
+	for _, name := range []string{
+		"network.json", "networks/installed.json", "node.toml", "signatures.log", "consensus/record",
+	} {
 		if text, _ := fs.ReadFile(os.DirFS(string(other)), name); string(text) != string(other) {
 			t.Errorf("%s was changed", name)
 		}

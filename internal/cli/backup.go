@@ -78,7 +78,8 @@ func nodeRestoreCommand() *cobra.Command {
 			return err
 		}
 		return show(cmd, map[string]any{"home": *dir},
-			"restored %s; start the node, and it will catch up. Give it validator keys only once no other node has them", *dir)
+			"restored %s; start the node, and it will catch up. "+
+				"Give it validator keys only once no other node has them", *dir)
 	}
 	return cmd
 }

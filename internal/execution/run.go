@@ -264,7 +264,9 @@ func (n *node) run(ctx context.Context) error {
 	for _, run := range []func(context.Context) error{n.chain.Run, n.pool.Run, n.host.Run, n.txGossip.Run, n.peers.Run, n.syncer.Run} {
 		parts.Go(func() error { return run(ctx) })
 	}
-	for _, run := range []func(context.Context){n.mine, n.watchNetwork, n.watchRevisions, n.fileGossip.Run, n.narrate, n.tendHistory} {
+	for _, run := range []func(context.Context){
+		n.mine, n.watchNetwork, n.watchRevisions, n.fileGossip.Run, n.narrate, n.tendHistory,
+	} {
 		parts.Go(func() error { run(ctx); return nil })
 	}
 	parts.Go(func() error { return n.api.Serve(ctx, n.public, n.operator) })

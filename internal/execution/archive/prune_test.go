@@ -47,12 +47,14 @@ func TestTheFilesOfAStoreThatPrunesStopGrowing(t *testing.T) {
 	var unpruned int64
 	rowsAfterTwo := map[byte]int{}
 	for height := range uint64(window * windows) {
-		block, ids := &ledger.Block{Header: ledger.Header{Height: height, TimeMs: height << 10}}, make([]wire.Hash, transfers)
+		block := &ledger.Block{Header: ledger.Header{Height: height, TimeMs: height << 10}}
+		ids := make([]wire.Hash, transfers)
 		for i := range ids {
 			paid := ledger.Transfer{ExpiresAtMs: block.Header.TimeMs + 60_000, Memo: make([]byte, 32)}
 			_, _ = random.Read(ids[i][:])
 			_, _ = random.Read(paid.Payee[:])
-			block.Body.Transfers, block.Body.Outcomes = append(block.Body.Transfers, paid), append(block.Body.Outcomes, ledger.Applied)
+			block.Body.Transfers = append(block.Body.Transfers, paid)
+			block.Body.Outcomes = append(block.Body.Outcomes, ledger.Applied)
 		}
 		batch, record := a.NewBatch(), &Record{Hash: block.Header.Hash(), Header: block.Header}
 		batch.PutBlock(record, block)
@@ -67,14 +69,17 @@ func TestTheFilesOfAStoreThatPrunesStopGrowing(t *testing.T) {
 			if unpruned == 0 {
 				unpruned = diskBytes()
 			}
-			for _, table := range []byte{tableAccounts, tableBodies, tableChain, tableExpiries, tableHeaders, tableIDs, tableSubtrees} {
+			for _, table := range []byte{
+				tableAccounts, tableBodies, tableChain, tableExpiries, tableHeaders, tableIDs, tableSubtrees,
+			} {
 				if rows := countRows(a, table); height < 2*window {
 					rowsAfterTwo[table] = rows
 				} else if rows > rowsAfterTwo[table]*21/20 {
 					t.Fatalf("table %c has grown from %d rows to %d", table, rowsAfterTwo[table], rows)
 				}
 			}
-			t.Logf("%d bytes at height %d, of which %d are thought live", diskBytes(), height, a.Bytes(&a.RecordAt(from).Header, height))
+			t.Logf("%d bytes at height %d, of which %d are thought live",
+				diskBytes(), height, a.Bytes(&a.RecordAt(from).Header, height))
 		}
 	}
 	p2ptest.Await(t, "compactions have freed the disk", func() bool { return diskBytes() < unpruned*7/2 })
@@ -156,7 +161,8 @@ func TestAPowerCutAtAnyWriteOfAMigrationLosesNoAncestor(t *testing.T) {
 		db, err := disk.Open(current)
 		mustDo(t, err)
 		a := New(db)
-		if packed, rows := countRows(a, tableLeaves), countRows(a, tableSubtrees); packed != groups || rows > 2*(groups+40) {
+		packed, rows := countRows(a, tableLeaves), countRows(a, tableSubtrees)
+		if packed != groups || rows > 2*(groups+40) {
 			t.Fatalf("%d groups are packed, and %d subtrees are left", packed, rows)
 		}
 		wantEveryAncestor(t, a, ancestors, 101)

@@ -35,11 +35,17 @@ func must(t *testing.T, err error) {
 	}
 }
 
+func mined(node *chaintest.Node, height int) []*ledger.Block {
+	return append([]*ledger.Block{node.GenesisBlock()}, node.Extend(ledger.KindWork, node.GenesisBlock(), height)...)
+}
+
 // grow finalizes payloads a minute apart, each with one transfer.
 func grow(node *chaintest.Node, blocks []*ledger.Block, count int) []*ledger.Block {
 	for range count {
 		parent := chaintest.Last(blocks)
-		paid := ledger.Transfer{Payee: node.Network.Address(1), Amount: 3, Fee: 1, ExpiresAtMs: parent.Header.TimeMs + 30*minuteMs}
+		paid := ledger.Transfer{
+			Payee: node.Network.Address(1), Amount: 3, Fee: 1, ExpiresAtMs: parent.Header.TimeMs + 30*minuteMs,
+		}
 		block := node.Make(ledger.KindStaked, parent, minuteMs, node.Network.Sign(0, paid))
 		node.MustFollow(block, block)
 		blocks = append(blocks, block)
@@ -51,8 +57,7 @@ func grow(node *chaintest.Node, blocks []*ledger.Block, count int) []*ledger.Blo
 func newArchive(t *testing.T, payloads int) (*chaintest.Node, []*ledger.Block) {
 	node := chaintest.NewNetwork(t).Node(chaintest.ThresholdAt(terminalHeight),
 		func(c *chain.Config) { c.SnapshotEveryBlocks = 50 })
-	blocks := []*ledger.Block{node.GenesisBlock()}
-	return node, grow(node, append(blocks, node.Extend(ledger.KindWork, blocks[0], terminalHeight)...), payloads)
+	return node, grow(node, mined(node, terminalHeight), payloads)
 }
 
 // fromSnapshot returns a node at the head that holds only the hour before the archive's newest snapshot.
@@ -159,7 +164,7 @@ func TestAPrunedNodeThatBecomesAnArchiveNeverGivesAWrongAnswerOnTheWay(t *testin
 	t.Parallel()
 	net := chaintest.NewNetwork(t)
 	node := net.Node(chaintest.ThresholdAt(1), func(c *chain.Config) { c.Retention = 1 })
-	blocks := grow(node, append([]*ledger.Block{node.GenesisBlock()}, node.Extend(ledger.KindWork, node.GenesisBlock(), 1)...), 340)
+	blocks := grow(node, mined(node, 1), 340)
 	must(t, node.Upkeep())
 	prunedTo := node.Status().HistoryFrom
 	if prunedTo == 0 {
@@ -220,7 +225,7 @@ func TestHistoryOverItsBudgetIsCutShortButNeverBelowWhatVerdictsNeed(t *testing.
 		return func(c *chain.Config) { c.Retention, c.RetentionBytes = 7*day, bytes }
 	}
 	node := net.Node(chaintest.ThresholdAt(1), budget(1<<30))
-	blocks := grow(node, append([]*ledger.Block{node.GenesisBlock()}, node.Extend(ledger.KindWork, node.GenesisBlock(), 1)...), 800)
+	blocks := grow(node, mined(node, 1), 800)
 	must(t, node.DB.Flush())
 	node = node.Restart(node.Settings(), budget(1<<30))
 	whole := node.Footprint().HistoryBytes
@@ -231,7 +236,8 @@ func TestHistoryOverItsBudgetIsCutShortButNeverBelowWhatVerdictsNeed(t *testing.
 			must(t, node.Upkeep())
 		}
 		if from := node.Status().HistoryFrom; from != step.wantFrom {
-			t.Fatalf("with a budget of %d of %d bytes, history begins at %d; want %d", step.budget, whole, from, step.wantFrom)
+			t.Fatalf("with a budget of %d of %d bytes, history begins at %d; want %d",
+				step.budget, whole, from, step.wantFrom)
 		}
 	}
 	node.MustFollow(chaintest.Last(blocks), nil)
@@ -244,11 +250,16 @@ func TestTheForecastOfDisk(t *testing.T) {
 		held   chain.Footprint
 		wantGB uint64
 	}{
-		"a new node assumes ordinary load": {chain.Footprint{StateBytes: 60 * gb, Retention: 7 * day, RetentionBytes: 60 * gb}, 149},
+		"a new node assumes ordinary load": {chain.Footprint{
+			StateBytes: 60 * gb, Retention: 7 * day, RetentionBytes: 60 * gb,
+		}, 149},
 		"the budget caps a busy week": {chain.Footprint{
-			StateBytes: 60 * gb, HistoryBytes: 15 * gb, HistorySpan: 12 * time.Hour, Retention: 7 * day, RetentionBytes: 60 * gb,
+			StateBytes: 60 * gb, HistoryBytes: 15 * gb, HistorySpan: 12 * time.Hour,
+			Retention: 7 * day, RetentionBytes: 60 * gb,
 		}, 188},
-		"an archive grows all year": {chain.Footprint{StateBytes: 60 * gb, HistoryBytes: 30 * gb, HistorySpan: 10 * day}, 1250},
+		"an archive grows all year": {chain.Footprint{
+			StateBytes: 60 * gb, HistoryBytes: 30 * gb, HistorySpan: 10 * day,
+		}, 1250},
 	} {
 		if got := Forecast(c.held).NeededBytes / gb; got != c.wantGB {
 			t.Errorf("%s: %d GB, want %d", name, got, c.wantGB)

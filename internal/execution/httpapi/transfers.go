@@ -165,8 +165,8 @@ func (s *Server) statusOf(id wire.Hash, expiresAtMs uint64, wantsFields bool) (r
 	case fate.Expired:
 		status.Status, status.Reason = rest.Rejected, rest.ReasonExpired
 	case fate.Block == nil && !known:
-		return status, rest.NewProblem(rest.CodeUnknownTransfer, "this node does not know the transfer, which is no verdict; "+
-			"send it again for its status, or ask an archive if it is old")
+		return status, rest.NewProblem(rest.CodeUnknownTransfer, "this node does not know the transfer, "+
+			"which is no verdict; send it again for its status, or ask an archive if it is old")
 	case fate.Block == nil:
 		status.Status = rest.Pending
 	case !status.Final:

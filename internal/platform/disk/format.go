@@ -43,7 +43,7 @@ func (db *DB) otherFormat(found string) error {
 		return db.refuseFormat(evidence, "a newer release wrote it and stores never migrate back, "+
 			"so run that release, or restore a backup from before it")
 	default:
-		return db.refuseFormat(evidence, "it is too old for this release to migrate, so run an earlier release on it first")
+		return db.refuseFormat(evidence, "it is too old for this release to migrate, so run an earlier release first")
 	}
 }
 

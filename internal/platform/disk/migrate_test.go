@@ -13,7 +13,7 @@ import (
 
 // appending is a migration of two steps, each of which adds a letter to one row. It fails once at failAt.
 func appending(from, to, letters string, failAt *byte) disk.Migration {
-	return disk.Migration{From: from, To: to, Step: func(store pebble.Reader, batch *pebble.Batch, cursor []byte) ([]byte, error) {
+	step := func(store pebble.Reader, batch *pebble.Batch, cursor []byte) ([]byte, error) {
 		letter := letters[len(cursor)]
 		if letter == *failAt {
 			*failAt = 0
@@ -28,7 +28,8 @@ func appending(from, to, letters string, failAt *byte) disk.Migration {
 			return nil, err
 		}
 		return []byte{0}, err
-	}}
+	}
+	return disk.Migration{From: from, To: to, Step: step}
 }
 
 func TestMigrationsRunInOrderAndEachStepOnceWhereverTheyAreInterrupted(t *testing.T) {
@@ -45,7 +46,8 @@ func TestMigrationsRunInOrderAndEachStepOnceWhereverTheyAreInterrupted(t *testin
 		}
 		// A release that has dropped the first migration cannot finish it, and must not take it for finished.
 		if halfDone {
-			if _, err := disk.Open(disk.Config{Dir: "d", FS: config.FS, Format: "engine/2"}); !errors.Is(err, disk.ErrFormat) {
+			_, err := disk.Open(disk.Config{Dir: "d", FS: config.FS, Format: "engine/2"})
+			if !errors.Is(err, disk.ErrFormat) {
 				t.Fatalf("half way to its format: %v", err)
 			}
 		}
@@ -62,7 +64,7 @@ func TestMigrationsRunInOrderAndEachStepOnceWhereverTheyAreInterrupted(t *testin
 func TestAStoreThatCannotBeMigratedIsRefusedWithItsRemedyAndLeftAsItWas(t *testing.T) {
 	for found, remedy := range map[string]string{
 		"engine/10":   "a newer release wrote it",
-		"engine/7":    "run an earlier release on it first",
+		"engine/7":    "run an earlier release first",
 		"consensus/9": "no folder has been renamed",
 	} {
 		fs := vfs.NewMem()
