@@ -38,10 +38,10 @@ func (r *run) verifyReceipts(ctx context.Context) {
 	for _, t := range samples {
 		// All at once, since each may be a long round trip away.
 		checks.Go(func() {
-			node := t.Outcome().Node
-			err := r.verifyReceipt(ctx, verifier, t)
+			node := r.prover(t)
+			err := r.verifyReceipt(ctx, verifier, node, t)
 			for try := 1; try < receiptTries && mayPassLater(err) && await.Sleep(ctx, time.Second); try++ {
-				err = r.verifyReceipt(ctx, verifier, t)
+				err = r.verifyReceipt(ctx, verifier, node, t)
 			}
 			switch {
 			case err == nil:
@@ -59,6 +59,19 @@ func (r *run) verifyReceipts(ctx context.Context) {
 		r.problem("none of %d receipts could be checked", len(samples))
 	}
 	r.say("%d of %d receipts were fetched and verified", passed.Load(), len(samples))
+}
+
+// prover is the node that gave a transfer's final answer, unless that may have pruned the blocks which the
+// receipt rests on. Then it is the archive. A proof of expiry rests on all the hour before the expiry.
+func (r *run) prover(t *record.Transfer) int {
+	answer, neededFrom := t.Outcome(), time.UnixMilli(t.ArrivalMs)
+	if provedAs(answer) == "expired" {
+		neededFrom = time.UnixMilli(t.ExpiresAtMs).Add(-time.Hour)
+	}
+	if r.prunes(answer.Node) && time.Since(neededFrom) > r.plan.Network.History.Duration-time.Minute {
+		return r.plan.Upgraded()[0]
+	}
+	return answer.Node
 }
 
 func mayPassLater(err error) bool { return err != nil && !errors.Is(err, receipts.ErrFalse) }
@@ -92,9 +105,9 @@ func sampleOutcomes(transfers []record.Transfer) (samples []*record.Transfer) {
 	return samples
 }
 
-func (r *run) verifyReceipt(ctx context.Context, verifier *receipts.Verifier, t *record.Transfer) error {
+func (r *run) verifyReceipt(ctx context.Context, verifier *receipts.Verifier, from int, t *record.Transfer) error {
 	answer := t.Outcome()
-	node := func(path string, into any) error { return r.client.Get(ctx, answer.Node, path, into) }
+	node := func(path string, into any) error { return r.client.Get(ctx, from, path, into) }
 	path, expired := "/v1/transfers/"+t.ID+"/receipt", provedAs(answer) == "expired"
 	if expired { // No block holds it, so the node must be given it.
 		path += "?transfer=" + url.QueryEscape(fmt.Sprintf(
@@ -121,11 +134,7 @@ func (r *run) hasPruned(node int, answer *record.Answer) bool {
 
 // mayHaveLostHistory excuses a node that gave no receipt if a fault took its chain data. A node that a
 // fault only held back may have caught up by a snapshot, and is excused if it says that it lacks the history.
-// So is one that the scenario told to prune.
 func (r *run) mayHaveLostHistory(node int, err error) bool {
-	if r.prunes(node) && errors.Is(err, observe.ErrNoHistory) {
-		return true
-	}
 	for i, f := range r.plan.Faults {
 		if !r.plan.MayStrike(i, node) || f.Action == scenario.Strangers || f.Action.Pays() {
 			continue
