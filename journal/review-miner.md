@@ -34,6 +34,8 @@ them were not. The test had 150 taken, at about a ninth of the head's difficulty
 
 ## What broke, and is only published
 
+The first two have [since been narrowed](siblings-and-private-forks.md).
+
 **A sibling can always outweigh the tip,** since the heavier wins and a miner chooses its difficulty. Doing so whenever the tip is honest
 gives a third of the hash rate 41 to 46% of the chain (`work/race_test.go`). Selfish mining already gives about as much. A margin in fork choice
 would stop it, but then honest siblings would stay tied until the next block. Only fees are at stake, so we left it.

@@ -57,7 +57,7 @@ func TestATransferThatIsAboutToExpireDoesNotTravel(t *testing.T) {
 	if errs := b.AddRemote([]ledger.Transfer{living(1500), lasting}); !errors.Is(errs[0], ErrExpiring) || errs[1] != nil {
 		t.Errorf("from a peer: %v", errs)
 	}
-	if err := b.submit(local); err != nil || len(b.TakeOutbox()) > 0 {
+	if err := b.submit(local); err != nil || len(b.TakeOutbox())+len(b.TakeOverdue()) > 0 {
 		t.Errorf("from a client: %v, or it was offered to peers", err)
 	}
 	b.wantHeld(local, lasting)

@@ -60,6 +60,7 @@ type Pool struct {
 	expired    *recent[wire.Hash]   // The expiries of transfers that left unincluded.
 	funds      funds
 	outbox     []ledger.Transfer
+	late       []wire.Hash // The ids for [Pool.TakeOverdue].
 	headTimeMs uint64
 	movedAt    time.Time // When the last block came, on the monotonic clock.
 	ceiling    int       // See pace.go, for this and the next two.
@@ -163,32 +164,39 @@ func (p *Pool) Verified(id wire.Hash, signature *ledger.Signature) bool {
 	return ok && fingerprint == p.fingerprint(signature)
 }
 
-// Submitted returns up to count of the waiting transfers that this node's own clients gave it, in
+// Submitted returns the ids of up to count of the waiting transfers that this node's own clients gave it, in
 // the order in which blocks would take them.
-func (p *Pool) Submitted(count int) (transfers []ledger.Transfer) {
+func (p *Pool) Submitted(count int) (ids []wire.Hash) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, e := range p.waiting.inTurn() {
-		if len(transfers) == count {
+		if len(ids) == count {
 			break
 		} else if e.local {
-			transfers = append(transfers, p.waiting.item(e).transfer)
+			ids = append(ids, e.id)
 		}
 	}
-	return transfers
+	return ids
 }
 
-// Outbox signals that [Pool.TakeOutbox] has something.
+// Outbox signals that [Pool.TakeOutbox] or [Pool.TakeOverdue] has something.
 func (p *Pool) Outbox() <-chan struct{} { return p.wake }
 
-// TakeOutbox returns the transfers that peers should be sent now: those just submitted by clients,
-// and those that have waited so long that they may have been lost on the way.
+// TakeOutbox returns the transfers that clients have just submitted, which peers should be sent now.
 func (p *Pool) TakeOutbox() []ledger.Transfer {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	transfers := p.outbox
 	p.outbox = nil
 	return transfers
+}
+
+// TakeOverdue returns the ids of transfers that have waited so long that they may have been lost on the way.
+func (p *Pool) TakeOverdue() (ids []wire.Hash) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	ids, p.late = p.late, nil
+	return ids
 }
 
 // HeadMoved follows the head chain: its transfers leave, and those of the blocks that left it

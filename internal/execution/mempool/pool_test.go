@@ -327,8 +327,12 @@ func TestWhatIsNotIncludedIsSentAgainEverLessOften(t *testing.T) {
 	for second := range uint64(61) {
 		b.nowMs = startMs + 1000*second
 		b.tick()
+		ids := b.TakeOverdue()
 		for _, sent := range b.TakeOutbox() {
-			sentAt[sent.Payer == local.Payer] = append(sentAt[sent.Payer == local.Payer], second)
+			ids = append(ids, b.id(sent))
+		}
+		for _, id := range ids {
+			sentAt[id == b.id(local)] = append(sentAt[id == b.id(local)], second)
 		}
 	}
 	if !slices.Equal(sentAt[true], []uint64{0, 5, 15, 35, 55}) || !slices.Equal(sentAt[false], []uint64{20, 60}) {

@@ -106,8 +106,9 @@ func (p *Pool) reoffer(it *item, included bool) {
 	case e == nil:
 	case included:
 		p.waiting.remove(i)
-	default:
-		p.offer(&it.transfer)
+	case len(p.late) < localReoffersMax+remoteReoffersMax:
+		p.late = append(p.late, it.id)
+		await.Nudge(p.wake)
 	}
 }
 

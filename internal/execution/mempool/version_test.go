@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -28,7 +29,12 @@ func TestTheMinimumFallsWithTheFirstBlockOfNewRulesAndThoseWaitingGainNoPlace(t 
 		t.Fatalf("under the second: %v, and %s is suggested", err, b.SuggestedFee())
 	}
 	// Nothing showed that the first payer's balance backs its fee, so it stays with those who pay the least.
-	if got := b.Submitted(3); len(got) != 3 || got[0].Fee != 20 || got[1].Fee != 100 || got[2].Fee != 10 {
+	var got []ledger.Amount
+	for _, id := range b.Submitted(3) {
+		transfer, _ := b.Get(id)
+		got = append(got, transfer.Fee)
+	}
+	if !slices.Equal(got, []ledger.Amount{20, 100, 10}) {
 		t.Errorf("the order is %+v", got)
 	}
 

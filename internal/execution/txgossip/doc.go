@@ -12,10 +12,9 @@
 //     the peer that first sends one with a bad signature is banned.
 //   - A duplicate costs one hash and one look-up, and a peer that sends many
 //     transfers which the pool refuses goes unheard for a while.
-//   - A peer that joins is sent what the pool holds, so that what was taken
-//     during a partition crosses it when it heals. If either of the two is behind, it is
-//     sent only what this node's own clients gave it.
-//   - A node that is behind pushes nothing unasked but that.
+//   - A peer that joins is offered what the pool holds, so that what was taken
+//     during a partition crosses it when it heals. It is sent only what it lacks (offer.go).
+//   - A node that is behind takes up no offer, and makes none but of its own clients' transfers.
 //   - A legacy node also sends a new peer its clients' recent transfers. Its
 //     own pool lets go of them when they enter a shadow block.
 //   - Memory is bounded: when the pool is slow, senders are made to wait.

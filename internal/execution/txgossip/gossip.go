@@ -7,7 +7,6 @@ import (
 	"hash/maphash"
 	"iter"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -30,14 +29,10 @@ const (
 	sendersMax = 1024
 	// inboxMax new transfers may wait for the pool before senders are slowed.
 	inboxMax = 4096
-	// welcomeMax bounds what a new peer is sent, from the pool and again from a
+	// welcomeMax bounds what a new peer is offered from the pool, and what it is sent from a
 	// legacy node's memory.
 	welcomeMax    = 8192
 	queueBytesMax = 4 << 20
-	// A welcome waits for a newcomer to say whether it is behind, or for welcomeAnywayMs if that word was lost.
-	welcomeAnywayMs = 5000
-	// welcomeRetryMs is how soon a newcomer is thought of again, if its subnet has had its share of the uplink.
-	welcomeRetryMs = 1000
 
 	// A transfer that the pool does not take has cost a signature check and paid
 	// no fee. A sender is not heard while it has used up its allowance for those.
@@ -52,7 +47,10 @@ type Pool interface {
 	AddRemote([]ledger.Transfer) []error
 	Outbox() <-chan struct{}
 	TakeOutbox() []ledger.Transfer
-	Submitted(count int) []ledger.Transfer
+	TakeOverdue() []wire.Hash
+	Has(id wire.Hash) bool
+	Get(id wire.Hash) (ledger.Transfer, bool)
+	Submitted(count int) []wire.Hash
 	Candidates(timeMs uint64) iter.Seq2[wire.Hash, *ledger.Transfer]
 }
 
@@ -79,6 +77,8 @@ type Gossip struct {
 	config    Config
 	stream    *p2p.Stream
 	asks      *p2p.Stream
+	offers    *p2p.Stream
+	wants     *p2p.Stream
 	count     counters
 	startedAt time.Time
 	rankSeed  maphash.Seed
@@ -95,14 +95,14 @@ type Gossip struct {
 	// senders are apart from the router's links because a message can arrive before word
 	// that its sender has joined, and because reconnecting must earn no new allowance.
 	senders   *simplelru.LRU[p2p.PeerID, *sender]
-	newcomers map[p2p.PeerID]uint64 // Peers that are yet to be welcomed, and when each is next due.
-	drained   chan struct{}         // Closed, and replaced, when a full inbox is emptied.
+	newcomers map[p2p.PeerID]uint64             // Peers that are yet to be welcomed, and when each is next due.
+	wanted    *simplelru.LRU[wire.Hash, uint64] // Transfers that a peer has been asked for, and when that lapses.
+	drained   chan struct{}                     // Closed, and replaced, when a full inbox is emptied.
 }
 
 type sender struct {
-	// heard is whether it has spoken since it last left. The next two are what it said last.
-	heard, asksQuiet, behind bool
-	waste                    *rate.Limiter
+	asksQuiet bool
+	waste     *rate.Limiter
 }
 
 type ownTransfer struct {
@@ -124,13 +124,19 @@ func New(config Config) *Gossip {
 		PerSecond: 2 * float64(time.Second/beatEvery), Burst: 400, Handle: r.receive,
 	})
 	r.asks = config.Host.Stream(p2p.StreamConfig{Name: "gather/2", MessageBytesMax: askBytes, PerSecond: 2, Burst: 8, Handle: r.receiveAsk})
+	r.wanted, _ = simplelru.NewLRU[wire.Hash, uint64](wantedMax, nil)
+	r.offers, r.wants = r.idStream(offerStream, r.receiveOffer), r.idStream(wantStream, r.receiveWant)
 	config.Host.WatchPeers(r.onPeer)
 	if config.Legacy() {
 		if config.Mined != nil {
 			r.remember(config.Mined(welcomeMax))
 		}
 		// The last run may have died before sending these, and this one can mine them before it has a peer.
-		r.remember(config.Pool.Submitted(welcomeMax))
+		for _, id := range config.Pool.Submitted(welcomeMax) {
+			if transfer, waiting := config.Pool.Get(id); waiting {
+				r.remember([]ledger.Transfer{transfer})
+			}
+		}
 	}
 	return r
 }
@@ -202,9 +208,8 @@ func (r *Gossip) onPeer(id p2p.PeerID, joined bool) {
 	defer r.mu.Unlock()
 	if joined {
 		r.router.Join(plumtree.Peer(id), subnet, maphash.String(r.rankSeed, string(id)), chosen, r.sender(id).asksQuiet)
-		r.newcomers[id] = r.nowMs()
+		r.newcomers[id] = 0
 	} else {
-		r.sender(id).heard = false
 		r.router.Leave(plumtree.Peer(id))
 		delete(r.newcomers, id)
 	}
@@ -229,7 +234,7 @@ func (r *Gossip) receive(from p2p.PeerID, message []byte) error {
 	}
 	defer r.mu.Unlock()
 	s := r.sender(from)
-	if s.heard, s.asksQuiet, s.behind = true, m.Quiet, m.Behind; s.waste.Tokens() < 0 {
+	if s.asksQuiet = m.Quiet; s.waste.Tokens() < 0 {
 		r.count.refused.Add(float64(len(m.Pushes)))
 		m.Pushes, m.Announced = nil, nil
 	}
@@ -252,12 +257,8 @@ func (r *Gossip) sender(id p2p.PeerID) *sender {
 func (r *Gossip) beat() {
 	r.judgeArrivals()
 	behind, own := r.behind(), r.takeOwn()
-	r.welcomeNewcomers()
-	if behind {
-		// It takes nothing from clients, so these are offered again for having stayed out of its stale chain.
-		// If they are still waiting when it has caught up, the pool will offer them then.
-		own = nil
-	}
+	r.welcomeNewcomers(behind)
+	r.offerOverdue(behind)
 	r.mu.Lock()
 	r.router.SetBehind(behind)
 	nowMs := r.nowMs()
@@ -358,58 +359,3 @@ func (r *Gossip) takeOwn() [][]byte {
 }
 
 func (r *Gossip) behind() bool { return r.config.Behind != nil && r.config.Behind() }
-
-// welcomeNewcomers charges each welcome to the newcomer's subnet, since anyone can join under a new name every
-// second. One that cannot be afforded waits, because nothing else would bring a legacy node's buried transfers.
-func (r *Gossip) welcomeNewcomers() {
-	for theyAreBehind, due := range r.takeNewcomersDue() {
-		encoded, bytes := r.welcome(theyAreBehind || r.behind()), 0
-		for _, transfer := range encoded {
-			bytes += len(transfer)
-		}
-		due = slices.DeleteFunc(due, func(id p2p.PeerID) bool { return !r.config.Host.AllowBurst(id, bytes) })
-		r.mu.Lock()
-		for _, id := range due {
-			r.router.Welcome(plumtree.Peer(id), encoded)
-			delete(r.newcomers, id)
-		}
-		r.mu.Unlock()
-	}
-}
-
-// takeNewcomersDue sorts them by whether they are behind.
-func (r *Gossip) takeNewcomersDue() (due map[bool][]p2p.PeerID) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	nowMs, due := r.nowMs(), map[bool][]p2p.PeerID{}
-	for id, dueMs := range r.newcomers {
-		if s := r.sender(id); dueMs <= nowMs && s.heard || dueMs+welcomeAnywayMs <= nowMs {
-			due[s.behind], r.newcomers[id] = append(due[s.behind], id), nowMs+welcomeRetryMs
-		}
-	}
-	return due
-}
-
-// welcome holds only this node's clients' transfers if either end is behind. A node that is behind would be sent
-// much the same pool by every peer, and most of its own has been mined. Both would fill a line that it needs for blocks.
-func (r *Gossip) welcome(eitherIsBehind bool) [][]byte {
-	nowMs := r.config.Clock.NowMs()
-	var encoded [][]byte
-	if eitherIsBehind {
-		for _, t := range r.config.Pool.Submitted(welcomeMax) {
-			encoded = append(encoded, wire.MustMarshal(&t))
-		}
-	} else {
-		for _, t := range r.config.Pool.Candidates(nowMs) {
-			if encoded = append(encoded, wire.MustMarshal(t)); len(encoded) == welcomeMax {
-				break
-			}
-		}
-	}
-	for _, t := range r.own {
-		if t.expiresAtMs >= nowMs {
-			encoded = append(encoded, t.encoded)
-		}
-	}
-	return encoded
-}

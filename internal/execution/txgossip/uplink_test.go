@@ -34,15 +34,13 @@ func TestASubnetThatJoinsUnderEverNewNamesIsWelcomedOnlySoOften(t *testing.T) {
 		}
 		p2ptest.Start(t, n.host.Run)
 
-		// join returns once the node has told the newcomer whether it is an upstream peer.
+		// join returns once the node has told the newcomer whether it is an upstream peer, which goes with any welcome.
 		join := func(identity p2p.Identity) (welcomed *atomic.Bool, leave func()) {
 			config := p2ptest.Config(n.host)
 			config.Identity = identity
 			host, welcomed, told := p2ptest.New(t, config), new(atomic.Bool), new(atomic.Bool)
-			var stream *p2p.Stream
-			stream = host.Stream(p2p.StreamConfig{Name: streamName, MessageBytesMax: plumtree.MessageBytesMax,
-				Handle: func(from p2p.PeerID, message []byte) error {
-					stream.Send(from, new(plumtree.Message).Encode())
+			host.Stream(p2p.StreamConfig{Name: streamName, MessageBytesMax: plumtree.MessageBytesMax,
+				Handle: func(_ p2p.PeerID, message []byte) error {
 					welcomed.CompareAndSwap(false, len(message) > len(large))
 					told.Store(true)
 					return nil

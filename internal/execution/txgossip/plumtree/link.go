@@ -16,6 +16,9 @@ const (
 	prunedMax = 1 << 14
 	// creditMax is how many of a link's latest announcements may be pulled.
 	creditMax = 1 << 13
+	// pullReserve of a subnet's allowance is kept for pulls. A push is often a duplicate and a pull seldom is, so
+	// honest peers that share a subnet get first what they have from nobody else.
+	pullReserve = 512
 	// narrowUpstreams are enough for a node that is fetching blocks, and neither votes nor answers clients.
 	narrowUpstreams = 2
 	// chosenUpstreamsMin places are kept from callers, who can try new identities until they have the lowest ranks.
@@ -69,10 +72,10 @@ type link struct {
 // that this node accepts. So one peer can have them all, and a crowd under many names can have no more.
 type allowance struct{ spentUpTo int }
 
-// spend takes one transfer from a link's allowance, if it has any.
-func (r *Router) spend(l *link) bool {
+// spend takes one transfer from a link's allowance, if that leaves so many.
+func (r *Router) spend(l *link, leaving int) bool {
 	a := l.allowance
-	if a.spentUpTo = max(a.spentUpTo, r.accepted-creditMax); a.spentUpTo >= r.accepted {
+	if a.spentUpTo = max(a.spentUpTo, r.accepted-creditMax); a.spentUpTo+leaving >= r.accepted {
 		return false
 	}
 	a.spentUpTo++
@@ -85,7 +88,7 @@ func (r *Router) Join(id Peer, subnet string, rank uint64, chosen, asksQuiet boo
 	r.Leave(id)
 	l := &link{
 		id: id, isPeer: true, subnet: subnet, chosen: chosen, rank: rank, asksQuiet: asksQuiet,
-		pruned: map[Origin]struct{}{}, allowance: &allowance{spentUpTo: r.accepted},
+		pruned: map[Origin]struct{}{}, allowance: &allowance{spentUpTo: r.accepted - pullReserve},
 	}
 	// Callers cannot use up the allowance of a peer that this node chose.
 	if i := slices.IndexFunc(r.peers, func(o *link) bool { return o.subnet == subnet && o.chosen == chosen }); i >= 0 {
@@ -200,7 +203,7 @@ func (t *Transfer) push(extra bool) Push { return Push{t.key, t.Encoded, t.origi
 // answer serves a pull, and grafts the link for that origin. A peer pulls only what nobody pushed to it
 // in time, so its eager peers for the origin have gone or are slow.
 func (r *Router) answer(l *link, t *Transfer) {
-	if t != nil && t.accepted && l.credit > 0 && r.spend(l) {
+	if t != nil && t.accepted && l.credit > 0 && r.spend(l, 0) {
 		l.credit--
 		delete(l.pruned, t.origin)
 		l.urge(t, false)
@@ -240,8 +243,7 @@ func (r *Router) Beat(nowMs uint64) (out []Envelope, busy bool) {
 			}
 			r.load(l)
 			l.turnBeat = r.beats + restBeats
-			l.next.Quiet, l.next.Behind = l.isPeer && !l.isUpstream, r.behind
-			for ; !l.told || !l.next.empty(); l.told = true {
+			for l.next.Quiet = l.isPeer && !l.isUpstream; !l.told || !l.next.empty(); l.told = true {
 				out = append(out, Envelope{l.id, l.next.cut()})
 			}
 		}
@@ -266,7 +268,7 @@ func (r *Router) load(l *link) {
 			continue
 		}
 		_, pruned := l.pruned[t.origin]
-		if (!pruned || r.hopCounts.isLowHop(t.hops)) && !r.behind && r.spend(l) {
+		if (!pruned || r.hopCounts.isLowHop(t.hops)) && !r.behind && r.spend(l, pullReserve) {
 			l.next.Pushes = append(l.next.Pushes, t.push(pruned))
 			continue
 		}

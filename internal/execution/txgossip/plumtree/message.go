@@ -17,8 +17,6 @@ const (
 	hopsMax          = 15
 	extraFlag        = 0x80
 
-	quietFlag, behindFlag = 1, 2
-
 	headerBytes, keyBytes, routeBytes, pushHeaderBytes = 9, 8, 5, 7
 )
 
@@ -58,9 +56,7 @@ type Route struct {
 // A Message is all that one node has to say to another.
 type Message struct {
 	// Quiet says that the receiver is not an upstream peer, and should send only its own clients' transfers.
-	Quiet bool
-	// Behind says that the sender is catching up, and has no use for a copy of the receiver's mempool.
-	Behind    bool
+	Quiet     bool
 	Announced []Key
 	Pulled    []Key
 	Routes    []Route
@@ -76,10 +72,10 @@ func (m *Message) Size() int {
 	return size
 }
 
-// Encode writes the flags, the lengths of the four lists, and then the lists. Numbers are little-endian.
+// Encode writes Quiet, the lengths of the four lists, and then the lists. Numbers are little-endian.
 func (m *Message) Encode() []byte {
 	le := binary.LittleEndian
-	out := append(make([]byte, 0, m.Size()), flag(m.Quiet, quietFlag)|flag(m.Behind, behindFlag))
+	out := append(make([]byte, 0, m.Size()), flag(m.Quiet, 1))
 	for _, count := range []int{len(m.Announced), len(m.Pulled), len(m.Routes), len(m.Pushes)} {
 		out = le.AppendUint16(out, uint16(count))
 	}
@@ -108,7 +104,7 @@ func flag(set bool, value byte) byte {
 // Decode undoes Encode. The transfers are parts of data itself: half are duplicates, so they are
 // neither decoded nor copied, as SSZ would have them.
 func Decode(data []byte) (*Message, error) {
-	if len(data) < headerBytes || data[0] > quietFlag|behindFlag {
+	if len(data) < headerBytes || data[0] > 1 {
 		return nil, ErrMalformed
 	}
 	le := binary.LittleEndian
@@ -124,8 +120,7 @@ func Decode(data []byte) (*Message, error) {
 		keys[i], rest = Key(le.Uint64(rest)), rest[keyBytes:]
 	}
 	m := &Message{
-		Quiet: data[0]&quietFlag != 0, Behind: data[0]&behindFlag != 0,
-		Announced: keys[:announced], Pulled: keys[announced:],
+		Quiet: data[0] == 1, Announced: keys[:announced], Pulled: keys[announced:],
 		Routes: make([]Route, routes), Pushes: make([]Push, pushes),
 	}
 	for i := range m.Routes {
@@ -155,7 +150,7 @@ func Decode(data []byte) (*Message, error) {
 // cut takes from m as much as one message may carry.
 func (m *Message) cut() *Message {
 	return &Message{
-		Quiet: m.Quiet, Behind: m.Behind, Announced: shift(&m.Announced, listMax), Pulled: shift(&m.Pulled, listMax),
+		Quiet: m.Quiet, Announced: shift(&m.Announced, listMax), Pulled: shift(&m.Pulled, listMax),
 		Routes: shift(&m.Routes, listMax), Pushes: shift(&m.Pushes, pushesMax),
 	}
 }

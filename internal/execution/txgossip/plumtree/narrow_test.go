@@ -31,7 +31,7 @@ func TestARouterThatIsBehindQuietsAllButTwoPeersUntilItHasCaughtUp(t *testing.T)
 	}
 }
 
-func TestARouterThatIsBehindSaysSoAndPushesOnlyWhatIsPulled(t *testing.T) {
+func TestARouterThatIsBehindPushesOnlyWhatIsPulled(t *testing.T) {
 	b := newBench("source", "downstream")
 	b.SetBehind(true)
 	p := b.transfer()
@@ -44,9 +44,6 @@ func TestARouterThatIsBehindSaysSoAndPushesOnlyWhatIsPulled(t *testing.T) {
 	out, _ := b.Beat(b.nowMs)
 	if len(out) != 1 || len(out[0].Message.Pushes) != 1 {
 		t.Fatalf("the pull was answered with %v", out)
-	}
-	if m, err := Decode(out[0].Message.Encode()); err != nil || !m.Behind {
-		t.Errorf("the message is %+v (%v)", m, err)
 	}
 }
 
@@ -74,8 +71,23 @@ func TestTheCallersOfASubnetDrawOneCopyBetweenThemWhetherPushedOrPulled(t *testi
 	for _, id := range callers {
 		drawn += len(b.to(id).Pushes)
 	}
-	if honest, chosen := len(b.to("honest").Pushes), len(b.to("chosen").Pushes); drawn != subnets*transfers ||
+	if honest, chosen := len(b.to("honest").Pushes), len(b.to("chosen").Pushes); drawn > subnets*(transfers+pullReserve) ||
 		honest != transfers || chosen != transfers {
 		t.Errorf("of %d transfers the callers drew %d, another subnet %d, and a chosen peer %d", transfers, drawn, honest, chosen)
+	}
+}
+
+func TestAPeerThatSharesItsSubnetStillGetsWhatItPulls(t *testing.T) {
+	b := newBench("source")
+	b.Join("greedy", "shared", 1, false, false)
+	b.Join("needy", "shared", 2, false, false)
+	for range 3 * pullReserve {
+		p := b.transfer()
+		b.push("source", p)
+		b.pass(restBeats * BeatMs)
+		b.Receive(b.nowMs, "needy", &Message{Pulled: []Key{p.Key}})
+	}
+	if b.pass(restBeats * BeatMs); len(b.to("needy").Pushes) != 3*pullReserve {
+		t.Errorf("it got %d of %d", len(b.to("needy").Pushes), 3*pullReserve)
 	}
 }

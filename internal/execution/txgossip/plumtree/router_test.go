@@ -264,7 +264,7 @@ func TestALongWelcomeIsCutIntoMessagesThatDecode(t *testing.T) {
 // FuzzDecode also shows what it decodes to a router.
 func FuzzDecode(f *testing.F) {
 	p := newBench().transfer()
-	f.Add((&Message{true, true, []Key{p.Key, 2}, []Key{p.Key}, []Route{{far, true}}, []Push{p, {Extra: true}}}).Encode())
+	f.Add((&Message{true, []Key{p.Key, 2}, []Key{p.Key}, []Route{{far, true}}, []Push{p, {Extra: true}}}).Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		m, err := Decode(data)
 		if err != nil {

@@ -1,0 +1,116 @@
+package txgossip
+
+import (
+	"testing"
+	"time"
+
+	dto "github.com/prometheus/client_model/go"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+func backlog(count int) (transfers []ledger.Transfer, ids []wire.Hash) {
+	for i := range count {
+		transfer, id := signed(i + 1)
+		transfers, ids = append(transfers, transfer), append(ids, id)
+	}
+	return transfers, ids
+}
+
+// holder joins a node with transfers that it has heard of long ago.
+func holder(t *testing.T, joins *node, transfers []ledger.Transfer) *node {
+	n := newNode(t, p2ptest.Config(joins.host), false)
+	n.pool.AddRemote(transfers)
+	p2ptest.Start(t, n.pool.Run)
+	p2ptest.Start(t, n.host.Run)
+	return n
+}
+
+func TestABacklogThatSeveralPeersHoldComesOnceThoughTheyOfferItAgainAndAgain(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := startNode(t, p2ptest.Config())
+		transfers, _ := backlog(50)
+		for range 4 {
+			holder(t, n, transfers)
+		}
+		time.Sleep(45 * time.Second)
+		var duplicates dto.Metric
+		if err := n.count.duplicates.Write(&duplicates); err != nil {
+			t.Fatal(err)
+		}
+		if again := duplicates.GetCounter().GetValue(); n.pool.Len() != len(transfers) || again > 0 {
+			t.Errorf("it has %d transfers, and was sent %.0f more", n.pool.Len(), again)
+		}
+	})
+}
+
+func TestAPeerThatOffersAndStaysSilentOnlyDelaysATransfer(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := startNode(t, p2ptest.Config())
+		transfers, ids := backlog(1)
+		stop := make(chan struct{})
+		defer close(stop)
+		go func() {
+			for {
+				n.claim(ids) // As if it had been asked again, each time that the last had lapsed.
+				select {
+				case <-stop:
+					return
+				case <-time.After(time.Millisecond):
+				}
+			}
+		}()
+		holder(t, n, transfers)
+		if time.Sleep(2*wantLasts + 2*time.Second); n.pool.Len() != 1 {
+			t.Error("the honest peer was not asked")
+		}
+	})
+}
+
+func TestANodeThatIsBehindAsksForNothingAndOffersOnlyItsClientsTransfersOnce(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		transfers, ids := backlog(3)
+		peer := startNode(t, p2ptest.Config())
+		peer.pool.AddRemote(transfers[:1])
+		behind := newNode(t, p2ptest.Config(peer.host), false)
+		behind.isBehind.Store(true)
+		behind.pool.AddRemote(transfers[1:2])
+		behind.submit(t, transfers[2])
+		p2ptest.Await(t, "it has been sent to nobody", func() bool { return behind.outboxed.Load() > 0 })
+		p2ptest.Start(t, behind.pool.Run)
+		p2ptest.Start(t, behind.host.Run)
+		if time.Sleep(25 * time.Second); behind.pool.Has(ids[0]) || peer.pool.Has(ids[1]) || !peer.pool.Has(ids[2]) {
+			t.Fatalf("it has %d transfers, and its peer %d", behind.pool.Len(), peer.pool.Len())
+		}
+	})
+}
+
+func TestATransferThatAPeerMissedIsOfferedAgain(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := startNode(t, p2ptest.Config())
+		other := holder(t, n, nil)
+		time.Sleep(time.Second)
+		transfers, ids := backlog(1)
+		other.pool.AddRemote(transfers)
+		if time.Sleep(25 * time.Second); !n.pool.Has(ids[0]) {
+			t.Error("it never came")
+		}
+	})
+}
+
+func TestAListOfIDsThatIsCutShortBansItsSender(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := startNode(t, p2ptest.Config())
+		for _, stream := range []func(*node) *p2p.Stream{
+			func(n *node) *p2p.Stream { return n.offers }, func(n *node) *p2p.Stream { return n.wants },
+		} {
+			liar := holder(t, n, nil)
+			p2ptest.Await(t, "it has joined", func() bool { return liar.host.Connected(n.host.ID()) })
+			stream(liar).Send(n.host.ID(), make([]byte, idBytes+1))
+			p2ptest.Await(t, "it is banned", func() bool { return n.host.Banned(liar.host.ID()) })
+		}
+	})
+}
