@@ -330,3 +330,21 @@ func TestRepeatingAnOldBlockDoesNotMakeAPeerTheFirstToBeAsked(t *testing.T) {
 		}
 	})
 }
+
+func TestABlockThatIsAskedForByHashComesWithItsAncestorsOnlyIfTheyAreSmall(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		for transfers, want := range map[int]int{0: 6, 600: 2, 2000: 1} {
+			w := newWorld(t)
+			chain := w.chain()
+			chain.Alter = func(payload *ledger.Block) {
+				payload.Body.Transfers, payload.Body.Outcomes = make([]ledger.Transfer, transfers), make([]ledger.Outcome, transfers)
+				payload.CommitBody(make([]wire.Hash, transfers))
+			}
+			s := w.serve(&server{Chain: chain.Grow(6)})
+			byHash := len(w.ask(&client{host: s.host}, &chain.Tip().Header)) - 1 // The last came by its height.
+			if byHash != want {
+				t.Errorf("with %d transfers in each, %d blocks came", transfers, byHash)
+			}
+		}
+	})
+}

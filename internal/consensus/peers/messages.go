@@ -13,6 +13,9 @@ const (
 	RangeMax = 64
 	// ancestorsMax is the most blocks in an answer to a request by hash.
 	ancestorsMax = 16
+	// ancestorBytesMax bounds such an answer, unless the block is alone in it. A node that is behind misses several
+	// blocks at once, and all have the same ancestors. Large answers would fill the line that its ranges need.
+	ancestorBytesMax = 240 << 10
 	// erasMax is the most era proofs in one answer. The tags of the answers repeat it.
 	erasMax = 8
 	// AnswerBytesEnough ends an answer, so that it crosses a slow link well inside its timeout.

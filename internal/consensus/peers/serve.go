@@ -115,9 +115,10 @@ func (e *Exchange) answerStatus(_ context.Context, from p2p.PeerID, theirs *Stat
 func (e *Exchange) answerHash(_ context.Context, _ p2p.PeerID, request *hashRequest) (*blocksAnswer, error) {
 	answer, bytes := new(blocksAnswer), 0
 	oldest := e.oldestServed()
-	for hash := request.Block; len(answer.Blocks) < ancestorsMax && bytes < AnswerBytesEnough; {
+	for hash := request.Block; len(answer.Blocks) < ancestorsMax; {
 		link := e.config.Store.Link(hash)
-		if link == nil || link.Header.Height < oldest || hash != request.Block && link.Header.Height <= request.AboveHeight {
+		if link == nil || link.Header.Height < oldest ||
+			hash != request.Block && (link.Header.Height <= request.AboveHeight || bytes+int(link.Bytes) > ancestorBytesMax) {
 			break
 		}
 		encoded := e.config.Store.Encoded(hash)
