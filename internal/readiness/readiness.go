@@ -71,5 +71,6 @@ const ClockRemedy = "check this machine's time service (timedatectl, chronyc tra
 
 // ClockBehind is the reason of both layers when a quorum has certified a block from the clock's future.
 func ClockBehind() Reason {
-	return Clock.Because("the clock is behind a block that the network has certified: " + ClockRemedy + " once the clock is right")
+	return Clock.Because("the clock is behind a block that the network has certified: " +
+		ClockRemedy + " once the clock is right")
 }

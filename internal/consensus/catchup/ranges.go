@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/catchup/planner"
-
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -48,7 +47,8 @@ func (s *Syncer) follow(ctx context.Context, lead planner.Claim) (err error) {
 // A pursuit can be cut short, so the next one must find what it had stored: starting from the finalized block
 // each time, a long rival chain would never be had. The first look is low, since a cut forks there.
 func (s *Syncer) findFork(ctx context.Context, lead planner.Claim, connected, unconnected uint64) (uint64, error) {
-	for height := connected + planner.RefetchedMax; unconnected-connected > planner.RefetchedMax; height = (connected + unconnected) / 2 {
+	const slack = planner.RefetchedMax
+	for height := connected + slack; unconnected-connected > slack; height = (connected + unconnected) / 2 {
 		ask := func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) (peers.Run, error) {
 			return s.exchange.Range(ctx, peer, height, 1, arrived)
 		}

@@ -72,12 +72,12 @@ type Syncer struct {
 // New registers the syncer's services with the host.
 func New(config Config) *Syncer {
 	s := &Syncer{
-		config: config, log: config.Logger, slot: time.Duration(config.Slots.SlotMs) * time.Millisecond, began: time.Now(),
-		wake: make(chan struct{}, 1), missing: make(chan wire.Hash, missingMax),
+		config: config, log: config.Logger, slot: time.Duration(config.Slots.SlotMs) * time.Millisecond,
+		began: time.Now(), wake: make(chan struct{}, 1), missing: make(chan wire.Hash, missingMax),
 	}
 	s.planner = planner.New(planner.Config{
-		SlotMs: config.Slots.SlotMs, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Describe: config.Host.Remote,
-		Stored: func(block wire.Hash) bool { return config.Store.Link(block) != nil },
+		SlotMs: config.Slots.SlotMs, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Describe: config.Host.Remote, Stored: func(block wire.Hash) bool { return config.Store.Link(block) != nil },
 		SelfSufficient: func() bool {
 			committee := config.Driver.View().Verifier.Newest()
 			return committee.IsQuorum(committee.Pick(config.Driver.Keys()))
@@ -89,7 +89,9 @@ func New(config Config) *Syncer {
 			s.tell(func(p *planner.Planner) { p.Heard(from, status) })
 		},
 	})
-	config.Host.WatchPeers(func(id p2p.PeerID, joined bool) { s.tell(func(p *planner.Planner) { p.Watch(id, joined) }) })
+	config.Host.WatchPeers(func(id p2p.PeerID, joined bool) {
+		s.tell(func(p *planner.Planner) { p.Watch(id, joined) })
+	})
 	return s
 }
 

@@ -153,12 +153,17 @@ func Open(ctx context.Context, config Config) (*Chain, error) {
 func assemble(config Config, store *state.Store) *Chain {
 	c := &Chain{
 		Snapshots: snapshot.NewShelf(config.SnapshotEveryBlocks, config.Clock),
-		config:    config, chainID: config.Network.ChainID(), log: config.Logger, archive: archive.New(config.DB), state: store,
+		config:    config, chainID: config.Network.ChainID(), log: config.Logger,
+		archive: archive.New(config.DB), state: store,
 	}
 	genesis := &config.Network.Genesis
-	c.publisher = query.NewPublisher(query.Config{DB: config.DB, Archive: c.archive, Genesis: genesis, Clock: config.Clock, Logger: c.log})
-	c.Reader, c.tree = c.publisher.Reader, blocktree.Tree{Store: c.archive, Plan: blocktree.PlanOf(config.Network.Handoff)}
-	c.forks, c.builder = branch.NewForks(&c.tree, c.archive, config.DB, genesis), builder.New(&c.tree, config.DB, config.Network)
+	c.publisher = query.NewPublisher(query.Config{
+		DB: config.DB, Archive: c.archive, Genesis: genesis, Clock: config.Clock, Logger: c.log,
+	})
+	c.Reader = c.publisher.Reader
+	c.tree = blocktree.Tree{Store: c.archive, Plan: blocktree.PlanOf(config.Network.Handoff)}
+	c.forks = branch.NewForks(&c.tree, c.archive, config.DB, genesis)
+	c.builder = builder.New(&c.tree, config.DB, config.Network)
 	// Only a size below one is refused.
 	c.refused, _ = lru.New[wire.Hash, *blocktree.Refusal](refusedMax)
 	c.wanted, _ = lru.New[wire.Hash, time.Time](wantedMax)

@@ -26,8 +26,8 @@ const (
 )
 
 // Choose moves finality and the head, and renews the lease. It returns a [blocktree.Refusal] for a head that
-// is ruled out, and [blocktree.ErrUnknownParent] or [blocktree.ErrNoHistory] if blocks must be fetched first. A head below
-// the finalized block, from a consensus layer that is catching up, is no error and moves nothing.
+// is ruled out, and [blocktree.ErrUnknownParent] or [blocktree.ErrNoHistory] if blocks must be fetched first.
+// A head below the finalized block, from a consensus layer that is catching up, is no error and moves nothing.
 func (c *Chain) Choose(ctx context.Context, choice engineapi.ForkChoice) error {
 	return c.inTurn(func() error {
 		if err := ctx.Err(); err != nil {
@@ -42,7 +42,8 @@ func (c *Chain) Choose(ctx context.Context, choice engineapi.ForkChoice) error {
 			c.rememberHalt()
 		}
 		c.publisher.Signal(func(s *query.Signals) {
-			s.Lease, s.Halt, s.EmptySlot, s.ClockBehind = c.leaseUntil(choice.LeaseUntilMs), choice.Halt, choice.EmptySlot, clock.Lease{}
+			s.Lease, s.Halt = c.leaseUntil(choice.LeaseUntilMs), choice.Halt
+			s.EmptySlot, s.ClockBehind = choice.EmptySlot, clock.Lease{}
 			if choice.ClockBehind {
 				s.ClockBehind = c.config.Clock.Read().Lease(clockBehindFor)
 			}
@@ -141,7 +142,8 @@ func (c *Chain) adoptFinality(finality *ledger.Finality) error {
 		c.Halt(fmt.Sprintf("the network finalized block %s, which this node refuses (%v); if it has missed a plan, "+
 			"get the current network file and run `larchmont network install` with it, and otherwise check the software's version",
 			finality.Header.Ref(), err))
-	case (errors.Is(err, blocktree.ErrUnknownParent) || errors.Is(err, blocktree.ErrNoHistory)) && (c.tree.Target == nil || c.tree.Target.Header.Height < finality.Header.Height):
+	case (errors.Is(err, blocktree.ErrUnknownParent) || errors.Is(err, blocktree.ErrNoHistory)) &&
+		(c.tree.Target == nil || c.tree.Target.Header.Height < finality.Header.Height):
 		c.tree.Target = finality
 		c.publish()
 	}

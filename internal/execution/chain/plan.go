@@ -90,7 +90,8 @@ func (c *Chain) checkGenesis(plan *blocktree.Plan) (checked bool, err error) {
 	}
 	now, deposit := c.Now(), plan.Deposit
 	defer now.Close()
-	if header, held := c.Header(deposit.Hash); held && (header.Height != deposit.Height || header.Kind != ledger.KindWork) {
+	header, held := c.Header(deposit.Hash)
+	if held && (header.Height != deposit.Height || header.Kind != ledger.KindWork) {
 		return false, fmt.Errorf("%w (it names deposit block %s, and that hash is of %s block %d)",
 			handoff.ErrWrongGenesis, deposit, header.Kind, header.Height)
 	}
@@ -133,7 +134,8 @@ func (c *Chain) obeySettings() error {
 			"blocks", c.tree.Head.Header.Height-head.Header.Height, "head", head.Ref())
 	}
 	// Payloads that ran ahead of fork choice are progress in catching up, and are kept.
-	runningAhead := head == c.tree.Head && c.tree.Tip.Header.Kind == ledger.KindStaked && c.archive.IsCanonical(head) && c.tree.LastAllowed(c.tree.Tip) == c.tree.Tip
+	runningAhead := head == c.tree.Head && c.tree.Tip.Header.Kind == ledger.KindStaked &&
+		c.archive.IsCanonical(head) && c.tree.LastAllowed(c.tree.Tip) == c.tree.Tip
 	if !runningAhead {
 		if err := c.reorgTo(head, true); errors.Is(err, ErrClosed) {
 			return err
@@ -163,7 +165,8 @@ func (c *Chain) reconsider() {
 	refs := c.archive.Stored(last.Height-min(last.Height, below), last.Height+above)
 	for _, ref := range slices.Concat([]ledger.Ref{c.tree.Deposit}, refs, []ledger.Ref{{Hash: c.tree.Rule.Pinned}}) {
 		record := c.archive.Record(ref.Hash)
-		if record == nil || record.Header.Kind != ledger.KindWork || !c.tree.Rule.Terminal(&record.Header) && !c.tree.Prefers(&record.Header) {
+		if record == nil || record.Header.Kind != ledger.KindWork ||
+			!c.tree.Rule.Terminal(&record.Header) && !c.tree.Prefers(&record.Header) {
 			continue
 		}
 		if c.archive.Block(record) == nil {

@@ -19,7 +19,7 @@ import (
 const (
 	// pollEverySlots is how often a node at the head asks one peer whether it has missed anything.
 	pollEverySlots = 4
-	// pursuitLastsMinMs is longer than any request may take, so that one large answer on a slow line is never cut short.
+	// pursuitLastsMinMs is longer than any request may take, so that no large answer on a slow line is cut short.
 	pursuitLastsMinMs = 45_000
 	// checkpointGap is how many finalized blocks a node will fetch one by one. It is well inside what peers keep.
 	checkpointGap = store.BlocksKept / 2
@@ -161,12 +161,14 @@ func (p *Planner) pursue(v View) {
 	ahead := p.pick(func(c *Claim) bool { return p.able(c) && !c.pursued && p.isAhead(v, c.Status) })
 	if own := p.pursuit; own != nil {
 		lapsed := own.patience.lapsed(p.NowMs, v.Verified) && p.NowMs > own.beganMs+pursuitLastsMinMs
-		p.actions.CutShort = lapsed && slices.ContainsFunc(ahead, func(c *Claim) bool { return c.Peer != own.Lead.Peer })
+		another := func(c *Claim) bool { return c.Peer != own.Lead.Peer }
+		p.actions.CutShort = lapsed && slices.ContainsFunc(ahead, another)
 		return
 	}
 	// The first that will do, and not the best: it costs a liar nothing to claim the best.
 	for _, lead := range ahead {
-		next := &Pursuit{Lead: *lead, Restart: true, beganMs: p.NowMs, patience: newPatience(p.NowMs, p.config.SlotMs, v.Verified)}
+		next := &Pursuit{Lead: *lead, Restart: true, beganMs: p.NowMs}
+		next.patience = newPatience(p.NowMs, p.config.SlotMs, v.Verified)
 		switch {
 		case v.TrustedHeight > 0:
 			next.AboveHeight = v.Finalized.Header.Height

@@ -137,7 +137,8 @@ func (p *Planner) choose() {
 func (p *Planner) compose() *sending {
 	choice, busy, first := p.choice, p.busy(), p.refreshAtMs == 0
 	next := &sending{ForkChoice: engineapi.ForkChoice{
-		Head: p.sent.Head, Wanted: p.wanted, EmptySlot: choice.EmptySlot, ClockBehind: choice.ClockBehind, Halt: choice.Halt,
+		Head: p.sent.Head, Wanted: p.wanted,
+		EmptySlot: choice.EmptySlot, ClockBehind: choice.ClockBehind, Halt: choice.Halt,
 	}}
 	if p.engine.finalized == 0 && !choice.Certified.IsZero() {
 		if link := p.store.Link(choice.Certified); link != nil && link.Payload() != nil {
@@ -166,7 +167,8 @@ func (p *Planner) compose() *sending {
 		choice.FinalizedHeight = min(choice.FinalizedHeight, p.engine.executed)
 	}
 	if choice.FinalizedHeight > p.finalizedHeight {
-		p.finalizedHeight, p.finality = choice.FinalizedHeight, cmp.Or(p.finalityUpTo(choice.FinalizedHeight), p.finality)
+		p.finalizedHeight = choice.FinalizedHeight
+		p.finality = cmp.Or(p.finalityUpTo(choice.FinalizedHeight), p.finality)
 	}
 	next.Finality = p.finality
 	return next

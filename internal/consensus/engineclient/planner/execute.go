@@ -253,7 +253,8 @@ func (e WorkBlock) applyTo(p *Planner) {
 		p.job = nil
 		p.fail(e.Err)
 	default:
-		if refusal := p.settings.Overruling.CheckTransition(p.settings.Rule(), &e.Header, payload.TimeMs); refusal != nil {
+		refusal := p.settings.Overruling.CheckTransition(p.settings.Rule(), &e.Header, payload.TimeMs)
+		if refusal != nil {
 			p.deliver(resultsFor(j.path, ledger.Invalid, refusal.Error()))
 			return
 		}

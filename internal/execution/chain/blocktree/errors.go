@@ -50,7 +50,8 @@ func (t *Tree) Refuse(kind error, header *ledger.Header, cause error) error {
 	}
 	refusal := &Refusal{Block: header.Ref(), Kind: kind, Cause: cause}
 	parent := t.Record(header.Parent)
-	if parent != nil && parent.Validated && (parent.Header.Kind == ledger.KindStaked || t.Rule.Terminal(&parent.Header)) {
+	if parent != nil && parent.Validated &&
+		(parent.Header.Kind == ledger.KindStaked || t.Rule.Terminal(&parent.Header)) {
 		refusal.LatestValid = parent.Hash
 	}
 	return refusal

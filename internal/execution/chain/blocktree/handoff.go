@@ -27,7 +27,8 @@ type Plan struct {
 
 // PlanOf reads a handoff section, which may be nil.
 func PlanOf(section *network.Handoff) *Plan {
-	p := &Plan{Section: section, Digest: section.Digest(), Rule: handoff.RuleOf(section), SlotMs: network.DefaultRules().SlotMs}
+	p := &Plan{Section: section, Digest: section.Digest(), Rule: handoff.RuleOf(section)}
+	p.SlotMs = network.DefaultRules().SlotMs
 	if section != nil && section.Beacon != nil {
 		p.Genesis, p.Deposit, p.SlotMs = section.Beacon.Hash(), section.Beacon.DepositBlock, section.Beacon.SlotMs
 	}
@@ -91,7 +92,8 @@ func (t *Tree) faultAlone(header *ledger.Header) error {
 	case header.Kind == ledger.KindStaked && !rule.Armed():
 		return errors.New("it is staked, and this node's network file arms no handoff")
 	case header.Kind == ledger.KindStaked && rule.Pinned.IsZero() && header.TotalWork < rule.Threshold:
-		return fmt.Errorf("%w: its chain stopped mining at total work %d, and the rule here is %s", handoff.ErrNotTerminal, header.TotalWork, rule)
+		return fmt.Errorf("%w: its chain stopped mining at total work %d, and the rule here is %s",
+			handoff.ErrNotTerminal, header.TotalWork, rule)
 	}
 	return nil
 }

@@ -111,13 +111,15 @@ func (b Branch) fault(contents blocktree.Contents, want *ledger.Block, included 
 		return errors.New("its ancestors root is not that of its chain")
 	case header.Expiries != want.Header.Expiries:
 		return errors.New("its expiries are not those of its chain")
-	case header.StakeCursor != want.Header.StakeCursor || !slices.EqualFunc(body.Requests, want.Body.Requests, sameRequest):
+	case header.StakeCursor != want.Header.StakeCursor ||
+		!slices.EqualFunc(body.Requests, want.Body.Requests, sameRequest):
 		return fmt.Errorf("it must hand over the next %d deposits, and leave the cursor at %v",
 			len(want.Body.Requests), want.Header.StakeCursor)
 	}
 	// Counted first, since its outcomes have not been checked yet, and the root is only for a list that fits.
 	after := b.Last.queue.after(contents.Block)
-	if body.Queue.Waiting != want.Body.Queue.Waiting || len(after.waiting) > ledger.QueueMax || body.Queue.Root != after.root() {
+	if body.Queue.Waiting != want.Body.Queue.Waiting || len(after.waiting) > ledger.QueueMax ||
+		body.Queue.Root != after.root() {
 		return fmt.Errorf("it misstates the queue of deposits, in which %d wait before its own", want.Body.Queue.Waiting)
 	}
 	return InShares(runtime.GOMAXPROCS(0), len(contents.IDs), func(from, to int) error {

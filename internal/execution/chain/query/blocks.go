@@ -10,7 +10,8 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// These reads serve peers, who check what they get, and the rest of the node. They carry no label, and work while syncing.
+// These reads serve peers, who check what they get, and the rest of the node. They carry no label, and work
+// while syncing.
 
 // Has reports whether a block is stored, so that a child of it could be imported.
 func (r *Reader) Has(hash wire.Hash) bool { return r.config.Archive.Record(hash) != nil }
@@ -125,7 +126,8 @@ func (m *Moment) Newest(liveAtMs uint64, transfersEnough int, wanted func(ledger
 func (r *Reader) Unfinalized(count int) (transfers []ledger.Transfer) {
 	m := r.Now()
 	defer m.Close()
-	for _, block := range slices.Backward(m.Newest(r.config.Clock.NowMs(), count, func(ledger.Ref) bool { return true })) {
+	blocks := m.Newest(m.at.WallMs(), count, func(ledger.Ref) bool { return true })
+	for _, block := range slices.Backward(blocks) {
 		transfers = append(transfers, block.Body.Transfers...)
 	}
 	return transfers

@@ -183,7 +183,8 @@ func (m *Moment) transferStatus(id wire.Hash, expiresAtMs uint64) (TransferStatu
 		return TransferStatus{}, m.checkAtHead()
 	}
 	if !m.HoldsSince(blocktree.LiveFromMs(expiresAtMs)) {
-		return TransferStatus{}, fmt.Errorf("%w: the transfer may be in a block before height %d; ask a node that keeps more", blocktree.ErrNoHistory, m.Meta.From)
+		return TransferStatus{}, fmt.Errorf("%w: the transfer may be in a block before height %d; ask a node that keeps more",
+			blocktree.ErrNoHistory, m.Meta.From)
 	}
 	return TransferStatus{Expired: true}, nil
 }
@@ -251,7 +252,8 @@ func (m *Moment) body(record *archive.Record) (*ledger.Block, error) {
 			return block, nil
 		}
 		if m.Archive.IsDamaged(record.Hash) {
-			return nil, readiness.Behind.Becausef("its copy of block %s is damaged, and is being fetched again", record.Ref()).Err()
+			return nil, readiness.Behind.Becausef("its copy of block %s is damaged, and is being fetched again",
+				record.Ref()).Err()
 		}
 	}
 	return nil, fmt.Errorf("%w: the block has been pruned", blocktree.ErrNoHistory)

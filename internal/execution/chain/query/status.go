@@ -123,9 +123,11 @@ func (m *Moment) whyNotWhole() readiness.Reason {
 	case !m.HeadAllowed:
 		return readiness.Starting.Because("checking its chain against the handoff settings")
 	case m.Backfilling():
-		return cmp.Or(doubt, readiness.Behind.Becausef("fetching the %d blocks before its snapshot", m.Meta.From-m.Meta.BackfillTo))
+		return cmp.Or(doubt, readiness.Behind.Becausef("fetching the %d blocks before its snapshot",
+			m.Meta.From-m.Meta.BackfillTo))
 	case m.Target != nil:
-		return cmp.Or(doubt, readiness.Behind.Becausef("catching up from height %d to the finalized block at %d", tip, m.Target.Header.Height))
+		return cmp.Or(doubt, readiness.Behind.Becausef("catching up from height %d to the finalized block at %d",
+			tip, m.Target.Header.Height))
 	case m.Tip.Hash != m.Head.Hash:
 		return readiness.Behind.Becausef("moving between blocks, now at height %d", tip)
 	case m.Final != nil:
@@ -133,9 +135,9 @@ func (m *Moment) whyNotWhole() readiness.Reason {
 		return readiness.Behind.Becausef("%s; it has not reached the deposit block, %s, and if it never does, compare "+
 			"the network file with the publisher's", cmp.Or(doubt.Text, "catching up"), m.Deposit)
 	case m.validatorsPassedTerminal():
-		return readiness.Plan.Becausef("this node's network file ends mining at block %d, but the validators have gone on "+
-			"without a handoff; unless they are still installing that file, they have another plan: get the current file, "+
-			"and run `larchmont network install` with it", m.terminal.Height)
+		return readiness.Plan.Becausef("this node's network file ends mining at block %d, but the validators "+
+			"have gone on without a handoff; unless they are still installing that file, they have another plan: "+
+			"get the current file, and run `larchmont network install` with it", m.terminal.Height)
 	}
 	return readiness.Reason{}
 }
@@ -159,16 +161,17 @@ func (m *Moment) whyNotAtHead() readiness.Reason {
 	case !m.signals.HasPeers:
 		return readiness.Peers.Because("no peers")
 	case !leased && m.mayHaveMissedHandoff():
-		return readiness.Plan.Because("the network may have switched to stake, and the consensus layer does not vouch " +
-			"for this mined head: check that it runs, and if this node has missed a plan, get the current network " +
-			"file and run `larchmont network install` with it")
+		return readiness.Plan.Because("the network may have switched to stake, and the consensus layer does not " +
+			"vouch for this mined head: check that it runs, and if this node has missed a plan, get the current " +
+			"network file and run `larchmont network install` with it")
 	case !m.nearHandoff():
 		return readiness.Reason{}
 	}
 	if leased {
 		return readiness.Reason{}
 	}
-	return cmp.Or(jumped, readiness.OtherLayer.Because("the consensus layer does not vouch for the head: it is down, catching up or cut off"))
+	return cmp.Or(jumped, readiness.OtherLayer.Because(
+		"the consensus layer does not vouch for the head: it is down, catching up or cut off"))
 }
 
 // validatorsPassedTerminal shows a plan that ends mining later than this node's, or never. Validators then go
@@ -204,7 +207,8 @@ func (m *Moment) headIsEarly() bool {
 
 func (m *Moment) nearHandoff() bool {
 	rule := m.Rule
-	return !rule.Pinned.IsZero() || rule.Armed() && work.Within(&m.Head.Header, rule.Threshold, leaseLeadMs, m.reader.config.Genesis.BlockTimeMs)
+	return !rule.Pinned.IsZero() ||
+		rule.Armed() && work.Within(&m.Head.Header, rule.Threshold, leaseLeadMs, m.reader.config.Genesis.BlockTimeMs)
 }
 
 func (m *Moment) checkAtHead() error { return m.syncing().Err() }

@@ -111,7 +111,9 @@ func (s *Shelf) inUse(t *blocktree.Tree, r *retained) bool {
 
 // Follow is told of each finalization, and of each commit with the nodes that it made canonical.
 func (s *Shelf) Follow(t *blocktree.Tree, added branch.Nodes) error {
-	due := slices.IndexFunc(added, func(n *branch.Node) bool { return n.Accounts != nil && n.Header.Height%s.everyBlocks == 0 })
+	due := slices.IndexFunc(added, func(n *branch.Node) bool {
+		return n.Accounts != nil && n.Header.Height%s.everyBlocks == 0
+	})
 	offered, lent := 0, 0
 	s.keep(func(r *retained) bool {
 		if !t.IsCanonical(r.Record) {
