@@ -98,3 +98,4 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [rule-versions](rule-versions.md): signalling, notice and old programs; and what a falling minimum fee could have paid twice.
 - [twins](twins.md): how a node finds its key running elsewhere, and how a copy muted its original.
 - [releases](releases.md): a static program, and units that keep the keys from the engine.
+- [taking-the-chain-apart](taking-the-chain-apart.md): queries from an immutable moment, the wanted chain, and why the node grew.

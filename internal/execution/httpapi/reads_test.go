@@ -115,6 +115,16 @@ func TestReadinessNeedsBothParts(t *testing.T) {
 	decode[rest.Ready](n.get("/readyz"), 200)
 }
 
+func TestTheCauseOfSyncingReachesClientsFromBothLayers(t *testing.T) {
+	n := workNode(t, nil)
+	n.Chain.SetPeering(false, readiness.Reason{})
+	n.contact.Store(&engine.Contact{At: time.Now(), Report: engineapi.Report{Syncing: readiness.ClockBehind()}})
+	report := decode[rest.Handoff](n.get("/v1/handoff"), 200)
+	if report.Sync.Cause != "peers" || report.Sync.Reason != "no peers" || report.Consensus.SyncingCause != "clock" {
+		t.Errorf("the engine says %+v, and the consensus layer %q", report.Sync, report.Consensus.SyncingCause)
+	}
+}
+
 func TestOperatorsSeeTheHandoffComing(t *testing.T) {
 	n := workNode(t, nil)
 	n.mine()
