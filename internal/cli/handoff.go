@@ -151,7 +151,7 @@ func readinessCommand() *cobra.Command {
 			}
 		}
 		readiness := operator.Assess(state, file)
-		if err := show(cmd, readiness, "%s", describeReadiness(readiness)); err != nil || readiness.Ready {
+		if err := show(cmd, readiness, "%s", withHome(cmd, describeReadiness(readiness))); err != nil || readiness.Ready {
 			return err
 		}
 		return exitError{exitNo, errors.New("this node is not ready")}

@@ -72,7 +72,7 @@ func statusCommand() *cobra.Command {
 			Storage     *rest.Storage     `json:"storage,omitempty"`
 			Warning     string            `json:"warning,omitempty"`
 		}{status, detail.Sync, detail.Consensus, detail.NetworkFile, detail.Storage, detail.Warning}
-		if err := show(cmd, answer, "%s", describeStatus(status, detail)); err != nil {
+		if err := show(cmd, answer, "%s", withHome(cmd, describeStatus(status, detail))); err != nil {
 			return err
 		}
 		switch c := detail.Consensus; {
@@ -88,6 +88,14 @@ func statusCommand() *cobra.Command {
 		return nil
 	}
 	return cmd
+}
+
+// withHome completes the commands that a node advises. Its report is public, and so leaves out the home's path.
+func withHome(cmd *cobra.Command, text string) string {
+	if dir, _ := cmd.Flags().GetString("home"); dir != "" {
+		return strings.ReplaceAll(text, "--home DIR", "--home "+dir)
+	}
+	return text
 }
 
 func describeStatus(status rest.Status, detail rest.Handoff) string {

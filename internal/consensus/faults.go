@@ -3,11 +3,14 @@ package consensus
 import (
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/directory"
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -24,12 +27,14 @@ const (
 )
 
 // faults says what is wrong with the keys themselves, whether or not there is a beacon chain.
-func (k *keyring) faults() (faults []rest.KeyFault) {
+func (k *keyring) faults(dir home.Home) (faults []rest.KeyFault) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.unreadable != nil {
+		// The report is public, and the home's path is not.
+		detail := strings.ReplaceAll(k.unreadable.Error(), filepath.Dir(dir.ValidatorDir()), "keys")
 		faults = append(faults, rest.KeyFault{
-			Fault: rest.KeyUnreadable, Keys: 1, Detail: k.unreadable.Error(), Remedy: unreadableRemedy,
+			Fault: rest.KeyUnreadable, Keys: 1, Detail: detail, Remedy: unreadableRemedy,
 		})
 	}
 	if len(k.silent) > 0 {
@@ -65,7 +70,7 @@ func faultOf(v registry.Validator, missed bool) (fault, detail, remedy string) {
 
 // keyFaults has one entry for each kind of fault, which names the first key that has it.
 func (n *node) keyFaults(state *registry.State, committee *beacon.Committee, online beacon.Bitmap) []rest.KeyFault {
-	faults := n.keyring.faults()
+	faults := n.keyring.faults(n.Home)
 	settled := time.Since(n.startedAt) > offlineGraceSlots*time.Duration(n.slots.SlotMs)*time.Millisecond
 	slot := n.slots.SlotAt(n.Clock.NowMs())
 	for _, key := range n.driver.Keys() {

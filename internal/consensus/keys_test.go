@@ -50,7 +50,8 @@ func TestAKeyThatCannotBeReadIsReportedUntilItIsGoneAndStopsNoOther(t *testing.T
 		c.start(n)
 		c.await("the fault is reported, and the other key is loaded", func(s engineState) bool {
 			faults := s.Report.KeyFaults
-			return s.Report.ActiveKeys == 1 && len(faults) == 1 && strings.Contains(faults[0].Detail, damaged)
+			return s.Report.ActiveKeys == 1 && len(faults) == 1 &&
+				strings.HasPrefix(faults[0].Detail, "keystore keys/validators/0-damaged.json")
 		}, n)
 		c.must(os.Remove(damaged))
 		c.await("the fault is cleared", func(s engineState) bool { return len(s.Report.KeyFaults) == 0 }, n)

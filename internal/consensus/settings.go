@@ -52,7 +52,7 @@ func (p *process) awaitBeacon(ctx context.Context, genesis network.Genesis) (*ne
 			return nil, err
 		}
 		file := &network.File{Genesis: genesis, Handoff: settings.Handoff}
-		report := engineapi.Report{Keys: len(p.keyring.signing()), KeyFaults: p.keyring.faults()}
+		report := engineapi.Report{Keys: len(p.keyring.signing()), KeyFaults: p.keyring.faults(p.Home)}
 		if file.Beacon() != nil {
 			report.Syncing = readiness.Starting.Because("starting")
 		}

@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -35,7 +36,7 @@ func (n *node) describe(report *rest.Handoff) {
 		report.Disk = &rest.Disk{FreeBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes}
 	}
 	report.Storage = new(history.Forecast(n.chain.Footprint()))
-	report.Refusal, report.Warning = n.refusal.Load(), n.planWarning()
+	report.Refusal, report.Warning = n.refusal.Load(), n.planWarning("DIR")
 	report.NetworkFile = n.revisions.Report("DIR") // The report is public, and the home's path is not.
 	census := n.peers.Census()
 	report.Peers.Total = census.Agreeing + census.Legacy + len(census.Differing)
@@ -71,7 +72,7 @@ func (n *node) logProgress(now *rest.Handoff) (next time.Duration) {
 	log := n.Logger.With("height", now.Sync.Height, "peers", now.Peers.Total, "waiting_transfers", now.PoolTransfers)
 	switch {
 	case now.Warning != "": // It explains the rest, which would each point at another cause.
-		log.Warn(now.Warning)
+		log.Warn(cmp.Or(n.planWarning(n.Home), now.Warning))
 		return progressIntervalMin
 	case now.Sync.Syncing:
 		log.Info("still syncing", "reason", now.Sync.Reason)

@@ -97,7 +97,7 @@ func (n *node) watchRevisions(ctx context.Context) {
 // planWarning says what peers claim about a plan that this node has missed. Anyone can make such a
 // claim, so it changes nothing that the node does. But a node on the old rules can
 // verify no finality, and this is all that it will ever hear.
-func (n *node) planWarning() string {
+func (n *node) planWarning(dir home.Home) string {
 	if n.chain.Status().Finalized != nil {
 		return ""
 	}
@@ -113,10 +113,10 @@ func (n *node) planWarning() string {
 		return ""
 	}
 	remedy := fmt.Sprintf("get the current network file from its publisher, and run `%s`",
-		revisions.InstallCommand("FILE", n.Home))
-	if file := n.revisions.Report(n.Home); file.Newer != "" {
+		revisions.InstallCommand("FILE", dir))
+	if file := n.revisions.Report(dir); file.Newer != "" {
 		remedy = fmt.Sprintf("check with its publisher that %s is the current network file, and run `%s`",
-			file.Newer, revisions.InstallCommand(file.Newer, n.Home))
+			file.Newer, revisions.InstallCommand(file.Newer, dir))
 	}
 	return fmt.Sprintf("the network has switched to stake without this node, say %d of its %d peers. "+
 		"If so, what it has seen mined since is not the real chain: %s", settled, len(all), remedy)
