@@ -23,7 +23,7 @@ CASES = {
     "A3": ([("consensus/catchup/planner/planner.go", "range p.pick(isChosen) {", "range p.pick(func(*Claim) bool { return true }) {"),
             ("consensus/catchup/planner/planner.go", "case p.able(c):", "default:"),
             ("consensus/catchup/planner/survey.go", "t.level >= t.ahead:", "t.ahead == 0:"),
-            ("consensus/catchup/planner/survey.go", "case s.patience.lapsed(", "case t.ahead == 0 && s.patience.lapsed("),
+            ("consensus/catchup/planner/survey.go", "case s.patience.lapsed(", "case t.ahead+t.silent == 0 && s.patience.lapsed("),
             ("consensus/catchup/ranges.go", "if wire.MustSize(block) != int(link.Bytes) {", "if wire.MustSize(block) < 0 {")],
            "padded-blocks", ("consensus/catchup", "AKnownBlockPaddedWithJunkIsNoProgressAndGetsItsSenderBanned")),
     "A4": ([("consensus/catchup/planner/planner.go", "case p.stranded(v):\n\t\t\tnext.AboveHeight = v.TopHeight",

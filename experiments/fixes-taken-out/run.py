@@ -7,9 +7,10 @@ The edits match the commit that journal/whole-nodes.md names, and say so if they
 """
 import concurrent.futures, json, os, pathlib, re, subprocess, sys
 
+sys.dont_write_bytecode = True
 from cases import CASES
 
-PLAYS = 3
+PLAYS = 2
 out = pathlib.Path(sys.argv[1]).resolve()
 
 

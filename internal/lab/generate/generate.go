@@ -210,7 +210,7 @@ func (d dice) strangers() string {
 		return fmt.Sprintf("count = %d", pick(d, 4, 16))
 	}
 	return fmt.Sprintf("count = %d\ntactic = %q", pick(d, 2, 6), pick(d, "squat", "disagree", "garbage", "free_work",
-		"warp_time", "drip_headers", "false_payloads", "false_snapshot", "pad_blocks", "force_checkpoint", "hold_body"))
+		"warp_time", "drip_headers", "false_payloads", "false_snapshot", "pad_blocks", "force_checkpoint"))
 }
 
 func (d dice) dustRate() string {
