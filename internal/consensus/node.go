@@ -213,7 +213,6 @@ func (n *node) openNetwork(ctx context.Context) error {
 		n.collector, err = aggregation.New(aggregation.Config{
 			Host: n.host, BeaconID: n.beaconID, Slots: n.slots, Keys: n.keys, ClaimOnceVoting: true,
 			FS: n.FS, Dir: n.Home.DataDir(home.ConsensusPart), Clock: n.Clock, Logger: n.Logger,
-			Predecessors: n.predecessors,
 			OnAggregate: func(vote beacon.CheckedVote) {
 				n.driver.Collected(ctx, vote)
 				n.scores.CountVotes(vote.Vote(), n.driver.View().Verifier.Newest())

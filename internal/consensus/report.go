@@ -15,7 +15,6 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
-	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
@@ -96,10 +95,6 @@ func (n *node) repeatWarnings(ctx context.Context) {
 
 // forecastRounds is half a minute's worth, which leaves the engine time to dial those it gathers from.
 const forecastRounds = 40
-
-func (n *node) predecessors() []bls.PublicKey {
-	return n.driver.Status().Predecessors(n.rules, n.slots.TurnAt(n.Clock.NowMs()), n.driver.Keys())
-}
 
 // nextProposalMs returns about when this node will next open a round, if that is soon.
 func (n *node) nextProposalMs(chain core.Status) uint64 {

@@ -47,10 +47,6 @@ type Config struct {
 	Clock  clock.Clock
 	Logger *slog.Logger
 
-	// Predecessors names validators to whose hosts a connection should be kept for now, so that their blocks come
-	// straight to this node. Only this package knows where a validator is. It may be nil.
-	Predecessors func() []bls.PublicKey
-
 	// OnAggregate receives each certificate, here votes by more than 1/3, and each participation sample.
 	// OnEvidence receives conflicting votes. Both are called by Run, which waits for them.
 	OnAggregate func(beacon.CheckedVote)

@@ -84,11 +84,7 @@ func (l *loop) tick() {
 	l.router.Tick()
 
 	wanted := l.router.Wanted()
-	var predecessors []route.Peer
-	if l.config.Predecessors != nil {
-		predecessors = l.router.HostsOf(l.config.Predecessors())
-	}
-	l.keepConnected(slices.Concat(wanted, predecessors))
+	l.keepConnected(wanted)
 	var neighbours []route.Peer
 	for _, id := range l.config.Host.Peers() {
 		neighbours = append(neighbours, route.Peer(id))
@@ -107,7 +103,7 @@ func (l *loop) tick() {
 	}
 }
 
-// keepConnected keeps connections to exactly these hosts.
+// keepConnected keeps connections to exactly these aggregators.
 func (l *loop) keepConnected(wanted []route.Peer) {
 	ids := make([]p2p.PeerID, len(wanted))
 	for i, peer := range wanted {

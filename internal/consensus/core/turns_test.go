@@ -285,19 +285,3 @@ func TestABackupThatIsNotDueHereDoesNotKeepTheFirstRankFromProposing(t *testing.
 	b.judge(backup, ledger.Valid)
 	b.wantHead(backup)
 }
-
-func TestAComingProposerNamesThoseWhoseBlocksItWillBuildOn(t *testing.T) {
-	b, _ := opened(t)
-	status, rules := b.core.Status(), b.config.Rules
-	openings := status.Forecast(rules, b.core.turn, predecessorRounds)
-	for i, opening := range openings[1:] {
-		for _, key := range []bls.PublicKey{opening.Proposer, opening.Backup} {
-			if got := status.Predecessors(rules, b.core.turn, []bls.PublicKey{key}); !slices.Contains(got, openings[i].Proposer) {
-				t.Errorf("%s follows %s, and named only %v", key, openings[i].Proposer, got)
-			}
-		}
-	}
-	if got := status.Predecessors(rules, b.core.turn, []bls.PublicKey{{0xff}}); len(got) > 0 {
-		t.Errorf("a key outside the set named %v", got)
-	}
-}

@@ -121,16 +121,6 @@ func (r *Router) OnDuty() (keys []bls.PublicKey) {
 	return keys
 }
 
-// HostsOf returns the hosts of some validators, as far as they are known and are not this node.
-func (r *Router) HostsOf(keys []bls.PublicKey) (hosts []Peer) {
-	for i := range r.committee().Pick(keys).All() {
-		if h := r.roster.byMember[i]; h != nil && h.peer != r.Self {
-			hosts = append(hosts, h.peer)
-		}
-	}
-	return distinct(hosts)
-}
-
 // Width returns how many steps this node has widened its delivery; 0 while all is well.
 func (r *Router) Width() int { return r.width }
 
