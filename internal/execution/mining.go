@@ -53,7 +53,8 @@ func (m mining) Template(_ context.Context, parent wire.Hash, keep func(wire.Has
 	if !m.syncer.Fetching() {
 		request.Candidates = m.candidates(request.TimeMs, keep)
 	}
-	request.FillUntil = time.Now().Add(time.Duration(m.network.Genesis.BlockTimeMs) * time.Millisecond / fillsPerBlockTime)
+	blockTime := time.Duration(m.network.Genesis.BlockTimeMs) * time.Millisecond
+	request.FillUntil = time.Now().Add(blockTime / fillsPerBlockTime)
 	return m.chain.Build(request)
 }
 

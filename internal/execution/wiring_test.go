@@ -74,3 +74,26 @@ func TestATransferOfABlockThatLosesAReorgReturnsToThePool(t *testing.T) {
 		t.Fatal("the transfer is in neither the chain nor the pool")
 	}
 }
+
+func TestAMinerMovesToABlockThatAwaitsTheEngineAndComesBackIfItIsInvalid(t *testing.T) {
+	w := newWired(t)
+	m, genesis := mining{w.node}, w.chain.Head()
+	valid := w.block(genesis, w.transfer)
+	invalid := chaintest.Altered(valid, func(b *ledger.Block) { b.Header.StateRoot[0]++ })
+	for _, parent := range []*ledger.Block{invalid, valid} {
+		execute := w.peers.Hold(parent)
+		if tip := m.Tip(); tip.Header != parent.Header || !tip.Unexecuted || !tip.Minable {
+			t.Fatalf("while a block awaits the engine, the tip is %+v", tip)
+		}
+		child, err := m.Stopgap(parent.Header.Hash(), nil)
+		w.must(err)
+		executeChild := w.peers.Hold(chaintest.Seal(child))
+		want, refused := child.Header, errors.Join(execute(t.Context()), executeChild(t.Context())) != nil
+		if parent == invalid {
+			want = genesis
+		}
+		if tip := m.Tip(); tip.Header != want || tip.Unexecuted || refused != (parent == invalid) {
+			t.Errorf("refused %t, and the tip is %+v", refused, tip)
+		}
+	}
+}

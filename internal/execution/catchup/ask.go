@@ -138,7 +138,8 @@ func (s *sources) release(from planner.Source, stalled bool) {
 // hedging allows for a round trip of over a second before the first byte, and then wants 64 KB a second.
 // The host ends every request after 30 s.
 var hedging = hedged.Policy{
-	Review: 3 * time.Second, FlowingBytes: 192 << 10, Unraced: 15 * time.Second, Timeout: 30 * time.Second, RequestsMax: 3,
+	Review: 3 * time.Second, FlowingBytes: 192 << 10,
+	Unraced: 15 * time.Second, Timeout: 30 * time.Second, RequestsMax: 3,
 }
 
 // ask returns the first response that passes check, from whichever peer gives it.

@@ -47,7 +47,9 @@ func (f *follower) leads(all []peers.Peer, wanted []wire.Hash) (leads planner.Le
 	}
 	for _, p := range all {
 		add := func(ref ledger.Ref, relayed bool) {
-			leads = append(leads, planner.Lead{Ref: ref, Claimant: string(p.ID), Source: sourceOf(&p), Relayed: relayed})
+			leads = append(leads, planner.Lead{
+				Ref: ref, Claimant: string(p.ID), Source: sourceOf(&p), Relayed: relayed,
+			})
 		}
 		if at.Phase == handoff.PhaseWork && rule.Counted(p.Work) > rule.Counted(at.Head.TotalWork) {
 			add(p.LastWork, false)

@@ -54,6 +54,9 @@ func TestANodeSaysSyncingFromItsStartUntilItHasTheHeavierChain(t *testing.T) {
 			}
 			return strings.Contains(behind.syncer.Progress().String(), "0 of 100 blocks")
 		})
+		if !behind.syncer.Fetching() {
+			t.Error("its line is not kept for blocks")
+		}
 		close(release)
 		p2ptest.Await(t, "it serves", func() bool { return behind.Status().Syncing.IsZero() })
 		behind.WantHead(chaintest.Last(blocks))

@@ -29,7 +29,8 @@ const (
 
 func (r *Gossip) idStream(name string, handle func(p2p.PeerID, []wire.Hash)) *p2p.Stream {
 	return r.config.Host.Stream(p2p.StreamConfig{
-		Name: name, MessageBytesMax: welcomeMax * idBytes, QueueBytesMax: 2 * welcomeMax * idBytes, PerSecond: 4, Burst: 8,
+		Name: name, MessageBytesMax: welcomeMax * idBytes, QueueBytesMax: 2 * welcomeMax * idBytes,
+		PerSecond: 4, Burst: 8,
 		Handle: func(from p2p.PeerID, message []byte) error {
 			if len(message)%idBytes != 0 {
 				return fmt.Errorf("%w: a list of ids has %d bytes", p2p.ErrMisbehaved, len(message))
@@ -135,7 +136,8 @@ func (r *Gossip) welcomeNewcomers(behind bool) {
 		return
 	}
 	offer, buried := r.welcome(behind)
-	due = slices.DeleteFunc(due, func(id p2p.PeerID) bool { return !r.config.Host.AllowBurst(id, len(offer)+sizeOf(buried)) })
+	bytes := len(offer) + sizeOf(buried)
+	due = slices.DeleteFunc(due, func(id p2p.PeerID) bool { return !r.config.Host.AllowBurst(id, bytes) })
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, id := range due {

@@ -64,7 +64,8 @@ func TestWhoseAnswerIsTakenAndWhen(t *testing.T) {
 				from = nobody
 			}
 			if took := time.Since(began); from != c.want || took != c.after || stalled != c.stalled {
-				t.Errorf("%s: peer %d answered after %v (%v), and the first stalled: %t", name, from, took, err, stalled)
+				t.Errorf("%s: peer %d answered after %v (%v), and the first stalled: %t",
+					name, from, took, err, stalled)
 			}
 		})
 	}

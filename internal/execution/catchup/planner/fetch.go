@@ -197,7 +197,9 @@ func (p *Planner) legAt(q *pursuit, i int) *leg {
 // pursuit, which could not rely on it otherwise, and would fetch the same blocks again.
 func (p *Planner) newLeg(q *pursuit, first int) *leg {
 	isTip := func(b *block) bool {
-		return slices.ContainsFunc(p.pursuits, func(o *pursuit) bool { return o.chain != nil && *o.chain.Tip() == b.Header })
+		return slices.ContainsFunc(p.pursuits, func(o *pursuit) bool {
+			return o.chain != nil && *o.chain.Tip() == b.Header
+		})
 	}
 	enough := min(max(q.chain.Transfers()/windowLegs, legTransfersMin), LegTransfersMax)
 	last, transfers := first, uint64(q.lacking[first].TransferCount)

@@ -72,8 +72,9 @@ func (w *world) Contends(*ledger.Header) bool { return true }
 func (w *world) mine(parent ledger.Header, count int, transfers uint32) ledger.Header {
 	for range count {
 		h := ledger.Header{
-			Parent: parent.Hash(), Height: parent.Height + 1, TimeMs: parent.TimeMs + blockTimeMs, TransferCount: transfers,
-			Difficulty: parent.Difficulty, TotalWork: parent.TotalWork + parent.Difficulty, Nonce: uint64(len(w.mined)) << 32,
+			Parent: parent.Hash(), Height: parent.Height + 1, TimeMs: parent.TimeMs + blockTimeMs,
+			Difficulty: parent.Difficulty, TotalWork: parent.TotalWork + parent.Difficulty,
+			TransferCount: transfers, Nonce: uint64(len(w.mined)) << 32,
 		}
 		work.Search(&h, math.MaxUint64)
 		w.mined[h.Hash()], parent = h, h
@@ -234,7 +235,8 @@ func TestOnlyTheLeaderHasAWindowAndNoneIsLeftWhenItIsOver(t *testing.T) {
 	}
 	w.leads = nil
 	if w.pass(60_000); len(w.requests) != 0 || len(w.ended) != forks || w.view.Head.Height != 12+forks-1 {
-		t.Errorf("%d requests are out, %d pursuits have ended, and the head is at %d", len(w.requests), len(w.ended), w.view.Head.Height)
+		t.Errorf("%d requests are out, %d pursuits have ended, and the head is at %d",
+			len(w.requests), len(w.ended), w.view.Head.Height)
 	}
 }
 
@@ -243,7 +245,8 @@ func TestOneLongWalkRunsAndKeepsItsTurnOnlyByTheWorkThatItProves(t *testing.T) {
 	for i := range 3 {
 		peer := fmt.Sprint("staller", i)
 		w.silent[peer] = true
-		w.name(peer, peer, w.mine(ledger.Header{Height: 1 << 40, Difficulty: 16, TotalWork: 1 << 50}, 2*firstWalkStep, 0))
+		nowhere := ledger.Header{Height: 1 << 40, Difficulty: 16, TotalWork: 1 << 50}
+		w.name(peer, peer, w.mine(nowhere, 2*firstWalkStep, 0))
 	}
 	if w.pass(roundTripMs + 2*tickMs); len(w.requests) != 1 {
 		t.Errorf("%d long walks are running", len(w.requests))
@@ -297,4 +300,17 @@ func TestTheNodesOwnWalkEndsOnceItIsNoLongerWanted(t *testing.T) {
 	if w.pass(tickMs); len(w.requests) != 0 || len(w.ended) != 1 || !errors.Is(w.ended[0].Err, ErrUnwanted) {
 		t.Errorf("%d requests are out, and these have ended: %+v", len(w.requests), w.ended)
 	}
+}
+
+func TestAWalkThatHasMetAWithheldChainWaitsForItOnlyAWhile(t *testing.T) {
+	w := newWorld(t)
+	shared := w.mine(w.genesis, 30, 0)
+	hidden := w.mine(shared, 1, 0)
+	w.withheld[hidden.Hash()] = true
+	w.name("attacker", "a", hidden)
+	w.pass(2 * roundTripMs)
+	honest := w.mine(shared, 40, 0)
+	w.name("honest", "b", honest)
+	w.pass(stalledAfterMs + 3*roundTripMs)
+	w.wantHead(honest)
 }

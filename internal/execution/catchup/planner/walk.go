@@ -19,7 +19,7 @@ const (
 	anchorDepth = 8
 	// paceAdvantage favours a walk whose request is out, or an equal would overtake it before any answer could come.
 	paceAdvantage = 4
-	// stalledAfterMs without a block, the leader no longer holds up walks on other chains.
+	// stalledAfterMs without a block, the leader no longer holds up any walk.
 	stalledAfterMs = 10_000
 )
 
@@ -146,7 +146,8 @@ func (p *Planner) askForHeaders() {
 }
 
 func (p *Planner) walksFar(q *pursuit) bool {
-	return q.walk != nil && (q.walk.Steps() > headers.SegmentMax || q.walk.Oldest().Height > p.TipHeight+headers.SegmentMax)
+	return q.walk != nil &&
+		(q.walk.Steps() > headers.SegmentMax || q.walk.Oldest().Height > p.TipHeight+headers.SegmentMax)
 }
 
 // pace is the work that a walk has proved for each millisecond of waiting. It falls for as long as an answer
@@ -158,14 +159,16 @@ func (p *Planner) pace(q *pursuit) float64 {
 	return q.walk.Hashes() / float64(q.waitedMs+1)
 }
 
-// leavesToLeader reports whether a walk should wait for the leader's blocks. If it has met the leader's chain,
-// those are the ancestors that it would go on to. If it is long and claims no more work, it will be needless.
+// leavesToLeader reports whether a walk should wait for the leader's blocks, while they come. If it has met the
+// leader's chain, those are the ancestors that it would go on to. If it is long and claims no more work,
+// it will be needless.
 func (p *Planner) leavesToLeader(q *pursuit) bool {
 	leader := p.leader()
-	if leader == nil {
+	if leader == nil || p.NowMs-leader.gainedAtMs >= stalledAfterMs {
 		return false
 	}
 	depth := q.batch[0].Height - leader.anchor.Height // It wraps if the anchor is higher.
-	met := depth < uint64(len(q.batch)) && q.batch[depth] == leader.anchor && leader.anchor.Height <= leader.chain.Tip().Height
-	return met || p.walksFar(q) && leader.work >= q.work && p.NowMs-leader.gainedAtMs < stalledAfterMs
+	met := depth < uint64(len(q.batch)) && q.batch[depth] == leader.anchor &&
+		leader.anchor.Height <= leader.chain.Tip().Height
+	return met || p.walksFar(q) && leader.work >= q.work
 }

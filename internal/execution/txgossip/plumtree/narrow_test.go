@@ -71,9 +71,11 @@ func TestTheCallersOfASubnetDrawOneCopyBetweenThemWhetherPushedOrPulled(t *testi
 	for _, id := range callers {
 		drawn += len(b.to(id).Pushes)
 	}
-	if honest, chosen := len(b.to("honest").Pushes), len(b.to("chosen").Pushes); drawn > subnets*(transfers+pullReserve) ||
+	honest, chosen := len(b.to("honest").Pushes), len(b.to("chosen").Pushes)
+	if drawn > subnets*(transfers+pullReserve) ||
 		honest != transfers || chosen != transfers {
-		t.Errorf("of %d transfers the callers drew %d, another subnet %d, and a chosen peer %d", transfers, drawn, honest, chosen)
+		t.Errorf("of %d transfers the callers drew %d, another subnet %d, and a chosen peer %d",
+			transfers, drawn, honest, chosen)
 	}
 }
 
