@@ -30,12 +30,16 @@ func TestTheMinimumFallsWithTheFirstBlockOfNewRulesAndThoseWaitingGainNoPlace(t 
 	}
 	// Nothing showed that the first payer's balance backs its fee, so it stays with those who pay the least.
 	var got []ledger.Amount
+	var waiting []ledger.Transfer
 	for _, id := range b.Submitted(3) {
 		transfer, _ := b.Get(id)
-		got = append(got, transfer.Fee)
+		got, waiting = append(got, transfer.Fee), append(waiting, transfer)
 	}
 	if !slices.Equal(got, []ledger.Amount{20, 100, 10}) {
 		t.Errorf("the order is %+v", got)
+	}
+	if b.HeadMoved(nil, b.block(waiting...)); b.waiting.lines != [buckets]list{} {
+		t.Error("a line is not empty after all its transfers were included")
 	}
 
 	config.Version = ledger.Version2
