@@ -22,7 +22,8 @@ func simulateYearsCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "%.1f days, %d eras, %d signs of life; at most %d%% suspended; longest stall %d slots\n",
+			fmt.Fprintf(cmd.OutOrStdout(),
+				"%.1f days, %d eras, %d signs of life; at most %d%% suspended; longest stall %d slots\n",
 				o.Days, o.Eras, o.Counts["signs of life"], o.SuspendedPercent, o.StallSlots)
 			if o.Broken != nil {
 				return errors.New("BROKEN " + o.Broken.Error())

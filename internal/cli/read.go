@@ -145,7 +145,7 @@ func describeStatus(status rest.Status, detail rest.Handoff) string {
 	if c := detail.Consensus; c != nil && c.TotalStake > 0 {
 		line("suspended", "%.1f%% of the stake", 100*c.SuspendedShare())
 		if c.SuspendedShare() >= rest.SuspendedShareAlert {
-			line("WARNING", "so much stake is suspended that less than a third of the whole could break finality; see the runbook")
+			line("WARNING", "with so much suspended, under a third of all stake could break finality; see the runbook")
 		}
 		line("rules", "%s", describeVersions(c))
 		if warning := c.Versions.Warning(); warning != "" {
@@ -166,7 +166,8 @@ func describeVersions(c *rest.Consensus) string {
 	v := c.Versions
 	text := fmt.Sprintf("version %d", v.InForce)
 	if v.ReadyStake > 0 {
-		text += fmt.Sprintf("; %.1f%% of the stake is ready for the next", 100*float64(v.ReadyStake)/float64(c.TotalStake))
+		text += fmt.Sprintf("; %.1f%% of the stake is ready for the next",
+			100*float64(v.ReadyStake)/float64(c.TotalStake))
 	}
 	if v.ChangeAtMs != nil {
 		text += ", which takes effect as soon as " + formatTime(*v.ChangeAtMs)

@@ -150,7 +150,7 @@ func (n *node) registerMetrics() {
 		return float64(n.collector.Status().OnlineStake) / float64(view().Verifier.Newest().Total())
 	})
 	flag("syncing", "1 while the head is not served.", func() bool { return !view().Syncing.IsZero() })
-	flag("halted", "1 if the network is bound to a block that this node holds invalid, or to newer rules.", func() bool { return view().Syncing.Cause == readiness.Halted })
+	flag("halted", "1 if the network is bound to a block or rules that this node refuses.", func() bool { return view().Syncing.Cause == readiness.Halted })
 	flag("clock_fault", "1 while a wrong clock stops signing and serving.", func() bool { return view().Syncing.Cause == readiness.Clock })
 	flag("voting", "1 while this node's validators may vote.", func() bool { return view().Voting })
 	flag("engine_up", "1 while the engine answers and has the same settings.", func() bool { return n.engineClient.Trouble() == nil })

@@ -157,7 +157,8 @@ func (s standing) Collect(out chan<- prometheus.Metric) {
 		gauge("rules_version", "The version of the rules in force.", float64(c.Versions.InForce))
 		gauge("stake_ready_ratio", "The share of stake that is ready for the next rules.",
 			float64(c.Versions.ReadyStake)/float64(c.TotalStake))
-		gauge("program_too_old", "1 from the notice of rules that this program does not know.", flag(c.Versions.Warning() != ""))
+		gauge("program_too_old", "1 from the notice of rules that this program does not know.",
+			flag(c.Versions.Warning() != ""))
 		gauge("finality_lag_slots", "Slots since the finalized beacon block.", float64(c.Slot)-float64(c.FinalizedSlot))
 		gauge("clock_offset_seconds", "How far the clock seems to be ahead of the peers'.", float64(c.ClockOffsetMs)/1000)
 	}

@@ -118,11 +118,13 @@ func (r *Readiness) checkConsensus(node rest.Handoff, c rest.Consensus) {
 		return
 	}
 	r.check("consensus synced", c.Syncing == "", strings.TrimSpace(fmt.Sprintf("at slot %d of %d %s", c.HeadSlot, c.Slot, c.Syncing)), "wait; if the slot does not rise, look at the checks of peers and the clock")
-	r.check("program", c.Versions.Warning() == "", fmt.Sprintf("it knows version %d of the rules, and version %d is in force",
-		c.Versions.Known, c.Versions.InForce), c.Versions.Warning())
+	r.check("program", c.Versions.Warning() == "",
+		fmt.Sprintf("it knows version %d of the rules, and version %d is in force",
+			c.Versions.Known, c.Versions.InForce), c.Versions.Warning())
 	r.check("consensus peers", c.Peers >= peersMin, fmt.Sprint(c.Peers), "open the peer-to-peer port, and check consensus.p2p.boot")
 	r.check("clock", max(c.ClockOffsetMs, -c.ClockOffsetMs) <= clockOffsetMaxMs, fmt.Sprintf("%+d ms from the peers'", c.ClockOffsetMs), "turn on time synchronisation, such as chrony")
-	r.check("keys", c.ActiveKeys == c.Keys, fmt.Sprintf("%d of %d validator keys are in the set", c.ActiveKeys, c.Keys), "see `larchmont validator status`: deposit for the rest, wait for their activation or reinstatement, or remove those that have left")
+	r.check("keys", c.ActiveKeys == c.Keys, fmt.Sprintf("%d of %d validator keys are in the set", c.ActiveKeys, c.Keys),
+		"see `larchmont validator status`: deposit for the rest, wait for their activation or reinstatement, or remove those that have left")
 	r.check("finality", c.FinalizedSlot > 0 && c.Slot <= c.FinalizedSlot+finalityLagSlotsMax, fmt.Sprintf("slot %d is final", c.FinalizedSlot), "2/3 of stake must be online and connected; see the runbook")
 	r.check("stake agrees", r.StakeSignalled >= safeOnlineShare,
 		fmt.Sprintf("%.1f%% of stake has these handoff settings; %.0f%% is wanted",

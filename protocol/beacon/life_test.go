@@ -10,7 +10,9 @@ import (
 func TestASignOfLifeHoldsForOneChainOneListAndOneAnswer(t *testing.T) {
 	secret := bls.KeyFromSeed([32]byte{1})
 	list := func(seed byte) *Committee {
-		members := []Member{{Key: secret.PublicKey(), Stake: 1}, {Key: bls.KeyFromSeed([32]byte{2}).PublicKey(), Stake: 1}}
+		members := []Member{
+			{Key: secret.PublicKey(), Stake: 1}, {Key: bls.KeyFromSeed([32]byte{2}).PublicKey(), Stake: 1},
+		}
 		committee, err := NewCommittee(Set{Seed: wire.Hash{seed}, Members: members})
 		if err != nil {
 			t.Fatal(err)

@@ -73,7 +73,8 @@ func (b *Beacon) check() error {
 	case b.SlotMs == 0 || b.EpochSlots == 0 || b.MinStake == 0:
 		return errors.New("slot_ms, epoch_slots and min_stake must be at least 1")
 	case max(b.SuspensionSlots, b.NoticeSlots) > spanSlotsMax:
-		return fmt.Errorf("suspension_slots and notice_slots must be at most %d; 0 turns either off", uint64(spanSlotsMax))
+		return fmt.Errorf("suspension_slots and notice_slots must be at most %d; 0 turns either off",
+			uint64(spanSlotsMax))
 	case b.SuspensionSlots != 0 && b.SuspensionSlots/suspensionEpochsMin < b.EpochSlots:
 		return fmt.Errorf("suspension_slots must be at least %d epochs, or 0 to turn suspension off", suspensionEpochsMin)
 	case len(b.Validators) == 0 || len(b.Validators) > validatorsMax:

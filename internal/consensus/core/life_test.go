@@ -45,7 +45,8 @@ func TestAForgedSignOfLifeIsRefusedAloneAndInABlock(t *testing.T) {
 	if _, err := b.core.Verifier().Sign(&forged); !errors.Is(err, beacon.ErrBadSignature) {
 		t.Errorf("alone: %v", err)
 	}
-	if _, err := b.core.Verifier().Block(b.opener(b.genesis, 1, showing(forged))); !errors.Is(err, beacon.ErrBadSignature) {
+	block := b.opener(b.genesis, 1, showing(forged))
+	if _, err := b.core.Verifier().Block(block); !errors.Is(err, beacon.ErrBadSignature) {
 		t.Errorf("in a block: %v", err)
 	}
 }

@@ -13,7 +13,7 @@ func under(version ledger.Version) blockOption {
 	return func(block *beacon.Block) { block.Payload().Header.Version = version }
 }
 
-// beforeNewRules returns a bench whose program knows a version, and has received the boundary after which the rules change.
+// beforeNewRules returns a bench whose program knows a version, at the boundary after which the rules change.
 func beforeNewRules(t *testing.T, known ledger.Version) (b *bench, boundary *beacon.Block) {
 	b = newBench(t)
 	b.config.Rules.NoticeSlots, b.config.KnownVersion = 1, known

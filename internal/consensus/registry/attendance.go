@@ -148,7 +148,8 @@ func (r Rules) SignsDue(s *State, keys []bls.PublicKey, known ledger.Version) (s
 
 func (r Rules) owesSign(s *State, v *Validator) bool {
 	silence := s.tables.countedSlots - v.HeardAt
-	return r.SuspensionSlots > 0 && (silence >= beacon.Slot(r.SuspensionSlots/signsPerPeriod) || v.Suspended && v.MarkedSlot == 0)
+	return r.SuspensionSlots > 0 &&
+		(silence >= beacon.Slot(r.SuspensionSlots/signsPerPeriod) || v.Suspended && v.MarkedSlot == 0)
 }
 
 // RetrySlots is how often a host should look whether a sign is due: 34 minutes on the real network.

@@ -89,7 +89,9 @@ func (t *tables) seal(validators []Validator) *tables {
 
 // encoded leaves out the sets.
 func (t *tables) encoded(validators []Validator) *encodedTables {
-	return &encodedTables{Validators: validators, Closed: t.next != nil, CountedSlots: t.countedSlots, ChangeAt: t.changeAt}
+	return &encodedTables{
+		Validators: validators, Closed: t.next != nil, CountedSlots: t.countedSlots, ChangeAt: t.changeAt,
+	}
 }
 
 func (t *tables) newest() *beacon.Committee { return cmp.Or(t.next, t.current) }

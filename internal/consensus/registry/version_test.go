@@ -17,7 +17,8 @@ func (h *history) signal(ready bool, validators ...int) {
 func (h *history) wantRules(t *testing.T, version ledger.Version, due beacon.Slot) {
 	t.Helper()
 	if set, change := h.state.Current(), h.state.RuleChange(); set.Version != version || change.DueSlot != due {
-		t.Fatalf("era %d has %s and a change due in slot %d, want %s and %d", set.Era, set.Version, change.DueSlot, version, due)
+		t.Fatalf("era %d has %s and a change due in slot %d, want %s and %d",
+			set.Era, set.Version, change.DueSlot, version, due)
 	}
 }
 

@@ -117,7 +117,9 @@ func Block(parent *state.View, block *ledger.Block, genesisFee ledger.Amount) (*
 // Run is [Block] for a chain of blocks, of which only the last has its state root
 // checked, so that an account which many of them touch is read and hashed once. It
 // also returns, for each block, the old balances of the accounts that it changed.
-func Run(parent *state.View, blocks []*ledger.Block, genesisFee ledger.Amount) (*state.View, []map[ledger.Address]ledger.Amount, error) {
+func Run(
+	parent *state.View, blocks []*ledger.Block, genesisFee ledger.Amount,
+) (*state.View, []map[ledger.Address]ledger.Amount, error) {
 	named := make([][]ledger.Address, len(blocks))
 	for i, block := range blocks {
 		named[i] = block.Accounts()

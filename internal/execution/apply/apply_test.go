@@ -226,7 +226,8 @@ func TestABlockIsHeldToTheMinimumFeeOfItsOwnVersion(t *testing.T) {
 	for version, want := range map[ledger.Version]error{ledger.Version1: apply.ErrFeeTooLow, ledger.Version2: nil} {
 		block.Header.Version = version
 		_, alone := apply.Block(genesis, block, 10)
-		if _, _, inRun := apply.Run(genesis, []*ledger.Block{block}, 10); !errors.Is(alone, want) || !errors.Is(inRun, want) {
+		_, _, inRun := apply.Run(genesis, []*ledger.Block{block}, 10)
+		if !errors.Is(alone, want) || !errors.Is(inRun, want) {
 			t.Errorf("under %s: %v, and in a run: %v", version, alone, inRun)
 		}
 	}

@@ -11,7 +11,8 @@ func TestOnlyAPayloadCanHaveNewRulesAndNeverOlderOrUnknownOnes(t *testing.T) {
 	parent := ledger.Header{Kind: ledger.KindStaked, Version: ledger.Version2}
 	child := ledger.Header{Kind: ledger.KindStaked, Height: 1, TimeMs: 1, Version: ledger.Version2}
 	mined := ledger.Header{Difficulty: 1}
-	if CheckAlone(&child, wire.Hash{}) != nil || CheckChild(&parent, &child, 1) != nil || CheckAlone(&mined, wire.Hash{}) != nil {
+	if CheckAlone(&child, wire.Hash{}) != nil || CheckChild(&parent, &child, 1) != nil ||
+		CheckAlone(&mined, wire.Hash{}) != nil {
 		t.Fatal("a good header was refused")
 	}
 	if mined.Version = ledger.Version2; CheckAlone(&mined, wire.Hash{}) == nil {

@@ -31,7 +31,7 @@ var codeMeanings = []codeMeaning{
 	{rest.CodeBadSignature, "The payer did not sign these bytes for this chain. It says nothing of a correct copy."},
 	{rest.CodeBadAmount, "The amount is 0 or not a decimal, or amount plus fee does not fit 64 bits."},
 	{rest.CodeUnfunded, "The payer cannot cover the fee now. An overdraft is taken, and declined in a block."},
-	{rest.CodeFeeTooLow, "The fee is below min_fee of /v1/status. That can fall, so sign another only once this one has expired."},
+	{rest.CodeFeeTooLow, "The fee is below min_fee of /v1/status, which can fall. Sign again only once it has expired."},
 	{rest.CodeExpiryTooFar, "The expiry is more than an hour ahead of this node's clock. Send it again later."},
 	{rest.CodePastExpiry, "The expiry is behind this node's clock, but finalized time has not passed it. Send it again for the verdict."},
 	{rest.CodeHistoryUnavailable, "This node does not hold the blocks that would settle the question. Ask one that keeps more."},

@@ -25,7 +25,8 @@ func TestTheMinimumFallsWithTheFirstBlockOfNewRulesAndThoseWaitingGainNoPlace(t 
 	for _, version := range []ledger.Version{ledger.Version2, ledger.Version1} { // The second stands for a reorg.
 		b.HeadMoved(nil, []blocktree.Contents{{Block: &ledger.Block{Header: ledger.Header{Version: version}}}})
 	}
-	if err := errors.Join(submit(2, 10), submit(3, 20)); err != nil || !errors.Is(submit(4, 9), ErrFeeTooLow) || b.SuggestedFee() != 10 {
+	if err := errors.Join(submit(2, 10), submit(3, 20)); err != nil ||
+		!errors.Is(submit(4, 9), ErrFeeTooLow) || b.SuggestedFee() != 10 {
 		t.Fatalf("under the second: %v, and %s is suggested", err, b.SuggestedFee())
 	}
 	// Nothing showed that the first payer's balance backs its fee, so it stays with those who pay the least.

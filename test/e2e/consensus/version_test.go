@@ -43,7 +43,8 @@ func TestARollingUpgradeLowersTheFeeWithNoLongWaitAndStopsTheNodeThatIsLeftOld(t
 	cheap.ExpiresAtMs = uint64(time.Now().Add(30 * time.Minute).UnixMilli())
 	cheap.Signature, _ = c.payer.Sign(t.Context(), cheap.ID(c.file.ChainID()))
 	status, err := payments.Settle(t.Context(), cheap)
-	if status.Final || !errors.Is(err, client.ErrUnknown) || !strings.Contains(err.Error(), "only once this one has expired") {
+	if status.Final || !errors.Is(err, client.ErrUnknown) ||
+		!strings.Contains(err.Error(), "only once this one has expired") {
 		t.Fatalf("a fee that is too low for now: %+v, %v", status, err)
 	}
 
@@ -57,7 +58,9 @@ func TestARollingUpgradeLowersTheFeeWithNoLongWaitAndStopsTheNodeThatIsLeftOld(t
 		votes := c.signatures(n, "finalize")
 		c.await("it votes again", func(n *node) bool { return c.signatures(n, "finalize") > votes }, n)
 	}
-	c.await("the old node warns", func(n *node) bool { return strings.Contains(c.versions(n).Warning(), "will stop") }, old)
+	c.await("the old node warns", func(n *node) bool {
+		return strings.Contains(c.versions(n).Warning(), "will stop")
+	}, old)
 	warned := c.await("the fee has fallen", func(n *node) bool {
 		status := c.status(n)
 		return status.ProtocolVersion == 2 && status.MinFee == 1

@@ -277,7 +277,8 @@ func (a *audit) extend(hash wire.Hash, block *beacon.Block) {
 		a.fail("one_terminal", "the payload of final block %s is corrupt, or extends no terminal block", block.Header.Ref())
 	}
 	if set := a.sets[block.Header.Position.Era]; payload.Header.Version != set.Version {
-		a.fail("upgraded", "final block %s has %s, and its era %s", block.Header.Ref(), payload.Header.Version, set.Version)
+		a.fail("upgraded", "final block %s has %s, and its era %s",
+			block.Header.Ref(), payload.Header.Version, set.Version)
 	}
 	for _, request := range payload.Body.Requests {
 		a.staked += request.Amount

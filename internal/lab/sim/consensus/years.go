@@ -156,7 +156,8 @@ func (s *saga) wantPresent() {
 	suspended := s.final().State.List(true)
 	for _, n := range s.nodes {
 		if suspended != nil && !n.conduct.attacks() && suspended.Pick(s.present(n.keys)).Count() > 0 {
-			s.audit.fail("present", "a validator of %s is suspended on day %.1f, though it is alive", n.name, s.outcome.Days)
+			s.audit.fail("present", "a validator of %s is suspended on day %.1f, though it is alive",
+				n.name, s.outcome.Days)
 		}
 	}
 }
@@ -173,7 +174,8 @@ func (s *saga) wantAllFinalizing() {
 // wantSuspended keeps a story from passing because nothing happened in it.
 func (s *saga) wantSuspended(percentMin int) {
 	if s.outcome.SuspendedPercent < percentMin {
-		s.audit.fail("suspended", "only %d%% of the stake was suspended, not %d%%", s.outcome.SuspendedPercent, percentMin)
+		s.audit.fail("suspended", "only %d%% of the stake was suspended, not %d%%",
+			s.outcome.SuspendedPercent, percentMin)
 	}
 }
 
