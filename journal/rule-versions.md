@@ -38,6 +38,6 @@ A library that meets a version it does not know refuses to prove anything. Going
 a header promises, and an old program cannot tell which it faces. Libraries give no warning, since notice is in the registry, which they do not follow. The runbook asks operators to tell their merchants.
 
 ## What was measured
-In the simulator, with 10% attacking and 8% left old, finality never waited more than 2 slots through five restarts and the change. With 30% falsely ready, it ended at the change.
-On five real nodes on loopback, at 50 transfers a second with the old node as the merchant's first choice, the longest of 2,287 waits was 3.8 s.
+In the simulator, with 10% attacking and 8% left old, finality never waited more than 3 slots through five restarts and the change, under each of 8 attacks and 3 seeds. With 30% falsely ready, it ended at the change.
+On five real nodes on loopback, at 50 transfers a second with the old node as the merchant's first choice, the longest wait was 3.8 s of 2,287 in one run, and 2.9 s of 2,800 in another.
 The "old program" there is this one, told by the lab that it knows one version fewer. No release with another format of block has been tried.
