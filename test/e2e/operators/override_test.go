@@ -108,11 +108,15 @@ func TestANodeWithTheWrongThresholdIsNamedBeforeTheDayByItselfAndByItsPeers(t *t
 	for _, n := range right {
 		w.await("its peers name it, and it alone", func() bool {
 			r := w.readiness(n)
-			return r.Ready && r.StakeSignalled == 0.75 && r.Phase == rest.PhaseWork &&
+			// Three quarters are short of the 80% that the runbook wants, and nothing else is wrong.
+			return slices.Equal(failedChecks(r), []string{"stake agrees"}) &&
+				r.StakeSignalled == 0.75 && r.Phase == rest.PhaseWork &&
 				len(r.DifferingPeers) == 1 && strings.HasSuffix(address, "/p2p/"+r.DifferingPeers[0].ID)
 		})
 	}
-	w.run("handoff status --home %s", right[0].home)
+	if stdout, _, code := w.try("handoff status --home %s", right[0].home); code != 2 || strings.Contains(stdout, "odd one out") {
+		t.Errorf("a right node's status gave exit code %d and\n%s", code, stdout)
+	}
 
 	w.install("day.json", wrong)
 	for _, n := range w.nodes {
