@@ -12,10 +12,10 @@
 //     the peer that first sends one with a bad signature is banned.
 //   - A duplicate costs one hash and one look-up, and a peer that sends many
 //     transfers which the pool refuses goes unheard for a while.
-//   - A peer that joins is offered what the pool holds, so that what was taken
-//     during a partition crosses it when it heals. It is sent only what it lacks (offer.go).
-//   - A node that is behind takes up no offer, and makes none but of its own clients' transfers.
-//   - A legacy node also sends a new peer its clients' recent transfers. Its
+//   - What stays out of blocks is offered to every peer again, so that what was taken
+//     during a partition crosses it when it heals. A peer is sent only what it lacks (offer.go).
+//   - A node that is behind takes up no offer, and makes none.
+//   - A legacy node sends a new peer its clients' recent transfers. Its
 //     own pool lets go of them when they enter a shadow block.
 //   - Memory is bounded: when the pool is slow, senders are made to wait.
 package txgossip

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
-	"iter"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -29,8 +28,7 @@ const (
 	sendersMax = 1024
 	// inboxMax new transfers may wait for the pool before senders are slowed.
 	inboxMax = 4096
-	// welcomeMax bounds what a new peer is offered from the pool, and what it is sent from a
-	// legacy node's memory.
+	// welcomeMax bounds what a new peer is sent from a legacy node's memory.
 	welcomeMax    = 8192
 	queueBytesMax = 4 << 20
 
@@ -51,7 +49,6 @@ type Pool interface {
 	Has(id wire.Hash) bool
 	Get(id wire.Hash) (ledger.Transfer, bool)
 	Submitted(count int) []wire.Hash
-	Candidates(timeMs uint64) iter.Seq2[wire.Hash, *ledger.Transfer]
 }
 
 // Config is what a Gossip needs.
@@ -257,7 +254,7 @@ func (r *Gossip) sender(id p2p.PeerID) *sender {
 func (r *Gossip) beat() {
 	r.judgeArrivals()
 	behind, own := r.behind(), r.takeOwn()
-	r.welcomeNewcomers(behind)
+	r.welcomeNewcomers()
 	r.offerOverdue(behind)
 	r.mu.Lock()
 	r.router.SetBehind(behind)

@@ -63,6 +63,7 @@ func newNodeOn(t *testing.T, fs vfs.FS, config p2p.Config, legacy bool) *node {
 		Host: host, Pool: countingPool{p, &n.outboxed}, Legacy: func() bool { return legacy }, NextProposalMs: n.proposalMs.Load,
 		Behind: n.isBehind.Load,
 	})
+	p2ptest.Start(t, p.Run)
 	p2ptest.Start(t, n.Run)
 	return n
 }

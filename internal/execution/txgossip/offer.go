@@ -11,26 +11,27 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// A transfer that is not new is probably in a peer's pool already. So a new peer, and every peer when a transfer
-// has waited long, is only offered its id, and asks for those that it lacks. Sent whole, a backlog would come
-// from every peer at once, and fill the lines that blocks need in order to clear it.
+// A transfer that has waited long may have been lost on the way, but is probably in a peer's pool already. So peers
+// are only offered its id, and ask for those that they lack. Sent whole, a backlog would come from every peer at
+// once, and fill the lines that blocks need in order to clear it.
 const (
 	offerStream = "transfer-offers/1"
 	wantStream  = "transfer-wants/1"
 	idBytes     = len(wire.Hash{})
+	// idsMax is more than a pool has overdue at a time.
+	idsMax = 1024
 	// transferBytes is the size of a transfer without a memo, or a little less.
 	transferBytes = 150
 	// welcomeRetryMs is how soon a newcomer is thought of again, if its subnet has had its share of the uplink.
 	welcomeRetryMs = 1000
 	// A transfer that one peer has been asked for is left to that peer for wantLasts, or up to twice that.
 	wantLasts = 3 * time.Second
-	wantedMax = 4 * welcomeMax
+	wantedMax = 32 * idsMax
 )
 
 func (r *Gossip) idStream(name string, handle func(p2p.PeerID, []wire.Hash)) *p2p.Stream {
 	return r.config.Host.Stream(p2p.StreamConfig{
-		Name: name, MessageBytesMax: welcomeMax * idBytes, QueueBytesMax: 2 * welcomeMax * idBytes,
-		PerSecond: 4, Burst: 8,
+		Name: name, MessageBytesMax: idsMax * idBytes, PerSecond: 4, Burst: 8,
 		Handle: func(from p2p.PeerID, message []byte) error {
 			if len(message)%idBytes != 0 {
 				return fmt.Errorf("%w: a list of ids has %d bytes", p2p.ErrMisbehaved, len(message))
@@ -128,22 +129,27 @@ func sizeOf(encoded [][]byte) (bytes int) {
 	return bytes
 }
 
-// welcomeNewcomers charges each welcome to the newcomer's subnet, since anyone can join under a new name every
-// second. One that cannot be afforded waits, because nothing else would bring a legacy node's buried transfers.
-func (r *Gossip) welcomeNewcomers(behind bool) {
+// welcomeNewcomers sends them a legacy node's recent transfers, which its pool may have let go of. Each welcome is
+// charged to the newcomer's subnet, since anyone can join under a new name every second. One that cannot be
+// afforded waits, because nothing else would bring those transfers.
+func (r *Gossip) welcomeNewcomers() {
 	due := r.takeNewcomersDue()
 	if len(due) == 0 {
 		return
 	}
-	offer, buried := r.welcome(behind)
-	bytes := len(offer) + sizeOf(buried)
+	var buried [][]byte
+	nowMs := r.config.Clock.NowMs()
+	for _, t := range r.own {
+		if t.expiresAtMs >= nowMs {
+			buried = append(buried, t.encoded)
+		}
+	}
+	bytes := sizeOf(buried)
 	due = slices.DeleteFunc(due, func(id p2p.PeerID) bool { return !r.config.Host.AllowBurst(id, bytes) })
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, id := range due {
-		if r.router.Welcome(plumtree.Peer(id), buried); len(offer) > 0 {
-			r.offers.Send(id, offer)
-		}
+		r.router.Welcome(plumtree.Peer(id), buried)
 		delete(r.newcomers, id)
 	}
 }
@@ -158,26 +164,4 @@ func (r *Gossip) takeNewcomersDue() (due []p2p.PeerID) {
 		}
 	}
 	return due
-}
-
-// welcome returns an offer of the front of the pool, and the transfers that must be sent whole because a legacy
-// node's pool has let go of them. A node that is behind offers only what its own clients gave it.
-func (r *Gossip) welcome(behind bool) (offer []byte, buried [][]byte) {
-	nowMs := r.config.Clock.NowMs()
-	var ids []wire.Hash
-	if behind {
-		ids = r.config.Pool.Submitted(welcomeMax)
-	} else {
-		for id := range r.config.Pool.Candidates(nowMs) {
-			if ids = append(ids, id); len(ids) == welcomeMax {
-				break
-			}
-		}
-	}
-	for _, t := range r.own {
-		if t.expiresAtMs >= nowMs {
-			buried = append(buried, t.encoded)
-		}
-	}
-	return encodeIDs(ids), buried
 }

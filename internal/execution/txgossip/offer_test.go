@@ -24,7 +24,6 @@ func backlog(count int) (transfers []ledger.Transfer, ids []wire.Hash) {
 func holder(t *testing.T, joins *node, transfers []ledger.Transfer) *node {
 	n := newNode(t, p2ptest.Config(joins.host), false)
 	n.pool.AddRemote(transfers)
-	p2ptest.Start(t, n.pool.Run)
 	p2ptest.Start(t, n.host.Run)
 	return n
 }
@@ -55,22 +54,22 @@ func TestAPeerThatOffersAndStaysSilentOnlyDelaysATransfer(t *testing.T) {
 		defer close(stop)
 		go func() {
 			for {
-				n.claim(ids) // As if it had been asked again, each time that the last had lapsed.
+				n.claim(ids) // As if it had been asked again, as soon as the last time had lapsed.
 				select {
 				case <-stop:
 					return
-				case <-time.After(time.Millisecond):
+				case <-time.After(5 * time.Millisecond):
 				}
 			}
 		}()
 		holder(t, n, transfers)
-		if time.Sleep(2*wantLasts + 2*time.Second); n.pool.Len() != 1 {
+		if time.Sleep(22*time.Second + 2*wantLasts); n.pool.Len() != 1 {
 			t.Error("the honest peer was not asked")
 		}
 	})
 }
 
-func TestANodeThatIsBehindAsksForNothingAndOffersOnlyItsClientsTransfersOnce(t *testing.T) {
+func TestANodeThatIsBehindNeitherAsksNorOffersUntilItHasCaughtUp(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		transfers, ids := backlog(3)
 		peer := startNode(t, p2ptest.Config())
@@ -80,10 +79,13 @@ func TestANodeThatIsBehindAsksForNothingAndOffersOnlyItsClientsTransfersOnce(t *
 		behind.pool.AddRemote(transfers[1:2])
 		behind.submit(t, transfers[2])
 		p2ptest.Await(t, "it has been sent to nobody", func() bool { return behind.outboxed.Load() > 0 })
-		p2ptest.Start(t, behind.pool.Run)
 		p2ptest.Start(t, behind.host.Run)
-		if time.Sleep(25 * time.Second); behind.pool.Has(ids[0]) || peer.pool.Has(ids[1]) || !peer.pool.Has(ids[2]) {
+		if time.Sleep(25 * time.Second); behind.pool.Has(ids[0]) || peer.pool.Len() != 1 {
 			t.Fatalf("it has %d transfers, and its peer %d", behind.pool.Len(), peer.pool.Len())
+		}
+		behind.isBehind.Store(false)
+		if time.Sleep(15 * time.Second); !peer.pool.Has(ids[2]) {
+			t.Error("its client's transfer was not offered afterwards")
 		}
 	})
 }
