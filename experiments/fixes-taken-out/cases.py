@@ -57,7 +57,7 @@ CASES = {
     "B7": ([("execution/mempool/admit.go", "return expiresAtMs >= nowMs+relayLifeMinMs", "return expiresAtMs >= nowMs")],
            "dust", ("execution/mempool", "ATransferThatIsAboutToExpireDoesNotTravel")),
     "D1": ([EARLY_WORK_COUNTS, ANY_LEAD_STOPS,
-            ("execution/mining.go", "minable := now.Phase", "minable := !m.syncer.Fetching() && now.Phase")],
+            ("execution/mining.go", "tip.Minable = now.Phase", "tip.Minable = !m.syncer.Fetching() && now.Phase")],
            "warped-time", ("execution/catchup", "WorkThatIsDatedAheadCountsForNothingAndBringsNoForkIn")),
     "D2": ([("execution/chain/import.go", "return shallow && (small || c.tree.Rule.Terminal(header))",
              "return shallow && small || c.tree.Rule.Terminal(header)")],
