@@ -37,6 +37,9 @@ func Small(seed uint64) []byte {
 
 func (d dice) addFaults(text string) string {
 	wanted := d.between(faultsMin, faultsMax)
+	if d.small {
+		wanted += 2
+	}
 	for try := 0; try < drawsMax && wanted > 0; try++ {
 		if longer := text + "\n[[fault]]\n" + d.fault(); fair([]byte(longer)) {
 			text = longer
@@ -148,11 +151,24 @@ func (d dice) till(rate int) string {
 // span draws when a fault begins, mostly within seconds of the terminal block, and how long it lasts.
 func (d dice) span() string {
 	offset := min(max(int(2+8*d.NormFloat64()), -20), 40)
-	return fmt.Sprintf("at = \"terminal%+ds\"\nfor = \"%ds\"\n", offset, d.between(3, 30))
+	lasts := d.between(3, 30)
+	if d.small && d.IntN(3) == 0 {
+		lasts = d.between(30, 70) // Longer than most of a node's timeouts.
+	}
+	return fmt.Sprintf("at = \"terminal%+ds\"\nfor = \"%ds\"\n", offset, lasts)
 }
 
 func (d dice) anyTarget() string {
-	return pick(d, "stake = 0.15", "stake = 0.33", "stake = 0.5", "nodes = 0.2", "nodes = 0.5", "miners = 0.5", "proposers = 2", "aggregators = 0.3")
+	return d.orTheFirst(pick(d, "stake = 0.15", "stake = 0.33", "stake = 0.5", "nodes = 0.2", "nodes = 0.5",
+		"miners = 0.5", "proposers = 2", "aggregators = 0.3"))
+}
+
+// orTheFirst sometimes aims at the nodes of the first fault instead. Many defects need two mishaps on one node.
+func (d dice) orTheFirst(target string) string {
+	if d.small && d.IntN(3) == 0 {
+		return "fault = 1"
+	}
+	return target
 }
 
 // clockError draws seconds, hours or years, either way.
@@ -170,7 +186,10 @@ func (d dice) fault() string {
 	}
 	const early = "at = \"start+0s\"\n"
 	part := fmt.Sprintf("part = %q", pick(d, scenario.Both, scenario.Both, scenario.Engine, scenario.Consensus))
-	minority := pick(d, "stake = 0.13", "stake = 0.2")
+	minority := d.orTheFirst(pick(d, "stake = 0.13", "stake = 0.2"))
+	if d.small && minority == "stake = 0.13" {
+		minority = "stake = 0.3" // No node of a small network holds so little.
+	}
 	choices := []string{
 		block(d.span(), scenario.Kill, d.anyTarget(), part),
 		block(d.span(), scenario.Pause, d.anyTarget(), part),
@@ -196,6 +215,8 @@ func (d dice) fault() string {
 		block(early, scenario.InvalidPayload, "stake = 0.26"),
 	}
 	if d.small {
+		// The first seven stop or cut nodes, and so are the likeliest to be drawn in vain. They go in twice.
+		choices = append(choices, choices[:7]...)
 		choices = append(choices,
 			block(early, scenario.Strangers, "nodes = 1.0", d.strangers()),
 			block(early+fmt.Sprintf("until = \"terminal+%ds\"\n", d.between(0, 60)), scenario.Postpone, minority, `by = "12s"`),
@@ -239,8 +260,9 @@ func fair(text []byte) bool {
 			}
 		}
 	}
-	for i := range p.Faults {
-		if masked(p, i) {
+	for i, f := range p.Faults {
+		hasNoStake := func(node int) bool { return p.Nodes[node].Stake == 0 }
+		if masked(p, i) || f.Target.Fault > 0 && slices.ContainsFunc(p.Targets[i], hasNoStake) {
 			return false
 		}
 	}
