@@ -307,3 +307,14 @@ func TestOverloadMustComeAndStayWithinItsBounds(t *testing.T) {
 		}
 	}
 }
+
+func TestAChainThatEveryNodeHasPrunedIsCheckedByTheBlocksThatWereFetchedAsTheyCame(t *testing.T) {
+	rec := honest()
+	for i := range rec.Nodes {
+		rec.Nodes[i].Chain = slices.Clone(rec.Nodes[i].Chain)
+		clear(rec.Nodes[i].Chain[:min(50, rec.Nodes[i].FinalizedCount)])
+	}
+	if report := Run(rec, false); !report.Passed() {
+		t.Errorf("final: %v", report.Promises["final"].Violations)
+	}
+}

@@ -127,7 +127,8 @@ func (r *run) checkLabelled(p *Promise) {
 }
 
 // checkSyncingHasACause: saying syncing is never a wrong answer, so a node could pass by saying nothing
-// else. An upgraded one that no fault troubles, in a network with a quorum, must not say it for 3 epochs.
+// else. An upgraded one that no fault troubles, in a network with a quorum, must not say it for 3 epochs,
+// or for as long after a fault as the scenario allows for catching up, if that is longer.
 func (r *run) checkSyncingHasACause(p *Promise) {
 	quorums := r.withQuorum(r.eras())
 	for _, node := range r.Nodes {
@@ -139,8 +140,9 @@ func (r *run) checkSyncingHasACause(p *Promise) {
 			}
 			sinceMs = cmp.Or(sinceMs, s.FromMs)
 			last := interval{s.LastAskedMs - r.threeEpochsMs(), s.LastAskedMs}
+			allowed := interval{min(last.fromMs, s.LastAskedMs-r.Setup.Expect.CatchUpTimeMs), s.LastAskedMs}
 			hadQuorum := slices.ContainsFunc(quorums, func(q interval) bool { return q.fromMs <= last.fromMs && last.untilMs <= q.untilMs })
-			if !p.require(sinceMs > last.fromMs || !hadQuorum || r.troubledDuring(node.Index, last),
+			if !p.require(sinceMs > last.fromMs || !hadQuorum || r.troubledDuring(node.Index, allowed),
 				"node %d said syncing for the 3 epochs up to %s, with a quorum and no fault", node.Index, r.at(s.LastAskedMs)) {
 				break
 			}

@@ -58,7 +58,7 @@ func index(rec *record.Record) *run {
 			longest = node.Chain[:node.FinalizedCount]
 		}
 	}
-	for _, link := range longest {
+	for _, link := range r.withAncestors(longest) {
 		block := r.blocks[link.Hash]
 		if block == nil || block.Partial {
 			break // The clients' hosts stopped reading before this block, so no answer rests on it.
@@ -80,6 +80,17 @@ func index(rec *record.Record) *run {
 		r.finalSeenMs[height] = min(r.finalSeenMs[height], r.finalSeenMs[height+1])
 	}
 	return r
+}
+
+// withAncestors fills in the start of a chain whose node had pruned it, from the blocks that were fetched as they came.
+func (r *run) withAncestors(chain []record.Link) []record.Link {
+	chain = slices.Clone(chain)
+	for height := len(chain) - 1; height > 0; height-- {
+		if child := r.blocks[chain[height].Hash]; child != nil && chain[height-1].Hash == "" {
+			chain[height-1].Hash = child.ParentHash
+		}
+	}
+	return chain
 }
 
 // sighting is a node naming a block in an answer.

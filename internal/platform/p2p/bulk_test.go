@@ -83,7 +83,7 @@ func TestACallerThatHangsUpOnLargeAnswersSoonHasNoMoreMade(t *testing.T) {
 		select {
 		case <-made:
 			hangUp()
-			<-ended
+			<-ended                           //nolint:errcheck // It has been hung up on.
 			time.Sleep(50 * time.Millisecond) // The server learns of it at its next slice.
 		case err := <-ended:
 			if hangUp(); !errors.Is(err, p2p.ErrBusy) || answers < 4 {
