@@ -197,7 +197,7 @@ func TestEachDoctoredRecordBreaksItsPromise(t *testing.T) {
 		},
 		"labelled: served mined block 1 ": func(r *record.Record) {
 			for i := range r.Blocks {
-				r.Blocks[i].Kind, r.Blocks[i].SeenMs = "work", start
+				r.Blocks[i].Kind, r.Blocks[i].SeenMs = "work", r.Blocks[i].TimeMs
 			}
 			r.Nodes[1].Statuses[130].Head = ref("head", 1)
 		},
