@@ -19,6 +19,8 @@ const (
 	// pulseInterval is how often a batch's stream shows a sign of life. The libraries turn to other nodes
 	// after three times as long a silence.
 	pulseInterval = 500 * time.Millisecond
+	// singlePulseInterval is longer, because a flood holds thousands of calls with one transfer each.
+	singlePulseInterval = 2 * time.Second
 	// pauseFor is the least that an answer with no news takes during a backlog.
 	pauseFor = time.Second
 	// transfersPerTurn keeps each turn of a batch to a few milliseconds.
@@ -96,11 +98,14 @@ func (s *Server) await(c *call, poll longPoll, open []*inquiry, report func([]*i
 		return nil
 	}
 	sent := func(q *inquiry) bool { return q.unsent == nil }
-	w := s.watches.add(those(open, sent), poll.readAfter)
+	watched := those(open, sent)
+	w := s.watches.add(watched, poll.readAfter)
 	defer s.watches.remove(w)
 	var pulse <-chan time.Time
-	if report != nil || slices.ContainsFunc(open, func(q *inquiry) bool { return !sent(q) }) {
+	if report != nil || len(open) > 1 && len(watched) < len(open) {
 		pulse = time.Tick(pulseInterval)
+	} else if !sent(open[0]) {
+		pulse = time.Tick(singlePulseInterval)
 	}
 	lookAtAll := time.NewTimer(0)
 	defer lookAtAll.Stop()
@@ -114,10 +119,10 @@ func (s *Server) await(c *call, poll longPoll, open []*inquiry, report func([]*i
 			all = false
 		case <-pulse:
 			readAfter, _ := s.watches.latest()
-			watched, unsent := those(open, sent), those(open, func(q *inquiry) bool { return !sent(q) })
-			all, news = false, s.offerAll(c, unsent)
-			open = append(watched, those(unsent, (*inquiry).open)...)
-			s.watches.extend(w, those(news, (*inquiry).open), readAfter)
+			if all, news = false, s.offerAll(c, open); len(news) > 0 {
+				s.watches.extend(w, those(news, (*inquiry).open), readAfter)
+				open = slices.DeleteFunc(open, func(q *inquiry) bool { return !q.open() && slices.Contains(news, q) })
+			}
 		case <-lookAtAll.C:
 			all, last = true, time.Since(poll.arrived) >= poll.wait
 		case <-s.stopping:
