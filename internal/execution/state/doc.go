@@ -14,7 +14,7 @@
 //
 // The disk holds one state, the committed one, as rows in a [rowstore.Store]: one for
 // each account, for each bucket, and for each leaf of a split bucket. Memory holds the
-// tree down to depth 16, which is 3 MB however many accounts there are. Every other
+// tree down to depth 16, which is 3.5 MB however many accounts there are. Every other
 // state is a [View]: a chain of differences that ends at the disk.
 // A commit moves the disk along that chain and turns the differences that it
 // crossed around, so all views keep their meaning.

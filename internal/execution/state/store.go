@@ -19,7 +19,7 @@ import (
 
 const (
 	// recentTreesMax covers the blocks that are executed but not yet committed, and
-	// a rival or two. A tree takes 3 MB at most.
+	// a rival or two. A tree takes 3.5 MB at most.
 	recentTreesMax = 4
 	// DefaultLogBytes is a minute of changes at 1,000 transfers a second. More would take more memory, and
 	// fewer would have the files rewritten more often.

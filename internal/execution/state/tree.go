@@ -11,8 +11,9 @@ const (
 
 	// A page keeps 16 neighbours, and not the 15 branches above them. Hashing those again
 	// costs less than missing the processor's cache at every level, and saves memory too.
-	pageBits  = 4
-	pageWidth = 1 << pageBits
+	pageBits     = 4
+	pageWidth    = 1 << pageBits
+	quarterWidth = pageWidth / 4
 
 	// forkTipsMin is the least work that is worth a goroutine.
 	forkTipsMin = 64
@@ -21,14 +22,33 @@ const (
 // page holds the summaries of the subtrees that are four levels below some subtree.
 type page [pageWidth]Summary
 
+// A keptPage is a page of the tree, with the summaries of its quarters. A block changes only one place in most
+// pages, and the page's root then takes six hashes and not fifteen.
+type keptPage struct {
+	page
+	quarters [pageWidth / quarterWidth]Summary
+}
+
+// refold brings up to date the quarters that some changes fall in. The page hangs from that depth.
+func (p *keptPage) refold(depth uint16, changes []tipChange) {
+	last := -1
+	for i := range changes {
+		if quarter := int(changes[i].place(depth)) / quarterWidth; quarter != last {
+			p.quarters[quarter], last = fold(p.page[quarter*quarterWidth:][:quarterWidth]), quarter
+		}
+	}
+}
+
+func (p *keptPage) root() Summary { return fold(p.quarters[:]) }
+
 // tree is the part of the Merkle tree that stays in memory, from the root to the
 // tips. It is immutable, and states share what they have in common. Nil is empty.
 type tree struct {
 	// Only one of these is used: tips at the last level, which leaves most of the
 	// memory free of pointers, and children above it.
 	children [pageWidth]*tree
-	tips     [pageWidth]*page
-	page     page
+	tips     [pageWidth]*keptPage
+	keptPage
 }
 
 func (t *tree) root() Summary { return t.lookup(Subtree{}) }
@@ -77,13 +97,13 @@ func (t *tree) with(depth uint16, changes []tipChange, undo bool) *tree {
 		*next = *t
 	}
 	var forks *sync.WaitGroup
-	for len(changes) > 0 {
-		place, end := changes[0].place(depth), 1
-		for end < len(changes) && changes[end].place(depth) == place {
+	for rest := changes; len(rest) > 0; {
+		place, end := rest[0].place(depth), 1
+		for end < len(rest) && rest[end].place(depth) == place {
 			end++
 		}
-		part := changes[:end]
-		if changes = changes[end:]; len(part) < forkTipsMin || depth > 0 {
+		part := rest[:end]
+		if rest = rest[end:]; len(part) < forkTipsMin || depth > 0 {
 			next.update(depth, place, part, undo)
 			continue
 		}
@@ -95,6 +115,7 @@ func (t *tree) with(depth uint16, changes []tipChange, undo bool) *tree {
 	if forks != nil {
 		forks.Wait()
 	}
+	next.refold(depth, changes)
 	return next
 }
 
@@ -102,19 +123,20 @@ func (t *tree) with(depth uint16, changes []tipChange, undo bool) *tree {
 func (t *tree) update(depth uint16, place byte, changes []tipChange, undo bool) {
 	if depth += pageBits; depth < residentDepth-pageBits {
 		child := t.children[place].with(depth, changes, undo)
-		t.children[place], t.page[place] = child, fold(child.page[:])
+		t.children[place], t.page[place] = child, child.keptPage.root()
 		return
 	}
-	updated := new(page)
+	updated := new(keptPage)
 	if old := t.tips[place]; old != nil {
 		*updated = *old
 	}
 	for i := range changes {
-		if updated[changes[i].place(depth)] = changes[i].after; undo {
-			updated[changes[i].place(depth)] = changes[i].before
+		if updated.page[changes[i].place(depth)] = changes[i].after; undo {
+			updated.page[changes[i].place(depth)] = changes[i].before
 		}
 	}
-	t.tips[place], t.page[place] = updated, fold(updated[:])
+	updated.refold(depth, changes)
+	t.tips[place], t.page[place] = updated, updated.root()
 }
 
 // placeOf returns the four bits of a prefix from that depth on.
