@@ -1,6 +1,8 @@
 package p2p
 
 import (
+	"sync"
+
 	libp2pmetrics "github.com/libp2p/go-libp2p/core/metrics"
 	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/prometheus/client_golang/prometheus"
@@ -63,15 +65,30 @@ func (m *metrics) countersFor(name string) messageCounters {
 type byteCounter struct {
 	libp2pmetrics.Reporter
 	bytes *prometheus.CounterVec
+	// known holds a protocolBytes for each protocol, since looking one up by its labels takes longer than a read.
+	known sync.Map
 }
 
-func (byteCounter) LogSentMessage(int64) {}
-func (byteCounter) LogRecvMessage(int64) {}
+type protocolBytes struct{ sent, received prometheus.Counter }
 
-func (c byteCounter) LogSentMessageStream(size int64, name protocol.ID, _ PeerID) {
-	c.bytes.WithLabelValues(string(name), sent).Add(float64(size))
+func (c *byteCounter) of(name protocol.ID) *protocolBytes {
+	known, found := c.known.Load(name)
+	if !found {
+		known, _ = c.known.LoadOrStore(name, &protocolBytes{
+			sent: c.bytes.WithLabelValues(string(name), sent), received: c.bytes.WithLabelValues(string(name), received),
+		})
+	}
+	counters, _ := known.(*protocolBytes)
+	return counters
 }
 
-func (c byteCounter) LogRecvMessageStream(size int64, name protocol.ID, _ PeerID) {
-	c.bytes.WithLabelValues(string(name), received).Add(float64(size))
+func (*byteCounter) LogSentMessage(int64) {}
+func (*byteCounter) LogRecvMessage(int64) {}
+
+func (c *byteCounter) LogSentMessageStream(size int64, name protocol.ID, _ PeerID) {
+	c.of(name).sent.Add(float64(size))
+}
+
+func (c *byteCounter) LogRecvMessageStream(size int64, name protocol.ID, _ PeerID) {
+	c.of(name).received.Add(float64(size))
 }

@@ -73,7 +73,7 @@ func (h *Host) openTransport() error {
 		libp2p.ResourceManager(resources),
 		libp2p.ConnectionManager(connmgr.NullConnMgr{}),
 		libp2p.ConnectionGater(h.bans),
-		libp2p.BandwidthReporter(byteCounter{bytes: h.metrics.bytes}),
+		libp2p.BandwidthReporter(&byteCounter{bytes: h.metrics.bytes}),
 		libp2p.SwarmOpts(swarm.WithDialTimeout(dialTimeout), swarm.WithDialTimeoutLocal(dialTimeout),
 			swarm.WithDialRanker(swarm.NoDelayDialRanker)),
 		libp2p.DisableIdentifyAddressDiscovery(),
