@@ -15,7 +15,7 @@ type Budget struct {
 }
 
 // EngineBudget allows some seconds' garbage at 1,000 transfers a second. See docs/memory.md.
-func EngineBudget() Budget { return Budget{GarbageBytes: 40 << 20, CeilingBytes: 300 << 20} }
+func EngineBudget() Budget { return Budget{GarbageBytes: 40 << 20, CeilingBytes: 335 << 20} }
 
 // ConsensusBudget is smaller, as what is live there is.
 func ConsensusBudget() Budget { return Budget{GarbageBytes: 10 << 20, CeilingBytes: 80 << 20} }
@@ -26,6 +26,8 @@ func WebhooksBudget() Budget { return Budget{GarbageBytes: 20 << 20, CeilingByte
 const (
 	// scannedPerGarbageMax keeps the collector's share of the work bounded, however large the heap gets.
 	scannedPerGarbageMax = 4
+	// garbagePerStackByte does the same for thousands of long polls, whose stacks are slow to scan. The ceiling still holds.
+	garbagePerStackByte = 4
 	// percentMax bounds the mistake when the heap grows suddenly, between two looks.
 	percentMax = 100
 )
@@ -51,13 +53,15 @@ func (b Budget) pace() {
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/gogc:percent"}, {Name: "/gc/gomemlimit:bytes"},
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
 		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+		{Name: "/memory/classes/heap/stacks:bytes"},
 	}
 	metrics.Read(samples)
 	value := func(i int) uint64 { return samples[i].Value.Uint64() }
 	live, scanned, percentNow, limitNow := value(0), value(1), value(2), value(3)
 	overhead := value(4) - value(5) - value(6) - value(7)
 
-	if percent := percentFor(b.GarbageBytes, live, scanned); percent != percentNow && os.Getenv("GOGC") == "" {
+	garbage := max(b.GarbageBytes, garbagePerStackByte*value(8))
+	if percent := percentFor(garbage, live, scanned); percent != percentNow && os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(int(percent))
 	}
 	if limit := b.limitFor(live+overhead, scanned); limit != limitNow && os.Getenv("GOMEMLIMIT") == "" {
