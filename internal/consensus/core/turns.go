@@ -139,7 +139,11 @@ func (c *Core) windowAfter(parent *node) beacon.Turn {
 	if c.unfinalizedRounds() > patienceAfterRounds {
 		return windowTurns
 	}
-	return windowTurns + min(beacon.Turn(parent.transfers/transfersPerTurn), windowTurns)
+	transfers := parent.transfers
+	if parent.parent != nil { // A builder that began late makes one small block between large ones.
+		transfers = max(transfers, parent.parent.transfers)
+	}
+	return windowTurns + min(beacon.Turn(transfers/transfersPerTurn), windowTurns)
 }
 
 // dueTurn returns the turn from which an opener is voted for: when the windows of all earlier candidates
