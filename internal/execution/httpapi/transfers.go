@@ -44,7 +44,7 @@ func (s *Server) sendTransfer(c *call) error {
 	}
 	// A client who is told no news comes straight back, and a flood of those takes the processor from the
 	// blocks that would end it. So that answer takes a second, even if the client cannot wait or did not ask to.
-	if backlogged && (q.unsent != nil || repeated && q.status.Status == rest.Pending) &&
+	if backlogged && (q.unsent != nil || repeated && q.open()) &&
 		(poll.wait < pauseFor || !c.MayWait(poll.stay)) && s.Chain.Status().Finalized != nil {
 		poll.wait, poll.stay = pauseFor, max(poll.stay, admission.Pause)
 	}

@@ -6,7 +6,7 @@
 //     block import skip those signatures. A copy from a second peer costs one hash.
 //   - A higher fee goes first, if the payer's balance backs it (fees.go). Among equal fees blocks are
 //     filled a transfer from each payer in turn, so a backlog delays only the payers who caused it.
-//     But for its first second here a transfer comes after the older ones, which other nodes have too.
+//     But for its first second here most come after the older ones, which other nodes have too (list.go).
 //   - Bounded, and fair only when it must be. One payer may fill the whole pool while nobody else
 //     wants the room. When it is full, room is taken from the lowest fee, and there from the payer
 //     who holds most: for twice that fee, or for a payer who holds less.

@@ -66,15 +66,25 @@ func TestAHigherFeeGoesFirstAndEqualFeesTakeTurns(t *testing.T) {
 	b.wantLine("after a restart that finds the same block undone", 2, 3, 4, 3)
 }
 
-func TestATransferGoesFirstOnlyOnceItHasHadTimeToSpread(t *testing.T) {
+func TestATransferGoesFirstOnlyOnceItHasSpreadOrIfItIsOneOfAFewThatPayMore(t *testing.T) {
 	b := newBench(t, 100, vfs.NewMem())
 	b.fill(1, 2)
 	b.nowMs += spreadAfterMs
 	b.mustSubmit(b.unsigned(2), b.bidding(3, 2))
 	b.nowMs += spreadAfterMs - 100
-	b.wantLine("while the others are new", 1, 1, 3, 2)
+	b.wantLine("while the others are new", 3, 1, 1, 2)
 	b.nowMs += 100
 	b.wantLine("a second after they came", 3, 1, 2, 1)
+
+	b = newBench(t, 1000, vfs.NewMem())
+	old := b.fill(1, 1)[0]
+	b.nowMs += spreadAfterMs
+	for range 2 * hastyMax {
+		b.mustSubmit(b.bidding(2, 2))
+	}
+	if got := b.candidates()[hastyMax]; b.id(got) != b.id(old) {
+		t.Error("more than a few new transfers went first by their fee")
+	}
 }
 
 func TestAFeeThatWillNotBePaidBuysNothing(t *testing.T) {
@@ -184,7 +194,7 @@ func TestWhileBlocksComeALongBacklogGrowsSlowlyButShutsOutNobodyElse(t *testing.
 func TestAStrainedNodeKeepsOnlyAFewBlocksWorthAndSuggestsAFeeThatGetsIn(t *testing.T) {
 	b := newBench(t, 200_000, vfs.NewMem())
 	for height := range uint64(soonBlocks) {
-		block := b.block(b.fill(1, 1500)...)
+		block := b.block(b.fill(1, 750)...)
 		block[0].Block.Header.Height = height
 		b.HeadMoved(nil, block)
 	}

@@ -15,13 +15,15 @@ const (
 	copiedAtOnce = 128
 	// spreadAfterMs is how long after its arrival here a transfer can be expected in the other mempools.
 	spreadAfterMs = 1000
+	// hastyMax transfers that pay more than the minimum need not wait for that. So few can be fetched in one question.
+	hastyMax = 256
 )
 
 // Candidates yields the transfers that a block of that time may include, best first, so a
 // builder may stop anywhere. It must still pass over any that its parent's chain holds or whose
 // fee is not covered. The pool is not locked while it yields, and each pointer is good until the next.
 //
-// Those that have had time to spread come before those that have not, whatever their fees. That matters only
+// Those that have had time to spread come before those that have not, but for [hastyMax]. That matters only
 // if a block cannot take both. Otherwise a backlog's blocks would begin with the newest transfers of light payers,
 // and a busy node that lacks even one of them needs a round trip to fill the block, in which its backup is made.
 func (p *Pool) Candidates(timeMs uint64) iter.Seq2[wire.Hash, *ledger.Transfer] {
@@ -39,13 +41,16 @@ func (p *Pool) spreadFirst(timeMs uint64) []slot {
 	defer p.mu.Unlock()
 	uptimeMs := p.uptimeMs()
 	var spread, fresh []slot
+	hasty := 0
 	for i, e := range p.waiting.inTurn() {
-		switch {
+		switch trusted := !p.waiting.isDoubted[e.lane]; {
 		case len(spread) == candidatesMax:
 			return spread
 		case !e.liveAt(timeMs):
-		case e.hasSpread(uptimeMs) && !p.waiting.isDoubted[e.lane]:
+		case trusted && e.hasSpread(uptimeMs):
 			spread = append(spread, i)
+		case trusted && hasty < hastyMax && p.waiting.lanes.at(e.lane).bucket > p.waiting.lowest:
+			spread, hasty = append(spread, i), hasty+1
 		case len(fresh) < candidatesMax:
 			fresh = append(fresh, i)
 		}

@@ -20,7 +20,7 @@ const (
 	// A payer with under lightPayerMax waiting has a fifth more room, which heavy payers cannot use up.
 	lightPayerMax, lightShare = 16, 5
 
-	// A node that is short of processor time keeps only as much as its last few blocks held, for strainLasts
+	// A node that is short of processor time keeps at most twice what its last few blocks held, for strainLasts
 	// after it was last slow. Whatever it takes beyond that is checked and relayed at the expense of those
 	// blocks, and makes each search of the pool longer.
 	strainLasts        = 10 * time.Second
@@ -42,7 +42,7 @@ func (p *Pool) setCeiling() {
 		p.ceiling = p.waiting.len()
 	}
 	if p.ceiling = max(p.ceiling, backlogFree) + growthPerUpkeep; p.strained() {
-		p.ceiling = min(max(p.lastBlocksTransfers(), strainedBacklogMin), backlogFree)
+		p.ceiling = min(p.ceiling, max(2*p.lastBlocksTransfers(), strainedBacklogMin))
 	}
 }
 
