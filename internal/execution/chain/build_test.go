@@ -43,3 +43,24 @@ func TestALateBuilderStopsButNotWithAnEmptyBlock(t *testing.T) {
 		}
 	}
 }
+
+// A refund of a bad deposit is a withdrawal. It pays no fee, and so must not compete with transfers.
+func TestNoFloodLeavesARefundOutOfABlock(t *testing.T) {
+	network := chaintest.NewNetwork(t)
+	node := network.Node(chaintest.ThresholdAt(1))
+	terminal := node.Mine(node.GenesisBlock(), deposits(network, 1)...)
+	flood := slices.Repeat([]ledger.Transfer{network.Pay(1, network.Address(2), 1)}, 2048)
+	for i := range flood {
+		binary.BigEndian.PutUint64(flood[i].Reference[8:], uint64(i))
+		flood[i].Fee *= 2
+	}
+	refund := []ledger.Withdrawal{{Payee: network.Address(0), Amount: ledger.DepositMin}}
+	for name, request := range map[string]builder.Request{"full": {TransfersMax: 512}, "late": {FillUntil: time.Now()}} {
+		request.Kind, request.Parent, request.TimeMs = ledger.KindStaked, terminal.Header.Hash(), terminal.Header.TimeMs+1
+		request.Candidates, request.Withdrawals = flood, refund
+		block, err := node.Build(request)
+		if err != nil || block.Header.TransferCount != 512 || !slices.Equal(block.Body.Withdrawals, refund) {
+			t.Errorf("a block that is %s: %v", name, err)
+		}
+	}
+}
