@@ -99,3 +99,4 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [twins](twins.md): how a node finds its key running elsewhere, and how a copy muted its original.
 - [releases](releases.md): a static program, and units that keep the keys from the engine.
 - [taking-the-chain-apart](taking-the-chain-apart.md): queries from an immutable moment, the wanted chain, and why the node grew.
+- [explorer](explorer.md): a receipt checked in the browser, whose word that takes, and history for the plots.

@@ -38,6 +38,7 @@ func (n *node) describe(report *rest.Handoff) {
 	report.Storage = new(history.Forecast(n.chain.Footprint()))
 	report.Refusal, report.Warning = n.refusal.Load(), n.planWarning("DIR")
 	report.NetworkFile = n.revisions.Report("DIR") // The report is public, and the home's path is not.
+	report.Currency = (*rest.Currency)(n.revisions.Installed().Currency())
 	census := n.peers.Census()
 	report.Peers.Total = census.Agreeing + census.Legacy + len(census.Differing)
 	report.Peers.Agreeing, report.Peers.OldRules = census.Agreeing, census.Legacy

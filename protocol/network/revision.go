@@ -82,6 +82,9 @@ func (r *Revision) Signers() Signers { return r.file.Signers }
 // Handoff returns its handoff section, which may be nil, and which nobody may change.
 func (r *Revision) Handoff() *Handoff { return r.file.Handoff }
 
+// Currency is nil if the file names none. It must not be changed.
+func (r *Revision) Currency() *Currency { return r.file.Currency }
+
 // EarlierPlans are the plans that it lists for earlier revisions.
 func (r *Revision) EarlierPlans() []Plan { return r.file.EarlierPlans }
 

@@ -24,6 +24,7 @@ type Handoff struct {
 	Warning      string       `json:"warning,omitempty" doc:"Set if peers say, without proof, that the network has switched without this node."`
 
 	NetworkFile NetworkFile `json:"network_file"`
+	Currency    *Currency   `json:"currency,omitempty" doc:"If that file names one."`
 
 	FeeAccount    *ledger.Address `json:"fee_account"`
 	Mining        bool            `json:"mining"`
@@ -126,6 +127,7 @@ type Consensus struct {
 	SuspendedStake ledger.Amount `json:"suspended_stake" doc:"Left out of the set for its silence, and so no part of total_stake."`
 
 	Versions Versions `json:"versions"`
+	TooOld   string   `json:"too_old,omitempty" doc:"What to do, if the program does not know the rules that are coming."`
 
 	Keys          int   `json:"keys" doc:"Validator keys that the node holds."`
 	ActiveKeys    int   `json:"active_keys"`

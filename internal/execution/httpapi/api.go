@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/time/rate"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/activity"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/engine"
@@ -21,6 +22,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/process"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -36,6 +38,8 @@ type Config struct {
 	Contact func() *engine.Contact
 	// Describe fills in what the chain does not know: peers, fetching, disk and mining.
 	Describe func(*rest.Handoff)
+	// Revision returns the network file that the node runs.
+	Revision func() *network.Revision
 	// BorrowAncestry, if set, gets from peers the proofs that Chain.ProveAncestry lacks the history for.
 	BorrowAncestry func(ctx context.Context, height uint64) (wire.Hash, *receipt.Ancestry, error)
 	// Dashboard is given the requests for / and for all under /dashboard/. Without one, / shows /docs.
@@ -53,6 +57,7 @@ type Server struct {
 
 	gate     *admission.Gate
 	watches  *watches
+	activity activity.Log
 	stopping <-chan struct{} // Set by Serve.
 
 	version  string

@@ -115,6 +115,7 @@ func startNode(t *testing.T, change func(*options)) *node {
 	n.Chain = ledgerChain
 	n.Server = New(Config{
 		Chain: ledgerChain.Reader, Pool: waiting, Contact: n.contact.Load, Describe: func(*rest.Handoff) {},
+		Revision:  n.file.Revision,
 		Dashboard: o.dashboard, Limits: o.limits, Clock: now, Logger: slog.New(failOnError{t}), Metrics: prometheus.NewRegistry(),
 	})
 

@@ -71,6 +71,7 @@ func (s *Server) routes() []route {
 	routes = append(routes, s.ledgerRoutes()...)
 	routes = append(routes, s.feedRoutes()...)
 	routes = append(routes, s.validatorRoutes()...)
+	routes = append(routes, s.explorerRoutes()...)
 	routes = append(routes, s.runRoute())
 	return append(routes, s.nodeRoutes()...)
 }

@@ -25,6 +25,7 @@ func (s *Server) Serve(ctx context.Context, listeners ...net.Listener) error {
 	parts, ctx := errgroup.WithContext(ctx)
 	s.stopping = ctx.Done()
 	parts.Go(func() error { s.followFinality(ctx); return nil })
+	parts.Go(func() error { s.recordActivity(ctx); return nil })
 	parts.Go(func() error { return s.gate.Serve(ctx, s.router(), listeners...) })
 	return parts.Wait()
 }

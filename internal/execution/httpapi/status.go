@@ -174,6 +174,7 @@ func (s *Server) consensus(contact *engine.Contact) *rest.Consensus {
 		Validators: r.Validators, TotalStake: r.TotalStake, OnlineStake: r.OnlineStake, SignalledStake: r.SignalledStake,
 		Keys: r.Keys, ActiveKeys: r.ActiveKeys, Peers: r.Peers, ClockOffsetMs: r.ClockOffsetMs,
 		SuspendedStake: r.SuspendedStake, KeyFaults: r.KeyFaults, Versions: r.Versions,
+		TooOld: r.Versions.Warning(),
 	}
 	if contact.Mismatch != nil {
 		consensus.Mismatch = contact.Mismatch.Error()

@@ -143,6 +143,7 @@ func (s *Server) await(c *call, poll longPoll, open []*inquiry, report func([]*i
 		}
 		if c.r.Method == http.MethodPost && len(open) == 0 {
 			s.waited.Observe(time.Since(poll.arrived).Seconds())
+			s.activity.Waited(time.Since(poll.arrived))
 		}
 	}
 	return nil

@@ -129,6 +129,26 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/activity": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * See the last ten minutes
+         * @description Waits, the rate of transfers, and the stake online, as this node saw them.
+         */
+        get: operations["getActivity"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/blocks/{block}": {
         parameters: {
             query?: never;
@@ -249,6 +269,26 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/headers": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * List blocks
+         * @description Up to 25 blocks of the head's chain, without their transfers.
+         */
+        get: operations["getHeaders"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/ledger": {
         parameters: {
             query?: never;
@@ -261,6 +301,26 @@ export interface paths {
          * @description Consecutive finalized blocks, whole, and a proof that the last is final. A reader who checks them knows that no entry was invented or left out. There are none if from is not final yet.
          */
         get: operations["getLedger"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/network": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * Read the node's network file
+         * @description It is only this node's word. To check this node's receipts, get the file from its publisher.
+         */
+        get: operations["getNetwork"];
         put?: never;
         post?: never;
         delete?: never;
@@ -456,6 +516,63 @@ export interface components {
         } & {
             [key: string]: unknown;
         };
+        Activity: {
+            /**
+             * Format: int64
+             * @description The time that one sample covers.
+             */
+            interval_ms: number;
+            /** @description Oldest first. A restart forgets them. */
+            samples: components["schemas"]["ActivitySample"][];
+            /**
+             * Format: int64
+             * @description How far back samples are kept.
+             */
+            span_ms: number;
+            /**
+             * Format: int64
+             * @description The node's clock.
+             */
+            time_ms: number;
+        } & {
+            [key: string]: unknown;
+        };
+        ActivitySample: {
+            /**
+             * Format: int64
+             * @description The longest from a staked block's time to its finality.
+             */
+            finality_ms?: number;
+            /**
+             * Format: double
+             * @description Of the validators' stake, from 0 to 1.
+             */
+            online_share?: number;
+            /**
+             * Format: double
+             * @description Transfers added to the head's chain.
+             */
+            per_second?: number;
+            /**
+             * Format: int64
+             * @description When the interval ended.
+             */
+            time_ms: number;
+            /**
+             * Format: int64
+             * @description Of those calls, rounded up by at most 2%.
+             */
+            wait_median_ms?: number;
+            /** Format: int64 */
+            wait_p99_ms?: number;
+            /**
+             * Format: int64
+             * @description Calls that sent transfers here, waited, and got their final status.
+             */
+            waits: number;
+        } & {
+            [key: string]: unknown;
+        };
         Batch: {
             transfers: components["schemas"]["Transfer"][];
         };
@@ -517,6 +634,32 @@ export interface components {
         } & {
             [key: string]: unknown;
         };
+        BlockSummary: {
+            /** @description An Ed25519 public key in bech32m. */
+            fee_account: string;
+            /**
+             * Format: int64
+             * @description When this node saw it become final, if lately.
+             */
+            finalized_at_ms?: number;
+            hash: string;
+            /** Format: int64 */
+            height: number;
+            /** @enum {string} */
+            kind: "work" | "staked";
+            parent_hash: string;
+            /** Format: int64 */
+            time_ms: number;
+            /**
+             * Format: int64
+             * @description How many it holds.
+             */
+            transfers: number;
+            /** @enum {string} */
+            view: "head" | "finalized";
+        } & {
+            [key: string]: unknown;
+        };
         BlockTransfer: {
             amount: string;
             fee: string;
@@ -573,12 +716,21 @@ export interface components {
             syncing?: string;
             /** @description The kind of that reason, as in sync.cause. */
             syncing_cause?: string;
+            /** @description What to do, if the program does not know the rules that are coming. */
+            too_old?: string;
             total_stake: string;
             /** @description It has reported lately. */
             up: boolean;
             /** Format: int64 */
             validators: number;
             versions: components["schemas"]["Versions"];
+        } & {
+            [key: string]: unknown;
+        };
+        Currency: {
+            /** Format: int32 */
+            decimals: number;
+            unit: string;
         } & {
             [key: string]: unknown;
         };
@@ -665,6 +817,8 @@ export interface components {
             chain_id: string;
             /** @description Null until the consensus process has reported. */
             consensus: components["schemas"]["Consensus"] | null;
+            /** @description If that file names one. */
+            currency?: components["schemas"]["Currency"];
             /** @description Of the node's handoff settings; zero on the old rules. */
             digest: string;
             /** @description Null if the file system does not say. */
@@ -696,6 +850,12 @@ export interface components {
             /** @description Set if peers say, without proof, that the network has switched without this node. */
             warning?: string;
             work: components["schemas"]["WorkProgress"];
+        } & {
+            [key: string]: unknown;
+        };
+        Headers: {
+            /** @description Newest first. Fewer where the node's history ends. */
+            blocks: components["schemas"]["BlockSummary"][];
         } & {
             [key: string]: unknown;
         };
@@ -1536,6 +1696,57 @@ export interface operations {
             };
         };
     };
+    getActivity: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description The samples. */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Activity"];
+                };
+            };
+            /** @description malformed */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description busy */
+            429: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description busy */
+            503: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     getBlock: {
         parameters: {
             query?: never;
@@ -1953,6 +2164,63 @@ export interface operations {
             };
         };
     };
+    getHeaders: {
+        parameters: {
+            query?: {
+                /**
+                 * @description The height of the newest. By default, and at most, the head's.
+                 * @example 0
+                 */
+                from?: string;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description The blocks. */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Headers"];
+                };
+            };
+            /** @description malformed */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description busy */
+            429: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description syncing, busy */
+            503: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     getLedger: {
         parameters: {
             query?: {
@@ -2009,6 +2277,57 @@ export interface operations {
                 };
             };
             /** @description syncing, busy */
+            503: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    getNetwork: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description The chain_id, and the file without its genesis section, which can be huge. */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": unknown;
+                };
+            };
+            /** @description malformed */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description busy */
+            429: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description busy */
             503: {
                 headers: {
                     /** @description Seconds. */

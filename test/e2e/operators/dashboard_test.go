@@ -3,14 +3,12 @@
 package operators
 
 import (
-	"context"
-	"flag"
+	"bytes"
+	"encoding/json"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 
@@ -20,79 +18,234 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
-var screenshot = flag.String("screenshot", "", "save the dashboard's picture in this file, as docs/dashboard.png was")
+// hostileMemo has markup, and a character that would make the rest of the line read backwards.
+const hostileMemo = "<img/src=x/onerror=alert(1)>\u202egnp.exe"
 
-type browser struct {
-	shell
+// visit is a browser at a devnet's first node, and a payment there.
+type visit struct {
+	browser
 
-	tab context.Context
+	url, networkFile, payee, id string
 }
 
-func newBrowser(t *testing.T) browser {
-	path, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Skip("there is no chromium on the PATH")
-	}
-	s := newShell(t)
-	options := slices.Concat(chromedp.DefaultExecAllocatorOptions[:], []chromedp.ExecAllocatorOption{
-		chromedp.ExecPath(path), chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),
-		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"), // The page must need nothing from elsewhere.
-	})
-	program, closeProgram := chromedp.NewExecAllocator(t.Context(), options...)
-	tab, closeTab := chromedp.NewContext(program)
-	t.Cleanup(func() { closeTab(); closeProgram() })
-	s.must(chromedp.Do(tab, chromedp.EmulateViewport(1140, 760)))
-	return browser{shell: s, tab: tab}
-}
-
-// awaitText waits until the texts of all that match a selector, joined by spaces, match a pattern.
-func (b browser) awaitText(selector, pattern string) {
-	b.Helper()
-	script := fmt.Sprintf(`[...document.querySelectorAll(%q)].map((node) => node.textContent).join(" ")`, selector)
-	b.await(selector+" shows "+pattern, func() bool {
-		text, err := chromedp.Run(b.tab, chromedp.Evaluate[string](script))
-		b.must(err)
-		return regexp.MustCompile(pattern).MatchString(text)
-	})
-}
-
-func (b browser) lookUp(query, pattern string) {
-	b.Helper()
-	b.must(chromedp.Do(b.tab, chromedp.SetValue(chromedp.CSS("#lookup input"), query), chromedp.Click(chromedp.CSS("#lookup button"))))
-	b.awaitText("#found", pattern)
-}
-
-func TestTheDashboardShowsTheHandoffAndLooksUpTransfersAndAccounts(t *testing.T) {
+// The parts share one devnet, and follow it through its handoff.
+func TestTheDashboardShowsTheHandoffAndExploresTheChain(t *testing.T) {
 	b := newBrowser(t)
 	_, manifest := b.startDevnet("--handoff-after=30s", "--nodes=6", "--legacy=2")
-	url, account := manifest.Nodes[0].URL, manifest.Accounts[1].Address.String()
-	b.must(chromedp.Do(b.tab, chromedp.Navigate(regexp.MustCompile(`http\S+\?nodes=\S+`).FindString(b.read(b.path("devnet.log"))))))
-
-	b.awaitText("#headline", `^The handoff is about \d+ s away`)
-	b.awaitText("#phases [aria-current]", "^Mining$")
-	b.awaitText("#work-text", `^Total work [\d,]+ of [\d,]+\.`)
-	b.awaitText("#finalized-text", "Nothing is final")
-	b.lookUp(account, "^The balance is 1,000,000,000,000,000, at head block")
-	b.lookUp(account[:20], "^bad address")
-	b.lookUp(strings.Repeat("ab", 32), "(?i)no verdict")
-	paid := ask[rest.TransferStatus](b.shell, "pay --network %s --until included --node %s --key devnet/payer.key --to %s --amount 1250",
-		filepath.Join(manifest.Nodes[0].Home, "network.json"), url, account)
-
-	b.awaitText("#phases [aria-current]", "^Staked$")
-	status, err := client.Node{URL: url}.Status(t.Context())
-	b.must(err)
-	b.awaitText("#headline", fmt.Sprintf("^Mining ended at block %d", status.Terminal.Height))
-	b.awaitText("#tree .terminal.finalized", status.Terminal.Hash.String()+".*settled")
-	b.awaitText("#tree .shadow", "(?s)(shadow block.*){3}")
-	b.awaitText("#tree .staked.finalized", "(?s)(staked block.*){4}")
-	b.awaitText("#stake", "^100%$")
-	b.awaitText("#nodes tr", "(upgradedAt the head.*settled.*){4}legacyOn a shadow chain")
-	b.lookUp(account, "^The balance is 1,000,000,000,001,250, at finalized block")
-	b.lookUp(paid.ID.String(), "^The transfer is finalized, in finalized block")
-
-	if *screenshot != "" {
-		picture, err := chromedp.Run(b.tab, chromedp.FullScreenshot(100))
-		b.must(err)
-		b.must(os.WriteFile(*screenshot, picture, 0o644))
+	v := &visit{
+		browser: b, url: manifest.Nodes[0].URL, payee: manifest.Accounts[1].Address.String(),
+		networkFile: filepath.Join(manifest.Nodes[0].Home, "network.json"),
 	}
+	allNodes := regexp.MustCompile(`http\S+\?nodes=\S+`).FindString(b.read(b.path("devnet.log")))
+
+	b.open(allNodes)
+	v.whileMining()
+	v.followsAPaymentToFinality()
+	b.open(allNodes)
+	v.showsTheHandoff()
+	v.leadsFromPageToPageByKeyboard()
+	v.checksReceipts()
+	v.provesARefusal()
+	v.catchesALyingNode()
+	v.warnsWithRemedies()
+
+	b.open(manifest.Nodes[5].URL)
+	b.awaitText("#headline", "^The network has switched to stake without this node")
+	b.awaitText("#warnings code", `^larchmont network install \S+ --home DIR$`)
+	b.inspect("left-behind")
+}
+
+func (v *visit) pay(flags string) rest.TransferStatus {
+	return ask[rest.TransferStatus](v.shell, "pay --network %s --checkpoint checkpoint.json --node %s "+
+		"--key devnet/payer.key %s", v.networkFile, v.url, flags)
+}
+
+func (v *visit) whileMining() {
+	v.awaitText("#headline", `^The handoff is about \d+ s away`)
+	v.awaitText("#phases [aria-current]", "^Mining$")
+	v.awaitText("#work", `^Total work [\d,]+ of [\d,]+\.`)
+	v.awaitText("#finalized", "Nothing is final")
+	v.inspect("mining")
+	v.search(v.payee)
+	v.awaitText("#balances", "^Finalized balance–.*Balance at the head10,000,000,000,000.00 DEVAt block")
+	v.search(v.payee[:20])
+	v.awaitText("main", "Bad address")
+	v.search(strings.Repeat("ab", 32))
+	v.awaitText("main", "no verdict")
+	v.search("<b>")
+	v.awaitText("main", "That is not a block")
+}
+
+func (v *visit) followsAPaymentToFinality() {
+	v.id = v.pay(fmt.Sprintf("--until included --to %s --amount 1250 --memo %s", v.payee, hostileMemo)).ID.String()
+	v.search(v.id)
+	v.awaitText("#way .done b", "^Sent Included")
+	// The page is not loaded again, so it has to follow the transfer by itself.
+	v.awaitText("#way .done b", "^Sent Included Finalized Proved$")
+	v.awaitText("#verdict", "^The receipt holds.*only this node's word")
+	v.awaitText("#fields", "^Amount12.50 DEV.*To"+v.payee)
+	v.awaitText(".memo", "^"+regexp.QuoteMeta(`<img/src=x/onerror=alert(1)>\u{202e}gnp.exe`)+"$")
+	if evaluate[bool](v.browser, `document.querySelector("main img") !== null`) {
+		v.Error("a memo became markup")
+	}
+	v.inspect("transfer")
+}
+
+func (v *visit) showsTheHandoff() {
+	v.awaitText("#phases [aria-current]", "^Staked$")
+	status, err := client.Node{URL: v.url}.Status(v.Context())
+	v.must(err)
+	v.awaitText("#headline", fmt.Sprintf("^Mining ended at block %d", status.Terminal.Height))
+	v.awaitText("#tree .terminal.finalized", status.Terminal.Hash.String()+".*settled")
+	v.awaitText("#tree .shadow", "(?s)(shadow block.*){3}")
+	v.awaitText("#tree .staked.finalized", "(?s)(staked block.*){4}")
+	v.awaitText("#stake b", "^100%$")
+	v.awaitText("#nodes tr", "(upgradedAt the head.*settled.*){4}legacyOn a shadow chain")
+
+	// This tab was opened after the handoff, so a longer history than its own can only be the node's.
+	v.awaitText("#rate rect title", "(?s)(a second.*){6}")
+	if points := evaluate[int](v.browser, `document.querySelectorAll("#rate rect").length`); points*5000 <=
+		evaluate[int](v.browser, `Math.ceil(performance.now())`) {
+		v.Errorf("the plot has only %d samples", points)
+	}
+	v.pay("--amount 1 --to " + v.newAccount("other.key").String())
+	v.awaitText("#waits title", `(?s)p99: \d.*slowest block: \d`)
+	v.awaitText("#online b", "^100%$")
+	v.inspect("overview")
+
+	v.resize(phoneWidth)
+	v.await("a phone shows the handoff and the head, with a gap between", func() bool {
+		return evaluate[bool](v.browser, `(() => {
+			const head = document.querySelector("#head b").textContent;
+			const inView = (block) => block?.getBoundingClientRect().left >= 0 &&
+				block.getBoundingClientRect().right <= innerWidth && block.getBoundingClientRect().width >= 20;
+			const newest = [...document.querySelectorAll("#tree .staked")].at(-1);
+			return newest.textContent.startsWith("staked block " + head + ",") && inView(newest) &&
+				inView(document.querySelector("#tree .terminal")) && document.querySelector("#tree .gap title") !== null;
+		})()`)
+	})
+	v.resize(desktopWidth)
+}
+
+func (v *visit) leadsFromPageToPageByKeyboard() {
+	v.tabTo("#blocks a")
+	aimedAt, head := v.text(":focus"), v.text("#head b")
+	v.await("the head has moved on", func() bool { return v.text("#head b") != head })
+	v.awaitText("#blocks a:focus", "^"+aimedAt+"$")
+
+	v.press("#tree a.terminal")
+	v.awaitText(".heading", "^Block \\d+FinalizedTerminal")
+	v.press(`nav a[href="#/blocks"]`)
+	v.awaitText("main tbody tr", "(Staked.*){3}")
+	v.inspect("blocks")
+	v.press(".pager a")
+	v.awaitText(".pager", "Newest")
+
+	v.search(v.payee)
+	v.awaitText("#balances", "^Finalized balance10,000,000,000,012.50 DEVAt block")
+	v.awaitText("#history tbody", `^`+v.id[:6]+`.*from larch1.*\+12.50 DEV`)
+	v.inspect("account")
+	v.press("#history a")
+	v.awaitText(".heading", "^TransferFinalized"+v.id)
+	v.press("#way a")
+	v.awaitText("main tbody", v.id[:6]+".*12.50 DEV")
+	v.inspect("block")
+	hash := v.text(".heading .hash")
+	v.search("0")
+	v.awaitText("h1", "^Block 0$")
+	v.search(strings.ToUpper(hash))
+	v.awaitText(".heading .hash", hash)
+
+	v.press(`nav a[href="#/validators"]`)
+	v.awaitText("main tbody tr", "(Voting.*){64}")
+	v.inspect("validators")
+	v.press("main tbody a")
+	v.awaitText(".steps [aria-current] b", "^Active$")
+	v.inspect("validator")
+	key := v.text(".heading .hash")
+	v.open(v.url + "/#/search/" + key)
+	v.awaitText(".heading", "^ValidatorVoting"+key)
+}
+
+func (v *visit) give(input, file string) {
+	v.do(chromedp.SetUploadFiles(chromedp.CSS("input[name="+input+"]"), []string{file}))
+}
+
+func (v *visit) checksReceipts() {
+	page := v.url + "/#/transfer/" + v.id
+	v.open(page)
+	v.awaitText("#verdict", "^The receipt holds")
+	v.press("#tamper summary")
+	v.press("#tamper button:nth-child(2)")
+	v.awaitText("#verdict", "^The receipt is false.*did not sign")
+	v.awaitText("#way .failed b", "^Proved$")
+	v.press("#trust summary")
+	v.inspect("forged")
+	v.press("#tamper button:nth-child(3)")
+	v.awaitText("#verdict", "^The receipt holds")
+	v.give("network", v.networkFile)
+	v.awaitText("#verdict", "^The receipt holds.*from your network file")
+
+	// With one stake changed the validators are others, and nothing but their signature can show that.
+	text := []byte(v.read(v.networkFile))
+	v.must(os.WriteFile(v.path("other.json"), bytes.Replace(text, []byte(`"stake": "`), []byte(`"stake": "1`), 1), 0o600))
+	v.give("network", v.path("other.json"))
+	v.awaitText("#verdict", "^The receipt (is false|could not be checked).*sign")
+
+	v.open(page)
+	v.awaitText("#verdict", "^The receipt holds.*only this node's word")
+	v.run("receipt checkpoint --network %s --node %s --checkpoint own.json", v.networkFile, v.url)
+	v.give("checkpoint", v.path("own.json"))
+	v.awaitText("#verdict", "^The receipt holds.*from your checkpoint")
+}
+
+// A receipt that holds need not be for a payment that was made, and must not look like one.
+func (v *visit) provesARefusal() {
+	declined := v.pay("--amount 9000000000000000000 --to " + v.payee)
+	v.open(v.url + "/#/transfer/" + declined.ID.String())
+	v.awaitText("#verdict", "^The receipt holds: the payment was not made")
+	v.awaitText("#way .failed b", "^Declined$")
+	v.inspect("declined")
+}
+
+func (v *visit) catchesALyingNode() {
+	path, page := "/v1/transfers/"+v.id, "/#/transfer/"+v.id
+	v.open(altered(v.browser, v.url, path, func(s *rest.TransferStatus) { s.Transfer.Amount = 99_999 }) + page)
+	v.awaitText("#verdict", "^The receipt holds")
+	v.awaitText("#fields", "^Amount12.50 DEV")
+
+	v.open(altered(v.browser, v.url, path, func(s *rest.TransferStatus) {
+		s.Status, s.Reason = rest.Rejected, rest.ReasonInsufficientFunds
+	}) + page)
+	v.awaitText("#verdict", "^The receipt contradicts this node")
+
+	v.open(altered(v.browser, v.url, path+"/receipt", func(r *rest.Receipt) { r.Proof[len(r.Proof)/2] ^= 1 }) + page)
+	v.awaitText("#verdict", "^The receipt is false")
+
+	// The node names other validators than the reader's checkpoint does.
+	v.open(altered(v.browser, v.url, "/v1/network", func(file *json.RawMessage) {
+		*file = bytes.Replace(*file, []byte(`"stake":"`), []byte(`"stake":"1`), 1)
+	}) + page)
+	v.awaitText("#verdict", "^The receipt could not be checked")
+	v.give("checkpoint", v.path("own.json"))
+	v.awaitText("#verdict", "^The receipt could not be checked.*for another network")
+}
+
+// warnsWithRemedies feeds the page a report with the faults that would take a devnet days to develop.
+func (v *visit) warnsWithRemedies() {
+	v.open(altered(v.browser, v.url, "/v1/handoff", func(report *rest.Handoff) {
+		report.NetworkFile.Advice = "network file 9-abc has been signed: run `larchmont network install 9-abc --home DIR`"
+		c := report.Consensus
+		c.SuspendedStake, c.Versions.ChangeAtMs = c.TotalStake/4, new(uint64(1_800_000_000_000))
+		c.KeyFaults = []rest.KeyFault{{Fault: rest.KeySilent, Keys: 2, Detail: "<i>ab12</i>", Remedy: "stop one node"}}
+	}))
+	v.awaitText("#warnings", "newer network file.*2 validator keys.*<i>ab12</i>.*Stop one node.*"+
+		`20\.0% of the stake is suspended.*start their nodes.*Version 2 of the rules is coming.*2027-01-15`)
+	v.awaitText("#warnings code", "^larchmont network install 9-abc --home DIR$")
+	v.inspect("warnings")
+
+	v.open(altered(v.browser, v.url, "/v1/handoff", func(report *rest.Handoff) {
+		report.Consensus.TooOld = rest.Versions{InForce: 3, Known: 2}.Warning()
+	}))
+	v.awaitText("#warnings", "too old for version 3.*install a newer release")
 }

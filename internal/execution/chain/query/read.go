@@ -70,6 +70,27 @@ func (m *Moment) latest(view View) (BlockTag, error) {
 	return blockTag(ViewFinalized, m.Final), nil
 }
 
+// Headers lists up to countMax blocks of the head's chain, from a height downwards. A height above the head
+// means the head. The list ends early where the node's history does.
+func (r *Reader) Headers(from uint64, countMax int) (tags []BlockTag, err error) {
+	m := r.Now()
+	defer m.Close()
+	for height := min(from, m.Head.Header.Height); len(tags) < countMax && height >= m.Meta.From; height-- {
+		record := m.RecordAt(height)
+		if record == nil {
+			break
+		}
+		tag, err := m.servable(record)
+		if err != nil {
+			return nil, err
+		}
+		if tags = append(tags, tag); height == 0 {
+			break
+		}
+	}
+	return tags, nil
+}
+
 // Balance reads an account at the head or at the finalized block.
 func (r *Reader) Balance(view View, address ledger.Address) (ledger.Amount, BlockTag, error) {
 	m := r.Now()

@@ -1,128 +1,107 @@
-import { drawTree } from "./tree.js";
+// Chooses a view by the address, and polls the node for it.
+//
+// A view is a function of the address's parts. It returns a title, its content, and refresh(main, nodes), which is
+// called about once a second with what the nodes say, and never while its last call is still running.
+import { account } from "./account.js";
+import { observe } from "./api.js";
+import { block, blocks } from "./blocks.js";
+import { h, show } from "./dom.js";
+import { overview } from "./overview.js";
+import { card, empty, failure, heading, href } from "./parts.js";
+import { search } from "./search.js";
+import { transfer } from "./transfer.js";
+import { validator, validators } from "./validators.js";
+import { warnings } from "./warnings.js";
 
 const pollMs = 1000;
-const urls = [...new Set([location.origin, ...(new URLSearchParams(location.search).get("nodes")?.split(",") ?? [])])];
+const nodesMax = 32;
+const views = new Map(
+  Object.entries({ "": overview, block, blocks, transfer, account, validator, validators, search }),
+);
+const sections = { block: "blocks", validator: "validators" };
 
-const byId = (id) => document.getElementById(id);
-const number = (text) => BigInt(text).toLocaleString("en");
-const percent = (part, whole) => `${Math.floor((100 * Number(part)) / Number(whole))}%`;
-const name = (block) => (block ? `${block.height} · ${block.hash.slice(0, 8)}` : "–");
+const others = new URLSearchParams(location.search).get("nodes")?.split(",") ?? [];
+const isLoopback = (url) => /^http:\/\/(127\.0\.0\.1|localhost):\d+$/.test(url);
+const urls = [...new Set([location.origin, ...others.filter(isLoopback)])].slice(0, nodesMax);
+const one = (selector) => document.querySelector(selector);
 
-function span(ms) {
-  const units = [[86400, "days"], [3600, "h"], [60, "min"]];
-  const [size, unit] = units.find(([size]) => ms >= 2000 * size) ?? [1, "s"];
-  return `${Math.max(Math.round(ms / 1000 / size), 0)} ${unit}`;
-}
+const noSuchPage = () => ({
+  title: "No such page",
+  content: [heading("No such page"), card("", empty("The link may have been cut short. Try the search box."))],
+  refresh() {},
+});
 
-async function get(url) {
-  const response = await fetch(url, { signal: AbortSignal.timeout(3000) });
-  const answer = await response.json();
-  if (!response.ok) throw Object.assign(new Error(answer.detail), { code: answer.code });
-  return answer;
-}
-
-async function observe(url) {
+function parseAddress() {
   try {
-    const [status, handoff, tree] = await Promise.all([
-      get(`${url}/v1/status`), get(`${url}/v1/handoff`), get(`${url}/v1/tree`).catch(() => ({ blocks: [] })),
-    ]);
-    return { url, status, handoff, blocks: tree.blocks };
+    return location.hash.replace(/^#\/?/, "").split("/").map(decodeURIComponent);
   } catch {
-    return { url, down: true, blocks: [] };
+    return ["?"];
   }
 }
 
-function headline({ handoff }) {
-  if (handoff.rules === "legacy") return "On the old rules: this node will not follow the handoff.";
-  if (handoff.phase === "staked") return `Mining ended at block ${handoff.terminal.height}. Validators finalize every payment.`;
-  if (handoff.phase === "handoff") return "A terminal block has been mined. Waiting for the first finality.";
-  if (handoff.work.stalled) return `Nothing has been mined for ${span(handoff.time_ms - handoff.work.last_block_ms)}.`;
-  if (handoff.terminal_hash) return `Mining will end at block ${handoff.terminal_hash.slice(0, 8)}, which this node is fetching.`;
-  if (handoff.work.expected_at_ms) return `The handoff is about ${span(handoff.work.expected_at_ms - handoff.time_ms)} away.`;
-  return "Mining, with no handoff in sight. Nothing is final.";
+let current;
+
+function open() {
+  const [kind, ...parts] = parseAddress();
+  const view = (current = (views.get(kind) ?? noSuchPage)(...parts));
+  const trouble = h("div.trouble");
+  document.title = `${view.title} · Larchmont`;
+  for (const tab of document.querySelectorAll("header nav a")) {
+    tab.ariaCurrent = tab.hash === `#/${sections[kind] ?? kind}` ? "page" : null;
+  }
+  one("main").replaceChildren(...view.content, trouble);
+  poll(view, trouble, kind === "");
 }
 
-function card(id, value, text, bad = false) {
-  Object.assign(byId(id), { textContent: value, className: bad ? "bad" : "" });
-  byId(`${id}-text`).textContent = text;
-}
-
-function state({ down, handoff }) {
-  if (down) return ["Not answering", "", true];
-  const { sync, consensus, peers } = handoff;
-  if (handoff.warning) return ["Left behind?", handoff.warning, true];
-  if (handoff.rules === "upgraded" && !consensus?.up) return ["No consensus", "Its consensus process is not running", true];
-  if (consensus?.mismatch) return ["Misconfigured", consensus.mismatch, true];
-  if (!sync.syncing) return ["At the head", `${peers.total} peers: ${peers.old_rules} on the old rules, ${peers.differing.length || "none"} with other settings`, false];
-  const done = sync.snapshot_share || (sync.target_height ? sync.height / sync.target_height : 0);
-  return [done ? `Syncing, ${percent(done, 1)}` : "Syncing", sync.reason, true];
+async function poll(view, trouble, isOverview) {
+  for (let first = true; view === current; first = false) {
+    if (first || !document.hidden) {
+      const nodes = await Promise.all((isOverview ? urls : [location.origin]).map((url) => observe(url, isOverview)));
+      if (view !== current) return;
+      showNode(nodes[0]);
+      const main = nodes.find((node) => node.status?.rules === "upgraded") ?? nodes.find((node) => !node.down);
+      try {
+        if (main) await view.refresh(main, nodes);
+        show(trouble);
+      } catch (error) {
+        show(trouble, card("", failure(error)));
+      }
+    }
+    await new Promise((resolve) => setTimeout(resolve, pollMs));
+  }
 }
 
 function showNode(node) {
+  show(one("#warnings"), warnings(node));
+  if (node.down) return;
   const { status, handoff } = node;
-  const { work, threshold, consensus } = handoff;
-  byId("chain").textContent = `chain ${status.chain_id.slice(0, 8)}`;
-  for (const step of byId("phases").children) step.ariaCurrent = step.dataset.phase === status.phase ? "step" : null;
-  byId("headline").textContent = headline(node);
-  byId("work").value = threshold ? Number(work.total_work) / Number(threshold) : 0;
-  byId("work-text").textContent = `Total work ${number(work.total_work)}${threshold ? ` of ${number(threshold)}` : ""}. ` +
-    `${work.old_rules_blocks} of the last ${work.sample_blocks} mined blocks were made on the old rules.`;
-
-  const age = (block) => `${block.hash.slice(0, 8)}, ${span(handoff.time_ms - block.time_ms)} ago`;
-  card("head", status.head ? number(status.head.height) : "–", status.head ? age(status.head) : "Unknown while syncing");
-  card("finalized", status.finalized ? number(status.finalized.height) : "–", status.finalized ? age(status.finalized) : "Nothing is final yet");
-  if (Number(consensus?.total_stake) > 0) {
-    card("stake", percent(consensus.online_stake, consensus.total_stake),
-      `${number(consensus.validators)} validators; ${percent(consensus.signalled_stake, consensus.total_stake)} have these settings`,
-      3n * BigInt(consensus.online_stake) < 2n * BigInt(consensus.total_stake));
-  } else {
-    card("stake", "–", "No beacon chain yet");
-  }
-  card("sync", ...state(node));
+  show(
+    one("footer"),
+    [
+      `Chain ${status.chain_id.slice(0, 8)}`,
+      `Network file ${handoff.network_file.installed}`,
+      `Rules version ${status.protocol_version}`,
+      `Program ${status.version}`,
+    ].map((text) => h("span", text)),
+  );
 }
 
-function row(node, main) {
-  const { status, handoff } = node;
-  // A node on the old rules cannot know this of itself.
-  const inShadow = status?.rules === "legacy" && status.head?.height > (main?.handoff.terminal?.height ?? Infinity);
-  const [standing, , bad] = inShadow ? ["On a shadow chain", "", true] : state(node);
-  const terminal = status?.terminal ? `${name(status.terminal)}${status.terminal.settled ? ", settled" : ""}` : "–";
-  const tr = document.createElement("tr");
-  for (const text of [node.url.replace("http://", ""), status?.rules ?? "–", standing, name(status?.head), name(status?.finalized), terminal, handoff?.consensus?.active_keys ?? "–"]) {
-    tr.insertCell().textContent = text;
-  }
-  tr.cells[2].className = bad ? "bad" : "";
-  return tr;
-}
-
-async function refresh() {
-  const nodes = await Promise.all(urls.map(observe));
-  const main = nodes.find((node) => node.status?.rules === "upgraded") ?? nodes.find((node) => !node.down);
-  if (main) {
-    showNode(main);
-    drawTree(byId("tree"), main, nodes);
-  } else {
-    byId("headline").textContent = "The node is not answering. What is shown is old.";
-  }
-  byId("nodes-section").hidden = nodes.length === 1;
-  byId("nodes").replaceChildren(...nodes.map((node) => row(node, main)));
-}
-
-async function lookUp(query) {
-  if (!query.startsWith("larch1")) {
-    const { status, reason, block } = await get(`/v1/transfers/${encodeURIComponent(query)}`);
-    return `The transfer is ${status}${reason ? ` (${reason})` : ""}${block ? `, in ${block.view} block ${name(block)}` : ""}.`;
-  }
-  const path = `/v1/accounts/${encodeURIComponent(query)}`;
-  const { balance, block } = await get(path).catch((error) => (error.code === "no_finality_yet" ? get(`${path}?at=head`) : Promise.reject(error)));
-  return `The balance is ${number(balance)}, at ${block.view} block ${name(block)}.`;
-}
-
-byId("lookup").addEventListener("submit", async (event) => {
-  event.preventDefault();
-  byId("found").textContent = await lookUp(event.target.query.value.trim()).catch((error) => error.message);
+addEventListener("hashchange", () => {
+  open();
+  scrollTo(0, 0);
+  one("main").focus({ preventScroll: true });
 });
 
-(function poll() {
-  refresh().finally(() => setTimeout(poll, pollMs));
-})();
+one("#search").addEventListener("submit", (event) => {
+  event.preventDefault();
+  location.hash = href("search", event.target.query.value.trim());
+  event.target.reset();
+});
+
+addEventListener("keydown", (event) => {
+  if (event.key !== "/" || event.ctrlKey || event.metaKey || event.target.matches("input, textarea")) return;
+  event.preventDefault();
+  one("#search input").focus();
+});
+
+open();

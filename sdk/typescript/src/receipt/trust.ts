@@ -24,6 +24,11 @@ export interface CheckpointStore {
 export interface VerifierOptions {
   /** Without one each run starts from the network file, which works only in the first days of the beacon chain. */
   store?: CheckpointStore;
+  /**
+   * Stands in for the hash of the genesis section, for a file that has only `min_fee` there. Validators sign
+   * the chain id, so with a wrong one nothing verifies.
+   */
+  chainId?: string;
   /** The clock, in Unix milliseconds, by which a checkpoint's age is judged. */
   now?: () => number;
   /** Is told when the checkpoint cannot be saved, or the eras followed. Neither spoils a proof. */

@@ -45,7 +45,7 @@ export class Verifier {
 
   /** Get the network file from a source that you trust, and not from a node. */
   constructor(file: NetworkFile, options: VerifierOptions = {}) {
-    this.chainId = chainIdOf(file);
+    this.chainId = options.chainId ?? chainIdOf(file);
     this.#genesisFee = fromDecimal("the least fee", file.genesis.min_fee);
     this.#options = options;
     this.#trust = file.handoff?.beacon && new Trust(this.chainId, file, options);

@@ -1,0 +1,86 @@
+// What is wrong with the node, and what to do about it. Wherever the node has words for that, they are its own, so
+// that the page says what the log and `larchmont handoff status` say.
+import { h } from "./dom.js";
+import { count, date, percent, sentence } from "./format.js";
+import { prose } from "./parts.js";
+
+const warning = (tone, title, ...texts) =>
+  h(
+    `section.warning.${tone}`,
+    h("h2", title),
+    texts.map((text) => h("p", prose(text))),
+    texts.some((text) => text.includes("--home DIR")) &&
+      h("p.quiet", "Type it on the node's machine. DIR is the node's home folder."),
+  );
+
+const keyFaults = {
+  unreadable: "cannot be read",
+  silent: "running on another node too, and silent here",
+  slashed: "slashed",
+  offline: "offline",
+  exiting: "on the way out",
+};
+
+/** In a beacon chain's first slots no votes have been counted, and all stake looks offline. */
+const firstSlots = 32;
+
+export function warnings({ down, handoff }) {
+  if (down) return warning("bad", "The node is not answering", "What is shown is old. The page keeps trying.");
+  const { consensus, network_file: file, refusal, sync } = handoff;
+  // Having missed the switch explains the rest, each of which would point at another cause.
+  if (handoff.warning) return warning("bad", "This node seems to be left behind", sentence(handoff.warning));
+  return [
+    sync.cause === "halted" && warning("bad", "This node has stopped serving", sentence(sync.reason)),
+    sync.cause === "plan" && warning("bad", "This node may have missed a network file", sentence(sync.reason)),
+    file.advice &&
+      warning(
+        "wait",
+        file.twins ? "Two network files share a number" : "There is a newer network file",
+        sentence(file.advice),
+      ),
+    refusal && warning("wait", `Network file ${refusal.file} was refused`, sentence(refusal.reason)),
+    consensus && aboutValidators(consensus),
+  ];
+}
+
+function aboutValidators(consensus) {
+  const { versions } = consensus;
+  const [suspended, total, online] = ["suspended", "total", "online"].map((kind) => BigInt(consensus[`${kind}_stake`]));
+  return [
+    consensus.too_old && warning("bad", "This program is too old for the chain's rules", sentence(consensus.too_old)),
+    (consensus.key_faults ?? []).map(({ fault, keys, detail, remedy }) =>
+      warning(
+        "bad",
+        `${count(keys, "validator key")} of this node: ${keyFaults[fault] ?? fault}`,
+        sentence(detail),
+        sentence(remedy),
+      ),
+    ),
+    consensus.up &&
+      !consensus.syncing &&
+      3n * online < 2n * total &&
+      consensus.slot > firstSlots &&
+      warning(
+        "bad",
+        "Too little stake is online to finalize",
+        "Finality needs two thirds, and returns by itself with the stake. Ship nothing that is not final, " +
+          "and find the missing validators' operators.",
+      ),
+    suspended > 0n &&
+      warning(
+        "wait",
+        `${percent(suspended, suspended + total, 1)} of the stake is suspended`,
+        "It was silent for too long and no longer counts, so less of the whole stake could break finality. " +
+          "See Validators for whose it is. Ask them to start their nodes, and it returns by itself, or else to exit. " +
+          "If their nodes are running, they are being cut off: treat that as an attack.",
+      ),
+    versions.change_at_ms &&
+      !consensus.too_old &&
+      warning(
+        "wait",
+        `Version ${versions.in_force + 1} of the rules is coming`,
+        `It takes effect as soon as ${date(versions.change_at_ms)}. This node knows it. ` +
+          "Before then, upgrade your other nodes and any library that checks receipts.",
+      ),
+  ];
+}
