@@ -101,6 +101,8 @@ type Propose struct {
 	Withdrawals   []ledger.Withdrawal
 	// TransfersMax is below the ledger's limit while blocks are being lost.
 	TransfersMax uint32
+	// FillForMs is how long the engine may go on adding transfers.
+	FillForMs uint32
 
 	rule handoff.Rule
 }

@@ -41,6 +41,7 @@ func (c *Core) maybePropose() {
 	}
 	v.proposed = v.proposed.with(proposal.Turn, c.tree.root.header.Turn())
 	proposal.TransfersMax = min(c.sizeLimit(), c.stalledSizeLimit(proposal.Rank))
+	proposal.FillForMs = c.fillForMs()
 	c.emit(proposal)
 }
 

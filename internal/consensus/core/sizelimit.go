@@ -8,10 +8,14 @@ import (
 
 // A block's budget is a count of transfers and a time, and both are decided in this file. The engine only obeys.
 
-// FillForMs is how long the engine may go on adding transfers to a payload. A healthy one needs less. A slow one
+// fillForMs is how long the engine may go on adding transfers to a payload. A healthy one needs less. A slow one
 // stops short, since a part of a backlog now is better than a missed turn, and what is slow to build is slow for
 // voters to execute.
-const FillForMs = 400
+// After large blocks the proposer's window is longer, and a fifth of what it gains goes to filling.
+func (c *Core) fillForMs() uint32 {
+	const usualMs, msPerTurn = 400, 50
+	return usualMs + msPerTurn*uint32(c.windowAfter(c.head)-windowTurns)
+}
 
 const (
 	// lossSlots is how far back lost blocks are counted.

@@ -120,6 +120,9 @@ func TestABackupWaitsLongerAfterALargeBlockButOnlyWhileRoundsAreFinalized(t *tes
 		if w := b.core.windowAt(head, x.Header.Position.NextRound(), 0); w.until-w.from != c.want {
 			t.Errorf("%+v: the window is %+v", c, w)
 		}
+		if got := b.core.fillForMs(); got != 200+50*uint32(c.want) {
+			t.Errorf("%+v: the builder has %d ms", c, got)
+		}
 	}
 }
 

@@ -60,7 +60,7 @@ func (d *Driver) buildPayload(ctx context.Context, proposal core.Propose) (*ledg
 	request := engineapi.PayloadRequest{
 		Parent: proposal.ParentPayload, TimeMs: proposal.TimeMs, Version: proposal.Version,
 		FeeAccount: d.config.FeeAccount, Withdrawals: proposal.Withdrawals,
-		TransfersMax: proposal.TransfersMax, FillForMs: core.FillForMs,
+		TransfersMax: proposal.TransfersMax, FillForMs: proposal.FillForMs,
 	}
 	if request.Parent.IsZero() {
 		candidates, err := d.world.Engine.TerminalBlocks(ctx)
