@@ -56,3 +56,15 @@ but package admission has about as many lines as the files that it replaced.
 
 **What it gives up.** The worst case of memory rose by about 80 MB ([memory.md](../docs/memory.md)). A connection that is evicted is
 closed without a word, which is safe, since sending a transfer again always is. Clients behind one address share one allowance.
+
+## Later: turns are a queue and four workers
+
+A turn used to be a token, which a call took, worked under on its own goroutine, and passed on. A chore gave its token up and took it back, and
+a late block made calls return theirs and try again. Now a call puts its work in its client's line, and up to four workers take from the lines.
+Giving way to a block is one condition in their choice, a chore is the same queue with one worker, and no token can be lost. A long poll also keeps
+no stack that a signature check has grown: a waiting payment took 36 kB with the new batch check on its own goroutine, and takes 29.
+
+**It is no shorter:** about 880 lines, as before. What remains is the accounting of memory by client and subnet. The libraries that we know share out
+by count and to whoever comes first (`netutil.LimitListener`, `semaphore.Weighted`), which was one of the two kinds of hole. What they do serve is in use:
+net/http for every socket, `x/time/rate`, an LRU, and now `jsontext` for bodies. The socket handling that the stream made needless went with the hijacking.
+Of what is left, the count of bytes read is the budget, and the cap on the send buffer bounds what the kernel holds for a client that does not read.
