@@ -33,3 +33,7 @@ Numbers 4, 5 and 8 should do nothing while all is well, so they were also switch
 | 8. Asking for what is missing | 16.6 | **28.1** | **88** |
 
 Number 8 pays when mempools differ. Numbers 4 and 5 cover for each other, and only 5 helps when no connection was lost.
+
+## What was deleted
+Number 4 went, in `afc3905`: no run was slower without it beyond the noise, and 5 covers for it. So eight ways are left. A legacy node still sends a new peer
+its clients' recent transfers, because it may have mined them into shadow blocks, and then no mempool holds them to be offered again.
