@@ -28,3 +28,21 @@ func TestTheDocumentsLinkToFilesThatExist(t *testing.T) {
 		}
 	}
 }
+
+// A newcomer is sent to "`name`, in [file]", and must find it there.
+func TestTheArchitectureNamesWhatItsFilesHold(t *testing.T) {
+	page, err := os.ReadFile(filepath.Join(root, "docs", "architecture.md"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	pointers := regexp.MustCompile("`(\\w+)`, in \\[[^]]+\\]\\(([^)]+)\\)").FindAllStringSubmatch(string(page), -1)
+	if len(pointers) == 0 {
+		t.Fatal("the page names nothing in that form; update this test")
+	}
+	for _, pointer := range pointers {
+		code, err := os.ReadFile(filepath.Join(root, "docs", pointer[2]))
+		if err != nil || !regexp.MustCompile(`\b`+pointer[1]+`(\(| += )`).Match(code) {
+			t.Errorf("docs/architecture.md says that %s is in %s, but it is not (%v)", pointer[1], pointer[2], err)
+		}
+	}
+}

@@ -93,6 +93,9 @@ type P2P struct {
 	TestNetwork bool     `toml:"test_network" comment:"Lift the limits on peers that share an address. Unsafe on the internet."`
 }
 
+// PeersDefault is how many peers each process keeps, unless its settings say otherwise.
+const PeersDefault = 16
+
 // DefaultSettings listen on loopback only, except for peers.
 func DefaultSettings() Settings {
 	return Settings{
@@ -103,11 +106,11 @@ func DefaultSettings() Settings {
 		API:      API{Listen: "127.0.0.1:8420", RequestsPerSecond: 2000, MemoryMB: 100},
 		Engine: Engine{
 			PoolTransfers: 200_000, CacheMB: 16, ServeMbitS: 5,
-			P2P: P2P{Listen: "/ip4/0.0.0.0/tcp/8430", Peers: 16},
+			P2P: P2P{Listen: "/ip4/0.0.0.0/tcp/8430", Peers: PeersDefault},
 		},
 		Consensus: Consensus{
 			AdminListen: "127.0.0.1:8422",
-			P2P:         P2P{Listen: "/ip4/0.0.0.0/tcp/8431", Peers: 16},
+			P2P:         P2P{Listen: "/ip4/0.0.0.0/tcp/8431", Peers: PeersDefault},
 		},
 	}
 }

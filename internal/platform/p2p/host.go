@@ -27,8 +27,8 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
 )
 
-// PeersTargetDefault is the number of peers that a host aims at.
-const PeersTargetDefault = 16
+// PeersTargetDefault is for a host that is made without a node's settings.
+const PeersTargetDefault = home.PeersDefault
 
 // Config describes a host. Only the first four fields are required.
 type Config struct {
