@@ -28,9 +28,14 @@ const (
 
 // inbox holds blocks that cannot enter the tree yet, and remembers recent proposals.
 type inbox struct {
-	held     []heldBlock // By turn, so parents come first.
-	seen     map[beacon.Slot][]beacon.SignedHeader
-	fetching map[wire.Hash]bool // Asked for in this slot.
+	held     []heldBlock                  // By turn, so parents come first.
+	seen     map[beacon.Slot][]seenHeader // By the slot that they are dated.
+	fetching map[wire.Hash]bool           // Asked for in this slot.
+}
+
+type seenHeader struct {
+	beacon.SignedHeader
+	cameIn beacon.Slot
 }
 
 type heldBlock struct {
@@ -40,7 +45,7 @@ type heldBlock struct {
 }
 
 func newInbox() inbox {
-	return inbox{seen: make(map[beacon.Slot][]beacon.SignedHeader), fetching: make(map[wire.Hash]bool)}
+	return inbox{seen: make(map[beacon.Slot][]seenHeader), fetching: make(map[wire.Hash]bool)}
 }
 
 // find returns a held block, or nil.
@@ -51,11 +56,12 @@ func (b *inbox) find(hash wire.Hash) *beacon.Block {
 	return nil
 }
 
-// anySeen reports whether a header of the last few slots, or of a slot to come, passes a test.
+// anySeen reports whether a header that came in the last few slots passes a test. Its date does not count, since its
+// proposer chooses that.
 func (c *Core) anySeen(passes func(*beacon.Header) bool) bool {
-	for slot := max(c.slot, heldSlots) - heldSlots; slot <= c.slot+heldSlots; slot++ {
+	for slot := max(c.slot, gossipSlots) - gossipSlots; slot <= c.slot+heldSlots; slot++ {
 		for i := range c.inbox.seen[slot] {
-			if passes(&c.inbox.seen[slot][i].Header) {
+			if seen := &c.inbox.seen[slot][i]; seen.cameIn+heldSlots >= c.slot && passes(&seen.Header) {
 				return true
 			}
 		}
@@ -145,7 +151,7 @@ func (c *Core) rivals(header *beacon.Header) (earlier []beacon.SignedHeader, new
 			return nil, false
 		}
 		if seen.Header.Proposer == header.Proposer && seen.Header.TurnInSlot == header.TurnInSlot {
-			earlier = append(earlier, seen)
+			earlier = append(earlier, seen.SignedHeader)
 		}
 	}
 	if len(earlier) == 0 {
@@ -178,6 +184,9 @@ func (c *Core) contends(header *beacon.Header) bool {
 	if parent == nil {
 		return header.Rank <= orphanRanksMax
 	}
+	if after := parent.header.Position; theirs != after.NextRound() && theirs != after.NextEra() {
+		return false
+	}
 	firstTurn := max(parent.header.Turn()+openerGapTurns, parent.admittedIn)
 	if beacon.Turn(header.Rank) > orphanRanksMax+c.turn-min(firstTurn, c.turn) {
 		return false
@@ -207,7 +216,7 @@ func (c *Core) noteProposal(signed beacon.SignedHeader) (news bool) {
 		return false
 	}
 	slot := signed.Header.Slot
-	c.inbox.seen[slot] = append(c.inbox.seen[slot], signed)
+	c.inbox.seen[slot] = append(c.inbox.seen[slot], seenHeader{signed, c.slot})
 	if len(earlier) > 0 {
 		c.reportEvidence(&beacon.Evidence{Headers: append(earlier, signed)}, nil)
 	}
@@ -274,7 +283,7 @@ func (c *Core) admitHeld() {
 
 func (c *Core) expireInbox() {
 	c.inbox.held = slices.DeleteFunc(c.inbox.held, func(h heldBlock) bool { return h.untilSlot < c.slot })
-	maps.DeleteFunc(c.inbox.seen, func(slot beacon.Slot, _ []beacon.SignedHeader) bool { return slot+gossipSlots < c.slot })
+	maps.DeleteFunc(c.inbox.seen, func(slot beacon.Slot, _ []seenHeader) bool { return slot+gossipSlots < c.slot })
 	clear(c.inbox.fetching)
 }
 

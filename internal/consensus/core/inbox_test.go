@@ -84,3 +84,75 @@ func TestBlocksOfAnotherScheduleDoNotUseUpARanksAllowance(t *testing.T) {
 		t.Error("the first rank's block was turned away")
 	}
 }
+
+// relayed gossips, as compact blocks, those of some openers that are a hostile validator's, and no two of which
+// share a turn and a proposer. So none is an offence. It returns how many the node passes on.
+func (b *bench) relayed(openers []*beacon.Block) (count int) {
+	used := map[beacon.Header]bool{}
+	for _, block := range openers {
+		h := &block.Header
+		turn := beacon.Header{Slot: h.Slot, TurnInSlot: h.TurnInSlot, Proposer: h.Proposer}
+		if !b.hostile(h.Duty()) || used[turn] {
+			continue
+		}
+		must(b.core.Verifier().checkProposer(block))
+		if used[turn] = true; b.step(VerifiedCompactBlock{signed: block.SignedHeader()}).Relay {
+			count++
+		}
+	}
+	return count
+}
+
+// firstHostile returns the best rank that a hostile validator has in a position, from some rank on.
+func (b *bench) firstHostile(position beacon.Position, rank beacon.Rank) beacon.Rank {
+	for !b.hostile(beacon.Duty{Position: position, Rank: rank}) {
+		rank++
+	}
+	return rank
+}
+
+// Peers take only so many blocks a slot from a node. If it relayed all that an attacker can sign, they would
+// drop the honest blocks that it passes on too.
+func TestOnlyTwoBlocksAreRelayedForADutyHoweverTheyAreDated(t *testing.T) {
+	const now = 40
+	for name, from := range map[string]beacon.Slot{"lately": now - heldSlots, "long ago": now - gossipSlots} {
+		b, position := newBench(t), beacon.Position{Round: 1}
+		b.at(now)
+		var junk []*beacon.Block
+		for turn := from.FirstTurn(); turn <= b.core.turn; turn++ {
+			junk = append(junk, b.orphan(position, b.firstHostile(position, beacon.FirstRank), turn))
+		}
+		if count := b.relayed(junk); count != blocksPerTurnMax {
+			t.Errorf("%d were relayed of those dated from %s", count, name)
+		}
+		if b.at(now + heldSlots + 1); b.relayed([]*beacon.Block{b.orphan(position, junk[0].Header.Rank, b.core.turn)}) != 1 {
+			t.Error("the duty may not be done again when its rank has another turn")
+		}
+	}
+}
+
+// Every position has its own draw, so whoever may name any era is the first rank as often as it likes.
+func TestABlockThatClosesAnEraIsRefusedUnlessItOpensTheNext(t *testing.T) {
+	b := newBench(t)
+	for position, taken := range map[beacon.Position]bool{{Era: 1}: true, {Era: 1, Round: 1}: false, {Era: 2}: false, {Round: 2}: false} {
+		block := b.orphan(position, beacon.FirstRank, 3)
+		block.Body.Closings = []beacon.Vote{*certificate(finalize(b.genesis))}
+		commit(block)
+		if _, err := b.core.Verifier().checkProposer(block); (err == nil) != taken {
+			t.Errorf("at %s: %v", position, err)
+		}
+	}
+}
+
+// On an old parent all the ranks are due, but only those of the round that follows it.
+func TestAnOldParentDoesNotMakeTheLateRanksOfOtherRoundsDue(t *testing.T) {
+	for round, want := range map[beacon.Round]int{1: 1, 2: 0} {
+		b, position := newBench(t), beacon.Position{Round: round}
+		b.at(heldSlots)
+		block := b.orphan(position, b.firstHostile(position, 2*orphanRanksMax), b.core.turn)
+		block.Header.Parent = b.genesis.Header.Hash()
+		if count := b.relayed([]*beacon.Block{block}); count != want {
+			t.Errorf("on the genesis, %d were relayed for round %d", count, round)
+		}
+	}
+}

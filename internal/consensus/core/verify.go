@@ -152,7 +152,11 @@ func (v *Verifier) checkProposer(block *beacon.Block) (*beacon.Committee, error)
 	}
 	parentEra := block.Header.Position.Era
 	if closings := block.Body.Closings; len(closings) > 0 {
-		parentEra = closings[0].Statement.Position.Era
+		// Each position has a draw of its own, so whoever could name any position would be its first rank at will.
+		closed := closings[0].Statement.Position
+		if parentEra = closed.Era; block.Header.Position != closed.NextEra() {
+			return nil, fmt.Errorf("block %s closes era %d, and does not open the next", block.Header.Ref(), parentEra)
+		}
 	}
 	current, err := v.Committee(parentEra)
 	if err != nil {
