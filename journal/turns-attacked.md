@@ -73,6 +73,19 @@ On slow links `crowd` is now under the 28 to 36 s that it gave without turns. Th
 
 `withhold` gave 24 s for seed 1, against 10 s before. Over seeds 2 to 7 it gave 9.1 s against 9.6 s.
 
+## A third review
+
+It also covered the race between a network file and the handoff, which was new. No voting rule changed.
+
+| Finding | Mend |
+|---|---|
+| **A halt.** One round notarizes two transition blocks, and everyone then installs a file that forbids both. Each node let only the last that it had heard of stand, and hostile voters choose that order. The two halves then held each other's chain invalid for good | All that the highest round notarized stand. The engine runs under the least of their totals of work, which every rival under one plan has crossed. A fixed tie-break was simpler, but nodes with the old file follow the heavier chain and would not share it |
+| Two blocks are relayed for a duty, but only those dated in the last 8 slots were counted. A proposer got 194 relayed by dating them earlier, enough for peers to drop the honest ones too | They are counted by when they came |
+| A block that closed an era could name any position, and each position has its own draw: 209 were relayed | It must open the next era, or it is refused with its signature unchecked |
+| On an old parent every rank is due, and that passed for any round | The round must follow the parent's |
+
+Rivals that were notarized under *different* plans can still leave nodes with different files apart, until two thirds have installed the same one.
+
 ## What is left
 - The longest run of an attacker's blocks is [still longer](steering-the-draw.md) than without turns.
 - An orphan's parent is fetched, and a fetched block is under no limit for its rank. So by our reading a proposer can have its peers fetch a chain of junk, block by block. It was not played.

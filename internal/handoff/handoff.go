@@ -152,4 +152,7 @@ func CheckChange(from, to *network.Handoff) error {
 type Certified struct {
 	Parent    wire.Hash   `json:"parent"`
 	TotalWork ledger.Work `json:"total_work"`
+	// Contested says that the same round notarized a payload on another terminal block, of no less work. It is then
+	// not enough that the installed file allows this one.
+	Contested bool `json:"contested,omitempty"`
 }

@@ -36,7 +36,7 @@ func (c *Core) attach(parent *node, hash wire.Hash, block *beacon.Block) error {
 		n.openedIn, n.openerRank = header.Turn(), header.Rank
 	}
 	if payload := block.Payload(); payload != nil && parent.header.Payload.IsZero() {
-		n.extends = payload.Header.Parent
+		n.extends, n.totalWork = payload.Header.Parent, payload.Header.TotalWork
 	}
 	c.tree.insert(n)
 	// A tip that is needed goes to the back of the line; none of those ahead of n is tried twice.

@@ -55,7 +55,7 @@ type Core struct {
 	halt      string
 	announced ForkChoice
 
-	lastCertified *node // See [Core.reconsiderCertified].
+	lastCertified []*node // See [Core.reconsiderCertified].
 }
 
 // New starts a core on a finalized block, which the caller has verified or trusts. The safety

@@ -150,8 +150,9 @@ func (c *Core) announce() {
 		Finalized: root.ref(), FinalizedPayload: root.header.Payload, Proof: c.proof,
 		Halt: c.halted(), ClockBehind: c.clockBehind(),
 	}
-	if n := c.certifiedPayload(); n != nil {
-		choice.Certified = n.hash
+	if certified := c.certifiedPayloads(); len(certified) > 0 {
+		choice.Certified = certified[0].hash
+		choice.Contested = slices.ContainsFunc(certified, func(n *node) bool { return n.extends != certified[0].extends })
 	}
 	overdueMs, quietMs := c.overdueMs(), clock.StartMs(c.lease.quietSlot)
 	if c.lease.surveyed && c.nowMs < overdueMs {

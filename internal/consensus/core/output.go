@@ -141,6 +141,8 @@ type ForkChoice struct {
 	Proof            *beacon.FinalityProof // Of Finalized; nil for genesis.
 	// Certified is a block with a payload that a quorum has notarized or finalized, valid here or not, or else zero.
 	Certified wire.Hash
+	// Contested says that a rival on another terminal block, of no less work, is certified too.
+	Contested bool
 
 	// LeaseUntilMs is when Head must stop being served as the head (rule 13, "Head or syncing"); zero if it already
 	// has.

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -10,39 +11,47 @@ import (
 // file governs what a node proposes and votes for. But a vote locks nothing, and once a quorum has notarized a
 // transition block, that block stands if any signed file that the node keeps allows it.
 
-// certifiedPayload returns the block whose payload shows that a quorum has handed off, or nil. That is the finalized
-// block, if it has a payload, and otherwise the transition block under the highest certificates. A round can
-// notarize several blocks, so a later round may leave that block behind.
-func (c *Core) certifiedPayload() *node {
+// certifiedPayloads returns the blocks whose payloads show that a quorum has handed off. That is the finalized block,
+// if it has a payload, and otherwise the transition blocks under the highest certificates. A round can notarize several
+// blocks, so there may be rivals, and a later round may leave them all behind.
+//
+// Rivals must all stand. Hostile voters choose who hears of which first, and if that decided, each part of the network
+// would hold the other's chain invalid for good. The one with the least work comes first, because its total is a
+// threshold that every rival under the same plan has crossed too.
+func (c *Core) certifiedPayloads() (transitions []*node) {
 	hasPayload := func(n *node) bool { return !n.header.Payload.IsZero() }
 	if hasPayload(c.tree.root) {
-		return c.tree.root
+		return []*node{c.tree.root}
 	}
-	var highest *node
 	for _, certificate := range slices.Backward(c.certificates.finalizations) {
 		if n := c.tree.nodes[certificate.Statement.Block]; n != nil && hasPayload(n) {
-			return n.first(hasPayload)
+			return []*node{n.first(hasPayload)}
 		}
 	}
+	var highest *node
 	for _, certificate := range slices.Backward(c.certificates.notarizations) {
-		switch n := c.tree.nodes[certificate.Statement.Block]; {
-		case n == nil:
-		case highest != nil && n.header.Position.Less(highest.header.Position):
-			return nil
-		case hasPayload(n):
-			return n.first(hasPayload)
-		default:
-			highest = n
+		n := c.tree.nodes[certificate.Statement.Block]
+		if n == nil {
+			continue
+		}
+		if highest != nil && n.header.Position.Less(highest.header.Position) {
+			break
+		}
+		if highest = n; hasPayload(n) {
+			transitions = append(transitions, n.first(hasPayload))
 		}
 	}
-	return nil
+	slices.SortFunc(transitions, func(a, b *node) int {
+		return cmp.Or(cmp.Compare(a.totalWork, b.totalWork), slices.Compare(a.hash[:], b.hash[:]))
+	})
+	return transitions
 }
 
 // checkTransition judges the terminal block of a transition block.
 func (c *Core) checkTransition(n *node, terminal *ledger.Header) error {
 	installed, timeMs := c.config.Handoff, c.config.Clock.TurnStartMs(n.header.Turn())
 	err := installed.CheckTransition(terminal, timeMs)
-	if err != nil && n == c.certifiedPayload() {
+	if err != nil && slices.Contains(c.certifiedPayloads(), n) {
 		return c.config.Overruling.CheckTransition(installed, terminal, timeMs)
 	}
 	return err
@@ -54,9 +63,11 @@ func (c *Core) reconsiderCertified() {
 	if c.config.Overruling == nil {
 		return
 	}
-	n := c.certifiedPayload()
-	if n != c.lastCertified && n != nil && n.judgement == rejected && !n.extends.IsZero() {
-		n.judge(unasked)
+	certified := c.certifiedPayloads()
+	for _, n := range certified {
+		if n.judgement == rejected && !n.extends.IsZero() && !slices.Contains(c.lastCertified, n) {
+			n.judge(unasked)
+		}
 	}
-	c.lastCertified = n
+	c.lastCertified = certified
 }

@@ -1,12 +1,14 @@
 package core
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // In these tests the bench's file, with its threshold of 100, is replaced by one that puts the day off.
@@ -97,4 +99,77 @@ func TestTheInstalledFileGovernsAgainIfALaterRoundLeavesTheTransitionBlockBehind
 	b.wantCertified(x) // Until that block has come, nothing is known of its chain.
 	b.fetched(next)
 	b.wantCertified(nil)
+}
+
+// Validators notarize a second block in a round when their head moves, and hostile ones who complete both
+// certificates choose who hears which first. If that decided which block stands, each part of the network would
+// hold the other's chain invalid for good, though all had installed the same file.
+func TestWhichOfTwoNotarizedTransitionBlocksStandsDoesNotDependOnWhichWasHeardOfFirst(t *testing.T) {
+	play := func(order ...int) (certified, head wire.Hash) {
+		b := newBench(t)
+		b.step(RuleChanged{Rule: postponed200})
+		rivals := []*beacon.Block{b.opener(b.genesis, 1, transition), b.opener(b.genesis, 2, ranked(2), transition)}
+		for _, x := range rivals {
+			b.fetched(x)
+			b.judge(x, ledger.Invalid)
+		}
+		for _, i := range order {
+			b.vote(certificate(notarize(rivals[i])))
+		}
+		b.step(overruled(100))
+		for _, x := range rivals {
+			b.judge(x, ledger.Valid)
+		}
+		for i, x := range rivals {
+			if valid := b.core.tree.nodes[x.Header.Hash()].validated; valid != slices.Contains(order, i) {
+				t.Errorf("with the notarizations of %v, block %d is valid: %t", order, i, valid)
+			}
+		}
+		return b.choice.Certified, b.choice.Head.Hash
+	}
+	play(0)
+	play(1)
+	certified, head := play(0, 1)
+	if otherCertified, otherHead := play(1, 0); otherCertified != certified || otherHead != head {
+		t.Error("two nodes that hold the same blocks and certificates follow different transition blocks")
+	}
+}
+
+func TestARivalThatIsNotarizedUnderAnOverrulingIsJudgedAgainWhicheverTheEngineIsToldOf(t *testing.T) {
+	for first := range 2 {
+		b := newBench(t)
+		rivals := []*beacon.Block{b.opener(b.genesis, 1, transition), b.opener(b.genesis, 2, ranked(2), transition)}
+		b.step(overruled(100))
+		for _, x := range rivals {
+			b.fetched(x)
+			b.judge(x, ledger.Valid)
+		}
+		for _, x := range []*beacon.Block{rivals[first], rivals[1-first]} {
+			b.vote(certificate(notarize(x)))
+			if b.judge(x, ledger.Valid); !b.core.tree.nodes[x.Header.Hash()].validated {
+				t.Errorf("block %s is notarized, and does not stand", x.Header.Ref())
+			}
+		}
+	}
+}
+
+func TestTheEngineIsToldOfTheNotarizedRivalWithTheLeastWorkAndThatItIsContested(t *testing.T) {
+	on := func(terminal byte, work ledger.Work) blockOption {
+		return func(block *beacon.Block) {
+			extending(wire.Hash{terminal})(block)
+			block.Payloads[0].Header.TotalWork = work
+		}
+	}
+	for lighter := range 2 {
+		b, work := newBench(t), []ledger.Work{109, 109}
+		work[lighter] = 101
+		rivals := []*beacon.Block{b.opener(b.genesis, 1, on(1, work[0])), b.opener(b.genesis, 2, ranked(2), on(2, work[1]))}
+		for i, x := range rivals {
+			b.fetched(x)
+			if b.vote(certificate(notarize(x))); b.choice.Contested != (i == 1) {
+				t.Errorf("with %d notarized, contested is %t", i+1, b.choice.Contested)
+			}
+		}
+		b.wantCertified(rivals[lighter])
+	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -45,8 +46,10 @@ type node struct {
 	skip *node
 	cut  bool
 
-	// extends is the work block under a transition block's payload, and zero in any other.
+	// extends is the work block under a transition block's payload, and totalWork what the payload says of it.
+	// They are zero in any other block.
 	extends   wire.Hash
+	totalWork ledger.Work
 	judgement judgement
 	// These hold of the whole chain up to this block; see inherit.
 	validated, waiting, invalid bool

@@ -295,7 +295,7 @@ func (d *Driver) flush(ctx context.Context) error {
 	d.world.Engine.Choose(planner.Choice{
 		Head: d.choice.Head.Hash, Wanted: view.Wanted, FinalizedHeight: view.Finalized.Header.Height,
 		LeaseUntilMs: d.choice.LeaseUntilMs, Halt: d.choice.Halt, EmptySlot: view.emptySlot(),
-		ClockBehind: d.choice.ClockBehind, Certified: d.choice.Certified,
+		ClockBehind: d.choice.ClockBehind, Certified: d.choice.Certified, Contested: d.choice.Contested,
 	})
 	d.world.Engine.Anticipate(d.core.Upcoming())
 	d.narrate(before, view)

@@ -124,3 +124,27 @@ func TestASnapshotPastAnOverrulingIsTakenOnlyIfAKeptFileAllowsItsTerminalBlock(t
 	node.MustFollow(last, last)
 	node.WantHead(last)
 }
+
+// The later file pins one of the two, so without word of the other the engine would see no need to overrule it.
+func TestBothOfTwoNotarizedRivalsStandThoughTheInstalledFileAllowsOnlyOne(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	others := net.Node(chaintest.ThresholdAt(5))
+	blocks := mined(others, 5)
+	rival := others.Mine(blocks[4])
+	others.Take(rival)
+	pinned, other := others.Propose(blocks[5]), others.Propose(rival)
+
+	for _, contested := range []bool{false, true} {
+		installed := &network.Handoff{TerminalHash: blocks[5].Header.Hash()}
+		node := net.Node(installed)
+		check(t, node.SetKeptPlans([]network.Plan{chaintest.ThresholdAt(5).Plan(), installed.Plan()}))
+		node.Take(blocks[1:]...)
+		certified := handoff.Certified{Parent: pinned.Header.Parent, TotalWork: pinned.Header.TotalWork, Contested: contested}
+		check(t, node.Choose(t.Context(), engineapi.ForkChoice{Certified: certified}))
+		_ = node.Import(rival)
+		check(t, node.Import(pinned))
+		if err := node.Import(other); (err == nil) != contested {
+			t.Errorf("contested: %t; the rival's payload gave %v", contested, err)
+		}
+	}
+}

@@ -26,6 +26,7 @@ type (
 		ClockBehind     bool   // Likewise.
 		Halt            string
 		Certified       wire.Hash // A beacon block. See [engineapi.ForkChoice].
+		Contested       bool      // See [handoff.Certified].
 	}
 
 	// Choose is to send a fork choice. It ends with [Chosen].
@@ -142,7 +143,9 @@ func (p *Planner) compose() *sending {
 	}}
 	if p.engine.finalized == 0 && !choice.Certified.IsZero() {
 		if link := p.store.Link(choice.Certified); link != nil && link.Payload() != nil {
-			next.Certified = handoff.Certified{Parent: link.Payload().Parent, TotalWork: link.Payload().TotalWork}
+			next.Certified = handoff.Certified{
+				Parent: link.Payload().Parent, TotalWork: link.Payload().TotalWork, Contested: choice.Contested,
+			}
 		}
 	}
 	switch {

@@ -36,8 +36,12 @@ func (t *Tree) overrulingFor(section *network.Handoff, certified handoff.Certifi
 	}
 	// One that was made on a guess is harmless if the guess was wrong, and ending it would disturb catching up.
 	begun := t.Overruling != nil && t.Overruling.TotalWork == certified.TotalWork
-	if !begun && (certified.Parent == installed.Pinned ||
-		!handoff.NeedsOverruling(installed, kept, certified.TotalWork, t.terminalUnder(certified.Parent))) {
+	needed := handoff.NeedsOverruling(installed, kept, certified.TotalWork, nil) // All that can be said of rivals.
+	if !certified.Contested {
+		needed = certified.Parent != installed.Pinned &&
+			handoff.NeedsOverruling(installed, kept, certified.TotalWork, t.terminalUnder(certified.Parent))
+	}
+	if !begun && !needed {
 		return nil
 	}
 	if own := section.Plan(); !slices.Contains(kept, own) {
