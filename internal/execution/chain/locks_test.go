@@ -67,7 +67,9 @@ func (s *stall) during(t *testing.T, kind errorfs.OpKind, stalled, meanwhile fun
 func stalling(t *testing.T) (*chaintest.Node, *stall, *ledger.Block) {
 	disk := &stall{reached: make(chan struct{}), released: make(chan struct{})}
 	disk.FS = errorfs.Wrap(vfs.NewMem(), disk)
-	node, err := chaintest.NewNetwork(t).Open(disk, chaintest.ThresholdAt(1))
+	net := chaintest.NewNetwork(t)
+	net.NowMs.Store(chaintest.GenesisMs) // So that its transfers are still live.
+	node, err := net.Open(disk, chaintest.ThresholdAt(1))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -77,29 +79,45 @@ func stalling(t *testing.T) (*chaintest.Node, *stall, *ledger.Block) {
 }
 
 func TestAQueryStuckInTheStoreHoldsUpNoBlockAndAnswersForItsOwnMoment(t *testing.T) {
+	t.Run("an old balance", func(t *testing.T) {
+		undoDuring(t, func(node *chaintest.Node, paid *ledger.Block, payment *ledger.Transfer) {
+			if balance, at, err := node.BalanceAt(paid.Header.Height-2, payment.Payee); err != nil || balance != 0 {
+				t.Errorf("the balance at %d was %d (%v)", at.Header.Height, balance, err)
+			}
+		})
+	})
+	t.Run("a transfer whose block is undone meanwhile", func(t *testing.T) {
+		undoDuring(t, func(node *chaintest.Node, paid *ledger.Block, payment *ledger.Transfer) {
+			status, err := node.TransferStatus(payment.ID(node.ChainID()), payment.ExpiresAtMs)
+			if err != nil || status.Block == nil || status.Block.Header != paid.Header || status.Block.View != query.ViewHead {
+				t.Errorf("the transfer is %+v (%v)", status, err)
+			}
+		})
+	})
+}
+
+// undoDuring finalizes a rival of the block that holds a payment, while a question about that payment is stuck in the store.
+func undoDuring(t *testing.T, ask func(node *chaintest.Node, paid *ledger.Block, payment *ledger.Transfer)) {
 	node, disk, final := stalling(t)
-	// Enough accounts that the one asked about has a page of the index to itself.
+	// Enough payments that the one asked about has pages of the indexes that the reorg does not need.
 	var payments []ledger.Transfer
 	for i := range 250 {
 		payments = append(payments, node.Network.Pay(0, ledger.Address{byte(i), 1}, 7))
 	}
-	payee, paid := payments[125].Payee, node.Propose(final, payments...)
+	payment, paid := &payments[125], node.Propose(final, payments...)
 	node.MustFollow(paid, nil)
 	rival := node.Propose(final)
 	check(t, node.DB.Flush())
-	node.MustFollow(paid, nil) // The file is open now, and Pebble would have anyone wait for that.
+	node.MustFollow(paid, nil) // This renews the lease.
 	before := node.Now()
 	defer before.Close()
+	before.HashAt(1) // This opens the new file. Pebble has all who need a file wait for the one who is opening it.
 
-	disk.during(t, errorfs.OpFileReadAt, func() {
-		if balance, at, err := node.BalanceAt(final.Header.Height-1, payee); err != nil || balance != 0 {
-			t.Errorf("the balance at %d was %d (%v)", at.Header.Height, balance, err)
-		}
-	}, func() {
+	disk.during(t, errorfs.OpFileReadAt, func() { ask(node, paid, payment) }, func() {
 		next := node.Propose(rival)
 		node.MustFollow(next, next)
 	})
-	id := payments[125].ID(node.ChainID())
+	id := payment.ID(node.ChainID())
 	_, stillThere := before.FindTransfer(id, 0, paid.Header.TimeMs)
 	if !stillThere || before.HashAt(paid.Header.Height) != paid.Header.Hash() || node.Includes(id, 0) {
 		t.Error("the reorg must undo the payment, but not for a query that began before it")
@@ -121,6 +139,9 @@ func TestABlockStuckInTheStoreHoldsUpNoQuery(t *testing.T) {
 		}
 		if balance, _, err := node.Balance(query.ViewFinalized, payment.Payee); err != nil || balance != 0 {
 			t.Errorf("the finalized balance is %d (%v)", balance, err)
+		}
+		if waiting := node.Unfinalized(1); len(waiting) != 1 {
+			t.Errorf("%d transfers are not final", len(waiting))
 		}
 		if receipt, err := node.ProveBlock(final.Header.Height); err != nil || receipt.Ancestry.Final != final.Header {
 			t.Errorf("the last finalized block is not proved by itself (%v)", err)
