@@ -299,7 +299,7 @@ func (c *Core) requestMissing() {
 	}
 	for _, h := range c.inbox.held {
 		if c.inbox.find(h.block.Header.Parent) == nil {
-			c.fetch(h.block.Header.Parent, h.block.Header.Slot)
+			c.fetch(h.block.Header.Parent)
 		}
 	}
 }
@@ -320,12 +320,12 @@ func (c *Core) fetchCertified(statement beacon.Statement) {
 		}
 		hash, block = block.Header.Parent, c.inbox.find(block.Header.Parent)
 	}
-	c.fetch(hash, statement.Slot)
+	c.fetch(hash)
 }
 
-func (c *Core) fetch(hash wire.Hash, slot beacon.Slot) {
+func (c *Core) fetch(hash wire.Hash) {
 	if c.tree.nodes[hash] == nil && !c.inbox.fetching[hash] && !hash.IsZero() {
 		c.inbox.fetching[hash] = true
-		c.emit(Fetch{Block: hash, Slot: slot})
+		c.emit(Fetch{Block: hash})
 	}
 }

@@ -147,7 +147,7 @@ func (c *Core) announce() {
 	root, clock := c.tree.root, c.config.Clock
 	choice := ForkChoice{
 		Head: c.head.ref(), HeadPayload: c.head.header.Payload,
-		Finalized: root.ref(), FinalizedPayload: root.header.Payload, Proof: c.proof,
+		Finalized: root.ref(), FinalizedPayload: root.header.Payload,
 		Halt: c.halted(), ClockBehind: c.clockBehind(),
 	}
 	if certified := c.certifiedPayloads(); len(certified) > 0 {

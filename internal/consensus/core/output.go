@@ -126,11 +126,7 @@ type Execute struct {
 }
 
 // Fetch asks peers for a block, to be offered as [Fetched]. It is repeated each slot while needed.
-// Only a few blocks can wait for their parents, so if Slot is far past the head, fetch a range.
-type Fetch struct {
-	Block wire.Hash
-	Slot  beacon.Slot // The block's slot or a later one.
-}
+type Fetch struct{ Block wire.Hash }
 
 // ForkChoice is the node's view, for the engine. It is emitted whenever a field changes.
 type ForkChoice struct {
@@ -138,7 +134,6 @@ type ForkChoice struct {
 	HeadPayload      wire.Hash // Zero before the handoff.
 	Finalized        beacon.Ref
 	FinalizedPayload wire.Hash
-	Proof            *beacon.FinalityProof // Of Finalized; nil for genesis.
 	// Certified is a block with a payload that a quorum has notarized or finalized, valid here or not, or else zero.
 	Certified wire.Hash
 	// Contested says that a rival on another terminal block, of no less work, is certified too.

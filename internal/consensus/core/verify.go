@@ -26,9 +26,6 @@ type VerifiedVote struct {
 	committee *beacon.Committee
 }
 
-// Vote returns the vote, which must not be changed.
-func (v VerifiedVote) Vote() *beacon.Vote { return v.vote }
-
 // VerifiedEvidence is the event of evidence that convicts someone.
 type VerifiedEvidence struct {
 	evidence  *beacon.Evidence

@@ -25,7 +25,7 @@ func TestAnOrdinaryRoundEndsInASyncedFinalization(t *testing.T) {
 	if out = b.vote(certificate(finalize(x))); !out.Save.Sync || b.choice.Finalized != x.Header.Ref() {
 		t.Fatalf("finalized %s, synced: %t", b.choice.Finalized, out.Save.Sync)
 	}
-	if err := b.config.Checker.Finality(b.checkpoint.State.Current(), b.choice.Proof); err != nil {
+	if err := b.config.Checker.Finality(b.checkpoint.State.Current(), b.checkpoint.Proof); err != nil {
 		t.Error(err)
 	}
 }
