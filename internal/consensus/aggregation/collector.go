@@ -60,9 +60,8 @@ type Status struct {
 	OnlineStake ledger.Amount
 	// SignalledStake has announced the same handoff settings as this node.
 	SignalledStake ledger.Amount
-	Hosts          int  // Nodes known to hold validators.
-	Aggregating    bool // Whether this node is being sent votes to add up.
-	Width          int  // How far delivery has been widened; 0 while votes are being answered.
+	Hosts          int // Nodes known to hold validators.
+	Width          int // How far delivery has been widened; 0 while votes are being answered.
 	// Aggregators holds one validator's key for each host that this node's votes go to.
 	Aggregators []bls.PublicKey
 

@@ -95,7 +95,7 @@ func (l *loop) tick() {
 
 	status := Status{
 		SignalledStake: l.listing.signalled, signal: l.listing.signal, Hosts: len(l.listing.hosts),
-		Aggregating: l.router.Aggregating(), Width: l.router.Width(), Aggregators: l.router.OnDuty(),
+		Width: l.router.Width(), Aggregators: l.router.OnDuty(),
 	}
 	status.Online, status.OnlineStake = l.router.Online()
 	if last := l.status.Swap(&status); status.Width > last.Width {

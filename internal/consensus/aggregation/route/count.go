@@ -17,7 +17,7 @@ const (
 	strangersMax = 128
 	// barSlots is how long the validators of a host that forged go unheard, under whatever name.
 	barSlots = 256
-	// dutySlots is how long after its last partial a node still counts as aggregating.
+	// dutySlots is how long after its last partial a node still counts as aggregating for its group.
 	dutySlots = 4
 )
 
@@ -31,7 +31,7 @@ type counting struct {
 	accounts    map[Peer]*account
 	barredUntil []beacon.Slot // By member.
 
-	aggregatingUntil, groupUntil beacon.Slot
+	groupUntil beacon.Slot
 }
 
 // account bounds what one sender can make us hold and check.
@@ -50,9 +50,6 @@ func newCounting(committee *beacon.Committee) counting {
 		barredUntil: make([]beacon.Slot, committee.Size()),
 	}
 }
-
-// Aggregating reports whether others have lately sent this node votes to add up.
-func (r *Router) Aggregating() bool { return r.slot() < r.aggregatingUntil }
 
 func (r *Router) aggregatingGroup() bool { return r.slot() < r.groupUntil }
 
@@ -97,7 +94,6 @@ func (r *Router) receivePartial(from Peer, purpose Purpose, vote *beacon.Vote) e
 	t.put(r.committee(), p)
 	t.changedMs = r.nowMs
 	r.noteHolder(from, t)
-	r.aggregatingUntil = r.slot() + dutySlots
 	r.advance(t)
 	r.lookForOffence(t, p)
 	return nil
