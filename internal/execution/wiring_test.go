@@ -30,9 +30,9 @@ func newWired(t *testing.T) wired {
 	}
 	w.transfer = ledger.Transfer{Payee: ledger.Address{1}, Amount: 5, Fee: 1, ExpiresAtMs: uint64(time.Now().Add(30 * time.Minute).UnixMilli())}
 	w.transfer.Sign(file.ChainID(), payerKey)
-	checked, err := w.pool.Check(&w.transfer)
-	w.must(err)
-	w.must(w.pool.Submit(checked))
+	checked, errs := w.pool.CheckAll([]*ledger.Transfer{&w.transfer})
+	w.must(errs[0])
+	w.must(w.pool.SubmitAll(checked)[0])
 	return w
 }
 

@@ -107,7 +107,7 @@ func (w *Walk) take(header *ledger.Header, hash wire.Hash) error {
 	}
 	c.segments[len(c.segments)-1].Count++
 	c.oldest = append(c.oldest, *header)
-	c.blocks, c.transfers, c.first = c.blocks+1, c.transfers+uint64(header.TransferCount), hash
+	c.blocks, c.transfers = c.blocks+1, c.transfers+uint64(header.TransferCount)
 	return nil
 }
 
@@ -115,7 +115,6 @@ func (w *Walk) take(header *ledger.Header, hash wire.Hash) error {
 // from the claimed one down to a block that is held has passed every rule. Only [Walk.Join] makes one.
 type Chain struct {
 	claimed, tip      ledger.Header
-	first             wire.Hash
 	blocks, transfers uint64
 	segments          []Segment       // Newest first.
 	oldest            []ledger.Header // Those of the last segment.
@@ -127,9 +126,6 @@ func (c *Chain) Claimed() *ledger.Header { return &c.claimed }
 // Tip is the newest header that is due and not mined past a terminal block. If there are no blocks
 // to fetch, it is the one that is held.
 func (c *Chain) Tip() *ledger.Header { return &c.tip }
-
-// First is the oldest block that is lacking.
-func (c *Chain) First() wire.Hash { return c.first }
 
 // Blocks counts those that are lacking, up to the tip.
 func (c *Chain) Blocks() uint64 { return c.blocks }

@@ -123,7 +123,7 @@ func TestALongChainIsKeptAsOneHashForEachSegment(t *testing.T) {
 			t.Errorf("a segment of %d does not end at height %d", segment.Count, height)
 		}
 	}
-	if len(segments) != 3 || int(height) != len(line)-1 || len(first) != 5 || first[0] != line[5] || chain.First() != line[1].Hash() {
+	if len(segments) != 3 || int(height) != len(line)-1 || len(first) != 5 || first[0] != line[5] || first[4] != line[1] {
 		t.Errorf("%d segments up to height %d, and %d headers kept", len(segments), height, len(first))
 	}
 }

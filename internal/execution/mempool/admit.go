@@ -37,7 +37,7 @@ var ErrOutbid = fmt.Errorf("%w of transfers that go before this one", ErrFull)
 
 var errBadSignature = fmt.Errorf("%w: %w", ErrInvalid, ledger.ErrBadSignature)
 
-// Checked is a transfer that is well formed and rightly signed. Only [Pool.Check] makes one.
+// Checked is a transfer that is well formed and rightly signed. Only [Pool.CheckAll] makes one.
 type Checked struct {
 	id       wire.Hash
 	transfer ledger.Transfer
@@ -46,19 +46,8 @@ type Checked struct {
 // ID is the transfer's id.
 func (c *Checked) ID() wire.Hash { return c.id }
 
-// Check applies the rules that hold everywhere and for ever. Its errors wrap [ErrInvalid].
-func (p *Pool) Check(t *ledger.Transfer) (*Checked, error) {
-	if err := t.Check(); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
-	}
-	id := t.ID(p.config.ChainID)
-	if !p.Verified(id, &t.Signature) && !t.Verify(id) {
-		return nil, errBadSignature
-	}
-	return &Checked{id: id, transfer: *t}, nil
-}
-
-// CheckAll is [Pool.Check] for many transfers, at about half the cost.
+// CheckAll applies the rules that hold everywhere and for ever. Its errors wrap [ErrInvalid].
+// It verifies the signatures as one batch, at about half the cost.
 func (p *Pool) CheckAll(transfers []*ledger.Transfer) ([]*Checked, []error) {
 	checked, errs := make([]*Checked, len(transfers)), make([]error, len(transfers))
 	var batch ledger.SignatureBatch
@@ -86,11 +75,8 @@ func (p *Pool) CheckAll(transfers []*ledger.Transfer) ([]*Checked, []error) {
 	return checked, errs
 }
 
-// Submit takes a transfer from a client, and makes this node answerable for spreading it.
-// One that is already waiting or included is no error.
-func (p *Pool) Submit(c *Checked) error { return p.SubmitAll([]*Checked{c})[0] }
-
-// SubmitAll is [Pool.Submit] for many transfers, with one write to the journal.
+// SubmitAll takes transfers from a client, with one write to the journal, and makes this node answerable for
+// spreading them. One that is already waiting or included is no error.
 func (p *Pool) SubmitAll(all []*Checked) []error {
 	nowMs, errs, taken := p.config.Clock.NowMs(), make([]error, len(all)), make([]savedTransfer, 0, len(all))
 	for i, c := range all {

@@ -79,7 +79,9 @@ func (b *bench) signed(payer byte, change func(*ledger.Transfer)) ledger.Transfe
 func (b *bench) id(t ledger.Transfer) wire.Hash { return t.ID(b.config.ChainID) }
 
 // submit skips the signature, which tests of other things need not pay for.
-func (b *bench) submit(t ledger.Transfer) error { return b.Submit(&Checked{id: b.id(t), transfer: t}) }
+func (b *bench) submit(t ledger.Transfer) error {
+	return b.SubmitAll([]*Checked{{id: b.id(t), transfer: t}})[0]
+}
 
 func (b *bench) fill(payer byte, count int) (taken []ledger.Transfer) {
 	for range count {
@@ -134,9 +136,10 @@ func TestEachRefusalHasItsReasonAndChangesNothing(t *testing.T) {
 		ErrExpiryTooFar:        b.signed(1, func(t *ledger.Transfer) { t.ExpiresAtMs = startMs + 2*ledger.LifetimeMaxMs }),
 		ErrUnfunded:            poor,
 	} {
-		checked, err := b.Check(&transfer)
+		checked, errs := b.CheckAll([]*ledger.Transfer{&transfer})
+		err := errs[0]
 		if err == nil {
-			err = b.Submit(checked)
+			err = b.SubmitAll(checked)[0]
 		}
 		remote := b.AddRemote([]ledger.Transfer{transfer})[0]
 		if !errors.Is(err, want) || !errors.Is(remote, want) {

@@ -83,12 +83,12 @@ func signed(amount int) (ledger.Transfer, wire.Hash) {
 
 func (n *node) submit(t *testing.T, transfer ledger.Transfer) {
 	t.Helper()
-	checked, err := n.pool.Check(&transfer)
-	if err == nil {
-		err = n.pool.Submit(checked)
+	checked, errs := n.pool.CheckAll([]*ledger.Transfer{&transfer})
+	if errs[0] == nil {
+		errs = n.pool.SubmitAll(checked)
 	}
-	if err != nil {
-		t.Fatal(err)
+	if errs[0] != nil {
+		t.Fatal(errs[0])
 	}
 }
 
