@@ -3,6 +3,7 @@
 
     experiments/fixes-taken-out/run.py OUT [CASE...]     from the root of a checkout
 
+A scenario's name in place of a case is the control: it plays that scenario with no fix taken out.
 The edits match the commit that journal/whole-nodes.md names, and say so if they no longer do.
 """
 import concurrent.futures, json, os, pathlib, re, subprocess, sys
@@ -11,6 +12,7 @@ sys.dont_write_bytecode = True
 from cases import CASES
 
 PLAYS = 2
+CONTROLS = sorted({aimed for _, aimed, _ in CASES.values() if aimed})
 out = pathlib.Path(sys.argv[1]).resolve()
 
 
@@ -54,14 +56,17 @@ def play(folder, flag, aimed):
     _, said = run(lab, "simulate", "network", "--parallel=1", f"--out={folder}", *map(str, files))
     os.remove(lab)
     (folder / "plays.txt").write_text(said)
-    return f"{aimed} failed {len(re.findall('^FAIL ', said, re.M))} of {PLAYS}"
+    reasons = sorted({missed or broken for missed, broken in re.findall(r"^MISSED: (\w+)|^(\w+) +BROKEN", said, re.M)})
+    return f"{aimed} failed {len(re.findall('^FAIL ', said, re.M))} of {PLAYS} {' '.join(reasons)}"
 
 
 def try_case(name):
-    edits, aimed, (package, test) = CASES[name]
     folder = out / name
     folder.mkdir(parents=True, exist_ok=True)
     try:
+        if name in CONTROLS:
+            return print("sound:", play(folder, overlay(folder, []), name), flush=True)
+        edits, aimed, (package, test) = CASES[name]
         flag = overlay(folder, edits)
         _, said = run("go", "test", flag, "-vet=off", "-count=1", "-timeout=3m", "-run", f"^Test{test}$", f"./internal/{package}")
         (folder / "test.txt").write_text(said)
@@ -72,4 +77,4 @@ def try_case(name):
 
 
 with concurrent.futures.ThreadPoolExecutor(int(os.environ.get("JOBS", os.cpu_count()))) as pool:
-    list(pool.map(try_case, sys.argv[2:] or CASES))
+    list(pool.map(try_case, sys.argv[2:] or [*CASES, *CONTROLS]))
