@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/revisions"
@@ -86,25 +88,35 @@ func verdict(before, now *rest.Handoff, name string) (*rest.Refusal, error) {
 	return nil, nil // A consensus process that is down takes the engine's settings when it starts.
 }
 
-// leaveForNextStart checks a file's signatures and number. The engine checks the rest when it starts.
+// leaveForNextStart checks a file's signatures and number, and that it keeps the handoff. The engine checks the
+// rest when it starts.
 func leaveForNextStart(dir home.Home, kept *revisions.Store, file *network.File) error {
 	revision := file.Revision()
-	if err := kept.CheckInstall(revision); err != nil {
+	installed := kept.Installed()
+	if err := cmp.Or(kept.CheckInstall(revision), checkKeepsHandoff(installed, file)); err != nil {
 		return err
 	}
 	// The file that is there may be waiting for the next start too, and then it is not to be undone by an older
 	// one. But the engine may refuse to start on it, so going back to the file that it last ran is always allowed.
-	installed := kept.Installed()
 	if there, err := home.ReadNetwork(dir.NetworkFile()); err == nil {
 		waiting := there.Revision()
 		goesBack := installed != nil && installed.Name() == revision.Name()
 		if !goesBack && kept.CheckInstall(waiting) == nil {
-			if err := revision.CheckReplaces(waiting); err != nil {
+			if err := cmp.Or(revision.CheckReplaces(waiting), checkKeepsHandoff(waiting, file)); err != nil {
 				return err
 			}
 		}
 	}
 	return home.WriteNetwork(dir.NetworkFile(), file)
+}
+
+// checkKeepsHandoff refuses a file that drops the handoff section or the beacon genesis of an old one, which may be
+// nil. An engine that has not settled would start on it without complaint.
+func checkKeepsHandoff(old *network.Revision, file *network.File) error {
+	if old == nil || file.Beacon() != nil {
+		return nil
+	}
+	return handoff.CheckChange(old.Handoff(), file.Handoff)
 }
 
 // Kept returns the file of that name among those that a home keeps.

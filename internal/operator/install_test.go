@@ -5,11 +5,15 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"strings"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/revisions"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/network/networktest"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
@@ -53,6 +57,34 @@ func TestWhoeverHoldsTheAPIPortIsNotTakenForTheHomesNode(t *testing.T) {
 		}
 		if taken, err := Install(t.Context(), dir, file); taken || err != nil {
 			t.Errorf("with api.listen %s, a stopped node took the file: %t, %v", address, taken, err)
+		}
+	}
+}
+
+// A running engine refuses these. A stopped one would start on them, and so leave the handoff that the rest make.
+func TestAStoppedNodeIsNotGivenANewerFileThatDropsItsHandoff(t *testing.T) {
+	planned := networktest.Sign(&network.File{
+		Genesis: network.Genesis{TimeMs: 1, Difficulty: 1, BlockTimeMs: 1000, MinFee: 1},
+		Handoff: &network.Handoff{Beacon: &network.Beacon{
+			TimeMs: 1, Rules: network.DefaultRules(), Validators: []network.Validator{{Stake: ledger.DepositMin}},
+		}},
+	})
+	for _, hasRun := range []bool{false, true} {
+		for why, section := range map[string]*network.Handoff{"old rules": nil, "beacon genesis": {}} {
+			dir := home.Home(t.TempDir())
+			kept, err := revisions.Open(dir)
+			if err = errors.Join(err, home.WriteNetwork(dir.NetworkFile(), planned)); err == nil && hasRun {
+				err = errors.Join(kept.SetInstalled(planned.Revision()), os.Remove(dir.NetworkFile()))
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			next := planned.Next()
+			next.Handoff = section
+			err = leaveForNextStart(dir, kept, networktest.SignedBy(next, 0))
+			if err == nil || !strings.Contains(err.Error(), why) {
+				t.Errorf("with the section %+v, after a run %t: %v", section, hasRun, err)
+			}
 		}
 	}
 }
