@@ -90,6 +90,7 @@ func TestWhenANodeBeginsToServeAMinedHead(t *testing.T) {
 		"the miners have quit":                {freshSurvey().aged(time.Hour).add(3, true, 0), dialWithin},
 		"half say that its old head lags":     {freshSurvey().aged(time.Hour).add(4, true, 0).add(4, true, 9999), chosenWithin},
 		"callers outvote the chosen":          {freshSurvey().add(2, true, 3).add(50, false, 0), chosenWithin + examineWithin},
+		"and the chosen prove their chain":    {freshSurvey().add(2, true, 3).add(50, false, 0).proving(3), never},
 		"a chosen peer and callers boast":     {freshSurvey().add(2, true, 0).add(1, true, 99).add(50, false, 99), examineWithin},
 		"most that it chose failed to prove":  {freshSurvey().add(5, true, 99).failing().add(3, true, 0), examineWithin},
 		"they failed, but its head is old":    {freshSurvey().aged(time.Hour).add(5, true, 99).failing().add(3, true, 0), never},

@@ -314,3 +314,34 @@ func TestAWalkThatHasMetAWithheldChainWaitsForItOnlyAWhile(t *testing.T) {
 	w.pass(stalledAfterMs + 3*roundTripMs)
 	w.wantHead(honest)
 }
+
+func TestALongWalkWaitsForAChainThatIsArrivingUnlessItClaimsMoreWork(t *testing.T) {
+	const blocks = 2 * headers.SegmentMax
+	for more, wantWaits := range map[int]bool{0: true, 1: false} {
+		w := newWorld(t)
+		w.name("leader", "a", w.mine(w.genesis, blocks, 1000))
+		for proved := false; !proved; proved = w.planner.leader() != nil {
+			w.pass(tickMs)
+		}
+		w.name("walker", "b", w.mine(w.genesis, blocks+more, 1000))
+		w.pass(3 * stalledAfterMs)
+		if waits := w.planner.pursuits[1].walk != nil; waits != wantWaits {
+			t.Errorf("with %d more blocks, it waits: %t", more, waits)
+		}
+	}
+}
+
+// A cheap fork needs many blocks to tie, so it must not take the window from the real chain by coming first.
+func TestOfTwoChainsWithTheSameWorkTheShorterLeads(t *testing.T) {
+	w := newWorld(t)
+	held := w.mine(w.genesis, 100, 0)
+	maps.Copy(w.held, w.mined)
+	w.name("attacker", "a", w.mine(w.genesis, 200, LegTransfersMax))
+	w.pass(3 * roundTripMs)
+	short := w.mine(held, 100, LegTransfersMax)
+	w.name("honest", "b", short)
+	w.pass(3 * roundTripMs)
+	if leader, _ := w.planner.Leader(); leader == nil || *leader.Tip() != short {
+		t.Error("the longer fork has kept the lead")
+	}
+}
