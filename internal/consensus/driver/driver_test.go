@@ -224,7 +224,7 @@ func heapBytes() int64 {
 }
 
 func TestAnHourWithoutFinalityStaysOnDiskAndAllOfItFinalizes(t *testing.T) {
-	p2ptest.Bubble(t, func(t *testing.T) {
+	p2ptest.SoleBubble(t, func(t *testing.T) {
 		const hour, transfers = 1800, 104
 		network := consensustest.NewNetwork(t, 2*hour)
 		network.Core.Rules.EpochSlots = 16

@@ -22,6 +22,12 @@ var memory = link.NewMemory(link.Layout{})
 func Bubble(t *testing.T, test func(*testing.T)) {
 	t.Helper()
 	t.Parallel()
+	SoleBubble(t, test)
+}
+
+// SoleBubble is [Bubble] for a test that must run alone, such as one that measures the heap.
+func SoleBubble(t *testing.T, test func(*testing.T)) {
+	t.Helper()
 	if race.Detector {
 		test(t)
 		return
