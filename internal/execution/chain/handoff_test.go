@@ -361,3 +361,38 @@ func TestPayloadsThatRunAheadOfTheHeadAreNotUndoneWhileTheirChainIsWanted(t *tes
 		t.Errorf("%d blocks were undone", len(node.Dropped))
 	}
 }
+
+// A settled node takes a later file, since it may carry new signers. Whatever that says of mining must change nothing.
+func TestNoLaterPlanMovesASettledNode(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	blocks := mined(net.Node(nil), 8)
+	for name, later := range map[string]*network.Handoff{
+		"called off": {}, "earlier": chaintest.ThresholdAt(2), "later": chaintest.ThresholdAt(7),
+		"far later": chaintest.ThresholdAt(1000), "a shadow block is pinned": {TerminalHash: blocks[6].Header.Hash()},
+	} {
+		node := net.Node(chaintest.ThresholdAt(4))
+		node.Take(blocks[1:5]...)
+		final := node.Propose(blocks[4])
+		node.MustFollow(final, final)
+		check(t, node.SetSettings(later))
+		for range 2 {
+			for _, shadow := range blocks[5:] {
+				if node.Import(shadow) == nil || node.Has(shadow.Header.Hash()) {
+					t.Errorf("%s: it took the shadow block at height %d", name, shadow.Header.Height)
+				}
+			}
+			for _, parent := range []*ledger.Block{blocks[4], final} {
+				if _, err := node.Build(builder.Request{Kind: ledger.KindWork, Parent: parent.Header.Hash()}); err == nil {
+					t.Errorf("%s: it would mine on block %d", name, parent.Header.Height)
+				}
+			}
+			final = node.Propose(final)
+			node.MustFollow(final, final)
+			if s := node.Status(); s.Phase != handoff.PhaseStaked || *s.Terminal != blocks[4].Header ||
+				*s.Finalized != final.Header || s.Head != final.Header || !s.Syncing.IsZero() {
+				t.Fatalf("%s: %+v", name, s)
+			}
+			node = node.Restart(later)
+		}
+	}
+}
