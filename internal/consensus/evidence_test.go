@@ -4,14 +4,17 @@ import (
 	"bytes"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus"
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -72,4 +75,34 @@ func must[T any](value T, err error) T {
 		panic(err)
 	}
 	return value
+}
+
+// equivocator votes for a second block beside each that it should.
+type equivocator struct{ consensus.Outbox }
+
+func (o equivocator) Cast(statement beacon.Statement) {
+	o.Outbox.Cast(statement)
+	if statement.Kind != beacon.Here {
+		statement.Block[0]++
+		o.Outbox.Cast(statement)
+	}
+}
+
+func TestAValidatorThatVotesBothWaysIsSlashedThoughNobodyHandsInEvidence(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		c := newCluster(t, 4)
+		honest, cheat := c.nodes[:3], c.nodes[3]
+		cheat.config.WrapOutbox = func(inner consensus.Outbox) consensus.Outbox { return equivocator{inner} }
+		c.start(c.nodes...)
+		slashed := func(s engineState) bool {
+			return slices.ContainsFunc(s.Report.KeyFaults, func(f rest.KeyFault) bool { return f.Fault == rest.KeySlashed })
+		}
+		c.await("the cheat's own node says that it is slashed", slashed, cheat)
+		c.awaitSettling(honest...)
+		for _, n := range honest {
+			if slashed(n.State()) {
+				t.Error("an honest validator was slashed")
+			}
+		}
+	})
 }
