@@ -64,6 +64,25 @@ func TestNoLimitOnWaitingRefusesATransferAndEachClientBehindAProxyHasItsShare(t 
 	(<-waiting).wantStatus(200, "finalized finalized")
 }
 
+func TestANodeThatOneClientHasFilledStillGivesItsStatus(t *testing.T) {
+	const hog, other = "X-Forwarded-For: 192.0.2.1\r\n", "X-Forwarded-For: 192.0.2.2\r\n"
+	n := stakedNode(t, func(o *options) { o.limits.MemoryMB, o.limits.TrustedProxies = 1, []string{"127.0.0.1"} })
+	held := n.fillWithLongPolls("192.0.2.1")
+	for _, client := range []string{hog, other} {
+		n.dial().send(requestText("GET", "/v1/status", client)).want("GET", 200, false)
+	}
+
+	// Calls whose bodies never come take the rest.
+	withheld := requestText("POST", "/v1/transfers", hog+"Expect: 100-continue\r\nContent-Length: 100\r\n")
+	for range 2 * held {
+		_, _ = n.dial().send(withheld).reader.ReadString('\n') // The node asks for the body, or hangs up.
+	}
+	if open := n.gate.Usage().Connections; open < held || open >= 3*held {
+		t.Fatalf("it has kept %d of %d connections, so it is not full", open, 3*held)
+	}
+	n.dial().send(requestText("GET", "/v1/status", other)).want("GET", 200, false)
+}
+
 func TestThePagesFilesAreSentWholeWhateverRangeIsAskedFor(t *testing.T) {
 	n := stakedNode(t, func(o *options) { o.dashboard = dashboard.Handler() })
 	whole := n.get("/dashboard/main.js")
