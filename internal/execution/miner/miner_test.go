@@ -99,7 +99,7 @@ func TestBlockTimesAreExponentialAtTheCappedRateHoweverSlowTheEngineIs(t *testin
 				t.Errorf("with an engine that takes %v, %d of %v blocks were empty", buildTime, c.empty, found)
 			}
 			// It is hashed while the next is built.
-			if c.oldestAge > 2*buildTime+templateLifeMax+2*batchInterval {
+			if c.oldestAge > 2*buildTime+templateLifeMax+batchInterval {
 				t.Errorf("sealed a template that was %v old", c.oldestAge)
 			}
 		})

@@ -209,7 +209,7 @@ func TestAMinerThatOutweighsItsSiblingsGainsLittle(t *testing.T) {
 		got := (&race{tactic: tactic{replaces: true}, delayMs: delayMs}).run(t)
 		plain := (&race{tactic: tactic{plain: true}, delayMs: delayMs}).run(t)
 		t.Logf("delay %.0f ms: %.2f, and without the tactic %.2f", delayMs, got, plain)
-		if got.attackers > plain.attackers+0.06 {
+		if got.attackers > min(plain.attackers+0.06, attackerShare/(1-attackerShare)) {
 			t.Errorf("delay %.0f ms: the attacker has %.2f of the chain, not %.2f", delayMs, got.attackers, plain.attackers)
 		}
 	}
