@@ -172,7 +172,7 @@ func (a *audit) served(n *node, choice core.ForkChoice) {
 	if choice.Finalized != n.disk.durableFinal {
 		a.fail("durable", "%s called %s final before that was synced", n.name, choice.Finalized)
 	}
-	tooOld := n.disk.checkpoint.State.List(false).Version > n.knownVersion
+	tooOld := n.knownVersion < ledger.NewestVersion && n.knownVersion < n.disk.checkpoint.State.List(false).Version
 	if choice.Halt != "" && !tooOld && n.rule == networkRule() && n.engine.rule == networkRule() {
 		a.fail("live", "%s halted: %s", n.name, choice.Halt)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -17,12 +18,13 @@ const (
 )
 
 // verified reports whether a message passed the verifier. Nothing in this world is forged, so the
-// only excuse is an era that is over, one with newer rules, or one that the sender has to teach.
+// only excuse is an era that is over, one that the sender has to teach, or one that an old program cannot follow.
 func (n *node) verified(from *node, err error) bool {
 	switch {
 	case errors.Is(err, core.ErrUnknownEra):
 		n.catchUp(from)
-	case err != nil && !errors.Is(err, core.ErrPastEra) && !errors.Is(err, core.ErrNewerRules):
+	case errors.Is(err, core.ErrNewerRules) && n.knownVersion < ledger.NewestVersion:
+	case err != nil && !errors.Is(err, core.ErrPastEra):
 		n.w.audit.fail("valid", "%s refused a genuine message from %s: %v", n.name, from.name, err)
 	}
 	return err == nil
