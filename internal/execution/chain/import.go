@@ -10,6 +10,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/branch"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/headers"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -45,6 +46,9 @@ func (c *Chain) ImportChecked(checked *Checked) error {
 
 func (c *Chain) importChecked(checked *Checked) error {
 	wasAtHead := c.tree.Tip.Hash == c.tree.Head.Hash
+	if !c.tree.PastWork() && c.tree.Rule.Terminal(&checked.Block.Header) && c.Status().Syncing.IsZero() {
+		c.publisher.Signal(func(s *query.Signals) { s.MiningSlot = s.EmptySlot })
+	}
 	record, err := c.admit(checked)
 	if err == nil && record.Header.Kind == ledger.KindWork && c.tree.Prefers(&record.Header) {
 		err = c.reorgTo(record, true)

@@ -63,7 +63,7 @@ func (c *Chain) adoptPlan(plan *blocktree.Plan) error {
 	c.forks.DropSides()
 	c.publish()
 	c.offers.reset()
-	c.publisher.Signal(func(s *query.Signals) { s.Fault = "" })
+	c.publisher.Signal(func(s *query.Signals) { s.Fault, s.MiningSlot = "", 0 })
 	return c.obeySettings()
 }
 

@@ -124,7 +124,11 @@ func (b Branch) fault(contents blocktree.Contents, want *ledger.Block, included 
 	}
 	return InShares(runtime.GOMAXPROCS(0), len(contents.IDs), func(from, to int) error {
 		for i := from; i < to; i++ {
-			if included(contents.IDs[i], body.Transfers[i].ExpiresAtMs) {
+			t := &body.Transfers[i]
+			if !t.LiveAt(header.TimeMs) {
+				return fmt.Errorf("transfer %d: %w", i, apply.ErrNotLive)
+			}
+			if included(contents.IDs[i], t.ExpiresAtMs) {
 				return fmt.Errorf("transfer %s is already in its chain", contents.IDs[i])
 			}
 		}
@@ -133,6 +137,9 @@ func (b Branch) fault(contents blocktree.Contents, want *ledger.Block, included 
 }
 
 // A Guard reports whether some chain has included a transfer. It is safe for concurrent use.
+//
+// Ask it only of a transfer that is live in the child. The expiry says which hour of history is read, so an
+// unchecked one would let a block's maker have every node read all that it keeps.
 type Guard func(id wire.Hash, expiresAtMs uint64) bool
 
 // ReplayGuard returns the guard of this branch alone.

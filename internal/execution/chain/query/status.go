@@ -36,6 +36,8 @@ type Signals struct {
 	EmptySlot          uint64
 	Halt               string
 
+	// MiningSlot is the EmptySlot at which a terminal block came to a node that was serving a mined head, or zero.
+	MiningSlot uint64
 	// Fault is the engine's own reason to halt, which only new settings or a restart clear.
 	Fault string
 	// HaltedUnder is the digest of the last settings under which the node halted, or nil.
@@ -176,9 +178,14 @@ func (m *Moment) whyNotAtHead() readiness.Reason {
 
 // validatorsPassedTerminal shows a plan that ends mining later than this node's, or never. Validators then go
 // on finalizing empty blocks and renewing the lease, while miners build on a block that is terminal only here.
+//
+// A miner can backdate its block, so a node that saw mining end counts the empty slots from then.
 func (m *Moment) validatorsPassedTerminal() bool {
-	return m.terminal != nil && !m.Genesis.IsZero() && m.signals.EmptySlot != 0 &&
-		m.Section.Beacon.TimeMs+m.signals.EmptySlot*m.SlotMs > m.terminal.TimeMs+emptySlotsMax*m.SlotMs
+	empty, mining := m.signals.EmptySlot, m.signals.MiningSlot
+	if m.terminal == nil || m.Genesis.IsZero() || empty == 0 || mining != 0 && empty <= mining+emptySlotsMax {
+		return false
+	}
+	return m.Section.Beacon.TimeMs+empty*m.SlotMs > m.terminal.TimeMs+emptySlotsMax*m.SlotMs
 }
 
 // mayHaveMissedHandoff reports whether a mined head needs the lease, however far it is from the threshold
