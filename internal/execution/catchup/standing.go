@@ -109,8 +109,10 @@ func (v *survey) level(p *peers.Peer) bool {
 
 // within reports whether a time is at most so many block times ago.
 func (v *survey) within(timeMs, blocks uint64) bool {
-	return timeMs+blocks*max(v.blockTimeMs, blockTimeMinMs) >= v.nowMs
+	return timeMs+v.spanMs(blocks) >= v.nowMs
 }
+
+func (v *survey) spanMs(blocks uint64) uint64 { return blocks * max(v.blockTimeMs, blockTimeMinMs) }
 
 // onEarlyChain reports whether a peer has taken a heavier block that is dated further ahead than the
 // clocks of honest nodes could explain.
@@ -149,15 +151,29 @@ type standing struct {
 	// the last time that one did.
 	contradicted bool
 	waryUntil    time.Time
+	// work is the head's at the last look, and grewAt when that last rose.
+	work   ledger.Work
+	grewAt time.Time
+}
+
+// growing reports whether the head is fresh, or has at least come as lately as a fresh one would have. A miner with a
+// long lead can replace each honest block with a backdated one, and so keep the head looking old.
+func (s *standing) growing(v *survey) bool {
+	if s.work != 0 && v.head.TotalWork > s.work {
+		s.grewAt = v.now
+	}
+	s.work = v.head.TotalWork
+	lately := time.Duration(v.spanMs(freshBlocks)) * time.Millisecond
+	return v.within(v.head.TimeMs, freshBlocks) || v.now.Before(s.grewAt.Add(lately))
 }
 
 // behind is [survey.behind] for a node that remembers false alarms.
 //
 // A miner's private chain is farBlocks ahead every few minutes, and showing its headers costs nothing more. If
-// the head is fresh and most chosen peers stand with it, such a lead therefore stops the node only once in a
+// the chain is growing and most chosen peers stand with it, such a lead therefore stops the node only once in a
 // while, for as long as it lasts. The chain is fetched all the same.
 func (s *standing) behind(v *survey, heard []peers.Peer) string {
-	vouched := v.within(v.head.TimeMs, freshBlocks) && most(heard, v.level) && count(heard, v.level) >= levelChosenMin
+	vouched := s.growing(v) && most(heard, v.level) && count(heard, v.level) >= levelChosenMin
 	if vouched && !s.contradicted && v.now.Before(s.waryUntil) {
 		return v.behind(heard, waryBlocks)
 	}

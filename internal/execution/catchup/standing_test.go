@@ -205,6 +205,43 @@ func TestAMinerThatShowsItsLuckyRunsKeepsANodeFromServingOnlyRarely(t *testing.T
 	}
 }
 
+// The same miner dates its whole private chain at the fork. While it is far ahead it replaces each honest block with
+// its own, at once, so that the head always looks old. One time in four its sibling loses, and it must publish two.
+func TestAMinerThatKeepsTheHeadBackdatedKeepsANodeFromServingOnlyRarely(t *testing.T) {
+	const blockTime, step, span = 2 * time.Second, 200 * time.Millisecond, 6 * time.Hour
+	random := rand.New(rand.NewPCG(1, 2))
+	wait := func(mean time.Duration) time.Duration { return time.Duration(random.ExpFloat64() * float64(mean)) }
+	s, v := standing{serving: true}, freshSurvey().add(8, true, 0)
+	var honestAt, datedAt, forkAt, ownAt, stopped time.Duration
+	for at, lead := time.Duration(0), ledger.Work(0); at < span; at += step {
+		for ; honestAt <= at; honestAt += blockTime/2 + wait(blockTime) {
+			v.head.TotalWork += blockWork
+			switch lead, datedAt = max(lead, 1)-1, honestAt; {
+			case lead == 0:
+				forkAt = honestAt
+			case lead >= farBlocks:
+				if datedAt = forkAt; random.IntN(4) == 0 {
+					lead, v.head.TotalWork = lead-1, v.head.TotalWork+blockWork
+				}
+			}
+		}
+		for ; ownAt <= at; ownAt += wait(2 * blockTime) {
+			lead++
+		}
+		for i := range v.peers {
+			v.peers[i].Work = v.head.TotalWork
+		}
+		v.now, v.head.TimeMs = v.now.Add(step), v.nowMs-uint64((at-datedAt).Milliseconds())
+		if v.proved = (&ledger.Header{TotalWork: v.head.TotalWork + lead*blockWork}); s.doubt(v) != "" {
+			stopped += step
+		}
+	}
+	share := 100 * stopped.Seconds() / span.Seconds()
+	if t.Logf("it said syncing %.2f%% of the time", share); share > 1 {
+		t.Fail()
+	}
+}
+
 func TestANodeThatWasLatelyStoppedByOneProofStillStopsOnBetterEvidence(t *testing.T) {
 	for name, c := range map[string]struct {
 		*survey
