@@ -54,3 +54,29 @@ if it loses the race.
   work, and every path ends the rest; a stored fork whose first block turns out invalid cannot be executed or crash the node; a backlog of
   expiries costs a header at most 32,768 gaps; filling the stake queue costs what is published.
 - We found no way to have an invalid block served, or two terminal blocks settled.
+
+## A second round
+
+Another reviewer, who had not seen the above, went through the stopgap blocks, the difficulty rule, mined fork choice and the catch-up planner.
+All three defects were dates that a miner chooses and that the node believed too soon. Again no network of processes was run.
+
+**One invalid block could stall every engine for minutes.** The replay guard ran before the check of expiries, and an expiry says which hour
+of history it reads. The first read of an hour after a start checks that hour's whole index. So a block with one expiry in each past hour had all of history
+checked while no other block or payload could be imported. With 12 hours at 10 transfers a second that took 0.7 to 2.2 s, against 0.03 s, and a node in the work era keeps
+everything: by extrapolation, ten weeks would pass three epochs. It worked once for each start of a node. An expiry of zero, which to the index means "not known",
+worked every time: 13.7 s against 0.2 s on a week of history without hints, and 0.7 s with them. A proposer could do the same. The expiry is now checked first.
+
+**The limit on lucky leads could be bypassed.** It applied only to a head with a fresh date. A miner that is far ahead can replace each honest block with
+a backdated one. In the model above, at a delay of 0.5, nodes then said `syncing` 4.4% of the time. A head that has lately come now counts as well as one that
+is lately dated, which gives 0.3%. The model keeps the difficulty steady. A miner that raises it makes long gaps more common, and would get somewhat more.
+
+**A backdated terminal block stopped every node from serving** until the first payload was final, with advice to fetch another network file. It looked like a
+block that validators had ignored for 8 slots. A node that was serving when the block came now counts those slots from then.
+
+**Left.** A winning fork of three full blocks is too large to execute beside the head, so nodes said `syncing` for 0.5 s; with 8,000 transfers in each, never.
+Executing more in memory would only raise the size that it takes, so it is published. Two more are by reading alone. A refused block can be gossiped again each
+minute, and holds miners for one check of its signatures if the head has not moved. And a peer that relayed the child of an invalid block is asked for
+that block twice a second, until it relays another orphan.
+
+**Held, by reading.** A stopgap on a parent with false expiries, outcomes or queue cannot crash a miner, and one on a valid parent is valid. No honest peer is banned
+for a shared leg or a relayed block. A withheld leader holds up no walk for long. Going back from an invalid fork cannot fail.
