@@ -5,7 +5,9 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -76,4 +78,40 @@ func TestOneFalseCopyFromEachOfManyIdentitiesCannotCrowdOutTheTrueOne(t *testing
 		}
 		mustFill(t, finish, block)
 	})
+}
+
+// The silent peers are first with the block, and are most of the node's peers.
+func TestSilentPeersDelayABlockThatLacksLittleByLessThanATimeout(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		const silent, blocks = hedgePeersMax, 5
+		nodes := connected(t, 2+silent, timeoutDefault)
+		for i := range blocks {
+			block := blockOf(300 + i)
+			nodes[0].Offer(block)
+			nodes[1].holds(block.Body.Transfers[1:])
+			began := time.Now()
+			mustFill(t, nodes[1].begin(block, nodes[2]), block)
+			if took := time.Since(began); took >= timeoutDefault && !race.Detector {
+				t.Errorf("it took %v", took)
+			}
+		}
+	})
+}
+
+func TestAHedgeAsksFewerPeersTheMoreIsMissing(t *testing.T) {
+	for missing, want := range map[int]int{1: hedgePeersMax, batchMax / 2: 4, 4 * batchMax: 2} {
+		block, now := blockOf(missing), time.Now()
+		d := newPartialBlock(chainID, block.Header.Hash(), block.ShortIDs(chainID))
+		p := plan{timeout: hedgesPerTimeout * time.Second, asked: map[p2p.PeerID]*batch{}}
+		var peers, asked []p2p.PeerID
+		for i := range byte(32) {
+			peers = append(peers, p2p.PeerID([]byte{i}))
+		}
+		for tenths := range time.Duration(25) { // Two hedges fall due.
+			p.hedge(d, peers, now.Add(tenths*time.Second/10), func(peer p2p.PeerID, _ []uint16) { asked = append(asked, peer) })
+		}
+		if !slices.Equal(asked, peers[:2*want]) {
+			t.Errorf("with %d missing, it asked %d peers", missing, len(asked))
+		}
+	}
 }

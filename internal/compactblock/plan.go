@@ -11,6 +11,10 @@ import (
 // peer in under a second at 20 Mbit/s. The `ssz-max` tags of question and answer repeat it.
 const batchMax = 512
 
+// While transfers are missing, a few more peers are asked for them hedgesPerTimeout times in each timeout. One
+// such hedge goes to hedgePeersMax at most, and asks for hedgePlacesMax in all, so hedges cost under 3 Mbit/s.
+const hedgesPerTimeout, hedgePeersMax, hedgePlacesMax = 3, 8, 2 * batchMax
+
 // plan decides whom to ask for which of a block's missing transfers. It has no lock, clock or I/O.
 //
 // Each peer has one batch at a time, and gets another only when it has answered, so a slow link is
@@ -20,6 +24,8 @@ type plan struct {
 	timeout time.Duration
 	cursor  int
 	asked   map[p2p.PeerID]*batch
+	// hedgeAt is when the next hedge is due. It is zero until the first question.
+	hedgeAt time.Time
 }
 
 type batch struct {
@@ -54,6 +60,29 @@ func (p *plan) assign(d *partialBlock, peers []p2p.PeerID, now time.Time, ask fu
 		}
 		p.asked[peer] = &batch{places: places, askedAt: now}
 		ask(peer, places)
+	}
+}
+
+// hedge asks free peers, in their order, for places that others have been asked for already.
+//
+// A block is passed on incomplete, so a peer that is asked may itself be waiting for another. If each node had
+// one question out, those would form chains, and a silent peer anywhere in a chain would starve all behind it.
+// With several out, some chain leads to the proposer.
+func (p *plan) hedge(d *partialBlock, peers []p2p.PeerID, now time.Time, ask func(p2p.PeerID, []uint16)) {
+	first := p.hedgeAt.IsZero()
+	if now.Before(p.hedgeAt) {
+		return
+	}
+	if p.hedgeAt = now.Add(p.timeout / hedgesPerTimeout); first {
+		return
+	}
+	left := min(hedgePlacesMax/min(d.missing, batchMax), hedgePeersMax)
+	for _, peer := range peers {
+		if last := p.asked[peer]; left > 0 && (last == nil || !p.busy(last, d, now)) {
+			places := p.pick(d, make([]bool, len(d.transfers)))
+			p.asked[peer], left = &batch{places: places, askedAt: now}, left-1
+			ask(peer, places)
+		}
 	}
 }
 

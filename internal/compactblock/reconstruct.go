@@ -155,16 +155,31 @@ func (f *reconstruction) lookInPool(ctx context.Context, blind chan<- struct{}) 
 }
 
 func (f *reconstruction) askPeers(evenForMany bool) {
-	peers := f.config.Host.Peers()
-	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	if f.config.Host.Connected(f.job.Sender) {
-		peers = slices.Insert(peers, 0, f.job.Sender)
-	}
+	peers := f.sources()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if e := f.entry; e.missing > 0 && (evenForMany || e.missing <= fewMax) {
-		e.plan.assign(e.partialBlock, peers, time.Now(), func(peer p2p.PeerID, places []uint16) {
+		ask := func(peer p2p.PeerID, places []uint16) {
 			f.questions.Send(peer, wire.MustMarshal(&question{Block: e.block, Places: places}))
-		})
+		}
+		e.plan.assign(e.partialBlock, peers, time.Now(), ask)
+		e.plan.hedge(e.partialBlock, peers, time.Now(), ask)
 	}
+}
+
+// sources lists the block's sender, then the peers that this node chose, and then its callers, who can be anyone.
+func (f *reconstruction) sources() (peers []p2p.PeerID) {
+	if f.config.Host.Connected(f.job.Sender) {
+		peers = append(peers, f.job.Sender)
+	}
+	remotes := f.config.Host.Remotes()
+	rand.Shuffle(len(remotes), func(i, j int) { remotes[i], remotes[j] = remotes[j], remotes[i] })
+	for _, chosen := range []bool{true, false} {
+		for _, remote := range remotes {
+			if remote.Chosen == chosen {
+				peers = append(peers, remote.ID)
+			}
+		}
+	}
+	return peers
 }
