@@ -72,7 +72,9 @@ func (s *server) Unfinalized(ctx context.Context, fromHeight uint64, limit int) 
 }
 
 func (w *world) serve(s *server) *server {
-	s.host = p2ptest.New(w, p2ptest.Config())
+	if s.host == nil {
+		s.host = p2ptest.New(w, p2ptest.Config())
+	}
 	peers.New(peers.Config{Host: s.host, Store: s.Store, Chain: s,
 		Vouches: func() bool { return true }, OnStatus: func(p2p.PeerID, *peers.Status) {}})
 	p2ptest.Start(w, s.host.Run)

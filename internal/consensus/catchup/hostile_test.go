@@ -7,11 +7,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/catchup"
 	"github.com/larchmont-pay/larchmont/internal/consensus/consensustest"
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -288,6 +290,43 @@ func TestAMissingBlockIsAskedOfAnotherPeerAfterAnAnswerThatCannotBeTaken(t *test
 					c.syncer.Fetch(block.Header.Hash())
 					return c.store.Link(block.Header.Hash()) != nil
 				})
+			})
+		})
+	}
+}
+
+// Only a checkpoint can close a long gap. Hosts in four subnets ask for one again as soon as they have had one.
+func TestPeersWhoKeepAskingForCheckpointsDoNotKeepOneFromAReturningNode(t *testing.T) {
+	for name, subnets := range map[string]int{"alone": 0, "crowded": 4} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				w := newWorld(t)
+				// Real slots, since what counts as a flowing answer is set against them and the real pace.
+				w.Core.Clock = beacon.Clock{GenesisMs: uint64(time.Now().Add(-2 * time.Hour).UnixMilli()), SlotMs: 2000}
+				chain := w.chain().GrowFinal(1100)
+				chain.Alter = func(payload *ledger.Block) {
+					payload.Body.Transfers = make([]ledger.Transfer, 4000)
+					payload.Header.BodyHash = payload.Body.Hash()
+				}
+				// With a proxy, which it never dials, the server does not take its callers to be on its own machine.
+				config := p2ptest.Config()
+				config.Proxy, config.BulkBytesPerSecond = "127.0.0.1:1", 625_000
+				s := w.serve(&server{Chain: chain.GrowFinal(1), host: p2ptest.New(t, config)})
+				for range subnets {
+					host := p2ptest.New(t, p2ptest.Config(s.host))
+					checkpoints := host.Serve(p2p.ServiceConfig{Name: "beacon-checkpoint/1", RequestBytesMax: 8, ResponseBytesMax: 8 << 20})
+					p2ptest.Start(t, host.Run)
+					p2ptest.Await(t, "it is a peer", func() bool { return s.host.Remote(host.ID()).IsPeer })
+					p2ptest.Start(t, func(ctx context.Context) error {
+						for ctx.Err() == nil {
+							if _, err := checkpoints.Request(ctx, s.host.ID(), make([]byte, 8)); err != nil {
+								await.Sleep(ctx, 2*time.Second)
+							}
+						}
+						return nil
+					})
+				}
+				w.awaitLevel(w.join(consensustest.NewStore(t), nil), chain)
 			})
 		})
 	}

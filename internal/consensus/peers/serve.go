@@ -54,11 +54,11 @@ func New(config Config) *Exchange {
 	e.byRange = serve(p2p.ServiceConfig{Name: "beacon-range/1", ResponseBytesMax: blocksBytesMax,
 		ConcurrentMax: 8, Handle: answering(e.answerRange)})
 	e.eras = serve(p2p.ServiceConfig{Name: "beacon-eras/1", ResponseBytesMax: erasBytesMax,
-		PerSecond: 4, Burst: 16, ConcurrentMax: 4, Handle: answering(e.answerEras)})
+		PerSecond: 4, Burst: 16, ConcurrentMax: 8, Handle: answering(e.answerEras)})
 	e.closings = serve(p2p.ServiceConfig{Name: "beacon-closings/1", ResponseBytesMax: erasMax * smallBytesMax,
 		PerSecond: 8, Burst: 32, ConcurrentMax: 16, Handle: answering(e.answerClosings)})
 	e.checkpoint = serve(p2p.ServiceConfig{Name: "beacon-checkpoint/1", ResponseBytesMax: checkpointBytesMax,
-		PerSecond: 0.5, Burst: 2, ConcurrentMax: 2, Handle: answering(e.answerCheckpoint)})
+		PerSecond: 0.5, Burst: 2, ConcurrentMax: 8, Handle: answering(e.answerCheckpoint)})
 	return e
 }
 

@@ -87,7 +87,7 @@ func (s *server) register(host *p2p.Host) services {
 			},
 		}),
 		pivots: serve(p2p.ServiceConfig{
-			Name: "pivot/1", ResponseBytesMax: pivotBytesMax, ConcurrentMax: 2, PerSecond: 0.5, Burst: 4, Handle: handler(s.pivot),
+			Name: "pivot/1", ResponseBytesMax: pivotBytesMax, ConcurrentMax: 8, PerSecond: 0.5, Burst: 4, Handle: handler(s.pivot),
 		}),
 		chunks: serve(p2p.ServiceConfig{
 			Name: "chunk/1", ResponseBytesMax: state.ChunkBytesMax, ConcurrentMax: chunksServedMax, PerSecond: 64, Burst: 64,

@@ -65,7 +65,7 @@ func New(config Config) *Exchange {
 	e := &Exchange{Config: config, borrowings: rate.NewLimiter(borrowingsPerSecond, borrowingsBurst)}
 	e.blocks = config.Host.Serve(p2p.ServiceConfig{
 		Name: "old-blocks/1", RequestBytesMax: requestBytesMax, ResponseBytesMax: answerBytesMax,
-		ConcurrentMax: 2, Handle: e.serveBlocks,
+		ConcurrentMax: 8, Handle: e.serveBlocks,
 	})
 	e.paths = config.Host.Serve(p2p.ServiceConfig{
 		Name: "ancestor-path/1", RequestBytesMax: requestBytesMax, ResponseBytesMax: pathBytesMax,

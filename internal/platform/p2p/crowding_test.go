@@ -14,7 +14,7 @@ import (
 
 func TestACallerWhoSitsInEveryPlaceMustGiveOneUp(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
-		const places = 4
+		const places = 8
 		var sitting atomic.Int32
 		serve := func(boot ...*p2p.Host) (*p2p.Host, *p2p.Service) {
 			host := p2ptest.New(t, p2ptest.Config(boot...))

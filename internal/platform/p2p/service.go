@@ -29,6 +29,9 @@ const (
 	requestArrivesWithin = 10 * time.Second
 	// yieldWithin is how long an answer that has lost its place may go on being written.
 	yieldWithin = time.Second
+	// placesMin is the fewest places that a service has. A subnet with one place yields it to nobody, so as many
+	// subnets as there are places could hold them all, at every node, and no newcomer would be answered anywhere.
+	placesMin = 8
 )
 
 // The first byte of a response.
@@ -48,7 +51,7 @@ type ServiceConfig struct {
 	PerSecond float64
 	Burst     int
 	// ConcurrentMax limits the requests being answered, from all callers
-	// together. One with more than its share may have Handle's context ended. Default: 64.
+	// together. One with more than its share may have Handle's context ended. Default: 64; at least 8.
 	ConcurrentMax int
 	// Urgent says that votes may wait for the answers, so that a peer gets the first few unpaced.
 	Urgent bool
@@ -71,7 +74,7 @@ func (h *Host) Serve(config ServiceConfig) *Service {
 		host:       h,
 		config:     config,
 		allowances: fairshare.NewRates[payer](cmp.Or(config.PerSecond, 20), cmp.Or(config.Burst, 40)),
-		places:     fairshare.NewPlaces[Subnet](cmp.Or(config.ConcurrentMax, 64)),
+		places:     fairshare.NewPlaces[Subnet](max(cmp.Or(config.ConcurrentMax, 64), placesMin)),
 		count:      h.metrics.countersFor(config.Name),
 	}
 	h.libp2p.SetStreamHandler(h.protocol(config.Name), s.answer)
