@@ -76,12 +76,18 @@ func (r *Router) Announce(certificate beacon.Vote) {
 	if s.Position.Era == r.committee().Era {
 		r.noteResult(certificate)
 	}
+	if r.mayAnnounce() {
+		r.gossip(r.Self, r.Policy.Fanout, single(Result, certificate))
+	}
+}
+
+// mayAnnounce counts a certificate that may be old against the slot's allowance.
+func (r *Router) mayAnnounce() bool {
 	if r.announcedIn != r.slot() {
 		r.announcedIn, r.announced = r.slot(), 0
 	}
-	if r.announced++; r.announced <= announcedMax {
-		r.gossip(r.Self, r.Policy.Fanout, single(Result, certificate))
-	}
+	r.announced++
+	return r.announced <= announcedMax
 }
 
 // Online returns the members whose votes have been seen lately, and their stake.
@@ -146,7 +152,11 @@ func (r *Router) acceptResult(from Peer, checked beacon.CheckedVote) {
 	vote := checked.Vote()
 	r.noteResult(vote)
 	r.out.Aggregates = append(r.out.Aggregates, checked)
-	r.gossip(from, r.Policy.Fanout, single(Result, vote))
+	// To a node that is behind, all of its era's certificates are news, and anyone can replay them. If it passed
+	// on thousands, its neighbours would ban it for flooding.
+	if from == r.Self || r.fresh(vote.Statement.Slot) || r.mayAnnounce() {
+		r.gossip(from, r.Policy.Fanout, single(Result, vote))
+	}
 	if !r.everyoneAggregates() {
 		r.answerSenders(from, vote)
 	}
