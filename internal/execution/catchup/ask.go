@@ -22,9 +22,11 @@ import (
 )
 
 const (
-	// A peer that has stalled is asked last, for a while.
-	benchLasts = 2 * time.Minute
-	busyRetry  = 200 * time.Millisecond
+	// A peer that has stalled is asked last, for a while. So is one that took over failsWithin to fail,
+	// or it could waste as much time by giving up just before each review.
+	benchLasts  = 2 * time.Minute
+	failsWithin = time.Second
+	busyRetry   = 200 * time.Millisecond
 	// busyFor is a time and not a count, since a peer can be slow to say that it is busy.
 	busyFor    = 15 * time.Second
 	sourcesMax = 1024
@@ -152,16 +154,18 @@ func ask[Response any](
 	for began := time.Now(); ; {
 		var busy sync.Map
 		one := func(ctx context.Context, p peers.Peer, r *hedged.Request) (*Response, error) {
+			var response *Response
+			askedAt := time.Now()
 			answer, err := service.RequestCounting(ctx, p.ID, encoded, &r.Arrived)
-			if s.release(sourceOf(&p), r.Stalled()); err != nil {
-				if errors.Is(err, p2p.ErrBusy) {
-					busy.Store(p.ID, true)
-				}
-				return nil, err
+			slow := time.Since(askedAt) > failsWithin && ctx.Err() == nil
+			if err == nil {
+				response, err = decode[Response](answer)
 			}
-			response, err := decode[Response](answer)
 			if err == nil {
 				err = check(response)
+			}
+			if s.release(sourceOf(&p), r.Stalled() || slow && err != nil); errors.Is(err, p2p.ErrBusy) {
+				busy.Store(p.ID, true)
 			}
 			if errors.Is(err, p2p.ErrMisbehaved) {
 				s.host.Ban(p.ID, err)

@@ -250,7 +250,7 @@ func TestStrangersWhoOfferASnapshotThatNobodyHasDoNotHideARealOne(t *testing.T) 
 		network, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(4)
 		full := network.Node(settings, snapshotsEvery(16))
 		blocks := history(full, 4, 20)
-		victim := prepare(t, network.Node(settings), Config{}).startServing()
+		victim := prepare(t, network.Node(settings, snapshotsEvery(1)), Config{}).startServing() // It heeds any height.
 		prepare(t, full, Config{}, victim).startServing()
 		const liars = 5
 		for range liars {

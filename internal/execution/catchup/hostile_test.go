@@ -5,10 +5,12 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/catchup/planner"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -82,4 +84,60 @@ func TestAWithheldChainCountsOnlyUntilItIsOvertaken(t *testing.T) {
 			t.Fatalf("the fetch ended with %v", err)
 		}
 	})
+}
+
+// A failure that comes just before a request is reviewed has wasted as much time as a stall.
+func TestAPeerThatRefusesAtTheLastMomentGoesLast(t *testing.T) {
+	for name, wait := range map[string]time.Duration{"silent": time.Hour, "late": hedging.Review - 10*time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				const liars, requests = 4, 30
+				network := chaintest.NewNetwork(t)
+				honest := prepare(t, network.Node(nil), Config{})
+				block := honest.Mine(honest.GenesisBlock())
+				var asked atomic.Int32
+				boot := []*engine{honest.startServing()}
+				for range liars {
+					liar := prepare(t, honest.Node, Config{})
+					tamper(liar, "headers/1", func(ctx context.Context, _ *span) (*headerList, error) {
+						asked.Add(1)
+						await.Sleep(ctx, wait)
+						return nil, errLacking
+					})
+					boot = append(boot, liar.startServing())
+				}
+				victim := prepare(t, network.Node(nil), Config{}, boot...).startServing()
+				victim.awaitPeers(1 + liars)
+				for range requests {
+					if _, err := victim.syncer.fetchHeaders(t.Context(), hint{}, span{Newest: block.Header.Hash(), Count: 1}); err != nil {
+						t.Fatal(err)
+					}
+				}
+				if asked.Load() > 2*liars {
+					t.Errorf("%d requests waited for a liar %d times", requests, asked.Load())
+				}
+			})
+		})
+	}
+}
+
+// The liars are as many of the chosen peers as the honest ones. They hold a newer snapshot than anyone, at a
+// height of their own choosing, and so could send it as slowly as they liked.
+func TestASnapshotThatOnlyLiarsKeepIsNotBegun(t *testing.T) {
+	for name, every := range map[string]uint64{"the usual height": 16, "another height": 23} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				network, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(4)
+				full := network.Node(settings, snapshotsEvery(16))
+				blocks := history(full, 4, 20)
+				liar := prepare(t, replay(network.Node(settings, snapshotsEvery(every)), blocks), Config{}).startServing()
+				victim := prepare(t, network.Node(settings, snapshotsEvery(16)), Config{}, liar, prepare(t, full, Config{}).startServing())
+				victim.startServing().awaitPeers(2)
+				chosen, err := victim.syncer.chooseSnapshot(t.Context(), &chaintest.Last(blocks).Header)
+				if err != nil || chosen.Height != 16 {
+					t.Fatalf("it chose the snapshot at %v (%v), which no honest peer has", chosen.Ref(), err)
+				}
+			})
+		})
+	}
 }

@@ -24,7 +24,7 @@ func TestANodeThatIsNearReplaysThoughNoPeerHasYetSaidThatItIsPastTheHandoff(t *t
 		final := source.Propose(terminal)
 		source.MustFollow(final, final)
 
-		node := prepare(t, network.Node(settings), Config{}, peer.run(peer.host.Run))
+		node := prepare(t, network.Node(settings, snapshotsEvery(32)), Config{}, peer.run(peer.host.Run))
 		_ = node.Follow(final, final)
 		node.start().awaitFinal(final)
 		if _, _, err := node.BalanceAt(1, network.Address(0)); err != nil || len(node.peers.All()[0].Snapshots) == 0 {
@@ -53,7 +53,7 @@ func TestANodeThatIsNearTakesASnapshotOnceItsPeersHavePrunedWhatItNeeds(t *testi
 	p2ptest.Bubble(t, func(t *testing.T) {
 		network := chaintest.NewNetwork(t)
 		source, final := prunedSource(t, network, func(*chaintest.Node, *ledger.Block) {})
-		node := prepare(t, network.Node(chaintest.ThresholdAt(2)), Config{}, prepare(t, source, Config{}).startServing())
+		node := prepare(t, network.Node(chaintest.ThresholdAt(2), snapshotsEvery(32)), Config{}, prepare(t, source, Config{}).startServing())
 		_ = node.Follow(final, final)
 		node.start().awaitFinal(final)
 	})
@@ -62,7 +62,7 @@ func TestANodeThatIsNearTakesASnapshotOnceItsPeersHavePrunedWhatItNeeds(t *testi
 func TestANodeWhoseSnapshotsHourHasSinceBeenPrunedTakesAnother(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		network := chaintest.NewNetwork(t)
-		node := prepare(t, network.Node(chaintest.ThresholdAt(2)), Config{})
+		node := prepare(t, network.Node(chaintest.ThresholdAt(2), snapshotsEvery(32)), Config{})
 		source, final := prunedSource(t, network, func(source *chaintest.Node, final *ledger.Block) {
 			early := prepare(t, source, Config{}, node.startServing()).startServing()
 			defer early.stop()
@@ -99,7 +99,7 @@ func halfFetched(t *testing.T) (node *engine, lender, other *chaintest.Node, fin
 	lender = network.Node(settings, snapshotsEvery(32))
 	blocks := history(lender, 10, 30)
 	other, final = replay(network.Node(settings, snapshotsEvery(32)), blocks), chaintest.Last(blocks)
-	node = prepare(t, network.Node(settings), Config{SnapshotBeyondBlocks: 32})
+	node = prepare(t, network.Node(settings, snapshotsEvery(32)), Config{SnapshotBeyondBlocks: 32})
 	begun := blocks[31].Header
 	chunk, err := newServer(lender.Chain).chunk(t.Context(), &chunkRequest{Block: begun.Hash()})
 	accounts, importErr := node.State().Import(begun.StateRoot)

@@ -89,6 +89,9 @@ func (s *Syncer) fetchSnapshot(ctx context.Context, h hint, header *ledger.Heade
 // begun no other will do: only the peers that it was read from still keep it, and they may be few, or
 // slow to return. Otherwise it takes the newest, which peers will keep longest, and passes over
 // those with little behind them (see [sources.credit]), since a liar can name any genuine block.
+//
+// Only the heights at which every node keeps one count. At any other, a liar would be the only source, and
+// could draw the fetch out for as long as it liked.
 func (s *Syncer) chooseSnapshot(ctx context.Context, trusted *ledger.Header) (*ledger.Header, error) {
 	begun, depthMax := s.chain.State().Importing(), uint64(headersMax)
 	if begun != nil {
@@ -103,7 +106,7 @@ func (s *Syncer) chooseSnapshot(ctx context.Context, trusted *ledger.Header) (*l
 	for _, p := range s.peers.All() {
 		for _, offer := range p.Snapshots {
 			near := tip < offer.Height && offer.Height <= trusted.Height && trusted.Height-offer.Height < depthMax
-			if by := (offerer{sourceOf(&p), offer}); near && !counted[by] {
+			if by := (offerer{sourceOf(&p), offer}); near && s.chain.Snapshots.IsDueAt(offer.Height) && !counted[by] {
 				counted[by] = true
 				offers[offer] += s.sources.credit(by.Source)
 				depth = max(depth, trusted.Height-offer.Height+1)

@@ -45,7 +45,7 @@ func TestASnapshotOutlastsPeersThatLieStallOrLeaveAndBringsTheReplayGuard(t *tes
 			<-ctx.Done()
 			return nil, ctx.Err()
 		})
-		fresh := prepare(t, network.Node(settings), Config{SnapshotBeyondBlocks: 32}, liar.startServing(), staller.startServing(), leaver.startServing()).start()
+		fresh := prepare(t, network.Node(settings, snapshotsEvery(32)), Config{SnapshotBeyondBlocks: 32}, liar.startServing(), staller.startServing(), leaver.startServing()).start()
 		fresh.awaitPeers(3)
 		final := chaintest.Last(blocks)
 		_ = fresh.Follow(final, final)
@@ -82,7 +82,7 @@ func TestASnapshotResumesAfterARestartThoughANewerOneIsOffered(t *testing.T) {
 			return source.honest().chunk(ctx, wanted)
 		})
 		config := Config{SnapshotBeyondBlocks: 32} // The snapshot at 32 leaves it far from 70, and is not taken again.
-		first := prepare(t, network.Node(settings), config, source.startServing()).start()
+		first := prepare(t, network.Node(settings, snapshotsEvery(32)), config, source.startServing()).start()
 		_ = first.Follow(final, final)
 		p2ptest.Await(t, "it reports progress", func() bool { p := first.syncer.Progress(); return p.Unit == Accounts && p.Done > 0 })
 		first.stop()
@@ -92,7 +92,7 @@ func TestASnapshotResumesAfterARestartThoughANewerOneIsOffered(t *testing.T) {
 			source.MustFollow(final, final)
 		}
 		allowed.Store(1000)
-		second := prepare(t, first.Restart(settings), config, source)
+		second := prepare(t, first.Restart(settings, snapshotsEvery(32)), config, source)
 		_ = second.Follow(final, final)
 		second.start().awaitFinal(final)
 		if served.Load() != 4 {
@@ -107,7 +107,7 @@ func TestASnapshotThatWasBegunIsChosenAgainLongAfter(t *testing.T) {
 		source := network.Node(settings, snapshotsEvery(600))
 		blocks := history(source, 10, 600+headersMax)
 		begun := blocks[599].Header
-		fresh := prepare(t, network.Node(settings), Config{}, prepare(t, source, Config{}).startServing()).startServing()
+		fresh := prepare(t, network.Node(settings, snapshotsEvery(600)), Config{}, prepare(t, source, Config{}).startServing()).startServing()
 		fresh.awaitPeers(1)
 		if _, err := fresh.State().Import(begun.StateRoot); err != nil {
 			t.Fatal(err)
@@ -125,7 +125,7 @@ func TestAnEmptyDiskStartsFromATrustedWorkBlock(t *testing.T) {
 		source := network.Node(nil, snapshotsEvery(32))
 		blocks := source.Extend(ledger.KindWork, source.GenesisBlock(), 110)
 		justMined(network, chaintest.Last(blocks))
-		fresh := prepare(t, network.Node(nil), Config{TrustedBlock: blocks[69].Header.Hash()}, start(t, source)).start()
+		fresh := prepare(t, network.Node(nil, snapshotsEvery(32)), Config{TrustedBlock: blocks[69].Header.Hash()}, start(t, source)).start()
 		p2ptest.Await(t, "it serves", func() bool { return fresh.Status().Syncing.IsZero() })
 		fresh.WantHead(chaintest.Last(blocks))
 		if len(fresh.Recent()) > 110-64+1 {
@@ -141,7 +141,7 @@ func TestASnapshotIsKeptForAPeerThatAsksForItsChunks(t *testing.T) {
 		// Far enough for a snapshot even if the ten work blocks arrive before word of finality.
 		final := chaintest.Last(history(source, 10, 40))
 		read, beganMs := source.Snapshots.Offered()[0].Hash(), network.NowMs.Load()
-		fresh := prepare(t, network.Node(settings), Config{SnapshotBeyondBlocks: 32}, prepare(t, source, Config{}).startServing()).start()
+		fresh := prepare(t, network.Node(settings, snapshotsEvery(32)), Config{SnapshotBeyondBlocks: 32}, prepare(t, source, Config{}).startServing()).start()
 		_ = fresh.Follow(final, final)
 		fresh.awaitFinal(final)
 		if executed := len(fresh.Recent()); executed > 32 {

@@ -80,6 +80,9 @@ func (s *Shelf) Offered() (headers []ledger.Header) {
 	return headers
 }
 
+// IsDueAt reports whether nodes keep a snapshot at a height.
+func (s *Shelf) IsDueAt(height uint64) bool { return height%s.everyBlocks == 0 }
+
 // Accounts returns the accounts after one of those blocks. They stay the shelf's to close, and
 // reading them fails once it has. [Shelf.Lease] puts that off.
 func (s *Shelf) Accounts(block wire.Hash) (*state.Snapshot, error) {
@@ -112,7 +115,7 @@ func (s *Shelf) inUse(t *blocktree.Tree, r *retained) bool {
 // Follow is told of each finalization, and of each commit with the nodes that it made canonical.
 func (s *Shelf) Follow(t *blocktree.Tree, added branch.Nodes) error {
 	due := slices.IndexFunc(added, func(n *branch.Node) bool {
-		return n.Accounts != nil && n.Header.Height%s.everyBlocks == 0
+		return n.Accounts != nil && s.IsDueAt(n.Header.Height)
 	})
 	offered, lent := 0, 0
 	s.keep(func(r *retained) bool {
