@@ -85,3 +85,28 @@ Left open, and listed in [security.md](../docs/security.md#the-network):
 
 Nothing was found, by reading, that stops finality or the handoff other than by filling an uplink, gives a wrong answer, crashes
 a node or has an honest peer banned.
+
+## Another round: peers that are first, and then do nothing
+
+| Finding | Seen | Mended by |
+|---|---|---|
+| **Silent relayers starved compact blocks.** A node had one question out at a time, first to the block's sender, and honest peers were waiting in the same way. One transfer that mempools lack is enough, and a payer can supply it | 200 hosts with real gossip, and 12 attackers that were peers of all: 20 to 84 hosts had the block after 9 s, in seven tries. With no attackers all did, two thirds of them in 0.33 to 0.57 s | Every 500 ms more peers are asked for the same places. Under the attack all hosts then had it, two thirds in 0.65 s with one transfer lacking, and 0.93 s with 500 |
+| **Two subnets held both places for checkpoints,** and could at every node. So did pivots and old blocks, and four held those for era proofs | A node 1,100 blocks behind never got one | No service has fewer than eight places |
+| Replayed certificates of its own old era made a node that was behind gossip thousands | Its neighbour banned it for flooding | Those of past slots share the allowance of twelve a slot |
+| An engine's peer that failed just before the review at 3 s never went last | 30 requests waited for one 73 times | A failure after over a second counts as a stall |
+| Half of the chosen peers could have a snapshot begun at a height that only they kept | It chose theirs | Offers count only at the heights where all nodes keep one |
+
+The first was measured on the exchange and gossip alone, and not on whole nodes. By reading, proposers would have fallen back to blocks of 64
+transfers after every four losses, which is far below an ordinary day's load. It needs a network in which a proposer is not linked to every validator.
+
+A node could instead have asked those who sent it later copies of the block. But the attackers send those too, so it would still have had to ask several.
+A wrong guess: tiny chunks were expected to multiply a snapshot's requests, but a chunk must be the largest that fits.
+
+Held, by reading: the seal of a compact block, the proofs of how an era ended, stripped or padded signatures on a network file, sums of replayed
+shares, and signs of life as a way to have a relayer banned.
+
+Left open, by reading only:
+
+- A peer that sends true answers at 64 KB a second is never sent last, so four of them can make a snapshot take several times as long.
+- A caller can clear its subnet's rests with a pursuit that succeeds, and so hold the consensus layer's one pursuit for 45 s again and again.
+- Each new identity may gossip 8,192 signs of life of a past era, and their ids are remembered for a minute. That takes most of a 20 Mbit/s line.
