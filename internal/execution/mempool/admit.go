@@ -35,7 +35,16 @@ var (
 // ErrOutbid is an [ErrFull] that was found before any work was done. See [Pool.Outbid].
 var ErrOutbid = fmt.Errorf("%w of transfers that go before this one", ErrFull)
 
-var errBadSignature = fmt.Errorf("%w: %w", ErrInvalid, ledger.ErrBadSignature)
+// ErrWasted marks the refusals that may be held against a peer. All others can befall honest ones in any number:
+// a payer need only give each node other transfers, or other signatures, or spend its money while they travel.
+var ErrWasted = errors.New("an honest peer seldom sends such a transfer")
+
+var (
+	errBadSignature = fmt.Errorf("%w: %w", ErrInvalid, ledger.ErrBadSignature)
+	errLongExpired  = fmt.Errorf("%w: %w", ErrPastExpiry, ErrWasted)
+	errLongIncluded = fmt.Errorf("%w: %w", ErrKnown, ErrWasted)
+	errNoMoney      = fmt.Errorf("%w: %w", ErrUnfunded, ErrWasted)
+)
 
 // Checked is a transfer that is well formed and rightly signed. Only [Pool.CheckAll] makes one.
 type Checked struct {
@@ -122,7 +131,9 @@ func (p *Pool) AddRemote(transfers []ledger.Transfer) []error {
 		} else {
 			errs[i] = p.screen(&transfers[i], nowMs, peerClockSlackMs)
 		}
-		if errs[i] == nil && !worthRelaying(transfers[i].ExpiresAtMs, nowMs) {
+		if errors.Is(errs[i], ErrPastExpiry) {
+			errs[i] = errLongExpired
+		} else if errs[i] == nil && !worthRelaying(transfers[i].ExpiresAtMs, nowMs) {
 			errs[i] = ErrExpiring
 		}
 	}
@@ -131,7 +142,57 @@ func (p *Pool) AddRemote(transfers []ledger.Transfer) []error {
 		return errs
 	}
 	defer p.release(ids, fresh)
+	funded, refused := p.checkFunds(transfers, fresh, errs)
+	if !p.verifyAndAdmit(transfers, ids, funded, errs) {
+		p.verifyAndAdmit(transfers, ids, refused, errs) // A forgery may have been counted against their payers' money.
+	}
+	return errs
+}
 
+// checkFunds refuses, before their signatures are checked, the transfers that [Pool.admit] would refuse for their
+// payers' balances. That costs a few hashes each, so no peer has to be silenced for sending many. A payer who is
+// short of money has its balance read only once for each head.
+func (p *Pool) checkFunds(transfers []ledger.Transfer, fresh []int, errs []error) (funded, refused []int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	earlier := make(map[ledger.Address]holding, len(fresh)) // What each payer has among the funded.
+	for _, i := range fresh {
+		t, before := &transfers[i], earlier[transfers[i].Payer]
+		judge := func(balance ledger.Amount) (in bucket, covered bool) {
+			balance -= min(balance, before.fees)
+			return p.waiting.bucketFor(t, balance-min(balance, before.amounts)), p.covers(balance, t)
+		}
+		unfunded := ErrUnfunded
+		in, covered := judge(p.funds.floor(t.Payer))
+		if (!covered || in < bucketOf(t.Fee)) && !p.funds.wasShort(t.Payer) {
+			balance := p.readBalance(t.Payer)
+			if in, covered = judge(balance); !covered || in < bucketOf(t.Fee) {
+				p.funds.noteShort(t.Payer)
+			}
+			if balance < t.Fee {
+				unfunded = errNoMoney
+			}
+		}
+		switch {
+		case !covered:
+			errs[i], refused = unfunded, append(refused, i)
+		case p.outbid(t, in):
+			errs[i], refused = ErrOutbid, append(refused, i)
+		default:
+			if before.fees += t.Fee; in > p.waiting.lowest {
+				before.amounts += t.Amount
+			}
+			earlier[t.Payer], funded = before, append(funded, i)
+		}
+	}
+	return funded, refused
+}
+
+// verifyAndAdmit judges the transfers that have those indexes, and reports whether all were rightly signed.
+func (p *Pool) verifyAndAdmit(transfers []ledger.Transfer, ids []wire.Hash, fresh []int, errs []error) bool {
+	if len(fresh) == 0 {
+		return true
+	}
 	var batch ledger.SignatureBatch
 	for _, i := range fresh {
 		batch.Add(&transfers[i], ids[i])
@@ -146,7 +207,7 @@ func (p *Pool) AddRemote(transfers []ledger.Transfer) []error {
 		}
 	}
 	p.journal.append(taken)
-	return errs
+	return allGood
 }
 
 // claim returns the indexes of the transfers that the caller should verify. Copies from several
@@ -163,7 +224,7 @@ func (p *Pool) claim(transfers []ledger.Transfer, ids []wire.Hash, errs []error)
 		if other, busy := p.checking[id]; p.has(id) || (busy && other == fingerprint) {
 			errs[i] = ErrKnown
 			continue
-		} else if p.outbid(&transfers[i]) {
+		} else if p.outbid(&transfers[i], bucketOf(transfers[i].Fee)) {
 			errs[i] = ErrOutbid
 			continue
 		}
@@ -199,7 +260,10 @@ func (p *Pool) screen(t *ledger.Transfer, nowMs, slackMs uint64) error {
 // and the lock; p.included then stops a transfer that it took from entering behind it.
 func (p *Pool) admit(e *item) error {
 	if p.ledger.Includes(e.id, e.transfer.ExpiresAtMs) {
-		return ErrKnown
+		if p.Has(e.id) {
+			return ErrKnown // Its block came while its signature was being checked.
+		}
+		return errLongIncluded
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -239,12 +303,16 @@ func (p *Pool) covers(balance ledger.Amount, t *ledger.Transfer) bool {
 	return fits && fees <= balance
 }
 
-// readBalance lets go of the lock while it reads.
+// readBalance lets go of the lock while it reads. If the head moves meanwhile it reads again, since that block may
+// have emptied the account, and the old balance would then vouch for fees that will never be paid.
 func (p *Pool) readBalance(address ledger.Address) ledger.Amount {
-	move := p.funds.moves
-	p.mu.Unlock()
-	balance := p.ledger.TipBalance(address)
-	p.mu.Lock()
-	p.funds.learn(address, balance, move)
-	return balance
+	for {
+		move := p.funds.moves
+		p.mu.Unlock()
+		balance := p.ledger.TipBalance(address)
+		if p.mu.Lock(); move == p.funds.moves {
+			p.funds.learn(address, balance)
+			return balance
+		}
+	}
 }

@@ -67,11 +67,12 @@ func (q *queues) bucketFor(t *ledger.Transfer, balance ledger.Amount) bucket {
 func (p *Pool) Outbid(t *ledger.Transfer) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return (p.outbid(t) || p.paced(t.Payer, bucketOf(t.Fee))) && !p.has(t.ID(p.config.ChainID))
+	in := bucketOf(t.Fee)
+	return (p.outbid(t, in) || p.paced(t.Payer, in)) && !p.has(t.ID(p.config.ChainID))
 }
 
-func (p *Pool) outbid(t *ledger.Transfer) bool {
-	return p.full() && p.waiting.victim(&item{transfer: *t, bucket: max(bucketOf(t.Fee), p.waiting.lowest)}) == 0
+func (p *Pool) outbid(t *ledger.Transfer, in bucket) bool {
+	return p.full() && p.waiting.victim(&item{transfer: *t, bucket: max(in, p.waiting.lowest)}) == 0
 }
 
 // MinFee is the least that the pool takes. It takes no lock.

@@ -14,6 +14,12 @@ type funds struct {
 	key    func([32]byte) uint64
 	// moves counts the changes of head. A balance read before one may already be too high.
 	moves uint64
+	// short has the payers who, since the last of those, were read and lacked the money for a peer's transfer.
+	short map[uint64]struct{}
+}
+
+func newFunds(key func([32]byte) uint64) funds {
+	return funds{floors: newRecent[uint64](fundsGenerationMax), key: key, short: map[uint64]struct{}{}}
 }
 
 func (f *funds) floor(address ledger.Address) ledger.Amount {
@@ -21,10 +27,23 @@ func (f *funds) floor(address ledger.Address) ledger.Amount {
 	return ledger.Amount(floor)
 }
 
-func (f *funds) learn(address ledger.Address, balance ledger.Amount, readAtMove uint64) {
-	if readAtMove == f.moves {
+// learn passes over an empty account, or anyone could push the real payers out by naming unused addresses.
+func (f *funds) learn(address ledger.Address, balance ledger.Amount) {
+	if balance > 0 || f.floor(address) > 0 {
 		f.floors.put(f.key(address), uint64(balance))
 	}
+}
+
+func (f *funds) wasShort(address ledger.Address) bool {
+	_, short := f.short[f.key(address)]
+	return short
+}
+
+func (f *funds) noteShort(address ledger.Address) {
+	if len(f.short) == fundsGenerationMax {
+		clear(f.short)
+	}
+	f.short[f.key(address)] = struct{}{}
 }
 
 // spend counts the amount even if the transfer was declined, which errs on the safe side.
@@ -37,6 +56,7 @@ func (f *funds) spend(t *ledger.Transfer) {
 // moved forgets every floor when blocks are undone, since a payer's income may have been in them.
 func (f *funds) moved(undone bool) {
 	f.moves++
+	clear(f.short)
 	if undone {
 		f.floors = newRecent[uint64](fundsGenerationMax)
 	}

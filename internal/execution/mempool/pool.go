@@ -85,7 +85,7 @@ func Open(config Config, head Ledger) (*Pool, error) {
 	}
 	p.minFee.Store(uint64(config.MinFee))
 	p.followVersion(config.Version)
-	p.funds = funds{floors: newRecent[uint64](fundsGenerationMax), key: p.waiting.key}
+	p.funds = newFunds(p.waiting.key)
 	var err error
 	if p.journal, err = openJournal(config.FS, config.Dir, config.ChainID, p.restore); err != nil {
 		return nil, err

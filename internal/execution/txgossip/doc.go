@@ -10,8 +10,8 @@
 // It promises that:
 //   - Only a transfer that the pool has verified and taken is passed on, and
 //     the peer that first sends one with a bad signature is banned.
-//   - A duplicate costs one hash and one look-up, and a peer that sends many
-//     transfers which the pool refuses goes unheard for a while.
+//   - A duplicate costs one hash and one look-up, and a peer that sends many transfers that are
+//     long expired or included, or names many payers who have no money, goes unheard for a while.
 //   - What stays out of blocks is offered to every peer again, so that what was taken
 //     during a partition crosses it when it heals. A peer is sent only what it lacks (offer.go).
 //   - A node that is behind takes up no offer, and makes none.

@@ -32,12 +32,10 @@ const (
 	welcomeMax    = 8192
 	queueBytesMax = 4 << 20
 
-	// A transfer that the pool does not take has cost a signature check and paid
-	// no fee. A sender is not heard while it has used up its allowance for those.
+	// A sender is not heard while it has used up its allowance for the transfers that the pool calls
+	// [mempool.ErrWasted]. No other refusal counts, or a payer could have honest nodes silence each other.
 	wastePerSecond = 2000
 	wasteBurst     = 4 * welcomeMax
-	// One that is already included is less suspect than one that is refused.
-	wasteOfKnown, wasteOfRefused = 1, 8
 )
 
 // Pool is what the gossip needs of [mempool.Pool].
@@ -301,22 +299,17 @@ func (r *Gossip) judgeArrivals() {
 	defer r.mu.Unlock()
 	nowMs := r.nowMs()
 	for i, a := range decoded {
+		if errors.Is(verdicts[i], mempool.ErrWasted) {
+			r.sender(p2p.PeerID(a.From)).waste.Reserve()
+		}
 		switch err := verdicts[i]; {
 		case err == nil:
 			r.count.taken.Inc()
 			r.router.Accept(nowMs, a)
 		case errors.Is(err, mempool.ErrKnown):
 			r.count.duplicates.Inc()
-			r.debitWaste(a, wasteOfKnown)
-		case errors.Is(err, mempool.ErrExpiring), errors.Is(err, mempool.ErrExpiryTooFar),
-			errors.Is(err, mempool.ErrOutbid):
-			// It cost one hash. If that counted as waste, a flood, or transfers timed for it, would make
-			// honest peers run out of allowance and go unheard.
-			r.count.refused.Inc()
-			r.router.Refuse(a)
 		case !errors.Is(err, mempool.ErrInvalid):
 			r.count.refused.Inc()
-			r.debitWaste(a, wasteOfRefused)
 			r.router.Refuse(a)
 		}
 	}
@@ -330,11 +323,6 @@ func (r *Gossip) takeArrivals() []*plumtree.Transfer {
 		r.drained = make(chan struct{})
 	}
 	return r.router.TakeArrivals()
-}
-
-// debitWaste requires mu.
-func (r *Gossip) debitWaste(a *plumtree.Transfer, waste int) {
-	r.sender(p2p.PeerID(a.From)).waste.ReserveN(time.Now(), waste)
 }
 
 func (r *Gossip) blame(a *plumtree.Transfer, err error) {

@@ -18,9 +18,12 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
+// richLedger gives every account the same balance.
 type richLedger struct{}
 
-func (richLedger) TipBalance(ledger.Address) ledger.Amount { return 1 << 40 }
+const balance = 1 << 40
+
+func (richLedger) TipBalance(ledger.Address) ledger.Amount { return balance }
 func (richLedger) Includes(wire.Hash, uint64) bool         { return false }
 
 type node struct {
@@ -202,7 +205,7 @@ func TestASenderOfUselessTransfersIsNotHeardWhileOthersAre(t *testing.T) {
 		waste := n.sender("spammer").waste
 		waste.SetLimit(0.001)
 		n.mu.Unlock()
-		for amount := range wasteBurst/wasteOfRefused + 1 {
+		for amount := range wasteBurst + 1 {
 			deliver("spammer", wire.MustMarshal(&ledger.Transfer{Amount: ledger.Amount(amount + 1), ExpiresAtMs: 1}))
 		}
 		p2ptest.Await(t, "its allowance is spent", func() bool { return waste.Tokens() < 0 })
@@ -269,5 +272,48 @@ func TestAPeerIsNotSilencedForTransfersThatCameTooNearTheirExpiryOnTheWay(t *tes
 		if spent := wasteBurst - waste.Tokens(); spent > 0.5 || n.pool.Len() != 1 {
 			t.Fatalf("it was charged %.0f, and %d transfers wait", spent, n.pool.Len())
 		}
+	})
+}
+
+// Each node takes what the payer gives it, and so has no room in the payer's balance for what the other relays.
+func TestAPayerWhoGivesEachNodeOtherTransfersSilencesNeither(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		const each = 16
+		first := startNode(t, p2ptest.Config())
+		nodes := []*node{first, startNode(t, p2ptest.Config(first.host))}
+		amount := 0
+		wantCrossing := func() {
+			for i, n := range nodes {
+				amount++
+				transfer, id := signed(amount)
+				n.submit(t, transfer)
+				p2ptest.Await(t, "an honest transfer crosses", func() bool { return nodes[1-i].pool.Has(id) })
+			}
+		}
+		wantCrossing()
+		for i, n := range nodes {
+			n.mu.Lock()
+			waste := n.sender(nodes[1-i].host.ID()).waste
+			waste.SetLimit(0.001)
+			waste.ReserveN(time.Now(), wasteBurst-each/2)
+			n.mu.Unlock()
+		}
+		hostile := ed25519.NewKeyFromSeed(slices.Repeat([]byte{1}, ed25519.SeedSize))
+		var sets [2][]*mempool.Checked
+		for i := range 2 * each {
+			transfer, _ := signed(i + 1)
+			transfer.Fee = balance / each
+			transfer.Sign(wire.Hash{}, hostile)
+			checked, errs := first.pool.CheckAll([]*ledger.Transfer{&transfer})
+			if errs[0] != nil {
+				t.Fatal(errs[0])
+			}
+			sets[i%2] = append(sets[i%2], checked[0])
+		}
+		for i, n := range nodes {
+			n.pool.SubmitAll(sets[i])
+		}
+		wantCrossing() // By its end each node has refused the other's set.
+		wantCrossing()
 	})
 }
