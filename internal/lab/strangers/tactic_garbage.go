@@ -14,7 +14,7 @@ const garbageBytes = 700
 // fall on nobody else, and should not make the next identity any cheaper to abuse.
 func garbage(ctx context.Context, s *stranger) {
 	for layer, names := range map[home.Part][]string{
-		home.EnginePart:    {"transfers/2", "status/1", "compact-request/1", "compact-response/1"},
+		home.EnginePart:    {"transfers/3", "status/1", "compact-request/1", "compact-response/1"},
 		home.ConsensusPart: {"votes/1", "host-news/1", "compact-request/1", "compact-response/1"},
 	} {
 		s.join(ctx, layer, func(g *guise) {
