@@ -16,6 +16,10 @@ const peerClockSlackMs = 30_000
 // second for the way. One that expires before a block can take it would cost every node, and pay nothing.
 const relayLifeMinMs = 5000
 
+// bidLifeMinMs is the life that a client's transfer must have left to go ahead of another, or displace one. One that
+// never reaches a proposer costs nothing, whatever it bids. This leaves it as long again to get there.
+const bidLifeMinMs = 2 * relayLifeMinMs
+
 func worthRelaying(expiresAtMs, nowMs uint64) bool { return expiresAtMs >= nowMs+relayLifeMinMs }
 
 // Why a transfer was not taken.
@@ -281,8 +285,12 @@ func (p *Pool) admit(e *item) error {
 		return ErrUnfunded
 	}
 	e.scheduleOffer(p.uptimeMs())
-	e.bucket = p.waiting.bucketFor(&e.transfer, balance)
-	if e.local && p.paced(e.transfer.Payer, e.bucket) {
+	nowMs := p.config.Clock.NowMs()
+	fleeting := e.local && e.transfer.ExpiresAtMs < nowMs+bidLifeMinMs
+	if e.bucket = p.waiting.bucketFor(&e.transfer, balance); fleeting {
+		e.bucket = p.waiting.lowest
+	}
+	if fleeting && p.full() || e.local && p.paced(e.transfer.Payer, e.bucket) {
 		return ErrFull
 	}
 	if err := p.insert(e); err != nil {
@@ -291,7 +299,7 @@ func (p *Pool) admit(e *item) error {
 	if p.waiting.doubts(e.transfer.Payer) && p.waiting.held(e.transfer.Payer).backedBy(balance) {
 		p.waiting.requeue(e.transfer.Payer, false)
 	}
-	if e.local && worthRelaying(e.transfer.ExpiresAtMs, p.config.Clock.NowMs()) {
+	if e.local && worthRelaying(e.transfer.ExpiresAtMs, nowMs) {
 		p.offer(&e.transfer)
 	}
 	return nil

@@ -15,8 +15,9 @@
 //     includes it, and returns if that block is orphaned; or when both chain time and the clock pass its
 //     expiry, and then the expiry is remembered, so that a client can be told so once that time
 //     is final.
-//   - Orphans whose payers may have no money on this chain wait behind everything else.
+//   - Transfers whose payers may have no money on this chain wait behind everything else, and count as no backlog.
 //   - A transfer that is about to expire is kept by the node that a client gave it to, and travels no further.
+//     So its fee puts it ahead of nobody.
 //   - What it takes is written to a journal before the caller hears so, and so outlives the
 //     process. The journal is synced every second: only a finalized block saves a transfer for good.
 //   - A transfer that stays out of blocks is offered to peers again, ever less often, and only a few

@@ -111,9 +111,12 @@ func (p *Pool) suggest() {
 	defer p.mu.Unlock()
 	q, room := p.waiting, min(max(p.lastBlocksTransfers(), soonTransfersMin), backlogFree)
 	var fee ledger.Amount
+	nowMs := p.config.Clock.NowMs()
 	for _, e := range q.inTurn() {
 		if q.isDoubted[e.lane] {
 			break
+		} else if !worthRelaying(e.expiresAtMs, nowMs) {
+			continue // It may be in no other mempool, and then only this node's own blocks could take it.
 		} else if room--; room < 0 {
 			fee = min(q.lanes.at(e.lane).bucket+1, buckets-1).leastFee()
 			break

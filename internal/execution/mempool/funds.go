@@ -27,6 +27,11 @@ func (f *funds) floor(address ledger.Address) ledger.Amount {
 	return ledger.Amount(floor)
 }
 
+func (f *funds) knows(address ledger.Address) bool {
+	_, known := f.floors.get(f.key(address))
+	return known
+}
+
 // learn passes over an empty account, or anyone could push the real payers out by naming unused addresses.
 func (f *funds) learn(address ledger.Address, balance ledger.Amount) {
 	if balance > 0 || f.floor(address) > 0 {

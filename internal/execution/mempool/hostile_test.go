@@ -95,3 +95,76 @@ func TestFeesThatNoBlockCanTakeYetDisplaceNobodyAndRaiseNoSuggestion(t *testing.
 		}
 	}
 }
+
+// The payer promises thousands of fees, and then pays only that of the transfer that empties its account.
+func TestADrainedPayersLeastFeesAreNoBacklog(t *testing.T) {
+	for _, drained := range []bool{false, true} {
+		b := newBench(t, 200_000, vfs.NewMem())
+		first := b.bidding(1, 2)
+		if drained {
+			first.Amount = b.TipBalance(first.Payer) - first.Fee
+		}
+		b.mustSubmit(first)
+		b.fill(1, 2*strainedBacklogMin)
+		b.balances[first.Payer] = b.TipBalance(first.Payer) - first.Fee - first.Amount
+		b.HeadMoved(nil, b.block(first))
+		b.Strain()
+		b.tick()
+		if refused := len(b.fill(2, 1)) == 0; refused == drained || b.Backlogged() == drained {
+			t.Errorf("drained %t: another payer is refused: %t, and %d is suggested", drained, refused, b.SuggestedFee())
+		}
+	}
+}
+
+func TestFeesThatExpireBeforeTheyCanTravelDisplaceNobodyAndRaiseNoSuggestion(t *testing.T) {
+	const size = 2*soonTransfersMin + 1
+	for lifeMs, outbids := range map[uint64]bool{1: false, relayLifeMinMs + 10: false, bidLifeMinMs: true} {
+		b := newBench(t, size, vfs.NewMem())
+		bid := func(count int) {
+			for range count {
+				transfer := b.bidding(1, 200)
+				transfer.ExpiresAtMs = b.nowMs + lifeMs
+				_ = b.submit(transfer)
+			}
+		}
+		honest := b.fill(2, soonTransfersMin-1)
+		bid(soonTransfersMin + 1)
+		b.nowMs += 100
+		b.tick()
+		bid(size)
+		if fee, displaced := b.SuggestedFee(), !b.Has(b.id(honest[len(honest)-1])); fee > 1 != outbids || displaced != outbids {
+			t.Errorf("bids that live %d ms: suggests %d, and displaced %t", lifeMs, fee, displaced)
+		}
+	}
+}
+
+// overtaken is a ledger on which something happens just after a balance has been read.
+type overtaken struct {
+	Ledger
+	afterRead func()
+}
+
+func (o *overtaken) TipBalance(address ledger.Address) ledger.Amount {
+	balance := o.Ledger.TipBalance(address)
+	if happen := o.afterRead; happen != nil {
+		o.afterRead = nil
+		happen()
+	}
+	return balance
+}
+
+func TestABalanceThatABlockOvertakesVouchesForNothing(t *testing.T) {
+	b := newBench(t, 10, vfs.NewMem())
+	b.fill(2, 1)
+	b.mustSubmit(b.bidding(1, 400))
+	drain, overdraft := b.unsigned(1), b.bidding(1, 2)
+	drain.Amount, overdraft.Amount = b.TipBalance(drain.Payer)-drain.Fee, 1<<40
+	b.ledger = &overtaken{Ledger: b, afterRead: func() {
+		b.balances[drain.Payer] = 0
+		b.HeadMoved(nil, b.block(drain))
+	}}
+	if err := b.submit(overdraft); !errors.Is(err, ErrUnfunded) {
+		t.Errorf("from the emptied account: %v", err)
+	}
+	b.wantLine("afterwards", 2, 1)
+}

@@ -38,13 +38,16 @@ func (p *Pool) Strain() {
 func (p *Pool) setCeiling() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.ceiling = min(p.ceiling, p.waiting.len()); p.stalled() {
-		p.ceiling = p.waiting.len()
+	if p.ceiling = min(p.ceiling, p.backlog()); p.stalled() {
+		p.ceiling = p.backlog()
 	}
 	if p.ceiling = max(p.ceiling, backlogFree) + growthPerUpkeep; p.strained() {
 		p.ceiling = min(p.ceiling, max(2*p.lastBlocksTransfers(), strainedBacklogMin))
 	}
 }
+
+// backlog leaves out the transfers of doubted payers. They may never pay, so they must not keep others out.
+func (p *Pool) backlog() int { return p.waiting.len() - p.waiting.doubtedCount }
 
 func (p *Pool) lastBlocksTransfers() (sum int) {
 	for _, size := range p.blockSizes {
@@ -77,7 +80,10 @@ func (p *Pool) backlogged() bool { return p.SuggestedFee() > p.MinFee() && !p.st
 // paced reports whether a client's transfer, which would wait in that bucket, must be sent again
 // later. One that outbids the backlog never must.
 func (p *Pool) paced(payer ledger.Address, in bucket) bool {
-	over := p.waiting.len() - p.ceiling
+	over := p.backlog() - p.ceiling
+	if p.waiting.doubts(payer) {
+		over += p.waiting.doubtedCount
+	}
 	if over < 0 || p.stalled() || in > p.waiting.lowest && in >= bucketOf(p.SuggestedFee()) ||
 		over < p.ceiling/lightShare && p.waiting.held(payer).count < lightPayerMax {
 		return false

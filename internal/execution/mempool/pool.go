@@ -230,13 +230,31 @@ func (p *Pool) include(block *ledger.Block, ids []wire.Hash) {
 		p.included.put(p.waiting.key(id), p.fingerprint(&block.Body.Transfers[i].Signature))
 		p.funds.spend(&block.Body.Transfers[i])
 		if at, e := p.waiting.find(id); e != nil {
-			p.waiting.serve(at)
-		}
-		payer := block.Body.Transfers[i].Payer
-		if held := p.waiting.held(payer); held.amounts > 0 && !held.backedBy(p.funds.floor(payer)) {
-			p.waiting.requeue(payer, true)
+			p.waiting.remove(at)
 		}
 	}
+	// Each payer goes to the back of the line, in the order of its last transfer. That is done only once for each,
+	// since it may have hundreds of lanes.
+	var payers []ledger.Address
+	listed := map[ledger.Address]bool{}
+	for i := len(ids) - 1; i >= 0; i-- {
+		if payer := block.Body.Transfers[i].Payer; p.waiting.holdsFor(payer) && !listed[payer] {
+			payers, listed[payer] = append(payers, payer), true
+		}
+	}
+	for _, payer := range slices.Backward(payers) {
+		p.waiting.requeue(payer, p.mayBeDrained(payer))
+	}
+}
+
+// mayBeDrained reports whether a payer who has just spent may lack the money for what it still has waiting.
+// If its balance has been forgotten, that is supposed only of one who is ahead of others by its fee.
+func (p *Pool) mayBeDrained(payer ledger.Address) bool {
+	held := p.waiting.held(payer)
+	if p.funds.knows(payer) {
+		return !held.backedBy(p.funds.floor(payer))
+	}
+	return held.amounts > 0 || p.waiting.doubts(payer)
 }
 
 // takeBack asks for no funds: what paid for an orphan may be an orphan too, and on its way back.

@@ -432,9 +432,11 @@ func TestTheIndexesAgreeAfterAnyHistory(t *testing.T) {
 				}
 			},
 			"": func(r *rapid.T) {
-				q, total := b.waiting, 0
+				q, total, doubted := b.waiting, 0, 0
 				for i, l := range q.lanes.all() {
-					total += int(l.count)
+					if total += int(l.count); q.isDoubted[i] {
+						doubted += int(l.count)
+					}
 					var fees ledger.Amount
 					for e := l.entries.first; e != 0; e = q.entries.at(e).next {
 						fees += q.entries.at(e).fee
@@ -445,8 +447,8 @@ func TestTheIndexesAgreeAfterAnyHistory(t *testing.T) {
 						r.Fatalf("lane %+v", l)
 					}
 				}
-				if total != b.Len() || total != len(b.candidates()) || total > 12 {
-					r.Fatalf("%d by payer, %d by id, %d in turn", total, b.Len(), len(b.candidates()))
+				if total != b.Len() || total != len(b.candidates()) || total > 12 || doubted != q.doubtedCount {
+					r.Fatalf("%d by payer, %d by id, %d in turn; %d doubted", total, b.Len(), len(b.candidates()), doubted)
 				}
 			},
 		})

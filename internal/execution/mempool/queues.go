@@ -86,6 +86,8 @@ type queues struct {
 	// back from orphaned blocks, or they have since spent it. They are served last, and displaced first.
 	doubted   list
 	isDoubted map[slot]bool
+	// doubtedCount is how many entries those payers have.
+	doubtedCount int
 }
 
 func newQueues(minFee ledger.Amount) *queues {
@@ -138,14 +140,18 @@ func (q *queues) laneIn(address ledger.Address, b bucket) slot {
 
 // requeue sends an account, if it has anything waiting, to the back of the lines that it now belongs in.
 func (q *queues) requeue(address ledger.Address, doubted bool) {
-	for i := range q.lanesOf(address) {
-		q.lineOf(i).remove(i, q.laneLinks)
+	for i, l := range q.lanesOf(address) {
+		if q.lineOf(i).remove(i, q.laneLinks); q.isDoubted[i] {
+			q.doubtedCount -= int(l.count)
+		}
 		if delete(q.isDoubted, i); doubted {
-			q.isDoubted[i] = true
+			q.isDoubted[i], q.doubtedCount = true, q.doubtedCount+int(l.count)
 		}
 		q.lineOf(i).pushBack(i, q.laneLinks)
 	}
 }
+
+func (q *queues) holdsFor(address ledger.Address) bool { return q.byPayer[q.key(address)] != 0 }
 
 func (q *queues) doubts(address ledger.Address) bool { return q.isDoubted[q.byPayer[q.key(address)]] }
 
@@ -207,7 +213,9 @@ func (q *queues) add(it *item) bool {
 	i, l := q.entries.put(e), q.lanes.at(owner)
 	q.byID[idKey] = i
 	l.entries.pushBack(i, q.entryLinks)
-	l.count++
+	if l.count++; q.isDoubted[owner] {
+		q.doubtedCount++
+	}
 	if l.fees += t.Fee; l.bucket > q.lowest {
 		l.amounts += t.Amount
 	}
@@ -220,7 +228,9 @@ func (q *queues) remove(i slot) {
 	l := q.lanes.at(e.lane)
 	delete(q.byID, q.key(e.id))
 	l.entries.remove(i, q.entryLinks)
-	q.entries.free(i)
+	if q.entries.free(i); q.isDoubted[e.lane] {
+		q.doubtedCount--
+	}
 	if e.memo != 0 {
 		q.memos.free(e.memo)
 		q.memoCount--
@@ -253,13 +263,6 @@ func (q *queues) removeLane(i slot) {
 	delete(q.isDoubted, i)
 	heap.Remove(&q.weakest, int(l.rank))
 	q.lanes.free(i)
-}
-
-// serve removes an entry that a block included, and sends its payer to the back of the line.
-func (q *queues) serve(i slot) {
-	address := q.lanes.at(q.entries.at(i).lane).address
-	q.remove(i)
-	q.requeue(address, false)
 }
 
 // bid is the fee that the newest entry of a lane counts as paying.
