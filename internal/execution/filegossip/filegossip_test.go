@@ -31,65 +31,67 @@ func startEngine(t *testing.T, boot ...*p2p.Host) *Gossip {
 }
 
 func TestAFileOfSeveralPartsReachesPeersAndThoseWhoJoinLater(t *testing.T) {
-	t.Parallel()
-	first := startEngine(t)
-	second := startEngine(t, first.host)
-	p2ptest.Await(t, "they are peers", func() bool { return len(first.host.Peers()) == 1 })
-	file := firstFile()
-	file.Handoff = &network.Handoff{Beacon: &network.Beacon{Validators: make([]network.Validator, 3000)}}
-	revision := networktest.Sign(file).Revision()
-	if err := first.store.Keep(revision); err != nil || revision.Notice().Bytes < 2*partBytesMax {
-		t.Fatal(err, revision.Notice().Bytes)
-	}
-	p2ptest.Await(t, "the peer has it", func() bool { return second.store.Has(revision.Name()) })
-	first.host.Close()
-	third := startEngine(t, second.host)
-	p2ptest.Await(t, "the newcomer has it", func() bool { return third.store.Has(revision.Name()) })
-	if report := third.store.Report("h"); report.Newer != revision.Name() || report.Sequence != 1 {
-		t.Errorf("%+v", report)
-	}
+	p2ptest.Bubble(t, func(t *testing.T) {
+		first := startEngine(t)
+		second := startEngine(t, first.host)
+		p2ptest.Await(t, "they are peers", func() bool { return len(first.host.Peers()) == 1 })
+		file := firstFile()
+		file.Handoff = &network.Handoff{Beacon: &network.Beacon{Validators: make([]network.Validator, 3000)}}
+		revision := networktest.Sign(file).Revision()
+		if err := first.store.Keep(revision); err != nil || revision.Notice().Bytes < 2*partBytesMax {
+			t.Fatal(err, revision.Notice().Bytes)
+		}
+		p2ptest.Await(t, "the peer has it", func() bool { return second.store.Has(revision.Name()) })
+		first.host.Close()
+		third := startEngine(t, second.host)
+		p2ptest.Await(t, "the newcomer has it", func() bool { return third.store.Has(revision.Name()) })
+		if report := third.store.Report("h"); report.Newer != revision.Name() || report.Sequence != 1 {
+			t.Errorf("%+v", report)
+		}
+	})
 }
 
 func TestAStrangerIsAskedForNothingWithoutARealNoticeAndForNoMoreThanWasSigned(t *testing.T) {
-	t.Parallel()
-	victim := startEngine(t)
-	stranger := p2ptest.New(t, p2ptest.Config(victim.host))
-	var asked atomic.Int32
-	var answer atomic.Value
-	stranger.Serve(p2p.ServiceConfig{
-		Name: "network-files/1", RequestBytesMax: 100, ResponseBytesMax: partBytesMax,
-		Handle: func(context.Context, p2p.PeerID, []byte) ([]byte, error) {
-			asked.Add(1)
-			return answer.Load().([]byte), nil
-		},
-	})
-	p2ptest.Start(t, stranger.Run)
-	p2ptest.Await(t, "they are peers", func() bool { return len(victim.host.Peers()) == 1 })
-	offer := func(notice network.Notice, data []byte) {
-		answer.Store(data)
-		if err := victim.receive(stranger.ID(), wire.MustMarshal(&announcement{[]network.Notice{notice}})); err != nil {
-			t.Fatal(err)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		victim := startEngine(t)
+		stranger := p2ptest.New(t, p2ptest.Config(victim.host))
+		var asked atomic.Int32
+		var answer atomic.Value
+		stranger.Serve(p2p.ServiceConfig{
+			Name: "network-files/1", RequestBytesMax: 100, ResponseBytesMax: partBytesMax,
+			Handle: func(context.Context, p2p.PeerID, []byte) ([]byte, error) {
+				asked.Add(1)
+				return answer.Load().([]byte), nil
+			},
+		})
+		p2ptest.Start(t, stranger.Run)
+		p2ptest.Await(t, "they are peers", func() bool { return len(victim.host.Peers()) == 1 })
+		offer := func(notice network.Notice, data []byte) {
+			answer.Store(data)
+			if err := victim.receive(stranger.ID(), wire.MustMarshal(&announcement{[]network.Notice{notice}})); err != nil {
+				t.Fatal(err)
+			}
 		}
-	}
 
-	genuine, forged := networktest.Sign(firstFile()).Revision(), firstFile().Next()
-	forged.Signers = networktest.Signers(1, 9)
-	renumbered, inflated := *genuine.Notice(), *genuine.Notice()
-	renumbered.Sequence, inflated.Bytes = 99, 1<<40
-	for _, notice := range []network.Notice{*networktest.SignedBy(forged, 9).Revision().Notice(), renumbered, inflated} {
-		offer(notice, forged.Revision().Encode())
-	}
-	if report := victim.store.Report("h"); asked.Load() != 0 || report.Advice != "" {
-		t.Fatalf("false notices drew %d requests, and the report %+v", asked.Load(), report)
-	}
+		genuine, forged := networktest.Sign(firstFile()).Revision(), firstFile().Next()
+		forged.Signers = networktest.Signers(1, 9)
+		renumbered, inflated := *genuine.Notice(), *genuine.Notice()
+		renumbered.Sequence, inflated.Bytes = 99, 1<<40
+		for _, notice := range []network.Notice{*networktest.SignedBy(forged, 9).Revision().Notice(), renumbered, inflated} {
+			offer(notice, forged.Revision().Encode())
+		}
+		if report := victim.store.Report("h"); asked.Load() != 0 || report.Advice != "" {
+			t.Fatalf("false notices drew %d requests, and the report %+v", asked.Load(), report)
+		}
 
-	offer(*genuine.Notice(), make([]byte, partBytesMax))
-	offer(*genuine.Notice(), forged.Revision().Encode())
-	report := victim.store.Report("h")
-	if asked.Load() != 2 || victim.store.Highest() != 1 || !strings.Contains(report.Advice, "not been able to fetch") {
-		t.Fatalf("false files drew %d requests, and the report %+v", asked.Load(), report)
-	}
-	if offer(*genuine.Notice(), genuine.Encode()); !strings.Contains(victim.store.Report("h").Advice, "network install") {
-		t.Errorf("lies about the file kept it out: %+v", victim.store.Report("h"))
-	}
+		offer(*genuine.Notice(), make([]byte, partBytesMax))
+		offer(*genuine.Notice(), forged.Revision().Encode())
+		report := victim.store.Report("h")
+		if asked.Load() != 2 || victim.store.Highest() != 1 || !strings.Contains(report.Advice, "not been able to fetch") {
+			t.Fatalf("false files drew %d requests, and the report %+v", asked.Load(), report)
+		}
+		if offer(*genuine.Notice(), genuine.Encode()); !strings.Contains(victim.store.Report("h").Advice, "network install") {
+			t.Errorf("lies about the file kept it out: %+v", victim.store.Report("h"))
+		}
+	})
 }

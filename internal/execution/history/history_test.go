@@ -124,40 +124,41 @@ func wantEveryReceipt(t *testing.T, node *chaintest.Node, blocks []*ledger.Block
 }
 
 func TestAnArchiveRebuildsBackToGenesisAndBansThoseWhoSendOtherBlocks(t *testing.T) {
-	t.Parallel()
-	source, blocks := newArchive(t, 400)
-	node := fromSnapshot(t, source, blocks)
-	wanted, _ := node.OlderBlock()
-	wrongBody := *blocks[wanted.Height]
-	wrongBody.Body = blocks[wanted.Height-1].Body
-	for name, answer := range map[string][]*ledger.Block{
-		"another block": {blocks[wanted.Height-1]},
-		"another body":  {&wrongBody},
-		"a gap":         {blocks[wanted.Height], blocks[wanted.Height-2]},
-	} {
-		host := liar(t, "old-blocks/1", &blockList{Blocks: answer})
-		exchange := join(t, node, host)
-		exchange.round(t.Context(), wanted.Height, nil)
-		if now, _ := node.OlderBlock(); now != wanted || !exchange.Host.Banned(host.ID()) {
-			t.Fatalf("after %s it wants %s, or has not banned the sender", name, now)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		source, blocks := newArchive(t, 400)
+		node := fromSnapshot(t, source, blocks)
+		wanted, _ := node.OlderBlock()
+		wrongBody := *blocks[wanted.Height]
+		wrongBody.Body = blocks[wanted.Height-1].Body
+		for name, answer := range map[string][]*ledger.Block{
+			"another block": {blocks[wanted.Height-1]},
+			"another body":  {&wrongBody},
+			"a gap":         {blocks[wanted.Height], blocks[wanted.Height-2]},
+		} {
+			host := liar(t, "old-blocks/1", &blockList{Blocks: answer})
+			exchange := join(t, node, host)
+			exchange.round(t.Context(), wanted.Height, nil)
+			if now, _ := node.OlderBlock(); now != wanted || !exchange.Host.Banned(host.ID()) {
+				t.Fatalf("after %s it wants %s, or has not banned the sender", name, now)
+			}
 		}
-	}
 
-	exchange := join(t, node, liar(t, "old-blocks/1", &blockList{}), join(t, source).Host)
-	stop := p2ptest.Start(t, func(ctx context.Context) error { exchange.Rebuild(ctx); return nil })
-	p2ptest.Await(t, "it holds genesis", func() bool { return node.Status().HistoryFrom == 0 })
-	stop()
-	node = node.Restart(node.Settings())
-	blocks = grow(node, blocks, 130) // New subtrees of ancestors now stand on the rebuilt ones.
-	wantEveryReceipt(t, node, blocks)
-	never := node.Network.Pay(2, node.Network.Address(3), 1)
-	if proof, err := node.Prove(never.ID(node.ChainID()), &never); err != nil || proof.Outcome != "expired" {
-		t.Fatalf("no proof that a transfer of the first hour expired: %v", err)
-	}
-	page, err := node.Feed(query.FeedQuery{Accounts: []ledger.Address{node.Network.Address(0)}, CountMax: 1})
-	if err != nil || page.MissingBelow != 0 || page.Entries[0].At.Height > terminalHeight {
-		t.Fatalf("the feed from the beginning: %+v, %v", page, err)
-	}
+		exchange := join(t, node, liar(t, "old-blocks/1", &blockList{}), join(t, source).Host)
+		stop := p2ptest.Start(t, func(ctx context.Context) error { exchange.Rebuild(ctx); return nil })
+		p2ptest.Await(t, "it holds genesis", func() bool { return node.Status().HistoryFrom == 0 })
+		stop()
+		node = node.Restart(node.Settings())
+		blocks = grow(node, blocks, 130) // New subtrees of ancestors now stand on the rebuilt ones.
+		wantEveryReceipt(t, node, blocks)
+		never := node.Network.Pay(2, node.Network.Address(3), 1)
+		if proof, err := node.Prove(never.ID(node.ChainID()), &never); err != nil || proof.Outcome != "expired" {
+			t.Fatalf("no proof that a transfer of the first hour expired: %v", err)
+		}
+		page, err := node.Feed(query.FeedQuery{Accounts: []ledger.Address{node.Network.Address(0)}, CountMax: 1})
+		if err != nil || page.MissingBelow != 0 || page.Entries[0].At.Height > terminalHeight {
+			t.Fatalf("the feed from the beginning: %+v, %v", page, err)
+		}
+	})
 }
 
 func TestAPrunedNodeThatBecomesAnArchiveNeverGivesAWrongAnswerOnTheWay(t *testing.T) {
@@ -196,26 +197,27 @@ func TestAPrunedNodeThatBecomesAnArchiveNeverGivesAWrongAnswerOnTheWay(t *testin
 }
 
 func TestANodeRenewsAReceiptFromBeforeItsSnapshotAndBelievesNoFalsePath(t *testing.T) {
-	t.Parallel()
-	source, blocks := newArchive(t, 150)
-	node := fromSnapshot(t, source, blocks)
-	source.MustFollow(chaintest.Last(blocks), nil) // Its lease has run out meanwhile.
-	const height = 2
-	if _, _, err := node.ProveAncestry(height); !errors.Is(err, blocktree.ErrNoHistory) {
-		t.Fatalf("it needs no help: %v", err)
-	}
-	_, genuine, err := source.ProveAncestry(height)
-	must(t, err)
-	forger := liar(t, "ancestor-path/1", &ancestorPath{Leaf: ledger.AncestorLeaf(wire.Hash{1}), Path: genuine.Path})
-	if _, _, err := join(t, node, forger).BorrowAncestry(t.Context(), height); !errors.Is(err, blocktree.ErrNoHistory) {
-		t.Fatalf("with only a forger to ask: %v", err)
-	}
-	leaf, ancestry, err := join(t, node, forger, join(t, source).Host).BorrowAncestry(t.Context(), height)
-	must(t, err)
-	if final := &ancestry.Final; leaf != ledger.AncestorLeaf(blocks[height].Header.Hash()) ||
-		!merkle.Verify(final.AncestorsRoot, leaf, height, final.Height, ancestry.Path) {
-		t.Fatal("the borrowed proof does not hold")
-	}
+	p2ptest.Bubble(t, func(t *testing.T) {
+		source, blocks := newArchive(t, 150)
+		node := fromSnapshot(t, source, blocks)
+		source.MustFollow(chaintest.Last(blocks), nil) // Its lease has run out meanwhile.
+		const height = 2
+		if _, _, err := node.ProveAncestry(height); !errors.Is(err, blocktree.ErrNoHistory) {
+			t.Fatalf("it needs no help: %v", err)
+		}
+		_, genuine, err := source.ProveAncestry(height)
+		must(t, err)
+		forger := liar(t, "ancestor-path/1", &ancestorPath{Leaf: ledger.AncestorLeaf(wire.Hash{1}), Path: genuine.Path})
+		if _, _, err := join(t, node, forger).BorrowAncestry(t.Context(), height); !errors.Is(err, blocktree.ErrNoHistory) {
+			t.Fatalf("with only a forger to ask: %v", err)
+		}
+		leaf, ancestry, err := join(t, node, forger, join(t, source).Host).BorrowAncestry(t.Context(), height)
+		must(t, err)
+		if final := &ancestry.Final; leaf != ledger.AncestorLeaf(blocks[height].Header.Hash()) ||
+			!merkle.Verify(final.AncestorsRoot, leaf, height, final.Height, ancestry.Path) {
+			t.Fatal("the borrowed proof does not hold")
+		}
+	})
 }
 
 func TestHistoryOverItsBudgetIsCutShortButNeverBelowWhatVerdictsNeed(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
@@ -58,30 +59,31 @@ func TestAFullMempoolRefusesUncheckedButStillGivesOutcomesAndTakesAHigherFee(t *
 }
 
 func TestDuringABacklogAnAnswerWithNoNewsIsHeldBack(t *testing.T) {
-	t.Parallel()
-	n := stakedNode(t, func(o *options) { o.poolMax = 1 })
-	old := n.backlog(1, 1)[0][0]
-	waiting, _ := n.sign(nil)
-	refused, _ := n.sign(nil)
-	dearer, _ := n.sign(func(t *ledger.Transfer) { t.Fee = 2 })
-	n.post(waiting, "")
-	ctx, stop := context.WithCancel(t.Context())
-	var upkeep sync.WaitGroup
-	upkeep.Go(func() { _ = n.Pool.Run(ctx) })
-	defer upkeep.Wait()
-	defer stop()
-	n.eventually("there is a backlog", n.Pool.Backlogged)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := stakedNode(t, func(o *options) { o.poolMax = 1 })
+		old := n.backlog(1, 1)[0][0]
+		waiting, _ := n.sign(nil)
+		refused, _ := n.sign(nil)
+		dearer, _ := n.sign(func(t *ledger.Transfer) { t.Fee = 2 })
+		n.post(waiting, "")
+		ctx, stop := context.WithCancel(t.Context())
+		var upkeep sync.WaitGroup
+		upkeep.Go(func() { _ = n.Pool.Run(ctx) })
+		defer upkeep.Wait()
+		defer stop()
+		n.eventually("there is a backlog", n.Pool.Backlogged)
 
-	var calls sync.WaitGroup
-	for transfer, status := range map[*ledger.Transfer]int{&waiting: 202, &refused: 429} {
-		calls.Go(func() {
-			began := time.Now()
-			if got := n.post(*transfer, "").status; got != status || time.Since(began) < pauseFor {
-				t.Errorf("%d after %s, want %d after a pause", got, time.Since(began), status)
-			}
-		})
-	}
-	calls.Wait()
-	n.post(old, "").wantStatus(http.StatusOK, "finalized finalized")
-	n.post(dearer, "").wantStatus(http.StatusAccepted, "pending")
+		var calls sync.WaitGroup
+		for transfer, status := range map[*ledger.Transfer]int{&waiting: 202, &refused: 429} {
+			calls.Go(func() {
+				began := time.Now()
+				if got := n.post(*transfer, "").status; got != status || time.Since(began) < pauseFor {
+					t.Errorf("%d after %s, want %d after a pause", got, time.Since(began), status)
+				}
+			})
+		}
+		calls.Wait()
+		n.post(old, "").wantStatus(http.StatusOK, "finalized finalized")
+		n.post(dearer, "").wantStatus(http.StatusAccepted, "pending")
+	})
 }

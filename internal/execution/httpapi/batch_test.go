@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -101,46 +102,48 @@ func (n *node) streamBatch(wait string, items ...any) (stream, func(index int, w
 }
 
 func TestAWaitingCallHoldsWhatTheMempoolHasNoRoomForAndIsBusyOnlyAtItsEnd(t *testing.T) {
-	t.Parallel()
-	n := stakedNode(t, func(o *options) { o.poolMax = 1 })
-	first, _ := n.sign(nil)
-	second, _ := n.sign(nil)
-	forged, _ := n.sign(nil)
-	forged.Signature[0]++
-	_, expect := n.streamBatch("5m", first, second, forged)
-	expect(0, "pending")
-	expect(2, "bad_signature")
-	third, _ := n.sign(nil)
-	_, expectOfOther := n.streamBatch("10ms", third)
-	expectOfOther(0, "busy")
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := stakedNode(t, func(o *options) { o.poolMax = 1 })
+		first, _ := n.sign(nil)
+		second, _ := n.sign(nil)
+		forged, _ := n.sign(nil)
+		forged.Signature[0]++
+		_, expect := n.streamBatch("5m", first, second, forged)
+		expect(0, "pending")
+		expect(2, "bad_signature")
+		third, _ := n.sign(nil)
+		_, expectOfOther := n.streamBatch("10ms", third)
+		expectOfOther(0, "busy")
 
-	block := n.propose()
-	expect(1, "pending")
-	n.finalize(block)
-	expect(0, "finalized")
-	single := make(chan reply)
-	go func() { single <- n.post(third, "?wait=5m") }()
-	n.eventually("it is held", func() bool { return n.watches.len() == 2 })
-	n.finalize(n.propose())
-	expect(1, "finalized")
-	n.eventually("it is taken", func() bool { return n.Pool.Len() == 1 })
-	n.finalize(n.propose())
-	(<-single).wantStatus(200, "finalized finalized")
+		block := n.propose()
+		expect(1, "pending")
+		n.finalize(block)
+		expect(0, "finalized")
+		single := make(chan reply)
+		go func() { single <- n.post(third, "?wait=5m") }()
+		n.eventually("it is held", func() bool { return n.watches.len() == 2 })
+		n.finalize(n.propose())
+		expect(1, "finalized")
+		n.eventually("it is taken", func() bool { return n.Pool.Len() == 1 })
+		n.finalize(n.propose())
+		(<-single).wantStatus(200, "finalized finalized")
+	})
 }
 
 func TestABatchsStreamShowsSignsOfLifeWhileItWaits(t *testing.T) {
-	t.Parallel()
-	n := stakedNode(t, nil)
-	transfer, _ := n.sign(nil)
-	events, expect := n.streamBatch("10s", transfer) // That is less than the interval of other streams' heartbeats.
-	expect(0, "pending")
-	for comments := 0; comments < 3; {
-		if !events.lines.Scan() {
-			t.Fatalf("the stream ended after %d comments", comments)
-		} else if events.lines.Text() == ":" {
-			comments++
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := stakedNode(t, nil)
+		transfer, _ := n.sign(nil)
+		events, expect := n.streamBatch("10s", transfer) // That is less than the interval of other streams' heartbeats.
+		expect(0, "pending")
+		for comments := 0; comments < 3; {
+			if !events.lines.Scan() {
+				t.Fatalf("the stream ended after %d comments", comments)
+			} else if events.lines.Text() == ":" {
+				comments++
+			}
 		}
-	}
+	})
 }
 
 func TestABatchsStreamGivesEachOutcomeAsItComes(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -29,6 +28,8 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -56,7 +57,8 @@ var (
 	validatorKey = bls.KeyFromSeed([32]byte{5})
 )
 
-// node is a real chain and pool behind a real listener. The test plays miner, consensus layer and clock.
+// node is a real chain and pool behind a listener, which is real unless the test is in a bubble.
+// The test plays miner, consensus layer and clock.
 type node struct {
 	Chain *chain.Chain // The server has only its reader.
 	*Server
@@ -85,7 +87,8 @@ func startNode(t *testing.T, change func(*options)) *node {
 	if change != nil {
 		change(&o)
 	}
-	n := &node{t: t, client: &http.Client{Transport: &http.Transport{}}, spec: describe(new(Server).routes())}
+	ends := sockets.OrSystem(p2ptest.Sockets())
+	n := &node{t: t, client: &http.Client{Transport: &http.Transport{DialContext: ends.DialContext}}, spec: describe(new(Server).routes())}
 	n.client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	n.nowMs.Store(genesisMs)
 	now := clock.Steady(func() time.Time { return time.UnixMilli(int64(n.nowMs.Load())) })
@@ -119,7 +122,7 @@ func startNode(t *testing.T, change func(*options)) *node {
 		Dashboard: o.dashboard, Limits: o.limits, Clock: now, Logger: slog.New(failOnError{t}), Metrics: prometheus.NewRegistry(),
 	})
 
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := ends.Listen(t.Context(), "tcp", "127.0.0.1:0")
 	n.check(err)
 	n.url = "http://" + listener.Addr().String()
 	var ctx context.Context

@@ -11,22 +11,24 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/execution/dashboard"
 	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 func TestAClientOverItsRateIsBusyButHealthChecksAnswer(t *testing.T) {
-	t.Parallel()
-	n := stakedNode(t, func(o *options) { o.limits.RequestsPerSecond = 1 })
-	var last reply
-	n.eventually("a refusal", func() bool {
-		n.client.CloseIdleConnections() // Connecting again must not start a new allowance.
-		last = n.get(accountPath(shop))
-		return last.status != http.StatusOK
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := stakedNode(t, func(o *options) { o.limits.RequestsPerSecond = 1 })
+		var last reply
+		n.eventually("a refusal", func() bool {
+			n.client.CloseIdleConnections() // Connecting again must not start a new allowance.
+			last = n.get(accountPath(shop))
+			return last.status != http.StatusOK
+		})
+		last.wantProblem(429, rest.CodeBusy)
+		decode[rest.Status](n.get("/v1/status"), 200)
 	})
-	last.wantProblem(429, rest.CodeBusy)
-	decode[rest.Status](n.get("/v1/status"), 200)
 }
 
 // fillWithLongPolls opens them for one client, until one is answered at once.
