@@ -77,6 +77,12 @@ func nodeRestoreCommand() *cobra.Command {
 		if err := backup.Restore(*dir, in); err != nil {
 			return err
 		}
+		// A backup has no keys, and the engine's service cannot make its peer key: it may not write to keys/.
+		for _, part := range home.Parts() {
+			if _, err := dir.PeerSeed(part); err != nil {
+				return err
+			}
+		}
 		return show(cmd, map[string]any{"home": *dir},
 			"restored %s; start the node, and it will catch up. "+
 				"Give it validator keys only once no other node has them", *dir)

@@ -4,10 +4,14 @@ import (
 	"bytes"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
 )
 
 func run(t *testing.T, line string) (output string, code int) {
@@ -102,6 +106,37 @@ func TestAMistypedHomeIsNotTakenForTheDefaultNode(t *testing.T) {
 	enterNetwork(t)
 	for _, command := range []string{"status", "handoff status", "handoff plan --at 1h", "node address", "validator create", "validator status", "network install network.json"} {
 		refuse(t, command+" --home typo", "no home at typo")
+	}
+}
+
+func TestAStoppedNodeIsToldHowToStart(t *testing.T) {
+	enterNetwork(t)
+	succeed(t, "node init --home h --network network.json")
+	for _, command := range []string{"status", "handoff status"} {
+		if output, code := run(t, command+" --home h"); code == 0 || !strings.HasSuffix(output, "`larchmont node --home h`") {
+			t.Errorf("%s: exit code %d: %s", command, code, output)
+		}
+	}
+}
+
+func TestAValidatorIsNamedAsTheListShortensIt(t *testing.T) {
+	secrets := []*bls.SecretKey{bls.GenerateKey(), bls.GenerateKey()}
+	dir := home.Home(t.TempDir())
+	if err := keystore.Save(dir.ValidatorDir(), secrets, "password", keystore.Cheap); err != nil {
+		t.Fatal(err)
+	}
+	listed := func(key bls.PublicKey) string {
+		return strings.Fields(strings.Split(tabulate([]admin.Validator{{Key: key}}), "\n")[1])[0]
+	}
+	own, stranger := secrets[1].PublicKey(), bls.GenerateKey().PublicKey()
+	keys, err := parseValidators(dir, []string{listed(own), strings.TrimSuffix(listed(own), "…"), stranger.String()})
+	if err != nil || !slices.Equal(keys, []bls.PublicKey{own, own, stranger}) {
+		t.Errorf("%v, %v", keys, err)
+	}
+	for _, text := range []string{listed(stranger), own.String()[:4], ""} {
+		if keys, err := parseValidators(dir, []string{text}); err == nil {
+			t.Errorf("%q named %v", text, keys)
+		}
 	}
 }
 

@@ -142,7 +142,7 @@ func readinessCommand() *cobra.Command {
 		}
 		state, err := node.Handoff(cmd.Context())
 		if err != nil {
-			return exitError{exitNo, fmt.Errorf("the engine is not running; start it with `larchmont node`: %w", err)}
+			return exitError{exitNo, unreachable(cmd, err)}
 		}
 		var file *network.File
 		if dir, _ := cmd.Flags().GetString("home"); dir != "" {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/operator"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/revisions"
@@ -143,7 +142,7 @@ func installCommand() *cobra.Command {
 			text = "The node is not running, so it has not taken file %s (%s) yet. It will check it when it starts."
 		}
 		answer := map[string]any{"name": name, "handoff_digest": file.Handoff.Digest(), "taken": taken}
-		return show(cmd, answer, text, name, handoff.RuleOf(file.Handoff))
+		return show(cmd, answer, text, name, describeEnd(file))
 	}
 	return cmd
 }

@@ -58,7 +58,7 @@ func statusCommand() *cobra.Command {
 		}
 		status, err := node.Status(cmd.Context())
 		if err != nil {
-			return fmt.Errorf("the engine is not running, or not at that URL: %w", err)
+			return unreachable(cmd, err)
 		}
 		detail, err := node.Handoff(cmd.Context())
 		if err != nil {

@@ -4,9 +4,11 @@ import (
 	"encoding"
 	"errors"
 	"fmt"
+	"io/fs"
 	"reflect"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -26,10 +28,14 @@ func homeFlag(cmd *cobra.Command) *home.Home {
 
 // settingFlags adds a flag for each key of node.toml, so that the two cannot drift apart.
 func settingFlags(cmd *cobra.Command) {
-	eachSetting(&home.Settings{}, func(name, usage string, field reflect.Value) {
-		cmd.Flags().String(name, "", usage)
-		if field.Kind() == reflect.Bool {
-			cmd.Flags().Lookup(name).NoOptDefVal = "true"
+	eachSetting(new(home.DefaultSettings()), func(name, usage string, field reflect.Value) {
+		switch {
+		case field.Kind() == reflect.Bool:
+			cmd.Flags().Bool(name, field.Bool(), usage)
+		case field.IsZero():
+			cmd.Flags().String(name, "", usage)
+		default: // Only the help shows this value: a flag that is not given leaves node.toml's alone.
+			cmd.Flags().String(name, fmt.Sprint(field), usage)
 		}
 	})
 }
@@ -105,6 +111,19 @@ func setField(field reflect.Value, text string) (err error) {
 	}
 	if _, ok := errors.AsType[*strconv.NumError](err); ok {
 		return fmt.Errorf("%q does not fit a setting of type %s", text, field.Type())
+	}
+	return err
+}
+
+// unreachable explains why the node that [operatorNodeFlags] named did not answer.
+func unreachable(cmd *cobra.Command, err error) error {
+	dir, _ := cmd.Flags().GetString("home")
+	switch {
+	case dir == "":
+		return fmt.Errorf("the engine is not running, or not at that URL: %w", err)
+	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ECONNREFUSED):
+		return fmt.Errorf("the engine is not running; start it with `sudo systemctl start larchmont.target`, "+
+			"or without the package with `larchmont node --home %s`", dir)
 	}
 	return err
 }

@@ -236,18 +236,41 @@ func showNetworkCommand() *cobra.Command {
 	return cmd
 }
 
+func describeEnd(file *network.File) string {
+	if rule := handoff.RuleOf(file.Handoff); rule.Armed() {
+		return "mining ends at " + rule.String()
+	}
+	return "no end of mining is planned"
+}
+
+func describeRules(rules network.Rules) string {
+	span := func(slots uint64, ifNone string) string {
+		if slots == 0 {
+			return ifNone
+		}
+		return fmt.Sprintf("%d slots (%.3gd)", slots, float64(slots)*float64(rules.SlotMs)/(24*3_600_000))
+	}
+	return fmt.Sprintf("    a slot is %d ms, and an epoch %d slots\n"+
+		"    the least stake: %s\n"+
+		"    the wait for a leaver's stake: %s\n"+
+		"    the silence before suspension: %s\n"+
+		"    the notice of new rules: %s\n",
+		rules.SlotMs, rules.EpochSlots, rules.MinStake, span(rules.WithdrawalDelaySlots, "none"),
+		span(rules.SuspensionSlots, "nobody is ever suspended"), span(rules.NoticeSlots, "the rules never change"))
+}
+
 // describeNetwork is what a signer or an operator should read before agreeing to a file.
 func describeNetwork(file *network.File) string {
 	var text strings.Builder
 	if file.Handoff == nil {
 		text.WriteString("  the old rules\n")
 	} else {
-		fmt.Fprintf(&text, "  the end of mining: %s\n", handoff.RuleOf(file.Handoff))
+		fmt.Fprintf(&text, "  the new rules; %s\n", describeEnd(file))
 	}
 	if beacon := file.Beacon(); beacon != nil {
 		fmt.Fprintf(&text, "  beacon genesis %s: %d validators from block %s, starting %s\n",
 			beacon.Hash().Short(), len(beacon.Validators), beacon.DepositBlock, formatTime(beacon.TimeMs))
-		fmt.Fprintf(&text, "  its rules: %+v\n", beacon.Rules)
+		text.WriteString(describeRules(beacon.Rules))
 	}
 	for _, plan := range file.EarlierPlans {
 		fmt.Fprintf(&text, "  an earlier end, which stands only if validators notarize it: %s\n", handoff.RuleFor(plan))

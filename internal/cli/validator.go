@@ -26,6 +26,7 @@ import (
 const (
 	stakeRequestTimeout = 2 * time.Minute
 	syncingPollInterval = 250 * time.Millisecond
+	shortKeyDigits      = 16
 )
 
 func validatorCommand() *cobra.Command {
@@ -96,14 +97,30 @@ func validatorStatusCommand() *cobra.Command {
 	return cmd
 }
 
-func parseValidators(texts []string) ([]bls.PublicKey, error) {
-	keys := make([]bls.PublicKey, len(texts))
+// parseValidators reads whole keys, and the home's own as `validator list` shortens them.
+func parseValidators(dir home.Home, texts []string) (keys []bls.PublicKey, err error) {
+	keys = make([]bls.PublicKey, len(texts))
 	for i, text := range texts {
-		if err := keys[i].UnmarshalText([]byte(text)); err != nil {
-			return nil, err
+		if start := strings.TrimSuffix(text, "…"); len(start) == shortKeyDigits {
+			keys[i], err = completeKey(dir, start)
+		} else {
+			err = keys[i].UnmarshalText([]byte(text))
+		}
+		if err != nil {
+			return nil, fmt.Errorf("--validator %s: %w", text, err)
 		}
 	}
 	return keys, nil
+}
+
+// completeKey looks only among the home's keys, since a stranger could make one that starts like another.
+func completeKey(dir home.Home, start string) (bls.PublicKey, error) {
+	keys, err := keystore.List(dir.ValidatorDir())
+	keys = slices.DeleteFunc(keys, func(key bls.PublicKey) bool { return !strings.HasPrefix(key.String(), start) })
+	if len(keys) != 1 {
+		return bls.PublicKey{}, cmp.Or(err, fmt.Errorf("%d keys in %s start so; give the whole key", len(keys), dir))
+	}
+	return keys[0], nil
 }
 
 func lines(keys []bls.PublicKey) string {
@@ -115,7 +132,7 @@ func lines(keys []bls.PublicKey) string {
 }
 
 func lookUpValidators(ctx context.Context, dir home.Home, chosen []string) (validators []admin.Validator, err error) {
-	keys, err := parseValidators(chosen)
+	keys, err := parseValidators(dir, chosen)
 	if err != nil {
 		return nil, err
 	}
@@ -235,7 +252,8 @@ func awaitAccount(ctx context.Context, nodes *client.Client, address ledger.Addr
 
 func depositCommand() *cobra.Command {
 	var amount ledger.Amount
-	cmd := stakingCommand("deposit --home DIR --key FILE", "Stake each of the home's validators that has no deposit yet",
+	var cmd *cobra.Command
+	cmd = stakingCommand("deposit --home DIR --key FILE", "Stake each of the home's validators that has no deposit yet",
 		func(s staking) (orders []client.Order, err error) {
 			least := network.DefaultRules().MinStake
 			if beacon := s.file.Beacon(); beacon != nil {
@@ -263,9 +281,12 @@ func depositCommand() *cobra.Command {
 			if len(orders) == 0 {
 				return nil, errors.New("the home holds no such key that still needs a deposit; see `larchmont validator status`")
 			}
+			fmt.Fprintf(cmd.ErrOrStderr(), "Staking %s for each of %d validators, from %s.\n",
+				orders[0].Amount, len(orders), s.owner.Address())
 			return orders, nil
 		})
-	cmd.Flags().Var(textFlag{&amount, "amount"}, "amount", "the stake of each (default: the least allowed)")
+	cmd.Flags().Var(textFlag{&amount, "amount"}, "amount",
+		fmt.Sprintf("the stake of each (default: the least allowed, usually %s)", ledger.DepositMin))
 	return cmd
 }
 

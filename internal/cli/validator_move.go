@@ -21,7 +21,7 @@ func validatorExportCommand() *cobra.Command {
 	passwordFlag(cmd)
 	require(cmd, "out")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		keys, err := parseValidators(*chosen)
+		keys, err := parseValidators(*dir, *chosen)
 		if err := cmp.Or(dir.Find(), dir.CheckUser(), err); err != nil {
 			return err
 		}
