@@ -57,6 +57,8 @@ func (n *node) whySyncing(why readiness.Reason) readiness.Reason {
 		return readiness.Peers.Because(obstacle)
 	case !why.IsZero() && n.clockOffsetWarning() != "":
 		why.Text += "; " + n.clockOffsetWarning()
+	case !why.IsZero() && n.Clock.NowMs() < n.slots.GenesisMs:
+		why.Text = "the beacon chain has not started yet"
 	}
 	return why
 }

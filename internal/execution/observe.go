@@ -152,7 +152,9 @@ func (s standing) Collect(out chan<- prometheus.Metric) {
 	}
 	if c := now.Consensus; c != nil && c.TotalStake > 0 {
 		gauge("consensus_mismatch", "1 if the two processes have different settings.", flag(c.Mismatch != ""))
-		gauge("stake_online_ratio", "The share of stake that has voted lately.", float64(c.OnlineStake)/float64(c.TotalStake))
+		if c.Slot > 0 { // Nobody votes before the beacon chain starts, and that should raise no alert.
+			gauge("stake_online_ratio", "The share of stake that has voted lately.", float64(c.OnlineStake)/float64(c.TotalStake))
+		}
 		gauge("stake_signalled_ratio", "The share of stake with this node's handoff settings.", float64(c.SignalledStake)/float64(c.TotalStake))
 		gauge("stake_suspended_ratio", "The share of all stake that is suspended for its silence.", c.SuspendedShare())
 		gauge("rules_version", "The version of the rules in force.", float64(c.Versions.InForce))

@@ -242,6 +242,22 @@ func TestEachFaultFailsItsOwnCheckWithARemedy(t *testing.T) {
 	}
 }
 
+func TestABeaconChainThatHasYetToStartIsNotTakenForMissingStake(t *testing.T) {
+	node := healthy()
+	file := &network.File{Handoff: &network.Handoff{Beacon: &network.Beacon{TimeMs: node.TimeMs + 1}}}
+	node.NetworkFile.Installed = file.Revision().Name()
+	node.Consensus.Syncing, node.Consensus.FinalizedSlot, node.Consensus.SignalledStake = "no recent word", 0, 0
+	r := Assess(node, file)
+	for _, check := range r.Checks {
+		if check.OK == (check.Name == "beacon started") {
+			t.Errorf("%+v", check)
+		}
+	}
+	if r.Ready {
+		t.Error("it is ready")
+	}
+}
+
 func TestThreeQuartersOfTheStakeAreTooFewToAgree(t *testing.T) {
 	for signalled, want := range map[ledger.Amount]bool{75: false, 80: true} {
 		node := healthy()

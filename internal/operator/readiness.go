@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -59,7 +59,9 @@ func Assess(node rest.Handoff, file *network.File) Readiness {
 	if at := node.Work.ExpectedAtMs; at != nil && node.Warning == "" {
 		r.TimeLeftMs = new(max(*at, node.TimeMs) - node.TimeMs)
 	}
+	var beacon *network.Beacon
 	if file != nil {
+		beacon = file.Beacon()
 		name, installed := file.Revision().Name(), node.NetworkFile.Installed
 		r.check("network file", name == installed, fmt.Sprintf("it is %s, and the node runs %s", name, installed),
 			"the node refused the file, and its log says why; install the right one before any restart")
@@ -68,7 +70,7 @@ func Assess(node rest.Handoff, file *network.File) Readiness {
 		node.NetworkFile.Advice)
 	r.checkEngine(node)
 	if r.check("consensus", c.Up, map[bool]string{true: "it is running", false: "it has not reported to the engine"}[c.Up], "run `larchmont node`, which starts both; if it is running, read its log") {
-		r.checkConsensus(node, c)
+		r.checkConsensus(node, c, beacon)
 	}
 	r.Ready = !slices.ContainsFunc(r.Checks, func(c Check) bool { return !c.OK })
 	return r
@@ -85,14 +87,14 @@ func (r *Readiness) check(name string, ok bool, detail, remedy string) bool {
 func (r *Readiness) checkEngine(node rest.Handoff) {
 	r.check("rules", node.Rules == rest.RulesUpgraded, "the network file has the "+node.Rules+" rules",
 		"install the current network file; on the old rules this node will follow a shadow chain")
-	r.check("engine synced", !node.Sync.Syncing, strings.TrimSpace(fmt.Sprintf("at height %d %s", node.Sync.Height, node.Sync.Reason)),
+	r.check("engine synced", !node.Sync.Syncing, withReason(fmt.Sprintf("at height %d", node.Sync.Height), node.Sync.Reason),
 		"do as the reason says, or mend the other checks that fail; if there are none, wait")
 	r.check("engine peers", node.Peers.Total-node.Peers.OldRules >= peersMin, fmt.Sprintf("%d, of which %d on the old rules", node.Peers.Total, node.Peers.OldRules),
 		"open the peer-to-peer port, and name upgraded nodes in engine.p2p.boot")
 	r.check("peers agree", node.Peers.ChosenDiffering <= node.Peers.ChosenAgreeing,
 		fmt.Sprintf("of the peers that it chose, %d have these handoff settings (%s), and %d have others",
 			node.Peers.ChosenAgreeing, node.Digest.Short(), node.Peers.ChosenDiffering),
-		"this node is the odd one out: install the current network file, and remove any old override")
+		"this node is the odd one out: install the current network file")
 	if node.Phase == rest.PhaseWork {
 		remedy := "if other nodes see the same, the miners have quit and no threshold will come; " +
 			"see the runbook on overrides"
@@ -104,7 +106,7 @@ func (r *Readiness) checkEngine(node rest.Handoff) {
 	}
 }
 
-func (r *Readiness) checkConsensus(node rest.Handoff, c rest.Consensus) {
+func (r *Readiness) checkConsensus(node rest.Handoff, c rest.Consensus, beacon *network.Beacon) {
 	r.check("layers agree", c.Mismatch == "", cmp.Or(c.Mismatch, "on the chain and the handoff"), "give both processes the same --home")
 	feeAccount := "none"
 	if node.FeeAccount != nil {
@@ -117,12 +119,19 @@ func (r *Readiness) checkConsensus(node rest.Handoff, c rest.Consensus) {
 	if !r.check("beacon chain", c.TotalStake > 0, fmt.Sprintf("%d validators", c.Validators), "install the network file with the beacon genesis, once it is published") {
 		return
 	}
-	r.check("consensus synced", c.Syncing == "", strings.TrimSpace(fmt.Sprintf("at slot %d of %d %s", c.HeadSlot, c.Slot, c.Syncing)), "wait; if the slot does not rise, look at the checks of peers and the clock")
 	r.check("program", c.Versions.Warning() == "",
 		fmt.Sprintf("it knows version %d of the rules, and version %d is in force",
 			c.Versions.Known, c.Versions.InForce), c.Versions.Warning())
 	r.check("consensus peers", c.Peers >= peersMin, fmt.Sprint(c.Peers), "open the peer-to-peer port, and check consensus.p2p.boot")
 	r.check("clock", max(c.ClockOffsetMs, -c.ClockOffsetMs) <= clockOffsetMaxMs, fmt.Sprintf("%+d ms from the peers'", c.ClockOffsetMs), "turn on time synchronisation, such as chrony")
+	if beacon != nil && node.TimeMs < beacon.TimeMs {
+		// Nobody votes yet, so the checks below would fail, with remedies for faults that are not there.
+		start := time.UnixMilli(int64(beacon.TimeMs)).UTC().Format(time.RFC3339)
+		r.check("beacon started", false, "it starts at "+start, "nothing is wrong; check again after that time")
+		return
+	}
+	r.check("consensus synced", c.Syncing == "", withReason(fmt.Sprintf("at slot %d of %d", c.HeadSlot, c.Slot), c.Syncing),
+		"wait; if the slot does not rise, look at the checks of peers and the clock")
 	r.check("keys", c.ActiveKeys == c.Keys, fmt.Sprintf("%d of %d validator keys are in the set", c.ActiveKeys, c.Keys),
 		"see `larchmont validator status`: deposit for the rest, wait for their activation or reinstatement, or remove those that have left")
 	r.check("finality", c.FinalizedSlot > 0 && c.Slot <= c.FinalizedSlot+finalityLagSlotsMax, fmt.Sprintf("slot %d is final", c.FinalizedSlot), "2/3 of stake must be online and connected; see the runbook")
@@ -130,6 +139,13 @@ func (r *Readiness) checkConsensus(node rest.Handoff, c rest.Consensus) {
 		fmt.Sprintf("%.1f%% of stake has these handoff settings; %.0f%% is wanted",
 			100*r.StakeSignalled, 100*safeOnlineShare),
 		"compare network files with other operators; if yours is the new one, wait for them to install it")
+}
+
+func withReason(detail, reason string) string {
+	if reason == "" {
+		return detail
+	}
+	return detail + "; " + reason
 }
 
 // DescribeFault says in a line what is wrong, and with how many keys.
