@@ -11,10 +11,12 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
 	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
@@ -46,6 +48,7 @@ func TestTheDashboardShowsTheHandoffAndExploresTheChain(t *testing.T) {
 	v.leadsFromPageToPageByKeyboard()
 	v.checksReceipts()
 	v.provesARefusal()
+	v.provesAnExpiry(manifest.Nodes[0].Home)
 	v.catchesALyingNode()
 	v.warnsWithRemedies()
 
@@ -206,6 +209,57 @@ func (v *visit) provesARefusal() {
 	v.awaitText("#verdict", "^The receipt holds: the payment was not made")
 	v.awaitText("#way .failed b", "^Declined$")
 	v.inspect("declined")
+}
+
+// A node passes on no transfer that has under 5 s to live. So one that is sent to a node without validators stays
+// pending there until it expires.
+func (v *visit) provesAnExpiry(bootHome string) {
+	w := &network{shell: v.shell, bootFlags: v.run("node address --home %s", bootHome)}
+	v.must(os.WriteFile(v.path("network.json"), []byte(v.read(v.networkFile)), 0o600))
+	watcher := w.newNode(0)
+	w.start(watcher)
+	w.awaitSettled(watcher)
+	w.awaitServing(watcher)
+
+	// It is signed ahead, so that the page is open, and asking, for all of the transfer's life at the node.
+	v.run("pay --network network.json --trust-node --key devnet/payer.key --to %s --amount 777 --fee 1 "+
+		"--lifetime 10s --sign-only --save late.json", v.payee)
+	var late ledger.Transfer
+	v.must(json.Unmarshal([]byte(v.read(v.path("late.json"))), &late))
+	status, err := watcher.Status(v.Context())
+	v.must(err)
+	id := late.ID(status.ChainID).String()
+	page := "/#/transfer/" + id
+	v.open(watcher.URL + page)
+	v.awaitText(".heading", "^TransferUnknown here")
+	time.Sleep(time.Until(time.UnixMilli(int64(late.ExpiresAtMs) - 4800)))
+	_, err = watcher.Submit(v.Context(), late, 0)
+	v.must(err)
+
+	v.awaitText(".heading", "^TransferPending")
+	v.awaitText("#verdict", "^The receipt holds: the payment was not made.*expired unpaid")
+	v.awaitText(".heading", "^TransferExpired")
+	v.awaitText("#way .failed b", "^Not included Expired$")
+	v.awaitText("#way .done b", "^Sent Proved$")
+	v.awaitText("#fields", "^Amount7.77 DEV.*To"+v.payee)
+	v.inspect("expired")
+	v.give("network", v.networkFile)
+	v.awaitText("#verdict", "^The receipt holds: the payment was not made.*from your network file")
+	v.press("#tamper summary")
+	v.press("#tamper button:nth-child(2)")
+	v.awaitText("#verdict", "^The receipt is false")
+
+	// A page that is opened later never sees the signed transfer, and so can check nothing.
+	v.open(watcher.URL + page)
+	v.awaitText("#verdict", "^That it expired is only this node's word")
+	v.awaitText("#way .done b", "^Sent$")
+	v.inspect("expired-unproved")
+
+	// A node that says "expired" of a payment that was made would have its payer pay twice.
+	v.open(altered(v.browser, v.url, "/v1/transfers/"+v.id, func(s *rest.TransferStatus) {
+		s.Status, s.Reason, s.Block = rest.Rejected, rest.ReasonExpired, nil
+	}) + "/#/transfer/" + v.id)
+	v.awaitText("#verdict", "^The receipt contradicts this node")
 }
 
 func (v *visit) catchesALyingNode() {
