@@ -83,7 +83,7 @@ func TestOneFalseCopyFromEachOfManyIdentitiesCannotCrowdOutTheTrueOne(t *testing
 // The silent peers are first with the block, and are most of the node's peers.
 func TestSilentPeersDelayABlockThatLacksLittleByLessThanATimeout(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
-		const silent, blocks = hedgePeersMax, 5
+		const silent, blocks = 7, 5 // A host dials eight, so no more would all be peers.
 		nodes := connected(t, 2+silent, timeoutDefault)
 		for i := range blocks {
 			block := blockOf(300 + i)
