@@ -7,6 +7,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	pubsub "github.com/libp2p/go-libp2p-pubsub"
+	"github.com/libp2p/go-libp2p/core/protocol"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
@@ -113,4 +117,47 @@ func TestGossipThatWaitsToBeJudgedIsBoundedInBytesAndOthersStillPass(t *testing.
 		publish([]byte("an honest block"))
 		await("an honest block")
 	})
+}
+
+// Gossipsub relays every message to a host that speaks only its forerunner, floodsub, whether it is a peer or not.
+func TestATransientHostIsNotRelayedGossipWhateverItSpeaks(t *testing.T) {
+	for name, speaks := range map[string]protocol.ID{"gossipsub": pubsub.GossipSubID_v11, "floodsub": pubsub.FloodSubID} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				const messages, messageBytes = 20, 900
+				var relayed, drawn atomic.Int64
+				join := func(host *p2p.Host) *p2p.Topic {
+					topic, err := host.Join(p2p.TopicConfig{Name: "blocks", Handle: func(context.Context, p2p.PeerID, []byte) p2p.Verdict {
+						relayed.Add(1)
+						return p2p.Accept
+					}})
+					if err != nil {
+						t.Fatal(err)
+					}
+					return topic
+				}
+				relayer, stranger := p2ptest.New(t, p2ptest.Config()), p2ptest.New(t, p2ptest.Config())
+				author := p2ptest.New(t, p2ptest.Config(relayer))
+				topic, _, _ := join(author), join(relayer), join(stranger)
+				p2ptest.Start(t, relayer.Run)
+				p2ptest.Start(t, author.Run)
+				stranger.HearGossipOnlyBy(speaks, &drawn)
+				if _, err := stranger.Learn(relayer.Address()); err != nil {
+					t.Fatal(err)
+				}
+				_, _ = stranger.Serve(p2p.ServiceConfig{Name: "connect/1"}).Request(t.Context(), relayer.ID(), nil)
+				p2ptest.Await(t, "all are connected", func() bool { return len(topic.Peers()) > 0 && relayer.Connected(stranger.ID()) })
+				for i := range byte(messages) {
+					time.Sleep(100 * time.Millisecond)
+					if err := topic.Publish(t.Context(), append(make([]byte, messageBytes), i)); err != nil {
+						t.Fatal(err)
+					}
+				}
+				p2ptest.Await(t, "the relayer has them", func() bool { return relayed.Load() >= messages })
+				if drawn.Load() > messages*messageBytes/2 { // The author may meet it in a look-up, and send it the last few.
+					t.Errorf("it drew %d bytes", drawn.Load())
+				}
+			})
+		})
+	}
 }

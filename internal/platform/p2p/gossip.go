@@ -12,6 +12,7 @@ import (
 
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
 	pubsubpb "github.com/libp2p/go-libp2p-pubsub/pb"
+	"github.com/libp2p/go-libp2p/core/protocol"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/fairshare"
 )
@@ -121,6 +122,9 @@ func (h *Host) openGossip() error {
 	var err error
 	h.gossip, err = pubsub.NewGossipSub(h.life, newGossipHost(h),
 		pubsub.WithGossipSubParams(params),
+		// Not floodsub, whose speakers would be relayed everything, peers or not.
+		pubsub.WithGossipSubProtocols([]protocol.ID{pubsub.GossipSubID_v13, pubsub.GossipSubID_v12, pubsub.GossipSubID_v11},
+			pubsub.GossipSubDefaultFeatures),
 		// Messages carry their own proof; a second signature would only cost.
 		pubsub.WithMessageSignaturePolicy(pubsub.StrictNoSign),
 		pubsub.WithNoAuthor(),

@@ -19,7 +19,7 @@ const (
 	// The uninvited transient hosts of a subnet may send gossipsub this many packets together.
 	transientPacketsPerSecond, transientPacketsBurst = 50, 200
 	// An author sends its message to every connection. The uninvited transient hosts of a subnet get this many
-	// large ones together, or they could make a proposer spend its slot on copies.
+	// of over 1 KB together, or they could make a proposer spend its slot on copies.
 	transientCopiesPerSecond, transientCopiesBurst = 1, 2
 	// A subnet may send Kademlia this many bytes, which is some ten questions a second.
 	lookUpBytesPerSecond, lookUpBytesBurst = 512, 4 << 10
@@ -83,7 +83,7 @@ func (s *gossipStream) isUninvited() bool { return !s.host.owner.heeds(s.Conn().
 
 // Write is given one whole packet at a time.
 func (s *gossipStream) Write(packet []byte) (int, error) {
-	if len(packet) > smallPacketBytesMax && s.isUninvited() && !s.host.copies.Of(s.subnet).Allow() {
+	if len(packet) > unpacedBytesMax && s.isUninvited() && !s.host.copies.Of(s.subnet).Allow() {
 		return len(packet), nil
 	}
 	return s.Stream.Write(packet)

@@ -44,3 +44,16 @@ func TestUninvitedTransientHostsCanNeitherSendLargeGossipNorDrawManyCopies(t *te
 		}
 	}
 }
+
+// At the peak a compact block is some 6 KB, and a subnet can have 24 transient hosts.
+func TestTransientHostsCannotDrawManyCopiesOfACompactBlock(t *testing.T) {
+	g, line := newGossipHost(&Host{life: t.Context(), table: newTable("self", 2)}), new(pipe)
+	g.copies = fairshare.NewRates[Subnet](0, transientCopiesBurst)
+	block := make([]byte, 6<<10)
+	for range subnetConnectionsMax {
+		_, _ = (&gossipStream{Stream: line, host: g}).Write(block)
+	}
+	if copies := line.bytes.Len() / len(block); copies != transientCopiesBurst {
+		t.Errorf("one subnet was sent %d copies", copies)
+	}
+}
