@@ -1,6 +1,7 @@
 package aggregation
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"testing"
@@ -305,6 +306,31 @@ func TestWhatABannedPeerLeftWaitingIsNotChecked(t *testing.T) {
 	node.locked(func() {
 		if len(node.aggregates) != 2 {
 			t.Errorf("%d certificates were taken, want 2", len(node.aggregates))
+		}
+	})
+}
+
+func TestSilentNeighboursDoNotKeepTheRecordsFromALateJoiner(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := newTestNetwork(t, 2)
+		host := n.start(n.secrets, vfs.NewMem())
+		p2ptest.Await(t, "it has a record", func() bool { return host.Status().Hosts == 1 })
+		boot := slices.Clone(n.boot)
+		for range 7 {
+			silent := p2ptest.New(t, p2ptest.Config(boot...))
+			silent.Serve(p2p.ServiceConfig{Name: "hosts/1", RequestBytesMax: 1024,
+				Handle: func(ctx context.Context, _ p2p.PeerID, _ []byte) ([]byte, error) {
+					<-ctx.Done()
+					return nil, ctx.Err()
+				}})
+			p2ptest.Start(t, silent.Run)
+		}
+		for range 3 {
+			time.Sleep(time.Second) // The news has gone out, so the record must be fetched.
+			n.boot = boot
+			late := n.start(nil, vfs.NewMem())
+			p2ptest.Await(t, "the late node has the record", func() bool { return late.Status().Hosts == 1 })
+			late.stop()
 		}
 	})
 }

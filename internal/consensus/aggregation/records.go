@@ -11,6 +11,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/directory"
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/route"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
+	"github.com/larchmont-pay/larchmont/internal/platform/hedged"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -27,6 +28,8 @@ const (
 	newsFanout = 6
 	// fetchSlotsMax is the longest wait between two comparisons with a neighbour.
 	fetchSlotsMax = 4
+	// flowingBytes in a slot show that a neighbour's answer is coming.
+	flowingBytes = 64 << 10
 	// newsMs is how long after its signing a fetched record is passed on as if it had been
 	// pushed. When a whole network starts at once, the first push finds few links to follow.
 	newsMs    = 60_000
@@ -182,7 +185,7 @@ func (r *records) fetch(ctx context.Context) {
 			return
 		}
 		neighbours := r.config.Host.Peers()
-		if len(neighbours) == 0 || r.fetchFrom(ctx, neighbours[rand.IntN(len(neighbours))]) {
+		if len(neighbours) == 0 || r.fetchFrom(ctx, neighbours, slot) {
 			wait = slot / 2
 		} else {
 			wait = min(max(wait*3/2, slot/2), fetchSlotsMax*slot)
@@ -190,11 +193,20 @@ func (r *records) fetch(ctx context.Context) {
 	}
 }
 
-func (r *records) fetchFrom(ctx context.Context, neighbour p2p.PeerID) (learnt bool) {
+// fetchFrom asks one of the neighbours, and another after each slot of silence. A node cannot route its votes
+// without the records, so it must not wait out one that stalls.
+func (r *records) fetchFrom(ctx context.Context, neighbours []p2p.PeerID, slot time.Duration) (learnt bool) {
 	r.mu.Lock()
 	summary := r.directory.Summarize(rand.Uint64())
 	r.mu.Unlock()
-	encoded, err := r.compare.Request(ctx, neighbour, wire.MustMarshal(&summary))
+	rand.Shuffle(len(neighbours), func(i, j int) { neighbours[i], neighbours[j] = neighbours[j], neighbours[i] })
+	policy := hedged.Policy{
+		Review: slot, FlowingBytes: flowingBytes, Unraced: fetchSlotsMax * slot, Timeout: time.Minute, RequestsMax: len(neighbours),
+	}
+	encoded, neighbour, err := hedged.Fetch(ctx, policy, hedged.InOrder(neighbours),
+		func(ctx context.Context, peer p2p.PeerID, request *hedged.Request) ([]byte, error) {
+			return r.compare.RequestCounting(ctx, peer, wire.MustMarshal(&summary), &request.Arrived)
+		})
 	if err != nil {
 		r.log.Debug("could not compare host records", "error", err)
 		return false
