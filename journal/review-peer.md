@@ -95,6 +95,9 @@ a node or has an honest peer banned.
 | Replayed certificates of its own old era made a node that was behind gossip thousands | Its neighbour banned it for flooding | Those of past slots share the allowance of twelve a slot |
 | An engine's peer that failed just before the review at 3 s never went last | 30 requests waited for one 73 times | A failure after over a second counts as a stall |
 | Half of the chosen peers could have a snapshot begun at a height that only they kept | It chose theirs | Offers count only at the heights where all nodes keep one |
+| A transient host that spoke floodsub was relayed all gossip. Copies of up to 8 KB, which is a compact block at the peak, were not limited by subnet | It drew 20 messages of 20; a subnet drew 24 copies | Floodsub is not spoken, and the limit begins at 1 KB |
+| Host records were asked of one neighbour at a time, for up to 30 s | With seven silent neighbours of eight, a late node had none after 45 s | The request is hedged |
+| Callers could outvote the peers who said that they had pruned, so a node went on trying to replay | In the count alone | Half of the chosen peers are enough |
 
 The first was measured on the exchange and gossip alone, and not on whole nodes. By reading, proposers would have fallen back to blocks of 64
 transfers after every four losses, which is far below an ordinary day's load. It needs a network in which a proposer is not linked to every validator.
@@ -103,7 +106,7 @@ A node could instead have asked those who sent it later copies of the block. But
 A wrong guess: tiny chunks were expected to multiply a snapshot's requests, but a chunk must be the largest that fits.
 
 Held, by reading: the seal of a compact block, the proofs of how an era ended, stripped or padded signatures on a network file, sums of replayed
-shares, and signs of life as a way to have a relayer banned.
+shares, and signs of life as a way to have a relayer banned. Twelve silent peers that kept asking to join the gossip mesh of each of 150 hosts did not slow it measurably.
 
 Left open, by reading only:
 

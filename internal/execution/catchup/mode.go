@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"slices"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
@@ -46,19 +47,12 @@ func worthASnapshot(accounts uint64) (gapBlocks uint64) {
 	return max(snapshotGapMin, accounts/accountsPerBlock)
 }
 
-// mostHavePruned counts only peers that are past the handoff. The rest could not help anyway.
-func mostHavePruned(all []peers.Peer, height uint64) bool {
-	lead := 0
-	for _, p := range all {
-		switch {
-		case p.Head == p.LastWork:
-		case p.HistoryFrom > height:
-			lead++
-		default:
-			lead--
-		}
-	}
-	return lead > 0
+// halfHavePruned counts only witnesses that are past the handoff. The rest could not help anyway. Half of them
+// are enough, since four subnets can be the other half, and it matters only once replaying has failed.
+func halfHavePruned(all []peers.Peer, height uint64) bool {
+	past := witnesses(slices.DeleteFunc(slices.Clone(all), func(p peers.Peer) bool { return p.Head == p.LastWork }))
+	pruned := count(past, func(p *peers.Peer) bool { return p.HistoryFrom > height })
+	return pruned > 0 && 2*pruned >= len(past)
 }
 
 func (r *syncMode) wantsSnapshot(far, pruned bool) bool {

@@ -3,13 +3,16 @@ package catchup
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/execution/peers"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -182,5 +185,20 @@ func TestALargerStateIsWorthALongerReplayAndALongerWait(t *testing.T) {
 		if waited != want {
 			t.Errorf("holding %d accounts it gave up after %v, not %v", held, waited, want)
 		}
+	}
+}
+
+func TestCallersCannotHideThatTheChosenPeersHavePruned(t *testing.T) {
+	peer := func(subnet byte, chosen bool, historyFrom uint64) peers.Peer {
+		remote := p2p.Remote{Subnet: p2p.SubnetOf(netip.AddrFrom4([4]byte{subnet})), Chosen: chosen}
+		return peers.Peer{Remote: remote, Status: peers.Status{Head: ledger.Ref{Height: 900}, HistoryFrom: historyFrom}}
+	}
+	var honest, all []peers.Peer
+	for subnet := range byte(4) {
+		honest = append(honest, peer(10+subnet, true, 500))
+		all = append(all, peer(subnet, true, 0), peer(subnet, false, 0))
+	}
+	if all = append(all, honest...); !halfHavePruned(honest, 100) || !halfHavePruned(all, 100) || halfHavePruned(all, 500) {
+		t.Error("it is wrong about what they have pruned")
 	}
 }

@@ -104,7 +104,7 @@ func (d *syncTasks) perform(ctx context.Context, duty func(context.Context) erro
 // to find that its peers have pruned it, and then only another snapshot will do.
 func (d *syncTasks) fillIn(ctx context.Context, wanted *chain.Wanted) error {
 	d.mode.jumped = true
-	if wanted.Finalized != nil && d.mode.wantsSnapshot(false, mostHavePruned(d.peers.All(), wanted.BackfillTo)) {
+	if wanted.Finalized != nil && d.mode.wantsSnapshot(false, halfHavePruned(d.peers.All(), wanted.BackfillTo)) {
 		if err := d.trySnapshot(ctx, wanted.Finalized); !errors.Is(err, errNoPatience) {
 			return d.haltIfRefused(wanted.Finalized, err)
 		}
@@ -120,7 +120,7 @@ func (d *syncTasks) reachFinalized(ctx context.Context, final *ledger.Header) er
 		return errors.New(at.Halted)
 	}
 	gapBlocks := final.Height - min(final.Height, at.Tip.Height)
-	if d.mode.wantsSnapshot(gapBlocks > d.snapshotBeyondBlocks(), mostHavePruned(d.peers.All(), at.Tip.Height+1)) {
+	if d.mode.wantsSnapshot(gapBlocks > d.snapshotBeyondBlocks(), halfHavePruned(d.peers.All(), at.Tip.Height+1)) {
 		if err := d.trySnapshot(ctx, final); !errors.Is(err, errNoPatience) {
 			return d.haltIfRefused(final, err)
 		}
