@@ -23,8 +23,10 @@ type socket struct {
 	reader *bufio.Reader
 }
 
-func (n *node) dial() *socket {
-	conn, err := net.Dial("tcp", strings.TrimPrefix(n.url, "http://"))
+func (n *node) dial() *socket { return n.dialWith(new(net.Dialer)) }
+
+func (n *node) dialWith(dialer *net.Dialer) *socket {
+	conn, err := dialer.Dial("tcp", strings.TrimPrefix(n.url, "http://"))
 	n.check(err)
 	n.t.Cleanup(func() { _ = conn.Close() })
 	n.check(conn.SetDeadline(time.Now().Add(time.Minute)))

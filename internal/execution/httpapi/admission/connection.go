@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/netip"
 	"runtime"
+	"sync/atomic"
 )
 
 // What a connection is charged. The figures are measured, and a test holds the process to them.
@@ -21,7 +22,7 @@ const (
 	bytesPerLine = 100
 )
 
-// sendBufferBytes bounds what the kernel holds for a client that does not read.
+// sendBufferBytes bounds what the kernel holds of an answer that it has sent, until that is acknowledged.
 const sendBufferBytes = 128 << 10
 
 // connection is a client's socket, which charges for what is read from it.
@@ -31,6 +32,9 @@ type connection struct {
 	address netip.Addr
 	peer    *client // The client at address, which may be a proxy.
 	account *account
+	// awaitSent, unless nil, returns when the kernel has sent all that was written. Until then unsent is set.
+	awaitSent func() error
+	unsent    atomic.Bool
 	// ended is done once the connection is closed, whether or not net/http has noticed.
 	ended context.Context //nolint:containedctx // It is the connection's own lifetime.
 	end   context.CancelFunc
@@ -45,6 +49,19 @@ func (c *connection) Read(into []byte) (int, error) {
 	return count, err
 }
 
+// Write returns only when the kernel has sent the text. Otherwise a call would end, and its charge with it, while
+// its answer waited there for a client that never reads. The kernel has one allowance of memory for all TCP
+// sockets, and the node's peers need it too.
+func (c *connection) Write(text []byte) (int, error) {
+	c.unsent.Store(true)
+	count, err := c.Conn.Write(text)
+	if err == nil && c.awaitSent != nil {
+		err = c.awaitSent()
+	}
+	c.unsent.Store(err != nil)
+	return count, err
+}
+
 // CloseWrite lets net/http finish an answer to a request that it has not read to the end.
 func (c *connection) CloseWrite() error {
 	if socket, isTCP := c.Conn.(*net.TCPConn); isTCP {
@@ -56,6 +73,9 @@ func (c *connection) CloseWrite() error {
 func (c *connection) Close() error {
 	c.gate.memory.close(c.account)
 	c.end()
+	if socket, isTCP := c.Conn.(*net.TCPConn); isTCP && c.unsent.Load() {
+		_ = socket.SetLinger(0) // Or the kernel would keep the rest for minutes.
+	}
 	return c.Conn.Close()
 }
 
@@ -70,11 +90,12 @@ func (e entrance) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if socket, isTCP := socket.(*net.TCPConn); isTCP {
-		_ = socket.SetWriteBuffer(sendBufferBytes)
-	}
 	address, _ := parseAddress(socket.RemoteAddr().String()) // Whatever is not IP shares the zero address.
 	c := &connection{Conn: socket, gate: e.gate, address: address, peer: e.gate.clientAt(address)}
+	if socket, isTCP := socket.(*net.TCPConn); isTCP {
+		_ = socket.SetWriteBuffer(sendBufferBytes)
+		c.awaitSent = watchSending(socket)
+	}
 	c.ended, c.end = context.WithCancel(context.Background())
 	c.account = &account{evict: func() { _ = c.Close() }}
 	e.gate.memory.open(c.account, &c.peer.memory)
