@@ -47,3 +47,27 @@ In the node we found no crash, no wrong answer, and no memory that is held witho
 | A node that froze after taking a batch cost the libraries 6 s | The stream has a comment twice a second, and 1.5 s without one sends the batch to the other nodes. A liar that keeps sending them still costs 6 s | `TestABatchIsFinalOnlyOnProofAndOneHonestNodeIsEnough` |
 
 The libraries' own `Follow` saves nothing until a block has come, so there a false `now` lasts only until the next start.
+
+## A second round: a client who is also a payer
+
+Another reader, who had not seen the above, attacked the node as a client with a funded account. What broke was nearly all of
+one kind: **a waiting transfer was treated as if it had paid.** Each attack was run in a package's tests, beside a control.
+
+| Attack | Before | Mend | Test |
+|---|---|---|---|
+| Give each node a different set of transfers, each of which uses up the balance in fees | Every node refused its peers' sets as unfunded, counted that against them, and stopped hearing them. With four nodes and 1,024 a second for each, 15 of 120 honest transfers left their node within 20 s. Now all do, within a second | Funds are checked before the signature, so the refusal is cheap. Only what an honest peer seldom sends counts against it | `TestAPayerWhoGivesEachNodeOtherTransfersSilencesNeither` |
+| Send one transfer that empties the account, and 16,000 at the least fee behind it | For one fee they stayed until they expired. The suggested fee doubled, and a strained node refused every other payer's least fee | A drained payer is doubted at any fee, and pacing leaves the doubted out | `TestADrainedPayersLeastFeesAreNoBacklog` |
+| Bid high with a millisecond to live | Such a transfer is never relayed, and so never paid. 2,100 of them raised a node's suggestion from 1 to 416, and they displaced a full pool | With under 10 s to live, a client's transfer goes ahead of nobody and displaces nobody | `TestFeesThatExpireBeforeTheyCanTravelDisplaceNobodyAndRaiseNoSuggestion` |
+| Submit just as a block empties the account | The balance from before the block vouched again for all the payer's high fees | A balance is read again if the head moved meanwhile | `TestABalanceThatABlockOvertakesVouchesForNothing` |
+| Keep a transfer waiting at each of 150 fees | Each included transfer moved all 150 lanes, so a full block took 131 ms of the writer's time, against 18. It now takes 14 | A block moves each payer once | None: it is only a matter of speed |
+| Ask for a page, and never read it | The kernel took the whole answer, so the call ended and was no longer charged. 300 calls left 27 MB there with a budget of 1 MB, in the memory that peers' sockets need too. They now leave 4 kB | On Linux a write ends only when the kernel has sent it, and a connection that is closed before then is reset | `TestAnswersThatAreNeverReadDoNotPileUpInTheKernel` |
+
+For the first, a larger allowance would only have raised the price, and none at all would have given any peer free checks of signatures.
+One consequence of the mend is that a forgery in the name of an empty account is counted as waste, and is no longer a ban.
+
+**Left.** A payer can still have every node check and relay thousands of transfers for one fee, by emptying its account in the next block.
+Reserving each transfer's amount would not stop that, since the transfer that empties the account can be given to the proposer alone.
+A payer who funds 2,000 new accounts a second, and spends from them at the node that imports each block first, could use up that node's allowance at its slower peers. That was not tried.
+
+**Held.** The decoders of transfers and batches agreed with package json on all that they accepted, in 450,000 fuzzed bodies. By reading only, nothing
+was found in the verdict `expired` at the edge of pruned history, in queries that race with a block, in the waking of long polls, in the falling minimum fee, or in the explorer's links and text.
