@@ -94,6 +94,18 @@ func TestAnEarlyTerminalBlockMovesOnlyTheSpansThatItWouldCancel(t *testing.T) {
 	}
 }
 
+func TestARunGivesUpOnAChainThatCrawlsForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		line := timeline{start: start, forecast: start, terminal: newEvent()}
+		ctx, cancel := context.WithTimeout(t.Context(), 24*time.Hour)
+		defer cancel()
+		if line.awaitTerminal(ctx, time.Minute, func() uint64 { return uint64(time.Since(start)) }) || ctx.Err() != nil {
+			t.Errorf("it waited for %v", time.Since(start))
+		}
+	})
+}
+
 func TestARunWaitsForTheTerminalBlockAsLongAsWorkIsDone(t *testing.T) {
 	for minedFor, want := range map[time.Duration]bool{time.Hour: true, 10 * time.Minute: false} {
 		synctest.Test(t, func(t *testing.T) {

@@ -237,7 +237,7 @@ func (r *run) awaitTerminal(ctx context.Context) bool {
 	patience := r.terminalPatience()
 	seen := r.timeline.awaitTerminal(ctx, patience, r.totalWork)
 	if !seen && ctx.Err() == nil {
-		r.problem("no terminal block came, and nothing was mined for %v", patience)
+		r.problem("no terminal block came: nothing was mined for %v, or too little for %v", patience, patiencesMax*patience)
 	}
 	return seen
 }

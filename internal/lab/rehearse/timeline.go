@@ -69,10 +69,15 @@ func (t *timeline) await(ctx context.Context, when scenario.Time) bool {
 	return await.Sleep(ctx, time.Until(at))
 }
 
-// awaitTerminal reports false if ctx ended first, or if past the forecast the total
-// work did not rise for the span of patience.
+// patiencesMax ends the wait for a chain that only crawls, as when an attacker's cheap blocks are all that it gains.
+const patiencesMax = 20
+
+// awaitTerminal reports false if ctx ended first, if past the forecast the total
+// work did not rise for the span of patience, or after [patiencesMax] such spans.
 func (t *timeline) awaitTerminal(ctx context.Context, patience time.Duration, totalWork func() uint64) bool {
 	var most uint64
+	ctx, cancel := context.WithDeadline(ctx, t.forecast.Add(patiencesMax*patience))
+	defer cancel()
 	for deadline := t.forecast.Add(patience); time.Now().Before(deadline); {
 		select {
 		case <-t.terminal.happened:
