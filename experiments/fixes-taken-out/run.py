@@ -38,6 +38,8 @@ def overlay(folder, edits):
 
 def scenario(name):
     """Attacks that break no promise have no file of their own, and borrow another's network."""
+    if name == "warped-time":  # Without D1's fix the chain crawls, and the lab would wait over an hour for its terminal block.
+        return open(f"scenarios/attacks/{name}.toml").read().replace("terminal+20s", "start+300s")
     if name not in ("dust", "drain", "fill_streams"):
         return open(f"scenarios/attacks/{name}.toml").read()
     network = open("scenarios/attacks/all-clocks-fast.toml").read().split("[[fault]]")[0].replace("terminal+160s", "terminal+30s")
