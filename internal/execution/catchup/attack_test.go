@@ -3,6 +3,7 @@ package catchup
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -128,6 +129,32 @@ func TestANodeWithASlowClockSaysSoAndRecoversOnceItIsRight(t *testing.T) {
 			t.Fatal(err)
 		}
 		slow.WantHead(last)
+	})
+}
+
+// A slow node takes each block as it falls due, so its head always looks fresh. Only its witnesses show otherwise.
+func TestOneProofThatAChainIsDatedAheadCountsForEveryPeerThatNamesIt(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		network := chaintest.NewNetwork(t)
+		miner := network.Node(nil)
+		blocks := miner.Extend(ledger.KindWork, miner.GenesisBlock(), 20)
+		var ahead []*engine
+		for range 3 {
+			ahead = append(ahead, prepare(t, replay(network.Node(nil), blocks), Config{}).startServing())
+		}
+		var nowMs atomic.Uint64
+		nowMs.Store(chaintest.GenesisMs)
+		slow := prepare(t, network.Node(nil, clockAt(&nowMs)), Config{}, ahead...).startServing()
+		slow.awaitPeers(len(ahead))
+
+		f, all := newFollower(slow.syncer), slow.peers.All()
+		defer f.stop()
+		for f.follow(t.Context(), f.leads(all, nil)); len(f.early) == 0; {
+			f.follow(t.Context(), <-f.done)
+		}
+		if doubt := f.doubt(all); !strings.Contains(doubt, "clock may be slow") {
+			t.Fatalf("all of its peers are on a block from its future, and it says %q", doubt)
+		}
 	})
 }
 

@@ -87,6 +87,7 @@ func (f *follower) doubt(all []peers.Peer) string {
 	}
 	maps.DeleteFunc(f.early, func(id p2p.PeerID, _ ledger.Header) bool { return gone(id) })
 	maps.DeleteFunc(f.unproved, func(id p2p.PeerID, is bool) bool { return !is || gone(id) })
+	f.shareEarly(all)
 	v := &survey{
 		now: time.Now(), nowMs: f.chain.Clock().NowMs(), dueMs: f.chain.DueMs(), rule: f.chain.Rule(),
 		blockTimeMs: f.chain.Genesis().BlockTimeMs, peers: all, early: f.early, unproved: f.unproved,
@@ -104,6 +105,20 @@ func (f *follower) doubt(all []peers.Peer) string {
 	}
 	v.runMs = first.TimeMs
 	return f.standing.doubt(v)
+}
+
+// shareEarly credits a block that is dated ahead to every peer that names it. A block is pursued from only one of them,
+// so with many peers a slow clock would seldom have most of its witnesses against it at once.
+func (f *follower) shareEarly(all []peers.Peer) {
+	checked := map[ledger.Ref]ledger.Header{}
+	for _, header := range f.early {
+		checked[header.Ref()] = header
+	}
+	for _, p := range all {
+		if header, found := checked[p.LastWork]; found {
+			f.early[p.ID] = header
+		}
+	}
 }
 
 // mendHead gives up mined blocks that were taken, or made, while the clock was fast. The clock may
