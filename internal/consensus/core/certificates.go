@@ -66,7 +66,7 @@ func (e VerifiedVote) applyTo(c *Core) error {
 	c.listen(e.vote, e.committee)
 	if e.committee.IsQuorum(e.vote.Signers) {
 		c.keepCertificate(e.vote, aloud)
-		c.agreeClock(e.vote.Statement.Slot)
+		c.agreeClock(e.vote.Statement)
 		c.noteLag(e.vote.Statement)
 	}
 	if c.begun(e.vote.Statement.Slot) {

@@ -38,6 +38,8 @@ type clockTrust struct {
 
 	// heardSlot is the newest slot for which votes have been heard.
 	heardSlot beacon.Slot
+	// newsSlot is the first slot that was yet to begin when a certified block confirmed the clock, or zero.
+	newsSlot beacon.Slot
 	// timelyUntil is when the last votes that came on time stop counting, and lateMs how late any since then were.
 	timelyUntil beacon.Slot
 	lateMs      uint64
@@ -81,7 +83,7 @@ func (c *Core) doubtClock() {
 	v.proposeFrom, v.caughtUp, v.resumed = v.freshSlot, false, nil
 	v.listener = listener{votedSlot: v.listener.votedSlot}
 	c.lease.quietSlot, c.lease.here = 0, nil
-	c.trust.heardSlot, c.trust.timelyUntil, c.trust.lateMs = 0, 0, 0
+	c.trust.heardSlot, c.trust.newsSlot, c.trust.timelyUntil, c.trust.lateMs = 0, 0, 0, 0
 	// Before genesis there is nobody to hear from, and nothing to have forgotten.
 	c.trust.confirmed = v.freshSlot == 0
 }
@@ -123,10 +125,24 @@ func (c *Core) confirmClock(slot beacon.Slot) (agrees bool) {
 
 // agreeClock is [Core.confirmClock] for a whole quorum, whose time is the network's. A smaller group may
 // share a wrong time, and must be able to leave it without delay.
-func (c *Core) agreeClock(slot beacon.Slot) {
-	if t := &c.trust; c.confirmClock(slot) {
-		t.agreedSinceMs, t.driftMs = cmp.Or(t.agreedSinceMs, c.nowMs), 0
+func (c *Core) agreeClock(statement beacon.Statement) {
+	t, first := &c.trust, !c.trust.confirmed
+	if !c.confirmClock(statement.Slot) {
+		return
 	}
+	t.agreedSinceMs, t.driftMs = cmp.Or(t.agreedSinceMs, c.nowMs), 0
+	if first && statement.Kind != beacon.Here {
+		t.newsSlot = c.config.Clock.SlotAt(c.nowMs+ClockToleranceMs) + 1
+	}
+}
+
+// outrunsWord reports whether a block in this slot would rest on a confirmation that may have been old.
+//
+// Honest peers repeat the last certificate for as long as a stall lasts, and it is fresh to a slow clock that is just
+// passing its slot. A node that had lost its disk would then use its turns in the stall a second time. So until it has
+// heard of a slot that began later, which no old certificate can show, it keeps within a slot of what it has heard.
+func (c *Core) outrunsWord(slot beacon.Slot) bool {
+	return c.trust.heardSlot < c.trust.newsSlot && slot > c.trust.heardSlot+1
 }
 
 // noteLag is told that more than a third of the stake has just been heard making a statement, and notes

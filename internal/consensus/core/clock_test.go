@@ -237,3 +237,31 @@ func TestANodeThatWasOffForTenDaysNeedsOnlyAQuorum(t *testing.T) {
 	}
 	b.wantVotingAgain(b.genesis, later+2)
 }
+
+// Honest peers repeat the last certificate for as long as a stall lasts. To a slow clock that is passing its slot, it is fresh.
+func TestTheLastCertificateBeforeAStallDoesNotLetASlowClockProposeInPastTurns(t *testing.T) {
+	const stalled, slots = 20, 60
+	b := newBench(t)
+	last := b.opener(b.genesis, stalled)
+	// It starts on an empty disk, and has its first peer in the slot of that certificate, by its own clock.
+	proposals := func(slowBy beacon.Slot) (turns []beacon.Turn) {
+		b.nowMs, b.safety = b.config.Clock.StartMs(stalled-2), Safety{}
+		b.restart()
+		b.receive(last)
+		b.vote(certificate(notarize(last)))
+		b.step(Surveyed{})
+		for turn := b.core.turn; turn.Slot() < stalled+slots; turn++ {
+			outs := []Output{b.atTurn(turn), b.vote(signed(here(b.core.certificates.position, turn.Slot()+slowBy), 1, 2, 3))}
+			for _, proposal := range append(actions[Propose](outs[0]), actions[Propose](outs[1])...) {
+				turns = append(turns, proposal.Turn)
+			}
+		}
+		return turns
+	}
+	if len(proposals(0)) == 0 {
+		t.Fatal("with a right clock it makes no block in the stall")
+	}
+	if again := proposals(slots); len(again) > 0 {
+		t.Fatalf("it proposed in turns %v, which it had used before it lost its disk", again)
+	}
+}
