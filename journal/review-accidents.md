@@ -74,3 +74,31 @@ files deleted, the node said `syncing` for the blocks that were asked for, and f
 
 **Still open.** `validator status` asks the consensus process on its port, which another user can take while that process is stopped.
 A missing `node.toml` silently stands for the default settings. The stale peers and the fast clock listed above are as they were.
+
+## A third round: two accidents at once
+
+A third reviewer, again without this journal, found that single accidents held, and so paired each with a stall: over a third of the
+stake offline, so that nothing is notarized. That is no rare pairing, since missing stake is the runbook's reason to change the plan.
+The first two were shown on seven whole nodes in virtual time, with two of five validators off, by asking for the head 200 times in 100 s.
+With all five on, neither happened. Those runs take over a minute, so the tests that are kept check each layer's part.
+
+| Accident | What happened | The fix | Test |
+|---|---|---|---|
+| A node misses a postponement, in a stall | Each payload of a validator with the old file became its head for a slot or more, on a terminal block up to 70 blocks old: 66 and 84 stale answers, and none now. Under a payload, `empty_slot` fell back to the finalized block, which does not move in a stall | `empty_slot` is the last empty block of the head's chain | `TestInAStallAPayloadOnTheHeadDoesNotHideHowLongValidatorsWentWithoutOne` |
+| A node misses a file that brings the day forward, in a stall | It served a shadow chain for as long as the stall lasted: 72 to 131 stale answers, and none now. No certificate halted it, `here` votes renewed its lease, and no peer had settled | Peers' word counts once their heads are payloads, and a lease overrules it only while blocks are being notarized | `TestALeaseInAStallDoesNotVouchForAMinedHeadAmongPeersThatHaveHandedOff` |
+| A slow clock among many peers, while blocks are mined | With 20 peers and a clock 10 blocks slow, it served a head over 6 blocks old for 21 block times in 70. A block is pursued from one peer, and only that one counted as being ahead of the clock. The old test had a single peer | The proof counts for every peer that names the block | `TestOneProofThatAChainIsDatedAheadCountsForEveryPeerThatNamesIt` |
+| A validator starts with an empty disk, and a slow clock that is just passing the slot at which a stall began | Honest peers repeat the last certificate, which looked fresh and confirmed the clock. The core then proposed in turns that were past, and so could sign twice. It was shown on the core alone | After such a confirmation it proposes at most a slot past what it has heard, until it hears of a later slot | `TestTheLastCertificateBeforeAStallDoesNotLetASlowClockProposeInPastTurns` |
+
+**Choices.** Under the new `empty_slot`, a true handoff whose first payload comes over 8 slots late would leave every node syncing for the whole
+of a stall. So the doubt ends after 64 payloads, a lead that a third of the online stake cannot keep. For the second row we could have had
+the core withhold its lease whenever a chain that it holds invalid is the longer, but in a stall an attacker can make one. For the last row,
+barring all blocks until a later slot is heard of would be simpler, and would cost every restarted node about 3 s more of its turns.
+
+**What held, by reading.** The head start of rule 12, and the dating back of blocks. `rejected` against pruning, rebuilding, the catalogue
+and the filters of ids. Past balances after a snapshot or a rebuild. Backups, restores and migrations under power loss. The lease across
+an engine that is wiped or restored. Refunds under a wrong clock.
+
+**Still open, by reading.** Two nodes that share one fast clock time each other's blocks as early, and so date their own back too little.
+That costs a second block only if such a block is notarized and the disk is lost within seconds. `validator export` believes whichever process
+answers on the admin port of `node.toml`. After the last row's fix one slot
+is still open, which the survey covers in a whole node.

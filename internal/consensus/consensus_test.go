@@ -175,6 +175,19 @@ func TestFinalityOutlivesAPowerCutEverywhereAndLostDisks(t *testing.T) {
 	})
 }
 
+func TestTheEngineIsToldWhenItsLeaseRestsOnAStalledNetwork(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		c := newCluster(t, 4)
+		leased := func(stalled bool) func(engineState) bool {
+			return func(s engineState) bool { return s.Choice.LeaseUntilMs != 0 && s.Choice.Stalled == stalled }
+		}
+		c.start(c.nodes[:2]...)
+		c.await("half of the stake gives it a lease in a stall", leased(true), c.nodes[0])
+		c.start(c.nodes[2])
+		c.await("a quorum ends the stall", leased(false), c.nodes[0])
+	})
+}
+
 func TestANodeThatLosesItsPeersLosesItsLease(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		c := newCluster(t, 2)

@@ -89,9 +89,12 @@ type ForkChoice struct {
 	// LeaseUntilMs is when the engine must stop calling Head the head. It replaces the last lease,
 	// so zero ends it at once, and it counts only if Head is Valid.
 	LeaseUntilMs uint64 `json:"lease_until_ms"`
-	// EmptySlot is the slot of the beacon head if that has no payload, or else of the finalized beacon
-	// block if that has none, and otherwise zero. It shows that validators had not handed off by then.
+	// EmptySlot is the slot of a beacon block that has no payload, and shows that validators had not handed off by
+	// then. It is usually the last such block on the head's chain, and is zero once a payload is final.
 	EmptySlot uint64 `json:"empty_slot,omitempty"`
+	// Stalled says that validators have notarized nothing lately. The lease then shows that the node is in touch
+	// with them, but not that they share its plan.
+	Stalled bool `json:"stalled,omitempty"`
 	// ClockBehind says that the machine's clock is provably slow. It stops the head being served for
 	// a few seconds, even while blocks are mined and no lease is needed.
 	ClockBehind bool `json:"clock_behind,omitempty"`

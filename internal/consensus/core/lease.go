@@ -149,6 +149,7 @@ func (c *Core) announce() {
 		Head: c.head.ref(), HeadPayload: c.head.header.Payload,
 		Finalized: root.ref(), FinalizedPayload: root.header.Payload,
 		Halt: c.halted(), ClockBehind: c.clockBehind(),
+		EmptySlot: c.emptySlot(), Stalled: c.slot >= c.certificates.notarizedSlot+silenceSlots,
 	}
 	if certified := c.certifiedPayloads(); len(certified) > 0 {
 		choice.Certified = certified[0].hash

@@ -138,6 +138,10 @@ type ForkChoice struct {
 	Certified wire.Hash
 	// Contested says that a rival on another terminal block, of no less work, is certified too.
 	Contested bool
+	// EmptySlot is one in which validators had still not handed off, or else zero. See [Core.emptySlot].
+	EmptySlot beacon.Slot
+	// Stalled says that no block has been notarized lately, so that a lease rests on here votes alone.
+	Stalled bool
 
 	// LeaseUntilMs is when Head must stop being served as the head (rule 13, "Head or syncing"); zero if it already
 	// has.

@@ -4,12 +4,32 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 // This file is the part of rule 14, "Handoff", that covers a network file which races with the handoff. The installed
 // file governs what a node proposes and votes for. But a vote locks nothing, and once a quorum has notarized a
 // transition block, that block stands if any signed file that the node keeps allows it.
+
+// followedBlocks is a run of payloads that a minority of the online stake cannot keep ahead of the rest.
+const followedBlocks = 64
+
+// emptySlot tells the engine how long validators have gone on without a handoff, from which it can see that its network
+// file ends mining sooner than theirs. It is the slot of the last block on the head's chain that has no payload.
+//
+// The payloads above that block prove nothing at first. Any validator with our file makes one in its turn, and that is
+// our head until the others have passed it. Nor would the finalized block do, since in a stall it stays where it was.
+func (c *Core) emptySlot() beacon.Slot {
+	empty := c.head.last(func(n *node) bool { return n.header.Payload.IsZero() })
+	switch {
+	case empty == nil:
+		return 0
+	case c.head.header.Height > empty.header.Height+followedBlocks:
+		return c.tree.root.header.Slot
+	}
+	return empty.header.Slot
+}
 
 // certifiedPayloads returns the blocks whose payloads show that a quorum has handed off. That is the finalized block,
 // if it has a payload, and otherwise the transition blocks under the highest certificates. A round can notarize several

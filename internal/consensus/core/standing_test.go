@@ -173,3 +173,28 @@ func TestTheEngineIsToldOfTheNotarizedRivalWithTheLeastWorkAndThatItIsContested(
 		b.wantCertified(rivals[lighter])
 	}
 }
+
+// The other validators have put the day off, and too few are online to finalize anything.
+func TestInAStallAPayloadOnTheHeadDoesNotHideHowLongValidatorsWentWithoutOne(t *testing.T) {
+	b := newBench(t)
+	head := b.genesis
+	extend := func(options ...blockOption) {
+		head = b.block(head, head.Header.Slot+1, options...)
+		b.receive(head)
+		b.judge(head, ledger.Valid)
+		b.wantHead(head)
+	}
+	for range 20 {
+		extend()
+	}
+	extend(transition)
+	for range followedBlocks {
+		if b.choice.EmptySlot != 20 {
+			t.Fatalf("in slot %d the engine is told of empty slot %d, want 20", head.Header.Slot, b.choice.EmptySlot)
+		}
+		extend()
+	}
+	if b.choice.EmptySlot != 0 {
+		t.Fatalf("most of the online stake builds on the payloads, and the empty slot is still %d", b.choice.EmptySlot)
+	}
+}

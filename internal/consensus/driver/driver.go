@@ -294,8 +294,9 @@ func (d *Driver) flush(ctx context.Context) error {
 	}
 	d.world.Engine.Choose(planner.Choice{
 		Head: d.choice.Head.Hash, Wanted: view.Wanted, FinalizedHeight: view.Finalized.Header.Height,
-		LeaseUntilMs: d.choice.LeaseUntilMs, Halt: d.choice.Halt, EmptySlot: view.emptySlot(),
+		LeaseUntilMs: d.choice.LeaseUntilMs, Halt: d.choice.Halt, EmptySlot: uint64(d.choice.EmptySlot),
 		ClockBehind: d.choice.ClockBehind, Certified: d.choice.Certified, Contested: d.choice.Contested,
+		Stalled: d.choice.Stalled,
 	})
 	d.world.Engine.Anticipate(d.core.Upcoming())
 	d.narrate(before, view)
@@ -349,17 +350,6 @@ func (d *Driver) publishView() *View {
 	}
 	d.view.Store(view)
 	return view
-}
-
-// emptySlot is the slot of the head if it has no payload, or else of the finalized block if that has none.
-func (v *View) emptySlot() uint64 {
-	switch {
-	case v.Head.Payload.IsZero():
-		return uint64(v.Head.Slot)
-	case v.Finalized.Header.Payload.IsZero():
-		return uint64(v.Finalized.Header.Slot)
-	}
-	return 0
 }
 
 // narrate logs the changes that an operator would want to read about.

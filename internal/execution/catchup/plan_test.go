@@ -3,6 +3,7 @@ package catchup
 import (
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -56,6 +57,39 @@ func TestANodeThatMissedThePlanNeedsTheLeaseOnceItsChosenPeersHaveSettled(t *tes
 		// That was only its peers' word, and the consensus layer overrules it.
 		missed.MustFollow(nil, nil)
 		missed.awaitServing()
+	})
+}
+
+// With too little stake online nothing is notarized, so the node's consensus layer never halts, and no peer settles.
+func TestALeaseInAStallDoesNotVouchForAMinedHeadAmongPeersThatHaveHandedOff(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		net := chaintest.NewNetwork(t)
+		source := net.Node(&network.Handoff{})
+		deposit := source.Mine(source.GenesisBlock())
+		beacon := &network.Beacon{Rules: network.DefaultRules(), DepositBlock: deposit.Header.Ref()}
+		if err := source.SetSettings(&network.Handoff{Beacon: beacon, Threshold: chaintest.ThresholdAt(3).Threshold}); err != nil {
+			t.Fatal(err)
+		}
+		terminal := source.Mine(source.Mine(deposit))
+		payload := source.Propose(terminal)
+		justMined(net, terminal)
+		missed := start(t, net.Node(&network.Handoff{Beacon: beacon}), start(t, source))
+		missed.awaitHead(terminal)
+		missed.awaitServing()
+		serves := func(stalled bool) bool {
+			choice := engineapi.ForkChoice{LeaseUntilMs: net.NowMs.Load() + chaintest.SlotMs, Stalled: stalled}
+			return missed.Choose(t.Context(), choice) == nil && missed.Status().Syncing.IsZero()
+		}
+		if !serves(true) {
+			t.Fatal("a stall alone stops it")
+		}
+
+		source.MustFollow(payload, nil)
+		p2ptest.Await(t, "it stops serving", func() bool { return !serves(true) })
+		missed.awaitSyncing("larchmont network install")
+		if !serves(false) {
+			t.Fatal("its peers' word stops it, though a quorum is notarizing empty blocks")
+		}
 	})
 }
 

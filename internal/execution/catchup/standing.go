@@ -73,8 +73,9 @@ func witnesses(all []peers.Peer) []peers.Peer {
 	return slices.Collect(maps.Values(bySubnet))
 }
 
-// saysSettled reports whether a peer that the node chose says that the handoff is settled.
-func saysSettled(p *peers.Peer) bool { return p.Chosen && p.Finalized.Height > 0 }
+// saysHandedOff reports whether a peer that the node chose says that its head is a payload. It need not be final,
+// since the handoff goes ahead even while too little stake is online to settle it.
+func saysHandedOff(p *peers.Peer) bool { return p.Chosen && p.Head != p.LastWork }
 
 func count(all []peers.Peer, is func(*peers.Peer) bool) (n int) {
 	for i := range all {

@@ -92,10 +92,10 @@ func (c *Chain) SetPeering(hasPeers bool, doubt readiness.Reason) {
 	}
 }
 
-// SetSaidSettled tells the chain whether most of the peers that the node chose say that the handoff is settled.
-func (c *Chain) SetSaidSettled(said bool) {
-	if c.publisher.Signals().SaidSettled != said {
-		c.publisher.Signal(func(s *query.Signals) { s.SaidSettled = said })
+// SetSaidHandedOff tells the chain whether most of the peers that the node chose say that their heads are payloads.
+func (c *Chain) SetSaidHandedOff(said bool) {
+	if c.publisher.Signals().SaidHandedOff != said {
+		c.publisher.Signal(func(s *query.Signals) { s.SaidHandedOff = said })
 	}
 }
 

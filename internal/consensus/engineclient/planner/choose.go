@@ -23,6 +23,7 @@ type (
 		FinalizedHeight uint64
 		LeaseUntilMs    uint64
 		EmptySlot       uint64 // See [engineapi.ForkChoice].
+		Stalled         bool   // Likewise.
 		ClockBehind     bool   // Likewise.
 		Halt            string
 		Certified       wire.Hash // A beacon block. See [engineapi.ForkChoice].
@@ -139,7 +140,7 @@ func (p *Planner) compose() *sending {
 	choice, busy, first := p.choice, p.busy(), p.refreshAtMs == 0
 	next := &sending{ForkChoice: engineapi.ForkChoice{
 		Head: p.sent.Head, Wanted: p.wanted,
-		EmptySlot: choice.EmptySlot, ClockBehind: choice.ClockBehind, Halt: choice.Halt,
+		EmptySlot: choice.EmptySlot, Stalled: choice.Stalled, ClockBehind: choice.ClockBehind, Halt: choice.Halt,
 	}}
 	if p.engine.finalized == 0 && !choice.Certified.IsZero() {
 		if link := p.store.Link(choice.Certified); link != nil && link.Payload() != nil {

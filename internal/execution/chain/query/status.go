@@ -28,12 +28,13 @@ type Signals struct {
 	// From catch-up: whether the node has peers, and what it is fetching or why else they leave the head in doubt.
 	HasPeers bool
 	Doubt    readiness.Reason
-	// SaidSettled is whether most of the peers that the node chose say that the handoff is settled.
-	SaidSettled bool
+	// SaidHandedOff is whether most of the peers that the node chose say that their heads are payloads.
+	SaidHandedOff bool
 
 	// From the consensus layer, which can take back each of them. The engine API's ForkChoice describes them.
 	Lease, ClockBehind clock.Lease
 	EmptySlot          uint64
+	Stalled            bool
 	Halt               string
 
 	// MiningSlot is the EmptySlot at which a terminal block came to a node that was serving a mined head, or zero.
@@ -162,10 +163,10 @@ func (m *Moment) whyNotAtHead() readiness.Reason {
 		return m.signals.Doubt
 	case !m.signals.HasPeers:
 		return readiness.Peers.Because("no peers")
-	case !leased && m.mayHaveMissedHandoff():
+	case (!leased || m.signals.Stalled) && m.mayHaveMissedHandoff():
 		return readiness.Plan.Because("the network may have switched to stake, and the consensus layer does not " +
-			"vouch for this mined head: check that it runs, and if this node has missed a plan, get the current " +
-			"network file and run `larchmont network install` with it")
+			"vouch for this mined head: check that it runs and finalizes, and if this node has missed a plan, get the " +
+			"current network file and run `larchmont network install` with it")
 	case !m.nearHandoff():
 		return readiness.Reason{}
 	}
@@ -189,14 +190,14 @@ func (m *Moment) validatorsPassedTerminal() bool {
 }
 
 // mayHaveMissedHandoff reports whether a mined head needs the lease, however far it is from the threshold
-// in this node's file. What peers say is not proved, but the beacon chain overrules them once it has begun. A file
-// with no beacon genesis can neither prove them right nor wrong, and then stopping is the smaller harm: most of a
-// node's chosen peers could starve it of blocks in any case.
+// in this node's file. What peers say is not proved, and a beacon chain that notarizes empty blocks overrules them.
+// One that has stalled can prove them neither right nor wrong, and nor can a file with no beacon genesis. Stopping is
+// then the smaller harm: most of a node's chosen peers could starve it of blocks in any case.
 func (m *Moment) mayHaveMissedHandoff() bool {
 	if halted := m.signals.HaltedUnder; halted != nil && *halted == m.Digest {
 		return true
 	}
-	if !m.signals.SaidSettled || m.Section == nil {
+	if !m.signals.SaidHandedOff || m.Section == nil {
 		return false
 	}
 	return m.Genesis.IsZero() || m.Section.Beacon.TimeMs <= m.at.WallMs()
