@@ -60,6 +60,10 @@ func (s *Syncer) takeSnapshot(ctx context.Context, trusted *ledger.Header) error
 	return err
 }
 
+// InstallingSnapshot is logged before a node gives up its history, so that no crash can hide why that is gone.
+// A rehearsal excuses missing history only on a node whose log has it.
+const InstallingSnapshot = "installing a snapshot in place of the older blocks"
+
 func (s *Syncer) fetchSnapshot(ctx context.Context, h hint, header *ledger.Header) error {
 	ref := header.Ref()
 	pivot, err := ask(ctx, s.sources, s.services.pivots, h, &pivotRequest{Block: ref.Hash}, func(pivot *snapshot.Pivot) error {
@@ -82,6 +86,7 @@ func (s *Syncer) fetchSnapshot(ctx context.Context, h hint, header *ledger.Heade
 	if err := s.fetchAccounts(ctx, h, ref, accounts); err != nil {
 		return fmt.Errorf("the accounts of snapshot %s: %w", ref, err)
 	}
+	s.log.Info(InstallingSnapshot, "block", ref)
 	return s.chain.Install(pivot, accounts)
 }
 

@@ -129,6 +129,14 @@ func TestEachDoctoredRecordBreaksItsPromise(t *testing.T) {
 		"final: does not hold it":           func(r *record.Record) { r.Transfers[9].Answers[0].Block = ref("finalized", 5) },
 		"final: fell":                       func(r *record.Record) { r.Nodes[0].Statuses[30].Finalized = ref("finalized", 8) },
 
+		"final: has lost its oldest blocks": func(r *record.Record) {
+			for _, node := range r.Nodes[:3] {
+				clear(node.Chain[:50])
+			}
+		},
+		"final: could not prove": func(r *record.Record) {
+			r.Faults, r.Hosts[0].NoReceiptFrom = []record.Fault{fault("pause", 20, 21, 1)}, []int{1}
+		},
 		"final: block 9999": func(r *record.Record) {
 			reply := record.Reply{HTTP: 200, AskedMs: timeOf(lastHeight + 1), AtMs: timeOf(lastHeight + 1), Block: ref("finalized", 9999)}
 			reply.Block.TimeMs = reply.AtMs
@@ -312,8 +320,21 @@ func TestAChainThatEveryNodeHasPrunedIsCheckedByTheBlocksThatWereFetchedAsTheyCa
 	rec := honest()
 	for i := range rec.Nodes {
 		rec.Nodes[i].Chain = slices.Clone(rec.Nodes[i].Chain)
+		rec.Setup.Nodes[i].Prunes = true
 		clear(rec.Nodes[i].Chain[:min(50, rec.Nodes[i].FinalizedCount)])
 	}
+	if report := Run(rec, false); !report.Passed() {
+		t.Errorf("final: %v", report.Promises["final"].Violations)
+	}
+}
+
+func TestANodeThatTookASnapshotOwesNoOlderHistory(t *testing.T) {
+	rec := honest()
+	if rec.Setup.Expect.Snapshots = 1; !misses(rec, true, "snapshots") {
+		t.Error("a run that was to have a snapshot passed with none")
+	}
+	rec.Nodes[1].TookSnapshot, rec.Hosts[0].NoReceiptFrom = true, []int{1}
+	clear(rec.Nodes[1].Chain[:50])
 	if report := Run(rec, false); !report.Passed() {
 		t.Errorf("final: %v", report.Promises["final"].Violations)
 	}

@@ -39,6 +39,8 @@ type Figures struct {
 	IdleSyncingMs int64 `json:"idle_syncing_ms"`
 	// Eras counts those after the first.
 	Eras int `json:"eras"`
+	// Snapshots counts the nodes that took one.
+	Snapshots int `json:"snapshots"`
 	// BusyAnswers counts the calls about transfers that were answered `busy`.
 	BusyAnswers int           `json:"busy_answers"`
 	Loads       []LoadFigures `json:"loads"`
@@ -92,6 +94,11 @@ func waitsOf(waits []int64) Waits {
 
 func (r *run) measure() (f Figures) {
 	f.Eras, f.IdleSyncingMs = len(r.Eras), r.idleSyncingMs()
+	for _, node := range r.Nodes {
+		if node.TookSnapshot {
+			f.Snapshots++
+		}
+	}
 	r.measureWaits(&f)
 	r.countTransfers(&f)
 	r.measureBacklogs(&f)

@@ -14,6 +14,7 @@ func (r *run) checkFinal(p *Promise) {
 			"finalized block %d does not follow its parent in hash, height and time", height)
 	}
 	r.checkFinalChains(p)
+	r.checkHistoryIsKept(p)
 
 	for s := range r.sightings() {
 		if s.View != "finalized" {
@@ -70,6 +71,21 @@ func (r *run) checkFinalChains(p *Promise) {
 				break
 			}
 		}
+	}
+}
+
+// checkHistoryIsKept: a node lacks finalized blocks, or fails to prove a transfer in one, only if it prunes or has
+// jumped to a snapshot. A damaged store also excuses a receipt, since the block may be waiting to be fetched again.
+func (r *run) checkHistoryIsKept(p *Promise) {
+	for _, node := range r.Nodes {
+		if node.TookSnapshot || r.Setup.Nodes[node.Index].Prunes {
+			continue
+		}
+		p.require(node.FinalizedCount == 0 || node.Chain[0].Hash != "",
+			"node %d has lost its oldest blocks, though it neither prunes nor took a snapshot", node.Index)
+		refused := func(h record.Host) bool { return slices.Contains(h.NoReceiptFrom, node.Index) }
+		p.require(!slices.ContainsFunc(r.Hosts, refused) || r.suffered(node.Index, "corrupt"),
+			"node %d could not prove a final answer, though it neither prunes nor took a snapshot", node.Index)
 	}
 }
 

@@ -128,7 +128,7 @@ func (r *run) checkLabelled(p *Promise) {
 
 // checkSyncingHasACause: saying syncing is never a wrong answer, so a node could pass by saying nothing
 // else. An upgraded one that no fault troubles, in a network with a quorum, must not say it for 3 epochs,
-// or for as long after a fault as the scenario allows for catching up, if that is longer.
+// unless it is [run.stillCatchingUp].
 func (r *run) checkSyncingHasACause(p *Promise) {
 	quorums := r.withQuorum(r.eras())
 	for _, node := range r.Nodes {
@@ -140,14 +140,27 @@ func (r *run) checkSyncingHasACause(p *Promise) {
 			}
 			sinceMs = cmp.Or(sinceMs, s.FromMs)
 			last := interval{s.LastAskedMs - r.threeEpochsMs(), s.LastAskedMs}
-			allowed := interval{min(last.fromMs, s.LastAskedMs-r.Setup.Expect.CatchUpTimeMs), s.LastAskedMs}
 			hadQuorum := slices.ContainsFunc(quorums, func(q interval) bool { return q.fromMs <= last.fromMs && last.untilMs <= q.untilMs })
-			if !p.require(sinceMs > last.fromMs || !hadQuorum || r.troubledDuring(node.Index, allowed),
+			hasCause := r.troubledDuring(node.Index, last) || r.stillCatchingUp(node, s.LastAskedMs)
+			if !p.require(sinceMs > last.fromMs || !hadQuorum || hasCause,
 				"node %d said syncing for the 3 epochs up to %s, with a quorum and no fault", node.Index, r.at(s.LastAskedMs)) {
 				break
 			}
 		}
 	}
+}
+
+// stillCatchingUp reports whether a node has not served the head since a fault on it ended, and is still within
+// the time that the scenario allows for that. A snapshot of a large state can rightly take longer than 3 epochs.
+func (r *run) stillCatchingUp(node record.Node, atMs int64) bool {
+	return slices.ContainsFunc(r.Faults, func(f record.Fault) bool {
+		if fromOutside(f) || !slices.Contains(f.Targets, node.Index) ||
+			atMs < f.UntilMs || f.UntilMs+r.Setup.Expect.CatchUpTimeMs < atMs {
+			return false
+		}
+		backMs, _ := r.firstHeadAfter(node, f.UntilMs)
+		return atMs <= backMs
+	})
 }
 
 // troubledDuring reports whether a fault struck a node in a span, or kept the head from it by striking others:

@@ -94,3 +94,27 @@ func TestSpellsOfSyncingAddUpUnlessAFaultOnANodeExplainsThem(t *testing.T) {
 		}
 	}
 }
+
+// Node 1 says syncing for more than 3 epochs, up to slot 100, where the scenario allows 95 slots for catching up.
+func TestTheTimeForCatchingUpExcusesOnlyAFaultsTargetUntilItIsBack(t *testing.T) {
+	for name, c := range map[string]struct {
+		fault       record.Fault
+		syncingFrom int
+		excused     bool
+	}{
+		"it is catching up":             {fault("kill", 1, 10, 1), 1, true},
+		"its time has run out":          {fault("kill", 1, 4, 1), 1, false},
+		"it was back, and has relapsed": {fault("kill", 1, 10, 1), 20, false},
+		"the fault struck others":       {fault("partition", 1, 10, 0, 2), 1, false},
+	} {
+		rec := honest()
+		rec.Faults, rec.Setup.Expect.CatchUpTimeMs = []record.Fault{c.fault}, 95*slotMs
+		for i := c.syncingFrom; i < 100; i++ {
+			rec.Nodes[1].Statuses[i].View = record.View{Syncing: true}
+		}
+		var p Promise
+		if index(rec).checkSyncingHasACause(&p); (p.Broken == 0) != c.excused {
+			t.Errorf("%s: the violations are %q", name, p.Violations)
+		}
+	}
+}

@@ -76,6 +76,7 @@ func missed(want record.Expect, f Figures, promisesOnly bool) (misses []string) 
 		misses = append(misses, fmt.Sprintf("rss_mb was %d; expected at most %d", f.NodeCost.RSSMBMax, want.RSSMB))
 	}
 	atLeast("eras", f.Eras, want.Eras)
+	atLeast("snapshots", f.Snapshots, want.Snapshots)
 	atLeast("busy_answers", f.BusyAnswers, want.BusyAnswers)
 	atLeast("terminal_candidates", f.TerminalCandidates, want.TerminalCandidates)
 	atLeast("shadow_blocks", f.ShadowBlocks, want.ShadowBlocks)

@@ -31,6 +31,8 @@ type Node struct {
 	PeerTraffic []PeerTraffic `json:"peer_traffic,omitempty"`
 	// StateBytes is the size of its engine's directory at the end.
 	StateBytes int64 `json:"state_bytes"`
+	// TookSnapshot says that its engine logged that it was installing a snapshot, below which it holds no history.
+	TookSnapshot bool `json:"took_snapshot,omitempty"`
 	// SlowSync is set if it ever said syncing for 20 s on end.
 	SlowSync *SlowSync `json:"slow_sync,omitempty"`
 }

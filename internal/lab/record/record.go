@@ -84,6 +84,7 @@ type Expect struct {
 	RSSMB              int     `json:"rss_mb"`
 	BusyAnswers        int     `json:"busy_answers"`
 	Eras               int     `json:"eras,omitempty"`
+	Snapshots          int     `json:"snapshots,omitempty"`
 	IdleSyncingMs      int64   `json:"idle_syncing_ms,omitempty"`
 	// LoadWaitP99Ms has the ceiling of each [[load]] block.
 	LoadWaitP99Ms []int64 `json:"load_wait_p99_ms,omitempty"`
@@ -108,6 +109,8 @@ type NodeSetup struct {
 	Miner      bool   `json:"miner,omitempty"`
 	Validators int    `json:"validators,omitempty"`
 	Stake      uint64 `json:"stake,omitempty"`
+	// Prunes says that the node keeps only a window of history.
+	Prunes bool `json:"prunes,omitempty"`
 	// HashesPerSecond is the rate that a miner is capped at.
 	HashesPerSecond uint64 `json:"hashes_per_second,omitempty"`
 	// FeeAccount receives the fees of the blocks that the node makes, and so tells
@@ -118,6 +121,8 @@ type NodeSetup struct {
 // Host is the course of the run as one host saw it.
 type Host struct {
 	Index int `json:"index"`
+	// NoReceiptFrom lists the nodes that gave this host no receipt, after a fault that may have cost them their history.
+	NoReceiptFrom []int `json:"no_receipt_from,omitempty"`
 	// TerminalMs is when this host first knew of a published block that crosses the
 	// threshold, or 0 if it never did. Record.TerminalMs is the run's.
 	TerminalMs int64 `json:"terminal_ms"`

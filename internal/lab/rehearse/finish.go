@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/catchup"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
@@ -169,6 +170,8 @@ func (r *run) readNode(ctx context.Context, n *node) {
 	if err != nil {
 		n.seen.ChainError = err.Error()
 	}
+	log, _ := os.ReadFile(n.engine.logPath) // A log that cannot be read excuses nothing.
+	n.seen.TookSnapshot = bytes.Contains(log, []byte(catchup.InstallingSnapshot))
 	n.seen.StateBytes = treeBytes(n.home.DataDir(home.EnginePart))
 	if n.seen.Signatures, err = readSignatures(n.home.SignatureLog()); err != nil {
 		r.problem("the signature log of node %d is unreadable: %v", n.Index, err)
@@ -209,7 +212,7 @@ func (r *run) setup(ctx context.Context) *record.Setup {
 			RecoveryMs:    expect.Recovery.Milliseconds(), WorkRateShare: expect.WorkRateShare,
 			TerminalCandidates: expect.TerminalCandidates, ShadowBlocks: expect.ShadowBlocks, CatchUpBlocks: expect.CatchUpBlocks,
 			LongestSilenceMs: expect.LongestSilence.Milliseconds(), RSSMB: expect.RSSMB, BusyAnswers: expect.BusyAnswers,
-			Eras: expect.Eras, IdleSyncingMs: expect.IdleSyncing.Milliseconds(),
+			Eras: expect.Eras, Snapshots: expect.Snapshots, IdleSyncingMs: expect.IdleSyncing.Milliseconds(),
 		},
 		Genesis: r.genesis(),
 	}
@@ -220,6 +223,7 @@ func (r *run) setup(ctx context.Context) *record.Setup {
 		s.Nodes = append(s.Nodes, record.NodeSetup{
 			Host: n.Host, Legacy: n.Legacy, Miner: n.HashesPerSecond > 0, Validators: len(n.Validators), Stake: uint64(n.Stake),
 			FeeAccount: r.plan.FeeAccount(n.Index).String(), HashesPerSecond: n.HashesPerSecond,
+			Prunes: r.prunes(n.Index),
 		})
 	}
 	return s

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,7 +50,9 @@ func (r *run) verifyReceipts(ctx context.Context) {
 			case errors.Is(err, receipts.ErrFalse):
 				r.problem("node %d gave a false receipt for %s: %v", node, t.ID, err)
 			case r.hasPruned(node, t.Outcome()) && errors.Is(err, observe.ErrUnknownTransfer):
-			case !r.mayHaveLostHistory(node, err):
+			case r.mayHaveLostHistory(node, err):
+				r.noteNoReceipt(node)
+			default:
 				r.problem("node %d could not prove its final answer about %s: %v", node, t.ID, err)
 			}
 		})
@@ -59,6 +62,15 @@ func (r *run) verifyReceipts(ctx context.Context) {
 		r.problem("none of %d receipts could be checked", len(samples))
 	}
 	r.say("%d of %d receipts were fetched and verified", passed.Load(), len(samples))
+}
+
+// noteNoReceipt leaves it to the checker whether a node did lose its history. Only the node's own host knows that.
+func (r *run) noteNoReceipt(node int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if host := &r.record.Hosts[0]; !slices.Contains(host.NoReceiptFrom, node) {
+		host.NoReceiptFrom = append(host.NoReceiptFrom, node)
+	}
 }
 
 // prover is the node that gave a transfer's final answer, unless that may have pruned the blocks which the
@@ -132,8 +144,8 @@ func (r *run) hasPruned(node int, answer *record.Answer) bool {
 		time.Since(time.UnixMilli(answer.Block.TimeMs)) > r.plan.Network.History.Duration
 }
 
-// mayHaveLostHistory excuses a node that gave no receipt if a fault took its chain data. A node that a
-// fault only held back may have caught up by a snapshot, and is excused if it says that it lacks the history.
+// mayHaveLostHistory is true of a node that gave no receipt if a fault took its chain data. A node that a
+// fault only held back may have caught up by a snapshot, so it is true of that if it says that it lacks the history.
 func (r *run) mayHaveLostHistory(node int, err error) bool {
 	for i, f := range r.plan.Faults {
 		if !r.plan.MayStrike(i, node) || f.Action == scenario.Strangers || f.Action.Pays() {

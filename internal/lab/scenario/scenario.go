@@ -172,6 +172,7 @@ type Expect struct {
 	RSSMB              int      `toml:"rss_mb"`
 	BusyAnswers        int      `toml:"busy_answers"`
 	Eras               int      `toml:"eras"`
+	Snapshots          int      `toml:"snapshots"`
 }
 
 // Read parses the scenario file at path.
