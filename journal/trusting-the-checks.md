@@ -109,8 +109,8 @@ Two planted bugs had also slipped past the simulator's 200 seeds as the rules ch
 | Change | Why it stands |
 |---|---|
 | A long poll had to take under 4 kB. It may now take a quarter more than it is charged, which is 26 kB for a payment | Held calls are ordinary `net/http` calls again, under one budget. We measured 23 to 30 kB, the test's own sockets included, so the quarter is in use |
-| The test that a node with no place left still gives its status is gone | There are no places, only that budget, and a full node closes connections. `nodeStatuses` in the outside audit still requires 200 of every answer |
-| A rehearsal excuses `history_unavailable` for a receipt from any node that a fault may have held back | Such a node may have taken a snapshot, and the record does not say whether it did. A node that lost history without cause would pass there. A false receipt is never excused |
+| The test that a node with no place left still gives its status is gone | There are no places, only that budget, and a full node closes connections. [A test is back](#a-second-reading) |
+| A rehearsal excuses `history_unavailable` for a receipt from any node that a fault may have held back | Such a node may have taken a snapshot, and the record does not say whether it did. A node that lost history without cause would pass there. A false receipt is never excused. [The record now says](#a-second-reading) |
 | The webhook chapter ignores a repeat of a delivery that was taken, and not only after a kill | Delivery is promised at least once. The package's own test still requires the exact sequence |
 | A late builder must take 512 transfers, and not 4,096 | There is now one deadline for a build, and no overtime |
 | A mined block with a false state root is relayed, and its relayer is not banned | Blocks are relayed before they are executed. The tests require that it is not taken, and that a peer who vouches for it is banned |
@@ -157,3 +157,47 @@ in an earlier one, so it could pass only if the chapters between were slow. That
 We suspected the last change to the seed, wrongly: the era came 97.5 and 95.7 s after the deposit
 with that change, and 96.2 and 97.5 s without. The chapters between took 7 to 11 s, so the old limit stood at 97 to 101 s from the deposit, and later on a slower machine. It is now 102 s from the deposit,
 which is 0.5 to 4.7 s looser than it was in those four runs, and tighter on a slower machine.
+
+## A second reading
+
+Someone who had written none of them read the changes to existing tests, scenarios and checkers from `f65767d` on, and planted bugs
+to see whether the tests still noticed.
+
+**A real bug.** A stopped node used to refuse a file that drops the handoff section or the beacon genesis, as a running one does. When files were signed
+that check went, and its test was changed to expect "is older". A newer signed file was then taken. The check and a test are back.
+
+**A scenario that showed nothing.** `false-snapshots` passed with no snapshot taken: the peers had pruned nothing, so the wiped node replayed.
+Its slots are now shorter, and `snapshots = 1` in `[expect]` fails a run that has none.
+The mended scenario failed at once: strangers held the node for 129 s. With `20df297`, which heeds snapshots only at the usual heights,
+it took 46 s and passed, in one run each. The strangers do not yet lie about one of the usual heights.
+
+**Strictness that is back**
+
+| What was eased | Now |
+|---|---|
+| The checker followed a chain that every node had lost the start of, whatever the scenario. The older excuse for `history_unavailable` was as broad | The record says who prunes and who took a snapshot. No other node may lack a block, or a receipt unless its store was corrupted |
+| `catch_up_time` stretched the 3 epochs of `syncing` for bystanders too, and for a node that had come back and relapsed | Only for a fault's own target, until it first serves |
+| A settled node takes a later threshold, by rule. But its test passed with the rule that holds it in place removed | `TestNoLaterPlanMovesASettledNode` tries five plans, live and through a restart, and fails without that rule |
+| `...OneIsSlashed` hands the evidence in, since a key that runs twice now falls silent | A test of whole consensus nodes requires that they find and slash a cheat unaided |
+| Three bugs planted in the engine's planner passed, where deleted tables had covered them | Two new tests catch all three |
+| The tests of each layer's figures for hedging went when the mechanism was shared | Both are back, with exact times |
+| The test of an hour's memory became parallel, so it measured other tests' heaps too | It runs alone |
+| The simulator excused any node for refusing a message as too new, or for halting as too old | Only one that was given an old program |
+| No test showed that a full node gives its status | One does, to another client, and to the one that filled it with long polls |
+| A template's age gained a batch, and a sibling-replacing miner's share lost its absolute bound | Both bounds are back. A template may still be one build older, since it is hashed while the next is built |
+
+**Left as they are**
+
+| Change | Verdict |
+|---|---|
+| The merchant of a transfer sent just after the terminal block waits for it at once | **No less strict.** The checker alone picks what is timed, and times it from scheduled arrival to first final answer. The merchant asks the same node, as it would a moment later. If a host sees the block over 2 s late, the figure can only be too long. Undoing the change fails its test |
+| `7495be7` dates a doctored record's blocks | It mends a new case, which fails with `checkMinedHead` removed |
+| `TestMinersQuit`: the sleeper settles, where it stopped serving | The rule changed, since it has heard of the signed file. `plan_test.go` still has a node that cannot hear |
+| `TestWithStakeMissing`, `...WrongThreshold`, the dashboard, `busy-before` | Stricter. Ready at 75% had contradicted the runbook |
+| Transcripts and vectors | The transcripts tell the same stories from another draw, with the shadow block still on the loser. Every false vector is still there |
+| Tests on virtual time | The same assertions and patience. Under `-race` they still use real sockets |
+| Difficulty settles in 120 block times, not 120 blocks | Looser after a rise in hash rate, because the rule now rises more slowly on purpose |
+| A transfer taken while cut off is offered within 20 s, and not on reconnecting | Looser by rule. The mempool's test holds the exact times |
+| A load on many hosts may span up to 1 s less | Hosts begin by their own sight of the terminal block. Late and dropped transfers count as before |
+| A fresh head is served after 70 s of unproved claims, not never | "Never" lets liars keep a node down. The test is exact, and a new case requires never once the claim is proved |
+| An era within 102 s of a deposit | That is the rule's 48 slots and three to finalize. The old limit counted from an unrelated moment |
