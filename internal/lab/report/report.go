@@ -42,6 +42,7 @@ func Write(dir string, rec *record.Record, report *check.Report) error {
 		return err
 	}
 	return errors.Join(
+		os.MkdirAll(dir, 0o755),
 		writeSlowNodes(filepath.Join(dir, "slow-nodes.log"), rec.Nodes),
 		os.WriteFile(filepath.Join(dir, "report.json"), append(data, '\n'), 0o644),
 		os.WriteFile(filepath.Join(dir, "report.html"), page.Bytes(), 0o644))
