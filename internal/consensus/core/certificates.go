@@ -69,7 +69,8 @@ func (e VerifiedVote) applyTo(c *Core) error {
 		c.agreeClock(e.vote.Statement)
 		c.noteLag(e.vote.Statement)
 	}
-	if c.begun(e.vote.Statement.Slot) {
+	// A validator finalizes even while its engine is down or behind, but then it can neither notarize nor propose.
+	if c.begun(e.vote.Statement.Slot) && e.vote.Statement.Kind != beacon.Finalize {
 		c.voters.note(e.vote, e.committee)
 	}
 	if e.vote.Statement.Kind == beacon.Here {

@@ -176,7 +176,7 @@ func (c *Core) isDue(n *node) bool {
 	return opener.due
 }
 
-// recentVoters is who has signed anything for the newest few slots that anyone has signed for. It goes
+// recentVoters is who has notarized or cast `here` for the newest few slots that anyone has. It goes
 // by the votes' slots and not by the clock, so that nobody comes to look absent while voting has stalled.
 type recentVoters []slotVoters
 

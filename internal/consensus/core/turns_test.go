@@ -93,6 +93,7 @@ func TestAnAbsentProposerCostsOneTurnAndOneThatHasVotedFour(t *testing.T) {
 		first := b.early(x, 1)
 		voters := slices.DeleteFunc([]int{0, 1, 2, 3, 4, 5}, func(i int) bool { return absent && first.Header.Proposer[0] == byte(i) })
 		b.vote(signed(notarize(x), voters...))
+		b.vote(signed(finalize(x), int(first.Header.Proposer[0]))) // Even a validator whose engine is down casts these.
 		b.hostAll()
 		var ranks []beacon.Rank
 		for turn := x.Header.Turn(); len(ranks) < 2; turn++ {
