@@ -170,8 +170,7 @@ func (h *Host) Join(config TopicConfig) (*Topic, error) {
 	err := h.gossip.RegisterTopicValidator(config.Name, t.judge, pubsub.WithValidatorConcurrency(judgingMax))
 	if err == nil {
 		t.topic, err = h.gossip.Join(config.Name, pubsub.WithTopicMessageIdFn(func(m *pubsubpb.Message) string {
-			id := config.ID(m.GetData())
-			return string(id[:])
+			return messageID(config.Name, config.ID(m.GetData()))
 		}))
 	}
 	if err == nil {
@@ -181,6 +180,13 @@ func (h *Host) Join(config TopicConfig) (*Topic, error) {
 		return nil, fmt.Errorf("join topic %s: %w", config.Name, err)
 	}
 	return t, nil
+}
+
+// messageID is what gossipsub knows a message by. It keeps one list of the ids that it has seen, for all topics.
+// So if the id did not cover the topic, whoever was first with a block could censor it by sending it on another.
+func messageID(topic string, id [32]byte) string {
+	sum := sha256.Sum256(append(id[:], topic...))
+	return string(sum[:])
 }
 
 // Publish sends a message to every peer, without calling Handle. It does
@@ -233,6 +239,11 @@ func (h *Host) prefilter(from PeerID, rpc *pubsub.RPC) error {
 		name := subscription.GetTopicid()
 		return h.topic(name) == nil && (len(name) > topicNameBytesMax || !h.strangeTopics.Of(from).Allow())
 	})
+	// A prune may name hosts to try instead, and a time to stay away. Gossipsub would dial those hosts, and file their
+	// addresses in libp2p's one store of them. Once that is full it takes no more, and no new host can be dialled.
+	for _, prune := range rpc.GetControl().GetPrune() {
+		prune.Peers, prune.Backoff = nil, nil
+	}
 	if len(rpc.Publish) == 0 {
 		return nil
 	}

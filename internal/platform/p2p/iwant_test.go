@@ -35,8 +35,7 @@ func (r *transcript) count(text string) int {
 
 // wanting returns gossipsub's packet that asks for a message: an id, in an IWANT, in the control field.
 func wanting(message string) []byte {
-	id := sha256.Sum256([]byte(message))
-	packet := id[:]
+	packet := []byte(messageID("blocks", sha256.Sum256([]byte(message))))
 	for _, field := range []byte{1, 2, 3} {
 		packet = append([]byte{field<<3 | 2, byte(len(packet))}, packet...)
 	}
