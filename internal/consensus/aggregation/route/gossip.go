@@ -153,8 +153,9 @@ func (r *Router) acceptResult(from Peer, checked beacon.CheckedVote) {
 	r.noteResult(vote)
 	r.out.Aggregates = append(r.out.Aggregates, checked)
 	// To a node that is behind, all of its era's certificates are news, and anyone can replay them. If it passed
-	// on thousands, its neighbours would ban it for flooding.
-	if from == r.Self || r.fresh(vote.Statement.Slot) || r.mayAnnounce() {
+	// on thousands, its neighbours would ban it for flooding. That goes for those that it makes itself too, since
+	// a certificate can be replayed as a partial.
+	if r.fresh(vote.Statement.Slot) || r.mayAnnounce() {
 		r.gossip(from, r.Policy.Fanout, single(Result, vote))
 	}
 	if !r.everyoneAggregates() {

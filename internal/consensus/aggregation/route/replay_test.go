@@ -1,6 +1,7 @@
 package route
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -43,5 +44,32 @@ func TestOldCertificatesCannotMakeANodeThatIsBehindFloodItsNeighbours(t *testing
 	}
 	if !certify("honest", rounds, rounds) {
 		t.Error("it did not pass on a new certificate")
+	}
+}
+
+// A certificate is also a partial, from which the router would make the same certificate as if it were its own work.
+func TestOldCertificatesSentAsPartialsCannotMakeANodeFloodItsNeighbours(t *testing.T) {
+	for _, purpose := range []Purpose{Result, ForFinal} {
+		behind, neighbour := newBench(t, 3, DefaultPolicy()), newBench(t, 3, DefaultPolicy())
+		behind.Checker.Scheme, neighbour.Checker.Scheme = trusting{}, trusting{}
+		const rounds, beganMs = floodSlots * strangersMax / 2, 1000 * floodSlots * testSlotMs
+		neighbour.SetRound(rounds)
+		for round := range beacon.Round(rounds) {
+			for _, b := range []*bench{behind, neighbour} {
+				b.SetTime(beganMs + uint64(round)/(strangersMax/2)*testSlotMs)
+			}
+			for _, kind := range []beacon.Kind{beacon.Notarize, beacon.Finalize} {
+				vote := beacon.Vote{Statement: statement(kind, round, 1), Signers: beacon.NewBitmap(3, 0, 1, 2)}
+				behind.Receive(peer(100+int(round)%12), single(purpose, vote))
+			}
+			for _, send := range behind.Take().Sends {
+				if slices.ContainsFunc(send.To, func(p Peer) bool { return slices.Contains(behind.neighbours, p) }) {
+					neighbour.Receive("behind", send.Message)
+				}
+			}
+		}
+		if bans := neighbour.Take().Bans; len(bans) > 0 {
+			t.Errorf("purpose %d: its neighbour bans it: %v", purpose, bans[0].Reason)
+		}
 	}
 }
