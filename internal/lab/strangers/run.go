@@ -21,7 +21,7 @@ func tactics() map[string]func(context.Context, *stranger) {
 		"free_work": freeWork, "false_payloads": falsePayloads, "drip_headers": dripHeaders,
 		"false_snapshot": falseSnapshot,
 		// On the consensus layer.
-		"pad_blocks": padBlocks, "force_checkpoint": forceCheckpoint,
+		"pad_blocks": padBlocks, "force_checkpoint": forceCheckpoint, "wrong_topic": wrongTopic,
 		// On the HTTP API.
 		"hold_body": holdBody, "byte_ranges": byteRanges, "hold_waits": holdWaits, "costly_reads": costlyReads,
 		"never_read": neverRead,
@@ -130,6 +130,14 @@ func step(seats, tactics int) int {
 type deeds struct {
 	mu     sync.Mutex
 	counts map[Deed]int64 // The keys have no Count.
+	// claimed holds each message that a stranger has taken it on itself to deal with.
+	claimed sync.Map
+}
+
+// claim reports whether the caller is the first stranger to hear a message.
+func (d *deeds) claim(message wire.Hash) (first bool) {
+	_, taken := d.claimed.LoadOrStore(message, true)
+	return !taken
 }
 
 func (d *deeds) add(node int, what string) {
