@@ -3,6 +3,7 @@ package p2p
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 	pubsubpb "github.com/libp2p/go-libp2p-pubsub/pb"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/record"
+	"github.com/libp2p/go-libp2p/p2p/protocol/identify"
+	identifypb "github.com/libp2p/go-libp2p/p2p/protocol/identify/pb"
 	ma "github.com/multiformats/go-multiaddr"
 	"google.golang.org/protobuf/encoding/protodelim"
 )
@@ -56,5 +59,29 @@ func TestAStrangerCannotFileAddressesByLeavingAMesh(t *testing.T) {
 	}
 	if filed := victim.libp2p.Peerstore().Addrs(invented.PeerID()); len(filed) > 0 {
 		t.Errorf("it filed %d addresses", len(filed))
+	}
+}
+
+// libp2p keeps what a host has said of its own addresses for 15 minutes after it has gone, and identities are free.
+func TestAStrangerCannotFileLongAddressesOfItsOwn(t *testing.T) {
+	t.Parallel()
+	victim, attacker, last := newTestHost(t, nil), newTestHost(t, nil), ma.StringCast("/ip4/1.2.3.4/tcp/5")
+	attacker.remember(victim.self)
+	var filed []ma.Multiaddr
+	// The attacker's own libp2p also says where it is, and may do so later.
+	for deadline := time.Now().Add(time.Minute); !ma.Contains(filed, last); filed = victim.libp2p.Peerstore().Addrs(attacker.ID()) {
+		stream, err := attacker.open(t.Context(), victim.ID(), identify.IDPush)
+		if err != nil || time.Now().After(deadline) {
+			t.Fatalf("its addresses were never read (%v)", err)
+		}
+		for port := range 8 {
+			long := ma.StringCast(fmt.Sprintf("/dns/%s.com/tcp/%d", strings.Repeat("a", 8000), port))
+			_, _ = protodelim.MarshalTo(stream, &identifypb.Identify{ListenAddrs: [][]byte{long.Bytes(), last.Bytes()}})
+		}
+		_ = stream.CloseWrite()
+		time.Sleep(200 * time.Millisecond)
+	}
+	if bytes := len(fmt.Sprint(filed)); bytes > 1<<10 {
+		t.Errorf("it filed %d bytes of addresses", bytes)
 	}
 }

@@ -79,11 +79,15 @@ func (c contact) String() string { return c.location.String() + "/p2p/" + c.id.S
 
 func parseContact(address string) (contact, error) {
 	info, err := peer.AddrInfoFromString(address)
-	if err != nil || len(info.Addrs) != 1 || len(info.Addrs[0]) != 2 || info.Addrs[0][1].Code() != ma.P_TCP ||
-		!isMachine(info.Addrs[0][0]) {
+	if err != nil || len(info.Addrs) != 1 || !isLocation(info.Addrs[0]) {
 		return contact{}, fmt.Errorf("%.200q is not a peer address; write it like /ip4/10.0.0.1/tcp/7100/p2p/12D3Koo…", address)
 	}
 	return contact{id: info.ID, location: info.Addrs[0]}, nil
+}
+
+// isLocation reports whether an address is a machine and a TCP port.
+func isLocation(address ma.Multiaddr) bool {
+	return len(address) == 2 && address[1].Code() == ma.P_TCP && isMachine(address[0])
 }
 
 // isMachine reports whether the first part of an address is an IP address or a host name. A multiaddress

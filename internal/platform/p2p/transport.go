@@ -63,7 +63,12 @@ func (h *Host) openTransport() error {
 	if err != nil {
 		return fmt.Errorf("set connection limits: %w", err)
 	}
+	addresses, err := newLocations()
+	if err != nil {
+		return fmt.Errorf("make the store of addresses: %w", err)
+	}
 	h.libp2p, err = libp2p.New(
+		libp2p.Peerstore(addresses),
 		libp2p.Identity(h.config.Identity.key()),
 		libp2p.ListenAddrs(listen),
 		libp2p.AddrsFactory(func(bound []ma.Multiaddr) []ma.Multiaddr { return oneLocation(advertise, bound) }),
