@@ -160,3 +160,34 @@ func TestAPullOfThePeaksBlocksGainsManyInEachRoundTripFromItsFirst(t *testing.T)
 		t.Errorf("%d blocks took %d round trips", blocks, trip)
 	}
 }
+
+// Four of the eight chosen peers send true blocks, just fast enough not to be raced.
+func TestPeersThatDripTrueRangesDoNotHoldAPullToTheirPace(t *testing.T) {
+	const blockBytes, blocks, honestMs, slowMs, peakBlockMs = 120_000, 500, 500, 5000, 750
+	for _, dripMs := range []int{honestMs, 4900, 7900} {
+		p := plannerOf(peers.Status{HeadHeight: blocks, FinalizedHeight: blocks}, "chosen 1", "chosen 2", "chosen 3", "chosen 4",
+			"chosen dripper 1", "chosen dripper 2", "chosen dripper 3", "chosen dripper 4")
+		pull, nowMs := NewPull(p.Claim("chosen 1"), 1), 0
+		type request struct {
+			Order
+			beganMs, takesMs int
+		}
+		for out := []request(nil); !pull.Done(); out = out[1:] {
+			for _, o := range p.Orders(pull) {
+				out = append(out, request{o, nowMs, honestMs})
+				if strings.Contains(string(o.Sources[0]), "dripper") {
+					out[len(out)-1].takesMs = dripMs
+				}
+			}
+			r := out[0]
+			nowMs = max(nowMs, r.beganMs+r.takesMs)
+			_, _ = p.Took(pull, Taken{
+				Source: p.Claim(r.Sources[0]), Slow: r.takesMs >= slowMs,
+				LastHeight: r.From + uint64(r.Count) - 1, Count: r.Count, Bytes: r.Count * blockBytes,
+			})
+		}
+		if nowMs/blocks > peakBlockMs/2 {
+			t.Errorf("with ranges that take %d ms, a block takes %d ms, and the chain makes one in %d", dripMs, nowMs/blocks, peakBlockMs)
+		}
+	}
+}

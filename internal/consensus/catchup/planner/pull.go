@@ -48,6 +48,9 @@ type Pull struct {
 	ordered         []Order
 	// shunned have let this pass down, and are not asked again.
 	shunned []p2p.PeerID
+	// slow were slow with their last range. Ranges are imported in order, so one that is dripped holds up all. But it
+	// may be our own link that is slow, so they are only asked after the other chosen peers.
+	slow map[p2p.PeerID]bool
 	// doubted have sent what could not be taken. The lead is asked next: if it does better they were at
 	// fault, and if not it is our chain that differs.
 	doubted []Claim
@@ -55,7 +58,9 @@ type Pull struct {
 
 // NewPull begins at a height.
 func NewPull(lead Claim, from uint64) *Pull {
-	return &Pull{lead: lead, next: from, unordered: from, size: rangeFirst, inFlight: rangesInFlightFirst}
+	return &Pull{
+		lead: lead, next: from, unordered: from, size: rangeFirst, inFlight: rangesInFlightFirst, slow: map[p2p.PeerID]bool{},
+	}
 }
 
 // Done reports whether the pull has reached the head that the lead claimed.
@@ -86,6 +91,8 @@ func (p *Planner) sources(pull *Pull, count uint64) (order []p2p.PeerID) {
 	able := p.pick(func(c *Claim) bool {
 		return p.able(c) && c.Status.OldestHeight <= from && from <= c.Status.HeadHeight && !slices.Contains(pull.shunned, c.Peer)
 	})
+	quick := slices.DeleteFunc(slices.Clone(able), func(c *Claim) bool { return !isChosen(c) || pull.slow[c.Peer] })
+	able = append(quick, able...)
 	if len(pull.doubted) > 0 {
 		order = listAfter(order, &pull.lead)
 	}
@@ -111,7 +118,7 @@ type Taken struct {
 // leave a gap. An error ends the pull, and is the lead's failure.
 func (p *Planner) Took(pull *Pull, taken Taken) (stand bool, err error) {
 	order, from := pull.ordered[0], taken.Source.Peer
-	if taken.Slow {
+	if pull.slow[from] = taken.Slow; taken.Slow {
 		pull.inFlight = max(pull.inFlight-1, rangesInFlightMin)
 	} else {
 		pull.inFlight = min(pull.inFlight+1, rangesInFlightMax)
