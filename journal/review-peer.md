@@ -113,3 +113,25 @@ Left open, by reading only:
 - A peer that sends true answers at 64 KB a second is never sent last, so four of them can make a snapshot take several times as long.
 - A caller can clear its subnet's rests with a pursuit that succeeds, and so hold the consensus layer's one pursuit for 45 s again and again.
 - Each new identity may gossip 8,192 signs of life of a past era, and their ids are remembered for a minute. That takes most of a 20 Mbit/s line.
+
+## A further round: what the libraries do unasked
+
+This round read libp2p's code as well as ours. Both of its worst findings were defaults that no line of ours mentioned.
+
+| Finding | Seen | Mended by |
+|---|---|---|
+| **A block could be censored by sending it first on another topic.** Gossipsub has one list of seen ids for all topics, and an id was the hash of the bytes. It costs an identity for each block | Six whole nodes, and twelve strangers with no delay on their lines (`scenarios/attacks/wrong-topic.toml`, played for 200 s): median wait 20 s, and 62 s with no receipt. With strangers that only took places, p99 was 1.1 s | The id covers the topic. The scenario's p99 is then 1.1 s |
+| **Any stranger could leave a node unable to dial a new host.** A gossipsub prune may name hosts, whose addresses went into libp2p's store. That holds a million, and then takes no more | 11.7 MB of prunes in 38 s from a transient host; the next dial failed with "no addresses". By reading, validators could then not reach the next term's aggregators. That was not played on whole nodes | The hosts, and the time to stay away, are cut out of each prune |
+| Old certificates that were replayed as partials counted as the router's own work, and so escaped the allowance of twelve a slot | The neighbour of a node that was 2,048 rounds behind banned it | The exception is gone |
+| Four chosen peers of eight dripped true ranges just fast enough not to be raced | In the planner alone: 656 ms a block and not 22, where the peak makes one in 750 | A peer that was slow is asked after the other chosen ones |
+| A host's word on its own addresses was kept for 15 minutes, at any length | 64 KB for one identity, of which four subnets have four a second | The store takes only addresses that a node can have, and eight for a host |
+
+Held, by reading: tiny chunks, stripped notarizations, short answers of headers and blocks, the router's sums of replayed aggregates, the lanes
+of one-way streams, and the decoder of `transfers/3`.
+
+Left open, by reading only:
+
+- Peers that drip ranges in just under 2.5 slots are not marked as slow. The planner then gains a block in about 200 ms.
+- Gossipsub has a second store of addresses, which keeps a signed record of up to 8 KB for 15 minutes after its host has gone.
+- Callers can try names until they are five of a node's eight upstream peers for transfers. If the other three are the attacker's too,
+  that node hears only its neighbours' own transfers, and the rest when they are offered again or gathered.
