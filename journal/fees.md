@@ -23,7 +23,7 @@ If another node's block empties the account, the payer goes to the very back unt
 
 **The suggestion** is the least fee above that of the first transfer which four more blocks, as large as the last four, would leave out.
 We did not use the age of waiting transfers, because one that can never be included would raise the fee for nothing. In a full mempool
-it is at least twice the lowest fee, which is what a place costs.
+it is at least twice the lowest fee, which is what a place costs. It was later [tied to what blocks take](review-http.md#a-third-round-bids-that-no-proposer-holds).
 
 **Whose suggestion.** It has no proof. The lowest lets one liar hold the fee down, the highest lets one raise it, and the median does both once
 liars are a majority, while the libraries promise that one honest node is enough. A fee that is too low costs only time, so the default stays the

@@ -97,6 +97,7 @@ func (q *queues) lowerMinFee(fee ledger.Amount) {
 		}
 	}
 	q.lowest, q.lines[lowest], q.lines[was] = lowest, q.lines[was], q.lines[lowest]
+	q.placesIn[lowest], q.placesIn[was] = q.placesIn[was], q.placesIn[lowest]
 }
 
 // SuggestedFee is enough for a transfer to be in one of the next few blocks, as of the last second.
@@ -105,10 +106,11 @@ func (p *Pool) SuggestedFee() ledger.Amount {
 }
 
 // suggest supposes that the next few blocks will hold as many transfers as the last few did. If more
-// than that are waiting, a newcomer must outbid the first that would be left out.
+// than that are waiting, a newcomer must outbid the first that would be left out, as far as its fee is credible.
 func (p *Pool) suggest() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.setCredible()
 	q, room := p.waiting, min(max(p.lastBlocksTransfers(), soonTransfersMin), backlogFree)
 	var fee ledger.Amount
 	nowMs := p.config.Clock.NowMs()
@@ -118,14 +120,15 @@ func (p *Pool) suggest() {
 		} else if !worthRelaying(e.expiresAtMs, nowMs) {
 			continue // It may be in no other mempool, and then only this node's own blocks could take it.
 		} else if room--; room < 0 {
-			fee = min(q.lanes.at(e.lane).bucket+1, buckets-1).leastFee()
+			fee = min(q.lanes.at(e.lane).bucket+1, q.credible).leastFee()
 			break
 		}
 	}
 	if p.heldBack { // The backlog goes on in clients' calls.
 		fee, p.heldBack = max(fee, min(q.lowest+1, buckets-1).leastFee()), false
 	}
-	if p.full() && q.doubted.last == 0 && q.len() > 0 {
+	// A place in a full pool must be bought, unless so many bids are passed over that they will go on giving way.
+	if passedOver, _ := q.passedOver(); p.full() && q.doubted.last == 0 && 2*passedOver < q.places() {
 		fee = max(fee, 2*min(q.bid(q.weakest.at(0)), math.MaxUint64/2))
 	}
 	p.suggested.Store(uint64(fee))

@@ -67,6 +67,8 @@ type Pool struct {
 	strainedAt time.Time
 	heldBack   bool            // Whether a transfer has been paced since the last upkeep.
 	blockSizes [soonBlocks]int // The transfers in the last blocks, by height.
+
+	blockPrices [soonBlocks]bucket // Likewise. See price.go.
 }
 
 // Open loads what an earlier run left in the journal. Call [Pool.Run] next.
@@ -226,6 +228,8 @@ func (p *Pool) include(block *ledger.Block, ids []wire.Hash) {
 	p.followVersion(block.Header.Version)
 	p.movedAt = p.config.Clock.Mono()
 	p.headTimeMs, p.blockSizes[block.Header.Height%soonBlocks] = block.Header.TimeMs, len(ids)
+	p.blockPrices[block.Header.Height%soonBlocks] = priceOf(block.Body.Transfers)
+	p.setCredible()
 	for i, id := range ids {
 		p.included.put(p.waiting.key(id), p.fingerprint(&block.Body.Transfers[i].Signature))
 		p.funds.spend(&block.Body.Transfers[i])

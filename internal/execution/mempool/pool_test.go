@@ -433,7 +433,9 @@ func TestTheIndexesAgreeAfterAnyHistory(t *testing.T) {
 			},
 			"": func(r *rapid.T) {
 				q, total, doubted := b.waiting, 0, 0
+				var placesIn [buckets]int32
 				for i, l := range q.lanes.all() {
+					placesIn[l.bucket] += l.count
 					if total += int(l.count); q.isDoubted[i] {
 						doubted += int(l.count)
 					}
@@ -447,7 +449,7 @@ func TestTheIndexesAgreeAfterAnyHistory(t *testing.T) {
 						r.Fatalf("lane %+v", l)
 					}
 				}
-				if total != b.Len() || total != len(b.candidates()) || total > 12 || doubted != q.doubtedCount {
+				if total != b.Len() || total != len(b.candidates()) || total > 12 || doubted != q.doubtedCount || placesIn != q.placesIn {
 					r.Fatalf("%d by payer, %d by id, %d in turn; %d doubted", total, b.Len(), len(b.candidates()), doubted)
 				}
 			},

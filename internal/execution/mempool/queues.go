@@ -80,6 +80,8 @@ type queues struct {
 	byID, byPayer map[uint64]slot
 	lines         [buckets]list // Of lanes. In each, the one that was served longest ago is first.
 	lowest        bucket        // That of the minimum fee.
+	credible      bucket        // The highest that recent blocks bear out. See price.go.
+	placesIn      [buckets]int32
 	weakest       laneHeap
 
 	// doubted is the line of the payers who are not known to have the money: their transfers came
@@ -93,7 +95,7 @@ type queues struct {
 func newQueues(minFee ledger.Amount) *queues {
 	q := &queues{
 		seed: maphash.MakeSeed(), byID: map[uint64]slot{}, byPayer: map[uint64]slot{}, isDoubted: map[slot]bool{},
-		lowest: bucketOf(minFee),
+		lowest: bucketOf(minFee), credible: buckets - 1,
 	}
 	q.weakest.lanes = &q.lanes
 	return q
@@ -209,7 +211,9 @@ func (q *queues) add(it *item) bool {
 		copy(m.bytes[:], t.Memo)
 		e.memo = q.memos.put(m)
 		q.memoCount++
+		q.placesIn[it.bucket]++
 	}
+	q.placesIn[it.bucket]++
 	i, l := q.entries.put(e), q.lanes.at(owner)
 	q.byID[idKey] = i
 	l.entries.pushBack(i, q.entryLinks)
@@ -234,7 +238,9 @@ func (q *queues) remove(i slot) {
 	if e.memo != 0 {
 		q.memos.free(e.memo)
 		q.memoCount--
+		q.placesIn[l.bucket]--
 	}
+	q.placesIn[l.bucket]--
 	if l.fees -= e.fee; l.bucket > q.lowest {
 		l.amounts -= e.amount
 	}
@@ -282,12 +288,13 @@ func (q *queues) counted(fee ledger.Amount, in bucket) ledger.Amount {
 // of a doubted payer, or else of the longest lane in the lowest bucket. The latter gives way to twice
 // its fee; or to an equal fee, if its lane would still be as long as the newcomer's. One who is
 // displaced pays nothing, so a smaller step would let a place be relayed for free many times.
+// Failing those, it is a bid that blocks pass over.
 func (q *queues) victim(it *item) slot {
 	if q.doubted.last != 0 {
 		return q.lanes.at(q.doubted.last).entries.last
 	}
 	if q.weakest.Len() == 0 || q.weakest.at(0).bucket > it.bucket {
-		return 0
+		return q.passedOverVictim(it.bucket)
 	}
 	weakest, count := q.weakest.at(0), int32(1)
 	if own := q.laneIn(it.transfer.Payer, it.bucket); own != 0 {
@@ -296,7 +303,7 @@ func (q *queues) victim(it *item) slot {
 	if weakest.count > count || it.bucket > weakest.bucket && it.transfer.Fee/2 >= q.bid(weakest) {
 		return weakest.entries.last
 	}
-	return 0
+	return q.passedOverVictim(it.bucket)
 }
 
 // inTurn yields the highest bucket first. Of each it yields every payer's oldest entry, then every
