@@ -32,6 +32,12 @@ func (f *funds) knows(address ledger.Address) bool {
 	return known
 }
 
+// lacks is false for a payer whose balance has been forgotten.
+func (f *funds) lacks(address ledger.Address, fee ledger.Amount) bool {
+	floor, known := f.floors.get(f.key(address))
+	return known && ledger.Amount(floor) < fee
+}
+
 // learn passes over an empty account, or anyone could push the real payers out by naming unused addresses.
 func (f *funds) learn(address ledger.Address, balance ledger.Amount) {
 	if balance > 0 || f.floor(address) > 0 {

@@ -168,3 +168,26 @@ func TestABalanceThatABlockOvertakesVouchesForNothing(t *testing.T) {
 	}
 	b.wantLine("afterwards", 2, 1)
 }
+
+// A builder reads both accounts of each candidate, and would do so for every block until they expired.
+func TestADrainedPayersTransfersCostEachBlockLittle(t *testing.T) {
+	const count = 4 * pennilessMax
+	for drained, want := range map[bool]int{false: count, true: pennilessMax} {
+		b := newBench(t, 200_000, vfs.NewMem())
+		first := b.bidding(1, 2)
+		if drained {
+			first.Amount = b.TipBalance(first.Payer) - first.Fee
+		}
+		b.mustSubmit(first)
+		b.fill(1, count)
+		b.balances[first.Payer] = b.TipBalance(first.Payer) - first.Fee - first.Amount
+		b.HeadMoved(nil, b.block(first))
+		if b.tick(); len(b.candidates()) != want {
+			t.Errorf("drained %t: %d candidates, want %d", drained, len(b.candidates()), want)
+		}
+		b.balances[first.Payer] = count
+		if b.tick(); len(b.candidates()) != count {
+			t.Errorf("drained %t: %d candidates once the money is back", drained, len(b.candidates()))
+		}
+	}
+}

@@ -17,6 +17,9 @@ const (
 	spreadAfterMs = 1000
 	// hastyMax transfers that pay more than the minimum need not wait for that. So few can be fetched in one question.
 	hastyMax = 256
+	// pennilessMax candidates may be of payers who were last seen without the fee, in case they have been paid since.
+	// Thousands can be left for the price of one, and a builder would read their accounts for every block.
+	pennilessMax = 1024
 )
 
 // Candidates yields the transfers that a block of that time may include, best first, so a
@@ -41,7 +44,7 @@ func (p *Pool) spreadFirst(timeMs uint64) []slot {
 	defer p.mu.Unlock()
 	uptimeMs := p.uptimeMs()
 	var spread, fresh []slot
-	hasty := 0
+	hasty, penniless := 0, 0
 	for i, e := range p.waiting.inTurn() {
 		switch trusted := !p.waiting.isDoubted[e.lane]; {
 		case len(spread) == candidatesMax:
@@ -51,8 +54,11 @@ func (p *Pool) spreadFirst(timeMs uint64) []slot {
 			spread = append(spread, i)
 		case trusted && hasty < hastyMax && p.waiting.lanes.at(e.lane).bucket > p.waiting.lowest:
 			spread, hasty = append(spread, i), hasty+1
-		case len(fresh) < candidatesMax:
+		case len(fresh) == candidatesMax:
+		case trusted || !p.funds.lacks(p.waiting.lanes.at(e.lane).address, e.fee):
 			fresh = append(fresh, i)
+		case penniless < pennilessMax:
+			fresh, penniless = append(fresh, i), penniless+1
 		}
 	}
 	return append(spread, fresh[:min(len(fresh), candidatesMax-len(spread))]...)
