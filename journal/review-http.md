@@ -71,3 +71,26 @@ A payer who funds 2,000 new accounts a second, and spends from them at the node 
 
 **Held.** The decoders of transfers and batches agreed with package json on all that they accepted, in 450,000 fuzzed bodies. By reading only, nothing
 was found in the verdict `expired` at the edge of pruned history, in queries that race with a block, in the waking of long polls, in the falling minimum fee, or in the explorer's links and text.
+
+## A third round: bids that no proposer holds
+
+A third reader found the same kind of fault once more. Both attacks were played on five real nodes on one machine, three of them with validators.
+
+| Attack | Before | Mend | Test |
+|---|---|---|---|
+| Leave the proposers one transfer whose fee the account can no longer pay, so that they refuse all its others. Then fill the other nodes with high bids that the balance backs | For three units of fees, both other nodes said `busy` to every fee that a library pays by default, and suggested 448. The bids would have stayed until they expired. Now those nodes suggest 2, and that fee is final in under a second | A bid counts only up to one step above the lowest fee in recent blocks. Beyond that it sets no price, and gives way in a full mempool | `TestBidsThatNoProposerHoldsKeepNobodyOutAndSetNoPrice` |
+| Empty an account in front of 16,000 transfers to unused addresses | Every builder read their accounts for every block. With a tiny state, the median from a block's time to its answer went from 29 to 53 ms. It now goes from 28 to 32 | A builder is offered 1,024 at most of those whose payers were last seen without the fee | `TestADrainedPayersTransfersCostEachBlockLittle` |
+
+Dropping the transfer that cannot be paid would not have stopped the first: one that is about to expire does the same at a proposer, and can be sent again every second.
+Nor can a node ask what proposers hold. What they put in blocks is the only evidence that costs a payer anything.
+
+**Left.** Transfers that no proposer holds still count as a backlog. So a payer can have the minimum fee turned away at the nodes that are not about to
+propose, for nothing, and refunds pay only that. To tell such transfers from a real backlog, a node would have to notice that the front of its line does not move.
+In a stall of finality blocks are small, so the suggested fee stays near the minimum there, and real bids above it can lose their places in a full mempool.
+Neither mend has been rehearsed under a surge.
+
+**Suspected, and not tried.** A payer whose balance the mempool has forgotten, as after a restart or a reorg, is not doubted when it is drained if it pays only the minimum.
+A mempool that is full of bids which are passed over also makes each search for a compact block's transfers read all of them first.
+
+**Held,** by reading only: the verdict `expired`, the gaps of one crowded expiry, feeds' cursors, the waking of long polls, admission's turns and memory,
+a forged copy of a waiting transfer, and the allowance for waste, which offers of a drained payer's transfers are too few to use up.
