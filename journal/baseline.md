@@ -75,3 +75,12 @@ Every promise held in all 24. The new code's third `rival-terminals` failed all 
 **Nodes are cheaper, and the wait is no shorter**: at the peak it is 0.08 s longer, which is the price of filling a short block. These links have no limit on bandwidth,
 and [that is where the gain is](real-machines.md). The new lab leaves a node's first two seconds of CPU out of its cost, so we also took the machine's own count, labs included:
 it fell from 3,459 to 3,991 CPU-seconds a run to 2,500 to 2,751.
+
+## geth and Prysm
+
+Before the node was written we timed Ethereum's own clients at the same job: geth 1.11.6 and Prysm 4.2.1, through a real transition at a threshold of total difficulty.
+They had 1,500 validators, slots shortened to 2 s, eight slots an epoch, and 104 transfers a second. All ran on four shared cores, over loopback, with no delay and no faults.
+
+In three runs the wait was 41 s at p50 and 49 to 50 s at p99, and finality came 38 to 49 s after the terminal block. Ethereum's rule needs two epochs or more
+to finalize a block, which is 32 s here, so most of that wait is the protocol's and not the programs'.
+The scripts and raw records of those runs are not in this repository.
