@@ -105,7 +105,8 @@ type Chain struct {
 	future      []*Checked
 	terminals   []*archive.Record
 	recent      []*archive.Record
-	headAllowed bool // The head has been checked against the current settings.
+	quiet       *quietMove // Nil unless readers are being left on the old head.
+	headAllowed bool       // The head has been checked against the current settings.
 	// These decide whether a certified payload overrules the installed network file.
 	keptPlans []network.Plan
 	certified handoff.Certified
@@ -282,6 +283,10 @@ func (c *Chain) inTurn(change func() error) error {
 
 // publish shows readers the chain as it is now, and wakes those who wait for a change.
 func (c *Chain) publish() {
+	if c.quiet != nil {
+		c.quiet.unpublished = true
+		return
+	}
 	next := query.Ledger{
 		Tree: c.tree, TipAccounts: c.forks.Tip().Last.Accounts,
 		Recent: c.recent, Terminals: c.terminals, HeadAllowed: c.headAllowed,

@@ -14,7 +14,8 @@
 // without touching the canonical chain. A reorg removes and adds whole blocks in atomic commits. A block
 // is its own undo record, so a reorg of any depth needs no more memory than a short one. The tip is the
 // block that the disk has reached, and the head is the one that fork choice has picked. They differ only
-// during a long reorg, and then the node says that it is syncing.
+// during a long reorg, and then the node says that it is syncing. While blocks are mined, readers stay on the
+// old head through all but the longest of those.
 //
 // # Promises
 //

@@ -46,6 +46,9 @@ func (c *Chain) ImportChecked(checked *Checked) error {
 
 func (c *Chain) importChecked(checked *Checked) error {
 	wasAtHead := c.tree.Tip.Hash == c.tree.Head.Hash
+	if wasAtHead && !c.tree.PastWork() && checked.Block.Header.Kind == ledger.KindWork {
+		c.quiet = new(quietMove)
+	}
 	if !c.tree.PastWork() && c.tree.Rule.Terminal(&checked.Block.Header) && c.Status().Syncing.IsZero() {
 		c.publisher.Signal(func(s *query.Signals) { s.MiningSlot = s.EmptySlot })
 	}
@@ -58,6 +61,7 @@ func (c *Chain) importChecked(checked *Checked) error {
 	if wasAtHead && (err != nil || record.Header.Kind == ledger.KindWork) {
 		err = cmp.Or(c.reorgTo(c.tree.Head, true), err)
 	}
+	c.endQuiet()
 	if c.tree.Target != nil && c.tree.Target.Header.Hash() == checked.Hash {
 		return cmp.Or(err, c.adoptFinality(c.tree.Target))
 	}

@@ -17,7 +17,8 @@ import (
 // reorgTo makes a stored block the tip, and the head too if asked.
 //
 // A short reorg is one commit, so readers see the old head and then the new. A long one goes block
-// by block, and can fail at a block that was stored unexecuted; the head is then unchanged.
+// by block, and can fail at a block that was stored unexecuted; the head is then unchanged. Readers see
+// each step, unless it is part of a [quietMove].
 func (c *Chain) reorgTo(to *archive.Record, asHead bool) error {
 	if to.Hash == c.tree.Tip.Hash && (!asHead || to.Hash == c.tree.Head.Hash) {
 		return nil
@@ -167,7 +168,7 @@ func (c *Chain) commit(dropped []blocktree.Contents, added branch.Nodes, tip *br
 		c.logHead(len(dropped))
 	}
 	if len(change.Dropped)+len(change.Added) > 0 {
-		c.config.OnHeadChange(change)
+		c.announce(change)
 	}
 }
 
