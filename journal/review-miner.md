@@ -80,3 +80,30 @@ that block twice a second, until it relays another orphan.
 
 **Held, by reading.** A stopgap on a parent with false expiries, outcomes or queue cannot crash a miner, and one on a valid parent is valid. No honest peer is banned
 for a shared leg or a relayed block. A withheld leader holds up no walk for long. Going back from an invalid fork cannot fail.
+
+## A third round
+
+A third reviewer played a hostile miner against whole nodes, and went through the planner again.
+
+**A winning fork of three heavy blocks had every node refuse transfers.** This was published above, but it is within a miner's means: by arithmetic,
+a third of the hash rate has such a fork every minute or two. A node cannot serve while it is between two heads, yet the old head is the head until the
+fork's last block has proved valid, and a published moment outlives later commits. So the import of a work block now publishes nothing until it is
+over (`chain/quiet.go`). Miners go on hashing meanwhile, too. The old state costs memory for each commit, so after 80 blocks or 16 full blocks' transfers
+the node says `syncing` as before. We could instead have held each submission until the move ended, which costs no memory, but leaves reads and miners stopped.
+
+**Old work, shown again and again, kept a node from catching up.** One long walk ran at a time, the one that proved work fastest. We had supposed that
+invented headers are cheap ones. But a miner can do 1,000 blocks' work once, on a chain that hangs from nothing, show it in its first answer, sit on the
+next request, and begin again. Three identities kept a node that was 1,224 blocks behind at height 0 for all five minutes of the test. Charging a subnet
+for its failed walks would only have raised the price. Now each subnet has a long walk, and walks that have met share one, so twenty honest subnets
+cost the same 27,393 headers for a chain of 20,480 as before. Hostile subnets can each draw one request at a time, as their short walks always could.
+
+**Left, by reading alone.**
+
+- The queue of deposits fills at 8,192 of the ledger's minimum, whatever `min_stake` is, and nothing leaves it before the handoff. That stops the handoff
+  if the validators have not yet deposited. It takes money and not only fees, and is now published more exactly. A minimum that is set in the genesis would mend it.
+- Forged copies of a miner's own block can push an honest block out of the ten that are being reconstructed, in the moment when its date is the nearer to now.
+  The honest one is then fetched whole, up to 4 s later.
+
+**Held.** Twelve runs of seven whole nodes through the handoff, with a miner of 32% that mined in private and backdated its blocks, dated them just ahead,
+made them all invalid, or mixed all of that with leaving blocks out and sending them out of order. Every promise held. Those runs were in virtual time with
+empty hostile blocks, so they say nothing of costly bodies, and that miner is not kept in the lab.

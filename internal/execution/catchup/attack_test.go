@@ -3,6 +3,7 @@ package catchup
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,9 +14,13 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/execution/headers"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
+	"github.com/larchmont-pay/larchmont/internal/execution/work"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // freeHeaders makes a chain of difficulty one on a header, which takes no hashing. It is oldest first.
@@ -329,5 +334,66 @@ func TestTerminalBlocksThatAreDatedAheadOrWithheldBringInNoMoreThanTheLimit(t *t
 		if asked != 31 {
 			t.Errorf("it asked for the blocks of %d rivals", asked)
 		}
+	})
+}
+
+// The miner did the work once, on a chain that hangs from nothing. It names each of its blocks in turn, shows the
+// first headers, and then sits on the request for the rest.
+func TestAMinerThatShowsOldWorkAgainAndAgainDoesNotKeepANodeFromCatchingUp(t *testing.T) {
+	for name, attacked := range map[string]bool{"alone": false, "attacked": true} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				network := chaintest.NewNetwork(t)
+				ahead, victim := network.Node(nil), start(t, network.Node(nil))
+				best := chaintest.Last(history(ahead, headersMax+200, 0))
+				if attacked {
+					for i := range uint64(3) {
+						showOldWork(t, victim, i)
+						time.Sleep(900 * time.Millisecond)
+					}
+				}
+				honest := prepare(t, ahead, Config{}, victim)
+				tamper(honest, "headers/1", func(ctx context.Context, wanted *span) (*headerList, error) {
+					time.Sleep(200 * time.Millisecond)
+					return honest.honest().headers(ctx, wanted)
+				})
+				honest.startServing()
+				for end := time.Now().Add(5 * time.Minute); victim.Head() != best.Header && time.Now().Before(end); {
+					time.Sleep(time.Second)
+				}
+				victim.WantHead(best)
+			})
+		})
+	}
+}
+
+func showOldWork(t *testing.T, victim *engine, timeMs uint64) {
+	const tips, shown, difficulty = 4, 64, 16 * chaintest.Difficulty
+	line := []ledger.Header{{Height: 1 << 40, TimeMs: timeMs, TotalWork: 1 << 50}}
+	for len(line) <= shown+tips {
+		h := line[len(line)-1]
+		h.Parent, h.Height, h.TimeMs = h.Hash(), h.Height+1, h.TimeMs+chaintest.BlockTimeMs
+		h.Difficulty, h.TotalWork = difficulty, h.TotalWork+difficulty
+		work.Search(&h, 1<<32)
+		line = append(line, h)
+	}
+	slices.Reverse(line)
+	e := &engine{t: t, host: p2ptest.New(t, p2ptest.Config(victim.host))}
+	statuses := e.host.Stream(p2p.StreamConfig{
+		Name: "status/1", MessageBytesMax: 4096, Handle: func(p2p.PeerID, []byte) error { return nil },
+	})
+	tamper(e, "headers/1", func(ctx context.Context, wanted *span) (*headerList, error) {
+		if i := slices.IndexFunc(line[:tips], func(h ledger.Header) bool { return h.Hash() == wanted.Newest }); i >= 0 {
+			return &headerList{Headers: line[i : i+shown]}, nil
+		}
+		await.Sleep(ctx, 2*time.Second)
+		return new(headerList), nil
+	})
+	e.run(e.host.Run, func(ctx context.Context) error {
+		for i := 0; await.Sleep(ctx, 200*time.Millisecond); i++ {
+			tip := &line[i%tips]
+			statuses.Send(victim.host.ID(), wire.MustMarshal(&peers.Status{Work: tip.TotalWork, LastWork: tip.Ref()}))
+		}
+		return nil
 	})
 }

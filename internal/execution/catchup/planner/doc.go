@@ -14,7 +14,8 @@
 //   - No block is asked for before its header and all its ancestors' have been checked.
 //   - A pursuit relies only on legs that lie wholly on its own chain, and always has one. So a chain
 //     that is withheld or dripped may slow another, but cannot stop it.
-//   - One long walk runs at a time, and it is the one that proves work fastest.
+//   - A subnet has one long walk at a time, and so has a chain. It is the one that proves work fastest. So no
+//     amount of work on another chain holds up the walk of the real one.
 //   - One subnet's leads cannot crowd out another's, and the node's own are pursued apart from any peer's.
 //   - Memory is bounded however far behind the node is.
 package planner

@@ -240,19 +240,19 @@ func TestOnlyTheLeaderHasAWindowAndNoneIsLeftWhenItIsOver(t *testing.T) {
 	}
 }
 
-func TestOneLongWalkRunsAndKeepsItsTurnOnlyByTheWorkThatItProves(t *testing.T) {
+func TestOneLongWalkOfASubnetRunsAndKeepsItsTurnOnlyByTheWorkThatItProves(t *testing.T) {
 	w := newWorld(t)
 	for i := range 3 {
 		peer := fmt.Sprint("staller", i)
 		w.silent[peer] = true
 		nowhere := ledger.Header{Height: 1 << 40, Difficulty: 16, TotalWork: 1 << 50}
-		w.name(peer, peer, w.mine(nowhere, 2*firstWalkStep, 0))
+		w.name(peer, "a", w.mine(nowhere, 2*firstWalkStep, 0))
 	}
 	if w.pass(roundTripMs + 2*tickMs); len(w.requests) != 1 {
 		t.Errorf("%d long walks are running", len(w.requests))
 	}
 	honest := w.mine(w.genesis, 2*headers.SegmentMax, 0)
-	w.name("honest", "honest", honest)
+	w.name("honest", "a", honest)
 	w.pass(40_000)
 	w.wantHead(honest)
 }
@@ -343,5 +343,67 @@ func TestOfTwoChainsWithTheSameWorkTheShorterLeads(t *testing.T) {
 	w.pass(3 * roundTripMs)
 	if leader, _ := w.planner.Leader(); leader == nil || *leader.Tip() != short {
 		t.Error("the longer fork has kept the lead")
+	}
+}
+
+// A walk's pace is the work that it has shown over the time that it has taken. Work can be shown again and again,
+// and it need not hang from any real block.
+func TestOldWorkThatIsShownAgainAndAgainDoesNotKeepANodeFromTheRealChain(t *testing.T) {
+	for _, attacked := range []bool{false, true} {
+		w := newWorld(t)
+		// They took as much work as 1,024 honest blocks, once.
+		nowhere := ledger.Header{Height: 1 << 40, Difficulty: 16 * w.genesis.Difficulty, TotalWork: 1 << 50}
+		bait := []ledger.Header{w.mine(nowhere, firstWalkStep+1, 0)}
+		for len(bait) < pursuitsPerSourceMax {
+			bait = append(bait, w.mine(bait[len(bait)-1], 1, 0))
+		}
+		w.silent["attacker"] = true
+		honest := w.mine(w.genesis, 2*headers.SegmentMax, 0)
+		for second := range 120 {
+			if attacked {
+				w.name("attacker", "a", bait[second%len(bait)])
+				w.failAfter("attacker", 3000)
+			}
+			if second >= 5 {
+				w.name("honest", "b", honest)
+			}
+			w.pass(1000)
+		}
+		if w.view.Head != honest {
+			t.Errorf("attacked %t: the head is at height %d", attacked, w.view.Head.Height)
+		}
+	}
+}
+
+// failAfter ends the requests for headers that a peer has left unanswered for that long.
+func (w *world) failAfter(peer string, ms uint64) {
+	for _, q := range slices.Clone(w.planner.pursuits) {
+		if q.Claimant == peer && q.walk != nil && q.asking != 0 && w.view.NowMs-q.askedAtMs >= ms {
+			w.step(Done{Task: q.asking, Err: ErrUnavailable})
+		}
+	}
+}
+
+// Each subnet may have a long walk, but honest ones all name the same chain, whose headers must not come from each.
+func TestManySubnetsThatNameAMovingHeadShareOneLongWalk(t *testing.T) {
+	w := newWorld(t)
+	head := w.mine(w.genesis, 20*headers.SegmentMax, 0)
+	for block := 0; w.planner.leader() == nil; block++ {
+		if block == 1000 {
+			t.Fatal("no walk has ended")
+		}
+		head = w.mine(head, 1, 0)
+		peer := fmt.Sprint(block % 20)
+		w.name(peer, peer, head)
+		for task, r := range w.requests {
+			if task%3 == 0 && block%4 == 0 {
+				r.dueMs += roundTripMs // So the walks overtake one another.
+			}
+		}
+		w.pass(500)
+	}
+	t.Logf("%d headers were asked for, in %d ms", w.headersAsked, w.view.NowMs)
+	if w.headersAsked > 3*len(w.mined)/2 {
+		t.Errorf("it asked for %d headers, of %d", w.headersAsked, len(w.mined))
 	}
 }

@@ -1,12 +1,14 @@
 package planner
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/headers"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const (
@@ -29,6 +31,8 @@ type walking struct {
 	// batch is the headers that came last, newest first.
 	batch  []ledger.Header
 	anchor ledger.Header
+	// line is the same for all walks that have met, and so have the same headers still to come.
+	line wire.Hash
 	// waitedMs is for the answers that have come, and askedAtMs is the time of the last request.
 	waitedMs, askedAtMs uint64
 }
@@ -49,6 +53,7 @@ func (p *Planner) takeHeaders(done Done) {
 		q.takeSegment(done.Headers)
 	case q.walk != nil:
 		q.batch = done.Headers
+		p.joinLines(q)
 		p.advanceWalk(q, done.Headers)
 	default:
 		p.beginWalk(q, done.Headers)
@@ -76,7 +81,24 @@ func (p *Planner) beginWalk(q *pursuit, batch []ledger.Header) {
 		return
 	}
 	q.work, q.batch, q.anchor = p.Rule.Counted(claimed.TotalWork), batch, batch[min(anchorDepth, len(batch)-1)]
+	q.line = q.Hash
+	p.joinLines(q)
 	p.advanceWalk(q, batch[1:])
+}
+
+// joinLines notes which other walks have met one whose headers have just come.
+func (p *Planner) joinLines(q *pursuit) {
+	met := map[wire.Hash]bool{}
+	for _, other := range p.pursuits {
+		if other.walk != nil && (q.met(other) || other.met(q)) {
+			met[other.line] = true
+		}
+	}
+	for _, other := range p.pursuits {
+		if met[other.line] {
+			other.line = q.line
+		}
+	}
 }
 
 // advanceWalk checks headers, newest first, until they run out or reach a block that is held.
@@ -109,12 +131,7 @@ func (p *Planner) advanceWalk(q *pursuit, batch []ledger.Header) {
 
 // askForHeaders makes the next request of each pursuit that needs one, and may have it.
 func (p *Planner) askForHeaders() {
-	var fastest *pursuit
-	for _, q := range p.pursuits {
-		if p.walksFar(q) && !p.leavesToLeader(q) && (fastest == nil || p.pace(q) > p.pace(fastest)) {
-			fastest = q
-		}
-	}
+	walking := p.longWalks()
 	for _, q := range p.pursuits {
 		request := FetchHeaders{Peer: q.Claimant}
 		switch {
@@ -130,7 +147,7 @@ func (p *Planner) askForHeaders() {
 			if q.Height > 0 && q.Height < p.TipHeight+ShortGapMax/2 {
 				request.Count = ShortGapMax
 			}
-		case p.leavesToLeader(q) || p.walksFar(q) && q != fastest:
+		case p.leavesToLeader(q) || p.walksFar(q) && !slices.Contains(walking, q):
 			continue
 		default:
 			// Enough to reach the tip's height and a little more, or twice as many as before.
@@ -143,6 +160,28 @@ func (p *Planner) askForHeaders() {
 		q.asking, q.askedAtMs = request.Task, p.NowMs
 		p.do(request)
 	}
+}
+
+// longWalks returns those that may go on: one for each source, and one for each chain. Of two that share
+// either, it is the one that proves work faster.
+//
+// Walks that share neither must not compete. Work can be shown any number of times, and need not hang from a real
+// block, so a miner who had once done enough of it would always be the fastest.
+func (p *Planner) longWalks() (walking []*pursuit) {
+	far := slices.DeleteFunc(slices.Clone(p.pursuits), func(q *pursuit) bool { return !p.walksFar(q) || p.leavesToLeader(q) })
+	slices.SortStableFunc(far, func(a, b *pursuit) int { return cmp.Compare(p.pace(b), p.pace(a)) })
+	for _, q := range far {
+		if !slices.ContainsFunc(walking, func(faster *pursuit) bool { return faster.Source == q.Source || faster.line == q.line }) {
+			walking = append(walking, q)
+		}
+	}
+	return walking
+}
+
+// met reports whether a walk's last headers hold the anchor of another pursuit. Their chains are the same from there down.
+func (q *pursuit) met(other *pursuit) bool {
+	depth := q.batch[0].Height - other.anchor.Height // It wraps if the anchor is higher.
+	return depth < uint64(len(q.batch)) && q.batch[depth] == other.anchor
 }
 
 func (p *Planner) walksFar(q *pursuit) bool {
@@ -167,8 +206,6 @@ func (p *Planner) leavesToLeader(q *pursuit) bool {
 	if leader == nil || p.NowMs-leader.gainedAtMs >= stalledAfterMs {
 		return false
 	}
-	depth := q.batch[0].Height - leader.anchor.Height // It wraps if the anchor is higher.
-	met := depth < uint64(len(q.batch)) && q.batch[depth] == leader.anchor &&
-		leader.anchor.Height <= leader.chain.Tip().Height
+	met := q.met(leader) && leader.anchor.Height <= leader.chain.Tip().Height
 	return met || p.walksFar(q) && leader.work >= q.work
 }
