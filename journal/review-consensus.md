@@ -47,7 +47,6 @@ These come from reading; none was run. Figures are arithmetic. Two more, about d
 - Evidence that waits for a block is lost in a restart.
 - Era proofs are never pruned. Someone who makes a real deposit every minute adds 120 MB a day.
 - A validator's orphans can still hold all four by-hash fetchers for their timeouts. Catch-up by ranges does not use them.
-- A certificate inside a fetched or refused block raises the position without being forwarded (rule 3). Rule 11 repeats it after 4 slots.
 - Records that differ between relays can still overlap two groups' sums (docs/votes.md).
 - A peer can be served this node's own block from the store just before its sync. Rule 12 keeps a restarted node from signing that slot again.
 
@@ -124,3 +123,28 @@ Nothing was found in the beacon id, batched signatures, vouched runs or the idle
 | The late builder | It had lost its case of being late behind unusable transfers, which is back |
 | The handoff's crash test | It crashes at more writes, but had stopped recovering from a reused log. It now does both |
 | The relay's tests | As strict: bounds, lapses and the fuzzer moved to `spread`. The proposer's test takes any of a stranger's transfers, where it took the first after asking |
+
+## A hostile staker, again
+Read by someone who had seen none of the earlier findings. The tests are in `core/stall_test.go`, and each failed before its fix. The first, second and fourth
+attack were played on one core, and not on a network. What is signed has not changed: only the waits, the choice of a head, and the order of execution.
+
+| | Attack | Fix |
+|---|---|---|
+| 1 | **The chain stopped for good.** A window passed over the ranks whose turns it covered, and the same windows came round every 64 turns. After a large block there were only eight. If silent validators had them all, nobody opened the round, and no filler was allowed. That is one such round in 6,561, or one in 900 for an attacker who chooses which of its validators look online. With small blocks it is about one in 300,000, or every few days | Ranks take their windows in order, and none is passed over |
+| 2 | **A backup's block was never executed,** while a first rank had nodes fetch one invalid opener after another. Only the best chain is executed | A rank whose opener has failed goes last |
+| 3 | **A first rank gave its block to one node, by a claim of its head.** A fetched block is not relayed, and that node did not vote for the backup until it led by 17 fillers. With 3 of 10 hosts the p99 wait was 72 s, and 48 s with the polls of statuses modelled. A run of 23 rounds took up to 254 s | While a round is settling, the newest filler chooses the head: 30 s, and up to 118 s for the run |
+| 4 | Each slightly better opener renewed the three slots for which no filler is made | They run from the round's first opener |
+| 5 | A notarization that came inside a block which was not relayed went no further for 4 slots, while others waited for that node's vote | It is forwarded |
+
+For the third, two other mends were thought through and dropped. Plain height in a stalled round loses to fillers that are dated in the past, of which a run of
+backdated openers leaves ever more. Telling peers of the head spreads the hidden chain, but the attacker has another ready.
+
+The other attacks of [turns-attacked.md](turns-attacked.md) were run before and after, with 3 of 10 hosts and two seeds. `scatter` is worse: its p99 went from 19 to 20 s to
+21 to 23 s, and from 32 to 35 s to 36 to 41 s on links three times slower. The rest moved within what seeds differ by.
+
+**Left.**
+- The third attack still holds a round until the first filler, some 8 s, so a run of 12 first ranks can pass three epochs. The simulator's attacker often loses its run early, so 118 s is no bound.
+- By reading: a peer that has a node fetch 64 forks during one execution can push out a block before its verdict comes, and so escape the second fix.
+
+**Held, by reading:** signs of life (replay, sums, crowding, order), marks and their allowance, versions and notice, false twins, blocks dated back, evidence that would spoil
+an honest proposer's block, and changes of the set after a seed is known. The race of a network file with the handoff was only skimmed.

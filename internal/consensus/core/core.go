@@ -42,6 +42,11 @@ type Core struct {
 	wanted *node                 // The head, if the engine were to find all that it is yet to judge valid.
 	inbox  inbox
 
+	entered entry
+	// settling is [Core.isSettling], as of the last choice of a head.
+	settling bool
+	spoiled  spoiledRanks
+
 	certificates certificates
 	voter        voter
 	lease        lease

@@ -14,6 +14,8 @@ const (
 	executingMax = 64
 	// blocksPerRank is the lead that a chain needs to beat one whose opener ranks one place before its own.
 	blocksPerRank = 4
+	// settlingTurns is long enough for some filler to be an honest one; see [Core.isSettling].
+	settlingTurns = 16 * beacon.TurnsPerSlot
 )
 
 // reach returns the highest position that a child of n could have, and the certificate that the
@@ -40,11 +42,35 @@ func (c *Core) better(a, b *node) bool {
 	return cmp.Or(
 		reachA.Compare(reachB),
 		a.header.Position.Compare(b.header.Position),
+		cmp.Compare(c.freshness(a), c.freshness(b)),
 		cmp.Compare(a.weight(), b.weight()),
 		cmp.Compare(b.openerRank, a.openerRank), // A proposer beats its backups, in whatever order their blocks come.
 		cmp.Compare(b.openedIn, a.openedIn),
 		slices.Compare(openerB.Block[:], openerA.Block[:]),
 	) > 0
+}
+
+// isSettling reports whether the round's notarization is overdue, but not yet by long. The newest filler then
+// decides which opener is the head, whatever the chains weigh.
+//
+// A fetched block is not relayed, so a hostile proposer can give a few nodes a heavier chain that the rest never
+// see, and whose fillers it dates in the past. If the rest are no quorum without them, the round lasts until that is
+// outgrown. But the next honest filler reaches everyone and is the newest, so all vote for its opener. In a longer
+// stall weight decides again, since the network may have been cut, and long chains must not keep changing places.
+func (c *Core) isSettling() bool {
+	if c.entered.position != c.certificates.position {
+		return false
+	}
+	from := c.entered.turn + c.patience() + expectTurns
+	return from <= c.turn && c.turn < from+settlingTurns
+}
+
+// freshness is the turn of a filler in a round that is settling, and otherwise zero.
+func (c *Core) freshness(n *node) beacon.Turn {
+	if !c.settling || n.header.Opens() || n.header.Position != c.certificates.position {
+		return 0
+	}
+	return n.header.Turn()
 }
 
 // Weight orders two chains at one position. It is a chain's height, less a few blocks for each rank of its latest
@@ -76,11 +102,46 @@ func (c *Core) best(incumbent *node, passes func(*node) bool) *node {
 // backups' blocks that are not due.
 func (c *Core) chooseHead() {
 	defer c.startWindows(c.head)
+	c.settling = c.isSettling()
 	c.head = c.best(c.head, func(n *node) bool { return n.validated && c.begun(n.header.Slot) && c.isDue(n) })
-	c.wanted = c.best(c.wanted, func(n *node) bool { return !n.waiting && !n.invalid && c.begun(n.header.Slot) && c.isDue(n) })
-	if !c.better(c.wanted, c.head) {
+	viable := func(n *node) bool { return !n.waiting && !n.invalid && c.begun(n.header.Slot) && c.isDue(n) }
+	wanted := c.best(c.wanted, func(n *node) bool { return viable(n) && !c.isSuspect(n) })
+	if !c.better(wanted, c.head) {
+		wanted = c.best(c.wanted, viable)
+	}
+	if c.wanted = wanted; !c.better(wanted, c.head) {
 		c.wanted = c.head
 	}
+}
+
+// spoiledRanks are those that have opened a position on a chain which the engine would not take.
+type spoiledRanks struct {
+	position beacon.Position
+	ranks    [beacon.Ranks + 1]bool
+}
+
+// noteSpoiled looks for such openers at the node's position.
+func (c *Core) noteSpoiled() {
+	if position := c.certificates.position; c.spoiled.position != position {
+		c.spoiled = spoiledRanks{position: position}
+	}
+	for _, tip := range c.tree.tips {
+		opener := c.tree.nodes[tip.opening().Block]
+		if opener != nil && opener.header.Position == c.spoiled.position && (opener.invalid || opener.waiting) {
+			c.spoiled.ranks[opener.header.Rank] = true
+		}
+	}
+}
+
+// isSuspect reports whether n's opener is another try by a spoiled rank. It is executed only while nothing else beats
+// the head. A peer can have a node fetch any number of invalid blocks, and a backup's would wait behind them for ever.
+func (c *Core) isSuspect(n *node) bool {
+	if n.header.Position != c.spoiled.position || !c.spoiled.ranks[n.openerRank] {
+		return false
+	}
+	opening := n.opening()
+	opener := c.tree.nodes[opening.Block]
+	return opener != nil && !opener.validated && c.certificates.notarization(opening) == nil
 }
 
 // unvalidated returns the next blocks of the wanted chain that the engine has to judge. No other
@@ -128,6 +189,7 @@ func (e Executed) applyTo(c *Core) error {
 	if n == nil || n.judgement == accepted || n.judgement == rejected {
 		return nil
 	}
+	defer c.noteSpoiled()
 	switch {
 	case e.Verdict == ledger.Valid:
 		return c.accept(n, e)

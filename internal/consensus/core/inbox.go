@@ -79,7 +79,7 @@ func (e BlockReceived) applyTo(c *Core) error {
 		return ErrWithheld
 	}
 	if certificate := block.Certificate(); certificate != nil {
-		c.keepCertificate(certificate, quietly) // The block takes it to peers.
+		c.keepCertificate(certificate, aloud) // The block may go no further, and peers may be waiting for our vote.
 	}
 	news := c.noteProposal(block.SignedHeader())
 	if c.inbox.find(hash) != nil || block.Header.Slot > c.slot+heldSlots || e.Source == Gossiped && !news && !c.inbox.fetching[hash] {

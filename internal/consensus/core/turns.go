@@ -10,19 +10,21 @@ import (
 
 // This file says when a block may be made, and by whom (rules 2 and 5, "Blocks" and "Proposing").
 //
-// Each round has its own ranking of proposers, as in the Internet Computer's consensus. The first rank's
-// turn comes three turns after the parent block, and each later rank's one turn after that. Any of them
-// makes a valid block. But a block takes longer to spread than a turn lasts, so if each used its turn
-// there would be three rivals in every round. Honest proposers therefore leave a window of four turns
-// to one who has voted lately, and of only one turn to one who has not:
+// Each round has its own ranking of proposers, as in the Internet Computer's consensus. The first rank may
+// date its block three turns after the parent, and each later rank one turn after that. But a block takes
+// longer to spread than a turn lasts, so if each used its earliest turn there would be three rivals in every
+// round. Honest proposers therefore leave a window of four turns to one who has voted lately, and of only
+// one turn to one who has not:
 //
-//	turn    0       1  2  3        4        5  6  7  8
-//	rank    parent        1        2        3  4  5  6
-//	                      silent   online            online
-//	window                [-----)  [--------------)  [---
+//	turn    0       1  2  3        4  5  6  7  8  9  10  11
+//	rank    parent        1        2           3
+//	                      silent   online      online
+//	window                [-----)  [--------)  [----------)
 //
-// Here rank 2 proposes in turn 4, and rank 6 only if it has seen no block by turn 8. Nodes need not
+// Here rank 2 proposes in turn 4, and rank 3 only if it has seen no block by turn 8. Nodes need not
 // agree on who is online. If they differ, a block is made that was not needed, or comes a little late.
+// Every rank gets a window. If a long one passed over some ranks, a few silent validators could have all
+// the windows of a round, and nobody would ever open it.
 //
 // If the parent comes late, all the windows move with it, and the lowest rank wins whatever its turn. Were
 // they fixed by the parent's date, a proposer could skip the honest ranks of the next round by publishing
@@ -85,14 +87,24 @@ func (c *Core) nextPosition() (position beacon.Position, opens, early bool) {
 
 // expectsNotarization reports whether the head, an opener, is still likely to be notarized without the help of
 // a filler. One whose proposer has made two for the round gets only a slot: there may be more, which gossip
-// leaves out, and then only the longest chain can settle which to vote for.
+// leaves out, and then only a filler can settle which to vote for.
 func (c *Core) expectsNotarization() bool {
-	head := c.head
-	return c.turn < head.admittedIn+fillerGapTurns || c.turn < head.admittedIn+expectTurns && !c.overdone(&head.header)
+	since := c.entered.turn
+	return c.turn < since+fillerGapTurns || c.turn < since+expectTurns && !c.overdone(&c.head.header)
+}
+
+// entry is when the head's position was first opened here. Waits for its notarization run from then, and not
+// from the head's own arrival, or a proposer could renew them with one slightly better opener after another.
+type entry struct {
+	position beacon.Position
+	turn     beacon.Turn
 }
 
 // startWindows begins the first rank's window whenever there is a new head, or a new position to open on it.
 func (c *Core) startWindows(previous *node) {
+	if opened := c.head.header.Position; opened != c.entered.position {
+		c.entered = entry{position: opened, turn: c.head.admittedIn}
+	}
 	position, _, _ := c.nextPosition()
 	if head := c.head; head != previous || position != head.next {
 		if head.next, head.readyIn = position, c.turn; c.voter.proposed.has(c.turn) {
@@ -104,6 +116,7 @@ func (c *Core) startWindows(previous *node) {
 // setTurn follows the clock. If that went back, so do the waits that began under it (rule 16, "Clocks").
 func (c *Core) setTurn(turn beacon.Turn) {
 	if turn < c.turn {
+		c.entered.turn = min(c.entered.turn, turn)
 		for _, n := range c.tree.nodes {
 			n.admittedIn, n.readyIn = min(n.admittedIn, turn), min(n.readyIn, turn)
 		}
@@ -117,18 +130,26 @@ func (n *node) firstTurn() beacon.Turn { return max(n.header.Turn()+openerGapTur
 // windowAt returns the window that covers a turn, among those to open a position on a parent.
 // For a turn that is too soon, it is the first. When every rank has had its turn, the first has another.
 func (c *Core) windowAt(parent *node, position beacon.Position, turn beacon.Turn) window {
-	turn = max(turn, parent.firstTurn())
-	cycle := turn - (turn-parent.firstTurn())%beacon.Ranks
-	for w := (window{until: cycle}); ; {
-		w = window{rank: beacon.FirstRank + beacon.Rank(w.until-cycle), from: w.until, until: w.until + 1}
-		duty := beacon.Duty{Slot: w.from.Slot(), Position: position, Rank: w.rank}
-		if c.voters.has(parent.state.Proposer(c.config.Rules, duty)) {
-			w.until = min(w.from+c.windowAfter(parent), cycle+beacon.Ranks)
+	cycle := parent.firstTurn()
+	w := c.windowOf(parent, position, beacon.FirstRank, cycle)
+	for w.until <= turn {
+		if w.rank < beacon.Ranks {
+			w = c.windowOf(parent, position, w.rank+1, w.until)
+			continue
 		}
-		if turn < w.until {
-			return w
-		}
+		cycle = turn - (turn-cycle)%(w.until-cycle)
+		w = c.windowOf(parent, position, beacon.FirstRank, cycle)
 	}
+	return w
+}
+
+// windowOf returns a rank's window, given the turn in which it begins.
+func (c *Core) windowOf(parent *node, position beacon.Position, rank beacon.Rank, from beacon.Turn) window {
+	duty := beacon.Duty{Slot: from.Slot(), Position: position, Rank: rank}
+	if c.voters.has(parent.state.Proposer(c.config.Rules, duty)) {
+		return window{rank: rank, from: from, until: from + c.windowAfter(parent)}
+	}
+	return window{rank: rank, from: from, until: from + 1}
 }
 
 // windowAfter returns the length of an online candidate's window. A large parent takes a while to commit, and
@@ -153,9 +174,9 @@ func (c *Core) dueTurn(opener *node) beacon.Turn {
 	if opener == nil || opener.parent == nil {
 		return 0
 	}
-	turn := opener.parent.firstTurn() + beacon.Turn(opener.header.Rank-beacon.FirstRank)
-	if w := c.windowAt(opener.parent, opener.header.Position, turn); w.from != turn {
-		return w.until
+	turn := opener.parent.firstTurn()
+	for rank := beacon.FirstRank; rank < opener.header.Rank; rank++ {
+		turn = c.windowOf(opener.parent, opener.header.Position, rank, turn).until
 	}
 	return turn
 }

@@ -95,14 +95,13 @@ func TestAnAbsentProposerCostsOneTurnAndOneThatHasVotedFour(t *testing.T) {
 		b.vote(signed(notarize(x), voters...))
 		b.vote(signed(finalize(x), int(first.Header.Proposer[0]))) // Even a validator whose engine is down casts these.
 		b.hostAll()
-		var ranks []beacon.Rank
-		for turn := x.Header.Turn(); len(ranks) < 2; turn++ {
-			for _, p := range actions[Propose](b.atTurn(turn)) {
-				ranks = append(ranks, p.Rank)
-			}
+		var made []Propose
+		for turn := x.Header.Turn(); len(made) < 2; turn++ {
+			made = append(made, actions[Propose](b.atTurn(turn))...)
 		}
-		if want := map[bool]beacon.Rank{true: 2, false: 5}[absent]; ranks[0] != 1 || ranks[1] != want {
-			t.Errorf("absent: %t; ranks %v proposed, want 1 and %d", absent, ranks, want)
+		want := map[bool]beacon.Turn{true: 1, false: 4}[absent]
+		if made[0].Rank != 1 || made[1].Rank != 2 || made[1].Turn != made[0].Turn+want {
+			t.Errorf("absent: %t; proposed %+v, want ranks 1 and 2, %d turns apart", absent, made, want)
 		}
 	}
 }
@@ -196,6 +195,7 @@ func TestABackupsChainNeedsALeadOfFourBlocksToBeatTheRankBefore(t *testing.T) {
 	b := newBench(t)
 	first, tip := b.opener(b.genesis, 1), b.opener(b.genesis, 1, ranked(2))
 	b.receive(first)
+	b.atTurn(b.core.turn + expectTurns + settlingTurns) // Until then, the newest filler would win.
 	for range blocksPerRank + 1 {
 		b.fetched(tip)
 		b.wantHead(first)
@@ -285,7 +285,7 @@ func TestABackupThatIsNotDueHereDoesNotKeepTheFirstRankFromProposing(t *testing.
 	}
 
 	// If no better block comes, the backup's is taken in its turn.
-	b.atTurn(backup.Header.Turn() + orphanRanksMax)
+	b.atTurn(backup.Header.Turn() + (orphanRanksMax-1)*windowTurns)
 	b.judge(backup, ledger.Valid)
 	b.wantHead(backup)
 }

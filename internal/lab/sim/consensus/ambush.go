@@ -31,6 +31,10 @@ func (n *node) plots() bool { return n.attacking() && n.conduct >= ambusher }
 
 // plot makes this attacker's children of a block that has just entered its tree.
 func (n *node) plot(parent *beacon.Block) {
+	if n.conduct == whisperer {
+		n.whisper(parent)
+		return
+	}
 	status, header := n.core.Status(), &parent.Header
 	if n.conduct == lingerer || header.Payload.IsZero() || header.Position.NextRound().Less(status.Position) {
 		return

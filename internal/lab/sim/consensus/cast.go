@@ -28,6 +28,7 @@ const (
 	crowder             // Sends a block for every rank that it has, ahead of time, to split votes at a window's edge.
 	scatterer           // Opens a round three times over, and shows one node a block that the rest have no room for.
 	lingerer            // Has every first rank of a long run of rounds, and makes each last; see linger.go.
+	whisperer           // Shows a first rank's block to one node, without whose vote no backup's is notarized; see whisper.go.
 )
 
 func (c conduct) attacks() bool { return c >= twin }

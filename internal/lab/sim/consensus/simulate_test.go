@@ -147,3 +147,16 @@ func TestTheLongestRunThatGrindingBuysHoldsTransfersBackForWellUnderTwoMinutes(t
 		t.Errorf("the run lasted only %d ms, so the attack has failed and this shows nothing", waits.MaxMs)
 	}
 }
+
+// When the backup's chain had to outgrow the hidden block's rank, each such round took over 25 s.
+func TestABlockShownToOneNodeHoldsItsRoundOnlyUntilAFiller(t *testing.T) {
+	waits, err := MeasureWaits(Steady{
+		Seed: 1, Slots: 100, Hosts: 10, Attackers: 3, Attack: "whisper", WhisperMs: 25_000, LinkMinMs: 50, LinkMaxMs: 200, VoteHops: 2,
+	})
+	if err != nil || waits.MaxMs > epochMs {
+		t.Errorf("got %+v, %v", waits, err)
+	}
+	if waits.MaxMs < 3*slotMs {
+		t.Errorf("nobody waited over %d ms, so the attack has failed and this shows nothing", waits.MaxMs)
+	}
+}

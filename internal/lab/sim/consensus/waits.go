@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -21,7 +22,9 @@ type Steady struct {
 	VoteHops             int
 	// ClocksApartMs is the width of the span in which the clocks lie.
 	ClocksApartMs uint64
-	Trace         io.Writer
+	// WhisperMs is how long whisperers keep a block from the rest, if not for [whisperUsualMs].
+	WhisperMs uint64
+	Trace     io.Writer
 }
 
 // Waits are what a [Steady] run showed.
@@ -37,7 +40,7 @@ type Waits struct {
 func attacks() map[string]conduct {
 	return map[string]conduct{
 		"withhold": withholder, "spoil": spoiler, "equivocate": equivocator, "forge": forger,
-		"ambush": ambusher, "fork": forker, "crowd": crowder, "scatter": scatterer, "linger": lingerer,
+		"ambush": ambusher, "fork": forker, "crowd": crowder, "scatter": scatterer, "linger": lingerer, "whisper": whisperer,
 	}
 }
 
@@ -80,6 +83,12 @@ func MeasureWaits(s Steady) (Waits, error) {
 	w.attacking = true
 	if s.Attackers > 0 && attack == lingerer {
 		w.run = newStolenRun(w)
+	}
+	if attack == whisperer {
+		w.whisperMs = cmp.Or(s.WhisperMs, whisperUsualMs)
+		for _, n := range w.nodes[:s.Attackers] {
+			n.lookOnline()
+		}
 	}
 	if w.runUntil(untilMs+drainSlots*slotMs, nil); w.audit.broken != nil {
 		return Waits{}, w.audit.broken

@@ -54,10 +54,11 @@ type world struct {
 	attacking bool
 	timeIsBad bool
 	// ambushes wait for an honest vote at a position after sprung. plotted is the turns that their makers have used.
-	ambushes []ambush
-	sprung   beacon.Position
-	plotted  map[proposalKey]bool
-	run      *stolenRun // Nil unless the attackers linger.
+	ambushes  []ambush
+	sprung    beacon.Position
+	plotted   map[proposalKey]bool
+	run       *stolenRun // Nil unless the attackers linger.
+	whisperMs uint64     // See [Steady.WhisperMs].
 	// fewAreMisled says that the wrong time is shared by a third of the stake at most, attackers included.
 	fewAreMisled bool
 	// speakers, from the healing on, holds each era's validators that have not been silenced.

@@ -87,7 +87,7 @@ type saga struct {
 func PlayYears(y Years) (Outcome, error) {
 	story, known := stories(y.Control)[y.Story]
 	attack := attacks()[y.Attack]
-	if !known || attack == honest || attack == lingerer {
+	if !known || attack == honest || attack == lingerer || attack == whisperer {
 		return Outcome{}, fmt.Errorf("no story is called %q, or no attack that lasts %q", y.Story, y.Attack)
 	}
 	c := cast{hosts: make([]conduct, len(story.percents)), suspensionSlots: daySlots, noticeSlots: daySlots}

@@ -1,0 +1,144 @@
+package core
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// When windows skipped the ranks whose turns they covered, eight silent validators could have all the windows of
+// a round after a large block. Nobody else would propose, ever.
+func TestEveryRankGetsAWindowHoweverManyBeforeItAreSilent(t *testing.T) {
+	const size = 200
+	for _, silentRanks := range [][]beacon.Rank{{1, 9, 17, 25, 33, 41, 49}, {1, 9, 17, 25, 33, 41, 49, 57}} {
+		genesis := &network.Beacon{TimeMs: genesisMs, Rules: network.DefaultRules()}
+		everyone := beacon.NewBitmap(size)
+		for i := range size {
+			genesis.Validators = append(genesis.Validators, network.Validator{Key: bls.PublicKey{byte(i)}, Stake: 10})
+			everyone.Add(i)
+		}
+		b := newBench(t)
+		b.checkpoint, b.nowMs, b.config.Keys = Genesis(must(registry.Genesis(genesis))), genesisMs-2*slotMs, nil
+		b.genesis, b.maker = &beacon.Block{Header: b.checkpoint.Header}, must(New(b.config, b.nowMs, b.checkpoint, Safety{}))
+		for _, v := range genesis.Validators {
+			if !slices.ContainsFunc(silentRanks, func(rank beacon.Rank) bool {
+				return b.checkpoint.State.Current().Draw(beacon.Duty{Position: beacon.Position{Round: 2}, Rank: rank}).Key == v.Key
+			}) {
+				b.config.Keys = append(b.config.Keys, v.Key)
+			}
+		}
+		b.restart()
+		b.step(Surveyed{})
+		b.at(1)
+		x := b.block(b.genesis, 1, carrying(&beacon.Vote{Statement: notarize(b.genesis), Signers: everyone}))
+		b.offer(x, Gossiped)
+		b.core.head.transfers = ledger.TransfersMax
+		b.vote(&beacon.Vote{Statement: notarize(x), Signers: everyone})
+		if len(b.proposalsUntil(beacon.Slot(48).FirstTurn())) == 0 {
+			t.Errorf("with ranks %v silent, nobody proposes in three epochs", silentRanks)
+		}
+	}
+}
+
+// A peer can have a node fetch any number of a first rank's blocks, so that another waits whenever one is found invalid.
+func TestASeriesOfInvalidBlocksDoesNotKeepABackupFromBeingExecuted(t *testing.T) {
+	for _, junkBlocks := range []int{1, 200} {
+		b := newBench(t)
+		x := b.opener(b.genesis, 1, transition)
+		b.receive(x)
+		b.judge(x, ledger.Valid)
+		b.vote(certificate(notarize(x)))
+		b.at(4)
+		backup, asked := b.early(x, 2), []Execute(nil)
+		junk := func(n int) *beacon.Block { return b.opener(x, 2, variant(n)) }
+		asked = append(asked, actions[Execute](b.offer(junk(0), Fetched))...)
+		asked = append(asked, actions[Execute](b.offer(backup, Gossiped))...)
+		var voted []Sign
+		for n := 1; n < 200 && len(asked) > 0 && len(voted) == 0; n++ {
+			// The engine takes half a second for each, and works only on the wanted chain.
+			b.nowMs += 500
+			job, verdict := b.core.wanted.hash, ledger.Invalid
+			if n < junkBlocks {
+				asked = append(asked, actions[Execute](b.offer(junk(n), Fetched))...)
+			}
+			if !slices.ContainsFunc(asked, func(e Execute) bool { return e.Block.Hash == job }) {
+				t.Fatal("the wanted block was not asked for")
+			}
+			if job == backup.Header.Hash() {
+				verdict = ledger.Valid
+			}
+			out := b.step(Executed{Block: job, Verdict: verdict})
+			asked = append(asked, actions[Execute](out)...)
+			voted = slices.DeleteFunc(actions[Sign](out), func(s Sign) bool { return s.Statement != notarize(backup) })
+		}
+		if len(voted) == 0 || b.core.slot > 6 {
+			t.Errorf("with %d invalid blocks, the backup has %d votes in slot %d", junkBlocks, len(voted), b.core.slot)
+		}
+	}
+}
+
+// Each node is given blocks of its own, so none is notarized, and only a filler can settle the round.
+func TestEverBetterOpenersDoNotPutOffAFiller(t *testing.T) {
+	for _, count := range []int{1, 100} {
+		b, x := opened(t)
+		b.vote(certificate(notarize(x)))
+		var openers []*beacon.Block
+		for n := range count {
+			openers = append(openers, b.opener(x, 2, variant(n)))
+		}
+		hash := func(block *beacon.Block) wire.Hash { return block.Header.Hash() }
+		slices.SortFunc(openers, func(a, z *beacon.Block) int { x, y := hash(z), hash(a); return slices.Compare(x[:], y[:]) })
+		b.at(2)
+		b.hostAll()
+		filled := false
+		for i := 0; b.core.slot < 2+4; i++ {
+			b.offer(openers[min(i, count-1)], Fetched)
+			filled = slices.ContainsFunc(b.proposalsUntil(b.core.turn+4), func(p Propose) bool { return p.Rank == 0 }) || filled
+		}
+		if !filled {
+			t.Errorf("with %d openers, no filler is made in four slots", count)
+		}
+	}
+}
+
+// The others may need this node's vote to end the round, and it will never cast that now.
+func TestANotarizationThatCameInABlockIsPassedOn(t *testing.T) {
+	for _, source := range []Source{Gossiped, Fetched} {
+		b, x := opened(t)
+		out := b.offer(b.opener(x, 5, ranked(20)), source)
+		if b.core.certificates.position.Round != 2 || out.Relay {
+			t.Fatal("the block must move the node up, and not be relayed")
+		}
+		if forwards := actions[Forward](out); len(forwards) != 1 || forwards[0].Certificate.Statement != notarize(x) {
+			t.Errorf("it passes on %v", forwards)
+		}
+	}
+}
+
+// The rest of the network has voted for the backup, and is no quorum without this node.
+func TestANodeThatAloneHasAHeavierChainVotesWithTheNextFiller(t *testing.T) {
+	b := newBench(t)
+	b.vote(certificate(notarize(b.genesis)))
+	b.at(8)
+	hidden, backup := b.opener(b.genesis, 1), b.opener(b.genesis, 8, ranked(2))
+	b.wantSigned(b.offer(hidden, Fetched), notarize(hidden))
+	for slot := range beacon.Slot(6) {
+		hidden = b.block(hidden, slot+2)
+		b.offer(hidden, Fetched)
+	}
+	b.offer(backup, Fetched)
+	early := b.block(backup, 10)
+	b.at(10)
+	b.wantSigned(b.offer(early, Gossiped)) // While a notarization is expected, one filler does not beat a rank.
+	b.wantSigned(b.at(11), notarize(backup))
+	b.wantHead(early)
+
+	b.atTurn(b.core.turn + settlingTurns)
+	b.wantHead(hidden)
+}
