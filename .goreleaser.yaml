@@ -37,6 +37,9 @@ archives:
       - CHANGELOG.md
       - SECURITY.md
       - docs/*.md
+      - docs/*.png
+      - docs/*.svg
+      - journal/*.md
       - deploy/README.md
       - deploy/systemd
       - deploy/prometheus/alerts.yml
@@ -65,6 +68,7 @@ nfpms:
       - { src: CHANGELOG.md, dst: /usr/share/doc/larchmont/CHANGELOG.md }
       - { src: SECURITY.md, dst: /usr/share/doc/larchmont/SECURITY.md }
       - { src: docs/*.md, dst: /usr/share/doc/larchmont/docs/ }
+      - { src: journal/*.md, dst: /usr/share/doc/larchmont/journal/ }
       - { src: deploy/README.md, dst: /usr/share/doc/larchmont/deploy/README.md }
       - { src: deploy/prometheus/alerts.yml, dst: /usr/share/doc/larchmont/deploy/prometheus/alerts.yml }
       - { src: deploy/grafana/larchmont.json, dst: /usr/share/doc/larchmont/deploy/grafana/larchmont.json }
