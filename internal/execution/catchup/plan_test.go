@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"testing"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
@@ -108,4 +109,40 @@ func TestANodeWithNoBeaconGenesisStopsServingOnceItsChosenPeersHaveSettled(t *te
 		source.MustFollow(payload, payload)
 		missed.awaitSyncing("larchmont network install")
 	})
+}
+
+// Miners who missed the same file go on to the node's own threshold. Its beacon head is then the last empty block, which
+// is older than that terminal block, so nothing but its peers shows that validators have another plan.
+func TestALeaseInAStallDoesNotVouchForTheNodesOwnTerminalBlockAmongPeersThatEndedOnAnother(t *testing.T) {
+	for name, laterBy := range map[string]int{"the same plan": 0, "a later plan": 2} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				net := chaintest.NewNetwork(t)
+				miner := net.Node(&network.Handoff{})
+				mined := miner.Extend(ledger.KindWork, miner.GenesisBlock(), 5)
+				endingAt := func(last int) *chaintest.Node {
+					beacon := &network.Beacon{Rules: network.DefaultRules(), DepositBlock: mined[0].Header.Ref()}
+					node := net.Node(&network.Handoff{Beacon: beacon, Threshold: mined[last].Header.TotalWork})
+					node.Take(mined[:last+1]...)
+					return node
+				}
+				source, own := endingAt(2), mined[2+laterBy]
+				justMined(net, own)
+				payload := source.Propose(mined[2])
+				node := start(t, endingAt(2+laterBy), start(t, source))
+				serves := func() bool {
+					choice := engineapi.ForkChoice{LeaseUntilMs: net.NowMs.Load() + chaintest.SlotMs, Stalled: true}
+					return node.Choose(t.Context(), choice) == nil && node.Status().Syncing.IsZero()
+				}
+				if !serves() {
+					t.Fatal("a stall alone stops it")
+				}
+				source.MustFollow(payload, nil)
+				time.Sleep(time.Minute)
+				if serves() != (laterBy == 0) {
+					t.Fatalf("it says %q", node.Status().Syncing.Text)
+				}
+			})
+		})
+	}
 }

@@ -73,9 +73,16 @@ func witnesses(all []peers.Peer) []peers.Peer {
 	return slices.Collect(maps.Values(bySubnet))
 }
 
-// saysHandedOff reports whether a peer that the node chose says that its head is a payload. It need not be final,
-// since the handoff goes ahead even while too little stake is online to settle it.
-func saysHandedOff(p *peers.Peer) bool { return p.Chosen && p.Head != p.LastWork }
+// saidHandedOff reports whether most of the peers that the node chose say that their heads are payloads, on another
+// terminal block than ours if we have one. They need not be final, since the handoff goes ahead even while too little
+// stake is online to settle it.
+func saidHandedOff(all []peers.Peer, terminal *ledger.Header) bool {
+	var ours ledger.Ref
+	if terminal != nil {
+		ours = terminal.Ref()
+	}
+	return most(witnesses(all), func(p *peers.Peer) bool { return p.Chosen && p.Head != p.LastWork && p.LastWork != ours })
+}
 
 func count(all []peers.Peer, is func(*peers.Peer) bool) (n int) {
 	for i := range all {

@@ -124,7 +124,7 @@ func (s *Syncer) Run(ctx context.Context) error {
 		if err := follower.mendHead(all); err != nil && !errors.Is(err, chain.ErrClosed) {
 			return err
 		}
-		s.chain.SetSaidHandedOff(most(witnesses(all), saysHandedOff))
+		s.chain.SetSaidHandedOff(saidHandedOff(all, s.chain.Status().Terminal))
 		s.report(follower.doubt(all), duties)
 		select {
 		case <-ctx.Done():

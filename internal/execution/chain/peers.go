@@ -92,7 +92,7 @@ func (c *Chain) SetPeering(hasPeers bool, doubt readiness.Reason) {
 	}
 }
 
-// SetSaidHandedOff tells the chain whether most of the peers that the node chose say that their heads are payloads.
+// SetSaidHandedOff tells the chain what [query.Signals].SaidHandedOff describes.
 func (c *Chain) SetSaidHandedOff(said bool) {
 	if c.publisher.Signals().SaidHandedOff != said {
 		c.publisher.Signal(func(s *query.Signals) { s.SaidHandedOff = said })

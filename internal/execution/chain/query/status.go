@@ -28,7 +28,8 @@ type Signals struct {
 	// From catch-up: whether the node has peers, and what it is fetching or why else they leave the head in doubt.
 	HasPeers bool
 	Doubt    readiness.Reason
-	// SaidHandedOff is whether most of the peers that the node chose say that their heads are payloads.
+	// SaidHandedOff is whether most of the peers that the node chose say that their heads are payloads,
+	// on another terminal block than the node's own if it has one.
 	SaidHandedOff bool
 
 	// From the consensus layer, which can take back each of them. The engine API's ForkChoice describes them.
@@ -154,6 +155,11 @@ func (m *Moment) whyNotAtHead() readiness.Reason {
 	case m.headIsEarly():
 		return cmp.Or(jumped, readiness.Clock.Because("the head is dated ahead of this machine's clock, which is slow "+
 			"or was fast; check it (NTP), and the node will recover by itself"))
+	case m.PastWork() && m.Final == nil && m.signals.Stalled && m.signals.SaidHandedOff:
+		// The lease then rests on here votes, which say nothing of the plan.
+		return readiness.Plan.Because("most of its peers have handed off on another terminal block, and too little stake " +
+			"is online to settle which stands: if this node has missed a plan, get the current network file and run " +
+			"`larchmont network install` with it")
 	case m.PastWork(): // Only the lease counts.
 	case !jumped.IsZero():
 		return jumped
