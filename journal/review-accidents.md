@@ -102,3 +102,25 @@ an engine that is wiped or restored. Refunds under a wrong clock.
 That costs a second block only if such a block is notarized and the disk is lost within seconds. `validator export` believes whichever process
 answers on the admin port of `node.toml`. After the last row's fix one slot
 is still open, which the survey covers in a whole node.
+
+## A fourth round: what a stall still hid
+
+A fourth reviewer, again without this journal, looked at what a lease rests on in a stall. The first two rows were shown on six whole nodes in virtual time,
+with half of the stake off. With all of it on, neither happened. Those runs take 10 to 20 s each, so the tests that are kept check one layer.
+
+| Accident | What happened | The fix | Test |
+|---|---|---|---|
+| Two nodes are cut off together for two minutes, in a stall | Neither lost its last peer, so no survey followed. The position had not moved, so the first `here` votes leased a head that was 52 s old. That lasted 0.1 s, which was the time to fetch 13 fillers, and would grow with the cut | After a silence or a survey, `here` votes give a lease only once the head is a new block of another node's | `TestHereVotesDoNotLeaseTheHeadOfANodeThatHasMissedTheFillersOfAStall` |
+| A node's file ends mining later than the validators', in a stall, and miners with that file reach its threshold | The third round's fix covered only a head below the threshold. On its own terminal block the node served again, until the run ended 53 s later | Peers' word counts there too, if their payloads are on another terminal block | `TestALeaseInAStallDoesNotVouchForTheNodesOwnTerminalBlockAmongPeersThatEndedOnAnother` |
+| The slot that the third round left open | The block after the last certificate is often of the next slot, and the core proposed in that very turn again. It was shown on the core alone, and needs the first block not to be fetched in time | No block until a later slot is heard of. That costs a restarted node some 3 s more of its turns | `TestTheLastCertificateBeforeAStallDoesNotLetASlowClockRepeatTheVeryNextBlock` |
+
+By reading, the same old certificate could make an era's anchor look fresh, and so lift rule 12's floors. It no longer can. That has no test of its own.
+
+**Choices.** A new survey after each silence would not mend the first row: three nodes that were cut off together are level with each other, and
+a survey ends by itself on a slow line. A block proves what peers can only claim. The price is that a node which starts in a stall
+waits for the next filler, which on average is under three slots away.
+
+**What held, by reading.** The signing record across a restart with its disk, imported records, the lease across a restored engine, `rejected` against
+pruning, and restores. Migrations, the rebuilding of archives and the passing on of network files were not looked at again.
+
+**Still open.** A filler from a validator who was cut off too can end the wait, if it comes before any of the other side's.

@@ -136,14 +136,12 @@ func (c *Core) agreeClock(statement beacon.Statement) {
 	}
 }
 
-// outrunsWord reports whether a block in this slot would rest on a confirmation that may have been old.
+// mayRestOnOldWord reports whether the certificate that confirmed the clock may have been an old one.
 //
 // Honest peers repeat the last certificate for as long as a stall lasts, and it is fresh to a slow clock that is just
-// passing its slot. A node that had lost its disk would then use its turns in the stall a second time. So until it has
-// heard of a slot that began later, which no old certificate can show, it keeps within a slot of what it has heard.
-func (c *Core) outrunsWord(slot beacon.Slot) bool {
-	return c.trust.heardSlot < c.trust.newsSlot && slot > c.trust.heardSlot+1
-}
+// passing its slot. A node that had lost its disk would then use its turns in the stall a second time. So it makes no
+// block until it has heard of a slot that began later, which no old certificate can show.
+func (t *clockTrust) mayRestOnOldWord() bool { return t.heardSlot < t.newsSlot }
 
 // noteLag is told that more than a third of the stake has just been heard making a statement, and notes
 // how long after its slot ended that is by our clock.

@@ -265,3 +265,32 @@ func TestTheLastCertificateBeforeAStallDoesNotLetASlowClockProposeInPastTurns(t 
 		t.Fatalf("it proposed in turns %v, which it had used before it lost its disk", again)
 	}
 }
+
+// The block that was to follow the last certificate is often of the next slot.
+func TestTheLastCertificateBeforeAStallDoesNotLetASlowClockRepeatTheVeryNextBlock(t *testing.T) {
+	const stalled, slowBy = 20, 60
+	b := newBench(t)
+	last := b.opener(b.genesis, stalled, func(block *beacon.Block) { block.Header.TurnInSlot = beacon.TurnsPerSlot - 2 })
+	b.config.Keys = []bls.PublicKey{b.opener(last, stalled+2).Header.Proposer}
+	// life runs the node from some slots before the stall, by its own clock, and returns the turns that it uses.
+	life := func(startMs uint64) (turns []beacon.Turn) {
+		b.nowMs, b.safety = startMs, Safety{}
+		b.restart()
+		b.step(Surveyed{})
+		for turn := beacon.Slot(stalled).FirstTurn(); turn.Slot() < stalled+slowBy/2; turn++ {
+			out := b.atTurn(turn)
+			out.Then = slices.Concat(out.Then, b.offer(last, Fetched).Then, b.vote(certificate(notarize(last))).Then)
+			for _, proposal := range actions[Propose](out) {
+				turns = append(turns, proposal.Turn)
+			}
+		}
+		return turns
+	}
+	used := life(genesisMs - 2*slotMs)
+	if len(used) == 0 {
+		t.Fatal("it made no block before it lost its disk")
+	}
+	if again := life(b.config.Clock.StartMs(stalled - 3)); len(again) > 0 {
+		t.Fatalf("it proposed in turns %v, having used %v before it lost its disk", again, used)
+	}
+}

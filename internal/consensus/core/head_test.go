@@ -155,9 +155,52 @@ func TestTheLeaseOutlastsEightQuietSlotsOnlyOnHereVotesOfOverAThird(t *testing.T
 	b.vote(signed(here(x.Header.Position, 10), 1, 2, 3))
 	b.vote(signed(here(position, 8), 1, 2))
 	b.wantSyncing()
+	b.receive(b.block(x, b.slotOf(x, 10, false)))
+	b.wantSyncing()
 	b.vote(signed(here(position, 10), 3))
 	b.at(15)
 	b.wantLeaseUntil(16)
+}
+
+// slotOf returns the first slot, from some slot on, whose filler is the bench's own to make, or else another's.
+func (b *bench) slotOf(parent *beacon.Block, slot beacon.Slot, own bool) beacon.Slot {
+	for (b.block(parent, slot).Header.Proposer == b.config.Keys[0]) != own {
+		slot++
+	}
+	return slot
+}
+
+// Two nodes that are cut off together never lose their last peer, so no new survey follows the cut.
+func TestHereVotesDoNotLeaseTheHeadOfANodeThatHasMissedTheFillersOfAStall(t *testing.T) {
+	for _, meanwhile := range []string{"nothing", "its own filler", "a filler of the node that was cut off with it"} {
+		t.Run(meanwhile, func(t *testing.T) {
+			b := newBench(t)
+			missed := []*beacon.Block{b.genesis}
+			for slot := beacon.Slot(1); slot <= 10; slot++ {
+				missed = append(missed, b.block(missed[slot-1], slot))
+			}
+			now := b.slotOf(b.genesis, 100, meanwhile == "its own filler")
+			b.hearOthers(now)
+			b.wantSyncing()
+			if meanwhile == "its own filler" {
+				b.receive(b.block(b.genesis, now))
+				b.wantSyncing()
+			}
+			now = b.slotOf(missed[10], now+1, false)
+			newest := b.block(missed[10], now)
+			b.hearOthers(now)
+			b.receive(newest)
+			if meanwhile == "a filler of the node that was cut off with it" {
+				b.receive(b.block(b.genesis, now))
+			}
+			for _, block := range missed[1:] {
+				b.wantSyncing()
+				b.offer(block, Fetched)
+			}
+			b.wantHead(newest)
+			b.wantLeaseUntil(now + leaseSlots)
+		})
+	}
 }
 
 func TestAfterAStartWhatTheSurveyFoundGetsNoGrace(t *testing.T) {

@@ -29,6 +29,8 @@ type lease struct {
 	// finalized are positions of finalizations whose blocks may be yet to come. A finalization
 	// raises no position, but it ends the silence, so it must also count as news of a block.
 	finalized raises
+	// unseenFrom is the last slot in which the node was out of touch, and zero once its head is known to be newer.
+	unseenFrom beacon.Slot
 }
 
 type hereVotes struct {
@@ -142,6 +144,26 @@ func (c *Core) overdueMs() uint64 {
 	return sinceMs + overdueSlots*c.config.Clock.SlotMs
 }
 
+// seesChainGrow reports whether a node that was out of touch has the chain that the others are extending.
+//
+// Here votes name a position and no block. In a stall the position stays as it was, so they are just as true for a node
+// that lacks an hour of fillers. A new filler of another node's does show the chain, since its ancestors come with it.
+// But that node may have been cut off too, so a higher block whose ancestors are still to come counts against it. Any
+// validator can make one up, so it counts only for a while.
+func (c *Core) seesChainGrow() bool {
+	head, from := &c.head.header, c.lease.unseenFrom
+	higher := func(h heldBlock) bool {
+		return c.tree.nodes[h.block.Header.Parent] == nil && h.block.Header.Height > head.Height
+	}
+	switch {
+	case head.Slot < from, c.slot < from+gossipSlots && slices.ContainsFunc(c.inbox.held, higher):
+		return false
+	case slices.Contains(c.config.Keys, head.Proposer):
+		return c.verifier.Newest().Blocks(c.voter.signers) // There may then be nobody else.
+	}
+	return true
+}
+
 // announce applies rule 13 ("Head or syncing"), and tells the engine of any change.
 func (c *Core) announce() {
 	root, clock := c.tree.root, c.config.Clock
@@ -159,6 +181,12 @@ func (c *Core) announce() {
 	if c.lease.surveyed && c.nowMs < overdueMs {
 		c.voter.caughtUp = true
 	}
+	silent := c.nowMs >= quietMs || c.lease.quietSlot == 0 || !c.trust.confirmed || c.nowMs < clock.GenesisMs
+	if silent || !c.lease.surveyed {
+		c.lease.unseenFrom = c.slot
+	} else if !choice.Stalled || c.seesChainGrow() {
+		c.lease.unseenFrom = 0
+	}
 	switch clockFault := c.clockFault(); {
 	case choice.Halt != "":
 		choice.Syncing = readiness.Halted.Because(choice.Halt)
@@ -168,8 +196,10 @@ func (c *Core) announce() {
 		choice.Syncing = readiness.Peers.Because("asking peers for their heads")
 	case c.nowMs >= overdueMs:
 		choice.Syncing = readiness.Behind.Because("newer blocks are yet to be fetched or executed")
-	case c.nowMs >= quietMs || c.lease.quietSlot == 0 || !c.trust.confirmed || c.nowMs < clock.GenesisMs:
+	case silent:
 		choice.Syncing = readiness.Peers.Because("no recent word from more than a third of the stake")
+	case c.lease.unseenFrom != 0:
+		choice.Syncing = readiness.Behind.Because("voting has stalled, and it waits for a new block to show that it has the others' chain")
 	default:
 		choice.LeaseUntilMs = min(clock.StartMs(c.slot+leaseSlots), overdueMs, quietMs)
 	}

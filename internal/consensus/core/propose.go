@@ -90,7 +90,7 @@ func (c *Core) giveWayUntil(p Propose) beacon.Turn {
 // mayPropose reports whether rules 12 and 16, "Starting" and "Clocks", allow a block in a slot.
 func (c *Core) mayPropose(slot beacon.Slot) bool {
 	return c.maySign() && c.trust.confirmed && !c.listening() && slot >= c.voter.proposeFrom && c.begun(slot) &&
-		!c.outrunsWord(slot)
+		!c.trust.mayRestOnOldWord()
 }
 
 func (c *Core) proposal(position beacon.Position, rank beacon.Rank, turn beacon.Turn) Propose {

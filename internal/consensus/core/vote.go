@@ -94,7 +94,7 @@ func (c *Core) mayVote(kind beacon.Kind, position beacon.Position) bool {
 		return false
 	case kind != beacon.Here && c.listening() || c.config.Imported.bars(kind, position):
 		return false
-	case kind == beacon.Here || c.verifier.Newest().AnchorSlot >= v.freshSlot:
+	case kind == beacon.Here || c.verifier.Newest().AnchorSlot >= max(v.freshSlot, c.trust.newsSlot):
 		return true
 	case v.resumed == nil || v.resumed.era != position.Era:
 		return false
