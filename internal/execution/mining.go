@@ -30,7 +30,7 @@ func (m mining) Tip() miner.Tip {
 	now, rule := m.chain.Status(), m.chain.Rule()
 	tip := miner.Tip{Header: now.Head, BlockTimeMs: m.network.Genesis.BlockTimeMs, Changed: changed}
 	for _, block := range waiting {
-		if rule.Weight(&block.Header) > rule.Weight(&tip.Header) {
+		if rule.Outweighs(&block.Header, &tip.Header) {
 			tip.Header, tip.Unexecuted = block.Header, true
 		}
 	}

@@ -98,6 +98,10 @@ func (r Rule) Counted(total ledger.Work) ledger.Work {
 // most is about as much as honest siblings differ by. journal/siblings-and-private-forks.md compares other sizes.
 const luckSteps, luckStepShare = 16, 512
 
+// Outweighs is the rule of fork choice among mined blocks. The chain, catch-up and the miner all ask it.
+// A tie is no reason to move.
+func (r Rule) Outweighs(rival, head *ledger.Header) bool { return r.Weight(rival) > r.Weight(head) }
+
 // Weight is what fork choice compares, among mined blocks: the counted work, and a little luck that is drawn from
 // the block's hash. A miner chooses its block's difficulty within a few percent, so by work alone it could undo
 // any head with a sibling. It cannot choose the hash. Luck is not handed down, and never reaches the threshold.

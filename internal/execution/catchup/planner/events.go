@@ -55,7 +55,7 @@ func (v *View) has(block wire.Hash) bool {
 
 // Outweighs reports whether fork choice would prefer a block to the head.
 func (v *View) Outweighs(header *ledger.Header) bool {
-	return v.Rule.Weight(header) > v.Rule.Weight(&v.Head)
+	return v.Rule.Outweighs(header, &v.Head)
 }
 
 // Lacks is also true of a block that is stored and should be the head, but was dated ahead when last judged.

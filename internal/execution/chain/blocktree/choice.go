@@ -11,7 +11,8 @@ import (
 // difficulty may have fallen.
 const contendingBlocks = 16
 
-// Prefers is fork choice in the work era. Rival terminal blocks tie, and a tie keeps the head.
+// Prefers reports whether a mined block should become the head. The rule is Outweighs, of package handoff. This
+// adds what the plan overrides: the deposit block's chain and a terminal block win, and nothing mined wins after that.
 func (t *Tree) Prefers(header *ledger.Header) bool {
 	if t.PastWork() {
 		return false
@@ -19,7 +20,7 @@ func (t *Tree) Prefers(header *ledger.Header) bool {
 	if t.LacksDepositBlock() && header.Height >= t.Deposit.Height {
 		return true // Only the deposit block's chain may reach that height, and it beats any amount of work.
 	}
-	return t.Rule.Terminal(header) || t.Rule.Weight(header) > t.Rule.Weight(&t.Head.Header)
+	return t.Rule.Terminal(header) || t.Rule.Outweighs(header, &t.Head.Header)
 }
 
 // HeadWithoutPayload returns the head to keep while the beacon chain has no payload: the head itself if it
