@@ -22,6 +22,8 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [finalized-runs](finalized-runs.md): catching up on a quarter of a core, by taking the quorum's word.
 - [headers-first](headers-first.md): what a peer or a miner must prove before an engine fetches, waits or says `syncing`.
 - [mining-at-the-peak](mining-at-the-peak.md): why the mined chain collapsed at 1,000 transfers a second, and what each remedy is worth.
+- [stopgaps](stopgaps.md): what a miner hashes while its engine works.
+- [siblings-and-private-forks](siblings-and-private-forks.md): a miner that chooses its difficulty.
 - [coming-back](coming-back.md): why five engines took 90 s, and what a narrow link does to catching up.
 
 ## Consensus and the handoff
@@ -60,6 +62,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 
 ## Finding our own mistakes
 - [simulator](simulator.md): planted bugs, and attackers that hurt.
+- [whole-nodes](whole-nodes.md): taking out each of the audit's fixes, to see whether the simulation of whole nodes notices.
 - [rehearsal-runner](rehearsal-runner.md): real faults without root, on one host or many.
 - [lab-links](lab-links.md): lines of 20 Mbit/s, and 400 nodes on one machine.
 - [unseen-scenarios](unseen-scenarios.md): what 60 odd scenarios found.

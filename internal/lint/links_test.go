@@ -10,7 +10,7 @@ import (
 // The documents send a newcomer to files by name, and nothing else notices when one is renamed.
 func TestTheDocumentsLinkToFilesThatExist(t *testing.T) {
 	link := regexp.MustCompile(`\]\(([^:#)\s]+)[#)]`) // Neither a URL nor a place on the same page.
-	for _, pattern := range []string{"*.md", "docs/*.md"} {
+	for _, pattern := range []string{"*.md", "docs/*.md", "journal/*.md", "experiments/*.md"} {
 		pages, _ := filepath.Glob(filepath.Join(root, pattern))
 		if len(pages) == 0 {
 			t.Errorf("no page matches %s", pattern)
