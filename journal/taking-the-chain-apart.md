@@ -48,3 +48,27 @@ The aim was fewer lines, and this work missed it. Tests and the lab aside:
 
 A package costs its imports, its constructor and a comment on each name that it exports. Searches for copied code and for unreachable code found under 100 lines
 in the node. Fewer lines will have to come from fewer mechanisms.
+
+The whole node (`cmd/larchmont`, `internal` and `protocol`, without tests, their helpers and the lab) had 39,254 lines at `8daf8ec`, and 58,363 at `9c75afb`.
+Of that growth about 860 lines are from the commits that only reshaped it, this entry's among them. Another 1,050 are from two that both reshaped and added:
+the planner of the engine's catch-up, and HTTP admission. The rest is fixes and features. A last search through the type checker, for names and fields that
+nothing in the node reads, found 31 lines to delete.
+
+Two things are still not one. `httpapi/admission` shares memory and time in two levels, by subnet and then by client, with code of its own beside `platform/fairshare`.
+And the merchants' library hedges by itself, since it may not import `internal`.
+
+## A second reading
+
+Another reader who had not seen the code was asked where to make seven changes, with the tree and [the architecture page](../docs/architecture.md), and was right on five.
+([The first reading](names-and-contracts.md#a-first-reading) got six of seven, of other questions.)
+
+| The stumble | The mend |
+|---|---|
+| Fork choice among mined blocks was in `blocktree`, its weight in `handoff`, and catch-up and the miner compared weights themselves | One `Outweighs`, beside `Weight`, which all three ask |
+| `chain/choose.go`, which only obeys the consensus layer, looked like `blocktree/choice.go` | It is `chain/consensus.go` |
+| The page said that `query/status.go` has the last word on syncing, though two other files add reasons | A table of what decides, what feeds it, and what only reports |
+| A *turn* is also a call's go on a worker, and the limit on workers hid under "one HTTP client" | The file is `admission/workers.go`, with a row of its own |
+| One row joined suspension with versions, and left out `attendance.go` | Two rows |
+| `operator/readiness.go` looked like package `readiness`, and `p2p/subnet.go` like the home of limits | The first is `checklist.go`, and the page says what each is not |
+
+A test now fails if the page cites a name that is not in the file that it links to.

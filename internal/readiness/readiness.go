@@ -3,6 +3,7 @@
 //
 // The engine finds its reason in chain/query/status.go, and the consensus layer in core/lease.go
 // (rule 13, "Head or syncing"). Each asks its questions in order, and the first that has an answer wins.
+// docs/architecture.md lists what feeds those two, and what reports their answers.
 package readiness
 
 import (

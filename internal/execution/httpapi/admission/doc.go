@@ -10,9 +10,10 @@
 // budget, an idle connection is closed, or else one of the client that holds most. So a newcomer
 // always gets in, and long polls, streams, slow senders and slow readers need no limits of their own.
 //
-// The processor (turns.go). A call works only during a turn, of which there are a few. The next
-// turn goes to the waiting client that has used least time, as in start-time fair queueing (Goyal,
-// Vin and Cheng, 1996). So a costly call delays mostly its own client. A turn never waits for the network.
+// The processor (workers.go). A call works only during a turn on a worker, of which the whole node has a few.
+// These have nothing to do with proposers' turns. The next turn goes to the waiting client that has used
+// least time, as in start-time fair queueing (Goyal, Vin and Cheng, 1996). So a costly call delays mostly its
+// own client. A turn never waits for the network.
 //
 // A refusal costs the node nearly as much as a cheap answer, since most of both is HTTP. So a call
 // is refused only after it has stood aside for a second, which bounds the refusals of each connection.
