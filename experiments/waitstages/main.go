@@ -2,6 +2,7 @@
 //
 //	go run -C experiments/waitstages . [-blocks] [-from 140s -until 170s] /ABSOLUTE/OUT...
 //
+// A run on many hosts is given as its directories, with commas between them.
 // journal/where-the-wait-goes.md explains the stages.
 package main
 
@@ -12,6 +13,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/check"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
@@ -37,7 +39,7 @@ func main() {
 	until := flag.Duration("until", 0, "list what was signed between -from and this long after the terminal block")
 	flag.Parse()
 	for _, dir := range flag.Args() {
-		r, err := record.Load(dir)
+		r, err := record.Load(strings.Split(dir, ",")...)
 		if err != nil {
 			log.Fatal(err)
 		}
