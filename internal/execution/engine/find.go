@@ -43,16 +43,21 @@ func (e *Engine) FindTransfers(_ context.Context, search *ledger.Search) ([]ledg
 // inRivalsOf yields the transfers of the tip's chain, back to where a block's own chain leaves it.
 func (e *Engine) inRivalsOf(header *ledger.Header) iter.Seq2[wire.Hash, *ledger.Transfer] {
 	return func(yield func(wire.Hash, *ledger.Transfer) bool) {
-		first := *header
+		from, hash := header.Height, header.Parent
 		for range rivalsMax {
-			parent, known := e.chain.Header(first.Parent)
-			if !known || e.chain.HashAt(parent.Height) == first.Parent {
+			if from == 0 || e.chain.HashAt(from-1) == hash {
 				break
 			}
-			first = parent
+			from--
+			// A child can overtake a parent that is slow to fill. Whatever the tip's chain has at that height is a rival.
+			parent, known := e.chain.Header(hash)
+			if !known {
+				break
+			}
+			hash = parent.Parent
 		}
 		for ahead := range uint64(rivalsMax) {
-			rival := e.chain.Block(e.chain.HashAt(first.Height + ahead))
+			rival := e.chain.Block(e.chain.HashAt(from + ahead))
 			if rival == nil {
 				return
 			}

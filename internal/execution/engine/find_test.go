@@ -40,6 +40,21 @@ func TestTransfersAreFoundInThePoolAndInRivalBlocks(t *testing.T) {
 	}
 }
 
+func TestTransfersAreFoundInTheRivalOfAParentThatHasNotCome(t *testing.T) {
+	s := newScene(t)
+	terminal := s.terminal()
+	taken := s.net.Pay(0, s.net.Address(1), 1)
+	ours := s.peer.Propose(terminal, taken)
+	s.node.Take(ours)
+	s.node.MustFollow(ours, nil)
+	block := s.peer.Propose(s.peer.Propose(terminal), taken)
+
+	found, err := s.engine.FindTransfers(t.Context(), &ledger.Search{Header: block.Header, ShortIDs: block.ShortIDs(s.node.ChainID())})
+	if err != nil || len(found) != 1 {
+		t.Errorf("found %+v, %v", found, err)
+	}
+}
+
 func TestAPayloadHasNoMoreTransfersThanWereAskedFor(t *testing.T) {
 	s := newScene(t)
 	blocks := s.mineOut(chaintest.Last(s.trunk), chaintest.BlockTimeMs)
