@@ -67,6 +67,7 @@ func TestNodesThatMissedTheDaySaySoAndRecoverWithTheFile(t *testing.T) {
 	all, source := c.nodes, c.nodes[0]
 	later, unarmed, bare := all[2], all[3], all[4]
 	c.give(later, &network.Handoff{Beacon: c.file.Beacon(), Threshold: 1_000_000 * c.file.Genesis.Difficulty})
+	c.give(unarmed, &network.Handoff{Beacon: c.file.Beacon()}) // If it heard of the day, it would follow by itself.
 	c.give(bare, &network.Handoff{})
 	c.startAll()
 	c.nodes = all[:2]
