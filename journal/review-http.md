@@ -94,3 +94,23 @@ A mempool that is full of bids which are passed over also makes each search for 
 
 **Held,** by reading only: the verdict `expired`, the gaps of one crowded expiry, feeds' cursors, the waking of long polls, admission's turns and memory,
 a forged copy of a waiting transfer, and the allowance for waste, which offers of a drained payer's transfers are too few to use up.
+
+## A fourth round: blocks with room in them
+
+A fourth reader took up what the third had left. Both attacks begin as that one did, with bids that no proposer holds. They were played on two mempools in a test, and not on real nodes.
+
+| Attack | Before | Mend | Test |
+|---|---|---|---|
+| Fill the other nodes with bids of one step above the minimum, or of the minimum from many payers | With empty blocks, 0 and 7 of a client's 50 transfers were taken, and in the first case a peer's was not relayed. It lasts an hour, for a few fees | A transfer that has waited through four blocks with room for it is *stranded*. It gives way first, and paces nobody | `TestTransfersThatRoomyBlocksPassOverKeepNobodyOut` |
+| Leave 4,096 high bids waiting on a day with 512 honest transfers in a block | Clients paid the suggested fee, which made it the block's price, which allowed the next step. It went from 1 to 144 in 40 blocks, and was still rising. Now it stays at 2 | A block of under 8,192 has a price only if half of its transfers had missed two blocks | `TestClientsWhoFollowTheSuggestedFeeDoNotDriveItUp` |
+
+Stranded transfers are not dropped while there is room, since a run of hostile proposers can make a real backlog look stranded for a moment. For the same reason the list is
+made anew each second. Raising the 512 alone would have been simpler, but slow builders' blocks would then never show a price. A flag in the header, set by a builder who
+stopped short, would be exact for honest builders; it was not tried.
+
+`TestBidsThatBlocksBearOutKeepTheirPlacesAndSetThePrice` now lets its bids miss two blocks first. What it asserts is unchanged.
+Dropping a drained payer's transfers summed all its lanes for each one, under the pool's lock. It now sums them once. That was found by reading, and not timed.
+
+**Left.** Half of one block in four still buys a price, and such bids still hide a lost transfer from being offered again ([security.md](../docs/security.md#the-network)). No surge has been rehearsed with these mends.
+
+**Held,** by reading only: every route's bounds, admission, the verdict `expired`, feeds' cursors, and a builder's candidates, which deposits and transfers that are not yet live cannot use up.

@@ -80,7 +80,7 @@ func (p *Pool) backlogged() bool { return p.SuggestedFee() > p.MinFee() && !p.st
 // paced reports whether a client's transfer, which would wait in that bucket, must be sent again
 // later. One that outbids the backlog never must.
 func (p *Pool) paced(payer ledger.Address, in bucket) bool {
-	over := p.backlog() - p.ceiling
+	over := p.backlog() - len(p.waiting.stranded) - p.ceiling
 	if p.waiting.doubts(payer) {
 		over += p.waiting.doubtedCount
 	}

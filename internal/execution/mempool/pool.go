@@ -39,6 +39,8 @@ type Config struct {
 	Clock        clock.Clock
 	FS           vfs.FS
 	Dir          string // For the journal.
+	// Unfinalized returns how many blocks the head is past the finalized one, or zero before the handoff. It may be nil.
+	Unfinalized func() uint64
 }
 
 // Pool is safe for concurrent use.
@@ -228,7 +230,8 @@ func (p *Pool) include(block *ledger.Block, ids []wire.Hash) {
 	p.followVersion(block.Header.Version)
 	p.movedAt = p.config.Clock.Mono()
 	p.headTimeMs, p.blockSizes[block.Header.Height%soonBlocks] = block.Header.TimeMs, len(ids)
-	p.blockPrices[block.Header.Height%soonBlocks] = priceOf(block.Body.Transfers)
+	p.blockPrices[block.Header.Height%soonBlocks] = p.priceOf(block.Body.Transfers, ids)
+	p.waiting.blocks++
 	p.setCredible()
 	for i, id := range ids {
 		p.included.put(p.waiting.key(id), p.fingerprint(&block.Body.Transfers[i].Signature))

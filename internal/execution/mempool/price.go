@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // A balance does not prove that a bid will be paid. Its payer can give the proposers other transfers for the same
@@ -11,14 +12,36 @@ import (
 // but the blocks show what a place in one costs. So a bid that is more than one bucket above that price is passed
 // over: it raises the suggested fee no further, and cannot hold more than a quarter of a full pool against others.
 // Blocks that are built here still take it first, and if it is real, the next block raises the price.
+//
+// Time tells the rest. A transfer is stranded if it has waited through the last few blocks, though each had room
+// for it or took a lower fee. It is still offered to peers, but is the first to lose its place, and holds no client back.
 
-// pricedTransfersMin is the fewest that a builder stops at for lack of time. A smaller block had room to spare,
-// unless finality has stalled.
-const pricedTransfersMin = 512
+const (
+	// pricedTransfersMin is the fewest that a builder stops at for lack of time. A smaller block had room to spare,
+	// unless finality has stalled.
+	pricedTransfersMin = 512
+	// pricedTransfersSure is four slots of the peak. A block that large has a price however new its transfers are.
+	pricedTransfersSure = ledger.TransfersMax / 2
+	// leftOutBlocks is how many blocks a transfer must have missed to have been left out. The first may have been on its way.
+	leftOutBlocks = 2
+)
 
 // priceOf returns the bucket of the lowest fee that a block took, or zero if it would have taken any.
-func priceOf(transfers []ledger.Transfer) bucket {
+//
+// A header does not say whether its builder ran out of time. But the blocks of a backlog consist mostly of what earlier
+// blocks left out. Size alone would not do: on a busy day clients who pay the suggested fee would bear out the next step
+// with every block. A transfer that is not waiting here may have waited elsewhere.
+func (p *Pool) priceOf(transfers []ledger.Transfer, ids []wire.Hash) bucket {
 	if len(transfers) < pricedTransfersMin {
+		return 0
+	}
+	prompt := 0
+	for i := 0; i < len(ids) && len(ids) < pricedTransfersSure; i++ {
+		if _, e := p.waiting.find(ids[i]); e != nil && p.waiting.missed(e) < leftOutBlocks {
+			prompt++
+		}
+	}
+	if 2*prompt > len(transfers) {
 		return 0
 	}
 	least := transfers[0].Fee
@@ -54,4 +77,33 @@ func (q *queues) passedOverVictim(newcomer bucket) slot {
 		return 0
 	}
 	return q.lanes.at(q.lines[crowded].last).entries.last
+}
+
+// missed is how many blocks have come while the transfer has waited here.
+func (q *queues) missed(e *entry) uint16 { return q.blocks - e.cameAfter }
+
+// findStranded finds none while blocks are not being made, or may be small for the sake of finality.
+func (p *Pool) findStranded() {
+	lagging := p.config.Unfinalized != nil && p.config.Unfinalized() >= soonBlocks
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	q, price := p.waiting, slices.Max(p.blockPrices[:])
+	if q.stranded = nil; lagging || p.stalled() {
+		return
+	}
+	for i, e := range q.entries.all() {
+		if q.missed(e) >= soonBlocks && q.lanes.at(e.lane).bucket > price && !q.isDoubted[e.lane] {
+			q.stranded = append(q.stranded, i)
+		}
+	}
+}
+
+// strandedVictim returns zero if none is stranded. It forgets those that have left, whose slots may be newcomers' by now.
+func (q *queues) strandedVictim() slot {
+	for ; len(q.stranded) > 0; q.stranded = q.stranded[:len(q.stranded)-1] {
+		if i := q.stranded[len(q.stranded)-1]; q.entries.holds(i) && q.missed(q.entries.at(i)) >= soonBlocks {
+			return i
+		}
+	}
+	return 0
 }

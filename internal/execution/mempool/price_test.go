@@ -103,6 +103,9 @@ func TestBidsThatBlocksBearOutKeepTheirPlacesAndSetThePrice(t *testing.T) {
 		}
 	}
 	b.fillWithBids(pricedTransfersMin, 20)
+	for range leftOutBlocks {
+		b.HeadMoved(nil, b.block())
+	}
 	want("after a block of bids", b.candidates(), 40, ErrFull)
 	for range soonBlocks - 1 {
 		want("after a few empty blocks", nil, 40, ErrFull)

@@ -23,11 +23,12 @@ type tenths uint32
 
 func tenthsOf(ms uint64) tenths { return tenths(ms / 100) }
 
-// schedule says when a transfer is next offered to peers.
+// schedule says when a transfer came, and when it is next offered to peers.
 type schedule struct {
-	offerAt tenths
-	offers  uint8
-	local   bool // A client gave it to this node, which may be the only one that has it.
+	offerAt   tenths
+	cameAfter uint16 // The count of blocks then.
+	offers    uint8
+	local     bool // A client gave it to this node, which may be the only one that has it.
 }
 
 // entry is a waiting transfer.
@@ -90,6 +91,11 @@ type queues struct {
 	isDoubted map[slot]bool
 	// doubtedCount is how many entries those payers have.
 	doubtedCount int
+
+	// blocks counts those that the head has gained. It wraps, but far more slowly than transfers expire.
+	blocks uint16
+	// stranded lists the entries that were so at the last upkeep. See price.go.
+	stranded []slot
 }
 
 func newQueues(minFee ledger.Amount) *queues {
@@ -206,7 +212,7 @@ func (q *queues) add(it *item) bool {
 		id: it.id, schedule: it.schedule, lane: owner, payee: t.Payee, amount: t.Amount, fee: t.Fee,
 		expiresAtMs: t.ExpiresAtMs, reference: t.Reference, signature: t.Signature,
 	}
-	if len(t.Memo) > 0 {
+	if e.cameAfter = q.blocks; len(t.Memo) > 0 {
 		m := memo{length: uint8(len(t.Memo))}
 		copy(m.bytes[:], t.Memo)
 		e.memo = q.memos.put(m)
@@ -284,14 +290,17 @@ func (q *queues) counted(fee ledger.Amount, in bucket) ledger.Amount {
 	return fee
 }
 
-// victim returns the entry that must give way to a newcomer, or zero if none must. That is the newest
-// of a doubted payer, or else of the longest lane in the lowest bucket. The latter gives way to twice
+// victim returns the entry that must give way to a newcomer, or zero if none must. That is the newest of a doubted
+// payer, or one that is stranded, or else the newest of the longest lane in the lowest bucket. The last gives way to twice
 // its fee; or to an equal fee, if its lane would still be as long as the newcomer's. One who is
 // displaced pays nothing, so a smaller step would let a place be relayed for free many times.
 // Failing those, it is a bid that blocks pass over.
 func (q *queues) victim(it *item) slot {
 	if q.doubted.last != 0 {
 		return q.lanes.at(q.doubted.last).entries.last
+	}
+	if stranded := q.strandedVictim(); stranded != 0 {
+		return stranded
 	}
 	if q.weakest.Len() == 0 || q.weakest.at(0).bucket > it.bucket {
 		return q.passedOverVictim(it.bucket)

@@ -46,6 +46,7 @@ func (p *Pool) upkeep() error {
 	}
 	p.auditDoubted()
 	p.shedUnfunded()
+	p.findStranded()
 	p.suggest()
 	p.setCeiling()
 	if p.journal.outgrew(p.Len()) {
@@ -186,8 +187,11 @@ func (p *Pool) payersToAudit() (addresses []ledger.Address) {
 func (p *Pool) shed(address ledger.Address, balance ledger.Amount) (dropped bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for ; p.waiting.held(address).fees > balance; dropped = true {
-		p.waiting.remove(p.waiting.lanes.at(p.waiting.byPayer[p.waiting.key(address)]).entries.last)
+	// The fees are summed only once, since a payer may have hundreds of lanes.
+	for q, fees := p.waiting, p.waiting.held(address).fees; fees > balance; dropped = true {
+		newest := q.lanes.at(q.byPayer[q.key(address)]).entries.last
+		fees -= q.entries.at(newest).fee
+		q.remove(newest)
 	}
 	return dropped
 }

@@ -1,0 +1,142 @@
+package mempool
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+// split is a node that takes clients' transfers, and one that makes every block.
+type split struct {
+	gateway, proposer *bench
+	height            uint64
+}
+
+func newSplit(t *testing.T, size int) *split {
+	return &split{gateway: newBench(t, size, vfs.NewMem()), proposer: newBench(t, size, vfs.NewMem())}
+}
+
+// nextBlock relays what the gateway has taken, and makes a block of all that can pay.
+func (s *split) nextBlock() {
+	for _, transfer := range s.gateway.TakeOutbox() {
+		_ = s.proposer.submit(transfer)
+	}
+	var transfers []ledger.Transfer
+	for _, transfer := range s.proposer.candidates() {
+		if transfer.Fee <= s.proposer.TipBalance(transfer.Payer) {
+			transfers = append(transfers, transfer)
+		}
+	}
+	s.height++
+	for _, b := range []*bench{s.gateway, s.proposer} {
+		b.nowMs += 2000
+		block := b.block(transfers...)
+		block[0].Block.Header.Height = s.height
+		b.HeadMoved(nil, block)
+		b.tick()
+	}
+}
+
+// bidForFree leaves the proposer a fee that each payer can no longer pay, so that it refuses their bids.
+func (s *split) bidForFree(payers, each int, fee ledger.Amount) {
+	for range payers {
+		dead := s.gateway.bidding(1, 1_000_000)
+		copy(dead.Payer[1:], dead.Reference[:])
+		s.proposer.mustSubmit(dead)
+		s.proposer.balances[dead.Payer], s.gateway.balances[dead.Payer] = 999_990, 999_990
+		for range each {
+			bid := s.gateway.bidding(1, fee)
+			bid.Payer = dead.Payer
+			s.gateway.mustSubmit(bid)
+		}
+	}
+}
+
+func TestTransfersThatRoomyBlocksPassOverKeepNobodyOut(t *testing.T) {
+	const size = 2 * strainedBacklogMin
+	for name, attack := range map[string]func(*split){
+		"control":                    func(*split) {},
+		"one step above the minimum": func(s *split) { s.bidForFree(1, size, 2) },
+		"many payers at the minimum": func(s *split) { s.bidForFree(size/8, 8, 1) },
+		"a backlog on a slow node":   func(s *split) { s.bidForFree(1, size-100, 1); s.gateway.Strain() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSplit(t, size)
+			attack(s)
+			for range soonBlocks {
+				s.nextBlock()
+			}
+			if taken := s.gateway.fill(2, 50); len(taken) != 50 {
+				t.Errorf("blocks are empty, and %d of a client's 50 transfers are taken", len(taken))
+			}
+			if err := s.gateway.AddRemote([]ledger.Transfer{s.gateway.signed(3, nil)})[0]; err != nil {
+				t.Errorf("blocks are empty, and a peer is refused: %v", err)
+			}
+		})
+	}
+}
+
+// Clients pay what is suggested. If their own fees then bore out a higher suggestion, it would rise without end.
+func TestClientsWhoFollowTheSuggestedFeeDoNotDriveItUp(t *testing.T) {
+	for name, bids := range map[string]int{"control": 0, "attack": 2 * soonTransfersMin} {
+		t.Run(name, func(t *testing.T) {
+			s := newSplit(t, 200_000)
+			s.bidForFree(1, bids, 200)
+			for range 40 {
+				for range pricedTransfersMin {
+					s.gateway.mustSubmit(s.gateway.bidding(2, s.gateway.SuggestedFee()))
+				}
+				s.nextBlock()
+			}
+			if fee := s.gateway.SuggestedFee(); fee > 2 {
+				t.Errorf("every block had room, and the suggested fee is %d", fee)
+			}
+		})
+	}
+}
+
+func TestARealBacklogIsNotStranded(t *testing.T) {
+	const size = 8 * pricedTransfersMin
+	for name, c := range map[string]struct {
+		blockSizes  [soonBlocks]int
+		unfinalized uint64
+		silenceMs   uint64
+		refusal     error
+	}{
+		"control":                    {},
+		"short blocks":               {blockSizes: [...]int{512, 512, 512, 512}, refusal: ErrFull},
+		"three proposers make none":  {blockSizes: [...]int{0, 0, 512, 0}, refusal: ErrFull},
+		"tiny blocks, none is final": {blockSizes: [...]int{64, 64, 64, 64}, unfinalized: soonBlocks, refusal: ErrFull},
+		"an outage":                  {silenceMs: 2 * uint64(stallAfter.Milliseconds()), refusal: ErrFull},
+	} {
+		b := newBench(t, size, vfs.NewMem())
+		b.config.Unfinalized = func() uint64 { return c.unfinalized }
+		b.fillWithBids(size, 1)
+		for height, count := range c.blockSizes {
+			block := b.block(b.candidates()[:count]...)
+			block[0].Block.Header.Height = uint64(height)
+			b.HeadMoved(nil, block)
+			b.fillWithBids(count, 1)
+		}
+		b.nowMs += c.silenceMs
+		b.tick()
+		if err := b.submit(b.unsigned(2)); !errors.Is(err, c.refusal) {
+			t.Errorf("%s: a newcomer at the same fee gets %v, want %v", name, err, c.refusal)
+		}
+	}
+}
+
+func TestANewcomerInAStrandedTransfersPlaceKeepsIt(t *testing.T) {
+	s := newSplit(t, 4)
+	s.bidForFree(4, 1, 1)
+	for range soonBlocks {
+		s.nextBlock()
+	}
+	taken := s.gateway.fill(2, 6)
+	if s.gateway.wantHeld(taken...); len(taken) != 4 {
+		t.Errorf("%d were taken into four places", len(taken))
+	}
+}
