@@ -50,7 +50,7 @@ func TestAStrangerCannotFileAddressesByLeavingAMesh(t *testing.T) {
 	packet := pruning(t, "blocks", invented)
 	packet.Subscriptions = []*pubsubpb.RPC_SubOpts{{Topicid: new("blocks"), Subscribe: new(true)}}
 	for deadline := time.Now().Add(time.Minute); !slices.Contains(topic.topic.ListPeers(), attacker.ID()); {
-		stream, err := attacker.open(t.Context(), victim.ID(), pubsub.GossipSubID_v11)
+		stream, err := attacker.open(t.Context(), victim.ID(), pubsub.GossipSubID_v13)
 		if err != nil || time.Now().After(deadline) {
 			t.Fatalf("the packet was never read (%v)", err)
 		}
@@ -83,5 +83,19 @@ func TestAStrangerCannotFileLongAddressesOfItsOwn(t *testing.T) {
 	}
 	if bytes := len(fmt.Sprint(filed)); bytes > 1<<10 {
 		t.Errorf("it filed %d bytes of addresses", bytes)
+	}
+}
+
+// libp2p resolves all of a host's names before it dials any of its addresses. So one name whose server never
+// answers would make every dial time out, and anyone who refers us to hosts can supply one.
+func TestHearsayDoesNotOutlastAHostsOwnAddress(t *testing.T) {
+	t.Parallel()
+	victim, validator := newTestHost(t, nil), newTestHost(t, nil)
+	victim.greet(contact{id: validator.ID(), location: ma.StringCast("/ip4/127.0.0.1/tcp/1")})
+	if _, err := victim.Learn(validator.Address()); err != nil {
+		t.Fatal(err)
+	}
+	if filed := victim.libp2p.Peerstore().Addrs(validator.ID()); len(filed) != 1 || !filed[0].Equal(validator.self.location) {
+		t.Errorf("it would dial %v", filed)
 	}
 }

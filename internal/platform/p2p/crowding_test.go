@@ -121,7 +121,7 @@ func TestGossipThatWaitsToBeJudgedIsBoundedInBytesAndOthersStillPass(t *testing.
 
 // Gossipsub relays every message to a host that speaks only its forerunner, floodsub, whether it is a peer or not.
 func TestATransientHostIsNotRelayedGossipWhateverItSpeaks(t *testing.T) {
-	for name, speaks := range map[string]protocol.ID{"gossipsub": pubsub.GossipSubID_v11, "floodsub": pubsub.FloodSubID} {
+	for name, speaks := range map[string]protocol.ID{"gossipsub": pubsub.GossipSubID_v13, "floodsub": pubsub.FloodSubID} {
 		t.Run(name, func(t *testing.T) {
 			p2ptest.Bubble(t, func(t *testing.T) {
 				const messages, messageBytes = 20, 900

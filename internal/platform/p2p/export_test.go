@@ -5,8 +5,10 @@ import (
 	"sync/atomic"
 
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
+	pubsubpb "github.com/libp2p/go-libp2p-pubsub/pb"
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/protocol"
+	"google.golang.org/protobuf/encoding/protodelim"
 )
 
 // HearGossipOnlyBy has a host take gossip by one protocol, and do nothing with it but count its bytes.
@@ -15,4 +17,14 @@ func (h *Host) HearGossipOnlyBy(only protocol.ID, bytes *atomic.Int64) {
 		h.libp2p.RemoveStreamHandler(name)
 	}
 	h.libp2p.SetStreamHandler(only, func(stream network.Stream) { _, _ = io.Copy(io.Discard, countingReader{stream, bytes}) })
+}
+
+// Greet asks another host to take this one, which need not be running, as a peer.
+func (h *Host) Greet(other *Host) { _, _ = h.sayHello(other.self) }
+
+// SendGossipPacket writes a packet on a stream of its own.
+func (h *Host) SendGossipPacket(to PeerID, packet *pubsubpb.RPC) {
+	if stream, err := h.open(h.life, to, pubsub.GossipSubID_v13); err == nil {
+		_, _ = protodelim.MarshalTo(stream, packet)
+	}
 }

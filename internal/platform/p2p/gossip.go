@@ -122,9 +122,9 @@ func (h *Host) openGossip() error {
 	var err error
 	h.gossip, err = pubsub.NewGossipSub(h.life, newGossipHost(h),
 		pubsub.WithGossipSubParams(params),
-		// Not floodsub, whose speakers would be relayed everything, peers or not.
-		pubsub.WithGossipSubProtocols([]protocol.ID{pubsub.GossipSubID_v13, pubsub.GossipSubID_v12, pubsub.GossipSubID_v11},
-			pubsub.GossipSubDefaultFeatures),
+		// Not floodsub, whose speakers would be relayed everything, peers or not. And no older version,
+		// since gossipsub keeps a note for ever of each host that has spoken one.
+		pubsub.WithGossipSubProtocols([]protocol.ID{pubsub.GossipSubID_v13}, pubsub.GossipSubDefaultFeatures),
 		// Messages carry their own proof; a second signature would only cost.
 		pubsub.WithMessageSignaturePolicy(pubsub.StrictNoSign),
 		pubsub.WithNoAuthor(),
@@ -244,6 +244,9 @@ func (h *Host) prefilter(from PeerID, rpc *pubsub.RPC) error {
 	for _, prune := range rpc.GetControl().GetPrune() {
 		prune.Peers, prune.Backoff = nil, nil
 	}
+	if control := rpc.GetControl(); control != nil {
+		control.Graft = h.siftGrafts(from, control.Graft)
+	}
 	if len(rpc.Publish) == 0 {
 		return nil
 	}
@@ -267,6 +270,22 @@ func (h *Host) prefilter(from PeerID, rpc *pubsub.RPC) error {
 		h.topic(message.GetTopic()).backlog.enqueue(from, rpc.Publish[i])
 	}
 	return nil
+}
+
+// siftGrafts leaves one request to join each topic's mesh, and none from a host that takes no gossip. Gossipsub forgets
+// a host only when its own stream to that host closes. Without one, the host's place in the mesh would last for
+// ever, and so would the refusals that could not be sent to it, one for each request.
+func (h *Host) siftGrafts(from PeerID, grafts []*pubsubpb.ControlGraft) []*pubsubpb.ControlGraft {
+	if len(grafts) == 0 || !h.audience.has(from) {
+		return nil
+	}
+	asked := map[*Topic]bool{}
+	return slices.DeleteFunc(grafts, func(graft *pubsubpb.ControlGraft) bool {
+		t := h.topic(graft.GetTopicID())
+		needless := t == nil || asked[t]
+		asked[t] = true
+		return needless
+	})
 }
 
 func (t *Topic) judge(ctx context.Context, from PeerID, message *pubsub.Message) pubsub.ValidationResult {

@@ -89,6 +89,7 @@ type Host struct {
 	unread  *fairshare.Rates[Subnet]
 	// strangeTopics limits the subscriptions to unknown topics that gossipsub is made to remember.
 	strangeTopics *fairshare.Rates[PeerID]
+	audience      audience
 	// orderSeed decides which strangers this host prefers.
 	orderSeed maphash.Seed
 

@@ -58,7 +58,7 @@ func TestAPeerThatAsksForAGossipedMessageAgainAndAgainGetsItOnce(t *testing.T) {
 	// A round's first message is asked for five times. Its second, asked for last, shows that all were answered.
 	for round, deadline := 0, time.Now().Add(time.Minute); time.Now().Before(deadline); round++ {
 		block, marker := fmt.Sprintf("block %d.", round), fmt.Sprintf("marker %d.", round)
-		stream, err := attacker.open(t.Context(), victim.ID(), pubsub.GossipSubID_v11)
+		stream, err := attacker.open(t.Context(), victim.ID(), pubsub.GossipSubID_v13)
 		if err != nil {
 			t.Fatal(err)
 		}

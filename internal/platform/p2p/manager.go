@@ -78,9 +78,13 @@ func (h *Host) Dismiss(id PeerID) {
 	h.table.dismiss(id, time.Now())
 }
 
+// remember makes a location the only one at which a host is dialled. libp2p resolves all of a host's names before it
+// dials any address, so a name from hearsay that never resolves would otherwise block the true address beside it.
 func (h *Host) remember(c contact) {
 	if c.id != h.ID() {
-		h.libp2p.Peerstore().AddAddr(c.id, c.location, addressLasts)
+		store := h.libp2p.Peerstore()
+		store.AddAddr(c.id, c.location, addressLasts)
+		store.SetAddrs(c.id, slices.DeleteFunc(store.Addrs(c.id), c.location.Equal), 0)
 	}
 }
 

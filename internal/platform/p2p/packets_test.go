@@ -72,7 +72,7 @@ func intrude(t *testing.T, victim *gossiper) (send func(packet []byte)) {
 	return func(packet []byte) {
 		if stream == nil {
 			var err error
-			if stream, err = attacker.open(t.Context(), victim.ID(), pubsub.GossipSubID_v11); err != nil {
+			if stream, err = attacker.open(t.Context(), victim.ID(), pubsub.GossipSubID_v13); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -67,7 +67,7 @@ func (g *gossipHost) NewStream(ctx context.Context, id PeerID, names ...protocol
 	if err != nil {
 		return nil, err
 	}
-	return g.wrap(stream), nil
+	return g.owner.audience.add(g.wrap(stream)), nil
 }
 
 // A gossipStream carries packets, each after its length as a varint.

@@ -1,0 +1,100 @@
+package p2p_test
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pubsub "github.com/libp2p/go-libp2p-pubsub"
+	pubsubpb "github.com/libp2p/go-libp2p-pubsub/pb"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+)
+
+func joinBlocks(t *testing.T, host *p2p.Host) *p2p.Topic {
+	topic, err := host.Join(p2p.TopicConfig{
+		Name: "blocks", Handle: func(context.Context, p2p.PeerID, []byte) p2p.Verdict { return p2p.Accept },
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return topic
+}
+
+// visitDeaf has a new peer that takes no gossip send the victim some packets, and leave.
+func visitDeaf(t *testing.T, victim *p2p.Host, controls ...*pubsubpb.ControlMessage) {
+	stranger := p2ptest.New(t, p2ptest.Config())
+	defer stranger.Close()
+	stranger.HearGossipOnlyBy("/nothing", new(atomic.Int64))
+	stranger.Greet(victim)
+	for _, control := range controls {
+		time.Sleep(50 * time.Millisecond)
+		stranger.SendGossipPacket(victim.ID(), &pubsubpb.RPC{Control: control})
+	}
+	time.Sleep(50 * time.Millisecond)
+}
+
+func grafts(count int) *pubsubpb.ControlMessage {
+	return &pubsubpb.ControlMessage{Graft: slices.Repeat([]*pubsubpb.ControlGraft{{TopicID: new("blocks")}}, count)}
+}
+
+// Gossipsub refuses a graft that follows a prune, and keeps a refusal that it cannot send.
+func TestPeersThatTakeNoGossipLeaveNoRefusalsBehind(t *testing.T) {
+	p2ptest.SoleBubble(t, func(t *testing.T) {
+		const visits = 24
+		victim := p2ptest.New(t, p2ptest.Config())
+		joinBlocks(t, victim)
+		p2ptest.Start(t, victim.Run)
+		prune := &pubsubpb.ControlMessage{Prune: []*pubsubpb.ControlPrune{{TopicID: new("blocks")}}}
+		heap := func() int64 {
+			var stats runtime.MemStats
+			runtime.GC()
+			runtime.GC() // The second empties the pools.
+			runtime.ReadMemStats(&stats)
+			return int64(stats.HeapAlloc)
+		}
+		// The test itself keeps each stranger's host, so visits without grafts give the measure.
+		bytesKept := func(count int) int64 {
+			before := heap()
+			for range visits {
+				visitDeaf(t, victim, prune, grafts(count))
+			}
+			return (heap() - before) / visits
+		}
+		if plain, grafting := bytesKept(0), bytesKept(1000); grafting-plain > 40<<10 {
+			t.Errorf("each visit leaves %d KB, and %d KB without grafts", grafting>>10, plain>>10)
+		}
+	})
+}
+
+func TestPeersThatTakeNoGossipLeaveNoDeadPlacesInTheMesh(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		victim := p2ptest.New(t, p2ptest.Config())
+		author := p2ptest.New(t, p2ptest.Config(victim))
+		joinBlocks(t, victim)
+		topic := joinBlocks(t, author)
+		p2ptest.Start(t, victim.Run)
+		p2ptest.Start(t, author.Run)
+		for range 8 {
+			visitDeaf(t, victim, grafts(1))
+		}
+
+		// The listener neither grafts nor asks, so it is sent a block only if the victim sees that its mesh has room.
+		listener, heard, block := p2ptest.New(t, p2ptest.Config()), new(atomic.Int64), make([]byte, 100<<10)
+		joinBlocks(t, listener)
+		listener.HearGossipOnlyBy(pubsub.GossipSubID_v13, heard)
+		author.Ban(listener.ID(), nil) // Or it would send the listener copies of its own.
+		listener.Greet(victim)
+		p2ptest.Await(t, "the listener is sent a block", func() bool {
+			block = slices.Clone(block)
+			block[0]++
+			_ = topic.Publish(t.Context(), block)
+			time.Sleep(time.Second)
+			return heard.Load() > int64(len(block))
+		})
+	})
+}
