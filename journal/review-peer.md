@@ -145,6 +145,7 @@ This round asked, of each thing that libp2p keeps for a host, what removes it.
 | **Any peer could fill a node's memory.** Gossipsub forgets a host when its own stream to that host closes. A peer that refused the stream, and asked to join the mesh 1,000 times in one packet, left 1,000 refusals that were tried again at each heartbeat, for ever | About 100 KB for each identity. Four subnets have four a second, which by arithmetic is 1.4 GB an hour at every node | A request to join counts only while that stream is open, and once in a packet for each topic |
 | Such a peer's place in the mesh outlived it | After eight had come and gone, a node no longer took a new peer into its mesh | The same |
 | A referral could keep a node from dialling a validator for a day. libp2p resolves all of a host's names before it dials any address | With two names whose server never answered beside the true address, the dial timed out after 15 s, and not 3 ms. We did not play it across a network | A host is dialled at one location, the last that we were given. A signed record is given again at each tick until the host is connected |
+| A peer was asked for every id that it announced, and those requests wait for as long as it reads slowly | One packet drew requests for 3,000 ids. By arithmetic, sixteen peers could keep 300 MB waiting | A peer is asked for 256 in a heartbeat |
 | Gossipsub keeps a small note for ever of each host that speaks a version before 1.3 | By reading | Only 1.3 is spoken |
 
 Held: sixty strangers who joined the meshes of 60 hosts in turn, whether they then left or twelve stayed. Each of twelve blocks was still pushed
@@ -153,5 +154,5 @@ the pulls and allowances of transfers, and network notices.
 
 Left open, by reading only:
 
-- A peer that reads slowly can keep 256 of gossipsub's packets waiting for it. Requests for ids that it has announced can make each some 100 KB.
+- A peer that reads slowly can keep 256 of gossipsub's packets waiting for it, which is some 5 MB of requests for ids that it has announced.
 - A short id is six bytes. Someone who can try 2^34 hashes in the second that a full block takes to fill can have a node fetch that block whole.

@@ -113,6 +113,8 @@ func (h *Host) openGossip() error {
 	// A message is advertised for 1.5 s, and can be asked for over slow links.
 	params.HistoryGossip, params.HistoryLength = 3, 10
 	params.Dlazy = 4
+	// Our requests for announced ids wait for a peer that reads slowly, and must not take much more room than a packet.
+	params.MaxIHaveLength = 256
 	// Streams lose nothing, so whoever asks for a message twice only wants to spend our uplink.
 	params.GossipRetransmission = 1
 	// A peer that restarts must not be kept out of the mesh for a minute.

@@ -98,3 +98,28 @@ func TestPeersThatTakeNoGossipLeaveNoDeadPlacesInTheMesh(t *testing.T) {
 		})
 	})
 }
+
+// Gossipsub asks for each id that is announced. The requests wait for a peer that reads slowly, and a short id
+// takes five times its length in memory.
+func TestAPeerThatAnnouncesThousandsOfIDsIsAskedForFew(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		const announced, idBytes = 3000, 2
+		victim, stranger, heard := p2ptest.New(t, p2ptest.Config()), p2ptest.New(t, p2ptest.Config()), new(atomic.Int64)
+		joinBlocks(t, victim)
+		p2ptest.Start(t, victim.Run)
+		stranger.HearGossipOnlyBy(pubsub.GossipSubID_v13, heard)
+		stranger.Greet(victim)
+		time.Sleep(time.Second)
+
+		offer, before := &pubsubpb.ControlIHave{TopicID: new("blocks")}, heard.Load()
+		for i := range announced {
+			offer.MessageIDs = append(offer.MessageIDs, string([]byte{byte(i / 128), byte(i % 128)}))
+		}
+		stranger.SendGossipPacket(victim.ID(), &pubsubpb.RPC{Control: &pubsubpb.ControlMessage{Ihave: []*pubsubpb.ControlIHave{offer}}})
+		p2ptest.Await(t, "it is asked", func() bool { return heard.Load() > before+100 })
+		time.Sleep(100 * time.Millisecond)
+		if asked := (heard.Load() - before) / (idBytes + 2); asked > announced/10 {
+			t.Errorf("it was asked for about %d", asked)
+		}
+	})
+}
