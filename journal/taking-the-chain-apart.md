@@ -71,4 +71,6 @@ Another reader who had not seen the code was asked where to make seven changes, 
 | One row joined suspension with versions, and left out `attendance.go` | Two rows |
 | `operator/readiness.go` looked like package `readiness`, and `p2p/subnet.go` like the home of limits | The first is `checklist.go`, and the page says what each is not |
 
+A third reader then got four of five. The miss was the minimum fee, which came last in a row about three things. Each has its own row now.
+
 A test now fails if the page cites a name that is not in the file that it links to.
