@@ -282,6 +282,9 @@ func masked(p *plan.Plan, fault int) bool {
 		scenario.Kill, scenario.Pause, scenario.PowerLoss, scenario.Wipe, scenario.Restore, scenario.Corrupt,
 		scenario.DiskFull, scenario.Upgrade,
 	}
+	if p.Faults[fault].Action == scenario.Flood {
+		stops = append(stops, scenario.Partition) // A node that has lost its peers has nobody to flood.
+	}
 	for i, other := range p.Faults {
 		if i != fault && other.Action == p.Faults[fault].Action && other.Action != scenario.Kill && other.Action != scenario.PowerLoss {
 			return true // Only crashes are worth having twice.
