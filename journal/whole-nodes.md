@@ -47,7 +47,7 @@ Only the first row is beyond the simulation by its design. The rest lack a tacti
 ## What the trial found in the lab
 The first round found three faults of its own.
 
-- `false-snapshots` never needed a snapshot. Its peers had pruned nothing yet, so the node replayed the chain. The row above was played with the disk lost 40 minutes later. The scenario now has shorter slots instead, and requires a snapshot.
+- `false-snapshots` never needed a snapshot. Its peers had pruned nothing yet, so the node replayed the chain. The row above was played with the disk lost 40 minutes later. The scenario now has shorter slots instead, and requires a snapshot. In that form, at `af46f44`, both plays failed without the fix and both passed with it.
 - `long-in-1970` lasted 5 minutes, and the false ban comes after 18. It now lasts 20.
 - Without D1's fix a run never ended. The lab waited for the terminal block as long as the total work rose, and the attacker's blocks added a unit now and then. That wait is now bounded.
 
