@@ -231,30 +231,6 @@ func TestNewCallsGiveWayToALateBlockAndAcceptedOnesDoNot(t *testing.T) {
 	})
 }
 
-func TestNewConnectionsGiveWayToABlockOnlyOnACrowdedNodeAndNotForLong(t *testing.T) {
-	for _, c := range []struct {
-		connections int
-		block, want time.Duration
-	}{{26, patience / 2, 0}, {27, 0, 0}, {27, patience / 2, patience / 2}, {27, time.Minute, patience}} {
-		synctest.Test(t, func(t *testing.T) {
-			g := gateFor(32)
-			for range c.connections {
-				g.connect(hog)
-			}
-			var block sync.WaitGroup
-			block.Go(func() {
-				g.Prefer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { time.Sleep(c.block) })).ServeHTTP(nil, nil)
-			})
-			synctest.Wait()
-			began := time.Now()
-			if g.giveWay(); time.Since(began).Truncate(patience/10) != c.want {
-				t.Errorf("%+v: a connection waited for %s", c, time.Since(began))
-			}
-			block.Wait()
-		})
-	}
-}
-
 func TestSlowChoresKeepNobodyFromATurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := gateFor(100)

@@ -86,7 +86,6 @@ type entrance struct {
 
 func (e entrance) Accept() (net.Conn, error) {
 	runtime.Gosched() // As before a turn: a burst of connections must not crowd the scheduler's queue.
-	e.gate.giveWay()
 	socket, err := e.Listener.Accept()
 	if err != nil {
 		return nil, err

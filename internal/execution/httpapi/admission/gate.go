@@ -135,17 +135,6 @@ func (g *Gate) Prefer(blocks http.Handler) http.Handler {
 	})
 }
 
-// giveWay leaves new connections in the kernel's queue while the engine is at a block, if there is no room
-// for their calls to wait. Each would be answered at once, and its client would soon be back. That is all
-// HTTP's work, which no turn holds back, and in a flood it takes the processor from the block.
-// A block that takes longer than a call's patience is not waited for, so that health checks still get in.
-func (g *Gate) giveWay() {
-	const lookEvery = 5 * time.Millisecond
-	for g.turns.atBlockUnder(patience) && g.memory.crowded() {
-		time.Sleep(lookEvery)
-	}
-}
-
 // Usage is what clients hold.
 type Usage struct{ Connections, Bytes int }
 

@@ -115,13 +115,6 @@ func (m *memory) roomy(a *account, stay Stay) bool {
 	return a.share != nil && (m.bytes-m.idle.bytes <= room || a.share.bytes*a.share.subnet.holders*m.subnets <= room)
 }
 
-// crowded reports whether long polls have used up their part of the budget.
-func (m *memory) crowded() bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.bytes-m.idle.bytes > m.budget()*int(Poll)/32
-}
-
 func (m *memory) close(a *account) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

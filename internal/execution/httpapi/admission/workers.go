@@ -191,13 +191,6 @@ func (t *turns) countBlocks(more int) {
 	t.hire()
 }
 
-// atBlockUnder reports whether the consensus layer's calls are under way, and have been for less than that long.
-func (t *turns) atBlockUnder(span time.Duration) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.blocks > 0 && time.Since(t.blocksSince) < span
-}
-
 // stop waits for the work that has begun, and lets no other begin.
 func (t *turns) stop() {
 	t.mu.Lock()
