@@ -72,5 +72,6 @@ Another reader who had not seen the code was asked where to make seven changes, 
 | `operator/readiness.go` looked like package `readiness`, and `p2p/subnet.go` like the home of limits | The first is `checklist.go`, and the page says what each is not |
 
 A third reader then got four of five. The miss was the minimum fee, which came last in a row about three things. Each has its own row now.
+A fourth named the right file for all five, and saw that five other files repeat the limit on a block's transfers. A test now holds them to it.
 
 A test now fails if the page cites a name that is not in the file that it links to.

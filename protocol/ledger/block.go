@@ -8,7 +8,8 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// Limits on a block. The `ssz-max` tags of [Body] repeat them.
+// Limits on a block. The `ssz-max` tags of [Body] repeat them, since a tag cannot name a constant. So do those of other
+// lists of a block's transfers, and the TypeScript SDK. A test in internal/lint holds them all to TransfersMax.
 const (
 	// TransfersMax lets 2 s blocks clear a backlog at seven times the 1,000/s peak.
 	TransfersMax   = 16384

@@ -26,6 +26,9 @@ func (v Version) String() string { return "version " + strconv.FormatUint(uint64
 
 // MinFee returns the least fee under these rules, given the genesis's. It rounds up, so that no
 // change makes transfers free.
+//
+// The TypeScript SDK repeats this in receipt/verifier.ts. A version may only lower the fee: refunds and transfers
+// that are signed offline pay the genesis's, and mempools keep what they took under the old rules.
 func (v Version) MinFee(genesis Amount) Amount {
 	if v < Version2 || genesis == 0 {
 		return genesis
