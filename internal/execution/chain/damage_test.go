@@ -108,13 +108,15 @@ func (p *past) start(fs vfs.FS, fatal func(error), use func(*survivor) error) er
 	if err != nil {
 		return err
 	}
+	// A life that was ended from another goroutine runs on for a while, and must not move the next one's clock.
+	net := p.Network.WithOwnClock()
 	c, err := chain.Open(context.Background(), chain.Config{
 		DB: db, Network: &network.File{Genesis: p.Network.Genesis, Handoff: p.settings}, StateLogBytes: pastLogBytes,
-		Clock:    clock.Steady(func() time.Time { return time.UnixMilli(int64(p.Network.NowMs.Load())) }),
+		Clock:    clock.Steady(func() time.Time { return time.UnixMilli(int64(net.NowMs.Load())) }),
 		Verified: func(wire.Hash, *ledger.Signature) bool { return true },
 	})
 	if err == nil {
-		err = use(&survivor{Node: &chaintest.Node{Chain: c, Network: p.Network, DB: db}, past: p})
+		err = use(&survivor{Node: &chaintest.Node{Chain: c, Network: net, DB: db}, past: p})
 		c.Close()
 	}
 	return errors.Join(err, db.Close())

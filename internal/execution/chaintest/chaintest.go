@@ -52,6 +52,13 @@ type Network struct {
 	serial uint64
 }
 
+// WithOwnClock returns the same network, with a clock that goes its own way from the present time.
+func (n *Network) WithOwnClock() *Network {
+	own := &Network{Genesis: n.Genesis, ChainID: n.ChainID, t: n.t, keys: n.keys, serial: n.serial}
+	own.NowMs.Store(n.NowMs.Load())
+	return own
+}
+
 // NewNetwork gives each of the payers its funds.
 func NewNetwork(t T) *Network {
 	n := &Network{t: t, Genesis: network.Genesis{TimeMs: GenesisMs, Difficulty: Difficulty, BlockTimeMs: BlockTimeMs, MinFee: 1}}
