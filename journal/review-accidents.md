@@ -124,3 +124,18 @@ waits for the next filler, which on average is under three slots away.
 pruning, and restores. Migrations, the rebuilding of archives and the passing on of network files were not looked at again.
 
 **Still open.** A filler from a validator who was cut off too can end the wait, if it comes before any of the other side's.
+
+## A fifth round: a cut as an era closes
+
+A fifth reviewer, again without this journal, began with history, backups, migrations and the quiet change of forks, and found nothing there.
+
+| Accident | What happened | The fix | Test |
+|---|---|---|---|
+| Validators with 35% of the set vote to close an era, and are cut off before the certificate comes back. In the next set they have just under a third | Their own `here` votes leased their head for as long as the test ran, 100 slots, although the others were a quorum of the next era. With 34% of the next set the lease is right. It was shown on the core alone | Past a boundary, `here` votes give a lease only if their signers hold over a third of both sets | `TestPastABoundaryHereVotesLeaseTheHeadOnlyIfTheNextSetCannotGoOnWithoutThem` |
+
+It is rare: the cut must fall within one trip of the closing votes, and that very boundary must take the side's share below a third. The price of the fix is that in
+a stall past a boundary, nodes say `syncing` if the stake that is online is over a third of the old set only. The votes still confirm a clock, so no rule of voting has changed.
+
+**What held.** On eight whole nodes in virtual time: a postponement missed by 25 or 37% of the stake, also in a stall, across a cut, and with a wipe and a restart;
+and engines cut in two while blocks are mined. By reading only: the old head's state and indexes through a quiet move, and the mempool's replay of it;
+`rejected` and past balances against pruning, rebuilding and the catalogue; the migration's cursor; a backup's checkpoint; the passing on of network files; and the removal of exported keys.

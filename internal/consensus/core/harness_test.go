@@ -50,9 +50,14 @@ type bench struct {
 // newBench starts the core before genesis, so that rule 12 ("Starting") holds nothing back.
 func newBench(t *testing.T) *bench {
 	t.Helper()
+	return newBenchWith(t, [validators]ledger.Amount{10, 10, 10, 10, 10, 10})
+}
+
+func newBenchWith(t *testing.T, stakes [validators]ledger.Amount) *bench {
+	t.Helper()
 	genesis := &network.Beacon{TimeMs: genesisMs, Rules: network.DefaultRules()}
-	for i := range validators {
-		genesis.Validators = append(genesis.Validators, network.Validator{Key: bls.PublicKey{byte(i)}, Stake: 10})
+	for i, stake := range stakes {
+		genesis.Validators = append(genesis.Validators, network.Validator{Key: bls.PublicKey{byte(i)}, Stake: stake})
 	}
 	state := must(registry.Genesis(genesis))
 	b := &bench{T: t, nowMs: genesisMs - 2*slotMs, checkpoint: Genesis(state)}

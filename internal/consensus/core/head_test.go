@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -160,6 +161,31 @@ func TestTheLeaseOutlastsEightQuietSlotsOnlyOnHereVotesOfOverAThird(t *testing.T
 	b.vote(signed(here(position, 10), 3))
 	b.at(15)
 	b.wantLeaseUntil(16)
+}
+
+// Validators 0, 1 and 2 send their votes to close an era, and are cut off before the certificate comes back. Validator 0
+// is leaving. Whether the others can then finalize without them depends on the next set, and not on theirs.
+func TestPastABoundaryHereVotesLeaseTheHeadOnlyIfTheNextSetCannotGoOnWithoutThem(t *testing.T) {
+	for name, stakes := range map[string][validators]ledger.Amount{
+		"35%, and then 33.0%": {3, 16, 16, 22, 22, 21},
+		"36%, and then 34.0%": {3, 16, 17, 22, 21, 21},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBenchWith(t, stakes)
+			_, head := b.pastBoundary()
+			b.vote(certificate(notarize(head)))
+			position, next := head.Header.Position.NextRound(), b.core.Status().HeadState.Next()
+			othersGoOn := next.IsQuorum(next.Pick([]bls.PublicKey{{3}, {4}, {5}}))
+
+			for slot := head.Header.Slot + 1; slot < head.Header.Slot+100; slot++ {
+				b.at(slot)
+				b.vote(signed(here(position, slot), 0, 1, 2))
+			}
+			if leased := b.choice.LeaseUntilMs > b.nowMs; leased == othersGoOn {
+				t.Errorf("after 100 slots the head is leased: %t; the others are a quorum of the next era: %t", leased, othersGoOn)
+			}
+		})
+	}
 }
 
 // slotOf returns the first slot, from some slot on, whose filler is the bench's own to make, or else another's.

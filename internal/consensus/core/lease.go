@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
 )
 
 // The spans of rule 13, "Head or syncing".
@@ -105,14 +106,37 @@ func (c *Core) noteHere(vote *beacon.Vote, committee *beacon.Committee) {
 	l.here[i].signers = l.here[i].signers.Union(vote.Signers)
 
 	var since beacon.Bitmap
+	timed := false // The newest slot that over a third have reached bears on the clock, whatever the next set is.
 	for _, h := range l.here {
-		if since = since.Union(h.signers); committee.Blocks(since) {
-			l.hear(h.slot)
+		if since = since.Union(h.signers); !committee.Blocks(since) {
+			continue
+		}
+		if !timed {
+			timed = true
 			c.confirmClock(h.slot)
 			c.noteLag(beacon.Statement{Kind: beacon.Here, Slot: h.slot})
+		}
+		if c.blocksNextEra(since, committee) {
+			l.hear(h.slot)
 			return
 		}
 	}
+}
+
+// blocksNextEra reports whether the next era too could finalize nothing without some members of this one.
+//
+// Once the head is past a boundary, others may hold a closing finalization that has not reached these members, and
+// may even be made of their votes. They then show where the network stands only if the next set needs them as well.
+func (c *Core) blocksNextEra(members beacon.Bitmap, committee *beacon.Committee) bool {
+	next := c.head.state.Next()
+	if next == nil || next.Era <= committee.Era {
+		return true
+	}
+	var keys []bls.PublicKey
+	for i := range members.All() {
+		keys = append(keys, committee.Members[i].Key)
+	}
+	return next.Blocks(next.Pick(keys))
 }
 
 // overdueMs returns when something better than the head will have awaited validation for too long.
