@@ -139,3 +139,6 @@ a stall past a boundary, nodes say `syncing` if the stake that is online is over
 **What held.** On eight whole nodes in virtual time: a postponement missed by 25 or 37% of the stake, also in a stall, across a cut, and with a wipe and a restart;
 and engines cut in two while blocks are mined. By reading only: the old head's state and indexes through a quiet move, and the mempool's replay of it;
 `rejected` and past balances against pruning, rebuilding and the catalogue; the migration's cursor; a backup's checkpoint; the passing on of network files; and the removal of exported keys.
+
+A sixth run was void. Half of the stake missed the postponement, so neither half had a quorum, and the scenario gave them the file only when it
+timed out. No promise was broken meanwhile, and the handoff settled 2 s after that. [handoff.md](../docs/handoff.md#a-node-on-another-plan) describes such a split.
