@@ -105,5 +105,6 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [explorer](explorer.md): a receipt checked in the browser, whose word that takes, and history for the plots.
 - [the-wait-at-400-nodes](the-wait-at-400-nodes.md): where the time goes at scale, a stand-in for 3,200 nodes, and a link that did not help.
 - [a-small-switch-day](a-small-switch-day.md): the worst day on 400 nodes, its three bad seconds, and validators who only looked online.
+- [three-readers](three-readers.md): what a merchant, an operator and an engineer made of the documents.
 - [operators-road](operators-road.md): a stranger follows the runbook, what tripped them, and why two nodes restart slowly.
 - [nine-ways](nine-ways.md): switching off, in turn, each way in which a transfer reaches a block.
