@@ -148,3 +148,31 @@ The other attacks of [turns-attacked.md](turns-attacked.md) were run before and 
 
 **Held, by reading:** signs of life (replay, sums, crowding, order), marks and their allowance, versions and notice, false twins, blocks dated back, evidence that would spoil
 an honest proposer's block, and changes of the set after a seed is known. The race of a network file with the handoff was only skimmed.
+
+## Ranks that were skipped
+Another fresh reader attacked the windows and the choice of a head as they stood after the section above.
+
+**Found and mended: backups could take round after round from the honest ranks before them.** A backup was due once the earlier windows had passed since its parent
+*arrived*, even if that parent was never the head of those who should have built on it. So the attacker has half the honest stake vote for one opener, moves all heads to a
+better one that lacks a single vote, and waits. Then it publishes the first one's notarization inside its own backup's block, which is the head at once, so no honest rank
+proposes. Any first rank starts this, and it needs no choice of seeds. It does need a connection to the coming proposers and to half the voters.
+
+Now windows that are not running on a parent begin when its child arrives (`deferWindows`). Only a wait has changed. These are the longest waits of a transfer in
+20 minutes, from `larchmont-lab simulate waits --hosts 31 --attackers 10 --attack usurp --slots 600 --seed N`:
+
+| Seed | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Before | 93 s | 96 s | 95 s | 144 s |
+| After | 38 s | 47 s | 64 s | 62 s |
+
+The median fell from 19 to 22 s to 8 or 9 s. With `whisper` the longest wait for seed 1 was 29 s before the change.
+
+**Left.** Both lengthen a run of first ranks, and neither has a small mend.
+- *A backup can still bridge two runs.* Windows run on the head before it is notarized. Nodes whose head was the withheld opener all along therefore vote for the backup at
+  once, before the first rank, who was shown another, can answer. Each of the two longest stalls above had one such round among eight or nine first ranks. Beginning
+  the windows only at the notarization would end that, but would make every absent proposer cost a trip of votes more.
+- *An honest first rank can be silenced for a round.* It proposes again whenever its head moves, and two blocks are relayed for a duty. Shown three ever better openers a turn
+  apart, it makes three, and another core drops the only one that matters; shown two, both are relayed. That was played on two cores and not on a network. By arithmetic
+  it raises the attacker's chance of keeping each next round from 1/3 to about 5/9. Counting by parent does not mend it, since the third parent can be hidden until the block is dropped.
+
+**Held, by reading only:** the core's assertions, an attacker's fillers in a settling round, spoiled ranks, and the rules against signing twice.

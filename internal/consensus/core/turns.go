@@ -113,6 +113,15 @@ func (c *Core) startWindows(previous *node) {
 	}
 }
 
+// deferWindows is told of an opener's arrival. If the position is still unopened here and its windows are not running
+// on that parent, they begin no sooner than now. Time in which no honest rank could build on the parent must not count,
+// or a backup could keep the parent's notarization to itself until its own rank was due, and do so in round after round.
+func (c *Core) deferWindows(parent *node, position beacon.Position) {
+	if c.head.header.Position.Less(position) && (parent != c.head || parent.next != position) {
+		parent.readyIn = max(parent.readyIn, c.turn)
+	}
+}
+
 // setTurn follows the clock. If that went back, so do the waits that began under it (rule 16, "Clocks").
 func (c *Core) setTurn(turn beacon.Turn) {
 	if turn < c.turn {

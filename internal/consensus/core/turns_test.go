@@ -289,3 +289,21 @@ func TestABackupThatIsNotDueHereDoesNotKeepTheFirstRankFromProposing(t *testing.
 	b.judge(backup, ledger.Valid)
 	b.wantHead(backup)
 }
+
+func TestABackupGainsNothingByKeepingBackTheNotarizationOfABlockThatIsNotTheHead(t *testing.T) {
+	b, x := opened(t)
+	bait := b.opener(b.genesis, 2)
+	b.at(2)
+	b.offer(bait, Fetched)
+	b.at(3)
+	b.wantHead(x)
+
+	b.offer(b.early(bait, 2), Fetched)
+	b.hostAll()
+	out := b.vote(signed(notarize(bait), 0, 1, 2, 3, 4, 5))
+	b.wantHead(bait)
+	b.wantSigned(out)
+	if proposals := actions[Propose](out); len(proposals) != 1 || proposals[0].Rank != beacon.FirstRank {
+		t.Errorf("it proposes %v, want the first rank", proposals)
+	}
+}

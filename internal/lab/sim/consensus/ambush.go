@@ -36,7 +36,7 @@ func (n *node) plot(parent *beacon.Block) {
 		return
 	}
 	status, header := n.core.Status(), &parent.Header
-	if n.conduct == lingerer || header.Payload.IsZero() || header.Position.NextRound().Less(status.Position) {
+	if n.conduct == lingerer || n.conduct == usurper || header.Payload.IsZero() || header.Position.NextRound().Less(status.Position) {
 		return
 	}
 	for rank := beacon.FirstRank; rank <= plottedRanks; rank++ {

@@ -29,6 +29,7 @@ const (
 	scatterer           // Opens a round three times over, and shows one node a block that the rest have no room for.
 	lingerer            // Has every first rank of a long run of rounds, and makes each last; see linger.go.
 	whisperer           // Shows a first rank's block to one node, without whose vote no backup's is notarized; see whisper.go.
+	usurper             // Keeps a notarization back until its own rank of the next round seems due; see usurp.go.
 )
 
 func (c conduct) attacks() bool { return c >= twin }

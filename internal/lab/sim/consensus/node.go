@@ -238,6 +238,7 @@ func (n *node) cast(statement beacon.Statement, signers beacon.Bitmap) {
 	n.w.note("%s signs %s", n.name, statement)
 	n.w.spring(n, statement)
 	n.w.run.noteVote(n, statement)
+	n.w.usurpation.noteVote(statement, signers)
 	vote := n.w.vote(statement, signers)
 	n.after(0, func() { n.receiveVote(n, vote) })
 	n.w.broadcast(n, n.w.voteHops, func(to *node) { to.receiveVote(n, vote) })

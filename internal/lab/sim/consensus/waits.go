@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -41,6 +42,7 @@ func attacks() map[string]conduct {
 	return map[string]conduct{
 		"withhold": withholder, "spoil": spoiler, "equivocate": equivocator, "forge": forger,
 		"ambush": ambusher, "fork": forker, "crowd": crowder, "scatter": scatterer, "linger": lingerer, "whisper": whisperer,
+		"usurp": usurper,
 	}
 }
 
@@ -83,6 +85,12 @@ func MeasureWaits(s Steady) (Waits, error) {
 	w.attacking = true
 	if s.Attackers > 0 && attack == lingerer {
 		w.run = newStolenRun(w)
+	}
+	if s.Attackers > 0 && attack == usurper {
+		w.usurpation = &usurpation{
+			w: w, attackers: w.nodes[:s.Attackers], honest: w.nodes[s.Attackers : s.Hosts-s.Down], votes: map[wire.Hash]beacon.Bitmap{},
+		}
+		w.usurpation.watch()
 	}
 	if attack == whisperer {
 		w.whisperMs = cmp.Or(s.WhisperMs, whisperUsualMs)

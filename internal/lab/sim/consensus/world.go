@@ -54,11 +54,12 @@ type world struct {
 	attacking bool
 	timeIsBad bool
 	// ambushes wait for an honest vote at a position after sprung. plotted is the turns that their makers have used.
-	ambushes  []ambush
-	sprung    beacon.Position
-	plotted   map[proposalKey]bool
-	run       *stolenRun // Nil unless the attackers linger.
-	whisperMs uint64     // See [Steady.WhisperMs].
+	ambushes   []ambush
+	sprung     beacon.Position
+	plotted    map[proposalKey]bool
+	run        *stolenRun  // Nil unless the attackers linger.
+	usurpation *usurpation // Nil unless the attackers usurp.
+	whisperMs  uint64      // See [Steady.WhisperMs].
 	// fewAreMisled says that the wrong time is shared by a third of the stake at most, attackers included.
 	fewAreMisled bool
 	// speakers, from the healing on, holds each era's validators that have not been silenced.
