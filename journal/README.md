@@ -77,7 +77,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [signed-network-file](signed-network-file.md): what is signed, how it is passed on, and why a notarized handoff overrules a newer file.
 - [stake-queue](stake-queue.md): no dust, no exits, and a root by which snapshots bring the queue.
 - [fees](fees.md): a higher fee goes first, if a balance backs it; and whose suggestion a library takes.
-- [overload-that-ends](overload-that-ends.md): why a flood cut throughput to a third, and one budget for clients and the backlog.
+- [overload-that-ends](overload-that-ends.md): why a flood cut throughput to a third, one budget for clients and the backlog, and what the whole scenario carries.
 - [batches-in-the-libraries](batches-in-the-libraries.md): when a batch goes to a second node, and receipts for a backlog.
 - [http-admission](http-admission.md): eleven limiters become a budget of memory and fair turns.
 - [subnets](subnets.md): sharing a node's connections, memory and address book out by what is costly to fake.

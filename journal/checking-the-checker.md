@@ -18,7 +18,8 @@ guard on, a run with 7 such payloads passed. With it off for imports only, a run
 first. A transfer sent in between counted in the waits, yet was parked with the backlog and asked about in its turn. Now
 a transfer sent in the 2 s before its host saw the block holds a call from then on. The measure is untouched: the same
 transfers, from the scheduled arrival to the merchant's own first final answer. Holding calls for the whole backlog
-would need a connection for each of some 100,000 transfers.
+would need a connection for each of some 100,000 transfers. Someone who had not written the change
+later read it beside `measureWaits`, and agreed: it changes when a merchant asks, and not what is counted.
 
 **Syncing without a cause.** The first form of this check excused only a fault's own targets. That would fail honest
 runs: the lesser side of a cut need not be its target, a node whose miners have all stopped has no recent block, and

@@ -89,27 +89,33 @@ Each upstream peer pushes every transfer until it is pruned, and on a full line 
 An engine also serves the chain's recent growth on top of `serve_mbit_s`. That is arithmetic, not a measurement: above about 3,000 transfers a
 second the chain outgrows 5 Mbit/s, and a node with one server would never gain.
 
-## Still open: a fetch that never ends
+## A fetch that never ended
 
-`busy-before` was then run on machines of eight cores, which its 32 nodes and the lab nearly fill. One figure a run:
+`busy-before` was then run on machines of eight cores, which its 32 nodes and the lab nearly fill. None of eight runs passed, and the slowest engine was back after 41 to 256 s.
+The figures of the section above had been the lucky side of a cliff.
 
-| Commit | Slowest engine back, s | p99 wait, s | Share |
-|---|---|---|---|
-| `41d327d` | 150, 71 | 5.4, 9.4 | 0.53, 0.50 |
-| `0c6c4c3` | 199, 73, 52 | 20.8, 7.0, 9.1 | 0.49, 0.43, 0.45 |
-| `c96e5b9` | 256, 41, 62 | 13.6, 20.1, 13.8 | 0.47, 0.62, 0.50 |
+A returning engine took in 8 to 12 Mbit/s of blocks for minutes without gaining. Each new head began a fetch of its own, of the same blocks. A fetch counted as stalled if no whole leg came in 5 s, which
+one full block can outlast. So up to three ran side by side, and each made the others stall. Legs now belong to no fetch, and a new head only moves the target
+([the planner](../internal/execution/catchup/planner/planner.go)). Peers also no longer send a newcomer their mempools, and a miner [hashes while its engine works](stopgaps.md).
 
-The runs of the last two rows are void, since the lab sent some transfers late. The slow returns are real all the same, and those of 150 s and more broke `labelled`. One such engine began a new
-fetch every few seconds, as its peers' heads moved, and each said "0 of N blocks". Its mempool meanwhile held 20,000 to 60,000 transfers, most of them presumably mined already, and it mined two
-full blocks on its stale head. We did not find what took its line. The figures of the section above were therefore the lucky side of a cliff.
+| `busy-before`, on two machines of eight EPYC cores | Slowest engine back, s | p99 wait, s | Share | |
+|---|---|---|---|---|
+| `5ab80a2` | 19 | 4.46 | 0.71 | Passed |
+| `b8cbfa8` | 22, 16 | 3.87, 3.87 | 0.74, 0.59 | Both passed |
+| `5e5db98` | 18, 18 | 5.03, 4.83 | 0.55, 0.60 | Both passed |
+| `5ab80a2` at 104 transfers a second, on one machine | | | 0.58, 0.69, 0.76 | |
+
+The code and the number of machines both changed between the failures and these runs, so they do not show what each is worth. On the stand-in for crowded machines
+the share is now 0.65 and 0.73, against 0.72 and 0.76 at 104 a second. After the handoff, nodes that return to the peak on 20 Mbit/s
+([narrow-return.toml](../scenarios/scale/narrow-return.toml)) were back in 17 and 24 s.
 
 ## Tried and dropped
 
-- Sharing a leg between fetches that overlap. Engines were back in 32 s with it and in 29 s without.
+- Sharing a leg between fetches that overlap. Engines were back in 32 s with it and in 29 s without. That was a wrong guess from two lucky runs: it is now the design.
 - Leaving out of a template what had been in the mempool for under 0.6 s. Blocks were whole no sooner: 0.92 and 0.96 s, against 0.91 and 0.97.
 
 ## Not built
 
-A template is still executed from scratch on each new head, which takes 70 to 140 ms on `busy-before`. Extending the last one would help only
-when the head has not changed, and such refreshes are already held to about a thirtieth of the miner's time. What is left of the delay is mostly
-the link, and then one execution and one template. Mining an empty block on a parent that is whole but unexecuted would hide those two.
+A template is still executed from scratch on each new head that holds transfers, which takes 70 to 140 ms on `busy-before`. That head has taken most of the last template's transfers, and changed the
+balances that the rest were judged by, so there is little to reuse. The cost is hidden instead: the miner [hashes a stopgap](stopgaps.md) meanwhile, and a template that only empty blocks
+have followed is moved to the new head unexecuted.

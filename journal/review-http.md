@@ -87,7 +87,7 @@ Nor can a node ask what proposers hold. What they put in blocks is the only evid
 **Left.** Transfers that no proposer holds still count as a backlog. So a payer can have the minimum fee turned away at the nodes that are not about to
 propose, for nothing, and refunds pay only that. To tell such transfers from a real backlog, a node would have to notice that the front of its line does not move.
 In a stall of finality blocks are small, so the suggested fee stays near the minimum there, and real bids above it can lose their places in a full mempool.
-Neither mend has been rehearsed under a surge.
+Both mends have since been [rehearsed under a surge](overload-that-ends.md#the-whole-scenario), though with no such payer.
 
 **Suspected, and not tried.** A payer whose balance the mempool has forgotten, as after a restart or a reorg, is not doubted when it is drained if it pays only the minimum.
 A mempool that is full of bids which are passed over also makes each search for a compact block's transfers read all of them first.

@@ -24,7 +24,7 @@ One run each, with the threshold 4 or 8 s after the start. The later columns hol
 **The alternative** went on giving way for up to 8 s after a late block, and held the refusal of a client that came back
 too soon for as long as its wait. It won once and lost twice, which decides nothing, so we kept the simpler.
 
-**Not solved.** Finality now goes on where it stopped, but on two Xeon cores, or at 1,600/s, it carries a tenth of the load. The profile
+**Not solved by that.** Finality now goes on where it stopped, but on two Xeon cores, or at 1,600/s, it carries a tenth of the load. The profile
 says why: merchants who ask again took 52% of an engine, and the consensus layer's calls about 8%. Once their transfers had expired and they had gone quiet, the same
 nodes gave 2,400 outcomes a second. A refusal costs half of what an answer does, since most of both is HTTP, so saying `busy`
 sheds little unless clients obey `Retry-After`. The lab's do not, and it puts a whole network's merchants on 12 nodes. On one EPYC core, which is about what
@@ -35,3 +35,17 @@ with every other node's clients, and those nodes have no block to give way to.
 
 **A trap.** With the threshold only 4 s after the start, one starved miner read it 2 s after it was crossed, and had by then
 mined a block too many. The lab rightly calls that a broken promise; the script now leaves 8 s.
+
+## Measured again
+
+After [the second round of work on floods](overload-that-ends.md#the-second-round), `starve.sh` ran at 1,600 a second on five EPYC machines. The figure is the share of all ordinary transfers that
+had been answered as finalized when the load ended.
+
+| Commit | Carried, % |
+|---|---|
+| `5ab80a2` | 17, 55, 94, 48, 64 |
+| A little after `b8cbfa8`, with timings logged | 67, 63, 62 |
+| `5e5db98` | 26, 79, 94 |
+
+There are two states. A network that clears the handoff's backlog keeps up, with a p99 of about 7 s. One that does not makes rivals in many rounds, and gives nearly a third of each engine to merchants, most of whom are asking again.
+The rest of that profile is flat. In the worst run the nodes were already too slow to answer before the terminal block. Its blocks held 40% of the load, but most merchants had not heard so by the end.
