@@ -196,7 +196,8 @@ func TestABackupsChainNeedsALeadOfFourBlocksToBeatTheRankBefore(t *testing.T) {
 	first, tip := b.opener(b.genesis, 1), b.opener(b.genesis, 1, ranked(2))
 	b.receive(first)
 	b.atTurn(b.core.turn + expectTurns + settlingTurns) // Until then, the newest filler would win.
-	for range blocksPerRank + 1 {
+	// The opener and four fillers are not enough.
+	for range 1 + 4 {
 		b.fetched(tip)
 		b.wantHead(first)
 		tip = b.block(tip, tip.Header.Slot+1)
@@ -285,7 +286,11 @@ func TestABackupThatIsNotDueHereDoesNotKeepTheFirstRankFromProposing(t *testing.
 	}
 
 	// If no better block comes, the backup's is taken in its turn.
-	b.atTurn(backup.Header.Turn() + (orphanRanksMax-1)*windowTurns)
+	due := backup.Header.Turn() + (orphanRanksMax-1)*windowTurns
+	b.atTurn(due - 1)
+	b.judge(backup, ledger.Valid)
+	b.wantHead(x)
+	b.atTurn(due)
 	b.judge(backup, ledger.Valid)
 	b.wantHead(backup)
 }

@@ -205,7 +205,8 @@ func TestASenderOfUselessTransfersIsNotHeardWhileOthersAre(t *testing.T) {
 		waste := n.sender("spammer").waste
 		waste.SetLimit(0.001)
 		n.mu.Unlock()
-		for amount := range wasteBurst + 1 {
+		const allowed = 32_768 // Not wasteBurst, so that nobody widens the allowance unnoticed.
+		for amount := range allowed + 1 {
 			deliver("spammer", wire.MustMarshal(&ledger.Transfer{Amount: ledger.Amount(amount + 1), ExpiresAtMs: 1}))
 		}
 		p2ptest.Await(t, "its allowance is spent", func() bool { return waste.Tokens() < 0 })

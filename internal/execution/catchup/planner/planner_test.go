@@ -257,6 +257,24 @@ func TestOneLongWalkOfASubnetRunsAndKeepsItsTurnOnlyByTheWorkThatItProves(t *tes
 	w.wantHead(honest)
 }
 
+func TestStallersInSeveralSubnetsHaveOneLongWalkEachAndHoldUpNoOther(t *testing.T) {
+	const subnets = 3
+	w := newWorld(t)
+	for i := range 2 * subnets {
+		peer := fmt.Sprint("staller", i)
+		w.silent[peer] = true
+		nowhere := ledger.Header{Height: 1 << 40, Difficulty: 16, TotalWork: 1 << 50}
+		w.name(peer, fmt.Sprint(i%subnets), w.mine(nowhere, 2*firstWalkStep, 0))
+	}
+	if w.pass(roundTripMs + 2*tickMs); len(w.requests) != subnets {
+		t.Errorf("%d long walks are running", len(w.requests))
+	}
+	honest := w.mine(w.genesis, 2*headers.SegmentMax, 0)
+	w.name("honest", "honest", honest)
+	w.pass(40_000)
+	w.wantHead(honest)
+}
+
 func TestOneSubnetsLeadsTakeOnlyItsOwnPlaces(t *testing.T) {
 	w := newWorld(t)
 	var last ledger.Header
