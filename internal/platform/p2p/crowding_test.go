@@ -18,12 +18,12 @@ import (
 
 func TestACallerWhoSitsInEveryPlaceMustGiveOneUp(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
-		const places = 8
+		const places = 8 // A service has that many even if it asks for fewer.
 		var sitting atomic.Int32
 		serve := func(boot ...*p2p.Host) (*p2p.Host, *p2p.Service) {
 			host := p2ptest.New(t, p2ptest.Config(boot...))
 			service := host.Serve(p2p.ServiceConfig{
-				Name: "sit/1", RequestBytesMax: 8, ResponseBytesMax: 8, ConcurrentMax: places,
+				Name: "sit/1", RequestBytesMax: 8, ResponseBytesMax: 8, ConcurrentMax: places / 2,
 				Handle: func(ctx context.Context, _ p2p.PeerID, request []byte) ([]byte, error) {
 					if string(request) == "sit" {
 						sitting.Add(1)
