@@ -282,8 +282,10 @@ func masked(p *plan.Plan, fault int) bool {
 		scenario.Kill, scenario.Pause, scenario.PowerLoss, scenario.Wipe, scenario.Restore, scenario.Corrupt,
 		scenario.DiskFull, scenario.Upgrade,
 	}
-	if p.Faults[fault].Action == scenario.Flood {
-		stops = append(stops, scenario.Partition) // A node that has lost its peers has nobody to flood.
+	// A node that has lost its peers has nobody to flood. One that is cut off with half of the network has some left.
+	isolates := func(i int) bool {
+		return p.Faults[fault].Action == scenario.Flood && p.Faults[i].Action == scenario.Partition &&
+			2*len(p.Targets[i]) < len(p.Nodes)
 	}
 	for i, other := range p.Faults {
 		if i != fault && other.Action == p.Faults[fault].Action && other.Action != scenario.Kill && other.Action != scenario.PowerLoss {
@@ -292,7 +294,7 @@ func masked(p *plan.Plan, fault int) bool {
 	}
 	stopped := func(node int) bool {
 		for i, other := range p.Faults {
-			if i != fault && slices.Contains(stops, other.Action) && p.MayStrike(i, node) &&
+			if i != fault && (slices.Contains(stops, other.Action) || isolates(i)) && p.MayStrike(i, node) &&
 				mayOverlap(other, p.Faults[fault]) && !skewOutlasts(p.Faults[fault], other) {
 				return true
 			}
