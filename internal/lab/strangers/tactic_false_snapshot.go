@@ -12,10 +12,12 @@ import (
 
 // falseSnapshot offers a snapshot at the newest finalized block that it has heard of, and serves none.
 // A node with an empty disk that tried only the newest offer would never reach the real ones.
+// Nodes heed only the usual heights, so it also claims the real ones, and stalls whoever asks it for those.
 func falseSnapshot(ctx context.Context, s *stranger) {
 	s.join(ctx, home.EnginePart, func(g *guise) {
 		var mu sync.Mutex
 		var newest ledger.Ref
+		var genuine []ledger.Ref
 		for _, name := range []string{"pivot/1", "chunk/1"} {
 			g.host.Serve(p2p.ServiceConfig{Name: name, RequestBytesMax: anyBytesMax,
 				Handle: func(ctx context.Context, from p2p.PeerID, _ []byte) ([]byte, error) {
@@ -30,7 +32,10 @@ func falseSnapshot(ctx context.Context, s *stranger) {
 			if status.Finalized.Height > newest.Height {
 				newest = status.Finalized
 			}
-			status.Finalized, status.Snapshots = newest, []ledger.Ref{newest}
+			if status.Finalized == newest && len(status.Snapshots) > 0 {
+				genuine = status.Snapshots
+			}
+			status.Finalized, status.Snapshots = newest, append([]ledger.Ref{newest}, genuine...)
 		})
 	})
 }
