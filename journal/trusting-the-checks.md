@@ -201,3 +201,41 @@ it took 46 s and passed, in one run each. The strangers do not yet lie about one
 | A load on many hosts may span up to 1 s less | Hosts begin by their own sight of the terminal block. Late and dropped transfers count as before |
 | A fresh head is served after 70 s of unproved claims, not never | "Never" lets liars keep a node down. The test is exact, and a new case requires never once the claim is proved |
 | An era within 102 s of a deposit | That is the rule's 48 slots and three to finalize. The old limit counted from an unrelated moment |
+
+## A third reading
+
+Someone who had written none of them read the changes to existing tests from `5ab80a2` on. Of 21 bugs planted under them, 19 failed a test
+at once, some after the mends below. The other two, a smaller lead for each rank and fewer places for a service, now do. No real bug was found.
+
+**A limit that was set after a failure.** `join-large` took 686 s to bring its node back, and broke the default of three epochs, which is 48 s at its slots.
+It now allows 750 s. The old test was impossible: the node took in about 6 GB, and the scenario caps its four peers at 80 Mbit/s in all, which is 600 s.
+The new limit is a quarter over that floor and 9% over the only run, and it excuses only that node, until it first serves. So it stands, though it was chosen
+with the result in view. A node that replayed would have met it too, so the scenario now also requires a snapshot. We did not run it again.
+
+**Strictness that is back**
+
+| What was eased | Now |
+|---|---|
+| `long-in-1970` got a longer fault, and a fifth of its load | It has the whole load. It passed once, and failed once with the fix taken out |
+| The strangers of `false-snapshots` named only a height that nodes now ignore | They also claim the real snapshots, and stall. Two runs passed. In the one that we kept they were asked twice, and the node was back in 52 s |
+| The generator drew no flood from any node in a partition | It does if that side is half of the network. Of 123 small scenarios with a flood, 11 had gone and 2 are back. Both pass |
+| `TestOneLongWalk...` moved its stallers into one subnet, as the rule did | A second test spreads them over three, with the old deadline |
+| `TestABackupThatIsNotDueHere...` waits 28 turns and not 8, since every rank now has a window | It also requires the old head one turn sooner |
+| `TestABackupsChainNeedsALead...` begins after the newest filler has stopped deciding | `stall_test.go` covers the time before. The lead of four is now written out |
+| The test of crowding has 8 places and not 4 | It asks for 4, as before, and must get the new floor of 8 |
+| `TestASenderOfUselessTransfers...` sends 32,769 and not 4,097 | **Still looser, by rule.** A refusal used to cost a signature check and count eightfold; these cost a hash or a read. The number is now written out |
+
+**Left as they are**
+
+| Change | Verdict |
+|---|---|
+| Nodes that fetch a snapshot in tests are given their source's spacing | Without it they would ignore every offer. The liars' victim heeds any height, so its test still fails without the weighing of offers |
+| `TestAnAbsentProposer...` | Stricter: it has exact turns, and an absent proposer that still casts finalize votes |
+| `TestTheLeaseOutlasts...` needs a filler | The rule is stricter. Three bugs in the counting of here votes each still fail it |
+| The two transcripts | The same stories and the same terminal block. One ends two rounds earlier, with the same block final |
+| `TestNodesThatMissedTheDay...`: the unarmed node cannot hear of the file | The same assertions. A node that hears follows by itself, which `TestMinersQuit...` requires |
+| `TestBidsThatBlocksBearOut...` ages its bids | That is the new rule, and the expected fees are unchanged |
+| The lab's checker, the simulator's excuses, the floor of the work rate | Stricter. Four bugs in the checker each fail a test |
+| Each life in the disk tests has its own clock | The same faults and assertions |
+| A test of new connections giving way is gone | So is the mechanism |
+| The planted bugs | One pattern follows its source line. All 27 are caught. `following a shared jump ahead at once` is taken only as `clocks`, and one version of the core caught it first as `live`, so a change of timing can fail it again |
