@@ -36,6 +36,8 @@ type node struct {
 	// next is the position that a child would have had when this was last the head, and readyIn since when.
 	next    beacon.Position
 	readyIn beacon.Turn
+	// opened is the highest position that a child has opened, even one that has been trimmed since.
+	opened beacon.Position
 	// due says that a backup's opener has had its turn. Windows can widen afterwards, and it stays so.
 	due bool
 

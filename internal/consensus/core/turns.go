@@ -116,7 +116,13 @@ func (c *Core) startWindows(previous *node) {
 // deferWindows is told of an opener's arrival. If the position is still unopened here and its windows are not running
 // on that parent, they begin no sooner than now. Time in which no honest rank could build on the parent must not count,
 // or a backup could keep the parent's notarization to itself until its own rank was due, and do so in round after round.
+//
+// Only the first child counts. If each did, a series of them would keep an honest backup's block from ever falling due.
 func (c *Core) deferWindows(parent *node, position beacon.Position) {
+	if !parent.opened.Less(position) {
+		return
+	}
+	parent.opened = position
 	if c.head.header.Position.Less(position) && (parent != c.head || parent.next != position) {
 		parent.readyIn = max(parent.readyIn, c.turn)
 	}
