@@ -57,3 +57,6 @@ part near there, which saves two round trips of 1.1 s.
 With both mended, eight runs on four machines gave **10.7 to 11.3 s**. Of that, 2 s go to starting 24 engines on eight cores, 2.7 s to
 connecting, 1.7 s to the survey and the here votes, and 4.5 s to the restart rule's three rounds. The aim of 8 s would need the connections to be made while the engine
 starts, and a round fewer, which the restart rule does not allow. The simulated attacks were played before and after, on three seeds, and differed by no more than seeds do.
+
+Later reviews changed the windows, and made a restarted node wait longer before it proposes or serves. Seven runs on six machines then gave 10.9 to 12.3 s, and **two were over the limit**.
+In the one that we traced the engines were slow to start, and none of the new waits held it up. An engine's start takes 0.45 s of processor time, with no large part to remove.
