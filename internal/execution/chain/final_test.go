@@ -286,3 +286,22 @@ func TestTwoBringersOfOneRunLeaveNoVerdictAgainstIt(t *testing.T) {
 		b.wantAsMade(t, node)
 	}
 }
+
+func TestABlockThatWasValidatedAndThenComesInARunIsListedOnce(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	others, node := net.Node(chaintest.ThresholdAt(1)), net.Node(chaintest.ThresholdAt(1))
+	blocks := mined(others, 1)
+	payloads := others.Extend(ledger.KindStaked, blocks[1], 4)
+	node.Take(blocks[1], payloads[0])
+	node.MustFollow(payloads[0], nil)
+	node.Take(payloads[1])
+	if taken, err := node.ImportFinal(t.Context(), payloads[1:]); taken != 3 || err != nil {
+		t.Fatal(taken, err)
+	}
+	recent := node.Recent()
+	for i := 1; i < len(recent); i++ {
+		if recent[i].Hash == recent[i-1].Hash {
+			t.Errorf("block %s is listed twice", recent[i].Header.Ref())
+		}
+	}
+}

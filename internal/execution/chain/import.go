@@ -301,7 +301,10 @@ func (c *Chain) store(record *archive.Record, block *ledger.Block) {
 	batch.Commit()
 	c.wanted.Remove(record.Hash)
 	if record.Validated {
-		c.recent = appendBounded(c.recent, record, recentMax)
+		// A run of finalized blocks can hold one that was validated alone before.
+		if !slices.ContainsFunc(c.recent, func(r *archive.Record) bool { return r.Hash == record.Hash }) {
+			c.recent = appendBounded(c.recent, record, recentMax)
+		}
 		c.publish()
 	}
 }
