@@ -176,3 +176,29 @@ The median fell from 19 to 22 s to 8 or 9 s. With `whisper` the longest wait for
   it raises the attacker's chance of keeping each next round from 1/3 to about 5/9. Counting by parent does not mend it, since the third parent can be hidden until the block is dropped.
 
 **Held, by reading only:** the core's assertions, an attacker's fillers in a settling round, spoiled ranks, and the rules against signing twice.
+
+## A backup that never fell due
+A third fresh reader attacked `deferWindows`, and combined the two attacks that were left above.
+
+**Found and mended: a third of the stake could stop finality for as long as it liked.** Every child of a block that was not the head began that block's windows again. The attacker
+leaves a first rank unused, and moves one node's head off the honest backup's parent with a filler. It then gossips that node a late rank's opener on that parent every three turns, which
+is no offence. The backup's block never falls due there, so the node never votes, and no quorum forms without it. The node must be too small to have a rank of its own, as most are.
+In the simulator nothing was final for 640 s, when the run ended. Now only a parent's first child for a position counts (`TestASeriesOfOpenersDoesNotKeepABackupFromFallingDue`).
+
+**Left: the bridge and the silenced first rank together pass three epochs.** This is `larchmont-lab simulate waits --hosts 31 --attackers 10 --attack silence --slots 600 --seed N`, for seeds 1 to 22:
+
+| | Least | Greatest |
+|---|---|---|
+| Median wait | 14.5 s | 18.9 s |
+| p99 | 48 s | 91 s |
+| Longest | 54 s | 102 s (seed 12; the next is 89 s) |
+
+In the longest, the attackers opened 15 rounds in a row, four of them with backups, and had at most 7 first ranks in a row. They see every node's state and have links of 1 ms, and the simulator's
+peers exchange no statuses, which might reveal the dropped block sooner. On the other hand they silence only the first rank, and were not tuned.
+
+One small mend was considered and not tried: to let a proposer make only one block for a duty before it holds the parent's notarization, so that its second is always relayed. But a single decoy would then
+keep it quiet while its window passed. A mend probably has to begin the windows at the notarization as well.
+
+**Left, and not proved.**
+- One `here` vote for the next slot makes a node forget who voted for blocks two slots old. Honest ranks then look absent, and have windows of one turn. Added to the attacks above, that made no clear difference in three seeds each.
+- If the backup's parent is a filler, 64 other forks can push it out of a node's tree, and its windows begin again when it is fetched. The node would have to fetch those forks within every window.

@@ -41,7 +41,7 @@ func simulateWaitsCommand() *cobra.Command {
 	flags.IntVar(&s.Down, "down", 0, "how many of them never start")
 	flags.IntVar(&s.Attackers, "attackers", 0, "how many of them attack")
 	flags.StringVar(&s.Attack, "attack", "spoil",
-		"how: withhold, spoil, equivocate, forge, ambush, fork, crowd, scatter, linger, whisper or usurp")
+		"how: withhold, spoil, equivocate, forge, ambush, fork, crowd, scatter, linger, whisper, usurp or silence")
 	flags.Uint64Var(&s.LinkMinMs, "link-min-ms", 300, "the least delay of a link")
 	flags.Uint64Var(&s.LinkMaxMs, "link-max-ms", 800, "the greatest delay of a link")
 	flags.IntVar(&s.VoteHops, "vote-hops", 1, "how many links a vote crosses; a block crosses one")

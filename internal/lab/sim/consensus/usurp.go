@@ -21,6 +21,9 @@ const (
 // shown a better one, and build on that, and a single node is shown the best, so that the second lacks its vote. When
 // that node is about to give in, the attackers notarize the bait, and open the next round on it in the same way. Their
 // ranks must not count as due just because the bait has been known for so long: nobody could build on it.
+//
+// If they also silence, they show those honest ranks two better blocks in turn. The first rank builds on both, and
+// gossip then has no room for its block on the bait.
 type usurpation struct {
 	w         *world
 	attackers []*node
@@ -32,6 +35,31 @@ type usurpation struct {
 	bait, best *beacon.Block
 	heldBack   *node
 	sinceMs    uint64
+
+	silences bool
+	// lured are to be shown second once they have made more proposals than this. skipped are the ranks before the bait's.
+	lured   map[*node]int
+	second  *beacon.Block
+	skipped []*node
+}
+
+// lure shows each misled node its second parent when it has had time to build on the first.
+func (u *usurpation) lure() {
+	const buildMs = 90
+	for _, to := range u.honest {
+		if before, lured := u.lured[to]; lured && to.proposals > before {
+			delete(u.lured, to)
+			second := u.second
+			to.after(buildMs, func() { to.receiveBlock(u.attackers[0], second, core.Fetched) })
+		}
+	}
+}
+
+// exposed reports whether a silenced rank is about to make a filler, which would lead everyone to its opener.
+func (u *usurpation) exposed() bool {
+	const aheadMs = 100
+	filler := beacon.Duty{Slot: u.w.clock().SlotAt(u.w.nowMs + aheadMs), Position: u.bait.Header.Position}
+	return u.w.nowMs > u.sinceMs+slotMs && slices.Contains(u.skipped, u.host(filler))
 }
 
 func (u *usurpation) noteVote(statement beacon.Statement, signers beacon.Bitmap) {
@@ -43,8 +71,10 @@ func (u *usurpation) noteVote(statement beacon.Statement, signers beacon.Bitmap)
 func (u *usurpation) watch() {
 	u.w.after(usurpEveryMs, u.watch)
 	if bait := u.bait; bait != nil {
+		u.lure()
 		status := u.heldBack.core.Status()
-		if u.w.nowMs < u.sinceMs+slotMs/2 || status.Wanted == u.best.Header.Hash() && status.Position == bait.Header.Position {
+		holds := status.Wanted == u.best.Header.Hash() && status.Position == bait.Header.Position
+		if u.w.nowMs < u.sinceMs+slotMs/2 || holds && !u.exposed() {
 			return
 		}
 		u.bait = nil
@@ -98,27 +128,37 @@ func (u *usurpation) open(parent *beacon.Block, signers beacon.Bitmap) {
 	u.opened = position
 	maker.receiveBlock(maker, parent, core.Fetched)
 	maker.receiveVote(maker, w.vote(parent.Header.Statement(beacon.Notarize), signers))
-	const made = 3
+	made := beacon.Turn(3)
+	if u.silences {
+		made++
+	}
 	turn := max(parent.Header.Turn()+openerGap+beacon.Turn(duty.Rank-beacon.FirstRank), w.clock().TurnAt(w.nowMs)+1-made)
-	best, second, bait := maker.child(parent, duty, turn), maker.child(parent, duty, turn+1), maker.child(parent, duty, turn+2)
+	best, second, bait := maker.child(parent, duty, turn), maker.child(parent, duty, turn+1), maker.child(parent, duty, turn+made-1)
 	misled := u.ranksBefore(position.NextRound())
-	busy := slices.Clone(misled)
+	busy, decoy := slices.Clone(misled), second
+	if u.silences {
+		busy, decoy = append(busy, ranks...), maker.child(parent, duty, turn+2)
+		u.second, u.lured, u.skipped = second, map[*node]int{}, ranks[:len(ranks)-1]
+	}
 	for slot := range beacon.Slot(usurpedSlots) {
 		busy = append(busy, u.host(beacon.Duty{Slot: turn.Slot() + 1 + slot, Position: position}))
 	}
 	idle := slices.IndexFunc(u.honest, func(n *node) bool { return !slices.Contains(busy, n) })
-	if best == nil || second == nil || bait == nil || idle < 0 {
+	if best == nil || second == nil || decoy == nil || bait == nil || idle < 0 {
 		return
 	}
 	w.note("the usurpers open %s with rank %d", position, duty.Rank)
 	u.bait, u.best, u.heldBack = bait, best, u.honest[idle]
-	u.sinceMs = max(w.nowMs, w.clock().TurnStartMs(turn+2))
+	u.sinceMs = max(w.nowMs, w.clock().TurnStartMs(turn+made-1))
 	for _, to := range u.honest {
 		shown := []*beacon.Block{bait}
 		if to == u.heldBack {
 			shown = []*beacon.Block{best, bait}
 		} else if slices.Contains(misled, to) {
-			shown = []*beacon.Block{second, bait}
+			shown = []*beacon.Block{decoy, bait}
+			if u.silences {
+				u.lured[to] = to.proposals
+			}
 		}
 		to.after(1, func() { to.receiveRange(maker, shown) })
 	}

@@ -42,7 +42,7 @@ func attacks() map[string]conduct {
 	return map[string]conduct{
 		"withhold": withholder, "spoil": spoiler, "equivocate": equivocator, "forge": forger,
 		"ambush": ambusher, "fork": forker, "crowd": crowder, "scatter": scatterer, "linger": lingerer, "whisper": whisperer,
-		"usurp": usurper,
+		"usurp": usurper, "silence": usurper,
 	}
 }
 
@@ -89,6 +89,7 @@ func MeasureWaits(s Steady) (Waits, error) {
 	if s.Attackers > 0 && attack == usurper {
 		w.usurpation = &usurpation{
 			w: w, attackers: w.nodes[:s.Attackers], honest: w.nodes[s.Attackers : s.Hosts-s.Down], votes: map[wire.Hash]beacon.Bitmap{},
+			silences: s.Attack == "silence",
 		}
 		w.usurpation.watch()
 	}
