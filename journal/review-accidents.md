@@ -142,3 +142,25 @@ and engines cut in two while blocks are mined. By reading only: the old head's s
 
 A sixth run was void. Half of the stake missed the postponement, so neither half had a quorum, and the scenario gave them the file only when it
 timed out. No promise was broken meanwhile, and the handoff settled 2 s after that. [handoff.md](../docs/handoff.md#a-node-on-another-plan) describes such a split.
+
+## A sixth round: a slow clock and a lost disk
+
+A sixth reviewer, again without this journal, looked at what else a slow clock takes for fresh. All three rows were shown on the core alone, each beside a control with a right clock.
+
+| Accident | What happened | The fix | Test |
+|---|---|---|---|
+| A validator loses its disk in a stall, and starts with a clock that is slow enough to precede the last rounds. It gets the chain only once its clock has passed them | Rule 12's floors came from the first of those rounds, and not the last. It finalized a block in the round that had stalled, in which it had notarized a rival. That is slashable. It happened both with the clock left slow and with it slewed to the true time | While the clock is in doubt, the floors follow the newest certificate | `TestTheRoundsBeforeAStallDoNotLetASlowClockFinalizeAgainstAForgottenVote` |
+| The same, with a change of era just before the stall, and the clock slewed | The anchor looked fresh, so there were no floors | An anchor is fresh only if it follows the slot that confirmed the clock | `TestAnEraThatSeemedNewToASlowClockIsNotNewOnceThatIsSlewed` |
+| An empty disk, no peers, and a clock that runs through the beacon genesis. security.md admitted this | In 200 slots it signed 30 blocks in turns that it had used before | A node that starts before genesis proposes nothing until it has heard from over a third of the stake | `TestANodeThatStartedBeforeGenesisMakesNoBlockUntilItHearsOthers` |
+
+Each fix only withholds signatures. The price of the first two is that a restarted node may finalize a few rounds later. That of the third is that a chain
+which begins with a third of its stake or less makes no blocks, as was already so after a restart.
+
+**What held, by reading.** `rejected` against pruning, snapshots, the filters of ids and a wrong clock; the lease across a restored engine; restores; and exported records.
+Migrations and the passing on of network files were not looked at.
+
+**Still open.** These need no attacker, and label as the head what the network has left behind. security.md has each.
+
+- In a stall, a filler from a validator who was cut off too ends the wait after a cut. That was reproduced on the core.
+- While blocks are mined, a stale node with three stale chosen peers serves its old head.
+- A node on the old rules serves a shadow chain.

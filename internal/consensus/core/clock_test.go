@@ -188,7 +188,7 @@ func TestABlockThatWasBeingBuiltAtAJumpIsWithheld(t *testing.T) {
 	b := newBench(t)
 	var proposals []Propose
 	for slot := beacon.Slot(1); len(proposals) == 0; slot++ {
-		proposals = actions[Propose](b.at(slot))
+		proposals = actions[Propose](b.hearOthers(slot))
 	}
 	b.jumpTo(hourSlots)
 	out := b.offer(must(b.core.Assemble(proposals[0], bls.Signature{}, nil, wire.Hash{})), Proposed)

@@ -90,8 +90,12 @@ func (c *Core) giveWayUntil(p Propose) beacon.Turn {
 // mayPropose reports whether rules 12 and 16, "Starting" and "Clocks", allow a block in a slot.
 func (c *Core) mayPropose(slot beacon.Slot) bool {
 	return c.maySign() && c.trust.confirmed && !c.listening() && slot >= c.voter.proposeFrom && c.begun(slot) &&
-		!c.trust.mayRestOnOldWord()
+		!c.trust.mayRestOnOldWord() && !c.aloneSinceGenesis()
 }
+
+// aloneSinceGenesis reports whether a node that started before genesis has yet to hear from over a third of the stake.
+// Its clock may then be slow and its disk new, and the chain's first turns ones that it has used already.
+func (c *Core) aloneSinceGenesis() bool { return c.voter.freshSlot == 0 && c.lease.quietSlot == 0 }
 
 func (c *Core) proposal(position beacon.Position, rank beacon.Rank, turn beacon.Turn) Propose {
 	if rank == 0 {

@@ -28,7 +28,7 @@ type voter struct {
 
 	// Rule 12 ("Starting").
 	freshSlot   beacon.Slot
-	proposeFrom beacon.Slot
+	proposeFrom beacon.Slot // Follows the slot that confirmed the clock, so it is fresh even if the clock was slow at the start.
 	caughtUp    bool
 	resumed     *resumption
 	listener    listener
@@ -70,13 +70,22 @@ func (c *Core) saveSafety() {
 }
 
 // maybeResume looks at a certificate for rule 12 ("Starting").
+//
+// To a slow clock the last rounds before a stall are all fresh, though the node may have voted in them. So the first
+// fresh certificate stands only once the clock is beyond doubt. Until then each later one takes its place.
 func (c *Core) maybeResume(statement beacon.Statement) {
 	v, position := &c.voter, statement.Position
 	if !c.begun(statement.Slot) {
 		return // Either our clock is slow, and we cannot tell which slots are fresh, or its signers' were fast.
 	}
-	if statement.Kind == beacon.Finalize || statement.Slot < v.freshSlot || v.resumed != nil && v.resumed.era >= position.Era {
+	if statement.Kind == beacon.Finalize || statement.Slot < v.freshSlot {
 		return
+	}
+	if held := v.resumed; held != nil && held.era >= position.Era {
+		inDoubt := !c.trust.confirmed || c.trust.mayRestOnOldWord()
+		if !inDoubt || held.era > position.Era || held.notarizeFrom >= position.Round {
+			return
+		}
 	}
 	v.resumed = &resumption{era: position.Era, notarizeFrom: position.Round, finalizeFrom: position.Round + forgottenRounds}
 }
@@ -94,7 +103,7 @@ func (c *Core) mayVote(kind beacon.Kind, position beacon.Position) bool {
 		return false
 	case kind != beacon.Here && c.listening() || c.config.Imported.bars(kind, position):
 		return false
-	case kind == beacon.Here || c.verifier.Newest().AnchorSlot >= max(v.freshSlot, c.trust.newsSlot):
+	case kind == beacon.Here || c.verifier.Newest().AnchorSlot >= max(v.proposeFrom, c.trust.newsSlot):
 		return true
 	case v.resumed == nil || v.resumed.era != position.Era:
 		return false

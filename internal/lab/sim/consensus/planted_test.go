@@ -35,7 +35,7 @@ func plantedBugs() []plantedBug {
 		{"calling a block final before the sync", core + "certificates.go", "save.Sync = true", "", []string{"durable"}},
 		{
 			"no restart rule", core + "vote.go",
-			"case kind == beacon.Here || c.verifier.Newest().AnchorSlot >= max(v.freshSlot, c.trust.newsSlot):", "case true:", []string{"no_double_vote"},
+			"case kind == beacon.Here || c.verifier.Newest().AnchorSlot >= max(v.proposeFrom, c.trust.newsSlot):", "case true:", []string{"no_double_vote"},
 		},
 		{
 			"resuming on a stale certificate", core + "vote.go",
