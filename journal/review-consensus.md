@@ -185,19 +185,21 @@ leaves a first rank unused, and moves one node's head off the honest backup's pa
 is no offence. The backup's block never falls due there, so the node never votes, and no quorum forms without it. The node must be too small to have a rank of its own, as most are.
 In the simulator nothing was final for 640 s, when the run ended. Now only a parent's first child for a position counts (`TestASeriesOfOpenersDoesNotKeepABackupFromFallingDue`).
 
-**Left: the bridge and the silenced first rank together pass three epochs.** This is `larchmont-lab simulate waits --hosts 31 --attackers 10 --attack silence --slots 600 --seed N`, for seeds 1 to 22:
+**The bridge and the silenced first rank together passed three epochs.** This is `larchmont-lab simulate waits --hosts 31 --attackers 10 --attack silence --slots 600 --seed N`, for seeds 1 to 22:
 
-| | Least | Greatest |
+| Least to greatest, s | Before | With the mend below |
 |---|---|---|
-| Median wait | 14.5 s | 18.9 s |
-| p99 | 48 s | 91 s |
-| Longest | 54 s | 102 s (seed 12; the next is 89 s) |
+| Median wait | 14.5 to 18.9 | 8.8 to 10.6 |
+| p99 | 48 to 91 | 33 to 61 |
+| Longest | 54 to 102 (seed 12; the next is 89) | 40 to 74 |
 
 In the longest, the attackers opened 15 rounds in a row, four of them with backups, and had at most 7 first ranks in a row. They see every node's state and have links of 1 ms, and the simulator's
 peers exchange no statuses, which might reveal the dropped block sooner. On the other hand they silence only the first rank, and were not tuned.
 
 One small mend was considered and not tried: to let a proposer make only one block for a duty before it holds the parent's notarization, so that its second is always relayed. But a single decoy would then
-keep it quiet while its window passed. A mend probably has to begin the windows at the notarization as well.
+keep it quiet while its window passed. The mend is at the other end: **a node relays a duty's first block on its own head, even beyond the two.** Decoys are not on
+the head of the other nodes, so they no longer use up what the real block needs. Without the silencing the bridge alone gave 38 to 64 s, and that is about what is left. `crowd`, `scatter`, `usurp` and `fork`
+were played before and after on two seeds; `usurp` was 4 to 5 s worse at p99, `scatter` 2 s better, and the others within a second.
 
 **Left, and not proved.**
 - One `here` vote for the next slot makes a node forget who voted for blocks two slots old. Honest ranks then look absent, and have windows of one turn. Added to the attacks above, that made no clear difference in three seeds each.

@@ -177,7 +177,7 @@ func (c *Core) contends(header *beacon.Header) bool {
 	if theirs.Less(ours) || theirs.Round > ours.Round+beacon.NearRounds {
 		return false
 	}
-	if c.overdone(header) {
+	if c.overdone(header) && !c.firstOnOurChain(header) {
 		return false
 	}
 	parent := c.tree.nodes[header.Parent]
@@ -206,6 +206,15 @@ func (c *Core) overdone(header *beacon.Header) bool {
 			done++
 		}
 		return done == blocksPerTurnMax
+	})
+}
+
+// firstOnOurChain reports whether an opener is its duty's first to extend the block that this node is on. Such a one is
+// relayed beyond the allowance. An honest proposer builds again whenever its head moves, so whoever shows it decoys could
+// otherwise have it use up the allowance before it came to the block that everyone else holds.
+func (c *Core) firstOnOurChain(header *beacon.Header) bool {
+	return (header.Parent == c.head.hash || header.Parent == c.wanted.hash) && !c.anySeen(func(seen *beacon.Header) bool {
+		return seen.Parent == header.Parent && seen.Position == header.Position && seen.Rank == header.Rank && seen.Proposer == header.Proposer
 	})
 }
 

@@ -156,3 +156,25 @@ func TestAnOldParentDoesNotMakeTheLateRanksOfOtherRoundsDue(t *testing.T) {
 		}
 	}
 }
+
+func TestAProposerThatWasShownDecoysStillHasItsBlockOnTheHeadRelayedOnce(t *testing.T) {
+	b, x := opened(t)
+	onDecoy := func(n byte) VerifiedCompactBlock {
+		signed := b.early(x, beacon.FirstRank).SignedHeader()
+		signed.Header.Parent, signed.Header.Slot = wire.Hash{n}, signed.Header.Slot+beacon.Slot(n)
+		return VerifiedCompactBlock{signed: signed}
+	}
+	for n := byte(1); n <= blocksPerTurnMax+1; n++ {
+		if relayed := b.step(onDecoy(n)).Relay; relayed != (n <= blocksPerTurnMax) {
+			t.Fatalf("its block on decoy %d is relayed: %t", n, relayed)
+		}
+	}
+	onHead := b.early(x, beacon.FirstRank)
+	if !b.receive(onHead).Relay {
+		t.Error("its block on the head is not relayed")
+	}
+	again := onHead.SignedHeader()
+	if again.Header.Slot += 5; b.step(VerifiedCompactBlock{signed: again}).Relay {
+		t.Error("a second on the head is relayed")
+	}
+}
