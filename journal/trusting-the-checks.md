@@ -237,5 +237,6 @@ with the result in view. A node that replayed would have met it too, so the scen
 | `TestBidsThatBlocksBearOut...` ages its bids | That is the new rule, and the expected fees are unchanged |
 | The lab's checker, the simulator's excuses, the floor of the work rate | Stricter. Four bugs in the checker each fail a test |
 | Each life in the disk tests has its own clock | The same faults and assertions |
+| `TestABlockThatWasBeingBuiltAtAJump...` hears others first | The same assertion, and it fails if the block is not withheld |
 | A test of new connections giving way is gone | So is the mechanism |
 | The planted bugs | One pattern follows its source line. All 27 are caught. `following a shared jump ahead at once` is taken only as `clocks`, and one version of the core caught it first as `live`, so a change of timing can fail it again |
