@@ -201,6 +201,9 @@ keep it quiet while its window passed. The mend is at the other end: **a node re
 the head of the other nodes, so they no longer use up what the real block needs. Without the silencing the bridge alone gave 38 to 64 s, and that is about what is left. `crowd`, `scatter`, `usurp` and `fork`
 were played before and after on two seeds; `usurp` was 4 to 5 s worse at p99, `scatter` 2 s better, and the others within a second.
 
+At first that held for every duty, which let a third of the stake make a node relay 27 blocks a slot, where peers take 24 and it had been 16. It now holds only for the first rank,
+and for a new era only past a boundary. So decoys can still silence a backup.
+
 **Left, and not proved.**
 - One `here` vote for the next slot makes a node forget who voted for blocks two slots old. Honest ranks then look absent, and have windows of one turn. Added to the attacks above, that made no clear difference in three seeds each.
 - If the backup's parent is a filler, 64 other forks can push it out of a node's tree, and its windows begin again when it is fetched. The node would have to fetch those forks within every window.

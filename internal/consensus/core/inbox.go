@@ -209,11 +209,22 @@ func (c *Core) overdone(header *beacon.Header) bool {
 	})
 }
 
-// firstOnOurChain reports whether an opener is its duty's first to extend the block that this node is on. Such a one is
+// firstOnOurChain reports whether an opener is a first rank's first to extend the block that this node is on. Such a one is
 // relayed beyond the allowance. An honest proposer builds again whenever its head moves, so whoever shows it decoys could
 // otherwise have it use up the allowance before it came to the block that everyone else holds.
+//
+// Each new head renews this, so it is kept to one duty. With the backups, or an era that the chain cannot open yet, a
+// third of the stake could have a node relay more than its peers take from it.
 func (c *Core) firstOnOurChain(header *beacon.Header) bool {
-	return (header.Parent == c.head.hash || header.Parent == c.wanted.hash) && !c.anySeen(func(seen *beacon.Header) bool {
+	parent := c.head
+	if header.Parent != parent.hash {
+		parent = c.wanted
+	}
+	if header.Parent != parent.hash || header.Rank != beacon.FirstRank ||
+		header.Position.Era > parent.header.Position.Era && !parent.header.Boundary.Reached() {
+		return false
+	}
+	return !c.anySeen(func(seen *beacon.Header) bool {
 		return seen.Parent == header.Parent && seen.Position == header.Position && seen.Rank == header.Rank && seen.Proposer == header.Proposer
 	})
 }

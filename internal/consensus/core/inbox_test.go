@@ -178,3 +178,26 @@ func TestAProposerThatWasShownDecoysStillHasItsBlockOnTheHeadRelayedOnce(t *test
 		t.Error("a second on the head is relayed")
 	}
 }
+
+// The head moves 8 times in 3 slots. One more block for each of an attacker's duties on each head would be more than peers take.
+func TestOnlyTheFirstRankOfAPositionThatTheHeadCanOpenIsRelayedBeyondTheAllowance(t *testing.T) {
+	next, nextEra := beacon.Position{Round: 2}, beacon.Position{Era: 1}
+	for duty, want := range map[beacon.Duty]bool{
+		{Position: next, Rank: beacon.FirstRank}:     true,
+		{Position: next, Rank: beacon.FirstRank + 1}: false,
+		{Position: nextEra, Rank: beacon.FirstRank}:  false, // Nobody checks a compact block's closing before it is relayed.
+	} {
+		b, x := opened(t)
+		relayed := func(parent wire.Hash, turn beacon.Turn) bool {
+			signed := b.orphan(duty.Position, duty.Rank, x.Header.Turn()+gapTurns(duty.Rank)+turn).SignedHeader()
+			signed.Header.Parent = parent
+			return b.step(VerifiedCompactBlock{signed: signed}).Relay
+		}
+		if !relayed(wire.Hash{1}, 0) || !relayed(wire.Hash{2}, 1) {
+			t.Fatalf("%+v: the allowance is not relayed", duty)
+		}
+		if got := relayed(x.Header.Hash(), 2); got != want {
+			t.Errorf("%+v: a third, on the head, is relayed: %t", duty, got)
+		}
+	}
+}
