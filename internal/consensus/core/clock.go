@@ -143,6 +143,9 @@ func (c *Core) agreeClock(statement beacon.Statement) {
 // block until it has heard of a slot that began later, which no old certificate can show.
 func (t *clockTrust) mayRestOnOldWord() bool { return t.heardSlot < t.newsSlot }
 
+// inDoubt reports whether the clock is yet to be confirmed by word that cannot be old.
+func (t *clockTrust) inDoubt() bool { return !t.confirmed || t.mayRestOnOldWord() }
+
 // noteLag is told that more than a third of the stake has just been heard making a statement, and notes
 // how long after its slot ended that is by our clock.
 //

@@ -294,3 +294,37 @@ func TestTheLastCertificateBeforeAStallDoesNotLetASlowClockRepeatTheVeryNextBloc
 		t.Fatalf("it proposed in turns %v, having used %v before it lost its disk", again, used)
 	}
 }
+
+// Vote aggregation passes the core no certificate that the core has announced already. So a peer who is first with
+// each one, inside a block, could keep a restarted node from ever hearing one that bears on its clock.
+func TestCertificatesThatComeFirstInBlocksDoNotKeepAClockInDoubt(t *testing.T) {
+	const rounds = 30
+	for name, inBlocksFrom := range map[string]int{"never": rounds, "from the start": 0, "once the clock is confirmed": 1} {
+		b := newBench(t)
+		b.at(10)
+		b.restart()
+		b.step(Surveyed{})
+		x, finalizes := b.opener(b.genesis, 12), 0
+		b.receive(x)
+		for round := range rounds {
+			next := b.opener(x, x.Header.Slot+1)
+			var out Output
+			if round >= inBlocksFrom {
+				out = b.receive(next)
+			}
+			if len(actions[Forward](out)) == 0 {
+				out.Then = append(out.Then, b.vote(certificate(notarize(x))).Then...)
+			}
+			for _, sign := range actions[Sign](out) {
+				if sign.Statement.Kind == beacon.Finalize {
+					finalizes++
+				}
+			}
+			b.receive(next)
+			x = next
+		}
+		if finalizes < rounds/2 {
+			t.Errorf("in blocks first %s: it finalized %d of %d rounds", name, finalizes, rounds)
+		}
+	}
+}

@@ -79,7 +79,13 @@ func (e BlockReceived) applyTo(c *Core) error {
 		return ErrWithheld
 	}
 	if certificate := block.Certificate(); certificate != nil {
-		c.keepCertificate(certificate, aloud) // The block may go no further, and peers may be waiting for our vote.
+		// The block may go no further, and peers may be waiting for our vote. But once we have announced a certificate,
+		// vote aggregation drops the copies that peers send, and only those can confirm our clock.
+		how := aloud
+		if c.trust.inDoubt() && certificate.Statement.Slot >= c.voter.freshSlot {
+			how = quietly
+		}
+		c.keepCertificate(certificate, how)
 	}
 	news := c.noteProposal(block.SignedHeader())
 	if c.inbox.find(hash) != nil || block.Header.Slot > c.slot+heldSlots || e.Source == Gossiped && !news && !c.inbox.fetching[hash] {

@@ -82,8 +82,7 @@ func (c *Core) maybeResume(statement beacon.Statement) {
 		return
 	}
 	if held := v.resumed; held != nil && held.era >= position.Era {
-		inDoubt := !c.trust.confirmed || c.trust.mayRestOnOldWord()
-		if !inDoubt || held.era > position.Era || held.notarizeFrom >= position.Round {
+		if !c.trust.inDoubt() || held.era > position.Era || held.notarizeFrom >= position.Round {
 			return
 		}
 	}
