@@ -203,6 +203,10 @@ were played before and after on two seeds; `usurp` was 4 to 5 s worse at p99, `s
 
 At first that held for every duty, which let a third of the stake make a node relay 27 blocks a slot, where peers take 24 and it had been 16. It now holds only for the first rank,
 and for a new era only past a boundary. So decoys can still silence a backup.
+Seeds 1 and 12 were played again, and their longest waits were unchanged.
+
+The same review found that a peer who is first with each certificate, inside a block, kept a restarted validator from finalizing in any of 30 rounds. The core announced each one, aggregation then
+dropped the copies, and only those confirm a clock. A node whose clock is in doubt now keeps such certificates to itself. That was shown on one core, and not on whole nodes.
 
 **Left, and not proved.**
 - One `here` vote for the next slot makes a node forget who voted for blocks two slots old. Honest ranks then look absent, and have windows of one turn. Added to the attacks above, that made no clear difference in three seeds each.
