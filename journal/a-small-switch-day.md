@@ -3,7 +3,7 @@
 **The problem.** `switch-day.toml` has the peak, rival terminal blocks, strangers and dead stake all at once, and had never been played. A run at full size is dear,
 so we first played [an eighth of it](../scenarios/scale/switch-day-400.toml): 400 nodes on 16 machines, with a real round trip of 420 to 460 ms between them.
 
-Every promise held, but **the p99 was 7.9 s against a limit of 6** ([the report](../docs/runs/switch-day-400.json)). `busy-before-400` had passed
+Every promise held, but **the p99 was 7.9 s against a limit of 6** ([the report](../docs/runs/switch-day-400-first.json)). `busy-before-400` had passed
 just before on the same machines, with 4.4 s. One wait in a hundred is about 1,200 transfers, so a single bad second decides the figure. There were three.
 
 | After the terminal block | What happened | Oldest transfer of the next block, s |
@@ -23,6 +23,8 @@ In the run 360 hosts finalized each block and 330 notarized it. Now only notariz
 | **Finalizes do not** | 4.81 | 4.17 | 4.16 |
 
 The simulated attacks were unchanged, except for `withhold`, which moved by under a second either way.
+
+With that, and the mends of several reviews, [a second run](../docs/runs/switch-day-400.json) on other machines passed, with a p99 of 5.64 s. One run each cannot say how much of that is luck.
 
 ## Wrong guesses, and what was not built
 - We expected [one machine's part of the run](../scenarios/scale/busy-handoff.toml) to show the slow handoff. It gave 3.9 to 5.5 s in nine runs, over just the first

@@ -58,5 +58,5 @@ With both mended, eight runs on four machines gave **10.7 to 11.3 s**. Of that, 
 connecting, 1.7 s to the survey and the here votes, and 4.5 s to the restart rule's three rounds. The aim of 8 s would need the connections to be made while the engine
 starts, and a round fewer, which the restart rule does not allow. The simulated attacks were played before and after, on three seeds, and differed by no more than seeds do.
 
-Later reviews changed the windows, and made a restarted node wait longer before it proposes or serves. Seven runs on six machines then gave 10.9 to 12.3 s, and **two were over the limit**.
+Later reviews changed the windows, and made a restarted node wait longer before it proposes or serves. Ten runs on seven machines then gave 10.4 to 12.3 s, and **two were over the limit**.
 In the one that we traced the engines were slow to start, and none of the new waits held it up. An engine's start takes 0.45 s of processor time, with no large part to remove.
