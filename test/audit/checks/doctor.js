@@ -142,8 +142,22 @@ const LIES_BY_RULE = {
     ],
   },
   searches: {
-    "pages from several nodes skip and repeat nothing": () => [
-      served("search", (e) => e.search.reference && !e.body.has_more && e.body.transfers.length > 0),
+    // A walk that ends at a node that lags may rightly stop short, so the lie is told in one that does not.
+    "pages from several nodes skip and repeat nothing": (facts) => [
+      served(
+        "search",
+        ({ walk, search, body }) =>
+          search.reference &&
+          !body.has_more &&
+          !body.history_missing &&
+          body.transfers.length > 0 &&
+          facts
+            .served("search")
+            .every(
+              (page) =>
+                page.walk !== walk || (page.body.block.height <= body.block.height && !page.body.history_missing),
+            ),
+      ),
       (e) => (e.body.transfers = []),
     ],
   },
