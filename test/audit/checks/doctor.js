@@ -16,6 +16,15 @@ const stakedStatus = (also = () => true) => served("status", (e) => e.body.final
 const claimHead = (e) => Object.assign(e.body, { syncing: false, head: { ...e.body.finalized, view: "head" } });
 const busyAfter = (ms) => (e) => Object.assign(e, { status: 429, body: { code: "busy" }, sent: e.at - ms });
 const expiryReceipt = served("receipt", (e) => e.body.outcome === "expired");
+const heldStream = served(
+  "batch",
+  (e) =>
+    e.body.comments > 0 &&
+    !e.body.problem &&
+    e.at - e.sent >= e.waitMs &&
+    e.body.events.at(-1)?.status?.final === false,
+);
+const closingReport = (e) => e.closing && e.path === "/v1/handoff" && e.body?.network_file?.newer;
 // The head is put one block below what was known to be final that long before.
 const staleBy = (facts, ms) => [
   stakedStatus((e) => e.body.head),
@@ -74,6 +83,13 @@ const LIES = {
   payExits: () => [(e) => e.type === "payment" && e.exit === 0, (e) => (e.exit = 1)],
   validators: () => [served("validators"), (e) => (e.body.validators[0].slashed = true)],
   engineSocket: () => [ofType("socketFolder"), (e) => (e.mode = "755")],
+  batchesWait: () => [heldStream, (e) => (e.sent = e.at - 1000), { everywhere: true }],
+  fees: () => [served("status"), (e) => (e.body.min_fee = "0")],
+
+  networkFiles: () => [ofType("published"), (e) => (e.offers.usurped.exit = 0)],
+  backups: () => [ofType("restored"), (e) => e.files.push("keys/password")],
+  explorerBlocks: () => [served("headers", (e) => e.body.blocks.length > 2), (e) => e.body.blocks.splice(1, 1)],
+  renewals: () => [served("finality"), (e) => (e.body.leaf = OTHER_HASH)],
 
   everyoneIsPaid: () => [(e) => e.kind === "ordinary", (e) => (e.due -= 120_000)],
   // The loss that is nearest to being excused: its node was killed at once, but kept its disk,
@@ -180,6 +196,46 @@ const LIES_BY_RULE = {
     "exit 2 means that the money never moves": () => [
       (e) => e.type === "payment" && e.exit === 0 && e.until === "finalized",
       (e) => (e.exit = 2),
+    ],
+  },
+  batchesWait: {
+    "a stream that waits gives signs of life": () => [heldStream, (e) => (e.body.comments = 0), { everywhere: true }],
+    "a stream's first events do not wait for its last": () => [
+      served("batch", (e) => e.body.events),
+      (e) => (e.firstAt = e.at),
+      { everywhere: true },
+    ],
+  },
+  fees: {
+    "with no backlog the minimum is suggested": () => [
+      stakedStatus((e) => e.closing),
+      (e) => (e.body.suggested_fee = "2"),
+    ],
+    "while blocks come, at most a step above their price is suggested": (facts) => [
+      stakedStatus(({ at, body: { head } }) => head?.time_ms > at - facts.slotMs && facts.isCanonical(head)),
+      (e) => (e.body.suggested_fee = "3"),
+    ],
+  },
+  networkFiles: {
+    "nothing installs by itself": () => [closingReport, (e) => e.body.network_file.sequence++],
+    "every other node hears of it": () => [closingReport, (e) => delete e.body.network_file.newer],
+  },
+  backups: {
+    "a damaged backup is refused, and leaves no store": () => [ofType("restored"), (e) => (e.leftStore = true)],
+    "it holds all that the node had called final": () => [ofType("restored"), (e) => (e.finalizedHeight = 0)],
+  },
+  explorerBlocks: {
+    "a listed block is the chain's": () => [served("tree"), (e) => e.body.blocks.forEach((block) => block.transfers++)],
+    "a tree's blocks that are not orphaned are one chain": () => [
+      served("tree"),
+      (e) => e.body.blocks.push({ ...e.body.blocks.at(-1), hash: OTHER_HASH, view: "head" }),
+    ],
+  },
+  renewals: {
+    // The path begins at byte 353.
+    "its block is under the final one": () => [
+      served("finality", (e) => e.body.proof.slice(2 * 345, 2 * 349) !== e.body.proof.slice(2 * 349, 2 * 353)),
+      (e) => (e.body.proof = flip(e.body.proof, 2 * 353)),
     ],
   },
   catchesUpFirst: {

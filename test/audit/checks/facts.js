@@ -5,6 +5,9 @@ const ROUTES = [
   ["batch", /^\/v1\/transfers\/batch$/],
   ["ledger", /^\/v1\/ledger$/],
   ["validators", /^\/v1\/validators$/],
+  ["headers", /^\/v1\/headers$/],
+  ["tree", /^\/v1\/tree$/],
+  ["finality", /^\/v1\/finality$/],
   ["search", /^\/v1\/(feed|accounts\/\w+\/transfers)$/],
   ["receipt", /^\/v1\/transfers\/\w+\/receipt$/],
   ["transfer", /^\/v1\/transfers\/\w+$/],
@@ -15,7 +18,14 @@ const ROUTES = [
   ["readyz", /^\/readyz$/],
 ];
 
-export const routeOf = (call) => ROUTES.find(([, pattern]) => pattern.test(call.path))?.[0];
+// Each doctored record has every path again, so they are matched once.
+const knownRoutes = new Map();
+
+export function routeOf({ path }) {
+  if (!knownRoutes.has(path)) knownRoutes.set(path, ROUTES.find(([, pattern]) => pattern.test(path))?.[0]);
+  return knownRoutes.get(path);
+}
+
 export const succeeded = (call) => call.status < 300;
 // Only the refusal of a call that found no room: a node that fails to answer says busy too, but with 503.
 export const isCrowdedOut = (call) => call.status === 429;
@@ -27,7 +37,7 @@ export const asksFinalized = (call) => !call.expectedCode && /finalized$|^\/v1\/
 export function blocksIn(call) {
   if (!succeeded(call) || !routeOf(call)) return [];
   const { body } = call;
-  return [body.view && body, body.block, body.head, body.finalized].filter(Boolean);
+  return [body.view && body, body.block, body.head, body.finalized, ...(body.blocks ?? [])].filter(Boolean);
 }
 
 export function groupBy(items, keyOf) {

@@ -9,7 +9,10 @@ const SILENCE_SLOTS = 8;
 const HANDOVER_MS = 3000;
 
 const isStatus = (call) => call.path === "/v1/status" && succeeded(call);
-const headIn = (call) => (isStatus(call) ? call.body.head : asksHead(call) && blocksIn(call)[0]);
+// A node that is syncing lists headers from its finalized block, so only their label says whether they claim the head.
+const listsHead = (call) =>
+  routeOf(call) === "headers" && call.from === undefined && blocksIn(call)[0]?.view === "head";
+const headIn = (call) => (isStatus(call) ? call.body.head : (asksHead(call) || listsHead(call)) && blocksIn(call)[0]);
 const finalizedIn = (call) => (isStatus(call) ? call.body.finalized : asksFinalized(call) && blocksIn(call)[0]);
 
 // vouchesForHead is true of the answers that only a node at the head may give.

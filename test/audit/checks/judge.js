@@ -6,8 +6,9 @@ import * as letter from "./interface.js";
 import * as load from "./load.js";
 import * as merchants from "./merchants.js";
 import * as money from "./money.js";
+import * as operators from "./operators.js";
 
-const CHECKS = [letter, money, merchants, faults, load].flatMap(Object.values);
+const CHECKS = [letter, money, merchants, operators, faults, load].flatMap(Object.values);
 const EXAMPLES_MAX = 2;
 const EXAMPLE_CHARS_MAX = 900;
 

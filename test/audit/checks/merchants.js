@@ -5,6 +5,7 @@ import { groupBy } from "./facts.js";
 import { checkBlockProof, hashOfHeader, HEADER_BYTES, part } from "./proofs.js";
 
 const TRANSFER_OFFSET_AT = 168;
+const ROOMY_BLOCK = 512;
 
 // A final status in a batch also counts as the answer to a single call, so the checks of those judge it too.
 export function batches(facts, expect) {
@@ -31,6 +32,46 @@ export function batches(facts, expect) {
   }
 }
 
+// A node that stops answers its held calls at once, and one that is paused sends nothing.
+export function batchesWait(facts, expect) {
+  const calls = facts.served("batch");
+  const befell = (call, action, since) =>
+    facts.faultsOf(call.node, "engine", action).some(({ at }) => at >= since && at <= call.at);
+  for (const call of calls) {
+    const { node, sent, at, waitMs, body } = call;
+    const latest = new Map(facts.resultsOf(call).map((result) => [result.index, result]));
+    if (![...latest.values()].some(({ status }) => status?.final === false)) continue;
+    const isTimeUp = at - sent >= waitMs - 1;
+    expect(
+      isTimeUp || body.problem || befell(call, "terminate", facts.startedAt(call)),
+      "a batch is held until all is final, the wait is over, or a problem ends it",
+      { node, sent, at, body },
+    );
+    if (body.events && isTimeUp && !befell(call, "resume", sent))
+      expect(body.comments > 0, "a stream that waits gives signs of life", { node, sent, at });
+  }
+  expect(
+    calls.some(({ body, firstAt, at }) => body.events && at - firstAt > facts.slotMs),
+    "a stream's first events do not wait for its last",
+  );
+}
+
+// A block's price is at most its lowest fee, and a step is 1 for fees as small as the day's.
+export function fees(facts, expect) {
+  const minimum = Number(facts.network.genesis.min_fee);
+  const prices = facts.chain.map(({ transfers }) =>
+    transfers.length < ROOMY_BLOCK ? minimum : Math.min(...transfers.map(({ fee }) => Number(fee))),
+  );
+  for (const call of facts.served("status")) {
+    const { head, min_fee: least, suggested_fee: suggested } = call.body;
+    expect(Number(least) === minimum, "the minimum fee is the genesis's until the rules change", call);
+    if (call.closing) expect(suggested === least, "with no backlog the minimum is suggested", call);
+    if (!head || !facts.isCanonical(head) || head.time_ms < call.at - facts.slotMs) continue;
+    const price = Math.max(...prices.slice(Math.max(0, head.height - 3), head.height + 1));
+    expect(Number(suggested) <= price + 1, "while blocks come, at most a step above their price is suggested", call);
+  }
+}
+
 export function statusesEcho(facts, expect) {
   const whole = (transfer) => ({ ...transfer, memo: transfer?.memo ?? "" });
   for (const call of facts.served("transfer").filter(({ body }) => body.transfer || body.block)) {
@@ -42,7 +83,15 @@ export function statusesEcho(facts, expect) {
 // Only the entries that are transfers are compared. A cursor places each exactly, fees and withdrawals included.
 export function searches(facts, expect) {
   const entries = facts.chain.flatMap(({ height, transfers }) =>
-    transfers.map((entry, index) => ({ ...entry, height, index })),
+    transfers.map(({ id, payer, payee, amount, outcome }, index) => ({
+      id,
+      payer,
+      payee,
+      amount,
+      outcome,
+      height,
+      index,
+    })),
   );
   const byParty = new Map(facts.description.accounts.map(({ address }) => [address, []]));
   entries.forEach(({ payer, payee }, place) => [payer, payee].forEach((party) => byParty.get(party)?.push(place)));

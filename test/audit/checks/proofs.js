@@ -23,11 +23,16 @@ export function rootOf(item, index, size, path) {
 
 // checkBlockProof follows a block up to the vote that made it final.
 export function checkBlockProof(blockProof, facts, expect) {
-  const ancestry = part(blockProof, HEADER_BYTES);
-  const [header, final] = [blockProof, ancestry].map((struct) => struct.subarray(0, HEADER_BYTES));
+  const header = blockProof.subarray(0, HEADER_BYTES);
+  checkAncestry(hashOfHeader(header), header.readUInt32LE(32), part(blockProof, HEADER_BYTES), facts, expect);
+}
+
+// checkAncestry does the same for a block of which only the hash and the height are known.
+export function checkAncestry(hash, height, ancestry, facts, expect) {
+  const final = ancestry.subarray(0, HEADER_BYTES);
   const [path, finality] = [part(ancestry, HEADER_BYTES, HEADER_BYTES + 4), part(ancestry, HEADER_BYTES + 4)];
-  const root = rootOf(hashOfHeader(header), header.readUInt32LE(32), final.readUInt32LE(32), path);
-  expect(header.equals(final) || root.equals(final.subarray(181, 213)), "its block is under the final one");
+  const root = rootOf(hash, height, final.readUInt32LE(32), path);
+  expect(hash.equals(hashOfHeader(final)) || root.equals(final.subarray(181, 213)), "its block is under the final one");
 
   const boundaryAt = 4 + BEACON_HEADER_BYTES;
   const certified = finality.subarray(4, boundaryAt);

@@ -33,7 +33,9 @@ export async function tryCommands(devnet) {
     recorder.command(["balance", address, ...node]),
     recorder.command(["statement", address, "--node", archive.url, ...network]),
     recorder.command(["status", ...node]),
-    recorder.command(["handoff", "status", ...node]),
+    // A node is not ready until it has installed the newest network file, and only the last one has.
+    recorder.command(["handoff", "status", "--node", devnet.upgraded.at(-1).url]),
+    recorder.command(["handoff", "status", ...node], 2),
     recorder.command(["validator", "status", "--home", home]),
     recorder.command(["network", "init", "--account", `${address}=1`, "--out", join(dir, "another-network.json")]),
     ...["/metrics", "/openapi.json", "/docs", "/"].map((path) => recorder.call(devnet.upgraded[0], path)),
@@ -100,6 +102,10 @@ export async function readBooks(devnet, network) {
       return readChain(recorder, node, height);
     }),
   );
+  for (const node of upgraded) {
+    await insist(recorder, node, "/v1/status", { closing: true });
+    await insist(recorder, node, "/v1/handoff", { closing: true, byOperator: true });
+  }
   const addresses = new Set([
     ...network.genesis.accounts.map(({ address }) => address),
     ...chain.flatMap((block) => [

@@ -3,6 +3,7 @@ import fs from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { PARTS } from "./devnet.js";
+import { backUpLive, publishNetworkFile, restoreBackup, startRestored } from "./operators.js";
 import { isAccountFile, settingsPath } from "./probes.js";
 import { until } from "./recorder.js";
 
@@ -56,6 +57,7 @@ export class Faults {
       () => this.#strike([...mishaps.splice(0, 2), { kind: "pause", parts: ["consensus"] }]),
       () => this.#blackOut(),
     ])();
+    await publishNetworkFile(this.devnet);
     await this.#backUp("staked");
 
     const acts = [() => this.#loseQuorum(), () => this.#blackOut()];
@@ -94,7 +96,7 @@ export class Faults {
     await this.#recover();
   }
 
-  async #befall(node, { kind, parts, interrupted, bySnapshot, forMs = this.random.between(5000, 8000) }) {
+  async #befall(node, { kind, parts, interrupted, bySnapshot, tar, forMs = this.random.between(5000, 8000) }) {
     const { devnet } = this;
     const backup = this.random.pick(this.#backups);
     const interruptAfterMs = this.random.between(500, 3000);
@@ -113,7 +115,8 @@ export class Faults {
     if (kind === "wipe") await eachPart((part) => devnet.wipe(node, part));
     if (kind === "restore") await eachPart((part) => devnet.restore(node, part, backup));
     if (kind === "engine first") devnet.start(node, "engine");
-    await sleep(forMs);
+    const [attempts] = await Promise.all([tar && restoreBackup(devnet, node, tar), sleep(forMs)]);
+    if (tar) await startRestored(devnet, node, tar, attempts);
     await eachPart((part) => node.pids[part] || devnet.start(node, part));
     if (!interrupted) return undefined;
     await sleep(interruptAfterMs);
@@ -135,13 +138,14 @@ export class Faults {
   }
 
   // Without three nodes there are blocks but no finality. Without five, the last two are cut off.
+  // The fifth comes back from a backup that it gave as the first three went.
   async #loseQuorum() {
     const victims = this.random.shuffled(this.devnet.upgraded);
-    const remove = (node, forMs) =>
-      this.#befall(node, { kind: this.random.pick(["kill", "pause"]), parts: PARTS, forMs });
+    const remove = (node, forMs, details) =>
+      this.#befall(node, { kind: this.random.pick(["kill", "pause"]), parts: PARTS, forMs, ...details });
     const first = victims.slice(0, 3).map((node) => remove(node, 42_000));
-    await sleep(21_000);
-    await Promise.all([...first, ...victims.slice(3, 5).map((node) => remove(node, 21_000))]);
+    const [tar] = await Promise.all([backUpLive(this.devnet, victims[4]), sleep(21_000)]);
+    await Promise.all([...first, remove(victims[3], 21_000), remove(victims[4], 21_000, { kind: "kill", tar })]);
     await this.#recover();
   }
 

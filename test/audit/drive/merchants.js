@@ -1,4 +1,4 @@
-// Merchants who search feeds, read proved blocks and run `pay`, all day long and whatever has befallen the nodes.
+// Merchants who search feeds, read proved blocks, explore and run `pay`, all day long and whatever has befallen the nodes.
 import fs from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -19,6 +19,7 @@ export class Merchants {
     return Promise.all([
       this.#repeat("walks", 200, (random, n) => this.#walk(random, n)),
       this.#repeat("ledger", 2000, (random) => this.#readLedger(random)),
+      this.#repeat("explorer", 250, (random) => this.#explore(random)),
       this.#repeat("pay", 2000, (random, n) => this.#pay(random, n)),
     ]);
   }
@@ -70,6 +71,22 @@ export class Merchants {
     const from = random.between(1, this.#finalizedHeight + 2);
     const query = Object.entries({ from, limit: 2 });
     return this.recorder.call(random.pick(this.devnet.upgraded), "/v1/ledger", { query, from });
+  }
+
+  #explore(random) {
+    const height = random.between(0, this.#finalizedHeight + 2);
+    const [path, labels] = random.pick([
+      ["/v1/headers", {}],
+      ["/v1/headers", { from: height }],
+      ["/v1/tree", {}],
+      ["/v1/finality", { height }],
+      ["/v1/handoff", {}],
+    ]);
+    return this.recorder.call(random.pick(this.devnet.upgraded), path, {
+      query: Object.entries(labels),
+      byOperator: true,
+      ...labels,
+    });
   }
 
   // The first payments come before the handoff, and later ones meet dead nodes and spells without a quorum.

@@ -108,17 +108,26 @@ function bodyOf(mediaType, content, parse) {
   if (mediaType === "application/octet-stream") return { base64: content.toString("base64") };
   const text = content.toString();
   if (mediaType !== "text/event-stream") return parse(text) ?? text.slice(0, PAGE_EXCERPT_CHARS);
-  const unnamed = messagesIn(text).filter(({ data, event }) => data && !event);
-  return { events: unnamed.map(({ data }) => parseJson(data)) };
+  const messages = messagesIn(text);
+  return {
+    events: messages.filter(({ data, event }) => data && !event).map(({ data }) => parseJson(data)),
+    problem: parseJson(messages.find(({ event }) => event === "problem")?.data),
+    comments: messages.filter((fields) => "" in fields).length,
+  };
 }
 
 async function readAnswer(response, parse) {
   const chunks = [];
-  for await (const chunk of response) chunks.push(chunk);
+  let firstAt;
+  for await (const chunk of response) {
+    chunks.push(chunk);
+    if (!firstAt && chunk.subarray(0, 5).toString() === "data:") firstAt = Date.now();
+  }
   const mediaType = response.headers["content-type"]?.split(";")[0];
   return {
     status: response.statusCode,
     mediaType,
+    firstAt,
     retryAfter: response.headers["retry-after"],
     body: bodyOf(mediaType, Buffer.concat(chunks), parse),
   };
