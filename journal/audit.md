@@ -172,3 +172,37 @@ No answer about money was wrong.
 
 The first run's longest wait was a payer's whose transfer was in a block after 12 s. A blackout was followed at once by the spell without a quorum,
 and its retries went to nodes that were syncing or gave no answer.
+
+## The fourth audit: operators, and the explorer
+
+A fourth auditor, who read none of the node's source, added six checks. Their acts run beside the old ones.
+
+| Promised | Now |
+|---|---|
+| Only a newer, signed network file installs. All hear of it, and none installs it unasked | `networkFiles`. The day then runs on two files with one plan |
+| A live backup holds what was final, and no keys. A restore replaces nothing, and refuses damage | `backups`. The restored node rejoins the day |
+| `/v1/headers`, `/v1/tree`; `/v1/finality` | `explorerBlocks`; `renewals` |
+| A batch is held, and its stream does not wait for the slowest | `batchesWait` |
+| The suggested fee stays within a step of the blocks' price | `fees`. Blocks were never full |
+
+Pruning, archives and the fall of the minimum fee are still unchecked here: they need 70 minutes of history, or a week's notice. So is `/v1/activity`.
+
+**One breach was the node's.** `/v1/tree` listed a block twice, in 6 of 177 answers over two days. It was mended, and has not been seen in the four days since. No answer about money was wrong.
+
+**The rest were the audit's.**
+
+- A syncing node lists headers from its finalized block, and labels them so. The audit had taken the first for a head. docs/api.md had not said, and now does.
+- `handoff status` rightly exits 2 at a node that lacks the newest file. Both exits are now required.
+- A node said `busy` to `/v1/handoff` after a second in line, as it may. The new calls now count among those that queue, within the same 1%.
+- One new lie was not caught, and on one day nor was an old one, for `searches`: it fell in a walk that ended at a lagging node, which is excused. Both are now aimed better.
+
+| Seed | Node | Transfers | Answers | Longest wait | Took | Checks that failed, of 44 |
+|---|---|---|---|---|---|---|
+| 1 | Before the mend | 225,288 | 94,522 | 88.9 s | 348 s | The tree, and five by the audit's fault |
+| 1 | Before the mend | 230,123 | 94,721 | 67.1 s | 359 s | The tree |
+| 1 | After it | 231,925 | 95,222 | 86.5 s | 368 s | The old lie. Judged again, none |
+| 201 | Two changes before the last | 216,347 | 102,103 | 57.8 s | 377 s | None |
+| 202 | Final | 213,496 | 92,252 | 70.9 s | 314 s | None |
+| 203 | Final | 207,215 | 89,988 | 58.4 s | 300 s | None |
+
+All ran on four cores of a busy machine, and none with `--heavy`. Seed 203 met no `busy` at all.
