@@ -45,7 +45,7 @@ func grafts(count int) *pubsubpb.ControlMessage {
 // Gossipsub refuses a graft that follows a prune, and keeps a refusal that it cannot send.
 func TestPeersThatTakeNoGossipLeaveNoRefusalsBehind(t *testing.T) {
 	p2ptest.SoleBubble(t, func(t *testing.T) {
-		const visits = 24
+		const rounds, visits = 5, 5
 		victim := p2ptest.New(t, p2ptest.Config())
 		joinBlocks(t, victim)
 		p2ptest.Start(t, victim.Run)
@@ -65,7 +65,14 @@ func TestPeersThatTakeNoGossipLeaveNoRefusalsBehind(t *testing.T) {
 			}
 			return (heap() - before) / visits
 		}
-		if plain, grafting := bytesKept(0), bytesKept(1000); grafting-plain > 40<<10 {
+		// What earlier tests held may be freed at any moment, so the two kinds take turns and their medians count.
+		var plains, graftings []int64
+		for range rounds {
+			plains, graftings = append(plains, bytesKept(0)), append(graftings, bytesKept(1000))
+		}
+		slices.Sort(plains)
+		slices.Sort(graftings)
+		if plain, grafting := plains[rounds/2], graftings[rounds/2]; grafting-plain > 40<<10 {
 			t.Errorf("each visit leaves %d KB, and %d KB without grafts", grafting>>10, plain>>10)
 		}
 	})
