@@ -240,3 +240,9 @@ with the result in view. A node that replayed would have met it too, so the scen
 | `TestABlockThatWasBeingBuiltAtAJump...` hears others first | The same assertion, and it fails if the block is not withheld |
 | A test of new connections giving way is gone | So is the mechanism |
 | The planted bugs | One pattern follows its source line. All 27 are caught. `following a shared jump ahead at once` is taken only as `clocks`, and one version of the core caught it first as `live`, so a change of timing can fail it again |
+
+## A heap test, and the audit's last changes
+`TestPeersThatTakeNoGossipLeaveNoRefusalsBehind` failed once under the race detector, with 42 KB for a limit of 40. Its baseline was measured first, while what earlier tests held was still being freed,
+and ranged from 155 to 213 KB; the figure under attack stayed near 196. It now takes the two in turn and compares medians, with the same limit. A second reader took the fix out, and it failed six times of six.
+
+The fourth audit's changes to existing checks were read too. One lie is now told only where it must be caught. The operator's calls, which are new, may be told `busy` within the old cap of 1%. Older calls are judged as before.
