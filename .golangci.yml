@@ -1,6 +1,6 @@
 version: "2"
 run:
-  build-tags: [e2e, planted]
+  build-tags: [e2e, planted, slow]
 linters:
   default: standard
   enable: [bodyclose, errorlint, funlen, misspell, nilerr, unconvert, unparam, usestdlibvars, wastedassign]
