@@ -17,5 +17,6 @@
 //   - A subnet has one long walk at a time, and so has a chain. It is the one that proves work fastest. So no
 //     amount of work on another chain holds up the walk of the real one.
 //   - One subnet's leads cannot crowd out another's, and the node's own are pursued apart from any peer's.
+//   - Answers may come in any order, late or never. One to a task that has been dropped changes nothing.
 //   - Memory is bounded however far behind the node is.
 package planner

@@ -160,10 +160,8 @@ func (p *Planner) follow(leads Leads) {
 
 // end finishes a pursuit, and decides when its block and its source are heard of again.
 func (p *Planner) end(q *pursuit, err error) {
-	if q.asking != 0 {
-		p.do(Drop{q.asking})
-	}
-	q.over, q.asking = true, 0
+	p.stopAsking(q)
+	q.over = true
 	early := q.chain != nil && q.Final == nil && q.chain.Claimed().TimeMs > p.DueMs
 	if early && (err == nil || errors.Is(err, ErrOvertaken)) {
 		err = &DatedAheadError{q.chain}

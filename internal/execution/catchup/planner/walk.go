@@ -44,8 +44,8 @@ func (p *Planner) takeHeaders(done Done) {
 		return
 	}
 	q := p.pursuits[i]
-	p.do(Drop{done.Task})
-	q.asking, q.waitedMs = 0, q.waitedMs+p.NowMs-q.askedAtMs
+	p.stopAsking(q)
+	q.waitedMs += p.NowMs - q.askedAtMs
 	switch {
 	case done.Err != nil || len(done.Headers) == 0:
 		p.end(q, done.Err)
@@ -57,6 +57,15 @@ func (p *Planner) takeHeaders(done Done) {
 		p.advanceWalk(q, done.Headers)
 	default:
 		p.beginWalk(q, done.Headers)
+	}
+}
+
+// stopAsking ends a pursuit's request for headers, if one is out. An answer is read according to the stage that its
+// pursuit is in, so no request may outlast the stage that made it.
+func (p *Planner) stopAsking(q *pursuit) {
+	if q.asking != 0 {
+		p.do(Drop{q.asking})
+		q.asking = 0
 	}
 }
 
@@ -109,6 +118,7 @@ func (p *Planner) advanceWalk(q *pursuit, batch []ledger.Header) {
 		var err error
 		switch {
 		case held:
+			p.stopAsking(q) // The chain may have grown to meet the walk while a request was out.
 			if q.chain, err = q.walk.Join(&parent); err == nil {
 				q.walk, q.batch = nil, nil
 				if err = p.beginFetch(q); err == nil {
