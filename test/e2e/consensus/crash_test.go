@@ -44,7 +44,8 @@ func TestKillingEitherProcessAtEachStepOfTheHandoffChangesNoOutcome(t *testing.T
 			crash(victim) // After the terminal block, before any transition block.
 
 			c.signal(home.ConsensusPart, syscall.SIGCONT, half...)
-			terminal := c.awaitUnfinalizedPayload(victim)
+			builtOn := c.awaitUnfinalizedPayload(victim)
+			minedByMs := uint64(time.Now().UnixMilli())
 			sent = append(sent, c.pay(victim))
 			crash(victim) // After the transition block, before its finalization.
 
@@ -57,6 +58,7 @@ func TestKillingEitherProcessAtEachStepOfTheHandoffChangesNoOutcome(t *testing.T
 				final, err = n.Block(t.Context(), "finalized")
 				return err == nil
 			}, victim)
+			terminal := c.settledTerminal(victim, builtOn, minedByMs)
 			crash(c.nodes...) // After it.
 
 			sent = append(sent, c.pay(victim))
@@ -104,6 +106,27 @@ func (c *cluster) awaitUnfinalizedPayload(n *node) (terminal rest.Terminal) {
 		return status.Head.Height > terminal.Height
 	}, n)
 	return terminal
+}
+
+// settledTerminal returns the terminal block under a node's finalized payloads. A payload that is not final binds
+// nobody, so that may be a rival of the one that was built on first. But nothing is mined after a transition block,
+// so a rival must have been there by then.
+func (c *cluster) settledTerminal(n *node, builtOn rest.Terminal, minedByMs uint64) rest.Terminal {
+	detail, err := n.Handoff(c.Context())
+	if err != nil || detail.Terminal == nil || !detail.Terminal.Settled {
+		c.Fatalf("a payload is final, and the terminal block is %+v (%v)", detail.Terminal, err)
+	}
+	settled, err := n.Block(c.Context(), detail.Terminal.Height)
+	c.must(err)
+	parent, err := n.Block(c.Context(), settled.Height-1)
+	c.must(err)
+	if threshold := c.file.Handoff.Threshold; settled.Kind != "work" || settled.TotalWork < threshold || parent.TotalWork >= threshold {
+		c.Errorf("block %s was settled on, which did not cross the threshold", settled.Hash)
+	}
+	if settled.Hash != builtOn.Hash && settled.TimeMs > minedByMs {
+		c.Errorf("terminal block %s was settled on, which was mined after there was a payload on %s", settled.Hash, builtOn.Hash)
+	}
+	return *detail.Terminal
 }
 
 // pay has one node take a transfer of 1. It is never sent again once taken, so a crash could lose it.
