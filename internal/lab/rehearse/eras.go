@@ -22,10 +22,11 @@ func (r *run) readEras(ctx context.Context) (eras []record.Era) {
 		return nil
 	}
 	for {
-		if set = r.nextSet(ctx, checker, set); set == nil {
+		var closing *beacon.FinalityProof
+		if set, closing = r.nextSet(ctx, checker, set); set == nil {
 			return eras
 		}
-		era := record.Era{AfterMs: int64(slots.StartMs(set.AnchorSlot)), Stakes: make([]uint64, len(r.plan.Nodes)), Missing: map[int]int64{}}
+		era := record.Era{AfterMs: boundaryMs(slots, closing), Stakes: make([]uint64, len(r.plan.Nodes)), Missing: map[int]int64{}}
 		for _, n := range r.plan.Nodes {
 			for _, v := range n.Validators {
 				if i, member := set.Index(genesis.Validators[v].Key); member {
@@ -43,8 +44,13 @@ func (r *run) readEras(ctx context.Context) (eras []record.Era) {
 	}
 }
 
-// nextSet returns nil if none of this host's nodes proves that the era has closed.
-func (r *run) nextSet(ctx context.Context, checker beacon.Checker, set *beacon.Committee) *beacon.Committee {
+// boundaryMs is the time of an era's last block. A payload bears the start of its turn, which can be well into its slot.
+func boundaryMs(slots beacon.Clock, closing *beacon.FinalityProof) int64 {
+	return int64(slots.TurnStartMs(closing.Final().Turn()))
+}
+
+// nextSet also returns the proof that the era has closed. Both are nil if none of this host's nodes has one.
+func (r *run) nextSet(ctx context.Context, checker beacon.Checker, set *beacon.Committee) (*beacon.Committee, *beacon.FinalityProof) {
 	answers := make([]rest.Era, len(r.nodes))
 	var asks sync.WaitGroup
 	for i, n := range r.nodes {
@@ -61,10 +67,10 @@ func (r *run) nextSet(ctx context.Context, checker beacon.Checker, set *beacon.C
 		err := wire.Unmarshal(answer.Proof, &proof)
 		if err == nil {
 			if next, err = checker.Era(set, &proof); err == nil {
-				return next
+				return next, &proof.Closing
 			}
 		}
 		r.problem("node %d gave a false proof that era %d closed: %v", r.nodes[i].Index, set.Era, err)
 	}
-	return nil
+	return nil, nil
 }
