@@ -8,9 +8,13 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/lab/link"
 	"github.com/larchmont-pay/larchmont/internal/lab/observe"
 	"github.com/larchmont-pay/larchmont/internal/lab/plan"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
@@ -108,4 +112,35 @@ func TestAMerchantFailsOverUntilAnAnswerIsFinal(t *testing.T) {
 	if m.traffic[0].Late != 2 {
 		t.Errorf("%d of 2 transfers sent an hour after their time were counted late", m.traffic[0].Late)
 	}
+}
+
+func TestAMerchantWhoHasWaitedLongStillNoticesAnOutcomeSoon(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plug := link.NewMemory(link.Layout{}).Plug(link.Owner{Address: netip.MustParseAddr("40.0.0.1"), Delay: time.Millisecond})
+		defer plug.Unplug()
+		listener, err := plug.Listen(t.Context(), "tcp", "40.0.0.1:80")
+		if err != nil {
+			t.Fatal(err)
+		}
+		finalAt := time.Now().Add(time.Second)
+		node := http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			if time.Now().Before(finalAt) {
+				http.Error(w, `{"code": "past_expiry"}`, http.StatusConflict)
+				return
+			}
+			fmt.Fprint(w, `{"status": "rejected", "reason": "expired", "final": true}`)
+		})}
+		go func() { _ = node.Serve(listener) }()
+		defer node.Close()
+
+		m := merchants(t, []string{""})
+		m.Client = observe.NewClientOver(plug, slices.Repeat([]string{"http://40.0.0.1:80"}, len(m.Plan.Nodes)))
+		defer m.Client.Close()
+		p := newSource(m, 0).draw(time.Now().Add(-time.Hour))
+		p.sign(m.ChainID, m.GenesisMs)
+		m.pursue(t.Context(), p)
+		if late := time.Since(finalAt); p.Outcome() == nil || late > 30*time.Second {
+			t.Errorf("the outcome %+v was noticed %v late", p.Outcome(), late)
+		}
+	})
 }

@@ -18,6 +18,8 @@ const (
 	// A merchant whom nodes keep refusing waits longer each time, within these bounds.
 	backOffMin = 20 * time.Millisecond
 	backOffMax = 4 * time.Second
+	// pollGapMax bounds how long an outcome can go unnoticed, for that time counts against the nodes.
+	pollGapMax = 30 * time.Second
 	// legacyPatience is how long a transfer may take to cross from a legacy node unaided.
 	legacyPatience = 10 * time.Second
 	parkFirst      = 15 * time.Second
@@ -101,7 +103,7 @@ func (m *Merchants) pursue(ctx context.Context, p *payment) {
 			return
 		case a.Code == "past_expiry" || observe.Succeeded(a.Reply) && wait == 0:
 			// Polling in proportion to the wait keeps a long stall from becoming a storm of calls.
-			await.Sleep(ctx, max(time.Second, time.Since(time.UnixMilli(p.ArrivalMs))/4))
+			await.Sleep(ctx, min(max(time.Second, time.Since(time.UnixMilli(p.ArrivalMs))/4), pollGapMax))
 		case a.AtMs-a.AskedMs < holdFor.Milliseconds():
 			backOff = pause(ctx, backOff)
 		}
