@@ -287,6 +287,27 @@ func TestTwoBringersOfOneRunLeaveNoVerdictAgainstIt(t *testing.T) {
 	}
 }
 
+func TestABlockThatWasValidatedBeforeARestartAndChosenAfterItIsListed(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	others, node := net.Node(chaintest.ThresholdAt(1)), net.Node(chaintest.ThresholdAt(1))
+	blocks := mined(others, 1)
+	payloads := others.Extend(ledger.KindStaked, blocks[1], 3)
+	node.Take(blocks[1], payloads[0])
+	node.MustFollow(payloads[0], nil)
+	node.Take(payloads[1])
+	node = node.Restart(chaintest.ThresholdAt(1))
+	node.Take(payloads[2])
+	node.MustFollow(payloads[2], nil)
+
+	var heights []uint64
+	for _, tag := range node.Recent() {
+		heights = append(heights, tag.Header.Height)
+	}
+	if !slices.Equal(heights, []uint64{0, 1, 2, 3, 4}) {
+		t.Errorf("the heights listed are %v", heights)
+	}
+}
+
 func TestABlockThatWasValidatedAndThenComesInARunIsListedOnce(t *testing.T) {
 	net := chaintest.NewNetwork(t)
 	others, node := net.Node(chaintest.ThresholdAt(1)), net.Node(chaintest.ThresholdAt(1))

@@ -70,7 +70,7 @@ func (c *call) readBody(bytesMax int64, remedy string) ([]byte, error) {
 		return nil, rest.NewProblem(rest.CodeMalformed, "the body is over %d bytes; %s", bytesMax, remedy).
 			WithStatus(http.StatusRequestEntityTooLarge)
 	} else if err != nil {
-		return nil, rest.NewProblem(rest.CodeMalformed, "the body did not arrive whole; send it again")
+		return nil, rest.NewProblem(rest.CodeBusy, "the body did not arrive whole and in time; send it again, or in smaller batches")
 	}
 	return body, nil
 }

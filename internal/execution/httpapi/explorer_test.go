@@ -28,10 +28,15 @@ func TestHeadersArePagedDownToGenesisAndLabelledLikeBlocks(t *testing.T) {
 	}
 
 	n.lapseLease()
-	n.get("/v1/headers").wantProblem(503, rest.CodeSyncing)
+	for _, path := range []string{"/v1/headers", fmt.Sprint("/v1/headers?from=", head)} {
+		if first := decode[rest.Headers](n.get(path), 200).Blocks[0]; first.Hash != newest[1].Hash || first.View != rest.ViewFinalized {
+			t.Errorf("%s: a node that has lost the head begins at %+v, and not at its finalized block", path, first)
+		}
+	}
 	if final := decode[rest.Headers](n.get("/v1/headers?from=1"), 200).Blocks; len(final) != 2 {
 		t.Errorf("a node that has lost the head lists %+v as final", final)
 	}
+	startNode(t, nil).get("/v1/headers").wantProblem(503, rest.CodeSyncing)
 }
 
 func TestASampleCountsNewTransfersAndTimesFinalityButNotCatchingUp(t *testing.T) {

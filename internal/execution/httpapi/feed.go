@@ -179,13 +179,18 @@ func (s *Server) streamFeed(c *call) error {
 	if err == nil && !c.MayWait(admission.Poll) {
 		err = admission.ErrNoRoom
 	}
+	var final uint64
+	var finalSince time.Time // On the monotonic clock.
 	for q.CountMax = pageEntriesMax; err == nil; {
 		var text []byte
 		more := true
 		err = c.Turn(c.r.Context(), func() error {
 			feed, err := s.page(&q)
+			if err == nil && feed.Block.Height != final {
+				final, finalSince = feed.Block.Height, s.Clock.Mono()
+			}
 			if err == nil && c.streaming {
-				err = s.checkFollowing(feed)
+				err = s.checkFollowing(feed, s.Clock.Since(finalSince))
 			}
 			if err == nil {
 				text, more = events(feed), feed.HasMore
@@ -206,15 +211,16 @@ func (s *Server) streamFeed(c *call) error {
 }
 
 // checkFollowing ends a stream that has run dry on a node that has lost the head. Its silence
-// would look to the merchant like an absence of payments.
-func (s *Server) checkFollowing(latest *rest.Feed) error {
+// would look to the merchant like an absence of payments. The time of day may be what is wrong with the node,
+// so it is enough that the stream has seen no new finalized block for a while.
+func (s *Server) checkFollowing(latest *rest.Feed, unchangedFor time.Duration) error {
 	select {
 	case <-s.stopping:
 		return rest.NewProblem(rest.CodeBusy, "this node is stopping; use another")
 	default:
 	}
 	if reason := s.Chain.Status().Syncing; !reason.IsZero() && len(latest.Transfers) == 0 && !latest.HasMore &&
-		s.Clock.Until(latest.Block.TimeMs) < -heartbeatInterval {
+		(unchangedFor >= heartbeatInterval || s.Clock.Until(latest.Block.TimeMs) < -heartbeatInterval) {
 		return syncing(reason)
 	}
 	return nil

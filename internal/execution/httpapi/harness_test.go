@@ -67,6 +67,7 @@ type node struct {
 	file    *network.File
 	client  *http.Client
 	nowMs   atomic.Uint64
+	stepMs  atomic.Int64 // How far the time of day has been stepped.
 	contact atomic.Pointer[engine.Contact]
 	serial  atomic.Uint64
 	spec    *huma.OpenAPI
@@ -91,7 +92,10 @@ func startNode(t *testing.T, change func(*options)) *node {
 	n := &node{t: t, client: &http.Client{Transport: &http.Transport{DialContext: ends.DialContext}}, spec: describe(new(Server).routes())}
 	n.client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	n.nowMs.Store(genesisMs)
-	now := clock.Steady(func() time.Time { return time.UnixMilli(int64(n.nowMs.Load())) })
+	now := clock.Clock(func() clock.Reading {
+		at := int64(n.nowMs.Load())
+		return clock.Reading{Wall: time.UnixMilli(at + n.stepMs.Load()), Mono: time.UnixMilli(at)}
+	})
 	n.file = &network.File{Genesis: network.Genesis{
 		TimeMs: genesisMs, Difficulty: difficulty, BlockTimeMs: blockMs, MinFee: 1,
 		Accounts: []network.Account{{Address: payer, Balance: opening}},

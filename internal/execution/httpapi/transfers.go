@@ -91,7 +91,9 @@ func (s *Server) offer(inquiries []*inquiry) {
 			q.unsent, q.err = nil, rest.InvalidTransfer(errs[i])
 			continue
 		}
-		q.id, q.expiresAtMs = checked[i].ID(), max(q.unsent.ExpiresAtMs, 1) // Zero would mean not known.
+		if q.given == nil { // Otherwise a watch may be reading these.
+			q.given, q.id, q.expiresAtMs = q.unsent, checked[i].ID(), max(q.unsent.ExpiresAtMs, 1) // Zero would mean not known.
+		}
 		if q.wish.wanted {
 			q.wish.transfer = q.unsent
 		}

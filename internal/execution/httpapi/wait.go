@@ -36,6 +36,8 @@ type inquiry struct {
 	wantsFields bool
 	// unsent is the caller's transfer, until it has been taken or refused for another reason than a lack of room.
 	unsent *ledger.Transfer
+	// given is the same transfer, once it has been checked, in case the mempool lets go of it.
+	given *ledger.Transfer
 
 	status rest.TransferStatus
 	err    error
@@ -135,6 +137,7 @@ func (s *Server) await(c *call, poll longPoll, open []*inquiry, report func([]*i
 		if err := s.readAll(c, due); err != nil {
 			return err
 		}
+		s.offerDropped(c, due)
 		open = slices.DeleteFunc(open, (*inquiry).settled)
 		if report != nil {
 			if err := report(append(news, those(due, (*inquiry).settled)...)); err != nil {
@@ -162,4 +165,19 @@ func (s *Server) readAll(c *call, inquiries []*inquiry) error {
 		}
 	}
 	return nil
+}
+
+// offerDropped offers again the callers' transfers that have lost their places in the mempool, since `pending`
+// says that the node has them. One that is refused has that refusal for its answer, until the next look.
+func (s *Server) offerDropped(c *call, inquiries []*inquiry) {
+	dropped := those(inquiries, func(q *inquiry) bool {
+		return q.given != nil && q.err == nil && q.status.Status == rest.Pending && !s.Pool.Has(q.id)
+	})
+	for _, q := range dropped {
+		q.unsent = q.given
+	}
+	s.offerAll(c, dropped)
+	for _, q := range dropped {
+		q.unsent = nil // It is watched already, and a stream has told of it once.
+	}
 }

@@ -63,7 +63,9 @@ type Pool struct {
 	funds      funds
 	outbox     []ledger.Transfer
 	late       []wire.Hash // The ids for [Pool.TakeOverdue].
+	headHeight uint64
 	headTimeMs uint64
+	skipped    bool      // Whether the head has passed blocks that the pool was not shown.
 	movedAt    time.Time // When the last block came, on the monotonic clock.
 	ceiling    int       // See pace.go, for this and the next two.
 	strainedAt time.Time
@@ -90,10 +92,18 @@ func Open(config Config, head Ledger) (*Pool, error) {
 	p.minFee.Store(uint64(config.MinFee))
 	p.followVersion(config.Version)
 	p.funds = newFunds(p.waiting.key)
+	var lapsed []*item
 	var err error
-	if p.journal, err = openJournal(config.FS, config.Dir, config.ChainID, p.restore); err != nil {
+	p.journal, err = openJournal(config.FS, config.Dir, config.ChainID, func(r *record) { lapsed = append(lapsed, p.restore(r)...) })
+	if err != nil {
 		return nil, err
 	}
+	for _, e := range lapsed {
+		if _, held := p.waiting.find(e.id); held == nil && !p.full() {
+			p.reinsert(e)
+		}
+	}
+	p.suggest()
 	return p, nil
 }
 
@@ -229,6 +239,7 @@ func (p *Pool) HeadMoved(removed, added []blocktree.Contents) {
 func (p *Pool) include(block *ledger.Block, ids []wire.Hash) {
 	p.followVersion(block.Header.Version)
 	p.movedAt = p.config.Clock.Mono()
+	p.skipped, p.headHeight = p.skipped || block.Header.Height > p.headHeight+1, block.Header.Height
 	p.headTimeMs, p.blockSizes[block.Header.Height%soonBlocks] = block.Header.TimeMs, len(ids)
 	p.blockPrices[block.Header.Height%soonBlocks] = p.priceOf(block.Body.Transfers, ids)
 	p.waiting.blocks++
@@ -320,7 +331,11 @@ func (p *Pool) reinsert(e *item) bool {
 }
 
 // restore takes one record of the journal. Its signatures were checked before it was written.
-func (p *Pool) restore(r *record) {
+//
+// The journal also has transfers that have left the pool, so more may ask for a place than there are. Each fee counts
+// as it did when it came, so that the same ones give way. Those that have lapsed by the clock, which may be wrong,
+// are returned, to have whatever room is left.
+func (p *Pool) restore(r *record) (lapsed []*item) {
 	for _, gone := range r.Expired {
 		p.expired.put(gone.ID, gone.ExpiresAtMs)
 	}
@@ -330,9 +345,24 @@ func (p *Pool) restore(r *record) {
 			held.local = held.local || e.local
 			continue
 		}
-		if !p.ledger.Includes(e.id, e.transfer.ExpiresAtMs) {
-			e.scheduleOffer(p.uptimeMs())
-			p.reinsert(e) // It fails only if the limit was lowered, and then the excess must go.
+		if p.ledger.Includes(e.id, e.transfer.ExpiresAtMs) {
+			continue
+		}
+		if e.scheduleOffer(p.uptimeMs()); e.transfer.ExpiresAtMs < p.config.Clock.NowMs() {
+			lapsed = append(lapsed, e)
+		} else if e.bucket = p.backedBucket(&e.transfer); e.bucket > p.waiting.lowest {
+			_ = p.insert(e) // One that finds no place had given way before.
+		} else {
+			p.reinsert(e)
 		}
 	}
+	return lapsed
+}
+
+// backedBucket reads the payer's balance only if the fee is above the minimum.
+func (p *Pool) backedBucket(t *ledger.Transfer) bucket {
+	if bucketOf(t.Fee) > p.waiting.lowest && !p.funds.knows(t.Payer) {
+		p.funds.learn(t.Payer, p.ledger.TipBalance(t.Payer))
+	}
+	return p.waiting.bucketFor(t, p.funds.floor(t.Payer))
 }

@@ -40,6 +40,7 @@ func (p *Pool) Run(ctx context.Context) error {
 
 func (p *Pool) upkeep() error {
 	p.retire()
+	p.dropSkipped()
 	for _, e := range p.overdue(p.config.Clock.NowMs()) {
 		// A snapshot brings transfers into the chain without moving the head through their blocks.
 		p.reoffer(&e, p.ledger.Includes(e.id, e.transfer.ExpiresAtMs))
@@ -67,6 +68,23 @@ func (p *Pool) retire() {
 		}
 	}
 	p.bytes.Store(int64(p.waiting.bytes()))
+}
+
+// dropSkipped looks in the chain for every waiting transfer, once the head has passed over some blocks, as it does with
+// a snapshot. Their transfers would otherwise pass for a backlog, and keep live ones from among a builder's candidates.
+func (p *Pool) dropSkipped() {
+	p.mu.Lock()
+	skipped := p.skipped
+	p.skipped = false
+	p.mu.Unlock()
+	if !skipped {
+		return
+	}
+	for it := range p.copies(p.besides(nil)) {
+		if p.ledger.Includes(it.id, it.transfer.ExpiresAtMs) {
+			p.reoffer(it, true)
+		}
+	}
 }
 
 // overdue returns what is due to be offered again. It looks only at the front of the line, since

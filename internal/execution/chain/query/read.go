@@ -71,10 +71,13 @@ func (m *Moment) latest(view View) (BlockTag, error) {
 }
 
 // Headers lists up to countMax blocks of the head's chain, from a height downwards. A height above the head
-// means the head. The list ends early where the node's history does.
+// means the head, or the finalized block on a node that is syncing. The list ends early where the node's history does.
 func (r *Reader) Headers(from uint64, countMax int) (tags []BlockTag, err error) {
 	m := r.Now()
 	defer m.Close()
+	if m.checkAtHead() != nil && m.Final != nil {
+		from = min(from, m.Final.Header.Height)
+	}
 	for height := min(from, m.Head.Header.Height); len(tags) < countMax && height >= m.Meta.From; height-- {
 		record := m.RecordAt(height)
 		if record == nil {
@@ -288,6 +291,15 @@ func (r *Reader) Recent() []BlockTag {
 	tags := make([]BlockTag, len(m.Recent))
 	for i, record := range m.Recent {
 		tags[i] = blockTag(m.viewOf(record), record)
+	}
+	// A block that was validated before a restart, and joined the chain after it, is not among those.
+	if head := m.Head.Header.Height; len(m.Recent) > 0 {
+		for height := max(m.Recent[0].Header.Height, head-min(head, 2*uint64(len(m.Recent)))); height <= head; height++ {
+			record := m.RecordAt(height)
+			if record != nil && !slices.ContainsFunc(tags, func(tag BlockTag) bool { return tag.Hash == record.Hash }) {
+				tags = append(tags, blockTag(m.viewOf(record), record))
+			}
+		}
 	}
 	slices.SortStableFunc(tags, func(a, b BlockTag) int { return cmp.Compare(a.Header.Height, b.Header.Height) })
 	return tags

@@ -43,6 +43,8 @@ type turns struct {
 	// blocks counts the consensus layer's calls that are under way. There has been one since blocksSince.
 	blocks      int
 	blocksSince time.Time
+	// waking is set while a timer is due to look again at jobs that a late block has held back.
+	waking bool
 }
 
 // A rank orders the work of one client. It gains nothing on other clients.
@@ -154,6 +156,10 @@ func (t *turns) next() *job {
 			least = s
 		}
 	}
+	if least == nil && len(t.waiting) > 0 && !t.waking && t.workersMax > 0 {
+		t.waking = true
+		time.AfterFunc(time.Second/lateCallsPerSecond, t.wake)
+	}
 	if least == nil || t.workersMax == 0 {
 		return nil
 	}
@@ -165,6 +171,13 @@ func (t *turns) next() *job {
 	j, _ := first.Value.(*job)
 	t.remove(j)
 	return j
+}
+
+func (t *turns) wake() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.waking = false
+	t.hire()
 }
 
 func (t *turns) remove(j *job) {

@@ -1,0 +1,90 @@
+package mempool
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+func TestAFullPoolKeepsItsBidsThroughARestart(t *testing.T) {
+	for _, places := range []int{100, 200} {
+		fs := vfs.NewMem()
+		b := newBench(t, places, fs)
+		for payer := range byte(100) {
+			b.mustSubmit(b.unsigned(payer))
+		}
+		for payer := range byte(20) {
+			b.mustSubmit(b.bidding(100+payer, 10))
+		}
+		b.tick()
+		before := b.candidates()
+		b.open(b.config, fs)
+		b.wantHeld(before...)
+	}
+}
+
+func TestExpiredTransfersInTheJournalTakeNoPlaceFromLiveOnes(t *testing.T) {
+	fs := vfs.NewMem()
+	b := newBench(t, 10, fs)
+	for payer := range byte(10) {
+		b.mustSubmit(b.bidding(payer, 10))
+	}
+	b.nowMs += 200_000
+	b.HeadMoved(nil, b.block())
+	b.tick()
+	live := b.fill(11, 10)
+	b.tick()
+	b.open(b.config, fs)
+	b.wantHeld(live...)
+}
+
+// The clock may be wrong, so only the chain's time can end a transfer that there is room for.
+func TestARestartWithAFastClockLosesNoTransfer(t *testing.T) {
+	fs := vfs.NewMem()
+	b := newBench(t, 10, fs)
+	waiting := b.fill(1, 10)
+	b.tick()
+	b.nowMs += 200_000
+	b.open(b.config, fs)
+	b.wantHeld(waiting...)
+}
+
+func TestTheSuggestedFeeIsTakenJustAfterARestartInABacklog(t *testing.T) {
+	fs := vfs.NewMem()
+	b := newBench(t, 2*backlogFree, fs)
+	b.fill(1, backlogFree+growthPerUpkeep+100)
+	b.tick()
+	b.open(b.config, fs)
+	b.HeadMoved(nil, b.block())
+	if err := b.submit(b.bidding(1, b.SuggestedFee())); err != nil {
+		t.Errorf("the suggested fee of %d: %v", b.SuggestedFee(), err)
+	}
+}
+
+func TestTransfersThatASnapshotBroughtIntoTheChainLeaveThePool(t *testing.T) {
+	for name, skipped := range map[string]bool{"by a snapshot": true, "by their blocks": false} {
+		b := newBench(t, 10_000, vfs.NewMem())
+		moveTo := func(height uint64, transfers ...ledger.Transfer) {
+			added := b.block(transfers...)
+			added[0].Block.Header.Height = height
+			b.HeadMoved(nil, added)
+			b.tick()
+		}
+		moveTo(1)
+		paid, unpaid := b.fill(1, 3*soonTransfersMin), b.fill(2, 3)
+		b.tick()
+		for _, transfer := range paid {
+			b.chain[b.id(transfer)] = true
+		}
+		if skipped {
+			moveTo(500)
+		} else {
+			moveTo(2, paid...)
+		}
+		if b.wantHeld(unpaid...); b.SuggestedFee() != 1 {
+			t.Errorf("%s: the suggested fee is %d", name, b.SuggestedFee())
+		}
+	}
+}
