@@ -2,9 +2,11 @@ package catchup
 
 import (
 	"context"
+	"math"
 	"sync/atomic"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/catchup/planner"
 	"github.com/larchmont-pay/larchmont/internal/platform/hedged"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 )
@@ -16,6 +18,9 @@ const (
 	flowingBytes = 64 << 10
 	// urgentSlots is how long a flowing answer goes unraced when votes are waiting for it.
 	urgentSlots = 2
+	// neverRaced has the next peer asked only when the last has failed or timed out. On a line that is full, an answer
+	// seems silent until those before it have drained, so even racing the silent would soon have six share the line.
+	neverRaced = time.Duration(math.MaxInt64)
 )
 
 // An answer is what came of asking peers.
@@ -26,7 +31,15 @@ type answer[T any] struct {
 	err   error
 }
 
-func timeoutFor(slot time.Duration) time.Duration { return max(timeoutSlots*slot, timeoutMin) }
+func timeoutFor(slot time.Duration) time.Duration { return max(planner.TimeoutSlots*slot, timeoutMin) }
+
+// unracedFor is how long a pursuit leaves a flowing answer the line to itself.
+func (s *Syncer) unracedFor(alone bool) time.Duration {
+	if alone {
+		return neverRaced
+	}
+	return timeoutFor(s.slot)
+}
 
 // hedge asks peers in turn until one answers. It turns to the next as soon as one fails, or has kept silent
 // for a slot. An answer that is flowing has the line to itself for as long as unraced says.
@@ -36,6 +49,9 @@ func hedge[T any](
 ) (got answer[T]) {
 	policy := hedged.Policy{
 		Review: slot, FlowingBytes: flowingBytes, Unraced: unraced, Timeout: timeoutFor(slot), RequestsMax: askedMax,
+	}
+	if unraced == neverRaced {
+		policy.RequestsMax = 1
 	}
 	began := time.Now()
 	got.value, got.from, got.err = hedged.Fetch(ctx, policy, hedged.InOrder(order[:min(len(order), askedMax)]),

@@ -98,6 +98,10 @@ func (nowhere) Announce(beacon.Vote)                                            
 
 // join starts a node without validators on a store. Its peers are the servers so far.
 func (w *world) join(on *store.Store, trusted *catchup.Trusted) *client {
+	return w.joinAs(p2ptest.Config(w.boot...), on, trusted)
+}
+
+func (w *world) joinAs(host p2p.Config, on *store.Store, trusted *catchup.Trusted) *client {
 	log := slog.New(slog.DiscardHandler)
 	config := driver.Config{Core: w.Core, Genesis: w.Genesis, Store: on, Logger: log, Metrics: driver.NewMetrics(nil)}
 	if trusted != nil {
@@ -107,7 +111,7 @@ func (w *world) join(on *store.Store, trusted *catchup.Trusted) *client {
 	if err != nil {
 		w.Fatal(err)
 	}
-	c := &client{Driver: d, store: on, host: p2ptest.New(w, p2ptest.Config(w.boot...)), engine: consensustest.NewEngine(w.Settings, w.Terminal)}
+	c := &client{Driver: d, store: on, host: p2ptest.New(w, host), engine: consensustest.NewEngine(w.Settings, w.Terminal)}
 	feed := engineclient.New(engineclient.Config{Engine: c.engine, Store: on, Logger: log, OnResults: d.Executed,
 		Report: func() engineapi.Report { return engineapi.Report{} }}, w.Settings)
 	syncer := catchup.New(catchup.Config{Host: c.host, Store: on, Driver: d, Checker: w.Core.Checker, Slots: w.Core.Clock, Trusted: trusted, Logger: log})
@@ -178,6 +182,26 @@ func TestANodeOnADeepDeadForkFindsTheLiveChain(t *testing.T) {
 			t.Error("the dead fork is still on disk")
 		}
 	})
+}
+
+// The node was cut off at height 10, and made fillers. Its peers finalized five more blocks, stalled, and came back by a checkpoint.
+func TestANodeWhoseFillersReachItsPeersFinalizedHeightTakesTheirCheckpoint(t *testing.T) {
+	for name, fillers := range map[string]int{"they fall short": 4, "they reach it": 5, "they pass it": 40} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				w := newWorld(t)
+				stale, live := w.chain().GrowFinal(10).Grow(fillers), w.chain().GrowFinal(10)
+				live.Slot++
+				live.GrowFinal(5).Store = consensustest.NewStore(t)
+				live.Store.Restart(live.Status().Finalized, live.Tip())
+				w.serve(&server{Chain: live.Grow(50)})
+				c := w.join(stale.Store, nil)
+				p2ptest.Await(t, "the node has their chain", func() bool {
+					return c.View().Finalized.Header.Height == 15 && c.store.Link(live.Tip().Header.Hash()) != nil
+				})
+			})
+		})
+	}
 }
 
 func TestAfterACutAShorterChainWithABetterOpenerIsFetchedWithoutASearchForTheFork(t *testing.T) {

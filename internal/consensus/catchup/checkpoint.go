@@ -24,15 +24,16 @@ type sourceError struct {
 	source planner.Claim
 }
 
-// restartAbove moves the chain to a peer's finalized block, which must be above a height.
-func (s *Syncer) restartAbove(ctx context.Context, lead planner.Claim, height uint64) (restarted bool, err error) {
+// restartAbove moves the chain to a peer's finalized block, which must be above the pursuit's height.
+func (s *Syncer) restartAbove(ctx context.Context, pursuit *planner.Pursuit) (restarted bool, err error) {
+	height := pursuit.AboveHeight
 	p, done := s.plan()
-	order := p.CheckpointSources(lead.Peer, height)
+	order := p.CheckpointSources(pursuit.Lead.Peer, height)
 	done()
 	ask := func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) (*peers.Offer, error) {
 		return s.exchange.Checkpoint(ctx, peer, height, arrived)
 	}
-	got := hedge(ctx, order, s.slot, timeoutFor(s.slot), ask)
+	got := hedge(ctx, order, s.slot, s.unracedFor(pursuit.Cramped), ask)
 	if got.err != nil {
 		return false, got.err
 	}

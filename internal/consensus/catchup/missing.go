@@ -14,6 +14,7 @@ const (
 	// missingMax bounds the hashes that wait. One that is dropped is asked for again in the next slot.
 	missingMax = 16
 	fetchers   = 4
+	overdueMax = 256
 )
 
 // Fetch has a block fetched by its hash. It does not block.
@@ -46,6 +47,9 @@ func (s *Syncer) fetch(ctx context.Context, block wire.Hash) {
 	relayer, _ := s.relayer.Load().(p2p.PeerID)
 	p, done := s.plan()
 	order := p.BlockSources(relayer)
+	if s.overdue.Contains(block) {
+		order = p.OverdueSources()
+	}
 	if done(); len(order) == 0 {
 		return
 	}
@@ -59,6 +63,9 @@ func (s *Syncer) fetch(ctx context.Context, block wire.Hash) {
 		got := hedge(ctx, order, s.slot, urgentSlots*s.slot, ask)
 		if got.err != nil {
 			s.log.Debug("could not fetch a block", "block", block.Short(), "why", got.err)
+			if got.took >= timeoutFor(s.slot) {
+				s.overdue.Add(block, struct{}{})
+			}
 			return
 		}
 		err := s.config.Driver.Import(ctx, got.value.Blocks, nil)

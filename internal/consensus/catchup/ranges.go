@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/catchup/planner"
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -16,8 +18,8 @@ import (
 var errUnconnected = errors.New("the peer's chain leaves ours further back")
 
 // follow fetches a peer's head chain, from wherever it leaves ours.
-func (s *Syncer) follow(ctx context.Context, lead planner.Claim) (err error) {
-	view := s.view()
+func (s *Syncer) follow(ctx context.Context, pursuit *planner.Pursuit) (err error) {
+	lead, view := pursuit.Lead, s.view()
 	p, done := s.plan()
 	lowest, highest := p.ForkSpan(view, lead.Status)
 	done()
@@ -25,8 +27,12 @@ func (s *Syncer) follow(ctx context.Context, lead planner.Claim) (err error) {
 	goal := min(lead.Status.HeadHeight, uint64(s.config.Slots.TurnAt(s.config.Clock.NowMs())))
 	pull := func(from uint64) error {
 		s.progress.begin("beacon blocks", from-1, max(from, goal))
+		pull := planner.NewPull(lead, from)
+		if pursuit.Cramped {
+			pull.Narrow()
+		}
 		var err error
-		for pull := planner.NewPull(lead, from); err == nil && !pull.Done(); {
+		for err == nil && !pull.Done() {
 			err = s.pipeline(ctx, pull)
 		}
 		return err
@@ -97,11 +103,28 @@ func (s *Syncer) pipeline(ctx context.Context, pull *planner.Pull) (err error) {
 	return err
 }
 
+// askRange asks again while a source is busy. An honest peer is busy whenever it is sending eight ranges already,
+// to us or to others, so that must not end the pursuit. The wait counts as slowness, so fewer are then asked for at once.
 func (s *Syncer) askRange(ctx context.Context, order planner.Order) answer[peers.Run] {
+	var busy atomic.Bool
 	ask := func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) (peers.Run, error) {
-		return nonEmpty(s.exchange.Range(ctx, peer, order.From, order.Count, arrived))
+		run, err := s.exchange.Range(ctx, peer, order.From, order.Count, arrived)
+		if errors.Is(err, p2p.ErrBusy) {
+			busy.Store(true)
+		}
+		return nonEmpty(run, err)
 	}
-	return hedge(ctx, order.Sources, s.slot, timeoutFor(s.slot), ask)
+	timeout := timeoutFor(s.slot)
+	for began, retried := time.Now(), false; ; retried = true {
+		got := hedge(ctx, order.Sources, s.slot, s.unracedFor(order.Alone), ask)
+		if retried {
+			got.took = timeout
+		}
+		// Only a quick refusal is asked again. What has timed out is left to the next pursuit, which asks for less.
+		if got.err == nil || !busy.Swap(false) || time.Since(began) >= timeout || !await.Sleep(ctx, s.slot/ticksPerSlot) {
+			return got
+		}
+	}
 }
 
 func nonEmpty(run peers.Run, err error) (peers.Run, error) {

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/larchmont-pay/larchmont/internal/consensus/catchup/planner"
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/driver"
@@ -24,10 +26,8 @@ import (
 const (
 	// ticksPerSlot is how often a node looks at its survey and its pursuit when nothing else wakes it.
 	ticksPerSlot = 4
-	// timeoutSlots is enough for the largest answer on a line that it has to itself.
 	// timeoutMin serves networks with very short slots.
-	timeoutSlots = 5
-	timeoutMin   = 3 * time.Second
+	timeoutMin = 3 * time.Second
 )
 
 // Config is what a syncer works with.
@@ -59,6 +59,8 @@ type Syncer struct {
 	missing chan wire.Hash
 	// fetching holds the hash that each fetcher is at.
 	fetching sync.Map
+	// overdue holds the hashes whose last fetch ran out of time.
+	overdue *lru.Cache[wire.Hash, struct{}]
 	// relayer holds the peer that brought the last new block.
 	relayer      atomic.Value
 	erasVerified atomic.Uint64
@@ -75,6 +77,7 @@ func New(config Config) *Syncer {
 		config: config, log: config.Logger, slot: time.Duration(config.Slots.SlotMs) * time.Millisecond,
 		began: time.Now(), wake: make(chan struct{}, 1), missing: make(chan wire.Hash, missingMax),
 	}
+	s.overdue, _ = lru.New[wire.Hash, struct{}](overdueMax) // It fails only for a size below 1.
 	s.planner = planner.New(planner.Config{
 		SlotMs: config.Slots.SlotMs, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Describe: config.Host.Remote, Stored: func(block wire.Hash) bool { return config.Store.Link(block) != nil },
@@ -170,9 +173,9 @@ func (s *Syncer) pursue(ctx context.Context, pursuit *planner.Pursuit) {
 	var restarted bool
 	var err error
 	if pursuit.Restart {
-		restarted, err = s.restartAbove(ctx, pursuit.Lead, pursuit.AboveHeight)
+		restarted, err = s.restartAbove(ctx, pursuit)
 	} else {
-		err = s.follow(ctx, pursuit.Lead)
+		err = s.follow(ctx, pursuit)
 	}
 	s.progress.end()
 	var culprit *planner.Claim

@@ -135,6 +135,16 @@ func (p *Planner) BlockSources(relayer p2p.PeerID) []p2p.PeerID {
 	return listAfter(first, p.pick(func(*Claim) bool { return true })...)
 }
 
+// OverdueSources is [Planner.BlockSources] for a block whose fetch has run out of time. The copies that raced may
+// have filled our line, so one peer is asked, and none while a cramped pursuit needs the line and may bring the block.
+func (p *Planner) OverdueSources() []p2p.PeerID {
+	order := p.BlockSources("")
+	if p.pursuit != nil && p.pursuit.Cramped {
+		return nil
+	}
+	return order[:min(len(order), 1)]
+}
+
 // CheckpointSources lists whom to ask for a finalized block above a height.
 func (p *Planner) CheckpointSources(lead p2p.PeerID, height uint64) []p2p.PeerID {
 	others := p.pick(func(c *Claim) bool { return p.able(c) && c.Status.FinalizedHeight > height })

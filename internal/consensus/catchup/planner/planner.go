@@ -21,6 +21,8 @@ const (
 	pollEverySlots = 4
 	// pursuitLastsMinMs is longer than any request may take, so that no large answer on a slow line is cut short.
 	pursuitLastsMinMs = 45_000
+	// TimeoutSlots is enough for the largest answer on a wide line that it has to itself.
+	TimeoutSlots = 5
 	// checkpointGap is how many finalized blocks a node will fetch one by one. It is well inside what peers keep.
 	checkpointGap = store.BlocksKept / 2
 )
@@ -66,6 +68,9 @@ type Pursuit struct {
 	// Restart says to take a checkpoint above AboveHeight, and not to fetch blocks.
 	Restart     bool
 	AboveHeight uint64
+	// Cramped says that an earlier pursuit has run out of time, and none has succeeded since. Answers that share a
+	// narrow line all time out together, so this one begins with one request at a time, and the least that it can ask for.
+	Cramped bool
 
 	beganMs  uint64
 	patience patience
@@ -83,9 +88,10 @@ type Planner struct {
 	survey    *survey  // Nil if a new one is due.
 	pursuit   *Pursuit // Nil while there is none.
 	connected bool     // It had a chosen peer when it last looked.
-	// The top block's height, and when that was first seen.
-	topHeight, topSinceMs uint64
-	polledSlot            uint64
+	cramped   bool     // See [Pursuit].
+	// The finalized block's height, and when that was first seen.
+	finalHeight, finalSinceMs uint64
+	polledSlot                uint64
 }
 
 // New returns a planner that knows no peers.
@@ -96,7 +102,7 @@ func New(config Config) *Planner {
 
 // Step is due after anything has been reported, and a few times a slot besides.
 func (p *Planner) Step(v View) (actions Actions) {
-	p.stranded(v) // It must see each block come.
+	p.stranded(v) // It must see each block become final.
 	p.poll(v)
 	// A new survey begins when the last chosen peer has gone, or the first has come.
 	if connected := len(p.pick(isChosen)) > 0; connected != p.connected {
@@ -167,7 +173,7 @@ func (p *Planner) pursue(v View) {
 	}
 	// The first that will do, and not the best: it costs a liar nothing to claim the best.
 	for _, lead := range ahead {
-		next := &Pursuit{Lead: *lead, Restart: true, beganMs: p.NowMs}
+		next := &Pursuit{Lead: *lead, Restart: true, Cramped: p.cramped, beganMs: p.NowMs}
 		next.patience = newPatience(p.NowMs, p.config.SlotMs, v.Verified)
 		switch {
 		case v.TrustedHeight > 0:
@@ -177,7 +183,7 @@ func (p *Planner) pursue(v View) {
 		case lead.Status.OldestHeight <= v.Finalized.Header.Height+1:
 			next.Restart = false
 		case p.stranded(v):
-			next.AboveHeight = v.TopHeight
+			next.AboveHeight = v.Finalized.Header.Height
 		default:
 			continue // It says that it has pruned what we need, but others may yet bring that.
 		}
@@ -192,6 +198,7 @@ func (p *Planner) pursue(v View) {
 // by answering in an honest peer's place, could have that peer rested and dismissed. culprit is nil for a success.
 func (p *Planner) Pursued(culprit *Claim, restarted bool) {
 	lead := p.pursuit.Lead
+	p.cramped = culprit != nil && (p.cramped || p.NowMs >= p.pursuit.beganMs+TimeoutSlots*p.config.SlotMs)
 	entry := p.entry(lead.Peer)
 	p.pursuit, entry.pursued, entry.due = nil, true, true // It is asked again, since its chain has grown meanwhile.
 	switch {
@@ -217,12 +224,13 @@ func (p *Planner) NeedsCheckpoint(v View, height uint64) bool {
 	return height > v.TopHeight+checkpointGap/2 || v.TrustedHeight > 0 || p.stranded(v)
 }
 
-// stranded reports whether no block has come, from anyone, for as long as the node's patience lasts.
+// stranded reports whether no block has become final for as long as the node's patience lasts. The top block shows
+// nothing: a node that was cut off has made fillers of its own, and may still be making them.
 func (p *Planner) stranded(v View) bool {
-	if v.TopHeight != p.topHeight {
-		p.topHeight, p.topSinceMs = v.TopHeight, p.NowMs
+	if height := v.Finalized.Header.Height; height != p.finalHeight {
+		p.finalHeight, p.finalSinceMs = height, p.NowMs
 	}
-	return p.NowMs > p.topSinceMs+PatienceSlots*p.config.SlotMs
+	return p.NowMs > p.finalSinceMs+PatienceSlots*p.config.SlotMs
 }
 
 func (p *Planner) isAhead(v View, status *peers.Status) bool {

@@ -116,6 +116,23 @@ func TestAFruitlessPursuitMakesWayForAnotherClaimAndItsLeadIsRested(t *testing.T
 	}
 }
 
+func TestAPursuitIsCrampedFromOneThatRunsOutOfTimeUntilOneSucceeds(t *testing.T) {
+	p := plannerOf(peers.Status{HeadHeight: 50}, "chosen")
+	for i, step := range []struct {
+		cramped, fails bool
+		lastsMs        uint64
+	}{{fails: true}, {fails: true, lastsMs: TimeoutSlots * testSlotMs}, {cramped: true, fails: true}, {cramped: true}, {}} {
+		p.NowMs += 100 * testSlotMs
+		p.Heard("chosen", &peers.Status{HeadHeight: 50})
+		pursuit := p.Step(atGenesis()).Pursue
+		if pursuit.Cramped != step.cramped || (len(p.OverdueSources()) == 0) != step.cramped {
+			t.Errorf("pursuit %d is cramped: %t", i, pursuit.Cramped)
+		}
+		p.NowMs += step.lastsMs
+		p.Pursued(map[bool]*Claim{true: &pursuit.Lead}[step.fails], false)
+	}
+}
+
 func TestARangeThatCannotBeTakenIsHeldAgainstItsSenderOnlyIfTheLeadDoesBetter(t *testing.T) {
 	refused := errors.New("refused")
 	for _, leadErr := range []error{nil, refused} {

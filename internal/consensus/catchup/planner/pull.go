@@ -45,6 +45,7 @@ type Pull struct {
 	next, unordered uint64
 	size            int // Blocks to ask for at once.
 	inFlight        int // Ranges to ask for at once.
+	inFlightMin     int
 	ordered         []Order
 	// shunned have let this pass down, and are not asked again.
 	shunned []p2p.PeerID
@@ -59,9 +60,13 @@ type Pull struct {
 // NewPull begins at a height.
 func NewPull(lead Claim, from uint64) *Pull {
 	return &Pull{
-		lead: lead, next: from, unordered: from, size: rangeFirst, inFlight: rangesInFlightFirst, slow: map[p2p.PeerID]bool{},
+		lead: lead, next: from, unordered: from, slow: map[p2p.PeerID]bool{},
+		size: rangeFirst, inFlight: rangesInFlightFirst, inFlightMin: rangesInFlightMin,
 	}
 }
+
+// Narrow has a pull begin with one block at a time, and go back to one range at a time while answers are slow.
+func (pull *Pull) Narrow() { pull.size, pull.inFlight, pull.inFlightMin = 1, 1, 1 }
 
 // Done reports whether the pull has reached the head that the lead claimed.
 func (pull *Pull) Done() bool { return pull.next > pull.lead.Status.HeadHeight }
@@ -71,6 +76,8 @@ type Order struct {
 	From    uint64
 	Count   int
 	Sources []p2p.PeerID
+	// Alone says that the line has room for only one answer, so the sources are asked strictly in turn.
+	Alone bool
 }
 
 // Orders returns the further ranges to ask for now.
@@ -78,7 +85,9 @@ func (p *Planner) Orders(pull *Pull) []Order {
 	before := len(pull.ordered)
 	for last := pull.lead.Status.HeadHeight; len(pull.ordered) < pull.inFlight && pull.unordered <= last; {
 		count := min(uint64(pull.size), last-pull.unordered+1)
-		pull.ordered = append(pull.ordered, Order{From: pull.unordered, Count: int(count), Sources: p.sources(pull, count)})
+		pull.ordered = append(pull.ordered, Order{
+			From: pull.unordered, Count: int(count), Sources: p.sources(pull, count), Alone: pull.inFlight == 1,
+		})
 		pull.unordered += count
 	}
 	return pull.ordered[before:]
@@ -93,7 +102,7 @@ func (p *Planner) sources(pull *Pull, count uint64) (order []p2p.PeerID) {
 	})
 	quick := slices.DeleteFunc(slices.Clone(able), func(c *Claim) bool { return !isChosen(c) || pull.slow[c.Peer] })
 	able = append(quick, able...)
-	if len(pull.doubted) > 0 {
+	if len(pull.doubted) > 0 || pull.inFlight == 1 { // Unraced, another could use up the lead's time.
 		order = listAfter(order, &pull.lead)
 	}
 	for _, c := range able {
@@ -119,7 +128,7 @@ type Taken struct {
 func (p *Planner) Took(pull *Pull, taken Taken) (stand bool, err error) {
 	order, from := pull.ordered[0], taken.Source.Peer
 	if pull.slow[from] = taken.Slow; taken.Slow {
-		pull.inFlight = max(pull.inFlight-1, rangesInFlightMin)
+		pull.inFlight = max(pull.inFlight-1, pull.inFlightMin)
 	} else {
 		pull.inFlight = min(pull.inFlight+1, rangesInFlightMax)
 	}
