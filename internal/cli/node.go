@@ -31,7 +31,7 @@ func homeCommand(name, short string, run func(*cobra.Command, home.Home, home.Se
 		if err != nil {
 			return err
 		}
-		if err := dir.Find(); err != nil && name != "init" {
+		if err := cmp.Or(dir.Find(), dir.FindSettings()); err != nil && name != "init" {
 			return err
 		}
 		if err := dir.CheckUser(); err != nil {

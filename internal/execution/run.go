@@ -191,6 +191,7 @@ func (n *node) openChain(ctx context.Context) error {
 		OnHeadChange: func(move chain.HeadChange) { n.pool.HeadMoved(move.Dropped, move.Added) },
 
 		PeeringRenewed: true, RetentionBytes: uint64(n.Settings.HistoryGB) * 1e9,
+		Archive: n.Settings.IsArchive(), GiveUpHistoryBelow: n.Settings.Engine.GiveUpHistoryBelow,
 	})
 	if err != nil {
 		return err
@@ -234,7 +235,7 @@ func (n *node) assemble(context.Context) (err error) {
 	n.fileGossip = filegossip.New(n.host, n.revisions, n.Logger)
 	n.syncer = catchup.New(catchup.Config{
 		Host: n.host, Chain: n.chain, Peers: n.peers, Logger: n.Logger,
-		TrustedBlock: n.Settings.Engine.TrustedBlock, SnapshotBeyondBlocks: n.snapshotBeyond(),
+		TrustedBlock: n.Settings.Engine.TrustedBlock, SnapshotBeyondBlocks: n.Settings.Engine.SnapshotBeyond,
 	})
 	n.history = history.New(history.Config{Host: n.host, Chain: n.chain, Peers: n.peers.All, Logger: n.Logger})
 	n.api = httpapi.New(httpapi.Config{

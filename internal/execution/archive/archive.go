@@ -273,6 +273,19 @@ func (a *Archive) PutHaltedUnder(digest wire.Hash) {
 	a.Sync()
 }
 
+// Guarded returns what [Archive.PutGuarded] last stored.
+func (a *Archive) Guarded() bool { return a.read([]byte{tableGuard}) != nil }
+
+// PutGuarded stores whether the history is an archive's, and syncs.
+func (a *Archive) PutGuarded(guarded bool) {
+	if guarded {
+		a.must(a.db.Set([]byte{tableGuard}, []byte{1}, pebble.NoSync))
+	} else {
+		a.must(a.db.Delete([]byte{tableGuard}, pebble.NoSync))
+	}
+	a.Sync()
+}
+
 // Sync returns once everything committed so far is on disk.
 func (a *Archive) Sync() { a.must(a.db.Sync()) }
 

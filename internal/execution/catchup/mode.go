@@ -11,6 +11,8 @@ const (
 	// snapshotGapMin is two and a half hours of blocks, at one in 750 ms.
 	// A snapshot needs the hour of blocks before it anyway, so for a shorter gap it saves little.
 	snapshotGapMin = 12_000
+	// alwaysReplayBlocks, as `snapshot_beyond`, rules a snapshot out even if the peers have pruned the gap.
+	alwaysReplayBlocks = 4_000_000_000
 	// accountsPerBlock take about as long to fetch as an ordinary block takes a small node to replay.
 	accountsPerBlock = 4000
 

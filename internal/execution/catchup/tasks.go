@@ -120,7 +120,9 @@ func (d *syncTasks) reachFinalized(ctx context.Context, final *ledger.Header) er
 		return errors.New(at.Halted)
 	}
 	gapBlocks := final.Height - min(final.Height, at.Tip.Height)
-	if d.mode.wantsSnapshot(gapBlocks > d.snapshotBeyondBlocks(), halfHavePruned(d.peers.All(), at.Tip.Height+1)) {
+	jump := d.mode.wantsSnapshot(gapBlocks > d.snapshotBeyondBlocks(), halfHavePruned(d.peers.All(), at.Tip.Height+1))
+	guarded := d.chain.CheckReplaceable()
+	if jump && guarded == nil && d.snapshotBeyondBlocks() < alwaysReplayBlocks {
 		if err := d.trySnapshot(ctx, final); !errors.Is(err, errNoPatience) {
 			return d.haltIfRefused(final, err)
 		}
@@ -134,6 +136,10 @@ func (d *syncTasks) reachFinalized(ctx context.Context, final *ledger.Header) er
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		d.mode.spells++
 		return nil
+	}
+	if err != nil && jump && guarded != nil {
+		err = fmt.Errorf("%w; if its peers have pruned the gap, add an archive to engine.p2p.boot; "+
+			"it takes no snapshot, since %w", err, guarded)
 	}
 	return d.haltIfRefused(final, err)
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/archive"
@@ -31,7 +32,7 @@ import (
 
 // Format is the [disk.Config] format of the store that a Chain expects. A change to it should come with a
 // migration in [StoreConfig], or every archive must fetch its history again.
-const Format = "engine/8"
+const Format = "engine/9"
 
 const (
 	refusedMax     = 4096
@@ -55,6 +56,10 @@ type Config struct {
 	// RetentionBytes, unless it or Retention is zero, cuts history shorter while it takes more disk than
 	// this, though never below [RetentionMin].
 	RetentionBytes uint64
+	// Archive guards the history in the store, in later runs too: see [ErrGuarded]. It goes with a Retention of zero.
+	Archive bool
+	// GiveUpHistoryBelow lifts that guard while the tip is below this height. So it lapses as the chain moves on.
+	GiveUpHistoryBelow uint64
 	// SnapshotEveryBlocks spaces the snapshots that peers can fetch. Zero means the default.
 	SnapshotEveryBlocks uint64
 	// StateLogBytes is how much may change before the accounts are flushed. Zero means 12 MiB.
@@ -96,6 +101,7 @@ type Chain struct {
 	wanted    *lru.Cache[wire.Hash, time.Time]
 	offers    offers
 	closed    atomic.Bool
+	guarded   atomic.Bool // As the store has it.
 
 	// turn is held through each change, and guards the rest. Readers see these fields through [Chain.publish].
 	turn        sync.Mutex
@@ -117,7 +123,12 @@ type Chain struct {
 func StoreConfig(dir string) disk.Config {
 	return disk.Config{
 		Dir: dir, Format: Format, MemtableBytes: 16 << 20, Replaceable: archive.BodiesTable,
-		Migrations: []disk.Migration{{From: "engine/7", To: "engine/8", Step: archive.PackPrunedLeaves}},
+		Migrations: []disk.Migration{
+			{From: "engine/7", To: "engine/8", Step: archive.PackPrunedLeaves},
+			{From: "engine/8", To: "engine/9", Step: func(pebble.Reader, *pebble.Batch, []byte) ([]byte, error) {
+				return nil, nil // An archive sets its guard when it starts.
+			}},
+		},
 	}
 }
 
@@ -143,6 +154,9 @@ func Open(ctx context.Context, config Config) (*Chain, error) {
 	}
 	c.publisher.Signal(func(s *query.Signals) { s.HaltedUnder = c.archive.HaltedUnder() })
 	if err := c.checkStartingSettings(); err != nil {
+		return nil, err
+	}
+	if err := c.openGuard(); err != nil {
 		return nil, err
 	}
 	c.CheckHistory(c.tree.Tip.Header.TimeMs)
@@ -251,6 +265,7 @@ func (c *Chain) Run(ctx context.Context) error {
 func (c *Chain) upkeep() error {
 	c.importDue()
 	c.Snapshots.SpareDisk(&c.tree, c.config.DB, c.state)
+	c.guard(false)
 	c.prune()
 	if c.archive.Catalogue(c.tree.Tip.Header.TimeMs) {
 		c.publish()

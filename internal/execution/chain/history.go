@@ -63,6 +63,10 @@ func (c *Chain) Install(pivot *snapshot.Pivot, accounts *state.Import) error {
 		case header.Height <= c.tree.Floor() || c.tree.Final != nil && header.Kind == ledger.KindWork:
 			return &blocktree.Refusal{Block: header.Ref(), Kind: blocktree.ErrStale, Cause: errors.New("the chain is already fixed beyond it")}
 		}
+		c.guard(false)
+		if err := c.CheckReplaceable(); err != nil {
+			return err
+		}
 		c.must(settled)
 		c.Snapshots.Clear()
 		c.refused.Purge()

@@ -22,6 +22,9 @@ import (
 // serveMbitSMin lets the answers that share the cap end before their requests time out.
 const serveMbitSMin = 4
 
+// historyMin is the least that an engine keeps. Less is a slip, such as "6m" for six months.
+const historyMin = 70 * time.Minute
+
 // Settings are one operator's choices, kept in node.toml. Nothing here affects which blocks are valid.
 type Settings struct {
 	FeeAccount ledger.Address `toml:"fee_account,omitempty" comment:"Receives the fees of blocks that this node mines or proposes."`
@@ -73,7 +76,10 @@ type Engine struct {
 	TrustedBlock    wire.Hash `toml:"trusted_block,omitempty" comment:"A buried work block from whose snapshot an empty disk may start."`
 	SnapshotBeyond  uint64    `toml:"snapshot_beyond" comment:"Blocks behind finality beyond which to fetch a snapshot, not replay; 0 goes by the size of the state."`
 	ServeMbitS      int       `toml:"serve_mbit_s" comment:"Cap on each process's answers to peers, such as snapshots and ranges of blocks. About a quarter of the uplink leaves votes unharmed; 0 is no cap."`
-	P2P             P2P       `toml:"p2p"`
+
+	GiveUpHistoryBelow uint64 `toml:"give_up_history_below" comment:"Lets an archive whose newest block is below this height lose its history, to a snapshot or by pruning. Its log names the height."`
+
+	P2P P2P `toml:"p2p"`
 }
 
 // Consensus is the beacon chain process.
@@ -113,6 +119,17 @@ func DefaultSettings() Settings {
 			P2P:         P2P{Listen: "/ip4/0.0.0.0/tcp/8431", Peers: PeersDefault},
 		},
 	}
+}
+
+// FindSettings is for a node that is about to start. On the defaults it would prune all but a week of its
+// history, and its fees would go to nobody.
+func (h Home) FindSettings() error {
+	data, err := os.ReadFile(h.SettingsFile())
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(bytes.TrimSpace(data)) == 0 {
+		return fmt.Errorf("%s is missing or empty; restore it from a backup, or delete it and make it anew "+
+			"with `larchmont node init`, giving --history and --fee-account as they were", h.SettingsFile())
+	}
+	return err
 }
 
 // ReadSettings lays node.toml, if there is one, over the defaults. An unknown key is an error.
@@ -156,7 +173,8 @@ func (s Settings) Check() error {
 		require(err == nil || optional && address == "", "%s is %q; want a host and a port, such as 127.0.0.1:8420", name, address)
 	}
 	require(!s.FeeAccount.Reserved(), "fee_account is the staking or the burn account; name one whose key you hold")
-	require(s.History.Duration >= 0, "history is %s; want 0s to keep everything, or more", s.History)
+	require(s.IsArchive() || s.History.Duration >= historyMin,
+		"history is %s; want 0s to keep everything, or from 70m (minutes) up, such as 180d", s.History)
 	listen("api.listen", s.API.Listen, false)
 	listen("engine.admin_listen", s.Engine.AdminListen, true)
 	listen("consensus.admin_listen", s.Consensus.AdminListen, true)
