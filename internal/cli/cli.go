@@ -3,6 +3,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding"
 	"encoding/json"
@@ -11,6 +12,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -57,9 +59,11 @@ func rootCommand() *cobra.Command {
 		Long: "A payments chain that hands off from mining to stake while it runs.\n\n" +
 			"Any flag can be given in the environment instead: --api.listen is LARCHMONT_API_LISTEN.\n" +
 			"Exit codes: 1 the command failed; 2 the answer is no; 3 there is no answer yet.",
-		SilenceUsage:      true,
-		SilenceErrors:     true,
-		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return readEnvironment(cmd.Flags()) },
+		SilenceUsage:  true,
+		SilenceErrors: true,
+		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
+			return cmp.Or(readEnvironment(cmd.Flags()), refuseEmpty(cmd.Flags()))
+		},
 	}
 	root.PersistentFlags().Bool("json", false, "print JSON")
 	addGroup(root, "Run a node:",
@@ -115,6 +119,26 @@ func readEnvironment(flags *pflag.FlagSet) error {
 		}
 	})
 	return errors.Join(errs...)
+}
+
+// isSetting is the annotation of a flag that stands for a key of node.toml.
+const isSetting = "setting"
+
+// refuseEmpty catches `--validator "$KEY"` with KEY unset. An empty value would stand for the flag's default, which
+// may be all of a home's keys. Settings are checked apart, and three flags mean "none" when they are empty.
+func refuseEmpty(flags *pflag.FlagSet) (err error) {
+	flags.Visit(func(flag *pflag.Flag) {
+		empty := flag.Value.Type() == "string" && flag.Value.String() == ""
+		if list, isList := flag.Value.(pflag.SliceValue); isList {
+			empty = strings.Join(list.GetSlice(), "") == ""
+		}
+		_, setting := flag.Annotations[isSetting]
+		if empty && !setting && !slices.Contains([]string{"memo", "after", "network"}, flag.Name) {
+			err = fmt.Errorf("--%s is empty, so nothing was done; give it a value, or leave out both it and %s",
+				flag.Name, environmentName(flag.Name))
+		}
+	})
+	return err
 }
 
 func wantsJSON(cmd *cobra.Command) bool {

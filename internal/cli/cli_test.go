@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"os"
 	"regexp"
 	"slices"
@@ -76,6 +77,7 @@ func TestABadSettingIsNamedAndMakesNoHome(t *testing.T) {
 		"engine.p2p.boot=example.org": "engine.p2p.boot",
 		"consensus.p2p.listen=/tcp":   "consensus.p2p.listen",
 		"history=-1h":                 "history",
+		"history=6m":                  "history",
 		"log-level=loud":              "log_level",
 		"fee-account=larch1typo":      "--fee-account",
 	} {
@@ -211,6 +213,61 @@ func TestEveryCommandAndFlagInTheRunbookExists(t *testing.T) {
 		for _, word := range rest {
 			if name, isFlag := strings.CutPrefix(word, "--"); isFlag && cmd.Flag(name) == nil {
 				t.Errorf("%s: no flag %s", line[1], word)
+			}
+		}
+	}
+}
+
+// `--validator "$KEY"` with KEY unset would stand for all the home's keys, and `--save "$FILE"` for a payment that
+// is not safe to repeat.
+func TestAnEmptyFlagIsNotTakenForItsDefault(t *testing.T) {
+	account := enterNetwork(t)
+	succeed(t, "node init --home h --network network.json --consensus.admin-listen=")
+	for line, flag := range map[string]string{
+		"validator exit --home h --key owner.key":        "validator",
+		"validator deposit --home h --key owner.key":     "validator",
+		"validator export --home h --out moved.json":     "validator",
+		"handoff plan --home h --at 1h":                  "out",
+		"network upgrade network.json":                   "out",
+		"pay --key owner.key --amount 1 --to " + account: "save",
+		"status": "home",
+	} {
+		refuse(t, line+" --"+flag+"=", "--"+flag+" is empty")
+	}
+	t.Setenv("LARCHMONT_VALIDATOR", "")
+	refuse(t, "validator exit --home h --key owner.key", "--validator is empty")
+}
+
+// network.key lies beside network.json, so it is one wrong completion away.
+func TestOutReplacesOnlyADraftOfTheSameChain(t *testing.T) {
+	account := enterNetwork(t)
+	succeed(t, "network init --out other.json --account "+account+"=1")
+	succeed(t, "network upgrade network.json --out draft.json")
+	succeed(t, "network upgrade network.json --out draft.json")
+	for _, name := range []string{"owner.key", "network.key", "other.json"} {
+		before, err := os.ReadFile(name)
+		refuse(t, "network upgrade network.json --out "+name, "choose another --out")
+		if after, _ := os.ReadFile(name); err != nil || !bytes.Equal(before, after) {
+			t.Errorf("%s is gone (%v)", name, err)
+		}
+	}
+}
+
+// On the default settings a node would prune all but a week, and its fees would go to nobody.
+func TestANodeDoesNotStartWithoutItsSettings(t *testing.T) {
+	enterNetwork(t)
+	succeed(t, "node init --home h --network network.json --history 90d")
+	for _, lose := range []func(string) error{func(name string) error { return os.Truncate(name, 0) }, os.Remove} {
+		if err := lose("h/node.toml"); err != nil {
+			t.Fatal(err)
+		}
+		for _, command := range []string{"node", "engine", "consensus"} {
+			ctx, cancel := context.WithCancel(t.Context())
+			cancel() // One that does start ends at once.
+			var output bytes.Buffer
+			code := Run(ctx, []string{command, "--home", "h"}, &output, &output)
+			if code != exitFailed || !strings.Contains(output.String(), "node.toml is missing or empty") {
+				t.Errorf("%s: exit code %d: %s", command, code, &output)
 			}
 		}
 	}

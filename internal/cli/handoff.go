@@ -73,7 +73,7 @@ func scheduleCommand(use, short string, change func(context.Context, schedule) (
 		case *out == "":
 			_, err = operator.Install(cmd.Context(), *dir, s.file)
 		default:
-			err = home.WriteNetwork(*out, s.file)
+			err = saveDraft(*out, s.file)
 		}
 		if err != nil {
 			return err

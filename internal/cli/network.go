@@ -93,7 +93,8 @@ func beaconGenesisCommand() *cobra.Command {
 	flags.Uint64Var((*uint64)(&plan.Rules.MinStake), "min-stake", uint64(plan.Rules.MinStake), "the smallest deposit that makes a validator; the ledger takes none below the default")
 	flags.Uint64Var(&plan.Rules.WithdrawalDelaySlots, "withdrawal-delay-slots", plan.Rules.WithdrawalDelaySlots, "slots from leaving to being paid out")
 	flags.Uint64Var(&plan.Rules.SuspensionSlots, "suspension-slots", plan.Rules.SuspensionSlots,
-		"slots of silence before a validator is left out of the set; 0 turns suspension off (see docs/security.md)")
+		"slots of silence before a validator is left out of the set, such as 43200 for a day; "+
+			"off by default, since it lets under a third of the stake finalize two chains (see docs/security.md)")
 	flags.Uint64Var(&plan.Rules.NoticeSlots, "notice-slots", plan.Rules.NoticeSlots,
 		"slots from 90% of the stake being ready for new rules until they take effect; 0 keeps the first rules for ever")
 	finish := draftFlags(cmd)
@@ -155,9 +156,19 @@ func findNetwork(dir home.Home, pathOrName string) (*network.File, error) {
 	return home.ReadNetwork(pathOrName)
 }
 
+// saveDraft replaces nothing but a network file of the same chain. A mistyped --out may name a key.
+func saveDraft(path string, file *network.File) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		if held, err := home.ReadNetwork(path); err != nil || held.ChainID() != file.ChainID() {
+			return fmt.Errorf("%s exists, and is not a network file of this chain; choose another --out", path)
+		}
+	}
+	return home.WriteNetwork(path, file)
+}
+
 // writeNetwork saves a revision, and says whether it has the signatures that nodes which hold those keys need.
 func writeNetwork(cmd *cobra.Command, path string, file *network.File, held network.Signers, what string) error {
-	if err := home.WriteNetwork(path, file); err != nil {
+	if err := saveDraft(path, file); err != nil {
 		return err
 	}
 	revision := file.Revision()

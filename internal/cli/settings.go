@@ -37,6 +37,7 @@ func settingFlags(cmd *cobra.Command) {
 		default: // Only the help shows this value: a flag that is not given leaves node.toml's alone.
 			cmd.Flags().String(name, fmt.Sprint(field), usage)
 		}
+		cobra.CheckErr(cmd.Flags().SetAnnotation(name, isSetting, nil))
 	})
 }
 
