@@ -40,13 +40,13 @@ type Rules struct {
 	NoticeSlots uint64 `json:"notice_slots"`
 }
 
-// DefaultRules are those of the real network: 2 s slots, three weeks before stake leaves, suspension
-// after a day's silence, and a week's notice of new rules.
+// DefaultRules are those of the real network: 2 s slots, three weeks before stake leaves, and a week's
+// notice of new rules. Suspension is off, since it lets under a third of the stake finalize two chains.
 func DefaultRules() Rules {
 	const daySlots = 24 * 1800
 	return Rules{
 		SlotMs: 2000, EpochSlots: 16, MinStake: ledger.DepositMin,
-		WithdrawalDelaySlots: 21 * daySlots, SuspensionSlots: daySlots, NoticeSlots: 7 * daySlots,
+		WithdrawalDelaySlots: 21 * daySlots, NoticeSlots: 7 * daySlots,
 	}
 }
 

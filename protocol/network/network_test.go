@@ -19,6 +19,13 @@ func sample() *File {
 	}
 }
 
+// Whoever can have others suspended can finalize two chains with less than a third of the stake.
+func TestSuspensionIsOffUnlessAGenesisAsksForIt(t *testing.T) {
+	if slots := DefaultRules().SuspensionSlots; slots != 0 {
+		t.Errorf("by default a validator is suspended after %d slots", slots)
+	}
+}
+
 func TestHandoffSettingsChangeTheDigestButNotTheChainID(t *testing.T) {
 	seen := map[string]bool{}
 	for _, change := range []func(*File){

@@ -50,6 +50,7 @@ func newHistory(t testing.TB) *history {
 		Genesis: network.Genesis{Difficulty: 1, BlockTimeMs: blockMs, MinFee: 25},
 		Handoff: &network.Handoff{Beacon: &network.Beacon{Rules: network.DefaultRules()}},
 	}}
+	h.file.Beacon().SuspensionSlots = 43_200 // A zero would not show that a verifier hashes it.
 	h.chainID = h.file.ChainID()
 	member := func(seed byte, stake ledger.Amount) beacon.Member {
 		key := bls.KeyFromSeed([32]byte{seed})

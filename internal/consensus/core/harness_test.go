@@ -56,6 +56,7 @@ func newBench(t *testing.T) *bench {
 func newBenchWith(t *testing.T, stakes [validators]ledger.Amount) *bench {
 	t.Helper()
 	genesis := &network.Beacon{TimeMs: genesisMs, Rules: network.DefaultRules()}
+	genesis.SuspensionSlots = 43_200
 	for i, stake := range stakes {
 		genesis.Validators = append(genesis.Validators, network.Validator{Key: bls.PublicKey{byte(i)}, Stake: stake})
 	}

@@ -4,14 +4,16 @@
 package years
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/lab/sim/consensus"
 )
 
 func TestEachStoryKeepsEveryPromiseAndItsControlBreaksOne(t *testing.T) {
 	broken := map[string]string{
-		"vanish": "live", "partition": "final", "censor": "present", "storm": "present", "upgrade": "live",
+		"vanish": "live", "censor": "present", "storm": "present", "upgrade": "live",
 	}
 	for _, story := range consensus.Stories() {
 		t.Run(story, func(t *testing.T) {
@@ -20,6 +22,9 @@ func TestEachStoryKeepsEveryPromiseAndItsControlBreaksOne(t *testing.T) {
 			if outcome, err := consensus.PlayYears(years); err != nil || outcome.Broken != nil {
 				t.Fatalf("%v, %v", outcome.Broken, err)
 			}
+			if story == "partition" {
+				return // Its control is the known issue below.
+			}
 			years.Control = true
 			outcome, err := consensus.PlayYears(years)
 			if err != nil || outcome.Broken == nil || outcome.Broken.Promise != broken[story] {
@@ -27,4 +32,18 @@ func TestEachStoryKeepsEveryPromiseAndItsControlBreaksOne(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The story's genesis asks for suspension. 30% is cut off for two weeks, and then 24% splits the rest.
+func TestKnownIssueWithSuspensionAQuarterOfTheStakeFinalizesTwoChains(t *testing.T) {
+	t.Parallel()
+	outcome, err := consensus.PlayYears(consensus.Years{Seed: 1, Story: "partition", Attack: "fork", Control: true})
+	if err != nil || outcome.Broken != nil && outcome.Broken.Promise != "final" {
+		t.Fatalf("%v, %v", outcome.Broken, err)
+	}
+	var symptom error
+	if outcome.Broken != nil {
+		symptom = fmt.Errorf("with %d%% suspended: %v", outcome.SuspendedPercent, outcome.Broken)
+	}
+	knownissue.Shows(t, symptom)
 }
