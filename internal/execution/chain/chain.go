@@ -250,8 +250,13 @@ func (c *Chain) load(meta archive.Meta) error {
 }
 
 // Run brings the head in line with the handoff settings, which for a late upgrader means dropping
-// its shadow blocks. It then imports held blocks and tends history, until ctx ends.
+// its shadow blocks. It then imports held blocks and tends history and snapshots, until ctx ends.
 func (c *Chain) Run(ctx context.Context) error {
+	var restocking sync.WaitGroup
+	defer restocking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	restocking.Go(func() { c.restock(ctx) })
 	err := c.inTurn(c.upkeep)
 	for err == nil && await.Sleep(ctx, upkeepInterval) {
 		err = c.inTurn(c.upkeep)

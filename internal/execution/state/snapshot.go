@@ -2,6 +2,7 @@ package state
 
 import (
 	"errors"
+	"sync"
 	"sync/atomic"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -23,6 +24,7 @@ type Snapshot struct {
 	generation uint64
 	root       wire.Hash
 	source     atomic.Pointer[source] // Nil once closed.
+	reading    sync.RWMutex
 }
 
 // Pin returns v as a snapshot.
@@ -46,7 +48,16 @@ func (p *Snapshot) Close() error {
 	return nil
 }
 
+// Drain is Close, and returns once the reads under way have finished.
+func (p *Snapshot) Drain() {
+	p.reading.Lock()
+	defer p.reading.Unlock()
+	p.source.Store(nil)
+}
+
 func (p *Snapshot) read(use func(*cursor)) error {
+	p.reading.RLock()
+	defer p.reading.RUnlock()
 	p.store.mu.RLock()
 	generation := p.store.generation
 	p.store.mu.RUnlock()

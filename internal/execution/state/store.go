@@ -26,6 +26,9 @@ const (
 	DefaultLogBytes = 12 << 20
 )
 
+// FirstTable is the lowest first byte of the keys that a Store owns.
+const FirstTable = 0xF0
+
 // ErrReplaced is returned for a view, snapshot or import that a later import has superseded.
 var ErrReplaced = errors.New("this state has been replaced by an imported one")
 

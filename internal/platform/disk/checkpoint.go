@@ -9,6 +9,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+const (
+	forkCacheBytes    = 1 << 20
+	forkMemtableBytes = 4 << 20
+)
+
 // Checkpoint makes a copy of the open store, as it was at one moment, and returns the copy's directory.
 // Tables are shared by hard links, so it is quick, but it keeps their space until remove is called or
 // the store is next opened. Only one checkpoint may exist at a time.
@@ -17,8 +22,27 @@ import (
 // afterwards, and none may be removed in between, so every file that the copy lists is there. So are
 // some that it does not list, which its first start clears away as it would after a crash.
 func (db *DB) Checkpoint() (dir string, remove func() error, err error) {
+	return db.checkpointAs("checkpoint")
+}
+
+// Fork opens a checkpoint as a store of its own, with small buffers, for changes that need not outlast the process.
+// The caller ends it with discard. Only one fork may exist at a time.
+func (db *DB) Fork() (fork *DB, discard func() error, err error) {
+	dir, remove, err := db.checkpointAs("fork")
+	if err != nil {
+		return nil, nil, err
+	}
+	config := db.config
+	config.Dir, config.CacheBytes, config.MemtableBytes = dir, forkCacheBytes, min(config.MemtableBytes, forkMemtableBytes)
+	if fork, err = Open(config); err != nil {
+		return nil, nil, errors.Join(err, remove())
+	}
+	return fork, func() error { return errors.Join(fork.Close(), remove()) }, nil
+}
+
+func (db *DB) checkpointAs(name string) (dir string, remove func() error, err error) {
 	fs := db.config.FS
-	dir = fs.PathJoin(db.config.Dir, stagingDir, "checkpoint")
+	dir = fs.PathJoin(db.config.Dir, stagingDir, name)
 	remove = func() error { return db.Explain(fs.RemoveAll(dir)) }
 	if err := db.checkpoint(dir); err != nil {
 		return "", nil, errors.Join(db.Explain(err), remove())

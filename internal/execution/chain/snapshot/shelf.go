@@ -40,8 +40,8 @@ const (
 	buriedBlocks = 32
 )
 
-// Shelf holds the accounts as they were after a few canonical blocks. None survives a restart.
-// Offered, Accounts, Lease and Renew serve peers. The other methods are for the chain's one writer.
+// Shelf holds the accounts as they were after a few canonical blocks. None survives a restart, but see [Rebuild].
+// Follow, Offer, Withdraw, SpareDisk and Clear are for the chain's one writer. Anyone may call the rest.
 type Shelf struct {
 	everyBlocks uint64
 	clock       clock.Clock
@@ -82,6 +82,37 @@ func (s *Shelf) Offered() (headers []ledger.Header) {
 
 // IsDueAt reports whether nodes keep a snapshot at a height.
 func (s *Shelf) IsDueAt(height uint64) bool { return height%s.everyBlocks == 0 }
+
+// Due returns the newest finalized block at which nodes keep a snapshot, or nil if it is not held.
+// The tree has a finalized block.
+func (s *Shelf) Due(t *blocktree.Tree) *archive.Record {
+	return t.RecordAt(t.Final.Header.Height - t.Final.Header.Height%s.everyBlocks)
+}
+
+// OffersFrom reports whether a snapshot at that height, or a later one, is on offer.
+func (s *Shelf) OffersFrom(height uint64) bool {
+	return slices.ContainsFunc(*s.held.Load(), func(r retained) bool { return r.offered && r.Header.Height >= height })
+}
+
+// Offer adds a rebuilt snapshot, which then goes as any other would. The caller closes it once the shelf no longer holds it.
+func (s *Shelf) Offer(t *blocktree.Tree, rebuilt *Rebuilt) {
+	if !t.IsCanonical(rebuilt.Record) {
+		return
+	}
+	held := append(slices.Clone(*s.held.Load()), retained{Record: rebuilt.Record, accounts: rebuilt.accounts, offered: true})
+	slices.SortFunc(held, func(a, b retained) int { return cmp.Compare(a.Header.Height, b.Header.Height) })
+	s.held.Store(&held)
+}
+
+// Holds reports whether a rebuilt snapshot is still on offer.
+func (s *Shelf) Holds(rebuilt *Rebuilt) bool {
+	return slices.ContainsFunc(*s.held.Load(), func(r retained) bool { return r.accounts == rebuilt.accounts })
+}
+
+// Withdraw ends the offer of a rebuilt snapshot.
+func (s *Shelf) Withdraw(rebuilt *Rebuilt) {
+	s.keep(func(r *retained) bool { return r.accounts != rebuilt.accounts })
+}
 
 // Accounts returns the accounts after one of those blocks. They stay the shelf's to close, and
 // reading them fails once it has. [Shelf.Lease] puts that off.
@@ -150,26 +181,27 @@ func (s *Shelf) Follow(t *blocktree.Tree, added branch.Nodes) error {
 }
 
 // NeedsBefore reports whether whoever fetches the newest snapshot, or one that is in use, will want blocks from
-// before oldest: the hour before the snapshot, and all since. The tree has a finalized block.
+// before oldest: the hour before the snapshot, and all since. The newest counts even if it is not held, since a
+// stall would have it rebuilt. The tree has a finalized block.
 func (s *Shelf) NeedsBefore(t *blocktree.Tree, oldest *ledger.Header) bool {
-	return slices.ContainsFunc(*s.held.Load(), func(r retained) bool {
-		newest := r.Header.Height+s.everyBlocks > t.Final.Header.Height
-		return (newest || s.inUse(t, &r)) && !ReachesBack(&r.Header, oldest)
-	})
+	if due := s.Due(t); due != nil && !ReachesBack(&due.Header, oldest) {
+		return true
+	}
+	return slices.ContainsFunc(*s.held.Load(), func(r retained) bool { return s.inUse(t, &r) && !ReachesBack(&r.Header, oldest) })
 }
 
 // SpareDisk gives up old snapshots before they fill the disk. Their readers can go to other peers.
 func (s *Shelf) SpareDisk(t *blocktree.Tree, db *disk.DB, accounts *state.Store) {
 	old := func(r retained) bool { return r.Header.Height+(offeredMax+1)*s.everyBlocks < t.Tip.Header.Height }
-	if !slices.ContainsFunc(*s.held.Load(), old) {
-		return
+	if slices.ContainsFunc(*s.held.Load(), old) && isNearlyFull(db, accounts) {
+		db.Logger().Warn("the disk is nearly full, so old snapshots are no longer kept for peers")
+		s.keep(func(r *retained) bool { return !old(*r) })
 	}
-	usage, err := db.FS().GetDiskUsage(db.Path(""))
-	if err != nil || usage.AvailBytes >= spareDiskBytes+accounts.Bytes()/spareDiskShare {
-		return // Not every file system can say.
-	}
-	db.Logger().Warn("the disk is nearly full, so old snapshots are no longer kept for peers", "free_mib", usage.AvailBytes>>20)
-	s.keep(func(r *retained) bool { return !old(*r) })
+}
+
+func isNearlyFull(db *disk.DB, accounts *state.Store) bool {
+	usage, err := db.FS().GetDiskUsage(db.Path("")) // Not every file system can say.
+	return err == nil && usage.AvailBytes < spareDiskBytes+accounts.Bytes()/spareDiskShare
 }
 
 // Clear closes every snapshot.
