@@ -186,3 +186,15 @@ func TestARestoreTakesOnlyAWholeBackupAndReplacesNothing(t *testing.T) {
 		}
 	}
 }
+
+// The engine is stopped, and its folder is a mount point whose disk is not mounted.
+func TestABackupOfAFolderWithNoStoreFails(t *testing.T) {
+	dir := newHome(t)
+	must(t, os.Mkdir(dir.DataDir(home.EnginePart), 0o700))
+	if size, err := backup.Write(t.Context(), dir, new(bytes.Buffer)); err == nil {
+		t.Errorf("it reported success, with %d bytes", size)
+	}
+	must(t, openCounter(t, dir).db.Close())
+	_, err := backup.Write(t.Context(), dir, new(bytes.Buffer))
+	must(t, err)
+}

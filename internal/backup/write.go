@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 )
 
@@ -48,6 +49,9 @@ func Write(ctx context.Context, dir home.Home, out io.Writer) (bytes int64, err 
 	entries, err := os.ReadDir(held.dir)
 	if err != nil {
 		return 0, fmt.Errorf("there is no store to back up: %w", err)
+	}
+	if !slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return disk.NamesManifest(entry.Name()) }) {
+		return 0, fmt.Errorf("there is no store to back up in %s; is its disk mounted?", held.dir)
 	}
 	w := writer{Writer: tar.NewWriter(out)}
 	for _, name := range settingsIn(string(dir)) {

@@ -63,7 +63,10 @@ type DB struct {
 func Open(config Config) (*DB, error) {
 	db := &DB{config: config.withDefaults()}
 	db.options = db.pebbleOptions()
-	var err error
+	err := db.checkMarker()
+	if err != nil {
+		return nil, err
+	}
 	if db.DB, err = pebble.Open(config.Dir, db.options); err != nil {
 		return nil, db.explainOpen(err)
 	}

@@ -190,3 +190,28 @@ func TestOtherUsersCannotEnterAStore(t *testing.T) {
 		t.Fatalf("it has mode %o", info.Mode().Perm())
 	}
 }
+
+// A copy may skip the empty file that names the manifest, or not have come to it yet.
+func TestAStartThatMissesTheStoresMarkerDeletesNothing(t *testing.T) {
+	for _, flushed := range []bool{true, false} {
+		dir, aside := t.TempDir(), filepath.Join(t.TempDir(), "marker")
+		db := open(t, disk.Config{Dir: dir})
+		if must(t, db.Set([]byte("key"), []byte("value"), pebble.Sync)); flushed {
+			must(t, db.Flush())
+		}
+		must(t, db.Close())
+		markers, err := filepath.Glob(filepath.Join(dir, "marker.manifest.*"))
+		must(t, errors.Join(err, os.Rename(markers[0], aside)))
+		if db, err = disk.Open(disk.Config{Dir: dir}); err == nil {
+			t.Errorf("flushed %t: it started without the marker", flushed)
+			must(t, db.Close())
+		}
+
+		must(t, os.Rename(aside, markers[0]))
+		db = open(t, disk.Config{Dir: dir})
+		if value, err := db.Read([]byte("key")); string(value) != "value" {
+			t.Errorf("flushed %t: with the marker back it holds %q, %v", flushed, value, err)
+		}
+		must(t, db.Close())
+	}
+}

@@ -2,10 +2,27 @@ package disk
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+const manifestMarker = "marker.manifest."
+
+// NamesManifest reports whether a file is the empty one without which a folder is no store.
+func NamesManifest(name string) bool { return strings.HasPrefix(name, manifestMarker) }
+
+// checkMarker refuses a folder that has tables or logs, and lacks that file. Pebble would take it for a new
+// store, and delete them.
+func (db *DB) checkMarker() error {
+	names, _ := db.config.FS.List(db.config.Dir) // Pebble reports a folder that cannot be read.
+	holdsData := func(name string) bool { return Immutable(name) || strings.HasSuffix(name, ".log") }
+	if slices.ContainsFunc(names, holdsData) && !slices.ContainsFunc(names, NamesManifest) {
+		return db.Corrupt(errors.New("it lacks its empty file " + manifestMarker + "*, so if it is a copy, copy that too"))
+	}
+	return nil
+}
 
 // orderedMarkers syncs the directory before Pebble makes or removes a marker. Pebble makes a manifest
 // and the marker that names it, removes the old marker, and only then syncs. A power cut could keep a
@@ -27,7 +44,7 @@ func (o orderedMarkers) Remove(name string) error {
 }
 
 func (o orderedMarkers) syncBefore(name string) error {
-	if !strings.HasPrefix(o.PathBase(name), "marker.manifest.") {
+	if !NamesManifest(o.PathBase(name)) {
 		return nil
 	}
 	return syncDir(o.FS, o.PathDir(name))
