@@ -37,6 +37,8 @@ const Format = "engine/9"
 const (
 	refusedMax     = 4096
 	upkeepInterval = 250 * time.Millisecond
+	// cataloguedSpanMinMs is eight days, in which a look-up by id alone asks 165 segments.
+	cataloguedSpanMinMs = 8 * 24 * 60 * 60 * 1000
 )
 
 // ErrClosed refuses a change after [Chain.Close].
@@ -272,7 +274,10 @@ func (c *Chain) upkeep() error {
 	c.Snapshots.SpareDisk(&c.tree, c.config.DB, c.state)
 	c.guard(false)
 	c.prune()
-	if c.archive.Catalogue(c.tree.Tip.Header.TimeMs) {
+	// Hints outlive their blocks by up to 50 days, and count against the budget. A short history does without them.
+	tipMs := c.tree.Tip.Header.TimeMs
+	long := c.config.Retention == 0 || tipMs > c.tree.Meta.FromMs+cataloguedSpanMinMs
+	if long && c.archive.Catalogue(tipMs) {
 		c.publish()
 	}
 	return c.checkGenesisOnce()
