@@ -204,6 +204,9 @@ func (e Chosen) applyTo(p *Planner) {
 		p.loseTrack()
 	}
 	p.sent, p.refreshAtMs = sent.ForkChoice, p.nowMs+refreshMs
+	if e.Status.Finalized.Height < p.engine.finalized {
+		p.erasSent = 0 // The engine has lost its disk.
+	}
 	p.engine.head, p.engine.finalized = e.Status.Head.Hash, e.Status.Finalized.Height
 	if !taken && !sent.head.IsZero() && !p.verdicts.Contains(sent.head) {
 		p.aim(sent.head)
@@ -215,7 +218,7 @@ func (e Chosen) applyTo(p *Planner) {
 	from := beacon.Era(e.Status.Eras)
 	proofs := p.store.Eras(from, 1)
 	// After a trusted checkpoint this store lacks the early eras, so the engine's gap never closes.
-	if len(proofs) > 0 && proofs[0].Closing.Era() != from && e.Status.Finalized.Height > 0 {
+	if len(proofs) > 0 && proofs[0].Closing.Era() != from {
 		from = max(from, p.erasSent)
 	}
 	if len(proofs) > 0 {

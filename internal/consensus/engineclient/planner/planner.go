@@ -163,6 +163,7 @@ func (p *Planner) doubt(pauseMs uint64) {
 // fail notes a call that got no answer. The engine may be restarting with another network file.
 func (p *Planner) fail(err error) {
 	p.failure = fmt.Errorf("the engine does not answer; check that `larchmont engine` runs on this home: %w", err)
+	p.erasSent = 0 // Or with another disk.
 	p.doubt(retryMs)
 }
 
