@@ -8,6 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/larchmont-pay/larchmont/internal/operator"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
@@ -82,12 +85,27 @@ func statusCommand() *cobra.Command {
 			return exitError{exitNo, errors.New("the node is syncing")}
 		case c != nil && len(c.KeyFaults) > 0:
 			return exitError{exitNo, fmt.Errorf("a validator key is %s", c.KeyFaults[0].Fault)}
-		case c != nil && !c.Up && c.Keys > 0:
+		case !hasStarted(c) && (c != nil && c.Keys > 0 || status.Rules != rest.RulesLegacy && hasValidators(cmd)):
 			return exitError{exitNo, errors.New("the validator keys are offline")}
 		}
 		return nil
 	}
 	return cmd
+}
+
+// hasStarted reports whether a consensus process runs, and is past its start. One that fails at each start never is.
+func hasStarted(c *rest.Consensus) bool {
+	return c != nil && c.Up && c.SyncingCause != string(readiness.Starting)
+}
+
+// hasValidators looks in the home, since a consensus process that has not started has not counted its keys.
+func hasValidators(cmd *cobra.Command) bool {
+	dir, _ := cmd.Flags().GetString("home")
+	if dir == "" {
+		return false
+	}
+	keys, _ := keystore.List(home.Home(dir).ValidatorDir())
+	return len(keys) > 0
 }
 
 // withHome completes the commands that a node advises. Its report is public, and so leaves out the home's path.

@@ -84,7 +84,7 @@ func validatorStatusCommand() *cobra.Command {
 			default:
 				line += fmt.Sprintf(" since slot %d, stake %s, online %t, slashed %t", v.SinceSlot, v.Stake, v.Online, v.Slashed)
 			}
-			if v.Suspended {
+			if v.Suspended && v.Stage == registry.Active.String() {
 				line += ", SUSPENDED until its node has shown life"
 			}
 			if v.WithdrawalSlot != 0 {

@@ -22,6 +22,8 @@ func TestAKeyIsReportedForItsWorstFault(t *testing.T) {
 		{registry.Validator{Stage: registry.Exiting}, true, rest.KeyOffline},
 		{registry.Validator{Stage: registry.Active, Suspended: true}, false, rest.KeyOffline},
 		{registry.Validator{Stage: registry.Left}, false, rest.KeyExiting},
+		{registry.Validator{Stage: registry.Exiting, Suspended: true}, false, rest.KeyExiting},
+		{registry.Validator{Stage: registry.Left, Suspended: true}, false, rest.KeyExiting},
 		{registry.Validator{Stage: registry.Exiting, Slashed: true}, true, rest.KeySlashed},
 	} {
 		if got, _, _ := faultOf(c.validator, c.missed); got != c.want {

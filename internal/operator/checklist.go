@@ -135,6 +135,9 @@ func (r *Readiness) checkConsensus(node rest.Handoff, c rest.Consensus, beacon *
 	r.check("keys", c.ActiveKeys == c.Keys, fmt.Sprintf("%d of %d validator keys are in the set", c.ActiveKeys, c.Keys),
 		"see `larchmont validator status`: deposit for the rest, wait for their activation or reinstatement, or remove those that have left")
 	r.check("finality", c.FinalizedSlot > 0 && c.Slot <= c.FinalizedSlot+finalityLagSlotsMax, fmt.Sprintf("slot %d is final", c.FinalizedSlot), "2/3 of stake must be online and connected; see the runbook")
+	r.check("stake online", node.Phase == rest.PhaseStaked || r.StakeOnline >= safeOnlineShare,
+		fmt.Sprintf("%.1f%% of stake is online; %.0f%% is wanted before the day", 100*r.StakeOnline, 100*safeOnlineShare),
+		"find the missing validators, or put the day off; see the runbook")
 	r.check("stake agrees", r.StakeSignalled >= safeOnlineShare,
 		fmt.Sprintf("%.1f%% of stake has these handoff settings; %.0f%% is wanted",
 			100*r.StakeSignalled, 100*safeOnlineShare),

@@ -225,6 +225,7 @@ func TestEachFaultFailsItsOwnCheckWithARemedy(t *testing.T) {
 		"clock":            func(h *rest.Handoff) { h.Consensus.ClockOffsetMs = -1500 },
 		"keys":             func(h *rest.Handoff) { h.Consensus.ActiveKeys = 0 },
 		"finality":         func(h *rest.Handoff) { h.Consensus.Slot = 100 },
+		"stake online":     func(h *rest.Handoff) { h.Consensus.OnlineStake = 70 },
 		"stake agrees":     func(h *rest.Handoff) { h.Consensus.SignalledStake = 5 },
 	} {
 		node, file := healthy(), &network.File{Handoff: &network.Handoff{}}
