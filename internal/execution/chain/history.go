@@ -21,6 +21,8 @@ const (
 	// RetentionMin is the replay guard's hour, and ten minutes in which a payer can still be told that
 	// a transfer has expired.
 	RetentionMin = ledger.LifetimeMaxMs*time.Millisecond + 10*time.Minute
+	// handoffGrace is how long the mined history outlasts the handoff, on a node that keeps at least as much.
+	handoffGrace = 7 * 24 * time.Hour
 	// pruneBlocks is how many heights go at once. Each round leaves range deletions for reads to step over.
 	pruneBlocks = 256
 	// orphanedTransfersMax is half of what a pool holds, and some 30 MB.
@@ -153,10 +155,10 @@ func (c *Chain) prune() {
 	olderThan := func(age time.Duration) bool {
 		return keep.Header.TimeMs+uint64(age.Milliseconds()) <= c.tree.Final.Header.Expiries.Cursor.AtMs
 	}
-	if keep == nil || !olderThan(RetentionMin) || !olderThan(c.config.Retention) && !c.overBudget() {
+	if keep == nil || !olderThan(RetentionMin) || c.sparesMinedHistory() {
 		return
 	}
-	if c.Snapshots.NeedsBefore(&c.tree, &keep.Header) {
+	if !olderThan(c.config.Retention) && !c.overBudget() || c.Snapshots.NeedsBefore(&c.tree, &keep.Header) {
 		return
 	}
 	meta, batch := &c.tree.Meta, c.archive.NewBatch()
@@ -164,6 +166,19 @@ func (c *Chain) prune() {
 	meta.From, meta.FromMs, meta.BackfillTo = keep.Header.Height, keep.Header.TimeMs, keep.Header.Height
 	c.commitMeta(batch)
 	c.log.Debug("pruned history", "below", meta.From)
+}
+
+// sparesMinedHistory gives merchants time to read the mined blocks. However old those are, they become final, enter
+// feeds and get receipts only with the first staked block. The disk has held them until then, so meanwhile only the
+// staked blocks count against the budget.
+func (c *Chain) sparesMinedHistory() bool {
+	terminal := c.tree.Meta.Terminal.Height
+	if c.config.Retention < handoffGrace || c.tree.Meta.From > terminal {
+		return false
+	}
+	first := &c.archive.RecordAt(terminal + 1).Header
+	return first.TimeMs+uint64(handoffGrace.Milliseconds()) > c.tree.Final.Header.Expiries.Cursor.AtMs &&
+		(c.config.RetentionBytes == 0 || c.archive.Bytes(first, c.tree.Final.Header.Height) <= c.config.RetentionBytes)
 }
 
 // overBudget matters because anyone who pays the fees can fill blocks, at some 200 times the ordinary load.

@@ -246,6 +246,49 @@ func TestHistoryOverItsBudgetIsCutShortButNeverBelowWhatVerdictsNeed(t *testing.
 	wantEveryReceipt(t, node, blocks[511:])
 }
 
+// However old a mined block is, no merchant could hear of it or get a receipt before the handoff.
+func TestMinedHistoryIsKeptForAWeekAfterTheHandoff(t *testing.T) {
+	t.Parallel()
+	const minedBlocks, dayMs = 300, 24 * 60 * minuteMs
+	keeping := func(span time.Duration, bytes uint64) func(*chain.Config) {
+		return func(c *chain.Config) { c.Retention, c.RetentionBytes = span, bytes }
+	}
+	for name, c := range map[string]struct {
+		keeps     time.Duration
+		budget    func(whole uint64) uint64
+		daysAfter int
+		pruned    bool
+	}{
+		"on the sixth day":                  {7 * day, func(uint64) uint64 { return 60e9 }, 6, false},
+		"though it is over the budget":      {7 * day, func(whole uint64) uint64 { return whole * 9 / 10 }, 6, false},
+		"but not on the eighth day":         {7 * day, func(uint64) uint64 { return 60e9 }, 8, true},
+		"or if staked blocks use that up":   {7 * day, func(uint64) uint64 { return 1 }, 6, true},
+		"or by a node that is to keep less": {2 * day, func(uint64) uint64 { return 60e9 }, 1, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := chaintest.NewNetwork(t).Node(chaintest.ThresholdAt(minedBlocks))
+			node.Network.NowMs.Add(70 * dayMs)
+			blocks := mined(node, minedBlocks)
+			// The first staked block comes 60 days after the mined ones, and then one comes each day.
+			for _, days := range append([]uint64{60}, slices.Repeat([]uint64{1}, c.daysAfter)...) {
+				blocks = append(blocks, node.Make(ledger.KindStaked, chaintest.Last(blocks), days*dayMs))
+				node.MustFollow(chaintest.Last(blocks), chaintest.Last(blocks))
+			}
+			must(t, node.DB.Flush())
+			node = node.Restart(node.Settings())
+			node = node.Restart(node.Settings(), keeping(c.keeps, c.budget(node.Footprint().HistoryBytes)))
+			must(t, node.Upkeep())
+			if from := node.Status().HistoryFrom; (from > 0) != c.pruned {
+				t.Fatalf("history begins at %d", from)
+			}
+			if !c.pruned {
+				node.MustFollow(chaintest.Last(blocks), nil)
+				wantEveryReceipt(t, node, blocks[:2])
+			}
+		})
+	}
+}
+
 func TestTheForecastOfDisk(t *testing.T) {
 	const gb = 1_000_000_000
 	for name, c := range map[string]struct {
