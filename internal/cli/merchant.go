@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"time"
 
@@ -140,9 +141,12 @@ func readSubscriptions(path string) (all []webhook.Subscription, _ error) {
 	}
 	lines := json.NewDecoder(bytes.NewReader(data))
 	lines.DisallowUnknownFields()
-	for lines.More() {
+	// Only the end of the file ends this. Decoder.More would take a stray bracket for it.
+	for {
 		var s webhook.Subscription
-		if err = lines.Decode(&s); err == nil && s.Account == (ledger.Address{}) {
+		if err = lines.Decode(&s); errors.Is(err, io.EOF) {
+			return all, nil
+		} else if err == nil && s.Account == (ledger.Address{}) {
 			err = errors.New("it names no account")
 		}
 		if err != nil {
@@ -150,7 +154,6 @@ func readSubscriptions(path string) (all []webhook.Subscription, _ error) {
 		}
 		all = append(all, s)
 	}
-	return all, nil
 }
 
 func webhookSecret(path string) (string, error) {
