@@ -269,3 +269,23 @@ func TestARequestNamesOneOrderOnOneChain(t *testing.T) {
 		}
 	}
 }
+
+func TestTheReceiptOfADeclinedDepositDoesNotBlameThePayersFunds(t *testing.T) {
+	proved := rest.Receipt{Outcome: rest.Declined, Transfer: ledger.Transfer{Payee: ledger.StakingAccount}}
+	if got := statusOf(&proved); got.Reason != rest.ReasonDepositDeclined {
+		t.Errorf("the reason is %s", got.Reason)
+	}
+}
+
+func TestAnIncludedTransferThatWasDeclinedDoesNotLookPaid(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		r := &v.Valid[1]
+		for _, declined := range []bool{false, true} {
+			node := saying(rest.TransferStatus{ID: r.ID, Status: rest.Included, Block: &r.Block, WouldDecline: declined})
+			got, err := v.connect(t, nil, node).Include(ctx, r.Transfer)
+			if got.WouldDecline != declined || errors.Is(err, ErrUnknown) != declined || got.Final || got.Reason != "" {
+				t.Errorf("declined is %t: %+v, %v", declined, got, err)
+			}
+		}
+	})
+}

@@ -37,8 +37,15 @@ func (c *Client) Settle(ctx context.Context, transfer ledger.Transfer) (rest.Tra
 
 // Include is [Client.Settle] for the time before the handoff, when nothing is final: it also returns
 // once a node says that a block holds the transfer. That has no proof, and the block may be orphaned.
+//
+// If that block declined the transfer, the status has WouldDecline and the error is [ErrUnknown].
 func (c *Client) Include(ctx context.Context, transfer ledger.Transfer) (rest.TransferStatus, error) {
-	return c.send(ctx, &payment{transfer: transfer, wait: retryPause, untilIncluded: true})
+	status, err := c.send(ctx, &payment{transfer: transfer, wait: retryPause, untilIncluded: true})
+	if err == nil && status.WouldDecline {
+		err = fmt.Errorf("%w: its block declined the transfer, so the money has not moved, but that block may be undone",
+			ErrUnknown)
+	}
+	return status, err
 }
 
 // payment is one transfer on its way, which does not change once it has been sent.
@@ -178,7 +185,7 @@ func (c *Client) judge(
 		return statusOf(&proved.Receipt), nil
 	case claim.Status == rest.Included && claim.Block != nil:
 		claim.Block.View = rest.ViewHead
-		return rest.TransferStatus{ID: p.id, Status: rest.Included, Block: claim.Block}, nil
+		return rest.TransferStatus{ID: p.id, Status: rest.Included, Block: claim.Block, WouldDecline: claim.WouldDecline}, nil
 	}
 	return rest.TransferStatus{ID: p.id, Status: rest.Pending}, nil
 }
@@ -190,7 +197,7 @@ func statusOf(proved *rest.Receipt) rest.TransferStatus {
 	case rest.Applied:
 		status.Status, status.Block = rest.Finalized, &proved.Block
 	case rest.Declined:
-		status.Reason, status.Block = rest.ReasonInsufficientFunds, &proved.Block
+		status.Reason, status.Block = rest.ReasonDeclined(proved.Transfer.Payee), &proved.Block
 	case rest.Expired:
 		status.Reason = rest.ReasonExpired
 	}

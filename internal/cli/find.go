@@ -20,7 +20,7 @@ func findCommand() *cobra.Command {
 		Short: "Show one transfer, or an account's newest",
 		Long: "Show a transfer's fields and status by its id, or list an account's finalized transfers, newest first.\n\n" +
 			"Whatever is shown as final is proved. That none is left out of a list is one node's word;\n" +
-			"`larchmont statement` leaves out none.",
+			"`larchmont statement` leaves out none, if one honest node holds the period.",
 		Args: cobra.ExactArgs(1),
 	}
 	connect, flags := provingFlags(cmd), cmd.Flags()
@@ -62,6 +62,8 @@ func showTransfer(ctx context.Context, cmd *cobra.Command, nodes *client.Client,
 	t, outcome := status.Transfer, string(status.Status)
 	if status.Reason != "" {
 		outcome += " (" + status.Reason + ")"
+	} else if status.WouldDecline {
+		outcome = "declined, not final"
 	}
 	return show(cmd, status,
 		"status     %s\nblock      %s\npayer      %s\npayee      %s\namount     %s\nfee        %s\nreference  %x\nmemo       %q",

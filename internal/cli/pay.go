@@ -225,8 +225,15 @@ func settle(
 		return show(cmd, status, "finalized in %s: %s", describe(status.Block), status.ID)
 	case status.Status == rest.Rejected:
 		status.Receipt = nil
-		err = exitError{exitNo, errors.New("the transfer will never apply, so it is safe to sign another")}
+		err = errors.New("the transfer will never apply, so it is safe to sign another")
+		if status.Reason == rest.ReasonDepositDeclined {
+			err = fmt.Errorf("the payer lacked the money, or the stake queue was full; %w", err)
+		}
+		err = exitError{exitNo, err}
 		return errors.Join(show(cmd, status, "rejected (%s): %s", status.Reason, status.ID), err)
+	case status.Status == rest.Included && status.WouldDecline:
+		shown := show(cmd, status, "declined, not final, in %s: %s", describe(status.Block), status.ID)
+		return errors.Join(shown, notKnown(err, transfer))
 	case status.Status == rest.Included:
 		shown := show(cmd, status, "included, not final, in %s: %s", describe(status.Block), status.ID)
 		if err == nil && enough != enoughNever {

@@ -23,15 +23,28 @@ const (
 const (
 	ReasonInsufficientFunds = "insufficient_funds"
 	ReasonExpired           = "expired"
+	// ReasonDepositDeclined means that the payer lacked the money, or that the stake queue was full. A block
+	// does not record which.
+	ReasonDepositDeclined = "deposit_declined"
 )
+
+// ReasonDeclined is the reason for a transfer to that payee which a finalized block declined.
+func ReasonDeclined(payee ledger.Address) string {
+	if payee == ledger.StakingAccount {
+		return ReasonDepositDeclined
+	}
+	return ReasonInsufficientFunds
+}
 
 // TransferStatus answers POST /v1/transfers and GET /v1/transfers/{id}.
 type TransferStatus struct {
 	ID     wire.Hash `json:"id"`
 	Status Stage     `json:"status" enum:"pending,included,finalized,rejected"`
 	Final  bool      `json:"final" doc:"True for finalized and rejected, which never change on any node."`
-	Reason string    `json:"reason,omitempty" enum:"insufficient_funds,expired" doc:"Goes with rejected."`
-	Block  *BlockRef `json:"block,omitempty" doc:"Goes with included, finalized and insufficient_funds."`
+	Reason string    `json:"reason,omitempty" enum:"insufficient_funds,expired,deposit_declined" doc:"Goes with rejected. A deposit is declined for want of funds, or because the stake queue is full."`
+	Block  *BlockRef `json:"block,omitempty" doc:"Goes with included, finalized, insufficient_funds and deposit_declined."`
+
+	WouldDecline bool `json:"would_decline,omitempty" doc:"Goes with included, if that block declined the transfer, so the money has not moved. It is no verdict: the block may be undone."`
 
 	Receipt  *Receipt         `json:"receipt,omitempty" doc:"Goes with a recent final status, on request. Otherwise ask for it."`
 	Transfer *ledger.Transfer `json:"transfer,omitempty" doc:"In an answer to GET, if the node holds it."`

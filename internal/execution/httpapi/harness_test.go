@@ -356,6 +356,9 @@ func (r reply) wantStatus(status int, want string) {
 	r.t.Helper()
 	got := decode[rest.TransferStatus](r, status)
 	words := []string{string(got.Status), got.Reason}
+	if got.WouldDecline {
+		words = append(words, "would_decline")
+	}
 	if got.Block != nil {
 		words = append(words, string(got.Block.View))
 	}

@@ -172,9 +172,14 @@ func (s *Server) statusOf(id wire.Hash, expiresAtMs uint64, wantsFields bool) (r
 	case fate.Block == nil:
 		status.Status = rest.Pending
 	case !status.Final:
-		status.Status = rest.Included
+		status.Status, status.WouldDecline = rest.Included, fate.Outcome == ledger.Declined
 	case fate.Outcome == ledger.Declined:
-		status.Status, status.Reason = rest.Rejected, rest.ReasonInsufficientFunds
+		declined := s.Chain.TransferAt(id, fate)
+		if declined == nil {
+			return rest.TransferStatus{}, rest.NewProblem(rest.CodeHistoryUnavailable,
+				"this node cannot read the transfer's block; ask an archive")
+		}
+		status.Status, status.Reason = rest.Rejected, rest.ReasonDeclined(declined.Payee)
 	default:
 		status.Status = rest.Finalized
 	}

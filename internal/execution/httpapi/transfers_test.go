@@ -28,7 +28,7 @@ func TestAMinedTransferIsFinalOnlyWithTheFirstPayloadAndHasAReceipt(t *testing.T
 
 	n.mine()
 	n.post(paid, "").wantStatus(202, "included head")
-	n.get(byID(overdraftID)).wantStatus(200, "included head")
+	n.get(byID(overdraftID)).wantStatus(200, "included would_decline head")
 	n.get(byID(paidID)+"/receipt").wantProblem(409, rest.CodeNoFinalityYet)
 
 	n.handOff()
@@ -42,6 +42,20 @@ func TestAMinedTransferIsFinalOnlyWithTheFirstPayloadAndHasAReceipt(t *testing.T
 			t.Errorf("the receipt of the %s transfer: %v", outcome, err)
 		}
 	}
+}
+
+// A block does not record whether it was for want of funds, or for a full queue.
+func TestADeclinedDepositIsNotBlamedOnThePayersFunds(t *testing.T) {
+	n := workNode(t, nil)
+	deposit, id := n.sign(func(t *ledger.Transfer) {
+		t.Payee, t.Amount = ledger.StakingAccount, 2*opening+ledger.DepositMin
+		t.Memo = make([]byte, ledger.DepositMemoBytes)
+	})
+	n.post(deposit, "").wantStatus(202, "pending")
+	n.mine()
+	n.handOff()
+	n.post(deposit, "").wantStatus(200, "rejected deposit_declined finalized")
+	n.get(byID(id)).wantStatus(200, "rejected deposit_declined finalized")
 }
 
 func TestEachRefusalHasItsCodeAndTakesNothing(t *testing.T) {

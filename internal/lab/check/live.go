@@ -186,7 +186,7 @@ func wellLabelled(a record.Answer) bool {
 		return !a.Final && a.Block.Hash == ""
 	case "included/":
 		return !a.Final && a.Block.View == "head"
-	case "finalized/", "rejected/insufficient_funds":
+	case "finalized/", "rejected/insufficient_funds", "rejected/deposit_declined":
 		return a.Final && a.Block.View == "finalized"
 	case "rejected/expired":
 		return a.Final

@@ -17,7 +17,7 @@ const TRANSFER_FIXED_BYTES = 172;
 const TRANSFER_SIGNED_BYTES = 104;
 const WITHDRAWAL_BYTES = 40;
 const WITHDRAWALS_MAX = 256;
-const STAKING_ACCOUNT = toHex(utf8ToBytes("larchmont/account/staking/v1/003"));
+export const STAKING_ACCOUNT = toHex(utf8ToBytes("larchmont/account/staking/v1/003"));
 
 export interface Block {
   header: ReturnType<typeof ledgerHeader>;
@@ -30,8 +30,9 @@ export async function fetchRun(
   verifier: Verifier | undefined,
   from: number | "finalized",
   signal: AbortSignal,
+  limit?: number,
 ): Promise<Block[]> {
-  const answer = await node.fetch(`/v1/ledger?from=${from}`, RUN_TIMEOUT_MS, signal);
+  const answer = await node.fetch(`/v1/ledger?from=${from}${limit ? `&limit=${limit}` : ""}`, RUN_TIMEOUT_MS, signal);
   const [encoded, proof] = new Struct(answer, 2 * OFFSET_BYTES).variable(0, OFFSET_BYTES);
   const blocks = items(encoded).map((bytes) => {
     const block = new Struct(bytes, LEDGER_HEADER_BYTES + OFFSET_BYTES);

@@ -1095,22 +1095,24 @@ export interface components {
             signature: string;
         };
         TransferStatus: {
-            /** @description Goes with included, finalized and insufficient_funds. */
+            /** @description Goes with included, finalized, insufficient_funds and deposit_declined. */
             block?: components["schemas"]["BlockRef"];
             /** @description True for finalized and rejected, which never change on any node. */
             final: boolean;
             id: string;
             /**
-             * @description Goes with rejected.
+             * @description Goes with rejected. A deposit is declined for want of funds, or because the stake queue is full.
              * @enum {string}
              */
-            reason?: "insufficient_funds" | "expired";
+            reason?: "insufficient_funds" | "expired" | "deposit_declined";
             /** @description Goes with a recent final status, on request. Otherwise ask for it. */
             receipt?: components["schemas"]["Receipt"];
             /** @enum {string} */
             status: "pending" | "included" | "finalized" | "rejected";
             /** @description In an answer to GET, if the node holds it. */
             transfer?: components["schemas"]["Transfer"];
+            /** @description Goes with included, if that block declined the transfer, so the money has not moved. It is no verdict: the block may be undone. */
+            would_decline?: boolean;
         } & {
             [key: string]: unknown;
         };

@@ -1,8 +1,11 @@
+import { decodeAddress } from "./address.js";
 import type { BlockRef, Receipt, Transfer, TransferStatus } from "./api.js";
+import { toHex } from "./bytes.js";
 import { ensure, hasCode, UnavailableError } from "./errors.js";
 import type { Node } from "./node.js";
 import { HEDGE_DELAY_MS, type Nodes } from "./nodes.js";
 import type { Verifier } from "./receipt/verifier.js";
+import { STAKING_ACCOUNT } from "./run.js";
 import { Deadline, pause, RETRY_PAUSE_MS } from "./time.js";
 import { checkTransfer } from "./transfer.js";
 
@@ -17,7 +20,7 @@ export interface SettleOptions {
   timeoutMs?: number;
   /** Aborting also makes the outcome `unknown`: a transfer that has been sent cannot be called back. */
   signal?: AbortSignal;
-  /** Before the handoff nothing is final. With `included`, a node's word for a block will do. It may be undone. */
+  /** Before the handoff nothing is final. With `included`, a node's word for a block will do. It may be undone, or decline. */
   until?: "final" | "included";
 }
 
@@ -28,8 +31,11 @@ export interface SettleOptions {
 export type Outcome = { transfer: Transfer } & (
   | { status: "finalized"; final: true; id: string; block: BlockRef; receipt?: Receipt }
   | { status: "rejected"; final: true; id: string; reason: NonNullable<TransferStatus["reason"]>; receipt?: Receipt }
-  /** Only with `until: "included"`. The block may be undone, and may have declined the transfer. */
-  | { status: "included"; final: false; id: string; block: BlockRef }
+  /**
+   * Only with `until: "included"`. The block may be undone. With `would_decline` it declined the transfer, so the
+   * money has not moved: do not ship, and do not sign another.
+   */
+  | { status: "included"; final: false; id: string; block: BlockRef; would_decline?: true }
   /**
    * It may still apply: settle the same transfer again. `cause` is what the nodes last said. This comes
    * at once if no node takes the transfer, and one says `unfunded` or `fee_too_low`.
@@ -180,12 +186,15 @@ export async function judge(
   if (status === "finalized" && block) return { status, final: true, id, transfer, block };
   if (status === "rejected" && reason) return { status, final: true, id, transfer, reason };
   if (status !== "included" || !block) return undefined;
-  return { status, final: false, id, transfer, block: { ...block, view: "head" } };
+  const included = { status, final: false as const, id, transfer, block: { ...block, view: "head" as const } };
+  return claim.would_decline ? { ...included, would_decline: true } : included;
 }
 
 /** Reads the outcome from a proved receipt, and so takes nothing from the node's own verdict. */
 function outcomeOf(transfer: Transfer, receipt: Receipt): Outcome {
   const proved = { final: true as const, id: receipt.id, transfer, receipt };
   if (receipt.outcome === "applied") return { ...proved, status: "finalized", block: receipt.block };
-  return { ...proved, status: "rejected", reason: receipt.outcome === "declined" ? "insufficient_funds" : "expired" };
+  if (receipt.outcome === "expired") return { ...proved, status: "rejected", reason: "expired" };
+  const isDeposit = toHex(decodeAddress(transfer.payee)) === STAKING_ACCOUNT;
+  return { ...proved, status: "rejected", reason: isDeposit ? "deposit_declined" : "insufficient_funds" };
 }

@@ -73,6 +73,12 @@ export function transferStatuses(facts, expect) {
     expect(id === call.id, "the id is the documented hash", call);
     expect(final === (status === "finalized" || status === "rejected"), "final goes with finalized and rejected", call);
     expect(Boolean(reason) === (status === "rejected"), "a reason goes with rejected", call);
+    expect(!call.body.would_decline || status === "included", "would_decline goes with included", call);
+    const kept = facts.included.get(id);
+    if (status === "included" && kept && kept.block.hash === block?.hash) {
+      const said = call.body.would_decline ? "declined" : "applied";
+      expect(said === kept.outcome, "included says whether its block declined the transfer", call);
+    }
     expect(block?.view === view, "a block goes with included, finalized and insufficient_funds", call);
     expect(
       call.status === (call.method === "POST" && !final ? 202 : 200),

@@ -175,7 +175,7 @@ export function payExits(facts, expect) {
     const outcome = facts.included.get(output?.id)?.outcome;
     if (exit === 2) expect(outcome !== "applied", "exit 2 means that the money never moves", payment);
     if (exit === 0 && until === "included")
-      expect(/^(included|finalized)/.test(output.status), "it is included", payment);
+      expect(/^(included|finalized)/.test(output.status) && !output.would_decline, "it is included, and paid", payment);
     if (exit !== 0 || until === "included") continue;
     const height = facts.included.get(output.id)?.block.height;
     expect(outcome === "applied" && output.status === "finalized", "exit 0 means that the money moved", payment);

@@ -36,6 +36,7 @@ const fate = {
   status: oneOf("pending", "included", "finalized", "rejected"),
   final: boolean,
   reason: orAbsent(oneOf("insufficient_funds", "expired")),
+  would_decline: orAbsent(oneOf(true)),
   block: orAbsent(block),
 };
 

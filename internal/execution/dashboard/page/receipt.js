@@ -62,7 +62,7 @@ async function judge(text, status, files) {
   try {
     const [{ parseReceipt }, verifier] = await Promise.all([library(), newVerifier(files)]);
     const proved = await verifier.proveId(node, status.id, { given: parseReceipt(text) });
-    const said = { insufficient_funds: "declined", expired: "expired" }[status.reason] ?? "applied";
+    const said = status.reason === "expired" ? "expired" : status.reason ? "declined" : "applied";
     if (proved.outcome === said && (!status.block || status.block.hash === proved.block.hash)) {
       return { ...holds(proved, files), proved };
     }

@@ -6,7 +6,8 @@ import { ago, date, memoText, money, seconds } from "./format.js";
 import { badge, blockLink, card, empty, facts, fullLink, heading, reserved, steps } from "./parts.js";
 import { receiptCard } from "./receipt.js";
 
-function standing({ status, reason }) {
+function standing({ status, reason, would_decline }) {
+  if (would_decline) return badge("bad", "Declined, not final");
   if (status === "rejected") return badge("bad", reason === "expired" ? "Expired" : "Declined");
   return (
     { finalized: badge("good", "Finalized"), included: badge("wait", "Not final") }[status] ?? badge("wait", "Pending")
@@ -14,7 +15,7 @@ function standing({ status, reason }) {
 }
 
 /** The steps before the receipt, which are the node's word. */
-function way({ reason, final, block }, summary, { handoff }) {
+function way({ reason, final, block, would_decline }, summary, { handoff }) {
   const sent = { title: "Sent", detail: "Signed by its payer", state: "done" };
   if (reason === "expired") {
     return [
@@ -30,7 +31,10 @@ function way({ reason, final, block }, summary, { handoff }) {
   const waiting =
     handoff.phase === "work" ? "Nothing is final before the handoff" : "Two thirds of the stake must vote";
   let last = { title: "Finalized", detail: waiting, state: block ? "now" : "ahead" };
-  if (reason) last = { title: "Declined", detail: "The payer could cover only the fee", state: "failed" };
+  const queue = reason === "deposit_declined" ? ", or the stake queue was full" : "";
+  if (reason) last = { title: "Declined", detail: `The payer could cover only the fee${queue}`, state: "failed" };
+  else if (would_decline)
+    last = { title: "Declined so far", detail: "The money has not moved. The block may be undone", state: "failed" };
   else if (final)
     last = { ...last, detail: tookMs >= 0 ? `${seconds(tookMs)} after its block` : "It never reverts", state: "done" };
   return [sent, { title: "Included", ...included }, last];
