@@ -182,7 +182,7 @@ func (c *Client) submitBatch(
 		switch m := open[event.Index]; {
 		case m.closed.Load():
 		case event.Problem != nil:
-			tell(m, rest.TransferStatus{}, event.Problem)
+			tell(m, rest.TransferStatus{}, printableProblem(event.Problem))
 		default:
 			status, err := c.judge(ctx, c.nodes[i], &m.payment, *event.Status)
 			tell(m, status, err)

@@ -121,12 +121,26 @@ func (n candidate) rank() int {
 
 // candidates surveys all the nodes at once. It returns those worth asking, best first, and why the
 // others are not. Unless it returns none, the first has answered.
-func (c *Client) candidates(ctx context.Context) (found []candidate, _ error) {
+func (c *Client) candidates(ctx context.Context) ([]candidate, error) {
+	return c.candidatesWithin(ctx, surveyGrace)
+}
+
+// allCandidates is [Client.candidates] for when a quick liar would cost something: it gives the nodes that are
+// far away as long as any call would. A node that has had that time is not asked first again.
+func (c *Client) allCandidates(ctx context.Context) ([]candidate, error) {
+	found, err := c.candidatesWithin(ctx, hedgeDelay)
+	if len(found) > 0 {
+		c.prefer(found[0].index)
+	}
+	return found, err
+}
+
+func (c *Client) candidatesWithin(ctx context.Context, grace time.Duration) (found []candidate, _ error) {
 	surveys := make([]*survey, len(c.nodes))
 	for i := range surveys {
 		surveys[i] = c.survey(ctx, i)
 	}
-	if err := awaitSurveys(ctx, surveys); err != nil {
+	if err := awaitSurveys(ctx, surveys, grace); err != nil {
 		return nil, err
 	}
 	allLegacy := !slices.ContainsFunc(surveys, func(s *survey) bool {
@@ -150,13 +164,13 @@ func (c *Client) candidates(ctx context.Context) (found []candidate, _ error) {
 }
 
 // awaitSurveys returns when all are over, or an upgraded node has answered and the rest have had their grace.
-func awaitSurveys(ctx context.Context, surveys []*survey) error {
+func awaitSurveys(ctx context.Context, surveys []*survey, grace time.Duration) error {
 	for {
 		good := slices.ContainsFunc(surveys, func(s *survey) bool {
 			return s.over() && s.err == nil && s.status.Rules != rest.RulesLegacy
 		})
 		next := slices.IndexFunc(surveys, func(s *survey) bool {
-			return !s.over() && (!good || time.Since(s.began) < surveyGrace)
+			return !s.over() && (!good || time.Since(s.began) < grace)
 		})
 		if next < 0 {
 			return nil

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 
@@ -90,10 +91,12 @@ func newHTTPClient() *http.Client {
 			Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true,
 			MaxIdleConnsPerHost: idleConnectionsMax, IdleConnTimeout: 90 * time.Second,
 		},
-		// A node never redirects, and a hostile one must not aim our calls at the merchant's own network.
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		CheckRedirect: refuseRedirect,
 	}
 }
+
+// A node never redirects, and a hostile one must not aim our calls at the merchant's own network.
+func refuseRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 
 // Nodes returns the client's nodes, for single calls.
 func (c *Client) Nodes() []Node { return append([]Node(nil), c.nodes...) }
@@ -144,16 +147,15 @@ func (c *Client) Status(ctx context.Context) (rest.Status, error) {
 	return found[0].status, nil
 }
 
-// BeforeHandoff reports whether every node that answers promptly is still on the mined chain,
+// BeforeHandoff reports whether every node that answers within 1.5 s is still on the mined chain,
 // where nothing becomes final.
 func (c *Client) BeforeHandoff(ctx context.Context) bool {
+	past := func(node candidate) bool { return node.answered && node.status.Phase != rest.PhaseWork }
 	found, _ := c.candidates(ctx)
-	for _, node := range found {
-		if node.answered && node.status.Phase != rest.PhaseWork {
-			return false
-		}
+	if !slices.ContainsFunc(found, past) {
+		found, _ = c.allCandidates(ctx)
 	}
-	return len(found) > 0
+	return len(found) > 0 && !slices.ContainsFunc(found, past)
 }
 
 // Account reads a balance from the first node that can give it. A balance has no proof, so it is

@@ -112,3 +112,98 @@ func TestNowIsTheLatestThatAnyNodeProvesOrElseTheBeginning(t *testing.T) {
 		}
 	})
 }
+
+// growing is a chain that has made a block every period since it had height blocks, at the moment of the call.
+// Its clock is skew behind ours, and block h pays the shop h.
+type growing struct {
+	blocks []ledger.Block
+	began  time.Time
+	height int
+	period time.Duration
+}
+
+func newGrowing(height int, period, skew time.Duration) growing {
+	g := growing{blocks: make([]ledger.Block, 2*height), began: time.Now(), height: height, period: period}
+	for h := 1; h < len(g.blocks); h++ {
+		at := g.began.Add(time.Duration(h-height)*period - skew)
+		g.blocks[h] = ledger.Block{
+			Header: ledger.Header{Height: uint64(h), Parent: g.blocks[h-1].Header.Hash(), TimeMs: uint64(at.UnixMilli())},
+			Body: ledger.Body{
+				Transfers: []ledger.Transfer{{Payee: shop, Amount: ledger.Amount(h)}}, Outcomes: make([]ledger.Outcome, 1),
+			},
+		}
+		g.blocks[h].CommitBody(make([]wire.Hash, 1))
+	}
+	return g
+}
+
+// run gives one block.
+func (g growing) run(r *http.Request) *rest.Run {
+	last := min(g.height+int(time.Since(g.began)/g.period), len(g.blocks)-1)
+	from, err := strconv.Atoi(r.URL.Query().Get("from"))
+	if err != nil {
+		from = last
+	}
+	return &rest.Run{Blocks: g.blocks[min(from, last+1):min(from+1, last+1)]}
+}
+
+// late waits before it looks up its newest block.
+func (g growing) late(wait time.Duration) fake {
+	return fake{answer: func(r *http.Request) any {
+		if r.URL.Query().Get("from") == "finalized" {
+			time.Sleep(wait)
+		}
+		return g.run(r)
+	}}
+}
+
+func TestASlowNodeCannotMakeNowTooLate(t *testing.T) {
+	const slow = 1800 * time.Millisecond
+	for name, c := range map[string]struct {
+		waits []time.Duration
+		skew  time.Duration
+	}{
+		"with prompt nodes":         {waits: []time.Duration{0, 100 * time.Millisecond}},
+		"beside a prompt one":       {waits: []time.Duration{slow, 0}},
+		"alone":                     {waits: []time.Duration{slow}},
+		"though our clock is ahead": {waits: []time.Duration{slow, 0}, skew: time.Minute},
+	} {
+		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+			chain := newGrowing(20, 500*time.Millisecond, c.skew)
+			var nodes []fake
+			for _, wait := range c.waits {
+				nodes = append(nodes, chain.late(wait))
+			}
+			if got, err := v.connect(t, trusting, nodes...).Resolve(ctx, CursorNow); err != nil || got.Height != 21 {
+				t.Errorf("%s: now is %s (%v), and block 21 was made after the call began", name, got, err)
+			}
+		})
+	}
+}
+
+func TestAFeedBegunBeforeTheHandoffPassesOverPrunedBlocksOnlyIfTheyAreOlder(t *testing.T) {
+	// Of blocks that are 25 minutes apart, 17 is the last that is over an hour old.
+	for prunedBelow, want := range map[int]string{0: "1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20",
+		10: "1 18 19 20", 19: "1"} {
+		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+			chain := newGrowing(20, 25*time.Minute, 0)
+			node := fake{answer: func(r *http.Request) any {
+				from, _ := strconv.Atoi(r.URL.Query().Get("from"))
+				if time.Since(chain.began) < time.Second {
+					return rest.NewProblem(rest.CodeNoFinalityYet, "")
+				} else if from > 1 && from < prunedBelow { // It prunes once it has given block 1.
+					return rest.NewProblem(rest.CodeHistoryUnavailable, "")
+				}
+				return chain.run(r)
+			}}
+			var heard []string
+			err := v.connect(t, trusting, node).Follow(ctx, shop, CursorNow, func(entry rest.FeedEntry) error {
+				heard = append(heard, entry.Amount.String())
+				return nil
+			})
+			if got := strings.Join(heard, " "); got != want || errors.Is(err, ErrHistoryMissing) != (prunedBelow == 19) {
+				t.Errorf("pruned below %d, it heard of %s, and ended with %v", prunedBelow, got, err)
+			}
+		})
+	}
+}

@@ -21,6 +21,8 @@ const (
 	runTimeout = 60 * time.Second
 	// stallAfter is how long no block may come before the logger is told.
 	stallAfter = 30 * time.Second
+	// ClockSlack is how far ahead this machine's clock may be, when [SkipPruned] judges a block's age by it.
+	ClockSlack = time.Hour
 )
 
 // ErrHistoryMissing means that the nodes have pruned, or never held, the blocks after a cursor.
@@ -29,15 +31,18 @@ var ErrHistoryMissing = errors.New("the history after that cursor is not held; a
 // Follow calls visit with each finalized entry of an account after the cursor, in order and once, and
 // then with each new one. The cursor is an entry's, [CursorNow], or "" for the beginning. It returns as
 // [Client.FollowBlocks] does, which is the call for many accounts, and for saving a cursor in quiet times.
+//
+// Each call fixes [CursorNow] anew. A feed that must outlive a restart saves what [Client.Resolve] returns.
 func (c *Client) Follow(
 	ctx context.Context, address ledger.Address, cursor string, visit func(rest.FeedEntry) error,
 ) error {
+	asked := time.Now()
 	from, err := c.Resolve(ctx, cursor)
 	if err != nil {
 		return err
 	}
 	wanted := func(a ledger.Address) bool { return a == address }
-	return c.FollowBlocks(ctx, from.Height, func(blocks []ledger.Block) error {
+	read := func(blocks []ledger.Block) error {
 		for i := range blocks {
 			for _, entry := range Entries(c.ChainID(), &blocks[i], from, wanted) {
 				if err := ctx.Err(); err != nil {
@@ -47,42 +52,115 @@ func (c *Client) Follow(
 					return err
 				}
 			}
+			from = Cursor{Height: blocks[i].Header.Height + 1}
 		}
 		return nil
-	})
+	}
+	if err = c.FollowBlocks(ctx, from.Height, read); cursor != CursorNow || !errors.Is(err, ErrHistoryMissing) {
+		return err
+	}
+	if from, err = SkipPruned(ctx, c, from, asked); err != nil {
+		return err
+	}
+	return c.FollowBlocks(ctx, from.Height, read)
+}
+
+// SkipPruned is the way on for a feed that was begun with [CursorNow] at a moment, and finds its next block
+// pruned. "Now" can be far too early: before the handoff it is the beginning, and a liar may name any old
+// block. Nobody asked for those, so it returns the place after a block that is proved to be older than that
+// moment. If the nodes hold none, payments may be missing, and the error is [ErrHistoryMissing].
+func SkipPruned(ctx context.Context, source FinalBlocks, from Cursor, asked time.Time) (Cursor, error) {
+	var older rest.BlockRef
+	height, err := source.FinalHeight(ctx)
+	if err == nil {
+		older, err = LastBefore(ctx, source, asked.Add(-ClockSlack), height)
+	}
+	if next := max(from.Height, 1); err != nil || older.Height < next {
+		return from, errors.Join(fmt.Errorf("block %d: %w", next, ErrHistoryMissing), err)
+	}
+	return Cursor{Height: older.Height + 1}, nil
 }
 
 // Resolve is [ParseCursor] that also takes [CursorNow], which it fixes after the highest block that any
-// node proves final. A lying node can make that too early, but never too late. Before the handoff
-// nothing is final, so now is the beginning.
+// node proves final, less those that were made while the nodes kept us waiting. A lying node can make that
+// too early, but never too late. Before the handoff nothing is final, so now is the beginning.
 func (c *Client) Resolve(ctx context.Context, cursor string) (Cursor, error) {
 	if cursor != CursorNow {
 		return ParseCursor(cursor)
 	}
+	for began := time.Now(); ; {
+		end, err := c.findEnd(ctx, began)
+		if err != nil || end.newest.Height == 0 {
+			return Cursor{}, err
+		}
+		if int64(end.newest.TimeMs) <= end.priorMs {
+			return Cursor{Height: end.newest.Height + 1}, nil
+		}
+		prior, err := LastBefore(ctx, c, time.UnixMilli(end.priorMs+1), end.newest.Height-1)
+		if err == nil {
+			return Cursor{Height: prior.Height + 1}, nil
+		}
+		c.log.Warn("no node proves which block was the last when the feed began; trying on", "why", err)
+		if !sleep(ctx, time.Second) {
+			return Cursor{}, ctx.Err()
+		}
+	}
+}
+
+// FinalHeight returns the highest height that any node proves final, or 0 before the handoff.
+func (c *Client) FinalHeight(ctx context.Context) (uint64, error) {
+	end, err := c.findEnd(ctx, time.Now())
+	return end.newest.Height, err
+}
+
+// chainEnd is what the nodes have proved of the end of the finalized chain.
+type chainEnd struct {
+	newest ledger.Header
+	// A block that is dated up to priorMs was made before we began to ask.
+	priorMs int64
+}
+
+// findEnd asks all the nodes, until one proves a block or says that none is final yet.
+func (c *Client) findEnd(ctx context.Context, began time.Time) (end chainEnd, _ error) {
 	if err := c.ready(); err != nil {
-		return Cursor{}, err
+		return end, err
+	}
+	var mu sync.Mutex // Guards end.
+	firstProof := sync.OnceValue(time.Now)
+	note := func(last ledger.Header) {
+		mu.Lock()
+		defer mu.Unlock()
+		// A node may have looked at any moment of its wait, so by the chain's clock we began no earlier than this.
+		beganMs := int64(last.TimeMs) - time.Since(began).Milliseconds()
+		// Our own clock spares a prompt node that doubt. It may be ahead, so it does not speak for a straggler.
+		if time.Since(firstProof()) < surveyGrace {
+			beganMs = max(beganMs, began.UnixMilli())
+		}
+		if end.priorMs = max(end.priorMs, min(beganMs, int64(last.TimeMs))); last.Height > end.newest.Height {
+			end.newest = last
+		}
 	}
 	for timeout := 2 * time.Second; ; timeout = min(2*timeout, runTimeout) {
-		ends, errs := make([]uint64, len(c.nodes)), make([]error, len(c.nodes))
+		errs := make([]error, len(c.nodes))
 		asking, cancel := context.WithTimeout(ctx, timeout)
 		var calls sync.WaitGroup
 		for i := range c.nodes {
 			calls.Go(func() {
 				var blocks []ledger.Block
 				if blocks, errs[i] = c.run(asking, i, "from=finalized"); len(blocks) > 0 {
-					ends[i] = blocks[len(blocks)-1].Header.Height + 1
+					note(blocks[len(blocks)-1].Header)
 				}
 			})
 		}
 		calls.Wait()
 		cancel()
 		early := slices.ContainsFunc(errs, func(err error) bool { return hasCode(err, rest.CodeNoFinalityYet) })
-		if end := slices.Max(ends); end > 0 || early {
-			return Cursor{Height: end}, nil
+		if end.newest.Height > 0 || early {
+			return end, nil
 		}
 		c.log.Warn("no node proves where the feed ends; trying on", "why", errors.Join(errs...))
 		if !sleep(ctx, time.Second) {
-			return Cursor{}, ctx.Err()
+			return end, ctx.Err()
 		}
 	}
 }
@@ -106,6 +184,7 @@ func (c *Client) FinalBlock(ctx context.Context, height uint64) (*ledger.Block, 
 
 // FinalBlocks is a source of proved blocks. A [Client] is one.
 type FinalBlocks interface {
+	FinalHeight(ctx context.Context) (uint64, error)
 	FinalBlock(ctx context.Context, height uint64) (*ledger.Block, error)
 }
 

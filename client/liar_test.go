@@ -5,12 +5,14 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"net/http/httptest"
 	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
@@ -29,6 +31,12 @@ func TestANodesWordsStayOnOneShortLineAndCannotWorkATerminal(t *testing.T) {
 		if got := said(rest.Code(forged), forged); strings.ContainsAny(got, "\x1b\n\r\u009b\u202e") || len(got) > 1000 {
 			t.Errorf("a forged verdict of %d bytes reads %.60q", len(got), got)
 		}
+		liar := saying([]rest.BatchEvent{{Problem: &rest.Problem{Code: rest.CodeUnfunded, Detail: forged}}})
+		_ = v.connect(t, nil, liar).SettleAll(ctx, []ledger.Transfer{v.Valid[0].Transfer}, func(_ int, r Result) {
+			if got := r.Err.Error(); strings.Contains(got, "\x1b") || len(got) > 1000 {
+				t.Errorf("in a batch it reads %.300q", got)
+			}
+		})
 	})
 }
 
@@ -68,6 +76,60 @@ func TestAFollowerThatWaitsForTheHandoffKeepsItsCheckpointFresh(t *testing.T) {
 		nowMs.Store(v.Network.CheckpointLifetime().Milliseconds() + 1)
 		if idle.ready() == nil || following.ready() != nil {
 			t.Errorf("the idle client says %v, and the follower %v", idle.ready(), following.ready())
+		}
+	})
+}
+
+func TestANodeCannotRedirectASingleCall(t *testing.T) {
+	inside := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("it was followed") }))
+	defer inside.Close()
+	liar := httptest.NewServer(http.RedirectHandler(inside.URL, http.StatusFound))
+	defer liar.Close()
+	if _, err := (Node{URL: liar.URL}).Status(t.Context()); err == nil {
+		t.Error("a redirect was taken for a status")
+	}
+}
+
+func TestAnHonestNodeThatIsFarAwayHasItsSayInTheFeeAndThePhase(t *testing.T) {
+	liar := saying(0).with(func(s *rest.Status) { s.SuggestedFee, s.Phase = 1<<40, rest.PhaseWork })
+	for _, away := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 1400 * time.Millisecond} {
+		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+			honest := saying(0).with(func(s *rest.Status) { time.Sleep(away); s.Phase = rest.PhaseStaked })
+			transfer, err := v.connect(t, nil, liar, honest).Sign(ctx, KeyFromSeed([32]byte{}), Order{Payee: shop, Amount: 1})
+			if err != nil || transfer.Fee != v.Network.Genesis.MinFee {
+				t.Errorf("%s away, the fee is %s (%v)", away, transfer.Fee, err)
+			}
+			if v.connect(t, nil, liar, honest).BeforeHandoff(ctx) {
+				t.Errorf("%s away, the liar's phase was believed", away)
+			}
+		})
+	}
+}
+
+func TestAFrozenNodeThatWasWaitedForOverTheFeeCostsThePaymentNoMore(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		r, began := &v.Valid[0], time.Now()
+		c := v.connect(t, nil, fake{}, saying(rest.TransferStatus{ID: r.ID, Status: rest.Rejected, Final: true, Receipt: r}))
+		_, signErr := c.Sign(ctx, KeyFromSeed([32]byte{}), Order{Payee: shop, Amount: 1, Urgent: true})
+		if _, err := c.Settle(ctx, r.Transfer); signErr != nil || err != nil || time.Since(began) > 2*time.Second {
+			t.Errorf("after %s: %v, %v", time.Since(began), signErr, err)
+		}
+	})
+}
+
+func TestALiarCannotKeepAFinalPaymentPending(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		r := &v.Valid[0]
+		shy := saying(rest.TransferStatus{ID: r.ID, Status: rest.Pending, Transfer: &r.Transfer})
+		honest := saying(rest.TransferStatus{
+			ID: r.ID, Status: rest.Finalized, Final: true, Block: &r.Block, Transfer: &r.Transfer, Receipt: r,
+		})
+		for want, other := range map[rest.Stage]fake{rest.Finalized: honest, rest.Pending: {}} {
+			began := time.Now()
+			got, err := v.connect(t, nil, shy, other).Lookup(ctx, r.ID)
+			if err != nil || got.Status != want || time.Since(began) > 3*time.Second {
+				t.Errorf("got %s (%v) after %s, want %s", got.Status, err, time.Since(began), want)
+			}
 		}
 	})
 }

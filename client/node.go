@@ -149,7 +149,7 @@ func (n Node) open(ctx context.Context, method, path string, body []byte, accept
 	if request.Header.Set("Accept", accept); body != nil {
 		request.Header.Set("Content-Type", "application/json")
 	}
-	response, err := cmp.Or(n.HTTP, http.DefaultClient).Do(request)
+	response, err := cmp.Or(n.HTTP, &http.Client{CheckRedirect: refuseRedirect}).Do(request)
 	if err != nil {
 		return nil, fmt.Errorf("no answer from the node: %w", err)
 	}
@@ -162,8 +162,12 @@ func (n Node) open(ctx context.Context, method, path string, body []byte, accept
 	if json.Unmarshal(data, &problem) != nil || problem.Code == "" {
 		return nil, fmt.Errorf("%s answered %d, and not as a Larchmont node would", n.URL, response.StatusCode)
 	}
+	return nil, printableProblem(&problem)
+}
+
+func printableProblem(problem *rest.Problem) *rest.Problem {
 	problem.Code, problem.Detail = rest.Code(printable(string(problem.Code))), printable(problem.Detail)
-	return nil, &problem
+	return problem
 }
 
 // printable makes a node's words one short line. They reach terminals and logs, where a liar could

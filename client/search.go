@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"sync/atomic"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -22,7 +24,11 @@ func (c *Client) Lookup(ctx context.Context, id wire.Hash) (rest.TransferStatus,
 	if err := c.ready(); err != nil {
 		return rest.TransferStatus{}, err
 	}
-	return first(ctx, c, func(ctx context.Context, node Node) (none rest.TransferStatus, _ error) {
+	// A status that is not final has no proof, so it stands only if the other nodes have had time to give one.
+	var open atomic.Pointer[rest.TransferStatus]
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	status, err := first(ctx, c, func(ctx context.Context, node Node) (none rest.TransferStatus, _ error) {
 		claim, err := node.Transfer(ctx, id, 0)
 		switch {
 		case err != nil:
@@ -33,9 +39,18 @@ func (c *Client) Lookup(ctx context.Context, id wire.Hash) (rest.TransferStatus,
 			return none, errors.New("the fields that it gave are not those of that transfer")
 		}
 		status, err := c.judge(ctx, node, &payment{transfer: *claim.Transfer, id: id}, claim)
-		status.Transfer = claim.Transfer
-		return status, err
+		if status.Transfer = claim.Transfer; err != nil || status.Final {
+			return status, err
+		}
+		if open.CompareAndSwap(nil, &status) {
+			time.AfterFunc(refusalPatience, cancel)
+		}
+		return none, errors.New("it is not final there")
 	})
+	if err != nil && open.Load() != nil {
+		return *open.Load(), nil
+	}
+	return status, err
 }
 
 // Query picks among an account's finalized transfers.

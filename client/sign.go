@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -67,6 +68,11 @@ func (c *Client) Sign(ctx context.Context, signer Signer, order Order) (ledger.T
 		return ledger.Transfer{}, err
 	}
 	found, err := c.candidates(ctx)
+	// The quickest node may be a liar, so the others get longer to answer if that could change the fee.
+	cheapest := func(node candidate) bool { return node.answered && node.status.SuggestedFee <= c.verifier.MinFee() }
+	if order.Fee == 0 && c.verifier != nil && (order.Urgent || !slices.ContainsFunc(found, cheapest)) {
+		found, err = c.allCandidates(ctx)
+	}
 	if len(found) == 0 {
 		return ledger.Transfer{}, err
 	}

@@ -5,7 +5,8 @@
 //
 // Every node drafts it, and each row is then proved against its finalized block, so no node can invent
 // or alter one. A balance has no proof, and neither has the absence of a row. For those the drafts are
-// compared, which is enough if one of the nodes that answer is honest.
+// compared, which is enough if one honest node holds the period. One that has the blocks but not the past
+// balances cannot finish a draft, and still checks the others' rows and closing balance.
 package statement
 
 import (
@@ -33,10 +34,9 @@ const (
 
 // Source is the nodes, and proved blocks. A [client.Client] is one.
 type Source interface {
+	client.FinalBlocks
 	Nodes() []client.Node
 	ChainID() wire.Hash
-	Resolve(ctx context.Context, cursor string) (client.Cursor, error)
-	FinalBlock(ctx context.Context, height uint64) (*ledger.Block, error)
 }
 
 // Period takes in the blocks timed from From up to, but not at, Until. A zero Until is the finalized block.
@@ -114,9 +114,12 @@ func (b *books) choose(ctx context.Context, drafts []draft) (*Statement, error) 
 	slices.SortStableFunc(drafts, func(x, y draft) int { return cmp.Compare(len(y.mentions), len(x.mentions)) })
 	var best *draft
 	var leftOut error
+	var unfinished []*draft
 	for i := range drafts {
 		d := &drafts[i]
-		if d.err == nil {
+		if d.err != nil {
+			unfinished = append(unfinished, d)
+		} else {
 			// A block that cannot be fetched is no reason to fall back on a shorter draft.
 			if allTrue, err := b.prove(ctx, d.mentions); err != nil {
 				return nil, err
@@ -141,8 +144,37 @@ func (b *books) choose(ctx context.Context, drafts []draft) (*Statement, error) 
 	if best == nil {
 		return nil, leftOut
 	}
+	for _, d := range unfinished {
+		if err := b.crossCheck(ctx, best, d); err != nil {
+			return nil, fmt.Errorf("%s and %s disagree, %w; one of them is wrong, so name only nodes that you trust",
+				best.url, d.url, err)
+		}
+	}
 	best.Rows, best.LeftOut = b.rowsOf(best), leftOut
 	return &best.Statement, nil
+}
+
+// crossCheck holds the best draft against what a node gave before it failed. That may be the only honest one.
+func (b *books) crossCheck(ctx context.Context, best, unfinished *draft) error {
+	if closing := unfinished.Closing; closing.Block == b.closing && closing != best.Closing {
+		return fmt.Errorf("with closing balances of %s and %s", best.Closing.Balance, closing.Balance)
+	}
+	listed := map[uint64]bool{}
+	for _, m := range best.mentions {
+		listed[m.height] = true
+	}
+	for _, m := range unfinished.mentions {
+		if listed[m.height] || m.height <= b.opening.Height {
+			continue
+		}
+		// One block settles it: either the best draft omits an entry, or this node has made one up.
+		entries, err := b.entriesAt(ctx, m.height)
+		if err == nil && len(entries) > 0 {
+			err = fmt.Errorf("as the first omits finalized entries of block %d", m.height)
+		}
+		return err
+	}
+	return nil
 }
 
 // rowsOf takes a draft that has been proved.
@@ -160,22 +192,15 @@ func (b *books) rowsOf(d *draft) (rows []Row) {
 
 // prove reports whether the mentions are, for each block that they name, exactly that block's entries.
 func (b *books) prove(ctx context.Context, mentions []mention) (bool, error) {
-	wanted := func(a ledger.Address) bool { return a == b.address }
 	for last := b.opening.Height; len(mentions) > 0; {
 		height := mentions[0].height
 		if height <= last {
 			return false, nil
 		}
-		if _, known := b.proved[height]; !known {
-			block, err := b.source.FinalBlock(ctx, height)
-			if err != nil {
-				return false, fmt.Errorf("prove block %d: %w", height, err)
-			}
-			for _, entry := range client.Entries(b.source.ChainID(), block, client.Cursor{}, wanted) {
-				b.proved[height] = append(b.proved[height], entry.FeedEntry)
-			}
+		entries, err := b.entriesAt(ctx, height)
+		if err != nil {
+			return false, err
 		}
-		entries := b.proved[height]
 		same := func(m mention, entry rest.FeedEntry) bool { return m == mentionOf(&entry) }
 		if len(entries) == 0 || !slices.EqualFunc(mentions[:min(len(entries), len(mentions))], entries, same) {
 			return false, nil
@@ -185,18 +210,35 @@ func (b *books) prove(ctx context.Context, mentions []mention) (bool, error) {
 	return true, nil
 }
 
-func (b *books) draft(ctx context.Context, node client.Node, d *draft) (err error) {
-	if d.Closing, err = b.balance(ctx, node, b.closing); err != nil {
-		return err
+// entriesAt returns the account's entries in a finalized block.
+func (b *books) entriesAt(ctx context.Context, height uint64) ([]rest.FeedEntry, error) {
+	if _, known := b.proved[height]; !known {
+		block, err := b.source.FinalBlock(ctx, height)
+		if err != nil {
+			return nil, fmt.Errorf("prove block %d: %w", height, err)
+		}
+		wanted := func(a ledger.Address) bool { return a == b.address }
+		for _, entry := range client.Entries(b.source.ChainID(), block, client.Cursor{}, wanted) {
+			b.proved[height] = append(b.proved[height], entry.FeedEntry)
+		}
 	}
-	if d.Opening, err = b.balance(ctx, node, b.opening); err != nil {
-		return err
+	return b.proved[height], nil
+}
+
+func (b *books) draft(ctx context.Context, node client.Node, d *draft) (err error) {
+	var noBalances error
+	if d.Closing, noBalances = b.balance(ctx, node, b.closing); noBalances == nil {
+		d.Opening, noBalances = b.balance(ctx, node, b.opening)
+	}
+	// An archive that began from a snapshot has no balances from before it, but can list the entries.
+	if noBalances != nil && !hasCode(noBalances, rest.CodeHistoryUnavailable) {
+		return noBalances
 	}
 	balance := d.Opening.Balance
 	page := rest.Feed{NextCursor: client.Cursor{Height: b.opening.Height + 1}.String(), HasMore: b.opening != b.closing}
 	for page.HasMore {
 		if page, err = node.Feed(ctx, b.address, page.NextCursor); err != nil {
-			return err
+			return cmp.Or(noBalances, err)
 		}
 		for _, entry := range page.Transfers {
 			if entry.Block.Height > b.closing.Height {
@@ -210,11 +252,11 @@ func (b *books) draft(ctx context.Context, node client.Node, d *draft) (err erro
 			}
 		}
 	}
-	if balance != d.Closing.Balance {
+	if noBalances == nil && balance != d.Closing.Balance {
 		return fmt.Errorf("its entries lead to a balance of %s, but its closing balance is %s; try another node",
 			balance, d.Closing.Balance)
 	}
-	return nil
+	return noBalances
 }
 
 // balance takes only the amount from the node, and the time of genesis, which no run of blocks proves.
@@ -224,12 +266,16 @@ func (b *books) balance(ctx context.Context, node client.Node, at rest.BlockRef)
 		time.Sleep(lagPause)
 		account, err = node.AccountAt(ctx, b.address, at.Height)
 	}
-	if at.Height == 0 && err == nil {
-		if at.TimeMs = account.Block.TimeMs; account.Block.Hash != at.Hash {
-			err = errors.New("its first balance is not that of this chain's genesis")
-		}
+	if err != nil {
+		return rest.Account{}, err
 	}
-	return rest.Account{Address: b.address, Balance: account.Balance, Block: at}, err
+	if account.Block.Hash != at.Hash {
+		return rest.Account{}, fmt.Errorf("its block %d is not this chain's", at.Height)
+	}
+	if at.Height == 0 {
+		at.TimeMs = account.Block.TimeMs
+	}
+	return rest.Account{Address: b.address, Balance: account.Balance, Block: at}, nil
 }
 
 func rowOf(address ledger.Address, entry rest.FeedEntry) Row {
@@ -252,14 +298,14 @@ func (b *books) findEnds(ctx context.Context, period Period, patience time.Durat
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	end, err := b.source.Resolve(ctx, client.CursorNow)
+	height, err := b.source.FinalHeight(ctx)
 	if err != nil {
 		return err
 	}
-	if end.Height == 0 {
+	if height == 0 {
 		return errors.New("nothing is final yet; wait for the handoff")
 	}
-	if b.closing, err = b.label(ctx, end.Height-1); err != nil {
+	if b.closing, err = b.label(ctx, height); err != nil {
 		return err
 	}
 	if !period.Until.IsZero() {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -53,13 +54,28 @@ type node struct {
 	loses uint64                // The height of an entry that it leaves out.
 	adds  ledger.Amount         // To every balance.
 	edits func(*rest.FeedEntry) // Optional.
-	label wire.Hash             // The block that it gives with every balance.
+	label wire.Hash             // The block that it gives with every balance, if not the true one.
+	// It has the blocks below this height, and not their balances.
+	snapshotAt uint64
+	// It moves every balance from before the entry that it loses, so that its rows reconcile.
+	covers ledger.Amount
 }
 
 func (n node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	cursor, _, _ := strings.Cut(r.FormValue("cursor"), "-")
 	height, _ := strconv.ParseUint(cursor+r.FormValue("at"), 10, 64)
+	if cursor == "" && height < n.snapshotAt {
+		w.WriteHeader(http.StatusGone)
+		_ = json.NewEncoder(w).Encode(rest.NewProblem(rest.CodeHistoryUnavailable, ""))
+		return
+	}
 	if cursor == "" {
+		if height < n.loses {
+			n.adds += n.covers
+		}
+		if n.label.IsZero() && height > 0 {
+			n.label = blocks[height].Header.Hash()
+		}
 		_ = json.NewEncoder(w).Encode(rest.Account{Balance: balances[height] + n.adds, Block: rest.BlockRef{Hash: n.label}})
 		return
 	}
@@ -84,9 +100,7 @@ type source struct {
 func (s source) Nodes() []client.Node { return s.nodes }
 func (s source) ChainID() wire.Hash   { return wire.Hash{} }
 
-func (s source) Resolve(context.Context, string) (client.Cursor, error) {
-	return client.Cursor{Height: uint64(len(blocks))}, nil
-}
+func (s source) FinalHeight(context.Context) (uint64, error) { return uint64(len(blocks) - 1), nil }
 
 func (s source) FinalBlock(_ context.Context, height uint64) (*ledger.Block, error) {
 	if height < s.prunedBelow {
@@ -161,6 +175,40 @@ func TestOneHonestNodeOutweighsLiarsWhoseStatementsReconcile(t *testing.T) {
 	}
 }
 
+func TestANodeOnAnotherChainIsLeftOut(t *testing.T) {
+	foreign := node{label: wire.Hash{1}, adds: 1000}
+	if got, err := fetch(t, seconds(3, 7), 0, foreign, node{}); err != nil || got.Closing.Balance != balances[6] {
+		t.Errorf("beside a node that has everything: %+v, %v", got, err)
+	}
+	if got, err := fetch(t, seconds(3, 7), 0, foreign, node{snapshotAt: 7}); err == nil {
+		t.Errorf("beside one that has no balances: %+v", got)
+	}
+}
+
+func TestAnArchiveWithNoOldBalancesStillCatchesALiar(t *testing.T) {
+	for complaint, nodes := range map[string][]node{
+		"closing balances":                   {{adds: 1000}, {snapshotAt: 5}},
+		"omits finalized entries of block 1": {{loses: 1, covers: 100}, {snapshotAt: 7}},
+	} {
+		if got, err := fetch(t, seconds(1, 7), 0, nodes...); err == nil || !strings.Contains(err.Error(), complaint) {
+			t.Errorf("got %+v and %v, want %q", got, err, complaint)
+		}
+	}
+	if got, err := fetch(t, seconds(1, 7), 0, node{}, node{snapshotAt: 5}); err != nil || len(got.Rows) != 6 {
+		t.Errorf("beside an honest node: %+v, %v", got, err)
+	}
+}
+
+// Only a proof of state would end this.
+func TestKnownIssueBalancesAreTheNodesWord(t *testing.T) {
+	got, err := fetch(t, seconds(1, 7), 0, node{loses: 1, covers: 100})
+	var symptom error
+	if err == nil && got.Opening.Balance != balances[0] {
+		symptom = fmt.Errorf("the only node hid a payment, and the statement opens at %s", got.Opening.Balance)
+	}
+	knownissue.Shows(t, symptom)
+}
+
 func TestANodeThatMislabelsGenesisIsLeftOut(t *testing.T) {
 	got, err := fetch(t, Period{}, 0, node{label: wire.Hash{1}}, node{})
 	if err != nil || got.Opening.Block.Hash != blocks[1].Header.Parent || got.LeftOut == nil {
@@ -195,7 +243,8 @@ func TestTheCSVHasBothBalancesAndMemosAsTextButNoFormulas(t *testing.T) {
 func TestALiarsRowsAreNotKept(t *testing.T) {
 	server := httptest.NewServer(node{edits: func(e *rest.FeedEntry) { e.Memo = make([]byte, 1<<20) }})
 	defer server.Close()
-	b := books{address: shop, opening: rest.BlockRef{Height: 1}, closing: rest.BlockRef{Height: 7}}
+	b := books{address: shop, opening: rest.BlockRef{Height: 1, Hash: blocks[1].Header.Hash()},
+		closing: rest.BlockRef{Height: 7, Hash: blocks[7].Header.Hash()}}
 	var d draft
 	live := func() int64 {
 		var memory runtime.MemStats

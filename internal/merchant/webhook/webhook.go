@@ -29,9 +29,6 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// clockSlack is how far ahead this machine's clock may be.
-const clockSlack = time.Hour
-
 // Subscription sends one account's events to one URL. Accounts may share a URL.
 type Subscription struct {
 	Account ledger.Address `json:"account"`
@@ -65,7 +62,7 @@ type position struct {
 	Cursor  string    `json:"cursor"`
 	// Queued is how many events had ever been queued. A queue that counts fewer has lost some.
 	Queued uint64 `json:"queued"`
-	// NowMs is when the cursor was fixed as "now", until a block after it has been read.
+	// NowMs is when the cursor was fixed as "now", until a block from about that time has been read.
 	NowMs int64 `json:"now_ms,omitempty"`
 }
 
@@ -94,35 +91,32 @@ type follower struct {
 	Config
 	events     *queue
 	dispatcher *dispatcher
-	nowMs      int64 // As in the cursor file.
+	at         client.Cursor // How far the chain has been read.
+	nowMs      int64         // As in the cursor file.
 }
 
-func (f *follower) run(ctx context.Context) error {
-	from, chainID, err := f.resume(ctx)
-	if err != nil {
+func (f *follower) run(ctx context.Context) (err error) {
+	var chainID wire.Hash
+	if f.at, chainID, err = f.resume(ctx); err != nil {
 		return err
 	}
-	if err = f.follow(ctx, from, chainID); !errors.Is(err, client.ErrHistoryMissing) || f.nowMs == 0 {
+	if err = f.follow(ctx, chainID); !errors.Is(err, client.ErrHistoryMissing) || f.nowMs == 0 {
 		return err
 	}
-	// If no honest node answered when "now" was fixed, a liar may have put it so early that those blocks
-	// are pruned. Nobody asked for them, so we go on from a block that is proved to be older than that moment.
-	end, endErr := f.Feed.Resolve(ctx, client.CursorNow)
-	older, olderErr := client.LastBefore(ctx, f.Feed, time.UnixMilli(f.nowMs).Add(-clockSlack), max(end.Height, 1)-1)
-	if endErr != nil || olderErr != nil || older.Height < from.Height {
-		return errors.Join(err, endErr, olderErr)
+	if f.at, err = client.SkipPruned(ctx, f.Feed, f.at, time.UnixMilli(f.nowMs)); err != nil {
+		return err
 	}
-	return f.follow(ctx, client.Cursor{Height: older.Height + 1}, chainID)
+	return f.follow(ctx, chainID)
 }
 
-func (f *follower) follow(ctx context.Context, from client.Cursor, chainID wire.Hash) error {
-	f.Logger.Info("following the feed", "accounts", len(f.Subscriptions), "cursor", from.String())
-	return f.Feed.FollowBlocks(ctx, from.Height, func(blocks []ledger.Block) error {
+func (f *follower) follow(ctx context.Context, chainID wire.Hash) error {
+	f.Logger.Info("following the feed", "accounts", len(f.Subscriptions), "cursor", f.at.String())
+	return f.Feed.FollowBlocks(ctx, f.at.Height, func(blocks []ledger.Block) error {
 		if !chainID.IsZero() && chainID != f.Feed.ChainID() {
 			return fmt.Errorf("%s is a cursor of chain %s; give each chain its own", f.CursorFile, chainID.Short())
 		}
 		for i := range blocks {
-			entries := client.Entries(f.Feed.ChainID(), &blocks[i], from, f.dispatcher.serves)
+			entries := client.Entries(f.Feed.ChainID(), &blocks[i], f.at, f.dispatcher.serves)
 			if err := f.events.push(entries); err != nil {
 				return err
 			}
@@ -132,8 +126,13 @@ func (f *follower) follow(ctx context.Context, from client.Cursor, chainID wire.
 		if err := f.events.sync(); err != nil {
 			return err
 		}
-		f.nowMs = 0
-		return f.save(client.Cursor{Height: blocks[len(blocks)-1].Header.Height + 1})
+		last := &blocks[len(blocks)-1].Header
+		// While we read older blocks the nodes may prune faster than we do, and only that moment shows a way on.
+		if int64(last.TimeMs) >= f.nowMs-client.ClockSlack.Milliseconds() {
+			f.nowMs = 0
+		}
+		f.at = client.Cursor{Height: last.Height + 1}
+		return f.save(f.at)
 	})
 }
 

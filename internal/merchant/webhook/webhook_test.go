@@ -35,6 +35,8 @@ type chain struct {
 	// Blocks below prunedBelow are not held. A liar puts "now" at the beginning if it is the only one to answer.
 	prunedBelow uint64
 	onlyALiar   bool
+	// overtakes has it give block 1, as a node does that prunes just afterwards.
+	overtakes bool
 }
 
 func (c chain) ChainID() wire.Hash { return c.id }
@@ -48,6 +50,8 @@ func (c chain) Resolve(_ context.Context, cursor string) (client.Cursor, error) 
 	return client.Cursor{Height: uint64(len(c.payees)) + 1}, nil
 }
 
+func (c chain) FinalHeight(context.Context) (uint64, error) { return uint64(len(c.payees)), nil }
+
 // FinalBlock dates the last block now, and each other 40 minutes before the next.
 func (c chain) FinalBlock(_ context.Context, height uint64) (*ledger.Block, error) {
 	if height < c.prunedBelow {
@@ -58,7 +62,9 @@ func (c chain) FinalBlock(_ context.Context, height uint64) (*ledger.Block, erro
 }
 
 func (c chain) FollowBlocks(ctx context.Context, from uint64, visit func([]ledger.Block) error) error {
-	if from < c.prunedBelow {
+	if from <= 1 && c.overtakes {
+		return errors.Join(visit([]ledger.Block{{Header: ledger.Header{Height: 1}}}), client.ErrHistoryMissing)
+	} else if from < c.prunedBelow {
 		return client.ErrHistoryMissing
 	}
 	for height := max(from, 1); height <= uint64(len(c.payees)); height++ {
@@ -260,4 +266,24 @@ func TestANowThatALiarPutBeforeAllHistoryIsMovedButNeverPastItsMoment(t *testing
 		t.Errorf("it went on from block %d", from)
 	}
 	stop()
+}
+
+func TestAProcessBegunBeforeTheHandoffOutlivesBeingOvertakenByPruning(t *testing.T) {
+	url, deliveries := receiver(t)
+	// Before the handoff every node puts "now" at the beginning, as the liar does.
+	feed := chain{payees: append(make([][]ledger.Address, 9), []ledger.Address{shop}), prunedBelow: 5,
+		onlyALiar: true, overtakes: true}
+	config := configure(t, feed, Subscription{shop, url, secret})
+	config.From = client.CursorNow
+	ctx, cancel := context.WithCancel(t.Context())
+	ended := make(chan error, 1)
+	go func() { ended <- Run(ctx, config) }()
+	select {
+	case <-deliveries:
+		cancel()
+		<-ended
+	case err := <-ended:
+		cancel()
+		t.Errorf("it never told of the payment: %v", err)
+	}
 }

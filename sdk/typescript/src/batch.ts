@@ -1,6 +1,6 @@
 import { createParser } from "eventsource-parser";
 import type { BatchEvent, Transfer } from "./api.js";
-import { ensure, NodeError } from "./errors.js";
+import { ensure, InvalidReceiptError, NodeError } from "./errors.js";
 import { ANSWER_TIMEOUT_MS, type Node } from "./node.js";
 import { HEDGE_DELAY_MS, type Nodes } from "./nodes.js";
 import type { Verifier } from "./receipt/verifier.js";
@@ -108,6 +108,7 @@ class Batch {
         }
       } catch (error) {
         for (const member of members) this.#fail(node, member, error);
+        if (error instanceof InvalidReceiptError) return; // It is lying, and each of its lies costs us a pairing.
       }
       await pause(Math.max(0, againMs - performance.now()), this.#over.signal);
     }
@@ -126,6 +127,7 @@ class Batch {
         member.tally.take(node, outcome?.status ?? "pending");
       }
     } catch (error) {
+      if (error instanceof InvalidReceiptError) throw error;
       this.#fail(node, member, error);
     }
   }

@@ -4,7 +4,7 @@ import { settleAll, type SettleAllOptions } from "./batch.js";
 import { fromDecimal, fromHex } from "./bytes.js";
 import { ensure, InvalidReceiptError, NoValidatorsError, OtherEraError, UnavailableError } from "./errors.js";
 import { follow, type FollowOptions } from "./feed.js";
-import { Nodes } from "./nodes.js";
+import { HEDGE_DELAY_MS, Nodes } from "./nodes.js";
 import { chainIdOf, type NetworkFile } from "./receipt/network.js";
 import type { CheckpointStore } from "./receipt/trust.js";
 import { Verifier } from "./receipt/verifier.js";
@@ -69,10 +69,13 @@ export class Client {
   async sign(signer: Signer, order: Order | string, signal?: AbortSignal): Promise<Transfer> {
     await this.#ready();
     const best = await this.status(signal);
-    const statuses = [best, ...(await this.#nodes.ranked(signal)).map(({ status }) => status ?? best)];
     const chainId = this.#nodes.chainId!;
     const asked: Order = typeof order === "string" ? parseRequest(chainId, order) : order;
     const least = await this.#leastFee(best, asked, signal);
+    // The quickest node may be a liar, so the others get longer to answer if that could change the fee.
+    const doubted = asked.fee === undefined && (asked.urgent || suggestionOf(best, least) > least);
+    const ranked = await this.#nodes.ranked(signal, doubted ? HEDGE_DELAY_MS : undefined);
+    const statuses = [best, ...ranked.map(({ status }) => status ?? best)];
     const suggestions = statuses.map((status) => suggestionOf(status, least)).sort((a, b) => Number(a - b));
     const suggested = suggestions.at(asked.urgent ? -1 : 0)!;
     return signOrder(chainId, { least, suggested }, signer, asked);
@@ -131,8 +134,9 @@ export class Client {
    * It throws a `HistoryMissingError` rather than skip any.
    */
   async *follow(accounts: string | readonly string[], options: FollowOptions = {}): AsyncGenerator<FeedEntry, void> {
+    const beganMs = Date.now();
     await this.#ready();
-    yield* follow(this.#nodes, this.verifier, [accounts].flat(), options);
+    yield* follow(this.#nodes, this.verifier, [accounts].flat(), options, beganMs);
   }
 
   /**

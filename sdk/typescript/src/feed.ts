@@ -3,7 +3,7 @@
 import type { FeedEntry } from "./api.js";
 import { ensure, hasCode, HistoryMissingError, LegacyNodeError, UnavailableError } from "./errors.js";
 import type { Node } from "./node.js";
-import type { Nodes } from "./nodes.js";
+import { SURVEY_GRACE_MS, type Nodes } from "./nodes.js";
 import type { Verifier } from "./receipt/verifier.js";
 import { accountSet, entriesOf, fetchRun, type Block } from "./run.js";
 import { Deadline, pause } from "./time.js";
@@ -14,6 +14,8 @@ const TURN_INTERVAL_MS = 200;
 const STALL_AFTER_MS = 10_000;
 const END_TIMEOUT_MS_MIN = 2000;
 const END_TIMEOUT_MS_MAX = 60_000;
+/** How far ahead this machine's clock may be, when pruned blocks are passed over for their age. */
+const CLOCK_SLACK_MS = 60 * 60_000;
 
 export interface FollowOptions {
   /** The last cursor that was handled, or `now`. Defaults to the beginning, which means reading the whole chain. */
@@ -22,7 +24,8 @@ export interface FollowOptions {
   signal?: AbortSignal;
   /**
    * Is awaited once every entry before this cursor has been handled, even if there were none. Save it,
-   * or a quiet account's cursor falls behind the history that nodes keep.
+   * or a quiet account's cursor falls behind the history that nodes keep. With `now` it is first called as soon as
+   * that is fixed: a restart must go on from there, and not from a later `now`.
    */
   onProgress?: (cursor: string) => unknown;
   /** Is told every ten seconds while no node proves a new block. Following goes on. */
@@ -34,14 +37,19 @@ export async function* follow(
   verifier: Verifier | undefined,
   addresses: readonly string[],
   options: FollowOptions,
+  beganMs: number,
 ): AsyncGenerator<FeedEntry, void> {
   const { cursor = "", signal } = options;
   const wanted = accountSet(addresses);
   ensure(/^(|now|\d{1,15}-\d{1,9})$/.test(cursor), `"${cursor}" is not a cursor; give an entry's, or "now"`);
   const follower = new Follower(nodes, verifier, options);
   try {
-    const [height = 0, index = 0] = cursor === "now" ? [await follower.end()] : cursor.split("-").map(Number);
-    for await (const blocks of follower.runs(Math.max(height, 1))) {
+    const [height = 0, index = 0] = cursor === "now" ? [await follower.now(beganMs)] : cursor.split("-").map(Number);
+    if (signal?.aborted) return;
+    // No block may become final for weeks, and a restart meanwhile would fix another "now".
+    if (cursor === "now") await options.onProgress?.(`${height}-0`);
+    const wantedFromMs = cursor === "now" ? beganMs - CLOCK_SLACK_MS : undefined;
+    for await (const blocks of follower.runs(Math.max(height, 1), wantedFromMs)) {
       for (const block of blocks) {
         const from = Number(block.header.height) === height ? index : 0;
         for (const entry of entriesOf(nodes.chainId!, block, from, wanted)) {
@@ -76,29 +84,61 @@ export class Follower {
     this.#idle = nodes.inOrder;
   }
 
-  /** Returns the height after the highest that any node proves final. A liar can make it too low, never too high. */
-  async end(): Promise<number> {
+  /**
+   * Returns the height after the highest that any node proves final, less the blocks that were made while the
+   * nodes kept us waiting. A liar can make it too low, never too high. Before the handoff it is the beginning.
+   */
+  async now(beganMs: number): Promise<number> {
+    for (;;) {
+      const { height, timeMs, priorMs } = await this.#findEnd(beganMs);
+      if (timeMs <= priorMs) return height + 1;
+      try {
+        return (await this.#lastBefore(priorMs + 1, height - 1)) + 1;
+      } catch {
+        this.#complain();
+        await pause(1000, this.calls.signal);
+      }
+    }
+  }
+
+  /**
+   * Asks all the nodes, until one proves a block or says that none is final yet. It returns the newest block's
+   * height and time. A block that is dated up to `priorMs` was made before we began to ask.
+   */
+  async #findEnd(beganMs: number) {
     const { signal } = this.calls;
+    const end = { height: 0, timeMs: 0, priorMs: 0 };
+    let firstProofMs: number | undefined;
+    const note = ({ header }: Block) => {
+      const [height, timeMs, nowMs] = [Number(header.height), Number(header.timeMs), Date.now()];
+      // A node may have looked at any moment of its wait, so by the chain's clock we began no earlier than this.
+      let priorMs = timeMs - (nowMs - beganMs);
+      // Our own clock spares a prompt node that doubt. It may be ahead, so it does not speak for a straggler.
+      if (nowMs - (firstProofMs ??= nowMs) < SURVEY_GRACE_MS) priorMs = Math.max(priorMs, beganMs);
+      end.priorMs = Math.max(end.priorMs, Math.min(priorMs, timeMs));
+      if (height > end.height) Object.assign(end, { height, timeMs });
+    };
     for (let ms = END_TIMEOUT_MS_MIN; !signal.aborted; ms = Math.min(2 * ms, END_TIMEOUT_MS_MAX)) {
       const asking = new Deadline(ms, signal);
-      const ends = await Promise.all(
+      this.#failures.clear();
+      await Promise.all(
         this.nodes.all.map((node) =>
           this.#fetch(node, "finalized", asking.signal).then(
-            (blocks) => Number(blocks.at(-1)?.header.height ?? -1) + 1,
-            // Before the handoff the feed is empty, so its end is its beginning.
-            (error: unknown) => (this.#failures.set(node, error), hasCode(error, "no_finality_yet") ? 1 : 0),
+            (blocks) => blocks.slice(-1).forEach(note),
+            (error: unknown) => this.#failures.set(node, error),
           ),
         ),
       );
       asking.end();
-      if (Math.max(...ends) > 0) return Math.max(...ends);
+      if (end.height > 0 || [...this.#failures.values()].some((error) => hasCode(error, "no_finality_yet"))) break;
       this.#complain();
       await pause(1000, signal);
     }
-    return 0;
+    return end;
   }
 
-  async *runs(next: number): AsyncGenerator<Block[], void> {
+  /** With `wantedFromMs`, pruned blocks are passed over if they are proved to be older than that. */
+  async *runs(next: number, wantedFromMs?: number): AsyncGenerator<Block[], void> {
     this.#failures.clear();
     for (let turnMs = 0, stallMs = performance.now() + STALL_AFTER_MS; !this.calls.signal.aborted;) {
       if (performance.now() >= turnMs) {
@@ -110,12 +150,44 @@ export class Follower {
         yield blocks;
         [next, turnMs, stallMs] = [next + blocks.length, 0, performance.now() + STALL_AFTER_MS];
       } else if (this.#historyMissing) {
-        throw new HistoryMissingError();
+        next = await this.#skipPruned(next, wantedFromMs);
       } else if (performance.now() > stallMs) {
         this.#complain();
         stallMs = performance.now() + STALL_AFTER_MS;
       }
     }
+  }
+
+  /** "Now" can be far too early: before the handoff it is the beginning, and a liar may name any old block. */
+  async #skipPruned(next: number, wantedFromMs: number | undefined): Promise<number> {
+    if (wantedFromMs === undefined) throw new HistoryMissingError();
+    const { height } = await this.#findEnd(Date.now());
+    const older = await this.#lastBefore(wantedFromMs, height).catch(() => 0);
+    if (older < next && !this.calls.signal.aborted) throw new HistoryMissingError();
+    this.#failures.clear();
+    return older + 1;
+  }
+
+  /** Returns the highest block up to a height that is dated before a time, or 0. It throws if that one is pruned. */
+  async #lastBefore(timeMs: number, high: number): Promise<number> {
+    let [low, pruned]: [number, unknown] = [0, undefined];
+    while (low < high) {
+      const middle = Math.ceil((low + high) / 2);
+      const read = async (node: Node, signal: AbortSignal) => {
+        const [block] = await fetchRun(node, this.verifier, middle, signal, 1);
+        ensure(block, `it did not give block ${middle}`);
+        return block.header;
+      };
+      try {
+        if ((await this.nodes.any(read, this.calls.signal)).timeMs < timeMs) [low, pruned] = [middle, undefined];
+        else high = middle - 1;
+      } catch (error) {
+        if (!(error instanceof UnavailableError && error.has("history_unavailable"))) throw error;
+        [low, pruned] = [middle, error]; // The answer may yet be among the later blocks.
+      }
+    }
+    if (pruned) throw pruned;
+    return low;
   }
 
   #askNext(from: number): void {

@@ -6,7 +6,7 @@ import { Deadline, pause, unlessAborted } from "./time.js";
 /** How long the preferred node has to itself, before the others are asked too. A frozen node costs no more. */
 export const HEDGE_DELAY_MS = 1500;
 /** How long a node's status is waited for, if another node's has come. */
-const SURVEY_GRACE_MS = 250;
+export const SURVEY_GRACE_MS = 250;
 
 /** Chooses among a client's nodes. */
 export class Nodes {
@@ -52,11 +52,11 @@ export class Nodes {
    * Surveys all the nodes at once, and returns them best first: upgraded, then syncing, then the rest.
    * Only the upgraded ones that answered promptly come with a status.
    */
-  async ranked(signal?: AbortSignal): Promise<{ node: Node; status: Status | undefined }[]> {
+  async ranked(signal?: AbortSignal, graceMs = SURVEY_GRACE_MS): Promise<{ node: Node; status: Status | undefined }[]> {
     const surveys = this.inOrder.map((node) => ({ node, survey: this.#survey(node) }));
     const upgraded = ({ status }: Survey) => (status?.rules === "legacy" ? undefined : status);
     while (!signal?.aborted) {
-      const lateMs = surveys.some(({ survey }) => upgraded(survey)) ? performance.now() - SURVEY_GRACE_MS : -Infinity;
+      const lateMs = surveys.some(({ survey }) => upgraded(survey)) ? performance.now() - graceMs : -Infinity;
       const awaited = surveys.find(({ survey }) => survey.endedMs === undefined && survey.beganMs > lateMs);
       if (!awaited) break;
       await Promise.race([awaited.survey.done, pause(SURVEY_GRACE_MS / 5)]);

@@ -4,7 +4,8 @@ import { fromHex } from "./bytes.js";
 import { ensure, HistoryMissingError } from "./errors.js";
 import type { Nodes } from "./nodes.js";
 import type { Verifier } from "./receipt/verifier.js";
-import { judge, type Outcome } from "./settle.js";
+import { judge, REFUSAL_PATIENCE_MS, type Outcome } from "./settle.js";
+import { Deadline } from "./time.js";
 import { checkTransfer, referenceOf } from "./transfer.js";
 
 /** A screenful. Each transfer that is found costs a call for its receipt. */
@@ -24,16 +25,28 @@ export interface SearchOptions {
   signal?: AbortSignal;
 }
 
-export function lookup(nodes: Nodes, verifier: Verifier | undefined, id: string, signal?: AbortSignal): Promise<Found> {
+export async function lookup(
+  nodes: Nodes,
+  verifier: Verifier | undefined,
+  id: string,
+  signal?: AbortSignal,
+): Promise<Found> {
   fromHex("a transfer's id", id, 32);
-  return nodes.any(async (node, signal) => {
+  // A status that is not final has no proof, so it stands only if the other nodes have had time to give one.
+  let open: Found | undefined;
+  const calls = new Deadline(Infinity, signal);
+  const proved = nodes.any(async (node, signal) => {
     const claim = await node.call<TransferStatus>(`/v1/transfers/${id}`, { signal });
     const { transfer } = claim;
     ensure(transfer, "it does not hold the transfer");
     ensure(checkTransfer(nodes.chainId!, transfer) === id, "the fields that it gave are not those of that transfer");
     const outcome = await judge(node, verifier, { id, transfer }, claim, signal);
-    return outcome ?? { status: "pending", final: false, id, transfer };
-  }, signal);
+    if (outcome?.final) return outcome;
+    if (!open) calls.reset(REFUSAL_PATIENCE_MS);
+    open ??= outcome ?? { status: "pending", final: false, id, transfer };
+    throw new Error("it is not final there");
+  }, calls.signal);
+  return proved.catch((error: unknown) => open ?? Promise.reject(error)).finally(() => calls.end());
 }
 
 export function search(

@@ -1,7 +1,9 @@
 // What real nodes will not do on demand: lie, hang, or lack history. test/devnet has the real ones.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import * as sdk from "../src/index.js";
+import { runOf } from "./chain.js";
 import { receipts } from "./vectors.js";
 
 const { Client, HistoryMissingError, signerFromSeed, transferId } = sdk;
@@ -13,6 +15,8 @@ const least = BigInt(network.genesis.min_fee);
 
 interface Script {
   status?: Partial<sdk.Status>;
+  /** How long its status takes. */
+  awayMs?: number;
   /** Without it the node is frozen. */
   answer?: (url: URL, request: RequestInit) => Response | Promise<Response>;
 }
@@ -21,9 +25,10 @@ function connect(scripts: Record<string, Script>, options: Partial<sdk.ClientOpt
   const posts: [node: string, body: unknown][] = [];
   const fetch = async (text: unknown, request: RequestInit = {}) => {
     const url = new URL(String(text));
-    const { status, answer } = scripts[url.host]!;
+    const { status, answer, awayMs } = scripts[url.host]!;
     if (!answer) return hang(url, request);
     if (url.pathname === "/v1/status") {
+      if (awayMs) await sleep(awayMs);
       return Response.json({ chain_id: chainId, rules: "upgraded", syncing: false, min_fee: `${least}`, ...status });
     }
     if (request.body) posts.push([url.host, request.body]);
@@ -242,6 +247,84 @@ test("following from now before the handoff begins at the first block", async ()
   const { client } = connect({ node: { answer } });
   await client.follow(signer.address, { cursor: "now", signal: timeout(700) }).next();
   assert.deepEqual(asked.slice(0, 2), ["?from=finalized", "?from=1"]);
+});
+
+/** Follows from "now" until it is told a cursor at a height, and returns the heights that it was told. */
+async function progress(scripts: Record<string, Script>, lastHeight: number): Promise<number[]> {
+  const [stop, heights] = [new AbortController(), [] as number[]];
+  const onProgress = (cursor: string) =>
+    heights.push(parseInt(cursor)) && heights.at(-1)! >= lastHeight && stop.abort();
+  const options = { cursor: "now", signal: stop.signal, onProgress, onStall: () => stop.abort() };
+  await connect(scripts, trusting).client.follow(signer.address, options).next();
+  return heights;
+}
+
+test("a feed says where now is before any block is final, so that a restart loses nothing", async () => {
+  assert.deepEqual(await progress({ node: { answer: refuse("no_finality_yet") } }, 1), [1]);
+});
+
+test("a slow node cannot make now too late, even if our clock is ahead", async () => {
+  for (const skewMs of [0, 60_000]) {
+    // Block 20 is the newest at first. Block 21 is made a second later, before the slow node looks.
+    const beganMs = Date.now() - skewMs;
+    const block = (height: number) => runOf(height, beganMs + (height > 20 ? 1000 : (height - 21) * 10_000));
+    const node = (newest: number, waitMs: number): Script => ({
+      answer: async ({ searchParams }) => block(Number(searchParams.get("from")) || (await sleep(waitMs, newest))),
+    });
+    assert.deepEqual(await progress({ slow: node(21, 1200), prompt: node(20, 0) }, 1), [21]);
+  }
+});
+
+test("a feed begun before the handoff passes over pruned blocks only if they are older", async () => {
+  const pruning = (below: number) => {
+    let calls = 0;
+    const answer = ({ searchParams }: URL) => {
+      const height = Number(searchParams.get("from")) || 20;
+      if (calls++ === 0) return refuse("no_finality_yet")();
+      if (height > 1 && height < below) return refuse("history_unavailable")(); // It prunes once it has given block 1.
+      return runOf(height, Date.now() - (20 - height) * 25 * 60_000);
+    };
+    return progress({ node: { answer } }, 21);
+  };
+  // Block 17 is the last that is over an hour old.
+  assert.deepEqual(await pruning(10), [1, 2, 19, 20, 21]);
+  await assert.rejects(pruning(19), HistoryMissingError);
+});
+
+test("an included transfer that its block declined says so, and is no verdict", async () => {
+  for (const would_decline of [undefined, true]) {
+    const node = { answer: say({ status: "included", final: false, block: {}, would_decline }) };
+    const outcome = await connect({ node }).client.settle(declined.transfer, { until: "included" });
+    assert.ok(outcome.status === "included" && !outcome.final && !("reason" in outcome));
+    assert.equal(outcome.would_decline, would_decline);
+  }
+});
+
+test("an honest node that is far away has its say in the fee", async () => {
+  const greedy = { answer: finalize, status: { suggested_fee: "5000000000" } };
+  const { client } = connect({ far: { answer: finalize, awayMs: 400 }, greedy });
+  assert.equal((await client.sign(signer, order)).fee, `${least}`);
+});
+
+test("a node that gives one false receipt is not heard on the rest of that batch", async () => {
+  // Each false receipt can cost a pairing. The liar's second receipt is true, and shows whether it read on.
+  const liar = batching({
+    answer: (url, request) =>
+      reject(request.body === JSON.stringify(applied.transfer) ? expired : declined)(url, request),
+  });
+  const { client, posts } = connect({ liar });
+  const outcomes = await client.settleAll([applied.transfer, declined.transfer], { timeoutMs: 1500 });
+  assert.deepEqual([posts.length, ...outcomes.map(({ status }) => status)], [1, "unknown", "unknown"]);
+});
+
+test("a liar cannot keep a final payment pending", async () => {
+  const { id, block, transfer } = applied;
+  const shy = { answer: () => Response.json({ id, status: "pending", final: false, transfer }) };
+  const honest = {
+    answer: () => Response.json({ id, status: "finalized", final: true, block, transfer, receipt: applied }),
+  };
+  assert.equal((await connect({ shy, honest }).client.lookup(id)).status, "finalized");
+  assert.equal((await connect({ shy, frozen: {} }).client.lookup(id)).status, "pending");
 });
 
 test("a request names one order on one chain, and can be signed with no node at hand", async () => {
