@@ -39,14 +39,16 @@ type side struct {
 	inbound bool
 }
 
-// muxer is yamux, with each connection and each stream's window charged to its subnet. It is the first
-// thing to see a connection after the handshake.
+// muxer is yamux, with each connection and each stream's window charged to its subnet, and what is unread
+// to a budget. It is the first thing to see a connection after the handshake.
 type muxer struct {
 	host        *Host
 	yamux       yamux.Transport
 	arrivals    *fairshare.Rates[Subnet]
 	connections *fairshare.Quota[side]
 	windows     *fairshare.Quota[side]
+	// The two directions have a budget each, so that callers cannot cost us a host that we dialled.
+	callers, dialled budget
 }
 
 func newMuxer(h *Host) *muxer {
@@ -72,19 +74,28 @@ func (m *muxer) NewConn(conn net.Conn, inbound bool, scope network.PeerScope) (n
 		return nil, errSubnetFull
 	}
 	charged := &chargedConn{Conn: conn, muxer: m, payer: payer}
-	muxed, err := m.yamux.NewConn(charged, inbound, windowScope{PeerScope: scope, conn: charged})
-	if err != nil {
-		_ = charged.Close()
+	budget, firstID := &m.dialled, uint32(1)
+	if inbound {
+		budget, firstID = &m.callers, 2
 	}
-	return muxed, err
+	// Closing the socket ends yamux's session, which closes the rest.
+	charged.account = budget.open(m.host.life, payer.subnet, conn)
+	metered := &meteredSession{conn: &meteredConn{Conn: charged, account: charged.account, meters: map[uint32]*meter{}, nextID: firstID}}
+	if metered.MuxedConn, err = m.yamux.NewConn(metered.conn, inbound, windowScope{PeerScope: scope, conn: charged}); err != nil {
+		_ = charged.Close()
+		return nil, err
+	}
+	metered.MuxedConn.As(&metered.session)
+	return metered, nil
 }
 
 // A chargedConn returns all that it took from its subnet's quotas when it is closed.
 type chargedConn struct {
 	net.Conn
 
-	muxer *muxer
-	payer side
+	muxer   *muxer
+	payer   side
+	account *account
 
 	mu          sync.Mutex // Guards the fields below, and those of its windows.
 	closed      bool
@@ -99,6 +110,7 @@ func (c *chargedConn) Close() error {
 		c.muxer.windows.Return(c.payer, c.windowBytes)
 	}
 	c.mu.Unlock()
+	c.account.close()
 	return c.Conn.Close()
 }
 

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"io"
 	"sync"
 	"time"
@@ -224,20 +225,33 @@ func (s *Stream) receive(stream network.Stream) {
 	}
 	defer s.host.handlers.leave()
 	sender := s.host.remoteOn(stream.Conn())
-	from, reader := sender.ID, bufio.NewReader(stream)
-	for ; s.allowances.Of(sender.payer()).Wait(s.host.life) == nil; sender.IsPeer = s.host.isPeer(from) {
-		message, err := readFrame(reader, s.config.MessageBytesMax)
-		if err != nil {
-			s.host.banIfMisbehaved(from, err)
-			return
-		}
-		s.count.received.Inc()
-		s.host.touch(from)
-		s.host.banIfMisbehaved(from, s.config.Handle(from, message))
-		if s.host.Banned(from) { // Perhaps for an earlier message, which its handler had only queued.
+	from, reader, account := sender.ID, bufio.NewReader(stream), accountOf(stream.Conn())
+	for ; s.allowances.Of(sender.payer()).Wait(account.life) == nil; sender.IsPeer = s.host.isPeer(from) {
+		// It may be banned for an earlier message, which its handler had only queued.
+		if !s.receiveOne(from, reader, account) || s.host.Banned(from) {
 			return
 		}
 	}
+}
+
+// receiveOne charges a message to its connection from its first byte until it has been handled.
+func (s *Stream) receiveOne(from PeerID, reader *bufio.Reader, account *account) (received bool) {
+	header, err := reader.Peek(frameHeaderBytes)
+	if err != nil {
+		return false
+	}
+	bytes := min(int(binary.LittleEndian.Uint32(header)), s.config.MessageBytesMax)
+	account.charge(bytes)
+	defer account.refund(bytes)
+	message, err := readFrame(reader, s.config.MessageBytesMax)
+	if err != nil {
+		s.host.banIfMisbehaved(from, err)
+		return false
+	}
+	s.count.received.Inc()
+	s.host.touch(from)
+	s.host.banIfMisbehaved(from, s.config.Handle(from, message))
+	return true
 }
 
 func isClosed(signal <-chan struct{}) bool {

@@ -47,7 +47,7 @@ func newGossipHost(h *Host) *gossipHost {
 }
 
 func (g *gossipHost) wrap(stream network.Stream) *gossipStream {
-	return &gossipStream{Stream: stream, host: g, subnet: g.owner.subnetOn(stream.Conn())}
+	return &gossipStream{Stream: stream, host: g, subnet: g.owner.subnetOn(stream.Conn()), account: accountOf(stream.Conn())}
 }
 
 func (g *gossipHost) SetStreamHandler(name protocol.ID, handle network.StreamHandler) {
@@ -77,6 +77,9 @@ type gossipStream struct {
 	host    *gossipHost
 	subnet  Subnet
 	packets packetReader
+	// account is charged for the packet that is arriving.
+	account *account
+	charged int
 }
 
 func (s *gossipStream) isUninvited() bool { return !s.host.owner.heeds(s.Conn().RemotePeer()) }
@@ -92,12 +95,22 @@ func (s *gossipStream) Write(packet []byte) (int, error) {
 // Read skips the large packets of an uninvited transient host. Gossipsub would read each into memory whole,
 // before [Host.prefilter] could drop its messages.
 func (s *gossipStream) Read(p []byte) (int, error) {
-	return s.packets.read(s.Stream, p, func(bytes uint64) (keep bool, err error) {
-		if !s.isUninvited() || bytes > packetBytesMax { // Gossipsub refuses a longer one by itself.
+	n, err := s.packets.read(s.Stream, p, func(bytes uint64) (keep bool, err error) {
+		switch {
+		case bytes > packetBytesMax: // Gossipsub refuses it by itself.
 			return true, nil
+		case s.isUninvited():
+			return bytes <= smallPacketBytesMax, s.host.packets.Of(s.subnet).Wait(s.account.life)
 		}
-		return bytes <= smallPacketBytesMax, s.host.packets.Of(s.subnet).Wait(s.host.owner.life)
+		s.charged = int(bytes)
+		s.account.charge(s.charged)
+		return true, nil
 	})
+	if err != nil || s.packets.left == 0 {
+		s.account.refund(s.charged)
+		s.charged = 0
+	}
+	return n, err
 }
 
 // lookUpHost reads Kademlia's questions slowly, since each answer is twenty times their size.
@@ -138,7 +151,7 @@ type lookUpStream struct {
 func (s lookUpStream) Read(p []byte) (int, error) {
 	n, err := s.Stream.Read(p[:min(len(p), lookUpBytesBurst)])
 	if err == nil {
-		err = s.host.bytes.Of(s.subnet).WaitN(s.host.owner.life, n)
+		err = s.host.bytes.Of(s.subnet).WaitN(accountOf(s.Conn()).life, n)
 	}
 	return n, err
 }

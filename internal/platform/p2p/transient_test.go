@@ -32,7 +32,7 @@ func TestUninvitedTransientHostsCanNeitherSendLargeGossipNorDrawManyCopies(t *te
 		h := &Host{life: t.Context(), table: newTable("self", 2), protected: map[PeerID]int{"far": invited}}
 		g, line := newGossipHost(h), new(pipe)
 		g.copies = fairshare.NewRates[Subnet](0, transientCopiesBurst) // So that the test's speed does not matter.
-		stream := &gossipStream{Stream: line, host: g}
+		stream := &gossipStream{Stream: line, host: g, account: new(budget).open(t.Context(), Subnet{}, nil)}
 		for range 10 {
 			_, _ = stream.Write(large)
 			_, _ = stream.Write(small)

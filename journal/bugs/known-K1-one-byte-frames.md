@@ -1,0 +1,20 @@
+# One-byte frames took a process to 1 GB
+
+**How it showed.** Sixteen connections sent an engine well-formed messages faster than its rate limits read them, a byte to a frame. 23 MiB took it to over 1,000 MB.
+
+**Cause.** A subnet was charged for its streams' windows, which count bytes. Yamux keeps each frame in a buffer of its own, at some 42 bytes for one.
+Reading for more of the kind found three: a message that never ends was charged to nobody; nor was a stream that its sender had reset;
+and a handler went on waiting for its turn, with its stream's bytes, after the connection had closed. And every further subnet added its own 40 MiB.
+
+**Fix.** The host follows frames into yamux and bytes out of it, and charges what lies between at what it takes. A one-way message or a gossip packet is charged while it
+arrives, and a reset stream until its handler ends. All callers share 24 MiB, and so do all dialled hosts. Beyond that the subnet that holds most loses its dearest connection.
+Whatever waits for a connection ends with it. Both processes use this code.
+
+**Test.** `TestUnreadBytesStayWithinTheBudgetWhateverFramesBringThem`, `TestMessagesThatNeverEndStayWithinTheBudget` and `TestAClosedConnectionLeavesNoHandlerWaitingForItsTurn`.
+On real processes, `TestOneByteFramesFromManySubnetsLeaveANodeWithinItsMemory`: the engine takes 87 MB and the consensus process 83. With the 96 connections that four subnets may have, they took 88 and 86.
+
+**Cost.** Two locks for each frame, and the code depends on yamux's header and on how it keeps frames. What is unread when a connection closes is lost at once.
+A process that falls 24 MiB behind honest senders drops a connection. A hundred hostile subnets can cost an honest caller its connection while it sends a large message.
+
+**Tried against it.** An honest caller keeps its connection, and sends 1 MiB, under each attack. `TestWhatHasBeenReadOrClosedIsNoLongerCharged` looks for leaks.
+By reading, a peer could fill a stream of ours before yamux had returned it, so its meter is made first. The attack was not played on a node under full load.
