@@ -11,7 +11,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// tipsMax bounds the forks in memory. One that was dropped is fetched again if it ever matters.
+// tipsMax bounds the forks in memory, beside those that are needed. One that was dropped is fetched again if it ever matters.
 const tipsMax = 64
 
 // attach puts a block under its parent, if it keeps the rules that need no engine.
@@ -39,19 +39,38 @@ func (c *Core) attach(parent *node, hash wire.Hash, block *beacon.Block) error {
 	if payload := block.Payload(); payload != nil && parent.header.Payload.IsZero() {
 		n.extends, n.totalWork = payload.Header.Parent, payload.Header.TotalWork
 	}
+	n.voted = slices.Contains(c.voter.notarized, n.ref()) // The signing record may have outlived the block.
 	c.tree.insert(n)
-	// A tip that is needed goes to the back of the line; none of those ahead of n is tried twice.
-	for untried := len(c.tree.tips) - 1; len(c.tree.tips) > tipsMax && untried > 0; untried-- {
-		c.out.Save.Abandoned = append(c.out.Save.Abandoned, c.tree.trim(c.tree.tips[0], c.needed)...)
-	}
 	return nil
 }
 
-// needed reports whether a block must stay however many forks there are: others may depend on this
-// node to serve what it voted for (rule 8, "The disk comes first").
+// trimForks follows the arrival of a block. It does not follow a recall: the descendants of a block that it
+// dropped would stay in the store, and what is stored is never fetched again.
+//
+// The forks that are needed do not count, or enough of those would leave no room for any other.
+func (c *Core) trimForks() {
+	if len(c.tree.tips) <= tipsMax {
+		return
+	}
+	spare := slices.DeleteFunc(slices.Clone(c.tree.tips), c.needed)
+	for _, tip := range spare[:max(len(spare)-tipsMax, 0)] {
+		c.out.Save.Abandoned = append(c.out.Save.Abandoned, c.tree.trim(tip, c.needed)...)
+	}
+}
+
+// needed reports whether a block must stay however many forks there are (rule 15, "Limits").
+//
+// No chain can go on from a notarized block that nobody has, and somebody may be keeping back the notarization of any block
+// that this node voted for. Leaving the round is not enough to let those go, since that may be by a block which only others
+// hold, and they may think the same. So they stay until the head has opened a later position.
+//
+// A block also stays for its verdict, which could otherwise spoil no rank. But none comes for a fork that is no longer
+// wanted, so it is not awaited for long.
 func (c *Core) needed(n *node) bool {
 	return n == c.head || n == c.wanted || n == c.certificates.closed ||
-		slices.Contains(c.voter.notarized, n.ref()) || c.certificates.notarization(n.header.Statement(beacon.Notarize)) != nil
+		n.voted && !n.header.Position.Less(c.head.header.Position) ||
+		n.judgement == asked && c.turn < n.askedIn+expectTurns ||
+		c.certificates.notarization(n.header.Statement(beacon.Notarize)) != nil
 }
 
 // derive returns the header that a block with these contents must have, and the state after it.

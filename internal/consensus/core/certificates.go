@@ -39,6 +39,10 @@ func (cs *certificates) notarization(statement beacon.Statement) *beacon.Vote {
 			return held
 		}
 	}
+	// Enough rival notarizations push it out of the list, and peers never offer it again.
+	if cs.highest != nil && cs.highest.Statement == statement {
+		return cs.highest
+	}
 	return nil
 }
 

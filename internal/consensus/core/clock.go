@@ -117,7 +117,7 @@ func (c *Core) confirmClock(slot beacon.Slot) (agrees bool) {
 	}
 	if !t.confirmed {
 		// After a blackout all nodes get here at about the same time, however far apart they started.
-		c.voter.proposeFrom, c.head.readyIn = slot+1, c.turn
+		c.voter.proposeFrom, c.head.readyIn, c.reached = slot+1, c.turn, entry{}
 	}
 	t.confirmed, t.jumpedMs, t.holdUntilMs = true, 0, 0
 	return true

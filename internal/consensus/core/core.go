@@ -43,6 +43,8 @@ type Core struct {
 	inbox  inbox
 
 	entered entry
+	// reached is the head's reach, and when the first rank's window for it began; see [Core.windowsFrom].
+	reached entry
 	// settling is [Core.isSettling], as of the last choice of a head.
 	settling bool
 	spoiled  spoiledRanks

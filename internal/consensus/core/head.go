@@ -61,7 +61,7 @@ func (c *Core) isSettling() bool {
 	if c.entered.position != c.certificates.position {
 		return false
 	}
-	from := c.entered.turn + c.patience() + expectTurns
+	from := c.entered.turn + c.patience() + fillerGapTurns
 	return from <= c.turn && c.turn < from+settlingTurns
 }
 
@@ -157,7 +157,7 @@ func (c *Core) unvalidated() []*node {
 func (c *Core) requestExecution() {
 	for _, n := range c.unvalidated() {
 		if n.judgement == unasked {
-			n.judgement = asked
+			n.judgement, n.askedIn = asked, c.turn
 			c.execute(n)
 		}
 	}

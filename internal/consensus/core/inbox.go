@@ -117,7 +117,11 @@ func (e BlockRecalled) applyTo(c *Core) error {
 	if certificate := e.Block.Certificate(); certificate != nil {
 		c.keepCertificate(certificate, quietly)
 	}
-	return c.attach(parent, hash, e.Block)
+	if err := c.attach(parent, hash, e.Block); err != nil {
+		return err
+	}
+	c.tree.nodes[hash].voted = e.Block.Header.Opens() // The signing record has only the last few votes.
+	return nil
 }
 
 // tryAdmit puts a block in the tree if its parent, its turn and its notarization have all come.
@@ -136,6 +140,7 @@ func (c *Core) tryAdmit(hash wire.Hash, block *beacon.Block) (admitted bool, err
 	if err := c.attach(parent, hash, block); err != nil {
 		return false, err
 	}
+	c.trimForks()
 	c.out.Save.Blocks = append(c.out.Save.Blocks, block)
 	return true, nil
 }
@@ -274,7 +279,7 @@ func (c *Core) leastNeeded(held []heldBlock) (place int) {
 	slices.SortStableFunc(successors, func(a, b heldBlock) int { return cmp.Compare(a.block.Header.Rank, b.block.Header.Rank) })
 	kept := successors[:min(len(successors), successorsKept)]
 	for i, h := range slices.Backward(held) {
-		if slices.Contains(kept, h) {
+		if slices.Contains(kept, h) || c.isNewFiller(&h.block.Header) {
 			continue
 		}
 		if i > 0 && h.block.Header.Turn() == held[i-1].block.Header.Turn() {
@@ -283,6 +288,14 @@ func (c *Core) leastNeeded(held []heldBlock) (place int) {
 		place = max(place, i)
 	}
 	return place
+}
+
+// isNewFiller reports whether a block is a filler of about now, and one of the two for its slot that gossip carries.
+// Those always stay too, since one may be all that leads to the chain that settles the round.
+func (c *Core) isNewFiller(header *beacon.Header) bool {
+	const keptSlots = 2
+	return !header.Opens() && header.Slot+keptSlots >= c.slot && c.begun(header.Slot) &&
+		slices.ContainsFunc(c.inbox.seen[header.Slot], func(seen seenHeader) bool { return seen.Header == *header })
 }
 
 // admitHeld moves into the tree what can now enter it, and drops what never can.

@@ -17,8 +17,7 @@ var ErrWithheld = errors.New("the node stopped signing while its block was being
 const (
 	// lingerTurns is how far into its window or slot a proposer waits for a block that it knows to be coming.
 	lingerTurns = 2
-	// expectTurns is how long an opener's notarization is expected. Only then is the chain extended
-	// without one, since such a block would soon race with the opener that is waiting.
+	// expectTurns is how long the engine's verdict on a block is expected. So long do a round's candidates give way to it.
 	expectTurns = 3 * beacon.TurnsPerSlot
 )
 
@@ -74,7 +73,7 @@ func (c *Core) giveWayUntil(p Propose) beacon.Turn {
 	}
 	_, opens, early := c.nextPosition()
 	// Nobody has found these blocks valid yet, and a series of invalid ones must not hold the round up for long.
-	patient := opens && c.turn < c.head.firstTurn()+expectTurns
+	patient := opens && c.turn < c.windowsFrom(c.head, p.Position)+expectTurns
 	executing := c.wanted.first(func(n *node) bool { return !n.validated })
 	switch {
 	case early && slices.ContainsFunc(c.inbox.held, func(h heldBlock) bool { return earlier(&h.block.Header) }):

@@ -133,11 +133,10 @@ func TestANodeThatAloneHasAHeavierChainVotesWithTheNextFiller(t *testing.T) {
 		b.offer(hidden, Fetched)
 	}
 	b.offer(backup, Fetched)
-	early := b.block(backup, 10)
-	b.at(10)
-	b.wantSigned(b.offer(early, Gossiped)) // While a notarization is expected, one filler does not beat a rank.
-	b.wantSigned(b.at(11), notarize(backup))
-	b.wantHead(early)
+	filler := b.block(backup, 9)
+	b.wantSigned(b.at(9)) // A backup alone does not beat a rank.
+	b.wantSigned(b.offer(filler, Gossiped), notarize(backup))
+	b.wantHead(filler)
 
 	b.atTurn(b.core.turn + settlingTurns)
 	b.wantHead(hidden)

@@ -40,6 +40,10 @@ type node struct {
 	opened beacon.Position
 	// due says that a backup's opener has had its turn. Windows can widen afterwards, and it stays so.
 	due bool
+	// voted says that the node has notarized this opener, or may have before it started.
+	voted bool
+	// askedIn is when the engine was last asked for its verdict.
+	askedIn beacon.Turn
 
 	parent   *node
 	children []*node

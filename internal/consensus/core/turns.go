@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -86,12 +87,8 @@ func (c *Core) nextPosition() (position beacon.Position, opens, early bool) {
 }
 
 // expectsNotarization reports whether the head, an opener, is still likely to be notarized without the help of
-// a filler. One whose proposer has made two for the round gets only a slot: there may be more, which gossip
-// leaves out, and then only a filler can settle which to vote for.
-func (c *Core) expectsNotarization() bool {
-	since := c.entered.turn
-	return c.turn < since+fillerGapTurns || c.turn < since+expectTurns && !c.overdone(&c.head.header)
-}
+// a filler. It gets only a slot, since a hostile first rank can hold its round open until the first filler.
+func (c *Core) expectsNotarization() bool { return c.turn < c.entered.turn+fillerGapTurns }
 
 // entry is when the head's position was first opened here. Waits for its notarization run from then, and not
 // from the head's own arrival, or a proposer could renew them with one slightly better opener after another.
@@ -110,6 +107,10 @@ func (c *Core) startWindows(previous *node) {
 		if head.next, head.readyIn = position, c.turn; c.voter.proposed.has(c.turn) {
 			head.readyIn++ // A second block in this turn would be an offence.
 		}
+	}
+	if reach, _ := c.reach(c.head); reach != c.reached.position {
+		parent := c.head.last(func(n *node) bool { return n.header.Position.Less(reach) }) // The head may have opened it.
+		c.reached = entry{position: reach, turn: cmp.Or(parent, c.head).firstTurn()}
 	}
 }
 
@@ -131,9 +132,9 @@ func (c *Core) deferWindows(parent *node, position beacon.Position) {
 // setTurn follows the clock. If that went back, so do the waits that began under it (rule 16, "Clocks").
 func (c *Core) setTurn(turn beacon.Turn) {
 	if turn < c.turn {
-		c.entered.turn = min(c.entered.turn, turn)
+		c.entered.turn, c.reached.turn = min(c.entered.turn, turn), min(c.reached.turn, turn)
 		for _, n := range c.tree.nodes {
-			n.admittedIn, n.readyIn = min(n.admittedIn, turn), min(n.readyIn, turn)
+			n.admittedIn, n.readyIn, n.askedIn = min(n.admittedIn, turn), min(n.readyIn, turn), min(n.askedIn, turn)
 		}
 	}
 	c.turn = turn
@@ -142,10 +143,21 @@ func (c *Core) setTurn(turn beacon.Turn) {
 // firstTurn returns the first rank's turn to open a position on n.
 func (n *node) firstTurn() beacon.Turn { return max(n.header.Turn()+openerGapTurns, n.readyIn) }
 
+// windowsFrom returns the turn in which the windows to open a position on a parent begin.
+//
+// Once a head has had the certificate for that position, the windows run on whatever the parent. Otherwise they would
+// begin again with each filler that a proposer had kept back, and whenever a parent was trimmed and fetched anew.
+func (c *Core) windowsFrom(parent *node, position beacon.Position) beacon.Turn {
+	if position == c.reached.position {
+		return c.reached.turn
+	}
+	return parent.firstTurn()
+}
+
 // windowAt returns the window that covers a turn, among those to open a position on a parent.
 // For a turn that is too soon, it is the first. When every rank has had its turn, the first has another.
 func (c *Core) windowAt(parent *node, position beacon.Position, turn beacon.Turn) window {
-	cycle := parent.firstTurn()
+	cycle := c.windowsFrom(parent, position)
 	w := c.windowOf(parent, position, beacon.FirstRank, cycle)
 	for w.until <= turn {
 		if w.rank < beacon.Ranks {
@@ -189,7 +201,7 @@ func (c *Core) dueTurn(opener *node) beacon.Turn {
 	if opener == nil || opener.parent == nil {
 		return 0
 	}
-	turn := opener.parent.firstTurn()
+	turn := c.windowsFrom(opener.parent, opener.header.Position)
 	for rank := beacon.FirstRank; rank < opener.header.Rank; rank++ {
 		turn = c.windowOf(opener.parent, opener.header.Position, rank, turn).until
 	}

@@ -139,7 +139,7 @@ func TestWithoutAQuorumOneEarlyOpenerIsFollowedByABlockASlot(t *testing.T) {
 			turns = append(turns, p.Turn)
 		}
 	}
-	if want := []beacon.Turn{11, 32, 40, 48}; !slices.Equal(turns, want) {
+	if want := []beacon.Turn{11, 16, 24, 32, 40, 48}; !slices.Equal(turns, want) {
 		t.Errorf("blocks in turns %v, want %v", turns, want)
 	}
 }

@@ -16,7 +16,7 @@ const (
 	patienceTurnsMax    = 8 * beacon.TurnsPerSlot
 	// hereAfterSlots is how old the newest notarized block must be for rule 11 ("Here").
 	hereAfterSlots = 4
-	// notarizedMax bounds the record. Any two entries forbid a finalize, so older ones can go.
+	// notarizedMax bounds the record. Any two entries forbid a finalize, so older ones can go. Their blocks stay; see [Core.needed].
 	notarizedMax = 8
 )
 
@@ -126,6 +126,9 @@ func (c *Core) maybeNotarize() {
 		return
 	}
 	v.notarized = append(v.notarized[max(len(v.notarized)+1-notarizedMax, 0):], opener)
+	if n := c.tree.nodes[opener.Hash]; n != nil {
+		n.voted = true
+	}
 	v.repeatedIn = c.slot
 	c.cast(statement)
 }

@@ -37,6 +37,11 @@ type audit struct {
 	notarized map[wire.Hash]bool
 	// freshest is the newest slot of any notarization or here certificate in each era.
 	freshest map[beacon.Era]beacon.Slot
+
+	// backers are the honest votes for each opener. needed are the openers at neededAt that may be notarized; see kept.go.
+	backers  map[wire.Hash]beacon.Bitmap
+	needed   []wire.Hash
+	neededAt beacon.Position
 }
 
 type voteKey struct {
@@ -64,6 +69,7 @@ func newAudit(w *world) audit {
 		staked:    w.genesis.State.Current().Total(),
 		votes:     make(map[voteKey][]signing),
 		notarized: make(map[wire.Hash]bool),
+		backers:   make(map[wire.Hash]beacon.Bitmap),
 		freshest:  make(map[beacon.Era]beacon.Slot),
 		proposals: make(map[proposalKey]wire.Hash),
 	}
@@ -97,6 +103,7 @@ func (a *audit) action(n *node, action core.Action) {
 		if block := a.blocks[act.Statement.Block]; block != nil && act.Statement.Kind == beacon.Notarize {
 			a.executed(n, "notarizes", block.Header.Payload)
 			a.checkOpening(block)
+			a.noteNotarize(n, block)
 		}
 	case core.Publish:
 		a.inTime(n, "proposes")

@@ -159,6 +159,7 @@ func (n *node) step(event core.Event) (out core.Output) {
 	w.digest.Write(summary[:])
 	w.digest.Write(n.choice.Head.Hash[:])
 
+	writes := len(n.disk.log)
 	n.disk.write(out.Save)
 	if out.Save.Finality != nil {
 		w.audit.finality(n, out.Save.Finality)
@@ -172,6 +173,9 @@ func (n *node) step(event core.Event) (out core.Output) {
 	for _, action := range out.Then {
 		w.audit.action(n, action)
 		n.act(action)
+	}
+	if len(n.disk.log) > writes {
+		w.audit.kept()
 	}
 	if n.wakeMs == 0 || out.WakeMs < n.wakeMs {
 		n.wakeAt(out.WakeMs)

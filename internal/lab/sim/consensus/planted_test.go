@@ -95,6 +95,14 @@ func plantedBugs() []plantedBug {
 			[]string{"no_double_vote"},
 		},
 		{"keeping windows from a fast clock", core + "turns.go", "if turn < c.turn {", "if false {", []string{"live"}},
+		{
+			"deleting forks that were voted for", core + "blocks.go",
+			"if len(c.tree.tips) <= tipsMax {\n\t\treturn\n\t}",
+			"for _, tip := range slices.Clone(c.tree.tips) {\n" +
+				"c.out.Save.Abandoned = append(c.out.Save.Abandoned, c.tree.trim(tip, func(n *node) bool {\n" +
+				"return c.needed(n) && !n.voted || n == c.head || n == c.wanted || n == c.certificates.closed || !n.validated })...)\n}",
+			[]string{"kept"},
+		},
 		{"keeping a refund", "internal/consensus/registry/apply.go", "t.owe(request.Payer, request.Amount)", "", []string{"conserved"}},
 	}
 }

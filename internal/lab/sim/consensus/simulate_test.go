@@ -136,11 +136,11 @@ func TestAttackersWhoBackdateTheirBlocksDoNotShutOutHonestProposers(t *testing.T
 	}
 }
 
-func TestTheLongestRunThatGrindingBuysHoldsTransfersBackForWellUnderTwoMinutes(t *testing.T) {
+func TestTheLongestRunThatGrindingBuysHoldsTransfersBackForUnderThreeEpochs(t *testing.T) {
 	waits, err := MeasureWaits(Steady{
 		Seed: 1, Slots: 16, Hosts: 10, Attackers: 3, Attack: "linger", LinkMinMs: 300, LinkMaxMs: 800, VoteHops: 2,
 	})
-	if err != nil || waits.MaxMs > 105_000 {
+	if err != nil || waits.MaxMs > LivenessMs {
 		t.Errorf("got %+v, %v", waits, err)
 	}
 	if waits.MaxMs < stolenRounds*slotMs {
@@ -149,9 +149,13 @@ func TestTheLongestRunThatGrindingBuysHoldsTransfersBackForWellUnderTwoMinutes(t
 }
 
 // When the backup's chain had to outgrow the hidden block's rank, each such round took over 25 s.
-func TestABlockShownToOneNodeHoldsItsRoundOnlyUntilAFiller(t *testing.T) {
+// A slow test plays more schedules.
+func TestABlockShownToOneNodeHoldsItsRoundOnlyUntilAFiller(t *testing.T) { playWhisper(t, 1) }
+
+func playWhisper(t *testing.T, seed uint64) {
+	t.Helper()
 	waits, err := MeasureWaits(Steady{
-		Seed: 1, Slots: 100, Hosts: 10, Attackers: 3, Attack: "whisper", WhisperMs: 25_000, LinkMinMs: 50, LinkMaxMs: 200, VoteHops: 2,
+		Seed: seed, Slots: 100, Hosts: 10, Attackers: 3, Attack: "whisper", WhisperMs: 25_000, LinkMinMs: 50, LinkMaxMs: 200, VoteHops: 2,
 	})
 	if err != nil || waits.MaxMs > epochMs {
 		t.Errorf("got %+v, %v", waits, err)

@@ -1,0 +1,246 @@
+//go:build slow
+
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+)
+
+// An attacker with 1% has three openers voted for, each by two of three groups, which is just short of a quorum. It
+// then gives each group the notarization of the one that it lacks, and a dozen more forks. Each leaves the round, and must not
+// delete the two that it voted for. In the control all groups are given the same notarization.
+func TestANotarizedBlockOutlivesItsRound(t *testing.T) {
+	withControl(t, func(t *testing.T, seed uint64, attack bool) {
+		const forks, later, executeMs = 68, 12, 130
+		s := newSiege(t, seed, 100)
+		groups := [][]*node{s.honest[:3], s.honest[3:5], s.honest[5:]}
+		parent := s.await(func(*beacon.Block) bool { return true })
+		blocks := s.rivals(parent, forks+6)
+		worse, notarized, best := blocks[:forks], blocks[forks:forks+3], blocks[forks+3:]
+		for i, block := range notarized {
+			s.show(block, core.Fetched, slices.Concat(groups[(i+1)%3], groups[(i+2)%3])...)
+			s.wait(executeMs)
+		}
+		for i, group := range groups {
+			s.show(best[i], core.Fetched, group...) // So that none of the three is a head.
+		}
+		s.wait(executeMs)
+		for _, block := range worse[later:] {
+			s.show(block, core.Fetched, s.honest...)
+		}
+		for i, group := range groups {
+			if !attack {
+				i = 0
+			}
+			certificate := s.certificate(notarized[i])
+			if certificate == nil {
+				t.Fatal("too few voted, so this shows nothing")
+			}
+			for _, n := range group { // Up to 200 ms apart. No link between honest nodes is faster than 300.
+				n.after(s.between(0, 200), func() {
+					n.receiveVote(s.attacker, certificate)
+					for _, block := range worse[:later] {
+						s.show(block, core.Fetched, n)
+					}
+				})
+			}
+		}
+		s.check(parent)
+	})
+}
+
+// The victim is given the first rank's block and 64 forks while its engine has the honest backup's. From then on it is
+// kept supplied with invalid fillers on its head, all for one slot. The control has those fillers, and no forks.
+func TestAnHonestOpenerIsExecutedInTheEnd(t *testing.T) {
+	withControl(t, func(t *testing.T, seed uint64, attack bool) {
+		const forks = 66
+		s := newSiege(t, seed, 3333)
+		var slot beacon.Slot
+		parent := s.await(func(parent *beacon.Block) bool {
+			slot = (parent.Header.Turn() + openerGap + 2*fillerGap - 1).Slot()
+			return s.holder(parent, beacon.Duty{Slot: slot}) == s.attacker
+		})
+		blocks := s.rivals(parent, forks+1)
+		first := blocks[forks]
+		s.runUntil(s.nowMs+epochMs, func() bool {
+			return s.audit.blocks[s.victim.core.Status().Wanted].Header.Position == first.Header.Position
+		})
+		s.show(first, core.Fetched, s.victim)
+		for _, block := range blocks[:forks] {
+			if attack {
+				s.show(block, core.Fetched, s.victim)
+			}
+		}
+		var waiting []*beacon.Block
+		fed, fromMs := 0, s.nowMs
+		s.every(10, func() {
+			waiting = slices.DeleteFunc(waiting, func(b *beacon.Block) bool {
+				_, judged := s.victim.engine.verdicts[b.Header.Payload]
+				return judged
+			})
+			for len(waiting) < 3 && s.turn().Slot() >= slot && s.position == first.Header.Position {
+				waiting = append(waiting, s.make(first, 0, slot.FirstTurn(), form{Twice: true, Invalid: true}))
+				s.show(waiting[len(waiting)-1], core.Fetched, s.victim)
+				fed++
+			}
+		})
+		s.check(parent)
+		t.Logf("%d invalid fillers a second", uint64(fed)*1000/(s.nowMs-fromMs))
+	})
+}
+
+// With too little stake online for finality, the head should still grow, and not be undone at will. An attacker
+// with 2% has a rank of the stalled round. In each of its slots it shows a new chain of two blocks from that round's start.
+func TestAShortChainDoesNotUndoALongStall(t *testing.T) {
+	s := newSiege(t, 1, 200)
+	parent := s.await(func(*beacon.Block) bool { return true })
+	s.show(s.rivals(parent, 1)[0], core.Fetched, s.honest...)
+	for _, n := range s.honest[4:] {
+		n.side = 1
+	}
+	var height, undone uint64
+	var last beacon.Slot
+	s.every(siegeTickMs, func() {
+		now := s.head(s.victim).Header.Height
+		height, undone = now, max(undone, height-min(height, now))
+		if slot := s.turn().Slot(); slot != last && s.holder(parent, beacon.Duty{Slot: slot}) == s.attacker {
+			last = slot
+			if filler := s.make(s.rivals(parent, 1)[0], 0, slot.FirstTurn(), form{}); filler != nil {
+				s.show(filler, core.Gossiped, s.honest...)
+			}
+		}
+	})
+	s.run(900)
+	t.Logf("after half an hour the head is %d blocks past the finalized one; at most %d were undone at once", height-s.finalHeight+1, undone)
+	if undone > epochSlots {
+		t.Error("a chain of two blocks undid a long one")
+	}
+}
+
+// An attacker with 1% has hosts with 66% vote for a block, and then for eight better ones, which
+// is all that the signing record holds. It floods them with forks, and publishes the first block's notarization.
+// The control has seven better ones.
+func TestANotarizedBlockIsKeptByThoseWhoVotedForIt(t *testing.T) {
+	withControl(t, func(t *testing.T, seed uint64, attack bool) {
+		const forks, executeMs = 70, 125
+		s, better := newSiege(t, seed, 100), 7
+		if attack {
+			better++
+		}
+		parent := s.await(func(*beacon.Block) bool { return true })
+		blocks, voters := s.rivals(parent, forks+1+better), s.honest[3:]
+		s.show(blocks[forks], core.Fetched, voters...)
+		s.runUntil(s.nowMs+slotMs, func() bool { return s.certificate(blocks[forks]) != nil })
+		for _, block := range blocks[forks+1:] {
+			s.show(block, core.Fetched, voters...)
+			s.wait(executeMs)
+		}
+		for _, block := range blocks[:forks] {
+			s.show(block, core.Fetched, voters...)
+		}
+		certificate := s.certificate(blocks[forks])
+		if certificate == nil {
+			t.Fatal("too few voted, so this shows nothing")
+		}
+		for _, n := range s.honest {
+			n.receiveVote(s.attacker, certificate)
+		}
+		s.check(parent)
+	})
+}
+
+// The attacker leaves a round's leading ranks unused, and gossips one valid filler just before the first honest rank is
+// due. Each is a new head, and must not begin the windows again. Fillers of 8,192 transfers double the windows, so
+// that fewer ranks would do. The control has no fillers.
+func TestFillersDoNotKeepARoundFromOpening(t *testing.T) {
+	const marginMs, windowMs = 900, slotMs / 2 // The margin is for the spread of the links, execution, and a turn.
+	for name, c := range map[string]struct {
+		seed, ranks, windows uint64
+		odd                  form
+	}{
+		"control": {seed: 20, ranks: 4},
+		"empty":   {seed: 29, ranks: 7, windows: 1},
+		"large":   {seed: 20, ranks: 4, windows: 2, odd: form{Large: true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSiege(t, c.seed, 3333)
+			s.lookOnline()
+			var firstMs, gapMs uint64
+			parent := s.await(func(parent *beacon.Block) bool {
+				ranks := uint64(s.leadingRanks(parent))
+				firstMs, gapMs = ranks*windowMs-2*marginMs, c.windows*ranks*windowMs-marginMs
+				return ranks >= c.ranks && (c.windows == 0 || s.hasSlotsFor(parent, firstMs, gapMs))
+			})
+			tip := parent
+			var drip func()
+			drip = func() {
+				if tip = s.filler(tip, c.odd); tip != nil && s.head(s.victim).Header.Position == parent.Header.Position {
+					s.attacker.spreadBlock(tip)
+					s.after(gapMs, drip)
+				}
+			}
+			if c.windows > 0 {
+				s.after(firstMs, drip)
+			}
+			s.check(parent)
+		})
+	}
+}
+
+// hasSlotsFor reports whether the schedule lets the attacker make fillers on a block at a steady pace, for four epochs.
+func (s *siege) hasSlotsFor(parent *beacon.Block, firstMs, gapMs uint64) bool {
+	slot := (parent.Header.Turn() + 2*fillerGap - 1).Slot()
+	for afterMs := firstMs; afterMs < 4*epochMs; afterMs, slot = afterMs+gapMs, slot+1 {
+		for s.holder(parent, beacon.Duty{Slot: slot}) != s.attacker {
+			slot++
+		}
+		if slot > s.clock().SlotAt(s.nowMs+afterMs) {
+			return false
+		}
+	}
+	return true
+}
+
+// The victim is given the first rank's block, and the others a filler, on which their backup then builds. The victim also
+// fetches 48 forks a second, the same 140 over and over. They push the filler and the backup's chain out of its tree.
+// When it fetches those again, the windows on the filler must not begin again. The control has no forks.
+func TestForksDoNotKeepABackupFromFallingDue(t *testing.T) {
+	withControl(t, func(t *testing.T, seed uint64, attack bool) {
+		s := newSiege(t, seed, 3333)
+		s.lookOnline()
+		for range 3 {
+			parent := s.await(func(parent *beacon.Block) bool {
+				return s.leadingRanks(parent) >= 4 && s.holder(parent, beacon.Duty{Slot: (parent.Header.Turn() + 2*fillerGap - 1).Slot()}) == s.attacker
+			})
+			s.show(s.rivals(parent, 1)[0], core.Fetched, s.victim)
+			var filler *beacon.Block
+			s.every(siegeTickMs, func() {
+				if parent.Header.Position.NextRound().Less(s.position) {
+					return
+				}
+				if filler == nil {
+					if filler = s.filler(parent, form{}); filler != nil {
+						s.attacker.spreadBlock(filler)
+					}
+				}
+				if attack {
+					s.flood(parent, s.victim)
+				}
+			})
+			if s.check(parent); t.Failed() {
+				return
+			}
+		}
+	})
+}
+
+func TestABlockShownToOneNodeHoldsItsRoundOnlyUntilAFillerOnOtherSchedules(t *testing.T) {
+	for seed := uint64(2); seed <= 20; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { playWhisper(t, seed) })
+	}
+}
