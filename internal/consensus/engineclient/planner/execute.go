@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/store"
@@ -164,15 +165,16 @@ func (p *Planner) execute() {
 	}
 }
 
-// nextTarget picks the highest block that is due, since reaching it gives verdicts on its ancestors too.
+// nextTarget picks the highest block that is due, since reaching it gives verdicts on its ancestors too. But those that
+// have failed least go first. A proposer can make many blocks that the engine will never judge, and choose their hashes.
 func (p *Planner) nextTarget() (block wire.Hash) {
-	var height uint64
+	best := &target{pauseMs: math.MaxUint64}
 	for hash, t := range p.targets {
-		higher := cmp.Or(cmp.Compare(t.height, height), bytes.Compare(hash[:], block[:])) > 0
+		sooner := cmp.Or(cmp.Compare(best.pauseMs, t.pauseMs), cmp.Compare(t.height, best.height), bytes.Compare(hash[:], block[:])) > 0
 		if t.height < p.choice.FinalizedHeight {
 			delete(p.targets, hash) // If it is final, it is on the way to the head.
-		} else if higher && !t.shelved && t.retryAtMs <= p.nowMs {
-			block, height = hash, t.height
+		} else if sooner && !t.shelved && t.retryAtMs <= p.nowMs {
+			block, best = hash, t
 		}
 	}
 	return block

@@ -40,6 +40,43 @@ func TestTranscripts(t *testing.T) {
 	})
 }
 
+// A proposer can make transition blocks on terminal blocks that do not exist, with whatever hashes it likes, and so large that
+// each offer outlasts the pause before the next. They must not keep the engine from a real one.
+func TestBlocksThatTheEngineCannotJudgeDoNotKeepItFromOthers(t *testing.T) {
+	const rivals, offerMs = 8, 100
+	chain := consensustest.NewNetwork(t, 0).NewChain(t, consensustest.NewStore(t))
+	p, nowMs := planner.New(chain.Store, chain.Settings), uint64(0)
+	p.Step(nowMs)
+	events := []planner.Event{planner.Compared{Theirs: chain.Settings}}
+	for slot := range beacon.Slot(rivals) {
+		rival := chain.NewChain(t, chain.Store)
+		rival.Slot = slot
+		events = append(events, planner.Execute{Block: rival.Grow(1).Blocks[0].Header.Hash()})
+	}
+	var offered []wire.Hash
+	for len(events) > 0 && len(offered) < rivals {
+		actions, _ := p.Step(nowMs, events...)
+		events = nil
+		for _, action := range actions {
+			switch a := action.(type) {
+			case planner.AskWorkBlock:
+				events = append(events, planner.WorkBlock{Err: engineapi.ErrUnknownBlock})
+			case planner.Offer:
+				if slices.Contains(offered, a.Stored[0]) {
+					t.Fatalf("a block is offered again, and %d have had no turn", rivals-len(offered))
+				}
+				offered, nowMs = append(offered, a.Stored[0]), nowMs+offerMs
+				events = append(events, planner.Judged{Statuses: []engineapi.PayloadStatus{{Verdict: ledger.Syncing}}})
+			case planner.Deliver:
+				events = append(events, planner.Delivered{})
+			}
+		}
+	}
+	if len(offered) < rivals {
+		t.Errorf("only %d of %d blocks were offered", len(offered), rivals)
+	}
+}
+
 type stage struct {
 	*consensustest.Chain
 	planner *planner.Planner
