@@ -104,6 +104,8 @@ type Chain struct {
 	offers    offers
 	closed    atomic.Bool
 	guarded   atomic.Bool // As the store has it.
+	// needed is the parent of the certified payload. It is kept apart from wanted, which a proposer can fill with made-up hashes.
+	needed atomic.Pointer[wire.Hash]
 
 	// turn is held through each change, and guards the rest. Readers see these fields through [Chain.publish].
 	turn        sync.Mutex
@@ -184,6 +186,7 @@ func assemble(config Config, store *state.Store) *Chain {
 	// Only a size below one is refused.
 	c.refused, _ = lru.New[wire.Hash, *blocktree.Refusal](refusedMax)
 	c.wanted, _ = lru.New[wire.Hash, time.Time](wantedMax)
+	c.needed.Store(new(wire.Hash))
 	return c
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 func TestAFloodOfTerminalBlocksIsCutOffButOneThatAPayloadExtendsIsTaken(t *testing.T) {
@@ -29,6 +30,43 @@ func TestAFloodOfTerminalBlocksIsCutOffButOneThatAPayloadExtendsIsTaken(t *testi
 	wantError(t, node.Import(miner.Propose(rival)), blocktree.ErrUnknownParent)
 	if !node.Contends(&rival.Header) {
 		t.Error("the parent of a transition block is refused")
+	}
+}
+
+// The consensus layer asks for the terminal block of every pending fork in each slot, and a proposer can make those up.
+func TestMadeUpTerminalBlocksDoNotPushOutARealOne(t *testing.T) {
+	const forksMax = 64
+	for name, c := range map[string]struct {
+		madeUp    int
+		notarized bool
+	}{
+		"a few":                          {madeUp: 30},
+		"one for each fork":              {madeUp: forksMax},
+		"any number, if it is notarized": {madeUp: 1000, notarized: true},
+	} {
+		net := chaintest.NewNetwork(t)
+		miner, node := net.Node(chaintest.ThresholdAt(3)), net.Node(chaintest.ThresholdAt(3))
+		blocks := mined(miner, 2)
+		node.Take(blocks[1:]...)
+		for range 32 {
+			node.Take(miner.Mine(blocks[2]))
+		}
+		terminal := miner.Mine(blocks[2])
+		transition, hash := miner.Propose(terminal), terminal.Header.Hash()
+		wantError(t, node.Import(transition), blocktree.ErrUnknownParent)
+		if c.notarized {
+			notarized(t, node, transition)
+		}
+		for i := range c.madeUp {
+			_, err := node.WorkBlock(wire.Hash{1, byte(i), byte(i >> 8)})
+			wantError(t, err, blocktree.ErrNotFound)
+		}
+		if !slices.Contains(node.Wanted().Blocks, hash) || !node.Contends(&terminal.Header) {
+			t.Errorf("%s: the real terminal block is no longer looked for, or would be refused", name)
+		}
+		if node.Take(terminal); slices.Contains(node.Wanted().Blocks, hash) {
+			t.Errorf("%s: it is still looked for after it has come", name)
+		}
 	}
 }
 

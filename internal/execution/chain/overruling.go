@@ -23,6 +23,7 @@ func (c *Chain) noteCertified(choice engineapi.ForkChoice) error {
 		return nil
 	}
 	c.certified = choice.Certified
+	c.needed.Store(new(choice.Certified.Parent))
 	for _, finality := range []*ledger.Finality{c.tree.Target, choice.Finality} {
 		if finality != nil {
 			c.certified = handoff.Certified{Parent: finality.Header.Parent, TotalWork: finality.Header.TotalWork}

@@ -17,7 +17,8 @@ const (
 	// unaskedLateMax is likewise for the other work blocks that come once the head is past mining.
 	unaskedLateMax = 128
 
-	wantedMax = 32
+	// wantedMax is twice the forks that the consensus layer keeps. It asks in every slot for the terminal block of each.
+	wantedMax = 128
 	// wantedFor outlasts the consensus layer's retries, each of which renews it.
 	wantedFor = 10 * time.Second
 )
@@ -61,7 +62,7 @@ func (c *Chain) Contends(header *ledger.Header) bool {
 	defer c.offers.mu.Unlock()
 	own, limit := c.offers.quotaFor(now.Rule.Terminal(header))
 	if now.PastWork() && (c.offers.terminals.shutsOut(hash, unaskedTerminalsMax) || own.shutsOut(hash, limit)) {
-		return c.wanted.Contains(hash)
+		return c.wanted.Contains(hash) || hash == *c.needed.Load()
 	}
 	return now.Contends(header)
 }
@@ -120,6 +121,10 @@ func (c *Chain) Wanted() Wanted {
 		if until, found := c.wanted.Peek(hash); found && c.config.Clock.Mono().Before(until) {
 			wanted.Blocks = append(wanted.Blocks, hash)
 		}
+	}
+	if needed := *c.needed.Load(); !needed.IsZero() && now.Final == nil && now.Record(needed) == nil &&
+		!c.refused.Contains(needed) && !slices.Contains(wanted.Blocks, needed) {
+		wanted.Blocks = append(wanted.Blocks, needed)
 	}
 	if pinned := now.Rule.Pinned; !pinned.IsZero() && !now.PastWork() && !c.refused.Contains(pinned) {
 		wanted.Blocks = append(wanted.Blocks, pinned)
