@@ -100,7 +100,7 @@ func plantedBugs() []plantedBug {
 			"if len(c.tree.tips) <= tipsMax {\n\t\treturn\n\t}",
 			"for _, tip := range slices.Clone(c.tree.tips) {\n" +
 				"c.out.Save.Abandoned = append(c.out.Save.Abandoned, c.tree.trim(tip, func(n *node) bool {\n" +
-				"return c.needed(n) && !n.voted || n == c.head || n == c.wanted || n == c.certificates.closed || !n.validated })...)\n}",
+				"return !n.voted || n == c.head || n == c.wanted || n == c.certificates.closed })...)\n}",
 			[]string{"kept"},
 		},
 		{"keeping a refund", "internal/consensus/registry/apply.go", "t.owe(request.Payer, request.Amount)", "", []string{"conserved"}},
