@@ -10,8 +10,10 @@ import (
 	"os"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -29,6 +31,7 @@ type queue struct {
 	db       *pebble.DB
 	count    uint64
 	unsynced bool
+	used     bool // An earlier run has had a cursor.
 }
 
 // message is a queued event.
@@ -48,6 +51,9 @@ func openQueue(dir string) (*queue, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
+	if err := disk.CheckMarker(vfs.Default, dir); err != nil {
+		return nil, fmt.Errorf("cannot open %s: %w", dir, err)
+	}
 	db, err := pebble.Open(dir, &pebble.Options{Logger: quietLogger{pebble.DefaultLogger}})
 	if err != nil {
 		return nil, fmt.Errorf("cannot open %s; is another `larchmont webhooks` using it? %w", dir, err)
@@ -55,13 +61,18 @@ func openQueue(dir string) (*queue, error) {
 	q := &queue{db: db}
 	count, closer, err := db.Get([]byte(countKey))
 	if err == nil {
-		q.count = binary.BigEndian.Uint64(count)
+		q.count, q.used = binary.BigEndian.Uint64(count), true
 		err = closer.Close()
 	}
 	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
 		return nil, errors.Join(err, db.Close())
 	}
 	return q, nil
+}
+
+// markUsed writes the count, even if it is zero.
+func (q *queue) markUsed() error {
+	return q.db.Set([]byte(countKey), binary.BigEndian.AppendUint64(nil, q.count), pebble.Sync)
 }
 
 func (q *queue) close() { _ = q.db.Close() } // What matters is synced already.

@@ -100,6 +100,9 @@ func (f *follower) run(ctx context.Context) (err error) {
 	if f.at, chainID, err = f.resume(ctx); err != nil {
 		return err
 	}
+	if err := f.events.markUsed(); err != nil {
+		return err
+	}
 	if err = f.follow(ctx, chainID); !errors.Is(err, client.ErrHistoryMissing) || f.nowMs == 0 {
 		return err
 	}
@@ -140,6 +143,11 @@ func (f *follower) follow(ctx context.Context, chainID wire.Hash) error {
 func (f *follower) resume(ctx context.Context) (from client.Cursor, chainID wire.Hash, _ error) {
 	data, err := os.ReadFile(f.CursorFile)
 	if errors.Is(err, fs.ErrNotExist) {
+		if f.From == client.CursorNow && f.events.used {
+			return from, chainID, fmt.Errorf("%[1]s is missing, and %[1]s.queue is from an earlier run, so beginning "+
+				"now would skip events; restore both from one backup, or give --from the cursor of the last event "+
+				"that every server has taken; to begin afresh, delete the queue", f.CursorFile)
+		}
 		// "Now" is fixed on disk at once, or an early restart would skip what came between.
 		asked := time.Now()
 		if from, err = f.Feed.Resolve(ctx, f.From); err == nil && f.From == client.CursorNow {

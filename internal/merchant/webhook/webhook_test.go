@@ -287,3 +287,52 @@ func TestAProcessBegunBeforeTheHandoffOutlivesBeingOvertakenByPruning(t *testing
 		t.Errorf("it never told of the payment: %v", err)
 	}
 }
+
+// refusal returns why a run did not begin to read, or nil if it did.
+func refusal(t *testing.T, config Config, feed chain) error {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	ended := make(chan error, 1)
+	go func() { ended <- Run(ctx, config) }()
+	select {
+	case <-feed.read:
+		cancel()
+		return <-ended
+	case err := <-ended:
+		return err
+	}
+}
+
+// A service's command line says `--from now` for good, so a lost cursor would skip all that was paid meanwhile.
+func TestALostCursorIsNotReplacedByNow(t *testing.T) {
+	feed := chain{payees: make([][]ledger.Address, 3), read: make(chan uint64, 1)}
+	config := configure(t, feed, Subscription{shop, "http://127.0.0.1:1", secret})
+	config.From = client.CursorNow
+	if err := errors.Join(refusal(t, config, feed), refusal(t, config, feed), os.Remove(config.CursorFile)); err != nil {
+		t.Fatal(err)
+	}
+	if err := refusal(t, config, feed); err == nil || !strings.Contains(err.Error(), "--from") {
+		t.Errorf("without its cursor it ended with %v", err)
+	}
+	config.From = client.Cursor{Height: 2}.String()
+	if err := refusal(t, config, feed); err != nil {
+		t.Errorf("from a cursor that its operator gave: %v", err)
+	}
+}
+
+func TestAQueueThatMissesItsMarkerIsRefusedAndKept(t *testing.T) {
+	feed := chain{payees: [][]ledger.Address{{shop}}, read: make(chan uint64, 1)}
+	config := configure(t, feed, Subscription{shop, "http://127.0.0.1:1", secret})
+	// The second start moves the event into a table.
+	err := errors.Join(refusal(t, config, feed), refusal(t, config, feed))
+	markers, _ := filepath.Glob(config.CursorFile + ".queue/marker.manifest.*")
+	if err := errors.Join(err, os.Remove(markers[0])); err != nil {
+		t.Fatal(err)
+	}
+	if err := refusal(t, config, feed); err == nil || !strings.Contains(err.Error(), "marker.manifest") {
+		t.Errorf("without the marker it ended with %v", err)
+	}
+	if err := errors.Join(os.WriteFile(markers[0], nil, 0o600), refusal(t, config, feed)); err != nil {
+		t.Errorf("with the marker back: %v", err)
+	}
+}

@@ -63,9 +63,9 @@ type DB struct {
 func Open(config Config) (*DB, error) {
 	db := &DB{config: config.withDefaults()}
 	db.options = db.pebbleOptions()
-	err := db.checkMarker()
+	err := CheckMarker(db.config.FS, config.Dir)
 	if err != nil {
-		return nil, err
+		return nil, db.Corrupt(err)
 	}
 	if db.DB, err = pebble.Open(config.Dir, db.options); err != nil {
 		return nil, db.explainOpen(err)

@@ -13,13 +13,13 @@ const manifestMarker = "marker.manifest."
 // NamesManifest reports whether a file is the empty one without which a folder is no store.
 func NamesManifest(name string) bool { return strings.HasPrefix(name, manifestMarker) }
 
-// checkMarker refuses a folder that has tables or logs, and lacks that file. Pebble would take it for a new
+// CheckMarker refuses a folder that has tables or logs, and lacks that file. Pebble would take it for a new
 // store, and delete them.
-func (db *DB) checkMarker() error {
-	names, _ := db.config.FS.List(db.config.Dir) // Pebble reports a folder that cannot be read.
+func CheckMarker(fs vfs.FS, dir string) error {
+	names, _ := fs.List(dir) // Pebble reports a folder that cannot be read.
 	holdsData := func(name string) bool { return Immutable(name) || strings.HasSuffix(name, ".log") }
 	if slices.ContainsFunc(names, holdsData) && !slices.ContainsFunc(names, NamesManifest) {
-		return db.Corrupt(errors.New("it lacks its empty file " + manifestMarker + "*, so if it is a copy, copy that too"))
+		return errors.New("it lacks its empty file " + manifestMarker + "*, so if it is a copy, copy that too")
 	}
 	return nil
 }
