@@ -110,6 +110,8 @@ func (f webhookFlags) subscriptions() (all []webhook.Subscription, err error) {
 	if f.accountsFile != "" {
 		if all, err = readSubscriptions(f.accountsFile); err != nil {
 			return nil, err
+		} else if len(all) == 0 {
+			return nil, fmt.Errorf("%s names no account, so the payments to those it should name would be passed over", f.accountsFile)
 		}
 	}
 	for _, text := range f.accounts {

@@ -214,6 +214,9 @@ func receiptCheckpointCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := checkReplaceable(store); err != nil {
+			return err
+		}
 		config := receipt.Config{Network: file, Store: store}
 		era, until, err := receipt.TakeCheckpoint(cmd.Context(), config, client.Node{URL: flags.urls[0]})
 		if err != nil {
@@ -223,6 +226,19 @@ func receiptCheckpointCommand() *cobra.Command {
 			"saved the validators of era %d in %s; use it before %s, and it renews itself", era, store, until.UTC().Format(time.RFC3339))
 	}
 	return cmd
+}
+
+// checkReplaceable keeps a mistyped --checkpoint from destroying a key. A checkpoint of any age or network may go.
+func checkReplaceable(store client.CheckpointFile) error {
+	text, err := store.Load()
+	if err != nil || len(text) == 0 {
+		return err
+	}
+	var fields map[string]json.RawMessage
+	if json.Unmarshal(text, &fields) != nil || fields["beacon_id"] == nil || fields["slot"] == nil {
+		return fmt.Errorf("%s exists, and is not a checkpoint; choose another --checkpoint, or delete it if it is a damaged one", store)
+	}
+	return nil
 }
 
 func readJSON(path string, into any) error {

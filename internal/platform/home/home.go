@@ -101,6 +101,9 @@ func (h Home) Password() (string, error) {
 		}
 	}
 	password, err := ReadPrivate(h.PasswordFile())
+	if err == nil && len(password) == 0 {
+		err = fmt.Errorf("%s is empty; restore it from a backup, or delete it if the home has no keys", h.PasswordFile())
+	}
 	return string(password), err
 }
 
