@@ -272,6 +272,13 @@ func describeNetwork(file *network.File) string {
 			beacon.Hash().Short(), len(beacon.Validators), beacon.DepositBlock, formatTime(beacon.TimeMs))
 		text.WriteString(describeRules(beacon.Rules))
 	}
+	if c := file.Currency; c != nil {
+		fmt.Fprintf(&text, "  money is written in %s, with %d decimals: an amount of 1 is %s\n", c.Unit, c.Decimals, c.Format(1))
+	}
+	if file.CheckpointLifetimeMs != 0 {
+		fmt.Fprintf(&text, "  FOR TEST NETWORKS ONLY: verifiers trust a checkpoint for %s, whatever the withdrawal delay\n",
+			file.CheckpointLifetime())
+	}
 	for _, plan := range file.EarlierPlans {
 		fmt.Fprintf(&text, "  an earlier end, which stands only if validators notarize it: %s\n", handoff.RuleFor(plan))
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
+	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/operator"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
@@ -32,7 +33,7 @@ const (
 func validatorCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "validator", Short: "Create, stake, watch and retire a node's validators"}
 	cmd.AddCommand(validatorCreateCommand(), depositCommand(), validatorStatusCommand(), validatorListCommand(),
-		validatorExportCommand(), validatorImportCommand(), exitCommand())
+		validatorExportCommand(), validatorImportCommand(), validatorAdoptCommand(), exitCommand())
 	return cmd
 }
 
@@ -54,7 +55,7 @@ func validatorCreateCommand() *cobra.Command {
 		}
 		password, err := dir.Password()
 		if err == nil {
-			err = keystore.Save(dir.ValidatorDir(), secrets, password, keystore.Standard)
+			err = signing.SaveNew(*dir, secrets, password, keystore.Standard)
 		}
 		if err != nil {
 			return err

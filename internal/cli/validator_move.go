@@ -2,9 +2,11 @@ package cli
 
 import (
 	"cmp"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/operator"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 )
@@ -58,6 +60,30 @@ func validatorImportCommand() *cobra.Command {
 		return show(cmd, map[string]any{"validators": keys},
 			"%s\nA running node loads them by itself. Delete %s once `larchmont validator list` shows their votes.",
 			lines(keys), args[0])
+	}
+	return cmd
+}
+
+func validatorAdoptCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "adopt --home DIR", Short: "Let keys that were copied in by hand vote in a stalled round, at a risk to their stake", Args: cobra.NoArgs,
+	}
+	dir := homeFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := cmp.Or(dir.Find(), dir.CheckUser()); err != nil {
+			return err
+		}
+		keys, err := keystore.List(dir.ValidatorDir())
+		if err != nil {
+			return err
+		}
+		if keys = signing.Unrecorded(*dir, keys); len(keys) == 0 {
+			return fmt.Errorf("%s has no key without a signing record", *dir)
+		}
+		if err := signing.Begin(*dir, keys); err != nil {
+			return err
+		}
+		return show(cmd, map[string]any{"validators": keys}, "%s\nThese now have an empty signing record. Restart the consensus process.", lines(keys))
 	}
 	return cmd
 }

@@ -21,6 +21,8 @@ const (
 		"the node reads it again by itself"
 	twinRemedy = "remove the key from this node; or, if it belongs here, " +
 		"stop the other node for good and restart this one"
+	unrecordedRemedy = "wait for the others to end the round; if finality cannot return without this node, " +
+		"run `larchmont validator adopt`, which risks the stake, and restart the consensus process"
 
 	// offlineGraceSlots lets a node start, or a key join the set, before its votes are missed.
 	offlineGraceSlots = 10
@@ -71,13 +73,20 @@ func faultOf(v registry.Validator, missed bool) (fault, detail, remedy string) {
 // keyFaults has one entry for each kind of fault, which names the first key that has it.
 func (n *node) keyFaults(state *registry.State, committee *beacon.Committee, online beacon.Bitmap) []rest.KeyFault {
 	faults := n.keyring.faults(n.Home)
+	abstaining := n.driver.View().Abstaining
+	if abstaining {
+		faults = append(faults, rest.KeyFault{
+			Fault: rest.KeyOffline, Keys: len(n.keys), Remedy: unrecordedRemedy,
+			Detail: "the node does not vote in this stalled round, since a key came with no signing record and may have finalized in it",
+		})
+	}
 	settled := time.Since(n.startedAt) > offlineGraceSlots*time.Duration(n.slots.SlotMs)*time.Millisecond
 	slot := n.slots.SlotAt(n.Clock.NowMs())
 	for _, key := range n.driver.Keys() {
 		record, registered := state.Validator(key)
 		place, member := committee.Index(key)
 		missed := member && !online.Has(place) && settled && slot > record.SinceSlot+offlineGraceSlots
-		if fault, detail, remedy := faultOf(record, missed); registered && fault != "" {
+		if fault, detail, remedy := faultOf(record, missed); registered && fault != "" && (fault != rest.KeyOffline || !abstaining) {
 			faults = addFault(faults, key, rest.KeyFault{Fault: fault, Keys: 1, Detail: detail, Remedy: remedy})
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus"
 	"github.com/larchmont-pay/larchmont/internal/consensus/consensustest"
+	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
@@ -71,7 +72,7 @@ func newCluster(t *testing.T, size int) *cluster {
 		n.config.Settings.Consensus = home.Consensus{P2P: home.P2P{Listen: "/ip4/127.0.0.1/tcp/0", TestNetwork: true}}
 		password, err := n.config.Home.Password()
 		c.must(err)
-		c.must(keystore.Save(n.config.Home.ValidatorDir(), []*bls.SecretKey{secret}, password, keystore.Cheap))
+		c.must(signing.SaveNew(n.config.Home, []*bls.SecretKey{secret}, password, keystore.Cheap))
 		c.nodes = append(c.nodes, n)
 	}
 	c.configure(*c.file.Handoff, c.nodes...)

@@ -6,8 +6,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
 )
 
 func TestAKeyMovesBetweenRunningNodes(t *testing.T) {
@@ -26,6 +28,7 @@ func TestAKeyMovesBetweenRunningNodes(t *testing.T) {
 
 		password, err = to.config.Home.Password()
 		c.must(err)
+		c.must(signing.Begin(to.config.Home, []bls.PublicKey{keys[0].PublicKey()})) // The move stalls the chain, so the key is adopted.
 		c.must(keystore.Save(to.config.Home.ValidatorDir(), keys, password, keystore.Cheap))
 		c.await("both keys vote", func(s engineState) bool { return s.Report.ActiveKeys == 2 }, to)
 		// Here a node that starts afresh has a new port, which only the first node can tell the other.

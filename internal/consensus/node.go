@@ -93,9 +93,14 @@ func (n *node) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, signatures.Close()) }()
+	keeper, err := signing.OpenKeeper(p.Home, n.beaconID, slices.Collect(maps.Keys(byPublicKey(n.keys))))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, keeper.Close()) }()
 
 	tasks, ctx := errgroup.WithContext(ctx)
-	if err := n.openChain(file, signatures); err != nil {
+	if err := n.openChain(file, signatures, keeper); err != nil {
 		return err
 	}
 	if err := n.openNetwork(ctx); err != nil {
@@ -128,7 +133,7 @@ func (n *node) run(ctx context.Context) (err error) {
 }
 
 // openChain makes the parts that need no peers.
-func (n *node) openChain(file *network.File, signatures *signing.Log) (err error) {
+func (n *node) openChain(file *network.File, signatures *signing.Log, keeper *signing.Keeper) (err error) {
 	if len(n.keys) > 0 && n.Settings.FeeAccount == (ledger.Address{}) {
 		n.Logger.Warn("no fee_account is set, so the fees of this node's blocks will be lost")
 	}
@@ -142,7 +147,7 @@ func (n *node) openChain(file *network.File, signatures *signing.Log) (err error
 			Checker: beacon.NewChecker(n.beaconID), Clock: n.slots, Rules: n.rules,
 			Handoff: handoff.RuleOf(file.Handoff), Overruling: n.firstOverruling,
 		},
-		Genesis: core.Genesis(state), Store: n.store, Signatures: signatures,
+		Genesis: core.Genesis(state), Store: n.store, Signatures: signatures, Keeper: keeper,
 		HeadStart: n.headStart, Keys: n.keys, FeeAccount: n.Settings.FeeAccount, Signal: file.Handoff.Digest(),
 		Clock: n.Clock, Logger: n.Logger, Metrics: driver.NewMetrics(n.metrics),
 	}

@@ -3,6 +3,8 @@ package consensus
 import (
 	"context"
 	"fmt"
+	"net"
+	"net/http"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -57,6 +59,7 @@ func Run(ctx context.Context, config Config) error {
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return p.serveAdmin(ctx) })
+	tasks.Go(func() error { return p.serveOperator(ctx) })
 	tasks.Go(func() error { p.watchKeys(ctx); return nil })
 	tasks.Go(func() error {
 		inForce, err := p.awaitBeacon(ctx, file.Genesis)
@@ -77,12 +80,30 @@ func (p *process) serveAdmin(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("choose a free address for consensus.admin_listen: %w", err)
 	}
-	return localhttp.ServeAdmin(ctx, listener, address, admin.NewHandler(p.gatherer(), func() *admin.Snapshot {
+	return localhttp.ServeAdmin(ctx, listener, address, p.adminHandler())
+}
+
+// serveOperator answers commands that are given this home, on a socket where nothing else can.
+func (p *process) serveOperator(ctx context.Context) (err error) {
+	var listener net.Listener
+	if path := p.Home.ConsensusSocket(); p.Sockets != nil {
+		listener, err = p.Sockets.Listen(ctx, "unix", path)
+	} else {
+		listener, err = engineapi.Socket(path).Listen(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return localhttp.Serve(ctx, listener, p.adminHandler())
+}
+
+func (p *process) adminHandler() http.Handler {
+	return admin.NewHandler(p.gatherer(), func() *admin.Snapshot {
 		if n := p.node.Load(); n != nil {
 			return n.snapshot()
 		}
 		return nil
-	}))
+	})
 }
 
 // gatherer adds the metrics of whichever node is running to those of the process.

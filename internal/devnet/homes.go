@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
@@ -138,7 +139,7 @@ func (d *devnet) makeValidators(dir home.Home, count int) error {
 	if err != nil {
 		return err
 	}
-	return keystore.Save(dir.ValidatorDir(), keys, password, keystore.Cheap)
+	return signing.SaveNew(dir, keys, password, keystore.Cheap)
 }
 
 func (d *devnet) startNodes(ctx context.Context) error {

@@ -31,8 +31,8 @@ type Move struct {
 type parcel struct {
 	ChainID   wire.Hash         `json:"chain_id"`
 	Keystores []keystore.Sealed `json:"keystores"`
-	// Records has one for each keystore, or none if there is no beacon chain yet.
-	Records []signing.Record `json:"signing_records"`
+	// Records has one for each keystore, or none if there is no beacon chain yet. A key that had none has nil.
+	Records []*signing.Record `json:"signing_records"`
 }
 
 // Export takes keys out of the home, or all if none is chosen. It returns once the node signs with them no more.
@@ -68,7 +68,7 @@ func (m Move) Export(ctx context.Context, chosen []bls.PublicKey) (keys []bls.Pu
 			"stop it before you import them: %w", m.File, err)
 	}
 	for _, key := range keys {
-		_ = os.Remove(signing.Path(m.Home, key)) // Most keys have none, and one that is left does no harm.
+		_ = os.Remove(signing.Path(m.Home, key)) // One that is left matters only if the key is copied back by hand.
 	}
 	return keys, nil
 }
@@ -102,7 +102,7 @@ func (m Move) write(
 	p parcel, file *network.File, keys []bls.PublicKey, publish func(string, []byte, fs.FileMode) error,
 ) (err error) {
 	if genesis := file.Beacon(); genesis != nil {
-		if p.Records, err = signing.Of(m.Home, beacon.NewID(p.ChainID, genesis), genesis.TimeMs, keys); err != nil {
+		if p.Records, err = signing.Of(m.Home, beacon.NewID(p.ChainID, genesis), keys); err != nil {
 			return err
 		}
 	}
@@ -114,15 +114,11 @@ func (m Move) write(
 }
 
 // awaitDropped returns nil once the consensus process is not running, or runs without these keys.
-func awaitDropped(ctx context.Context, dir home.Home, keys []bls.PublicKey) error {
-	settings, err := dir.ReadSettings()
-	if err != nil {
-		return err
-	}
+func awaitDropped(ctx context.Context, dir home.Home, keys []bls.PublicKey) (err error) {
 	poll(ctx, func() bool {
 		for _, key := range keys {
 			validator := admin.Validator{Key: key}
-			if err = askConsensus(ctx, settings.Consensus.AdminListen, &validator); err == nil && validator.Hosted {
+			if err = askConsensus(ctx, dir, &validator); err == nil && validator.Hosted {
 				err = errors.New("it has not dropped them yet")
 				return false
 			} else if err != nil {
@@ -165,9 +161,12 @@ func (m Move) Import() (keys []bls.PublicKey, err error) {
 	}
 	password, err := m.Home.Password()
 	for i, secret := range secrets {
-		if keys = append(keys, secret.PublicKey()); err == nil && len(p.Records) > 0 {
+		if keys = append(keys, secret.PublicKey()); err == nil && len(p.Records) > 0 && p.Records[i] != nil {
 			err = p.Records[i].Save(m.Home, keys[i])
 		}
+	}
+	if err == nil && len(p.Records) == 0 { // They have never signed.
+		err = signing.Begin(m.Home, keys)
 	}
 	if err != nil {
 		return nil, err

@@ -1,12 +1,18 @@
 package operator
 
 import (
+	"context"
+	"encoding/json"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"reflect"
 	"testing"
+	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
@@ -19,35 +25,63 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-func TestAKeyAndItsRecordMoveThroughHomesWithDifferentPasswords(t *testing.T) {
-	must := func(errs ...error) {
+// newHomes makes three homes on a network whose first validator has a key.
+func newHomes(t *testing.T, validator *bls.SecretKey) (*network.File, []home.Home) {
+	t.Helper()
+	owner, rules := ledger.Address{1}, network.DefaultRules()
+	file := &network.File{Genesis: network.Genesis{
+		TimeMs: 1, BlockTimeMs: 500, Difficulty: 1, MinFee: 1, Accounts: []network.Account{{Address: owner, Balance: 1}},
+		Deposits: []ledger.StakeRequest{{Payer: owner, Amount: rules.MinStake, Memo: bls.DepositMemo(validator, wire.Hash{}, owner)}},
+	}}
+	genesis := &network.Beacon{TimeMs: 10, Rules: rules}
+	genesis.Validators, genesis.Refunds = handoff.Derive(file, rules, file.Genesis.Deposits)
+	file.Handoff = &network.Handoff{Beacon: genesis}
+	homes := []home.Home{home.Home(t.TempDir()), home.Home(t.TempDir()), home.Home(t.TempDir())}
+	for _, dir := range homes {
+		mustFor(t)(home.WriteNetwork(dir.NetworkFile(), file), dir.WriteSettings(home.DefaultSettings()))
+	}
+	return file, homes
+}
+
+func mustFor(t *testing.T) func(...error) {
+	return func(errs ...error) {
 		t.Helper()
 		if err := errors.Join(errs...); err != nil {
 			t.Fatal(err)
 		}
 	}
-	moves, stays, owner, rules := bls.GenerateKey(), bls.GenerateKey(), ledger.Address{1}, network.DefaultRules()
-	file := &network.File{Genesis: network.Genesis{
-		TimeMs: 1, BlockTimeMs: 500, Difficulty: 1, MinFee: 1, Accounts: []network.Account{{Address: owner, Balance: 1}},
-		Deposits: []ledger.StakeRequest{{Payer: owner, Amount: rules.MinStake, Memo: bls.DepositMemo(moves, wire.Hash{}, owner)}},
-	}}
-	genesis := &network.Beacon{TimeMs: 10, Rules: rules}
-	genesis.Validators, genesis.Refunds = handoff.Derive(file, rules, file.Genesis.Deposits)
-	file.Handoff = &network.Handoff{Beacon: genesis}
-	homes, settings := []home.Home{home.Home(t.TempDir()), home.Home(t.TempDir()), home.Home(t.TempDir())}, home.DefaultSettings()
-	settings.Consensus.AdminListen = ""
-	for _, dir := range homes {
-		must(home.WriteNetwork(dir.NetworkFile(), file), dir.WriteSettings(settings))
-	}
+}
+
+func notarization(round beacon.Round) beacon.Vote {
+	return beacon.Vote{Statement: beacon.Statement{Kind: beacon.Notarize, Position: beacon.Position{Round: round}}, Signers: beacon.NewBitmap(1, 0)}
+}
+
+// keep saves a record as the home's node would.
+func keep(t *testing.T, dir home.Home, beaconID beacon.ID, safety core.Safety) {
+	t.Helper()
+	keeper, err := signing.OpenKeeper(dir, beaconID, nil)
+	mustFor(t)(err)
+	mustFor(t)(keeper.Keep(safety), keeper.Close())
+}
+
+// moveAll exports all the keys of one home, and imports them into another.
+func moveAll(t *testing.T, from, to home.Home) {
+	t.Helper()
+	move := Move{Home: from, File: filepath.Join(t.TempDir(), "keys"), Password: "right", Cost: keystore.Cheap}
+	_, err := move.Export(t.Context(), nil)
+	move.Home = to
+	_, importErr := move.Import()
+	mustFor(t)(err, importErr)
+}
+
+func TestAKeyAndItsRecordMoveThroughHomesWithDifferentPasswords(t *testing.T) {
+	must, moves, stays := mustFor(t), bls.GenerateKey(), bls.GenerateKey()
+	file, homes := newHomes(t, moves)
 	password, err := homes[0].Password()
-	must(err, keystore.Save(homes[0].ValidatorDir(), []*bls.SecretKey{moves, stays}, password, keystore.Cheap))
-	log, err := signing.OpenLog(homes[0].SignatureLog())
-	must(err)
-	must(log.Vote(9, beacon.Statement{Kind: beacon.Finalize, Position: beacon.Position{Era: 9}}), // Before this genesis.
-		log.Vote(10, beacon.Statement{Kind: beacon.Finalize, Position: beacon.Position{Round: 6}}),
-		log.Vote(10, beacon.Statement{Kind: beacon.Notarize, Position: beacon.Position{Round: 7}}),
-		log.Block(10, &beacon.Header{Slot: 2, TurnInSlot: 3, Proposer: moves.PublicKey()}),
-		log.Block(10, &beacon.Header{Slot: 3, Proposer: stays.PublicKey()}), log.Close())
+	must(err, signing.SaveNew(homes[0], []*bls.SecretKey{moves, stays}, password, keystore.Cheap))
+	turns, highest := []core.TurnRange{{First: 19, Last: 19}}, []beacon.Vote{notarization(6)}
+	keep(t, homes[0], beacon.NewID(file.ChainID(), file.Beacon()),
+		core.Safety{Position: beacon.Position{Round: 7}, Proposed: turns, Highest: highest, Notarized: []beacon.Ref{{Slot: 3}}})
 
 	chosen := []bls.PublicKey{moves.PublicKey()}
 	for i := range 2 {
@@ -69,18 +103,84 @@ func TestAKeyAndItsRecordMoveThroughHomesWithDifferentPasswords(t *testing.T) {
 	must(err)
 	arrived, err := keystore.Load(homes[2].ValidatorDir(), password)
 	left, listErr := keystore.List(homes[0].ValidatorDir())
-	record, recordErr := signing.Imported(homes[2], beacon.NewID(file.ChainID(), genesis), chosen)
+	record, recordErr := signing.Imported(homes[2], beacon.NewID(file.ChainID(), file.Beacon()), chosen)
 	must(err, listErr, recordErr)
 	if len(arrived) != 1 || arrived[0].PublicKey() != chosen[0] || len(left) != 1 || left[0] != stays.PublicKey() {
 		t.Errorf("%d keys arrived, and %v are left", len(arrived), left)
 	}
 	want := core.Imported{
-		NotarizeFrom: beacon.Position{Round: 7}, FinalizeFrom: beacon.Position{Round: 8}, Turns: []beacon.Turn{19},
+		NotarizeFrom: beacon.Position{Round: 7}, FinalizeFrom: beacon.Position{Round: 8}, Turns: turns, Highest: highest,
 	}
 	if !reflect.DeepEqual(record, want) {
 		t.Errorf("the record is %+v, want %+v", record, want)
 	}
 	if other, _ := signing.Imported(homes[2], beacon.ID{1}, chosen); !reflect.DeepEqual(other, core.Imported{}) {
 		t.Errorf("it bars %+v on another beacon chain", other)
+	}
+}
+
+func TestWhatWasSignedOnAnAbandonedBeaconChainDoesNotMoveWithAKey(t *testing.T) {
+	must, secret := mustFor(t), bls.GenerateKey()
+	file, homes := newHomes(t, secret)
+	password, err := homes[0].Password()
+	must(err, signing.SaveNew(homes[0], []*bls.SecretKey{secret}, password, keystore.Cheap))
+	// The old chain went on voting after the new one's genesis.
+	log, err := signing.OpenLog(homes[0].SignatureLog())
+	must(err)
+	must(log.Vote(file.Beacon().TimeMs+1, beacon.Statement{Kind: beacon.Finalize, Position: beacon.Position{Round: 173}}), log.Close())
+	keep(t, homes[0], beacon.ID{1}, core.Safety{Position: beacon.Position{Round: 174}})
+
+	moveAll(t, homes[0], homes[1])
+	record, err := signing.Imported(homes[1], beacon.NewID(file.ChainID(), file.Beacon()), []bls.PublicKey{secret.PublicKey()})
+	if must(err); !reflect.DeepEqual(record, core.Imported{}) {
+		t.Errorf("the new home is barred by %+v", record)
+	}
+}
+
+func TestAMoveGivesNoRecordToAKeyThatHadNone(t *testing.T) {
+	must, made, copied := mustFor(t), bls.GenerateKey(), bls.GenerateKey()
+	_, homes := newHomes(t, made)
+	password, err := homes[0].Password()
+	must(err, signing.SaveNew(homes[0], []*bls.SecretKey{made}, password, keystore.Cheap),
+		keystore.Save(homes[0].ValidatorDir(), []*bls.SecretKey{copied}, password, keystore.Cheap))
+	moveAll(t, homes[0], homes[1])
+	keys := []bls.PublicKey{made.PublicKey(), copied.PublicKey()}
+	if got := signing.Unrecorded(homes[1], keys); !reflect.DeepEqual(got, keys[1:]) {
+		t.Errorf("%v have no record, want %v", got, keys[1:])
+	}
+}
+
+// The home's consensus process holds its lock and does not answer, as one that is paused. The port in node.toml is
+// free, or is that of another node, which knows the validator and does not host it.
+func TestWhoeverHoldsTheAdminPortIsNotTakenForTheHomesNode(t *testing.T) {
+	for name, taken := range map[string]bool{"free": false, "taken": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			must, secret := mustFor(t), bls.GenerateKey()
+			_, homes := newHomes(t, secret)
+			other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				_ = json.NewEncoder(w).Encode(admin.Validator{Key: secret.PublicKey(), Stage: "active", Online: true})
+			}))
+			defer other.Close()
+			dir, settings := homes[0], home.DefaultSettings()
+			if settings.Consensus.AdminListen = other.Listener.Addr().String(); !taken {
+				other.Close()
+			}
+			password, err := dir.Password()
+			must(err, os.Remove(dir.SettingsFile()), dir.WriteSettings(settings), signing.SaveNew(dir, []*bls.SecretKey{secret}, password, keystore.Cheap))
+			release, err := dir.Lock(home.ConsensusPart)
+			must(err)
+			defer release()
+
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			defer cancel()
+			if found, err := LookUpValidators(ctx, dir, []bls.PublicKey{secret.PublicKey()}); err == nil {
+				t.Errorf("status says %q, online: %t, on another's word", found[0].Stage, found[0].Online)
+			}
+			move := Move{Home: dir, File: filepath.Join(t.TempDir(), "keys"), Password: "p", Cost: keystore.Cheap}
+			if _, err := move.Export(ctx, nil); err == nil {
+				t.Error("export says that the node has stopped signing, though that has not answered and still holds the home")
+			}
+		})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -32,10 +33,6 @@ func LookUpValidators(ctx context.Context, dir home.Home, keys []bls.PublicKey) 
 	if err != nil {
 		return nil, err
 	}
-	settings, err := dir.ReadSettings()
-	if err != nil {
-		return nil, err
-	}
 	validators := make([]admin.Validator, len(keys))
 	for i, key := range keys {
 		validators[i] = admin.Validator{Key: key, Stage: StageUnregistered}
@@ -44,7 +41,7 @@ func LookUpValidators(ctx context.Context, dir home.Home, keys []bls.PublicKey) 
 		}
 		// New keys make the beacon node start again, which is just when an operator asks.
 		poll(ctx, func() bool {
-			err = askConsensus(ctx, settings.Consensus.AdminListen, &validators[i])
+			err = askConsensus(ctx, dir, &validators[i])
 			return !errors.Is(err, errStarting)
 		})
 		if err != nil {
@@ -92,17 +89,16 @@ func addMinedDeposits(ctx context.Context, dir home.Home, file *network.File, va
 }
 
 // askConsensus fills in a validator, if the finalized beacon chain knows its key.
-func askConsensus(ctx context.Context, address string, validator *admin.Validator) error {
-	if address == "" {
-		return errors.New("set consensus.admin_listen in node.toml, so that validators can be looked up")
-	}
+func askConsensus(ctx context.Context, dir home.Home, validator *admin.Validator) error {
+	transport := engineapi.Socket(dir.ConsensusSocket()).Transport()
+	transport.DisableKeepAlives = true
 	ctx, cancel := context.WithTimeout(ctx, nodePatience)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("http://%s/v1/validators/%s", address, validator.Key), nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://localhost/v1/validators/"+validator.Key.String(), nil)
 	if err != nil {
 		return err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := (&http.Client{Transport: transport}).Do(request)
 	if err != nil {
 		return fmt.Errorf("the consensus process is not running: %w", err)
 	}

@@ -21,7 +21,8 @@ import (
 //	older:  "the keys are mine"   run 3, outbids 7     so the newer stops
 //
 // Only a holder of the key who has seen this run's claim can sign one that names it. No old record can, so a replay
-// stops nobody, whatever the clocks say. A node that starts again at the same address signs no claim at all.
+// stops nobody, whatever the clocks say. Every run claims, even at the address of the last, which may be a copy
+// that is still running.
 
 // reclaimAfter keeps a node from signing claims flat out against a twin that does not stop.
 const reclaimAfter = 30 * time.Second
@@ -49,7 +50,7 @@ func (r *records) claimKeys(signal wire.Hash) {
 			r.yieldTo(held)
 			return
 		}
-		if answered || !sameNode(held, &claim) {
+		if answered || !sameNode(held, &claim) || held.Run.ID != r.run.ID {
 			current = false
 			if held.Run.ID != r.run.ID {
 				claim.Outbids = held.Run.ID

@@ -179,7 +179,7 @@ func TestTheRecordOfProposalsStaysBoundedAndForgetsNone(t *testing.T) {
 	if len(record) > proposedMax || forgotten || record.has(1010) {
 		t.Errorf("the record is %v", record)
 	}
-	if record = record.with(2000, 1999); len(record) != 2 {
+	if record = record.with(2000, 1999); len(record) != 3 || !record.has(10) {
 		t.Errorf("finality has passed all but two slots, and the record is %v", record)
 	}
 }

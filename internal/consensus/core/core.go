@@ -24,6 +24,10 @@ type Config struct {
 	KnownVersion ledger.Version
 	// Imported is what some of the keys signed on another node.
 	Imported Imported
+	// Record is the last [Safety] that the node saved, from a copy that outlives the chain data. It may be zero.
+	Record Safety
+	// Unrecorded are the keys of whose past neither Imported nor Record says anything.
+	Unrecorded []bls.PublicKey
 }
 
 // Core decides for one node. It is not safe for concurrent use.
@@ -98,6 +102,10 @@ func New(config Config, nowMs uint64, from Checkpoint, safety Safety) (*Core, er
 		return nil, errors.New("the signing record is of a later era than the finalized block; the store is damaged")
 	}
 	c.restore(safety)
+	for _, highest := range config.Record.Highest {
+		c.noteCertified(highest.Statement)
+	}
+	c.recall()
 	return c, nil
 }
 
@@ -124,9 +132,11 @@ func (c *Core) Step(nowMs uint64, event Event) Output {
 	c.out.Refused = event.applyTo(c)
 
 	// Whatever the event was, the rules are applied afresh to the state that it left.
+	c.takeImportedCertificate()
 	c.admitHeld()
 	c.reconsiderCertified()
 	c.maybeFinalize()
+	c.recall()
 	c.chooseHead()
 	c.requestExecution()
 	c.requestMissing()
@@ -193,7 +203,9 @@ type Status struct {
 	Finalized Checkpoint
 	// Voting is false while rule 12 ("Starting") holds back this node's notarize votes.
 	Voting bool
-	Blocks int // In memory, from the finalized one on.
+	// Abstaining says that it holds them back from a stalled round, since a key has no signing record.
+	Abstaining bool
+	Blocks     int // In memory, from the finalized one on.
 	// Heard is those whose signs of life for the newest era the node needs no more.
 	Heard registry.Attendance
 }
@@ -206,6 +218,7 @@ func (c *Core) Status() Status {
 	}
 	return Status{
 		OpenerRank: c.head.openerRank, Landmark: landmark, Wanted: c.wanted.hash,
+		Abstaining: c.voter.resumed != nil && c.voter.resumed.era == c.certificates.position.Era && c.pastUnknown(),
 
 		Position:  c.certificates.position,
 		Highest:   c.certificates.highest,

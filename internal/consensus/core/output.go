@@ -39,7 +39,7 @@ type Save struct {
 // Safety is what a node must remember so as not to contradict itself. It encodes with package wire.
 type Safety struct {
 	Position  beacon.Position
-	Proposed  []TurnRange   `ssz-max:"16"` // Covers each unfinalized turn in which a block may have been signed.
+	Proposed  []TurnRange   `ssz-max:"16"` // Covers each turn in which a block may have been signed.
 	Highest   []beacon.Vote `ssz-max:"1"`  // The certificate that gave Position.
 	Notarized []beacon.Ref  `ssz-max:"8"`  // At Position; the newest, if there were more.
 }

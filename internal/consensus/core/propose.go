@@ -31,7 +31,7 @@ func (c *Core) maybePropose() {
 	if !due || !slices.Contains(c.config.Keys, proposal.Proposer) || v.proposed.has(proposal.Turn) || !c.mayPropose(proposal.Slot) {
 		return
 	}
-	if slices.Contains(c.config.Imported.Turns, proposal.Turn) {
+	if proposedTurns(c.config.Imported.Turns).has(proposal.Turn) {
 		return
 	}
 	if until := c.giveWayUntil(proposal); c.turn < until {
@@ -89,7 +89,7 @@ func (c *Core) giveWayUntil(p Propose) beacon.Turn {
 // mayPropose reports whether rules 12 and 16, "Starting" and "Clocks", allow a block in a slot.
 func (c *Core) mayPropose(slot beacon.Slot) bool {
 	return c.maySign() && c.trust.confirmed && !c.listening() && slot >= c.voter.proposeFrom && c.begun(slot) &&
-		!c.trust.mayRestOnOldWord() && !c.aloneSinceGenesis()
+		!c.trust.mayRestOnOldWord() && !c.aloneSinceGenesis() && c.voter.recalled && !c.pastUnknown()
 }
 
 // aloneSinceGenesis reports whether a node that started before genesis has yet to hear from over a third of the stake.

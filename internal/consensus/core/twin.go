@@ -41,19 +41,6 @@ type listener struct {
 	sampled bool
 }
 
-// Imported is the signing record that came with keys from another node. The zero value bars nothing.
-type Imported struct {
-	// NotarizeFrom and FinalizeFrom are the lowest positions at which such a vote contradicts none of that node's.
-	NotarizeFrom, FinalizeFrom beacon.Position
-	// Turns are the last in which that node signed blocks.
-	Turns []beacon.Turn
-}
-
-func (i Imported) bars(kind beacon.Kind, position beacon.Position) bool {
-	return kind == beacon.Notarize && position.Less(i.NotarizeFrom) ||
-		kind == beacon.Finalize && position.Less(i.FinalizeFrom)
-}
-
 // listen looks at a vote before anything else does, so that a twin is reported ahead of any vote of ours.
 func (c *Core) listen(vote *beacon.Vote, committee *beacon.Committee) {
 	l, statement := &c.voter.listener, vote.Statement

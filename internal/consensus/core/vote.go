@@ -25,6 +25,8 @@ type voter struct {
 	signers   beacon.Bitmap // In the era of the node's position.
 	notarized []beacon.Ref  // At the node's position.
 	proposed  proposedTurns
+	// recalled says that [Config.Record] has been taken up. Nothing slashable is signed before.
+	recalled bool
 
 	// Rule 12 ("Starting").
 	freshSlot   beacon.Slot
@@ -45,7 +47,7 @@ type resumption struct {
 
 // restore takes up a saved record, as far as the checkpoint has not overtaken it.
 func (c *Core) restore(safety Safety) {
-	c.voter.proposed = safety.Proposed
+	c.voter.proposed = c.voter.proposed.joined(safety.Proposed...)
 	for _, own := range safety.Notarized {
 		c.voter.listener.votedSlot = max(c.voter.listener.votedSlot, own.Slot)
 	}
@@ -54,8 +56,10 @@ func (c *Core) restore(safety Safety) {
 		c.keepCertificate(&safety.Highest[i], quietly)
 		c.raise(safety.Position, &safety.Highest[i])
 	}
-	if safety.Position == c.certificates.position {
-		c.voter.notarized = slices.Clone(safety.Notarized)
+	for _, own := range safety.Notarized {
+		if v := &c.voter; safety.Position == c.certificates.position && !slices.Contains(v.notarized, own) {
+			v.notarized = append(v.notarized[max(len(v.notarized)+1-notarizedMax, 0):], own)
+		}
 	}
 }
 
@@ -67,6 +71,7 @@ func (c *Core) saveSafety() {
 		safety.Highest = []beacon.Vote{*highest}
 	}
 	c.out.Save.Safety, c.out.Save.Sync = safety, true
+	c.config.Unrecorded = nil // It saves only what it may sign, so it is past all that they may have signed.
 }
 
 // maybeResume looks at a certificate for rule 12 ("Starting").
@@ -100,7 +105,7 @@ func (c *Core) mayVote(kind beacon.Kind, position beacon.Position) bool {
 	switch {
 	case !c.maySign() || v.signers.Count() == 0 || kind != beacon.Here && !c.trust.confirmed:
 		return false
-	case kind != beacon.Here && c.listening() || c.config.Imported.bars(kind, position):
+	case kind != beacon.Here && (c.listening() || !v.recalled || c.pastUnknown()) || c.config.Imported.bars(kind, position):
 		return false
 	case kind == beacon.Here || c.verifier.Newest().AnchorSlot >= max(v.proposeFrom, c.trust.newsSlot):
 		return true
@@ -199,6 +204,7 @@ func (c *Core) maybeRepeat() {
 	if v.repeatedIn != c.slot && opening.Position == cs.position && c.mayVote(beacon.Notarize, cs.position) &&
 		slices.Contains(v.notarized, beacon.Ref{Slot: opening.Slot, Hash: opening.Block}) {
 		v.repeatedIn = c.slot
+		c.saveSafety() // If the vote was recalled after a wipe, its block has been fetched anew and is not yet synced.
 		c.emit(Sign{Statement: opening, Again: true})
 	}
 	if v.hereIn != c.slot && c.mayVote(beacon.Here, cs.position) {

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -76,6 +77,7 @@ type Config struct {
 
 	Store      *store.Store
 	Signatures *signing.Log
+	Keeper     *signing.Keeper
 	Keys       []*bls.SecretKey
 	FeeAccount ledger.Address
 	Signal     wire.Hash // The digest of the handoff settings.
@@ -112,6 +114,7 @@ type Driver struct {
 	core      *core.Core
 	actions   []core.Action // Those that wait for the sync.
 	needSync  bool
+	unkept    *core.Safety // Saved to the store, and not yet given to the keeper.
 	wakeMs    uint64
 	jumps     clock.Watch
 	choice    core.ForkChoice
@@ -162,6 +165,7 @@ func (d *Driver) recallAbove(height uint64) {
 
 func (d *Driver) startCore(from core.Checkpoint, ago time.Duration) error {
 	nowMs := d.readClock()
+	d.config.Core.Record, d.config.Core.Unrecorded = d.config.Keeper.Kept()
 	started, err := core.New(d.config.Core, nowMs-min(nowMs, uint64(ago.Milliseconds())), from, d.config.Store.Safety())
 	if err == nil {
 		d.core, d.topHeight = started, from.Header.Height
@@ -169,7 +173,7 @@ func (d *Driver) startCore(from core.Checkpoint, ago time.Duration) error {
 	return err
 }
 
-// Run drives the core until ctx ends. It returns an error only if a signature could not be logged,
+// Run drives the core until ctx ends. It returns an error only if a signature could not be recorded,
 // or a [twin.Error].
 func (d *Driver) Run(ctx context.Context, world World) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -257,6 +261,7 @@ func (d *Driver) readClock() (nowMs uint64) {
 func (d *Driver) stepAt(nowMs uint64, event core.Event) core.Output {
 	out := d.core.Step(nowMs, event)
 	d.config.Store.Save(out.Save)
+	d.unkept = cmp.Or(out.Save.Safety, d.unkept)
 	for _, block := range out.Save.Blocks {
 		d.topHeight = max(d.topHeight, block.Header.Height)
 	}
@@ -277,6 +282,12 @@ func (d *Driver) flush(ctx context.Context) error {
 	if d.needSync {
 		began := time.Now()
 		d.config.Store.Sync()
+		if d.unkept != nil {
+			if err := d.config.Keeper.Keep(*d.unkept); err != nil {
+				return err
+			}
+			d.unkept = nil
+		}
 		d.config.Metrics.syncSeconds.Observe(time.Since(began).Seconds())
 	}
 	before := d.View()

@@ -17,7 +17,7 @@ const logBytesMax = 256 << 20
 const olderSuffix = ".1"
 
 // Log lists, one JSON line each, the slashable things that the node's validators have
-// signed. It is for audit and for exports. The node's own safety does not rest on it, so it is written before a
+// signed. It is for audit. The node's own safety does not rest on it, so it is written before a
 // signature leaves but not synced.
 type Log struct {
 	path  string

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/lab/observe"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
@@ -91,7 +92,7 @@ func (n *node) furnish(file *network.File, stores home.Home, keys []*bls.SecretK
 		return err
 	}
 	password, err := n.home.Password()
-	return errors.Join(err, keystore.Save(n.home.ValidatorDir(), keys, password, keystore.Cheap))
+	return errors.Join(err, signing.SaveNew(n.home, keys, password, keystore.Cheap))
 }
 
 func cloneStores(from, to home.Home) (err error) {

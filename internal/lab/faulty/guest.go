@@ -58,6 +58,7 @@ type Guest struct {
 	crashing      sync.Once
 	copyErr       error
 	signatureSize int64
+	signingRecord []byte
 }
 
 // StartGuest runs one part of a node until it is killed, or stops by itself.
@@ -128,6 +129,7 @@ func (g *Guest) crash() {
 		if info, err := os.Stat(g.home.SignatureLog()); err == nil {
 			g.signatureSize = info.Size()
 		}
+		g.signingRecord, _ = os.ReadFile(g.home.SigningRecord())
 		powerLost := g.orders.has(scenario.PowerLoss)
 		var lostBytes int64
 		lostBytes, g.copyErr = g.disk.copyTree(g.home.DataDir(g.part), g.copyDir(), powerLost)
@@ -151,6 +153,9 @@ func (g *Guest) Wait() error {
 	undone := errors.Join(g.copyErr, os.RemoveAll(dir), os.Rename(g.copyDir(), dir))
 	if _, missing := os.Stat(g.home.SignatureLog()); missing == nil && g.part == home.ConsensusPart {
 		undone = cmp.Or(undone, os.Truncate(g.home.SignatureLog(), g.signatureSize))
+	}
+	if _, missing := os.Stat(g.home.SigningRecord()); missing == nil && g.part == home.ConsensusPart {
+		undone = cmp.Or(undone, os.WriteFile(g.home.SigningRecord(), g.signingRecord, 0o600))
 	}
 	if undone != nil {
 		panic(fmt.Sprintf("the crash of the %s of %s could not be staged: %v", g.part, g.home, undone))

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/execution"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
@@ -70,7 +71,7 @@ func (r *run) makeHome(n *node, pattern home.Home) error {
 		keys = append(keys, r.plan.ValidatorKey(v))
 	}
 	return errors.Join(
-		keystore.Save(n.home.ValidatorDir(), keys, keystorePassword, keystore.Cheap),
+		signing.SaveNew(n.home, keys, keystorePassword, keystore.Cheap),
 		home.WriteFile(n.home.PasswordFile(), []byte(keystorePassword+"\n"), 0o600))
 }
 

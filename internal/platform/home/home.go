@@ -5,7 +5,9 @@
 //	node.toml       this operator's settings
 //	keys/           readable by the owner alone
 //	run/            the sockets of the engine API, and of the public API for the operator
-//	signatures.log  what the validators have signed, for audit and for exports
+//	run-consensus/  the socket on which the consensus process answers the operator
+//	signatures.log  what the validators have signed, for audit
+//	signing/        the signing record, which keeps them from signing against that; never restore or copy it
 //	scorecard.json  their blocks, votes and earnings
 //	engine/         chain data, which may be deleted
 //	consensus/      chain data, which may be deleted
@@ -77,6 +79,13 @@ func (h Home) Spec(program string, part Part) process.Spec {
 // SignatureLog lies outside the chain data, so that it outlives a wipe.
 func (h Home) SignatureLog() string { return h.path("signatures.log") }
 
+// SigningDir holds the signing records. It lies outside the chain data, so that it outlives a wipe, and outside keys/, so
+// that no backup brings back an old one.
+func (h Home) SigningDir() string { return h.path("signing") }
+
+// SigningRecord holds the last that the node's validators have signed.
+func (h Home) SigningRecord() string { return h.path("signing", "last") }
+
 // ScorecardFile holds the counts that `validator list` shows.
 func (h Home) ScorecardFile() string { return h.path("scorecard.json") }
 
@@ -123,6 +132,10 @@ func (h Home) EngineSocket() string { return h.path("run", "engine.sock") }
 // APISocket is where the engine serves its public API to the operator's commands. Whoever answers on the
 // API's port may be another node of the machine, or another user.
 func (h Home) APISocket() string { return h.path("run", "api.sock") }
+
+// ConsensusSocket is where the consensus process answers the operator's commands. Whoever answers on its admin port
+// may be another node of the machine, or another user. It has its own folder, since run/ may be another user's.
+func (h Home) ConsensusSocket() string { return h.path("run-consensus", "admin.sock") }
 
 // Find reports whether there is a home here. Without it a mistyped path would stand for the default
 // settings, and so for some other node.

@@ -20,6 +20,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
+	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
@@ -124,7 +125,7 @@ func (c *cluster) must(err error) {
 
 func (c *cluster) giveKeys(n *node, keys []*bls.SecretKey) {
 	password, err := n.home.Password()
-	c.must(errors.Join(err, os.RemoveAll(n.home.ValidatorDir()), keystore.Save(n.home.ValidatorDir(), keys, password, keystore.Cheap)))
+	c.must(errors.Join(err, os.RemoveAll(n.home.ValidatorDir()), signing.SaveNew(n.home, keys, password, keystore.Cheap)))
 }
 
 // publish signs the file as its next revision, and puts it in every home.

@@ -176,7 +176,7 @@ func (w *world) putBack() {
 		if n.conduct != forgetful || !n.up() {
 			continue
 		}
-		saved, writes, takenMs, life := n.process, len(n.disk.log), w.nowMs, n.lives
+		saved, writes, record, takenMs, life := n.process, len(n.disk.log), n.record, w.nowMs, n.lives
 		n.after(w.between(3*slotMs, epochMs), func() {
 			if w.stormOver || w.timeIsBad || n.lives != life {
 				return
@@ -186,6 +186,7 @@ func (w *world) putBack() {
 			n.lives, n.disksLost, n.lostMs = n.lives+1, n.disksLost+1, n.lostMs+w.nowMs-takenMs
 			n.disk, n.doomed = replay(w.genesis, n.disk.log[:writes]), nil
 			n.disk.sync()
+			n.record = record
 			n.resume(saved)
 		})
 	}

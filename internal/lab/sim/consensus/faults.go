@@ -117,8 +117,13 @@ func (w *world) loseDisk() {
 }
 
 // replaceDisk gives a node an old backup, or an empty disk on which it may start from a peer's checkpoint.
+// Every second time the whole home goes, with the signing record, and the operator has the keys vote all the same.
 func (w *world) replaceDisk(n *node) {
-	n.disksLost++
+	if (w.counts["old disks"]+w.counts["empty disks"])%2 == 0 {
+		w.counts["records lost"]++
+		n.disksLost++
+		defer func() { n.record = n.disk.safety }()
+	}
 	if log := n.disk.log; w.chance(0.6) {
 		w.counts["old disks"]++
 		lost := w.rand.IntN(1 + min(len(log), []int{4, 40, len(log)}[w.rand.IntN(3)]))

@@ -35,7 +35,9 @@ type node struct {
 
 	disk   *disk
 	engine engine
-	// disksLost and lives count replacements of the disk and starts of the process.
+	// record is the copy of the safety record that lies outside the chain data.
+	record core.Safety
+	// disksLost and lives count the disks that were lost along with the record, and starts of the process.
 	disksLost, lives int
 
 	process // Zero while the node is down.
@@ -105,7 +107,7 @@ func (n *node) start() {
 	}
 	w := n.w
 	config := core.Config{Checker: w.checker, Clock: w.clock(), Rules: w.rules, Handoff: n.rule, Keys: n.keys}
-	config.KnownVersion = n.knownVersion
+	config.KnownVersion, config.Record = n.knownVersion, n.record
 	if !n.errorOutlivesProcess {
 		n.errorMs = 0
 	}
@@ -161,6 +163,9 @@ func (n *node) step(event core.Event) (out core.Output) {
 
 	writes := len(n.disk.log)
 	n.disk.write(out.Save)
+	if out.Save.Safety != nil {
+		n.record = *out.Save.Safety
+	}
 	if out.Save.Finality != nil {
 		w.audit.finality(n, out.Save.Finality)
 		w.timings.noteFinal(n, out.Save.Finality.Checkpoint.Header.Height, w.nowMs)

@@ -1,0 +1,168 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+)
+
+// wipe deletes the chain data, and leaves the rest of the home.
+func (b *bench) wipe() { b.config.Record, b.safety = b.safety, Safety{} }
+
+func didSign(out Output, statement beacon.Statement) bool {
+	return slices.ContainsFunc(actions[Sign](out), func(s Sign) bool { return s.Statement == statement })
+}
+
+func didForward(out Output, statement beacon.Statement) bool {
+	return slices.ContainsFunc(actions[Forward](out), func(f Forward) bool { return f.Certificate.Statement == statement })
+}
+
+// finalizeAlone has the node finalize a block whose notarization nobody else has seen.
+func (b *bench) finalizeAlone() (x, rival *beacon.Block) {
+	x, rival = b.opener(b.genesis, 1), b.opener(b.genesis, 2, ranked(2))
+	b.vote(certificate(notarize(b.genesis)))
+	b.wantSigned(b.receive(x), notarize(x))
+	b.wantSigned(b.vote(signed(notarize(x), 0, 1, 2, 4)), finalize(x))
+	return x, rival
+}
+
+// startInStall starts the node beside three others, who are a quorum only with it, and are still in the round of a block.
+func (b *bench) startInStall(block *beacon.Block) Output {
+	b.nowMs = b.config.Clock.StartMs(20)
+	b.restart()
+	b.offer(block, Fetched)
+	b.step(Surveyed{})
+	return over(20, 20+3*16, func(slot beacon.Slot) Output {
+		out, signers := b.at(slot), []int{1, 2, 3}
+		if didSign(out, here(block.Header.Position, slot)) {
+			signers = append(signers, 0)
+		}
+		return Output{Then: slices.Concat(out.Then, b.vote(signed(here(block.Header.Position, slot), signers...)).Then)}
+	})
+}
+
+func TestAWipedValidatorDoesNotNotarizeAgainstItsFinalize(t *testing.T) {
+	for name, wiped := range map[string]bool{"control": false, "wiped": true} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t)
+			x, rival := b.finalizeAlone()
+			if wiped {
+				b.wipe()
+			}
+			switch out := b.startInStall(rival); {
+			case didSign(out, notarize(rival)):
+				t.Errorf("it signed %s after %s, which is slashable", notarize(rival), finalize(x))
+			case !didForward(out, notarize(x)):
+				t.Error("it neither votes nor passes on the notarization, so the round is jammed")
+			}
+		})
+	}
+}
+
+// The record is what `validator export` makes of that finalize. The old machine is then switched off.
+func TestAnImportedRecordDoesNotJamTheRoundInWhichItFinalized(t *testing.T) {
+	for name, imported := range map[string]bool{"control": false, "imported": true} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t)
+			x, _ := b.finalizeAlone()
+			if imported {
+				b.config.Imported, b.safety = b.safety.Export(), Safety{}
+			}
+			if out := b.startInStall(x); !didSign(out, notarize(x)) && !didForward(out, notarize(x)) {
+				t.Error("in three epochs it neither voted nor passed on the notarization, so the round is jammed")
+			}
+		})
+	}
+}
+
+func TestReplayedVotesDoNotLeadASlowClockToFinalizeAgainstItsNotarize(t *testing.T) {
+	for name, slowBy := range map[string]beacon.Slot{"control": 0, "slow": hourSlots} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t)
+			chain := []*beacon.Block{b.genesis}
+			for slot := beacon.Slot(10); slot < 30; slot++ {
+				chain = append(chain, b.opener(chain[len(chain)-1], slot))
+			}
+			last, x := chain[len(chain)-2], chain[len(chain)-1]
+			rival := b.opener(last, x.Header.Slot, ranked(2))
+			for _, block := range chain[1 : len(chain)-1] {
+				b.receive(block)
+				b.vote(certificate(notarize(block)))
+			}
+			b.receive(rival)
+			if b.at(x.Header.Slot + 4); !slices.Contains(b.safety.Notarized, rival.Header.Ref()) {
+				t.Fatal("it has not notarized the rival")
+			}
+			b.wantSigned(b.vote(certificate(notarize(x))))
+
+			// An hour later it starts without its chain data, and its peers show it all that again, at the pace of the time.
+			b.wipe()
+			offset := hourSlots - slowBy
+			b.nowMs = b.config.Clock.StartMs(8 + offset)
+			b.restart()
+			b.step(Surveyed{})
+			for _, block := range chain[1:] {
+				out := b.atTurn((block.Header.Slot + offset).FirstTurn() + windowTurns)
+				out.Then = slices.Concat(out.Then, b.offer(block, Fetched).Then, b.vote(certificate(notarize(block))).Then)
+				if didSign(out, finalize(x)) {
+					t.Errorf("it signed %s after %s, which is slashable", finalize(x), notarize(rival))
+				}
+			}
+		})
+	}
+}
+
+// The whole home is lost, and the keys come from a backup. In the control the others are on the same block.
+func TestKeysWithNoRecordDoNotNotarizeAgainstTheirFinalize(t *testing.T) {
+	for name, seen := range map[string]bool{"control": true, "unseen": false} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t)
+			x, theirs := b.finalizeAlone()
+			b.config.Unrecorded = b.config.Keys
+			if b.safety = (Safety{}); seen {
+				theirs = x
+			}
+			if out := b.startInStall(theirs); theirs != x && didSign(out, notarize(theirs)) {
+				t.Errorf("it signed %s after %s, which is slashable", notarize(theirs), finalize(x))
+			}
+			if !b.core.Status().Abstaining {
+				t.Error("it does not say that it abstains")
+			}
+			next := b.opener(theirs, b.core.slot+1)
+			if out := b.receive(next); !didSign(out, notarize(next)) {
+				t.Error("it does not vote in the next round")
+			}
+		})
+	}
+}
+
+func TestOnlyAKeyOfTheSetThatHasNoRecordKeepsANodeOutOfAStalledRound(t *testing.T) {
+	for name, unrecorded := range map[string][]bls.PublicKey{"all have records": nil, "one outside the set has none": {{99}}} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t)
+			b.config.Keys, b.config.Unrecorded = append(b.config.Keys, bls.PublicKey{99}), unrecorded
+			x := b.opener(b.genesis, 1)
+			if !didSign(b.startInStall(x), notarize(x)) {
+				t.Error("it does not vote")
+			}
+		})
+	}
+}
+
+// The home is put back to an old copy, signing record and all. Its disk is then that of a node which was off since the copy.
+func TestKnownIssueAnOldCopyOfAWholeHomeNotarizesAgainstItsFinalize(t *testing.T) {
+	b := newBench(t)
+	b.vote(certificate(notarize(b.genesis)))
+	old := b.safety
+	x, rival := b.finalizeAlone()
+	b.config.Record, b.safety = old, old
+	var symptom error
+	if didSign(b.startInStall(rival), notarize(rival)) {
+		symptom = fmt.Errorf("it signed %s after %s, which is slashable", notarize(rival), finalize(x))
+	}
+	knownissue.Shows(t, symptom)
+}

@@ -1,0 +1,115 @@
+//go:build slow
+
+package consensus_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+)
+
+// doubleBlocks counts the turns for which a node's log has two different blocks.
+func (c *cluster) doubleBlocks(n *node) (doubles int) {
+	text, err := os.ReadFile(n.config.Home.SignatureLog())
+	c.must(err)
+	blocks := map[[2]uint64]string{}
+	for encoded := range bytes.Lines(text) {
+		var line struct {
+			Kind, Block string
+			Slot        uint64
+			Turn        uint64 `json:"turn_in_slot"`
+		}
+		if c.must(json.Unmarshal(encoded, &line)); line.Kind != "block" {
+			continue
+		}
+		turn := [2]uint64{line.Slot, line.Turn}
+		if first, found := blocks[turn]; found && first != line.Block {
+			doubles++
+		}
+		blocks[turn] = line.Block
+	}
+	return doubles
+}
+
+// Whole consensus processes, with real signatures and homes. Two of four are online and make fillers. Both are started
+// again on a backup of their chain data, with clocks that are right, or as old as the backup.
+func TestProcessesOnOldDisksAndOneSlowClockSignNoSecondBlock(t *testing.T) {
+	const age = 120 * slotMs * time.Millisecond
+	for name, slowBy := range map[string]time.Duration{"control": 0, "slow": age} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				c := newCluster(t, 4)
+				c.start(c.nodes...)
+				c.awaitSettling(c.nodes...)
+				c.cutPower(c.nodes[2:]...)
+				time.Sleep(20 * time.Second)
+				online := c.nodes[:2]
+				backups := []*vfs.MemFS{online[0].disk.CrashClone(vfs.CrashCloneCfg{}), online[1].disk.CrashClone(vfs.CrashCloneCfg{})}
+				time.Sleep(age)
+				c.cutPower(online...)
+				for i, n := range online {
+					n.disk, n.config.Clock = backups[i], clock.Skewed(func() time.Duration { return -slowBy })
+				}
+				c.start(online...)
+				time.Sleep(age)
+				c.cutPower(online...)
+				for i, n := range online {
+					if doubles := c.doubleBlocks(n); doubles > 0 {
+						t.Errorf("node %d signed two blocks in each of %d turns", i, doubles)
+					}
+					n.config.Clock = nil
+				}
+				c.start(c.nodes[:3]...)
+				c.awaitSettling(c.nodes[:3]...)
+			})
+		})
+	}
+}
+
+// Both nodes are needed for a quorum, so the round stalls when one loses all of its home but a backup of keys/.
+func TestKeysFromABackupWaitInAStallUntilTheyAreAdopted(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		c := newCluster(t, 2)
+		n := c.nodes[1]
+		c.start(c.nodes...)
+		c.awaitSettling(c.nodes...)
+		c.cutPower(n)
+		n.disk = vfs.NewCrashableMem()
+		c.must(os.RemoveAll(n.config.Home.SigningDir()))
+		c.start(n)
+		c.await("it asks for its operator", func(s engineState) bool {
+			return len(s.Report.KeyFaults) == 1 && strings.Contains(s.Report.KeyFaults[0].Remedy, "validator adopt")
+		}, n)
+
+		keys, err := keystore.List(n.config.Home.ValidatorDir())
+		c.must(err)
+		c.cutPower(n)
+		c.must(signing.Begin(n.config.Home, keys))
+		c.start(n)
+		c.awaitSettling(c.nodes...)
+	})
+}
+
+func TestKeysThatWereCopiedInByHandHaveARecordOnceTheyHaveVoted(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		c := newCluster(t, 2)
+		for _, n := range c.nodes {
+			c.must(os.RemoveAll(n.config.Home.SigningDir()))
+		}
+		for range 2 { // The second start is in a stall.
+			c.start(c.nodes...)
+			c.awaitSettling(c.nodes...)
+			c.cutPower(c.nodes...)
+		}
+	})
+}

@@ -1,0 +1,136 @@
+//go:build slow
+
+package consensus
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+)
+
+func runningWorld(t *testing.T, seed uint64, hosts int) *world {
+	w, err := newWorld(rand.New(rand.NewPCG(seed, 0)), equalCast(hosts))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, n := range w.nodes {
+		n.start()
+	}
+	w.runSlots(14)
+	return w
+}
+
+func (w *world) runSlots(slots uint64) { w.runUntil(w.nowMs+slots*slotMs, nil) }
+
+// boot restarts a node with an error in its clock. A wipe takes the chain data, and leaves the rest of the home.
+func (n *node) boot(errorMs int64, wipe bool) {
+	if n.crash(); wipe {
+		n.disk, n.engine = replay(n.w.genesis, nil), newEngine(n)
+	}
+	n.errorOutlivesProcess, n.errorMs = true, errorMs
+	n.start()
+}
+
+// wantFinality requires a new final block everywhere within three epochs.
+func wantFinality(t *testing.T, w *world) {
+	t.Helper()
+	from := w.clock().SlotAt(w.nowMs)
+	final := w.runUntil(w.nowMs+LivenessMs, func() bool {
+		for _, n := range w.nodes {
+			if n.up() && n.choice.Finalized.Slot <= from {
+				return false
+			}
+		}
+		return true
+	})
+	if w.audit.broken != nil {
+		t.Fatal(w.audit.broken)
+	} else if !final {
+		t.Fatal("no new block was final in three epochs")
+	}
+}
+
+// Four of six are online, which is exactly a quorum. The first two share a fast clock, or in the control only the first has it.
+// As soon as it has signed a block well ahead of time, it is wiped, and started with the right time.
+func TestTwoFastClocksAndAWipeDoNotCostASecondBlock(t *testing.T) {
+	for name, fast := range map[string]int{"control": 1, "shared": 2} {
+		t.Run(name, func(t *testing.T) {
+			var ahead, broken int
+			const seeds = 60
+			for seed := range uint64(seeds) {
+				w := runningWorld(t, seed, 6)
+				w.weather = weather{delayMinMs: 20, delayMaxMs: 150}
+				w.nodes[4].crash()
+				w.nodes[5].crash()
+				for _, n := range w.nodes[:fast] {
+					n.boot(int64(10+seed%5)*1000, false)
+				}
+				n := w.nodes[0]
+				if w.runUntil(w.nowMs+200*slotMs, func() bool {
+					signed := n.disk.safety.Proposed
+					return len(signed) > 0 && signed[len(signed)-1].Last.Slot() >= w.clock().SlotAt(w.nowMs)+beacon.Slot(5)
+				}) {
+					ahead++
+					n.boot(0, true)
+					w.runSlots(20)
+				}
+				if v := w.audit.broken; v != nil && v.Promise == "no_double_vote" {
+					broken++
+					t.Errorf("seed %d: %v", seed, v)
+				}
+			}
+			t.Logf("of %d runs, %d signed five slots ahead, and %d twice in a turn", seeds, ahead, broken)
+		})
+	}
+}
+
+// Half of the stake is online and makes fillers. It is all started again on old disks, with clocks that are as old.
+func TestOldDisksOnOneSlowClockDoNotCostASecondBlock(t *testing.T) {
+	for name, errorMs := range map[string]int64{"control": 0, "slow": -40 * slotMs} {
+		t.Run(name, func(t *testing.T) {
+			w := runningWorld(t, 1, 6)
+			for _, n := range w.nodes[3:] {
+				n.crash()
+			}
+			w.runSlots(10)
+			var writes [3]int
+			for i := range writes {
+				writes[i] = len(w.nodes[i].disk.log)
+			}
+			w.runSlots(40)
+			for i, n := range w.nodes[:3] {
+				n.crash()
+				n.disk = replay(w.genesis, n.disk.log[:writes[i]])
+			}
+			for _, n := range w.nodes[:3] {
+				n.boot(errorMs, false)
+			}
+			w.runSlots(30)
+			w.putClocksRight()
+			w.nodes[3].start()
+			wantFinality(t, w)
+		})
+	}
+}
+
+// Exactly two thirds are online, so a node that only abstained from the round in which it finalized would jam it.
+func TestAWipeOfTheOneNodeThatSawANotarizationJamsNothing(t *testing.T) {
+	for seed := range uint64(40) {
+		w := runningWorld(t, seed, 6)
+		w.nodes[4].crash()
+		w.nodes[5].crash()
+		w.runUntil(w.nowMs+w.between(4*slotMs, 8*slotMs), nil)
+		w.oneWay = true // The first hears the others, and they do not hear it.
+		for _, n := range w.nodes[1:] {
+			n.side = 1
+		}
+		w.runSlots(12)
+		if seed == 0 && !w.nodes[1].core.Status().Position.Less(w.nodes[0].core.Status().Position) {
+			t.Fatal("it is not ahead of the others")
+		}
+		w.nodes[0].boot(0, true)
+		w.reconnect()
+		wantFinality(t, w)
+	}
+}
