@@ -11,7 +11,7 @@ arrives, and a reset stream until its handler ends. All callers share 24 MiB, an
 Whatever waits for a connection ends with it. Both processes use this code.
 
 **Test.** `TestUnreadBytesStayWithinTheBudgetWhateverFramesBringThem`, `TestMessagesThatNeverEndStayWithinTheBudget` and `TestAClosedConnectionLeavesNoHandlerWaitingForItsTurn`.
-On real processes, `TestOneByteFramesFromManySubnetsLeaveANodeWithinItsMemory`: the engine takes 87 MB and the consensus process 83. With the 96 connections that four subnets may have, they took 88 and 86.
+On real processes, `TestOneByteFramesFromManySubnetsLeaveANodeWithinItsMemory`: the engine takes 87 MB and the consensus process 83, where they took 1,224 and 429. With the 96 connections that four subnets may have, they took 88 and 86.
 
 **Cost.** Two locks for each frame, and the code depends on yamux's header and on how it keeps frames. What is unread when a connection closes is lost at once.
 A process that falls 24 MiB behind honest senders drops a connection. A hundred hostile subnets can cost an honest caller its connection while it sends a large message.

@@ -80,6 +80,14 @@ func (s *siege) withstands(hostsEach int, attack func(from *Host)) {
 	if err != nil {
 		s.Fatal(err)
 	}
+	isHeard := func() {
+		if _, err := lane.Write(appendFrame(nil, make([]byte, 1<<20))); err != nil {
+			s.Fatal(err)
+		}
+		s.await("the honest caller is heard", func() bool { return len(s.heard) > 0 })
+		<-s.heard
+	}
+	isHeard()
 	var attackers []*Host
 	for i := range 4 * hostsEach {
 		attackers = append(attackers, s.attacker(i%4))
@@ -95,10 +103,7 @@ func (s *siege) withstands(hostsEach int, attack func(from *Host)) {
 		s.Logf("the heap has grown by %d MiB", grown>>20)
 		return grown < heldBytesMax+heldSlackBytes
 	})
-	if _, err := lane.Write(appendFrame(nil, make([]byte, 1<<20))); err != nil {
-		s.Fatal(err)
-	}
-	s.await("the honest caller is heard", func() bool { return len(s.heard) > 0 })
+	isHeard()
 }
 
 func (s *siege) await(what string, holds func() bool) {
