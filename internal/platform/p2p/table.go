@@ -257,6 +257,12 @@ func (t *table) unreachable(id PeerID, now time.Time) {
 	if e.boot && !e.isLost() {
 		e.lostAt = now // It may be our only link to the far side of a cut.
 	}
+	// So may a peer of the last run, if we restarted during the cut. It outranks whoever now takes its place.
+	if e.saved && e.joinedAt.IsZero() && e.failures == 1 && !e.isLost() {
+		if lost, _ := t.tally(func(other *entry) bool { return other.isLost() && !other.boot }); lost < t.outboundMin {
+			e.lostAt, e.chosenAt = now, now
+		}
+	}
 	switch {
 	case e.isLost() && now.Sub(e.lostAt) > redialSlowlyAfter:
 		e.retryAt = now.Add(redialSlowlyEvery)
