@@ -1,8 +1,20 @@
 package fairshare
 
 import (
+	"math"
 	"slices"
 	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+)
+
+const (
+	// A party yields even its only place to one that has lately sat for turnLasts less. That is the longest that
+	// a request lasts, so that parties which each ask once do not displace one another.
+	turnLasts = 30 * time.Second
+	// Half of a party's time in places is forgotten in each satHalfLife.
+	satHalfLife = 5 * time.Minute
 )
 
 // A Claimant is a party that asks for a place. One that is favoured never yields to one that is not.
@@ -12,24 +24,33 @@ type Claimant[Party comparable] struct {
 }
 
 // Places shares a fixed number of places. Anyone may use all that are free, but then yields to those
-// who have fewer, so sitting in them shuts nobody out. It is safe for concurrent use.
+// who have fewer, or have lately had less time in them, so sitting in them shuts nobody out. It is safe for concurrent use.
 type Places[Party comparable] struct {
 	countMax int
 
 	mu   sync.Mutex
 	held []*place[Party] // Oldest first.
+	sat  *simplelru.LRU[Party, sitting]
+}
+
+// A sitting is how long a party had lately held places, at some time.
+type sitting struct {
+	lasted time.Duration
+	at     time.Time
 }
 
 type place[Party comparable] struct {
 	Claimant[Party]
 
+	since time.Time
 	yield func()        // Makes the holder stop.
 	left  chan struct{} // Closed once it has.
 }
 
 // NewPlaces returns places that are all free.
 func NewPlaces[Party comparable](countMax int) *Places[Party] {
-	return &Places[Party]{countMax: countMax}
+	sat, _ := simplelru.NewLRU[Party, sitting](partiesMax, nil) // It fails only for a size below 1.
+	return &Places[Party]{countMax: countMax, sat: sat}
 }
 
 // Take returns the function that gives the place up, or nil if the claimant has its share. yield is
@@ -48,6 +69,7 @@ func (ps *Places[Party]) Take(claimant Claimant[Party], yield func()) (leave fun
 		ps.mu.Lock()
 		defer ps.mu.Unlock()
 		ps.remove(taken)
+		ps.sat.Add(claimant.Party, sitting{ps.lately(claimant.Party) + time.Since(taken.since), time.Now()})
 		close(taken.left)
 	}
 }
@@ -57,11 +79,14 @@ func (ps *Places[Party]) seat(newcomer *place[Party]) (displaced *place[Party], 
 	defer ps.mu.Unlock()
 	if len(ps.held) == ps.countMax {
 		if displaced = ps.weakerThan(newcomer.Claimant); displaced == nil {
+			displaced = ps.outstaying(newcomer.Claimant)
+		}
+		if displaced == nil {
 			return nil, false
 		}
 		ps.remove(displaced)
 	}
-	ps.held = append(ps.held, newcomer)
+	newcomer.since, ps.held = time.Now(), append(ps.held, newcomer)
 	return displaced, true
 }
 
@@ -78,6 +103,26 @@ func (ps *Places[Party]) weakerThan(newcomer Claimant[Party]) (weakest *place[Pa
 		}
 	}
 	return weakest
+}
+
+// outstaying returns the place of the party that has lately sat longest, if that is a turn more than a newcomer that has
+// no place. Otherwise as many parties as there are places could keep them all for good.
+func (ps *Places[Party]) outstaying(newcomer Claimant[Party]) (longest *place[Party]) {
+	than := ps.lately(newcomer.Party) + turnLasts
+	for _, p := range ps.held {
+		if p.Party == newcomer.Party {
+			return nil
+		}
+		if lasted := ps.lately(p.Party) + time.Since(p.since); lasted > than && p.Favoured == newcomer.Favoured {
+			longest, than = p, lasted
+		}
+	}
+	return longest
+}
+
+func (ps *Places[Party]) lately(party Party) time.Duration {
+	last, _ := ps.sat.Peek(party)
+	return time.Duration(float64(last.lasted) * math.Exp2(-float64(time.Since(last.at))/float64(satHalfLife)))
 }
 
 func (ps *Places[Party]) remove(p *place[Party]) {

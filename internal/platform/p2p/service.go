@@ -29,8 +29,8 @@ const (
 	requestArrivesWithin = 10 * time.Second
 	// yieldWithin is how long an answer that has lost its place may go on being written.
 	yieldWithin = time.Second
-	// placesMin is the fewest places that a service has. A subnet with one place yields it to nobody, so as many
-	// subnets as there are places could hold them all, at every node, and no newcomer would be answered anywhere.
+	// placesMin is the fewest places that a service has. A subnet yields its only place after half a minute at
+	// the soonest, so as many subnets as there are places can make every newcomer wait that long.
 	placesMin = 8
 )
 

@@ -1,0 +1,13 @@
+# Peers in eight subnets kept every place of a service for good
+
+**How it showed.** Eight subnets each sat in one of a service's eight places. An honest peer's 300 requests in ten minutes were all turned away. So no node would get a checkpoint or a snapshot.
+
+**Cause.** A subnet with one place yielded it to nobody.
+
+**Fix.** It yields to a newcomer that has lately sat 30 s less. Half of that time is forgotten every five minutes.
+
+**Test.** `TestAPeerIsAnsweredThoughOtherSubnetsSitInEveryPlace` (slow). The peer is answered 30 s after eight subnets sit down, and 60 s after sixteen do.
+
+**Cost.** When every place is taken, an honest node that has fetched for long can lose an answer to a newcomer. Sitters that also read still take their share of the uplink.
+
+**Tried against it.** Sixteen subnets that ask again every millisecond. It was not played against a whole node's snapshot.
