@@ -30,9 +30,11 @@ func (b *bench) settle(block *beacon.Block) (asked []ShowLife) {
 	return asked
 }
 
+// eraSlots is the length of an era in which no stake moves.
+const eraSlots = 4096
+
 // nextEra ends a quiet era, and returns the finalized block that opens the next.
 func (b *bench) nextEra(parent *beacon.Block, options ...blockOption) (*beacon.Block, []ShowLife) {
-	const eraSlots = 4096
 	boundary := b.opener(parent, beacon.Slot(parent.Header.Position.Era+1)*eraSlots, options...)
 	asked := b.settle(boundary)
 	opener := b.block(boundary, boundary.Header.Slot+1, carrying(certificate(finalize(boundary))))

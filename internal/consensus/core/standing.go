@@ -61,6 +61,14 @@ func (c *Core) certifiedPayloads() (transitions []*node) {
 			transitions = append(transitions, n.first(hasPayload))
 		}
 	}
+	// A closing finalization makes only the boundary final, and is then held apart from the others. Until the next era
+	// notarizes a block, that era rests on it alone: its opener carries no notarization, and nor do peers repeat one.
+	if closed := c.certificates.closed; closed != nil && (highest == nil || highest.header.Position.Era <= closed.header.Position.Era) {
+		if !hasPayload(closed) {
+			return nil
+		}
+		return []*node{closed.first(hasPayload)}
+	}
 	slices.SortFunc(transitions, func(a, b *node) int {
 		return cmp.Or(cmp.Compare(a.totalWork, b.totalWork), slices.Compare(a.hash[:], b.hash[:]))
 	})

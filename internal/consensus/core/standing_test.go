@@ -198,3 +198,43 @@ func TestInAStallAPayloadOnTheHeadDoesNotHideHowLongValidatorsWentWithoutOne(t *
 		t.Fatalf("most of the online stake builds on the payloads, and the empty slot is still %d", b.choice.EmptySlot)
 	}
 }
+
+// The era's boundary has no payload, so the handoff rests on the closing finalization alone. The notarization of its
+// block is not repeated by peers, carried by the next opener, or kept in the signing record.
+func TestATransitionBlockUnderAClosingFinalizationStands(t *testing.T) {
+	b := newBench(t)
+	b.step(RuleChanged{Rule: postponed200})
+	boundary := b.opener(b.genesis, eraSlots)
+	x := b.opener(boundary, eraSlots+1, transition)
+	b.receive(boundary)
+	b.receive(x)
+	b.judge(x, ledger.Invalid)
+	b.vote(certificate(finalize(x)))
+	b.wantCertified(x)
+
+	b.step(overruled(100))
+	b.judge(x, ledger.Valid)
+	if b.choice.Finalized != boundary.Header.Ref() || b.choice.Halt != "" {
+		t.Fatalf("%s is final, and the halt is %q", b.choice.Finalized, b.choice.Halt)
+	}
+	b.wantCertified(x)
+	b.wantHead(x)
+	next := b.block(x, eraSlots+2, carrying(certificate(finalize(x))))
+	b.receive(next)
+	b.wantSigned(b.judge(next, ledger.Valid), notarize(next))
+	b.vote(certificate(notarize(next)))
+	b.wantCertified(x)
+}
+
+// The next era may leave such a block behind, and only some nodes can know of its notarization.
+func TestATransitionBlockThatIsOnlyNotarizedDoesNotStandOnceItsEraHasClosedBeneathIt(t *testing.T) {
+	b := newBench(t)
+	boundary := b.opener(b.genesis, eraSlots)
+	x := b.opener(boundary, eraSlots+1, transition)
+	b.receive(boundary)
+	b.receive(x)
+	b.vote(certificate(notarize(x)))
+	b.wantCertified(x)
+	b.vote(certificate(finalize(boundary)))
+	b.wantCertified(nil)
+}

@@ -101,6 +101,9 @@ func (p *Plan) NetworkFile(a *Accounts, start time.Time) *network.File {
 
 	beacon := &network.Beacon{TimeMs: genesis.TimeMs, Rules: network.DefaultRules(), Validators: make([]network.Validator, len(p.Stakes))}
 	beacon.SlotMs = uint64(p.Network.Slot.Milliseconds())
+	if slots := p.Network.EraSlots; slots > 0 { // An era lasts an eighth of the suspension period at most.
+		beacon.EpochSlots, beacon.SuspensionSlots, beacon.NoticeSlots = slots/2, 8*slots, 0
+	}
 	for _, node := range p.Select(func(n *Node) bool { return n.Stake > 0 }) {
 		owner := p.FeeAccount(node)
 		for _, v := range p.Nodes[node].Validators {

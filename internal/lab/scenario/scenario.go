@@ -46,6 +46,8 @@ type Network struct {
 	Slot            Duration   `toml:"slot"`
 	History         Duration   `toml:"history"`
 	DepositBlock    uint64     `toml:"deposit_block"`
+	// EraSlots, unless zero, makes eras that short, and epochs half as long. Only a test can set it.
+	EraSlots uint64 `toml:"-"`
 }
 
 // LegacyNodes is how many nodes start on the old rules.

@@ -1,0 +1,18 @@
+# A handoff whose first finalization closed an era could be called off, and the network then halted
+
+**How it showed.** A stall spanned an era's boundary and the terminal block. One round was finalized, which made only the boundary final, and the quorum was lost again.
+The operators saw nothing settled and called the day off. Validators then restarted, or one came back that had missed the round. Nodes halted for good, with the newest file.
+
+**Cause.** A transition block stands if it is certified. `certifiedPayloads` looked at the waiting finalizations and the notarizations, but a closing finalization is held apart from those.
+The notarization of its block cannot be had again.
+
+**Fix.** Until the next era has a notarization, what is certified is the chain of the block that closed the era. A notarization above that block counts for nothing, since only some nodes can have it.
+No vote is cast on other terms than before.
+
+**Test.** `TestATransitionBlockUnderAClosingFinalizationStands` and `TestATransitionBlockThatIsOnlyNotarizedDoesNotStandOnceItsEraHasClosedBeneathIt`.
+On whole nodes, with eras of 16 slots, `TestAHandoffWhoseFirstFinalizationClosesAnEraStandsThoughItIsCalledOff` (slow). They settle in under 10 s.
+
+**Cost.** None.
+
+**Tried against it.** Both ways back, and the same day without the new file. By reading only: if an era has two closing finalizations, and only the later has a payload,
+a node with the newer file overrules it briefly each time that it hears the later one, until the next era notarizes a block.
