@@ -62,6 +62,9 @@ func NewPacer[Party comparable](perSecond float64, burst int) *Pacer[Party] {
 // SetPace changes how many tokens a second are shared.
 func (p *Pacer[Party]) SetPace(perSecond float64) { p.bucket.SetLimit(rate.Limit(perSecond)) }
 
+// Pace returns how many tokens a second are shared.
+func (p *Pacer[Party]) Pace() float64 { return float64(p.bucket.Limit()) }
+
 // Wait returns once the party has been given the tokens, or with an error if ctx would end first.
 func (p *Pacer[Party]) Wait(ctx context.Context, party Party, tokens int) error {
 	l := p.count(party, 1)

@@ -28,13 +28,23 @@ const (
 // writeAnswer paces an answer, and the subnets that are being answered take turns. Written at once, answers
 // would fill the queue of the uplink, which the node's other process shares, and TCP would keep that
 // queue full for as long as anybody asked.
-func (h *Host) writeAnswer(ctx context.Context, stream network.Stream, to Subnet, answer []byte, urgent bool) error {
+//
+// An answer to a request has its paced bytes counted in sent, and becomes "busy" if it would come too late. A message
+// of a stream has no counter.
+func (h *Host) writeAnswer(ctx context.Context, stream network.Stream, to Subnet, answer []byte, urgent bool, sent *atomic.Int64) error {
 	if h.isUnpaced(stream.Conn(), len(answer)) || urgent && h.urgent.Of(to).AllowN(time.Now(), len(answer)) {
 		_, err := stream.Write(answer)
 		return err
 	}
 	unsent := len(answer)
 	defer func() { h.unread.Of(to).ReserveN(time.Now(), min(unsent, unreadBurstBytes)) }()
+	if sent != nil {
+		if !h.outflow.admit(time.Now(), to, len(answer), int(h.bulk.Pace()*sentWithin.Seconds())) {
+			_, err := stream.Write([]byte{statusBusy})
+			return err
+		}
+		defer h.outflow.release(to, len(answer))
+	}
 	for slice := range slices.Chunk(answer, bulkSliceBytes) {
 		if err := h.bulk.Wait(ctx, to, len(slice)); err != nil {
 			return err
@@ -42,7 +52,9 @@ func (h *Host) writeAnswer(ctx context.Context, stream network.Stream, to Subnet
 		if _, err := stream.Write(slice); err != nil {
 			return err
 		}
-		unsent -= len(slice)
+		if unsent -= len(slice); sent != nil {
+			sent.Add(int64(len(slice)))
+		}
 	}
 	return nil
 }

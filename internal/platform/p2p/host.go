@@ -87,6 +87,7 @@ type Host struct {
 	bulk    *fairshare.Pacer[Subnet]
 	urgent  *fairshare.Rates[Subnet]
 	unread  *fairshare.Rates[Subnet]
+	outflow *outflow
 	// strangeTopics limits the subscriptions to unknown topics that gossipsub is made to remember.
 	strangeTopics *fairshare.Rates[PeerID]
 	audience      audience
@@ -125,6 +126,7 @@ func New(config Config) (*Host, error) {
 		bulk:          fairshare.NewPacer[Subnet](float64(config.BulkBytesPerSecond), bulkSliceBytes),
 		urgent:        fairshare.NewRates[Subnet](float64(config.BulkBytesPerSecond)/urgentShare, urgentBurstBytes),
 		unread:        fairshare.NewRates[Subnet](float64(config.BulkBytesPerSecond), unreadBurstBytes),
+		outflow:       newOutflow(),
 		strangeTopics: fairshare.NewRates[PeerID](0, strangeTopicsMax),
 		handlers:      &gate{opened: make(chan struct{})},
 		wake:          make(chan struct{}, 1),

@@ -11,6 +11,7 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/network"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/fairshare"
 )
 
@@ -25,6 +26,8 @@ var (
 const (
 	// requestTimeout bounds a whole exchange, at both ends.
 	requestTimeout = 30 * time.Second
+	// Each patientBytesPerSecond of a patient service's answer add a second to that.
+	patientBytesPerSecond = 32 << 10
 	// requestArrivesWithin keeps a slow sender from sitting on a stream.
 	requestArrivesWithin = 10 * time.Second
 	// yieldWithin is how long an answer that has lost its place may go on being written.
@@ -55,6 +58,9 @@ type ServiceConfig struct {
 	ConcurrentMax int
 	// Urgent says that votes may wait for the answers, so that a peer gets the first few unpaced.
 	Urgent bool
+	// Patient gives an answer more time for as long as it keeps coming, since a narrow line may be shared by many.
+	// A caller should then ask others too, or one slow peer could hold it for minutes.
+	Patient bool
 	// Handle answers one request. Calls are concurrent.
 	Handle func(ctx context.Context, from PeerID, request []byte) ([]byte, error)
 }
@@ -102,14 +108,30 @@ func (s *Service) RequestCounting(ctx context.Context, to PeerID, request []byte
 			}()
 		})
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := s.withTimeout(ctx, arrived)
 	defer cancel()
 	response, err := s.exchange(ctx, to, request, arrived)
 	if err != nil {
 		s.host.banIfMisbehaved(to, err)
-		return nil, fmt.Errorf("%s from %s: %w", s.config.Name, to, cmp.Or(ctx.Err(), err))
+		return nil, fmt.Errorf("%s from %s: %w", s.config.Name, to, cmp.Or(context.Cause(ctx), err))
 	}
 	return response, nil
+}
+
+// withTimeout bounds an exchange, in which so many bytes of the answer have moved.
+func (s *Service) withTimeout(ctx context.Context, moved *atomic.Int64) (context.Context, context.CancelFunc) {
+	if !s.config.Patient {
+		return context.WithTimeout(ctx, requestTimeout)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		began := time.Now()
+		for left := requestTimeout; left > 0 && await.Sleep(ctx, left); {
+			left = requestTimeout + time.Duration(moved.Load()/patientBytesPerSecond)*time.Second - time.Since(began)
+		}
+		cancel(context.DeadlineExceeded)
+	}()
+	return ctx, func() { cancel(nil) }
 }
 
 func (s *Service) exchange(ctx context.Context, to PeerID, request []byte, arrived *atomic.Int64) ([]byte, error) {
@@ -142,7 +164,8 @@ func (s *Service) exchange(ctx context.Context, to PeerID, request []byte, arriv
 func (s *Service) answer(stream network.Stream) {
 	defer func() { _ = stream.Close() }()
 	from := stream.Conn().RemotePeer()
-	ctx, cancel := context.WithTimeout(s.host.life, requestTimeout)
+	var sent atomic.Int64
+	ctx, cancel := s.withTimeout(s.host.life, &sent)
 	defer cancel()
 	stop := context.AfterFunc(ctx, func() { _ = stream.Reset() })
 	defer stop()
@@ -179,7 +202,7 @@ func (s *Service) answer(stream network.Stream) {
 	// A caller that does not read must not keep its successor waiting.
 	stopHurrying := context.AfterFunc(seated, func() { _ = stream.SetWriteDeadline(time.Now().Add(yieldWithin)) })
 	defer stopHurrying()
-	if err := s.host.writeAnswer(seated, stream, caller.Subnet, response, s.config.Urgent && caller.IsPeer); err != nil {
+	if err := s.host.writeAnswer(seated, stream, caller.Subnet, response, s.config.Urgent && caller.IsPeer, &sent); err != nil {
 		_ = stream.Reset()
 	}
 }
