@@ -27,8 +27,9 @@ const (
 	benchLasts  = 2 * time.Minute
 	failsWithin = time.Second
 	busyRetry   = 200 * time.Millisecond
-	// busyFor is a time and not a count, since a peer can be slow to say that it is busy.
-	busyFor    = 15 * time.Second
+	// busyFor is a time and not a count, since a peer can be slow to say that it is busy. It outlasts the answers that
+	// the peer is busy with.
+	busyFor    = 30 * time.Second
 	sourcesMax = 1024
 	// chosenCreditDoublings makes the offer of a peer that this node chose worth those of eight subnets of callers.
 	chosenCreditDoublings = 3
@@ -83,12 +84,12 @@ func (s *sources) credit(from planner.Source) float64 {
 	return math.Ldexp(1, -min(broken, 1000)) // It never rounds to zero.
 }
 
-func (s *sources) brokeOffer(offerers []peers.Peer) {
+func (s *sources) brokeOffer(offerers []peers.Peer, halvings int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, p := range offerers {
 		broken, _ := s.broken.Peek(sourceOf(&p))
-		s.broken.Add(sourceOf(&p), broken+1)
+		s.broken.Add(sourceOf(&p), broken+halvings)
 	}
 }
 
@@ -138,10 +139,11 @@ func (s *sources) release(from planner.Source, stalled bool) {
 }
 
 // hedging allows for a round trip of over a second before the first byte, and then wants 64 KB a second.
-// The host ends every request after 30 s.
+// A request that has less is raced, and not dropped: a crowded server may be the only one. The host ends it
+// after 30 s, and a second more for each 32 KB of blocks or accounts that has come.
 var hedging = hedged.Policy{
 	Review: 3 * time.Second, FlowingBytes: 192 << 10,
-	Unraced: 15 * time.Second, Timeout: 30 * time.Second, RequestsMax: 3,
+	Unraced: 15 * time.Second, Timeout: math.MaxInt64, RequestsMax: 3,
 }
 
 // ask returns the first response that passes check, from whichever peer gives it.

@@ -106,3 +106,11 @@ func (s *Syncer) fetchSpan(ctx context.Context, h hint, wanted span) ([]*ledger.
 	}
 	return all, nil
 }
+
+// fetchInWindow is fetchSpan for one of many legs, whose number the window decides.
+func (s *Syncer) fetchInWindow(ctx context.Context, h hint, wanted span) ([]*ledger.Block, error) {
+	done := s.window.watch()
+	blocks, err := s.fetchSpan(ctx, h, wanted)
+	done(err)
+	return blocks, err
+}

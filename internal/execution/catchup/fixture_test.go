@@ -36,6 +36,11 @@ func prepare(t *testing.T, node *chaintest.Node, config Config, boot ...*engine)
 	for _, b := range boot {
 		hostConfig.BootNodes = append(hostConfig.BootNodes, b.host.Address())
 	}
+	return prepareOn(t, hostConfig, node, config)
+}
+
+func prepareOn(t *testing.T, hostConfig p2p.Config, node *chaintest.Node, config Config) *engine {
+	t.Helper()
 	e := &engine{Node: node, t: t, host: p2ptest.New(t, hostConfig)}
 	var err error
 	if e.peers, err = peers.New(peers.Config{Host: e.host, Chain: node.Chain}); err != nil {
@@ -186,3 +191,5 @@ func replay(node *chaintest.Node, blocks []*ledger.Block) *chaintest.Node {
 	}
 	return node
 }
+
+func never() bool { return false }

@@ -21,6 +21,7 @@ const (
 	// fruitlessAfterJumpMax take a minute at least. A large snapshot is hours old when it has
 	// arrived, and so would the next be.
 	fruitlessAfterJumpMax = 120
+	fruitlessOnAForkMax   = 120
 
 	// snapshotPatience is how long a node keeps trying for a snapshot of which it has nothing.
 	snapshotPatience = 20 * time.Second
@@ -28,6 +29,10 @@ const (
 	// after which peers drop a snapshot that nobody reads.
 	accountsPerPatience = 1_000_000
 	snapshotPatienceMax = 10 * time.Minute
+
+	// A snapshot is dripped if it has taken dripGrace longer than it would at accountsPerSecondMin, which is 1 Mbit/s.
+	accountsPerSecondMin = 3200
+	dripGrace            = 2 * time.Minute
 
 	firstReplaySpell = time.Minute
 	spellsMax        = 16
@@ -42,7 +47,10 @@ type syncMode struct {
 	fruitless int  // Replays in a row that brought no block.
 	// snapshotFailingFor adds up the attempts since accounts last came. So time without peers is left out.
 	snapshotFailingFor time.Duration
-	spells             int // Replays that stood in for a snapshot, and ran out of time.
+	// snapshotTook adds up the attempts at the snapshot that is begun, and dripped counts those that were left as too slow.
+	snapshotTook time.Duration
+	dripped      int
+	spells       int // Replays that stood in for a snapshot, and ran out of time.
 }
 
 func worthASnapshot(accounts uint64) (gapBlocks uint64) {
@@ -55,6 +63,16 @@ func halfHavePruned(all []peers.Peer, height uint64) bool {
 	past := witnesses(slices.DeleteFunc(slices.Clone(all), func(p peers.Peer) bool { return p.Head == p.LastWork }))
 	pruned := count(past, func(p *peers.Peer) bool { return p.HistoryFrom > height })
 	return pruned > 0 && 2*pruned >= len(past)
+}
+
+// firstNeeded guesses the height at which a replay must begin. The tip may be on a fork, of fillers or of shadow
+// blocks, and only peers that hold the fork's first height could show that. So once replays have long failed,
+// it is the lowest at which a fork can begin.
+func (r *syncMode) firstNeeded(tip, floor uint64) uint64 {
+	if r.fruitless >= fruitlessOnAForkMax {
+		return floor + 1
+	}
+	return tip + 1
 }
 
 func (r *syncMode) wantsSnapshot(far, pruned bool) bool {
@@ -75,7 +93,17 @@ func (r *syncMode) snapshotFailed(took time.Duration, held uint64, gained bool) 
 	if r.snapshotFailingFor += took; gained {
 		r.snapshotFailingFor = 0
 	}
+	if r.snapshotTook += took; held == 0 {
+		r.snapshotTook = 0
+	}
 	return r.snapshotFailingFor < min(snapshotPatience+time.Duration(held/accountsPerPatience)*time.Second, snapshotPatienceMax)
+}
+
+// isDripped judges an attempt that has run for a while, after which so many accounts are held. The node's own line
+// may be what is slow, so each snapshot is allowed twice as long as the last that was left, and one of them ends.
+func (r *syncMode) isDripped(running time.Duration, held uint64) bool {
+	allowed := dripGrace + time.Duration(held/accountsPerSecondMin)*time.Second
+	return (r.snapshotTook+running)>>r.dripped > allowed
 }
 
 // replaySpell is how long to replay before looking for a snapshot again. It doubles, since each

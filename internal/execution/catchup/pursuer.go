@@ -47,6 +47,7 @@ func (p *pursuer) view() *planner.View {
 		Store: p.chain, NowMs: uint64(time.Since(p.startedAt).Milliseconds()),
 		Terms: headers.Terms{BlockTimeMs: p.chain.Genesis().BlockTimeMs, Rule: p.chain.Rule(), DueMs: p.chain.DueMs()},
 		Head:  at.Head, Phase: at.Phase, TipHeight: at.Tip.Height, Floor: at.Floor,
+		NarrowedLegs: planner.WindowLegs - p.window.legs(),
 	}
 }
 
@@ -149,7 +150,11 @@ func (p *pursuer) fetchLeg(t *task, a *planner.FetchBlocks) error {
 			return nil
 		}
 	}
-	blocks, err := p.fetchSpan(t.ctx, holders(&a.Top).first(p2p.PeerID(a.Peer)), a.Segment)
+	fetch := p.fetchSpan
+	if a.Leading {
+		fetch = p.fetchInWindow
+	}
+	blocks, err := fetch(t.ctx, holders(&a.Top).first(p2p.PeerID(a.Peer)), a.Segment)
 	if err != nil {
 		return err
 	}

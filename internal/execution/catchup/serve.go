@@ -78,7 +78,7 @@ func (s *server) register(host *p2p.Host) services {
 			Name: "headers/1", ResponseBytesMax: headersBytesMax, ConcurrentMax: 16, Handle: handler(s.headers),
 		}),
 		blocks: serve(p2p.ServiceConfig{
-			Name: "blocks/1", ResponseBytesMax: blocksBytesMax, ConcurrentMax: 16, PerSecond: 30, Burst: 60,
+			Name: "blocks/1", ResponseBytesMax: blocksBytesMax, ConcurrentMax: 16, PerSecond: 30, Burst: 60, Patient: true,
 			Handle: func(ctx context.Context, from p2p.PeerID, encoded []byte) ([]byte, error) {
 				if origin, isPeer := host.Origin(from); isPeer {
 					s.chain.Snapshots.Renew(origin)
@@ -87,10 +87,11 @@ func (s *server) register(host *p2p.Host) services {
 			},
 		}),
 		pivots: serve(p2p.ServiceConfig{
-			Name: "pivot/1", ResponseBytesMax: pivotBytesMax, ConcurrentMax: 8, PerSecond: 0.5, Burst: 4, Handle: handler(s.pivot),
+			Name: "pivot/1", ResponseBytesMax: pivotBytesMax, ConcurrentMax: 8, PerSecond: 0.5, Burst: 4, Patient: true,
+			Handle: handler(s.pivot),
 		}),
 		chunks: serve(p2p.ServiceConfig{
-			Name: "chunk/1", ResponseBytesMax: state.ChunkBytesMax, ConcurrentMax: chunksServedMax, PerSecond: 64, Burst: 64,
+			Name: "chunk/1", ResponseBytesMax: state.ChunkBytesMax, ConcurrentMax: chunksServedMax, PerSecond: 64, Burst: 64, Patient: true,
 			Handle: func(ctx context.Context, from p2p.PeerID, encoded []byte) ([]byte, error) {
 				return handler(s.leasing(host, from))(ctx, from, encoded)
 			},

@@ -13,6 +13,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/snapshot"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -35,10 +36,12 @@ const (
 var (
 	errNoSnapshot = errors.New("no peer offers a snapshot on that chain, at or shortly before that block")
 	errNoResume   = errors.New("no peer offers the snapshot that was begun")
+	errDripped    = errors.New("the snapshot comes too slowly, and other peers offer a newer one")
 )
 
-// takeSnapshot installs a snapshot of the trusted block, or of a near ancestor.
-func (s *Syncer) takeSnapshot(ctx context.Context, trusted *ledger.Header) error {
+// takeSnapshot installs a snapshot of the trusted block, or of a near ancestor. It gives up once tooSlow says so, if
+// there is another to take.
+func (s *Syncer) takeSnapshot(ctx context.Context, trusted *ledger.Header, tooSlow func() bool) error {
 	header, err := s.chooseSnapshot(ctx, trusted)
 	if err != nil {
 		return err
@@ -46,11 +49,18 @@ func (s *Syncer) takeSnapshot(ctx context.Context, trusted *ledger.Header) error
 	ref := header.Ref()
 	offers := func(p *peers.Peer) bool { return slices.Contains(p.Snapshots, ref) }
 	offerers := slices.DeleteFunc(s.peers.All(), func(p peers.Peer) bool { return !offers(&p) })
-	err = s.fetchSnapshot(ctx, hint{likely: offers}, header)
+	offersAnother := func(p peers.Peer) bool {
+		return !offers(&p) && slices.ContainsFunc(p.Snapshots, func(other ledger.Ref) bool { return other.Height > ref.Height })
+	}
+	err = unlessDripped(ctx, func() bool { return tooSlow() && slices.ContainsFunc(s.peers.All(), offersAnother) },
+		func(ctx context.Context) error { return s.fetchSnapshot(ctx, hint{likely: offers}, header) })
+	if errors.Is(err, errDripped) {
+		s.sources.brokeOffer(offerers, chosenCreditDoublings+1) // Any one other peer then outweighs them.
+	}
 	if !errors.Is(err, errUnavailable) {
 		return err
 	}
-	s.sources.brokeOffer(offerers)
+	s.sources.brokeOffer(offerers, 1)
 	if begun := s.chain.State().Importing(); begun != nil {
 		// One that is begun would be chosen again, though it may exist nowhere.
 		if held, _ := begun.Progress(); held == 0 {
@@ -58,6 +68,23 @@ func (s *Syncer) takeSnapshot(ctx context.Context, trusted *ledger.Header) error
 		}
 	}
 	return err
+}
+
+// unlessDripped runs a fetch, and ends it with errDripped as soon as dripped reports true.
+func unlessDripped(ctx context.Context, dripped func() bool, fetch func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer cancel(nil)
+	watcher.Go(func() {
+		for !dripped() && await.Sleep(ctx, lookEvery) {
+		}
+		cancel(errDripped) // This does nothing if the fetch has ended.
+	})
+	if err := fetch(ctx); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
 }
 
 // InstallingSnapshot is logged before a node gives up its history, so that no crash can hide why that is gone.
@@ -107,11 +134,13 @@ func (s *Syncer) chooseSnapshot(ctx context.Context, trusted *ledger.Header) (*l
 		block ledger.Ref
 	}
 	offers, counted, depth := map[ledger.Ref]float64{}, map[offerer]bool{}, uint64(0)
-	tip := s.chain.Status().Tip.Height
+	floor := s.chain.Status().Floor
 	for _, p := range s.peers.All() {
 		for _, offer := range p.Snapshots {
-			near := tip < offer.Height && offer.Height <= trusted.Height && trusted.Height-offer.Height < depthMax
-			if by := (offerer{sourceOf(&p), offer}); near && s.chain.Snapshots.IsDueAt(offer.Height) && !counted[by] {
+			// The tip is no guide, since it may be on a fork that is longer than the chain.
+			ahead := floor < offer.Height && s.chain.HashAt(offer.Height) != offer.Hash
+			near := offer.Height <= trusted.Height && trusted.Height-offer.Height < depthMax
+			if by := (offerer{sourceOf(&p), offer}); ahead && near && s.chain.Snapshots.IsDueAt(offer.Height) && !counted[by] {
 				counted[by] = true
 				offers[offer] += s.sources.credit(by.Source)
 				depth = max(depth, trusted.Height-offer.Height+1)
@@ -223,11 +252,11 @@ func (s *Syncer) backfill(ctx context.Context, newest, oldest uint64) error {
 	report := s.progress.begin("fetching the blocks before the snapshot", Blocks, count)
 	defer report.end()
 	legs := int((count + backfillLegBlocks - 1) / backfillLegBlocks)
-	return pipeline(ctx, legs, func(ctx context.Context, i int) ([]*ledger.Block, error) {
+	return pipeline(ctx, legs, s.window.legs, func(ctx context.Context, i int) ([]*ledger.Block, error) {
 		top := newest - uint64(i)*backfillLegBlocks
 		wanted := span{Newest: s.chain.HashAt(top), Count: uint32(min(backfillLegBlocks, top-oldest+1))}
 		digest := s.peers.Digest()
-		return s.fetchSpan(ctx, hint{likely: func(p *peers.Peer) bool {
+		return s.fetchInWindow(ctx, hint{likely: func(p *peers.Peer) bool {
 			return p.Digest == digest && p.HistoryFrom+uint64(wanted.Count) <= top+1 && top <= p.Head.Height
 		}}, wanted)
 	}, func(blocks []*ledger.Block) error {
@@ -241,37 +270,48 @@ func (s *Syncer) backfill(ctx context.Context, newest, oldest uint64) error {
 	})
 }
 
-// pipelineDepth results may be on their way, or waiting, while one is used.
-const pipelineDepth = 8
-
-// pipeline fetches count items side by side, and uses them in order.
-func pipeline[T any](ctx context.Context, count int, fetch func(context.Context, int) (T, error), use func(T) error) error {
-	type outcome struct {
+// pipeline fetches count items side by side, and uses them in order. Up to depth may be on their way, or waiting,
+// while one is used. If that shrinks, the newest fetches are dropped.
+func pipeline[T any](ctx context.Context, count int, depth func() int, fetch func(context.Context, int) (T, error), use func(T) error) error {
+	type job struct {
 		item T
 		err  error
+		done chan struct{}
+		drop context.CancelFunc
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var fetchers sync.WaitGroup
 	defer fetchers.Wait()
 	defer cancel()
-	var queue []chan outcome
-	for used := range count {
-		for len(queue) < min(pipelineDepth, count-used) {
-			i, result := used+len(queue), make(chan outcome, 1)
-			queue = append(queue, result)
+	var queue []*job
+	for used := 0; used < count; {
+		wanted := min(depth(), count-used)
+		for ; len(queue) > wanted; queue = queue[:len(queue)-1] {
+			queue[len(queue)-1].drop()
+		}
+		for len(queue) < wanted {
+			fetching, drop := context.WithCancel(ctx)
+			i, j := used+len(queue), &job{done: make(chan struct{}), drop: drop}
+			queue = append(queue, j)
 			fetchers.Go(func() {
-				item, err := fetch(ctx, i)
-				result <- outcome{item, err}
+				defer close(j.done)
+				defer drop()
+				j.item, j.err = fetch(fetching, i)
 			})
 		}
-		next := <-queue[0]
-		queue = queue[1:]
+		next := queue[0]
+		select {
+		case <-next.done:
+		case <-time.After(lookEvery):
+			continue
+		}
 		if err := cmp.Or(next.err, ctx.Err()); err != nil {
 			return err
 		}
 		if err := use(next.item); err != nil {
 			return err
 		}
+		queue, used = queue[1:], used+1
 	}
 	return nil
 }

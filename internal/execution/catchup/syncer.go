@@ -48,6 +48,7 @@ type Syncer struct {
 	services services
 	sources  *sources
 	progress *tracker
+	window   window
 	// woken has Run look again at once.
 	woken chan struct{}
 }

@@ -36,7 +36,10 @@ type syncTasks struct {
 
 func newSyncTasks(s *Syncer) *syncTasks {
 	d := &syncTasks{Syncer: s, stuckLoggedAt: time.Now()}
-	d.awaitsTrusted.Store(!s.config.TrustedBlock.IsZero() && s.chain.Status().Tip.Height == 0)
+	// The node's miner, or gossip, may have put blocks on genesis while the snapshot was being fetched.
+	at, trusted := s.chain.Status(), s.config.TrustedBlock
+	begun := at.Terminal == nil && !s.chain.Has(trusted) && s.chain.State().Importing() != nil
+	d.awaitsTrusted.Store(!trusted.IsZero() && (at.Tip.Height == 0 || begun))
 	return d
 }
 
@@ -104,9 +107,10 @@ func (d *syncTasks) perform(ctx context.Context, duty func(context.Context) erro
 // to find that its peers have pruned it, and then only another snapshot will do.
 func (d *syncTasks) fillIn(ctx context.Context, wanted *chain.Wanted) error {
 	d.mode.jumped = true
+	plan := d.chain.Plan()
 	if wanted.Finalized != nil && d.mode.wantsSnapshot(false, halfHavePruned(d.peers.All(), wanted.BackfillTo)) {
 		if err := d.trySnapshot(ctx, wanted.Finalized); !errors.Is(err, errNoPatience) {
-			return d.haltIfRefused(wanted.Finalized, err)
+			return d.haltIfRefused(plan, wanted.Finalized, err)
 		}
 	}
 	err := d.backfill(ctx, wanted.Backfill.Height, wanted.BackfillTo)
@@ -115,16 +119,16 @@ func (d *syncTasks) fillIn(ctx context.Context, wanted *chain.Wanted) error {
 }
 
 func (d *syncTasks) reachFinalized(ctx context.Context, final *ledger.Header) error {
-	at := d.chain.Status()
+	plan, at := d.chain.Plan(), d.chain.Status()
 	if at.Halted != "" {
 		return errors.New(at.Halted)
 	}
 	gapBlocks := final.Height - min(final.Height, at.Tip.Height)
-	jump := d.mode.wantsSnapshot(gapBlocks > d.snapshotBeyondBlocks(), halfHavePruned(d.peers.All(), at.Tip.Height+1))
+	jump := d.mode.wantsSnapshot(gapBlocks > d.snapshotBeyondBlocks(), halfHavePruned(d.peers.All(), d.mode.firstNeeded(at.Tip.Height, at.Floor)))
 	guarded := d.chain.CheckReplaceable()
 	if jump && guarded == nil && d.snapshotBeyondBlocks() < alwaysReplayBlocks {
 		if err := d.trySnapshot(ctx, final); !errors.Is(err, errNoPatience) {
-			return d.haltIfRefused(final, err)
+			return d.haltIfRefused(plan, final, err)
 		}
 		// A peer that has just restarted has no snapshot for some minutes, and a replay may take days.
 		var cancel context.CancelFunc
@@ -141,7 +145,7 @@ func (d *syncTasks) reachFinalized(ctx context.Context, final *ledger.Header) er
 		err = fmt.Errorf("%w; if its peers have pruned the gap, add an archive to engine.p2p.boot; "+
 			"it takes no snapshot, since %w", err, guarded)
 	}
-	return d.haltIfRefused(final, err)
+	return d.haltIfRefused(plan, final, err)
 }
 
 // snapshotBeyondBlocks is the gap that is quicker to jump than to replay.
@@ -149,9 +153,10 @@ func (s *Syncer) snapshotBeyondBlocks() uint64 {
 	return cmp.Or(s.config.SnapshotBeyondBlocks, worthASnapshot(s.chain.State().Committed().Accounts()))
 }
 
-func (d *syncTasks) haltIfRefused(final *ledger.Header, err error) error {
+// haltIfRefused is given the plan under which the attempt began, since a walk keeps that rule to its end.
+func (d *syncTasks) haltIfRefused(plan *blocktree.Plan, final *ledger.Header, err error) error {
 	if errors.Is(err, blocktree.ErrInvalid) || errors.Is(err, blocktree.ErrWrongSide) || errors.Is(err, headers.ErrInvalid) {
-		d.chain.Halt(fmt.Sprintf("the network finalized block %s, on a chain that this node refuses (%v); check the network file and the software's version",
+		d.chain.HaltUnder(plan, fmt.Sprintf("the network finalized block %s, on a chain that this node refuses (%v); check the network file and the software's version",
 			final.Ref(), err))
 	}
 	return err
@@ -160,7 +165,7 @@ func (d *syncTasks) haltIfRefused(final *ledger.Header, err error) error {
 // trySnapshot makes one attempt. Its error wraps errNoPatience once the caller should do without.
 func (d *syncTasks) trySnapshot(ctx context.Context, trusted *ledger.Header) error {
 	before, began := d.accountsFetched(), time.Now()
-	err := d.takeSnapshot(ctx, trusted)
+	err := d.takeSnapshot(ctx, trusted, func() bool { return d.mode.isDripped(time.Since(began), d.accountsFetched()) })
 	if err == nil {
 		d.mode = syncMode{jumped: true}
 	}
@@ -168,16 +173,18 @@ func (d *syncTasks) trySnapshot(ctx context.Context, trusted *ledger.Header) err
 		return err
 	}
 	held := d.accountsFetched()
-	if d.mode.snapshotFailed(time.Since(began)+retryAfter, held, held > before) {
+	if errors.Is(err, errDripped) {
+		d.mode.dripped++
+	} else if d.mode.snapshotFailed(time.Since(began)+retryAfter, held, held > before) {
 		return err
 	}
 	if abandonErr := d.chain.State().AbandonImport(); abandonErr != nil {
 		return abandonErr
 	}
-	if held == 0 {
+	if d.mode.snapshotTook = 0; held == 0 && !errors.Is(err, errDripped) {
 		return fmt.Errorf("%w: %w", errNoPatience, err)
 	}
-	d.log.Warn("no peer serves the snapshot that was begun; starting again at a newer one", "accounts_dropped", held, "error", err)
+	d.log.Warn("no peer serves the snapshot that was begun, or not fast enough; starting again at a newer one", "accounts_dropped", held, "error", err)
 	d.mode.snapshotFailingFor = 0
 	return err
 }
@@ -200,7 +207,8 @@ func (d *syncTasks) startFromTrusted(ctx context.Context) error {
 	} else if !d.mode.snapshotFailed(time.Since(began)+retryAfter, d.accountsFetched(), false) {
 		err = fmt.Errorf("%w: %w", errNoPatience, err)
 	}
-	if errors.Is(err, errNoPatience) && ctx.Err() == nil {
+	// No newer snapshot can stand in for one that is dripped, since only this block is trusted.
+	if (errors.Is(err, errNoPatience) || errors.Is(err, errDripped)) && ctx.Err() == nil {
 		d.log.Warn("cannot start from the trusted block, so starting from genesis; a newer one would be quicker",
 			"block", d.config.TrustedBlock, "error", err)
 		err = nil

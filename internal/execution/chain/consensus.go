@@ -229,6 +229,17 @@ func (c *Chain) Halt(reason string) {
 	})
 }
 
+// HaltUnder is [Chain.Halt] for a verdict that was reached outside the turn. It does nothing if the plan has changed
+// meanwhile: only a change of plan ends a halt, and that one has been missed.
+func (c *Chain) HaltUnder(plan *blocktree.Plan, reason string) {
+	_ = c.inTurn(func() error { // It fails only if the node is stopping.
+		if c.tree.Plan == plan {
+			c.Halt(reason)
+		}
+		return nil
+	})
+}
+
 // rememberHalt keeps on disk that the node has halted under the settings in force. The reason itself is
 // lost when either process restarts, and the consensus layer may take minutes to find it again.
 func (c *Chain) rememberHalt() {

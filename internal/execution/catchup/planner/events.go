@@ -46,6 +46,8 @@ type View struct {
 	Phase handoff.Phase
 	// TipHeight is that of the last block on disk, and no fork is accepted up to Floor.
 	TipHeight, Floor uint64
+	// NarrowedLegs are taken from the leader's window, because answers have been slow.
+	NarrowedLegs int
 }
 
 func (v *View) has(block wire.Hash) bool {
@@ -128,6 +130,8 @@ type FetchBlocks struct {
 	Near bool
 	// Final says that the gap is long and ends in a finalized block, so that some checks can be left out.
 	Final bool
+	// Leading says that it is the leader's. Any other may be withheld by a miner, and so says nothing of the line.
+	Leading bool
 }
 
 // Import gives the chain a leg that has arrived. Only one runs at a time.

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// windowLegs of the leader's may be on their way, or waiting to be imported.
-	windowLegs = 8
+	// WindowLegs of the leader's may be on their way, or waiting to be imported, unless the [View] has it narrowed.
+	WindowLegs = 8
 	// A leg ends after LegBlocksMax, or with the block that brings it to LegTransfersMax. A short gap is cut
 	// into smaller legs, down to legTransfersMin, because one peer alone would be slow to send it.
 	LegBlocksMax    = 64
@@ -160,7 +160,7 @@ func (p *Planner) askForBlocks() {
 	for place, q := range p.pursuits {
 		window := 1
 		if place == 0 {
-			window = windowLegs
+			window = max(WindowLegs-p.NarrowedLegs, 1)
 		}
 		for i := 0; i < len(q.lacking) && window > 0; window-- {
 			l := p.legAt(q, i)
@@ -201,7 +201,7 @@ func (p *Planner) newLeg(q *pursuit, first int) *leg {
 			return o.chain != nil && *o.chain.Tip() == b.Header
 		})
 	}
-	enough := min(max(q.chain.Transfers()/windowLegs, legTransfersMin), LegTransfersMax)
+	enough := min(max(q.chain.Transfers()/WindowLegs, legTransfersMin), LegTransfersMax)
 	last, transfers := first, uint64(q.lacking[first].TransferCount)
 	for last+1 < min(len(q.lacking), first+LegBlocksMax) && transfers < enough &&
 		!isTip(&q.lacking[last]) && p.legAt(q, last+1) == nil {
@@ -214,7 +214,7 @@ func (p *Planner) newLeg(q *pursuit, first int) *leg {
 	near := q.chain.Blocks() <= ShortGapMax
 	request := FetchBlocks{
 		Task: l.task, Segment: headers.Segment{Newest: top.hash, Count: uint32(last - first + 1)},
-		Top: top.Header, Near: near, Final: q.Final != nil && !near,
+		Top: top.Header, Near: near, Final: q.Final != nil && !near, Leading: q == p.leader(),
 	}
 	if top.Header == *q.chain.Tip() {
 		request.Peer = q.Claimant // Few peers may have a new block yet.

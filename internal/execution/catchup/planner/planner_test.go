@@ -230,7 +230,7 @@ func TestOnlyTheLeaderHasAWindowAndNoneIsLeftWhenItIsOver(t *testing.T) {
 		w.name(fmt.Sprint(fork), fmt.Sprint(fork), w.mine(w.genesis, 12+fork, LegTransfersMax))
 	}
 	w.pass(roundTripMs + 2*tickMs)
-	if len(w.requests) != windowLegs+forks-1 {
+	if len(w.requests) != WindowLegs+forks-1 {
 		t.Errorf("%d requests are out", len(w.requests))
 	}
 	w.leads = nil

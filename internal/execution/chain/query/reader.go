@@ -118,6 +118,9 @@ func (r *Reader) Settings() *network.Handoff { return r.now.Load().Section }
 // Digest is that of the settings in force.
 func (r *Reader) Digest() wire.Hash { return r.now.Load().Digest }
 
+// Plan returns the plan in force. Any change of settings, or of an overruling, replaces it.
+func (r *Reader) Plan() *blocktree.Plan { return r.now.Load().Plan }
+
 // Rule returns the rule for terminal blocks that is in force.
 func (r *Reader) Rule() handoff.Rule { return r.now.Load().Rule }
 
