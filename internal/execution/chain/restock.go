@@ -56,10 +56,7 @@ func (c *Chain) dueSnapshot() (due *archive.Record, final uint64) {
 	if now.Final == nil || now.Target != nil || now.Backfilling() {
 		return nil, 0
 	}
-	if due = c.Snapshots.Due(&now.Tree); due != nil && due.Header.Height == 0 {
-		due = nil // Every node can build genesis.
-	}
-	return due, now.Final.Header.Height
+	return c.Snapshots.Due(&now.Tree), now.Final.Header.Height
 }
 
 func (c *Chain) withdraw(rebuilt *snapshot.Rebuilt) {

@@ -83,9 +83,12 @@ func (s *Shelf) Offered() (headers []ledger.Header) {
 // IsDueAt reports whether nodes keep a snapshot at a height.
 func (s *Shelf) IsDueAt(height uint64) bool { return height%s.everyBlocks == 0 }
 
-// Due returns the newest finalized block at which nodes keep a snapshot, or nil if it is not held.
+// Due returns the newest finalized block at which nodes keep a snapshot, or nil if there is none.
 // The tree has a finalized block.
 func (s *Shelf) Due(t *blocktree.Tree) *archive.Record {
+	if t.Final.Header.Height < s.everyBlocks {
+		return nil
+	}
 	return t.RecordAt(t.Final.Header.Height - t.Final.Header.Height%s.everyBlocks)
 }
 
