@@ -46,6 +46,9 @@ func (n Node) Handoff(ctx context.Context) (rest.Handoff, error) {
 	return get[rest.Handoff](ctx, n, "/v1/handoff")
 }
 
+// Tree asks for the node's recent blocks, which it shows even while syncing, if it is in touch. No payment may rest on them.
+func (n Node) Tree(ctx context.Context) (rest.Tree, error) { return get[rest.Tree](ctx, n, "/v1/tree") }
+
 // Account reads a balance.
 func (n Node) Account(ctx context.Context, address ledger.Address, at rest.View) (rest.Account, error) {
 	return get[rest.Account](ctx, n, fmt.Sprintf("/v1/accounts/%s?at=%s", address, at))

@@ -52,7 +52,7 @@ groups:
         for: 5m
         labels: { severity: page }
         annotations:
-          summary: "The node has been refusing transfers for five minutes."
+          summary: "The node has served no head for five minutes."
           remedy: "`larchmont status` says why."
       - alert: LarchmontKeyUnreadable
         expr: larchmont_validator_key_faults{fault="unreadable"} > 0

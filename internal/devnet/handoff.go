@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -94,10 +95,11 @@ func (d *devnet) showShadow(ctx context.Context) error {
 	}
 	legacy := d.legacyNodes()[0]
 	return until(ctx, func() error {
-		shadow, err := client.Node{URL: legacy.URL}.Block(ctx, "head")
-		if err != nil {
-			return err
+		tree, err := client.Node{URL: legacy.URL}.Tree(ctx) // It names no head, since its peers have handed off.
+		if err != nil || len(tree.Blocks) == 0 {
+			return cmp.Or(err, errNotYet)
 		}
+		shadow := tree.Blocks[len(tree.Blocks)-1]
 		status, err := d.upgraded.Status(ctx)
 		if err != nil || status.Terminal == nil || status.Finalized == nil || shadow.Height < status.Terminal.Height+shadowBlocksShown {
 			return errNotYet

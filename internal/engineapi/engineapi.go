@@ -92,8 +92,8 @@ type ForkChoice struct {
 	// EmptySlot is the slot of a beacon block that has no payload, and shows that validators had not handed off by
 	// then. It is usually the last such block on the head's chain, and is zero once a payload is final.
 	EmptySlot uint64 `json:"empty_slot,omitempty"`
-	// Stalled says that validators have notarized nothing lately. The lease then shows that the node is in touch
-	// with them, but not that they share its plan.
+	// Stalled says that no notarization is recent enough to vouch for Head. The lease then shows that the node is
+	// in touch with the validators, but neither where the head is nor that they share its plan.
 	Stalled bool `json:"stalled,omitempty"`
 	// ClockBehind says that the machine's clock is provably slow. It stops the head being served for
 	// a few seconds, even while blocks are mined and no lease is needed.

@@ -60,7 +60,7 @@ func (n *node) narrate(ctx context.Context) {
 			if serving = !was; serving {
 				n.Logger.Info("at the head, and serving", "head", now.Head.Ref(), "phase", now.Phase)
 			} else {
-				n.Logger.Warn("syncing: head reads and new transfers are refused", "reason", now.Syncing)
+				n.Logger.Warn("syncing: head reads are refused", "reason", now.Syncing)
 			}
 		}
 		if next := n.chain.Rule(); next != rule || time.Now().After(progressAt) {
@@ -109,7 +109,7 @@ func (s standing) Collect(out chan<- prometheus.Metric) {
 	build := prometheus.NewDesc("larchmont_build_info", "Always 1; the labels name the build.",
 		nil, prometheus.Labels{"version": process.Version(), "commit": process.Commit()})
 	out <- prometheus.MustNewConstMetric(build, prometheus.GaugeValue, 1)
-	gauge("syncing", "1 while head reads and transfers are refused.", flag(now.Sync.Syncing))
+	gauge("syncing", "1 while head reads are refused.", flag(now.Sync.Syncing))
 	gauge("halted", "1 if the node has stopped serving and needs its operator.", flag(status.Halted != ""))
 	gauge("plan_missed", "1 if peers say that the handoff has settled under other settings.", flag(now.Warning != ""))
 	gauge("network_file_sequence", "The number of the installed network file.", float64(now.NetworkFile.Sequence))

@@ -21,6 +21,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/catchup"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/dashboard"
 	"github.com/larchmont-pay/larchmont/internal/execution/engine"
 	"github.com/larchmont-pay/larchmont/internal/execution/filegossip"
@@ -185,12 +186,17 @@ func (n *node) openChain(ctx context.Context) error {
 		return err
 	}
 	n.db, n.closers = db, append(n.closers, db.Close)
+	watermark, err := query.OpenWatermark(n.Home.WatermarkFile(), n.network.ChainID())
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, watermark.Close)
 	n.chain, err = chain.Open(ctx, chain.Config{
 		DB: db, Network: n.network, Clock: n.Clock, Logger: n.Logger, Retention: n.Settings.History.Duration,
 		Verified:     func(id wire.Hash, signature *ledger.Signature) bool { return n.pool.Verified(id, signature) },
 		OnHeadChange: func(move chain.HeadChange) { n.pool.HeadMoved(move.Dropped, move.Added) },
 
-		PeeringRenewed: true, RetentionBytes: uint64(n.Settings.HistoryGB) * 1e9,
+		PeeringRenewed: true, Watermark: watermark, RetentionBytes: uint64(n.Settings.HistoryGB) * 1e9,
 		Archive: n.Settings.IsArchive(), GiveUpHistoryBelow: n.Settings.Engine.GiveUpHistoryBelow,
 	})
 	if err != nil {

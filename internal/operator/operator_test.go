@@ -130,6 +130,27 @@ func TestAPlanFarAheadUsesAllOfHistoryButNoneFromBeforeTheRateChanged(t *testing
 	}
 }
 
+// afterTheMiners is a node that says syncing of every block, and shows the newest in its tree.
+type afterTheMiners struct{ *history }
+
+func (afterTheMiners) Block(context.Context, any) (rest.Block, error) {
+	return rest.Block{}, rest.NewProblem(rest.CodeSyncing, "too few blocks have been mined lately")
+}
+
+func (n afterTheMiners) Tree(context.Context) (rest.Tree, error) {
+	return rest.Tree{Blocks: []rest.TreeBlock{{Hash: n.head().Hash(), Height: n.head().Height, Kind: n.head().Kind.String()}}}, nil
+}
+
+func TestABlockCanBePinnedAfterTheMinersHaveQuit(t *testing.T) {
+	h := newHistory(1)
+	h.mine(20, 1)
+	node := h.report()
+	node.Sync.Syncing, node.Sync.Cause = true, "mining"
+	if _, err := (Override{Rule: handoff.Rule{Pinned: h.head().Hash()}}).Resolve(t.Context(), node, afterTheMiners{h}, &network.Beacon{}); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAnOverrideIsRefusedWhereItWouldDoHarm(t *testing.T) {
 	h := newHistory(1)
 	h.mine(20, 1)
@@ -152,6 +173,8 @@ func TestAnOverrideIsRefusedWhereItWouldDoHarm(t *testing.T) {
 		{at(total + 1), weak, "safe margin"},
 		{Override{Now: true}, weak, "safe margin"},
 		{Override{Now: true}, func(h *rest.Handoff) { h.Sync.Syncing = true }, "syncing"},
+		{Override{Now: true}, func(h *rest.Handoff) { h.Sync.Syncing, h.Sync.Cause = true, "peers" }, "syncing"},
+		{Override{Now: true}, func(h *rest.Handoff) { h.Sync.Syncing, h.Sync.Cause = true, "mining" }, ""},
 		{at(total - 1), asIs, "undo mined blocks"},
 		{pin(wire.Hash{1}), asIs, "cannot vouch"},
 		{pin(h.blocks[9].Hash()), asIs, "deposit block"},

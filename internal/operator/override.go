@@ -6,8 +6,10 @@ import (
 	"fmt"
 
 	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // Override is an end to mining that a person chose. The zero value calls the handoff off.
@@ -36,7 +38,7 @@ func (o Override) Resolve(ctx context.Context, node rest.Handoff, history Histor
 	case o.Now:
 		rule.Threshold = node.Work.TotalWork
 	case !rule.Pinned.IsZero():
-		block, err := history.Block(ctx, rule.Pinned)
+		block, err := pinnedBlock(ctx, node, history, rule.Pinned)
 		if err != nil && !o.Force {
 			return rule, fmt.Errorf("this node cannot vouch for block %s; check the hash, or use a node that has it: %w", rule.Pinned.Short(), err)
 		}
@@ -47,4 +49,20 @@ func (o Override) Resolve(ctx context.Context, node rest.Handoff, history Histor
 		return rule, fmt.Errorf("total work stands at %s already, so that threshold would undo mined blocks; if you mean that, add --force", node.Work.TotalWork)
 	}
 	return rule, nil
+}
+
+// pinnedBlock reads a block's kind and height. Once the miners have quit, a node shows blocks only in its tree.
+func pinnedBlock(ctx context.Context, node rest.Handoff, history History, hash wire.Hash) (block rest.Block, err error) {
+	if trees, ok := history.(interface {
+		Tree(context.Context) (rest.Tree, error)
+	}); ok && node.Sync.Cause == string(readiness.Mining) {
+		tree, _ := trees.Tree(ctx) // The next call will say what is wrong.
+		for _, recent := range tree.Blocks {
+			if recent.Hash == hash {
+				block.Kind, block.Height = recent.Kind, recent.Height
+				return block, nil
+			}
+		}
+	}
+	return history.Block(ctx, hash)
 }

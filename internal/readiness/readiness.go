@@ -24,6 +24,8 @@ const (
 	Behind Cause = "behind"
 	// Peers means that too few peers or validators are heard for the node to know where the head is.
 	Peers Cause = "peers"
+	// Mining means that blocks are too old to be served, on the node and on its peers alike.
+	Mining Cause = "mining"
 	// Clock means that the machine's clock is wrong, or has jumped.
 	Clock Cause = "clock"
 	// Plan means that the network may be following another network file.

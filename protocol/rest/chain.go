@@ -13,6 +13,7 @@ const (
 	ViewHead      View = "head"      // on the node's best chain now; may still be undone
 	ViewFinalized View = "finalized" // never reverts
 	ViewOrphaned  View = "orphaned"  // valid, but not on the node's best chain
+	ViewUnsure    View = "unsure"    // only in a Tree: on the best chain of a node that cannot vouch for its head
 )
 
 // BlockRef labels an answer with the block that it was read from.
@@ -75,7 +76,7 @@ type Tree struct {
 
 // TreeBlock is one block of a Tree.
 type TreeBlock struct {
-	View       View        `json:"view" enum:"head,finalized,orphaned"`
+	View       View        `json:"view" enum:"head,finalized,orphaned,unsure"`
 	Height     uint64      `json:"height"`
 	Hash       wire.Hash   `json:"hash"`
 	ParentHash wire.Hash   `json:"parent_hash"`

@@ -74,7 +74,7 @@ type WorkProgress struct {
 // SyncProgress says how far the engine has come.
 type SyncProgress struct {
 	Syncing         bool    `json:"syncing"`
-	Cause           string  `json:"cause,omitempty" enum:"starting,behind,peers,clock,plan,other_layer,halted" doc:"The kind of reason."`
+	Cause           string  `json:"cause,omitempty" enum:"starting,behind,peers,mining,clock,plan,other_layer,halted" doc:"The kind of reason."`
 	Reason          string  `json:"reason,omitempty"`
 	Height          uint64  `json:"height" doc:"Of the best block executed, which may be stale."`
 	FinalizedHeight uint64  `json:"finalized_height"`

@@ -56,6 +56,10 @@ type Surveyed struct{}
 // lease until the next [Surveyed].
 type Disconnected struct{}
 
+// Paused says that more than [PauseSlots] have passed since the last step, by the monotonic clock. The node is then
+// out of touch until it hears something newer. It is owed before any event but [ClockJumped].
+type Paused struct{}
+
 // ClockJumped says that the time of day has been stepped by more than [ClockToleranceMs], or that the
 // machine has been suspended for that long. It is owed before any other event at the new time.
 type ClockJumped struct{ ByMs int64 }

@@ -207,10 +207,10 @@ func TestHereVotesDoNotLeaseTheHeadOfANodeThatHasMissedTheFillersOfAStall(t *tes
 			}
 			now := b.slotOf(b.genesis, 100, meanwhile == "its own filler")
 			b.hearOthers(now)
-			b.wantSyncing()
+			b.wantNoHead()
 			if meanwhile == "its own filler" {
 				b.receive(b.block(b.genesis, now))
-				b.wantSyncing()
+				b.wantNoHead()
 			}
 			now = b.slotOf(missed[10], now+1, false)
 			newest := b.block(missed[10], now)
@@ -220,12 +220,79 @@ func TestHereVotesDoNotLeaseTheHeadOfANodeThatHasMissedTheFillersOfAStall(t *tes
 				b.receive(b.block(b.genesis, now))
 			}
 			for _, block := range missed[1:] {
-				b.wantSyncing()
+				b.wantNoHead()
 				b.offer(block, Fetched)
 			}
 			b.wantHead(newest)
 			b.wantLeaseUntil(now + leaseSlots)
+			b.wantNoHead()
 		})
+	}
+}
+
+// A stall ends on a fork that the node lacks. Its own fork is then known to have lost, and may be any length behind.
+func TestWhenAStallEndsOnAnotherForkTheHeadGetsNoGrace(t *testing.T) {
+	for name, heard := range map[string]bool{"after a silence": false, "after here votes": true} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t)
+			b.vote(certificate(notarize(b.genesis)))
+			now := b.slotOf(b.genesis, 100, false)
+			if b.at(now); heard {
+				b.hearOthers(now)
+				b.receive(b.block(b.genesis, now))
+				b.wantLeaseUntil(now + leaseSlots)
+				b.wantNoHead()
+			}
+			theirs := b.genesis
+			for slot := beacon.Slot(1); slot <= 50; slot++ {
+				theirs = b.block(theirs, slot)
+			}
+			b.vote(certificate(notarize(b.opener(theirs, now, carrying(certificate(notarize(b.genesis)))))))
+			b.wantSyncing()
+		})
+	}
+}
+
+// What was sent during a pause or a cut arrives oldest first, and is still under 8 slots old.
+func TestOnlyANotarizationSinceANodeWasOutOfTouchVouchesForItsHead(t *testing.T) {
+	for name, c := range map[string]struct {
+		slots beacon.Slot
+		event Event
+	}{"a pause": {6, Paused{}}, "a cut": {12, Tick{}}} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t)
+			head := b.genesis
+			notarized := func(slot beacon.Slot) {
+				head = b.opener(head, slot, carrying(certificate(notarize(head))))
+				b.fetched(head)
+				b.vote(certificate(notarize(head)))
+			}
+			b.vote(certificate(notarize(b.genesis)))
+			b.at(20)
+			notarized(20)
+			b.wantLeaseUntil(20 + leaseSlots)
+
+			now := 20 + c.slots
+			b.nowMs = b.config.Clock.StartMs(now)
+			b.step(c.event)
+			b.wantSyncing()
+			notarized(now - 4)
+			b.wantNoHead()
+			b.hearOthers(now)
+			b.wantNoHead()
+			notarized(now - 1)
+			if b.wantLeaseUntil(now + leaseSlots); b.choice.Stalled {
+				t.Error("a new notarization does not vouch for the head")
+			}
+		})
+	}
+}
+
+// wantNoHead allows the lease of a stall, under which the engine serves no payload as the head.
+func (b *bench) wantNoHead() {
+	b.Helper()
+	if !b.choice.Stalled {
+		b.wantSyncing()
 	}
 }
 

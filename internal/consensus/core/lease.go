@@ -17,6 +17,9 @@ const (
 	raisesMax    = 16
 )
 
+// PauseSlots is the longest that a driver may go without a step before it owes a [Paused]. One is asked for in every slot.
+const PauseSlots = leaseSlots
+
 // lease is the evidence that the node's head is the network's.
 type lease struct {
 	surveyed bool
@@ -30,8 +33,10 @@ type lease struct {
 	// finalized are positions of finalizations whose blocks may be yet to come. A finalization
 	// raises no position, but it ends the silence, so it must also count as news of a block.
 	finalized raises
-	// unseenFrom is the last slot in which the node was out of touch, and zero once its head is known to be newer.
-	unseenFrom beacon.Slot
+	// wokeSlot is when the last pause ended. What was said before then does not show that the node is in touch.
+	wokeSlot beacon.Slot
+	// unsureSlot is the last slot in which the node was out of touch, or had heard of no quorum for too long.
+	unsureSlot beacon.Slot
 }
 
 type hereVotes struct {
@@ -64,6 +69,11 @@ func (Disconnected) applyTo(c *Core) error {
 	return nil
 }
 
+func (Paused) applyTo(c *Core) error {
+	c.lease.wokeSlot = c.slot
+	return nil
+}
+
 func (l *lease) hear(slot beacon.Slot) { l.quietSlot = max(l.quietSlot, slot+silenceSlots) }
 
 // expireGrace makes all that the head has yet to take in overdue at once.
@@ -81,7 +91,7 @@ func (l *lease) noteRaise(position beacon.Position, sinceMs uint64) {
 }
 
 // awaitedSinceMs dates something that the head has yet to take in. What a survey turns up, or what
-// ends a long silence such as a pause, was there before the node knew, so it gets no grace.
+// ends a long silence, was there before the node knew, so it gets no grace.
 func (c *Core) awaitedSinceMs() uint64 {
 	if !c.lease.surveyed || c.slot >= max(c.lease.quietSlot, silenceSlots) {
 		return 0
@@ -168,34 +178,42 @@ func (c *Core) overdueMs() uint64 {
 	return sinceMs + overdueSlots*c.config.Clock.SlotMs
 }
 
-// seesChainGrow reports whether a node that was out of touch has the chain that the others are extending.
+// silent reports whether the node lacks recent word from more than a third of the stake.
+func (c *Core) silent() bool {
+	l := &c.lease
+	l.wokeSlot = min(l.wokeSlot, c.slot) // The clock may have been put back.
+	return l.quietSlot == 0 || c.slot >= l.quietSlot || l.quietSlot+1 < l.wokeSlot+silenceSlots ||
+		!c.trust.confirmed || c.nowMs < c.config.Clock.GenesisMs
+}
+
+// stallSlot is when the newest notarized block will be too old to vouch for a head.
+func (c *Core) stallSlot() beacon.Slot { return c.certificates.notarizedSlot + silenceSlots }
+
+// stalled reports whether the node lacks a quorum's word on where the head is.
 //
-// Here votes name a position and no block. In a stall the position stays as it was, so they are just as true for a node
-// that lacks an hour of fillers. A new filler of another node's does show the chain, since its ancestors come with it.
-// But that node may have been cut off too, so a higher block whose ancestors are still to come counts against it. Any
-// validator can make one up, so it counts only for a while.
-func (c *Core) seesChainGrow() bool {
-	head, from := &c.head.header, c.lease.unseenFrom
-	higher := func(h heldBlock) bool {
-		return c.tree.nodes[h.block.Header.Parent] == nil && h.block.Header.Height > head.Height
+// Here votes are no such word. They name no block, both sides of a cut can have a third of them, and their signers may
+// be attackers, or have lost their disks. Nor is a notarization from before the node was last out of touch, since
+// what a pause or a cut has held up arrives oldest first.
+func (c *Core) stalled(silent bool) bool {
+	l := &c.lease
+	if silent || !l.surveyed || c.slot >= c.stallSlot() {
+		l.unsureSlot = c.slot
 	}
-	switch {
-	case head.Slot < from, c.slot < from+gossipSlots && slices.ContainsFunc(c.inbox.held, higher):
-		return false
-	case slices.Contains(c.config.Keys, head.Proposer):
-		return c.verifier.Newest().Blocks(c.voter.signers) // There may then be nobody else.
+	stalled := c.certificates.notarizedSlot+1 < l.unsureSlot
+	if c.announced.Stalled && !stalled && c.slot >= silenceSlots {
+		l.expireGrace() // The quorum may be on another fork, and the head any length behind it.
 	}
-	return true
+	return stalled
 }
 
 // announce applies rule 13 ("Head or syncing"), and tells the engine of any change.
 func (c *Core) announce() {
-	root, clock := c.tree.root, c.config.Clock
+	root, clock, silent := c.tree.root, c.config.Clock, c.silent()
 	choice := ForkChoice{
 		Head: c.head.ref(), HeadPayload: c.head.header.Payload,
 		Finalized: root.ref(), FinalizedPayload: root.header.Payload,
 		Halt: c.halted(), ClockBehind: c.clockBehind(),
-		EmptySlot: c.emptySlot(), Stalled: c.slot >= c.certificates.notarizedSlot+silenceSlots,
+		EmptySlot: c.emptySlot(), Stalled: c.stalled(silent),
 	}
 	if certified := c.certifiedPayloads(); len(certified) > 0 {
 		choice.Certified = certified[0].hash
@@ -204,12 +222,6 @@ func (c *Core) announce() {
 	overdueMs, quietMs := c.overdueMs(), clock.StartMs(c.lease.quietSlot)
 	if c.lease.surveyed && c.nowMs < overdueMs {
 		c.voter.caughtUp = true
-	}
-	silent := c.nowMs >= quietMs || c.lease.quietSlot == 0 || !c.trust.confirmed || c.nowMs < clock.GenesisMs
-	if silent || !c.lease.surveyed {
-		c.lease.unseenFrom = c.slot
-	} else if !choice.Stalled || c.seesChainGrow() {
-		c.lease.unseenFrom = 0
 	}
 	switch clockFault := c.clockFault(); {
 	case choice.Halt != "":
@@ -222,10 +234,11 @@ func (c *Core) announce() {
 		choice.Syncing = readiness.Behind.Because("newer blocks are yet to be fetched or executed")
 	case silent:
 		choice.Syncing = readiness.Peers.Because("no recent word from more than a third of the stake")
-	case c.lease.unseenFrom != 0:
-		choice.Syncing = readiness.Behind.Because("voting has stalled, and it waits for a new block to show that it has the others' chain")
-	default:
+	case choice.Stalled:
+		// This lease shows only that the node is in touch. The engine takes transfers under it, and names no head.
 		choice.LeaseUntilMs = min(clock.StartMs(c.slot+leaseSlots), overdueMs, quietMs)
+	default:
+		choice.LeaseUntilMs = min(clock.StartMs(min(c.slot+leaseSlots, c.stallSlot())), overdueMs, quietMs)
 	}
 	if choice != c.announced {
 		c.announced = choice

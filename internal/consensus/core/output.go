@@ -140,7 +140,8 @@ type ForkChoice struct {
 	Contested bool
 	// EmptySlot is one in which validators had still not handed off, or else zero. See [Core.emptySlot].
 	EmptySlot beacon.Slot
-	// Stalled says that no block has been notarized lately, so that a lease rests on here votes alone.
+	// Stalled says that no notarization is recent enough to vouch for Head. A lease then shows only that the node
+	// is in touch.
 	Stalled bool
 
 	// LeaseUntilMs is when Head must stop being served as the head (rule 13, "Head or syncing"); zero if it already

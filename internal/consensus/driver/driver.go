@@ -117,6 +117,7 @@ type Driver struct {
 	unkept    *core.Safety // Saved to the store, and not yet given to the keeper.
 	wakeMs    uint64
 	jumps     clock.Watch
+	steppedAt time.Time // Monotonic.
 	choice    core.ForkChoice
 	topHeight uint64
 }
@@ -247,7 +248,7 @@ func query[T any](ctx context.Context, d *Driver, run func() T) (result T, err e
 // step gives the core one event, writes what it asks, and keeps its actions for [Driver.flush].
 func (d *Driver) step(event core.Event) core.Output { return d.stepAt(d.readClock(), event) }
 
-// readClock returns the time of day, having first told the core of any jump.
+// readClock returns the time of day, having first told the core of any jump or pause.
 func (d *Driver) readClock() (nowMs uint64) {
 	now := d.config.Clock.Read()
 	if jump := d.jumps.Jump(now); jump != 0 {
@@ -255,6 +256,11 @@ func (d *Driver) readClock() (nowMs uint64) {
 		d.config.Metrics.clockJumps.Inc()
 		d.stepAt(now.WallMs(), core.ClockJumped{ByMs: jump.Milliseconds()})
 	}
+	pausedAfter := time.Duration(core.PauseSlots*d.config.Core.Clock.SlotMs) * time.Millisecond
+	if !d.steppedAt.IsZero() && now.Mono.Sub(d.steppedAt) > pausedAfter {
+		d.stepAt(now.WallMs(), core.Paused{})
+	}
+	d.steppedAt = now.Mono
 	return now.WallMs()
 }
 

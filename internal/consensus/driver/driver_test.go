@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,6 +22,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/consensus/store"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -157,6 +159,37 @@ type ownBlocks struct{ consensustest.Stamps }
 
 func (ownBlocks) SignedBy(key bls.PublicKey, root wire.Hash, signature bls.Signature) bool {
 	return beacon.BLS{}.SignedBy(key, root, signature)
+}
+
+func TestAPauseIsNoticedByTheMonotonicClock(t *testing.T) {
+	for name, paused := range map[string]bool{"running": false, "paused": true} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				network, on := consensustest.NewNetwork(t, 0), consensustest.NewStore(t)
+				slot := time.Duration(network.Core.Clock.SlotMs) * time.Millisecond
+				fake := clock.NewFake(time.UnixMilli(int64(network.Core.Clock.StartMs(100))))
+				d := newDriver(t, network, driver.Config{Store: on, Clock: fake.Read})
+				run(t, network, d, on, consensustest.NewEngine(network.Settings), nil)
+				d.Surveyed(t.Context())
+				fake.Advance(20 * slot)
+				committee := d.View().Verifier.Newest()
+				here, err := network.Core.Checker.Checked(committee, *network.Certificate(committee, beacon.Statement{Kind: beacon.Here, Slot: 120}))
+				if err != nil {
+					t.Fatal(err)
+				}
+				d.Collected(t.Context(), here)
+				p2ptest.Await(t, "it is in touch", func() bool { return d.View().Syncing.IsZero() })
+				for range 4 {
+					if fake.Advance(slot); !paused {
+						time.Sleep(slot)
+					}
+				}
+				if time.Sleep(slot); d.View().Syncing.IsZero() == paused {
+					t.Errorf("it says %q", d.View().Syncing)
+				}
+			})
+		})
+	}
 }
 
 func TestAGossipedBlockIsRelayedWithoutTheEngineAndAForgeryIsBlamed(t *testing.T) {

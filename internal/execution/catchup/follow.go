@@ -87,6 +87,17 @@ func (f *follower) doubt(all []peers.Peer) string {
 	}
 	maps.DeleteFunc(f.early, func(id p2p.PeerID, _ ledger.Header) bool { return gone(id) })
 	maps.DeleteFunc(f.unproved, func(id p2p.PeerID, is bool) bool { return !is || gone(id) })
+	if f.chain.Status().Phase != handoff.PhaseWork {
+		// This counts only if a new plan takes the node back to mining, where it must be judged as at a start.
+		f.standing = standing{}
+		return "it is finding out where its peers stand"
+	}
+	for _, p := range all {
+		// A block that is held is never pursued, so a claim of more work than it has would never fail.
+		if header, held := f.chain.Header(p.LastWork.Hash); held && header.TotalWork < p.Work {
+			f.unproved[p.ID] = true
+		}
+	}
 	f.shareEarly(all)
 	v := &survey{
 		now: time.Now(), nowMs: f.chain.Clock().NowMs(), dueMs: f.chain.DueMs(), rule: f.chain.Rule(),

@@ -9,6 +9,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 func TestANodeOnAHeavierForkBelowTheDepositBlockFetchesTheLighterChainThroughIt(t *testing.T) {
@@ -51,13 +52,32 @@ func TestANodeThatMissedThePlanNeedsTheLeaseOnceItsChosenPeersHaveSettled(t *tes
 		justMined(net, terminal)
 		missed := start(t, net.Node(unarmed), start(t, source))
 		missed.awaitHead(terminal)
-		missed.awaitServing()
+		missed.awaitSyncing("does not vouch for the head") // Whatever its peers say.
 
 		source.MustFollow(payload, payload)
 		missed.awaitSyncing("larchmont network install")
 		// That was only its peers' word, and the consensus layer overrules it.
 		missed.MustFollow(nil, nil)
 		missed.awaitServing()
+	})
+}
+
+func TestANodeOnTheOldRulesServesNoHeadOnceItsChosenPeersHaveHandedOffAndStillTakesTransfers(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		net := chaintest.NewNetwork(t)
+		source := net.Node(chaintest.ThresholdAt(3))
+		terminal := chaintest.Last(source.Extend(ledger.KindWork, source.GenesisBlock(), 3))
+		payload := source.Propose(terminal)
+		justMined(net, terminal)
+		legacy := start(t, net.Node(nil), start(t, source))
+		legacy.awaitHead(terminal)
+		legacy.awaitServing()
+
+		source.MustFollow(payload, payload)
+		legacy.awaitSyncing("on the old rules")
+		if _, err := legacy.TransferStatus(wire.Hash{1}, net.NowMs.Load()+1000); err != nil {
+			t.Errorf("it would refuse a transfer: %v", err)
+		}
 	})
 }
 
@@ -76,14 +96,11 @@ func TestALeaseInAStallDoesNotVouchForAMinedHeadAmongPeersThatHaveHandedOff(t *t
 		justMined(net, terminal)
 		missed := start(t, net.Node(&network.Handoff{Beacon: beacon}), start(t, source))
 		missed.awaitHead(terminal)
-		missed.awaitServing()
 		serves := func(stalled bool) bool {
 			choice := engineapi.ForkChoice{LeaseUntilMs: net.NowMs.Load() + chaintest.SlotMs, Stalled: stalled}
 			return missed.Choose(t.Context(), choice) == nil && missed.Status().Syncing.IsZero()
 		}
-		if !serves(true) {
-			t.Fatal("a stall alone stops it")
-		}
+		p2ptest.Await(t, "it serves, since a stall alone does not stop it so far from a handoff", func() bool { return serves(true) })
 
 		source.MustFollow(payload, nil)
 		p2ptest.Await(t, "it stops serving", func() bool { return !serves(true) })
@@ -130,17 +147,17 @@ func TestALeaseInAStallDoesNotVouchForTheNodesOwnTerminalBlockAmongPeersThatEnde
 				justMined(net, own)
 				payload := source.Propose(mined[2])
 				node := start(t, endingAt(2+laterBy), start(t, source))
-				serves := func() bool {
-					choice := engineapi.ForkChoice{LeaseUntilMs: net.NowMs.Load() + chaintest.SlotMs, Stalled: true}
+				serves := func(stalled bool) bool {
+					choice := engineapi.ForkChoice{LeaseUntilMs: net.NowMs.Load() + chaintest.SlotMs, Stalled: stalled}
 					return node.Choose(t.Context(), choice) == nil && node.Status().Syncing.IsZero()
 				}
-				if !serves() {
-					t.Fatal("a stall alone stops it")
+				if !serves(false) || serves(true) {
+					t.Fatal("it must serve its terminal block with a quorum, and not without")
 				}
 				source.MustFollow(payload, nil)
 				time.Sleep(time.Minute)
-				if serves() != (laterBy == 0) {
-					t.Fatalf("it says %q", node.Status().Syncing.Text)
+				if serves(true) {
+					t.Fatal("it serves in a stall")
 				}
 			})
 		})

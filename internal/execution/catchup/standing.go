@@ -2,7 +2,6 @@ package catchup
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -18,9 +17,6 @@ const (
 	// farBlocks is a lead that a miner with 30% of the hash rate has about 1% of the time, (3/7)^6, if blocks
 	// travel quickly. journal/review-miner.md has the figures for when they do not.
 	farBlocks = 6
-	// For waryFor after such a lead has stopped a node, it takes waryBlocks to stop it against the word of its peers.
-	waryBlocks = 4 * farBlocks
-	waryFor    = time.Hour
 	// A head is fresh if it is at most freshBlocks block times old, and the first of its last
 	// freshRunBlocks at most freshRunAge. One block is not enough, since a stale node may have mined it.
 	freshBlocks    = 5
@@ -30,14 +26,11 @@ const (
 	quietBlocks = 60
 	// blockTimeMinMs stands in for a block time so short that the network's delay would outlast it.
 	blockTimeMinMs = 1000
-	// levelChosenMin peers that the node chose can vouch for a head that is not fresh, as when miners have quit.
+	// levelChosenMin peers that the node chose show that it is in touch, though its head is old. They do not vouch for it.
 	levelChosenMin = 3
 
 	// examineWithin is the longest that unproved claims delay a node's start, however many there are.
 	examineWithin = 10 * time.Second
-	// chosenWithin is the same for the claims of peers that the node chose, while those have not failed.
-	// A claim may never be put to the proof, and a liar can draw the proof out.
-	chosenWithin = time.Minute
 	// dialWithin is how long a node gives its own dials before it makes do with callers, or with
 	// the word of whoever answered first.
 	dialWithin = 3 * time.Second
@@ -73,15 +66,10 @@ func witnesses(all []peers.Peer) []peers.Peer {
 	return slices.Collect(maps.Values(bySubnet))
 }
 
-// saidHandedOff reports whether most of the peers that the node chose say that their heads are payloads, on another
-// terminal block than ours if we have one. They need not be final, since the handoff goes ahead even while too little
-// stake is online to settle it.
-func saidHandedOff(all []peers.Peer, terminal *ledger.Header) bool {
-	var ours ledger.Ref
-	if terminal != nil {
-		ours = terminal.Ref()
-	}
-	return most(witnesses(all), func(p *peers.Peer) bool { return p.Chosen && p.Head != p.LastWork && p.LastWork != ours })
+// saidHandedOff reports whether most of the peers that the node chose say that their heads are payloads. They need
+// not be final, since the handoff goes ahead even while too little stake is online to settle it.
+func saidHandedOff(all []peers.Peer) bool {
+	return most(witnesses(all), func(p *peers.Peer) bool { return p.Chosen && p.Head != p.LastWork })
 }
 
 func count(all []peers.Peer, is func(*peers.Peer) bool) (n int) {
@@ -134,13 +122,13 @@ func (v *survey) onEarlyChain(p *peers.Peer) bool {
 //
 // Proved headers alone must be far ahead, or any miner could stop a node by showing a block or two and
 // withholding their bodies. A claim that is not proved counts for nothing here.
-func (v *survey) behind(heard []peers.Peer, farLead float64) string {
+func (v *survey) behind(heard []peers.Peer) string {
 	if most(heard, v.onEarlyChain) {
 		return "most of its peers are on a heavier chain that is dated ahead of this machine's clock; " +
 			"the clock may be slow, so set it right (check NTP), and the node will catch up by itself"
 	}
 	if v.proved != nil {
-		if lead := v.lead(v.proved.TotalWork); lead >= farLead || lead > 2 && most(heard, v.ahead) {
+		if lead := v.lead(v.proved.TotalWork); lead >= farBlocks || lead > 2 && most(heard, v.ahead) {
 			return fetchingUpTo(v.proved)
 		}
 	}
@@ -150,46 +138,14 @@ func (v *survey) behind(heard []peers.Peer, farLead float64) string {
 // standing decides whether a node may call its best mined block the head. It does no I/O.
 //
 // That no peer is ahead proves nothing, since they may all be as stale as we are. So the head must also
-// be fresh, which takes real work, or else several peers of the node's own choosing must stand level with it.
+// be fresh, which takes real work.
 type standing struct {
-	serving bool
+	// serving says that the head may be served, and served that one has been since there came to be peers.
+	serving, served bool
+	// inTouch says that the node may take transfers, whether or not it is serving.
+	inTouch bool
 	// heardSince is when there came to be peers, and levelSince when the node could first have served.
 	heardSince, levelSince time.Time
-	// contradicted says that a proof is stopping the node against the word of its peers. waryUntil is from
-	// the last time that one did.
-	contradicted bool
-	waryUntil    time.Time
-	// work is the head's at the last look, and grewAt when that last rose.
-	work   ledger.Work
-	grewAt time.Time
-}
-
-// growing reports whether the head is fresh, or has at least come as lately as a fresh one would have. A miner with a
-// long lead can replace each honest block with a backdated one, and so keep the head looking old.
-func (s *standing) growing(v *survey) bool {
-	if s.work != 0 && v.head.TotalWork > s.work {
-		s.grewAt = v.now
-	}
-	s.work = v.head.TotalWork
-	lately := time.Duration(v.spanMs(freshBlocks)) * time.Millisecond
-	return v.within(v.head.TimeMs, freshBlocks) || v.now.Before(s.grewAt.Add(lately))
-}
-
-// behind is [survey.behind] for a node that remembers false alarms.
-//
-// A miner's private chain is farBlocks ahead every few minutes, and showing its headers costs nothing more. If
-// the chain is growing and most chosen peers stand with it, such a lead therefore stops the node only once in a
-// while, for as long as it lasts. The chain is fetched all the same.
-func (s *standing) behind(v *survey, heard []peers.Peer) string {
-	vouched := s.growing(v) && most(heard, v.level) && count(heard, v.level) >= levelChosenMin
-	if vouched && !s.contradicted && v.now.Before(s.waryUntil) {
-		return v.behind(heard, waryBlocks)
-	}
-	reason := v.behind(heard, farBlocks)
-	if s.contradicted = reason != "" && (vouched || s.contradicted); s.contradicted {
-		s.waryUntil = v.now.Add(waryFor)
-	}
-	return reason
 }
 
 // doubt returns why the head may not be served, or nothing.
@@ -200,38 +156,42 @@ func (s *standing) doubt(v *survey) string {
 		return "no peers"
 	}
 	s.heardSince = cmp.Or(s.heardSince, v.now)
-	reason := cmp.Or(s.behind(v, heard), s.unvouched(v, heard))
+	reason := cmp.Or(v.behind(heard), s.unvouched(v, heard))
 	s.serving = reason == ""
+	s.served = s.served || s.serving
+	// A miner can show a private lead again and again, or keep the head backdated. That must not stop payments.
+	near := v.within(v.head.TimeMs, quietBlocks) || count(heard, v.level) >= levelChosenMin
+	s.inTouch = s.serving || reason == minersQuit || s.served && near && !most(heard, v.onEarlyChain)
 	return reason
 }
 
+// minersQuit is the doubt about an old head that the node's peers share. They may all be cut off together.
+const minersQuit = "too few blocks have been mined lately, and its peers are at its height; " +
+	"the miners may have quit, or it is cut off with those peers"
+
 func (s *standing) unvouched(v *survey, heard []peers.Peer) string {
-	level := count(heard, v.level)
 	fresh := v.within(v.head.TimeMs, freshBlocks) && v.within(v.runMs, freshRunAge)
 	if s.serving {
 		fresh = v.within(v.head.TimeMs, quietBlocks)
 	}
-	if !fresh && level < levelChosenMin {
-		return fmt.Sprintf("too few blocks have been mined lately, and fewer than %d peers that it chose are at "+
-			"its height; it may be cut off, or the clock may be fast", levelChosenMin)
-	}
-	if s.serving {
+	// A proof may take any time on a slow line, so a claim counts until it has failed.
+	pending := func(p *peers.Peer) bool { return v.ahead(p) && !v.unproved[p.ID] }
+	switch {
+	case fresh && s.serving:
 		return ""
-	}
-	// In a small network strangers may be most of the witnesses, and must not keep a fresh head from being served.
-	pending := func(p *peers.Peer) bool {
-		return v.ahead(p) && !v.unproved[p.ID] && v.now.Sub(s.heardSince) < chosenWithin
-	}
-	if most(heard, pending) || !fresh && most(heard, v.ahead) {
+	case most(heard, pending), !fresh && most(heard, v.ahead):
 		return "most of its peers say that they are ahead of it"
+	case fresh:
+	case count(heard, v.level) >= levelChosenMin && count(heard, pending) == 0 && v.now.Sub(s.heardSince) >= dialWithin:
+		return minersQuit
+	default:
+		return "too few blocks have been mined lately; it may be cut off, or the clock may be fast"
 	}
 	s.levelSince = cmp.Or(s.levelSince, v.now)
 	switch {
 	case !heard[0].Chosen && v.now.Sub(s.heardSince) < dialWithin:
 		return "it has only callers for peers, and is still dialling"
-	case !fresh && v.now.Sub(s.heardSince) < dialWithin:
-		return "its head is old, and it is still dialling"
-	case count(v.peers, v.ahead) > 0 && v.now.Sub(s.levelSince) < examineWithin, !fresh && count(heard, pending) > 0:
+	case count(v.peers, v.ahead) > 0 && v.now.Sub(s.levelSince) < examineWithin:
 		return "looking into a peer's claim of more work"
 	}
 	return ""

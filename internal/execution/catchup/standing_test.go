@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -87,9 +89,9 @@ func TestWhenANodeBeginsToServeAMinedHead(t *testing.T) {
 		"callers flatter a stale node":        {freshSurvey().aged(time.Hour).add(50, false, 0), never},
 		"one subnet flatters a stale node":    {oneSubnet, never},
 		"empty nodes do not vouch for it":     {freshSurvey().aged(time.Hour).add(8, true, -1000), never},
-		"the miners have quit":                {freshSurvey().aged(time.Hour).add(3, true, 0), dialWithin},
-		"half say that its old head lags":     {freshSurvey().aged(time.Hour).add(4, true, 0).add(4, true, 9999), chosenWithin},
-		"callers outvote the chosen":          {freshSurvey().add(2, true, 3).add(50, false, 0), chosenWithin + examineWithin},
+		"the miners have quit":                {freshSurvey().aged(time.Hour).add(3, true, 0), never},
+		"half say that its old head lags":     {freshSurvey().aged(time.Hour).add(4, true, 0).add(4, true, 9999), never},
+		"callers outvote the chosen":          {freshSurvey().add(2, true, 3).add(50, false, 0), never},
 		"and the chosen prove their chain":    {freshSurvey().add(2, true, 3).add(50, false, 0).proving(3), never},
 		"a chosen peer and callers boast":     {freshSurvey().add(2, true, 0).add(1, true, 99).add(50, false, 99), examineWithin},
 		"most that it chose failed to prove":  {freshSurvey().add(5, true, 99).failing().add(3, true, 0), examineWithin},
@@ -125,9 +127,9 @@ func TestWhenANodeStopsServingAMinedHead(t *testing.T) {
 		"its own clock is slow":               {freshSurvey().add(8, true, 0).onEarly(5, time.Minute), "clock may be slow"},
 		"a block is late":                     {freshSurvey().aged(time.Minute).add(1, true, 0), ""},
 		"it is cut off with one other":        {freshSurvey().aged(time.Hour).add(1, true, 0), "cut off"},
-		"the miners quit, and peers stand by": {freshSurvey().aged(time.Hour).add(3, true, 0), ""},
+		"the miners quit, and peers stand by": {freshSurvey().aged(time.Hour).add(3, true, 0), "may have quit"},
 	} {
-		s := standing{serving: true}
+		s := standing{serving: true, heardSince: c.now.Add(-dialWithin)}
 		if got := s.doubt(c.survey); !strings.Contains(got, c.reason) || (got == "") != (c.reason == "") {
 			t.Errorf("%s: the doubt is %q, want %q", name, got, c.reason)
 		}
@@ -163,29 +165,72 @@ func TestAStaleNodeWaitsForItsOtherDialsBeforeItBelievesThreeLevelPeers(t *testi
 	}
 }
 
-// A peer that claims more work for a block that the node holds is never pursued, so its claim never fails.
-func TestClaimsThatAreNeverPutToTheProofKeepAFreshHeadBackOnlyForAWhile(t *testing.T) {
-	for name, v := range map[string]*survey{
-		"failed":   freshSurvey().add(4, true, 99).failing().add(3, true, 0),
-		"untested": freshSurvey().add(4, true, 99).add(3, true, 0),
+// A node starts on a fork that is being mined. The peers that it chose are far ahead, and their proof is slow.
+func TestAFreshHeadIsKeptBackUntilTheClaimsOfMostChosenPeersHaveFailed(t *testing.T) {
+	var s standing
+	v := freshSurvey().add(4, true, 5000).add(3, true, 0)
+	for waited := time.Duration(0); waited < time.Hour; waited += time.Second {
+		if v.now = v.now.Add(time.Second); s.doubt(v) == "" || s.inTouch {
+			t.Fatalf("after %v it serves, or takes transfers, though no proof has failed", waited)
+		}
+	}
+	s.doubt(v.failing())
+	if v.now = v.now.Add(examineWithin); s.doubt(v) != "" {
+		t.Errorf("after they have failed: %s", s.doubt(v))
+	}
+}
+
+// The node is twice on the lesser side of a cut, where blocks are still mined.
+func TestAProvedLeadStopsANodeHoweverLatelyAnotherDid(t *testing.T) {
+	healed := func(lead int) *survey { return freshSurvey().add(6, true, 0).add(2, true, lead).proving(lead) }
+	var s standing
+	for _, lead := range []int{0, 10, 0, 23} {
+		if doubt := s.doubt(healed(lead)); (doubt == "") != (lead == 0) {
+			t.Errorf("with a lead of %d, the doubt is %q", lead, doubt)
+		}
+	}
+}
+
+func TestWhenANodeThatDoubtsItsMinedHeadTakesTransfers(t *testing.T) {
+	for name, c := range map[string]struct {
+		*survey
+		afterServing, afterAStart bool
+	}{
+		"its peers have gone":           {freshSurvey(), false, false},
+		"a lead is proved":              {freshSurvey().add(1, true, 0).proving(farBlocks), true, false},
+		"it has long been left behind":  {freshSurvey().aged(time.Hour).add(8, true, 900).proving(900), false, false},
+		"its own clock is slow":         {freshSurvey().add(8, true, 0).onEarly(5, time.Minute), false, false},
+		"it is cut off with one other":  {freshSurvey().aged(time.Hour).add(1, true, 0), false, false},
+		"its peers have no newer block": {freshSurvey().aged(time.Hour).add(3, true, 0), true, true},
 	} {
-		var s standing
-		s.doubt(v)
-		v.now = v.now.Add(chosenWithin)
-		s.doubt(v)
-		if v.now = v.now.Add(examineWithin); s.doubt(v) != "" {
-			t.Errorf("%s: %s", name, s.doubt(v))
+		for served, want := range map[bool]bool{true: c.afterServing, false: c.afterAStart} {
+			s := standing{serving: served, served: served, heardSince: c.now.Add(-dialWithin)}
+			if doubt := s.doubt(c.survey); doubt == "" || s.inTouch != want {
+				t.Errorf("%s, and it has served: %t: the doubt is %q, and it takes transfers: %t", name, served, doubt, s.inTouch)
+			}
+		}
+	}
+}
+
+// A miner can show a private lead again and again. That stops a node for as long as the lead lasts, and no longer.
+func TestANodeIsStoppedExactlyWhileAFarHeavierChainIsProved(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	s, v := standing{serving: true}, freshSurvey().add(8, true, 0)
+	for range 10_000 {
+		lead := random.IntN(2 * farBlocks)
+		if v.now = v.now.Add(time.Second); s.doubt(v.proving(lead)) != "" != (lead >= farBlocks) {
+			t.Fatalf("with a lead of %d, the doubt is %q", lead, s.doubt(v))
 		}
 	}
 }
 
 // The miner has a third of the hash rate, proves its private chain by headers, and begins again whenever it
 // falls behind. Honest blocks take half a block time to travel, which it is spared.
-func TestAMinerThatShowsItsLuckyRunsKeepsANodeFromServingOnlyRarely(t *testing.T) {
+func TestAMinerThatShowsItsLuckyRunsKeepsANodeFromTakingTransfersOnlyRarely(t *testing.T) {
 	const blockTime, step, span = 2 * time.Second, 200 * time.Millisecond, 6 * time.Hour
 	random := rand.New(rand.NewPCG(1, 2))
 	wait := func(mean time.Duration) time.Duration { return time.Duration(random.ExpFloat64() * float64(mean)) }
-	s, v := standing{serving: true}, freshSurvey().add(8, true, 0)
+	s, v := standing{serving: true, served: true}, freshSurvey().add(8, true, 0)
 	var honestAt, minedAt, ownAt, stopped time.Duration
 	for at, lead := time.Duration(0), 0; at < span; at += step {
 		for ; honestAt <= at; honestAt += blockTime/2 + wait(blockTime) {
@@ -195,23 +240,23 @@ func TestAMinerThatShowsItsLuckyRunsKeepsANodeFromServingOnlyRarely(t *testing.T
 			lead++
 		}
 		v.now, v.head.TimeMs = v.now.Add(step), v.nowMs-uint64((at-minedAt).Milliseconds())
-		if s.doubt(v.proving(lead)) != "" {
+		if s.doubt(v.proving(lead)); !s.inTouch {
 			stopped += step
 		}
 	}
 	share := 100 * stopped.Seconds() / span.Seconds()
-	if t.Logf("it said syncing %.2f%% of the time", share); share > 1 {
+	if t.Logf("it refused transfers %.2f%% of the time", share); share > 1 {
 		t.Fail()
 	}
 }
 
 // The same miner dates its whole private chain at the fork. While it is far ahead it replaces each honest block with
 // its own, at once, so that the head always looks old. One time in four its sibling loses, and it must publish two.
-func TestAMinerThatKeepsTheHeadBackdatedKeepsANodeFromServingOnlyRarely(t *testing.T) {
+func TestAMinerThatKeepsTheHeadBackdatedKeepsANodeFromTakingTransfersOnlyRarely(t *testing.T) {
 	const blockTime, step, span = 2 * time.Second, 200 * time.Millisecond, 6 * time.Hour
 	random := rand.New(rand.NewPCG(1, 2))
 	wait := func(mean time.Duration) time.Duration { return time.Duration(random.ExpFloat64() * float64(mean)) }
-	s, v := standing{serving: true}, freshSurvey().add(8, true, 0)
+	s, v := standing{serving: true, served: true}, freshSurvey().add(8, true, 0)
 	var honestAt, datedAt, forkAt, ownAt, stopped time.Duration
 	for at, lead := time.Duration(0), ledger.Work(0); at < span; at += step {
 		for ; honestAt <= at; honestAt += blockTime/2 + wait(blockTime) {
@@ -232,12 +277,13 @@ func TestAMinerThatKeepsTheHeadBackdatedKeepsANodeFromServingOnlyRarely(t *testi
 			v.peers[i].Work = v.head.TotalWork
 		}
 		v.now, v.head.TimeMs = v.now.Add(step), v.nowMs-uint64((at-datedAt).Milliseconds())
-		if v.proved = (&ledger.Header{TotalWork: v.head.TotalWork + lead*blockWork}); s.doubt(v) != "" {
+		v.proved = &ledger.Header{TotalWork: v.head.TotalWork + lead*blockWork}
+		if s.doubt(v); !s.inTouch {
 			stopped += step
 		}
 	}
 	share := 100 * stopped.Seconds() / span.Seconds()
-	if t.Logf("it said syncing %.2f%% of the time", share); share > 1 {
+	if t.Logf("it refused transfers %.2f%% of the time", share); share > 1 {
 		t.Fail()
 	}
 }
@@ -248,7 +294,7 @@ func TestANodeThatWasLatelyStoppedByOneProofStillStopsOnBetterEvidence(t *testin
 		later time.Duration
 		stops bool
 	}{
-		"the same again":           {freshSurvey().add(8, true, 0).proving(farBlocks), time.Minute, false},
+		"the same again":           {freshSurvey().add(8, true, 0).proving(farBlocks), time.Minute, true},
 		"the same, an hour later":  {freshSurvey().add(8, true, 0).proving(farBlocks), time.Hour, true},
 		"a lead beyond luck":       {freshSurvey().add(8, true, 0).proving(4 * farBlocks), time.Minute, true},
 		"its head is old":          {freshSurvey().aged(11*time.Second).add(8, true, 0).proving(farBlocks), time.Minute, true},
@@ -262,4 +308,14 @@ func TestANodeThatWasLatelyStoppedByOneProofStillStopsOnBetterEvidence(t *testin
 			t.Errorf("%s: it should stop: %t", name, c.stops)
 		}
 	}
+}
+
+// The node has just the same survey if the other miners have quit.
+func TestKnownIssueEnginesThatAreCutOffWithMinersServeTheirFork(t *testing.T) {
+	var s standing
+	var symptom error
+	if s.doubt(freshSurvey().add(3, true, 0)) == "" {
+		symptom = errors.New("it serves a fresh head, while a heavier chain may be growing behind a cut")
+	}
+	knownissue.Shows(t, symptom)
 }

@@ -76,18 +76,21 @@ func (s *Syncer) Fetching() bool {
 
 func (s *Syncer) wake() { await.Nudge(s.woken) }
 
-// report tells the chain whether its peers leave the head in doubt.
-func (s *Syncer) report(doubt string, duties *syncTasks) {
+// report tells the chain whether its peers leave the head in doubt, and whether it is in touch all the same.
+func (s *Syncer) report(doubt string, inTouch bool, duties *syncTasks) {
 	why, progress := readiness.Peers.Because(doubt), readiness.Behind.Because(s.Progress().String())
 	switch {
 	case duties.awaitsTrusted.Load():
-		why = cmp.Or(progress, readiness.Behind.Because("looking for a snapshot at the trusted block"))
+		why, inTouch = cmp.Or(progress, readiness.Behind.Because("looking for a snapshot at the trusted block")), false
 	case duties.started:
 		why = progress // The chain knows what it lacks, and says so unless there is more to tell.
+		inTouch = doubt == "" && progress.IsZero()
+	case doubt == minersQuit:
+		why = cmp.Or(progress, readiness.Mining.Because(doubt))
 	case doubt != "":
 		why = cmp.Or(progress, why)
 	}
-	s.chain.SetPeering(doubt == "", why)
+	s.chain.SetPeering(inTouch, why)
 }
 
 // Run fetches until ctx ends. Duties come one at a time and come first: they are
@@ -125,8 +128,9 @@ func (s *Syncer) Run(ctx context.Context) error {
 		if err := follower.mendHead(all); err != nil && !errors.Is(err, chain.ErrClosed) {
 			return err
 		}
-		s.chain.SetSaidHandedOff(saidHandedOff(all, s.chain.Status().Terminal))
-		s.report(follower.doubt(all), duties)
+		s.chain.SetSaidHandedOff(saidHandedOff(all))
+		doubt := follower.doubt(all)
+		s.report(doubt, follower.standing.inTouch, duties)
 		select {
 		case <-ctx.Done():
 			return nil

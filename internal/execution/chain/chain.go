@@ -69,6 +69,8 @@ type Config struct {
 	// PeeringRenewed promises a call of [Chain.SetPeering] every second or so. A longer silence then
 	// shows that the process was paused.
 	PeeringRenewed bool
+	// Watermark stays the caller's to close, after the Chain.
+	Watermark *query.Watermark
 
 	// Verified reports whether the pool has checked this id with this very signature. It is called
 	// from many goroutines.
@@ -120,6 +122,9 @@ type Chain struct {
 	// These decide whether a certified payload overrules the installed network file.
 	keptPlans []network.Plan
 	certified handoff.Certified
+	// jumps is read at each fork choice, and jumpedAt is when the first came after the last jump. Monotonic.
+	jumps    clock.Watch
+	jumpedAt time.Time
 }
 
 // StoreConfig is how an engine opens its store. The benchmarks use it too, so that they
@@ -177,7 +182,7 @@ func assemble(config Config, store *state.Store) *Chain {
 	}
 	genesis := &config.Network.Genesis
 	c.publisher = query.NewPublisher(query.Config{
-		DB: config.DB, Archive: c.archive, Genesis: genesis, Clock: config.Clock, Logger: c.log,
+		DB: config.DB, Archive: c.archive, Genesis: genesis, Clock: config.Clock, Logger: c.log, Watermark: config.Watermark,
 	})
 	c.Reader = c.publisher.Reader
 	c.tree = blocktree.Tree{Store: c.archive, Plan: blocktree.PlanOf(config.Network.Handoff)}

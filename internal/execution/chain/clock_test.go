@@ -36,6 +36,33 @@ func TestNoStepOfTheClockProlongsALease(t *testing.T) {
 		if node.Status().Syncing.IsZero() {
 			t.Errorf("after a step of %v it serves the head on an old lease", step)
 		}
+		fake.Advance(clock.Tolerance) // The consensus layer takes longer to trust its clock again.
+	}
+}
+
+// The consensus process is paused with a choice on its way, and the clock is put back by the length of the pause.
+func TestALeaseFromBeforeAPauseDoesNotCountAgainWhenTheClockIsPutBack(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	maker := net.Node(chaintest.ThresholdAt(1))
+	terminal := mined(maker, 1)[1]
+	payload := maker.Extend(ledger.KindStaked, terminal, 1)[0]
+	fake := clock.NewFake(time.UnixMilli(int64(net.NowMs.Load())))
+	node := net.Node(maker.Settings(), func(c *chain.Config) { c.Clock = fake.Read })
+	node.Take(terminal, payload)
+	serves := func() bool {
+		check(t, node.Choose(t.Context(), engineapi.ForkChoice{Head: payload.Header.Hash(), LeaseUntilMs: fake.Read().WallMs() + 4000}))
+		return node.Status().Syncing.IsZero()
+	}
+	if !serves() {
+		t.Fatal("it does not serve before the pause")
+	}
+	fake.Step(-10 * time.Second)
+	node.Status() // A client notices the jump long before the pause ends.
+	if fake.Advance(10 * time.Second); serves() {
+		t.Error("it serves the head from before the pause")
+	}
+	if fake.Advance(clock.Tolerance); !serves() {
+		t.Error("it takes no later lease")
 	}
 }
 

@@ -56,6 +56,14 @@ func (c *Chain) Choose(ctx context.Context, choice engineapi.ForkChoice) error {
 // which was delayed gains nothing, into a span on the monotonic clock.
 func (c *Chain) leaseUntil(untilMs uint64) clock.Lease {
 	now, longestMs := c.config.Clock.Read(), max(leaseMaxMs, leaseSlotsMax*c.tree.SlotMs)
+	// A choice that a pause has held up looks new again if the clock was put back meanwhile. The consensus layer
+	// gives no lease so soon after a jump, so one that comes then was given before it.
+	if c.jumps.Jump(now) != 0 {
+		c.jumpedAt = now.Mono
+	}
+	if !c.jumpedAt.IsZero() && now.Mono.Sub(c.jumpedAt) < clock.Tolerance {
+		return clock.Lease{}
+	}
 	leftMs := untilMs - min(untilMs, now.WallMs())
 	if leftMs > longestMs+uint64(clock.Tolerance.Milliseconds()) {
 		return clock.Lease{} // The clock has been set back since it was given.

@@ -60,6 +60,26 @@ func TestANotarizedHandoffStandsUnderEachKindOfLaterFileOnlyIfAKeptFileAllowsIt(
 	}
 }
 
+// The node has missed a postponement, and the lease from before the handoff still runs.
+func TestANodeDoesNotServeItsOwnTerminalBlockOnceALaterOneOverrulesIt(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	others, node := net.Node(chaintest.ThresholdAt(9)), net.Node(chaintest.ThresholdAt(3))
+	blocks := mined(others, 9)
+	transition := others.Propose(blocks[9])
+	node.Take(blocks[:4]...)
+	check(t, node.SetKeptPlans([]network.Plan{chaintest.ThresholdAt(9).Plan()}))
+	serves := func(certified handoff.Certified) bool {
+		check(t, node.Choose(t.Context(), engineapi.ForkChoice{Certified: certified, LeaseUntilMs: net.NowMs.Load() + chaintest.SlotMs}))
+		return node.Status().Syncing.IsZero()
+	}
+	if !serves(handoff.Certified{}) {
+		t.Fatal("it does not serve before the overruling")
+	}
+	if serves(handoff.Certified{Parent: transition.Header.Parent, TotalWork: transition.Header.TotalWork}) {
+		t.Errorf("it serves block %d, though the validators have handed off on block 9", node.Head().Height)
+	}
+}
+
 func TestMiningResumesUnderTheInstalledFileIfTheNotarizedBlockIsLeftBehind(t *testing.T) {
 	net := chaintest.NewNetwork(t)
 	node := net.Node(chaintest.ThresholdAt(5))

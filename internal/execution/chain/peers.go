@@ -82,14 +82,14 @@ func (c *Chain) CountRival(header *ledger.Header) {
 	}
 }
 
-// SetPeering tells the chain whether the node has peers, and what it is fetching or why else its peers
-// leave the head in doubt, if they do. Until the first call it has no peers. Both count only in the work era.
-func (c *Chain) SetPeering(hasPeers bool, doubt readiness.Reason) {
+// SetPeering tells the chain what [query.Signals].InTouch and Doubt describe. Until the first call the node is not
+// in touch. Both count only in the work era.
+func (c *Chain) SetPeering(inTouch bool, doubt readiness.Reason) {
 	if c.config.PeeringRenewed {
 		c.publisher.Awake()
 	}
-	if was := c.publisher.Signals(); was.HasPeers != hasPeers || was.Doubt != doubt {
-		c.publisher.Signal(func(s *query.Signals) { s.HasPeers, s.Doubt = hasPeers, doubt })
+	if was := c.publisher.Signals(); was.InTouch != inTouch || was.Doubt != doubt {
+		c.publisher.Signal(func(s *query.Signals) { s.InTouch, s.Doubt = inTouch, doubt })
 	}
 }
 

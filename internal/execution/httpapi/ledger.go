@@ -120,10 +120,11 @@ func (s *Server) block(name string) (*ledger.Block, query.BlockTag, error) {
 
 // getTree labels blocks as head, so it is refused whenever head is.
 func (s *Server) getTree(w http.ResponseWriter, _ *http.Request) error {
-	if _, err := s.Chain.Latest(query.ViewHead); err != nil {
+	recent, err := s.Chain.Tree()
+	if err != nil {
 		return refusal(err)
 	}
-	rule, recent := s.Chain.Rule(), s.Chain.Recent()
+	rule := s.Chain.Rule()
 	tree := rest.Tree{Blocks: make([]rest.TreeBlock, len(recent))}
 	for i := range recent {
 		header := &recent[i].Header

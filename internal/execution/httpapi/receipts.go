@@ -125,7 +125,7 @@ func (s *Server) getReceipt(c *call) error {
 }
 
 func (s *Server) whyNoReceipt(id wire.Hash, expiresAtMs uint64) error {
-	status, err := s.statusOf(id, expiresAtMs, false)
+	status, _, err := s.statusOf(id, expiresAtMs, false)
 	switch {
 	case err != nil:
 		return err

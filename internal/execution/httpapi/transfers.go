@@ -70,8 +70,8 @@ func (s *Server) outbid(transfer *ledger.Transfer) bool {
 	if transfer.ExpiresAtMs <= s.Clock.NowMs() || !s.Pool.Outbid(transfer) {
 		return false
 	}
-	status, err := s.statusOf(transfer.ID(s.Chain.ChainID()), transfer.ExpiresAtMs, false)
-	return err == nil && status.Status == rest.Pending
+	status, held, err := s.statusOf(transfer.ID(s.Chain.ChainID()), transfer.ExpiresAtMs, false)
+	return err == nil && status.Status == rest.Pending && !held
 }
 
 // offer submits the inquiries' unsent transfers. Those that the mempool has no room for stay unsent. It checks
@@ -98,7 +98,7 @@ func (s *Server) offer(inquiries []*inquiry) {
 			q.wish.transfer = q.unsent
 		}
 		// The chain answers if it can.
-		if s.read(q); q.err == nil && q.status.Status == rest.Pending {
+		if s.read(q); q.needsPool() {
 			fresh, submitted = append(fresh, q), append(submitted, checked[i])
 		} else if q.unsent = nil; q.status.Reason == rest.ReasonExpired {
 			s.Pool.NoteExpired(q.id, q.expiresAtMs) // So that asking by id gives the same verdict.
@@ -145,8 +145,9 @@ func (s *Server) poolRefusal(id wire.Hash, err error) error {
 }
 
 // statusOf is the one place where a status is decided. expiresAtMs is 0 for a caller who has only
-// the id, and then a transfer that neither chain nor pool knows is an error.
-func (s *Server) statusOf(id wire.Hash, expiresAtMs uint64, wantsFields bool) (rest.TransferStatus, error) {
+// the id, and then a transfer that neither chain nor pool knows is an error. held says that a block has it, as one may
+// have a pending transfer while the node names no head.
+func (s *Server) statusOf(id wire.Hash, expiresAtMs uint64, wantsFields bool) (_ rest.TransferStatus, held bool, _ error) {
 	known := expiresAtMs != 0
 	if !known {
 		// The pool comes first, since a transfer leaves it only after the chain has it.
@@ -154,7 +155,7 @@ func (s *Server) statusOf(id wire.Hash, expiresAtMs uint64, wantsFields bool) (r
 	}
 	fate, err := s.Chain.TransferStatus(id, expiresAtMs)
 	if err != nil {
-		return rest.TransferStatus{}, refusal(err)
+		return rest.TransferStatus{}, false, refusal(err)
 	}
 	status := rest.TransferStatus{ID: id, Final: fate.Final()}
 	if wantsFields {
@@ -166,8 +167,8 @@ func (s *Server) statusOf(id wire.Hash, expiresAtMs uint64, wantsFields bool) (r
 	switch {
 	case fate.Expired:
 		status.Status, status.Reason = rest.Rejected, rest.ReasonExpired
-	case fate.Block == nil && !known:
-		return status, rest.NewProblem(rest.CodeUnknownTransfer, "this node does not know the transfer, "+
+	case !fate.Held() && !known:
+		return status, false, rest.NewProblem(rest.CodeUnknownTransfer, "this node does not know the transfer, "+
 			"which is no verdict; send it again for its status, or ask an archive if it is old")
 	case fate.Block == nil:
 		status.Status = rest.Pending
@@ -176,14 +177,14 @@ func (s *Server) statusOf(id wire.Hash, expiresAtMs uint64, wantsFields bool) (r
 	case fate.Outcome == ledger.Declined:
 		declined := s.Chain.TransferAt(id, fate)
 		if declined == nil {
-			return rest.TransferStatus{}, rest.NewProblem(rest.CodeHistoryUnavailable,
+			return rest.TransferStatus{}, false, rest.NewProblem(rest.CodeHistoryUnavailable,
 				"this node cannot read the transfer's block; ask an archive")
 		}
 		status.Status, status.Reason = rest.Rejected, rest.ReasonDeclined(declined.Payee)
 	default:
 		status.Status = rest.Finalized
 	}
-	return status, nil
+	return status, fate.Held(), nil
 }
 
 // checkHistory comes before the turn of a look-up. After a start, the first in each hour of history reads all the ids
@@ -228,13 +229,13 @@ func (s *Server) getTransfer(c *call) error {
 
 // fieldsOf returns a transfer that is waiting or in a block, or nil.
 func (s *Server) fieldsOf(id wire.Hash, fate query.TransferStatus) *ledger.Transfer {
-	if fate.Block != nil {
+	if fate.Held() {
 		return s.Chain.TransferAt(id, fate)
 	}
 	if waiting, found := s.Pool.Get(id); found {
 		return &waiting
 	}
-	if fate, err := s.Chain.TransferStatus(id, 0); err == nil && fate.Block != nil {
+	if fate, err := s.Chain.TransferStatus(id, 0); err == nil && fate.Held() {
 		return s.Chain.TransferAt(id, fate) // It has just left the pool for a block.
 	}
 	return nil

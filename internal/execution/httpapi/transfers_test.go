@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -215,6 +216,44 @@ func TestAWaitThatEndsGivesTheStatusAsItStands(t *testing.T) {
 	n.eventually("the call waits", func() bool { return n.watches.len() == 1 })
 	n.stop()
 	(<-waiting).wantStatus(202, "included head")
+}
+
+func TestInAStallTransfersAreTakenAndIncludedButNoHeadIsNamed(t *testing.T) {
+	n := stakedNode(t, nil)
+	stall := func() { n.choose(engineapi.ForkChoice{Head: n.head(), Stalled: true}) }
+	transfer, id := n.sign(nil)
+	stall()
+	n.post(transfer, "").wantStatus(202, "pending")
+	block := n.propose()
+	stall()
+	n.post(transfer, "").wantStatus(202, "pending")
+	n.get(byID(id)).wantStatus(200, "pending")
+	if tree := decode[rest.Tree](n.get("/v1/tree"), 200).Blocks; tree[len(tree)-1].View != rest.ViewUnsure {
+		t.Errorf("the tree ends in %+v", tree[len(tree)-1])
+	}
+	if echoed := decode[rest.TransferStatus](n.get(byID(id)), 200).Transfer; echoed == nil {
+		t.Error("the status lacks the transfer")
+	}
+	n.get("/v1/blocks/head").wantProblem(503, rest.CodeSyncing)
+	decode[rest.Block](n.get("/v1/blocks/finalized"), 200)
+	if len(block.Body.Transfers) != 1 || n.Pool.Len() != 0 {
+		t.Errorf("the block has %d transfers, and %d are waiting", len(block.Body.Transfers), n.Pool.Len())
+	}
+	n.lapseLease()
+	n.post(transfer, "").wantProblem(503, rest.CodeSyncing)
+	n.finalize(block)
+	n.get(byID(id)).wantStatus(200, "finalized finalized")
+}
+
+func TestBehindAProvedLeadTransfersAreTakenButNoHeadIsNamed(t *testing.T) {
+	n := workNode(t, nil)
+	n.get("/v1/status")
+	n.Chain.SetPeering(true, readiness.Behind.Because("fetching"))
+	transfer, _ := n.sign(nil)
+	n.post(transfer, "").wantStatus(202, "pending")
+	n.get("/v1/blocks/head").wantProblem(503, rest.CodeSyncing)
+	n.Chain.SetPeering(false, readiness.Behind.Because("fetching"))
+	n.post(transfer, "").wantProblem(503, rest.CodeSyncing)
 }
 
 func TestAnOrphanedTransferIsPendingAgain(t *testing.T) {

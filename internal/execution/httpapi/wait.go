@@ -40,6 +40,7 @@ type inquiry struct {
 	given *ledger.Transfer
 
 	status rest.TransferStatus
+	held   bool // A block has it.
 	err    error
 	// due says that the status may have changed. It is the only field that another goroutine writes.
 	due atomic.Bool
@@ -63,9 +64,12 @@ func (q *inquiry) settled() bool {
 	return q.status.Final || hasCode(q.err, rest.CodeHistoryUnavailable)
 }
 
+// needsPool reports whether the last answer is true only for as long as the mempool has the transfer.
+func (q *inquiry) needsPool() bool { return q.err == nil && q.status.Status == rest.Pending && !q.held }
+
 // read takes the status from the chain, so a mistake in waking can delay an answer but not falsify one.
 func (s *Server) read(q *inquiry) {
-	q.status, q.err = s.statusOf(q.id, q.expiresAtMs, q.wantsFields)
+	q.status, q.held, q.err = s.statusOf(q.id, q.expiresAtMs, q.wantsFields)
 	s.attachReceipt(&q.status, q.wish)
 }
 
@@ -171,7 +175,7 @@ func (s *Server) readAll(c *call, inquiries []*inquiry) error {
 // says that the node has them. One that is refused has that refusal for its answer, until the next look.
 func (s *Server) offerDropped(c *call, inquiries []*inquiry) {
 	dropped := those(inquiries, func(q *inquiry) bool {
-		return q.given != nil && q.err == nil && q.status.Status == rest.Pending && !s.Pool.Has(q.id)
+		return q.given != nil && q.needsPool() && !s.Pool.Has(q.id)
 	})
 	for _, q := range dropped {
 		q.unsent = q.given

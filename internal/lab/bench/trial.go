@@ -224,26 +224,43 @@ func (t *trial) empty(ctx context.Context) error {
 	return nil
 }
 
+// awaitHolding returns once a node has the whole history, and its finality. In a stall it serves no head.
+func (t *trial) awaitHolding(ctx context.Context, n *node) (rest.SyncProgress, error) {
+	for await.Sleep(ctx, pollEvery) && !n.ended.Load() {
+		if detail, err := n.Handoff(ctx); err == nil && detail.Sync.Height >= t.history.tip.Height && detail.Sync.FinalizedHeight > 0 {
+			return detail.Sync, nil
+		}
+	}
+	return rest.SyncProgress{}, errors.Join(fmt.Errorf("%s never held the history", n.home), ctx.Err())
+}
+
 func (t *trial) stalled(ctx context.Context) error {
 	if err := t.peers[0].start(ctx); err != nil {
 		return err
 	}
-	if err := t.comeBack(ctx, t.oldHeight); err != nil {
+	if _, err := t.awaitHolding(ctx, t.peers[0]); err != nil {
 		return err
 	}
-	t.Logger.Info("the node holds the blocks that lack finality", "blocks", t.result.Blocks, "seconds", t.result.Seconds)
-	before, err := awaitStatus(ctx, t.subject, serving)
+	started := time.Now()
+	if err := t.subject.start(ctx); err != nil {
+		return err
+	}
+	before, err := t.awaitHolding(ctx, t.subject)
 	if err != nil {
 		return err
 	}
-	if before.Finalized.Height != t.oldHeight {
-		return fmt.Errorf("it has finalized height %d, and the last quorum was at %d", before.Finalized.Height, t.oldHeight)
+	t.Logger.Info("the node holds the blocks that lack finality", "blocks", before.Height-t.oldHeight, "seconds", time.Since(started).Seconds())
+	if !before.Syncing {
+		return fmt.Errorf("it served height %d as the head, with no quorum", before.Height)
+	}
+	if before.FinalizedHeight != t.oldHeight {
+		return fmt.Errorf("it has finalized height %d, and the last quorum was at %d", before.FinalizedHeight, t.oldHeight)
 	}
 	began := time.Now()
 	if err := t.peers[1].start(ctx); err != nil {
 		return err
 	}
-	after, err := awaitStatus(ctx, t.subject, finalizedAbove(before.Head.Height))
+	after, err := awaitStatus(ctx, t.subject, finalizedAbove(before.Height))
 	if err != nil {
 		return err
 	}

@@ -124,6 +124,7 @@ func (r *run) checkOneTerminal(p *Promise) {
 		if _, shadow := r.crossing(&r.Blocks[i]); shadow {
 			b := &r.Blocks[i]
 			miner := slices.IndexFunc(r.Setup.Nodes, func(n record.NodeSetup) bool { return n.FeeAccount == b.FeeAccount })
+			p.require(!b.ByUpgraded, "an upgraded node mined shadow block %d (%.8s)", b.Height, b.Hash)
 			p.require(miner < 0 || r.legacyAt(miner, b.TimeMs), "upgraded node %d mined shadow block %d (%.8s)", miner, b.Height, b.Hash)
 		}
 	}

@@ -13,6 +13,8 @@ const (
 	signingSlackMs = 1000
 	// staleSlots is how long the consensus rules let a cut-off node go on: 8 slots, and the rest of the one it was cut off in.
 	staleSlots = 9
+	// quietBlocks is the 60 block times for which a mined head may be served, and a few for the node to notice.
+	quietBlocks = 65
 )
 
 // checkLive: with a quorum, a payload is final within 3 epochs, and every transfer within 120 s from
@@ -106,6 +108,7 @@ func (r *run) checkLabelled(p *Promise) {
 	for s := range r.sightings() {
 		if s.isHead && !s.legacy {
 			r.checkFresh(p, s)
+			r.checkLeftBehind(p, s)
 			r.checkMinedHead(p, s)
 		}
 	}
@@ -121,7 +124,7 @@ func (r *run) checkLabelled(p *Promise) {
 			}
 		}
 		last := lastView(node)
-		p.require(!last.Down && !last.Syncing && (last.Legacy || node.FinalizedCount >= finalWhenHealed),
+		p.require(!last.Down && (last.Legacy || !last.Syncing && node.FinalizedCount >= finalWhenHealed),
 			"node %d had not caught up at the end: down %t, syncing %t, %d of %d blocks final %s", node.Index, last.Down, last.Syncing, node.FinalizedCount, finalWhenHealed, node.ChainError)
 	}
 }
@@ -197,16 +200,6 @@ func wellLabelled(a record.Answer) bool {
 // checkFresh requires a head to extend whatever the network had finalized a while before.
 func (r *run) checkFresh(p *Promise, s sighting) {
 	allowedMs := staleSlots * r.Setup.SlotMs
-	var cutOff, attacked bool
-	for _, f := range r.Faults {
-		if f.FromMs == 0 || f.FromMs > s.lastMs || f.UntilMs != 0 && f.UntilMs+allowedMs < s.lastMs {
-			continue
-		}
-		cutOff, attacked = cutOff || f.Action == "partition" && r.inMinority(f, s.node), attacked || f.Action == "equivocate"
-	}
-	if cutOff && attacked {
-		return // A published limit: attackers' votes can keep a cut-off minority believing.
-	}
 	finalCount, _ := slices.BinarySearch(r.finalSeenMs, s.lastMs-allowedMs)
 	if shared := r.sharedHeight(s.BlockRef); shared+1 < uint64(finalCount) {
 		p.require(false, "node %d served block %d (%.8s) as head at %s, though block %d had been final since %s",
@@ -214,6 +207,29 @@ func (r *run) checkFresh(p *Promise, s sighting) {
 	} else {
 		p.Checked++
 	}
+}
+
+// checkLeftBehind is [run.checkFresh] for the blocks that nobody had finalized yet. It holds in a stall, and across any cut.
+func (r *run) checkLeftBehind(p *Promise, s sighting) {
+	next := r.sharedHeight(s.BlockRef) + 1
+	if next >= uint64(len(r.chain)) {
+		return
+	}
+	lacked, head := r.chain[next], r.blocks[s.Hash]
+	if lacked.Kind == "work" && (head == nil || head.Kind == "work") {
+		// A fork that is being mined cannot be told from the best. One that has stopped can, by a right clock.
+		skewed := slices.ContainsFunc(r.Faults, func(f record.Fault) bool {
+			return f.Action == "clock_skew" && slices.Contains(f.Targets, s.node)
+		})
+		blockTimeMs := r.Setup.BlockTimeMs
+		p.require(skewed || blockTimeMs == 0 || s.lastMs-max(s.TimeMs, lacked.TimeMs) <= quietBlocks*max(blockTimeMs, 1000),
+			"node %d served mined block %d as head at %s, though block %d was mined at %s", s.node, s.Height, r.at(s.lastMs), next, r.at(lacked.TimeMs))
+		return
+	}
+	// A quorum that returns may notarize a fork, and then choose another. That takes it a few rounds.
+	allowedMs := 2 * staleSlots * r.Setup.SlotMs
+	p.require(s.lastMs-lacked.TimeMs <= allowedMs || r.finalSeenMs[next]-s.lastMs <= allowedMs,
+		"node %d served block %d (%.8s) as head at %s, without block %d of %s", s.node, s.Height, s.Hash, r.at(s.lastMs), next, r.at(lacked.TimeMs))
 }
 
 // checkMinedHead is [run.checkFresh] for the time before anything is final. Nothing bounds how stale a mined head

@@ -35,6 +35,8 @@ type Archive struct {
 	blocks map[string]*record.Block
 	// sources lists the nodes that have named each block that is being fetched.
 	sources map[string][]int
+	// outlines holds what trees have shown of blocks, for those that no node will give whole.
+	outlines map[string]*record.Block
 }
 
 // NewArchive returns an archive that keeps blocks whole if full, and otherwise
@@ -42,7 +44,7 @@ type Archive struct {
 func NewArchive(client *Client, full bool) *Archive {
 	return &Archive{
 		client: client, full: full, turns: make(chan struct{}, fetchesAtOnce),
-		blocks: map[string]*record.Block{}, sources: map[string][]int{},
+		blocks: map[string]*record.Block{}, sources: map[string][]int{}, outlines: map[string]*record.Block{},
 	}
 }
 
@@ -100,6 +102,29 @@ func (a *Archive) keep(block *record.Block) {
 	}
 }
 
+// ReadTree notes a node's recent blocks. After the handoff, that is all that one on the old rules shows of its chain.
+func (a *Archive) ReadTree(ctx context.Context, node int) {
+	var body struct {
+		Blocks []struct {
+			record.Block
+			Transfers int  `json:"transfers"`
+			OldRules  bool `json:"old_rules"`
+		} `json:"blocks"`
+	}
+	reply := a.client.call(ctx, node, "/v1/tree", nil, patience, &body)
+	if !Succeeded(reply) {
+		return // The next tree will have these blocks too.
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, shown := range body.Blocks {
+		if block := shown.Block; a.outlines[block.Hash] == nil {
+			block.Partial, block.ByUpgraded, block.SeenMs = true, !shown.OldRules, reply.AtMs
+			a.outlines[block.Hash] = &block
+		}
+	}
+}
+
 // ReadChain reads a node's chain into its record, from genesis to the head that it
 // has now. It reads downwards, so that a reorganisation cannot splice two chains.
 func (a *Archive) ReadChain(ctx context.Context, n *record.Node) error {
@@ -147,8 +172,9 @@ func (a *Archive) Blocks() []record.Block {
 	a.fetchers.Wait()
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	maps.Copy(a.outlines, a.blocks)
 	var blocks []record.Block
-	for block := range maps.Values(a.blocks) {
+	for block := range maps.Values(a.outlines) {
 		blocks = append(blocks, *block)
 	}
 	slices.SortFunc(blocks, func(x, y record.Block) int {

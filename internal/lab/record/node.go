@@ -103,6 +103,8 @@ type Block struct {
 	TotalWork  uint64 `json:"total_work,string"`
 	StateRoot  string `json:"state_root"`
 	FeeAccount string `json:"fee_account"`
+	// ByUpgraded is set only on a block that is known from a tree alone, which gives no FeeAccount.
+	ByUpgraded bool `json:"by_upgraded,omitempty"`
 	// Partial marks a block that was recorded without Transfers and Withdrawals. After
 	// Load, only hosts without clients saw it, and no client's answer can name it.
 	Partial     bool         `json:"partial,omitempty"`

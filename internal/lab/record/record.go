@@ -57,6 +57,8 @@ type Setup struct {
 	Threshold  uint64 `json:"threshold"`
 	SlotMs     int64  `json:"slot_ms"`
 	EpochSlots int64  `json:"epoch_slots"`
+	// BlockTimeMs is the genesis's aim for mined blocks.
+	BlockTimeMs int64 `json:"block_time_ms,omitempty"`
 	// StartMs is the scenario's `start`; ForecastMs is start plus handoff_after.
 	StartMs    int64 `json:"start_ms"`
 	ForecastMs int64 `json:"forecast_ms"`

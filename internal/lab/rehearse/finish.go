@@ -61,7 +61,7 @@ func (r *run) drain(ctx context.Context) {
 	waitFor(ctx, catchUpWithin, func() bool {
 		return !slices.ContainsFunc(r.nodes, func(n *node) bool {
 			s := n.status()
-			return s.AskedMs < since || s.Down || s.Syncing || !s.Legacy && s.Finalized.Height < finalized
+			return s.AskedMs < since || s.Down || !s.Legacy && (s.Syncing || s.Finalized.Height < finalized)
 		})
 	})
 }
@@ -160,6 +160,10 @@ func (r *run) thin(blocks []record.Block, ended time.Time) {
 func (r *run) readNode(ctx context.Context, n *node) {
 	err := r.archive.ReadChain(ctx, &n.seen)
 	tries := chainTries
+	if err != nil && n.status().Legacy {
+		r.archive.ReadTree(ctx, n.Index)
+		tries = 1
+	}
 	if n.engine.isDamaged() {
 		// This may be the first read of the damage, and the node then has to fetch what it has lost.
 		tries = int(catchUpWithin / time.Second)
@@ -203,7 +207,8 @@ func (r *run) setup(ctx context.Context) *record.Setup {
 		Commit:    commit(ctx, r.nodeProgram),
 		HostCount: r.plan.Hosts, ChainID: r.chainID.String(), Threshold: r.threshold(),
 		SlotMs: int64(r.file.Beacon().SlotMs), EpochSlots: int64(r.file.Beacon().EpochSlots),
-		StartMs: r.timeline.start.UnixMilli(), ForecastMs: r.timeline.forecast.UnixMilli(),
+		BlockTimeMs: int64(r.file.Genesis.BlockTimeMs),
+		StartMs:     r.timeline.start.UnixMilli(), ForecastMs: r.timeline.forecast.UnixMilli(),
 		GossipDelayMs: [2]int64{gossip.Min.Milliseconds(), gossip.Max.Milliseconds()},
 		LinkDelayMs:   [2]int64{hop.Min.Milliseconds(), hop.Max.Milliseconds()},
 		Expect: record.Expect{

@@ -55,7 +55,9 @@ func (r *run) interval(onOneHost time.Duration) time.Duration {
 }
 
 func (r *run) watchStatus(ctx, fetching context.Context, n *node) {
+	const treeBlockTimes = 4
 	var syncs syncWatch
+	var treeAt time.Time
 	defer func() { syncs.see(n, observe.Status{AtMs: time.Now().UnixMilli()}) }()
 	// Nodes are asked out of step, so that together they notice an event sooner.
 	for pause := rand.N(r.interval(statusInterval)); await.Sleep(ctx, pause); pause = r.interval(statusInterval) {
@@ -67,6 +69,10 @@ func (r *run) watchStatus(ctx, fetching context.Context, n *node) {
 		n.latest = s
 		n.mu.Unlock()
 		syncs.see(n, s)
+		if s.Legacy && s.Syncing && time.Since(treeAt) >= treeBlockTimes*r.plan.Network.WorkBlockTime.Duration {
+			r.archive.ReadTree(fetching, n.Index)
+			treeAt = time.Now()
+		}
 		if last := len(n.seen.Statuses) - 1; last >= 0 && n.seen.Statuses[last].View == s.View {
 			n.seen.Statuses[last].LastAskedMs = s.AskedMs
 			continue

@@ -9,6 +9,7 @@
 //	signatures.log  what the validators have signed, for audit
 //	signing/        the signing record, which keeps them from signing against that; never restore or copy it
 //	scorecard.json  their blocks, votes and earnings
+//	finalized       how far the node's finalized answers have gone
 //	engine/         chain data, which may be deleted
 //	consensus/      chain data, which may be deleted
 package home
@@ -85,6 +86,9 @@ func (h Home) SigningDir() string { return h.path("signing") }
 
 // SigningRecord holds the last that the node's validators have signed.
 func (h Home) SigningRecord() string { return h.path("signing", "last") }
+
+// WatermarkFile lies outside the chain data, so that a node does not take back its answers after a wipe.
+func (h Home) WatermarkFile() string { return h.path("finalized") }
 
 // ScorecardFile holds the counts that `validator list` shows.
 func (h Home) ScorecardFile() string { return h.path("scorecard.json") }

@@ -1043,7 +1043,7 @@ export interface components {
              * @description The kind of reason.
              * @enum {string}
              */
-            cause?: "starting" | "behind" | "peers" | "clock" | "plan" | "other_layer" | "halted";
+            cause?: "starting" | "behind" | "peers" | "mining" | "clock" | "plan" | "other_layer" | "halted";
             /** Format: int64 */
             finalized_height: number;
             /**
@@ -1142,7 +1142,7 @@ export interface components {
              */
             transfers: number;
             /** @enum {string} */
-            view: "head" | "finalized" | "orphaned";
+            view: "head" | "finalized" | "orphaned" | "unsure";
         } & {
             [key: string]: unknown;
         };

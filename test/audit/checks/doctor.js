@@ -112,6 +112,11 @@ const LIES = {
     (e) => (e.body.finalized.time_ms = e.sent),
   ],
   headIsFresh: (facts) => staleBy(facts, 16_000),
+  legacyStops: (facts) => [
+    served("status", (e) => e.node === facts.legacy && e.body.syncing),
+    (e) => Object.assign(e.body, { syncing: false, head: { view: "head", height: 1, hash: OTHER_HASH } }),
+    { everywhere: true },
+  ],
   leaseLapses: (facts) => [stakedStatus((e) => facts.downSince(e.node, "consensus", e.sent - 4000, e.at)), claimHead],
   cutOffIsSyncing: (facts) => [stakedStatus(lateIn(facts.spellsBelow(1 / 3))), claimHead],
   finalIsStillServed: (facts) => [stakedStatus(lateIn(facts.spellsBelow(1 / 3))), (e) => (e.body.finalized = null)],
@@ -128,6 +133,13 @@ const LIES = {
 
 // Each of these must break the rule that it is named for, so that another rule of the check cannot stand in.
 const LIES_BY_RULE = {
+  withoutQuorum: {
+    "no head is served 16 s after the slot of the last quorum": (facts) => [
+      stakedStatus(lateIn(facts.spellsBelow(2 / 3))),
+      claimHead,
+      { everywhere: true },
+    ],
+  },
   headIsFresh: { "nor 4 s before, if its consensus could hear": (facts) => staleBy(facts, 4000) },
   receipts: {
     "its gap is in its block": () => [expiryReceipt, (e) => (e.body.proof = flip(e.body.proof, 2 * 20))],

@@ -63,11 +63,14 @@ export function withoutQuorum(facts, expect) {
     .filter((call) => call.node !== facts.legacy && call.sent > from && call.at < to);
   for (const call of during)
     expect(!(call.body.finalized?.time_ms > from), "nothing new is finalized without a quorum", call);
+  const shown = facts.served("tree").flatMap(({ body }) => body.blocks);
   expect(
-    during.some(({ body }) => body.head?.time_ms > from),
+    [...facts.chain, ...shown].some(({ kind, time_ms: at }) => kind === "staked" && at > from && at < to),
     "blocks continue",
     { from, to },
   );
+  for (const call of during.filter(({ sent }) => sent > from + (SILENCE_SLOTS + 1) * facts.slotMs))
+    expect(!call.body.head, "no head is served 16 s after the slot of the last quorum", call);
 }
 
 export function headIsFresh(facts, expect) {
@@ -78,10 +81,30 @@ export function headIsFresh(facts, expect) {
       "a head is not below what was final 16 s before",
       call,
     );
-    if (facts.faultsOf(call.node, "consensus", "resume").some(({ at }) => at > silentFrom && at <= call.at)) continue;
     const floor = facts.finalizedBy(call.sent - LEASE_SLOTS * facts.slotMs);
     expect(headIn(call).height >= floor, "nor 4 s before, if its consensus could hear", call);
   }
+}
+
+// The legacy node cannot check a handoff, and goes by its peers. One that is back from an old disk tells it nothing.
+export function legacyStops(facts, expect) {
+  const upgraded = facts.description.nodes.filter(({ name }) => name !== facts.legacy);
+  const since = (call) => call.sent - SILENCE_SLOTS * facts.slotMs;
+  const ranThroughout = (call, name, part) => {
+    const last = facts
+      .faultsOf(name, part, "kill", "terminate", "pause", "start", "resume")
+      .findLast(({ at }) => at <= call.at);
+    return !last || (["start", "resume"].includes(last.action) && last.at < since(call));
+  };
+  const isTroubled = (call, name) => !ranThroughout(call, name, "engine") || !ranThroughout(call, name, "consensus");
+  const isCalm = (call) => call.afterFaults || upgraded.filter(({ name }) => isTroubled(call, name)).length <= 1;
+  const late = facts.answers.filter((call) => call.node === facts.legacy && facts.finalizedBy(since(call)) >= 0);
+  for (const call of late.filter((answer) => isStatus(answer) || headIn(answer)).filter(isCalm))
+    expect(!headIn(call), "a legacy node serves no head once its peers have settled", call);
+  expect(
+    late.some((call) => routeOf(call) === "post" && call.status === 202),
+    "it still takes transfers",
+  );
 }
 
 export function leaseLapses(facts, expect) {

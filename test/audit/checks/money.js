@@ -36,13 +36,12 @@ export function oneTerminalBlock(facts, expect) {
   for (const call of facts.served("status").filter(({ body }) => body.terminal?.settled)) {
     expect(call.body.terminal.hash === terminal.hash, "all settle on that block", call);
   }
-  const shadows = new Set(
-    facts
-      .chainOf(facts.legacy)
-      .filter(reaches)
-      .slice(1)
-      .map(({ hash }) => hash),
-  );
+  const shown = facts
+    .served("tree")
+    .filter(({ node }) => node === facts.legacy)
+    .flatMap(({ body }) => body.blocks);
+  const past = new Set(shown.filter(reaches).map(({ hash }) => hash));
+  const shadows = new Set(shown.filter((block) => past.has(block.parent_hash)).map(({ hash }) => hash));
   expect(shadows.size > 0, "the legacy node mined on");
   for (const call of facts.answers.filter(({ node }) => node !== facts.legacy)) {
     for (const { hash, view } of blocksIn(call))

@@ -60,7 +60,8 @@ async function readChain(recorder, node, top) {
 // The record knows it by a new name from then on, since other promises apply to it.
 export async function upgradeLegacy(devnet) {
   const { recorder, legacy } = devnet;
-  await readChain(recorder, legacy, (await insist(recorder, legacy, "/v1/blocks/head")).height - 3);
+  await insist(recorder, legacy, "/v1/status", { afterFaults: true });
+  await insist(recorder, legacy, "/v1/tree");
   await devnet.kill(legacy, "engine", "SIGTERM");
   fs.copyFileSync(join(devnet.dir, "network.json"), join(legacy.home, "network.json"));
 

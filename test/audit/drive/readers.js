@@ -4,6 +4,7 @@ import { account } from "../protocol.js";
 import { Random } from "./random.js";
 
 const BEAT_MS = 125;
+const SHADOW_BEAT_MS = 2000;
 
 export class Readers {
   #stopped = false;
@@ -14,7 +15,8 @@ export class Readers {
   }
 
   run() {
-    return Promise.all([this.#follow(), ...this.devnet.nodes.map((_, index) => this.#question(index))]);
+    const questions = this.devnet.nodes.map((_, index) => this.#question(index));
+    return Promise.all([this.#follow(), this.#watchShadow(), ...questions]);
   }
 
   stop() {
@@ -70,6 +72,12 @@ export class Readers {
         ["/v1/status", { method: "DELETE", expectedCode: "method_not_allowed" }],
       ]),
     ]);
+  }
+
+  // After the handoff the legacy node shows its blocks only in its tree, which holds the latest.
+  async #watchShadow() {
+    for (; !this.#stopped && this.devnet.legacy; await sleep(SHADOW_BEAT_MS))
+      await this.recorder.call(this.devnet.legacy, "/v1/tree");
   }
 
   // One merchant follows its feed as a stream, moving to another node every few seconds.

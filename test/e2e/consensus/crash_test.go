@@ -96,14 +96,15 @@ func (c *cluster) arm() {
 
 func (c *cluster) awaitUnfinalizedPayload(n *node) (terminal rest.Terminal) {
 	c.await("the head is a payload", func(n *node) bool {
-		status, err := n.Status(c.Context())
-		if err != nil || status.Head == nil || status.Terminal == nil {
+		// With no quorum it names no head, so this goes by the blocks that it holds.
+		detail, err := n.Handoff(c.Context())
+		if err != nil || detail.Terminal == nil {
 			return false
 		}
-		if terminal = *status.Terminal; status.Finalized != nil {
+		if terminal = *detail.Terminal; detail.Sync.FinalizedHeight != 0 {
 			c.Fatal("half of the stake finalized a payload")
 		}
-		return status.Head.Height > terminal.Height
+		return detail.Sync.Height > terminal.Height
 	}, n)
 	return terminal
 }

@@ -38,6 +38,7 @@ func TestASnapshotFromATrustedBlockOutlastsBadPeersAndItsOwnCrashAndShowsItsProg
 	early, _ := c.minePast(miner, pastBlocks)
 	c.putBehindProxies(servers...) // They then send at the default cap, so the snapshot takes a while.
 	c.start(home.EnginePart, servers...)
+	c.start(home.ConsensusPart, servers...) // From the beacon genesis on, no engine serves the head alone.
 	var trusted rest.Block
 	c.await("a snapshot is buried", func(n *node) (buried bool) {
 		var err error
@@ -81,12 +82,12 @@ func TestASnapshotFromATrustedBlockOutlastsBadPeersAndItsOwnCrashAndShowsItsProg
 	if after := awaitShare(0); after < before-0.15 {
 		t.Errorf("it had %.2f of the snapshot when it was killed, and went on from %.2f", before, after)
 	}
+	c.start(home.ConsensusPart, taker)
 	c.await("it serves", func(n *node) bool { _, err := n.Block(t.Context(), "head"); return err == nil }, taker)
 	if log := c.log(taker); !progress.MatchString(log) || !strings.Contains(log, `msg="installed a snapshot" part=engine block=320:`) {
 		t.Error("its log lacks the progress, or the snapshot that it began")
 	}
 
-	c.start(home.ConsensusPart, c.nodes...)
 	c.arm()
 	c.requirePaidOnce([]wire.Hash{early.ID(c.file.ChainID()), c.pay(taker)}, c.nodes...)
 }

@@ -111,19 +111,24 @@ func TestALateUpgraderLeavesItsShadowChainAndItsMerchantIsPaidOnTheRealOne(t *te
 	late.settings.Engine.HashesPerSecond = 100_000
 	c.must(late.home.WriteSettings(late.settings))
 	c.start(home.EnginePart, late)
+	var depth uint64
 	c.await("it is deep in the shadow chain", func(n *node) bool {
-		head, err := n.Block(t.Context(), "head")
-		return err == nil && head.Height > status.Terminal.Height+shadowDepth
+		detail, err := n.Handoff(t.Context())
+		depth = detail.Sync.Height
+		return err == nil && depth > status.Terminal.Height+shadowDepth
 	}, late)
+	c.requireNoHead(late, "on the shadow chain")
 
 	// While the others are dead, this transfer can get no further than a shadow block.
 	c.signal(home.EnginePart, syscall.SIGSTOP, upgraded...)
 	sent = append(sent, c.pay(late))
-	var shadow rest.BlockRef
+	var shadow rest.TreeBlock
 	c.await("the transfer is in a shadow block", func(n *node) bool {
-		status, err := n.Transfer(t.Context(), sent[1], 0)
-		if err == nil && status.Block != nil {
-			shadow = *status.Block
+		tree, _ := n.Tree(t.Context()) // An error leaves it empty.
+		for _, block := range tree.Blocks {
+			if block.Height > depth && block.Transfers > 0 {
+				shadow = block
+			}
 		}
 		return shadow.Height > 0
 	}, late)

@@ -24,6 +24,8 @@ const (
 	ViewFinalized View = "finalized"
 	// ViewOrphaned is valid, but not on the best chain.
 	ViewOrphaned View = "orphaned"
+	// ViewUnsure stands for ViewHead in the tree of a node that cannot vouch for its head.
+	ViewUnsure View = "unsure"
 )
 
 // BlockTag names the block that an answer comes from.
@@ -174,7 +176,12 @@ type TransferStatus struct {
 	Outcome ledger.Outcome
 	// Expired means that no chain will ever include it.
 	Expired bool
+	// held is set in place of Block if that block may not be called the head's just now.
+	held *BlockTag
 }
+
+// Held reports whether a block here has the transfer, even one that the status does not name.
+func (f TransferStatus) Held() bool { return f.Block != nil || f.held != nil }
 
 // Final reports whether the status can never change, on any node.
 func (f TransferStatus) Final() bool {
@@ -185,7 +192,7 @@ func (f TransferStatus) Final() bool {
 //
 // It is Expired only if finalized time is past its expiry and this node holds every block that
 // could have included it. Without those blocks the error is [blocktree.ErrNoHistory]. A status that is not
-// final is [readiness.ErrSyncing] unless the node is at the head.
+// final is [readiness.ErrSyncing] unless the node is in touch, and names a block only if the node is at the head.
 func (r *Reader) TransferStatus(id wire.Hash, expiresAtMs uint64) (TransferStatus, error) {
 	m := r.Now()
 	defer m.Close()
@@ -199,12 +206,12 @@ func (m *Moment) transferStatus(id wire.Hash, expiresAtMs uint64) (TransferStatu
 	if place, found := m.FindTransfer(id, expiresAtMs, m.Tip.Header.TimeMs); found {
 		block, err := m.servable(m.RecordAt(place.Height))
 		if err != nil {
-			return TransferStatus{}, err
+			return TransferStatus{held: &block, Index: place.Index}, m.whyNotInTouch().Err()
 		}
 		return TransferStatus{Block: &block, Index: place.Index, Outcome: place.Outcome}, nil
 	}
 	if expiresAtMs == 0 || m.Final == nil || m.Final.Header.TimeMs <= expiresAtMs {
-		return TransferStatus{}, m.checkAtHead()
+		return TransferStatus{}, m.whyNotInTouch().Err()
 	}
 	if !m.HoldsSince(blocktree.LiveFromMs(expiresAtMs)) {
 		return TransferStatus{}, fmt.Errorf("%w: the transfer may be in a block before height %d; ask a node that keeps more",
@@ -213,11 +220,12 @@ func (m *Moment) transferStatus(id wire.Hash, expiresAtMs uint64) (TransferStatu
 	return TransferStatus{Expired: true}, nil
 }
 
-// TransferAt returns the transfer whose status names a block, or nil if that block is no longer held.
+// TransferAt returns the transfer whose status is [TransferStatus.Held], or nil if its block has gone.
 func (r *Reader) TransferAt(id wire.Hash, status TransferStatus) *ledger.Transfer {
 	m := r.Now()
 	defer m.Close()
-	record := &archive.Record{Hash: status.Block.Hash, Header: status.Block.Header}
+	block := cmp.Or(status.Block, status.held)
+	record := &archive.Record{Hash: block.Hash, Header: block.Header}
 	if transfer, found := m.Archive.Transfer(record, status.Index); found && transfer.ID(m.Meta.ChainID) == id {
 		return &transfer
 	}
@@ -283,11 +291,30 @@ func (m *Moment) body(record *archive.Record) (*ledger.Block, error) {
 	return nil, fmt.Errorf("%w: the block has been pruned", blocktree.ErrNoHistory)
 }
 
-// Recent returns the last validated blocks of every fork, lowest first. It is a picture for
-// operators, so it is given even while syncing.
+// Tree is [Reader.Recent] for clients. A node that is in touch gives it even while syncing, but then calls no block head.
+func (r *Reader) Tree() ([]BlockTag, error) {
+	m := r.Now()
+	defer m.Close()
+	if err := m.whyNotInTouch().Err(); err != nil {
+		return nil, err
+	}
+	tags, sure := m.recent(), m.whyUnvouched().IsZero()
+	for i := range tags {
+		if !sure && tags[i].View == ViewHead {
+			tags[i].View = ViewUnsure
+		}
+	}
+	return tags, nil
+}
+
+// Recent returns the last validated blocks of every fork, lowest first, even while syncing.
 func (r *Reader) Recent() []BlockTag {
 	m := r.Now()
 	defer m.Close()
+	return m.recent()
+}
+
+func (m *Moment) recent() []BlockTag {
 	tags := make([]BlockTag, len(m.Recent))
 	for i, record := range m.Recent {
 		tags[i] = blockTag(m.viewOf(record), record)

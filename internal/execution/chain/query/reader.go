@@ -13,6 +13,7 @@
 package query
 
 import (
+	"cmp"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -37,13 +38,15 @@ type Config struct {
 	Genesis *network.Genesis
 	Clock   clock.Clock
 	Logger  *slog.Logger
+	// Watermark may be nil, for a node whose every start is its first.
+	Watermark *Watermark
 }
 
 // Reader is the chain as its clients see it. It is safe for concurrent use.
 type Reader struct {
 	config       Config
 	now          atomic.Pointer[published]
-	caughtUp     atomic.Bool // The node has been at the head since it started.
+	caughtUp     atomic.Bool // See [Moment.whyNotCaughtUp].
 	jumps        jumps
 	pauses       pauses
 	outcomeTrees *lru.Cache[wire.Hash, outcomeTree]
@@ -135,6 +138,7 @@ type Publisher struct {
 
 // NewPublisher returns a publisher whose reader may be used after the first Publish, until the store is closed.
 func NewPublisher(config Config) *Publisher {
+	config.Watermark = cmp.Or(config.Watermark, &Watermark{})
 	r := &Reader{config: config}
 	// Only a size below one is refused.
 	r.outcomeTrees, _ = lru.New[wire.Hash, outcomeTree](smallTreesMax)
@@ -148,9 +152,23 @@ func NewPublisher(config Config) *Publisher {
 func (p *Publisher) Publish(next Ledger) {
 	frozen, floor, terminal := p.Reader.config.Archive.Freeze(), next.Floor(), next.Terminal()
 	next.Store = frozen
+	p.Reader.raiseWatermark(next.finalHeight(), false)
 	old := p.replace(func(m *published) { m.Ledger, m.Archive, m.floor, m.terminal = next, frozen, floor, terminal })
 	if old.Archive != nil {
 		old.Archive.Release()
+	}
+}
+
+func (l *Ledger) finalHeight() uint64 {
+	if l.Final == nil {
+		return 0
+	}
+	return l.Final.Header.Height
+}
+
+func (r *Reader) raiseWatermark(height uint64, vouched bool) {
+	if err := r.config.Watermark.raise(height, vouched); err != nil {
+		r.config.DB.Fatal(err)
 	}
 }
 

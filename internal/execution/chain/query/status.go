@@ -25,11 +25,11 @@ const (
 
 // Signals is what the rest of the node has said that bears on readiness.
 type Signals struct {
-	// From catch-up: whether the node has peers, and what it is fetching or why else they leave the head in doubt.
-	HasPeers bool
-	Doubt    readiness.Reason
-	// SaidHandedOff is whether most of the peers that the node chose say that their heads are payloads,
-	// on another terminal block than the node's own if it has one.
+	// From catch-up: whether the node is close enough to its peers to take transfers, and what it is fetching or why
+	// else they leave the head in doubt.
+	InTouch bool
+	Doubt   readiness.Reason
+	// SaidHandedOff is whether most of the peers that the node chose say that their heads are payloads.
 	SaidHandedOff bool
 
 	// From the consensus layer, which can take back each of them. The engine API's ForkChoice describes them.
@@ -105,15 +105,53 @@ func (r *Reader) DueMs() uint64 { return r.config.Clock.NowMs() + r.now.Load().S
 func (m *Moment) halted() string { return cmp.Or(m.signals.Fault, m.signals.Halt) }
 
 // syncing returns why the head may not be served now.
-func (m *Moment) syncing() readiness.Reason {
+func (m *Moment) syncing() readiness.Reason { return cmp.Or(m.whyNotInTouch(), m.whyUnvouched()) }
+
+// whyNotInTouch returns why the node may neither take transfers nor, after a start, serve what is final.
+func (m *Moment) whyNotInTouch() readiness.Reason {
 	reason := m.whyNotWhole()
 	if reason.IsZero() {
-		reason = m.whyNotAtHead()
+		reason = m.whyCutOff()
 	}
 	if reason.IsZero() && !m.reader.caughtUp.Load() {
-		m.reader.caughtUp.Store(true)
+		if reason = m.whyNotCaughtUp(); reason.IsZero() {
+			m.reader.caughtUp.Store(true)
+		}
 	}
 	return reason
+}
+
+// whyNotCaughtUp keeps a node that has just started from taking back its earlier answers. Being in touch is enough only
+// for one that knows how far those went, by its [Watermark], or that is on the old rules and has called nothing final.
+func (m *Moment) whyNotCaughtUp() readiness.Reason {
+	mark, unvouched := m.reader.config.Watermark, m.whyUnvouched()
+	switch {
+	case m.finalHeight() < mark.floor:
+		return readiness.Behind.Becausef("before it started it had finalized block %d, and it has yet to get that back", mark.floor)
+	case unvouched.IsZero():
+		m.reader.raiseWatermark(0, true)
+	case unvouched.Cause == readiness.Behind, !mark.isVouched() && m.Section != nil:
+		return unvouched
+	}
+	return readiness.Reason{}
+}
+
+// whyUnvouched returns why a node that is in touch names no head. Only fresh work or a fresh quorum vouches for one.
+//
+// From shortly before the handoff it takes a quorum. A node cannot tell a stall from a cut behind which the others
+// are finalizing, nor know which of a stall's forks the returning quorum will keep.
+func (m *Moment) whyUnvouched() readiness.Reason {
+	switch {
+	case m.Section == nil && m.signals.SaidHandedOff:
+		return readiness.Plan.Because("it is on the old rules, and most of the peers that it chose have switched to " +
+			"stake: get the current network file, and run `larchmont network install` with it")
+	case !m.PastWork() && !m.signals.Doubt.IsZero():
+		return m.signals.Doubt
+	case m.signals.Stalled && (m.PastWork() || m.nearHandoff()):
+		return readiness.Peers.Because("under two thirds of the stake is voting where this node can hear it, so no " +
+			"block is known to be the head")
+	}
+	return readiness.Reason{}
 }
 
 // whyNotWhole returns what the node can tell is wrong from its own chain, its plan and its faults.
@@ -138,6 +176,8 @@ func (m *Moment) whyNotWhole() readiness.Reason {
 	case m.LacksDepositBlock():
 		return readiness.Behind.Becausef("%s; it has not reached the deposit block, %s, and if it never does, compare "+
 			"the network file with the publisher's", cmp.Or(doubt.Text, "catching up"), m.Deposit)
+	case m.Overruling != nil && m.Head.Header.TotalWork < m.Overruling.TotalWork:
+		return readiness.Behind.Because("fetching the chain on which the validators have handed off")
 	case m.validatorsPassedTerminal():
 		return readiness.Plan.Becausef("this node's network file ends mining at block %d, but the validators "+
 			"have gone on without a handoff; unless they are still installing that file, they have another plan: "+
@@ -146,34 +186,27 @@ func (m *Moment) whyNotWhole() readiness.Reason {
 	return readiness.Reason{}
 }
 
-// whyNotAtHead returns what leaves it in doubt that the network's head is this node's. While blocks are
-// mined the node's peers vouch for that. From shortly before the handoff the consensus layer must, by a lease.
-func (m *Moment) whyNotAtHead() readiness.Reason {
+// whyCutOff returns what leaves it in doubt that the node hears the network. While blocks are mined its peers
+// must show that. From the beacon genesis on the consensus layer must too, by a lease.
+func (m *Moment) whyCutOff() readiness.Reason {
 	_, jumped := m.reader.noticeJumps()
 	leased := m.signals.Lease.Left(m.at) > 0
 	switch {
 	case m.headIsEarly():
 		return cmp.Or(jumped, readiness.Clock.Because("the head is dated ahead of this machine's clock, which is slow "+
 			"or was fast; check it (NTP), and the node will recover by itself"))
-	case m.PastWork() && m.Final == nil && m.signals.Stalled && m.signals.SaidHandedOff:
-		// The lease then rests on here votes, which say nothing of the plan.
-		return readiness.Plan.Because("most of its peers have handed off on another terminal block, and too little stake " +
-			"is online to settle which stands: if this node has missed a plan, get the current network file and run " +
-			"`larchmont network install` with it")
 	case m.PastWork(): // Only the lease counts.
 	case !jumped.IsZero():
 		return jumped
 	case m.reader.pauses.recent(m.at.Mono):
 		return readiness.Peers.Because("the process was paused, and is finding out what its peers have mined since")
-	case !m.signals.Doubt.IsZero():
-		return m.signals.Doubt
-	case !m.signals.HasPeers:
-		return readiness.Peers.Because("no peers")
 	case (!leased || m.signals.Stalled) && m.mayHaveMissedHandoff():
 		return readiness.Plan.Because("the network may have switched to stake, and the consensus layer does not " +
 			"vouch for this mined head: check that it runs and finalizes, and if this node has missed a plan, get the " +
 			"current network file and run `larchmont network install` with it")
-	case !m.nearHandoff():
+	case !m.signals.InTouch:
+		return cmp.Or(m.signals.Doubt, readiness.Peers.Because("no peers"))
+	case !m.nearHandoff() && !m.beaconBegan():
 		return readiness.Reason{}
 	}
 	if leased {
@@ -203,10 +236,16 @@ func (m *Moment) mayHaveMissedHandoff() bool {
 	if halted := m.signals.HaltedUnder; halted != nil && *halted == m.Digest {
 		return true
 	}
-	if !m.signals.SaidHandedOff || m.Section == nil {
+	if !m.signals.SaidHandedOff || m.Section == nil { // On the old rules only the head is kept back.
 		return false
 	}
 	return m.Genesis.IsZero() || m.Section.Beacon.TimeMs <= m.at.WallMs()
+}
+
+// beaconBegan reports whether validators could have handed off under a file that this node has missed. They are
+// given as long for their first votes as any silence may last.
+func (m *Moment) beaconBegan() bool {
+	return m.Section != nil && !m.Genesis.IsZero() && m.Section.Beacon.TimeMs+emptySlotsMax*m.SlotMs <= m.at.WallMs()
 }
 
 // headIsEarly reports whether the clock has gone back since a mined head was taken.
@@ -233,7 +272,7 @@ func (m *Moment) checkServing() error {
 	if m.reader.caughtUp.Load() && m.halted() == "" && !m.Backfilling() {
 		return nil
 	}
-	return m.checkAtHead()
+	return m.whyNotInTouch().Err()
 }
 
 func (m *Moment) checkFinal() error {

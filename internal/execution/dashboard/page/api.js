@@ -16,7 +16,7 @@ export async function get(path) {
 export const find = (path, ...codes) =>
   get(path).catch((error) => (codes.includes(error.code) ? undefined : Promise.reject(error)));
 
-/** Returns what a node says of itself. A node that is syncing has no tree of blocks. */
+/** Returns what a node says of itself. A node that is out of touch has no tree of blocks. */
 export async function observe(url, withTree) {
   try {
     const [status, handoff, tree] = await Promise.all([

@@ -109,7 +109,7 @@ function nodeTable(main, nodes) {
   const standing = (node) => {
     // A node on the old rules cannot know this of itself.
     const inShadow =
-      node.status?.rules === "legacy" && node.status.head?.height > (main.handoff.terminal?.height ?? Infinity);
+      node.status?.rules === "legacy" && node.handoff?.sync.height > (main.handoff.terminal?.height ?? Infinity);
     const [text, , bad] = inShadow ? ["On a shadow chain", "", true] : state(node);
     return h(bad ? "span.bad" : "span", text);
   };

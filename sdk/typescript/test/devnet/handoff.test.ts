@@ -121,19 +121,21 @@ test("a feed that is broken off and resumed on other nodes misses and repeats no
 
 test("the shadow chain gives no receipt, and its block cannot be put into a true one", limit, async (t) => {
   const terminal = (await statusOf(fourth)).terminal!;
-  await until(t.signal, async () => ((await statusOf(legacy)).head?.height ?? 0) > terminal.height);
+  await until(t.signal, async () => (await statusOf(legacy)).syncing);
   const transfer = await client.sign(otherPayer, { payee: payer.address, amount: 9n });
-  const shadow = await until(t.signal, async () => {
-    const status = await ask<TransferStatus>(legacy, "/v1/transfers", transfer);
-    return status.status === "included" && status;
+  const shadow = await ask<TransferStatus>(legacy, "/v1/transfers", transfer);
+  assert.deepEqual([shadow.status, shadow.block], ["pending", undefined]);
+  const { height, hash, time_ms } = await until(t.signal, async () => {
+    const newest = (await ask<{ blocks: sdk.BlockRef[] }>(legacy, "/v1/tree")).blocks.at(-1)!;
+    return newest.height > terminal.height && newest;
   });
   assert.equal((await ask<Problem>(legacy, `/v1/transfers/${shadow.id}/receipt`)).code, "no_finality_yet");
   await assert.rejects(new Client({ nodes: [legacy.url] }).receipt(shadow.id, verifier), /no_finality_yet/);
 
   assert.equal((await client.settle(transfer)).status, "finalized");
   const receipt = await client.receipt(shadow.id, verifier);
-  assert.notEqual(receipt.block.hash, shadow.block!.hash);
-  const forged = { ...receipt, block: { ...shadow.block!, view: "finalized" as const } };
+  assert.notEqual(receipt.block.hash, hash);
+  const forged = { ...receipt, block: { height, hash, time_ms, view: "finalized" as const } };
   await assert.rejects(verifier.verify(undefined, forged), InvalidReceiptError);
 });
 

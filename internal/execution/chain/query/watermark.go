@@ -1,0 +1,84 @@
+package query
+
+import (
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"sync"
+
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// A Watermark is how far a node's finalized answers may have gone, kept in a file that outlives the chain data.
+//
+// In a stall the validators that are left may all be behind the node's own earlier answers. Without this a node that
+// had lost its data, or been given an old copy, would catch up with those, and call a finalized transfer pending.
+//
+// The file is not synced, since the chain data is. A file that is lost or damaged counts as that of a new home.
+// The zero Watermark has no file. It is safe for concurrent use.
+type Watermark struct {
+	// floor is the height at the start.
+	floor   uint64
+	chainID wire.Hash
+	file    *os.File
+
+	mu     sync.Mutex
+	height uint64
+	// vouched says that the node has served a head since the file was made. Until then, it may have had another.
+	vouched bool
+}
+
+// OpenWatermark reads the file, or makes it.
+func OpenWatermark(path string, chainID wire.Hash) (*Watermark, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	w := &Watermark{chainID: chainID, file: file}
+	text, err := io.ReadAll(io.LimitReader(file, int64(len(w.text()))))
+	if err != nil {
+		_ = file.Close() // Nothing was written.
+		return nil, err
+	}
+	if _, err := fmt.Sscanf(string(text), "%d %t", &w.height, &w.vouched); err != nil || w.text() != string(text) {
+		w.height, w.vouched = 0, false
+	}
+	w.floor = w.height
+	return w, nil
+}
+
+// Close must come after the chain's last change.
+func (w *Watermark) Close() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	file := w.file
+	w.file = nil
+	return file.Close()
+}
+
+// text always has one length, so that it can be written in place.
+func (w *Watermark) text() string {
+	fields := fmt.Sprintf("%20d %5t", w.height, w.vouched)
+	return fmt.Sprintf("%s %08x\n", fields, crc32.ChecksumIEEE([]byte(w.chainID.String()+fields)))
+}
+
+func (w *Watermark) isVouched() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.vouched
+}
+
+// raise lowers nothing.
+func (w *Watermark) raise(height uint64, vouched bool) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if height <= w.height && (w.vouched || !vouched) {
+		return nil
+	}
+	if w.height, w.vouched = max(w.height, height), w.vouched || vouched; w.file == nil {
+		return nil
+	}
+	_, err := w.file.WriteAt([]byte(w.text()), 0)
+	return err
+}

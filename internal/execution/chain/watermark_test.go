@@ -1,0 +1,105 @@
+package chain_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
+	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+// lostData is a home whose node has served two payloads as final, and then lost its chain data.
+type lostData struct {
+	*testing.T
+	net    *chaintest.Network
+	path   string
+	blocks []*ledger.Block // The terminal block, and the payloads.
+	// older is the watermark as it was when only the first was final.
+	older []byte
+}
+
+func newLostData(t *testing.T) *lostData {
+	h := &lostData{T: t, net: chaintest.NewNetwork(t), path: filepath.Join(t.TempDir(), "finalized")}
+	maker := h.net.Node(chaintest.ThresholdAt(1))
+	terminal := mined(maker, 1)[1]
+	h.blocks = append([]*ledger.Block{terminal}, maker.Extend(ledger.KindStaked, terminal, 2)...)
+	node := h.start()
+	for _, final := range h.blocks[1:] {
+		h.older, _ = os.ReadFile(h.path)
+		if !h.answers(node, final, false) {
+			t.Fatal("it does not answer with a quorum")
+		}
+	}
+	return h
+}
+
+func (h *lostData) start() *chaintest.Node {
+	mark, err := query.OpenWatermark(h.path, h.net.ChainID)
+	check(h.T, err)
+	h.Cleanup(func() { _ = mark.Close() })
+	node := h.net.Node(chaintest.ThresholdAt(1), func(c *chain.Config) { c.Watermark = mark })
+	node.Take(h.blocks...)
+	return node
+}
+
+// answers reports whether the node gives statuses and finalized reads, once it has caught up with that block.
+func (h *lostData) answers(node *chaintest.Node, final *ledger.Block, stalled bool) bool {
+	node.MustFollow(final, final)
+	check(h.T, node.Choose(h.Context(), engineapi.ForkChoice{
+		Head: final.Header.Hash(), LeaseUntilMs: h.net.NowMs.Load() + chaintest.SlotMs, Stalled: stalled,
+	}))
+	return node.Status().ServesFinal
+}
+
+func TestAfterAWipeANodeAnswersOnlyOnceItHasFinalizedAsMuchAsBefore(t *testing.T) {
+	h := newLostData(t)
+	node := h.start()
+	if h.answers(node, h.blocks[1], true) || h.answers(node, h.blocks[1], false) {
+		t.Error("it answers from an older block")
+	}
+	if !h.answers(node, h.blocks[2], true) || node.Status().Syncing.IsZero() {
+		t.Error("in a stall it must serve what is final, and no head")
+	}
+}
+
+func TestANodeWithoutItsWatermarkWaitsForAQuorum(t *testing.T) {
+	for name, lose := range map[string]func(path string) error{
+		"lost": os.Remove,
+		"damaged": func(path string) error {
+			text, err := os.ReadFile(path)
+			text[19]--
+			return errors.Join(err, os.WriteFile(path, text, 0o600))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newLostData(t)
+			check(t, lose(h.path))
+			if h.answers(h.start(), h.blocks[1], true) {
+				t.Error("it answers in a stall")
+			}
+			again := h.start()
+			if h.answers(again, h.blocks[1], true) {
+				t.Error("it answers in a stall, after another start")
+			}
+			if !h.answers(again, h.blocks[2], false) {
+				t.Error("it does not answer with a quorum")
+			}
+		})
+	}
+}
+
+func TestKnownIssueAWholeHomeThatIsPutBackInAStallGivesOlderFinalizedAnswers(t *testing.T) {
+	h := newLostData(t)
+	check(t, os.WriteFile(h.path, h.older, 0o600))
+	var symptom error
+	if h.answers(h.start(), h.blocks[1], true) {
+		symptom = errors.New("its finalized height has fallen")
+	}
+	knownissue.Shows(t, symptom)
+}

@@ -1,0 +1,302 @@
+//go:build slow
+
+package network
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/link"
+	"github.com/larchmont-pay/larchmont/internal/lab/plan"
+	"github.com/larchmont-pay/larchmont/internal/lab/record"
+	"github.com/larchmont-pay/larchmont/internal/lab/rehearse"
+	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+)
+
+// playStory plays whole nodes in virtual time.
+func playStory(t *testing.T, network, runUntil, faults string, meanwhile func(*rehearse.Live)) *record.Record {
+	t.Helper()
+	played, err := scenario.Parse(fmt.Appendf(nil, `
+name = "heads"
+seed = 1
+run_until = %q
+network = { %s, accounts = 100, merchants = 10, link_delay = ["20ms", "100ms"], work_block_time = "1s" }
+load = [{ rate = 0.3, reads_per_transfer = 1 }]
+%s
+`, runUntil, network, faults))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var said strings.Builder
+	rec, _, err := Play(t, Options{Scenario: played, OutDir: t.TempDir(), Progress: &said, Meanwhile: meanwhile})
+	if err != nil {
+		t.Fatal(err, said.String())
+	}
+	return rec
+}
+
+// wantNoStaleHead fails if one of the nodes served a head that lacked a block of the winning chain, when that block was over so old.
+func wantNoStaleHead(t *testing.T, rec *record.Record, nodes []int, allowed time.Duration) {
+	t.Helper()
+	blocks, chain := map[string]record.Block{}, []record.Link(nil)
+	for _, block := range rec.Blocks {
+		blocks[block.Hash] = block
+	}
+	for _, node := range rec.Nodes {
+		if len(node.Chain) > len(chain) {
+			chain = node.Chain
+		}
+	}
+	if len(chain) < 20 {
+		t.Fatalf("the run is void: its chain has %d blocks", len(chain))
+	}
+	for _, node := range rec.Nodes {
+		var worstMs int64
+		var worst record.Status
+		var left uint64
+		for _, s := range node.Statuses {
+			height, hash := s.Head.Height, s.Head.Hash
+			if hash == "" || nodes != nil && !slices.Contains(nodes, node.Index) {
+				continue
+			}
+			for (height >= uint64(len(chain)) || chain[height].Hash != hash) && blocks[hash].Hash != "" {
+				height, hash = height-1, blocks[hash].ParentHash
+			}
+			if height+1 >= uint64(len(chain)) {
+				continue
+			}
+			if next := blocks[chain[height+1].Hash]; next.Hash != "" && s.LastAskedMs-next.TimeMs > worstMs {
+				worstMs, worst, left = s.LastAskedMs-next.TimeMs, s, height+1
+			}
+		}
+		if worstMs > allowed.Milliseconds() {
+			t.Errorf("node %d served block %d as the head, without block %d of the winning chain, which was %d s old",
+				node.Index, worst.Head.Height, left, worstMs/1000)
+		}
+	}
+}
+
+func cutOff(l *rehearse.Live, layers link.Layer, nodes ...int) (heal func()) {
+	rule := &link.Rule{Targets: map[int]bool{}, Layers: layers}
+	for _, node := range nodes {
+		rule.Targets[node] = true
+	}
+	return l.Links.Impose(rule)
+}
+
+func staked(l *rehearse.Live, has bool) []int {
+	return l.Plan.Select(func(n *plan.Node) bool { return (n.Stake > 0) == has })
+}
+
+func awaitFinality(l *rehearse.Live) {
+	for range 300 {
+		if time.Sleep(time.Second); l.API.Status(context.Background(), 0).Finalized.Hash != "" {
+			break
+		}
+	}
+	time.Sleep(4 * time.Second)
+}
+
+func must(t *testing.T, err error) {
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// staleMax is twice the 16 s for which a node that is cut off may go on.
+const staleMax = 32 * time.Second
+
+// One validator of four is cut off. The attacker, with a quarter of the stake, votes with the others and also
+// runs its key on the cut-off side, where the ordinary program casts `here` for it.
+func TestAnAttackersHereVotesDoNotKeepACutOffNodeServing(t *testing.T) {
+	for name, attacked := range map[string]bool{"control": false, "attacked": true} {
+		t.Run(name, func(t *testing.T) {
+			var victim int
+			rec := playStory(t, `nodes = 5, validators = 4, validator_nodes = 4, miners = 2, handoff_after = "5s"`, "terminal+1s", "", func(l *rehearse.Live) {
+				awaitFinality(l)
+				validators, spare := staked(l, true), staked(l, false)[0]
+				victim = validators[0]
+				attacker, second := l.Home(validators[1]), l.Home(spare)
+				heal, restart := cutOff(l, link.Engine|link.Consensus, victim, spare), l.Kill(spare, "consensus")
+				if attacked {
+					password, err := os.ReadFile(attacker.PasswordFile())
+					must(t, err)
+					must(t, os.WriteFile(second.PasswordFile(), password, 0o600))
+					must(t, os.MkdirAll(second.ValidatorDir(), 0o700))
+					keys, _ := filepath.Glob(filepath.Join(attacker.ValidatorDir(), "*"))
+					for _, key := range keys {
+						text, _ := os.ReadFile(key)
+						must(t, os.WriteFile(filepath.Join(second.ValidatorDir(), filepath.Base(key)), text, 0o600))
+					}
+				}
+				restart()
+				time.Sleep(70 * time.Second)
+				restart = l.Kill(spare, "consensus")
+				must(t, os.RemoveAll(second.ValidatorDir()))
+				heal()
+				restart()
+				time.Sleep(20 * time.Second)
+			})
+			wantNoStaleHead(t, rec, []int{victim}, staleMax)
+		})
+	}
+}
+
+// A cut leaves over a third on each side, so neither is ever silent. In the control the lesser side has a fifth.
+func TestNeitherSideOfACutServesItsForkWithoutAQuorum(t *testing.T) {
+	for name, share := range map[string]string{"control": "0.2", "two fifths": "0.4"} {
+		t.Run(name, func(t *testing.T) {
+			rec := playStory(t, `nodes = 5, validators = 5, validator_nodes = 5, miners = 2, handoff_after = "5s"`, "terminal+100s",
+				`fault = [{ at = "terminal+10s", for = "70s", action = "partition", target = { stake = `+share+` } }]`, nil)
+			wantNoStaleHead(t, rec, nil, staleMax)
+		})
+	}
+}
+
+// While blocks are mined, the engines of some nodes that do not mine are cut off from the miners.
+func TestEnginesThatAreCutOffTogetherDoNotVouchForEachOther(t *testing.T) {
+	for name, count := range map[string]int{"control": 2, "six": 6} {
+		t.Run(name, func(t *testing.T) {
+			rec := playStory(t, `nodes = 7, validators = 2, validator_nodes = 2, miners = 1, handoff_after = "200s"`, "terminal+5s", "", func(l *rehearse.Live) {
+				time.Sleep(15 * time.Second)
+				heal := cutOff(l, link.Engine, l.Plan.Select(func(n *plan.Node) bool { return n.HashesPerSecond == 0 })[:count]...)
+				time.Sleep(110 * time.Second)
+				heal()
+				time.Sleep(20 * time.Second)
+			})
+			wantNoStaleHead(t, rec, nil, 70*time.Second) // The documents give a node that is cut off 60 block times.
+		})
+	}
+}
+
+// Two nodes that mine never get the file that sets the threshold, and their engines are cut off from the others.
+// In the control their consensus processes run, and halt them.
+func TestNodesThatMissedTheFileDoNotServeTheirShadowChain(t *testing.T) {
+	for name, down := range map[string]bool{"control": false, "consensus down": true} {
+		t.Run(name, func(t *testing.T) {
+			var missers []int
+			rec := playStory(t, `nodes = 5, validators = 3, validator_nodes = 3, miners = 5, handoff_after = "10s"`, "terminal+1s", "", func(l *rehearse.Live) {
+				missers = staked(l, false)
+				var mend []func()
+				for _, node := range missers {
+					// The engine has yet to notice the new file, so the newest that it keeps is the one before.
+					file := l.Home(node).NetworkFile()
+					kept, _ := filepath.Glob(filepath.Join(string(l.Home(node)), "networks", "*.json"))
+					newer, _ := os.ReadFile(file)
+					older, err := os.ReadFile(kept[len(kept)-1])
+					must(t, err)
+					must(t, os.WriteFile(file, older, 0o644))
+					mend = append(mend, func() { must(t, os.WriteFile(file, newer, 0o644)) })
+				}
+				time.Sleep(2 * time.Second)
+				mend = append(mend, cutOff(l, link.Engine, missers...))
+				for _, node := range missers {
+					if down {
+						mend = append(mend, l.Kill(node, "consensus"))
+					}
+				}
+				time.Sleep(90 * time.Second)
+				for _, undo := range mend {
+					undo()
+				}
+				time.Sleep(20 * time.Second)
+			})
+			wantNoStaleHead(t, rec, missers, 50*time.Second) // They cannot know better until the handoff, some 20 s into the cut.
+		})
+	}
+}
+
+// Two validators of five miss a postponement, and two others are down. In the control one misses it, and none is down.
+func TestStakeThatIsSplitBetweenPlansServesNoHead(t *testing.T) {
+	for name, c := range map[string]struct {
+		share string
+		down  int
+	}{"control": {"0.2", 0}, "in a stall": {"0.4", 2}} {
+		t.Run(name, func(t *testing.T) {
+			var missers []int
+			rec := playStory(t, `nodes = 5, validators = 5, validator_nodes = 5, miners = 5, handoff_after = "140s"`, "terminal+10s",
+				`fault = [{ at = "start", until = "start+115s", action = "postpone", target = { stake = `+c.share+` }, by = "115s" }]`,
+				func(l *rehearse.Live) {
+					missers = l.Plan.Targets[0]
+					for _, node := range l.Plan.Select(func(n *plan.Node) bool { return !slices.Contains(missers, n.Index) })[:c.down] {
+						defer l.Kill(node, "consensus")()
+					}
+					time.Sleep(120 * time.Second)
+				})
+			wantNoStaleHead(t, rec, missers, staleMax)
+		})
+	}
+}
+
+// One node installs a postponement late, some 45 s after its own terminal block. Nothing else goes wrong.
+// In the control that block is over 60 block times old by then.
+func TestANodeThatInstallsAPostponementLateDoesNotServeItsOldTerminalBlock(t *testing.T) {
+	for name, seconds := range map[string]int{"control": 100, "within a minute": 55} {
+		t.Run(name, func(t *testing.T) {
+			playStory(t, `nodes = 5, validators = 5, validator_nodes = 5, miners = 5, handoff_after = "130s"`, "terminal+5s",
+				fmt.Sprintf(`fault = [{ at = "start", until = "start+%ds", action = "postpone", target = { stake = 0.2 }, by = "120s" }]`, seconds),
+				func(l *rehearse.Live) {
+					late := l.Plan.Targets[0][0]
+					time.Sleep(time.Duration(seconds-1) * time.Second)
+					others := l.API.Status(context.Background(), (late+1)%5).Head.Height
+					var stale []uint64
+					for range 500 {
+						time.Sleep(10 * time.Millisecond)
+						if head := l.API.Status(context.Background(), late).Head; head.Hash != "" && head.Height+6 < others {
+							stale = append(stale, head.Height)
+						}
+					}
+					if others == 0 {
+						t.Error("the run is void: another node is not serving")
+					} else if len(stale) > 0 {
+						t.Errorf("it gave block %d as the head, in %d answers 10 ms apart, when another node had served block %d", stale[0], len(stale), others)
+					}
+				})
+		})
+	}
+}
+
+// A quarter of the stake sleeps through some finality. After a blackout it is back first, with a node that has forgotten
+// that finality, and together they hold over a third.
+func TestFinalizedAnswersDoNotGoBackBesideStakeThatSlept(t *testing.T) {
+	for name, lost := range map[string][]string{
+		"control": nil, "chain data lost": {"engine", "consensus"}, "home lost": {"engine", "consensus", "finalized"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playStory(t, `nodes = 4, validators = 4, validator_nodes = 4, miners = 2, handoff_after = "5s"`, "terminal+1s", "", func(l *rehearse.Live) {
+				const sleeper, forgetful = 0, 1
+				finalized := func() uint64 { return l.API.Status(t.Context(), forgetful).Finalized.Height }
+				awaitFinality(l)
+				wake := l.Kill(sleeper, "both")
+				time.Sleep(24 * time.Second)
+				before, restart, others := finalized(), l.Kill(forgetful, "both"), []func(){l.Kill(2, "both"), l.Kill(3, "both")}
+				for _, name := range lost {
+					must(t, os.RemoveAll(filepath.Join(string(l.Home(forgetful)), name)))
+				}
+				wake()
+				restart()
+				for range 50 {
+					if time.Sleep(time.Second); finalized() != 0 && finalized() < before {
+						t.Errorf("its finalized height fell from %d to %d", before, finalized())
+						break
+					}
+				}
+				if lost == nil && finalized() == 0 {
+					t.Error("with its own disk, it does not serve what is final")
+				}
+				for _, start := range others {
+					start()
+				}
+				if time.Sleep(30 * time.Second); finalized() <= before {
+					t.Errorf("with the quorum back, it has finalized height %d, and had %d", finalized(), before)
+				}
+			})
+		})
+	}
+}
