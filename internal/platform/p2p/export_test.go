@@ -3,11 +3,13 @@ package p2p
 import (
 	"io"
 	"sync/atomic"
+	"time"
 
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
 	pubsubpb "github.com/libp2p/go-libp2p-pubsub/pb"
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/protocol"
+	ma "github.com/multiformats/go-multiaddr"
 	"google.golang.org/protobuf/encoding/protodelim"
 )
 
@@ -21,6 +23,12 @@ func (h *Host) HearGossipOnlyBy(only protocol.ID, bytes *atomic.Int64) {
 
 // Greet asks another host to take this one, which need not be running, as a peer.
 func (h *Host) Greet(other *Host) { _, _ = h.sayHello(other.self) }
+
+// Relocate replaces the address that is on file for another host, as that host can by announcing one.
+func (h *Host) Relocate(id PeerID, location string) {
+	h.libp2p.Peerstore().ClearAddrs(id)
+	h.libp2p.Peerstore().AddAddr(id, ma.StringCast(location), time.Hour)
+}
 
 // SendGossipPacket writes a packet on a stream of its own.
 func (h *Host) SendGossipPacket(to PeerID, packet *pubsubpb.RPC) {

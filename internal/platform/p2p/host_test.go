@@ -256,6 +256,20 @@ func TestAProtectedHostIsDialledThroughTheProxyAndStaysATransientHost(t *testing
 	}
 }
 
+func TestAHostThatWasDialledThroughTheProxyCannotChooseItsSubnet(t *testing.T) {
+	t.Parallel()
+	config := p2ptest.Config()
+	config.Proxy, config.TestNetwork = startProxy(t, new(atomic.Int32)), false
+	a, b := p2ptest.New(t, config), p2ptest.New(t, p2ptest.Config())
+	acquaint(t, a, b)
+	defer a.Protect(b.ID())()
+	p2ptest.Await(t, "they are connected", func() bool { return a.Connected(b.ID()) })
+	a.Relocate(b.ID(), "/ip4/203.0.113.9/tcp/1")
+	if subnet := a.Remote(b.ID()).Subnet.String(); subnet != "127.0.0.0/24" {
+		t.Errorf("it counts as %s", subnet)
+	}
+}
+
 func TestATransientHostsGossipIsHeededOnlyIfWeChoseThatTransientHost(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		var heard sync.Map

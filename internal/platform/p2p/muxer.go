@@ -5,8 +5,10 @@ import (
 	"net"
 	"sync"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
+	ma "github.com/multiformats/go-multiaddr"
 	manet "github.com/multiformats/go-multiaddr/net"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/fairshare"
@@ -49,6 +51,9 @@ type muxer struct {
 	windows     *fairshare.Quota[side]
 	// The two directions have a budget each, so that callers cannot cost us a host that we dialled.
 	callers, dialled budget
+	// proxied has the address that each socket to the proxy leads on to, by the socket's own. The store of
+	// addresses would not do, since a host can replace its entry there.
+	proxied *lru.Cache[string, ma.Multiaddr]
 }
 
 func newMuxer(h *Host) *muxer {
@@ -58,6 +63,7 @@ func newMuxer(h *Host) *muxer {
 		connections: fairshare.NewQuota[side](subnetConnectionsMax),
 		windows:     fairshare.NewQuota[side](subnetWindowBytesMax),
 	}
+	m.proxied, _ = lru.New[string, ma.Multiaddr](connectionsMax) // It fails only for a size below 1.
 	m.yamux.MaxStreamWindowSize, m.yamux.MaxIncomingStreams = windowBytesMax, streamsPerConnectionMax
 	m.yamux.KeepAliveInterval, m.yamux.ConnectionWriteTimeout = pingAfter, deadAfter-pingAfter
 	return m
@@ -68,7 +74,10 @@ func (m *muxer) NewConn(conn net.Conn, inbound bool, scope network.PeerScope) (n
 	if err != nil {
 		return nil, err
 	}
-	payer := side{subnet: m.host.subnetOver(scope.Peer(), location, inbound), inbound: inbound}
+	if target, found := m.proxied.Peek(conn.LocalAddr().String()); found && !inbound {
+		location = target
+	}
+	payer := side{subnet: m.host.subnetAt(scope.Peer(), location), inbound: inbound}
 	if inbound && !m.arrivals.Of(payer.subnet).Allow() || !m.connections.Take(payer, 1) {
 		m.host.metrics.refusals.Inc()
 		return nil, errSubnetFull

@@ -90,20 +90,7 @@ func (r Remote) payer() payer {
 	return payer{subnet: r.Subnet}
 }
 
-func (h *Host) subnetOn(conn network.Conn) Subnet {
-	return h.subnetOver(conn.RemotePeer(), conn.RemoteMultiaddr(), conn.Stat().Direction == network.DirInbound)
-}
-
-// subnetOver returns the subnet of a host at the far end of a socket.
-func (h *Host) subnetOver(id PeerID, farEnd ma.Multiaddr, inbound bool) Subnet {
-	if h.config.Proxy != "" && !inbound {
-		// The socket leads to the proxy, so the address that was dialled stands in.
-		if dialled := h.libp2p.Peerstore().Addrs(id); len(dialled) > 0 {
-			farEnd = dialled[0]
-		}
-	}
-	return h.subnetAt(id, farEnd)
-}
+func (h *Host) subnetOn(conn network.Conn) Subnet { return accountOf(conn).subnet }
 
 // locate fills in the subnet that a contact's location is in.
 func (h *Host) locate(c contact) contact {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/libp2p/go-libp2p"
 	"github.com/libp2p/go-libp2p/core/connmgr"
 	"github.com/libp2p/go-libp2p/core/network"
@@ -51,7 +52,8 @@ func (h *Host) openTransport() error {
 			return fmt.Errorf("advertised address: %w", err)
 		}
 	}
-	tcpOptions, err := tcpOptions(h.config.Proxy)
+	muxer := newMuxer(h)
+	tcpOptions, err := tcpOptions(h.config.Proxy, muxer.proxied)
 	if err != nil {
 		return err
 	}
@@ -74,7 +76,7 @@ func (h *Host) openTransport() error {
 		libp2p.AddrsFactory(func(bound []ma.Multiaddr) []ma.Multiaddr { return oneLocation(advertise, bound) }),
 		carrier,
 		libp2p.Security(fmt.Sprintf("/larchmont/%x/%s/noise", h.config.ChainID, h.config.Layer), noise.New),
-		libp2p.Muxer(yamux.ID, newMuxer(h)),
+		libp2p.Muxer(yamux.ID, muxer),
 		libp2p.ResourceManager(resources),
 		libp2p.ConnectionManager(connmgr.NullConnMgr{}),
 		libp2p.ConnectionGater(h.bans),
@@ -112,7 +114,7 @@ func oneLocation(advertise ma.Multiaddr, bound []ma.Multiaddr) []ma.Multiaddr {
 	return bound[:min(1, len(bound))]
 }
 
-func tcpOptions(proxyAddress string) ([]any, error) {
+func tcpOptions(proxyAddress string, proxied *lru.Cache[string, ma.Multiaddr]) ([]any, error) {
 	// Reusing the port would let two nodes bind the same one unnoticed.
 	options := []any{tcp.DisableReuseport(), tcp.WithConnectionTimeout(connectTimeout)}
 	if proxyAddress == "" {
@@ -125,8 +127,10 @@ func tcpOptions(proxyAddress string) ([]any, error) {
 	if err != nil {
 		return nil, fmt.Errorf("proxy %s: %w", proxyAddress, err)
 	}
-	dialer := proxyDialer{address: proxyAddress, socks: socks.(socksHandshaker)}
-	return append(options, tcp.WithDialerForAddr(func(ma.Multiaddr) (tcp.ContextDialer, error) { return dialer, nil })), nil
+	return append(options, tcp.WithDialerForAddr(func(target ma.Multiaddr) (tcp.ContextDialer, error) {
+		dialled := func(conn net.Conn) { proxied.Add(conn.LocalAddr().String(), target) }
+		return proxyDialer{address: proxyAddress, socks: socks.(socksHandshaker), dialled: dialled}, nil
+	})), nil
 }
 
 type socksHandshaker interface {
@@ -138,6 +142,7 @@ type socksHandshaker interface {
 type proxyDialer struct {
 	address string
 	socks   socksHandshaker
+	dialled func(net.Conn)
 }
 
 func (d proxyDialer) DialContext(ctx context.Context, _, target string) (net.Conn, error) {
@@ -149,6 +154,7 @@ func (d proxyDialer) DialContext(ctx context.Context, _, target string) (net.Con
 		_ = conn.Close()
 		return nil, err
 	}
+	d.dialled(conn)
 	return conn, nil
 }
 
