@@ -4,7 +4,7 @@
 
 **Cause.** A node asks for up to twelve ranges, and a peer serves eight. The ninth was told `busy`, which ended the pursuit and rested the peer for twice as long each time.
 
-**Fix.** A range whose sources are busy is asked for again, for as long as a silent peer would be waited for. It counts as slow, so fewer are then asked for at once.
+**Fix.** A range, checkpoint or era proof whose sources are busy is asked for again, for as long as a silent peer would be waited for. It counts as slow, so fewer are then asked for at once.
 
 **Test.** `TestAPeerThatIsBusyWithOurOwnRangesIsEnoughAfterALongStall` (slow). It takes 16 s.
 

@@ -2,11 +2,13 @@ package catchup
 
 import (
 	"context"
+	"errors"
 	"math"
 	"sync/atomic"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/catchup/planner"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/hedged"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 )
@@ -60,4 +62,31 @@ func hedge[T any](
 		})
 	got.took = time.Since(began)
 	return got
+}
+
+// hedgeWhileBusy is [hedge] for a pursuit, which a busy peer must not end: an honest one is busy whenever it has
+// its fill of answers to send, to us or to others. It asks again for as long as it would wait for a silent peer.
+// The wait counts as a slow answer, so that fewer are then asked for at once.
+func hedgeWhileBusy[T any](
+	ctx context.Context, order []p2p.PeerID, slot, unraced time.Duration,
+	ask func(context.Context, p2p.PeerID, *atomic.Int64) (T, error),
+) answer[T] {
+	var busy atomic.Bool
+	noting := func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) (T, error) {
+		value, err := ask(ctx, peer, arrived)
+		if errors.Is(err, p2p.ErrBusy) {
+			busy.Store(true)
+		}
+		return value, err
+	}
+	timeout := timeoutFor(slot)
+	for began, retried := time.Now(), false; ; retried = true {
+		got := hedge(ctx, order, slot, unraced, noting)
+		if retried {
+			got.took = timeout
+		}
+		if got.err == nil || !busy.Swap(false) || time.Since(began) >= timeout || !await.Sleep(ctx, slot/ticksPerSlot) {
+			return got
+		}
+	}
 }

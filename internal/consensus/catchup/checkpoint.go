@@ -33,7 +33,7 @@ func (s *Syncer) restartAbove(ctx context.Context, pursuit *planner.Pursuit) (re
 	ask := func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) (*peers.Offer, error) {
 		return s.exchange.Checkpoint(ctx, peer, height, arrived)
 	}
-	got := hedge(ctx, order, s.slot, s.unracedFor(pursuit.Cramped), ask)
+	got := hedgeWhileBusy(ctx, order, s.slot, s.unracedFor(pursuit.Cramped), ask)
 	if got.err != nil {
 		return false, got.err
 	}

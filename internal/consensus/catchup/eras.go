@@ -74,7 +74,7 @@ func (w *eraWalk) fetch(ctx context.Context, committee *beacon.Committee) error 
 		}
 		return proofs, err
 	}
-	got := hedge(ctx, w.sources, w.slot, timeoutFor(w.slot), ask)
+	got := hedgeWhileBusy(ctx, w.sources, w.slot, timeoutFor(w.slot), ask)
 	if got.err != nil {
 		return got.err
 	}

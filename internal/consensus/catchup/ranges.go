@@ -6,11 +6,9 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/catchup/planner"
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
-	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -58,7 +56,7 @@ func (s *Syncer) findFork(ctx context.Context, lead planner.Claim, connected, un
 		ask := func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) (peers.Run, error) {
 			return s.exchange.Range(ctx, peer, height, 1, arrived)
 		}
-		switch got := hedge(ctx, []p2p.PeerID{lead.Peer}, s.slot, timeoutFor(s.slot), ask); {
+		switch got := hedgeWhileBusy(ctx, []p2p.PeerID{lead.Peer}, s.slot, timeoutFor(s.slot), ask); {
 		case got.err != nil:
 			return 0, got.err
 		case len(got.value.Blocks) > 0 && s.config.Store.Link(got.value.Blocks[0].Header.Parent) != nil:
@@ -103,28 +101,11 @@ func (s *Syncer) pipeline(ctx context.Context, pull *planner.Pull) (err error) {
 	return err
 }
 
-// askRange asks again while a source is busy. An honest peer is busy whenever it is sending eight ranges already,
-// to us or to others, so that must not end the pursuit. The wait counts as slowness, so fewer are then asked for at once.
 func (s *Syncer) askRange(ctx context.Context, order planner.Order) answer[peers.Run] {
-	var busy atomic.Bool
 	ask := func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) (peers.Run, error) {
-		run, err := s.exchange.Range(ctx, peer, order.From, order.Count, arrived)
-		if errors.Is(err, p2p.ErrBusy) {
-			busy.Store(true)
-		}
-		return nonEmpty(run, err)
+		return nonEmpty(s.exchange.Range(ctx, peer, order.From, order.Count, arrived))
 	}
-	timeout := timeoutFor(s.slot)
-	for began, retried := time.Now(), false; ; retried = true {
-		got := hedge(ctx, order.Sources, s.slot, s.unracedFor(order.Alone), ask)
-		if retried {
-			got.took = timeout
-		}
-		// Only a quick refusal is asked again. What has timed out is left to the next pursuit, which asks for less.
-		if got.err == nil || !busy.Swap(false) || time.Since(began) >= timeout || !await.Sleep(ctx, s.slot/ticksPerSlot) {
-			return got
-		}
-	}
+	return hedgeWhileBusy(ctx, order.Sources, s.slot, s.unracedFor(order.Alone), ask)
 }
 
 func nonEmpty(run peers.Run, err error) (peers.Run, error) {

@@ -4,6 +4,7 @@
 package planner
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 
@@ -84,6 +85,8 @@ type Planner struct {
 	actions Actions
 	claims  []*Claim // One for each connected peer.
 	rests   *simplelru.LRU[origin, penalty]
+	// led has when each origin's last pursuit ended, however it did.
+	led *simplelru.LRU[origin, uint64]
 
 	survey    *survey  // Nil if a new one is due.
 	pursuit   *Pursuit // Nil while there is none.
@@ -97,7 +100,8 @@ type Planner struct {
 // New returns a planner that knows no peers.
 func New(config Config) *Planner {
 	rests, _ := simplelru.NewLRU[origin, penalty](restsMax, nil) // It fails only for a size below 1.
-	return &Planner{config: config, rests: rests}
+	led, _ := simplelru.NewLRU[origin, uint64](restsMax, nil)
+	return &Planner{config: config, rests: rests, led: led}
 }
 
 // Step is due after anything has been reported, and a few times a slot besides.
@@ -166,11 +170,13 @@ func (p *Planner) JustSurveyed() bool {
 func (p *Planner) pursue(v View) {
 	ahead := p.pick(func(c *Claim) bool { return p.able(c) && !c.pursued && p.isAhead(v, c.Status) })
 	if own := p.pursuit; own != nil {
-		lapsed := own.patience.lapsed(p.NowMs, v.Verified) && p.NowMs > own.beganMs+pursuitLastsMinMs
-		another := func(c *Claim) bool { return c.Peer != own.Lead.Peer }
-		p.actions.CutShort = lapsed && slices.ContainsFunc(ahead, another)
+		lapsed := own.patience.lapsed(p.NowMs, v.Verified)
+		p.actions.CutShort = lapsed && slices.ContainsFunc(ahead, func(c *Claim) bool {
+			return c.Peer != own.Lead.Peer && (p.NowMs > own.beganMs+pursuitLastsMinMs || isChosen(c) && !isChosen(&own.Lead))
+		})
 		return
 	}
+	slices.SortStableFunc(ahead, func(a, b *Claim) int { return cmp.Compare(p.turn(a), p.turn(b)) })
 	// The first that will do, and not the best: it costs a liar nothing to claim the best.
 	for _, lead := range ahead {
 		next := &Pursuit{Lead: *lead, Restart: true, Cramped: p.cramped, beganMs: p.NowMs}
@@ -194,11 +200,22 @@ func (p *Planner) pursue(v View) {
 	}
 }
 
+// turn orders the claims to be pursued: chosen peers first, and then whoever has least lately led a pursuit.
+// Rests alone would not do, since a liar can end each pursuit well by dripping one true block.
+func (p *Planner) turn(c *Claim) uint64 {
+	ledMs, _ := p.led.Peek(c.origin)
+	if !isChosen(c) {
+		return p.NowMs + 1 + ledMs
+	}
+	return ledMs
+}
+
 // Pursued ends the pursuit. A failure is held against its culprit, who need not be the lead: or an attacker,
 // by answering in an honest peer's place, could have that peer rested and dismissed. culprit is nil for a success.
 func (p *Planner) Pursued(culprit *Claim, restarted bool) {
 	lead := p.pursuit.Lead
 	p.cramped = culprit != nil && (p.cramped || p.NowMs >= p.pursuit.beganMs+TimeoutSlots*p.config.SlotMs)
+	p.led.Add(lead.origin, p.NowMs)
 	entry := p.entry(lead.Peer)
 	p.pursuit, entry.pursued, entry.due = nil, true, true // It is asked again, since its chain has grown meanwhile.
 	switch {

@@ -3,6 +3,7 @@ package planner
 import (
 	"errors"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -130,6 +131,45 @@ func TestAPursuitIsCrampedFromOneThatRunsOutOfTimeUntilOneSucceeds(t *testing.T)
 		}
 		p.NowMs += step.lastsMs
 		p.Pursued(map[bool]*Claim{true: &pursuit.Lead}[step.fails], false)
+	}
+}
+
+// A liar can end each pursuit well, by dripping one true block, and so is never rested.
+func TestPeersThatClaimToBeAheadTakeTurnsAtThePursuit(t *testing.T) {
+	liars, ahead := []p2p.PeerID{"chosen 1", "chosen 2", "chosen 3", "chosen 4"}, &peers.Status{HeadHeight: 50}
+	p := plannerOf(*ahead, liars...)
+	p.config.Describe = func(id p2p.PeerID) p2p.Remote {
+		return p2p.Remote{Chosen: true, Subnet: p2p.SubnetOf(netip.AddrFrom4([4]byte{203, 0, id[len(id)-1], 1}))}
+	}
+	pursue := func() p2p.PeerID {
+		for _, liar := range liars {
+			p.Heard(liar, ahead)
+		}
+		lead := p.Step(atGenesis()).Pursue.Lead.Peer
+		p.NowMs += pursuitLastsMinMs
+		p.Pursued(nil, false)
+		return lead
+	}
+	for range liars {
+		pursue()
+	}
+	p.Watch("chosen 5", true)
+	for turn := range 20 {
+		if p.Heard("chosen 5", ahead); (pursue() == "chosen 5") != (turn%5 == 0) {
+			t.Fatalf("turn %d went to the wrong peer", turn)
+		}
+	}
+}
+
+func TestACallersFruitlessPursuitMakesWayForAChosenPeerOnceItsPatienceEnds(t *testing.T) {
+	p := plannerOf(peers.Status{HeadHeight: 50}, "caller 1", "caller 2")
+	first := p.Step(atGenesis()).Pursue
+	if p.NowMs = PatienceSlots*testSlotMs + 1; p.Step(atGenesis()).CutShort {
+		t.Error("it made way for another caller")
+	}
+	p.Watch("chosen", true)
+	if p.Heard("chosen", first.Lead.Status); !p.Step(atGenesis()).CutShort {
+		t.Error("it kept its place")
 	}
 }
 
