@@ -6,7 +6,7 @@
 hostile chosen peers could keep an honest one waiting 45 s at a time. Behind `proxy`, a dialled host's subnet came from the store of addresses, in which that host can replace its own.
 
 **Fix.** Among chosen peers, and among callers, the subnet that has least lately led a pursuit goes first. A caller's fruitless pursuit makes way for a chosen peer after 8 slots.
-A connection through the proxy names the address that was dialled.
+A connection's subnet is fixed when it is made, from the address that was dialled.
 
 The other two are no bugs, by reading:
 

@@ -104,6 +104,10 @@ func TestANodeOnALineOfTwoMegabitsCatchesUpThroughFullBlocks(t *testing.T) {
 	}
 }
 
+func TestEightNodesCatchUpThroughFullBlocksFromOneServer(t *testing.T) {
+	comeback{servers: 1, returners: 8, before: 10, heavy: 6, transfers: ledger.TransfersMax, within: 20 * time.Minute}.play(t)
+}
+
 // A node asks for up to twelve ranges at once, and a peer serves eight.
 func TestAPeerThatIsBusyWithOurOwnRangesIsEnoughAfterALongStall(t *testing.T) {
 	for name, servers := range map[string]int{"one peer": 1, "three peers": 3} {
