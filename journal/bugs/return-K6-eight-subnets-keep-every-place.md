@@ -10,4 +10,5 @@
 
 **Cost.** When every place is taken, an honest node that has fetched for long can lose an answer to a newcomer. Sitters that also read still take their share of the uplink.
 
-**Tried against it.** Sixteen subnets that ask again every millisecond. It was not played against a whole node's snapshot.
+**Tried against it.** Sixteen subnets that ask again every millisecond. With twelve that keep asking for a checkpoint, a node has one within a minute, even if its block is full
+(`TestANodeGetsACheckpointThoughManySubnetsKeepAskingForIt`). It was not played against an engine's snapshot.

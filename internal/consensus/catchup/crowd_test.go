@@ -3,6 +3,7 @@
 package catchup_test
 
 import (
+	"context"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/consensustest"
 	"github.com/larchmont-pay/larchmont/internal/lab/link"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
@@ -25,6 +27,8 @@ type comeback struct {
 	before, heavy, transfers, after int
 	// fillers follow those, and are not final.
 	fillers int
+	// hogs are peers, each in a subnet of its own, that keep asking the first server for its checkpoint.
+	hogs int
 	// bitsPerSecond limits each node's line, unless it is zero.
 	bitsPerSecond uint64
 	within        time.Duration
@@ -49,8 +53,12 @@ func (c comeback) play(t *testing.T) {
 			config.Proxy, config.BulkBytesPerSecond = "127.0.0.1:1", home.DefaultSettings().Engine.ServeMbitS*1e6/8
 			w.serve(&server{Chain: chain, host: p2ptest.New(t, config)})
 		}
+		for _, config := range hosts[c.servers+c.returners:] {
+			config.BootNodes = p2ptest.Config(w.boot[0]).BootNodes
+			w.hogCheckpoints(config)
+		}
 		var behind []*client
-		for _, config := range hosts[c.servers:] {
+		for _, config := range hosts[c.servers : c.servers+c.returners] {
 			config.BootNodes = p2ptest.Config(w.boot...).BootNodes
 			behind = append(behind, w.joinAs(config, consensustest.NewStore(t), nil))
 			time.Sleep(time.Second)
@@ -70,7 +78,7 @@ func (c comeback) play(t *testing.T) {
 
 func (c comeback) hosts() (configs []p2p.Config) {
 	layout := link.Layout{Nodes: map[string]int{}, BitsPerSecond: c.bitsPerSecond}
-	for node := range c.servers + c.returners {
+	for node := range c.servers + c.returners + c.hogs {
 		config := p2ptest.Config()
 		config.Listen = fmt.Sprintf("127.0.0.1:%d", 1000+node)
 		layout.Nodes[config.Listen], configs = node, append(configs, config)
@@ -82,6 +90,25 @@ func (c comeback) hosts() (configs []p2p.Config) {
 		})
 	}
 	return configs
+}
+
+func (w *world) hogCheckpoints(config p2p.Config) {
+	host, server := p2ptest.New(w, config), w.boot[0]
+	checkpoints := host.Serve(p2p.ServiceConfig{Name: "beacon-checkpoint/1", RequestBytesMax: 8, ResponseBytesMax: 8 << 20})
+	p2ptest.Start(w, host.Run)
+	p2ptest.Await(w, "it is a peer", func() bool { return server.Remote(host.ID()).IsPeer })
+	p2ptest.Start(w, func(ctx context.Context) error {
+		for await.Sleep(ctx, 10*time.Millisecond) {
+			_, _ = checkpoints.Request(ctx, server.ID(), make([]byte, 8))
+		}
+		return nil
+	})
+}
+
+func TestANodeGetsACheckpointThoughManySubnetsKeepAskingForIt(t *testing.T) {
+	for name, transfers := range map[string]int{"its block is ordinary": 1000, "its block is full": ledger.TransfersMax} {
+		t.Run(name, comeback{servers: 1, returners: 1, hogs: 12, before: 1100, heavy: 1, transfers: transfers, within: 10 * time.Minute}.play)
+	}
 }
 
 func TestANodeCatchesUpThroughMoreLargeBlocksThanCanComeAtOnce(t *testing.T) {

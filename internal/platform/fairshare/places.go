@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// A party yields even its only place to one that has lately sat for turnLasts less. That is the longest that
-	// a request lasts, so that parties which each ask once do not displace one another.
+	// A party yields even its only place to one that has lately sat for turnLasts less. Few requests last
+	// longer, so that parties which each ask once do not displace one another.
 	turnLasts = 30 * time.Second
 	// Half of a party's time in places is forgotten in each satHalfLife.
 	satHalfLife = 5 * time.Minute
