@@ -10,4 +10,4 @@
 
 **Cost.** A field in the API. Users of the SDK or of HTTP who ship on `included` must read it. Like `included` itself it is one node's word.
 
-**Tried against it.** The audit, whose payers send overdrafts through faults.
+**Tried against it.** The audit, whose payers send overdrafts through faults. The first case was run again on real nodes, and passes.

@@ -10,4 +10,4 @@
 
 **Cost.** None with honest nodes. A liar still costs one pairing for each batch.
 
-**Tried against it.** Only the test, and the first case again.
+**Tried against it.** Only the test. The first case was run again on real nodes, and passes.

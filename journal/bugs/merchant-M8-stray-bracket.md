@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tried against it.** Both kinds of bracket.
+**Tried against it.** Both kinds of bracket. The first case was run again on real nodes, and passes.

@@ -10,4 +10,4 @@
 
 **Cost.** A look-up of a transfer that is not final asks every node, and a frozen one delays it by two seconds.
 
-**Tried against it.** A frozen node beside the liar.
+**Tried against it.** A frozen node beside the liar. The first case was run again on real nodes, and passes.
