@@ -281,7 +281,9 @@ func TestAProcessBegunBeforeTheHandoffOutlivesBeingOvertakenByPruning(t *testing
 	select {
 	case <-deliveries:
 		cancel()
-		<-ended
+		if err := <-ended; err != nil {
+			t.Error(err)
+		}
 	case err := <-ended:
 		cancel()
 		t.Errorf("it never told of the payment: %v", err)
