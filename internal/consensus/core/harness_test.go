@@ -57,6 +57,7 @@ func newBenchWith(t *testing.T, stakes [validators]ledger.Amount) *bench {
 	t.Helper()
 	genesis := &network.Beacon{TimeMs: genesisMs, Rules: network.DefaultRules()}
 	genesis.SuspensionSlots = 43_200
+	genesis.WithdrawalDelaySlots = registry.SeedsPerDelay * genesis.EpochSlots // So that a seed is taken every 16 rounds.
 	for i, stake := range stakes {
 		genesis.Validators = append(genesis.Validators, network.Validator{Key: bls.PublicKey{byte(i)}, Stake: stake})
 	}

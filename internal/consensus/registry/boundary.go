@@ -36,8 +36,8 @@ func (a *revealAges) count(slot beacon.Slot, batch uint64) {
 	}
 }
 
-// nextSeed is what a boundary takes as the next era's seed: the mix as it stood after the last 16th round
-// of an era (or as many as an epoch has slots).
+// nextSeed is what a boundary takes as the next era's seed: the mix as it stood after the last 4,096th round
+// of an era (see [Rules.seedRounds]).
 //
 // A first rank may withhold its reveal, so whoever has the last k rounds before the seed is taken picks among
 // 2^k seeds. Anyone can time a boundary with a deposit. If the boundary took the mix as it is, an attacker
@@ -53,7 +53,7 @@ func (t *transition) countRound(opensEra bool) {
 	if opensEra {
 		t.seed.Rounds = 0 // Or the length of one era would choose the rounds that count in the next.
 	}
-	if t.seed.Rounds++; t.seed.Rounds >= t.EpochSlots {
+	if t.seed.Rounds++; t.seed.Rounds >= t.seedRounds() {
 		t.seed = nextSeed{Mix: t.mix, ChangesBefore: t.reveals.Ends[0]}
 	}
 }
@@ -69,7 +69,9 @@ func (t *transition) atBoundary() bool {
 	if t.tables.next != nil || t.slot < anchor+t.epochs(eraEpochsMin) {
 		return false
 	}
-	return t.oldEnough(t.tables.oldestChangeSlot) || t.slot >= anchor+t.eraSlotsMax()
+	// An old era waits for a seed of its own. Otherwise whoever could slow its rounds would keep every change out.
+	seeded := t.seed.Mix != t.tables.current.Seed || t.seedRounds() == t.EpochSlots
+	return t.oldEnough(t.tables.oldestChangeSlot) || t.slot >= anchor+t.eraSlotsMax() && seeded
 }
 
 // fixNextSet ends an era. It can fail only on a chain whose requests are made up, which no engine need have

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -169,4 +170,39 @@ func TestOnlyRevealsUpToTheLastSixteenthRoundOfAnEraChooseTheSeed(t *testing.T) 
 			}
 		}
 	}
+}
+
+// An attacker chooses among the places at which a seed is taken, so the real network has only two in an era.
+func TestOnTheRealNetworkASeedIsTakenEvery4096RoundsAndChangesWaitForIt(t *testing.T) {
+	h := newHistory(3)
+	h.rules.WithdrawalDelaySlots = network.DefaultRules().WithdrawalDelaySlots
+	h.at(4, deposit(7, 150))
+	h.at(2040) // Two rounds pass in each slot.
+	h.wantStage(t, 7, Queued)
+	h.at(2048)
+	h.wantStage(t, 7, Joining)
+
+	h.openEra(2049)
+	h.at(2049 + 2048)
+	seed := h.state.seed.Mix
+	h.at(2049+2048+10, exit(7, 7))
+	if h.at(2049 + 4090); h.state.seed.Mix != seed || h.state.Next() != nil {
+		t.Error("a seed was taken, or the era ended, between the two places")
+	}
+	h.at(2049 + 4096)
+	h.wantStage(t, 7, Leaving)
+}
+
+// The count of rounds begins again in each era. If an era could end without a seed, slow rounds would keep every change out.
+func TestAnOldEraWaitsForASeedOfItsOwn(t *testing.T) {
+	h := newHistory(3)
+	h.rules.WithdrawalDelaySlots = network.DefaultRules().WithdrawalDelaySlots
+	h.at(4, deposit(7, 150))
+	h.stalled = true
+	if h.at(3 * 4096); h.state.Next() != nil {
+		t.Fatal("the era ended without a seed")
+	}
+	h.stalled = false
+	h.at(3*4096 + 2048)
+	h.wantStage(t, 7, Joining)
 }

@@ -19,6 +19,10 @@ const (
 	eraEpochsMax    = 256
 )
 
+// SeedsPerDelay keeps the wait for a change of the set small beside the withdrawal delay. A network whose delay is
+// this many epochs, or fewer, takes a seed in every epoch's worth of rounds, and so changes its set within a few epochs.
+const SeedsPerDelay = 200
+
 // churnDivisor limits the stake that joins, and the stake that exits, at one boundary to this
 // fraction of the set's. The first validator of each always passes, however large.
 const churnDivisor = 32
@@ -47,6 +51,13 @@ func (r Rules) eraSlotsMax() beacon.Slot {
 		return r.epochs(eraEpochsMax)
 	}
 	return min(r.epochs(eraEpochsMax), beacon.Slot(r.SuspensionSlots/erasPerPeriodMin))
+}
+
+// seedRounds is how many rounds lie between the places at which a seed is taken. An attacker chooses among the places
+// that it can foresee, so an era has only two. A change of the set waits for one, so a network on which stake comes
+// back soon, as in tests, has more; see [SeedsPerDelay].
+func (r Rules) seedRounds() uint64 {
+	return max(r.EpochSlots, min(uint64(r.eraSlotsMax()), r.WithdrawalDelaySlots/SeedsPerDelay))
 }
 
 // Proposer returns who has a duty on a parent of the current era (rule 10, "Proposers"). The previous

@@ -74,6 +74,7 @@ func newHistory(options CatchupOptions, blocks int) (*history, error) {
 		keyOf: map[bls.PublicKey]*bls.SecretKey{},
 	}
 	genesis := &network.Beacon{Rules: network.DefaultRules(), Validators: make([]network.Validator, len(h.keys))}
+	genesis.WithdrawalDelaySlots = registry.SeedsPerDelay * genesis.EpochSlots // Or the era would wait for 4,096 rounds.
 	genesis.TimeMs = uint64(time.Now().UnixMilli()) - (uint64(h.slot)+uint64(blocks))*genesis.SlotMs
 	h.slots = beacon.Clock{GenesisMs: genesis.TimeMs, SlotMs: genesis.SlotMs}
 	h.blockTransfers = options.Rate * int(genesis.SlotMs) / 1000

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -114,7 +115,13 @@ func (p *Plan) NetworkFile(a *Accounts, start time.Time) *network.File {
 		}
 	}
 	signers := network.Signers{Needed: 1, Keys: []ledger.Address{ledger.AddressOf(p.NetworkKey())}}
-	return &network.File{Sequence: 1, Signers: signers, Genesis: genesis, Handoff: &network.Handoff{Beacon: beacon}}
+	file := &network.File{Sequence: 1, Signers: signers, Genesis: genesis, Handoff: &network.Handoff{Beacon: beacon}}
+	// With the real withdrawal delay a change of the set takes most of an hour, and few rehearsals would see one.
+	if slices.ContainsFunc(p.Faults, func(f scenario.Fault) bool { return f.Action == scenario.Churn || f.Action == scenario.Equivocate }) {
+		file.CheckpointLifetimeMs = uint64(file.CheckpointLifetime().Milliseconds())
+		beacon.WithdrawalDelaySlots = registry.SeedsPerDelay * beacon.EpochSlots
+	}
+	return file
 }
 
 // NetworkKey is the one key that signs the network file.

@@ -26,7 +26,9 @@ import (
 // It follows "Catching up" in docs/consensus-process.md, where the runbook sends an operator.
 func TestAnEmptyNodeStartsFromATrustedCheckpointAndNeverFromAnotherChains(t *testing.T) {
 	t.Parallel()
-	c, other := newCluster(t, quickRules(), 4, 0), newCluster(t, quickRules(), 4, 0)
+	rules := quickRules()
+	rules.WithdrawalDelaySlots = registry.SeedsPerDelay * rules.EpochSlots // So that an exit ends the era within a few epochs.
+	c, other := newCluster(t, rules, 4, 0), newCluster(t, rules, 4, 0)
 	source := c.nodes[0]
 	c.startAll()
 	other.startAll()

@@ -48,6 +48,8 @@ type cast struct {
 	validators []validator
 	// These are as in [network.Rules]. Only the stories of years.go set them.
 	suspensionSlots, noticeSlots uint64
+	// withdrawalDelaySlots is three epochs unless it is set.
+	withdrawalDelaySlots uint64
 }
 
 // equalCast has honest hosts with one equal validator each.

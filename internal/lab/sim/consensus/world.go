@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"hash"
@@ -78,7 +79,7 @@ type world struct {
 }
 
 func newWorld(r *rand.Rand, c cast) (*world, error) {
-	rules := network.Rules{SlotMs: slotMs, EpochSlots: epochSlots, MinStake: 1, WithdrawalDelaySlots: 3 * epochSlots}
+	rules := network.Rules{SlotMs: slotMs, EpochSlots: epochSlots, MinStake: 1, WithdrawalDelaySlots: cmp.Or(c.withdrawalDelaySlots, 3*epochSlots)}
 	rules.SuspensionSlots, rules.NoticeSlots = c.suspensionSlots, c.noticeSlots
 	depositBlock := ledger.Ref{Height: r.Uint64()} // Gives each run its own schedule.
 	state, err := registry.Genesis(&network.Beacon{TimeMs: genesisMs, Rules: rules, DepositBlock: depositBlock, Validators: c.founders()})
