@@ -36,7 +36,10 @@ type process struct {
 }
 
 // Run is the consensus process. It returns nil once ctx has ended and all is closed.
-func Run(ctx context.Context, config Config) error {
+func Run(ctx context.Context, config Config) error { return (&process{Config: config}).run(ctx) }
+
+func (p *process) run(ctx context.Context) error {
+	config := p.Config
 	release, err := config.Home.Lock(home.ConsensusPart)
 	if err != nil {
 		return err
@@ -46,7 +49,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	p := &process{Config: config, chainID: file.ChainID()}
+	p.chainID = file.ChainID()
 	p.keyring.changed, p.keyring.silent = make(chan struct{}, 1), map[bls.PublicKey]string{}
 	engine := engineapi.NewClientOver(config.Sockets, engineapi.Socket(config.Home.EngineSocket()))
 	defer engine.Close()

@@ -100,12 +100,12 @@ func (e BlockReceived) applyTo(c *Core) error {
 		c.saveSafety()
 		c.emit(Publish{Block: block})
 	}
-	c.out.Relay = news && e.Source == Gossiped
+	c.out.Relay = news && e.Source == Gossiped && c.paysForItsSets(block.Body.Evidence)
 	return nil
 }
 
 func (e VerifiedCompactBlock) applyTo(c *Core) error {
-	c.out.Relay = c.tree.nodes[e.signed.Header.Hash()] == nil && c.noteProposal(e.signed)
+	c.out.Relay = c.tree.nodes[e.signed.Header.Hash()] == nil && c.noteProposal(e.signed) && c.paysForItsSets(e.evidence)
 	return nil
 }
 

@@ -144,6 +144,21 @@ func (c *Core) keepEvidence(evidence *beacon.Evidence, committee *beacon.Committ
 	return true
 }
 
+// paysForItsSets reports whether a block's verified evidence may be relayed. Evidence that brings its own set can be
+// half a megabyte, and the block may never enter any chain. So it must cost a stake, and is kept for our own blocks.
+func (c *Core) paysForItsSets(all []beacon.Evidence) bool {
+	for _, evidence := range all {
+		if len(evidence.Sets) == 0 {
+			continue
+		}
+		if !c.stillUsable(&pendingEvidence{evidence: &evidence, offenders: evidence.Offenders(nil)}, c.tree.root.state.Slashing()) {
+			return false
+		}
+		c.keepEvidence(&evidence, nil)
+	}
+	return true
+}
+
 // dropSpentEvidence forgets charges that the finalized chain has acted on, or no longer can.
 func (c *Core) dropSpentEvidence() {
 	w := &c.slasher

@@ -212,3 +212,52 @@ func TestEveryOffenderIsConvictedHoweverManyCameBefore(t *testing.T) {
 		t.Error("the largest offence waits behind the small ones")
 	}
 }
+
+// Evidence that brings its own set can be half a megabyte, and a block is relayed before it joins any chain.
+func TestABlockIsRelayedWithASetOnlyIfItsEvidenceCostsAStake(t *testing.T) {
+	withSet := func(b *bench) []beacon.Evidence {
+		return []beacon.Evidence{{Votes: doubleVote(), Sets: []beacon.Set{b.core.Verifier().Newest().Set}}}
+	}
+	padding := func(*bench) []beacon.Evidence {
+		return []beacon.Evidence{{Sets: []beacon.Set{{Members: make([]beacon.Member, beacon.MembersMax)}}}}
+	}
+	for name, c := range map[string]struct {
+		evidence       func(*bench) []beacon.Evidence
+		spent, relayed bool
+	}{
+		"no evidence":                {evidence: func(*bench) []beacon.Evidence { return nil }, relayed: true},
+		"evidence that costs":        {evidence: withSet, relayed: true},
+		"evidence that has been met": {evidence: withSet, spent: true},
+		"false evidence":             {evidence: padding},
+	} {
+		for _, compact := range []bool{false, true} {
+			b := newBench(t)
+			if c.spent {
+				slashing := b.opener(b.genesis, 1, func(block *beacon.Block) { block.Body.Evidence = withSet(b) })
+				b.receive(slashing)
+				b.vote(certificate(finalize(slashing)))
+			}
+			b.at(3)
+			block := b.block(b.genesis, 3, transition, func(block *beacon.Block) { block.Payload().CommitBody(nil) })
+			block.Header.Parent, block.Header.Height, block.Body.Evidence = wire.Hash{1}, 9, c.evidence(b)
+			commit(block)
+
+			var event Event
+			var err error
+			if compact {
+				event, err = b.core.Verifier().CompactBlock(&beacon.CompactBlock{Block: *block})
+			} else {
+				var verified VerifiedBlock
+				verified, err = b.core.Verifier().Block(block)
+				event = BlockReceived{Block: verified, Source: Gossiped}
+			}
+			if relayed := err == nil && b.step(event).Relay; relayed != c.relayed {
+				t.Errorf("%s (compact: %t) is relayed: %t (%v)", name, compact, relayed, err)
+			}
+			// The block is on a made-up parent, so it is for this node to make the offender pay.
+			if kept := len(b.core.slasher.pick(b.core.tree.root, 4)) > 0; kept != (c.relayed && block.Body.Evidence != nil) {
+				t.Errorf("%s (compact: %t) is kept for the node's own blocks: %t", name, compact, kept)
+			}
+		}
+	}
+}

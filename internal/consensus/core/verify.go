@@ -41,7 +41,10 @@ func (v VerifiedBlock) Block() *beacon.Block { return v.block }
 // VerifiedCompactBlock is the event of a compact block from its turn's proposer. It counts towards
 // the two blocks that are relayed for a turn (rule 15, "Limits"), and as evidence. Nothing else knows of
 // a block until it is received whole.
-type VerifiedCompactBlock struct{ signed beacon.SignedHeader }
+type VerifiedCompactBlock struct {
+	signed   beacon.SignedHeader
+	evidence []beacon.Evidence
+}
 
 // Verifier is the only door into the core for what is signed. It does the costly checks, which
 // need no chain, so that they can run on other goroutines: it is immutable.
@@ -129,17 +132,20 @@ func (v *Verifier) Block(block *beacon.Block) (VerifiedBlock, error) {
 	return VerifiedBlock{block: block}, nil
 }
 
-// CompactBlock checks that a compact block is from its slot's proposer, unchanged. That is enough to pass
-// it on. The rest is checked when it has been reconstructed.
+// CompactBlock checks that a compact block is from its slot's proposer, unchanged, and that its evidence is true,
+// since that can be most of its size. That is enough to pass it on. The rest is checked when it has been reconstructed.
 func (v *Verifier) CompactBlock(compact *beacon.CompactBlock) (VerifiedCompactBlock, error) {
-	_, err := v.checkProposer(&compact.Block)
+	current, err := v.checkProposer(&compact.Block)
 	if err == nil {
 		err = v.checker.CompactBlock(compact)
+	}
+	if err == nil {
+		err = v.checkEvidence(compact.Block.Body.Evidence, current.Era)
 	}
 	if err != nil {
 		return VerifiedCompactBlock{}, err
 	}
-	return VerifiedCompactBlock{signed: compact.Block.SignedHeader()}, nil
+	return VerifiedCompactBlock{signed: compact.Block.SignedHeader(), evidence: compact.Block.Body.Evidence}, nil
 }
 
 // checkProposer returns the set of the era of the block's parent.
@@ -202,10 +208,15 @@ func (v *Verifier) checkContents(block *beacon.Block, current *beacon.Committee)
 			return err
 		}
 	}
-	for i := range block.Body.Evidence {
-		evidence := &block.Body.Evidence[i]
-		if !admissible(evidence, current.Era) {
-			return fmt.Errorf("votes of era %d need their set to be evidence in era %d", evidence.Era(), current.Era)
+	return v.checkEvidence(block.Body.Evidence, current.Era)
+}
+
+// checkEvidence checks that of a block whose parent is in an era.
+func (v *Verifier) checkEvidence(all []beacon.Evidence, era beacon.Era) error {
+	for i := range all {
+		evidence := &all[i]
+		if !admissible(evidence, era) {
+			return fmt.Errorf("votes of era %d need their set to be evidence in era %d", evidence.Era(), era)
 		}
 		if _, err := v.Evidence(evidence); err != nil {
 			return err
