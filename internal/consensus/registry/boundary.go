@@ -17,7 +17,7 @@ import (
 // So a set depends on no deposit, exit, slashing or silence until 64 reveals have been added to the seed since.
 // One honest reveal among them makes the seed a surprise to everyone who had a say in the set. Time
 // alone would not do, since a proposer can make its round last for many slots; but a change also waits
-// changeAgeEpochs. journal/steering-the-draw.md says why the spans are this long.
+// changeAgeEpochs. journal/steering-the-draw.md says why the spans are this long. The longest wait is for the next [nextSeed].
 
 // changeAgeBatches is the age in reveals, in batches of as many as an epoch has slots.
 const changeAgeBatches = 4
