@@ -25,6 +25,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
+	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
@@ -183,7 +184,7 @@ func playOddBlocks(t *testing.T, seed uint64) {
 		n.settings.Consensus.P2P = home.P2P{Listen: fmt.Sprintf("/ip4/%s/tcp/%d", address, 8200+i), Peers: 8, TestNetwork: true}
 		password, err := n.dir.Password()
 		w.must(err)
-		w.must(keystore.Save(n.dir.ValidatorDir(), keys[i], password, keystore.Cheap))
+		w.must(signing.SaveNew(n.dir, keys[i], password, keystore.Cheap))
 		w.must(home.WriteNetwork(n.dir.NetworkFile(), w.file))
 		w.nodes = append(w.nodes, n)
 	}
