@@ -10,7 +10,7 @@ The notarization of its block cannot be had again.
 No vote is cast on other terms than before.
 
 **Test.** `TestATransitionBlockUnderAClosingFinalizationStands` and `TestATransitionBlockThatIsOnlyNotarizedDoesNotStandOnceItsEraHasClosedBeneathIt`.
-On whole nodes, with eras of 16 slots, `TestAHandoffWhoseFirstFinalizationClosesAnEraStandsThoughItIsCalledOff` (slow). They settle in under 10 s.
+On whole nodes, with eras of 16 slots, `TestAHandoffWhoseFirstFinalizationClosesAnEraStandsThoughItIsCalledOff` (slow). They settle in 4 to 11 s, under the new rule for heads too.
 
 **Cost.** None.
 
