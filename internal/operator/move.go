@@ -171,5 +171,25 @@ func (m Move) Import() (keys []bls.PublicKey, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return keys, keystore.Save(m.Home.ValidatorDir(), secrets, password, m.Cost)
+	if err := keystore.Save(m.Home.ValidatorDir(), secrets, password, m.Cost); err != nil {
+		return nil, err
+	}
+	return keys, m.checkOpen(keys, password)
+}
+
+// checkOpen is needed because a file that was there already is left as it is, and may be damaged or under
+// another password.
+func (m Move) checkOpen(keys []bls.PublicKey, password string) error {
+	secrets, err := new(keystore.Reader).Load(m.Home.ValidatorDir(), password)
+	opened := map[bls.PublicKey]bool{}
+	for _, secret := range secrets {
+		opened[secret.PublicKey()] = true
+	}
+	for _, key := range keys {
+		if !opened[key] {
+			return errors.Join(fmt.Errorf("the home has a file for validator %s that it cannot open; "+
+				"keep %s, move that file away, and import again", key, m.File), err)
+		}
+	}
+	return nil
 }

@@ -184,3 +184,26 @@ func TestWhoeverHoldsTheAdminPortIsNotTakenForTheHomesNode(t *testing.T) {
 		})
 	}
 }
+
+// The operator first copied the keystore by hand, and the new home's password does not open it.
+func TestAnImportSucceedsOnlyIfItsKeysThenOpen(t *testing.T) {
+	must, secret := mustFor(t), bls.GenerateKey()
+	_, homes := newHomes(t, secret)
+	password, err := homes[0].Password()
+	_, otherErr := homes[1].Password()
+	must(err, otherErr, signing.SaveNew(homes[0], []*bls.SecretKey{secret}, password, keystore.Cheap),
+		os.CopyFS(homes[1].ValidatorDir(), os.DirFS(homes[0].ValidatorDir())))
+	move := Move{Home: homes[0], File: filepath.Join(t.TempDir(), "keys"), Password: "right", Cost: keystore.Cheap}
+	_, err = move.Export(t.Context(), nil)
+	must(err)
+
+	move.Home = homes[1]
+	if _, err := move.Import(); !errors.Is(err, keystore.ErrWrongPassword) {
+		t.Errorf("beside a file that does not open, it ended with %v", err)
+	}
+	must(os.Remove(keystore.Path(homes[1].ValidatorDir(), secret.PublicKey())))
+	for range 2 { // It is safe to repeat.
+		_, err = move.Import()
+		must(err)
+	}
+}

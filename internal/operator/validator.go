@@ -25,7 +25,11 @@ const (
 	StageDeposited = "deposited"
 )
 
-var errStarting = errors.New("the consensus process is still starting; try again")
+var (
+	errStarting = errors.New("the consensus process is still starting; try again")
+	errSyncing  = errors.New("the node is syncing, so it cannot tell whether a key that it does not know is registered; " +
+		"try again, or name the other keys with --validator")
+)
 
 // LookUpValidators asks the node that runs in dir where each key stands.
 func LookUpValidators(ctx context.Context, dir home.Home, keys []bls.PublicKey) ([]admin.Validator, error) {
@@ -36,7 +40,31 @@ func LookUpValidators(ctx context.Context, dir home.Home, keys []bls.PublicKey) 
 	validators := make([]admin.Validator, len(keys))
 	for i, key := range keys {
 		validators[i] = admin.Validator{Key: key, Stage: StageUnregistered}
-		if file.Beacon() == nil {
+	}
+	if file.Beacon() != nil {
+		if err := fillUnregistered(ctx, dir, validators); err != nil {
+			return nil, err
+		}
+	}
+	if !slices.ContainsFunc(validators, func(v admin.Validator) bool { return v.Stage == StageUnregistered }) {
+		return validators, nil
+	}
+	// A node that is catching up has yet to hear of some validators, so it is asked again once it serves.
+	switch status, err := awaitServing(ctx, dir); {
+	case err != nil:
+		return nil, err
+	case status.Phase != rest.PhaseStaked:
+		return validators, addMinedDeposits(ctx, dir, file, validators)
+	case status.Syncing:
+		return nil, errSyncing
+	}
+	return validators, fillUnregistered(ctx, dir, validators)
+}
+
+// fillUnregistered asks the consensus process about each validator that is not known yet.
+func fillUnregistered(ctx context.Context, dir home.Home, validators []admin.Validator) (err error) {
+	for i := range validators {
+		if validators[i].Stage != StageUnregistered {
 			continue
 		}
 		// New keys make the beacon node start again, which is just when an operator asks.
@@ -45,30 +73,28 @@ func LookUpValidators(ctx context.Context, dir home.Home, keys []bls.PublicKey) 
 			return !errors.Is(err, errStarting)
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	if !slices.ContainsFunc(validators, func(v admin.Validator) bool { return v.Stage == StageUnregistered }) {
-		return validators, nil
+	return nil
+}
+
+// awaitServing returns the node's status once it is not syncing, or when the time is up.
+func awaitServing(ctx context.Context, dir home.Home) (status rest.Status, _ error) {
+	node, err := PublicAPI(dir)
+	if err != nil {
+		return status, err
 	}
-	return validators, addMinedDeposits(ctx, dir, file, validators)
+	poll(ctx, func() bool {
+		status, err = node.Status(ctx)
+		return err != nil || !status.Syncing
+	})
+	return status, err
 }
 
 // addMinedDeposits covers the weeks in which a deposit is known only to the engine. Without it an
 // operator would see none, and pay again.
 func addMinedDeposits(ctx context.Context, dir home.Home, file *network.File, validators []admin.Validator) error {
-	node, err := PublicAPI(dir)
-	if err != nil {
-		return err
-	}
-	var status rest.Status
-	poll(ctx, func() bool {
-		status, err = node.Status(ctx)
-		return err != nil || !status.Syncing || status.Phase == rest.PhaseStaked
-	})
-	if err != nil || status.Phase == rest.PhaseStaked {
-		return err
-	}
 	_, requests, err := stakeRequests(ctx, dir, 0)
 	if err != nil {
 		return fmt.Errorf("look for deposits: %w", err)
