@@ -43,7 +43,7 @@ func TestKnownIssueWithSuspensionAQuarterOfTheStakeFinalizesTwoChains(t *testing
 	}
 	var symptom error
 	if outcome.Broken != nil {
-		symptom = fmt.Errorf("with %d%% suspended: %v", outcome.SuspendedPercent, outcome.Broken)
+		symptom = fmt.Errorf("with %d%% suspended: %w", outcome.SuspendedPercent, outcome.Broken)
 	}
 	knownissue.Shows(t, symptom)
 }
