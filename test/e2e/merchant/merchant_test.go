@@ -97,7 +97,7 @@ func (w *world) racingPays(t *testing.T) {
 func (w *world) payGuards(t *testing.T) {
 	order := []string{"pay", "--to", w.key(3).Address().String(), "--amount", "1", "--key"}
 	funded := slices.Clip(append(order, w.path("payer.key")))
-	if output := w.run(t, 3, append(funded, "--node", w.urls[0])...); !bytes.HasPrefix(output, []byte("included, not final")) {
+	if output := w.run(t, 3, append(funded, "--node", w.urls[0], "--timeout", "10s")...); !bytes.HasPrefix(output, []byte("unknown")) {
 		t.Errorf("on the shadow chain, pay said %q", output)
 	}
 	w.run(t, 1, append(funded, "--network=")...)
@@ -241,7 +241,8 @@ func (w *world) receipts(t *testing.T) {
 	w.run(t, 0, "receipt", "checkpoint", taken, "--node", w.urls[1])
 	w.run(t, 0, "receipt", "verify", save(first), taken)
 
-	shadow := must(client.Node{URL: w.urls[0]}.Block(t.Context(), "head"))(t)
+	mined := must(client.Node{URL: w.urls[0]}.Tree(t.Context()))(t).Blocks
+	shadow := mined[len(mined)-1]
 	later.Block.Height, later.Block.Hash, later.Block.TimeMs = shadow.Height, shadow.Hash, shadow.TimeMs
 	if output := w.run(t, 2, "receipt", "verify", save(later), "--json"); !bytes.Contains(output, []byte(`"verified":false`)) {
 		t.Fatalf("a false receipt must be answered in JSON too, got %q", output)

@@ -266,12 +266,12 @@ func TestANodeThatInstallsAPostponementLateDoesNotServeItsOldTerminalBlock(t *te
 // that finality, and together they hold over a third.
 func TestFinalizedAnswersDoNotGoBackBesideStakeThatSlept(t *testing.T) {
 	for name, lost := range map[string][]string{
-		"control": nil, "chain data lost": {"engine", "consensus"}, "home lost": {"engine", "consensus", "finalized"},
+		"control": nil, "chain data lost": {"engine", "consensus"}, "home lost": {"engine", "consensus", "finalized", "signing"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			playStory(t, `nodes = 4, validators = 4, validator_nodes = 4, miners = 2, handoff_after = "5s"`, "terminal+1s", "", func(l *rehearse.Live) {
 				const sleeper, forgetful = 0, 1
-				finalized := func() uint64 { return l.API.Status(t.Context(), forgetful).Finalized.Height }
+				finalized := func() uint64 { return l.API.Status(context.Background(), forgetful).Finalized.Height }
 				awaitFinality(l)
 				wake := l.Kill(sleeper, "both")
 				time.Sleep(24 * time.Second)
