@@ -52,7 +52,6 @@ type node struct {
 	rules    registry.Rules
 	keys     []*bls.SecretKey
 	trusted  *catchup.Trusted
-	firstSet beacon.Set
 	// anonymous gives the node a new peer id for this run, in place of the home's.
 	anonymous bool
 	startedAt time.Time
@@ -141,7 +140,6 @@ func (n *node) openChain(file *network.File, signatures *signing.Log, keeper *si
 	if err != nil {
 		return err
 	}
-	n.firstSet = state.Current().Set
 	config := driver.Config{
 		Core: core.Config{
 			Checker: beacon.NewChecker(n.beaconID), Clock: n.slots, Rules: n.rules,

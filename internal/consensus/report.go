@@ -116,18 +116,8 @@ func (n *node) snapshot() *admin.Snapshot {
 	}
 }
 
-// submitEvidence joins votes to their era's set, which may be too old for the core to know.
 func (n *node) submitEvidence(ctx context.Context, votes []beacon.Vote) (kept bool, err error) {
-	evidence := &beacon.Evidence{Votes: votes}
-	era := evidence.Era()
-	if era == 0 {
-		evidence.Sets = []beacon.Set{n.firstSet}
-	} else if held := n.store.Eras(era-1, 1); len(held) > 0 && held[0].Next.Era == era {
-		evidence.Sets = []beacon.Set{held[0].Next}
-	} else {
-		return false, fmt.Errorf("this node does not hold the set of era %d; send the votes to one that does", era)
-	}
-	return n.driver.SubmitEvidence(ctx, evidence)
+	return n.driver.SubmitEvidence(ctx, &beacon.Evidence{Votes: votes})
 }
 
 func (n *node) registerMetrics() {

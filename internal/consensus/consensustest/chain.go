@@ -149,6 +149,9 @@ func (c *Chain) GrowFinal(count int) *Chain {
 	return c
 }
 
+// Charge gives the chain's maker evidence for its next block.
+func (c *Chain) Charge(evidence *beacon.Evidence) { c.step(c.core.Verifier().Evidence(evidence)) }
+
 // Certificate returns a statement as signed by all of a set.
 func (n *Network) Certificate(committee *beacon.Committee, statement beacon.Statement) *beacon.Vote {
 	root := statement.Root(n.Core.Checker.BeaconID)

@@ -32,6 +32,9 @@ type Save struct {
 	Abandoned []beacon.Ref    // Blocks of dead forks, which may be deleted.
 	Safety    *Safety
 	Finality  *Finality
+	// Evidence has begun to wait for a block, and Spent has ceased to. After a start, offer what waited as
+	// [VerifiedEvidence]. No vote rests on it, so it does not set Sync.
+	Evidence, Spent []*beacon.Evidence
 	// Sync demands that this and every earlier Save be durable before any action follows.
 	Sync bool
 }

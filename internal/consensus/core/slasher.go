@@ -139,7 +139,7 @@ func (c *Core) keepEvidence(evidence *beacon.Evidence, committee *beacon.Committ
 	for _, key := range ch.offenders {
 		w.offenders[key] = true
 	}
-	w.pending = append(w.pending, ch)
+	w.pending, c.out.Save.Evidence = append(w.pending, ch), append(c.out.Save.Evidence, evidence)
 	slices.SortStableFunc(w.pending, func(a, b pendingEvidence) int { return len(b.offenders) - len(a.offenders) })
 	return true
 }
@@ -169,11 +169,13 @@ func (c *Core) dropSpentEvidence() {
 	w.pending = nil
 	clear(w.offenders)
 	for _, ch := range before {
-		if c.stillUsable(&ch, slashing) {
-			w.pending = append(w.pending, ch)
-			for _, key := range ch.offenders {
-				w.offenders[key] = true
-			}
+		if !c.stillUsable(&ch, slashing) {
+			c.out.Save.Spent = append(c.out.Save.Spent, ch.evidence)
+			continue
+		}
+		w.pending = append(w.pending, ch)
+		for _, key := range ch.offenders {
+			w.offenders[key] = true
 		}
 	}
 }

@@ -152,8 +152,9 @@ func New(config Config) (*Driver, error) {
 	return d, nil
 }
 
-// recallAbove gives a new core the stored blocks above its finalized one.
+// recallAbove gives a new core the stored evidence, and the stored blocks above its finalized one.
 func (d *Driver) recallAbove(height uint64) {
+	d.recallEvidence() // First, or what the blocks show again would make the stored copy look spent.
 	for _, hash := range d.config.Store.From(height + 1) {
 		// A step before this one may have finalized past the block's fork, and deleted it.
 		if block := d.config.Store.Block(hash); block != nil {
@@ -279,7 +280,8 @@ func (d *Driver) stepAt(nowMs uint64, event core.Event) core.Output {
 	if out.Refused != nil {
 		d.log.Warn("refused a block", "why", out.Refused)
 	}
-	d.actions, d.needSync, d.wakeMs = append(d.actions, out.Then...), d.needSync || out.Save.Sync, out.WakeMs
+	d.needSync = d.needSync || out.Save.Sync || len(out.Save.Evidence) > 0 // In a stall no later sync may come.
+	d.actions, d.wakeMs = append(d.actions, out.Then...), out.WakeMs
 	return out
 }
 

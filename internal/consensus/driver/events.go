@@ -193,22 +193,6 @@ func (d *Driver) Collected(ctx context.Context, vote beacon.CheckedVote) {
 	}
 }
 
-// FoundEvidence takes evidence of conflicting votes. It is rare, so it is verified in full.
-func (d *Driver) FoundEvidence(ctx context.Context, evidence beacon.Evidence) {
-	if verified, err := d.View().Verifier.Evidence(&evidence); err == nil {
-		d.submit(ctx, func() { d.step(verified) })
-	}
-}
-
-// SubmitEvidence is [Driver.FoundEvidence] for one who waits to hear whether the evidence is kept for a block.
-func (d *Driver) SubmitEvidence(ctx context.Context, evidence *beacon.Evidence) (kept bool, err error) {
-	verified, err := d.View().Verifier.Evidence(evidence)
-	if err != nil {
-		return false, err
-	}
-	return query(ctx, d, func() bool { return d.step(verified).Relay })
-}
-
 // Executed takes the engine's verdicts.
 func (d *Driver) Executed(ctx context.Context, results []planner.Result) {
 	_ = d.do(ctx, func() { // If ctx has ended, the process is stopping or the core asks again.

@@ -1,5 +1,6 @@
 // Package store keeps the beacon chain on disk: whole blocks with their payloads, the proofs of
-// finality and of each era's end, the registry at a finalized block, and what the validators have signed.
+// finality and of each era's end, the registry at a finalized block, what the validators have signed, and
+// evidence that waits for a block.
 //
 // It promises that:
 //   - writes reach the disk in the order made, and [Store.Sync] returns only once all earlier ones

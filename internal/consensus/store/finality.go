@@ -24,7 +24,7 @@ const (
 
 // Save writes what one step of the core asked for, all or nothing. It does not sync.
 func (s *Store) Save(save core.Save) {
-	if len(save.Blocks)+len(save.Abandoned) == 0 && save.Safety == nil && save.Finality == nil {
+	if len(save.Blocks)+len(save.Abandoned)+len(save.Evidence)+len(save.Spent) == 0 && save.Safety == nil && save.Finality == nil {
 		return
 	}
 	abandoned := make(map[wire.Hash]bool, len(save.Abandoned))
@@ -47,7 +47,7 @@ func (s *Store) Save(save core.Save) {
 		if save.Finality != nil {
 			err = errors.Join(err, s.putCheckpoint(batch, save.Finality.Checkpoint), putEras(batch, save.Finality.Eras))
 		}
-		return err
+		return errors.Join(err, putEvidence(batch, save))
 	})
 	for hash := range abandoned {
 		s.forget(hash)
@@ -62,7 +62,7 @@ func (s *Store) Save(save core.Save) {
 }
 
 // Restart makes a verified checkpoint the finalized block, and deletes the blocks that are not on a
-// chain with it. The signing record and the era proofs stay.
+// chain with it. The signing record, the era proofs and evidence stay.
 //
 // Its descendants must stay: one may be notarized, so that the chain can only go on from it, and
 // every node that holds it may be given the same checkpoint.

@@ -18,7 +18,7 @@ import (
 
 // Format names the layout of the store. Earlier ones held blocks of other rules, so none is migrated. A change
 // of layout alone should come with a [disk.Migration].
-const Format = "consensus/6"
+const Format = "consensus/7"
 
 // A table is the first byte of a key. Numbers in keys are big-endian, so that they sort.
 type table byte
@@ -30,6 +30,7 @@ const (
 	finalityTable table = 'f' // height made final: beacon.FinalityProof
 	linksTable    table = 'l' // hash: Link
 	recordsTable  table = 'r' // name: one record each
+	evidenceTable table = 'v' // era, hash: beacon.Evidence that waits for a block, without its set
 )
 
 func (t table) key(number uint64, suffix ...byte) []byte {

@@ -1,0 +1,55 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+)
+
+// FoundEvidence takes evidence of conflicting votes. It is rare, so it is verified in full.
+func (d *Driver) FoundEvidence(ctx context.Context, evidence beacon.Evidence) {
+	if verified, err := d.View().Verifier.Evidence(&evidence); err == nil {
+		d.submit(ctx, func() { d.step(verified) })
+	}
+}
+
+// SubmitEvidence is [Driver.FoundEvidence] for evidence of any era, and for one who waits to hear whether it is kept
+// for a block. If so, it is on disk by then.
+func (d *Driver) SubmitEvidence(ctx context.Context, evidence *beacon.Evidence) (bool, error) {
+	verified, err := d.verifyEvidence(d.View().Verifier, *evidence)
+	if err != nil {
+		return false, err
+	}
+	var kept bool
+	if err := d.do(ctx, func() { kept = d.step(verified).Relay }); err != nil {
+		return false, err
+	}
+	return kept, nil
+}
+
+// verifyEvidence joins votes to their era's set, if that is too old for the core to know.
+func (d *Driver) verifyEvidence(verifier *core.Verifier, evidence beacon.Evidence) (core.VerifiedEvidence, error) {
+	if verified, err := verifier.Evidence(&evidence); !errors.Is(err, core.ErrPastEra) {
+		return verified, err
+	}
+	if era := evidence.Era(); era == 0 {
+		evidence.Sets = []beacon.Set{d.config.Genesis.State.Current().Set}
+	} else if held := d.config.Store.Eras(era-1, 1); len(held) > 0 && held[0].Next.Era == era {
+		evidence.Sets = []beacon.Set{held[0].Next}
+	} else {
+		return core.VerifiedEvidence{}, fmt.Errorf("this node does not hold the set of era %d; send the votes to one that does", era)
+	}
+	return verifier.Evidence(&evidence)
+}
+
+// recallEvidence gives a new core the evidence that the last one held, and deletes what it has no use for.
+func (d *Driver) recallEvidence() {
+	for _, evidence := range d.config.Store.Evidence() {
+		if verified, err := d.verifyEvidence(d.core.Verifier(), *evidence); err != nil || !d.step(verified).Relay {
+			d.config.Store.Save(core.Save{Spent: []*beacon.Evidence{evidence}})
+		}
+	}
+}

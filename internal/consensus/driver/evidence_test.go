@@ -1,0 +1,100 @@
+package driver_test
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/consensustest"
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/consensus/driver"
+	"github.com/larchmont-pay/larchmont/internal/consensus/store"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// doubleVote is validator 2's, in the first era.
+func doubleVote(network *consensustest.Network) *beacon.Evidence {
+	evidence := new(beacon.Evidence)
+	for i, kind := range []beacon.Kind{beacon.Notarize, beacon.Finalize} {
+		vote := network.Certificate(network.Genesis.State.Current(), beacon.Statement{Kind: kind, Block: wire.Hash{byte(i + 1)}})
+		vote.Signers = beacon.NewBitmap(3, 2)
+		evidence.Votes = append(evidence.Votes, *vote)
+	}
+	return evidence
+}
+
+func doubleBlock(network *consensustest.Network) *beacon.Evidence {
+	evidence := new(beacon.Evidence)
+	for i := range byte(2) {
+		header := beacon.Header{Slot: 1, Proposer: network.Secrets[2].PublicKey(), Signal: wire.Hash{i}}
+		signature := consensustest.Stamp(header.Root(network.Core.Checker.BeaconID))
+		evidence.Headers = append(evidence.Headers, beacon.SignedHeader{Header: header, Signature: signature})
+	}
+	return evidence
+}
+
+// isNews starts a driver on a store, and reports whether the evidence adds to what that driver holds for its next block.
+func isNews(t *testing.T, network *consensustest.Network, on *store.Store, evidence *beacon.Evidence) bool {
+	t.Helper()
+	d := newDriver(t, network, driver.Config{Store: on})
+	run(t, network, d, on, consensustest.NewEngine(network.Settings), nil)
+	kept, err := d.SubmitEvidence(t.Context(), evidence)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return kept
+}
+
+func TestEvidenceThatWaitsForABlockOutlivesAPowerCut(t *testing.T) {
+	for name, c := range map[string]struct {
+		offence   func(*consensustest.Network) *beacon.Evidence
+		erasLater beacon.Era
+	}{
+		"two votes":                {offence: doubleVote},
+		"two blocks":               {offence: doubleBlock},
+		"votes of a forgotten set": {offence: doubleVote, erasLater: 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				network := consensustest.NewNetwork(t, 2000)
+				open := func(disk *vfs.MemFS) *store.Store {
+					on := consensustest.OpenStore(t, disk)
+					t.Cleanup(func() { _ = on.Close() })
+					return on
+				}
+				disk := vfs.NewCrashableMem()
+				if !isNews(t, network, open(disk), c.offence(network)) {
+					t.Fatal("a node that had never heard of the offence did not keep it")
+				}
+				left := open(disk.CrashClone(vfs.CrashCloneCfg{}))
+				for chain := network.NewChain(t, left); chain.Status().Position.Era < c.erasLater; {
+					chain.GrowFinal(1)
+				}
+				if isNews(t, network, left, doubleBlock(network)) {
+					t.Error("the offender is forgotten")
+				}
+			})
+		})
+	}
+}
+
+func TestEvidenceLeavesTheDiskOnceAFinalizedBlockHasActedOnIt(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		network := consensustest.NewNetwork(t, 100)
+		chain := network.NewChain(t, consensustest.NewStore(t)).GrowFinal(2)
+		if chain.Charge(doubleVote(network)); len(chain.Grow(1).Store.Evidence()) != 1 {
+			t.Fatal("it is not stored until its block is final")
+		}
+		if chain.GrowFinal(2); len(chain.Store.Evidence()) > 0 {
+			t.Error("it is still stored")
+		}
+
+		// A node that took a checkpoint never saw that block.
+		chain.Store.Save(core.Save{Evidence: []*beacon.Evidence{doubleVote(network)}})
+		if newDriver(t, network, driver.Config{Store: chain.Store}); len(chain.Store.Evidence()) > 0 {
+			t.Error("a start left it there")
+		}
+	})
+}
