@@ -11,10 +11,11 @@ import (
 
 // ErrInvalid marks something that the rules refuse. The errors after it wrap it.
 var (
-	ErrInvalid   = errors.New("against the ledger's rules")
-	ErrNotLive   = fmt.Errorf("%w: expired, or expiring more than an hour after the block", ErrInvalid)
-	ErrFeeTooLow = fmt.Errorf("%w: the fee is below the minimum", ErrInvalid)
-	ErrUnfunded  = fmt.Errorf("%w: the payer cannot cover the fee", ErrInvalid)
+	ErrInvalid     = errors.New("against the ledger's rules")
+	ErrNotLive     = fmt.Errorf("%w: expired, or expiring more than an hour after the block", ErrInvalid)
+	ErrFeeTooLow   = fmt.Errorf("%w: the fee is below the minimum", ErrInvalid)
+	ErrUnfunded    = fmt.Errorf("%w: the payer cannot cover the fee", ErrInvalid)
+	ErrFeesTooHigh = fmt.Errorf("%w: the fees of a block must sum to less than 2^64", ErrInvalid)
 )
 
 // Terms are what the rules need to know of a block and its chain.
@@ -31,6 +32,8 @@ type Terms struct {
 type Executor struct {
 	terms Terms
 	draft *state.Draft
+	// fees are the block's so far. The supply does not bound them, since its maker can pay the same money again and again.
+	fees ledger.Amount
 }
 
 // New starts a block on the parent's state.
@@ -63,6 +66,10 @@ func (e *Executor) Transfer(t *ledger.Transfer) (ledger.Outcome, error) {
 	if t.Fee < e.terms.MinFee {
 		return 0, ErrFeeTooLow
 	}
+	fees, fits := e.fees.Add(t.Fee)
+	if !fits {
+		return 0, ErrFeesTooHigh
+	}
 	balance, err := e.draft.Balance(t.Payer)
 	if err != nil {
 		return 0, err
@@ -76,6 +83,7 @@ func (e *Executor) Transfer(t *ledger.Transfer) (ledger.Outcome, error) {
 	if err := e.draft.Move(t.Payer, e.terms.FeeAccount, t.Fee); err != nil {
 		return 0, err
 	}
+	e.fees = fees
 	if afterFee < t.Amount {
 		return ledger.Declined, nil
 	}
@@ -130,7 +138,7 @@ func Run(
 	}
 	before := make([]map[ledger.Address]ledger.Amount, len(blocks))
 	for i, block := range blocks {
-		e.terms = TermsOf(block, genesisFee)
+		e.terms, e.fees = TermsOf(block, genesisFee), 0
 		var err error
 		if before[i], err = e.watching(named[i], func() error { return e.body(block) }); err != nil {
 			return nil, nil, fmt.Errorf("block %s: %w", block.Header.Ref(), err)

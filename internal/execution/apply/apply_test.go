@@ -39,15 +39,19 @@ func must(t tester, err error) {
 }
 
 func genesisView(t *testing.T) *state.View {
+	return viewOf(t, &network.Genesis{
+		Accounts: []network.Account{{Address: alice, Balance: 100}},
+		Deposits: []ledger.StakeRequest{{Amount: 50}},
+	})
+}
+
+func viewOf(t *testing.T, genesis *network.Genesis) *state.View {
 	db, err := disk.Open(disk.Config{Dir: "store", FS: vfs.NewMem()})
 	must(t, err)
 	t.Cleanup(func() { must(t, db.Close()) })
 	store, err := state.Open(db)
 	must(t, err)
-	built, err := store.BuildGenesis(t.Context(), &network.Genesis{
-		Accounts: []network.Account{{Address: alice, Balance: 100}},
-		Deposits: []ledger.StakeRequest{{Amount: 50}},
-	})
+	built, err := store.BuildGenesis(t.Context(), genesis)
 	must(t, err)
 	view, err := built.Finish(db.NewBatch())
 	must(t, err)
@@ -229,6 +233,35 @@ func TestABlockIsHeldToTheMinimumFeeOfItsOwnVersion(t *testing.T) {
 		_, _, inRun := apply.Run(genesis, []*ledger.Block{block}, 10)
 		if !errors.Is(alone, want) || !errors.Is(inRun, want) {
 			t.Errorf("under %s: %v, and in a run: %v", version, alone, inRun)
+		}
+	}
+}
+
+// A block's maker gets each fee back at once, so its fees can sum to far more than the supply. Feeds state that sum.
+func TestTheFeesOfABlockSumToAnAmount(t *testing.T) {
+	const half = 1 << 63
+	parent := viewOf(t, &network.Genesis{Accounts: []network.Account{{Address: maker, Balance: half + 1}}})
+	blockOf := func(fees ...ledger.Amount) *ledger.Block {
+		block := &ledger.Block{Header: ledger.Header{TimeMs: terms.TimeMs, FeeAccount: maker, StateRoot: parent.Root()}}
+		for _, fee := range fees {
+			block.Body.Transfers = append(block.Body.Transfers, pay(maker, maker, 1, fee))
+			block.Body.Outcomes = append(block.Body.Outcomes, ledger.Applied)
+		}
+		return block
+	}
+	most := blockOf(half, half-1)
+	_, err := apply.Block(parent, most, 1)
+	must(t, err)
+	_, _, err = apply.Run(parent, []*ledger.Block{most, most}, 1)
+	must(t, err)
+	if _, err := apply.Block(parent, blockOf(half, half), 1); !errors.Is(err, apply.ErrInvalid) {
+		t.Errorf("a block with fees of 2^64 gave %v", err)
+	}
+
+	builder := apply.New(parent, terms)
+	for i, transfer := range blockOf(half, half, half-1).Body.Transfers {
+		if _, err := builder.Transfer(&transfer); errors.Is(err, apply.ErrInvalid) != (i == 1) {
+			t.Errorf("a builder's transfer %d gave %v", i, err)
 		}
 	}
 }
