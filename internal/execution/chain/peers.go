@@ -62,9 +62,11 @@ func (c *Chain) Contends(header *ledger.Header) bool {
 	defer c.offers.mu.Unlock()
 	own, limit := c.offers.quotaFor(now.Rule.Terminal(header))
 	if now.PastWork() && (c.offers.terminals.shutsOut(hash, unaskedTerminalsMax) || own.shutsOut(hash, limit)) {
-		return c.wanted.Contains(hash) || hash == *c.needed.Load()
+		if !c.wanted.Contains(hash) && hash != *c.needed.Load() {
+			return false
+		}
 	}
-	return now.Contends(header)
+	return now.Contends(header) // Being wanted waives only the limit: any proposer can name any block.
 }
 
 // CountRival counts a block, whose header has been checked, against the limits of [Chain.Contends].
