@@ -13,6 +13,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -300,4 +301,25 @@ func TestTheLayersAgreeOnEveryUnitOfStakeThroughForksRestartsAndSnapshots(t *tes
 			}
 		})
 	}
+}
+
+func TestKnownIssueLeastDepositsThatMakeNoValidatorShutOutAllOthers(t *testing.T) {
+	const stake = 100_000 * ledger.DepositMin // Twelve times all that the attacker ties up.
+	net := chaintest.NewNetwork(t)
+	node := net.Node(&network.Handoff{})
+	payer := net.Address(1)
+	honest := net.Sign(1, ledger.Transfer{
+		Payee: ledger.StakingAccount, Amount: stake, Fee: 1, ExpiresAtMs: chaintest.GenesisMs + minuteMs,
+		Memo: bls.DepositMemo(bls.KeyFromSeed([32]byte{1}), net.ChainID, payer),
+	})
+	nearlyFull := node.Mine(node.GenesisBlock(), deposits(net, ledger.QueueMax-1)...)
+	if node.Mine(nearlyFull, honest).Body.Outcomes[0] != ledger.Applied {
+		t.Fatal("the deposit is declined though the queue has room")
+	}
+	later := chaintest.Last(node.Extend(ledger.KindWork, node.Mine(nearlyFull, deposits(net, 1)...), 10))
+	var symptom error
+	if node.Mine(later, honest).Body.Outcomes[0] == ledger.Declined {
+		symptom = fmt.Errorf("deposits of %s in all, none with a key, shut out one of %s", ledger.QueueMax*ledger.DepositMin, stake)
+	}
+	knownissue.Shows(t, symptom)
 }

@@ -2,10 +2,12 @@ package mempool
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -139,4 +141,31 @@ func TestANewcomerInAStrandedTransfersPlaceKeepsIt(t *testing.T) {
 	if s.gateway.wantHeld(taken...); len(taken) != 4 {
 		t.Errorf("%d were taken into four places", len(taken))
 	}
+}
+
+// Each new flood takes the places of the last, just as those have become stranded.
+func TestKnownIssueBidsThatAreRenewedKeepTheLeastFeeOutOfEmptyBlocks(t *testing.T) {
+	const size, floods = 2 * soonTransfersMin, 5
+	s, refusals := newSplit(t, size), 0
+	for range floods {
+		s.bidForFree(1, size, 2)
+		for range soonBlocks {
+			if len(s.gateway.fill(2, 1)) == 0 {
+				refusals++
+			}
+			s.nextBlock()
+		}
+	}
+	if s.proposer.lastBlocksTransfers() > soonBlocks {
+		t.Fatal("the bids were paid")
+	}
+	s.bidForFree(1, size, 2)
+	if err := s.gateway.submit(s.gateway.bidding(3, s.gateway.SuggestedFee())); err != nil {
+		t.Fatalf("even the suggested fee is refused: %v", err)
+	}
+	var symptom error
+	if refusals == floods*soonBlocks {
+		symptom = fmt.Errorf("the least fee was turned away before each of %d empty blocks", refusals)
+	}
+	knownissue.Shows(t, symptom)
 }
