@@ -1,6 +1,6 @@
 # A cheap fork could be put on other nodes' disks
 
-**How it showed.** The ledger's page said that a miner could do so until there is a deposit block. That was stale: of 119 forks whose timestamps lower the
+**How it showed.** The ledger's page said that a miner could do so until there is a deposit block. That was stale: of forks from every height of 120 blocks, whose timestamps lower the
 difficulty as fast as can be, no block under half of the head's difficulty is taken. But a proposer could do it during the handoff. Once the limit on rivals was
 reached, a tip of difficulty 1, with half of the head's work, contended as soon as it was named as a payload's parent. All its ancestors would then be fetched.
 
