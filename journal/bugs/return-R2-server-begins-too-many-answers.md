@@ -13,4 +13,4 @@ That alone would let four subnets keep full blocks from everyone, so room is lef
 **Cost.** An answer is read and encoded before it is found too large. That counts against the 16 MB that its subnet may leave unread. An engine now waits 30 s for a busy peer, where it waited 15.
 Subnets that draw full blocks and read them slowly can make another wait for its turn, by up to two minutes for every four of them.
 
-**Tried against it.** `TestSubnetsThatAskWithoutPauseCannotKeepAFullBlockFromAnother`, on the rule alone. A server whose line is narrower than its pace.
+**Tried against it.** Eight consensus processes fetched six full blocks from one server in a minute. `TestSubnetsThatAskWithoutPauseCannotKeepAFullBlockFromAnother`, on the rule alone. A server whose line is narrower than its pace.
