@@ -15,6 +15,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus"
 	"github.com/larchmont-pay/larchmont/internal/execution"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/process"
@@ -58,7 +59,7 @@ func consensusCommand() *cobra.Command {
 	return homeCommand(string(home.ConsensusPart), "Run the consensus layer alone",
 		func(cmd *cobra.Command, dir home.Home, settings home.Settings, log *slog.Logger) error {
 			go tuning.Run(cmd.Context(), tuning.ConsensusBudget())
-			return consensus.Run(cmd.Context(), consensus.Config{Home: dir, Settings: settings, Logger: log})
+			return consensus.Run(cmd.Context(), consensus.Config{Home: dir, Settings: settings, Logger: log, Uptime: clock.SystemUptime})
 		})
 }
 

@@ -33,7 +33,7 @@ const (
 func validatorCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "validator", Short: "Create, stake, watch and retire a node's validators"}
 	cmd.AddCommand(validatorCreateCommand(), depositCommand(), validatorStatusCommand(), validatorListCommand(),
-		validatorExportCommand(), validatorImportCommand(), validatorAdoptCommand(), exitCommand())
+		validatorExportCommand(), validatorImportCommand(), validatorAdoptCommand(), validatorResumeCommand(), exitCommand())
 	return cmd
 }
 

@@ -15,12 +15,14 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
-// Config is what a consensus process is started with. The first three fields are required; the
+// Config is what a consensus process is started with. A real node sets the first four fields; the
 // rest are seams for tests and rehearsals, and zero leaves each as it is on a real node.
 type Config struct {
 	Home     home.Home
 	Settings home.Settings
 	Logger   *slog.Logger
+	// Uptime goes with Clock. If it is nil, every start counts as a reboot.
+	Uptime clock.Uptime
 
 	Clock clock.Clock
 	// FS carries all the I/O of chain data.

@@ -1,7 +1,7 @@
 package core
 
 import (
-	"cmp"
+	"math"
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/readiness"
@@ -16,9 +16,23 @@ import (
 const (
 	// ClockToleranceMs is how far honest clocks are assumed to differ at most.
 	ClockToleranceMs = 2000
-	// holdFloorMs is how long a jump ahead can hold back a node that has only just started.
-	holdFloorMs = 10 * 60 * 1000
+	// CorrectionMaxMs is the largest jump ahead that a quorum follows by itself. If the new time is wrong the chain halts
+	// for that long, and still returns within three epochs.
+	CorrectionMaxMs = 35_000
+	// gapMaxMs is the longest gap that a node takes from its clock alone, after a reboot.
+	gapMaxMs = 14 * 24 * 60 * 60 * 1000
+
+	resumeRemedy = "run `larchmont validator resume`, and restart the consensus process"
 )
+
+// AgreedClock is what is known of the last time that a quorum agreed with the node's clock. It may be zero.
+type AgreedClock struct {
+	// TimeMs is what the clock then showed.
+	TimeMs uint64
+	// ThisBoot says that the machine has not booted since, and then DriftMs is the sum of its clock's jumps since.
+	ThisBoot bool
+	DriftMs  int64
+}
 
 // clockTrust is what the node knows about its own clock.
 type clockTrust struct {
@@ -29,12 +43,16 @@ type clockTrust struct {
 	// jumpedMs is the size of the jump that put the clock in doubt, if one did.
 	jumpedMs int64
 
-	// agreedSinceMs is when a quorum first agreed with the clock, and zero if none has.
-	agreedSinceMs uint64
-	// driftMs is the sum of the jumps since one last did.
-	driftMs int64
+	// agreed says that a quorum has agreed with the clock since the machine booted, and driftMs is the sum of the jumps
+	// since one last did. agreedMs is when that was, or zero if the node has since started or jumped.
+	agreed   bool
+	driftMs  int64
+	agreedMs uint64
 	// holdUntilMs ends the silence that follows a jump ahead of the agreed time.
 	holdUntilMs uint64
+	// knownMs is what the clock showed when it was last confirmed. gapEndMs is when that was, or the start if that
+	// came later, by the clock as it is set now.
+	knownMs, gapEndMs uint64
 
 	// heardSlot is the newest slot for which votes have been heard.
 	heardSlot beacon.Slot
@@ -47,19 +65,9 @@ type clockTrust struct {
 
 func (e ClockJumped) applyTo(c *Core) error {
 	t := &c.trust
-	t.jumpedMs, t.holdUntilMs = e.ByMs, 0
-	if t.agreedSinceMs != 0 {
-		t.agreedSinceMs = uint64(max(int64(t.agreedSinceMs)+e.ByMs, 1))
-		// If one bad time source has moved most clocks ahead, their here votes would confirm each other,
-		// and a block from the future would become final and halt the chain until that time came. So a
-		// node that leaves the agreed time stays silent until nodes that did not jump confirm the new one.
-		// If all have jumped it gives in, once the wait has cost as much as a wrong jump would, or the
-		// new time has lasted as long as the old one did.
-		if t.driftMs += e.ByMs; t.driftMs > ClockToleranceMs {
-			agreedForMs := c.nowMs - min(t.agreedSinceMs, c.nowMs)
-			t.holdUntilMs = c.nowMs + min(uint64(t.driftMs), max(agreedForMs, holdFloorMs))
-		}
-	}
+	t.jumpedMs, t.agreedMs = e.ByMs, 0
+	t.gapEndMs = uint64(max(int64(t.gapEndMs)+e.ByMs, 0))
+	c.drift(e.ByMs - e.SleptMs)
 	c.doubtClock()
 
 	// What was waiting is now of unknown age, and so gets no grace.
@@ -69,6 +77,43 @@ func (e ClockJumped) applyTo(c *Core) error {
 		n.arrivedMs = 0
 	}
 	return nil
+}
+
+// recallClock takes up what an earlier run knew, so that a restart hides no jump.
+func (c *Core) recallClock() {
+	t, past := &c.trust, c.config.Agreed
+	t.agreed, t.knownMs, t.gapEndMs = past.ThisBoot, past.TimeMs, c.nowMs
+	c.drift(past.DriftMs)
+}
+
+// drift takes note of a step of the clock.
+//
+// If one bad time source has moved most clocks ahead, their here votes would confirm each other, and a block from the
+// future would become final and halt the chain until that time came. So a node that leaves the agreed time stays silent
+// until nodes that did not jump confirm the new one. If all have jumped, they wait for their operators. Only to a small
+// correction do they give in, once the wait has cost as much as a wrong one would.
+func (c *Core) drift(byMs int64) {
+	t := &c.trust
+	if !t.agreed {
+		return
+	}
+	switch t.driftMs += byMs; {
+	case t.driftMs > CorrectionMaxMs:
+		t.holdUntilMs = math.MaxUint64
+	case t.driftMs > ClockToleranceMs:
+		t.holdUntilMs = c.nowMs + uint64(t.driftMs)
+	default:
+		t.holdUntilMs = 0
+	}
+}
+
+// gapTooLong reports whether a machine that has rebooted shows a time far beyond any that the node knows to have come.
+//
+// After a reboot, a fast clock looks just like a network that was off. A network must return from a blackout by itself,
+// so the node believes its clock, but not for a gap so long that an error is likelier.
+func (c *Core) gapTooLong() bool {
+	t := &c.trust
+	return !t.agreed && t.gapEndMs > max(c.config.Clock.GenesisMs, t.certifiedMs, t.knownMs)+gapMaxMs
 }
 
 // doubtClock begins rule 12, "Starting", afresh. A jump may be a machine that was put back with its
@@ -120,6 +165,7 @@ func (c *Core) confirmClock(slot beacon.Slot) (agrees bool) {
 		c.voter.proposeFrom, c.head.readyIn, c.reached = slot+1, c.turn, entry{}
 	}
 	t.confirmed, t.jumpedMs, t.holdUntilMs = true, 0, 0
+	t.knownMs, t.gapEndMs = c.nowMs, c.nowMs
 	return true
 }
 
@@ -130,7 +176,7 @@ func (c *Core) agreeClock(statement beacon.Statement) {
 	if !c.confirmClock(statement.Slot) {
 		return
 	}
-	t.agreedSinceMs, t.driftMs = cmp.Or(t.agreedSinceMs, c.nowMs), 0
+	t.agreed, t.driftMs, t.agreedMs = true, 0, c.nowMs
 	if first && statement.Kind != beacon.Here {
 		t.newsSlot = c.config.Clock.SlotAt(c.nowMs+ClockToleranceMs) + 1
 	}
@@ -182,7 +228,9 @@ func (c *Core) leadTurns() beacon.Turn {
 }
 
 // clockSilences reports whether the clock forbids even here votes.
-func (c *Core) clockSilences() bool { return c.clockBehind() || c.nowMs < c.trust.holdUntilMs }
+func (c *Core) clockSilences() bool {
+	return c.clockBehind() || c.gapTooLong() || c.nowMs < c.trust.holdUntilMs
+}
 
 // clockFault says what is known to be wrong with the clock, and what to do. It is usually empty.
 func (c *Core) clockFault() readiness.Reason {
@@ -191,8 +239,11 @@ func (c *Core) clockFault() readiness.Reason {
 		return readiness.ClockBehind()
 	case c.nowMs < t.holdUntilMs:
 		return readiness.Clock.Becausef("the clock has jumped %.0f s ahead of the network's time: %s once the clock is right; "+
-			"if the new time is right and most validators jumped together, restart the consensus process",
+			"if the new time is right and most validators jumped together, "+resumeRemedy,
 			float64(t.driftMs)/1000, readiness.ClockRemedy)
+	case c.gapTooLong() && c.voter.signers.Count() > 0 && c.voter.caughtUp && c.slot >= c.voter.freshSlot+silenceSlots:
+		return readiness.Clock.Becausef("the clock is over two weeks ahead of the network's time as last known: %s once the clock is right; "+
+			"if it is right and the whole network was off, "+resumeRemedy, readiness.ClockRemedy)
 	case t.jumpedMs != 0 && !t.confirmed:
 		return readiness.Clock.Becausef("the clock has jumped by %+.0f s: %s once a third of the stake agrees with the clock",
 			float64(t.jumpedMs)/1000, readiness.ClockRemedy)

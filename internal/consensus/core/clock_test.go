@@ -198,7 +198,7 @@ func TestABlockThatWasBeingBuiltAtAJumpIsWithheld(t *testing.T) {
 }
 
 func TestAJumpAheadOfTheAgreedTimeSilencesTheNodeUntilItIsResolved(t *testing.T) {
-	const ahead, holdSlots = 4 * hourSlots, holdFloorMs / slotMs
+	const ahead = 4 * hourSlots
 	for name, resolve := range map[string]func(b *bench){
 		"the clock is put back": func(b *bench) {
 			b.jumpTo(60)
@@ -208,11 +208,9 @@ func TestAJumpAheadOfTheAgreedTimeSilencesTheNodeUntilItIsResolved(t *testing.T)
 			b.hearOthers(ahead + 50)
 			b.wantVotingAgain(b.genesis, ahead+52)
 		},
-		"the new time lasts": func(b *bench) {
-			b.wantSilence(b.at(ahead+holdSlots-2), "ahead of the network's time")
-			if len(actions[Sign](b.at(ahead+holdSlots))) != 1 {
-				b.Error("it does not say that it is here")
-			}
+		"the operator vouches for the new time, however long it has lasted": func(b *bench) {
+			b.wantSilence(b.at(100*ahead), "validator resume")
+			b.wantHereAfterStart(AgreedClock{TimeMs: b.nowMs, ThisBoot: true}, true)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

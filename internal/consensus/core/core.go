@@ -28,6 +28,8 @@ type Config struct {
 	Record Safety
 	// Unrecorded are the keys of whose past neither Imported nor Record says anything.
 	Unrecorded []bls.PublicKey
+	// Agreed is what an earlier run knew of the clock.
+	Agreed AgreedClock
 }
 
 // Core decides for one node. It is not safe for concurrent use.
@@ -90,6 +92,7 @@ func New(config Config, nowMs uint64, from Checkpoint, safety Safety) (*Core, er
 		heartbeat:    newHeartbeat(config, config.Clock.SlotAt(nowMs)),
 	}
 	c.head, c.wanted = c.tree.root, c.tree.root
+	c.recallClock()
 	c.doubtClock()
 	c.learnSets()
 	if from.Proof != nil {
@@ -205,7 +208,9 @@ type Status struct {
 	Voting bool
 	// Abstaining says that it holds them back from a stalled round, since a key has no signing record.
 	Abstaining bool
-	Blocks     int // In memory, from the finalized one on.
+	// AgreedMs is when a quorum last agreed with the clock, or zero if none has since it started or jumped.
+	AgreedMs uint64
+	Blocks   int // In memory, from the finalized one on.
 	// Heard is those whose signs of life for the newest era the node needs no more.
 	Heard registry.Attendance
 }
@@ -217,7 +222,7 @@ func (c *Core) Status() Status {
 		landmark = n.hash
 	}
 	return Status{
-		OpenerRank: c.head.openerRank, Landmark: landmark, Wanted: c.wanted.hash,
+		OpenerRank: c.head.openerRank, Landmark: landmark, Wanted: c.wanted.hash, AgreedMs: c.trust.agreedMs,
 		Abstaining: c.voter.resumed != nil && c.voter.resumed.era == c.certificates.position.Era && c.pastUnknown(),
 
 		Position:  c.certificates.position,

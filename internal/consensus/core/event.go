@@ -62,7 +62,11 @@ type Paused struct{}
 
 // ClockJumped says that the time of day has been stepped by more than [ClockToleranceMs], or that the
 // machine has been suspended for that long. It is owed before any other event at the new time.
-type ClockJumped struct{ ByMs int64 }
+type ClockJumped struct {
+	ByMs int64
+	// SleptMs is the part of it for which the system says that the machine was suspended, and so is time that has passed.
+	SleptMs int64
+}
 
 // RuleChanged brings a new threshold or pin, or begins or ends an overruling of them. Every unfinalized payload is
 // judged again.

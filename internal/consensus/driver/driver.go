@@ -16,6 +16,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/twin"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -82,7 +83,12 @@ type Config struct {
 	FeeAccount ledger.Address
 	Signal     wire.Hash // The digest of the handoff settings.
 
+	// Agreed is what KeepAgreed was last given, which may be nil.
+	Agreed     home.AgreedClock
+	KeepAgreed func(home.AgreedClock) error
+
 	Clock   clock.Clock
+	Uptime  clock.Uptime
 	Logger  *slog.Logger
 	Metrics *Metrics
 }
@@ -110,16 +116,18 @@ type Driver struct {
 	deposits *deposits
 
 	// The rest belongs to the goroutine of Run.
-	world     World
-	core      *core.Core
-	actions   []core.Action // Those that wait for the sync.
-	needSync  bool
-	unkept    *core.Safety // Saved to the store, and not yet given to the keeper.
-	wakeMs    uint64
-	jumps     clock.Watch
-	steppedAt time.Time // Monotonic.
-	choice    core.ForkChoice
-	topHeight uint64
+	world      World
+	core       *core.Core
+	actions    []core.Action // Those that wait for the sync.
+	needSync   bool
+	unkept     *core.Safety // Saved to the store, and not yet given to the keeper.
+	wakeMs     uint64
+	jumps      clock.Watch
+	boot       clock.Boot // As of the start, or the last jump.
+	agreedKept bool
+	steppedAt  time.Time // Monotonic.
+	choice     core.ForkChoice
+	topHeight  uint64
 }
 
 // A job runs on the driver's goroutine. done is closed once its actions have been carried out.
@@ -168,6 +176,7 @@ func (d *Driver) recallAbove(height uint64) {
 func (d *Driver) startCore(from core.Checkpoint, ago time.Duration) error {
 	nowMs := d.readClock()
 	d.config.Core.Record, d.config.Core.Unrecorded = d.config.Keeper.Kept()
+	d.config.Core.Agreed = d.agreedClock()
 	started, err := core.New(d.config.Core, nowMs-min(nowMs, uint64(ago.Milliseconds())), from, d.config.Store.Safety())
 	if err == nil {
 		d.core, d.topHeight = started, from.Header.Height
@@ -249,22 +258,6 @@ func query[T any](ctx context.Context, d *Driver, run func() T) (result T, err e
 // step gives the core one event, writes what it asks, and keeps its actions for [Driver.flush].
 func (d *Driver) step(event core.Event) core.Output { return d.stepAt(d.readClock(), event) }
 
-// readClock returns the time of day, having first told the core of any jump or pause.
-func (d *Driver) readClock() (nowMs uint64) {
-	now := d.config.Clock.Read()
-	if jump := d.jumps.Jump(now); jump != 0 {
-		d.log.Warn("the clock has jumped", "by", jump.Round(time.Millisecond))
-		d.config.Metrics.clockJumps.Inc()
-		d.stepAt(now.WallMs(), core.ClockJumped{ByMs: jump.Milliseconds()})
-	}
-	pausedAfter := time.Duration(core.PauseSlots*d.config.Core.Clock.SlotMs) * time.Millisecond
-	if !d.steppedAt.IsZero() && now.Mono.Sub(d.steppedAt) > pausedAfter {
-		d.stepAt(now.WallMs(), core.Paused{})
-	}
-	d.steppedAt = now.Mono
-	return now.WallMs()
-}
-
 func (d *Driver) stepAt(nowMs uint64, event core.Event) core.Output {
 	out := d.core.Step(nowMs, event)
 	d.config.Store.Save(out.Save)
@@ -305,6 +298,7 @@ func (d *Driver) flush(ctx context.Context) error {
 		}
 	}
 	view := d.publishView()
+	d.keepAgreedClock(view.AgreedMs)
 	d.world.Collector.SetPosition(view.Position, view.Verifier.Newest(), view.Finalized.State.FirstSeeds)
 	for _, action := range d.actions {
 		if err := d.act(ctx, action); err != nil {

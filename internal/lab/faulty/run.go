@@ -8,9 +8,11 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/consensus"
@@ -117,6 +119,7 @@ func (p *process) run(ctx context.Context) error {
 	return consensus.Run(ctx, consensus.Config{
 		Home: p.home, Settings: settings, Logger: log, Clock: clock.Skewed(p.orders.skew), FS: p.disk,
 		Sockets: p.sockets, CountAs: p.countAs, OnNetwork: onNetwork, WrapOutbox: validator.wrap,
+		Uptime:         p.uptime,
 		VersionsBehind: uint32(len(p.orders.all(OldProgram))),
 		WrapEngine: func(engine engineapi.Engine) engineapi.Engine {
 			validator.engine = engine
@@ -149,4 +152,14 @@ func (p *process) runEngine(ctx context.Context, config execution.Config) error 
 		m.run(ctx, float64(config.Settings.Engine.HashesPerSecond))
 	}
 	return execution.Run(ctx, config)
+}
+
+// BootFile, in a home, names the boot of the machine on which a faulty process runs. Two starts are on the same boot
+// if it holds the same name for both. Without it, every start is a reboot.
+const BootFile = "lab-boot"
+
+// uptime counts from 1970 by the true time, so that any change of the skew is a step.
+func (p *process) uptime() (bootID string, since time.Duration) {
+	id, _ := os.ReadFile(filepath.Join(string(p.home), BootFile))
+	return string(id), time.Since(time.Unix(0, 0))
 }

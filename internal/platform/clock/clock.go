@@ -9,6 +9,7 @@
 //
 // The difference between the two is constant until the wall clock is stepped, which is called a jump.
 // The monotonic clock stands still while a machine is suspended, so waking up is a jump too.
+// A [Boot] tells that from a step, and shows a step that came while no process was running.
 package clock
 
 import (

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -134,6 +135,27 @@ func TestOneFastTimeSourceForEveryValidatorFinalizesNothingAheadOfTime(t *testin
 	sent := []wire.Hash{c.pay(c.nodes[0])}
 	c.requirePaidOnce(sent, c.nodes...)
 	setClock(4 * time.Hour)
+	c.await("it says what is wrong", func(n *node) bool { return c.consensusLogHas(n, "ahead of the network's time") }, c.nodes...)
+	c.refusesHeadFor(10*time.Second, c.nodes[0])
+	setClock(0)
+	c.awaitFinality(c.nodes...)
+	if final, now := c.finalizedSlot(c.nodes[0]), c.slot(); final > now {
+		t.Fatalf("slot %d is final in slot %d", final, now)
+	}
+	c.requirePaidOnce(append(sent, c.pay(c.nodes[0])), c.nodes...)
+}
+
+func TestValidatorsThatAllRestartOnOneFastClockFinalizeNothingAheadOfTime(t *testing.T) {
+	c := newClockCluster(t, 1, 1, 1)
+	for _, n := range c.nodes {
+		c.must(os.WriteFile(filepath.Join(string(n.home), faulty.BootFile), []byte("one boot"), 0o644))
+	}
+	c.bootWithClock(0, c.nodes...)
+	c.arm()
+	sent := []wire.Hash{c.pay(c.nodes[0])}
+	c.requirePaidOnce(sent, c.nodes...)
+	c.switchOff(c.nodes...)
+	setClock := c.bootWithClock(time.Minute, c.nodes...)
 	c.await("it says what is wrong", func(n *node) bool { return c.consensusLogHas(n, "ahead of the network's time") }, c.nodes...)
 	c.refusesHeadFor(10*time.Second, c.nodes[0])
 	setClock(0)

@@ -26,16 +26,43 @@ type machineClock struct {
 	errorOutlivesProcess bool
 	// lostMs is how far the monotonic clock has been put back along with the machine's memory.
 	lostMs uint64
+	// agreed is what the home holds of the last time that a quorum agreed with the clock, and agreedSetMs how that was set.
+	agreed      core.AgreedClock
+	agreedSetMs int64
+}
+
+// setMs is how far the time of day is ahead of the time since boot, less a constant.
+func (n *node) setMs() int64 { return int64(n.nowMs()) - int64(n.w.nowMs-n.lostMs) }
+
+// keepAgreedClock does what the driver does after each step.
+func (n *node) keepAgreedClock() {
+	if n.agreedKept {
+		return
+	}
+	if atMs := n.core.Status().AgreedMs; atMs != 0 {
+		n.agreed, n.agreedSetMs, n.agreedKept = core.AgreedClock{TimeMs: atMs, ThisBoot: true}, n.setMs(), true
+	}
+}
+
+// agreedClock is what a new core is told.
+func (n *node) agreedClock() core.AgreedClock {
+	agreed := n.agreed
+	agreed.DriftMs = n.setMs() - n.agreedSetMs
+	return agreed
 }
 
 func (n *node) nowMs() uint64 { return uint64(max(int64(n.w.nowMs)+n.skewMs+n.errorMs, 0)) }
 
+// reading is both clocks, given how far the monotonic one has been put back.
+func (n *node) reading(lostMs uint64) clock.Reading {
+	return clock.Reading{Wall: time.UnixMilli(int64(n.nowMs())), Mono: time.UnixMilli(int64(n.w.nowMs - lostMs))}
+}
+
 // noticeJump does what the driver does before each step.
 func (n *node) noticeJump() {
-	now := clock.Reading{Wall: time.UnixMilli(int64(n.nowMs())), Mono: time.UnixMilli(int64(n.w.nowMs - n.lostMs))}
-	if jump := n.jumps.Jump(now); jump != 0 {
+	if jump := n.jumps.Jump(n.reading(n.lostMs)); jump != 0 {
 		n.w.counts["clock jumps noticed"]++
-		n.wakeMs, n.startedIn = 0, 0
+		n.wakeMs, n.startedIn, n.agreedKept = 0, 0, false
 		n.step(core.ClockJumped{ByMs: jump.Milliseconds()})
 		n.after(slotMs, n.survey) // A node that says syncing asks its peers for their heads.
 	}
@@ -78,7 +105,7 @@ func (w *world) badTime() bool {
 }
 
 func (w *world) putClocksRight() {
-	w.timeIsBad, w.fewAreMisled = false, false
+	w.timeIsBad, w.fewAreMisled, w.manyAreMisled = false, false, false
 	for _, n := range w.nodes {
 		n.setClockError(0)
 	}
@@ -99,31 +126,36 @@ func (w *world) stepClocks() {
 	}
 }
 
-// bootWithWrongClocks restarts less than a quorum with one wrong time, some of them on old disks.
-// A quorum that starts with the same fast clock cannot be told from one that has been off for that long.
+// bootWithWrongClocks starts some or all of the nodes again with one wrong time, some of them on old disks.
+//
+// A quorum that reboots with a clock that is hours fast cannot be told from one that has been off for that long, which
+// is a known issue. So with that error, either less than a quorum reboots, or only the processes restart.
 func (w *world) bootWithWrongClocks() {
 	if !w.badTime() {
 		return
 	}
 	w.counts["boots with wrong clocks"]++
 	errorMs, struck := w.drawClockError(), make([]bool, len(w.cast.hosts))
+	reboot, hoursFast := w.chance(0.5), errorMs > shortErrorMaxMs && errorMs < yearMs
 	misled := func(host int) bool { return struck[host] || w.cast.hosts[host].attacks() } // Attackers vote for any time.
 	for _, host := range w.rand.Perm(len(struck))[:1+w.rand.IntN(len(struck))] {
 		struck[host] = true
 		in, out := w.cast.worstCase(misled)
-		struck[host] = in < 2*out
+		// With no quorum's word since it booted, a node is as one that has just rebooted.
+		unwarned := slices.ContainsFunc(w.nodes, func(n *node) bool { return struck[n.host] && (reboot || !n.agreed.ThisBoot) })
+		struck[host] = in < 2*out || !hoursFast || !unwarned
 	}
-	// Over a third of the stake can confirm its own wrong time. The rules keep such a
-	// group from signing anything slashable only if its members have their disks.
 	in, out := w.cast.worstCase(misled)
-	w.fewAreMisled = 2*in <= out
+	if w.fewAreMisled, w.manyAreMisled = 2*in <= out, 2*in > out; in >= 2*out {
+		w.counts["starts of a quorum with one wrong clock"]++
+	}
 	for _, n := range w.nodes {
-		if struck[n.host] && n.up() && (n.conduct != forgetful || w.fewAreMisled) {
+		if struck[n.host] && n.up() {
 			n.crash()
 			if n.conduct == forgetful && w.chance(0.7) {
 				w.replaceDisk(n)
 			}
-			n.errorOutlivesProcess = true
+			n.errorOutlivesProcess, n.agreed.ThisBoot = true, n.agreed.ThisBoot && !reboot
 			n.setClockError(errorMs)
 			w.after(w.between(1, 2*slotMs), n.start)
 		}
@@ -179,6 +211,10 @@ func (w *world) putBack() {
 		saved, writes, record, takenMs, life := n.process, len(n.disk.log), n.record, w.nowMs, n.lives
 		n.after(w.between(3*slotMs, epochMs), func() {
 			if w.stormOver || w.timeIsBad || n.lives != life {
+				return
+			}
+			// If the snapshot's clock was fast by just its age, the machine comes back with its clock too.
+			if watch := saved.jumps; watch.Jump(n.reading(n.lostMs+w.nowMs-takenMs)) == 0 {
 				return
 			}
 			w.counts["machines put back with their memory"]++

@@ -118,10 +118,11 @@ func (w *world) loseDisk() {
 
 // replaceDisk gives a node an old backup, or an empty disk on which it may start from a peer's checkpoint.
 // Every second time the whole home goes, with the signing record, and the operator has the keys vote all the same.
+// But not while over a third of the stake shares a wrong time, since no rule could then tell the present from the past.
 func (w *world) replaceDisk(n *node) {
-	if (w.counts["old disks"]+w.counts["empty disks"])%2 == 0 {
+	if (w.counts["old disks"]+w.counts["empty disks"])%2 == 0 && !w.manyAreMisled {
 		w.counts["records lost"]++
-		n.disksLost++
+		n.disksLost, n.agreed = n.disksLost+1, core.AgreedClock{}
 		defer func() { n.record = n.disk.safety }()
 	}
 	if log := n.disk.log; w.chance(0.6) {

@@ -65,6 +65,8 @@ type process struct {
 	jumps     clock.Watch
 	// keptTime says that a quorum has agreed with the clock since the process started.
 	keptTime bool
+	// agreedKept says that the home has been told of that, since the last jump too.
+	agreedKept bool
 	// certifiedSlot is that of the newest block whose certificate the core was given.
 	certifiedSlot beacon.Slot
 	// newCore and inputs can make the core again. Only forgetful nodes keep inputs.
@@ -111,6 +113,7 @@ func (n *node) start() {
 	if !n.errorOutlivesProcess {
 		n.errorMs = 0
 	}
+	config.Agreed = n.agreedClock()
 	nowMs, checkpoint, safety := n.nowMs(), n.disk.checkpoint, n.disk.safety
 	newCore := func() (*core.Core, error) { return core.New(config, nowMs, checkpoint, safety) }
 	c, err := newCore()
@@ -162,6 +165,7 @@ func (n *node) step(event core.Event) (out core.Output) {
 	w.digest.Write(n.choice.Head.Hash[:])
 
 	writes := len(n.disk.log)
+	n.keepAgreedClock()
 	n.disk.write(out.Save)
 	if out.Save.Safety != nil {
 		n.record = *out.Save.Safety

@@ -57,7 +57,7 @@ func plantedBugs() []plantedBug {
 		{"serving the head through any silence", core + "lease.go", "silenceSlots = beacon.FreshSlots", "silenceSlots = 800", []string{"labelled"}},
 		{
 			"not starting afresh after a jump", core + "clock.go",
-			"\t}\n\tc.doubtClock()\n\n", "\t}\n", []string{"no_double_vote", "labelled", "live"},
+			"SleptMs)\n\tc.doubtClock()\n", "SleptMs)\n", []string{"no_double_vote", "labelled", "live"},
 		},
 		{
 			"proposing on a clock that nobody has confirmed", core + "propose.go",
@@ -67,7 +67,9 @@ func plantedBugs() []plantedBug {
 			"going on behind a certified block", core + "clock.go",
 			"return c.trust.certifiedMs > c.nowMs+ClockToleranceMs", "return false", []string{"clocks"},
 		},
-		{"following a shared jump ahead at once", core + "clock.go", "|| c.nowMs < c.trust.holdUntilMs }", "}", []string{"clocks"}},
+		{"following a shared jump ahead at once", core + "clock.go", " || c.nowMs < c.trust.holdUntilMs\n", "\n", []string{"clocks"}},
+		{"taking a restart for a reboot", core + "clock.go", "c.drift(past.DriftMs)", "", []string{"clocks", "live"}},
+		{"believing a gap of years", core + "clock.go", "|| c.gapTooLong() ||", "||", []string{"clocks"}},
 		{
 			"barring every slot before the last one proposed", core + "proposed.go",
 			"r.First <= turn && turn <= r.Last", "turn <= r.Last", []string{"live"},

@@ -3,9 +3,12 @@
 package consensus
 
 import (
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
 
@@ -35,6 +38,12 @@ func (n *node) boot(errorMs int64, wipe bool) {
 // wantFinality requires a new final block everywhere within three epochs.
 func wantFinality(t *testing.T, w *world) {
 	t.Helper()
+	if err := w.awaitNewFinality(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (w *world) awaitNewFinality() error {
 	from := w.clock().SlotAt(w.nowMs)
 	final := w.runUntil(w.nowMs+LivenessMs, func() bool {
 		for _, n := range w.nodes {
@@ -45,10 +54,11 @@ func wantFinality(t *testing.T, w *world) {
 		return true
 	})
 	if w.audit.broken != nil {
-		t.Fatal(w.audit.broken)
+		return fmt.Errorf("%v", w.audit.broken)
 	} else if !final {
-		t.Fatal("no new block was final in three epochs")
+		return errors.New("no new block was final in three epochs")
 	}
+	return nil
 }
 
 // Four of six are online, which is exactly a quorum. The first two share a fast clock, or in the control only the first has it.
@@ -132,5 +142,63 @@ func TestAWipeOfTheOneNodeThatSawANotarizationJamsNothing(t *testing.T) {
 		w.nodes[0].boot(0, true)
 		w.reconnect()
 		wantFinality(t, w)
+	}
+}
+
+// misleadAll gives every node one wrong time for some slots, and then the right one.
+func misleadAll(t *testing.T, slots uint64, mislead func(*node)) error {
+	w := runningWorld(t, 1, 6)
+	for _, n := range w.nodes {
+		mislead(n)
+	}
+	w.runSlots(slots)
+	w.putClocksRight()
+	return w.awaitNewFinality()
+}
+
+func reboot(errorMs int64) func(*node) {
+	return func(n *node) {
+		n.crash()
+		n.agreed.ThisBoot = false
+		n.boot(errorMs, false)
+	}
+}
+
+func TestOneFastTimeSourceDoesNotHaltTheChain(t *testing.T) {
+	for name, mislead := range map[string]func(*node){
+		"a reboot a second fast":    reboot(1000),
+		"a reboot a year fast":      reboot(yearMs),
+		"a restart an hour fast":    func(n *node) { n.boot(hourMs, false) },
+		"a jump of an hour":         func(n *node) { n.setClockError(hourMs) },
+		"a jump of a minute":        func(n *node) { n.setClockError(60_000) },
+		"a jump of thirty seconds":  func(n *node) { n.setClockError(30_000) },
+		"a jump back by five hours": func(n *node) { n.setClockError(-5 * hourMs) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			if err := misleadAll(t, 330, mislead); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestKnownIssueAQuorumThatRebootsWithOneFastClockFinalizesTheFuture(t *testing.T) {
+	knownissue.Shows(t, misleadAll(t, 20, reboot(hourMs)))
+}
+
+func TestExactlyAQuorumReturnsByItselfFromAnHourOff(t *testing.T) {
+	for name, rebooted := range map[string]bool{"restarted": false, "rebooted": true} {
+		t.Run(name, func(t *testing.T) {
+			w := runningWorld(t, 1, 6)
+			for _, n := range w.nodes {
+				n.crash()
+				n.agreed.ThisBoot = !rebooted
+			}
+			w.runSlots(hourMs / slotMs)
+			for _, n := range w.nodes[:4] {
+				n.start()
+			}
+			wantFinality(t, w)
+		})
 	}
 }

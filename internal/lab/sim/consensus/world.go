@@ -63,6 +63,8 @@ type world struct {
 	whisperMs  uint64      // See [Steady.WhisperMs].
 	// fewAreMisled says that the wrong time is shared by a third of the stake at most, attackers included.
 	fewAreMisled bool
+	// manyAreMisled says that more have started with it.
+	manyAreMisled bool
 	// speakers, from the healing on, holds each era's validators that have not been silenced.
 	speakers map[beacon.Era]beacon.Bitmap
 

@@ -1,0 +1,36 @@
+package home
+
+import (
+	"encoding/json"
+	"os"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+)
+
+// AgreedClock is how the machine's clock was set when a quorum last agreed with it, or the operator vouched for it.
+type AgreedClock struct {
+	clock.Boot
+
+	// TimeMs is what it showed.
+	TimeMs uint64 `json:"time_ms"`
+}
+
+func (h Home) agreedClockFile() string { return h.path("agreed-clock.json") }
+
+// ReadAgreedClock returns zero if the file is missing or damaged, and the start then counts as a reboot.
+func (h Home) ReadAgreedClock() (agreed AgreedClock) {
+	text, err := os.ReadFile(h.agreedClockFile())
+	if err != nil || json.Unmarshal(text, &agreed) != nil {
+		return AgreedClock{}
+	}
+	return agreed
+}
+
+// WriteAgreedClock replaces the file.
+func (h Home) WriteAgreedClock(agreed AgreedClock) error {
+	text, err := json.Marshal(agreed)
+	if err != nil {
+		return err
+	}
+	return WriteFile(h.agreedClockFile(), append(text, '\n'), publicMode)
+}

@@ -1,0 +1,21 @@
+# A quorum on one fast clock finalized the future
+
+**How it showed.** Every node was restarted under one time source that was an hour fast. A block became final long before its slot, live transfers were rejected as expired,
+and the chain halted once the clocks were right. A jump did the same without a restart, if the wrong time lasted ten minutes. The check from outside met it too (promises, B5).
+
+**Cause.** A node that had just started cast `here` for any time, and one that had jumped gave in after a while. The clocks then confirmed each other.
+
+**Fix.** In part. When a quorum agrees with the clock, the node saves the boot's id and when the machine booted by that clock. A restart on the same boot then sees a jump for what it is.
+A node that has jumped ahead by over 35 s never gives in: it waits for over a third of the stake, or for `validator resume`. After a reboot it waits only if the gap is over two weeks.
+
+Two cases go on by themselves, since they would otherwise halt an honest network for good. A jump of up to 35 s is taken for a correction once that long has passed, as before.
+If it was wrong, the chain still returns within three epochs. And time for which the system says that the machine was suspended is no jump ahead.
+
+**Test.** `TestOneFastTimeSourceDoesNotHaltTheChain`, `TestAStartBelievesItsClockUnlessThatHasJumpedOrTheGapIsTooLong` and `TestAQuorumThatRestartsAfterAJumpWaitsUntilOverAThirdIsVouchedFor`.
+On real processes, `TestValidatorsThatAllRestartOnOneFastClockFinalizeNothingAheadOfTime`. What is left is `TestKnownIssueAQuorumThatRebootsWithOneFastClockFinalizesTheFuture`.
+
+**Cost.** Availability. If two thirds of the stake are rightly stepped ahead by over 35 s at once, finality waits for operators. That takes one slow time source that is put right,
+or virtual machines that are all paused without their knowing. So does a blackout of over two weeks. One small file is written after each start or jump.
+
+**Tried against it.** `TestExactlyAQuorumReturnsByItselfFromAnHourOff` and `TestANetworkOnOneMachineGoesOnByItselfWhenThatWakes`. No real machine was suspended or rebooted, and no container was tried.
+A first draft asked for operators after any gap of ten minutes. That ended the unattended return from a blackout, which is promised.
