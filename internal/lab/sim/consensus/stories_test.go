@@ -4,7 +4,6 @@ package consensus
 
 import (
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -54,7 +53,7 @@ func (w *world) awaitNewFinality() error {
 		return true
 	})
 	if w.audit.broken != nil {
-		return fmt.Errorf("%v", w.audit.broken)
+		return w.audit.broken
 	} else if !final {
 		return errors.New("no new block was final in three epochs")
 	}
