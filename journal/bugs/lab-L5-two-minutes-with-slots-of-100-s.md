@@ -1,0 +1,17 @@
+# `live` allowed 120 s where a slot lasts 100 s
+
+**How it showed.** `scenarios/long/days-before-the-handoff.toml` once failed `live`: a transfer waited over 120 s, with a quarter of the stake down.
+
+**Cause.** The check, by this reasoning; the failed run's record was not at hand. The scenario stretches a slot to 100 s so that three days can be played, and a turn is then 12.5 s.
+An opener comes 3 turns after its parent, and a proposer that voted lately but is gone keeps its window of 4 turns (rules 2 and 5).
+So blocks are 37.5 s apart, 87.5 s with one such proposer, and 137.5 s with two in a row. With a quarter of the stake just wiped, one round in 16 has two.
+A second run, at `eae588a`, passed and bore the figures out: 37.5 s as a rule, and 87.5 s just after the wipe. With the real slots of 2 s, those 137.5 s are 2.75 s.
+
+**Fix.** `live` allows 120 s or 4 slots, whichever is longer. That changes no other scenario, since none has slots of over 30 s.
+For this one it is 400 s, which is looser by the clock, and is 4 slots where the promise allows 60.
+
+**Test.** `TestOnlySlotsOfOver30SecondsLengthenTheWaitThatIsAllowed`.
+
+**Cost.** None to the node.
+
+**Tried against it.** Nothing. The scenario takes half an hour, and was not played again after the change.
