@@ -13,6 +13,20 @@ async function begin(ctx, specs, options, handoffInMs = 8000) {
   return { net, clients, n: net.nodes };
 }
 
+// A start under the lab is a reboot, unless the home names the same boot as at the start before.
+async function fastQuorum(ctx, trigger, isReboot) {
+  const { net, clients, n } = await begin(ctx, [4, 4, 4, 4].map((validators) => ({ validators, lab: true, boot: isReboot ? undefined : "one" })));
+  const fast = n.slice(trigger ? 1 : 3);
+  await Promise.all(n.slice(1).map((node) => net.kill(node)));
+  fast.forEach((node) => net.skew(node, 60_000));
+  ctx.story(`${fast.length} of 4 ${isReboot ? "boot" : "restart"} a minute fast`);
+  n.forEach((node) => net.start(node));
+  const payment = clients.sign("brief", { lifeMs: 50_000 });
+  for (let i = 0; i < 30; i++, await sleep(1000)) await clients.post(n[3], payment);
+  fast.forEach((node) => net.skew(node, 0));
+  await clients.close();
+}
+
 export const BUGS = {
   B1: {
     title: "a node with an empty disk, beside stake that slept, takes back what it called final",
@@ -93,18 +107,13 @@ export const BUGS = {
     title: "a quorum that boots on one fast clock finalizes the future, and rejects live transfers",
     breaks: /expired is said only/,
     needsLab: true,
-    async play(ctx, trigger) {
-      const { net, clients, n } = await begin(ctx, [4, 4, 4, 4].map((validators) => ({ validators, lab: true })));
-      const fast = n.slice(trigger ? 1 : 3);
-      await Promise.all(n.slice(1).map((node) => net.kill(node)));
-      fast.forEach((node) => net.skew(node, 60_000));
-      ctx.story(`${fast.length} of 4 boot a minute fast`);
-      n.forEach((node) => net.start(node));
-      const payment = clients.sign("brief", { lifeMs: 50_000 });
-      for (let i = 0; i < 30; i++, await sleep(1000)) await clients.post(n[3], payment);
-      fast.forEach((node) => net.skew(node, 0));
-      await clients.close();
-    },
+    play: (ctx, trigger) => fastQuorum(ctx, trigger, true),
+  },
+  B5b: {
+    title: "the same, when only the processes restart",
+    breaks: /expired is said only/,
+    needsLab: true,
+    play: (ctx, trigger) => fastQuorum(ctx, trigger, false),
   },
   B6: {
     title: "a node on the old rules serves its shadow chain as the head",
