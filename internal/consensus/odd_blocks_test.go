@@ -113,7 +113,6 @@ func (w *oddWorld) count(what string) {
 type oddLog struct {
 	w    *oddWorld
 	node int
-	part string
 }
 
 func (h oddLog) Enabled(_ context.Context, l slog.Level) bool { return l >= slog.LevelInfo }

@@ -14,7 +14,7 @@ or slow rounds could keep every change out. `experiments/long-runs` gives the ch
 | Shorter rounds | 1 | 1 | 7e-3 | 3e-7 |
 | **And rarer seeds** | 0.06 | 0.01 | 3e-5 | 3e-9 |
 
-The length of a round is simulated, and the rest is arithmetic. The bug is rarer, and [not gone](backstop-B3-private-fillers-and-junk.md).
+The length of a round is simulated, and the rest is arithmetic. The bug is rarer, and not gone: [a sharper attacker](backstop-B3-private-fillers-and-junk.md) takes 8.7 s a round, and has better chances.
 
 **Test.** `TestARunOfTwelveFirstRanksEndsWithinThreeEpochs` took 117 s before the shorter rounds. `TestOnTheRealNetworkASeedIsTakenEvery4096RoundsAndChangesWaitForIt` and `TestAnOldEraWaitsForASeedOfItsOwn`.
 

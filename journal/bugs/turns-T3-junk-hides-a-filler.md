@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tried against it.** With fillers for both sides added, the attack [can still pass 96 s](backstop-B3-private-fillers-and-junk.md). That junk can fill the driver's queue of fetches was read, and not played.
+**Tried against it.** With fillers for both sides added, the attack [still passed 96 s](backstop-B3-private-fillers-and-junk.md), since junk also hid openers. That junk can fill the driver's queue of fetches was read, and not played.

@@ -24,6 +24,8 @@ const (
 	orphanRanksMax = 8
 	// successorsKept is how many held openers of the next round are never pushed out by other blocks.
 	successorsKept = 4
+	// gossipedKept is the same for gossiped openers on any parent. With those and the new fillers, the inbox still has room.
+	gossipedKept = 8
 )
 
 // inbox holds blocks that cannot enter the tree yet, and remembers recent proposals.
@@ -270,14 +272,18 @@ func (c *Core) hold(hash wire.Hash, block *beacon.Block) {
 // ancestors always makes progress.
 //
 // But any proposer can fill the inbox with blocks on made-up parents, dated as it likes, and gossip offers
-// a block only once. So the best few that would open the next round on our own chain always stay.
+// a block only once. So the best few that would open the next round on our own chain always stay. So do the best few
+// that gossip has carried for the rounds to come, since our chain may be one that only we were shown. Without them we would
+// vote for a hostile backup first, and could not finalize that round either.
 func (c *Core) leastNeeded(held []heldBlock) (place int) {
-	successors := slices.DeleteFunc(slices.Clone(held), func(h heldBlock) bool {
-		header := &h.block.Header
-		return header.Parent != c.wanted.hash || !header.Opens() || header.Position != c.wanted.header.Position.NextRound()
-	})
-	slices.SortStableFunc(successors, func(a, b heldBlock) int { return cmp.Compare(a.block.Header.Rank, b.block.Header.Rank) })
-	kept := successors[:min(len(successors), successorsKept)]
+	kept := slices.Concat(
+		bestOpeners(held, successorsKept, func(header *beacon.Header) bool {
+			return header.Parent == c.wanted.hash && header.Position == c.wanted.header.Position.NextRound()
+		}),
+		bestOpeners(held, gossipedKept, func(header *beacon.Header) bool {
+			return !header.Position.Less(c.certificates.position) && c.wasGossiped(header)
+		}),
+	)
 	for i, h := range slices.Backward(held) {
 		if slices.Contains(kept, h) || c.isNewFiller(&h.block.Header) {
 			continue
@@ -290,12 +296,23 @@ func (c *Core) leastNeeded(held []heldBlock) (place int) {
 	return place
 }
 
-// isNewFiller reports whether a block is a filler of about now, and one of the two for its slot that gossip carries.
-// Those always stay too, since one may be all that leads to the chain that settles the round.
+// bestOpeners returns up to so many of the openers that pass a test, by rank.
+func bestOpeners(held []heldBlock, count int, passes func(*beacon.Header) bool) []heldBlock {
+	openers := slices.DeleteFunc(slices.Clone(held), func(h heldBlock) bool { return !h.block.Header.Opens() || !passes(&h.block.Header) })
+	slices.SortStableFunc(openers, func(a, b heldBlock) int { return cmp.Compare(a.block.Header.Rank, b.block.Header.Rank) })
+	return openers[:min(len(openers), count)]
+}
+
+// wasGossiped reports whether a block is one of the few for its duty that gossip carries, however it came here.
+func (c *Core) wasGossiped(header *beacon.Header) bool {
+	return slices.ContainsFunc(c.inbox.seen[header.Slot], func(seen seenHeader) bool { return seen.Header == *header })
+}
+
+// isNewFiller reports whether a block is a filler of about now that gossip carries. Those always stay too, since
+// one may be all that leads to the chain that settles the round.
 func (c *Core) isNewFiller(header *beacon.Header) bool {
 	const keptSlots = 2
-	return !header.Opens() && header.Slot+keptSlots >= c.slot && c.begun(header.Slot) &&
-		slices.ContainsFunc(c.inbox.seen[header.Slot], func(seen seenHeader) bool { return seen.Header == *header })
+	return !header.Opens() && header.Slot+keptSlots >= c.slot && c.begun(header.Slot) && c.wasGossiped(header)
 }
 
 // admitHeld moves into the tree what can now enter it, and drops what never can.

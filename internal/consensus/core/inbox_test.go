@@ -201,3 +201,25 @@ func TestOnlyTheFirstRankOfAPositionThatTheHeadCanOpenIsRelayedBeyondTheAllowanc
 		}
 	}
 }
+
+// The node's head is a block that it alone was shown. Everyone else votes for a backup, and the next first rank builds on that.
+func TestAFullInboxKeepsTheGossipedOpenerOfTheNextRoundWhateverItsParent(t *testing.T) {
+	for _, flooded := range []bool{false, true} {
+		b, whispered := opened(t)
+		backup := b.opener(b.genesis, 4, ranked(2))
+		b.fetched(backup)
+		b.wantHead(whispered)
+		next := b.early(backup, beacon.FirstRank)
+		for turn := beacon.Turn(1); flooded && turn < next.Header.Turn(); turn++ {
+			b.offer(b.orphan(next.Header.Position, beacon.Ranks, turn), Fetched)
+		}
+		b.receive(next)
+		if flooded && len(b.core.inbox.held) < heldMax {
+			t.Fatalf("only %d blocks are held, so this shows nothing", len(b.core.inbox.held))
+		}
+		b.vote(certificate(notarize(backup)))
+		if b.choice.Head != next.Header.Ref() {
+			t.Errorf("flooded: %t; the first rank's block was lost", flooded)
+		}
+	}
+}

@@ -137,6 +137,9 @@ func (s *siege) act(h habit) bool {
 	case "junk":
 		s.stuff(s.audience(h, on)...)
 		return false // No limit of times.
+	case "crowd":
+		s.crowd(s.audience(h, on)...)
+		return true
 	case "here":
 		here := beacon.Statement{Kind: beacon.Here, Position: s.position, Slot: s.turn().Slot()}
 		if h.Date == "newest" {
@@ -207,13 +210,19 @@ func (s *siege) follow(h habit) {
 
 // playHabits plays some habits for so many slots, and on for as long as a stall lasts, up to ten minutes.
 func playHabits(t *testing.T, seed, slots uint64, habits ...habit) *siege {
-	s := newSiege(t, seed, 3333)
+	return newSiege(t, seed, 3333).play(slots, habits)
+}
+
+func (s *siege) play(slots uint64, habits []habit) *siege {
 	for _, h := range habits {
 		s.follow(h)
 	}
 	s.run(slots)
 	height := s.finalHeight
 	s.runUntil(s.finalMs+600_000, func() bool { return s.finalHeight > height })
+	if s.audit.broken != nil {
+		s.t.Fatal(s.audit.broken)
+	}
 	return s
 }
 
@@ -258,17 +267,22 @@ func TestJunkDoesNotHideTheFillerThatSettlesARound(t *testing.T) {
 	})
 }
 
-// This schedule gives the attacker twelve first ranks in a row by chance.
-func TestARunOfTwelveFirstRanksEndsWithinThreeEpochs(t *testing.T) {
-	s := newSiege(t, 2240, 3333)
-	s.lookOnline()
-	parent := s.await(func(parent *beacon.Block) bool {
+// awaitRun runs until the attacker has so many first ranks in a row.
+func (s *siege) awaitRun(rounds beacon.Round) *beacon.Block {
+	return s.await(func(parent *beacon.Block) bool {
 		duty := beacon.Duty{Slot: s.turn().Slot(), Position: parent.Header.Position.NextRound(), Rank: beacon.FirstRank}
 		for s.holder(parent, duty) == s.attacker {
 			duty.Position = duty.Position.NextRound()
 		}
-		return duty.Position.Round > parent.Header.Position.Round+12
+		return duty.Position.Round > parent.Header.Position.Round+rounds
 	})
+}
+
+// This schedule gives the attacker twelve first ranks in a row by chance.
+func TestARunOfTwelveFirstRanksEndsWithinThreeEpochs(t *testing.T) {
+	s := newSiege(t, 2240, 3333)
+	s.lookOnline()
+	parent := s.awaitRun(12)
 	for _, h := range whispering() {
 		s.follow(h)
 	}

@@ -24,7 +24,7 @@ type siege struct {
 	*stage
 
 	dice             *rand.Rand
-	attacker, victim *node // The victim has one unit of 10,000, and no quorum of honest nodes is without it.
+	attacker, victim *node // If the two hold over a third, no quorum of honest nodes is without the victim.
 	honest           []*node
 	states           map[wire.Hash]*registry.State
 	used             map[keyTurn]bool
@@ -44,17 +44,21 @@ type keyTurn struct {
 	turn beacon.Turn
 }
 
-// newSiege gives the attacker so many units of 10,000, over 100 validators.
+// newSiege gives the attacker so many units of 10,000, over 100 validators. The victim has one, so it never has a rank.
 func newSiege(t *testing.T, seed uint64, hostile ledger.Amount) *siege {
+	return newSiegeWith(t, seed, hostile, 1)
+}
+
+func newSiegeWith(t *testing.T, seed uint64, hostile, victim ledger.Amount) *siege {
 	const others, keys = 6, 100
 	c := cast{hosts: make([]conduct, 2+others)}
 	c.hosts[0] = usurper
 	for i := range ledger.Amount(keys) {
 		c.add(0, (hostile+i)/keys)
 	}
-	c.add(1, 1)
+	c.add(1, victim)
 	for i := range ledger.Amount(others) {
-		c.add(2+int(i), (9999-hostile+i)/others)
+		c.add(2+int(i), (10_000-hostile-victim+i)/others)
 	}
 	w, err := newWorld(rand.New(rand.NewPCG(seed, 0)), c)
 	if err != nil {
@@ -74,6 +78,9 @@ func newSiege(t *testing.T, seed uint64, hostile ledger.Amount) *siege {
 	}
 	// The attacker has no node from here on, so it serves and relays nothing by accident.
 	s.attacker.crash()
+	for _, block := range w.audit.blocks {
+		s.used[keyTurn{[2]byte(block.Header.Proposer[:2]), block.Header.Turn()}] = true
+	}
 	w.attacking = true
 	s.every(siegeTickMs, func() {
 		if height := uint64(len(w.audit.chain)); height > s.finalHeight {
@@ -235,16 +242,11 @@ func (s *siege) stuff(to ...*node) {
 			proposer := status.HeadState.Proposer(s.rules, duty)
 			if use := (keyTurn{[2]byte(proposer[:2]), turn}); slices.Contains(s.attacker.keys, proposer) && !s.used[use] {
 				s.used[use] = true
-				block := &beacon.Block{Body: beacon.Body{Reveal: kernel.Sign(proposer, beacon.RevealRoot(s.checker.BeaconID, duty))}}
-				block.Header = beacon.Header{
-					Parent: wire.Hash{1}, Height: final.Height + 10000, Slot: turn.Slot(), TurnInSlot: uint8(turn % beacon.TurnsPerSlot),
-					Position: duty.Position, Rank: rank, Proposer: proposer, BodyHash: block.Body.Hash(),
-				}
+				parent := beacon.Header{Parent: wire.Hash{1}, Height: final.Height + 10000}
 				if last := len(s.junk) - 1; last >= 0 {
-					block.Header.Parent, block.Header.Height = s.junk[last].Header.Hash(), s.junk[last].Header.Height+1
+					parent = s.junk[last].Header
 				}
-				block.Signature = kernel.Sign(proposer, block.Header.Root(s.checker.BeaconID))
-				s.junk = append(s.junk, block)
+				s.junk = append(s.junk, s.orphan(&parent, duty, turn))
 			}
 		}
 	}
@@ -252,6 +254,41 @@ func (s *siege) stuff(to ...*node) {
 		for _, block := range s.junk {
 			n.receiveBlock(s.attacker, block, core.Fetched)
 		}
+	}
+}
+
+// orphan signs an opener on a block that no chain has.
+func (s *siege) orphan(parent *beacon.Header, duty beacon.Duty, turn beacon.Turn) *beacon.Block {
+	proposer := s.victim.core.Status().HeadState.Proposer(s.rules, duty)
+	block := &beacon.Block{Body: beacon.Body{Reveal: kernel.Sign(proposer, beacon.RevealRoot(s.checker.BeaconID, duty))}}
+	block.Header = beacon.Header{
+		Parent: parent.Hash(), Height: parent.Height + 1, Slot: turn.Slot(), TurnInSlot: uint8(turn % beacon.TurnsPerSlot),
+		Position: duty.Position, Rank: duty.Rank, Proposer: proposer, BodyHash: block.Body.Hash(),
+	}
+	block.Signature = kernel.Sign(proposer, block.Header.Root(s.checker.BeaconID))
+	return block
+}
+
+// crowd gives some nodes orphans with the attacker's best ranks of this round and the next two, as many as gossip would carry.
+// They compete for the places that a full inbox keeps for such blocks.
+func (s *siege) crowd(to ...*node) {
+	const ranks, each = 4, 2
+	on, duty := s.head(s.victim), beacon.Duty{Position: s.position}
+	for range 1 + beacon.NearRounds {
+		for duty.Rank = beacon.FirstRank; duty.Rank <= ranks; duty.Rank++ {
+			for turn, made := s.turn()-2*fillerGap, 0; turn < s.turn() && made < each; turn++ {
+				duty.Slot = turn.Slot()
+				proposer := s.state(on.Header.Hash()).Proposer(s.rules, duty)
+				if use := (keyTurn{[2]byte(proposer[:2]), turn}); slices.Contains(s.attacker.keys, proposer) && !s.used[use] {
+					s.used[use], made = true, made+1
+					block := s.orphan(&beacon.Header{Height: on.Header.Height + 10000}, duty, turn)
+					for _, n := range to {
+						n.receiveBlock(s.attacker, block, core.Fetched)
+					}
+				}
+			}
+		}
+		duty.Position = duty.Position.NextRound()
 	}
 }
 

@@ -1,0 +1,61 @@
+//go:build slow
+
+package consensus
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+var hours = flag.Uint64("hours", 3, "how many hours of the worst known attack to play for each share of the stake")
+
+// worstHabits were bred to hold finality up. Both the victim and the rest are given fillers that the others never see. The
+// victim is also given the attacker's best opener in every round, and its inbox is kept full. Late in a round all are given one.
+func worstHabits() []habit {
+	return append(whispering(), junk(),
+		habit{Kind: "filler", On: "other", Date: "newest", To: "rest", Chance: 0.55, Times: 1},
+		habit{Kind: "filler", On: "other", Date: "oldest", To: "rest", Chance: 1, Times: 1000},
+		habit{Kind: "opener", On: "victim", Date: "newest", Rank: "best", To: "all", Chance: 1, AfterMs: 4334, Times: 1},
+		habit{Kind: "crowd", To: "victim", Chance: 1, Times: 1},
+	)
+}
+
+// The victim has just enough stake that the rest are no quorum. The README's figures are from this test, with more hours.
+func TestTheWorstKnownAttackSeldomHoldsFinalityPastThreeEpochs(t *testing.T) {
+	for name, c := range map[string]struct {
+		hostile ledger.Amount
+		lateMax uint64
+	}{"a third": {3333, *hours / 3}, "a fifth": {2000, 0}, "a tenth": {1000, 0}} {
+		t.Run(name, func(t *testing.T) {
+			var late uint64
+			for seed := uint64(1); seed <= *hours; seed++ {
+				s := newSiegeWith(t, seed, c.hostile, 3334-c.hostile).play(1800, worstHabits())
+				if s.counts["final evidence"] > 0 {
+					t.Fatal("the attacker was slashed, so this shows nothing")
+				}
+				if t.Logf("seed %d: nothing became final for %d ms at the longest", seed, s.longestMs); s.longestMs > LivenessMs {
+					late++
+				}
+			}
+			if late > c.lateMax {
+				t.Errorf("that is over three epochs in %d hours of %d", late, *hours)
+			}
+		})
+	}
+}
+
+// This schedule gives the attacker sixteen first ranks in a row by chance. Only a proposer can make a block, and
+// each must be waited for, so no rule of this kind can make such a run short.
+func TestKnownIssueAThirdOfTheStakeCanHoldFinalityPastThreeEpochs(t *testing.T) {
+	s := newSiege(t, 7136, 3333)
+	s.awaitRun(16)
+	var symptom error
+	if s.play(80, worstHabits()); s.longestMs > LivenessMs {
+		symptom = fmt.Errorf("nothing became final for %d s, with every honest node online", s.longestMs/1000)
+	}
+	knownissue.Shows(t, symptom)
+}
