@@ -123,7 +123,11 @@ func TestAClockBehindACertifiedBlockStopsTheNodeUntilOthersAgreeWithIt(t *testin
 func TestAClockWithinTheToleranceOfACertifiedBlockStopsNothing(t *testing.T) {
 	b := newBench(t)
 	b.at(4)
-	x := b.opener(b.genesis, 5)
+	w := b.opener(b.genesis, 4)
+	b.fetched(w)
+	b.vote(certificate(notarize(w)))
+	b.wantLeaseUntil(6)
+	x := b.opener(w, 5, carrying(certificate(notarize(w))))
 	b.wantSigned(b.vote(certificate(notarize(x))), finalize(x))
 	b.wantLeaseUntil(6)
 }

@@ -288,6 +288,19 @@ func TestOnlyANotarizationSinceANodeWasOutOfTouchVouchesForItsHead(t *testing.T)
 	}
 }
 
+func TestWhatAPauseHeldUpGetsNoGraceEvenInTheFirstSlots(t *testing.T) {
+	b := newBench(t)
+	b.at(1)
+	x := b.opener(b.genesis, 1)
+	b.fetched(x)
+	b.vote(certificate(notarize(x)))
+	b.wantLeaseUntil(1 + leaseSlots)
+	b.nowMs = b.config.Clock.StartMs(6)
+	b.step(Paused{})
+	b.vote(certificate(notarize(b.opener(x, 6, carrying(certificate(notarize(x)))))))
+	b.wantSyncing()
+}
+
 // wantNoHead allows the lease of a stall, under which the engine serves no payload as the head.
 func (b *bench) wantNoHead() {
 	b.Helper()

@@ -200,7 +200,7 @@ func (c *Core) stalled(silent bool) bool {
 		l.unsureSlot = c.slot
 	}
 	stalled := c.certificates.notarizedSlot+1 < l.unsureSlot
-	if c.announced.Stalled && !stalled && c.slot >= silenceSlots {
+	if c.announced.Stalled && !stalled {
 		l.expireGrace() // The quorum may be on another fork, and the head any length behind it.
 	}
 	return stalled

@@ -34,6 +34,8 @@ const (
 	// dialWithin is how long a node gives its own dials before it makes do with callers, or with
 	// the word of whoever answered first.
 	dialWithin = 3 * time.Second
+	// settledKeptFor is how long a node remembers that most of its chosen peers had settled.
+	settledKeptFor = time.Hour
 )
 
 // A survey is what is known, at one moment, of where a node and its peers stand on the mined chain.
@@ -66,10 +68,27 @@ func witnesses(all []peers.Peer) []peers.Peer {
 	return slices.Collect(maps.Values(bySubnet))
 }
 
-// saidHandedOff reports whether most of the peers that the node chose say that their heads are payloads. They need
-// not be final, since the handoff goes ahead even while too little stake is online to settle it.
-func saidHandedOff(all []peers.Peer) bool {
-	return most(witnesses(all), func(p *peers.Peer) bool { return p.Chosen && p.Head != p.LastWork })
+// handoffWord is what the peers that the node chose say of a handoff.
+type handoffWord struct {
+	// heardSince is when there came to be such peers, and settledAt when most of them last said that one was final.
+	heardSince, settledAt time.Time
+}
+
+// handedOff reports whether most of those peers say that their heads are payloads. They need not be final, since the
+// handoff goes ahead even while too little stake is online to settle it.
+//
+// One that is final stays so, and stale peers that turn up must not outvote that. But the word is not proved, so it is
+// kept only for a while, and not from whoever answered first.
+func (w *handoffWord) handedOff(all []peers.Peer, now time.Time) bool {
+	heard := witnesses(all)
+	if len(heard) == 0 || !heard[0].Chosen {
+		w.heardSince = time.Time{}
+	} else if w.heardSince = cmp.Or(w.heardSince, now); now.Sub(w.heardSince) >= dialWithin &&
+		most(heard, func(p *peers.Peer) bool { return p.Finalized.Height > 0 }) {
+		w.settledAt = now
+	}
+	return now.Before(w.settledAt.Add(settledKeptFor)) ||
+		most(heard, func(p *peers.Peer) bool { return p.Chosen && p.Head != p.LastWork })
 }
 
 func count(all []peers.Peer, is func(*peers.Peer) bool) (n int) {

@@ -319,3 +319,23 @@ func TestKnownIssueEnginesThatAreCutOffWithMinersServeTheirFork(t *testing.T) {
 	}
 	knownissue.Shows(t, symptom)
 }
+
+func TestStalePeersDoNotOutvoteTheWordThatAHandoffIsFinal(t *testing.T) {
+	settled, stale := freshSurvey().add(3, true, 0).peers, freshSurvey().add(4, true, -40).peers
+	for i := range settled {
+		settled[i].Head, settled[i].Finalized = ledger.Ref{Height: 1002}, ledger.Ref{Height: 1001}
+	}
+	for heardFor, kept := range map[time.Duration]bool{time.Second: false, dialWithin: true} {
+		var word handoffWord
+		now := time.Unix(1, 0)
+		if word.handedOff(settled, now); !word.handedOff(settled, now.Add(heardFor)) {
+			t.Fatal("it does not take their word")
+		}
+		if word.handedOff(nil, now.Add(time.Minute)); word.handedOff(stale, now.Add(2*time.Minute)) != kept {
+			t.Errorf("heard for %v, the word should be kept: %t", heardFor, kept)
+		}
+		if word.handedOff(stale, now.Add(2*settledKeptFor)) {
+			t.Error("liars have stopped it for good")
+		}
+	}
+}

@@ -108,6 +108,7 @@ func (s *Syncer) Run(ctx context.Context) error {
 	ticker := time.NewTicker(lookEvery)
 	defer ticker.Stop()
 	var resting <-chan time.Time
+	var word handoffWord
 	for {
 		var changed <-chan struct{}
 		if resting == nil {
@@ -128,7 +129,7 @@ func (s *Syncer) Run(ctx context.Context) error {
 		if err := follower.mendHead(all); err != nil && !errors.Is(err, chain.ErrClosed) {
 			return err
 		}
-		s.chain.SetSaidHandedOff(saidHandedOff(all))
+		s.chain.SetSaidHandedOff(word.handedOff(all, time.Now()))
 		doubt := follower.doubt(all)
 		s.report(doubt, follower.standing.inTouch, duties)
 		select {
