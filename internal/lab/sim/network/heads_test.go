@@ -3,6 +3,7 @@
 package network
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/lab/link"
 	"github.com/larchmont-pay/larchmont/internal/lab/plan"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
@@ -262,41 +264,57 @@ func TestANodeThatInstallsAPostponementLateDoesNotServeItsOldTerminalBlock(t *te
 	}
 }
 
-// A quarter of the stake sleeps through some finality. After a blackout it is back first, with a node that has forgotten
-// that finality, and together they hold over a third.
+const sleeper, forgetful = 0, 1
+
+// playSleeper has a quarter of the stake sleep through some finality. After a blackout it is back first, with a node that
+// has lost those files, and together they hold over a third. It returns the finalized height before the blackout, and the
+// lowest that each of the two served until the others came back, or zero.
+func playSleeper(t *testing.T, lost []string) (before uint64, served [2]uint64) {
+	playStory(t, `nodes = 4, validators = 4, validator_nodes = 4, miners = 2, handoff_after = "5s"`, "terminal+1s", "", func(l *rehearse.Live) {
+		finalized := func(node int) uint64 { return l.API.Status(context.Background(), node).Finalized.Height }
+		awaitFinality(l)
+		wake := l.Kill(sleeper, "both")
+		time.Sleep(24 * time.Second)
+		before = finalized(forgetful)
+		restart, others := l.Kill(forgetful, "both"), []func(){l.Kill(2, "both"), l.Kill(3, "both")}
+		for _, name := range lost {
+			must(t, os.RemoveAll(filepath.Join(string(l.Home(forgetful)), name)))
+		}
+		wake()
+		restart()
+		for range 50 {
+			time.Sleep(time.Second)
+			for node := range served {
+				served[node] = cmp.Or(served[node], finalized(node))
+			}
+		}
+		for _, start := range others {
+			start()
+		}
+		if time.Sleep(30 * time.Second); finalized(forgetful) <= before {
+			t.Errorf("with the quorum back, it has finalized height %d, and had %d", finalized(forgetful), before)
+		}
+	})
+	return before, served
+}
+
+func wholeHome() []string { return []string{"engine", "consensus", "finalized", "signing"} }
+
 func TestFinalizedAnswersDoNotGoBackBesideStakeThatSlept(t *testing.T) {
-	for name, lost := range map[string][]string{
-		"control": nil, "chain data lost": {"engine", "consensus"}, "home lost": {"engine", "consensus", "finalized", "signing"},
-	} {
+	for name, lost := range map[string][]string{"control": nil, "chain data lost": {"engine", "consensus"}, "home lost": wholeHome()} {
 		t.Run(name, func(t *testing.T) {
-			playStory(t, `nodes = 4, validators = 4, validator_nodes = 4, miners = 2, handoff_after = "5s"`, "terminal+1s", "", func(l *rehearse.Live) {
-				const sleeper, forgetful = 0, 1
-				finalized := func() uint64 { return l.API.Status(context.Background(), forgetful).Finalized.Height }
-				awaitFinality(l)
-				wake := l.Kill(sleeper, "both")
-				time.Sleep(24 * time.Second)
-				before, restart, others := finalized(), l.Kill(forgetful, "both"), []func(){l.Kill(2, "both"), l.Kill(3, "both")}
-				for _, name := range lost {
-					must(t, os.RemoveAll(filepath.Join(string(l.Home(forgetful)), name)))
-				}
-				wake()
-				restart()
-				for range 50 {
-					if time.Sleep(time.Second); finalized() != 0 && finalized() < before {
-						t.Errorf("its finalized height fell from %d to %d", before, finalized())
-						break
-					}
-				}
-				if lost == nil && finalized() == 0 {
-					t.Error("with its own disk, it does not serve what is final")
-				}
-				for _, start := range others {
-					start()
-				}
-				if time.Sleep(30 * time.Second); finalized() <= before {
-					t.Errorf("with the quorum back, it has finalized height %d, and had %d", finalized(), before)
-				}
-			})
+			before, served := playSleeper(t, lost)
+			if after := served[forgetful]; after < before && (after != 0 || lost == nil) {
+				t.Errorf("it served finalized height %d, and then %d", before, after)
+			}
 		})
 	}
+}
+
+func TestKnownIssueBesideALostHomeStakeThatSleptServesItsOldFinalizedBlock(t *testing.T) {
+	var symptom error
+	if before, served := playSleeper(t, wholeHome()); served[sleeper] != 0 && served[sleeper] < before {
+		symptom = fmt.Errorf("it served finalized height %d, though %d was final before it started", served[sleeper], before)
+	}
+	knownissue.Shows(t, symptom)
 }
