@@ -14,5 +14,5 @@ On whole nodes, with eras of 16 slots, `TestAHandoffWhoseFirstFinalizationCloses
 
 **Cost.** None.
 
-**Tried against it.** Both ways back, and the same day without the new file. By reading only: if an era has two closing finalizations, and only the later has a payload,
-a node with the newer file overrules it briefly each time that it hears the later one, until the next era notarizes a block.
+**Tried against it.** Both ways back, and the same day without the new file.
+A second reader played an era with two closing finalizations, of which only the later has a payload. That one [halted a node each time that it was heard](review-net-a-replayed-closing-finalization.md), which is mended.

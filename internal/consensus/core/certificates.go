@@ -22,6 +22,8 @@ type certificates struct {
 	// An era's finalized blocks lie on one chain, so any chain that holds a later one holds this too.
 	closed  *node
 	closing *beacon.Vote
+	// closedLast is the highest position of a closing finalization that has been acted on.
+	closedLast beacon.Position
 
 	// finalizedNext is the position after the highest finalized one, for patience (rule 6, "Notarizing").
 	finalizedNext beacon.Position
@@ -145,7 +147,7 @@ func (c *Core) maybeFinalize() {
 	for _, finalization := range cs.finalizations {
 		statement, root := finalization.Statement, &c.tree.root.header
 		switch n := c.tree.nodes[statement.Block]; {
-		case passed(root, statement):
+		case passed(root, statement), cs.outdone(statement):
 		case n == nil || n.invalid:
 			kept = append(kept, finalization)
 		case n.header.Boundary.Reached():
@@ -156,6 +158,12 @@ func (c *Core) maybeFinalize() {
 	}
 	clear(cs.finalizations[len(kept):])
 	cs.finalizations = kept
+}
+
+// outdone reports whether a finalization lies above the one that closed its era, and is no news. Its block may have been
+// rejected since, and the next era may leave it behind. Anybody can replay it, so it must not halt the node each time.
+func (cs *certificates) outdone(statement beacon.Statement) bool {
+	return cs.closed != nil && cs.closed.header.Position.Less(statement.Position) && !cs.closedLast.Less(statement.Position)
 }
 
 // closeEra makes only the boundary final (rule 9, "Eras"): past it, the next set decides.
@@ -172,6 +180,9 @@ func (c *Core) closeEra(n *node, finalization *beacon.Vote) {
 	}
 	if cs.closed == nil || n.header.Height < cs.closed.header.Height {
 		cs.closed, cs.closing = n, finalization
+	}
+	if cs.closedLast.Less(n.header.Position) {
+		cs.closedLast = n.header.Position
 	}
 	c.raise(n.header.Position.NextEra(), finalization)
 }

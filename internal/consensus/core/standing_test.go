@@ -238,3 +238,34 @@ func TestATransitionBlockThatIsOnlyNotarizedDoesNotStandOnceItsEraHasClosedBenea
 	b.vote(certificate(finalize(boundary)))
 	b.wantCertified(nil)
 }
+
+// Anybody can replay a certificate, and a halted node does not vote. So if this one halted the node each time, a
+// stranger could keep the next era from the notarization that ends the matter.
+func TestALaterClosingFinalizationThatIsHeardAgainNeitherHaltsNorOverrules(t *testing.T) {
+	for name, replayed := range map[string]bool{"heard once": false, "heard again": true} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t)
+			b.step(RuleChanged{Rule: postponed200})
+			boundary := b.opener(b.genesis, eraSlots)
+			x := b.opener(boundary, eraSlots+1, transition)
+			b.receive(boundary)
+			b.receive(x)
+			b.judge(x, ledger.Invalid)
+			b.vote(certificate(finalize(boundary)))
+			if b.vote(certificate(finalize(x))); b.choice.Halt == "" {
+				t.Fatal("it may have missed a plan, and has not halted")
+			}
+			b.step(overruled(100))
+			b.wantCertified(nil)
+			b.step(RuleChanged{Rule: postponed200})
+			b.judge(x, ledger.Invalid)
+
+			if replayed {
+				b.vote(certificate(finalize(x)))
+			}
+			next := b.block(boundary, eraSlots+2, carrying(certificate(finalize(boundary))))
+			b.wantSigned(b.receive(next), notarize(next))
+			b.wantCertified(nil)
+		})
+	}
+}
