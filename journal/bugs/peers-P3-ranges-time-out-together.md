@@ -15,3 +15,4 @@ and `TestAPursuitIsCrampedFromOneThatRunsOutOfTimeUntilOneSucceeds`.
 A peer that stalls can make the next pursuit begin narrow. By reading, a staker that drips a withheld block and also holds the pursuit can delay that block by one pursuit more, 45 s.
 
 **Tried against it.** Narrowing the ranges alone ended the first case, but at 2 Mbit/s with eight servers it often took over ten minutes. Stopping the racing was not enough either, until fetches by hash gave way.
+A second reader found that [a liar's success undid the narrowing](review-net-a-liar-widens-a-pursuit.md), which is mended.

@@ -71,10 +71,17 @@ type Pursuit struct {
 	AboveHeight uint64
 	// Cramped says that an earlier pursuit has run out of time, and none has succeeded since. Answers that share a
 	// narrow line all time out together, so this one begins with one request at a time, and the least that it can ask for.
+	// For the origin that led the earlier one only its own success counts, since a liar can have one for a true block.
 	Cramped bool
 
 	beganMs  uint64
 	patience patience
+}
+
+// lastLed is how an origin's last pursuit ended.
+type lastLed struct {
+	endedMs uint64
+	cramped bool
 }
 
 // A Planner is not safe for concurrent use.
@@ -85,8 +92,7 @@ type Planner struct {
 	actions Actions
 	claims  []*Claim // One for each connected peer.
 	rests   *simplelru.LRU[origin, penalty]
-	// led has when each origin's last pursuit ended, however it did.
-	led *simplelru.LRU[origin, uint64]
+	led     *simplelru.LRU[origin, lastLed]
 
 	survey    *survey  // Nil if a new one is due.
 	pursuit   *Pursuit // Nil while there is none.
@@ -100,7 +106,7 @@ type Planner struct {
 // New returns a planner that knows no peers.
 func New(config Config) *Planner {
 	rests, _ := simplelru.NewLRU[origin, penalty](restsMax, nil) // It fails only for a size below 1.
-	led, _ := simplelru.NewLRU[origin, uint64](restsMax, nil)
+	led, _ := simplelru.NewLRU[origin, lastLed](restsMax, nil)
 	return &Planner{config: config, rests: rests, led: led}
 }
 
@@ -179,7 +185,8 @@ func (p *Planner) pursue(v View) {
 	slices.SortStableFunc(ahead, func(a, b *Claim) int { return cmp.Compare(p.turn(a), p.turn(b)) })
 	// The first that will do, and not the best: it costs a liar nothing to claim the best.
 	for _, lead := range ahead {
-		next := &Pursuit{Lead: *lead, Restart: true, Cramped: p.cramped, beganMs: p.NowMs}
+		last, _ := p.led.Peek(lead.origin)
+		next := &Pursuit{Lead: *lead, Restart: true, Cramped: p.cramped || last.cramped, beganMs: p.NowMs}
 		next.patience = newPatience(p.NowMs, p.config.SlotMs, v.Verified)
 		switch {
 		case v.TrustedHeight > 0:
@@ -203,19 +210,19 @@ func (p *Planner) pursue(v View) {
 // turn orders the claims to be pursued: chosen peers first, and then whoever has least lately led a pursuit.
 // Rests alone would not do, since a liar can end each pursuit well by dripping one true block.
 func (p *Planner) turn(c *Claim) uint64 {
-	ledMs, _ := p.led.Peek(c.origin)
+	last, _ := p.led.Peek(c.origin)
 	if !isChosen(c) {
-		return p.NowMs + 1 + ledMs
+		return p.NowMs + 1 + last.endedMs
 	}
-	return ledMs
+	return last.endedMs
 }
 
 // Pursued ends the pursuit. A failure is held against its culprit, who need not be the lead: or an attacker,
 // by answering in an honest peer's place, could have that peer rested and dismissed. culprit is nil for a success.
 func (p *Planner) Pursued(culprit *Claim, restarted bool) {
 	lead := p.pursuit.Lead
-	p.cramped = culprit != nil && (p.cramped || p.NowMs >= p.pursuit.beganMs+TimeoutSlots*p.config.SlotMs)
-	p.led.Add(lead.origin, p.NowMs)
+	p.cramped = culprit != nil && (p.pursuit.Cramped || p.NowMs >= p.pursuit.beganMs+TimeoutSlots*p.config.SlotMs)
+	p.led.Add(lead.origin, lastLed{endedMs: p.NowMs, cramped: p.cramped})
 	entry := p.entry(lead.Peer)
 	p.pursuit, entry.pursued, entry.due = nil, true, true // It is asked again, since its chain has grown meanwhile.
 	switch {

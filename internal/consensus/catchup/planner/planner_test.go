@@ -248,3 +248,27 @@ func TestPeersThatDripTrueRangesDoNotHoldAPullToTheirPace(t *testing.T) {
 		}
 	}
 }
+
+// Otherwise a liar, at one true block a time, could have an honest peer asked for too much in every one of its turns.
+func TestAnotherPeersSuccessDoesNotWidenThePursuitOfOneThatRanOutOfTime(t *testing.T) {
+	ahead := &peers.Status{HeadHeight: 50}
+	p := plannerOf(*ahead, "chosen", "caller")
+	pursue := func(want p2p.PeerID) *Pursuit {
+		p.Heard(want, ahead)
+		pursuit := p.Step(atGenesis()).Pursue
+		if pursuit.Lead.Peer != want {
+			t.Fatalf("it pursues %q, want %q", pursuit.Lead.Peer, want)
+		}
+		p.NowMs += TimeoutSlots * testSlotMs
+		return pursuit
+	}
+	p.Pursued(&pursue("chosen").Lead, false)
+	pursue("caller")
+	p.Pursued(nil, false)
+	if !pursue("chosen").Cramped {
+		t.Error("it is asked for as much as before")
+	}
+	if p.Pursued(nil, false); pursue("chosen").Cramped {
+		t.Error("its own success has left it cramped")
+	}
+}
