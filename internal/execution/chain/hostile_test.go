@@ -2,11 +2,13 @@ package chain_test
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -112,6 +114,26 @@ func TestOneReaderWhoAsksForEverySnapshotDoesNotDisplaceAnothers(t *testing.T) {
 	}
 	_, err := server.Snapshots.Accounts(wanted.Hash())
 	check(t, err)
+}
+
+// keptAmongHogs returns why a reader's snapshot is gone 20 blocks later, if some subnets each held an older one first.
+func keptAmongHogs(t *testing.T, hogs int) error {
+	server := chaintest.NewNetwork(t).Node(chaintest.ThresholdAt(1), snapshotsEvery(2))
+	blocks := finalize(server, mined(server, 1), 1)
+	var wanted ledger.Header
+	for reader := range hogs + 1 { // The last is honest.
+		wanted = server.Snapshots.Offered()[0]
+		server.Snapshots.Lease(wanted.Hash(), strconv.Itoa(reader))
+		blocks = finalize(server, blocks, 2)
+	}
+	finalize(server, blocks, 20)
+	_, err := server.Snapshots.Accounts(wanted.Hash())
+	return err
+}
+
+func TestKnownIssueFourSubnetsDenyAServersSnapshotsToALongFetch(t *testing.T) {
+	check(t, keptAmongHogs(t, 3))
+	knownissue.Shows(t, keptAmongHogs(t, 4))
 }
 
 func TestARivalTerminalBlockOnADeepForkIsExecutedOnlyOnceAProposerBuildsOnIt(t *testing.T) {
