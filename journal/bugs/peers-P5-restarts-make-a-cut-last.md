@@ -10,4 +10,5 @@
 
 **Cost.** After a restart up to eight dead hosts are dialled every second, and after 15 minutes every ten. One that answers displaces a peer that was chosen later.
 
-**Tried against it.** The review's other case, of 100 hosts whose boot nodes are alive and full, now rejoins too. By reading, a hostile host in the file gains little by refusing its first dial, since answering would have had it chosen too.
+**Tried against it.** The review's other case, of 100 hosts whose boot nodes are alive and full, now rejoins too.
+A second reader found that hostile hosts in the file could [take every chosen place by refusing quickly](review-net-quick-failures-outrank.md), which is mended.

@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -51,10 +52,11 @@ type entry struct {
 	standIn bool
 	// vouched means that the address came from the host itself, not hearsay.
 	vouched bool
-	// chosenAt is when it first became an outbound peer. It survives a loss, so
-	// that a returning peer outranks its stand-in.
-	chosenAt time.Time
-	joinedAt time.Time
+	// chosenAt is when the dial began that first made it an outbound peer. It survives a loss, so that a returning peer
+	// outranks its stand-in. The dial's end would not do: hosts that fail quickly, one after another, could all be first.
+	chosenAt  time.Time
+	dialledAt time.Time
+	joinedAt  time.Time
 	// lostAt is set while an outbound peer, or a boot node, is out of reach.
 	lostAt   time.Time
 	retryAt  time.Time
@@ -146,7 +148,7 @@ func (t *table) nextDials(now time.Time) (dials []contact) {
 	// at its target. If it then stopped dialling, the two sides would never rejoin. So lost peers are
 	// dialled again however many others there are.
 	for _, e := range t.matching(func(e *entry) bool { return isDue(e) && e.isLost() }) {
-		e.standing, dials = dialling, append(dials, e.contact)
+		e.standing, e.dialledAt, dials = dialling, now, append(dials, e.contact)
 	}
 	taken := t.matching(isTaken)
 	_, sameFork := t.tally(isTaken)
@@ -159,7 +161,7 @@ func (t *table) nextDials(now time.Time) (dials []contact) {
 			if isKin {
 				sameFork++
 			}
-			e.standing, dials, taken = dialling, append(dials, e.contact), append(taken, e)
+			e.standing, e.dialledAt, dials, taken = dialling, now, append(dials, e.contact), append(taken, e)
 		}
 	}
 	return dials
@@ -216,7 +218,7 @@ func (t *table) joined(id PeerID, now time.Time) {
 		other.lostAt = time.Time{}
 	}
 	if e.standIn = false; e.chosenAt.IsZero() {
-		e.chosenAt = now
+		e.chosenAt = cmp.Or(e.dialledAt, now)
 	}
 	e.standing, e.joinedAt, e.lostAt, e.failures = outboundPeer, now, time.Time{}, 0
 }
@@ -260,7 +262,7 @@ func (t *table) unreachable(id PeerID, now time.Time) {
 	// So may a peer of the last run, if we restarted during the cut. It outranks whoever now takes its place.
 	if e.saved && e.joinedAt.IsZero() && e.failures == 1 && !e.isLost() {
 		if lost, _ := t.tally(func(other *entry) bool { return other.isLost() && !other.boot }); lost < t.outboundMin {
-			e.lostAt, e.chosenAt = now, now
+			e.lostAt, e.chosenAt = now, e.dialledAt
 		}
 	}
 	switch {

@@ -160,3 +160,43 @@ func TestAFullNetworkFormsFromOneHelloEachToTheBootNode(t *testing.T) {
 		t.Fatalf("reached %d of %d hosts", len(hops), size)
 	}
 }
+
+// A refusal takes less time than a greeting, so several rounds of dials can pass before the first honest host has joined.
+func TestHostsCannotOutrankThoseDialledBeforeThemByFailingQuickly(t *testing.T) {
+	for name, fail := range map[string]func(*table, PeerID, time.Time){
+		"they refuse":           (*table).unreachable,
+		"they join and hang up": func(table *table, id PeerID, now time.Time) { table.joined(id, now); table.disconnected(id, now) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			table, now := newTable("self", 16), dawn
+			var honest, hostile []PeerID
+			for n := range 14 {
+				table.recall(numbered(n))
+			}
+			// Of the first eight that are drawn, two are hostile. So are all the others in the file.
+			for dials := table.nextDials(now); len(dials) > 0; dials = table.nextDials(now) {
+				now = now.Add(manageGap)
+				for _, c := range dials {
+					if len(honest) < 6 {
+						honest = append(honest, c.id)
+						continue
+					}
+					hostile = append(hostile, c.id)
+					fail(table, c.id, now)
+				}
+			}
+			now = now.Add(100 * time.Millisecond)
+			for _, id := range honest {
+				table.joined(id, now)
+			}
+			for _, id := range hostile {
+				table.admit(named(id), 0, now)
+			}
+			for range hostile {
+				if id, _ := table.nextDrop(now.Add(surplusGrace), nobody); slices.Contains(honest, id) {
+					t.Errorf("%q was drawn first and answered, and has lost its place", string(id))
+				}
+			}
+		})
+	}
+}
