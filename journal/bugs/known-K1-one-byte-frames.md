@@ -18,3 +18,6 @@ A process that falls 24 MiB behind honest senders drops a connection. A hundred 
 
 **Tried against it.** An honest caller keeps its connection, and sends 1 MiB, under each attack. `TestWhatHasBeenReadOrClosedIsNoLongerCharged` looks for leaks.
 By reading, a peer could fill a stream of ours before yamux had returned it, so its meter is made first. The attack was not played on a node under full load.
+A second reader measured what honest hosts make a process hold, which was at most 5.5 MiB of a budget, and 1.5 MiB for one connection. That was with 6 and 14 real nodes
+on three cores, under 5,000 and 3,100 transfers a second, with pauses of 9 to 20 s. An aggregator with 1,500 callers that was paused for 8 s held 4.1 MiB.
+Of raw frames, one that yamux discards could be refunded more than it was charged. That is mended (`TestAFrameThatYamuxDiscardsEarnsNoCredit`). Dropped connections are now counted.

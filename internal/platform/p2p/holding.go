@@ -3,7 +3,6 @@ package p2p
 import (
 	"cmp"
 	"context"
-	"io"
 	"maps"
 	"slices"
 	"sync"
@@ -15,7 +14,7 @@ import (
 // heldBytesMax bounds the memory taken by what has arrived and is not yet handled: from all callers together, and again
 // from all the hosts that we dialled. Windows cannot bound that. They count only bytes, and every subnet has its own.
 //
-// Honest hosts are read as fast as they send, so they hold next to nothing.
+// Honest hosts are read as fast as they send. One that has waited for us to resume from a pause holds a megabyte or so.
 const heldBytesMax = 24 << 20
 
 // A budget is what the connections of one direction make the host hold. When that is too much, the subnet
@@ -31,7 +30,7 @@ type budget struct {
 type account struct {
 	budget *budget
 	subnet Subnet
-	conn   io.Closer
+	hangUp func() // For being the dearest.
 	// life ends with the connection. Whatever waits on its behalf must end then too, or a subnet that keeps
 	// connecting could leave any number waiting.
 	life context.Context
@@ -42,8 +41,8 @@ type account struct {
 	closed bool
 }
 
-func (b *budget) open(life context.Context, subnet Subnet, conn io.Closer) *account {
-	a := &account{budget: b, subnet: subnet, conn: conn}
+func (b *budget) open(life context.Context, subnet Subnet, hangUp func()) *account {
+	a := &account{budget: b, subnet: subnet, hangUp: hangUp}
 	a.life, a.end = context.WithCancel(life)
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -67,7 +66,7 @@ func (a *account) charge(bytes int) {
 		if dearest == nil {
 			return
 		}
-		_ = dearest.conn.Close()
+		dearest.hangUp()
 	}
 }
 

@@ -114,7 +114,8 @@ func (c *meteredConn) follow(header []byte) (bytes int, err error) {
 		m.reset, bytes = true, resetStreamBytes
 	}
 	if kind == yamuxData && length > 0 {
-		m.frames, bytes = append(m.frames, length), bytes+bufferBytes(min(length, windowBytesMax))
+		length = min(length, windowBytesMax) // Yamux keeps no longer one.
+		m.frames, bytes = append(m.frames, length), bytes+bufferBytes(length)
 		if len(m.frames) > max(m.framesPeak, framesFree) {
 			m.framesPeak, bytes = len(m.frames), bytes+frameListBytes
 		}

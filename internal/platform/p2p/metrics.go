@@ -22,6 +22,7 @@ type metrics struct {
 	dials    *prometheus.CounterVec
 	bans     prometheus.Counter
 	refusals prometheus.Counter
+	shed     prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer, h *Host) *metrics {
@@ -42,6 +43,10 @@ func newMetrics(registry prometheus.Registerer, h *Host) *metrics {
 		refusals: factory.NewCounter(prometheus.CounterOpts{
 			Name: "larchmont_p2p_refused_connections_total",
 			Help: "Connections refused because their subnet had its share.",
+		}),
+		shed: factory.NewCounter(prometheus.CounterOpts{
+			Name: "larchmont_p2p_shed_connections_total",
+			Help: "Connections closed because too much had arrived and was not yet handled.",
 		}),
 		bans: factory.NewCounter(prometheus.CounterOpts{
 			Name: "larchmont_p2p_bans_total", Help: "Hosts banned for invalid data.",

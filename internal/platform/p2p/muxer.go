@@ -87,8 +87,10 @@ func (m *muxer) NewConn(conn net.Conn, inbound bool, scope network.PeerScope) (n
 	if inbound {
 		budget, firstID = &m.callers, 2
 	}
-	// Closing the socket ends yamux's session, which closes the rest.
-	charged.account = budget.open(m.host.life, payer.subnet, conn)
+	charged.account = budget.open(m.host.life, payer.subnet, func() {
+		m.host.metrics.shed.Inc()
+		_ = conn.Close() // That ends yamux's session, which closes the rest.
+	})
 	metered := &meteredSession{conn: &meteredConn{Conn: charged, account: charged.account, meters: map[uint32]*meter{}, nextID: firstID}}
 	if metered.MuxedConn, err = m.yamux.NewConn(metered.conn, inbound, windowScope{PeerScope: scope, conn: charged}); err != nil {
 		_ = charged.Close()
