@@ -10,4 +10,4 @@
 
 **Cost.** One listing of the folder at each start.
 
-**Tried against it.** A store that has only a log, which is in the test. The tests that cut the power during a start still pass.
+**Tried against it.** A store that has only a log, which is in the test. The tests that cut the power during a start still pass. A second reader cut the power at each write of a store's making, with 0 to 100% of unsynced data kept, and each store started: `TestAPowerCutAtAnyWriteOfAStoresMakingLeavesOneThatStarts`.
