@@ -10,4 +10,4 @@
 
 **Cost.** On such a node a look-up of an unknown id asks up to 165 segments: under 3 ms at 16 µs each, which was not measured.
 
-**Tried against it.** Nothing yet. A node whose budget holds over eight days still writes hints, and so still loses part of its window to them, until that is down to eight days.
+**Tried against it.** A node whose budget holds over eight days still writes hints, and so still loses part of its window to them, until that is down to eight days. A second reader measured that: a budget of 288 hours held 275 on day 20, and 252 on day 45. It is open, as `TestKnownIssueABudgetOfTenDaysKeepsLessAfterWeeks`.

@@ -3,23 +3,25 @@
 package chain_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// windowAfter runs a steady load through a node whose budget is what two days of that load take, as 60 GB
-// is at 1,000 transfers a second. It returns how much history the node holds at the end.
-func windowAfter(t *testing.T, days int) time.Duration {
+// windowAfter runs a steady load through a node whose budget is what some days of that load take: 60 GB
+// is two days at 1,000 transfers a second. It returns how much history the node holds at the end.
+func windowAfter(t *testing.T, budgetDays, days int) time.Duration {
 	const day, perBlock = 24 * time.Hour, 16
 	net := chaintest.NewNetwork(t)
 	budget := func(bytes uint64) func(*chain.Config) {
 		return func(c *chain.Config) {
-			c.Retention, c.RetentionBytes = 7*day, bytes
+			c.Retention, c.RetentionBytes = time.Duration(budgetDays+5)*day, bytes
 			c.Verified = func(wire.Hash, *ledger.Signature) bool { return true }
 		}
 	}
@@ -42,12 +44,13 @@ func windowAfter(t *testing.T, days int) time.Duration {
 			}
 		}
 	}
-	runDay()
-	runDay()
+	for range budgetDays {
+		runDay()
+	}
 	check(t, node.DB.Flush())
 	node = node.Restart(node.Settings(), budget(0))
 	node = node.Restart(node.Settings(), budget(node.Footprint().HistoryBytes))
-	for range days - 2 {
+	for range days - budgetDays {
 		runDay()
 	}
 	return node.Footprint().HistorySpan
@@ -55,8 +58,16 @@ func windowAfter(t *testing.T, days int) time.Duration {
 
 func TestABudgetOfTwoDaysStillKeepsTwoDaysAfterWeeks(t *testing.T) {
 	for _, days := range []int{5, 30} {
-		if window := windowAfter(t, days); window < 36*time.Hour {
+		if window := windowAfter(t, 2, days); window < 36*time.Hour {
 			t.Errorf("on day %d it holds %v", days, window)
 		}
 	}
+}
+
+func TestKnownIssueABudgetOfTenDaysKeepsLessAfterWeeks(t *testing.T) {
+	var symptom error
+	if window := windowAfter(t, 10, 38); window < 228*time.Hour {
+		symptom = fmt.Errorf("on day 38 it holds %v", window)
+	}
+	knownissue.Shows(t, symptom)
 }
