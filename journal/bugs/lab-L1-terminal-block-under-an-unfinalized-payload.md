@@ -11,4 +11,4 @@ If it is not the one under the first payload, it must have been mined before tha
 
 **Cost.** None.
 
-**Tried against it.** Nothing more.
+**Tried against it.** A second reader compared the two tests. The new one gives up only what nothing promises, and adds the check of the threshold.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tried against it.** The scenario that raised the alarm was played once before the fix and once after. A seed does not replay exactly, and `live` held in both. Both were void for another reason: one of its power cuts never bit.
+**Tried against it.** The scenario that raised the alarm was played once before the fix and once after. A seed does not replay exactly, and `live` held in both. Both were void for another reason: one of its power cuts never bit. A second reader found no limit changed, and each payload still held to one set.

@@ -10,4 +10,4 @@
 
 **Cost.** More calls in a long stall.
 
-**Tried against it.** The scenario that raised the alarm was played once before the fix and once after. A seed does not replay exactly, and it passed both times.
+**Tried against it.** The scenario that raised the alarm was played once before the fix and once after. A seed does not replay exactly, and it passed both times. A second reader found that it only asks more often, and that no limit changed.
