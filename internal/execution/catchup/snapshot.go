@@ -175,10 +175,17 @@ func (s *Syncer) offeredAncestors(
 	ctx context.Context, trusted *ledger.Header, depth uint64, offers map[ledger.Ref]float64,
 ) ([]ledger.Header, error) {
 	var offered []ledger.Header
-	for next := trusted.Hash(); depth > 0; {
-		headers, err := s.fetchHeaders(ctx, holders(trusted), span{Newest: next, Count: uint32(min(depth, headersMax))})
+	for next, height := trusted.Hash(), trusted.Height; depth > 0; {
+		// A request ends at the next offer, since a deeper one may be of a block that nobody keeps.
+		count := min(depth, headersMax)
+		for offer := range offers {
+			if offer.Height <= height {
+				count = min(count, height-offer.Height+1)
+			}
+		}
+		headers, err := s.fetchHeaders(ctx, holders(trusted), span{Newest: next, Count: uint32(count)})
 		if errors.Is(err, errUnavailable) && len(offered) > 0 {
-			break // The deepest offer may be a lie, about a block that nobody keeps.
+			break
 		} else if err != nil {
 			return nil, err
 		}
@@ -186,7 +193,7 @@ func (s *Syncer) offeredAncestors(
 			if offers[ledger.Ref{Height: header.Height, Hash: next}] > 0 {
 				offered = append(offered, header)
 			}
-			next = header.Parent
+			next, height = header.Parent, header.Height-1
 		}
 		depth -= uint64(len(headers))
 	}
