@@ -198,3 +198,20 @@ func TestABackupOfAFolderWithNoStoreFails(t *testing.T) {
 	_, err := backup.Write(t.Context(), dir, new(bytes.Buffer))
 	must(t, err)
 }
+
+// The word was given for the store that the home had then. An older one is below that height too.
+func TestARestoreRefusesAHomeThatWouldGiveUpTheRestoredHistory(t *testing.T) {
+	dir, other := newHome(t), newHome(t)
+	must(t, openCounter(t, dir).db.Close())
+	var file bytes.Buffer
+	_, err := backup.Write(t.Context(), dir, &file)
+	must(t, err)
+	settings := home.DefaultSettings()
+	settings.Engine.GiveUpHistoryBelow = 501
+	must(t, other.WriteSettings(settings))
+	if err := backup.Restore(other, bytes.NewReader(file.Bytes())); err == nil || !strings.Contains(err.Error(), "give_up_history_below") {
+		t.Fatalf("the restore ended with: %v", err)
+	}
+	must(t, other.WriteSettings(home.DefaultSettings()))
+	must(t, backup.Restore(other, &file))
+}

@@ -34,6 +34,11 @@ func Restore(dir home.Home, in io.Reader) error {
 	if _, err := os.Stat(store); !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s exists, and a restore replaces nothing; move it away or delete it first", store)
 	}
+	// Settings that cannot be read are left for the node's start to refuse.
+	if settings, _ := dir.ReadSettings(); settings.Engine.GiveUpHistoryBelow > 0 {
+		return fmt.Errorf("%s sets engine.give_up_history_below, so the node might delete the restored history; set it to 0 first",
+			dir.SettingsFile())
+	}
 	// Nothing has its real name until all has been checked and synced.
 	draft := store + ".restoring"
 	defer func() { _ = os.RemoveAll(draft) }()

@@ -257,7 +257,10 @@ func TestOutReplacesOnlyADraftOfTheSameChain(t *testing.T) {
 func TestANodeDoesNotStartWithoutItsSettings(t *testing.T) {
 	enterNetwork(t)
 	succeed(t, "node init --home h --network network.json --history 90d")
-	for _, lose := range []func(string) error{func(name string) error { return os.Truncate(name, 0) }, os.Remove} {
+	cutTo := func(bytes int64) func(string) error {
+		return func(name string) error { return os.Truncate(name, bytes) }
+	}
+	for _, lose := range []func(string) error{cutTo(20), cutTo(0), os.Remove} { // It begins with a comment.
 		if err := lose("h/node.toml"); err != nil {
 			t.Fatal(err)
 		}

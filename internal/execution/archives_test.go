@@ -270,3 +270,48 @@ func TestAnArchivesStoreIsPrunedOnlyOnItsOperatorsWord(t *testing.T) {
 		steer(t, pruning) // It is an archive no more.
 	})
 }
+
+// So it is when node.toml has been cut short or made anew, a flag has been left out, or the store has been restored
+// into another home.
+func TestALongHistoryIsCutShortOnlyOnItsOperatorsWord(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		short := ordinaryConfig(t, oldNetwork())
+		long := short
+		long.Settings.History.Duration = 90 * 24 * time.Hour
+		e := steer(t, long)
+		last, paid := grow(500, hourMs, e)
+		e.stop()
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if err := Run(ctx, short); err == nil || !strings.Contains(err.Error(), "engine.give_up_history_below = 501") {
+			t.Errorf("the start ended with: %v", err)
+		}
+		long.Settings.History.Duration = 60 * 24 * time.Hour // It holds less than that, so this needs no word.
+		e = steer(t, long)
+		e.wantItsPast(last, paid)
+		e.stop()
+
+		short.Settings.Engine.GiveUpHistoryBelow = 501
+		e = steer(t, short)
+		if grow(10, hourMs, e); e.chain.Status().HistoryFrom == 0 {
+			t.Error("it has pruned nothing")
+		}
+		e.stop()
+		short.Settings.Engine.GiveUpHistoryBelow = 0
+		steer(t, short)
+	})
+}
+
+// Its peer still offers the snapshot at height 320, though it has pruned that block.
+func TestANodeTakesItsOnlyPeersNewestSnapshotThoughTheOlderOnesBlocksArePruned(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		file := oldNetwork()
+		source := steer(t, ordinaryConfig(t, file))
+		last, _ := grow(700, hourMs, source)
+		if offers, from := source.chain.Snapshots.Offered(), source.chain.Status().HistoryFrom; len(offers) != 2 || from <= offers[1].Height {
+			t.Fatalf("it offers %d snapshots, and its history begins at %d", len(offers), from)
+		}
+		steer(t, ordinaryConfig(t, file, source)).wantAt(last, true)
+	})
+}

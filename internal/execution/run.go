@@ -197,7 +197,7 @@ func (n *node) openChain(ctx context.Context) error {
 		OnHeadChange: func(move chain.HeadChange) { n.pool.HeadMoved(move.Dropped, move.Added) },
 
 		PeeringRenewed: true, Watermark: watermark, RetentionBytes: uint64(n.Settings.HistoryGB) * 1e9,
-		Archive: n.Settings.IsArchive(), GiveUpHistoryBelow: n.Settings.Engine.GiveUpHistoryBelow,
+		Guarded: true, GiveUpHistoryBelow: n.Settings.Engine.GiveUpHistoryBelow,
 	})
 	if err != nil {
 		return err

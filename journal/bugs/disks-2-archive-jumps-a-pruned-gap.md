@@ -10,4 +10,4 @@
 
 **Cost.** Such an archive says `syncing` until another archive appears, or its operator acts.
 
-**Tried against it.** A word that was left in `node.toml` from an earlier occasion, which is in the first test.
+**Tried against it.** A word that was left in `node.toml` from an earlier occasion, which is in the first test. A second reader found that [such a word applied again after a restore](review-disks-an-old-word-meets-a-restored-store.md).

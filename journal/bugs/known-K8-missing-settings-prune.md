@@ -10,4 +10,4 @@
 
 **Cost.** A home needs `node init`, even if all its settings come from flags. Turning an archive into an ordinary node takes one more setting.
 
-**Tried against it.** After the refused start, the test starts the archive again and asks for its old receipt and balance. A node that is no archive still follows whatever `history` its `node.toml` gives.
+**Tried against it.** After the refused start, the test starts the archive again and asks for its old receipt and balance. A node that is no archive still follows whatever `history` its `node.toml` gives. A second reader had such a node lose its history to a restore, and started one on a file that was cut short: [both are mended](review-disks-a-long-history-is-pruned-unasked.md).

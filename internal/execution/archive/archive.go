@@ -286,6 +286,21 @@ func (a *Archive) PutGuarded(guarded bool) {
 	a.Sync()
 }
 
+// Window is how much history a node that prunes is to keep. Bytes of zero are no limit.
+type Window struct{ Ms, Bytes uint64 }
+
+// Window returns what [Archive.PutWindow] last stored, or zero.
+func (a *Archive) Window() (window Window) {
+	a.load([]byte{tableWindow}, &window)
+	return window
+}
+
+// PutWindow stores the window, and syncs.
+func (a *Archive) PutWindow(window Window) {
+	a.must(a.db.Set([]byte{tableWindow}, wire.MustMarshal(&window), pebble.NoSync))
+	a.Sync()
+}
+
 // Sync returns once everything committed so far is on disk.
 func (a *Archive) Sync() { a.must(a.db.Sync()) }
 

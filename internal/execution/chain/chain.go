@@ -58,8 +58,9 @@ type Config struct {
 	// RetentionBytes, unless it or Retention is zero, cuts history shorter while it takes more disk than
 	// this, though never below [RetentionMin].
 	RetentionBytes uint64
-	// Archive guards the history in the store, in later runs too: see [ErrGuarded]. It goes with a Retention of zero.
-	Archive bool
+	// Guarded has the store remember how much it is to keep, so that later settings cannot delete history unasked.
+	// With a Retention of zero that makes it an archive's: see [ErrGuarded].
+	Guarded bool
 	// GiveUpHistoryBelow lifts that guard while the tip is below this height. So it lapses as the chain moves on.
 	GiveUpHistoryBelow uint64
 	// SnapshotEveryBlocks spaces the snapshots that peers can fetch. Zero means the default.

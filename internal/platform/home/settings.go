@@ -77,7 +77,7 @@ type Engine struct {
 	SnapshotBeyond  uint64    `toml:"snapshot_beyond" comment:"Blocks behind finality beyond which to fetch a snapshot, not replay; 0 goes by the size of the state."`
 	ServeMbitS      int       `toml:"serve_mbit_s" comment:"Cap on each process's answers to peers, such as snapshots and ranges of blocks. About a quarter of the uplink leaves votes unharmed; 0 is no cap."`
 
-	GiveUpHistoryBelow uint64 `toml:"give_up_history_below" comment:"Lets an archive whose newest block is below this height lose its history, to a snapshot or by pruning. Its log names the height."`
+	GiveUpHistoryBelow uint64 `toml:"give_up_history_below" comment:"While the newest block is below this height, lets an archive take a snapshot, and any node prune what it has been keeping. The log names the height."`
 
 	P2P P2P `toml:"p2p"`
 }
@@ -124,8 +124,9 @@ func DefaultSettings() Settings {
 // FindSettings is for a node that is about to start. On the defaults it would prune all but a week of its
 // history, and its fees would go to nobody.
 func (h Home) FindSettings() error {
+	var given map[string]any // A file that is cut short may hold only a comment.
 	data, err := os.ReadFile(h.SettingsFile())
-	if errors.Is(err, fs.ErrNotExist) || err == nil && len(bytes.TrimSpace(data)) == 0 {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && toml.Unmarshal(data, &given) == nil && len(given) == 0 {
 		return fmt.Errorf("%s is missing or empty; restore it from a backup, or delete it and make it anew "+
 			"with `larchmont node init`, giving --history and --fee-account as they were", h.SettingsFile())
 	}
