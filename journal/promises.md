@@ -1,0 +1,22 @@
+# The promises, checked from outside
+
+[test/promises](../test/promises/README.md) has the 78 promises as they stood at `6055af6`, and their check. Neither its author nor whoever has changed it since wrote any of the node.
+It came in unchanged, so `git log -p test/promises` shows each later change with its reason.
+
+**One rule was replaced.** P60 watched a stall through head reads, which a stall no longer has. It now asks the same of `/v1/tree`. A first try also required the stall's blocks to be on the final chain.
+That was wrong: when a cut heals, the quorum may go on from the last opener, and drop the fillers of both sides. **One list grew,** by the cause `mining`. All else adds rules, trials or faults.
+
+**One change was made before it came in, and had not been read.** Overlapping calls of `receipt verify` shared a file, so one could be given the other's forgery. Each now has its own.
+That is sound, and as strict: the same receipts, the same forgery and the same rule. That rule ignores exit code 1, as it did before, so a verifier that could seldom check would pass.
+
+**The new trials bite.** On `eae588a`, which has no fix, the new scenarios broke P11, P16, P21, P24, P33, P39, P45, P51, P52, P53, P55 and P64.
+
+| Run | Broken | What became of it |
+|---|---|---|
+| [1](../docs/runs/promises/1-d13f4bd.txt) | 12 promises | It came before the fixes to heads and clocks |
+| [2](../docs/runs/promises/2-928093e.txt), [3](../docs/runs/promises/3-6ee0cea.txt) | P11, P14: a node that was paused in the beacon chain's first 8 slots served a stale head on waking | Fixed in `f7059ed` |
+| | P11: stale peers outvoted a settled handoff, and a legacy node served its shadow head for half a second | Fixed in `f7059ed` |
+| | P15: beside a validator that had lost its home, stake that slept served its old finalized block | A known issue |
+| | P20, P62: a quorum rebooted with one fast clock | A known issue |
+
+**Not played yet:** a node of another chain in a merchant's list, a feed begun with `now` across the handoff, a day that is called off, cuts that last over two minutes, a change of the set under the default rules, and any attacker among the peers or validators.
