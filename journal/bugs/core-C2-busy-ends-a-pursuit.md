@@ -11,3 +11,4 @@
 **Cost.** A liar that says `busy` holds a pursuit for five slots, as a silent one already could.
 
 **Tried against it.** The package's hostile peers, and the cases of full blocks on a narrow line.
+A second reader took the retry out, and the test failed at height 1,696 of 10,010.

@@ -12,3 +12,4 @@ and connected again, nothing became final. If the peers had come back by a check
 **Cost.** At the end of a stall, a peer that claims to have pruned can make a node restart from a true checkpoint, if it lacks that block just then. Its engine then fetches the payloads from other engines.
 
 **Tried against it.** The planner's seeded model, `TestOneHonestPeerIsEnoughAfterAnyOrderOfFaults`, and the package's hostile peers.
+A second reader took half of the fix out, and the first test failed. By reading, a forced checkpoint needs a true finalization that the node lacks, so it cannot be repeated in a stall.
