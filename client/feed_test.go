@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -179,6 +181,37 @@ func TestASlowNodeCannotMakeNowTooLate(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNodesThatWereDownCannotMakeNowTooLate(t *testing.T) {
+	for _, skew := range []time.Duration{0, time.Minute} {
+		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+			chain := newGrowing(40, time.Second, skew)
+			node := fake{answer: func(r *http.Request) any {
+				if time.Since(chain.began) < 30*time.Second {
+					return rest.NewProblem(rest.CodeSyncing, "")
+				}
+				return chain.run(r)
+			}}
+			if got, err := v.connect(t, trusting, node).Resolve(ctx, CursorNow); err != nil || got.Height != 41 {
+				t.Errorf("with a clock %s ahead, now is %s (%v), and block 41 was made after the call began", skew, got, err)
+			}
+		})
+	}
+}
+
+func TestKnownIssueWithAClockAheadASlowFirstAnswerMakesNowTooLate(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		chain := newGrowing(20, 500*time.Millisecond, time.Minute)
+		got, err := v.connect(t, trusting, chain.late(1800*time.Millisecond)).Resolve(ctx, CursorNow)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got.Height > 21 {
+			err = fmt.Errorf("now is %s, and block 21 was made after the call began", got)
+		}
+		knownissue.Shows(t, err)
+	})
 }
 
 func TestAFeedBegunBeforeTheHandoffPassesOverPrunedBlocksOnlyIfTheyAreOlder(t *testing.T) {

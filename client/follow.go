@@ -19,6 +19,8 @@ const (
 	turnInterval = 200 * time.Millisecond
 	// runTimeout lets the largest block arrive over a slow link. Other nodes are asked meanwhile.
 	runTimeout = 60 * time.Second
+	// endTimeoutMin is how long the nodes have at first to prove where the chain ends.
+	endTimeoutMin = 2 * time.Second
 	// stallAfter is how long no block may come before the logger is told.
 	stallAfter = 30 * time.Second
 	// ClockSlack is how far ahead this machine's clock may be, when [SkipPruned] judges a block's age by it.
@@ -132,15 +134,15 @@ func (c *Client) findEnd(ctx context.Context, began time.Time) (end chainEnd, _ 
 		defer mu.Unlock()
 		// A node may have looked at any moment of its wait, so by the chain's clock we began no earlier than this.
 		beganMs := int64(last.TimeMs) - time.Since(began).Milliseconds()
-		// Our own clock spares a prompt node that doubt. It may be ahead, so it does not speak for a straggler.
-		if time.Since(firstProof()) < surveyGrace {
+		// Our own clock spares a prompt node that doubt. It may be ahead, so it speaks for no straggler or outage.
+		if time.Since(firstProof()) < surveyGrace && time.Since(began) < endTimeoutMin {
 			beganMs = max(beganMs, began.UnixMilli())
 		}
 		if end.priorMs = max(end.priorMs, min(beganMs, int64(last.TimeMs))); last.Height > end.newest.Height {
 			end.newest = last
 		}
 	}
-	for timeout := 2 * time.Second; ; timeout = min(2*timeout, runTimeout) {
+	for timeout := endTimeoutMin; ; timeout = min(2*timeout, runTimeout) {
 		errs := make([]error, len(c.nodes))
 		asking, cancel := context.WithTimeout(ctx, timeout)
 		var calls sync.WaitGroup

@@ -8,6 +8,7 @@
 
 **Test.** `TestASlowNodeCannotMakeNowTooLate`, and its twin in the SDK.
 
-**Cost.** If a block was made during the call, fixing `now` takes a bisection: some 25 more calls on an old chain. If the slow node answers first *and* our clock is ahead, payments made during its wait can still be missed.
+**Cost.** If a block was made during the call, fixing `now` takes a bisection: some 25 more calls on an old chain. If the slow node answers first *and* our clock is ahead, payments made during its wait, of up to two seconds, can still be missed.
 
 **Tried against it.** A slow node alone; a clock that is a minute ahead. Stepping back one block at a time was dropped, since after an outage of minutes it would never finish in its time. The first case was run again on real nodes, and passes.
+A second reader made it late with [an outage and a clock that is ahead](review-merchant-an-outage-makes-now-too-late.md).

@@ -113,8 +113,9 @@ export class Follower {
       const [height, timeMs, nowMs] = [Number(header.height), Number(header.timeMs), Date.now()];
       // A node may have looked at any moment of its wait, so by the chain's clock we began no earlier than this.
       let priorMs = timeMs - (nowMs - beganMs);
-      // Our own clock spares a prompt node that doubt. It may be ahead, so it does not speak for a straggler.
-      if (nowMs - (firstProofMs ??= nowMs) < SURVEY_GRACE_MS) priorMs = Math.max(priorMs, beganMs);
+      // Our own clock spares a prompt node that doubt. It may be ahead, so it speaks for no straggler or outage.
+      const prompt = nowMs - (firstProofMs ??= nowMs) < SURVEY_GRACE_MS && nowMs - beganMs < END_TIMEOUT_MS_MIN;
+      if (prompt) priorMs = Math.max(priorMs, beganMs);
       end.priorMs = Math.max(end.priorMs, Math.min(priorMs, timeMs));
       if (height > end.height) Object.assign(end, { height, timeMs });
     };
