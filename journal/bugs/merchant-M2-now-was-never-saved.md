@@ -11,3 +11,4 @@
 **Cost.** One more call of `onProgress`. Before the handoff that cursor is `1-0`, so a shop that restarts from it once its nodes have pruned gets `HistoryMissingError`.
 
 **Tried against it.** Only the test. The first case was run again on real nodes, and passes.
+A second reader lost `now` in the webhooks process by [a restart before any answer](review-merchant-a-restart-before-any-answer.md).

@@ -62,7 +62,8 @@ type position struct {
 	Cursor  string    `json:"cursor"`
 	// Queued is how many events had ever been queued. A queue that counts fewer has lost some.
 	Queued uint64 `json:"queued"`
-	// NowMs is when the cursor was fixed as "now", until a block from about that time has been read.
+	// NowMs is when "now" was asked for, until a block from about that time has been read. The cursor is
+	// [client.CursorNow] until some node has said which block that is.
 	NowMs int64 `json:"now_ms,omitempty"`
 }
 
@@ -135,7 +136,7 @@ func (f *follower) follow(ctx context.Context, chainID wire.Hash) error {
 			f.nowMs = 0
 		}
 		f.at = client.Cursor{Height: last.Height + 1}
-		return f.save(f.at)
+		return f.save(f.at.String())
 	})
 }
 
@@ -148,19 +149,14 @@ func (f *follower) resume(ctx context.Context) (from client.Cursor, chainID wire
 				"now would skip events; restore both from one backup, or give --from the cursor of the last event "+
 				"that every server has taken; to begin afresh, delete the queue", f.CursorFile)
 		}
-		// "Now" is fixed on disk at once, or an early restart would skip what came between.
-		asked := time.Now()
-		if from, err = f.Feed.Resolve(ctx, f.From); err == nil && f.From == client.CursorNow {
-			f.nowMs = asked.UnixMilli()
-			err = f.save(from)
-		}
+		from, err = f.begin(ctx)
 		return from, chainID, err
 	}
 	var saved position
 	if err == nil {
 		err = json.Unmarshal(data, &saved)
 	}
-	if err == nil {
+	if err == nil && saved.Cursor != client.CursorNow {
 		from, err = client.ParseCursor(saved.Cursor)
 	}
 	if err != nil {
@@ -171,13 +167,47 @@ func (f *follower) resume(ctx context.Context) (from client.Cursor, chainID wire
 			"skipped; restore both from one backup, or delete %[1]s and give --from the cursor of the last event "+
 			"that every server has taken", f.CursorFile)
 	}
-	f.nowMs = saved.NowMs
-	return from, saved.ChainID, nil
+	if f.nowMs = saved.NowMs; saved.Cursor == client.CursorNow {
+		from, err = f.beginLate(ctx)
+	}
+	return from, saved.ChainID, err
 }
 
-func (f *follower) save(cursor client.Cursor) error {
+// begin returns the first run's cursor. "Now" goes on disk at once, first as a moment, since the nodes may be down,
+// and then as a block. Otherwise an early restart would skip what came between.
+func (f *follower) begin(ctx context.Context) (client.Cursor, error) {
+	if f.From != client.CursorNow {
+		return f.Feed.Resolve(ctx, f.From)
+	}
+	f.nowMs = time.Now().UnixMilli()
+	if err := f.save(client.CursorNow); err != nil {
+		return client.Cursor{}, err
+	}
+	from, err := f.Feed.Resolve(ctx, client.CursorNow)
+	if err != nil {
+		return from, err
+	}
+	return from, f.save(from.String())
+}
+
+// beginLate finds "now" for a run that ended before any node had answered. Only this machine's clock says when that
+// was, and it may be ahead.
+func (f *follower) beginLate(ctx context.Context) (client.Cursor, error) {
+	height, err := f.Feed.FinalHeight(ctx)
+	if err != nil {
+		return client.Cursor{}, err
+	}
+	older, err := client.LastBefore(ctx, f.Feed, time.UnixMilli(f.nowMs).Add(-client.ClockSlack), height)
+	if err != nil {
+		return client.Cursor{}, fmt.Errorf("find a block from an hour before the first run: %w", err)
+	}
+	from := client.Cursor{Height: older.Height + 1}
+	return from, f.save(from.String())
+}
+
+func (f *follower) save(cursor string) error {
 	data, err := json.Marshal(position{
-		ChainID: f.Feed.ChainID(), Cursor: cursor.String(), Queued: f.events.count, NowMs: f.nowMs,
+		ChainID: f.Feed.ChainID(), Cursor: cursor, Queued: f.events.count, NowMs: f.nowMs,
 	})
 	if err != nil {
 		return err

@@ -290,6 +290,39 @@ func TestAProcessBegunBeforeTheHandoffOutlivesBeingOvertakenByPruning(t *testing
 	}
 }
 
+// silent is a feed whose nodes are down. It closes asked when it is asked where now is.
+type silent struct {
+	chain
+
+	asked chan struct{}
+}
+
+func (s silent) Resolve(ctx context.Context, _ string) (client.Cursor, error) {
+	close(s.asked)
+	<-ctx.Done()
+	return client.Cursor{}, ctx.Err()
+}
+
+func TestARestartBeforeAnyNodeHasAnsweredDoesNotMoveNow(t *testing.T) {
+	// Of ten blocks, the eighth is the last that is over an hour old.
+	for blocks, want := range map[int]uint64{0: 1, 10: 9} {
+		config := configure(t, chain{}, Subscription{shop, "http://127.0.0.1:1", secret})
+		down := silent{asked: make(chan struct{})}
+		config.From, config.Feed = client.CursorNow, down
+		stop := start(t, config)
+		<-down.asked
+		stop()
+
+		read := make(chan uint64)
+		config.Feed = chain{payees: make([][]ledger.Address, blocks), read: read}
+		stop = start(t, config)
+		if from := <-read; from != want {
+			t.Errorf("of %d blocks it read from %d, and not from %d", blocks, from, want)
+		}
+		stop()
+	}
+}
+
 // refusal returns why a run did not begin to read, or nil if it did.
 func refusal(t *testing.T, config Config, feed chain) error {
 	ctx, cancel := context.WithCancel(t.Context())
