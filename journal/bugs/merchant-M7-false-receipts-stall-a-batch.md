@@ -11,3 +11,4 @@
 **Cost.** None with honest nodes. A liar still costs one pairing for each batch.
 
 **Tried against it.** Only the test. The first case was run again on real nodes, and passes.
+A second reader got past it with [false eras](review-merchant-false-eras-in-a-batch.md).

@@ -108,7 +108,7 @@ class Batch {
         }
       } catch (error) {
         for (const member of members) this.#fail(node, member, error);
-        if (error instanceof InvalidReceiptError) return; // It is lying, and each of its lies costs us a pairing.
+        if (showsALie(error)) return; // Each of its lies costs us a pairing.
       }
       await pause(Math.max(0, againMs - performance.now()), this.#over.signal);
     }
@@ -127,7 +127,7 @@ class Batch {
         member.tally.take(node, outcome?.status ?? "pending");
       }
     } catch (error) {
-      if (error instanceof InvalidReceiptError) throw error;
+      if (showsALie(error)) throw error;
       this.#fail(node, member, error);
     }
   }
@@ -146,6 +146,11 @@ class Batch {
     if (this.#open.delete(member)) this.done(outcome, member.index);
     if (this.#open.size === 0) this.#over.end();
   }
+}
+
+/** The false proof may be the receipt, or one that the node gave to tie it to the validators in office. */
+function showsALie(error: unknown): boolean {
+  return error instanceof InvalidReceiptError || (error instanceof Error && showsALie(error.cause));
 }
 
 /**

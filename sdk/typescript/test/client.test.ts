@@ -275,6 +275,20 @@ test("a slow node cannot make now too late, even if our clock is ahead", async (
   }
 });
 
+test("nodes that were down cannot make now too late, even if our clock is ahead", async () => {
+  // Block 21 is made a second after the feed begins, and the node refuses it three times, a second apart.
+  const beganMs = Date.now() - 60_000;
+  let calls = 0;
+  const answer = ({ searchParams }: URL) => {
+    const height = Number(searchParams.get("from")) || 21;
+    return calls++ < 3 ? refuse("syncing")() : runOf(height, beganMs + 1000 + (height - 21) * 600_000);
+  };
+  const [stop, cursors] = [new AbortController(), [] as string[]];
+  const options = { cursor: "now", signal: stop.signal, onProgress: (at: string) => (cursors.push(at), stop.abort()) };
+  await connect({ node: { answer } }, trusting).client.follow(signer.address, options).next();
+  assert.deepEqual(cursors, ["21-0"]);
+});
+
 test("a feed begun before the handoff passes over pruned blocks only if they are older", async () => {
   const pruning = (below: number) => {
     let calls = 0;
@@ -315,6 +329,20 @@ test("a node that gives one false receipt is not heard on the rest of that batch
   const { client, posts } = connect({ liar });
   const outcomes = await client.settleAll([applied.transfer, declined.transfer], { timeoutMs: 1500 });
   assert.deepEqual([posts.length, ...outcomes.map(({ status }) => status)], [1, "unknown", "unknown"]);
+});
+
+test("a node that gives a false change of era is not heard on the rest of that batch either", async () => {
+  const later = receipts.valid.at(-1)!;
+  const { answer } = batching({ answer: reject(later) });
+  let changes = 0;
+  const liar: Script = {
+    answer: (url, request) =>
+      url.pathname === "/v1/eras"
+        ? (changes++, Response.json({ current: 1, changes: [receipts.false_changes["another key"]] }))
+        : answer!(url, request),
+  };
+  await connect({ liar }).client.settleAll(Array(20).fill(later.transfer), { timeoutMs: 1500 });
+  assert.ok(changes <= 1, `it had ${changes} false proofs checked`);
 });
 
 test("a liar cannot keep a final payment pending", async () => {

@@ -201,7 +201,9 @@ export class Verifier {
           try {
             trust.step(era++, change);
           } catch (cause) {
-            throw new Error(`the proof that closes era ${era - 1} is false: ${messageOf(cause)}`, { cause });
+            throw new Error(`the proof that closes era ${era - 1} is false: ${messageOf(cause)}`, {
+              cause: new InvalidReceiptError(cause), // It shows that the node lies, and not that the receipt is false.
+            });
           }
           // Each step takes tens of milliseconds, and the process has other things to do.
           await new Promise((resolve) => setTimeout(resolve));
