@@ -11,3 +11,4 @@
 **Cost.** For a week a node needs the disk that it had at the handoff, and up to `history_gb` more. The forecast of disk does not add the two. A node that is set to keep under a week, or whose staked blocks alone pass the budget, prunes as before. A node that began from a snapshot never had the older blocks.
 
 **Tried against it.** Pruning that overtakes a reader after block 1; pruning that reaches past the feed's start, which is still an error; a history that is over its budget at the handoff. The first case was run again on real nodes, and passes.
+A second reader used up the week with a stall: see [that bug](review-merchant-a-long-stall-is-pruned-at-once.md).

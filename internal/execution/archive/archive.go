@@ -145,6 +145,14 @@ func (a *Archive) Meta() (meta Meta, found bool) {
 	return meta, found
 }
 
+// LateFinalityMs returns what [Batch.SetLateFinality] was last given, or zero.
+func (a *Archive) LateFinalityMs() uint64 {
+	if value := a.read([]byte{tableLate}); len(value) == 8 {
+		return binary.BigEndian.Uint64(value)
+	}
+	return 0
+}
+
 // Record returns nil for a block that is not stored.
 func (a *Archive) Record(hash wire.Hash) *Record {
 	if record, ok := a.records.Get(hash); ok {

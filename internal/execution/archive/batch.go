@@ -41,6 +41,11 @@ func (b *Batch) CommitWith(commit func(*pebble.Batch) error) {
 // SetMeta replaces the store's [Meta].
 func (b *Batch) SetMeta(meta *Meta) { b.set([]byte{tableMeta}, wire.MustMarshal(meta)) }
 
+// SetLateFinality records the chain time at which blocks that had waited for long became final.
+func (b *Batch) SetLateFinality(timeMs uint64) {
+	b.set([]byte{tableLate}, binary.BigEndian.AppendUint64(nil, timeMs))
+}
+
 // PutBlock stores a block of any fork.
 func (b *Batch) PutBlock(record *Record, block *ledger.Block) {
 	b.PutRecord(record)

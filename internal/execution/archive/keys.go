@@ -20,6 +20,7 @@ const (
 	tableLeaves    = 'L' // group -> the leaves of 256 pruned ancestors
 	tableSubtrees  = 'N' // level, index -> root of that subtree of ancestors
 	tableRequests  = 'Q' // height, index -> ledger.StakeRequest
+	tableLate      = 'T' // -> the time of the last block whose finality ended a long wait
 	tableWindow    = 'U' // -> Window
 	tableGuard     = 'V' // -> 1, if the history is an archive's
 	tableHalt      = 'W' // -> the digest of the last settings under which the node halted

@@ -201,7 +201,7 @@ func (c *Chain) setHeadThrough(record *archive.Record) error {
 
 // markFinal records a canonical block as final. Readers hear of it only after the disk has.
 func (c *Chain) markFinal(record *archive.Record, proof []byte) {
-	t, first := &c.tree, c.tree.Final == nil
+	t, first, late := &c.tree, c.tree.Final == nil, c.endsALongWait(record)
 	t.Final, t.Meta.Finalized, t.Meta.Proof, c.terminals = record, record.Hash, proof, nil
 	if t.Meta.Decided <= record.Header.Height {
 		t.Meta.Decided = 0
@@ -213,7 +213,9 @@ func (c *Chain) markFinal(record *archive.Record, proof []byte) {
 		t.Meta.Terminal, t.Meta.Settings = t.Record(record.Terminal).Header, t.Lasting()
 	}
 	batch := c.archive.NewBatch()
-	batch.SetMeta(&t.Meta)
+	if batch.SetMeta(&t.Meta); late {
+		batch.SetLateFinality(record.Header.TimeMs)
+	}
 	batch.Commit()
 	c.archive.Sync()
 	c.publish()

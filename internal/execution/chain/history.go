@@ -21,8 +21,8 @@ const (
 	// RetentionMin is the replay guard's hour, and ten minutes in which a payer can still be told that
 	// a transfer has expired.
 	RetentionMin = ledger.LifetimeMaxMs*time.Millisecond + 10*time.Minute
-	// handoffGrace is how long the mined history outlasts the handoff, on a node that keeps at least as much.
-	handoffGrace = 7 * 24 * time.Hour
+	// lateGrace is how long history outlasts the handoff or a long stall, on a node that keeps at least as much.
+	lateGrace = 7 * 24 * time.Hour
 	// pruneBlocks is how many heights go at once. Each round leaves range deletions for reads to step over.
 	pruneBlocks = 256
 	// orphanedTransfersMax is half of what a pool holds, and some 30 MB.
@@ -158,7 +158,8 @@ func (c *Chain) prune() {
 	if keep == nil || !olderThan(RetentionMin) || c.sparesMinedHistory() {
 		return
 	}
-	if !olderThan(c.config.Retention) && !c.overBudget() || c.Snapshots.NeedsBefore(&c.tree, &keep.Header) {
+	aged := olderThan(c.config.Retention) && !c.inGrace(c.archive.LateFinalityMs())
+	if !aged && !c.overBudget() || c.Snapshots.NeedsBefore(&c.tree, &keep.Header) {
 		return
 	}
 	meta, batch := &c.tree.Meta, c.archive.NewBatch()
@@ -173,12 +174,29 @@ func (c *Chain) prune() {
 // staked blocks count against the budget.
 func (c *Chain) sparesMinedHistory() bool {
 	terminal := c.tree.Meta.Terminal.Height
-	if c.config.Retention < handoffGrace || c.tree.Meta.From > terminal {
+	if c.tree.Meta.From > terminal {
 		return false
 	}
 	first := &c.archive.RecordAt(terminal + 1).Header
-	return first.TimeMs+uint64(handoffGrace.Milliseconds()) > c.tree.Final.Header.Expiries.Cursor.AtMs &&
+	return c.inGrace(max(first.TimeMs, c.archive.LateFinalityMs())) &&
 		(c.config.RetentionBytes == 0 || c.archive.Bytes(first, c.tree.Final.Header.Height) <= c.config.RetentionBytes)
+}
+
+// inGrace reports whether merchants may still be reading the blocks that became final at a time, after a long wait.
+func (c *Chain) inGrace(sinceMs uint64) bool {
+	return c.config.Retention >= lateGrace && sinceMs > 0 &&
+		sinceMs+uint64(lateGrace.Milliseconds()) > c.tree.Final.Header.Expiries.Cursor.AtMs
+}
+
+// endsALongWait reports whether a block that is about to be final makes others final that are so old already that
+// merchants would have little time, or none, to read them.
+func (c *Chain) endsALongWait(record *archive.Record) bool {
+	since, wait := c.tree.Final, lateGrace/2
+	if since == nil { // The mined history is promised its whole week.
+		since, wait = c.tree.Record(record.Terminal), time.Hour
+	}
+	oldest := c.archive.RecordAt(since.Header.Height + 1)
+	return oldest != nil && oldest.Header.TimeMs+uint64(wait.Milliseconds()) < record.Header.TimeMs
 }
 
 // overBudget matters because anyone who pays the fees can fill blocks, at some 200 times the ordinary load.

@@ -289,6 +289,52 @@ func TestMinedHistoryIsKeptForAWeekAfterTheHandoff(t *testing.T) {
 	}
 }
 
+// No merchant can hear of a block before it is final, however long that takes.
+func TestBlocksThatBecomeFinalAfterAStallOfOverAWeekAreKeptForAWeek(t *testing.T) {
+	t.Parallel()
+	const dayMs = 24 * 60 * minuteMs
+	for name, c := range map[string]struct {
+		atHandoff           bool
+		stallDays, thenDays int
+		pruned              bool
+	}{
+		"a short stall at the handoff": {true, 1, 0, false},
+		"a long stall at the handoff":  {true, 8, 6, false},
+		"and no longer":                {true, 8, 8, true},
+		"a long stall later":           {false, 8, 6, false},
+		"and no longer then":           {false, 8, 8, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			minedBlocks := 2
+			if c.atHandoff {
+				minedBlocks = 300
+			}
+			week := func(c *chain.Config) { c.Retention = 7 * day }
+			node := chaintest.NewNetwork(t).Node(chaintest.ThresholdAt(uint64(minedBlocks)), week)
+			node.Network.NowMs.Add(20 * dayMs)
+			blocks := mined(node, minedBlocks)
+			grow := func(count int, apartMs uint64, final bool) {
+				for range count {
+					blocks = append(blocks, node.Make(ledger.KindStaked, chaintest.Last(blocks), apartMs))
+					if node.MustFollow(chaintest.Last(blocks), nil); final {
+						node.MustFollow(chaintest.Last(blocks), chaintest.Last(blocks))
+					}
+				}
+			}
+			grow(1, 1000, !c.atHandoff)
+			grow(300-minedBlocks, 1000, false)
+			grow(c.stallDays, dayMs, false)
+			grow(1, 1000, true)
+			grow(c.thenDays, dayMs, true)
+			node = node.Restart(node.Settings(), week)
+			must(t, node.Upkeep())
+			if from := node.Status().HistoryFrom; (from > 0) != c.pruned {
+				t.Errorf("history begins at %d", from)
+			}
+		})
+	}
+}
+
 func TestTheForecastOfDisk(t *testing.T) {
 	const gb = 1_000_000_000
 	for name, c := range map[string]struct {
