@@ -12,4 +12,4 @@ it has forgotten is taken from the era proofs. `POST /v1/evidence` answers once 
 **Cost.** One sync for each new offender, and two signature checks for each at a start. The store's format is `consensus/7`.
 
 **Tried against it.** Two votes, two blocks, a start three eras later, and a start with evidence that is spent. A wipe of `consensus/` still loses that node's copy.
-By reading, so does a start with a clock that is set back to before the two blocks' slot.
+A second reader lost it with [a clock that was set back](review-merchant-evidence-and-a-slow-clock.md). Restarts at every height across two changes of era lose nothing: `TestEvidenceOfEveryEraOutlivesARestartAtEveryHeight`.

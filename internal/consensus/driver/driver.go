@@ -128,6 +128,7 @@ type Driver struct {
 	steppedAt  time.Time // Monotonic.
 	choice     core.ForkChoice
 	topHeight  uint64
+	unrecalled []*beacon.Evidence // Stored by an earlier core, and dated after the clock.
 }
 
 // A job runs on the driver's goroutine. done is closed once its actions have been carried out.
@@ -209,6 +210,7 @@ func (d *Driver) Run(ctx context.Context, world World) error {
 			return nil
 		case <-timer.C:
 			d.step(core.Tick{})
+			d.recallDueEvidence()
 		case j := <-d.jobs:
 			j.run()
 			finished = append(finished, j)

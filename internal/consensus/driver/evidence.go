@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -45,11 +46,22 @@ func (d *Driver) verifyEvidence(verifier *core.Verifier, evidence beacon.Evidenc
 	return verifier.Evidence(&evidence)
 }
 
-// recallEvidence gives a new core the evidence that the last one held, and deletes what it has no use for.
+// recallEvidence gives a new core the evidence that the last one held.
 func (d *Driver) recallEvidence() {
-	for _, evidence := range d.config.Store.Evidence() {
+	d.unrecalled = d.config.Store.Evidence()
+	d.recallDueEvidence()
+}
+
+// recallDueEvidence deletes what the core has no use for. Blocks of a slot that has yet to come wait, since the core
+// would refuse them, and it may be the clock that is wrong.
+func (d *Driver) recallDueEvidence() {
+	d.unrecalled = slices.DeleteFunc(d.unrecalled, func(evidence *beacon.Evidence) bool {
+		if len(evidence.Headers) > 0 && evidence.Headers[0].Header.Slot > d.config.Core.Clock.SlotAt(d.config.Clock.NowMs()) {
+			return false
+		}
 		if verified, err := d.verifyEvidence(d.core.Verifier(), *evidence); err != nil || !d.step(verified).Relay {
 			d.config.Store.Save(core.Save{Spent: []*beacon.Evidence{evidence}})
 		}
-	}
+		return true
+	})
 }

@@ -2,6 +2,7 @@ package driver_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/driver"
 	"github.com/larchmont-pay/larchmont/internal/consensus/store"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -25,10 +27,12 @@ func doubleVote(network *consensustest.Network) *beacon.Evidence {
 	return evidence
 }
 
-func doubleBlock(network *consensustest.Network) *beacon.Evidence {
+func doubleBlock(network *consensustest.Network) *beacon.Evidence { return doubleBlockIn(network, 1) }
+
+func doubleBlockIn(network *consensustest.Network, slot beacon.Slot) *beacon.Evidence {
 	evidence := new(beacon.Evidence)
 	for i := range byte(2) {
-		header := beacon.Header{Slot: 1, Proposer: network.Secrets[2].PublicKey(), Signal: wire.Hash{i}}
+		header := beacon.Header{Slot: slot, Proposer: network.Secrets[2].PublicKey(), Signal: wire.Hash{i}}
 		signature := consensustest.Stamp(header.Root(network.Core.Checker.BeaconID))
 		evidence.Headers = append(evidence.Headers, beacon.SignedHeader{Header: header, Signature: signature})
 	}
@@ -74,6 +78,51 @@ func TestEvidenceThatWaitsForABlockOutlivesAPowerCut(t *testing.T) {
 				}
 				if isNews(t, network, left, doubleBlock(network)) {
 					t.Error("the offender is forgotten")
+				}
+			})
+		})
+	}
+}
+
+func TestEvidenceOfEveryEraOutlivesARestartAtEveryHeight(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		network := consensustest.NewNetwork(t, 2000)
+		chain := network.NewChain(t, consensustest.NewStore(t))
+		for chain.Status().Position.Era < 2 {
+			status := chain.GrowFinal(1).Status()
+			d := newDriver(t, network, driver.Config{Store: chain.Store})
+			evidence := new(beacon.Evidence)
+			for i, kind := range []beacon.Kind{beacon.Notarize, beacon.Finalize} {
+				statement := beacon.Statement{Kind: kind, Position: status.Position, Block: wire.Hash{byte(i + 1)}}
+				vote := network.Certificate(d.View().Verifier.Newest(), statement)
+				vote.Signers = beacon.NewBitmap(3, 2)
+				evidence.Votes = append(evidence.Votes, *vote)
+			}
+			chain.Store.Save(core.Save{Evidence: []*beacon.Evidence{evidence}})
+			if newDriver(t, network, driver.Config{Store: chain.Store}); len(chain.Store.Evidence()) != 1 {
+				t.Fatalf("a start at %v deleted it", status.Position)
+			}
+			chain.Store.Save(core.Save{Spent: []*beacon.Evidence{evidence}})
+		}
+	})
+}
+
+// A power cut may also cost a machine its time of day.
+func TestEvidenceOutlivesAStartWithAClockThatIsSetBack(t *testing.T) {
+	for _, back := range []time.Duration{0, time.Minute} {
+		t.Run(back.String(), func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				network, on := consensustest.NewNetwork(t, 2000), consensustest.NewStore(t)
+				on.Save(core.Save{Evidence: []*beacon.Evidence{doubleBlockIn(network, 2000)}})
+				slow := clock.Steady(func() time.Time { return time.Now().Add(-back) })
+				d := newDriver(t, network, driver.Config{Store: on, Clock: slow})
+				if len(on.Evidence()) != 1 {
+					t.Fatalf("a start with a clock %s slow deleted it", back)
+				}
+				run(t, network, d, on, consensustest.NewEngine(network.Settings), nil)
+				time.Sleep(back + time.Second)
+				if news, err := d.SubmitEvidence(t.Context(), doubleVote(network)); news || err != nil {
+					t.Errorf("after a start with a clock %s slow, the offender is forgotten (%v)", back, err)
 				}
 			})
 		})
