@@ -24,7 +24,7 @@ type Status struct {
 	ChainID    wire.Hash     `json:"chain_id"`
 	Rules      string        `json:"rules" enum:"upgraded,legacy"`
 	Phase      string        `json:"phase" enum:"work,handoff,staked"`
-	Syncing    bool          `json:"syncing" doc:"Head reads and new transfers are refused."`
+	Syncing    bool          `json:"syncing" doc:"Head reads are refused. New transfers may be taken, and are then pending."`
 	Head       *BlockRef     `json:"head"`
 	Finalized  *BlockRef     `json:"finalized"`
 	Terminal   *Terminal     `json:"terminal"`

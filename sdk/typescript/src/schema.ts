@@ -994,7 +994,7 @@ export interface components {
             slot_ms: number | null;
             /** @description Enough to be included soon. It is only this node's word, so cap it. */
             suggested_fee: string;
-            /** @description Head reads and new transfers are refused. */
+            /** @description Head reads are refused. New transfers may be taken, and are then pending. */
             syncing: boolean;
             terminal: components["schemas"]["Terminal"] | null;
             threshold: string | null;
