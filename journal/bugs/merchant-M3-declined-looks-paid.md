@@ -11,3 +11,4 @@
 **Cost.** A field in the API. Users of the SDK or of HTTP who ship on `included` must read it. Like `included` itself it is one node's word.
 
 **Tried against it.** The audit, whose payers send overdrafts through faults. The first case was run again on real nodes, and passes.
+A second reader sent an overdraft with `pay --until included` into a stall of real nodes. It was never called included, and ended as rejected. The feed and the webhook called it declined.

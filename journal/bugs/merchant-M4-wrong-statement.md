@@ -11,3 +11,4 @@
 **Cost.** A liar can turn a statement into an error with an unfinished draft, as it could with a finished one. If no honest node has the closing balance, a liar can still shift both balances by the same amount: see known-K32.
 
 **Tried against it.** A liar whose closing balance is true, and who hides a payment in the opening one. The first case was run again on real nodes, and passes.
+A second reader read it for pruned, foreign, lagging and lying nodes, and found no way to a wrong statement beside an honest node that holds the period.

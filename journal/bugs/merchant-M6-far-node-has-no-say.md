@@ -11,3 +11,4 @@
 **Cost.** In those cases a frozen node delays signing by up to 1.5 s. An honest node that is further away than that still has no say, and the guide says so.
 
 **Tried against it.** Honest nodes 100, 300 and 1,400 ms away; a frozen node that is first in the list. The first case was run again on real nodes, and passes.
+A second reader signed and paid with `pay` and the SDK through a stall of real nodes, which said `syncing`.

@@ -11,3 +11,4 @@
 **Cost.** A look-up of a transfer that is not final asks every node, and a frozen one delays it by two seconds.
 
 **Tried against it.** A frozen node beside the liar. The first case was run again on real nodes, and passes.
+A second reader ran `find` in a stall of real nodes, and got `pending`. By reading, of answers that are not final the first still stands, even if another says `would_decline`.
