@@ -268,10 +268,12 @@ test("a slow node cannot make now too late, even if our clock is ahead", async (
     // Block 20 is the newest at first. Block 21 is made a second later, before the slow node looks.
     const beganMs = Date.now() - skewMs;
     const block = (height: number) => runOf(height, beganMs + (height > 20 ? 1000 : (height - 21) * 10_000));
-    const node = (newest: number, waitMs: number): Script => ({
-      answer: async ({ searchParams }) => block(Number(searchParams.get("from")) || (await sleep(waitMs, newest))),
+    const node = (newest: () => number | Promise<number>): Script => ({
+      answer: async ({ searchParams }) => block(Number(searchParams.get("from")) || (await newest())),
     });
-    assert.deepEqual(await progress({ slow: node(21, 1200), prompt: node(20, 0) }, 1), [21]);
+    // Half of the wait begins only when the other half is over, so that no pause of this process can skip it all.
+    const slow = node(() => sleep(600).then(() => sleep(600, 21)));
+    assert.deepEqual(await progress({ slow, prompt: node(() => 20) }, 1), [21]);
   }
 });
 
