@@ -8,6 +8,6 @@
 
 **Test.** `TestAnArchiveInItsFirstRunReplaysAGapThatAnotherNodeWouldJump`, on whole engines in virtual time.
 
-**Cost.** The store's format is `engine/9`. An archive that is far behind replays, however long that takes. So does a wiped one that is restarted after its first mined blocks and before its first snapshot.
+**Cost.** The store's format is `engine/9`. An archive that is far behind replays, however long that takes. So does a wiped one that is restarted after its first mined blocks and before it has begun its first snapshot.
 
-**Tried against it.** An empty archive fetches mined blocks before it hears what is final. A guard on any block at all would have made it replay the whole chain, so those do not count: `TestAWipedArchiveThatHasFetchedSomeMinedBlocksStillStartsFromASnapshot`. A second reader found that no test held the guard of an archive with only mined blocks, and added `TestAnArchivesMinedBlocksAreGuardedOnceItHasServedThemOrStartedWithThem`. By reading, an archive that is still unguarded has served nothing and has nothing final.
+**Tried against it.** An empty archive fetches mined blocks before it hears what is final. A guard on any block at all would have made it replay the whole chain, so those do not count: `TestAWipedArchiveThatHasFetchedSomeMinedBlocksStillStartsFromASnapshot`. A second reader found that no test held the guard of an archive with only mined blocks, and added `TestAnArchivesMinedBlocksAreGuardedOnceItHasServedThemOrStartedWithThem`. By reading, an archive that is still unguarded has served nothing and has nothing final. The guard had also [opened a hang](review-disks-an-archive-never-ends-its-trusted-snapshot.md).

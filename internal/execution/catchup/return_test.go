@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
 	"github.com/larchmont-pay/larchmont/internal/lab/race"
@@ -50,14 +51,19 @@ func TestAnEngineWhoseForkIsPastEverySnapshotTakesOneToo(t *testing.T) {
 
 func TestAnEngineOnAShortForkTakesASnapshotOnceItsTipIsPruned(t *testing.T) { returnFromAFork(t, 200) }
 
+type trustedRestart struct {
+	mines, archive, replays bool
+	settings                *network.Handoff
+}
+
 // A new node begins a snapshot at its trusted block, and is restarted when it has one chunk. Its miner, which never rests
 // for a fetch, may have found a block on genesis by then.
-func restartInATrustedSnapshot(t *testing.T, mines bool) {
+func restartInATrustedSnapshot(t *testing.T, c trustedRestart) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		net := chaintest.NewNetwork(t)
 		net.Genesis.Filler = network.Filler{Count: 2 * state.ChunkAccountsMax, Balance: 1}
 		net.ChainID = (&network.File{Genesis: net.Genesis}).ChainID()
-		source := prepare(t, net.Node(nil, snapshotsEvery(32)), Config{})
+		source := prepare(t, net.Node(c.settings, snapshotsEvery(32)), Config{})
 		blocks := source.Extend(ledger.KindWork, source.GenesisBlock(), 110)
 		var asked atomic.Int32
 		var flowing atomic.Bool
@@ -68,16 +74,17 @@ func restartInATrustedSnapshot(t *testing.T, mines bool) {
 			return source.honest().chunk(ctx, wanted)
 		})
 		config := Config{TrustedBlock: blocks[69].Header.Hash()}
-		fresh := prepare(t, net.Node(nil, snapshotsEvery(32)), config, source.startServing()).start()
+		guarded := func(config *chain.Config) { config.Guarded = c.archive }
+		fresh := prepare(t, net.Node(c.settings, snapshotsEvery(32), guarded), config, source.startServing()).start()
 		p2ptest.Await(t, "it has a chunk", func() bool { return asked.Load() > 1 })
-		if mines {
+		if c.mines {
 			fresh.Mine(fresh.GenesisBlock())
 		}
 		fresh.stop()
 		flowing.Store(true)
-		fresh = prepare(t, fresh.Restart(nil, snapshotsEvery(32)), config, source).start()
+		fresh = prepare(t, fresh.Restart(c.settings, snapshotsEvery(32), guarded), config, source).start()
 		fresh.awaitHead(chaintest.Last(blocks))
-		if executed := len(fresh.Recent()); executed > 110-64+1 {
+		if executed := len(fresh.Recent()); executed > 110-64+1 != c.replays {
 			t.Errorf("it executed %d blocks, though it had begun the snapshot at height 64; that is still on its disk: %t",
 				executed, fresh.State().Importing() != nil)
 		}
@@ -85,11 +92,20 @@ func restartInATrustedSnapshot(t *testing.T, mines bool) {
 }
 
 func TestAMinerGoesOnWithItsTrustedSnapshotAfterARestart(t *testing.T) {
-	restartInATrustedSnapshot(t, true)
+	restartInATrustedSnapshot(t, trustedRestart{mines: true})
+}
+
+// So near the handoff it serves nothing without a lease.
+func TestAnArchiveThatMinesGoesOnWithItsTrustedSnapshotAfterARestart(t *testing.T) {
+	restartInATrustedSnapshot(t, trustedRestart{mines: true, archive: true, settings: chaintest.ThresholdAt(120)})
+}
+
+func TestAnArchiveThatHasServedItsBlocksReplaysInPlaceOfItsTrustedSnapshot(t *testing.T) {
+	restartInATrustedSnapshot(t, trustedRestart{mines: true, archive: true, replays: true})
 }
 
 func TestANodeThatMinedNothingGoesOnWithItsTrustedSnapshot(t *testing.T) {
-	restartInATrustedSnapshot(t, false)
+	restartInATrustedSnapshot(t, trustedRestart{})
 }
 
 // The engine was down while the handoff was put off, and then settled. It hears of the new plan while it walks

@@ -38,7 +38,8 @@ func newSyncTasks(s *Syncer) *syncTasks {
 	d := &syncTasks{Syncer: s, stuckLoggedAt: time.Now()}
 	// The node's miner, or gossip, may have put blocks on genesis while the snapshot was being fetched.
 	at, trusted := s.chain.Status(), s.config.TrustedBlock
-	begun := at.Terminal == nil && !s.chain.Has(trusted) && s.chain.State().Importing() != nil
+	begun := at.Terminal == nil && !s.chain.Has(trusted) && s.chain.State().Importing() != nil &&
+		s.chain.CheckReplaceable() == nil
 	d.awaitsTrusted.Store(!trusted.IsZero() && (at.Tip.Height == 0 || begun))
 	return d
 }

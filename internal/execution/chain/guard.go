@@ -27,7 +27,7 @@ func (c *Chain) CheckReplaceable() error {
 func (c *Chain) openGuard() error {
 	c.guarded.Store(c.archive.Guarded())
 	if c.config.Retention == 0 {
-		c.guard(true)
+		c.guard(c.state.Importing() == nil) // One that was stopped in its first snapshot goes on with that.
 		return nil
 	}
 	if err := c.CheckReplaceable(); err != nil {
