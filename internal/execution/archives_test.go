@@ -13,6 +13,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -177,6 +178,9 @@ type leftBehind struct {
 }
 
 func leaveBehind(t *testing.T) (l leftBehind) {
+	if race.Detector {
+		t.Skip("it waits for minutes, so it needs the virtual clock")
+	}
 	file := oldNetwork()
 	l.ordinary = steer(t, ordinaryConfig(t, file))
 	l.other = archiveConfig(t, file, l.ordinary)
