@@ -10,4 +10,4 @@
 
 **Cost.** A script can no longer pass an empty value to get a default.
 
-**Tried against it.** The same value through `LARCHMONT_VALIDATOR`, which is in the test.
+**Tried against it.** The same value through `LARCHMONT_VALIDATOR`, which is in the test. A second reader gave the program `--validator ,`, an empty `LARCHMONT_VALIDATOR`, and empty values of `--home`, `--history`, `--fee-account`, `--threshold`, `--terminal`, `--fee` and `--amount`. Each was refused.
