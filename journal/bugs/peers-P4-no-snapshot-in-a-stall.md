@@ -17,3 +17,6 @@ Pruning now spares that snapshot's hour whether or not the snapshot is held.
 a second store open: by its bounds, up to some 60 MB of memory, and on disk up to a second copy of the state. A node whose disk is nearly full rebuilds nothing.
 
 **Tried against it.** A real disk, on which the node went on flushing its accounts while the fork was served. `TestNoSnapshotIsRebuiltWhileBlocksBecomeFinal`.
+A second reader cut the power at each write of a rebuild (`TestAPowerCutAtAnyWriteOfARebuildLosesNothingAndLeavesNothing`), and ran 57 rebuilds on a real disk under the race detector,
+beside reorgs, checkpoints for backups, cancellations and a snapshot's install. All held. With 10 million accounts and 2,000 blocks of 200 transfers, a rebuild took 16 s, 19 MB more heap,
+and 450 MB of disk, which came back. [A nearly full disk still got a fork](review-engine-fork-on-a-full-disk.md), which is mended.

@@ -38,7 +38,7 @@ func (c *Chain) restock(ctx context.Context) {
 			continue
 		}
 		var err error
-		if held, err = snapshot.Rebuild(ctx, c.config.DB, c.archive, due, lacking); err == nil {
+		if held, err = snapshot.Rebuild(ctx, c.config.DB, c.state, c.archive, due, lacking); err == nil {
 			c.changeShelf(func() { c.Snapshots.Offer(&c.tree, held) })
 			c.log.Info("rebuilt a snapshot for peers, since nothing is becoming final", "block", due.Ref())
 		} else if !errors.Is(err, context.Canceled) {

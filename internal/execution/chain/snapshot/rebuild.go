@@ -13,6 +13,8 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 )
 
+var errNearlyFull = errors.New("the disk is nearly full")
+
 // Rebuilt is a snapshot that was made after the chain had passed its block. It lives in a fork of the store.
 type Rebuilt struct {
 	*archive.Record
@@ -23,7 +25,13 @@ type Rebuilt struct {
 // Rebuild makes the snapshot at a finalized block, by undoing all later ones in a fork of the store. So it holds up
 // nobody, and needs the memory of one block however many there are. It gives up as soon as wanted returns false.
 // Only one Rebuilt may be open at a time.
-func Rebuild(ctx context.Context, db *disk.DB, history *archive.Archive, at *archive.Record, wanted func() bool) (_ *Rebuilt, err error) {
+func Rebuild(
+	ctx context.Context, db *disk.DB, live *state.Store, history *archive.Archive, at *archive.Record, wanted func() bool,
+) (_ *Rebuilt, err error) {
+	// Even to open a fork takes room, and a store that meets a full disk stops the process.
+	if isNearlyFull(db, live) {
+		return nil, errNearlyFull
+	}
 	fork, closeFork, err := db.Fork()
 	if err != nil {
 		return nil, err
@@ -49,8 +57,8 @@ func Rebuild(ctx context.Context, db *disk.DB, history *archive.Archive, at *arc
 			return nil, context.Canceled
 		case record == nil || record.Header.Height <= at.Header.Height:
 			return nil, errors.New("the chain has changed meanwhile")
-		case isNearlyFull(db, accounts):
-			return nil, errors.New("the disk is nearly full")
+		case isNearlyFull(db, live):
+			return nil, errNearlyFull
 		}
 		if err := undo(fork, accounts, history, record); err != nil {
 			return nil, fmt.Errorf("undo block %s: %w", record.Ref(), err)
