@@ -11,6 +11,7 @@ That alone would let four subnets keep full blocks from everyone, so room is lef
 **Test.** `TestACrowdCatchesUpThroughThreeFullBlocksFromOneServer`, `TestWipedEnginesFetchThePeakBeforeASnapshot` and `TestNoMoreAnswersAreBegunThanCanEndInTime`.
 
 **Cost.** An answer is read and encoded before it is found too large. That counts against the 16 MB that its subnet may leave unread. An engine now waits 30 s for a busy peer, where it waited 15.
-Subnets that draw full blocks and read them slowly can make another wait for its turn, by up to two minutes for every four of them.
+Subnets that draw full blocks and read them slowly can make another slow reader wait for its turn, by up to two minutes for every four of them.
 
 **Tried against it.** Eight consensus processes fetched six full blocks from one server in a minute. `TestSubnetsThatAskWithoutPauseCannotKeepAFullBlockFromAnother`, on the rule alone. A server whose line is narrower than its pace.
+A second reader [shut peers out with strangers that read nothing](review-engine-idle-readers-shut-peers-out.md). That is mended, but for peers that themselves read slowly.

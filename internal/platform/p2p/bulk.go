@@ -31,25 +31,31 @@ const (
 //
 // An answer to a request has its paced bytes counted in sent, and becomes "busy" if it would come too late. A message
 // of a stream has no counter.
-func (h *Host) writeAnswer(ctx context.Context, stream network.Stream, to Subnet, answer []byte, urgent bool, sent *atomic.Int64) error {
+func (h *Host) writeAnswer(ctx context.Context, stream network.Stream, asker Remote, answer []byte, urgent bool, sent *atomic.Int64) error {
+	to := asker.Subnet
 	if h.isUnpaced(stream.Conn(), len(answer)) || urgent && h.urgent.Of(to).AllowN(time.Now(), len(answer)) {
 		_, err := stream.Write(answer)
 		return err
 	}
 	unsent := len(answer)
 	defer func() { h.unread.Of(to).ReserveN(time.Now(), min(unsent, unreadBurstBytes)) }()
+	var lag time.Duration
 	if sent != nil {
-		if !h.outflow.admit(time.Now(), to, len(answer), int(h.bulk.Pace()*sentWithin.Seconds())) {
+		outflow := h.outflows.of(asker)
+		if !outflow.admit(time.Now(), to, len(answer), int(h.bulk.Pace()*sentWithin.Seconds())) {
 			_, err := stream.Write([]byte{statusBusy})
 			return err
 		}
-		defer h.outflow.release(to, len(answer))
+		defer outflow.release(to, len(answer))
+		defer func() { h.outflows.waitedFor(asker, lag) }()
 	}
 	for slice := range slices.Chunk(answer, bulkSliceBytes) {
 		if err := h.bulk.Wait(ctx, to, len(slice)); err != nil {
 			return err
 		}
-		if _, err := stream.Write(slice); err != nil {
+		began := time.Now()
+		_, err := stream.Write(slice)
+		if lag += time.Since(began); err != nil {
 			return err
 		}
 		if unsent -= len(slice); sent != nil {

@@ -36,3 +36,16 @@ func (h *Host) SendGossipPacket(to PeerID, packet *pubsubpb.RPC) {
 		_, _ = protodelim.MarshalTo(stream, packet)
 	}
 }
+
+// AskAndNotRead sends an empty request, reads only the answer's status, and returns whether it was begun. The caller hangs up.
+func (h *Host) AskAndNotRead(to PeerID, service string) (begun bool, hangUp func()) {
+	stream, err := h.open(h.life, to, h.protocol(service))
+	if err != nil {
+		return false, func() {}
+	}
+	var status [1]byte
+	if _, err = stream.Write(appendFrame(nil, nil)); err == nil {
+		_, err = stream.Read(status[:])
+	}
+	return err == nil && status[0] == statusOK, func() { _ = stream.Reset() }
+}

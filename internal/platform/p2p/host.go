@@ -79,15 +79,15 @@ func ConfigFor(dir home.Home, part home.Part, settings home.P2P, chainID [32]byt
 // A Host is one process's place in its layer's network. Its methods are safe
 // for concurrent use.
 type Host struct {
-	config  Config
-	log     *slog.Logger
-	metrics *metrics
-	self    contact
-	bans    *bans
-	bulk    *fairshare.Pacer[Subnet]
-	urgent  *fairshare.Rates[Subnet]
-	unread  *fairshare.Rates[Subnet]
-	outflow *outflow
+	config   Config
+	log      *slog.Logger
+	metrics  *metrics
+	self     contact
+	bans     *bans
+	bulk     *fairshare.Pacer[Subnet]
+	urgent   *fairshare.Rates[Subnet]
+	unread   *fairshare.Rates[Subnet]
+	outflows *outflows
 	// strangeTopics limits the subscriptions to unknown topics that gossipsub is made to remember.
 	strangeTopics *fairshare.Rates[PeerID]
 	audience      audience
@@ -126,7 +126,7 @@ func New(config Config) (*Host, error) {
 		bulk:          fairshare.NewPacer[Subnet](float64(config.BulkBytesPerSecond), bulkSliceBytes),
 		urgent:        fairshare.NewRates[Subnet](float64(config.BulkBytesPerSecond)/urgentShare, urgentBurstBytes),
 		unread:        fairshare.NewRates[Subnet](float64(config.BulkBytesPerSecond), unreadBurstBytes),
-		outflow:       newOutflow(),
+		outflows:      newOutflows(),
 		strangeTopics: fairshare.NewRates[PeerID](0, strangeTopicsMax),
 		handlers:      &gate{opened: make(chan struct{})},
 		wake:          make(chan struct{}, 1),

@@ -12,7 +12,46 @@ const (
 	// A subnet that was turned away keeps its turn if it asks again within turnKept.
 	turnKept = 10 * time.Second
 	turnsMax = 256
+	// A subnet that has left an answer unread for lagMax in all counts as lagging for laggingLasts.
+	lagMax       = 5 * time.Second
+	laggingLasts = 10 * time.Minute
 )
+
+// outflows keeps three kinds of asker from waiting for one another. An answer that is not read takes room in its
+// outflow and none of the pace, so in one queue a few strangers could shut out every peer at no cost.
+type outflows struct {
+	prompt, lagging, transient *outflow
+
+	mu       sync.Mutex
+	laggedAt map[Subnet]time.Time
+}
+
+func newOutflows() *outflows {
+	return &outflows{prompt: newOutflow(), lagging: newOutflow(), transient: newOutflow(), laggedAt: map[Subnet]time.Time{}}
+}
+
+func (o *outflows) of(asker Remote) *outflow {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	switch {
+	case !asker.IsPeer:
+		return o.transient
+	case time.Since(o.laggedAt[asker.Subnet]) < laggingLasts:
+		return o.lagging
+	}
+	return o.prompt
+}
+
+// waitedFor is told how long the writes of one answer have waited for its asker.
+func (o *outflows) waitedFor(asker Remote, lag time.Duration) {
+	if lag < lagMax || !asker.IsPeer {
+		return
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	maps.DeleteFunc(o.laggedAt, func(_ Subnet, at time.Time) bool { return time.Since(at) >= laggingLasts })
+	o.laggedAt[asker.Subnet] = time.Now()
+}
 
 // An outflow decides which paced answers to begin. Those that share the pace finish together, so one too many
 // would have them all time out, and their askers all ask again.

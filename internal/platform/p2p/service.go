@@ -202,7 +202,7 @@ func (s *Service) answer(stream network.Stream) {
 	// A caller that does not read must not keep its successor waiting.
 	stopHurrying := context.AfterFunc(seated, func() { _ = stream.SetWriteDeadline(time.Now().Add(yieldWithin)) })
 	defer stopHurrying()
-	if err := s.host.writeAnswer(seated, stream, caller.Subnet, response, s.config.Urgent && caller.IsPeer, &sent); err != nil {
+	if err := s.host.writeAnswer(seated, stream, caller, response, s.config.Urgent && caller.IsPeer, &sent); err != nil {
 		_ = stream.Reset()
 	}
 }

@@ -168,7 +168,7 @@ func (s *Stream) write(stream *outbound, frames []byte) error {
 	}
 	ctx, cancel := context.WithDeadline(s.host.life, deadline)
 	defer cancel()
-	return s.host.writeAnswer(ctx, stream, s.host.subnetOn(stream.Conn()), frames, true, nil)
+	return s.host.writeAnswer(ctx, stream, s.host.remoteOn(stream.Conn()), frames, true, nil)
 }
 
 // reopen returns a stream and a channel that closes when the far end drops it,
