@@ -15,4 +15,6 @@ The seeded model `TestTheBestChainIsReachedInAnyOrderOfAnswers` panicked in a se
 
 **Tried against it.** Each of the four deciders that take answers from outside now has a seeded model, `model_test.go`, in CI's step `slow`: the two planners of catching up,
 the engine client's planner, and Plumtree. They deliver answers, failures and changes in any order, and the decider must then finish.
-The narrow-line scenario that had panicked in three runs of four passed on seeds 1 to 4, under `simulate network`. It was not run again on real processes.
+The narrow-line scenario that had panicked in three runs of four passed on seeds 1 to 4, under `simulate network`.
+A second reader ran the first case again on real processes, once. None of the ten returning engines died. The run broke `labelled` in another way: a returning miner
+found four blocks before it heard of the heavier chain, and served its own head for 3 s.

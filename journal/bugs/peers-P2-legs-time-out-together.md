@@ -15,3 +15,4 @@ A peer that sends 32 KB a second can keep a request open for minutes, up to seve
 
 **Tried against it.** Lines of 2 Mbit/s at both ends, and blocks with every memo full. A first fix kept the 30 s, and asked again for fewer blocks after a random pause.
 Eight engines behind one server on such a line still jammed in eight runs of nine. They now take 4.5 to 5.5 minutes, in 16 runs of 16.
+A second reader [held a leg for six minutes with one such peer](review-engine-one-dripper-holds-a-leg.md), which is mended.

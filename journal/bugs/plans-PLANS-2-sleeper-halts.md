@@ -11,3 +11,4 @@
 **Cost.** One more walk.
 
 **Tried against it.** The story that first showed it, on five whole nodes in virtual time.
+A second reader took the fix out, saw the test fail, and found no way round it by reading.

@@ -10,4 +10,5 @@
 
 **Cost.** A node far above its floor, whose peers all fail it for a minute, may take a snapshot where a replay would have done. An archive still takes none without its operator's word.
 
-**Tried against it.** A shorter fork, as the control. Nothing else.
+**Tried against it.** A shorter fork, as the control.
+A second reader took the rule of the floor out, saw the test fail, and found no way round it by reading.

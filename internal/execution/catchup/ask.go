@@ -146,16 +146,68 @@ var hedging = hedged.Policy{
 	Unraced: 15 * time.Second, Timeout: math.MaxInt64, RequestsMax: 3,
 }
 
+// retries lets the peers that were busy, or lacked the thing, be asked again while another draws its answer out.
+// That one could otherwise hold the fetch for minutes. It is not itself asked again, so the fetch still ends.
+type retries struct {
+	mu               sync.Mutex
+	askedAt, endedAt map[p2p.PeerID]time.Time
+}
+
+func newRetries() *retries {
+	return &retries{askedAt: map[p2p.PeerID]time.Time{}, endedAt: map[p2p.PeerID]time.Time{}}
+}
+
+// watch notes a request. Call done when it ends.
+func (r *retries) watch(peer p2p.PeerID) (done func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.askedAt[peer] = time.Now()
+	delete(r.endedAt, peer)
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if time.Since(r.askedAt[peer]) < hedging.Unraced {
+			r.endedAt[peer] = time.Now()
+		}
+		delete(r.askedAt, peer)
+	}
+}
+
+// reopen takes those peers out of tried, and reports whether there were any.
+func (r *retries) reopen(tried map[p2p.PeerID]bool) (reopened bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	drawnOut := false
+	for _, at := range r.askedAt {
+		drawnOut = drawnOut || time.Since(at) >= hedging.Unraced
+	}
+	for peer, at := range r.endedAt {
+		if drawnOut && time.Since(at) >= hedging.Review {
+			delete(tried, peer)
+			delete(r.endedAt, peer)
+			reopened = true
+		}
+	}
+	return reopened
+}
+
 // ask returns the first response that passes check, from whichever peer gives it.
 // A peer is banned if check's error wraps [p2p.ErrMisbehaved]. Checks may overlap.
 func ask[Response any](
 	ctx context.Context, s *sources, service *p2p.Service, h hint, request any, check func(*Response) error,
 ) (*Response, error) {
 	encoded, tried := wire.MustMarshal(request), map[p2p.PeerID]bool{}
-	next := func() (peers.Peer, bool) { return s.take(h, tried) }
+	retries := newRetries()
+	next := func() (peers.Peer, bool) {
+		if p, found := s.take(h, tried); found || !retries.reopen(tried) {
+			return p, found
+		}
+		return s.take(h, tried)
+	}
 	for began := time.Now(); ; {
 		var busy sync.Map
 		one := func(ctx context.Context, p peers.Peer, r *hedged.Request) (*Response, error) {
+			defer retries.watch(p.ID)()
 			var response *Response
 			askedAt := time.Now()
 			answer, err := service.RequestCounting(ctx, p.ID, encoded, &r.Arrived)

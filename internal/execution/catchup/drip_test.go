@@ -5,6 +5,8 @@ package catchup
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net/netip"
 	"sync"
 	"testing"
 	"time"
@@ -12,56 +14,68 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
+	"github.com/larchmont-pay/larchmont/internal/lab/link"
 	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
-// A node begins a snapshot of 32 chunks that only one peer offers. That peer sends a chunk at once, and then one after each
-// pause. It leaves other requests unanswered. An honest peer then comes, with newer snapshots.
+// A node begins a snapshot of 32 chunks that only one peer offers, and that sends a chunk once serves returns true. An honest
+// peer then comes, with newer snapshots. The result is how long the node then takes.
+func fetchFromADripper(t *testing.T, serves func(context.Context) bool) time.Duration {
+	n, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(10)
+	n.Genesis.Filler = network.Filler{Count: 17 * state.ChunkAccountsMax, Balance: 5}
+	n.ChainID = (&network.File{Genesis: n.Genesis}).ChainID()
+	dripper := prepare(t, n.Node(settings, snapshotsEvery(32)), Config{})
+	blocks := history(dripper.Node, 10, 30)
+	honest, final := replay(n.Node(settings, snapshotsEvery(32)), blocks), chaintest.Last(blocks)
+	tamper(dripper, "chunk/1", func(ctx context.Context, wanted *chunkRequest) (*state.Chunk, error) {
+		if serves(ctx) {
+			return dripper.honest().chunk(ctx, wanted)
+		}
+		<-ctx.Done()
+		return nil, errors.New("not now")
+	})
+	node := prepare(t, n.Node(settings, snapshotsEvery(32)), Config{SnapshotBeyondBlocks: 16}, dripper.startServing())
+	_ = node.Follow(final, final)
+	node.start()
+	p2ptest.Await(t, "it has begun", func() bool { p := node.syncer.Progress(); return p.Unit == Accounts && p.Done > 0 })
+	for range 100 {
+		final = honest.Extend(ledger.KindStaked, final, 1)[0]
+		honest.MustFollow(final, final)
+	}
+	prepare(t, honest, Config{}, node).startServing()
+	began := time.Now()
+	for ; node.Follow(final, final) != nil; time.Sleep(10 * time.Second) {
+		if time.Since(began) > 6*time.Minute {
+			t.Fatalf("after six minutes beside an honest peer it says: %s", node.syncer.Progress())
+		}
+	}
+	return time.Since(began)
+}
+
+// The dripper sends a chunk at once, and then one after each pause. It leaves other requests unanswered.
 func dripASnapshot(t *testing.T, pause time.Duration) {
 	if race.Detector {
 		t.Skip("it needs the virtual clock")
 	}
 	p2ptest.Bubble(t, func(t *testing.T) {
-		n, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(10)
-		n.Genesis.Filler = network.Filler{Count: 17 * state.ChunkAccountsMax, Balance: 5}
-		n.ChainID = (&network.File{Genesis: n.Genesis}).ChainID()
-		dripper := prepare(t, n.Node(settings, snapshotsEvery(32)), Config{})
-		blocks := history(dripper.Node, 10, 30)
-		honest, final := replay(n.Node(settings, snapshotsEvery(32)), blocks), chaintest.Last(blocks)
 		var mu sync.Mutex
 		var sentAt time.Time
-		tamper(dripper, "chunk/1", func(ctx context.Context, wanted *chunkRequest) (*state.Chunk, error) {
+		took := fetchFromADripper(t, func(context.Context) bool {
 			mu.Lock()
+			defer mu.Unlock()
 			due := time.Since(sentAt) >= pause
 			if due {
 				sentAt = time.Now()
 			}
-			if mu.Unlock(); due {
-				return dripper.honest().chunk(ctx, wanted)
-			}
-			<-ctx.Done()
-			return nil, errors.New("not now")
+			return due
 		})
-		node := prepare(t, n.Node(settings, snapshotsEvery(32)), Config{SnapshotBeyondBlocks: 16}, dripper.startServing())
-		_ = node.Follow(final, final)
-		node.start()
-		p2ptest.Await(t, "it has begun", func() bool { p := node.syncer.Progress(); return p.Unit == Accounts && p.Done > 0 })
-		for range 100 {
-			final = honest.Extend(ledger.KindStaked, final, 1)[0]
-			honest.MustFollow(final, final)
-		}
-		prepare(t, honest, Config{}, node).startServing()
-		began := time.Now()
-		for ; node.Follow(final, final) != nil; time.Sleep(10 * time.Second) {
-			if time.Since(began) > 6*time.Minute {
-				t.Fatalf("after six minutes beside an honest peer it says: %s", node.syncer.Progress())
-			}
-		}
-		t.Logf("it had caught up after %v", time.Since(began))
+		t.Logf("it had caught up after %v", took)
 	})
 }
 
@@ -73,6 +87,31 @@ func TestADrippedSnapshotIsLeftForOneThatHonestPeersOffer(t *testing.T) {
 
 func TestASnapshotWhoseServerStopsIsLeft(t *testing.T) {
 	dripASnapshot(t, 24*time.Hour)
+}
+
+// The only server of a snapshot of 32 chunks sends one in 5 s, which is just over 1 Mbit/s. An honest peer comes at once with a newer one.
+func TestKnownIssueASoleServerSlowsASnapshotToOneMbitBesideAQuickPeer(t *testing.T) {
+	if race.Detector {
+		t.Skip("it needs the virtual clock")
+	}
+	p2ptest.Bubble(t, func(t *testing.T) {
+		var sentAt time.Time
+		var mu sync.Mutex
+		took := fetchFromADripper(t, func(ctx context.Context) bool {
+			mu.Lock()
+			if sentAt = sentAt.Add(5 * time.Second); sentAt.Before(time.Now()) {
+				sentAt = time.Now()
+			}
+			wait := time.Until(sentAt)
+			mu.Unlock()
+			return await.Sleep(ctx, wait)
+		})
+		var symptom error
+		if took > dripGrace+20*time.Second {
+			symptom = fmt.Errorf("it kept to the slow snapshot for all of %v", took)
+		}
+		knownissue.Shows(t, symptom)
+	})
 }
 
 // Its one server is slow, and a stranger offers a newer snapshot that does not exist.
@@ -102,4 +141,53 @@ func TestASlowSnapshotEndsThoughAStrangerOffersANewerOne(t *testing.T) {
 			t.Fatalf("it executed %d blocks, and so did without the snapshot", executed)
 		}
 	})
+}
+
+func TestAServerThatFailedIsAskedAgainWhileAStrangerDripsItsAnswer(t *testing.T) {
+	if race.Detector {
+		t.Skip("it needs the virtual clock")
+	}
+	play := func(name string, failure error, withStranger bool) {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) { fetchFromALateServer(t, failure, withStranger) })
+		})
+	}
+	play("busy, and alone", p2p.ErrBusy, false)
+	play("busy", p2p.ErrBusy, true)
+	play("lacking the block", errLacking, true)
+}
+
+// The one honest server fails for 20 s. A stranger sends the largest answer there can be, just fast enough to be waited for.
+func fetchFromALateServer(t *testing.T, failure error, withStranger bool) {
+	n, memory := chaintest.NewNetwork(t), link.NewMemory(link.Layout{})
+	join := func(i byte, bytesPerSecond int, boot ...string) *engine {
+		address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{60, i, 0, 1}), 9000+uint16(i))
+		return prepareOn(t, p2p.Config{
+			Layer: "test", Identity: p2p.NewIdentity(), Listen: address.String(), BootNodes: boot, BulkBytesPerSecond: bytesPerSecond,
+			Sockets: memory.Plug(link.Owner{Address: address.Addr(), Delay: 10 * time.Millisecond}),
+		}, n.Node(nil), Config{})
+	}
+	honest := join(1, 0)
+	block, freeAt := honest.Mine(honest.GenesisBlock()), time.Now().Add(20*time.Second)
+	tamper(honest, "blocks/1", func(ctx context.Context, wanted *span) (*blockList, error) {
+		if time.Now().Before(freeAt) {
+			return nil, failure
+		}
+		return honest.honest().blocks(ctx, wanted)
+	})
+	node := join(2, 0, honest.startServing().host.Address()).startServing()
+	node.awaitPeers(1)
+	if withStranger {
+		dripper := join(3, 33<<10, node.host.Address())
+		dripper.host.Serve(p2p.ServiceConfig{
+			Name: "blocks/1", RequestBytesMax: requestBytesMax, ResponseBytesMax: blocksBytesMax, Patient: true,
+			Handle: func(context.Context, p2p.PeerID, []byte) ([]byte, error) { return make([]byte, blocksBytesMax), nil },
+		})
+		dripper.startServing()
+		node.awaitPeers(2)
+	}
+	_, err := node.syncer.fetchSpan(t.Context(), holders(&block.Header), span{Newest: block.Header.Hash(), Count: 1})
+	if late := time.Since(freeAt); err != nil || late > 10*time.Second {
+		t.Fatalf("the fetch ended %v after the server was free (%v)", late, err)
+	}
 }

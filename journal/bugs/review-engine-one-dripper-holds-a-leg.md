@@ -1,0 +1,13 @@
+# One peer that dripped its answer held a leg for six minutes
+
+**How it showed.** A second reader had the one honest server say `busy` for 20 s, beside a stranger that sent 12 MB of junk at 33 KB a second. The fetch failed 5 min 52 s after the server was free.
+
+**Cause.** A peer that had failed was not asked again until every request had ended. That took 30 s at most, until [answers that flow got more time](peers-P2-legs-time-out-together.md).
+
+**Fix.** While a request has been out for over 15 s, and nobody else is left, the peers that failed sooner than that are asked again, every 3 s.
+
+**Test.** `TestAServerThatFailedIsAskedAgainWhileAStrangerDripsItsAnswer`, with a server that is busy and one that lacks the block at first.
+
+**Cost.** A small request to each such peer every 3 s, for as long as the slow answer lasts. Three drippers that are asked before any honest peer still hold a fetch for up to seven minutes.
+
+**Tried against it.** The crowds on narrow lines, where honest answers are that slow.
