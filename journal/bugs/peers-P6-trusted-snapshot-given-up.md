@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Tried against it.** Only its control. A miner that restarts before its first chunk has begun nothing, and still replays.
+**Tried against it.** Its control. A miner that restarts before its first chunk has begun nothing, and still replays.
+A second reader found that [an archive then never caught up](review-disks-an-archive-never-ends-its-trusted-snapshot.md), which is mended.
