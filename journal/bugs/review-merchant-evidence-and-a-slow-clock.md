@@ -11,3 +11,4 @@
 **Cost.** Evidence that was taken under a fast clock stays on disk until its slot.
 
 **Tried against it.** The test also waits for the slot, and finds the offender known again.
+The first form of this fix deleted a piece that was heard again before its slot: `TestEvidenceThatIsHeardAgainBeforeItsSlotStaysOnTheDisk`.

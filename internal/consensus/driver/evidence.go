@@ -46,22 +46,35 @@ func (d *Driver) verifyEvidence(verifier *core.Verifier, evidence beacon.Evidenc
 	return verifier.Evidence(&evidence)
 }
 
-// recallEvidence gives a new core the evidence that the last one held.
+// recallEvidence gives a new core the evidence that the last one held, and deletes what it has no use for. Blocks of a
+// slot that has yet to come wait, since the core would refuse them, and it may be the clock that is wrong.
 func (d *Driver) recallEvidence() {
-	d.unrecalled = d.config.Store.Evidence()
-	d.recallDueEvidence()
-}
-
-// recallDueEvidence deletes what the core has no use for. Blocks of a slot that has yet to come wait, since the core
-// would refuse them, and it may be the clock that is wrong.
-func (d *Driver) recallDueEvidence() {
-	d.unrecalled = slices.DeleteFunc(d.unrecalled, func(evidence *beacon.Evidence) bool {
-		if len(evidence.Headers) > 0 && evidence.Headers[0].Header.Slot > d.config.Core.Clock.SlotAt(d.config.Clock.NowMs()) {
-			return false
-		}
-		if verified, err := d.verifyEvidence(d.core.Verifier(), *evidence); err != nil || !d.step(verified).Relay {
+	d.unrecalled = nil
+	for _, evidence := range d.config.Store.Evidence() {
+		if d.isEarly(evidence) {
+			d.unrecalled = append(d.unrecalled, evidence)
+		} else if !d.offerEvidence(evidence) {
 			d.config.Store.Save(core.Save{Spent: []*beacon.Evidence{evidence}})
 		}
-		return true
+	}
+}
+
+// recallDueEvidence deletes nothing: by now the core may refuse a piece because it has heard of it again.
+func (d *Driver) recallDueEvidence() {
+	d.unrecalled = slices.DeleteFunc(d.unrecalled, func(evidence *beacon.Evidence) bool {
+		due := !d.isEarly(evidence)
+		if due {
+			d.offerEvidence(evidence)
+		}
+		return due
 	})
+}
+
+func (d *Driver) isEarly(evidence *beacon.Evidence) bool {
+	return len(evidence.Headers) > 0 && evidence.Headers[0].Header.Slot > d.config.Core.Clock.SlotAt(d.config.Clock.NowMs())
+}
+
+func (d *Driver) offerEvidence(evidence *beacon.Evidence) (kept bool) {
+	verified, err := d.verifyEvidence(d.core.Verifier(), *evidence)
+	return err == nil && d.step(verified).Relay
 }

@@ -129,6 +129,18 @@ func TestEvidenceOutlivesAStartWithAClockThatIsSetBack(t *testing.T) {
 	}
 }
 
+func TestEvidenceThatIsHeardAgainBeforeItsSlotStaysOnTheDisk(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		network, on := consensustest.NewNetwork(t, 2000), consensustest.NewStore(t)
+		offence := doubleBlockIn(network, 2004)
+		on.Save(core.Save{Evidence: []*beacon.Evidence{offence}})
+		isNews(t, network, on, offence)
+		if time.Sleep(time.Minute); len(on.Evidence()) != 1 {
+			t.Error("it was deleted when its slot came")
+		}
+	})
+}
+
 func TestEvidenceLeavesTheDiskOnceAFinalizedBlockHasActedOnIt(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		network := consensustest.NewNetwork(t, 100)
