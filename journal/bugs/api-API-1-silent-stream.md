@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Tried against it.** The first case, on real processes, now ends with `problem`. A step of 40 s is tested too.
+A second reader read the fix and found no fault, and saw its test fail without it.

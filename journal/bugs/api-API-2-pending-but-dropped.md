@@ -11,3 +11,4 @@
 **Cost.** One look in the mempool for each held transfer at each look, and at most one check of its signature.
 
 **Tried against it.** By reading: the offer takes an ordinary turn and not an urgent one, so held batches cannot have signatures checked ahead of blocks.
+A second reader saw the tests fail without the fix. By reading, a batch's stream does not tell of a second offer that is refused, so its last word on that transfer stays `pending`.

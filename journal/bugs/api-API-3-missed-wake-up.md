@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Tried against it.** The test also holds the rate to no more than about 50 a second.
+A second reader read the fix and found no fault, and saw its test fail without it.

@@ -11,3 +11,4 @@
 **Cost.** A body with broken chunking is `busy` too.
 
 **Tried against it.** The older tests of limits.
+A second reader read the fix and found no fault.

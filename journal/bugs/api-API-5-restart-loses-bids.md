@@ -11,3 +11,4 @@
 **Cost.** A start reads the balance of each payer who bids above the minimum.
 
 **Tried against it.** Letting every fee count would let expired bids in the journal displace live transfers: `TestExpiredTransfersInTheJournalTakeNoPlaceFromLiveOnes`. Dropping them would let a fast clock lose transfers: `TestARestartWithAFastClockLosesNoTransfer`.
+A second reader read the fix and found no fault, and saw its test fail without it.

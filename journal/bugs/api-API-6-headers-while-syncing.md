@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Tried against it.** A `from` above the finalized block names no head either.
+A second reader found the changed test as strict: it checks the promised answer, and still the refusal.

@@ -11,3 +11,4 @@
 **Cost.** One look-up for each waiting transfer after a snapshot, and after the first block of a run.
 
 **Tried against it.** The first case, on real processes: none waits, and the validator's 23 blocks have 77 transfers.
+A second reader read the fix and found no fault, and saw its test fail without it.

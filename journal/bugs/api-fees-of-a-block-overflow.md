@@ -13,3 +13,4 @@ With a full block, a balance of about 10^15 is enough.
 
 **Tried against it.** Fees of exactly 2^64 − 1, two such blocks in one run, and a builder that goes on after the refusal.
 A second reader read the builder and runs of blocks, and found no way around it.
+Its test failed with the rule taken out.

@@ -16,3 +16,4 @@ and a miner's winning blocks take as much room. To delete them sooner would also
 **Tried against it.** The tests of real terminal blocks past the limit still pass. Both new tests stop at the chain's verdict, and fetch nothing. By arithmetic, a block can cost as little as
 a sixteenth of a real one after the head has stood still for a minute or more, and a fork that matches the chain's work can hold eight blocks for each of the chain's.
 A second reader found, by reading, no terminal block that the fix shuts out.
+Its test failed with the fix taken out.

@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Tried against it.** The older tests of fees and pacing.
+A second reader read the fix and found no fault, and saw its test fail without it.

@@ -11,3 +11,4 @@
 **Cost.** A read of a header for each height listed.
 
 **Tried against it.** `TestABlockThatWasValidatedAndThenComesInARunIsListedOnce` still holds.
+A second reader read the fix and found no fault.
