@@ -7,11 +7,12 @@ An opener comes 3 turns after its parent, and a proposer that voted lately but i
 So blocks are 37.5 s apart, 87.5 s with one such proposer, and 137.5 s with two in a row. With a quarter of the stake just wiped, one round in 16 has two.
 A second run, at `eae588a`, passed and bore the figures out: 37.5 s as a rule, and 87.5 s just after the wipe. With the real slots of 2 s, those 137.5 s are 2.75 s.
 
-**Fix.** `live` allows 120 s or 4 slots, whichever is longer. That changes no other scenario, since none has slots of over 30 s.
-For this one it is 400 s, which is looser by the clock, and is 4 slots where the promise allows 60.
+**Fix.** None, so this scenario can still fail `live` when two gone proposers are drawn in a row. CI does not play it.
+The mend would be a scenario whose slots let the 120 s be met, with the same days and faults.
 
-**Test.** `TestOnlySlotsOfOver30SecondsLengthenTheWaitThatIsAllowed`.
+**Test.** None but the scenario, which takes half an hour.
 
 **Cost.** None to the node.
 
-**Tried against it.** Nothing. The scenario takes half an hour, and was not played again after the change.
+**Tried against it.** Allowing 120 s or 4 slots, whichever is longer. A second reader found that looser, as it is, and resting on a trace
+that the failed record had not confirmed. It was undone.

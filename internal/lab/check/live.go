@@ -8,9 +8,7 @@ import (
 )
 
 const (
-	// The promised wait is 60 slots of 2 s. A scenario whose slots are over 30 s is allowed 4 of them, since
-	// the rules themselves can take longer than 120 s there: each proposer that has just gone costs half a slot.
-	waitMaxMs, waitMaxSlots = 120_000, 4
+	waitMaxMs = 120_000
 	// signingSlackMs allows for a transfer being signed a moment before its scheduled arrival.
 	signingSlackMs = 1000
 	// staleSlots is how long the consensus rules let a cut-off node go on: 8 slots, and the rest of the one it was cut off in.
@@ -79,7 +77,7 @@ func (r *run) firstFinalPayloadAfter(timeMs int64) int64 {
 func (r *run) checkWaits(p *Promise, finalizing interval) {
 	for i := range r.Transfers {
 		t := &r.Transfers[i]
-		dueMs := max(t.ArrivalMs, finalizing.fromMs) + max(waitMaxMs, waitMaxSlots*r.Setup.SlotMs)
+		dueMs := max(t.ArrivalMs, finalizing.fromMs) + waitMaxMs
 		outcome := t.Outcome()
 		switch {
 		case t.Kind == record.Invalid, t.Kind == record.Dust:

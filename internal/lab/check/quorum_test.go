@@ -105,20 +105,3 @@ func TestARunIsVoidIfNodesVotedInAnEraWhoseSetIsNotKnown(t *testing.T) {
 		t.Errorf("got %q", problems)
 	}
 }
-
-func TestOnlySlotsOfOver30SecondsLengthenTheWaitThatIsAllowed(t *testing.T) {
-	for _, c := range []struct {
-		slotMs, waitMs int64
-		allowed        bool
-	}{
-		{2000, 120_000, true}, {2000, 120_001, false}, {30_000, 120_001, false}, {100_000, 137_500, true}, {100_000, 400_001, false},
-	} {
-		r := index(honest())
-		r.Setup.SlotMs, r.Transfers = c.slotMs, r.Transfers[:1]
-		r.Transfers[0].Outcome().AtMs = r.Transfers[0].ArrivalMs + c.waitMs
-		var p Promise
-		if r.checkWaits(&p, interval{0, never}); (len(p.Violations) == 0) != c.allowed {
-			t.Errorf("a wait of %d ms, with slots of %d ms: %q", c.waitMs, c.slotMs, p.Violations)
-		}
-	}
-}
