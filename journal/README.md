@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each decision: the problem, the options, what was measured, and what went wrong.
-[docs/performance.md](../docs/performance.md) gathers the figures.
+[docs/performance.md](../docs/performance.md) gathers the figures. [bugs/](bugs/README.md) has one entry for each bug that the last reviews found.
 
 ## Studies made before the node
 - [finality-protocol](finality-protocol.md): blocks on a clock, and finality on certificates.

@@ -1,0 +1,149 @@
+# Bugs
+
+One entry for each bug: how it showed, its cause, the fix, the test, what the fix cost, and what was tried against it.
+A name begins with the review that found the bug, and its number there. Those that begin with `review` were found by attacking the fixes.
+The ones that are still open are in the README's [known issues](../../README.md#known-issues).
+
+## Consensus
+- [Private fillers and junk hold finality past 96 s (partly open)](backstop-B3-private-fillers-and-junk.md)
+- [Blocks that were voted for were deleted once the round had ended](bounds-B1-voted-blocks-deleted-after-the-round.md)
+- [Pending transition blocks kept the engine from a real one](bounds-B2-pending-blocks-starve-a-real-one.md)
+- [Made-up terminal blocks pushed out the notarized one](bounds-B3-made-up-terminal-blocks.md)
+- [A notarized block that nobody has](core-C1-a-notarized-block-that-nobody-has.md)
+- [Rival notarizations pushed out the one that gave the position](core-C1b-rival-notarizations.md)
+- [Catching up from one honest peer took hours](core-C2-busy-ends-a-pursuit.md)
+- [A megabyte of false evidence was relayed](signed-S1-a-megabyte-of-false-evidence.md)
+- [A run of hostile rounds passed 96 s in every era](turns-K3-a-run-of-hostile-rounds.md)
+- [Fillers kept a round from ever being opened](turns-T1-fillers-keep-a-round-from-opening.md)
+- [Forks kept a backup from ever falling due](turns-T2-forks-keep-a-backup-from-falling-due.md)
+- [Junk hid the filler that settles a round](turns-T3-junk-hides-a-filler.md)
+- [An invalid block escaped its verdict](turns-T4-an-invalid-block-escapes-its-verdict.md)
+
+## Heads
+- [The checkers could not see some stale heads](heads-E9-checker-blind-in-a-stall.md)
+- [In a stall a node served the losing fork](heads-K10-both-sides-of-a-cut.md)
+- [Engines that were cut off together vouched for each other without end](heads-K11-engines-vouch-for-each-other.md)
+- [A node served its head though a far heavier chain was proved](heads-K12-proved-lead-ignored.md)
+- [A node that missed a file served a chain that the network had left](heads-K13-missed-file.md)
+- [An attacker's `here` votes kept a cut-off node serving](heads-K5-attackers-here-votes.md)
+- [When a stall ended on another fork, the losing fork was served for two more slots](heads-N1-grace-after-a-stall.md)
+- [A node that installed a postponement late served its old terminal block](heads-N2-late-postponement.md)
+
+## Clocks and keys
+- [The simulator had stopped drawing the clocks that broke it](clocks-E2-clocks-that-were-not-drawn.md)
+- [An imported signing record jammed a round for good](clocks-J1-an-imported-record-jams.md)
+- [A wipe in a stall got an honest validator slashed](clocks-K14-a-wipe-in-a-stall.md)
+- [Keys from a backup voted against their lost finalize](clocks-K14b-keys-with-no-record.md)
+- [Old chain data and a slow clock got an honest validator slashed](clocks-K15-old-disks-and-a-slow-clock.md)
+- [Two copies at one address never noticed each other](clocks-K16-twins-at-one-address.md)
+- [`validator export` believed whoever held the admin port](clocks-K17-whoever-holds-the-admin-port.md)
+- [A quorum on one fast clock finalized the future](clocks-K4-a-quorum-on-one-fast-clock.md)
+- [Two fast clocks and a wipe cost a second block](clocks-K9-two-fast-clocks-and-a-wipe.md)
+- [A lease that was on its way at a small step back counted again](clocks-a-lease-in-flight-at-a-small-step-back.md)
+
+## Catching up and the network
+- [An engine that was catching up panicked on a late answer](peers-P1-catching-up-panics.md)
+- [Returning engines asked for more than could arrive in 30 s, so nothing arrived](peers-P2-legs-time-out-together.md)
+- [The consensus layer asked for more than could come, and then for the same again](peers-P3-ranges-time-out-together.md)
+- [After restarts in a stall no snapshot existed, so the stall never ended](peers-P4-no-snapshot-in-a-stall.md)
+- [A partition lasted for good if the nodes restarted during it](peers-P5-restarts-make-a-cut-last.md)
+- [A miner that restarted during its `trusted_block` snapshot replayed from genesis](peers-P6-trusted-snapshot-given-up.md)
+- [A handoff whose first finalization closed an era could be called off, and the network then halted](plans-PLANS-1-handoff-that-closes-an-era.md)
+- [A node that slept through a postponement halted just after it heard of the file](plans-PLANS-2-sleeper-halts.md)
+- [A sole server could drip a snapshot without end](return-K25-dripped-snapshot.md)
+- [Peers in eight subnets kept every place of a service for good](return-K6-eight-subnets-keep-every-place.md)
+- [A node whose fillers had passed its peers' finalized height never rejoined](return-R1-fillers-block-a-checkpoint.md)
+- [A server began more answers than it could send in 30 s](return-R2-server-begins-too-many-answers.md)
+- [An engine on a long fork never took the snapshot that it needed](return-R3-engine-on-a-long-fork.md)
+- [A nearly full disk still got a fork of the store](review-engine-fork-on-a-full-disk.md)
+- [Strangers that read nothing shut peers out of large answers](review-engine-idle-readers-shut-peers-out.md)
+- [One peer that dripped its answer held a leg for six minutes](review-engine-one-dripper-holds-a-leg.md)
+- [A liar could have a node on a narrow line ask its honest peer for too much every time](review-net-a-liar-widens-a-pursuit.md)
+- [A replayed closing finalization kept a node from voting](review-net-a-replayed-closing-finalization.md)
+- [Hosts that failed quickly could take all eight chosen places](review-net-quick-failures-outrank.md)
+
+## Disks and operators
+- [An archive in its first run deleted its history when it fell behind](disks-1-archive-jumps-in-its-first-run.md)
+- [An empty keys/password was taken for a password](disks-10-empty-password-file.md)
+- [An archive deleted its history when its peers had pruned the gap](disks-2-archive-jumps-a-pruned-gap.md)
+- [Under a steady load, a node at its budget kept less and less history](disks-3-budget-keeps-less-and-less.md)
+- [A start that missed one empty file deleted the store](disks-4-missing-marker-deletes-the-store.md)
+- [A backup of an empty folder reported success](disks-5-empty-backup-succeeds.md)
+- [Webhooks with a lost cursor file began again at now](disks-6-lost-cursor-begins-now.md)
+- [The webhooks' queue was deleted if it missed one empty file](disks-7-queue-without-its-marker.md)
+- [Webhooks ran on an empty file of accounts](disks-8-empty-file-of-accounts.md)
+- [receipt checkpoint replaced any file, a key included](disks-9-checkpoint-replaces-a-key.md)
+- [Lost settings still pruned a node that was no archive](review-disks-a-long-history-is-pruned-unasked.md)
+- [A new archive that was restarted in its trusted snapshot never caught up](review-disks-an-archive-never-ends-its-trusted-snapshot.md)
+- [An operator's old word applied to a restored archive](review-disks-an-old-word-meets-a-restored-store.md)
+- [A node took no snapshot from a peer that had pruned the blocks of its older one](review-disks-an-older-offer-hides-the-newest.md)
+- [An empty --validator retired every validator of the home](stake-1-empty-validator-retires-all.md)
+- [handoff status passed with 70% of the stake online](stake-10-ready-with-too-little-stake.md)
+- [--out replaced any file, a key included](stake-2-out-replaces-a-key.md)
+- [A node from a checkpoint sent its engine the same 16 era proofs for ever](stake-3-era-proofs-sent-for-ever.md)
+- [After a relaunch, a moved key silenced the node that took it](stake-4-a-move-after-a-relaunch.md)
+- [status exited 0 on a validator whose consensus process could not start](stake-5-status-passes-without-consensus.md)
+- [`network show` hid two signed settings](stake-6-show-hides-two-settings.md)
+- [A node that was catching up called an active validator unregistered](stake-7-syncing-node-says-unregistered.md)
+- [validator import reported success, and imported nothing](stake-8-import-leaves-a-bad-file.md)
+- [A suspended validator that had left was told that it would return](stake-9-leaver-told-it-will-return.md)
+
+## The API and merchants
+- [A feed's stream hung in silence on a node whose clock was set back](api-API-1-silent-stream.md)
+- [A held call said `pending` of a transfer that the node had dropped](api-API-2-pending-but-dropped.md)
+- [Beside a slow block a lone client got one answer a second](api-API-3-missed-wake-up.md)
+- [A correct transfer that uploaded slowly was called `malformed`](api-API-4-slow-upload.md)
+- [A restart with a full mempool lost the highest bids](api-API-5-restart-loses-bids.md)
+- [`/v1/headers` refused a syncing node's callers](api-API-6-headers-while-syncing.md)
+- [After a snapshot, paid transfers clogged the mempool](api-API-7-paid-transfers-clog.md)
+- [A block's fees could sum past 2^64](api-fees-of-a-block-overflow.md)
+- [A feed begun with `now` died at the handoff, and old payments lost their receipts](merchant-M1-feed-dies-at-the-handoff.md)
+- [The SDK never said where `now` was](merchant-M2-now-was-never-saved.md)
+- [An included transfer that was declined looked like a payment](merchant-M3-declined-looks-paid.md)
+- [A foreign or lying node could make a statement wrong](merchant-M4-wrong-statement.md)
+- [One slow node made `now` too late](merchant-M5-now-too-late.md)
+- [An honest node over 250 ms away had no say in the fee or the phase](merchant-M6-far-node-has-no-say.md)
+- [One liar made the SDK's `settleAll` time out](merchant-M7-false-receipts-stall-a-batch.md)
+- [A stray bracket in `--accounts` dropped the accounts after it](merchant-M8-stray-bracket.md)
+- [One liar kept `find ID` at `pending`](merchant-M9-final-payment-stays-pending.md)
+- [A liar's escape codes passed through a batch, and the receipt commands followed redirects](merchant-batch-remarks-and-redirects.md)
+- [After a stall of over a week, blocks were pruned as they became final](review-merchant-a-long-stall-is-pruned-at-once.md)
+- [A webhooks process that was restarted before any node had answered lost payments](review-merchant-a-restart-before-any-answer.md)
+- [With a clock that is ahead, an outage made `now` too late](review-merchant-an-outage-makes-now-too-late.md)
+- [A start with a clock that was set back deleted evidence of two blocks](review-merchant-evidence-and-a-slow-clock.md)
+- [A liar could still have the SDK check a false proof for each transfer of a batch](review-merchant-false-eras-in-a-batch.md)
+
+## Found from outside
+- [After a wipe a node took back what it had called final](promises-B1-finalized-goes-back.md)
+- [A node that missed a postponement served its dead terminal block when the real handoff came](promises-B10-overruled-terminal-block.md)
+- [Just after a start, the suggested fee was turned away](promises-B11-suggested-fee-after-a-start.md)
+- [Stale nodes that restarted together served an old mined head](promises-B2-stale-nodes-restart-together.md)
+- [After a short pause a node served the head from before it](promises-B3-head-after-a-pause.md)
+- [When a cut healed in a stall, a node served its own shorter fork](promises-B4-healed-cut-in-a-stall.md)
+- [A node on the old rules served its shadow chain as the head](promises-B6-shadow-chain-as-head.md)
+- [After a restart `/v1/tree` could lack a block of the head's chain](promises-B8-hole-in-the-tree.md)
+- [Four nodes that were cut off together served their old mined head](promises-B9-four-nodes-cut-off.md)
+- [What exit code 2 of `receipt verify` means was unclear](promises-receipt-verify-exit-code.md)
+
+## Admitted before they were proved
+- [One-byte frames took a process to 1 GB](known-K1-one-byte-frames.md)
+- [With suspension, 24% of the stake finalized two chains](known-K2-suspension-finalizes-two-chains.md)
+- [Bids that are never paid keep the least fee out (open)](known-K21-least-fee-turned-away.md)
+- [Each rival that a proposer names has the chain undone and redone (open)](known-K23-deep-rivals-are-executed.md)
+- [A cheap fork could be put on other nodes' disks](known-K24-cheap-forks.md)
+- [A stall fills memory and disk without bound (open)](known-K26-a-stall-grows-without-bound.md)
+- [A peer could hold the one pursuit again and again, and choose its subnet behind a proxy](known-K28-what-a-peer-can-hold-up.md)
+- [A deposit that met a full queue was reported as `insufficient_funds`](known-K30-declined-deposit.md)
+- [Evidence that waited for a block was lost in a restart](known-K31-evidence-lost-in-a-restart.md)
+- [Balances are the nodes' word (open)](known-K32-balances-have-no-proof.md)
+- [Four subnets deny a server's snapshots to a long fetch](known-K6-four-subnets-hold-the-snapshots.md)
+- [Least deposits that make no validator shut out all others (open)](known-K7-least-deposits-fill-the-queue.md)
+- [A node without its node.toml pruned what it had been keeping](known-K8-missing-settings-prune.md)
+
+## Checks that were wrong or blind
+- [A test allowed 105 s for the promised 96](checks-E1-a-test-allowed-105-s.md)
+- [A limit that held on one seed](checks-L4-a-limit-that-held-on-one-seed.md)
+- [A test took an unfinalized payload's terminal block for the one that would settle](lab-L1-terminal-block-under-an-unfinalized-payload.md)
+- [The lab dated an era's last block at the start of its slot](lab-L2-boundary-dated-at-its-slot.md)
+- [The lab's merchant slept through the time that the nodes are allowed](lab-L3-merchant-sleeps-too-long.md)
+- [`live` allowed 120 s where a slot lasts 100 s](lab-L5-two-minutes-with-slots-of-100-s.md)
