@@ -309,6 +309,9 @@ func TestALongHistoryIsCutShortOnlyOnItsOperatorsWord(t *testing.T) {
 
 // Its peer still offers the snapshot at height 320, though it has pruned that block.
 func TestANodeTakesItsOnlyPeersNewestSnapshotThoughTheOlderOnesBlocksArePruned(t *testing.T) {
+	if race.Detector {
+		t.Skip("it needs the virtual clock, on which nothing is pruned until the last block has come")
+	}
 	p2ptest.Bubble(t, func(t *testing.T) {
 		file := oldNetwork()
 		source := steer(t, ordinaryConfig(t, file))

@@ -40,7 +40,8 @@ import (
 )
 
 const (
-	genesisMs  = 1_800_000_000_000
+	// genesisMs is in the past, since a client dates `now` by the real clock.
+	genesisMs  = 1_700_000_000_000
 	blockMs    = 2000
 	difficulty = 64
 	// The third mined block is terminal.
