@@ -13,10 +13,11 @@ That is sound, and as strict: the same receipts, the same forgery and the same r
 
 | Run | Broken | What became of it |
 |---|---|---|
-| [1](../docs/runs/promises/1-d13f4bd.txt) | 12 promises | It came before the fixes to heads and clocks |
+| [1](../docs/runs/promises/1-d13f4bd.txt) | 11 promises | It came before the fixes to heads and clocks |
 | [2](../docs/runs/promises/2-928093e.txt), [3](../docs/runs/promises/3-6ee0cea.txt) | P11, P14: a node that was paused in the beacon chain's first 8 slots served a stale head on waking | Fixed in `f7059ed` |
 | | P11: stale peers outvoted a settled handoff, and a legacy node served its shadow head for half a second | Fixed in `f7059ed` |
 | | P15: beside a validator that had lost its home, stake that slept served its old finalized block | A known issue |
 | | P20, P62: a quorum rebooted with one fast clock | A known issue |
+| [4](../docs/runs/promises/4-0d99dfd.txt) | P15, P20 and P62, in those two known issues alone | Its first pause ended after slot 8, so `B3` was played three times more. Two of those woke in slot 6, and all held |
 
 **Not played yet:** a node of another chain in a merchant's list, a feed begun with `now` across the handoff, a day that is called off, cuts that last over two minutes, a change of the set under the default rules, and any attacker among the peers or validators.
