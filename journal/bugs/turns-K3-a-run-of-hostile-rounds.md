@@ -23,3 +23,4 @@ A slashed validator votes and proposes until then. If rounds average over 2 s, e
 A network whose withdrawal delay is 200 epochs or less keeps the old pace, and the old risk. Devnets do, and so do the tests and rehearsals that wait for a change of the set.
 
 **Tried against it.** A seed every 8,192 rounds lost finality in the story `vanish`. Patience in smaller steps made slow links worse. A seed that nobody can steer would be another protocol.
+A second reader found that [the last validator was never relieved](review-core-the-last-validator-is-never-relieved.md), and that the 85 minutes are [135 on slower links](review-core-stake-moves-more-slowly-than-was-said.md).

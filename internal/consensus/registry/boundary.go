@@ -69,9 +69,13 @@ func (t *transition) atBoundary() bool {
 	if t.tables.next != nil || t.slot < anchor+t.epochs(eraEpochsMin) {
 		return false
 	}
-	// An old era waits for a seed of its own. Otherwise whoever could slow its rounds would keep every change out.
-	seeded := t.seed.Mix != t.tables.current.Seed || t.seedRounds() == t.EpochSlots
-	return t.oldEnough(t.tables.oldestChangeSlot) || t.slot >= anchor+t.eraSlotsMax() && seeded
+	due := t.oldEnough(t.tables.oldestChangeSlot)
+	if t.seed.Mix != t.tables.current.Seed || t.seedRounds() == t.EpochSlots {
+		return due || t.slot >= anchor+t.eraSlotsMax()
+	}
+	// The count of rounds begins again in each era, so eras without a seed of their own keep every later change out.
+	// One may end only to go on with what the churn limit held back. The last validators' exits would be due for ever.
+	return due && !slices.Equal(t.tables.current.Members, t.tables.previous.Members)
 }
 
 // fixNextSet ends an era. It can fail only on a chain whose requests are made up, which no engine need have

@@ -206,3 +206,35 @@ func TestAnOldEraWaitsForASeedOfItsOwn(t *testing.T) {
 	h.at(3*4096 + 2048)
 	h.wantStage(t, 7, Joining)
 }
+
+// The last validator's exit stays due while it cannot leave. If that ended one short era after another, none would
+// take a seed, and no later deposit would ever be old enough.
+func TestANewcomerRelievesTheLastValidatorAtEitherPace(t *testing.T) {
+	for name, delay := range map[string]uint64{"a short delay": delaySlots, "the real one": network.DefaultRules().WithdrawalDelaySlots} {
+		t.Run(name, func(t *testing.T) {
+			h := newHistory(3)
+			h.rules.WithdrawalDelaySlots = delay
+			until := func(slot beacon.Slot, done func() bool) {
+				for h.slot < slot && !done() {
+					if h.at(h.slot + 1); h.state.Next() != nil {
+						opener := beacon.Header{Slot: h.slot, Rank: beacon.FirstRank} // Only an opener begins the count again.
+						state, err := h.rules.Apply(h.state, beacon.Ref{}, &beacon.Block{Header: opener, Body: beacon.Body{Closings: make([]beacon.Vote, 1)}})
+						if h.state = state; err != nil {
+							t.Fatal(err)
+						}
+					}
+				}
+			}
+			h.at(1, exit(0, 0), exit(1, 1), exit(2, 2))
+			until(2048+200, func() bool { return false }) // What the churn limit held back needs no new seed.
+			h.wantStage(t, 2, Exiting)
+			if size := h.state.Current().Size(); size != 1 {
+				t.Fatalf("%d validators are left", size)
+			}
+			h.at(h.slot+1, deposit(7, stake))
+			until(h.slot+2048+200, func() bool { return h.state.Current().Members[0].Key == key(7) })
+			h.wantStage(t, 7, Active)
+			h.wantStage(t, 2, Left)
+		})
+	}
+}
