@@ -26,3 +26,4 @@ The hours are from `TestTheWorstKnownAttackSeldomHoldsFinalityPastThreeEpochs`, 
 
 **Tried against it.** The attacker's habits were varied at random for nine minutes of one core, keeping those that did best. That added a late opener for everyone. It was also given orphans of its best ranks,
 to compete for the eight places. Without those it reached 80 s in 22 hours. A backstop by which all waits lapse would never fire here, since every round ends.
+A second reader filled the eight places with [double-signed openers](review-core-double-signed-openers-fill-the-inbox.md), which is mended.

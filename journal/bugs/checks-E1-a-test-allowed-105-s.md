@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Tried against it.** Twenty seeds gave 95.5 s at most. A sharper attacker [can still pass 96 s](backstop-B3-private-fillers-and-junk.md), and its test is marked as a known issue.
+A second reader compared it with the old test: only the limit has changed, and it is lower.

@@ -11,3 +11,4 @@
 **Cost.** See that fix.
 
 **Tried against it.** Over the 20 seeds the longest wait was 17 to 28 s.
+A second reader compared it with the old test: the limit, the load and the first seed are the same.

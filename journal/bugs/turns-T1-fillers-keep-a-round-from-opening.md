@@ -13,3 +13,4 @@ With large fillers four ranks were enough. Nothing was slashable.
 
 **Tried against it.** The review's attack on four whole processes was run again. A general backstop, by which all waits lapse after 16 slots, was tried and dropped: with it a chain of two blocks
 undid 123 in a long stall. `TestAShortChainDoesNotUndoALongStall` guards against that.
+A second reader looked, by reading only, for a way to make the head's reach fall and so begin the windows again, and found none that lasts.

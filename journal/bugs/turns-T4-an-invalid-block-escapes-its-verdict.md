@@ -12,3 +12,4 @@
 
 **Tried against it.** The first fix spoiled the rank of any block that was trimmed while the engine had it. An attacker could then spoil an honest rank, and stop finality for good (backstop/B2).
 `TestAnHonestOpenerIsExecutedInTheEnd` keeps that attack. An engine that takes over 6 s for one block was not tried.
+A second reader got round this fix, and found [two more halts of its kind](review-core-the-engine-is-kept-from-the-chain-that-matters.md).

@@ -35,6 +35,8 @@ func (c *Core) attach(parent *node, hash wire.Hash, block *beacon.Block) error {
 	if header.Opens() {
 		n.openedIn, n.openerRank = header.Turn(), header.Rank
 		c.deferWindows(parent, header.Position)
+	} else if n.doubled = parent.doubled; c.noteFiller(n) {
+		n.doubled = n
 	}
 	if payload := block.Payload(); payload != nil && parent.header.Payload.IsZero() {
 		n.extends, n.totalWork = payload.Header.Parent, payload.Header.TotalWork

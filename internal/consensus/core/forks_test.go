@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // rivals makes first-rank openers for one turn, each a better head than the last.
@@ -13,11 +14,16 @@ func (b *bench) rivals(parent *beacon.Block, slot beacon.Slot, count int) (block
 	for i := range count {
 		blocks = append(blocks, b.opener(parent, slot, variant(i+1)))
 	}
+	worstFirst(blocks)
+	return blocks
+}
+
+// worstFirst sorts openers that only their hashes tell apart.
+func worstFirst(blocks []*beacon.Block) {
 	slices.SortFunc(blocks, func(p, q *beacon.Block) int {
 		x, y := p.Header.Hash(), q.Header.Hash()
 		return slices.Compare(y[:], x[:])
 	})
-	return blocks
 }
 
 // flood has the node fetch forks, and reports whether it deleted a block for them.
@@ -148,6 +154,52 @@ func TestAnInvalidBlockCannotEscapeItsVerdict(t *testing.T) {
 		}
 		if !voted || b.core.slot > 6 {
 			t.Errorf("with %d forks for each invalid block, the backup has a vote in slot %d: %t", forksEach, b.core.slot, voted)
+		}
+	}
+}
+
+// Each invalid opener stands on a valid filler of its own, and a better one comes while the engine has that filler. A full
+// block takes a whole call, and the engine leaves a fork that is no longer wanted, so no opener ever has its verdict.
+func TestAnInvalidOpenerCannotHideBehindAFullFiller(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		b := newBench(t)
+		x := b.opener(b.genesis, 1, transition)
+		b.receive(x)
+		b.judge(x, ledger.Valid)
+		b.vote(certificate(notarize(x)))
+		b.at(4)
+		var invalid []*beacon.Block
+		fillers := map[wire.Hash]*beacon.Block{}
+		for n := range 400 {
+			filler := b.block(x, 2, variant(n))
+			fillers[filler.Header.Hash()], invalid = filler, append(invalid, b.opener(filler, 3, carrying(certificate(notarize(x)))))
+		}
+		worstFirst(invalid)
+		show := func(opener *beacon.Block) {
+			b.offer(fillers[opener.Header.Parent], Fetched)
+			b.offer(opener, Fetched)
+		}
+		show(invalid[0])
+		backup, voted := b.early(x, 2), false
+		for n := 1; n < len(invalid) && !voted; n++ {
+			b.offer(backup, Fetched)
+			job := b.core.unvalidated()
+			if full {
+				job = job[:1]
+			}
+			b.nowMs += 500
+			show(invalid[n])
+			for _, judged := range job {
+				verdict := ledger.Valid
+				if judged.header.Rank == beacon.FirstRank {
+					verdict = ledger.Invalid
+				}
+				out := b.step(Executed{Block: judged.hash, Verdict: verdict})
+				voted = voted || slices.ContainsFunc(actions[Sign](out), func(s Sign) bool { return s.Statement == notarize(backup) })
+			}
+		}
+		if !voted || b.core.slot > 6 {
+			t.Errorf("full fillers: %t; the backup has a vote in slot %d: %t", full, b.core.slot, voted)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const (
@@ -106,37 +107,89 @@ func (c *Core) chooseHead() {
 	c.head = c.best(c.head, func(n *node) bool { return n.validated && c.begun(n.header.Slot) && c.isDue(n) })
 	viable := func(n *node) bool { return !n.waiting && !n.invalid && c.begun(n.header.Slot) && c.isDue(n) }
 	wanted := c.best(c.wanted, func(n *node) bool { return viable(n) && !c.isSuspect(n) })
-	if !c.better(wanted, c.head) {
+	if !c.better(wanted, c.head) || c.spoiled.relents(c.turn) {
 		wanted = c.best(c.wanted, viable)
 	}
 	if c.wanted = wanted; !c.better(wanted, c.head) {
 		c.wanted = c.head
 	}
+	c.noteWanted()
 }
 
-// spoiledRanks are those that have opened a position on a chain which the engine would not take.
+// spoiledRanks are those that have opened a position on a chain which the engine would not take, or was not left to finish.
 type spoiledRanks struct {
 	position beacon.Position
 	ranks    [beacon.Ranks + 1]bool
+	since    beacon.Turn // When the first was spoiled.
+	// wanted is each rank's latest opener to have been on the wanted chain.
+	wanted [beacon.Ranks + 1]wire.Hash
+	// fillers has the first to have come for each slot.
+	fillers map[beacon.Slot]wire.Hash
 }
 
-// noteSpoiled looks for such openers at the node's position.
-func (c *Core) noteSpoiled() {
-	if position := c.certificates.position; c.spoiled.position != position {
-		c.spoiled = spoiledRanks{position: position}
+func (s *spoiledRanks) moveTo(position beacon.Position) {
+	if s.position != position {
+		*s = spoiledRanks{position: position}
 	}
+}
+
+func (s *spoiledRanks) add(rank beacon.Rank, turn beacon.Turn) {
+	s.ranks[rank], s.since = true, cmp.Or(s.since, turn)
+}
+
+// relents reports whether the best chain is to be executed even if it is suspect, as it is half of the time. The rest
+// of the network may be following a spoiled rank's valid opener, and something else can always be made to beat the head.
+func (s *spoiledRanks) relents(turn beacon.Turn) bool { return (turn-s.since)/expectTurns%2 == 1 }
+
+// noteWanted spoils a rank that replaces its opener before that has been found valid. The engine leaves a fork that is no
+// longer wanted, so a series of them, each on a full filler, would take all its time and never have a verdict.
+func (c *Core) noteWanted() {
+	c.spoiled.moveTo(c.certificates.position)
+	opener := c.tree.nodes[c.wanted.opening().Block]
+	if opener == nil || opener.header.Position != c.spoiled.position {
+		return
+	}
+	last := &c.spoiled.wanted[opener.header.Rank]
+	if n := c.tree.nodes[*last]; !last.IsZero() && n != opener && (n == nil || !n.validated) {
+		c.spoiled.add(opener.header.Rank, c.turn)
+	}
+	*last = opener.hash
+}
+
+// noteFiller reports whether a filler at the node's position is not the first for its slot.
+func (c *Core) noteFiller(n *node) (doubled bool) {
+	s := &c.spoiled
+	if s.moveTo(c.certificates.position); n.header.Position != s.position {
+		return false
+	}
+	if s.fillers == nil {
+		s.fillers = make(map[beacon.Slot]wire.Hash)
+	}
+	s.fillers[n.header.Slot] = cmp.Or(s.fillers[n.header.Slot], n.hash)
+	return s.fillers[n.header.Slot] != n.hash
+}
+
+// noteSpoiled looks for openers at the node's position that have failed.
+func (c *Core) noteSpoiled() {
+	c.spoiled.moveTo(c.certificates.position)
 	for _, tip := range c.tree.tips {
 		opener := c.tree.nodes[tip.opening().Block]
 		if opener != nil && opener.header.Position == c.spoiled.position && (opener.invalid || opener.waiting) {
-			c.spoiled.ranks[opener.header.Rank] = true
+			c.spoiled.add(opener.header.Rank, c.turn)
 		}
 	}
 }
 
-// isSuspect reports whether n's opener is another try by a spoiled rank. It is executed only while nothing else beats
-// the head. A peer can have a node fetch any number of invalid blocks, and a backup's would wait behind them for ever.
+// isSuspect reports whether n's opener is another try by a spoiled rank, or n needs a slot's second filler. It is executed
+// only while nothing else beats the head, or the node relents. A peer can have a node fetch any number of invalid
+// blocks, and honest ones would wait behind them for ever.
 func (c *Core) isSuspect(n *node) bool {
-	if n.header.Position != c.spoiled.position || !c.spoiled.ranks[n.openerRank] {
+	switch {
+	case n.header.Position != c.spoiled.position:
+		return false
+	case n.doubled != nil && !n.doubled.validated:
+		return true
+	case !c.spoiled.ranks[n.openerRank]:
 		return false
 	}
 	opening := n.opening()

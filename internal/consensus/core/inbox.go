@@ -183,14 +183,8 @@ func (c *Core) contends(header *beacon.Header) bool {
 	if c.certificates.notarization(header.Statement(beacon.Notarize)) != nil {
 		return true
 	}
-	ours, theirs := c.certificates.position, header.Position
-	if theirs.Era > ours.Era {
-		ours = beacon.Position{Era: theirs.Era}
-	}
-	if theirs.Less(ours) || theirs.Round > ours.Round+beacon.NearRounds {
-		return false
-	}
-	if c.overdone(header) && !c.firstOnOurChain(header) {
+	theirs := header.Position
+	if !c.isComing(theirs) || c.overdone(header) && !c.firstOnOurChain(header) {
 		return false
 	}
 	parent := c.tree.nodes[header.Parent]
@@ -207,6 +201,15 @@ func (c *Core) contends(header *beacon.Header) bool {
 	return checkTiming(&parent.header, header) == nil && !slices.ContainsFunc(parent.children, func(sibling *node) bool {
 		return sibling.validated && sibling.header.Position == header.Position && sibling.header.Rank < header.Rank
 	})
+}
+
+// isComing reports whether a position is the node's, or one of the next few.
+func (c *Core) isComing(theirs beacon.Position) bool {
+	ours := c.certificates.position
+	if theirs.Era > ours.Era {
+		ours = beacon.Position{Era: theirs.Era}
+	}
+	return !theirs.Less(ours) && theirs.Round <= ours.Round+beacon.NearRounds
 }
 
 // overdone reports whether as many blocks as are relayed have been seen for an opener's position and rank.
@@ -276,12 +279,19 @@ func (c *Core) hold(hash wire.Hash, block *beacon.Block) {
 // that gossip has carried for the rounds to come, since our chain may be one that only we were shown. Without them we would
 // vote for a hostile backup first, and could not finalize that round either.
 func (c *Core) leastNeeded(held []heldBlock) (place int) {
+	// Gossip also carries a second block for a turn, whatever its duty. Those get no more places than a duty has anyway.
+	carried := make(map[beacon.Duty]int)
 	kept := slices.Concat(
 		bestOpeners(held, successorsKept, func(header *beacon.Header) bool {
 			return header.Parent == c.wanted.hash && header.Position == c.wanted.header.Position.NextRound()
 		}),
 		bestOpeners(held, gossipedKept, func(header *beacon.Header) bool {
-			return !header.Position.Less(c.certificates.position) && c.wasGossiped(header)
+			if !c.isComing(header.Position) || !c.wasGossiped(header) {
+				return false
+			}
+			duty := beacon.Duty{Position: header.Position, Rank: header.Rank}
+			carried[duty]++
+			return carried[duty] <= blocksPerTurnMax+1
 		}),
 	)
 	for i, h := range slices.Backward(held) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -220,6 +221,45 @@ func TestAFullInboxKeepsTheGossipedOpenerOfTheNextRoundWhateverItsParent(t *test
 		b.vote(certificate(notarize(backup)))
 		if b.choice.Head != next.Header.Ref() {
 			t.Errorf("flooded: %t; the first rank's block was lost", flooded)
+		}
+	}
+}
+
+// A second block in a turn is gossiped whatever its duty, as evidence. A validator that has been slashed loses nothing
+// by more of those, and stays in the set for an hour or two. They must not take every place that is kept for gossiped openers.
+func TestDoubleSignedOpenersLeaveTheNextFirstRankItsPlace(t *testing.T) {
+	for _, doubles := range []string{"none", "of one duty", "of far rounds"} {
+		b := newBenchWith(t, [validators]ledger.Amount{1, 32, 32, 17, 17, 1})
+		whispered := b.opener(b.genesis, 1)
+		b.receive(whispered)
+		backup := b.opener(b.genesis, 4, ranked(2))
+		b.fetched(backup)
+		next := b.early(backup, beacon.FirstRank)
+		position, turn := whispered.Header.Position, whispered.Header.Turn()+1
+		far := next.Header.Position
+		for i := 0; doubles != "none" && i < 3*orphanRanksMax*blocksPerTurnMax; i++ {
+			// The first of each turn is for any duty of the offender's that gossip carries.
+			duty := beacon.Position{Round: position.Round + beacon.Round(i%3)}
+			first := b.orphan(duty, beacon.FirstRank+beacon.Rank(i/3%orphanRanksMax), turn)
+			if first.Header.Proposer != whispered.Header.Proposer || !b.core.Wants(&first.Header) {
+				continue
+			}
+			second := b.orphan(position, beacon.FirstRank, turn)
+			for doubles == "of far rounds" && (second.Header.Position != far || second.Header.Proposer != first.Header.Proposer) {
+				far = far.NextRound()
+				second = b.orphan(far, beacon.FirstRank, turn)
+			}
+			second.Header.Height++
+			b.offer(first, Gossiped)
+			b.offer(second, Gossiped)
+			turn, far = turn+1, far.NextRound()
+		}
+		for turn := beacon.Turn(1); turn < next.Header.Turn(); turn++ {
+			b.offer(b.orphan(next.Header.Position, beacon.Ranks, turn), Fetched)
+		}
+		b.receive(next)
+		if b.vote(certificate(notarize(backup))); b.choice.Head != next.Header.Ref() {
+			t.Errorf("doubles: %s; the first rank's block was lost", doubles)
 		}
 	}
 }

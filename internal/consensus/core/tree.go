@@ -42,6 +42,8 @@ type node struct {
 	due bool
 	// voted says that the node has notarized this opener, or may have before it started.
 	voted bool
+	// doubled is the newest filler at this position on its chain that came after another for its slot. It is usually nil.
+	doubled *node
 	// askedIn is when the engine was last asked for its verdict.
 	askedIn beacon.Turn
 

@@ -76,21 +76,47 @@ func TestAnHonestOpenerIsExecutedInTheEnd(t *testing.T) {
 				s.show(block, core.Fetched, s.victim)
 			}
 		}
-		var waiting []*beacon.Block
-		fed, fromMs := 0, s.nowMs
-		s.every(10, func() {
-			waiting = slices.DeleteFunc(waiting, func(b *beacon.Block) bool {
-				_, judged := s.victim.engine.verdicts[b.Header.Payload]
-				return judged
-			})
-			for len(waiting) < 3 && s.turn().Slot() >= slot && s.position == first.Header.Position {
-				waiting = append(waiting, s.make(first, 0, slot.FirstTurn(), form{Twice: true, Invalid: true}))
-				s.show(waiting[len(waiting)-1], core.Fetched, s.victim)
-				fed++
-			}
-		})
+		s.starve(first, slot)
 		s.check(parent)
-		t.Logf("%d invalid fillers a second", uint64(fed)*1000/(s.nowMs-fromMs))
+	})
+}
+
+// starve keeps the victim supplied with invalid fillers on an opener, all for one slot, for as long as its round lasts.
+func (s *siege) starve(on *beacon.Block, slot beacon.Slot) {
+	var waiting []*beacon.Block
+	s.every(10, func() {
+		waiting = slices.DeleteFunc(waiting, func(b *beacon.Block) bool {
+			_, judged := s.victim.engine.verdicts[b.Header.Payload]
+			return judged
+		})
+		for len(waiting) < 3 && s.turn().Slot() >= slot && s.position == on.Header.Position {
+			waiting = append(waiting, s.make(on, 0, slot.FirstTurn(), form{Twice: true, Invalid: true}))
+			s.show(waiting[len(waiting)-1], core.Fetched, s.victim)
+		}
+	})
+}
+
+// The first rank spoils itself at the victim with an invalid block. It then gives the victim one valid opener and the rest
+// another, whose chain the victim must come to execute, though invalid fillers always beat its head. The control spoils nothing.
+func TestASpoiledRanksOpenerThatTheRestFollowIsExecutedInTheEnd(t *testing.T) {
+	withControl(t, func(t *testing.T, seed uint64, attack bool) {
+		s := newSiege(t, seed, 3333)
+		var slot beacon.Slot
+		parent := s.await(func(parent *beacon.Block) bool {
+			slot = (parent.Header.Turn() + openerGap + 2*fillerGap - 1).Slot()
+			return s.holder(parent, beacon.Duty{Slot: slot}) == s.attacker
+		})
+		blocks := s.rivals(parent, 2)
+		if attack {
+			invalid := s.make(parent, beacon.FirstRank, blocks[0].Header.Turn(), form{Twice: true, Invalid: true})
+			invalid.Notarizations = blocks[0].Notarizations
+			s.show(invalid, core.Fetched, s.victim)
+			s.wait(130)
+		}
+		s.show(blocks[1], core.Fetched, s.victim)
+		s.show(blocks[0], core.Fetched, s.honest[1:]...)
+		s.starve(blocks[1], slot)
+		s.check(parent)
 	})
 }
 
@@ -243,4 +269,66 @@ func TestABlockShownToOneNodeHoldsItsRoundOnlyUntilAFillerOnOtherSchedules(t *te
 	for seed := uint64(2); seed <= 20; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { playWhisper(t, seed) })
 	}
+}
+
+// The two sides of a cut have voted for different openers. Once the round has stopped settling, every node is kept supplied
+// with invalid chains that are longer than an honest filler would make its head. No head grows unless those wait their turn.
+func TestInvalidFillersDoNotKeepASplitVoteFromEndingAfterACut(t *testing.T) {
+	const seed = 3 // Its schedule lets the attacker get ahead on both sides.
+	for name, attack := range map[string]bool{"control": false, "attack": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newSiege(t, seed, 3333)
+			parent := s.await(func(*beacon.Block) bool { return true })
+			for i, n := range s.honest {
+				n.side = i % 2
+			}
+			for i, opener := range s.rivals(parent, 2) {
+				for _, n := range s.honest {
+					if n.side == i {
+						s.show(opener, core.Fetched, n)
+					}
+				}
+			}
+			s.wait(20 * slotMs)
+			for _, n := range s.honest {
+				if attack {
+					s.outrun(n)
+				}
+			}
+			s.wait(40 * slotMs)
+			s.reconnect()
+			s.finalMs, s.longestMs = s.nowMs, 0
+			s.runUntil(s.nowMs+LivenessMs+slotMs, func() bool { return s.finalHeight > parent.Header.Height+1 })
+			s.wantLive()
+		})
+	}
+}
+
+// outrun keeps a node supplied with chains of two to six fillers on its head, each of which begins with an invalid one.
+func (s *siege) outrun(n *node) {
+	var waiting []*beacon.Block
+	position := s.position
+	s.every(10, func() {
+		waiting = slices.DeleteFunc(waiting, func(b *beacon.Block) bool {
+			_, judged := n.engine.verdicts[b.Header.Payload]
+			return judged || b.Header.Parent != n.choice.Head.Hash
+		})
+		for len(waiting) < 3 && s.position == position {
+			chain := []*beacon.Block{s.head(n)}
+			var slots []beacon.Slot
+			for slot := (chain[0].Header.Turn() + 2*fillerGap - 1).Slot(); slot <= s.turn().Slot() && len(slots) < 6; slot++ {
+				if s.holder(chain[0], beacon.Duty{Slot: slot}) == s.attacker {
+					slots = append(slots, slot)
+				}
+			}
+			if len(slots) < 2 {
+				return
+			}
+			for i, slot := range slots {
+				chain = append(chain, s.make(chain[i], 0, slot.FirstTurn(), form{Twice: true, Invalid: i == 0}))
+			}
+			waiting = append(waiting, chain[1])
+			s.show(chain[len(slots)], core.Fetched, n)
+		}
+	})
 }

@@ -178,7 +178,9 @@ func (s *siege) make(parent *beacon.Block, rank beacon.Rank, turn beacon.Turn, o
 	}
 	s.used[use] = true
 	s.serial++
-	payload := s.ledger.build(parent.Header.Payload, core.Propose{Duty: duty, Turn: turn, Proposer: proposer, TimeMs: s.clock().TurnStartMs(turn)})
+	payload := s.ledger.build(parent.Header.Payload, core.Propose{
+		Duty: duty, Turn: turn, Proposer: proposer, TimeMs: s.clock().TurnStartMs(turn), Withdrawals: s.state(hash).Withdrawals(),
+	})
 	own := *payload
 	payload, own.Header.StateRoot = &own, wire.Sum(fmt.Sprint(s.serial)) // No two are alike, or a verdict would do for both.
 	if odd.Large {
