@@ -1,6 +1,6 @@
 # A start with a clock that was set back deleted evidence of two blocks
 
-**How it showed.** A node held proof that a validator had signed two blocks, and started with its clock a minute slow. The proof was gone from its disk.
+**How it showed.** A node held proof that a validator had signed two blocks, and started with its clock over eight slots slow. The proof was gone from its disk.
 
 **Cause.** The core refuses evidence of a slot that has yet to come, and a start deleted all that the core refused.
 

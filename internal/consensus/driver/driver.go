@@ -196,6 +196,7 @@ func (d *Driver) Run(ctx context.Context, world World) error {
 	defer timer.Stop()
 	var finished []job
 	for {
+		d.recallDueEvidence()
 		if err := d.flush(ctx); err != nil {
 			return err
 		}
@@ -210,7 +211,6 @@ func (d *Driver) Run(ctx context.Context, world World) error {
 			return nil
 		case <-timer.C:
 			d.step(core.Tick{})
-			d.recallDueEvidence()
 		case j := <-d.jobs:
 			j.run()
 			finished = append(finished, j)

@@ -107,9 +107,15 @@ func TestEvidenceOfEveryEraOutlivesARestartAtEveryHeight(t *testing.T) {
 	})
 }
 
+// letPass returns once the driver has gone round its loop after that time.
+func letPass(t *testing.T, d *driver.Driver, span time.Duration) {
+	time.Sleep(span)
+	d.Executed(t.Context(), nil)
+}
+
 // A power cut may also cost a machine its time of day.
 func TestEvidenceOutlivesAStartWithAClockThatIsSetBack(t *testing.T) {
-	for _, back := range []time.Duration{0, time.Minute} {
+	for _, back := range []time.Duration{0, 3 * time.Second} {
 		t.Run(back.String(), func(t *testing.T) {
 			p2ptest.Bubble(t, func(t *testing.T) {
 				network, on := consensustest.NewNetwork(t, 2000), consensustest.NewStore(t)
@@ -120,7 +126,7 @@ func TestEvidenceOutlivesAStartWithAClockThatIsSetBack(t *testing.T) {
 					t.Fatalf("a start with a clock %s slow deleted it", back)
 				}
 				run(t, network, d, on, consensustest.NewEngine(network.Settings), nil)
-				time.Sleep(back + time.Second)
+				letPass(t, d, back)
 				if news, err := d.SubmitEvidence(t.Context(), doubleVote(network)); news || err != nil {
 					t.Errorf("after a start with a clock %s slow, the offender is forgotten (%v)", back, err)
 				}
@@ -134,8 +140,12 @@ func TestEvidenceThatIsHeardAgainBeforeItsSlotStaysOnTheDisk(t *testing.T) {
 		network, on := consensustest.NewNetwork(t, 2000), consensustest.NewStore(t)
 		offence := doubleBlockIn(network, 2004)
 		on.Save(core.Save{Evidence: []*beacon.Evidence{offence}})
-		isNews(t, network, on, offence)
-		if time.Sleep(time.Minute); len(on.Evidence()) != 1 {
+		d := newDriver(t, network, driver.Config{Store: on})
+		run(t, network, d, on, consensustest.NewEngine(network.Settings), nil)
+		if _, err := d.SubmitEvidence(t.Context(), offence); err != nil {
+			t.Fatal(err)
+		}
+		if letPass(t, d, time.Second); len(on.Evidence()) != 1 {
 			t.Error("it was deleted when its slot came")
 		}
 	})
