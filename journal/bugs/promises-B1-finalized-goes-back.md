@@ -8,8 +8,8 @@
 
 **Test.** `TestFinalizedAnswersDoNotGoBackBesideStakeThatSlept` (whole nodes, slow). `TestAfterAWipeANodeAnswersOnlyOnceItHasFinalizedAsMuchAsBefore` and `TestANodeWithoutItsWatermarkWaitsForAQuorum` in `chain`.
 
-**Cost.** A new file, and one small write for each finalization, with no sync. A new home serves nothing in a stall.
+**Cost.** A new file, and one small write and sync for each finalization. A new home serves nothing in a stall.
 
 **Tried against it.** A damaged file, and a second start. A whole home that is put back, file and all, looks like a restart in a stall, and is in the README. To close that, no node that restarted in a stall could take a transfer.
 
-The outside check then found what is left: beside a validator that has lost its whole home, the *sleepers* serve their own old finalized block. Keys with no signing record were made to cast no `here`. That was undone, since the node learns that it must ask its operator only from a certificate of `here` votes, which may need its own. It is open: `TestKnownIssueBesideALostHomeStakeThatSleptServesItsOldFinalizedBlock`.
+The outside check then found what is left: beside a validator that has lost its whole home, the *sleepers* serve their own old finalized block. Keys with no signing record were made to cast no `here`. That was undone, since the node learns that it must ask its operator only from a certificate of `here` votes, which may need its own. It is open: `TestKnownIssueBesideALostHomeStakeThatSleptServesItsOldFinalizedBlock`. A second reader cut the power before the wipe, and [the height fell](review-heads-power-cut-and-wipe.md).

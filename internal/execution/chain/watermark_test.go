@@ -2,9 +2,12 @@ package chain_test
 
 import (
 	"errors"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
@@ -18,6 +21,7 @@ import (
 type lostData struct {
 	*testing.T
 	net    *chaintest.Network
+	memory *vfs.MemFS // If set, this has the file.
 	path   string
 	blocks []*ledger.Block // The terminal block, and the payloads.
 	// older is the watermark as it was when only the first was final.
@@ -39,8 +43,17 @@ func newLostData(t *testing.T) *lostData {
 	return h
 }
 
+func (h *lostData) open() (*query.Watermark, error) {
+	if h.memory == nil {
+		return query.OpenWatermark(h.path, h.net.ChainID)
+	}
+	file, err := h.memory.OpenReadWrite(h.path, vfs.WriteCategoryUnspecified)
+	check(h.T, err)
+	return query.ReadWatermark(file, h.net.ChainID)
+}
+
 func (h *lostData) start() *chaintest.Node {
-	mark, err := query.OpenWatermark(h.path, h.net.ChainID)
+	mark, err := h.open()
 	check(h.T, err)
 	h.Cleanup(func() { _ = mark.Close() })
 	node := h.net.Node(chaintest.ThresholdAt(1), func(c *chain.Config) { c.Watermark = mark })
@@ -102,4 +115,31 @@ func TestKnownIssueAWholeHomeThatIsPutBackInAStallGivesOlderFinalizedAnswers(t *
 		symptom = errors.New("its finalized height has fallen")
 	}
 	knownissue.Shows(t, symptom)
+}
+
+// The blackout that stalls the chain also cuts this node's power, and may be what damaged its store.
+func TestTheWatermarkOutlivesAPowerCutJustAfterAnAnswer(t *testing.T) {
+	for name, unsyncedPercent := range map[string]int{"a clean stop": 100, "a power cut": 0} {
+		t.Run(name, func(t *testing.T) {
+			h := newLostData(t)
+			h.memory, h.path = vfs.NewCrashableMem(), "finalized"
+			h.answers(h.start(), h.blocks[1], false)
+			for _, name := range []string{h.path, "/"} { // As the system does by itself, now and then.
+				file, err := h.memory.OpenDir(name)
+				check(t, err)
+				check(t, errors.Join(file.Sync(), file.Close()))
+			}
+			if !h.answers(h.start(), h.blocks[2], false) {
+				t.Fatal("it does not answer with a quorum")
+			}
+			h.memory = h.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: rand.New(rand.NewPCG(1, 2))})
+			node := h.start()
+			if h.answers(node, h.blocks[1], true) {
+				t.Error("its finalized height has fallen")
+			}
+			if !h.answers(node, h.blocks[2], true) {
+				t.Error("it does not answer, though it has finalized as much as before")
+			}
+		})
+	}
 }

@@ -15,18 +15,27 @@ import (
 // In a stall the validators that are left may all be behind the node's own earlier answers. Without this a node that
 // had lost its data, or been given an old copy, would catch up with those, and call a finalized transfer pending.
 //
-// The file is not synced, since the chain data is. A file that is lost or damaged counts as that of a new home.
+// A height is synced before it is served, since a power cut may be what takes the chain data.
+// A file that is lost or damaged counts as that of a new home.
 // The zero Watermark has no file. It is safe for concurrent use.
 type Watermark struct {
 	// floor is the height at the start.
 	floor   uint64
 	chainID wire.Hash
-	file    *os.File
+	file    WatermarkFile
 
 	mu     sync.Mutex
 	height uint64
 	// vouched says that the node has served a head since the file was made. Until then, it may have had another.
 	vouched bool
+}
+
+// WatermarkFile is what a [Watermark] needs of an [os.File].
+type WatermarkFile interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Sync() error
 }
 
 // OpenWatermark reads the file, or makes it.
@@ -35,8 +44,13 @@ func OpenWatermark(path string, chainID wire.Hash) (*Watermark, error) {
 	if err != nil {
 		return nil, err
 	}
+	return ReadWatermark(file, chainID)
+}
+
+// ReadWatermark takes over a file that is open.
+func ReadWatermark(file WatermarkFile, chainID wire.Hash) (*Watermark, error) {
 	w := &Watermark{chainID: chainID, file: file}
-	text, err := io.ReadAll(io.LimitReader(file, int64(len(w.text()))))
+	text, err := io.ReadAll(io.NewSectionReader(file, 0, int64(len(w.text()))))
 	if err != nil {
 		_ = file.Close() // Nothing was written.
 		return nil, err
@@ -69,16 +83,27 @@ func (w *Watermark) isVouched() bool {
 	return w.vouched
 }
 
-// raise lowers nothing.
+// raise lowers nothing. Only a new height waits for the disk, and without the lock, which queries take.
 func (w *Watermark) raise(height uint64, vouched bool) error {
+	toSync, err := w.write(height, vouched)
+	if err != nil || toSync == nil {
+		return err
+	}
+	return toSync.Sync()
+}
+
+func (w *Watermark) write(height uint64, vouched bool) (toSync WatermarkFile, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if height <= w.height && (w.vouched || !vouched) {
-		return nil
+		return nil, nil
+	}
+	if height > w.height {
+		toSync = w.file
 	}
 	if w.height, w.vouched = max(w.height, height), w.vouched || vouched; w.file == nil {
-		return nil
+		return nil, nil
 	}
-	_, err := w.file.WriteAt([]byte(w.text()), 0)
-	return err
+	_, err = w.file.WriteAt([]byte(w.text()), 0)
+	return toSync, err
 }
