@@ -10,4 +10,4 @@
 
 **Cost.** As there.
 
-**Tried against it.** The outside check's own reproduction.
+**Tried against it.** The outside check's own reproduction. A second reader found that one of them could [mine itself a fresh head](review-heads-returner-mines-its-own-head.md).

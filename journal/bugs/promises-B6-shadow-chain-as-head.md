@@ -10,4 +10,4 @@
 
 **Cost.** Most of a node's chosen peers can stop its head reads by lying.
 
-**Tried against it.** The outside check had four stale peers outvote the rest for half a second, so the word that a handoff is final is now kept for an hour (`TestStalePeersDoNotOutvoteTheWordThatAHandoffIsFinal`). It still serves if half of its chosen peers are on the old rules too, or are stale when it starts. It cannot tell, and the README says why.
+**Tried against it.** The outside check had four stale peers outvote the rest for half a second, so the word that a handoff is final is now kept for an hour (`TestStalePeersDoNotOutvoteTheWordThatAHandoffIsFinal`). It still serves if half of its chosen peers are on the old rules too, or are stale when it starts. It cannot tell, and the README says why. A second reader found that [one liar's word was kept too](review-heads-one-liar-for-an-hour.md).

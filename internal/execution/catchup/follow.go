@@ -115,7 +115,23 @@ func (f *follower) doubt(all []peers.Peer) string {
 		}
 	}
 	v.runMs = first.TimeMs
+	v.resumed = !f.standing.serving && f.resumed(v.head, v.spanMs(quietBlocks))
 	return f.standing.doubt(v)
+}
+
+// resumed reports whether one of the last quietBlocks blocks came over gapMs after its parent, genesis aside.
+func (f *follower) resumed(header ledger.Header, gapMs uint64) bool {
+	for range quietBlocks {
+		parent, held := f.chain.Header(header.Parent)
+		if !held || parent.Height == 0 {
+			break
+		}
+		if header.TimeMs > parent.TimeMs+gapMs {
+			return true
+		}
+		header = parent
+	}
+	return false
 }
 
 // shareEarly credits a block that is dated ahead to every peer that names it. A block is pursued from only one of them,

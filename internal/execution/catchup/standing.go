@@ -31,6 +31,9 @@ const (
 
 	// examineWithin is the longest that unproved claims delay a node's start, however many there are.
 	examineWithin = 10 * time.Second
+	// callersWithin is the same where callers are the witnesses, and most of them claim more. They can come back
+	// under new names, so their claims need never stay failed.
+	callersWithin = time.Minute
 	// dialWithin is how long a node gives its own dials before it makes do with callers, or with
 	// the word of whoever answered first.
 	dialWithin = 3 * time.Second
@@ -46,6 +49,8 @@ type survey struct {
 	head                      ledger.Header
 	// runMs is the time of the first of the head's last freshRunBlocks.
 	runMs uint64
+	// resumed says that mining has lately begun again on the head's chain, after quietBlocks without a block.
+	resumed bool
 	peers []peers.Peer
 	// proved is the tip of the heaviest chain whose headers have been checked and are due, or nil.
 	proved *ledger.Header
@@ -78,13 +83,13 @@ type handoffWord struct {
 // handoff goes ahead even while too little stake is online to settle it.
 //
 // One that is final stays so, and stale peers that turn up must not outvote that. But the word is not proved, so it is
-// kept only for a while, and not from whoever answered first.
+// kept only for a while, and not from whoever answered first, nor from a single peer.
 func (w *handoffWord) handedOff(all []peers.Peer, now time.Time) bool {
-	heard := witnesses(all)
+	heard, settled := witnesses(all), func(p *peers.Peer) bool { return p.Finalized.Height > 0 }
 	if len(heard) == 0 || !heard[0].Chosen {
 		w.heardSince = time.Time{}
 	} else if w.heardSince = cmp.Or(w.heardSince, now); now.Sub(w.heardSince) >= dialWithin &&
-		most(heard, func(p *peers.Peer) bool { return p.Finalized.Height > 0 }) {
+		most(heard, settled) && count(heard, settled) > 1 {
 		w.settledAt = now
 	}
 	return now.Before(w.settledAt.Add(settledKeptFor)) ||
@@ -193,13 +198,18 @@ func (s *standing) unvouched(v *survey, heard []peers.Peer) string {
 	if s.serving {
 		fresh = v.within(v.head.TimeMs, quietBlocks)
 	}
-	// A proof may take any time on a slow line, so a claim counts until it has failed.
-	pending := func(p *peers.Peer) bool { return v.ahead(p) && !v.unproved[p.ID] }
+	// A proof may take any time on a slow line, so a chosen peer's claim counts until it has failed.
+	pending := func(p *peers.Peer) bool {
+		return v.ahead(p) && !v.unproved[p.ID] && (p.Chosen || v.now.Sub(s.heardSince) < callersWithin)
+	}
 	switch {
 	case fresh && s.serving:
 		return ""
 	case most(heard, pending), !fresh && most(heard, v.ahead):
 		return "most of its peers say that they are ahead of it"
+	case fresh && v.resumed && v.now.Sub(s.heardSince) < examineWithin:
+		// Nodes that return together mine on their old head, and may find each other first.
+		return "mining has only just resumed on its chain, and it is waiting for more peers"
 	case fresh:
 	case count(heard, v.level) >= levelChosenMin && count(heard, pending) == 0 && v.now.Sub(s.heardSince) >= dialWithin:
 		return minersQuit

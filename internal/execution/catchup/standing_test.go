@@ -157,8 +157,8 @@ func TestAStaleNodeWaitsForItsOtherDialsBeforeItBelievesThreeLevelPeers(t *testi
 			if v.now = v.now.Add(waited); waited >= honestAfter {
 				v.add(5, true, 40_000)
 			}
-			if s.doubt(v) == "" {
-				t.Errorf("with honest peers %v later, a head that is a day old was served after %v", honestAfter, waited)
+			if doubt := s.doubt(v); doubt == "" || s.inTouch {
+				t.Errorf("with honest peers %v later, it believed a head that is a day old after %v: %q", honestAfter, waited, doubt)
 				break
 			}
 		}
@@ -336,6 +336,35 @@ func TestStalePeersDoNotOutvoteTheWordThatAHandoffIsFinal(t *testing.T) {
 		}
 		if word.handedOff(stale, now.Add(2*settledKeptFor)) {
 			t.Error("liars have stopped it for good")
+		}
+	}
+}
+
+// The liar answers first, or stays while the others restart. A node with no beacon genesis takes no transfers on that word.
+func TestTheWordOfOneLiarThatAHandoffIsFinalEndsWhenHonestPeersCome(t *testing.T) {
+	all := freshSurvey().add(8, true, 0).peers
+	all[0].Head, all[0].Finalized = ledger.Ref{Height: 1002}, ledger.Ref{Height: 1001}
+	for _, aloneFor := range []time.Duration{time.Second, 2 * dialWithin} {
+		var word handoffWord
+		now := time.Unix(1, 0)
+		word.handedOff(all[:1], now)
+		if word.handedOff(all[:1], now.Add(aloneFor)); word.handedOff(all, now.Add(time.Minute)) {
+			t.Errorf("after %v with the liar alone, seven honest peers do not outvote it", aloneFor)
+		}
+	}
+}
+
+// The node has chosen nobody, as a network's first has not. Strangers come back under new names, so no claim stays failed.
+func TestCallersKeepAFreshHeadBackOnlyForAWhile(t *testing.T) {
+	for name, strangers := range map[string]int{"a minority": 1, "most": 3} {
+		var s standing
+		v := freshSurvey().add(2, false, 0).add(strangers, false, 99)
+		for range 71 {
+			s.doubt(v)
+			v.now = v.now.Add(time.Second)
+		}
+		if doubt := s.doubt(v); doubt != "" {
+			t.Errorf("%s: after 70 s: %s", name, doubt)
 		}
 	}
 }

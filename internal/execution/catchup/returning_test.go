@@ -1,0 +1,43 @@
+package catchup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+// Two engines come back together after 130 block times, and one has mined a few blocks before any peer answers.
+// The other answers first. If there was a blackout, nobody else has more.
+func TestANodeDoesNotServeWhatItHasJustMinedOnAStaleHeadBeforeOthersCanAnswer(t *testing.T) {
+	const away = 130
+	for name, blackout := range map[string]bool{"after a blackout": true, "others mined on": false} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				net := chaintest.NewNetwork(t)
+				others, returned, companion := net.Node(nil), net.Node(nil), net.Node(nil)
+				shared := others.Extend(ledger.KindWork, others.GenesisBlock(), 5)
+				returned.Take(shared...)
+				companion.Take(shared...)
+				resumed := returned.Make(ledger.KindWork, chaintest.Last(shared), away*chaintest.BlockTimeMs)
+				want := chaintest.Last(returned.Extend(ledger.KindWork, resumed, 3))
+				if !blackout {
+					want = chaintest.Last(others.Extend(ledger.KindWork, chaintest.Last(shared), away+3))
+				}
+				justMined(net, want)
+
+				node := start(t, returned, start(t, companion))
+				for range 50 {
+					if time.Sleep(100 * time.Millisecond); !blackout && node.Status().Syncing.IsZero() {
+						t.Fatalf("it serves block %d, and the others are at %d", node.Head().Height, want.Header.Height)
+					}
+				}
+				start(t, others, node)
+				node.awaitServing()
+				node.WantHead(want)
+			})
+		})
+	}
+}

@@ -1,0 +1,13 @@
+# A returning miner served the blocks that it had just mined on a stale head
+
+**How it showed.** On real processes, five engines came back together, 130 blocks behind. One mined four blocks before any peer answered, and served them for 3 s while the others were at block 267.
+
+**Cause.** Three new blocks made its head fresh, and its first peer claimed no more work.
+
+**Fix.** If one of a node's last 60 blocks ended a gap of 60 block times, it serves only once it has had peers for 10 s.
+
+**Test.** `TestANodeDoesNotServeWhatItHasJustMinedOnAStaleHeadBeforeOthersCanAnswer`, in `catchup`, with a blackout as its control.
+
+**Cost.** After a blackout of the mined chain, a node serves and takes transfers up to 10 s later.
+
+**Tried against it.** The first case is a race, and was not played again. A node that was away for less than that gap can still do this, and so can one that hears no other peer for 10 s. The README has both, as a head that is stale for 60 block times, and as engines that are cut off with miners.
