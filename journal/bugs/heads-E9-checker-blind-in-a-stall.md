@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tried against it.** The scenarios and `simulate network`, for false alarms.
+**Tried against it.** The scenarios and `simulate network`, for false alarms. A second reader took the new check out, and its test failed.

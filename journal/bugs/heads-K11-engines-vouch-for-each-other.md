@@ -10,4 +10,4 @@
 
 **Cost.** If the miners quit, head reads stop after 60 block times.
 
-**Tried against it.** Engines that are cut off with enough miners still serve their fork. No node can tell, and the README says why.
+**Tried against it.** Engines that are cut off with enough miners still serve their fork. No node can tell, and the README says why. A second reader found that the fix had left the test of a stale node's wait for its dials with nothing to fail on. It now also requires that the node take no transfers.

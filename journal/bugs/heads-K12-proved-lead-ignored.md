@@ -10,4 +10,4 @@
 
 **Cost.** A miner with a third of the hash rate can stop head reads about 9% of the time in the model, up from 0.7%. Liars who are most of a node's chosen peers can hold its start for as long as they drip headers.
 
-**Tried against it.** The two models of that miner, with the same seeds and the same limit of 1%, now on refused transfers. A second reader found that [callers could hold a start for ever](review-heads-callers-hold-a-start.md).
+**Tried against it.** The two models of that miner, with the same seeds and the same limit of 1%, now on refused transfers. A second reader found that [callers could hold a start for ever](review-heads-callers-hold-a-start.md). A false claim for a held block, which had no test, does fail. So does that of an honest peer on a heavier fork below the deposit block.

@@ -10,4 +10,4 @@
 
 **Cost.** After a pause, a cut or a start, the head comes back with the next notarization.
 
-**Tried against it.** Notarizations that the pause held up, arriving oldest first. The outside check found that the first fix still gave grace in a chain's first 8 slots. That exception is gone (`TestWhatAPauseHeldUpGetsNoGraceEvenInTheFirstSlots`).
+**Tried against it.** Notarizations that the pause held up, arriving oldest first. The outside check found that the first fix still gave grace in a chain's first 8 slots. That exception is gone (`TestWhatAPauseHeldUpGetsNoGraceEvenInTheFirstSlots`). A second reader let a notarization from before the pause vouch again, and two tests failed.

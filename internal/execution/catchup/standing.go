@@ -51,7 +51,7 @@ type survey struct {
 	runMs uint64
 	// resumed says that mining has lately begun again on the head's chain, after quietBlocks without a block.
 	resumed bool
-	peers []peers.Peer
+	peers   []peers.Peer
 	// proved is the tip of the heaviest chain whose headers have been checked and are due, or nil.
 	proved *ledger.Header
 	// early holds, for some peers, a checked header of theirs that was not yet due.
