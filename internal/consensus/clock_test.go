@@ -53,6 +53,22 @@ func TestAQuorumThatRestartsAfterAJumpWaitsUntilOverAThirdIsVouchedFor(t *testin
 	})
 }
 
+func TestAQuorumThatWasSetBackKnowsTheRightTimeAgainAfterARestart(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		c, m := newCluster(t, 3), new(machine)
+		m.host(c.nodes...)
+		c.start(c.nodes...)
+		c.awaitSettling(c.nodes...)
+		m.stepped.Store(int64(-time.Minute))
+		time.Sleep(time.Minute)
+		c.awaitSettling(c.nodes...)
+		c.cutPower(c.nodes...)
+		m.stepped.Store(0)
+		c.start(c.nodes...)
+		c.awaitSettling(c.nodes...)
+	})
+}
+
 func TestANetworkOnOneMachineGoesOnByItselfWhenThatWakes(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		c, m := newCluster(t, 3), new(machine)

@@ -19,3 +19,5 @@ or virtual machines that are all paused without their knowing. So does a blackou
 
 **Tried against it.** `TestExactlyAQuorumReturnsByItselfFromAnHourOff` and `TestANetworkOnOneMachineGoesOnByItselfWhenThatWakes`. No real machine was suspended or rebooted, and no container was tried.
 A first draft asked for operators after any gap of ten minutes. That ended the unattended return from a blackout, which is promised.
+A second reader found that [a quorum that was set back and then put right](review-clocks-a-slow-quorum-put-right.md) now halted, and mended that but for a reboot.
+One needed node that rebooted with a slow clock in a stall, and was put right, came back by itself in nine simulated runs.

@@ -29,10 +29,16 @@ const (
 type AgreedClock struct {
 	// TimeMs is what the clock then showed.
 	TimeMs uint64
-	// ThisBoot says that the machine has not booted since, and then DriftMs is the sum of its clock's jumps since.
+	// ThisBoot says that the machine has not booted since. DriftMs is then how far its clock is set ahead of the
+	// agreed time; see [SetBack].
 	ThisBoot bool
 	DriftMs  int64
 }
+
+// SetBack reports whether a clock is so far behind the agreed time that the old time is kept, though a quorum agrees with the
+// new one. A whole quorum can share a slow clock too, and must not need operators when that is put right. Small steps back
+// are not kept, since they would add up on a clock that runs fast.
+func SetBack(driftMs int64) bool { return driftMs < -CorrectionMaxMs }
 
 // clockTrust is what the node knows about its own clock.
 type clockTrust struct {
@@ -43,8 +49,8 @@ type clockTrust struct {
 	// jumpedMs is the size of the jump that put the clock in doubt, if one did.
 	jumpedMs int64
 
-	// agreed says that a quorum has agreed with the clock since the machine booted, and driftMs is the sum of the jumps
-	// since one last did. agreedMs is when that was, or zero if the node has since started or jumped.
+	// agreed says that a quorum has agreed with the clock since the machine booted, and driftMs is how far the clock is set
+	// ahead of the agreed time. agreedMs is when one last did, or zero if the node has since started or jumped.
 	agreed   bool
 	driftMs  int64
 	agreedMs uint64
@@ -176,7 +182,10 @@ func (c *Core) agreeClock(statement beacon.Statement) {
 	if !c.confirmClock(statement.Slot) {
 		return
 	}
-	t.agreed, t.driftMs, t.agreedMs = true, 0, c.nowMs
+	t.agreed, t.agreedMs = true, c.nowMs
+	if !SetBack(t.driftMs) {
+		t.driftMs = 0
+	}
 	if first && statement.Kind != beacon.Here {
 		t.newsSlot = c.config.Clock.SlotAt(c.nowMs+ClockToleranceMs) + 1
 	}

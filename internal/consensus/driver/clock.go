@@ -17,7 +17,7 @@ func (d *Driver) readClock() (nowMs uint64) {
 		d.log.Warn("the clock has jumped", "by", jump.Round(time.Millisecond))
 		d.config.Metrics.clockJumps.Inc()
 		event, before := core.ClockJumped{ByMs: jump.Milliseconds()}, d.boot
-		d.boot = d.config.Uptime.Boot(now.Wall)
+		d.boot, d.agreedKept = d.config.Uptime.Boot(now.Wall), false
 		if steppedMs, known := d.boot.SteppedSince(before); known {
 			event.SleptMs = event.ByMs - steppedMs
 		}
@@ -40,10 +40,14 @@ func (d *Driver) agreedClock() core.AgreedClock {
 // keepAgreedClock saves how the clock is set, once after each start or jump, when a quorum has agreed with it.
 // A failure stops nothing: at worst the next start counts as a reboot, or waits for others to confirm its clock.
 func (d *Driver) keepAgreedClock(atMs uint64) {
-	if atMs == 0 || d.config.KeepAgreed == nil || d.agreedKept && d.boot == d.config.Agreed.Boot {
+	if atMs == 0 || d.config.KeepAgreed == nil || d.agreedKept {
 		return
 	}
-	d.config.Agreed, d.agreedKept = home.AgreedClock{Boot: d.boot, TimeMs: atMs}, true
+	boot := d.boot
+	if steppedMs, _ := d.boot.SteppedSince(d.config.Agreed.Boot); core.SetBack(steppedMs) {
+		boot = d.config.Agreed.Boot
+	}
+	d.config.Agreed, d.agreedKept = home.AgreedClock{Boot: boot, TimeMs: atMs}, true
 	if err := d.config.KeepAgreed(d.config.Agreed); err != nil {
 		d.log.Warn("could not save how the clock is set", "why", err)
 	}
