@@ -16,6 +16,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -148,6 +149,28 @@ func TestAMoveGivesNoRecordToAKeyThatHadNone(t *testing.T) {
 	if got := signing.Unrecorded(homes[1], keys); !reflect.DeepEqual(got, keys[1:]) {
 		t.Errorf("%v have no record, want %v", got, keys[1:])
 	}
+}
+
+// The second home is lost, so nothing knows what the key signed there.
+func TestKnownIssueAnExportThatIsImportedAgainPassesForAWholeRecord(t *testing.T) {
+	must, secret := mustFor(t), bls.GenerateKey()
+	file, homes := newHomes(t, secret)
+	password, err := homes[0].Password()
+	must(err, signing.SaveNew(homes[0], []*bls.SecretKey{secret}, password, keystore.Cheap))
+	move := Move{Home: homes[0], File: filepath.Join(t.TempDir(), "keys"), Password: "right", Cost: keystore.Cheap}
+	keys, err := move.Export(t.Context(), nil)
+	must(err)
+	move.Home = homes[1]
+	_, err = move.Import()
+	must(err)
+	keep(t, homes[1], beacon.NewID(file.ChainID(), file.Beacon()), core.Safety{Position: beacon.Position{Round: 7}})
+
+	move.Home = homes[2]
+	var symptom error
+	if _, err := move.Import(); err == nil && len(signing.Unrecorded(homes[2], keys)) == 0 {
+		symptom = errors.New("the key has a record that lacks its votes, and so would not sit out a stalled round")
+	}
+	knownissue.Shows(t, symptom)
 }
 
 // The home's consensus process holds its lock and does not answer, as one that is paused. The port in node.toml is

@@ -11,3 +11,4 @@
 **Cost.** One more sync for each vote or block, about three a second, and a repeated vote syncs too. Whoever means to sign again from an older state must delete `signing/`.
 
 **Tried against it.** `TestAWipeOfTheOneNodeThatSawANotarizationJamsNothing`, with exactly two thirds online. A whole home that is put back, record and all, stays a known issue.
+A second reader followed each path that saves the record, and found none that does so before the old one is taken up.

@@ -11,3 +11,4 @@
 **Cost.** Availability. If such a node is needed for the quorum, finality waits for its operator. All of a node's keys vote alike, so one such key keeps the others out too.
 
 **Tried against it.** `TestKeysThatWereCopiedInByHandHaveARecordOnceTheyHaveVoted` and `TestOnlyAKeyOfTheSetThatHasNoRecordKeepsANodeOutOfAStalledRound`. A key that is taken out by hand leaves its file, so it is not noticed if it is later copied back. The simulator plays as if every such key were adopted. A second reader had the outside check's `amnesia` lose the record with each empty disk, in stalls too, and under wrong clocks. In one run every promise that it checks held.
+A second reader found another road: an export that is imported again brings an old record. That is `TestKnownIssueAnExportThatIsImportedAgainPassesForAWholeRecord`.

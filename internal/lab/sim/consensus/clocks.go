@@ -40,7 +40,10 @@ func (n *node) keepAgreedClock() {
 		return
 	}
 	if atMs := n.core.Status().AgreedMs; atMs != 0 {
-		n.agreed, n.agreedSetMs, n.agreedKept = core.AgreedClock{TimeMs: atMs, ThisBoot: true}, n.setMs(), true
+		if !n.agreed.ThisBoot || !core.SetBack(n.setMs()-n.agreedSetMs) {
+			n.agreedSetMs = n.setMs()
+		}
+		n.agreed, n.agreedKept = core.AgreedClock{TimeMs: atMs, ThisBoot: true}, true
 	}
 }
 
@@ -208,24 +211,42 @@ func (w *world) putBack() {
 		if n.conduct != forgetful || !n.up() {
 			continue
 		}
-		saved, writes, record, takenMs, life := n.process, len(n.disk.log), n.record, w.nowMs, n.lives
+		taken, life := n.snapshot(), n.lives
 		n.after(w.between(3*slotMs, epochMs), func() {
 			if w.stormOver || w.timeIsBad || n.lives != life {
 				return
 			}
-			// If the snapshot's clock was fast by just its age, the machine comes back with its clock too.
-			if watch := saved.jumps; watch.Jump(n.reading(n.lostMs+w.nowMs-takenMs)) == 0 {
+			// If the snapshot's clock was fast by just its age, the machine comes back with its clock too. That is a known issue.
+			if watch := taken.process.jumps; watch.Jump(n.reading(n.lostMs+w.nowMs-taken.atMs)) == 0 {
+				w.counts["snapshots left out, as their clocks would show no jump"]++
 				return
 			}
-			w.counts["machines put back with their memory"]++
-			w.note("%s is put back %d ms, with its memory", n.name, w.nowMs-takenMs)
-			n.lives, n.disksLost, n.lostMs = n.lives+1, n.disksLost+1, n.lostMs+w.nowMs-takenMs
-			n.disk, n.doomed = replay(w.genesis, n.disk.log[:writes]), nil
-			n.disk.sync()
-			n.record = record
-			n.resume(saved)
+			n.putBack(taken)
 		})
 	}
+}
+
+// snapshot is a forgetful machine's memory and disk.
+type snapshot struct {
+	process process
+	writes  int
+	record  core.Safety
+	atMs    uint64
+}
+
+func (n *node) snapshot() snapshot {
+	return snapshot{process: n.process, writes: len(n.disk.log), record: n.record, atMs: n.w.nowMs}
+}
+
+func (n *node) putBack(to snapshot) {
+	w := n.w
+	w.counts["machines put back with their memory"]++
+	w.note("%s is put back %d ms, with its memory", n.name, w.nowMs-to.atMs)
+	n.lives, n.disksLost, n.lostMs = n.lives+1, n.disksLost+1, n.lostMs+w.nowMs-to.atMs
+	n.disk, n.doomed = replay(w.genesis, n.disk.log[:to.writes]), nil
+	n.disk.sync()
+	n.record = to.record
+	n.resume(to.process)
 }
 
 // resume rebuilds the process of a snapshot, whose connections and calls are all dead.

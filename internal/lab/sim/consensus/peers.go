@@ -63,7 +63,10 @@ func (n *node) receiveVote(from *node, vote *beacon.Vote) {
 			return s.Position.NextRound().NextRound().Less(position) || s.Kind == beacon.Here && s.Slot+epochSlots < slot
 		})
 	}
-	n.tallies[statement] = tally
+	// A real node keeps no here vote that is over a slot ahead of its clock, to which it could add its own much later.
+	if tally == nil || statement.Kind != beacon.Here || statement.Slot <= n.w.clock().SlotAt(n.nowMs())+1 {
+		n.tallies[statement] = tally
+	}
 	if tally == nil && statement.Kind != beacon.Here && statement.Position.Era == n.core.Verifier().Newest().Era {
 		n.noticeJump()
 		n.certifiedSlot = max(n.certifiedSlot, statement.Slot)

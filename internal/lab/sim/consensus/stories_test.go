@@ -181,6 +181,28 @@ func TestOneFastTimeSourceDoesNotHaltTheChain(t *testing.T) {
 	}
 }
 
+// The slow time lasts until it has passed the last block, so the chain goes on under it.
+func TestAQuorumThatWasSetBackGoesOnByItselfWhenItsClocksArePutRight(t *testing.T) {
+	for name, mislead := range map[string]func(*node){
+		"a jump of thirty seconds": func(n *node) { n.setClockError(-30_000) },
+		"a jump of five minutes":   func(n *node) { n.setClockError(-300_000) },
+		"a restart a minute slow":  func(n *node) { n.boot(-60_000, false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			if err := misleadAll(t, 200, mislead); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestKnownIssueAQuorumThatRebootsWithOneSlowClockWaitsForOperatorsOnceThatIsRight(t *testing.T) {
+	if err := misleadAll(t, 60, reboot(-30_000)); err != nil {
+		t.Fatal(err)
+	}
+	knownissue.Shows(t, misleadAll(t, 60, reboot(-60_000)))
+}
+
 func TestKnownIssueAQuorumThatRebootsWithOneFastClockFinalizesTheFuture(t *testing.T) {
 	knownissue.Shows(t, misleadAll(t, 20, reboot(hourMs)))
 }
@@ -200,4 +222,31 @@ func TestExactlyAQuorumReturnsByItselfFromAnHourOff(t *testing.T) {
 			wantFinality(t, w)
 		})
 	}
+}
+
+// putBackAlone puts a machine back by half a minute, where it hears nobody, and returns the promise that it breaks.
+func putBackAlone(t *testing.T, withClock bool) error {
+	const ageSlots = 15
+	w := runningWorld(t, 1, 3)
+	n := w.nodes[0]
+	n.conduct = forgetful
+	n.boot(0, false)
+	w.runSlots(10)
+	taken := n.snapshot()
+	w.runSlots(ageSlots)
+	if n.side = 1; withClock {
+		n.errorMs = -int64(w.nowMs - taken.atMs)
+	}
+	n.putBack(taken)
+	if w.runSlots(ageSlots); w.audit.broken != nil {
+		return w.audit.broken
+	}
+	return nil
+}
+
+func TestKnownIssueAMachineThatIsPutBackWithItsMemoryAndItsClockServesItsOldHead(t *testing.T) {
+	if err := putBackAlone(t, false); err != nil {
+		t.Fatal(err)
+	}
+	knownissue.Shows(t, putBackAlone(t, true))
 }
