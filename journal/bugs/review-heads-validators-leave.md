@@ -1,13 +1,13 @@
-# A mined chain took no transfers once its validators had left
+# A mined chain takes no transfers once its validators have left (open)
 
-**How it showed.** With a beacon genesis, no day planned and no lease, a node at the head refused every transfer. So if two thirds of the stake never came, or left after a day was called off, payments ended on every node. No file can take a beacon genesis back.
+**How it showed.** With a beacon genesis, no day planned and no lease, a node at the head refuses every transfer. So if two thirds of the stake never come, or leave after a day is called off, payments end on every node. No file can take a beacon genesis back.
 
-**Cause.** [The fix for a missed file](heads-K13-missed-file.md) counted the lack of a lease as being out of touch, however far off the handoff was.
+**Cause.** [The fix for a missed file](heads-K13-missed-file.md) counts the lack of a lease as being out of touch, however far off the handoff is.
 
-**Fix.** Until an hour before the threshold it only keeps the head back. A node that is in touch with its engine's peers takes transfers. That does not count as having caught up, since it may have slept through the handoff.
+**Fix.** None. It is in the README.
 
-**Test.** `TestFarFromTheHandoffANodeWithNoLeaseNamesNoHeadAndTakesTransfers` and `TestToTakeTransfersWithNoLeaseIsNotToHaveCaughtUp`, in `chain`.
+**Test.** `TestKnownIssueAMinedChainWhoseValidatorsHaveLeftTakesNoTransfers`, in `chain`. It was not played on whole nodes.
 
-**Cost.** A node that missed the day's file, among peers on a shadow chain, takes transfers as `pending`, as one on the old rules does.
+**Cost.** None.
 
-**Tried against it.** The first form of the fix let such a node serve old finalized blocks while it caught up, which the second test shows. It was not played on whole nodes. Heads are still refused, and a new home takes no transfers either: `TestKnownIssueAMinedChainWhoseValidatorsHaveLeftServesNoHead`.
+**Tried against it.** Far from the threshold, the lack of a lease was made to keep back only the head. The outside check then broke P15, P39 and P41 in `mined` and `B2`: nodes that had slept through the handoff answered `pending` and `no_finality_yet`. That was undone, since a wrong answer is worse. To ask for fresh work as well would leave the same answers to those who mine a shadow chain. A signed file that withdraws the beacon genesis would end it, and has not been tried.

@@ -114,8 +114,7 @@ func (m *Moment) whyNotInTouch() readiness.Reason {
 		reason = m.whyCutOff()
 	}
 	if reason.IsZero() && !m.reader.caughtUp.Load() {
-		// With no lease it takes transfers, but may yet learn that it has slept through the handoff.
-		if reason = m.whyNotCaughtUp(); reason.IsZero() && !m.lacksLease() {
+		if reason = m.whyNotCaughtUp(); reason.IsZero() {
 			m.reader.caughtUp.Store(true)
 		}
 	}
@@ -148,8 +147,6 @@ func (m *Moment) whyUnvouched() readiness.Reason {
 			"stake: get the current network file, and run `larchmont network install` with it")
 	case !m.PastWork() && !m.signals.Doubt.IsZero():
 		return m.signals.Doubt
-	case m.lacksLease(): // The validators may have left for good, which must not end payments.
-		return noLease()
 	case m.signals.Stalled && (m.PastWork() || m.nearHandoff()):
 		return readiness.Peers.Because("under two thirds of the stake is voting where this node can hear it, so no " +
 			"block is known to be the head")
@@ -190,10 +187,10 @@ func (m *Moment) whyNotWhole() readiness.Reason {
 }
 
 // whyCutOff returns what leaves it in doubt that the node hears the network. While blocks are mined its peers
-// must show that. From shortly before the handoff the consensus layer must too, by a lease.
+// must show that. From the beacon genesis on the consensus layer must too, by a lease.
 func (m *Moment) whyCutOff() readiness.Reason {
 	_, jumped := m.reader.noticeJumps()
-	leased := m.leased()
+	leased := m.signals.Lease.Left(m.at) > 0
 	switch {
 	case m.headIsEarly():
 		return cmp.Or(jumped, readiness.Clock.Because("the head is dated ahead of this machine's clock, which is slow "+
@@ -209,21 +206,14 @@ func (m *Moment) whyCutOff() readiness.Reason {
 			"current network file and run `larchmont network install` with it")
 	case !m.signals.InTouch:
 		return cmp.Or(m.signals.Doubt, readiness.Peers.Because("no peers"))
-	case !m.nearHandoff():
+	case !m.nearHandoff() && !m.beaconBegan():
 		return readiness.Reason{}
 	}
 	if leased {
 		return readiness.Reason{}
 	}
-	return cmp.Or(jumped, noLease())
-}
-
-func (m *Moment) leased() bool { return m.signals.Lease.Left(m.at) > 0 }
-
-func (m *Moment) lacksLease() bool { return !m.leased() && m.beaconBegan() }
-
-func noLease() readiness.Reason {
-	return readiness.OtherLayer.Because("the consensus layer does not vouch for the head: it is down, catching up or cut off")
+	return cmp.Or(jumped, readiness.OtherLayer.Because(
+		"the consensus layer does not vouch for the head: it is down, catching up or cut off"))
 }
 
 // validatorsPassedTerminal shows a plan that ends mining later than this node's, or never. Validators then go
