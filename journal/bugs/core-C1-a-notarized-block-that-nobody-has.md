@@ -15,3 +15,4 @@ Forks that must stay no longer count towards the 64, whatever their reason. The 
 **Tried against it.** The first fix kept them only until the node left the round, and [was got round](bounds-B1-voted-blocks-deleted-after-the-round.md). The review's attack on ten whole processes was run again, and finality went on.
 A planted bug deletes voted forks, and `kept` must catch it.
 A second reader went through trimming, restarts and the ends of eras, by reading only, and found no way to have a voted block deleted.
+Given an ever better valid opener every 50 ms in the simulator, a node held 123 blocks at most, and finality was back in 9 s.
