@@ -32,6 +32,8 @@ const (
 	historyPayersMax = 1 << 14
 	// eraSlots is the length of an era in which nobody joins or leaves.
 	eraSlots = 4096
+	// seedRoundsMin makes a withdrawal delay of three eras.
+	seedRoundsMin = 64
 	// settleEveryBlocks spares most blocks the engine's sync.
 	settleEveryBlocks = 32
 )
@@ -74,7 +76,9 @@ func newHistory(options CatchupOptions, blocks int) (*history, error) {
 		keyOf: map[bls.PublicKey]*bls.SecretKey{},
 	}
 	genesis := &network.Beacon{Rules: network.DefaultRules(), Validators: make([]network.Validator, len(h.keys))}
-	genesis.WithdrawalDelaySlots = registry.SeedsPerDelay * genesis.EpochSlots // Or the era would wait for 4,096 rounds.
+	// The era ends only once it has a seed, which by default takes 4,096 rounds. A delay that is shorter still
+	// would leave the genesis too old for a client to trust.
+	genesis.WithdrawalDelaySlots = registry.SeedsPerDelay * max(eraSlots-uint64(h.slot), seedRoundsMin)
 	genesis.TimeMs = uint64(time.Now().UnixMilli()) - (uint64(h.slot)+uint64(blocks))*genesis.SlotMs
 	h.slots = beacon.Clock{GenesisMs: genesis.TimeMs, SlotMs: genesis.SlotMs}
 	h.blockTransfers = options.Rate * int(genesis.SlotMs) / 1000
