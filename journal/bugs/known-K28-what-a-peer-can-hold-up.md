@@ -21,4 +21,5 @@ The other two are no bugs, by reading:
 
 **Tried against it.** The planner's seeded model. A first version sent back only those who had been slow. By reading, a liar that kept just under that could then have gone first for ever.
 Four hostile chosen peers can still have 45 s each between two turns of an honest one.
-A second reader found that taking turns let [a liar undo a narrowed pursuit](review-net-a-liar-widens-a-pursuit.md), which is mended. The rest was only read.
+A second reader found that taking turns let [a liar undo a narrowed pursuit](review-net-a-liar-widens-a-pursuit.md), which is mended.
+Another found that the proxy's test passed even if every host counted as the proxy's own subnet, and added `TestAHostThatWasDialledThroughTheProxyCountsAsTheAddressDialledAndNotAsTheProxy`. The fix holds. The rest was only read.

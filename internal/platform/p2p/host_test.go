@@ -256,6 +256,21 @@ func TestAProtectedHostIsDialledThroughTheProxyAndStaysATransientHost(t *testing
 	}
 }
 
+func TestAHostThatWasDialledThroughTheProxyCountsAsTheAddressDialledAndNotAsTheProxy(t *testing.T) {
+	t.Parallel()
+	config := p2ptest.Config()
+	config.Proxy, config.TestNetwork = startProxy(t, new(atomic.Int32)), false
+	a, b := p2ptest.New(t, config), p2ptest.New(t, p2ptest.Config())
+	a.Relocate(b.ID(), "/ip4/"+behindTheProxy+"/tcp/"+strings.TrimPrefix(hostPort(b), "127.0.0.1:"))
+	p2ptest.Start(t, a.Run)
+	p2ptest.Start(t, b.Run)
+	defer a.Protect(b.ID())()
+	p2ptest.Await(t, "they are connected", func() bool { return a.Connected(b.ID()) })
+	if subnet := a.Remote(b.ID()).Subnet.String(); subnet != "127.0.9.0/24" {
+		t.Errorf("it counts as %s", subnet)
+	}
+}
+
 func TestAHostThatWasDialledThroughTheProxyCannotChooseItsSubnet(t *testing.T) {
 	t.Parallel()
 	config := p2ptest.Config()
@@ -305,6 +320,9 @@ func TestATransientHostsGossipIsHeededOnlyIfWeChoseThatTransientHost(t *testing.
 	})
 }
 
+// behindTheProxy is an address that the tests' proxy takes to mean its own machine.
+const behindTheProxy = "127.0.9.1"
+
 // startProxy speaks just enough SOCKS5: no authentication, and IPv4.
 func startProxy(t *testing.T, connections *atomic.Int32) string {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
@@ -319,6 +337,9 @@ func startProxy(t *testing.T, connections *atomic.Int32) string {
 		_, _ = near.Write([]byte{5, 0})
 		_, _ = io.ReadFull(near, request)
 		target := netip.AddrPortFrom(netip.AddrFrom4([4]byte(request[4:8])), uint16(request[8])<<8|uint16(request[9]))
+		if target.Addr().String() == behindTheProxy {
+			target = netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), target.Port())
+		}
 		far, err := net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(target))
 		if err != nil {
 			return
