@@ -11,3 +11,4 @@
 **Cost.** After a blackout of the mined chain, a node serves and takes transfers up to 10 s later.
 
 **Tried against it.** The first case is a race, and was not played again. A node that was away for less than that gap can still do this, and so can one that hears no other peer for 10 s. The README has both, as a head that is stale for 60 block times, and as engines that are cut off with miners.
+On the real clock its test failed when the process was paused for 6 s, since the others then do come too late. So it runs on the virtual clock only.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -12,6 +13,9 @@ import (
 // Two engines come back together after 130 block times, and one has mined a few blocks before any peer answers.
 // The other answers first. If there was a blackout, nobody else has more.
 func TestANodeDoesNotServeWhatItHasJustMinedOnAStaleHeadBeforeOthersCanAnswer(t *testing.T) {
+	if race.Detector {
+		t.Skip("it needs the virtual clock, or the others might really come too late")
+	}
 	const away = 130
 	for name, blackout := range map[string]bool{"after a blackout": true, "others mined on": false} {
 		t.Run(name, func(t *testing.T) {
