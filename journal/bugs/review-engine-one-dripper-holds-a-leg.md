@@ -8,6 +8,8 @@
 
 **Test.** `TestAServerThatFailedIsAskedAgainWhileAStrangerDripsItsAnswer`, with a server that is busy and one that lacks the block at first.
 
-**Cost.** A small request to each such peer every 3 s, for as long as the slow answer lasts. Three drippers that are asked before any honest peer still hold a fetch for up to seven minutes.
+**Cost.** A small request to each such peer every 3 s, for as long as the slow answer lasts. Three drippers that are asked before any honest peer still hold a fetch for up to seven minutes:
+`TestKnownIssueThreePeersThatDripTheirAnswersHoldAFetchForMinutes`.
 
 **Tried against it.** The crowds on narrow lines, where honest answers are that slow.
+Another reader played two drippers, beside which the block still came within 10 s, and three, which held the fetch for 5 min 52 s after the server was free.

@@ -147,18 +147,31 @@ func TestAServerThatFailedIsAskedAgainWhileAStrangerDripsItsAnswer(t *testing.T)
 	if race.Detector {
 		t.Skip("it needs the virtual clock")
 	}
-	play := func(name string, failure error, withStranger bool) {
+	play := func(name string, failure error, strangers int) {
 		t.Run(name, func(t *testing.T) {
-			p2ptest.Bubble(t, func(t *testing.T) { fetchFromALateServer(t, failure, withStranger) })
+			p2ptest.Bubble(t, func(t *testing.T) {
+				if err := fetchFromALateServer(t, failure, strangers); err != nil {
+					t.Fatal(err)
+				}
+			})
 		})
 	}
-	play("busy, and alone", p2p.ErrBusy, false)
-	play("busy", p2p.ErrBusy, true)
-	play("lacking the block", errLacking, true)
+	play("busy, and alone", p2p.ErrBusy, 0)
+	play("busy", p2p.ErrBusy, 1)
+	play("lacking the block", errLacking, 1)
+	play("busy, beside two", p2p.ErrBusy, 2)
 }
 
-// The one honest server fails for 20 s. A stranger sends the largest answer there can be, just fast enough to be waited for.
-func fetchFromALateServer(t *testing.T, failure error, withStranger bool) {
+func TestKnownIssueThreePeersThatDripTheirAnswersHoldAFetchForMinutes(t *testing.T) {
+	if race.Detector {
+		t.Skip("it needs the virtual clock")
+	}
+	p2ptest.Bubble(t, func(t *testing.T) { knownissue.Shows(t, fetchFromALateServer(t, p2p.ErrBusy, 3)) })
+}
+
+// The one honest server fails for 20 s. Each stranger sends the largest answer there can be, just fast enough to be waited for.
+// The result is an error unless the block comes soon after those 20 s.
+func fetchFromALateServer(t *testing.T, failure error, strangers int) error {
 	n, memory := chaintest.NewNetwork(t), link.NewMemory(link.Layout{})
 	join := func(i byte, bytesPerSecond int, boot ...string) *engine {
 		address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{60, i, 0, 1}), 9000+uint16(i))
@@ -177,17 +190,18 @@ func fetchFromALateServer(t *testing.T, failure error, withStranger bool) {
 	})
 	node := join(2, 0, honest.startServing().host.Address()).startServing()
 	node.awaitPeers(1)
-	if withStranger {
-		dripper := join(3, 33<<10, node.host.Address())
+	for i := range strangers {
+		dripper := join(byte(3+i), 33<<10, node.host.Address())
 		dripper.host.Serve(p2p.ServiceConfig{
 			Name: "blocks/1", RequestBytesMax: requestBytesMax, ResponseBytesMax: blocksBytesMax, Patient: true,
 			Handle: func(context.Context, p2p.PeerID, []byte) ([]byte, error) { return make([]byte, blocksBytesMax), nil },
 		})
 		dripper.startServing()
-		node.awaitPeers(2)
+		node.awaitPeers(2 + i)
 	}
 	_, err := node.syncer.fetchSpan(t.Context(), holders(&block.Header), span{Newest: block.Header.Hash(), Count: 1})
 	if late := time.Since(freeAt); err != nil || late > 10*time.Second {
-		t.Fatalf("the fetch ended %v after the server was free (%v)", late, err)
+		return errors.Join(fmt.Errorf("the fetch ended %v after the server was free", late), err)
 	}
+	return nil
 }
