@@ -12,3 +12,4 @@ The count of rounds begins again in each era, so no seed was ever taken, and no 
 **Cost.** None that was seen.
 
 **Tried against it.** By reading: a line of changes can also make short eras, but each takes at least one of them, and none can be added without a new seed.
+A second reader looked, by reading alone, for an era that never ends, and found none: one that waits for its seed ends within 4,096 rounds.

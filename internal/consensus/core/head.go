@@ -107,7 +107,7 @@ func (c *Core) chooseHead() {
 	c.head = c.best(c.head, func(n *node) bool { return n.validated && c.begun(n.header.Slot) && c.isDue(n) })
 	viable := func(n *node) bool { return !n.waiting && !n.invalid && c.begun(n.header.Slot) && c.isDue(n) }
 	wanted := c.best(c.wanted, func(n *node) bool { return viable(n) && !c.isSuspect(n) })
-	if !c.better(wanted, c.head) || c.spoiled.relents(c.turn) {
+	if !c.better(wanted, c.head) || c.spoiled.relents(c.turn) && !c.isFirstTry(wanted) {
 		wanted = c.best(c.wanted, viable)
 	}
 	if c.wanted = wanted; !c.better(wanted, c.head) {
@@ -121,8 +121,8 @@ type spoiledRanks struct {
 	position beacon.Position
 	ranks    [beacon.Ranks + 1]bool
 	since    beacon.Turn // When the first was spoiled.
-	// wanted is each rank's latest opener to have been on the wanted chain.
-	wanted [beacon.Ranks + 1]wire.Hash
+	// first and wanted are each rank's first and latest opener to have been on the wanted chain.
+	first, wanted [beacon.Ranks + 1]wire.Hash
 	// fillers has the first to have come for each slot.
 	fillers map[beacon.Slot]wire.Hash
 }
@@ -141,6 +141,16 @@ func (s *spoiledRanks) add(rank beacon.Rank, turn beacon.Turn) {
 // of the network may be following a spoiled rank's valid opener, and something else can always be made to beat the head.
 func (s *spoiledRanks) relents(turn beacon.Turn) bool { return (turn-s.since)/expectTurns%2 == 1 }
 
+// isFirstTry reports whether n's opener awaits its verdict, and is the first of its rank to be wanted. Such a one does not
+// wait while the node relents, which begins just as backups stop giving way. There are too few to starve a suspect.
+func (c *Core) isFirstTry(n *node) bool {
+	opener := c.tree.nodes[n.opening().Block]
+	if opener == nil || opener.validated || opener.header.Position != c.spoiled.position {
+		return false
+	}
+	return cmp.Or(c.spoiled.first[opener.header.Rank], opener.hash) == opener.hash
+}
+
 // noteWanted spoils a rank that replaces its opener before that has been found valid. The engine leaves a fork that is no
 // longer wanted, so a series of them, each on a full filler, would take all its time and never have a verdict.
 func (c *Core) noteWanted() {
@@ -154,6 +164,7 @@ func (c *Core) noteWanted() {
 		c.spoiled.add(opener.header.Rank, c.turn)
 	}
 	*last = opener.hash
+	c.spoiled.first[opener.header.Rank] = cmp.Or(c.spoiled.first[opener.header.Rank], opener.hash)
 }
 
 // noteFiller reports whether a filler at the node's position is not the first for its slot.

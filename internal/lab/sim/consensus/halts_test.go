@@ -332,3 +332,31 @@ func (s *siege) outrun(n *node) {
 		}
 	})
 }
+
+// Backups give way to a first rank's invalid openers for three slots. If theirs then had to wait for three more, while
+// suspects had the engine, such a round would take 15 s or more, and a run of six would outlast the promise.
+func TestInvalidOpenersDoNotHoldARoundOnceItsBackupsHaveCome(t *testing.T) {
+	withControl(t, func(t *testing.T, seed uint64, attack bool) {
+		s := newSiege(t, seed, 3333)
+		parent := s.await(func(parent *beacon.Block) bool { return s.leadingRanks(parent) == 1 })
+		position, certificate := parent.Header.Position.NextRound(), s.certificate(parent)
+		for _, n := range s.honest {
+			var waiting []*beacon.Block
+			s.every(10, func() {
+				waiting = slices.DeleteFunc(waiting, func(b *beacon.Block) bool {
+					_, judged := n.engine.verdicts[b.Header.Payload]
+					return judged
+				})
+				for attack && len(waiting) < 3 {
+					block := s.make(parent, beacon.FirstRank, parent.Header.Turn()+openerGap, form{Twice: true, Invalid: true})
+					block.Notarizations, waiting = []beacon.Vote{*certificate}, append(waiting, block)
+					s.show(block, core.Fetched, n)
+				}
+			})
+		}
+		if !s.runUntil(s.nowMs+5*slotMs, func() bool { return position.Less(s.position) }) {
+			t.Errorf("seed %d: the round lasts over five slots:\n%s", seed, s.status())
+		}
+		s.wantLive()
+	})
+}
