@@ -360,3 +360,35 @@ func TestInvalidOpenersDoNotHoldARoundOnceItsBackupsHaveCome(t *testing.T) {
 		s.wantLive()
 	})
 }
+
+// The victim has only an invalid opener of the first rank's, and then the valid one that the rest follow. Fillers of the
+// round before are never suspect, and invalid ones always beat its head, so only relenting gets that opener executed.
+func TestFillersOfTheLastRoundDoNotStarveASpoiledRanksOpener(t *testing.T) {
+	withControl(t, func(t *testing.T, seed uint64, attack bool) {
+		s := newSiege(t, seed, 3333)
+		var slot beacon.Slot
+		parent := s.await(func(parent *beacon.Block) bool {
+			slot = (parent.Header.Turn() + 2*fillerGap - 1).Slot()
+			return s.holder(parent, beacon.Duty{Slot: slot}) == s.attacker && slot.FirstTurn() <= s.turn()+fillerGap
+		})
+		valid := s.rivals(parent, 1)[0]
+		if attack {
+			invalid := s.make(parent, beacon.FirstRank, valid.Header.Turn(), form{Twice: true, Invalid: true})
+			invalid.Notarizations = valid.Notarizations
+			s.show(invalid, core.Fetched, s.victim)
+		}
+		s.show(valid, core.Fetched, s.honest[1:]...)
+		var waiting []*beacon.Block
+		s.every(10, func() {
+			waiting = slices.DeleteFunc(waiting, func(b *beacon.Block) bool {
+				_, judged := s.victim.engine.verdicts[b.Header.Payload]
+				return judged
+			})
+			for len(waiting) < 3 && s.turn().Slot() >= slot && s.position == valid.Header.Position {
+				waiting = append(waiting, s.make(parent, 0, slot.FirstTurn(), form{Twice: true, Invalid: true}))
+				s.show(waiting[len(waiting)-1], core.Fetched, s.victim)
+			}
+		})
+		s.check(parent)
+	})
+}
