@@ -32,15 +32,16 @@ func TestANodeDoesNotServeWhatItHasJustMinedOnAStaleHeadBeforeOthersCanAnswer(t 
 				}
 				justMined(net, want)
 
+				began := time.Now()
 				node := start(t, returned, start(t, companion))
-				for range 50 {
-					if time.Sleep(100 * time.Millisecond); !blackout && node.Status().Syncing.IsZero() {
+				for ; time.Since(began) < examineWithin/2; time.Sleep(100 * time.Millisecond) {
+					if !blackout && node.Status().Syncing.IsZero() && time.Since(began) < examineWithin {
 						t.Fatalf("it serves block %d, and the others are at %d", node.Head().Height, want.Header.Height)
 					}
 				}
 				start(t, others, node)
+				node.awaitHead(want)
 				node.awaitServing()
-				node.WantHead(want)
 			})
 		})
 	}
