@@ -133,3 +133,20 @@ func TestALiarCannotKeepAFinalPaymentPending(t *testing.T) {
 		}
 	})
 }
+
+func TestALookUpTellsOfADeclineWhicheverNodeSaysSo(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		r := &v.Valid[0]
+		included := func(declined bool) fake {
+			return saying(rest.TransferStatus{
+				ID: r.ID, Status: rest.Included, Block: &r.Block, Transfer: &r.Transfer, WouldDecline: declined,
+			})
+		}
+		for _, says := range [][2]bool{{false, false}, {true, false}, {false, true}} {
+			got, err := v.connect(t, nil, included(says[0]), included(says[1])).Lookup(ctx, r.ID)
+			if err != nil || got.Status != rest.Included || got.WouldDecline != (says[0] || says[1]) {
+				t.Errorf("the nodes say %v, and it gives %s with would_decline %t (%v)", says, got.Status, got.WouldDecline, err)
+			}
+		}
+	})
+}

@@ -44,6 +44,8 @@ func (c *Client) Lookup(ctx context.Context, id wire.Hash) (rest.TransferStatus,
 		}
 		if open.CompareAndSwap(nil, &status) {
 			time.AfterFunc(refusalPatience, cancel)
+		} else if status.WouldDecline { // To hide that is the lie that gets goods shipped.
+			open.Store(&status)
 		}
 		return none, errors.New("it is not final there")
 	})

@@ -12,3 +12,4 @@
 
 **Tried against it.** A frozen node beside the liar. The first case was run again on real nodes, and passes.
 A second reader ran `find` in a stall of real nodes, and got `pending`. By reading, of answers that are not final the first still stands, even if another says `would_decline`.
+That was then [proved and mended](review-merchant-a-look-up-hides-a-decline.md).

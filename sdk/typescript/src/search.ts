@@ -43,6 +43,8 @@ export async function lookup(
     const outcome = await judge(node, verifier, { id, transfer }, claim, signal);
     if (outcome?.final) return outcome;
     if (!open) calls.reset(REFUSAL_PATIENCE_MS);
+    // To hide a decline is the lie that gets goods shipped.
+    if (outcome?.status === "included" && outcome.would_decline) open = outcome;
     open ??= outcome ?? { status: "pending", final: false, id, transfer };
     throw new Error("it is not final there");
   }, calls.signal);

@@ -357,6 +357,18 @@ test("a liar cannot keep a final payment pending", async () => {
   assert.equal((await connect({ shy, frozen: {} }).client.lookup(id)).status, "pending");
 });
 
+test("a look-up tells of a decline, whichever node says so", async () => {
+  const { id, block, transfer } = applied;
+  const included = (would_decline?: true) => ({
+    answer: () => Response.json({ id, status: "included", final: false, block, transfer, would_decline }),
+  });
+  for (const [a, b] of [[], [true], [undefined, true]] as (true | undefined)[][]) {
+    const found = await connect({ a: included(a), b: included(b) }).client.lookup(id);
+    assert.ok(found.status === "included");
+    assert.equal(found.would_decline, a ?? b);
+  }
+});
+
 test("a request names one order on one chain, and can be signed with no node at hand", async () => {
   const asked = { ...order, memo: "a & b", reference: "123E4567-e89b-12d3-a456-426614174000" };
   const reference = "123e4567e89b12d3a456426614174000";
