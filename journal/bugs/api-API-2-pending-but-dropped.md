@@ -12,3 +12,4 @@
 
 **Tried against it.** By reading: the offer takes an ordinary turn and not an urgent one, so held batches cannot have signatures checked ahead of blocks.
 A second reader saw the tests fail without the fix. By reading, a batch's stream does not tell of a second offer that is refused, so its last word on that transfer stays `pending`.
+That was then [proved and mended](review-merchant-a-stream-ends-on-pending.md).

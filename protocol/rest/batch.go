@@ -27,7 +27,8 @@ type BatchResult struct {
 }
 
 // BatchEvent is a [BatchResult] in a stream. Each transfer has one when it is taken or refused. If
-// that has a status which is not final, it has another when the status becomes final.
+// that has a status which is not final, it has another when the status becomes final, or a
+// refusal when the wait ends, if the mempool has let go of it.
 type BatchEvent struct {
 	Index   int             `json:"index" doc:"The transfer's place in the batch, from 0."`
 	Status  *TransferStatus `json:"status,omitempty"`

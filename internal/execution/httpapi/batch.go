@@ -45,7 +45,8 @@ func (s *Server) sendBatch(c *call) error {
 	})
 }
 
-// streamBatch tells of each transfer when it is taken or refused, and again when it is final.
+// streamBatch tells of each transfer when it is taken or refused, and again when it is final. If the wait
+// ends first, it tells of those that the mempool does not have.
 func (s *Server) streamBatch(c *call, poll longPoll, inquiries, open []*inquiry) error {
 	report := func(news []*inquiry) error { return s.streamResults(c, news) }
 	if err := report(those(inquiries, func(q *inquiry) bool { return q.unsent == nil })); err != nil {
@@ -54,7 +55,7 @@ func (s *Server) streamBatch(c *call, poll longPoll, inquiries, open []*inquiry)
 	if err := s.await(c, poll, open, report); err != nil {
 		return err
 	}
-	if refused := those(inquiries, func(q *inquiry) bool { return q.unsent != nil }); len(refused) > 0 {
+	if refused := those(inquiries, (*inquiry).leftOut); len(refused) > 0 {
 		return report(refused)
 	}
 	return nil

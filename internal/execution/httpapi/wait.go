@@ -38,6 +38,8 @@ type inquiry struct {
 	unsent *ledger.Transfer
 	// given is the same transfer, once it has been checked, in case the mempool lets go of it.
 	given *ledger.Transfer
+	// dropped says that the mempool has done so at least once.
+	dropped bool
 
 	status rest.TransferStatus
 	held   bool // A block has it.
@@ -63,6 +65,9 @@ func (q *inquiry) open() bool { return q.unsent != nil || q.err == nil && !q.sta
 func (q *inquiry) settled() bool {
 	return q.status.Final || hasCode(q.err, rest.CodeHistoryUnavailable)
 }
+
+// leftOut reports whether a transfer never got a place in the mempool, or has lost it and been refused another.
+func (q *inquiry) leftOut() bool { return q.unsent != nil || q.dropped && q.err != nil && !q.settled() }
 
 // needsPool reports whether the last answer is true only for as long as the mempool has the transfer.
 func (q *inquiry) needsPool() bool { return q.err == nil && q.status.Status == rest.Pending && !q.held }
@@ -178,7 +183,7 @@ func (s *Server) offerDropped(c *call, inquiries []*inquiry) {
 		return q.given != nil && q.needsPool() && !s.Pool.Has(q.id)
 	})
 	for _, q := range dropped {
-		q.unsent = q.given
+		q.unsent, q.dropped = q.given, true
 	}
 	s.offerAll(c, dropped)
 	for _, q := range dropped {

@@ -79,6 +79,27 @@ func TestAHeldCallSaysPendingOnlyOfATransferThatTheNodeStillHas(t *testing.T) {
 	})
 }
 
+func TestABatchsStreamEndsOnPendingOnlyOfATransferThatTheNodeStillHas(t *testing.T) {
+	for places, want := range map[int]int{1: 1, 2: 0} {
+		p2ptest.SoleBubble(t, func(t *testing.T) {
+			n := stakedNode(t, func(o *options) { o.poolMax = places })
+			first, _ := n.sign(nil)
+			dearer, _ := n.sign(func(t *ledger.Transfer) { t.Fee = 2 })
+			events, expect := n.streamBatch("20s", first)
+			expect(0, "pending")
+			n.post(dearer, "").wantStatus(http.StatusAccepted, "pending")
+			for range want {
+				expect(0, string(rest.CodeBusy))
+			}
+			for events.lines.Scan() {
+				if line := events.lines.Text(); line != "" && line != ":" {
+					t.Errorf("with %d places the stream goes on: %s", places, line)
+				}
+			}
+		})
+	}
+}
+
 func TestALoneClientIsServedFiftyTimesASecondBesideASlowBlock(t *testing.T) {
 	p2ptest.SoleBubble(t, func(t *testing.T) {
 		n := stakedNode(t, nil)

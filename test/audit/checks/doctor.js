@@ -164,7 +164,7 @@ const LIES_BY_RULE = {
     ],
   },
   batches: {
-    "a second event comes only to make a transfer final": () => [
+    "a second event comes only to make a transfer final, or to refuse it when the wait is over": () => [
       served("batch", (e) => e.body.events?.at(-1).status?.final),
       (e) => e.body.events.push(e.body.events.at(-1)),
     ],

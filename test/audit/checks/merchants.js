@@ -7,6 +7,9 @@ import { checkBlockProof, hashOfHeader, HEADER_BYTES, part } from "./proofs.js";
 const TRANSFER_OFFSET_AT = 168;
 const ROOMY_BLOCK = 512;
 
+const befell = (facts, call, action, since) =>
+  facts.faultsOf(call.node, "engine", action).some(({ at }) => at >= since && at <= call.at);
+
 // A final status in a batch also counts as the answer to a single call, so the checks of those judge it too.
 export function batches(facts, expect) {
   const calls = facts.served("batch");
@@ -14,6 +17,7 @@ export function batches(facts, expect) {
   for (const call of calls) {
     const isStream = call.mediaType === "text/event-stream";
     const events = groupBy(facts.resultsOf(call), ({ index }) => index);
+    const isOver = call.at - call.sent >= call.waitMs - 1 || befell(facts, call, "terminate", facts.startedAt(call));
     const evidence = (index) => ({ node: call.node, at: call.at, sent: call.items[index], got: events.get(index) });
     expect(events.size === call.items.length, "each transfer of a batch has a result", evidence());
     call.items.forEach(({ id, expectedCode }, index) => {
@@ -23,9 +27,10 @@ export function batches(facts, expect) {
         (expectedCode ? problem?.code === expectedCode && !status : status?.id === id && !problem);
       expect(results.every(isRight), "results keep their order, and a bad transfer spoils no other", evidence(index));
       const [first, second, ...more] = results;
+      const isLastWord = second?.status?.final || (second?.problem && isOver);
       expect(
-        !second || (isStream && more.length === 0 && first.status?.final === false && second.status?.final),
-        "a second event comes only to make a transfer final",
+        !second || (isStream && more.length === 0 && first.status?.final === false && isLastWord),
+        "a second event comes only to make a transfer final, or to refuse it when the wait is over",
         evidence(index),
       );
     });
@@ -35,19 +40,17 @@ export function batches(facts, expect) {
 // A node that stops answers its held calls at once, and one that is paused sends nothing.
 export function batchesWait(facts, expect) {
   const calls = facts.served("batch");
-  const befell = (call, action, since) =>
-    facts.faultsOf(call.node, "engine", action).some(({ at }) => at >= since && at <= call.at);
   for (const call of calls) {
     const { node, sent, at, waitMs, body } = call;
     const latest = new Map(facts.resultsOf(call).map((result) => [result.index, result]));
     if (![...latest.values()].some(({ status }) => status?.final === false)) continue;
     const isTimeUp = at - sent >= waitMs - 1;
     expect(
-      isTimeUp || body.problem || befell(call, "terminate", facts.startedAt(call)),
+      isTimeUp || body.problem || befell(facts, call, "terminate", facts.startedAt(call)),
       "a batch is held until all is final, the wait is over, or a problem ends it",
       { node, sent, at, body },
     );
-    if (body.events && isTimeUp && !befell(call, "resume", sent))
+    if (body.events && isTimeUp && !befell(facts, call, "resume", sent))
       expect(body.comments > 0, "a stream that waits gives signs of life", { node, sent, at });
   }
   expect(
