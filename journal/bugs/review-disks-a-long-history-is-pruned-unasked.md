@@ -11,3 +11,4 @@
 **Cost.** To keep less on purpose takes one more setting, also when the disk is full. The store has one more key, which an older release ignores.
 
 **Tried against it.** A shorter setting that would prune nothing yet is taken without a word, which is in the tests. So a young node can still lose its settings unnoticed.
+A second reader looked, by reading only, for a sound node that is refused, and found none: settings that are the same or keep more always pass.

@@ -13,3 +13,4 @@ No feed could have read them.
 A node that is set to keep under a week prunes as before.
 
 **Tried against it.** A restart in that week, and its eighth day.
+A second reader looked, by reading only, for a node that now never prunes, and found none: each late finality holds pruning off for one week, and `history_gb` still applies.

@@ -11,3 +11,4 @@
 **Cost.** After such a restart the shop also hears of that hour. The libraries have no disk, so their users must still save `now` before they give out the address.
 
 **Tried against it.** A chain on which nothing is final yet. On real nodes, a payment made between the two runs was queued for delivery.
+A second reader found [three ways in which such a restart did not begin](review-merchant-a-late-beginning-gives-up.md).

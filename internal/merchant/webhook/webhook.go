@@ -169,8 +169,9 @@ func (f *follower) resume(ctx context.Context) (from client.Cursor, chainID wire
 	}
 	if f.nowMs = saved.NowMs; saved.Cursor == client.CursorNow {
 		from, err = f.beginLate(ctx)
+		return from, chainID, err // A moment fits any chain, and a wrong network file may be why no node answered.
 	}
-	return from, saved.ChainID, err
+	return from, saved.ChainID, nil
 }
 
 // begin returns the first run's cursor. "Now" goes on disk at once, first as a moment, since the nodes may be down,
@@ -193,16 +194,27 @@ func (f *follower) begin(ctx context.Context) (client.Cursor, error) {
 // beginLate finds "now" for a run that ended before any node had answered. Only this machine's clock says when that
 // was, and it may be ahead.
 func (f *follower) beginLate(ctx context.Context) (client.Cursor, error) {
-	height, err := f.Feed.FinalHeight(ctx)
-	if err != nil {
-		return client.Cursor{}, err
+	for {
+		height, err := f.Feed.FinalHeight(ctx)
+		if err != nil {
+			return client.Cursor{}, err
+		}
+		older, err := client.LastBefore(ctx, f.Feed, time.UnixMilli(f.nowMs).Add(-client.ClockSlack), height)
+		if err == nil {
+			from := client.Cursor{Height: older.Height + 1}
+			return from, f.save(from.String())
+		}
+		if problem, ok := errors.AsType[*rest.Problem](err); ok && problem.Code == rest.CodeHistoryUnavailable {
+			return client.Cursor{}, fmt.Errorf("%s is from a run that ended before any node answered, so reading begins "+
+				"an hour before that run: %w; if nobody can have paid since, delete that file", f.CursorFile, client.ErrHistoryMissing)
+		}
+		f.Logger.Warn("no node proves a block from an hour before the first run; trying on", "why", err)
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+			return client.Cursor{}, ctx.Err()
+		}
 	}
-	older, err := client.LastBefore(ctx, f.Feed, time.UnixMilli(f.nowMs).Add(-client.ClockSlack), height)
-	if err != nil {
-		return client.Cursor{}, fmt.Errorf("find a block from an hour before the first run: %w", err)
-	}
-	from := client.Cursor{Height: older.Height + 1}
-	return from, f.save(from.String())
 }
 
 func (f *follower) save(cursor string) error {

@@ -323,6 +323,56 @@ func TestARestartBeforeAnyNodeHasAnsweredDoesNotMoveNow(t *testing.T) {
 	}
 }
 
+// unanswered returns the settings of a process whose first run has ended before any node answered.
+func unanswered(t *testing.T, feed chain) Config {
+	config := configure(t, feed, Subscription{shop, "http://127.0.0.1:1", secret})
+	down := silent{feed, make(chan struct{})}
+	config.From, config.Feed = client.CursorNow, down
+	stop := start(t, config)
+	<-down.asked
+	stop()
+	return config
+}
+
+// No node answers a process that has the wrong network file, and a moment fits any chain.
+func TestAFirstRunWithTheWrongNetworkFileLeavesNoCursorOfThatChain(t *testing.T) {
+	config := unanswered(t, chain{id: wire.Hash{1}})
+	feed := chain{id: wire.Hash{2}, payees: make([][]ledger.Address, 10), read: make(chan uint64, 1)}
+	config.Feed = feed
+	if err := refusal(t, config, feed); err != nil {
+		t.Error(err)
+	}
+}
+
+// faltering is a feed whose nodes are busy when they are first asked for a block.
+type faltering struct {
+	chain
+
+	asked bool
+}
+
+func (f *faltering) FinalBlock(ctx context.Context, height uint64) (*ledger.Block, error) {
+	if !f.asked {
+		f.asked = true
+		return nil, rest.NewProblem(rest.CodeBusy, "")
+	}
+	return f.chain.FinalBlock(ctx, height)
+}
+
+func TestALateBeginningWaitsForBusyNodesButNotForPrunedBlocks(t *testing.T) {
+	config := unanswered(t, chain{})
+	feed := chain{payees: make([][]ledger.Address, 10), prunedBelow: 9, read: make(chan uint64, 1)}
+	config.Feed = feed
+	if err := refusal(t, config, feed); !errors.Is(err, client.ErrHistoryMissing) {
+		t.Errorf("with no block from before that moment: %v", err)
+	}
+	feed.prunedBelow = 0
+	config.Feed = &faltering{chain: feed}
+	if err := refusal(t, config, feed); err != nil {
+		t.Errorf("with a busy node: %v", err)
+	}
+}
+
 // refusal returns why a run did not begin to read, or nil if it did.
 func refusal(t *testing.T, config Config, feed chain) error {
 	ctx, cancel := context.WithCancel(t.Context())
