@@ -237,7 +237,11 @@ const LIES_BY_RULE = {
     "it holds all that the node had called final": () => [ofType("restored"), (e) => (e.finalizedHeight = 0)],
   },
   explorerBlocks: {
-    "a listed block is the chain's": () => [served("tree"), (e) => e.body.blocks.forEach((block) => block.transfers++)],
+    // A node that is unsure may list nothing but a fork, in which no lie could be seen.
+    "a listed block is the chain's": (facts) => [
+      served("tree", (e) => e.body.blocks.some((block) => facts.isCanonical(block))),
+      (e) => e.body.blocks.forEach((block) => block.transfers++),
+    ],
     "a tree's blocks that are not orphaned are one chain": () => [
       served("tree"),
       (e) => e.body.blocks.push({ ...e.body.blocks.at(-1), hash: OTHER_HASH, view: "head" }),
