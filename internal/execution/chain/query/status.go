@@ -113,12 +113,17 @@ func (m *Moment) whyNotInTouch() readiness.Reason {
 	if reason.IsZero() {
 		reason = m.whyCutOff()
 	}
-	if reason.IsZero() && !m.reader.caughtUp.Load() {
+	if reason.IsZero() && !m.caughtUp() {
 		if reason = m.whyNotCaughtUp(); reason.IsZero() {
 			m.reader.caughtUp.Store(true)
 		}
 	}
 	return reason
+}
+
+// caughtUp is false for a moment from before the node got back to its watermark, though it has since.
+func (m *Moment) caughtUp() bool {
+	return m.reader.caughtUp.Load() && m.finalHeight() >= m.reader.config.Watermark.floor
 }
 
 // whyNotCaughtUp keeps a node that has just started from taking back its earlier answers. Being in touch is enough only
@@ -269,7 +274,7 @@ func (m *Moment) checkAtHead() error { return m.syncing().Err() }
 // checkServing lets what is final be served by a node that has fallen behind, but not by one that
 // has never caught up, whose disk may be old.
 func (m *Moment) checkServing() error {
-	if m.reader.caughtUp.Load() && m.halted() == "" && !m.Backfilling() {
+	if m.caughtUp() && m.halted() == "" && !m.Backfilling() {
 		return nil
 	}
 	return m.whyNotInTouch().Err()
