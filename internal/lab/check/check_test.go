@@ -339,3 +339,17 @@ func TestANodeThatTookASnapshotOwesNoOlderHistory(t *testing.T) {
 		t.Errorf("final: %v", report.Promises["final"].Violations)
 	}
 }
+
+func TestANodeOnTheOldRulesMayEndSyncingOnlyIfItIsInTouch(t *testing.T) {
+	for _, inTouch := range []bool{true, false} {
+		rec := honest()
+		legacy := &rec.Nodes[3]
+		endMs := legacy.Statuses[0].LastAskedMs
+		legacy.Statuses = append(legacy.Statuses, record.Status{FromMs: endMs, LastAskedMs: endMs, View: record.View{Legacy: true, Syncing: true}})
+		legacy.GaveTree = inTouch
+		var p Promise
+		if index(rec).checkLabelled(&p); (len(p.Violations) == 0) != inTouch {
+			t.Errorf("in touch: %t; %q", inTouch, p.Violations)
+		}
+	}
+}

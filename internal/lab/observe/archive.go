@@ -103,7 +103,8 @@ func (a *Archive) keep(block *record.Block) {
 }
 
 // ReadTree notes a node's recent blocks. After the handoff, that is all that one on the old rules shows of its chain.
-func (a *Archive) ReadTree(ctx context.Context, node int) {
+// It reports whether the node gave them, which one that is out of touch does not.
+func (a *Archive) ReadTree(ctx context.Context, node int) (given bool) {
 	var body struct {
 		Blocks []struct {
 			record.Block
@@ -113,7 +114,7 @@ func (a *Archive) ReadTree(ctx context.Context, node int) {
 	}
 	reply := a.client.call(ctx, node, "/v1/tree", nil, patience, &body)
 	if !Succeeded(reply) {
-		return // The next tree will have these blocks too.
+		return false // The next tree will have these blocks too.
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -123,6 +124,7 @@ func (a *Archive) ReadTree(ctx context.Context, node int) {
 			a.outlines[block.Hash] = &block
 		}
 	}
+	return true
 }
 
 // ReadChain reads a node's chain into its record, from genesis to the head that it

@@ -160,8 +160,11 @@ func (r *run) thin(blocks []record.Block, ended time.Time) {
 func (r *run) readNode(ctx context.Context, n *node) {
 	err := r.archive.ReadChain(ctx, &n.seen)
 	tries := chainTries
-	if err != nil && n.status().Legacy {
-		r.archive.ReadTree(ctx, n.Index)
+	if n.status().Legacy {
+		waitFor(ctx, catchUpWithin, func() bool {
+			n.seen.GaveTree = r.archive.ReadTree(ctx, n.Index)
+			return n.seen.GaveTree
+		})
 		tries = 1
 	}
 	if n.engine.isDamaged() {
