@@ -12,6 +12,11 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A notarized block that nobody has](core-C1-a-notarized-block-that-nobody-has.md)
 - [Rival notarizations pushed out the one that gave the position](core-C1b-rival-notarizations.md)
 - [Catching up from one honest peer took hours](core-C2-busy-ends-a-pursuit.md)
+- [Backups waited twice for a first rank's invalid openers](review-core-backups-wait-twice-for-invalid-openers.md)
+- [Double-signed openers took every place that the inbox keeps](review-core-double-signed-openers-fill-the-inbox.md)
+- [Stake moves more slowly than the documents said](review-core-stake-moves-more-slowly-than-was-said.md)
+- [Three more ways to keep an engine from the chain that matters](review-core-the-engine-is-kept-from-the-chain-that-matters.md)
+- [With the rarer seed, the last validator was never relieved](review-core-the-last-validator-is-never-relieved.md)
 - [A megabyte of false evidence was relayed](signed-S1-a-megabyte-of-false-evidence.md)
 - [A run of hostile rounds passed 96 s in every era](turns-K3-a-run-of-hostile-rounds.md)
 - [Fillers kept a round from ever being opened](turns-T1-fillers-keep-a-round-from-opening.md)
@@ -28,6 +33,12 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [An attacker's `here` votes kept a cut-off node serving](heads-K5-attackers-here-votes.md)
 - [When a stall ended on another fork, the losing fork was served for two more slots](heads-N1-grace-after-a-stall.md)
 - [A node that installed a postponement late served its old terminal block](heads-N2-late-postponement.md)
+- [A query that began below the watermark could be answered](review-heads-a-slow-query-below-the-watermark.md)
+- [Strangers could keep a node that had chosen no peers from ever serving](review-heads-callers-hold-a-start.md)
+- [One liar could stop a node for an hour](review-heads-one-liar-for-an-hour.md)
+- [After a power cut and a wipe, finalized answers could go back](review-heads-power-cut-and-wipe.md)
+- [A returning miner served the blocks that it had just mined on a stale head](review-heads-returner-mines-its-own-head.md)
+- [A mined chain takes no transfers once its validators have left (open)](review-heads-validators-leave.md)
 
 ## Clocks and keys
 - [The simulator had stopped drawing the clocks that broke it](clocks-E2-clocks-that-were-not-drawn.md)
@@ -40,6 +51,8 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A quorum on one fast clock finalized the future](clocks-K4-a-quorum-on-one-fast-clock.md)
 - [Two fast clocks and a wipe cost a second block](clocks-K9-two-fast-clocks-and-a-wipe.md)
 - [A lease that was on its way at a small step back counted again](clocks-a-lease-in-flight-at-a-small-step-back.md)
+- [A quorum that had been set back waited for operators once its clocks were right](review-clocks-a-slow-quorum-put-right.md)
+- [The simulator kept here votes that a real node drops](review-clocks-here-votes-from-the-future.md)
 
 ## Catching up and the network
 - [An engine that was catching up panicked on a late answer](peers-P1-catching-up-panics.md)
@@ -107,14 +120,14 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A stray bracket in `--accounts` dropped the accounts after it](merchant-M8-stray-bracket.md)
 - [One liar kept `find ID` at `pending`](merchant-M9-final-payment-stays-pending.md)
 - [A liar's escape codes passed through a batch, and the receipt commands followed redirects](merchant-batch-remarks-and-redirects.md)
+- [A webhooks process that was restarted before any node had answered could fail to begin](review-merchant-a-late-beginning-gives-up.md)
 - [After a stall of over a week, blocks were pruned as they became final](review-merchant-a-long-stall-is-pruned-at-once.md)
+- [A look-up hid another node's `would_decline`](review-merchant-a-look-up-hides-a-decline.md)
 - [A webhooks process that was restarted before any node had answered lost payments](review-merchant-a-restart-before-any-answer.md)
+- [A batch's stream ended on `pending` for a transfer that the node had dropped](review-merchant-a-stream-ends-on-pending.md)
 - [With a clock that is ahead, an outage made `now` too late](review-merchant-an-outage-makes-now-too-late.md)
 - [A start with a clock that was set back deleted evidence of two blocks](review-merchant-evidence-and-a-slow-clock.md)
 - [A liar could still have the SDK check a false proof for each transfer of a batch](review-merchant-false-eras-in-a-batch.md)
-- [A webhooks process that was restarted before any node had answered could fail to begin](review-merchant-a-late-beginning-gives-up.md)
-- [A look-up hid another node's `would_decline`](review-merchant-a-look-up-hides-a-decline.md)
-- [A batch's stream ended on `pending` for a transfer that the node had dropped](review-merchant-a-stream-ends-on-pending.md)
 
 ## Found from outside
 - [After a wipe a node took back what it had called final](promises-B1-finalized-goes-back.md)
