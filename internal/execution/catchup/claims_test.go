@@ -45,7 +45,11 @@ func TestAPeerOnAForkBelowTheDepositBlockKeepsAFreshHeadBackOnlyForAWhile(t *tes
 					fork = legacy.Make(ledger.KindWork, fork, chaintest.BlockTimeMs/2)
 				}
 				justMined(net, chaintest.Last(mined))
-				start(t, upgraded, prepare(t, legacy, Config{}).startServing()).awaitServing()
+				node := start(t, upgraded, prepare(t, legacy, Config{}).startServing())
+				time.Sleep(2 * time.Minute)
+				if why := node.Status().Syncing; !why.IsZero() {
+					t.Error(why.Text)
+				}
 			})
 		})
 	}

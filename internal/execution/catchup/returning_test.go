@@ -32,16 +32,15 @@ func TestANodeDoesNotServeWhatItHasJustMinedOnAStaleHeadBeforeOthersCanAnswer(t 
 				}
 				justMined(net, want)
 
-				began := time.Now()
 				node := start(t, returned, start(t, companion))
-				for ; time.Since(began) < examineWithin/2; time.Sleep(100 * time.Millisecond) {
-					if !blackout && node.Status().Syncing.IsZero() && time.Since(began) < examineWithin {
+				for range 50 {
+					if time.Sleep(100 * time.Millisecond); !blackout && node.Status().Syncing.IsZero() {
 						t.Fatalf("it serves block %d, and the others are at %d", node.Head().Height, want.Header.Height)
 					}
 				}
 				start(t, others, node)
-				node.awaitHead(want)
 				node.awaitServing()
+				node.WantHead(want)
 			})
 		})
 	}
