@@ -4,10 +4,10 @@
 
 **Cause.** That the node has caught up is one flag for all queries, and each query reads the chain as it was when it began.
 
-**Fix.** A query counts as caught up only if its own finalized block has reached the watermark.
+**Fix.** A query counts as caught up only if its own finalized block is as high as the one at which the node caught up.
 
 **Test.** `TestAQueryThatBeganBelowTheWatermarkIsNotAnsweredWhenTheNodeHasReachedIt` in `query`, with a later query as its control.
 
 **Cost.** None.
 
-**Tried against it.** The other tests of the watermark.
+**Tried against it.** The first mend compared with the watermark. A second reader saw that this left the race in a home that had lost that file too, which the test now also plays.

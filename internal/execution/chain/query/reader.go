@@ -46,7 +46,7 @@ type Config struct {
 type Reader struct {
 	config       Config
 	now          atomic.Pointer[published]
-	caughtUp     atomic.Bool // See [Moment.whyNotCaughtUp].
+	caughtUpAt   atomic.Pointer[uint64] // The finalized height then. See [Moment.whyNotCaughtUp].
 	jumps        jumps
 	pauses       pauses
 	outcomeTrees *lru.Cache[wire.Hash, outcomeTree]

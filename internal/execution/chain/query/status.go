@@ -114,29 +114,32 @@ func (m *Moment) whyNotInTouch() readiness.Reason {
 		reason = m.whyCutOff()
 	}
 	if reason.IsZero() && !m.caughtUp() {
-		if reason = m.whyNotCaughtUp(); reason.IsZero() {
-			m.reader.caughtUp.Store(true)
-		}
+		reason = m.whyNotCaughtUp()
 	}
 	return reason
 }
 
-// caughtUp is false for a moment from before the node got back to its watermark, though it has since.
+// caughtUp is false for a moment from before the node caught up, though it has since.
 func (m *Moment) caughtUp() bool {
-	return m.reader.caughtUp.Load() && m.finalHeight() >= m.reader.config.Watermark.floor
+	at := m.reader.caughtUpAt.Load()
+	return at != nil && m.finalHeight() >= *at
 }
 
 // whyNotCaughtUp keeps a node that has just started from taking back its earlier answers. Being in touch is enough only
 // for one that knows how far those went, by its [Watermark], or that is on the old rules and has called nothing final.
 func (m *Moment) whyNotCaughtUp() readiness.Reason {
 	mark, unvouched := m.reader.config.Watermark, m.whyUnvouched()
-	switch {
+	vouched := mark.isVouched() // It is read before the height, since it is set after it.
+	switch at := m.reader.caughtUpAt.Load(); {
 	case m.finalHeight() < mark.floor:
 		return readiness.Behind.Becausef("before it started it had finalized block %d, and it has yet to get that back", mark.floor)
-	case unvouched.IsZero():
-		m.reader.raiseWatermark(0, true)
-	case unvouched.Cause == readiness.Behind, !mark.isVouched() && m.Section != nil:
+	case at != nil && m.finalHeight() < *at:
+		return readiness.Behind.Because("it has only just caught up")
+	case !unvouched.IsZero() && (unvouched.Cause == readiness.Behind || !vouched && m.Section != nil):
 		return unvouched
+	}
+	if m.reader.caughtUpAt.CompareAndSwap(nil, new(m.finalHeight())); unvouched.IsZero() {
+		m.reader.raiseWatermark(0, true)
 	}
 	return readiness.Reason{}
 }

@@ -8,10 +8,17 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 func TestAQueryThatBeganBelowTheWatermarkIsNotAnsweredWhenTheNodeHasReachedIt(t *testing.T) {
+	t.Run("the file is kept", func(t *testing.T) { queryAcrossAReturn(t, false) })
+	t.Run("the file is lost too", func(t *testing.T) { queryAcrossAReturn(t, true) })
+}
+
+func queryAcrossAReturn(t *testing.T, fileLost bool) {
 	net, path := chaintest.NewNetwork(t), filepath.Join(t.TempDir(), "finalized")
 	maker := net.Node(chaintest.ThresholdAt(1))
 	terminal := maker.Extend(ledger.KindWork, maker.GenesisBlock(), 1)[0]
@@ -26,9 +33,13 @@ func TestAQueryThatBeganBelowTheWatermarkIsNotAnsweredWhenTheNodeHasReachedIt(t 
 		node.Take(terminal, payloads[0], payloads[1])
 		return node
 	}
-	reach := func(node *chaintest.Node, final *ledger.Block) *query.Moment {
-		node.MustFollow(final, final)
-		choice := engineapi.ForkChoice{Head: final.Header.Hash(), LeaseUntilMs: net.NowMs.Load() + chaintest.SlotMs}
+	reach := func(node *chaintest.Node, final *ledger.Block, stalled bool) *query.Moment {
+		hash := final.Header.Hash()
+		proof := wire.MustMarshal(&beacon.FinalityProof{Certified: beacon.Header{Payload: hash}})
+		choice := engineapi.ForkChoice{
+			Head: hash, Finality: &ledger.Finality{Header: final.Header, Proof: proof},
+			LeaseUntilMs: net.NowMs.Load() + chaintest.SlotMs, Stalled: stalled,
+		}
 		if err := node.Choose(t.Context(), choice); err != nil {
 			t.Fatal(err)
 		}
@@ -36,13 +47,16 @@ func TestAQueryThatBeganBelowTheWatermarkIsNotAnsweredWhenTheNodeHasReachedIt(t 
 		t.Cleanup(now.Close)
 		return now
 	}
-	if err := reach(start(), payloads[1]).CheckFinal(); err != nil {
+	if err := reach(start(), payloads[1], false).CheckFinal(); err != nil {
 		t.Fatal(err)
 	}
 
+	if fileLost {
+		path += ".new"
+	}
 	wiped := start()
-	below := reach(wiped, payloads[0])
-	if err := reach(wiped, payloads[1]).CheckFinal(); err != nil {
+	below := reach(wiped, payloads[0], true)
+	if err := reach(wiped, payloads[1], false).CheckFinal(); err != nil {
 		t.Fatalf("back at its watermark: %v", err)
 	}
 	if below.CheckFinal() == nil {
