@@ -16,7 +16,9 @@ export function batches(facts, expect) {
   expect(new Set(calls.map(({ mediaType }) => mediaType)).size === 2, "batches were answered whole, and as streams");
   for (const call of calls) {
     const isStream = call.mediaType === "text/event-stream";
-    const events = groupBy(facts.resultsOf(call), ({ index }) => index);
+    const all = facts.resultsOf(call);
+    const events = groupBy(all, ({ index }) => index);
+    const lastStatusAt = all.findLastIndex(({ status }) => status);
     const isOver = call.at - call.sent >= call.waitMs - 1 || befell(facts, call, "terminate", facts.startedAt(call));
     const evidence = (index) => ({ node: call.node, at: call.at, sent: call.items[index], got: events.get(index) });
     expect(events.size === call.items.length, "each transfer of a batch has a result", evidence());
@@ -27,7 +29,7 @@ export function batches(facts, expect) {
         (expectedCode ? problem?.code === expectedCode && !status : status?.id === id && !problem);
       expect(results.every(isRight), "results keep their order, and a bad transfer spoils no other", evidence(index));
       const [first, second, ...more] = results;
-      const isLastWord = second?.status?.final || (second?.problem && isOver);
+      const isLastWord = second?.status?.final || (second?.problem && isOver && all.indexOf(second) > lastStatusAt);
       expect(
         !second || (isStream && more.length === 0 && first.status?.final === false && isLastWord),
         "a second event comes only to make a transfer final, or to refuse it when the wait is over",
