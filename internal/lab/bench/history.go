@@ -68,7 +68,7 @@ func (unchecked) SignedByAll(*beacon.Committee, beacon.Bitmap, wire.Hash, bls.Si
 	return true
 }
 
-// newHistory dates a network so that its last block is now, and an era ends among its first ones.
+// newHistory dates a network so that its last block is now, and an era ends among its first ones, if it has 256 or more.
 func newHistory(options CatchupOptions, blocks int) (*history, error) {
 	h := &history{
 		traffic: newTraffic(options.StateBytes, historyPayersMax), keys: make([]*bls.SecretKey, options.Validators),

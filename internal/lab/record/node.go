@@ -19,7 +19,7 @@ type Node struct {
 	Chain          []Link `json:"chain"`
 	FinalizedCount int    `json:"finalized_count"`
 	ChainError     string `json:"chain_error,omitempty"`
-	// GaveTree says that a node on the old rules was in touch at the end. It may then say syncing only for being left behind.
+	// GaveTree says that a node on the old rules was in touch at the end.
 	GaveTree bool `json:"gave_tree,omitempty"`
 	// Signatures is its signature log, which wipes and restores leave alone. All of
 	// a node's validators vote alike.
