@@ -139,6 +139,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A node on the old rules served its shadow chain as the head](promises-B6-shadow-chain-as-head.md)
 - [After a restart `/v1/tree` could lack a block of the head's chain](promises-B8-hole-in-the-tree.md)
 - [Four nodes that were cut off together served their old mined head](promises-B9-four-nodes-cut-off.md)
+- [An engine that restarted quickly was leased its old head](promises-a-restarted-engine-is-leased-its-old-head.md)
 - [What exit code 2 of `receipt verify` means was unclear](promises-receipt-verify-exit-code.md)
 
 ## Admitted before they were proved

@@ -59,6 +59,9 @@ type choosing struct {
 	erasSent        beacon.Era // The era after the last whose proof was sent.
 	// wanted is for [engineapi.ForkChoice], and lastOffered is the beacon block that its chain has reached.
 	wanted, lastOffered wire.Hash
+	// heldLeaseMs is the lease that the engine has on the head last sent. One that may have restarted since has none,
+	// and must catch up before it answers.
+	heldLeaseMs uint64
 }
 
 type sending struct {
@@ -163,7 +166,7 @@ func (p *Planner) compose() *sending {
 	case link == nil:
 		next.Head = wire.Hash{}
 	case link.Payload() != nil && busy && !p.insist && !p.verdicts.Contains(choice.Head):
-		next.LeaseUntilMs = min(p.sent.LeaseUntilMs, choice.LeaseUntilMs)
+		next.LeaseUntilMs = min(p.heldLeaseMs, choice.LeaseUntilMs)
 	default:
 		next.Head, next.head = link.Header.Payload, choice.Head
 	}
@@ -203,7 +206,7 @@ func (e Chosen) applyTo(p *Planner) {
 	if known, _ := p.verdicts.Peek(sent.head); known.Verdict == ledger.Valid && !taken {
 		p.loseTrack()
 	}
-	p.sent, p.refreshAtMs = sent.ForkChoice, p.nowMs+refreshMs
+	p.sent, p.heldLeaseMs, p.refreshAtMs = sent.ForkChoice, sent.LeaseUntilMs, p.nowMs+refreshMs
 	if e.Status.Finalized.Height < p.engine.finalized {
 		p.erasSent = 0 // The engine has lost its disk.
 	}
