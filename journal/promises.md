@@ -21,5 +21,6 @@ That is sound, and as strict: the same receipts, the same forgery and the same r
 | [4](../docs/runs/promises/4-0d99dfd.txt) | P15, P20 and P62, in those two known issues alone | Its first pause ended after slot 8, so `B3` was played three times more. Two of those woke in slot 6, and all held |
 | [5](../docs/runs/promises/5-129b0e9.txt) | P15 in `stalls`, P20 and P62 in `clocks` | Those two known issues |
 | | P15 in `chaos`, which is new: twice an engine alone was killed for 2 s, with its disk intact. For under 0.2 s after its start it served its old head and finalized block, two blocks behind, and did not say `syncing` | [Fixed](bugs/promises-a-restarted-engine-is-leased-its-old-head.md). Nothing false was called final, and no node's own answers went back. By reading only: the planner's `compose` repeated the last head with the last lease while payloads were on their way, even to an engine that had restarted since |
+| [6](../docs/runs/promises/6-1c15a2b.txt) | P15 in `stalls`, P20 and P62 in `clocks` | Those two known issues alone. Every scenario finished, and `chaos` broke nothing |
 
 **Not played yet:** a node of another chain in a merchant's list, a feed begun with `now` across the handoff, a day that is called off, cuts that last over two minutes, a change of the set under the default rules, and any attacker among the peers or validators.
