@@ -13,6 +13,7 @@
 **Tried against it.** Withholding every lease until the engine has nothing left to execute was dropped, since an engine that is never idle would then never serve.
 
 A second reader ran the whole outside check on the fix, with a new seed ([run 6](../../docs/runs/promises/6-1c15a2b.txt)). P15 held in `chaos` and `crashes`.
+The case that first showed it, `chaos` with seed 324209835, was then played once, alone, and broke nothing. A seed does not fix the timing, so that is evidence and no proof.
 
 That reader also played transcripts to the planner alone. None left a node without a lease: it returns with the next executed head, even if more blocks wait, and at once if the engine was idle.
 Three roads still lease an old head. None was shown to break a promise on real processes, and none has a test in the tree.
