@@ -16,7 +16,7 @@ A second reader ran the whole outside check on the fix, with a new seed ([run 6]
 The case that first showed it, `chaos` with seed 324209835, was then played once, alone, and broke nothing. A seed does not fix the timing, so that is evidence and no proof.
 
 That reader also played transcripts to the planner alone. None left a node without a lease: it returns with the next executed head, even if more blocks wait, and at once if the engine was idle.
-Three roads still lease an old head. None was shown to break a promise on real processes, and none has a test in the tree.
+Three roads still lease an old head. None was shown to break a promise on real processes, and the last has a test, `TestKnownIssueAnEngineThatRestartsAtOnceCanBeLeasedItsOldHead`.
 
 - **The newer blocks are not final yet.** The core's head is then still the old one, which has a verdict, so it gets the core's whole lease even after a failed call. By reading, no finality is withheld, and the core ends that lease two slots after the newer block came.
 - **No call fails.** A restart that fits between two calls, which are at most a second apart, is not noticed. The old lease is repeated.
