@@ -2,12 +2,12 @@
 
 **How it showed.** With a budget that two days of a load fill, a node held 43 hours on day 5, and 20 on day 30.
 
-**Cause.** The catalogue's hints are dropped only by the 50-day volume, and count against the budget. So live blocks were pruned to make room for hints to pruned ones.
+**Cause.** The catalogue's hints were dropped only by the 50-day volume, and count against the budget. So live blocks were pruned to make room for hints to pruned ones.
 
-**Fix.** A node that prunes writes no hints while it holds under eight days.
+**Fix.** A store that prunes has volumes of 37 hours. If an archive's store begins to prune, or the other way round, the catalogue is begun again.
 
-**Test.** `TestABudgetOfTwoDaysStillKeepsTwoDaysAfterWeeks`, in the step `slow`.
+**Test.** `TestABudgetOfTwoDaysStillKeepsTwoDaysAfterWeeks` and `TestABudgetOfTenDaysStillKeepsTenDaysAfterWeeks`, in the step `slow`. `TestEveryIDIsFoundHoweverFarTheCatalogueHasCome` now changes the kind of store twice.
 
-**Cost.** On such a node a look-up of an unknown id asks up to 165 segments: under 3 ms at 16 µs each, which was not measured.
+**Cost.** The store's format is `engine/10`. A look-up of an unknown id asks a volume for each 37 hours of history: 58 for 90 days. Up to 37 hours of dead hints still count against the budget.
 
-**Tried against it.** A node whose budget holds over eight days still writes hints, and so still loses part of its window to them, until that is down to eight days. A second reader measured that: a budget of 288 hours held 275 on day 20, and 252 on day 45. It is open, as `TestKnownIssueABudgetOfTenDaysKeepsLessAfterWeeks`.
+**Tried against it.** The first fix wrote no hints on a node that held under eight days. A second reader showed that a budget of ten days then shrank to eight in 38 days. This rule replaces that one.

@@ -37,6 +37,7 @@ type Archive struct {
 	filters    idFilters
 	checked    *sync.Map              // See CheckIDs. For each segment that has been read: its check, and then true.
 	catalogued atomic.Pointer[[]byte] // See mark.
+	volumeBits uint8                  // See SizeVolumes.
 	measured   atomic.Pointer[measure]
 	// heights is nil unless the archive is frozen. Each status asks it for its block several times.
 	heights *[cachedHeightsMax]atomic.Pointer[ledger.Ref]
@@ -90,7 +91,7 @@ func New(db *disk.DB) *Archive {
 	blocks, _ := lru.New[wire.Hash, *ledger.Block](cachedBlocksMax)
 	damaged, _ := lru.New[wire.Hash, *Record](damagedMax)
 	a := &Archive{db: db, in: db.DB, checked: new(sync.Map), records: records, blocks: blocks, damaged: damaged}
-	a.loadMark()
+	a.loadCatalogue()
 	return a
 }
 
@@ -105,7 +106,7 @@ type Frozen struct {
 func (a *Archive) Freeze() *Frozen {
 	f := &Frozen{Archive: Archive{
 		db: a.db, in: a.db.NewSnapshot(), records: a.records, blocks: a.blocks, damaged: a.damaged, checked: a.checked,
-		heights: new([cachedHeightsMax]atomic.Pointer[ledger.Ref]),
+		volumeBits: a.volumeBits, heights: new([cachedHeightsMax]atomic.Pointer[ledger.Ref]),
 	}}
 	// A filter that is made later would lack the ids that have been removed by then.
 	f.filters.held = slices.Clone(a.filters.held)

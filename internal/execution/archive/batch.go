@@ -175,7 +175,7 @@ func (b *Batch) indexIDs(blocks []Indexed, filterOf func(segment uint64) *idFilt
 		place := Place{Height: block.Header.Height, Index: m.index, Outcome: block.Body.Outcomes[m.index]}
 		b.set(idKey(segment, *id), place.appendTo(value[:0]))
 		if segment <= catalogued {
-			b.set(hintKey(segment, id), nil)
+			b.set(b.archive.hintKey(segment, id), nil)
 		}
 	}
 }
@@ -210,7 +210,7 @@ func (b *Batch) Prune(from uint64, keep *ledger.Header) {
 	b.deleteBelow(tableRequests, keep.StakeCursor.Height)
 	b.deleteBelow(tableExpiries, keep.TimeMs)
 	b.deleteBelow(tableIDs, keep.TimeMs>>idSegmentBits)
-	b.deleteBelow(tableCatalogue, keep.TimeMs>>idSegmentBits>>volumeBits)
+	b.deleteBelow(tableCatalogue, keep.TimeMs>>idSegmentBits>>b.archive.volumeBits)
 	b.deleteBelow(tableAccounts, keep.Height>>accountSegmentBits)
 }
 

@@ -15,7 +15,9 @@ import (
 // one: [Archive.Catalogue] adds those that were there when the mark came by, and [Batch.Index]
 // those that a rollback or a backfill writes later.
 const (
-	volumeBits = 10
+	// Hints are pruned only by the volume, and count against a budget until then. So a store that prunes has volumes
+	// of 37 hours.
+	lastingVolumeBits, prunedVolumeBits = 10, 5
 	// hintBytes of an id are enough to make a false hint rare, and too many to grind.
 	hintBytes = 8
 	// recentSegments are left out. They still change, and nearly every look-up ends in them.
@@ -28,14 +30,36 @@ func hintPrefix(volume uint64, id *wire.Hash) []byte {
 	return append(numberKey(tableCatalogue, volume), id[:hintBytes]...)
 }
 
-func hintKey(segment uint64, id *wire.Hash) []byte {
-	return binary.BigEndian.AppendUint16(hintPrefix(segment>>volumeBits, id), uint16(segment&(1<<volumeBits-1)))
+func (a *Archive) hintKey(segment uint64, id *wire.Hash) []byte {
+	return binary.BigEndian.AppendUint16(hintPrefix(segment>>a.volumeBits, id), uint16(segment&(1<<a.volumeBits-1)))
 }
 
 // mark returns the first key of the index of ids that Catalogue has not passed.
 func (a *Archive) mark() []byte { return *a.catalogued.Load() }
 
-func (a *Archive) loadMark() {
+// SizeVolumes suits the catalogue to a store that prunes, or to one that does not. If it was made for the other kind,
+// it is begun again. Nobody may be reading the archive, though frozen copies of it go on as they were.
+func (a *Archive) SizeVolumes(prunes bool) {
+	bits := uint8(lastingVolumeBits)
+	if prunes {
+		bits = prunedVolumeBits
+	}
+	if bits == a.volumeBits {
+		return
+	}
+	batch := a.NewBatch()
+	a.must(batch.writes.DeleteRange([]byte{tableCatalogue}, []byte{tableCatalogue + 1}, nil))
+	batch.delete([]byte{tableMark})
+	batch.set([]byte{tableVolume}, []byte{bits})
+	batch.Commit()
+	a.loadCatalogue()
+}
+
+func (a *Archive) loadCatalogue() {
+	a.volumeBits = lastingVolumeBits
+	if bits := a.read([]byte{tableVolume}); len(bits) == 1 {
+		a.volumeBits = bits[0]
+	}
 	mark := a.read([]byte{tableMark})
 	if mark == nil {
 		mark = numberKey(tableIDs, 0)
@@ -57,7 +81,7 @@ func (a *Archive) Catalogue(tipMs uint64) bool {
 			mark = slices.Clone(key)
 			return false
 		}
-		batch.set(hintKey(numberAt(key), idAt(key)), nil)
+		batch.set(a.hintKey(numberAt(key), idAt(key)), nil)
 		return true
 	})
 	batch.set([]byte{tableMark}, mark)
@@ -70,7 +94,7 @@ func (a *Archive) Catalogue(tipMs uint64) bool {
 func (a *Archive) hinted(volume uint64, id *wire.Hash) (segments []uint64) {
 	prefix := hintPrefix(volume, id)
 	a.scan(prefix, slices.Concat(prefix, []byte{0xff}), func(key, _ []byte) bool {
-		segments = append(segments, volume<<volumeBits|uint64(binary.BigEndian.Uint16(key[len(prefix):])))
+		segments = append(segments, volume<<a.volumeBits|uint64(binary.BigEndian.Uint16(key[len(prefix):])))
 		return true
 	})
 	return segments

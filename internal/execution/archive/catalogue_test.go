@@ -17,7 +17,7 @@ func TestEveryIDIsFoundHoweverFarTheCatalogueHasCome(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer db.Close()
-	const oldest, newest = 1<<volumeBits - 1, 1<<volumeBits + 6
+	const oldest, newest = 1<<lastingVolumeBits - 1, 1<<lastingVolumeBits + 6
 	archive := New(db)
 	var all []wire.Hash
 	index := func(segment uint64, count int) {
@@ -36,7 +36,9 @@ func TestEveryIDIsFoundHoweverFarTheCatalogueHasCome(t *testing.T) {
 	index(oldest, 10)
 	index(oldest+1, catalogueStepIDs) // The first step stops inside it.
 	index(newest, 10)
-	for step := range 3 {
+	for step := range 9 {
+		// It is an archive's, then that of a node that prunes, and then an archive's again.
+		archive.SizeVolumes(step/3 == 1)
 		archive.Catalogue(newest << idSegmentBits)
 		archive = New(db)
 		// A rollback or a backfill writes on both sides of the mark.

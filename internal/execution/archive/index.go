@@ -39,7 +39,7 @@ func (a *Archive) Find(id wire.Hash, fromMs, toMs uint64) (place Place, found bo
 	for segment := end; segment > direct && !found; segment-- {
 		found = holds(segment - 1)
 	}
-	for volume := direct>>volumeBits + 1; direct > first && volume > first>>volumeBits && !found; volume-- {
+	for volume := direct>>a.volumeBits + 1; direct > first && volume > first>>a.volumeBits && !found; volume-- {
 		found = slices.ContainsFunc(a.hinted(volume-1, &id), func(segment uint64) bool {
 			return first <= segment && segment < direct && holds(segment)
 		})

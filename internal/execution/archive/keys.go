@@ -20,6 +20,7 @@ const (
 	tableLeaves    = 'L' // group -> the leaves of 256 pruned ancestors
 	tableSubtrees  = 'N' // level, index -> root of that subtree of ancestors
 	tableRequests  = 'Q' // height, index -> ledger.StakeRequest
+	tableVolume    = 'S' // -> how many bits of a segment's number are within a volume of the catalogue
 	tableLate      = 'T' // -> the time of the last block whose finality ended a long wait
 	tableWindow    = 'U' // -> Window
 	tableGuard     = 'V' // -> 1, if the history is an archive's

@@ -29,7 +29,7 @@ func (a *Archive) Bytes(oldest *ledger.Header, tip uint64) uint64 {
 	segment := oldest.TimeMs >> idSegmentBits
 	for _, from := range [][]byte{
 		numberKey(tableAccounts, oldest.Height>>accountSegmentBits), numberKey(tableBodies, oldest.Height),
-		numberKey(tableCatalogue, segment>>volumeBits), numberKey(tableExpiries, oldest.TimeMs),
+		numberKey(tableCatalogue, segment>>a.volumeBits), numberKey(tableExpiries, oldest.TimeMs),
 		numberKey(tableIDs, segment),
 	} {
 		bytes, err := a.db.EstimateDiskUsage(from, slices.Concat(from[:1], []byte{0xFF}))

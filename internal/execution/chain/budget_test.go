@@ -3,13 +3,11 @@
 package chain_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -64,10 +62,8 @@ func TestABudgetOfTwoDaysStillKeepsTwoDaysAfterWeeks(t *testing.T) {
 	}
 }
 
-func TestKnownIssueABudgetOfTenDaysKeepsLessAfterWeeks(t *testing.T) {
-	var symptom error
+func TestABudgetOfTenDaysStillKeepsTenDaysAfterWeeks(t *testing.T) {
 	if window := windowAfter(t, 10, 38); window < 228*time.Hour {
-		symptom = fmt.Errorf("on day 38 it holds %v", window)
+		t.Errorf("on day 38 it holds %v", window)
 	}
-	knownissue.Shows(t, symptom)
 }

@@ -32,13 +32,11 @@ import (
 
 // Format is the [disk.Config] format of the store that a Chain expects. A change to it should come with a
 // migration in [StoreConfig], or every archive must fetch its history again.
-const Format = "engine/9"
+const Format = "engine/10"
 
 const (
 	refusedMax     = 4096
 	upkeepInterval = 250 * time.Millisecond
-	// cataloguedSpanMinMs is eight days, in which a look-up by id alone asks 165 segments.
-	cataloguedSpanMinMs = 8 * 24 * 60 * 60 * 1000
 )
 
 // ErrClosed refuses a change after [Chain.Close].
@@ -135,12 +133,13 @@ func StoreConfig(dir string) disk.Config {
 		Dir: dir, Format: Format, MemtableBytes: 16 << 20, Replaceable: archive.BodiesTable,
 		Migrations: []disk.Migration{
 			{From: "engine/7", To: "engine/8", Step: archive.PackPrunedLeaves},
-			{From: "engine/8", To: "engine/9", Step: func(pebble.Reader, *pebble.Batch, []byte) ([]byte, error) {
-				return nil, nil // An archive sets its guard when it starts.
-			}},
+			{From: "engine/8", To: "engine/9", Step: leftToTheStart},  // It sets an archive's guard.
+			{From: "engine/9", To: "engine/10", Step: leftToTheStart}, // It sizes the catalogue's volumes.
 		},
 	}
 }
+
+func leftToTheStart(pebble.Reader, *pebble.Batch, []byte) ([]byte, error) { return nil, nil }
 
 // Open loads the chain, or builds genesis in a new store. Call [Chain.Run] next.
 func Open(ctx context.Context, config Config) (*Chain, error) {
@@ -169,6 +168,7 @@ func Open(ctx context.Context, config Config) (*Chain, error) {
 	if err := c.openGuard(); err != nil {
 		return nil, err
 	}
+	c.archive.SizeVolumes(config.Retention != 0)
 	c.CheckHistory(c.tree.Tip.Header.TimeMs)
 	// After a crash of the process, what was read above may still be only in the kernel's cache.
 	c.archive.Sync()
@@ -283,10 +283,7 @@ func (c *Chain) upkeep() error {
 	c.Snapshots.SpareDisk(&c.tree, c.config.DB, c.state)
 	c.guard(false)
 	c.prune()
-	// Hints outlive their blocks by up to 50 days, and count against the budget. A short history does without them.
-	tipMs := c.tree.Tip.Header.TimeMs
-	long := c.config.Retention == 0 || tipMs > c.tree.Meta.FromMs+cataloguedSpanMinMs
-	if long && c.archive.Catalogue(tipMs) {
+	if c.archive.Catalogue(c.tree.Tip.Header.TimeMs) {
 		c.publish()
 	}
 	return c.checkGenesisOnce()
