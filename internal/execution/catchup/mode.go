@@ -13,6 +13,8 @@ const (
 	snapshotGapMin = 12_000
 	// alwaysReplayBlocks, as `snapshot_beyond`, rules a snapshot out even if the peers have pruned the gap.
 	alwaysReplayBlocks = 4_000_000_000
+	// longHistory is clearly more than the week that a node keeps by default.
+	longHistory = 8 * 24 * time.Hour
 	// accountsPerBlock take about as long to fetch as an ordinary block takes a small node to replay.
 	accountsPerBlock = 4000
 

@@ -125,7 +125,8 @@ func (d *syncTasks) reachFinalized(ctx context.Context, final *ledger.Header) er
 		return errors.New(at.Halted)
 	}
 	gapBlocks := final.Height - min(final.Height, at.Tip.Height)
-	jump := d.mode.wantsSnapshot(gapBlocks > d.snapshotBeyondBlocks(), halfHavePruned(d.peers.All(), d.mode.firstNeeded(at.Tip.Height, at.Floor)))
+	far := gapBlocks > d.snapshotBeyondBlocks() && !d.wouldLoseALongHistory(final)
+	jump := d.mode.wantsSnapshot(far, halfHavePruned(d.peers.All(), d.mode.firstNeeded(at.Tip.Height, at.Floor)))
 	guarded := d.chain.CheckReplaceable()
 	if jump && guarded == nil && d.snapshotBeyondBlocks() < alwaysReplayBlocks {
 		if err := d.trySnapshot(ctx, final); !errors.Is(err, errNoPatience) {
@@ -152,6 +153,14 @@ func (d *syncTasks) reachFinalized(ctx context.Context, final *ledger.Header) er
 // snapshotBeyondBlocks is the gap that is quicker to jump than to replay.
 func (s *Syncer) snapshotBeyondBlocks() uint64 {
 	return cmp.Or(s.config.SnapshotBeyondBlocks, worthASnapshot(s.chain.State().Committed().Accounts()))
+}
+
+// wouldLoseALongHistory reports whether a snapshot would delete more than ordinary nodes hold, of which some is still
+// to be kept. That is worth a slower return, unless the operator has set `snapshot_beyond`.
+func (s *Syncer) wouldLoseALongHistory(final *ledger.Header) bool {
+	held := s.chain.Footprint()
+	return s.config.SnapshotBeyondBlocks == 0 && held.HistorySpan > longHistory &&
+		s.chain.Head().TimeMs+uint64(held.Retention.Milliseconds()) > final.TimeMs
 }
 
 // haltIfRefused is given the plan under which the attempt began, since a walk keeps that rule to its end.
