@@ -23,6 +23,8 @@ The audit found four results:
 The root covers all deposits since genesis until the first payload, because miners on the old rules do not know the deposit block.
 That has a use: a node from a work snapshot can now check the beacon genesis.
 
+Before the handoff the cap let one payer shut out all others. [Places now get dearer](bugs/known-K7-least-deposits-fill-the-queue.md).
+
 ## What it costs
 
 - The least deposit is a constant of the ledger. `min_stake` can be above it, and below it only for deposits listed in genesis.

@@ -59,3 +59,28 @@ func TestPayAndFindTellAnIncludedTransferThatWasDeclinedFromAPayment(t *testing.
 		}
 	}
 }
+
+func TestADepositThatAMinedBlockDeclinedSaysThatALargerOneMayGetIn(t *testing.T) {
+	var file network.File
+	deposit, err := client.SignOffline(t.Context(), &file, client.KeyFromSeed([32]byte{}),
+		client.Order{Payee: ledger.StakingAccount, Amount: ledger.DepositMin, Memo: make([]byte, ledger.DepositMemoBytes)})
+	saved := filepath.Join(t.TempDir(), "saved.json")
+	if text, _ := json.Marshal(deposit); err != nil || os.WriteFile(saved, text, 0o600) != nil {
+		t.Fatal("the deposit was not saved: ", err)
+	}
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var answer any = rest.TransferStatus{
+			ID: deposit.ID(file.ChainID()), Status: rest.Included, Block: &rest.BlockRef{Height: 1}, WouldDecline: true,
+		}
+		if r.URL.Path == "/v1/status" {
+			answer = rest.Status{ChainID: file.ChainID(), Rules: rest.RulesUpgraded, Phase: rest.PhaseWork}
+		}
+		_ = json.NewEncoder(w).Encode(answer)
+	}))
+	defer node.Close()
+	var said strings.Builder
+	code := Run(t.Context(), []string{"pay", "--save", saved, "--trust-node", "--node", node.URL}, &said, &said)
+	if code != exitNotKnown || !strings.Contains(said.String(), "larger deposits") {
+		t.Errorf("it exited %d, and said %q", code, &said)
+	}
+}

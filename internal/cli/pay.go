@@ -206,6 +206,9 @@ const (
 	enoughAlways
 )
 
+const whyDepositsAreDeclined = "the payer lacked the money, or the stake queue had no place for that amount " +
+	"(before the handoff, a long queue takes only larger deposits)"
+
 func settle(
 	cmd *cobra.Command, nodes *client.Client, transfer ledger.Transfer, timeout time.Duration, enough inclusion,
 ) error {
@@ -227,12 +230,16 @@ func settle(
 		status.Receipt = nil
 		err = errors.New("the transfer will never apply, so it is safe to sign another")
 		if status.Reason == rest.ReasonDepositDeclined {
-			err = fmt.Errorf("the payer lacked the money, or the stake queue was full; %w", err)
+			err = fmt.Errorf("%s; %w", whyDepositsAreDeclined, err)
 		}
 		err = exitError{exitNo, err}
 		return errors.Join(show(cmd, status, "rejected (%s): %s", status.Reason, status.ID), err)
 	case status.Status == rest.Included && status.WouldDecline:
 		shown := show(cmd, status, "declined, not final, in %s: %s", describe(status.Block), status.ID)
+		if transfer.Payee == ledger.StakingAccount {
+			return errors.Join(shown, exitError{exitNotKnown, fmt.Errorf("%w\nEither %s.\n"+
+				"You may deposit again: should both apply, the second for a key is refunded after the handoff", err, whyDepositsAreDeclined)})
+		}
 		return errors.Join(shown, notKnown(err, transfer))
 	case status.Status == rest.Included:
 		shown := show(cmd, status, "included, not final, in %s: %s", describe(status.Block), status.ID)

@@ -154,7 +154,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Evidence that waited for a block was lost in a restart](known-K31-evidence-lost-in-a-restart.md)
 - [Balances are the nodes' word (open)](known-K32-balances-have-no-proof.md)
 - [Four subnets deny a server's snapshots to a long fetch](known-K6-four-subnets-hold-the-snapshots.md)
-- [Least deposits that make no validator shut out all others (open)](known-K7-least-deposits-fill-the-queue.md)
+- [Least deposits that make no validator shut out all others](known-K7-least-deposits-fill-the-queue.md)
 - [A node without its node.toml pruned what it had been keeping](known-K8-missing-settings-prune.md)
 
 ## Checks that were wrong or blind

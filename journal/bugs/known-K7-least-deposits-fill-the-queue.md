@@ -1,16 +1,19 @@
-# Least deposits that make no validator shut out all others (open)
+# Least deposits that make no validator shut out all others
 
 **How it showed.** After 8,192 least deposits with no key in them, a true one of twelve times their sum was declined, ten blocks later. With one fewer it was applied.
 
-**Cause.** The queue has 8,192 places at one price, and nothing leaves it before the handoff. The money comes back only if there is a handoff.
+**Cause.** The queue had 8,192 places at one price, and nothing leaves it before the handoff. The money comes back only if there is a handoff.
 
-**Fix.** None yet. The least deposit should be a setting of the genesis, no lower than the `min_stake` that will be chosen, and a real share of the supply. Filling the queue then costs as much as
-every seat. That changes the chain id, so the SDK and every checker must follow. It does not help where 8,192 seats are cheap. For that, the price of a place must rise as the queue fills, which is a new rule of the ledger.
+**Fix.** In work blocks, once 4,096 deposits wait, the least that is applied doubles with each hundred places (`ledger.PlacePrice`). The price is never over a hundredth of the money that waits,
+and 2^64 does not pay for place 7,731. So the queue cannot be filled, and an attacker with a third of all money raises a place to a three-hundredth of it at most.
+Payloads keep the one price. They make room, and there a rising price would let a payer who keeps 4,096 waiting shut out the least deposit, which now need only outbid its fees.
 
-Until then, validators who are listed in the genesis, or who deposit first, cannot be shut out.
+A least deposit in the genesis was not chosen. It changes the chain id, and does not help where 8,192 seats are cheap.
 
-**Test.** `TestKnownIssueLeastDepositsThatMakeNoValidatorShutOutAllOthers`, which is expected to fail.
+**Test.** `TestDepositsThatMakeNoValidatorCannotShutOutALargerOne`, `TestAWorkBlockDeclinesADepositBelowThePriceOfItsPlace` and `TestNoSupplyFillsTheQueueBeforeTheHandoffAndAHundredthOfItGetsAPlace`.
 
-**Cost.** None.
+**Cost.** One more rule of the ledger; no encoding changes. Only 4,096 deposits before the handoff can be of the least amount, whoever makes them. A network that wants more lists them in the genesis, or has them join later.
+After an attack the latecomers have fewer and larger validators: twice the attacker's money buys 150 at least. No node states the price, so a depositor finds it by doubling, for a fee a try.
 
-**Tried against it.** No fix was tried. Checking a memo's proof in the ledger would not do, since keys are free.
+**Tried against it.** An attacker who pays the price of each place, with half a million least deposits' worth, and a block that calls too small a deposit applied.
+The registry's 8,192 seats are another limit, which `min_stake` prices, and are as they were.

@@ -12,7 +12,23 @@ const (
 	// QueueMax deposits may wait for a payload to hand them over, and any more are declined. It is
 	// as many as the largest validator set.
 	QueueMax = 8192
+	// QueueCheapPlaces is how many deposits may wait before [PlacePrice] rises.
+	QueueCheapPlaces = QueueMax / 2
+
+	placesPerDoubling = 100
 )
+
+// PlacePrice is the least deposit that a block applies while fewer than [QueueMax] others wait.
+//
+// Nothing leaves the queue until the handoff, so at one price whoever filled it would shut out all others for good.
+// In work blocks the price therefore doubles with each hundred places of the queue's second half. That keeps it below
+// a hundredth of all that waits, and the places together cost more than any supply. Payloads make room, and need no such rule.
+func PlacePrice(kind Kind, waiting uint32) Amount {
+	if kind != KindWork || waiting < QueueCheapPlaces {
+		return DepositMin
+	}
+	return DepositMin << (1 + (waiting-QueueCheapPlaces)/placesPerDoubling)
+}
 
 // StakeRequest is a deposit: an applied transfer to the [StakingAccount]. The ledger does not verify
 // its memo. The consensus layer does, and refunds a deposit that makes no validator.

@@ -94,7 +94,7 @@ const (
 	// Applied means that the amount and the fee moved.
 	Applied Outcome = iota
 	// Declined means that only the fee was paid: the payer could not cover the amount, or it was a
-	// deposit and the queue was full.
+	// deposit and the queue had no place for it.
 	Declined
 )
 

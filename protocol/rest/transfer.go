@@ -23,7 +23,7 @@ const (
 const (
 	ReasonInsufficientFunds = "insufficient_funds"
 	ReasonExpired           = "expired"
-	// ReasonDepositDeclined means that the payer lacked the money, or that the stake queue was full. A block
+	// ReasonDepositDeclined means that the payer lacked the money, or that the stake queue had no place for it. A block
 	// does not record which.
 	ReasonDepositDeclined = "deposit_declined"
 )
@@ -41,7 +41,7 @@ type TransferStatus struct {
 	ID     wire.Hash `json:"id"`
 	Status Stage     `json:"status" enum:"pending,included,finalized,rejected"`
 	Final  bool      `json:"final" doc:"True for finalized and rejected, which never change on any node."`
-	Reason string    `json:"reason,omitempty" enum:"insufficient_funds,expired,deposit_declined" doc:"Goes with rejected. A deposit is declined for want of funds, or because the stake queue is full."`
+	Reason string    `json:"reason,omitempty" enum:"insufficient_funds,expired,deposit_declined" doc:"Goes with rejected. A deposit is declined for want of funds, or because the stake queue has no place for that amount."`
 	Block  *BlockRef `json:"block,omitempty" doc:"Goes with included, finalized, insufficient_funds and deposit_declined."`
 
 	WouldDecline bool `json:"would_decline,omitempty" doc:"Goes with included, if that block declined the transfer, so the money has not moved. It is no verdict: the block may be undone."`

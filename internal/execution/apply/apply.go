@@ -20,6 +20,7 @@ var (
 
 // Terms are what the rules need to know of a block and its chain.
 type Terms struct {
+	Kind       ledger.Kind
 	TimeMs     uint64
 	FeeAccount ledger.Address
 	MinFee     ledger.Amount
@@ -89,7 +90,7 @@ func (e *Executor) Transfer(t *ledger.Transfer) (ledger.Outcome, error) {
 	}
 	if t.Payee == ledger.StakingAccount {
 		// Declined and not left out, or deposits could take up a builder's candidates without ever paying.
-		if e.terms.Queued >= ledger.QueueMax {
+		if e.terms.Queued >= ledger.QueueMax || t.Amount < ledger.PlacePrice(e.terms.Kind, e.terms.Queued) {
 			return ledger.Declined, nil
 		}
 		e.terms.Queued++
@@ -152,8 +153,8 @@ func Run(
 func TermsOf(block *ledger.Block, genesisFee ledger.Amount) Terms {
 	header := &block.Header
 	return Terms{
-		TimeMs: header.TimeMs, FeeAccount: header.FeeAccount, MinFee: header.Version.MinFee(genesisFee),
-		Queued: block.Body.Queue.Waiting,
+		Kind: header.Kind, TimeMs: header.TimeMs, FeeAccount: header.FeeAccount,
+		MinFee: header.Version.MinFee(genesisFee), Queued: block.Body.Queue.Waiting,
 	}
 }
 

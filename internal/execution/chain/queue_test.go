@@ -13,7 +13,6 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -48,22 +47,22 @@ func TestNoBlockCanPayTheStakingAccountAnythingButADeposit(t *testing.T) {
 }
 
 func TestAFullQueueDeclinesDepositsUntilAPayloadMakesRoom(t *testing.T) {
-	net, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(2)
+	net, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(1)
 	maker, node := net.Node(settings, vouch), net.Node(settings, vouch)
-	full := maker.Mine(maker.GenesisBlock(), deposits(net, ledger.QueueMax-1)...)
-	terminal := maker.Mine(full, deposits(net, 3)...)
-	payload := maker.Propose(terminal, deposits(net, ledger.RequestsMax+1)...)
-	for block, want := range map[*ledger.Block]int{terminal: 1, payload: ledger.RequestsMax} {
+	terminal := maker.Mine(maker.GenesisBlock())
+	full := maker.Propose(terminal, deposits(net, ledger.QueueMax+2)...)
+	next := maker.Propose(full, deposits(net, ledger.RequestsMax+1)...)
+	for block, want := range map[*ledger.Block]int{full: ledger.QueueMax, next: ledger.RequestsMax} {
 		if got := slices.Index(block.Body.Outcomes, ledger.Declined); got != want {
 			t.Errorf("block %d applied %d deposits, want %d", block.Header.Height, got, want)
 		}
 	}
-	node.Take(full)
-	wantError(t, node.Import(chaintest.Altered(terminal, func(b *ledger.Block) {
-		b.Body.Outcomes[1] = ledger.Applied
+	node.Take(terminal)
+	wantError(t, node.Import(chaintest.Altered(full, func(b *ledger.Block) {
+		b.Body.Outcomes[ledger.QueueMax] = ledger.Applied
 		b.CommitBody(b.Body.IDs(net.ChainID))
 	})), blocktree.ErrInvalid)
-	node.Take(terminal, payload)
+	node.Take(full, next)
 }
 
 // The deposit block lies hours before the snapshot, and the node gets the beacon genesis only afterwards.
@@ -303,23 +302,47 @@ func TestTheLayersAgreeOnEveryUnitOfStakeThroughForksRestartsAndSnapshots(t *tes
 	}
 }
 
-func TestKnownIssueLeastDepositsThatMakeNoValidatorShutOutAllOthers(t *testing.T) {
-	const stake = 100_000 * ledger.DepositMin // Twelve times all that the attacker ties up.
+func TestDepositsThatMakeNoValidatorCannotShutOutALargerOne(t *testing.T) {
+	for name, offer := range map[string]func(place uint32) ledger.Amount{
+		"all are the least":   func(uint32) ledger.Amount { return ledger.DepositMin },
+		"each pays its price": func(place uint32) ledger.Amount { return ledger.PlacePrice(ledger.KindWork, place) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			net := chaintest.NewNetwork(t)
+			maker, node := net.Node(&network.Handoff{}), net.Node(&network.Handoff{})
+			var flood []ledger.Transfer
+			var tiedUp ledger.Amount
+			for place := uint32(0); place < ledger.QueueMax && tiedUp < chaintest.Funds/2; place++ {
+				flood, tiedUp = append(flood, net.Pay(0, ledger.StakingAccount, offer(place))), tiedUp+offer(place)
+			}
+			blocks := []*ledger.Block{maker.Mine(maker.GenesisBlock(), flood...)}
+			blocks = append(blocks, maker.Extend(ledger.KindWork, blocks[0], 10)...)
+			honest := net.Sign(1, ledger.Transfer{
+				Payee: ledger.StakingAccount, Amount: tiedUp / 100, Fee: 1, ExpiresAtMs: chaintest.GenesisMs + minuteMs,
+				Memo: bls.DepositMemo(bls.KeyFromSeed([32]byte{1}), net.ChainID, net.Address(1)),
+			})
+			last := maker.Mine(chaintest.Last(blocks), honest)
+			if last.Body.Outcomes[0] != ledger.Applied {
+				t.Errorf("deposits of %s in all, none with a key, shut out one of %s", tiedUp, honest.Amount)
+			}
+			node.Take(append(blocks, last)...)
+		})
+	}
+}
+
+func TestAWorkBlockDeclinesADepositBelowThePriceOfItsPlace(t *testing.T) {
 	net := chaintest.NewNetwork(t)
-	node := net.Node(&network.Handoff{})
-	payer := net.Address(1)
-	honest := net.Sign(1, ledger.Transfer{
-		Payee: ledger.StakingAccount, Amount: stake, Fee: 1, ExpiresAtMs: chaintest.GenesisMs + minuteMs,
-		Memo: bls.DepositMemo(bls.KeyFromSeed([32]byte{1}), net.ChainID, payer),
-	})
-	nearlyFull := node.Mine(node.GenesisBlock(), deposits(net, ledger.QueueMax-1)...)
-	if node.Mine(nearlyFull, honest).Body.Outcomes[0] != ledger.Applied {
-		t.Fatal("the deposit is declined though the queue has room")
+	maker, node := net.Node(&network.Handoff{}), net.Node(&network.Handoff{})
+	cheap := maker.Mine(maker.GenesisBlock(), deposits(net, ledger.QueueCheapPlaces-1)...)
+	block := maker.Mine(cheap, append(deposits(net, 1),
+		net.Pay(0, ledger.StakingAccount, 2*ledger.DepositMin-1), net.Pay(0, ledger.StakingAccount, 2*ledger.DepositMin))...)
+	if want := []ledger.Outcome{ledger.Applied, ledger.Declined, ledger.Applied}; !slices.Equal(block.Body.Outcomes, want) {
+		t.Fatalf("the outcomes are %v, want %v", block.Body.Outcomes, want)
 	}
-	later := chaintest.Last(node.Extend(ledger.KindWork, node.Mine(nearlyFull, deposits(net, 1)...), 10))
-	var symptom error
-	if node.Mine(later, honest).Body.Outcomes[0] == ledger.Declined {
-		symptom = fmt.Errorf("deposits of %s in all, none with a key, shut out one of %s", ledger.QueueMax*ledger.DepositMin, stake)
-	}
-	knownissue.Shows(t, symptom)
+	node.Take(cheap)
+	wantError(t, node.Import(chaintest.Altered(block, func(b *ledger.Block) {
+		b.Body.Outcomes[1] = ledger.Applied
+		b.CommitBody(b.Body.IDs(net.ChainID))
+	})), blocktree.ErrInvalid)
+	node.Take(block)
 }

@@ -45,7 +45,7 @@ func TestAMinedTransferIsFinalOnlyWithTheFirstPayloadAndHasAReceipt(t *testing.T
 	}
 }
 
-// A block does not record whether it was for want of funds, or for a full queue.
+// A block does not record whether it was for want of funds, or of a place in the queue.
 func TestADeclinedDepositIsNotBlamedOnThePayersFunds(t *testing.T) {
 	n := workNode(t, nil)
 	deposit, id := n.sign(func(t *ledger.Transfer) {

@@ -1101,7 +1101,7 @@ export interface components {
             final: boolean;
             id: string;
             /**
-             * @description Goes with rejected. A deposit is declined for want of funds, or because the stake queue is full.
+             * @description Goes with rejected. A deposit is declined for want of funds, or because the stake queue has no place for that amount.
              * @enum {string}
              */
             reason?: "insufficient_funds" | "expired" | "deposit_declined";

@@ -31,7 +31,7 @@ function way({ reason, final, block, would_decline }, summary, { handoff }) {
   const waiting =
     handoff.phase === "work" ? "Nothing is final before the handoff" : "Two thirds of the stake must vote";
   let last = { title: "Finalized", detail: waiting, state: block ? "now" : "ahead" };
-  const queue = reason === "deposit_declined" ? ", or the stake queue was full" : "";
+  const queue = reason === "deposit_declined" ? ", or the stake queue had no place for it" : "";
   if (reason) last = { title: "Declined", detail: `The payer could cover only the fee${queue}`, state: "failed" };
   else if (would_decline)
     last = { title: "Declined so far", detail: "The money has not moved. The block may be undone", state: "failed" };
