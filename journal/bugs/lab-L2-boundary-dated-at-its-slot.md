@@ -6,7 +6,7 @@
 
 **Fix.** The time comes from the boundary's header, in the proof that closes the era. No limit changes, and each payload is still held to exactly one set.
 
-**Test.** `TestAnEraEndsAtTheTimeOfItsBoundaryBlock`.
+**Test.** `TestAnEraEndsAtTheTimeOfItsBoundaryBlock`. It fails with the slot's start put back.
 
 **Cost.** None.
 
