@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -12,8 +13,12 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// refundWindowMs divides the chain's time into windows. Every library must use the same.
-const refundWindowMs = 10 * 60 * 1000
+const (
+	// refundWindowMs divides the chain's time into windows. Every library must use the same.
+	refundWindowMs = 10 * 60 * 1000
+	// raiseAfter is how long a refund waits before its fee is suspected.
+	raiseAfter = time.Minute
+)
 
 var errRefundOver = errors.New("the refund is over")
 
@@ -24,9 +29,13 @@ var errRefundOver = errors.New("the refund is over")
 // A caller signs for a window only once it has read every finalized block from the payment up to that
 // window, and found no refund there. So an old payment is slow to refund, and needs a node with its
 // history. A refund that is declined for lack of funds can be tried again in the next window.
+//
+// The fee is part of the id, so callers must agree on it too, and they take it from those blocks. It is the
+// genesis's least, or the highest fee of a raise in an earlier window: a payment from the signer to itself, with the
+// refund's reference. A caller sends one if its refund waits while a node suggests more, within the usual limit.
 func (c *Client) Refund(ctx context.Context, signer Signer, id wire.Hash) (status rest.TransferStatus, _ error) {
 	if c.network == nil {
-		return status, errors.New("a refund needs the network file, which fixes its fee")
+		return status, errors.New("a refund needs the network file, which fixes its first fee")
 	}
 	paid, err := first(ctx, c, func(ctx context.Context, node Node) (Entry, error) {
 		return c.findPayment(ctx, node, id, signer.Address())
@@ -34,18 +43,13 @@ func (c *Client) Refund(ctx context.Context, signer Signer, id wire.Hash) (statu
 	if err != nil {
 		return status, fmt.Errorf("find the payment: %w", err)
 	}
-	reference := wire.Sum("larchmont/refund/v1", id[:])
-	// The fee is part of the id, so it stays the genesis's when the minimum falls. Otherwise two callers on
-	// either side of the change would sign different refunds, and both would be paid.
-	refund := ledger.Transfer{
-		Payer: paid.Payee, Payee: *paid.Payer, Amount: paid.Amount, Fee: c.network.Genesis.MinFee,
-		Reference: ledger.Reference(reference[:]),
-	}
-
+	refund := refundTerms{raised: c.network.Genesis.MinFee, Transfer: ledger.Transfer{
+		Payer: paid.Payee, Payee: *paid.Payer, Amount: paid.Amount, Reference: refundReference(id),
+	}}
 	err = c.FollowBlocks(ctx, paid.Block.Height, func(blocks []ledger.Block) (err error) {
 		refunded := false
 		for i := 0; i < len(blocks) && !refunded; i++ {
-			refund.ExpiresAtMs = (blocks[i].Header.TimeMs + refundWindowMs - 1) / refundWindowMs * refundWindowMs
+			refund.read(&blocks[i])
 			_, refunded = c.applied(&blocks[i], refund.ID(c.ChainID()), refund.Payee)
 		}
 		// The clock only spares us the windows that are past. Signing for one would be safe.
@@ -55,7 +59,7 @@ func (c *Client) Refund(ctx context.Context, signer Signer, id wire.Hash) (statu
 		if refund.Signature, err = signer.Sign(ctx, refund.ID(c.ChainID())); err != nil {
 			return fmt.Errorf("sign: %w", err)
 		}
-		if status, err = c.Settle(ctx, refund); err != nil {
+		if status, err = c.settleRefund(ctx, signer, refund); err != nil {
 			return err
 		}
 		if status.Reason == rest.ReasonExpired {
@@ -71,6 +75,59 @@ func (c *Client) Refund(ctx context.Context, signer Signer, id wire.Hash) (statu
 		return status, fmt.Errorf("%w: %w", ErrUnknown, err)
 	}
 	return status, err
+}
+
+// refundTerms is the refund of the window that has been read up to.
+type refundTerms struct {
+	ledger.Transfer
+	raised ledger.Amount // The next window's fee, so far.
+}
+
+// read must be given every finalized block in turn, from the payment's on.
+func (r *refundTerms) read(block *ledger.Block) {
+	if endMs := (block.Header.TimeMs + refundWindowMs - 1) / refundWindowMs * refundWindowMs; endMs != r.ExpiresAtMs {
+		r.ExpiresAtMs, r.Fee = endMs, r.raised
+	}
+	for i := range block.Body.Transfers {
+		if t := &block.Body.Transfers[i]; t.Payer == r.Payer && t.Payee == r.Payer && t.Reference == r.Reference {
+			r.raised = max(r.raised, t.Fee)
+		}
+	}
+}
+
+// settleRefund settles one window's refund, and while that waits tries to raise the next one's fee.
+func (c *Client) settleRefund(ctx context.Context, signer Signer, refund refundTerms) (rest.TransferStatus, error) {
+	var raising sync.WaitGroup
+	defer raising.Wait()
+	waiting, stop := context.WithCancel(ctx)
+	defer stop()
+	raising.Go(func() {
+		for raised := false; !raised && sleep(waiting, raiseAfter); {
+			var err error
+			if raised, err = c.raise(waiting, signer, refund); err != nil && waiting.Err() == nil {
+				c.log.Warn("a refund waits, and its fee could not be raised; trying on", "why", err)
+			}
+		}
+	})
+	return c.Settle(ctx, refund.Transfer)
+}
+
+// raise reports whether a block has taken one. It is urgent, or one lying node could hold the refund back for ever.
+func (c *Client) raise(ctx context.Context, signer Signer, refund refundTerms) (bool, error) {
+	order := Order{Payee: refund.Payer, Amount: 1, Reference: refund.Reference, Urgent: true}
+	least, suggested, err := c.fees(ctx, order)
+	if err != nil {
+		return false, err
+	}
+	if fee, err := order.fee(least, suggested); err != nil || fee <= refund.raised {
+		return false, err
+	}
+	transfer, err := order.sign(ctx, signer, c.ChainID(), least, suggested)
+	if err != nil {
+		return false, err
+	}
+	status, err := c.Settle(ctx, transfer)
+	return status.Final && status.Block != nil, err
 }
 
 // findPayment takes from a node only where to look.
@@ -107,4 +164,9 @@ func (c *Client) applied(block *ledger.Block, id wire.Hash, payee ledger.Address
 		return Entry{}, false
 	}
 	return entries[at], true
+}
+
+func refundReference(payment wire.Hash) ledger.Reference {
+	sum := wire.Sum("larchmont/refund/v1", payment[:])
+	return ledger.Reference(sum[:])
 }

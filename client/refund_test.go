@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -18,11 +19,20 @@ import (
 // nothing that has expired.
 type ticking struct {
 	chainID wire.Hash
+	// floor is the fee below which a transfer is turned away at the moment. It may be nil.
+	floor func() ledger.Amount
 
 	mu      sync.Mutex
 	blocks  []ledger.Block
 	waiting map[wire.Hash]ledger.Transfer
 	heights map[wire.Hash]uint64
+}
+
+func newTicking(v vectors) *ticking {
+	return &ticking{
+		chainID: v.Network.ChainID(), waiting: map[wire.Hash]ledger.Transfer{}, heights: map[wire.Hash]uint64{},
+		blocks: []ledger.Block{{Header: ledger.Header{TimeMs: uint64(time.Now().UnixMilli()) + 2000}}},
+	}
 }
 
 func (c *ticking) advance() (last *ledger.Header) {
@@ -56,6 +66,9 @@ func (c *ticking) answer(r *http.Request) any {
 		body, _ := io.ReadAll(r.Body)
 		transfer, _ := rest.DecodeTransfer(body)
 		id = transfer.ID(c.chainID)
+		if c.floor != nil && transfer.Fee < c.floor() && c.heights[id] == 0 && transfer.ExpiresAtMs >= last.TimeMs {
+			return rest.NewProblem(rest.CodeBusy, "")
+		}
 		c.waiting[id] = transfer
 	}
 	switch {
@@ -71,10 +84,7 @@ func TestARefundIsPaidOnceWhoeverAsksAndWhenever(t *testing.T) {
 	// The first callers come early in a window, just in time for its last block, and just too late for it.
 	for _, delay := range []time.Duration{time.Minute, 590 * time.Second, 595 * time.Second} {
 		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
-			chain := &ticking{
-				chainID: v.Network.ChainID(), waiting: map[wire.Hash]ledger.Transfer{}, heights: map[wire.Hash]uint64{},
-				blocks: []ledger.Block{{Header: ledger.Header{TimeMs: uint64(time.Now().UnixMilli()) + 2000}}},
-			}
+			chain := newTicking(v)
 			seller, c := KeyFromSeed([32]byte{9}), v.connect(t, trusting, fake{answer: chain.answer})
 			transfer, _ := c.Sign(ctx, payer, Order{Payee: seller.Address(), Amount: 1250})
 			began := time.Now()
@@ -99,4 +109,39 @@ func TestARefundIsPaidOnceWhoeverAsksAndWhenever(t *testing.T) {
 			}
 		})
 	}
+}
+
+// feesPaid lists the fees of the finalized transfers from one account to another.
+func (c *ticking) feesPaid(from, to ledger.Address) (fees []ledger.Amount) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i := range c.blocks {
+		for _, t := range c.blocks[i].Body.Transfers {
+			if t.Payer == from && t.Payee == to {
+				fees = append(fees, t.Fee)
+			}
+		}
+	}
+	return fees
+}
+
+func TestOnlyItsPayerCanRaiseARefundsFee(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		chain, seller, least := newTicking(v), KeyFromSeed([32]byte{9}), v.Network.Genesis.MinFee
+		c := v.connect(t, trusting, fake{answer: chain.answer})
+		pay := func(from Key, order Order) wire.Hash {
+			transfer, _ := c.Sign(ctx, from, order)
+			status, _ := c.Settle(ctx, transfer)
+			return status.ID
+		}
+		id := pay(payer, Order{Payee: seller.Address(), Amount: 1250})
+		pay(payer, Order{Payee: seller.Address(), Amount: 1, Fee: 9 * least, Reference: refundReference(id)})
+		pay(seller, Order{Payee: shop, Amount: 1, Fee: 9 * least, Reference: refundReference(id)})
+		pay(seller, Order{Payee: seller.Address(), Amount: 1, Fee: 9 * least})
+		time.Sleep(20 * time.Minute)
+		_, err := c.Refund(t.Context(), seller, id)
+		if fees := chain.feesPaid(seller.Address(), payer.Address()); err != nil || !slices.Equal(fees, []ledger.Amount{least}) {
+			t.Errorf("refunds were paid with the fees %v: %v", fees, err)
+		}
+	})
 }

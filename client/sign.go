@@ -67,6 +67,15 @@ func (c *Client) Sign(ctx context.Context, signer Signer, order Order) (ledger.T
 	if err := c.ready(); err != nil {
 		return ledger.Transfer{}, err
 	}
+	least, suggested, err := c.fees(ctx, order)
+	if err != nil {
+		return ledger.Transfer{}, err
+	}
+	return order.sign(ctx, signer, c.ChainID(), least, suggested)
+}
+
+// fees returns the network's least fee, and the suggestion that the order goes by.
+func (c *Client) fees(ctx context.Context, order Order) (least, suggested ledger.Amount, _ error) {
 	found, err := c.candidates(ctx)
 	// The quickest node may be a liar, so the others get longer to answer if that could change the fee.
 	cheapest := func(node candidate) bool { return node.answered && node.status.SuggestedFee <= c.verifier.MinFee() }
@@ -74,9 +83,9 @@ func (c *Client) Sign(ctx context.Context, signer Signer, order Order) (ledger.T
 		found, err = c.allCandidates(ctx)
 	}
 	if len(found) == 0 {
-		return ledger.Transfer{}, err
+		return 0, 0, err
 	}
-	least, suggested := found[0].status.MinFee, found[0].status.SuggestedFee
+	least, suggested = found[0].status.MinFee, found[0].status.SuggestedFee
 	if c.network != nil {
 		least = c.leastFee(ctx, found[0], order.Fee)
 	}
@@ -87,7 +96,7 @@ func (c *Client) Sign(ctx context.Context, signer Signer, order Order) (ledger.T
 			suggested = min(suggested, node.status.SuggestedFee)
 		}
 	}
-	return order.sign(ctx, signer, c.ChainID(), least, suggested)
+	return least, suggested, nil
 }
 
 // leastFee takes no node's word that the minimum has fallen. If the payer asks for less than it has proof

@@ -31,4 +31,4 @@ lowest. An *urgent* order takes the highest, within the payer's limit. The libra
 still `unknown`. Tests in both languages put a liar on each side.
 
 **Not solved.** A fee cannot be raised after signing, so a payer who guessed low waits for the flood's end or its own expiry. If everyone pays the
-suggestion under lasting overload, it climbs by a bucket a second to the payers' limits; we have not run that. Refunds still pay the minimum.
+suggestion under lasting overload, it climbs by a bucket a second to the payers' limits; we have not run that. Refunds paid the minimum, until they [learned to raise it](bugs/known-K21-least-fee-turned-away.md).

@@ -29,7 +29,7 @@ A falling minimum has traps of its own.
 
 - `fee_too_low` said "sign a transfer that pays that". The fee is part of the id, so once the minimum fell both would be paid. It now says to wait for the expiry.
   The libraries and `pay` already treated it as no verdict.
-- A refund is safe because every caller signs the same bytes. Had its fee followed the minimum, callers on either side of the change would have signed two. It stays at the genesis's.
+- A refund is safe because every caller signs the same bytes. Had its fee followed the minimum, callers on either side of the change would have signed two. It begins at the genesis's.
 - The libraries pay less only once their verifier has proof of the new version. A node that lied about it could otherwise have had them sign transfers that nobody takes.
 - The pool puts fees that are not backed in its lowest bucket. That bucket moves down with the minimum, or they would have come to outrank backed ones.
 

@@ -145,7 +145,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 ## Admitted before they were proved
 - [One-byte frames took a process to 1 GB](known-K1-one-byte-frames.md)
 - [With suspension, 24% of the stake finalized two chains](known-K2-suspension-finalizes-two-chains.md)
-- [Bids that are never paid keep the least fee out (open)](known-K21-least-fee-turned-away.md)
+- [Bids that are never paid keep a refund out](known-K21-least-fee-turned-away.md)
 - [Each rival that a proposer names has the chain undone and redone (open)](known-K23-deep-rivals-are-executed.md)
 - [A cheap fork could be put on other nodes' disks](known-K24-cheap-forks.md)
 - [A stall fills memory and disk without bound (open)](known-K26-a-stall-grows-without-bound.md)

@@ -1,16 +1,21 @@
-# Bids that are never paid keep the least fee out (open)
+# Bids that are never paid keep a refund out
 
 **How it showed.** A payer replaced a mempool of 4,096 every four blocks, with bids that the proposer refused. The least fee was turned away before each of 20 blocks, none of which held a bid. The suggested fee got in.
-A refund can pay only the least fee, so it waits for as long as that lasts.
+A refund could pay only the least fee, so it waited for as long as that lasted.
 
-**Cause.** A bid loses its place only when four blocks have had room for it. Until then, no node can tell it from a real burst.
+**Cause.** A refund is paid once because every caller signs the same bytes, and the fee is among them. The genesis's was the only fee on which all could agree.
 
-**Fix.** None yet. For refunds, the fee must cease to be what makes one unique: the ledger could refuse a second transfer with one payer, reference and expiry, and a refund could then pay the suggested fee.
-That is a new rule of the ledger, with a new index. For the least fee in general, a newcomer could displace any bid while recent blocks have room, but then a payer could
-displace real transfers for nothing, which is worse.
+**Fix.** Callers now agree on the fee as they do on the expiry: from the finalized blocks, all of which they read anyway. A refund that has waited for a minute while a node suggests more sends a *raise*,
+a payment of 1 from the merchant to itself at that fee, with the refund's reference. Each window's refund pays the highest fee of a raise in an earlier window. So there is still one transfer for each window.
+A raise that is sent twice costs only its fee. The ledger is unchanged, and the fix holds as well against a flood that really pays.
 
-**Test.** `TestKnownIssueBidsThatAreRenewedKeepTheLeastFeeOutOfEmptyBlocks`, which is expected to fail.
+The mempool is unchanged too: such bids still turn the least fee away, as [security.md](../../docs/security.md#what-is-not-defended) says. Until blocks have passed them over, no node can tell them from a real burst.
+A newcomer that displaced higher bids would let a payer displace real transfers for nothing. That was not built.
 
-**Cost.** None.
+**Test.** `TestARefundOutbidsAFloodAndIsStillPaidOnce` and `TestOnlyItsPayerCanRaiseARefundsFee`; `test/refund.test.ts` in the SDK.
+`TestBidsThatAreRenewedCannotKeepTheSuggestedFeeOutOrMakeItHigh` plays the first flood, and shows that a fee of 4 is in each next block.
 
-**Tried against it.** No fix was tried. The test has two mempools and no network. At the default size the flood is 200,000 transfers in 8 s, at each node that it is to shut, and less at a strained one.
+**Cost.** Under a flood a refund takes up to some eleven minutes, and the merchant's feed has one more entry. The raise goes by the highest suggestion, so that a liar cannot hold the refund back.
+A liar can therefore make a refund that has waited a minute pay 100 times the least fee, and each caller's raise as much.
+
+**Tried against it.** Six callers over two hours, a node that hides the flood, a flood that rises, one that ends after the raise, a raise that misses its window, and false raises from the customer.

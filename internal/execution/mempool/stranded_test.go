@@ -2,12 +2,10 @@ package mempool
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -143,29 +141,23 @@ func TestANewcomerInAStrandedTransfersPlaceKeepsIt(t *testing.T) {
 	}
 }
 
-// Each new flood takes the places of the last, just as those have become stranded.
-func TestKnownIssueBidsThatAreRenewedKeepTheLeastFeeOutOfEmptyBlocks(t *testing.T) {
+// Each new flood takes the places of the last, just as those have become stranded. That turns the least fee away,
+// so whoever must get in pays what is suggested, as a refund does once it has been raised.
+func TestBidsThatAreRenewedCannotKeepTheSuggestedFeeOutOrMakeItHigh(t *testing.T) {
 	const size, floods = 2 * soonTransfersMin, 5
-	s, refusals := newSplit(t, size), 0
+	s := newSplit(t, size)
 	for range floods {
 		s.bidForFree(1, size, 2)
+		s.gateway.tick()
 		for range soonBlocks {
-			if len(s.gateway.fill(2, 1)) == 0 {
-				refusals++
+			fee := s.gateway.SuggestedFee()
+			if err := s.gateway.submit(s.gateway.bidding(3, fee)); err != nil || fee > 4 {
+				t.Fatalf("the suggested fee is %d, and gets %v", fee, err)
 			}
 			s.nextBlock()
+			if paid := s.proposer.blockSizes[s.height%soonBlocks]; paid != 1 {
+				t.Fatalf("a block holds %d transfers, where only the one at the suggested fee can be paid", paid)
+			}
 		}
 	}
-	if s.proposer.lastBlocksTransfers() > soonBlocks {
-		t.Fatal("the bids were paid")
-	}
-	s.bidForFree(1, size, 2)
-	if err := s.gateway.submit(s.gateway.bidding(3, s.gateway.SuggestedFee())); err != nil {
-		t.Fatalf("even the suggested fee is refused: %v", err)
-	}
-	var symptom error
-	if refusals == floods*soonBlocks {
-		symptom = fmt.Errorf("the least fee was turned away before each of %d empty blocks", refusals)
-	}
-	knownissue.Shows(t, symptom)
 }

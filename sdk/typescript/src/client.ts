@@ -12,7 +12,7 @@ import { refund, type RefundOptions, type RefundOutcome } from "./refund.js";
 import { formatRequest, parseRequest, type PaymentRequest } from "./request.js";
 import { lookup, search, type Found, type SearchOptions } from "./search.js";
 import { settle, type Outcome, type SettleOptions } from "./settle.js";
-import { signOrder, transferId, type Order, type Signer } from "./transfer.js";
+import { signOrder, transferId, type Fees, type Order, type Signer } from "./transfer.js";
 
 /** Paying and following need `network`, or else `trustNodes`. */
 export interface ClientOptions {
@@ -71,14 +71,7 @@ export class Client {
     const best = await this.status(signal);
     const chainId = this.#nodes.chainId!;
     const asked: Order = typeof order === "string" ? parseRequest(chainId, order) : order;
-    const least = await this.#leastFee(best, asked, signal);
-    // The quickest node may be a liar, so the others get longer to answer if that could change the fee.
-    const doubted = asked.fee === undefined && (asked.urgent || suggestionOf(best, least) > least);
-    const ranked = await this.#nodes.ranked(signal, doubted ? HEDGE_DELAY_MS : undefined);
-    const statuses = [best, ...ranked.map(({ status }) => status ?? best)];
-    const suggestions = statuses.map((status) => suggestionOf(status, least)).sort((a, b) => Number(a - b));
-    const suggested = suggestions.at(asked.urgent ? -1 : 0)!;
-    return signOrder(chainId, { least, suggested }, signer, asked);
+    return signOrder(chainId, await this.#fees(best, asked, signal), signer, asked);
   }
 
   /**
@@ -120,13 +113,15 @@ export class Client {
   /**
    * Returns the whole of a payment to its payer. It pays at most once, however often and from wherever it is
    * called. It reads the chain since the payment, so an old one is slow. A declined refund can be tried again
-   * in ten minutes.
+   * in ten minutes. If it waits for a minute while a node suggests a higher fee, the signer pays itself 1 at
+   * that fee, and the refund pays as much from the next ten minutes on.
    */
   async refund(signer: Signer, id: string, options: RefundOptions = {}): Promise<RefundOutcome> {
-    ensure(this.#network, "a refund needs the network file, which fixes its fee");
+    ensure(this.#network, "a refund needs the network file, which fixes its first fee");
     await this.#ready();
-    // The fee is part of the id. If it fell with the minimum, two callers could sign two refunds, and both be paid.
-    return refund(this.#nodes, this.verifier, signer, { id, fee: this.#network.genesis.min_fee }, options);
+    const firstFee = fromDecimal("the least fee", this.#network.genesis.min_fee);
+    const fees = async (order: Order, signal: AbortSignal) => this.#fees(await this.status(signal), order, signal);
+    return refund(this.#nodes, this.verifier, signer, { id, firstFee, fees }, options);
   }
 
   /**
@@ -194,7 +189,17 @@ export class Client {
     return this.#nodes.any(async (_node, _signal, status) => status, signal);
   }
 
-  /** A network file from before the validators were known passes: transfers can be mined, and none is called final. */
+  /** The network's least fee, and the suggestion that an order goes by. */
+  async #fees(best: Status, order: Order, signal?: AbortSignal): Promise<Fees> {
+    const least = await this.#leastFee(best, order, signal);
+    // The quickest node may be a liar, so the others get longer to answer if that could change the fee.
+    const doubted = order.fee === undefined && (order.urgent || suggestionOf(best, least) > least);
+    const ranked = await this.#nodes.ranked(signal, doubted ? HEDGE_DELAY_MS : undefined);
+    const statuses = [best, ...ranked.map(({ status }) => status ?? best)];
+    const suggestions = statuses.map((status) => suggestionOf(status, least)).sort((a, b) => Number(a - b));
+    return { least, suggested: suggestions.at(order.urgent ? -1 : 0)! };
+  }
+
   /** Takes no node's word that the minimum has fallen. If the payer asks for less, it looks for newer proof first. */
   async #leastFee(best: Status, { fee }: Order, signal?: AbortSignal): Promise<bigint> {
     const { verifier } = this;
@@ -206,6 +211,7 @@ export class Client {
     return verifier.minFee;
   }
 
+  /** A network file from before the validators were known passes: transfers can be mined, and none is called final. */
   async #ready(): Promise<void> {
     ensure(
       this.verifier || this.#trusting,

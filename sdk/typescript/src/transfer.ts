@@ -88,7 +88,7 @@ export interface Fees {
 }
 
 /** No node would take a fee below the least, and its payer could not safely sign again until it had expired. */
-function feeOf(order: Order, { least, suggested }: Fees): bigint {
+export function feeOf(order: Order, { least, suggested }: Fees): bigint {
   const given = (what: string, value?: bigint | string) =>
     value === undefined ? undefined : fromDecimal(what, String(value));
   const most = given("feeMax", order.feeMax) ?? FEE_MULTIPLE_MAX * (least || 1n);

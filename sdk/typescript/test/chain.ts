@@ -1,13 +1,28 @@
-// Empty blocks with no finalization, which only a client that trusts its nodes takes.
+// Blocks with no finalization, which only a client that trusts its nodes takes.
 import { createHash } from "node:crypto";
+import { decodeAddress } from "../src/address.js";
+import type { Transfer } from "../src/index.js";
 
 const HEADER_BYTES = 345;
 const sha256 = (domain: string, bytes: Buffer) => createHash("sha256").update(domain).update(bytes).digest();
 const offsets = (...values: number[]) => Buffer.from(Uint32Array.from(values).buffer);
 
-/** Returns an answer of /v1/ledger with the one block at that height. */
-export function runOf(height: number, timeMs: number): Response {
-  const [header, body] = [Buffer.alloc(HEADER_BYTES), offsets(16, 16, 16, 16)];
+const TRANSFER_BYTES = 172;
+
+/** It must have no memo. */
+function encode({ payer, payee, amount, fee, expires_at_ms, reference, signature }: Transfer): Buffer {
+  const numbers = Buffer.from(BigUint64Array.from([amount, fee, expires_at_ms], (n) => BigInt(n)).buffer);
+  const rest = Buffer.from(reference + signature, "hex");
+  return Buffer.concat([decodeAddress(payer), decodeAddress(payee), numbers, rest, offsets(TRANSFER_BYTES)]);
+}
+
+/** Returns an answer of /v1/ledger with the one block at that height, which applies the transfers. */
+export function runOf(height: number, timeMs: number, transfers: Transfer[] = []): Response {
+  const places = offsets(...transfers.map((_, i) => 4 * transfers.length + i * TRANSFER_BYTES));
+  const [listed, outcomes] = [Buffer.concat([places, ...transfers.map(encode)]), Buffer.alloc(transfers.length)];
+  const end = 16 + listed.length + outcomes.length;
+  const body = Buffer.concat([offsets(16, 16 + listed.length, end, end), listed, outcomes]);
+  const header = Buffer.alloc(HEADER_BYTES);
   header.writeBigUInt64LE(BigInt(height), 32);
   header.writeBigUInt64LE(BigInt(timeMs), 40);
   sha256("larchmont/body/v1", body).copy(header, 81);

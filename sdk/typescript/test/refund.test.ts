@@ -1,0 +1,88 @@
+// Refunds over many windows, in virtual time. client/refund_slow_test.go plays the same floods, and expects the same fees.
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { Client, signerFromSeed, transferId, type Transfer } from "../src/index.js";
+import { runOf } from "./chain.js";
+import { receipts } from "./vectors.js";
+
+const { chain_id: chainId, network } = receipts;
+const [customer, seller] = [signerFromSeed(new Uint8Array(32)), signerFromSeed(new Uint8Array(32).fill(9))];
+const least = BigInt(network.genesis.min_fee);
+const [BLOCK_MS, MINUTE_MS] = [20_000, 60_000];
+
+/** A chain that begins with the clock at zero. It applies an id once, and turns away a fee below the floor. */
+function startChain(t: TestContext, floor: () => bigint) {
+  t.mock.timers.enable({ apis: ["setTimeout", "Date"], now: 0 });
+  t.mock.method(performance, "now", () => Date.now());
+  const taken = new Map<string, { transfer: Transfer; height: number }>();
+  const last = () => Math.floor(Date.now() / BLOCK_MS);
+  const statusOf = (id: string) => {
+    const { height } = taken.get(id)!;
+    const status = height <= last() ? { status: "finalized", final: true, block: { height } } : { status: "pending" };
+    return Response.json({ id, final: false, ...status });
+  };
+  const post = (transfer: Transfer) => {
+    const [id, height] = [transferId(chainId, transfer), last() + 1];
+    if (taken.has(id)) return statusOf(id);
+    if (transfer.expires_at_ms < last() * BLOCK_MS) {
+      return Response.json({ id, status: "rejected", final: true, reason: "expired" });
+    }
+    if (BigInt(transfer.fee) < floor() || transfer.expires_at_ms < height * BLOCK_MS) {
+      return Response.json({ code: "busy", detail: "" }, { status: 429 });
+    }
+    taken.set(id, { transfer, height });
+    return statusOf(id);
+  };
+  const fetch = async (text: unknown, { body }: RequestInit = {}) => {
+    const { host, pathname, searchParams } = new URL(String(text));
+    if (body) return post(JSON.parse(body as string));
+    if (pathname === "/v1/status") {
+      const fees = { min_fee: `${least}`, suggested_fee: `${host === "liar" ? least : floor()}` };
+      return Response.json({ chain_id: chainId, rules: "upgraded", syncing: false, ...fees });
+    }
+    if (pathname !== "/v1/ledger") return statusOf(pathname.slice(-64));
+    const from = Number(searchParams.get("from"));
+    if (from > last()) return new Response(Uint32Array.of(8, 8));
+    const held = [...taken.values()].filter(({ height }) => height === from).map(({ transfer }) => transfer);
+    return runOf(from, from * BLOCK_MS, held);
+  };
+  return {
+    client: new Client({ nodes: ["http://liar", "http://honest"], network, trustNodes: true, fetch }),
+    feesPaid: (payer: string, payee: string) =>
+      [...taken.values()].flatMap(({ transfer }) =>
+        transfer.payer === payer && transfer.payee === payee ? [BigInt(transfer.fee) / least] : [],
+      ),
+    /** Moves the clock on until the work is done. */
+    async during<T>(work: Promise<T>): Promise<T> {
+      const done = work.then(() => true);
+      while (!(await Promise.race([done, new Promise((turn) => setImmediate(turn, false))]))) t.mock.timers.tick(1000);
+      return work;
+    },
+  };
+}
+
+/** The multiple of the least fee that gets in, by the minute; and what the refund and the raises should pay. */
+const floods: Record<string, [floor: (minute: number) => bigint, refund: bigint, raises: bigint[]]> = {
+  "there is none": [() => 1n, 1n, []],
+  "it is steady": [() => 4n, 4n, [4n]],
+  "it rises": [(minute) => (minute < 9 ? 2n : 5n), 5n, [2n, 5n]],
+  "it ends after the raise": [(minute) => (minute < 5 ? 4n : 1n), 1n, [4n]],
+};
+
+for (const [name, [floor, fee, raises]] of Object.entries(floods)) {
+  test(`a refund outbids a flood and is still paid once: ${name}`, async (t) => {
+    let flooded = false;
+    const { client, feesPaid, during } = startChain(t, () => least * (flooded ? floor(Date.now() / MINUTE_MS) : 1n));
+    const paid = await during(client.pay(customer, { payee: seller.address, amount: 1250n }));
+    assert.ok(paid.status === "finalized");
+    const refund = () => client.refund(seller, paid.id, { timeoutMs: 25 * MINUTE_MS });
+    flooded = true;
+    for (const callers of [2, 1]) {
+      const outcomes = await during(Promise.all(Array.from({ length: callers }, refund)));
+      assert.ok(outcomes.every(({ status }) => status === "finalized"));
+      t.mock.timers.tick(11 * MINUTE_MS);
+    }
+    assert.deepEqual(feesPaid(seller.address, customer.address), [fee]);
+    assert.deepEqual([...new Set(feesPaid(seller.address, seller.address))], raises);
+  });
+}
