@@ -10,6 +10,6 @@ Beside 14 such peers it got four. Without [the rule that answers `busy`](return-
 **Test.** `TestSubnetsThatDrawAnswersAndDoNotReadThemHoldUpNoPeerThatDoes`. The peer has all 20 in under a minute.
 
 **Cost.** With all three queues full of askers that do read, an answer can take over 20 s. A peer's first unread answer in ten minutes still counts in the prompt queue.
-An honest peer that has read slowly waits behind those that do not read: `TestKnownIssueAPeerThatHasReadSlowlyWaitsBehindPeersThatDoNotRead`.
+An honest peer that had read slowly [waited behind those that do not read](review-engine-slow-readers-wait-behind-idle-ones.md).
 
 **Tried against it.** Idlers that hang up after 15 s and after 35 s. The crowds on narrow lines, which take as long as before.

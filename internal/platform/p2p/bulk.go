@@ -47,7 +47,7 @@ func (h *Host) writeAnswer(ctx context.Context, stream network.Stream, asker Rem
 			return err
 		}
 		defer outflow.release(to, len(answer))
-		defer func() { h.outflows.waitedFor(asker, lag) }()
+		defer func() { h.outflows.ended(asker, len(answer), unsent == 0, lag) }()
 	}
 	for slice := range slices.Chunk(answer, bulkSliceBytes) {
 		if err := h.bulk.Wait(ctx, to, len(slice)); err != nil {

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/lab/link"
 	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
@@ -96,6 +95,7 @@ func TestSubnetsThatDrawAnswersAndDoNotReadThemHoldUpNoPeerThatDoes(t *testing.T
 		{subnets: 40, hold: 35 * time.Second},
 		{subnets: 14, peers: true, hold: 35 * time.Second},
 		{subnets: 14, peers: true, hold: 15 * time.Second},
+		{subnets: 14, peers: true, hold: 35 * time.Second, lags: true},
 	} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			p2ptest.Bubble(t, func(t *testing.T) {
@@ -105,13 +105,4 @@ func TestSubnetsThatDrawAnswersAndDoNotReadThemHoldUpNoPeerThatDoes(t *testing.T
 			})
 		})
 	}
-}
-
-func TestKnownIssueAPeerThatHasReadSlowlyWaitsBehindPeersThatDoNotRead(t *testing.T) {
-	if race.Detector {
-		t.Skip("it needs the virtual clock")
-	}
-	p2ptest.Bubble(t, func(t *testing.T) {
-		knownissue.Shows(t, idlers{subnets: 14, peers: true, hold: 35 * time.Second, lags: true}.fetchAmong(t))
-	})
 }

@@ -17,40 +17,61 @@ const (
 	laggingLasts = 10 * time.Minute
 )
 
-// outflows keeps three kinds of asker from waiting for one another. An answer that is not read takes room in its
+// outflows keeps four kinds of asker from waiting for one another. An answer that is not read takes room in its
 // outflow and none of the pace, so in one queue a few strangers could shut out every peer at no cost.
 type outflows struct {
-	prompt, lagging, transient *outflow
+	prompt, lagging, idle, transient *outflow
 
 	mu       sync.Mutex
-	laggedAt map[Subnet]time.Time
+	laggards map[Subnet]laggard
+}
+
+// A laggard is a subnet that has kept an answer waiting. If it did not read that to its end, it is idle until it has read as much.
+type laggard struct {
+	at        time.Time
+	owedBytes int
 }
 
 func newOutflows() *outflows {
-	return &outflows{prompt: newOutflow(), lagging: newOutflow(), transient: newOutflow(), laggedAt: map[Subnet]time.Time{}}
+	return &outflows{
+		prompt: newOutflow(), lagging: newOutflow(), idle: newOutflow(), transient: newOutflow(), laggards: map[Subnet]laggard{},
+	}
 }
 
 func (o *outflows) of(asker Remote) *outflow {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	switch {
+	switch l := o.laggards[asker.Subnet]; {
 	case !asker.IsPeer:
 		return o.transient
-	case time.Since(o.laggedAt[asker.Subnet]) < laggingLasts:
-		return o.lagging
+	case time.Since(l.at) >= laggingLasts:
+		return o.prompt
+	case l.owedBytes > 0:
+		return o.idle
 	}
-	return o.prompt
+	return o.lagging
 }
 
-// waitedFor is told how long the writes of one answer have waited for its asker.
-func (o *outflows) waitedFor(asker Remote, lag time.Duration) {
-	if lag < lagMax || !asker.IsPeer {
+// ended is told how long the writes of one answer have waited for its asker, and whether they all went out.
+func (o *outflows) ended(asker Remote, bytes int, whole bool, lag time.Duration) {
+	if !asker.IsPeer {
 		return
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	maps.DeleteFunc(o.laggedAt, func(_ Subnet, at time.Time) bool { return time.Since(at) >= laggingLasts })
-	o.laggedAt[asker.Subnet] = time.Now()
+	maps.DeleteFunc(o.laggards, func(_ Subnet, l laggard) bool { return time.Since(l.at) >= laggingLasts })
+	l, known := o.laggards[asker.Subnet]
+	if lag >= lagMax {
+		l.at, known = time.Now(), true
+	}
+	if whole {
+		l.owedBytes = max(l.owedBytes-bytes, 0)
+	} else if lag >= lagMax {
+		l.owedBytes = max(l.owedBytes, bytes)
+	}
+	if known {
+		o.laggards[asker.Subnet] = l
+	}
 }
 
 // An outflow decides which paced answers to begin. Those that share the pace finish together, so one too many
