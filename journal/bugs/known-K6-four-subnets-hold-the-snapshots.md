@@ -1,15 +1,18 @@
-# Four subnets deny a server's snapshots to a long fetch
+# Four subnets denied a server's snapshots to a long fetch
 
-**How it showed.** Four readers each keep an old snapshot. A fifth begins on the newest, and loses it as soon as two newer ones are on offer. Beside three readers it keeps it.
+**How it showed.** Four readers each kept an old snapshot. A fifth began on the newest, and lost it as soon as two newer ones were on offer, again and again. Beside three readers it kept it.
 
-**Cause.** A server keeps only four old snapshots, the oldest first, since each can come to a copy of the whole state.
+**Cause.** A server keeps only four old snapshots, the oldest first, since each can come to a copy of the whole state. A node always began at the newest.
 
-**Fix.** None: it is open. Three ways were weighed, and none was built. To keep one for every subnet lets strangers fill the disk. To take turns breaks off
-honest fetches, which look the same, so that five of them might never end. A node could fall back on one of the four, which are on offer. That needs a day of
-headers and blocks more, and a snapshot that only liars may offer is how a fetch is dripped.
+**Fix.** A node that has lost a snapshot halfway joins the readers of an old one, at any peer that has some. Nothing can displace that one, and its own reads keep it when the others let go.
+If the node is past all of those it replays, which is then less work than they would need. The server is unchanged.
+A begun snapshot was also looked for only 65,536 blocks back, which at a block in 750 ms is 14 hours of the day for which it is kept. That is now 262,144, and the search ends at the first offer that will do.
 
-**Test.** `TestKnownIssueFourSubnetsDenyAServersSnapshotsToALongFetch`, which is expected to fail.
+**Test.** `TestALongFetchEndsThoughFourSubnetsHoldItsServersSnapshots` (slow) plays whole fetches. Without the fix the node has nothing after six minutes. With it, it has caught up in 81 s, and in 37 beside three readers.
+`TestAReaderKeepsALastingSnapshotWhateverItsOtherReadersDo` holds the server to its part.
 
-**Cost.** None.
+**Cost.** The first attempt is lost, and the next may need up to a day of blocks more. So may one after servers have merely restarted. A liar that serves part of a snapshot can then offer a day-old one too.
+By arithmetic, a fetch of over half a day can still be made to meet the end of a snapshot's day each time. 2 GB take under two hours at 2 Mbit/s.
 
-**Tried against it.** Only the server's shelf was played, and not a whole fetch.
+**Tried against it.** Readers that let go once the node has joined them, snapshots over 2,000 blocks back, a server that is slow to refuse, and a node that is past all four.
+The slow refusal beat a first draft: the snapshot was left as dripped, and not as lost.

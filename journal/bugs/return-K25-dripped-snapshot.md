@@ -9,8 +9,8 @@ Each next snapshot is allowed twice as long, so a node whose own line is slow st
 
 **Test.** `TestADrippedSnapshotIsLeftForOneThatHonestPeersOffer`, at a chunk in five minutes and at one in 25 s. The node catches up in three minutes.
 
-**Cost.** An honest fetch at under 1 Mbit/s can start again a few times. A server that keeps to 1 Mbit/s is not left, which is three and a half hours for 2 GB.
+**Cost.** An honest fetch at under 1 Mbit/s can start again a few times.
 
 **Tried against it.** `TestASlowSnapshotEndsThoughAStrangerOffersANewerOne`. A first draft counted failures, and by arithmetic let two chunks a minute hold a fetch of 2 GB for 17 hours.
-A second reader played a server at just over 1 Mbit/s, which is not left. That stays open: `TestKnownIssueASoleServerSlowsASnapshotToOneMbitBesideAQuickPeer`.
+A second reader played a server at just over 1 Mbit/s, which was not left. [A probe](return-K25b-a-sole-server-at-one-mbit.md) now ends that.
 `scenarios/long/slow-snapshot.toml`, an honest fetch of 1.6 GB at 2 Mbit/s with a power cut, still passes in virtual time.

@@ -12,4 +12,4 @@
 
 **Tried against it.** Sixteen subnets that ask again every millisecond. With twelve that keep asking for a checkpoint, a node has one within a minute, even if its block is full
 (`TestANodeGetsACheckpointThoughManySubnetsKeepAskingForIt`). It was not played against an engine's snapshot.
-A second reader played the other half of the limit, in which four subnets hold a server's four old snapshots. It is [still open](known-K6-four-subnets-hold-the-snapshots.md).
+A second reader played the other half of the limit, in which four subnets hold a server's four old snapshots. It is [mended too](known-K6-four-subnets-hold-the-snapshots.md).

@@ -8,8 +8,7 @@
 
 **Test.** `TestAServerThatFailedIsAskedAgainWhileAStrangerDripsItsAnswer`, with a server that is busy and one that lacks the block at first.
 
-**Cost.** A small request to each such peer every 3 s, for as long as the slow answer lasts. Three drippers that are asked before any honest peer still hold a fetch for up to seven minutes:
-`TestKnownIssueThreePeersThatDripTheirAnswersHoldAFetchForMinutes`.
+**Cost.** A small request to each such peer every 3 s, for as long as the slow answer lasts.
 
 **Tried against it.** The crowds on narrow lines, where honest answers are that slow.
-Another reader played two drippers, beside which the block still came within 10 s, and three, which held the fetch for 5 min 52 s after the server was free.
+Another reader played two drippers, beside which the block still came within 10 s, and three, which [held the fetch](review-engine-three-drippers-hold-a-fetch.md) for 5 min 52 s after the server was free.

@@ -143,7 +143,7 @@ func (s *sources) release(from planner.Source, stalled bool) {
 // after 30 s, and a second more for each 32 KB of blocks or accounts that has come.
 var hedging = hedged.Policy{
 	Review: 3 * time.Second, FlowingBytes: 192 << 10,
-	Unraced: 15 * time.Second, Timeout: math.MaxInt64, RequestsMax: 3,
+	Unraced: 15 * time.Second, Timeout: math.MaxInt64, RequestsMax: 3, ProbesMax: 3,
 }
 
 // retries lets the peers that were busy, or lacked the thing, be asked again while another draws its answer out.

@@ -291,7 +291,7 @@ func TestStrangersWhoOfferASnapshotThatNobodyHasDoNotHideARealOne(t *testing.T) 
 		victim.awaitPeers(1 + liars)
 		var err error
 		for range 10 {
-			if err = victim.syncer.takeSnapshot(t.Context(), &chaintest.Last(blocks).Header, never); err == nil {
+			if err = victim.syncer.takeSnapshot(t.Context(), &chaintest.Last(blocks).Header, false, never); err == nil {
 				return
 			}
 		}

@@ -30,7 +30,7 @@
 //     what has been stored is not fetched again after a crash.
 //   - A snapshot is never taken on a peer's word alone, and one that is begun is kept
 //     for as long as any peer serves it at a fair speed, or no other is on offer.
-//   - No answer of blocks or accounts is cut off while it comes at 32 KB a second. One that is slower is asked for
-//     again with fewer others beside it.
+//   - No answer of blocks or accounts is cut off while it comes at 32 KB a second, unless it only probes whether
+//     another peer is quicker. One that is slower is asked for again with fewer others beside it.
 //   - Serving snapshots takes half of one core at most, and the host paces what is sent.
 package catchup

@@ -8,13 +8,13 @@ import (
 	"fmt"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/lab/link"
 	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
@@ -90,7 +90,7 @@ func TestASnapshotWhoseServerStopsIsLeft(t *testing.T) {
 }
 
 // The only server of a snapshot of 32 chunks sends one in 5 s, which is just over 1 Mbit/s. An honest peer comes at once with a newer one.
-func TestKnownIssueASoleServerSlowsASnapshotToOneMbitBesideAQuickPeer(t *testing.T) {
+func TestASnapshotThatComesAtOneMbitIsLeftForThatOfAQuickPeer(t *testing.T) {
 	if race.Detector {
 		t.Skip("it needs the virtual clock")
 	}
@@ -106,11 +106,10 @@ func TestKnownIssueASoleServerSlowsASnapshotToOneMbitBesideAQuickPeer(t *testing
 			mu.Unlock()
 			return await.Sleep(ctx, wait)
 		})
-		var symptom error
 		if took > dripGrace+20*time.Second {
-			symptom = fmt.Errorf("it kept to the slow snapshot for all of %v", took)
+			t.Fatalf("it kept to the slow snapshot for all of %v", took)
 		}
-		knownissue.Shows(t, symptom)
+		t.Logf("it had caught up after %v", took)
 	})
 }
 
@@ -160,13 +159,8 @@ func TestAServerThatFailedIsAskedAgainWhileAStrangerDripsItsAnswer(t *testing.T)
 	play("busy", p2p.ErrBusy, 1)
 	play("lacking the block", errLacking, 1)
 	play("busy, beside two", p2p.ErrBusy, 2)
-}
-
-func TestKnownIssueThreePeersThatDripTheirAnswersHoldAFetchForMinutes(t *testing.T) {
-	if race.Detector {
-		t.Skip("it needs the virtual clock")
-	}
-	p2ptest.Bubble(t, func(t *testing.T) { knownissue.Shows(t, fetchFromALateServer(t, p2p.ErrBusy, 3)) })
+	play("busy, beside three", p2p.ErrBusy, 3)
+	play("lacking the block, beside three", errLacking, 3)
 }
 
 // The one honest server fails for 20 s. Each stranger sends the largest answer there can be, just fast enough to be waited for.
@@ -204,4 +198,119 @@ func fetchFromALateServer(t *testing.T, failure error, strangers int) error {
 		return errors.Join(fmt.Errorf("the fetch ended %v after the server was free", late), err)
 	}
 	return nil
+}
+
+// The node's own line is what is slow. A peer that comes later, with only newer snapshots, could send no faster.
+func TestASnapshotOnANarrowLineIsNotLeftForThatOfAnotherPeer(t *testing.T) {
+	crowd{servers: 2, returners: 1, bitsPerSecond: narrowBitsPerSecond}.run(t, func(t *testing.T, n *chaintest.Network) {
+		n.Genesis.Filler = network.Filler{Count: 34 * state.ChunkAccountsMax, Balance: 5}
+		n.ChainID = (&network.File{Genesis: n.Genesis}).ChainID()
+		address := func(i int) netip.AddrPort {
+			return netip.AddrPortFrom(netip.AddrFrom4([4]byte{60, byte(i), 0, 1}), uint16(9000+i))
+		}
+		memory := link.NewMemory(link.Layout{
+			Nodes: map[string]int{address(0).String(): 0, address(1).String(): 1, address(2).String(): 2}, BitsPerSecond: narrowBitsPerSecond,
+		})
+		join := func(i int, boot ...string) *engine {
+			return prepareOn(t, p2p.Config{
+				Layer: "test", Identity: p2p.NewIdentity(), Listen: address(i).String(), BootNodes: boot,
+				Sockets: memory.Plug(link.Owner{Address: address(i).Addr(), Node: i, Layer: link.Engine, Delay: 50 * time.Millisecond}),
+			}, n.Node(chaintest.ThresholdAt(10), snapshotsEvery(32)), Config{SnapshotBeyondBlocks: 16})
+		}
+		server := join(0)
+		blocks := history(server.Node, 10, 30)
+		final := chaintest.Last(blocks)
+		node := join(1, server.startServing().host.Address())
+		_ = node.Follow(final, final)
+		node.start()
+		p2ptest.Await(t, "it has begun", func() bool { p := node.syncer.Progress(); return p.Unit == Accounts && p.Done > 0 })
+		late := join(2, node.host.Address())
+		replay(late.Node, blocks)
+		for range 100 {
+			final = late.Extend(ledger.KindStaked, final, 1)[0]
+			late.MustFollow(final, final)
+		}
+		late.startServing()
+		for began := time.Now(); node.Follow(final, final) != nil; time.Sleep(time.Second) {
+			if time.Since(began) > 5*time.Minute {
+				t.Fatalf("after five minutes it says: %s", node.syncer.Progress())
+			}
+		}
+		if executed := len(node.Recent()); executed < 32 {
+			t.Fatalf("it executed only %d blocks, and so left the snapshot that it had begun", executed)
+		}
+	})
+}
+
+// Four subnets each hold an old snapshot at the only server, which drops any other before a fetch of it can end.
+func TestALongFetchEndsThoughFourSubnetsHoldItsServersSnapshots(t *testing.T) {
+	if race.Detector {
+		t.Skip("it needs the virtual clock")
+	}
+	for name, c := range map[string]hogs{
+		"three leave it a place":              {count: 3},
+		"theirs are recent":                   {count: 4},
+		"the server is slow to refuse":        {count: 4, slowToRefuse: true},
+		"theirs are long past":                {count: 4, since: 2 * headersMax},
+		"they let go once it has joined them": {count: 4, letGo: true},
+		"the node is past all those":          {count: 4, nodeAt: 200, since: 200},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, c.fetchAmong)
+		})
+	}
+}
+
+// Hogs each keep a snapshot, and some blocks have passed since. The node that then returns holds the chain up to nodeAt.
+type hogs struct {
+	count, since, nodeAt int
+	letGo, slowToRefuse  bool
+}
+
+func (c hogs) fetchAmong(t *testing.T) {
+	n, settings := crowdedNetwork(t), chaintest.ThresholdAt(10)
+	server := prepare(t, n.Node(settings, snapshotsEvery(32)), Config{})
+	blocks := history(server.Node, 10, 30)
+	var hogged []ledger.Header
+	var joined atomic.Bool
+	grow := func(count int) *ledger.Block {
+		for range count {
+			for hog, header := range hogged {
+				if c.letGo && joined.Load() {
+					header = server.Snapshots.Offered()[0]
+				}
+				server.Snapshots.Lease(header.Hash(), fmt.Sprint("hog", hog))
+			}
+			blocks = append(blocks, server.Extend(ledger.KindStaked, chaintest.Last(blocks), 1)...)
+			server.MustFollow(chaintest.Last(blocks), chaintest.Last(blocks))
+		}
+		return chaintest.Last(blocks)
+	}
+	for range c.count {
+		hogged = append(hogged, server.Snapshots.Offered()[0])
+		grow(32)
+	}
+	final := grow(64 + c.since)
+	tamper(server, "chunk/1", func(ctx context.Context, wanted *chunkRequest) (*state.Chunk, error) {
+		server.Snapshots.Lease(wanted.Block, "honest")
+		if wanted.Block == hogged[c.count-1].Hash() {
+			joined.Store(true)
+		}
+		if _, err := server.Snapshots.Accounts(wanted.Block); err == nil || c.slowToRefuse {
+			await.Sleep(ctx, 12*time.Second)
+		}
+		return server.honest().chunk(ctx, wanted)
+	})
+	node := prepare(t, replay(n.Node(settings, snapshotsEvery(32)), blocks[:c.nodeAt]), Config{SnapshotBeyondBlocks: 16}, server.startServing())
+	_ = node.Follow(final, final)
+	node.start()
+	began, goal := time.Now(), final.Header.Height
+	for ; node.Status().Tip.Height < goal; time.Sleep(time.Second) {
+		if time.Since(began) > 6*time.Minute {
+			t.Fatalf("after six minutes it is at %d of %d, and says: %s", node.Status().Tip.Height, goal, node.syncer.Progress())
+		}
+		final = grow(4)
+		_ = node.Follow(final, final)
+	}
+	t.Logf("it had caught up after %v", time.Since(began))
 }

@@ -133,7 +133,7 @@ func TestASnapshotThatOnlyLiarsKeepIsNotBegun(t *testing.T) {
 				liar := prepare(t, replay(network.Node(settings, snapshotsEvery(every)), blocks), Config{}).startServing()
 				victim := prepare(t, network.Node(settings, snapshotsEvery(16)), Config{}, liar, prepare(t, full, Config{}).startServing())
 				victim.startServing().awaitPeers(2)
-				chosen, err := victim.syncer.chooseSnapshot(t.Context(), &chaintest.Last(blocks).Header)
+				chosen, err := victim.syncer.chooseSnapshot(t.Context(), &chaintest.Last(blocks).Header, false)
 				if err != nil || chosen.Height != 16 {
 					t.Fatalf("it chose the snapshot at %v (%v), which no honest peer has", chosen.Ref(), err)
 				}

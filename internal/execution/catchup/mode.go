@@ -36,6 +36,11 @@ const (
 	accountsPerSecondMin = 3200
 	dripGrace            = 2 * time.Minute
 
+	// One that has taken probeEvery longer than it would at 4 Mbit/s, which one honest server gives, is measured
+	// against its rivals that often. It is left if they send twice as fast.
+	accountsPerSecondFair = 4 * accountsPerSecondMin
+	probeEvery            = 30 * time.Second
+
 	firstReplaySpell = time.Minute
 	spellsMax        = 16
 )
@@ -52,7 +57,9 @@ type syncMode struct {
 	// snapshotTook adds up the attempts at the snapshot that is begun, and dripped counts those that were left as too slow.
 	snapshotTook time.Duration
 	dripped      int
-	spells       int // Replays that stood in for a snapshot, and ran out of time.
+	// lost is set once a snapshot has been dropped by its servers halfway. Their places for old ones may all be taken.
+	lost   bool
+	spells int // Replays that stood in for a snapshot, and ran out of time.
 }
 
 func worthASnapshot(accounts uint64) (gapBlocks uint64) {
@@ -106,6 +113,16 @@ func (r *syncMode) snapshotFailed(took time.Duration, held uint64, gained bool) 
 func (r *syncMode) isDripped(running time.Duration, held uint64) bool {
 	allowed := dripGrace + time.Duration(held/accountsPerSecondMin)*time.Second
 	return (r.snapshotTook+running)>>r.dripped > allowed
+}
+
+// isSlow is isDripped for a higher bar, which a node on a narrow line would always miss. So it only calls for a probe.
+func (r *syncMode) isSlow(running time.Duration, held uint64) bool {
+	return (r.snapshotTook+running)>>r.dripped > probeEvery+time.Duration(held/accountsPerSecondFair)*time.Second
+}
+
+// isOutrun reports whether a probe has brought accounts twice as fast as the snapshot has so far.
+func (r *syncMode) isOutrun(running time.Duration, held uint64, probedPerSecond float64) bool {
+	return probedPerSecond > max(2*float64(held)/(r.snapshotTook+running).Seconds(), accountsPerSecondMin)
 }
 
 // replaySpell is how long to replay before looking for a snapshot again. It doubles, since each

@@ -70,7 +70,7 @@ func TestANodeWhoseSnapshotsHourHasSinceBeenPrunedTakesAnother(t *testing.T) {
 			early := prepare(t, source, Config{}, node.startServing()).startServing()
 			defer early.stop()
 			node.awaitPeers(1)
-			if err := node.syncer.takeSnapshot(t.Context(), &final.Header, never); err != nil {
+			if err := node.syncer.takeSnapshot(t.Context(), &final.Header, false, never); err != nil {
 				t.Fatal(err)
 			}
 		})

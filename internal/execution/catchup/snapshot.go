@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/catchup/planner"
@@ -27,10 +28,13 @@ const (
 	chunkTakes        = 5 * time.Second
 	// chunkFailuresMax chunks in a row that nobody supplies end an attempt.
 	chunkFailuresMax = 2 * chunksInFlightMax
+	// probedMax servers fill a line of 20 Mbit/s. An account takes accountBytes of a chunk.
+	probedMax    = 4
+	accountBytes = 40
 	// backfillLegBlocks is small because the sizes of those blocks are not known.
 	backfillLegBlocks = 16
-	// resumeDepthMax is a day and a half of slots, longer than peers keep a snapshot for its readers.
-	resumeDepthMax = 64 * headersMax
+	// keptDepthMax is a day of blocks at three a second, which is as long as peers keep a snapshot for its readers.
+	keptDepthMax = 256 * headersMax
 )
 
 var (
@@ -39,23 +43,32 @@ var (
 	errDripped    = errors.New("the snapshot comes too slowly, and other peers offer a newer one")
 )
 
-// takeSnapshot installs a snapshot of the trusted block, or of a near ancestor. It gives up once tooSlow says so, if
-// there is another to take.
-func (s *Syncer) takeSnapshot(ctx context.Context, trusted *ledger.Header, tooSlow func() bool) error {
-	header, err := s.chooseSnapshot(ctx, trusted)
+// A speedCheck reports whether the snapshot that is being fetched should be left for that of some rivals.
+type speedCheck func(ctx context.Context, rivals hint) (tooSlow bool)
+
+// takeSnapshot installs a snapshot of the trusted block, or of an ancestor. It gives up once tooSlow says so, which is
+// asked only while there are rivals: peers that offer a newer one instead.
+func (s *Syncer) takeSnapshot(ctx context.Context, trusted *ledger.Header, lasting bool, tooSlow speedCheck) error {
+	header, err := s.chooseSnapshot(ctx, trusted, lasting)
 	if err != nil {
 		return err
 	}
 	ref := header.Ref()
 	offers := func(p *peers.Peer) bool { return slices.Contains(p.Snapshots, ref) }
 	offerers := slices.DeleteFunc(s.peers.All(), func(p peers.Peer) bool { return !offers(&p) })
-	offersAnother := func(p peers.Peer) bool {
-		return !offers(&p) && slices.ContainsFunc(p.Snapshots, func(other ledger.Ref) bool { return other.Height > ref.Height })
+	isRival := func(p *peers.Peer) bool {
+		return !offers(p) && slices.ContainsFunc(p.Snapshots, func(other ledger.Ref) bool { return other.Height > ref.Height })
 	}
-	err = unlessDripped(ctx, func() bool { return tooSlow() && slices.ContainsFunc(s.peers.All(), offersAnother) },
-		func(ctx context.Context) error { return s.fetchSnapshot(ctx, hint{likely: offers}, header) })
+	dripped := func(ctx context.Context) bool {
+		return slices.ContainsFunc(s.peers.All(), func(p peers.Peer) bool { return isRival(&p) }) &&
+			tooSlow(ctx, hint{likely: isRival, only: true})
+	}
+	err = unlessDripped(ctx, dripped, func(ctx context.Context) error { return s.fetchSnapshot(ctx, hint{likely: offers}, header) })
 	if errors.Is(err, errDripped) {
 		s.sources.brokeOffer(offerers, chosenCreditDoublings+1) // Any one other peer then outweighs them.
+		if !slices.ContainsFunc(s.peers.All(), func(p peers.Peer) bool { return offers(&p) }) {
+			return errors.Join(err, errNoResume)
+		}
 	}
 	if !errors.Is(err, errUnavailable) {
 		return err
@@ -71,13 +84,13 @@ func (s *Syncer) takeSnapshot(ctx context.Context, trusted *ledger.Header, tooSl
 }
 
 // unlessDripped runs a fetch, and ends it with errDripped as soon as dripped reports true.
-func unlessDripped(ctx context.Context, dripped func() bool, fetch func(context.Context) error) error {
+func unlessDripped(ctx context.Context, dripped func(context.Context) bool, fetch func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	defer cancel(nil)
 	watcher.Go(func() {
-		for !dripped() && await.Sleep(ctx, lookEvery) {
+		for !dripped(ctx) && await.Sleep(ctx, lookEvery) {
 		}
 		cancel(errDripped) // This does nothing if the fetch has ended.
 	})
@@ -85,6 +98,29 @@ func unlessDripped(ctx context.Context, dripped func() bool, fetch func(context.
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	return nil
+}
+
+// probe asks some rivals, other than those tried, for a chunk each, and returns how many accounts a second came.
+// That shows whose line is slow. The chunks are not checked, since a liar could as well send true ones.
+func (s *Syncer) probe(ctx context.Context, rivals hint, tried map[p2p.PeerID]bool) (accountsPerSecond float64) {
+	ctx, cancel := context.WithTimeout(ctx, chunkTakes)
+	defer cancel()
+	var askers sync.WaitGroup
+	var arrived atomic.Int64
+	began := time.Now()
+	for range probedMax {
+		p, found := s.sources.take(rivals, tried)
+		if !found {
+			clear(tried)
+			break
+		}
+		askers.Go(func() {
+			defer s.sources.release(sourceOf(&p), false)
+			_, _ = s.services.chunks.RequestCounting(ctx, p.ID, wire.MustMarshal(&chunkRequest{Block: p.Snapshots[0].Hash}), &arrived)
+		})
+	}
+	askers.Wait()
+	return float64(arrived.Load()/accountBytes) / max(time.Since(began), time.Second).Seconds()
 }
 
 // InstallingSnapshot is logged before a node gives up its history, so that no crash can hide why that is gone.
@@ -124,10 +160,18 @@ func (s *Syncer) fetchSnapshot(ctx context.Context, h hint, header *ledger.Heade
 //
 // Only the heights at which every node keeps one count. At any other, a liar would be the only source, and
 // could draw the fetch out for as long as it liked.
-func (s *Syncer) chooseSnapshot(ctx context.Context, trusted *ledger.Header) (*ledger.Header, error) {
+//
+// With lasting, it joins the readers of an old snapshot, wherever a peer has any. If this node is past all of those, there is
+// none to take, and the replay that follows is shorter than the one that they would need.
+func (s *Syncer) chooseSnapshot(ctx context.Context, trusted *ledger.Header, lasting bool) (*ledger.Header, error) {
 	begun, depthMax := s.chain.State().Importing(), uint64(headersMax)
+	if begun != nil || lasting {
+		depthMax = keptDepthMax
+	}
+	resuming := false
 	if begun != nil {
-		depthMax = resumeDepthMax
+		held, _ := begun.Progress()
+		resuming = held > 0
 	}
 	type offerer struct {
 		planner.Source
@@ -136,6 +180,9 @@ func (s *Syncer) chooseSnapshot(ctx context.Context, trusted *ledger.Header) (*l
 	offers, counted, depth := map[ledger.Ref]float64{}, map[offerer]bool{}, uint64(0)
 	floor := s.chain.Status().Floor
 	for _, p := range s.peers.All() {
+		if lasting && !resuming {
+			p.Snapshots = snapshot.Lasting(p.Snapshots)
+		}
 		for _, offer := range p.Snapshots {
 			// The tip is no guide, since it may be on a fork that is longer than the chain.
 			ahead := floor < offer.Height && s.chain.HashAt(offer.Height) != offer.Hash
@@ -147,17 +194,18 @@ func (s *Syncer) chooseSnapshot(ctx context.Context, trusted *ledger.Header) (*l
 			}
 		}
 	}
-	headers, err := s.offeredAncestors(ctx, trusted, depth, offers)
+	isBegun := func(h ledger.Header) bool { return begun != nil && h.StateRoot == begun.Root() }
+	headers, err := s.offeredAncestors(ctx, trusted, depth, offers, func(h ledger.Header) bool {
+		return isBegun(h) || begun == nil && !isOutweighed(h.Ref(), offers)
+	})
 	if err != nil {
 		return nil, err
 	}
-	if begun != nil {
-		if i := slices.IndexFunc(headers, func(h ledger.Header) bool { return h.StateRoot == begun.Root() }); i >= 0 {
-			return &headers[i], nil
-		}
-		if held, _ := begun.Progress(); held > 0 {
-			return nil, errNoResume
-		}
+	if i := slices.IndexFunc(headers, isBegun); i >= 0 {
+		return &headers[i], nil
+	}
+	if resuming {
+		return nil, errNoResume
 	}
 	best := 0.0
 	for _, header := range headers {
@@ -170,9 +218,19 @@ func (s *Syncer) chooseSnapshot(ctx context.Context, trusted *ledger.Header) (*l
 	return &headers[0], nil
 }
 
-// offeredAncestors returns those of the depth blocks up to trusted that are on offer, newest first.
+// isOutweighed reports whether an older offer has twice as much behind it.
+func isOutweighed(block ledger.Ref, offers map[ledger.Ref]float64) bool {
+	for other, weight := range offers {
+		if other.Height < block.Height && 2*offers[block] <= weight {
+			return true
+		}
+	}
+	return false
+}
+
+// offeredAncestors returns those of the depth blocks up to trusted that are on offer, newest first. It stops at one that will do.
 func (s *Syncer) offeredAncestors(
-	ctx context.Context, trusted *ledger.Header, depth uint64, offers map[ledger.Ref]float64,
+	ctx context.Context, trusted *ledger.Header, depth uint64, offers map[ledger.Ref]float64, willDo func(ledger.Header) bool,
 ) ([]ledger.Header, error) {
 	var offered []ledger.Header
 	for next, height := trusted.Hash(), trusted.Height; depth > 0; {
@@ -191,7 +249,9 @@ func (s *Syncer) offeredAncestors(
 		}
 		for _, header := range headers {
 			if offers[ledger.Ref{Height: header.Height, Hash: next}] > 0 {
-				offered = append(offered, header)
+				if offered = append(offered, header); willDo(header) {
+					return offered, nil
+				}
 			}
 			next, height = header.Parent, header.Height-1
 		}

@@ -112,7 +112,7 @@ func TestASnapshotThatWasBegunIsChosenAgainLongAfter(t *testing.T) {
 		if _, err := fresh.State().Import(begun.StateRoot); err != nil {
 			t.Fatal(err)
 		}
-		chosen, err := fresh.syncer.chooseSnapshot(t.Context(), &chaintest.Last(blocks).Header)
+		chosen, err := fresh.syncer.chooseSnapshot(t.Context(), &chaintest.Last(blocks).Header, false)
 		if err != nil || *chosen != begun {
 			t.Fatalf("chose %v, %v; want block %s", chosen, err, begun.Ref())
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/headers"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -175,7 +176,7 @@ func (d *syncTasks) haltIfRefused(plan *blocktree.Plan, final *ledger.Header, er
 // trySnapshot makes one attempt. Its error wraps errNoPatience once the caller should do without.
 func (d *syncTasks) trySnapshot(ctx context.Context, trusted *ledger.Header) error {
 	before, began := d.accountsFetched(), time.Now()
-	err := d.takeSnapshot(ctx, trusted, func() bool { return d.mode.isDripped(time.Since(began), d.accountsFetched()) })
+	err := d.takeSnapshot(ctx, trusted, d.mode.lost, d.speedCheck(began))
 	if err == nil {
 		d.mode = syncMode{jumped: true}
 	}
@@ -191,12 +192,30 @@ func (d *syncTasks) trySnapshot(ctx context.Context, trusted *ledger.Header) err
 	if abandonErr := d.chain.State().AbandonImport(); abandonErr != nil {
 		return abandonErr
 	}
+	d.mode.lost = d.mode.lost || held > 0 && (!errors.Is(err, errDripped) || errors.Is(err, errNoResume))
 	if d.mode.snapshotTook = 0; held == 0 && !errors.Is(err, errDripped) {
 		return fmt.Errorf("%w: %w", errNoPatience, err)
 	}
-	d.log.Warn("no peer serves the snapshot that was begun, or not fast enough; starting again at a newer one", "accounts_dropped", held, "error", err)
+	d.log.Warn("no peer serves the snapshot that was begun, or not fast enough; starting again at another", "accounts_dropped", held, "error", err)
 	d.mode.snapshotFailingFor = 0
 	return err
+}
+
+// speedCheck judges one attempt. A node that starts from the trusted block probes nobody, since it could take no newer snapshot.
+func (d *syncTasks) speedCheck(began time.Time) speedCheck {
+	probedAt, probed := began, map[p2p.PeerID]bool{}
+	return func(ctx context.Context, rivals hint) bool {
+		running, held := time.Since(began), d.accountsFetched()
+		if d.mode.isDripped(running, held) {
+			return true
+		}
+		if d.awaitsTrusted.Load() || time.Since(probedAt) < probeEvery || !d.mode.isSlow(running, held) {
+			return false
+		}
+		perSecond := d.probe(ctx, rivals, probed)
+		probedAt = time.Now()
+		return d.mode.isOutrun(running, held, perSecond)
+	}
 }
 
 func (d *syncTasks) accountsFetched() (done uint64) {

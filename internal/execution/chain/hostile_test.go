@@ -7,8 +7,8 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/snapshot"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -116,24 +116,31 @@ func TestOneReaderWhoAsksForEverySnapshotDoesNotDisplaceAnothers(t *testing.T) {
 	check(t, err)
 }
 
-// keptAmongHogs returns why a reader's snapshot is gone 20 blocks later, if some subnets each held an older one first.
-func keptAmongHogs(t *testing.T, hogs int) error {
+// Four subnets hold every place for an old snapshot. A reader that joins one of them keeps it when they all move on.
+func TestAReaderKeepsALastingSnapshotWhateverItsOtherReadersDo(t *testing.T) {
+	const hogs = 4
 	server := chaintest.NewNetwork(t).Node(chaintest.ThresholdAt(1), snapshotsEvery(2))
 	blocks := finalize(server, mined(server, 1), 1)
-	var wanted ledger.Header
-	for reader := range hogs + 1 { // The last is honest.
-		wanted = server.Snapshots.Offered()[0]
-		server.Snapshots.Lease(wanted.Hash(), strconv.Itoa(reader))
+	for hog := range hogs {
+		server.Snapshots.Lease(server.Snapshots.Offered()[0].Hash(), strconv.Itoa(hog))
 		blocks = finalize(server, blocks, 2)
 	}
-	finalize(server, blocks, 20)
-	_, err := server.Snapshots.Accounts(wanted.Hash())
-	return err
-}
-
-func TestKnownIssueFourSubnetsDenyAServersSnapshotsToALongFetch(t *testing.T) {
-	check(t, keptAmongHogs(t, 3))
-	knownissue.Shows(t, keptAmongHogs(t, 4))
+	blocks = finalize(server, blocks, 20)
+	var offers []ledger.Ref
+	for _, header := range server.Snapshots.Offered() {
+		offers = append(offers, header.Ref())
+	}
+	wanted := snapshot.Lasting(offers)[0].Hash
+	server.Snapshots.Lease(wanted, "honest")
+	for round := range 40 {
+		if round >= 10 {
+			offered := server.Snapshots.Offered()
+			server.Snapshots.Lease(offered[round%len(offered)].Hash(), strconv.Itoa(round%hogs))
+		}
+		blocks = finalize(server, blocks, 1)
+	}
+	_, err := server.Snapshots.Accounts(wanted)
+	check(t, err)
 }
 
 func TestARivalTerminalBlockOnADeepForkIsExecutedOnlyOnceAProposerBuildsOnIt(t *testing.T) {

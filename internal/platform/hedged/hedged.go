@@ -7,7 +7,8 @@
 // It promises that:
 //   - A peer that fails delays nothing, and one that is silent delays the fetch by one [Policy.Review].
 //   - A peer that drips its answer delays the fetch by [Policy.Unraced] and one review at most.
-//   - A slow answer is still taken if it comes first, and is never dropped while it flows.
+//   - A slow answer is still taken if it comes first, and is never dropped while it flows, unless it is a probe.
+//   - Peers that drip cannot hold every place. Beyond those a further peer is probed, which shows whose line is slow.
 package hedged
 
 import (
@@ -34,6 +35,9 @@ type Policy struct {
 	Timeout time.Duration
 	// RequestsMax may be out at once.
 	RequestsMax int
+	// ProbesMax more may be out, once the first is older than Unraced. A probe is kept only while it comes clearly
+	// faster than all before it, which it cannot if our own line is full. The next after one that did not waits for Unraced.
+	ProbesMax int
 }
 
 // A Request is one peer's part in a fetch.
@@ -49,6 +53,34 @@ type Request struct {
 
 // Stalled reports whether the last review found the request too slow to be relied on.
 func (r *Request) Stalled() bool { return r.stalled.Load() }
+
+// speed is in bytes a second since the request was made, so that a burst during a probe gains a dripper nothing.
+func (r *Request) speed() float64 { return float64(r.Arrived.Load()) / time.Since(r.began).Seconds() }
+
+// dropSlowProbes reports whether there were any. A probe has one review for its round trip, and is judged from the second.
+func (p *Policy) dropSlowProbes(requests []*Request) (dropped bool) {
+	const clearly = 1.5
+	fastest := 0.0
+	for i, r := range requests {
+		if i >= p.RequestsMax && time.Since(r.began) > p.Review*3/2 && r.speed() <= clearly*fastest {
+			r.drop()
+			dropped = true
+		}
+		fastest = max(fastest, r.speed())
+	}
+	return dropped
+}
+
+// hasRoom reports whether one more request may be made beside those that are out.
+func (p *Policy) hasRoom(out []*Request, probeDroppedAt time.Time) bool {
+	if len(out) < p.RequestsMax {
+		return true
+	}
+	newest := out[len(out)-1]
+	judged := len(out) == p.RequestsMax || time.Since(newest.began) >= p.Unraced
+	return judged && len(out) < p.RequestsMax+p.ProbesMax &&
+		time.Since(out[0].began) >= p.Unraced && time.Since(probeDroppedAt) >= p.Unraced
+}
 
 // review reports whether any of the requests can be relied on, and drops those that are overdue.
 func (p *Policy) review(requests []*Request) (reliable bool) {
@@ -82,13 +114,14 @@ func Fetch[Peer, Answer any](
 	var askers sync.WaitGroup
 	defer askers.Wait()
 	defer cancel()
-	outcomes := make(chan outcome, policy.RequestsMax)
+	outcomes := make(chan outcome, policy.RequestsMax+policy.ProbesMax)
 	reviews := time.NewTicker(policy.Review)
 	defer reviews.Stop()
 	var out []*Request
+	var probeDroppedAt time.Time
 	last := outcome{err: ErrNobody}
 	for reliable := false; last.err != nil; {
-		if !reliable && len(out) < policy.RequestsMax && ctx.Err() == nil {
+		if !reliable && policy.hasRoom(out, probeDroppedAt) && ctx.Err() == nil {
 			if peer, found := next(); found {
 				asking, drop := context.WithCancel(ctx)
 				request := &Request{began: time.Now(), drop: drop}
@@ -105,7 +138,9 @@ func Fetch[Peer, Answer any](
 		}
 		select {
 		case <-reviews.C:
-			reliable = policy.review(out)
+			if reliable = policy.review(out); policy.dropSlowProbes(out) {
+				probeDroppedAt = time.Now()
+			}
 		case last = <-outcomes:
 			out = slices.DeleteFunc(out, func(r *Request) bool { return r == last.request })
 			reliable = slices.ContainsFunc(out, func(r *Request) bool { return !r.Stalled() })

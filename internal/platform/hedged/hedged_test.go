@@ -70,3 +70,31 @@ func TestWhoseAnswerIsTakenAndWhen(t *testing.T) {
 		})
 	}
 }
+
+func TestAFurtherPeerIsProbedWhileDrippersHoldEveryPlace(t *testing.T) {
+	const s = time.Second
+	policy := Policy{Review: s, FlowingBytes: 1000, Unraced: 6 * s, Timeout: time.Hour, RequestsMax: 2, ProbesMax: 2}
+	drips, dripsFaster, honest := peer{500, 100, 100, nil}, peer{1200, 100, 100, nil}, peer{5000, 10, 10, nil}
+	for name, c := range map[string]struct {
+		peers []peer
+		want  int
+		after time.Duration
+	}{
+		"a quicker probe is kept":                   {[]peer{drips, drips, honest}, 2, 15 * s},
+		"one that is no quicker makes way":          {[]peer{drips, drips, drips, honest}, 3, 23 * s},
+		"so does one that is silent":                {[]peer{drips, drips, {answers: 100}, honest}, 3, 23 * s},
+		"a quicker dripper does not end the probes": {[]peer{drips, drips, dripsFaster, honest}, 3, 21 * s},
+		"a probe that fails costs no time":          {[]peer{drips, drips, {err: errors.New("no")}, honest}, 3, 15 * s},
+		"no probe displaces a slow answer":          {[]peer{{500, 30, 30, nil}, drips, {5000, 100, 100, nil}}, 0, 27 * s},
+		"on a full line the first answer is taken":  {[]peer{{500, 30, 30, nil}, drips, {500, 5, 5, nil}}, 0, 27 * s},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			_, from, err := Fetch(t.Context(), policy, InOrder([]int{0, 1, 2, 3}[:len(c.peers)]),
+				func(ctx context.Context, i int, r *Request) (bool, error) { return true, c.peers[i].ask(ctx, r) })
+			if took := time.Since(began); err != nil || from != c.want || took != c.after {
+				t.Errorf("%s: peer %d answered after %v (%v)", name, from, took, err)
+			}
+		})
+	}
+}

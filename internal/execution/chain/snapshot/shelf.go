@@ -80,6 +80,15 @@ func (s *Shelf) Offered() (headers []ledger.Header) {
 	return headers
 }
 
+// Lasting narrows a peer's offers, newest first, to those that it is keeping for readers, if there are any. Whoever
+// reads one of those is sure to keep it until it is a day old. A newer one may find no place left when its turn comes.
+func Lasting(offers []ledger.Ref) []ledger.Ref {
+	if len(offers) > offeredMax {
+		return offers[offeredMax:]
+	}
+	return offers
+}
+
 // IsDueAt reports whether nodes keep a snapshot at a height.
 func (s *Shelf) IsDueAt(height uint64) bool { return height%s.everyBlocks == 0 }
 

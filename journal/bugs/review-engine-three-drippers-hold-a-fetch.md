@@ -1,0 +1,15 @@
+# Three peers that dripped their answers held a fetch for six minutes
+
+**How it showed.** Three strangers each sent 12 MB of junk at 33 KB a second, while the one honest server was busy for 20 s. The fetch ended 5 min 52 s after that server was free.
+
+**Cause.** A fetch had three requests out at most, and dropped none that flowed, since honest answers on a narrow line are as slow.
+
+**Fix.** A further peer is probed. Its answer is kept only while it comes half as fast again as the best before it, which it cannot if the node's own line is full.
+The first three are never dropped for a probe, so a quick liar cannot displace a slow honest answer. Speeds are averages since the request, so a burst during a probe gains nothing.
+
+**Test.** `TestAServerThatFailedIsAskedAgainWhileAStrangerDripsItsAnswer` (slow), beside three: the block comes within 10 s. `TestAFurtherPeerIsProbedWhileDrippersHoldEveryPlace` has the rule.
+
+**Cost.** On a full line, a fetch that has lasted 15 s has a fourth copy for 6 s in every 21. Up to six answers can be on their way, where there were three.
+By arithmetic, three peers that fill most of a 2 Mbit/s line with junk still hold a fetch for about four minutes, and are then banned. A slower dripper that is probed before an honest peer adds 21 s.
+
+**Tried against it.** Probes that drip, keep silent, fail, or come just fast enough to be kept. The crowds on narrow lines.
