@@ -22,5 +22,20 @@ That is sound, and as strict: the same receipts, the same forgery and the same r
 | [5](../docs/runs/promises/5-129b0e9.txt) | P15 in `stalls`, P20 and P62 in `clocks` | Those two known issues |
 | | P15 in `chaos`, which is new: twice an engine alone was killed for 2 s, with its disk intact. For under 0.2 s after its start it served its old head and finalized block, two blocks behind, and did not say `syncing` | [Fixed](bugs/promises-a-restarted-engine-is-leased-its-old-head.md). Nothing false was called final, and no node's own answers went back. By reading only: the planner's `compose` repeated the last head with the last lease while payloads were on their way, even to an engine that had restarted since |
 | [6](../docs/runs/promises/6-1c15a2b.txt) | P15 in `stalls`, P20 and P62 in `clocks` | Those two known issues alone. Every scenario finished, and `chaos` broke nothing |
+| [7](../docs/runs/promises/7-44472ce.txt) | P15 in `stalls`, P20 and P62 in `clocks` | Those two known issues alone |
 
-**Not played yet:** a node of another chain in a merchant's list, a feed begun with `now` across the handoff, a day that is called off, cuts that last over two minutes, a change of the set under the default rules, and any attacker among the peers or validators.
+## Ten more scenarios
+
+They came after run 7, and play what the first runs left out. [The README](../test/promises/README.md#scenarios) lists them. With them the check sees P57, P65 and P66.
+
+**Five rules had to learn of things that no earlier scenario made.** Each judges the earlier scenarios as before.
+
+| Rule | Change | What takes its place |
+|---|---|---|
+| Nobody is slashed (P61) | It spares the keys of hostile nodes | Those that sign twice must be slashed |
+| Two thirds signed a proof | After the first era, the set may lack those keys | |
+| What is final is still served (P41) | It spares a program that is too old, once its notice has ended. P41 excepts a node that has halted | That node must stop, say why, and name no head |
+| A replay of outcomes (P21) | A deposit that gets no place in the queue is declined | A deposit that has a place must be applied |
+| A status's fields (P28) | `deposit_declined` names a finalized block, as `insufficient_funds` does | Each decline must have the right one of the two |
+
+**Still not played:** a change of the set in epochs of full length, which takes a quarter of an hour even with short slots; bids that are renewed and never paid; a hostile miner; and more of the libraries than the shop uses.

@@ -1,0 +1,50 @@
+// A validator's whole home is put back, signing record and all, and an export is imported twice: while the chain finalizes, and in a stall.
+import fs from "node:fs";
+import { join } from "node:path";
+import { Clients } from "../drive/clients.js";
+import { Net } from "../drive/net.js";
+import { sleep } from "../drive/recorder.js";
+
+export default async function (ctx) {
+  const { rec } = ctx;
+  const net = (ctx.net = new Net(ctx, [7, 6, 4, 3, 0].map((validators, i) => ({ validators, mines: i === 0 })), { delayMs: 80 }));
+  const { random, nodes: [first, second, victim, giver, taker] } = net;
+  const clients = (ctx.clients = new Clients(ctx, net));
+  const password = ["--password-file", net.path("password")];
+  fs.writeFileSync(net.path("password"), "a long enough password\n", { mode: 0o600 });
+  await net.create({ handoffInMs: 8000 });
+  clients.start({ payments: 3, reads: 6 });
+  await clients.settled();
+  await clients.recover("P68");
+  await net.copyHome(victim, "old");
+  await rec.must("validator", "export", "--home", giver.home, "--validator", giver.keys.join(), "--out", net.path("moving.json"), ...password);
+  fs.copyFileSync(net.path("moving.json"), net.path("kept.json"));
+  await rec.must("validator", "import", net.path("moving.json"), "--home", taker.home, ...password);
+  net.restake(giver, 0);
+  net.restake(taker, 3);
+  await sleep(10_000);
+
+  const putBack = [victim, "is put back whole", () => net.putBackHome(victim, "old")];
+  const importAgain = [taker, "loses its home, and imports the old export again", async () => {
+    await net.loseHome(taker);
+    for (const key of giver.keys) fs.rmSync(join(taker.home, `keys/validators/${key}.json`));
+    fs.copyFileSync(net.path("kept.json"), net.path("moving.json"));
+    await rec.must("validator", "import", net.path("moving.json"), "--home", taker.home, ...password);
+  }];
+  for (const inStall of [false, true, true]) {
+    for (const [node, what, spoil] of random.shuffled([putBack, importAgain])) {
+      ctx.story(`${node.name} ${what}; in a stall: ${inStall}`);
+      // The node hears the last votes and the others do not hear its own, so it may be alone in having finalized.
+      if (inStall) net.links.moreMs = (a, b) => (a === second && b !== node) || (b === second && a !== node) ? 1500 : 0, await sleep(3000), net.cut([[first], [second]], { resets: true }), await sleep(500);
+      await net.kill(node);
+      await spoil();
+      net.links.moreMs = () => 0;
+      if (inStall) net.cut([[first]], { resets: true });
+      net.start(node);
+      await clients.watch([node], inStall ? 12_000 : 4000, 150);
+      net.heal();
+      await clients.recover("P59");
+    }
+  }
+  await clients.close();
+}
