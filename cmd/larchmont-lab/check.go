@@ -19,7 +19,7 @@ func checkCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}
 	out := cmd.Flags().String("out", "", "where to write the report (default: the first DIR)")
-	promisesOnly := cmd.Flags().Bool("promises-only", false, "leave out the expected waits and gap, as on a busy machine")
+	promisesOnly := cmd.Flags().Bool("promises-only", false, "leave out the expected waits and gap, and allow three times as long to recover")
 	cmd.RunE = func(cmd *cobra.Command, dirs []string) error {
 		_, err := judge(cmd, dirs, cmp.Or(*out, dirs[0]), *promisesOnly)
 		return err

@@ -44,7 +44,7 @@ func rehearseCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&options.OutDir, "out", "", "directory for the record, the report and the nodes' logs")
-	flags.BoolVar(&promisesOnly, "promises-only", false, "leave out the expected waits and gap, for a busy machine")
+	flags.BoolVar(&promisesOnly, "promises-only", false, "for a busy machine: leave out the expected waits and gap, and allow three times as long to recover")
 	flags.StringVar(&options.DataDir, "data", "", "directory for the nodes' homes, which are kept (default: a temporary one)")
 	flags.StringSliceVar(&options.Hosts, "hosts", nil, "names or addresses of all the hosts, in the same order on each")
 	flags.IntVar(&options.HostIndex, "host-index", 0, "this host's place in --hosts, from 0")

@@ -49,7 +49,8 @@ func (p *Promise) require(ok bool, format string, args ...any) bool {
 	return ok
 }
 
-// Run checks a record. With promisesOnly, the expected waits and gap are not held against it.
+// Run checks a record. With promisesOnly, the expected waits and gap are not held against it,
+// and the ceilings on recovering are [busyFactor] times as high.
 func Run(rec *record.Record, promisesOnly bool) *Report {
 	r := index(rec)
 	report := &Report{

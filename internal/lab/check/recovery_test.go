@@ -28,6 +28,41 @@ func TestRecoveryCountsFromTheUndoingOfTheFault(t *testing.T) {
 	}
 }
 
+// Each record is slower than its target: first by a little, and then past any doubt.
+func TestABusyMachineExcusesOnlyALittleSlownessInRecovering(t *testing.T) {
+	syncing := func(rec *record.Record, from, until, every int) {
+		for i := from; i < until; i += every {
+			s := &rec.Nodes[1].Statuses[i]
+			s.View, s.LastAskedMs = record.View{Syncing: true}, s.FromMs+1000
+		}
+	}
+	for name, slow := range map[string]func(*record.Record) (tookMs int64, targetMs *int64){
+		"recovery": func(rec *record.Record) (int64, *int64) {
+			rec.Faults = []record.Fault{fault("kill", 20, 40, 0, 1)}
+			rec.Faults[0].UndoneMs = timeOf(22)
+			return Run(rec, true).RecoveryMs, &rec.Setup.Expect.RecoveryMs
+		},
+		"catch_up_time": func(rec *record.Record) (int64, *int64) {
+			rec.Faults = []record.Fault{fault("kill", 20, 25, 1)}
+			syncing(rec, 20, 60, 1)
+			return Run(rec, true).CatchUp.WorstMs, &rec.Setup.Expect.CatchUpTimeMs
+		},
+		"idle_syncing": func(rec *record.Record) (int64, *int64) {
+			syncing(rec, 20, 90, 2)
+			return Run(rec, true).IdleSyncingMs, &rec.Setup.Expect.IdleSyncingMs
+		},
+	} {
+		rec := honest()
+		tookMs, targetMs := slow(rec)
+		if *targetMs = tookMs/3 + 1; misses(rec, true, name) || !misses(rec, false, name) {
+			t.Errorf("%s of %d ms must miss a target of %d, but not on a busy machine", name, tookMs, *targetMs)
+		}
+		if *targetMs = tookMs/3 - 1; !misses(rec, true, name) || Run(rec, true).Passed() {
+			t.Errorf("%s of %d ms passed on a busy machine, with a target of %d", name, tookMs, *targetMs)
+		}
+	}
+}
+
 func TestWorkRateCountsAMinerThatIsDownAndNotOneThatHasQuit(t *testing.T) {
 	for action, want := range map[string]float64{"kill": 30.0 / 60, "stop_mining": 30.0 / 40} {
 		rec := honest()

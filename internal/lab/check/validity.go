@@ -42,9 +42,20 @@ func (r *run) problems(f Figures) (problems []string) {
 	return problems
 }
 
+// busyFactor is how many times its target a node may take to recover on a busy machine. More is the node's own fault.
+const busyFactor = 3
+
 func missed(want record.Expect, f Figures, promisesOnly bool) (misses []string) {
 	atMost := func(name string, gotMs, wantMs int64) {
 		if !promisesOnly && wantMs != 0 && gotMs > wantMs {
+			misses = append(misses, fmt.Sprintf("%s was %d ms; expected at most %d", name, gotMs, wantMs))
+		}
+	}
+	recoversIn := func(name string, gotMs, wantMs int64) {
+		if promisesOnly {
+			wantMs *= busyFactor
+		}
+		if wantMs != 0 && gotMs > wantMs {
 			misses = append(misses, fmt.Sprintf("%s was %d ms; expected at most %d", name, gotMs, wantMs))
 		}
 	}
@@ -55,11 +66,11 @@ func missed(want record.Expect, f Figures, promisesOnly bool) (misses []string) 
 	}
 	atMost("wait_p99", f.Wait.P99, want.WaitP99Ms)
 	atMost("wait_max", f.Wait.Max, want.WaitMaxMs)
-	atMost("catch_up_time", f.CatchUp.WorstMs, want.CatchUpTimeMs)
+	recoversIn("catch_up_time", f.CatchUp.WorstMs, want.CatchUpTimeMs)
 	atMost("handoff_gap", f.HandoffGapMs, want.HandoffGapMs)
 	atMost("longest_silence", f.LongestSilenceMs, want.LongestSilenceMs)
-	atMost("idle_syncing", f.IdleSyncingMs, want.IdleSyncingMs)
-	atMost("recovery", f.RecoveryMs, want.RecoveryMs)
+	recoversIn("idle_syncing", f.IdleSyncingMs, want.IdleSyncingMs)
+	recoversIn("recovery", f.RecoveryMs, want.RecoveryMs)
 	if want.RecoveryMs != 0 && f.QuorumReturns == 0 {
 		misses = append(misses, "recovery has a ceiling, but a lost quorum never returned after the terminal block")
 	}

@@ -90,6 +90,8 @@ func Summarize(out io.Writer, r *check.Report) {
 		r.Transfers.Sent, r.Transfers.Finalized, r.Transfers.Rejected, r.Transfers.Invalid, r.Transfers.Unresolved)
 	fmt.Fprintf(out, "%d terminal candidates, %d shadow blocks, caught up %d blocks in %s; gossip %d/%d/%d ms\n",
 		r.TerminalCandidates, r.ShadowBlocks, r.CatchUp.Blocks, seconds(r.CatchUp.Ms), r.Gossip.P5, r.Gossip.P50, r.Gossip.P95)
+	fmt.Fprintf(out, "recovery %s; slowest to catch up %s; idle syncing %s\n",
+		seconds(r.RecoveryMs), seconds(r.CatchUp.WorstMs), seconds(r.IdleSyncingMs))
 	fmt.Fprintln(out, "a node, whole run:", describeCost(r.NodeCost))
 	for _, level := range r.Levels {
 		fmt.Fprintf(out, "staked, %g/s for %d s: wait p99 %s; %s\n", level.Rate, (level.UntilMs-level.FromMs)/1000, seconds(level.Wait.P99), describeCost(level.NodeCost))
