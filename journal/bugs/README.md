@@ -163,4 +163,4 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A test took an unfinalized payload's terminal block for the one that would settle](lab-L1-terminal-block-under-an-unfinalized-payload.md)
 - [The lab dated an era's last block at the start of its slot](lab-L2-boundary-dated-at-its-slot.md)
 - [The lab's merchant slept through the time that the nodes are allowed](lab-L3-merchant-sleeps-too-long.md)
-- [`live` allowed 120 s where a slot lasts 100 s](lab-L5-two-minutes-with-slots-of-100-s.md)
+- [A scenario's slots of 100 s left no room for the 120 s that a transfer may wait](lab-L5-two-minutes-with-slots-of-100-s.md)

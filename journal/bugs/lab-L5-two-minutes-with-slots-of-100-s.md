@@ -1,18 +1,18 @@
-# `live` allowed 120 s where a slot lasts 100 s
+# A scenario's slots of 100 s left no room for the 120 s that a transfer may wait
 
 **How it showed.** `scenarios/long/days-before-the-handoff.toml` once failed `live`: a transfer waited over 120 s, with a quarter of the stake down.
 
-**Cause.** The check, by this reasoning; the failed run's record was not at hand. The scenario stretches a slot to 100 s so that three days can be played, and a turn is then 12.5 s.
+**Cause.** The scenario. It stretched a slot to 100 s so that three days could be played, and a turn was then 12.5 s.
 An opener comes 3 turns after its parent, and a proposer that voted lately but is gone keeps its window of 4 turns (rules 2 and 5).
-So blocks are 37.5 s apart, 87.5 s with one such proposer, and 137.5 s with two in a row. With a quarter of the stake just wiped, one round in 16 has two.
-A second run, at `eae588a`, passed and bore the figures out: 37.5 s as a rule, and 87.5 s just after the wipe. With the real slots of 2 s, those 137.5 s are 2.75 s.
 
-**Fix.** None, so this scenario can still fail `live` when two gone proposers are drawn in a row. CI does not play it.
-The mend would be a scenario whose slots let the 120 s be met, with the same days and faults.
+The same network and load, with half an hour of mining and then seven wipes, failed at the first try. In its record blocks are 37.5 s apart as a rule. Within about three slots of a wipe, or once of the node's return, some are 87.5 s apart, and four
+are 137.5: 3 turns and two windows. The late transfer was sent 14 s into such a gap, and was final in the block that ended it, after 123 s. So the nodes kept their rules, and the check was right.
+With real slots of 2 s that gap is 2.75 s.
 
-**Test.** None but the scenario, which takes half an hour.
+**Fix.** The scenario's slot is 30 s. Its days, load and faults are the same, and so is the 120 s. It now takes eight absent proposers in a row to fail, which is one round in 65,536, and only in those few slots.
 
-**Cost.** None to the node.
+**Test.** `TestEveryKeptScenarioLeavesTimeForSevenAbsentProposers`, which fails with the old slot.
 
-**Tried against it.** Allowing 120 s or 4 slots, whichever is longer. A second reader found that looser, as it is, and resting on a trace
-that the failed record had not confirmed. It was undone.
+**Cost.** None to the node. The scenario has over three times the slots, and takes about twice as long.
+
+**Tried against it.** Allowing 120 s or 4 slots, whichever is longer. A second reader found that looser, and it was undone.

@@ -34,6 +34,19 @@ func TestEveryKeptScenarioParses(t *testing.T) {
 	}
 }
 
+// A transfer may wait 120 s, however long a slot is. A block comes 3 turns after its parent, and 4 more for each proposer
+// ahead of it that has just gone (rule 5, "Proposing"). With a quarter of the stake gone, one round in 65,536 draws eight of those.
+func TestEveryKeptScenarioLeavesTimeForSevenAbsentProposers(t *testing.T) {
+	const turns, turnsPerSlot, waitMax = 3 + 7*4, 8, 120 * time.Second
+	paths, _ := filepath.Glob("../../../scenarios/*.toml")
+	found, _ := filepath.Glob("../../../scenarios/*/*.toml")
+	for _, path := range append(paths, found...) {
+		if s, err := Read(path); err == nil && turns*s.Network.Slot.Duration/turnsPerSlot > waitMax {
+			t.Errorf("%s can fail `live` by its draw of proposers, with slots of %v", path, s.Network.Slot)
+		}
+	}
+}
+
 func TestDefaultsAndTimes(t *testing.T) {
 	s, err := Parse([]byte(smallest + "[[load]]\nrate = 3\n[[fault]]\nat = \"terminal-5s\"\nuntil = \"terminal\"\naction = \"kill\"\ntarget = { nodes = 1 }"))
 	if err != nil {
