@@ -260,6 +260,50 @@ func first[Answer any](
 	return none, errs
 }
 
+// every tries all the usable nodes at once, for an answer that can be true and yet not the whole truth. It returns
+// those that come within grace of the first, and otherwise every node's error.
+func every[Answer any](
+	ctx context.Context, c *Client, grace time.Duration, try func(context.Context, Node) (Answer, error),
+) (answers []Answer, errs error) {
+	type result struct {
+		answer Answer
+		err    error
+	}
+	results := make(chan result, len(c.nodes))
+	calls, release := outlast(ctx)
+	defer release()
+	for i, node := range c.nodes {
+		go func() {
+			r := result{err: c.usable(calls, i)}
+			if r.err == nil {
+				r.answer, r.err = try(calls, node)
+			}
+			if r.err != nil {
+				r.err = c.blame(i, r.err)
+			}
+			results <- r
+		}()
+	}
+	var late <-chan time.Time
+	for range c.nodes {
+		select {
+		case r := <-results:
+			if errs = errors.Join(errs, r.err); r.err != nil {
+				continue
+			}
+			if answers = append(answers, r.answer); late == nil {
+				late = time.After(grace)
+			}
+		case <-late:
+			return answers, nil
+		}
+	}
+	if len(answers) == 0 {
+		return nil, errs
+	}
+	return answers, nil
+}
+
 // outlast returns a context that ends with ctx until it is released, and [lingerTime] after that.
 // Cancelling a call closes its connection, so the calls that lose a race get time to end by themselves.
 func outlast(ctx context.Context) (_ context.Context, release func()) {

@@ -158,10 +158,38 @@ func (c *Client) BeforeHandoff(ctx context.Context) bool {
 	return len(found) > 0 && !slices.ContainsFunc(found, past)
 }
 
-// Account reads a balance from the first node that can give it. A balance has no proof, so it is
-// that node's word: never take one for a payment.
+// Network returns the network file, or nil if none was given.
+func (c *Client) Network() *network.File { return c.network }
+
+// Account reads a balance. At [rest.ViewFinalized] it is proved, unless the nodes are trusted. An old block
+// can be proved too, so all the nodes are asked, and the newest counts: one honest node makes it recent.
+//
+// At [rest.ViewHead], which is all that there is before the handoff, it is one node's word.
 func (c *Client) Account(ctx context.Context, address ledger.Address, at rest.View) (rest.Account, error) {
-	return first(ctx, c, func(ctx context.Context, node Node) (rest.Account, error) {
-		return node.Account(ctx, address, at)
+	if c.trusting || at == rest.ViewHead {
+		account, err := first(ctx, c, func(ctx context.Context, node Node) (rest.Account, error) {
+			return node.Account(ctx, address, at)
+		})
+		if err == nil && at == rest.ViewHead {
+			account.Address, account.Block.View = address, at // Whatever the node calls it.
+		}
+		return account, err
+	}
+	if at != rest.ViewFinalized {
+		return rest.Account{}, fmt.Errorf("a balance can be proved at finalized, or read at head, but not at %.24q", at)
+	}
+	if err := c.ready(); err != nil {
+		return rest.Account{}, err
+	}
+	proved, err := every(ctx, c, hedgeDelay, func(ctx context.Context, node Node) (rest.Account, error) {
+		proof, err := get[rest.BalanceProof](ctx, node, fmt.Sprintf("/v1/accounts/%s/proof", address))
+		if err != nil {
+			return rest.Account{}, err
+		}
+		return c.verifier.VerifyBalance(ctx, node, address, &proof)
 	})
+	if err != nil {
+		return rest.Account{}, err
+	}
+	return slices.MaxFunc(proved, func(a, b rest.Account) int { return cmp.Compare(a.Block.Height, b.Block.Height) }), nil
 }

@@ -16,6 +16,6 @@
 // [Client.Follow] reads whole finalized blocks and picks out an account's entries itself, so a node
 // can neither invent a payment nor hide one.
 //
-// Both give right answers even if every node lies, and prompt ones if one node is honest. Balances,
-// statuses and all the calls of a [Node] have no proof.
+// Both give right answers even if every node lies, and prompt ones if one node is honest. So does
+// [Client.Account], for a finalized balance. What is said of the head, and the calls of a [Node], have no proof.
 package client

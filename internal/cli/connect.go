@@ -19,21 +19,6 @@ func urlsFlag(cmd *cobra.Command) *[]string {
 		"a node's URL; name several to fail over")
 }
 
-// pinningFlags adds --node and --network, for a command whose answers have no proof.
-func pinningFlags(cmd *cobra.Command) connector {
-	urls := urlsFlag(cmd)
-	networkFile := cmd.Flags().String("network", "", "the network file; nodes on any other chain are passed over")
-	return func() (_ *client.Client, err error) {
-		config := client.Config{URLs: *urls, TrustNodes: true, Logger: logger(cmd)}
-		if *networkFile != "" {
-			if config.Network, err = home.ReadNetwork(*networkFile); err != nil {
-				return nil, err
-			}
-		}
-		return client.New(config)
-	}
-}
-
 // provingFlags is for a command on whose answers money rests. It needs --network, or else --trust-node.
 func provingFlags(cmd *cobra.Command) connector {
 	urls, flags := urlsFlag(cmd), cmd.Flags()

@@ -24,9 +24,13 @@ import (
 
 func statementCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "statement ADDRESS",
-		Short: "Export a period as CSV that reconciles with its opening and closing balances", Args: cobra.ExactArgs(1)}
+		Short: "Export a period as CSV that reconciles with its opening and closing balances", Args: cobra.ExactArgs(1),
+		Long: "Export a period as CSV that reconciles with its opening and closing balances.\n\n" +
+			"To prove it whole, every block since the period began is read. If that fails, or takes over --timeout,\n" +
+			"the exit code is 3: the rows are true, but the balances, and that no row is missing, are the nodes' word."}
 	connect := provingFlags(cmd)
-	timeout := cmd.Flags().Duration("timeout", time.Minute, "how long each node has to list the period's entries")
+	timeout := cmd.Flags().Duration("timeout", time.Minute,
+		"how long to read blocks for the proof; failing that, how long each node has to list the entries")
 	from := cmd.Flags().String("from", "1970-01-01",
 		"the period's start: a date, a time, or a span from now such as -24h")
 	until := cmd.Flags().String("until", "", "the period's end, which it does not include (default: the finalized block)")
@@ -53,10 +57,14 @@ func statementCommand() *cobra.Command {
 		if s.LeftOut != nil {
 			fmt.Fprintln(cmd.ErrOrStderr(), "larchmont: these nodes were left out:\n"+s.LeftOut.Error())
 		}
-		if wantsJSON(cmd) {
-			return show(cmd, s, "")
+		if s.Unproved != nil {
+			err = exitError{exitNotKnown, fmt.Errorf("each row is proved, but the balances, and that no row is missing, "+
+				"are only the nodes' word: %w", s.Unproved)}
 		}
-		return s.WriteCSV(cmd.OutOrStdout())
+		if wantsJSON(cmd) {
+			return errors.Join(show(cmd, s, ""), err)
+		}
+		return errors.Join(s.WriteCSV(cmd.OutOrStdout()), err)
 	}
 	return cmd
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -16,8 +17,13 @@ import (
 )
 
 func balanceCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "balance ADDRESS", Short: "Read an account's balance, on one node's word", Args: cobra.ExactArgs(1)}
-	connect := pinningFlags(cmd)
+	cmd := &cobra.Command{
+		Use: "balance ADDRESS", Short: "Prove an account's finalized balance", Args: cobra.ExactArgs(1),
+		Long: "Prove an account's balance, at the newest finalized block that any node can.\n\n" +
+			"Exit code 3 means that no node has proved one. Before the handoff none can, so it shows the balance\n" +
+			"at the head, which is one node's word. With --at head that is enough for exit code 0.",
+	}
+	connect := provingFlags(cmd)
 	at := cmd.Flags().String("at", "", "finalized or head (default: finalized, or head until anything is)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		address, err := ledger.ParseAddress(args[0])
@@ -28,22 +34,24 @@ func balanceCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		view := rest.View(*at)
-		if view == "" {
-			view = rest.ViewFinalized
-		}
+		view, proving := cmp.Or(rest.View(*at), rest.ViewFinalized), nodes.Verifier() != nil
 		account, err := nodes.Account(cmd.Context(), address, view)
+		var unproved error
+		if err != nil && proving && view == rest.ViewFinalized {
+			unproved = exitError{exitNotKnown, fmt.Errorf("no node proves a finalized balance: %w", err)}
+		}
 		if problem, ok := errors.AsType[*rest.Problem](err); ok && *at == "" && problem.Code == rest.CodeNoFinalityYet {
 			account, err = nodes.Account(cmd.Context(), address, rest.ViewHead)
 		}
 		if err != nil {
-			return err
+			return cmp.Or(unproved, err)
 		}
-		text := fmt.Sprintf("%s at %s %s", account.Balance, account.Block.View, describe(&account.Block))
+		text := fmt.Sprintf("%s at %s %s of %s", account.Balance, account.Block.View, describe(&account.Block),
+			formatTime(account.Block.TimeMs))
 		if currency, _ := currencyOf(cmd); currency != nil { // Connecting has reported any error.
 			text += ", which is " + currency.Format(account.Balance)
 		}
-		return show(cmd, account, "%s", text)
+		return errors.Join(show(cmd, account, "%s", text), unproved)
 	}
 	return cmd
 }

@@ -152,7 +152,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A peer could hold the one pursuit again and again, and choose its subnet behind a proxy](known-K28-what-a-peer-can-hold-up.md)
 - [A deposit that met a full queue was reported as `insufficient_funds`](known-K30-declined-deposit.md)
 - [Evidence that waited for a block was lost in a restart](known-K31-evidence-lost-in-a-restart.md)
-- [Balances are the nodes' word (open)](known-K32-balances-have-no-proof.md)
+- [Balances were the nodes' word](known-K32-balances-have-no-proof.md)
 - [Four subnets deny a server's snapshots to a long fetch](known-K6-four-subnets-hold-the-snapshots.md)
 - [Least deposits that make no validator shut out all others](known-K7-least-deposits-fill-the-queue.md)
 - [A node without its node.toml pruned what it had been keeping](known-K8-missing-settings-prune.md)

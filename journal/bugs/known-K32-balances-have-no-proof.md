@@ -1,13 +1,15 @@
-# Balances are the nodes' word (open)
+# Balances were the nodes' word
 
-**How it showed.** With one lying node and no other, a statement hid a payment in its opening balance. The guide said "never a wrong one".
+**How it showed.** With one lying node and no other, a statement hid a payment in its opening balance. One liar among many could falsify `balance`. The guide said "never a wrong one".
 
-**Cause.** Nodes serve no proof of a balance, or that a list is whole.
+**Cause.** Nodes served no proof of a balance, or that a list is whole.
 
-**Fix.** Partly. One honest node that holds the period now catches hidden rows, even with no old balances (merchant-M4). With none, it is open. Reading every block of the period would prove the rows, at gigabytes a day, and still not the balances. Those need proofs of past states, and nodes keep only the latest tree. The guide now says what is proved.
+**Fix.** `GET /v1/accounts/{address}/proof` ties an account, or its absence, to the finalized header's state root. Both libraries and `balance` check it, ask every node, and take the newest. A head's balance is labelled `head` whatever the node calls it.
 
-**Test.** `TestKnownIssueBalancesAreTheNodesWord`, which is expected to fail.
+One proved balance does not prove a statement: a hidden row still shifts the opening balance, and rows that cancel out shift nothing. So a statement also reads every block from its opening to that balance. If it cannot in time, it compares the nodes' drafts as before, says what is unproved, and exits with 3.
 
-**Cost.** None.
+**Test.** `TestWithOnlyALiarEveryPeriodIsStillProvedRight` has the first attack. Also `TestAStatementThatIsOnlyTheNodesWordSaysSo`, `TestNoLiarCanFalsifyAFinalizedBalance`, `TestNoProofGivesAFalseBalance`, `TestEveryBalanceAndAbsenceIsProvedWhereverTheDiskIs`, and on real nodes the SDK's liars and the merchant's end-to-end story.
 
-**Tried against it.** No proof of state was attempted: it is a new route and format, in two verifiers.
+**Cost.** A new route. `balance` needs `--network` or `--trust-node`, waits up to 1.5 s for a silent node, and exits with 3 before the handoff. In a stall a node that has restarted, or gone 48 blocks on, proves no balance if money has moved meanwhile. A statement reads about 180 bytes for each transfer on the chain since its period began, so on a busy chain a long one spends its timeout and exits with 3.
+
+**Tried against it.** Every flipped bit, every shortened path, another's leaf, an old leaf under a new header, and a count that wraps around to an empty subtree. An old but true proof is accepted if no node gives a newer one in time, and names its block and time: a stall looks the same.

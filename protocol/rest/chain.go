@@ -31,6 +31,13 @@ type Account struct {
 	Block   BlockRef       `json:"block"`
 }
 
+// BalanceProof answers GET /v1/accounts/{address}/proof.
+type BalanceProof struct {
+	Block    wire.Bytes `json:"block" doc:"The proof that a block is final, as in a receipt."`
+	Siblings wire.Bytes `json:"siblings" doc:"From that block's state root down: each sibling's hash and count."`
+	Leaf     wire.Bytes `json:"leaf" doc:"The keys and balances where the account belongs. There may be none."`
+}
+
 // The kinds of block.
 const (
 	KindWork   = "work"

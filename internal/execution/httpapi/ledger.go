@@ -34,6 +34,18 @@ func (s *Server) getAccount(w http.ResponseWriter, r *http.Request) error {
 	return writeJSON(w, http.StatusOK, &rest.Account{Address: address, Balance: balance, Block: refOf(&label)})
 }
 
+func (s *Server) getBalanceProof(w http.ResponseWriter, r *http.Request) error {
+	address, err := parseAddress(r)
+	if err != nil {
+		return err
+	}
+	proof, err := s.Chain.ProveBalance(address)
+	if err != nil {
+		return refusal(err)
+	}
+	return writeJSON(w, http.StatusOK, proof)
+}
+
 func (s *Server) balance(at string, address ledger.Address) (ledger.Amount, query.BlockTag, error) {
 	switch rest.View(at) {
 	case "", rest.ViewFinalized:

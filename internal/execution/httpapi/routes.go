@@ -127,6 +127,13 @@ func (s *Server) ledgerRoutes() []route {
 			rest.CodeMalformed, rest.CodeBadAddress, rest.CodeUnknownBlock, rest.CodeNoFinalityYet, rest.CodeHistoryUnavailable, rest.CodeSyncing,
 		},
 	}, {
+		id: "getBalanceProof", method: http.MethodGet, path: "/v1/accounts/{address}/proof", handle: s.getBalanceProof,
+		summary:    "Prove a balance",
+		details:    "It is of the finalized block. In a stall a node may have no proof until finality returns, and says syncing.",
+		parameters: []parameter{addressParameter},
+		answers:    ok("The proof; docs/api.md says how to check it.", rest.BalanceProof{}),
+		problems:   []rest.Code{rest.CodeMalformed, rest.CodeBadAddress, rest.CodeNoFinalityYet, rest.CodeSyncing},
+	}, {
 		id: "getBlock", method: http.MethodGet, path: "/v1/blocks/{block}", handle: s.getBlock,
 		summary: "Read a block",
 		details: "By hash, a recent orphan is found too.",

@@ -52,6 +52,29 @@ func (v *View) Balance(address ledger.Address) (ledger.Amount, error) {
 	return balance, err
 }
 
+// Prove returns the summaries beside the way from the root down to where an account belongs, and the rows
+// there. The way ends at a leaf, or at the first subtree that is empty.
+func (v *View) Prove(address ledger.Address) (siblings, leaf []byte, err error) {
+	top, err := v.tree()
+	if err != nil {
+		return nil, nil, err
+	}
+	from, err := v.source(top)
+	if err != nil {
+		return nil, nil, err
+	}
+	key := v.store.keyOf(address)
+	err = from.read(func(c *cursor) {
+		at, summary := Subtree{}, v.summary
+		for summary.Accounts > 0 && !isLeaf(at, summary.Accounts) {
+			halves, side := c.halves(at, summary), sideOf(key[:], at.Depth)
+			at, summary, siblings = at.child(side), halves[side], halves[1-side].appendTo(siblings)
+		}
+		leaf = c.rows(nil, at, summary)
+	})
+	return siblings, leaf, err
+}
+
 // With returns the state in which each of those accounts holds its After, the last
 // if it is listed twice. Before is ignored. The total must stay the same.
 func (v *View) With(changes []Change) (*View, error) {

@@ -3,8 +3,11 @@
 // A statement reconciles or is an error: its rows must lead exactly from the opening balance to the
 // closing one.
 //
-// Every node drafts it, and each row is then proved against its finalized block, so no node can invent
-// or alter one. A balance has no proof, and neither has the absence of a row. For those the drafts are
+// It is proved if the nodes give, in time, a proof of the balance at one finalized block, and every block between
+// that one and the period. No row can then be invented, altered or left out, and both balances follow.
+//
+// On a busy chain that is a lot to read. Failing it, or if the nodes are trusted, every node drafts the statement,
+// and each row is proved against its block. For the balances, and the absence of other rows, the drafts are
 // compared, which is enough if one honest node holds the period. One that has the blocks but not the past
 // balances cannot finish a draft, and still checks the others' rows and closing balance.
 package statement
@@ -21,6 +24,8 @@ import (
 
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -37,6 +42,11 @@ type Source interface {
 	client.FinalBlocks
 	Nodes() []client.Node
 	ChainID() wire.Hash
+	// Verifier is nil if the nodes are trusted. The rest is used only if they are not.
+	Verifier() *receipt.Verifier
+	Network() *network.File
+	Account(ctx context.Context, address ledger.Address, at rest.View) (rest.Account, error)
+	FollowBlocks(ctx context.Context, height uint64, visit func([]ledger.Block) error) error
 }
 
 // Period takes in the blocks timed from From up to, but not at, Until. A zero Until is the finalized block.
@@ -47,6 +57,10 @@ type Statement struct {
 	Opening rest.Account `json:"opening"`
 	Rows    []Row        `json:"rows"`
 	Closing rest.Account `json:"closing"`
+	// Proved means that nothing rests on any node's word. Otherwise the balances do, and that no row is missing.
+	Proved bool `json:"proved"`
+	// Unproved says why it is not proved, unless the nodes are trusted.
+	Unproved error `json:"-"`
 	// LeftOut says why each node that does not stand behind the statement does not.
 	LeftOut error `json:"-"`
 }
@@ -59,13 +73,21 @@ type Row struct {
 	Balance ledger.Amount `json:"balance"`
 }
 
-// Fetch reads a statement. A node that takes longer than patience over its draft is left out.
+// Fetch reads a statement, which may be unproved. The proof has that much patience, and then each node has for its draft.
 func Fetch(
 	ctx context.Context, source Source, address ledger.Address, period Period, patience time.Duration,
 ) (*Statement, error) {
 	b := books{source: source, address: address, proved: map[uint64][]rest.FeedEntry{}}
 	if err := b.findEnds(ctx, period, patience); err != nil {
 		return nil, err
+	}
+	var unproved error
+	if source.Verifier() != nil {
+		s, err := b.readWhole(ctx, patience)
+		if err == nil {
+			return s, nil
+		}
+		unproved = err
 	}
 	nodes := source.Nodes()
 	drafts := make([]draft, len(nodes))
@@ -79,7 +101,12 @@ func Fetch(
 		})
 	}
 	calls.Wait()
-	return b.choose(ctx, drafts)
+	s, err := b.choose(ctx, drafts)
+	if err != nil {
+		return nil, errors.Join(err, unproved)
+	}
+	s.Unproved = unproved
+	return s, nil
 }
 
 // books is what is proved of an account's period.

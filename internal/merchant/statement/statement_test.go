@@ -1,6 +1,7 @@
 package statement
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -15,8 +16,9 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/client"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -95,7 +97,35 @@ func (n node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 type source struct {
 	nodes       []client.Node
 	prunedBelow uint64
+	// anchorAt is the height at which a balance is proved. If it is 0 none is.
+	anchorAt uint64
+	// readsUpTo, if not 0, is the last block that comes in time.
+	readsUpTo uint64
 }
+
+func (s source) Verifier() *receipt.Verifier { return new(receipt.Verifier) }
+func (s source) Network() *network.File      { return new(network.File) }
+
+func (s source) Account(context.Context, ledger.Address, rest.View) (rest.Account, error) {
+	if s.anchorAt == 0 {
+		return rest.Account{}, rest.NewProblem(rest.CodeSyncing, "")
+	}
+	return rest.Account{Balance: balances[s.anchorAt], Block: rest.BlockRef{Height: s.anchorAt}}, nil
+}
+
+func (s source) FollowBlocks(_ context.Context, height uint64, visit func([]ledger.Block) error) error {
+	for run := range slices.Chunk(blocks[height:cmp.Or(s.readsUpTo, 7)+1], 2) {
+		if err := visit(run); err != nil {
+			return err
+		}
+	}
+	return context.DeadlineExceeded
+}
+
+// trusted has statements drafted at once.
+type trusted struct{ source }
+
+func (trusted) Verifier() *receipt.Verifier { return nil }
 
 func (s source) Nodes() []client.Node { return s.nodes }
 func (s source) ChainID() wire.Hash   { return wire.Hash{} }
@@ -109,14 +139,17 @@ func (s source) FinalBlock(_ context.Context, height uint64) (*ledger.Block, err
 	return &blocks[height], nil
 }
 
-func fetch(t *testing.T, period Period, prunedBelow uint64, nodes ...node) (*Statement, error) {
-	from := source{prunedBelow: prunedBelow}
+func serve(t *testing.T, nodes ...node) (served []client.Node) {
 	for _, n := range nodes {
 		server := httptest.NewServer(n)
 		t.Cleanup(server.Close)
-		from.nodes = append(from.nodes, client.Node{URL: server.URL})
+		served = append(served, client.Node{URL: server.URL})
 	}
-	return Fetch(t.Context(), from, shop, period, time.Minute)
+	return served
+}
+
+func fetch(t *testing.T, period Period, prunedBelow uint64, nodes ...node) (*Statement, error) {
+	return Fetch(t.Context(), trusted{source{nodes: serve(t, nodes...), prunedBelow: prunedBelow}}, shop, period, time.Minute)
 }
 
 func seconds(from, until int64) Period { return Period{time.Unix(from, 0), time.Unix(until, 0)} }
@@ -199,14 +232,38 @@ func TestAnArchiveWithNoOldBalancesStillCatchesALiar(t *testing.T) {
 	}
 }
 
-// Only a proof of state would end this.
-func TestKnownIssueBalancesAreTheNodesWord(t *testing.T) {
-	got, err := fetch(t, seconds(1, 7), 0, node{loses: 1, covers: 100})
-	var symptom error
-	if err == nil && got.Opening.Balance != balances[0] {
-		symptom = fmt.Errorf("the only node hid a payment, and the statement opens at %s", got.Opening.Balance)
+func TestWithOnlyALiarEveryPeriodIsStillProvedRight(t *testing.T) {
+	// The second hides a declined payment, which moves no balance.
+	for _, liar := range [][]client.Node{serve(t, node{loses: 1, covers: 100}), serve(t, node{loses: 4})} {
+		for start := int64(1); start < 8; start++ {
+			for end := start; end < 8; end++ {
+				want, err := fetch(t, seconds(start, end), 0, node{})
+				if err != nil {
+					t.Fatal(err)
+				}
+				want.Proved = true
+				for at := uint64(1); at < 8; at++ {
+					got, err := Fetch(t.Context(), source{nodes: liar, anchorAt: at}, shop, seconds(start, end), time.Minute)
+					if err != nil || !reflect.DeepEqual(got, want) {
+						t.Fatalf("%d to %d, anchored at %d: %v\ngot  %+v\nwant %+v", start, end, at, err, got, want)
+					}
+				}
+			}
+		}
 	}
-	knownissue.Shows(t, symptom)
+}
+
+func TestAStatementThatIsOnlyTheNodesWordSaysSo(t *testing.T) {
+	liar := serve(t, node{loses: 1, covers: 100})
+	for why, from := range map[string]source{
+		"no node proves a balance":    {nodes: liar},
+		"blocks 7 to 7 were not read": {nodes: liar, anchorAt: 7, readsUpTo: 6},
+	} {
+		got, err := Fetch(t.Context(), from, shop, seconds(1, 7), time.Second)
+		if err != nil || got.Proved || !strings.Contains(fmt.Sprint(got.Unproved), why) {
+			t.Errorf("got %+v and %v, want %q", got, err, why)
+		}
+	}
 }
 
 func TestANodeThatMislabelsGenesisIsLeftOut(t *testing.T) {

@@ -4,6 +4,7 @@ import type { components } from "./schema.js";
 type Schemas = components["schemas"];
 
 export type Account = Schemas["Account"];
+export type BalanceProof = Schemas["BalanceProof"];
 export type BatchEvent = Schemas["BatchEvent"];
 export type BlockRef = Schemas["BlockRef"];
 export type Eras = Schemas["Eras"];

@@ -1,3 +1,4 @@
+import { proveAccount } from "./account.js";
 import { decodeAddress } from "./address.js";
 import type { Account, FeedEntry, Receipt, Status, Transfer } from "./api.js";
 import { settleAll, type SettleAllOptions } from "./batch.js";
@@ -175,13 +176,20 @@ export class Client {
     return formatRequest(this.#nodes.chainId, request);
   }
 
-  /** Reads a balance, which has no proof and is one node's word. Before the handoff there is only `head`. */
+  /**
+   * Reads a balance. A finalized one is proved, unless the nodes are trusted, and one honest node makes it recent.
+   * At `head`, which is all that there is before the handoff, it is one node's word.
+   */
   async account(address: string, at: "finalized" | "head" = "finalized", signal?: AbortSignal): Promise<Account> {
     decodeAddress(address);
-    return this.#nodes.any(
-      (node, signal) => node.call<Account>(`/v1/accounts/${address}?at=${at}`, { signal }),
-      signal,
-    );
+    if (at !== "head") {
+      await this.#ready();
+      if (this.verifier) return proveAccount(this.#nodes, this.verifier, address, signal);
+    }
+    return this.#nodes.any(async (node, signal) => {
+      const { balance, block } = await node.call<Account>(`/v1/accounts/${address}?at=${at}`, { signal });
+      return { address, balance, block: { ...block, view: at } };
+    }, signal);
   }
 
   /** Returns the status of the best node that answers. It is that node's word, and may be two seconds old. */

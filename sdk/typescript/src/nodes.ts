@@ -104,6 +104,31 @@ export class Nodes {
     }
   }
 
+  /**
+   * Tries all the usable nodes at once, for an answer that can be true and yet not the whole truth. It returns
+   * those that come within `graceMs` of the first, or throws an {@link UnavailableError}.
+   */
+  async every<Answer>(
+    attempt: (node: Node, signal: AbortSignal) => Promise<Answer>,
+    graceMs: number,
+    signal?: AbortSignal,
+  ): Promise<Answer[]> {
+    const calls = new Deadline(Infinity, signal);
+    const [answers, failures]: [Answer[], Failure[]] = [[], []];
+    const attempts = this.all.map(async (node) => {
+      try {
+        await this.usable(node, calls.signal);
+        if (answers.push(await attempt(node, calls.signal)) === 1) calls.reset(graceMs);
+      } catch (error) {
+        failures.push({ url: node.url, error });
+      }
+    });
+    await Promise.all(attempts);
+    calls.end();
+    if (answers.length === 0) throw new UnavailableError(failures);
+    return answers;
+  }
+
   #survey(node: Node): Survey {
     return node.survey((status) => {
       ensure(typeof status?.chain_id === "string", "its status is not a node's");

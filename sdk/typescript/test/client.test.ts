@@ -429,7 +429,7 @@ test("a node's words stay on one short line, and cannot work a terminal", async 
 test("an answer of countless items is refused before it is parsed", async () => {
   const read = (items: number) => {
     const node = { answer: () => new Response(`${"[".repeat(items)}${"]".repeat(items)}`) };
-    return connect({ node }).client.account(signer.address);
+    return connect({ node }).client.account(signer.address, "head");
   };
   await read(1000);
   await assert.rejects(read(500_000), /too many/);

@@ -30,7 +30,7 @@ export async function tryCommands(devnet) {
     recorder.command(verify, 2),
     recorder.command(["version"]),
     recorder.command(["keys", "show", key]),
-    recorder.command(["balance", address, ...node]),
+    recorder.command(["balance", address, ...node, ...network]),
     recorder.command(["statement", address, "--node", archive.url, ...network]),
     recorder.command(["status", ...node]),
     // A node is not ready until it has installed the newest network file, and only the last one has.

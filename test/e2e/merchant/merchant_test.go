@@ -11,9 +11,12 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -45,6 +48,7 @@ func TestAMerchantThroughTheHandoff(t *testing.T) {
 		{"racing runs of pay pay once", (*world).racingPays},
 		{"pay exits 0 only for what is final", (*world).payGuards},
 		{"statements reconcile", (*world).statements},
+		{"balances are proved, or the exit code is 3", (*world).balances},
 		{"webhooks outlast a crash", (*world).webhooks},
 		{"receipts cross an era", (*world).receipts},
 		{"a feed outlasts its node", (*world).feed},
@@ -135,6 +139,28 @@ func (w *world) statements(t *testing.T) {
 		t.Errorf("a miner's statement has no fees:\n%s", output)
 	}
 	w.run(t, 0, "statement", ledger.StakingAccount.String())
+}
+
+func (w *world) balances(t *testing.T) {
+	honest := httputil.NewSingleHostReverseProxy(must(url.Parse(w.Nodes[1].URL))(t))
+	unproving := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		r.URL.Path = strings.TrimSuffix(r.URL.Path, "/proof") // It gives its word where the proof should be.
+		honest.ServeHTTP(out, r)
+	}))
+	defer unproving.Close()
+	address := shop.Address().String()
+	if output := w.run(t, 0, "balance", address); !bytes.HasPrefix(output, []byte("1147 at finalized")) {
+		t.Errorf("the balance is %q", output)
+	}
+	if output := w.run(t, 3, "balance", address, "--node", unproving.URL); len(output) > 0 {
+		t.Errorf("without proof, the balance is %q", output)
+	}
+	proved := w.run(t, 0, "statement", address, "--json", "--node", w.Nodes[1].URL)
+	said := w.run(t, 3, "statement", address, "--json", "--node", unproving.URL)
+	upToClosing := func(output []byte) string { return strings.Split(string(output), `"closing"`)[0] }
+	if upToClosing(proved) != upToClosing(said) || !bytes.Contains(proved, []byte("true")) || !bytes.Contains(said, []byte("false")) {
+		t.Errorf("the proved statement is\n%s\nand the node's is\n%s", proved, said)
+	}
 }
 
 func (w *world) awaitFinalized(t *testing.T, height uint64) {

@@ -17,6 +17,7 @@ export function ledgerHeader(bytes: Uint8Array) {
     bodyHash: header.hash(81),
     transferCount: BigInt(header.uint32(113)),
     outcomesRoot: header.hash(117),
+    stateRoot: header.hash(149),
     ancestorsRoot: header.hash(181),
     gapCount: BigInt(header.uint32(265)),
     gapsRoot: header.hash(269),

@@ -118,6 +118,16 @@ const BY_PATH: [RegExp, Record<string, Lie>][] = [
     },
   ],
   [
+    /^\/v1\/accounts\/.*\/proof/,
+    {
+      "adds to a balance": edit((proof) => (proof.leaf = `${proof.leaf.slice(0, -2)}01`)),
+      "denies an account": edit((proof) => (proof.leaf = "")),
+      "stops short of an account": edit((proof) =>
+        Object.assign(proof, { siblings: proof.siblings.slice(0, 80), leaf: "" }),
+      ),
+    },
+  ],
+  [
     /^\/v1\/accounts\/.*\/transfers/,
     {
       "omits an entry": edit((page) => page.transfers.pop()),

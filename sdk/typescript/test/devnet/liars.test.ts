@@ -10,7 +10,7 @@ import { join } from "node:path";
 import { text } from "node:stream/consumers";
 import { after, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import type { Feed, FeedEntry, Status } from "../../src/api.js";
+import type { Account, Feed, FeedEntry, Status } from "../../src/api.js";
 import { Client, signerFromSeed, type Order, type Outcome } from "../../src/index.js";
 import { inRepository } from "../vectors.js";
 import { ask, program, startDevnet, until } from "./devnet.js";
@@ -212,8 +212,38 @@ test("feeds, webhooks and statements hold exactly what the chain does", limit, a
     assert.equal(code, 0, errors);
     const rows = JSON.parse(output).rows.map(({ credit: _c, debit: _d, balance: _b, ...entry }: any) => entry);
     assert.deepEqual(rows, truth);
+    assert.ok(JSON.parse(output).proved);
   }
   t.diagnostic(
     `seed ${seed}; the lies told: ${[...new Set(liars.flatMap(({ told }) => [...told]))].sort().join("; ")}`,
   );
+});
+
+test("a finalized balance is the true one, and with an honest node the newest", { timeout: 120_000 }, async (t) => {
+  const payee = newSigner().address;
+  const read = (path = "") => ask<Account>(honest, `/v1/accounts/${payee}${path}`);
+  const old = await read("/proof");
+  await payers.sdk({ payee, amount: 7n });
+  await until(t.signal, async () => (await read()).balance === "7");
+  const [fresh, truth] = [(await read("/proof")) as unknown as { leaf: string }, await read()];
+  const among = (urls: string[], proof: object) =>
+    new Client({
+      nodes: urls,
+      network: devnet.network,
+      fetch: async (url, request) => {
+        if (!`${url}`.startsWith("http://liar")) return fetch(url, request);
+        if (`${url}`.includes("/accounts/"))
+          return Response.json(`${url}`.endsWith("/proof") ? proof : { ...truth, balance: "9" });
+        return fetch(`${url}`.replace("http://liar", honest.url), request);
+      },
+    }).account(payee);
+
+  for (const leaf of ["", `${fresh.leaf.slice(0, -2)}01`]) {
+    await assert.rejects(among(["http://liar"], { ...fresh, leaf }), /not the account's/);
+  }
+  const stale = await among(["http://liar"], old);
+  assert.ok(stale.balance === "0" && stale.block.height < truth.block.height);
+  assert.equal((await among(["http://liar", honest.url], old)).balance, "7");
+  const amongLiars = await Promise.all(Array.from({ length: 12 }, () => connect().account(payee)));
+  for (const { balance } of amongLiars) assert.equal(balance, "7");
 });

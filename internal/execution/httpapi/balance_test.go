@@ -1,0 +1,111 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	merchant "github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+)
+
+// liar passes all calls on to the node, but those about accounts.
+func (n *node) liar(proof rest.BalanceProof) string {
+	honest, _ := url.Parse(n.url)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case strings.HasSuffix(r.URL.Path, "/proof"):
+			_ = json.NewEncoder(w).Encode(proof)
+		case strings.HasPrefix(r.URL.Path, "/v1/accounts/"):
+			_ = json.NewEncoder(w).Encode(rest.Account{Balance: 1e6, Block: rest.BlockRef{View: rest.ViewFinalized}})
+		default:
+			httputil.NewSingleHostReverseProxy(honest).ServeHTTP(w, r)
+		}
+	}))
+	n.t.Cleanup(server.Close)
+	return server.URL
+}
+
+func (n *node) accountAmong(address ledger.Address, at rest.View, urls ...string) (rest.Account, error) {
+	now := func() time.Time { return time.UnixMilli(0) } // The beacon chain of the harness begins in 1970.
+	c, err := merchant.New(merchant.Config{URLs: urls, Network: n.file, Now: now})
+	n.check(err)
+	return c.Account(n.t.Context(), address, at)
+}
+
+func proofPath(address ledger.Address) string { return accountPath(address) + "/proof" }
+
+func TestAProvedBalanceIsTheFinalizedOneWhileTheHeadMovesOn(t *testing.T) {
+	n := workNode(t, nil)
+	n.get(proofPath(shop)).wantProblem(409, rest.CodeNoFinalityYet)
+	n.handOff()
+	n.payShop(3)
+	for range 3 {
+		for _, address := range []ledger.Address{shop, payer, maker, {0xEE}} {
+			want := decode[rest.Account](n.get(accountPath(address)), 200)
+			if got, err := n.accountAmong(address, rest.ViewFinalized, n.url); err != nil || got != want {
+				t.Errorf("got %+v (%v), want %+v", got, err, want)
+			}
+		}
+		paid, _ := n.sign(nil)
+		n.post(paid, "")
+		n.propose()
+	}
+}
+
+func TestInALongStallANodeSaysThatItCannotProveABalance(t *testing.T) {
+	n := stakedNode(t, nil)
+	for range 60 {
+		n.propose()
+	}
+	if _, err := n.accountAmong(payer, rest.ViewFinalized, n.url); err != nil {
+		t.Errorf("while no money has moved: %v", err)
+	}
+	paid, _ := n.sign(nil)
+	n.post(paid, "")
+	last := n.propose()
+	n.get(proofPath(shop)).wantProblem(503, rest.CodeSyncing)
+	n.finalize(last)
+	if got, err := n.accountAmong(shop, rest.ViewFinalized, n.url); err != nil || got.Balance != paid.Amount {
+		t.Errorf("once finality is back: %+v, %v", got, err)
+	}
+}
+
+func TestNoLiarCanFalsifyAFinalizedBalance(t *testing.T) {
+	n := stakedNode(t, nil)
+	proofOf := func(address ledger.Address) rest.BalanceProof {
+		return decode[rest.BalanceProof](n.get(proofPath(address)), 200)
+	}
+	n.payShop(1)
+	old, then := proofOf(shop), decode[rest.Account](n.get(accountPath(shop)), 200)
+	n.payShop(2)
+	want, relabelled, richer := decode[rest.Account](n.get(accountPath(shop)), 200), old, proofOf(shop)
+	relabelled.Block = richer.Block
+	richer.Leaf[len(richer.Leaf)-8]++
+
+	for lie, proof := range map[string]rest.BalanceProof{
+		"no proof": {}, "another's": proofOf(payer), "a richer leaf": richer, "an old leaf": relabelled,
+	} {
+		if got, err := n.accountAmong(shop, rest.ViewFinalized, n.liar(proof)); err == nil {
+			t.Errorf("%s gave %+v", lie, got)
+		}
+		if got, err := n.accountAmong(shop, rest.ViewFinalized, n.liar(proof), n.url); err != nil || got != want {
+			t.Errorf("%s, beside an honest node: %+v, %v", lie, got, err)
+		}
+	}
+	if got, err := n.accountAmong(shop, rest.ViewFinalized, n.liar(old)); err != nil || got != then {
+		t.Errorf("an old proof does not name its own block: %+v, %v", got, err)
+	}
+	if got, err := n.accountAmong(shop, rest.ViewFinalized, n.liar(old), n.url); err != nil || got != want {
+		t.Errorf("an old proof, beside an honest node: %+v, %v", got, err)
+	}
+	if got, err := n.accountAmong(shop, rest.ViewHead, n.liar(old)); err != nil || got.Block.View != rest.ViewHead {
+		t.Errorf("a liar's head passed for %s (%v)", got.Block.View, err)
+	}
+}
