@@ -133,6 +133,17 @@ const LIES = {
 
 // Each of these must break the rule that it is named for, so that another rule of the check cannot stand in.
 const LIES_BY_RULE = {
+  transferStatuses: {
+    "would_decline goes with included": () => [finalFate, (e) => (e.body.would_decline = true)],
+    "included says whether its block declined the transfer": (facts) => [
+      (e) => finalFate(e) && facts.included.get(e.id)?.block.hash === e.body.block.hash,
+      // Few transfers are seen while a block that declined them is the head's, so a paid one is slandered instead.
+      (e) => {
+        e.body = { id: e.id, status: "included", final: false, block: { ...e.body.block, view: "head" } };
+        e.body.would_decline = true;
+      },
+    ],
+  },
   withoutQuorum: {
     "no head is served 16 s after the slot of the last quorum": (facts) => [
       stakedStatus(lateIn(facts.spellsBelow(2 / 3))),
@@ -201,6 +212,10 @@ const LIES_BY_RULE = {
     ],
   },
   payExits: {
+    "it is included, and paid": () => [
+      (e) => e.type === "payment" && e.exit === 0,
+      (e) => Object.assign(e, { until: "included", output: { ...e.output, status: "included", would_decline: true } }),
+    ],
     "exit 0 means that the money moved": () => [
       (e) => e.type === "payment" && e.exit === 3 && e.until === "finalized",
       (e) => (e.exit = 0),
