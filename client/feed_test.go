@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
@@ -11,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -164,10 +162,12 @@ func TestASlowNodeCannotMakeNowTooLate(t *testing.T) {
 	for name, c := range map[string]struct {
 		waits []time.Duration
 		skew  time.Duration
+		// early is by how many blocks. A lone slow answer looks the same as one to a clock that is a little ahead.
+		early uint64
 	}{
 		"with prompt nodes":         {waits: []time.Duration{0, 100 * time.Millisecond}},
 		"beside a prompt one":       {waits: []time.Duration{slow, 0}},
-		"alone":                     {waits: []time.Duration{slow}},
+		"alone":                     {waits: []time.Duration{slow}, early: 1},
 		"though our clock is ahead": {waits: []time.Duration{slow, 0}, skew: time.Minute},
 	} {
 		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
@@ -176,7 +176,7 @@ func TestASlowNodeCannotMakeNowTooLate(t *testing.T) {
 			for _, wait := range c.waits {
 				nodes = append(nodes, chain.late(wait))
 			}
-			if got, err := v.connect(t, trusting, nodes...).Resolve(ctx, CursorNow); err != nil || got.Height != 21 {
+			if got, err := v.connect(t, trusting, nodes...).Resolve(ctx, CursorNow); err != nil || got.Height != 21-c.early {
 				t.Errorf("%s: now is %s (%v), and block 21 was made after the call began", name, got, err)
 			}
 		})
@@ -200,18 +200,19 @@ func TestNodesThatWereDownCannotMakeNowTooLate(t *testing.T) {
 	}
 }
 
-func TestKnownIssueWithAClockAheadASlowFirstAnswerMakesNowTooLate(t *testing.T) {
-	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
-		chain := newGrowing(20, 500*time.Millisecond, time.Minute)
-		got, err := v.connect(t, trusting, chain.late(1800*time.Millisecond)).Resolve(ctx, CursorNow)
-		if err != nil {
-			t.Fatal(err)
+func TestWithAClockAheadNoFirstAnswerMakesNowTooLate(t *testing.T) {
+	for _, period := range []time.Duration{50 * time.Millisecond, 500 * time.Millisecond} {
+		for wait := time.Duration(0); wait < 2*time.Second; wait += 150 * time.Millisecond {
+			simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+				chain := newGrowing(50, period, time.Minute)
+				// Block 51 is the first that is made after the call. Block 50, made just before, may count too.
+				if got, err := v.connect(t, trusting, chain.late(wait)).Resolve(ctx, CursorNow); err != nil ||
+					got.Height != 50 && got.Height != 51 {
+					t.Errorf("with a block each %s and a wait of %s, now is %s (%v)", period, wait, got, err)
+				}
+			})
 		}
-		if got.Height > 21 {
-			err = fmt.Errorf("now is %s, and block 21 was made after the call began", got)
-		}
-		knownissue.Shows(t, err)
-	})
+	}
 }
 
 func TestAFeedBegunBeforeTheHandoffPassesOverPrunedBlocksOnlyIfTheyAreOlder(t *testing.T) {

@@ -84,8 +84,9 @@ func SkipPruned(ctx context.Context, source FinalBlocks, from Cursor, asked time
 }
 
 // Resolve is [ParseCursor] that also takes [CursorNow], which it fixes after the highest block that any
-// node proves final, less those that were made while the nodes kept us waiting. A lying node can make that
-// too early, but never too late. Before the handoff nothing is final, so now is the beginning.
+// node proves final, less any that may have been made while the nodes kept us waiting, which is usually
+// that one. A lying node can make it too early, but never too late.
+// Before the handoff nothing is final, so now is the beginning.
 func (c *Client) Resolve(ctx context.Context, cursor string) (Cursor, error) {
 	if cursor != CursorNow {
 		return ParseCursor(cursor)
@@ -128,17 +129,13 @@ func (c *Client) findEnd(ctx context.Context, began time.Time) (end chainEnd, _ 
 		return end, err
 	}
 	var mu sync.Mutex // Guards end.
-	firstProof := sync.OnceValue(time.Now)
 	note := func(last ledger.Header) {
 		mu.Lock()
 		defer mu.Unlock()
 		// A node may have looked at any moment of its wait, so by the chain's clock we began no earlier than this.
+		// Our own clock could say more, but it may be ahead.
 		beganMs := int64(last.TimeMs) - time.Since(began).Milliseconds()
-		// Our own clock spares a prompt node that doubt. It may be ahead, so it speaks for no straggler or outage.
-		if time.Since(firstProof()) < surveyGrace && time.Since(began) < endTimeoutMin {
-			beganMs = max(beganMs, began.UnixMilli())
-		}
-		if end.priorMs = max(end.priorMs, min(beganMs, int64(last.TimeMs))); last.Height > end.newest.Height {
+		if end.priorMs = max(end.priorMs, beganMs); last.Height > end.newest.Height {
 			end.newest = last
 		}
 	}
@@ -196,6 +193,9 @@ func LastBefore(ctx context.Context, source FinalBlocks, at time.Time, height ui
 	found, pruned := rest.BlockRef{View: rest.ViewFinalized}, error(nil)
 	for low, high := uint64(0), height; low < high; {
 		middle := (low + high + 1) / 2
+		if low == 0 && high == height {
+			middle = high // For "now" it is nearly always the answer.
+		}
 		switch block, err := source.FinalBlock(ctx, middle); {
 		case hasCode(err, rest.CodeHistoryUnavailable):
 			low, pruned = middle, err // The answer may yet be among the later blocks.

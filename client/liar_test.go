@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"runtime"
@@ -146,6 +147,32 @@ func TestALookUpTellsOfADeclineWhicheverNodeSaysSo(t *testing.T) {
 			got, err := v.connect(t, nil, included(says[0]), included(says[1])).Lookup(ctx, r.ID)
 			if err != nil || got.Status != rest.Included || got.WouldDecline != (says[0] || says[1]) {
 				t.Errorf("the nodes say %v, and it gives %s with would_decline %t (%v)", says, got.Status, got.WouldDecline, err)
+			}
+		}
+	})
+}
+
+// Inclusion has no proof. But a liar that says so must not keep the transfer from the others, or speak over them.
+func TestALiarsIncludedIsNotTheLastWord(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		r := &v.Valid[1]
+		included := rest.TransferStatus{ID: r.ID, Status: rest.Included, Block: &r.Block}
+		declined := included
+		declined.WouldDecline = true
+		for _, c := range []struct {
+			other rest.TransferStatus
+			want  string
+		}{
+			{rest.TransferStatus{ID: r.ID, Status: rest.Pending}, "included false"},
+			{declined, "included true"},
+			{rest.TransferStatus{ID: r.ID, Status: rest.Rejected, Final: true, Receipt: r}, "rejected false"},
+		} {
+			var reached atomic.Bool
+			honest := fake{answer: func(*http.Request) any { time.Sleep(time.Second); reached.Store(true); return c.other }}
+			began := time.Now()
+			got, _ := v.connect(t, nil, saying(included), honest, fake{}).Include(ctx, r.Transfer)
+			if fmt.Sprint(got.Status, " ", got.WouldDecline) != c.want || !reached.Load() || time.Since(began) > refusalPatience {
+				t.Errorf("got %+v after %s, want %s; reached is %t", got, time.Since(began), c.want, reached.Load())
 			}
 		}
 	})

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,7 +18,7 @@ const (
 	pollWait = 8 * time.Second
 	// retryPause is the least time between two calls to one node about one transfer.
 	retryPause = 250 * time.Millisecond
-	// refusalPatience is how long a silent node is waited for, when the others have refused the transfer.
+	// refusalPatience is how long a silent node is waited for, when the others have refused or included the transfer.
 	refusalPatience = 2 * time.Second
 )
 
@@ -36,7 +37,8 @@ func (c *Client) Settle(ctx context.Context, transfer ledger.Transfer) (rest.Tra
 }
 
 // Include is [Client.Settle] for the time before the handoff, when nothing is final: it also returns
-// once a node says that a block holds the transfer. That has no proof, and the block may be orphaned.
+// once a node says that a block holds the transfer. That has no proof, and the block may be orphaned. The other
+// nodes are first sent the transfer too, and may prove an outcome or say that it was declined. A silent one costs two seconds.
 //
 // If that block declined the transfer, the status has WouldDecline and the error is [ErrUnknown].
 func (c *Client) Include(ctx context.Context, transfer ledger.Transfer) (rest.TransferStatus, error) {
@@ -82,17 +84,21 @@ func (c *Client) send(ctx context.Context, p *payment) (rest.TransferStatus, err
 
 	heard := newTally(p.id, len(order))
 	hedge, patience := time.After(hedgeDelay), time.After(refusalPatience)
+	var included *rest.TransferStatus // It has no proof, so it stands only once the others have had their say.
 	for start(1); !heard.refused(patience == nil); {
 		select {
 		case r := <-reports:
-			if r.status.Final || p.untilIncluded && r.status.Status == rest.Included {
+			if r.status.Final {
 				c.prefer(r.index)
 				return r.status, nil
+			}
+			if p.untilIncluded && r.status.Status == rest.Included && (included == nil || r.status.WouldDecline) {
+				included = &r.status
 			}
 			if ctx.Err() == nil { // A call that we cut short would hide what the node really said.
 				heard.add(r)
 			}
-			if r.err != nil {
+			if included != nil || r.err != nil {
 				start(len(order))
 			}
 		case <-hedge:
@@ -100,7 +106,10 @@ func (c *Client) send(ctx context.Context, p *payment) (rest.TransferStatus, err
 		case <-patience:
 			patience = nil
 		case <-ctx.Done():
-			return heard.status, heard.unknown(c)
+			return *cmp.Or(included, &heard.status), heard.unknown(c)
+		}
+		if included != nil && (patience == nil || !slices.Contains(heard.last, nil)) {
+			return *included, nil
 		}
 	}
 	return heard.status, heard.refusal(c)

@@ -7,10 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -68,23 +71,45 @@ type Query struct {
 	Limit int
 }
 
-// Search returns transfers to or from an account, each of them proved. A receipt cannot show that
-// none was left out, so that is one node's word. [Client.Follow] leaves out none.
+// Search returns transfers to or from an account, each of them proved. A receipt cannot show that none was left
+// out, so the lists of all the nodes are merged: one honest node is enough, if it takes no more than five seconds
+// longer than the quickest. [Client.Follow] leaves out none, whatever the nodes do.
 //
-// Where a node's history ends the list does too, and to go on from there is [ErrHistoryMissing].
+// If every node's history ends before the list does, it returns what it found, and [ErrHistoryMissing].
 func (c *Client) Search(ctx context.Context, q Query) ([]rest.FeedEntry, error) {
 	if err := c.ready(); err != nil {
 		return nil, err
 	}
 	q.Limit = cmp.Or(q.Limit, searchLimitDefault)
-	return first(ctx, c, func(ctx context.Context, node Node) ([]rest.FeedEntry, error) {
-		return c.searchAt(ctx, node, q)
-	})
+	var mu sync.Mutex // Guards found.
+	found := []rest.FeedEntry{}
+	list := func(ctx context.Context, node Node) (none struct{}, _ error) {
+		entries, err := c.searchAt(ctx, node, q)
+		mu.Lock()
+		defer mu.Unlock()
+		found = append(found, entries...)
+		return none, err
+	}
+	var err error
+	if c.trusting {
+		_, err = first(ctx, c, list)
+	} else {
+		_, err = every(ctx, c, answerTimeout, list)
+	}
+	if err != nil && !errors.Is(err, ErrHistoryMissing) {
+		return nil, err
+	}
+	mu.Lock()
+	defer mu.Unlock()
+	merged := slices.Clone(found)
+	slices.SortStableFunc(merged, func(a, b rest.FeedEntry) int { return q.compare(a.Cursor, b.Cursor) })
+	merged = slices.CompactFunc(merged, func(a, b rest.FeedEntry) bool { return *a.ID == *b.ID })
+	return merged[:min(len(merged), max(q.Limit, 0))], err
 }
 
-func (c *Client) searchAt(ctx context.Context, node Node, q Query) ([]rest.FeedEntry, error) {
-	found, seen := []rest.FeedEntry{}, map[wire.Hash]bool{}
-	for {
+// searchAt returns one node's list. With [ErrHistoryMissing] that may have entries too.
+func (c *Client) searchAt(ctx context.Context, node Node, q Query) (found []rest.FeedEntry, _ error) {
+	for after, seen := q.Cursor, map[wire.Hash]bool{}; ; {
 		page, err := get[rest.Feed](ctx, node, q.path())
 		if err != nil {
 			return nil, err
@@ -97,20 +122,44 @@ func (c *Client) searchAt(ctx context.Context, node Node, q Query) ([]rest.FeedE
 			} else if !q.matches(&entry) || seen[*entry.ID] {
 				return nil, errors.New("it listed a transfer that was not asked for, or one twice")
 			} else if c.verifier != nil {
-				if _, err := c.verifier.ProveEntry(ctx, node, &entry, nil); err != nil {
+				proved, err := c.verifier.ProveEntry(ctx, node, &entry, nil)
+				if err != nil {
 					return nil, err
+				}
+				// With a false cursor a liar could put its entries first, or have the next search skip some.
+				entry.Cursor = q.cursorOf(proved)
+				if after != "" && after != CursorNow && q.compare(entry.Cursor, after) <= 0 {
+					return nil, errors.New("it listed a transfer from before the cursor")
 				}
 			}
 			if seen[*entry.ID], found = true, append(found, entry); len(found) == q.Limit {
 				return found, nil
 			}
 		}
-		if q.Cursor = page.NextCursor; !page.HasMore && page.HistoryMissing != nil && len(found) == 0 {
-			return nil, ErrHistoryMissing
+		if q.Cursor = page.NextCursor; !page.HasMore && page.HistoryMissing != nil {
+			return found, ErrHistoryMissing
 		} else if !page.HasMore {
 			return found, nil
 		}
 	}
+}
+
+// cursorOf returns the place from which the search goes on after a transfer.
+func (q Query) cursorOf(proved *receipt.Proved) string {
+	if q.Newest {
+		return Cursor{proved.Block.Height, proved.Index}.String()
+	}
+	return Cursor{proved.Block.Height, proved.Index + 1}.String()
+}
+
+// compare puts two cursors in the order of the search. Only a trusted node's can be unreadable.
+func (q Query) compare(a, b string) int {
+	if q.Newest {
+		a, b = b, a
+	}
+	x, _ := ParseCursor(a)
+	y, _ := ParseCursor(b)
+	return cmp.Or(cmp.Compare(x.Height, y.Height), cmp.Compare(x.Index, y.Index))
 }
 
 func (q Query) path() string {

@@ -19,8 +19,8 @@ func findCommand() *cobra.Command {
 		Use:   "find ID|ADDRESS",
 		Short: "Show one transfer, or an account's newest",
 		Long: "Show a transfer's fields and status by its id, or list an account's finalized transfers, newest first.\n\n" +
-			"Whatever is shown as final is proved. That none is left out of a list is one node's word;\n" +
-			"`larchmont statement` leaves out none, if one honest node holds the period.",
+			"Whatever is shown as final is proved. A list is whole if one honest node answers in time;\n" +
+			"`larchmont statement` proves that none is left out. Exit code 3 means that the nodes' history ends before the list.",
 		Args: cobra.ExactArgs(1),
 	}
 	connect, flags := provingFlags(cmd), cmd.Flags()
@@ -72,13 +72,16 @@ func showTransfer(ctx context.Context, cmd *cobra.Command, nodes *client.Client,
 
 func listTransfers(ctx context.Context, cmd *cobra.Command, nodes *client.Client, query client.Query) error {
 	entries, err := nodes.Search(ctx, query)
+	if errors.Is(err, client.ErrHistoryMissing) {
+		err = exitError{exitNotKnown, fmt.Errorf("there may be older transfers: %w", err)}
+	}
 	for _, e := range entries {
 		at := time.UnixMilli(int64(e.Block.TimeMs)).UTC().Format(time.RFC3339)
 		err = errors.Join(err, show(cmd, e, "%s %s %s %s from %s to %s, reference %x, cursor %q",
 			at, e.ID, e.Outcome, e.Amount, e.Payer, e.Payee, []byte(e.Reference), e.Cursor))
 	}
 	if err == nil && len(entries) == 0 {
-		return exitError{exitNo, errors.New("the node lists no such transfer")}
+		return exitError{exitNo, errors.New("no node lists such a transfer")}
 	}
 	return err
 }

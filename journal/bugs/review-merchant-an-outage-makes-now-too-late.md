@@ -8,7 +8,6 @@
 
 **Test.** `TestNodesThatWereDownCannotMakeNowTooLate`, and its twin in the SDK.
 
-**Cost.** After an outage `now` can be a few blocks early, or in a stall as much as the wait. The first two seconds are still open:
-`TestKnownIssueWithAClockAheadASlowFirstAnswerMakesNowTooLate`. To close them would make `now` early with any node that is far away.
+**Cost.** After an outage `now` can be a few blocks early, or in a stall as much as the wait. The first two seconds stayed open, until our clock [ceased to count at all](merchant-M5-now-too-late.md).
 
 **Tried against it.** Only the tests, with a right clock as the control.

@@ -32,11 +32,15 @@ func (n *node) liar(proof rest.BalanceProof) string {
 	return server.URL
 }
 
-func (n *node) accountAmong(address ledger.Address, at rest.View, urls ...string) (rest.Account, error) {
+func (n *node) merchantOf(urls ...string) *merchant.Client {
 	now := func() time.Time { return time.UnixMilli(0) } // The beacon chain of the harness begins in 1970.
 	c, err := merchant.New(merchant.Config{URLs: urls, Network: n.file, Now: now})
 	n.check(err)
-	return c.Account(n.t.Context(), address, at)
+	return c
+}
+
+func (n *node) accountAmong(address ledger.Address, at rest.View, urls ...string) (rest.Account, error) {
+	return n.merchantOf(urls...).Account(n.t.Context(), address, at)
 }
 
 func proofPath(address ledger.Address) string { return accountPath(address) + "/proof" }

@@ -103,8 +103,9 @@ export class Client {
   }
 
   /**
-   * Returns finalized transfers to or from an account, each of them proved. That none was left out is one
-   * node's word; {@link follow} leaves out none.
+   * Returns finalized transfers to or from an account, each of them proved. All the nodes' lists are merged,
+   * so one honest node that answers in time keeps it whole; {@link follow} always does. If every node's history ends
+   * before the list, it throws a `HistoryMissingError`, whose `found` has the entries up to there.
    */
   async search(account: string, options: SearchOptions = {}): Promise<FeedEntry[]> {
     await this.#ready();
@@ -130,9 +131,9 @@ export class Client {
    * It throws a `HistoryMissingError` rather than skip any.
    */
   async *follow(accounts: string | readonly string[], options: FollowOptions = {}): AsyncGenerator<FeedEntry, void> {
-    const beganMs = Date.now();
+    const began = { clockMs: Date.now(), monotonicMs: performance.now() };
     await this.#ready();
-    yield* follow(this.#nodes, this.verifier, [accounts].flat(), options, beganMs);
+    yield* follow(this.#nodes, this.verifier, [accounts].flat(), options, began);
   }
 
   /**

@@ -1,4 +1,4 @@
-import type { Problem } from "./api.js";
+import type { FeedEntry, Problem } from "./api.js";
 
 const REMARK_LENGTH_MAX = 600;
 
@@ -46,7 +46,8 @@ export class UnavailableError extends AggregateError {
 export class HistoryMissingError extends Error {
   override readonly name = "HistoryMissingError";
 
-  constructor() {
+  /** A search gives the entries that it found before the history ended. */
+  constructor(readonly found: FeedEntry[] = []) {
     super("the history after that cursor is not held; add a node that keeps all of it");
   }
 }

@@ -3,7 +3,7 @@
 import type { FeedEntry } from "./api.js";
 import { ensure, hasCode, HistoryMissingError, LegacyNodeError, UnavailableError } from "./errors.js";
 import type { Node } from "./node.js";
-import { SURVEY_GRACE_MS, type Nodes } from "./nodes.js";
+import type { Nodes } from "./nodes.js";
 import type { Verifier } from "./receipt/verifier.js";
 import { accountSet, entriesOf, fetchRun, type Block } from "./run.js";
 import { Deadline, pause } from "./time.js";
@@ -37,18 +37,19 @@ export async function* follow(
   verifier: Verifier | undefined,
   addresses: readonly string[],
   options: FollowOptions,
-  beganMs: number,
+  began: { clockMs: number; monotonicMs: number },
 ): AsyncGenerator<FeedEntry, void> {
   const { cursor = "", signal } = options;
   const wanted = accountSet(addresses);
   ensure(/^(|now|\d{1,15}-\d{1,9})$/.test(cursor), `"${cursor}" is not a cursor; give an entry's, or "now"`);
   const follower = new Follower(nodes, verifier, options);
   try {
-    const [height = 0, index = 0] = cursor === "now" ? [await follower.now(beganMs)] : cursor.split("-").map(Number);
+    const [height = 0, index = 0] =
+      cursor === "now" ? [await follower.now(began.monotonicMs)] : cursor.split("-").map(Number);
     if (signal?.aborted) return;
     // No block may become final for weeks, and a restart meanwhile would fix another "now".
     if (cursor === "now") await options.onProgress?.(`${height}-0`);
-    const wantedFromMs = cursor === "now" ? beganMs - CLOCK_SLACK_MS : undefined;
+    const wantedFromMs = cursor === "now" ? began.clockMs - CLOCK_SLACK_MS : undefined;
     for await (const blocks of follower.runs(Math.max(height, 1), wantedFromMs)) {
       for (const block of blocks) {
         const from = Number(block.header.height) === height ? index : 0;
@@ -85,8 +86,8 @@ export class Follower {
   }
 
   /**
-   * Returns the height after the highest that any node proves final, less the blocks that were made while the
-   * nodes kept us waiting. A liar can make it too low, never too high. Before the handoff it is the beginning.
+   * Returns the height after the highest that any node proves final, less any that may have been made since
+   * `beganMs`, which is by `performance.now`. A liar can make it too low, never too high. Before the handoff it is the beginning.
    */
   async now(beganMs: number): Promise<number> {
     for (;;) {
@@ -108,15 +109,11 @@ export class Follower {
   async #findEnd(beganMs: number) {
     const { signal } = this.calls;
     const end = { height: 0, timeMs: 0, priorMs: 0 };
-    let firstProofMs: number | undefined;
     const note = ({ header }: Block) => {
-      const [height, timeMs, nowMs] = [Number(header.height), Number(header.timeMs), Date.now()];
+      const [height, timeMs] = [Number(header.height), Number(header.timeMs)];
       // A node may have looked at any moment of its wait, so by the chain's clock we began no earlier than this.
-      let priorMs = timeMs - (nowMs - beganMs);
-      // Our own clock spares a prompt node that doubt. It may be ahead, so it speaks for no straggler or outage.
-      const prompt = nowMs - (firstProofMs ??= nowMs) < SURVEY_GRACE_MS && nowMs - beganMs < END_TIMEOUT_MS_MIN;
-      if (prompt) priorMs = Math.max(priorMs, beganMs);
-      end.priorMs = Math.max(end.priorMs, Math.min(priorMs, timeMs));
+      // Our own clock could say more, but it may be ahead.
+      end.priorMs = Math.max(end.priorMs, timeMs - Math.ceil(performance.now() - beganMs));
       if (height > end.height) Object.assign(end, { height, timeMs });
     };
     for (let ms = END_TIMEOUT_MS_MIN; !signal.aborted; ms = Math.min(2 * ms, END_TIMEOUT_MS_MAX)) {
@@ -162,7 +159,7 @@ export class Follower {
   /** "Now" can be far too early: before the handoff it is the beginning, and a liar may name any old block. */
   async #skipPruned(next: number, wantedFromMs: number | undefined): Promise<number> {
     if (wantedFromMs === undefined) throw new HistoryMissingError();
-    const { height } = await this.#findEnd(Date.now());
+    const { height } = await this.#findEnd(performance.now());
     const older = await this.#lastBefore(wantedFromMs, height).catch(() => 0);
     if (older < next && !this.calls.signal.aborted) throw new HistoryMissingError();
     this.#failures.clear();
@@ -172,8 +169,8 @@ export class Follower {
   /** Returns the highest block up to a height that is dated before a time, or 0. It throws if that one is pruned. */
   async #lastBefore(timeMs: number, high: number): Promise<number> {
     let [low, pruned]: [number, unknown] = [0, undefined];
-    while (low < high) {
-      const middle = Math.ceil((low + high) / 2);
+    // For "now" the highest is nearly always the answer, so it is tried first.
+    for (let middle = high; low < high; middle = Math.ceil((low + high) / 2)) {
       const read = async (node: Node, signal: AbortSignal) => {
         const [block] = await fetchRun(node, this.verifier, middle, signal, 1);
         ensure(block, `it did not give block ${middle}`);

@@ -1,7 +1,8 @@
 import { decodeAddress } from "./address.js";
 import type { Feed, FeedEntry, Transfer, TransferStatus } from "./api.js";
 import { fromHex } from "./bytes.js";
-import { ensure, HistoryMissingError } from "./errors.js";
+import { ensure, HistoryMissingError, UnavailableError } from "./errors.js";
+import type { Node } from "./node.js";
 import type { Nodes } from "./nodes.js";
 import type { Verifier } from "./receipt/verifier.js";
 import { judge, REFUSAL_PATIENCE_MS, type Outcome } from "./settle.js";
@@ -10,6 +11,8 @@ import { checkTransfer, referenceOf } from "./transfer.js";
 
 /** A screenful. Each transfer that is found costs a call for its receipt. */
 const LIMIT_DEFAULT = 20;
+/** How much longer than the quickest node the others may take over a list. */
+const LIST_GRACE_MS = 5000;
 
 /** A transfer's fields, and how it stands. */
 export type Found = Outcome | { status: "pending"; final: false; id: string; transfer: Transfer };
@@ -51,7 +54,8 @@ export async function lookup(
   return proved.catch((error: unknown) => open ?? Promise.reject(error)).finally(() => calls.end());
 }
 
-export function search(
+/** A receipt cannot show that none was left out, so the lists of all the nodes are merged. */
+export async function search(
   nodes: Nodes,
   verifier: Verifier | undefined,
   account: string,
@@ -61,7 +65,8 @@ export function search(
   const reference = options.reference === undefined ? undefined : referenceOf(options.reference);
   const matches = (entry: FeedEntry) =>
     (entry.payer === account || entry.payee === account) && entry.reference === (reference ?? entry.reference);
-  return nodes.any(async (node, signal) => {
+  const compare = (a: string, b: string) => (order === "newest" ? compareCursors(b, a) : compareCursors(a, b));
+  const listAt = async (node: Node, signal: AbortSignal) => {
     const found = new Map<string | undefined, FeedEntry>();
     for (let cursor = options.cursor; ;) {
       const query = { order, limit: `${limit}`, ...(reference && { reference }), ...(cursor && { cursor }) };
@@ -70,12 +75,44 @@ export function search(
       // Fees and withdrawals have no receipts.
       for (const entry of page.transfers.filter(({ kind }) => kind === "transfer")) {
         ensure(matches(entry) && !found.has(entry.id), "it listed a transfer that was not asked for, or one twice");
-        await verifier?.proveEntry(node, entry, { signal });
+        if (verifier) {
+          // With a false cursor a liar could put its entries first, or have the next search skip some.
+          const { block, index } = await verifier.proveEntry(node, entry, { signal });
+          entry.cursor = `${block.height}-${order === "newest" ? index : index + 1}`;
+          const seen = options.cursor && options.cursor !== "now" && compare(entry.cursor, options.cursor) <= 0;
+          ensure(!seen, "it listed a transfer from before the cursor");
+        }
         if (found.set(entry.id, entry).size === limit) return [...found.values()];
       }
-      if (!page.has_more && page.history_missing && found.size === 0) throw new HistoryMissingError();
+      if (!page.has_more && page.history_missing) throw new HistoryMissingError([...found.values()]);
       if (!page.has_more) return [...found.values()];
       cursor = page.next_cursor;
     }
-  }, options.signal);
+  };
+
+  const listed: FeedEntry[] = [];
+  const list = (node: Node, signal: AbortSignal) =>
+    listAt(node, signal).then(
+      (entries) => listed.push(...entries),
+      (error: unknown) => {
+        if (error instanceof HistoryMissingError) listed.push(...error.found);
+        throw error;
+      },
+    );
+  const merged = () =>
+    [...new Map(listed.map((entry) => [entry.id, entry])).values()]
+      .sort((a, b) => compare(a.cursor, b.cursor))
+      .slice(0, limit);
+  try {
+    await (verifier ? nodes.every(list, LIST_GRACE_MS, options.signal) : nodes.any(list, options.signal));
+  } catch (error) {
+    const cutShort = error instanceof UnavailableError && error.errors.some((e) => e instanceof HistoryMissingError);
+    throw cutShort ? new HistoryMissingError(merged()) : error;
+  }
+  return merged();
+}
+
+function compareCursors(a: string, b: string): number {
+  const [x, y] = [a.split("-").map(Number), b.split("-").map(Number)];
+  return x[0]! - y[0]! || x[1]! - y[1]!;
 }

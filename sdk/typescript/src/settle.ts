@@ -12,7 +12,7 @@ import { checkTransfer } from "./transfer.js";
 export const TIMEOUT_MS_DEFAULT = 60_000;
 /** How long a node is asked to hold a call while the transfer is not final. */
 export const POLL_WAIT_MS = 8000;
-/** How long a silent node is waited for, when the others have refused the transfer. */
+/** How long a silent node is waited for, when the others have refused or included the transfer. */
 export const REFUSAL_PATIENCE_MS = 2000;
 
 export interface SettleOptions {
@@ -71,6 +71,8 @@ class Payment {
   readonly #calls = new Deadline(Infinity);
   /** The preferred node's time to itself. */
   readonly #head = new Deadline(HEDGE_DELAY_MS);
+  /** It has no proof, so it stands only once the other nodes have had their say. */
+  #included: Outcome | undefined;
   #patient = true;
   #over = false;
   #finish: (outcome: Outcome) => void = () => {};
@@ -92,7 +94,7 @@ class Payment {
       void deadline.passed.then(() => this.#giveUp());
       void pause(REFUSAL_PATIENCE_MS, deadline.signal).then(() => {
         this.#patient = false;
-        if (this.#tally.refused(this.#patient)) this.#giveUp();
+        this.#maybeEnd();
       });
       this.nodes.inOrder.forEach((node, place) => void this.#offer(node, place));
     });
@@ -109,19 +111,27 @@ class Payment {
       const againMs = performance.now() + RETRY_PAUSE_MS;
       try {
         const outcome = await this.#submit(node, waitMs);
-        if (outcome && (outcome.final || this.untilIncluded)) {
+        if (outcome?.final) {
           if (!this.#over) this.nodes.prefer(node);
           return this.#finish(outcome);
         }
         this.#tally.take(node, outcome?.status ?? "pending");
+        if (this.untilIncluded && outcome?.status === "included") this.#hearOf(outcome);
+        this.#maybeEnd();
         if (waitMs === 0) continue;
       } catch (error) {
         this.#tally.fail(node, error);
         this.#head.end();
-        if (this.#tally.refused(this.#patient)) this.#giveUp();
+        this.#maybeEnd();
       }
       await pause(Math.max(0, againMs - performance.now()));
     }
+  }
+
+  #hearOf(included: Outcome & { status: "included" }): void {
+    // To hide a decline is the lie that gets goods shipped.
+    if (!this.#included || included.would_decline) this.#included = included;
+    this.#head.end();
   }
 
   async #submit(node: Node, waitMs: number): Promise<Outcome | undefined> {
@@ -130,6 +140,11 @@ class Payment {
     const path = this.verifier ? "/v1/transfers?receipt=true" : "/v1/transfers";
     const claim = await node.call<TransferStatus>(path, { body: JSON.stringify(this.transfer), waitMs, signal });
     return judge(node, this.verifier, this, claim, signal);
+  }
+
+  #maybeEnd(): void {
+    if (this.#included && (!this.#patient || this.#tally.heardAll)) this.#finish(this.#included);
+    else if (this.#tally.refused(this.#patient)) this.#giveUp();
   }
 
   #giveUp(): void {
@@ -154,9 +169,13 @@ export class Tally {
     this.#heard.set(node, error);
   }
 
+  get heardAll(): boolean {
+    return this.#heard.size === this.nodes.length;
+  }
+
   /** No node has taken the transfer, and one has refused it for a reason that only the payer can mend. */
   refused(patient: boolean): boolean {
-    if (this.#taken || (patient && this.#heard.size < this.nodes.length)) return false;
+    if (this.#taken || (patient && !this.heardAll)) return false;
     return [...this.#heard.values()].some((error) => hasCode(error, "unfunded") || hasCode(error, "fee_too_low"));
   }
 

@@ -277,6 +277,19 @@ test("a slow node cannot make now too late, even if our clock is ahead", async (
   }
 });
 
+test("nor can the first node to answer, however slow", async () => {
+  // Block 21 is made 300 ms after the feed begins, by a clock that is a minute behind ours.
+  const beganMs = Date.now() - 60_000;
+  const answer = async ({ searchParams }: URL) => {
+    const height = Number(searchParams.get("from")) || (await sleep(400, 21));
+    return runOf(height, beganMs + 300 + (height - 21) * 600_000);
+  };
+  const [stop, cursors] = [new AbortController(), [] as string[]];
+  const options = { cursor: "now", signal: stop.signal, onProgress: (at: string) => (cursors.push(at), stop.abort()) };
+  await connect({ node: { answer } }, trusting).client.follow(signer.address, options).next();
+  assert.deepEqual(cursors, ["21-0"]);
+});
+
 test("nodes that were down cannot make now too late, even if our clock is ahead", async () => {
   // Block 21 is made a second after the feed begins, and the node refuses it three times, a second apart.
   const beganMs = Date.now() - 60_000;
@@ -314,6 +327,54 @@ test("an included transfer that its block declined says so, and is no verdict", 
     assert.ok(outcome.status === "included" && !outcome.final && !("reason" in outcome));
     assert.equal(outcome.would_decline, would_decline);
   }
+});
+
+test("a liar's included is not the last word, and does not keep the transfer from the others", async () => {
+  const included = { status: "included", final: false, block: {} };
+  const beside = async (answer: Script["answer"]) => {
+    const { client, posts } = connect({ liar: { answer: say(included) }, honest: { answer } });
+    const outcome = await client.settle(declined.transfer, { until: "included" });
+    assert.ok(posts.some(([node]) => node === "honest"));
+    return outcome.status === "included" && outcome.would_decline ? "declined" : outcome.status;
+  };
+  assert.equal(await beside(say({ status: "pending", final: false })), "included");
+  assert.equal(await beside(say({ ...included, would_decline: true })), "declined");
+  assert.equal(await beside(reject(declined)), "rejected");
+});
+
+/** Gives one page, with the entries of those receipts under a false cursor. */
+const listing = (page: object, ...listed: sdk.Receipt[]): Script => ({
+  answer: ({ pathname }) => {
+    const entry = ({ id, block, outcome, transfer }: sdk.Receipt) => ({
+      ...transfer,
+      cursor: "999-0",
+      kind: "transfer",
+      id,
+      block,
+      outcome,
+    });
+    return Response.json(listed.find(({ id }) => pathname.includes(id)) ?? { ...page, transfers: listed.map(entry) });
+  },
+});
+
+test("one honest node keeps a list whole and in order", async () => {
+  const { client } = connect({ shy: listing({}), late: listing({}, declined), honest: listing({}, applied, declined) });
+  const { payer } = applied.transfer;
+  const all = await client.search(payer);
+  assert.deepEqual(
+    all.map(({ id }) => id),
+    [applied.id, declined.id],
+  );
+  assert.deepEqual(await client.search(payer, { limit: 1 }), all.slice(0, 1));
+  assert.deepEqual(await client.search(payer, { cursor: all[0]!.cursor }), all.slice(1));
+});
+
+test("a list says where history ends", async () => {
+  const pruned = listing({ history_missing: { below_height: 1 } }, declined);
+  const search = (scripts: Record<string, Script>) =>
+    connect(scripts).client.search(applied.transfer.payer, { order: "newest" });
+  await assert.rejects(search({ pruned }), (error) => error instanceof HistoryMissingError && error.found.length === 1);
+  assert.equal((await search({ pruned, archive: listing({}, declined, applied) })).length, 2);
 });
 
 test("an honest node that is far away has its say in the fee", async () => {

@@ -1,0 +1,91 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+)
+
+// listing gives one page after a wait, with the entries of those receipts under a false cursor.
+func listing(wait time.Duration, page rest.Feed, receipts ...*rest.Receipt) fake {
+	for _, r := range receipts {
+		entry := rest.FeedEntry{
+			Cursor: "999-0", Kind: rest.EntryTransfer, ID: &r.ID, Payer: &r.Transfer.Payer, Payee: r.Transfer.Payee,
+			Amount: r.Transfer.Amount, Fee: r.Transfer.Fee, Reference: r.Transfer.Reference[:], Memo: r.Transfer.Memo,
+			Block: r.Block, Outcome: ledger.Applied,
+		}
+		if r.Outcome == rest.Declined {
+			entry.Outcome = ledger.Declined
+		}
+		page.Transfers = append(page.Transfers, entry)
+	}
+	return fake{answer: func(request *http.Request) any {
+		for _, r := range receipts {
+			if strings.Contains(request.URL.Path, r.ID.String()) {
+				return r
+			}
+		}
+		time.Sleep(wait)
+		return page
+	}}
+}
+
+func TestOneHonestNodeKeepsAListWholeAndInOrder(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		a, b := &v.Valid[0], &v.Valid[1]
+		c := v.connect(t, nil, listing(0, rest.Feed{}), listing(0, rest.Feed{}, b), listing(3*time.Second, rest.Feed{}, b, a))
+		oldest, err := c.Search(ctx, Query{Account: a.Transfer.Payer})
+		if err != nil || len(oldest) != 2 || *oldest[0].ID != a.ID || oldest[0].Cursor == "999-0" {
+			t.Fatalf("got %+v, %v", oldest, err)
+		}
+		for want, q := range map[*rest.Receipt]Query{a: {Limit: 1}, b: {Limit: 1, Newest: true}} {
+			q.Account = a.Transfer.Payer
+			inOrder := listing(time.Second, rest.Feed{}, want)
+			c := v.connect(t, nil, listing(0, rest.Feed{}, a), listing(0, rest.Feed{}, b), inOrder)
+			got, err := c.Search(ctx, q)
+			if err != nil || len(got) != 1 || *got[0].ID != want.ID {
+				t.Fatalf("%+v gave %+v, %v", q, got, err)
+			}
+			q.Cursor = got[0].Cursor // The nodes ignore it, so some list what has been seen.
+			if got, err = c.Search(ctx, q); err != nil || len(got) != 1 || *got[0].ID == want.ID {
+				t.Errorf("%+v gave %+v, %v", q, got, err)
+			}
+		}
+	})
+}
+
+func TestAListSaysWhereHistoryEnds(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		a, b := &v.Valid[0], &v.Valid[1]
+		pruned := listing(0, rest.Feed{HistoryMissing: &rest.HistoryGap{}}, b)
+		q := Query{Account: a.Transfer.Payer, Newest: true}
+		for _, trust := range []func(*Config){nil, trusting} {
+			if got, err := v.connect(t, trust, pruned).Search(ctx, q); len(got) != 1 || !errors.Is(err, ErrHistoryMissing) {
+				t.Errorf("a pruned node gave %d, and %v", len(got), err)
+			}
+			archive := listing(time.Second, rest.Feed{}, b, a)
+			if got, err := v.connect(t, trust, pruned, archive).Search(ctx, q); len(got) != 2 || err != nil {
+				t.Errorf("beside an archive it gave %d, and %v", len(got), err)
+			}
+		}
+	})
+}
+
+func TestKnownIssueWithNoHonestNodeAListCanLackATransfer(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		liar := listing(0, rest.Feed{}, &v.Valid[1])
+		var symptom error
+		if got, err := v.connect(t, nil, liar).Search(ctx, Query{Account: v.Valid[0].Transfer.Payer}); err == nil && len(got) < 2 {
+			symptom = fmt.Errorf("it lists %d of two transfers", len(got))
+		}
+		knownissue.Shows(t, symptom)
+	})
+}
