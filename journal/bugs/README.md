@@ -110,6 +110,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [`/v1/headers` refused a syncing node's callers](api-API-6-headers-while-syncing.md)
 - [After a snapshot, paid transfers clogged the mempool](api-API-7-paid-transfers-clog.md)
 - [A block's fees could sum past 2^64](api-fees-of-a-block-overflow.md)
+- [Bids whose money a reorg took away kept others out of blocks](api-bids-whose-money-was-undone.md)
 - [A feed begun with `now` died at the handoff, and old payments lost their receipts](merchant-M1-feed-dies-at-the-handoff.md)
 - [The SDK never said where `now` was](merchant-M2-now-was-never-saved.md)
 - [An included transfer that was declined looked like a payment](merchant-M3-declined-looks-paid.md)

@@ -191,3 +191,33 @@ func TestADrainedPayersTransfersCostEachBlockLittle(t *testing.T) {
 		}
 	}
 }
+
+// The bids are as many as a builder looks at, so while they are believed every block is empty.
+func TestBidsWhoseMoneyAReorgTookAwayKeepNobodyOutOfABlock(t *testing.T) {
+	bidder := ledger.Address{1}
+	for name, fund := range map[string]func(*ledger.Block){
+		"a transfer":   func(b *ledger.Block) { b.Body.Transfers[0].Payee = bidder },
+		"fees":         func(b *ledger.Block) { b.Header.FeeAccount = bidder },
+		"a withdrawal": func(b *ledger.Block) { b.Body.Withdrawals = []ledger.Withdrawal{{Payee: bidder}} },
+	} {
+		for _, balance := range []ledger.Amount{0, 1_000_000} {
+			b := newBench(t, 200_000, vfs.NewMem())
+			orphan := b.block(b.unsigned(2))
+			fund(orphan[0].Block)
+			b.HeadMoved(nil, orphan)
+			for range candidatesMax {
+				b.mustSubmit(b.bidding(bidder[0], 2))
+			}
+			b.fillWithBids(1, 1)
+			b.nowMs += spreadAfterMs
+			b.balances[bidder] = balance
+			b.HeadMoved(orphan, b.block())
+			if balance > 0 {
+				b.tick() // The money is on the new fork too, so its bids have their places back.
+			}
+			if first := b.candidates()[0].Payer == bidder; first != (balance > 0) {
+				t.Errorf("with %s undone, the bidder has %d, and it goes first: %t", name, balance, first)
+			}
+		}
+	}
+}

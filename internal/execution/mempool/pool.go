@@ -232,8 +232,27 @@ func (p *Pool) HeadMoved(removed, added []blocktree.Contents) {
 		p.include(contents.Block, contents.IDs)
 	}
 	returned := p.takeBack(orphans)
+	for _, contents := range removed {
+		p.doubtPayees(contents.Block)
+	}
 	p.mu.Unlock()
 	p.journal.append(returned)
+}
+
+// doubtPayees doubts all whom an orphaned block may have given their money, until the next audit has read their balances.
+func (p *Pool) doubtPayees(orphan *ledger.Block) {
+	doubt := func(address ledger.Address) {
+		if p.waiting.holdsFor(address) && !p.waiting.doubts(address) {
+			p.waiting.requeue(address, true)
+		}
+	}
+	for i := range orphan.Body.Transfers {
+		doubt(orphan.Body.Transfers[i].Payee)
+	}
+	for _, withdrawal := range orphan.Body.Withdrawals {
+		doubt(withdrawal.Payee)
+	}
+	doubt(orphan.Header.FeeAccount)
 }
 
 func (p *Pool) include(block *ledger.Block, ids []wire.Hash) {

@@ -85,8 +85,8 @@ type queues struct {
 	placesIn      [buckets]int32
 	weakest       laneHeap
 
-	// doubted is the line of the payers who are not known to have the money: their transfers came
-	// back from orphaned blocks, or they have since spent it. They are served last, and displaced first.
+	// doubted is the line of the payers who are not known to have the money: their transfers or
+	// their income were in orphaned blocks, or they have since spent it. They are served last, and displaced first.
 	doubted   list
 	isDoubted map[slot]bool
 	// doubtedCount is how many entries those payers have.
