@@ -19,3 +19,5 @@ A newcomer that displaced higher bids would let a payer displace real transfers 
 A liar can therefore make a refund that has waited a minute pay 100 times the least fee, and each caller's raise as much.
 
 **Tried against it.** Six callers over two hours, a node that hides the flood, a flood that rises, one that ends after the raise, a raise that misses its window, and false raises from the customer.
+With either the window's rule or the check of a raise's payer taken out, the Go tests fail; without the first, two refunds are paid.
+It was also run on a devnet, behind a proxy that turned fees under 4 away. The command and the SDK each read the other's raise, and all callers named one refund for each of three payments.
