@@ -87,8 +87,10 @@ type ForkChoice struct {
 	// It may overrule the installed network file.
 	Certified handoff.Certified `json:"certified,omitzero"`
 	// LeaseUntilMs is when the engine must stop calling Head the head. It replaces the last lease,
-	// so zero ends it at once, and it counts only if Head is Valid.
+	// so zero ends it at once, and it counts only if Head is Valid and Run is the engine's.
 	LeaseUntilMs uint64 `json:"lease_until_ms"`
+	// Run is that of the last [ForkChoiceStatus]. So a lease that was made before an engine started is void.
+	Run string `json:"run,omitempty"`
 	// EmptySlot is the slot of a beacon block that has no payload, and shows that validators had not handed off by
 	// then. It is usually the last such block on the head's chain, and is zero once a payload is final.
 	EmptySlot uint64 `json:"empty_slot,omitempty"`
@@ -109,6 +111,8 @@ type ForkChoiceStatus struct {
 	Finalized ledger.Ref `json:"finalized,omitzero"`
 	// Eras is the lowest era for which the engine has no proof.
 	Eras uint64 `json:"eras"`
+	// Run is a name that the engine draws at each start.
+	Run string `json:"run"`
 }
 
 // PayloadRequest is all that the consensus layer decides about a payload.

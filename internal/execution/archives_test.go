@@ -86,9 +86,11 @@ func (e *steered) logged(text string) bool {
 func (e *steered) finalize(block *ledger.Block) bool {
 	hash := block.Header.Hash()
 	proof := wire.MustMarshal(&beacon.FinalityProof{Certified: beacon.Header{Payload: hash}})
-	status, err := e.engine.ForkChoiceUpdated(e.t.Context(), engineapi.ForkChoice{
-		Head: hash, Finality: &ledger.Finality{Header: block.Header, Proof: proof}, LeaseUntilMs: e.Clock.NowMs() + 4000,
-	})
+	choice := engineapi.ForkChoice{Head: hash, Finality: &ledger.Finality{Header: block.Header, Proof: proof}}
+	status, err := e.engine.ForkChoiceUpdated(e.t.Context(), choice)
+	e.must(err)
+	choice.LeaseUntilMs, choice.Run = e.Clock.NowMs()+4000, status.Run
+	status, err = e.engine.ForkChoiceUpdated(e.t.Context(), choice)
 	e.must(err)
 	return status.Finalized == block.Header.Ref() && e.chain.Status().ServesFinal
 }

@@ -7,6 +7,7 @@ package engine
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"iter"
@@ -34,6 +35,7 @@ type Engine struct {
 	chain      *chain.Chain
 	candidates Candidates
 	pool       Pool
+	run        string
 	inFlight   singleflight.Group
 	contact    atomic.Pointer[Contact]
 }
@@ -52,7 +54,7 @@ type Contact struct {
 
 // New returns the engine of a chain.
 func New(c *chain.Chain, candidates Candidates, pool Pool) *Engine {
-	return &Engine{chain: c, candidates: candidates, pool: pool}
+	return &Engine{chain: c, candidates: candidates, pool: pool, run: rand.Text()}
 }
 
 // Contact returns nil until the consensus layer has exchanged configurations.
@@ -206,12 +208,15 @@ func judge(err error) (engineapi.PayloadStatus, error) {
 
 // ForkChoiceUpdated is not joined, because the order of choices matters, and a repeat costs nothing.
 func (e *Engine) ForkChoiceUpdated(ctx context.Context, choice engineapi.ForkChoice) (engineapi.ForkChoiceStatus, error) {
+	if choice.Run != e.run {
+		choice.LeaseUntilMs = 0 // The caller may not know that this engine has started, and has to catch up.
+	}
 	verdict, err := judge(e.chain.Choose(ctx, choice))
 	if err != nil {
 		return engineapi.ForkChoiceStatus{}, err
 	}
 	now := e.chain.Status()
-	status := engineapi.ForkChoiceStatus{PayloadStatus: verdict, Head: now.Head.Ref(), Eras: now.Eras}
+	status := engineapi.ForkChoiceStatus{PayloadStatus: verdict, Head: now.Head.Ref(), Eras: now.Eras, Run: e.run}
 	if now.Finalized != nil {
 		status.Finalized = now.Finalized.Ref()
 	}

@@ -59,9 +59,15 @@ type choosing struct {
 	erasSent        beacon.Era // The era after the last whose proof was sent.
 	// wanted is for [engineapi.ForkChoice], and lastOffered is the beacon block that its chain has reached.
 	wanted, lastOffered wire.Hash
-	// heldLeaseMs is the lease that the engine has on the head last sent. One that may have restarted since has none,
-	// and must catch up before it answers.
-	heldLeaseMs uint64
+	// run is the name under which the engine last answered, and debt is nil once that run may have leases.
+	run  string
+	debt *debt
+}
+
+// A debt is what an engine that has started must catch up with, before it answers.
+type debt struct {
+	// block is what the consensus layer wanted in its first choice since it met the run, or nil until that choice.
+	block *wire.Hash
 }
 
 type sending struct {
@@ -83,6 +89,29 @@ func (e Choice) applyTo(p *Planner) {
 	if !p.verdicts.Contains(e.Head) {
 		p.aim(e.Head)
 	}
+	if p.debt != nil {
+		if p.debt.block = cmp.Or(p.debt.block, &e.Wanted); e.Head == e.Wanted || p.reaches(e.Head, *p.debt.block) {
+			p.debt = nil
+		}
+	}
+}
+
+// reaches reports whether a head's chain has a block, or finality has ruled that block out.
+func (p *Planner) reaches(head, block wire.Hash) bool {
+	goal := p.store.Link(block)
+	if goal == nil {
+		return true
+	}
+	for link := p.store.Link(head); link != nil && link.Header.Height > goal.Header.Height; link = p.store.Link(head) {
+		head = link.Header.Parent
+	}
+	return head == block
+}
+
+// meet takes note of an engine that has started, perhaps with another network file or disk. It has voided the lease.
+func (p *Planner) meet(run string) {
+	p.run, p.debt, p.sent.LeaseUntilMs, p.erasSent = run, &debt{}, 0, 0
+	p.doubt(0)
 }
 
 // sift follows a change of the wanted fork, and shelves the targets that are not on it. Executing one might take
@@ -142,7 +171,7 @@ func (p *Planner) choose() {
 func (p *Planner) compose() *sending {
 	choice, busy, first := p.choice, p.busy(), p.refreshAtMs == 0
 	next := &sending{ForkChoice: engineapi.ForkChoice{
-		Head: p.sent.Head, Wanted: p.wanted,
+		Head: p.sent.Head, Wanted: p.wanted, Run: p.run,
 		EmptySlot: choice.EmptySlot, Stalled: choice.Stalled, ClockBehind: choice.ClockBehind, Halt: choice.Halt,
 	}}
 	if p.engine.finalized == 0 && !choice.Certified.IsZero() {
@@ -161,12 +190,14 @@ func (p *Planner) compose() *sending {
 		return nil
 	}
 
-	next.LeaseUntilMs = choice.LeaseUntilMs
+	if p.debt == nil {
+		next.LeaseUntilMs = choice.LeaseUntilMs
+	}
 	switch link := p.store.Link(choice.Head); {
 	case link == nil:
 		next.Head = wire.Hash{}
 	case link.Payload() != nil && busy && !p.insist && !p.verdicts.Contains(choice.Head):
-		next.LeaseUntilMs = min(p.heldLeaseMs, choice.LeaseUntilMs)
+		next.LeaseUntilMs = min(p.sent.LeaseUntilMs, next.LeaseUntilMs)
 	default:
 		next.Head, next.head = link.Header.Payload, choice.Head
 	}
@@ -206,7 +237,9 @@ func (e Chosen) applyTo(p *Planner) {
 	if known, _ := p.verdicts.Peek(sent.head); known.Verdict == ledger.Valid && !taken {
 		p.loseTrack()
 	}
-	p.sent, p.heldLeaseMs, p.refreshAtMs = sent.ForkChoice, sent.LeaseUntilMs, p.nowMs+refreshMs
+	if p.sent, p.refreshAtMs = sent.ForkChoice, p.nowMs+refreshMs; e.Status.Run != p.run {
+		p.meet(e.Status.Run)
+	}
 	if e.Status.Finalized.Height < p.engine.finalized {
 		p.erasSent = 0 // The engine has lost its disk.
 	}

@@ -45,6 +45,8 @@ type model struct {
 	held                         map[wire.Hash]bool
 	head, engineFinal, target    *modelBlock
 	hasTerminal, leased, refuses bool
+	starts                       int
+	slot                         uint64
 }
 
 func (m *model) Link(hash wire.Hash) *store.Link {
@@ -114,7 +116,7 @@ func (m *model) flush() {
 			b.asked, b.postponed, m.events = true, false, append(m.events, planner.Execute{Block: b.hash})
 		}
 	}
-	if choice := (planner.Choice{Head: head.hash, Wanted: m.wanted.hash, FinalizedHeight: m.final.Header.Height, LeaseUntilMs: 1}); choice != m.choice {
+	if choice := (planner.Choice{Head: head.hash, Wanted: m.wanted.hash, FinalizedHeight: m.final.Header.Height, LeaseUntilMs: 1 + m.slot}); choice != m.choice {
 		m.choice, m.events = choice, append(m.events, choice)
 	}
 }
@@ -176,14 +178,14 @@ func (m *model) act(t *testing.T, action planner.Action, settings engineapi.Conf
 		}
 		return planner.Judged{Statuses: statuses, Err: err}
 	case planner.Choose:
-		status := engineapi.ForkChoiceStatus{PayloadStatus: engineapi.PayloadStatus{Verdict: ledger.Syncing}}
+		status := engineapi.ForkChoiceStatus{PayloadStatus: engineapi.PayloadStatus{Verdict: ledger.Syncing}, Run: fmt.Sprint(m.starts)}
 		var final *modelBlock
 		if a.Finality != nil {
 			final = m.byPayload[a.Finality.Header.Hash()]
 		}
 		if m.leased = false; m.engineFinalizes(final) && m.engineFinalizes(m.target) && (a.Head.IsZero() || m.held[a.Head]) {
 			if status.Verdict = ledger.Valid; m.engineFinal == nil || m.engineFinal.under(m.byPayload[a.Head]) {
-				m.head, m.leased = m.byPayload[a.Head], a.LeaseUntilMs > 0
+				m.head, m.leased = m.byPayload[a.Head], a.LeaseUntilMs > 0 && a.Run == status.Run
 			}
 		}
 		if m.head != nil {
@@ -251,8 +253,10 @@ func playFaults(t *testing.T, seed uint64) {
 				m.wanted = m.grow(m.final, 1+m.IntN(30))
 				m.finalize(m.wanted, true)
 			case n == 34: // The engine loses its disk.
+				m.starts++
 				m.held, m.head, m.engineFinal, m.target, m.hasTerminal = map[wire.Hash]bool{}, nil, nil, nil, false
 			case n == 35: // It loses what was not synced.
+				m.starts++
 				for payload := range m.held {
 					if !m.byPayload[payload].under(m.engineFinal) {
 						delete(m.held, payload)
@@ -279,6 +283,7 @@ func playFaults(t *testing.T, seed uint64) {
 			m.engineFinalizes(m.target)
 		}
 		if step%60 == 0 { // A new slot.
+			m.slot++
 			for _, b := range m.blocks {
 				b.asked = b.asked && !b.postponed
 			}

@@ -164,7 +164,6 @@ func (p *Planner) doubt(pauseMs uint64) {
 func (p *Planner) fail(err error) {
 	p.failure = fmt.Errorf("the engine does not answer; check that `larchmont engine` runs on this home: %w", err)
 	p.erasSent = 0 // Or with another disk.
-	p.heldLeaseMs = 0
 	p.doubt(retryMs)
 }
 

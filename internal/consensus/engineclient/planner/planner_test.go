@@ -135,7 +135,7 @@ func (s *stage) events(t *testing.T, d *datadriven.TestData) []planner.Event {
 	case "delivered":
 		event = planner.Delivered{}
 	case "chosen":
-		status := engineapi.ForkChoiceStatus{PayloadStatus: engineapi.PayloadStatus{Verdict: verdict}}
+		status := engineapi.ForkChoiceStatus{PayloadStatus: engineapi.PayloadStatus{Verdict: verdict}, Run: text("run")}
 		if d.HasArg("head") {
 			status.Head = block("head").Payload().Header.Ref()
 		}
@@ -163,7 +163,11 @@ func (s *stage) describe(action planner.Action) string {
 		if a.Finality != nil {
 			final = s.height(a.Finality.Header.Hash())
 		}
-		return fmt.Sprintf("choose head=%d wanted=%d final=%d lease=%d", s.height(a.Head), s.height(a.Wanted), final, a.LeaseUntilMs)
+		line := fmt.Sprintf("choose head=%d wanted=%d final=%d lease=%d", s.height(a.Head), s.height(a.Wanted), final, a.LeaseUntilMs)
+		if a.Run != "" {
+			line += " run=" + a.Run
+		}
+		return line
 	}
 	return strings.TrimPrefix(fmt.Sprintf("%T", action), "planner.")
 }
