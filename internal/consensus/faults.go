@@ -23,6 +23,8 @@ const (
 		"stop the other node for good and restart this one"
 	unrecordedRemedy = "wait for the others to end the round; if finality cannot return without this node, " +
 		"run `larchmont validator adopt`, which risks the stake, and restart the consensus process"
+	unplacedRemedy = "bring the other validators back first; only if those that have their records hold no more than a third " +
+		"of the stake, run `larchmont validator adopt`, which risks the stake, and restart the consensus process"
 
 	// offlineGraceSlots lets a node start, or a key join the set, before its votes are missed.
 	offlineGraceSlots = 10
@@ -73,8 +75,14 @@ func faultOf(v registry.Validator, missed bool) (fault, detail, remedy string) {
 // keyFaults has one entry for each kind of fault, which names the first key that has it.
 func (n *node) keyFaults(state *registry.State, committee *beacon.Committee, online beacon.Bitmap) []rest.KeyFault {
 	faults := n.keyring.faults(n.Home)
-	abstaining := n.driver.View().Abstaining
-	if abstaining {
+	view := n.driver.View()
+	abstaining := view.Abstaining || view.Unplaced
+	if view.Unplaced {
+		faults = append(faults, rest.KeyFault{
+			Fault: rest.KeyOffline, Keys: len(n.keys), Remedy: unplacedRemedy,
+			Detail: "the node is silent, since a key came with no signing record, and too little stake is online to show where the network stands",
+		})
+	} else if abstaining {
 		faults = append(faults, rest.KeyFault{
 			Fault: rest.KeyOffline, Keys: len(n.keys), Remedy: unrecordedRemedy,
 			Detail: "the node does not vote in this stalled round, since a key came with no signing record and may have finalized in it",

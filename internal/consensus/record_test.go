@@ -76,28 +76,36 @@ func TestProcessesOnOldDisksAndOneSlowClockSignNoSecondBlock(t *testing.T) {
 	}
 }
 
-// Both nodes are needed for a quorum, so the round stalls when one loses all of its home but a backup of keys/.
+// Both nodes are needed for a quorum, so the round stalls when either loses all of its home but a backup of keys/.
 func TestKeysFromABackupWaitInAStallUntilTheyAreAdopted(t *testing.T) {
-	p2ptest.Bubble(t, func(t *testing.T) {
-		c := newCluster(t, 2)
-		n := c.nodes[1]
-		c.start(c.nodes...)
-		c.awaitSettling(c.nodes...)
-		c.cutPower(n)
-		n.disk = vfs.NewCrashableMem()
-		c.must(os.RemoveAll(n.config.Home.SigningDir()))
-		c.start(n)
-		c.await("it asks for its operator", func(s engineState) bool {
-			return len(s.Report.KeyFaults) == 1 && strings.Contains(s.Report.KeyFaults[0].Remedy, "validator adopt")
-		}, n)
+	for name, losses := range map[string]int{"one node": 1, "both nodes": 2} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				c := newCluster(t, 2)
+				lost := c.nodes[2-losses:]
+				c.start(c.nodes...)
+				c.awaitSettling(c.nodes...)
+				c.cutPower(lost...)
+				c.nodes[1].disk = vfs.NewCrashableMem()
+				for _, n := range lost {
+					c.must(os.RemoveAll(n.config.Home.SigningDir()))
+				}
+				c.start(lost...)
+				c.await("it asks for its operator", func(s engineState) bool {
+					return len(s.Report.KeyFaults) == 1 && strings.Contains(s.Report.KeyFaults[0].Remedy, "validator adopt")
+				}, lost...)
 
-		keys, err := keystore.List(n.config.Home.ValidatorDir())
-		c.must(err)
-		c.cutPower(n)
-		c.must(signing.Begin(n.config.Home, keys))
-		c.start(n)
-		c.awaitSettling(c.nodes...)
-	})
+				c.cutPower(lost...)
+				for _, n := range lost {
+					keys, err := keystore.List(n.config.Home.ValidatorDir())
+					c.must(err)
+					c.must(signing.Begin(n.config.Home, keys))
+				}
+				c.start(lost...)
+				c.awaitSettling(c.nodes...)
+			})
+		})
+	}
 }
 
 func TestKeysThatWereCopiedInByHandHaveARecordOnceTheyHaveVoted(t *testing.T) {

@@ -12,4 +12,4 @@
 
 **Tried against it.** A damaged file, and a second start. A whole home that is put back, file and all, looks like a restart in a stall, and is in the README. To close that, no node that restarted in a stall could take a transfer.
 
-The outside check then found what is left: beside a validator that has lost its whole home, the *sleepers* serve their own old finalized block. Keys with no signing record were made to cast no `here`. That was undone, since the node learns that it must ask its operator only from a certificate of `here` votes, which may need its own. It is open: `TestKnownIssueBesideALostHomeStakeThatSleptServesItsOldFinalizedBlock`. A second reader cut the power before the wipe, and [the height fell](review-heads-power-cut-and-wipe.md).
+The outside check then found that [the *sleepers* served their own old finalized block](promises-sleepers-beside-a-lost-home.md). A second reader cut the power before the wipe, and [the height fell](review-heads-power-cut-and-wipe.md).

@@ -208,6 +208,8 @@ type Status struct {
 	Voting bool
 	// Abstaining says that it holds them back from a stalled round, since a key has no signing record.
 	Abstaining bool
+	// Unplaced says that for the same reason it casts not even here votes, and has long heard under a third of the stake.
+	Unplaced bool
 	// AgreedMs is when a quorum last agreed with the clock, or zero if none has since it started or jumped.
 	AgreedMs uint64
 	Blocks   int // In memory, from the finalized one on.
@@ -224,6 +226,7 @@ func (c *Core) Status() Status {
 	return Status{
 		OpenerRank: c.head.openerRank, Landmark: landmark, Wanted: c.wanted.hash, AgreedMs: c.trust.agreedMs,
 		Abstaining: c.voter.resumed != nil && c.voter.resumed.era == c.certificates.position.Era && c.pastUnknown(),
+		Unplaced:   c.unplaced() && c.maySign() && c.slot >= c.voter.freshSlot+silenceSlots,
 
 		Position:  c.certificates.position,
 		Highest:   c.certificates.highest,

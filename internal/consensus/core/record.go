@@ -31,6 +31,10 @@ func (c *Core) pastUnknown() bool {
 	return set.Pick(c.config.Unrecorded).Count() > 0
 }
 
+// unplaced reports whether a key with no record may have been far beyond the node's position. Its here vote would then
+// make stake that slept pass for the network. That ends when over a third of the stake has been heard without it.
+func (c *Core) unplaced() bool { return !c.trust.confirmed && c.pastUnknown() }
+
 // Imported is the signing record that came with keys from another node. The zero value bars nothing.
 type Imported struct {
 	// NotarizeFrom and FinalizeFrom are the lowest positions at which such a vote contradicts none of that node's.

@@ -140,6 +140,36 @@ func TestKeysWithNoRecordDoNotNotarizeAgainstTheirFinalize(t *testing.T) {
 	}
 }
 
+// Those that it finds after a blackout may be stake that slept. With its word they would pass for the network.
+func TestKeysWithNoRecordSayHereOnlyWhereAThirdOfTheOthersHave(t *testing.T) {
+	for name, recorded := range map[string]bool{"control": true, "no record": false} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t)
+			x := b.opener(b.genesis, 1)
+			if !recorded {
+				b.config.Unrecorded = b.config.Keys
+			}
+			b.nowMs = b.config.Clock.StartMs(20)
+			b.restart()
+			b.offer(x, Fetched)
+			b.step(Surveyed{})
+			for slot := beacon.Slot(21); slot < 40; slot++ {
+				if didSign(b.at(slot), here(x.Header.Position, slot)) != recorded {
+					t.Fatalf("in slot %d it should say here: %t", slot, recorded)
+				}
+				b.vote(signed(here(x.Header.Position, slot), 1))
+			}
+			if status := b.core.Status(); status.Unplaced == recorded || status.Abstaining {
+				t.Errorf("it says that it is unplaced: %t, and that it abstains: %t", status.Unplaced, status.Abstaining)
+			}
+			b.vote(signed(here(x.Header.Position, 39), 1, 2, 3))
+			if !didSign(b.at(40), here(x.Header.Position, 40)) || b.core.Status().Unplaced {
+				t.Error("it does not join a third of the others")
+			}
+		})
+	}
+}
+
 func TestOnlyAKeyOfTheSetThatHasNoRecordKeepsANodeOutOfAStalledRound(t *testing.T) {
 	for name, unrecorded := range map[string][]bls.PublicKey{"all have records": nil, "one outside the set has none": {{99}}} {
 		t.Run(name, func(t *testing.T) {

@@ -103,7 +103,7 @@ func (c *Core) maySign() bool {
 func (c *Core) mayVote(kind beacon.Kind, position beacon.Position) bool {
 	v := &c.voter
 	switch {
-	case !c.maySign() || v.signers.Count() == 0 || kind != beacon.Here && !c.trust.confirmed:
+	case !c.maySign() || v.signers.Count() == 0 || kind != beacon.Here && !c.trust.confirmed || c.unplaced():
 		return false
 	case kind != beacon.Here && (c.listening() || !v.recalled || c.pastUnknown()) || c.config.Imported.bars(kind, position):
 		return false

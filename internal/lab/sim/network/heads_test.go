@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/lab/link"
 	"github.com/larchmont-pay/larchmont/internal/lab/plan"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
@@ -307,14 +306,9 @@ func TestFinalizedAnswersDoNotGoBackBesideStakeThatSlept(t *testing.T) {
 			if after := served[forgetful]; after < before && (after != 0 || lost == nil) {
 				t.Errorf("it served finalized height %d, and then %d", before, after)
 			}
+			if served[sleeper] != 0 && served[sleeper] < before {
+				t.Errorf("the sleeper served finalized height %d, though %d was final before it started", served[sleeper], before)
+			}
 		})
 	}
-}
-
-func TestKnownIssueBesideALostHomeStakeThatSleptServesItsOldFinalizedBlock(t *testing.T) {
-	var symptom error
-	if before, served := playSleeper(t, wholeHome()); served[sleeper] != 0 && served[sleeper] < before {
-		symptom = fmt.Errorf("it served finalized height %d, though %d was final before it started", served[sleeper], before)
-	}
-	knownissue.Shows(t, symptom)
 }
