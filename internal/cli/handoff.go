@@ -53,6 +53,7 @@ func scheduleCommand(use, short string, change func(context.Context, schedule) (
 		if s.state, err = s.node.Handoff(cmd.Context()); err != nil {
 			return err
 		}
+		s.file.Handoff.Deserted = false // Each file must say so anew.
 		rule, answer, text, err := change(cmd.Context(), s)
 		if err != nil {
 			return err
@@ -106,26 +107,33 @@ func planCommand() *cobra.Command {
 
 func overrideCommand() *cobra.Command {
 	var override operator.Override
-	cmd := scheduleCommand("override --home DIR (--now | --terminal HASH | --threshold WORK)", "Rescue a plan that the hash rate has overtaken",
+	cmd := scheduleCommand("override --home DIR (--now | --terminal HASH | --threshold WORK | --deserted)", "Rescue a plan that the hash rate has overtaken, or the validators have left",
 		func(ctx context.Context, s schedule) (handoff.Rule, any, string, error) {
 			rule, err := override.Resolve(ctx, s.state, s.node, s.file.Beacon())
 			text := fmt.Sprintf("Mining ends at %s. Total work stands at %s; whatever is mined past the end is dropped, and its transfers are included again.", rule, s.state.Work.TotalWork)
 			if !rule.Armed() {
 				text = "The handoff is called off, and mining goes on."
 			}
-			return rule, network.Handoff{Threshold: rule.Threshold, TerminalHash: rule.Pinned}, text, err
+			if s.file.Handoff.Deserted = override.Deserted; override.Deserted {
+				text += " Nodes serve the mined chain without the validators."
+			}
+			return rule, network.Handoff{Threshold: rule.Threshold, TerminalHash: rule.Pinned, Deserted: override.Deserted}, text, err
 		})
 	flags := cmd.Flags()
 	flags.BoolVar(&override.Now, "now", false, "end mining at the present head")
 	flags.Var(textFlag{&override.Pinned, "hash"}, "terminal", "end mining at this block, and no other")
 	flags.Var(textFlag{&override.Threshold, "work"}, "threshold", "end mining at this total work; 0 calls the handoff off")
+	flags.BoolVar(&override.Deserted, "deserted", false, "call the handoff off, and let nodes serve though the validators have left")
 	flags.BoolVar(&override.Force, "force", false, "go ahead although the beacon chain is not safely finalizing, or mining has ended")
-	cmd.MarkFlagsOneRequired("now", "terminal", "threshold")
-	cmd.MarkFlagsMutuallyExclusive("now", "terminal", "threshold")
+	cmd.MarkFlagsOneRequired("now", "terminal", "threshold", "deserted")
+	cmd.MarkFlagsMutuallyExclusive("now", "terminal", "threshold", "deserted")
 	// Either would otherwise pass for --threshold 0, and call the handoff off.
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if flags.Changed("now") && !override.Now || flags.Changed("terminal") && override.Pinned.IsZero() {
 			return errors.New("that names no block; to call the handoff off, use --threshold 0")
+		}
+		if flags.Changed("deserted") && !override.Deserted {
+			return errors.New("to say that the validators are back, use --threshold 0")
 		}
 		return nil
 	}

@@ -240,6 +240,9 @@ func describeEnd(file *network.File) string {
 	if rule := handoff.RuleOf(file.Handoff); rule.Armed() {
 		return "mining ends at " + rule.String()
 	}
+	if file.Handoff != nil && file.Handoff.Deserted {
+		return "no end of mining is planned, and nodes serve without the validators, who have left"
+	}
 	return "no end of mining is planned"
 }
 

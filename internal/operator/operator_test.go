@@ -159,6 +159,7 @@ func TestAnOverrideIsRefusedWhereItWouldDoHarm(t *testing.T) {
 	pin := func(hash wire.Hash) Override { return Override{Rule: handoff.Rule{Pinned: hash}} }
 	asIs := func(*rest.Handoff) {}
 	weak := func(h *rest.Handoff) { h.Consensus.OnlineStake = 50 }
+	left := func(h *rest.Handoff) { h.Consensus.Slot, h.Sync.Syncing = h.Consensus.Slot+100, true }
 	ended := func(h *rest.Handoff) { h.Phase, h.Terminal = rest.PhaseHandoff, &rest.Terminal{} }
 	for i, c := range []struct {
 		override Override
@@ -170,6 +171,11 @@ func TestAnOverrideIsRefusedWhereItWouldDoHarm(t *testing.T) {
 		{at(0), weak, ""},
 		{at(3 * total), weak, ""},
 		{Override{Force: true}, ended, ""},
+		{Override{Deserted: true}, left, ""},
+		{Override{Deserted: true}, asIs, "hears a quorum"},
+		{Override{Deserted: true}, func(h *rest.Handoff) { left(h); h.Consensus.Up = false }, "is down"},
+		{Override{Deserted: true, Force: true}, func(h *rest.Handoff) { left(h); h.Warning = "switched to stake" }, "switched to stake"},
+		{Override{Deserted: true, Force: true}, func(h *rest.Handoff) { left(h); h.Phase = rest.PhaseStaked }, "settled"},
 		{at(total + 1), weak, "safe margin"},
 		{Override{Now: true}, weak, "safe margin"},
 		{Override{Now: true}, func(h *rest.Handoff) { h.Sync.Syncing = true }, "syncing"},

@@ -20,6 +20,8 @@ type Override struct {
 	Now bool
 	// Force skips [CheckBeacon], though never for a settled handoff.
 	Force bool
+	// Deserted calls the handoff off, and says that the validators have left. See [network.Handoff].
+	Deserted bool
 }
 
 // Resolve returns the rule that the override stands for, unless the node shows it to be a mistake.
@@ -33,6 +35,11 @@ func (o Override) Resolve(ctx context.Context, node rest.Handoff, history Histor
 	}
 
 	switch {
+	case o.Deserted && node.Warning != "": // Its peers say that the validators have handed off.
+		return rule, errors.New(node.Warning)
+	case o.Deserted && !o.Force && !validatorsAway(node.Consensus):
+		return rule, errors.New("this node does not see that the validators have left, since its consensus process is down or " +
+			"hears a quorum; to call the day off, use --threshold 0")
 	case o.Now && node.Terminal != nil:
 		return rule, fmt.Errorf("mining has ended already, at block %d; what is missing is finality, so see `larchmont handoff status`", node.Terminal.Height)
 	case o.Now:
@@ -49,6 +56,10 @@ func (o Override) Resolve(ctx context.Context, node rest.Handoff, history Histor
 		return rule, fmt.Errorf("total work stands at %s already, so that threshold would undo mined blocks; if you mean that, add --force", node.Work.TotalWork)
 	}
 	return rule, nil
+}
+
+func validatorsAway(c *rest.Consensus) bool {
+	return c != nil && c.Up && c.Slot > c.FinalizedSlot+finalityLagSlotsMax
 }
 
 // pinnedBlock reads a block's kind and height. Once the miners have quit, a node shows blocks only in its tree.

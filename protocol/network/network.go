@@ -49,6 +49,9 @@ type Handoff struct {
 	Threshold ledger.Work `json:"threshold,omitempty"`
 	// TerminalHash overrides the threshold: this block, and no other, is terminal.
 	TerminalHash wire.Hash `json:"terminal_hash,omitzero"`
+	// Deserted is the signers' word that the validators have left without a handoff, and that none is planned.
+	// Fresh work then vouches for a mined head without them, as it did before the beacon genesis.
+	Deserted bool `json:"deserted,omitempty"`
 }
 
 // Plan is where one revision ends mining. Its fields are those of [Handoff].
@@ -114,6 +117,9 @@ func (f *File) Check() error {
 			return fmt.Errorf("network file: handoff.beacon: %w", err)
 		}
 	}
+	if h := f.Handoff; h != nil && h.Deserted && (h.Beacon == nil || h.Plan() != Plan{}) {
+		return errors.New("network file: handoff.deserted needs a beacon genesis, and no threshold or terminal_hash")
+	}
 	if f.Handoff != nil && f.Handoff.Threshold != 0 && f.Handoff.Threshold <= f.Genesis.Difficulty {
 		return fmt.Errorf("network file: handoff.threshold %d must be above the genesis block's work, %d", f.Handoff.Threshold, f.Genesis.Difficulty)
 	}
@@ -157,6 +163,9 @@ func (h *Handoff) Digest() wire.Hash {
 	}{Threshold: h.Threshold, TerminalHash: h.TerminalHash}
 	if h.Beacon != nil {
 		settings.Beacon = h.Beacon.Hash()
+	}
+	if h.Deserted {
+		return wire.Sum("larchmont/deserted-handoff/v1", wire.MustMarshal(&settings))
 	}
 	return wire.Sum("larchmont/handoff/v1", wire.MustMarshal(&settings))
 }

@@ -4,22 +4,78 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// The node is at the head of a mined chain, with no day planned. Its validators go home, so no lease comes.
-func TestKnownIssueAMinedChainWhoseValidatorsHaveLeftTakesNoTransfers(t *testing.T) {
-	node := chaintest.NewNetwork(t).Node(&network.Handoff{})
+// newDeserted returns a node at the head of a mined chain, with no day planned. Its validators go home, so no lease comes.
+func newDeserted(t *testing.T) (node *chaintest.Node, deserted *network.Handoff, head *ledger.Block) {
+	node = chaintest.NewNetwork(t).Node(&network.Handoff{})
 	deposit := node.Mine(node.GenesisBlock())
-	check(t, node.SetSettings(&network.Handoff{Beacon: &network.Beacon{Rules: network.DefaultRules(), DepositBlock: deposit.Header.Ref()}}))
-	refusal := func() error {
-		_, err := node.TransferStatus(wire.Hash{1}, node.Network.NowMs.Load()+1000)
-		return err
-	}
+	genesis := &network.Beacon{Rules: network.DefaultRules(), DepositBlock: deposit.Header.Ref()}
+	check(t, node.SetSettings(&network.Handoff{Beacon: genesis}))
 	node.MustFollow(nil, nil)
-	check(t, refusal())
-	node.Extend(deposit.Header.Kind, deposit, 10)
-	knownissue.Shows(t, refusal())
+	check(t, refusal(node))
+	head = chaintest.Last(node.Extend(ledger.KindWork, deposit, 10))
+	if refusal(node) == nil {
+		t.Fatal("it answers with no lease, though it may have missed a file")
+	}
+	return node, &network.Handoff{Beacon: genesis, Deserted: true}, head
+}
+
+func refusal(node *chaintest.Node) error {
+	_, err := node.TransferStatus(wire.Hash{1}, node.Network.NowMs.Load()+1000)
+	return err
+}
+
+func TestAMinedChainWhoseValidatorsHaveLeftServesOnceItsSignersSaySo(t *testing.T) {
+	node, deserted, _ := newDeserted(t)
+	check(t, node.SetSettings(deserted))
+	check(t, refusal(node))
+	check(t, node.Status().Syncing.Err())
+	check(t, node.SetSettings(&network.Handoff{Beacon: deserted.Beacon}))
+	if refusal(node) == nil {
+		t.Error("it needs no lease under a later file")
+	}
+}
+
+func TestUnderADesertedFileANodeThatMayHaveSleptThroughAHandoffDoesNotAnswer(t *testing.T) {
+	for name, sign := range map[string]func(*chaintest.Node){
+		"its peers have handed off":    func(n *chaintest.Node) { n.SetSaidHandedOff(true) },
+		"its peers are as stale as it": func(n *chaintest.Node) { n.SetPeering(true, readiness.Mining.Because("no blocks")) },
+	} {
+		node, deserted, _ := newDeserted(t)
+		check(t, node.SetSettings(deserted))
+		if sign(node); refusal(node) == nil {
+			t.Errorf("%s, and it answers", name)
+		}
+	}
+}
+
+// The signers were wrong: the validators were only cut off from them.
+func TestADesertedFileUndoesNoHandoff(t *testing.T) {
+	for name, settledFirst := range map[string]bool{"that has settled": true, "that it hears of later": false} {
+		t.Run(name, func(t *testing.T) {
+			node, deserted, terminal := newDeserted(t)
+			day := &network.Handoff{Beacon: deserted.Beacon, Threshold: terminal.Header.TotalWork}
+			check(t, node.SetSettings(day))
+			check(t, node.SetKeptPlans([]network.Plan{day.Plan()}))
+			transition := node.Propose(terminal)
+			if settledFirst {
+				node.MustFollow(transition, transition)
+			}
+			if check(t, node.SetSettings(deserted)); !settledFirst {
+				node.Extend(ledger.KindWork, terminal, 3)
+				notarized(t, node, transition)
+				node.Take(transition)
+			}
+			node.MustFollow(transition, transition)
+			node.WantHead(transition)
+			if node.Network.NowMs.Add(10 * chaintest.SlotMs); node.Status().Syncing.IsZero() || node.Status().Finalized == nil {
+				t.Errorf("with no lease, it stands at %+v", node.Status())
+			}
+		})
+	}
 }

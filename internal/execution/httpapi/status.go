@@ -76,11 +76,12 @@ func (s *Server) getReady(w http.ResponseWriter, _ *http.Request) error {
 	return writeJSON(w, http.StatusOK, &rest.Ready{Ready: true})
 }
 
-// whyNotReady asks both layers. A legacy node is only an engine.
+// whyNotReady asks both layers. A legacy node is only an engine, and so is one whose validators have left.
 func (s *Server) whyNotReady() readiness.Reason {
-	why, contact := s.Chain.Status().Syncing, s.Contact()
+	now, settings, contact := s.Chain.Status(), s.Chain.Settings(), s.Contact()
+	why := now.Syncing
 	switch {
-	case !why.IsZero() || s.Chain.Settings() == nil:
+	case !why.IsZero() || settings == nil || settings.Deserted && now.Phase == handoff.PhaseWork:
 	case contact == nil || !s.consensus(contact).Up:
 		return readiness.OtherLayer.Because("its consensus process is not running")
 	case contact.Mismatch != nil:

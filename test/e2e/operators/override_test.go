@@ -3,6 +3,7 @@
 package operators
 
 import (
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -165,6 +166,38 @@ func TestWithStakeMissingTheNetworkGoesBackToMiningAndALaterDayTakesTheStraggler
 	terminal := w.awaitSettled(validators...)
 	w.awaitEach("is on a shadow chain", func(h rest.Handoff) bool { return h.Sync.Height > terminal.Height+1 }, straggler)
 	w.install(day, straggler)
+	w.awaitSettled(w.nodes...)
+	load.finish(w.nodes...)
+}
+
+func TestValidatorsLeaveAndASignedFileKeepsPaymentsGoingUntilTheyReturn(t *testing.T) {
+	w := newNetwork(t, 0.5, 0, 0.5)
+	first, leaver := w.nodes[0], w.nodes[1]
+	present := []*node{first, w.nodes[2]}
+	w.upgradeAll()
+	w.startBeacon("--slot 500ms", 1, 3)
+	w.refused("hears a quorum", "handoff override --home %s --deserted", first.home)
+
+	w.stop(leaver.supervisor, syscall.SIGTERM)
+	w.awaitEach("has stopped serving", func(h rest.Handoff) bool {
+		return h.Sync.Syncing && h.Consensus != nil && h.Consensus.Slot > h.Consensus.FinalizedSlot+20
+	}, present...)
+	w.install(w.schedule("override --deserted"), w.nodes[1:]...)
+	w.awaitServing(present...)
+	load := w.startLoad(present...)
+	w.await("payments are being mined, and a load balancer would send more", func() bool {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, first.URL+"/readyz", nil)
+		w.must(err)
+		ready, err := http.DefaultClient.Do(request)
+		w.must(err)
+		w.must(ready.Body.Close())
+		account, _ := first.Account(t.Context(), payee, rest.ViewHead)
+		return account.Balance > 5 && ready.StatusCode == http.StatusOK
+	})
+
+	w.start(leaver)
+	w.awaitReady(w.nodes...)
+	w.install(w.schedule("plan --at 5s"), w.nodes[1:]...)
 	w.awaitSettled(w.nodes...)
 	load.finish(w.nodes...)
 }

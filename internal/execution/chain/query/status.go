@@ -195,7 +195,7 @@ func (m *Moment) whyNotWhole() readiness.Reason {
 }
 
 // whyCutOff returns what leaves it in doubt that the node hears the network. While blocks are mined its peers
-// must show that. From the beacon genesis on the consensus layer must too, by a lease.
+// must show that. From the beacon genesis on the consensus layer must too, by a lease, unless the validators have left.
 func (m *Moment) whyCutOff() readiness.Reason {
 	_, jumped := m.reader.noticeJumps()
 	leased := m.signals.Lease.Left(m.at) > 0
@@ -214,7 +214,7 @@ func (m *Moment) whyCutOff() readiness.Reason {
 			"current network file and run `larchmont network install` with it")
 	case !m.signals.InTouch:
 		return cmp.Or(m.signals.Doubt, readiness.Peers.Because("no peers"))
-	case !m.nearHandoff() && !m.beaconBegan():
+	case !m.nearHandoff() && (!m.beaconBegan() || m.deserted()):
 		return readiness.Reason{}
 	}
 	if leased {
@@ -254,6 +254,12 @@ func (m *Moment) mayHaveMissedHandoff() bool {
 // given as long for their first votes as any silence may last.
 func (m *Moment) beaconBegan() bool {
 	return m.Section != nil && !m.Genesis.IsZero() && m.Section.Beacon.TimeMs+emptySlotsMax*m.SlotMs <= m.at.WallMs()
+}
+
+// deserted reports whether the signers' word stands in for the lease. It takes fresh work too, since nodes that have
+// slept through a later file and its handoff can wake together.
+func (m *Moment) deserted() bool {
+	return m.Section.Deserted && m.signals.Doubt.Cause != readiness.Mining
 }
 
 // headIsEarly reports whether the clock has gone back since a mined head was taken.
