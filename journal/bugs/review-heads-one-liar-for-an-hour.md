@@ -10,4 +10,4 @@
 
 **Cost.** A node on the old rules that heard of the handoff from one peer can be outvoted by stale ones.
 
-**Tried against it.** Nothing more. Two liars who are most of the chosen for a moment can still do it. A restart ends it.
+**Tried against it.** [Two liars could still do it](review-heads-two-liars-for-an-hour.md).

@@ -99,14 +99,10 @@ func (f *follower) doubt(all []peers.Peer) string {
 		}
 	}
 	f.shareEarly(all)
-	v := &survey{
-		now: time.Now(), nowMs: f.chain.Clock().NowMs(), dueMs: f.chain.DueMs(), rule: f.chain.Rule(),
-		blockTimeMs: f.chain.Genesis().BlockTimeMs, peers: all, early: f.early, unproved: f.unproved,
-	}
+	v := f.survey(all)
 	if proved, _ := f.planner.Leader(); proved != nil {
 		v.proved = proved.Tip()
 	}
-	v.head = f.chain.Head()
 	first := v.head
 	for range freshRunBlocks - 1 {
 		// The time of the genesis block says nothing of when mining began.
@@ -115,8 +111,16 @@ func (f *follower) doubt(all []peers.Peer) string {
 		}
 	}
 	v.runMs = first.TimeMs
-	v.resumed = !f.standing.serving && f.resumed(v.head, v.spanMs(quietBlocks))
+	v.resumed = !f.standing.serving && f.resumed(v.head, v.spanMs(freshRunAge))
 	return f.standing.doubt(v)
+}
+
+// survey has what the chain and the peers say now, without what takes a walk to find.
+func (f *follower) survey(all []peers.Peer) *survey {
+	return &survey{
+		now: time.Now(), nowMs: f.chain.Clock().NowMs(), dueMs: f.chain.DueMs(), rule: f.chain.Rule(), head: f.chain.Head(),
+		blockTimeMs: f.chain.Genesis().BlockTimeMs, peers: all, early: f.early, unproved: f.unproved,
+	}
 }
 
 // resumed reports whether one of the last quietBlocks blocks came over gapMs after its parent, genesis aside.

@@ -10,14 +10,17 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
-// Two engines come back together after 130 block times, and one has mined a few blocks before any peer answers.
+// Two engines come back together after some block times, and one has mined a few blocks before any peer answers.
 // The other answers first. If there was a blackout, nobody else has more.
 func TestANodeDoesNotServeWhatItHasJustMinedOnAStaleHeadBeforeOthersCanAnswer(t *testing.T) {
 	if race.Detector {
 		t.Skip("it needs the virtual clock, or the others might really come too late")
 	}
-	const away = 130
-	for name, blackout := range map[string]bool{"after a blackout": true, "others mined on": false} {
+	for name, c := range map[string]struct {
+		away     uint64
+		blackout bool
+	}{"after a blackout": {130, true}, "others mined on": {130, false}, "after a short absence": {15, false}} {
+		away, blackout := c.away, c.blackout
 		t.Run(name, func(t *testing.T) {
 			p2ptest.Bubble(t, func(t *testing.T) {
 				net := chaintest.NewNetwork(t)
@@ -28,7 +31,7 @@ func TestANodeDoesNotServeWhatItHasJustMinedOnAStaleHeadBeforeOthersCanAnswer(t 
 				resumed := returned.Make(ledger.KindWork, chaintest.Last(shared), away*chaintest.BlockTimeMs)
 				want := chaintest.Last(returned.Extend(ledger.KindWork, resumed, 3))
 				if !blackout {
-					want = chaintest.Last(others.Extend(ledger.KindWork, chaintest.Last(shared), away+3))
+					want = chaintest.Last(others.Extend(ledger.KindWork, chaintest.Last(shared), int(away)+3))
 				}
 				justMined(net, want)
 

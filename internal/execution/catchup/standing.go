@@ -49,7 +49,7 @@ type survey struct {
 	head                      ledger.Header
 	// runMs is the time of the first of the head's last freshRunBlocks.
 	runMs uint64
-	// resumed says that mining has lately begun again on the head's chain, after quietBlocks without a block.
+	// resumed says that mining has lately begun again on the head's chain, after freshRunAge without a block.
 	resumed bool
 	peers   []peers.Peer
 	// proved is the tip of the heaviest chain whose headers have been checked and are due, or nil.
@@ -77,23 +77,30 @@ func witnesses(all []peers.Peer) []peers.Peer {
 type handoffWord struct {
 	// heardSince is when there came to be such peers, and settledAt when most of them last said that one was final.
 	heardSince, settledAt time.Time
+	// settledMs is settledAt as a time of day, and sayers the most that have said so at once.
+	settledMs uint64
+	sayers    int
 }
 
 // handedOff reports whether most of those peers say that their heads are payloads. They need not be final, since the
 // handoff goes ahead even while too little stake is online to settle it.
 //
 // One that is final stays so, and stale peers that turn up must not outvote that. But the word is not proved, so it is
-// kept only for a while, and not from whoever answered first, nor from a single peer.
-func (w *handoffWord) handedOff(all []peers.Peer, now time.Time) bool {
-	heard, settled := witnesses(all), func(p *peers.Peer) bool { return p.Finalized.Height > 0 }
+// kept only for a while, and not from whoever answered first, nor from a single peer. And it ends when twice
+// as many as ever gave it stand with the node on a block that was mined since.
+func (w *handoffWord) handedOff(v *survey) bool {
+	now, heard, settled := v.now, witnesses(v.peers), func(p *peers.Peer) bool { return p.Finalized.Height > 0 }
+	miningOn := func(p *peers.Peer) bool { return v.level(p) && p.Head == p.LastWork && v.head.TimeMs > w.settledMs }
+	if !now.Before(w.settledAt.Add(settledKeptFor)) || count(heard, miningOn) >= 2*w.sayers {
+		w.settledAt, w.sayers = time.Time{}, 0
+	}
 	if len(heard) == 0 || !heard[0].Chosen {
 		w.heardSince = time.Time{}
 	} else if w.heardSince = cmp.Or(w.heardSince, now); now.Sub(w.heardSince) >= dialWithin &&
 		most(heard, settled) && count(heard, settled) > 1 {
-		w.settledAt = now
+		w.settledAt, w.settledMs, w.sayers = now, v.nowMs, max(w.sayers, count(heard, settled))
 	}
-	return now.Before(w.settledAt.Add(settledKeptFor)) ||
-		most(heard, func(p *peers.Peer) bool { return p.Chosen && p.Head != p.LastWork })
+	return w.sayers > 0 || most(heard, func(p *peers.Peer) bool { return p.Chosen && p.Head != p.LastWork })
 }
 
 func count(all []peers.Peer, is func(*peers.Peer) bool) (n int) {
@@ -211,7 +218,8 @@ func (s *standing) unvouched(v *survey, heard []peers.Peer) string {
 		// Nodes that return together mine on their old head, and may find each other first.
 		return "mining has only just resumed on its chain, and it is waiting for more peers"
 	case fresh:
-	case count(heard, v.level) >= levelChosenMin && count(heard, pending) == 0 && v.now.Sub(s.heardSince) >= dialWithin:
+	case count(heard, v.level) >= levelChosenMin && (s.served || count(heard, pending) == 0) && v.now.Sub(s.heardSince) >= dialWithin:
+		// A node that has served saw the blocks stop, so it does not wait for a minority's proof, which may be dripped.
 		return minersQuit
 	default:
 		return "too few blocks have been mined lately; it may be cut off, or the clock may be fast"

@@ -320,6 +320,14 @@ func TestKnownIssueEnginesThatAreCutOffWithMinersServeTheirFork(t *testing.T) {
 	knownissue.Shows(t, symptom)
 }
 
+// heardAt is the survey of a node that has those peers then, and a block that has just been mined.
+func heardAt(all []peers.Peer, now time.Time) *survey {
+	v := freshSurvey()
+	v.peers, v.now, v.nowMs = all, now, v.nowMs+uint64(now.UnixMilli())
+	v.head.TimeMs = v.nowMs
+	return v
+}
+
 func TestStalePeersDoNotOutvoteTheWordThatAHandoffIsFinal(t *testing.T) {
 	settled, stale := freshSurvey().add(3, true, 0).peers, freshSurvey().add(4, true, -40).peers
 	for i := range settled {
@@ -328,13 +336,13 @@ func TestStalePeersDoNotOutvoteTheWordThatAHandoffIsFinal(t *testing.T) {
 	for heardFor, kept := range map[time.Duration]bool{time.Second: false, dialWithin: true} {
 		var word handoffWord
 		now := time.Unix(1, 0)
-		if word.handedOff(settled, now); !word.handedOff(settled, now.Add(heardFor)) {
+		if word.handedOff(heardAt(settled, now)); !word.handedOff(heardAt(settled, now.Add(heardFor))) {
 			t.Fatal("it does not take their word")
 		}
-		if word.handedOff(nil, now.Add(time.Minute)); word.handedOff(stale, now.Add(2*time.Minute)) != kept {
+		if word.handedOff(heardAt(nil, now.Add(time.Minute))); word.handedOff(heardAt(stale, now.Add(2*time.Minute))) != kept {
 			t.Errorf("heard for %v, the word should be kept: %t", heardFor, kept)
 		}
-		if word.handedOff(stale, now.Add(2*settledKeptFor)) {
+		if word.handedOff(heardAt(stale, now.Add(2*settledKeptFor))) {
 			t.Error("liars have stopped it for good")
 		}
 	}
@@ -347,9 +355,50 @@ func TestTheWordOfOneLiarThatAHandoffIsFinalEndsWhenHonestPeersCome(t *testing.T
 	for _, aloneFor := range []time.Duration{time.Second, 2 * dialWithin} {
 		var word handoffWord
 		now := time.Unix(1, 0)
-		word.handedOff(all[:1], now)
-		if word.handedOff(all[:1], now.Add(aloneFor)); word.handedOff(all, now.Add(time.Minute)) {
+		word.handedOff(heardAt(all[:1], now))
+		if word.handedOff(heardAt(all[:1], now.Add(aloneFor))); word.handedOff(heardAt(all, now.Add(time.Minute))) {
 			t.Errorf("after %v with the liar alone, seven honest peers do not outvote it", aloneFor)
+		}
+	}
+}
+
+// Two say so while they are the node's only peers. If they are liars, the peers that come later stand on the chain that it mines.
+func TestTheWordOfTwoThatAHandoffIsFinalEndsWhenTwiceAsManyMineOn(t *testing.T) {
+	for name, c := range map[string]struct {
+		later, ahead int
+		quiet, kept  bool
+	}{
+		"four mine on":           {later: 4},
+		"three mine on":          {later: 3, kept: true},
+		"six are stale":          {later: 6, ahead: -40, kept: true},
+		"nothing has been mined": {later: 6, quiet: true, kept: true},
+	} {
+		all := freshSurvey().add(2, true, 0).add(c.later, true, c.ahead).peers
+		for i := range 2 {
+			all[i].Head, all[i].Finalized = ledger.Ref{Height: 1002}, ledger.Ref{Height: 1001}
+		}
+		var word handoffWord
+		now := time.Unix(1, 0)
+		word.handedOff(heardAt(all[:2], now))
+		word.handedOff(heardAt(all[:2], now.Add(dialWithin)))
+		later := heardAt(all, now.Add(time.Minute))
+		if c.quiet {
+			later.aged(time.Minute)
+		}
+		if word.handedOff(later) != c.kept {
+			t.Errorf("%s: the word should be kept: %t", name, c.kept)
+		}
+	}
+}
+
+// The miners have quit, and one chosen peer claims more work and drips its proof. An override needs that cause.
+// A node that has just started may be any distance behind that peer, and waits.
+func TestOnePeersClaimDoesNotHideThatTheMinersHaveQuitFromANodeThatSawThemGo(t *testing.T) {
+	for _, served := range []bool{true, false} {
+		v := freshSurvey().aged(time.Hour).add(7, true, 0).add(1, true, 9999)
+		s := standing{served: served, heardSince: v.now.Add(-time.Hour)}
+		if doubt := s.doubt(v); doubt == "" || (doubt == minersQuit) != served {
+			t.Errorf("it has served: %t, and its doubt is %q", served, doubt)
 		}
 	}
 }

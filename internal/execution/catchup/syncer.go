@@ -129,7 +129,7 @@ func (s *Syncer) Run(ctx context.Context) error {
 		if err := follower.mendHead(all); err != nil && !errors.Is(err, chain.ErrClosed) {
 			return err
 		}
-		s.chain.SetSaidHandedOff(word.handedOff(all, time.Now()))
+		s.chain.SetSaidHandedOff(word.handedOff(follower.survey(all)))
 		doubt := follower.doubt(all)
 		s.report(doubt, follower.standing.inTouch, duties)
 		select {
