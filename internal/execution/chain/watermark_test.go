@@ -107,6 +107,28 @@ func TestANodeWithoutItsWatermarkWaitsForAQuorum(t *testing.T) {
 	}
 }
 
+// The home is made anew from an old network file, takes transfers under that, and is given the current one as it runs.
+func TestALostHomeThatUpgradesInAStallWaitsForAQuorum(t *testing.T) {
+	h := newLostData(t)
+	check(t, os.Remove(h.path))
+	mark, err := h.open()
+	check(t, err)
+	t.Cleanup(func() { _ = mark.Close() })
+	node := h.net.Node(nil, func(c *chain.Config) { c.Watermark = mark })
+	node.Take(h.blocks[0])
+	node.SetSaidHandedOff(true)
+	check(t, refusal(node))
+
+	check(t, node.SetSettings(chaintest.ThresholdAt(1)))
+	node.Take(h.blocks...)
+	if h.answers(node, h.blocks[1], true) {
+		t.Error("its finalized height has fallen")
+	}
+	if !h.answers(node, h.blocks[2], false) {
+		t.Error("it does not answer with a quorum")
+	}
+}
+
 func TestKnownIssueAWholeHomeThatIsPutBackInAStallGivesOlderFinalizedAnswers(t *testing.T) {
 	h := newLostData(t)
 	check(t, os.WriteFile(h.path, h.older, 0o600))

@@ -46,7 +46,7 @@ type Config struct {
 type Reader struct {
 	config       Config
 	now          atomic.Pointer[published]
-	caughtUpAt   atomic.Pointer[uint64] // The finalized height then. See [Moment.whyNotCaughtUp].
+	caughtUpAt   struct{ legacy, upgraded atomic.Pointer[uint64] } // See [Moment.caughtUpAt].
 	jumps        jumps
 	pauses       pauses
 	outcomeTrees *lru.Cache[wire.Hash, outcomeTree]

@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"sync/atomic"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/work"
@@ -119,9 +120,18 @@ func (m *Moment) whyNotInTouch() readiness.Reason {
 	return reason
 }
 
+// caughtUpAt holds the finalized height at which the node caught up. On the old rules that takes less, and says nothing
+// of what is final, so a node that upgrades must do it again.
+func (m *Moment) caughtUpAt() *atomic.Pointer[uint64] {
+	if m.Section == nil {
+		return &m.reader.caughtUpAt.legacy
+	}
+	return &m.reader.caughtUpAt.upgraded
+}
+
 // caughtUp is false for a moment from before the node caught up, though it has since.
 func (m *Moment) caughtUp() bool {
-	at := m.reader.caughtUpAt.Load()
+	at := m.caughtUpAt().Load()
 	return at != nil && m.finalHeight() >= *at
 }
 
@@ -130,7 +140,7 @@ func (m *Moment) caughtUp() bool {
 func (m *Moment) whyNotCaughtUp() readiness.Reason {
 	mark, unvouched := m.reader.config.Watermark, m.whyUnvouched()
 	vouched := mark.isVouched() // It is read before the height, since it is set after it.
-	switch at := m.reader.caughtUpAt.Load(); {
+	switch at := m.caughtUpAt().Load(); {
 	case m.finalHeight() < mark.floor:
 		return readiness.Behind.Becausef("before it started it had finalized block %d, and it has yet to get that back", mark.floor)
 	case at != nil && m.finalHeight() < *at:
@@ -138,7 +148,7 @@ func (m *Moment) whyNotCaughtUp() readiness.Reason {
 	case !unvouched.IsZero() && (unvouched.Cause == readiness.Behind || !vouched && m.Section != nil):
 		return unvouched
 	}
-	if m.reader.caughtUpAt.CompareAndSwap(nil, new(m.finalHeight())); unvouched.IsZero() {
+	if m.caughtUpAt().CompareAndSwap(nil, new(m.finalHeight())); unvouched.IsZero() {
 		m.reader.raiseWatermark(0, true)
 	}
 	return readiness.Reason{}
