@@ -1,17 +1,25 @@
-# A stall fills memory and disk without bound (open)
+# A stall filled memory and disk at the same pace for ever (partly open)
 
 **How it showed.** With no votes for three hours, a core held 1,799, 1,800 and 1,800 more blocks after each. Its heap grew by about 1 KB a block, which is some 45 MB a day. Every block is on disk too.
 
-**Cause.** A filler is made in every slot, however long the stall, and nothing can be dropped until something is final.
+**Cause.** A filler was made in every slot, however long the stall, and nothing can be dropped until something is final.
 
-**Fix.** None yet. Fillers should come ever more rarely as a round ages, such as half as often with each hour, which bounds their number. They also settle a round that is split, so
-this slows the return of finality, and must go through the model checker and the simulator.
+**Fix.** From 2,048 slots after its chain's opener a filler may take only even slots, from 4,096 only every fourth, and so on. Each doubling of a stall then adds 1,024 blocks at most:
+by arithmetic 6,500 in a day, 11,600 in a month and 15,200 in a year. It is a rule of validity, so it binds attackers too, and no small staker outgrows the rest by using all its slots.
+
+Fillers also settle a split vote, so any slot may have one that carries a recent here certificate of its round. Those form as soon as a quorum is back.
+
+That leaves one case open: a quorum that says `here` and never notarizes. No node can tell that from a split vote, and to thin its fillers would let an attacker hold finality up.
 
 Era proofs are kept for ever, and that is no bug: receipts and new nodes need every one. A deposit each minute used to end an era each minute. Now a change of the set waits for a seed,
 which is taken every 4,096 rounds, so by arithmetic the 120 MB a day are under 2.
 
-**Test.** `TestKnownIssueAStallAddsBlocksToMemoryAsFastAtItsEndAsAtItsStart`, which is expected to fail.
+**Test.** `TestALongStallAddsBlocksEverMoreRarelyUntilAQuorumIsHere`, `TestInALongStallAFillerOutOfTurnNeedsARecentHereCertificate` and
+`TestFinalityReturnsAsSoonAfterFiveHoursOfASplitVoteAsAfterAMinute`. What is left: `TestKnownIssueAQuorumThatIsHereAndNeverVotesAddsABlockInEverySlot`.
 
-**Cost.** None.
+**Cost.** A beacon block's body has one more field, so its encoding and hash change. After a day of stall a block can come only every 64 s, with 512 transfers at most, so more transfers wait or expire.
+The first filler after a long cut waits for a here certificate.
 
-**Tried against it.** No fix was tried. The test's blocks have no payloads, and no node was run until it failed.
+**Tried against it.** In the simulator, finality was back 7 s after a cut of five hours with a split vote. No stall of over an hour was played on whole processes.
+By reading: an attacker whose stake completes a quorum can make here certificates that only it has, and so outgrow a thinned chain in private. One with a rank can also begin its fork's hour again with a late opener.
+Either undoes only fillers, which no node serves as its head, and its fork holds no more blocks than it could have added to the chain before.

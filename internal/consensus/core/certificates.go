@@ -25,6 +25,9 @@ type certificates struct {
 	// closedLast is the highest position of a closing finalization that has been acted on.
 	closedLast beacon.Position
 
+	// presence is the newest here certificate, for a filler that needs one (rule 2, "Blocks").
+	presence *beacon.Vote
+
 	// finalizedNext is the position after the highest finalized one, for patience (rule 6, "Notarizing").
 	finalizedNext beacon.Position
 	// notarizedSlot is that of the newest block known to be notarized (rule 11, "Here").
@@ -94,6 +97,7 @@ func (c *Core) keepCertificate(certificate *beacon.Vote, how manner) {
 	}
 	c.maybeResume(statement)
 	if statement.Kind == beacon.Here {
+		c.keepPresence(certificate)
 		return
 	}
 	// A finalization shows as well as a notarization that its block was notarized.

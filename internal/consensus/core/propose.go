@@ -50,7 +50,7 @@ func (c *Core) dueProposal() (proposal Propose, due bool) {
 	lead := c.leadTurns()
 	if !opens {
 		turn := (c.turn - lead).Slot().FirstTurn()
-		return c.proposal(position, 0, turn), turn >= c.head.header.Turn()+fillerGapTurns
+		return c.proposal(position, 0, turn), turn >= c.head.header.Turn()+fillerGapTurns && c.mayFill(turn.Slot())
 	}
 	w := c.windowAt(c.head, position, c.turn)
 	if c.turn < w.from {
@@ -158,6 +158,9 @@ func (c *Core) Assemble(p Propose, reveal bls.Signature, payload *ledger.Block, 
 		block.Body.Closings = []beacon.Vote{*closing}
 	} else if certified := c.certified(parent, block); certified != nil {
 		block = certified
+	}
+	if presence := c.certificates.presence; presence != nil && p.Rank == 0 && parent.needsPresence(p.Slot) {
+		block.Body.Presence = []beacon.Vote{*presence}
 	}
 	if payload != nil {
 		block.Payloads, block.Header.Payload = []ledger.Block{*payload}, payload.Header.Hash()

@@ -1,12 +1,10 @@
 package core
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -142,25 +140,4 @@ func TestANodeThatAloneHasAHeavierChainVotesWithTheNextFiller(t *testing.T) {
 
 	b.atTurn(b.core.turn + settlingTurns)
 	b.wantHead(hidden)
-}
-
-func TestKnownIssueAStallAddsBlocksToMemoryAsFastAtItsEndAsAtItsStart(t *testing.T) {
-	const hourSlots = 1800
-	b, _ := opened(t)
-	b.hostAll()
-	var grown [3]int
-	for hour := range grown {
-		before := b.core.Status().Blocks
-		for last := beacon.Slot((hour + 1) * hourSlots).FirstTurn(); b.core.turn < last; {
-			for _, proposal := range actions[Propose](b.atTurn(b.core.turn + 1)) {
-				b.offer(must(b.core.Assemble(proposal, bls.Signature{}, nil, wire.Hash{})), Gossiped)
-			}
-		}
-		grown[hour] = b.core.Status().Blocks - before
-	}
-	var symptom error
-	if first, last := grown[0], grown[len(grown)-1]; last > 0 && 10*last >= 9*first {
-		symptom = fmt.Errorf("each hour without a vote added these many blocks: %v", grown)
-	}
-	knownissue.Shows(t, symptom)
 }

@@ -3,6 +3,7 @@ package core
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -192,10 +193,10 @@ func (v *Verifier) checkContents(block *beacon.Block, current *beacon.Committee)
 		if err := v.checkSigns(block.Body.Signs, current.Era); err != nil {
 			return err
 		}
-	}
-	if len(block.Body.Closings) > 0 && !vouched {
-		if err := v.checker.Certificate(current, &block.Body.Closings[0]); err != nil {
-			return err
+		for _, certificate := range slices.Concat(block.Body.Closings, block.Body.Presence) {
+			if err := v.checker.Certificate(current, &certificate); err != nil {
+				return err
+			}
 		}
 	}
 	// No hash covers the notarization, so nobody has vouched for it.
