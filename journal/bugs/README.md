@@ -147,9 +147,9 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [One-byte frames took a process to 1 GB](known-K1-one-byte-frames.md)
 - [With suspension, 24% of the stake finalized two chains](known-K2-suspension-finalizes-two-chains.md)
 - [Bids that are never paid keep a refund out](known-K21-least-fee-turned-away.md)
-- [Each rival that a proposer names has the chain undone and redone (open)](known-K23-deep-rivals-are-executed.md)
+- [Each rival that a proposer named had the chain undone and redone](known-K23-deep-rivals-are-executed.md)
 - [A cheap fork could be put on other nodes' disks](known-K24-cheap-forks.md)
-- [A stall fills memory and disk without bound (open)](known-K26-a-stall-grows-without-bound.md)
+- [A stall filled memory and disk at the same pace for ever (partly open)](known-K26-a-stall-grows-without-bound.md)
 - [A peer could hold the one pursuit again and again, and choose its subnet behind a proxy](known-K28-what-a-peer-can-hold-up.md)
 - [A deposit that met a full queue was reported as `insufficient_funds`](known-K30-declined-deposit.md)
 - [Evidence that waited for a block was lost in a restart](known-K31-evidence-lost-in-a-restart.md)

@@ -1,18 +1,20 @@
-# Each rival that a proposer names has the chain undone and redone (open)
+# Each rival that a proposer named had the chain undone and redone
 
 **How it showed.** Five terminal blocks on one fork, 60 deep, were named in turn. Each time the engine undid its chain, executed the fork and came back: 595 blocks undone in all.
+With 11 full blocks on each side, one such detour took 4.5, 4.8 and 12.6 s on a busy machine. That is 0.4 s or more for each block of depth, so some 240 would pass three epochs.
 
-**Cause.** The store holds one state, so a deep fork is judged by moving there. Nothing limits how often a proposer may ask for that, but its turns.
+**Cause.** The store holds one state, so a deep fork is judged by moving there. Nothing limited how often a proposer might ask for that, but its turns.
 
-**Fix.** None yet. The consensus layer should ask for one deep rival for each proposer, and for any other only once a quorum has notarized a block on it. That changes which
-blocks a validator votes for, so it must go through the model checker and the simulator. The engine cannot do it alone: it does not know who asks, and to refuse a
-rival that others have accepted would stop the node.
+**Fix.** The engine treats a deep rival as if it had yet to arrive, until a quorum has notarized a block on it or it has been asked about for 30 s. No voting rule changes: the block is pending,
+so it gets no vote and holds up no backup, and it is asked about only while its chain would beat the head. That ends once any other payload is notarized.
+Rivals that are still asked about go in the order in which they came, with 30 s between them. So one that a split network needs is judged in the end.
 
-The count of 32 rivals does start again with the process. That is no bug: a peer cannot restart a node, and each start lets in only as many again.
+The count of 32 rivals does start again with the process. That is no bug: a peer cannot restart a node, each start lets in only as many again, and the 30 s start again too.
 
-**Test.** `TestKnownIssueEachRivalThatAProposerNamesHasTheChainUndoneAndRedone`, which is expected to fail.
+**Test.** `TestAProposerThatNamesADeepRivalInEachTurnHasNothingUndone`, `TestDeepRivalsThatAreStillAskedForAreJudgedInTurnWithAPauseBetween` and `TestADeepRivalThatAQuorumHasNotarizedIsJudgedAtOnce`.
 
-**Cost.** None.
+**Cost.** If a cut across the threshold leaves two deep forks and neither side a quorum, the handoff settles 30 s later after the healing.
 
-**Tried against it.** No fix was tried. The test's blocks are tiny, and it takes 0.2 s. With full blocks the delay is unmeasured, so it is not shown that the handoff can be held past three epochs.
-By reading, a named rival's fork is fetched whatever its size, and a long stall lets false timestamps make a long one cheap.
+**Tried against it.** An invalid payload in every slot, on a rival that was first in line, had one detour and delayed the next rival by 30 s. None of this was played on whole processes with an attacker.
+By reading: a miner's deep fork and about four first ranks in a row, just at the handoff, still buy one detour, which is as long as the fork is deep. So does a stall.
+A named rival's fork is fetched whatever its size.

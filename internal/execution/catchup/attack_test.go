@@ -250,7 +250,7 @@ func TestARivalOnALongForkIsFetchedOnlyOnceAProposerBuildsOnIt(t *testing.T) {
 		if err := victim.syncer.pursue(t.Context(), planner.Lead{Ref: ledger.Ref{Hash: rival.Header.Hash()}}); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := victim.WorkBlock(rival.Header.Hash()); err != nil {
+		if err := victim.Judge(rival); err != nil {
 			t.Fatal(err)
 		}
 		victim.WantHead(own)

@@ -147,10 +147,7 @@ func TestATerminalBlockThatOnlyALegacyPeerHoldsIsFetchedByHash(t *testing.T) {
 		node.Extend(ledger.KindWork, node.GenesisBlock(), 30)
 		rival := legacy.Extend(ledger.KindWork, legacy.GenesisBlock(), 35)[29]
 		start(t, node, start(t, legacy))
-		p2ptest.Await(t, "the rival is validated", func() bool {
-			_, err := node.WorkBlock(rival.Header.Hash())
-			return err == nil
-		})
+		p2ptest.Await(t, "the rival is validated", func() bool { return node.Judge(rival) == nil })
 	})
 }
 

@@ -116,6 +116,7 @@ type Chain struct {
 	future      []*Checked
 	terminals   []*archive.Record
 	recent      []*archive.Record
+	detours     detours
 	quiet       *quietMove // Nil unless readers are being left on the old head.
 	headAllowed bool       // The head has been checked against the current settings.
 	// These decide whether a certified payload overrules the installed network file.

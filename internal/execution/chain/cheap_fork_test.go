@@ -1,13 +1,11 @@
 package chain_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/execution/work"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -50,28 +48,4 @@ func TestAProposerCannotHaveACheapForkFetchedByNamingItsTip(t *testing.T) {
 			t.Errorf("%s: it is taken, with work %d where the head has %d", name, cheap.TotalWork, node.Head().TotalWork)
 		}
 	}
-}
-
-func TestKnownIssueEachRivalThatAProposerNamesHasTheChainUndoneAndRedone(t *testing.T) {
-	const depth, turns = 60, 5
-	net, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(depth)
-	node, maker := net.Node(settings), net.Node(settings)
-	own, fork := chaintest.Last(mined(node, depth)), mined(maker, depth-1)
-	node.Take(fork[1:]...)
-	journeys := 0
-	for range turns {
-		rival := maker.Mine(chaintest.Last(fork))
-		node.Take(rival)
-		before := len(node.Dropped)
-		_, err := node.WorkBlock(rival.Header.Hash())
-		check(t, err)
-		if node.WantHead(own); len(node.Dropped)-before >= depth {
-			journeys++
-		}
-	}
-	var symptom error
-	if journeys == turns {
-		symptom = fmt.Errorf("%d terminal blocks on one fork had %d blocks undone", turns, len(node.Dropped))
-	}
-	knownissue.Shows(t, symptom)
 }

@@ -153,10 +153,8 @@ func TestARivalTerminalBlockOnADeepForkIsExecutedOnlyOnceAProposerBuildsOnIt(t *
 	if node.Take(rival, spoilt); len(node.Dropped) > 0 || len(node.Terminals()) > 1 {
 		t.Fatalf("it undid %d blocks, and lists %d terminal blocks", len(node.Dropped), len(node.Terminals()))
 	}
-	_, err := node.WorkBlock(spoilt.Header.Hash())
-	wantError(t, err, blocktree.ErrInvalid)
-	_, err = node.WorkBlock(rival.Header.Hash())
-	check(t, err)
+	wantError(t, node.Judge(spoilt), blocktree.ErrInvalid)
+	check(t, node.Judge(rival))
 	node.WantHead(own)
 	node.Take(maker.Propose(rival))
 }

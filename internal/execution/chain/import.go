@@ -29,7 +29,7 @@ const (
 //
 // A work block becomes the head if its chain is the best. Otherwise it is stored unexecuted until it is,
 // unless it is small or terminal and on a shallow fork. A terminal block on a deep one waits until a
-// payload extends it. A staked block is always executed and never becomes the head by itself.
+// payload extends it. A staked block is executed, on a deep rival after a wait, and never becomes the head by itself.
 // Package blocktree lists the reasons for not taking one.
 func (c *Chain) Import(block *ledger.Block) error {
 	checked, err := c.Check(block)
@@ -62,6 +62,7 @@ func (c *Chain) importChecked(checked *Checked) error {
 		err = cmp.Or(c.reorgTo(c.tree.Head, true), err)
 	}
 	c.endQuiet()
+	c.detours.end(c.config.Clock.Mono(), err == nil && checked.builtOn)
 	if c.tree.Target != nil && c.tree.Target.Header.Hash() == checked.Hash {
 		return cmp.Or(err, c.adoptFinality(c.tree.Target))
 	}
@@ -96,6 +97,9 @@ func (c *Chain) admit(checked *Checked) (*archive.Record, error) {
 		c.store(record, checked.Block)
 		return record, nil
 	}
+	if err := c.checkDetour(parent, record); err != nil {
+		return nil, err
+	}
 	return c.validate(parent, record, checked.Contents)
 }
 
@@ -127,7 +131,7 @@ func (c *Chain) executeShallow(record *archive.Record) error {
 }
 
 // judgeStored executes a work block that was only stored, if it is terminal or that is cheap. Consensus
-// asks for this when a proposer has built on the block, so a hostile one can cause it once in its slot.
+// asks for this when a proposer has built on the block. One on a deep fork waits its turn; see [detours].
 func (c *Chain) judgeStored(hash wire.Hash) error {
 	record := c.archive.Record(hash)
 	if record == nil || record.Validated || record.Header.Height <= c.tree.Floor() {

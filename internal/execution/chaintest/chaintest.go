@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/binary"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -219,8 +220,26 @@ func (node *Node) Take(blocks ...*ledger.Block) {
 	node.Network.t.Helper()
 	node.Network.NowMs.Add(SlotMs)
 	for _, block := range blocks {
-		node.must(node.Import(block))
+		node.must(node.Insist(func() error { return node.Import(block) }))
 	}
+}
+
+// Insist asks once a slot, as the consensus layer does, for as long as a deep rival has to wait, and a minute at most.
+func (node *Node) Insist(ask func() error) error {
+	err := ask()
+	for waitedMs := 0; errors.Is(err, chain.ErrDetourWaits) && waitedMs < 60_000; waitedMs += SlotMs {
+		node.Network.NowMs.Add(SlotMs)
+		err = ask()
+	}
+	return err
+}
+
+// Judge is [chain.Chain.WorkBlock], insisted on.
+func (node *Node) Judge(block *ledger.Block) error {
+	return node.Insist(func() error {
+		_, err := node.WorkBlock(block.Header.Hash())
+		return err
+	})
 }
 
 // Follow plays the consensus layer: it names the head, and finalizes a block unless that is nil.

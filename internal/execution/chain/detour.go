@@ -1,0 +1,114 @@
+package chain
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/archive"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/branch"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// A detour is undoing the mined chain to judge a rival terminal block on a deep fork, or a transition block on one. It
+// can take minutes, in which the engine builds and judges nothing else, and any proposer can ask for one.
+//
+// So the rival is first treated as if it had yet to arrive. The consensus layer goes on without it, and keeps asking only
+// while its chain would beat the head, which is over once any other payload is notarized. Those that are still asked for
+// go in the order in which they came, so one that a split network needs is judged in the end.
+const (
+	// detourWait outlasts a few hostile rounds. It comes before each detour, so it also lies between any two.
+	detourWait = 30 * time.Second
+	// detourTransfersMin take a second or two to undo or execute.
+	detourTransfersMin = 4 * ledger.TransfersMax
+)
+
+// ErrDetourWaits means that the block must be asked about again, in each slot.
+var ErrDetourWaits = fmt.Errorf("%w: a rival terminal block on a deep fork waits until it is notarized, or has been asked for a while",
+	readiness.ErrSyncing)
+
+// detours are the rivals that are being asked for, oldest first.
+type detours struct {
+	queue    []detour
+	underway bool // The first has been allowed.
+}
+
+type detour struct {
+	terminal     wire.Hash
+	due, askedAt time.Time
+}
+
+// allow reports whether a rival's turn has come.
+func (ds *detours) allow(terminal wire.Hash, now time.Time) bool {
+	ds.queue = slices.DeleteFunc(ds.queue, func(d detour) bool { return now.Sub(d.askedAt) > wantedFor })
+	i := slices.IndexFunc(ds.queue, func(d detour) bool { return d.terminal == terminal })
+	if i < 0 {
+		i, ds.queue = len(ds.queue), append(ds.queue, detour{terminal: terminal, due: now.Add(detourWait)})
+	}
+	ds.queue[i].askedAt = now
+	ds.underway = i == 0 && !now.Before(ds.queue[0].due)
+	return ds.underway
+}
+
+// end follows each import. After a detour the others wait anew. The rival keeps its turn if its transition block is yet to come.
+func (ds *detours) end(now time.Time, keepsTurn bool) {
+	if !ds.underway {
+		return
+	}
+	ds.underway = false
+	for i := range ds.queue {
+		if ds.queue[i].askedAt = now; i > 0 {
+			ds.queue[i].due = now.Add(detourWait)
+		}
+	}
+	if !keepsTurn {
+		ds.queue = ds.queue[1:]
+	}
+}
+
+// checkDetour holds back a block that needs a detour, unless that is due or a quorum has voted for it.
+func (c *Chain) checkDetour(parent, record *archive.Record) error {
+	t, terminal := &c.tree, record
+	if record.Header.Kind == ledger.KindStaked {
+		terminal = parent
+	}
+	if t.Final != nil || t.Target != nil || !t.PastWork() || terminal.Header.Kind != ledger.KindWork || !t.Rule.Terminal(&terminal.Header) {
+		return nil
+	}
+	if hash := terminal.Hash; hash == t.Head.Hash || hash == t.Head.Terminal || hash == c.certified.Parent ||
+		!c.isFar(terminal) || c.detours.allow(hash, c.config.Clock.Mono()) {
+		return nil
+	}
+	return ErrDetourWaits
+}
+
+// isFar reports whether many work blocks or their transfers must be undone or executed to take the tip to a block.
+func (c *Chain) isFar(record *archive.Record) bool {
+	if _, shallow := c.forks.Unexecuted(record.Hash); shallow {
+		return false
+	}
+	var transfers uint32
+	far := func(r *archive.Record, blocks int) bool {
+		transfers += r.Header.TransferCount
+		return blocks > branch.BlocksMax || transfers > detourTransfersMin
+	}
+	for blocks := 1; !c.archive.IsCanonical(record); blocks++ {
+		if far(record, blocks) {
+			return true
+		}
+		if record = c.archive.Record(record.Header.Parent); record == nil {
+			return false // It will be refused, with a reason.
+		}
+	}
+	for blocks := 1; ; blocks++ {
+		undone := c.archive.RecordAt(record.Header.Height + uint64(blocks))
+		if undone == nil || undone.Header.Kind != ledger.KindWork {
+			return false
+		}
+		if far(undone, blocks) {
+			return true
+		}
+	}
+}

@@ -1,0 +1,87 @@
+package chain_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+// detourSlots is the wait before a deep rival is judged.
+const detourSlots = 15
+
+// deepRivals gives a node a terminal block, and stored rivals on one fork that parts 60 blocks before. Each has a transition block.
+func deepRivals(t *testing.T, count int) (node *chaintest.Node, own *ledger.Block, transitions []*ledger.Block) {
+	const depth = 60
+	net, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(depth)
+	node, maker := net.Node(settings), net.Node(settings)
+	own, fork := chaintest.Last(mined(node, depth)), mined(maker, depth-1)
+	node.Take(fork[1:]...)
+	for range count {
+		rival := maker.Mine(chaintest.Last(fork))
+		node.Take(rival)
+		transitions = append(transitions, maker.Propose(rival))
+	}
+	return node, own, transitions
+}
+
+// propose asks about a transition block as the consensus layer does. It reports whether the node undid its chain.
+func propose(node *chaintest.Node, transition *ledger.Block) (undid bool, err error) {
+	before := len(node.Dropped)
+	_, _ = node.WorkBlock(transition.Header.Parent) // The payload is offered whatever the answer.
+	err = node.Import(transition)
+	return len(node.Dropped) > before, err
+}
+
+func forged(transition *ledger.Block, n int) *ledger.Block {
+	return chaintest.Altered(transition, func(b *ledger.Block) { b.Header.StateRoot[0] += byte(1 + n) })
+}
+
+func TestAProposerThatNamesADeepRivalInEachTurnHasNothingUndone(t *testing.T) {
+	node, own, transitions := deepRivals(t, 5)
+	for range 3 {
+		for _, transition := range transitions {
+			undid, err := propose(node, transition)
+			if wantError(t, err, readiness.ErrSyncing); undid {
+				t.Fatal("the chain was undone")
+			}
+			node.WantHead(own)
+			node.Network.NowMs.Add(2 * chaintest.SlotMs)
+		}
+	}
+	node.Propose(own)
+}
+
+// The attacker's rival is asked for first, and with a new invalid payload in every slot.
+func TestDeepRivalsThatAreStillAskedForAreJudgedInTurnWithAPauseBetween(t *testing.T) {
+	node, _, transitions := deepRivals(t, 2)
+	for slot := range 2*detourSlots + 1 {
+		undid, err := propose(node, forged(transitions[0], slot))
+		if undid != (slot == detourSlots) {
+			t.Fatalf("slot %d: the chain was undone for the first rival: %v (%v)", slot, undid, err)
+		} else if undid {
+			wantError(t, err, blocktree.ErrInvalid)
+		}
+		if _, err := propose(node, transitions[1]); (err == nil) != (slot == 2*detourSlots) {
+			t.Fatalf("slot %d: the second rival's payload: %v", slot, err)
+		}
+		node.Network.NowMs.Add(chaintest.SlotMs)
+	}
+	node.MustFollow(transitions[1], nil)
+	node.WantHead(transitions[1])
+}
+
+func TestADeepRivalThatAQuorumHasNotarizedIsJudgedAtOnce(t *testing.T) {
+	node, _, transitions := deepRivals(t, 2)
+	_, err := propose(node, transitions[0])
+	wantError(t, err, readiness.ErrSyncing)
+	header := transitions[1].Header
+	check(t, node.Choose(context.Background(), engineapi.ForkChoice{Certified: handoff.Certified{Parent: header.Parent, TotalWork: header.TotalWork}}))
+	_, err = propose(node, transitions[1])
+	check(t, err)
+}
