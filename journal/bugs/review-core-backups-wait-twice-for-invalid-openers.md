@@ -12,5 +12,5 @@ So their openers came just as the invalid ones had the engine again. Backups tha
 
 **Cost.** One more hash for each rank. A suspect waits for one more execution for each rank that is due.
 
-**Tried against it.** All twelve seeds now take as long as they do with no relenting. One of them still takes 19.6 s either way. A run of such rounds was not played.
+**Tried against it.** All twelve seeds now take as long as they do with no relenting. One of them still took 19.6 s either way, [until backups stopped giving way](review-core-backups-give-way-to-invalid-openers.md).
 Sparing only the round's first valid opener was not enough: three rounds still took 12 to 15 s.

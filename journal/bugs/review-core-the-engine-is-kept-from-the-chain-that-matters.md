@@ -23,7 +23,6 @@
 
 **Cost.** While invalid openers keep coming, a backup's second opener, or a filler, can wait up to 6 s longer. A node remembers one hash for each slot of a stalled round.
 
-**Tried against it.** None of the three was played on whole processes. One way is left by reading, and was not played: after a cut, each side's chain holds a block that is suspect on the other side,
-and the attacker's invalid chains outweigh both. It needs more slots than either side has.
+**Tried against it.** None of the three was played on whole processes. One way was left, and is [mended since](review-core-suspects-on-both-sides-of-a-cut.md).
 A second reader found that the first mend [doubled the length of a hostile round](review-core-backups-wait-twice-for-invalid-openers.md).
 The first test also passed without the first mend, since the third makes its fillers suspect. `TestFillersOfTheLastRoundDoNotStarveASpoiledRanksOpener` fails without it, on two seeds of three.

@@ -108,7 +108,9 @@ func (c *Core) chooseHead() {
 	viable := func(n *node) bool { return !n.waiting && !n.invalid && c.begun(n.header.Slot) && c.isDue(n) }
 	wanted := c.best(c.wanted, func(n *node) bool { return viable(n) && !c.isSuspect(n) })
 	if !c.better(wanted, c.head) || c.spoiled.relents(c.turn) && !c.isFirstTry(wanted) {
-		wanted = c.best(c.wanted, viable)
+		if wanted = c.best(c.wanted, viable); c.isSuspect(wanted) {
+			wanted = c.longestWaiting(wanted, viable)
+		}
 	}
 	if c.wanted = wanted; !c.better(wanted, c.head) {
 		c.wanted = c.head
@@ -206,6 +208,25 @@ func (c *Core) isSuspect(n *node) bool {
 	opening := n.opening()
 	opener := c.tree.nodes[opening.Block]
 	return opener != nil && !opener.validated && c.certificates.notarization(opening) == nil
+}
+
+// longestWaiting returns, of the chains that beat the head, the one whose next block has waited longest for the engine.
+// That is how suspects take their turns. If the best went first, a series of heavier invalid chains would keep each side
+// of a healed cut from the other's. No proposer can make a block older.
+func (c *Core) longestWaiting(best *node, viable func(*node) bool) *node {
+	since := func(n *node) beacon.Turn {
+		return cmp.Or(n.first(func(m *node) bool { return !m.validated }), n).admittedIn
+	}
+	for _, tip := range c.tree.tips {
+		n := tip.last(viable)
+		if n == nil || !c.better(n, c.head) {
+			continue
+		}
+		if since(n) < since(best) || since(n) == since(best) && c.better(n, best) {
+			best = n
+		}
+	}
+	return best
 }
 
 // unvalidated returns the next blocks of the wanted chain that the engine has to judge. No other

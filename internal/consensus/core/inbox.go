@@ -218,7 +218,7 @@ func (c *Core) isComing(theirs beacon.Position) bool {
 func (c *Core) overdone(header *beacon.Header) bool {
 	done := 0
 	return c.anySeen(func(seen *beacon.Header) bool {
-		if seen.Position == header.Position && seen.Rank == header.Rank && seen.Proposer == header.Proposer {
+		if isSameTask(seen, header) {
 			done++
 		}
 		return done == blocksPerTurnMax
@@ -241,7 +241,7 @@ func (c *Core) firstOnOurChain(header *beacon.Header) bool {
 		return false
 	}
 	return !c.anySeen(func(seen *beacon.Header) bool {
-		return seen.Parent == header.Parent && seen.Position == header.Position && seen.Rank == header.Rank && seen.Proposer == header.Proposer
+		return seen.Parent == header.Parent && isSameTask(seen, header)
 	})
 }
 
@@ -279,19 +279,13 @@ func (c *Core) hold(hash wire.Hash, block *beacon.Block) {
 // that gossip has carried for the rounds to come, since our chain may be one that only we were shown. Without them we would
 // vote for a hostile backup first, and could not finalize that round either.
 func (c *Core) leastNeeded(held []heldBlock) (place int) {
-	// Gossip also carries a second block for a turn, whatever its duty. Those get no more places than a duty has anyway.
-	carried := make(map[beacon.Duty]int)
 	kept := slices.Concat(
-		bestOpeners(held, successorsKept, func(header *beacon.Header) bool {
+		bestOpeners(held, successorsKept, heldMax, func(header *beacon.Header) bool {
 			return header.Parent == c.wanted.hash && header.Position == c.wanted.header.Position.NextRound()
 		}),
-		bestOpeners(held, gossipedKept, func(header *beacon.Header) bool {
-			if !c.isComing(header.Position) || !c.wasGossiped(header) {
-				return false
-			}
-			duty := beacon.Duty{Position: header.Position, Rank: header.Rank}
-			carried[duty]++
-			return carried[duty] <= blocksPerTurnMax+1
+		// Gossip also carries a second block for a turn, whatever its duty. Those get no more places than a duty has anyway.
+		bestOpeners(held, gossipedKept, blocksPerTurnMax+1, func(header *beacon.Header) bool {
+			return c.isComing(header.Position) && c.wasGossiped(header)
 		}),
 	)
 	for i, h := range slices.Backward(held) {
@@ -306,11 +300,33 @@ func (c *Core) leastNeeded(held []heldBlock) (place int) {
 	return place
 }
 
-// bestOpeners returns up to so many of the openers that pass a test, by rank.
-func bestOpeners(held []heldBlock, count int, passes func(*beacon.Header) bool) []heldBlock {
-	openers := slices.DeleteFunc(slices.Clone(held), func(h heldBlock) bool { return !h.block.Header.Opens() || !passes(&h.block.Header) })
-	slices.SortStableFunc(openers, func(a, b heldBlock) int { return cmp.Compare(a.block.Header.Rank, b.block.Header.Rank) })
+// bestOpeners returns up to so many of the openers that pass a test, by rank, and triesMax at most of one proposer's for
+// one duty. Around a change of schedule a duty has two proposers. Within a rank, everyone's first comes before anyone's second.
+func bestOpeners(held []heldBlock, count, triesMax int, passes func(*beacon.Header) bool) (openers []heldBlock) {
+	tries := make(map[wire.Hash]int)
+	for _, h := range held {
+		header := &h.block.Header
+		if !header.Opens() || !passes(header) {
+			continue
+		}
+		for _, earlier := range openers {
+			if isSameTask(&earlier.block.Header, header) {
+				tries[h.hash]++
+			}
+		}
+		if tries[h.hash] < triesMax {
+			openers = append(openers, h)
+		}
+	}
+	slices.SortStableFunc(openers, func(a, b heldBlock) int {
+		return cmp.Or(cmp.Compare(a.block.Header.Rank, b.block.Header.Rank), cmp.Compare(tries[a.hash], tries[b.hash]))
+	})
 	return openers[:min(len(openers), count)]
+}
+
+// isSameTask reports whether two openers are one proposer's, for one position and rank.
+func isSameTask(a, b *beacon.Header) bool {
+	return a.Position == b.Position && a.Rank == b.Rank && a.Proposer == b.Proposer
 }
 
 // wasGossiped reports whether a block is one of the few for its duty that gossip carries, however it came here.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -260,6 +261,29 @@ func TestDoubleSignedOpenersLeaveTheNextFirstRankItsPlace(t *testing.T) {
 		b.receive(next)
 		if b.vote(certificate(notarize(backup))); b.choice.Head != next.Header.Ref() {
 			t.Errorf("doubles: %s; the first rank's block was lost", doubles)
+		}
+	}
+}
+
+// Around a change of schedule a duty has two proposers. The one with the earlier turns must not take the other's places.
+func TestTheOldSchedulesFirstRankLeavesTheNewOneItsPlace(t *testing.T) {
+	for _, decoys := range []int{0, blocksPerTurnMax + 1} {
+		b := newBench(t)
+		b.receive(b.opener(b.genesis, 1))
+		backup := b.opener(b.genesis, 4, ranked(2))
+		b.fetched(backup)
+		next := b.early(backup, beacon.FirstRank)
+		for i := range decoys {
+			decoy := b.orphan(next.Header.Position, beacon.FirstRank, next.Header.Turn()-2+beacon.Turn(min(i, 1)))
+			decoy.Header.Height, decoy.Header.Proposer = decoy.Header.Height+uint64(i), bls.PublicKey{validators}
+			b.step(BlockReceived{Block: VerifiedBlock{decoy}, Source: Gossiped}) // The bench has only one schedule.
+		}
+		for turn := beacon.Turn(1); turn < next.Header.Turn()-2; turn++ {
+			b.offer(b.orphan(next.Header.Position, beacon.Ranks, turn), Fetched)
+		}
+		b.receive(next)
+		if b.vote(certificate(notarize(backup))); b.choice.Head != next.Header.Ref() {
+			t.Errorf("with %d decoys, the first rank's block was lost", decoys)
 		}
 	}
 }

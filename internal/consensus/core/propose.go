@@ -75,6 +75,9 @@ func (c *Core) giveWayUntil(p Propose) beacon.Turn {
 	// Nobody has found these blocks valid yet, and a series of invalid ones must not hold the round up for long.
 	patient := opens && c.turn < c.windowsFrom(c.head, p.Position)+expectTurns
 	executing := c.wanted.first(func(n *node) bool { return !n.validated })
+	if c.isSuspect(c.wanted) {
+		executing = nil // Its proposer has had its chance.
+	}
 	switch {
 	case early && slices.ContainsFunc(c.inbox.held, func(h heldBlock) bool { return earlier(&h.block.Header) }):
 		return c.turn + windowTurns // It waits for the same notarization that ours would.

@@ -141,3 +141,46 @@ func TestANodeThatAloneHasAHeavierChainVotesWithTheNextFiller(t *testing.T) {
 	b.atTurn(b.core.turn + settlingTurns)
 	b.wantHead(hidden)
 }
+
+// A cut has healed. The other side's chain is the heavier, but has the second of two fillers for a slot. The attacker's
+// chains are heavier still, and each begins with an invalid filler. The other side is kept from our chain in the same way.
+func TestInvalidChainsDoNotKeepTheOtherSidesSuspectChainFromTheEngine(t *testing.T) {
+	for _, junkChains := range []int{1, 1000} {
+		b := newBench(t)
+		b.vote(certificate(notarize(b.genesis)))
+		chain := func(tip *beacon.Block, length beacon.Slot, name int) (blocks []*beacon.Block) {
+			for slot := range length {
+				tip = b.block(tip, slot+2, variant(name))
+				b.offer(tip, Fetched)
+				blocks = append(blocks, tip)
+			}
+			return blocks
+		}
+		b.at(1)
+		ours, theirs := b.opener(b.genesis, 1, transition), b.opener(b.genesis, 1, transition, variant(1))
+		b.offer(ours, Fetched)
+		b.judge(ours, ledger.Valid)
+		b.at(40)
+		b.judge(chain(ours, 1, 0)[0], ledger.Valid)
+		chain(ours, 3, 1)
+		b.offer(theirs, Fetched)
+		valid := chain(theirs, 2, 0)
+		for n := 2; b.core.slot < 40+16 && b.core.head.hash != valid[1].Header.Hash(); n++ {
+			if n <= junkChains {
+				chain(ours, 3, n)
+			}
+			// The engine takes half a second for each, and works only on the wanted chain.
+			b.nowMs += 500
+			if jobs := b.core.unvalidated(); len(jobs) > 0 {
+				verdict := ledger.Invalid
+				if jobs[0].opening() == notarize(theirs) {
+					verdict = ledger.Valid
+				}
+				b.step(Executed{Block: jobs[0].hash, Verdict: verdict, Terminal: terminalBlock()})
+			}
+		}
+		if b.choice.Head != valid[1].Header.Ref() {
+			t.Errorf("with up to %d invalid chains, the other side's is not the head after an epoch", junkChains)
+		}
+	}
+}

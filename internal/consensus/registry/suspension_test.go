@@ -109,6 +109,24 @@ func TestAValidatorThatIsSilentForAPeriodIsSuspendedLosesNothingAndIsReinstated(
 	h.wantSuspended(t)
 }
 
+// An era that waits for its seed can outlast 4,096 slots with no stall at all. It still counts for that many.
+func TestOverlongErasPutSuspensionOffAndNeverBringItForward(t *testing.T) {
+	h := newAttended(1_000_000, 100)
+	h.rules.WithdrawalDelaySlots = SeedsPerDelay * eraSlots
+	for era := range 11 {
+		h.wantSuspended(t)
+		h.add(h.slot, beacon.Body{Signs: h.signs(false, 0)})
+		h.stalled = true
+		if h.at(h.slot + 2*eraSlots); h.state.Next() != nil {
+			t.Fatalf("era %d has ended without its rounds", era)
+		}
+		h.stalled = false
+		h.at(h.slot + eraSlots)
+		h.openEra(h.slot + 1)
+	}
+	h.wantSuspended(t, 1)
+}
+
 func TestASignThatComesAfterTheMarkStillCostsOneEra(t *testing.T) {
 	h := newAttended(1_000_000, 100)
 	h.eras(10, 0)

@@ -339,26 +339,70 @@ func TestInvalidOpenersDoNotHoldARoundOnceItsBackupsHaveCome(t *testing.T) {
 	withControl(t, func(t *testing.T, seed uint64, attack bool) {
 		s := newSiege(t, seed, 3333)
 		parent := s.await(func(parent *beacon.Block) bool { return s.leadingRanks(parent) == 1 })
-		position, certificate := parent.Header.Position.NextRound(), s.certificate(parent)
-		for _, n := range s.honest {
-			var waiting []*beacon.Block
-			s.every(10, func() {
-				waiting = slices.DeleteFunc(waiting, func(b *beacon.Block) bool {
-					_, judged := n.engine.verdicts[b.Header.Payload]
-					return judged
-				})
-				for attack && len(waiting) < 3 {
-					block := s.make(parent, beacon.FirstRank, parent.Header.Turn()+openerGap, form{Twice: true, Invalid: true})
-					block.Notarizations, waiting = []beacon.Vote{*certificate}, append(waiting, block)
-					s.show(block, core.Fetched, n)
-				}
-			})
+		position := parent.Header.Position.NextRound()
+		if attack {
+			s.spoilRound(parent, s.honest...)
 		}
 		if !s.runUntil(s.nowMs+5*slotMs, func() bool { return position.Less(s.position) }) {
 			t.Errorf("seed %d: the round lasts over five slots:\n%s", seed, s.status())
 		}
 		s.wantLive()
 	})
+}
+
+// spoilRound keeps some nodes supplied with the first rank's invalid openers on a block, until that node has left their round.
+func (s *siege) spoilRound(parent *beacon.Block, to ...*node) {
+	position, certificate := parent.Header.Position.NextRound(), s.certificate(s.opener(parent))
+	for _, n := range to {
+		var waiting []*beacon.Block
+		var supply func()
+		supply = func() {
+			waiting = slices.DeleteFunc(waiting, func(b *beacon.Block) bool {
+				_, judged := n.engine.verdicts[b.Header.Payload]
+				return judged
+			})
+			for len(waiting) < 3 {
+				block := s.make(parent, beacon.FirstRank, parent.Header.Turn()+openerGap, form{Twice: true, Invalid: true})
+				if block == nil {
+					return
+				}
+				block.Notarizations, waiting = []beacon.Vote{*certificate}, append(waiting, block)
+				s.show(block, core.Fetched, n)
+			}
+			if !position.Less(n.core.Status().Position) {
+				s.after(10, supply)
+			}
+		}
+		s.after(10, supply)
+	}
+}
+
+// spoilRounds does that in every round whose first rank is the attacker's.
+func (s *siege) spoilRounds(to ...*node) {
+	var last beacon.Position
+	s.every(siegeTickMs, func() {
+		if parent := s.head(s.victim); last.Less(parent.Header.Position) && s.certificate(s.opener(parent)) != nil {
+			last = parent.Header.Position
+			s.spoilRound(parent, to...)
+		}
+	})
+}
+
+// In each of twelve rounds in a row the victim is given a valid opener, and the rest invalid ones. If their backups
+// gave way to those, each round would take 12 s. The README's chances are for rounds of 9 s.
+func TestInvalidOpenersMakeARunOfHostileRoundsNoLonger(t *testing.T) {
+	const rounds, roundMs = 12, 9000
+	s := newSiege(t, 2240, 3333)
+	s.lookOnline()
+	parent := s.awaitRun(rounds)
+	s.spoilRounds(s.honest[1:]...)
+	for _, h := range worstHabits() {
+		s.follow(h)
+	}
+	s.runUntil(s.nowMs+600_000, func() bool { return s.position.Round > parent.Header.Position.Round+rounds && s.finalMs > s.positionMs })
+	if t.Logf("nothing became final for %d ms", s.longestMs); s.audit.broken != nil || s.longestMs > rounds*roundMs || s.longestMs < epochMs {
+		t.Errorf("want an attack that works, with rounds of 9 s at most: %v", s.audit.broken)
+	}
 }
 
 // The victim has only an invalid opener of the first rank's, and then the valid one that the rest follow. Fillers of the
