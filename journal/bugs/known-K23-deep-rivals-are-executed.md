@@ -5,7 +5,7 @@ With 11 full blocks on each side, one such detour took 4.5, 4.8 and 12.6 s on a 
 
 **Cause.** The store holds one state, so a deep fork is judged by moving there. Nothing limited how often a proposer might ask for that, but its turns.
 
-**Fix.** The engine treats a deep rival as if it had yet to arrive, until a quorum has notarized a block on it or it has been asked about for 30 s. No voting rule changes: the block is pending,
+**Fix.** The engine treats a deep rival as if it had yet to arrive, until a quorum has notarized a block on it or it is still asked about 30 s later. No voting rule changes: the block is pending,
 so it gets no vote and holds up no backup, and it is asked about only while its chain would beat the head. That ends once any other payload is notarized.
 Rivals that are still asked about go in the order in which they came, with 30 s between them. So one that a split network needs is judged in the end.
 

@@ -29,10 +29,10 @@ const (
 var ErrDetourWaits = fmt.Errorf("%w: a rival terminal block on a deep fork waits until it is notarized, or has been asked for a while",
 	readiness.ErrSyncing)
 
-// detours are the rivals that are being asked for, oldest first.
+// detours are the rivals that have been asked for, oldest first.
 type detours struct {
 	queue    []detour
-	underway bool // The first has been allowed.
+	underway wire.Hash // Zero unless one has been allowed.
 }
 
 type detour struct {
@@ -40,32 +40,37 @@ type detour struct {
 	due, askedAt time.Time
 }
 
-// allow reports whether a rival's turn has come.
+// allow reports whether a rival's turn has come. One that is no longer asked for holds up no other. But it keeps its
+// place, since two chains may take the lead by turns.
 func (ds *detours) allow(terminal wire.Hash, now time.Time) bool {
-	ds.queue = slices.DeleteFunc(ds.queue, func(d detour) bool { return now.Sub(d.askedAt) > wantedFor })
+	lapsed := func(d detour) bool { return now.Sub(d.askedAt) > wantedFor }
 	i := slices.IndexFunc(ds.queue, func(d detour) bool { return d.terminal == terminal })
 	if i < 0 {
+		if len(ds.queue) >= wantedMax {
+			ds.queue = slices.DeleteFunc(ds.queue, lapsed)
+		}
 		i, ds.queue = len(ds.queue), append(ds.queue, detour{terminal: terminal, due: now.Add(detourWait)})
 	}
 	ds.queue[i].askedAt = now
-	ds.underway = i == 0 && !now.Before(ds.queue[0].due)
-	return ds.underway
+	if now.Before(ds.queue[i].due) || slices.ContainsFunc(ds.queue[:i], func(d detour) bool { return !lapsed(d) }) {
+		return false
+	}
+	ds.underway = terminal
+	return true
 }
 
 // end follows each import. After a detour the others wait anew. The rival keeps its turn if its transition block is yet to come.
 func (ds *detours) end(now time.Time, keepsTurn bool) {
-	if !ds.underway {
+	if ds.underway.IsZero() {
 		return
 	}
-	ds.underway = false
 	for i := range ds.queue {
-		if ds.queue[i].askedAt = now; i > 0 {
-			ds.queue[i].due = now.Add(detourWait)
+		if d := &ds.queue[i]; d.terminal != ds.underway {
+			d.due = now.Add(detourWait)
 		}
 	}
-	if !keepsTurn {
-		ds.queue = ds.queue[1:]
-	}
+	ds.queue = slices.DeleteFunc(ds.queue, func(d detour) bool { return d.terminal == ds.underway && !keepsTurn })
+	ds.underway = wire.Hash{}
 }
 
 // checkDetour holds back a block that needs a detour, unless that is due or a quorum has voted for it.

@@ -44,17 +44,27 @@ func forged(transition *ledger.Block, n int) *ledger.Block {
 
 func TestAProposerThatNamesADeepRivalInEachTurnHasNothingUndone(t *testing.T) {
 	node, own, transitions := deepRivals(t, 5)
-	for range 3 {
-		for _, transition := range transitions {
-			undid, err := propose(node, transition)
-			if wantError(t, err, readiness.ErrSyncing); undid {
-				t.Fatal("the chain was undone")
-			}
-			node.WantHead(own)
-			node.Network.NowMs.Add(2 * chaintest.SlotMs)
+	for slot := range detourSlots {
+		undid, err := propose(node, transitions[slot%len(transitions)])
+		if wantError(t, err, readiness.ErrSyncing); undid {
+			t.Fatal("the chain was undone")
 		}
+		node.WantHead(own)
+		node.Network.NowMs.Add(chaintest.SlotMs)
 	}
 	node.Propose(own)
+}
+
+// After an even cut, each side's chain is the heavier by turns, and only then is it asked for.
+func TestADeepRivalKeepsItsPlaceWhileItIsNotAskedForAndHoldsUpNoOther(t *testing.T) {
+	node, _, transitions := deepRivals(t, 2)
+	for _, transition := range transitions {
+		_, err := propose(node, transition)
+		wantError(t, err, readiness.ErrSyncing)
+	}
+	node.Network.NowMs.Add(detourSlots * chaintest.SlotMs)
+	_, err := propose(node, transitions[1])
+	check(t, err)
 }
 
 // The attacker's rival is asked for first, and with a new invalid payload in every slot.
