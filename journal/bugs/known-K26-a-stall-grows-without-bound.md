@@ -4,7 +4,7 @@
 
 **Cause.** A filler was made in every slot, however long the stall, and nothing can be dropped until something is final.
 
-**Fix.** From 2,048 slots after its chain's opener a filler may take only even slots, from 4,096 only every fourth, and so on. Each doubling of a stall then adds 1,024 blocks at most:
+**Fix.** From 4,096 s after its chain's opener a filler may take only even slots, from twice that only every fourth, and so on. Each doubling of a stall then adds 1,024 blocks at most:
 by arithmetic 6,500 in a day, 11,600 in a month and 15,200 in a year. It is a rule of validity, so it binds attackers too, and no small staker outgrows the rest by using all its slots.
 
 Fillers also settle a split vote, so any slot may have one that carries a recent here certificate of its round. Those form as soon as a quorum is back.

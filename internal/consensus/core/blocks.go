@@ -82,7 +82,7 @@ func (c *Core) derive(parent *node, block *beacon.Block) (beacon.Header, *regist
 	if err := checkTiming(&parent.header, &header); err != nil {
 		return header, nil, err
 	}
-	if err := checkPresence(parent, block); err != nil {
+	if err := c.checkPresence(parent, block); err != nil {
 		return header, nil, err
 	}
 	position, err := c.opened(parent, block)

@@ -16,16 +16,16 @@ import (
 // But fillers are also what settles a split vote, and once a quorum is back that must not wait. So a filler may take any
 // slot if it shows that a quorum is here.
 const (
-	// fullRateSlots is how long a round has a filler in every slot, which is a little over an hour.
-	fullRateSlots = 2048
+	// fullRateMs is how long a round has a filler in every slot, which is a little over an hour.
+	fullRateMs = 4_096_000
 	// presenceSlots is how long a here certificate shows that. Where aggregators fail, one forms only every 8 slots.
 	presenceSlots = 16
 )
 
 // needsPresence reports whether a filler on n may take a slot only with a here certificate.
-func (n *node) needsPresence(slot beacon.Slot) bool {
-	age := slot - min(slot, n.opening().Slot)
-	return slot%(1<<bits.Len64(uint64(age/fullRateSlots))) != 0
+func (c *Core) needsPresence(n *node, slot beacon.Slot) bool {
+	ageMs := uint64(slot-min(slot, n.opening().Slot)) * c.config.Clock.SlotMs
+	return slot%(1<<bits.Len64(ageMs/fullRateMs)) != 0
 }
 
 // showsPresence reports whether a certificate, which may be nil, lets a filler on n take a slot.
@@ -38,9 +38,9 @@ func (n *node) showsPresence(certificate *beacon.Vote, slot beacon.Slot) bool {
 }
 
 // checkPresence requires a block to have a here certificate exactly if it needs one.
-func checkPresence(parent *node, block *beacon.Block) error {
+func (c *Core) checkPresence(parent *node, block *beacon.Block) error {
 	slot, presence := block.Header.Slot, block.Body.Presence
-	switch needed := !block.Header.Opens() && parent.needsPresence(slot); {
+	switch needed := !block.Header.Opens() && c.needsPresence(parent, slot); {
 	case !needed && len(presence) > 0:
 		return errors.New("it has a here certificate, and needs none")
 	case needed && (len(presence) == 0 || !parent.showsPresence(&presence[0], slot)):
@@ -51,7 +51,7 @@ func checkPresence(parent *node, block *beacon.Block) error {
 
 // mayFill reports whether this node could make a filler on its head in a slot.
 func (c *Core) mayFill(slot beacon.Slot) bool {
-	return !c.head.needsPresence(slot) || c.head.showsPresence(c.certificates.presence, slot)
+	return !c.needsPresence(c.head, slot) || c.head.showsPresence(c.certificates.presence, slot)
 }
 
 // keepPresence remembers the newest here certificate of the node's position.

@@ -45,7 +45,7 @@ func TestALongStallAddsBlocksEverMoreRarelyUntilAQuorumIsHere(t *testing.T) {
 }
 
 func TestInALongStallAFillerOutOfTurnNeedsARecentHereCertificate(t *testing.T) {
-	const slot = 4*fullRateSlots + 100 // Every eighth slot may have a filler, and this is none of those.
+	const slot = 4*fullRateMs/slotMs + 100 // Every eighth slot may have a filler, and this is none of those.
 	round := beacon.Position{Round: 1}
 	forged := certificate(here(round, slot))
 	forged.Signature[0] = 1

@@ -162,7 +162,7 @@ func (c *Core) Assemble(p Propose, reveal bls.Signature, payload *ledger.Block, 
 	} else if certified := c.certified(parent, block); certified != nil {
 		block = certified
 	}
-	if presence := c.certificates.presence; presence != nil && p.Rank == 0 && parent.needsPresence(p.Slot) {
+	if presence := c.certificates.presence; presence != nil && p.Rank == 0 && c.needsPresence(parent, p.Slot) {
 		block.Body.Presence = []beacon.Vote{*presence}
 	}
 	if payload != nil {
