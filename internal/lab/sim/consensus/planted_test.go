@@ -110,9 +110,15 @@ func plantedBugs() []plantedBug {
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
+	// Storms seldom come upon these, so each has a story that always does, under the same audit.
+	stories := map[string]string{"proposing on a clock that nobody has confirmed": "TestANodeThatIsAloneOnAFastClockProposesNothing"}
 	for _, planted := range plantedBugs() {
 		t.Run(planted.name, func(t *testing.T) {
 			t.Parallel()
+			if story := stories[planted.name]; story != "" {
+				planted.wantCaughtBy(t, story)
+				return
+			}
 			output, err := exec.CommandContext(t.Context(), "go", "run", "-overlay", planted.overlay(t), "./testdata/hunt").CombinedOutput()
 			if err != nil {
 				t.Fatalf("%v\n%s", err, output)
@@ -123,6 +129,14 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			t.Logf("%s", output)
 		})
 	}
+}
+
+func (p plantedBug) wantCaughtBy(t *testing.T, story string) {
+	output, err := exec.CommandContext(t.Context(), "go", "test", "-tags", "slow", "-overlay", p.overlay(t), "-run", "^"+story+"$", ".").CombinedOutput()
+	if err == nil || !slices.ContainsFunc(p.breaks, func(promise string) bool { return strings.Contains(string(output), ": "+promise+": ") }) {
+		t.Fatalf("want one of %v broken, got: %s", p.breaks, output)
+	}
+	t.Logf("%s", output)
 }
 
 // overlay plants the bug, and turns off the core's own assertions, so that the simulator must catch it unaided.

@@ -94,6 +94,27 @@ func TestTwoFastClocksAndAWipeDoNotCostASecondBlock(t *testing.T) {
 	}
 }
 
+// Storms draw clocks that are hours fast, to which the round is so old that few slots may have a filler. This one jumps by ten
+// minutes, in a node that has heard no quorum since it booted, and is now alone.
+func TestANodeThatIsAloneOnAFastClockProposesNothing(t *testing.T) {
+	w := runningWorld(t, 1, 6)
+	for _, n := range w.nodes[2:] {
+		n.crash()
+	}
+	w.runSlots(4)
+	w.fewAreMisled, w.nodes[0].agreed.ThisBoot = true, false
+	w.nodes[0].boot(0, false)
+	w.runSlots(10)
+	w.nodes[1].crash()
+	w.nodes[0].setClockError(600_000)
+	w.runSlots(100)
+	w.putClocksRight()
+	for _, n := range w.nodes[1:] {
+		n.start()
+	}
+	wantFinality(t, w)
+}
+
 // Half of the stake is online and makes fillers. It is all started again on old disks, with clocks that are as old.
 func TestOldDisksOnOneSlowClockDoNotCostASecondBlock(t *testing.T) {
 	for name, errorMs := range map[string]int64{"control": 0, "slow": -40 * slotMs} {
