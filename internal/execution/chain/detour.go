@@ -19,10 +19,11 @@ import (
 // while its chain would beat the head, which is over once any other payload is notarized. Those that are still asked for
 // go in the order in which they came, so one that a split network needs is judged in the end.
 const (
-	// detourWait outlasts a few hostile rounds. It comes before each detour, so it also lies between any two.
+	// detourWait outlasts a few hostile rounds. It lies between any two detours, and comes before a long one.
 	detourWait = 30 * time.Second
-	// detourTransfersMin take a second or two to undo or execute.
-	detourTransfersMin = 4 * ledger.TransfersMax
+	// A short detour takes a second or two at most. A cut of a few minutes across the threshold needs one.
+	shortDetourBlocksMax    = 256
+	shortDetourTransfersMax = 4 * ledger.TransfersMax
 )
 
 // ErrDetourWaits means that the block must be asked about again, in each slot.
@@ -33,6 +34,7 @@ var ErrDetourWaits = fmt.Errorf("%w: a rival terminal block on a deep fork waits
 type detours struct {
 	queue    []detour
 	underway wire.Hash // Zero unless one has been allowed.
+	next     time.Time // No other begins before this.
 }
 
 type detour struct {
@@ -42,14 +44,17 @@ type detour struct {
 
 // allow reports whether a rival's turn has come. One that is no longer asked for holds up no other. But it keeps its
 // place, since two chains may take the lead by turns.
-func (ds *detours) allow(terminal wire.Hash, now time.Time) bool {
+func (ds *detours) allow(terminal wire.Hash, long bool, now time.Time) bool {
 	lapsed := func(d detour) bool { return now.Sub(d.askedAt) > wantedFor }
 	i := slices.IndexFunc(ds.queue, func(d detour) bool { return d.terminal == terminal })
 	if i < 0 {
 		if len(ds.queue) >= wantedMax {
 			ds.queue = slices.DeleteFunc(ds.queue, lapsed)
 		}
-		i, ds.queue = len(ds.queue), append(ds.queue, detour{terminal: terminal, due: now.Add(detourWait)})
+		i, ds.queue = len(ds.queue), append(ds.queue, detour{terminal: terminal, due: ds.next})
+		if long {
+			ds.queue[i].due = now.Add(detourWait)
+		}
 	}
 	ds.queue[i].askedAt = now
 	if now.Before(ds.queue[i].due) || slices.ContainsFunc(ds.queue[:i], func(d detour) bool { return !lapsed(d) }) {
@@ -64,9 +69,10 @@ func (ds *detours) end(now time.Time, keepsTurn bool) {
 	if ds.underway.IsZero() {
 		return
 	}
+	ds.next = now.Add(detourWait)
 	for i := range ds.queue {
 		if d := &ds.queue[i]; d.terminal != ds.underway {
-			d.due = now.Add(detourWait)
+			d.due = ds.next
 		}
 	}
 	ds.queue = slices.DeleteFunc(ds.queue, func(d detour) bool { return d.terminal == ds.underway && !keepsTurn })
@@ -82,38 +88,40 @@ func (c *Chain) checkDetour(parent, record *archive.Record) error {
 	if t.Final != nil || t.Target != nil || !t.PastWork() || terminal.Header.Kind != ledger.KindWork || !t.Rule.Terminal(&terminal.Header) {
 		return nil
 	}
-	if hash := terminal.Hash; hash == t.Head.Hash || hash == t.Head.Terminal || hash == c.certified.Parent ||
-		!c.isFar(terminal) || c.detours.allow(hash, c.config.Clock.Mono()) {
+	if hash := terminal.Hash; hash == t.Head.Hash || hash == t.Head.Terminal || hash == c.certified.Parent {
+		return nil
+	}
+	way := c.wayTo(terminal)
+	if way.blocks <= branch.BlocksMax && !way.isLong() || c.detours.allow(terminal.Hash, way.isLong(), c.config.Clock.Mono()) {
 		return nil
 	}
 	return ErrDetourWaits
 }
 
-// isFar reports whether many work blocks or their transfers must be undone or executed to take the tip to a block.
-func (c *Chain) isFar(record *archive.Record) bool {
+// A way is the depth of a fork, in work blocks on its longer side, and the transfers on both sides.
+type way struct{ blocks, transfers uint32 }
+
+func (w way) isLong() bool {
+	return w.blocks > shortDetourBlocksMax || w.transfers > shortDetourTransfersMax
+}
+
+// wayTo measures what must be undone and executed to take the tip to a work block. It stops once that is long.
+func (c *Chain) wayTo(record *archive.Record) (w way) {
 	if _, shallow := c.forks.Unexecuted(record.Hash); shallow {
-		return false
+		return way{}
 	}
-	var transfers uint32
-	far := func(r *archive.Record, blocks int) bool {
-		transfers += r.Header.TransferCount
-		return blocks > branch.BlocksMax || transfers > detourTransfersMin
-	}
-	for blocks := 1; !c.archive.IsCanonical(record); blocks++ {
-		if far(record, blocks) {
-			return true
-		}
+	for !w.isLong() && !c.archive.IsCanonical(record) {
+		w.blocks, w.transfers = w.blocks+1, w.transfers+record.Header.TransferCount
 		if record = c.archive.Record(record.Header.Parent); record == nil {
-			return false // It will be refused, with a reason.
+			return way{} // It will be refused, with a reason.
 		}
 	}
-	for blocks := 1; ; blocks++ {
-		undone := c.archive.RecordAt(record.Header.Height + uint64(blocks))
+	for depth := uint32(1); !w.isLong(); depth++ {
+		undone := c.archive.RecordAt(record.Header.Height + uint64(depth))
 		if undone == nil || undone.Header.Kind != ledger.KindWork {
-			return false
+			break
 		}
-		if far(undone, blocks) {
-			return true
-		}
+		w.blocks, w.transfers = max(w.blocks, depth), w.transfers+undone.Header.TransferCount
 	}
+	return w
 }

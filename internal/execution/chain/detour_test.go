@@ -12,13 +12,16 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
-// detourSlots is the wait before a deep rival is judged.
-const detourSlots = 15
+const (
+	// detourSlots is the wait before a deep rival is judged.
+	detourSlots = 15
+	// A fork of small blocks is a long way off at this depth.
+	longDepth = 260
+)
 
-// deepRivals gives a node a terminal block, and stored rivals on one fork that parts 60 blocks before. Each has a transition block.
-func deepRivals(t *testing.T, count int) (node *chaintest.Node, own *ledger.Block, transitions []*ledger.Block) {
-	const depth = 60
-	net, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(depth)
+// deepRivals gives a node a terminal block, and stored rivals on one fork that parts at genesis. Each has a transition block.
+func deepRivals(t *testing.T, depth, count int) (node *chaintest.Node, own *ledger.Block, transitions []*ledger.Block) {
+	net, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(uint64(depth))
 	node, maker := net.Node(settings), net.Node(settings)
 	own, fork := chaintest.Last(mined(node, depth)), mined(maker, depth-1)
 	node.Take(fork[1:]...)
@@ -43,7 +46,7 @@ func forged(transition *ledger.Block, n int) *ledger.Block {
 }
 
 func TestAProposerThatNamesADeepRivalInEachTurnHasNothingUndone(t *testing.T) {
-	node, own, transitions := deepRivals(t, 5)
+	node, own, transitions := deepRivals(t, longDepth, 5)
 	for slot := range detourSlots {
 		undid, err := propose(node, transitions[slot%len(transitions)])
 		if wantError(t, err, readiness.ErrSyncing); undid {
@@ -55,9 +58,23 @@ func TestAProposerThatNamesADeepRivalInEachTurnHasNothingUndone(t *testing.T) {
 	node.Propose(own)
 }
 
+// A healed cut needs one short detour, and must not wait for it.
+func TestOnlyTheFirstOfManyRivalsOnAShortForkIsJudgedAtOnce(t *testing.T) {
+	node, own, transitions := deepRivals(t, 60, 5)
+	for slot := range detourSlots {
+		undid, err := propose(node, forged(transitions[slot%len(transitions)], slot))
+		if node.WantHead(own); undid != (slot == 0) {
+			t.Fatalf("slot %d: the chain was undone: %v (%v)", slot, undid, err)
+		}
+		node.Network.NowMs.Add(chaintest.SlotMs)
+	}
+	_, err := propose(node, transitions[1])
+	check(t, err)
+}
+
 // After an even cut, each side's chain is the heavier by turns, and only then is it asked for.
 func TestADeepRivalKeepsItsPlaceWhileItIsNotAskedForAndHoldsUpNoOther(t *testing.T) {
-	node, _, transitions := deepRivals(t, 2)
+	node, _, transitions := deepRivals(t, longDepth, 2)
 	for _, transition := range transitions {
 		_, err := propose(node, transition)
 		wantError(t, err, readiness.ErrSyncing)
@@ -69,7 +86,7 @@ func TestADeepRivalKeepsItsPlaceWhileItIsNotAskedForAndHoldsUpNoOther(t *testing
 
 // The attacker's rival is asked for first, and with a new invalid payload in every slot.
 func TestDeepRivalsThatAreStillAskedForAreJudgedInTurnWithAPauseBetween(t *testing.T) {
-	node, _, transitions := deepRivals(t, 2)
+	node, _, transitions := deepRivals(t, longDepth, 2)
 	for slot := range 2*detourSlots + 1 {
 		undid, err := propose(node, forged(transitions[0], slot))
 		if undid != (slot == detourSlots) {
@@ -87,7 +104,7 @@ func TestDeepRivalsThatAreStillAskedForAreJudgedInTurnWithAPauseBetween(t *testi
 }
 
 func TestADeepRivalThatAQuorumHasNotarizedIsJudgedAtOnce(t *testing.T) {
-	node, _, transitions := deepRivals(t, 2)
+	node, _, transitions := deepRivals(t, longDepth, 2)
 	_, err := propose(node, transitions[0])
 	wantError(t, err, readiness.ErrSyncing)
 	header := transitions[1].Header
