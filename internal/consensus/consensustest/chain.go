@@ -170,7 +170,13 @@ func (c *Chain) add() {
 		}
 		c.Parent = &payload.Header
 	}
-	block, err := c.core.Assemble(proposal, Stamp(beacon.RevealRoot(c.Core.Checker.BeaconID, proposal.Duty)), payload, wire.Hash{})
+	reveal := Stamp(beacon.RevealRoot(c.Core.Checker.BeaconID, proposal.Duty))
+	block, err := c.core.Assemble(proposal, reveal, payload, wire.Hash{})
+	if err != nil && proposal.Rank == 0 { // In a long stall, a filler in every slot needs a quorum that is here.
+		here := beacon.Statement{Kind: beacon.Here, Position: proposal.Position, Slot: c.Slot}
+		c.step(c.core.Verifier().Vote(c.Certificate(c.Status().HeadState.Current(), here)))
+		block, err = c.core.Assemble(proposal, reveal, payload, wire.Hash{})
+	}
 	if err != nil {
 		c.t.Fatal(err)
 	}
