@@ -66,7 +66,7 @@ func validatorImportCommand() *cobra.Command {
 
 func validatorAdoptCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "adopt --home DIR", Short: "Let keys that were copied in by hand vote in a stalled round, at a risk to their stake", Args: cobra.NoArgs,
+		Use: "adopt --home DIR", Short: "Let keys whose past the home does not know vote in a stalled round, at a risk to their stake", Args: cobra.NoArgs,
 	}
 	dir := homeFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -83,7 +83,7 @@ func validatorAdoptCommand() *cobra.Command {
 		if err := signing.Begin(*dir, keys); err != nil {
 			return err
 		}
-		return show(cmd, map[string]any{"validators": keys}, "%s\nThese now have an empty signing record. Restart the consensus process.", lines(keys))
+		return show(cmd, map[string]any{"validators": keys}, "%s\nThe signing record now covers these. Restart the consensus process.", lines(keys))
 	}
 	return cmd
 }

@@ -85,7 +85,7 @@ func (n *node) keyFaults(state *registry.State, committee *beacon.Committee, onl
 	} else if abstaining {
 		faults = append(faults, rest.KeyFault{
 			Fault: rest.KeyOffline, Keys: len(n.keys), Remedy: unrecordedRemedy,
-			Detail: "the node does not vote in this stalled round, since a key came with no signing record and may have finalized in it",
+			Detail: "the node does not vote in this stalled round, since a key has no signing record that reaches it, and may have finalized in it",
 		})
 	}
 	settled := time.Since(n.startedAt) > offlineGraceSlots*time.Duration(n.slots.SlotMs)*time.Millisecond

@@ -92,7 +92,7 @@ func (n *node) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, signatures.Close()) }()
-	keeper, err := signing.OpenKeeper(p.Home, n.beaconID, slices.Collect(maps.Keys(byPublicKey(n.keys))))
+	keeper, err := signing.OpenKeeper(p.Home, n.beaconID, slices.Collect(maps.Keys(byPublicKey(n.keys))), n.store.Safety())
 	if err != nil {
 		return err
 	}
@@ -152,7 +152,7 @@ func (n *node) openChain(file *network.File, signatures *signing.Log, keeper *si
 	}
 	config.Core.KnownVersion = n.knownVersion()
 	keys := slices.Collect(maps.Keys(byPublicKey(n.keys)))
-	if config.Core.Imported, err = signing.Imported(n.Home, n.beaconID, keys); err != nil {
+	if config.Core.Imported, config.Core.ImportedByKey, err = signing.Imported(n.Home, n.beaconID, keys); err != nil {
 		return err
 	}
 	n.scores = scorecard.Open(n.Home.ScorecardFile(), n.beaconID, keys)

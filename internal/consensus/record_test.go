@@ -5,7 +5,9 @@ package consensus_test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +15,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
+	"github.com/larchmont-pay/larchmont/internal/operator"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 )
@@ -78,17 +82,20 @@ func TestProcessesOnOldDisksAndOneSlowClockSignNoSecondBlock(t *testing.T) {
 
 // Both nodes are needed for a quorum, so the round stalls when either loses all of its home but a backup of keys/.
 func TestKeysFromABackupWaitInAStallUntilTheyAreAdopted(t *testing.T) {
-	for name, losses := range map[string]int{"one node": 1, "both nodes": 2} {
+	for name, loss := range map[string]struct {
+		nodes int
+		path  func(home.Home) string
+	}{"one node": {1, home.Home.SigningDir}, "both nodes": {2, home.Home.SigningDir}, "the record alone": {1, home.Home.SigningRecord}} {
 		t.Run(name, func(t *testing.T) {
 			p2ptest.Bubble(t, func(t *testing.T) {
 				c := newCluster(t, 2)
-				lost := c.nodes[2-losses:]
+				lost := c.nodes[2-loss.nodes:]
 				c.start(c.nodes...)
 				c.awaitSettling(c.nodes...)
 				c.cutPower(lost...)
 				c.nodes[1].disk = vfs.NewCrashableMem()
 				for _, n := range lost {
-					c.must(os.RemoveAll(n.config.Home.SigningDir()))
+					c.must(os.RemoveAll(loss.path(n.config.Home)))
 				}
 				c.start(lost...)
 				c.await("it asks for its operator", func(s engineState) bool {
@@ -106,6 +113,31 @@ func TestKeysFromABackupWaitInAStallUntilTheyAreAdopted(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Both keys are needed for a quorum, so each move stalls the chain, at one moment of a round or an era after another.
+// Every third time both move, so that nobody is left who has a record.
+func TestAKeyThatTheQuorumNeedsMovesWithoutAnOperatorsWord(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		c := newCluster(t, 2)
+		c.start(c.nodes...)
+		for i := range 20 {
+			c.awaitSettling(c.nodes...)
+			time.Sleep(time.Duration(i*137) * time.Millisecond)
+			moved := c.nodes[min(i%3, 1):]
+			c.cutPower(moved...)
+			for _, n := range moved {
+				move := operator.Move{Home: n.config.Home, File: filepath.Join(t.TempDir(), "keys"), Password: "p", Cost: keystore.Cheap}
+				_, err := move.Export(t.Context(), nil)
+				c.must(errors.Join(err, os.RemoveAll(n.config.Home.SigningDir())))
+				_, err = move.Import()
+				c.must(err)
+			}
+			c.nodes[1].disk = vfs.NewCrashableMem()
+			c.start(moved...)
+		}
+		c.awaitSettling(c.nodes...)
+	})
 }
 
 func TestKeysThatWereCopiedInByHandHaveARecordOnceTheyHaveVoted(t *testing.T) {

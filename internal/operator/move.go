@@ -15,7 +15,6 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
-	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -31,7 +30,7 @@ type Move struct {
 type parcel struct {
 	ChainID   wire.Hash         `json:"chain_id"`
 	Keystores []keystore.Sealed `json:"keystores"`
-	// Records has one for each keystore, or none if there is no beacon chain yet. A key that had none has nil.
+	// Records has one for each keystore, or none if there is no beacon chain yet or the export broke off. A key that had none has nil.
 	Records []*signing.Record `json:"signing_records"`
 }
 
@@ -50,8 +49,8 @@ func (m Move) Export(ctx context.Context, chosen []bls.PublicKey) (keys []bls.Pu
 		return nil, err
 	}
 	// The file is written before the keys are removed, so that no crash can lose them. It is written
-	// again afterwards, with what they signed meanwhile.
-	if err := m.write(p, file, keys, home.CreateFile); errors.Is(err, fs.ErrExist) {
+	// again afterwards, with their records, which only then have all that they signed.
+	if err := m.write(p, home.CreateFile); errors.Is(err, fs.ErrExist) {
 		return nil, fmt.Errorf("%s exists, and may hold other keys; choose another name", m.File)
 	} else if err != nil {
 		return nil, err
@@ -60,16 +59,17 @@ func (m Move) Export(ctx context.Context, chosen []bls.PublicKey) (keys []bls.Pu
 	if err == nil && file.Beacon() != nil {
 		err = awaitDropped(ctx, m.Home, keys)
 	}
+	if err == nil && file.Beacon() != nil {
+		p.Records, err = signing.Of(m.Home, beacon.NewID(p.ChainID, file.Beacon()), keys)
+	}
 	if err == nil {
-		err = m.write(p, file, keys, home.WriteFile)
+		err = m.write(p, home.WriteFile)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the keys are in %s, but this node may still be signing with them; "+
 			"stop it before you import them: %w", m.File, err)
 	}
-	for _, key := range keys {
-		_ = os.Remove(signing.Path(m.Home, key)) // One that is left matters only if the key is copied back by hand.
-	}
+	_ = signing.End(m.Home, keys) // A failure matters only if a key is copied back by hand.
 	return keys, nil
 }
 
@@ -98,14 +98,7 @@ func (m Move) load(chosen []bls.PublicKey) (secrets []*bls.SecretKey, keys []bls
 	return secrets, keys, nil
 }
 
-func (m Move) write(
-	p parcel, file *network.File, keys []bls.PublicKey, publish func(string, []byte, fs.FileMode) error,
-) (err error) {
-	if genesis := file.Beacon(); genesis != nil {
-		if p.Records, err = signing.Of(m.Home, beacon.NewID(p.ChainID, genesis), keys); err != nil {
-			return err
-		}
-	}
+func (m Move) write(p parcel, publish func(string, []byte, fs.FileMode) error) error {
 	encoded, err := json.MarshalIndent(p, "", "  ")
 	if err != nil {
 		return err
@@ -165,8 +158,11 @@ func (m Move) Import() (keys []bls.PublicKey, err error) {
 			err = p.Records[i].Save(m.Home, keys[i])
 		}
 	}
-	if err == nil && len(p.Records) == 0 { // They have never signed.
-		err = signing.Begin(m.Home, keys)
+	if err == nil { // A key that was taken out by hand has left its mark.
+		err = signing.End(m.Home, slices.DeleteFunc(slices.Clone(keys), func(key bls.PublicKey) bool {
+			_, absent := os.Stat(keystore.Path(m.Home.ValidatorDir(), key))
+			return absent == nil
+		}))
 	}
 	if err != nil {
 		return nil, err

@@ -16,7 +16,6 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -60,7 +59,7 @@ func notarization(round beacon.Round) beacon.Vote {
 // keep saves a record as the home's node would.
 func keep(t *testing.T, dir home.Home, beaconID beacon.ID, safety core.Safety) {
 	t.Helper()
-	keeper, err := signing.OpenKeeper(dir, beaconID, nil)
+	keeper, err := signing.OpenKeeper(dir, beaconID, nil, core.Safety{})
 	mustFor(t)(err)
 	mustFor(t)(keeper.Keep(safety), keeper.Close())
 }
@@ -104,18 +103,18 @@ func TestAKeyAndItsRecordMoveThroughHomesWithDifferentPasswords(t *testing.T) {
 	must(err)
 	arrived, err := keystore.Load(homes[2].ValidatorDir(), password)
 	left, listErr := keystore.List(homes[0].ValidatorDir())
-	record, recordErr := signing.Imported(homes[2], beacon.NewID(file.ChainID(), file.Beacon()), chosen)
+	record, _, recordErr := signing.Imported(homes[2], beacon.NewID(file.ChainID(), file.Beacon()), chosen)
 	must(err, listErr, recordErr)
 	if len(arrived) != 1 || arrived[0].PublicKey() != chosen[0] || len(left) != 1 || left[0] != stays.PublicKey() {
 		t.Errorf("%d keys arrived, and %v are left", len(arrived), left)
 	}
 	want := core.Imported{
-		NotarizeFrom: beacon.Position{Round: 7}, FinalizeFrom: beacon.Position{Round: 8}, Turns: turns, Highest: highest,
+		NotarizeFrom: beacon.Position{Round: 7}, FinalizeFrom: beacon.Position{Round: 9}, Turns: turns, Highest: highest,
 	}
 	if !reflect.DeepEqual(record, want) {
 		t.Errorf("the record is %+v, want %+v", record, want)
 	}
-	if other, _ := signing.Imported(homes[2], beacon.ID{1}, chosen); !reflect.DeepEqual(other, core.Imported{}) {
+	if other, _, _ := signing.Imported(homes[2], beacon.ID{1}, chosen); !reflect.DeepEqual(other, core.Imported{}) {
 		t.Errorf("it bars %+v on another beacon chain", other)
 	}
 }
@@ -132,27 +131,29 @@ func TestWhatWasSignedOnAnAbandonedBeaconChainDoesNotMoveWithAKey(t *testing.T) 
 	keep(t, homes[0], beacon.ID{1}, core.Safety{Position: beacon.Position{Round: 174}})
 
 	moveAll(t, homes[0], homes[1])
-	record, err := signing.Imported(homes[1], beacon.NewID(file.ChainID(), file.Beacon()), []bls.PublicKey{secret.PublicKey()})
-	if must(err); !reflect.DeepEqual(record, core.Imported{}) {
+	record, _, err := signing.Imported(homes[1], beacon.NewID(file.ChainID(), file.Beacon()), []bls.PublicKey{secret.PublicKey()})
+	if must(err); !reflect.DeepEqual(record, core.Safety{}.Export()) {
 		t.Errorf("the new home is barred by %+v", record)
 	}
 }
 
 func TestAMoveGivesNoRecordToAKeyThatHadNone(t *testing.T) {
 	must, made, copied := mustFor(t), bls.GenerateKey(), bls.GenerateKey()
-	_, homes := newHomes(t, made)
+	file, homes := newHomes(t, made)
 	password, err := homes[0].Password()
 	must(err, signing.SaveNew(homes[0], []*bls.SecretKey{made}, password, keystore.Cheap),
 		keystore.Save(homes[0].ValidatorDir(), []*bls.SecretKey{copied}, password, keystore.Cheap))
 	moveAll(t, homes[0], homes[1])
 	keys := []bls.PublicKey{made.PublicKey(), copied.PublicKey()}
-	if got := signing.Unrecorded(homes[1], keys); !reflect.DeepEqual(got, keys[1:]) {
-		t.Errorf("%v have no record, want %v", got, keys[1:])
+	_, records, err := signing.Imported(homes[1], beacon.NewID(file.ChainID(), file.Beacon()), keys)
+	must(err)
+	if _, found := records[keys[0]]; !found || len(records) != 1 || len(signing.Unrecorded(homes[1], keys[1:])) != 1 {
+		t.Errorf("the records are %v, want one for %v alone", records, keys[0])
 	}
 }
 
-// The second home is lost, so nothing knows what the key signed there.
-func TestKnownIssueAnExportThatIsImportedAgainPassesForAWholeRecord(t *testing.T) {
+// The second home is lost, so nothing knows what the key signed there. The third once had the key, which was taken out by hand.
+func TestAnExportThatIsImportedAgainDoesNotPassForAWholeRecord(t *testing.T) {
 	must, secret := mustFor(t), bls.GenerateKey()
 	file, homes := newHomes(t, secret)
 	password, err := homes[0].Password()
@@ -166,11 +167,19 @@ func TestKnownIssueAnExportThatIsImportedAgainPassesForAWholeRecord(t *testing.T
 	keep(t, homes[1], beacon.NewID(file.ChainID(), file.Beacon()), core.Safety{Position: beacon.Position{Round: 7}})
 
 	move.Home = homes[2]
-	var symptom error
-	if _, err := move.Import(); err == nil && len(signing.Unrecorded(homes[2], keys)) == 0 {
-		symptom = errors.New("the key has a record that lacks its votes, and so would not sit out a stalled round")
+	must(signing.Begin(homes[2], keys))
+	_, err = move.Import()
+	if must(err); len(signing.Unrecorded(homes[2], keys)) == 0 {
+		t.Error("the key has a record that lacks its votes, and so would not sit out a stalled round")
 	}
-	knownissue.Shows(t, symptom)
+
+	// Nor does it become whole by moving on, from a home whose other keys have voted since.
+	keep(t, homes[2], beacon.NewID(file.ChainID(), file.Beacon()), core.Safety{Position: beacon.Position{Round: 7}})
+	moveAll(t, homes[2], homes[0])
+	record, _, err := signing.Imported(homes[0], beacon.NewID(file.ChainID(), file.Beacon()), keys)
+	if must(err); !reflect.DeepEqual(record, core.Safety{}.Export()) {
+		t.Errorf("its record has become %+v", record)
+	}
 }
 
 // The home's consensus process holds its lock and does not answer, as one that is paused. The port in node.toml is

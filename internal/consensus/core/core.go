@@ -22,11 +22,12 @@ type Config struct {
 	Keys       []bls.PublicKey     // The validators that this node hosts, whether or not they are in a set.
 	// KnownVersion is the newest version of the rules that the node may follow.
 	KnownVersion ledger.Version
-	// Imported is what some of the keys signed on another node.
-	Imported Imported
+	// Imported is what some of the keys signed on another node. It bars all that those in ImportedByKey do.
+	Imported      Imported
+	ImportedByKey map[bls.PublicKey]Imported
 	// Record is the last [Safety] that the node saved, from a copy that outlives the chain data. It may be zero.
 	Record Safety
-	// Unrecorded are the keys of whose past neither Imported nor Record says anything.
+	// Unrecorded are the keys whose past Record does not cover.
 	Unrecorded []bls.PublicKey
 	// Agreed is what an earlier run knew of the clock.
 	Agreed AgreedClock

@@ -1,7 +1,10 @@
 package core
 
 import (
+	"slices"
+
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
 )
 
 // This file is the part of rule 12, "Starting", that keeps to what the node's keys signed before its chain data began:
@@ -25,19 +28,40 @@ func (c *Core) pastUnknown() bool {
 	if len(c.config.Unrecorded) == 0 || position == (beacon.Position{}) || set.AnchorSlot >= max(v.proposeFrom, c.trust.newsSlot) {
 		return false
 	}
-	if v.resumed != nil && (beacon.Position{Era: v.resumed.era, Round: v.resumed.notarizeFrom}).Less(position) {
-		return false
+	unknown := c.config.Unrecorded
+	if v.resumed != nil {
+		open := beacon.Position{Era: v.resumed.era, Round: v.resumed.notarizeFrom}
+		if open.Less(position) {
+			return false
+		}
+		unknown = slices.DeleteFunc(slices.Clone(unknown), func(key bls.PublicKey) bool {
+			return c.config.ImportedByKey[key].bars(beacon.Finalize, open)
+		})
 	}
-	return set.Pick(c.config.Unrecorded).Count() > 0
+	return set.Pick(unknown).Count() > 0
 }
 
 // unplaced reports whether a key with no record may have been far beyond the node's position. Its here vote would then
 // make stake that slept pass for the network. That ends when over a third of the stake has been heard without it.
-func (c *Core) unplaced() bool { return !c.trust.confirmed && c.pastUnknown() }
+// An imported key is placed where a chain that needs it would stall, or one with two thirds of the stake could not move.
+func (c *Core) unplaced() bool {
+	if c.trust.confirmed || !c.pastUnknown() {
+		return false
+	}
+	position := c.certificates.position
+	return c.verifier.Newest().Pick(slices.DeleteFunc(slices.Clone(c.config.Unrecorded), func(key bls.PublicKey) bool {
+		came := c.config.ImportedByKey[key]
+		return came.bars(beacon.Finalize, position) && !came.bars(beacon.Notarize, position)
+	})).Count() > 0
+}
 
 // Imported is the signing record that came with keys from another node. The zero value bars nothing.
+//
+// It is never the whole of a key's past, since the export may have been imported before, by a home that is now lost. But
+// a chain that needs the key stalls in the record's round, in the next, or in the first of the next era. No home that
+// imports the record finalizes in those three. So each may notarize there, whichever came before it.
 type Imported struct {
-	// NotarizeFrom and FinalizeFrom are the lowest positions at which such a vote contradicts none of that node's.
+	// NotarizeFrom and FinalizeFrom are the lowest positions at which such a vote may be cast.
 	NotarizeFrom beacon.Position `json:"notarize_from"`
 	FinalizeFrom beacon.Position `json:"finalize_from"`
 	// Turns covers those in which that node may have signed blocks.
@@ -49,11 +73,8 @@ type Imported struct {
 
 // Export returns what another node must keep to, if it takes over keys of the node that saved s.
 func (s Safety) Export() Imported {
-	exported := Imported{NotarizeFrom: s.Position, FinalizeFrom: s.Position, Turns: s.Proposed, Highest: s.Highest}
-	if len(s.Notarized) > 0 { // The round may yet need another notarize, and two of those never conflict.
-		exported.FinalizeFrom = s.Position.NextRound()
-	}
-	return exported
+	finalizeFrom := s.Position.NextRound().NextRound()
+	return Imported{NotarizeFrom: s.Position, FinalizeFrom: finalizeFrom, Turns: s.Proposed, Highest: s.Highest}
 }
 
 // With returns a record that bars all that either does.
@@ -69,8 +90,10 @@ func (i Imported) With(other Imported) Imported {
 }
 
 func (i Imported) bars(kind beacon.Kind, position beacon.Position) bool {
-	return kind == beacon.Notarize && position.Less(i.NotarizeFrom) ||
-		kind == beacon.Finalize && position.Less(i.FinalizeFrom)
+	if kind == beacon.Finalize && i.FinalizeFrom != (beacon.Position{}) {
+		return position.Less(i.FinalizeFrom) || position == i.FinalizeFrom.NextEra()
+	}
+	return kind == beacon.Notarize && position.Less(i.NotarizeFrom)
 }
 
 // takeImportedCertificate keeps it once its set is known. It came in a file, so it is verified.

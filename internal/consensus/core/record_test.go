@@ -13,6 +13,15 @@ import (
 // wipe deletes the chain data, and leaves the rest of the home.
 func (b *bench) wipe() { b.config.Record, b.safety = b.safety, Safety{} }
 
+// importInto moves the node's keys to a new home.
+func (b *bench) importInto(export Imported) {
+	b.config.Record, b.safety = Safety{}, Safety{}
+	b.config.Imported, b.config.Unrecorded, b.config.ImportedByKey = export, b.config.Keys, map[bls.PublicKey]Imported{}
+	for _, key := range b.config.Keys {
+		b.config.ImportedByKey[key] = export
+	}
+}
+
 func didSign(out Output, statement beacon.Statement) bool {
 	return slices.ContainsFunc(actions[Sign](out), func(s Sign) bool { return s.Statement == statement })
 }
@@ -31,10 +40,12 @@ func (b *bench) finalizeAlone() (x, rival *beacon.Block) {
 }
 
 // startInStall starts the node beside three others, who are a quorum only with it, and are still in the round of a block.
-func (b *bench) startInStall(block *beacon.Block) Output {
+func (b *bench) startInStall(block *beacon.Block, ancestors ...*beacon.Block) Output {
 	b.nowMs = b.config.Clock.StartMs(20)
 	b.restart()
-	b.offer(block, Fetched)
+	for _, fetched := range slices.Concat(ancestors, []*beacon.Block{block}) {
+		b.offer(fetched, Fetched)
+	}
 	b.step(Surveyed{})
 	return over(20, 20+3*16, func(slot beacon.Slot) Output {
 		out, signers := b.at(slot), []int{1, 2, 3}
@@ -70,12 +81,53 @@ func TestAnImportedRecordDoesNotJamTheRoundInWhichItFinalized(t *testing.T) {
 			b := newBench(t)
 			x, _ := b.finalizeAlone()
 			if imported {
-				b.config.Imported, b.safety = b.safety.Export(), Safety{}
+				b.importInto(b.safety.Export())
 			}
 			if out := b.startInStall(x); !didSign(out, notarize(x)) && !didForward(out, notarize(x)) {
 				t.Error("in three epochs it neither voted nor passed on the notarization, so the round is jammed")
 			}
 		})
+	}
+}
+
+// The export is of round 1. A second home imports it, goes on until it alone sees a round's notarization, and is lost.
+// A third imports it too, and cannot tell that it is not the first.
+func TestAnExportThatIsImportedAgainNeverNotarizesAgainstAFinalize(t *testing.T) {
+	for stalled := beacon.Round(1); stalled <= 5; stalled++ {
+		b := newBench(t)
+		export := Safety{Position: beacon.Position{Round: 1}}.Export()
+		b.importInto(export)
+		b.nowMs = genesisMs - 2*slotMs // So that no start bars a finalize.
+		b.restart()
+		b.step(Surveyed{})
+		b.at(0)
+		chain := []*beacon.Block{b.genesis}
+		for round := range stalled {
+			b.vote(certificate(notarize(chain[round])))
+			chain = append(chain, b.opener(chain[round], beacon.Slot(round+1)))
+			b.receive(chain[round+1])
+		}
+		x, rival := chain[stalled], b.opener(chain[stalled-1], beacon.Slot(stalled+1), ranked(2))
+		last := b.vote(signed(notarize(x), 0, 1, 2, 4))
+
+		b.importInto(export)
+		switch voted := didSign(b.startInStall(rival, chain[1:stalled]...), notarize(rival)); {
+		case voted && didSign(last, finalize(x)):
+			t.Errorf("it signed %s after %s, which is slashable", notarize(rival), finalize(x))
+		case !voted && stalled <= 2:
+			t.Errorf("it does not vote in round %d, where a chain that needs it would stall", stalled)
+		case !voted && !(b.core.Status().Abstaining && didSign(last, finalize(x))):
+			t.Errorf("in round %d it abstains without cause, or without a word", stalled)
+		}
+	}
+}
+
+func TestAnImportedKeyFinalizesNothingInTheFirstRoundOfTheNextEra(t *testing.T) {
+	export := Safety{Position: beacon.Position{Era: 3, Round: 9}}.Export()
+	for position, want := range map[beacon.Position]bool{{Era: 4}: true, {Era: 4, Round: 1}: false, {Era: 5}: false} {
+		if export.bars(beacon.Finalize, position) != want || export.bars(beacon.Notarize, position) {
+			t.Errorf("at %s it should be barred from no notarize, and from a finalize: %t", position, want)
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"slices"
 
@@ -24,9 +25,29 @@ const (
 )
 
 type page struct {
-	Sequence uint64 // From 1, so the second page is written first.
+	// ID is drawn when the file is made, and the marks of the keys that it covers repeat it. It is zero if the file is lost.
+	ID       uint64
+	Sequence uint64
 	BeaconID wire.Hash
 	Safety   core.Safety
+}
+
+func (p page) encode() []byte {
+	text, body := make([]byte, pageBytes), wire.MustMarshal(&p)
+	if copy(text[pageHeadBytes:], body) < len(body) {
+		panic("the signing record has outgrown its page")
+	}
+	binary.LittleEndian.PutUint32(text[4:], uint32(len(body)))
+	binary.LittleEndian.PutUint32(text, crc32.ChecksumIEEE(text[4:]))
+	return text
+}
+
+// renewed returns the text of a file that holds the page's record, and covers no key.
+func (p page) renewed() []byte {
+	p.ID, p.Sequence = rand.Uint64()|1, 1
+	older := p.encode()
+	p.Sequence++
+	return append(p.encode(), older...)
 }
 
 // safetyOn is zero for another beacon chain, since nothing that was signed on one counts on another.
@@ -37,27 +58,49 @@ func (p page) safetyOn(beaconID beacon.ID) core.Safety {
 	return p.Safety
 }
 
-// readNewest returns the newer of the pages that are whole, or zero if none has been written.
-func readNewest(dir home.Home) (newest page, _ error) {
+// readNewest returns the newer of the pages that are whole, or zero if the file is missing or blank.
+// If the other page is damaged, that may have been the newer.
+func readNewest(dir home.Home) (newest page, damaged bool, _ error) {
 	held, err := os.ReadFile(dir.SigningRecord())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return newest, err
+		return newest, false, err
 	}
 	pages := make([]byte, 2*pageBytes)
 	copy(pages, held)
 	for text := range slices.Chunk(pages, pageBytes) {
 		var p page
 		body, size := text[pageHeadBytes:], binary.LittleEndian.Uint32(text[4:])
-		if binary.LittleEndian.Uint32(text) == crc32.ChecksumIEEE(text[4:]) && int(size) <= len(body) &&
-			wire.Unmarshal(body[:size], &p) == nil && p.Sequence > newest.Sequence {
+		if binary.LittleEndian.Uint32(text) != crc32.ChecksumIEEE(text[4:]) || int(size) > len(body) || wire.Unmarshal(body[:size], &p) != nil {
+			damaged = true
+		} else if p.Sequence > newest.Sequence {
 			newest = p
 		}
 	}
-	if newest.Sequence == 0 && slices.Max(pages[:pageBytes]) != 0 {
-		return newest, fmt.Errorf("the signing record %s is damaged; check the disk, and delete all of %s, "+
-			"after which the keys count as copied in by hand", dir.SigningRecord(), dir.SigningDir())
+	if newest.ID == 0 && slices.Max(pages) != 0 {
+		return newest, true, fmt.Errorf("the signing record %s is damaged; check the disk, and delete that file, "+
+			"after which the keys count as copied in by hand", dir.SigningRecord())
 	}
-	return newest, nil
+	return newest, damaged, nil
+}
+
+// readOrStart is [readNewest], but it starts a record where there is none.
+func readOrStart(dir home.Home) (newest page, damaged bool, err error) {
+	if newest, damaged, err = readNewest(dir); err != nil || newest.ID != 0 {
+		return newest, damaged, err
+	}
+	if err := os.MkdirAll(dir.SigningDir(), 0o700); err != nil {
+		return newest, false, err
+	}
+	// A node and a command may both get here, and must end up with one record. So only a blank file is replaced.
+	if err = home.CreateFile(dir.SigningRecord(), page{}.renewed(), 0o600); errors.Is(err, fs.ErrExist) {
+		if newest, _, err = readNewest(dir); err == nil && newest.ID == 0 {
+			err = home.WriteFile(dir.SigningRecord(), page{}.renewed(), 0o600)
+		}
+	}
+	if err != nil {
+		return newest, false, err
+	}
+	return readNewest(dir)
 }
 
 // A Keeper holds a copy of the core's [core.Safety] outside the chain data. The copy is synced before a signature
@@ -68,19 +111,23 @@ type Keeper struct {
 	beaconID beacon.ID
 	file     *os.File
 	newest   page
-	// unrecorded are the node's keys that have no record yet.
+	// unrecorded are the node's keys that the record does not cover yet.
 	unrecorded []bls.PublicKey
 }
 
-// OpenKeeper opens the record of a node that signs with these keys, or starts one.
-func OpenKeeper(dir home.Home, beaconID beacon.ID, keys []bls.PublicKey) (_ *Keeper, err error) {
-	k := &Keeper{dir: dir, beaconID: beaconID, unrecorded: Unrecorded(dir, keys)}
-	if k.newest, err = readNewest(dir); err != nil {
+// OpenKeeper opens the record of a node that signs with these keys, or starts one. stored is the copy in its chain data.
+func OpenKeeper(dir home.Home, beaconID beacon.ID, keys []bls.PublicKey, stored core.Safety) (*Keeper, error) {
+	newest, damaged, err := readOrStart(dir)
+	// The store is synced first, so it holds what a torn write lost. If it is older, nothing says what the damaged page held.
+	if err == nil && damaged && stored.Position.Less(newest.safetyOn(beaconID).Position) {
+		if err = home.WriteFile(dir.SigningRecord(), newest.renewed(), 0o600); err == nil {
+			newest, _, err = readNewest(dir)
+		}
+	}
+	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(dir.SigningDir(), 0o700); err != nil {
-		return nil, err
-	}
+	k := &Keeper{dir: dir, beaconID: beaconID, newest: newest, unrecorded: newest.uncovered(dir, keys)}
 	if k.file, err = os.OpenFile(dir.SigningRecord(), os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
 		return nil, err
 	}
@@ -108,19 +155,13 @@ func (k *Keeper) Keep(safety core.Safety) error {
 	if k == nil {
 		return nil
 	}
-	next := page{Sequence: k.newest.Sequence + 1, BeaconID: wire.Hash(k.beaconID), Safety: safety}
-	text, body := make([]byte, pageBytes), wire.MustMarshal(&next)
-	if copy(text[pageHeadBytes:], body) < len(body) {
-		panic("the signing record has outgrown its page")
-	}
-	binary.LittleEndian.PutUint32(text[4:], uint32(len(body)))
-	binary.LittleEndian.PutUint32(text, crc32.ChecksumIEEE(text[4:]))
-	_, err := k.file.WriteAt(text, int64(next.Sequence%2)*pageBytes)
+	next := page{ID: k.newest.ID, Sequence: k.newest.Sequence + 1, BeaconID: wire.Hash(k.beaconID), Safety: safety}
+	_, err := k.file.WriteAt(next.encode(), int64(next.Sequence%2)*pageBytes)
 	if err == nil {
 		err = k.file.Sync()
 	}
 	if err == nil && len(k.unrecorded) > 0 {
-		err = Begin(k.dir, k.unrecorded)
+		err = next.cover(k.dir, k.unrecorded)
 	}
 	if err != nil {
 		return fmt.Errorf("stopping rather than sign off the record; check the disk of %s and start the node again: %w", k.dir.SigningDir(), err)

@@ -3,12 +3,14 @@ package signing
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
 )
 
 func TestATornWriteLeavesTheRecordBeforeAndDamageToBothPagesIsRefused(t *testing.T) {
@@ -26,7 +28,7 @@ func TestATornWriteLeavesTheRecordBeforeAndDamageToBothPagesIsRefused(t *testing
 		t.Run(name, func(t *testing.T) {
 			dir := home.Home(t.TempDir())
 			for round := range c.writes {
-				keeper, err := OpenKeeper(dir, beacon.ID{1}, nil)
+				keeper, err := OpenKeeper(dir, beacon.ID{1}, nil, core.Safety{})
 				if err == nil {
 					err = errors.Join(keeper.Keep(core.Safety{Position: beacon.Position{Round: round + 1}}), keeper.Close())
 				}
@@ -41,7 +43,7 @@ func TestATornWriteLeavesTheRecordBeforeAndDamageToBothPagesIsRefused(t *testing
 			if err := errors.Join(err, os.WriteFile(dir.SigningRecord(), text, 0o600)); err != nil {
 				t.Fatal(err)
 			}
-			newest, err := readNewest(dir)
+			newest, _, err := readNewest(dir)
 			if got := newest.safetyOn(beacon.ID{1}).Position.Round; got != c.want || (err != nil) != c.refused {
 				t.Errorf("it reads round %d and %v, want round %d", got, err, c.want)
 			}
@@ -50,7 +52,7 @@ func TestATornWriteLeavesTheRecordBeforeAndDamageToBothPagesIsRefused(t *testing
 }
 
 func TestTheLargestRecordFitsItsPage(t *testing.T) {
-	keeper, err := OpenKeeper(home.Home(t.TempDir()), beacon.ID{}, nil)
+	keeper, err := OpenKeeper(home.Home(t.TempDir()), beacon.ID{}, nil, core.Safety{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -59,5 +61,92 @@ func TestTheLargestRecordFitsItsPage(t *testing.T) {
 		Highest: []beacon.Vote{{Signers: beacon.NewBitmap(8192)}},
 	}), keeper.Close()); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func must(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func atRound(round beacon.Round) core.Safety {
+	return core.Safety{Position: beacon.Position{Round: round}}
+}
+
+// signedHome is a home whose one key was made in it, and has signed in rounds 6 and 7.
+func signedHome(t *testing.T) (home.Home, []bls.PublicKey) {
+	dir, keys := home.Home(t.TempDir()), []bls.PublicKey{{1}}
+	must(t, Begin(dir, keys))
+	keeper, err := OpenKeeper(dir, beacon.ID{1}, keys, core.Safety{})
+	must(t, err)
+	must(t, keeper.Keep(atRound(6)), keeper.Keep(atRound(7)), keeper.Close())
+	return dir, keys
+}
+
+// knownRound is the last round in which a node would believe that its keys have signed, unless it knows that it cannot tell.
+func knownRound(t *testing.T, dir home.Home, keys []bls.PublicKey, stored core.Safety) (_ beacon.Round, known bool) {
+	keeper, err := OpenKeeper(dir, beacon.ID{1}, keys, stored)
+	if err != nil {
+		return 0, false
+	}
+	kept, unrecorded := keeper.Kept()
+	must(t, keeper.Close())
+	return max(kept.Position.Round, stored.Position.Round), len(unrecorded) == 0
+}
+
+func TestNoLossOfFilesMakesAKeyLookAsIfItHadSignedLess(t *testing.T) {
+	blank := func(from int64) func(string) error {
+		return func(path string) error {
+			file, err := os.OpenFile(path, os.O_WRONLY, 0)
+			must(t, err)
+			_, err = file.WriteAt(make([]byte, pageBytes), from)
+			return errors.Join(err, file.Close())
+		}
+	}
+	for harmed, harm := range map[string]func(string) error{
+		"whole":                     func(string) error { return nil },
+		"lost":                      os.Remove,
+		"emptied":                   func(path string) error { return os.Truncate(path, 0) },
+		"cut to a few bytes":        func(path string) error { return os.Truncate(path, 9) },
+		"cut to a page":             func(path string) error { return os.Truncate(path, pageBytes) },
+		"its first page blank":      blank(0),
+		"its second page blank":     blank(pageBytes),
+		"lost, and then a key made": func(path string) error { must(t, os.Remove(path)); return Begin(homeOf(path), []bls.PublicKey{{2}}) },
+	} {
+		for _, stored := range []core.Safety{{}, atRound(3), atRound(7)} {
+			for _, othersLost := range []bool{false, true} {
+				dir, keys := signedHome(t)
+				others, err := filepath.Glob(filepath.Join(dir.SigningDir(), "*.*"))
+				if must(t, err, harm(dir.SigningRecord())); othersLost {
+					must(t, os.Remove(others[0]))
+				}
+				if records, _ := Of(dir, beacon.ID{1}, keys); len(records) > 0 && records[0] != nil && records[0].NotarizeFrom.Round != 7 {
+					t.Errorf("with the record %s, an export ends at %s", harmed, records[0].NotarizeFrom)
+				}
+				for range 2 { // The first start must not hide the loss from the second.
+					if round, known := knownRound(t, dir, keys, stored); known && round != 7 || !known && harmed == "whole" && !othersLost {
+						t.Errorf("with the record %s and the store at %s: round %d, known: %t", harmed, stored.Position, round, known)
+					}
+				}
+			}
+		}
+	}
+}
+
+func homeOf(record string) home.Home { return home.Home(filepath.Dir(filepath.Dir(record))) }
+
+// The store is synced first, so it has the vote whose page was torn.
+func TestATornWriteBesideAGoodStoreKeepsNoKeyWaiting(t *testing.T) {
+	for place := range 2 {
+		dir, keys := signedHome(t)
+		text, err := os.ReadFile(dir.SigningRecord())
+		must(t, err)
+		text[place*pageBytes+pageHeadBytes]++
+		must(t, os.WriteFile(dir.SigningRecord(), text, 0o600))
+		if round, known := knownRound(t, dir, keys, atRound(7)); !known || round != 7 {
+			t.Errorf("with page %d torn: round %d, known: %t", place, round, known)
+		}
 	}
 }

@@ -5,9 +5,10 @@
 // has yet to hear of, a block that was signed ahead of time, and a slow clock that is shown old votes. A record closes
 // them. It holds only high-water marks, so an old one bars nothing, and a new one bars a round or two.
 //
-// The home's signing/ has the node's own record, which a [Keeper] writes, and a file for each key, with the [Record]
-// that the key came with. That is empty for a key that was made in the home. A key with no file was copied in by hand, or
-// restored from a backup of keys/, and nothing is known of its past. That is why these files do not lie in keys/.
+// The home's signing/ has the node's own record, which a [Keeper] writes, and an empty file, a mark, for each key whose past
+// that covers. A key gets its mark when it is made in the home, is adopted, or first signs. The mark names the record, so if
+// either is lost, nothing is known of the key's past. The same goes for a key that was copied in by hand, or restored from a
+// backup of keys/, which is why marks do not lie there. An imported key has no mark either, but the [Record] that it came with.
 package signing
 
 import (
@@ -34,57 +35,85 @@ type Record struct {
 	BeaconID wire.Hash `json:"beacon_id"`
 }
 
-// Of returns the record of each key in a home: its node's, on top of the one that the key came with. It is nil for a key
-// that has none. The node must no longer be signing with them.
+// Of returns the record of each key in a home: its node's if that covers the key, on top of the one that the key came with.
+// It is nil for a key that has neither. The node must no longer be signing with them.
 func Of(dir home.Home, beaconID beacon.ID, keys []bls.PublicKey) ([]*Record, error) {
-	newest, err := readNewest(dir)
-	if err != nil {
+	newest, damaged, err := readNewest(dir)
+	if damaged { // The node may have been writing it, for its other keys.
+		newest, damaged, err = readNewest(dir)
+	}
+	_, byKey, importedErr := Imported(dir, beaconID, keys)
+	if err := errors.Join(err, importedErr); err != nil {
 		return nil, err
 	}
-	records, unrecorded := make([]*Record, len(keys)), Unrecorded(dir, keys)
+	records, uncovered := make([]*Record, len(keys)), newest.uncovered(dir, keys)
 	for i, key := range keys {
-		came, err := Imported(dir, beaconID, []bls.PublicKey{key})
-		if err != nil {
-			return nil, err
+		came, found := byKey[key]
+		if !damaged && !slices.Contains(uncovered, key) {
+			came, found = came.With(newest.safetyOn(beaconID).Export()), true
 		}
-		if !slices.Contains(unrecorded, key) {
-			records[i] = &Record{Imported: came.With(newest.safetyOn(beaconID).Export()), BeaconID: wire.Hash(beaconID)}
+		if found {
+			records[i] = &Record{Imported: came, BeaconID: wire.Hash(beaconID)}
 		}
 	}
 	return records, nil
 }
 
-// Path is where a home keeps the record that a key came with.
-func Path(dir home.Home, key bls.PublicKey) string {
+// importedPath is where a home keeps the record that a key came with.
+func importedPath(dir home.Home, key bls.PublicKey) string {
 	return filepath.Join(dir.SigningDir(), key.String()+".record")
 }
 
-// Unrecorded picks the keys that have no record in a home.
-func Unrecorded(dir home.Home, keys []bls.PublicKey) []bls.PublicKey {
+func (p page) markPath(dir home.Home, key bls.PublicKey) string {
+	return filepath.Join(dir.SigningDir(), fmt.Sprintf("%s.%016x", key, p.ID))
+}
+
+func (p page) uncovered(dir home.Home, keys []bls.PublicKey) []bls.PublicKey {
 	return slices.DeleteFunc(slices.Clone(keys), func(key bls.PublicKey) bool {
-		_, err := os.Stat(Path(dir, key))
+		_, err := os.Stat(p.markPath(dir, key))
 		return err == nil
 	})
 }
 
-// Begin gives an empty record to those of the keys that have none.
-func Begin(dir home.Home, keys []bls.PublicKey) error {
-	if err := os.MkdirAll(dir.SigningDir(), 0o700); err != nil {
-		return err
-	}
+func (p page) cover(dir home.Home, keys []bls.PublicKey) error {
 	for _, key := range keys {
-		file, err := os.OpenFile(Path(dir, key), os.O_WRONLY|os.O_CREATE, 0o600)
-		if err != nil {
-			return err
-		}
-		if err := file.Close(); err != nil {
+		if err := os.WriteFile(p.markPath(dir, key), nil, 0o600); err != nil {
 			return err
 		}
 	}
 	return syncNames(dir)
 }
 
-// SaveNew puts keys that have never signed in a home, each with an empty record.
+// Unrecorded picks the keys whose past a home's record does not cover.
+func Unrecorded(dir home.Home, keys []bls.PublicKey) []bls.PublicKey {
+	newest, _, _ := readNewest(dir) // One that cannot be read covers none.
+	return newest.uncovered(dir, keys)
+}
+
+// Begin has a home's record cover keys, as if they had signed nothing else.
+func Begin(dir home.Home, keys []bls.PublicKey) error {
+	newest, _, err := readOrStart(dir)
+	if err != nil {
+		return err
+	}
+	return newest.cover(dir, keys)
+}
+
+// End has a home's record no longer cover keys, since they may sign elsewhere.
+func End(dir home.Home, keys []bls.PublicKey) error {
+	newest, _, err := readOrStart(dir)
+	if err != nil {
+		return err
+	}
+	for _, key := range keys {
+		if err := os.Remove(newest.markPath(dir, key)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return syncNames(dir)
+}
+
+// SaveNew puts keys that have never signed in a home, whose record then covers them.
 func SaveNew(dir home.Home, secrets []*bls.SecretKey, password string, cost keystore.Cost) error {
 	keys := make([]bls.PublicKey, len(secrets))
 	for i, secret := range secrets {
@@ -96,32 +125,35 @@ func SaveNew(dir home.Home, secrets []*bls.SecretKey, password string, cost keys
 	return keystore.Save(dir.ValidatorDir(), secrets, password, cost)
 }
 
-// Save keeps the record that a key comes with. The key must be put in the home only afterwards.
+// Save keeps the record that a key comes with, on top of any that it came with before. The key must be put in the home only afterwards.
 func (r Record) Save(dir home.Home, key bls.PublicKey) error {
+	before, _, _ := Imported(dir, beacon.ID(r.BeaconID), []bls.PublicKey{key}) // One that cannot be read is replaced.
+	r.Imported = r.With(before)
 	encoded, err := json.Marshal(r)
 	if err := errors.Join(err, os.MkdirAll(dir.SigningDir(), 0o700)); err != nil {
 		return err
 	}
-	return errors.Join(home.WriteFile(Path(dir, key), encoded, 0o600), syncNames(dir))
+	return errors.Join(home.WriteFile(importedPath(dir, key), encoded, 0o600), syncNames(dir))
 }
 
-// Imported merges the records that some keys came with, for a core that signs with them all alike.
-func Imported(dir home.Home, beaconID beacon.ID, keys []bls.PublicKey) (merged core.Imported, _ error) {
+// Imported returns the records that some keys came with, and merges them for a core that signs with them all alike.
+func Imported(dir home.Home, beaconID beacon.ID, keys []bls.PublicKey) (merged core.Imported, byKey map[bls.PublicKey]core.Imported, _ error) {
+	byKey = map[bls.PublicKey]core.Imported{}
 	for _, key := range keys {
 		var r Record
-		encoded, err := os.ReadFile(Path(dir, key))
+		encoded, err := os.ReadFile(importedPath(dir, key))
 		if len(encoded) > 0 && err == nil {
 			err = json.Unmarshal(encoded, &r)
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return merged, fmt.Errorf("the signing record %s cannot be read; import the key again, "+
-				"or delete the record, after which the key counts as copied in by hand: %w", Path(dir, key), err)
+			return merged, nil, fmt.Errorf("the signing record %s cannot be read; import the key again, or delete that file: %w",
+				importedPath(dir, key), err)
 		}
 		if r.BeaconID == wire.Hash(beaconID) {
-			merged = merged.With(r.Imported)
+			merged, byKey[key] = merged.With(r.Imported), r.Imported
 		}
 	}
-	return merged, nil
+	return merged, byKey, nil
 }
 
 // syncNames makes the names in signing/ durable, and its own.
