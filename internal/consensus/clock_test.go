@@ -3,6 +3,7 @@
 package consensus_test
 
 import (
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,14 +14,79 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 )
 
-// machine is a clock that can be stepped, or suspended, under processes that come and go.
-type machine struct{ stepped, slept atomic.Int64 }
+// machine is a clock that can be stepped, suspended or rebooted, under processes that come and go.
+type machine struct{ stepped, slept, boots atomic.Int64 }
 
 func (m *machine) host(nodes ...*node) {
 	booted := time.Now()
 	for _, n := range nodes {
 		n.config.Clock = clock.Skewed(func() time.Duration { return time.Duration(m.stepped.Load() + m.slept.Load()) })
-		n.config.Uptime = func() (string, time.Duration) { return "one boot", time.Since(booted) + time.Duration(m.slept.Load()) }
+		n.config.Uptime = func() (string, time.Duration) {
+			return fmt.Sprint("boot ", m.boots.Load()), time.Since(booted) + time.Duration(m.slept.Load())
+		}
+	}
+}
+
+func (c *cluster) awaitAskingToResume(nodes ...*node) {
+	c.await("it asks for its operator", func(s engineState) bool {
+		return strings.Contains(s.Report.Syncing.Text, "validator resume") && s.Choice.LeaseUntilMs == 0
+	}, nodes...)
+}
+
+// vouchForClocks does what `validator resume` does.
+func (c *cluster) vouchForClocks(nodes ...*node) {
+	for _, n := range nodes {
+		now := n.config.Clock.Read()
+		c.must(n.config.Home.WriteAgreedClock(home.AgreedClock{Boot: n.config.Uptime.Boot(now.Wall), TimeMs: now.WallMs()}))
+	}
+}
+
+func TestAQuorumThatRebootsAfterAJumpStillWaitsUntilItsClocksAreRight(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		c, m := newCluster(t, 3), new(machine)
+		m.host(c.nodes...)
+		c.start(c.nodes...)
+		c.awaitSettling(c.nodes...)
+		m.stepped.Store(int64(time.Minute))
+		for range 2 {
+			time.Sleep(90 * time.Second)
+			c.cutPower(c.nodes...)
+			m.boots.Add(1)
+			c.start(c.nodes...)
+		}
+		time.Sleep(30 * time.Second)
+		c.awaitAskingToResume(c.nodes...)
+		m.stepped.Store(0)
+		c.awaitSettling(c.nodes...)
+	})
+}
+
+// Half of the stake is off for fifteen days, and then every machine boots. Sleep stands for the days, as it is no jump.
+func TestAfterAStallOfWeeksARebootNeedsOperatorsOnlyIfAllWereOff(t *testing.T) {
+	for name, stayed := range map[string]bool{"half stayed up": true, "all were off": false} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				c, m := newCluster(t, 2), new(machine)
+				m.host(c.nodes...)
+				c.start(c.nodes...)
+				c.awaitSettling(c.nodes...)
+				if c.cutPower(c.nodes[1]); !stayed {
+					c.cutPower(c.nodes[0])
+				}
+				m.slept.Store(int64(15 * 24 * time.Hour))
+				if time.Sleep(10 * time.Second); stayed {
+					c.cutPower(c.nodes[0])
+				}
+				m.boots.Add(1)
+				if c.start(c.nodes...); !stayed {
+					c.awaitAskingToResume(c.nodes...)
+					c.vouchForClocks(c.nodes[0])
+					c.cutPower(c.nodes[0])
+					c.start(c.nodes[0])
+				}
+				c.awaitSettling(c.nodes...)
+			})
+		})
 	}
 }
 
@@ -34,15 +100,11 @@ func TestAQuorumThatRestartsAfterAJumpWaitsUntilOverAThirdIsVouchedFor(t *testin
 		m.stepped.Store(int64(time.Minute))
 		c.start(c.nodes...)
 		time.Sleep(2 * time.Minute)
-		c.await("it asks for its operator", func(s engineState) bool {
-			return strings.Contains(s.Report.Syncing.Text, "validator resume") && s.Choice.LeaseUntilMs == 0
-		}, c.nodes...)
+		c.awaitAskingToResume(c.nodes...)
 
+		c.vouchForClocks(c.nodes[:2]...)
+		time.Sleep(time.Minute) // A node that is still running leaves that word alone.
 		c.cutPower(c.nodes[:2]...)
-		for _, n := range c.nodes[:2] {
-			now := n.config.Clock.Read()
-			c.must(n.config.Home.WriteAgreedClock(home.AgreedClock{Boot: n.config.Uptime.Boot(now.Wall), TimeMs: now.WallMs()}))
-		}
 		c.start(c.nodes[:2]...)
 		c.awaitSettling(c.nodes...)
 

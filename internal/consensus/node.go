@@ -147,7 +147,7 @@ func (n *node) openChain(file *network.File, signatures *signing.Log, keeper *si
 		},
 		Genesis: core.Genesis(state), Store: n.store, Signatures: signatures, Keeper: keeper,
 		HeadStart: n.headStart, Keys: n.keys, FeeAccount: n.Settings.FeeAccount, Signal: file.Handoff.Digest(),
-		Agreed: n.Home.ReadAgreedClock(), KeepAgreed: n.Home.WriteAgreedClock,
+		Agreed: n.Home.ReadAgreedClock(), ReadAgreed: n.Home.ReadAgreedClock, KeepAgreed: n.Home.WriteAgreedClock,
 		Clock: n.Clock, Uptime: n.Uptime, Logger: n.Logger, Metrics: driver.NewMetrics(n.metrics),
 	}
 	config.Core.KnownVersion = n.knownVersion()

@@ -21,18 +21,35 @@ const (
 	CorrectionMaxMs = 35_000
 	// gapMaxMs is the longest gap that a node takes from its clock alone, after a reboot.
 	gapMaxMs = 14 * 24 * 60 * 60 * 1000
+	// settingMaxMs is how long a machine that booted with a slow clock may take to set it, once that has passed the last block.
+	settingMaxMs = 60 * 60 * 1000
 
 	resumeRemedy = "run `larchmont validator resume`, and restart the consensus process"
 )
 
 // AgreedClock is what is known of the last time that a quorum agreed with the node's clock. It may be zero.
 type AgreedClock struct {
-	// TimeMs is what the clock then showed.
+	// TimeMs is a time that the node has known to have come.
 	TimeMs uint64
 	// ThisBoot says that the machine has not booted since. DriftMs is then how far its clock is set ahead of the
 	// agreed time; see [SetBack].
 	ThisBoot bool
 	DriftMs  int64
+	// Jump is the one for which the node was silent when it last ran, if any.
+	Jump Jump
+}
+
+// A Jump is a step of the clock, too far ahead for a correction, that nobody has confirmed.
+type Jump struct {
+	ByMs int64
+	// ShownMs is the last that the clock showed after it.
+	ShownMs uint64
+}
+
+// outlasts reports whether a clock that shows this time after a reboot is likely to be as far ahead as before. It may
+// also be right, but then the machine was off for longer than the jump, where otherwise it was off for less.
+func (j Jump) outlasts(nowMs uint64) bool {
+	return j.ByMs > 0 && nowMs+ClockToleranceMs >= j.ShownMs && nowMs < j.ShownMs+uint64(j.ByMs)
 }
 
 // SetBack reports whether a clock is so far behind the agreed time that the old time is kept, though a quorum agrees with the
@@ -59,6 +76,10 @@ type clockTrust struct {
 	// knownMs is what the clock showed when it was last confirmed. gapEndMs is when that was, or the start if that
 	// came later, by the clock as it is set now.
 	knownMs, gapEndMs uint64
+	// slowMs is how slow a certified block has shown the clock to be, before any quorum agreed with it, less the steps ahead since.
+	slowMs int64
+	// settingUntilMs is when the node stops expecting the step that puts that right.
+	settingUntilMs uint64
 
 	// heardSlot is the newest slot for which votes have been heard.
 	heardSlot beacon.Slot
@@ -73,6 +94,7 @@ func (e ClockJumped) applyTo(c *Core) error {
 	t := &c.trust
 	t.jumpedMs, t.agreedMs = e.ByMs, 0
 	t.gapEndMs = uint64(max(int64(t.gapEndMs)+e.ByMs, 0))
+	t.slowMs -= max(e.ByMs-e.SleptMs, 0)
 	c.drift(e.ByMs - e.SleptMs)
 	c.doubtClock()
 
@@ -85,11 +107,27 @@ func (e ClockJumped) applyTo(c *Core) error {
 	return nil
 }
 
-// recallClock takes up what an earlier run knew, so that a restart hides no jump.
+// recallClock takes up what an earlier run knew, so that neither a restart nor a quick reboot hides a jump.
 func (c *Core) recallClock() {
 	t, past := &c.trust, c.config.Agreed
 	t.agreed, t.knownMs, t.gapEndMs = past.ThisBoot, past.TimeMs, c.nowMs
+	if !past.ThisBoot && past.Jump.outlasts(c.nowMs) {
+		t.agreed, past.DriftMs = true, past.Jump.ByMs
+	}
 	c.drift(past.DriftMs)
+}
+
+// ClockNotes returns what a run after a reboot should be told: the latest time that is known to have come, and any [Jump].
+// No block shows the first in a stall.
+func (c *Core) ClockNotes() (knownMs uint64, jump Jump) {
+	t := &c.trust
+	if !t.agreed {
+		return t.knownMs + c.nowMs - min(t.gapEndMs, c.nowMs), jump
+	}
+	if t.holdUntilMs == math.MaxUint64 {
+		jump = Jump{ByMs: t.driftMs, ShownMs: c.nowMs}
+	}
+	return c.nowMs - min(uint64(max(t.driftMs, 0)), c.nowMs), jump
 }
 
 // drift takes note of a step of the clock.
@@ -145,7 +183,11 @@ func (c *Core) noteCertified(statement beacon.Statement) {
 	if statement.Position.Era < c.tree.root.header.Position.Era {
 		return
 	}
-	c.trust.certifiedMs = max(c.trust.certifiedMs, c.config.Clock.StartMs(statement.Slot))
+	t := &c.trust
+	t.certifiedMs = max(t.certifiedMs, c.config.Clock.StartMs(statement.Slot))
+	if behindMs := int64(t.certifiedMs) - int64(c.nowMs); !t.agreed && SetBack(-behindMs) {
+		t.slowMs, t.settingUntilMs = max(t.slowMs, behindMs), t.certifiedMs+settingMaxMs
+	}
 	if c.clockBehind() {
 		c.doubtClock()
 	}
@@ -182,13 +224,23 @@ func (c *Core) agreeClock(statement beacon.Statement) {
 	if !c.confirmClock(statement.Slot) {
 		return
 	}
-	t.agreed, t.agreedMs = true, c.nowMs
+	if !c.awaitsSetting() {
+		t.agreed, t.agreedMs = true, c.nowMs
+	}
 	if !SetBack(t.driftMs) {
 		t.driftMs = 0
 	}
 	if first && statement.Kind != beacon.Here {
 		t.newsSlot = c.config.Clock.SlotAt(c.nowMs+ClockToleranceMs) + 1
 	}
+}
+
+// awaitsSetting reports whether the machine booted with a clock that was provably slow, and has yet to set it.
+//
+// A whole quorum may have, after a blackout. Its agreement then makes no agreed time, so that the step to come is judged as
+// if it had come before the start. No jump without a reboot can stage this, since none puts a block that far ahead.
+func (c *Core) awaitsSetting() bool {
+	return SetBack(-c.trust.slowMs) && c.nowMs < c.trust.settingUntilMs
 }
 
 // mayRestOnOldWord reports whether the certificate that confirmed the clock may have been an old one.

@@ -83,8 +83,9 @@ type Config struct {
 	FeeAccount ledger.Address
 	Signal     wire.Hash // The digest of the handoff settings.
 
-	// Agreed is what KeepAgreed was last given, which may be nil.
+	// Agreed is what KeepAgreed was last given, and ReadAgreed reads that anew. Both may be nil.
 	Agreed     home.AgreedClock
+	ReadAgreed func() home.AgreedClock
 	KeepAgreed func(home.AgreedClock) error
 
 	Clock   clock.Clock

@@ -10,7 +10,7 @@
 //	signing/        the signing record, which keeps them from signing against that; never restore or copy it
 //	scorecard.json  their blocks, votes and earnings
 //	finalized       how far the node's finalized answers have gone
-//	agreed-clock.json  how the clock was set when a quorum last agreed with it
+//	agreed-clock.json  how the clock was set when a quorum last agreed with it, and any jump since
 //	engine/         chain data, which may be deleted
 //	consensus/      chain data, which may be deleted
 package home

@@ -36,7 +36,8 @@ func (n *node) setMs() int64 { return int64(n.nowMs()) - int64(n.w.nowMs-n.lostM
 
 // keepAgreedClock does what the driver does after each step.
 func (n *node) keepAgreedClock() {
-	if n.agreedKept {
+	knownMs, jump := n.core.ClockNotes()
+	if n.agreed.TimeMs, n.agreed.Jump = max(n.agreed.TimeMs, knownMs), jump; n.agreedKept {
 		return
 	}
 	if atMs := n.core.Status().AgreedMs; atMs != 0 {

@@ -217,11 +217,113 @@ func TestAQuorumThatWasSetBackGoesOnByItselfWhenItsClocksArePutRight(t *testing.
 	}
 }
 
+// rebootAll has every machine off for a while, and then boots it with one error in its clock.
+func (w *world) rebootAll(offMs uint64, errorMs int64) {
+	for _, n := range w.nodes {
+		n.crash()
+	}
+	w.runUntil(w.nowMs+offMs, nil)
+	for _, n := range w.nodes {
+		reboot(errorMs)(n)
+	}
+}
+
+func (w *world) stepAll(errorMs int64) {
+	for _, n := range w.nodes {
+		n.setClockError(errorMs)
+	}
+}
+
+// Each clock begins behind the last block. In all but the last case it passes that, so the chain goes on under it.
+func TestAQuorumThatRebootsBehindItsLastBlockGoesOnByItselfWhenItsClocksAreSet(t *testing.T) {
+	for name, c := range map[string]struct {
+		offMs   uint64
+		errorMs int64
+	}{
+		"thirty seconds slow":                        {0, -30_000},
+		"a minute slow":                              {0, -60_000},
+		"off for an hour, and saved a minute before": {hourMs, -hourMs - 60_000},
+		"five hours slow":                            {0, -5 * hourMs},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := runningWorld(t, 1, 6)
+			w.runSlots(40)
+			w.rebootAll(c.offMs, c.errorMs)
+			w.runSlots(60)
+			w.putClocksRight()
+			wantFinality(t, w)
+		})
+	}
+}
+
+// The step that such a quorum expects must not be a licence for any later one.
+func TestAQuorumThatRebootedSlowFollowsNoOtherJumpAhead(t *testing.T) {
+	for name, story := range map[string]func(*world){
+		"a step of a year":  func(w *world) { w.stepAll(yearMs) },
+		"a second step":     func(w *world) { w.putClocksRight(); w.runSlots(20); w.stepAll(hourMs) },
+		"a step hours late": func(w *world) { w.runSlots(hourMs / slotMs); w.stepAll(hourMs); w.runSlots(20); w.stepAll(-60_000) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := runningWorld(t, 1, 3)
+			w.runSlots(40)
+			w.rebootAll(0, -60_000)
+			w.runSlots(60)
+			story(w)
+			if w.runSlots(60); w.audit.broken != nil {
+				t.Error(w.audit.broken)
+			}
+		})
+	}
+}
+
+// The machines were off for longer than their clocks are slow, so nothing shows that they are.
 func TestKnownIssueAQuorumThatRebootsWithOneSlowClockWaitsForOperatorsOnceThatIsRight(t *testing.T) {
-	if err := misleadAll(t, 60, reboot(-30_000)); err != nil {
+	play := func(errorMs int64) error {
+		w := runningWorld(t, 1, 6)
+		w.rebootAll(120_000, errorMs)
+		w.runSlots(60)
+		w.putClocksRight()
+		return w.awaitNewFinality()
+	}
+	if err := play(-30_000); err != nil {
 		t.Fatal(err)
 	}
-	knownissue.Shows(t, misleadAll(t, 60, reboot(-60_000)))
+	knownissue.Shows(t, play(-60_000))
+}
+
+// rebootAfterJump has all clocks jump ten minutes ahead, and all machines reboot. If their clocks are still wrong, they are put right later.
+func rebootAfterJump(t *testing.T, offMs uint64, stillFast bool) error {
+	const errorMs = 600_000
+	w := runningWorld(t, 1, 6)
+	w.stepAll(errorMs)
+	if w.runSlots(20); stillFast {
+		for range 2 {
+			w.rebootAll(offMs, errorMs)
+			w.runSlots(30)
+		}
+		w.putClocksRight()
+	} else {
+		w.rebootAll(offMs, 0)
+	}
+	return w.awaitNewFinality()
+}
+
+func TestARebootDoesNotHideAJumpThatAQuorumHasSeen(t *testing.T) {
+	for name, c := range map[string]struct {
+		offMs     uint64
+		stillFast bool
+	}{"still fast": {60_000, true}, "put right": {60_000, false}, "put right in a long blackout": {hourMs, false}} {
+		t.Run(name, func(t *testing.T) {
+			if err := rebootAfterJump(t, c.offMs, c.stillFast); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+// The clocks are right, and show just what they would if they were still fast and the machines had been off for five minutes.
+func TestKnownIssueAQuorumThatIsOffForAboutAsLongAsItsJumpWaitsForOperators(t *testing.T) {
+	knownissue.Shows(t, rebootAfterJump(t, 900_000, false))
 }
 
 func TestKnownIssueAQuorumThatRebootsWithOneFastClockFinalizesTheFuture(t *testing.T) {
