@@ -16,7 +16,7 @@ A damaged page is taken for a torn write only if the store, which is synced firs
 | The record that a key came with | Sits out a stalled round, unless the key has signed here since |
 | `agreed-clock.json` | Takes the start for a reboot |
 
-An old record beside good chain data does no harm, since the node keeps to both. If both are old, that is [an old copy of a whole home](clocks-K14b-keys-with-no-record.md).
+An old record beside good chain data does no harm, since the node keeps to both. If both are old, that is [an old copy of a whole home](review-keys-an-old-copy-of-a-home.md).
 
 **Test.** `TestNoLossOfFilesMakesAKeyLookAsIfItHadSignedLess`, and on whole processes `TestKeysFromABackupWaitInAStallUntilTheyAreAdopted`.
 

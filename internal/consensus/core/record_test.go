@@ -235,7 +235,7 @@ func TestOnlyAKeyOfTheSetThatHasNoRecordKeepsANodeOutOfAStalledRound(t *testing.
 	}
 }
 
-// The home is put back to an old copy, signing record and all. Its disk is then that of a node which was off since the copy.
+// The disk is put back to an old image, signing record and all. It is then that of a node which was off since the image.
 func TestKnownIssueAnOldCopyOfAWholeHomeNotarizesAgainstItsFinalize(t *testing.T) {
 	b := newBench(t)
 	b.vote(certificate(notarize(b.genesis)))

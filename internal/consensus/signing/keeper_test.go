@@ -150,3 +150,32 @@ func TestATornWriteBesideAGoodStoreKeepsNoKeyWaiting(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldCopyOfAHomeCoversNoKeyUntilThatHasSignedThere(t *testing.T) {
+	dir, keys := signedHome(t)
+	born := birthNs(dir.SigningRecord())
+	if born == 0 {
+		t.Skip("this file system does not say when a file was made")
+	}
+	var restored home.Home
+	for restored == "" || birthNs(restored.SigningRecord()) == born { // Births are only as fine as the kernel's tick.
+		restored = home.Home(t.TempDir())
+		must(t, os.CopyFS(string(restored), os.DirFS(string(dir))))
+	}
+	if records, err := Of(restored, beacon.ID{1}, keys); err != nil || records[0] != nil {
+		t.Errorf("the copy exports %v, and %v", records, err)
+	}
+	if _, known := knownRound(t, restored, keys, atRound(7)); known {
+		t.Error("the copy passes for a home that was only off")
+	}
+	keeper, err := OpenKeeper(restored, beacon.ID{1}, keys, atRound(7))
+	must(t, err)
+	must(t, keeper.Keep(atRound(9)), keeper.Close())
+
+	// A home that is renamed, or given other rights, is no copy.
+	renamed := home.Home(filepath.Join(t.TempDir(), "renamed"))
+	must(t, os.Rename(string(restored), string(renamed)), os.Chmod(renamed.SigningRecord(), 0o640))
+	if round, known := knownRound(t, renamed, keys, core.Safety{}); !known || round != 9 {
+		t.Errorf("after it has signed: round %d, known: %t", round, known)
+	}
+}

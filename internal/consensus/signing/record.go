@@ -7,7 +7,7 @@
 //
 // The home's signing/ has the node's own record, which a [Keeper] writes, and an empty file, a mark, for each key whose past
 // that covers. A key gets its mark when it is made in the home, is adopted, or first signs. The mark names the record, so if
-// either is lost, nothing is known of the key's past. The same goes for a key that was copied in by hand, or restored from a
+// either is lost or copied, nothing is known of the key's past. The same goes for a key that was copied in by hand, or restored from a
 // backup of keys/, which is why marks do not lie there. An imported key has no mark either, but the [Record] that it came with.
 package signing
 
@@ -64,8 +64,9 @@ func importedPath(dir home.Home, key bls.PublicKey) string {
 	return filepath.Join(dir.SigningDir(), key.String()+".record")
 }
 
+// markPath names the record's file by its birth too. So a copy of that, which may be old, covers no key.
 func (p page) markPath(dir home.Home, key bls.PublicKey) string {
-	return filepath.Join(dir.SigningDir(), fmt.Sprintf("%s.%016x", key, p.ID))
+	return filepath.Join(dir.SigningDir(), fmt.Sprintf("%s.%016x", key, p.ID^birthNs(dir.SigningRecord())))
 }
 
 func (p page) uncovered(dir home.Home, keys []bls.PublicKey) []bls.PublicKey {
