@@ -116,7 +116,7 @@ func TestAnExportThatIsImportedAgainNeverNotarizesAgainstAFinalize(t *testing.T)
 			t.Errorf("it signed %s after %s, which is slashable", notarize(rival), finalize(x))
 		case !voted && stalled <= 2:
 			t.Errorf("it does not vote in round %d, where a chain that needs it would stall", stalled)
-		case !voted && !(b.core.Status().Abstaining && didSign(last, finalize(x))):
+		case !voted && (!b.core.Status().Abstaining || !didSign(last, finalize(x))):
 			t.Errorf("in round %d it abstains without cause, or without a word", stalled)
 		}
 	}
