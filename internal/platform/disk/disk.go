@@ -67,6 +67,9 @@ func Open(config Config) (*DB, error) {
 	if err != nil {
 		return nil, db.Corrupt(err)
 	}
+	if err := db.peekAtFormat(summing()); err != nil {
+		return nil, err
+	}
 	if db.DB, err = pebble.Open(config.Dir, db.options); err != nil {
 		return nil, db.explainOpen(err)
 	}

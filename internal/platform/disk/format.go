@@ -69,16 +69,25 @@ func (db *DB) foreign(refusal error) error {
 		return nil
 	}
 	// The name may only be damaged, so the store itself is asked.
-	options := db.pebbleOptions()
-	options.ReadOnly, options.Merger = true, &pebble.Merger{Name: merger[1], Merge: pebble.DefaultMerger.Merge}
+	return db.peekAtFormat(&pebble.Merger{Name: merger[1], Merge: pebble.DefaultMerger.Merge})
+}
+
+// peekAtFormat refuses a store that cannot be migrated, and writes nothing, whereas Pebble rewrites some files of any
+// store that it opens for writing. Any other trouble is left for that opening to explain.
+func (db *DB) peekAtFormat(merger *pebble.Merger) error {
 	peek := &DB{config: db.config}
+	options := peek.pebbleOptions()
+	options.ReadOnly, options.Merger = true, merger
 	var err error
 	if peek.DB, err = pebble.Open(db.config.Dir, options); err != nil {
-		return nil //nolint:nilerr // The first refusal stands.
+		return nil //nolint:nilerr // See above.
 	}
 	found, err := peek.Read([]byte(formatKey))
-	if errors.Join(err, peek.Close()) == nil && found != nil && string(found) != db.config.Format {
-		return db.otherFormat(string(found))
+	if err == nil && found != nil {
+		_, _, err = peek.migrationPath(string(found))
+	}
+	if peek.Close() == nil && errors.Is(err, ErrFormat) {
+		return err
 	}
 	return nil
 }

@@ -32,18 +32,9 @@ type Migration struct {
 
 // migrate brings a store that is marked with format found to the format that this program reads.
 func (db *DB) migrate(found string) error {
-	progress, err := db.Read([]byte(migratingKey))
+	path, cursor, err := db.migrationPath(found)
 	if err != nil {
 		return err
-	}
-	from, cursor := found, []byte(nil)
-	if leaving, rest, begun := bytes.Cut(progress, []byte{0}); begun {
-		from, cursor = string(leaving), rest
-	}
-	// The whole path is found first, so that a store which cannot reach this format is left as it was.
-	path, reachable := db.config.migrationsFrom(from)
-	if !reachable || progress != nil && (len(path) == 0 || path[0].To != found) {
-		return db.otherFormat(found)
 	}
 	for _, migration := range path {
 		if err := db.run(migration, cursor); err != nil {
@@ -52,6 +43,24 @@ func (db *DB) migrate(found string) error {
 		cursor = nil
 	}
 	return nil
+}
+
+// migrationPath also returns the cursor of the first migration, if that has been begun. The whole path is found before
+// any step is made, so that a store which cannot reach this format is left as it was.
+func (db *DB) migrationPath(found string) (path []Migration, cursor []byte, err error) {
+	progress, err := db.Read([]byte(migratingKey))
+	if err != nil {
+		return nil, nil, err
+	}
+	from := found
+	if leaving, rest, begun := bytes.Cut(progress, []byte{0}); begun {
+		from, cursor = string(leaving), rest
+	}
+	path, reachable := db.config.migrationsFrom(from)
+	if !reachable || progress != nil && (len(path) == 0 || path[0].To != found) {
+		return nil, nil, db.otherFormat(found)
+	}
+	return path, cursor, nil
 }
 
 func (c Config) migrationsFrom(format string) (path []Migration, reachable bool) {

@@ -69,11 +69,15 @@ func TestAStoreThatCannotBeMigratedIsRefusedWithItsRemedyAndLeftAsItWas(t *testi
 	} {
 		fs := vfs.NewMem()
 		must(t, open(t, disk.Config{Dir: "d", FS: fs, Format: found}).Close())
+		before := fs.String() // Each file's name and size.
 		_, err := disk.Open(disk.Config{Dir: "d", FS: fs, Format: "engine/9", Migrations: []disk.Migration{
 			{From: "engine/7", To: "engine/8"}, // It leads nowhere, so it must not be begun.
 		}})
 		if !errors.Is(err, disk.ErrFormat) || !strings.Contains(err.Error(), remedy) {
 			t.Errorf("%s: %v", found, err)
+		}
+		if after := fs.String(); after != before {
+			t.Errorf("%s: the files were\n%s\nand are now\n%s", found, before, after)
 		}
 		must(t, open(t, disk.Config{Dir: "d", FS: fs, Format: found}).Close())
 	}
