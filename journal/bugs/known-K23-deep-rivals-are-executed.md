@@ -17,6 +17,7 @@ The count of 32 rivals does start again with the process. That is no bug: a peer
 
 **Cost.** If a cut across the threshold leaves two forks longer than that, and neither side a quorum, the handoff settles 30 s later after the healing.
 
-**Tried against it.** An invalid payload in every slot, on a rival that was first in line, had one detour and delayed the next rival by 30 s. None of this was played on whole processes with an attacker.
+**Tried against it.** An invalid payload in every slot, on a rival that was first in line, had one detour and delayed the next rival by 30 s.
+On six whole nodes in virtual time, cut in half across the threshold, a payload was final 5 s after the healing with forks 72 deep, and 36 s after with forks 721 deep. No attacker was played on whole nodes.
 By reading: a miner's deep fork and about four first ranks in a row, just at the handoff, still buy one detour, which is as long as the fork is deep. So does a stall.
 A named rival's fork is fetched whatever its size.
