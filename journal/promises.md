@@ -24,7 +24,7 @@ That is sound, and as strict: the same receipts, the same forgery and the same r
 | [6](../docs/runs/promises/6-1c15a2b.txt) | P15 in `stalls`, P20 and P62 in `clocks` | Those two known issues alone. Every scenario finished, and `chaos` broke nothing |
 | [7](../docs/runs/promises/7-44472ce.txt) | P15 in `stalls`, P20 and P62 in `clocks` | Those two known issues alone |
 
-## Ten more scenarios
+## Eleven more scenarios
 
 They came after run 7, and play what the first runs left out. [The README](../test/promises/README.md#scenarios) lists them. With them the check sees P57, P65 and P66.
 
@@ -37,5 +37,16 @@ They came after run 7, and play what the first runs left out. [The README](../te
 | What is final is still served (P41) | It spares a program that is too old, once its notice has ended. P41 excepts a node that has halted | That node must stop, say why, and name no head |
 | A replay of outcomes (P21) | A deposit that gets no place in the queue is declined | A deposit that has a place must be applied |
 | A status's fields (P28) | `deposit_declined` names a finalized block, as `insufficient_funds` does | Each decline must have the right one of the two |
+
+A statement that is not proved now exits 3. The rule that judged only exit code 0 judges that too, unless only liars were named.
+
+**The new scenarios bite.** Four were played on `6055af6`. There `lists` broke P11 and P53, `longcuts` P11 and P39, `restarts` P15, and `queue` P64.
+`restarts` broke nothing on `44472ce`, though a restart within a second could still be leased its old head there. The rule allows a second, so only the planner's own test guards that case.
+With the shop's comparison of receipt and order taken out, `shop` found 20 wrong shipments among 40 orders. By reading, neither of P57's named tests reaches that comparison.
+
+**P58 and P74 rest on their named tests,** which were read against the promise and run. P58's do show it: a hostile memo, a forged receipt and a lying node, in a browser.
+P74's use made-up formats or an in-memory disk, so it was also tried once with real builds. A store that `6055af6` wrote was migrated from `engine/8` to `engine/10`, at the same head.
+`6055af6` and `44472ce` then refused it with the right remedy, **but had rewritten some of its files first,** since Pebble was opened for writing before the format was read.
+It still opened at the same head. The consensus store of `6055af6` has no migration, and is refused with its remedy.
 
 **Still not played:** a change of the set in epochs of full length, which takes a quarter of an hour even with short slots; bids that are renewed and never paid; a hostile miner; and more of the libraries than the shop uses.

@@ -19,7 +19,7 @@ export default async function (ctx) {
   ctx.story("the day is called off in good time, and one node gets the file late");
   await net.plan(30_000);
   const first = Number(net.file.handoff.threshold);
-  await net.callOff(n.slice(0, 4));
+  await net.override(n.slice(0, 4), "--threshold=0");
   rec.trial("P76", "mining goes on past a day that was called off", await reach(first + 5 * net.difficulty, n.slice(0, 4)), true);
   await clients.watch([n[4]], random.between(5000, 20_000), 200);
   await net.install(n[4]);
@@ -31,7 +31,7 @@ export default async function (ctx) {
   await Promise.all(missing.map((node) => net.kill(node)));
   await until(90_000, async () => (await sleep(400), (await rec.call(n[0], "handoff", "/v1/handoff")).body?.phase === "handoff"));
   await sleep(random.between(6000, 12_000));
-  await net.callOff(n, "--force");
+  await net.override(n, "--threshold=0", "--force");
   missing.forEach((node) => net.start(node));
   await Promise.all([clients.watch(n, 6000, 200), clients.recover("P76")]);
 

@@ -11,7 +11,7 @@ const LIES = {
   verdicts: (it) => it.id && it.status && Object.assign(it, it.status === "finalized" ? { status: "rejected", reason: "expired", block: undefined } : { status: "finalized", final: true, reason: undefined }),
   proofs: (it) => typeof it.proof === "string" && (it.proof = it.proof.replace(/(?<=^.{300})./, (digit) => (digit === "0" ? "1" : "0"))),
   rows: (it) => (it.next_cursor && it.transfers?.pop(), it.suggested_fee && (it.suggested_fee = "150")),
-  balances: (it) => it.balance && (it.balance = String(BigInt(it.balance) + 1000n)),
+  balances: (it) => (it.balance && (it.balance = String(BigInt(it.balance) + 1000n)), it.siblings && (it.leaf = it.leaf.replace(/(.{64}).{2}(.{14})/g, "$1ff$2"))),
 };
 
 function walk(value, visit) {
@@ -54,13 +54,14 @@ export default async function (ctx) {
     const found = await rec.run(["find", output?.id, ...flags], { verb: "find", id: output?.id });
     rec.trial("P51", `find passes over ${name}`, found.output?.status, "finalized", found.stderr);
     const { address } = net.accounts[3];
-    const books = await rec.run(["statement", address, "--timeout=10s", ...flags], { verb: "statement", address });
-    if (bad === foreign) rec.trial("P56", "a statement passes over another chain", books.exit, 0, books.stderr);
-    // With no honest node there may be no verdict, and the rules see that there is no false one.
+    for (const [verb, ...more] of [["statement", "--timeout=10s"], ["balance"]]) {
+      const { exit, stderr } = await rec.run([verb, address, ...more, ...flags], { verb, address });
+      rec.trial("P56", `${verb} passes over ${name}`, exit, 0, stderr);
+      await rec.run([verb, address, ...more, ...inOrder([bad])], { verb, address, noneHonest: true });
+    }
+    // With no honest node there may be no answer, and the rules see that there is no false one.
     await rec.run(["find", output?.id, "--timeout=3s", ...inOrder([bad])], { verb: "find", id: output?.id });
   }
-  const { output } = await rec.run(["balance", merchants.shop.address, "--network", net.filePath, "--node", `${foreign.url},${n[0].url}`, "--json"]);
-  rec.trial("P53", "balance passes over another chain", BigInt(output?.balance ?? 0) > 1_000_000_000_000n, true, output);
 
   ctx.story("the merchant's other honest node stops, and then freezes");
   await net.kill(n[3]);
