@@ -47,6 +47,8 @@ With the shop's comparison of receipt and order taken out, `shop` found 20 wrong
 **P58 and P74 rest on their named tests,** which were read against the promise and run. P58's do show it: a hostile memo, a forged receipt and a lying node, in a browser.
 P74's use made-up formats or an in-memory disk, so it was also tried once with real builds. A store that `6055af6` wrote was migrated from `engine/8` to `engine/10`, at the same head.
 `6055af6` and `44472ce` then refused it with the right remedy, **but had rewritten some of its files first,** since Pebble was opened for writing before the format was read.
-It still opened at the same head. The consensus store of `6055af6` has no migration, and is refused with its remedy.
+It still opened at the same head. That is fixed in `98b2a14`. The consensus store of `6055af6` has no migration, and is refused with its remedy.
 
-**Still not played:** a change of the set in epochs of full length, which takes a quarter of an hour even with short slots; bids that are renewed and never paid; a hostile miner; and more of the libraries than the shop uses.
+`stakes` was played once with epochs of full length too, on `a74ae26`. Only the slots were short. The set changed after 13 minutes, and everything held.
+
+**Still not played:** bids that are renewed and never paid; a hostile miner; and more of the libraries than the shop uses.
