@@ -16,7 +16,7 @@ That is sound, and as strict: the same receipts, the same forgery and the same r
 | [1](../docs/runs/promises/1-d13f4bd.txt) | 11 promises | It came before the fixes to heads and clocks |
 | [2](../docs/runs/promises/2-928093e.txt), [3](../docs/runs/promises/3-6ee0cea.txt) | P11, P14: a node that was paused in the beacon chain's first 8 slots served a stale head on waking | Fixed in `f7059ed` |
 | | P11: stale peers outvoted a settled handoff, and a legacy node served its shadow head for half a second | Fixed in `f7059ed` |
-| | P15: beside a validator that had lost its home, stake that slept served its old finalized block | A known issue |
+| | P15: beside a validator that had lost its home, stake that slept served its old finalized block | [Fixed](bugs/promises-sleepers-beside-a-lost-home.md) |
 | | P20, P62: a quorum rebooted with one fast clock | A known issue |
 | [4](../docs/runs/promises/4-0d99dfd.txt) | P15, P20 and P62, in those two known issues alone | Its first pause ended after slot 8, so `B3` was played three times more. Two of those woke in slot 6, and all held |
 | [5](../docs/runs/promises/5-129b0e9.txt) | P15 in `stalls`, P20 and P62 in `clocks` | Those two known issues |
