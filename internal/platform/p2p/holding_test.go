@@ -145,6 +145,22 @@ func TestMessagesThatNeverEndStayWithinTheBudget(t *testing.T) {
 	}
 }
 
+// Subnets fill the budget evenly, so an honest caller that has more unread than any of them is the one to go.
+func TestAnHonestCallerThatIsShedAmongManySubnetsIsHeardAgainAtOnce(t *testing.T) {
+	const subnets, eachBytes, honestBytes = 22, 1 << 20, 4 << 20
+	s := newSiege(t)
+	quick := s.honest.protocol("quick/1")
+	unfinished := func(size int) []byte { return appendFrame(nil, make([]byte, size))[:size] }
+	for subnet := range subnets {
+		s.send(s.attacker(subnet), quick, unfinished(eachBytes), 64<<10)
+	}
+	s.send(s.honest, quick, unfinished(honestBytes), 64<<10)
+	s.await("it has lost its connection", func() bool { return len(s.honest.libp2p.Network().ConnsToPeer(s.victim.ID())) == 0 })
+
+	s.send(s.honest, quick, appendFrame(nil, make([]byte, eachBytes/4)), 64<<10)
+	s.await("it is heard again", func() bool { return len(s.heard) > 0 })
+}
+
 // A subnet may connect anew each second, so what a closed connection leaves behind would add up without end.
 func TestAClosedConnectionLeavesNoHandlerWaitingForItsTurn(t *testing.T) {
 	s := newSiege(t)

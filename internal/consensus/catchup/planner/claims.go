@@ -137,9 +137,10 @@ func (p *Planner) BlockSources(relayer p2p.PeerID) []p2p.PeerID {
 
 // OverdueSources is [Planner.BlockSources] for a block whose fetch has run out of time. The copies that raced may
 // have filled our line, so one peer is asked, and none while a cramped pursuit needs the line and may bring the block.
+// A caller's pursuit keeps no chosen peer from being asked, since callers can lead one after another without end.
 func (p *Planner) OverdueSources() []p2p.PeerID {
 	order := p.BlockSources("")
-	if p.pursuit != nil && p.pursuit.Cramped {
+	if p.pursuit != nil && p.pursuit.Cramped && (isChosen(&p.pursuit.Lead) || len(p.Chosen()) == 0) {
 		return nil
 	}
 	return order[:min(len(order), 1)]

@@ -134,6 +134,28 @@ func TestAPursuitIsCrampedFromOneThatRunsOutOfTimeUntilOneSucceeds(t *testing.T)
 	}
 }
 
+// Callers claim a chain and never show it, so one cramped pursuit follows another. The chosen peer is only one block
+// ahead, which is no cause for a pursuit.
+func TestCallersCrampedPursuitsDoNotKeepAnOverdueBlockFromBeingAskedFor(t *testing.T) {
+	p, serving := plannerOf(peers.Status{HeadHeight: 1}, "chosen"), View{Status: new(core.Status)}
+	p.Watch("caller", true)
+	for turn := range 5 {
+		p.NowMs += 200 * testSlotMs
+		p.Heard("caller", &peers.Status{HeadHeight: 50})
+		pursuit := p.Step(serving).Pursue
+		if asked := p.OverdueSources(); pursuit.Cramped != (turn > 0) || !slices.Equal(asked, []p2p.PeerID{"chosen"}) {
+			t.Fatalf("in pursuit %d (cramped: %t) it asks %v", turn, pursuit.Cramped, asked)
+		}
+		p.NowMs += pursuitLastsMinMs
+		p.Pursued(&pursuit.Lead, false)
+	}
+	p.Watch("chosen", false)
+	p.NowMs += 200 * testSlotMs
+	if p.Heard("caller", &peers.Status{HeadHeight: 50}); !p.Step(serving).Pursue.Cramped || len(p.OverdueSources()) > 0 {
+		t.Error("with only callers to ask, it does not leave the line to the pursuit")
+	}
+}
+
 // A liar can end each pursuit well, by dripping one true block, and so is never rested.
 func TestPeersThatClaimToBeAheadTakeTurnsAtThePursuit(t *testing.T) {
 	liars, ahead := []p2p.PeerID{"chosen 1", "chosen 2", "chosen 3", "chosen 4"}, &peers.Status{HeadHeight: 50}
