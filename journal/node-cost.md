@@ -146,7 +146,7 @@ displaces an idle one or a hoarder's. A request may have 128 lines, since 12 kB 
 and broke `live`. With the pool restored it took about 120 s, and with 1,024 connections too it was as before. We did not find why 768 is so much
 worse. The lab keeps about 750 connections to each node there, so a proxy that keeps over a thousand may meet the same; it should raise `api.connections_max`.
 Reading the code afterwards, we saw that a connection with no place was closed without a word, which a client takes for a dead node. It is now told `busy`.
-Whether that was the cause we have not tested.
+Whether that was the cause we have not tested. The budget that replaced the limit [closes connections too](bugs/known-U6-more-calls-than-connections.md).
 
 **What we left.** The HTTP path is about 13% of an engine at 1,000/s, and flat: the signature is 2, JSON 1, and the rest mostly system calls. BLS is under 0.01 core.
 Neither would bring the aims within reach, which need fewer messages.

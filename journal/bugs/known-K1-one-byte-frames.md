@@ -17,7 +17,11 @@ On real processes, `TestOneByteFramesFromManySubnetsLeaveANodeWithinItsMemory`: 
 A process that falls 24 MiB behind honest senders drops a connection. A hundred hostile subnets can cost an honest caller its connection while it sends a large message.
 
 **Tried against it.** An honest caller keeps its connection, and sends 1 MiB, under each attack. `TestWhatHasBeenReadOrClosedIsNoLongerCharged` looks for leaks.
-By reading, a peer could fill a stream of ours before yamux had returned it, so its meter is made first. The attack was not played on a node under full load.
+By reading, a peer could fill a stream of ours before yamux had returned it, so its meter is made first.
 A second reader measured what honest hosts make a process hold, which was at most 5.5 MiB of a budget, and 1.5 MiB for one connection. That was with 6 and 14 real nodes
 on three cores, under 5,000 and 3,100 transfers a second, with pauses of 9 to 20 s. An aggregator with 1,500 callers that was paused for 8 s held 4.1 MiB.
 Of raw frames, one that yamux discards could be refunded more than it was charged. That is mended (`TestAFrameThatYamuxDiscardsEarnsNoCredit`). Dropped connections are now counted.
+
+**Under load.** `scenarios/scale/overload.toml` was then played on three real nodes, with 2 GB of state and full mempools. Each process of one node was sent one-byte frames on 96 connections, which came back whenever they were dropped.
+Its peaks were 439 MB and 132, so **571 MB of the 600**, beside 530 and 520 at the other two. An earlier run, more short of processor time, gave 545. The attack shared three cores with the nodes and the lab,
+and the backlog drained far more slowly than without it, so these runs say nothing of waits. They had no hostile clients, and no hostile hosts that the node had dialled.

@@ -12,7 +12,7 @@ A block whose fetch by hash has timed out is next asked of one peer, and of none
 and `TestAPursuitIsCrampedFromOneThatRunsOutOfTimeUntilOneSucceeds`.
 
 **Cost.** The first attempt is still lost: eight full blocks take 140 s at 2 Mbit/s, where the line allows 93, and the 24 half-full ones take 200 s from one server.
-A peer that stalls can make the next pursuit begin narrow. By reading, a staker that drips a withheld block and also holds the pursuit can delay that block by one pursuit more, 45 s.
+A peer that stalls can make the next pursuit begin narrow. A staker that drips a withheld block can delay it further by holding the pursuit, [but only as a chosen peer](review-net-callers-keep-a-block-from-being-asked-for.md).
 
 **Tried against it.** Narrowing the ranges alone ended the first case, but at 2 Mbit/s with eight servers it often took over ten minutes. Stopping the racing was not enough either, until fetches by hash gave way.
 A second reader found that [a liar's success undid the narrowing](review-net-a-liar-widens-a-pursuit.md), which is mended.
