@@ -1,5 +1,5 @@
 // For each check, at least one lie that it must catch. A lie changes a copy of a real record.
-import { asksFinalized, isFateOf, routeOf } from "./facts.js";
+import { asksFinalized, isFateOf, routeOf, wasKeptInLine } from "./facts.js";
 
 const OTHER_HASH = "f".repeat(64);
 
@@ -284,6 +284,14 @@ const LIES_BY_RULE = {
   },
   busyHasACause: {
     "without a crowd, only a call that queues is told busy": (facts) => [uncrowded(facts, "status"), busyAfter(1000)],
+    "a rarer call is told busy only in a jam": (facts) => {
+      const slow = facts.answers.filter(wasKeptInLine);
+      const crowds = [...facts.all("stampede"), ...facts.all("fault").filter(({ action }) => action === "resume")];
+      const isCalm = (e) =>
+        !slow.some(({ node, sent, at }) => node === e.node && sent < e.at && e.at - 1000 < at) &&
+        !crowds.some(({ node, at }) => node === e.node && at <= e.at && e.at < at + 20_000);
+      return [served("receipt", (e) => !e.byOperator && isCalm(e)), busyAfter(1000)];
+    },
     "without a crowd, few calls are told busy": () => [served("account"), busyAfter(1000), { everywhere: true }],
     // Every stampede is emptied, and the balance reads just after it are refused at once.
     "busy follows a crowd of hundreds, or a second in line": (facts) => [

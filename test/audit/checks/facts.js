@@ -29,6 +29,8 @@ export function routeOf({ path }) {
 export const succeeded = (call) => call.status < 300;
 // Only the refusal of a call that found no room: a node that fails to answer says busy too, but with 503.
 export const isCrowdedOut = (call) => call.status === 429;
+// Half of the second for which a call may wait its turn. A call that asked to be held is slow anyway.
+export const wasKeptInLine = (call) => isCrowdedOut(call) || (!call.waitMs && call.at - call.sent >= 500);
 export const isFateOf = (call) => succeeded(call) && ["post", "transfer"].includes(routeOf(call));
 export const asksHead = (call) => /head$/.test(call.path);
 export const asksFinalized = (call) => !call.expectedCode && /finalized$|^\/v1\/accounts\/\w+$/.test(call.path);

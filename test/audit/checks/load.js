@@ -1,5 +1,5 @@
 // The payroll, and whether the day was heavy enough to mean anything.
-import { isCrowdedOut, routeOf } from "./facts.js";
+import { isCrowdedOut, routeOf, wasKeptInLine } from "./facts.js";
 
 // How long a stampede, or the calls that piled up at a paused engine, may keep its line full.
 const CROWD_MS = 15_000;
@@ -25,9 +25,13 @@ export function busyHasACause(facts, expect) {
   const queues = (call) => QUEUED_ROUTES.includes(routeOf(call));
   const uncrowded = facts.answers.filter((call) => !isCrowded(call));
   const refused = uncrowded.filter(isCrowdedOut);
+  // A rarer call shares their line, so it is excused if they are seen to stand still too.
+  const stuck = facts.answers.filter((call) => queues(call) && wasKeptInLine(call));
+  const metAJam = (call) => stuck.some(({ node, sent, at }) => node === call.node && sent < call.at && call.sent < at);
   for (const call of refused) {
-    // An operator asks a node that is replaying blocks, when calls wait longest. Such refusals count towards the share.
-    expect(queues(call) || call.byOperator, "without a crowd, only a call that queues is told busy", call);
+    // An operator asks a node that is replaying blocks, when calls wait longest. All these count towards the share.
+    expect(queues(call) || call.byOperator || metAJam(call), "a rarer call is told busy only in a jam", call);
+    expect(routeOf(call) !== "status", "without a crowd, only a call that queues is told busy", call);
     expect(call.at - call.sent >= PATIENCE_MS, "busy follows a crowd of hundreds, or a second in line", call);
   }
   const counts = { refused: refused.length, queued: uncrowded.filter(queues).length };
