@@ -126,7 +126,11 @@ func (c *Client) raise(ctx context.Context, signer Signer, refund refundTerms) (
 	if err != nil {
 		return false, err
 	}
+	// A node that refuses it may pass it on all the same, so no other is signed until its outcome is proved.
 	status, err := c.Settle(ctx, transfer)
+	for errors.Is(err, ErrUnknown) && sleep(ctx, raiseAfter) {
+		status, err = c.Settle(ctx, transfer)
+	}
 	return status.Final && status.Block != nil, err
 }
 

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -144,4 +146,39 @@ func TestOnlyItsPayerCanRaiseARefundsFee(t *testing.T) {
 			t.Errorf("refunds were paid with the fees %v: %v", fees, err)
 		}
 	})
+}
+
+func TestALiarCannotHaveOneRaiseAfterAnotherSigned(t *testing.T) {
+	for name, denies := range map[string]bool{"it owns up to the raise": false, "it says unfunded": true} {
+		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+			chain, seller, least := newTicking(v), KeyFromSeed([32]byte{9}), v.Network.Genesis.MinFee
+			honest := v.connect(t, trusting, fake{answer: chain.answer})
+			transfer, _ := honest.Sign(ctx, payer, Order{Payee: seller.Address(), Amount: 1250})
+			paid, _ := honest.Settle(ctx, transfer)
+
+			// It sits on the refund, and passes every raise on.
+			liar := fake{status: func(s *rest.Status) { s.SuggestedFee = 100 * least }, answer: func(r *http.Request) any {
+				if r.Method != http.MethodPost {
+					return chain.answer(r)
+				}
+				body, _ := io.ReadAll(r.Body)
+				if sent, _ := rest.DecodeTransfer(body); sent.Payee != sent.Payer {
+					return rest.TransferStatus{ID: sent.ID(chain.chainID), Status: rest.Pending}
+				}
+				r.Body = io.NopCloser(bytes.NewReader(body))
+				if answer := chain.answer(r); !denies {
+					return answer
+				}
+				return rest.NewProblem(rest.CodeUnfunded, "")
+			}}
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+			defer cancel()
+			if _, err := v.connect(t, trusting, liar).Refund(ctx, seller, paid.ID); !errors.Is(err, ErrUnknown) {
+				t.Errorf("%s: %v", name, err)
+			}
+			if raises := chain.feesPaid(seller.Address(), seller.Address()); len(raises) != 1 {
+				t.Errorf("%s: one call paid raises of %v", name, raises)
+			}
+		})
+	}
 }

@@ -21,3 +21,4 @@ A liar can therefore make a refund that has waited a minute pay 100 times the le
 **Tried against it.** Six callers over two hours, a node that hides the flood, a flood that rises, one that ends after the raise, a raise that misses its window, and false raises from the customer.
 With either the window's rule or the check of a raise's payer taken out, the Go tests fail; without the first, two refunds are paid.
 It was also run on a devnet, behind a proxy that turned fees under 4 away. The command and the SDK each read the other's raise, and all callers named one refund for each of three payments.
+A second reader found no way to a second refund by reading both libraries, and had [a liar collect raise after raise](review-merchant-a-liar-has-many-raises-signed.md).

@@ -6,7 +6,7 @@
 // least, or the highest fee of a raise in an earlier window: a payment from the signer to itself, with the refund's
 // reference. A caller sends one if its refund waits while a node suggests more, within the usual limit.
 import { hexToBytes } from "@noble/hashes/utils.js";
-import type { FeedEntry, TransferStatus } from "./api.js";
+import type { FeedEntry, Transfer, TransferStatus } from "./api.js";
 import { fromHex, hash, toHex } from "./bytes.js";
 import { ensure, UnavailableError } from "./errors.js";
 import { Follower } from "./feed.js";
@@ -91,13 +91,18 @@ async function raise(
 ): Promise<void> {
   // It is urgent, or one lying node could hold the refund back for ever.
   const order = { payee: signer.address, amount: 1n, reference, urgent: true };
+  // A node that refuses it may pass it on all the same, so no other is signed until it is proved to have expired.
+  let transfer: Transfer | undefined;
   for (await pause(RAISE_AFTER_MS, signal); !signal.aborted; await pause(RAISE_AFTER_MS, signal)) {
     try {
-      const asked = await fees(order, signal);
-      if (feeOf(order, asked) <= raised) continue;
-      const transfer = await signOrder(nodes.chainId!, asked, signer, order);
+      if (!transfer) {
+        const asked = await fees(order, signal);
+        if (feeOf(order, asked) <= raised) continue;
+        transfer = await signOrder(nodes.chainId!, asked, signer, order);
+      }
       const outcome = await settle(nodes, verifier, transfer, { signal, timeoutMs: Infinity });
-      if (outcome.status === "finalized" || (outcome.status === "rejected" && outcome.reason !== "expired")) return;
+      if (outcome.status === "rejected" && outcome.reason === "expired") transfer = undefined;
+      else if (outcome.final) return;
     } catch {
       // No node answered, or the signer failed. The refund itself is still being sent.
     }

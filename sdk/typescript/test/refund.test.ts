@@ -11,7 +11,7 @@ const least = BigInt(network.genesis.min_fee);
 const [BLOCK_MS, MINUTE_MS] = [20_000, 60_000];
 
 /** A chain that begins with the clock at zero. It applies an id once, and turns away a fee below the floor. */
-function startChain(t: TestContext, floor: () => bigint) {
+function startChain(t: TestContext, floor: () => bigint, deniesRaises = false) {
   t.mock.timers.enable({ apis: ["setTimeout", "Date"], now: 0 });
   t.mock.method(performance, "now", () => Date.now());
   const taken = new Map<string, { transfer: Transfer; height: number }>();
@@ -35,7 +35,12 @@ function startChain(t: TestContext, floor: () => bigint) {
   };
   const fetch = async (text: unknown, { body }: RequestInit = {}) => {
     const { host, pathname, searchParams } = new URL(String(text));
-    if (body) return post(JSON.parse(body as string));
+    if (body) {
+      const transfer = JSON.parse(body as string) as Transfer;
+      const answer = post(transfer);
+      const denied = deniesRaises && transfer.payer === transfer.payee;
+      return denied ? Response.json({ code: "unfunded", detail: "" }, { status: 409 }) : answer;
+    }
     if (pathname === "/v1/status") {
       const fees = { min_fee: `${least}`, suggested_fee: `${host === "liar" ? least : floor()}` };
       return Response.json({ chain_id: chainId, rules: "upgraded", syncing: false, ...fees });
@@ -86,3 +91,14 @@ for (const [name, [floor, fee, raises]] of Object.entries(floods)) {
     assert.deepEqual([...new Set(feesPaid(seller.address, seller.address))], raises);
   });
 }
+
+test("liars cannot have one raise after another signed", async (t) => {
+  let floor = least;
+  const { client, feesPaid, during } = startChain(t, () => floor, true);
+  const paid = await during(client.pay(customer, { payee: seller.address, amount: 1250n }));
+  assert.ok(paid.status === "finalized");
+  floor = 100n * least;
+  const outcome = await during(client.refund(seller, paid.id, { timeoutMs: 5 * MINUTE_MS }));
+  assert.equal(outcome.status, "unknown");
+  assert.deepEqual(feesPaid(seller.address, seller.address), [100n]);
+});
