@@ -72,8 +72,8 @@ type Query struct {
 }
 
 // Search returns transfers to or from an account, each of them proved. A receipt cannot show that none was left
-// out, so the lists of all the nodes are merged: one honest node is enough, if it takes no more than five seconds
-// longer than the quickest. [Client.Follow] leaves out none, whatever the nodes do.
+// out, so the lists of all the nodes are merged: one honest node that holds the history is enough, if it is no
+// more than five seconds behind the quickest. [Client.Follow] leaves out none, whatever the nodes do.
 //
 // If every node's history ends before the list does, it returns what it found, and [ErrHistoryMissing].
 func (c *Client) Search(ctx context.Context, q Query) ([]rest.FeedEntry, error) {
@@ -81,13 +81,15 @@ func (c *Client) Search(ctx context.Context, q Query) ([]rest.FeedEntry, error) 
 		return nil, err
 	}
 	q.Limit = cmp.Or(q.Limit, searchLimitDefault)
-	var mu sync.Mutex // Guards found.
-	found := []rest.FeedEntry{}
+	var mu sync.Mutex // Guards lists.
+	var lists []nodeList
 	list := func(ctx context.Context, node Node) (none struct{}, _ error) {
 		entries, err := c.searchAt(ctx, node, q)
 		mu.Lock()
 		defer mu.Unlock()
-		found = append(found, entries...)
+		if err == nil || len(entries) > 0 {
+			lists = append(lists, nodeList{node, entries})
+		}
 		return none, err
 	}
 	var err error
@@ -100,11 +102,62 @@ func (c *Client) Search(ctx context.Context, q Query) ([]rest.FeedEntry, error) 
 		return nil, err
 	}
 	mu.Lock()
-	defer mu.Unlock()
-	merged := slices.Clone(found)
+	inTime := slices.Clone(lists)
+	mu.Unlock()
+	if merged := q.merge(inTime); c.trusting || len(merged) == 0 {
+		return merged, err
+	}
+	c.levelLists(ctx, q, inTime)
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	return q.merge(inTime), err
+}
+
+type nodeList struct {
+	node    Node
+	entries []rest.FeedEntry
+}
+
+func (q Query) merge(lists []nodeList) []rest.FeedEntry {
+	merged := []rest.FeedEntry{}
+	for _, list := range lists {
+		merged = append(merged, list.entries...)
+	}
 	slices.SortStableFunc(merged, func(a, b rest.FeedEntry) int { return q.compare(a.Cursor, b.Cursor) })
 	merged = slices.CompactFunc(merged, func(a, b rest.FeedEntry) bool { return *a.ID == *b.ID })
-	return merged[:min(len(merged), max(q.Limit, 0))], err
+	return merged[:min(len(merged), max(q.Limit, 0))]
+}
+
+// levelLists brings each list up to the latest entry of them all, and no further. A liar could otherwise
+// wait for blocks that the honest nodes' lists do not have, and give an entry without those before it.
+func (c *Client) levelLists(ctx context.Context, q Query, lists []nodeList) {
+	merged := q.merge(lists)
+	latest := merged[len(merged)-1]
+	if q.Newest {
+		latest = merged[0]
+		at, _ := ParseCursor(latest.Cursor)
+		q.Cursor = Cursor{at.Height, at.Index + 1}.String()
+	}
+	isLevel := func(entries []rest.FeedEntry) bool {
+		return !q.Newest && len(entries) == q.Limit ||
+			slices.ContainsFunc(entries, func(e rest.FeedEntry) bool { return *e.ID == *latest.ID })
+	}
+	isLater := func(e rest.FeedEntry) bool { return !q.Newest && q.compare(e.Cursor, latest.Cursor) > 0 }
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for i := range lists {
+		calls.Go(func() {
+			list := &lists[i]
+			for level := isLevel(list.entries); !level && sleep(ctx, retryPause); {
+				entries, _ := c.searchAt(ctx, list.node, q)
+				level = isLevel(entries)
+				list.entries = append(list.entries, slices.DeleteFunc(entries, isLater)...)
+			}
+		})
+	}
+	calls.Wait()
 }
 
 // searchAt returns one node's list. With [ErrHistoryMissing] that may have entries too.

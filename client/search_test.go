@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -88,4 +89,32 @@ func TestKnownIssueWithNoHonestNodeAListCanLackATransfer(t *testing.T) {
 		}
 		knownissue.Shows(t, symptom)
 	})
+}
+
+// Both transfers become final after the honest node has answered. Whoever went on from the liar's would never see the other.
+func TestALiarThatAnswersLateCannotLeaveAGapInAList(t *testing.T) {
+	for _, newest := range []bool{false, true} {
+		for name, hides := range map[string]bool{"control": false, "it hides the first": true} {
+			simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+				both, began := []*rest.Receipt{&v.Valid[0], &v.Valid[1]}, time.Now()
+				if newest {
+					slices.Reverse(both)
+				}
+				honest := fake{answer: func(r *http.Request) any {
+					if time.Since(began) < 4*time.Second {
+						return rest.Feed{}
+					}
+					return listing(0, rest.Feed{}, both...).answer(r)
+				}}
+				late := listing(3*time.Second, rest.Feed{}, both...)
+				if hides {
+					late = listing(3*time.Second, rest.Feed{}, &v.Valid[1])
+				}
+				got, err := v.connect(t, nil, honest, late).Search(ctx, Query{Account: v.Valid[0].Transfer.Payer, Newest: newest})
+				if err != nil || len(got) != 2 || *got[0].ID != both[0].ID {
+					t.Errorf("%s, newest %t: %d entries, and %v", name, newest, len(got), err)
+				}
+			})
+		}
+	}
 }

@@ -19,7 +19,7 @@ func findCommand() *cobra.Command {
 		Use:   "find ID|ADDRESS",
 		Short: "Show one transfer, or an account's newest",
 		Long: "Show a transfer's fields and status by its id, or list an account's finalized transfers, newest first.\n\n" +
-			"Whatever is shown as final is proved. A list is whole if one honest node answers in time;\n" +
+			"Whatever is shown as final is proved. A list is whole if one honest node has it in time;\n" +
 			"`larchmont statement` proves that none is left out. Exit code 3 means that the nodes' history ends before the list.",
 		Args: cobra.ExactArgs(1),
 	}

@@ -13,3 +13,4 @@ With no honest node in time, a list can still lack a transfer. No header commits
 **Cost.** Every node is asked for the list and its receipts, and a silent one costs 5 s. A short list from nodes that have pruned is now an error that carries the list.
 
 **Tried against it.** Liars that list nothing, part of the list, the wrong order, false cursors, and entries from before the cursor.
+A second reader left [a gap by answering late](review-merchant-a-late-liar-leaves-a-gap.md). By their reading a liar can also call its list whole where the honest nodes have pruned, which is part of the known issue.

@@ -6,7 +6,7 @@ import type { Node } from "./node.js";
 import type { Nodes } from "./nodes.js";
 import type { Verifier } from "./receipt/verifier.js";
 import { judge, REFUSAL_PATIENCE_MS, type Outcome } from "./settle.js";
-import { Deadline } from "./time.js";
+import { Deadline, pause, RETRY_PAUSE_MS } from "./time.js";
 import { checkTransfer, referenceOf } from "./transfer.js";
 
 /** A screenful. Each transfer that is found costs a call for its receipt. */
@@ -66,9 +66,9 @@ export async function search(
   const matches = (entry: FeedEntry) =>
     (entry.payer === account || entry.payee === account) && entry.reference === (reference ?? entry.reference);
   const compare = (a: string, b: string) => (order === "newest" ? compareCursors(b, a) : compareCursors(a, b));
-  const listAt = async (node: Node, signal: AbortSignal) => {
+  const listAt = async (node: Node, signal: AbortSignal, from = options.cursor) => {
     const found = new Map<string | undefined, FeedEntry>();
-    for (let cursor = options.cursor; ;) {
+    for (let cursor = from; ;) {
       const query = { order, limit: `${limit}`, ...(reference && { reference }), ...(cursor && { cursor }) };
       const page = await node.call<Feed>(`/v1/accounts/${account}/transfers?${new URLSearchParams(query)}`, { signal });
       if (page.history_missing && order === "oldest") throw new HistoryMissingError();
@@ -79,7 +79,7 @@ export async function search(
           // With a false cursor a liar could put its entries first, or have the next search skip some.
           const { block, index } = await verifier.proveEntry(node, entry, { signal });
           entry.cursor = `${block.height}-${order === "newest" ? index : index + 1}`;
-          const seen = options.cursor && options.cursor !== "now" && compare(entry.cursor, options.cursor) <= 0;
+          const seen = from && from !== "now" && compare(entry.cursor, from) <= 0;
           ensure(!seen, "it listed a transfer from before the cursor");
         }
         if (found.set(entry.id, entry).size === limit) return [...found.values()];
@@ -90,26 +90,58 @@ export async function search(
     }
   };
 
-  const listed: FeedEntry[] = [];
+  const lists: [Node, FeedEntry[]][] = [];
   const list = (node: Node, signal: AbortSignal) =>
     listAt(node, signal).then(
-      (entries) => listed.push(...entries),
+      (entries) => lists.push([node, entries]),
       (error: unknown) => {
-        if (error instanceof HistoryMissingError) listed.push(...error.found);
+        if (error instanceof HistoryMissingError && error.found.length > 0) lists.push([node, error.found]);
         throw error;
       },
     );
   const merged = () =>
-    [...new Map(listed.map((entry) => [entry.id, entry])).values()]
+    [...new Map(lists.flatMap(([, entries]) => entries.map((entry) => [entry.id, entry] as const))).values()]
       .sort((a, b) => compare(a.cursor, b.cursor))
       .slice(0, limit);
+  let cutShort = false;
   try {
     await (verifier ? nodes.every(list, LIST_GRACE_MS, options.signal) : nodes.any(list, options.signal));
   } catch (error) {
-    const cutShort = error instanceof UnavailableError && error.errors.some((e) => e instanceof HistoryMissingError);
-    throw cutShort ? new HistoryMissingError(merged()) : error;
+    cutShort = error instanceof UnavailableError && error.errors.some((e) => e instanceof HistoryMissingError);
+    if (!cutShort) throw error;
   }
+  const latest = merged().at(order === "newest" ? 0 : -1);
+  if (verifier && latest) await levelLists(lists, latest, listAt, { ...options, order, limit });
+  if (cutShort) throw new HistoryMissingError(merged());
   return merged();
+}
+
+/**
+ * Brings each list up to the latest entry of them all, and no further. A liar could otherwise wait for blocks
+ * that the honest nodes' lists do not have, and give an entry without those before it.
+ */
+async function levelLists(
+  lists: [Node, FeedEntry[]][],
+  latest: FeedEntry,
+  listAt: (node: Node, signal: AbortSignal, from?: string) => Promise<FeedEntry[]>,
+  { order, limit, signal }: SearchOptions,
+): Promise<void> {
+  const [height, index] = latest.cursor.split("-");
+  const from = order === "newest" ? `${height}-${Number(index) + 1}` : undefined;
+  const isLevel = (entries: FeedEntry[]) =>
+    (order === "oldest" && entries.length === limit) || entries.some(({ id }) => id === latest.id);
+  const calls = new Deadline(LIST_GRACE_MS, signal);
+  const levelling = lists.map(async ([node, list]) => {
+    for (let entries = list; !isLevel(entries) && !calls.signal.aborted;) {
+      await pause(RETRY_PAUSE_MS, calls.signal);
+      entries = await listAt(node, calls.signal, from).catch((error: unknown) =>
+        error instanceof HistoryMissingError ? error.found : [],
+      );
+      list.push(...entries.filter(({ cursor }) => compareCursors(cursor, latest.cursor) <= 0));
+    }
+  });
+  await Promise.all(levelling).finally(() => calls.end());
+  signal?.throwIfAborted();
 }
 
 function compareCursors(a: string, b: string): number {

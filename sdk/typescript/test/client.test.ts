@@ -523,3 +523,19 @@ test("an archive among the nodes gives an old receipt, and renews one that was k
   await assert.rejects(client({ pruned }).verify(applied), sdk.UnavailableError);
   await assert.rejects(client({ pruned, archive }).verify(receipts.retired_forgery), sdk.InvalidReceiptError);
 });
+
+test("a liar that answers late cannot leave a gap in a list", async () => {
+  for (const order of ["oldest", "newest"] as const) {
+    // Both transfers become final after the honest node has answered.
+    const both = order === "oldest" ? [applied, declined] : [declined, applied];
+    let calls = 0;
+    const honest: Script = { answer: (...call) => listing({}, ...(calls++ < 2 ? [] : both)).answer!(...call) };
+    const found = await connect({ honest, liar: listing({}, declined) }).client.search(applied.transfer.payer, {
+      order,
+    });
+    assert.deepEqual(
+      found.map(({ id }) => id),
+      both.map(({ id }) => id),
+    );
+  }
+});
