@@ -161,8 +161,12 @@ func (c *Client) BeforeHandoff(ctx context.Context) bool {
 // Network returns the network file, or nil if none was given.
 func (c *Client) Network() *network.File { return c.network }
 
+// balanceLagMaxMs is how far a proved balance may be behind the finalized block. With no slack, a liar
+// could spoil every honest proof by showing the next block.
+const balanceLagMaxMs = 60_000
+
 // Account reads a balance. At [rest.ViewFinalized] it is proved, unless the nodes are trusted. An old block
-// can be proved too, so all the nodes are asked, and the newest counts: one honest node makes it recent.
+// can be proved too, so all the nodes are asked, and the newest counts: one honest node makes it recent, or an error.
 //
 // At [rest.ViewHead], which is all that there is before the handoff, it is one node's word.
 func (c *Client) Account(ctx context.Context, address ledger.Address, at rest.View) (rest.Account, error) {
@@ -181,15 +185,38 @@ func (c *Client) Account(ctx context.Context, address ledger.Address, at rest.Vi
 	if err := c.ready(); err != nil {
 		return rest.Account{}, err
 	}
+	return c.proveAccount(ctx, address)
+}
+
+func (c *Client) proveAccount(ctx context.Context, address ledger.Address) (rest.Account, error) {
+	var mu sync.Mutex // Guards finalMs.
+	var finalMs uint64
 	proved, err := every(ctx, c, hedgeDelay, func(ctx context.Context, node Node) (rest.Account, error) {
 		proof, err := get[rest.BalanceProof](ctx, node, fmt.Sprintf("/v1/accounts/%s/proof", address))
-		if err != nil {
-			return rest.Account{}, err
+		if err == nil {
+			return c.verifier.VerifyBalance(ctx, node, address, &proof)
 		}
-		return c.verifier.VerifyBalance(ctx, node, address, &proof)
+		// In a stall an honest node may have no balance to prove, and can still show that another's is old.
+		if hasCode(err, rest.CodeSyncing) {
+			ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+			defer cancel()
+			if blocks, _ := c.runFrom(ctx, node, "from=finalized"); len(blocks) > 0 {
+				mu.Lock()
+				defer mu.Unlock()
+				finalMs = max(finalMs, blocks[len(blocks)-1].Header.TimeMs)
+			}
+		}
+		return rest.Account{}, err
 	})
 	if err != nil {
 		return rest.Account{}, err
 	}
-	return slices.MaxFunc(proved, func(a, b rest.Account) int { return cmp.Compare(a.Block.Height, b.Block.Height) }), nil
+	newest := slices.MaxFunc(proved, func(a, b rest.Account) int { return cmp.Compare(a.Block.Height, b.Block.Height) })
+	mu.Lock()
+	defer mu.Unlock()
+	if newest.Block.TimeMs+balanceLagMaxMs < finalMs {
+		return rest.Account{}, fmt.Errorf("the newest proof is of block %d, over a minute before the finalized one",
+			newest.Block.Height)
+	}
+	return newest, nil
 }

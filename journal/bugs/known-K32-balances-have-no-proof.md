@@ -13,3 +13,4 @@ One proved balance does not prove a statement: a hidden row still shifts the ope
 **Cost.** A new route. `balance` needs `--network` or `--trust-node`, waits up to 1.5 s for a silent node, and exits with 3 before the handoff. In a stall a node that has restarted, or gone 48 blocks on, proves no balance if money has moved meanwhile. A statement reads about 180 bytes for each transfer on the chain since its period began, so on a busy chain a long one spends its timeout and exits with 3.
 
 **Tried against it.** Every flipped bit, every shortened path, another's leaf, an old leaf under a new header, and a count that wraps around to an empty subtree. An old but true proof is accepted if no node gives a newer one in time, and names its block and time: a stall looks the same.
+A second reader found no forgery by reading both verifiers, and passed off [an old balance in a stall](review-merchant-an-old-balance-in-a-stall.md). `TestBalancesAreProvedWhileBlocksComeAndGo` asks for proofs while blocks are made and finalized, and found nothing.

@@ -2,11 +2,14 @@ package httpapi
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -111,5 +114,58 @@ func TestNoLiarCanFalsifyAFinalizedBalance(t *testing.T) {
 	}
 	if got, err := n.accountAmong(shop, rest.ViewHead, n.liar(old)); err != nil || got.Block.View != rest.ViewHead {
 		t.Errorf("a liar's head passed for %s (%v)", got.Block.View, err)
+	}
+}
+
+func TestInAStallALiarCannotPassOffAnOldBalance(t *testing.T) {
+	n := stakedNode(t, nil)
+	n.payShop(1)
+	old := decode[rest.BalanceProof](n.get(proofPath(shop)), 200)
+	for range 60 {
+		n.propose()
+	}
+	n.payShop(2)
+	recent, want := decode[rest.BalanceProof](n.get(proofPath(shop)), 200), decode[rest.Account](n.get(accountPath(shop)), 200)
+	paid, _ := n.sign(nil)
+	n.post(paid, "")
+	for range 60 {
+		n.propose()
+	}
+	n.get(proofPath(shop)).wantProblem(503, rest.CodeSyncing)
+	if got, err := n.accountAmong(shop, rest.ViewFinalized, n.liar(recent), n.url); err != nil || got != want {
+		t.Errorf("the proof of the finalized block gave %+v, %v", got, err)
+	}
+	if got, err := n.accountAmong(shop, rest.ViewFinalized, n.liar(old), n.url); err == nil {
+		t.Errorf("beside an honest node that has %+v, a liar's old proof gave %+v", want, got)
+	}
+}
+
+// A proof shares the state's cache of trees with the writer, and a failure to make one stops the node.
+func TestBalancesAreProvedWhileBlocksComeAndGo(t *testing.T) {
+	n := stakedNode(t, nil)
+	n.payShop(1)
+	c := n.merchantOf(n.url)
+	var over atomic.Bool
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer over.Store(true)
+	for range 3 {
+		readers.Go(func() {
+			for !over.Load() {
+				_, err := c.Account(t.Context(), shop, rest.ViewFinalized)
+				if problem, ok := errors.AsType[*rest.Problem](err); err != nil && (!ok || problem.Code != rest.CodeBusy) {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	for lag := range 9 {
+		for range lag {
+			paid, _ := n.sign(nil)
+			n.post(paid, "")
+			n.propose()
+		}
+		n.payShop(1)
 	}
 }

@@ -178,7 +178,7 @@ export class Client {
   }
 
   /**
-   * Reads a balance. A finalized one is proved, unless the nodes are trusted, and one honest node makes it recent.
+   * Reads a balance. A finalized one is proved, unless the nodes are trusted, and one honest node makes it recent, or an error.
    * At `head`, which is all that there is before the handoff, it is one node's word.
    */
   async account(address: string, at: "finalized" | "head" = "finalized", signal?: AbortSignal): Promise<Account> {

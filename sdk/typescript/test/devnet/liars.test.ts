@@ -10,7 +10,7 @@ import { join } from "node:path";
 import { text } from "node:stream/consumers";
 import { after, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import type { Account, Feed, FeedEntry, Status } from "../../src/api.js";
+import type { Account, BalanceProof, Feed, FeedEntry, Status } from "../../src/api.js";
 import { Client, signerFromSeed, type Order, type Outcome } from "../../src/index.js";
 import { inRepository } from "../vectors.js";
 import { ask, program, startDevnet, until } from "./devnet.js";
@@ -37,6 +37,11 @@ const env = {
 };
 after(() => (liars.forEach((liar) => liar.stop()), devnet.stop()));
 await until(AbortSignal.timeout(90_000), async () => (await ask<Status>(honest, "/v1/status")).finalized);
+const firstBalance = await until(AbortSignal.timeout(30_000), async () => {
+  const proof = await ask<BalanceProof>(honest, `/v1/accounts/${shop.address}/proof`);
+  return proof.block ? proof : undefined;
+});
+const firstFinalMs = (await ask<Status>(honest, "/v1/status")).finalized!.time_ms;
 
 /** A new client has not learnt which node is honest. */
 const connect = () => new Client({ nodes, network: devnet.network });
@@ -246,4 +251,23 @@ test("a finalized balance is the true one, and with an honest node the newest", 
   assert.equal((await among(["http://liar", honest.url], old)).balance, "7");
   const amongLiars = await Promise.all(Array.from({ length: 12 }, () => connect().account(payee)));
   for (const { balance } of amongLiars) assert.equal(balance, "7");
+});
+
+test("a node that can prove no balance still shows that a liar's is old", { timeout: 120_000 }, async (t) => {
+  await until(
+    t.signal,
+    async () => (await ask<Status>(honest, "/v1/status")).finalized!.time_ms > firstFinalMs + 60_000,
+  );
+  const beside = (proof: BalanceProof) =>
+    new Client({
+      nodes: ["http://liar", honest.url],
+      network: devnet.network,
+      fetch: async (url, request) => {
+        if (!`${url}`.endsWith("/proof")) return fetch(`${url}`.replace("http://liar", honest.url), request);
+        if (`${url}`.startsWith("http://liar")) return Response.json(proof);
+        return Response.json({ code: "syncing", detail: "" }, { status: 503 });
+      },
+    }).account(shop.address);
+  await beside(await ask<BalanceProof>(honest, `/v1/accounts/${shop.address}/proof`));
+  await assert.rejects(beside(firstBalance), /over a minute before/);
 });
