@@ -12,3 +12,4 @@
 
 **Tried against it.** A slow node alone; a clock that is a minute ahead, with every wait up to two seconds. Stepping back one block at a time was dropped, since after an outage of minutes it would never finish in its time. The first case was run again on real nodes, and passes.
 A second reader made it late with [an outage and a clock that is ahead](review-merchant-an-outage-makes-now-too-late.md).
+A second reader went through both libraries and the changed tests, and found nothing. They wrote no new attack.

@@ -13,3 +13,4 @@ A liar can still invent a block. That is all that the flag, the libraries and th
 **Cost.** A silent node makes the call last two seconds. A liar can say `would_decline`, and so turn exit code 0 into 3.
 
 **Tried against it.** A quick liar, with a frozen node and an honest one that is a second away, which says pending, declined or rejected.
+A second reader went through both libraries and the changed tests, and found nothing. They wrote no new attack.
