@@ -54,7 +54,7 @@ The first round found three faults of its own.
 So two of sixteen attacks had passed without touching their target. A scenario shows something only once it has been seen to fail.
 
 ## What real time cannot reach
-The three scenarios of [scenarios/long](../scenarios/long) were played once each at `9a464c6`, on one core. CI plays neither these nor the attacks, but only new seeds.
+The three scenarios of [scenarios/long](../scenarios/long) were played once each at `9a464c6`, on one core. CI does not play them.
 
 | | Virtual time | Real time | |
 |---|---|---|---|

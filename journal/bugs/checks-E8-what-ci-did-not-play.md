@@ -21,4 +21,6 @@ With too few cores `.ci/run` now fails at once, unless `SKIP_REHEARSALS=1` is se
 **Cost.** About half an hour of one core, of which `false-snapshots` takes six minutes. So both steps start in the first stage, which `slow` has joined.
 In virtual time work takes no time, so `small-peak` cannot show a node that is too slow for the peak. `peak` and `busy-before` are still played by hand.
 
-**Tried against it.** A seed does not replay exactly, so each scenario was played again and again, to see how near it comes to its ceilings. None failed.
+**Tried against it.** A seed does not replay exactly, so each scenario was played again and again, to see how near it comes to its ceilings.
+All 179 runs passed, at least four of each. The worst recoveries were 7.5 s where 12 are allowed, and 4.1 where 15 are. The worst idle syncing was 0.4 s of 10.
+The node of `false-snapshots` was back in 45 to 50 s, and would fail at 106.

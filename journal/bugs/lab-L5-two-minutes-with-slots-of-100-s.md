@@ -13,6 +13,7 @@ With real slots of 2 s that gap is 2.75 s.
 
 **Test.** `TestEveryKeptScenarioLeavesTimeForSevenAbsentProposers`, which fails with the old slot.
 
-**Cost.** None to the node. The scenario has over three times the slots, and takes about twice as long.
+**Cost.** None to the node. The scenario has over three times the slots, and takes 40 minutes where it took 29. CI does not play it.
 
 **Tried against it.** Allowing 120 s or 4 slots, whichever is longer. A second reader found that looser, and it was undone.
+With slots of 30 s the seven wipes passed, and so did the whole scenario, in one run each.
