@@ -167,6 +167,20 @@ func (c *Client) Status(ctx context.Context, node int) Status {
 	return Status{View: body.View, AskedMs: reply.AskedMs, AtMs: reply.AtMs, TotalWork: body.TotalWork}
 }
 
+// MostWork returns the greatest total work in a node's tree, which it shows in a stall too. It is zero if there is no answer.
+func (c *Client) MostWork(ctx context.Context, node int) (most uint64) {
+	var body struct {
+		Blocks []struct {
+			TotalWork uint64 `json:"total_work,string"`
+		} `json:"blocks"`
+	}
+	c.call(ctx, node, "/v1/tree", nil, patience, &body)
+	for _, block := range body.Blocks {
+		most = max(most, block.TotalWork)
+	}
+	return most
+}
+
 // Block fetches a block by height or hash, with the view that the node gave it.
 func (c *Client) Block(ctx context.Context, node int, name string) (block *record.Block, view string, err error) {
 	var body struct {

@@ -73,6 +73,10 @@ func (r *run) watchStatus(ctx, fetching context.Context, n *node) {
 			r.archive.ReadTree(fetching, n.Index)
 			treeAt = time.Now()
 		}
+		// In a stall a node names no head, and so no terminal block.
+		if _, seen := r.timeline.terminal.time(); !seen && !r.late && s.Syncing && r.client.MostWork(fetching, n.Index) >= r.threshold() {
+			r.timeline.terminal.mark(time.Now())
+		}
 		if last := len(n.seen.Statuses) - 1; last >= 0 && n.seen.Statuses[last].View == s.View {
 			n.seen.Statuses[last].LastAskedMs = s.AskedMs
 			continue
