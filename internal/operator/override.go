@@ -35,8 +35,8 @@ func (o Override) Resolve(ctx context.Context, node rest.Handoff, history Histor
 	}
 
 	switch {
-	case o.Deserted && node.Warning != "": // Its peers say that the validators have handed off.
-		return rule, errors.New(node.Warning)
+	case o.Deserted && !o.Force && node.Warning != "": // A stranger can say this, and must not keep payments stopped.
+		return rule, fmt.Errorf("%s; only if you know that they lie, add --force", node.Warning)
 	case o.Deserted && !o.Force && !validatorsAway(node.Consensus):
 		return rule, errors.New("this node does not see that the validators have left, since its consensus process is down or " +
 			"hears a quorum; to call the day off, use --threshold 0")
