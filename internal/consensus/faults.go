@@ -23,8 +23,8 @@ const (
 		"stop the other node for good and restart this one"
 	unrecordedRemedy = "wait for the others to end the round; if finality cannot return without this node, " +
 		"run `larchmont validator adopt`, which risks the stake, and restart the consensus process"
-	unplacedRemedy = "bring the other validators back first; only if those that have their records hold no more than a third " +
-		"of the stake, run `larchmont validator adopt`, which risks the stake, and restart the consensus process"
+	unplacedRemedy = "bring the other validators back first; only if this node is still silent when all that can return " +
+		"have, run `larchmont validator adopt`, which risks the stake, and restart the consensus process"
 
 	// offlineGraceSlots lets a node start, or a key join the set, before its votes are missed.
 	offlineGraceSlots = 10

@@ -20,6 +20,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
 )
 
 // doubleBlocks counts the turns for which a node's log has two different blocks.
@@ -113,6 +114,37 @@ func TestKeysFromABackupWaitInAStallUntilTheyAreAdopted(t *testing.T) {
 			})
 		})
 	}
+}
+
+// One machine of three is dead, and its key is restored beside another's. That silences both, so two thirds of the stake
+// have their records and are online, and there is nobody to wait for.
+func TestAKeyFromABackupThatSilencesARecordedOneMayBeAdopted(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		c.start(c.nodes...)
+		c.awaitSettling(c.nodes...)
+		heir, secret := c.nodes[0], bls.KeyFromSeed([32]byte{2})
+		c.cutPower(heir, c.nodes[2])
+		password, err := heir.config.Home.Password()
+		c.must(err)
+		elsewhere := home.Home(t.TempDir())
+		c.must(signing.SaveNew(elsewhere, []*bls.SecretKey{secret}, password, keystore.Cheap))
+		c.must(os.CopyFS(heir.config.Home.ValidatorDir(), os.DirFS(elsewhere.ValidatorDir())))
+		files, err := filepath.Glob(filepath.Join(heir.config.Home.ValidatorDir(), "*"))
+		for _, file := range files {
+			err = errors.Join(err, os.Chmod(file, 0o600))
+		}
+		c.must(err)
+		c.start(heir)
+		c.await("its operator is told to adopt once all are back", func(s engineState) bool {
+			return len(s.Report.KeyFaults) == 1 && strings.Contains(s.Report.KeyFaults[0].Remedy, "all that can return have, run `larchmont validator adopt`")
+		}, heir)
+
+		c.cutPower(heir)
+		c.must(signing.Begin(heir.config.Home, []bls.PublicKey{secret.PublicKey()}))
+		c.start(heir)
+		c.awaitSettling(c.nodes[:2]...)
+	})
 }
 
 // Both keys are needed for a quorum, so each move stalls the chain, at one moment of a round or an era after another.
