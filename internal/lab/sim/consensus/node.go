@@ -37,6 +37,9 @@ type node struct {
 	engine engine
 	// record is the copy of the safety record that lies outside the chain data.
 	record core.Safety
+	// unrecorded are the keys that it does not cover, and imported is what came with them. Only stories set these.
+	unrecorded []bls.PublicKey
+	imported   core.Imported
 	// disksLost and lives count the disks that were lost along with the record, and starts of the process.
 	disksLost, lives int
 
@@ -110,6 +113,10 @@ func (n *node) start() {
 	w := n.w
 	config := core.Config{Checker: w.checker, Clock: w.clock(), Rules: w.rules, Handoff: n.rule, Keys: n.keys}
 	config.KnownVersion, config.Record = n.knownVersion, n.record
+	config.Unrecorded, config.Imported, config.ImportedByKey = n.unrecorded, n.imported, map[bls.PublicKey]core.Imported{}
+	for _, key := range n.unrecorded {
+		config.ImportedByKey[key] = n.imported
+	}
 	if !n.errorOutlivesProcess {
 		n.errorMs = 0
 	}
@@ -168,7 +175,7 @@ func (n *node) step(event core.Event) (out core.Output) {
 	n.keepAgreedClock()
 	n.disk.write(out.Save)
 	if out.Save.Safety != nil {
-		n.record = *out.Save.Safety
+		n.record, n.unrecorded = *out.Save.Safety, nil
 	}
 	if out.Save.Finality != nil {
 		w.audit.finality(n, out.Save.Finality)

@@ -1,0 +1,102 @@
+//go:build slow
+
+package consensus
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+)
+
+// rehome gives a node that is down a home with no signing record, and with the chain data of one that only followed.
+func (n *node) rehome(imported core.Imported) {
+	log := slices.Clone(n.disk.log)
+	for i := range log {
+		log[i].Safety = nil
+	}
+	n.disk, n.record, n.unrecorded, n.imported = replay(n.w.genesis, log), core.Safety{}, n.keys, imported
+}
+
+// stopSome leaves four to six of six nodes running, and then stops some of those, at any moment and one after another.
+// Those that are left are no quorum. In half of the runs the others stop hearing the first, which may then be a round ahead.
+func stopSome(t *testing.T, seed uint64) (w *world, stopped []*node) {
+	w = runningWorld(t, seed, 6)
+	online := w.nodes[:4+w.rand.IntN(3)]
+	for _, n := range w.nodes[len(online):] {
+		n.crash()
+	}
+	w.runUntil(w.nowMs+w.between(0, 2*epochSlots*slotMs), nil)
+	if w.chance(0.5) {
+		w.oneWay = true
+		for _, n := range w.nodes[1:] {
+			n.side = 1
+		}
+		w.runUntil(w.nowMs+w.between(0, 2*slotMs), nil)
+	}
+	stopped = online[:len(online)-w.rand.IntN(4)]
+	for _, n := range stopped {
+		n.crash()
+		w.runUntil(w.nowMs+w.between(0, slotMs/4), nil)
+	}
+	w.reconnect()
+	return w, stopped
+}
+
+// askingForOperators lists the nodes whose status names `validator adopt`.
+func (w *world) askingForOperators() []*node {
+	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool {
+		return !n.up() || !n.core.Status().Abstaining && !n.core.Status().Unplaced
+	})
+}
+
+// replaceHomes starts the stopped nodes in new homes, one after another. Up to three also lack the chain data, so that
+// one of every quorum still has its blocks.
+func (w *world) replaceHomes(stopped []*node, moved func() bool) {
+	for i, n := range stopped {
+		var imported core.Imported
+		if moved() {
+			imported = n.record.Export()
+		}
+		if n.rehome(imported); i < 3 && w.chance(0.5) {
+			n.disk, n.engine = replay(w.genesis, nil), newEngine(n)
+		}
+		n.start()
+		w.runUntil(w.nowMs+w.between(0, 3*slotMs), nil)
+	}
+}
+
+const rehomingSeeds = 150
+
+func TestAQuorumWhoseKeysAllMoveGoesOnWithoutItsOperators(t *testing.T) {
+	for seed := range uint64(rehomingSeeds) {
+		w, stopped := stopSome(t, seed)
+		w.replaceHomes(stopped, func() bool { return true })
+		if err := w.awaitNewFinality(); err != nil {
+			t.Errorf("seed %d: %v\n%s", seed, err, (&stage{world: w}).status())
+		}
+	}
+}
+
+// Some keys are moved, and the rest come from backups. Only nodes that ask for it have their keys adopted, one at a time.
+func TestAQuorumWithLostRecordsFinalizesOrAsksForItsOperators(t *testing.T) {
+	adoptions := 0
+	for seed := range uint64(rehomingSeeds) {
+		w, stopped := stopSome(t, seed)
+		w.replaceHomes(stopped, func() bool { return w.chance(0.5) })
+		for err := w.awaitNewFinality(); err != nil; err = w.awaitNewFinality() {
+			asking := w.askingForOperators()
+			if w.audit.broken != nil || len(asking) == 0 {
+				t.Fatalf("seed %d: %v, and %d nodes ask for their operators\n%s", seed, err, len(asking), (&stage{world: w}).status())
+			}
+			n := asking[0]
+			n.crash()
+			n.unrecorded, n.disksLost = nil, n.disksLost+1
+			n.start()
+			adoptions++
+		}
+	}
+	if adoptions == 0 {
+		t.Error("the runs are void: no key had to be adopted")
+	}
+}
