@@ -8,6 +8,7 @@
 
 **Test.** `TestALostHomeThatUpgradesInAStallWaitsForAQuorum`, in `chain`, with a quorum as its control.
 
-**Cost.** A node that upgrades late serves nothing final until it is in touch with the validators.
+**Cost.** A node that upgrades late serves nothing final until it hears a quorum.
 
-**Tried against it.** Nothing more. A new home that has served a shadow chain as its head counts as having its watermark, and then needs only to be in touch.
+**Tried against it.** A second reader had the new home serve a shadow chain first. It then counted as having its watermark, and its finalized height fell as before. Now no head on the old rules counts for that, and the test has the case.
+It is still open where the old file has the new rules: `TestKnownIssueALostHomeThatServedAShadowChainGivesOlderFinalizedAnswers`. No mend for that was built. Before the beacon genesis only a mined head can vouch for a home.

@@ -15,6 +15,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
 // lostData is a home whose node has served two payloads as final, and then lost its chain data.
@@ -107,26 +108,48 @@ func TestANodeWithoutItsWatermarkWaitsForAQuorum(t *testing.T) {
 	}
 }
 
-// The home is made anew from an old network file, takes transfers under that, and is given the current one as it runs.
-func TestALostHomeThatUpgradesInAStallWaitsForAQuorum(t *testing.T) {
-	h := newLostData(t)
-	check(t, os.Remove(h.path))
+// remake makes the home anew from an old network file. The node runs under that, and is then given the current one.
+func (h *lostData) remake(old *network.Handoff, amongShadowMiners bool) *chaintest.Node {
+	check(h.T, os.Remove(h.path))
 	mark, err := h.open()
-	check(t, err)
-	t.Cleanup(func() { _ = mark.Close() })
-	node := h.net.Node(nil, func(c *chain.Config) { c.Watermark = mark })
+	check(h.T, err)
+	h.Cleanup(func() { _ = mark.Close() })
+	node := h.net.Node(old, func(c *chain.Config) { c.Watermark = mark })
 	node.Take(h.blocks[0])
-	node.SetSaidHandedOff(true)
-	check(t, refusal(node))
+	node.SetSaidHandedOff(!amongShadowMiners)
+	check(h.T, refusal(node))
+	if why := node.Status().Syncing; why.IsZero() != amongShadowMiners {
+		h.Fatalf("under the old file it says %q", why)
+	}
 
-	check(t, node.SetSettings(chaintest.ThresholdAt(1)))
+	check(h.T, node.SetSettings(chaintest.ThresholdAt(1)))
 	node.Take(h.blocks...)
-	if h.answers(node, h.blocks[1], true) {
-		t.Error("its finalized height has fallen")
+	return node
+}
+
+func TestALostHomeThatUpgradesInAStallWaitsForAQuorum(t *testing.T) {
+	for name, served := range map[string]bool{"it took transfers": false, "it served a shadow chain": true} {
+		t.Run(name, func(t *testing.T) {
+			h := newLostData(t)
+			node := h.remake(nil, served)
+			if h.answers(node, h.blocks[1], true) {
+				t.Error("its finalized height has fallen")
+			}
+			if !h.answers(node, h.blocks[2], false) {
+				t.Error("it does not answer with a quorum")
+			}
+		})
 	}
-	if !h.answers(node, h.blocks[2], false) {
-		t.Error("it does not answer with a quorum")
+}
+
+// Its old file has the new rules, and no beacon genesis.
+func TestKnownIssueALostHomeThatServedAShadowChainGivesOlderFinalizedAnswers(t *testing.T) {
+	h := newLostData(t)
+	var symptom error
+	if h.answers(h.remake(&network.Handoff{}, true), h.blocks[1], true) {
+		symptom = errors.New("its finalized height has fallen")
 	}
+	knownissue.Shows(t, symptom)
 }
 
 func TestKnownIssueAWholeHomeThatIsPutBackInAStallGivesOlderFinalizedAnswers(t *testing.T) {

@@ -148,7 +148,8 @@ func (m *Moment) whyNotCaughtUp() readiness.Reason {
 	case !unvouched.IsZero() && (unvouched.Cause == readiness.Behind || !vouched && m.Section != nil):
 		return unvouched
 	}
-	if m.caughtUpAt().CompareAndSwap(nil, new(m.finalHeight())); unvouched.IsZero() {
+	// A head on the old rules may be that of a shadow chain, so it says nothing of how far a lost home's answers went.
+	if m.caughtUpAt().CompareAndSwap(nil, new(m.finalHeight())); unvouched.IsZero() && m.Section != nil {
 		m.reader.raiseWatermark(0, true)
 	}
 	return readiness.Reason{}

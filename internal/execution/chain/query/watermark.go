@@ -26,7 +26,7 @@ type Watermark struct {
 
 	mu     sync.Mutex
 	height uint64
-	// vouched says that the node has served a head since the file was made. Until then, it may have had another.
+	// vouched says that the node has served a head on the new rules since the file was made. Until then, it may have had another.
 	vouched bool
 }
 
