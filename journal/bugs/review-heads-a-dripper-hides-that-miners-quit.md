@@ -10,4 +10,5 @@
 
 **Cost.** After a cut that left it among its peers, such a node says `mining` until the heavier chain is proved, as it did during the cut.
 
-**Tried against it.** Nothing more. A node that has just started still waits, on purpose: the peer may be honest, and days ahead on a slow line, and an override made there would undo those days. A peer that really mines a heavier chain also changes the cause. The runbook says which node to use, and `--force` works on any.
+**Tried against it.** A node that has just started still waits, on purpose: the peer may be honest, and days ahead on a slow line, and an override made there would undo those days. A peer that really mines a heavier chain also changes the cause. The runbook says which node to use, and `--force` works on any.
+That wait is open: `TestKnownIssueOnePeersClaimHidesThatTheMinersHaveQuitFromANodeThatHasJustStarted`.

@@ -10,5 +10,5 @@
 
 **Cost.** After a blackout of the mined chain, a node serves and takes transfers up to 10 s later. By arithmetic, chance makes such a gap at 4 starts in 10,000.
 
-**Tried against it.** The first case is a race, and was not played again. A node that was away for less than that gap can still do this, since a shorter gap is often chance. So can one that hears no other peer for 10 s. The README has both, as a head that is stale for 60 block times, and as engines that are cut off with miners.
+**Tried against it.** The first case is a race, and was not played again. A node that was away for less than that gap can still do this, since a shorter gap is often chance. So can one that hears no other peer for 10 s. A second reader showed the first after 11 block times: `TestKnownIssueAfterAVeryShortAbsenceANodeServesWhatItHasJustMined`. The README has the second as engines that are cut off with miners.
 On the real clock its test failed when the process was paused for 6 s, since the others then do come too late. So it runs on the virtual clock only.

@@ -10,4 +10,5 @@
 
 **Cost.** A node that heard of a real handoff from two peers serves its shadow chain again once four that mine it are its peers. It did so after the hour in any case.
 
-**Tried against it.** Nothing more. Liars who were once over half as many as all the honest peers that the node finds still hold it for the hour, or until a restart. It cannot tell them from honest peers that have left it among shadow miners.
+**Tried against it.** Liars who were once over half as many as all the honest peers that the node finds still hold it for the hour, or until a restart. It cannot tell them from honest peers that have left it among shadow miners.
+A second reader showed that, with three liars and five honest peers: `TestKnownIssueLiarsWhoWereOnceMostOfItsPeersHoldANodeForAnHour`.

@@ -222,6 +222,22 @@ func TestKeysWithNoRecordSayHereOnlyWhereAThirdOfTheOthersHave(t *testing.T) {
 	}
 }
 
+// The chain is long under way, but the one other that the node hears has slept since the genesis block.
+func TestKnownIssueAtTheGenesisBlockAKeyWithNoRecordSaysHereToStakeThatSlept(t *testing.T) {
+	b := newBench(t)
+	b.config.Unrecorded, b.nowMs = b.config.Keys, b.config.Clock.StartMs(1000)
+	b.restart()
+	b.step(Surveyed{})
+	var symptom error
+	for slot := beacon.Slot(1001); slot < 1020; slot++ {
+		if didSign(b.at(slot), here(beacon.Position{}, slot)) {
+			symptom = fmt.Errorf("it says here in slot %d, and has heard under a third", slot)
+		}
+		b.vote(signed(here(beacon.Position{}, slot), 1))
+	}
+	knownissue.Shows(t, symptom)
+}
+
 func TestOnlyAKeyOfTheSetThatHasNoRecordKeepsANodeOutOfAStalledRound(t *testing.T) {
 	for name, unrecorded := range map[string][]bls.PublicKey{"all have records": nil, "one outside the set has none": {{99}}} {
 		t.Run(name, func(t *testing.T) {

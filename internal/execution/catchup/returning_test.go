@@ -10,8 +10,24 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
-// Two engines come back together after some block times, and one has mined a few blocks before any peer answers.
-// The other answers first. If there was a blackout, nobody else has more.
+// comeBack starts two engines together after some block times, and one has mined a few blocks before any peer answers.
+// The other answers first. If there was a blackout, nobody else has more. The others are not started.
+func comeBack(t *testing.T, away uint64, blackout bool) (_ *engine, _ *chaintest.Node, head *ledger.Block) {
+	net := chaintest.NewNetwork(t)
+	others, returned, companion := net.Node(nil), net.Node(nil), net.Node(nil)
+	shared := others.Extend(ledger.KindWork, others.GenesisBlock(), 5)
+	returned.Take(shared...)
+	companion.Take(shared...)
+	resumed := returned.Make(ledger.KindWork, chaintest.Last(shared), away*chaintest.BlockTimeMs)
+	want := chaintest.Last(returned.Extend(ledger.KindWork, resumed, 3))
+	if !blackout {
+		want = chaintest.Last(others.Extend(ledger.KindWork, chaintest.Last(shared), int(away)+3))
+	}
+	justMined(net, want)
+
+	return start(t, returned, start(t, companion)), others, want
+}
+
 func TestANodeDoesNotServeWhatItHasJustMinedOnAStaleHeadBeforeOthersCanAnswer(t *testing.T) {
 	if race.Detector {
 		t.Skip("it needs the virtual clock, or the others might really come too late")
@@ -20,24 +36,11 @@ func TestANodeDoesNotServeWhatItHasJustMinedOnAStaleHeadBeforeOthersCanAnswer(t 
 		away     uint64
 		blackout bool
 	}{"after a blackout": {130, true}, "others mined on": {130, false}, "after a short absence": {15, false}} {
-		away, blackout := c.away, c.blackout
 		t.Run(name, func(t *testing.T) {
 			p2ptest.Bubble(t, func(t *testing.T) {
-				net := chaintest.NewNetwork(t)
-				others, returned, companion := net.Node(nil), net.Node(nil), net.Node(nil)
-				shared := others.Extend(ledger.KindWork, others.GenesisBlock(), 5)
-				returned.Take(shared...)
-				companion.Take(shared...)
-				resumed := returned.Make(ledger.KindWork, chaintest.Last(shared), away*chaintest.BlockTimeMs)
-				want := chaintest.Last(returned.Extend(ledger.KindWork, resumed, 3))
-				if !blackout {
-					want = chaintest.Last(others.Extend(ledger.KindWork, chaintest.Last(shared), int(away)+3))
-				}
-				justMined(net, want)
-
-				node := start(t, returned, start(t, companion))
+				node, others, want := comeBack(t, c.away, c.blackout)
 				for range 50 {
-					if time.Sleep(100 * time.Millisecond); !blackout && node.Status().Syncing.IsZero() {
+					if time.Sleep(100 * time.Millisecond); !c.blackout && node.Status().Syncing.IsZero() {
 						t.Fatalf("it serves block %d, and the others are at %d", node.Head().Height, want.Header.Height)
 					}
 				}

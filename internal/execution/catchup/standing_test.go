@@ -391,6 +391,33 @@ func TestTheWordOfTwoThatAHandoffIsFinalEndsWhenTwiceAsManyMineOn(t *testing.T) 
 	}
 }
 
+// The three were alone with the node for a moment, and have gone. Five honest peers are all that it finds.
+func TestKnownIssueLiarsWhoWereOnceMostOfItsPeersHoldANodeForAnHour(t *testing.T) {
+	all := freshSurvey().add(8, true, 0).peers
+	for i := range 3 {
+		all[i].Head, all[i].Finalized = ledger.Ref{Height: 1002}, ledger.Ref{Height: 1001}
+	}
+	var word handoffWord
+	now := time.Unix(1, 0)
+	word.handedOff(heardAt(all[:3], now))
+	word.handedOff(heardAt(all[:3], now.Add(dialWithin)))
+	var symptom error
+	if word.handedOff(heardAt(all[3:], now.Add(settledKeptFor))) {
+		symptom = errors.New("after an hour among honest peers it still takes the handoff for final")
+	}
+	knownissue.Shows(t, symptom)
+}
+
+func TestKnownIssueOnePeersClaimHidesThatTheMinersHaveQuitFromANodeThatHasJustStarted(t *testing.T) {
+	v := freshSurvey().aged(time.Hour).add(7, true, 0).add(1, true, 9999)
+	s := standing{heardSince: v.now.Add(-time.Hour)}
+	var symptom error
+	if doubt := s.doubt(v); doubt != minersQuit && !s.inTouch {
+		symptom = fmt.Errorf("after an hour it takes no transfers, and says %q", doubt)
+	}
+	knownissue.Shows(t, symptom)
+}
+
 // The miners have quit, and one chosen peer claims more work and drips its proof. An override needs that cause.
 // A node that has just started may be any distance behind that peer, and waits.
 func TestOnePeersClaimDoesNotHideThatTheMinersHaveQuitFromANodeThatSawThemGo(t *testing.T) {

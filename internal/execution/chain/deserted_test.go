@@ -1,9 +1,11 @@
 package chain_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -78,4 +80,29 @@ func TestADesertedFileUndoesNoHandoff(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownIssueAMinedChainWhoseValidatorsHaveLeftTakesNoTransfersUntilAFileSaysSo(t *testing.T) {
+	node, _, _ := newDeserted(t)
+	knownissue.Shows(t, refusal(node))
+}
+
+// The stake came back, and handed off under files that this node missed. It hears no validator, and its peers mine on.
+func TestKnownIssueANodeThatKeepsADesertedFileServesAShadowChain(t *testing.T) {
+	node, deserted, terminal := newDeserted(t)
+	check(t, node.SetSettings(deserted))
+	node.WantHead(chaintest.Last(node.Extend(ledger.KindWork, terminal, 3)))
+	var symptom error
+	if node.Status().Syncing.IsZero() {
+		symptom = errors.New("it serves blocks that were mined on the terminal block")
+	}
+	knownissue.Shows(t, symptom)
+}
+
+// Only a handoff pays deposits back, and only the validators of the beacon genesis can make one.
+func TestKnownIssueValidatorsWhoHaveLeftForGoodCannotBeReplaced(t *testing.T) {
+	node, deserted, head := newDeserted(t)
+	check(t, node.SetSettings(deserted))
+	another := &network.Beacon{Rules: network.DefaultRules(), DepositBlock: head.Header.Ref()}
+	knownissue.Shows(t, node.SetSettings(&network.Handoff{Beacon: another}))
 }

@@ -13,11 +13,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/lab/link"
 	"github.com/larchmont-pay/larchmont/internal/lab/plan"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
 	"github.com/larchmont-pay/larchmont/internal/lab/rehearse"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 )
 
 // playStory plays whole nodes in virtual time.
@@ -268,7 +271,7 @@ const sleeper, forgetful = 0, 1
 // playSleeper has a quarter of the stake sleep through some finality. After a blackout it is back first, with a node that
 // has lost those files, and together they hold over a third. It returns the finalized height before the blackout, and the
 // lowest that each of the two served until the others came back, or zero.
-func playSleeper(t *testing.T, lost []string) (before uint64, served [2]uint64) {
+func playSleeper(t *testing.T, lost []string, adopted bool) (before uint64, served [2]uint64) {
 	playStory(t, `nodes = 4, validators = 4, validator_nodes = 4, miners = 2, handoff_after = "5s"`, "terminal+1s", "", func(l *rehearse.Live) {
 		finalized := func(node int) uint64 { return l.API.Status(context.Background(), node).Finalized.Height }
 		awaitFinality(l)
@@ -278,6 +281,11 @@ func playSleeper(t *testing.T, lost []string) (before uint64, served [2]uint64) 
 		restart, others := l.Kill(forgetful, "both"), []func(){l.Kill(2, "both"), l.Kill(3, "both")}
 		for _, name := range lost {
 			must(t, os.RemoveAll(filepath.Join(string(l.Home(forgetful)), name)))
+		}
+		if adopted {
+			keys, err := keystore.List(l.Home(forgetful).ValidatorDir())
+			must(t, err)
+			must(t, signing.Begin(l.Home(forgetful), keys))
 		}
 		wake()
 		restart()
@@ -302,7 +310,7 @@ func wholeHome() []string { return []string{"engine", "consensus", "finalized", 
 func TestFinalizedAnswersDoNotGoBackBesideStakeThatSlept(t *testing.T) {
 	for name, lost := range map[string][]string{"control": nil, "chain data lost": {"engine", "consensus"}, "home lost": wholeHome()} {
 		t.Run(name, func(t *testing.T) {
-			before, served := playSleeper(t, lost)
+			before, served := playSleeper(t, lost, false)
 			if after := served[forgetful]; after < before && (after != 0 || lost == nil) {
 				t.Errorf("it served finalized height %d, and then %d", before, after)
 			}
@@ -311,4 +319,13 @@ func TestFinalizedAnswersDoNotGoBackBesideStakeThatSlept(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The key says `here` wherever it finds itself, as one on an old copy of its home does, and as an attacker can.
+func TestKnownIssueBesideAKeyThatIsAdoptedTooSoonStakeThatSleptServesItsOldFinalizedBlock(t *testing.T) {
+	var symptom error
+	if before, served := playSleeper(t, wholeHome(), true); served[sleeper] != 0 && served[sleeper] < before {
+		symptom = fmt.Errorf("it served finalized height %d, though %d was final before it started", served[sleeper], before)
+	}
+	knownissue.Shows(t, symptom)
 }
