@@ -13,3 +13,5 @@ If those come twice as fast as the snapshot has, it leaves it. Each snapshot tha
 A sole server can still keep to half of what the others can send, or to 4 Mbit/s.
 
 **Tried against it.** `TestASnapshotOnANarrowLineIsNotLeftForThatOfAnotherPeer`, in which the node's own line of 2 Mbit/s is what is slow.
+A second reader played an honest fetch of 89 MB beside five rivals, once each at 2, 1.5 and 1.25 Mbit/s. It kept its snapshot each time, and the probes made it 14, 19 and 24% longer.
+With the probes, `scenarios/long/slow-snapshot.toml` still passes in virtual time.

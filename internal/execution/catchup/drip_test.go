@@ -15,6 +15,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/lab/link"
 	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
@@ -22,6 +23,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // A node begins a snapshot of 32 chunks that only one peer offers, and that sends a chunk once serves returns true. An honest
@@ -200,6 +202,59 @@ func fetchFromALateServer(t *testing.T, failure error, strangers int) error {
 	return nil
 }
 
+func TestKnownIssueThreePeersThatFillANarrowLineWithJunkHoldAFetchForMinutes(t *testing.T) {
+	crowd{servers: 1, returners: 1, bitsPerSecond: narrowBitsPerSecond}.run(t, func(t *testing.T, n *chaintest.Network) {
+		if err := fetchBesideJunk(t, n, 0); err != nil {
+			t.Fatal(err)
+		}
+		knownissue.Shows(t, fetchBesideJunk(t, n, 3))
+	})
+}
+
+// The node's line has 2 Mbit/s, of which each stranger takes 0.6 for its junk. The one honest server is busy for 20 s.
+// The result is an error unless its full block, which alone takes under 20 s, comes within two minutes after that.
+func fetchBesideJunk(t *testing.T, n *chaintest.Network, strangers int) error {
+	address := func(i int) netip.AddrPort {
+		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{60, byte(i), 0, 1}), uint16(9000+i))
+	}
+	layout := link.Layout{Nodes: map[string]int{}, BitsPerSecond: narrowBitsPerSecond}
+	for i := range 2 + strangers {
+		layout.Nodes[address(i).String()] = i
+	}
+	memory := link.NewMemory(layout)
+	join := func(i, bytesPerSecond int, boot ...string) *engine {
+		return prepareOn(t, p2p.Config{
+			Layer: "test", Identity: p2p.NewIdentity(), Listen: address(i).String(), BootNodes: boot, BulkBytesPerSecond: bytesPerSecond,
+			Sockets: memory.Plug(link.Owner{Address: address(i).Addr(), Node: i, Layer: link.Engine, Delay: 50 * time.Millisecond}),
+		}, n.Node(nil, unchecked), Config{})
+	}
+	honest := join(0, 0)
+	block := honest.Mine(honest.GenesisBlock(), crowd{}.transfers(n, honest.GenesisBlock(), ledger.TransfersMax)...)
+	freeAt := time.Now().Add(20 * time.Second)
+	tamper(honest, "blocks/1", func(ctx context.Context, wanted *span) (*blockList, error) {
+		if time.Now().Before(freeAt) {
+			return nil, p2p.ErrBusy
+		}
+		return honest.honest().blocks(ctx, wanted)
+	})
+	node := join(1, 0, honest.startServing().host.Address()).startServing()
+	node.awaitPeers(1)
+	for i := range strangers {
+		dripper := join(2+i, 75_000, node.host.Address())
+		dripper.host.Serve(p2p.ServiceConfig{
+			Name: "blocks/1", RequestBytesMax: requestBytesMax, ResponseBytesMax: blocksBytesMax, Patient: true,
+			Handle: func(context.Context, p2p.PeerID, []byte) ([]byte, error) { return make([]byte, blocksBytesMax), nil },
+		})
+		dripper.startServing()
+		node.awaitPeers(2 + i)
+	}
+	_, err := node.syncer.fetchSpan(t.Context(), holders(&block.Header), span{Newest: block.Header.Hash(), Count: 1})
+	if late := time.Since(freeAt); err != nil || late > 2*time.Minute {
+		return errors.Join(fmt.Errorf("the fetch ended %v after the server was free", late), err)
+	}
+	return nil
+}
+
 // The node's own line is what is slow. A peer that comes later, with only newer snapshots, could send no faster.
 func TestASnapshotOnANarrowLineIsNotLeftForThatOfAnotherPeer(t *testing.T) {
 	crowd{servers: 2, returners: 1, bitsPerSecond: narrowBitsPerSecond}.run(t, func(t *testing.T, n *chaintest.Network) {
@@ -291,7 +346,11 @@ func (c hogs) fetchAmong(t *testing.T) {
 		grow(32)
 	}
 	final := grow(64 + c.since)
-	tamper(server, "chunk/1", func(ctx context.Context, wanted *chunkRequest) (*state.Chunk, error) {
+	chunks := 4
+	if c.nodeAt > 0 {
+		chunks = 1 // It may replay, once it has had a snapshot to lose.
+	}
+	server.serveBlocksAfter(chunks, func(ctx context.Context, wanted *chunkRequest) (*state.Chunk, error) {
 		server.Snapshots.Lease(wanted.Block, "honest")
 		if wanted.Block == hogged[c.count-1].Hash() {
 			joined.Store(true)
@@ -313,4 +372,28 @@ func (c hogs) fetchAmong(t *testing.T) {
 		_ = node.Follow(final, final)
 	}
 	t.Logf("it had caught up after %v", time.Since(began))
+}
+
+// serveBlocksAfter has an engine send no block until it has sent so many chunks of one snapshot.
+// Otherwise a replay, which a pruned history rules out, would hide that no snapshot ever ends.
+func (e *engine) serveBlocksAfter(chunks int, chunk func(context.Context, *chunkRequest) (*state.Chunk, error)) {
+	var mu sync.Mutex
+	var enough atomic.Bool
+	sent := map[wire.Hash]int{}
+	tamper(e, "chunk/1", func(ctx context.Context, wanted *chunkRequest) (*state.Chunk, error) {
+		answer, err := chunk(ctx, wanted)
+		mu.Lock()
+		defer mu.Unlock()
+		if err == nil {
+			sent[wanted.Block]++
+			enough.CompareAndSwap(false, sent[wanted.Block] >= chunks)
+		}
+		return answer, err
+	})
+	tamper(e, "blocks/1", func(ctx context.Context, wanted *span) (*blockList, error) {
+		if !enough.Load() {
+			return nil, errLacking
+		}
+		return e.honest().blocks(ctx, wanted)
+	})
 }

@@ -35,6 +35,8 @@ const (
 	backfillLegBlocks = 16
 	// keptDepthMax is a day of blocks at three a second, which is as long as peers keep a snapshot for its readers.
 	keptDepthMax = 256 * headersMax
+	// misledHalvings is far more than the one that an honest peer loses if its snapshot is gone by the time it is chosen.
+	misledHalvings = 8
 )
 
 var (
@@ -161,8 +163,8 @@ func (s *Syncer) fetchSnapshot(ctx context.Context, h hint, header *ledger.Heade
 // Only the heights at which every node keeps one count. At any other, a liar would be the only source, and
 // could draw the fetch out for as long as it liked.
 //
-// With lasting, it joins the readers of an old snapshot, wherever a peer has any. If this node is past all of those, there is
-// none to take, and the replay that follows is shorter than the one that they would need.
+// With lasting, only those count that a peer is sure to keep. Where its places are all taken, those are old. If this node is past
+// all of them, there is none to take, and the replay that follows is shorter than the one that they would need.
 func (s *Syncer) chooseSnapshot(ctx context.Context, trusted *ledger.Header, lasting bool) (*ledger.Header, error) {
 	begun, depthMax := s.chain.State().Importing(), uint64(headersMax)
 	if begun != nil || lasting {
@@ -207,15 +209,24 @@ func (s *Syncer) chooseSnapshot(ctx context.Context, trusted *ledger.Header, las
 	if resuming {
 		return nil, errNoResume
 	}
+	return s.newestWellBacked(headers, offers)
+}
+
+// newestWellBacked picks among the offers that were found on the chain. Any older one that outweighs them all was looked for
+// in vain, which can take longer than the pick is kept. So those who made it lose their credit.
+func (s *Syncer) newestWellBacked(found []ledger.Header, offers map[ledger.Ref]float64) (*ledger.Header, error) {
 	best := 0.0
-	for _, header := range headers {
+	for _, header := range found {
 		best = max(best, offers[header.Ref()])
 	}
-	headers = slices.DeleteFunc(headers, func(h ledger.Header) bool { return 2*offers[h.Ref()] <= best })
-	if len(headers) == 0 {
+	i := slices.IndexFunc(found, func(h ledger.Header) bool { return 2*offers[h.Ref()] > best })
+	if i < 0 {
 		return nil, errNoSnapshot
 	}
-	return &headers[0], nil
+	misled := func(offer ledger.Ref) bool { return offer.Height < found[i].Height && offers[offer] >= 2*best }
+	misleaders := slices.DeleteFunc(s.peers.All(), func(p peers.Peer) bool { return !slices.ContainsFunc(p.Snapshots, misled) })
+	s.sources.brokeOffer(misleaders, misledHalvings)
+	return &found[i], nil
 }
 
 // isOutweighed reports whether an older offer has twice as much behind it.

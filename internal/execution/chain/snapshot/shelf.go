@@ -80,14 +80,10 @@ func (s *Shelf) Offered() (headers []ledger.Header) {
 	return headers
 }
 
-// Lasting narrows a peer's offers, newest first, to those that it is keeping for readers, if there are any. Whoever
-// reads one of those is sure to keep it until it is a day old. A newer one may find no place left when its turn comes.
-func Lasting(offers []ledger.Ref) []ledger.Ref {
-	if len(offers) > offeredMax {
-		return offers[offeredMax:]
-	}
-	return offers
-}
+// Lasting narrows a peer's offers, newest first, to those that are sure of a place, since places go to the oldest.
+// Whoever reads one of those keeps it until it is a day old. The newest of them is an old one only while every place
+// is taken, and when its day ends they are all free.
+func Lasting(offers []ledger.Ref) []ledger.Ref { return offers[max(len(offers)-leasedMax, 0):] }
 
 // IsDueAt reports whether nodes keep a snapshot at a height.
 func (s *Shelf) IsDueAt(height uint64) bool { return height%s.everyBlocks == 0 }
