@@ -23,6 +23,7 @@ That is sound, and as strict: the same receipts, the same forgery and the same r
 | | P15 in `chaos`, which is new: twice an engine alone was killed for 2 s, with its disk intact. For under 0.2 s after its start it served its old head and finalized block, two blocks behind, and did not say `syncing` | [Fixed](bugs/promises-a-restarted-engine-is-leased-its-old-head.md). Nothing false was called final, and no node's own answers went back. By reading only: the planner's `compose` repeated the last head with the last lease while payloads were on their way, even to an engine that had restarted since |
 | [6](../docs/runs/promises/6-1c15a2b.txt) | P15 in `stalls`, P20 and P62 in `clocks` | Those two known issues alone. Every scenario finished, and `chaos` broke nothing |
 | [7](../docs/runs/promises/7-44472ce.txt) | P15 in `stalls`, P20 and P62 in `clocks` | Those two known issues alone |
+| [8](../docs/runs/promises/8-a0b50b4.txt) | P20 and P62 in `clocks` | That known issue alone. P15 held, and so did the eleven new scenarios. It took 16.5 minutes |
 
 ## Eleven more scenarios
 
@@ -51,4 +52,4 @@ It still opened at the same head. That is fixed in `98b2a14`. The consensus stor
 
 `stakes` was played once with epochs of full length too, on `a74ae26`. Only the slots were short. The set changed after 13 minutes, and everything held.
 
-**Still not played:** bids that are renewed and never paid; a hostile miner; and more of the libraries than the shop uses.
+**Still not played:** an old image of a whole disk (`records` copies files, which a node now notices); bids that are renewed and never paid; a hostile miner; and more of the libraries than the shop uses.
