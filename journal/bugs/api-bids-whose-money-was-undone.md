@@ -9,6 +9,7 @@ They are as many as a builder looks at, so its blocks would be empty until a sam
 
 **Test.** `TestBidsWhoseMoneyAReorgTookAwayKeepNobodyOutOfABlock`.
 
-**Cost.** An honest payer who was paid in an orphaned block waits behind the others, and is the first to give way in a full pool, until that audit. It reads 1,024 balances a second.
+**Cost.** An honest payer who was paid in an orphaned block waits behind the others until that audit. It reads 1,024 balances a second.
 
 **Tried against it.** Each of the three kinds of income, with the money gone and with it still there. It was not played on real nodes.
+A second reader used the doubt to [empty a funded payer out of a full pool](review-mempool-an-orphaned-payment-evicts-its-payee.md), which is mended.

@@ -271,6 +271,9 @@ func (p *Pool) admit(e *item) error {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if !p.auditNextVictims() {
+		return ErrFull
+	}
 	balance := p.funds.floor(e.transfer.Payer)
 	if !p.covers(balance, &e.transfer) || p.waiting.bucketFor(&e.transfer, balance) < bucketOf(e.transfer.Fee) {
 		balance = p.readBalance(e.transfer.Payer)
@@ -303,6 +306,26 @@ func (p *Pool) admit(e *item) error {
 		p.offer(&e.transfer)
 	}
 	return nil
+}
+
+// auditNextVictims reads the balance of a doubted payer before a newcomer takes its place, since whoever can have a block
+// orphaned can have anyone doubted. It lets go of the lock, and reports false if many in a row had their money.
+func (p *Pool) auditNextVictims() bool {
+	for range auditsMin {
+		if !p.full() || p.waiting.doubted.last == 0 {
+			return true
+		}
+		address := p.waiting.lanes.at(p.waiting.doubted.last).address
+		if p.funds.wasShort(address) {
+			return true
+		}
+		if balance := p.readBalance(address); !p.waiting.held(address).backedBy(balance) {
+			p.funds.noteShort(address)
+		} else if p.waiting.doubts(address) {
+			p.waiting.requeue(address, false)
+		}
+	}
+	return false
 }
 
 // covers counts the fees already promised, so that each place in the pool costs its holder a fee.

@@ -14,7 +14,7 @@ type funds struct {
 	key    func([32]byte) uint64
 	// moves counts the changes of head. A balance read before one may already be too high.
 	moves uint64
-	// short has the payers who, since the last of those, were read and lacked the money for a peer's transfer.
+	// short has the payers who, since the last of those, were read and lacked the money for a peer's transfer, or for those that wait.
 	short map[uint64]struct{}
 }
 

@@ -221,3 +221,35 @@ func TestBidsWhoseMoneyAReorgTookAwayKeepNobodyOutOfABlock(t *testing.T) {
 		}
 	}
 }
+
+// Whoever can have a block orphaned can pay anyone in it, and a doubted payer is the first to lose its places.
+func TestBeingPaidInAnOrphanedBlockCostsAPayerWhoHasTheMoneyNoPlace(t *testing.T) {
+	const size = 16
+	victim := ledger.Address{1}
+	for name, c := range map[string]struct {
+		payee   ledger.Address
+		balance ledger.Amount
+		kept    int
+	}{
+		"control":           {ledger.Address{9}, 1_000_000, size},
+		"it was paid":       {victim, 1_000_000, size},
+		"its money is gone": {victim, 0, 0},
+	} {
+		b := newBench(t, size, vfs.NewMem())
+		orphan := b.block(b.unsigned(2))
+		orphan[0].Block.Body.Transfers[0].Payee = c.payee
+		b.HeadMoved(nil, orphan)
+		for range size {
+			b.mustSubmit(b.bidding(victim[0], 2))
+		}
+		b.balances[victim] = c.balance
+		b.HeadMoved(orphan, b.block())
+		b.fill(3, size/2)
+		for range size / 2 {
+			b.AddRemote([]ledger.Transfer{b.signed(4, nil)})
+		}
+		if kept := b.waiting.held(victim).count; kept != c.kept {
+			t.Errorf("%s: after a flood at half its fee it has %d places, want %d", name, kept, c.kept)
+		}
+	}
+}
