@@ -9,16 +9,21 @@ A refund could pay only the least fee, so it waited for as long as that lasted.
 a payment of 1 from the merchant to itself at that fee, with the refund's reference. Each window's refund pays the highest fee of a raise in an earlier window. So there is still one transfer for each window.
 A raise that is sent twice costs only its fee. The ledger is unchanged, and the fix holds as well against a flood that really pays.
 
-The mempool is unchanged too: such bids still turn the least fee away, as [security.md](../../docs/security.md#what-is-not-defended) says. Until blocks have passed them over, no node can tell them from a real burst.
-A newcomer that displaced higher bids would let a payer displace real transfers for nothing. That was not built.
+The mempool judged each bid by its own age, which a renewal resets. It now also judges the crowd. If four blocks in a row had room and yet left a crowd waiting, it is *clogged*: places change hands
+in rotation, whatever the fees, and light payers are not paced. A block with a price, an outage or lagging finality ends that. The first four blocks of a flood still look like a real burst.
 
 **Test.** `TestARefundOutbidsAFloodAndIsStillPaidOnce` and `TestOnlyItsPayerCanRaiseARefundsFee`; `test/refund.test.ts` in the SDK.
 `TestBidsThatAreRenewedCannotKeepTheSuggestedFeeOutOrMakeItHigh` plays the first flood, and shows that a fee of 4 is in each next block.
+`TestBidsThatAreRenewedCannotKeepTheLeastFeeOutOfEmptyBlocks`, `TestInACloggedPoolANewcomerOutlastsAllThatWereThere` and `TestARealBacklogEndsAClog` are the mempool's.
 
 **Cost.** Under a flood a refund takes up to some eleven minutes, and the merchant's feed has one more entry. The raise goes by the highest suggestion, so that a liar cannot hold the refund back.
 A liar can therefore make a refund that has waited a minute pay 100 times the least fee, and each caller's raise as much.
+In a clogged mempool a high fee does not keep a place. A real transfer loses its own once as many newcomers have come as the mempool holds, or sooner if it took a stranded one's. Its node has passed it on by then.
 
 **Tried against it.** Six callers over two hours, a node that hides the flood, a flood that rises, one that ends after the raise, a raise that misses its window, and false raises from the customer.
 With either the window's rule or the check of a raise's payer taken out, the Go tests fail; without the first, two refunds are paid.
 It was also run on a devnet, behind a proxy that turned fees under 4 away. The command and the SDK each read the other's raise, and all callers named one refund for each of three payments.
 A second reader found no way to a second refund by reading both libraries, and had [a liar collect raise after raise](review-merchant-a-liar-has-many-raises-signed.md).
+
+A second reader found the mempool's half unmended, and built the rotation. It was tried on two mempools in one process, and not on real nodes: floods that are renewed every four blocks, for every block, and at a strained node.
+A payer who lets the crowd fall below half at one block in four starts the count again. Newcomers find room in those gaps, as [security.md](../../docs/security.md#what-is-not-defended) says.

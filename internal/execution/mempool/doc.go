@@ -11,7 +11,7 @@
 //     wants the room. When it is full, room is taken from the lowest fee, and there from the payer
 //     who holds most: for twice that fee, or for a payer who holds less.
 //   - Bids that blocks pass over set no price, and keep nobody out: they may be in no proposer's pool (price.go).
-//     Nor does any transfer that has waited through several blocks with room for it.
+//     Nor does any transfer that has waited through several blocks with room for it, nor a crowd that is renewed meanwhile.
 //   - While blocks are being made, clients may lengthen a long backlog only slowly (pace.go).
 //   - Nothing is dropped silently while there is room. A transfer leaves when the head chain
 //     includes it, and returns if that block is orphaned; or when both chain time and the clock pass its

@@ -85,7 +85,7 @@ func (p *Pool) paced(payer ledger.Address, in bucket) bool {
 		over += p.waiting.doubtedCount
 	}
 	if over < 0 || p.stalled() || in > p.waiting.lowest && in >= bucketOf(p.SuggestedFee()) ||
-		over < p.ceiling/lightShare && p.waiting.held(payer).count < lightPayerMax {
+		(over < p.ceiling/lightShare || p.waiting.clogged()) && p.waiting.held(payer).count < lightPayerMax {
 		return false
 	}
 	p.heldBack = true

@@ -270,6 +270,7 @@ func (p *Pool) include(block *ledger.Block, ids []wire.Hash) {
 			p.waiting.remove(at)
 		}
 	}
+	p.noteClog(p.blockPrices[block.Header.Height%soonBlocks])
 	// Each payer goes to the back of the line, in the order of its last transfer. That is done only once for each,
 	// since it may have hundreds of lanes.
 	var payers []ledger.Address
@@ -325,7 +326,9 @@ func (p *Pool) insert(e *item) error {
 		if victim == 0 {
 			return ErrFull
 		}
-		p.waiting.remove(victim)
+		if p.waiting.remove(victim); victim == p.waiting.hand {
+			p.waiting.hand++
+		}
 	}
 	if !p.waiting.add(e) {
 		return ErrFull

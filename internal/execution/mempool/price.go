@@ -15,6 +15,9 @@ import (
 //
 // Time tells the rest. A transfer is stranded if it has waited through the last few blocks, though each had room
 // for it or took a lower fee. It is still offered to peers, but is the first to lose its place, and holds no client back.
+//
+// A payer can renew its bids before they are that old. So the pool as a whole is clogged if each of the last few blocks had
+// room, and yet left a crowd here. Then no fee proves anything, and places change hands in rotation.
 
 const (
 	// pricedTransfersMin is the fewest that a builder stops at for lack of time. A smaller block had room to spare,
@@ -82,13 +85,42 @@ func (q *queues) passedOverVictim(newcomer bucket) slot {
 // missed is how many blocks have come while the transfer has waited here.
 func (q *queues) missed(e *entry) uint16 { return q.blocks - e.cameAfter }
 
-// findStranded finds none while blocks are not being made, or may be small for the sake of finality.
+// noteClog judges a block, once its transfers have left. A crowd is half of the fewest at which anyone is turned away.
+func (p *Pool) noteClog(price bucket) {
+	q := p.waiting
+	if price == 0 && q.places() > p.lastBlocksTransfers() && 2*q.places() >= min(p.config.TransfersMax, strainedBacklogMin) {
+		q.cloggedBlocks = min(q.cloggedBlocks+1, soonBlocks)
+	} else {
+		q.cloggedBlocks = 0
+	}
+}
+
+func (q *queues) clogged() bool { return q.cloggedBlocks == soonBlocks }
+
+// nextInRotation returns the first entry at or after the hand. A newcomer gets that slot or a lower one, so
+// it is the last that the hand comes back to. A payer who holds half gets none, since it would only displace its own.
+func (q *queues) nextInRotation(payer ledger.Address) slot {
+	if 2*q.held(payer).count >= q.len() {
+		return 0
+	}
+	for ; ; q.hand++ {
+		if q.hand == 0 || q.hand > q.entries.end() {
+			q.hand = 1
+		}
+		if q.entries.holds(q.hand) {
+			return q.hand
+		}
+	}
+}
+
+// findStranded finds none, and ends a clog, while blocks are not being made, or may be small for the sake of finality.
 func (p *Pool) findStranded() {
 	lagging := p.config.Unfinalized != nil && p.config.Unfinalized() >= soonBlocks
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	q, price := p.waiting, slices.Max(p.blockPrices[:])
 	if q.stranded = nil; lagging || p.stalled() {
+		q.cloggedBlocks = 0
 		return
 	}
 	for i, e := range q.entries.all() {

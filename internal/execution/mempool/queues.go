@@ -96,6 +96,9 @@ type queues struct {
 	blocks uint16
 	// stranded lists the entries that were so at the last upkeep. See price.go.
 	stranded []slot
+	// cloggedBlocks is how many in a row had room and left a crowd, and hand is where the rotation has got to. Likewise.
+	cloggedBlocks int
+	hand          slot
 }
 
 func newQueues(minFee ledger.Amount) *queues {
@@ -291,8 +294,8 @@ func (q *queues) counted(fee ledger.Amount, in bucket) ledger.Amount {
 }
 
 // victim returns the entry that must give way to a newcomer, or zero if none must. That is the newest of a doubted
-// payer, or one that is stranded, or else the newest of the longest lane in the lowest bucket. The last gives way to twice
-// its fee; or to an equal fee, if its lane would still be as long as the newcomer's. One who is
+// payer, or one that is stranded, or the next in a clogged pool, or else the newest of the longest lane in the lowest bucket.
+// The last gives way to twice its fee; or to an equal fee, if its lane would still be as long as the newcomer's. One who is
 // displaced pays nothing, so a smaller step would let a place be relayed for free many times.
 // Failing those, it is a bid that blocks pass over.
 func (q *queues) victim(it *item) slot {
@@ -301,6 +304,9 @@ func (q *queues) victim(it *item) slot {
 	}
 	if stranded := q.strandedVictim(); stranded != 0 {
 		return stranded
+	}
+	if q.clogged() {
+		return q.nextInRotation(it.transfer.Payer)
 	}
 	if q.weakest.Len() == 0 || q.weakest.at(0).bucket > it.bucket {
 		return q.passedOverVictim(it.bucket)

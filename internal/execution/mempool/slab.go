@@ -31,6 +31,9 @@ type chunk[T any] struct {
 // at is valid until the slot is freed.
 func (s *slab[T]) at(i slot) *T { return &s.chunks[(i-1)/chunkSlots].items[(i-1)%chunkSlots] }
 
+// end is the highest slot that may be asked about.
+func (s *slab[T]) end() slot { return slot(len(s.chunks) * chunkSlots) }
+
 func (s *slab[T]) holds(i slot) bool {
 	c, within := s.chunks[(i-1)/chunkSlots], (i-1)%chunkSlots
 	return c != nil && c.used[within/64]>>(within%64)&1 == 1

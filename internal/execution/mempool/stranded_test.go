@@ -2,6 +2,8 @@ package mempool
 
 import (
 	"errors"
+	"math"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -141,8 +143,7 @@ func TestANewcomerInAStrandedTransfersPlaceKeepsIt(t *testing.T) {
 	}
 }
 
-// Each new flood takes the places of the last, just as those have become stranded. That turns the least fee away,
-// so whoever must get in pays what is suggested, as a refund does once it has been raised.
+// Each new flood takes the places of the last, just as those have become stranded.
 func TestBidsThatAreRenewedCannotKeepTheSuggestedFeeOutOrMakeItHigh(t *testing.T) {
 	const size, floods = 2 * soonTransfersMin, 5
 	s := newSplit(t, size)
@@ -158,6 +159,80 @@ func TestBidsThatAreRenewedCannotKeepTheSuggestedFeeOutOrMakeItHigh(t *testing.T
 			if paid := s.proposer.blockSizes[s.height%soonBlocks]; paid != 1 {
 				t.Fatalf("a block holds %d transfers, where only the one at the suggested fee can be paid", paid)
 			}
+		}
+	}
+}
+
+// Each new flood takes the places of the last, just as those have become stranded. The first cannot be told from a burst.
+func TestBidsThatAreRenewedCannotKeepTheLeastFeeOutOfEmptyBlocks(t *testing.T) {
+	const size, floods = 2 * soonTransfersMin, 5
+	for name, c := range map[string]struct {
+		places, laterEvery int // In blocks.
+		flood              func(*split)
+	}{
+		"every four blocks": {size, soonBlocks, func(s *split) { s.bidForFree(1, size, 2) }},
+		"for every block":   {size, 1, func(s *split) { s.bidForFree(4, size/4, 2) }},
+		"by peers of a slow node": {200_000, soonBlocks, func(s *split) {
+			s.gateway.ceiling = math.MaxInt32 // What peers relay is not paced.
+			s.bidForFree(1, 2*strainedBacklogMin, 2)
+			s.gateway.Strain()
+			s.gateway.setCeiling()
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSplit(t, c.places)
+			for block := range floods * soonBlocks {
+				if block == 0 || block >= soonBlocks && block%c.laterEvery == 0 {
+					c.flood(s)
+				}
+				taken := s.gateway.fill(2, 1)
+				s.nextBlock()
+				if paid := s.proposer.blockSizes[s.height%soonBlocks]; paid != len(taken) || block >= soonBlocks && paid != 1 {
+					t.Fatalf("%d at the least fee got in before block %d, which holds %d", len(taken), block, paid)
+				}
+			}
+		})
+	}
+}
+
+func TestInACloggedPoolANewcomerOutlastsAllThatWereThere(t *testing.T) {
+	const size = 64
+	s := newSplit(t, size)
+	s.bidForFree(1, size, 2)
+	for range soonBlocks {
+		s.nextBlock()
+	}
+	s.bidForFree(1, size, 2)
+	own := s.gateway.unsigned(2)
+	s.gateway.mustSubmit(own)
+	s.bidForFree(3, (size-1)/3, 200)
+	if _, held := s.gateway.Get(s.gateway.id(own)); !held {
+		t.Error("higher bids displaced it, though blocks take none of them")
+	}
+}
+
+func TestARealBacklogEndsAClog(t *testing.T) {
+	const size = 8 * pricedTransfersMin
+	for name, c := range map[string]struct {
+		then    func(*bench)
+		refusal error
+	}{
+		"control":       {func(*bench) {}, nil},
+		"a full block":  {func(b *bench) { b.HeadMoved(nil, b.block(slices.Repeat(b.candidates()[:1], pricedTransfersSure)...)) }, ErrFull},
+		"finality lags": {func(b *bench) { b.config.Unfinalized = func() uint64 { return soonBlocks }; b.tick() }, ErrFull},
+		"an outage":     {func(b *bench) { b.nowMs += 2 * uint64(stallAfter.Milliseconds()); b.tick() }, ErrFull},
+	} {
+		s := newSplit(t, size)
+		s.bidForFree(1, size, 2)
+		for range soonBlocks {
+			s.nextBlock()
+		}
+		b := s.gateway
+		b.fillWithBids(size, 2)
+		c.then(b)
+		b.fillWithBids(size-b.Len(), 2)
+		if err := b.submit(b.unsigned(2)); !errors.Is(err, c.refusal) {
+			t.Errorf("%s: a lower fee gets %v, want %v", name, err, c.refusal)
 		}
 	}
 }
