@@ -66,10 +66,13 @@ func worthASnapshot(accounts uint64) (gapBlocks uint64) {
 	return max(snapshotGapMin, accounts/accountsPerBlock)
 }
 
-// halfHavePruned counts only witnesses that are past the handoff. The rest could not help anyway. Half of them
-// are enough, since four subnets can be the other half, and it matters only once replaying has failed.
-func halfHavePruned(all []peers.Peer, height uint64) bool {
-	past := witnesses(slices.DeleteFunc(slices.Clone(all), func(p peers.Peer) bool { return p.Head == p.LastWork }))
+// halfHavePruned counts only witnesses that are past the handoff, and have pruned the height or are beyond the tip.
+// The rest could not help anyway. Half of them are enough, since four subnets can be the other half, and it matters
+// only once replaying has failed.
+func halfHavePruned(all []peers.Peer, height, tip uint64) bool {
+	past := witnesses(slices.DeleteFunc(slices.Clone(all), func(p peers.Peer) bool {
+		return p.Head == p.LastWork || p.Head.Height <= tip && p.HistoryFrom <= height
+	}))
 	pruned := count(past, func(p *peers.Peer) bool { return p.HistoryFrom > height })
 	return pruned > 0 && 2*pruned >= len(past)
 }

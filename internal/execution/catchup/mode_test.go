@@ -198,7 +198,7 @@ func TestCallersCannotHideThatTheChosenPeersHavePruned(t *testing.T) {
 		honest = append(honest, peer(10+subnet, true, 500))
 		all = append(all, peer(subnet, true, 0), peer(subnet, false, 0))
 	}
-	if all = append(all, honest...); !halfHavePruned(honest, 100) || !halfHavePruned(all, 100) || halfHavePruned(all, 500) {
+	if all = append(all, honest...); !halfHavePruned(honest, 100, 99) || !halfHavePruned(all, 100, 99) || halfHavePruned(all, 500, 499) {
 		t.Error("it is wrong about what they have pruned")
 	}
 }

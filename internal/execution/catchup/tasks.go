@@ -110,7 +110,7 @@ func (d *syncTasks) perform(ctx context.Context, duty func(context.Context) erro
 func (d *syncTasks) fillIn(ctx context.Context, wanted *chain.Wanted) error {
 	d.mode.jumped = true
 	plan := d.chain.Plan()
-	if wanted.Finalized != nil && d.mode.wantsSnapshot(false, halfHavePruned(d.peers.All(), wanted.BackfillTo)) {
+	if wanted.Finalized != nil && d.mode.wantsSnapshot(false, halfHavePruned(d.peers.All(), wanted.BackfillTo, wanted.BackfillTo)) {
 		if err := d.trySnapshot(ctx, wanted.Finalized); !errors.Is(err, errNoPatience) {
 			return d.haltIfRefused(plan, wanted.Finalized, err)
 		}
@@ -127,7 +127,8 @@ func (d *syncTasks) reachFinalized(ctx context.Context, final *ledger.Header) er
 	}
 	gapBlocks := final.Height - min(final.Height, at.Tip.Height)
 	far := gapBlocks > d.snapshotBeyondBlocks() && !d.wouldLoseALongHistory(final)
-	jump := d.mode.wantsSnapshot(far, halfHavePruned(d.peers.All(), d.mode.firstNeeded(at.Tip.Height, at.Floor)))
+	pruned := halfHavePruned(d.peers.All(), d.mode.firstNeeded(at.Tip.Height, at.Floor), at.Tip.Height)
+	jump := d.mode.wantsSnapshot(far, pruned)
 	guarded := d.chain.CheckReplaceable()
 	if jump && guarded == nil && d.snapshotBeyondBlocks() < alwaysReplayBlocks {
 		if err := d.trySnapshot(ctx, final); !errors.Is(err, errNoPatience) {
