@@ -11,3 +11,4 @@
 **Cost.** The store's format is `engine/10`. A look-up of an unknown id asks a volume for each 37 hours of history: 58 for 90 days. Up to 37 hours of dead hints still count against the budget.
 
 **Tried against it.** The first fix wrote no hints on a node that held under eight days. A second reader showed that a budget of ten days then shrank to eight in 38 days. This rule replaces that one.
+A second reader of this one played 30 random histories of an archive's index, with pruning, late writes, power cuts, the restart of a snapshot and changes of kind. None of 86,738 look-ups missed.

@@ -17,3 +17,6 @@ After an attack the latecomers have fewer and larger validators: twice the attac
 
 **Tried against it.** An attacker who pays the price of each place, with half a million least deposits' worth, and a block that calls too small a deposit applied.
 The registry's 8,192 seats are another limit, which `min_stake` prices, and are as they were.
+A second reader found that the fix helps only large depositors. With 10,296 least deposits' worth, a payer shut out 1,448 deposits of just under 64 each, which together were nine times its money.
+The least deposit is now shut out by 4,096, where it took 8,192. That part is open, as `TestKnownIssueATenthOfTheMoneyShutsOutManySmallerValidatorsWhoComeLater`.
+By reading, builder, verifier and replay take the price from the same `apply.TermsOf`, and the count from the queue that a snapshot carries.

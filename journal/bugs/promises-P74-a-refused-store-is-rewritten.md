@@ -8,6 +8,7 @@
 
 **Test.** `TestAStoreThatCannotBeMigratedIsRefusedWithItsRemedyAndLeftAsItWas` now compares the files' names and sizes.
 
-**Cost.** Each start reads the store's log twice. That is at most some tens of megabytes, and was not timed.
+**Cost.** Each start reads the store's log twice. On a busy machine that added 0.09 to 0.16 s with a log of 8 MB, in an opening of about a second, and 0.25 to 0.33 s with one of 24 MB.
 
 **Tried against it.** The tests of flipped bits and failed operations pass with it.
+A second reader counted the operations on copies of a running store, with a long log, after an ingestion and after a very large batch. A refusal wrote nothing but the lock.

@@ -13,6 +13,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -345,4 +346,28 @@ func TestAWorkBlockDeclinesADepositBelowThePriceOfItsPlace(t *testing.T) {
 		b.CommitBody(b.Body.IDs(net.ChainID))
 	})), blocktree.ErrInvalid)
 	node.Take(block)
+}
+
+// The queue goes by who came first. Had the largest deposits the places, the others would have nine tenths of the stake.
+func TestKnownIssueATenthOfTheMoneyShutsOutManySmallerValidatorsWhoComeLater(t *testing.T) {
+	const offered = 64*ledger.DepositMin - 1
+	net := chaintest.NewNetwork(t)
+	node := net.Node(&network.Handoff{})
+	var flood, others []ledger.Transfer
+	var tiedUp ledger.Amount
+	for place := uint32(0); ledger.PlacePrice(ledger.KindWork, place) <= offered; place++ {
+		price := ledger.PlacePrice(ledger.KindWork, place)
+		flood, tiedUp = append(flood, net.Pay(0, ledger.StakingAccount, price)), tiedUp+price
+	}
+	for range 9*tiedUp/offered + 1 {
+		others = append(others, net.Pay(1, ledger.StakingAccount, offered))
+	}
+	if slices.Contains(node.Mine(node.GenesisBlock(), others...).Body.Outcomes, ledger.Declined) {
+		t.Fatal("they are declined even if they come first")
+	}
+	var symptom error
+	if !slices.Contains(node.Mine(node.Mine(node.GenesisBlock(), flood...), others...).Body.Outcomes, ledger.Applied) {
+		symptom = fmt.Errorf("deposits of %s in all shut out %d of %s each", tiedUp, len(others), offered)
+	}
+	knownissue.Shows(t, symptom)
 }
