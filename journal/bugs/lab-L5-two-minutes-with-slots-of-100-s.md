@@ -10,10 +10,13 @@ are 137.5: 3 turns and two windows. The late transfer was sent 14 s into such a 
 With real slots of 2 s that gap is 2.75 s.
 
 **Fix.** The scenario's slot is 30 s. Its days, load and faults are the same, and so is the 120 s. It now takes eight absent proposers in a row to fail, which is one round in 65,536, and only in those few slots.
+But 120 s is now four slots, where it was 1.2. So the scenario also sets `calm_wait` to 1.2 slots. That binds every transfer but those that wait in the 8 slots after a fault begins or ends.
 
-**Test.** `TestEveryKeptScenarioLeavesTimeForSevenAbsentProposers`, which fails with the old slot.
+**Test.** `TestEveryKeptScenarioLeavesTimeForSevenAbsentProposers`, which fails with the old slot, and `TestCalmWaitLeavesOutOnlyTheSlotsAfterAFaultBeginsOrEnds`.
 
 **Cost.** None to the node. The scenario has over three times the slots, and takes 40 minutes where it took 29. CI does not play it.
 
 **Tried against it.** Allowing 120 s or 4 slots, whichever is longer. A second reader found that looser, and it was undone.
 With slots of 30 s the seven wipes passed, and so did the whole scenario, in one run each.
+A second reader judged the failed record again, and agreed: the late transfer was sent a slot and a half after a wipe, and away from faults none waited over 36 s of the 120.
+The shorter slot alone was as loose as the limit that had been undone, so `calm_wait` was added. The seven wipes passed with it, in one run. The whole scenario has not been played with it.

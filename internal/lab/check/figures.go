@@ -18,6 +18,8 @@ type Figures struct {
 	HandoffGapMs int64 `json:"handoff_gap_ms"`
 	// LongestSilenceMs is the longest time under load, from the terminal block on, in which no client got a receipt.
 	LongestSilenceMs int64 `json:"longest_silence_ms"`
+	// CalmWaitMs is the longest wait, from the first finality on, that met no fault's beginning or end.
+	CalmWaitMs int64 `json:"calm_wait_ms"`
 	// RecoveryMs is the worst of the QuorumReturns, from the undoing of a fault to new finality.
 	RecoveryMs    int64 `json:"recovery_ms"`
 	QuorumReturns int   `json:"quorum_returns"`
@@ -100,6 +102,7 @@ func (r *run) measure() (f Figures) {
 		}
 	}
 	r.measureWaits(&f)
+	f.CalmWaitMs = r.calmWaitMs()
 	r.countTransfers(&f)
 	r.measureBacklogs(&f)
 	for i := range r.Blocks {
@@ -165,6 +168,29 @@ func (r *run) measureWaits(f *Figures) {
 	for i := 1; i < len(receipts) && receipts[i-1] < r.healedMs; i++ {
 		f.LongestSilenceMs = max(f.LongestSilenceMs, receipts[i]-receipts[i-1])
 	}
+}
+
+// unsettledSlots is how long proposers may be waited for in vain, once they have gone or come back. One keeps
+// its long window for 3 slots after a vote (rule 5), and a run of such windows that begins then may take 4 more.
+const unsettledSlots = 8
+
+func (r *run) calmWaitMs() (worstMs int64) {
+	firstFinalMs := r.firstFinalPayloadAfter(r.terminalMs)
+	for i := range r.Transfers {
+		t := &r.Transfers[i]
+		if t.Kind != record.Ordinary {
+			continue
+		}
+		waitMs, _ := r.waitOf(t)
+		wait := interval{max(t.ArrivalMs, firstFinalMs), t.ArrivalMs + waitMs}
+		met := func(atMs int64) bool {
+			return atMs <= wait.untilMs && wait.fromMs <= atMs+unsettledSlots*r.Setup.SlotMs
+		}
+		if !slices.ContainsFunc(r.Faults, func(f record.Fault) bool { return met(f.FromMs) || met(f.UntilMs) }) {
+			worstMs = max(worstMs, wait.untilMs-wait.fromMs)
+		}
+	}
+	return worstMs
 }
 
 func (r *run) countTransfers(f *Figures) {

@@ -63,6 +63,19 @@ func TestABusyMachineExcusesOnlyALittleSlownessInRecovering(t *testing.T) {
 	}
 }
 
+func TestCalmWaitLeavesOutOnlyTheSlotsAfterAFaultBeginsOrEnds(t *testing.T) {
+	for late, counts := range map[int]bool{10: true, 22: false, 35: true, 52: false, 65: true} {
+		rec := honest()
+		rec.Setup.Expect.CalmWaitMs, rec.Faults = 5000, []record.Fault{fault("kill", 20, 50, 3)}
+		if misses(rec, false, "calm_wait") {
+			t.Fatal("an honest record missed it")
+		}
+		if rec.Transfers[late].Answers[0].AtMs += 1001; misses(rec, false, "calm_wait") != counts {
+			t.Errorf("whether a long wait in slot %d counts should be %t", late, counts)
+		}
+	}
+}
+
 func TestWorkRateCountsAMinerThatIsDownAndNotOneThatHasQuit(t *testing.T) {
 	for action, want := range map[string]float64{"kill": 30.0 / 60, "stop_mining": 30.0 / 40} {
 		rec := honest()

@@ -66,6 +66,7 @@ func missed(want record.Expect, f Figures, promisesOnly bool) (misses []string) 
 	}
 	atMost("wait_p99", f.Wait.P99, want.WaitP99Ms)
 	atMost("wait_max", f.Wait.Max, want.WaitMaxMs)
+	atMost("calm_wait", f.CalmWaitMs, want.CalmWaitMs)
 	recoversIn("catch_up_time", f.CatchUp.WorstMs, want.CatchUpTimeMs)
 	atMost("handoff_gap", f.HandoffGapMs, want.HandoffGapMs)
 	atMost("longest_silence", f.LongestSilenceMs, want.LongestSilenceMs)

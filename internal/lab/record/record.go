@@ -88,6 +88,7 @@ type Expect struct {
 	Eras               int     `json:"eras,omitempty"`
 	Snapshots          int     `json:"snapshots,omitempty"`
 	IdleSyncingMs      int64   `json:"idle_syncing_ms,omitempty"`
+	CalmWaitMs         int64   `json:"calm_wait_ms,omitempty"`
 	// LoadWaitP99Ms has the ceiling of each [[load]] block.
 	LoadWaitP99Ms []int64 `json:"load_wait_p99_ms,omitempty"`
 }

@@ -216,8 +216,8 @@ func (r *run) setup(ctx context.Context) *record.Setup {
 		LinkDelayMs:   [2]int64{hop.Min.Milliseconds(), hop.Max.Milliseconds()},
 		Expect: record.Expect{
 			WaitP99Ms: expect.WaitP99.Milliseconds(), WaitMaxMs: expect.WaitMax.Milliseconds(), HandoffGapMs: expect.HandoffGap.Milliseconds(),
-			CatchUpTimeMs: expect.CatchUpTime.Milliseconds(),
-			RecoveryMs:    expect.Recovery.Milliseconds(), WorkRateShare: expect.WorkRateShare,
+			CatchUpTimeMs: expect.CatchUpTime.Milliseconds(), CalmWaitMs: expect.CalmWait.Milliseconds(),
+			RecoveryMs: expect.Recovery.Milliseconds(), WorkRateShare: expect.WorkRateShare,
 			TerminalCandidates: expect.TerminalCandidates, ShadowBlocks: expect.ShadowBlocks, CatchUpBlocks: expect.CatchUpBlocks,
 			LongestSilenceMs: expect.LongestSilence.Milliseconds(), RSSMB: expect.RSSMB, BusyAnswers: expect.BusyAnswers,
 			Eras: expect.Eras, Snapshots: expect.Snapshots, IdleSyncingMs: expect.IdleSyncing.Milliseconds(),

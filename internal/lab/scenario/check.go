@@ -63,7 +63,7 @@ func (s *Scenario) check() error {
 	e := s.Expect
 	r.share("work_rate_share", e.WorkRateShare)
 	r.require(min(e.Recovery.Duration, e.IdleSyncing.Duration) >= 0, "recovery and idle_syncing cannot be negative")
-	r.require(min(e.WaitP99.Duration, e.WaitMax.Duration, e.HandoffGap.Duration, e.LongestSilence.Duration, e.CatchUpTime.Duration) >= 0 &&
+	r.require(min(e.WaitP99.Duration, e.WaitMax.Duration, e.CalmWait.Duration, e.HandoffGap.Duration, e.LongestSilence.Duration, e.CatchUpTime.Duration) >= 0 &&
 		min(e.TerminalCandidates, e.ShadowBlocks, e.CatchUpBlocks, e.RSSMB, e.BusyAnswers, e.Eras, e.Snapshots) >= 0,
 		"nothing can be negative")
 	return errors.Join(r.broken...)

@@ -162,6 +162,7 @@ func (t Target) Live() bool { return t.Proposers > 0 || t.Aggregators > 0 }
 type Expect struct {
 	WaitP99            Duration `toml:"wait_p99"`
 	WaitMax            Duration `toml:"wait_max"`
+	CalmWait           Duration `toml:"calm_wait"`
 	HandoffGap         Duration `toml:"handoff_gap"`
 	TerminalCandidates int      `toml:"terminal_candidates"`
 	ShadowBlocks       int      `toml:"shadow_blocks"`
