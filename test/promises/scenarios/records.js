@@ -24,15 +24,15 @@ export default async function (ctx) {
   net.restake(taker, 3);
   await sleep(10_000);
 
-  const putBack = [victim, "is put back whole", () => net.putBackHome(victim, "old")];
+  const putBack = (asImage) => [victim, `is put back whole, from ${asImage ? "an image" : "a copy of its files"}`, () => net.putBackHome(victim, "old", { asImage })];
   const importAgain = [taker, "loses its home, and imports the old export again", async () => {
     await net.loseHome(taker);
     for (const key of giver.keys) fs.rmSync(join(taker.home, `keys/validators/${key}.json`));
     fs.copyFileSync(net.path("kept.json"), net.path("moving.json"));
     await rec.must("validator", "import", net.path("moving.json"), "--home", taker.home, ...password);
   }];
-  for (const inStall of [false, true, true]) {
-    for (const [node, what, spoil] of random.shuffled([putBack, importAgain])) {
+  for (const [inStall, asImage] of [[false, true], [true, true], [true, true], [true, false]]) {
+    for (const [node, what, spoil] of random.shuffled([putBack(asImage), importAgain])) {
       ctx.story(`${node.name} ${what}; in a stall: ${inStall}`);
       // The node hears the last votes and the others do not hear its own, so it may be alone in having finalized.
       if (inStall) net.links.moreMs = (a, b) => (a === second && b !== node) || (b === second && a !== node) ? 1500 : 0, await sleep(3000), net.cut([[first], [second]], { resets: true }), await sleep(500);
