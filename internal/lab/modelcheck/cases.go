@@ -19,6 +19,9 @@ const (
 	NoRestartRule               Weakening = "there is no restart rule"
 	StaleCertificate            Weakening = "an old certificate ends a restart"
 	FinalizeARoundEarly         Weakening = "after a restart, finalizing resumes a round early"
+	ExportIsWhole               Weakening = "an export passes for the key's whole past"
+	ImporterFinalizesEarly      Weakening = "an importer finalizes in the round after its export's"
+	ImporterAlwaysSitsOut       Weakening = "an importer sits out every stalled round"
 	// NotarizationStaysHidden breaks no rule. It is the one risk that rule 12 ("Starting") admits.
 	NotarizationStaysHidden Weakening = "a notarization stays hidden from a whole quorum"
 )
@@ -40,7 +43,9 @@ type Case struct {
 	Validators, Dishonest, Down int
 	Rounds, NextEraRounds       int8
 	// LostDisk lets one honest validator lose its disk, once, at any moment.
-	LostDisk  bool
+	LostDisk bool
+	// Imports has that validator export its key instead. The file is imported this often, each time after the last home is lost.
+	Imports   int8
 	Watch     Watch
 	Weakening Weakening
 	Want      Flaw
@@ -51,7 +56,9 @@ func (c Case) String() string {
 	if c.NextEraRounds > 0 {
 		text += fmt.Sprintf(" and %d of a new set", c.NextEraRounds)
 	}
-	if c.LostDisk {
+	if c.Imports > 0 {
+		text += fmt.Sprintf(", an export with %d imports", c.Imports)
+	} else if c.LostDisk {
 		text += ", a lost disk"
 	}
 	if c.Weakening != "" {
@@ -71,6 +78,8 @@ func Cases() []Case {
 		{Validators: 4, Rounds: 3, LostDisk: true, Watch: OwnVotes},
 		{Validators: 6, Down: 2, Rounds: 3, LostDisk: true, Watch: OwnVotes},
 		{Validators: 4, Rounds: 2, LostDisk: true, Watch: FinalityAlone, Weakening: NotarizationStaysHidden},
+		{Validators: 4, Rounds: 3, LostDisk: true, Imports: 2, Watch: OwnVotes},
+		{Validators: 6, Down: 2, Rounds: 3, LostDisk: true, Imports: 1, Watch: OwnVotes},
 
 		{Validators: 6, Dishonest: 2, Rounds: 3, Want: Conflict},
 		{Validators: 4, Dishonest: 1, Rounds: 3, Weakening: QuorumOneShort, Want: Conflict},
@@ -86,5 +95,8 @@ func Cases() []Case {
 		{Validators: 4, Rounds: 3, LostDisk: true, Watch: OwnVotes, Weakening: StaleCertificate, Want: Slashable},
 		{Validators: 4, Rounds: 3, LostDisk: true, Watch: OwnVotes, Weakening: FinalizeARoundEarly, Want: Slashable},
 		{Validators: 4, Rounds: 3, LostDisk: true, Watch: OwnVotes, Weakening: NotarizationStaysHidden, Want: Slashable},
+		{Validators: 4, Rounds: 3, LostDisk: true, Imports: 2, Watch: OwnVotes, Weakening: ExportIsWhole, Want: Slashable},
+		{Validators: 4, Rounds: 3, LostDisk: true, Imports: 2, Watch: OwnVotes, Weakening: ImporterFinalizesEarly, Want: Slashable},
+		{Validators: 6, Down: 2, Rounds: 3, LostDisk: true, Imports: 1, Watch: OwnVotes, Weakening: ImporterAlwaysSitsOut, Want: Deadlock},
 	}
 }

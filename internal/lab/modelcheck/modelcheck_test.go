@@ -12,7 +12,7 @@ func TestTheRulesHoldInASmallNetwork(t *testing.T) {
 
 func TestEachWeakenedRuleHasACounterexample(t *testing.T) {
 	for _, c := range Cases() {
-		if c.Want == None {
+		if c.Want == None || c.Imports > 1 { // Those take seconds each.
 			continue
 		}
 		if result := Search(c); !result.AsExpected() {

@@ -56,6 +56,9 @@ func Search(c Case) Result {
 
 // normalize sorts the voters that have no special part to play.
 func (c *Case) normalize(w *world) {
+	if c.Imports > 0 {
+		c.forgetWhatNoImportNeeds(w)
+	}
 	switch {
 	case c.NextEraRounds > 0:
 		w.sortVoters(1, c.voters()-1)

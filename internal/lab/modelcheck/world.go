@@ -72,6 +72,8 @@ type amnesiac struct {
 	hereFloor int8
 	// Once it has recovered.
 	finalizeFrom int8
+	// How often its export has been imported, and the position that this names.
+	imports, exported int8
 }
 
 // extends reports whether ancestor is b or comes before it on its chain.
