@@ -11,4 +11,5 @@ So in a copy the keys have no record, and sit out a stalled round. An image of t
 
 **Cost.** A home that is rightly moved to another disk, in a stall that needs it, waits for `validator adopt`. So would one on a file system that changes a file's birth by itself.
 
-**Tried against it.** The test also renames the home and changes the file's rights, on ext4. No other file system was tried.
+**Tried against it.** The test also renames the home and changes the file's rights, on ext4. A second reader ran the package's tests on tmpfs, on an overlay, and on ramfs, which keeps no births.
+That found [a fault on overlays](review-keys-a-record-on-an-overlay.md). No network file system was tried.

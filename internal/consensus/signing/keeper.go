@@ -127,10 +127,11 @@ func OpenKeeper(dir home.Home, beaconID beacon.ID, keys []bls.PublicKey, stored 
 	if err != nil {
 		return nil, err
 	}
-	k := &Keeper{dir: dir, beaconID: beaconID, newest: newest, unrecorded: newest.uncovered(dir, keys)}
+	k := &Keeper{dir: dir, beaconID: beaconID, newest: newest}
 	if k.file, err = os.OpenFile(dir.SigningRecord(), os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
 		return nil, err
 	}
+	k.unrecorded = newest.uncovered(dir, keys) // Only now, since on an overlay the opening may have made the file anew.
 	// The next write replaces the other page, so this one must be durable, and so must the file's name.
 	if err := errors.Join(k.file.Sync(), syncNames(dir)); err != nil {
 		return nil, errors.Join(err, k.file.Close())
