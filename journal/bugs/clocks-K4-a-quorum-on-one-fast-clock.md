@@ -26,6 +26,8 @@ So does a blackout of one to two times a jump that came just before it: `TestKno
 A first draft asked for operators after any gap of ten minutes. That ended the unattended return from a blackout, which is promised.
 A second reader found that [a quorum that was set back and then put right](review-clocks-a-slow-quorum-put-right.md) now halted, and mended that but for a reboot.
 One needed node that rebooted with a slow clock in a stall, and was put right, came back by itself in nine simulated runs.
+Another reader restarted a quorum after the reboot that followed its jump, with fast and with right clocks, and had only half of it jump. Finality returned each time.
+The halt after a blackout of one to two jumps is kept: `validator resume` ends it, and nothing undoes a future that is final.
 
 **Why the rest is left.** This is argument, and nothing of it was built. Take a quorum that boots with a clock that is fast by G, and saw no jump before.
 

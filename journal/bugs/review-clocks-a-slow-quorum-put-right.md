@@ -12,3 +12,4 @@
 **Cost.** A quorum that rebooted with a fast clock, and was put right, can jump to that fast time again on the same boot. So can one whose step back was made good by slewing.
 
 **Tried against it.** `simulate --runs 200` and the planted bugs. A quorum that *reboots* with the slow clock has no earlier time to keep, and is [another bug](review-keys-a-quorum-that-boots-slow.md).
+A second reader put the clocks right in two steps, at a restart and at a reboot, and stepped them too far ahead before and after. Finality returned each time, and nothing was final ahead of time.

@@ -18,3 +18,5 @@ A clock that is slow by less than the blackout lasted is behind nothing. That no
 **Cost.** If such a quorum is first set by a time source that is fast, it finalizes the future, as it would had that source been quicker than the node's start.
 
 **Tried against it.** `TestAQuorumThatRebootedSlowFollowsNoOtherJumpAhead` steps by a year, a second time, and after the hour.
+A second reader set the clocks in two steps, one by one, and before they had passed the block, and booted only half of them slow. Finality returned each time.
+The cost is shown by `TestKnownIssueAQuorumThatRebootedSlowFollowsAFirstStepThatIsWrong`. The fix stays: that takes a reboot and a fast source, as the open bug does, where the old halt took no wrong source at all.

@@ -276,6 +276,24 @@ func TestAQuorumThatRebootedSlowFollowsNoOtherJumpAhead(t *testing.T) {
 	}
 }
 
+// The step that it expects is of unknown size, since nothing says how long the machines were off.
+func TestKnownIssueAQuorumThatRebootedSlowFollowsAFirstStepThatIsWrong(t *testing.T) {
+	play := func(errorMs int64) error {
+		w := runningWorld(t, 1, 6)
+		w.runSlots(40)
+		w.rebootAll(0, errorMs)
+		w.runSlots(60)
+		w.stepAll(hourMs)
+		w.runSlots(20)
+		w.stepAll(errorMs)
+		return w.awaitNewFinality()
+	}
+	if err := play(0); err != nil {
+		t.Fatal(err)
+	}
+	knownissue.Shows(t, play(-60_000))
+}
+
 // The machines were off for longer than their clocks are slow, so nothing shows that they are.
 func TestKnownIssueAQuorumThatRebootsWithOneSlowClockWaitsForOperatorsOnceThatIsRight(t *testing.T) {
 	play := func(errorMs int64) error {
