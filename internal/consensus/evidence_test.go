@@ -80,11 +80,11 @@ func must[T any](value T, err error) T {
 // equivocator votes for a second block beside each that it should.
 type equivocator struct{ consensus.Outbox }
 
-func (o equivocator) Cast(statement beacon.Statement) {
-	o.Outbox.Cast(statement)
+func (o equivocator) Cast(statement beacon.Statement, except ...bls.PublicKey) {
+	o.Outbox.Cast(statement, except...)
 	if statement.Kind != beacon.Here {
 		statement.Block[0]++
-		o.Outbox.Cast(statement)
+		o.Outbox.Cast(statement, except...)
 	}
 }
 

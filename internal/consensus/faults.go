@@ -21,9 +21,9 @@ const (
 		"the node reads it again by itself"
 	twinRemedy = "remove the key from this node; or, if it belongs here, " +
 		"stop the other node for good and restart this one"
-	unrecordedRemedy = "wait for the others to end the round; if finality cannot return without this node, " +
+	unrecordedRemedy = "wait for the others to end the round; if finality cannot return without this key, " +
 		"run `larchmont validator adopt`, which risks the stake, and restart the consensus process"
-	unplacedRemedy = "bring the other validators back first; only if this node is still silent when all that can return " +
+	unplacedRemedy = "bring the other validators back first; only if the key is still silent when all that can return " +
 		"have, run `larchmont validator adopt`, which risks the stake, and restart the consensus process"
 
 	// offlineGraceSlots lets a node start, or a key join the set, before its votes are missed.
@@ -79,13 +79,13 @@ func (n *node) keyFaults(state *registry.State, committee *beacon.Committee, onl
 	abstaining := view.Abstaining || view.Unplaced
 	if view.Unplaced {
 		faults = append(faults, rest.KeyFault{
-			Fault: rest.KeyOffline, Keys: len(n.keys), Remedy: unplacedRemedy,
-			Detail: "the node is silent, since a key came with no signing record, and too little stake is online to show where the network stands",
+			Fault: rest.KeyOffline, Keys: view.SittingOut, Remedy: unplacedRemedy,
+			Detail: "a key is silent, since it came with no signing record, and too little stake is online to show where the network stands",
 		})
 	} else if abstaining {
 		faults = append(faults, rest.KeyFault{
-			Fault: rest.KeyOffline, Keys: len(n.keys), Remedy: unrecordedRemedy,
-			Detail: "the node does not vote in this stalled round, since a key has no signing record that reaches it, and may have finalized in it",
+			Fault: rest.KeyOffline, Keys: view.SittingOut, Remedy: unrecordedRemedy,
+			Detail: "a key does not vote in this stalled round, since it has no signing record that reaches it, and may have finalized in it",
 		})
 	}
 	settled := time.Since(n.startedAt) > offlineGraceSlots*time.Duration(n.slots.SlotMs)*time.Millisecond

@@ -8,6 +8,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
@@ -19,12 +20,12 @@ type finalizeLoser struct {
 	lost   *atomic.Int32
 }
 
-func (o finalizeLoser) Cast(statement beacon.Statement) {
+func (o finalizeLoser) Cast(statement beacon.Statement, except ...bls.PublicKey) {
 	if statement.Kind == beacon.Finalize && o.losing.Load() {
 		o.lost.Add(1)
 		return
 	}
-	o.Outbox.Cast(statement)
+	o.Outbox.Cast(statement, except...)
 }
 
 // No chain can leave a notarized block's round without it, and somebody may hold its finalization.

@@ -116,15 +116,15 @@ func TestKeysFromABackupWaitInAStallUntilTheyAreAdopted(t *testing.T) {
 	}
 }
 
-// One machine of three is dead, and its key is restored beside another's. That silences both, so two thirds of the stake
-// have their records and are online, and there is nobody to wait for.
-func TestAKeyFromABackupThatSilencesARecordedOneMayBeAdopted(t *testing.T) {
+// One machine of three is dead, and its key is restored beside another's. That key is silent while the last machine is off.
+// Once that is back, two thirds of the stake have their records and are online, and need no operator.
+func TestAKeyFromABackupSilencesNoRecordedOne(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		c := newCluster(t, 3)
 		c.start(c.nodes...)
 		c.awaitSettling(c.nodes...)
 		heir, secret := c.nodes[0], bls.KeyFromSeed([32]byte{2})
-		c.cutPower(heir, c.nodes[2])
+		c.cutPower(c.nodes...)
 		password, err := heir.config.Home.Password()
 		c.must(err)
 		elsewhere := home.Home(t.TempDir())
@@ -140,10 +140,12 @@ func TestAKeyFromABackupThatSilencesARecordedOneMayBeAdopted(t *testing.T) {
 			return len(s.Report.KeyFaults) == 1 && strings.Contains(s.Report.KeyFaults[0].Remedy, "all that can return have, run `larchmont validator adopt`")
 		}, heir)
 
-		c.cutPower(heir)
-		c.must(signing.Begin(heir.config.Home, []bls.PublicKey{secret.PublicKey()}))
-		c.start(heir)
+		c.start(c.nodes[1])
 		c.awaitSettling(c.nodes[:2]...)
+		c.cutPower(c.nodes[1]) // What is left finalizes only with the restored key.
+		for range 3 {          // The last votes may still finalize a block or two.
+			c.awaitSettling(heir)
+		}
 	})
 }
 
@@ -184,4 +186,60 @@ func TestKeysThatWereCopiedInByHandHaveARecordOnceTheyHaveVoted(t *testing.T) {
 			c.cutPower(c.nodes...)
 		}
 	})
+}
+
+// A key that has long been idle is imported into the second node as the third goes off, so the quorum needs it.
+func TestAKeyThatSatOutBesideAnotherVotesOnceItIsAdopted(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		c := newCluster(t, 4)
+		n, move := c.nodes[1], operator.Move{Home: c.nodes[3].config.Home, File: filepath.Join(t.TempDir(), "keys"), Password: "p", Cost: keystore.Cheap}
+		c.start(c.nodes[:3]...)
+		c.awaitSettling(c.nodes[:3]...)
+		time.Sleep(5 * time.Second)
+		c.cutPower(c.nodes[1:3]...)
+		keys, err := move.Export(t.Context(), nil)
+		move.Home = n.config.Home
+		_, importErr := move.Import()
+		c.must(errors.Join(err, importErr))
+		c.start(n)
+		c.await("it asks for its operator", func(s engineState) bool {
+			faults := s.Report.KeyFaults
+			return len(faults) == 1 && faults[0].Keys == 1 && strings.HasPrefix(faults[0].Remedy, "wait for the others")
+		}, n)
+		time.Sleep(10 * time.Second)
+
+		c.cutPower(n)
+		if len(signing.Unrecorded(n.config.Home, keys)) == 0 {
+			t.Error("the other key's votes gave it a record")
+		}
+		c.must(signing.Begin(n.config.Home, keys))
+		c.start(n)
+		c.awaitSettling(c.nodes[:2]...)
+	})
+}
+
+// The chain goes on without the key while its file travels. It stalls only as the new node, which it needs, takes the key up.
+func TestAKeyMovesToANodeThatTheQuorumNeedsWithoutAnOperatorsWord(t *testing.T) {
+	for name, nodes := range map[string]int{"control": 6, "needed": 4} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				c := newCluster(t, nodes)
+				c.start(c.nodes...)
+				c.awaitSettling(c.nodes...)
+				from, rest := c.nodes[nodes-1], c.nodes[:nodes-1]
+				c.cutPower(from)
+				move := operator.Move{Home: from.config.Home, File: filepath.Join(t.TempDir(), "keys"), Password: "p", Cost: keystore.Cheap}
+				_, err := move.Export(t.Context(), nil)
+				c.must(err)
+				time.Sleep(10 * time.Second)
+				c.awaitSettling(rest...)
+
+				move.Home = rest[1].config.Home
+				_, err = move.Import()
+				c.must(err)
+				time.Sleep(10 * time.Second)
+				c.awaitSettling(rest...)
+			})
+		})
+	}
 }

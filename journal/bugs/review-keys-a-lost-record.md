@@ -23,3 +23,4 @@ An old record beside good chain data does no harm, since the node keeps to both.
 **Cost.** The format of `signing/` changed. A node that has lost only its record, and has its chain data, now sits out a stalled round too.
 
 **Tried against it.** `TestATornWriteBesideAGoodStoreKeepsNoKeyWaiting`, and a new key that is made after the loss, which starts a new record.
+A second reader tore a write at each of the 256 subsets of its sectors. With its store the node always kept its record. A record of the earlier format is refused as damaged, and deleting it leaves the keys with none.

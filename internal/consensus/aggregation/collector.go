@@ -143,12 +143,12 @@ func (c *Collector) SetPosition(
 // SetSignal gives the digest of the node's handoff settings, to announce and to compare others' with.
 func (c *Collector) SetSignal(digest wire.Hash) { c.records.signal.Store(&digest) }
 
-// Cast signs a statement for all our validators in the present set, and sees to
+// Cast signs a statement for all our validators in the present set but some, and sees to
 // its delivery. The caller has already made it durable. Casting it again sends it again.
-func (c *Collector) Cast(statement beacon.Statement) {
+func (c *Collector) Cast(statement beacon.Statement, except ...bls.PublicKey) {
 	c.voting.Store(true)
 	c.order(func(l *loop) {
-		if vote, ours := l.signer.vote(c.config.BeaconID, statement); ours {
+		if vote, ours := l.signer.without(except).vote(c.config.BeaconID, statement); ours {
 			l.router.Cast(vote)
 		}
 	})

@@ -40,6 +40,18 @@ func (s *signer) in(committee *beacon.Committee) *signer {
 	return next
 }
 
+// without returns a signer for the same set that leaves some keys out.
+func (s *signer) without(keys []bls.PublicKey) *signer {
+	if len(keys) == 0 {
+		return s
+	}
+	fewer := &signer{secrets: maps.Clone(s.secrets)}
+	for _, key := range keys {
+		delete(fewer.secrets, key)
+	}
+	return fewer.in(s.committee)
+}
+
 func (s *signer) vote(beaconID beacon.ID, statement beacon.Statement) (vote beacon.Vote, ours bool) {
 	if len(s.keys) == 0 || statement.Position.Era != s.committee.Era {
 		return beacon.Vote{}, false

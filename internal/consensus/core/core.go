@@ -207,10 +207,12 @@ type Status struct {
 	Finalized Checkpoint
 	// Voting is false while rule 12 ("Starting") holds back this node's notarize votes.
 	Voting bool
-	// Abstaining says that it holds them back from a stalled round, since a key has no signing record.
+	// Abstaining says that keys sit out a stalled round, since they have no signing record.
 	Abstaining bool
-	// Unplaced says that for the same reason it casts not even here votes, and has long heard under a third of the stake.
+	// Unplaced says that for the same reason they cast not even here votes, and the node has long heard under a third of the stake.
 	Unplaced bool
+	// SittingOut counts those keys.
+	SittingOut int
 	// AgreedMs is when a quorum last agreed with the clock, or zero if none has since it started or jumped.
 	AgreedMs uint64
 	Blocks   int // In memory, from the finalized one on.
@@ -226,8 +228,9 @@ func (c *Core) Status() Status {
 	}
 	return Status{
 		OpenerRank: c.head.openerRank, Landmark: landmark, Wanted: c.wanted.hash, AgreedMs: c.trust.agreedMs,
-		Abstaining: c.voter.resumed != nil && c.voter.resumed.era == c.certificates.position.Era && c.pastUnknown(),
-		Unplaced:   c.unplaced() && c.maySign() && c.slot >= c.voter.freshSlot+silenceSlots,
+		Abstaining: c.voter.resumed != nil && c.voter.resumed.era == c.certificates.position.Era && len(c.pastUnknown()) > 0,
+		Unplaced:   len(c.unplaced()) > 0 && c.maySign() && c.slot >= c.voter.freshSlot+silenceSlots,
+		SittingOut: len(c.pastUnknown()),
 
 		Position:  c.certificates.position,
 		Highest:   c.certificates.highest,

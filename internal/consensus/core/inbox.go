@@ -77,7 +77,7 @@ func (e BlockReceived) applyTo(c *Core) error {
 	if c.tree.nodes[hash] != nil {
 		return nil
 	}
-	if e.Source == Proposed && (!c.mayPropose(block.Header.Slot) || c.turn < block.Header.Turn()) {
+	if e.Source == Proposed && (!c.mayPropose(block.Header.Proposer, block.Header.Slot) || c.turn < block.Header.Turn()) {
 		return ErrWithheld
 	}
 	if certificate := block.Certificate(); certificate != nil {

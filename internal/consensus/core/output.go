@@ -32,6 +32,8 @@ type Save struct {
 	Abandoned []beacon.Ref    // Blocks of dead forks, which may be deleted.
 	Safety    *Safety
 	Finality  *Finality
+	// Unrecorded are the keys whose past Safety does not cover yet.
+	Unrecorded []bls.PublicKey
 	// Evidence has begun to wait for a block, and Spent has ceased to. After a start, offer what waited as
 	// [VerifiedEvidence]. No vote rests on it, so it does not set Sync.
 	Evidence, Spent []*beacon.Evidence
@@ -70,6 +72,8 @@ type Sign struct {
 	Statement beacon.Statement
 	// Again says that the vote was saved and signed before, and is only being repeated (rule 11, "Here").
 	Again bool
+	// Except are keys that must not sign it (rule 12, "Starting").
+	Except []bls.PublicKey
 }
 
 // Forward asks for a certificate to be gossiped. It may be dropped if it went out within the last slot.

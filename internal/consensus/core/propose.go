@@ -28,7 +28,7 @@ func (c *Core) maybePropose() {
 	}
 	proposal, due := c.dueProposal()
 	v := &c.voter
-	if !due || !slices.Contains(c.config.Keys, proposal.Proposer) || v.proposed.has(proposal.Turn) || !c.mayPropose(proposal.Slot) {
+	if !due || !slices.Contains(c.config.Keys, proposal.Proposer) || v.proposed.has(proposal.Turn) || !c.mayPropose(proposal.Proposer, proposal.Slot) {
 		return
 	}
 	if proposedTurns(c.config.Imported.Turns).has(proposal.Turn) {
@@ -89,10 +89,10 @@ func (c *Core) giveWayUntil(p Propose) beacon.Turn {
 	return 0
 }
 
-// mayPropose reports whether rules 12 and 16, "Starting" and "Clocks", allow a block in a slot.
-func (c *Core) mayPropose(slot beacon.Slot) bool {
+// mayPropose reports whether rules 12 and 16, "Starting" and "Clocks", allow a key a block in a slot.
+func (c *Core) mayPropose(proposer bls.PublicKey, slot beacon.Slot) bool {
 	return c.maySign() && c.trust.confirmed && !c.listening() && slot >= c.voter.proposeFrom && c.begun(slot) &&
-		!c.trust.mayRestOnOldWord() && !c.aloneSinceGenesis() && c.voter.recalled && !c.pastUnknown()
+		!c.trust.mayRestOnOldWord() && !c.aloneSinceGenesis() && c.voter.recalled && !slices.Contains(c.pastUnknown(), proposer)
 }
 
 // aloneSinceGenesis reports whether a node that started before genesis has yet to hear from over a third of the stake.

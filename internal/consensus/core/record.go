@@ -20,39 +20,47 @@ func (c *Core) recall() {
 	}
 }
 
-// pastUnknown reports whether a key with no record may have finalized in the node's round. A notarize there is the one
-// vote that a fresh certificate cannot make safe, and a block would begin a record that the next start would take for
-// whole. The genesis block has no rival, so its round is safe.
-func (c *Core) pastUnknown() bool {
+// pastUnknown returns the keys of the set that have no record, and may have finalized in the node's round. A notarize there
+// is the one vote that a fresh certificate cannot make safe, and a block would begin a record that the next start would
+// take for whole. The genesis block has no rival, so its round is safe.
+//
+// The node's other keys sign without these. A new key restarts the node, which stalls a chain that needs them.
+func (c *Core) pastUnknown() []bls.PublicKey {
 	v, position, set := &c.voter, c.certificates.position, c.verifier.Newest()
 	if len(c.config.Unrecorded) == 0 || position == (beacon.Position{}) || set.AnchorSlot >= max(v.proposeFrom, c.trust.newsSlot) {
-		return false
+		return nil
 	}
-	unknown := c.config.Unrecorded
+	var open beacon.Position
 	if v.resumed != nil {
-		open := beacon.Position{Era: v.resumed.era, Round: v.resumed.notarizeFrom}
-		if open.Less(position) {
-			return false
+		if open = (beacon.Position{Era: v.resumed.era, Round: v.resumed.notarizeFrom}); open.Less(position) {
+			return nil
 		}
-		unknown = slices.DeleteFunc(slices.Clone(unknown), func(key bls.PublicKey) bool {
-			return c.config.ImportedByKey[key].bars(beacon.Finalize, open)
-		})
 	}
-	return set.Pick(unknown).Count() > 0
+	return slices.DeleteFunc(slices.Clone(c.config.Unrecorded), func(key bls.PublicKey) bool {
+		_, member := set.Index(key)
+		return !member || v.resumed != nil && c.config.ImportedByKey[key].bars(beacon.Finalize, open)
+	})
 }
 
-// unplaced reports whether a key with no record may have been far beyond the node's position. Its here vote would then
-// make stake that slept pass for the network. That ends when over a third of the stake has been heard without it.
+// unplaced returns the keys with no record that may have been far beyond the node's position. Their here votes would then
+// make stake that slept pass for the network. That ends when over a third of the stake has been heard without them.
 // An imported key is placed where a chain that needs it would stall, or one with two thirds of the stake could not move.
-func (c *Core) unplaced() bool {
-	if c.trust.confirmed || !c.pastUnknown() {
-		return false
+func (c *Core) unplaced() []bls.PublicKey {
+	if c.trust.confirmed {
+		return nil
 	}
-	position := c.certificates.position
-	return c.verifier.Newest().Pick(slices.DeleteFunc(slices.Clone(c.config.Unrecorded), func(key bls.PublicKey) bool {
-		came := c.config.ImportedByKey[key]
+	return slices.DeleteFunc(c.pastUnknown(), func(key bls.PublicKey) bool {
+		came, position := c.config.ImportedByKey[key], c.certificates.position
 		return came.bars(beacon.Finalize, position) && !came.bars(beacon.Notarize, position)
-	})).Count() > 0
+	})
+}
+
+// sittingOut returns the keys of the set that must be left out of a vote.
+func (c *Core) sittingOut(kind beacon.Kind) []bls.PublicKey {
+	if kind == beacon.Here {
+		return c.unplaced()
+	}
+	return c.pastUnknown()
 }
 
 // Imported is the signing record that came with keys from another node. The zero value bars nothing.

@@ -251,6 +251,29 @@ func TestOnlyAKeyOfTheSetThatHasNoRecordKeepsANodeOutOfAStalledRound(t *testing.
 	}
 }
 
+func TestAKeyWithNoRecordSitsOutAStalledRoundAlone(t *testing.T) {
+	b, copied := newBench(t), []bls.PublicKey{{5}}
+	b.config.Keys, b.config.Unrecorded = append(b.config.Keys, copied...), copied
+	x := b.opener(b.genesis, 1)
+	out := b.startInStall(x)
+	if !didSign(out, notarize(x)) || b.core.Status().SittingOut != 1 || !slices.Equal(b.core.config.Unrecorded, copied) {
+		t.Fatalf("the node should vote, while one key sits out and gets no record: %+v", b.core.Status())
+	}
+	for i, sign := range actions[Sign](out) {
+		if (i == 0 || sign.Statement.Kind != beacon.Here) && !slices.Equal(sign.Except, copied) { // The first is cast alone.
+			t.Errorf("the key signs %s", sign.Statement)
+		}
+	}
+	if b.core.mayPropose(copied[0], b.core.slot) || !b.core.mayPropose(b.config.Keys[0], b.core.slot) {
+		t.Error("only the key that has a record should propose")
+	}
+	next := b.opener(x, b.core.slot+1)
+	out = b.receive(next)
+	if !didSign(out, notarize(next)) || len(actions[Sign](out)[0].Except)+len(out.Save.Unrecorded) > 0 {
+		t.Error("the key does not vote in the next round, or gets no record by that")
+	}
+}
+
 // The disk is put back to an old image, signing record and all. It is then that of a node which was off since the image.
 func TestKnownIssueAnOldCopyOfAWholeHomeNotarizesAgainstItsFinalize(t *testing.T) {
 	b := newBench(t)

@@ -87,5 +87,5 @@ func (c *Core) cast(statement beacon.Statement) {
 	l := &c.voter.listener
 	l.voted, l.waiting, l.votedSlot = true, false, max(l.votedSlot, statement.Slot)
 	c.saveSafety()
-	c.emit(Sign{Statement: statement})
+	c.emit(Sign{Statement: statement, Except: c.pastUnknown()})
 }

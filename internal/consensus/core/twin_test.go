@@ -84,7 +84,7 @@ func TestListeningEndsWithoutASampleInTimeAndAtOnceIfVotingStalls(t *testing.T) 
 		since, y := b.core.turn, b.opener(x, 13)
 		b.receive(y)
 		b.wantSigned(b.atTurn(since + listenTurnsMax - 1))
-		if b.core.mayPropose(b.core.slot) {
+		if b.core.mayPropose(b.config.Keys[0], b.core.slot) {
 			t.Error("it may propose while it listens")
 		}
 		if stalls {

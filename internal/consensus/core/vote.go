@@ -20,7 +20,7 @@ const (
 	notarizedMax = 8
 )
 
-// voter is what the node's validators have signed, and may sign. They all sign alike.
+// voter is what the node's validators have signed, and may sign. They all sign alike, but for [Core.sittingOut].
 type voter struct {
 	signers   beacon.Bitmap // In the era of the node's position.
 	notarized []beacon.Ref  // At the node's position.
@@ -71,7 +71,8 @@ func (c *Core) saveSafety() {
 		safety.Highest = []beacon.Vote{*highest}
 	}
 	c.out.Save.Safety, c.out.Save.Sync = safety, true
-	c.config.Unrecorded = nil // It saves only what it may sign, so it is past all that they may have signed.
+	c.config.Unrecorded = c.pastUnknown() // It is past all that the others may have signed.
+	c.out.Save.Unrecorded = c.config.Unrecorded
 }
 
 // maybeResume looks at a certificate for rule 12 ("Starting").
@@ -103,9 +104,9 @@ func (c *Core) maySign() bool {
 func (c *Core) mayVote(kind beacon.Kind, position beacon.Position) bool {
 	v := &c.voter
 	switch {
-	case !c.maySign() || v.signers.Count() == 0 || kind != beacon.Here && !c.trust.confirmed || c.unplaced():
+	case !c.maySign() || v.signers.Count() <= len(c.sittingOut(kind)) || kind != beacon.Here && !c.trust.confirmed:
 		return false
-	case kind != beacon.Here && (c.listening() || !v.recalled || c.pastUnknown()) || c.config.Imported.bars(kind, position):
+	case kind != beacon.Here && (c.listening() || !v.recalled) || c.config.Imported.bars(kind, position):
 		return false
 	case kind == beacon.Here || c.verifier.Newest().AnchorSlot >= max(v.proposeFrom, c.trust.newsSlot):
 		return true
@@ -205,10 +206,10 @@ func (c *Core) maybeRepeat() {
 		slices.Contains(v.notarized, beacon.Ref{Slot: opening.Slot, Hash: opening.Block}) {
 		v.repeatedIn = c.slot
 		c.saveSafety() // If the vote was recalled after a wipe, its block has been fetched anew and is not yet synced.
-		c.emit(Sign{Statement: opening, Again: true})
+		c.emit(Sign{Statement: opening, Again: true, Except: c.pastUnknown()})
 	}
 	if v.hereIn != c.slot && c.mayVote(beacon.Here, cs.position) {
 		v.hereIn = c.slot
-		c.emit(Sign{Statement: beacon.Statement{Kind: beacon.Here, Position: cs.position, Slot: c.slot}})
+		c.emit(Sign{Statement: beacon.Statement{Kind: beacon.Here, Position: cs.position, Slot: c.slot}, Except: c.unplaced()})
 	}
 }

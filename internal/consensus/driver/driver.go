@@ -1,7 +1,6 @@
 package driver
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -37,8 +36,8 @@ const (
 type Outbox interface {
 	PublishBlock(block *beacon.Block)
 	PublishSign(sign *beacon.SignOfLife)
-	// Cast signs a statement for all the node's validators, and sends it to be collected.
-	Cast(statement beacon.Statement)
+	// Cast signs a statement for all the node's validators but some, and sends it to be collected.
+	Cast(statement beacon.Statement, except ...bls.PublicKey)
 }
 
 // Collector is told what the network's votes are about. Its methods do not block.
@@ -121,7 +120,8 @@ type Driver struct {
 	core       *core.Core
 	actions    []core.Action // Those that wait for the sync.
 	needSync   bool
-	unkept     *core.Safety // Saved to the store, and not yet given to the keeper.
+	unkept     *core.Safety    // Saved to the store, and not yet given to the keeper.
+	unrecorded []bls.PublicKey // The keys that it does not cover.
 	wakeMs     uint64
 	jumps      clock.Watch
 	boot       clock.Boot // As of the start, or the last jump.
@@ -264,7 +264,9 @@ func (d *Driver) step(event core.Event) core.Output { return d.stepAt(d.readCloc
 func (d *Driver) stepAt(nowMs uint64, event core.Event) core.Output {
 	out := d.core.Step(nowMs, event)
 	d.config.Store.Save(out.Save)
-	d.unkept = cmp.Or(out.Save.Safety, d.unkept)
+	if out.Save.Safety != nil {
+		d.unkept, d.unrecorded = out.Save.Safety, out.Save.Unrecorded
+	}
 	for _, block := range out.Save.Blocks {
 		d.topHeight = max(d.topHeight, block.Header.Height)
 	}
@@ -287,7 +289,7 @@ func (d *Driver) flush(ctx context.Context) error {
 		began := time.Now()
 		d.config.Store.Sync()
 		if d.unkept != nil {
-			if err := d.config.Keeper.Keep(*d.unkept); err != nil {
+			if err := d.config.Keeper.Keep(*d.unkept, d.unrecorded...); err != nil {
 				return err
 			}
 			d.unkept = nil
@@ -329,7 +331,7 @@ func (d *Driver) act(ctx context.Context, action core.Action) error {
 				return err
 			}
 		}
-		d.world.Outbox.Cast(action.Statement)
+		d.world.Outbox.Cast(action.Statement, action.Except...)
 	case core.Publish:
 		if err := d.config.Signatures.Block(d.config.Clock.NowMs(), &action.Block.Header); err != nil {
 			return err

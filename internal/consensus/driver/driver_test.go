@@ -99,7 +99,7 @@ func (p *powerCut) PublishBlock(block *beacon.Block) {
 	p.blocks.Add(1)
 }
 
-func (p *powerCut) Cast(statement beacon.Statement) {
+func (p *powerCut) Cast(statement beacon.Statement, _ ...bls.PublicKey) {
 	if statement.Kind != beacon.Here {
 		p.requireLogged(statement.Kind.String(), statement.Block)
 		p.survivor(func(left *store.Store) {

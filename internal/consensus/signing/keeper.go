@@ -150,9 +150,9 @@ func (k *Keeper) Kept() (_ core.Safety, unrecorded []bls.PublicKey) {
 	return k.newest.safetyOn(k.beaconID), k.unrecorded
 }
 
-// Keep makes a record durable. The store must have been synced first, since the record names blocks. The core saves
-// one only once it is past all that any of its keys may have signed, so from now on this covers them all.
-func (k *Keeper) Keep(safety core.Safety) error {
+// Keep makes a record durable. The store must have been synced first, since the record names blocks. From now on it
+// covers all of the node's keys, but those that the core says are still unrecorded.
+func (k *Keeper) Keep(safety core.Safety, unrecorded ...bls.PublicKey) error {
 	if k == nil {
 		return nil
 	}
@@ -161,12 +161,13 @@ func (k *Keeper) Keep(safety core.Safety) error {
 	if err == nil {
 		err = k.file.Sync()
 	}
-	if err == nil && len(k.unrecorded) > 0 {
-		err = next.cover(k.dir, k.unrecorded)
+	covered := slices.DeleteFunc(slices.Clone(k.unrecorded), func(key bls.PublicKey) bool { return slices.Contains(unrecorded, key) })
+	if err == nil && len(covered) > 0 {
+		err = next.cover(k.dir, covered)
 	}
 	if err != nil {
 		return fmt.Errorf("stopping rather than sign off the record; check the disk of %s and start the node again: %w", k.dir.SigningDir(), err)
 	}
-	k.newest, k.unrecorded = next, nil
+	k.newest, k.unrecorded = next, unrecorded
 	return nil
 }

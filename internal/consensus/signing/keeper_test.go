@@ -179,3 +179,15 @@ func TestAnOldCopyOfAHomeCoversNoKeyUntilThatHasSignedThere(t *testing.T) {
 		t.Errorf("after it has signed: round %d, known: %t", round, known)
 	}
 }
+
+func TestARecordDoesNotCoverAKeyThatSatItsVoteOut(t *testing.T) {
+	dir, keys := home.Home(t.TempDir()), []bls.PublicKey{{1}, {2}}
+	keeper, err := OpenKeeper(dir, beacon.ID{1}, keys, core.Safety{})
+	must(t, err, keeper.Keep(atRound(6), keys[1]))
+	if _, kept := keeper.Kept(); !slices.Equal(kept, keys[1:]) || !slices.Equal(Unrecorded(dir, keys), kept) {
+		t.Errorf("the keeper leaves out %v, and the files %v", kept, Unrecorded(dir, keys))
+	}
+	if must(t, keeper.Keep(atRound(7)), keeper.Close()); len(Unrecorded(dir, keys)) > 0 {
+		t.Error("it has no record, though it has signed since")
+	}
+}

@@ -71,7 +71,7 @@ func (v *crookedValidator) PublishBlock(honest *beacon.Block) {
 }
 
 // Cast votes both ways if so ordered.
-func (v *crookedValidator) Cast(honest beacon.Statement) {
+func (v *crookedValidator) Cast(honest beacon.Statement, except ...bls.PublicKey) {
 	statements := []beacon.Statement{honest}
 	if v.orders.has(scenario.Equivocate) && honest.Kind != beacon.Here {
 		// All cheats alter the hash alike, so their stake adds up behind one rival.
@@ -81,7 +81,7 @@ func (v *crookedValidator) Cast(honest beacon.Statement) {
 		v.orders.credit(scenario.Equivocate, "votes for a second block", 1)
 	}
 	for _, statement := range statements {
-		v.next.Cast(statement)
+		v.next.Cast(statement, except...)
 	}
 }
 

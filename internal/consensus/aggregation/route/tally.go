@@ -76,8 +76,8 @@ func (t *tally) remove(committee *beacon.Committee, p *partial) {
 	t.claimedStake = committee.Stake(t.claimed)
 }
 
-// pack picks partials that can be added, largest first. An honest host signs only
-// its whole share, so a valid aggregate holds all of that share or none of it:
+// pack picks partials that can be added, largest first. An honest host signs its
+// keys as one share, so a valid aggregate holds all of that share or none of it:
 // whatever is picked first, every honest share that is here ends up counted.
 //
 // A group aggregator's sum is different, since another valid aggregate can hold a part of it. One partial with a

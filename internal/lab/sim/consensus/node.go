@@ -3,6 +3,7 @@ package consensus
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
@@ -175,7 +176,7 @@ func (n *node) step(event core.Event) (out core.Output) {
 	n.keepAgreedClock()
 	n.disk.write(out.Save)
 	if out.Save.Safety != nil {
-		n.record, n.unrecorded = *out.Save.Safety, nil
+		n.record, n.unrecorded = *out.Save.Safety, out.Save.Unrecorded
 	}
 	if out.Save.Finality != nil {
 		w.audit.finality(n, out.Save.Finality)
@@ -218,7 +219,8 @@ func (n *node) act(action core.Action) {
 	switch a := action.(type) {
 	case core.Sign:
 		if committee, err := n.core.Verifier().Committee(a.Statement.Position.Era); err == nil {
-			n.cast(a.Statement, committee.Pick(w.present(n.keys)))
+			keys := slices.DeleteFunc(slices.Clone(n.keys), func(key bls.PublicKey) bool { return slices.Contains(a.Except, key) })
+			n.cast(a.Statement, committee.Pick(w.present(keys)))
 		}
 	case core.Forward:
 		w.broadcast(n, 1, func(to *node) { to.receiveVote(n, a.Certificate) })

@@ -1,0 +1,100 @@
+//go:build slow
+
+package consensus
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
+)
+
+// importInto starts the node's keys in a new home, from an export.
+func (n *node) importInto(export core.Imported) {
+	n.crash()
+	n.rehome(export)
+	n.boot(0, true)
+}
+
+// The chain goes on without the key, for some rounds or none. The node that then takes it is needed, and restarts.
+func TestAKeyThatMovesInBesideAnotherEndsTheStallThatThisMakes(t *testing.T) {
+	for seed := range uint64(40) {
+		w := runningWorld(t, seed, 4)
+		from, to := w.nodes[0], w.nodes[1]
+		w.runUntil(w.nowMs+w.between(0, epochMs), nil)
+		from.crash()
+		w.runUntil(w.nowMs+w.between(0, 8*slotMs), nil)
+		to.crash()
+		to.keys, to.unrecorded, to.imported = slices.Concat(to.keys, from.keys), from.keys, from.record.Export()
+		to.start()
+		w.runSlots(2)
+		if err := w.awaitNewFinality(); err != nil || len(to.unrecorded) > 0 {
+			t.Errorf("seed %d: %v, and %d keys have no record", seed, err, len(to.unrecorded))
+		}
+	}
+}
+
+// One export is imported again and again, each time as its last home signs, amid cuts and bad links. The audit admits no slashable vote.
+func TestAnExportThatIsImportedAgainAmidFaultsSignsNothingSlashable(t *testing.T) {
+	for seed := range uint64(40) {
+		w := runningWorld(t, seed, 4)
+		n := w.nodes[0]
+		export := n.record.Export()
+		for range 12 {
+			[]func(){w.partition, w.changeWeather, w.crashOne, w.relent}[w.rand.IntN(4)]()
+			if w.chance(0.3) && len(n.unrecorded) == 0 {
+				export = n.record.Export()
+				n.importInto(export)
+			}
+			n.doomed = func() { n.importInto(export) }
+			w.runUntil(w.nowMs+w.between(0, 8*slotMs), nil)
+			n.doomed = nil
+			if w.chance(0.5) { // It alone hears all votes, and is then lost.
+				w.oneWay = true
+				for _, other := range w.nodes {
+					other.side = min(other.host, 1)
+				}
+				w.nodes[1].crash()
+				w.runSlots(6)
+				n.importInto(export)
+				w.relent()
+				w.runSlots(12)
+				w.nodes[1].start()
+			}
+		}
+		w.stormOver = true
+		w.runSlots(3 * epochSlots) // Until the last fault has ended.
+		if err := w.awaitNewFinality(); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// Each of three has a third of the stake. One is off from the moment of the export. It returns when the key's second home
+// is lost, and the other is off. A key from a backup stays silent there. An imported one sees just what a first import would.
+func TestKnownIssueAThirdOfTheStakeThatIsImportedAgainBesideStakeThatSleptSignsAgainstItself(t *testing.T) {
+	play := func(fromBackup bool) error {
+		w := runningWorld(t, 1, 3)
+		n, awake, asleep := w.nodes[0], w.nodes[1], w.nodes[2]
+		export := n.record.Export()
+		asleep.disk.sync()
+		asleep.crash()
+		n.importInto(export)
+		wantFinality(t, w)
+		w.runSlots(10)
+		if awake.crash(); fromBackup {
+			export = core.Imported{}
+		}
+		n.importInto(export)
+		asleep.start()
+		if w.runSlots(3 * epochSlots); w.audit.broken != nil {
+			return w.audit.broken
+		}
+		return nil
+	}
+	if err := play(true); err != nil {
+		t.Fatal(err)
+	}
+	knownissue.Shows(t, play(false))
+}
