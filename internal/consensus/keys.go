@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/directory"
+	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/consensus/twin"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
@@ -93,6 +94,9 @@ func (p *process) runBeacon(ctx context.Context, file *network.File) error {
 			p.keyring.silence(found)
 			p.Logger.Error("stopped signing with keys that another node is running; "+twinRemedy,
 				"keys", len(found.Keys), "first", found.Keys[0], "proof", found.Proof)
+			if err := signing.End(p.Home, found.Keys); err != nil {
+				p.Logger.Warn("could not note that the signing record lacks what that node signs", "why", err)
+			}
 			// A copy of a home has the original's peer id too, and would take messages that are meant for that.
 			anonymous = anonymous || n.collector.Names(found.Keys[0])
 		} else if err != nil {

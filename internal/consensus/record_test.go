@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/operator"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
@@ -242,4 +243,48 @@ func TestAKeyMovesToANodeThatTheQuorumNeedsWithoutAnOperatorsWord(t *testing.T) 
 			})
 		})
 	}
+}
+
+// The last node is taken for dead, and its key goes on elsewhere. It returns, and falls silent. Then that other node is
+// stopped and this one restarted, as the runbook says, in a round in which the key may have finalized there.
+func TestAKeyThatWasLeftToATwinHasNoRecordHere(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		c := newCluster(t, 4)
+		heir, first := c.nodes[2], c.nodes[3]
+		password, err := heir.config.Home.Password()
+		c.must(err)
+		c.must(signing.SaveNew(heir.config.Home, []*bls.SecretKey{bls.KeyFromSeed([32]byte{3})}, password, keystore.Cheap))
+		c.start(c.nodes[:3]...)
+		c.awaitSettling(c.nodes[:3]...)
+		remedy := func(text string) func(engineState) bool {
+			return func(s engineState) bool {
+				return len(s.Report.KeyFaults) > 0 && strings.Contains(s.Report.KeyFaults[0].Remedy, text)
+			}
+		}
+		c.start(first)
+		c.await("it falls silent", remedy("stop the other node"), first)
+
+		c.cutPower(heir, first)
+		c.start(first)
+		c.await("the key sits the round out", remedy("validator adopt"), first)
+	})
+}
+
+// While its file is away the key may be signing on another node.
+func TestKnownIssueAKeyThatIsTakenOutAndCopiedBackByHandKeepsItsOldRecord(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		var symptom error
+		c := newCluster(t, 3)
+		n := c.nodes[2]
+		folder, away := n.config.Home.ValidatorDir(), filepath.Join(t.TempDir(), "away")
+		keys, err := keystore.List(folder)
+		c.must(errors.Join(err, os.Rename(folder, away)))
+		c.start(c.nodes...)
+		c.awaitSettling(c.nodes...)
+		c.cutPower(n)
+		if c.must(os.Rename(away, folder)); len(signing.Unrecorded(n.config.Home, keys)) == 0 {
+			symptom = errors.New("the key has a record that may lack its votes, and so would not sit out a stalled round")
+		}
+		knownissue.Shows(t, symptom)
+	})
 }

@@ -1,0 +1,14 @@
+# A key that had been left to a twin still counted as having its record
+
+**How it showed.** A node found its key running elsewhere, and fell silent. The other node was stopped and this one restarted, as the runbook says. The key did not sit out the stalled round, though it may have finalized in it on the other node.
+
+**Cause.** Its mark stayed, so the home's record passed for all that it had signed.
+
+**Fix.** A node that finds a twin takes that key's mark away.
+
+**Test.** `TestAKeyThatWasLeftToATwinHasNoRecordHere`, on whole nodes.
+
+**Cost.** If finality needs that key, the remedy now ends with `validator adopt`.
+
+**Tried against it.** A key that is taken out by hand and copied back shows no twin, and keeps its mark: `TestKnownIssueAKeyThatIsTakenOutAndCopiedBackByHandKeepsItsOldRecord`.
+To drop the marks of missing keys was weighed, and not built. A blackout after which `keys/` is mounted late would then need operators.
