@@ -1,4 +1,4 @@
-# Each rival that a proposer named had the chain undone and redone
+# Each rival that a proposer named had the chain undone and redone (partly open)
 
 **How it showed.** Five terminal blocks on one fork, 60 deep, were named in turn. Each time the engine undid its chain, executed the fork and came back: 595 blocks undone in all.
 With 11 full blocks on each side, one such detour took 4.5, 4.8 and 12.6 s on a busy machine. That is 0.4 s or more for each block of depth, so some 240 would pass three epochs.
@@ -14,6 +14,7 @@ The count of 32 rivals does start again with the process. That is no bug: a peer
 
 **Test.** `TestAProposerThatNamesADeepRivalInEachTurnHasNothingUndone`, `TestOnlyTheFirstOfManyRivalsOnAShortForkIsJudgedAtOnce`,
 `TestDeepRivalsThatAreStillAskedForAreJudgedInTurnWithAPauseBetween` and `TestADeepRivalThatAQuorumHasNotarizedIsJudgedAtOnce`.
+What is left: `TestKnownIssueARivalThatIsAskedForLongEnoughHasTheWholeChainUndone` and `TestKnownIssueEachRivalThatIsAheadInLineHoldsANeededOneUpForHalfAMinute`.
 
 **Cost.** If a cut across the threshold leaves two forks longer than that, and neither side a quorum, the handoff settles 30 s later after the healing.
 
@@ -21,3 +22,5 @@ The count of 32 rivals does start again with the process. That is no bug: a peer
 On six whole nodes in virtual time, cut in half across the threshold, a payload was final 5 s after the healing with forks 72 deep, and 36 s after with forks 721 deep. No attacker was played on whole nodes.
 By reading: a miner's deep fork and about four first ranks in a row, just at the handoff, still buy one detour, which is as long as the fork is deep. So does a stall.
 A named rival's fork is fetched whatever its size.
+A second reader found [two ways to have one detour after another](review-core-one-detour-bought-any-number.md), and showed on one engine that a forged payload still has 1,039 blocks undone after its wait.
+The queue is a new lever: four siblings on a fork 20 deep, asked for in every slot, kept a fifth from being judged for 96 s. By reading, their beacon chains must beat the head all that time.

@@ -107,6 +107,8 @@ type Chain struct {
 	guarded   atomic.Bool // As the store has it.
 	// needed is the parent of the certified payload. It is kept apart from wanted, which a proposer can fill with made-up hashes.
 	needed atomic.Pointer[wire.Hash]
+	// named are the last blocks that transition blocks were said to extend; see [Chain.checkDetour].
+	named *lru.Cache[wire.Hash, struct{}]
 
 	// turn is held through each change, and guards the rest. Readers see these fields through [Chain.publish].
 	turn        sync.Mutex
@@ -193,6 +195,7 @@ func assemble(config Config, store *state.Store) *Chain {
 	// Only a size below one is refused.
 	c.refused, _ = lru.New[wire.Hash, *blocktree.Refusal](refusedMax)
 	c.wanted, _ = lru.New[wire.Hash, time.Time](wantedMax)
+	c.named, _ = lru.New[wire.Hash, struct{}](wantedMax)
 	c.needed.Store(new(wire.Hash))
 	return c
 }
@@ -310,7 +313,9 @@ func (c *Chain) inTurn(change func() error) error {
 			return err
 		}
 	}
-	return change()
+	err := change()
+	c.noteReturn()
+	return err
 }
 
 // publish shows readers the chain as it is now, and wakes those who wait for a change.

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -35,6 +36,7 @@ type detours struct {
 	queue    []detour
 	underway wire.Hash // Zero unless one has been allowed.
 	next     time.Time // No other begins before this.
+	away     bool      // The last has left the tip on its fork.
 }
 
 type detour struct {
@@ -65,25 +67,43 @@ func (ds *detours) allow(terminal wire.Hash, long bool, now time.Time) bool {
 }
 
 // end follows each import. After a detour the others wait anew. The rival keeps its turn if its transition block is yet to come.
-func (ds *detours) end(now time.Time, keepsTurn bool) {
+func (ds *detours) end(now time.Time, keepsTurn, away bool) {
 	if ds.underway.IsZero() {
 		return
 	}
+	ds.pause(now)
+	ds.queue = slices.DeleteFunc(ds.queue, func(d detour) bool { return d.terminal == ds.underway && !keepsTurn })
+	ds.underway, ds.away = wire.Hash{}, away
+}
+
+func (ds *detours) pause(now time.Time) {
 	ds.next = now.Add(detourWait)
 	for i := range ds.queue {
 		if d := &ds.queue[i]; d.terminal != ds.underway {
 			d.due = ds.next
 		}
 	}
-	ds.queue = slices.DeleteFunc(ds.queue, func(d detour) bool { return d.terminal == ds.underway && !keepsTurn })
-	ds.underway = wire.Hash{}
+}
+
+// noteReturn follows each change. The way back from a valid payload can outlast the pause, so that begins again at its end.
+func (c *Chain) noteReturn() {
+	if c.detours.away && c.archive.IsCanonical(c.tree.Head) {
+		c.detours.away = false
+		c.detours.pause(c.config.Clock.Mono())
+	}
 }
 
 // checkDetour holds back a block that needs a detour, unless that is due or a quorum has voted for it.
+//
+// A payload that extends another does not wait, since its chain has had its turn. But a proposer can pass one off as
+// a transition block, for which it needs no such chain, and so have one detour after another for the price of the first.
 func (c *Chain) checkDetour(parent, record *archive.Record) error {
 	t, terminal := &c.tree, record
 	if record.Header.Kind == ledger.KindStaked {
 		terminal = parent
+	}
+	if terminal.Header.Kind == ledger.KindStaked && c.named.Contains(terminal.Hash) {
+		terminal = cmp.Or(c.archive.Record(terminal.Terminal), terminal)
 	}
 	if t.Final != nil || t.Target != nil || !t.PastWork() || terminal.Header.Kind != ledger.KindWork || !t.Rule.Terminal(&terminal.Header) {
 		return nil

@@ -2,12 +2,14 @@ package chain_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -111,4 +113,85 @@ func TestADeepRivalThatAQuorumHasNotarizedIsJudgedAtOnce(t *testing.T) {
 	check(t, node.Choose(context.Background(), engineapi.ForkChoice{Certified: handoff.Certified{Parent: header.Parent, TotalWork: header.TotalWork}}))
 	_, err = propose(node, transitions[1])
 	check(t, err)
+}
+
+// A valid payload leaves the tip on its fork, and the way back comes with the next fork choice. That can outlast the pause.
+func TestThePauseAfterADetourRunsFromWhenTheChainIsBack(t *testing.T) {
+	for _, wayBackSlots := range []uint64{0, 2 * detourSlots} {
+		node, own, transitions := deepRivals(t, longDepth, 2)
+		for _, transition := range transitions {
+			_, err := propose(node, transition)
+			wantError(t, err, readiness.ErrSyncing)
+		}
+		node.Take(transitions[0])
+		node.Network.NowMs.Add(wayBackSlots * chaintest.SlotMs)
+		check(t, node.Choose(context.Background(), engineapi.ForkChoice{}))
+		node.WantHead(own)
+		for slot := range detourSlots + 1 {
+			if undid, err := propose(node, transitions[1]); undid != (slot == detourSlots) {
+				t.Fatalf("%d slots after a way back of %d, the chain was undone: %v (%v)", slot, wayBackSlots, undid, err)
+			}
+			node.Network.NowMs.Add(chaintest.SlotMs)
+		}
+	}
+}
+
+// One detour has left a valid payload on the deep fork, and the node has gone back. A child of that payload is then passed off as
+// a transition block. In the control it comes as what it is, as when two chains take the lead by turns, and must not wait.
+func TestAPayloadOnADeepForkThatIsNamedAsATerminalBlockBuysNoFurtherDetour(t *testing.T) {
+	for _, named := range []string{"never", "once it is stored", "while it is being judged"} {
+		net, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(longDepth)
+		node, maker := net.Node(settings), net.Node(settings)
+		own, fork := chaintest.Last(mined(node, longDepth)), mined(maker, longDepth)
+		first := maker.Propose(chaintest.Last(fork))
+		node.Take(fork[1:]...)
+		if named == "while it is being judged" {
+			_, _ = node.WorkBlock(first.Header.Hash())
+		}
+		node.Take(first)
+		node.MustFollow(node.Propose(own), nil)
+		if named == "once it is stored" {
+			_, _ = node.WorkBlock(first.Header.Hash())
+		}
+		second, before := maker.Propose(first), len(node.Dropped)
+		if err := node.Import(second); (err == nil) != (named == "never") || (err == nil) != (len(node.Dropped) > before) {
+			t.Errorf("its parent was named %s, and %d blocks were undone: %v", named, len(node.Dropped)-before, err)
+		}
+		node.Take(second) // An attacker may have named an honest block, which must still have its turn.
+	}
+}
+
+// Nothing bounds the depth, and the engine does nothing else meanwhile. With full blocks this one would take over 96 s.
+func TestKnownIssueARivalThatIsAskedForLongEnoughHasTheWholeChainUndone(t *testing.T) {
+	node, own, transitions := deepRivals(t, longDepth, 1)
+	wantError(t, node.Insist(func() error {
+		_, err := propose(node, forged(transitions[0], 0))
+		return err
+	}), blocktree.ErrInvalid)
+	var symptom error
+	if node.WantHead(own); len(node.Dropped) >= 2*longDepth {
+		symptom = fmt.Errorf("an invalid payload that nobody had voted for had %d blocks undone", len(node.Dropped))
+	}
+	knownissue.Shows(t, symptom)
+}
+
+// The last rival is the one that a split network needs. The others are its siblings, which an attacker keeps asking for.
+func TestKnownIssueEachRivalThatIsAheadInLineHoldsANeededOneUpForHalfAMinute(t *testing.T) {
+	const hostile, threeEpochs = 4, 48
+	node, _, transitions := deepRivals(t, 20, hostile+1)
+	symptom := fmt.Errorf("behind %d others, a rival on a short fork was not judged in three epochs", hostile)
+	for slot := range threeEpochs {
+		for _, transition := range transitions[:hostile] {
+			_, _ = propose(node, forged(transition, slot))
+		}
+		if _, err := propose(node, transitions[hostile]); err == nil {
+			symptom = nil
+		}
+		node.Network.NowMs.Add(chaintest.SlotMs)
+	}
+	check(t, node.Insist(func() error {
+		_, err := propose(node, transitions[hostile])
+		return err
+	}))
+	knownissue.Shows(t, symptom)
 }

@@ -62,7 +62,7 @@ func (c *Chain) importChecked(checked *Checked) error {
 		err = cmp.Or(c.reorgTo(c.tree.Head, true), err)
 	}
 	c.endQuiet()
-	c.detours.end(c.config.Clock.Mono(), err == nil && checked.builtOn)
+	c.detours.end(c.config.Clock.Mono(), err == nil && checked.builtOn, c.tree.Tip.Hash != c.tree.Head.Hash)
 	if c.tree.Target != nil && c.tree.Target.Header.Hash() == checked.Hash {
 		return cmp.Or(err, c.adoptFinality(c.tree.Target))
 	}
@@ -153,6 +153,7 @@ func (c *Chain) WorkBlock(hash wire.Hash) (ledger.Header, error) {
 			return terminal, nil
 		}
 	}
+	c.named.Add(hash, struct{}{})
 	record := c.archive.Record(hash)
 	if record == nil && !c.refused.Contains(hash) {
 		c.want(hash)
