@@ -75,6 +75,9 @@ const patiencesMax = 20
 // awaitTerminal reports false if ctx ended first, if past the forecast the total
 // work did not rise for the span of patience, or after [patiencesMax] such spans.
 func (t *timeline) awaitTerminal(ctx context.Context, patience time.Duration, totalWork func() uint64) bool {
+	if _, seen := t.terminal.time(); seen {
+		return true // The deadline may be long past, if a test has been steering the run.
+	}
 	var most uint64
 	ctx, cancel := context.WithDeadline(ctx, t.forecast.Add(patiencesMax*patience))
 	defer cancel()
