@@ -13,3 +13,4 @@ and sixteen for 166 s. The README's chances were for 9 s a round. With invalid o
 
 **Tried against it.** The two runs now take 90 and 104 s. With the invalid openers given to three nodes of seven they take 90 and 118 s. A round with invalid openers alone takes 3.5 s at most, on 24 seeds.
 Nine hours of the worst known attack, at a third of the stake, had no stall of over 64 s. The README's other hours were not played again.
+A second reader took the fix out, and the test's run took 110 s against its limit of 108.

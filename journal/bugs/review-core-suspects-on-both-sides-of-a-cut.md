@@ -12,3 +12,4 @@ With both sides so placed, the vote stays split for as long as the attacker has 
 **Cost.** The engine may execute a chain that beats the head and then loses.
 
 **Tried against it.** A version for the whole simulator made so many blocks that it was stopped before its first verdict, so the halt itself was not played.
+A second reader saw the test fail without the fix. By reading, a flood of over 64 forks can still have the waiting chain dropped, so that it loses its place. That was not played.

@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Tried against it.** The test names the second proposer by hand. No change of schedule was played.
+A second reader saw it fail without the fix.

@@ -1,8 +1,10 @@
 package core
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
 
@@ -59,6 +61,23 @@ func TestANodeWhoseClockWasSetBackDoesNotTakeItsLastVoteForATwins(t *testing.T) 
 	if foundTwin(b.vote(signed(notarize(x), 0, 1, 2))) {
 		t.Error("took its own vote for a twin's")
 	}
+}
+
+// As above, but the record is put back too. The quorum shared the fast clock, so honest peers have the vote.
+func TestKnownIssueANodeThatVotedOnAFastClockAndLostItsRecordTakesThatVoteForATwins(t *testing.T) {
+	b := newBench(t)
+	b.vote(certificate(notarize(b.genesis)))
+	x, old := b.opener(b.genesis, 12), b.safety
+	b.wantSigned(b.receive(x), notarize(x))
+	b.at(10)
+	b.safety = old
+	b.restart()
+	b.at(12)
+	var symptom error
+	if foundTwin(b.vote(signed(notarize(x), 0, 1, 2, 3))) {
+		symptom = errors.New("it gave up its key")
+	}
+	knownissue.Shows(t, symptom)
 }
 
 func TestListeningEndsWithTheLateVotesAndANodeThatHasVotedNeverYields(t *testing.T) {
