@@ -10,6 +10,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Pending transition blocks kept the engine from a real one](bounds-B2-pending-blocks-starve-a-real-one.md)
 - [Made-up terminal blocks pushed out the notarized one](bounds-B3-made-up-terminal-blocks.md)
 - [A notarized block that nobody has](core-C1-a-notarized-block-that-nobody-has.md)
+- [A quorum waits for the last copy of a block (open)](review-stalls-the-last-copy-of-a-block.md)
 - [Rival notarizations pushed out the one that gave the position](core-C1b-rival-notarizations.md)
 - [Catching up from one honest peer took hours](core-C2-busy-ends-a-pursuit.md)
 - [Backups waited twice for a first rank's invalid openers](review-core-backups-wait-twice-for-invalid-openers.md)
