@@ -10,4 +10,4 @@
 
 **Cost.** None to a node. Faults that count from a terminal block in a stall begin and end when their scenario says, and no longer later.
 
-**Tried against it.** Nothing yet.
+**Tried against it.** A second reader took the fix out, and the test's run was void. With the fix it passed twelve times in twelve.
