@@ -86,8 +86,13 @@ func (t *transition) fixNextSet() (err error) {
 	set := beacon.Set{Era: current.Era + 1, AnchorSlot: t.slot, Seed: t.seed.Mix, Version: t.nextVersion(before)}
 	validators := slices.Clone(before)
 	if set.Members = t.seat(set, validators); len(set.Members) == 0 {
-		// The last validators stay until others come, or nobody could let those in.
-		set.Members, validators = current.Members, before
+		// The last validators stay until others come, or nobody could let those in. Whoever is in no set may go.
+		set.Members = current.Members
+		for i := range before {
+			if before[i].seated() {
+				validators[i] = before[i]
+			}
+		}
 	}
 	if t.tables.next, err = beacon.NewCommittee(set); err == nil {
 		t.tables.suspended, err = listSuspended(set, validators)

@@ -238,3 +238,23 @@ func TestANewcomerRelievesTheLastValidatorAtEitherPace(t *testing.T) {
 		})
 	}
 }
+
+// The last validators stay until others come. That is no reason to keep the stake of one who is in no set.
+func TestACancelledDepositIsPaidBackThoughTheLastValidatorCannotLeave(t *testing.T) {
+	for name, asked := range map[string][]ledger.StakeRequest{"it has asked to": {exit(0, 0)}, "it has not": nil} {
+		t.Run(name, func(t *testing.T) {
+			h := newHistory(1)
+			h.at(1, asked...)
+			h.at(1, deposit(7, 150))
+			h.at(1, exit(7, 7))
+			for h.slot < 10*delaySlots {
+				if h.at(h.slot + 1); h.state.Next() != nil {
+					h.openEra(h.slot + 1)
+				}
+			}
+			if members := h.state.Current().Members; h.paid[owner(7)] != 150 || h.paid[owner(0)] != 0 || members[0].Key != key(0) {
+				t.Errorf("paid: %v, with %d in the set", h.paid, len(members))
+			}
+		})
+	}
+}
