@@ -16,10 +16,11 @@ type slasher struct {
 	position, lastEra beacon.Position
 	// ballots holds each member's votes at the positions within [beacon.NearRounds] of those two (rule 15, "Limits").
 	ballots map[beacon.Position][]ballot
-	// pending has those with the most offenders first. Each names a validator whom no other does,
-	// so there are never more than there are validators, and none need be dropped for lack of room.
-	pending   []pendingEvidence
-	offenders map[bls.PublicKey]bool // The offenders of all charges.
+	// pending has those with the most offenders first. Each adds to what was held against some validator,
+	// so there are at most two for each, and none need be dropped for lack of room.
+	pending []pendingEvidence
+	// offenders has those of all charges, and is true where a charge is [lasting].
+	offenders map[bls.PublicKey]bool
 }
 
 // ballot is enough of one validator's votes at one position to catch any conflict among them all:
@@ -33,6 +34,17 @@ type pendingEvidence struct {
 	evidence  *beacon.Evidence
 	offenders []bls.PublicKey
 	sets      []beacon.Set // That of the votes, for when the registry has forgotten it.
+}
+
+// lasting reports whether evidence will be good for a block for long. Any that brings its own set lapses once one
+// of its signers is paid out, which an offender can time. So it must not stand in the way of the other kind.
+func lasting(evidence *beacon.Evidence) bool { return len(evidence.Sets) == 0 }
+
+func (w *slasher) add(ch pendingEvidence) {
+	w.pending = append(w.pending, ch)
+	for _, key := range ch.offenders {
+		w.offenders[key] = w.offenders[key] || lasting(ch.evidence)
+	}
 }
 
 // carried returns the evidence as a child of parent must carry it.
@@ -124,11 +136,14 @@ func (e VerifiedEvidence) applyTo(c *Core) error {
 	return nil
 }
 
-// keepEvidence keeps evidence if it would cost stake that no other evidence does. That also bounds how
-// much of it any offender can make the network relay.
+// keepEvidence keeps evidence if it would cost stake that no other evidence does, or none that is as [lasting].
+// That also bounds how much of it any offender can make the network relay.
 func (c *Core) keepEvidence(evidence *beacon.Evidence, committee *beacon.Committee) (kept bool) {
 	w := &c.slasher
-	offenders := slices.DeleteFunc(evidence.Offenders(committee), func(key bls.PublicKey) bool { return w.offenders[key] })
+	offenders := slices.DeleteFunc(evidence.Offenders(committee), func(key bls.PublicKey) bool {
+		lasts, charged := w.offenders[key]
+		return lasts || charged && !lasting(evidence)
+	})
 	ch := pendingEvidence{evidence: evidence, offenders: offenders}
 	if committee != nil {
 		ch.sets = []beacon.Set{committee.Set}
@@ -136,10 +151,8 @@ func (c *Core) keepEvidence(evidence *beacon.Evidence, committee *beacon.Committ
 	if len(offenders) == 0 || !c.stillUsable(&ch, c.tree.root.state.Slashing()) {
 		return false
 	}
-	for _, key := range ch.offenders {
-		w.offenders[key] = true
-	}
-	w.pending, c.out.Save.Evidence = append(w.pending, ch), append(c.out.Save.Evidence, evidence)
+	w.add(ch)
+	c.out.Save.Evidence = append(c.out.Save.Evidence, evidence)
 	slices.SortStableFunc(w.pending, func(a, b pendingEvidence) int { return len(b.offenders) - len(a.offenders) })
 	return true
 }
@@ -173,10 +186,7 @@ func (c *Core) dropSpentEvidence() {
 			c.out.Save.Spent = append(c.out.Save.Spent, ch.evidence)
 			continue
 		}
-		w.pending = append(w.pending, ch)
-		for _, key := range ch.offenders {
-			w.offenders[key] = true
-		}
+		w.add(ch)
 	}
 }
 

@@ -261,3 +261,67 @@ func TestABlockIsRelayedWithASetOnlyIfItsEvidenceCostsAStake(t *testing.T) {
 		}
 	}
 }
+
+// Evidence that brings its own set is void once any of its signers is paid out. Between that block and its finality,
+// an offender can hand in such evidence against itself, which no block will ever carry.
+func TestEvidenceThatIsAboutToLapseShieldsNobody(t *testing.T) {
+	const offender, leaver = 3, 5
+	for name, decoy := range map[string]bool{"with a decoy": true, "without": false} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t)
+			firstSet := b.core.Verifier().Newest().Set
+			accept := func(block *beacon.Block) *beacon.Block {
+				b.receive(block)
+				b.judge(block, ledger.Valid)
+				return block
+			}
+			closeEra := func(parent *beacon.Block, boundarySlot, openerSlot beacon.Slot) *beacon.Block {
+				boundary := accept(b.opener(parent, boundarySlot))
+				closing := certificate(finalize(boundary))
+				b.vote(closing)
+				return accept(b.block(boundary, openerSlot, carrying(closing)))
+			}
+			exit := accept(b.opener(b.genesis, 1, transition, func(block *beacon.Block) {
+				block.Payload().Body.Transfers = []ledger.Transfer{registry.Exit(ledger.Address{}, bls.PublicKey{leaver})}
+			}))
+			left := closeEra(b.aged(exit, ledger.Valid), 50, 2000)
+			opener := closeEra(left, 4200, 4201)
+			b.vote(certificate(finalize(opener)))
+			payout := accept(b.opener(opener, left.Header.Slot+beacon.Slot(b.config.Rules.WithdrawalDelaySlots)))
+
+			if votes := doubleVote(); decoy {
+				votes[0].Signers, votes[1].Signers = beacon.NewBitmap(validators, offender), beacon.NewBitmap(validators, offender, leaver)
+				b.step(must(b.core.Verifier().Evidence(&beacon.Evidence{Votes: votes, Sets: []beacon.Set{firstSet}})))
+			}
+			for _, vote := range doubleVote() {
+				vote.Statement.Position = payout.Header.Position.NextRound()
+				b.vote(&vote)
+			}
+			b.vote(certificate(finalize(payout)))
+
+			picked := b.core.slasher.pick(b.core.head, payout.Header.Slot+1)
+			next := accept(b.opener(payout, payout.Header.Slot+1, func(block *beacon.Block) { block.Body.Evidence = picked }))
+			b.wantHead(next)
+			if v, _ := b.core.head.state.Validator(bls.PublicKey{offender}); !v.Slashed {
+				t.Error("it voted both ways, and keeps its stake")
+			}
+		})
+	}
+}
+
+func TestAnOffenderHasTwoChargesRelayedAtMost(t *testing.T) {
+	b := newBench(t)
+	own := []beacon.Set{b.core.Verifier().Newest().Set}
+	for n, c := range []struct {
+		sets []beacon.Set
+		kept bool
+	}{{own, true}, {own, false}, {nil, true}, {nil, false}, {own, false}} {
+		votes := doubleVote()
+		votes[1].Statement.Block = wire.Hash{2, byte(n)}
+		if kept := b.step(must(b.core.Verifier().Evidence(&beacon.Evidence{Votes: votes, Sets: c.sets}))).Relay; kept != c.kept {
+			t.Errorf("piece %d is kept: %t", n, kept)
+		}
+		b.core.dropSpentEvidence()
+	}
+	b.wantNextBlockToSlash(3)
+}

@@ -1,6 +1,7 @@
 package driver_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -72,11 +73,18 @@ func TestEvidenceThatWaitsForABlockOutlivesAPowerCut(t *testing.T) {
 				if !isNews(t, network, open(disk), c.offence(network)) {
 					t.Fatal("a node that had never heard of the offence did not keep it")
 				}
-				left := open(disk.CrashClone(vfs.CrashCloneCfg{}))
-				for chain := network.NewChain(t, left); chain.Status().Position.Era < c.erasLater; {
-					chain.GrowFinal(1)
+				left, blank := open(disk.CrashClone(vfs.CrashCloneCfg{})), open(vfs.NewCrashableMem())
+				for _, on := range []*store.Store{left, blank} {
+					for chain := network.NewChain(t, on); chain.Status().Position.Era < c.erasLater; {
+						chain.GrowFinal(1)
+					}
 				}
-				if isNews(t, network, left, doubleBlock(network)) {
+				another := doubleVote(network)
+				slices.Reverse(another.Votes)
+				if !isNews(t, network, blank, another) {
+					t.Fatal("other evidence against the offender is refused even by a node that holds none")
+				}
+				if isNews(t, network, left, another) {
 					t.Error("the offender is forgotten")
 				}
 			})
