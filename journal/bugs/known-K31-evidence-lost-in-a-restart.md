@@ -13,3 +13,4 @@ it has forgotten is taken from the era proofs. `POST /v1/evidence` answers once 
 
 **Tried against it.** Two votes, two blocks, a start three eras later, and a start with evidence that is spent. A wipe of `consensus/` still loses that node's copy.
 A second reader lost it with [a clock that was set back](review-merchant-evidence-and-a-slow-clock.md). Restarts at every height across two changes of era lose nothing: `TestEvidenceOfEveryEraOutlivesARestartAtEveryHeight`.
+Another hid an offence behind [a decoy](review-stake-a-decoy-shields-an-offender.md).

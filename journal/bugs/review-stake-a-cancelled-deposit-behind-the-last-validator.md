@@ -10,4 +10,4 @@
 
 **Cost.** The registry's rule changes in that one case.
 
-**Tried against it.** The registry's property tests, and the simulator. The case of the suspended has no test of its own.
+**Tried against it.** The registry's property tests, and 200 seeds of the simulator. The case of the suspended has no test of its own.

@@ -12,5 +12,5 @@ No child of the payout could carry the decoy, and it was thrown away when that b
 
 **Cost.** A node keeps up to two pieces for an offender, where it kept one.
 
-**Tried against it.** Only those tests. A decoy can still turn away old votes that an operator hands in during those seconds. The answer says that they were not kept,
+**Tried against it.** Those tests, and 200 seeds of the simulator. A decoy can still turn away old votes that an operator hands in during those seconds. The answer says that they were not kept,
 and they can be handed in again.
