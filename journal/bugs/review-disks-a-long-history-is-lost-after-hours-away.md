@@ -11,5 +11,5 @@
 **Cost.** Such a node returns by replaying up to a week of blocks.
 
 **Tried against it.** A second reader found that [nodes which were away together then never caught up](review-catchup-nodes-that-were-away-together-wait-for-each-other.md), which is mended.
-A node that had no peers for 30 s, and then for 2 s only one that had pruned the gap, kept its history. Not tried: chosen peers that claim the gap and withhold or drip it, from which the size of the gap used to free a node.
+A node that had no peers for 30 s, and then for 2 s only one that had pruned the gap, kept its history. Another found that [a peer which withholds the gap held a node for good](review-catchup-a-withheld-gap-holds-a-long-history.md), which is mended.
 Where its peers have pruned the gap, it prefers returning to keeping. Only an archive waits for its operator then.

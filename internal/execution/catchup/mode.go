@@ -15,6 +15,10 @@ const (
 	alwaysReplayBlocks = 4_000_000_000
 	// longHistory is clearly more than the week that a node keeps by default.
 	longHistory = 8 * 24 * time.Hour
+	// A replay that spares a long history may take sparingGrace, and a second more for each headersPerSecondMin of the gap,
+	// beyond three quarters of the chain's time that it gains. So it gains on the chain, or ends.
+	sparingGrace        = time.Hour
+	headersPerSecondMin = 250
 	// accountsPerBlock take about as long to fetch as an ordinary block takes a small node to replay.
 	accountsPerBlock = 4000
 
@@ -60,6 +64,8 @@ type syncMode struct {
 	// lost is set once a snapshot has been dropped by its servers halfway. Their places for old ones may all be taken.
 	lost   bool
 	spells int // Replays that stood in for a snapshot, and ran out of time.
+	// sparingTook adds up the replays that were to spare a long history, less what their blocks have earned.
+	sparingTook time.Duration
 }
 
 func worthASnapshot(accounts uint64) (gapBlocks uint64) {
@@ -99,6 +105,14 @@ func (r *syncMode) replayed(gained bool) {
 		r.fruitless = 0
 	}
 }
+
+// sparingLeft is how much longer a replay may go on for the sake of a long history, if it brings no block.
+func (r *syncMode) sparingLeft(gapBlocks uint64) time.Duration {
+	return sparingGrace + time.Duration(gapBlocks/headersPerSecondMin)*time.Second - r.sparingTook
+}
+
+// spared records such a replay, and how much of the chain's time it gained.
+func (r *syncMode) spared(took, gained time.Duration) { r.sparingTook += took - gained/4*3 }
 
 // snapshotFailed records an attempt, after which so many accounts are held.
 func (r *syncMode) snapshotFailed(took time.Duration, held uint64, gained bool) (tryAgain bool) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/headers"
+	"github.com/larchmont-pay/larchmont/internal/execution/peers"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -126,9 +128,10 @@ func (d *syncTasks) reachFinalized(ctx context.Context, final *ledger.Header) er
 		return errors.New(at.Halted)
 	}
 	gapBlocks := final.Height - min(final.Height, at.Tip.Height)
-	far := gapBlocks > d.snapshotBeyondBlocks() && !d.wouldLoseALongHistory(final)
+	far := gapBlocks > d.snapshotBeyondBlocks()
+	sparing := far && d.wouldLoseALongHistory(final) && d.mode.sparingLeft(gapBlocks) > 0
 	pruned := halfHavePruned(d.peers.All(), d.mode.firstNeeded(at.Tip.Height, at.Floor), at.Tip.Height)
-	jump := d.mode.wantsSnapshot(far, pruned)
+	jump := d.mode.wantsSnapshot(far && !sparing, pruned)
 	guarded := d.chain.CheckReplaceable()
 	if jump && guarded == nil && d.snapshotBeyondBlocks() < alwaysReplayBlocks {
 		if err := d.trySnapshot(ctx, final); !errors.Is(err, errNoPatience) {
@@ -138,6 +141,8 @@ func (d *syncTasks) reachFinalized(ctx context.Context, final *ledger.Header) er
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, d.mode.replaySpell())
 		defer cancel()
+	} else if sparing && guarded == nil {
+		return d.haltIfRefused(plan, final, d.replaySparing(ctx, final, gapBlocks))
 	}
 	err := d.pursue(ctx, planner.Lead{Ref: final.Ref(), Final: final})
 	d.mode.replayed(d.chain.Status().Tip != at.Tip)
@@ -150,6 +155,25 @@ func (d *syncTasks) reachFinalized(ctx context.Context, final *ledger.Header) er
 			"it takes no snapshot, since %w", err, guarded)
 	}
 	return d.haltIfRefused(plan, final, err)
+}
+
+// replaySparing replays a gap that would be quicker to jump. Peers can claim it, and then withhold or drip it, so the time is
+// counted. That is only while some peer offers a snapshot beyond the tip, or being cut off would cost a node its history.
+func (d *syncTasks) replaySparing(ctx context.Context, final *ledger.Header, gapBlocks uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, d.mode.sparingLeft(gapBlocks))
+	defer cancel()
+	began, tip, fromMs := time.Now(), d.chain.Status().Tip, d.chain.Head().TimeMs
+	offered := slices.ContainsFunc(d.peers.All(), func(p peers.Peer) bool {
+		return slices.ContainsFunc(p.Snapshots, func(at ledger.Ref) bool { return at.Height > tip.Height })
+	})
+	err := d.pursue(ctx, planner.Lead{Ref: final.Ref(), Final: final})
+	d.mode.replayed(d.chain.Status().Tip != tip)
+	var took time.Duration
+	if offered {
+		took = time.Since(began) + retryAfter
+	}
+	d.mode.spared(took, time.Duration(max(d.chain.Head().TimeMs, fromMs)-fromMs)*time.Millisecond)
+	return err
 }
 
 // snapshotBeyondBlocks is the gap that is quicker to jump than to replay.
