@@ -18,7 +18,7 @@ in rotation, whatever the fees, and light payers are not paced. A block with a p
 
 **Cost.** Under a flood a refund takes up to some eleven minutes, and the merchant's feed has one more entry. The raise goes by the highest suggestion, so that a liar cannot hold the refund back.
 A liar can therefore make a refund that has waited a minute pay 100 times the least fee, and each caller's raise as much.
-In a clogged mempool a high fee does not keep a place. A real transfer loses its own once as many newcomers have come as the mempool holds, or sooner if it took a stranded one's. Its node has passed it on by then.
+In a clogged mempool a high fee does not keep a place. A real transfer loses its own once half as many newcomers have come as the mempool holds, or sooner if it came before the clog. Its node has passed it on by then.
 
 **Tried against it.** Six callers over two hours, a node that hides the flood, a flood that rises, one that ends after the raise, a raise that misses its window, and false raises from the customer.
 With either the window's rule or the check of a raise's payer taken out, the Go tests fail; without the first, two refunds are paid.
@@ -27,3 +27,8 @@ A second reader found no way to a second refund by reading both libraries, and h
 
 A second reader found the mempool's half unmended, and built the rotation. It was tried on two mempools in one process, and not on real nodes: floods that are renewed every four blocks, for every block, and at a strained node.
 A payer who lets the crowd fall below half at one block in four starts the count again. Newcomers find room in those gaps, as [security.md](../../docs/security.md#what-is-not-defended) says.
+
+A third reader played whole nodes in virtual time, with the rotation and without. With mempools of 600, floods of 400 a second before and after the handoff, and a cut or a stall, none was ever clogged, and every promise held.
+With every builder altered to stop at 100 transfers, mempools of 1,000 were clogged. Every promise still held. But 300 transfers at ten times the least fee lost a place 52 times on four nodes, against never without the rotation, and traffic rose by a quarter.
+Virtual time strains no node, so the lifted pace was not played. [A newcomer could lose its place at once](review-mempool-a-clog-displaces-a-newcomer.md), which is mended.
+A flood that pays for one small block in four is still open: `TestKnownIssueAFewPaidTransfersKeepTheLeastFeeOutOfNearlyEmptyBlocks`.

@@ -13,3 +13,4 @@ So whoever could have a block orphaned could choose the victims.
 
 **Tried against it.** Newcomers from a client and from a peer, and a payer whose money is really gone. By reading: a newcomer that needs two places has only the first one's payer read,
 and transfers that return from an orphaned block have nobody's. Each of those costs a doubted payer one place.
+A second reader found nothing more, by reading only.

@@ -326,9 +326,7 @@ func (p *Pool) insert(e *item) error {
 		if victim == 0 {
 			return ErrFull
 		}
-		if p.waiting.remove(victim); victim == p.waiting.hand {
-			p.waiting.hand++
-		}
+		p.waiting.remove(victim)
 	}
 	if !p.waiting.add(e) {
 		return ErrFull

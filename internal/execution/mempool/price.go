@@ -97,8 +97,24 @@ func (p *Pool) noteClog(price bucket) {
 
 func (q *queues) clogged() bool { return q.cloggedBlocks == soonBlocks }
 
-// nextInRotation returns the first entry at or after the hand. A newcomer gets that slot or a lower one, so
-// it is the last that the hand comes back to. A payer who holds half gets none, since it would only displace its own.
+// noteArrival numbers the entries that come during a clog. Those from before it have zero.
+func (q *queues) noteArrival(i slot) {
+	if !q.clogged() {
+		q.arrivals, q.arrivedAs = 0, nil
+		return
+	}
+	q.arrivedAs = append(q.arrivedAs, make([]uint32, max(int(i)+1-len(q.arrivedAs), 0))...)
+	q.arrivals++
+	q.arrivedAs[i] = q.arrivals
+}
+
+// isRecent reports whether an entry came during the clog, and is in the newer half.
+func (q *queues) isRecent(i slot) bool {
+	return int(i) < len(q.arrivedAs) && q.arrivedAs[i] != 0 && q.arrivals-q.arrivedAs[i] < uint32(q.len()/2)
+}
+
+// nextInRotation returns the first entry at or after the hand that is not recent. A newcomer may have been given any
+// slot, even the next. A payer who holds half gets none, since it would only displace its own.
 func (q *queues) nextInRotation(payer ledger.Address) slot {
 	if 2*q.held(payer).count >= q.len() {
 		return 0
@@ -107,7 +123,7 @@ func (q *queues) nextInRotation(payer ledger.Address) slot {
 		if q.hand == 0 || q.hand > q.entries.end() {
 			q.hand = 1
 		}
-		if q.entries.holds(q.hand) {
+		if q.entries.holds(q.hand) && !q.isRecent(q.hand) {
 			return q.hand
 		}
 	}

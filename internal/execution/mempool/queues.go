@@ -99,6 +99,9 @@ type queues struct {
 	// cloggedBlocks is how many in a row had room and left a crowd, and hand is where the rotation has got to. Likewise.
 	cloggedBlocks int
 	hand          slot
+	// arrivals counts the newcomers of a clog, and arrivedAs has each one's number, by slot.
+	arrivals  uint32
+	arrivedAs []uint32
 }
 
 func newQueues(minFee ledger.Amount) *queues {
@@ -224,6 +227,7 @@ func (q *queues) add(it *item) bool {
 	}
 	q.placesIn[it.bucket]++
 	i, l := q.entries.put(e), q.lanes.at(owner)
+	q.noteArrival(i)
 	q.byID[idKey] = i
 	l.entries.pushBack(i, q.entryLinks)
 	if l.count++; q.isDoubted[owner] {

@@ -2,12 +2,14 @@ package mempool
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -235,4 +237,55 @@ func TestARealBacklogEndsAClog(t *testing.T) {
 			t.Errorf("%s: a lower fee gets %v, want %v", name, err, c.refusal)
 		}
 	}
+}
+
+// The flood leaves one place free, which is the first that the rotation comes to.
+func TestInACloggedPoolAFewCheapTransfersCannotDisplaceANewcomer(t *testing.T) {
+	const size = 64
+	for name, free := range map[string]int{"control": 0, "a free place": 1} {
+		s := newSplit(t, size)
+		s.bidForFree(1, size, 2)
+		for range soonBlocks {
+			s.nextBlock()
+		}
+		s.bidForFree(4, size/4, 2)
+		b := s.gateway
+		if free > 0 {
+			b.waiting.remove(1)
+		}
+		own := b.bidding(2, 200)
+		b.mustSubmit(own)
+		s.bidForFree(size/2-1, 1, 1)
+		if _, held := b.Get(b.id(own)); !held {
+			t.Errorf("%s: a few transfers at the least fee displaced one at 200", name)
+		}
+	}
+}
+
+// One block in four holds a few paid transfers that the gateway has not seen, which passes for a price.
+func TestKnownIssueAFewPaidTransfersKeepTheLeastFeeOutOfNearlyEmptyBlocks(t *testing.T) {
+	const size, blocks = 2 * soonTransfersMin, 5 * soonBlocks
+	refusals := func(paid int) (count int) {
+		s := newSplit(t, size)
+		s.bidForFree(1, size, 2)
+		for block := range blocks {
+			for i := 0; i < paid && block%soonBlocks == 0; i++ {
+				s.proposer.mustSubmit(s.gateway.bidding(3, 2))
+			}
+			count += 1 - len(s.gateway.fill(2, 1))
+			s.nextBlock()
+		}
+		if err := s.gateway.submit(s.gateway.bidding(4, s.gateway.SuggestedFee())); err != nil {
+			t.Fatalf("even the suggested fee is refused: %v", err)
+		}
+		return count
+	}
+	if count := refusals(pricedTransfersMin - 1); count > soonBlocks {
+		t.Fatalf("the control was turned away %d times", count)
+	}
+	var symptom error
+	if refusals(pricedTransfersMin) == blocks {
+		symptom = fmt.Errorf("the least fee was turned away before each of %d blocks, of which three in four were empty", blocks)
+	}
+	knownissue.Shows(t, symptom)
 }
