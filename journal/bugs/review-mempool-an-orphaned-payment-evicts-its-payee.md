@@ -13,4 +13,5 @@ So whoever could have a block orphaned could choose the victims.
 
 **Tried against it.** Newcomers from a client and from a peer, and a payer whose money is really gone. By reading: a newcomer that needs two places has only the first one's payer read,
 and transfers that return from an orphaned block have nobody's. Each of those costs a doubted payer one place.
-A second reader found nothing more, by reading only.
+A second reader got round the fix with one unsigned transfer in the payer's name, for more than it had. That marked it as short of money, so it was not read again, and lost all its places.
+The mark now counts only if the balance that was read does not back what is waiting. The same test has that case.

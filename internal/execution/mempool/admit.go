@@ -316,7 +316,8 @@ func (p *Pool) auditNextVictims() bool {
 			return true
 		}
 		address := p.waiting.lanes.at(p.waiting.doubted.last).address
-		if p.funds.wasShort(address) {
+		// It may have been short only of a transfer that a peer made up in its name.
+		if p.funds.wasShort(address) && !p.waiting.held(address).backedBy(p.funds.floor(address)) {
 			return true
 		}
 		if balance := p.readBalance(address); !p.waiting.held(address).backedBy(balance) {

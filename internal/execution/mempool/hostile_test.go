@@ -230,10 +230,13 @@ func TestBeingPaidInAnOrphanedBlockCostsAPayerWhoHasTheMoneyNoPlace(t *testing.T
 		payee   ledger.Address
 		balance ledger.Amount
 		kept    int
+		framed  bool // A peer sends an unsigned bid in its name, which it could not pay.
 	}{
-		"control":           {ledger.Address{9}, 1_000_000, size},
-		"it was paid":       {victim, 1_000_000, size},
-		"its money is gone": {victim, 0, 0},
+		"control":                {ledger.Address{9}, 1_000_000, size, false},
+		"it was framed":          {ledger.Address{9}, 1_000_000, size, true},
+		"it was paid":            {victim, 1_000_000, size, false},
+		"it was paid and framed": {victim, 1_000_000, size, true},
+		"its money is gone":      {victim, 0, 0, false},
 	} {
 		b := newBench(t, size, vfs.NewMem())
 		orphan := b.block(b.unsigned(2))
@@ -244,6 +247,9 @@ func TestBeingPaidInAnOrphanedBlockCostsAPayerWhoHasTheMoneyNoPlace(t *testing.T
 		}
 		b.balances[victim] = c.balance
 		b.HeadMoved(orphan, b.block())
+		if c.framed {
+			b.AddRemote([]ledger.Transfer{b.bidding(victim[0], 2_000_000)})
+		}
 		b.fill(3, size/2)
 		for range size / 2 {
 			b.AddRemote([]ledger.Transfer{b.signed(4, nil)})
