@@ -10,5 +10,4 @@
 
 **Cost.** A node that upgrades late serves nothing final until it hears a quorum.
 
-**Tried against it.** A second reader had the new home serve a shadow chain first. It then counted as having its watermark, and its finalized height fell as before. Now no head on the old rules counts for that, and the test has the case.
-It is still open where the old file has the new rules: `TestKnownIssueALostHomeThatServedAShadowChainGivesOlderFinalizedAnswers`. No mend for that was built. Before the beacon genesis only a mined head can vouch for a home.
+**Tried against it.** A second reader had the new home [serve a shadow chain first](review-heads-a-shadow-chain-vouches-for-a-lost-home.md), and its finalized height fell as before.

@@ -128,10 +128,17 @@ func (h *lostData) remake(old *network.Handoff, amongShadowMiners bool) *chainte
 }
 
 func TestALostHomeThatUpgradesInAStallWaitsForAQuorum(t *testing.T) {
-	for name, served := range map[string]bool{"it took transfers": false, "it served a shadow chain": true} {
+	for name, c := range map[string]struct {
+		old    *network.Handoff
+		served bool
+	}{
+		"it took transfers":                         {},
+		"it served a shadow chain":                  {served: true},
+		"it served a shadow chain on the new rules": {&network.Handoff{}, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			h := newLostData(t)
-			node := h.remake(nil, served)
+			node := h.remake(c.old, c.served)
 			if h.answers(node, h.blocks[1], true) {
 				t.Error("its finalized height has fallen")
 			}
@@ -142,14 +149,22 @@ func TestALostHomeThatUpgradesInAStallWaitsForAQuorum(t *testing.T) {
 	}
 }
 
-// Its old file has the new rules, and no beacon genesis.
-func TestKnownIssueALostHomeThatServedAShadowChainGivesOlderFinalizedAnswers(t *testing.T) {
-	h := newLostData(t)
-	var symptom error
-	if h.answers(h.remake(&network.Handoff{}, true), h.blocks[1], true) {
-		symptom = errors.New("its finalized height has fallen")
+// The handoff comes, and then a stall, before the node has named a payload as its head.
+func TestANodeThatHadAQuorumsWordBeforeTheHandoffAnswersInAStallAfterIt(t *testing.T) {
+	for _, stalled := range []bool{false, true} {
+		h := newLostData(t)
+		node := h.net.Node(&network.Handoff{})
+		node.Take(h.blocks[0])
+		check(t, refusal(node))
+		check(t, node.Choose(h.Context(), engineapi.ForkChoice{LeaseUntilMs: h.net.NowMs.Load() + chaintest.SlotMs, Stalled: stalled}))
+		check(t, node.Status().Syncing.Err())
+
+		check(t, node.SetSettings(chaintest.ThresholdAt(1)))
+		node.Take(h.blocks...)
+		if h.answers(node, h.blocks[1], true) == stalled {
+			t.Errorf("the beacon chain had stalled before: %t, and it answers: %t", stalled, stalled)
+		}
 	}
-	knownissue.Shows(t, symptom)
 }
 
 func TestKnownIssueAWholeHomeThatIsPutBackInAStallGivesOlderFinalizedAnswers(t *testing.T) {

@@ -46,7 +46,7 @@ type Config struct {
 type Reader struct {
 	config       Config
 	now          atomic.Pointer[published]
-	caughtUpAt   struct{ legacy, upgraded atomic.Pointer[uint64] } // See [Moment.caughtUpAt].
+	caughtUpAt   struct{ legacy, mined, byQuorum atomic.Pointer[uint64] } // See [Moment.caughtUpAt].
 	jumps        jumps
 	pauses       pauses
 	outcomeTrees *lru.Cache[wire.Hash, outcomeTree]
@@ -152,7 +152,7 @@ func NewPublisher(config Config) *Publisher {
 func (p *Publisher) Publish(next Ledger) {
 	frozen, floor, terminal := p.Reader.config.Archive.Freeze(), next.Floor(), next.Terminal()
 	next.Store = frozen
-	p.Reader.raiseWatermark(next.finalHeight(), false)
+	p.Reader.raiseWatermark(next.finalHeight(), byNothing)
 	old := p.replace(func(m *published) { m.Ledger, m.Archive, m.floor, m.terminal = next, frozen, floor, terminal })
 	if old.Archive != nil {
 		old.Archive.Release()
@@ -166,7 +166,7 @@ func (l *Ledger) finalHeight() uint64 {
 	return l.Final.Header.Height
 }
 
-func (r *Reader) raiseWatermark(height uint64, vouched bool) {
+func (r *Reader) raiseWatermark(height uint64, vouched voucher) {
 	if err := r.config.Watermark.raise(height, vouched); err != nil {
 		r.config.DB.Fatal(err)
 	}

@@ -117,16 +117,34 @@ func (m *Moment) whyNotInTouch() readiness.Reason {
 	if reason.IsZero() && !m.caughtUp() {
 		reason = m.whyNotCaughtUp()
 	}
+	if reason.IsZero() && m.reader.caughtUpAt.byQuorum.Load() == nil && m.voucher() == byQuorum {
+		m.noteCaughtUp()
+	}
 	return reason
 }
 
-// caughtUpAt holds the finalized height at which the node caught up. On the old rules that takes less, and says nothing
-// of what is final, so a node that upgrades must do it again.
-func (m *Moment) caughtUpAt() *atomic.Pointer[uint64] {
-	if m.Section == nil {
-		return &m.reader.caughtUpAt.legacy
+// voucher says what stands behind the head of a node that is in touch.
+func (m *Moment) voucher() voucher {
+	switch {
+	case !m.whyUnvouched().IsZero():
+		return byNothing
+	case m.PastWork() || m.signals.Lease.Left(m.at) > 0 && !m.signals.Stalled:
+		return byQuorum
 	}
-	return &m.reader.caughtUpAt.upgraded
+	return byWork
+}
+
+// caughtUpAt holds the finalized height at which the node caught up. That takes less on the old rules, and while nothing is
+// final, so a node must do it again after each. It is spared the second if it has had a quorum's word before.
+func (m *Moment) caughtUpAt() *atomic.Pointer[uint64] {
+	switch at := &m.reader.caughtUpAt; {
+	case m.Section == nil:
+		return &at.legacy
+	case m.Final == nil && at.byQuorum.Load() == nil:
+		return &at.mined
+	default:
+		return &at.byQuorum
+	}
 }
 
 // caughtUp is false for a moment from before the node caught up, though it has since.
@@ -139,20 +157,26 @@ func (m *Moment) caughtUp() bool {
 // for one that knows how far those went, by its [Watermark], or that is on the old rules and has called nothing final.
 func (m *Moment) whyNotCaughtUp() readiness.Reason {
 	mark, unvouched := m.reader.config.Watermark, m.whyUnvouched()
-	vouched := mark.isVouched() // It is read before the height, since it is set after it.
+	had := mark.voucher() // It is read before the height, since it is set after it.
+	knows := m.Section == nil || had == byQuorum || had == byWork && m.Final == nil
 	switch at := m.caughtUpAt().Load(); {
 	case m.finalHeight() < mark.floor:
 		return readiness.Behind.Becausef("before it started it had finalized block %d, and it has yet to get that back", mark.floor)
 	case at != nil && m.finalHeight() < *at:
 		return readiness.Behind.Because("it has only just caught up")
-	case !unvouched.IsZero() && (unvouched.Cause == readiness.Behind || !vouched && m.Section != nil):
+	case !unvouched.IsZero() && (unvouched.Cause == readiness.Behind || !knows):
 		return unvouched
 	}
-	// A head on the old rules may be that of a shadow chain, so it says nothing of how far a lost home's answers went.
-	if m.caughtUpAt().CompareAndSwap(nil, new(m.finalHeight())); unvouched.IsZero() && m.Section != nil {
-		m.reader.raiseWatermark(0, true)
-	}
+	m.noteCaughtUp()
 	return readiness.Reason{}
+}
+
+func (m *Moment) noteCaughtUp() {
+	by, height := m.voucher(), new(m.finalHeight())
+	if m.caughtUpAt().CompareAndSwap(nil, height); max(by, m.reader.config.Watermark.voucher()) == byQuorum {
+		m.reader.caughtUpAt.byQuorum.CompareAndSwap(nil, height)
+	}
+	m.reader.raiseWatermark(0, by)
 }
 
 // whyUnvouched returns why a node that is in touch names no head. Only fresh work or a fresh quorum vouches for one.

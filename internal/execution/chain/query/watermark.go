@@ -24,11 +24,20 @@ type Watermark struct {
 	chainID wire.Hash
 	file    WatermarkFile
 
-	mu     sync.Mutex
-	height uint64
-	// vouched says that the node has served a head on the new rules since the file was made. Until then, it may have had another.
-	vouched bool
+	mu      sync.Mutex
+	height  uint64
+	vouched voucher
 }
+
+// A voucher is the best that has stood behind a head of the node since the file was made. Before that it may have had another.
+type voucher uint8
+
+const (
+	byNothing voucher = iota
+	// byWork counts only while nothing is final, since the work may be that of a shadow chain.
+	byWork
+	byQuorum
+)
 
 // WatermarkFile is what a [Watermark] needs of an [os.File].
 type WatermarkFile interface {
@@ -55,8 +64,8 @@ func ReadWatermark(file WatermarkFile, chainID wire.Hash) (*Watermark, error) {
 		_ = file.Close() // Nothing was written.
 		return nil, err
 	}
-	if _, err := fmt.Sscanf(string(text), "%d %t", &w.height, &w.vouched); err != nil || w.text() != string(text) {
-		w.height, w.vouched = 0, false
+	if _, err := fmt.Sscanf(string(text), "%d %d", &w.height, &w.vouched); err != nil || w.text() != string(text) {
+		w.height, w.vouched = 0, byNothing
 	}
 	w.floor = w.height
 	return w, nil
@@ -73,18 +82,18 @@ func (w *Watermark) Close() error {
 
 // text always has one length, so that it can be written in place.
 func (w *Watermark) text() string {
-	fields := fmt.Sprintf("%20d %5t", w.height, w.vouched)
+	fields := fmt.Sprintf("%20d %5d", w.height, w.vouched)
 	return fmt.Sprintf("%s %08x\n", fields, crc32.ChecksumIEEE([]byte(w.chainID.String()+fields)))
 }
 
-func (w *Watermark) isVouched() bool {
+func (w *Watermark) voucher() voucher {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.vouched
 }
 
 // raise lowers nothing. Only a new height waits for the disk, and without the lock, which queries take.
-func (w *Watermark) raise(height uint64, vouched bool) error {
+func (w *Watermark) raise(height uint64, vouched voucher) error {
 	toSync, err := w.write(height, vouched)
 	if err != nil || toSync == nil {
 		return err
@@ -92,16 +101,16 @@ func (w *Watermark) raise(height uint64, vouched bool) error {
 	return toSync.Sync()
 }
 
-func (w *Watermark) write(height uint64, vouched bool) (toSync WatermarkFile, err error) {
+func (w *Watermark) write(height uint64, vouched voucher) (toSync WatermarkFile, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if height <= w.height && (w.vouched || !vouched) {
+	if height <= w.height && vouched <= w.vouched {
 		return nil, nil
 	}
 	if height > w.height {
 		toSync = w.file
 	}
-	if w.height, w.vouched = max(w.height, height), w.vouched || vouched; w.file == nil {
+	if w.height, w.vouched = max(w.height, height), max(w.vouched, vouched); w.file == nil {
 		return nil, nil
 	}
 	_, err = w.file.WriteAt([]byte(w.text()), 0)

@@ -1,11 +1,13 @@
 package query_test
 
 import (
+	"errors"
 	"path/filepath"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -55,11 +57,20 @@ func queryAcrossAReturn(t *testing.T, fileLost bool) {
 		path += ".new"
 	}
 	wiped := start()
+	unsettled := engineapi.ForkChoice{Head: payloads[0].Header.Hash(), LeaseUntilMs: net.NowMs.Load() + chaintest.SlotMs, Stalled: true}
+	if err := wiped.Choose(t.Context(), unsettled); err != nil {
+		t.Fatal(err)
+	}
+	nothingFinal := wiped.Now()
+	defer nothingFinal.Close()
 	below := reach(wiped, payloads[0], true)
 	if err := reach(wiped, payloads[1], false).CheckFinal(); err != nil {
 		t.Fatalf("back at its watermark: %v", err)
 	}
 	if below.CheckFinal() == nil {
 		t.Error("it answers from a finalized block below one that it had served")
+	}
+	if err := nothingFinal.CheckFinal(); errors.Is(err, blocktree.ErrNoFinality) {
+		t.Error("it says that nothing is final")
 	}
 }
