@@ -7,10 +7,13 @@
 The lab shared the cores, and took 1.5 of them for 1.1, so how much of the delay is the node's is not known. The three late transfers that we traced were final within the 120 s, and their merchants next asked up to 30 s later.
 
 **Fix.** None. One was built: for 8 s after a busy connection had been closed, long polls had a quarter of their room. In its one run `live` held, but the drain took 118 s and 117,000 calls still failed so.
-That did not mend the cause, and would let any crowd end others' long polls sooner, so it was not kept. To answer `busy` needs the memory that is lacking, and has not been tried.
+That did not mend the cause, and would let any crowd end others' long polls sooner, so it was not kept. A second was built: a connection with no room was held for a second outside the budget, and then told `busy`.
+In its one run, at the default with 1,500 brief calls to each node, the drain took 99 s for 103, and as many calls failed within 2 s (44,000). It was not kept. It was not run with more calls, where it might help.
 
 **Test.** `TestKnownIssueACallBeyondTheBudgetIsClosedAndNotToldBusy`, which is expected to fail. It shows the closing, and not the slow drain.
 
 **Cost.** None.
 
-**Tried against it.** Those four runs.
+**Tried against it.** Those four runs. A second reader tried the default settings. With a backlog of 64 MB the gate closes the 1,480th call. The lab keeps only 670 brief calls open to each of three nodes, so it was changed to keep more.
+With 1,500 the drain took 103 s, and with 3,500 it took 117, and `live` held in both. With 3,500, and tests running on the same three cores, `live` broke, and 147,000 transfers had no outcome when the run ended.
+That run does not tell closed calls from a lack of processor. Each was run once, and all were void.
