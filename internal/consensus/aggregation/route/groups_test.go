@@ -54,3 +54,29 @@ func TestAnAggregateAcrossGroupsCannotHideTheirSumsFromAFinalAggregator(t *testi
 		t.Errorf("every validator voted, and the root made %v", got)
 	}
 }
+
+// A key sits out a stalled round while its host's other key votes. Its operator then adopts it, and the share comes again with both.
+func TestAGroupAggregatorCountsAKeyThatJoinsItsHostsShare(t *testing.T) {
+	for name, votedBefore := range map[string]bool{"control": false, "its host had voted": true} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t, 64, DefaultPolicy())
+			b.SetPeers(nil, b.allHosts())
+			own := b.groups()[b.roster.byPeer[b.Self].group]
+			recorded, adopted := own[1], own[2]
+			b.roster.byPeer[peer(recorded)].members.Add(adopted)
+			for _, i := range own {
+				if i != adopted && (i != recorded || votedBefore) {
+					b.Receive(peer(i), single(ForGroup, b.sign(notarize, i)))
+				}
+			}
+			if b.pass(testSlotMs / 2); len(b.Take().Sends) != 1 {
+				t.Fatal("it has passed on no sum")
+			}
+			b.Receive(peer(recorded), single(ForGroup, b.sign(notarize, recorded, adopted)))
+			b.pass(testSlotMs / 2)
+			if sends := b.Take().Sends; len(sends) != 1 || !slices.Equal(sends[0].Message.Votes[0].Signers, beacon.NewBitmap(64, own...)) {
+				t.Errorf("the group aggregator of %v sent %+v", own, sends)
+			}
+		})
+	}
+}

@@ -57,6 +57,9 @@ func (t *tally) put(committee *beacon.Committee, p *partial) {
 	if earlier := t.bySource[p.source]; earlier != nil {
 		t.remove(committee, earlier)
 	}
+	if sum := t.sentUp; sum != nil && p.ownShare && sum.vote.Signers.Overlaps(p.vote.Signers) && !sum.vote.Signers.Covers(p.vote.Signers) {
+		t.sentUp = nil // A key has joined its host's share, which can never be added to a sum that holds the old one.
+	}
 	t.partials, t.bySource[p.source] = append(t.partials, p), p
 	for i := range p.vote.Signers.All() {
 		if !t.claimed.Has(i) {
