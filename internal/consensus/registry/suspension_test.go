@@ -322,3 +322,25 @@ func TestNoSignOfLifeOrLackOfOneInTheLastThreeEpochsChangesASet(t *testing.T) {
 		t.Error("no boundary that was compared suspended or reinstated anyone")
 	}
 }
+
+func TestASuspendedValidatorIsPaidBackThoughTheLastInTheSetCannotLeave(t *testing.T) {
+	h := newAttended(1_000_000, 100, 100)
+	h.eras(11, 0)
+	h.wantSuspended(t, 1, 2)
+	h.at(h.slot+1, exit(0, 0), exit(1, 1))
+	for range 4 {
+		h.eras(1, 0)
+		decoded, err := Decode(h.state.Summary(), h.state.Tables())
+		if err != nil || decoded.Root() != h.state.Root() || decoded.List(true).Hash() != h.state.List(true).Hash() {
+			t.Fatalf("a checkpoint does not give the same state and list: %v", err)
+		}
+	}
+	h.wantSuspended(t, 2)
+	if h.paid[owner(1)] != 100 || h.paid[owner(0)] != 0 || h.state.Staked() != 1_000_100 || h.state.Current().Total() != 1_000_000 {
+		t.Fatalf("paid: %v, with %d in the set of %d", h.paid, h.state.Current().Total(), h.state.Staked())
+	}
+	h.eras(5, 2) // The other comes back, which lets the last one go.
+	if h.paid[owner(0)] != 1_000_000 || h.state.Staked() != 100 || h.state.Current().Total() != 100 {
+		t.Errorf("paid: %v, with %d in the set of %d", h.paid, h.state.Current().Total(), h.state.Staked())
+	}
+}
