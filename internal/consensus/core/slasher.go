@@ -16,11 +16,11 @@ type slasher struct {
 	position, lastEra beacon.Position
 	// ballots holds each member's votes at the positions within [beacon.NearRounds] of those two (rule 15, "Limits").
 	ballots map[beacon.Position][]ballot
-	// pending has those with the most offenders first. Each adds to what was held against some validator,
-	// so there are at most two for each, and none need be dropped for lack of room.
+	// pending has those with the most offenders first. Each outlasts what was held against some validator,
+	// so there are only a few for each, and none need be dropped for lack of room.
 	pending []pendingEvidence
-	// offenders has those of all charges, and is true where a charge is [lasting].
-	offenders map[bls.PublicKey]bool
+	// offenders has those of all charges, each with the longest term of any.
+	offenders map[bls.PublicKey]term
 }
 
 // ballot is enough of one validator's votes at one position to catch any conflict among them all:
@@ -36,14 +36,32 @@ type pendingEvidence struct {
 	sets      []beacon.Set // That of the votes, for when the registry has forgotten it.
 }
 
-// lasting reports whether evidence will be good for a block for long. Any that brings its own set lapses once one
-// of its signers is paid out, which an offender can time. So it must not stand in the way of the other kind.
-func lasting(evidence *beacon.Evidence) bool { return len(evidence.Sets) == 0 }
+// term is how long evidence is sure to be good for a block. Any that must bring its own set is void once one of its
+// signers is paid out, which an offender can time. So it must not stand in the way of evidence with a longer term.
+type term uint8
 
-func (w *slasher) add(ch pendingEvidence) {
+const (
+	untilAPayout term = iota + 1
+	untilNextEra      // Votes of the era before need their set from then on.
+	lasting
+)
+
+func (c *Core) termOf(evidence *beacon.Evidence) term {
+	switch era := c.tree.root.header.Position.Era; {
+	case len(evidence.Sets) > 0:
+		return untilAPayout
+	case len(evidence.Votes) == 0 || evidence.Era() >= era:
+		return lasting
+	case admissible(evidence, era):
+		return untilNextEra
+	}
+	return untilAPayout
+}
+
+func (w *slasher) add(ch pendingEvidence, good term) {
 	w.pending = append(w.pending, ch)
 	for _, key := range ch.offenders {
-		w.offenders[key] = w.offenders[key] || lasting(ch.evidence)
+		w.offenders[key] = max(w.offenders[key], good)
 	}
 }
 
@@ -70,7 +88,7 @@ func (c *Core) stillUsable(ch *pendingEvidence, slashing registry.Slashing) bool
 }
 
 func newSlasher() slasher {
-	return slasher{ballots: make(map[beacon.Position][]ballot), offenders: make(map[bls.PublicKey]bool)}
+	return slasher{ballots: make(map[beacon.Position][]ballot), offenders: make(map[bls.PublicKey]term)}
 }
 
 func (w *slasher) covers(p beacon.Position) bool {
@@ -118,7 +136,7 @@ func (c *Core) noteVote(vote *beacon.Vote, committee *beacon.Committee) {
 	}
 	var tried []*beacon.Vote
 	for i := range vote.Signers.All() {
-		if earlier := ballots[i].cast(vote); earlier != nil && !w.offenders[committee.Members[i].Key] && !slices.Contains(tried, earlier) {
+		if earlier := ballots[i].cast(vote); earlier != nil && w.offenders[committee.Members[i].Key] < lasting && !slices.Contains(tried, earlier) {
 			tried = append(tried, earlier)
 			c.reportEvidence(&beacon.Evidence{Votes: []beacon.Vote{*earlier, *vote}}, committee)
 		}
@@ -136,14 +154,11 @@ func (e VerifiedEvidence) applyTo(c *Core) error {
 	return nil
 }
 
-// keepEvidence keeps evidence if it would cost stake that no other evidence does, or none that is as [lasting].
+// keepEvidence keeps evidence if it would cost stake that no other evidence does, or none with as long a [term].
 // That also bounds how much of it any offender can make the network relay.
 func (c *Core) keepEvidence(evidence *beacon.Evidence, committee *beacon.Committee) (kept bool) {
-	w := &c.slasher
-	offenders := slices.DeleteFunc(evidence.Offenders(committee), func(key bls.PublicKey) bool {
-		lasts, charged := w.offenders[key]
-		return lasts || charged && !lasting(evidence)
-	})
+	w, good := &c.slasher, c.termOf(evidence)
+	offenders := slices.DeleteFunc(evidence.Offenders(committee), func(key bls.PublicKey) bool { return w.offenders[key] >= good })
 	ch := pendingEvidence{evidence: evidence, offenders: offenders}
 	if committee != nil {
 		ch.sets = []beacon.Set{committee.Set}
@@ -151,7 +166,7 @@ func (c *Core) keepEvidence(evidence *beacon.Evidence, committee *beacon.Committ
 	if len(offenders) == 0 || !c.stillUsable(&ch, c.tree.root.state.Slashing()) {
 		return false
 	}
-	w.add(ch)
+	w.add(ch, good)
 	c.out.Save.Evidence = append(c.out.Save.Evidence, evidence)
 	slices.SortStableFunc(w.pending, func(a, b pendingEvidence) int { return len(b.offenders) - len(a.offenders) })
 	return true
@@ -186,7 +201,7 @@ func (c *Core) dropSpentEvidence() {
 			c.out.Save.Spent = append(c.out.Save.Spent, ch.evidence)
 			continue
 		}
-		w.add(ch)
+		w.add(ch, c.termOf(ch.evidence))
 	}
 }
 

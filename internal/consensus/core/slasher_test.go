@@ -325,3 +325,46 @@ func TestAnOffenderHasTwoChargesRelayedAtMost(t *testing.T) {
 	}
 	b.wantNextBlockToSlash(3)
 }
+
+// Votes of the era before need no set until the next era opens. If this one outlasted the withdrawal delay, one of
+// their signers has been paid out, and they lapse at that moment.
+func TestVotesOfTheEraBeforeThatAreAboutToLapseShieldNobody(t *testing.T) {
+	const offender, leaver = 3, 5
+	for name, decoy := range map[string]bool{"with a decoy": true, "without": false} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t)
+			accept := func(block *beacon.Block) *beacon.Block {
+				b.receive(block)
+				b.judge(block, ledger.Valid)
+				return block
+			}
+			closeEra := func(parent *beacon.Block, slot beacon.Slot) *beacon.Block {
+				boundary := accept(b.opener(parent, slot))
+				closing := certificate(finalize(boundary))
+				b.vote(closing)
+				return accept(b.block(boundary, slot+1, carrying(closing)))
+			}
+			exit := accept(b.opener(b.genesis, 1, transition, func(block *beacon.Block) {
+				block.Payload().Body.Transfers = []ledger.Transfer{registry.Exit(ledger.Address{}, bls.PublicKey{leaver})}
+			}))
+			left := closeEra(b.aged(exit, ledger.Valid), 50)
+			opener := closeEra(left, 4200+beacon.Slot(b.config.Rules.WithdrawalDelaySlots))
+
+			if votes := doubleVote(); decoy {
+				votes[0].Signers, votes[1].Signers = beacon.NewBitmap(validators, offender), beacon.NewBitmap(validators, offender, leaver)
+				b.step(must(b.core.Verifier().Evidence(&beacon.Evidence{Votes: votes})))
+			}
+			for _, vote := range doubleVote() {
+				vote.Statement.Position = opener.Header.Position.NextRound()
+				b.vote(&vote)
+			}
+			b.vote(certificate(finalize(opener)))
+
+			picked := b.core.slasher.pick(b.core.head, opener.Header.Slot+1)
+			b.wantHead(accept(b.opener(opener, opener.Header.Slot+1, func(block *beacon.Block) { block.Body.Evidence = picked })))
+			if v, _ := b.core.head.state.Validator(bls.PublicKey{offender}); !v.Slashed {
+				t.Error("it voted both ways, and keeps its stake")
+			}
+		})
+	}
+}

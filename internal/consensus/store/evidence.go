@@ -30,7 +30,7 @@ func putEvidence(batch *pebble.Batch, save core.Save) (err error) {
 	return err
 }
 
-// Evidence returns all that waits for a block, without sets. There are at most two pieces for each validator.
+// Evidence returns all that waits for a block, without sets. There are only a few pieces for each validator.
 func (s *Store) Evidence() (waiting []*beacon.Evidence) {
 	for _, value := range s.rows(evidenceTable, 0, math.MaxUint64, rising) {
 		waiting = append(waiting, decode[beacon.Evidence](s, value))
