@@ -12,3 +12,4 @@
 
 **Tried against it.** A key that is taken out by hand and copied back shows no twin, and keeps its mark: `TestKnownIssueAKeyThatIsTakenOutAndCopiedBackByHandKeepsItsOldRecord`.
 To drop the marks of missing keys was weighed, and not built. A blackout after which `keys/` is mounted late would then need operators.
+A second reader saw the test fail without the fix.

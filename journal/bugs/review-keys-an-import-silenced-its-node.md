@@ -15,3 +15,5 @@ But a node's keys all signed alike, so the key that had its record sat out too.
 **Tried against it.** `modelcheck` and `simulate --runs 200`. The simulator plays the move at 40 seeds, in `TestAKeyThatMovesInBesideAnotherEndsTheStallThatThisMakes`.
 Where finality needs the key that sits out, `validator adopt` still ends the stall:
 `TestAKeyThatSatOutBesideAnotherVotesOnceItIsAdopted`.
+A second reader found that [a group aggregator did not count the adopted key](review-keys-an-adopted-key-was-not-counted.md).
+That reader also made the driver, and then the collector, ignore the keys that sit out. Tests on whole nodes failed each time.

@@ -10,4 +10,5 @@
 
 **Cost.** The registry's rule changes in that one case.
 
-**Tried against it.** The registry's property tests, and 200 seeds of the simulator. The case of the suspended has no test of its own.
+**Tried against it.** The registry's property tests, and 200 seeds of the simulator. A second reader played the suspended: one is paid back, and another returns and relieves the last validator.
+No stake was made or lost: `TestASuspendedValidatorIsPaidBackThoughTheLastInTheSetCannotLeave`.

@@ -10,7 +10,7 @@ No child of the payout could carry the decoy, and it was thrown away when that b
 
 **Test.** `TestEvidenceThatIsAboutToLapseShieldsNobody`, and `TestAnOffenderHasTwoChargesRelayedAtMost`.
 
-**Cost.** A node keeps up to two pieces for an offender, where it kept one.
+**Cost.** A node keeps a second piece for an offender.
 
 **Tried against it.** Those tests, and 200 seeds of the simulator. A decoy can still turn away old votes that an operator hands in during those seconds. The answer says that they were not kept,
-and they can be handed in again.
+and they can be handed in again. A second reader found [another decoy](review-stake-a-decoy-of-the-era-before.md).

@@ -1,0 +1,14 @@
+# A group aggregator did not count a key that had been adopted
+
+**How it showed.** A host's key voted while another [sat the round out](review-keys-an-import-silenced-its-node.md). The share then came again with both keys, as after `validator adopt`, and the group's sum stayed without the second.
+So with over 256 hosts, adopting a key might not have ended a stall that needed it.
+
+**Cause.** A group aggregator builds on the sum that it last passed on. That held the old share, so the new one overlapped it for as long as the round lasted.
+
+**Fix.** A host's own share that overlaps that sum, and adds to it, has the sum made anew.
+
+**Test.** `TestAGroupAggregatorCountsAKeyThatJoinsItsHostsShare`, on one router.
+
+**Cost.** A host can have a group's shares added again once for each of its keys.
+
+**Tried against it.** Nothing more. The stall was not played on whole nodes. By reading, the exchange of shares, which is the last resort, still keeps a host's first share.
