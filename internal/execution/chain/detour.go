@@ -19,9 +19,14 @@ import (
 // So the rival is first treated as if it had yet to arrive. The consensus layer goes on without it, and keeps asking only
 // while its chain would beat the head, which is over once any other payload is notarized. Those that are still asked for
 // go in the order in which they came, so one that a split network needs is judged in the end.
+//
+// The pauses between detours must not add up for the last in line. So once they have held a rival for one whole wait it is
+// overdue, and the engine rests before it only in proportion to the time that detours really took.
 const (
-	// detourWait outlasts a few hostile rounds. It lies between any two detours, and comes before a long one.
+	// detourWait outlasts a few hostile rounds. It is the pause between two detours, and comes before a long one.
 	detourWait = 30 * time.Second
+	// detourRest is the rest before an overdue rival, as a multiple of the time taken. It is never longer than the pause.
+	detourRest = 3
 	// A short detour takes a second or two at most. A cut of a few minutes across the threshold needs one.
 	shortDetourBlocksMax    = 256
 	shortDetourTransfersMax = 4 * ledger.TransfersMax
@@ -35,13 +40,15 @@ var ErrDetourWaits = fmt.Errorf("%w: a rival terminal block on a deep fork waits
 type detours struct {
 	queue    []detour
 	underway wire.Hash // Zero unless one has been allowed.
-	next     time.Time // No other begins before this.
+	next     time.Time // The pause ends.
+	rested   time.Time // The rest ends.
+	busyFrom time.Time // The time taken before this has been counted in the rest.
 	away     bool      // The last has left the tip on its fork.
 }
 
 type detour struct {
-	terminal     wire.Hash
-	due, askedAt time.Time
+	terminal              wire.Hash
+	due, overdue, askedAt time.Time
 }
 
 // allow reports whether a rival's turn has come. One that is no longer asked for holds up no other. But it keeps its
@@ -53,16 +60,17 @@ func (ds *detours) allow(terminal wire.Hash, long bool, now time.Time) bool {
 		if len(ds.queue) >= wantedMax {
 			ds.queue = slices.DeleteFunc(ds.queue, lapsed)
 		}
-		i, ds.queue = len(ds.queue), append(ds.queue, detour{terminal: terminal, due: ds.next})
+		i, ds.queue = len(ds.queue), append(ds.queue, detour{terminal: terminal, due: ds.next, overdue: now.Add(detourWait)})
 		if long {
-			ds.queue[i].due = now.Add(detourWait)
+			ds.queue[i].due, ds.queue[i].overdue = now.Add(detourWait), now.Add(2*detourWait)
 		}
 	}
 	ds.queue[i].askedAt = now
 	if now.Before(ds.queue[i].due) || slices.ContainsFunc(ds.queue[:i], func(d detour) bool { return !lapsed(d) }) {
 		return false
 	}
-	ds.underway = terminal
+	// It now counts as lapsed, so a turn that is kept for a transition block that never comes holds up no other.
+	ds.underway, ds.busyFrom, ds.queue[i].askedAt = terminal, now, now.Add(-2*wantedFor)
 	return true
 }
 
@@ -78,12 +86,17 @@ func (ds *detours) end(now time.Time, keepsTurn, away bool) {
 
 func (ds *detours) pause(now time.Time) {
 	ds.next = now.Add(detourWait)
+	ds.rested = earlier(ds.next, later(ds.rested, ds.busyFrom).Add((1+detourRest)*now.Sub(ds.busyFrom)))
+	ds.busyFrom = now
 	for i := range ds.queue {
 		if d := &ds.queue[i]; d.terminal != ds.underway {
-			d.due = ds.next
+			d.due = later(ds.rested, earlier(ds.next, d.overdue))
 		}
 	}
 }
+
+func earlier(a, b time.Time) time.Time { return slices.MinFunc([]time.Time{a, b}, time.Time.Compare) }
+func later(a, b time.Time) time.Time   { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
 
 // noteReturn follows each change. The way back from a valid payload can outlast the pause, so that begins again at its end.
 func (c *Chain) noteReturn() {

@@ -2,6 +2,7 @@ package chain_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 
@@ -175,22 +176,39 @@ func TestKnownIssueARivalThatIsAskedForLongEnoughHasTheWholeChainUndone(t *testi
 	knownissue.Shows(t, symptom)
 }
 
-// The last rival is the one that a split network needs. The others are its siblings, which an attacker keeps asking for.
-func TestKnownIssueEachRivalThatIsAheadInLineHoldsANeededOneUpForHalfAMinute(t *testing.T) {
-	const hostile, threeEpochs = 4, 48
-	node, _, transitions := deepRivals(t, 20, hostile+1)
-	symptom := fmt.Errorf("behind %d others, a rival on a short fork was not judged in three epochs", hostile)
-	for slot := range threeEpochs {
+// judgedInThreeEpochs asks for each rival once a slot. The last is the one that a split network needs.
+// The others are its siblings, which an attacker keeps asking for with the payloads that spoil makes.
+func judgedInThreeEpochs(node *chaintest.Node, transitions []*ledger.Block, spoil func(*ledger.Block, int) *ledger.Block) bool {
+	const threeEpochsMs = 48 * chaintest.SlotMs
+	now, hostile := &node.Network.NowMs, len(transitions)-1
+	for slot, end := 0, now.Load()+threeEpochsMs; now.Load() < end; slot++ {
 		for _, transition := range transitions[:hostile] {
-			_, _ = propose(node, forged(transition, slot))
+			_, _ = propose(node, spoil(transition, slot))
 		}
 		if _, err := propose(node, transitions[hostile]); err == nil {
-			symptom = nil
+			return now.Load() < end
 		}
-		node.Network.NowMs.Add(chaintest.SlotMs)
+		now.Add(chaintest.SlotMs)
+	}
+	return false
+}
+
+func TestRivalsThatAreQuickToJudgeDoNotHoldANeededOneUpForThreeEpochs(t *testing.T) {
+	if node, _, transitions := deepRivals(t, 20, 5); !judgedInThreeEpochs(node, transitions, forged) {
+		t.Error("behind four others, a rival on a short fork was not judged in three epochs")
+	}
+}
+
+// Each of these rivals takes 8 s to judge.
+func TestKnownIssueRivalsThatAreSlowToJudgeHoldANeededOneUpForThreeEpochs(t *testing.T) {
+	node, _, transitions := deepRivals(t, 60, 5)
+	node.UndoMs = 35
+	var symptom error
+	if !judgedInThreeEpochs(node, transitions, forged) {
+		symptom = errors.New("behind four others, a rival was not judged in three epochs")
 	}
 	check(t, node.Insist(func() error {
-		_, err := propose(node, transitions[hostile])
+		_, err := propose(node, chaintest.Last(transitions))
 		return err
 	}))
 	knownissue.Shows(t, symptom)

@@ -106,6 +106,8 @@ type Node struct {
 	DB      *disk.DB
 	// Dropped lists the blocks whose transfers were offered back to the pool.
 	Dropped []*ledger.Block
+	// UndoMs is how far the clock moves for each of them.
+	UndoMs uint64
 }
 
 // Node opens a chain on a new disk. Nil settings are the old rules.
@@ -133,6 +135,7 @@ func (n *Network) Open(fs vfs.FS, settings *network.Handoff, options ...func(*ch
 		OnHeadChange: func(move chain.HeadChange) {
 			for _, dropped := range move.Dropped {
 				node.Dropped = append(node.Dropped, dropped.Block)
+				n.NowMs.Add(node.UndoMs)
 			}
 		},
 	}
