@@ -10,14 +10,20 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Pending transition blocks kept the engine from a real one](bounds-B2-pending-blocks-starve-a-real-one.md)
 - [Made-up terminal blocks pushed out the notarized one](bounds-B3-made-up-terminal-blocks.md)
 - [A notarized block that nobody has](core-C1-a-notarized-block-that-nobody-has.md)
-- [A quorum waits for the last copy of a block (open)](review-stalls-the-last-copy-of-a-block.md)
 - [Rival notarizations pushed out the one that gave the position](core-C1b-rival-notarizations.md)
 - [Catching up from one honest peer took hours](core-C2-busy-ends-a-pursuit.md)
+- [A machine that is put back after a shared fast clock takes itself for a twin (open)](review-core-a-machine-put-back-after-a-fast-clock.md)
+- [An overlong era counts as 4,096 slots (no bug)](review-core-an-overlong-era-counts-as-4096-slots.md)
+- [Backups gave way to a rank that had already sent an invalid opener](review-core-backups-give-way-to-invalid-openers.md)
 - [Backups waited twice for a first rank's invalid openers](review-core-backups-wait-twice-for-invalid-openers.md)
 - [Double-signed openers took every place that the inbox keeps](review-core-double-signed-openers-fill-the-inbox.md)
+- [One detour to a deep rival bought any number of them](review-core-one-detour-bought-any-number.md)
+- [The pauses between rival terminal blocks added up (partly open)](review-core-pauses-between-rivals-added-up.md)
 - [Stake moves more slowly than the documents said](review-core-stake-moves-more-slowly-than-was-said.md)
+- [Invalid chains kept each side of a healed cut from the other's chain](review-core-suspects-on-both-sides-of-a-cut.md)
 - [Three more ways to keep an engine from the chain that matters](review-core-the-engine-is-kept-from-the-chain-that-matters.md)
 - [With the rarer seed, the last validator was never relieved](review-core-the-last-validator-is-never-relieved.md)
+- [Two proposers shared one duty's places in the inbox](review-core-two-proposers-share-a-dutys-places.md)
 - [A megabyte of false evidence was relayed](signed-S1-a-megabyte-of-false-evidence.md)
 - [A run of hostile rounds passed 96 s in every era](turns-K3-a-run-of-hostile-rounds.md)
 - [Fillers kept a round from ever being opened](turns-T1-fillers-keep-a-round-from-opening.md)
@@ -34,12 +40,18 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [An attacker's `here` votes kept a cut-off node serving](heads-K5-attackers-here-votes.md)
 - [When a stall ended on another fork, the losing fork was served for two more slots](heads-N1-grace-after-a-stall.md)
 - [A node that installed a postponement late served its old terminal block](heads-N2-late-postponement.md)
+- [One peer could hide that the miners had quit, so that an override was refused (partly open)](review-heads-a-dripper-hides-that-miners-quit.md)
+- [A lost home that upgraded as it ran gave older finalized answers](review-heads-a-lost-home-upgrades-in-a-stall.md)
+- [A lost home that had served a shadow chain gave older finalized answers](review-heads-a-shadow-chain-vouches-for-a-lost-home.md)
 - [A query that began below the watermark could be answered](review-heads-a-slow-query-below-the-watermark.md)
+- [A stranger could keep payments stopped after the validators had left](review-heads-a-stranger-blocks-the-deserted-file.md)
 - [Strangers could keep a node that had chosen no peers from ever serving](review-heads-callers-hold-a-start.md)
 - [One liar could stop a node for an hour](review-heads-one-liar-for-an-hour.md)
 - [After a power cut and a wipe, finalized answers could go back](review-heads-power-cut-and-wipe.md)
-- [A returning miner served the blocks that it had just mined on a stale head](review-heads-returner-mines-its-own-head.md)
-- [A mined chain takes no transfers once its validators have left (open)](review-heads-validators-leave.md)
+- [A returning miner served the blocks that it had just mined on a stale head (partly open)](review-heads-returner-mines-its-own-head.md)
+- [With a quorum online, an operator was told not to do the one thing that ends the stall](review-heads-told-never-to-adopt.md)
+- [Two liars could stop a node for an hour (partly open)](review-heads-two-liars-for-an-hour.md)
+- [A mined chain took no transfers once its validators had left (partly open)](review-heads-validators-leave.md)
 
 ## Clocks and keys
 - [The simulator had stopped drawing the clocks that broke it](clocks-E2-clocks-that-were-not-drawn.md)
@@ -49,7 +61,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Old chain data and a slow clock got an honest validator slashed](clocks-K15-old-disks-and-a-slow-clock.md)
 - [Two copies at one address never noticed each other](clocks-K16-twins-at-one-address.md)
 - [`validator export` believed whoever held the admin port](clocks-K17-whoever-holds-the-admin-port.md)
-- [A quorum on one fast clock finalized the future](clocks-K4-a-quorum-on-one-fast-clock.md)
+- [A quorum on one fast clock finalized the future (partly open)](clocks-K4-a-quorum-on-one-fast-clock.md)
 - [Two fast clocks and a wipe cost a second block](clocks-K9-two-fast-clocks-and-a-wipe.md)
 - [A lease that was on its way at a small step back counted again](clocks-a-lease-in-flight-at-a-small-step-back.md)
 - [A quorum that had been set back waited for operators once its clocks were right](review-clocks-a-slow-quorum-put-right.md)
@@ -65,6 +77,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A handoff whose first finalization closed an era could be called off, and the network then halted](plans-PLANS-1-handoff-that-closes-an-era.md)
 - [A node that slept through a postponement halted just after it heard of the file](plans-PLANS-2-sleeper-halts.md)
 - [A sole server could drip a snapshot without end](return-K25-dripped-snapshot.md)
+- [A sole server could hold a snapshot to 1 Mbit/s](return-K25b-a-sole-server-at-one-mbit.md)
 - [Peers in eight subnets kept every place of a service for good](return-K6-eight-subnets-keep-every-place.md)
 - [A node whose fillers had passed its peers' finalized height never rejoined](return-R1-fillers-block-a-checkpoint.md)
 - [A server began more answers than it could send in 30 s](return-R2-server-begins-too-many-answers.md)
@@ -72,8 +85,15 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A nearly full disk still got a fork of the store](review-engine-fork-on-a-full-disk.md)
 - [Strangers that read nothing shut peers out of large answers](review-engine-idle-readers-shut-peers-out.md)
 - [One peer that dripped its answer held a leg for six minutes](review-engine-one-dripper-holds-a-leg.md)
+- [A peer that had read slowly waited behind peers that do not read](review-engine-slow-readers-wait-behind-idle-ones.md)
+- [Three peers that dripped their answers held a fetch for six minutes](review-engine-three-drippers-hold-a-fetch.md)
 - [A liar could have a node on a narrow line ask its honest peer for too much every time](review-net-a-liar-widens-a-pursuit.md)
 - [A replayed closing finalization kept a node from voting](review-net-a-replayed-closing-finalization.md)
+- [Callers could keep an overdue block from being asked for](review-net-callers-keep-a-block-from-being-asked-for.md)
+- [Liars' deep offers cost a long walk at each attempt](review-net-deep-offers-cost-a-walk-each-time.md)
+- [Three peers that fill a narrow line with junk hold a fetch for minutes (open)](review-net-junk-fills-a-narrow-line.md)
+- [Many subnets can have an honest caller's connection dropped](review-net-many-subnets-shed-an-honest-caller.md)
+- [One subnet could deny a fetch of over half a day](review-net-one-subnet-leads-a-fetch-to-aging-snapshots.md)
 - [Hosts that failed quickly could take all eight chosen places](review-net-quick-failures-outrank.md)
 
 ## Disks and operators
@@ -87,6 +107,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [The webhooks' queue was deleted if it missed one empty file](disks-7-queue-without-its-marker.md)
 - [Webhooks ran on an empty file of accounts](disks-8-empty-file-of-accounts.md)
 - [receipt checkpoint replaced any file, a key included](disks-9-checkpoint-replaces-a-key.md)
+- [A node with weeks of history lost them after a few hours away](review-disks-a-long-history-is-lost-after-hours-away.md)
 - [Lost settings still pruned a node that was no archive](review-disks-a-long-history-is-pruned-unasked.md)
 - [A new archive that was restarted in its trusted snapshot never caught up](review-disks-an-archive-never-ends-its-trusted-snapshot.md)
 - [An operator's old word applied to a restored archive](review-disks-an-old-word-meets-a-restored-store.md)
@@ -110,8 +131,8 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A restart with a full mempool lost the highest bids](api-API-5-restart-loses-bids.md)
 - [`/v1/headers` refused a syncing node's callers](api-API-6-headers-while-syncing.md)
 - [After a snapshot, paid transfers clogged the mempool](api-API-7-paid-transfers-clog.md)
-- [A block's fees could sum past 2^64](api-fees-of-a-block-overflow.md)
 - [Bids whose money a reorg took away kept others out of blocks](api-bids-whose-money-was-undone.md)
+- [A block's fees could sum past 2^64](api-fees-of-a-block-overflow.md)
 - [A feed begun with `now` died at the handoff, and old payments lost their receipts](merchant-M1-feed-dies-at-the-handoff.md)
 - [The SDK never said where `now` was](merchant-M2-now-was-never-saved.md)
 - [An included transfer that was declined looked like a payment](merchant-M3-declined-looks-paid.md)
@@ -122,11 +143,16 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A stray bracket in `--accounts` dropped the accounts after it](merchant-M8-stray-bracket.md)
 - [One liar kept `find ID` at `pending`](merchant-M9-final-payment-stays-pending.md)
 - [A liar's escape codes passed through a batch, and the receipt commands followed redirects](merchant-batch-remarks-and-redirects.md)
+- [The list of `find` ended without a word, and was one node's word](merchant-find-ends-without-a-word.md)
+- [`--until included` ended on one node's word](merchant-included-is-one-nodes-word.md)
 - [A webhooks process that was restarted before any node had answered could fail to begin](review-merchant-a-late-beginning-gives-up.md)
+- [A liar that answered late could leave a gap in a list](review-merchant-a-late-liar-leaves-a-gap.md)
+- [A liar could have a refund raised again every minute](review-merchant-a-liar-has-many-raises-signed.md)
 - [After a stall of over a week, blocks were pruned as they became final](review-merchant-a-long-stall-is-pruned-at-once.md)
 - [A look-up hid another node's `would_decline`](review-merchant-a-look-up-hides-a-decline.md)
 - [A webhooks process that was restarted before any node had answered lost payments](review-merchant-a-restart-before-any-answer.md)
 - [A batch's stream ended on `pending` for a transfer that the node had dropped](review-merchant-a-stream-ends-on-pending.md)
+- [In a stall, a liar's old balance won over an honest node](review-merchant-an-old-balance-in-a-stall.md)
 - [With a clock that is ahead, an outage made `now` too late](review-merchant-an-outage-makes-now-too-late.md)
 - [A start with a clock that was set back deleted evidence of two blocks](review-merchant-evidence-and-a-slow-clock.md)
 - [A liar could still have the SDK check a false proof for each transfer of a batch](review-merchant-false-eras-in-a-batch.md)
@@ -141,28 +167,58 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A node on the old rules served its shadow chain as the head](promises-B6-shadow-chain-as-head.md)
 - [After a restart `/v1/tree` could lack a block of the head's chain](promises-B8-hole-in-the-tree.md)
 - [Four nodes that were cut off together served their old mined head](promises-B9-four-nodes-cut-off.md)
+- [A release that refused a newer store had rewritten some of its files](promises-P74-a-refused-store-is-rewritten.md)
 - [An engine that restarted quickly was leased its old head](promises-a-restarted-engine-is-leased-its-old-head.md)
 - [What exit code 2 of `receipt verify` means was unclear](promises-receipt-verify-exit-code.md)
+- [Beside a lost home, stake that had slept served its old finalized block (partly open)](promises-sleepers-beside-a-lost-home.md)
 
 ## Admitted before they were proved
 - [One-byte frames took a process to 1 GB](known-K1-one-byte-frames.md)
 - [With suspension, 24% of the stake finalized two chains](known-K2-suspension-finalizes-two-chains.md)
-- [Bids that are never paid keep a refund out](known-K21-least-fee-turned-away.md)
-- [Each rival that a proposer named had the chain undone and redone](known-K23-deep-rivals-are-executed.md)
+- [Bids that are never paid keep a refund out (partly open)](known-K21-least-fee-turned-away.md)
+- [Each rival that a proposer named had the chain undone and redone (partly open)](known-K23-deep-rivals-are-executed.md)
 - [A cheap fork could be put on other nodes' disks](known-K24-cheap-forks.md)
 - [A stall filled memory and disk at the same pace for ever (partly open)](known-K26-a-stall-grows-without-bound.md)
 - [A peer could hold the one pursuit again and again, and choose its subnet behind a proxy](known-K28-what-a-peer-can-hold-up.md)
 - [A deposit that met a full queue was reported as `insufficient_funds`](known-K30-declined-deposit.md)
 - [Evidence that waited for a block was lost in a restart](known-K31-evidence-lost-in-a-restart.md)
-- [Balances were the nodes' word](known-K32-balances-have-no-proof.md)
-- [Four subnets deny a server's snapshots to a long fetch](known-K6-four-subnets-hold-the-snapshots.md)
-- [Least deposits that make no validator shut out all others](known-K7-least-deposits-fill-the-queue.md)
+- [Balances were the nodes' word (partly open)](known-K32-balances-have-no-proof.md)
+- [Four subnets denied a server's snapshots to a long fetch](known-K6-four-subnets-hold-the-snapshots.md)
+- [Least deposits that make no validator shut out all others (partly open)](known-K7-least-deposits-fill-the-queue.md)
 - [A node without its node.toml pruned what it had been keeping](known-K8-missing-settings-prune.md)
+- [With more calls at once than a node has room for, a backlog drains slowly (open)](known-U6-more-calls-than-connections.md)
 
 ## Checks that were wrong or blind
 - [A test allowed 105 s for the promised 96](checks-E1-a-test-allowed-105-s.md)
+- [CI dropped every ceiling on recovery](checks-E7-ci-dropped-the-ceilings-on-recovery.md)
+- [CI played no attack, no peak and no fault of minutes](checks-E8-what-ci-did-not-play.md)
 - [A limit that held on one seed](checks-L4-a-limit-that-held-on-one-seed.md)
+- [A disk test failed once in CI, and its cause had only been inferred](checks-U1-a-disk-test-failed-once.md)
+- [Under the race detector, a large bubble crashes on several cores](checks-U10-the-race-detector-crashes-in-a-bubble.md)
+- [Memory rose by 7 MB in the soak, which might have been a leak](checks-U11-memory-rose-in-the-soak.md)
+- [The lab did not see a terminal block that was mined in a stall](checks-no-terminal-block-is-seen-in-a-stall.md)
+- [The audit told a lie where none could be seen](checks-the-audit-told-a-lie-where-none-could-be-seen.md)
 - [A test took an unfinalized payload's terminal block for the one that would settle](lab-L1-terminal-block-under-an-unfinalized-payload.md)
 - [The lab dated an era's last block at the start of its slot](lab-L2-boundary-dated-at-its-slot.md)
 - [The lab's merchant slept through the time that the nodes are allowed](lab-L3-merchant-sleeps-too-long.md)
 - [A scenario's slots of 100 s left no room for the 120 s that a transfer may wait](lab-L5-two-minutes-with-slots-of-100-s.md)
+
+## Others
+- [The audit failed a node for a `busy` that is allowed](review-audit-a-receipt-told-busy.md)
+- [A peer that withheld the gap kept a node with a long history from catching up](review-catchup-a-withheld-gap-holds-a-long-history.md)
+- [Nodes with long histories that were away together never caught up](review-catchup-nodes-that-were-away-together-wait-for-each-other.md)
+- [A lost signing record looked like a key that had never signed](review-keys-a-lost-record.md)
+- [A quorum that booted with a slow clock waited for operators once that was set](review-keys-a-quorum-that-boots-slow.md)
+- [After a stall of two weeks, a node that had run throughout took a reboot for a wrong clock](review-keys-a-reboot-in-a-long-stall.md)
+- [A record on an overlay was lost at the second start](review-keys-a-record-on-an-overlay.md)
+- [A key that had been left to a twin still counted as having its record](review-keys-a-twins-votes-were-not-in-the-record.md)
+- [A group aggregator did not count a key that had been adopted](review-keys-an-adopted-key-was-not-counted.md)
+- [An export that was imported a second time passed for a whole record](review-keys-an-export-imported-again.md)
+- [An ordinary move of a key halted the chain](review-keys-an-import-silenced-its-node.md)
+- [An old copy of a whole home passed for a node that had been off](review-keys-an-old-copy-of-a-home.md)
+- [In a clogged mempool a few cheap transfers displaced a dear newcomer](review-mempool-a-clog-displaces-a-newcomer.md)
+- [A payment in an orphaned block cost its payee all its places in a full mempool](review-mempool-an-orphaned-payment-evicts-its-payee.md)
+- [A cancelled deposit stayed locked behind the last validator](review-stake-a-cancelled-deposit-behind-the-last-validator.md)
+- [Votes of the era before could shield an offender too](review-stake-a-decoy-of-the-era-before.md)
+- [Evidence that was about to lapse shielded an offender](review-stake-a-decoy-shields-an-offender.md)
+- [A quorum waits for the last copy of a block (open)](review-stalls-the-last-copy-of-a-block.md)

@@ -1,4 +1,4 @@
-# A quorum on one fast clock finalized the future
+# A quorum on one fast clock finalized the future (partly open)
 
 **How it showed.** Every node was restarted under one time source that was an hour fast. A block became final long before its slot, live transfers were rejected as expired,
 and the chain halted once the clocks were right. A jump did the same without a restart, if the wrong time lasted ten minutes. The check from outside met it too (promises, B5).

@@ -1,4 +1,4 @@
-# Bids that are never paid keep a refund out
+# Bids that are never paid keep a refund out (partly open)
 
 **How it showed.** A payer replaced a mempool of 4,096 every four blocks, with bids that the proposer refused. The least fee was turned away before each of 20 blocks, none of which held a bid. The suggested fee got in.
 A refund could pay only the least fee, so it waited for as long as that lasted.

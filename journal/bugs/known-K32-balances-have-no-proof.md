@@ -1,4 +1,4 @@
-# Balances were the nodes' word
+# Balances were the nodes' word (partly open)
 
 **How it showed.** With one lying node and no other, a statement hid a payment in its opening balance. One liar among many could falsify `balance`. The guide said "never a wrong one".
 

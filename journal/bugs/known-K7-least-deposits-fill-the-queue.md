@@ -1,4 +1,4 @@
-# Least deposits that make no validator shut out all others
+# Least deposits that make no validator shut out all others (partly open)
 
 **How it showed.** After 8,192 least deposits with no key in them, a true one of twelve times their sum was declined, ten blocks later. With one fewer it was applied.
 

@@ -1,4 +1,4 @@
-# Beside a lost home, stake that had slept served its old finalized block
+# Beside a lost home, stake that had slept served its old finalized block (partly open)
 
 **How it showed.** In the outside check's `stalls` (P15). After a blackout, nodes that had been off for a while came back first, with a validator that had lost its whole home. On whole nodes in virtual time a sleeper served finalized height 16, where 41 had been final.
 

@@ -1,4 +1,4 @@
-# One peer could hide that the miners had quit, so that an override was refused
+# One peer could hide that the miners had quit, so that an override was refused (partly open)
 
 **How it showed.** By reading, and then in a test. With the miners gone, one chosen peer claimed more work and never finished its proof. The node gave the cause `peers` in place of `mining`, under which `handoff override` asks for `--force`.
 

@@ -1,4 +1,4 @@
-# A returning miner served the blocks that it had just mined on a stale head
+# A returning miner served the blocks that it had just mined on a stale head (partly open)
 
 **How it showed.** On real processes, five engines came back together, 130 blocks behind. One mined four blocks before any peer answered, and served them for 3 s while the others were at block 267.
 

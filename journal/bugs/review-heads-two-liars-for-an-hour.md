@@ -1,4 +1,4 @@
-# Two liars could stop a node for an hour
+# Two liars could stop a node for an hour (partly open)
 
 **How it showed.** By reading, and then in a test. Two chosen peers, alone with the node for 3 s, said that a handoff was final. No number of honest peers then outvoted them, and a node on the old rules served no head for an hour.
 

@@ -1,4 +1,4 @@
-# A mined chain took no transfers once its validators had left
+# A mined chain took no transfers once its validators had left (partly open)
 
 **How it showed.** With a beacon genesis, no day planned and no lease, a node at the head refused every transfer. So if two thirds of the stake never came, or left after a day was called off, payments ended on every node, and no file could help.
 
