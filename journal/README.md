@@ -88,6 +88,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [lasting-receipts](lasting-receipts.md): whose word a verifier takes, and what a year of eras costs it.
 - [checking-the-checker](checking-the-checker.md): an independent receipt verifier, and a replay that only the guard can catch.
 - [promises](promises.md): what changed in the check from outside, and what its runs found.
+- [attacking-the-fixes](attacking-the-fixes.md): what a second look at each fix found, and which mends have had none.
 - [review-accidents](review-accidents.md): a review of wrong clocks, pauses, missed files and old disks.
 - [names-and-contracts](names-and-contracts.md): the field's words, with the old ones that earlier entries use; and what the core may ask of its driver.
 - [review-peer](review-peer.md): twelve things that a peer without stake could do, and what held.
