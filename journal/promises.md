@@ -25,6 +25,7 @@ That is sound, and as strict: the same receipts, the same forgery and the same r
 | [7](../docs/runs/promises/7-44472ce.txt) | P15 in `stalls`, P20 and P62 in `clocks` | Those two known issues alone |
 | [8](../docs/runs/promises/8-a0b50b4.txt) | P20 and P62 in `clocks` | That known issue alone. P15 held, and so did the eleven new scenarios. It took 16.5 minutes |
 | [9](../docs/runs/promises/9-bf794b3.txt) | P20 and P62 in `clocks` | That known issue alone. Every scenario finished |
+| [10](../docs/runs/promises/10-5a52b2e.txt) | P20 and P62 in `clocks` | That known issue alone. Every scenario finished |
 
 ## Eleven more scenarios
 
