@@ -17,6 +17,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Backups gave way to a rank that had already sent an invalid opener](review-core-backups-give-way-to-invalid-openers.md)
 - [Backups waited twice for a first rank's invalid openers](review-core-backups-wait-twice-for-invalid-openers.md)
 - [Double-signed openers took every place that the inbox keeps](review-core-double-signed-openers-fill-the-inbox.md)
+- [Forged payloads take each turn of a needed rival (open)](review-core-forged-payloads-take-a-rivals-turns.md)
 - [One detour to a deep rival bought any number of them](review-core-one-detour-bought-any-number.md)
 - [The pauses between rival terminal blocks added up (partly open)](review-core-pauses-between-rivals-added-up.md)
 - [Stake moves more slowly than the documents said](review-core-stake-moves-more-slowly-than-was-said.md)
@@ -216,6 +217,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [An export that was imported a second time passed for a whole record](review-keys-an-export-imported-again.md)
 - [An ordinary move of a key halted the chain](review-keys-an-import-silenced-its-node.md)
 - [An old copy of a whole home passed for a node that had been off](review-keys-an-old-copy-of-a-home.md)
+- [A sum with a host's old share hides an adopted key (open)](review-keys-an-old-sum-hides-an-adopted-key.md)
 - [In a clogged mempool a few cheap transfers displaced a dear newcomer](review-mempool-a-clog-displaces-a-newcomer.md)
 - [A payment in an orphaned block cost its payee all its places in a full mempool](review-mempool-an-orphaned-payment-evicts-its-payee.md)
 - [A cancelled deposit stayed locked behind the last validator](review-stake-a-cancelled-deposit-behind-the-last-validator.md)

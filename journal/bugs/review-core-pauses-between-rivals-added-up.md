@@ -16,3 +16,4 @@ A detour of over 10 s is followed by 30 s, as before.
 **Tried against it.** On one engine, the needed rival was judged in time behind 24 others 60 deep, and behind four 260 deep. Four that take 8 s each still hold it past 96 s.
 By arithmetic, without any pause that would take three times as many, but the engine would do nothing else meanwhile. A rest ends between two askings, so a rival can cost a slot however quick it is, and some 30 would do.
 An order by the stake behind each rival was not built: the engine is not told of votes short of a quorum. No attacker was played on whole nodes, where virtual time makes a detour free.
+A second reader found the converted test as strict as before, and saw it fail without the fix. That reader also found that [forged payloads can take a needed rival's turns](review-core-forged-payloads-take-a-rivals-turns.md), as they could before.

@@ -11,4 +11,5 @@ and was handed in while the next era's first block was not yet final. It takes a
 
 **Cost.** A node may keep a third piece for an offender, and more as eras pass with none of them in a block.
 
-**Tried against it.** Nothing more. By reading, such a decoy can still turn away other votes of its own era, or older ones, in those seconds.
+**Tried against it.** A second reader handed in several pieces of each term. One of each was kept, and a block with them burned the stake: `TestAnOffenderHasOneChargeOfEachTermRelayedInAnEra`.
+By reading, such a decoy can still turn away other votes of its own era, or older ones, in those seconds.

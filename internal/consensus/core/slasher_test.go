@@ -368,3 +368,39 @@ func TestVotesOfTheEraBeforeThatAreAboutToLapseShieldNobody(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOffenderHasOneChargeOfEachTermRelayedInAnEra(t *testing.T) {
+	b := newBench(t)
+	own := []beacon.Set{b.core.Verifier().Newest().Set}
+	accept := func(block *beacon.Block) *beacon.Block {
+		b.receive(block)
+		b.judge(block, ledger.Valid)
+		return block
+	}
+	exit := accept(b.opener(b.genesis, 1, transition, func(block *beacon.Block) {
+		block.Payload().Body.Transfers = []ledger.Transfer{registry.Exit(ledger.Address{}, bls.PublicKey{5})}
+	}))
+	boundary := accept(b.opener(b.aged(exit, ledger.Valid), 50))
+	closing := certificate(finalize(boundary))
+	b.vote(closing)
+	opener := accept(b.block(boundary, 51, carrying(closing)))
+	b.vote(certificate(finalize(opener)))
+	for n, c := range []struct {
+		era  beacon.Era
+		sets []beacon.Set
+		kept bool
+	}{{0, own, true}, {0, own, false}, {0, nil, true}, {0, nil, false}, {0, own, false}, {1, nil, true}, {1, nil, false}, {0, nil, false}} {
+		votes := doubleVote()
+		votes[0].Statement.Position.Era, votes[1].Statement.Position.Era = c.era, c.era
+		votes[1].Statement.Block = wire.Hash{2, byte(n)}
+		if kept := b.step(must(b.core.Verifier().Evidence(&beacon.Evidence{Votes: votes, Sets: c.sets}))).Relay; kept != c.kept {
+			t.Errorf("piece %d is kept: %t", n, kept)
+		}
+		b.core.dropSpentEvidence()
+	}
+	picked := b.core.slasher.pick(b.core.head, 52)
+	b.wantHead(accept(b.opener(opener, 52, func(block *beacon.Block) { block.Body.Evidence = picked })))
+	if v, _ := b.core.head.state.Validator(bls.PublicKey{3}); !v.Slashed {
+		t.Error("it voted both ways, and keeps its stake")
+	}
+}

@@ -18,7 +18,8 @@ import (
 //
 // So the rival is first treated as if it had yet to arrive. The consensus layer goes on without it, and keeps asking only
 // while its chain would beat the head, which is over once any other payload is notarized. Those that are still asked for
-// go in the order in which they came, so one that a split network needs is judged in the end.
+// go in the order in which they came, so one that a split network needs has its turn in the end.
+// But any payload on it can take that turn.
 //
 // The pauses between detours must not add up for the last in line. So once they have held a rival for one whole wait it is
 // overdue, and the engine rests before it only in proportion to the time that detours really took.

@@ -213,3 +213,28 @@ func TestKnownIssueRivalsThatAreSlowToJudgeHoldANeededOneUpForThreeEpochs(t *tes
 	}))
 	knownissue.Shows(t, symptom)
 }
+
+// A place in line is a terminal block's, and the first payload on it takes the turn. In the control the attacker builds on a sibling.
+func TestKnownIssueForgedPayloadsOnTheNeededRivalTakeEachOfItsTurns(t *testing.T) {
+	judged := func(target int) bool {
+		node, _, transitions := deepRivals(t, 20, 2)
+		for slot := range 10 * detourSlots {
+			_, _ = propose(node, forged(transitions[target], slot))
+			if _, err := propose(node, transitions[1]); !errors.Is(err, readiness.ErrSyncing) {
+				check(t, err)
+				return true
+			}
+			node.Network.NowMs.Add(chaintest.SlotMs)
+		}
+		node.Take(transitions[1]) // It is valid, and is judged once the attack ends.
+		return false
+	}
+	if !judged(0) {
+		t.Fatal("it is not judged behind a sibling either")
+	}
+	var symptom error
+	if !judged(1) {
+		symptom = errors.New("a valid payload was asked about in every slot for five minutes, and not judged")
+	}
+	knownissue.Shows(t, symptom)
+}

@@ -1,9 +1,11 @@
 package route
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
 
@@ -79,4 +81,42 @@ func TestAGroupAggregatorCountsAKeyThatJoinsItsHostsShare(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Another of the group's aggregators has been sent the same shares, and hands their sum back before the key is adopted.
+func TestKnownIssueASumWithAHostsOldShareHidesAKeyThatJoinsIt(t *testing.T) {
+	counted := func(attacked bool) bool {
+		b := newBench(t, 64, DefaultPolicy())
+		b.SetPeers(nil, b.allHosts())
+		own := b.groups()[b.roster.byPeer[b.Self].group]
+		recorded, adopted, hostile := own[1], own[2], own[3]
+		b.roster.byPeer[peer(recorded)].members.Add(adopted)
+		voted := slices.Delete(slices.Clone(own), 2, 3)
+		for _, i := range voted {
+			b.Receive(peer(i), single(ForGroup, b.sign(notarize, i)))
+		}
+		if attacked {
+			b.Receive(peer(hostile), single(ForGroup, b.sign(notarize, voted...)))
+		}
+		var last beacon.Bitmap
+		for range 4 {
+			b.pass(testSlotMs / 2)
+			for _, send := range b.Take().Sends {
+				last = send.Message.Votes[0].Signers
+			}
+			b.Receive(peer(recorded), single(ForGroup, b.sign(notarize, recorded, adopted)))
+		}
+		if last == nil {
+			t.Fatal("it has passed on no sum")
+		}
+		return last.Has(adopted)
+	}
+	if !counted(false) {
+		t.Fatal("the key is not counted without the attack either")
+	}
+	var symptom error
+	if !counted(true) {
+		symptom = errors.New("a share with the adopted key came again and again, and was left out of the sum")
+	}
+	knownissue.Shows(t, symptom)
 }
