@@ -207,6 +207,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 ## Others
 - [The audit failed a node for a `busy` that is allowed](review-audit-a-receipt-told-busy.md)
 - [A peer that withheld the gap kept a node with a long history from catching up](review-catchup-a-withheld-gap-holds-a-long-history.md)
+- [A time with only useless peers cost a node its long history](review-catchup-useless-peers-cost-a-long-history.md)
 - [Nodes with long histories that were away together never caught up](review-catchup-nodes-that-were-away-together-wait-for-each-other.md)
 - [A lost signing record looked like a key that had never signed](review-keys-a-lost-record.md)
 - [A quorum that booted with a slow clock waited for operators once that was set](review-keys-a-quorum-that-boots-slow.md)

@@ -17,3 +17,4 @@ A begun snapshot was also looked for only 65,536 blocks back, which at a block i
 The slow refusal beat a first draft: the snapshot was left as dripped, and not as lost.
 A second reader ran the test of whole fetches without the fix, and four of its five attacks passed, since the node came to replay instead. The server now sends no block before a whole snapshot, and the four that need one fail so.
 That reader also found that [one subnet could deny a fetch of over half a day](review-net-one-subnet-leads-a-fetch-to-aging-snapshots.md), and that [liars could have a day of headers fetched again and again](review-net-deep-offers-cost-a-walk-each-time.md). Both are mended.
+A third reader took the choice of a lasting snapshot out: those four failed, and the other two passed.

@@ -4,10 +4,11 @@
 
 **Cause.** Since [long histories were spared](review-disks-a-long-history-is-lost-after-hours-away.md), only the peers' own word that they had pruned could end such a replay.
 
-**Fix.** The replay has an hour, a second for each 250 blocks of the gap, and three quarters of the chain's time that it gains. Then the gap counts as far again. Time counts only while a peer offers a snapshot beyond the tip.
+**Fix.** The replay has an hour, a second for each 250 blocks of the gap, and three quarters of the chain's time that it gains. Then the gap counts as far again. Time counts only while a peer offers a snapshot near finality.
 
 **Test.** `TestANodeWithALongHistoryCatchesUpThoughTheGapIsWithheld`, in virtual time, in the step `slow`. `TestOnlyAReplayThatGainsOnTheChainGoesOnSparingALongHistory` has the sums for peers that drip.
 
 **Cost.** A node that is no archive loses its history if all its peers withhold the gap for an hour, or if it replays under a third faster than the chain grows for long enough. A replay that uses up its time walks the headers again. A restart begins the hour anew.
 
-**Tried against it.** An honest peer, beside which the node keeps its history. Dripping was not played on engines. No second reader has attacked it.
+**Tried against it.** An honest peer, beside which the node keeps its history. Dripping was not played on engines.
+A second reader found that [peers of no use could use up the hour](review-catchup-useless-peers-cost-a-long-history.md), which is mended. By reading, time that a replay has earned is kept, so peers that serve three days of a gap and then withhold the rest hold a node for over two.

@@ -11,4 +11,4 @@ Before [long histories were spared](review-disks-a-long-history-is-lost-after-ho
 
 **Cost.** Such nodes give up their history to return, as one that was away alone does.
 
-**Tried against it.** Nothing more. Replaying must still have failed ten times first.
+**Tried against it.** Replaying must still have failed ten times first. A second reader found that [those failures could all be from before any useful peer came](review-catchup-useless-peers-cost-a-long-history.md), which is mended.

@@ -11,4 +11,5 @@ By arithmetic, the deepest walk takes about as long at 2 Mbit/s as a snapshot th
 
 **Cost.** Honest peers lose that credit too, if no peer supplies the headers down to their offer. Liars in fresh subnets can cause another walk.
 
-**Tried against it.** An honest peer that is blamed after each attempt.
+**Tried against it.** An honest peer that is blamed after each attempt. A second reader found by reading that a walk which ends early blames nobody who is honest,
+and that liars keep their credit if no real offer is found, or if the node is looking for a snapshot that it has begun.

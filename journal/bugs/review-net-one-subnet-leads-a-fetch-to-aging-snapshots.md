@@ -13,3 +13,4 @@ When its day ends the older ones have gone too, so the next has nearly a whole d
 **Cost.** None.
 
 **Tried against it.** The earlier cases of four subnets. Several servers that are held at different ages were not played. By reasoning, the fetch may lose a snapshot at each before it ends.
+A second reader went through the choice for each number of places taken, by reading, and found no fault.

@@ -157,17 +157,18 @@ func (d *syncTasks) reachFinalized(ctx context.Context, final *ledger.Header) er
 	return d.haltIfRefused(plan, final, err)
 }
 
-// replaySparing replays a gap that would be quicker to jump. Peers can claim it, and then withhold or drip it, so the time is
-// counted. That is only while some peer offers a snapshot beyond the tip, or being cut off would cost a node its history.
+// replaySparing replays a gap that would be quicker to jump. Peers can claim it, and then withhold or drip it, so the time and
+// the failures are counted. That is only while some peer offers a snapshot near the final block, or being cut off, alone or with
+// peers that are of no use, would cost a node its history.
 func (d *syncTasks) replaySparing(ctx context.Context, final *ledger.Header, gapBlocks uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, d.mode.sparingLeft(gapBlocks))
 	defer cancel()
 	began, tip, fromMs := time.Now(), d.chain.Status().Tip, d.chain.Head().TimeMs
 	offered := slices.ContainsFunc(d.peers.All(), func(p peers.Peer) bool {
-		return slices.ContainsFunc(p.Snapshots, func(at ledger.Ref) bool { return at.Height > tip.Height })
+		return slices.ContainsFunc(p.Snapshots, func(at ledger.Ref) bool { return at.Height+headersMax > final.Height })
 	})
 	err := d.pursue(ctx, planner.Lead{Ref: final.Ref(), Final: final})
-	d.mode.replayed(d.chain.Status().Tip != tip)
+	d.mode.replayed(d.chain.Status().Tip != tip || !offered)
 	var took time.Duration
 	if offered {
 		took = time.Since(began) + retryAfter

@@ -9,11 +9,13 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/execution/peers"
 	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // A node holds twenty days of mined blocks, and has slept through the handoff. Its peer claims the whole gap, and serves a snapshot.
@@ -65,4 +67,33 @@ func sleepThroughTheHandoff(t *testing.T) (source *engine, sleeper *chaintest.No
 		source.MustFollow(final, final)
 	}
 	return source, sleeper, final
+}
+
+// For over an hour its only peer is on the old rules, and offers a snapshot of that chain. The next has pruned the gap,
+// and one that holds it comes a second later.
+func TestANodeKeepsALongHistoryThoughItsFirstPeersAreOfNoUse(t *testing.T) {
+	if race.Detector {
+		t.Skip("it needs the virtual clock")
+	}
+	p2ptest.Bubble(t, func(t *testing.T) {
+		source, sleeper, final := sleepThroughTheHandoff(t)
+		node, mined := prepare(t, sleeper, Config{}).start(), ledger.Ref{Height: 1100, Hash: wire.Hash{1}}
+		_ = node.Follow(final, final)
+		stranger(t, node, peers.Status{Head: mined, LastWork: mined, Snapshots: []ledger.Ref{{Height: 1024}}}, func(*engine) {})
+		node.awaitPeers(1)
+		time.Sleep(70 * time.Minute)
+
+		jumped := peers.Status{
+			Head: final.Header.Ref(), HistoryFrom: snapshotGapMin / 2, Digest: node.peers.Digest(),
+			Snapshots: []ledger.Ref{source.Snapshots.Offered()[0].Ref()},
+		}
+		stranger(t, node, jumped, func(*engine) {})
+		node.awaitPeers(2)
+		time.Sleep(time.Second)
+		prepare(t, source.Node, Config{}, node).startServing()
+		p2ptest.Await(t, "it has gained on the chain", func() bool { return node.Status().Tip.Height > 500 })
+		if from := node.Status().HistoryFrom; from > 20 {
+			t.Errorf("its history begins at %d", from)
+		}
+	})
 }
