@@ -11,3 +11,4 @@
 **Cost.** Signers who force their way past a true warning let nodes among shadow miners serve. The handoff itself stands.
 
 **Tried against it.** A settled node still refuses, with `--force` too. No lying peer was played: the test gives the command the warning.
+A second reader read the changed test, and found it as strict but for that one case.

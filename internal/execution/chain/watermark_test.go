@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/knownissue"
@@ -149,6 +150,35 @@ func TestALostHomeThatUpgradesInAStallWaitsForAQuorum(t *testing.T) {
 	}
 }
 
+// saysNothingIsFinal has the node hear only validators that have slept since before anything was final.
+func (h *lostData) saysNothingIsFinal(node *chaintest.Node) bool {
+	check(h.T, node.Choose(h.Context(), engineapi.ForkChoice{
+		Head: h.blocks[0].Header.Hash(), LeaseUntilMs: h.net.NowMs.Load() + chaintest.SlotMs, Stalled: true,
+	}))
+	_, err := node.Latest(query.ViewFinalized)
+	return errors.Is(err, blocktree.ErrNoFinality)
+}
+
+func TestALostHomeThatServedNoHeadDoesNotSayInAStallThatNothingIsFinal(t *testing.T) {
+	h := newLostData(t)
+	if h.saysNothingIsFinal(h.remake(nil, false)) {
+		t.Error("it says that nothing is final")
+	}
+}
+
+func TestKnownIssueALostHomeThatServedAShadowChainSaysInAStallThatNothingIsFinal(t *testing.T) {
+	for name, old := range map[string]*network.Handoff{"on the old rules": nil, "on the new rules": {}} {
+		t.Run(name, func(t *testing.T) {
+			h := newLostData(t)
+			var symptom error
+			if h.saysNothingIsFinal(h.remake(old, true)) {
+				symptom = errors.New("it had served a finalized block, and under the current file it says that nothing is final")
+			}
+			knownissue.Shows(t, symptom)
+		})
+	}
+}
+
 // The handoff comes, and then a stall, before the node has named a payload as its head.
 func TestANodeThatHadAQuorumsWordBeforeTheHandoffAnswersInAStallAfterIt(t *testing.T) {
 	for _, stalled := range []bool{false, true} {
@@ -163,6 +193,33 @@ func TestANodeThatHadAQuorumsWordBeforeTheHandoffAnswersInAStallAfterIt(t *testi
 		node.Take(h.blocks...)
 		if h.answers(node, h.blocks[1], true) == stalled {
 			t.Errorf("the beacon chain had stalled before: %t, and it answers: %t", stalled, stalled)
+		}
+	}
+}
+
+func TestAHomeThatAQuorumVouchedForBeforeTheHandoffAnswersAfterARestartInAStall(t *testing.T) {
+	for _, stalled := range []bool{false, true} {
+		h := newLostData(t)
+		check(t, os.Remove(h.path))
+		mark, err := h.open()
+		check(t, err)
+		node := h.net.Node(&network.Handoff{}, func(c *chain.Config) { c.Watermark = mark })
+		node.Take(h.blocks[0])
+		check(t, refusal(node))
+		check(t, node.Choose(h.Context(), engineapi.ForkChoice{LeaseUntilMs: h.net.NowMs.Load() + chaintest.SlotMs, Stalled: stalled}))
+		check(t, node.Status().Syncing.Err())
+		node.Close()
+		check(t, mark.Close())
+
+		again := h.start()
+		if !h.saysNothingIsFinal(again) || refusal(again) != nil {
+			t.Error("before anything is final it takes no transfers in a stall")
+		}
+		if h.answers(again, h.blocks[1], true) == stalled {
+			t.Errorf("the beacon chain had stalled before: %t, and it answers: %t", stalled, stalled)
+		}
+		if !h.answers(again, h.blocks[2], false) || !h.answers(h.start(), h.blocks[2], true) {
+			t.Error("it does not answer with a quorum, or in the next stall")
 		}
 	}
 }
