@@ -31,7 +31,7 @@ var ErrUnknown = errors.New("the outcome is not known yet")
 //
 // If ctx ends first, the error is [ErrUnknown] with what each node last said, and the status is not
 // final. The same comes early if no node takes the transfer because its payer cannot cover the fee,
-// or the fee is too low. Any other error means that this call sent nothing.
+// or the fee is too low, unless another asks for it again. Any other error means that this call sent nothing.
 func (c *Client) Settle(ctx context.Context, transfer ledger.Transfer) (rest.TransferStatus, error) {
 	return c.send(ctx, &payment{transfer: transfer, wait: pollWait})
 }
@@ -231,14 +231,15 @@ func (t *tally) add(r report) {
 }
 
 // refused reports whether waiting is of no use: no node has taken the transfer, and one has refused
-// it for a reason that only the payer can mend.
+// it for a reason that only the payer can mend. That one may lie, so a node that asks for it again is heard out.
 func (t *tally) refused(patienceOver bool) bool {
 	if t.taken || !patienceOver && slices.Contains(t.last, nil) {
 		return false
 	}
-	return slices.ContainsFunc(t.last, func(r *report) bool {
-		return r != nil && hasCode(r.err, rest.CodeUnfunded, rest.CodeFeeTooLow)
-	})
+	said := func(codes ...rest.Code) bool {
+		return slices.ContainsFunc(t.last, func(r *report) bool { return r != nil && hasCode(r.err, codes...) })
+	}
+	return said(rest.CodeUnfunded, rest.CodeFeeTooLow) && !said(rest.CodeBusy, rest.CodePastExpiry)
 }
 
 func (t *tally) unknown(c *Client) error { return fmt.Errorf("%w: %w", ErrUnknown, t.reasons(c)) }

@@ -182,3 +182,34 @@ func TestALiarCannotHaveOneRaiseAfterAnotherSigned(t *testing.T) {
 		})
 	}
 }
+
+// The honest node has no room for the least fee. A refund that gave up at once would never be raised, however often it was asked for.
+func TestInAFloodALiarCannotEndARefundBeforeItsRaise(t *testing.T) {
+	for _, lie := range []rest.Code{rest.CodeBusy, rest.CodeUnfunded, rest.CodeFeeTooLow} {
+		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+			chain, seller, least := newTicking(v), KeyFromSeed([32]byte{9}), v.Network.Genesis.MinFee
+			calm := v.connect(t, trusting, fake{answer: chain.answer})
+			transfer, _ := calm.Sign(ctx, payer, Order{Payee: seller.Address(), Amount: 1250})
+			paid, _ := calm.Settle(ctx, transfer)
+			time.Sleep(8 * time.Minute)
+			chain.mu.Lock()
+			chain.floor = func() ledger.Amount { return 4 * least }
+			chain.mu.Unlock()
+
+			windowEnd := time.Now().Truncate(10 * time.Minute).Add(10 * time.Minute)
+			honest := fake{status: func(s *rest.Status) { s.SuggestedFee = 4 * least }, answer: func(r *http.Request) any {
+				answer := chain.answer(r)
+				if _, refused := answer.(*rest.Problem); refused && time.Now().After(windowEnd) {
+					return rest.NewProblem(rest.CodePastExpiry, "")
+				}
+				return answer
+			}}
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+			defer cancel()
+			_, err := v.connect(t, trusting, refusing(lie), honest).Refund(ctx, seller, paid.ID)
+			if fees := chain.feesPaid(seller.Address(), payer.Address()); err != nil || !slices.Equal(fees, []ledger.Amount{4 * least}) {
+				t.Errorf("beside a node that says %s, refunds were paid with the fees %v: %v", lie, fees, err)
+			}
+		})
+	}
+}

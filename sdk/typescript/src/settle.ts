@@ -1,5 +1,5 @@
 import { decodeAddress } from "./address.js";
-import type { BlockRef, Receipt, Transfer, TransferStatus } from "./api.js";
+import type { BlockRef, Problem, Receipt, Transfer, TransferStatus } from "./api.js";
 import { toHex } from "./bytes.js";
 import { ensure, hasCode, UnavailableError } from "./errors.js";
 import type { Node } from "./node.js";
@@ -38,7 +38,7 @@ export type Outcome = { transfer: Transfer } & (
   | { status: "included"; final: false; id: string; block: BlockRef; would_decline?: true }
   /**
    * It may still apply: settle the same transfer again. `cause` is what the nodes last said. This comes
-   * at once if no node takes the transfer, and one says `unfunded` or `fee_too_low`.
+   * at once if no node takes the transfer, one says `unfunded` or `fee_too_low`, and none `busy` or `past_expiry`.
    */
   | { status: "unknown"; final: false; id: string | undefined; cause: UnavailableError }
 );
@@ -173,10 +173,14 @@ export class Tally {
     return this.#heard.size === this.nodes.length;
   }
 
-  /** No node has taken the transfer, and one has refused it for a reason that only the payer can mend. */
+  /**
+   * No node has taken the transfer, and one has refused it for a reason that only the payer can mend.
+   * That one may lie, so a node that asks for it again is heard out.
+   */
   refused(patient: boolean): boolean {
     if (this.#taken || (patient && !this.heardAll)) return false;
-    return [...this.#heard.values()].some((error) => hasCode(error, "unfunded") || hasCode(error, "fee_too_low"));
+    const said = (code: Problem["code"]) => [...this.#heard.values()].some((why) => hasCode(why, code));
+    return (said("unfunded") || said("fee_too_low")) && !said("busy") && !said("past_expiry");
   }
 
   unknown(id: string, transfer: Transfer): Outcome {

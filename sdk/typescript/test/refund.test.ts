@@ -11,7 +11,7 @@ const least = BigInt(network.genesis.min_fee);
 const [BLOCK_MS, MINUTE_MS] = [20_000, 60_000];
 
 /** A chain that begins with the clock at zero. It applies an id once, and turns away a fee below the floor. */
-function startChain(t: TestContext, floor: () => bigint, deniesRaises = false) {
+function startChain(t: TestContext, floor: () => bigint, lie?: "raises are unfunded" | "all is unfunded") {
   t.mock.timers.enable({ apis: ["setTimeout", "Date"], now: 0 });
   t.mock.method(performance, "now", () => Date.now());
   const taken = new Map<string, { transfer: Transfer; height: number }>();
@@ -27,6 +27,7 @@ function startChain(t: TestContext, floor: () => bigint, deniesRaises = false) {
     if (transfer.expires_at_ms < last() * BLOCK_MS) {
       return Response.json({ id, status: "rejected", final: true, reason: "expired" });
     }
+    if (transfer.expires_at_ms < Date.now()) return Response.json({ code: "past_expiry", detail: "" }, { status: 409 });
     if (BigInt(transfer.fee) < floor() || transfer.expires_at_ms < height * BLOCK_MS) {
       return Response.json({ code: "busy", detail: "" }, { status: 429 });
     }
@@ -38,7 +39,10 @@ function startChain(t: TestContext, floor: () => bigint, deniesRaises = false) {
     if (body) {
       const transfer = JSON.parse(body as string) as Transfer;
       const answer = post(transfer);
-      const denied = deniesRaises && transfer.payer === transfer.payee;
+      const denied =
+        lie === "all is unfunded"
+          ? host === "liar"
+          : lie === "raises are unfunded" && transfer.payer === transfer.payee;
       return denied ? Response.json({ code: "unfunded", detail: "" }, { status: 409 }) : answer;
     }
     if (pathname === "/v1/status") {
@@ -94,11 +98,22 @@ for (const [name, [floor, fee, raises]] of Object.entries(floods)) {
 
 test("liars cannot have one raise after another signed", async (t) => {
   let floor = least;
-  const { client, feesPaid, during } = startChain(t, () => floor, true);
+  const { client, feesPaid, during } = startChain(t, () => floor, "raises are unfunded");
   const paid = await during(client.pay(customer, { payee: seller.address, amount: 1250n }));
   assert.ok(paid.status === "finalized");
   floor = 100n * least;
   const outcome = await during(client.refund(seller, paid.id, { timeoutMs: 5 * MINUTE_MS }));
   assert.equal(outcome.status, "unknown");
   assert.deepEqual(feesPaid(seller.address, seller.address), [100n]);
+});
+
+test("in a flood a liar cannot end a refund before its raise", async (t) => {
+  let floor = least;
+  const { client, feesPaid, during } = startChain(t, () => floor, "all is unfunded");
+  const paid = await during(client.pay(customer, { payee: seller.address, amount: 1250n }));
+  assert.ok(paid.status === "finalized");
+  floor = 4n * least;
+  const outcome = await during(client.refund(seller, paid.id, { timeoutMs: 15 * MINUTE_MS }));
+  assert.equal(outcome.status, "finalized");
+  assert.deepEqual(feesPaid(seller.address, customer.address), [4n]);
 });
