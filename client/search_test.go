@@ -118,3 +118,23 @@ func TestALiarThatAnswersLateCannotLeaveAGapInAList(t *testing.T) {
 		}
 	}
 }
+
+// Only a whole list starts the five seconds that the other nodes have, and the honest node has pruned the rest of its own.
+func TestKnownIssueBesideAPrunedNodeALiarHoldsASearchUntilItsTimeout(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		q := Query{Account: v.Valid[0].Transfer.Payer, Newest: true}
+		endless := fake{answer: func(r *http.Request) any { return rest.Feed{HasMore: sleep(r.Context(), time.Second)} }}
+		pruned := listing(0, rest.Feed{HistoryMissing: &rest.HistoryGap{}}, &v.Valid[1])
+		if got, err := v.connect(t, nil, listing(0, rest.Feed{}, &v.Valid[1]), endless).Search(ctx, q); len(got) != 1 || err != nil {
+			t.Fatalf("beside a whole list it gave %d, and %v", len(got), err)
+		}
+		if got, err := v.connect(t, nil, pruned, fake{}).Search(ctx, q); len(got) != 1 || !errors.Is(err, ErrHistoryMissing) {
+			t.Fatalf("beside a silent node it gave %d, and %v", len(got), err)
+		}
+		var symptom error
+		if got, err := v.connect(t, nil, pruned, endless).Search(ctx, q); ctx.Err() != nil {
+			symptom = fmt.Errorf("after a minute it gave %d entries: %w", len(got), err)
+		}
+		knownissue.Shows(t, symptom)
+	})
+}

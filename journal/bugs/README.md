@@ -149,6 +149,8 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A webhooks process that was restarted before any node had answered could fail to begin](review-merchant-a-late-beginning-gives-up.md)
 - [A liar that answered late could leave a gap in a list](review-merchant-a-late-liar-leaves-a-gap.md)
 - [A liar could have a refund raised again every minute](review-merchant-a-liar-has-many-raises-signed.md)
+- [In a flood, one liar could keep a refund from ever being raised](review-merchant-a-liar-ends-a-refund-in-a-flood.md)
+- [Beside a pruned node, a liar holds a search until its timeout (open)](review-merchant-endless-pages-beside-a-pruned-node.md)
 - [After a stall of over a week, blocks were pruned as they became final](review-merchant-a-long-stall-is-pruned-at-once.md)
 - [A look-up hid another node's `would_decline`](review-merchant-a-look-up-hides-a-decline.md)
 - [A webhooks process that was restarted before any node had answered lost payments](review-merchant-a-restart-before-any-answer.md)

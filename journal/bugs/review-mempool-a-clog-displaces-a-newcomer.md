@@ -10,4 +10,5 @@
 
 **Cost.** Four bytes for each place, during a clog.
 
-**Tried against it.** Whole nodes in virtual time, with clogged mempools of 1,000, where every promise held. No second reader has attacked it.
+**Tried against it.** Whole nodes in virtual time, with clogged mempools of 1,000, where every promise held.
+A second reader played 400 random histories of bids, memos, small blocks and orphans, in mempools of 1 to 600. Nothing panicked, hung or outgrew its bound, and in those of 64 and 600 the rotation never took the latest newcomer.

@@ -15,3 +15,4 @@ So whoever could have a block orphaned could choose the victims.
 and transfers that return from an orphaned block have nobody's. Each of those costs a doubted payer one place.
 A second reader got round the fix with one unsigned transfer in the payer's name, for more than it had. That marked it as short of money, so it was not read again, and lost all its places.
 The mark now counts only if the balance that was read does not back what is waiting. The same test has that case.
+A third reader found no way round that by reading, and no panic or broken index in 400 random histories with orphans.

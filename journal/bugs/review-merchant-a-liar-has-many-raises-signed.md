@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Tried against it.** The floods of the first fix, in both libraries. Each new call may still send one raise of its own.
+Another reader played 30 random floods in Go, each with twelve callers that were cut off at random moments, beside that liar. Each paid exactly one refund.
+The bound is one raise for each ten minutes of a call: a sole liar that sat on the refund, and kept lifting its suggestion, collected six in an hour.
+They also had [a liar end a refund before its raise](review-merchant-a-liar-ends-a-refund-in-a-flood.md), which is mended.

@@ -11,3 +11,4 @@
 **Cost.** One more call to each such node, of at most 5 s.
 
 **Tried against it.** The proof of the finalized block itself, which still counts. A node that is really catching up proves no block either, and then an old proof is still taken, with its block and time.
+Another reader found nothing more, by reading both libraries.
