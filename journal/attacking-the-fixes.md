@@ -15,14 +15,16 @@ another took that reader's mends. Two more reviews began with no list. No review
 | Stake, with no list | A decoy shielded an offender, by two roads. A cancelled deposit stayed locked | | |
 | Stalls with a second fault, with no list | None, in 303 random stalls and 126 generated seeds | | The last copy of a block |
 
-Over half of what was mended had been opened by a fix of the same day. So a mend that nobody has attacked is the likeliest place for the next bug. Those are:
+Over half of what was mended had been opened by a fix of the same day. So four more readers each had half an hour for the mends that nobody had attacked, and each found something:
 
-- the vouchers of the file `finalized` (`chain/query/status.go`);
-- the rest between overdue rivals (`chain/detour.go`);
-- the bound on a replay that spares a long history, and the choice among a peer's old snapshots (`execution/catchup`);
-- the mempool's rotation, since it learnt to skip newcomers;
-- the three terms of evidence (`core/slasher.go`), and the aggregator's new sum;
-- the three mends for merchants.
+| Area | Mended | Left as known issues |
+|---|---|---|
+| The file `finalized` | | A lost home says in a stall that nothing is final. For a shadow chain on the old rules, the mend had opened that |
+| Rivals, evidence and aggregators | | Forged payloads take a needed rival's turns. An old sum hides an adopted key |
+| Long histories and snapshots | Peers of no use cost a node its history | |
+| Refunds, lists and the mempool | In a flood, one liar blocked every refund | Endless pages beside a pruned node |
+
+Nobody has attacked those two mends. One suspicion is in no other entry: two pieces of evidence with the same votes share one stored row, so spending one might lose the other at a restart.
 
 One fix was kept though it opened a graver bug. A quorum that boots far behind its last block now follows its first step ahead, and so finalizes the future if that step is wrong.
 That takes a blackout, no clock battery and a bad time source, and a reboot with a bad time source already does the same. The halt that it ended took only the first two.

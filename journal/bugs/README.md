@@ -148,15 +148,15 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [`--until included` ended on one node's word](merchant-included-is-one-nodes-word.md)
 - [A webhooks process that was restarted before any node had answered could fail to begin](review-merchant-a-late-beginning-gives-up.md)
 - [A liar that answered late could leave a gap in a list](review-merchant-a-late-liar-leaves-a-gap.md)
-- [A liar could have a refund raised again every minute](review-merchant-a-liar-has-many-raises-signed.md)
 - [In a flood, one liar could keep a refund from ever being raised](review-merchant-a-liar-ends-a-refund-in-a-flood.md)
-- [Beside a pruned node, a liar holds a search until its timeout (open)](review-merchant-endless-pages-beside-a-pruned-node.md)
+- [A liar could have a refund raised again every minute](review-merchant-a-liar-has-many-raises-signed.md)
 - [After a stall of over a week, blocks were pruned as they became final](review-merchant-a-long-stall-is-pruned-at-once.md)
 - [A look-up hid another node's `would_decline`](review-merchant-a-look-up-hides-a-decline.md)
 - [A webhooks process that was restarted before any node had answered lost payments](review-merchant-a-restart-before-any-answer.md)
 - [A batch's stream ended on `pending` for a transfer that the node had dropped](review-merchant-a-stream-ends-on-pending.md)
 - [In a stall, a liar's old balance won over an honest node](review-merchant-an-old-balance-in-a-stall.md)
 - [With a clock that is ahead, an outage made `now` too late](review-merchant-an-outage-makes-now-too-late.md)
+- [Beside a pruned node, a liar holds a search until its timeout (open)](review-merchant-endless-pages-beside-a-pruned-node.md)
 - [A start with a clock that was set back deleted evidence of two blocks](review-merchant-evidence-and-a-slow-clock.md)
 - [A liar could still have the SDK check a false proof for each transfer of a batch](review-merchant-false-eras-in-a-batch.md)
 
@@ -209,8 +209,8 @@ The ones that are still open are in the README's [known issues](../../README.md#
 ## Others
 - [The audit failed a node for a `busy` that is allowed](review-audit-a-receipt-told-busy.md)
 - [A peer that withheld the gap kept a node with a long history from catching up](review-catchup-a-withheld-gap-holds-a-long-history.md)
-- [A time with only useless peers cost a node its long history](review-catchup-useless-peers-cost-a-long-history.md)
 - [Nodes with long histories that were away together never caught up](review-catchup-nodes-that-were-away-together-wait-for-each-other.md)
+- [A time with only useless peers cost a node its long history](review-catchup-useless-peers-cost-a-long-history.md)
 - [A lost signing record looked like a key that had never signed](review-keys-a-lost-record.md)
 - [A quorum that booted with a slow clock waited for operators once that was set](review-keys-a-quorum-that-boots-slow.md)
 - [After a stall of two weeks, a node that had run throughout took a reboot for a wrong clock](review-keys-a-reboot-in-a-long-stall.md)

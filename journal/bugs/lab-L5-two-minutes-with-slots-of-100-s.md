@@ -19,4 +19,4 @@ But 120 s is now four slots, where it was 1.2. So the scenario also sets `calm_w
 **Tried against it.** Allowing 120 s or 4 slots, whichever is longer. A second reader found that looser, and it was undone.
 With slots of 30 s the seven wipes passed, and so did the whole scenario, in one run each.
 A second reader judged the failed record again, and agreed: the late transfer was sent a slot and a half after a wipe, and away from faults none waited over 36 s of the 120.
-The shorter slot alone was as loose as the limit that had been undone, so `calm_wait` was added. The seven wipes passed with it, in one run. The whole scenario has not been played with it.
+The shorter slot alone was as loose as the limit that had been undone, so `calm_wait` was added. The seven wipes passed with it, and so did the whole scenario, in one run each.
