@@ -26,6 +26,9 @@ That is sound, and as strict: the same receipts, the same forgery and the same r
 | [8](../docs/runs/promises/8-a0b50b4.txt) | P20 and P62 in `clocks` | That known issue alone. P15 held, and so did the eleven new scenarios. It took 16.5 minutes |
 | [9](../docs/runs/promises/9-bf794b3.txt) | P20 and P62 in `clocks` | That known issue alone. Every scenario finished |
 | [10](../docs/runs/promises/10-5a52b2e.txt) | P20 and P62 in `clocks` | That known issue alone. Every scenario finished |
+| [11](../docs/runs/promises/11-21e5540.txt) | P20 and P62 in `clocks` | That known issue. Every scenario finished |
+| | P11, P14 and P15 in `chaos`, which is new: a node was cut off, and 10 s later its engine alone was restarted. For about half a second it served the head of its own fork, which the others had passed 8.5 s before | The node's fault, and not fixed. Its consensus process was still within the 16 s of P39, and leased that head to the new run. P11 allows none such after a start. Its finalized block was the newest that any node served, and no disk was lost, so P15 is named only because it shares the rule |
+| | P11 and P39 in `chaos`, which is new too: a node named a head 26 to 31 s after two thirds were last on its side | The check's fault, and the rule is not yet replaced. One cut gave way to another, which put the node beside two that had just been in the quorum. It caught up from them to a block that was 2 s old and final, and served the same heads as its neighbour. The rule counts the stake on a node's side, and not what its new neighbours had heard |
 
 ## Eleven more scenarios
 
