@@ -172,6 +172,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Four nodes that were cut off together served their old mined head](promises-B9-four-nodes-cut-off.md)
 - [A release that refused a newer store had rewritten some of its files](promises-P74-a-refused-store-is-rewritten.md)
 - [An engine that restarted quickly was leased its old head](promises-a-restarted-engine-is-leased-its-old-head.md)
+- [An engine that restarts just after a cut serves its old head (open)](promises-an-engine-restarts-just-after-a-cut.md)
 - [What exit code 2 of `receipt verify` means was unclear](promises-receipt-verify-exit-code.md)
 - [Beside a lost home, stake that had slept served its old finalized block (partly open)](promises-sleepers-beside-a-lost-home.md)
 
@@ -199,6 +200,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A disk test failed once in CI, and its cause had only been inferred](checks-U1-a-disk-test-failed-once.md)
 - [Under the race detector, a large bubble crashes on several cores](checks-U10-the-race-detector-crashes-in-a-bubble.md)
 - [Memory rose by 7 MB in the soak, which might have been a leak](checks-U11-memory-rose-in-the-soak.md)
+- [The check from outside raises a false alarm when one cut follows another (open)](checks-a-false-alarm-when-one-cut-follows-another.md)
 - [The lab did not see a terminal block that was mined in a stall](checks-no-terminal-block-is-seen-in-a-stall.md)
 - [The audit told a lie where none could be seen](checks-the-audit-told-a-lie-where-none-could-be-seen.md)
 - [A test took an unfinalized payload's terminal block for the one that would settle](lab-L1-terminal-block-under-an-unfinalized-payload.md)

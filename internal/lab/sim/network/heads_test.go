@@ -329,3 +329,30 @@ func TestKnownIssueBesideAKeyThatIsAdoptedTooSoonStakeThatSleptServesItsOldFinal
 	}
 	knownissue.Shows(t, symptom)
 }
+
+// headAfterARestartBehindACut cuts a node off, restarts some of it 5 s later, and describes any old head that it then serves.
+func headAfterARestartBehindACut(t *testing.T, restarted scenario.Part) (symptom error) {
+	playStory(t, `nodes = 4, validators = 3, validator_nodes = 3, miners = 2, handoff_after = "10s"`, "terminal+10s", "", func(l *rehearse.Live) {
+		awaitFinality(l)
+		ctx, node := context.Background(), staked(l, false)[0]
+		defer cutOff(l, link.Engine|link.Consensus, node)()
+		time.Sleep(5 * time.Second)
+		final := l.API.Status(ctx, staked(l, true)[0]).Finalized.Height
+		l.Kill(node, restarted)()
+		for range 100 {
+			if head := l.API.Status(ctx, node).Head; head.Hash != "" && head.Height < final {
+				symptom = fmt.Errorf("it served block %d as the head, and block %d was final before it started", head.Height, final)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+	return symptom
+}
+
+func TestANodeThatRestartsBehindACutServesNoOldHead(t *testing.T) {
+	must(t, headAfterARestartBehindACut(t, scenario.Both))
+}
+
+func TestKnownIssueAnEngineThatRestartsJustAfterACutServesItsOldHead(t *testing.T) {
+	knownissue.Shows(t, headAfterARestartBehindACut(t, scenario.Engine))
+}
