@@ -1,0 +1,98 @@
+// The rules about heads, tried on small made-up records: node --test test/promises/judge/rules.test.js
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Facts } from "./facts.js";
+import { RULES } from "./rules.js";
+
+const [NO_QUORUM, STARTED, CONSENSUS_STARTED] = [/16 s after two thirds/, /^a node that has just started serves no head/, /consensus process has just started/];
+const NAMES = ["a", "b", "c", "d", "e", "f", "g"];
+// Times are in seconds. Block n is made at second n, and the first is the terminal block.
+const CHAIN = Array.from({ length: 200 }, (_, height) => ({ height, hash: `${height}`, time_ms: height * 1000, kind: height ? "staked" : "work", transfers: [], withdrawals: [] }));
+
+// Seven nodes of equal stake, of which five are a quorum.
+class Story {
+  #world = Object.fromEntries(NAMES.map((name) => [name, { engine: "up", consensus: "up", stake: 1, skewMs: 0, group: 0, engineGroup: 0 }]));
+  #events = [{ type: "network", nodes: NAMES.map((name) => ({ name })), file: { handoff: { beacon: { slot_ms: 2000 } }, genesis: { accounts: [], deposits: [] } } }, { type: "chain", at: 200_000 }];
+
+  // Node a serves each block as final when it is made, up to that one.
+  constructor(lastFinal) {
+    for (const name of NAMES) for (const part of ["engine", "consensus"]) this.fault(0, "start", name, part);
+    for (let height = 1; height <= lastFinal; height++) this.#call(height, "a", "block", { ...CHAIN[height], view: "finalized" });
+  }
+
+  #call(second, node, route, body) {
+    this.#events.push({ type: "call", node, route, query: {}, sent: second * 1000, at: second * 1000 + 1, status: 200, body });
+    return this;
+  }
+
+  fault(second, action, node, part) {
+    if (node) this.#world[node][part] = { start: "up", kill: "down", pause: "paused" }[action];
+    this.#events.push({ type: "fault", at: second * 1000, action, node, part, world: structuredClone(this.#world) });
+    return this;
+  }
+
+  cut(second, ...groups) {
+    for (const name of NAMES) this.#world[name].group = this.#world[name].engineGroup = groups.findIndex((group) => group.includes(name)) + 1;
+    return this.fault(second, "cut");
+  }
+
+  restart(second, node, part) {
+    return this.fault(second, "kill", node, part).fault(second, "start", node, part);
+  }
+
+  head(second, node, height) {
+    return this.#call(second, node, "status", { head: { ...CHAIN[height], view: "head" } });
+  }
+
+  // The node names a block of its own, which follows that block of the chain.
+  fork(second, node, parent) {
+    const block = { height: parent + 1, hash: "fork", parent_hash: `${parent}`, kind: "staked", view: "head" };
+    return this.#call(0, "a", "block", { ...block, view: "orphaned" }).#call(second, node, "status", { head: block });
+  }
+
+  ready(second, node) {
+    return this.#call(second, node, "readyz", {});
+  }
+
+  // judge gives a rule's verdict on the call that was added last.
+  judge(text) {
+    const [facts, { over, test }] = [new Facts(this.#events, CHAIN), RULES.find(({ rule }) => text.test(rule))];
+    return over(facts).filter((call) => call === this.#events.at(-1)).map((call) => test(call, facts, {}))[0];
+  }
+}
+
+// f and g are cut off at second 60. At 85 they are put beside d and e, and no side has a quorum any more.
+const cutOff = (lastFinal = 85) => new Story(lastFinal).cut(60, "fg");
+const regrouped = () => cutOff().cut(85, "defg");
+
+for (const [what, story, verdict] of [
+  ["a head that it has from new neighbours", regrouped().head(86, "g", 85), true],
+  ["a block of its own on that head", regrouped().fork(90, "g", 85), true],
+  ["that it is ready, with that head", regrouped().head(86, "g", 85).ready(86.2, "g"), true],
+  ["a head that came by two neighbours in turn", cutOff().cut(85, "ef", "g", "d").cut(87, "fg", "de").head(88, "g", 85), true],
+  ["a head with no new neighbour", cutOff().head(76.4, "g", 60), false],
+  ["even the newest head, with no new neighbour", cutOff().head(85, "g", 85), false],
+  ["its old head beside new neighbours", regrouped().head(86, "g", 60), false],
+  ["its old fork beside new neighbours", regrouped().fork(86, "g", 60), false],
+  ["a head that its new neighbours had left for 5 s", regrouped().head(86, "g", 79), false],
+  ["that it is ready, with its old head", regrouped().head(86, "g", 60).ready(86.2, "g"), false],
+  ["that it is ready, and no head at about that time", regrouped().head(86, "g", 85).ready(90, "g"), false],
+  ["a head over 16 s after its neighbours' quorum", regrouped().head(101.4, "g", 85), false],
+  ["a head 16 s after that quorum, though it met those neighbours later", cutOff().cut(85, "de", "fg").cut(95, "defg").head(101.4, "g", 85), false],
+  ["a head before it meets those neighbours", regrouped().head(84.9, "g", 84), false],
+  ["a head beside neighbours that had no quorum either", new Story(60).cut(60, "de", "fg").cut(85, "defg").head(86, "g", 60), false],
+  ["a head beside a neighbour that is paused", cutOff().fault(85, "pause", "e", "consensus").cut(85, "efg").head(86, "g", 85), false],
+  ["a head beside a neighbour that was down during the quorum", new Story(85).fault(50, "kill", "e", "consensus").cut(60, "g").cut(85, "eg").fault(85, "start", "e", "consensus").head(86, "g", 85), false],
+  ["a head on either side of an even cut", new Story(60).cut(60, "efg").head(77, "a", 60), false],
+]) test(`a node that is long without a quorum ${verdict ? "may" : "may not"} name ${what}`, () => assert.equal(story.judge(NO_QUORUM), verdict));
+
+test("an engine that restarts 10 s after a cut may not serve its old fork", () => {
+  assert.equal(cutOff().restart(70, "g", "engine").fork(71, "g", 60).judge(STARTED), false);
+  assert.equal(cutOff().restart(61, "g", "engine").fork(62, "g", 60).judge(STARTED), true);
+});
+
+test("a consensus process that restarts 7 s after a cut may not lease its old head again", () => {
+  assert.equal(cutOff().restart(67, "g", "consensus").head(71.1, "g", 60).judge(CONSENSUS_STARTED), false);
+  assert.equal(cutOff().restart(67, "g", "consensus").head(71, "g", 60).judge(CONSENSUS_STARTED), undefined);
+  assert.equal(cutOff().restart(67, "a", "consensus").head(72, "a", 72).judge(CONSENSUS_STARTED), true);
+});
