@@ -24,7 +24,15 @@ export default async function (ctx) {
   net.restake(taker, 3);
   await sleep(10_000);
 
-  const putBack = (asImage) => [victim, `is put back whole, from ${asImage ? "an image" : "a copy of its files"}`, () => net.putBackHome(victim, "old", { asImage })];
+  const putBack = (asImage) => [victim, `is put back whole, from ${asImage ? "an image" : "a copy of its files"}`, async () => {
+    const record = () => fs.readFileSync(join(victim.home, "signing/last"));
+    const newer = record();
+    await net.putBackHome(victim, "old", { asImage });
+    if (record().equals(newer)) throw new Error("the record that was put back is not an old one");
+    // `adopt` refuses, and changes nothing, if the home trusts its record for every key. A copy is not asked, since that would adopt its keys.
+    if (asImage && !/no key without a signing record/.test((await rec.run(["validator", "adopt", "--home", victim.home])).stderr))
+      throw new Error("the home does not trust the old record, so no image was played");
+  }];
   const importAgain = [taker, "loses its home, and imports the old export again", async () => {
     await net.loseHome(taker);
     for (const key of giver.keys) fs.rmSync(join(taker.home, `keys/validators/${key}.json`));
