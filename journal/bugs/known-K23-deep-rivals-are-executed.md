@@ -7,7 +7,7 @@ With 11 full blocks on each side, one such detour took 4.5, 4.8 and 12.6 s on a 
 
 **Fix.** The engine treats a deep rival as if it had yet to arrive, until a quorum has notarized a block on it or it is still asked about 30 s later. No voting rule changes: the block is pending,
 so it gets no vote and holds up no backup, and it is asked about only while its chain would beat the head. That ends once any other payload is notarized.
-Rivals that are still asked about go in the order in which they came, with 30 s between them [until they are overdue](review-core-pauses-between-rivals-added-up.md). So one that a split network needs is judged in the end, unless [forged payloads take its turns](review-core-forged-payloads-take-a-rivals-turns.md).
+Rivals that are still asked about go in the order in which they came, with 30 s between them [until they are overdue](review-core-pauses-between-rivals-added-up.md). So one that a split network needs is judged in the end, even if [forged payloads take its turns](review-core-forged-payloads-take-a-rivals-turns.md).
 A fork of up to 256 blocks and 65,536 transfers, as an ordinary cut leaves, waits only if another was judged in the last 30 s.
 
 The count of 32 rivals does start again with the process. That is no bug: a peer cannot restart a node, each start lets in only as many again, and the 30 s start again too.
@@ -22,5 +22,5 @@ What is left: `TestKnownIssueARivalThatIsAskedForLongEnoughHasTheWholeChainUndon
 On six whole nodes in virtual time, cut in half across the threshold, a payload was final 5 s after the healing with forks 72 deep, and 36 s after with forks 721 deep. No attacker was played on whole nodes.
 By reading: a miner's deep fork and about four first ranks in a row, just at the handoff, still buy one detour, which is as long as the fork is deep. So does a stall.
 A named rival's fork is fetched whatever its size.
-A second reader found [two ways to have one detour after another](review-core-one-detour-bought-any-number.md), and showed on one engine that a forged payload still has 1,039 blocks undone after its wait.
+A second reader found [two ways to have one detour after another](review-core-one-detour-bought-any-number.md), and showed on one engine that a forged payload still had 1,039 blocks undone after its wait. It is 519 now that one detour judges the rival and its payloads.
 The queue was [a new lever](review-core-pauses-between-rivals-added-up.md), and is still one with rivals that are slow to judge. By reading, their beacon chains must beat the head all that time.

@@ -211,6 +211,7 @@ func (c *Chain) markFinal(record *archive.Record, proof []byte) {
 	}
 	if first {
 		t.Meta.Terminal, t.Meta.Settings = t.Record(record.Terminal).Header, t.Lasting()
+		c.detours.heldBack = nil
 	}
 	batch := c.archive.NewBatch()
 	if batch.SetMeta(&t.Meta); late {

@@ -19,7 +19,7 @@ import (
 // So the rival is first treated as if it had yet to arrive. The consensus layer goes on without it, and keeps asking only
 // while its chain would beat the head, which is over once any other payload is notarized. Those that are still asked for
 // go in the order in which they came, so one that a split network needs has its turn in the end.
-// But any payload on it can take that turn.
+// Any payload on it can take that turn, so the detour also judges those that were held back, oldest first.
 //
 // The pauses between detours must not add up for the last in line. So once they have held a rival for one whole wait it is
 // overdue, and the engine rests before it only in proportion to the time that detours really took.
@@ -31,6 +31,10 @@ const (
 	// A short detour takes a second or two at most. A cut of a few minutes across the threshold needs one.
 	shortDetourBlocksMax    = 256
 	shortDetourTransfersMax = 4 * ledger.TransfersMax
+	// heldBackMax payloads keep their order. The oldest are also kept whole, as many as make a short detour. Each of
+	// those counts as heldTransfersMin at least, since an empty one takes time too.
+	heldBackMax      = 1024
+	heldTransfersMin = shortDetourTransfersMax / 32
 )
 
 // ErrDetourWaits means that the block must be asked about again, in each slot.
@@ -40,6 +44,7 @@ var ErrDetourWaits = fmt.Errorf("%w: a rival terminal block on a deep fork waits
 // detours are the rivals that have been asked for, oldest first.
 type detours struct {
 	queue    []detour
+	heldBack []heldPayload
 	underway wire.Hash // Zero unless one has been allowed.
 	next     time.Time // The pause ends.
 	rested   time.Time // The rest ends.
@@ -50,6 +55,56 @@ type detours struct {
 type detour struct {
 	terminal              wire.Hash
 	due, overdue, askedAt time.Time
+}
+
+// A heldPayload has been told to wait for a detour to its terminal block.
+type heldPayload struct {
+	hash, terminal wire.Hash
+	askedAt        time.Time
+	whole          *Checked // Nil unless it is among the oldest that are still asked about.
+}
+
+// holdBack notes that a payload waits. Those that come later cannot displace it, so it is kept whole in the end.
+func (ds *detours) holdBack(payload *Checked, terminal wire.Hash, now time.Time) {
+	lapsed := func(h heldPayload) bool { return now.Sub(h.askedAt) > wantedFor }
+	i := slices.IndexFunc(ds.heldBack, func(h heldPayload) bool { return h.hash == payload.Hash })
+	if i < 0 {
+		if len(ds.heldBack) >= heldBackMax {
+			ds.heldBack = slices.DeleteFunc(ds.heldBack, lapsed)
+		}
+		if i = len(ds.heldBack); i >= heldBackMax {
+			return
+		}
+		ds.heldBack = append(ds.heldBack, heldPayload{})
+	}
+	ds.heldBack[i] = heldPayload{hash: payload.Hash, terminal: terminal, askedAt: now, whole: payload}
+	transfers := 0
+	for i := range ds.heldBack {
+		h := &ds.heldBack[i]
+		if h.whole != nil && !lapsed(*h) {
+			transfers += max(len(h.whole.IDs), heldTransfersMin)
+		}
+		if lapsed(*h) || transfers > shortDetourTransfersMax {
+			h.whole = nil
+		}
+	}
+}
+
+// judgeHeldBack follows each import. If that took the tip to a rival, it judges the payloads that wait for the same.
+// Their verdicts are remembered like any others, and given when they are next asked for.
+func (c *Chain) judgeHeldBack() {
+	ds := &c.detours
+	if _, reached := c.forks.Live(ds.underway); ds.underway.IsZero() || !reached {
+		return
+	}
+	isDue := func(h heldPayload) bool { return h.terminal == ds.underway && h.whole != nil }
+	held := slices.Clone(ds.heldBack)
+	ds.heldBack = slices.DeleteFunc(ds.heldBack, isDue)
+	for _, h := range held {
+		if isDue(h) {
+			_, _ = c.admit(h.whole)
+		}
+	}
 }
 
 // allow reports whether a rival's turn has come. One that is no longer asked for holds up no other. But it keeps its
@@ -111,7 +166,7 @@ func (c *Chain) noteReturn() {
 //
 // A payload that extends another does not wait, since its chain has had its turn. But a proposer can pass one off as
 // a transition block, for which it needs no such chain, and so have one detour after another for the price of the first.
-func (c *Chain) checkDetour(parent, record *archive.Record) error {
+func (c *Chain) checkDetour(parent, record *archive.Record, checked *Checked) error {
 	t, terminal := &c.tree, record
 	if record.Header.Kind == ledger.KindStaked {
 		terminal = parent
@@ -122,12 +177,15 @@ func (c *Chain) checkDetour(parent, record *archive.Record) error {
 	if t.Final != nil || t.Target != nil || !t.PastWork() || terminal.Header.Kind != ledger.KindWork || !t.Rule.Terminal(&terminal.Header) {
 		return nil
 	}
-	if hash := terminal.Hash; hash == t.Head.Hash || hash == t.Head.Terminal || hash == c.certified.Parent {
+	if hash := terminal.Hash; hash == t.Head.Hash || hash == t.Head.Terminal || hash == c.certified.Parent || hash == c.detours.underway {
 		return nil
 	}
-	way := c.wayTo(terminal)
-	if way.blocks <= branch.BlocksMax && !way.isLong() || c.detours.allow(terminal.Hash, way.isLong(), c.config.Clock.Mono()) {
+	way, now := c.wayTo(terminal), c.config.Clock.Mono()
+	if way.blocks <= branch.BlocksMax && !way.isLong() || c.detours.allow(terminal.Hash, way.isLong(), now) {
 		return nil
+	}
+	if record.Header.Kind == ledger.KindStaked {
+		c.detours.holdBack(checked, terminal.Hash, now)
 	}
 	return ErrDetourWaits
 }

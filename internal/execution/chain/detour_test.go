@@ -170,7 +170,7 @@ func TestKnownIssueARivalThatIsAskedForLongEnoughHasTheWholeChainUndone(t *testi
 		return err
 	}), blocktree.ErrInvalid)
 	var symptom error
-	if node.WantHead(own); len(node.Dropped) >= 2*longDepth {
+	if node.WantHead(own); len(node.Dropped) >= longDepth {
 		symptom = fmt.Errorf("an invalid payload that nobody had voted for had %d blocks undone", len(node.Dropped))
 	}
 	knownissue.Shows(t, symptom)
@@ -214,27 +214,33 @@ func TestKnownIssueRivalsThatAreSlowToJudgeHoldANeededOneUpForThreeEpochs(t *tes
 	knownissue.Shows(t, symptom)
 }
 
-// A place in line is a terminal block's, and the first payload on it takes the turn. In the control the attacker builds on a sibling.
-func TestKnownIssueForgedPayloadsOnTheNeededRivalTakeEachOfItsTurns(t *testing.T) {
-	judged := func(target int) bool {
-		node, _, transitions := deepRivals(t, 20, 2)
-		for slot := range 10 * detourSlots {
-			_, _ = propose(node, forged(transitions[target], slot))
+// A place in line is a terminal block's, and the attacker's payloads on it are always asked about first. The valid one
+// misses the turn that is given at once, and must be judged in the next. In the control the attacker builds on a sibling.
+func TestForgedPayloadsOnTheNeededRivalDoNotTakeItsTurns(t *testing.T) {
+	for name, c := range map[string]struct{ target, older, slotsMax int }{
+		"control":                    {0, 0, detourSlots},
+		"a new one in each slot":     {1, 0, detourSlots},
+		"older ones are asked again": {1, 20, detourSlots},
+		"more than one turn judges":  {1, 50, 2 * detourSlots},
+	} {
+		node, own, transitions := deepRivals(t, 20, 2)
+		for slot := 0; ; slot++ {
+			_, _ = propose(node, forged(transitions[c.target], c.older+slot))
+			for n := range c.older {
+				_, _ = propose(node, forged(transitions[c.target], n))
+			}
+			node.WantHead(own)
 			if _, err := propose(node, transitions[1]); !errors.Is(err, readiness.ErrSyncing) {
 				check(t, err)
-				return true
+				break
+			} else if slot == c.slotsMax {
+				t.Errorf("%s: a valid payload was asked about in %d slots, and not judged", name, slot)
+				break
 			}
 			node.Network.NowMs.Add(chaintest.SlotMs)
 		}
-		node.Take(transitions[1]) // It is valid, and is judged once the attack ends.
-		return false
+		node.Take(transitions[1])
+		node.MustFollow(transitions[1], nil)
+		node.WantHead(transitions[1])
 	}
-	if !judged(0) {
-		t.Fatal("it is not judged behind a sibling either")
-	}
-	var symptom error
-	if !judged(1) {
-		symptom = errors.New("a valid payload was asked about in every slot for five minutes, and not judged")
-	}
-	knownissue.Shows(t, symptom)
 }

@@ -53,6 +53,7 @@ func (c *Chain) importChecked(checked *Checked) error {
 		c.publisher.Signal(func(s *query.Signals) { s.MiningSlot = s.EmptySlot })
 	}
 	record, err := c.admit(checked)
+	c.judgeHeldBack()
 	if err == nil && record.Header.Kind == ledger.KindWork && c.tree.Prefers(&record.Header) {
 		err = c.reorgTo(record, true)
 	}
@@ -97,7 +98,7 @@ func (c *Chain) admit(checked *Checked) (*archive.Record, error) {
 		c.store(record, checked.Block)
 		return record, nil
 	}
-	if err := c.checkDetour(parent, record); err != nil {
+	if err := c.checkDetour(parent, record, checked); err != nil {
 		return nil, err
 	}
 	return c.validate(parent, record, checked.Contents)
