@@ -100,9 +100,8 @@ func (c *Client) sendBatch(ctx context.Context, batch []*member, done func(*memb
 		}
 	}
 
-	silence, hedge, patience := time.NewTimer(hedgeDelay), time.After(batchHedgeDelay), time.After(refusalPatience)
+	silence, hedge := time.NewTimer(hedgeDelay), time.After(batchHedgeDelay)
 	for start(1); open > 0 && ctx.Err() == nil; {
-		var changed []*member
 		select {
 		case r := <-reports:
 			if silence.Reset(hedgeDelay); r.member == nil {
@@ -111,8 +110,9 @@ func (c *Client) sendBatch(ctx context.Context, batch []*member, done func(*memb
 				c.prefer(r.report.index)
 				finish(r.member, Result{Status: r.status})
 			} else if ctx.Err() == nil { // A call that we cut short would hide what the node really said.
-				r.heard.add(r.report)
-				changed = append(changed, r.member)
+				if r.heard.add(r.report); r.heard.refused() {
+					finish(r.member, Result{r.heard.status, r.heard.refusal(c)})
+				}
 			}
 			if r.err != nil {
 				start(len(order))
@@ -121,14 +121,7 @@ func (c *Client) sendBatch(ctx context.Context, batch []*member, done func(*memb
 			start(len(order))
 		case <-hedge:
 			start(len(order))
-		case <-patience:
-			patience, changed = nil, batch
 		case <-ctx.Done():
-		}
-		for _, m := range changed {
-			if m.heard.refused(patience == nil) {
-				finish(m, Result{m.heard.status, m.heard.refusal(c)})
-			}
 		}
 	}
 	for _, m := range batch {
@@ -138,15 +131,26 @@ func (c *Client) sendBatch(ctx context.Context, batch []*member, done func(*memb
 	}
 }
 
-// offerBatch keeps sending one node the members that have no result yet.
+// offerBatch keeps sending one node the members that have no result yet. A node that has no room holds them
+// without a word on any, so it is silent only once its signs of life have stopped.
 func (c *Client) offerBatch(
 	ctx context.Context, i int, batch []*member, reports chan<- memberReport, over <-chan struct{},
 ) {
-	tell := func(m *member, status rest.TransferStatus, err error) {
+	pass := func(m *member, status rest.TransferStatus, err error) {
 		select {
 		case reports <- memberReport{m, report{i, status, err}}:
 		case <-over:
 		}
+	}
+	silence := time.AfterFunc(refusalPatience, func() {
+		for _, m := range batch {
+			pass(m, rest.TransferStatus{}, errSilent)
+		}
+	})
+	defer silence.Stop()
+	tell := func(m *member, status rest.TransferStatus, err error) {
+		silence.Reset(refusalPatience)
+		pass(m, status, err)
 	}
 	for open := slices.Clone(batch); ; {
 		pause := time.After(batchPause)

@@ -181,3 +181,52 @@ func TestASupportDeskIsShownOnlyWhatIsTrue(t *testing.T) {
 		}
 	})
 }
+
+// pondering shows signs of life for a while, as a node does that has no room yet, and then answers as another does.
+func pondering(span time.Duration, then fake) fake {
+	return fake{answer: func(r *http.Request) any {
+		events, _ := then.answer(r).([]rest.BatchEvent)
+		stream, w := io.Pipe()
+		context.AfterFunc(r.Context(), func() { _ = w.Close() })
+		go func() {
+			defer w.Close()
+			for left := span; left > 0 && sleep(r.Context(), time.Second/2); left -= time.Second / 2 {
+				_, _ = io.WriteString(w, ":\n\n")
+			}
+			for _, event := range events {
+				data, _ := json.Marshal(event)
+				_, _ = fmt.Fprintf(w, "data: %s\n\n", data)
+			}
+		}()
+		return stream
+	}}
+}
+
+func TestALiarsRefusalEndsNoBatchBeforeTheOthersHaveBeenHeard(t *testing.T) {
+	for name, waits := range map[string]struct{ liar, honest time.Duration }{
+		"both are prompt":                 {},
+		"the liar takes its time":         {liar: 3 * time.Second},
+		"the honest node has no room yet": {honest: 5 * time.Second},
+	} {
+		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+			unfunded := batching(func(ledger.Transfer) any { return rest.NewProblem(rest.CodeUnfunded, "") })
+			c := v.connect(t, nil, pondering(waits.liar, unfunded), pondering(waits.honest, v.provingAll()))
+			if r := settleAll(ctx, t, c, v.Valid[0].Transfer)[0]; r.Status.Status != rest.Finalized {
+				t.Errorf("%s: %v", name, r.Err)
+			}
+		})
+	}
+}
+
+func TestAFrozenNodeHoldsUpARefusedBatchForTwoSeconds(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		unfunded := batching(func(ledger.Transfer) any { return rest.NewProblem(rest.CodeUnfunded, "") })
+		for _, nodes := range [][]fake{{{}, unfunded}, {unfunded, {}}} {
+			began := time.Now()
+			r := settleAll(ctx, t, v.connect(t, nil, nodes...), v.Valid[0].Transfer)[0]
+			if !hasCode(r.Err, rest.CodeUnfunded) || time.Since(began) != refusalPatience {
+				t.Errorf("after %s: %v", time.Since(began), r.Err)
+			}
+		}
+	})
+}

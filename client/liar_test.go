@@ -177,3 +177,40 @@ func TestALiarsIncludedIsNotTheLastWord(t *testing.T) {
 		}
 	})
 }
+
+// The honest node needs a second to say busy, as in a backlog. The liar is asked first, and chooses when it refuses.
+func TestALiarThatRefusesLateDoesNotUseUpTheOthersTime(t *testing.T) {
+	for _, late := range []time.Duration{0, 1400 * time.Millisecond, 1900 * time.Millisecond} {
+		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+			r, began := &v.Valid[0], time.Now()
+			liar := fake{answer: func(*http.Request) any { time.Sleep(late); return rest.NewProblem(rest.CodeUnfunded, "") }}
+			honest := fake{answer: func(*http.Request) any {
+				if time.Sleep(time.Second); time.Since(began) < 10*time.Second {
+					return rest.NewProblem(rest.CodeBusy, "")
+				}
+				return statusOf(r)
+			}}
+			if got, err := v.connect(t, nil, liar, honest).Settle(ctx, r.Transfer); got.Status != rest.Finalized {
+				t.Errorf("beside a refusal after %s it ended after %s: %v", late, time.Since(began), err)
+			}
+		})
+	}
+}
+
+func TestALiarThatSaysIncludedLateDoesNotUseUpTheOthersTime(t *testing.T) {
+	for _, late := range []time.Duration{0, 1400 * time.Millisecond} {
+		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+			r := &v.Valid[1]
+			including := func(wait time.Duration, declined bool) fake {
+				return fake{answer: func(*http.Request) any {
+					time.Sleep(wait)
+					return rest.TransferStatus{ID: r.ID, Status: rest.Included, Block: &r.Block, WouldDecline: declined}
+				}}
+			}
+			c := v.connect(t, nil, including(late, false), including(time.Second, true))
+			if got, _ := c.Include(ctx, r.Transfer); !got.WouldDecline {
+				t.Errorf("after %s the liar hid that the transfer was declined", late)
+			}
+		})
+	}
+}

@@ -19,12 +19,15 @@ const (
 	// retryPause is the least time between two calls to one node about one transfer.
 	retryPause = 250 * time.Millisecond
 	// refusalPatience is how long a silent node is waited for, when the others have refused or included the transfer.
+	// It runs from when that node is asked, since a liar that is asked first can choose that moment.
 	refusalPatience = 2 * time.Second
 )
 
 // ErrUnknown means that the outcome is not proved yet. The transfer may still apply: settle the
 // same one again, and do not sign another.
 var ErrUnknown = errors.New("the outcome is not known yet")
+
+var errSilent = errors.New("it has not answered")
 
 // Settle sends a transfer until its outcome is proved final, which includes being rejected. The
 // status then has the receipt, unless the nodes are trusted.
@@ -56,6 +59,8 @@ type payment struct {
 	id            wire.Hash
 	wait          time.Duration
 	untilIncluded bool
+	// insistent is for a transfer that is given up only if every node refuses it.
+	insistent bool
 }
 
 // report is what one call to one node came to. Its status is final only on proof.
@@ -83,9 +88,9 @@ func (c *Client) send(ctx context.Context, p *payment) (rest.TransferStatus, err
 	}
 
 	heard := newTally(p.id, len(order))
-	hedge, patience := time.After(hedgeDelay), time.After(refusalPatience)
+	hedge := time.After(hedgeDelay)
 	var included *rest.TransferStatus // It has no proof, so it stands only once the others have had their say.
-	for start(1); !heard.refused(patience == nil); {
+	for start(1); !heard.refused() || p.insistent && !heard.unanimous(); {
 		select {
 		case r := <-reports:
 			if r.status.Final {
@@ -103,12 +108,10 @@ func (c *Client) send(ctx context.Context, p *payment) (rest.TransferStatus, err
 			}
 		case <-hedge:
 			start(len(order))
-		case <-patience:
-			patience = nil
 		case <-ctx.Done():
 			return *cmp.Or(included, &heard.status), heard.unknown(c)
 		}
-		if included != nil && (patience == nil || !slices.Contains(heard.last, nil)) {
+		if included != nil && !slices.Contains(heard.last, nil) {
 			return *included, nil
 		}
 	}
@@ -135,15 +138,19 @@ func (c *Client) identify(ctx context.Context, p *payment) error {
 // offer keeps sending the payment to one node. The first call asks for no wait, so that a node that
 // has taken the transfer can be told from one that is frozen.
 func (c *Client) offer(ctx context.Context, i int, p *payment, reports chan<- report, over <-chan struct{}) {
+	tell := func(r report) (heard bool) {
+		select {
+		case reports <- r:
+			return true
+		case <-over:
+			return false
+		}
+	}
+	silence := time.AfterFunc(refusalPatience, func() { tell(report{index: i, err: errSilent}) })
 	for wait := time.Duration(0); ; wait = p.wait {
 		pause := time.After(retryPause)
 		status, err := c.submit(ctx, i, p, wait)
-		select {
-		case reports <- report{i, status, err}:
-		case <-over:
-			return
-		}
-		if status.Final {
+		if silence.Stop(); !tell(report{i, status, err}) || status.Final {
 			return
 		}
 		if wait > 0 || err != nil {
@@ -215,7 +222,7 @@ func statusOf(proved *rest.Receipt) rest.TransferStatus {
 
 // tally is what the nodes have said of a payment that is not final.
 type tally struct {
-	last   []*report // For each node; nil until it has answered or failed.
+	last   []*report // For each node; nil until it has answered, failed or fallen silent.
 	taken  bool      // Some node has said that it holds the transfer.
 	status rest.TransferStatus
 }
@@ -225,6 +232,9 @@ func newTally(id wire.Hash, nodes int) tally {
 }
 
 func (t *tally) add(r report) {
+	if errors.Is(r.err, errSilent) && t.last[r.index] != nil {
+		return
+	}
 	if t.last[r.index] = &r; r.err == nil {
 		t.taken, t.status = true, r.status
 	}
@@ -232,14 +242,21 @@ func (t *tally) add(r report) {
 
 // refused reports whether waiting is of no use: no node has taken the transfer, and one has refused
 // it for a reason that only the payer can mend. That one may lie, so a node that asks for it again is heard out.
-func (t *tally) refused(patienceOver bool) bool {
-	if t.taken || !patienceOver && slices.Contains(t.last, nil) {
+func (t *tally) refused() bool {
+	if t.taken || slices.Contains(t.last, nil) {
 		return false
 	}
 	said := func(codes ...rest.Code) bool {
-		return slices.ContainsFunc(t.last, func(r *report) bool { return r != nil && hasCode(r.err, codes...) })
+		return slices.ContainsFunc(t.last, func(r *report) bool { return hasCode(r.err, codes...) })
 	}
 	return said(rest.CodeUnfunded, rest.CodeFeeTooLow) && !said(rest.CodeBusy, rest.CodePastExpiry)
+}
+
+// unanimous reports whether every upgraded node has refused the transfer.
+func (t *tally) unanimous() bool {
+	return !slices.ContainsFunc(t.last, func(r *report) bool {
+		return r == nil || !hasCode(r.err, rest.CodeUnfunded, rest.CodeFeeTooLow) && !errors.Is(r.err, errLegacy)
+	})
 }
 
 func (t *tally) unknown(c *Client) error { return fmt.Errorf("%w: %w", ErrUnknown, t.reasons(c)) }
@@ -251,7 +268,7 @@ func (t *tally) refusal(c *Client) error {
 
 func (t *tally) reasons(c *Client) (all error) {
 	for i, r := range t.last {
-		why := errors.New("it has not answered")
+		why := errSilent
 		if r != nil && r.err != nil {
 			why = r.err
 		} else if r != nil {

@@ -22,8 +22,9 @@ const (
 
 var errRefundOver = errors.New("the refund is over")
 
-// Refund returns the whole of a payment to its payer, and answers as [Client.Settle] does. It pays at
-// most once, however often and from however many machines it is called, and needs nothing saved.
+// Refund returns the whole of a payment to its payer, and answers as [Client.Settle] does, but ends early
+// only if every node refuses it. It pays at most once, however often and from however many machines it is called,
+// and needs nothing saved.
 //
 // Within a window of ten minutes every caller signs the same transfer, which expires with the window.
 // A caller signs for a window only once it has read every finalized block from the payment up to that
@@ -109,7 +110,12 @@ func (c *Client) settleRefund(ctx context.Context, signer Signer, refund refundT
 			}
 		}
 	})
-	return c.Settle(ctx, refund.Transfer)
+	return c.insist(ctx, refund.Transfer)
+}
+
+// insist is [Client.Settle] that no liar can end while the honest nodes are away.
+func (c *Client) insist(ctx context.Context, transfer ledger.Transfer) (rest.TransferStatus, error) {
+	return c.send(ctx, &payment{transfer: transfer, wait: pollWait, insistent: true})
 }
 
 // raise reports whether a block has taken one. It is urgent, or one lying node could hold the refund back for ever.
@@ -127,9 +133,9 @@ func (c *Client) raise(ctx context.Context, signer Signer, refund refundTerms) (
 		return false, err
 	}
 	// A node that refuses it may pass it on all the same, so no other is signed until its outcome is proved.
-	status, err := c.Settle(ctx, transfer)
+	status, err := c.insist(ctx, transfer)
 	for errors.Is(err, ErrUnknown) && sleep(ctx, raiseAfter) {
-		status, err = c.Settle(ctx, transfer)
+		status, err = c.insist(ctx, transfer)
 	}
 	return status.Final && status.Block != nil, err
 }

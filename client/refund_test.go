@@ -213,3 +213,30 @@ func TestInAFloodALiarCannotEndARefundBeforeItsRaise(t *testing.T) {
 		})
 	}
 }
+
+func TestARefundIsGivenUpOnlyIfEveryNodeRefusesIt(t *testing.T) {
+	for name, away := range map[string]func(*http.Request) any{
+		"syncing":  refusing(rest.CodeSyncing).answer,
+		"silent":   func(r *http.Request) any { <-r.Context().Done(); return nil },
+		"unfunded": refusing(rest.CodeUnfunded).answer,
+	} {
+		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+			chain, seller := newTicking(v), KeyFromSeed([32]byte{9})
+			calm := v.connect(t, trusting, fake{answer: chain.answer})
+			transfer, _ := calm.Sign(ctx, payer, Order{Payee: seller.Address(), Amount: 1250})
+			paid, _ := calm.Settle(ctx, transfer)
+
+			began := time.Now()
+			honest := fake{answer: func(r *http.Request) any {
+				if r.Method == http.MethodPost && time.Since(began) < 20*time.Second {
+					return away(r)
+				}
+				return chain.answer(r)
+			}}
+			_, err := v.connect(t, trusting, refusing(rest.CodeUnfunded), honest).Refund(ctx, seller, paid.ID)
+			if (err != nil) != (name == "unfunded") || err != nil && time.Since(began) > time.Second {
+				t.Errorf("the honest node is %s for 20 s, and after %s the refund ends with %v", name, time.Since(began), err)
+			}
+		})
+	}
+}

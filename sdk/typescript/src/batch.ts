@@ -70,7 +70,6 @@ class Batch {
   readonly #head = new Deadline(HEDGE_DELAY_MS);
   readonly #over = new Deadline(Infinity);
   readonly #beganMs = performance.now();
-  #patient = true;
 
   constructor(
     readonly nodes: Nodes,
@@ -84,10 +83,6 @@ class Batch {
   async send(deadline: Deadline): Promise<void> {
     const wait = new Deadline(Infinity, deadline.signal);
     void this.#over.passed.then(() => wait.end());
-    void pause(REFUSAL_PATIENCE_MS, this.#over.signal).then(() => {
-      this.#patient = false;
-      for (const member of this.#open) this.#giveUpIfRefused(member);
-    });
     if (!wait.signal.aborted) this.nodes.inOrder.forEach((node, place) => void this.#offer(node, place));
     await wait.passed;
     for (const member of this.#open) this.#finish(member, member.tally.unknown(member.id, member.transfer));
@@ -97,6 +92,15 @@ class Batch {
 
   async #offer(node: Node, place: number): Promise<void> {
     if (place > 0) await this.#head.passed;
+    // A node that has no room holds the members without a word on any, so it is silent only once its signs of life stop.
+    const silence = new Deadline(REFUSAL_PATIENCE_MS, this.#over.signal);
+    void silence.passed.then(() => {
+      silence.end();
+      for (const member of this.#open) {
+        member.tally.noteSilence(node);
+        this.#giveUpIfRefused(member);
+      }
+    });
     while (this.#open.size > 0) {
       const [members, againMs] = [[...this.#open], performance.now() + BATCH_PAUSE_MS];
       try {
@@ -104,6 +108,7 @@ class Batch {
         for await (const event of submit(node, members, this.verifier !== undefined, this.#calls.signal)) {
           const leftMs = this.#beganMs + BATCH_HEDGE_DELAY_MS - performance.now();
           if (!this.#head.signal.aborted) this.#head.reset(Math.max(0, Math.min(HEDGE_DELAY_MS, leftMs)));
+          if (!silence.signal.aborted) silence.reset(REFUSAL_PATIENCE_MS);
           if (event) await this.#hear(node, members[event.index]!, event);
         }
       } catch (error) {
@@ -139,7 +144,7 @@ class Batch {
   }
 
   #giveUpIfRefused(member: Member): void {
-    if (member.tally.refused(this.#patient)) this.#finish(member, member.tally.unknown(member.id, member.transfer));
+    if (member.tally.refused) this.#finish(member, member.tally.unknown(member.id, member.transfer));
   }
 
   #finish(member: Member, outcome: Outcome): void {

@@ -22,6 +22,7 @@ const WINDOW_MS = 10 * 60_000;
 /** How long a refund waits before its fee is suspected. */
 const RAISE_AFTER_MS = 60_000;
 const TIMEOUT_MS_DEFAULT = 60 * 60_000;
+const INSIST = { insistent: true, timeoutMs: Infinity };
 
 export interface RefundOptions {
   /** How long to read the chain and wait for the outcome. Defaults to an hour. */
@@ -71,7 +72,7 @@ export async function refund(
       const signature = toHex(await signer.sign(hexToBytes(transferId(chainId, unsigned))));
       const waiting = new Deadline(Infinity, signal);
       void raise(nodes, verifier, signer, { reference, raised, fees }, waiting.signal);
-      const settling = settle(nodes, verifier, { ...unsigned, signature }, { signal, timeoutMs: Infinity });
+      const settling = settle(nodes, verifier, { ...unsigned, signature }, { ...INSIST, signal });
       const outcome = await settling.finally(() => waiting.end());
       if (outcome.status !== "rejected" || outcome.reason !== "expired") return outcome;
     }
@@ -100,7 +101,7 @@ async function raise(
         if (feeOf(order, asked) <= raised) continue;
         transfer = await signOrder(nodes.chainId!, asked, signer, order);
       }
-      const outcome = await settle(nodes, verifier, transfer, { signal, timeoutMs: Infinity });
+      const outcome = await settle(nodes, verifier, transfer, { ...INSIST, signal });
       if (outcome.status === "rejected" && outcome.reason === "expired") transfer = undefined;
       else if (outcome.final) return;
     } catch {

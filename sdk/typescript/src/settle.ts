@@ -1,7 +1,7 @@
 import { decodeAddress } from "./address.js";
 import type { BlockRef, Problem, Receipt, Transfer, TransferStatus } from "./api.js";
 import { toHex } from "./bytes.js";
-import { ensure, hasCode, UnavailableError } from "./errors.js";
+import { ensure, hasCode, LegacyNodeError, UnavailableError } from "./errors.js";
 import type { Node } from "./node.js";
 import { HEDGE_DELAY_MS, type Nodes } from "./nodes.js";
 import type { Verifier } from "./receipt/verifier.js";
@@ -12,8 +12,13 @@ import { checkTransfer } from "./transfer.js";
 export const TIMEOUT_MS_DEFAULT = 60_000;
 /** How long a node is asked to hold a call while the transfer is not final. */
 export const POLL_WAIT_MS = 8000;
-/** How long a silent node is waited for, when the others have refused or included the transfer. */
+/**
+ * How long a silent node is waited for, when the others have refused or included the transfer. It runs from when
+ * that node is asked, since a liar that is asked first can choose that moment.
+ */
 export const REFUSAL_PATIENCE_MS = 2000;
+
+const SILENT = "it has not answered";
 
 export interface SettleOptions {
   /** How long to try before the outcome is `unknown`. Defaults to a minute, and may be `Infinity`. */
@@ -43,12 +48,15 @@ export type Outcome = { transfer: Transfer } & (
   | { status: "unknown"; final: false; id: string | undefined; cause: UnavailableError }
 );
 
+/** An insistent payment is given up only if every node refuses it, so no liar can end it while the others are away. */
+type Manner = SettleOptions & { insistent?: boolean };
+
 /** Without a verifier, the nodes' word is taken. */
 export async function settle(
   nodes: Nodes,
   verifier: Verifier | undefined,
   transfer: Transfer,
-  options: SettleOptions,
+  options: Manner,
 ): Promise<Outcome> {
   const deadline = new Deadline(options.timeoutMs ?? TIMEOUT_MS_DEFAULT, options.signal);
   try {
@@ -59,7 +67,7 @@ export async function settle(
     }
     // A node's word that the bytes are bad is no verdict, but our own check is, and it throws.
     const id = checkTransfer(nodes.chainId, transfer);
-    return await new Payment(nodes, verifier, transfer, id, options.until === "included").send(deadline);
+    return await new Payment(nodes, verifier, transfer, id, options).send(deadline);
   } finally {
     deadline.end();
   }
@@ -69,11 +77,11 @@ export async function settle(
 class Payment {
   readonly #tally: Tally;
   readonly #calls = new Deadline(Infinity);
+  readonly #waits = new Deadline(Infinity);
   /** The preferred node's time to itself. */
   readonly #head = new Deadline(HEDGE_DELAY_MS);
   /** It has no proof, so it stands only once the other nodes have had their say. */
   #included: Outcome | undefined;
-  #patient = true;
   #over = false;
   #finish: (outcome: Outcome) => void = () => {};
 
@@ -82,7 +90,7 @@ class Payment {
     readonly verifier: Verifier | undefined,
     readonly transfer: Transfer,
     readonly id: string,
-    readonly untilIncluded: boolean,
+    readonly manner: Manner,
   ) {
     this.#tally = new Tally(nodes.all);
   }
@@ -92,14 +100,11 @@ class Payment {
       this.#finish = resolve;
       if (deadline.signal.aborted) return this.#giveUp();
       void deadline.passed.then(() => this.#giveUp());
-      void pause(REFUSAL_PATIENCE_MS, deadline.signal).then(() => {
-        this.#patient = false;
-        this.#maybeEnd();
-      });
       this.nodes.inOrder.forEach((node, place) => void this.#offer(node, place));
     });
     this.#over = true;
     this.#head.end();
+    this.#waits.end();
     this.#calls.linger();
     return outcome;
   }
@@ -107,7 +112,12 @@ class Payment {
   /** The first call asks for no wait, so that a node that has taken the transfer can be told from a frozen one. */
   async #offer(node: Node, place: number): Promise<void> {
     if (place > 0) await this.#head.passed;
-    for (let waitMs = 0; !this.#over; waitMs = this.untilIncluded ? RETRY_PAUSE_MS : POLL_WAIT_MS) {
+    void pause(REFUSAL_PATIENCE_MS, this.#waits.signal).then(() => {
+      this.#tally.noteSilence(node);
+      this.#maybeEnd();
+    });
+    const untilIncluded = this.manner.until === "included";
+    for (let waitMs = 0; !this.#over; waitMs = untilIncluded ? RETRY_PAUSE_MS : POLL_WAIT_MS) {
       const againMs = performance.now() + RETRY_PAUSE_MS;
       try {
         const outcome = await this.#submit(node, waitMs);
@@ -116,7 +126,7 @@ class Payment {
           return this.#finish(outcome);
         }
         this.#tally.take(node, outcome?.status ?? "pending");
-        if (this.untilIncluded && outcome?.status === "included") this.#hearOf(outcome);
+        if (untilIncluded && outcome?.status === "included") this.#hearOf(outcome);
         this.#maybeEnd();
         if (waitMs === 0) continue;
       } catch (error) {
@@ -143,8 +153,8 @@ class Payment {
   }
 
   #maybeEnd(): void {
-    if (this.#included && (!this.#patient || this.#tally.heardAll)) this.#finish(this.#included);
-    else if (this.#tally.refused(this.#patient)) this.#giveUp();
+    if (this.#included && this.#tally.heardAll) this.#finish(this.#included);
+    else if (this.#tally.refused && (!this.manner.insistent || this.#tally.unanimous)) this.#giveUp();
   }
 
   #giveUp(): void {
@@ -154,7 +164,7 @@ class Payment {
 
 /** What the nodes have said of a payment that is not final. */
 export class Tally {
-  /** Why each node that has answered, or failed, has not ended the payment. */
+  /** Why each node that has answered, failed or fallen silent has not ended the payment. */
   readonly #heard = new Map<Node, unknown>();
   #taken = false;
 
@@ -169,6 +179,10 @@ export class Tally {
     this.#heard.set(node, error);
   }
 
+  noteSilence(node: Node): void {
+    if (!this.#heard.has(node)) this.#heard.set(node, SILENT);
+  }
+
   get heardAll(): boolean {
     return this.#heard.size === this.nodes.length;
   }
@@ -177,15 +191,22 @@ export class Tally {
    * No node has taken the transfer, and one has refused it for a reason that only the payer can mend.
    * That one may lie, so a node that asks for it again is heard out.
    */
-  refused(patient: boolean): boolean {
-    if (this.#taken || (patient && !this.heardAll)) return false;
+  get refused(): boolean {
+    if (this.#taken || !this.heardAll) return false;
     const said = (code: Problem["code"]) => [...this.#heard.values()].some((why) => hasCode(why, code));
     return (said("unfunded") || said("fee_too_low")) && !said("busy") && !said("past_expiry");
   }
 
+  /** Every upgraded node has refused the transfer. */
+  get unanimous(): boolean {
+    return this.nodes
+      .map((node) => this.#heard.get(node))
+      .every((why) => hasCode(why, "unfunded") || hasCode(why, "fee_too_low") || why instanceof LegacyNodeError);
+  }
+
   unknown(id: string, transfer: Transfer): Outcome {
     const failures = this.nodes.map((node) => {
-      const why = this.#heard.get(node) ?? "it has not answered";
+      const why = this.#heard.get(node) ?? SILENT;
       return { url: node.url, error: typeof why === "string" ? new Error(why) : why };
     });
     return { status: "unknown", final: false, id, transfer, cause: new UnavailableError(failures) };

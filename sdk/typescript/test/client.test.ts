@@ -1,6 +1,6 @@
 // What real nodes will not do on demand: lie, hang, or lack history. test/devnet has the real ones.
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import * as sdk from "../src/index.js";
 import { runOf } from "./chain.js";
@@ -537,5 +537,80 @@ test("a liar that answers late cannot leave a gap in a list", async () => {
       found.map(({ id }) => id),
       both.map(({ id }) => id),
     );
+  }
+});
+
+/** Shows signs of life for a while, as a node does that has no room yet, and then answers as another does. */
+const pondering = (spanMs: number, { answer }: Script): Script => ({
+  answer: async (url, request) => {
+    const text = await (await answer!(url, request)).text();
+    const start = async (body: ReadableStreamDefaultController) => {
+      for (let leftMs = spanMs; leftMs > 0; leftMs -= 250) body.enqueue(Buffer.from(await wait(250, ":\n\n")));
+      body.enqueue(Buffer.from(text));
+      body.close();
+    };
+    return new Response(new ReadableStream({ start: (body) => void start(body) }));
+  },
+});
+
+const wait = <T>(ms: number, value: T) => new Promise<T>((resolve) => setTimeout(resolve, ms, value));
+
+/** Stops the clock at zero, and returns what moves it on until some work is done. */
+function virtualTime(t: TestContext) {
+  t.mock.timers.enable({ apis: ["setTimeout", "Date"], now: 0 });
+  t.mock.method(performance, "now", () => Date.now());
+  return async <T>(work: Promise<T>): Promise<T> => {
+    const done = work.then(Boolean, Boolean).then(() => true);
+    while (!(await Promise.race([done, new Promise((turn) => setImmediate(turn, false))]))) t.mock.timers.tick(20);
+    return work;
+  };
+}
+
+for (const [name, liarMs, honestMs] of [
+  ["both are prompt", 0, 0],
+  ["the liar takes its time", 3000, 0],
+  ["the honest node has no room yet", 0, 5000],
+] as const) {
+  test(`a liar's refusal ends no batch before the others have been heard: ${name}`, async (t) => {
+    const during = virtualTime(t);
+    const liar = pondering(liarMs, batching({ answer: refuse("unfunded") }));
+    const honest = pondering(honestMs, batching({ answer: reject(applied) }));
+    const [outcome] = await during(connect({ liar, honest }).client.settleAll([applied.transfer]));
+    assert.equal(outcome?.status, "finalized");
+  });
+}
+
+test("a frozen node holds up a refusal for two seconds", async (t) => {
+  const during = virtualTime(t);
+  const [single, frozen] = [{ answer: refuse("unfunded") }, {}];
+  for (const work of [
+    () => connect({ frozen, single }).client.settle(applied.transfer),
+    () => connect({ single, frozen }).client.settle(applied.transfer),
+    () => connect({ frozen, batch: batching(single) }).client.settleAll([applied.transfer]),
+    () => connect({ batch: batching(single), frozen }).client.settleAll([applied.transfer]),
+  ]) {
+    const beganMs = Date.now();
+    await during<unknown>(work());
+    assert.ok(Date.now() - beganMs < 3000);
+  }
+});
+
+test("a liar that answers late does not use up the others' time", async (t) => {
+  const during = virtualTime(t);
+  const after = (ms: number, answer: Script["answer"]): Script => ({
+    answer: async (...call) => (await wait(ms, answer!))(...call),
+  });
+  for (const lateMs of [0, 1400]) {
+    // The honest node needs a second to say busy, as in a backlog.
+    const roomMs = Date.now() + 10_000;
+    const busy = after(1000, (...call) => (Date.now() < roomMs ? refuse("busy") : reject(applied))(...call));
+    const paying = connect({ liar: after(lateMs, refuse("unfunded")), busy }).client;
+    assert.equal((await during(paying.settle(applied.transfer))).status, "finalized");
+
+    const included = { status: "included", final: false, block: {} };
+    const honest = after(1000, say({ ...included, would_decline: true }));
+    const { client } = connect({ liar: after(lateMs, say(included)), honest });
+    const outcome = await during(client.settle(declined.transfer, { until: "included" }));
+    assert.ok(outcome.status === "included" && outcome.would_decline);
   }
 });

@@ -10,8 +10,16 @@ const [customer, seller] = [signerFromSeed(new Uint8Array(32)), signerFromSeed(n
 const least = BigInt(network.genesis.min_fee);
 const [BLOCK_MS, MINUTE_MS] = [20_000, 60_000];
 
-/** A chain that begins with the clock at zero. It applies an id once, and turns away a fee below the floor. */
-function startChain(t: TestContext, floor: () => bigint, lie?: "raises are unfunded" | "all is unfunded") {
+/**
+ * A chain that begins with the clock at zero. It applies an id once, and turns away a fee below the floor.
+ * With `refusal` the liar takes no transfer, and the honest node none while that gives a code.
+ */
+function startChain(
+  t: TestContext,
+  floor: () => bigint,
+  lie?: "raises are unfunded" | "all is unfunded",
+  refusal?: () => string | undefined,
+) {
   t.mock.timers.enable({ apis: ["setTimeout", "Date"], now: 0 });
   t.mock.method(performance, "now", () => Date.now());
   const taken = new Map<string, { transfer: Transfer; height: number }>();
@@ -37,6 +45,8 @@ function startChain(t: TestContext, floor: () => bigint, lie?: "raises are unfun
   const fetch = async (text: unknown, { body }: RequestInit = {}) => {
     const { host, pathname, searchParams } = new URL(String(text));
     if (body) {
+      if (refusal?.() && host === "honest") return Response.json({ code: refusal(), detail: "" }, { status: 409 });
+      if (refusal && host === "liar") return Response.json({ code: "unfunded", detail: "" }, { status: 409 });
       const transfer = JSON.parse(body as string) as Transfer;
       const answer = post(transfer);
       const denied =
@@ -116,4 +126,23 @@ test("in a flood a liar cannot end a refund before its raise", async (t) => {
   const outcome = await during(client.refund(seller, paid.id, { timeoutMs: 15 * MINUTE_MS }));
   assert.equal(outcome.status, "finalized");
   assert.deepEqual(feesPaid(seller.address, customer.address), [4n]);
+});
+
+test("a refund is given up only if every node refuses it", async (t) => {
+  let refusal: string | undefined;
+  const { client, during } = startChain(
+    t,
+    () => least,
+    undefined,
+    () => refusal,
+  );
+  const paid = await during(client.pay(customer, { payee: seller.address, amount: 1250n }));
+  assert.ok(paid.status === "finalized");
+  const beganMs = Date.now();
+  refusal = "unfunded";
+  assert.equal((await during(client.refund(seller, paid.id))).status, "unknown");
+  assert.ok(Date.now() < beganMs + MINUTE_MS);
+  refusal = "syncing";
+  setTimeout(() => (refusal = undefined), MINUTE_MS);
+  assert.equal((await during(client.refund(seller, paid.id))).status, "finalized");
 });
