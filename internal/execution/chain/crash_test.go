@@ -32,8 +32,6 @@ type crashKey struct {
 // crashes keeps what a power cut would leave before each write to a disk.
 type crashes struct {
 	memory *vfs.MemFS
-	// reusesLogs hides the writes to a log, but leaves an older one's tail in it for recovery to meet.
-	reusesLogs bool
 
 	mu     sync.Mutex
 	random *rand.Rand
@@ -62,21 +60,7 @@ func (c *crashes) fs() vfs.FS {
 		}
 		return nil
 	})
-	if c.reusesLogs {
-		return errorfs.Wrap(c.memory, watch)
-	}
-	return freshLogs{errorfs.Wrap(c.memory, watch)}
-}
-
-// freshLogs makes a new file where the store would use an old log again. Writes to such a file
-// are hidden from errorfs, and do not change its size.
-type freshLogs struct{ vfs.FS }
-
-func (fs freshLogs) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := fs.Remove(old); err != nil {
-		return nil, err
-	}
-	return fs.Create(name, category)
+	return errorfs.Wrap(c.memory, watch)
 }
 
 // handoffStory goes through a handoff by way of a losing terminal block that is too deep for one commit.
@@ -114,10 +98,10 @@ func TestACrashAtAnyWriteOfTheHandoffLosesNothingAndChangesNoOutcome(t *testing.
 
 	var all []crash
 	// Left alone, the store writes only when the chain syncs. Syncing each commit puts a crash between every two.
-	for _, way := range []struct{ syncEachMove, reusesLogs bool }{{false, false}, {true, false}, {true, true}} {
-		disk := &crashes{memory: vfs.NewCrashableMem(), reusesLogs: way.reusesLogs, random: rand.New(rand.NewPCG(1, 2)), seen: map[crashKey]bool{}}
+	for _, syncEachMove := range []bool{false, true} {
+		disk := &crashes{memory: vfs.NewCrashableMem(), random: rand.New(rand.NewPCG(1, 2)), seen: map[crashKey]bool{}}
 		node, err := net.Open(disk.fs(), settings, func(c *chain.Config) {
-			if way.syncEachMove {
+			if syncEachMove {
 				c.OnHeadChange = func(chain.HeadChange) { check(t, c.DB.Sync()) }
 			}
 		})

@@ -20,14 +20,6 @@ type stall struct {
 	reached, released chan struct{}
 }
 
-// ReuseForWrite makes a new file, since errorfs does not wrap one that is reused.
-func (s *stall) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := s.Remove(old); err != nil {
-		return nil, err
-	}
-	return s.Create(name, category)
-}
-
 func (s *stall) String() string { return "stall" }
 
 func (s *stall) MaybeError(op errorfs.Op) error {

@@ -56,7 +56,7 @@ func (f dyingLog) SyncData() error {
 // The start reads a list that is only in the kernel's cache, and removes the files of the one on disk.
 func TestAPowerCutWhileStartingAfterAKillLosesNothing(t *testing.T) {
 	memory, armed := vfs.NewCrashableMem(), new(atomic.Bool)
-	s := open(t, freshLogs{dying{memory, armed}}, 1<<20)
+	s := open(t, dying{memory, armed}, 1<<20)
 	m := span(spread, 0, 100, 2)
 	must(t, errors.Join(commit(s, span(spread, 0, 100, 1), 0), s.Flush(), commit(s, m, 0), s.db.Sync()))
 	armed.Store(true)

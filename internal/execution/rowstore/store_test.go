@@ -212,22 +212,12 @@ func TestARowOfALargeTableTakesAboutOneRead(t *testing.T) {
 	}
 }
 
-// freshLogs makes a new file where Pebble would use an old log again, since errorfs does not see the writes to those.
-type freshLogs struct{ vfs.FS }
-
-func (fs freshLogs) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := fs.Remove(old); err != nil {
-		return nil, err
-	}
-	return fs.Create(name, category)
-}
-
 // crashAtEveryWrite runs do, and returns what a power cut or a kill would have left before each
 // write, with the value that synced had then.
 func crashAtEveryWrite(memory *vfs.MemFS, synced *atomic.Int64, do func(vfs.FS)) (disks []*vfs.MemFS, durable []int64) {
 	var mu sync.Mutex
 	random := rand.New(rand.NewPCG(1, 2))
-	do(freshLogs{errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	do(errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		mu.Lock()
 		defer mu.Unlock()
 		for _, keptPercent := range []int{0, 50, 100} {
@@ -237,7 +227,7 @@ func crashAtEveryWrite(memory *vfs.MemFS, synced *atomic.Int64, do func(vfs.FS))
 			}
 		}
 		return nil
-	}))})
+	})))
 	return disks, durable
 }
 

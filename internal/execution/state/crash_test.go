@@ -32,7 +32,7 @@ func newCrashes() *crashes {
 }
 
 func (c *crashes) fs() vfs.FS {
-	return freshLogs{errorfs.Wrap(c.memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	return errorfs.Wrap(c.memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		// A table in staging takes hundreds of writes, and is deleted unread when the
 		// store opens. The cuts before its creation and its sync stand for them all.
 		staging := op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "staging")
@@ -40,17 +40,7 @@ func (c *crashes) fs() vfs.FS {
 			c.cut()
 		}
 		return nil
-	}))}
-}
-
-// freshLogs makes a new file where Pebble would use an old log again, since errorfs does not see the writes to those.
-type freshLogs struct{ vfs.FS }
-
-func (fs freshLogs) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := fs.Remove(old); err != nil {
-		return nil, err
-	}
-	return fs.Create(name, category)
+	}))
 }
 
 // cut loses all or some unsynced data, as a power cut may, or none, as SIGKILL does.

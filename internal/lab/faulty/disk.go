@@ -126,13 +126,6 @@ func (d *badDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	return d.track(name, &progress{unlisted: true}, func() (vfs.File, error) { return d.FS.Create(name, category) })
 }
 
-func (d *badDisk) ReuseForWrite(oldname, newname string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	d.mu.Lock()
-	delete(d.files, filepath.Clean(oldname))
-	d.mu.Unlock()
-	return d.track(newname, &progress{}, func() (vfs.File, error) { return d.FS.ReuseForWrite(oldname, newname, category) })
-}
-
 func (d *badDisk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	p := &progress{unlisted: true}
 	if info, err := d.Stat(name); err == nil {

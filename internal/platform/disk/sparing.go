@@ -8,21 +8,23 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 type sparing struct{ vfs.FS }
 
 func (s sparing) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return spare(s.FS.Create(name, category))
-}
-
-func (s sparing) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return spare(s.FS.ReuseForWrite(old, name, category))
-}
-
-func (s sparing) Unwrap() vfs.FS { return s.FS }
-
-func spare(file vfs.File, err error) (vfs.File, error) {
+	file, err := s.FS.Create(name, category)
 	if err != nil {
 		return nil, err
 	}
 	return sparingFile{file}, nil
 }
+
+// ReuseForWrite makes a new log, where Pebble would write over an old one. A checkpoint copies the log while it is being
+// written, and only of a file that just grows is every such copy a beginning.
+func (s sparing) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := s.Remove(old); err != nil {
+		return nil, err
+	}
+	return s.Create(name, category)
+}
+
+func (s sparing) Unwrap() vfs.FS { return s.FS }
 
 type sparingFile struct{ vfs.File }
 
