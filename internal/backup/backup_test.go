@@ -23,6 +23,9 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/localhttp"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/network/networktest"
 )
 
 func must(t *testing.T, err error) {
@@ -213,5 +216,45 @@ func TestARestoreRefusesAHomeThatWouldGiveUpTheRestoredHistory(t *testing.T) {
 		t.Fatalf("the restore ended with: %v", err)
 	}
 	must(t, other.WriteSettings(home.DefaultSettings()))
+	must(t, backup.Restore(other, &file))
+}
+
+// The runbook has the operator back up and give the word at the same time, so the backup's own settings may hold it.
+func TestARestoreIntoANewHomeDoesNotBringBackTheWordToGiveUpItsHistory(t *testing.T) {
+	dir, other := newHome(t), home.Home(filepath.Join(t.TempDir(), "new"))
+	settings := home.DefaultSettings()
+	settings.HistoryGB, settings.Engine.GiveUpHistoryBelow = 7, 501
+	must(t, errors.Join(openCounter(t, dir).db.Close(), dir.WriteSettings(settings)))
+	var file bytes.Buffer
+	_, err := backup.Write(t.Context(), dir, &file)
+	must(t, err)
+	must(t, backup.Restore(other, &file))
+	restored, err := other.ReadSettings()
+	if must(t, err); restored.Engine.GiveUpHistoryBelow != 0 || restored.HistoryGB != 7 {
+		t.Fatalf("the new home has %+v", restored)
+	}
+}
+
+func TestARestoreRefusesTheBackupOfAnotherChain(t *testing.T) {
+	dir, other := newHome(t), newHome(t)
+	follow := func(dir home.Home, timeMs uint64) {
+		genesis := network.Genesis{TimeMs: timeMs, Difficulty: 64, BlockTimeMs: 1000, MinFee: 1}
+		genesis.Accounts = []network.Account{{Address: ledger.Address{1}, Balance: 1}}
+		file := &network.File{Sequence: 1, Signers: networktest.Signers(1, 1), Genesis: genesis}
+		must(t, home.WriteNetwork(dir.NetworkFile(), networktest.SignedBy(file, 1)))
+	}
+	follow(dir, 1)
+	must(t, errors.Join(openCounter(t, dir).db.Close(), os.RemoveAll(other.NetworksDir())))
+	var file bytes.Buffer
+	_, err := backup.Write(t.Context(), dir, &file)
+	must(t, err)
+	follow(other, 2)
+	if err := backup.Restore(other, bytes.NewReader(file.Bytes())); err == nil || !strings.Contains(err.Error(), "of chain") {
+		t.Errorf("the restore ended with: %v", err)
+	}
+	if names := namesIn(t, other); strings.Contains(names, "networks") {
+		t.Fatalf("the home holds %s", names)
+	}
+	follow(other, 1)
 	must(t, backup.Restore(other, &file))
 }

@@ -48,14 +48,8 @@ func Restore(dir home.Home, in io.Reader) error {
 	if err := unpack(tar.NewReader(in), draft); err != nil {
 		return err
 	}
-	for _, name := range settingsIn(draft) {
-		text, err := os.ReadFile(filepath.Join(draft, name))
-		if err == nil {
-			err = home.CreateFile(filepath.Join(string(dir), name), text, 0o644)
-		}
-		if err != nil && !errors.Is(err, fs.ErrExist) {
-			return err
-		}
+	if err := restoreSettings(dir, home.Home(draft)); err != nil {
+		return err
 	}
 	if err := syncFolder(filepath.Join(draft, storeFolder)); err != nil {
 		return err
@@ -64,6 +58,33 @@ func Restore(dir home.Home, in io.Reader) error {
 		return err
 	}
 	return syncFolder(string(dir))
+}
+
+// restoreSettings gives a home those that it lacks. Files that cannot be read are left for the node's start to refuse.
+func restoreSettings(dir, draft home.Home) error {
+	ours, oursErr := home.ReadNetwork(dir.NetworkFile())
+	theirs, theirsErr := home.ReadNetwork(draft.NetworkFile())
+	if oursErr == nil && theirsErr == nil && ours.ChainID() != theirs.ChainID() {
+		return fmt.Errorf("the backup is of chain %s, and %s follows %s; use another backup, or a new home",
+			theirs.ChainID().Short(), dir, ours.ChainID().Short())
+	}
+	// The word to give up history may have been given for this very store, on the strength of this backup.
+	if settings, _ := draft.ReadSettings(); settings.Engine.GiveUpHistoryBelow > 0 {
+		settings.Engine.GiveUpHistoryBelow = 0
+		if err := draft.WriteSettings(settings); err != nil {
+			return err
+		}
+	}
+	for _, name := range settingsIn(string(draft)) {
+		text, err := os.ReadFile(filepath.Join(string(draft), name))
+		if err == nil {
+			err = home.CreateFile(filepath.Join(string(dir), name), text, 0o644)
+		}
+		if err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 // unpack takes only the names that [Write] gives, so a forged backup can put no file anywhere else.

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -74,8 +76,8 @@ func nodeRestoreCommand() *cobra.Command {
 			defer func() { _ = file.Close() }()
 			in = file
 		}
-		if err := backup.Restore(*dir, in); err != nil {
-			return err
+		if err := backup.Restore(*dir, interruptible(cmd.Context(), in)); err != nil {
+			return cmp.Or(cmd.Context().Err(), err)
 		}
 		// A backup has no keys, and the engine's service cannot make its peer key: it may not write to keys/.
 		for _, part := range home.Parts() {
@@ -88,4 +90,15 @@ func nodeRestoreCommand() *cobra.Command {
 				"Give it validator keys only once no other node has them", *dir)
 	}
 	return cmd
+}
+
+// interruptible fails its reads once ctx has ended, even one that is waiting for a pipe or a terminal.
+func interruptible(ctx context.Context, in io.Reader) io.Reader {
+	reader, writer := io.Pipe()
+	context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })
+	go func() {
+		_, err := io.Copy(writer, in)
+		writer.CloseWithError(err)
+	}()
+	return reader
 }

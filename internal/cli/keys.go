@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -63,8 +64,12 @@ func keysEncryptCommand() *cobra.Command {
 		if err == nil && locked != nil {
 			err = fmt.Errorf("%s is encrypted already", args[0])
 		}
+		path := args[0]
+		if err == nil { // To replace a link would leave the key in the clear.
+			path, err = filepath.EvalSymlinks(path)
+		}
 		if err == nil {
-			err = writeEncrypted(cmd, args[0], seed, home.WriteFile)
+			err = writeEncrypted(cmd, path, seed, home.WriteFile)
 		}
 		if err != nil {
 			return err

@@ -1,10 +1,16 @@
 package cli
 
 import (
+	"archive/tar"
+	"context"
+	"errors"
+	"io"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/backup"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 )
 
@@ -46,5 +52,44 @@ func TestNoValidatorIsMadeUnderAPasswordFileThatIsEmpty(t *testing.T) {
 	refuse(t, "validator create --home h", "password is empty")
 	if keys, _ := os.ReadDir(home.Home("h").ValidatorDir()); len(keys) > 0 {
 		t.Error("a key was made")
+	}
+}
+
+func TestEncryptingAKeyThroughALinkLeavesNoPlainCopy(t *testing.T) {
+	account := enterNetwork(t)
+	writeFile(t, "password", "open sesame")
+	if err := os.Symlink("owner.key", "link.key"); err != nil {
+		t.Fatal(err)
+	}
+	succeed(t, "keys encrypt link.key --password-file password")
+	if _, locked, err := readKeyFile("owner.key"); locked == nil || succeed(t, "keys show link.key") != account {
+		t.Errorf("the key is still in the clear (%v)", err)
+	}
+}
+
+// The program catches Ctrl-C and SIGTERM. A restore that only SIGKILL could end would leave its draft to fill the disk.
+func TestARestoreEndsWhenItIsInterruptedAndLeavesNoDraft(t *testing.T) {
+	t.Chdir(t.TempDir())
+	ctx, interrupt := context.WithCancel(t.Context())
+	in, source := io.Pipe()
+	defer source.Close()
+	root := rootCommand()
+	root.SetArgs(strings.Fields("node restore - --home h"))
+	root.SetIn(in)
+	ended := make(chan error, 1)
+	go func() { ended <- root.ExecuteContext(ctx) }()
+	file := tar.NewWriter(source)
+	err := file.WriteHeader(&tar.Header{Name: "engine/000001.sst", Size: 2})
+	if _, writeErr := file.Write([]byte{1}); err != nil || writeErr != nil {
+		t.Fatal(err, writeErr)
+	}
+	interrupt()
+	select {
+	case err = <-ended:
+	case <-time.After(30 * time.Second):
+		t.Fatal("it goes on waiting for its input")
+	}
+	if left, _ := os.ReadDir("h"); !errors.Is(err, context.Canceled) || errors.Is(err, backup.ErrDamaged) || len(left) != 1 {
+		t.Errorf("it ended with %v, and left %v", err, left)
 	}
 }
