@@ -41,6 +41,8 @@ type account struct {
 	opened  [beacon.Here + 1]int // In that slot, by kind.
 	checked int                  // In that slot.
 	offers  int                  // Answered in that slot.
+
+	unsignedSums, lateSums int // Passed on in that slot, if the account is our own.
 }
 
 func newCounting(committee *beacon.Committee) counting {

@@ -7,6 +7,14 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
+// The sums that a group aggregator passes on in a slot, of statements for which it awaits no certificate itself.
+const (
+	// unsignedSumsMax leaves room for its own votes under a receiver's openedMax.
+	unsignedSumsMax = 12
+	// lateSumsMax is for those that are certified already. Each is answered, and answers count as flooding.
+	lateSumsMax = 32
+)
+
 // DueMs returns when a group aggregator next has an aggregate to pass on, if it has one.
 func (r *Router) DueMs() (dueMs uint64, due bool) {
 	for _, t := range r.tallies {
@@ -63,10 +71,28 @@ func (r *Router) sendGroupsDue() {
 		}
 		t.dueMs = 0
 		if sum := r.sum(t, 1); sum != nil {
-			t.sentUp = sum
-			r.send(distinct(append(r.aggregators(ForFinal), r.lane()...)), single(ForFinal, sum.vote))
+			if t.sentUp = sum; r.mayPassOn(t.statement) {
+				r.send(distinct(append(r.aggregators(ForFinal), r.lane()...)), single(ForFinal, sum.vote))
+			}
 		}
 	}
+}
+
+// mayPassOn counts a sum against the slot's allowance, unless we have signed its statement too.
+//
+// Anyone in our group can make up statements, and we pass sums on in our own name. Without a limit they would fill our
+// links and our accounts at other hosts, and push our own shares out of both.
+func (r *Router) mayPassOn(s beacon.Statement) bool {
+	_, own := r.accountOf(r.Self)
+	switch {
+	case r.awaited(s) != nil:
+		return true
+	case r.certified(s):
+		own.lateSums++
+		return own.lateSums <= lateSumsMax
+	}
+	own.unsignedSums++
+	return own.unsignedSums <= unsignedSumsMax
 }
 
 // lane returns those with whom we exchange group sums: ourselves, and in every other group the aggregator

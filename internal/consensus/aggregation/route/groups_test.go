@@ -39,6 +39,30 @@ func TestAGroupAggregatorLeavesOutAShareFromOutsideItsGroup(t *testing.T) {
 	}
 }
 
+func TestAGroupAggregatorPassesOnFewSumsOfWhatItHasNotSigned(t *testing.T) {
+	b := newBench(t, 64, DefaultPolicy())
+	b.SetPeers(nil, b.allHosts())
+	own := b.groups()[b.roster.byPeer[b.Self].group]
+	for i := range openedMax {
+		for _, kind := range []beacon.Kind{beacon.Notarize, beacon.Here} {
+			s := beacon.Statement{Kind: kind, Position: beacon.Position{Round: beacon.Round(i % 2)}, Slot: beacon.Slot(100 - i/2)}
+			if kind == beacon.Notarize {
+				s.Block[1] = 1
+			}
+			b.Receive(peer(own[1]), single(ForGroup, b.sign(s, own[1:]...)))
+		}
+	}
+	if b.pass(testSlotMs / 4); len(b.Take().Sends) != unsignedSumsMax {
+		t.Error("it does not keep to its allowance")
+	}
+	b.Cast(b.sign(notarize, 0))
+	b.Receive(peer(own[2]), single(ForGroup, b.sign(notarize, own[1:]...)))
+	b.Take()
+	if b.pass(testSlotMs / 4); len(receivers(b.Take(), ForFinal)) == 0 {
+		t.Error("it holds back the sum of a statement that it has signed")
+	}
+}
+
 func TestAnAggregateAcrossGroupsCannotHideTheirSumsFromAFinalAggregator(t *testing.T) {
 	b := newBench(t, 64, DefaultPolicy())
 	groups := b.groups()
