@@ -258,3 +258,27 @@ func TestARestoreRefusesTheBackupOfAnotherChain(t *testing.T) {
 	follow(other, 1)
 	must(t, backup.Restore(other, &file))
 }
+
+// An archive's store often has a disk of its own. A mount point cannot be deleted, and without its link the store would
+// land on the home's disk.
+func TestARestoreFillsAnEmptyFolderOnAnotherDisk(t *testing.T) {
+	dir, other, mount := newHome(t), newHome(t), home.Home(t.TempDir())
+	store := openCounter(t, dir)
+	must(t, errors.Join(store.set(7), store.db.Close()))
+	var file bytes.Buffer
+	_, err := backup.Write(t.Context(), dir, &file)
+	must(t, errors.Join(err, os.Symlink(string(mount), other.DataDir(home.EnginePart))))
+	must(t, os.Mkdir(filepath.Join(string(mount), "lost+found"), 0o700))
+
+	err = backup.Restore(other, bytes.NewReader(file.Bytes()[:file.Len()/2]))
+	if !errors.Is(err, backup.ErrDamaged) || namesIn(t, mount) != "lost+found" {
+		t.Fatalf("half a backup: %v, and the disk holds %s", err, namesIn(t, mount))
+	}
+	must(t, home.WriteFile(filepath.Join(string(mount), "staging", "engine", "LOCK"), nil, 0o600)) // As a kill leaves it.
+	must(t, backup.Restore(other, &file))
+	restored := openCounter(t, other)
+	if n := restored.get(t); n != 7 || !strings.Contains(namesIn(t, mount), "MANIFEST") {
+		t.Errorf("the store holds %d, and the disk %s", n, namesIn(t, mount))
+	}
+	must(t, restored.db.Close())
+}

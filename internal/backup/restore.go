@@ -12,7 +12,9 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"syscall"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 )
 
@@ -31,17 +33,26 @@ func Restore(dir home.Home, in io.Reader) error {
 	}
 	defer release()
 	store := dir.DataDir(home.EnginePart)
-	if _, err := os.Stat(store); !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s exists, and a restore replaces nothing; move it away or delete it first", store)
+	entries, err := os.ReadDir(store)
+	isNew := errors.Is(err, fs.ErrNotExist)
+	if err != nil && !isNew {
+		return err
+	}
+	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != disk.StagingDir && e.Name() != "lost+found" }) {
+		return fmt.Errorf("%s exists and is not empty, and a restore replaces nothing; move its files away or delete them first", store)
 	}
 	// Settings that cannot be read are left for the node's start to refuse.
 	if settings, _ := dir.ReadSettings(); settings.Engine.GiveUpHistoryBelow > 0 {
 		return fmt.Errorf("%s sets engine.give_up_history_below, so the node might delete the restored history; set it to 0 first",
 			dir.SettingsFile())
 	}
-	// Nothing has its real name until all has been checked and synced.
-	draft := store + ".restoring"
-	defer func() { _ = os.RemoveAll(draft) }()
+	// Nothing has its real name until all has been checked and synced. The store's folder may be a disk of its own.
+	draft := filepath.Join(store, disk.StagingDir)
+	defer func() {
+		if _ = os.RemoveAll(draft); isNew {
+			_ = syscall.Rmdir(store) // This leaves a store that was restored, and a link that leads nowhere.
+		}
+	}()
 	if err := os.RemoveAll(draft); err != nil {
 		return err
 	}
@@ -51,13 +62,29 @@ func Restore(dir home.Home, in io.Reader) error {
 	if err := restoreSettings(dir, home.Home(draft)); err != nil {
 		return err
 	}
-	if err := syncFolder(filepath.Join(draft, storeFolder)); err != nil {
-		return err
-	}
-	if err := os.Rename(filepath.Join(draft, storeFolder), store); err != nil {
+	if err := moveStore(filepath.Join(draft, storeFolder), store); err != nil {
 		return err
 	}
 	return syncFolder(string(dir))
+}
+
+// moveStore moves the file that names the manifest last. Until then a start refuses the folder: see [disk.CheckMarker].
+func moveStore(from, to string) error {
+	entries, err := os.ReadDir(from)
+	if err != nil {
+		return err
+	}
+	for _, markers := range []bool{false, true} {
+		for _, entry := range entries {
+			if name := entry.Name(); err == nil && disk.NamesManifest(name) == markers {
+				err = os.Rename(filepath.Join(from, name), filepath.Join(to, name))
+			}
+		}
+		if err = errors.Join(err, syncFolder(to)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // restoreSettings gives a home those that it lacks. Files that cannot be read are left for the node's start to refuse.

@@ -42,7 +42,7 @@ func (db *DB) Fork() (fork *DB, discard func() error, err error) {
 
 func (db *DB) checkpointAs(name string) (dir string, remove func() error, err error) {
 	fs := db.config.FS
-	dir = fs.PathJoin(db.config.Dir, stagingDir, name)
+	dir = fs.PathJoin(db.config.Dir, StagingDir, name)
 	remove = func() error { return db.Explain(fs.RemoveAll(dir)) }
 	if err := db.checkpoint(dir); err != nil {
 		return "", nil, errors.Join(db.Explain(err), remove())

@@ -41,7 +41,7 @@ func clone(fs vfs.FS, from, to string) error {
 		return errors.Join(errors.New("the destination must be empty"), err)
 	}
 	for _, name := range names {
-		if name == stagingDir || name == "LOCK" {
+		if name == StagingDir || name == "LOCK" {
 			continue
 		}
 		duplicate := vfs.Copy

@@ -17,8 +17,8 @@ const (
 	defaultCacheBytes    = 16 << 20
 	defaultMemtableBytes = 8 << 20
 
-	// stagingDir holds tables that are being written for ingestion.
-	stagingDir = "staging"
+	// StagingDir is the folder of a store that holds unfinished work. Each start empties it.
+	StagingDir = "staging"
 )
 
 // Config says where a store is and what it may cost.
@@ -149,7 +149,7 @@ func (p private) MkdirAll(dir string, _ os.FileMode) error { return p.FS.MkdirAl
 func (p private) Unwrap() vfs.FS { return p.FS }
 
 func (db *DB) clearStaging() error {
-	dir := db.config.FS.PathJoin(db.config.Dir, stagingDir)
+	dir := db.config.FS.PathJoin(db.config.Dir, StagingDir)
 	if err := db.config.FS.RemoveAll(dir); err != nil {
 		return db.Explain(err)
 	}
@@ -200,7 +200,7 @@ func (db *DB) Sync() error {
 // table has no Bloom filter, so it suits rows that are read by range. Tables
 // that were never ingested are removed by the next Open.
 func (db *DB) NewTable(name string) (*sstable.Writer, string, error) {
-	path := db.config.FS.PathJoin(db.config.Dir, stagingDir, name)
+	path := db.config.FS.PathJoin(db.config.Dir, StagingDir, name)
 	file, err := db.config.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, "", db.Explain(err)
