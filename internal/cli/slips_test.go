@@ -12,6 +12,8 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/backup"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
 )
 
 func writeFile(t *testing.T, name, text string) {
@@ -92,4 +94,17 @@ func TestARestoreEndsWhenItIsInterruptedAndLeavesNoDraft(t *testing.T) {
 	if left, _ := os.ReadDir("h"); !errors.Is(err, context.Canceled) || errors.Is(err, backup.ErrDamaged) || len(left) != 1 {
 		t.Errorf("it ended with %v, and left %v", err, left)
 	}
+}
+
+func TestNoValidatorIsMadeUnderAPasswordThatOpensNoneOfTheHomes(t *testing.T) {
+	enterNetwork(t)
+	succeed(t, "node init --home h --network network.json")
+	dir := home.Home("h")
+	if err := keystore.Save(dir.ValidatorDir(), []*bls.SecretKey{bls.GenerateKey()}, "right", keystore.Cheap); err != nil {
+		t.Fatal(err)
+	}
+	writeFile(t, dir.PasswordFile(), "wrong")
+	refuse(t, "validator create --home h", "opens none")
+	writeFile(t, dir.PasswordFile(), "right")
+	succeed(t, "validator create --home h")
 }

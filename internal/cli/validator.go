@@ -53,7 +53,7 @@ func validatorCreateCommand() *cobra.Command {
 			secrets[i] = bls.GenerateKey()
 			keys[i] = secrets[i].PublicKey()
 		}
-		password, err := dir.Password()
+		password, err := operator.PasswordForNewKeys(*dir)
 		if err == nil {
 			err = signing.SaveNew(*dir, secrets, password, keystore.Standard)
 		}

@@ -152,7 +152,7 @@ func (m Move) Import() (keys []bls.PublicKey, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", m.File, err)
 	}
-	password, err := m.Home.Password()
+	password, err := PasswordForNewKeys(m.Home)
 	for i, secret := range secrets {
 		if keys = append(keys, secret.PublicKey()); err == nil && len(p.Records) > 0 && p.Records[i] != nil {
 			err = p.Records[i].Save(m.Home, keys[i])
@@ -171,6 +171,21 @@ func (m Move) Import() (keys []bls.PublicKey, err error) {
 		return nil, err
 	}
 	return keys, m.checkOpen(keys, password)
+}
+
+// PasswordForNewKeys is the home's, unless that opens none of the keys that are there. A key that was added under it
+// would be lost when the right one was put back.
+func PasswordForNewKeys(dir home.Home) (string, error) {
+	password, err := dir.Password()
+	if err != nil {
+		return "", err
+	}
+	opened, err := new(keystore.Reader).Load(dir.ValidatorDir(), password)
+	if len(opened) == 0 && errors.Is(err, keystore.ErrWrongPassword) {
+		return "", fmt.Errorf("%s opens none of the home's keys, so none was added; restore it from a backup, "+
+			"or move those keys away: %w", dir.PasswordFile(), err)
+	}
+	return password, nil
 }
 
 // checkOpen is needed because a file that was there already is left as it is, and may be damaged or under

@@ -222,8 +222,9 @@ func TestAnImportSucceedsOnlyIfItsKeysThenOpen(t *testing.T) {
 	must, secret := mustFor(t), bls.GenerateKey()
 	_, homes := newHomes(t, secret)
 	password, err := homes[0].Password()
-	_, otherErr := homes[1].Password()
+	other, otherErr := homes[1].Password()
 	must(err, otherErr, signing.SaveNew(homes[0], []*bls.SecretKey{secret}, password, keystore.Cheap),
+		signing.SaveNew(homes[1], []*bls.SecretKey{bls.GenerateKey()}, other, keystore.Cheap), // So its password is not in doubt.
 		os.CopyFS(homes[1].ValidatorDir(), os.DirFS(homes[0].ValidatorDir())))
 	move := Move{Home: homes[0], File: filepath.Join(t.TempDir(), "keys"), Password: "right", Cost: keystore.Cheap}
 	_, err = move.Export(t.Context(), nil)
@@ -238,4 +239,27 @@ func TestAnImportSucceedsOnlyIfItsKeysThenOpen(t *testing.T) {
 		_, err = move.Import()
 		must(err)
 	}
+}
+
+// The key would vote, so its export would be deleted. It would open no more once the right password had been put back.
+func TestNoKeyIsImportedUnderAPasswordThatOpensNoneOfTheHomes(t *testing.T) {
+	must, secret := mustFor(t), bls.GenerateKey()
+	_, homes := newHomes(t, secret)
+	var passwords []string
+	for i, key := range []*bls.SecretKey{secret, bls.GenerateKey()} {
+		password, err := homes[i].Password()
+		must(err, signing.SaveNew(homes[i], []*bls.SecretKey{key}, password, keystore.Cheap))
+		passwords = append(passwords, password)
+	}
+	move := Move{Home: homes[0], File: filepath.Join(t.TempDir(), "keys"), Password: "right", Cost: keystore.Cheap}
+	_, err := move.Export(t.Context(), nil)
+	must(err, home.WriteFile(homes[1].PasswordFile(), []byte(passwords[0]), 0o600))
+
+	move.Home = homes[1]
+	if _, err := move.Import(); !errors.Is(err, keystore.ErrWrongPassword) {
+		t.Errorf("under another home's password, it ended with %v", err)
+	}
+	must(home.WriteFile(homes[1].PasswordFile(), []byte(passwords[1]), 0o600))
+	_, err = move.Import()
+	must(err)
 }
