@@ -28,7 +28,8 @@ That is sound, and as strict: the same receipts, the same forgery and the same r
 | [10](../docs/runs/promises/10-5a52b2e.txt) | P20 and P62 in `clocks` | That known issue alone. Every scenario finished |
 | [11](../docs/runs/promises/11-21e5540.txt) | P20 and P62 in `clocks` | That known issue. Every scenario finished |
 | | P11, P14 and P15 in `chaos`, which is new: a node was cut off, and 10 s later its engine alone was restarted. For about half a second it served the head of its own fork, which the others had passed 8.5 s before | The node's fault, and not fixed. Its consensus process was still within the 16 s of P39, and leased that head to the new run. P11 allows none such after a start. Its finalized block was the newest that any node served, and no disk was lost, so P15 is named only because it shares the rule |
-| | P11 and P39 in `chaos`, which is new too: a node named a head 26 to 31 s after two thirds were last on its side | The check's fault, and the rule is not yet replaced. One cut gave way to another, which put the node beside two that had just been in the quorum. It caught up from them to a block that was 2 s old and final, and served the same heads as its neighbour. The rule counts the stake on a node's side, and not what its new neighbours had heard |
+| | P11 and P39 in `chaos`, which is new too: a node named a head 26 to 31 s after two thirds were last on its side | The check's fault, and [the rule is replaced](bugs/checks-a-false-alarm-when-one-cut-follows-another.md). One cut gave way to another, which put the node beside two that had just been in the quorum. It caught up from them to a block that was 2 s old and final, and served the same heads as its neighbour. The rule counts the stake on a node's side, and not what its new neighbours had heard |
+| [12](../docs/runs/promises/12-e67718a.txt) | P20 and P62 in `clocks` | That known issue alone. Every scenario finished. Chance did not restart an engine just after a cut, so that is now a fixed step |
 
 ## Eleven more scenarios
 
@@ -57,4 +58,18 @@ It still opened at the same head. That is fixed in `98b2a14`. The consensus stor
 
 `stakes` was played once with epochs of full length too, on `a74ae26`. Only the slots were short. The set changed after 13 minutes, and everything held.
 
-**Still not played:** an old image of a whole disk (`records` copies files, which a node now notices); bids that are renewed and never paid; a hostile miner; and more of the libraries than the shop uses.
+## Two more scenarios
+
+They came after run 12, and play in fixed steps the faults behind two known bugs. Both bite on `e67718a`.
+
+| Scenario | What it broke there |
+|---|---|
+| `aftercuts` | P11, P14 and P15, in three of its five steps, and only where the engine alone was restarted. The new run served the old head until the 16 s were over, and the old finalized block until the cut healed |
+| `absences` | P11, P14, P15 and P40, in all three steps. The miner and its peer served a head that was 13 to 32 blocks behind. Blocks come faster there than the genesis asks, since a rule needs a lead of 6 |
+
+**One rule [was replaced](bugs/checks-a-false-alarm-when-one-cut-follows-another.md), and one is new.** The new one asks of a consensus process that has just started what another asks of an engine, once its last lease has run out.
+All the records of run 11 were judged again. The false alarm went, and nothing else changed between held and broken.
+
+`records` stands in for an old image of a disk by writing over the files in place. It now fails unless the record that it puts back is an old one, and `validator adopt` finds no key that this does not cover.
+
+**Still not played:** bids that are renewed and never paid; a hostile miner; and more of the libraries than the shop uses.
