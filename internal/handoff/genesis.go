@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -34,19 +35,20 @@ func (r DepositRule) Admit(
 
 // Derive returns the first validators and the refunds that follow from all deposits up to the
 // deposit block, which begin with those listed in the file's genesis.
+//
+// If the seats are too few, the listed deposits have theirs, and then the largest, so that coming first gains nothing.
 func Derive(
 	file *network.File, rules network.Rules, deposits []ledger.StakeRequest,
 ) (validators []network.Validator, refunds []ledger.Withdrawal) {
-	// The listed deposits are hashed into the chain id, so their proofs sign the zero id instead.
-	rule := DepositRule{MinStake: rules.MinStake, Parse: bls.ParseDepositMemo}
-	used, refundOf := map[bls.PublicKey]bool{}, map[ledger.Address]int{}
+	return derive(file, DepositRule{MinStake: rules.MinStake, Parse: bls.ParseDepositMemo}, deposits)
+}
+
+func derive(
+	file *network.File, rule DepositRule, deposits []ledger.StakeRequest,
+) (validators []network.Validator, refunds []ledger.Withdrawal) {
+	keys, refundOf := seat(file, rule, deposits), map[ledger.Address]int{}
 	for n, deposit := range deposits {
-		if n == len(file.Genesis.Deposits) {
-			rule.ChainID = file.ChainID()
-		}
-		key, admitted := rule.Admit(deposit, len(validators), func(k bls.PublicKey) bool { return used[k] })
-		if admitted {
-			used[key] = true
+		if key, seated := keys[n]; seated {
 			validators = append(validators, network.Validator{Key: key, Owner: deposit.Payer, Stake: deposit.Amount})
 		} else if i, listed := refundOf[deposit.Payer]; listed {
 			refunds[i].Amount += deposit.Amount
@@ -56,6 +58,33 @@ func Derive(
 		}
 	}
 	return validators, refunds
+}
+
+// seat returns the keys of the first validators, by the places of their deposits.
+func seat(file *network.File, rule DepositRule, deposits []ledger.StakeRequest) map[int]bls.PublicKey {
+	keys, used := map[int]bls.PublicKey{}, map[bls.PublicKey]bool{}
+	var listed int
+	var mined []int
+	for n, deposit := range deposits {
+		// The listed deposits are hashed into the chain id, so their proofs sign the zero id instead.
+		if n == len(file.Genesis.Deposits) {
+			rule.ChainID = file.ChainID()
+		}
+		key, admitted := rule.Admit(deposit, listed, func(k bls.PublicKey) bool { return used[k] })
+		if !admitted {
+			continue
+		}
+		if keys[n], used[key] = key, true; n < len(file.Genesis.Deposits) {
+			listed++
+		} else {
+			mined = append(mined, n)
+		}
+	}
+	slices.SortStableFunc(mined, func(a, b int) int { return cmp.Compare(deposits[b].Amount, deposits[a].Amount) })
+	for _, n := range mined[min(len(mined), beacon.MembersMax-listed):] {
+		delete(keys, n)
+	}
+	return keys
 }
 
 // ErrWrongGenesis means that a network file's beacon genesis is not the one that the chain gives.

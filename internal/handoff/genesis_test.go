@@ -1,10 +1,12 @@
 package handoff
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -41,5 +43,34 @@ func TestGenesisFollowsFromRealDeposits(t *testing.T) {
 	genesis.Validators[1].Stake++
 	if err := CheckGenesis(file, requests); !errors.Is(err, ErrWrongGenesis) {
 		t.Errorf("an inflated stake: got %v", err)
+	}
+}
+
+// The attacker comes first, and takes every seat with the least stake. A deposit in the file's genesis is as small.
+func TestWhenSeatsAreShortTheListedAndTheLargestDepositsHaveThem(t *testing.T) {
+	const listed, attacker, latecomer = 1, 2, 3
+	var deposits []ledger.StakeRequest
+	add := func(payer int, amount ledger.Amount, count int) {
+		for range count {
+			memo := binary.BigEndian.AppendUint32(make([]byte, bls.PublicKeySize-4), uint32(len(deposits)))
+			deposits = append(deposits, ledger.StakeRequest{Payer: owner(payer), Amount: amount, Memo: memo})
+		}
+	}
+	add(listed, stake, 1)
+	add(attacker, stake+1, beacon.MembersMax)
+	add(latecomer, 9*stake, beacon.MembersMax-2)
+	file := &network.File{Genesis: network.Genesis{Deposits: deposits[:1]}}
+	unchecked := func(memo []byte, _, _ [32]byte) (bls.PublicKey, error) { return bls.PublicKey(memo), nil }
+	validators, refunds := derive(file, DepositRule{MinStake: stake, Parse: unchecked}, deposits)
+
+	var want []network.Validator
+	for _, d := range slices.Concat(deposits[:2], deposits[1+beacon.MembersMax:]) {
+		want = append(want, network.Validator{Key: bls.PublicKey(d.Memo), Owner: d.Payer, Stake: d.Amount})
+	}
+	if !slices.Equal(validators, want) {
+		t.Errorf("the %d validators are not the listed one, the attacker's first and all the latecomers, in that order", len(validators))
+	}
+	if want := []ledger.Withdrawal{{Payee: owner(attacker), Amount: (beacon.MembersMax - 1) * (stake + 1)}}; !slices.Equal(refunds, want) {
+		t.Errorf("the refunds are %v, want %v", refunds, want)
 	}
 }

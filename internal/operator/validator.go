@@ -103,6 +103,16 @@ func addMinedDeposits(ctx context.Context, dir home.Home, file *network.File, va
 	if beacon := file.Beacon(); beacon != nil {
 		rules = beacon.Rules
 	}
+	// Others' proofs can take a minute to check. And a key has deposited even if larger ones will have the seats.
+	own := map[string]bool{}
+	for _, v := range validators {
+		own[string(v.Key[:])] = true
+	}
+	for i, request := range requests {
+		if !own[string(request.Memo[:min(len(request.Memo), len(bls.PublicKey{}))])] {
+			requests[i].Amount = 0
+		}
+	}
 	deposits, _ := handoff.Derive(file, rules, requests)
 	for _, deposit := range deposits {
 		for i, v := range validators {

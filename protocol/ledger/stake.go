@@ -9,25 +9,26 @@ const (
 	DepositMin Amount = 1_000_000
 	// DepositMemoBytes is the size of a deposit's memo: a validator's key, and its proof of possession.
 	DepositMemoBytes = 144
-	// QueueMax deposits may wait for a payload to hand them over, and any more are declined. It is
-	// as many as the largest validator set.
+	// QueueMax is as many as the largest validator set. While so many deposits wait, a payload declines any more,
+	// and a work block asks a higher [PlacePrice].
 	QueueMax = 8192
-	// QueueCheapPlaces is how many deposits may wait before [PlacePrice] rises.
-	QueueCheapPlaces = QueueMax / 2
+	// MinedQueueMax is more places than any supply pays for.
+	MinedQueueMax = 34 * placesPerDoubling
 
-	placesPerDoubling = 100
+	placesPerDoubling = QueueMax / 2
 )
 
-// PlacePrice is the least deposit that a block applies while fewer than [QueueMax] others wait.
+// PlacePrice is the least deposit that a block applies while that many others wait, if it applies any.
 //
 // Nothing leaves the queue until the handoff, so at one price whoever filled it would shut out all others for good.
-// In work blocks the price therefore doubles with each hundred places of the queue's second half. That keeps it below
-// a hundredth of all that waits, and the places together cost more than any supply. Payloads make room, and need no such rule.
+// Nor can a larger deposit displace a smaller one: a miner need not know the deposit block, so it might refund a validator's stake.
+// In work blocks the queue therefore has no end, but the price doubles with each 4,096 places. That keeps it at or below
+// a 4,096th of all that waits. Payloads make room, and need no such rule.
 func PlacePrice(kind Kind, waiting uint32) Amount {
-	if kind != KindWork || waiting < QueueCheapPlaces {
+	if kind != KindWork || waiting < QueueMax {
 		return DepositMin
 	}
-	return DepositMin << (1 + (waiting-QueueCheapPlaces)/placesPerDoubling)
+	return DepositMin << (1 + (waiting-QueueMax)/placesPerDoubling)
 }
 
 // StakeRequest is a deposit: an applied transfer to the [StakingAccount]. The ledger does not verify
@@ -47,7 +48,7 @@ type StakeCursor struct {
 
 // StakeQueue describes the deposits that no payload has handed over. Until the handoff that is all of them.
 type StakeQueue struct {
-	// Waiting is how many there are before the block's own transfers, which have room up to [QueueMax].
+	// Waiting is how many there are before the block's own transfers.
 	Waiting uint32
 	// Root is a hash of those that wait after the block, or zero if none does. It lets a node that
 	// starts from a snapshot check the queue, without the weeks of blocks that may have filled it.

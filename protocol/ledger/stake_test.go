@@ -2,11 +2,11 @@ package ledger
 
 import "testing"
 
-func TestNoSupplyFillsTheQueueBeforeTheHandoffAndAHundredthOfItGetsAPlace(t *testing.T) {
+func TestNoSupplyFillsTheQueueBeforeTheHandoffAndA4096thOfItGetsAPlace(t *testing.T) {
 	var tiedUp Amount
-	for waiting := range uint32(QueueMax) {
+	for waiting := range uint32(MinedQueueMax) {
 		price := PlacePrice(KindWork, waiting)
-		if price < DepositMin || price > max(DepositMin, tiedUp/100) {
+		if price < DepositMin || price > max(DepositMin, tiedUp/4096) {
 			t.Fatalf("after %d deposits of %s in all, a place costs %s", waiting, tiedUp, price)
 		}
 		var fits bool

@@ -90,7 +90,8 @@ func (e *Executor) Transfer(t *ledger.Transfer) (ledger.Outcome, error) {
 	}
 	if t.Payee == ledger.StakingAccount {
 		// Declined and not left out, or deposits could take up a builder's candidates without ever paying.
-		if e.terms.Queued >= ledger.QueueMax || t.Amount < ledger.PlacePrice(e.terms.Kind, e.terms.Queued) {
+		full := e.terms.Kind != ledger.KindWork && e.terms.Queued >= ledger.QueueMax
+		if full || t.Amount < ledger.PlacePrice(e.terms.Kind, e.terms.Queued) {
 			return ledger.Declined, nil
 		}
 		e.terms.Queued++

@@ -47,7 +47,10 @@ type blockList struct {
 	Blocks []*ledger.Block `ssz-max:"64"`
 }
 
-type pivotRequest struct{ Block wire.Hash }
+type pivotRequest struct {
+	Block     wire.Hash
+	QueueFrom uint32 // How many of its waiting deposits the caller has.
+}
 
 type chunkRequest struct {
 	Block   wire.Hash
@@ -153,7 +156,11 @@ func (s *server) pivot(ctx context.Context, wanted *pivotRequest) (*snapshot.Piv
 		return nil, err
 	}
 	defer done()
-	return s.chain.Pivot(wanted.Block)
+	pivot, err := s.chain.Pivot(wanted.Block)
+	if err == nil {
+		pivot.KeepPage(wanted.QueueFrom)
+	}
+	return pivot, err
 }
 
 // leasing is chunk for a caller who, if it is a peer, has the snapshot kept for it. Identities are

@@ -141,6 +141,15 @@ func (s *Syncer) fetchSnapshot(ctx context.Context, h hint, header *ledger.Heade
 	if err == nil {
 		err = s.chain.CheckPivot(pivot, ref.Hash)
 	}
+	for err == nil && !pivot.QueueRest.IsZero() {
+		var next *snapshot.Pivot
+		wanted := &pivotRequest{Block: ref.Hash, QueueFrom: uint32(len(pivot.Queue))}
+		if next, err = ask(ctx, s.sources, s.services.pivots, h, wanted, pivot.CheckNextPage); err == nil {
+			longer := *pivot // A slower peer's answer may still be checked against the old one.
+			longer.Queue, longer.QueueRest = slices.Concat(pivot.Queue, next.Queue), next.QueueRest
+			pivot = &longer
+		}
+	}
 	if err != nil {
 		return fmt.Errorf("the pivot of snapshot %s: %w", ref, err)
 	}

@@ -60,8 +60,8 @@ func (c *Chain) Install(pivot *snapshot.Pivot, accounts *state.Import) error {
 		switch {
 		case accounts.Root() != header.StateRoot:
 			return fmt.Errorf("the accounts have root %s, and block %s needs %s", accounts.Root().Short(), header.Ref(), header.StateRoot.Short())
-		case len(accounts.Wanted()) > 0:
-			return errors.New("the snapshot's accounts are not all fetched")
+		case len(accounts.Wanted()) > 0 || !pivot.QueueRest.IsZero():
+			return errors.New("the snapshot's accounts and deposits are not all fetched")
 		case header.Height <= c.tree.Floor() || c.tree.Final != nil && header.Kind == ledger.KindWork:
 			return &blocktree.Refusal{Block: header.Ref(), Kind: blocktree.ErrStale, Cause: errors.New("the chain is already fixed beyond it")}
 		}

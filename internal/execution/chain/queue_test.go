@@ -303,38 +303,10 @@ func TestTheLayersAgreeOnEveryUnitOfStakeThroughForksRestartsAndSnapshots(t *tes
 	}
 }
 
-func TestDepositsThatMakeNoValidatorCannotShutOutALargerOne(t *testing.T) {
-	for name, offer := range map[string]func(place uint32) ledger.Amount{
-		"all are the least":   func(uint32) ledger.Amount { return ledger.DepositMin },
-		"each pays its price": func(place uint32) ledger.Amount { return ledger.PlacePrice(ledger.KindWork, place) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			net := chaintest.NewNetwork(t)
-			maker, node := net.Node(&network.Handoff{}), net.Node(&network.Handoff{})
-			var flood []ledger.Transfer
-			var tiedUp ledger.Amount
-			for place := uint32(0); place < ledger.QueueMax && tiedUp < chaintest.Funds/2; place++ {
-				flood, tiedUp = append(flood, net.Pay(0, ledger.StakingAccount, offer(place))), tiedUp+offer(place)
-			}
-			blocks := []*ledger.Block{maker.Mine(maker.GenesisBlock(), flood...)}
-			blocks = append(blocks, maker.Extend(ledger.KindWork, blocks[0], 10)...)
-			honest := net.Sign(1, ledger.Transfer{
-				Payee: ledger.StakingAccount, Amount: tiedUp / 100, Fee: 1, ExpiresAtMs: chaintest.GenesisMs + minuteMs,
-				Memo: bls.DepositMemo(bls.KeyFromSeed([32]byte{1}), net.ChainID, net.Address(1)),
-			})
-			last := maker.Mine(chaintest.Last(blocks), honest)
-			if last.Body.Outcomes[0] != ledger.Applied {
-				t.Errorf("deposits of %s in all, none with a key, shut out one of %s", tiedUp, honest.Amount)
-			}
-			node.Take(append(blocks, last)...)
-		})
-	}
-}
-
 func TestAWorkBlockDeclinesADepositBelowThePriceOfItsPlace(t *testing.T) {
 	net := chaintest.NewNetwork(t)
 	maker, node := net.Node(&network.Handoff{}), net.Node(&network.Handoff{})
-	cheap := maker.Mine(maker.GenesisBlock(), deposits(net, ledger.QueueCheapPlaces-1)...)
+	cheap := maker.Mine(maker.GenesisBlock(), deposits(net, ledger.QueueMax-1)...)
 	block := maker.Mine(cheap, append(deposits(net, 1),
 		net.Pay(0, ledger.StakingAccount, 2*ledger.DepositMin-1), net.Pay(0, ledger.StakingAccount, 2*ledger.DepositMin))...)
 	if want := []ledger.Outcome{ledger.Applied, ledger.Declined, ledger.Applied}; !slices.Equal(block.Body.Outcomes, want) {
@@ -348,26 +320,41 @@ func TestAWorkBlockDeclinesADepositBelowThePriceOfItsPlace(t *testing.T) {
 	node.Take(block)
 }
 
-// The queue goes by who came first. Had the largest deposits the places, the others would have nine tenths of the stake.
-func TestKnownIssueATenthOfTheMoneyShutsOutManySmallerValidatorsWhoComeLater(t *testing.T) {
-	const offered = 64*ledger.DepositMin - 1
+// afterAFlood mines deposits that each pay the price of their place, for as long as that much money lasts, and then the others'.
+// It returns how many of those were applied.
+func afterAFlood(t *testing.T, money ledger.Amount, others int, each ledger.Amount) (applied int) {
 	net := chaintest.NewNetwork(t)
 	node := net.Node(&network.Handoff{})
-	var flood, others []ledger.Transfer
-	var tiedUp ledger.Amount
-	for place := uint32(0); ledger.PlacePrice(ledger.KindWork, place) <= offered; place++ {
+	var flood, later []ledger.Transfer
+	for place := uint32(0); ledger.PlacePrice(ledger.KindWork, place) <= money; place++ {
 		price := ledger.PlacePrice(ledger.KindWork, place)
-		flood, tiedUp = append(flood, net.Pay(0, ledger.StakingAccount, price)), tiedUp+price
+		flood, money = append(flood, net.Pay(0, ledger.StakingAccount, price)), money-price
 	}
-	for range 9*tiedUp/offered + 1 {
-		others = append(others, net.Pay(1, ledger.StakingAccount, offered))
+	for range others {
+		later = append(later, net.Pay(1, ledger.StakingAccount, each))
 	}
-	if slices.Contains(node.Mine(node.GenesisBlock(), others...).Body.Outcomes, ledger.Declined) {
-		t.Fatal("they are declined even if they come first")
+	for _, outcome := range node.Mine(node.Mine(node.GenesisBlock(), flood...), later...).Body.Outcomes {
+		if outcome == ledger.Applied {
+			applied++
+		}
 	}
+	return applied
+}
+
+func TestATenthOfTheMoneyDoesNotShutOutManySmallerValidatorsWhoComeLater(t *testing.T) {
+	const money, offered = 10_296 * ledger.DepositMin, 64*ledger.DepositMin - 1
+	const others = int(9*money/offered) + 1
+	if applied := afterAFlood(t, money, others, offered); applied != others {
+		t.Errorf("deposits of %s in all let in %d of %d, of %s each", money, applied, others, offered)
+	}
+}
+
+// The money would fill the set with stakes of half their size. Going by size alone, it would take twice as much to keep them out.
+func TestKnownIssueWhoeverComesFirstShutsOutValidatorsWithUnderA4096thOfItsMoney(t *testing.T) {
+	const money, offered = ledger.QueueMax * ledger.DepositMin, 2*ledger.DepositMin - 1
 	var symptom error
-	if !slices.Contains(node.Mine(node.Mine(node.GenesisBlock(), flood...), others...).Body.Outcomes, ledger.Applied) {
-		symptom = fmt.Errorf("deposits of %s in all shut out %d of %s each", tiedUp, len(others), offered)
+	if afterAFlood(t, money, 10, offered) == 0 {
+		symptom = fmt.Errorf("deposits of %s in all shut out every one of %s", money, offered)
 	}
 	knownissue.Shows(t, symptom)
 }

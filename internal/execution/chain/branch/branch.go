@@ -55,10 +55,14 @@ func (b Branch) Child(record *archive.Record, contents blocktree.Contents) *Node
 	validated := *record
 	validated.Validated = true
 	ancestors, _ := b.Last.ancestors.Append(ledger.AncestorLeaf(record.Hash))
-	return &Node{
+	n := &Node{
 		Record: &validated, Indexed: archive.Indexed{Block: contents.Block, IDs: contents.IDs},
 		ancestors: ancestors, parentAncestors: b.Last.ancestors, queue: b.Last.queue.after(contents.Block),
 	}
+	if len(n.queue.waiting) > len(b.Last.queue.waiting) {
+		n.queueWeight = len(n.queue.waiting) / copiesPerTransfer
+	}
+	return n
 }
 
 // Prescribe fills in all that a child's ancestors decide, given its kind and time: the ancestors root, the
@@ -116,10 +120,7 @@ func (b Branch) fault(contents blocktree.Contents, want *ledger.Block, included 
 		return fmt.Errorf("it must hand over the next %d deposits, and leave the cursor at %v",
 			len(want.Body.Requests), want.Header.StakeCursor)
 	}
-	// Counted first, since its outcomes have not been checked yet, and the root is only for a list that fits.
-	after := b.Last.queue.after(contents.Block)
-	if body.Queue.Waiting != want.Body.Queue.Waiting || len(after.waiting) > ledger.QueueMax ||
-		body.Queue.Root != after.root() {
+	if body.Queue.Waiting != want.Body.Queue.Waiting || body.Queue.Root != b.QueueRootAfter(contents.Block) {
 		return fmt.Errorf("it misstates the queue of deposits, in which %d wait before its own", want.Body.Queue.Waiting)
 	}
 	return InShares(runtime.GOMAXPROCS(0), len(contents.IDs), func(from, to int) error {

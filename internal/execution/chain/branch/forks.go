@@ -27,6 +27,8 @@ const (
 	// A branch of payloads that outgrows these takes the tip with it, well before its first nodes are dropped.
 	BlocksMax    = nodesMax / 3
 	TransfersMax = ledger.TransfersMax
+	// So many deposits in a node's own queue weigh as one transfer: copies of its parent's, or read from the disk with their memos.
+	copiesPerTransfer, readsPerTransfer = 16, 4
 )
 
 // Node is a validated block with its state in memory.
@@ -40,6 +42,7 @@ type Node struct {
 	// ancestors includes the block itself, so it is what a child commits to.
 	ancestors, parentAncestors merkle.Accumulator
 	queue                      *stakeQueue
+	queueWeight                int // In transfers. It is zero if the queue shares another node's memory.
 	// idSet is made only for the few blocks that get a child before they are canonical.
 	idSet map[wire.Hash]struct{}
 }
@@ -115,13 +118,16 @@ func (f *Forks) DropSides() {
 // Trim enforces the bounds on what is kept. The tip always stays.
 func (f *Forks) Trim() {
 	t, excess, excessTransfers := f.tree, len(f.Nodes)-nodesMax, f.transfers()-nodeTransfersMax
+	for _, n := range f.Nodes {
+		excessTransfers += n.queueWeight
+	}
 	f.Nodes = slices.DeleteFunc(f.Nodes, func(n *Node) bool {
 		// The last node of a run weighs as one block, and holds the changes of them all.
 		settled := n.Header.Height < t.Meta.Decided || t.Final != nil && n.Header.Height < t.Final.Header.Height
 		if n.Hash == t.Tip.Hash || !settled && excess <= 0 && excessTransfers <= 0 {
 			return false
 		}
-		excess, excessTransfers = excess-1, excessTransfers-int(n.Header.TransferCount)
+		excess, excessTransfers = excess-1, excessTransfers-int(n.Header.TransferCount)-n.queueWeight
 		return true
 	})
 }
@@ -132,8 +138,15 @@ func (f *Forks) Canonical(record *archive.Record, accounts *state.View) *Node {
 	if err != nil {
 		f.db.Fatal(f.db.Corrupt(fmt.Errorf("block %s is canonical, but %w", record.Ref(), err)))
 	}
-	queue := newStakeQueue(QueueAfter(f.archive, &record.Header))
-	return &Node{Record: record, Accounts: accounts, ancestors: ancestors, queue: queue}
+	n := &Node{Record: record, Accounts: accounts, ancestors: ancestors}
+	// A long undo must not read a long queue for each block.
+	if tip := f.Get(f.tree.Tip.Hash); tip != nil && tip.Header.Kind == ledger.KindWork && tip.Header.Parent == record.Hash {
+		n.queue = tip.queue.upTo(record.Header.Height)
+	} else {
+		n.queue = newStakeQueue(QueueAfter(f.archive, &record.Header))
+		n.queueWeight = len(n.queue.waiting) / readsPerTransfer
+	}
+	return n
 }
 
 // Tip returns the branch that ends at the tip.

@@ -14,28 +14,36 @@ import (
 // stakeQueue is the deposits that wait, after some block, for a payload to hand them to the consensus
 // layer. It is never changed, so a block that leaves it alone shares its parent's.
 type stakeQueue struct {
-	waiting []archive.Request // Oldest first, and at most [ledger.QueueMax].
+	waiting []archive.Request // Oldest first, and at most [ledger.MinedQueueMax].
 	root    func() wire.Hash
 }
 
 func newStakeQueue(waiting []archive.Request) *stakeQueue {
-	return &stakeQueue{waiting: waiting, root: sync.OnceValue(func() wire.Hash { return QueueRoot(waiting) })}
+	return &stakeQueue{waiting: waiting, root: sync.OnceValue(func() wire.Hash { return QueueRoot(waiting, wire.Hash{}) })}
 }
 
-// QueueRoot is what a body commits to, of the deposits that wait after it.
-func QueueRoot(waiting []archive.Request) wire.Hash {
-	if len(waiting) == 0 {
-		return wire.Hash{}
+// QueuePage is how many deposits are hashed, and sent to a peer, at a time.
+const QueuePage = ledger.QueueMax
+
+// QueueRoot is what a body commits to, of the deposits that wait after it. Each page's hash covers the root of
+// the pages behind it, so a peer can check them one by one. rest is the root of any that lie behind waiting.
+func QueueRoot(waiting []archive.Request, rest wire.Hash) wire.Hash {
+	for _, page := range slices.Backward(slices.Collect(slices.Chunk(waiting, QueuePage))) {
+		encoded := wire.MustMarshal(&struct {
+			Waiting []archive.Request `ssz-max:"8192"`
+		}{page})
+		if rest.IsZero() {
+			rest = wire.Sum("larchmont/stake-queue/v1", encoded)
+		} else {
+			rest = wire.Sum("larchmont/stake-queue-page/v1", rest[:], encoded)
+		}
 	}
-	list := struct {
-		Waiting []archive.Request `ssz-max:"8192"`
-	}{waiting}
-	return wire.Sum("larchmont/stake-queue/v1", wire.MustMarshal(&list))
+	return rest
 }
 
 // QueueAfter reads the queue after a canonical block. A work block's cursor is zero, so it has every deposit.
 func QueueAfter(history *archive.Archive, header *ledger.Header) []archive.Request {
-	return history.Requests(header.StakeCursor, header.Height, ledger.QueueMax)
+	return history.Requests(header.StakeCursor, header.Height, ledger.MinedQueueMax)
 }
 
 // QueueRootAfter is the root of the queue that a child leaves.
@@ -49,6 +57,14 @@ func (q *stakeQueue) from(cursor ledger.StakeCursor) []archive.Request {
 		return cmp.Or(cmp.Compare(r.At.Height, at.Height), cmp.Compare(r.At.Index, at.Index))
 	})
 	return q.waiting[i:]
+}
+
+// upTo returns the queue as it was after an earlier work block. None may have been handed over since.
+func (q *stakeQueue) upTo(height uint64) *stakeQueue {
+	if later := len(q.from(ledger.StakeCursor{Height: height + 1})); later > 0 {
+		return newStakeQueue(q.waiting[:len(q.waiting)-later])
+	}
+	return q
 }
 
 // after returns the queue that a child block leaves.

@@ -153,6 +153,6 @@ func (m *Moment) DepositsUpTo(height uint64) ([]ledger.StakeRequest, error) {
 	if height > 0 && m.Final != nil && max(m.Meta.From, m.Meta.SnapshotAt) > m.Meta.Terminal.Height {
 		return nil, fmt.Errorf("%w: its own begins after the handoff", blocktree.ErrNoHistory)
 	}
-	mined := m.Archive.Requests(ledger.StakeCursor{}, height, ledger.QueueMax)
+	mined := m.Archive.Requests(ledger.StakeCursor{}, height, ledger.MinedQueueMax)
 	return slices.Concat(m.reader.config.Genesis.Deposits, archive.WithoutPlaces(mined)), nil
 }

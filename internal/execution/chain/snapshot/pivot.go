@@ -28,8 +28,10 @@ type Pivot struct {
 	// Ancestors sums up the blocks before Oldest, and Hashes lists those from it to Block's parent.
 	Ancestors merkle.Accumulator
 	Hashes    []wire.Hash `ssz-max:"131072"`
-	// Queue is the deposits that wait after Block, to which its body commits.
-	Queue []archive.Request `ssz-max:"8192"`
+	// Queue is the deposits that wait after Block, to which its body commits. One message holds a page of them,
+	// and QueueRest is then the root of those that lie behind, or zero.
+	Queue     []archive.Request `ssz-max:"8192"`
+	QueueRest wire.Hash
 	// Terminal, with its proof to Block's AncestorsRoot, is set if Block is staked.
 	Terminal     ledger.Header
 	TerminalPath []wire.Hash `ssz-max:"64"`
@@ -78,6 +80,21 @@ func gather(history *archive.Archive, record *archive.Record, meta *archive.Meta
 	return pivot, err
 }
 
+// KeepPage leaves of a whole queue only the page that begins at a place.
+func (pivot *Pivot) KeepPage(from uint32) {
+	left := pivot.Queue[min(uint64(from), uint64(len(pivot.Queue))):]
+	count := min(len(left), branch.QueuePage)
+	pivot.Queue, pivot.QueueRest = left[:count], branch.QueueRoot(left[count:], wire.Hash{})
+}
+
+// CheckNextPage checks that a peer's pivot holds the page of the queue that comes next.
+func (pivot *Pivot) CheckNextPage(next *Pivot) error {
+	if len(next.Queue) == 0 || branch.QueueRoot(next.Queue, next.QueueRest) != pivot.QueueRest {
+		return errors.New("that is not the next page of the pivot's queue of deposits")
+	}
+	return nil
+}
+
 // ReachesBack reports whether history from oldest on is enough to judge a child of header.
 func ReachesBack(header, oldest *ledger.Header) bool {
 	return oldest.Height == 0 || oldest.TimeMs+ledger.LifetimeMaxMs <= header.Expiries.Cursor.AtMs
@@ -100,7 +117,7 @@ func (pivot *Pivot) Check(t *blocktree.Tree, trusted wire.Hash) error {
 	if !ancestors.Matches(header.AncestorsRoot, header.Height) {
 		return errors.New("the pivot's hashes are not its block's ancestors")
 	}
-	if branch.QueueRoot(pivot.Queue) != pivot.Block.Body.Queue.Root {
+	if branch.QueueRoot(pivot.Queue, pivot.QueueRest) != pivot.Block.Body.Queue.Root {
 		return errors.New("the pivot's queue of deposits is not its block's")
 	}
 	if !ReachesBack(header, oldest) {
