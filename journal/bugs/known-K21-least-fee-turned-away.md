@@ -1,4 +1,4 @@
-# Bids that are never paid keep a refund out (partly open)
+# Bids that are never paid keep a refund out
 
 **How it showed.** A payer replaced a mempool of 4,096 every four blocks, with bids that the proposer refused. The least fee was turned away before each of 20 blocks, none of which held a bid. The suggested fee got in.
 A refund could pay only the least fee, so it waited for as long as that lasted.
@@ -31,4 +31,9 @@ A payer who lets the crowd fall below half at one block in four starts the count
 A third reader played whole nodes in virtual time, with the rotation and without. With mempools of 600, floods of 400 a second before and after the handoff, and a cut or a stall, none was ever clogged, and every promise held.
 With every builder altered to stop at 100 transfers, mempools of 1,000 were clogged. Every promise still held. But 300 transfers at ten times the least fee lost a place 52 times on four nodes, against never without the rotation, and traffic rose by a quarter.
 Virtual time strains no node, so the lifted pace was not played. [A newcomer could lose its place at once](review-mempool-a-clog-displaces-a-newcomer.md), which is mended.
-A flood that pays for one small block in four is still open: `TestKnownIssueAFewPaidTransfersKeepTheLeastFeeOutOfNearlyEmptyBlocks`.
+
+A flood that paid for 512 transfers in one block of four still kept the least fee out of all 20 blocks. That passed for a slow builder's full block, and began the count again.
+Now a builder that runs out of room or time says so at the end of its header's `Signal`, and a block of under 8,192 has no price without that. And a block with a price takes only one off the count.
+So a payer must fill about every second block, which is a real backlog. `TestAFewPaidTransfersDoNotKeepTheLeastFeeOutOfNearlyEmptyBlocks` plays that flood, and one with 512 in every block.
+In `TestOneFullBlockInFourDoesNotKeepTheLeastFeeOutOfTheOthers` a proposer lies, and the least fee is turned away only just after its blocks. Both fail without the fix. No encoding or rule of validity changes.
+The cost, by arithmetic: in a real backlog, proposers with a third of the stake who make empty blocks have mempools clogged after 3 blocks in 100, where it was 1. This was not played on whole nodes.

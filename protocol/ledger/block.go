@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -56,7 +57,7 @@ type Header struct {
 	Expiries    Expiries    // Zero in the genesis block.
 	Version     Version     // Of the rules that the block keeps. It is never below its parent's.
 	// Signal is the maker's to choose. Upgraded nodes put the digest of their handoff settings
-	// here, so operators can count the blocks still made on old rules.
+	// here, so operators can count the blocks still made on old rules. Its end may say that the block [Header.IsFull].
 	Signal wire.Hash
 	Nonce  uint64 // Last, so that a miner changes only the tail of the encoding.
 }
@@ -69,6 +70,20 @@ func (h *Header) Hash() wire.Hash { return wire.Sum(HeaderDomain, wire.MustMarsh
 
 // Ref returns the block's height and hash.
 func (h *Header) Ref() Ref { return Ref{Height: h.Height, Hash: h.Hash()} }
+
+// fullMark replaces the end of a full block's Signal.
+const fullMark = "\xff\xff\xff\xff\xff\xff\xff\xff"
+
+// MarkFull says that the block's maker stopped for lack of room or time, and not of transfers.
+func (h *Header) MarkFull() { copy(h.Signal[len(h.Signal)-len(fullMark):], fullMark) }
+
+// IsFull reports what [Header.MarkFull] says. It is only the maker's word, and no rule depends on it.
+func (h *Header) IsFull() bool { return bytes.HasSuffix(h.Signal[:], []byte(fullMark)) }
+
+// Signals reports whether the block's maker had the handoff settings of that digest, which is zero for the old rules.
+func (h *Header) Signals(digest wire.Hash) bool {
+	return bytes.HasPrefix(h.Signal[:], digest[:len(digest)-len(fullMark)])
+}
 
 // Ref points at a block. The zero Ref points at none.
 type Ref struct {

@@ -27,6 +27,8 @@ func TestALateBuilderStopsButNotWithAnEmptyBlock(t *testing.T) {
 		want       uint32
 	}{
 		"in time":                         {backlog, time.Now().Add(time.Hour), 0, ledger.TransfersMax},
+		"with room to spare":              {backlog[:1000], time.Now().Add(time.Hour), 0, 1000},
+		"late, with none left":            {backlog[:512], time.Now(), 0, 512},
 		"late":                            {backlog, time.Now(), 0, 512},
 		"late, behind some it cannot use": {slices.Concat(expired, backlog), time.Now(), 0, 512},
 		"late, but with time of its own":  {backlog, time.Now(), time.Hour, ledger.TransfersMax},
@@ -40,6 +42,9 @@ func TestALateBuilderStopsButNotWithAnEmptyBlock(t *testing.T) {
 		}
 		if block.Header.TransferCount != c.want {
 			t.Errorf("%s: it holds %d transfers, want %d", name, block.Header.TransferCount, c.want)
+		}
+		if full := len(c.candidates) > int(c.want); block.Header.IsFull() != full || !block.Header.Signals(node.Digest()) {
+			t.Errorf("%s: its signal is %s", name, block.Header.Signal)
 		}
 	}
 }

@@ -143,7 +143,7 @@ func (s *Server) getTree(w http.ResponseWriter, _ *http.Request) error {
 		tree.Blocks[i] = rest.TreeBlock{
 			View: rest.View(recent[i].View), Height: header.Height, Hash: recent[i].Hash, ParentHash: header.Parent, TimeMs: header.TimeMs,
 			Kind: header.Kind.String(), TotalWork: header.TotalWork, Transfers: int(header.TransferCount),
-			Terminal: rule.Terminal(header), OldRules: header.Signal.IsZero(),
+			Terminal: rule.Terminal(header), OldRules: header.Signals(wire.Hash{}),
 		}
 	}
 	return writeJSON(w, http.StatusOK, &tree)

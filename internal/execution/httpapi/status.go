@@ -146,10 +146,10 @@ func (s *Server) sampleWork(last *ledger.Header, untilMs uint64, digest wire.Has
 			break
 		}
 		work.SampleBlocks++
-		if first.Signal.IsZero() {
+		if first.Signals(wire.Hash{}) {
 			work.OldRulesBlocks++
 		}
-		if first.Signal == digest {
+		if first.Signals(digest) {
 			work.AgreeingBlocks++
 		}
 		first = parent

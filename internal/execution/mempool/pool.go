@@ -260,7 +260,7 @@ func (p *Pool) include(block *ledger.Block, ids []wire.Hash) {
 	p.movedAt = p.config.Clock.Mono()
 	p.skipped, p.headHeight = p.skipped || block.Header.Height > p.headHeight+1, block.Header.Height
 	p.headTimeMs, p.blockSizes[block.Header.Height%soonBlocks] = block.Header.TimeMs, len(ids)
-	p.blockPrices[block.Header.Height%soonBlocks] = p.priceOf(block.Body.Transfers, ids)
+	p.blockPrices[block.Header.Height%soonBlocks] = p.priceOf(block, ids)
 	p.waiting.blocks++
 	p.setCredible()
 	for i, id := range ids {

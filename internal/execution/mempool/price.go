@@ -16,7 +16,7 @@ import (
 // Time tells the rest. A transfer is stranded if it has waited through the last few blocks, though each had room
 // for it or took a lower fee. It is still offered to peers, but is the first to lose its place, and holds no client back.
 //
-// A payer can renew its bids before they are that old. So the pool as a whole is clogged if each of the last few blocks had
+// A payer can renew its bids before they are that old. So the pool as a whole is clogged if most blocks lately had
 // room, and yet left a crowd here. Then no fee proves anything, and places change hands in rotation.
 
 const (
@@ -31,11 +31,12 @@ const (
 
 // priceOf returns the bucket of the lowest fee that a block took, or zero if it would have taken any.
 //
-// A header does not say whether its builder ran out of time. But the blocks of a backlog consist mostly of what earlier
-// blocks left out. Size alone would not do: on a busy day clients who pay the suggested fee would bear out the next step
-// with every block. A transfer that is not waiting here may have waited elsewhere.
-func (p *Pool) priceOf(transfers []ledger.Transfer, ids []wire.Hash) bucket {
-	if len(transfers) < pricedTransfersMin {
+// A small block must say that its builder ran out of time, or a payer could pass a few transfers off as a full one.
+// And the blocks of a backlog consist mostly of what earlier blocks left out. Without that test, on a busy day clients who pay
+// the suggested fee would bear out the next step with every block. A transfer that is not waiting here may have waited elsewhere.
+func (p *Pool) priceOf(block *ledger.Block, ids []wire.Hash) bucket {
+	transfers := block.Body.Transfers
+	if len(transfers) < pricedTransfersMin || len(transfers) < pricedTransfersSure && !block.Header.IsFull() {
 		return 0
 	}
 	prompt := 0
@@ -86,12 +87,17 @@ func (q *queues) passedOverVictim(newcomer bucket) slot {
 func (q *queues) missed(e *entry) uint16 { return q.blocks - e.cameAfter }
 
 // noteClog judges a block, once its transfers have left. A crowd is half of the fewest at which anyone is turned away.
+//
+// A block with a price ends a clog, but takes only one off the count. If the count began again, one such block in four
+// would keep the least fee out of the other three.
 func (p *Pool) noteClog(price bucket) {
-	q := p.waiting
-	if price == 0 && q.places() > p.lastBlocksTransfers() && 2*q.places() >= min(p.config.TransfersMax, strainedBacklogMin) {
-		q.cloggedBlocks = min(q.cloggedBlocks+1, soonBlocks)
-	} else {
+	switch q := p.waiting; {
+	case q.places() <= p.lastBlocksTransfers() || 2*q.places() < min(p.config.TransfersMax, strainedBacklogMin):
 		q.cloggedBlocks = 0
+	case price == 0:
+		q.cloggedBlocks = min(q.cloggedBlocks+1, soonBlocks)
+	case q.cloggedBlocks > 0:
+		q.cloggedBlocks--
 	}
 }
 

@@ -2,25 +2,25 @@ package mempool
 
 import (
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // split is a node that takes clients' transfers, and one that makes every block.
 type split struct {
 	gateway, proposer *bench
 	height            uint64
+	fullFrom          int // The proposer says that a block of so many transfers is full.
 }
 
 func newSplit(t *testing.T, size int) *split {
-	return &split{gateway: newBench(t, size, vfs.NewMem()), proposer: newBench(t, size, vfs.NewMem())}
+	return &split{gateway: newBench(t, size, vfs.NewMem()), proposer: newBench(t, size, vfs.NewMem()), fullFrom: ledger.TransfersMax}
 }
 
 // nextBlock relays what the gateway has taken, and makes a block of all that can pay.
@@ -38,7 +38,9 @@ func (s *split) nextBlock() {
 	for _, b := range []*bench{s.gateway, s.proposer} {
 		b.nowMs += 2000
 		block := b.block(transfers...)
-		block[0].Block.Header.Height = s.height
+		if block[0].Block.Header.Height = s.height; len(transfers) < s.fullFrom {
+			block[0].Block.Header.Signal = wire.Hash{}
+		}
 		b.HeadMoved(nil, block)
 		b.tick()
 	}
@@ -262,30 +264,38 @@ func TestInACloggedPoolAFewCheapTransfersCannotDisplaceANewcomer(t *testing.T) {
 	}
 }
 
-// One block in four holds a few paid transfers that the gateway has not seen, which passes for a price.
-func TestKnownIssueAFewPaidTransfersKeepTheLeastFeeOutOfNearlyEmptyBlocks(t *testing.T) {
+// refusals plays a flood that no proposer takes, beside so many paid transfers in one block of every few. The gateway has
+// not seen those. It counts the blocks before which the least fee was turned away.
+func (s *split) refusals(blocks, paid, every int) (count int) {
+	s.bidForFree(1, s.gateway.config.TransfersMax, 2)
+	for block := range blocks {
+		for i := 0; i < paid && block%every == 0; i++ {
+			s.proposer.mustSubmit(s.gateway.bidding(3, 2))
+		}
+		count += 1 - len(s.gateway.fill(2, 1))
+		s.nextBlock()
+	}
+	if err := s.gateway.submit(s.gateway.bidding(4, s.gateway.SuggestedFee())); err != nil {
+		s.gateway.t.Errorf("even the suggested fee is refused: %v", err)
+	}
+	return count
+}
+
+func TestAFewPaidTransfersDoNotKeepTheLeastFeeOutOfNearlyEmptyBlocks(t *testing.T) {
 	const size, blocks = 2 * soonTransfersMin, 5 * soonBlocks
-	refusals := func(paid int) (count int) {
-		s := newSplit(t, size)
-		s.bidForFree(1, size, 2)
-		for block := range blocks {
-			for i := 0; i < paid && block%soonBlocks == 0; i++ {
-				s.proposer.mustSubmit(s.gateway.bidding(3, 2))
-			}
-			count += 1 - len(s.gateway.fill(2, 1))
-			s.nextBlock()
+	for _, c := range []struct{ paid, every int }{{pricedTransfersMin - 1, soonBlocks}, {pricedTransfersMin, soonBlocks}, {pricedTransfersMin, 1}} {
+		if count := newSplit(t, size).refusals(blocks, c.paid, c.every); count > soonBlocks {
+			t.Errorf("with %d paid in one block of %d, the least fee was turned away before %d of %d", c.paid, c.every, count, blocks)
 		}
-		if err := s.gateway.submit(s.gateway.bidding(4, s.gateway.SuggestedFee())); err != nil {
-			t.Fatalf("even the suggested fee is refused: %v", err)
-		}
-		return count
 	}
-	if count := refusals(pricedTransfersMin - 1); count > soonBlocks {
-		t.Fatalf("the control was turned away %d times", count)
+}
+
+// The payer is a proposer too, and says that its blocks were full.
+func TestOneFullBlockInFourDoesNotKeepTheLeastFeeOutOfTheOthers(t *testing.T) {
+	const size, blocks = 2 * soonTransfersMin, 10 * soonBlocks
+	s := newSplit(t, size)
+	s.fullFrom = pricedTransfersMin
+	if count := s.refusals(blocks, pricedTransfersMin, soonBlocks); count > 2*soonBlocks+blocks/soonBlocks {
+		t.Errorf("the least fee was turned away before %d of %d blocks", count, blocks)
 	}
-	var symptom error
-	if refusals(pricedTransfersMin) == blocks {
-		symptom = fmt.Errorf("the least fee was turned away before each of %d blocks, of which three in four were empty", blocks)
-	}
-	knownissue.Shows(t, symptom)
 }

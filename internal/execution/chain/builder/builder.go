@@ -162,7 +162,10 @@ func (b *Builder) fill(block *ledger.Block, executor *apply.Executor, included b
 		request.FillUntil = soonest
 	}
 	for step := range request.steps(min(fillStep, room)) {
-		if len(ids) == room || request.outOfTime(len(ids)) {
+		if len(step) == 0 || len(ids) == room {
+			break
+		} else if request.outOfTime(len(ids)) {
+			block.Header.MarkFull()
 			break
 		}
 		candidateIDs, candidates := b.screen(step, block.Header.TimeMs, included)
@@ -179,6 +182,9 @@ func (b *Builder) fill(block *ledger.Block, executor *apply.Executor, included b
 			taken[id], ids = true, append(ids, id)
 			body.Transfers, body.Outcomes = append(body.Transfers, candidates[i]), append(body.Outcomes, outcome)
 		}
+	}
+	if len(ids) == room {
+		block.Header.MarkFull()
 	}
 	if len(body.Withdrawals) > ledger.WithdrawalsMax {
 		return nil, fmt.Errorf("%d withdrawals were asked for, and %d fit", len(body.Withdrawals), ledger.WithdrawalsMax)
