@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strconv"
@@ -237,6 +238,57 @@ func TestAFeedBegunBeforeTheHandoffPassesOverPrunedBlocksOnlyIfTheyAreOlder(t *t
 			})
 			if got := strings.Join(heard, " "); got != want || errors.Is(err, ErrHistoryMissing) != (prunedBelow == 19) {
 				t.Errorf("pruned below %d, it heard of %s, and ended with %v", prunedBelow, got, err)
+			}
+		})
+	}
+}
+
+// The search for a moment looks far back, where the honest node has pruned, though the answer is recent.
+func TestALiarCannotKeepARecentBlockFromBeingFoundOnAPrunedChain(t *testing.T) {
+	for name, lie := range map[string]func(*http.Request) any{
+		"control":         refusing(rest.CodeHistoryUnavailable).answer,
+		"it says busy":    refusing(rest.CodeBusy).answer,
+		"it says nothing": func(r *http.Request) any { <-r.Context().Done(); return nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+				chain := newGrowing(1000, time.Second, 0)
+				keeping := func(older func(*http.Request) any) fake {
+					return fake{answer: func(r *http.Request) any {
+						if from, err := strconv.Atoi(r.URL.Query().Get("from")); err == nil && from < 800 {
+							return older(r)
+						}
+						return chain.run(r)
+					}}
+				}
+				c := v.connect(t, trusting, keeping(lie), keeping(refusing(rest.CodeHistoryUnavailable).answer))
+				if got, err := LastBefore(ctx, c, chain.began.Add(-100*time.Second), 1000); err != nil || got.Height != 899 {
+					t.Errorf("after %s it gave block %d: %v", time.Since(chain.began), got.Height, err)
+				}
+				_, err := LastBefore(t.Context(), c, chain.began.Add(-300*time.Second), 1000)
+				if err == nil || errors.Is(err, ErrHistoryMissing) != (name == "control") {
+					t.Errorf("for a block that is pruned: %v", err)
+				}
+			})
+		})
+	}
+}
+
+func TestTheBlockBeforeAMomentIsFoundHoweverSlowTheArchiveIs(t *testing.T) {
+	for seed := range uint64(40) {
+		simulate(t, func(_ context.Context, t *testing.T, v vectors) {
+			chain, dice := newGrowing(64, time.Hour, 0), rand.New(rand.NewPCG(seed, 0))
+			want, slowest := dice.Uint64N(65), []time.Duration{time.Second, 8 * time.Second, 50 * time.Second}[seed%3]
+			archive := fake{answer: func(r *http.Request) any {
+				if !sleep(r.Context(), slowest) {
+					return nil
+				}
+				return chain.run(r)
+			}}
+			c := v.connect(t, trusting, refusing(rest.CodeHistoryUnavailable), archive)
+			at := chain.began.Add(time.Duration(int(want)-64)*time.Hour + time.Minute)
+			if got, err := LastBefore(t.Context(), c, at, 64); err != nil || got.Height != want {
+				t.Errorf("seed %d gave block %d for %d: %v", seed, got.Height, want, err)
 			}
 		})
 	}

@@ -164,12 +164,13 @@ func (c *Client) findEnd(ctx context.Context, began time.Time) (end chainEnd, _ 
 	}
 }
 
-// FinalBlock returns the block at a height from the first node that proves it final.
+// FinalBlock returns the block at a height from the first node that proves it final. The error is
+// [ErrHistoryMissing] only if every upgraded node says that it lacks that block.
 func (c *Client) FinalBlock(ctx context.Context, height uint64) (*ledger.Block, error) {
 	if err := c.ready(); err != nil {
 		return nil, err
 	}
-	return first(ctx, c, func(ctx context.Context, node Node) (*ledger.Block, error) {
+	block, err := first(ctx, c, func(ctx context.Context, node Node) (*ledger.Block, error) {
 		blocks, err := c.runFrom(ctx, node, fmt.Sprintf("from=%d&limit=1", height))
 		if err != nil {
 			return nil, err
@@ -179,6 +180,10 @@ func (c *Client) FinalBlock(ctx context.Context, height uint64) (*ledger.Block, 
 		}
 		return &blocks[0], nil
 	})
+	if allLackHistory(err) {
+		err = fmt.Errorf("block %d: %w: %w", height, ErrHistoryMissing, err)
+	}
+	return block, err
 }
 
 // FinalBlocks is a source of proved blocks. A [Client] is one.
@@ -188,27 +193,38 @@ type FinalBlocks interface {
 }
 
 // LastBefore returns the highest block, up to a finalized height, that is timed before at. If there is none it
-// returns height 0 with no hash. If the nodes have pruned that block, the error is their refusal.
+// returns height 0 with no hash. If no node gives that block, the error is that of [Client.FinalBlock].
+//
+// Its guesses may fall far back, where the honest nodes have pruned and a liar can say anything or nothing. So a
+// block that does not come soon is taken to be too old. Only one that may be the answer itself is waited for.
 func LastBefore(ctx context.Context, source FinalBlocks, at time.Time, height uint64) (rest.BlockRef, error) {
-	found, pruned := rest.BlockRef{View: rest.ViewFinalized}, error(nil)
-	for low, high := uint64(0), height; low < high; {
-		middle := (low + high + 1) / 2
-		if low == 0 && high == height {
-			middle = high // For "now" it is nearly always the answer.
+	found, patience := rest.BlockRef{View: rest.ViewFinalized}, answerTimeout
+	// The answer lies from found up to high, and is guessed to be no lower than low. For "now" it is nearly always high.
+	for low, high := height, height; found.Height < high; {
+		middle, began := (low+high+1)/2, time.Now()
+		call, cancel := context.WithCancel(ctx)
+		impatience := time.AfterFunc(patience, cancel)
+		if low == high {
+			impatience.Stop()
 		}
-		switch block, err := source.FinalBlock(ctx, middle); {
-		case hasCode(err, rest.CodeHistoryUnavailable):
-			low, pruned = middle, err // The answer may yet be among the later blocks.
-		case err != nil:
+		block, err := source.FinalBlock(call, middle)
+		impatience.Stop()
+		switch cancel(); {
+		case err != nil && (low == high || ctx.Err() != nil):
 			return found, err
+		case err != nil:
+			low = middle
+			continue
 		case int64(block.Header.TimeMs) < at.UnixMilli():
-			low, pruned = middle, nil
-			found.Height, found.Hash, found.TimeMs = middle, block.Header.Hash(), block.Header.TimeMs
+			low, found.Height, found.Hash, found.TimeMs = middle, middle, block.Header.Hash(), block.Header.TimeMs
+		case low == high:
+			low, high = found.Height, middle-1
 		default:
 			high = middle - 1
 		}
+		patience = max(patience, 2*time.Since(began)) // The line may be slow.
 	}
-	return found, pruned
+	return found, nil
 }
 
 // FollowBlocks calls visit with every finalized block from a height on, in order and once, a few at a
@@ -241,7 +257,7 @@ func (c *Client) FollowBlocks(ctx context.Context, height uint64, visit func([]l
 		case run := <-f.runs:
 			blocks := f.take(run)
 			if len(blocks) == 0 {
-				if f.historyMissing() {
+				if allLackHistory(f.errs...) {
 					return fmt.Errorf("block %d: %w", f.next, ErrHistoryMissing)
 				}
 				continue
@@ -305,11 +321,18 @@ func (f *follower) take(run fetched) []ledger.Block {
 	return blocks
 }
 
-// historyMissing needs every node to say so. One that is merely down may be the honest one.
-func (f *follower) historyMissing() bool {
-	lacks := func(err error) bool { return hasCode(err, rest.CodeHistoryUnavailable) }
-	return slices.ContainsFunc(f.errs, lacks) &&
-		!slices.ContainsFunc(f.errs, func(err error) bool { return !lacks(err) && !errors.Is(err, errLegacy) })
+// allLackHistory needs every node to say so. One that is merely down may be the honest one. The errors may be joined.
+func allLackHistory(errs ...error) (some bool) {
+	for i := 0; i < len(errs); i++ {
+		if joined, ok := errs[i].(interface{ Unwrap() []error }); ok { //nolint:errorlint // Only the outer join is of nodes.
+			errs = slices.Concat(errs, joined.Unwrap())
+		} else if hasCode(errs[i], rest.CodeHistoryUnavailable) {
+			some = true
+		} else if !errors.Is(errs[i], errLegacy) {
+			return false
+		}
+	}
+	return some
 }
 
 func (c *Client) run(ctx context.Context, i int, query string) ([]ledger.Block, error) {

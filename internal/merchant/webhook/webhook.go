@@ -204,7 +204,7 @@ func (f *follower) beginLate(ctx context.Context) (client.Cursor, error) {
 			from := client.Cursor{Height: older.Height + 1}
 			return from, f.save(from.String())
 		}
-		if problem, ok := errors.AsType[*rest.Problem](err); ok && problem.Code == rest.CodeHistoryUnavailable {
+		if errors.Is(err, client.ErrHistoryMissing) {
 			return client.Cursor{}, fmt.Errorf("%s is from a run that ended before any node answered, so reading begins "+
 				"an hour before that run: %w; if nobody can have paid since, delete that file", f.CursorFile, client.ErrHistoryMissing)
 		}

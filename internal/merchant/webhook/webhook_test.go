@@ -55,7 +55,7 @@ func (c chain) FinalHeight(context.Context) (uint64, error) { return uint64(len(
 // FinalBlock dates the last block now, and each other 40 minutes before the next.
 func (c chain) FinalBlock(_ context.Context, height uint64) (*ledger.Block, error) {
 	if height < c.prunedBelow {
-		return nil, rest.NewProblem(rest.CodeHistoryUnavailable, "")
+		return nil, client.ErrHistoryMissing
 	}
 	at := time.Now().Add(-time.Duration(len(c.payees)-int(height)) * 40 * time.Minute)
 	return &ledger.Block{Header: ledger.Header{Height: height, TimeMs: uint64(at.UnixMilli())}}, nil
@@ -344,17 +344,18 @@ func TestAFirstRunWithTheWrongNetworkFileLeavesNoCursorOfThatChain(t *testing.T)
 	}
 }
 
-// faltering is a feed whose nodes are busy when they are first asked for a block.
+// faltering is a feed whose nodes refuse when they are first asked for a block.
 type faltering struct {
 	chain
 
+	code  rest.Code
 	asked bool
 }
 
 func (f *faltering) FinalBlock(ctx context.Context, height uint64) (*ledger.Block, error) {
 	if !f.asked {
 		f.asked = true
-		return nil, rest.NewProblem(rest.CodeBusy, "")
+		return nil, rest.NewProblem(f.code, "")
 	}
 	return f.chain.FinalBlock(ctx, height)
 }
@@ -367,9 +368,14 @@ func TestALateBeginningWaitsForBusyNodesButNotForPrunedBlocks(t *testing.T) {
 		t.Errorf("with no block from before that moment: %v", err)
 	}
 	feed.prunedBelow = 0
-	config.Feed = &faltering{chain: feed}
+	config.Feed = &faltering{chain: feed, code: rest.CodeBusy}
 	if err := refusal(t, config, feed); err != nil {
 		t.Errorf("with a busy node: %v", err)
+	}
+	config, feed.payees = unanswered(t, chain{}), feed.payees[:1]
+	config.Feed = &faltering{chain: feed, code: rest.CodeHistoryUnavailable}
+	if err := refusal(t, config, feed); err != nil {
+		t.Errorf("when only one of the nodes says that it has pruned: %v", err)
 	}
 }
 

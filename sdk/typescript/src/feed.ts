@@ -2,7 +2,7 @@
 // to a liar is to stall, and so the nodes are asked in turn and none is ever waited for.
 import type { FeedEntry } from "./api.js";
 import { ensure, hasCode, HistoryMissingError, LegacyNodeError, UnavailableError } from "./errors.js";
-import type { Node } from "./node.js";
+import { ANSWER_TIMEOUT_MS, type Node } from "./node.js";
 import type { Nodes } from "./nodes.js";
 import type { Verifier } from "./receipt/verifier.js";
 import { accountSet, entriesOf, fetchRun, type Block } from "./run.js";
@@ -166,26 +166,35 @@ export class Follower {
     return older + 1;
   }
 
-  /** Returns the highest block up to a height that is dated before a time, or 0. It throws if that one is pruned. */
+  /**
+   * Returns the highest block up to a height that is dated before a time, or 0. It throws if no node gives that one.
+   *
+   * Its guesses may fall far back, where the honest nodes have pruned and a liar can say anything or nothing. So a
+   * block that does not come soon is taken to be too old. Only one that may be the answer itself is waited for.
+   */
   async #lastBefore(timeMs: number, high: number): Promise<number> {
-    let [low, pruned]: [number, unknown] = [0, undefined];
-    // For "now" the highest is nearly always the answer, so it is tried first.
-    for (let middle = high; low < high; middle = Math.ceil((low + high) / 2)) {
+    // The answer lies from found up to high, and is guessed to be no lower than low. For "now" it is nearly always high.
+    let [found, low, patienceMs] = [0, high, ANSWER_TIMEOUT_MS];
+    while (found < high) {
+      const [middle, beganMs] = [Math.ceil((low + high) / 2), performance.now()];
       const read = async (node: Node, signal: AbortSignal) => {
         const [block] = await fetchRun(node, this.verifier, middle, signal, 1);
         ensure(block, `it did not give block ${middle}`);
         return block.header;
       };
+      const call = new Deadline(low === high ? Infinity : patienceMs, this.calls.signal);
       try {
-        if ((await this.nodes.any(read, this.calls.signal)).timeMs < timeMs) [low, pruned] = [middle, undefined];
-        else high = middle - 1;
+        if ((await this.nodes.any(read, call.signal)).timeMs < timeMs) found = low = middle;
+        else [low, high] = [low === high ? found : low, middle - 1];
+        patienceMs = Math.max(patienceMs, 2 * (performance.now() - beganMs)); // The line may be slow.
       } catch (error) {
-        if (!(error instanceof UnavailableError && error.has("history_unavailable"))) throw error;
-        [low, pruned] = [middle, error]; // The answer may yet be among the later blocks.
+        if (low === high || this.calls.signal.aborted) throw error;
+        low = middle;
+      } finally {
+        call.end();
       }
     }
-    if (pruned) throw pruned;
-    return low;
+    return found;
   }
 
   #askNext(from: number): void {

@@ -249,12 +249,12 @@ test("following from now before the handoff begins at the first block", async ()
   assert.deepEqual(asked.slice(0, 2), ["?from=finalized", "?from=1"]);
 });
 
-/** Follows from "now" until it is told a cursor at a height, and returns the heights that it was told. */
-async function progress(scripts: Record<string, Script>, lastHeight: number): Promise<number[]> {
+/** Follows from "now" until it is told a cursor at a height, or of more stalls than it bears, and returns the heights that it was told. */
+async function progress(scripts: Record<string, Script>, lastHeight: number, stalls = 0): Promise<number[]> {
   const [stop, heights] = [new AbortController(), [] as number[]];
   const onProgress = (cursor: string) =>
     heights.push(parseInt(cursor)) && heights.at(-1)! >= lastHeight && stop.abort();
-  const options = { cursor: "now", signal: stop.signal, onProgress, onStall: () => stop.abort() };
+  const options = { cursor: "now", signal: stop.signal, onProgress, onStall: () => stalls-- > 0 || stop.abort() };
   await connect(scripts, trusting).client.follow(signer.address, options).next();
   return heights;
 }
@@ -614,3 +614,21 @@ test("a liar that answers late does not use up the others' time", async (t) => {
     assert.ok(outcome.status === "included" && outcome.would_decline);
   }
 });
+
+// The search for a moment looks far back, where the honest node has pruned, though the answer is recent.
+for (const [name, lie] of Object.entries({ control: refuse("history_unavailable"), busy: refuse("busy"), hang })) {
+  test(`a liar cannot keep a feed from finding now on a pruned chain: ${name}`, async (t) => {
+    const during = virtualTime(t);
+    const keeping = (older: NonNullable<Script["answer"]>): Script => ({
+      answer: (url, request) => {
+        // Block 1000 is made as the feed begins, and the nodes take three seconds to come up.
+        const height = Number(url.searchParams.get("from")) || 1000 + Math.floor(Date.now() / 1000);
+        if (Date.now() < 3000) return refuse("syncing")();
+        return height < 800 ? older(url, request) : runOf(height, 1_000_000 + (height - 1000) * 1000);
+      },
+    });
+    const [now] = await during(progress({ liar: keeping(lie), honest: keeping(refuse("history_unavailable")) }, 1, 60));
+    assert.ok(now === 1000 || now === 1001, `now is ${now}`);
+    assert.ok(Date.now() < 30_000, `it took ${Date.now()} ms`);
+  });
+}
