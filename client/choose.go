@@ -304,6 +304,20 @@ func every[Answer any](
 	return answers, nil
 }
 
+// allSay reports whether every upgraded node failed in the same way. The nodes' errors may be joined.
+func allSay(same func(error) bool, errs ...error) (some bool) {
+	for i := 0; i < len(errs); i++ {
+		if joined, ok := errs[i].(interface{ Unwrap() []error }); ok {
+			errs = slices.Concat(errs, joined.Unwrap())
+		} else if same(errs[i]) {
+			some = true
+		} else if !errors.Is(errs[i], errLegacy) {
+			return false
+		}
+	}
+	return some
+}
+
 // outlast returns a context that ends with ctx until it is released, and [lingerTime] after that.
 // Cancelling a call closes its connection, so the calls that lose a race get time to end by themselves.
 func outlast(ctx context.Context) (_ context.Context, release func()) {

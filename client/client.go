@@ -37,7 +37,7 @@ type Config struct {
 	Checkpoint receipt.Store
 	// TrustNodes takes the nodes' word in place of proof. Use it only for nodes that you run.
 	TrustNodes bool
-	// Now is optional. It is the clock by which the checkpoint's age is judged.
+	// Now is optional. It is the clock by which the age of the checkpoint, and of a proved balance, is judged.
 	Now func() time.Time
 	// HTTP is optional.
 	HTTP *http.Client
@@ -52,6 +52,7 @@ type Client struct {
 	network  *network.File     // Nil if none was given.
 	verifier *receipt.Verifier // Nil without a network file, or if the nodes are trusted.
 	trusting bool
+	now      func() time.Time
 	log      *slog.Logger
 
 	mu        sync.Mutex // Guards all below.
@@ -67,6 +68,9 @@ func New(config Config) (_ *Client, err error) {
 	}
 	c := &Client{network: config.Network, trusting: config.TrustNodes, surveys: make([]*survey, len(config.URLs))}
 	c.log = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if c.now = config.Now; c.now == nil {
+		c.now = time.Now
+	}
 	shared := cmp.Or(config.HTTP, newHTTPClient())
 	for _, text := range config.URLs {
 		if parsed, err := url.Parse(text); err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" {
@@ -79,7 +83,7 @@ func New(config Config) (_ *Client, err error) {
 	}
 	if c.network != nil && !c.trusting {
 		c.verifier, err = receipt.NewVerifier(receipt.Config{
-			Network: c.network, Store: config.Checkpoint, Now: config.Now, Logger: c.log,
+			Network: c.network, Store: config.Checkpoint, Now: c.now, Logger: c.log,
 		})
 	}
 	return c, err
@@ -161,8 +165,8 @@ func (c *Client) BeforeHandoff(ctx context.Context) bool {
 // Network returns the network file, or nil if none was given.
 func (c *Client) Network() *network.File { return c.network }
 
-// balanceLagMaxMs is how far a proved balance may be behind the finalized block. With no slack, a liar
-// could spoil every honest proof by showing the next block.
+// balanceLagMaxMs is how far a proved balance may be behind the finalized block, or the clock. With no slack,
+// a liar could spoil every honest proof by showing the next block.
 const balanceLagMaxMs = 60_000
 
 // Account reads a balance. At [rest.ViewFinalized] it is proved, unless the nodes are trusted. An old block
@@ -188,13 +192,26 @@ func (c *Client) Account(ctx context.Context, address ledger.Address, at rest.Vi
 	return c.proveAccount(ctx, address)
 }
 
+// errNothingNewer is the answer of a node that has proved how far its chain is final, but no recent balance.
+var errNothingNewer = errors.New("it proves no recent balance")
+
+// proveAccount lets only a proof that is recent by our clock cut the other nodes short. An older one is a liar's, or
+// comes from a stall, and counts only if every upgraded node has shown how far its chain is final.
 func (c *Client) proveAccount(ctx context.Context, address ledger.Address) (rest.Account, error) {
-	var mu sync.Mutex // Guards finalMs.
+	var mu sync.Mutex // Guards the two below.
+	var old []rest.Account
 	var finalMs uint64
-	proved, err := every(ctx, c, hedgeDelay, func(ctx context.Context, node Node) (rest.Account, error) {
+	proved, err := every(ctx, c, hedgeDelay, func(ctx context.Context, node Node) (account rest.Account, _ error) {
 		proof, err := get[rest.BalanceProof](ctx, node, fmt.Sprintf("/v1/accounts/%s/proof", address))
 		if err == nil {
-			return c.verifier.VerifyBalance(ctx, node, address, &proof)
+			account, err = c.verifier.VerifyBalance(ctx, node, address, &proof)
+		}
+		if err == nil && int64(account.Block.TimeMs)+balanceLagMaxMs < c.now().UnixMilli() {
+			mu.Lock()
+			defer mu.Unlock()
+			old = append(old, account)
+			return account, fmt.Errorf("%w: block %d is over a minute old by this machine's clock, so all the nodes must answer",
+				errNothingNewer, account.Block.Height)
 		}
 		// In a stall an honest node may have no balance to prove, and can still show that another's is old.
 		if hasCode(err, rest.CodeSyncing) {
@@ -204,16 +221,20 @@ func (c *Client) proveAccount(ctx context.Context, address ledger.Address) (rest
 				mu.Lock()
 				defer mu.Unlock()
 				finalMs = max(finalMs, blocks[len(blocks)-1].Header.TimeMs)
+				return account, fmt.Errorf("%w: %w", errNothingNewer, err)
 			}
 		}
-		return rest.Account{}, err
+		return account, err
 	})
-	if err != nil {
+	mu.Lock()
+	defer mu.Unlock()
+	if allSay(func(err error) bool { return errors.Is(err, errNothingNewer) }, err) {
+		proved = old
+	}
+	if len(proved) == 0 {
 		return rest.Account{}, err
 	}
 	newest := slices.MaxFunc(proved, func(a, b rest.Account) int { return cmp.Compare(a.Block.Height, b.Block.Height) })
-	mu.Lock()
-	defer mu.Unlock()
 	if newest.Block.TimeMs+balanceLagMaxMs < finalMs {
 		return rest.Account{}, fmt.Errorf("the newest proof is of block %d, over a minute before the finalized one",
 			newest.Block.Height)

@@ -180,7 +180,7 @@ func (c *Client) FinalBlock(ctx context.Context, height uint64) (*ledger.Block, 
 		}
 		return &blocks[0], nil
 	})
-	if allLackHistory(err) {
+	if allSay(lacksHistory, err) {
 		err = fmt.Errorf("block %d: %w: %w", height, ErrHistoryMissing, err)
 	}
 	return block, err
@@ -257,7 +257,7 @@ func (c *Client) FollowBlocks(ctx context.Context, height uint64, visit func([]l
 		case run := <-f.runs:
 			blocks := f.take(run)
 			if len(blocks) == 0 {
-				if allLackHistory(f.errs...) {
+				if allSay(lacksHistory, f.errs...) {
 					return fmt.Errorf("block %d: %w", f.next, ErrHistoryMissing)
 				}
 				continue
@@ -321,19 +321,8 @@ func (f *follower) take(run fetched) []ledger.Block {
 	return blocks
 }
 
-// allLackHistory needs every node to say so. One that is merely down may be the honest one. The errors may be joined.
-func allLackHistory(errs ...error) (some bool) {
-	for i := 0; i < len(errs); i++ {
-		if joined, ok := errs[i].(interface{ Unwrap() []error }); ok { //nolint:errorlint // Only the outer join is of nodes.
-			errs = slices.Concat(errs, joined.Unwrap())
-		} else if hasCode(errs[i], rest.CodeHistoryUnavailable) {
-			some = true
-		} else if !errors.Is(errs[i], errLegacy) {
-			return false
-		}
-	}
-	return some
-}
+// lacksHistory counts only if every node says so. One that is merely down may be the honest one.
+func lacksHistory(err error) bool { return hasCode(err, rest.CodeHistoryUnavailable) }
 
 func (c *Client) run(ctx context.Context, i int, query string) ([]ledger.Block, error) {
 	if err := c.usable(ctx, i); err != nil {

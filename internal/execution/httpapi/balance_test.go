@@ -169,3 +169,52 @@ func TestBalancesAreProvedWhileBlocksComeAndGo(t *testing.T) {
 		n.payShop(1)
 	}
 }
+
+// troubled passes all calls on to the node, but first gives those for a proof to trouble, which may answer them.
+func (n *node) troubled(trouble func(http.ResponseWriter) (answered bool)) string {
+	honest, _ := url.Parse(n.url)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.HasSuffix(r.URL.Path, "/proof") || !trouble(w) {
+			httputil.NewSingleHostReverseProxy(honest).ServeHTTP(w, r)
+		}
+	}))
+	n.t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestALiarCannotPassOffAnOldBalanceBesideANodeThatIsBusyOrLate(t *testing.T) {
+	n := stakedNode(t, nil)
+	n.payShop(1)
+	old := decode[rest.BalanceProof](n.get(proofPath(shop)), 200)
+	for range 60 {
+		n.propose()
+	}
+	n.payShop(2)
+	want := decode[rest.Account](n.get(accountPath(shop)), 200)
+	file := *n.file
+	file.CheckpointLifetimeMs = want.Block.TimeMs * 2 // The beacon chain of the harness begins in 1970.
+	after := func(span time.Duration, urls ...string) (rest.Account, error) {
+		now := func() time.Time { return time.UnixMilli(int64(want.Block.TimeMs)).Add(span) }
+		c, err := merchant.New(merchant.Config{URLs: urls, Network: &file, Now: now})
+		n.check(err)
+		return c.Account(t.Context(), shop, rest.ViewFinalized)
+	}
+	busy := n.troubled(func(w http.ResponseWriter) bool {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return json.NewEncoder(w).Encode(rest.NewProblem(rest.CodeBusy, "")) == nil
+	})
+	late := n.troubled(func(http.ResponseWriter) bool { time.Sleep(1700 * time.Millisecond); return false })
+
+	if got, err := after(0, n.liar(old), busy); err == nil {
+		t.Errorf("beside a busy node that has %+v, a liar's old proof gave %+v", want, got)
+	}
+	if got, err := after(0, n.liar(old), late); err != nil || got != want {
+		t.Errorf("beside a late node: %+v, %v", got, err)
+	}
+	if got, err := after(0, n.url, busy); err != nil || got != want {
+		t.Errorf("a recent proof, beside a busy node: %+v, %v", got, err)
+	}
+	if got, err := after(time.Hour, n.liar(old), n.url); err != nil || got != want {
+		t.Errorf("an hour into a stall, with every node heard: %+v, %v", got, err)
+	}
+}

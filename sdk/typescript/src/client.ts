@@ -25,7 +25,7 @@ export interface ClientOptions {
   checkpoint?: CheckpointStore;
   /** Takes the nodes' word in place of proof. Use it only for nodes that you run. */
   trustNodes?: boolean;
-  /** The clock by which the checkpoint's age is judged. */
+  /** The clock by which the age of the checkpoint, and of a proved balance, is judged. */
   now?: () => number;
   fetch?: typeof fetch;
 }
@@ -45,9 +45,11 @@ export class Client {
   readonly #nodes: Nodes;
   readonly #network: NetworkFile | undefined;
   readonly #trusting: boolean;
+  readonly #now: () => number;
 
   constructor({ nodes, network, checkpoint, trustNodes, now, fetch: fetcher }: ClientOptions) {
     this.#network = network;
+    this.#now = now ?? (() => Date.now());
     this.#trusting = trustNodes === true;
     this.#nodes = new Nodes(nodes, network && chainIdOf(network), this.#trusting, fetcher ?? fetch);
     this.verifier = network && !this.#trusting ? new Verifier(network, { store: checkpoint, now }) : undefined;
@@ -185,7 +187,7 @@ export class Client {
     decodeAddress(address);
     if (at !== "head") {
       await this.#ready();
-      if (this.verifier) return proveAccount(this.#nodes, this.verifier, address, signal);
+      if (this.verifier) return proveAccount(this.#nodes, this.verifier, address, this.#now, signal);
     }
     return this.#nodes.any(async (node, signal) => {
       const { balance, block } = await node.call<Account>(`/v1/accounts/${address}?at=${at}`, { signal });

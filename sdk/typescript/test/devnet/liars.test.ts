@@ -271,3 +271,22 @@ test("a node that can prove no balance still shows that a liar's is old", { time
   await beside(await ask<BalanceProof>(honest, `/v1/accounts/${shop.address}/proof`));
   await assert.rejects(beside(firstBalance), /over a minute before/);
 });
+
+test("a liar cannot pass off an old balance beside a node that is busy or late", { timeout: 120_000 }, async (t) => {
+  const finalMs = async () => (await ask<Status>(honest, "/v1/status")).finalized!.time_ms;
+  await until(t.signal, async () => (await finalMs()) > firstFinalMs + 60_000);
+  const beside = (trouble: () => Promise<Response | undefined>) =>
+    new Client({
+      nodes: ["http://liar", honest.url],
+      network: devnet.network,
+      fetch: async (url, request) => {
+        if (!`${url}`.endsWith("/proof")) return fetch(`${url}`.replace("http://liar", honest.url), request);
+        return `${url}`.startsWith("http://liar")
+          ? Response.json(firstBalance)
+          : ((await trouble()) ?? fetch(url, request));
+      },
+    }).account(shop.address);
+  const busy = async () => Response.json({ code: "busy", detail: "" }, { status: 503 });
+  await assert.rejects(beside(busy), /over a minute old/);
+  assert.ok((await beside(() => sleep(2500, undefined))).block.time_ms > firstFinalMs + 60_000);
+});
