@@ -78,12 +78,16 @@ func Fetch(
 	ctx context.Context, source Source, address ledger.Address, period Period, patience time.Duration,
 ) (*Statement, error) {
 	b := books{source: source, address: address, proved: map[uint64][]rest.FeedEntry{}}
-	if err := b.findEnds(ctx, period, patience); err != nil {
-		return nil, err
-	}
+	var anchor rest.Account
 	var unproved error
 	if source.Verifier() != nil {
-		s, err := b.readWhole(ctx, patience)
+		anchor, unproved = b.anchor(ctx, patience)
+	}
+	if err := b.findEnds(ctx, period, anchor.Block.Height, patience); err != nil {
+		return nil, err
+	}
+	if source.Verifier() != nil && unproved == nil {
+		s, err := b.readWhole(ctx, anchor, patience)
 		if err == nil {
 			return s, nil
 		}
@@ -319,7 +323,8 @@ func rowOf(address ledger.Address, entry rest.FeedEntry) Row {
 	return row
 }
 
-func (b *books) findEnds(ctx context.Context, period Period, patience time.Duration) error {
+// findEnds is told a height that is known to be final. A liar's old block may be the only one that comes in time.
+func (b *books) findEnds(ctx context.Context, period Period, final uint64, patience time.Duration) error {
 	if !period.Until.IsZero() && period.Until.Before(period.From) {
 		return errors.New("the period ends before it begins")
 	}
@@ -329,17 +334,16 @@ func (b *books) findEnds(ctx context.Context, period Period, patience time.Durat
 	if err != nil {
 		return err
 	}
-	if height == 0 {
+	if height = max(height, final); height == 0 {
 		return errors.New("nothing is final yet; wait for the handoff")
 	}
 	if b.closing, err = b.label(ctx, height); err != nil {
 		return err
 	}
+	if cmp.Or(period.Until, period.From).UnixMilli() > int64(b.closing.TimeMs) {
+		return fmt.Errorf("the chain is final only up to %s, so the period may yet gain entries", formatTime(b.closing.TimeMs))
+	}
 	if !period.Until.IsZero() {
-		if period.Until.UnixMilli() > int64(b.closing.TimeMs) {
-			return fmt.Errorf("the chain is final only up to %s, so the period may yet gain entries",
-				formatTime(b.closing.TimeMs))
-		}
 		if b.closing, err = b.lastBefore(ctx, period.Until); err != nil {
 			return err
 		}
@@ -361,8 +365,13 @@ func (b *books) lastBefore(ctx context.Context, at time.Time) (rest.BlockRef, er
 	return found, err
 }
 
+// label waits a little, since the node that proved the height may be a liar, and a moment ahead of the others.
 func (b *books) label(ctx context.Context, height uint64) (rest.BlockRef, error) {
 	block, err := b.source.FinalBlock(ctx, height)
+	for pauses := 0; err != nil && ctx.Err() == nil && pauses < lagPausesMax; pauses++ {
+		time.Sleep(lagPause)
+		block, err = b.source.FinalBlock(ctx, height)
+	}
 	if err != nil {
 		return rest.BlockRef{}, err
 	}

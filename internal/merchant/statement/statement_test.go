@@ -101,6 +101,8 @@ type source struct {
 	anchorAt uint64
 	// readsUpTo, if not 0, is the last block that comes in time.
 	readsUpTo uint64
+	// endsAt, if not 0, is named as the finalized block.
+	endsAt uint64
 }
 
 func (s source) Verifier() *receipt.Verifier { return new(receipt.Verifier) }
@@ -130,7 +132,9 @@ func (trusted) Verifier() *receipt.Verifier { return nil }
 func (s source) Nodes() []client.Node { return s.nodes }
 func (s source) ChainID() wire.Hash   { return wire.Hash{} }
 
-func (s source) FinalHeight(context.Context) (uint64, error) { return uint64(len(blocks) - 1), nil }
+func (s source) FinalHeight(context.Context) (uint64, error) {
+	return cmp.Or(s.endsAt, uint64(len(blocks)-1)), nil
+}
 
 func (s source) FinalBlock(_ context.Context, height uint64) (*ledger.Block, error) {
 	if height < s.prunedBelow {
@@ -314,5 +318,42 @@ func TestALiarsRowsAreNotKept(t *testing.T) {
 	err := b.draft(t.Context(), client.Node{URL: server.URL}, &d)
 	if kept := live() - before; err != nil || len(d.mentions) != 6 || kept > 3<<20 {
 		t.Errorf("%d rows with a megabyte each take %d bytes: %v", len(d.mentions), kept, err)
+	}
+}
+
+// The honest node's newest block may be large, and come too late, while its proof of a balance is small.
+func TestALiarsOldBlockDoesNotEndAStatementEarly(t *testing.T) {
+	for _, from := range []int64{1, 5} {
+		period := Period{From: time.Unix(from, 0)}
+		for _, named := range []uint64{7, 2} {
+			got, err := Fetch(t.Context(), source{anchorAt: 7, endsAt: named}, shop, period, time.Minute)
+			if err != nil || got.Opening.Balance != balances[from-1] || got.Closing.Balance != balances[7] {
+				t.Errorf("from %d s, with block %d named as the last: %+v, %v", from, named, got, err)
+			}
+		}
+	}
+	if got, err := Fetch(t.Context(), source{anchorAt: 2, endsAt: 2}, shop, Period{From: time.Unix(5, 0)}, time.Minute); err == nil {
+		t.Errorf("with no block of the period proved: %+v", got)
+	}
+}
+
+// lagging has yet to get the newest block when it is first asked, and the node that named that block holds it back.
+type lagging struct {
+	source
+
+	asked bool
+}
+
+func (l *lagging) FinalBlock(ctx context.Context, height uint64) (*ledger.Block, error) {
+	if !l.asked {
+		l.asked = true
+		return nil, fmt.Errorf("it did not give block %d", height)
+	}
+	return l.source.FinalBlock(ctx, height)
+}
+
+func TestALiarThatIsAMomentAheadCannotFailAStatement(t *testing.T) {
+	if got, err := Fetch(t.Context(), &lagging{source: source{anchorAt: 7}}, shop, Period{}, time.Minute); err != nil || !got.Proved {
+		t.Errorf("%+v, %v", got, err)
 	}
 }

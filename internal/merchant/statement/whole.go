@@ -15,13 +15,9 @@ var errAllRead = errors.New("all the blocks have been read")
 
 // readWhole proves a statement. Nodes can prove only their newest balance, the anchor, so every block
 // between that and the period is read too: a row that was hidden there would shift both balances.
-func (b *books) readWhole(ctx context.Context, patience time.Duration) (*Statement, error) {
+func (b *books) readWhole(ctx context.Context, anchor rest.Account, patience time.Duration) (*Statement, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	anchor, err := b.anchor(ctx)
-	if err != nil {
-		return nil, fmt.Errorf("no node proves a balance: %w", err)
-	}
 	s := &Statement{
 		Opening: rest.Account{Address: b.address, Balance: anchor.Balance, Block: b.opening},
 		Closing: rest.Account{Address: b.address, Block: b.closing}, Proved: true,
@@ -56,11 +52,15 @@ func (b *books) readWhole(ctx context.Context, patience time.Duration) (*Stateme
 }
 
 // anchor waits a little, since a node that has just started can prove a balance once one more block is final.
-func (b *books) anchor(ctx context.Context) (rest.Account, error) {
+func (b *books) anchor(ctx context.Context, patience time.Duration) (rest.Account, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	for began := time.Now(); ; time.Sleep(lagPause) {
 		account, err := b.source.Account(ctx, b.address, rest.ViewFinalized)
-		if err == nil || ctx.Err() != nil || time.Since(began) >= lagPausesMax*lagPause {
-			return account, err
+		if err == nil {
+			return account, nil
+		} else if ctx.Err() != nil || time.Since(began) >= lagPausesMax*lagPause {
+			return rest.Account{}, fmt.Errorf("no node proves a balance: %w", err)
 		}
 	}
 }
