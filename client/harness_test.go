@@ -71,6 +71,9 @@ func (f fakes) RoundTrip(r *http.Request) (*http.Response, error) {
 	if r.URL.Path != "/v1/status" {
 		answer = f.nodes[i].answer(r)
 	}
+	if err := r.Context().Err(); err != nil {
+		return nil, err
+	}
 	if problem, ok := answer.(*rest.Problem); ok {
 		w.WriteHeader(problem.Status)
 	}

@@ -18,8 +18,13 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// searchLimitDefault is a screenful. Each transfer that is found costs a call for its receipt.
-const searchLimitDefault = 20
+const (
+	// searchLimitDefault is a screenful. Each transfer that is found costs a call for its receipt.
+	searchLimitDefault = 20
+	// archivePatience is how long the others may search on, once a node has come to the end of its history. A liar's
+	// empty pages look just like those of an archive that is reading a busy account.
+	archivePatience = 20 * time.Second
+)
 
 // Lookup returns a transfer's status and its fields. The fields are checked against the id, and the
 // status is final only on proof. No node keeps the fields of a transfer that expired.
@@ -75,7 +80,8 @@ type Query struct {
 // out, so the lists of all the nodes are merged: one honest node that holds the history is enough, if it is no
 // more than five seconds behind the quickest. [Client.Follow] leaves out none, whatever the nodes do.
 //
-// If every node's history ends before the list does, it returns what it found, and [ErrHistoryMissing].
+// If every node's history ends before the list does, it returns what it found, and [ErrHistoryMissing]. So it does
+// if one's ends, and no other has finished 20 s later. Go on from the last entry, or search with an archive alone.
 func (c *Client) Search(ctx context.Context, q Query) ([]rest.FeedEntry, error) {
 	if err := c.ready(); err != nil {
 		return nil, err
@@ -83,11 +89,17 @@ func (c *Client) Search(ctx context.Context, q Query) ([]rest.FeedEntry, error) 
 	q.Limit = cmp.Or(q.Limit, searchLimitDefault)
 	var mu sync.Mutex // Guards lists.
 	var lists []nodeList
+	searching, stop := context.WithCancel(ctx)
+	defer stop()
 	list := func(ctx context.Context, node Node) (none struct{}, _ error) {
 		entries, err := c.searchAt(ctx, node, q)
+		pruned := errors.Is(err, ErrHistoryMissing)
+		if pruned && !c.trusting {
+			time.AfterFunc(archivePatience, stop)
+		}
 		mu.Lock()
 		defer mu.Unlock()
-		if err == nil || len(entries) > 0 {
+		if err == nil || pruned && q.Newest || searching.Err() != nil && len(entries) > 0 {
 			lists = append(lists, nodeList{node, entries})
 		}
 		return none, err
@@ -96,7 +108,7 @@ func (c *Client) Search(ctx context.Context, q Query) ([]rest.FeedEntry, error) 
 	if c.trusting {
 		_, err = first(ctx, c, list)
 	} else {
-		_, err = every(ctx, c, answerTimeout, list)
+		_, err = every(searching, c, answerTimeout, list)
 	}
 	if err != nil && !errors.Is(err, ErrHistoryMissing) {
 		return nil, err
@@ -151,8 +163,8 @@ func (c *Client) levelLists(ctx context.Context, q Query, lists []nodeList) {
 		calls.Go(func() {
 			list := &lists[i]
 			for level := isLevel(list.entries); !level && sleep(ctx, retryPause); {
-				entries, _ := c.searchAt(ctx, list.node, q)
-				level = isLevel(entries)
+				entries, err := c.searchAt(ctx, list.node, q)
+				level = isLevel(entries) || errors.Is(err, ErrHistoryMissing) // A node that is behind says syncing.
 				list.entries = append(list.entries, slices.DeleteFunc(entries, isLater)...)
 			}
 		})
@@ -160,12 +172,12 @@ func (c *Client) levelLists(ctx context.Context, q Query, lists []nodeList) {
 	calls.Wait()
 }
 
-// searchAt returns one node's list. With [ErrHistoryMissing] that may have entries too.
+// searchAt returns one node's list. With an error it returns the entries that it had proved by then.
 func (c *Client) searchAt(ctx context.Context, node Node, q Query) (found []rest.FeedEntry, _ error) {
 	for after, seen := q.Cursor, map[wire.Hash]bool{}; ; {
 		page, err := get[rest.Feed](ctx, node, q.path())
 		if err != nil {
-			return nil, err
+			return found, err
 		} else if page.HistoryMissing != nil && !q.Newest {
 			return nil, ErrHistoryMissing
 		}
@@ -177,7 +189,7 @@ func (c *Client) searchAt(ctx context.Context, node Node, q Query) (found []rest
 			} else if c.verifier != nil {
 				proved, err := c.verifier.ProveEntry(ctx, node, &entry, nil)
 				if err != nil {
-					return nil, err
+					return found, err
 				}
 				// With a false cursor a liar could put its entries first, or have the next search skip some.
 				entry.Cursor = q.cursorOf(proved)

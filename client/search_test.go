@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -72,7 +73,11 @@ func TestAListSaysWhereHistoryEnds(t *testing.T) {
 			if got, err := v.connect(t, trust, pruned).Search(ctx, q); len(got) != 1 || !errors.Is(err, ErrHistoryMissing) {
 				t.Errorf("a pruned node gave %d, and %v", len(got), err)
 			}
-			archive := listing(time.Second, rest.Feed{}, b, a)
+			archive, began := listing(time.Second, rest.Feed{}, b, a), time.Now()
+			emptied := listing(0, rest.Feed{HistoryMissing: &rest.HistoryGap{}})
+			if got, _ := v.connect(t, trust, emptied, archive).Search(ctx, q); len(got) != 2 || time.Since(began) > 2*time.Second {
+				t.Errorf("beside a node that has pruned it all, an archive gave %d after %s", len(got), time.Since(began))
+			}
 			if got, err := v.connect(t, trust, pruned, archive).Search(ctx, q); len(got) != 2 || err != nil {
 				t.Errorf("beside an archive it gave %d, and %v", len(got), err)
 			}
@@ -119,8 +124,7 @@ func TestALiarThatAnswersLateCannotLeaveAGapInAList(t *testing.T) {
 	}
 }
 
-// Only a whole list starts the five seconds that the other nodes have, and the honest node has pruned the rest of its own.
-func TestKnownIssueBesideAPrunedNodeALiarHoldsASearchUntilItsTimeout(t *testing.T) {
+func TestBesideAPrunedNodeALiarCannotHoldASearchUntilItsTimeout(t *testing.T) {
 	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
 		q := Query{Account: v.Valid[0].Transfer.Payer, Newest: true}
 		endless := fake{answer: func(r *http.Request) any { return rest.Feed{HasMore: sleep(r.Context(), time.Second)} }}
@@ -131,10 +135,60 @@ func TestKnownIssueBesideAPrunedNodeALiarHoldsASearchUntilItsTimeout(t *testing.
 		if got, err := v.connect(t, nil, pruned, fake{}).Search(ctx, q); len(got) != 1 || !errors.Is(err, ErrHistoryMissing) {
 			t.Fatalf("beside a silent node it gave %d, and %v", len(got), err)
 		}
-		var symptom error
-		if got, err := v.connect(t, nil, pruned, endless).Search(ctx, q); ctx.Err() != nil {
-			symptom = fmt.Errorf("after a minute it gave %d entries: %w", len(got), err)
+		began := time.Now()
+		got, err := v.connect(t, nil, pruned, endless).Search(ctx, q)
+		if len(got) != 1 || !errors.Is(err, ErrHistoryMissing) || time.Since(began) > archivePatience+answerTimeout {
+			t.Errorf("after %s it gave %d, and %v", time.Since(began), len(got), err)
 		}
-		knownissue.Shows(t, symptom)
 	})
+}
+
+// paging gives a page each second, and that many empty ones before the entry of each receipt.
+func paging(empty int, receipts ...*rest.Receipt) fake {
+	return fake{answer: func(r *http.Request) any {
+		if strings.HasSuffix(r.URL.Path, "/receipt") {
+			return listing(0, rest.Feed{}, receipts...).answer(r)
+		}
+		page, _ := strconv.Atoi(r.URL.Query().Get("cursor"))
+		feed := rest.Feed{NextCursor: strconv.Itoa(page + 1), HasMore: page+1 < (empty+1)*len(receipts)}
+		if page%(empty+1) < empty {
+			return listing(time.Second, feed).answer(r)
+		}
+		return listing(time.Second, feed, receipts[page/(empty+1)]).answer(r)
+	}}
+}
+
+func TestAnArchiveThatIsCutShortBesideAPrunedNodeStillGivesWhatItFound(t *testing.T) {
+	for empty, want := range map[int]int{8: 2, 15: 1} {
+		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+			pruned, archive := listing(0, rest.Feed{HistoryMissing: &rest.HistoryGap{}}), paging(empty, &v.Valid[1], &v.Valid[0])
+			q := Query{Account: v.Valid[0].Transfer.Payer, Newest: true}
+			got, err := v.connect(t, nil, pruned, archive).Search(ctx, q)
+			if len(got) != want || errors.Is(err, ErrHistoryMissing) != (want < 2) {
+				t.Errorf("with %d empty pages before each entry it gave %d, and %v", empty, len(got), err)
+			}
+			if got, err = v.connect(t, nil, archive).Search(t.Context(), q); len(got) != 2 || err != nil {
+				t.Errorf("alone, with %d empty pages before each entry, it gave %d, and %v", empty, len(got), err)
+			}
+		})
+	}
+}
+
+// A new account's list is empty at first, on a node that has pruned what is of no concern to it.
+func TestALiarThatAnswersLateCannotLeaveAGapBesideAPrunedNode(t *testing.T) {
+	for _, missing := range []*rest.HistoryGap{nil, {}} {
+		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+			page, began := rest.Feed{HistoryMissing: missing}, time.Now()
+			honest := fake{answer: func(r *http.Request) any {
+				if time.Since(began) < 2*time.Second {
+					return page
+				}
+				return listing(0, page, &v.Valid[1], &v.Valid[0]).answer(r)
+			}}
+			c := v.connect(t, nil, honest, listing(3*time.Second, rest.Feed{}, &v.Valid[1]))
+			if got, err := c.Search(ctx, Query{Account: v.Valid[0].Transfer.Payer, Newest: true}); len(got) != 2 {
+				t.Errorf("with a gap of %v it gave %d, and %v", missing, len(got), err)
+			}
+		})
+	}
 }

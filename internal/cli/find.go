@@ -73,7 +73,7 @@ func showTransfer(ctx context.Context, cmd *cobra.Command, nodes *client.Client,
 func listTransfers(ctx context.Context, cmd *cobra.Command, nodes *client.Client, query client.Query) error {
 	entries, err := nodes.Search(ctx, query)
 	if errors.Is(err, client.ErrHistoryMissing) {
-		err = exitError{exitNotKnown, fmt.Errorf("there may be older transfers: %w", err)}
+		err = exitError{exitNotKnown, fmt.Errorf("the list may not be whole: %w", err)}
 	}
 	for _, e := range entries {
 		at := time.UnixMilli(int64(e.Block.TimeMs)).UTC().Format(time.RFC3339)

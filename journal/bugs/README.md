@@ -156,7 +156,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A batch's stream ended on `pending` for a transfer that the node had dropped](review-merchant-a-stream-ends-on-pending.md)
 - [In a stall, a liar's old balance won over an honest node](review-merchant-an-old-balance-in-a-stall.md)
 - [With a clock that is ahead, an outage made `now` too late](review-merchant-an-outage-makes-now-too-late.md)
-- [Beside a pruned node, a liar holds a search until its timeout (open)](review-merchant-endless-pages-beside-a-pruned-node.md)
+- [Beside a pruned node, a liar holds a search until its timeout](review-merchant-endless-pages-beside-a-pruned-node.md)
 - [A start with a clock that was set back deleted evidence of two blocks](review-merchant-evidence-and-a-slow-clock.md)
 - [A liar could still have the SDK check a false proof for each transfer of a batch](review-merchant-false-eras-in-a-batch.md)
 

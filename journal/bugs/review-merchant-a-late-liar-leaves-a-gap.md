@@ -11,4 +11,4 @@
 **Cost.** A node that lags is asked for its list and receipts again. One that never shows the latest entry adds 5 s.
 
 **Tried against it.** Both orders, and a node that shows more when it is asked again. An honest node that stays over 5 s behind does not help, and nor does one that has pruned the entry: that is the README's known issue.
-Another reader found no new gap, by reading both libraries. A liar can [hold a search beside a pruned node](review-merchant-endless-pages-beside-a-pruned-node.md).
+Another reader found no new gap, by reading both libraries. A liar could [hold a search beside a pruned node](review-merchant-endless-pages-beside-a-pruned-node.md).

@@ -1,13 +1,14 @@
-# Beside a pruned node, a liar holds a search until its timeout (open)
+# Beside a pruned node, a liar holds a search until its timeout
 
-**How it showed.** The honest node listed what it had, and said that its history ends. A liar sent empty pages, each with `has_more`. The search ran until its deadline, and then gave no entries.
+**How it showed.** The honest node listed what it had, and said that its history ends. A liar sent empty pages, each with `has_more`. The search ran until its deadline, and then gave no entries, in both libraries.
+And if the pruned node's list was empty, it was not asked again, so a liar that answered later could give a new transfer without the one before it.
 
-**Cause.** Only a whole list starts the 5 s that the other nodes have. Each page has a timeout, but nothing bounds their number. The SDK reads the same, and was not run.
+**Cause.** Only a whole list started the 5 s that the other nodes have. Each page has a timeout, but nothing bounded their number. An empty list that ended in a gap was thrown away.
 
-**Fix.** None was tried. A short list could start those 5 s too, but an honest archive that needs longer would then be cut off.
+**Fix.** Once a node has come to the end of its history, the others have 20 s. What they have proved by then is merged in, and the search says that history is missing. An empty list is brought level like any other.
 
-**Test.** `TestKnownIssueBesideAPrunedNodeALiarHoldsASearchUntilItsTimeout`.
+**Test.** `TestBesideAPrunedNodeALiarCannotHoldASearchUntilItsTimeout`, `TestALiarThatAnswersLateCannotLeaveAGapBesideAPrunedNode`, and their twins in the SDK. All failed before the fix.
 
-**Cost.** None.
+**Cost.** Beside a pruned node, an archive that needs over 20 s is cut short. Its pages look just like the liar's. `find` then exits with 3, and can go on from its last entry, or be given the archive alone.
 
-**Tried against it.** The same liar beside a whole list, and a silent node beside a pruned one. Both searches end in time.
+**Tried against it.** `TestAnArchiveThatIsCutShortBesideAPrunedNodeStillGivesWhatItFound`. If every honest node fails outright there is no list to show, and a liar still holds the search until its deadline.

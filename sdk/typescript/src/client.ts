@@ -107,7 +107,8 @@ export class Client {
   /**
    * Returns finalized transfers to or from an account, each of them proved. All the nodes' lists are merged,
    * so one honest node that answers in time keeps it whole; {@link follow} always does. If every node's history ends
-   * before the list, it throws a `HistoryMissingError`, whose `found` has the entries up to there.
+   * before the list, it throws a `HistoryMissingError`, whose `found` has the entries up to there. So it does if one's
+   * ends, and no other has finished 20 s later.
    */
   async search(account: string, options: SearchOptions = {}): Promise<FeedEntry[]> {
     await this.#ready();

@@ -13,9 +13,17 @@ import { checkTransfer, referenceOf } from "./transfer.js";
 const LIMIT_DEFAULT = 20;
 /** How much longer than the quickest node the others may take over a list. */
 const LIST_GRACE_MS = 5000;
+/**
+ * How long the others may search on, once a node has come to the end of its history. A liar's empty pages look just
+ * like those of an archive that is reading a busy account.
+ */
+const ARCHIVE_PATIENCE_MS = 20_000;
 
 /** A transfer's fields, and how it stands. */
 export type Found = Outcome | { status: "pending"; final: false; id: string; transfer: Transfer };
+
+/** The entries that one node has proved so far, by id. */
+type Listed = Map<string | undefined, FeedEntry>;
 
 export interface SearchOptions {
   /** Only the transfers that carry this UUID, or these 16 bytes in hex. */
@@ -66,8 +74,7 @@ export async function search(
   const matches = (entry: FeedEntry) =>
     (entry.payer === account || entry.payee === account) && entry.reference === (reference ?? entry.reference);
   const compare = (a: string, b: string) => (order === "newest" ? compareCursors(b, a) : compareCursors(a, b));
-  const listAt = async (node: Node, signal: AbortSignal, from = options.cursor) => {
-    const found = new Map<string | undefined, FeedEntry>();
+  const listAt = async (node: Node, signal: AbortSignal, from = options.cursor, found: Listed = new Map()) => {
     for (let cursor = from; ;) {
       const query = { order, limit: `${limit}`, ...(reference && { reference }), ...(cursor && { cursor }) };
       const page = await node.call<Feed>(`/v1/accounts/${account}/transfers?${new URLSearchParams(query)}`, { signal });
@@ -91,24 +98,32 @@ export async function search(
   };
 
   const lists: [Node, FeedEntry[]][] = [];
-  const list = (node: Node, signal: AbortSignal) =>
-    listAt(node, signal).then(
+  const searching = new Deadline(Infinity, options.signal);
+  const list = (node: Node, signal: AbortSignal) => {
+    const found: Listed = new Map();
+    return listAt(node, signal, options.cursor, found).then(
       (entries) => lists.push([node, entries]),
       (error: unknown) => {
-        if (error instanceof HistoryMissingError && error.found.length > 0) lists.push([node, error.found]);
+        const pruned = error instanceof HistoryMissingError;
+        if (pruned && verifier) void pause(ARCHIVE_PATIENCE_MS, searching.signal).then(() => searching.end());
+        const cut = verifier && searching.signal.aborted && found.size > 0;
+        if ((pruned && order === "newest") || cut) lists.push([node, [...found.values()]]);
         throw error;
       },
     );
+  };
   const merged = () =>
     [...new Map(lists.flatMap(([, entries]) => entries.map((entry) => [entry.id, entry] as const))).values()]
       .sort((a, b) => compare(a.cursor, b.cursor))
       .slice(0, limit);
   let cutShort = false;
   try {
-    await (verifier ? nodes.every(list, LIST_GRACE_MS, options.signal) : nodes.any(list, options.signal));
+    await (verifier ? nodes.every(list, LIST_GRACE_MS, searching.signal) : nodes.any(list, options.signal));
   } catch (error) {
     cutShort = error instanceof UnavailableError && error.errors.some((e) => e instanceof HistoryMissingError);
     if (!cutShort) throw error;
+  } finally {
+    searching.end();
   }
   const latest = merged().at(order === "newest" ? 0 : -1);
   if (verifier && latest) await levelLists(lists, latest, listAt, { ...options, order, limit });
@@ -132,11 +147,12 @@ async function levelLists(
     (order === "oldest" && entries.length === limit) || entries.some(({ id }) => id === latest.id);
   const calls = new Deadline(LIST_GRACE_MS, signal);
   const levelling = lists.map(async ([node, list]) => {
-    for (let entries = list; !isLevel(entries) && !calls.signal.aborted;) {
+    for (let [entries, pruned] = [list, false]; !pruned && !isLevel(entries) && !calls.signal.aborted;) {
       await pause(RETRY_PAUSE_MS, calls.signal);
-      entries = await listAt(node, calls.signal, from).catch((error: unknown) =>
-        error instanceof HistoryMissingError ? error.found : [],
-      );
+      entries = await listAt(node, calls.signal, from).catch((error: unknown) => {
+        pruned = error instanceof HistoryMissingError; // A node that is behind says syncing.
+        return error instanceof HistoryMissingError ? error.found : [];
+      });
       list.push(...entries.filter(({ cursor }) => compareCursors(cursor, latest.cursor) <= 0));
     }
   });

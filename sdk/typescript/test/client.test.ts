@@ -632,3 +632,38 @@ for (const [name, lie] of Object.entries({ control: refuse("history_unavailable"
     assert.ok(Date.now() < 30_000, `it took ${Date.now()} ms`);
   });
 }
+
+test("beside a pruned node a liar cannot hold a search, and an archive that is cut short gives what it found", async (t) => {
+  const during = virtualTime(t);
+  /** Gives a page each second, and that many empty ones before the entry of each receipt. */
+  const paging = (empty: number, ...listed: sdk.Receipt[]): Script => ({
+    answer: async (url, request) => {
+      if (url.pathname.endsWith("/receipt")) return listing({}, ...listed).answer!(url, request);
+      await Promise.race([wait(1000, null), hang(url, request)]);
+      request.signal!.throwIfAborted();
+      const page = Number(url.searchParams.get("cursor")) || 0;
+      const entries = page % (empty + 1) < empty ? [] : [listed[Math.floor(page / (empty + 1))]!];
+      const feed = { next_cursor: `${page + 1}`, has_more: page + 1 < (empty + 1) * listed.length };
+      return listing(feed, ...entries).answer!(url, request);
+    },
+  });
+  const beside = (other: Script, ...kept: sdk.Receipt[]) => {
+    const { client } = connect({ pruned: listing({ history_missing: { below_height: 1 } }, ...kept), other });
+    return during(client.search(applied.transfer.payer, { order: "newest", signal: timeout(60_000) }));
+  };
+  const foundOne = (error: unknown) => error instanceof HistoryMissingError && error.found.length === 1;
+  await assert.rejects(beside(paging(1e9, applied), declined), foundOne);
+  assert.ok(Date.now() < 30_000);
+  assert.equal((await beside(paging(8, declined, applied))).length, 2);
+  await assert.rejects(beside(paging(15, declined, applied)), foundOne);
+});
+
+test("a liar that answers late cannot leave a gap beside a pruned node", async () => {
+  let calls = 0;
+  const page = { history_missing: { below_height: 1 } };
+  const honest: Script = {
+    answer: (...call) => listing(page, ...(calls++ ? [declined, applied] : [])).answer!(...call),
+  };
+  const { client } = connect({ honest, liar: listing({}, declined) });
+  assert.equal((await client.search(applied.transfer.payer, { order: "newest" })).length, 2);
+});
