@@ -28,8 +28,8 @@ func TestAKeyMovesBetweenRunningNodes(t *testing.T) {
 
 		password, err = to.config.Home.Password()
 		c.must(err)
-		c.must(signing.Begin(to.config.Home, []bls.PublicKey{keys[0].PublicKey()})) // The move stalls the chain, so the key is adopted.
 		c.must(keystore.Save(to.config.Home.ValidatorDir(), keys, password, keystore.Cheap))
+		c.must(signing.Begin(to.config.Home, []bls.PublicKey{keys[0].PublicKey()})) // The move stalls the chain, so the key is adopted.
 		c.await("both keys vote", func(s engineState) bool { return s.Report.ActiveKeys == 2 }, to)
 		// Here a node that starts afresh has a new port, which only the first node can tell the other.
 		c.await("all have met again", func(s engineState) bool { return s.Report.Peers == 2 }, c.nodes...)

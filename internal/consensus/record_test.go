@@ -15,7 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/operator"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
@@ -270,10 +269,9 @@ func TestAKeyThatWasLeftToATwinHasNoRecordHere(t *testing.T) {
 	})
 }
 
-// While its file is away the key may be signing on another node.
-func TestKnownIssueAKeyThatIsTakenOutAndCopiedBackByHandKeepsItsOldRecord(t *testing.T) {
+// While its file is away the key may be signing on another node. The folder is only renamed, so the file does not show that.
+func TestAKeyThatWasAwayWhileAQuorumWentOnHasNoRecord(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
-		var symptom error
 		c := newCluster(t, 3)
 		n := c.nodes[2]
 		folder, away := n.config.Home.ValidatorDir(), filepath.Join(t.TempDir(), "away")
@@ -283,8 +281,24 @@ func TestKnownIssueAKeyThatIsTakenOutAndCopiedBackByHandKeepsItsOldRecord(t *tes
 		c.awaitSettling(c.nodes...)
 		c.cutPower(n)
 		if c.must(os.Rename(away, folder)); len(signing.Unrecorded(n.config.Home, keys)) == 0 {
-			symptom = errors.New("the key has a record that may lack its votes, and so would not sit out a stalled round")
+			t.Error("the key has a record that may lack its votes, and so would not sit out a stalled round")
 		}
-		knownissue.Shows(t, symptom)
+	})
+}
+
+func TestKeysThatAreMountedLateAfterABlackoutNeedNoOperator(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		c := newCluster(t, 2)
+		c.start(c.nodes...)
+		c.awaitSettling(c.nodes...)
+		c.cutPower(c.nodes...)
+		folder, away := c.nodes[1].config.Home.ValidatorDir(), filepath.Join(t.TempDir(), "away")
+		c.must(os.Rename(folder, away))
+		c.start(c.nodes...)
+		time.Sleep(30 * time.Second)
+		c.must(os.Rename(away, folder))
+		for range 3 { // The last votes may still finalize a block or two.
+			c.awaitSettling(c.nodes...)
+		}
 	})
 }

@@ -55,12 +55,13 @@ func (m Move) Export(ctx context.Context, chosen []bls.PublicKey) (keys []bls.Pu
 	} else if err != nil {
 		return nil, err
 	}
+	unrecorded := signing.Unrecorded(m.Home, keys)
 	err = keystore.Remove(m.Home.ValidatorDir(), keys)
 	if err == nil && file.Beacon() != nil {
 		err = awaitDropped(ctx, m.Home, keys)
 	}
 	if err == nil && file.Beacon() != nil {
-		p.Records, err = signing.Of(m.Home, beacon.NewID(p.ChainID, file.Beacon()), keys)
+		p.Records, err = signing.Of(m.Home, beacon.NewID(p.ChainID, file.Beacon()), keys, unrecorded)
 	}
 	if err == nil {
 		err = m.write(p, home.WriteFile)

@@ -10,6 +10,5 @@
 
 **Cost.** If finality needs that key, the remedy now ends with `validator adopt`.
 
-**Tried against it.** A key that is taken out by hand and copied back shows no twin, and keeps its mark: `TestKnownIssueAKeyThatIsTakenOutAndCopiedBackByHandKeepsItsOldRecord`.
-To drop the marks of missing keys was weighed, and not built. A blackout after which `keys/` is mounted late would then need operators.
+**Tried against it.** A key that is taken out by hand and copied back shows no twin, which was [another bug](review-keys-a-key-that-is-copied-back.md).
 A second reader saw the test fail without the fix.

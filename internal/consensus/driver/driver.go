@@ -304,6 +304,11 @@ func (d *Driver) flush(ctx context.Context) error {
 	}
 	view := d.publishView()
 	d.keepAgreedClock(view.AgreedMs)
+	if view.AgreedMs != 0 {
+		if err := d.config.Keeper.HeardQuorum(); err != nil {
+			d.log.Warn("could not note that the signing record lacks what a missing key may sign elsewhere", "why", err)
+		}
+	}
 	d.world.Collector.SetPosition(view.Position, view.Verifier.Newest(), view.Finalized.State.FirstSeeds)
 	for _, action := range d.actions {
 		if err := d.act(ctx, action); err != nil {

@@ -10,3 +10,12 @@ func birthNs(path string) uint64 {
 	}
 	return uint64(info.Btime.Sec)*1e9 + uint64(info.Btime.Nsec)
 }
+
+// changeNs is when a file was last written, renamed, or given other rights, or zero if that is not known.
+func changeNs(path string) uint64 {
+	var info unix.Stat_t
+	if unix.Stat(path, &info) != nil {
+		return 0
+	}
+	return uint64(info.Ctim.Nano())
+}

@@ -24,6 +24,9 @@ const (
 	pageHeadBytes = 8
 )
 
+// renewMarksEvery counts records, of which there are about two in a round.
+const renewMarksEvery = 64
+
 type page struct {
 	// ID is drawn when the file is made, and the marks of the keys that it covers repeat it. It is zero if the file is lost.
 	ID       uint64
@@ -111,8 +114,12 @@ type Keeper struct {
 	beaconID beacon.ID
 	file     *os.File
 	newest   page
-	// unrecorded are the node's keys that the record does not cover yet.
-	unrecorded []bls.PublicKey
+	marker   marker
+	// unrecorded are those of the node's keys that the record does not cover yet.
+	keys, unrecorded []bls.PublicKey
+	// writes counts the records of this run, and quorumHeard says that it has heard a quorum.
+	writes      int
+	quorumHeard bool
 }
 
 // OpenKeeper opens the record of a node that signs with these keys, or starts one. stored is the copy in its chain data.
@@ -127,11 +134,12 @@ func OpenKeeper(dir home.Home, beaconID beacon.ID, keys []bls.PublicKey, stored 
 	if err != nil {
 		return nil, err
 	}
-	k := &Keeper{dir: dir, beaconID: beaconID, newest: newest}
+	k := &Keeper{dir: dir, beaconID: beaconID, newest: newest, keys: keys}
 	if k.file, err = os.OpenFile(dir.SigningRecord(), os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
 		return nil, err
 	}
-	k.unrecorded = newest.uncovered(dir, keys) // Only now, since on an overlay the opening may have made the file anew.
+	k.marker = newest.marker(dir) // Only now, since on an overlay the opening may have made the file anew.
+	k.unrecorded = k.marker.uncovered(keys)
 	// The next write replaces the other page, so this one must be durable, and so must the file's name.
 	if err := errors.Join(k.file.Sync(), syncNames(dir)); err != nil {
 		return nil, errors.Join(err, k.file.Close())
@@ -161,13 +169,30 @@ func (k *Keeper) Keep(safety core.Safety, unrecorded ...bls.PublicKey) error {
 	if err == nil {
 		err = k.file.Sync()
 	}
-	covered := slices.DeleteFunc(slices.Clone(k.unrecorded), func(key bls.PublicKey) bool { return slices.Contains(unrecorded, key) })
-	if err == nil && len(covered) > 0 {
-		err = next.cover(k.dir, covered)
+	if covered := without(k.unrecorded, unrecorded); err == nil && len(covered) > 0 {
+		err = k.marker.cover(covered)
 	}
 	if err != nil {
 		return fmt.Errorf("stopping rather than sign off the record; check the disk of %s and start the node again: %w", k.dir.SigningDir(), err)
 	}
-	k.newest, k.unrecorded = next, unrecorded
+	// The files of keys that are signing here may be replaced or touched meanwhile. A failure only leaves them without a record.
+	if k.writes%renewMarksEvery == 0 {
+		_ = k.marker.cover(without(k.keys, unrecorded))
+	}
+	k.newest, k.unrecorded, k.writes = next, unrecorded, k.writes+1
 	return nil
+}
+
+func without(keys, some []bls.PublicKey) []bls.PublicKey {
+	return slices.DeleteFunc(slices.Clone(keys), func(key bls.PublicKey) bool { return slices.Contains(some, key) })
+}
+
+// HeardQuorum ends the record of any key whose file is away, and which may be voting elsewhere. Until a quorum has been
+// heard, its folder may only be late to be mounted after a blackout, and the chain waiting for it.
+func (k *Keeper) HeardQuorum() error {
+	if k == nil || k.quorumHeard {
+		return nil
+	}
+	k.quorumHeard = true
+	return endMissing(k.dir)
 }

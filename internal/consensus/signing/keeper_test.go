@@ -122,7 +122,7 @@ func TestNoLossOfFilesMakesAKeyLookAsIfItHadSignedLess(t *testing.T) {
 				if must(t, err, harm(dir.SigningRecord())); othersLost {
 					must(t, os.Remove(others[0]))
 				}
-				if records, _ := Of(dir, beacon.ID{1}, keys); len(records) > 0 && records[0] != nil && records[0].NotarizeFrom.Round != 7 {
+				if records, _ := Of(dir, beacon.ID{1}, keys, Unrecorded(dir, keys)); len(records) > 0 && records[0] != nil && records[0].NotarizeFrom.Round != 7 {
 					t.Errorf("with the record %s, an export ends at %s", harmed, records[0].NotarizeFrom)
 				}
 				for range 2 { // The first start must not hide the loss from the second.
@@ -162,7 +162,7 @@ func TestAnOldCopyOfAHomeCoversNoKeyUntilThatHasSignedThere(t *testing.T) {
 		restored = home.Home(t.TempDir())
 		must(t, os.CopyFS(string(restored), os.DirFS(string(dir))))
 	}
-	if records, err := Of(restored, beacon.ID{1}, keys); err != nil || records[0] != nil {
+	if records, err := Of(restored, beacon.ID{1}, keys, Unrecorded(restored, keys)); err != nil || records[0] != nil {
 		t.Errorf("the copy exports %v, and %v", records, err)
 	}
 	if _, known := knownRound(t, restored, keys, atRound(7)); known {

@@ -6,9 +6,9 @@
 // them. It holds only high-water marks, so an old one bars nothing, and a new one bars a round or two.
 //
 // The home's signing/ has the node's own record, which a [Keeper] writes, and an empty file, a mark, for each key whose past
-// that covers. A key gets its mark when it is made in the home, is adopted, or first signs. The mark names the record, so if
-// either is lost or copied, nothing is known of the key's past. The same goes for a key that was copied in by hand, or restored from a
-// backup of keys/, which is why marks do not lie there. An imported key has no mark either, but the [Record] that it came with.
+// that covers. A key gets its mark when it is made in the home, is adopted, or first signs. The mark names the record and the key's
+// file, so if any of the three is lost or copied, nothing is known of the key's past. The same goes for a key that was copied in by hand,
+// or restored from a backup of keys/, which is why marks do not lie there. An imported key has no mark either, but the [Record] that it came with.
 package signing
 
 import (
@@ -36,8 +36,9 @@ type Record struct {
 }
 
 // Of returns the record of each key in a home: its node's if that covers the key, on top of the one that the key came with.
-// It is nil for a key that has neither. The node must no longer be signing with them.
-func Of(dir home.Home, beaconID beacon.ID, keys []bls.PublicKey) ([]*Record, error) {
+// It is nil for a key that has neither. The node must no longer be signing with them, so their files may be gone.
+// unrecorded is what [Unrecorded] said before that.
+func Of(dir home.Home, beaconID beacon.ID, keys, unrecorded []bls.PublicKey) ([]*Record, error) {
 	newest, damaged, err := readNewest(dir)
 	if damaged { // The node may have been writing it, for its other keys.
 		newest, damaged, err = readNewest(dir)
@@ -46,10 +47,10 @@ func Of(dir home.Home, beaconID beacon.ID, keys []bls.PublicKey) ([]*Record, err
 	if err := errors.Join(err, importedErr); err != nil {
 		return nil, err
 	}
-	records, uncovered := make([]*Record, len(keys)), newest.uncovered(dir, keys)
+	records := make([]*Record, len(keys))
 	for i, key := range keys {
 		came, found := byKey[key]
-		if !damaged && !slices.Contains(uncovered, key) {
+		if !damaged && !slices.Contains(unrecorded, key) {
 			came, found = came.With(newest.safetyOn(beaconID).Export()), true
 		}
 		if found {
@@ -64,54 +65,29 @@ func importedPath(dir home.Home, key bls.PublicKey) string {
 	return filepath.Join(dir.SigningDir(), key.String()+".record")
 }
 
-// markPath names the record's file by its birth too. So a copy of that, which may be old, covers no key.
-func (p page) markPath(dir home.Home, key bls.PublicKey) string {
-	return filepath.Join(dir.SigningDir(), fmt.Sprintf("%s.%016x", key, p.ID^birthNs(dir.SigningRecord())))
-}
-
-func (p page) uncovered(dir home.Home, keys []bls.PublicKey) []bls.PublicKey {
-	return slices.DeleteFunc(slices.Clone(keys), func(key bls.PublicKey) bool {
-		_, err := os.Stat(p.markPath(dir, key))
-		return err == nil
-	})
-}
-
-func (p page) cover(dir home.Home, keys []bls.PublicKey) error {
-	for _, key := range keys {
-		if err := os.WriteFile(p.markPath(dir, key), nil, 0o600); err != nil {
-			return err
-		}
-	}
-	return syncNames(dir)
-}
-
 // Unrecorded picks the keys whose past a home's record does not cover.
 func Unrecorded(dir home.Home, keys []bls.PublicKey) []bls.PublicKey {
 	newest, _, _ := readNewest(dir) // One that cannot be read covers none.
-	return newest.uncovered(dir, keys)
+	return newest.marker(dir).uncovered(keys)
 }
 
-// Begin has a home's record cover keys, as if they had signed nothing else.
+// Begin has a home's record cover keys, as if they had signed nothing else. Their files must be in place.
 func Begin(dir home.Home, keys []bls.PublicKey) error {
 	newest, _, err := readOrStart(dir)
 	if err != nil {
 		return err
 	}
-	return newest.cover(dir, keys)
+	return newest.marker(dir).cover(keys)
 }
 
 // End has a home's record no longer cover keys, since they may sign elsewhere.
 func End(dir home.Home, keys []bls.PublicKey) error {
-	newest, _, err := readOrStart(dir)
-	if err != nil {
-		return err
-	}
+	marks, err := readMarks(dir)
+	var ended []mark
 	for _, key := range keys {
-		if err := os.Remove(newest.markPath(dir, key)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+		ended = append(ended, marks[key.String()]...)
 	}
-	return syncNames(dir)
+	return errors.Join(err, replaceMarks(dir, ended, nil))
 }
 
 // SaveNew puts keys that have never signed in a home, whose record then covers them.
@@ -120,10 +96,10 @@ func SaveNew(dir home.Home, secrets []*bls.SecretKey, password string, cost keys
 	for i, secret := range secrets {
 		keys[i] = secret.PublicKey()
 	}
-	if err := Begin(dir, keys); err != nil {
+	if err := keystore.Save(dir.ValidatorDir(), secrets, password, cost); err != nil {
 		return err
 	}
-	return keystore.Save(dir.ValidatorDir(), secrets, password, cost)
+	return Begin(dir, keys)
 }
 
 // Save keeps the record that a key comes with, on top of any that it came with before. The key must be put in the home only afterwards.

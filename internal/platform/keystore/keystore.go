@@ -1,6 +1,7 @@
 package keystore
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -74,6 +76,26 @@ func folderKDF(dir string, cost Cost) module[kdfParams] {
 
 // Path is where [Save] puts a key.
 func Path(dir string, key bls.PublicKey) string { return filepath.Join(dir, key.String()+fileSuffix) }
+
+// Find returns the file of each key: its [Path], unless that is missing and the key lies under another name.
+func Find(dir string, keys []bls.PublicKey) []string {
+	others := sync.OnceValue(func() map[bls.PublicKey]string {
+		found := map[bls.PublicKey]string{}
+		_ = visit(dir, func(path string, f *file) error { // A file that cannot be read is nobody's.
+			found[f.PublicKey] = path
+			return nil
+		})
+		return found
+	})
+	paths := make([]string, len(keys))
+	for i, key := range keys {
+		paths[i] = Path(dir, key)
+		if _, err := os.Stat(paths[i]); err != nil {
+			paths[i] = cmp.Or(others()[key], paths[i])
+		}
+	}
+	return paths
+}
 
 // Load decrypts every key in dir, each once, in the order of their files' names.
 // A missing folder holds no keys.
