@@ -11,4 +11,4 @@ So with over 256 hosts, adopting a key might not have ended a stall that needed 
 
 **Cost.** A host can have a group's shares added again each time that its own share grows in stake. That is once for each of its keys if their stakes are equal, and can be far more often if not.
 
-**Tried against it.** A second reader showed that [a hostile sum still hides the key](review-keys-an-old-sum-hides-an-adopted-key.md). The stall was not played on whole nodes. By reading, the exchange of shares, which is the last resort, still keeps a host's first share.
+**Tried against it.** A second reader showed that [a hostile sum still hid the key](review-keys-an-old-sum-hides-an-adopted-key.md). The stall was not played on whole nodes.

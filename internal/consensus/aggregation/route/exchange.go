@@ -121,7 +121,7 @@ func (r *Router) receiveOffer(from Peer, purpose Purpose, theirs *beacon.Vote) {
 	}
 	var lacking []beacon.Vote
 	for _, p := range pool.partials {
-		if !theirs.Signers.Overlaps(p.vote.Signers) {
+		if !theirs.Signers.Covers(p.vote.Signers) {
 			lacking = append(lacking, p.vote)
 		}
 	}
@@ -152,8 +152,7 @@ func (r *Router) receiveShares(from Peer, shares []beacon.Vote) error {
 			return err
 		}
 		signer := r.roster.hostOf(share.Signers)
-		if share.Statement != pool.statement || signer == nil || pool.claimed.Overlaps(share.Signers) ||
-			pool.bySource[source{peer: signer.peer, ownShare: true}] != nil {
+		if share.Statement != pool.statement || signer == nil || !pool.lacks(signer.peer, share.Signers) {
 			continue
 		}
 		if err := r.Checker.Vote(r.committee(), &share); err != nil {
@@ -162,4 +161,13 @@ func (r *Router) receiveShares(from Peer, shares []beacon.Vote) error {
 		r.lookForOffence(pool, r.addShare(pool, signer.peer, share))
 	}
 	return nil
+}
+
+// lacks reports whether a host's share is new, or is the one held with more keys, as after one is adopted.
+func (t *tally) lacks(signer Peer, share beacon.Bitmap) bool {
+	held := t.bySource[source{peer: signer, ownShare: true}]
+	if held == nil {
+		return !t.claimed.Overlaps(share)
+	}
+	return share.Covers(held.vote.Signers) && !t.claimed.Covers(share)
 }

@@ -59,6 +59,26 @@ func TestTheExchangeTakesNoForgeryNoSumAndNothingThatWeDidNotSign(t *testing.T) 
 	}
 }
 
+func TestTheExchangePassesOnAShareThatAKeyHasJoined(t *testing.T) {
+	b := newExchanger(t, 9)
+	host := b.roster.byPeer[peer(1)]
+	host.members.Add(2)
+	b.roster.byMember[2] = host
+	b.Receive(peer(8), b.shareList(finalize, 1, 3))
+	b.Receive(peer(1), Message{Purpose: Shares, Votes: []beacon.Vote{b.sign(finalize, 1, 2)}})
+	before := b.checks
+	b.Receive(peer(8), b.shareList(finalize, 1, 2))
+	if b.checks != before {
+		t.Error("a part of a share that is held was checked")
+	}
+	b.Receive(peer(3), single(Offer, beacon.Vote{Statement: finalize, Signers: beacon.NewBitmap(9, 0, 1, 3)}))
+	if sends := b.Take().Sends; len(sends) != 1 || !sends[0].Message.Votes[0].Signers.Has(2) {
+		t.Errorf("a host that has the old share is sent %+v", sends)
+	}
+	b.Receive(peer(3), b.shareList(finalize, 4, 5))
+	b.wantAggregates(t, b.Take(), 6)
+}
+
 func TestTheLargestMessageFitsItsLimit(t *testing.T) {
 	for _, members := range []int{8, 1500, beacon.MembersMax} {
 		signers := beacon.NewBitmap(members)
@@ -86,7 +106,8 @@ func TestAForgeryThatDisplacesSharesIsFoundThoughItsSumIsTooSmallToCheck(t *test
 	b.SetRoster(roster)
 	b.Receive("forger", single(ForFinal, beacon.Vote{Statement: finalize, Signers: beacon.NewBitmap(25, 0, 4, 8, 12, 16, 20)}))
 	for i := 0; i < 24; i += 4 {
-		b.Receive(peer(i+1), single(ForFinal, b.sign(finalize, i, i+1, i+2, i+3)))
+		sender := peer((i+4)%24 + 1) // Not their own host, whose shares would also be packed alone.
+		b.Receive(sender, single(ForFinal, b.sign(finalize, i, i+1, i+2, i+3)))
 	}
 	b.pass(testSlotMs / 8)
 	out := b.Take()

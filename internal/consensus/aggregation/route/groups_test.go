@@ -1,11 +1,9 @@
 package route
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
 
@@ -108,7 +106,7 @@ func TestAGroupAggregatorCountsAKeyThatJoinsItsHostsShare(t *testing.T) {
 }
 
 // Another of the group's aggregators has been sent the same shares, and hands their sum back before the key is adopted.
-func TestKnownIssueASumWithAHostsOldShareHidesAKeyThatJoinsIt(t *testing.T) {
+func TestASumWithAHostsOldShareDoesNotHideAKeyThatJoinsIt(t *testing.T) {
 	counted := func(attacked bool) bool {
 		b := newBench(t, 64, DefaultPolicy())
 		b.SetPeers(nil, b.allHosts())
@@ -138,9 +136,20 @@ func TestKnownIssueASumWithAHostsOldShareHidesAKeyThatJoinsIt(t *testing.T) {
 	if !counted(false) {
 		t.Fatal("the key is not counted without the attack either")
 	}
-	var symptom error
 	if !counted(true) {
-		symptom = errors.New("a share with the adopted key came again and again, and was left out of the sum")
+		t.Error("a share with the adopted key came again and again, and was left out of the sum")
 	}
-	knownissue.Shows(t, symptom)
+}
+
+// Six of nine are a quorum, and the sixth is the adopted key.
+func TestAFinalAggregatorCountsAnAdoptedKeyBesideASumWithItsHostsOldShare(t *testing.T) {
+	b := newBench(t, 9, DefaultPolicy())
+	b.roster.groups = [groupCount]beacon.Bitmap{} // No partial straddles groups, so that defence does not apply.
+	b.roster.byPeer[peer(1)].members.Add(6)
+	for i := 1; i <= 5; i++ {
+		b.Receive(peer(i), single(ForFinal, b.sign(notarize, i)))
+	}
+	b.Receive(peer(8), single(ForFinal, b.sign(notarize, 1, 2, 3)))
+	b.Receive(peer(1), single(ForFinal, b.sign(notarize, 1, 6)))
+	b.wantAggregates(t, b.Take(), 6)
 }

@@ -86,20 +86,30 @@ func (t *tally) remove(committee *beacon.Committee, p *partial) {
 // A group aggregator's sum is different, since another valid aggregate can hold a part of it. One partial with a
 // signer from every group would overlap all the sums. So the partials are also packed without those that
 // straddle groups, and then each displaces at most one sum, and a smaller one.
+//
+// A host signs a second share when one of its keys is adopted, and any sum that holds the first overlaps that. So the
+// hosts' own shares are also packed alone.
 func (t *tally) pack() (picked []*partial, stake ledger.Amount) {
-	picked, stake = t.packFrom(slices.Clone(t.partials))
-	if straddles := func(p *partial) bool { return p.straddles }; slices.ContainsFunc(picked, straddles) {
-		if others, more := t.packFrom(slices.DeleteFunc(slices.Clone(t.partials), straddles)); more > stake {
-			return others, more
+	try := func(first *partial, leftOut func(*partial) bool) {
+		if others, more := t.packFrom(first, slices.DeleteFunc(slices.Clone(t.partials), leftOut)); more > stake {
+			picked, stake = others, more
 		}
+	}
+	picked, stake = t.packFrom(t.sentUp, slices.Clone(t.partials))
+	if straddles := func(p *partial) bool { return p.straddles }; slices.ContainsFunc(picked, straddles) {
+		try(t.sentUp, straddles)
+	}
+	if stake < t.claimedStake {
+		try(nil, func(p *partial) bool { return !p.ownShare })
 	}
 	return picked, stake
 }
 
-func (t *tally) packFrom(candidates []*partial) (picked []*partial, stake ledger.Amount) {
+// packFrom begins with a sum, if it is given one, which saves adding its shares again.
+func (t *tally) packFrom(first *partial, candidates []*partial) (picked []*partial, stake ledger.Amount) {
 	slices.SortStableFunc(candidates, largestFirst)
-	if t.sentUp != nil {
-		candidates = slices.Insert(candidates, 0, t.sentUp) // Saves adding its shares again.
+	if first != nil {
+		candidates = slices.Insert(candidates, 0, first)
 	}
 	signers := make(beacon.Bitmap, len(t.claimed))
 	for _, p := range candidates {
