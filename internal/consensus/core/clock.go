@@ -21,8 +21,6 @@ const (
 	CorrectionMaxMs = 35_000
 	// gapMaxMs is the longest gap that a node takes from its clock alone, after a reboot.
 	gapMaxMs = 14 * 24 * 60 * 60 * 1000
-	// settingMaxMs is how long a machine that booted with a slow clock may take to set it, once that has passed the last block.
-	settingMaxMs = 60 * 60 * 1000
 
 	resumeRemedy = "run `larchmont validator resume`, and restart the consensus process"
 )
@@ -76,10 +74,6 @@ type clockTrust struct {
 	// knownMs is what the clock showed when it was last confirmed. gapEndMs is when that was, or the start if that
 	// came later, by the clock as it is set now.
 	knownMs, gapEndMs uint64
-	// slowMs is how slow a certified block has shown the clock to be, before any quorum agreed with it, less the steps ahead since.
-	slowMs int64
-	// settingUntilMs is when the node stops expecting the step that puts that right.
-	settingUntilMs uint64
 
 	// heardSlot is the newest slot for which votes have been heard.
 	heardSlot beacon.Slot
@@ -94,7 +88,6 @@ func (e ClockJumped) applyTo(c *Core) error {
 	t := &c.trust
 	t.jumpedMs, t.agreedMs = e.ByMs, 0
 	t.gapEndMs = uint64(max(int64(t.gapEndMs)+e.ByMs, 0))
-	t.slowMs -= max(e.ByMs-e.SleptMs, 0)
 	c.drift(e.ByMs - e.SleptMs)
 	c.doubtClock()
 
@@ -183,11 +176,7 @@ func (c *Core) noteCertified(statement beacon.Statement) {
 	if statement.Position.Era < c.tree.root.header.Position.Era {
 		return
 	}
-	t := &c.trust
-	t.certifiedMs = max(t.certifiedMs, c.config.Clock.StartMs(statement.Slot))
-	if behindMs := int64(t.certifiedMs) - int64(c.nowMs); !t.agreed && SetBack(-behindMs) {
-		t.slowMs, t.settingUntilMs = max(t.slowMs, behindMs), t.certifiedMs+settingMaxMs
-	}
+	c.trust.certifiedMs = max(c.trust.certifiedMs, c.config.Clock.StartMs(statement.Slot))
 	if c.clockBehind() {
 		c.doubtClock()
 	}
@@ -224,23 +213,13 @@ func (c *Core) agreeClock(statement beacon.Statement) {
 	if !c.confirmClock(statement.Slot) {
 		return
 	}
-	if !c.awaitsSetting() {
-		t.agreed, t.agreedMs = true, c.nowMs
-	}
+	t.agreed, t.agreedMs = true, c.nowMs
 	if !SetBack(t.driftMs) {
 		t.driftMs = 0
 	}
 	if first && statement.Kind != beacon.Here {
 		t.newsSlot = c.config.Clock.SlotAt(c.nowMs+ClockToleranceMs) + 1
 	}
-}
-
-// awaitsSetting reports whether the machine booted with a clock that was provably slow, and has yet to set it.
-//
-// A whole quorum may have, after a blackout. Its agreement then makes no agreed time, so that the step to come is judged as
-// if it had come before the start. No jump without a reboot can stage this, since none puts a block that far ahead.
-func (c *Core) awaitsSetting() bool {
-	return SetBack(-c.trust.slowMs) && c.nowMs < c.trust.settingUntilMs
 }
 
 // mayRestOnOldWord reports whether the certificate that confirmed the clock may have been an old one.

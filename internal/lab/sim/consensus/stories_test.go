@@ -4,6 +4,7 @@ package consensus
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -234,21 +235,13 @@ func (w *world) stepAll(errorMs int64) {
 	}
 }
 
-// Each clock begins behind the last block. In all but the last case it passes that, so the chain goes on under it.
-func TestAQuorumThatRebootsBehindItsLastBlockGoesOnByItselfWhenItsClocksAreSet(t *testing.T) {
-	for name, c := range map[string]struct {
-		offMs   uint64
-		errorMs int64
-	}{
-		"thirty seconds slow":                        {0, -30_000},
-		"a minute slow":                              {0, -60_000},
-		"off for an hour, and saved a minute before": {hourMs, -hourMs - 60_000},
-		"five hours slow":                            {0, -5 * hourMs},
-	} {
+// Each clock begins behind the last block. It is set by a small step, or before it has passed that block.
+func TestAQuorumThatRebootsBehindItsLastBlockGoesOnByItselfIfItsClocksAreSetSoon(t *testing.T) {
+	for name, errorMs := range map[string]int64{"thirty seconds slow": -30_000, "five hours slow": -5 * hourMs} {
 		t.Run(name, func(t *testing.T) {
 			w := runningWorld(t, 1, 6)
 			w.runSlots(40)
-			w.rebootAll(c.offMs, c.errorMs)
+			w.rebootAll(0, errorMs)
 			w.runSlots(60)
 			w.putClocksRight()
 			wantFinality(t, w)
@@ -256,8 +249,7 @@ func TestAQuorumThatRebootsBehindItsLastBlockGoesOnByItselfWhenItsClocksAreSet(t
 	}
 }
 
-// The step that such a quorum expects must not be a licence for any later one.
-func TestAQuorumThatRebootedSlowFollowsNoOtherJumpAhead(t *testing.T) {
+func TestAQuorumThatRebootedSlowFollowsNoJumpAhead(t *testing.T) {
 	for name, story := range map[string]func(*world){
 		"a step of a year":  func(w *world) { w.stepAll(yearMs) },
 		"a second step":     func(w *world) { w.putClocksRight(); w.runSlots(20); w.stepAll(hourMs) },
@@ -276,8 +268,8 @@ func TestAQuorumThatRebootedSlowFollowsNoOtherJumpAhead(t *testing.T) {
 	}
 }
 
-// The step that it expects is of unknown size, since nothing says how long the machines were off.
-func TestKnownIssueAQuorumThatRebootedSlowFollowsAFirstStepThatIsWrong(t *testing.T) {
+// Such a quorum knows that its clocks are slow, but not by how much, since nothing says how long the machines were off.
+func TestAQuorumThatRebootedSlowDoesNotFollowAFirstStepThatIsWrong(t *testing.T) {
 	play := func(errorMs int64) error {
 		w := runningWorld(t, 1, 6)
 		w.runSlots(40)
@@ -288,25 +280,29 @@ func TestKnownIssueAQuorumThatRebootedSlowFollowsAFirstStepThatIsWrong(t *testin
 		w.stepAll(errorMs)
 		return w.awaitNewFinality()
 	}
-	if err := play(0); err != nil {
-		t.Fatal(err)
+	for _, errorMs := range []int64{0, -60_000} {
+		if err := play(errorMs); err != nil {
+			t.Errorf("with clocks that began %d ms off: %v", errorMs, err)
+		}
 	}
-	knownissue.Shows(t, play(-60_000))
 }
 
-// The machines were off for longer than their clocks are slow, so nothing shows that they are.
+// The chain goes on under the slow clocks, whether or not they begin behind the last block.
 func TestKnownIssueAQuorumThatRebootsWithOneSlowClockWaitsForOperatorsOnceThatIsRight(t *testing.T) {
-	play := func(errorMs int64) error {
+	play := func(offMs uint64, errorMs int64) error {
 		w := runningWorld(t, 1, 6)
-		w.rebootAll(120_000, errorMs)
+		w.runSlots(40)
+		w.rebootAll(offMs, errorMs)
 		w.runSlots(60)
 		w.putClocksRight()
 		return w.awaitNewFinality()
 	}
-	if err := play(-30_000); err != nil {
+	if err := play(120_000, -30_000); err != nil {
 		t.Fatal(err)
 	}
-	knownissue.Shows(t, play(-60_000))
+	for offMs, errorMs := range map[uint64]int64{120_000: -60_000, 0: -60_000, hourMs: -hourMs - 60_000} {
+		t.Run(fmt.Sprintf("off for %d ms", offMs), func(t *testing.T) { knownissue.Shows(t, play(offMs, errorMs)) })
+	}
 }
 
 // rebootAfterJump has all clocks jump ten minutes ahead, and all machines reboot. If their clocks are still wrong, they are put right later.
