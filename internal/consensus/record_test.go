@@ -149,29 +149,39 @@ func TestAKeyFromABackupSilencesNoRecordedOne(t *testing.T) {
 	})
 }
 
-// Both keys are needed for a quorum, so each move stalls the chain, at one moment of a round or an era after another.
-// Every third time both move, so that nobody is left who has a record.
-func TestAKeyThatTheQuorumNeedsMovesWithoutAnOperatorsWord(t *testing.T) {
-	p2ptest.Bubble(t, func(t *testing.T) {
-		c := newCluster(t, 2)
-		c.start(c.nodes...)
-		for i := range 20 {
-			c.awaitSettling(c.nodes...)
-			time.Sleep(time.Duration(i*137) * time.Millisecond)
-			moved := c.nodes[min(i%3, 1):]
-			c.cutPower(moved...)
-			for _, n := range moved {
-				move := operator.Move{Home: n.config.Home, File: filepath.Join(t.TempDir(), "keys"), Password: "p", Cost: keystore.Cheap}
-				_, err := move.Export(t.Context(), nil)
-				c.must(errors.Join(err, os.RemoveAll(n.config.Home.SigningDir())))
-				_, err = move.Import()
-				c.must(err)
-			}
-			c.nodes[1].disk = vfs.NewCrashableMem()
-			c.start(moved...)
-		}
-		c.awaitSettling(c.nodes...)
-	})
+// Every key is needed for a quorum, so each move stalls the chain, at one moment of a round or an era after another.
+// A quarter of the stake ends that stall by itself. Half must be adopted, and every third time both halves move.
+func TestAKeyThatTheQuorumNeedsMovesWithoutAnOperatorsWordUnlessItHasAThird(t *testing.T) {
+	for name, stakes := range map[string]struct{ all, online int }{"a quarter": {4, 3}, "half": {2, 2}} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				c := newCluster(t, stakes.all)
+				online, large := c.nodes[:stakes.online], stakes.all == 2
+				c.start(online...)
+				for i := range 20 {
+					c.awaitSettling(online...)
+					time.Sleep(time.Duration(i*137) * time.Millisecond)
+					moved := online[1:2]
+					if large && i%3 == 0 {
+						moved = online
+					}
+					c.cutPower(moved...)
+					for _, n := range moved {
+						move := operator.Move{Home: n.config.Home, File: filepath.Join(t.TempDir(), "keys"), Password: "p", Cost: keystore.Cheap}
+						_, err := move.Export(t.Context(), nil)
+						c.must(errors.Join(err, os.RemoveAll(n.config.Home.SigningDir())))
+						keys, err := move.Import()
+						if c.must(err); large {
+							c.must(signing.Begin(n.config.Home, keys))
+						}
+					}
+					c.nodes[1].disk = vfs.NewCrashableMem()
+					c.start(moved...)
+				}
+				c.awaitSettling(online...)
+			})
+		})
+	}
 }
 
 func TestKeysThatWereCopiedInByHandHaveARecordOnceTheyHaveVoted(t *testing.T) {

@@ -36,23 +36,21 @@ func (c *Core) pastUnknown() []bls.PublicKey {
 			return nil
 		}
 	}
+	// A third of the stake, with those who have slept since its export, would make a quorum that knows nothing of a later importer.
+	small := set.Stake(set.Pick(c.config.Unrecorded)) <= (set.Total()-1)/3
 	return slices.DeleteFunc(slices.Clone(c.config.Unrecorded), func(key bls.PublicKey) bool {
 		_, member := set.Index(key)
-		return !member || v.resumed != nil && c.config.ImportedByKey[key].bars(beacon.Finalize, open)
+		return !member || small && v.resumed != nil && c.config.ImportedByKey[key].bars(beacon.Finalize, open)
 	})
 }
 
 // unplaced returns the keys with no record that may have been far beyond the node's position. Their here votes would then
 // make stake that slept pass for the network. That ends when over a third of the stake has been heard without them.
-// An imported key is placed where a chain that needs it would stall, or one with two thirds of the stake could not move.
 func (c *Core) unplaced() []bls.PublicKey {
 	if c.trust.confirmed {
 		return nil
 	}
-	return slices.DeleteFunc(c.pastUnknown(), func(key bls.PublicKey) bool {
-		came, position := c.config.ImportedByKey[key], c.certificates.position
-		return came.bars(beacon.Finalize, position) && !came.bars(beacon.Notarize, position)
-	})
+	return c.pastUnknown()
 }
 
 // sittingOut returns the keys of the set that must be left out of a vote.
@@ -67,7 +65,7 @@ func (c *Core) sittingOut(kind beacon.Kind) []bls.PublicKey {
 //
 // It is never the whole of a key's past, since the export may have been imported before, by a home that is now lost. But
 // a chain that needs the key stalls in the record's round, in the next, or in the first of the next era. No home that
-// imports the record finalizes in those three. So each may notarize there, whichever came before it.
+// imports the record finalizes in those three. So each may notarize there, whichever came before it, if it has under a third of the stake.
 type Imported struct {
 	// NotarizeFrom and FinalizeFrom are the lowest positions at which such a vote may be cast.
 	NotarizeFrom beacon.Position `json:"notarize_from"`

@@ -122,6 +122,22 @@ func TestAnExportThatIsImportedAgainNeverNotarizesAgainstAFinalize(t *testing.T)
 	}
 }
 
+// Those that say here may be stake that has slept since the export, and one attacker, while an earlier importer went on with the rest.
+func TestAnImportedThirdOfTheStakeSitsOutEvenTheRoundOfItsExport(t *testing.T) {
+	for sixths, votes := range map[int]bool{1: true, 2: false} {
+		b := newBench(t)
+		b.config.Keys = []bls.PublicKey{{0}, {5}}[:sixths]
+		b.importInto(Safety{Position: beacon.Position{Round: 1}}.Export())
+		x := b.opener(b.genesis, 1)
+		if voted := didSign(b.startInStall(x), notarize(x)); voted != votes {
+			t.Errorf("with %d sixths it votes: %t", sixths, voted)
+		}
+		if status := b.core.Status(); (status.Abstaining || status.Unplaced) == votes {
+			t.Errorf("with %d sixths it asks for its operator: %t", sixths, votes)
+		}
+	}
+}
+
 func TestAnImportedKeyFinalizesNothingInTheFirstRoundOfTheNextEra(t *testing.T) {
 	export := Safety{Position: beacon.Position{Era: 3, Round: 9}}.Export()
 	for position, want := range map[beacon.Position]bool{{Era: 4}: true, {Era: 4, Round: 1}: false, {Era: 5}: false} {

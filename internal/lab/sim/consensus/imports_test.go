@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 )
 
 // importInto starts the node's keys in a new home, from an export.
@@ -71,30 +70,37 @@ func TestAnExportThatIsImportedAgainAmidFaultsSignsNothingSlashable(t *testing.T
 	}
 }
 
-// Each of three has a third of the stake. One is off from the moment of the export. It returns when the key's second home
-// is lost, and the other is off. A key from a backup stays silent there. An imported one sees just what a first import would.
-func TestKnownIssueAThirdOfTheStakeThatIsImportedAgainBesideStakeThatSleptSignsAgainstItself(t *testing.T) {
-	play := func(fromBackup bool) error {
-		w := runningWorld(t, 1, 3)
-		n, awake, asleep := w.nodes[0], w.nodes[1], w.nodes[2]
-		export := n.record.Export()
-		asleep.disk.sync()
-		asleep.crash()
-		n.importInto(export)
-		wantFinality(t, w)
-		w.runSlots(10)
-		if awake.crash(); fromBackup {
-			export = core.Imported{}
-		}
-		n.importInto(export)
-		asleep.start()
-		if w.runSlots(3 * epochSlots); w.audit.broken != nil {
-			return w.audit.broken
-		}
-		return nil
+// The first nodes have a third of the stake or more. Another third is off from the moment of their exports. It returns when
+// the keys' second homes are lost, and the rest is off. The third homes see just what a first import would.
+func TestExportsThatAreImportedAgainBesideStakeThatSleptSignNothingAgainstThemselves(t *testing.T) {
+	for name, c := range map[string]struct {
+		hosts, moved int
+		fromBackup   bool
+	}{"control": {3, 1, true}, "a third": {3, 1, false}, "two sixths": {6, 2, false}} {
+		t.Run(name, func(t *testing.T) {
+			w := runningWorld(t, 1, c.hosts)
+			moved, awake, asleep := w.nodes[:c.moved], w.nodes[c.moved:2*c.moved], w.nodes[2*c.moved:]
+			exports := make([]core.Imported, c.moved)
+			for _, n := range asleep {
+				n.disk.sync()
+				n.crash()
+			}
+			for i, n := range moved {
+				exports[i] = n.record.Export()
+				n.importInto(exports[i])
+			}
+			w.adoptUntilFinal(t)
+			w.runSlots(10)
+			for i, n := range moved {
+				if awake[i].crash(); c.fromBackup {
+					exports[i] = core.Imported{}
+				}
+				n.importInto(exports[i])
+				asleep[i].start()
+			}
+			if w.runSlots(3 * epochSlots); w.audit.broken != nil {
+				t.Error(w.audit.broken)
+			}
+		})
 	}
-	if err := play(true); err != nil {
-		t.Fatal(err)
-	}
-	knownissue.Shows(t, play(false))
 }

@@ -3,6 +3,7 @@
 package consensus
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -68,13 +69,34 @@ func (w *world) replaceHomes(stopped []*node, moved func() bool) {
 
 const rehomingSeeds = 150
 
-func TestAQuorumWhoseKeysAllMoveGoesOnWithoutItsOperators(t *testing.T) {
-	for seed := range uint64(rehomingSeeds) {
-		w, stopped := stopSome(t, seed)
-		w.replaceHomes(stopped, func() bool { return true })
-		if err := w.awaitNewFinality(); err != nil {
-			t.Errorf("seed %d: %v\n%s", seed, err, (&stage{world: w}).status())
+// adoptUntilFinal adopts the keys of nodes that ask for it, one at a time, and returns how often it had to.
+func (w *world) adoptUntilFinal(t *testing.T) (adoptions int) {
+	t.Helper()
+	for err := w.awaitNewFinality(); err != nil; err = w.awaitNewFinality() {
+		asking := w.askingForOperators()
+		if w.audit.broken != nil || len(asking) == 0 {
+			t.Fatalf("%v, and %d nodes ask for their operators\n%s", err, len(asking), (&stage{world: w}).status())
 		}
+		n := asking[0]
+		n.crash()
+		n.unrecorded, n.disksLost = nil, n.disksLost+1
+		n.start()
+		adoptions++
+	}
+	return adoptions
+}
+
+// Operators are needed only to bring the stake that has its records to over a third, which is three nodes.
+func TestAQuorumWhoseKeysMoveGoesOnByItselfBesideOverAThirdThatStayed(t *testing.T) {
+	for seed := range uint64(rehomingSeeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w, stopped := stopSome(t, seed)
+			stayed := len(slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return !n.up() }))
+			w.replaceHomes(stopped, func() bool { return true })
+			if adoptions := w.adoptUntilFinal(t); adoptions > 3-stayed {
+				t.Errorf("%d nodes stayed, and %d had to be adopted", stayed, adoptions)
+			}
+		})
 	}
 }
 
@@ -82,19 +104,11 @@ func TestAQuorumWhoseKeysAllMoveGoesOnWithoutItsOperators(t *testing.T) {
 func TestAQuorumWithLostRecordsFinalizesOrAsksForItsOperators(t *testing.T) {
 	adoptions := 0
 	for seed := range uint64(rehomingSeeds) {
-		w, stopped := stopSome(t, seed)
-		w.replaceHomes(stopped, func() bool { return w.chance(0.5) })
-		for err := w.awaitNewFinality(); err != nil; err = w.awaitNewFinality() {
-			asking := w.askingForOperators()
-			if w.audit.broken != nil || len(asking) == 0 {
-				t.Fatalf("seed %d: %v, and %d nodes ask for their operators\n%s", seed, err, len(asking), (&stage{world: w}).status())
-			}
-			n := asking[0]
-			n.crash()
-			n.unrecorded, n.disksLost = nil, n.disksLost+1
-			n.start()
-			adoptions++
-		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w, stopped := stopSome(t, seed)
+			w.replaceHomes(stopped, func() bool { return w.chance(0.5) })
+			adoptions += w.adoptUntilFinal(t)
+		})
 	}
 	if adoptions == 0 {
 		t.Error("the runs are void: no key had to be adopted")
