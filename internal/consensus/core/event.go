@@ -60,6 +60,10 @@ type Disconnected struct{}
 // out of touch until it hears something newer. It is owed before any event but [ClockJumped].
 type Paused struct{}
 
+// EngineStarted says that the engine has answered under a new name. It may serve no head that was stale by then, so the
+// node is out of touch until it has heard of this slot or a later one.
+type EngineStarted struct{}
+
 // ClockJumped says that the time of day has been stepped by more than [ClockToleranceMs], or that the
 // machine has been suspended for that long. It is owed before any other event at the new time.
 type ClockJumped struct {

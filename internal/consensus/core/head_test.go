@@ -1,6 +1,7 @@
 package core
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/handoff"
@@ -285,6 +286,43 @@ func TestOnlyANotarizationSinceANodeWasOutOfTouchVouchesForItsHead(t *testing.T)
 				t.Error("a new notarization does not vouch for the head")
 			}
 		})
+	}
+}
+
+// The node was cut off from the quorum a few slots ago, so its lease has yet to run out. A third may be on its side.
+func TestAnEngineThatHasStartedIsLeasedAHeadOnlyOnANotarizationSince(t *testing.T) {
+	for name, third := range map[string]bool{"alone": false, "with a third": true} {
+		for _, now := range []beacon.Slot{21, 26} {
+			t.Run(fmt.Sprint(name, " in slot ", now), func(t *testing.T) {
+				b := newBench(t)
+				head := b.genesis
+				notarized := func(slot beacon.Slot) {
+					head = b.opener(head, slot, carrying(certificate(notarize(head))))
+					b.fetched(head)
+					b.vote(certificate(notarize(head)))
+				}
+				b.vote(certificate(notarize(b.genesis)))
+				b.at(20)
+				notarized(20)
+				if b.at(now); third {
+					b.hearOthers(now)
+				}
+				if b.wantLeaseUntil(now + leaseSlots); b.choice.Stalled {
+					t.Fatal("an engine that has been there all along has no head")
+				}
+
+				if b.step(EngineStarted{}); third {
+					b.wantLeaseUntil(now + leaseSlots) // It takes transfers.
+				} else {
+					b.wantSyncing()
+				}
+				b.wantNoHead()
+				notarized(now)
+				if b.wantLeaseUntil(now + leaseSlots); b.choice.Stalled {
+					t.Error("a new notarization does not vouch for the head")
+				}
+			})
+		}
 	}
 }
 

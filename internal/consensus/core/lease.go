@@ -33,8 +33,9 @@ type lease struct {
 	// finalized are positions of finalizations whose blocks may be yet to come. A finalization
 	// raises no position, but it ends the silence, so it must also count as news of a block.
 	finalized raises
-	// wokeSlot is when the last pause ended. What was said before then does not show that the node is in touch.
-	wokeSlot beacon.Slot
+	// backSlot is when the node came back from its last pause, or its engine from a start. What was said of an earlier slot
+	// neither shows that the node is in touch, nor vouches for its head.
+	backSlot beacon.Slot
 	// unsureSlot is the last slot in which the node was out of touch, or had heard of no quorum for too long.
 	unsureSlot beacon.Slot
 }
@@ -70,7 +71,13 @@ func (Disconnected) applyTo(c *Core) error {
 }
 
 func (Paused) applyTo(c *Core) error {
-	c.lease.wokeSlot = c.slot
+	// The slot before counts too, since word of it can only have come during the pause.
+	c.lease.backSlot = max(c.lease.backSlot, max(c.slot, 1)-1)
+	return nil
+}
+
+func (EngineStarted) applyTo(c *Core) error {
+	c.lease.backSlot = c.slot
 	return nil
 }
 
@@ -181,8 +188,8 @@ func (c *Core) overdueMs() uint64 {
 // silent reports whether the node lacks recent word from more than a third of the stake.
 func (c *Core) silent() bool {
 	l := &c.lease
-	l.wokeSlot = min(l.wokeSlot, c.slot) // The clock may have been put back.
-	return l.quietSlot == 0 || c.slot >= l.quietSlot || l.quietSlot+1 < l.wokeSlot+silenceSlots ||
+	l.backSlot = min(l.backSlot, c.slot) // The clock may have been put back.
+	return l.quietSlot == 0 || c.slot >= l.quietSlot || l.quietSlot < l.backSlot+silenceSlots ||
 		!c.trust.confirmed || c.nowMs < c.config.Clock.GenesisMs
 }
 
@@ -199,7 +206,7 @@ func (c *Core) stalled(silent bool) bool {
 	if silent || !l.surveyed || c.slot >= c.stallSlot() {
 		l.unsureSlot = c.slot
 	}
-	stalled := c.certificates.notarizedSlot+1 < l.unsureSlot
+	stalled := c.certificates.notarizedSlot+1 < l.unsureSlot || c.certificates.notarizedSlot < l.backSlot
 	if c.announced.Stalled && !stalled {
 		l.expireGrace() // The quorum may be on another fork, and the head any length behind it.
 	}

@@ -51,6 +51,7 @@ type Engine interface {
 	Execute(block wire.Hash)
 	Anticipate(block *beacon.Block)
 	Choose(choice planner.Choice)
+	EngineRun() string
 	TerminalBlocks(ctx context.Context) ([]ledger.Header, error)
 	Build(ctx context.Context, request engineapi.PayloadRequest) (*ledger.Block, error)
 }
@@ -118,6 +119,7 @@ type Driver struct {
 	// The rest belongs to the goroutine of Run.
 	world      World
 	core       *core.Core
+	engineRun  string        // The last that the core was told of.
 	actions    []core.Action // Those that wait for the sync.
 	needSync   bool
 	unkept     *core.Safety    // Saved to the store, and not yet given to the keeper.
@@ -198,6 +200,7 @@ func (d *Driver) Run(ctx context.Context, world World) error {
 	var finished []job
 	for {
 		d.recallDueEvidence()
+		d.noticeEngineStart()
 		if err := d.flush(ctx); err != nil {
 			return err
 		}
@@ -221,6 +224,14 @@ func (d *Driver) Run(ctx context.Context, world World) error {
 			j.run()
 			finished = append(finished, j)
 		}
+	}
+}
+
+// noticeEngineStart tells the core of a new run of the engine, which gets no lease from a choice made before that.
+func (d *Driver) noticeEngineStart() {
+	if run := d.world.Engine.EngineRun(); run != d.engineRun {
+		d.engineRun = run
+		d.step(core.EngineStarted{})
 	}
 }
 
@@ -319,7 +330,7 @@ func (d *Driver) flush(ctx context.Context) error {
 		Head: d.choice.Head.Hash, Wanted: view.Wanted, FinalizedHeight: view.Finalized.Header.Height,
 		LeaseUntilMs: d.choice.LeaseUntilMs, Halt: d.choice.Halt, EmptySlot: uint64(d.choice.EmptySlot),
 		ClockBehind: d.choice.ClockBehind, Certified: d.choice.Certified, Contested: d.choice.Contested,
-		Stalled: d.choice.Stalled,
+		Stalled: d.choice.Stalled, Run: d.engineRun,
 	})
 	d.world.Engine.Anticipate(d.core.Upcoming())
 	d.narrate(before, view)

@@ -46,6 +46,7 @@ type Client struct {
 	settings            atomic.Pointer[engineapi.Configuration]
 	agreed              atomic.Bool
 	trouble             atomic.Pointer[error]
+	engineRun           atomic.Pointer[string]
 	// The driver repeats these after every vote, and a repeat is not worth waking the planner for.
 	choice   planner.Choice
 	upcoming *beacon.Block
@@ -59,6 +60,7 @@ func New(config Config, settings engineapi.Configuration) *Client {
 	}
 	c.settings.Store(&settings)
 	c.trouble.Store(new(error))
+	c.engineRun.Store(new(string))
 	return c
 }
 
@@ -85,6 +87,7 @@ func (c *Client) Run(ctx context.Context) {
 		actions, wakeMs := c.planner.Step(nowMs, events...)
 		timer.Reset(time.Duration(wakeMs-nowMs) * time.Millisecond)
 		c.agreed.Store(c.planner.Agreed())
+		c.engineRun.Store(new(c.planner.EngineRun()))
 		c.noteTrouble(ctx, c.planner.Trouble())
 		for _, action := range actions {
 			acting.Go(func() { c.post(c.act(ctx, action)) })
@@ -173,6 +176,9 @@ func (c *Client) noteTrouble(ctx context.Context, trouble error) {
 
 // Trouble says what keeps the engine from following, or is nil.
 func (c *Client) Trouble() error { return *c.trouble.Load() }
+
+// EngineRun is [planner.Planner.EngineRun].
+func (c *Client) EngineRun() string { return *c.engineRun.Load() }
 
 // Execute is [planner.Execute].
 func (c *Client) Execute(block wire.Hash) { c.post(planner.Execute{Block: block}) }

@@ -47,6 +47,7 @@ func TestAnEngineThatRestartsAtOnceIsNotLeasedItsOldHead(t *testing.T) {
 					for range 3 {
 						leaseUntilMs++
 						choice.Wanted, choice.FinalizedHeight, choice.LeaseUntilMs = r.Tip().Header.Hash(), r.Store.FinalizedHeight(), leaseUntilMs
+						choice.Run = r.EngineRun()
 						r.Choose(choice)
 						time.Sleep(time.Second)
 					}

@@ -28,6 +28,8 @@ type (
 		Halt            string
 		Certified       wire.Hash // A beacon block. See [engineapi.ForkChoice].
 		Contested       bool      // See [handoff.Certified].
+		// Run is the last [Planner.EngineRun] that the core was told of. The lease is for no other.
+		Run string
 	}
 
 	// Choose is to send a fork choice. It ends with [Chosen].
@@ -66,7 +68,7 @@ type choosing struct {
 
 // A debt is what an engine that has started must catch up with, before it answers.
 type debt struct {
-	// block is what the consensus layer wanted in its first choice since it met the run, or nil until that choice.
+	// block is what the consensus layer wanted in its first choice for the run, or nil until that choice.
 	block *wire.Hash
 }
 
@@ -89,7 +91,7 @@ func (e Choice) applyTo(p *Planner) {
 	if !p.verdicts.Contains(e.Head) {
 		p.aim(e.Head)
 	}
-	if p.debt != nil {
+	if p.debt != nil && e.Run == p.run {
 		if p.debt.block = cmp.Or(p.debt.block, &e.Wanted); e.Head == e.Wanted || p.reaches(e.Head, *p.debt.block) {
 			p.debt = nil
 		}
@@ -107,6 +109,9 @@ func (p *Planner) reaches(head, block wire.Hash) bool {
 	}
 	return head == block
 }
+
+// EngineRun is the name under which the engine last answered.
+func (p *Planner) EngineRun() string { return p.run }
 
 // meet takes note of an engine that has started, perhaps with another network file or disk. It has voided the lease.
 func (p *Planner) meet(run string) {

@@ -98,7 +98,7 @@ func (m *model) finalize(b *modelBlock, restart bool) {
 }
 
 // flush is the driver's.
-func (m *model) flush() {
+func (m *model) flush(run string) {
 	var unsettled []*modelBlock
 	head := m.wanted
 	for b := m.wanted; b != m.final.parent; b = b.parent {
@@ -116,7 +116,8 @@ func (m *model) flush() {
 			b.asked, b.postponed, m.events = true, false, append(m.events, planner.Execute{Block: b.hash})
 		}
 	}
-	if choice := (planner.Choice{Head: head.hash, Wanted: m.wanted.hash, FinalizedHeight: m.final.Header.Height, LeaseUntilMs: 1 + m.slot}); choice != m.choice {
+	choice := planner.Choice{Head: head.hash, Wanted: m.wanted.hash, FinalizedHeight: m.final.Header.Height, LeaseUntilMs: 1 + m.slot, Run: run}
+	if choice != m.choice {
 		m.choice, m.events = choice, append(m.events, choice)
 	}
 }
@@ -207,7 +208,7 @@ func (m *model) act(t *testing.T, action planner.Action, settings engineapi.Conf
 				}
 			}
 		}
-		m.flush()
+		m.flush(m.choice.Run)
 		return planner.Delivered{}
 	}
 	return nil
@@ -288,7 +289,7 @@ func playFaults(t *testing.T, seed uint64) {
 				b.asked = b.asked && !b.postponed
 			}
 		}
-		m.flush()
+		m.flush(p.EngineRun())
 		if len(out) > 0 && (!faulty || m.IntN(3) == 0) {
 			i, err := m.IntN(len(out)), error(nil)
 			if faulty && m.IntN(12) == 0 {

@@ -120,7 +120,7 @@ func (s *stage) events(t *testing.T, d *datadriven.TestData) []planner.Event {
 		event = planner.Execute{Block: block("block").Header.Hash()}
 	case "choice":
 		choice := planner.Choice{Head: block("head").Header.Hash(), FinalizedHeight: number("final"), LeaseUntilMs: number("lease")}
-		if d.HasArg("wanted") {
+		if choice.Run = text("run"); d.HasArg("wanted") {
 			choice.Wanted = block("wanted").Header.Hash()
 		}
 		event = choice

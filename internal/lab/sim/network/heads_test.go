@@ -338,7 +338,9 @@ func headAfterARestartBehindACut(t *testing.T, restarted scenario.Part) (symptom
 		defer cutOff(l, link.Engine|link.Consensus, node)()
 		time.Sleep(5 * time.Second)
 		final := l.API.Status(ctx, staked(l, true)[0]).Finalized.Height
-		l.Kill(node, restarted)()
+		if l.Kill(node, restarted)(); restarted == scenario.Consensus {
+			time.Sleep(100 * time.Millisecond) // Until the new process calls, an engine that ran on knows nothing of it.
+		}
 		for range 100 {
 			if head := l.API.Status(ctx, node).Head; head.Hash != "" && head.Height < final {
 				symptom = fmt.Errorf("it served block %d as the head, and block %d was final before it started", head.Height, final)
@@ -350,9 +352,7 @@ func headAfterARestartBehindACut(t *testing.T, restarted scenario.Part) (symptom
 }
 
 func TestANodeThatRestartsBehindACutServesNoOldHead(t *testing.T) {
-	must(t, headAfterARestartBehindACut(t, scenario.Both))
-}
-
-func TestKnownIssueAnEngineThatRestartsJustAfterACutServesItsOldHead(t *testing.T) {
-	knownissue.Shows(t, headAfterARestartBehindACut(t, scenario.Engine))
+	for _, part := range []scenario.Part{scenario.Both, scenario.Engine, scenario.Consensus} {
+		t.Run(string(part), func(t *testing.T) { must(t, headAfterARestartBehindACut(t, part)) })
+	}
 }
