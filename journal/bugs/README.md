@@ -172,7 +172,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Four nodes that were cut off together served their old mined head](promises-B9-four-nodes-cut-off.md)
 - [A release that refused a newer store had rewritten some of its files](promises-P74-a-refused-store-is-rewritten.md)
 - [An engine that restarted quickly was leased its old head](promises-a-restarted-engine-is-leased-its-old-head.md)
-- [An engine that restarts just after a cut serves its old head (open)](promises-an-engine-restarts-just-after-a-cut.md)
+- [An engine that restarted just after a cut served its old head](promises-an-engine-restarts-just-after-a-cut.md)
 - [What exit code 2 of `receipt verify` means was unclear](promises-receipt-verify-exit-code.md)
 - [Beside a lost home, stake that had slept served its old finalized block (partly open)](promises-sleepers-beside-a-lost-home.md)
 

@@ -35,7 +35,7 @@ type Engine struct {
 	chain      *chain.Chain
 	candidates Candidates
 	pool       Pool
-	run        string
+	name       string // Drawn at the start.
 	inFlight   singleflight.Group
 	contact    atomic.Pointer[Contact]
 }
@@ -54,7 +54,7 @@ type Contact struct {
 
 // New returns the engine of a chain.
 func New(c *chain.Chain, candidates Candidates, pool Pool) *Engine {
-	return &Engine{chain: c, candidates: candidates, pool: pool, run: rand.Text()}
+	return &Engine{chain: c, candidates: candidates, pool: pool, name: rand.Text()}
 }
 
 // Contact returns nil until the consensus layer has exchanged configurations.
@@ -206,17 +206,21 @@ func judge(err error) (engineapi.PayloadStatus, error) {
 	return engineapi.PayloadStatus{}, err
 }
 
+// run names the time since the engine last started or was paused.
+func (e *Engine) run() string { return fmt.Sprintf("%s.%d", e.name, e.chain.Pauses()) }
+
 // ForkChoiceUpdated is not joined, because the order of choices matters, and a repeat costs nothing.
 func (e *Engine) ForkChoiceUpdated(ctx context.Context, choice engineapi.ForkChoice) (engineapi.ForkChoiceStatus, error) {
-	if choice.Run != e.run {
-		choice.LeaseUntilMs = 0 // The caller may not know that this engine has started, and has to catch up.
+	run := e.run()
+	if choice.Run != run {
+		choice.LeaseUntilMs = 0 // The caller may not know that this engine has been away, and has to catch up.
 	}
 	verdict, err := judge(e.chain.Choose(ctx, choice))
 	if err != nil {
 		return engineapi.ForkChoiceStatus{}, err
 	}
 	now := e.chain.Status()
-	status := engineapi.ForkChoiceStatus{PayloadStatus: verdict, Head: now.Head.Ref(), Eras: now.Eras, Run: e.run}
+	status := engineapi.ForkChoiceStatus{PayloadStatus: verdict, Head: now.Head.Ref(), Eras: now.Eras, Run: run}
 	if now.Finalized != nil {
 		status.Finalized = now.Finalized.Ref()
 	}

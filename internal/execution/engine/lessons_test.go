@@ -69,7 +69,7 @@ func (s *scene) newPayload(payload *ledger.Block, want ledger.Verdict) engineapi
 func (s *scene) forkChoice(head *ledger.Block, want ledger.Verdict) engineapi.ForkChoiceStatus {
 	s.Helper()
 	status, err := s.engine.ForkChoiceUpdated(s.Context(), engineapi.ForkChoice{
-		Head: head.Header.Hash(), LeaseUntilMs: s.net.NowMs.Add(chaintest.SlotMs) + 2*chaintest.SlotMs, Run: s.engine.run,
+		Head: head.Header.Hash(), LeaseUntilMs: s.net.NowMs.Add(chaintest.SlotMs) + 2*chaintest.SlotMs, Run: s.engine.run(),
 	})
 	if err != nil || status.Verdict != want {
 		s.Fatalf("fork choice to %s: %+v, %v; want %s", head.Header.Ref(), status, err, want)

@@ -21,6 +21,7 @@ const (
 type pauses struct {
 	mu                   sync.Mutex
 	reportedAt, resumeAt time.Time // Monotonic.
+	ended                uint64
 }
 
 // report is told of each report on peers.
@@ -29,6 +30,7 @@ func (p *pauses) report(now time.Time) {
 	defer p.mu.Unlock()
 	if p.overdue(now) {
 		p.resumeAt = now.Add(waitAfterJump)
+		p.ended++
 	}
 	p.reportedAt = now
 }
@@ -38,6 +40,17 @@ func (p *pauses) recent(now time.Time) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.overdue(now) || now.Before(p.resumeAt)
+}
+
+// Pauses counts the times that the process has stood still since it started.
+func (r *Reader) Pauses() uint64 {
+	p := &r.pauses
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.overdue(r.config.Clock.Mono()) {
+		return p.ended + 1
+	}
+	return p.ended
 }
 
 func (p *pauses) overdue(now time.Time) bool {

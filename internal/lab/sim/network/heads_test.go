@@ -345,6 +345,9 @@ func headAfterARestartBehindACut(t *testing.T, restarted scenario.Part) (symptom
 			if head := l.API.Status(ctx, node).Head; head.Hash != "" && head.Height < final {
 				symptom = fmt.Errorf("it served block %d as the head, and block %d was final before it started", head.Height, final)
 			}
+			if own := l.API.Status(ctx, node).Finalized; restarted != scenario.Consensus && own.Hash != "" && own.Height < final {
+				symptom = fmt.Errorf("it served block %d as the last that is final, and block %d was before it started", own.Height, final)
+			}
 			time.Sleep(100 * time.Millisecond)
 		}
 	})
