@@ -43,7 +43,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A node that installed a postponement late served its old terminal block](heads-N2-late-postponement.md)
 - [One peer could hide that the miners had quit, so that an override was refused (partly open)](review-heads-a-dripper-hides-that-miners-quit.md)
 - [A lost home that upgraded as it ran gave older finalized answers](review-heads-a-lost-home-upgrades-in-a-stall.md)
-- [A lost home that had served a shadow chain gave older finalized answers (partly open)](review-heads-a-shadow-chain-vouches-for-a-lost-home.md)
+- [A lost home that had served a shadow chain gave older finalized answers](review-heads-a-shadow-chain-vouches-for-a-lost-home.md)
 - [A query that began below the watermark could be answered](review-heads-a-slow-query-below-the-watermark.md)
 - [A stranger could keep payments stopped after the validators had left](review-heads-a-stranger-blocks-the-deserted-file.md)
 - [Strangers could keep a node that had chosen no peers from ever serving](review-heads-callers-hold-a-start.md)

@@ -320,6 +320,10 @@ func TestReadinessFollowsPeersThenTheLease(t *testing.T) {
 	want("silence, over an hour from the threshold", nil, blocktree.ErrNoFinality)
 
 	last := node.Mine(blocks[1])
+	want("within the hour, and it has never had a lease", readiness.ErrSyncing, readiness.ErrSyncing)
+	node.MustFollow(nil, nil)
+	want("with its first", nil, blocktree.ErrNoFinality)
+	net.NowMs.Add(4000)
 	want("within the hour, without a lease", readiness.ErrSyncing, blocktree.ErrNoFinality)
 	node.MustFollow(nil, nil)
 	want("with one", nil, blocktree.ErrNoFinality)

@@ -166,15 +166,36 @@ func TestALostHomeThatServedNoHeadDoesNotSayInAStallThatNothingIsFinal(t *testin
 	}
 }
 
-func TestKnownIssueALostHomeThatServedAShadowChainSaysInAStallThatNothingIsFinal(t *testing.T) {
+func TestALostHomeThatServedAShadowChainDoesNotSayInAStallThatNothingIsFinal(t *testing.T) {
 	for name, old := range map[string]*network.Handoff{"on the old rules": nil, "on the new rules": {}} {
 		t.Run(name, func(t *testing.T) {
 			h := newLostData(t)
-			var symptom error
-			if h.saysNothingIsFinal(h.remake(old, true)) {
-				symptom = errors.New("it had served a finalized block, and under the current file it says that nothing is final")
+			node := h.remake(old, true)
+			if h.saysNothingIsFinal(node) {
+				t.Error("it had served a finalized block, and under the current file it says that nothing is final")
 			}
-			knownissue.Shows(t, symptom)
+			if !h.answers(node, h.blocks[2], false) {
+				t.Error("it does not answer with a quorum")
+			}
+		})
+	}
+}
+
+// The mined chain that it served need not reach the threshold of the current file.
+func TestWorkDoesNotVouchForALostHomeInAStallJustShortOfTheThreshold(t *testing.T) {
+	for name, old := range map[string]*network.Handoff{"on the old rules": nil, "on the new rules": {}} {
+		t.Run(name, func(t *testing.T) {
+			net := chaintest.NewNetwork(t)
+			node := net.Node(old)
+			mined(node, 2)
+			check(t, refusal(node))
+			check(t, node.SetSettings(chaintest.ThresholdAt(5)))
+			for _, stalled := range []bool{true, false} {
+				check(t, node.Choose(t.Context(), engineapi.ForkChoice{LeaseUntilMs: net.NowMs.Load() + chaintest.SlotMs, Stalled: stalled}))
+				if _, err := node.Latest(query.ViewFinalized); errors.Is(err, blocktree.ErrNoFinality) == stalled {
+					t.Errorf("in a stall: %t, it says: %v", stalled, err)
+				}
+			}
 		})
 	}
 }
@@ -212,8 +233,8 @@ func TestAHomeThatAQuorumVouchedForBeforeTheHandoffAnswersAfterARestartInAStall(
 		check(t, mark.Close())
 
 		again := h.start()
-		if !h.saysNothingIsFinal(again) || refusal(again) != nil {
-			t.Error("before anything is final it takes no transfers in a stall")
+		if says, takes := h.saysNothingIsFinal(again), refusal(again) == nil; says == stalled || takes == stalled {
+			t.Errorf("the beacon chain had stalled before: %t; it says that nothing is final: %t, and takes transfers: %t", stalled, says, takes)
 		}
 		if h.answers(again, h.blocks[1], true) == stalled {
 			t.Errorf("the beacon chain had stalled before: %t, and it answers: %t", stalled, stalled)

@@ -134,13 +134,17 @@ func (m *Moment) voucher() voucher {
 	return byWork
 }
 
-// caughtUpAt holds the finalized height at which the node caught up. That takes less on the old rules, and while nothing is
-// final, so a node must do it again after each. It is spared the second if it has had a quorum's word before.
+// workCounts reports whether having served a mined head shows that the node has called nothing final. From shortly before
+// the handoff it does not: that head may have been a shadow chain's, and those that the node hears may have slept through finality.
+func (m *Moment) workCounts() bool { return m.Final == nil && !m.PastWork() && !m.nearHandoff() }
+
+// caughtUpAt holds the finalized height at which the node caught up. That takes less on the old rules, and while work
+// counts, so a node must do it again after each. It is spared the second if it has had a quorum's word before.
 func (m *Moment) caughtUpAt() *atomic.Pointer[uint64] {
 	switch at := &m.reader.caughtUpAt; {
 	case m.Section == nil:
 		return &at.legacy
-	case m.Final == nil && at.byQuorum.Load() == nil:
+	case m.workCounts() && at.byQuorum.Load() == nil:
 		return &at.mined
 	default:
 		return &at.byQuorum
@@ -158,7 +162,7 @@ func (m *Moment) caughtUp() bool {
 func (m *Moment) whyNotCaughtUp() readiness.Reason {
 	mark, unvouched := m.reader.config.Watermark, m.whyUnvouched()
 	had := mark.voucher() // It is read before the height, since it is set after it.
-	knows := m.Section == nil || had == byQuorum || had == byWork && m.Final == nil
+	knows := m.Section == nil || had == byQuorum || had == byWork && m.workCounts()
 	switch at := m.caughtUpAt().Load(); {
 	case m.finalHeight() < mark.floor:
 		return readiness.Behind.Becausef("before it started it had finalized block %d, and it has yet to get that back", mark.floor)

@@ -34,7 +34,7 @@ type voucher uint8
 
 const (
 	byNothing voucher = iota
-	// byWork counts only while nothing is final, since the work may be that of a shadow chain.
+	// byWork counts only until shortly before the handoff, since the work may be that of a shadow chain.
 	byWork
 	byQuorum
 )
