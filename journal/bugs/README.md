@@ -49,7 +49,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Strangers could keep a node that had chosen no peers from ever serving](review-heads-callers-hold-a-start.md)
 - [One liar could stop a node for an hour](review-heads-one-liar-for-an-hour.md)
 - [After a power cut and a wipe, finalized answers could go back](review-heads-power-cut-and-wipe.md)
-- [A returning miner served the blocks that it had just mined on a stale head (partly open)](review-heads-returner-mines-its-own-head.md)
+- [A returning miner served the blocks that it had just mined on a stale head](review-heads-returner-mines-its-own-head.md)
 - [With a quorum online, an operator was told not to do the one thing that ends the stall](review-heads-told-never-to-adopt.md)
 - [Two liars could stop a node for an hour (partly open)](review-heads-two-liars-for-an-hour.md)
 - [A mined chain took no transfers once its validators had left (partly open)](review-heads-validators-leave.md)

@@ -35,7 +35,10 @@ func TestANodeDoesNotServeWhatItHasJustMinedOnAStaleHeadBeforeOthersCanAnswer(t 
 	for name, c := range map[string]struct {
 		away     uint64
 		blackout bool
-	}{"after a blackout": {130, true}, "others mined on": {130, false}, "after a short absence": {15, false}} {
+	}{
+		"after a blackout": {130, true}, "others mined on": {130, false}, "after a short absence": {15, false},
+		"after one that might be chance": {freshRunAge - 1, false},
+	} {
 		t.Run(name, func(t *testing.T) {
 			p2ptest.Bubble(t, func(t *testing.T) {
 				node, others, want := comeBack(t, c.away, c.blackout)

@@ -45,6 +45,7 @@ const (
 type survey struct {
 	now                       time.Time // Monotonic.
 	nowMs, dueMs, blockTimeMs uint64
+	genesisMs                 uint64
 	rule                      handoff.Rule
 	head                      ledger.Header
 	// runMs is the time of the first of the head's last freshRunBlocks.
@@ -134,6 +135,9 @@ func (v *survey) level(p *peers.Peer) bool {
 	return p.Chosen && !v.ahead(p) && v.lead(p.Work) > -farBlocks
 }
 
+// vouches reports whether a peer serves a head that is not far behind the node's.
+func (v *survey) vouches(p peers.Peer) bool { return p.Serving && v.lead(p.Work) > -farBlocks }
+
 // within reports whether a time is at most so many block times ago.
 func (v *survey) within(timeMs, blocks uint64) bool {
 	return timeMs+v.spanMs(blocks) >= v.nowMs
@@ -196,6 +200,15 @@ func (s *standing) doubt(v *survey) string {
 	return reason
 }
 
+// justBack reports whether the node has only just found peers, and may have missed blocks before that.
+//
+// A fresh head does not show that it has missed none. Nodes that return together mine on their old head, and may find
+// each other first, however short their absence. Only one that was there when the chain began has not been away.
+func (s *standing) justBack(v *survey) bool {
+	heardFor := v.now.Sub(s.heardSince)
+	return !s.served && heardFor < examineWithin && !v.within(v.genesisMs+uint64(heardFor.Milliseconds()), freshBlocks)
+}
+
 // minersQuit is the doubt about an old head that the node's peers share. They may all be cut off together.
 const minersQuit = "too few blocks have been mined lately, and its peers are at its height; " +
 	"the miners may have quit, or it is cut off with those peers"
@@ -215,7 +228,7 @@ func (s *standing) unvouched(v *survey, heard []peers.Peer) string {
 	case most(heard, pending), !fresh && most(heard, v.ahead):
 		return "most of its peers say that they are ahead of it"
 	case fresh && v.resumed && v.now.Sub(s.heardSince) < examineWithin:
-		// Nodes that return together mine on their old head, and may find each other first.
+		// Even a peer that serves may have sat out that gap on the same old head.
 		return "mining has only just resumed on its chain, and it is waiting for more peers"
 	case fresh:
 	case count(heard, v.level) >= levelChosenMin && (s.served || count(heard, pending) == 0) && v.now.Sub(s.heardSince) >= dialWithin:
@@ -228,6 +241,8 @@ func (s *standing) unvouched(v *survey, heard []peers.Peer) string {
 	switch {
 	case !heard[0].Chosen && v.now.Sub(s.heardSince) < dialWithin:
 		return "it has only callers for peers, and is still dialling"
+	case s.justBack(v) && !slices.ContainsFunc(heard, v.vouches):
+		return "its peers have only just come back too, and it is waiting for more"
 	case count(v.peers, v.ahead) > 0 && v.now.Sub(s.levelSince) < examineWithin:
 		return "looking into a peer's claim of more work"
 	}

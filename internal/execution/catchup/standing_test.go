@@ -35,8 +35,16 @@ func (v *survey) add(count int, chosen bool, blocksAhead int) *survey {
 		n := len(v.peers)
 		v.peers = append(v.peers, peers.Peer{
 			Remote: p2p.Remote{ID: p2p.PeerID(fmt.Sprint(n)), Chosen: chosen, Subnet: p2p.SubnetOf(netip.AddrFrom4([4]byte{10, 0, byte(n), 1}))},
-			Status: peers.Status{Work: ledger.Work(headWork + blocksAhead*blockWork)},
+			Status: peers.Status{Work: ledger.Work(headWork + blocksAhead*blockWork), Serving: true},
 		})
+	}
+	return v
+}
+
+// returning says that the peers so far serve no head yet.
+func (v *survey) returning() *survey {
+	for i := range v.peers {
+		v.peers[i].Serving = false
 	}
 	return v
 }
@@ -73,6 +81,8 @@ func TestWhenANodeBeginsToServeAMinedHead(t *testing.T) {
 	const never = time.Hour
 	ownBlock := freshSurvey().aged(240 * time.Hour)
 	ownBlock.head.TimeMs = ownBlock.nowMs
+	launch := freshSurvey()
+	launch.genesisMs = launch.nowMs - 4000
 	oneSubnet := freshSurvey().aged(time.Hour).add(8, true, 0)
 	for i := range oneSubnet.peers {
 		oneSubnet.peers[i].Subnet = oneSubnet.peers[0].Subnet
@@ -81,22 +91,27 @@ func TestWhenANodeBeginsToServeAMinedHead(t *testing.T) {
 		*survey
 		after time.Duration
 	}{
-		"alone":                               {freshSurvey(), never},
-		"blocks are being mined":              {freshSurvey().add(1, true, 0), 0},
-		"a boot node with only callers":       {freshSurvey().add(1, false, 0), dialWithin},
-		"two stale nodes meet":                {freshSurvey().aged(40*time.Second).add(1, true, 0), never},
-		"a stale node has mined a block":      {ownBlock.add(1, true, 0), never},
-		"callers flatter a stale node":        {freshSurvey().aged(time.Hour).add(50, false, 0), never},
-		"one subnet flatters a stale node":    {oneSubnet, never},
-		"empty nodes do not vouch for it":     {freshSurvey().aged(time.Hour).add(8, true, -1000), never},
-		"the miners have quit":                {freshSurvey().aged(time.Hour).add(3, true, 0), never},
-		"half say that its old head lags":     {freshSurvey().aged(time.Hour).add(4, true, 0).add(4, true, 9999), never},
-		"callers outvote the chosen":          {freshSurvey().add(2, true, 3).add(50, false, 0), never},
-		"and the chosen prove their chain":    {freshSurvey().add(2, true, 3).add(50, false, 0).proving(3), never},
-		"a chosen peer and callers boast":     {freshSurvey().add(2, true, 0).add(1, true, 99).add(50, false, 99), examineWithin},
-		"most that it chose failed to prove":  {freshSurvey().add(5, true, 99).failing().add(3, true, 0), examineWithin},
-		"they failed, but its head is old":    {freshSurvey().aged(time.Hour).add(5, true, 99).failing().add(3, true, 0), never},
-		"a far heavier chain has been proved": {freshSurvey().add(8, true, 0).proving(farBlocks), never},
+		"alone":                                 {freshSurvey(), never},
+		"blocks are being mined":                {freshSurvey().add(1, true, 0), 0},
+		"a boot node with only callers":         {freshSurvey().add(1, false, 0), dialWithin},
+		"all that it hears have just come back": {freshSurvey().add(8, true, 0).returning(), examineWithin},
+		"one of them has been there all along":  {freshSurvey().add(7, true, 0).returning().add(1, true, 0), 0},
+		"only a caller says that it has":        {freshSurvey().add(7, true, 0).returning().add(1, false, 0), examineWithin},
+		"the one that has is far behind":        {freshSurvey().add(7, true, 0).returning().add(1, true, -farBlocks), examineWithin},
+		"the chain has only just begun":         {launch.add(1, true, 0).returning(), 0},
+		"two stale nodes meet":                  {freshSurvey().aged(40*time.Second).add(1, true, 0), never},
+		"a stale node has mined a block":        {ownBlock.add(1, true, 0), never},
+		"callers flatter a stale node":          {freshSurvey().aged(time.Hour).add(50, false, 0), never},
+		"one subnet flatters a stale node":      {oneSubnet, never},
+		"empty nodes do not vouch for it":       {freshSurvey().aged(time.Hour).add(8, true, -1000), never},
+		"the miners have quit":                  {freshSurvey().aged(time.Hour).add(3, true, 0), never},
+		"half say that its old head lags":       {freshSurvey().aged(time.Hour).add(4, true, 0).add(4, true, 9999), never},
+		"callers outvote the chosen":            {freshSurvey().add(2, true, 3).add(50, false, 0), never},
+		"and the chosen prove their chain":      {freshSurvey().add(2, true, 3).add(50, false, 0).proving(3), never},
+		"a chosen peer and callers boast":       {freshSurvey().add(2, true, 0).add(1, true, 99).add(50, false, 99), examineWithin},
+		"most that it chose failed to prove":    {freshSurvey().add(5, true, 99).failing().add(3, true, 0), examineWithin},
+		"they failed, but its head is old":      {freshSurvey().aged(time.Hour).add(5, true, 99).failing().add(3, true, 0), never},
+		"a far heavier chain has been proved":   {freshSurvey().add(8, true, 0).proving(farBlocks), never},
 	} {
 		var s standing
 		waited := time.Duration(0)

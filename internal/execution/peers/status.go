@@ -31,6 +31,8 @@ type Status struct {
 	Terminals []wire.Hash `ssz-max:"32"`
 	// Snapshots are the blocks whose accounts it can serve.
 	Snapshots []ledger.Ref `ssz-max:"8"`
+	// Serving says that it gives clients its head.
+	Serving bool
 }
 
 // Legacy reports whether the node is on the old rules.
@@ -51,7 +53,7 @@ func campOf(digest wire.Hash) uint8 {
 func statusOf(c *chain.Chain, digest wire.Hash) Status {
 	at := c.Status()
 	status := Status{Head: at.Head.Ref(), Work: at.Head.TotalWork, HistoryFrom: at.HistoryFrom, Digest: digest}
-	status.LastWork = status.Head
+	status.LastWork, status.Serving = status.Head, at.Syncing.IsZero()
 	if at.Terminal != nil {
 		status.LastWork = at.Terminal.Ref()
 	}
