@@ -175,6 +175,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [An engine that restarted just after a cut served its old head](promises-an-engine-restarts-just-after-a-cut.md)
 - [What exit code 2 of `receipt verify` means was unclear](promises-receipt-verify-exit-code.md)
 - [Beside a lost home, stake that had slept served its old finalized block (partly open)](promises-sleepers-beside-a-lost-home.md)
+- [A key with no record said `here` at the genesis block, however late that was](review-heads-no-record-at-the-genesis-block.md)
 
 ## Admitted before they were proved
 - [One-byte frames took a process to 1 GB](known-K1-one-byte-frames.md)

@@ -13,6 +13,7 @@ If no third is heard for 8 slots, `status` says so, and says to bring the others
 **Cost.** In a stall where the stake that has records is a third or less, no node is in touch until more returns or keys are adopted.
 
 **Tried against it.** To have such keys cast no `here` at all was undone, since their node then never asked its operator. A `here` that says "I remember nothing" was weighed: it would not add up with the others to a certificate.
-An attacker's `here` votes still do this, and so do those of a key that is adopted too soon, or of an old copy of a whole home. So can a key with no record at the genesis block, where all keys begin so. The README has these, with tests.
+An attacker's `here` votes still do this, and so do those of a key that is adopted too soon, or of an old copy of a whole home. The README has these, with tests.
+At first the genesis block was exempt, for the sake of a launch, and [that was a hole](review-heads-no-record-at-the-genesis-block.md).
 A second reader gave the simulator keys with no record and imports, and stopped from one to all of a quorum at any moment. In 700 runs in which all of those moved, the chain went on unattended (`TestAQuorumWhoseKeysAllMoveGoesOnWithoutItsOperators`).
 In 700 with lost records too, it went on or a node asked for its operator (`TestAQuorumWithLostRecordsFinalizesOrAsksForItsOperators`). CI plays 150 of each. But [the advice could be never to adopt](review-heads-told-never-to-adopt.md).

@@ -230,7 +230,7 @@ func (c *Core) Status() Status {
 		OpenerRank: c.head.openerRank, Landmark: landmark, Wanted: c.wanted.hash, AgreedMs: c.trust.agreedMs,
 		Abstaining: c.voter.resumed != nil && c.voter.resumed.era == c.certificates.position.Era && len(c.pastUnknown()) > 0,
 		Unplaced:   len(c.unplaced()) > 0 && c.maySign() && c.slot >= c.voter.freshSlot+silenceSlots,
-		SittingOut: len(c.pastUnknown()),
+		SittingOut: max(len(c.pastUnknown()), len(c.unplaced())),
 
 		Position:  c.certificates.position,
 		Highest:   c.certificates.highest,

@@ -26,8 +26,16 @@ func (c *Core) recall() {
 //
 // The node's other keys sign without these. A new key restarts the node, which stalls a chain that needs them.
 func (c *Core) pastUnknown() []bls.PublicKey {
+	if c.certificates.position == (beacon.Position{}) {
+		return nil
+	}
+	return c.mayHaveSigned()
+}
+
+// mayHaveSigned returns the keys of the set that have no record, and may have signed at the node's position or beyond.
+func (c *Core) mayHaveSigned() []bls.PublicKey {
 	v, position, set := &c.voter, c.certificates.position, c.verifier.Newest()
-	if len(c.config.Unrecorded) == 0 || position == (beacon.Position{}) || set.AnchorSlot >= max(v.proposeFrom, c.trust.newsSlot) {
+	if len(c.config.Unrecorded) == 0 || set.AnchorSlot >= max(v.proposeFrom, c.trust.newsSlot) {
 		return nil
 	}
 	var open beacon.Position
@@ -46,11 +54,12 @@ func (c *Core) pastUnknown() []bls.PublicKey {
 
 // unplaced returns the keys with no record that may have been far beyond the node's position. Their here votes would then
 // make stake that slept pass for the network. That ends when over a third of the stake has been heard without them.
+// The genesis block is no exception, but a node that started before it has never been in doubt.
 func (c *Core) unplaced() []bls.PublicKey {
 	if c.trust.confirmed {
 		return nil
 	}
-	return c.pastUnknown()
+	return c.mayHaveSigned()
 }
 
 // sittingOut returns the keys of the set that must be left out of a vote.

@@ -238,20 +238,44 @@ func TestKeysWithNoRecordSayHereOnlyWhereAThirdOfTheOthersHave(t *testing.T) {
 	}
 }
 
-// The chain is long under way, but the one other that the node hears has slept since the genesis block.
-func TestKnownIssueAtTheGenesisBlockAKeyWithNoRecordSaysHereToStakeThatSlept(t *testing.T) {
+// The chain may be long under way, though the one other that the node hears has slept since the genesis block.
+// In a late launch the key was made in this home, or has been adopted.
+func TestAtTheGenesisBlockTooAKeyWithNoRecordSaysHereOnlyWhereAThirdOfTheOthersHave(t *testing.T) {
+	for name, recorded := range map[string]bool{"a late launch": true, "no record": false} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t)
+			if b.nowMs = b.config.Clock.StartMs(1000); !recorded {
+				b.config.Unrecorded = b.config.Keys
+			}
+			b.safety = Safety{}
+			b.restart()
+			b.step(Surveyed{})
+			for slot := beacon.Slot(1001); slot < 1020; slot++ {
+				if didSign(b.at(slot), here(beacon.Position{}, slot)) != recorded {
+					t.Fatalf("in slot %d, having heard under a third, it should say here: %t", slot, recorded)
+				}
+				b.vote(signed(here(beacon.Position{}, slot), 1))
+			}
+			if status := b.core.Status(); status.Unplaced == recorded || status.Unplaced != (status.SittingOut > 0) {
+				t.Errorf("it says that it is unplaced: %t, with %d keys", status.Unplaced, status.SittingOut)
+			}
+			b.vote(signed(here(beacon.Position{}, 1019), 1, 2, 3))
+			if !didSign(b.at(1020), here(beacon.Position{}, 1020)) {
+				t.Error("it does not join a third of the others")
+			}
+		})
+	}
+}
+
+// Nothing can have been signed before the chain began, so keys that were copied in by hand launch it, however long that takes.
+func TestAKeyWithNoRecordWhoseNodeStartedBeforeGenesisSaysHere(t *testing.T) {
 	b := newBench(t)
-	b.config.Unrecorded, b.nowMs = b.config.Keys, b.config.Clock.StartMs(1000)
+	b.config.Unrecorded, b.safety, b.nowMs = b.config.Keys, Safety{}, b.config.Clock.GenesisMs-3*slotMs
 	b.restart()
 	b.step(Surveyed{})
-	var symptom error
-	for slot := beacon.Slot(1001); slot < 1020; slot++ {
-		if didSign(b.at(slot), here(beacon.Position{}, slot)) {
-			symptom = fmt.Errorf("it says here in slot %d, and has heard under a third", slot)
-		}
-		b.vote(signed(here(beacon.Position{}, slot), 1))
+	if !didSign(b.at(1000), here(beacon.Position{}, 1000)) {
+		t.Error("it is silent")
 	}
-	knownissue.Shows(t, symptom)
 }
 
 func TestOnlyAKeyOfTheSetThatHasNoRecordKeepsANodeOutOfAStalledRound(t *testing.T) {
