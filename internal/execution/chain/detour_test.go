@@ -162,7 +162,7 @@ func TestAPayloadOnADeepForkThatIsNamedAsATerminalBlockBuysNoFurtherDetour(t *te
 	}
 }
 
-// Nothing bounds the depth, and the engine does nothing else meanwhile. With full blocks this one would take over 96 s.
+// Nothing bounds the depth, and the engine does nothing else meanwhile. With full blocks this one would wait longer, and then take over 96 s.
 func TestKnownIssueARivalThatIsAskedForLongEnoughHasTheWholeChainUndone(t *testing.T) {
 	node, own, transitions := deepRivals(t, longDepth, 1)
 	wantError(t, node.Insist(func() error {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -43,4 +44,34 @@ func TestOverdueRivalsTakeAQuarterOfTheTimeAtMost(t *testing.T) {
 	if busyMs := len(node.Dropped) * undoMs; busyMs > playedMs/4 {
 		t.Errorf("detours took %d ms of %d", busyMs, playedMs)
 	}
+}
+
+// A detour that would pass three epochs by itself must not be had for a stall of 30 s. Nor may its longer wait
+// hold up a rival on a shallower fork that comes behind it, or be cut short by that one's turn.
+func TestARivalThatWouldTakeAMinuteToJudgeWaitsOutThreeEpochs(t *testing.T) {
+	const depth, threeEpochsSlots = 65_600, 48
+	net, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(depth)
+	node, far, near := net.Node(settings), net.Node(settings), net.Node(settings)
+	own, fork := mined(node, depth), mined(far, depth)
+	near.Take(own[1 : depth-longDepth]...)
+	sibling := []*ledger.Block{own[depth-longDepth-1]}
+	for range longDepth + 1 {
+		sibling = append(sibling, near.Mine(chaintest.Last(sibling)))
+	}
+	hostile, needed := far.Propose(chaintest.Last(fork)), near.Propose(chaintest.Last(sibling))
+	node.Take(fork[1:]...)
+	node.Take(sibling[1:]...)
+	for slot := range threeEpochsSlots {
+		undid, err := propose(node, hostile)
+		if undid {
+			t.Fatalf("the whole chain was undone after %d slots", slot)
+		}
+		wantError(t, err, readiness.ErrSyncing)
+		if _, err := propose(node, needed); (err == nil) != (slot >= detourSlots) {
+			t.Fatalf("slot %d: the shallower rival's payload: %v", slot, err)
+		}
+		check(t, node.Follow(chaintest.Last(own), nil))
+	}
+	_, err := propose(node, hostile) // A split network may need it.
+	check(t, err)
 }
