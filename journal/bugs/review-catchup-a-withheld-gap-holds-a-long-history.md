@@ -11,4 +11,4 @@
 **Cost.** A node that is no archive loses its history if all its peers withhold the gap for an hour, or if it replays under a third faster than the chain grows for long enough. A replay that uses up its time walks the headers again. A restart begins the hour anew.
 
 **Tried against it.** An honest peer, beside which the node keeps its history. Dripping was not played on engines.
-A second reader found that [peers of no use could use up the hour](review-catchup-useless-peers-cost-a-long-history.md), which is mended. By reading, time that a replay has earned is kept, so peers that serve three days of a gap and then withhold the rest hold a node for over two.
+A second reader found that [peers of no use could use up the hour](review-catchup-useless-peers-cost-a-long-history.md), which is mended. Peers that served part of the gap could still [hold a node for days](review-catchup-a-replay-that-seldom-fails.md).

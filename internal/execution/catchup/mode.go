@@ -15,9 +15,9 @@ const (
 	alwaysReplayBlocks = 4_000_000_000
 	// longHistory is clearly more than the week that a node keeps by default.
 	longHistory = 8 * 24 * time.Hour
-	// A replay that spares a long history may take sparingGrace, and a second more for each headersPerSecondMin of the gap,
-	// beyond three quarters of the chain's time that it gains. So it gains on the chain, or ends.
-	sparingGrace        = time.Hour
+	// A replay lags once it has taken lagGrace, and a second more for each headersPerSecondMin of the gap, beyond
+	// three quarters of the chain's time that it has gained. So does one that has gained nothing for as long.
+	lagGrace            = time.Hour
 	headersPerSecondMin = 250
 	// accountsPerBlock take about as long to fetch as an ordinary block takes a small node to replay.
 	accountsPerBlock = 4000
@@ -28,6 +28,9 @@ const (
 	// arrived, and so would the next be.
 	fruitlessAfterJumpMax = 120
 	fruitlessOnAForkMax   = 120
+	// A long history waits sparingPatience for a peer that holds the gap, which may be restarting. One replay counts
+	// for a tenth of that at most, since it may have walked for long before it failed.
+	sparingPatience = 5 * time.Minute
 
 	// snapshotPatience is how long a node keeps trying for a snapshot of which it has nothing.
 	snapshotPatience = 20 * time.Second
@@ -54,8 +57,10 @@ const (
 // A snapshot is the dear choice and cannot be hurried, so the gap or a failed replay must call for
 // it. What peers say is never enough: the first to speak may be on the old rules, or behind itself.
 type syncMode struct {
-	jumped    bool // A snapshot has been installed.
-	fruitless int  // Replays in a row that brought no block.
+	jumps     int // Snapshots that have been installed.
+	fruitless int // Replays in a row that brought no block.
+	// fruitlessFor adds up their time.
+	fruitlessFor time.Duration
 	// snapshotFailingFor adds up the attempts since accounts last came. So time without peers is left out.
 	snapshotFailingFor time.Duration
 	// snapshotTook adds up the attempts at the snapshot that is begun, and dripped counts those that were left as too slow.
@@ -64,8 +69,17 @@ type syncMode struct {
 	// lost is set once a snapshot has been dropped by its servers halfway. Their places for old ones may all be taken.
 	lost   bool
 	spells int // Replays that stood in for a snapshot, and ran out of time.
-	// sparingTook adds up the replays that were to spare a long history, less what their blocks have earned.
-	sparingTook time.Duration
+	// lag adds up the time of replaying, less what the blocks have earned. idle is that time since the last block.
+	lag, idle time.Duration
+}
+
+// A gap is what lies between the tip and a finalized block.
+type gap struct {
+	blocks uint64
+	// far says that it is quicker to jump, and pruned that half of the witnesses say they lack it.
+	far, pruned bool
+	// precious says that a snapshot would delete a long history, and begun that part of one has been fetched.
+	precious, begun bool
 }
 
 func worthASnapshot(accounts uint64) (gapBlocks uint64) {
@@ -93,26 +107,39 @@ func (r *syncMode) firstNeeded(tip, floor uint64) uint64 {
 	return tip + 1
 }
 
-func (r *syncMode) wantsSnapshot(far, pruned bool) bool {
-	if r.jumped {
-		return (far || pruned) && r.fruitless >= fruitlessAfterJumpMax
+func (r *syncMode) wantsSnapshot(g gap) bool {
+	switch lags := r.lagLeft(g.blocks) <= 0; {
+	case g.pruned && lags: // Whoever holds the gap could drip it, and never fail often enough.
+		return true
+	case g.precious:
+		// One that is begun was waited for before a restart, and its servers might not keep it through another wait.
+		return g.far && lags || g.pruned && (r.fruitlessFor >= sparingPatience || g.begun && r.fruitless >= fruitlessReplaysMax)
+	case r.jumps > 0:
+		return (g.far || g.pruned) && r.fruitless >= fruitlessAfterJumpMax
 	}
-	return far || pruned && r.fruitless >= fruitlessReplaysMax
+	return g.far || g.pruned && r.fruitless >= fruitlessReplaysMax
 }
 
-func (r *syncMode) replayed(gained bool) {
+func (r *syncMode) replayed(took time.Duration, gained bool) {
+	r.fruitlessFor += min(took, sparingPatience/10)
 	if r.fruitless++; gained {
-		r.fruitless = 0
+		r.fruitless, r.fruitlessFor = 0, 0
 	}
 }
 
-// sparingLeft is how much longer a replay may go on for the sake of a long history, if it brings no block.
-func (r *syncMode) sparingLeft(gapBlocks uint64) time.Duration {
-	return sparingGrace + time.Duration(gapBlocks/headersPerSecondMin)*time.Second - r.sparingTook
+// lagLeft is how much longer a replay may bring no block before it lags. The node itself may be what is slow,
+// so each snapshot doubles the allowance, and one of the replays ends.
+func (r *syncMode) lagLeft(gapBlocks uint64) time.Duration {
+	return lagGrace + time.Duration(gapBlocks/headersPerSecondMin)*time.Second - max(r.lag, r.idle)>>r.jumps
 }
 
-// spared records such a replay, and how much of the chain's time it gained.
-func (r *syncMode) spared(took, gained time.Duration) { r.sparingTook += took - gained/4*3 }
+// replayedFor records some time of replaying, and how much of the chain's time it gained.
+func (r *syncMode) replayedFor(took, gained time.Duration) {
+	r.lag += took - gained/4*3
+	if r.idle += took; gained > 0 {
+		r.idle = 0
+	}
+}
 
 // snapshotFailed records an attempt, after which so many accounts are held.
 func (r *syncMode) snapshotFailed(took time.Duration, held uint64, gained bool) (tryAgain bool) {

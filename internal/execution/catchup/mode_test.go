@@ -211,12 +211,12 @@ func TestOnlyAReplayThatGainsOnTheChainGoesOnSparingALongHistory(t *testing.T) {
 	}{{0, false}, {0.5, false}, {1.01, false}, {1.5, true}, {100, true}} {
 		var mode syncMode
 		gap := float64(7 * 24 * 3600)
-		for spells := 0; gap > 0 && mode.sparingLeft(uint64(gap)) > 0; spells++ {
+		for spells := 0; gap > 0 && mode.lagLeft(uint64(gap)) > 0; spells++ {
 			if spells > 1000 {
 				t.Fatalf("at %v blocks a second the replay does not end", c.blocksPerSecond)
 			}
-			took := max(mode.sparingLeft(uint64(gap)), retryAfter)
-			mode.spared(took, time.Duration(float64(took)*c.blocksPerSecond))
+			took := max(mode.lagLeft(uint64(gap)), retryAfter)
+			mode.replayedFor(took, time.Duration(float64(took)*c.blocksPerSecond))
 			gap -= took.Seconds() * (c.blocksPerSecond - 1)
 		}
 		if gap <= 0 != c.spared {

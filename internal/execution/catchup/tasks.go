@@ -35,6 +35,9 @@ type syncTasks struct {
 	// Only the duty that is running uses these.
 	mode          syncMode
 	stuckLoggedAt time.Time
+	// interrupted is nil unless the last replay can be taken up again.
+	interrupted      *planner.InterruptedError
+	interruptedUnder *blocktree.Plan
 }
 
 func newSyncTasks(s *Syncer) *syncTasks {
@@ -87,7 +90,7 @@ func (d *syncTasks) finish() error {
 		return nil
 	}
 	d.stop()
-	d.started, d.mode = false, syncMode{}
+	d.started, d.mode, d.interrupted = false, syncMode{}, nil
 	if d.chain.State().Importing() == nil {
 		return nil
 	}
@@ -110,16 +113,20 @@ func (d *syncTasks) perform(ctx context.Context, duty func(context.Context) erro
 // fillIn fetches the hour before a snapshot. A node that went down before it had that can return
 // to find that its peers have pruned it, and then only another snapshot will do.
 func (d *syncTasks) fillIn(ctx context.Context, wanted *chain.Wanted) error {
-	d.mode.jumped = true
+	d.mode.jumps = max(d.mode.jumps, 1)
 	plan := d.chain.Plan()
-	if wanted.Finalized != nil && d.mode.wantsSnapshot(false, halfHavePruned(d.peers.All(), wanted.BackfillTo, wanted.BackfillTo)) {
+	hour := func() gap {
+		return gap{pruned: d.chain.Wanted().Finalized != nil && halfHavePruned(d.peers.All(), wanted.BackfillTo, wanted.BackfillTo)}
+	}
+	jump := wanted.Finalized != nil && d.mode.wantsSnapshot(hour())
+	if jump {
 		if err := d.trySnapshot(ctx, wanted.Finalized); !errors.Is(err, errNoPatience) {
 			return d.haltIfRefused(plan, wanted.Finalized, err)
 		}
 	}
-	err := d.backfill(ctx, wanted.Backfill.Height, wanted.BackfillTo)
-	d.mode.replayed(d.chain.Wanted().Backfill != wanted.Backfill)
-	return err
+	return d.replay(ctx, jump, hour, func(ctx context.Context) error {
+		return d.backfill(ctx, wanted.Backfill.Height, wanted.BackfillTo)
+	})
 }
 
 func (d *syncTasks) reachFinalized(ctx context.Context, final *ledger.Header) error {
@@ -127,29 +134,19 @@ func (d *syncTasks) reachFinalized(ctx context.Context, final *ledger.Header) er
 	if at.Halted != "" {
 		return errors.New(at.Halted)
 	}
-	gapBlocks := final.Height - min(final.Height, at.Tip.Height)
-	far := gapBlocks > d.snapshotBeyondBlocks()
-	sparing := far && d.wouldLoseALongHistory(final) && d.mode.sparingLeft(gapBlocks) > 0
-	pruned := halfHavePruned(d.peers.All(), d.mode.firstNeeded(at.Tip.Height, at.Floor), at.Tip.Height)
-	jump := d.mode.wantsSnapshot(far && !sparing, pruned)
 	guarded := d.chain.CheckReplaceable()
-	if jump && guarded == nil && d.snapshotBeyondBlocks() < alwaysReplayBlocks {
+	jump, mayJump := d.mode.wantsSnapshot(d.gapTo(final)), guarded == nil && d.snapshotBeyondBlocks() < alwaysReplayBlocks
+	if jump && mayJump {
 		if err := d.trySnapshot(ctx, final); !errors.Is(err, errNoPatience) {
 			return d.haltIfRefused(plan, final, err)
 		}
-		// A peer that has just restarted has no snapshot for some minutes, and a replay may take days.
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, d.mode.replaySpell())
-		defer cancel()
-	} else if sparing && guarded == nil {
-		return d.haltIfRefused(plan, final, d.replaySparing(ctx, final, gapBlocks))
 	}
-	err := d.pursue(ctx, planner.Lead{Ref: final.Ref(), Final: final})
-	d.mode.replayed(d.chain.Status().Tip != at.Tip)
-	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		d.mode.spells++
-		return nil
-	}
+	err := d.replay(ctx, jump && mayJump, func() gap {
+		if !mayJump {
+			return gap{}
+		}
+		return d.gapTo(cmp.Or(d.chain.Wanted().Finalized, final))
+	}, func(ctx context.Context) error { return d.pursueFinal(ctx, plan, final) })
 	if err != nil && jump && guarded != nil {
 		err = fmt.Errorf("%w; if its peers have pruned the gap, add an archive to engine.p2p.boot; "+
 			"it takes no snapshot, since %w", err, guarded)
@@ -157,24 +154,70 @@ func (d *syncTasks) reachFinalized(ctx context.Context, final *ledger.Header) er
 	return d.haltIfRefused(plan, final, err)
 }
 
-// replaySparing replays a gap that would be quicker to jump. Peers can claim it, and then withhold or drip it, so the time and
-// the failures are counted. That is only while some peer offers a snapshot near the final block, or being cut off, alone or with
-// peers that are of no use, would cost a node its history.
-func (d *syncTasks) replaySparing(ctx context.Context, final *ledger.Header, gapBlocks uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, d.mode.sparingLeft(gapBlocks))
-	defer cancel()
-	began, tip, fromMs := time.Now(), d.chain.Status().Tip, d.chain.Head().TimeMs
-	offered := slices.ContainsFunc(d.peers.All(), func(p peers.Peer) bool {
+// pursueFinal goes on with the last replay if that failed for want of a peer, though a newer block may be final by now.
+func (d *syncTasks) pursueFinal(ctx context.Context, plan *blocktree.Plan, final *ledger.Header) error {
+	lead := planner.Lead{Ref: final.Ref(), Final: final}
+	if last := d.interrupted; last != nil && d.interruptedUnder == plan && last.Lead.Height > d.chain.Status().Floor {
+		lead = last.Lead
+	}
+	err := d.pursue(ctx, lead)
+	d.interrupted, _ = errors.AsType[*planner.InterruptedError](err)
+	d.interruptedUnder = plan
+	return err
+}
+
+func (d *syncTasks) gapTo(final *ledger.Header) gap {
+	at := d.chain.Status()
+	blocks := final.Height - min(final.Height, at.Tip.Height)
+	return gap{
+		blocks: blocks, far: blocks > d.snapshotBeyondBlocks(), precious: d.wouldLoseALongHistory(final), begun: d.accountsFetched() > 0,
+		pruned: halfHavePruned(d.peers.All(), d.mode.firstNeeded(at.Tip.Height, at.Floor), at.Tip.Height),
+	}
+}
+
+// isOffered reports whether some peer offers a snapshot near the finalized block. Time counts against a replay
+// only then. Otherwise being cut off, alone or with peers that are of no use, would cost a node its history.
+func (d *syncTasks) isOffered() bool {
+	final := d.chain.Wanted().Finalized
+	return final != nil && slices.ContainsFunc(d.peers.All(), func(p peers.Peer) bool {
 		return slices.ContainsFunc(p.Snapshots, func(at ledger.Ref) bool { return at.Height+headersMax > final.Height })
 	})
-	err := d.pursue(ctx, planner.Lead{Ref: final.Ref(), Final: final})
-	d.mode.replayed(d.chain.Status().Tip != tip || !offered)
-	var took time.Duration
-	if offered {
-		took = time.Since(began) + retryAfter
+}
+
+// replay runs a fetch of blocks, which peers can withhold or drip. So it is timed, and ended once it lags and a snapshot is wanted.
+// One that stands in for a snapshot is ended after its spell: a peer that has just restarted has none for some minutes,
+// and a replay may take days.
+func (d *syncTasks) replay(ctx context.Context, standsIn bool, ahead func() gap, fetch func(context.Context) error) error {
+	began, reachedMs := time.Now(), d.chain.Head().TimeMs
+	before, countedAt, counted := d.chain.Status(), began.Add(-retryAfter), time.Duration(0)
+	count := func() {
+		took, headMs := time.Since(countedAt), d.chain.Head().TimeMs
+		if !d.isOffered() {
+			took = 0
+		}
+		d.mode.replayedFor(took, time.Duration(max(headMs, reachedMs)-reachedMs)*time.Millisecond)
+		countedAt, counted, reachedMs = time.Now(), counted+took, headMs
 	}
-	d.mode.spared(took, time.Duration(max(d.chain.Head().TimeMs, fromMs)-fromMs)*time.Millisecond)
-	return err
+	err := unlessDripped(ctx, func(context.Context) bool {
+		if count(); standsIn {
+			return time.Since(began) >= d.mode.replaySpell()
+		}
+		if d.mode.lagLeft(0) > 0 {
+			return false
+		}
+		g := ahead()
+		return d.mode.lagLeft(g.blocks) <= 0 && d.mode.wantsSnapshot(g)
+	}, fetch)
+	count()
+	after := d.chain.Status()
+	d.mode.replayed(counted, after.Tip != before.Tip || after.HistoryFrom < before.HistoryFrom)
+	if !errors.Is(err, errDripped) {
+		return err
+	}
+	if standsIn {
+		d.mode.spells++
+	}
+	return nil
 }
 
 // snapshotBeyondBlocks is the gap that is quicker to jump than to replay.
@@ -204,7 +247,7 @@ func (d *syncTasks) trySnapshot(ctx context.Context, trusted *ledger.Header) err
 	before, began := d.accountsFetched(), time.Now()
 	err := d.takeSnapshot(ctx, trusted, d.mode.lost, d.speedCheck(began))
 	if err == nil {
-		d.mode = syncMode{jumped: true}
+		d.mode, d.interrupted = syncMode{jumps: d.mode.jumps + 1}, nil
 	}
 	if err == nil || ctx.Err() != nil {
 		return err

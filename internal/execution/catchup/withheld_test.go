@@ -4,6 +4,8 @@ package catchup
 
 import (
 	"context"
+	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -95,5 +97,153 @@ func TestANodeKeepsALongHistoryThoughItsFirstPeersAreOfNoUse(t *testing.T) {
 		if from := node.Status().HistoryFrom; from > 20 {
 			t.Errorf("its history begins at %d", from)
 		}
+	})
+}
+
+// prunedPeer calls a node. It says that it has pruned the gap, and serves the source's snapshot and the hour before that.
+func prunedPeer(node, source *engine, final *ledger.Block, from uint64) {
+	status := peers.Status{
+		Head: final.Header.Ref(), HistoryFrom: from, Digest: node.peers.Digest(),
+		Snapshots: []ledger.Ref{source.Snapshots.Offered()[0].Ref()},
+	}
+	honest := source.honest()
+	stranger(node.t, node, status, func(e *engine) {
+		tamper(e, "pivot/1", honest.pivot)
+		tamper(e, "chunk/1", honest.chunk)
+		tamper(e, "headers/1", func(ctx context.Context, wanted *span) (*headerList, error) {
+			if top, _ := source.Header(wanted.Newest); top.Height < from+uint64(wanted.Count) {
+				return new(headerList), nil
+			}
+			return honest.headers(ctx, wanted)
+		})
+		tamper(e, "blocks/1", func(ctx context.Context, wanted *span) (*blockList, error) {
+			if top, _ := source.Header(wanted.Newest); top.Height < from {
+				return new(blockList), nil
+			}
+			return honest.blocks(ctx, wanted)
+		})
+	})
+}
+
+// awaitFinalWithin returns how long the node takes.
+func (e *engine) awaitFinalWithin(limit time.Duration, final *ledger.Block) time.Duration {
+	began := time.Now()
+	for ; e.Follow(final, final) != nil; time.Sleep(10 * time.Second) {
+		if time.Since(began) > limit {
+			e.t.Fatalf("after %v its tip is at %d of %d", limit, e.Status().Tip.Height, final.Header.Height)
+		}
+	}
+	return time.Since(began)
+}
+
+// Nobody is dishonest. One peer holds the gap, and the other has pruned it. The first goes away when the node has part of it.
+func TestALongHistoryOutlastsARestartOfTheOnlyPeerThatHoldsTheGap(t *testing.T) {
+	if race.Detector {
+		t.Skip("it needs the virtual clock")
+	}
+	for name, returns := range map[string]bool{"it returns": true, "it does not": false} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				source, sleeper, final := sleepThroughTheHandoff(t)
+				node := prepare(t, sleeper, Config{}, source.startServing()).start()
+				_ = node.Follow(final, final)
+				prunedPeer(node, source, final, snapshotGapMin/2)
+				p2ptest.Await(t, "it has gained on the chain", func() bool { return node.Status().Tip.Height > 500 })
+				source.stop()
+				if time.Sleep(2 * time.Minute); returns {
+					prepare(t, source.Node, Config{}, node).startServing()
+				}
+				node.awaitFinalWithin(15*time.Minute, final)
+				if from := node.Status().HistoryFrom; from <= 20 != returns {
+					t.Errorf("its history begins at %d", from)
+				}
+			})
+		})
+	}
+}
+
+// Its peer serves the start of the gap, which spans three days, and withholds the rest.
+func TestANodeWithALongHistoryCatchesUpThoughOnlyPartOfTheGapIsServed(t *testing.T) {
+	if race.Detector {
+		t.Skip("it needs the virtual clock")
+	}
+	p2ptest.Bubble(t, func(t *testing.T) {
+		source, sleeper, final := sleepThroughTheHandoff(t)
+		tamper(source, "blocks/1", func(ctx context.Context, wanted *span) (*blockList, error) {
+			if top, _ := source.Header(wanted.Newest); top.Height > 1000 && top.Height < snapshotGapMin/2 {
+				await.Sleep(ctx, 25*time.Second)
+				return new(blockList), nil
+			}
+			return source.honest().blocks(ctx, wanted)
+		})
+		node := prepare(t, sleeper, Config{}, source.startServing()).start()
+		for range 1000 { // So that the gap is still far.
+			final = source.Make(ledger.KindStaked, final, 2000)
+			source.MustFollow(final, final)
+		}
+		node.awaitFinalWithin(70*time.Minute, final)
+	})
+}
+
+// The gap is near, and the node's honest peer has pruned it. A stranger holds it, and gives one leg in every few minutes.
+// It leaves the other requests unanswered, so that the node never fails ten times running.
+func TestAStrangerWhoDripsAPrunedGapDoesNotKeepANodeFromASnapshot(t *testing.T) {
+	if race.Detector {
+		t.Skip("it needs the virtual clock")
+	}
+	for name, drips := range map[string]bool{"control": false, "dripped": true} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				n, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(2)
+				source := prepare(t, n.Node(settings, snapshotsEvery(1024)), Config{})
+				final := chaintest.Last(history(source.Node, 2, 1))
+				for range 8200 {
+					final = source.Make(ledger.KindStaked, final, 750)
+					source.MustFollow(final, final)
+				}
+				node := prepare(t, n.Node(settings, snapshotsEvery(1024)), Config{}).start()
+				prunedPeer(node, source, final, 3000)
+				if drips {
+					dripTheGap(node, source)
+					node.awaitPeers(2)
+				}
+				t.Logf("it had caught up after %v", node.awaitFinalWithin(90*time.Minute, final))
+			})
+		})
+	}
+}
+
+func dripTheGap(node, source *engine) {
+	var dueAt atomic.Int64
+	stranger(node.t, node, peers.Status{}, func(e *engine) {
+		tamper(e, "headers/1", source.honest().headers)
+		tamper(e, "blocks/1", func(ctx context.Context, wanted *span) (*blockList, error) {
+			top, _ := source.Header(wanted.Newest)
+			if next := top.Height <= node.Status().Tip.Height+uint64(wanted.Count); !next || time.Now().Unix() < dueAt.Load() {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			dueAt.Store(time.Now().Add(4 * time.Minute).Unix())
+			return source.honest().blocks(ctx, wanted)
+		})
+	})
+}
+
+// It had given up on the gap before it restarted. Its peer keeps the snapshot for only ten minutes without a reader.
+func TestANodeWithALongHistoryGoesOnWithItsSnapshotAfterARestart(t *testing.T) {
+	if race.Detector {
+		t.Skip("it needs the virtual clock")
+	}
+	p2ptest.Bubble(t, func(t *testing.T) {
+		source, sleeper, final := sleepThroughTheHandoff(t)
+		begun := source.Snapshots.Offered()[0]
+		chunk, err := source.honest().chunk(t.Context(), &chunkRequest{Block: begun.Hash()})
+		accounts, importErr := sleeper.State().Import(begun.StateRoot)
+		if err := errors.Join(err, importErr, accounts.Add(chunk)); err != nil {
+			t.Fatal(err)
+		}
+		node := prepare(t, sleeper, Config{}).start()
+		prunedPeer(node, source, final, snapshotGapMin/2)
+		node.awaitFinalWithin(time.Minute, final)
 	})
 }

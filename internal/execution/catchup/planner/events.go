@@ -28,6 +28,16 @@ func (d *DatedAheadError) Error() string {
 	return fmt.Sprintf("block %s is dated ahead of this node's clock", d.Chain.Claimed().Ref())
 }
 
+// InterruptedError ends the pursuit of a finalized block that no peer could supply. Following its lead goes on where that
+// stopped, since to walk the headers again can take longer than a peer stays, or keeps a turn.
+type InterruptedError struct {
+	Lead  Lead
+	Cause error
+}
+
+func (i *InterruptedError) Error() string { return i.Cause.Error() }
+func (i *InterruptedError) Unwrap() error { return i.Cause }
+
 // Store is what the planner may look up in the node's chain.
 type Store interface {
 	Header(wire.Hash) (ledger.Header, bool)
@@ -84,6 +94,8 @@ type Lead struct {
 	Relayed bool
 	// Final is the block's header, if it is known to be finalized.
 	Final *ledger.Header
+	// proved is what an earlier pursuit had reached. See [InterruptedError].
+	proved *pursuit
 }
 
 // An Event is [Leads] or [Done].

@@ -152,7 +152,9 @@ func (p *Planner) follow(leads Leads) {
 		running[l.Source]++
 		pursued[l.quarry()] = true
 		q := &pursuit{Lead: l}
-		if p.pursuits = append(p.pursuits, q); l.Final != nil {
+		if p.pursuits = append(p.pursuits, q); l.proved != nil {
+			q.walking, q.fetching, q.proved = l.proved.walking, l.proved.fetching, nil
+		} else if l.Final != nil {
 			p.beginWalk(q, []ledger.Header{*l.Final})
 		}
 	}
@@ -175,6 +177,9 @@ func (p *Planner) end(q *pursuit, err error) {
 	switch {
 	case errors.Is(err, ErrUnavailable):
 		p.restsUntilMs[q.Source] = p.NowMs + retryAfterMs // Every peer may have been asked for its invention.
+		if q.Final != nil {
+			err = &InterruptedError{Lead: Lead{Ref: q.Ref, Final: q.Final, proved: q}, Cause: err}
+		}
 	case badHeaders, refused, errors.Is(err, ErrTooFar), errors.Is(err, ErrDearRival), errors.Is(err, ErrUnsigned):
 		p.retryAtMs[q.quarry()] = p.NowMs + refusedRetryAfterMs
 	}
