@@ -191,14 +191,34 @@ func (r *retries) reopen(tried map[p2p.PeerID]bool) (reopened bool) {
 	return reopened
 }
 
+// A roll lets each subnet into a fetch once, with the peers that it has then. Strangers could otherwise call
+// under one new name after another, and the fetch would neither end nor come back to a peer that was busy.
+type roll struct {
+	subnets map[p2p.Subnet]bool
+	peers   map[p2p.PeerID]bool
+}
+
+// call counts as tried the peers that have come too late.
+func (r roll) call(all []peers.Peer, tried map[p2p.PeerID]bool) {
+	for _, p := range all {
+		if !r.peers[p.ID] && r.subnets[p.Subnet] {
+			tried[p.ID] = true
+		}
+	}
+	for _, p := range all {
+		r.subnets[p.Subnet], r.peers[p.ID] = true, true
+	}
+}
+
 // ask returns the first response that passes check, from whichever peer gives it.
 // A peer is banned if check's error wraps [p2p.ErrMisbehaved]. Checks may overlap.
 func ask[Response any](
 	ctx context.Context, s *sources, service *p2p.Service, h hint, request any, check func(*Response) error,
 ) (*Response, error) {
 	encoded, tried := wire.MustMarshal(request), map[p2p.PeerID]bool{}
-	retries := newRetries()
+	retries, roll := newRetries(), roll{subnets: map[p2p.Subnet]bool{}, peers: map[p2p.PeerID]bool{}}
 	next := func() (peers.Peer, bool) {
+		roll.call(s.peers.All(), tried)
 		if p, found := s.take(h, tried); found || !retries.reopen(tried) {
 			return p, found
 		}
@@ -206,6 +226,7 @@ func ask[Response any](
 	}
 	for began := time.Now(); ; {
 		var busy sync.Map
+		last := time.Since(began) > busyFor // Judged now, or others could use up a busy peer's time in one round.
 		one := func(ctx context.Context, p peers.Peer, r *hedged.Request) (*Response, error) {
 			defer retries.watch(p.ID)()
 			var response *Response
@@ -235,7 +256,7 @@ func ask[Response any](
 		switch {
 		case err == nil || ctx.Err() != nil:
 			return response, err
-		case !again || time.Since(began) > busyFor:
+		case !again || last:
 			return nil, fmt.Errorf("%w (%s)", errUnavailable, err.Error())
 		}
 		await.Sleep(ctx, busyRetry)

@@ -93,13 +93,13 @@ func checkBlocks(wanted span, countMin int, blocks []*ledger.Block) error {
 	return nil
 }
 
-// fetchSpan returns all of a span's blocks, newest first.
+// fetchSpan returns all of a span's blocks, newest first. With an error it returns those that had come.
 func (s *Syncer) fetchSpan(ctx context.Context, h hint, wanted span) ([]*ledger.Block, error) {
 	var all []*ledger.Block
 	for wanted.Count > 0 {
 		blocks, err := s.fetchBlocks(ctx, h, wanted, int(wanted.Count))
 		if err != nil {
-			return nil, err
+			return all, err
 		}
 		all = append(all, blocks...)
 		wanted = span{Newest: blocks[len(blocks)-1].Header.Parent, Count: wanted.Count - uint32(len(blocks))}

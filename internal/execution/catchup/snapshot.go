@@ -358,7 +358,7 @@ func (s *Syncer) backfill(ctx context.Context, newest, oldest uint64) error {
 }
 
 // pipeline fetches count items side by side, and uses them in order. Up to depth may be on their way, or waiting,
-// while one is used. If that shrinks, the newest fetches are dropped.
+// while one is used. If that shrinks, the newest fetches are dropped. What a fetch returns with its error is used too.
 func pipeline[T any](ctx context.Context, count int, depth func() int, fetch func(context.Context, int) (T, error), use func(T) error) error {
 	type job struct {
 		item T
@@ -392,10 +392,10 @@ func pipeline[T any](ctx context.Context, count int, depth func() int, fetch fun
 		case <-time.After(lookEvery):
 			continue
 		}
-		if err := cmp.Or(next.err, ctx.Err()); err != nil {
-			return err
+		if ctx.Err() != nil {
+			return ctx.Err()
 		}
-		if err := use(next.item); err != nil {
+		if err := cmp.Or(use(next.item), next.err); err != nil {
 			return err
 		}
 		queue, used = queue[1:], used+1

@@ -14,8 +14,9 @@ import (
 const (
 	// WindowLegs of the leader's may be on their way, or waiting to be imported, unless the [View] has it narrowed.
 	WindowLegs = 8
-	// A leg ends after LegBlocksMax, or with the block that brings it to LegTransfersMax. A short gap is cut
-	// into smaller legs, down to legTransfersMin, because one peer alone would be slow to send it.
+	// A leg ends after LegBlocksMax, or with the block that brings it to LegTransfersMax. It ends before that block
+	// if it would not fit one answer, since a leg that fails keeps nothing.
+	// A short gap is cut into smaller legs, down to legTransfersMin, because one peer alone would be slow to send it.
 	LegBlocksMax    = 64
 	LegTransfersMax = 8192
 	legTransfersMin = 1024
@@ -203,7 +204,11 @@ func (p *Planner) newLeg(q *pursuit, first int) *leg {
 	}
 	enough := min(max(q.chain.Transfers()/WindowLegs, legTransfersMin), LegTransfersMax)
 	last, transfers := first, uint64(q.lacking[first].TransferCount)
-	for last+1 < min(len(q.lacking), first+LegBlocksMax) && transfers < enough &&
+	// An answer is newest first, and ends with the block that fills it. So only the oldest may do that.
+	fits := func(next *block) bool {
+		return transfers+uint64(next.TransferCount)-uint64(q.lacking[first].TransferCount) < LegTransfersMax
+	}
+	for last+1 < min(len(q.lacking), first+LegBlocksMax) && transfers < enough && fits(&q.lacking[last+1]) &&
 		!isTip(&q.lacking[last]) && p.legAt(q, last+1) == nil {
 		last++
 		transfers += uint64(q.lacking[last].TransferCount)
