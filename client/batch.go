@@ -20,7 +20,8 @@ import (
 
 const (
 	batchTransfers = 500
-	// batchesMax are under way at once. With a wait of 3 s that is over 2,500 payments a second.
+	// batchesMax is how many whole batches' transfers may be open at once. With a wait of 3 s that is over 2,500
+	// payments a second. Each frees its own place, so one that stays open does not hold a whole batch's.
 	batchesMax = 16
 	// batchHedgeDelay is how long a node that has taken a batch has it to itself, if it is never silent for
 	// [hedgeDelay]. It is longer than the usual wait, so that the other nodes are not given every batch as well.
@@ -50,15 +51,17 @@ func (c *Client) SettleAll(ctx context.Context, transfers []ledger.Transfer, don
 	}
 	var batches sync.WaitGroup
 	var reporting sync.Mutex
-	places := make(chan struct{}, batchesMax)
+	places := make(chan struct{}, batchesMax*batchTransfers)
 	for batch := range slices.Chunk(members, batchTransfers) {
-		places <- struct{}{}
+		for range batch {
+			places <- struct{}{}
+		}
 		batches.Go(func() {
-			defer func() { <-places }()
 			c.sendBatch(ctx, batch, func(m *member, result Result) {
 				reporting.Lock()
 				defer reporting.Unlock()
 				done(m.index, result)
+				<-places
 			})
 		})
 	}

@@ -230,3 +230,24 @@ func TestAFrozenNodeHoldsUpARefusedBatchForTwoSeconds(t *testing.T) {
 		}
 	})
 }
+
+// A liar that takes a transfer from an empty wallet keeps it open until it expires.
+func TestATransferThatStaysOpenHoldsUpNoLaterBatch(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		sign := func(amount ledger.Amount) ledger.Transfer {
+			transfer, _ := SignOffline(ctx, &v.Network, payer, Order{Payee: shop, Amount: amount})
+			return transfer
+		}
+		batch := append(slices.Repeat([]ledger.Transfer{sign(2)}, batchTransfers-1), sign(1))
+		c := v.connect(t, trusting, batching(func(t ledger.Transfer) any {
+			if t.Amount == 1 {
+				return rest.TransferStatus{ID: t.ID(v.Network.ChainID()), Status: rest.Pending}
+			}
+			return rest.TransferStatus{ID: t.ID(v.Network.ChainID()), Status: rest.Finalized, Final: true, Block: &v.Valid[0].Block}
+		}))
+		results := settleAll(ctx, t, c, append(slices.Repeat(batch, batchesMax), batch[0])...)
+		if first, last := results[0], results[len(results)-1]; !first.Status.Final || !last.Status.Final {
+			t.Errorf("the first transfer has %v, and the last %v", first.Err, last.Err)
+		}
+	})
+}

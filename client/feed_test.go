@@ -293,3 +293,66 @@ func TestTheBlockBeforeAMomentIsFoundHoweverSlowTheArchiveIs(t *testing.T) {
 		})
 	}
 }
+
+// The honest node is busy just as the feed begins, and has pruned what follows the liar's block.
+func TestALiarsEarlyNowCannotSilenceAFeed(t *testing.T) {
+	for name, lie := range map[string]func(growing, *http.Request) any{
+		"it owns that it has pruned": func(growing, *http.Request) any { return rest.NewProblem(rest.CodeHistoryUnavailable, "") },
+		"it says busy":               func(growing, *http.Request) any { return rest.NewProblem(rest.CodeBusy, "") },
+		"it drips old blocks":        func(g growing, r *http.Request) any { sleep(r.Context(), 20*time.Second); return g.run(r) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(_ context.Context, t *testing.T, v vectors) {
+				chain := newGrowing(1000, time.Minute, 0)
+				liar := fake{answer: func(r *http.Request) any {
+					if r.URL.Query().Get("from") == "finalized" {
+						return rest.NewProblem(rest.CodeNoFinalityYet, "")
+					}
+					return lie(chain, r)
+				}}
+				honest := fake{answer: func(r *http.Request) any {
+					if from, err := strconv.Atoi(r.URL.Query().Get("from")); time.Since(chain.began) < time.Second {
+						return rest.NewProblem(rest.CodeBusy, "")
+					} else if err == nil && from < 500 {
+						return rest.NewProblem(rest.CodeHistoryUnavailable, "")
+					}
+					return chain.run(r)
+				}}
+				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+				defer cancel()
+				var heard []ledger.Amount
+				err := v.connect(t, trusting, liar, honest).Follow(ctx, shop, CursorNow, func(entry rest.FeedEntry) error {
+					heard = append(heard, entry.Amount)
+					return nil
+				})
+				if at := slices.Index(heard, 1001); at < 60 || heard[at-60] != 941 {
+					t.Errorf("it heard of %v, and ended with %v", heard, err)
+				}
+			})
+		})
+	}
+}
+
+// By our clock every block is over an hour older than the feed, and the node is away for a while.
+func TestAClockThatIsHoursAheadMakesAFeedPassOverNothing(t *testing.T) {
+	simulate(t, func(_ context.Context, t *testing.T, v vectors) {
+		chain := newGrowing(100, 10*time.Second, 3*time.Hour)
+		node := fake{answer: func(r *http.Request) any {
+			if since := time.Since(chain.began); since > 15*time.Second && since < 5*time.Minute && !r.URL.Query().Has("limit") &&
+				r.URL.Query().Get("from") != "finalized" {
+				return rest.NewProblem(rest.CodeBusy, "")
+			}
+			return chain.run(r)
+		}}
+		ctx, cancel := context.WithTimeout(t.Context(), 6*time.Minute+time.Second)
+		defer cancel()
+		var heard []ledger.Amount
+		_ = v.connect(t, trusting, node).Follow(ctx, shop, CursorNow, func(entry rest.FeedEntry) error {
+			heard = append(heard, entry.Amount)
+			return nil
+		})
+		if len(heard) != 36 || heard[0] != 101 {
+			t.Errorf("it heard of %v", heard)
+		}
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -23,7 +24,7 @@ const (
 	endTimeoutMin = 2 * time.Second
 	// stallAfter is how long no block may come before the logger is told.
 	stallAfter = 30 * time.Second
-	// ClockSlack is how far ahead this machine's clock may be, when [SkipPruned] judges a block's age by it.
+	// ClockSlack is how far ahead this machine's clock may be, when [FollowSince] judges a block's age by it.
 	ClockSlack = time.Hour
 )
 
@@ -58,29 +59,86 @@ func (c *Client) Follow(
 		}
 		return nil
 	}
-	if err = c.FollowBlocks(ctx, from.Height, read); cursor != CursorNow || !errors.Is(err, ErrHistoryMissing) {
-		return err
-	}
-	if from, err = SkipPruned(ctx, c, from, asked); err != nil {
-		return err
+	if cursor == CursorNow {
+		return FollowSince(ctx, c, from.Height, asked, read)
 	}
 	return c.FollowBlocks(ctx, from.Height, read)
 }
 
-// SkipPruned is the way on for a feed that was begun with [CursorNow] at a moment, and finds its next block
-// pruned. "Now" can be far too early: before the handoff it is the beginning, and a liar may name any old
-// block. Nobody asked for those, so it returns the place after a block that is proved to be older than that
-// moment. If the nodes hold none, payments may be missing, and the error is [ErrHistoryMissing].
-func SkipPruned(ctx context.Context, source FinalBlocks, from Cursor, asked time.Time) (Cursor, error) {
+// FinalChain is a source of proved blocks that can be followed. A [Client] is one.
+type FinalChain interface {
+	FinalBlocks
+	FollowBlocks(ctx context.Context, height uint64, visit func([]ledger.Block) error) error
+}
+
+// FollowSince is [Client.FollowBlocks] for a feed that was begun with [CursorNow] at a moment. "Now" can be far too
+// early: before the handoff it is the beginning, and a liar may name any old block. Nobody asked for those, so it
+// passes over blocks that are proved to be older than that moment, once they are pruned or have held it up for 30 s.
+// If the nodes hold no such block, payments may be missing, and the error is [ErrHistoryMissing].
+func FollowSince(
+	ctx context.Context, source FinalChain, height uint64, asked time.Time, visit func([]ledger.Block) error,
+) error {
+	oldest := asked.Add(-ClockSlack)
+	var next atomic.Uint64
+	var recent atomic.Bool // A block that is wanted has been read, so none is left to pass over.
+	for next.Store(max(height, 1)); ; {
+		var skipTo uint64
+		var looking sync.WaitGroup
+		reading, stop := context.WithCancel(ctx)
+		looking.Go(func() {
+			for skipTo == 0 && sleep(reading, stallAfter) && !recent.Load() {
+				if skipTo = skipSlow(reading, source, next.Load(), asked); skipTo > 0 {
+					stop()
+				}
+			}
+		})
+		var visitErr error
+		err := source.FollowBlocks(reading, next.Load(), func(blocks []ledger.Block) error {
+			last := &blocks[len(blocks)-1].Header
+			next.Store(last.Height + 1)
+			recent.Store(int64(last.TimeMs) >= oldest.UnixMilli())
+			visitErr = visit(blocks)
+			return visitErr
+		})
+		stop()
+		looking.Wait()
+		if visitErr == nil && skipTo == 0 && errors.Is(err, ErrHistoryMissing) {
+			skipTo, err = skipOlder(ctx, source, next.Load(), oldest)
+		}
+		if visitErr != nil || skipTo == 0 {
+			return err
+		}
+		next.Store(max(next.Load(), skipTo))
+	}
+}
+
+// skipSlow is [skipOlder] for blocks that may yet come, or else returns 0. A wrong clock must not lose those, so it
+// also dates the moment by the chain: the newest block's time, less the time that has passed since.
+func skipSlow(ctx context.Context, source FinalBlocks, next uint64, asked time.Time) uint64 {
+	height, err := source.FinalHeight(ctx)
+	if err != nil || height <= next {
+		return 0
+	}
+	newest, err := source.FinalBlock(ctx, height)
+	if err != nil {
+		return 0
+	}
+	askedMs := min(asked.UnixMilli(), int64(newest.Header.TimeMs)-max(0, time.Since(asked).Milliseconds()))
+	skipTo, _ := skipOlder(ctx, source, next, time.UnixMilli(askedMs).Add(-ClockSlack))
+	return skipTo
+}
+
+// skipOlder returns the height after the last block that is timed before at, if that block is next or a later one.
+func skipOlder(ctx context.Context, source FinalBlocks, next uint64, at time.Time) (uint64, error) {
 	var older rest.BlockRef
 	height, err := source.FinalHeight(ctx)
 	if err == nil {
-		older, err = LastBefore(ctx, source, asked.Add(-ClockSlack), height)
+		older, err = LastBefore(ctx, source, at, height)
 	}
-	if next := max(from.Height, 1); err != nil || older.Height < next {
-		return from, errors.Join(fmt.Errorf("block %d: %w", next, ErrHistoryMissing), err)
+	if err != nil || older.Height < next {
+		return 0, errors.Join(fmt.Errorf("block %d: %w", next, ErrHistoryMissing), err)
 	}
-	return Cursor{Height: older.Height + 1}, nil
+	return older.Height + 1, nil
 }
 
 // Resolve is [ParseCursor] that also takes [CursorNow], which it fixes after the highest block that any

@@ -39,10 +39,9 @@ type Subscription struct {
 
 // Feed is where proved blocks come from. A [client.Client] is one.
 type Feed interface {
-	client.FinalBlocks
+	client.FinalChain
 	ChainID() wire.Hash
 	Resolve(ctx context.Context, cursor string) (client.Cursor, error)
-	FollowBlocks(ctx context.Context, height uint64, visit func([]ledger.Block) error) error
 }
 
 // Config describes a process's deliveries.
@@ -104,18 +103,16 @@ func (f *follower) run(ctx context.Context) (err error) {
 	if err := f.events.markUsed(); err != nil {
 		return err
 	}
-	if err = f.follow(ctx, chainID); !errors.Is(err, client.ErrHistoryMissing) || f.nowMs == 0 {
-		return err
+	f.Logger.Info("following the feed", "accounts", len(f.Subscriptions), "cursor", f.at.String())
+	if f.nowMs != 0 {
+		return client.FollowSince(ctx, f.Feed, f.at.Height, time.UnixMilli(f.nowMs), f.reader(ctx, chainID))
 	}
-	if f.at, err = client.SkipPruned(ctx, f.Feed, f.at, time.UnixMilli(f.nowMs)); err != nil {
-		return err
-	}
-	return f.follow(ctx, chainID)
+	return f.Feed.FollowBlocks(ctx, f.at.Height, f.reader(ctx, chainID))
 }
 
-func (f *follower) follow(ctx context.Context, chainID wire.Hash) error {
-	f.Logger.Info("following the feed", "accounts", len(f.Subscriptions), "cursor", f.at.String())
-	return f.Feed.FollowBlocks(ctx, f.at.Height, func(blocks []ledger.Block) error {
+// reader returns what queues the events of some blocks, and then moves the cursor past them.
+func (f *follower) reader(ctx context.Context, chainID wire.Hash) func([]ledger.Block) error {
+	return func(blocks []ledger.Block) error {
 		if !chainID.IsZero() && chainID != f.Feed.ChainID() {
 			return fmt.Errorf("%s is a cursor of chain %s; give each chain its own", f.CursorFile, chainID.Short())
 		}
@@ -137,7 +134,7 @@ func (f *follower) follow(ctx context.Context, chainID wire.Hash) error {
 		}
 		f.at = client.Cursor{Height: last.Height + 1}
 		return f.save(f.at.String())
-	})
+	}
 }
 
 // resume returns where to read from, and the chain of the cursor file if there is one.

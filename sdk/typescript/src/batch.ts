@@ -9,8 +9,8 @@ import { Deadline, pause } from "./time.js";
 import { checkTransfer } from "./transfer.js";
 
 const BATCH_TRANSFERS = 500;
-/** How many batches are under way at once. */
-const BATCHES_MAX = 16;
+/** How many transfers may be open at once. Each frees its own place, so one that stays open does not hold a batch's. */
+const OPEN_MAX = 16 * BATCH_TRANSFERS;
 /** How long a node that has taken a batch has it to itself, if it never falls silent: longer than the usual wait. */
 const BATCH_HEDGE_DELAY_MS = 6000;
 /** The least time between two calls to one node about one batch, as a busy node asks. */
@@ -46,16 +46,22 @@ export async function settleAll(
   });
   const outcomes: Outcome[] = [];
   const deadline = new Deadline(timeoutMs, signal);
+  let [open, wake] = [0, () => {}];
   const done = (outcome: Outcome, index: number) => {
     outcomes[index] = outcome;
+    open--;
+    wake();
     // What the callback throws is the caller's own error, and must not be blamed on a node.
     if (onOutcome) queueMicrotask(() => onOutcome(outcome, index));
   };
-  const work = async () => {
-    while (unsent.length > 0) await new Batch(nodes, verifier, unsent.splice(0, BATCH_TRANSFERS), done).send(deadline);
-  };
-  const workers = Math.min(BATCHES_MAX, Math.ceil(unsent.length / BATCH_TRANSFERS));
-  await Promise.all(Array.from({ length: workers }, work)).finally(() => deadline.end());
+  const batches: Promise<void>[] = [];
+  while (unsent.length > 0) {
+    const members = unsent.splice(0, BATCH_TRANSFERS);
+    while (open + members.length > OPEN_MAX) await new Promise<void>((resolve) => (wake = resolve));
+    open += members.length;
+    batches.push(new Batch(nodes, verifier, members, done).send(deadline));
+  }
+  await Promise.all(batches).finally(() => deadline.end());
   return outcomes;
 }
 

@@ -12,9 +12,11 @@ import { Deadline, pause } from "./time.js";
 const TURN_INTERVAL_MS = 200;
 /** How long no block may come before `onStall` is told. */
 const STALL_AFTER_MS = 10_000;
+/** How long blocks from before "now" may hold a feed up, before they are passed over. */
+const SKIP_AFTER_MS = 30_000;
 const END_TIMEOUT_MS_MIN = 2000;
 const END_TIMEOUT_MS_MAX = 60_000;
-/** How far ahead this machine's clock may be, when pruned blocks are passed over for their age. */
+/** How far ahead this machine's clock may be, when blocks are passed over for their age. */
 const CLOCK_SLACK_MS = 60 * 60_000;
 
 export interface FollowOptions {
@@ -32,12 +34,18 @@ export interface FollowOptions {
   onStall?: (why: UnavailableError) => void;
 }
 
+/** A moment by `Date.now` and by `performance.now`. */
+interface Moment {
+  clockMs: number;
+  monotonicMs: number;
+}
+
 export async function* follow(
   nodes: Nodes,
   verifier: Verifier | undefined,
   addresses: readonly string[],
   options: FollowOptions,
-  began: { clockMs: number; monotonicMs: number },
+  began: Moment,
 ): AsyncGenerator<FeedEntry, void> {
   const { cursor = "", signal } = options;
   const wanted = accountSet(addresses);
@@ -49,8 +57,7 @@ export async function* follow(
     if (signal?.aborted) return;
     // No block may become final for weeks, and a restart meanwhile would fix another "now".
     if (cursor === "now") await options.onProgress?.(`${height}-0`);
-    const wantedFromMs = cursor === "now" ? began.clockMs - CLOCK_SLACK_MS : undefined;
-    for await (const blocks of follower.runs(Math.max(height, 1), wantedFromMs)) {
+    for await (const blocks of follower.runs(Math.max(height, 1), cursor === "now" ? began : undefined)) {
       for (const block of blocks) {
         const from = Number(block.header.height) === height ? index : 0;
         for (const entry of entriesOf(nodes.chainId!, block, from, wanted)) {
@@ -135,10 +142,15 @@ export class Follower {
     return end;
   }
 
-  /** With `wantedFromMs`, pruned blocks are passed over if they are proved to be older than that. */
-  async *runs(next: number, wantedFromMs?: number): AsyncGenerator<Block[], void> {
+  /** With `began`, blocks that are proved to be an hour older than that are passed over, if they are pruned or slow to come. */
+  async *runs(next: number, began?: Moment): AsyncGenerator<Block[], void> {
     this.#failures.clear();
+    let skipMs = performance.now() + SKIP_AFTER_MS;
     for (let turnMs = 0, stallMs = performance.now() + STALL_AFTER_MS; !this.calls.signal.aborted;) {
+      if (began && performance.now() > skipMs) {
+        next = await this.#skipSlow(next, began);
+        skipMs = performance.now() + SKIP_AFTER_MS;
+      }
       if (performance.now() >= turnMs) {
         this.#askNext(next);
         turnMs = performance.now() + TURN_INTERVAL_MS;
@@ -146,9 +158,12 @@ export class Follower {
       const blocks = await this.#take(next, turnMs);
       if (blocks.length > 0) {
         yield blocks;
+        if (blocks.at(-1)!.header.timeMs >= (began?.clockMs ?? 0) - CLOCK_SLACK_MS) began = undefined;
         [next, turnMs, stallMs] = [next + blocks.length, 0, performance.now() + STALL_AFTER_MS];
       } else if (this.#historyMissing) {
-        next = await this.#skipPruned(next, wantedFromMs);
+        const lacked = next;
+        if (began) next = await this.#skipOlder(next, began.clockMs);
+        if (next === lacked && !this.calls.signal.aborted) throw new HistoryMissingError();
       } else if (performance.now() > stallMs) {
         this.#complain();
         stallMs = performance.now() + STALL_AFTER_MS;
@@ -156,14 +171,18 @@ export class Follower {
     }
   }
 
+  /** These blocks may yet come, and a wrong clock must not lose them. So the moment is also dated by the chain. */
+  async #skipSlow(next: number, began: Moment): Promise<number> {
+    const { height, priorMs } = await this.#findEnd(began.monotonicMs);
+    return height > next ? this.#skipOlder(next, Math.min(began.clockMs, priorMs)) : next;
+  }
+
   /** "Now" can be far too early: before the handoff it is the beginning, and a liar may name any old block. */
-  async #skipPruned(next: number, wantedFromMs: number | undefined): Promise<number> {
-    if (wantedFromMs === undefined) throw new HistoryMissingError();
+  async #skipOlder(next: number, beganMs: number): Promise<number> {
     const { height } = await this.#findEnd(performance.now());
-    const older = await this.#lastBefore(wantedFromMs, height).catch(() => 0);
-    if (older < next && !this.calls.signal.aborted) throw new HistoryMissingError();
+    const older = await this.#lastBefore(beganMs - CLOCK_SLACK_MS, height).catch(() => 0);
     this.#failures.clear();
-    return older + 1;
+    return Math.max(next, older + 1);
   }
 
   /**

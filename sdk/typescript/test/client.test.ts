@@ -667,3 +667,71 @@ test("a liar that answers late cannot leave a gap beside a pruned node", async (
   const { client } = connect({ honest, liar: listing({}, declined) });
   assert.equal((await client.search(applied.transfer.payer, { order: "newest" })).length, 2);
 });
+
+for (const lie of ["history_unavailable", "busy", "drip"]) {
+  test(`a liar's early now cannot silence a feed: ${lie}`, async (t) => {
+    const during = virtualTime(t);
+    t.mock.timers.setTime(1000 * 60_000);
+    const [beganMs, heightOf] = [Date.now(), (url: URL) => Number(url.searchParams.get("from"))];
+    const block = (height: number) => runOf(height, height * 60_000);
+    const liar: Script = {
+      answer: async (url, request) => {
+        if (!heightOf(url)) return refuse("no_finality_yet")();
+        return lie === "drip" ? Promise.race([wait(5000, block(heightOf(url))), hang(url, request)]) : refuse(lie)();
+      },
+    };
+    // It is busy just as the feed begins, and has pruned the first blocks.
+    const honest: Script = {
+      answer: (url) => {
+        if (Date.now() < beganMs + 1000) return refuse("busy")();
+        return (heightOf(url) || 1000) < 500 ? refuse("history_unavailable")() : block(heightOf(url) || 1000);
+      },
+    };
+    const heights = await during(progress({ liar, honest }, 1001, 12));
+    assert.deepEqual([heights.at(-61), heights.at(-1)], [941, 1001]);
+    assert.ok(Date.now() < beganMs + 180_000);
+  });
+}
+
+test("a transfer that stays open holds up no later batch", async (t) => {
+  const during = virtualTime(t);
+  // The neutral point's signature holds for any transfer, and is quick to check.
+  const neutral = `01${"00".repeat(31)}`;
+  const prompt = {
+    ...applied.transfer,
+    payer: sdk.encodeAddress(Buffer.from(neutral, "hex")),
+    signature: neutral.padEnd(128, "0"),
+  };
+  const batch = [...Array<sdk.Transfer>(499).fill(prompt), declined.transfer];
+  const pending = { id: declined.id, status: "pending", final: false };
+  const paid = { id: transferId(chainId, prompt), status: "finalized", final: true, block: {} };
+  const answer = (_: URL, { body }: RequestInit) => {
+    const event = ({ signature }: sdk.Transfer, index: number) =>
+      `data: ${JSON.stringify({ index, status: signature === prompt.signature ? paid : pending })}\n\n`;
+    return new Response(
+      JSON.parse(body as string)
+        .transfers.map(event)
+        .join(""),
+    );
+  };
+  const transfers = [...Array<sdk.Transfer[]>(16).fill(batch).flat(), prompt];
+  const outcomes = await during(
+    connect({ liar: { answer } }, trusting).client.settleAll(transfers, { timeoutMs: 3000 }),
+  );
+  assert.deepEqual([outcomes[0]!.status, outcomes.at(-1)!.status], ["finalized", "finalized"]);
+});
+
+test("a clock that is hours ahead makes a feed pass over nothing", async (t) => {
+  const during = virtualTime(t);
+  t.mock.timers.setTime(5 * 3_600_000);
+  const beganMs = Date.now();
+  const answer = ({ searchParams }: URL) => {
+    const [sinceMs, from] = [Date.now() - beganMs, Number(searchParams.get("from"))];
+    const last = 100 + Math.floor(sinceMs / 10_000);
+    if (from > last || (from && !searchParams.has("limit") && sinceMs > 15_000 && sinceMs < 70_000))
+      return refuse("busy")();
+    return runOf(from || last, (from || last) * 10_000);
+  };
+  const heights = await during(progress({ node: { answer } }, 110, 12));
+  assert.deepEqual(heights.slice(-9), [102, 103, 104, 105, 106, 107, 108, 109, 110]);
+});
