@@ -4,7 +4,7 @@
 
 **Cause.** The core kept evidence only in memory. A restart from a checkpoint lost it too.
 
-**Fix.** The store holds each piece, without its set, until a finalized block has acted on it. A new core is given them, verified again, and a set that
+**Fix.** The store holds each piece, with [any set that it brings](review-core-stored-evidence-loses-its-set.md), until a finalized block has acted on it. A new core is given them, verified again, and a set that
 it has forgotten is taken from the era proofs. `POST /v1/evidence` answers once the piece is on disk.
 
 **Test.** `TestEvidenceThatWaitsForABlockOutlivesAPowerCut`, and `TestEvidenceLeavesTheDiskOnceAFinalizedBlockHasActedOnIt`.

@@ -1,6 +1,7 @@
 package driver_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -89,6 +90,46 @@ func TestEvidenceThatWaitsForABlockOutlivesAPowerCut(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// An offender can gossip a block with evidence against itself that names a made-up set. True evidence of an old era is
+// then no news, so the node must not lose the one that it kept.
+func TestEvidenceThatBringsASetOfItsOwnOutlivesARestart(t *testing.T) {
+	for name, seed := range map[string]*wire.Hash{"the true set": nil, "a made-up set": {1}} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				network, disk := consensustest.NewNetwork(t, 2000), vfs.NewCrashableMem()
+				on := consensustest.OpenStore(t, disk)
+				t.Cleanup(func() { _ = on.Close() })
+				for chain := network.NewChain(t, on); chain.Status().Position.Era < 3; {
+					chain.GrowFinal(1)
+				}
+				decoy, set := doubleVote(network), network.Genesis.State.Current().Set
+				set.Seed = *cmp.Or(seed, &set.Seed)
+				for i := range decoy.Votes {
+					decoy.Votes[i].Signature = network.Certificate(&beacon.Committee{Set: set}, decoy.Votes[i].Statement).Signature
+				}
+				if decoy.Sets = []beacon.Set{set}; !isNews(t, network, on, decoy) {
+					t.Fatal("a node that had never heard of the offence did not keep it")
+				}
+				left := consensustest.OpenStore(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+				t.Cleanup(func() { _ = left.Close() })
+				if isNews(t, network, left, doubleVote(network)) {
+					t.Error("the offender is forgotten")
+				}
+			})
+		})
+	}
+}
+
+func TestSpentEvidenceDoesNotTakeAlongAnotherWithTheSameVotes(t *testing.T) {
+	network, on := consensustest.NewNetwork(t, 2000), consensustest.NewStore(t)
+	lasting, decoy := doubleVote(network), doubleVote(network)
+	decoy.Sets = []beacon.Set{network.Genesis.State.Current().Set}
+	on.Save(core.Save{Evidence: []*beacon.Evidence{decoy, lasting}})
+	if on.Save(core.Save{Spent: []*beacon.Evidence{decoy}}); len(on.Evidence()) != 1 {
+		t.Error("both were deleted")
 	}
 }
 

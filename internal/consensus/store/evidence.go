@@ -11,9 +11,9 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// evidenceRow leaves out the set, which can be hundreds of times larger than the rest, and is in an era proof.
+// evidenceRow includes any set that the evidence brings. That need not be the era's, and its votes are good under no other.
 func evidenceRow(evidence *beacon.Evidence) (key, value []byte) {
-	value = wire.MustMarshal(&beacon.Evidence{Headers: evidence.Headers, Votes: evidence.Votes})
+	value = wire.MustMarshal(evidence)
 	hash := wire.Sum("larchmont/stored-evidence/v1", value)
 	return evidenceTable.key(uint64(evidence.Era()), hash[:]...), value
 }
@@ -30,7 +30,7 @@ func putEvidence(batch *pebble.Batch, save core.Save) (err error) {
 	return err
 }
 
-// Evidence returns all that waits for a block, without sets. There are only a few pieces for each validator.
+// Evidence returns all that waits for a block. There are only a few pieces for each validator.
 func (s *Store) Evidence() (waiting []*beacon.Evidence) {
 	for _, value := range s.rows(evidenceTable, 0, math.MaxUint64, rising) {
 		waiting = append(waiting, decode[beacon.Evidence](s, value))

@@ -30,7 +30,7 @@ const (
 	finalityTable table = 'f' // height made final: beacon.FinalityProof
 	linksTable    table = 'l' // hash: Link
 	recordsTable  table = 'r' // name: one record each
-	evidenceTable table = 'v' // era, hash: beacon.Evidence that waits for a block, without its set
+	evidenceTable table = 'v' // era, hash: beacon.Evidence that waits for a block
 )
 
 func (t table) key(number uint64, suffix ...byte) []byte {
