@@ -55,7 +55,10 @@ func TestABlockThatWasVotedForStaysUntilTheHeadIsInALaterRound(t *testing.T) {
 			b.at(1)
 			blocks := b.rivals(b.genesis, 1, 1+forks+c.votes)
 			missing, worse, voted := blocks[0], blocks[1:1+forks], blocks[1+forks:]
-			for _, block := range voted {
+			for i, block := range voted {
+				if i >= notarizedMax {
+					b.atTurn(b.core.turn + 1)
+				}
 				b.wantSigned(b.offer(block, Fetched), notarize(block))
 			}
 			if c.leaves {
@@ -75,6 +78,27 @@ func TestABlockThatWasVotedForStaysUntilTheHeadIsInALaterRound(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A first rank can sign any number of ever better openers. Peers ban a host that sends a hundred votes or certificates a
+// slot, and aggregators turn away what it is the first to name beyond 16.
+func TestEverBetterOpenersGetOneVoteATurn(t *testing.T) {
+	const perTurn = 25
+	b := newBench(t)
+	b.vote(certificate(notarize(b.genesis)))
+	b.at(1)
+	blocks, votes := b.rivals(b.genesis, 1, perTurn*beacon.TurnsPerSlot), 0
+	for i, block := range blocks {
+		b.nowMs = b.config.Clock.TurnStartMs(block.Header.Turn() + beacon.Turn(i/perTurn))
+		out := b.offer(block, Fetched)
+		if votes += len(actions[Sign](out)); i == len(blocks)-1 && out.WakeMs > b.config.Clock.TurnStartMs(b.core.turn+1) {
+			t.Error("it does not wake for the next turn")
+		}
+	}
+	if votes > 16 {
+		t.Fatalf("it cast %d votes in a slot", votes)
+	}
+	b.wantSigned(b.at(2), notarize(blocks[len(blocks)-1]))
 }
 
 // The node repeats a vote that is in its record, so it must keep that block too.

@@ -25,6 +25,8 @@ type voter struct {
 	signers   beacon.Bitmap // In the era of the node's position.
 	notarized []beacon.Ref  // At the node's position.
 	proposed  proposedTurns
+	// notarizedIn is the turn of the last notarize.
+	notarizedIn beacon.Turn
 	// recalled says that [Config.Record] has been taken up. Nothing slashable is signed before.
 	recalled bool
 
@@ -131,7 +133,13 @@ func (c *Core) maybeNotarize() {
 		c.wakeAt(due)
 		return
 	}
-	v.notarized = append(v.notarized[max(len(v.notarized)+1-notarizedMax, 0):], opener)
+	// A proposer can make any number of ever better openers. If each had its vote at once, honest nodes would pass on so
+	// many votes and notarizations that they banned each other for flooding.
+	if len(v.notarized) == notarizedMax && v.notarizedIn == c.turn {
+		c.wakeAt(c.turn + 1)
+		return
+	}
+	v.notarized, v.notarizedIn = append(v.notarized[max(len(v.notarized)+1-notarizedMax, 0):], opener), c.turn
 	if n := c.tree.nodes[opener.Hash]; n != nil {
 		n.voted = true
 	}
