@@ -436,3 +436,46 @@ func TestFillersOfTheLastRoundDoNotStarveASpoiledRanksOpener(t *testing.T) {
 		s.check(parent)
 	})
 }
+
+// The rest follow a spoiled rank's opener, whose chain must wait its turn at the victim behind older invalid fillers. The victim
+// also fetches 48 forks a second. Those push that chain out of its tree, and it comes back as the youngest.
+// The control has no forks.
+func TestASuspectChainThatForksPushOutIsExecutedInTheEnd(t *testing.T) {
+	withControl(t, func(t *testing.T, seed uint64, attack bool) {
+		s := newSiege(t, seed, 3333)
+		var slot beacon.Slot
+		parent := s.await(func(parent *beacon.Block) bool {
+			slot = (parent.Header.Turn() + openerGap + 2*fillerGap - 1).Slot()
+			return s.holder(parent, beacon.Duty{Slot: slot}) == s.attacker
+		})
+		blocks := s.rivals(parent, 2)
+		invalid := s.make(parent, beacon.FirstRank, blocks[0].Header.Turn(), form{Twice: true, Invalid: true})
+		invalid.Notarizations = blocks[0].Notarizations
+		s.show(invalid, core.Fetched, s.victim)
+		s.wait(130)
+		s.show(blocks[1], core.Fetched, s.victim)
+		s.show(blocks[0], core.Fetched, s.honest[1:]...)
+		s.victim.engine.lagMs = 400 // As for full blocks.
+		var waiting []*beacon.Block
+		held := func(b *beacon.Block) bool { _, saved := s.victim.disk.blocks[b.Header.Hash()]; return saved }
+		s.every(10, func() {
+			if s.turn().Slot() < slot || s.position != blocks[1].Header.Position {
+				return
+			}
+			waiting = slices.DeleteFunc(waiting, func(b *beacon.Block) bool {
+				_, judged := s.victim.engine.verdicts[b.Header.Payload]
+				return judged || !held(b)
+			})
+			for len(waiting) < 4 {
+				waiting = append(waiting, s.make(blocks[1], 0, slot.FirstTurn(), form{Twice: true, Invalid: true}))
+				s.show(waiting[len(waiting)-1], core.Fetched, s.victim)
+			}
+		})
+		s.every(siegeTickMs, func() {
+			for i := 0; attack && i < 6 && held(blocks[0]) && s.position == blocks[1].Header.Position; i++ {
+				s.show(s.make(parent, beacon.FirstRank, blocks[1].Header.Turn()+1, form{Twice: true}), core.Fetched, s.victim)
+			}
+		})
+		s.check(parent)
+	})
+}
