@@ -159,7 +159,7 @@ func (c *Core) certified(parent *node, block *beacon.Block) *beacon.Block {
 	return &completed
 }
 
-// checkPayload is the part of rule 14 ("Handoff") that needs no engine.
+// checkPayload is the part of rules 2 and 14 ("Blocks" and "Handoff") that needs no engine.
 func (c *Core) checkPayload(parent *node, block *beacon.Block) error {
 	version := parent.childVersion(len(block.Body.Closings) > 0)
 	payload, handedOff := block.Payload(), !parent.header.Payload.IsZero()
@@ -174,6 +174,8 @@ func (c *Core) checkPayload(parent *node, block *beacon.Block) error {
 		return errors.New("its payload does not extend its parent's")
 	case payload.Header.TimeMs != c.config.Clock.TurnStartMs(block.Header.Turn()):
 		return errors.New("its payload is not timed at its turn")
+	case !block.Header.Opens() && parent.isLate(block.Header.Slot) && len(payload.Body.Transfers) > LateFillerTransfersMax:
+		return fmt.Errorf("it is a late filler with over %d transfers", LateFillerTransfersMax)
 	case payload.Header.Version != version:
 		return fmt.Errorf("its payload has %s of the rules, and its era has %s", payload.Header.Version, version)
 	}

@@ -49,6 +49,12 @@ func (c *Core) checkPresence(parent *node, block *beacon.Block) error {
 	return nil
 }
 
+// isLate reports whether a filler on n in a slot must be small (rule 2, "Blocks").
+//
+// Honest ones are small by then anyway. Others can be dated in any past slot of their maker's, on each of the forks that
+// a node stores, and after a cut one side must execute all that the other has taken.
+func (n *node) isLate(slot beacon.Slot) bool { return slot >= n.opening().Slot+lossSlots }
+
 // mayFill reports whether this node could make a filler on its head in a slot.
 func (c *Core) mayFill(slot beacon.Slot) bool {
 	return !c.needsPresence(c.head, slot) || c.head.showsPresence(c.certificates.presence, slot)

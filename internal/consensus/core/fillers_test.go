@@ -7,6 +7,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -95,4 +96,39 @@ func TestKnownIssueAQuorumThatIsHereAndNeverVotesAddsABlockInEverySlot(t *testin
 		symptom = fmt.Errorf("after two days, 100 slots added %d blocks", added)
 	}
 	knownissue.Shows(t, symptom)
+}
+
+// holding gives a block's payload so many transfers.
+func holding(transfers int) blockOption {
+	return func(block *beacon.Block) { block.Payload().Body.Transfers = make([]ledger.Transfer, transfers) }
+}
+
+// A node stores 64 forks unexecuted, and each may have a filler in every past slot of its maker's. After a cut, one side
+// must also fetch and execute all the fillers of the other's chain.
+func TestOnlyTheFirstFillersOfARoundMayBeLarge(t *testing.T) {
+	for name, c := range map[string]struct {
+		slot      beacon.Slot
+		transfers int
+		opens     bool
+		valid     bool
+	}{
+		"an early filler that is full": {slot: lossSlots, transfers: ledger.TransfersMax, valid: true},
+		"a late one that is small":     {slot: lossSlots + 1, transfers: LateFillerTransfersMax, valid: true},
+		"a late one that is larger":    {slot: lossSlots + 1, transfers: LateFillerTransfersMax + 1},
+		"a late opener that is full":   {slot: lossSlots + 1, transfers: ledger.TransfersMax, opens: true, valid: true},
+	} {
+		b := newBench(t)
+		x := b.opener(b.genesis, 1, transition)
+		b.receive(x)
+		b.at(hourSlots)
+		block := b.block(x, c.slot)
+		if c.opens {
+			block = b.opener(x, c.slot)
+		}
+		holding(c.transfers)(block)
+		commit(block)
+		if out := b.offer(block, Fetched); (out.Refused == nil) != c.valid || (len(out.Save.Blocks) > 0) != c.valid {
+			t.Errorf("%s: it saved %d blocks (%v)", name, len(out.Save.Blocks), out.Refused)
+		}
+	}
 }

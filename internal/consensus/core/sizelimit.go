@@ -23,8 +23,8 @@ const (
 	// lastingLossesMax leaves room for twice the peak, so validators who lose their own blocks on
 	// purpose cannot hold the others below it.
 	lastingLossesMax = 2
-	// stalledFillerTransfersMax is 128 transfers a second if only half the slots have a block.
-	stalledFillerTransfersMax = 512
+	// LateFillerTransfersMax is 128 transfers a second if only half the slots have a block. It is in rule 2, "Blocks".
+	LateFillerTransfersMax = 512
 )
 
 // sizeLimitAfter is the room after so many losses. The last is small enough to be gossiped whole: while pools
@@ -93,8 +93,8 @@ func (c *Core) stalledSizeLimit(rank beacon.Rank) uint32 {
 	switch stalled := c.slot >= finalized.Slot+lossSlots; {
 	case rank == 0 && c.outnumbered(), rank != 0 && stalled && !finalized.Payload.IsZero():
 		return sizeLimitAfter[len(sizeLimitAfter)-1]
-	case rank == 0 && stalled:
-		return stalledFillerTransfersMax
+	case rank == 0 && (stalled || c.head.isLate(c.slot)):
+		return LateFillerTransfersMax
 	}
 	return ledger.TransfersMax
 }

@@ -28,7 +28,7 @@ const (
 	Restart Case = "restart"
 	// Empty starts a node with no disk, which takes a checkpoint and a snapshot.
 	Empty Case = "empty"
-	// Stalled has the newest blocks made without a quorum. A node takes them in, and the time is
+	// Stalled has the newest blocks made without a quorum, and so small. A node takes them in, and the time is
 	// from the start of the missing validators until it has finalized them all.
 	Stalled Case = "stalled"
 	// Serving times the votes of a small node on a narrow link, while others take a snapshot from it.

@@ -182,6 +182,9 @@ func (s scribe) mineTerminal() error {
 func (s scribe) propose(transfers []ledger.Transfer) error {
 	s.slot++
 	proposal, _ := s.core.Proposal(s.slot)
+	if proposal.Rank == 0 {
+		transfers = transfers[:min(len(transfers), core.LateFillerTransfersMax)]
+	}
 	payload, err := s.engine.Build(builder.Request{
 		Kind: ledger.KindStaked, Parent: s.tip.Hash(), TimeMs: proposal.TimeMs, FeeAccount: feeAccount,
 		Withdrawals: proposal.Withdrawals, Candidates: transfers,

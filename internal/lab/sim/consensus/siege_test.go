@@ -184,9 +184,13 @@ func (s *siege) make(parent *beacon.Block, rank beacon.Rank, turn beacon.Turn, o
 	own := *payload
 	payload, own.Header.StateRoot = &own, wire.Sum(fmt.Sprint(s.serial)) // No two are alike, or a verdict would do for both.
 	if odd.Large {
+		const lateSlots = 8
 		payload.Body.Transfers = make([]ledger.Transfer, 8192)
+		if rank == 0 && turn.Slot() >= s.opener(parent).Header.Slot+lateSlots {
+			payload.Body.Transfers = payload.Body.Transfers[:core.LateFillerTransfersMax]
+		}
 		payload.CommitBody(nil)
-		payload.Header.TransferCount = 8192
+		payload.Header.TransferCount = 8192 // Windows go by this, and only the engine checks it.
 	}
 	if s.ledger.headers[payload.Header.Hash()] = &payload.Header; odd.Invalid {
 		payload = s.ledger.spoil(payload)
