@@ -24,6 +24,8 @@ const (
 	// archivePatience is how long the others may search on, once a node has come to the end of its history. A liar's
 	// empty pages look just like those of an archive that is reading a busy account.
 	archivePatience = 20 * time.Second
+	// busyRetriesMax is how often a busy node is asked again, a second apart. It may be the only honest one.
+	busyRetriesMax = 4
 )
 
 // Lookup returns a transfer's status and its fields. The fields are checked against the id, and the
@@ -93,6 +95,9 @@ func (c *Client) Search(ctx context.Context, q Query) ([]rest.FeedEntry, error) 
 	defer stop()
 	list := func(ctx context.Context, node Node) (none struct{}, _ error) {
 		entries, err := c.searchAt(ctx, node, q)
+		for tries := 0; tries < busyRetriesMax && hasCode(err, rest.CodeBusy) && sleep(ctx, time.Second); tries++ {
+			entries, err = c.searchAt(ctx, node, q)
+		}
 		pruned := errors.Is(err, ErrHistoryMissing)
 		if pruned && !c.trusting {
 			time.AfterFunc(archivePatience, stop)

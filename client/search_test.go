@@ -192,3 +192,24 @@ func TestALiarThatAnswersLateCannotLeaveAGapBesideAPrunedNode(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeThatIsBusyForAMomentDoesNotLeaveASearchToALiar(t *testing.T) {
+	endless := fake{answer: func(r *http.Request) any { return rest.Feed{HasMore: sleep(r.Context(), time.Second)} }}
+	for name, liar := range map[string]fake{"it lists nothing": listing(0, rest.Feed{}), "it never ends": endless} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+				began := time.Now()
+				honest := fake{answer: func(r *http.Request) any {
+					if time.Since(began) < 2*time.Second {
+						return rest.NewProblem(rest.CodeBusy, "")
+					}
+					return listing(0, rest.Feed{}, &v.Valid[0]).answer(r)
+				}}
+				got, err := v.connect(t, nil, liar, honest).Search(ctx, Query{Account: v.Valid[0].Transfer.Payer})
+				if len(got) != 1 || err != nil {
+					t.Errorf("after %s it gave %d, and %v", time.Since(began), len(got), err)
+				}
+			})
+		})
+	}
+}

@@ -1,7 +1,7 @@
 import { decodeAddress } from "./address.js";
 import type { Feed, FeedEntry, Transfer, TransferStatus } from "./api.js";
 import { fromHex } from "./bytes.js";
-import { ensure, HistoryMissingError, UnavailableError } from "./errors.js";
+import { ensure, hasCode, HistoryMissingError, UnavailableError } from "./errors.js";
 import type { Node } from "./node.js";
 import type { Nodes } from "./nodes.js";
 import type { Verifier } from "./receipt/verifier.js";
@@ -18,6 +18,8 @@ const LIST_GRACE_MS = 5000;
  * like those of an archive that is reading a busy account.
  */
 const ARCHIVE_PATIENCE_MS = 20_000;
+/** How often a busy node is asked again, a second apart. It may be the only honest one. */
+const BUSY_RETRIES_MAX = 4;
 
 /** A transfer's fields, and how it stands. */
 export type Found = Outcome | { status: "pending"; final: false; id: string; transfer: Transfer };
@@ -99,11 +101,13 @@ export async function search(
 
   const lists: [Node, FeedEntry[]][] = [];
   const searching = new Deadline(Infinity, options.signal);
-  const list = (node: Node, signal: AbortSignal) => {
+  const list = (node: Node, signal: AbortSignal, retries = BUSY_RETRIES_MAX): Promise<unknown> => {
     const found: Listed = new Map();
     return listAt(node, signal, options.cursor, found).then(
       (entries) => lists.push([node, entries]),
       (error: unknown) => {
+        if (retries > 0 && hasCode(error, "busy"))
+          return pause(1000, signal).then(() => list(node, signal, retries - 1));
         const pruned = error instanceof HistoryMissingError;
         if (pruned && verifier) void pause(ARCHIVE_PATIENCE_MS, searching.signal).then(() => searching.end());
         const cut = verifier && searching.signal.aborted && found.size > 0;
@@ -118,7 +122,9 @@ export async function search(
       .slice(0, limit);
   let cutShort = false;
   try {
-    await (verifier ? nodes.every(list, LIST_GRACE_MS, searching.signal) : nodes.any(list, options.signal));
+    await (verifier
+      ? nodes.every(list, LIST_GRACE_MS, searching.signal)
+      : nodes.any((node, signal) => list(node, signal), options.signal));
   } catch (error) {
     cutShort = error instanceof UnavailableError && error.errors.some((e) => e instanceof HistoryMissingError);
     if (!cutShort) throw error;

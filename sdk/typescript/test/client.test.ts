@@ -735,3 +735,12 @@ test("a clock that is hours ahead makes a feed pass over nothing", async (t) => 
   const heights = await during(progress({ node: { answer } }, 110, 12));
   assert.deepEqual(heights.slice(-9), [102, 103, 104, 105, 106, 107, 108, 109, 110]);
 });
+
+test("a node that is busy for a moment does not leave a search to a liar", async (t) => {
+  const during = virtualTime(t);
+  const honest: Script = {
+    answer: (...call) => (Date.now() < 2000 ? refuse("busy")() : listing({}, applied).answer!(...call)),
+  };
+  const found = await during(connect({ liar: listing({}), honest }).client.search(applied.transfer.payer));
+  assert.equal(found.length, 1);
+});
