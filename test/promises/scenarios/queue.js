@@ -15,10 +15,10 @@ export default async function (ctx) {
   await clients.recover("P68");
   const before = await held("head");
 
-  ctx.story("4,400 least deposits are sent, and 1,200 that double by the 200");
+  ctx.story("8,400 least deposits are sent, and 1,200 that double by the 200");
   let list;
-  for (let i = 0; i < 28; i++, await sleep(700)) {
-    list = Array.from({ length: 200 }, (_, k) => clients.sign("deposit", { payer: net.accounts[16 + (k % 4)], payee: STAKING, amount: String(1_000_000 * 2 ** Math.max(0, i - 21) + k), fee: "2", memo: random.hex(8).repeat(18) }));
+  for (let i = 0; i < 48; i++, await sleep(700)) {
+    list = Array.from({ length: 200 }, (_, k) => clients.sign("deposit", { payer: net.accounts[16 + (k % 4)], payee: STAKING, amount: String(1_000_000 * 2 ** Math.max(0, i - 41) + k), fee: "2", memo: random.hex(8).repeat(18) }));
     await until(30_000, async () => (await clients.batch(n[0], list)).status === 200);
   }
   await until(30_000, async () => (await clients.post(n[0], list.at(-1))).body?.status === "included");
