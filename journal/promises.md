@@ -30,6 +30,9 @@ That is sound, and as strict: the same receipts, the same forgery and the same r
 | | P11, P14 and P15 in `chaos`, which is new: a node was cut off, and 10 s later its engine alone was restarted. For about half a second it served the head of its own fork, which the others had passed 8.5 s before | The node's fault, and not fixed. Its consensus process was still within the 16 s of P39, and leased that head to the new run. P11 allows none such after a start. Its finalized block was the newest that any node served, and no disk was lost, so P15 is named only because it shares the rule |
 | | P11 and P39 in `chaos`, which is new too: a node named a head 26 to 31 s after two thirds were last on its side | The check's fault, and [the rule is replaced](bugs/checks-a-false-alarm-when-one-cut-follows-another.md). One cut gave way to another, which put the node beside two that had just been in the quorum. It caught up from them to a block that was 2 s old and final, and served the same heads as its neighbour. The rule counts the stake on a node's side, and not what its new neighbours had heard |
 | [12](../docs/runs/promises/12-e67718a.txt) | P20 and P62 in `clocks` | That known issue alone. Every scenario finished. Chance did not restart an engine just after a cut, so that is now a fixed step |
+| [13](../docs/runs/promises/13-0fae10d.txt) | P20 and P62 in `clocks` | That known issue. Every scenario finished, in 16.6 minutes |
+| | P11, P14 and P15 in `aftercuts`, in three steps | The node's fault, and known: an engine alone restarted behind a cut. [Fixed](bugs/promises-an-engine-restarts-just-after-a-cut.md) after this commit |
+| | P11, P14, P15 and P40 in `absences`, in two steps | The node's fault, and known: a miner that was away for under 12 block times. [Fixed](bugs/review-heads-returner-mines-its-own-head.md) after this commit |
 
 ## Eleven more scenarios
 
