@@ -121,6 +121,7 @@ type Chain struct {
 	detours     detours
 	quiet       *quietMove // Nil unless readers are being left on the old head.
 	headAllowed bool       // The head has been checked against the current settings.
+	syncedHead  wire.Hash
 	// These decide whether a certified payload overrules the installed network file.
 	keptPlans []network.Plan
 	certified handoff.Certified
@@ -284,6 +285,7 @@ func (c *Chain) Run(ctx context.Context) error {
 
 func (c *Chain) upkeep() error {
 	c.importDue()
+	c.syncMinedHead()
 	c.Snapshots.SpareDisk(&c.tree, c.config.DB, c.state)
 	c.guard(false)
 	c.prune()
@@ -291,6 +293,15 @@ func (c *Chain) upkeep() error {
 		c.publish()
 	}
 	return c.checkGenesisOnce()
+}
+
+// syncMinedHead keeps a blackout from taking a block from every node at once. A network file may name it, as the
+// deposit block or as the last, and nobody can mine it again. Once there is finality, that does the syncing.
+func (c *Chain) syncMinedHead() {
+	if head := c.tree.Head.Hash; c.tree.Final == nil && head != c.syncedHead {
+		c.archive.Sync()
+		c.syncedHead = head
+	}
 }
 
 // Close interrupts a long reorg and waits for the current change. Queries work until the store is closed.

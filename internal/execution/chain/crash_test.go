@@ -131,3 +131,20 @@ func TestACrashAtAnyWriteOfTheHandoffLosesNothingAndChangesNoOutcome(t *testing.
 		node.Close()
 	}
 }
+
+// A network file may name any mined block, and a blackout would take an unsynced one from every node at once.
+func TestAMinedHeadOutlivesAPowerCut(t *testing.T) {
+	net, disk := chaintest.NewNetwork(t), vfs.NewCrashableMem()
+	blocks := mined(net.Node(nil), 6)
+	node, err := net.Open(disk, nil)
+	check(t, err)
+	defer node.Close()
+	for _, block := range blocks[1:] {
+		node.Take(block)
+		check(t, node.Upkeep())
+		after, err := net.Open(disk.CrashClone(vfs.CrashCloneCfg{}), nil)
+		check(t, err)
+		after.WantHead(block)
+		after.Close()
+	}
+}
