@@ -35,7 +35,9 @@ type Config struct {
 	Network *network.File
 	// Checkpoint keeps the latest validators between runs. [CheckpointFile] is one.
 	Checkpoint receipt.Store
-	// TrustNodes takes the nodes' word in place of proof. Use it only for nodes that you run.
+	// TrustNodes takes the nodes' word in place of proof. It needs no network file, and a payment returns sooner: by 2.1 ms
+	// at the median on a devnet of two validators. It is off because one lying node can then have an invoice paid several
+	// times. Turn it on only for nodes that you run (journal/paying-on-proof.md).
 	TrustNodes bool
 	// Now is optional. It is the clock by which the age of the checkpoint, and of a proved balance, is judged.
 	Now func() time.Time

@@ -70,7 +70,8 @@ type Query struct {
 	Account ledger.Address
 	// Reference, if set, leaves only the transfers that carry it.
 	Reference *ledger.Reference
-	// Newest puts the newest first.
+	// Newest puts the newest first, which finds a recent payment sooner. It is off so that entries come in the order in
+	// which they were paid. Turn it on to show the latest. Nothing was measured, and it has no journal entry.
 	Newest bool
 	// Cursor is that of the last entry of an earlier search, which this one goes on from.
 	Cursor string

@@ -50,8 +50,9 @@ type Order struct {
 	Memo   []byte
 	// Fee defaults to the lowest that any node suggests, so that no single node can raise it.
 	Fee ledger.Amount
-	// Urgent takes the highest suggestion instead, so that no single node can hold the fee down while
-	// blocks are full. A lying node can then cost the payer up to FeeMax.
+	// Urgent takes the highest suggestion instead, so that no single node can hold the fee down while blocks are full. It is
+	// off because a lying node can then cost the payer up to FeeMax, while a low fee costs only time. Turn it on for a
+	// payment that cannot wait. The time that it saves was not measured (journal/fees.md).
 	Urgent bool
 	// FeeMax catches a slip of the hand. It defaults to 100 times the network's least fee.
 	FeeMax ledger.Amount

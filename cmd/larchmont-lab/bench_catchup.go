@@ -64,9 +64,13 @@ func benchCatchupCommand() *cobra.Command {
 	flags.Float64Var(&options.Cores, "cores", float64(min(4, runtime.NumCPU())), "cores for both of the node's processes")
 	flags.IntVar(&options.Takers, "takers", 3, "in serving, nodes that take the snapshot at once")
 	flags.IntVar(&options.Slots, "slots", 30, "in serving, slots to time with takers, and as many without")
+	// Without the cap, takers got 30 Mbit/s where they had 10. It is off because nodes run with the cap: without it the
+	// server's votes took 37 to 75 ms longer. Turn it on to measure what the cap costs (journal/coming-back.md).
 	flags.BoolVar(&options.Uncapped, "uncapped", false, "in serving, set serve_mbit_s to 0")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the traffic (default: a new one)")
 	flags.StringVar(&options.Dir, "out", "", "work in this directory, and keep the logs there")
+	// JSON lets a script compare runs. It is off because people read the text: turn it on in scripts. Nothing was measured,
+	// and it has no journal entry.
 	flags.BoolVar(&asJSON, "json", false, "end each case with one line of JSON")
 	return cmd
 }

@@ -61,6 +61,8 @@ func benchImportCommand() *cobra.Command {
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the traffic (default: a new one)")
 	flags.StringVar(&options.Dir, "dir", "", "keep the state and the blocks here, for later runs with the same seed")
 	flags.StringVar(&profilePath, "cpu-profile", "", "write a profile of the timed part to this file")
+	// JSON lets a script compare runs. It is off because people read the text: turn it on in scripts. Nothing was measured,
+	// and it has no journal entry.
 	flags.BoolVar(&asJSON, "json", false, "end with one line of JSON")
 	return cmd
 }

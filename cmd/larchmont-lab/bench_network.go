@@ -47,6 +47,8 @@ func backlogCommand() *cobra.Command {
 // networkBench is a command that rehearses a fixed scenario, and picks figures from its report.
 func networkBench(name, short string, text []byte, pick func(*cobra.Command, *check.Report) (map[string]any, error)) *cobra.Command {
 	cmd := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs}
+	// JSON lets a script compare runs. It is off because people read the text: turn it on in scripts. Nothing was measured,
+	// and it has no journal entry.
 	asJSON := cmd.Flags().Bool("json", false, "end with one JSON line of figures")
 	kept := cmd.Flags().String("out", "", "keep the record, the report and the logs in this directory")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {

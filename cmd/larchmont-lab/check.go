@@ -19,6 +19,8 @@ func checkCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}
 	out := cmd.Flags().String("out", "", "where to write the report (default: the first DIR)")
+	// This keeps a busy machine from failing a sound node. It is off because it hides slowness. Turn it on where runs share
+	// a machine, as in CI. The gain was not measured (journal/bugs/checks-E7-ci-dropped-the-ceilings-on-recovery.md).
 	promisesOnly := cmd.Flags().Bool("promises-only", false, "leave out the expected waits and gap, and allow three times as long to recover")
 	cmd.RunE = func(cmd *cobra.Command, dirs []string) error {
 		_, err := judge(cmd, dirs, cmp.Or(*out, dirs[0]), *promisesOnly)

@@ -44,12 +44,16 @@ func rehearseCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&options.OutDir, "out", "", "directory for the record, the report and the nodes' logs")
+	// This keeps a busy machine from failing a sound node. It is off because it hides slowness. Turn it on where runs share
+	// a machine, as in CI. The gain was not measured (journal/bugs/checks-E7-ci-dropped-the-ceilings-on-recovery.md).
 	flags.BoolVar(&promisesOnly, "promises-only", false, "for a busy machine: leave out the expected waits and gap, and allow three times as long to recover")
 	flags.StringVar(&options.DataDir, "data", "", "directory for the nodes' homes, which are kept (default: a temporary one)")
 	flags.StringSliceVar(&options.Hosts, "hosts", nil, "names or addresses of all the hosts, in the same order on each")
 	flags.IntVar(&options.HostIndex, "host-index", 0, "this host's place in --hosts, from 0")
 	flags.StringVar(&startAt, "start-at", "", "with --hosts, when the miners begin: RFC 3339, or Unix seconds or milliseconds")
 	flags.DurationVar(&options.Drain, "drain", time.Minute, "with --hosts, how long all wait for outcomes after run_until")
+	// This keeps a delay from counting twice. It is off because loopback has none. Turn it on across machines whose links
+	// have the scenario's delay. The gain was not measured (journal/real-machines.md).
 	flags.BoolVar(&options.RealDelay, "real-delay", false, "add no delay: the network between the hosts has its own")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	return cmd

@@ -46,7 +46,11 @@ func simulateCommand() *cobra.Command {
 	}
 	cmd.Flags().Uint64Var(&seed, "seed", 1, "the first seed; run i uses seed+i")
 	cmd.Flags().IntVar(&runs, "runs", 200, "how many seeds to play")
+	// A trace shows each step that led to a result. It is off because it is very long. Turn it on to study one seed. The
+	// gain was not measured (journal/simulator.md).
 	cmd.Flags().BoolVar(&trace, "trace", false, "play only the first seed, and print all that happens")
+	// A trace plays one variant of a seed, and by default the one whose attackers fall silent. Turn this on if the other
+	// failed. The two recover alike: 48.3 s and 44.2 s at the 99th percentile (journal/simulator.md).
 	cmd.Flags().BoolVar(&attackersStay, "attackers-stay", false, "with --trace: play the variant in which the attackers are left on")
 	cmd.AddCommand(simulateVotesCommand(), simulateTransfersCommand())
 	cmd.AddCommand(simulateWaitsCommand(), simulateNetworkCommand())

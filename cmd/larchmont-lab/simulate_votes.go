@@ -47,6 +47,8 @@ func simulateVotesCommand() *cobra.Command {
 	flags.IntVar(&config.Policy.GroupAggregators, "group-aggregators", config.Policy.GroupAggregators, "aggregators in each group")
 	flags.Uint64Var(&config.Policy.GroupGapMs, "group-gap-ms", config.Policy.GroupGapMs, "how long a group aggregator gathers shares")
 	flags.IntVar(&config.Policy.Fanout, "fanout", config.Policy.Fanout, "neighbours to which a certificate is passed")
+	// JSON lets a script compare runs. It is off because people read the text: turn it on in scripts. Nothing was measured,
+	// and it has no journal entry.
 	flags.BoolVar(&asJSON, "json", false, "print a line of JSON for each design")
 	return cmd
 }

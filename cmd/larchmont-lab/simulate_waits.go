@@ -46,6 +46,8 @@ func simulateWaitsCommand() *cobra.Command {
 	flags.Uint64Var(&s.LinkMaxMs, "link-max-ms", 800, "the greatest delay of a link")
 	flags.IntVar(&s.VoteHops, "vote-hops", 1, "how many links a vote crosses; a block crosses one")
 	flags.Uint64Var(&s.ClocksApartMs, "clocks-apart-ms", 0, "how far the clocks differ")
+	// A trace shows each step that led to a result. It is off because it is very long. Turn it on to study one seed. The
+	// gain was not measured (journal/simulator.md).
 	flags.BoolVar(&trace, "trace", false, "print all that happens")
 	return cmd
 }

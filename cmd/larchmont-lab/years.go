@@ -33,6 +33,8 @@ func simulateYearsCommand() *cobra.Command {
 	}
 	cmd.Flags().Uint64Var(&years.Seed, "seed", 1, "the seed")
 	cmd.Flags().StringVar(&years.Attack, "attack", "fork", "how the attackers behave, as for `simulate waits`")
+	// The control shows that the story can fail: without suspension, `vanish` ended finality on day 14. It is off because it
+	// breaks a promise on purpose. Turn it on after changing a story or its checks (journal/suspension.md).
 	cmd.Flags().BoolVar(&years.Control, "control", false, "play the story's control, which must break a promise")
 	return cmd
 }

@@ -65,6 +65,8 @@ func rootCommand() *cobra.Command {
 			return cmp.Or(readEnvironment(cmd.Flags()), refuseEmpty(cmd.Flags()))
 		},
 	}
+	// JSON spares a script from parsing text. It is off because people read text more easily: turn it on in scripts. Nothing
+	// was measured, and it has no journal entry.
 	root.PersistentFlags().Bool("json", false, "print JSON")
 	addGroup(root, "Run a node:",
 		devnetCommand(),

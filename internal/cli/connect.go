@@ -26,6 +26,8 @@ func provingFlags(cmd *cobra.Command) connector {
 		"the network file, from a source that you trust; all proof descends from it")
 	checkpoint := flags.String("checkpoint", "",
 		"the file that keeps the latest validators (default: one in your configuration folder)")
+	// This needs no network file, and saved a payment 2.1 ms on a small devnet. It is off because one lying node could then
+	// have an invoice paid several times. Turn it on only for nodes that you run (journal/paying-on-proof.md).
 	trust := flags.Bool("trust-node", false, "take the nodes' word in place of proof; only for nodes that you run")
 	return func() (_ *client.Client, err error) {
 		config := client.Config{URLs: *urls, TrustNodes: *trust, Logger: logger(cmd)}

@@ -31,6 +31,8 @@ func findCommand() *cobra.Command {
 	})
 	flags.IntVar(&query.Limit, "limit", 20, "how many to list, up to 1000")
 	flags.StringVar(&query.Cursor, "after", "", "go on from the transfer with this cursor")
+	// This lists payments in the order in which they were made. It is off because people mostly look for a recent one. Turn
+	// it on to page through a whole history. Nothing was measured, and it has no journal entry.
 	oldest := flags.Bool("oldest", false, "list the oldest first")
 	timeout := flags.Duration("timeout", time.Minute, "how long to search")
 

@@ -37,6 +37,8 @@ func scheduleCommand(use, short string, change func(context.Context, schedule) (
 	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs}
 	dir := homeFlag(cmd)
 	out := cmd.Flags().String("out", "", "the file to write (default: install it in the home)")
+	// This shows the plan and binds nobody. It is off because the command is there to write the file. Turn it on to try
+	// dates before choosing one. Nothing was measured, and it has no journal entry.
 	dryRun := cmd.Flags().Bool("dry-run", false, "write nothing")
 	finish := draftFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
@@ -120,6 +122,7 @@ func overrideCommand() *cobra.Command {
 			return rule, network.Handoff{Threshold: rule.Threshold, TerminalHash: rule.Pinned, Deserted: override.Deserted}, text, err
 		})
 	flags := cmd.Flags()
+	// [operator.Override] says what --now, --deserted and --force gain, why each is off, and when to turn it on.
 	flags.BoolVar(&override.Now, "now", false, "end mining at the present head")
 	flags.Var(textFlag{&override.Pinned, "hash"}, "terminal", "end mining at this block, and no other")
 	flags.Var(textFlag{&override.Threshold, "work"}, "threshold", "end mining at this total work; 0 calls the handoff off")

@@ -36,6 +36,9 @@ func keysNewCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "new FILE", Short: "Make a key, in a file that only you can read", Args: cobra.ExactArgs(1),
 	}
+	// A locked file is no use to a thief who lacks the password. It is off because each use then needs that, and the
+	// libraries read only plain files. Turn it on for a key that a person uses by hand. The gain was not measured, and no
+	// journal entry has the choice; journal/bugs/review-disks-a-key-behind-a-link-stays-plain.md has a bug in locking.
 	encrypt := cmd.Flags().Bool("encrypt", false, "lock it with a password")
 	passwordFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {

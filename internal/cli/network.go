@@ -92,6 +92,7 @@ func beaconGenesisCommand() *cobra.Command {
 	flags.Uint64Var(&plan.Rules.EpochSlots, "epoch-slots", plan.Rules.EpochSlots, "slots in an epoch")
 	flags.Uint64Var((*uint64)(&plan.Rules.MinStake), "min-stake", uint64(plan.Rules.MinStake), "the smallest deposit that makes a validator; the ledger takes none below the default")
 	flags.Uint64Var(&plan.Rules.WithdrawalDelaySlots, "withdrawal-delay-slots", plan.Rules.WithdrawalDelaySlots, "slots from leaving to being paid out")
+	// [network.Rules] says what this gains, why it is off and when to turn it on, from journal/suspension.md.
 	flags.Uint64Var(&plan.Rules.SuspensionSlots, "suspension-slots", plan.Rules.SuspensionSlots,
 		"slots of silence before a validator is left out of the set, such as 43200 for a day; "+
 			"off by default, since it lets under a third of the stake finalize two chains (see docs/security.md)")

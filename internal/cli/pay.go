@@ -52,6 +52,8 @@ func payCommand() *cobra.Command {
 		`how much to pay: a whole amount, or with the network's unit, as in "12.50 LAR"`)
 	flags.StringVar(&p.request, "request", "", "a larchmont: URI, in place of --to, --amount, --reference and --memo")
 	flags.Var(textFlag{&p.order.Fee, "amount"}, "fee", "the fee (default: the lowest that a node suggests)")
+	// No one node can then hold the fee down. It is off because a liar can then cost the whole limit. Turn it on for a
+	// payment that cannot wait. The time that it saves was not measured (journal/fees.md).
 	flags.BoolVar(&p.order.Urgent, "urgent", false, "pay the highest fee that a node suggests, within the limit")
 	flags.Var(textFlag{&p.order.FeeMax, "amount"}, "fee-limit",
 		"the most that the fee may be (default: 100 times the network's least)")
@@ -62,6 +64,8 @@ func payCommand() *cobra.Command {
 	memo := flags.String("memo", "", "up to 160 bytes of text, which everyone can read")
 	flags.DurationVar(&p.order.Lifetime, "lifetime", client.DefaultLifetime, "how long until the transfer expires")
 	flags.StringVar(&p.saveFile, "save", "", "keep the signed transfer in this file before sending it")
+	// This keeps the key off the network. It is off because nothing is paid until the file is sent. Turn it on where the key
+	// is on a machine with no connection. Nothing was measured, and it has no journal entry.
 	flags.BoolVar(&p.signOnly, "sign-only", false, "sign and save with no node at hand; send the file later with --save")
 	flags.DurationVar(&p.timeout, "timeout", time.Minute, "how long to wait for the outcome")
 	flags.StringVar(&p.until, "until", string(rest.Finalized),

@@ -16,11 +16,18 @@ import (
 type Override struct {
 	handoff.Rule
 
-	// Now stands for the threshold at which the node's head is terminal.
+	// Now stands for the threshold at which the node's head is terminal, so the handoff needs no more mining. It is off
+	// because it gives operators no notice. Turn it on if the miners quit before the threshold. The gain was not measured
+	// (journal/change-of-plan.md).
 	Now bool
-	// Force skips [CheckBeacon], though never for a settled handoff.
+	// Force skips [CheckBeacon], though never for a settled handoff, so that a misled node cannot block an override. It is
+	// off because to end mining while the validators cannot finalize halts the chain. Turn it on once other nodes have shown
+	// the refusal to be wrong. The gain was not measured (journal/bugs/review-heads-a-stranger-blocks-the-deserted-file.md).
 	Force bool
-	// Deserted calls the handoff off, and says that the validators have left. See [network.Handoff].
+	// Deserted calls the handoff off, and says that the validators have left, so that the mined chain takes payments again.
+	// It is off because a node that keeps such a file through a later handoff has only its peers' word against a shadow
+	// chain. Turn it on if two thirds of the stake have gone before the handoff. The gain was not measured
+	// (journal/bugs/review-heads-validators-leave.md). See [network.Handoff].
 	Deserted bool
 }
 

@@ -32,8 +32,11 @@ type Rules struct {
 	MinStake ledger.Amount `json:"min_stake"`
 	// WithdrawalDelaySlots keeps a leaver's stake slashable. A trusted checkpoint must be newer than this.
 	WithdrawalDelaySlots uint64 `json:"withdrawal_delay_slots"`
-	// SuspensionSlots is how long a validator may show no life before it is left out of the set. Zero turns
-	// suspension off: then no flood can raise an attacker's share, but stake that is gone counts for ever.
+	// SuspensionSlots is how long a validator may show no life before it is left out of the set. That keeps finality going
+	// while stake vanishes: in the simulator it outlasted 30 days of losing 2% a day, and without it ended on day 14
+	// (journal/suspension.md). Zero, the default, turns it off, since after a cut of two weeks it let 24% of the stake
+	// finalize two chains (journal/bugs/known-K2-suspension-finalizes-two-chains.md). Turn it on only for a network that
+	// fears a halt by abandoned stake more than such a fork. It cannot be changed after the genesis.
 	SuspensionSlots uint64 `json:"suspension_slots"`
 	// NoticeSlots is how long the validators must have been ready for a change of the rules before it
 	// takes effect. Zero keeps the first rules for ever.

@@ -13,6 +13,8 @@ const { values: options } = parseArgs({
   options: {
     seed: { type: "string", default: "1" },
     binary: { type: "string", default: fileURLToPath(new URL("../../bin/larchmont", import.meta.url)) },
+    // Doubles the load, and reaches snapshots and kills during a flush, which the ordinary day never does. It is off because
+    // it takes eight cores for nine minutes. Turn it on after a change to the store or to catching up (journal/audit.md).
     heavy: { type: "boolean", default: false },
     out: { type: "string" },
     record: { type: "string" },

@@ -127,7 +127,9 @@ type Fault struct {
 	Target Target   `toml:"target"`
 	Part   Part     `toml:"part"`
 
-	Age    Duration `toml:"age"`
+	Age Duration `toml:"age"`
+	// OneWay plays nodes that are heard and hear nothing. It is off because a partition usually cuts both ways. Turn it on
+	// to test what a deaf node serves. Nothing was measured, and it has no journal entry.
 	OneWay bool     `toml:"one_way"`
 	Share  float64  `toml:"share"`
 	By     Duration `toml:"by"`

@@ -28,10 +28,15 @@ const historyMin = 70 * time.Minute
 // Settings are one operator's choices, kept in node.toml. Nothing here affects which blocks are valid.
 type Settings struct {
 	FeeAccount ledger.Address `toml:"fee_account,omitempty" comment:"Receives the fees of blocks that this node mines or proposes."`
-	History    Duration       `toml:"history" comment:"How much of the finalized ledger to keep, from 70m up. 0s makes an archive, which keeps all of it and fetches what it lacks."`
-	HistoryGB  int            `toml:"history_gb" comment:"Keep less than that while history takes more disk than this; 0 is no limit. An archive ignores it."`
-	LogLevel   string         `toml:"log_level" comment:"debug, info, warn or error."`
-	LogJSON    bool           `toml:"log_json" comment:"Log JSON lines, not text."`
+	// A History of zero makes an archive, which keeps every block and so can give a receipt for any payment. That is off by
+	// default, since the disk then grows by 1.1 TB a year at ordinary load, where a week takes 21 GB. Turn it on for nodes
+	// that answer about old payments, and on a few in every network (journal/history-with-a-budget.md).
+	History   Duration `toml:"history" comment:"How much of the finalized ledger to keep, from 70m up. 0s makes an archive, which keeps all of it and fetches what it lacks."`
+	HistoryGB int      `toml:"history_gb" comment:"Keep less than that while history takes more disk than this; 0 is no limit. An archive ignores it."`
+	LogLevel  string   `toml:"log_level" comment:"debug, info, warn or error."`
+	// LogJSON spares a log collector from parsing text. It is off because people read text more easily: turn it on if a
+	// program reads the log. Nothing was measured, and it has no journal entry.
+	LogJSON bool `toml:"log_json" comment:"Log JSON lines, not text."`
 
 	API       API       `toml:"api"`
 	Engine    Engine    `toml:"engine"`
@@ -43,10 +48,13 @@ func (s Settings) IsArchive() bool { return s.History.Duration == 0 }
 
 // API is the public HTTP interface.
 type API struct {
-	Listen            string   `toml:"listen" comment:"Address of the public HTTP API."`
-	RequestsPerSecond int      `toml:"requests_per_second" comment:"Requests a second from each client address; 0 is no limit."`
-	MemoryMB          int      `toml:"memory_mb" comment:"Memory for all clients together, less what waiting transfers take, down to a third. A connection or a long poll takes about 27 kB."`
-	TrustedProxies    []string `toml:"trusted_proxies,omitempty" comment:"Addresses or prefixes of reverse proxies whose X-Forwarded-For is believed."`
+	Listen            string `toml:"listen" comment:"Address of the public HTTP API."`
+	RequestsPerSecond int    `toml:"requests_per_second" comment:"Requests a second from each client address; 0 is no limit."`
+	MemoryMB          int    `toml:"memory_mb" comment:"Memory for all clients together, less what waiting transfers take, down to a third. A connection or a long poll takes about 27 kB."`
+	// TrustedProxies gives each client behind a proxy its own share, where all would count as one. It is off because whoever
+	// is named can claim any address. Name a reverse proxy that you run. The gain was not measured;
+	// journal/http-admission.md has the shares.
+	TrustedProxies []string `toml:"trusted_proxies,omitempty" comment:"Addresses or prefixes of reverse proxies whose X-Forwarded-For is believed."`
 }
 
 // apiMemoryMBMin has room for the largest block, beside some connections.
@@ -69,14 +77,25 @@ func (a API) Proxies() (prefixes []netip.Prefix, _ error) {
 
 // Engine is the execution process.
 type Engine struct {
-	AdminListen     string    `toml:"admin_listen" comment:"Address for profiling; empty is off. Keep it on loopback."`
-	HashesPerSecond uint64    `toml:"hashes_per_second" comment:"Cap on mining; 0 does not mine."`
-	PoolTransfers   int       `toml:"pool_transfers" comment:"Most transfers that may wait for a block, at up to 345 bytes each. One with a memo counts twice."`
-	CacheMB         int       `toml:"cache_mb" comment:"Memory for caching the store."`
-	TrustedBlock    wire.Hash `toml:"trusted_block,omitempty" comment:"A buried work block from whose snapshot an empty disk may start."`
-	SnapshotBeyond  uint64    `toml:"snapshot_beyond" comment:"Blocks behind finality beyond which to fetch a snapshot, not replay; 0 goes by the size of the state."`
-	ServeMbitS      int       `toml:"serve_mbit_s" comment:"Cap on each process's answers to peers, such as snapshots and ranges of blocks. About a quarter of the uplink leaves votes unharmed; 0 is no cap."`
+	// AdminListen shows where the engine spends time and memory. It is off because it asks nobody for a password. Turn it
+	// on, on loopback, to look into a slow node. Nothing was measured, and it has no journal entry.
+	AdminListen string `toml:"admin_listen" comment:"Address for profiling; empty is off. Keep it on loopback."`
+	// HashesPerSecond makes the node a miner, which earns the fees of its blocks. It is off because hashing takes a
+	// processor, and most nodes need not. Turn it on for a miner, until the handoff. The gain was not measured;
+	// journal/mining-at-the-peak.md has what miners do under load.
+	HashesPerSecond uint64 `toml:"hashes_per_second" comment:"Cap on mining; 0 does not mine."`
+	PoolTransfers   int    `toml:"pool_transfers" comment:"Most transfers that may wait for a block, at up to 345 bytes each. One with a memo counts twice."`
+	CacheMB         int    `toml:"cache_mb" comment:"Memory for caching the store."`
+	// TrustedBlock spares an empty disk the replay from genesis. It is off because nothing is final before the handoff, so
+	// the node must take its operator's word for the block. Set it to start a new node on a long mined chain. The gain over
+	// replaying was not measured (journal/catching-up.md).
+	TrustedBlock   wire.Hash `toml:"trusted_block,omitempty" comment:"A buried work block from whose snapshot an empty disk may start."`
+	SnapshotBeyond uint64    `toml:"snapshot_beyond" comment:"Blocks behind finality beyond which to fetch a snapshot, not replay; 0 goes by the size of the state."`
+	ServeMbitS     int       `toml:"serve_mbit_s" comment:"Cap on each process's answers to peers, such as snapshots and ranges of blocks. About a quarter of the uplink leaves votes unharmed; 0 is no cap."`
 
+	// GiveUpHistoryBelow lets a node delete history that it was told to keep, and so return by a snapshot or free its disk.
+	// It is off because that history may be the last copy. Set it when the log asks, after a backup. The gain was not
+	// measured (journal/bugs/disks-1-archive-jumps-in-its-first-run.md).
 	GiveUpHistoryBelow uint64 `toml:"give_up_history_below" comment:"While the newest block is below this height, lets an archive take a snapshot, and any node prune what it has been keeping. The log names the height."`
 
 	P2P P2P `toml:"p2p"`
@@ -85,18 +104,27 @@ type Engine struct {
 // Consensus is the beacon chain process.
 type Consensus struct {
 	AdminListen string `toml:"admin_listen" comment:"Address for metrics, validator look-ups and profiling; empty is off."`
-	Checkpoint  string `toml:"checkpoint" comment:"File with a trusted era proof, relative to the home, for an empty disk; empty starts from genesis."`
-	P2P         P2P    `toml:"p2p"`
+	// Checkpoint lets an empty disk start from recent validators, so that stake which has left since the genesis cannot show
+	// it a false chain. It is off because only the operator knows a source to trust. Set it for a node that is new, or was
+	// off for longer than the withdrawal delay. The gain is safety, and was not measured (journal/chosen-peers.md).
+	Checkpoint string `toml:"checkpoint" comment:"File with a trusted era proof, relative to the home, for an empty disk; empty starts from genesis."`
+	P2P        P2P    `toml:"p2p"`
 }
 
 // P2P is one process's place among its peers. Addresses are multiaddrs.
 type P2P struct {
-	Listen      string   `toml:"listen" comment:"Multiaddr to accept peers on."`
-	Advertise   string   `toml:"advertise" comment:"Multiaddr that peers should dial, if not the one listened on."`
-	Boot        []string `toml:"boot" comment:"Multiaddrs of boot nodes, each ending /p2p/ID."`
-	Peers       int      `toml:"peers" comment:"How many peers to keep."`
-	Proxy       string   `toml:"proxy" comment:"host:port of a SOCKS5 proxy for all outgoing connections."`
-	TestNetwork bool     `toml:"test_network" comment:"Lift the limits on peers that share an address. Unsafe on the internet."`
+	Listen    string   `toml:"listen" comment:"Multiaddr to accept peers on."`
+	Advertise string   `toml:"advertise" comment:"Multiaddr that peers should dial, if not the one listened on."`
+	Boot      []string `toml:"boot" comment:"Multiaddrs of boot nodes, each ending /p2p/ID."`
+	Peers     int      `toml:"peers" comment:"How many peers to keep."`
+	// Proxy lets a node dial out where only a proxy may, and lets the lab delay its links. It is off because it adds a hop,
+	// and a part that can fail. Set it if your network requires one. The gain was not measured
+	// (journal/rehearsal-runner.md).
+	Proxy string `toml:"proxy" comment:"host:port of a SOCKS5 proxy for all outgoing connections."`
+	// TestNetwork lets many nodes share one address. It is off because identities are free: with no limit on an address, 24
+	// of them left a newcomer no honest peer. Turn it on only for a closed network on a few machines. The gain was not
+	// measured (journal/subnets.md).
+	TestNetwork bool `toml:"test_network" comment:"Lift the limits on peers that share an address. Unsafe on the internet."`
 }
 
 // PeersDefault is how many peers each process keeps, unless its settings say otherwise.

@@ -52,6 +52,7 @@ type Config struct {
 	PeersFile string
 	// TestNetwork lifts the limits on connections from one address or subnet,
 	// which a real network needs and one on a few machines cannot live with.
+	// It is off unless the setting of that name is on, which says why and when (journal/subnets.md).
 	TestNetwork bool
 	// CountAs is a seam for tests and rehearsals, whose hosts share an address. If it returns a valid
 	// address, the host with that id counts as being there. A real node sets none.

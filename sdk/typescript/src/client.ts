@@ -23,7 +23,11 @@ export interface ClientOptions {
   network?: NetworkFile;
   /** Keeps the latest validators between runs. Without it, a client works only in a network's first days. */
   checkpoint?: CheckpointStore;
-  /** Takes the nodes' word in place of proof. Use it only for nodes that you run. */
+  /**
+   * Takes the nodes' word in place of proof. It needs no network file, and a payment returns sooner: by 50 to 61 ms on a
+   * devnet of two validators. It is off because one lying node can then have an invoice paid several times. Turn it on only
+   * for nodes that you run (journal/paying-on-proof.md).
+   */
   trustNodes?: boolean;
   /** The clock by which the age of the checkpoint, and of a proved balance, is judged. */
   now?: () => number;

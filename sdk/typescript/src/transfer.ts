@@ -33,7 +33,11 @@ export interface Order {
   amount: bigint | string;
   /** Defaults to the lowest that any node suggests, so that no single node can raise it. */
   fee?: bigint | string;
-  /** Takes the highest suggestion instead, so that no node can hold the fee down. A liar can then cost `feeMax`. */
+  /**
+   * Takes the highest suggestion instead, so that no single node can hold the fee down while blocks are full. It is off
+   * because a lying node can then cost the payer up to `feeMax`, while a low fee costs only time. Turn it on for a payment
+   * that cannot wait. The time that it saves was not measured (journal/fees.md).
+   */
   urgent?: boolean;
   /** Catches a slip of the hand. Defaults to 100 times the network's least fee. */
   feeMax?: bigint | string;
