@@ -156,25 +156,18 @@ func (c *Core) gapTooLong() bool {
 // doubtClock begins rule 12, "Starting", afresh. A jump may be a machine that was put back with its
 // memory, and fresh slots that were counted from a slow clock were not fresh.
 func (c *Core) doubtClock() {
-	v := &c.voter
-	v.freshSlot = c.firstFreshSlot()
+	v, clock := &c.voter, c.config.Clock
+	// Counting in time lets a node that starts well before genesis find even slot 0 fresh.
+	v.freshSlot = clock.SlotAt(c.nowMs + ClockToleranceMs + clock.SlotMs)
+	if c.trust.certifiedMs != 0 {
+		v.freshSlot = max(v.freshSlot, clock.SlotAt(c.trust.certifiedMs)+1)
+	}
 	v.proposeFrom, v.caughtUp, v.resumed = v.freshSlot, false, nil
 	v.listener = listener{votedSlot: v.listener.votedSlot}
 	c.lease.quietSlot, c.lease.here = 0, nil
 	c.trust.heardSlot, c.trust.newsSlot, c.trust.timelyUntil, c.trust.lateMs = 0, 0, 0, 0
 	// Before genesis there is nobody to hear from, and nothing to have forgotten.
 	c.trust.confirmed = v.freshSlot == 0
-}
-
-// firstFreshSlot is the first that is fresh to a node which starts now.
-func (c *Core) firstFreshSlot() beacon.Slot {
-	clock := c.config.Clock
-	// Counting in time lets a node that starts well before genesis find even slot 0 fresh.
-	slot := clock.SlotAt(c.nowMs + ClockToleranceMs + clock.SlotMs)
-	if c.trust.certifiedMs != 0 {
-		slot = max(slot, clock.SlotAt(c.trust.certifiedMs)+1)
-	}
-	return slot
 }
 
 // noteCertified takes a certified block as proof that its slot has begun. A set that has retired

@@ -1,8 +1,6 @@
 package core
 
 import (
-	"slices"
-
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 )
@@ -12,9 +10,8 @@ import (
 //
 // A BLS signature is the same whoever makes it, so once two nodes both vote, neither can tell the other's votes
 // from its own. A node can find a twin only before its first vote. Until then, its key among the signers for a
-// fresh slot shows one, since an earlier run of this node ended before that slot began. An old vote shows
-// nothing. But that run may have had a fast clock, and its record be lost. So the first such vote only has the
-// node start anew and listen for longer. A twin goes on voting, and its next vote for a fresh slot is the proof.
+// fresh slot proves one, since an earlier run of this node ended before that slot began. An old vote proves
+// nothing, so neither a replay nor a lost disk can raise the alarm.
 //
 // A certificate holds only the quickest two thirds, so the node also waits for the late votes, which come in
 // a participation sample:
@@ -29,8 +26,6 @@ const (
 	listenTurnsMin = 6
 	// listenTurnsMax ends the wait if no sample comes, so that aggregators cannot keep a validator out.
 	listenTurnsMax = 8 * beacon.TurnsPerSlot
-	// lastVotesSlots is how far past its last certificate a run that has ended is taken to have voted.
-	lastVotesSlots = 2
 )
 
 // listener is what the node has heard of its own keys since it started.
@@ -44,8 +39,6 @@ type listener struct {
 	waiting bool
 	since   beacon.Turn // When the wait began.
 	sampled bool
-	// suspectUntil ends the wait that follows the first fresh vote of its keys. It is zero if there has been none.
-	suspectUntil beacon.Turn
 }
 
 // listen looks at a vote before anything else does, so that a twin is reported ahead of any vote of ours.
@@ -66,10 +59,6 @@ func (c *Core) listen(vote *beacon.Vote, committee *beacon.Committee) {
 		}
 	}
 	if len(twinned) > 0 && statement.Slot > l.votedSlot {
-		if l.suspectUntil == 0 {
-			c.suspectTwin(twinned, statement.Slot)
-			return
-		}
 		c.emit(FoundTwin{Keys: twinned, Statement: statement})
 	}
 	switch {
@@ -80,30 +69,17 @@ func (c *Core) listen(vote *beacon.Vote, committee *beacon.Committee) {
 	}
 }
 
-// suspectTwin begins rule 12 ("Starting") anew, for keys that have signed what their record lacks.
-func (c *Core) suspectTwin(keys []bls.PublicKey, slot beacon.Slot) {
-	v := &c.voter
-	v.freshSlot = max(c.firstFreshSlot(), slot+lastVotesSlots+1)
-	v.proposeFrom, v.resumed = max(v.proposeFrom, v.freshSlot), nil
-	v.listener.suspectUntil = c.turn + listenTurnsMax
-	others := slices.DeleteFunc(slices.Clone(c.config.Unrecorded), func(key bls.PublicKey) bool { return slices.Contains(keys, key) })
-	c.config.Unrecorded = append(others, keys...)
-	if v.recalled { // Or it would replace a later record.
-		c.saveSafety()
-	}
+// listening reports whether the node must wait to hear if its keys are voting elsewhere.
+func (c *Core) listening() bool {
+	l := &c.voter.listener
+	return l.waiting && c.turn < l.until()
 }
 
-// listening reports whether the node must wait to hear if its keys are voting elsewhere.
-func (c *Core) listening() bool { return c.turn < c.voter.listener.until() }
-
 func (l *listener) until() beacon.Turn {
-	switch {
-	case !l.waiting:
-		return l.suspectUntil
-	case l.sampled:
-		return max(l.suspectUntil, l.since+listenTurnsMin)
+	if l.sampled {
+		return l.since + listenTurnsMin
 	}
-	return max(l.suspectUntil, l.since+listenTurnsMax)
+	return l.since + listenTurnsMax
 }
 
 // cast asks for a notarize or a finalize, once the record of it is on disk.

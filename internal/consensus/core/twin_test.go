@@ -32,28 +32,9 @@ func TestAStartingNodeFindsATwinThatWasTooSlowForTheCertificate(t *testing.T) {
 	}
 	y := b.opener(x, 13)
 	b.wantSigned(b.receive(y))
-	b.wantSigned(b.vote(signed(notarize(x), 0, 1, 2, 3, 4, 5)))
-	for slot := beacon.Slot(14); slot <= 16; slot++ {
-		y = b.opener(y, slot)
-		b.wantSigned(b.receive(y))
-		b.wantSigned(b.vote(certificate(notarize(y))))
-	}
-	out := b.vote(signed(notarize(y), 0, 1, 2, 3, 4, 5))
+	out := b.vote(signed(notarize(x), 0, 1, 2, 3, 4, 5))
 	if len(out.Then) == 0 || !foundTwin(Output{Then: out.Then[:1]}) {
 		t.Errorf("the twin must be reported before all else, but the actions are %v", out.Then)
-	}
-}
-
-func TestOnceItsKeyIsSeenToVoteNeitherASampleNorAStallEndsTheWait(t *testing.T) {
-	b, _, x := restarted(t)
-	b.vote(signed(notarize(x), 0, 1, 2, 3))
-	y := b.opener(x, 13)
-	b.receive(y)
-	for slot := beacon.Slot(15); slot < 20; slot++ {
-		b.at(slot)
-		if b.vote(certificate(here(y.Header.Position, slot))); !b.core.listening() {
-			t.Fatalf("it stops listening in slot %d", slot)
-		}
 	}
 }
 
@@ -82,68 +63,19 @@ func TestANodeWhoseClockWasSetBackDoesNotTakeItsLastVoteForATwins(t *testing.T) 
 	}
 }
 
-// putBackAfterAFastClock has the node vote in slot 12, and then start in slot 10 with a record from before that vote.
-func putBackAfterAFastClock(t *testing.T) (b *bench, x *beacon.Block) {
-	b = newBench(t)
+// As above, but the record is put back too. The quorum shared the fast clock, so honest peers have the vote.
+func TestKnownIssueANodeThatVotedOnAFastClockAndLostItsRecordTakesThatVoteForATwins(t *testing.T) {
+	b := newBench(t)
 	b.vote(certificate(notarize(b.genesis)))
 	x, old := b.opener(b.genesis, 12), b.safety
 	b.wantSigned(b.receive(x), notarize(x))
 	b.at(10)
 	b.safety = old
 	b.restart()
-	b.step(Surveyed{})
 	b.at(12)
-	return b, x
-}
-
-// The quorum shared the fast clock, so honest peers have the vote, and repeat it.
-func TestANodeThatVotedOnAFastClockAndLostItsRecordListensAgainAndThenVotes(t *testing.T) {
-	b, x := putBackAfterAFastClock(t)
-	own, head := signed(notarize(x), 0, 1, 2, 3), x
-	b.receive(x)
-	for slot := beacon.Slot(13); slot <= 23; slot++ {
-		if foundTwin(b.vote(own)) {
-			t.Fatal("it gave up its key")
-		}
-		head = b.opener(head, slot)
-		out := b.receive(head)
-		if slot < 23 { // It listens from slot 15, the first that is fresh now, and no sample comes.
-			b.wantSigned(out)
-			b.wantSigned(b.vote(certificate(notarize(head))))
-		} else {
-			b.wantSigned(out, notarize(head))
-		}
-	}
-}
-
-// The record lacks that vote, and so may lack a finalize.
-func TestAKeyWhoseVoteIsNotInItsRecordSitsOutAStalledRound(t *testing.T) {
-	b, x := putBackAfterAFastClock(t)
-	next := b.opener(x, 13)
-	b.receive(x)
-	if out := b.vote(signed(notarize(x), 0, 1, 2, 3)); len(out.Save.Unrecorded) == 0 {
-		t.Error("a restart would find the record whole")
-	}
-	b.receive(next)
-	for slot := beacon.Slot(14); slot < 40; slot++ {
-		if didSign(b.at(slot), notarize(next)) || didSign(b.vote(certificate(here(next.Header.Position, slot))), notarize(next)) {
-			t.Fatalf("it notarizes in slot %d", slot)
-		}
-	}
-	if !b.core.Status().Abstaining {
-		t.Error("it does not say that it abstains")
-	}
-}
-
-// It has no honest peer, who would show it the last of those votes at once. Each is replayed as its slot begins.
-func TestKnownIssueVotesOfAFastClockThatAreReplayedOnTimePassForATwins(t *testing.T) {
-	b, x := putBackAfterAFastClock(t)
 	var symptom error
-	for slot := beacon.Slot(13); slot < 20; slot++ {
-		if b.receive(x); foundTwin(b.vote(signed(notarize(x), 0, 1, 2, 3))) {
-			symptom = errors.New("it gave up its key")
-		}
-		x = b.opener(x, slot)
+	if foundTwin(b.vote(signed(notarize(x), 0, 1, 2, 3))) {
+		symptom = errors.New("it gave up its key")
 	}
 	knownissue.Shows(t, symptom)
 }

@@ -159,7 +159,7 @@ func (k *Keeper) Kept() (_ core.Safety, unrecorded []bls.PublicKey) {
 }
 
 // Keep makes a record durable. The store must have been synced first, since the record names blocks. From now on it
-// covers all of the node's keys, but those that the core says are unrecorded.
+// covers all of the node's keys, but those that the core says are still unrecorded.
 func (k *Keeper) Keep(safety core.Safety, unrecorded ...bls.PublicKey) error {
 	if k == nil {
 		return nil
@@ -168,9 +168,6 @@ func (k *Keeper) Keep(safety core.Safety, unrecorded ...bls.PublicKey) error {
 	_, err := k.file.WriteAt(next.encode(), int64(next.Sequence%2)*pageBytes)
 	if err == nil {
 		err = k.file.Sync()
-	}
-	if ended := without(unrecorded, k.unrecorded); err == nil && len(ended) > 0 {
-		err = End(k.dir, ended)
 	}
 	if covered := without(k.unrecorded, unrecorded); err == nil && len(covered) > 0 {
 		err = k.marker.cover(covered)

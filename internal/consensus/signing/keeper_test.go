@@ -191,11 +191,3 @@ func TestARecordDoesNotCoverAKeyThatSatItsVoteOut(t *testing.T) {
 		t.Error("it has no record, though it has signed since")
 	}
 }
-
-func TestARecordStopsCoveringAKeyThatIsSeenToHaveSignedMore(t *testing.T) {
-	dir, keys := signedHome(t)
-	keeper, err := OpenKeeper(dir, beacon.ID{1}, keys, atRound(7))
-	if must(t, err, keeper.Keep(atRound(7), keys...), keeper.Close()); len(Unrecorded(dir, keys)) == 0 {
-		t.Error("it still has its record")
-	}
-}

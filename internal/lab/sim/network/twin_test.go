@@ -1,0 +1,76 @@
+//go:build slow
+
+package network
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/link"
+	"github.com/larchmont-pay/larchmont/internal/lab/rehearse"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+)
+
+type blockTurn struct {
+	Slot       int `json:"slot"`
+	TurnInSlot int `json:"turn_in_slot"`
+}
+
+// signedBlocks reads a home's log of signatures, and returns its length too.
+func signedBlocks(t *testing.T, dir home.Home) (blocks map[blockTurn]string, signatures int) {
+	text, err := os.ReadFile(dir.SignatureLog())
+	must(t, err)
+	blocks = map[blockTurn]string{}
+	for encoded := range bytes.Lines(text) {
+		var line struct {
+			blockTurn
+
+			Kind  string `json:"kind"`
+			Block string `json:"block"`
+		}
+		if must(t, json.Unmarshal(encoded, &line)); line.Kind == "block" {
+			blocks[line.blockTurn] = line.Block
+		}
+		signatures++
+	}
+	return blocks, signatures
+}
+
+// A copy of a key is started beside its working node, which is then cut off, and goes on making blocks alone.
+// After 7 s the copy has heard that node vote in one or two fresh slots.
+func TestACopyOfAKeyThatHasHeardItVoteStaysSilentThoughTheOlderNodeIsThenCutOff(t *testing.T) {
+	for name, heardFor := range map[string]time.Duration{"control": 20 * time.Second, "heard briefly": 7 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			playStory(t, `nodes = 5, validators = 4, validator_nodes = 4, miners = 2, handoff_after = "5s"`, "terminal+1s", "", func(l *rehearse.Live) {
+				awaitFinality(l)
+				first, spare := staked(l, true)[0], staked(l, false)[0]
+				older, newer := l.Home(first), l.Home(spare)
+				restart := l.Kill(spare, "consensus")
+				password, err := os.ReadFile(older.PasswordFile())
+				must(t, err)
+				must(t, os.WriteFile(newer.PasswordFile(), password, 0o600))
+				must(t, os.CopyFS(newer.ValidatorDir(), os.DirFS(older.ValidatorDir())))
+				restart()
+				time.Sleep(heardFor)
+				heal := cutOff(l, link.Engine|link.Consensus, first)
+				time.Sleep(80 * time.Second)
+				heal()
+				time.Sleep(20 * time.Second)
+
+				olders, _ := signedBlocks(t, older)
+				newers, signatures := signedBlocks(t, newer)
+				if signatures > 0 {
+					t.Errorf("the copy made %d signatures", signatures)
+				}
+				for turn, block := range newers {
+					if other, signed := olders[turn]; signed && other != block {
+						t.Errorf("the key signed two blocks in turn %+v, which is slashable", turn)
+					}
+				}
+			})
+		})
+	}
+}
