@@ -296,6 +296,25 @@ func TestAKeyThatWasAwayWhileAQuorumWentOnHasNoRecord(t *testing.T) {
 	})
 }
 
+// Its file stays in place, but the password is lost. So its operator may run it elsewhere, from a backup.
+func TestAKeyThatCouldNotBeReadWhileAQuorumWentOnHasNoRecord(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		locked := c.nodes[2]
+		c.must(os.WriteFile(locked.config.Home.PasswordFile(), []byte("another"), 0o600))
+		c.start(c.nodes...)
+		c.awaitSettling(c.nodes...)
+		c.cutPower(c.nodes...)
+		for i, n := range c.nodes {
+			keys, err := keystore.List(n.config.Home.ValidatorDir())
+			c.must(err)
+			if recorded := len(signing.Unrecorded(n.config.Home, keys)) == 0; recorded == (n == locked) {
+				t.Errorf("the key of node %d has a record: %t", i, recorded)
+			}
+		}
+	})
+}
+
 func TestKeysThatAreMountedLateAfterABlackoutNeedNoOperator(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		c := newCluster(t, 2)

@@ -17,3 +17,4 @@ So do keys that are given other rights while the node is off, if another key is 
 
 **Tried against it.** `TestKeysThatAreMountedLateAfterABlackoutNeedNoOperator` and `TestAKeyThatGoesOnSigningKeepsItsRecordThoughItsFileIsReplaced`.
 The first draft did not count the folder's files. It silenced the old keys of a home into which one was restored, and whose rights were then mended: `TestAKeyFromABackupSilencesNoRecordedOne` failed.
+A second reader found that [a key which could not be opened](review-keys-an-unreadable-key-kept-its-record.md) kept its record. The promises' scenarios `records` and `halves` held.

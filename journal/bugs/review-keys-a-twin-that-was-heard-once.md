@@ -1,6 +1,6 @@
 # A twin that was heard only once was slashed
 
-**How it showed.** On whole nodes, a copy of a key was started beside its working node, which was cut off 7 s later, for 80 s. The copy had heard the key vote, and yet began to sign.
+**How it showed.** Found by a reviewer of the fix. On whole nodes, a copy of a key was started beside its working node, which was cut off 7 s later, for 80 s. The copy had heard the key vote, and yet began to sign.
 With two of the four validators that were tried, the two nodes signed different blocks in one turn, which is slashable.
 
 **Cause.** To [spare a node that meets its own vote from a fast clock](review-core-a-machine-put-back-after-a-fast-clock.md), one fresh vote had been made a mere suspicion. The second, which was the proof, came some 6 s later, or never.

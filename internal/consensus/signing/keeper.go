@@ -187,12 +187,12 @@ func without(keys, some []bls.PublicKey) []bls.PublicKey {
 	return slices.DeleteFunc(slices.Clone(keys), func(key bls.PublicKey) bool { return slices.Contains(some, key) })
 }
 
-// HeardQuorum ends the record of any key whose file is away, and which may be voting elsewhere. Until a quorum has been
-// heard, its folder may only be late to be mounted after a blackout, and the chain waiting for it.
+// HeardQuorum ends the record of any key that the node runs without, and which may be voting elsewhere. Until a quorum
+// has been heard, its folder may only be late to be mounted after a blackout, and the chain waiting for it.
 func (k *Keeper) HeardQuorum() error {
 	if k == nil || k.quorumHeard {
 		return nil
 	}
 	k.quorumHeard = true
-	return endMissing(k.dir)
+	return endAllBut(k.dir, k.keys)
 }

@@ -119,18 +119,11 @@ func (r marker) cover(keys []bls.PublicKey) error {
 	return errors.Join(err, replaceMarks(r.dir, old, fresh))
 }
 
-// endMissing takes away the marks of keys that have no file.
-func endMissing(dir home.Home) error {
-	marks, err := readMarks(dir) // First, since a new key's file is made before its mark.
-	if len(marks) == 0 {
-		return err
-	}
-	present, err := keystore.List(dir.ValidatorDir())
-	if err != nil {
-		return nil //nolint:nilerr // A file that cannot be read may be that of any key, and is reported as a fault.
-	}
-	for _, key := range present {
+// endAllBut takes away the marks of all other keys than these.
+func endAllBut(dir home.Home, keys []bls.PublicKey) error {
+	marks, err := readMarks(dir)
+	for _, key := range keys {
 		delete(marks, key.String())
 	}
-	return replaceMarks(dir, slices.Concat(slices.Collect(maps.Values(marks))...), nil)
+	return errors.Join(err, replaceMarks(dir, slices.Concat(slices.Collect(maps.Values(marks))...), nil))
 }
